@@ -2,6 +2,7 @@
 
 import pytest
 
+from browser import Browser
 from nodes import Network
 from payments import Wallet
 
@@ -30,3 +31,13 @@ def pair(network):
     """A public node, and a home node that is linked to it."""
     hub = network.public()
     return hub, network.home(hub).wait_ready()
+
+
+@pytest.fixture
+def browser():
+    """Headless Chromium. Afterwards it demands that the console shows no error."""
+    chromium = Browser()
+    yield chromium
+    errors = chromium.errors()
+    chromium.close()
+    assert errors == []
