@@ -1,11 +1,12 @@
 # make          the node and the lab, in build/
 # make demo     a network of real nodes on this machine
 # make test     everything that CI runs
+# make deb      a Debian package of the node, in build-deb/
 # make bench    the benchmarks
 # make fuzz     30 CPU-minutes for each fuzz target; scripts/fuzz has more
 # make format   lay the code out;  make lint   check its layout and run clang-tidy
 #
-# Each first installs whichever Debian packages are missing. `JOBS=N` sets how much runs at once.
+# Each first installs the Debian packages that it lacks. `JOBS=N` sets how much runs at once.
 
 JOBS ?= $(shell scripts/count-jobs)
 JOBS := $(JOBS)
@@ -21,22 +22,23 @@ THOROUGH ?= $(shell test $(JOBS) -ge 8 && echo yes)
 
 .NOTPARALLEL:
 .PHONY: all demo test test-unit test-process test-asan test-tsan bench fuzz format check-format tidy lint \
-        configure packages clean
+        deb configure packages test-packages analysis-packages clean
 
 all: configure
 	ninja -C build -j$(JOBS)
 
-demo: all
+demo: configure
+	ninja -C build -j$(JOBS) larkspur larkspur-lab
 	build/larkspur-lab testnet
 
-test: test-unit test-process check-format $(if $(filter yes,$(THOROUGH)),test-asan tidy)
+test: test-packages test-unit test-process check-format $(if $(filter yes,$(THOROUGH)),test-asan tidy)
 	@test "$(THOROUGH)" = yes || echo "Left out the sanitizers and clang-tidy: 'make test THOROUGH=yes' runs them."
 
 test-unit: configure
 	ninja -C build -j$(JOBS) all unit_tests benchmarks
 	$(CTEST) --test-dir build
 
-test-process: all
+test-process: test-packages all
 	$(if $(PROCESS_TESTS),$(PYTHON) -m pytest --numprocesses=$(TEST_WORKERS) $(PROCESS_TESTS))
 
 test-asan test-tsan: test-%: packages
@@ -48,16 +50,20 @@ bench: configure
 	ninja -C build -j$(JOBS) benchmarks
 	for program in build/bench/*_bench; do $$program || exit; done
 
-fuzz: packages
+deb: packages
+	@scripts/install-packages Packaging
+	JOBS=$(JOBS) scripts/build-deb
+
+fuzz: analysis-packages
 	JOBS=$(JOBS) scripts/fuzz run
 
-format: packages
+format: test-packages
 	@clang-format-19 -i $(CODE)
 
-check-format: packages
+check-format: test-packages
 	@clang-format-19 --dry-run --Werror $(CODE) || { echo "'make format' fixes these."; exit 1; }
 
-tidy: configure
+tidy: analysis-packages configure
 	find src lab -name '*.cpp' -printf '%s %p\n' | sort -rn | cut -d' ' -f2 \
 	  | xargs -n1 -P$(JOBS) clang-tidy-19 -p build --quiet
 
@@ -67,7 +73,14 @@ configure: packages
 	cmake --preset release --log-level=WARNING
 
 packages:
-	@scripts/install-packages
+	@scripts/install-packages Building Libraries
+
+# All at once and first, so that sudo does not ask for a password in the middle of a long run.
+test-packages:
+	@scripts/install-packages Building Libraries Tests Servers $(if $(filter yes,$(THOROUGH)),Analysis)
+
+analysis-packages:
+	@scripts/install-packages Building Libraries Analysis
 
 clean:
-	rm -rf build build-asan build-tsan build-fuzz build-coverage
+	rm -rf build build-asan build-tsan build-fuzz build-coverage build-deb
