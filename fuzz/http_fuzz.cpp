@@ -61,7 +61,14 @@ struct Node {
   Relay unheard{{Time{}, 0}, settings, no_pool, signatures, {}, {}};
   PeerLinks links{io, unheard, {}};
   Submissions submissions{io, relay, *store, [this] { acknowledge(); }};
-  Api api{relay, *store, submissions, PoolFeed(*store), {settings, relay, store->pool(), links, submissions}};
+  NodeConfig config;
+  LinkLog link_log;
+  AddressBook book{{}, 1};
+  Api api{relay,
+          *store,
+          submissions,
+          PoolFeed(*store),
+          {settings, relay, store->pool(), links, submissions, config, link_log, book}};
   HttpServer server{io, 64, std::bind_front(&Node::handle, this)};
   Tcp::endpoint address = server.listen({"127.0.0.1", 0}).value().literal().value();
 };

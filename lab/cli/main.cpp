@@ -4,13 +4,19 @@ int main(int argc, char** argv) {
   using namespace larkspur::lab;
   CLI::App app("Runs Larkspur networks, simulated or real, and holds them to their promises.",
                "larkspur-lab");
-  app.set_version_flag("--version", LARKSPUR_VERSION);
+  app.set_version_flag("--version", "larkspur-lab " LARKSPUR_VERSION);
   app.require_subcommand(1);
 
   ExitStatus status = kDone;
   add_sim_command(app, status);
   add_swarm_command(app, status);
   add_testnet_command(app, status);
+  app.footer(R"(Examples:
+  larkspur-lab testnet
+  larkspur-lab sim scenarios/small.toml --json result.json
+  larkspur-lab swarm --seeds 1..100
+
+Exit status: 0 done, 1 failed or a promise was broken, 2 bad usage.)");
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

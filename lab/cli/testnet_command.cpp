@@ -90,6 +90,10 @@ void add_testnet_command(CLI::App& app, ExitStatus& status) {
   add_run_options(command, options->run);
   command.add_option("--keep", options->keep, "Leave each node's data and log in this folder")
       ->type_name("DIR");
+  command.footer(R"(Examples:
+  larkspur-lab testnet
+  larkspur-lab testnet scenarios/small.toml --seed 2 --json result.json
+  larkspur-lab testnet scenarios/small.toml --set network.home=10 --keep nodes)");
   command.callback([options, &status] { status = run(*options); });
 }
 

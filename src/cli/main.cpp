@@ -1,36 +1,17 @@
 // The `larkspur` program's command line.
-#include <spdlog/cfg/env.h>
-#include <spdlog/sinks/stdout_color_sinks.h>
-#include <spdlog/spdlog.h>
+#include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
 #include <charconv>
 
 #include "cli/commands.hpp"
+#include "cli/help_examples.hpp"
 #include "node/node.hpp"
 
 namespace larkspur {
 namespace {
 
 constexpr int kDone = 0, kFailed = 1, kBadUsage = 2;
-
-constexpr const char* kExamples = R"(Examples:
-  larkspur node --data hub --network test --listen 127.0.0.1:7400 &
-  larkspur node --data home --network test --connect 127.0.0.1:7400 &
-  larkspur wallet new
-  larkspur wallet pay KEY 25 --data home --wait
-  larkspur wallet watch --all --data hub
-  larkspur peers --data hub
-
-Exit status: 0 done, 1 failed, 2 bad usage.)";
-
-constexpr const char* kNodeExamples = R"(Examples:
-  larkspur node --data hub --listen 0.0.0.0:7400 --connect 192.0.2.1:7400
-  larkspur node --data home --connect 192.0.2.1:7400 --connect [2001:db8::1]:7400
-  larkspur node --config node.toml
-
-Port 0 takes any free port; DIR/api.address and DIR/listen.address say which.
-SPDLOG_LEVEL=debug logs inbound links too.)";
 
 const CLI::Validator kHexKey(
     [](const std::string& text) { return TxId::parse(text) ? "" : "'" + text + "' is not 64 hex digits"; },
@@ -48,6 +29,12 @@ CLI::Validator whole_number(std::uint64_t least, std::uint64_t most = UINT64_MAX
             return std::string();
           },
           ""};
+}
+
+void add_examples(CLI::App& command) {
+  const auto examples = kHelpExamples.find(command.get_name());
+  if (examples != kHelpExamples.end()) command.footer("Examples:" + examples->second);
+  for (CLI::App* below : command.get_subcommands({})) add_examples(*below);
 }
 
 int fail(int status, std::string_view message) {
@@ -78,7 +65,7 @@ class CommandLine {
     }
     add_client(app_, "peers", "List a node's peers",
                [this](const auto& node) { return show_peers(context_, node); });
-    app_.footer(kExamples);
+    add_examples(app_);
   }
 
   int run(int count, char** arguments) {
@@ -118,9 +105,9 @@ class CommandLine {
   void add_node() {
     CLI::App& command = *app_.add_subcommand("node", "Run a node");
     command.callback([this] { chosen_ = [this] { return start_node(); }; });
-    command.footer(kNodeExamples);
     command.add_option("--config", config_file_, "TOML with these names, and [protocol]; flags win")
         ->type_name("FILE");
+    command.add_flag("--check", only_check_, "Check the flags and the file, and start nothing");
     for (const NodeOption& option : node_options()) {
       const auto keep = [this, &option](const CLI::results_t& values) {
         node_flags_.emplace(option.key, values);
@@ -135,16 +122,20 @@ class CommandLine {
   int start_node() const {
     const auto config = make_config(config_file_, node_flags_);
     if (!config) return fail(kBadUsage, config.error());
-    spdlog::set_default_logger(spdlog::stderr_color_st("node"));
-    spdlog::set_pattern("%Y-%m-%dT%T.%e%z %^%l%$ %v");
-    spdlog::cfg::load_env_levels();
-    return exit_status(run_node(*config));
+    if (only_check_) return kDone;
+    start_logging(config->log);
+    const Outcome outcome = run_node(*config);
+    if (outcome) {
+      log_event(spdlog::level::info, "stopped", {}, "stopped");
+    } else {
+      log_event(spdlog::level::err, "failed", {}, outcome.error());
+    }
+    return outcome ? kDone : kFailed;
   }
 
   void add_pay(CLI::App& wallet) {
     CLI::App& command = add_client(wallet, "pay", "Sign a payment and hand it to the node",
                                    [this](const auto& node) { return pay(context_, node, pay_); });
-    command.footer("Example:\n  larkspur wallet pay KEY 25 --memo 'two coffees' --wait");
     command.add_option("payee,--to", pay_.payee, "Whom to pay")->type_name("KEY")->required()->check(kHexKey);
     command.add_option("amount,--amount", pay_.amount, "How much")->required()->transform(whole_number(1));
     command.add_option("--fee", pay_.fee, "The fee (default 1 for each byte)")->transform(whole_number(0));
@@ -181,6 +172,7 @@ class CommandLine {
   std::function<int()> chosen_;
   std::optional<std::string> config_file_;
   NodeFlags node_flags_;
+  bool only_check_ = false;
   CommandContext context_;
   PayRequest pay_;
   WatchRequest watch_;

@@ -83,7 +83,19 @@ Outcome set_ledger(NodeConfig& /*config*/, Text text) {
   return tl::unexpected(fmt::format("'{}' is neither open nor chain", text));
 }
 
-constexpr std::array<NodeOption, 14> kOptions{{
+Outcome set_log_format(NodeConfig& config, Text text) {
+  config.log.json = text == "json";
+  if (config.log.json || text == "text") return {};
+  return tl::unexpected(fmt::format("'{}' is neither text nor json", text));
+}
+
+Outcome set_log_level(NodeConfig& config, Text text) {
+  config.log.level = spdlog::level::from_str(text);
+  if (config.log.level >= spdlog::level::debug && config.log.level <= spdlog::level::err) return {};
+  return tl::unexpected(fmt::format("'{}' is not debug, info, warning or error", text));
+}
+
+constexpr std::array<NodeOption, 16> kOptions{{
     {"data", Kind::kText, "DIR", "The node's folder, made if it is missing (required)", set_data},
     {"network", Kind::kText, "lark|test", "The network to join (default lark)", set_network},
     {"api", Kind::kText, "HOST:PORT",
@@ -108,6 +120,9 @@ constexpr std::array<NodeOption, 14> kOptions{{
      [](NodeConfig& config, Text text) { return set_number(config.outbound, text, 0, 64); }},
     {"max_inbound", Kind::kNumber, "N", "Inbound links to accept (default 120)",
      [](NodeConfig& config, Text text) { return set_number(config.max_inbound, text, 0, 20'000); }},
+    {"log_format", Kind::kText, "text|json", "Lines for people (the default), or a JSON object a line",
+     set_log_format},
+    {"log_level", Kind::kText, "LEVEL", "debug, info (the default), warning or error", set_log_level},
     {"dial_as_inbound", Kind::kList, "HOST:PORT",
      "Test networks only: an extra link, dialled but treated as inbound",
      [](NodeConfig& config, Text text) { return add_peer(config.dial_as_inbound, text); }},

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "link/address.hpp"
+#include "node/logging.hpp"
 #include "relay/settings.hpp"
 
 namespace larkspur {
@@ -23,9 +24,11 @@ struct NodeConfig {
   std::optional<Tcp::endpoint> proxy;
   std::size_t outbound = 8;
   std::size_t max_inbound = 120;
+  LogOptions log;
   Settings settings;
 
   bool discovers() const { return connect.empty(); }
+  bool operator==(const NodeConfig&) const = default;
 };
 
 struct NodeOption {

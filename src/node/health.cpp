@@ -1,8 +1,8 @@
 #include "node/health.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
+
+#include "node/exposition.hpp"
 
 namespace larkspur {
 namespace {
@@ -15,31 +15,17 @@ std::uint64_t count(const RelayStatus& status, Direction direction) {
   return static_cast<std::uint64_t>(std::ranges::count(status.peers, direction, &PeerStatus::direction));
 }
 
-// Prometheus's text format, for metrics with at most one label.
-class Exposition {
- public:
-  using Series = std::map<std::string_view, std::uint64_t>;
+// On a quiet node an exact count would show each stem that passes, and its size.
+std::uint64_t blurred(std::uint64_t bytes) {
+  constexpr std::uint64_t kStep = 64 << 10;
+  return bytes - bytes % kStep;
+}
 
-  void add(std::string_view name, std::string_view help, std::uint64_t value) {
-    describe(name, help);
-    text_ += fmt::format("larkspur_{} {}\n", name, value);
-  }
-  void add(std::string_view name, std::string_view help, std::string_view label, const Series& series) {
-    describe(name, help);
-    for (const auto& [which, value] : series) {
-      text_ += fmt::format("larkspur_{}{{{}=\"{}\"}} {}\n", name, label, which, value);
-    }
-  }
-  const std::string& text() const { return text_; }
-
- private:
-  void describe(std::string_view name, std::string_view help) {
-    text_ += fmt::format("# HELP larkspur_{0} {1}\n# TYPE larkspur_{0} {2}\n", name, help,
-                         name.ends_with("_total") ? "counter" : "gauge");
-  }
-
-  std::string text_;
-};
+std::uint64_t available_bytes(const std::filesystem::path& folder) {
+  std::error_code error;
+  const auto space = std::filesystem::space(folder, error);
+  return error ? 0 : space.available;
+}
 
 }  // namespace
 
@@ -77,17 +63,29 @@ HttpResponse Health::metrics() const {
   const RelayStatus now = relay.status(read_clocks());
   const Traffic traffic = links.traffic();
   Exposition out;
+  out.add_info("info", "What this node is.",
+               {{"version", LARKSPUR_VERSION},
+                {"network", name(settings.network)},
+                {"kind", settings.listens ? "public" : "home"}});
   out.add("ready", "1 if the node has peers and has caught up.", now.ready);
   out.add("behind", "1 if the node has long known of transactions that it cannot fetch.", now.behind);
   out.add("peers", "Established links.", "direction",
           {{"outbound", count(now, Direction::kOutbound)}, {"inbound", count(now, Direction::kInbound)}});
-  out.add("peer_bytes_total", "Socket bytes on peer links.", "direction",
-          {{"sent", traffic.sent}, {"received", traffic.received}});
+  out.add("peer_slots", "Links that the node would keep.", "direction",
+          {{"outbound", config.outbound}, {"inbound", settings.listens ? config.max_inbound : 0}});
+  out.add("link_endings_total", "Links that ended and dials that failed, by reason.", "reason",
+          link_log.endings());
+  out.add("known_addresses", "Public nodes in the address book.", book.contacts().size());
+  out.add("peer_bytes_total", "Socket bytes on peer links, in steps of 64 KiB.", "direction",
+          {{"sent", blurred(traffic.sent)}, {"received", blurred(traffic.received)}});
   out.add("pool_transactions", "Transactions in the pool.", pool.count());
   out.add("pool_bytes", "Transaction bytes in the pool.", pool.bytes());
   out.add("pool_limit_bytes", "Transaction bytes that the pool may hold.", settings.pool_bytes);
   out.add("deliveries_total", "Transactions that ever entered this folder's pool.", pool.end());
   out.add("submissions_total", "Wallets' submissions, by answer.", "answer", submissions.answers());
+  out.add("acknowledgement_seconds", "How long new payments waited for the disk.", submissions.waits());
+  out.add("disk_available_bytes", "Room left where the data folder is.", available_bytes(config.data));
+  out.add_process();
   return {.content_type = "text/plain; version=0.0.4", .body = out.text()};
 }
 

@@ -2,6 +2,8 @@
 #pragma once
 
 #include "link/peer_links.hpp"
+#include "node/config.hpp"
+#include "node/link_log.hpp"
 #include "node/submissions.hpp"
 
 namespace larkspur {
@@ -12,6 +14,9 @@ struct Health {
   const Pool& pool;
   const PeerLinks& links;
   const Submissions& submissions;
+  const NodeConfig& config;
+  const LinkLog& link_log;
+  const AddressBook& book;
 
   HttpResponse status() const;
   HttpResponse peers() const;

@@ -13,6 +13,37 @@ bool is_routine(const LinkStatus& link) {
          (link.errand == Errand::kFound && !link.peer);
 }
 
+// What an operator would do about it is the same for all of a kind.
+std::string_view kind_of(Ending why) {
+  switch (why) {
+    case Ending::kUnresolved:
+    case Ending::kUnreachable:
+    case Ending::kTimedOut:
+      return "unreachable";
+    case Ending::kNoProxy:
+    case Ending::kProxyRefused:
+      return "proxy";
+    case Ending::kHungUp:
+      return "hung-up";
+    case Ending::kSilent:
+      return "silent";
+    case Ending::kNotLarkspur:
+    case Ending::kOtherVersion:
+    case Ending::kOtherNetwork:
+    case Ending::kOversizedOutput:
+      return "incompatible";
+    case Ending::kBadFrame:
+    case Ending::kBadMessage:
+    case Ending::kMisbehaved:
+      return "misbehaved";
+    case Ending::kSelf:
+    case Ending::kDuplicate:
+    case Ending::kNoRoom:
+      return "unneeded";
+  }
+  return {};
+}
+
 }  // namespace
 
 void LinkLog::opened(const LinkStatus& link) {
@@ -21,16 +52,18 @@ void LinkLog::opened(const LinkStatus& link) {
 }
 
 void LinkLog::closed(const LinkStatus& link, Ending why) {
+  ++endings_[kind_of(why)];
   if (link.peer && link.errand == Errand::kSeed) return;
-  if (link.peer) return write(link, spdlog::level::info, fmt::format("closed: {}", describe(why)));
+  if (link.peer) return write(link, spdlog::level::info, "closed", why);
   if (!is_routine(link)) {
     const auto [last, first_time] = last_failure_.try_emplace(link.address.key(), why);
     if (why == Ending::kNoRoom || (!first_time && std::exchange(last->second, why) == why)) return;
   }
-  write(link, spdlog::level::warn, fmt::format("failed: {}", describe(why)));
+  write(link, spdlog::level::warn, "failed", why);
 }
 
-void LinkLog::write(const LinkStatus& link, spdlog::level::level_enum level, std::string_view what) {
+void LinkLog::write(const LinkStatus& link, spdlog::level::level_enum level, std::string_view what,
+                    std::optional<Ending> why) {
   const std::string_view kind = link.errand == Errand::kSeed             ? "seed"
                                 : link.direction == Direction::kOutbound ? "outbound"
                                                                          : "inbound";
@@ -42,7 +75,14 @@ void LinkLog::write(const LinkStatus& link, spdlog::level::level_enum level, std
     }
     quota = {now, 0};
   }
-  if (++quota.lines <= kLinesPerPeriod) spdlog::log(level, "{} link {} {}", kind, link.address.text(), what);
+  if (++quota.lines > kLinesPerPeriod) return;
+  boost::json::object fields{{"link", kind}, {"peer", link.address.text()}};
+  std::string message = fmt::format("{} link {} {}", kind, link.address.text(), what);
+  if (why) {
+    fields["reason"] = kind_of(*why);
+    message += fmt::format(": {}", describe(*why));
+  }
+  log_event(level, fmt::format("link-{}", what), std::move(fields), message);
 }
 
 }  // namespace larkspur

@@ -11,6 +11,7 @@
 #include "node/contact_files.hpp"
 #include "node/http_server.hpp"
 #include "node/link_log.hpp"
+#include "node/systemd.hpp"
 
 namespace larkspur {
 namespace {
@@ -58,7 +59,8 @@ class Node {
         links_(io, discovery_, link_options()),
         submissions_(io, relay_, store, [this] { relay_changed(); }),
         api_{relay_, store, submissions_, PoolFeed(store),
-             Health{config.settings, relay_, store.pool(), links_, submissions_}},
+             Health{config.settings, relay_, store.pool(), links_, submissions_, config, link_log_,
+                    discovery_.book()}},
         server_(io, api_connection_limit(config), std::bind_front(&Api::handle, &api_)),
         stop_alarm_(io, [this] { stop(); }) {
     if (config.discovers()) book_file_.emplace(io, config.data, discovery_);
@@ -99,7 +101,7 @@ class Node {
     }
     relay_changed();
     if (!news.failure) return;
-    spdlog::error("{}; refusing wallets, and stopping soon", *news.failure);
+    log_event(spdlog::level::err, "disk-failed", {}, *news.failure + "; refusing wallets, and stopping soon");
     outcome_ = tl::unexpected(*news.failure);
     relay_.disk_failed();
     submissions_.refuse_waiting(Busy::kDiskFailed);
@@ -130,9 +132,12 @@ class Node {
   }
 
   Outcome announce(const Address& api, const std::optional<Address>& listening) {
-    spdlog::info("{} on network {}, with {} transactions in its pool; API at http://{}",
-                 listening ? "public node at " + listening->text() : "home node",
-                 name(config_.settings.network), store_.pool().count(), api.text());
+    const std::string_view network = name(config_.settings.network);
+    log_event(spdlog::level::info, "started",
+              {{"version", LARKSPUR_VERSION}, {"network", network}, {"api", api.text()}},
+              fmt::format("{} on network {}, with {} transactions in its pool; API at http://{}",
+                          listening ? "public node at " + listening->text() : "home node", network,
+                          store_.pool().count(), api.text()));
     if (config_.discovers() && config_.seeds.empty() && !listening && discovery_.book().contacts().empty())
       spdlog::warn("without --seed-node, --connect or --listen it will have no peers");
     if (!config_.discovers() && !config_.seeds.empty()) spdlog::warn("--connect turns --seed-node off");
@@ -201,8 +206,10 @@ Outcome run_node(const NodeConfig& config) {
   Node node(io, config, **store);
   running = &node;
   if (Outcome serving = node.serve(); !serving) return serving;
+  notify_systemd("READY=1");
   signals.async_wait([&](boost::system::error_code, int) {
-    spdlog::info("stopping");
+    log_event(spdlog::level::info, "stopping", {}, "stopping");
+    notify_systemd("STOPPING=1");
     signals.clear();  // a second one ends the process at once, should the disk hang
     node.stop();
   });

@@ -70,7 +70,7 @@ void Submissions::submit(const HttpRequest& request, HttpReply reply) {
     accept(raw.id(), reply);
   } else {
     if (store_.pool().find(raw.id())) store_.hurry_pool();  // then it is the pool's sync that it waits for
-    waits_.push_back({raw.id(), now.time + kLongestWait, std::move(reply)});
+    waits_.push_back({raw.id(), now.time, now.time + kLongestWait, std::move(reply)});
     unanswered_.emplace(raw.id(), &waits_.back());
     alarm_.ring_by(waits_.back().deadline);
   }
@@ -79,8 +79,10 @@ void Submissions::submit(const HttpRequest& request, HttpReply reply) {
 
 void Submissions::acknowledge(const TxId& id) {
   const auto [first, last] = unanswered_.equal_range(id);
-  for (auto waiting = first; waiting != last; ++waiting)
+  for (auto waiting = first; waiting != last; ++waiting) {
+    waited_.observe(monotonic_time() - waiting->second->since);
     accept(id, std::exchange(waiting->second->reply, {}));
+  }
   unanswered_.erase(first, last);
   refuse_until(kLongAgo, Busy::kQueueFull);
 }

@@ -10,6 +10,7 @@
 #include <map>
 
 #include "link/clock.hpp"
+#include "node/exposition.hpp"
 #include "node/http.hpp"
 #include "relay/relay.hpp"
 #include "store/store.hpp"
@@ -29,10 +30,13 @@ class Submissions {
 
   // How many got each answer: `accepted`, or a refusal's code.
   const std::map<std::string_view, std::uint64_t>& answers() const { return answers_; }
+  // How long those that were acknowledged after a sync had waited for it.
+  const WaitHistogram& waits() const { return waited_; }
 
  private:
   struct Wait {
     TxId id;
+    Time since;
     Time deadline;
     HttpReply reply;  // none once answered
     bool extended = false;
@@ -50,7 +54,10 @@ class Submissions {
   std::deque<Wait> waits_;  // oldest first
   std::multimap<TxId, Wait*> unanswered_;
   Alarm alarm_;
-  std::map<std::string_view, std::uint64_t> answers_{{"accepted", 0}};
+  // Those that alerts watch start at zero, or Prometheus would miss the first of each.
+  std::map<std::string_view, std::uint64_t> answers_{
+      {"accepted", 0}, {"disk-failed", 0}, {"pool-full", 0}, {"queue-full", 0}};
+  WaitHistogram waited_;
 };
 
 }  // namespace larkspur

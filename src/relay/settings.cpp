@@ -152,6 +152,13 @@ std::map<std::string, Key> keys_of(Settings& settings) {
 
 }  // namespace
 
+std::vector<std::string> protocol_key_names() {
+  Settings any;
+  std::vector<std::string> names{"design"};
+  for (const auto& key : keys_of(any)) names.push_back(key.first);
+  return names;
+}
+
 tl::expected<Settings, BadSetting> make_settings(const ProtocolKeys& keys) {
   Settings settings;
   const auto apply = [](const std::string& name, const Key& reader, const std::string& text) {

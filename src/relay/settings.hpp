@@ -78,6 +78,7 @@ struct Settings {
   double end_chance(bool at_public_node, bool by_outbound) const {
     return (ends == Ends::kDiffusers ? at_public_node : by_outbound) ? fluff_chance : 0;
   }
+  bool operator==(const Settings&) const = default;
 };
 
 // The keys of a [protocol] table, in a node's configuration or a scenario, with each value as plain text.
@@ -92,5 +93,7 @@ struct BadSetting {
 
 // Starts from the design that `design` names, and then applies the other keys.
 tl::expected<Settings, BadSetting> make_settings(const ProtocolKeys& keys);
+// Every key that it takes.
+std::vector<std::string> protocol_key_names();
 
 }  // namespace larkspur

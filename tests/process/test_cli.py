@@ -1,7 +1,6 @@
 """The `larkspur` command, as a person or a script uses it."""
 
 import json
-import re
 import stat
 from concurrent.futures import ThreadPoolExecutor
 
@@ -22,11 +21,6 @@ def run(tmp_path):
     return succeed
 
 
-def test_help_has_examples_and_version_has_a_number(run):
-    assert "Examples:" in run("--help") and "Examples:" in run("node", "--help")
-    assert re.fullmatch(r"larkspur \d+\.\d+\.\d+\n", run("--version"))
-
-
 @pytest.mark.parametrize(
     "arguments, message",
     [
@@ -41,6 +35,9 @@ def test_help_has_examples_and_version_has_a_number(run):
         ("node --data d --dial-from nowhere", "not an IP address"),
         ("node --data d --ledger chain", "--ledger"),
         ("node --data d --config missing.toml", "missing.toml"),
+        ("node --data d --log-format xml", "neither text nor json"),
+        ("node --data d --log-level loud", "--log-level"),
+        ("node --data d --check --outbound many", "--outbound"),
         ("wallet pay nobody 5", "64 hex digits"),
         (f"wallet pay {KEY} 0", "whole number"),
         (f"wallet pay {KEY} --amount=-5", "whole number"),

@@ -1,0 +1,50 @@
+// The examples that end each command's `--help`.
+#pragma once
+
+#include <map>
+#include <string>
+
+namespace larkspur {
+
+// By the command's last word.
+inline const std::map<std::string, std::string> kHelpExamples{
+    {"larkspur", R"(
+  larkspur node --data hub --network test --listen 127.0.0.1:7400 &
+  larkspur node --data home --network test --seed-node 127.0.0.1:7400 &
+  larkspur wallet new
+  larkspur wallet pay KEY 25 --data home --wait
+  larkspur wallet watch --all --data hub
+  larkspur peers --data hub
+
+Exit status: 0 done, 1 failed, 2 bad usage.)"},
+    {"node", R"(
+  larkspur node --data home --seed-node 192.0.2.1:7400
+  larkspur node --data hub --listen 0.0.0.0:7400 --seed-node 192.0.2.1:7400 --log-format json
+  larkspur node --data home --connect 192.0.2.1:7400 --connect [2001:db8::1]:7400
+  larkspur node --config /etc/larkspur/node.toml --check
+
+Port 0 takes any free port; DIR/api.address and DIR/listen.address say which.)"},
+    {"wallet", R"(
+  larkspur wallet new
+  larkspur wallet pay KEY 25 --wait
+  larkspur wallet status ID
+  larkspur wallet watch)"},
+    {"new", R"(
+  larkspur wallet new
+  larkspur wallet new --wallet shop.wallet --json)"},
+    {"pay", R"(
+  larkspur wallet pay KEY 25 --memo 'two coffees' --wait
+  larkspur wallet pay --to KEY --amount 25 --data home --json)"},
+    {"status", R"(
+  larkspur wallet status
+  larkspur wallet status ID --data home --json)"},
+    {"watch", R"(
+  larkspur wallet watch --wallet shop.wallet
+  larkspur wallet watch --payee KEY --after 1200 --json
+  larkspur wallet watch --all --count 10)"},
+    {"peers", R"(
+  larkspur peers
+  larkspur peers --api 192.0.2.1:7401 --token-file api.token --json)"},
+};
+
+}  // namespace larkspur

@@ -1,0 +1,27 @@
+// The node's log, on standard error: lines for people, or one JSON object a line for programs.
+//
+// An object has `time` (UTC), `level` and `message`, and an event adds its own fields. No line names a
+// transaction. Under systemd each line starts with its priority, which the journal takes off again.
+#pragma once
+
+#include <spdlog/common.h>
+
+#include <boost/json/object.hpp>
+
+namespace larkspur {
+
+struct LogOptions {
+  bool json = false;
+  spdlog::level::level_enum level = spdlog::level::info;
+
+  bool operator==(const LogOptions&) const = default;
+};
+
+// Sets up spdlog's default logger. $SPDLOG_LEVEL overrides the level.
+void start_logging(const LogOptions& options);
+
+// `event` is a name that programs may rely on, as they may on `fields`. The message says the same to people.
+void log_event(spdlog::level::level_enum level, std::string_view event, boost::json::object fields,
+               std::string_view message);
+
+}  // namespace larkspur
