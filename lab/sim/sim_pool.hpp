@@ -48,7 +48,10 @@ class SimPool final : public Pool {
   std::optional<PoolMatch> find(ShortId id) const override;
   std::vector<Position> find_all(ShortId id) const override;
   std::optional<RawTx> body(Position position) const override;
-  bool has_conflict(const Transaction& /*transaction*/) const override { return false; }
+  std::vector<Position> conflicts(const RawTx& /*raw*/) const override { return {}; }
+  void settle(Position /*position*/, Fate /*fate*/) override {
+    throw std::logic_error("no chain is simulated");
+  }
   void append(const Transaction& transaction, bool backlog) override;
   void expire(Minute minute) override;
   Minute expired_through() const override { return expired_through_; }

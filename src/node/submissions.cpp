@@ -30,6 +30,11 @@ Explanation explain(Invalid why) {
   return {};
 }
 
+Explanation explain(Unpaid why) {
+  if (why == Unpaid::kUnfunded) return {422, "The payer can't cover this and its other unsettled payments."};
+  return {402, "The fee for each byte is below this node's least."};
+}
+
 Explanation explain(Busy why) {
   switch (why) {
     case Busy::kConflict:

@@ -9,13 +9,14 @@
 #include "relay/offer_draft.hpp"
 #include "relay/pool_summary.hpp"
 #include "relay/scan_budget.hpp"
+#include "relay/settlement.hpp"
 
 namespace larkspur {
 
 class CatchUpServer {
  public:
-  CatchUpServer(Context context, const PoolSummary& summary)
-      : context_(context), summary_(summary), budget_(context.settings) {}
+  CatchUpServer(Context context, const PoolSummary& summary, const Settlement& settlement)
+      : context_(context), summary_(summary), settlement_(settlement), budget_(context.settings) {}
 
   void reset(PeerId peer);
   void survey(Time now, PeerId peer);
@@ -42,6 +43,7 @@ class CatchUpServer {
 
   Context context_;
   const PoolSummary& summary_;
+  const Settlement& settlement_;
   ScanBudget budget_;
   PerPeer<Client> clients_;
   std::vector<PeerId> queue_;  // a peer is in it once at most, and keeps its place if it starts again

@@ -104,8 +104,7 @@ void Feed::clarify(Time now, PeerId peer, const wire::Clarify& clarify) {
 
 void Feed::launch(Time now, Position position, Upload upload) {
   std::vector<PeerId> peers = context_.links.outbound();
-  PoolEntry entry;
-  context_.pool.read(position, {&entry, 1});
+  const PoolEntry entry = entry_at(context_.pool, position);
   // A busy sender's stems all end at one node. Past a home upload's means, one peer has to do; should that
   // one fail us, the others' tallies will show it.
   const bool affordable = upload == Upload::kFree && launches_.take(now, kLaunchInterval, kLaunchBurst);

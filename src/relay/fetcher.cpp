@@ -22,8 +22,8 @@ ShortId short_id(const TxId& id) { return id.short_id(); }
 
 }  // namespace
 
-Fetcher::Fetcher(Context context, Feed& feed)
-    : context_(context), feed_(feed), flights_(0, SaltedHasher{context.random.bits()}) {}
+Fetcher::Fetcher(Context context, Feed& feed, Declined& declined)
+    : context_(context), feed_(feed), declined_(declined), flights_(0, SaltedHasher{context.random.bits()}) {}
 
 void Fetcher::disconnected(PeerId peer) {
   boost::unordered::erase_if(flights_, [&](const auto& flight) { return flight.second.peer == peer; });
@@ -47,14 +47,14 @@ void Fetcher::offered(Time now, PeerId peer, wire::Offer&& offer, Time ask_from)
               .ask_from = ask_from};
   if (source.bytes >= kMaxBytes) {
     source.missed = true;
-    if (now - source.answered_at > kGiveUp) context_.links.wasted(now, peer, footprint(batch));
+    if (now - source.answered_at > kGiveUp && !declined_.resting(now, peer))
+      context_.links.wasted(now, peer, footprint(batch));
     return;
   }
   bool throttled = false;
   const bool done = pursue(now, peer, batch, throttled);
-  const std::size_t held = shorts + fulls - batch.short_ids.missing - batch.ids.missing;
-  if (!batch.backlog && !source.allowance.spend(now, context_.pool, held))
-    context_.links.wasted(now, peer, held * sizeof(ShortId));
+  if (!batch.backlog && !source.allowance.spend(now, context_.pool, batch.held))
+    context_.links.wasted(now, peer, batch.held * sizeof(ShortId));
   if (done) return;
   if (throttled) source.throttled_since = std::min(source.throttled_since, now);
   source.bytes += footprint(batch);
@@ -64,29 +64,43 @@ void Fetcher::offered(Time now, PeerId peer, wire::Offer&& offer, Time ask_from)
   sweep_at_ = std::min(sweep_at_, now + kSweepInterval);
 }
 
+bool Fetcher::dealt_with(Time now, PeerId peer, Batch& batch, ShortId id) {
+  std::optional<Fingerprint> full;
+  if (const auto found = context_.pool.find(id)) {
+    full = found->id;
+    ++batch.held;
+    if (!batch.backlog) feed_.holds(peer, found->position);
+  } else if (!declined_.empty()) {
+    full = declined_.covers(now, peer, id);
+  }
+  if (full) batch.residue ^= static_cast<std::uint32_t>(salted_hash(*full, context_.links[peer].their_salt));
+  return full.has_value();
+}
+
+bool Fetcher::dealt_with(Time now, PeerId peer, Batch& batch, const TxId& id) {
+  const auto found = context_.pool.find(id);
+  if (!found) return declined_.covers(now, peer, id);
+  ++batch.held;
+  feed_.holds(peer, *found);
+  return true;
+}
+
 template <typename Id>
-void Fetcher::cross_off(PeerId peer, Batch& batch, Wanted<Id>& wanted) {
+void Fetcher::cross_off(Time now, PeerId peer, Batch& batch, Wanted<Id>& wanted) {
   for (std::uint32_t index = wanted.missing; index-- > 0;) {
-    const auto found = context_.pool.find(wanted.ids[index]);
-    if (!found) continue;
-    if constexpr (std::is_same_v<Id, ShortId>) {
-      batch.residue ^= static_cast<std::uint32_t>(salted_hash(found->id, context_.links[peer].their_salt));
-      if (!batch.backlog) feed_.holds(peer, found->position);
-    } else {
-      feed_.holds(peer, *found);
-    }
+    if (!dealt_with(now, peer, batch, wanted.ids[index])) continue;
     std::uint32_t place = index;
     if (index < wanted.unasked) std::swap(wanted.ids[index], wanted.ids[place = --wanted.unasked]);
     std::swap(wanted.ids[place], wanted.ids[--wanted.missing]);
   }
 }
 
-void Fetcher::cross_off(PeerId peer) {
+void Fetcher::cross_off(Time now, PeerId peer) {
   Source& source = sources_[peer];
   if (source.throttled_since != kNever) return;  // too many to look through at every turn
   for (Batch& batch : source.batches) {
-    cross_off(peer, batch, batch.short_ids);
-    cross_off(peer, batch, batch.ids);
+    cross_off(now, peer, batch, batch.short_ids);
+    cross_off(now, peer, batch, batch.ids);
   }
 }
 
@@ -114,8 +128,8 @@ bool Fetcher::ask(Time now, PeerId peer, Batch& batch, Wanted<Id>& wanted, std::
 
 bool Fetcher::pursue(Time now, PeerId peer, Batch& batch, bool& throttled) {
   Source& source = sources_[peer];
-  cross_off(peer, batch, batch.short_ids);
-  cross_off(peer, batch, batch.ids);
+  cross_off(now, peer, batch, batch.short_ids);
+  cross_off(now, peer, batch, batch.ids);
   if (batch.short_ids.missing + batch.ids.missing == 0) {
     if (batch.residue == 0) return true;
     // We took it to hold an entry that it may well lack, and so have not offered it that one.
@@ -128,7 +142,7 @@ bool Fetcher::pursue(Time now, PeerId peer, Batch& batch, bool& throttled) {
     source.missed = true;
     return true;
   }
-  if (now < batch.ask_from) return false;
+  if (now < batch.ask_from || (!declined_.empty() && declined_.resting(now, peer))) return false;
 
   wire::Request request{.backlog = batch.backlog};
   throttled = !ask(now, peer, batch, batch.short_ids, request.short_ids) ||

@@ -1,9 +1,9 @@
 // The receiving side of offers: asks one peer at a time for each missing transaction.
 //
-// An offer is kept, under the peer that made it, until everything in it has reached the pool. So when a
-// request goes unanswered, the next peer that offered the same id is asked without any list of who else
-// has it, and no peer can touch what another offered. Then the offer's checksum must add up; if it doesn't,
-// a short id has collided, and we and the peer tell each other the full ids.
+// An offer is kept, under the peer that made it, until everything in it has reached the pool or been
+// declined. So when a request goes unanswered, the next peer that offered the same id is asked without any
+// list of who else has it, and no peer can touch what another offered. Then the offer's checksum must add up;
+// if it doesn't, a short id has collided, and we and the peer tell each other the full ids.
 //
 // Each peer has a window of requests that follows how fast it answers, so a slow link is not buried, and
 // a peer that lets requests lapse waits behind the others for a while. A peer can make us keep 256 KiB of
@@ -12,13 +12,14 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "relay/declined.hpp"
 #include "relay/feed.hpp"
 
 namespace larkspur {
 
 class Fetcher {
  public:
-  Fetcher(Context context, Feed& feed);
+  Fetcher(Context context, Feed& feed, Declined& declined);
 
   void connected(PeerId peer) { sources_.reset(peer); }
   void disconnected(PeerId peer);
@@ -34,7 +35,7 @@ class Fetcher {
   // After a message of bodies: uses the room that it made in the peer's window.
   void refill(Time now, PeerId peer);
   // Crosses off what has reached the pool, so that it isn't offered back.
-  void cross_off(PeerId peer);
+  void cross_off(Time now, PeerId peer);
   // While the pool is full nothing is asked for, and offers are dropped.
   void set_paused(bool paused) { paused_ = paused; }
   bool paused() const { return paused_; }
@@ -63,6 +64,7 @@ class Fetcher {
     Wanted<ShortId> short_ids;
     Wanted<TxId> ids;
     std::uint32_t residue = 0;  // the checksum, less what has reached the pool
+    std::uint32_t held = 0;     // how many have
     bool backlog = false;
     Time ask_from{};
     Time asked_at{};
@@ -93,8 +95,11 @@ class Fetcher {
     return context_.settings.request_timeout + context_.links.extra_round_trip();
   }
   static std::size_t footprint(const Batch& batch);
+  // Whether the pool has it or has declined it.
+  bool dealt_with(Time now, PeerId peer, Batch& batch, ShortId id);
+  bool dealt_with(Time now, PeerId peer, Batch& batch, const TxId& id);
   template <typename Id>
-  void cross_off(PeerId peer, Batch& batch, Wanted<Id>& wanted);
+  void cross_off(Time now, PeerId peer, Batch& batch, Wanted<Id>& wanted);
   template <typename Id>
   bool ask(Time now, PeerId peer, Batch& batch, Wanted<Id>& wanted, std::vector<Id>& request);
   // True once the batch needs no more attention.
@@ -104,6 +109,7 @@ class Fetcher {
 
   Context context_;
   Feed& feed_;
+  Declined& declined_;
   Time sweep_at_ = kNever;
   bool paused_ = false;
   PerPeer<Source> sources_;

@@ -12,20 +12,26 @@ constexpr Duration kUnsubscribedPatience = 4s;
 // How many excuses for a needless push a peer can save up: five seconds of the network's peak.
 constexpr Position kMostExcuses = 16'384;
 
+// Of the bodies that are declined anyway, one in so many is checked, which finds out a peer that forges them.
+constexpr std::size_t kSpotChecks = 16;
+
 }  // namespace
 
-Fluff::Fluff(Time now, Context context, SignatureChecker& signatures)
+Fluff::Fluff(Time now, Context context, SignatureChecker& signatures, const Ledger& ledger)
     : context_(context),
       signatures_(signatures),
       summary_(context.pool),
+      settlement_(context, ledger, summary_),
+      declined_(context, settlement_),
+      lone_spends_(context.random.table_salt()),
       feed_(context),
-      fetcher_(context, feed_),
+      fetcher_(context, feed_, declined_),
       subscriptions_(context),
       nudges_(context),
       tally_checker_(context, nudges_),
       tally_sender_(now, context),
       catch_up_(context, summary_, fetcher_, nudges_),
-      catch_up_server_(context, summary_) {}
+      catch_up_server_(context, summary_, settlement_) {}
 
 ExpiryRange Fluff::acceptable(Minute now) const {
   ExpiryRange range = ExpiryRange::from_peer(now);
@@ -41,6 +47,19 @@ std::optional<Transaction> Fluff::check(Now now, PeerId peer, RawTx raw) {
   return std::nullopt;
 }
 
+// What is not even the size of a transaction is left for `check` to condemn.
+Verdict Fluff::verdict(const RawTx& raw) const {
+  if (raw.size() < layout::kMinSize || raw.size() > layout::kMaxSize) return Verdict::kTake;
+  return settlement_.verdict(raw);
+}
+
+std::optional<Transaction> Fluff::check_stem(Now now, PeerId peer, RawTx raw) {
+  const Verdict found = verdict(raw);
+  if (found == Verdict::kTake) return check(now, peer, std::move(raw));
+  declined_.charge(now.time, peer, raw, found);
+  return std::nullopt;
+}
+
 bool Fluff::has_room() const {
   return context_.pool.bytes() + layout::kMaxSize <= context_.settings.pool_bytes;
 }
@@ -50,6 +69,7 @@ Position Fluff::append(Time now, const Transaction& transaction, bool backlog) {
   tally_checker_.appending(now);
   context_.pool.append(transaction, backlog);
   summary_.added(position, transaction.id().fingerprint(), transaction.expiry());
+  settlement_.appended(position, transaction);
   feed_.appended(now);
   fresh_deliveries_ += backlog ? 0 : 1;
   return position;
@@ -58,12 +78,27 @@ Position Fluff::append(Time now, const Transaction& transaction, bool backlog) {
 void Fluff::launch(Time now, const Transaction& transaction, Upload upload) {
   const Pool& pool = context_.pool;
   if (!has_room() || transaction.expiry() <= pool.expired_through() || pool.find(transaction.id())) return;
-  feed_.launch(now, append(now, transaction, false), upload);
+  if (verdict(transaction.raw()) == Verdict::kTake)
+    feed_.launch(now, append(now, transaction, false), upload);
 }
 
-void Fluff::expire(Minute minute) {
+void Fluff::expire(Time now, Minute minute) {
+  minute_ = minute;
   context_.pool.expire(minute);
   summary_.expire(minute);
+  settlement_.expired();
+  reconsider(now);
+}
+
+void Fluff::settle(Time now, const Block& block) {
+  settlement_.apply(block);
+  reconsider(now);
+}
+
+void Fluff::reconsider(Time now) {
+  const Minute expired = std::max(minute_, context_.pool.expired_through());
+  for (auto& [peer, offer] : declined_.reconsider(now, expired))
+    fetcher_.offered(now, peer, std::move(offer), now);
 }
 
 void Fluff::catch_up_with_everyone(Time now) {
@@ -74,6 +109,7 @@ void Fluff::connected(Time now, PeerId peer) {
   context_.links[peer].repeats_excused = context_.pool.end();
   feed_.connected(now, peer);
   fetcher_.connected(peer);
+  declined_.connected(peer);
   subscriptions_.connected(peer);
   tally_checker_.connected(peer);
   tally_sender_.connected(peer);
@@ -85,6 +121,7 @@ void Fluff::connected(Time now, PeerId peer) {
 void Fluff::disconnected(Time now, PeerId peer) {
   feed_.disconnected(peer);
   fetcher_.disconnected(peer);
+  declined_.disconnected(peer);
   catch_up_server_.reset(peer);
   subscriptions_.revise(now);
 }
@@ -118,6 +155,27 @@ bool Fluff::excuse_repeat(PeerId peer) {
   return true;
 }
 
+bool Fluff::take_with_rival(Now now, PeerId peer, const RawTx& raw) {
+  if (settlement_.known_cheat(Terms::of(raw).payer)) return false;
+  const auto kept = lone_spends_.exchange(raw);
+  if (!kept || context_.pool.find(kept->id())) return false;
+  const auto second = check(now, peer, raw);
+  if (!second || verdict(*kept) < Verdict::kOverdrawn) return false;
+  const auto first =
+      Transaction::check(*kept, context_.settings.network, acceptable(now.minute), signatures_);
+  if (!first) return false;
+  append(now.time, *first, false);
+  if (has_room()) append(now.time, *second, false);
+  return true;
+}
+
+void Fluff::decline(Now now, PeerId peer, const RawTx& raw, Verdict verdict) {
+  if (verdict >= Verdict::kOverdrawn && take_with_rival(now, peer, raw)) return;
+  declined_.add(now.time, peer, raw, verdict);
+  if (declined_.resting(now.time, peer)) subscriptions_.pushed_spam(peer);
+  if (context_.random.below(kSpotChecks) == 0) check(now, peer, raw);
+}
+
 void Fluff::take_bodies(Now now, PeerId peer, wire::Bodies&& bodies) {
   const Time time = now.time;
   const bool by_slices = subscriptions_.by_slices();
@@ -142,7 +200,9 @@ void Fluff::take_bodies(Now now, PeerId peer, wire::Bodies&& bodies) {
       catch_up_.want(time, peer);
       continue;
     }
-    const auto transaction = check(now, peer, std::move(raw));
+    const Verdict found = verdict(raw);
+    if (found > Verdict::kConfirmed) decline(now, peer, raw, found);
+    const auto transaction = found > Verdict::kConfirmed ? std::nullopt : check(now, peer, std::move(raw));
     if (!transaction) {
       if (context_.links.any_condemned()) return;
       continue;
@@ -186,7 +246,7 @@ void Fluff::receive(Now now, PeerId peer, wire::Message&& message) {
 }
 
 std::optional<wire::Message> Fluff::poll_fresh(Time now, PeerId peer) {
-  if (feed_.has_news(peer)) fetcher_.cross_off(peer);
+  if (feed_.has_news(peer)) fetcher_.cross_off(now, peer);
   return feed_.poll_fresh(now, peer);
 }
 
@@ -218,6 +278,7 @@ void Fluff::prefetch(PeerId peer) const {
 void Fluff::review(Time now) {
   fetcher_.set_paused(!has_room());
   subscriptions_.review(now);
+  for (const PeerId peer : declined_.poll_missed(now)) catch_up_.want(now, peer);
   catch_up_.review(now);
   const bool behind = fetcher_.behind(now);
   tally_checker_.set_behind(behind && !fetcher_.paused());

@@ -6,6 +6,7 @@
 
 #include "relay/catch_up.hpp"
 #include "relay/catch_up_server.hpp"
+#include "relay/lone_spends.hpp"
 #include "relay/subscriptions.hpp"
 #include "relay/tally_checker.hpp"
 #include "relay/tally_sender.hpp"
@@ -14,15 +15,16 @@ namespace larkspur {
 
 class Fluff {
  public:
-  Fluff(Time now, Context context, SignatureChecker& signatures);
+  Fluff(Time now, Context context, SignatureChecker& signatures, const Ledger& ledger);
 
-  // Checks a peer's transaction. Condemns the peer if it is invalid by anybody's clock.
-  std::optional<Transaction> check(Now now, PeerId peer, RawTx raw);
+  // A peer's stem, if the pool would take it. Condemns the peer if it is invalid by anybody's clock.
+  std::optional<Transaction> check_stem(Now now, PeerId peer, RawTx raw);
   // Whether the pool can take a transaction of any size.
   bool has_room() const;
-  // Starts the fluff of a transaction here, unless the pool has it already.
+  // Starts the fluff of a transaction here, unless the pool has it already or would not take it.
   void launch(Time now, const Transaction& transaction, Upload upload);
-  void expire(Minute minute);
+  void expire(Time now, Minute minute);
+  void settle(Time now, const Block& block);
   void catch_up_with_everyone(Time now);
 
   void connected(Time now, PeerId peer);
@@ -39,6 +41,8 @@ class Fluff {
 
   // How many transactions the pool has taken in this run, large backlogs aside.
   std::uint64_t fresh_deliveries() const { return fresh_deliveries_; }
+  const Settlement& settlement() const { return settlement_; }
+  std::size_t declined() const { return declined_.count(); }
   bool behind(Time now) const { return fetcher_.behind(now); }
   bool caught_up(Time now) const { return catch_up_.caught_up(now); }
   bool catching_up(PeerId peer) const { return catch_up_.running(peer); }
@@ -46,6 +50,8 @@ class Fluff {
 
  private:
   ExpiryRange acceptable(Minute now) const;
+  Verdict verdict(const RawTx& raw) const;
+  std::optional<Transaction> check(Now now, PeerId peer, RawTx raw);
   Position append(Time now, const Transaction& transaction, bool backlog);
   // How long an offer is left to other peers before we ask.
   Duration patience(Time now, PeerId peer, const wire::Offer& offer);
@@ -53,12 +59,20 @@ class Fluff {
   // A node that starts a fluff pushes it to outbound peers, and can't know that another got there first. So
   // an inbound peer may send one needless body for each that the pool takes.
   bool excuse_repeat(PeerId peer);
+  // Whether it got in after all, as half of a double spend.
+  bool take_with_rival(Now now, PeerId peer, const RawTx& raw);
+  void decline(Now now, PeerId peer, const RawTx& raw, Verdict verdict);
+  void reconsider(Time now);
   void take_bodies(Now now, PeerId peer, wire::Bodies&& bodies);
 
   Context context_;
   SignatureChecker& signatures_;
   std::uint64_t fresh_deliveries_ = 0;
+  Minute minute_ = 0;  // as `expire` was last told
   PoolSummary summary_;
+  Settlement settlement_;
+  Declined declined_;
+  LoneSpends lone_spends_;
   Feed feed_;
   Fetcher fetcher_;
   Subscriptions subscriptions_;

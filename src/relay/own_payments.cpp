@@ -8,16 +8,21 @@ constexpr Duration kSettling = 1s;
 constexpr Duration kLookAgain = 250ms;
 // Out along the stem, across the public nodes, and back.
 constexpr int kRoundTripsToReturn = 3;
+constexpr Duration kAwaitBlock = 1s;
+constexpr std::size_t kCrowd = 64 << 10;
 
 }  // namespace
 
-OwnPayments::OwnPayments(Context context, StemRoutes& routes, StemQueues& queues, Fifo<Action>& actions)
+OwnPayments::OwnPayments(Context context, const Settlement& settlement, StemRoutes& routes,
+                         StemQueues& queues, Fifo<Action>& actions)
     : context_(context),
+      settlement_(settlement),
       routes_(routes),
       queues_(queues),
       actions_(actions),
       payments_(0, SaltedHasher{context.random.bits()}),
       to_come_(0, payments_.hash_function()),
+      commitments_(context.random.table_salt()),
       pool_synced_(context.pool.end()) {}
 
 OwnPayments::Stage OwnPayments::stage(const TxId& id) const {
@@ -27,25 +32,45 @@ OwnPayments::Stage OwnPayments::stage(const TxId& id) const {
 
 void OwnPayments::expect_in_pool(const Transaction& transaction) {
   if (to_come_.empty()) scanned_ = context_.pool.end();
-  if (to_come_.emplace(transaction.id().fingerprint(), transaction.size()).second) {
-    bytes_to_come_ += transaction.size();
-  }
+  const Fingerprint id = transaction.id().fingerprint();
+  const Terms terms = Terms::of(transaction.raw());
+  if (!to_come_.emplace(id, terms).second) return;
+  bytes_to_come_ += terms.size;
+  commitments_.add(terms, id.low);
+  if (commitments_.exposure(terms.payer).bytes > commitments_.exposure(heaviest_).bytes)
+    heaviest_ = terms.payer;
 }
 
 void OwnPayments::stop_expecting(Fingerprint id) {
   const auto found = to_come_.find(id);
   if (found == to_come_.end()) return;
-  bytes_to_come_ -= found->second;
+  const Terms& terms = found->second;
+  bytes_to_come_ -= terms.size;
+  commitments_.remove(terms.payer, terms.nonce, id.low);
   to_come_.erase(found);
 }
 
-std::size_t OwnPayments::bytes_to_come() {
-  if (to_come_.empty()) return 0;
+void OwnPayments::note_arrivals() {
+  if (to_come_.empty()) return;
   scanned_ = scan(context_.pool, scanned_, context_.pool.end(), [&](Position, const PoolEntry& entry) {
     stop_expecting(entry.id);
     return true;
   });
+}
+
+std::size_t OwnPayments::bytes_to_come() {
+  note_arrivals();
   return bytes_to_come_;
+}
+
+const Commitments& OwnPayments::to_come() {
+  note_arrivals();
+  return commitments_;
+}
+
+bool OwnPayments::crowded_by_another(const PublicKey& payer) {
+  const std::size_t heaviest = to_come().exposure(heaviest_).bytes;
+  return payer != heaviest_ && heaviest >= kCrowd && 2 * heaviest > bytes_to_come_;
 }
 
 void OwnPayments::save(const Transaction& transaction) {
@@ -129,6 +154,10 @@ std::optional<Transaction> OwnPayments::poll_fluff(Time now, Minute expired_thro
       finish(payment);
     } else if (position) {
       timers_.set(now + kLookAgain, *id);
+    } else if (const Verdict verdict = settlement_.verdict(payment.transaction.raw());
+               verdict != Verdict::kTake) {
+      payment.tried.clear();  // no fault of its first hop
+      is_final(verdict) ? finish(payment) : timers_.set(now + kAwaitBlock, *id);
     } else if (advance(now, payment)) {
       return payment.transaction;
     }

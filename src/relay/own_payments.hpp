@@ -5,13 +5,16 @@
 // never fluffed for want of peers, after a restart, or because the node is a diffuser.
 //
 // Reaching the pool ends all this, whoever showed it, and that is safe against hostile echoes: the pool is
-// durable, and whatever is in it is offered to every peer that turns out to lack it.
+// durable, and whatever is in it is offered to every peer that turns out to lack it. So does the chain's
+// settling its nonce, or two other spends of it reaching the pool. If the payer has meanwhile run into its
+// limits elsewhere, the payment waits for the block that makes room.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "relay/actions.hpp"
 #include "relay/salted_hash.hpp"
+#include "relay/settlement.hpp"
 #include "relay/stem_queues.hpp"
 #include "relay/stem_routes.hpp"
 #include "relay/timers.hpp"
@@ -22,12 +25,16 @@ class OwnPayments {
  public:
   enum class Stage : std::uint8_t { kUnknown, kSaving, kDurable };
 
-  OwnPayments(Context context, StemRoutes& routes, StemQueues& queues, Fifo<Action>& actions);
+  OwnPayments(Context context, const Settlement& settlement, StemRoutes& routes, StemQueues& queues,
+              Fifo<Action>& actions);
 
   Stage stage(const TxId& id) const;
   std::size_t count() const { return payments_.size(); }
   // The size of those that are not in the pool yet.
   std::size_t bytes_to_come();
+  const Commitments& to_come();
+  // Whether one other payer has sent most of those, and so is the cause if the upload can't keep up.
+  bool crowded_by_another(const PublicKey& payer);
 
   void save(const Transaction& transaction);
   void restore(Time now, const Transaction& transaction);
@@ -51,6 +58,7 @@ class OwnPayments {
   };
 
   void expect_in_pool(const Transaction& transaction);
+  void note_arrivals();
   void stop_expecting(Fingerprint id);
   bool heard_since(Time time) const;
   std::optional<PeerId> untried_hop(const Payment& payment);
@@ -59,13 +67,16 @@ class OwnPayments {
   void finish(Payment& payment);
 
   Context context_;
+  const Settlement& settlement_;
   StemRoutes& routes_;
   StemQueues& queues_;
   Fifo<Action>& actions_;
   Timers<TxId> timers_;  // one for each durable payment
   boost::unordered_flat_map<TxId, Payment, SaltedHasher> payments_;
-  boost::unordered_flat_map<Fingerprint, std::size_t, SaltedHasher> to_come_;  // their sizes
-  Position scanned_ = 0;  // the pool before this holds none of `to_come_`
+  boost::unordered_flat_map<Fingerprint, Terms, SaltedHasher> to_come_;
+  Commitments commitments_;  // of the same
+  PublicKey heaviest_{};     // the payer with the most bytes in them, when it last added any
+  Position scanned_ = 0;     // the pool before this holds none of `to_come_`
   std::size_t bytes_to_come_ = 0;
   Position pool_synced_;
   Time settled_at_ = kNever;  // from when the present peers may be used

@@ -13,7 +13,7 @@ constexpr std::size_t kEntriesPerDigest = 16;
 
 PoolSummary::PoolSummary(const Pool& pool) : pool_(pool) {
   scan(pool, pool.begin(), pool.end(), [&](Position position, const PoolEntry& entry) {
-    added(position, entry.id, entry.expiry);
+    if (entry.fate == Fate::kOpen) added(position, entry.id, entry.expiry);
     return true;
   });
 }
@@ -22,6 +22,12 @@ void PoolSummary::added(Position position, Fingerprint id, Minute expiry) {
   Totals& totals = minutes_[expiry];
   if (totals.count++ == 0) totals.first = position;
   totals.sum += id.high;
+}
+
+void PoolSummary::removed(const PoolEntry& entry) {
+  Totals& totals = minutes_[entry.expiry];
+  totals.sum -= entry.id.high;
+  if (--totals.count == 0) minutes_.erase(entry.expiry);
 }
 
 void PoolSummary::expire(Minute minute) { minutes_.erase(minutes_.begin(), minutes_.upper_bound(minute)); }
@@ -56,6 +62,7 @@ wire::Digests PoolSummary::digests(const wire::Summary& theirs, ExpiryRange acce
 }
 
 std::uint32_t* PoolSummary::bucket(wire::Digests& digests, const PoolEntry& entry) {
+  if (entry.fate != Fate::kOpen) return nullptr;
   const auto row = std::ranges::lower_bound(digests.rows, entry.expiry, {}, &wire::Digests::Row::expiry);
   if (row == digests.rows.end() || row->expiry != entry.expiry || row->buckets.empty()) return nullptr;
   return &row->buckets[bucket_of(entry.id, row->buckets.size())];

@@ -1,4 +1,5 @@
-// The pool summed up by expiry minute, and in more detail on demand: what two nodes compare to catch up.
+// The pool's open entries summed up by expiry minute, and in more detail on demand: what two nodes compare to
+// catch up.
 //
 // Expiry is part of the transaction, so all nodes group alike, and what was missed in one stretch of time
 // mostly falls in a few minutes.
@@ -17,6 +18,7 @@ class PoolSummary {
   explicit PoolSummary(const Pool& pool);
 
   void added(Position position, Fingerprint id, Minute expiry);
+  void removed(const PoolEntry& entry);
   void expire(Minute minute);
   void prefetch() const {
     if (!minutes_.empty()) prefetch_one(*minutes_.rbegin());
@@ -30,7 +32,7 @@ class PoolSummary {
   // No entry of these digests' minutes lies before this.
   Position first_position(const wire::Digests& digests) const;
 
-  // The bucket that an entry falls in, or null if its minute has no row.
+  // The bucket that an entry falls in, or null if it is settled or its minute has no row.
   static std::uint32_t* bucket(wire::Digests& digests, const PoolEntry& entry);
 
  private:

@@ -32,6 +32,9 @@ class Random {
   // A stream of its own for each subject and setting, which takes nothing from this one.
   Random about(Fingerprint subject, std::uint64_t setting) const;
 
+  // A secret for a hash table, which takes nothing from this stream either.
+  std::uint64_t table_salt() const { return about({}, 0).bits(); }
+
   std::uint64_t bits();
   // Uniform in [0, 1).
   double share();

@@ -2,6 +2,7 @@
 
 #include "relay/embargo.hpp"
 #include "relay/expiry_clock.hpp"
+#include "relay/fees.hpp"
 #include "relay/fluff.hpp"
 #include "relay/overload.hpp"
 #include "relay/own_payments.hpp"
@@ -14,9 +15,8 @@ constexpr Duration kReviewInterval = 200ms;
 constexpr std::size_t kMaxOwnPayments = 65'536;
 
 constexpr int kHomeStemsAtOnce = 200;
-// Wallets are refused while at least this much is left, or nearly half of a small pool. Not quite half, since
-// nobody outside can tell to the millisecond when a pool crossed it.
-constexpr std::size_t kHeadroom = std::size_t{128} << 20;
+// A conflict with a stem may not be refused as one, but a payer needs no more than this of them.
+constexpr std::size_t kMostOwnSpends = 8;
 
 // Counted as waste for a message that names no transaction: 800 of them a second are too many.
 constexpr std::size_t kChatterBytes = 20;
@@ -37,24 +37,27 @@ bool is_chatter(const wire::Message& message, Direction from) {
 
 std::string_view code(const Refusal& refusal) {
   if (const auto* invalid = std::get_if<Invalid>(&refusal)) return code(*invalid);
+  if (const auto* unpaid = std::get_if<Unpaid>(&refusal))
+    return *unpaid == Unpaid::kUnfunded ? "unfunded" : "fee-too-low";
   constexpr std::array<std::string_view, 4> kCodes{"conflict", "pool-full", "queue-full", "disk-failed"};
   return kCodes.at(static_cast<std::size_t>(std::get<Busy>(refusal)));
 }
 
 struct Relay::Parts {
   Parts(Now now, const Settings& given, Pool& given_pool, SignatureChecker& checker, const RandomSeed& seed,
-        std::vector<AddressKey> first_hops)
+        std::vector<AddressKey> first_hops, const Ledger& given_ledger)
       : settings(given),
         pool(given_pool),
+        ledger(given_ledger),
         signatures(checker),
         random(seed),
         stem_random(random.fork()),
         links(settings),
-        fluff(now.time, context(), checker),
+        fluff(now.time, context(), checker, ledger),
         embargo(stem_context()),
         routes(now.time, stem_context(), std::move(first_hops)),
         stem_queues(stem_context()),
-        own(stem_context(), routes, stem_queues, actions),
+        own(stem_context(), fluff.settlement(), routes, stem_queues, actions),
         overload(now.time, settings),
         expiry(now),
         last_minute(now.minute),
@@ -63,7 +66,8 @@ struct Relay::Parts {
   Context context() { return {settings, pool, random, links}; }
   Context stem_context() { return {settings, pool, stem_random, links}; }
   Minute expired_through() const { return std::max(expiry.minute(), pool.expired_through()); }
-  std::optional<Busy> admit(Time now, const Transaction& transaction);
+  std::optional<Refusal> ledger_refuses(const Transaction& transaction);
+  std::optional<Refusal> admit(Time now, const Transaction& transaction);
   void take_stem(Now now, PeerId peer, wire::Stem&& stem);
   void launch(Time now, const Transaction& transaction) {
     fluff.launch(now, transaction, stem_queues.upload(now));
@@ -74,6 +78,7 @@ struct Relay::Parts {
 
   Settings settings;
   Pool& pool;
+  const Ledger& ledger;
   SignatureChecker& signatures;
   Random random;
   Random stem_random;  // so that holding a stem shifts no timer or salt of the fluff
@@ -94,14 +99,29 @@ struct Relay::Parts {
   std::map<Position, TxId> awaiting_pool_sync;  // submitted here, but the pool had them first
 };
 
-std::optional<Busy> Relay::Parts::admit(Time now, const Transaction& transaction) {
+std::optional<Refusal> Relay::Parts::ledger_refuses(const Transaction& transaction) {
+  const Commitments& on_the_way = own.to_come();
+  const std::size_t spends = on_the_way.spends(transaction.payer()).count(transaction.nonce());
+  Exposure besides = on_the_way.exposure(transaction.payer());
+  if (spends > 0) besides.cost = 0;  // the chain will take only one of them
+  const Verdict verdict = fluff.settlement().verdict(transaction.raw(), besides);
+  if (verdict == Verdict::kFeeTooLow) return Unpaid::kFeeTooLow;
+  if (verdict == Verdict::kSpent || !pool.conflicts(transaction.raw()).empty()) return Busy::kConflict;
+  if (verdict == Verdict::kUnfunded || verdict == Verdict::kOverdrawn) return Unpaid::kUnfunded;
+  if (verdict == Verdict::kOverCap || spends >= kMostOwnSpends) return Busy::kQueueFull;
+  return std::nullopt;
+}
+
+std::optional<Refusal> Relay::Parts::admit(Time now, const Transaction& transaction) {
   if (disk_failed) return Busy::kDiskFailed;
-  if (pool.has_conflict(transaction)) return Busy::kConflict;
-  const std::size_t headroom = std::min(kHeadroom, settings.pool_bytes * 15 / 32);
-  if (pool.bytes() >= settings.pool_bytes - headroom) return Busy::kPoolFull;
-  if (pool.bytes() + own.bytes_to_come() >= settings.pool_bytes - headroom / 2) return Busy::kQueueFull;
-  if (own.count() >= kMaxOwnPayments || stem_queues.congested(now) || !overload.admit(now))
-    return Busy::kQueueFull;
+  if (const auto refusal = ledger_refuses(transaction)) return refusal;
+  const std::size_t kept_free = headroom(settings);
+  if (pool.bytes() >= settings.pool_bytes - kept_free) return Busy::kPoolFull;
+  if (!pays(transaction.raw(), least_fee(settings, pool.bytes()))) return Unpaid::kFeeTooLow;
+  if (pool.bytes() + own.bytes_to_come() >= settings.pool_bytes - kept_free / 2) return Busy::kQueueFull;
+  if (own.count() >= kMaxOwnPayments) return Busy::kQueueFull;
+  if (own.crowded_by_another(transaction.payer())) return std::nullopt;
+  if (stem_queues.congested(now) || !overload.admit(now)) return Busy::kQueueFull;
   return std::nullopt;
 }
 
@@ -113,7 +133,7 @@ void Relay::Parts::take_stem(Now now, PeerId peer, wire::Stem&& stem) {
       continue;
     // Asked before the signature is checked, or one stem sent over and over would cost a check each time.
     if (!embargo.admits(peer, raw.id())) continue;
-    const auto transaction = fluff.check(now, peer, std::move(raw));
+    const auto transaction = fluff.check_stem(now, peer, std::move(raw));
     if (!transaction) continue;
     if (const auto next = routes.next_hop(peer, transaction->id()); !next) {
       launch(now.time, *transaction);
@@ -142,7 +162,7 @@ void Relay::Parts::drop_condemned(Time now) {
 
 void Relay::Parts::review(Now now) {
   review_at = now.time + kReviewInterval;
-  if (expiry.follow(now)) fluff.expire(expiry.minute());
+  if (expiry.follow(now)) fluff.expire(now.time, expiry.minute());
   // While the clock was wrong, good transactions were turned away.
   if (now.minute < last_minute || now.minute > last_minute + 1) fluff.catch_up_with_everyone(now.time);
   last_minute = now.minute;
@@ -153,10 +173,10 @@ void Relay::Parts::review(Now now) {
 }
 
 Relay::Relay(Now now, const Settings& settings, Pool& pool, SignatureChecker& signatures,
-             const RandomSeed& seed, Recovered recovered)
-    : parts_(
-          std::make_unique<Parts>(now, settings, pool, signatures, seed, std::move(recovered.first_hops))) {
-  parts_->fluff.expire(now.minute);
+             const RandomSeed& seed, Recovered recovered, const Ledger& ledger)
+    : parts_(std::make_unique<Parts>(now, settings, pool, signatures, seed, std::move(recovered.first_hops),
+                                     ledger)) {
+  parts_->fluff.expire(now.time, now.minute);
   for (const Transaction& transaction : recovered.outbox) parts_->own.restore(now.time, transaction);
 }
 
@@ -167,7 +187,8 @@ tl::expected<Accepted, Refusal> Relay::submit(Now now, RawTx raw) {
   // A repeat gets the same answer even if the payment is by now too near its expiry, or the pool is full.
   const OwnPayments::Stage stage = parts.own.stage(raw.id());
   const auto position = parts.pool.find(raw.id());
-  if (stage == OwnPayments::Stage::kDurable || (position && *position < parts.own.pool_synced())) {
+  if (stage == OwnPayments::Stage::kDurable || (position && *position < parts.own.pool_synced()) ||
+      parts.ledger.confirmed(raw.id())) {
     return Accepted::kDurable;
   }
   if (stage == OwnPayments::Stage::kSaving || position) {
@@ -181,7 +202,7 @@ tl::expected<Accepted, Refusal> Relay::submit(Now now, RawTx raw) {
   const auto transaction =
       Transaction::check(std::move(raw), parts.settings.network, range, parts.signatures);
   if (!transaction) return tl::unexpected(transaction.error());
-  if (const auto busy = parts.admit(now.time, *transaction)) return tl::unexpected(*busy);
+  if (const auto refusal = parts.admit(now.time, *transaction)) return tl::unexpected(*refusal);
   parts.own.save(*transaction);
   return Accepted::kAfterSync;
 }
@@ -200,13 +221,20 @@ void Relay::disk_failed() { parts_->disk_failed = true; }
 
 std::optional<Action> Relay::poll_action() { return parts_->actions.pop(); }
 
+void Relay::settle(Now now, const Block& block) {
+  parts_->fluff.settle(now.time, block);
+  parts_->drop_condemned(now.time);
+}
+
+std::uint64_t Relay::min_fee() const { return least_fee(parts_->settings, parts_->pool.bytes()); }
+
 bool Relay::relaying(const TxId& id) const {
   return parts_->own.stage(id) == OwnPayments::Stage::kDurable && !parts_->pool.find(id);
 }
 
 RelayStatus Relay::status(Now now) const {
   const Fluff& fluff = parts_->fluff;
-  RelayStatus status{.behind = fluff.behind(now.time)};
+  RelayStatus status{.behind = fluff.behind(now.time), .declined = fluff.declined()};
   status.ready = !status.behind && fluff.caught_up(now.time);
   for (const PeerId peer : parts_->links.all()) {
     const Link& link = parts_->links[peer];

@@ -6,14 +6,17 @@
 
 #include "relay/actions.hpp"
 #include "relay/endpoint.hpp"
+#include "relay/ledger.hpp"
 #include "relay/pool.hpp"
 #include "relay/settings.hpp"
 
 namespace larkspur {
 
-// Why a valid transaction was not taken from a wallet.
+// Why a valid transaction was not taken from a wallet. A nonce that the chain has spent is a conflict, and
+// a payer at its cap of unsettled bytes finds the queue full.
 enum class Busy : std::uint8_t { kConflict, kPoolFull, kQueueFull, kDiskFailed };
-using Refusal = std::variant<Invalid, Busy>;
+enum class Unpaid : std::uint8_t { kUnfunded, kFeeTooLow };
+using Refusal = std::variant<Invalid, Busy, Unpaid>;
 std::string_view code(const Refusal& refusal);  // as the HTTP API spells it
 
 enum class Accepted : std::uint8_t {
@@ -39,13 +42,14 @@ struct RelayStatus {
   bool ready = false;   // has peers, has caught up, and is not behind
   bool behind = false;  // knows of transactions that it has not managed to fetch for seconds
   std::vector<PeerStatus> peers;
+  std::size_t declined = 0;  // peers' transactions that are known and were not taken: relay/declined.hpp
 };
 
 class Relay final : public Endpoint {
  public:
-  // `pool` and `signatures` must outlive it. `seed` must be secret and fresh at each start.
+  // `pool`, `signatures` and `ledger` must outlive it. `seed` must be secret and fresh at each start.
   Relay(Now now, const Settings& settings, Pool& pool, SignatureChecker& signatures, const RandomSeed& seed,
-        Recovered recovered);
+        Recovered recovered, const Ledger& ledger = Ledger::none());
   ~Relay() override;
 
   tl::expected<Accepted, Refusal> submit(Now now, RawTx raw);
@@ -55,6 +59,10 @@ class Relay final : public Endpoint {
   // From now on wallets are refused, and the shell refuses those that still wait.
   void disk_failed();
   std::optional<Action> poll_action();
+  // The ledger has just taken this block.
+  void settle(Now now, const Block& block);
+  // The least fee, for each byte, that a wallet must pay here now.
+  std::uint64_t min_fee() const;
 
   // Whether this is an acknowledged payment of the node's own that has not reached its pool yet.
   bool relaying(const TxId& id) const;

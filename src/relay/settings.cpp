@@ -145,6 +145,8 @@ std::map<std::string, Key> keys_of(Settings& settings) {
       {"request_timeout", key(settings.request_timeout)},
       {"overload_per_second", parsed(settings.overload_per_second, "payments a second, 5,700 or more",
                                      [](std::string_view text) { return number(text, 5700, 1e9); })},
+      {"payer_cap", parsed(settings.payer_cap, "bytes, 1,024 or more",
+                           [](std::string_view text) { return number(text, 1024, 1e9); })},
       {"keep_alive", key(settings.keep_alive)},
       {"dead_after", key(settings.dead_after)},
   };

@@ -14,6 +14,7 @@ struct Settings {
   // What the node is. The shell sets these; they are not keys of [protocol].
   Network network = Network::kLark;
   bool listens = false;
+  bool chain_ledger = false;  // payers must be funded and pay the chain's least fee
   std::size_t pool_bytes = std::size_t{512} << 20;
   // Pool entries, for repeated catch-ups: relay/scan_budget.hpp.
   std::uint64_t scanned_per_second = 20'000'000;
@@ -69,6 +70,10 @@ struct Settings {
 
   // Admission: journal/overload.md. Twice the designed peak.
   std::uint64_t overload_per_second = 6000;
+
+  // With the chain's ledger, the unsettled bytes that one payer may have: journal/spam.md. All nodes of a
+  // network need the same.
+  std::size_t payer_cap = std::size_t{512} << 10;
 
   // Links.
   Duration keep_alive = 2200ms;  // above the tally period, so that tallies stand in for keep-alives

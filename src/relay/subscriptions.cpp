@@ -146,8 +146,8 @@ void Subscriptions::review(Time now) {
     if (!by_slices()) break;
     Peer& state = peers_[peer];
     const bool believed = state.corroborated || context_.links.outbound().size() <= 2;
-    const bool failing =
-        believed && state.missed >= kLeastMisses && state.missed > kMissShare * state.delivered;
+    const bool failing = std::exchange(state.spams, false) || (believed && state.missed >= kLeastMisses &&
+                                                               state.missed > kMissShare * state.delivered);
     if (state.demoted ? now >= state.demoted_until : failing) {
       state.demoted = !state.demoted;
       if (state.demoted)

@@ -35,6 +35,8 @@ class Subscriptions {
   void delivered(Time now, PeerId peer, ShortId id);
   // It has pushed what we already had.
   void pushed_too_late(PeerId peer) { peers_[peer].missed += 0.5F; }
+  // It pushes too much that the pool won't take, which needs no second witness.
+  void pushed_spam(PeerId peer) { peers_[peer].spams = true; }
   // Demotes pushers that fail, and restores those whose time is up.
   void review(Time now);
   void prefetch(PeerId peer) const { peers_.prefetch(peer); }
@@ -50,6 +52,7 @@ class Subscriptions {
     Duration lag{};                      // as it claims
     std::optional<PeerId> filled_in_by;  // the first peer to make up for a miss
     bool corroborated = false;           // another has too
+    bool spams = false;
     bool demoted = false;
     unsigned demotions = 0;
     Time demoted_until{};

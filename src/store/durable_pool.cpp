@@ -80,8 +80,15 @@ std::vector<TxId> DurablePool::conflicts(const Transaction& transaction, std::si
   return ids;
 }
 
-bool DurablePool::has_conflict(const Transaction& transaction) const {
-  return !conflicts(transaction, 1).empty();
+std::vector<Position> DurablePool::conflicts(const RawTx& raw) const {
+  std::vector<Position> positions;
+  for (const TxId& id : conflicts(Transaction::checked_earlier(raw), PoolIndex::kMostSpends))
+    positions.push_back(*find(id));
+  return positions;
+}
+
+void DurablePool::settle(Position /*position*/, Fate /*fate*/) {
+  throw std::logic_error("no block can reach this node");
 }
 
 void DurablePool::append(const Transaction& transaction, bool backlog) {

@@ -25,7 +25,8 @@ class DurablePool final : public Pool {
   std::optional<PoolMatch> find(ShortId id) const override;
   std::vector<Position> find_all(ShortId id) const override;
   std::optional<RawTx> body(Position position) const override;
-  bool has_conflict(const Transaction& transaction) const override;
+  std::vector<Position> conflicts(const RawTx& raw) const override;
+  void settle(Position position, Fate fate) override;
   void append(const Transaction& transaction, bool backlog) override;
   void expire(Minute minute) override;
   Minute expired_through() const override { return log_.expired_through(); }

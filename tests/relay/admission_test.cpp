@@ -99,7 +99,7 @@ TEST(Admission, WalletsAreRefusedWhilePeersStillFitAndNothingIsEvicted) {
   settings.pool_bytes = 1000 * 300;
   TestNode& node = network.add(settings, payments(0, 531));  // just past half
   node.disk_works = false;
-  EXPECT_EQ(answer(network, node, payment(5000)), "after-sync");
+  EXPECT_EQ(answer(network, node, make({.nonce = 5000, .fee = 256 * 300})), "after-sync");
   network.inject(node, payments(531, 1));
   EXPECT_EQ(answer(network, node, payment(5001)), "pool-full");
   network.inject(node, payments(532, 1000));

@@ -28,6 +28,9 @@ struct Draft {
   std::size_t size = 300;
   bool signed_well = true;
   Network network = Network::kLark;
+  std::uint64_t payer = 0;
+  std::uint64_t amount = 1;
+  std::uint64_t fee = 0;
 };
 
 inline RawTx make(const Draft& draft) {
@@ -35,7 +38,9 @@ inline RawTx make(const Draft& draft) {
   const auto put = [&](std::size_t offset, auto value) { std::memcpy(&bytes[offset], &value, sizeof value); };
   bytes[0] = layout::kCurrentVersion;
   std::memcpy(&bytes[layout::kNetwork], name(draft.network).data(), 4);
-  put(layout::kAmount, std::uint64_t{1});
+  put(layout::kPayer, draft.payer);
+  put(layout::kAmount, draft.amount);
+  put(layout::kFee, draft.fee);
   put(layout::kNonce, draft.nonce);
   put(layout::kExpiry, draft.expiry);
   put(layout::kMemoLength, static_cast<std::uint16_t>(draft.size - layout::kMinSize));
@@ -57,7 +62,7 @@ class NaivePool final : public Pool {
  public:
   Position begin() const override { return 0; }
   Position end() const override { return log_.size(); }
-  std::size_t count() const override { return present_.size(); }
+  std::size_t count() const override { return present_.size() - settled_; }
   std::size_t bytes() const override { return bytes_; }
 
   void read(Position from, std::span<PoolEntry> out) const override {
@@ -85,12 +90,14 @@ class NaivePool final : public Pool {
     const Record& record = log_.at(position);
     return record.entry.present ? std::optional(record.transaction.raw()) : std::nullopt;
   }
-  bool has_conflict(const Transaction& transaction) const override {
-    return std::ranges::any_of(log_, [&](const Record& record) {
-      const Transaction& other = record.transaction;
-      return record.entry.present && other.nonce() == transaction.nonce() &&
-             other.payer() == transaction.payer() && other.id() != transaction.id();
-    });
+  std::vector<Position> conflicts(const RawTx& raw) const override {
+    const auto given = Transaction::checked_earlier(raw);
+    std::vector<Position> others;
+    for (auto [at, last] = spends_.equal_range({given.payer(), given.nonce()}); at != last; ++at) {
+      const Record& record = log_[at->second];
+      if (record.entry.present && record.transaction.id() != raw.id()) others.push_back(at->second);
+    }
+    return others;
   }
 
   void append(const Transaction& transaction, bool backlog) override {
@@ -100,15 +107,27 @@ class NaivePool final : public Pool {
     const TxId& id = transaction.id();
     const bool ambiguous = present_.contains(id.short_id());
     present_.emplace(id.short_id(), end());
+    spends_.emplace(std::pair(transaction.payer(), transaction.nonce()), end());
     log_.push_back({transaction, {id.fingerprint(), transaction.expiry(), true, ambiguous, backlog}});
     bytes_ += transaction.size();
+  }
+  void settle(Position position, Fate fate) override {
+    Record& record = log_.at(position);
+    EXPECT_TRUE(record.entry.present && fate != Fate::kOpen && record.entry.fate != Fate::kConfirmed);
+    if (std::exchange(record.entry.fate, fate) != Fate::kOpen) return;
+    ++settled_;
+    bytes_ -= record.transaction.size();
   }
   void expire(Minute minute) override {
     std::erase_if(present_, [&](const auto& match) {
       Record& record = log_[match.second];
       if (record.entry.expiry > minute) return false;
       record.entry.present = false;
-      bytes_ -= record.transaction.size();
+      if (record.entry.fate == Fate::kOpen) {
+        bytes_ -= record.transaction.size();
+      } else {
+        --settled_;
+      }
       expired_through_ = std::max(expired_through_, record.entry.expiry);
       return true;
     });
@@ -127,6 +146,8 @@ class NaivePool final : public Pool {
 
   std::vector<Record> log_;
   std::multimap<ShortId, Position> present_;
+  std::multimap<std::pair<PublicKey, std::uint64_t>, Position> spends_;
+  std::size_t settled_ = 0;
   std::size_t bytes_ = 0;
   Minute expired_through_ = 0;
 };

@@ -135,6 +135,11 @@ class TestNetwork {
     return node.relay->submit(now(node), raw);
   }
 
+  void settle(TestNode& node, const Block& block) {
+    node.ledger.take(block);
+    node.relay->settle(now(node), block);
+  }
+
   // Puts transactions in a public node's pool, as a peer that then hangs up.
   void inject(TestNode& node, const std::vector<RawTx>& transactions) {
     TestLink& link = script(node, Direction::kInbound, 0, false);

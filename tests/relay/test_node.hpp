@@ -47,6 +47,24 @@ inline RandomSeed seed_of(std::uint64_t number) {
   return seed;
 }
 
+struct NaiveLedger final : Ledger {
+  std::uint64_t height() const override { return blocks; }
+  Account account(const PublicKey& key) const override {
+    return accounts.contains(key) ? accounts.at(key) : Account{};
+  }
+  bool confirmed(const TxId& id) const override { return ids.contains(id); }
+
+  void take(const Block& block) {
+    ++blocks;
+    ids.insert(block.confirmed.begin(), block.confirmed.end());
+    for (const AccountUpdate& update : block.accounts) accounts[update.key] = update.account;
+  }
+
+  std::uint64_t blocks = 0;
+  std::map<PublicKey, Account> accounts;
+  std::set<TxId> ids;
+};
+
 struct TestNode {
   bool has(const RawTx& raw) const { return pool.find(raw.id()).has_value(); }
   bool has(const std::vector<RawTx>& all) const {
@@ -58,7 +76,8 @@ struct TestNode {
     Recovered recovered{.first_hops = first_hops};
     for (const auto& [id, transaction] : outbox) recovered.outbox.push_back(transaction);
     unsynced.clear();
-    relay = std::make_unique<Relay>(now, settings, pool, signatures, seed_of(seed++), std::move(recovered));
+    relay = std::make_unique<Relay>(now, settings, pool, signatures, seed_of(seed++), std::move(recovered),
+                                    ledger);
   }
 
   void serve_disk(Now now) {
@@ -85,6 +104,7 @@ struct TestNode {
   AddressKey address{};
   std::uint64_t seed = 0;
   NaivePool pool;
+  NaiveLedger ledger;
   MarkChecker signatures;
   std::unique_ptr<Relay> relay;
 

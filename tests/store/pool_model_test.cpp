@@ -53,7 +53,7 @@ void expect_same_entry(const DurablePool& pool, const NaivePool& model, Position
   ASSERT_EQ(entry[0].present, present);
   ASSERT_EQ(pool.body(position).has_value(), present);
   EXPECT_EQ(pool.find(transaction.id()), present ? std::optional(position) : std::nullopt);
-  EXPECT_EQ(pool.has_conflict(transaction), !model.conflicts(transaction).empty());
+  EXPECT_EQ(pool.conflicts(transaction.raw()).empty(), model.conflicts(transaction).empty());
   const ShortId short_id = transaction.id().short_id();
   EXPECT_EQ(pool.find_all(short_id),
             model.where([&](const Transaction& other) { return other.id().short_id() == short_id; }));
@@ -176,9 +176,9 @@ TEST_F(SmallPool, AFloodOfSpendsOfOneNonceIsAConflictUntilTheLastExpires) {
   EXPECT_EQ(pool.history(make({.serial = 199, .nonce = 7}).id()).conflicts.size(), 16U);
   const Transaction another = make({.serial = 999, .nonce = 7});
   pool.expire(100);
-  EXPECT_TRUE(pool.has_conflict(another));
+  EXPECT_FALSE(pool.conflicts(another.raw()).empty());
   pool.expire(101);
-  EXPECT_FALSE(pool.has_conflict(another));
+  EXPECT_TRUE(pool.conflicts(another.raw()).empty());
 }
 
 TEST_F(SmallPool, AnEntryShowsOnlyOnceItIsSynced) {

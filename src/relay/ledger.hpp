@@ -1,0 +1,42 @@
+// What the chain has told this node. The shell keeps it (the node on disk, the simulator once for all nodes),
+// and the relay only reads it.
+#pragma once
+
+#include "tx/transaction.hpp"
+
+namespace larkspur {
+
+struct Account {
+  std::uint64_t balance = 0;
+  std::uint64_t next_nonce = 0;  // every nonce below this is spent
+};
+
+struct AccountUpdate {
+  PublicKey key{};
+  Account account;
+};
+
+struct Block {
+  std::uint64_t height = 0;  // from 1
+  std::vector<TxId> confirmed;
+  std::vector<AccountUpdate> accounts;
+};
+
+// As it stands, this is the ledger of a node that never hears of a block.
+class Ledger {
+ public:
+  virtual ~Ledger() = default;
+  static const Ledger& none() {
+    static const Ledger kNone;
+    return kNone;
+  }
+
+  virtual std::uint64_t height() const { return 0; }
+  // Zeros for a key that no block has named. This and `confirmed` are asked for every transaction from
+  // anybody, so they answer from memory.
+  virtual Account account(const PublicKey& /*key*/) const { return {}; }
+  // Whether a block has confirmed it. It may forget one that has expired, or that the pool has as settled.
+  virtual bool confirmed(const TxId& /*id*/) const { return false; }
+};
+
+}  // namespace larkspur

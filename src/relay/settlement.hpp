@@ -1,0 +1,74 @@
+// Holds transactions against the ledger: which ones the pool may take, and which a block takes out of it.
+//
+// With any ledger, the pool takes two spends of a nonce, which is what an alert needs, and no third. With the
+// chain's, a payer's first spends must fit its balance and `payer_cap`. A second spend need only be
+// affordable by itself, or a payer could hide one by running up to its limits first. So one payer can make a
+// pool hold `payer_cap` of first spends, and at worst 6.3 times that in large second spends of small ones.
+//
+// A verdict reads the pool and the ledger, and never a stem. It needs no signature check either, so spam is
+// turned away at the price of a few lookups.
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "relay/commitments.hpp"
+#include "relay/ledger.hpp"
+#include "relay/links.hpp"
+#include "relay/pool_summary.hpp"
+
+namespace larkspur {
+
+enum class Verdict : std::uint8_t {
+  kTake,
+  // No later block changes these.
+  kConfirmed,  // its block came first; it may join the log, already settled
+  kFeeTooLow,
+  kSpent,  // the chain has settled its nonce otherwise
+  kThirdSpend,
+  // These may only mean that others have heard of a block before us.
+  kUnfunded,   // it costs more than its payer owns
+  kOverdrawn,  // together with the payer's other spends, it does
+  kOverCap,
+};
+
+inline bool is_final(Verdict verdict) { return verdict > Verdict::kTake && verdict < Verdict::kUnfunded; }
+
+class Settlement {
+ public:
+  // Settles what the pool has open and the ledger knows better.
+  Settlement(Context context, const Ledger& ledger, PoolSummary& summary);
+
+  // For bytes that are at least `layout::kMinSize` long and not in the pool. `besides` is what else its payer
+  // has on the way.
+  Verdict verdict(const RawTx& raw, const Exposure& besides = {}) const;
+  // The part of that which a block can change, for the first spend of a nonce.
+  Verdict affords(const Terms& terms, const Exposure& besides) const;
+  // The most bytes of this payer that an honest peer's pool can hold.
+  std::size_t most_held(const PublicKey& payer) const;
+  // Whether the pool holds a double spend of this payer. Only with the chain's ledger.
+  bool known_cheat(const PublicKey& payer) const { return open_.exposure(payer).double_spends > 0; }
+  // Whether blocks have left this open entry's payer unable to pay it. It is then not for handing on.
+  bool stranded(Position position) const { return !stranded_.empty() && stranded_.contains(position); }
+
+  void appended(Position position, const Transaction& transaction);
+  void apply(const Block& block);
+  // Call once the pool has expired entries.
+  void expired();
+
+ private:
+  // A node on an open ledger pays nothing for all this until it hears of a block.
+  void start();
+  bool spent(const Terms& terms, const Account& account, std::span<const Position> rivals) const;
+  void settle(Position position, Fate fate);
+  void confirm(Position position);
+  void review(const PublicKey& payer);
+
+  Context context_;
+  const Ledger& ledger_;
+  PoolSummary& summary_;
+  bool started_ = false;
+  Commitments open_;  // by position
+  boost::unordered_flat_set<Position> stranded_;
+};
+
+}  // namespace larkspur
