@@ -5,12 +5,6 @@ namespace {
 
 using enum Direction;
 
-std::string answer(TestNetwork& network, TestNode& node, const RawTx& raw) {
-  const auto result = network.submit(node, raw);
-  if (!result) return std::string(code(result.error()));
-  return *result == Accepted::kDurable ? "durable" : "after-sync";
-}
-
 TEST(Admission, EachInvalidTransactionIsRefusedWithItsCodeAndLeavesNoTrace) {
   TestNetwork network;
   TestNode& node = network.add(home());

@@ -245,6 +245,13 @@ class TestNetwork {
   std::deque<TestLink> links_;
 };
 
+// What a wallet is told.
+inline std::string answer(TestNetwork& network, TestNode& node, const RawTx& raw) {
+  const auto result = network.submit(node, raw);
+  if (!result) return std::string(code(result.error()));
+  return *result == Accepted::kDurable ? "durable" : "after-sync";
+}
+
 // An honest offer from a scripted peer, whose salt is zero, needs no checksum if it names ids in full.
 inline wire::Offer offer_of(const std::vector<RawTx>& transactions) {
   wire::Offer offer;

@@ -1,0 +1,159 @@
+#include "tests/relay/chained.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+using enum Direction;
+
+std::size_t bodies_sent(const Pipe& pipe) {
+  std::size_t count = 0;
+  for (const wire::Bodies& bodies : pipe.all<wire::Bodies>()) count += bodies.transactions.size();
+  return count;
+}
+
+// A public node, and a node of either kind that dials it.
+class Declined : public ::testing::TestWithParam<bool> {
+ protected:
+  Declined() { network.run(kSettle); }
+  void settle_both(const Block& block) {
+    for (TestNode* each : {&peer, &node}) network.settle(*each, block);
+  }
+
+  TestNetwork network;
+  TestNode& peer = network.add(chained());
+  TestNode& node = network.add(chained(GetParam() ? listening() : home()));
+  TestLink& link = network.dial(node, peer);
+};
+INSTANTIATE_TEST_SUITE_P(AtHomeAndInPublic, Declined, ::testing::Bool());
+
+TEST_P(Declined, BothSpendsOfANonceTravelAndAThirdDoesNot) {
+  settle_both(funding(1, 1000));
+  network.inject(peer, {spend(1, 0), spend(1, 0, 1), spend(1, 0, 2)});
+  network.run(kPromised);
+  EXPECT_TRUE(node.has({spend(1, 0), spend(1, 0, 1)}));
+  EXPECT_EQ(peer.pool.count(), 2);
+}
+
+TEST_P(Declined, NodesThatKeptDifferentSpendsExchangeThemOnceAndThenFallQuiet) {
+  settle_both(funding(1, kRich));
+  TestNode& other = network.add(chained());
+  network.settle(other, funding(1, kRich));
+  for (const std::uint64_t variant : {0, 1}) network.inject(peer, spends(1, 0, 100, variant));
+  for (const std::uint64_t variant : {2, 3}) network.inject(other, spends(1, 0, 100, variant));
+  network.run(kSettle);
+  const TestLink& second = network.dial(node, other);
+  network.run(kSettle);
+  const std::size_t surveys = second.out.all<wire::Survey>().size() + second.back.all<wire::Survey>().size();
+  for (int block = 0; block < 10; ++block) {
+    for (TestNode* each : {&node, &other}) network.settle(*each, funding(1, kRich));
+    network.run(5s);
+  }
+  EXPECT_EQ(second.out.all<wire::Survey>().size() + second.back.all<wire::Survey>().size(), surveys);
+  EXPECT_EQ(bodies_sent(second.out), 200);
+  EXPECT_EQ(bodies_sent(second.back), 200);
+  EXPECT_TRUE(node.relay->status(network.now(node)).ready);
+  EXPECT_TRUE(network.nobody_was_dropped());
+}
+
+TEST_P(Declined, WhatCameBeforeTheBlockThatFundsItIsFetchedAsSoonAsThatBlockComes) {
+  network.settle(peer, funding(1, kRich));
+  network.inject(peer, spends(1, 0, 1500));
+  network.run(60s);
+  EXPECT_EQ(node.pool.count(), 0);
+  network.settle(node, funding(1, kRich));
+  EXPECT_TRUE(network.run_until([&] { return node.has(spends(1, 0, 1500)); }, 500ms));
+  EXPECT_EQ(bodies_sent(link.back), 3000);
+  EXPECT_TRUE(network.nobody_was_dropped());
+}
+
+TEST_P(Declined, APayerBeyondTheCapHereButNotWhereTheBlockHasComeLosesNothing) {
+  settle_both(funding(1, kRich));
+  const std::size_t most = Settings().payer_cap / 300;
+  network.inject(peer, spends(1, 0, most));
+  network.run(kSettle);
+  const Block block = confirming(spends(1, 0, most), funding(1, kRich, most));
+  network.settle(peer, block);
+  network.inject(peer, spends(1, most, most));
+  network.run(kSettle);
+  EXPECT_EQ(node.pool.count(), most);
+  network.settle(node, block);
+  EXPECT_TRUE(network.run_until([&] { return node.has(spends(1, most, most)); }, 1s));
+}
+
+TEST_P(Declined, AChainThatLagsForMinutesCostsNoPaymentAndNoPeer) {
+  Block block;
+  std::vector<RawTx> all;
+  for (std::uint64_t payer = 1; payer <= 40; ++payer) {
+    block.accounts.push_back(funding(payer, kRich).accounts[0]);
+    network.settle(peer, funding(payer, kRich));
+    std::ranges::copy(spends(payer, 0, 1500), std::back_inserter(all));
+    network.inject(peer, spends(payer, 0, 1500));
+    network.run(1s);
+  }
+  EXPECT_LT(bodies_sent(link.back), all.size() * 2 / 3) << "it stopped asking";
+  network.settle(node, block);
+  network.run(kPromised);
+  EXPECT_TRUE(node.has(all));
+  EXPECT_TRUE(network.nobody_was_dropped());
+}
+
+TEST_P(Declined, APeerCannotLoseUsAPaymentByBringingItEarlyAndThenWithholdingItOrLeaving) {
+  for (const std::uint64_t leaves : {0, 1}) {
+    TestLink& hostile = network.script(node, kOutbound);
+    const RawTx raw = spend(leaves, 0);
+    network.say(hostile, offer_of({raw}));
+    ASSERT_TRUE(network.run_until([&] { return hostile.out.carried<wire::Request>(raw).has_value(); }, 5s));
+    network.say(hostile, wire::Bodies{{raw}});
+    network.settle(peer, funding(leaves, kRich));
+    network.inject(peer, {raw});
+    network.run(kSettle);
+    if (leaves != 0) network.hang_up(hostile);
+    network.settle(node, funding(leaves, kRich));
+    EXPECT_TRUE(network.run_until([&] { return node.has(raw); }, 5s));
+  }
+}
+
+TEST_P(Declined, APayerAtItsLimitCannotHideASecondSpendNorItsFirstDoubleSpend) {
+  for (const std::uint64_t payer : {1, 2}) settle_both(funding(payer, 2000));
+  network.inject(peer, spends(1, 0, 2));
+  network.inject(peer, spends(2, 0, 2));
+  network.run(kSettle);
+  network.inject(peer, {spend(1, 1, 1), spend(2, 7), spend(2, 7, 1), spend(2, 8), spend(2, 8, 1)});
+  network.run(kPromised);
+  EXPECT_TRUE(node.has({spend(1, 1, 1), spend(2, 7), spend(2, 7, 1)}));
+  EXPECT_EQ(peer.pool.count(), 7);
+}
+
+TEST(Spam, AForgedRivalGetsNothingIn) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  network.settle(node, funding(1, 1000));
+  network.inject(node, {spend(1, 0)});
+  network.inject(node, {make({.nonce = 1, .signed_well = false, .payer = 1, .fee = 300})});
+  network.inject(node, {spend(1, 1)});
+  EXPECT_EQ(node.pool.count(), 1);
+}
+
+TEST(Spam, APeerThatSendsItUnaskedIsHungUpOnWithoutBlameAndCostsFewSignatureChecks) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  TestLink& spammer = network.script(node, kInbound);
+  std::uint64_t sent = 0;
+  while (spammer.open && sent < 100'000) network.say(spammer, wire::Bodies{{spend(1, ++sent)}});
+  EXPECT_EQ(spammer.dropped, Drop::Why::kUnwanted);
+  EXPECT_NEAR(static_cast<double>(sent), (8 << 20) / 300.0, 2);
+  EXPECT_LT(node.signatures.checks, sent / 12);
+  EXPECT_EQ(node.relay->status(network.now(node)).declined, 0);
+}
+
+TEST(Spam, APeerThatForgesItIsFoundOut) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  TestLink& forger = network.script(node, kInbound);
+  for (std::uint64_t nonce = 0; nonce < 300; ++nonce)
+    network.say(forger, wire::Bodies{{make({.nonce = nonce, .signed_well = false})}});
+  EXPECT_EQ(forger.dropped, Drop::Why::kMisbehaved);
+}
+
+}  // namespace
+}  // namespace larkspur::testing

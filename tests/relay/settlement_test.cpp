@@ -1,0 +1,212 @@
+#include <random>
+
+#include "tests/relay/chained.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+using enum Direction;
+
+TEST(Commitments, AgreeWithASumOverAllSpendsUnderRandomOperations) {
+  std::mt19937_64 dice(1);
+  Commitments commitments(dice());
+  std::map<std::uint64_t, Terms> model;
+  for (std::uint64_t handle = 0; handle < 5000; ++handle) {
+    const Terms terms{key(dice() % 3), dice() % 8, dice(), static_cast<std::uint32_t>(dice() % 1024)};
+    commitments.add(model[handle] = terms, handle);
+    if (const auto victim = model.lower_bound(dice() % (handle + 1)); dice() % 4 != 0) {
+      commitments.remove(victim->second.payer, victim->second.nonce, victim->first);
+      model.erase(victim);
+    }
+    if (handle % 50 == 0) {
+      commitments.remove_if([](std::uint64_t other) { return other % 7 != 0; });
+      std::erase_if(model, [](const auto& each) { return each.first % 7 != 0; });
+    }
+    std::map<std::uint64_t, std::uint64_t> dearest;
+    Exposure expected;
+    for (const auto& [name, each] : model) {
+      if (each.payer != terms.payer) continue;
+      expected += {0, each.size, dearest.contains(each.nonce)};
+      dearest[each.nonce] = std::max(dearest[each.nonce], each.cost);
+    }
+    for (const auto& [nonce, cost] : dearest) expected.cost += cost;
+    const Exposure found = commitments.exposure(terms.payer);
+    ASSERT_TRUE(found.cost == expected.cost && found.bytes == expected.bytes &&
+                found.double_spends == expected.double_spends);
+  }
+}
+
+TEST(Settlement, AWalletMustPayTheLeastFeeAndCoverItsPoolAndItsStemsTogether) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  EXPECT_EQ(answer(network, node, spend(1, 0)), "unfunded");
+  network.settle(node, funding(1, 2999));
+  EXPECT_EQ(answer(network, node, make({.payer = 1, .fee = 299})), "fee-too-low");
+  network.inject(node, {spend(1, 0)});
+  EXPECT_EQ(answer(network, node, spend(1, 1)), "after-sync");
+  EXPECT_EQ(answer(network, node, spend(1, 2)), "unfunded");
+  EXPECT_EQ(answer(network, node, spend(1, 1, 1)), "after-sync") << "a stem's nonce is paid for once";
+  network.settle(node, funding(1, 3000));
+  EXPECT_EQ(answer(network, node, spend(1, 2)), "after-sync");
+}
+
+TEST(Settlement, APayerAtItsCapWaitsForABlockAndOthersDoNot) {
+  TestNetwork network;
+  Settings settings = chained();
+  settings.payer_cap = 3000;
+  TestNode& node = network.add(settings);
+  for (const std::uint64_t payer : {1, 2}) network.settle(node, funding(payer, kRich));
+  network.inject(node, spends(1, 0, 20));
+  EXPECT_EQ(node.pool.count(), 10);
+  EXPECT_EQ(answer(network, node, spend(1, 30)), "queue-full");
+  EXPECT_EQ(answer(network, node, spend(2, 0)), "after-sync");
+  network.settle(node, confirming({spend(1, 0)}));
+  EXPECT_EQ(answer(network, node, spend(1, 30)), "after-sync");
+}
+
+TEST(Settlement, WhatIsUnfundedOrUnderpaidIsNeitherTakenNorPassedOnAsAStem) {
+  TestNetwork network;
+  TestNode& node = network.add(chained(stem_relay()));
+  network.settle(node, funding(1, kRich));
+  const auto peers = network.scripts(node, kOutbound, 3);
+  const std::vector<RawTx> spam{spend(2, 0), make({.payer = 1, .fee = 299})};
+  network.say(*peers[0], wire::Stem{{spam[0], spam[1], spend(1, 5)}});
+  network.say(*peers[0], wire::Bodies{spam});
+  network.run(kPromised);
+  EXPECT_EQ(stemmed_to(peers, spend(1, 5)).size(), 1);
+  for (const RawTx& raw : spam) EXPECT_TRUE(stemmed_to(peers, raw).empty() && !node.has(raw));
+  EXPECT_TRUE(network.nobody_was_dropped());
+}
+
+TEST(Settlement, ConfirmedAndReplacedSpendsLeaveAndNeverComeBack) {
+  for (const Settings& settings : {listening(), chained()}) {
+    TestNetwork network;
+    TestNode& node = network.add(settings);
+    network.settle(node, funding(1, kRich));
+    network.inject(node, {spend(1, 0), spend(1, 5), spend(1, 5, 1), spend(1, 6)});
+    network.settle(node, confirming({spend(1, 5, 1)}, funding(1, kRich, 1)));
+    EXPECT_EQ(fate(node, spend(1, 0)), Fate::kReplaced) << "by the next nonce";
+    EXPECT_EQ(fate(node, spend(1, 5)), Fate::kReplaced) << "by its rival";
+    EXPECT_EQ(fate(node, spend(1, 5, 1)), Fate::kConfirmed);
+    network.restart(node);
+    network.inject(node, {spend(1, 0), spend(1, 0, 1), spend(1, 5), spend(1, 5, 1), spend(1, 5, 2)});
+    EXPECT_EQ(node.pool.end(), 4);
+    EXPECT_EQ(node.pool.bytes(), 300);
+    EXPECT_EQ(answer(network, node, spend(1, 5, 1)), "durable");
+    EXPECT_EQ(answer(network, node, spend(1, 0, 1)), "conflict");
+  }
+}
+
+TEST(Settlement, APaymentThatArrivesAfterItsBlockJoinsTheLogSettledAndReplacesItsRival) {
+  TestNetwork network;
+  TestNode& node = network.add(listening(), {spend(1, 0), spend(1, 0, 1)});
+  network.settle(node, confirming({spend(1, 0, 2)}));
+  EXPECT_EQ(answer(network, node, spend(1, 0, 2)), "durable");
+  network.inject(node, {spend(1, 0, 2)});
+  EXPECT_EQ(fate(node, spend(1, 0, 2)), Fate::kConfirmed);
+  EXPECT_EQ(node.pool.count(), 0);
+}
+
+TEST(Settlement, ARestartSettlesWhatTheLedgerHasAndThePoolForgot) {
+  TestNetwork network;
+  TestNode& node = network.add(listening(), {spend(1, 0), spend(2, 0), spend(2, 0, 1), spend(3, 0)});
+  node.ledger.take(confirming({spend(2, 0, 1)}, funding(1, 0, 1)));
+  network.restart(node);
+  EXPECT_EQ(fate(node, spend(1, 0)), Fate::kReplaced);
+  EXPECT_EQ(fate(node, spend(2, 0)), Fate::kReplaced);
+  EXPECT_EQ(fate(node, spend(2, 0, 1)), Fate::kConfirmed);
+  EXPECT_EQ(fate(node, spend(3, 0)), Fate::kOpen);
+}
+
+TEST(Settlement, ExpiryGivesAPayerItsFundsBack) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  network.settle(node, funding(1, 1000));
+  network.inject(node, {make({.expiry = kToday + 1, .payer = 1, .fee = 300})});
+  EXPECT_EQ(answer(network, node, spend(1, 1)), "unfunded");
+  network.run(61s);
+  EXPECT_EQ(answer(network, node, spend(1, 1)), "after-sync");
+}
+
+TEST(Settlement, AnOwnPaymentThatTheChainSettlesIsRetiredAndNeverFluffedHere) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  const auto peers = network.scripts(node, kOutbound, 3);
+  for (const RawTx& raw : spends(1, 0, 2)) network.submit(node, raw);
+  network.run(1500ms);
+  ASSERT_EQ(node.outbox.size(), 2);
+  network.settle(node, confirming({spend(1, 1)}, funding(1, 0, 2)));
+  network.run(kPromised);
+  EXPECT_TRUE(node.outbox.empty());
+  EXPECT_EQ(node.pool.end(), 0);
+}
+
+TEST(Settlement, BlocksHeardAtDifferentMomentsUpsetNoTally) {
+  TestNetwork network;
+  TestNode& hub = network.add(listening());
+  TestNode& shop = network.add(home());
+  const TestLink& link = network.dial(shop, hub);
+  network.run(kSettle);
+  for (std::uint64_t round = 0; round < 20; ++round) {
+    const auto batch = spends(1, 10 * round, 10);
+    network.inject(hub, batch);
+    network.settle(round % 2 == 0 ? hub : shop, confirming(batch));
+    network.run(700ms);
+    network.settle(round % 2 == 0 ? shop : hub, confirming(batch));
+  }
+  network.run(kSettle);
+  EXPECT_TRUE(shop.has(spends(1, 0, 200)));
+  EXPECT_EQ(shop.pool.count(), 0);
+  EXPECT_TRUE(link.out.all<wire::Itemize>().empty());
+}
+
+TEST(Settlement, CatchUpHandsOnNeitherWhatIsSettledNorWhatItsPayerCanNoLongerPay) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  network.settle(node, funding(1, kRich));
+  network.inject(node, spends(1, 0, 4));
+  network.settle(node, confirming({spend(1, 0)}, funding(1, 2000, 1)));
+  EXPECT_EQ(node.pool.count(), 3) << "nothing is evicted";
+  network.run(kSettle);
+  for (const std::size_t expected : {2, 3}) {
+    TestNode& newcomer = network.add(home());
+    network.dial(newcomer, node);
+    network.run(kSettle);
+    EXPECT_EQ(newcomer.pool.end(), expected);
+    EXPECT_TRUE(newcomer.has(spends(1, 1, expected)));
+    network.settle(node, funding(1, 3000, 1));
+  }
+}
+
+TEST(Fees, TheLeastFeeRisesOnlyAboveHalfBindsOnlyWalletsAndFallsWithABlock) {
+  TestNetwork network;
+  Settings settings = listening();
+  settings.pool_bytes = 10'000 * 300;
+  TestNode& node = network.add(settings, payments(0, 5000));
+  EXPECT_EQ(answer(network, node, payment(9000)), "after-sync");
+  std::set<std::uint64_t> fees;
+  for (const RawTx& raw : payments(5000, 300)) {
+    network.inject(node, {raw});
+    EXPECT_GE(node.relay->min_fee(), fees.empty() ? 0 : *fees.rbegin());
+    fees.insert(node.relay->min_fee());
+  }
+  EXPECT_EQ(fees, (std::set<std::uint64_t>{0, 2, 4, 8, 16, 32, 64, 128, 256}));
+  EXPECT_EQ(node.pool.count(), 5300);
+  EXPECT_EQ(answer(network, node, make({.nonce = 9001, .fee = 256 * 300 - 1})), "fee-too-low");
+  EXPECT_EQ(answer(network, node, make({.nonce = 9001, .fee = 256 * 300})), "after-sync");
+  network.settle(node, confirming(payments(0, 300)));
+  EXPECT_EQ(node.relay->min_fee(), 0);
+}
+
+TEST(Settlement, APayerThatChokesTheUploadGetsNoOtherPayerRefused) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  for (TestLink* peer : network.scripts(node, kOutbound, 8)) peer->out.bytes_per_second = 30'000;
+  std::uint64_t nonce = 0;
+  const auto flood = [&] { return answer(network, node, spend(1, ++nonce)) == "queue-full"; };
+  ASSERT_TRUE(network.run_until(flood, 20s));
+  EXPECT_EQ(answer(network, node, spend(2, 0)), "after-sync");
+}
+
+}  // namespace
+}  // namespace larkspur::testing
