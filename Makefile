@@ -1,5 +1,5 @@
 # make          the node and the lab, in build/
-# make demo     a network of real nodes on this machine
+# make demo     a network of real nodes on this machine, and its live page, until Ctrl-C; FLAGS=... go to the lab
 # make test     everything that CI runs
 # make deb      a Debian package of the node, in build-deb/
 # make bench    the benchmarks
@@ -29,7 +29,7 @@ all: configure
 
 demo: configure
 	ninja -C build -j$(JOBS) larkspur larkspur-lab
-	build/larkspur-lab testnet
+	build/larkspur-lab testnet $(FLAGS)
 
 test: test-packages test-unit test-process check-format $(if $(filter yes,$(THOROUGH)),test-asan tidy)
 	@test "$(THOROUGH)" = yes || echo "Left out the sanitizers and clang-tidy: 'make test THOROUGH=yes' runs them."

@@ -28,7 +28,10 @@ set_target_properties(larkspur-shim PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_
 add_dependencies(testnet larkspur-shim)
 target_compile_definitions(testnet_test PRIVATE LARKSPUR_SHIM="$<TARGET_FILE:larkspur-shim>")
 
+larkspur_module(demo testnet report cli)
+larkspur_embed(demo demo/page/demo.html)
+
 file(GLOB commands CONFIGURE_DEPENDS cli/*.cpp)
 add_executable(larkspur-lab ${commands})
 target_compile_definitions(larkspur-lab PRIVATE LARKSPUR_VERSION="${PROJECT_VERSION}")
-target_link_libraries(larkspur-lab PRIVATE report sim testnet)
+target_link_libraries(larkspur-lab PRIVATE demo report sim testnet)

@@ -2,21 +2,14 @@
 
 #include <fmt/format.h>
 
-#include <boost/algorithm/string/replace.hpp>
 #include <charconv>
 
 #include "lab/report/result_json.hpp"
+#include "lab/report/shell_word.hpp"
 #include "lab/report/summary.hpp"
 
 namespace larkspur::lab {
 namespace {
-
-std::string shell_word(const std::string& word) {
-  const auto plain = [](unsigned char letter) {
-    return std::isalnum(letter) || std::strchr("_-+=./:,", letter);
-  };
-  return std::ranges::all_of(word, plain) ? word : "'" + boost::replace_all_copy(word, "'", "'\\''") + "'";
-}
 
 // Found out before the run, which may take minutes.
 std::string check_writable(const std::string& file) {

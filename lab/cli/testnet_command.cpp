@@ -7,30 +7,32 @@
 #include <iostream>
 
 #include "lab/cli/commands.hpp"
+#include "lab/demo/demo.hpp"
 #include "lab/report/result_json.hpp"
 #include "lab/report/summary.hpp"
-#include "lab/testnet/demo.hpp"
+#include "lab/testnet/testnet.hpp"
 
 namespace larkspur::lab {
 namespace {
 
-// On a terminal, the demo is as good as endless.
+// The demo is as good as endless, unless a script is waiting for its result.
 constexpr std::chrono::hours kWatchedDemoLasts{24};
 constexpr std::chrono::seconds kUnwatchedDemoLasts{15};
 
 struct Options {
   RunOptions run;
   std::optional<std::filesystem::path> keep;
+  std::optional<std::uint16_t> page_port;
 };
 
 std::atomic<bool> interrupted = false;
 
 // The first Ctrl-C ends the run in good order, and a second kills the lab. The nodes go with it either way.
-void catch_first_interrupt() {
+void catch_first(int signal) {
   struct sigaction action{};
   action.sa_handler = [](int) { interrupted = true; };
   action.sa_flags = SA_RESETHAND | SA_RESTART;
-  ::sigaction(SIGINT, &action, nullptr);
+  ::sigaction(signal, &action, nullptr);
 }
 
 // Of the lab and of the nodes, which have all ended by now. The memory is the lab's alone.
@@ -46,29 +48,52 @@ void add_cost(Cost& cost, Clock::time_point began) {
   cost.wall_seconds = std::chrono::duration<double>(Clock::now() - began).count();
 }
 
-ExitStatus run(const Options& options) {
-  const auto began = Clock::now();
-  const bool watched = ::isatty(STDOUT_FILENO) != 0;
+LocalNetwork::Options network_options(const Options& options) {
+  return {.programs = std::filesystem::canonical("/proc/self/exe").parent_path(), .keep = options.keep};
+}
+
+void announce(const Options& options, const Scenario& scenario) {
+  print_text(options.run, fmt::format("Starting {} public and {} home nodes.\n",
+                                      scenario.network.public_nodes, scenario.network.home_nodes));
+}
+
+// Nothing if a FILE is named, or if --set has made a script of the demo.
+std::optional<Scenario> demo_asked_for(const RunOptions& options) {
+  if (!options.file.empty()) return std::nullopt;
+  const bool watched = ::isatty(STDOUT_FILENO) != 0 || options.json.empty();
   const Scenario demo = demo_scenario(usable_cores(), watched ? kWatchedDemoLasts : kUnwatchedDemoLasts);
-  const auto scenario = load_scenario(options.run, to_toml(demo));
+  const auto scenario = load_scenario(options, to_toml(demo));
+  return scenario && suits_a_demo(*scenario) ? std::optional(*scenario) : std::nullopt;
+}
+
+ExitStatus demonstrate(const Options& options, const Scenario& scenario) {
+  const auto began = Clock::now();
+  for (const int signal : {SIGINT, SIGTERM}) catch_first(signal);
+  announce(options, scenario);
+  auto result = run_demo(scenario, {network_options(options), options.page_port},
+                         options.run.json == "-" ? std::cerr : std::cout, interrupted);
+  if (!result) return fail(kFailed, result.error());
+  add_cost(result->cost, began);
+  print_text(options.run, "\n");
+  return report(options.run, *result);
+}
+
+ExitStatus run(const Options& options) {
+  if (const auto demo = demo_asked_for(options.run)) return demonstrate(options, *demo);
+  const auto began = Clock::now();
+  const auto scenario =
+      load_scenario(options.run, to_toml(demo_scenario(usable_cores(), kUnwatchedDemoLasts)));
   if (!scenario) return fail(kBadUsage, scenario.error());
   const Plan plan = make_plan(*scenario);
 
-  TestnetOptions testnet{.network = {.programs = std::filesystem::canonical("/proc/self/exe").parent_path(),
-                                     .keep = options.keep}};
-  DemoDisplay display(plan, options.run.json == "-" ? std::cerr : std::cout);
-  if (options.run.file.empty()) {
-    display.attach(testnet);
-  } else {
-    testnet.on_start = [&](const auto&) {
-      print_text(options.run,
-                 fmt::format("Connected. Sending {} transactions over {:g} s, and then draining.\n",
-                             plan.submissions.size(), to_seconds(plan.load_end)));
-    };
-  }
-  catch_first_interrupt();
-  print_text(options.run, fmt::format("Starting {} public and {} home nodes.\n",
-                                      scenario->network.public_nodes, scenario->network.home_nodes));
+  TestnetOptions testnet{.network = network_options(options)};
+  testnet.on_start = [&](const auto&) {
+    print_text(options.run,
+               fmt::format("Connected. Sending {} transactions over {:g} s, and then draining.\n",
+                           plan.submissions.size(), to_seconds(plan.load_end)));
+  };
+  catch_first(SIGINT);
+  announce(options, *scenario);
   auto outcome = run_testnet(plan, testnet, interrupted);
   if (!outcome) return fail(kFailed, outcome.error());
 
@@ -94,6 +119,8 @@ void add_testnet_command(CLI::App& app, ExitStatus& status) {
   larkspur-lab testnet
   larkspur-lab testnet scenarios/small.toml --seed 2 --json result.json
   larkspur-lab testnet scenarios/small.toml --set network.home=10 --keep nodes)");
+  command.add_option("--page-port", options->page_port, "Serve the demo's page here (default 7480, or any)")
+      ->type_name("PORT");
   command.callback([options, &status] { status = run(*options); });
 }
 

@@ -67,7 +67,7 @@ LocalNetwork::LocalNetwork(const Plan& plan, const Options& options, const Stopw
       workers_(client_threads()),
       wallets_(plan, stopwatch, sent_, workers_),
       status_client_(workers_.next()),
-      reading_{plan, stopwatch, sent_, live_lag_, options.on_shown},
+      reading_{plan, stopwatch, sent_, live_lag_, options.on_delivery},
       site_{plan, options.programs, {}, links_, wallets_},
       gang_{plan, stopwatch, sent_, links_} {
   for (const char* program : {"larkspur", "liblarkspur-shim.so"}) {

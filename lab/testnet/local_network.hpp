@@ -19,8 +19,7 @@ class LocalNetwork {
     std::filesystem::path programs;             // holds `larkspur` and the shim
     std::optional<std::filesystem::path> keep;  // for data and logs, in place of a folder that is removed
     std::size_t watched_live = 8;               // pools, spread over the honest nodes
-    // Called from other threads, for each entry that a live stream shows.
-    std::function<void(NodeIndex, const TxId&, TxIndex)> on_shown;
+    PoolReader::OnDelivery on_delivery;
   };
 
   LocalNetwork(const Plan& plan, const Options& options, const Stopwatch& stopwatch);

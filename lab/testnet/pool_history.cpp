@@ -42,6 +42,7 @@ void PoolHistory::read(std::span<const Entry> page, Duration asked, bool complet
 }
 
 std::optional<Duration> PoolHistory::shown(const Entry& entry, Duration now) {
+  if (entry.seq <= forgotten_through_) return std::nullopt;
   if (entry.seq > last_seq()) add(entry);
   const auto known =
       std::ranges::lower_bound(known_, entry.seq, {}, [](const Known& k) { return k.entry.seq; });
@@ -83,15 +84,30 @@ void PoolHistory::witness(Witnessed::What what, const Entry& entry, Duration at,
 
 void PoolHistory::restarted() {
   seq_before_restart_ = last_seq();
-  compared_ = cursor_ = 0;
+  compared_ = 0;
+  cursor_ = forgotten_through_;
 }
 
 void PoolHistory::wiped() {
   for (const Known& known : known_) wiped_.push_back({known.entry.tx, disk_, known.believed});
   ++disk_;
   known_.clear();
+  forgotten_through_ = 0;
   held_.assign(held_.size(), false);
   restarted();
+}
+
+void PoolHistory::forget_before(Duration at) {
+  // Only what has been compared goes, so that a page on its way holds nothing forgotten.
+  std::size_t old = 0;
+  while (old < compared_ && old + 1 < known_.size() && known_[old].entry.at < at)
+    forgotten_through_ = known_[old++].entry.seq;
+  known_.erase(known_.begin(), known_.begin() + static_cast<std::ptrdiff_t>(old));
+  compared_ -= old;
+}
+
+Duration PoolHistory::believed(std::uint64_t seq) const {
+  return std::ranges::lower_bound(known_, seq, {}, [](const Known& k) { return k.entry.seq; })->believed;
 }
 
 void PoolHistory::append_deliveries(std::vector<Delivery>& out) const {

@@ -35,8 +35,12 @@ class PoolHistory {
   void resumed(Duration now) { running_since_ = now; }
   void restarted();
   void wiped();
+  // For a run without end: entries from before then, but for the last, are no longer kept or compared.
+  void forget_before(Duration at);
 
   bool holds(TxIndex tx) const { return held_[tx]; }
+  // When an entry that has been read counts as delivered.
+  Duration believed(std::uint64_t seq) const;
   Duration last_delivery() const { return last_delivery_; }
   void append_deliveries(std::vector<Delivery>& out) const;
   const std::vector<Witnessed>& witnessed() const { return witnessed_; }
@@ -60,6 +64,7 @@ class PoolHistory {
   std::size_t compared_ = 0;  // of `known_`, since the last restart
   std::uint64_t cursor_ = 0;
   std::uint64_t seq_before_restart_ = 0;
+  std::uint64_t forgotten_through_ = 0;
   Duration complete_at_ = Duration::min();  // when the last complete page was asked for
   Duration running_since_{};
   Duration last_delivery_{};

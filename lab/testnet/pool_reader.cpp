@@ -51,6 +51,11 @@ void PoolReader::hurry() {
   });
 }
 
+void PoolReader::forget_before(Duration at) {
+  const std::lock_guard lock(mutex_);
+  history_.forget_before(at);
+}
+
 std::optional<std::string> PoolReader::complaint() const {
   const std::lock_guard lock(mutex_);
   return complaint_;
@@ -81,16 +86,22 @@ void PoolReader::read_page() {
 
 void PoolReader::take_page(const ApiClient::Reply& reply, Duration asked) {
   std::vector<PoolHistory::Entry> page;
+  std::map<std::uint64_t, TxId> news;
   try {
     json::monotonic_resource memory;
     const json::value answer = json::parse(reply.body, &memory);
-    for (const json::value& entry : answer.at("entries").as_array()) page.push_back(parse(entry).first);
+    for (const json::value& text : answer.at("entries").as_array()) {
+      const auto [entry, id] = parse(text);
+      page.push_back(entry);
+      if (shared_.on_delivery && entry.seq > history_.last_seq()) news.emplace(entry.seq, id);
+    }
   } catch (const std::exception&) {
     complaint_ = fmt::format("answered GET /v1/pool with {} {:.200}", reply.status, reply.body);
     return;
   }
   const bool complete = page.size() < kPageSize;
   history_.read(page, asked, complete);
+  for (const auto& [seq, id] : news) shared_.on_delivery(node_, id, history_.believed(seq));
   if (complete) {
     read_through_ = asked;
   } else {
@@ -113,8 +124,9 @@ void PoolReader::follow() {
 void PoolReader::take_event(std::string_view data) {
   try {
     const auto [entry, id] = parse(json::parse(data));
+    const bool is_news = entry.seq > history_.last_seq();
     if (const auto lag = history_.shown(entry, shared_.stopwatch.now())) shared_.live_lag.add(*lag);
-    if (shared_.on_shown) shared_.on_shown(node_, id, entry.tx);
+    if (is_news && shared_.on_delivery) shared_.on_delivery(node_, id, history_.believed(entry.seq));
   } catch (const std::exception&) {
     complaint_ = fmt::format("streamed the event {:.200}", data);
   }

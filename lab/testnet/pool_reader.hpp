@@ -17,12 +17,14 @@ namespace larkspur::lab {
 // Any thread may call it. Its loop must have stopped before it is destroyed.
 class PoolReader {
  public:
+  // Called on the reader's thread, once for each entry, with the time that a judge is to believe.
+  using OnDelivery = std::function<void(NodeIndex, const TxId&, Duration)>;
   struct Shared {
     const Plan& plan;
     const Stopwatch& stopwatch;
     const SentTransactions& sent;
-    Lateness& live_lag;  // from an entry's `at_ms` until a live stream showed it
-    std::function<void(NodeIndex, const TxId&, TxIndex)> on_shown;  // may be empty
+    Lateness& live_lag;      // from an entry's `at_ms` until a live stream showed it
+    OnDelivery on_delivery;  // may be empty
   };
 
   PoolReader(const Shared& shared, NodeIndex node, asio::io_context& loop, bool live);
@@ -33,6 +35,7 @@ class PoolReader {
   void killed(bool wiped);
   // Reads now, rather than at the next regular turn.
   void hurry();
+  void forget_before(Duration at);
 
   // When the last read that reached the stream's end was asked for.
   Duration read_through() const { return read_through_; }

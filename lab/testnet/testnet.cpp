@@ -36,9 +36,7 @@ class Run {
     if (plan_.discovers()) graph_ = network_.graph();
     begin();
     for (Duration next_look{}, next_measure = kMeasureEvery; stopwatch_.now() < end_ || !faults_.over();) {
-      if (stop && !options_.demo) return false;
-      if (stop) network_.wallets().stop();
-      if (stop) end_ = std::min(end_, stopwatch_.now() + from_seconds(plan_.scenario.drain));
+      if (stop) return false;
       read_pools_about_to_be_wiped();
       faults_.step();
       if (due(next_look, kLookEvery) && look()) break;
@@ -162,8 +160,6 @@ Record Run::record() {
       pool.append_deliveries(stream);
       std::ranges::copy(pool.witnessed(), std::back_inserter(record.witnessed));
     });
-    if (options_.demo)
-      std::erase_if(stream, [](const Delivery& delivery) { return delivery.tx == kUnknownTx; });
   }
   for (const HostileNode* node : network_.gang().members) {
     std::ranges::copy(node->testimony().wrongs, std::back_inserter(record.witnessed));

@@ -8,8 +8,6 @@ namespace larkspur::lab {
 
 struct TestnetOptions {
   LocalNetwork::Options network;
-  // A demo takes payments from wallets other than the lab's, and being stopped is how it ends.
-  bool demo = false;
   // Called at time 0, with the API port of each honest node. May be empty.
   std::function<void(const std::map<NodeIndex, std::uint16_t>&)> on_start;
 };
@@ -20,8 +18,7 @@ struct TestnetResult {
 };
 
 // Call it on the main thread. Setting `stop`, from anywhere, ends the run early and leaves it without a
-// verdict, unless it is a demo. The error is a sentence for the user, with the log of any node that it
-// blames.
+// verdict. The error is a sentence for the user, with the log of any node that it blames.
 tl::expected<TestnetResult, std::string> run_testnet(const Plan& plan, const TestnetOptions& options,
                                                      const std::atomic<bool>& stop);
 

@@ -4,9 +4,7 @@
 #include <boost/json.hpp>
 
 namespace larkspur::lab {
-namespace {
 
-// Empty for a proper acknowledgement. An answer that the API doesn't allow gets a code of the lab's own.
 std::string refusal_in(const ApiClient::Reply& reply, const TxId& id) {
   ErrorCode error;
   const boost::json::value answer = boost::json::parse(reply.body, error);
@@ -16,8 +14,6 @@ std::string refusal_in(const ApiClient::Reply& reply, const TxId& id) {
   if (accepted) return text == id.hex() ? "" : "acknowledged-another-id";
   return text.empty() ? "http-" + std::to_string(reply.status) : text;
 }
-
-}  // namespace
 
 Wallets::Wallets(const Plan& plan, const Stopwatch& stopwatch, SentTransactions& sent, Workers& workers)
     : plan_(plan),
@@ -33,13 +29,9 @@ void Wallets::start() {
   asio::post(timer_.get_executor(), [this] { deal(); });
 }
 
-void Wallets::stop() {
-  if (!stopped_.exchange(true)) start();
-}
-
 void Wallets::deal() {
   const auto& submissions = plan_.submissions;
-  for (; next_ < submissions.size() && !stopped_ && submissions[next_].at <= stopwatch_.now(); ++next_) {
+  for (; next_ < submissions.size() && submissions[next_].at <= stopwatch_.now(); ++next_) {
     const Submission& submission = submissions[next_];
     Wallet& wallet = wallets_[submission.node];
     const std::uint16_t port = wallet.port;
@@ -48,7 +40,7 @@ void Wallets::deal() {
     ++outstanding_;
     asio::post(wallet.client.loop(), [this, index = next_, port] { submit(index, port); });
   }
-  all_dealt_ = next_ == submissions.size() || stopped_;
+  all_dealt_ = next_ == submissions.size();
   if (all_dealt_) return;
   timer_.expires_at(stopwatch_.when(submissions[next_].at));
   timer_.async_wait([this](ErrorCode cancelled) {

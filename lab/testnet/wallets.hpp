@@ -12,6 +12,9 @@
 
 namespace larkspur::lab {
 
+// Empty for a proper acknowledgement. An answer that the API doesn't allow gets a code of the lab's own.
+std::string refusal_in(const ApiClient::Reply& reply, const TxId& id);
+
 // Any thread may call it. The workers must have stopped before it is destroyed.
 class Wallets {
  public:
@@ -21,8 +24,6 @@ class Wallets {
   void set_port(NodeIndex node, std::uint16_t port) { wallets_[node].port = port; }
   // The stopwatch must be running.
   void start();
-  // Skips all the turns that remain.
-  void stop();
 
   // Every submission has been answered, skipped or cut off.
   bool finished() const { return all_dealt_ && outstanding_ == 0; }
@@ -48,7 +49,7 @@ class Wallets {
   std::vector<bool> dealt_;
   std::vector<Answer> answers_;
   std::atomic<std::size_t> outstanding_ = 0;
-  std::atomic<bool> stopped_ = false, all_dealt_ = false;
+  std::atomic<bool> all_dealt_ = false;
   Lateness lateness_;
 };
 

@@ -2,8 +2,6 @@
 
 import json
 import os
-import pty
-import re
 import shlex
 import shutil
 import signal
@@ -165,24 +163,6 @@ def test_however_the_lab_ends_it_leaves_nothing_behind_not_even_a_paused_node(la
     lab.process.send_signal(ending)
     lab.finish(status)
     wait_for(lab.left_nothing, "everything to be gone")
-
-
-def test_the_demo_shows_a_payment_made_with_its_own_commands_and_sums_up_on_ctrl_c(lab):
-    screen, terminal = pty.openpty()
-    lab.start(None, stdout=terminal)
-    os.close(terminal)
-    with open(screen) as lines:
-
-        def read_until(words):
-            return next(line for line in lines if words in line)
-
-        for words in ("wallet new", "wallet pay"):
-            subprocess.run(read_until(words), shell=True, check=True, cwd=lab.folder)
-        assert re.search(r"in all \d+ pools", read_until("YOUR PAYMENT"))
-        lab.process.send_signal(signal.SIGINT)
-        read_until("No promise was broken")
-        lab.finish(0)
-    assert lab.left_nothing()
 
 
 def test_a_network_too_big_for_one_machine_gets_a_clear_error(lab):

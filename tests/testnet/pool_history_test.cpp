@@ -88,5 +88,18 @@ TEST_F(History, APauseExcusesTheWaitForAnEntry) {
   EXPECT_THAT(deliveries(), ElementsAre(FieldsAre(0, 0, 1s)));
 }
 
+TEST_F(History, WhatIsForgottenIsNotReadAgainAfterARestartAndTheRestIsStillCompared) {
+  history.read(Page{{1, 0, 1s}, {2, 1, 2s}, {3, 2, 3s}}, 4s, true);
+  history.forget_before(2s);
+  EXPECT_EQ(deliveries().size(), 2);
+  history.restarted();
+  history.resumed(10s);
+  EXPECT_EQ(history.cursor(), 1);
+  history.read(Page{{2, 1, 2s}}, 11s, true);
+  EXPECT_THAT(complaints(), ElementsAre(What::kStreamChanged));
+  history.forget_before(1h);
+  EXPECT_EQ(history.last_seq(), 3);
+}
+
 }  // namespace
 }  // namespace larkspur::lab

@@ -1,0 +1,73 @@
+#include "lab/demo/payers.hpp"
+
+#include <fmt/format.h>
+
+namespace larkspur::lab {
+namespace {
+
+constexpr std::size_t kPaymentSize = 300;
+// Turns missed while the lab was held up for longer are skipped.
+constexpr Duration kLongestArrears = std::chrono::seconds(1);
+
+}  // namespace
+
+Payers::Payers(const Plan& plan, asio::io_context& loop, const Stopwatch& stopwatch,
+               const Switchboard& switchboard, Logbook& logbook)
+    : stopwatch_(stopwatch),
+      switchboard_(switchboard),
+      logbook_(logbook),
+      dice_(plan.scenario.seed, "payers") {
+  while (wallets_.size() < plan.nodes.size()) {
+    SigningKey::Seed seed;
+    for (std::uint8_t& byte : seed) byte = static_cast<std::uint8_t>(dice_.bits());
+    wallets_.push_back({SigningKey(seed), ApiClient(loop)});
+  }
+}
+
+std::optional<NodeIndex> Payers::draw_sender() {
+  std::vector<NodeIndex> running;
+  for (NodeIndex node = 0; node < wallets_.size(); ++node) {
+    if (switchboard_.condition(node) == Condition::kRunning) running.push_back(node);
+  }
+  return running.empty() ? std::nullopt : std::optional(dice_.pick(running));
+}
+
+tl::expected<TxId, std::string> Payers::pay(std::optional<NodeIndex> sender, Origin origin) {
+  if (!sender) sender = draw_sender();
+  if (!sender) return tl::unexpected<std::string>("No node is running.");
+  const std::uint16_t port = switchboard_.api_port(*sender);
+  if (port == 0)
+    return tl::unexpected(fmt::format("Node {} is {}.", *sender, name(switchboard_.condition(*sender))));
+  if (!logbook_.has_room_for_payment())
+    return tl::unexpected<std::string>("The demo holds all the payments that it can, until some expire.");
+
+  Wallet& wallet = wallets_[*sender];
+  const Duration now = stopwatch_.now();
+  const auto minute = static_cast<Minute>((stopwatch_.unix_time_at_start() + now) / std::chrono::minutes(1));
+  const RawTx raw = wallet.key.sign({.payee = wallets_[dice_.below(wallets_.size())].key.public_key(),
+                                     .fee = kPaymentSize,
+                                     .nonce = wallet.nonce++,
+                                     .expiry = minute + kWalletExpiry,
+                                     .memo = Bytes(kPaymentSize - layout::kMinSize)});
+  logbook_.sent(raw.id(), raw.size(), origin, *sender, now);
+  wallet.client.post(port, "/v1/transactions", {raw.bytes().begin(), raw.bytes().end()},
+                     [this, id = raw.id()](std::optional<ApiClient::Reply> reply) {
+                       if (reply) logbook_.answered(id, refusal_in(*reply, id), stopwatch_.now());
+                     });
+  return raw.id();
+}
+
+void Payers::set_rate(double each_second) {
+  rate_ = each_second;
+  next_at_ = stopwatch_.now();
+}
+
+void Payers::step() {
+  const Duration now = stopwatch_.now();
+  for (next_at_ = std::max(next_at_, now - kLongestArrears); rate_ > 0 && next_at_ <= now;
+       next_at_ += from_seconds(std::min(1 / rate_, 1e9))) {
+    std::ignore = pay(std::nullopt, Origin::kBackground);  // with no node running, the turn is skipped
+  }
+}
+
+}  // namespace larkspur::lab

@@ -1,0 +1,42 @@
+// The demo's wallets, one at each node. They pay when the page asks, and in the background at a steady rate.
+#pragma once
+
+#include "lab/demo/switchboard.hpp"
+#include "lab/scenario/dice.hpp"
+#include "tx/signing_key.hpp"
+
+namespace larkspur::lab {
+
+class Payers {
+ public:
+  // Each second. The logbook has room for this many.
+  static constexpr double kMostRate = 100;
+
+  Payers(const Plan& plan, asio::io_context& loop, const Stopwatch& stopwatch, const Switchboard& switchboard,
+         Logbook& logbook);
+
+  // Without a sender, from any running node. The answer goes to the logbook.
+  tl::expected<TxId, std::string> pay(std::optional<NodeIndex> sender, Origin origin);
+  double rate() const { return rate_; }
+  void set_rate(double each_second);
+  // Makes the background payments that are due. Call it every few milliseconds.
+  void step();
+
+ private:
+  struct Wallet {
+    SigningKey key;
+    ApiClient client;
+    std::uint64_t nonce = 0;
+  };
+  std::optional<NodeIndex> draw_sender();
+
+  const Stopwatch& stopwatch_;
+  const Switchboard& switchboard_;
+  Logbook& logbook_;
+  Dice dice_;
+  std::deque<Wallet> wallets_;
+  double rate_ = 0;
+  Duration next_at_{};
+};
+
+}  // namespace larkspur::lab

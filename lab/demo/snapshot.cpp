@@ -1,0 +1,72 @@
+#include "lab/demo/snapshot.hpp"
+
+#include <fmt/format.h>
+
+#include "lab/report/result_json.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+namespace json = boost::json;
+
+json::value milliseconds(Duration at) {
+  return at == kForever ? json::value() : json::value(at / std::chrono::milliseconds(1));
+}
+
+json::array nodes_of(const LiveNetwork& network) {
+  const Switchboard& switchboard = network.switchboard();
+  const std::vector<std::size_t>& behind = network.standing().behind;
+  json::array nodes;
+  for (NodeIndex node = 0; const NodePlan& plan : network.plan().nodes) {
+    const std::uint16_t port = switchboard.api_port(node);
+    nodes.push_back(
+        {{"kind", plan.kind == NodeKind::kHome ? "home" : "public"},
+         {"dials", json::array(plan.linked().begin(), plan.linked().end())},
+         {"condition", name(switchboard.condition(node))},
+         {"side", switchboard.side(node)},
+         {"behind", behind.empty() ? 0 : behind[node]},
+         {"api", port == 0 ? json::value() : json::value(fmt::format("http://127.0.0.1:{}", port))}});
+    ++node;
+  }
+  return nodes;
+}
+
+json::array payments_of(const LiveNetwork& network, const Logbook::Traces& traces) {
+  json::array payments;
+  for (const Trace* trace : traces) {
+    json::array arrivals;
+    for (const Duration at : trace->arrivals) arrivals.push_back(milliseconds(at));
+    payments.push_back({{"id", trace->id.hex()},
+                        {"sender", trace->sender == kNoNode ? json::value() : json::value(trace->sender)},
+                        {"began_ms", milliseconds(trace->began())},
+                        {"answered_ms", milliseconds(trace->answer.answered)},
+                        {"refusal", trace->answer.refusal},
+                        {"arrivals_ms", std::move(arrivals)},
+                        {"spread", network.switchboard().has_spread(*trace)}});
+  }
+  return payments;
+}
+
+json::object figures_of(const Result& result) {
+  json::object figures = to_json(result);
+  for (const char* unshown : {"reach99_by_second", "cost"}) figures.erase(unshown);
+  return figures;
+}
+
+}  // namespace
+
+json::object snapshot(const LiveNetwork& network) {
+  return {{"started_ms", milliseconds(network.unix_time_at_start())},
+          {"now_ms", milliseconds(network.now())},
+          {"rate", network.payers().rate()},
+          {"split", network.switchboard().is_split()},
+          {"machine_busy", network.machine_busy()},
+          {"pay_command", network.pay_command()},
+          {"nodes", nodes_of(network)},
+          {"yours", payments_of(network, network.logbook().yours())},
+          {"background", payments_of(network, network.logbook().background())},
+          {"whole", figures_of(network.standing().whole)},
+          {"last_minute", figures_of(network.standing().last_minute)}};
+}
+
+}  // namespace larkspur::lab

@@ -1,0 +1,213 @@
+"""`larkspur-lab testnet` with no file, from outside: its page in headless Chromium, and its terminal without one."""
+
+import http.client
+import json
+import os
+import re
+import signal
+import socket
+import subprocess
+
+import pytest
+from selenium.webdriver.common.keys import Keys
+
+from browser import NARROW, WIDE
+from nodes import wait_for
+from test_testnet import LAB, Lab
+
+NODES = 16
+
+
+class Demo(Lab):
+    def start(self, *flags):
+        self.screen = self.folder / "screen.txt"
+        size = ["--set", "network.public=6", "--set", f"network.home={NODES - 6}", "--set", "network.outbound=3"]
+        command = [LAB, "testnet", "--page-port", "0", "--json", self.folder / "result.json", *size]
+        with self.screen.open("w") as screen:
+            self.process = subprocess.Popen([*command, "--set", "load.seconds=600", *flags], stdout=screen,
+                                            stderr=subprocess.STDOUT, env=os.environ | {"TMPDIR": str(self.scratch)})
+        self.url = self.printed(r"Live page +(http://127\.0\.0\.1:\d+)")
+        self.port = int(self.url.rsplit(":")[-1])
+        return self
+
+    def printed(self, pattern):
+        """Waits for the terminal to show this, and gives the last match."""
+        wait_for(lambda: re.search(pattern, self.screen.read_text()), f"the terminal to show {pattern}", 90)
+        return re.findall(pattern, self.screen.read_text())[-1]
+
+    def run_printed(self, words):
+        command = self.printed(f"\n  (.*{words}.*)\n")
+        subprocess.run(command, shell=True, check=True, cwd=self.folder, timeout=60, env=os.environ | {"no_proxy": "*"})
+
+    def ask(self, method, path, **headers):
+        connection = http.client.HTTPConnection("127.0.0.1", self.port, timeout=30)
+        connection.request(method, path, headers={name.replace("_", "-"): value for name, value in headers.items()})
+        return connection.getresponse()
+
+    def state(self):
+        return json.load(self.ask("GET", "/state"))
+
+    def process_id(self, node):
+        for process in self.processes():
+            with open(f"/proc/{process}/cmdline") as arguments:
+                if f"/node-{node}\0" in arguments.read():
+                    return process
+        return None
+
+    def end(self, status, by=signal.SIGINT):
+        self.process.send_signal(by)
+        assert self.process.wait(timeout=60) == status, self.screen.read_text()
+        assert self.left_nothing()
+        return self.result()
+
+
+@pytest.fixture
+def demo(tmp_path):
+    demo = Demo(tmp_path)
+    yield demo
+    if demo.process:
+        demo.process.kill()
+        demo.process.wait()
+
+
+def open_page(demo, browser, **options):
+    browser.open(demo.url, **options)
+    browser.wait_for(lambda: len(browser.find_all(".node")) == NODES)
+
+
+def wait_until_yours_is_in(browser, pools):
+    browser.wait_for(lambda: browser.text("#followed-title") == "Your payment" and
+                     browser.text("#dial-count") == str(pools) and "Then it spread" in browser.text("#story"))
+    assert len(browser.find_all(".node.has")) == pools
+
+
+def verdicts(browser):
+    return [badge.text for badge in browser.find_all("#verdicts .badge")]
+
+
+def test_a_payment_sent_from_the_page_reaches_every_node_and_is_judged(demo, browser):
+    open_page(demo.start("--set", "load.rate=0"), browser)
+    assert verdicts(browser) == ["Waiting"] * 4 + ["Not judged"]
+    browser.find("#pay").click()
+    wait_until_yours_is_in(browser, NODES)
+    browser.wait_for(lambda: verdicts(browser) == ["Kept"] * 4 + ["Not judged"])
+
+    state = demo.state()
+    payment = state["yours"][0]
+    assert browser.text("#followed-id") == payment["id"][:8]
+    for node in state["nodes"]:
+        pool = http.client.HTTPConnection(node["api"].removeprefix("http://"), timeout=30)
+        pool.request("GET", "/v1/pool")
+        assert [entry["id"] for entry in json.load(pool.getresponse())["entries"]] == [payment["id"]]
+    took = (max(payment["arrivals_ms"]) - payment["answered_ms"]) / 1000
+    assert float(browser.text("#reach").removesuffix(" s")) == pytest.approx(took, abs=0.01)
+    assert re.fullmatch(r"\d+%", browser.text("#overhead"))
+    assert all(url.startswith(demo.url) for url in browser.requests())
+
+    browser.find("#playhead").send_keys(Keys.HOME)
+    browser.wait_for(lambda: browser.text("#dial-count") == "Stem" and not browser.find_all(".node.has"))
+
+
+@pytest.mark.parametrize("tool, condition, node", [("kill", "killed", 2), ("pause", "paused", 9), ("cut", "cut-off", 12)])
+def test_a_node_struck_with_a_click_misses_a_payment_and_catches_up_after_another(demo, browser, tool, condition, node):
+    open_page(demo.start(), browser)
+    process = demo.process_id(node)
+    browser.find(f"#tools [value={tool}]").click()
+    browser.find(f"#node-{node}").click()
+    browser.wait_for(lambda: browser.find_all(f"#node-{node}.{condition}"))
+    expected = {"kill": [None], "pause": ["T"], "cut": ["R", "S", "D"]}[tool]
+    wait_for(lambda: demo.processes().get(process) in expected, f"the process to be {condition}")
+
+    browser.find("#pay").click()
+    wait_until_yours_is_in(browser, NODES - 1)
+    assert not browser.find_all(f"#node-{node}.has")
+    browser.wait_for(lambda: int(browser.find(f"#node-{node}").get_attribute("data-behind")) > 0)
+
+    browser.find(f"#node-{node}").click()
+    browser.wait_for(lambda: browser.find_all(f"#node-{node}.running.has[data-behind='0']"))
+    browser.wait_for(lambda: "Slowest catch-up" in browser.text("#durable"))
+    assert verdicts(browser) == ["Kept"] * 4 + ["Not judged"]
+
+
+def test_a_split_keeps_a_payment_on_its_own_side_until_it_heals(demo, browser):
+    open_page(demo.start("--set", "network.public=8", "--set", f"network.home={NODES - 8}", "--set",
+                         "network.outbound=8"), browser)
+    browser.find("#split").click()
+    browser.wait_for(lambda: browser.text("#split") == "Heal the split")
+    browser.find("#node-15").click()
+    browser.wait_for(lambda: browser.find_all("#node-15.sender.has"), seconds=60)
+    assert not any(browser.find_all(f"#node-{node}.has") for node in (0, 1, 2, 3, 8, 9, 10, 11))
+    browser.find("#restore").click()
+    browser.wait_for(lambda: len(browser.find_all(".node.has")) == NODES)
+
+
+def test_a_node_stopped_behind_the_labs_back_breaks_promises_on_the_page_and_in_the_end(demo, browser):
+    open_page(demo.start(), browser)
+    process = demo.process_id(15)
+    os.kill(process, signal.SIGSTOP)
+    assert demo.ask("POST", "/nodes/15/pay").status == 200
+    browser.wait_for(lambda: [verdicts(browser)[place] for place in (1, 3)] == ["Broken"] * 2, seconds=60)
+    assert "node 15" in browser.text("#fast")
+    os.kill(process, signal.SIGCONT)
+    browser.open("about:blank")
+    violations = demo.end(1)["violations"]
+    assert violations["late"] > 0 and violations["unanswered"] > 0
+
+
+def test_the_page_fits_a_phone_and_a_desk_and_can_be_worked_by_keyboard(demo, browser):
+    demo.start()
+    for width, dark in ((WIDE, False), (NARROW, True)):
+        open_page(demo, browser, width=width, dark=dark)
+        demo.run_printed("wallet pay")
+        browser.wait_for(lambda: "an outside wallet" in browser.text("#payment-list"))
+        wait_until_yours_is_in(browser, NODES)
+        assert not browser.overflows_sideways()
+    assert browser.text("#pay-command") == demo.printed("\n  (.*wallet pay.*)\n")
+
+    # Past the button, to the tools and on to Kill; into the map, and on to node 1.
+    for key in (Keys.TAB, Keys.TAB, Keys.RIGHT, Keys.TAB, Keys.RIGHT, Keys.ENTER):
+        browser.driver.switch_to.active_element.send_keys(key)
+    browser.wait_for(lambda: browser.find("#node-1").get_attribute("aria-label").startswith("Public node 1 is killed"))
+
+
+def test_without_a_browser_the_printed_commands_pay_and_kill_and_ctrl_c_sums_up(demo):
+    demo.start()
+    demo.run_printed("wallet pay")
+    demo.printed(f"YOUR PAYMENT is in all {NODES} pools")
+    demo.run_printed("curl -X POST")
+    demo.printed("node 0 is killed")
+    demo.printed(rf"from node \d+ +is in {NODES - 1} of {NODES} pools")
+    wait_for(lambda: demo.state()["nodes"][0]["behind"] > 0, "node 0 to fall behind")
+    demo.ask("POST", "/nodes/0/restore")
+    demo.printed("node 0 has caught up")
+
+    demo.ask("POST", f"/nodes/{NODES - 1}/kill")
+    demo.printed("To pay:")
+    demo.run_printed("wallet pay")
+    result = demo.end(0)
+    assert "No promise was broken" in demo.screen.read_text()
+    assert result["acknowledged"] > 0 and result["catch_up_seconds"] > 0
+
+
+def test_no_other_page_can_see_or_drive_the_demo_and_bad_orders_change_nothing(demo):
+    demo.start("--set", "load.rate=0")
+    strangers = [{"Origin": "http://example.com"}, {"Origin": "http://127.0.0.1:1"}, {"Origin": "null"},
+                 {"Sec_Fetch_Site": "cross-site"}, {"Sec_Fetch_Site": "same-site"},
+                 {"Host": "example.com", "Origin": "http://example.com", "Sec_Fetch_Site": "same-origin"}]
+    for headers in strangers:
+        for method, path in (("GET", "/"), ("GET", "/state"), ("POST", "/pay"), ("POST", "/nodes/0/kill")):
+            assert demo.ask(method, path, **headers).status == 403, (headers, path)
+    assert "frame-ancestors 'none'" in demo.ask("GET", "/").getheader("Content-Security-Policy")
+    with pytest.raises(ConnectionRefusedError):
+        socket.create_connection(("127.0.0.2", demo.port))
+
+    assert demo.ask("GET", "/nodes/0/kill").status == 404
+    for path in ("/nodes/", "/nodes/0", "/nodes//kill", "/nodes/-1/kill", f"/nodes/{NODES}/kill", "/nodes/0/burn"):
+        assert demo.ask("POST", path).status == 404, path
+    for path in ("/rate/", "/rate/101", "/rate/nan"):
+        assert demo.ask("POST", path).status == 400, path
+    state = demo.state()
+    assert state["yours"] == [] and state["rate"] == 0 and {node["condition"] for node in state["nodes"]} == {"running"}
+
+    assert [demo.ask("POST", f"/nodes/3/{order}").status for order in ("pause", "pay", "kill")] == [200, 409, 409]
+    demo.end(0, by=signal.SIGTERM)
