@@ -39,6 +39,7 @@ HttpResponse transaction_state(std::string_view text, const Relay& relay, Store&
   if (!id) return HttpResponse::problem(400, "bad-request", "A transaction's id is 64 hex digits.");
   const TxHistory history = store.history(*id);
   if (relay.relaying(*id)) return describe(*id, "relaying", history);
+  if (relay.lapsed(*id)) return describe(*id, "expired", history);
   if (history.state == State::kUnknown) {
     return HttpResponse::problem(404, "not-found", "This node knows of no such transaction.");
   }

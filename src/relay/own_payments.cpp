@@ -10,6 +10,11 @@ constexpr Duration kLookAgain = 250ms;
 constexpr int kRoundTripsToReturn = 3;
 constexpr Duration kAwaitBlock = 1s;
 constexpr std::size_t kCrowd = 64 << 10;
+constexpr Duration kLookAtTheClockAgain = 1s;
+constexpr Duration kBetweenBlindRounds = 20s;
+
+// The least that is left, since the present minute may be nearly over.
+Time end_of_life(Now now, Minute expiry) { return now.time + std::chrono::minutes(expiry - now.minute - 1); }
 
 }  // namespace
 
@@ -73,16 +78,17 @@ bool OwnPayments::crowded_by_another(const PublicKey& payer) {
   return payer != heaviest_ && heaviest >= kCrowd && 2 * heaviest > bytes_to_come_;
 }
 
-void OwnPayments::save(const Transaction& transaction) {
-  payments_.emplace(transaction.id(), Payment{transaction});
+void OwnPayments::save(Now now, const Transaction& transaction) {
+  payments_.emplace(transaction.id(), Payment{transaction, end_of_life(now, transaction.expiry())});
   expect_in_pool(transaction);
   actions_.push(action::Save{transaction});
 }
 
-void OwnPayments::restore(Time now, const Transaction& transaction) {
-  if (!payments_.emplace(transaction.id(), Payment{transaction, Stage::kDurable}).second) return;
+void OwnPayments::restore(Now now, const Transaction& transaction) {
+  const Time kept_until = end_of_life(now, ExpiryRange::from_wallet(now.minute).latest);
+  if (!payments_.emplace(transaction.id(), Payment{transaction, kept_until, Stage::kDurable}).second) return;
   if (!context_.pool.find(transaction.id())) expect_in_pool(transaction);
-  timers_.set(now, transaction.id());
+  timers_.set(now.time, transaction.id());
 }
 
 void OwnPayments::outbox_synced(Time now, const TxId& id) {
@@ -121,6 +127,12 @@ bool OwnPayments::advance(Time now, Payment& payment) {
   }
   const bool stems = settings.routes != Settings::Routes::kNone && payment.tried.size() <= settings.restems;
   const auto hop = stems ? untried_hop(payment) : std::nullopt;
+  if (!hop && payment.transaction.expiry() <= context_.pool.expired_through()) {
+    // A wrong clock has closed our pool to it for good, so we can neither fluff it nor see it return.
+    payment.tried.clear();
+    timers_.set(now + kBetweenBlindRounds, id);
+    return false;
+  }
   if (!hop) {
     payment.fluffed_here = true;
     timers_.set(now + kLookAgain, id);
@@ -136,6 +148,12 @@ bool OwnPayments::advance(Time now, Payment& payment) {
   return false;
 }
 
+void OwnPayments::lapse(Time now, Payment& payment) {
+  payment.stage = Stage::kLapsed;
+  payment.tried.clear();
+  timers_.set(now + kLookAtTheClockAgain, payment.transaction.id());
+}
+
 void OwnPayments::finish(Payment& payment) {
   if (!payment.tried.empty() && !payment.fluffed_here) {
     routes_.judge_first_hop(payment.first_hop, payment.tried.size() == 1);
@@ -146,12 +164,16 @@ void OwnPayments::finish(Payment& payment) {
   actions_.push(action::Retire{id});
 }
 
-std::optional<Transaction> OwnPayments::poll_fluff(Time now, Minute expired_through) {
+std::optional<Transaction> OwnPayments::poll_fluff(Time now, Minute minute) {
   while (const auto id = timers_.poll(now)) {
     Payment& payment = payments_.at(*id);
     const auto position = context_.pool.find(*id);
-    if (payment.transaction.expiry() <= expired_through || (position && *position < pool_synced_)) {
+    const bool expired = payment.transaction.expiry() <= minute;
+    payment.stage = Stage::kDurable;
+    if ((expired && now >= payment.kept_until) || (position && *position < pool_synced_)) {
       finish(payment);
+    } else if (expired) {
+      lapse(now, payment);
     } else if (position) {
       timers_.set(now + kLookAgain, *id);
     } else if (const Verdict verdict = settlement_.verdict(payment.transaction.raw());

@@ -8,6 +8,10 @@
 // durable, and whatever is in it is offered to every peer that turns out to lack it. So does the chain's
 // settling its nonce, or two other spends of it reaching the pool. If the payer has meanwhile run into its
 // limits elsewhere, the payment waits for the block that makes room.
+//
+// A wall clock may be wrong, so a payment is given up as expired only once its lifetime has also passed on
+// the monotonic clock: after a restart, the longest that a wallet may give. Until then it lapses: it is kept
+// but not sent, and goes on if the wall clock comes back.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -23,7 +27,7 @@ namespace larkspur {
 
 class OwnPayments {
  public:
-  enum class Stage : std::uint8_t { kUnknown, kSaving, kDurable };
+  enum class Stage : std::uint8_t { kUnknown, kSaving, kDurable, kLapsed };
 
   OwnPayments(Context context, const Settlement& settlement, StemRoutes& routes, StemQueues& queues,
               Fifo<Action>& actions);
@@ -36,20 +40,21 @@ class OwnPayments {
   // Whether one other payer has sent most of those, and so is the cause if the upload can't keep up.
   bool crowded_by_another(const PublicKey& payer);
 
-  void save(const Transaction& transaction);
-  void restore(Time now, const Transaction& transaction);
+  void save(Now now, const Transaction& transaction);
+  void restore(Now now, const Transaction& transaction);
   void outbox_synced(Time now, const TxId& id);
   void pool_synced(Position end) { pool_synced_ = end; }
   Position pool_synced() const { return pool_synced_; }
   void links_changed(Time now);
 
   // Runs the timers that are due, and returns the next payment that this node must fluff itself.
-  std::optional<Transaction> poll_fluff(Time now, Minute expired_through);
+  std::optional<Transaction> poll_fluff(Time now, Minute minute);
   Time deadline() const { return timers_.deadline(); }
 
  private:
   struct Payment {
     Transaction transaction;
+    Time kept_until{};
     Stage stage = Stage::kSaving;
     std::vector<PeerId> tried;  // its first hops so far
     bool fluffed_here = false;
@@ -64,6 +69,7 @@ class OwnPayments {
   std::optional<PeerId> untried_hop(const Payment& payment);
   // True if the payment has no hop left to try.
   bool advance(Time now, Payment& payment);
+  void lapse(Time now, Payment& payment);
   void finish(Payment& payment);
 
   Context context_;

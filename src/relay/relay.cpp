@@ -177,7 +177,7 @@ Relay::Relay(Now now, const Settings& settings, Pool& pool, SignatureChecker& si
     : parts_(std::make_unique<Parts>(now, settings, pool, signatures, seed, std::move(recovered.first_hops),
                                      ledger)) {
   parts_->fluff.expire(now.time, now.minute);
-  for (const Transaction& transaction : recovered.outbox) parts_->own.restore(now.time, transaction);
+  for (const Transaction& transaction : recovered.outbox) parts_->own.restore(now, transaction);
 }
 
 Relay::~Relay() = default;
@@ -197,13 +197,15 @@ tl::expected<Accepted, Refusal> Relay::submit(Now now, RawTx raw) {
     return Accepted::kAfterSync;
   }
 
+  if (stage == OwnPayments::Stage::kLapsed) return tl::unexpected(Invalid::kBadExpiry);
+
   ExpiryRange range = ExpiryRange::from_wallet(now.minute);
   range.earliest = std::max(range.earliest, parts.expired_through() + 1);
   const auto transaction =
       Transaction::check(std::move(raw), parts.settings.network, range, parts.signatures);
   if (!transaction) return tl::unexpected(transaction.error());
   if (const auto refusal = parts.admit(now.time, *transaction)) return tl::unexpected(*refusal);
-  parts.own.save(*transaction);
+  parts.own.save(now, *transaction);
   return Accepted::kAfterSync;
 }
 
@@ -231,6 +233,8 @@ std::uint64_t Relay::min_fee() const { return least_fee(parts_->settings, parts_
 bool Relay::relaying(const TxId& id) const {
   return parts_->own.stage(id) == OwnPayments::Stage::kDurable && !parts_->pool.find(id);
 }
+
+bool Relay::lapsed(const TxId& id) const { return parts_->own.stage(id) == OwnPayments::Stage::kLapsed; }
 
 RelayStatus Relay::status(Now now) const {
   const Fluff& fluff = parts_->fluff;
@@ -299,7 +303,7 @@ void Relay::tick(Now now) {
     if (transaction->expiry() > now.minute) parts.launch(now.time, *transaction);
   }
   if (now.time >= parts.own.deadline()) {
-    while (const auto transaction = parts.own.poll_fluff(now.time, parts.expired_through())) {
+    while (const auto transaction = parts.own.poll_fluff(now.time, parts.expiry.minute())) {
       parts.launch(now.time, *transaction);
     }
     if (auto hops = parts.routes.poll_first_hops())

@@ -66,6 +66,8 @@ class Relay final : public Endpoint {
 
   // Whether this is an acknowledged payment of the node's own that has not reached its pool yet.
   bool relaying(const TxId& id) const;
+  // Whether it is an own payment that has expired by the wall clock, and is kept in case that is wrong.
+  bool lapsed(const TxId& id) const;
   RelayStatus status(Now now) const;
 
   // For a shell that runs many relays by turns: this one runs soon, and then will hear from this peer.

@@ -73,6 +73,29 @@ def test_a_start_years_ahead_empties_the_pool_but_reuses_no_seq_and_is_not_the_e
     assert [(entry["seq"], entry["hex"]) for entry in node.pool()] == [(101, marker.hex())]
 
 
+@pytest.mark.parametrize("restarts", [False, True])
+def test_acknowledged_payments_get_out_once_a_clock_that_started_years_ahead_is_right(network, wallet, clock, restarts):
+    hub = network.public()
+    home = network.home(hub, env=clock.env).wait_ready()
+    home.wait_holds(plant(hub, wallet.pay_many(5, minutes=40)))  # their expiry will close the pool to the rest
+    hub.stop()
+    own = home.accept(wallet.pay_many(10))
+    home.stop()
+
+    clock.set(clock.true_minute + 10 * 365 * 24 * 60)
+    home.start()
+    hub.start()
+    wait_for(home.peers, "the link to come back")
+    assert {home.state(payment) for payment in own} == {"expired"}
+    time.sleep(2)  # for any retirement to reach the disk
+    if restarts:
+        home.stop()
+    clock.set(clock.true_minute)
+    if restarts:
+        home.start()
+    hub.wait_holds(own)
+
+
 @pytest.mark.parametrize("minutes", [-180, 180])
 def test_a_short_visit_to_the_wrong_hour_costs_neither_the_pool_nor_the_outbox(network, wallet, clock, minutes):
     hub = network.public()

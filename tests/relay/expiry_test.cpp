@@ -31,6 +31,37 @@ TEST(Expiry, AnOwnPaymentThatNeverGotOutIsRetiredWhenItExpires) {
   EXPECT_EQ(node.pool.end(), 0);
 }
 
+TEST(Expiry, AnOwnPaymentThatSeemsExpiredAtAStartIsKeptForAnHourAndNoLonger) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  network.submit(node, payment(1));
+  network.run(1s);
+  node.clock_error = 100'000;
+  network.restart(node);
+  network.run(58min);
+  EXPECT_EQ(node.outbox.size(), 1);
+  EXPECT_EQ(network.submit(node, payment(1)).error(), Refusal{Invalid::kBadExpiry});
+  network.run(2min);
+  EXPECT_TRUE(node.outbox.empty());
+}
+
+TEST(Expiry, AnOwnPaymentGetsOutAfterALeapThatWasBelievedAndClosedThePoolToIt) {
+  TestNetwork network;
+  TestNode& node = network.add(home(), {make({.expiry = kToday + 30})});
+  TestNode& peer = network.add(diffuser());
+  const RawTx own = make({.nonce = 1, .expiry = kToday + 20});
+  ASSERT_TRUE(network.submit(node, own));
+  node.clock_error = 100'000;
+  network.run(5min);
+  ASSERT_EQ(node.pool.count(), 0);
+  node.clock_error = 0;
+  network.dial(node, peer);
+  EXPECT_TRUE(network.run_until([&] { return peer.has(own); }, kPromised));
+  network.run(16min);
+  EXPECT_TRUE(node.outbox.empty());
+  EXPECT_TRUE(network.nobody_was_dropped());
+}
+
 TEST(Expiry, ABriefLeapOfTheClockLosesNothingAndWhatWasTurnedAwayIsFetchedAfterIt) {
   for (const int leap : {100'000, -100'000}) {
     for (const Settings& settings : {home(), listening()}) {
