@@ -30,7 +30,7 @@ GraphFigures GraphFigures::of(const Plan& plan, const Graph& graph) {
   GraphFigures figures;
   const auto hostile = [&](NodeIndex node) { return !plan.nodes[node].honest(); };
   std::vector<std::size_t> inbound(graph.size());
-  double nodes = 0, links = 0, hostile_links = 0;
+  double nodes = 0, links = 0, hostile_links = 0, home_links = 0, hostile_home_links = 0;
   for (NodeIndex node = 0; node < graph.size(); ++node) {
     for (const NodeIndex peer : graph[node]) {
       if (!hostile(peer)) figures.most_inbound = std::max(figures.most_inbound, ++inbound[peer]);
@@ -40,10 +40,15 @@ GraphFigures GraphFigures::of(const Plan& plan, const Graph& graph) {
     ++nodes;
     links += static_cast<double>(graph[node].size());
     hostile_links += static_cast<double>(to_adversaries);
+    if (plan.nodes[node].kind == NodeKind::kHome) {
+      home_links += static_cast<double>(graph[node].size());
+      hostile_home_links += static_cast<double>(to_adversaries);
+    }
     if (to_adversaries > 0 && to_adversaries == std::ssize(graph[node])) ++figures.eclipsed;
   }
   figures.outbound = links / std::max(nodes, 1.0);
   figures.hostile_share = hostile_links / std::max(links, 1.0);
+  figures.hostile_share_home = hostile_home_links / std::max(home_links, 1.0);
   return figures;
 }
 

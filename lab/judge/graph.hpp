@@ -16,18 +16,20 @@ bool is_formed(const Plan& plan, const Graph& graph);
 Plan with_graph(Plan plan, const Graph& graph);
 
 struct GraphFigures {
-  double outbound = 0;           // the mean of honest nodes
-  std::size_t most_inbound = 0;  // at any honest node
-  double hostile_share = 0;      // of honest nodes' outbound links
-  std::size_t eclipsed = 0;      // honest nodes whose outbound peers are all adversaries
+  double outbound = 0;            // the mean of honest nodes
+  std::size_t most_inbound = 0;   // at any honest node
+  double hostile_share = 0;       // of honest nodes' outbound links
+  double hostile_share_home = 0;  // of home nodes' alone
+  std::size_t eclipsed = 0;       // honest nodes whose outbound peers are all adversaries
 
   static GraphFigures of(const Plan& plan, const Graph& graph);
 };
 
 struct DiscoveryFigures {
-  Duration formed_after = kForever;  // from the nodes' start
-  GraphFigures at_start;             // of the load
-  GraphFigures at_end;               // of the run
+  Duration formed_after = kForever;     // from the nodes' start
+  GraphFigures at_start;                // of the load
+  GraphFigures at_end;                  // of the run
+  std::vector<GraphFigures> by_minute;  // after each minute of the load
 };
 
 }  // namespace larkspur::lab

@@ -61,13 +61,18 @@ json::object to_json(const GraphFigures& graph) {
   return {{"outbound", graph.outbound},
           {"most_inbound", graph.most_inbound},
           {"hostile_share", graph.hostile_share},
+          {"hostile_share_home", graph.hostile_share_home},
           {"eclipsed", graph.eclipsed}};
 }
 
 json::object to_json(const DiscoveryFigures& discovery) {
-  return {{"formed_seconds", seconds(to_seconds(discovery.formed_after))},
-          {"at_start", to_json(discovery.at_start)},
-          {"at_end", to_json(discovery.at_end)}};
+  json::object figures{{"formed_seconds", seconds(to_seconds(discovery.formed_after))},
+                       {"at_start", to_json(discovery.at_start)},
+                       {"at_end", to_json(discovery.at_end)}};
+  if (discovery.by_minute.empty()) return figures;
+  json::array& by_minute = figures["by_minute"].emplace_array();
+  for (const GraphFigures& graph : discovery.by_minute) by_minute.push_back(to_json(graph));
+  return figures;
 }
 
 void add_violations(const Violations& violations, json::object& out) {

@@ -31,6 +31,8 @@ void GraphWatch::advance(Duration now) {
     figures.at_start = GraphFigures::of(plan, look());
     stage_.find_hostile_neighbours(with_graph(plan, look()));
   }
+  if (const std::chrono::minutes next(figures.by_minute.size() + 1); now >= next && next <= plan.load_end)
+    figures.by_minute.push_back(GraphFigures::of(plan, look()));
   if (stage_.graph.empty() && now >= plan.load_end / 2) stage_.graph = look();
 }
 
