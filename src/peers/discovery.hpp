@@ -65,6 +65,7 @@ class Discovery final : public Endpoint {
   struct Peer {
     Stage stage = Stage::kClosed;
     bool tenant = false;  // it takes an inbound slot
+    bool urgent = false;  // it had nowhere else to go
     bool idle = true;
     std::uint8_t news_left = 0;  // addresses that we may still send it, or take from it, unasked
     std::uint16_t wanted = 0;    // addresses that we asked it for

@@ -48,13 +48,14 @@ void Discovery::answer(Now now, PeerId peer, const wire::Introduce& introduction
 }
 
 bool Discovery::admit(Now now, PeerId peer, bool urgent) {
+  at(peer).urgent = urgent;
   if (tenants_ >= options_.max_inbound) {
     std::vector<Tenant> tenants;
     for (std::size_t index = 0; index < peers_.size(); ++index) {
       const Peer& other = peers_[index];
       if (!other.tenant) continue;
       tenants.push_back({static_cast<PeerId>(index), caller_group(other.link.remote), other.since, other.idle,
-                         other.useful_at});
+                         other.useful_at, other.urgent});
     }
     urgent = urgent && urgent_evictions_.ready_at() <= now.time;
     const auto evicted =

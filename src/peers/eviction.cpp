@@ -38,7 +38,8 @@ std::optional<PeerId> choose_eviction(Time now, std::vector<Tenant> tenants, con
 
   std::ranges::stable_sort(tenants, {}, &Tenant::since);
   tenants.erase(tenants.begin(), tenants.begin() + std::ssize(tenants) / 2);
-  std::erase_if(tenants, [&](const Tenant& tenant) { return now - tenant.since < kShortestTenancy; });
+  std::erase_if(tenants,
+                [&](const Tenant& tenant) { return tenant.urgent && now - tenant.since < kShortestTenancy; });
   return tenants.empty() ? std::nullopt : std::optional(least_useful(tenants));
 }
 

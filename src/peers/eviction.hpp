@@ -4,7 +4,8 @@
 // elsewhere is sent there. It gets the slot of
 //   1. the peer that has been idle for longest, having said nothing that a node would say; or else
 //   2. the least useful peer of the largest network group, if its own group would still be no larger; or else
-//   3. if it is urgent, the least useful of the younger half, which has had time to catch up.
+//   3. if it is urgent, the least useful of the younger half. One that was urgent itself first has time to
+//   catch up.
 // The least useful peer is the one that last brought a transaction longest ago, and then the youngest.
 #pragma once
 
@@ -20,6 +21,7 @@ struct Tenant {
   Time since{};
   bool idle = true;  // it has sent only greetings and keep-alives
   Time useful_at = kLongAgo;
+  bool urgent = false;  // when it came
 };
 
 inline constexpr Duration kIdleAfter = std::chrono::seconds(3);

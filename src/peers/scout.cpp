@@ -29,6 +29,8 @@ constexpr Duration kProvenAfter = 10s;
 constexpr std::uint8_t kFailuresToForget = 3;
 constexpr Duration kRegularForgottenAfter = 72h;
 constexpr unsigned kRefusalsToInsist = 2;
+// Evictions are few. When slots are scarce, nodes that want a third link must not use them up.
+constexpr std::size_t kLinksToInsistOn = 2;
 
 void count_failure(std::uint8_t& failures) { failures += failures < UINT8_MAX ? 1 : 0; }
 
@@ -71,6 +73,8 @@ SavedBook Scout::save() const {
   return saved;
 }
 
+bool Scout::insists() const { return needy() && links_ < kLinksToInsistOn && refusals_ >= kRefusalsToInsist; }
+
 wire::Introduce Scout::reached(DialTicket ticket, const NetAddress& address) {
   using enum wire::Introduce::Purpose;
   Errand& errand = errands_[static_cast<std::size_t>(ticket)];
@@ -81,7 +85,7 @@ wire::Introduce Scout::reached(DialTicket ticket, const NetAddress& address) {
   }
   // A peer that comes and goes would otherwise cost a long answer each time.
   const Contact* contact = book_.find(errand.address);
-  return {.purpose = needy() && refusals_ >= kRefusalsToInsist ? kLinkUrgently : kLink,
+  return {.purpose = insists() ? kLinkUrgently : kLink,
           .wanted = static_cast<std::uint16_t>(contact && contact->regular ? 0 : wire::kMaxAddresses)};
 }
 
@@ -147,7 +151,12 @@ Scout::Outcome Scout::link(Time now, DialTicket ticket, Errand errand, Contact& 
 
 void Scout::failed(Time now, DialTicket ticket, bool for_good) {
   const Errand errand = finish(now, ticket);
-  if (errand.kind == Kind::kSeed) return count_failure(seeds_[errand.seed].failures);
+  if (errand.kind == Kind::kSeed) {
+    Seed& seed = seeds_[errand.seed];
+    if (seed.failures == 0) seed.missing_since = now;
+    if (for_good) seed.missing_since = kLongAgo;
+    return count_failure(seed.failures);
+  }
   if (errand.kind == Kind::kAsk) ask_at_ = now + kLeastAskWait / 3;
   if (errand.kind == Kind::kDial || errand.kind == Kind::kRedial) struggling_ = links_ < options_.slots;
   book_.disprove(now, errand.address, errand.teller);

@@ -70,6 +70,7 @@ class Scout {
     bool wanted = true;  // it has not answered yet, and the node had no book
     std::uint8_t failures = 0;
     Time tried_at = kLongAgo;
+    Time missing_since{};  // the first of those failures
     double jitter = 1;
   };
   using Kind = Errand::Kind;
@@ -91,6 +92,8 @@ class Scout {
   bool needy() const { return 2 * links_ < options_.slots; }
 
   // scout.cpp
+  // Whether it asks a full node to evict somebody for it.
+  bool insists() const;
   Errand finish(Time now, DialTicket ticket);
   Outcome link(Time now, DialTicket ticket, Errand errand, Contact& contact);
   void mark_down(Time now, const NetAddress& address, bool for_good);

@@ -28,6 +28,14 @@ constexpr Duration kHomeSeedRevisit = 24h;
 constexpr Duration kRetestUpAfter = 20min;
 constexpr Duration kRetestDownAfter = 1min;
 
+// What is missing and needed is tried again after this share of its absence, so that finding it adds little
+// to the outage itself. Doubling would add up to half.
+constexpr int kTriesInAnAbsence = 32;
+
+Duration share_of(Duration absence, Duration longest) {
+  return std::clamp(absence / kTriesInAnAbsence, kFirstWait, longest);
+}
+
 // It doubles with every other failure.
 Duration backoff(Duration first, std::uint8_t failures, Duration longest) {
   return std::min(first * (1 << std::min(failures / 2, 16)), longest);
@@ -58,9 +66,11 @@ std::optional<Dial> Scout::poll_dial(Time now) {
 }
 
 Duration Scout::wait_for(const Seed& seed) const {
-  if (links_ == 0 || (options_.listens && (seed.wanted || seed.failures > 0))) {
-    return backoff(kFirstSeedWait, seed.failures, kPublicWait);
+  if (seed.failures > 0 && (options_.listens || needy())) {
+    return share_of(seed.tried_at - seed.missing_since,
+                    links_ == 0 || options_.listens ? kPublicWait : kIdleWait);
   }
+  if (links_ == 0 || (options_.listens && seed.wanted)) return kFirstSeedWait;
   if (seed.wanted) return backoff(kFirstSeedWait, seed.failures, kIdleWait);
   // A seed may have lost its book, or be on another island. And a node whose first answers named only liars
   // would never hear of anybody else.
@@ -86,7 +96,10 @@ Time Scout::retry_at(const Contact& contact) const {
   }
   if (links_ == 0) return contact.tried_at + backoff(kFirstWait, contact.failures, kAloneWait);
   if (!contact.regular) return contact.tried_at + backoff(kStrangerWait, contact.failures, kIdleWait);
-  return contact.tried_at + backoff(kFirstWait, contact.failures, options_.listens ? kPublicWait : kIdleWait);
+  const Duration longest = options_.listens ? kPublicWait : kIdleWait;
+  const Duration wait = backoff(kFirstWait, contact.failures, longest);
+  if (!options_.listens && !needy()) return contact.tried_at + wait;
+  return contact.tried_at + std::min(wait, share_of(contact.tried_at - contact.answered_at, longest));
 }
 
 std::optional<Scout::Errand> Scout::next_link(Time now) {
@@ -94,6 +107,7 @@ std::optional<Scout::Errand> Scout::next_link(Time now) {
   const std::size_t free = options_.slots - links_;
   const Rank bar = free > 0 ? kWorstRank : standing(worst_link()->rank);
   const Contact* up = nullptr;
+  const Contact* full = nullptr;
   const Contact* doubtful = nullptr;
   for (const Contact& contact : book_.contacts()) {
     if (contact.rank >= std::max(bar, first_hop_.value_or(0) + 1)) break;
@@ -105,6 +119,8 @@ std::optional<Scout::Errand> Scout::next_link(Time now) {
     }
     if (contact.state == State::kUp) {
       if (up == nullptr || contact.rank == first_hop_) up = &contact;
+    } else if (contact.state == State::kFull && insists()) {
+      if (full == nullptr) full = &contact;
     } else if (doubtful == nullptr || contact.tried_at < doubtful->tried_at) {
       doubtful = &contact;
     }
@@ -112,6 +128,8 @@ std::optional<Scout::Errand> Scout::next_link(Time now) {
   if (count(Kind::kDial) >= (free > 0 ? free + (struggling_ ? kExtraDials : 0) : kUpgradeDials)) {
     return std::nullopt;
   }
+  // It answered seconds ago, and after a mass outage most that are thought to be up would time out.
+  if (full != nullptr) return Errand{Kind::kDial, full->rank, full->address};
   if (up != nullptr) return Errand{Kind::kDial, up->rank, up->address};
   if (auto rumour = best_rumour(now, Kind::kDial, bar, true)) return rumour;
   if (doubtful != nullptr && count(Kind::kDial) % 2 == 0) {

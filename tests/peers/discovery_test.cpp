@@ -157,6 +157,16 @@ TEST(Discovery, UrgentNewcomersGetInButNeverUnseatTheOlderHalf) {
   EXPECT_TRUE(node.relay.peers.contains(peers[0]) && node.relay.peers.contains(peers[1]));
 }
 
+TEST(Discovery, AnUrgentNewcomerAtOnceUnseatsAPeerThatHadAChoiceButNotOneThatHadNone) {
+  Node node({.max_inbound = 2, .listens = true});
+  node.settle_in(in_group(0));
+  node.wait(1s);
+  const PeerId young = node.settle_in(in_group(1));
+  EXPECT_EQ(node.ask_in(in_group(2), Purpose::kLinkUrgently), Kind::kWelcome);
+  EXPECT_THAT(node.dropped(), ElementsAre(young));
+  EXPECT_EQ(node.ask_in(in_group(3), Purpose::kLinkUrgently), Kind::kGoodbye);
+}
+
 TEST(Discovery, AMachineThatMisbehavedIsKeptOutForAWhileButNotLocalhost) {
   for (const NetAddress& address : {in_group(1), NetAddress::v4({127, 0, 0, 1}, 1)}) {
     Node node;

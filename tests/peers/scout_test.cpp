@@ -142,6 +142,18 @@ TEST(Scout, ANodeThatWasOfflineForADayForgetsNobodyAndIsBackWithinSeconds) {
   EXPECT_EQ(world.links.size(), 8);
 }
 
+TEST(Scout, WithNoBookItFindsItsSeedSoonAfterAnOutageAndSparesOneThatStaysAway) {
+  for (const Duration outage : {Duration(3s), Duration(13s), Duration(1min), Duration(1h)}) {
+    World world(20);
+    const auto everyone = std::exchange(world.up, {});
+    world.run(outage);
+    EXPECT_LT(world.dials, 150 + outage / 7s);
+    world.up = everyone;
+    world.run(std::clamp<Duration>(outage / 20, 400ms, 12s));
+    EXPECT_EQ(world.links.size(), 8) << outage.count();
+  }
+}
+
 TEST(Scout, TheFirstHopKeepsItsSlotWhenBetterRankedNodesAppearAndAcrossARestart) {
   World world(8);
   world.run(1min);
@@ -192,15 +204,15 @@ TEST(Scout, APeerThatMisbehavedIsLeftAloneForTenMinutes) {
   EXPECT_TRUE(world.links.contains(peer));
 }
 
-TEST(Scout, ItInsistsOnlyWhileItHasUnderHalfOfItsLinks) {
-  for (const unsigned with_room : {3U, 4U}) {
+TEST(Scout, ItInsistsOnlyWhileItHasFewerThanTwoLinks) {
+  for (const unsigned with_room : {1U, 2U}) {
     World world(40);
     for (unsigned group = with_room; group < 40; ++group) world.full.insert(in_group(group));
     world.run(5min);
     world.urgent = false;
     world.run(1min);
     EXPECT_EQ(world.links.size(), with_room);
-    EXPECT_EQ(world.urgent, with_room == 3);
+    EXPECT_EQ(world.urgent, with_room == 1);
   }
 }
 

@@ -50,11 +50,22 @@ TEST(DiscoveredNetwork, FormsWhenNearlyEverySlotIsNeeded) {
   EXPECT_EQ(result.violations.total(), 0);
 }
 
+TEST(DiscoveredNetwork, LeavesNobodyOutWhenMostPublicNodesLosePowerAndSlotsAreScarce) {
+  const Result result =
+      run(discovered({"network.public=40", "network.home=160", "network.max_inbound=80", "load.seconds=20",
+                      "load.rate=3", "fault.kind=power-loss", "fault.at=2", "fault.among=public",
+                      "fault.share=0.8", "fault.seconds=35", "drain=12"}));
+  EXPECT_EQ(result.violations.total(), 0);
+  EXPECT_GT(result.acknowledged, 40);
+}
+
 TEST(DiscoveredNetwork, GivesPoisonersNoMoreLinksThanTheirShareOfThePublicNodes) {
   const Result result =
       run(discovered({"network.public=60", "network.home=140", "load.rate=0.1", "load.seconds=60",
                       "discovery.churn=0.2", "adversary.among=public", "adversary.poisons=true"}));
   EXPECT_NEAR(result.discovery.value().at_end.hostile_share, 0.1, 0.025);
+  ASSERT_EQ(result.discovery->by_minute.size(), 1);
+  EXPECT_NEAR(result.discovery->by_minute[0].hostile_share_home, 0.1, 0.03);
   EXPECT_GT(result.overhead.value().home_by_message.at("discovery"), 0);
 }
 
