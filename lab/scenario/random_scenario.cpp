@@ -78,6 +78,26 @@ Scenario::Fault draw_fault(Dice& dice, double load_seconds) {
           .share = dice.chance(0.1) ? 1 : draw(dice, 0.05, 0.6)};
 }
 
+// A wiped node knows only its seeds, so no design can link it while all of them are out of its reach.
+bool may_strand_a_node(const std::vector<Scenario::Fault>& faults) {
+  constexpr double kSecondsToFillABook = 5;
+  return std::ranges::any_of(faults, [&](const Scenario::Fault& wipe) {
+    const double back = wipe.at + wipe.seconds;
+    return wipe.kind == FaultKind::kWipe && std::ranges::any_of(faults, [&](const Scenario::Fault& other) {
+             return &other != &wipe && other.at < back + kSecondsToFillABook &&
+                    other.at + other.seconds > back;
+           });
+  });
+}
+
+Scenario::Discovery draw_discovery(const Scenario& scenario) {
+  Dice dice(scenario.seed, "swarm discovery");
+  if (dice.chance(0.7)) return {};
+  const std::uint32_t public_nodes = scenario.network.public_nodes;
+  const std::uint32_t few = std::min(dice.pick<std::uint32_t>({1, 1, 3}), public_nodes);
+  return {.seeds = may_strand_a_node(scenario.faults) ? public_nodes : few, .forming = draw(dice, 15, 40)};
+}
+
 }  // namespace
 
 Scenario random_scenario(std::uint64_t seed) {
@@ -101,6 +121,7 @@ Scenario random_scenario(std::uint64_t seed) {
   scenario.adversaries = draw_adversaries(dice);
   for (std::uint32_t left = dice.between(0, 5); left > 0; --left)
     scenario.faults.push_back(draw_fault(dice, load_seconds));
+  scenario.discovery = draw_discovery(scenario);
   return scenario;
 }
 

@@ -7,16 +7,23 @@
 namespace larkspur::lab {
 namespace {
 
-void expect_promises_kept(std::uint64_t seed) {
-  const Result result =
-      simulate(make_plan(random_scenario(seed)), {.threads = 1, .estimators = false}).value();
-  EXPECT_EQ(result.violations.total(), 0) << "larkspur-lab swarm --seed " << seed;
+void expect_promises_kept(const Scenario& scenario) {
+  const Result result = simulate(make_plan(scenario), {.threads = 1, .estimators = false}).value();
+  EXPECT_EQ(result.violations.total(), 0) << "larkspur-lab swarm --seed " << scenario.seed;
+}
+
+// A finding keeps the discovery that it was found with, whatever its seed now draws.
+void expect_promises_kept(std::uint64_t seed, const Scenario::Discovery& discovery = {}) {
+  Scenario scenario = random_scenario(seed);
+  scenario.discovery = discovery;
+  expect_promises_kept(scenario);
 }
 
 class Swarm : public ::testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(Swarm, KeepsEveryPromiseThroughRandomFaults) {
-  for (std::uint64_t seed = GetParam(); seed < GetParam() + 10; ++seed) expect_promises_kept(seed);
+  for (std::uint64_t seed = GetParam(); seed < GetParam() + 10; ++seed)
+    expect_promises_kept(random_scenario(seed));
 }
 
 INSTANTIATE_TEST_SUITE_P(TenSeedsFrom, Swarm, ::testing::Range<std::uint64_t>(1, 201, 10));
@@ -24,6 +31,9 @@ INSTANTIATE_TEST_SUITE_P(TenSeedsFrom, Swarm, ::testing::Range<std::uint64_t>(1,
 TEST(SwarmFinding, ASenderWithAFullUploadStartsItsFluffsWithOneCopy) { expect_promises_kept(2285); }
 TEST(SwarmFinding, ABurstOfFluffsAfterARestartGoesToEveryPeer) { expect_promises_kept(4542); }
 TEST(SwarmFinding, ANodeThatLosesMostPeersAtOnceDialsManySpares) { expect_promises_kept(6836); }
+TEST(SwarmFinding, WipedNodesFindTheirOnlySeedAsSoonAsItIsBack) {
+  for (const std::uint64_t seed : {52, 71, 126}) expect_promises_kept(seed, {.seeds = 1});
+}
 
 }  // namespace
 }  // namespace larkspur::lab
