@@ -95,7 +95,7 @@ Scenario::Discovery draw_discovery(const Scenario& scenario) {
   if (dice.chance(0.7)) return {};
   const std::uint32_t public_nodes = scenario.network.public_nodes;
   const std::uint32_t few = std::min(dice.pick<std::uint32_t>({1, 1, 3}), public_nodes);
-  return {.seeds = may_strand_a_node(scenario.faults) ? public_nodes : few, .forming = draw(dice, 15, 40)};
+  return {.seeds = may_strand_a_node(scenario.faults) ? public_nodes : few, .forming = draw(dice, 8, 15)};
 }
 
 }  // namespace
