@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "cli/commands.hpp"
+#include "cli/last_words.hpp"
 #include "cli/help_examples.hpp"
 #include "node/node.hpp"
 
@@ -124,6 +125,7 @@ class CommandLine {
     if (!config) return fail(kBadUsage, config.error());
     if (only_check_) return kDone;
     start_logging(config->log);
+    log_fatal_signals();
     const Outcome outcome = run_node(*config);
     if (outcome) {
       log_event(spdlog::level::info, "stopped", {}, "stopped");

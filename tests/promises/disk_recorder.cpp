@@ -17,6 +17,7 @@
 #include <cerrno>
 #include <csignal>
 #include <cstdint>
+#include <cstdio>
 #include <cstdlib>
 #include <ctime>
 #include <string>
@@ -42,7 +43,9 @@ void record(Kind kind, std::uint64_t inode, std::uint64_t number, std::string_vi
   const std::uint64_t head[] = {static_cast<std::uint64_t>(kind), inode, number, bytes.size()};
   std::string entry(reinterpret_cast<const char*>(head), sizeof head);
   entry += bytes;
-  if (syscall(SYS_write, journal(), entry.data(), entry.size()) != std::ssize(entry)) std::abort();
+  if (syscall(SYS_write, journal(), entry.data(), entry.size()) == std::ssize(entry)) return;
+  std::perror("the disk recorder cannot write its journal");
+  std::abort();
 }
 
 // A second name keeps the file system from giving this inode's number to another file.
