@@ -6,6 +6,7 @@
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/json/parse.hpp>
+#include <thread>
 
 #include "node/config.hpp"
 #include "node/contact_files.hpp"
@@ -18,6 +19,15 @@ namespace json = boost::json;
 using boost::system::error_code;
 
 constexpr std::chrono::seconds kAnswerTimeout{5};
+
+// The node may have been started by the line before, as when the README's are pasted.
+std::optional<std::string> wait_for_address(const std::filesystem::path& folder) {
+  const auto give_up_at = std::chrono::steady_clock::now() + 3s;
+  for (;; std::this_thread::sleep_for(20ms)) {
+    auto address = read_line(folder / kApiAddressFile);
+    if (address || std::chrono::steady_clock::now() > give_up_at) return address;
+  }
+}
 constexpr std::chrono::seconds kStreamTimeout{30};  // the node says something every 10 s
 
 }  // namespace
@@ -105,7 +115,7 @@ tl::expected<ApiClient, std::string> ApiClient::locate(const NodeLocation& locat
   std::string text = location.api.empty() ? kUsualApi.text() : location.api;
   if (!location.data.empty()) {
     const std::filesystem::path folder = location.data;
-    const auto address = read_line(folder / kApiAddressFile);
+    const auto address = wait_for_address(folder);
     if (!address) return tl::unexpected("no node is running in " + location.data);
     text = *address;
     client.token_ = read_line(folder / kApiTokenFile);

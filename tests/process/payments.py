@@ -21,10 +21,10 @@ class Wallet:
         self.key = SigningKey.generate()
         self.nonces = itertools.count()
 
-    def pay(self, payee=bytes(32), amount=1, nonce=None, minutes=20, size=300, network=b"test"):
+    def pay(self, payee=bytes(32), amount=1, nonce=None, minutes=20, size=300, network=b"test", memo=None):
         nonce = next(self.nonces) if nonce is None else nonce
         expiry = int(time.time() // 60) + minutes
-        memo = bytes(size - 163)
+        memo = bytes(size - 163) if memo is None else memo
         fields = (1, network, bytes(self.key.verify_key), payee, amount, size, nonce, expiry, len(memo))
         body = struct.pack("<B4s32s32sQQQIH", *fields) + memo
         return body + self.key.sign(body).signature

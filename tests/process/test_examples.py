@@ -1,0 +1,133 @@
+"""examples/, run as a user would, against real nodes."""
+
+import json
+import struct
+import subprocess
+import sys
+import time
+
+import pytest
+
+from nodes import ROOT, preloading, wait_for
+from payments import Wallet, tx_id
+from raw_peer import plant
+
+SHOP = bytes(range(32))
+
+
+class Example:
+    def __init__(self, folder, name, arguments):
+        self.out, self.err = (folder / f"{name}-{time.monotonic_ns()}.{stream}" for stream in ("out", "err"))
+        command = [sys.executable, ROOT / f"examples/{name}.py", SHOP.hex(), *map(str, arguments)]
+        with self.out.open("w") as out, self.err.open("w") as err:
+            self.process = subprocess.Popen(command, cwd=folder, stdout=out, stderr=err)
+
+    def lines(self):
+        return self.out.read_text().splitlines()
+
+    def wait_says(self, text, times=1):
+        wait_for(lambda: (self.out.read_text() + self.err.read_text()).count(text) >= times, f"it to say {text!r}")
+
+    def finish(self, status=0):
+        assert self.process.wait(60) == status, self.err.read_text()
+        return self.lines()
+
+
+@pytest.fixture
+def example(tmp_path):
+    started = []
+
+    def start(name, node, *arguments):
+        started.append(Example(tmp_path, name, [*arguments, "--api", node.api]))
+        return started[-1]
+
+    yield start
+    for one in started:
+        one.process.kill()
+        one.process.wait()
+
+
+def spends(node):
+    """The amount, fee and nonce of all in its pool."""
+    return [struct.unpack_from("<QQQ", bytes.fromhex(entry["hex"]), 69) for entry in node.pool()]
+
+
+def restart(node):
+    node.wanted_api = node.api
+    node.start()
+
+
+def test_the_wallet_pays_the_shop_at_another_node(example, pair):
+    hub, home = pair
+    shop = example("shop", hub, "tea=25", "cake=40", "--wait", 1)
+    paid = [
+        example("wallet", home, amount, "--memo", memo).finish()[-1].removesuffix(" seen")
+        for amount, memo in [(24, "tea"), (40, "nothing we sell"), (25, "tea"), (40, "cake")]
+    ]
+    assert sorted(shop.finish()) == [
+        f"cake: PAID by {paid[3]}",
+        f"cake: arrived in {paid[3]}",
+        f"tea: PAID by {paid[2]}",
+        f"tea: arrived in {paid[2]}",
+        f"tea: too little in {paid[0]}",
+    ]
+    assert [nonce for _, _, nonce in spends(hub)] == [0, 1, 2, 3]
+
+
+def test_the_wallet_pays_once_through_a_hung_disk_and_crashes_of_the_node_and_of_itself(example, network, tmp_path):
+    hub = network.public()
+    troubled = preloading("tests/libtroubled_disk.so", TROUBLED_DISK=str(tmp_path / "disk"))
+    home = network.home(hub, env=troubled).wait_ready()
+    (tmp_path / "disk.hangs").touch()
+    first = example("wallet", home, 25)
+    first.wait_says("queue-full")
+    unsent = bytes.fromhex(json.loads((tmp_path / "wallet.json").read_text())["unsent"])
+    first.process.kill()
+    home.kill()
+    (tmp_path / "disk.hangs").unlink()
+
+    second = example("wallet", home, 99)
+    second.wait_says("trying again")
+    restart(home)
+    assert second.finish()[-1] == f"{tx_id(unsent)} seen"
+    example("wallet", home, 30).finish()
+    wait_for(lambda: len(hub.pool()) >= 2, "the payments")
+    assert spends(hub) == [(25, 163, 0), (30, 163, 1)]
+
+
+def test_the_wallet_keeps_its_nonce_after_a_plain_refusal(example, pair):
+    _, home = pair
+    refused = example("wallet", home, 25, "--network", "lark")
+    assert refused.finish(status=1) == [] and "wrong-network" in refused.err.read_text()
+    example("wallet", home, 30).finish()
+    assert spends(home) == [(30, 163, 0)]
+
+
+def test_the_shop_misses_nothing_and_repeats_nothing_when_its_node_restarts(example, pair):
+    hub, home = pair
+    shop = example("shop", home, "a=1", "b=1", "--wait", 2)
+    first, second = (Wallet().pay(SHOP, memo=memo) for memo in (b"a", b"b"))
+    plant(hub, [first])
+    shop.wait_says("a: arrived")
+    home.kill()
+    plant(hub, [second])
+    shop.wait_says("lost the node", times=3)  # longer than its wait
+    assert len(shop.lines()) == 1
+    restart(home)
+    assert shop.finish() == [
+        f"a: arrived in {tx_id(first)}",
+        f"b: arrived in {tx_id(second)}",
+        f"a: PAID by {tx_id(first)}",
+        f"b: PAID by {tx_id(second)}",
+    ]
+
+
+def test_the_shop_does_not_trust_the_silence_of_a_node_that_is_cut_off(example, network, lone, wallet):
+    plant(lone, [wallet.pay(SHOP, memo=b"tea")])
+    wait_for(lambda: not lone.peers(), "the link to end")
+    shop = example("shop", lone, "tea=1", "--wait", 0.2)
+    shop.wait_says("arrived")
+    with pytest.raises(subprocess.TimeoutExpired):
+        shop.process.wait(1.5)
+    network.home(lone)
+    assert "PAID" in shop.finish()[-1]
