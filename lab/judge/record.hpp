@@ -7,6 +7,7 @@
 
 #include "lab/estimators/privacy.hpp"
 #include "lab/judge/graph.hpp"
+#include "lab/judge/work.hpp"
 
 namespace larkspur::lab {
 
@@ -70,8 +71,9 @@ struct Record {
   std::vector<Span> fault_spans;
   std::map<NodeIndex, Duration> failed_disks;  // disks that were made to fail, and from when
 
-  std::vector<Traffic> traffic;    // one for each node, or empty if it was not measured
-  MessageBytes message_bytes;      // may be empty
+  std::vector<Traffic> traffic;  // one for each node, or empty if it was not measured
+  MessageBytes message_bytes;    // may be empty
+  std::optional<Work> work;
   std::optional<Privacy> privacy;  // from `assess_privacy`, if spies were listening
   std::optional<DiscoveryFigures> discovery;
 };

@@ -6,6 +6,7 @@
 
 #include "lab/estimators/privacy.hpp"
 #include "lab/judge/graph.hpp"
+#include "lab/judge/work.hpp"
 
 namespace larkspur::lab {
 
@@ -94,6 +95,7 @@ struct Result {
 
   Violations violations;
   std::optional<Overhead> overhead;
+  std::optional<Work> work;
   std::optional<Privacy> privacy;
   std::optional<DiscoveryFigures> discovery;
   Cost cost;

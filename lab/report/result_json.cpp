@@ -28,6 +28,18 @@ json::object to_json(const Overhead& overhead) {
   return out;
 }
 
+json::object to_json(const NodeWork& work) {
+  return {{"messages", work.messages},
+          {"signature_checks", work.signature_checks},
+          {"bytes_sent", work.bytes_sent}};
+}
+
+json::object to_json(const Work& work) {
+  json::object out{{"public", to_json(work.public_mean)}, {"busiest_public", to_json(work.public_most)}};
+  if (work.home) out["home"] = to_json(*work.home);
+  return out;
+}
+
 json::object to_json(const PrivacyFigures& figures) {
   json::object out;
   for (const NamedFigure& named : kPrivacyFigures) {
@@ -133,6 +145,7 @@ json::object to_json(const Result& result) {
   out["excused"] = result.excused;
   add_violations(result.violations, out);
   if (result.overhead) out["overhead"] = to_json(*result.overhead);
+  if (result.work) out["work_per_transaction"] = to_json(*result.work);
   if (result.privacy) out["privacy"] = to_json(*result.privacy);
   if (result.discovery) out["discovery"] = to_json(*result.discovery);
   out["cost"] = {{"deliveries", result.cost.deliveries},

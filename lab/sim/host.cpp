@@ -49,6 +49,7 @@ Now Host::now() const { return {Time(clock_ + kClockOffset), wall_minute(wall_of
 
 bool Host::verify(const RawTx& raw) {
   clock_ += kSignatureTime;
+  ++traffic().signature_checks;
   const TxIndex tx = stage_.catalogue.find(raw.id());
   return tx == kUnknownTx ? SignatureChecker::verify(raw) : stage_.catalogue.well_signed(tx);
 }

@@ -152,7 +152,10 @@ void Line::send(Duration now, PeerId id, wire::Message&& message) {
   socket.sent_by = upload_free_ = std::max(upload_free_, now) + microseconds(size * up_us_per_byte_);
   socket.unsent += size;
   socket.unread += size;
-  if (socket.metered) traffic_.sent[message.index()] += size;
+  if (socket.metered) {
+    traffic_.sent[message.index()] += size;
+    ++traffic_.messages;
+  }
   post(upload_free_, id, {.size = size, .kind = Packet::Kind::kFrame, .message = std::move(message)});
 }
 
@@ -193,7 +196,10 @@ std::optional<Packet> Line::read_queued(Duration now) {
 
 void Line::consumed(Duration now, const Packet& frame) {
   Socket& socket = (*this)[frame.to_socket];
-  if (socket.metered) traffic_.received[frame.message.index()] += frame.size;
+  if (socket.metered) {
+    traffic_.received[frame.message.index()] += frame.size;
+    ++traffic_.messages;
+  }
   socket.uncredited += frame.size;
   if (socket.uncredited < kCreditStep) return;
   post(now, frame.to_socket, {.size = std::exchange(socket.uncredited, 0), .kind = Packet::Kind::kCredit});

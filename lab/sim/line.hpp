@@ -21,6 +21,8 @@ using BytesByType = std::array<std::uint64_t, std::variant_size_v<wire::Message>
 struct LineTraffic {
   BytesByType sent{};
   BytesByType received{};
+  std::uint64_t messages = 0;
+  std::uint64_t signature_checks = 0;
 };
 
 struct alignas(64) Socket {

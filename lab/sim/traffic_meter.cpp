@@ -2,6 +2,8 @@
 
 #include <tbb/parallel_for.h>
 
+#include <numeric>
+
 namespace larkspur::lab {
 namespace {
 
@@ -25,8 +27,36 @@ void TrafficMeter::advance(Duration now, bool delivered) {
   if (std::exchange(delivering_, delivered) && !delivered) read();
 }
 
+Work TrafficMeter::work() const {
+  const Plan& plan = stage_.plan;
+  const auto transactions = static_cast<double>(plan.submissions.size());
+  const auto honest = [&](NodeKind kind) {
+    return static_cast<double>(std::ranges::count_if(
+        plan.nodes, [&](const NodePlan& node) { return node.honest() && node.kind == kind; }));
+  };
+  const double homes = honest(NodeKind::kHome);
+  const double publics = honest(NodeKind::kPublic);
+  Work work;
+  if (homes > 0) work.home.emplace();
+  for (NodeIndex node = 0; node < readings_.size(); ++node) {
+    if (!plan.nodes[node].honest()) continue;
+    const LineTraffic& reading = readings_[node];
+    const bool home = plan.nodes[node].kind == NodeKind::kHome;
+    const auto count = [&](double NodeWork::* figure, std::uint64_t total) {
+      const double each = static_cast<double>(total) / transactions;
+      (home ? *work.home : work.public_mean).*figure += each / (home ? homes : publics);
+      if (!home) work.public_most.*figure = std::max(work.public_most.*figure, each);
+    };
+    count(&NodeWork::messages, reading.messages);
+    count(&NodeWork::signature_checks, reading.signature_checks);
+    count(&NodeWork::bytes_sent, std::reduce(reading.sent.begin(), reading.sent.end()));
+  }
+  return work;
+}
+
 void TrafficMeter::finish(Record& record) {
   if (delivering_) read();
+  if (started_) record.work = work();
   record.traffic.resize(stage_.plan.nodes.size());
   for (NodeIndex node = 0; node < readings_.size(); ++node) {
     const NodePlan& plan = stage_.plan.nodes[node];

@@ -17,6 +17,7 @@ class TrafficMeter {
 
  private:
   void read();
+  Work work() const;
 
   const Stage& stage_;
   std::span<const std::unique_ptr<Host>> hosts_;

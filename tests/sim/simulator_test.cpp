@@ -43,6 +43,14 @@ TEST(Simulator, ASeedGivesOneRunOnAnyNumberOfThreadsAndAnotherSeedAnother) {
   EXPECT_FALSE(transcript(plan, 1) == first);
 }
 
+TEST(Simulator, EachNodeChecksAboutOneSignatureForEachPaymentAndPublicNodesDoTheSending) {
+  const Work work = simulate(small_plan(), {.threads = 1}).value().work.value();
+  EXPECT_THAT(work.home->signature_checks, testing::AllOf(testing::Ge(1), testing::Lt(1.3)));
+  EXPECT_GT(work.public_mean.bytes_sent, 300);
+  EXPECT_LT(work.home->bytes_sent, 300);
+  EXPECT_GT(work.public_most.messages, work.public_mean.messages);
+}
+
 TEST(Simulator, AJourneyGoesFromTheWalletByStemAndFluffToTheLastNode) {
   std::vector<std::string> lines;
   const Plan plan = small_plan();
