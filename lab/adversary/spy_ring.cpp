@@ -66,6 +66,16 @@ void SpyRing::sent(NodeIndex spy, NodeIndex to, const wire::Message& message) {
   }
 }
 
+std::vector<std::pair<TxIndex, Sighting>> SpyRing::notes() const {
+  std::vector<std::pair<TxIndex, Sighting>> notes;
+  for (TxIndex tx = 0; tx < files_.size(); ++tx) {
+    for (const auto* phase : {&files_[tx].stem, &files_[tx].fluff}) {
+      for (const Sighting& sighting : *phase) notes.emplace_back(tx, sighting);
+    }
+  }
+  return notes;
+}
+
 SpyLog SpyRing::log(const Record& record) {
   SpyLog log;
   for (TxIndex tx = 0; tx < files_.size(); ++tx) {

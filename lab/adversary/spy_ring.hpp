@@ -21,14 +21,16 @@ class SpyRing {
   void sent(NodeIndex spy, NodeIndex to, const wire::Message& message);
   SpyLog log(const Record& record);
 
+  // To pool the rings of several machines: all that this one has kept, and a way to tell another of it.
+  std::vector<std::pair<TxIndex, Sighting>> notes() const;
+  void note(TxIndex tx, const Sighting& sighting);
+
  private:
   struct File {
     std::mutex mutex;
     std::vector<Sighting> stem;
     std::vector<Sighting> fluff;  // the earliest, in order
   };
-
-  void note(TxIndex tx, const Sighting& sighting);
 
   const Plan& plan_;
   const TxDirectory& directory_;

@@ -16,6 +16,7 @@ inline constexpr Limits kShare{0, 1};
 inline constexpr double kLongestRunSeconds = 2 * 86'400;
 inline constexpr Limits kSeconds{0, kLongestRunSeconds};
 inline constexpr Limits kSomeSeconds{0.001, kLongestRunSeconds};
+inline constexpr double kMostMachines = 1000;
 inline constexpr Limits kMbit{0.001, 1e6};
 
 // In the order of each enumeration.
@@ -47,6 +48,7 @@ void walk_keys(auto& keys, Scenario::Network& network) {
   keys.number("pool_mb", network.pool_mb, {0.01, 1e6});
   keys.number("epoch", network.epoch, {0.001, 1e8});
   keys.number("clock_skew", network.clock_skew, kSeconds);
+  keys.whole("machines", network.machines, {1, kMostMachines});
 }
 
 void walk_keys(auto& keys, Scenario::Discovery& discovery) {
@@ -92,6 +94,8 @@ void walk_keys(auto& keys, Scenario::Fault& fault) {
   keys.number("at", fault.at, kSeconds);
   keys.number("seconds", fault.seconds, kSomeSeconds);
   keys.choice("kind", fault.kind);
+  keys.whole("machines", fault.machines, {0, kMostMachines});
+  if (fault.machines > 0) return;
   keys.choice("among", fault.among);
   keys.number("share", fault.share, kShare);
 }

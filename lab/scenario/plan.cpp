@@ -1,6 +1,7 @@
 #include "lab/scenario/plan.hpp"
 
 #include <algorithm>
+#include <numeric>
 
 #include "lab/scenario/churn.hpp"
 #include "lab/scenario/dice.hpp"
@@ -74,13 +75,28 @@ std::vector<SlotFillers> draw_roles(const Scenario& scenario, std::vector<NodePl
   return fillers;
 }
 
+// All the nodes of `count` machines; ascending.
+std::vector<NodeIndex> draw_machines(std::size_t nodes, std::size_t machines, std::size_t count, Dice dice) {
+  std::vector<std::size_t> ranks(machines);
+  std::iota(ranks.begin(), ranks.end(), 0);
+  dice.shuffle(ranks);
+  std::vector<NodeIndex> drawn;
+  for (NodeIndex node = 0; node < nodes; ++node) {
+    if (ranks[machine_of(node, machines)] < count) drawn.push_back(node);
+  }
+  return drawn;
+}
+
 std::vector<Fault> draw_faults(const Scenario& scenario, const std::vector<NodePlan>& nodes) {
   std::vector<Fault> faults;
   for (const Scenario::Fault& fault : scenario.faults) {
     const Dice dice(scenario.seed, "faults", faults.size());
-    faults.push_back({.kind = fault.kind,
-                      .span = {from_seconds(fault.at), from_seconds(fault.at + fault.seconds)},
-                      .nodes = draw_nodes(nodes, fault.among, fault.share, dice, kAnyNode)});
+    faults.push_back(
+        {.kind = fault.kind,
+         .span = {from_seconds(fault.at), from_seconds(fault.at + fault.seconds)},
+         .nodes = fault.machines > 0
+                      ? draw_machines(nodes.size(), scenario.network.machines, fault.machines, dice)
+                      : draw_nodes(nodes, fault.among, fault.share, dice, kAnyNode)});
   }
   return faults;
 }

@@ -56,6 +56,7 @@ struct Scenario {
     double pool_mb = 512;
     double epoch = 600;
     double clock_skew = 0;
+    std::uint32_t machines = 1;  // that the nodes are dealt to, for faults of whole machines
     bool operator==(const Network&) const = default;
   };
   struct Discovery {
@@ -97,6 +98,7 @@ struct Scenario {
     FaultKind kind = FaultKind::kCrash;
     Among among = Among::kAll;
     double share = 0.1;
+    std::uint32_t machines = 0;  // if any, it hits all nodes of so many machines, in place of a share
     bool operator==(const Fault&) const = default;
   };
 

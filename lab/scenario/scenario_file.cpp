@@ -121,7 +121,11 @@ tl::expected<Scenario, std::string> parse_scenario(std::string_view toml, std::s
   read_discovery(file, scenario);
   scenario.slow = read_list<Scenario::Slow>(file, "slow", no_check);
   read_load(file, scenario, read_adversaries(file, scenario));
-  scenario.faults = read_list<Scenario::Fault>(file, "fault", no_check);
+  scenario.faults =
+      read_list<Scenario::Fault>(file, "fault", [&](KeyReader& keys, const Scenario::Fault& fault) {
+        if (fault.machines > scenario.network.machines)
+          keys.reject("machines", "is more than network.machines");
+      });
   file.finish();
   if (problem.message) return tl::unexpected(*problem.message);
   return scenario;

@@ -13,6 +13,9 @@ namespace larkspur::lab {
 using NodeIndex = std::uint32_t;
 inline constexpr NodeIndex kNoNode = std::numeric_limits<NodeIndex>::max();
 
+// Nodes are dealt to machines in turn, so each machine has its share of both kinds.
+inline std::size_t machine_of(NodeIndex node, std::size_t machines) { return node % machines; }
+
 enum class NodeKind : std::uint8_t { kPublic, kHome };
 
 // A transaction is named by the place in `Plan::submissions` of the submission that first made it.

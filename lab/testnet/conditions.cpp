@@ -1,11 +1,12 @@
 #include "lab/testnet/conditions.hpp"
 
 #include <fmt/format.h>
-#include <tbb/info.h>
+#include <sched.h>
 
 #include <algorithm>
 #include <boost/json/value.hpp>
 #include <fstream>
+#include <thread>
 
 namespace larkspur::lab {
 namespace {
@@ -69,6 +70,7 @@ boost::json::object Conditions::to_json() const {
   json["seconds"] = seconds;
   if (!home_nodes.empty()) json["home_node"] = json_of(home_nodes);
   if (!public_nodes.empty()) json["public_node"] = json_of(public_nodes);
+  json["lab_cpu_seconds"] = lab_cpu_seconds;
   json["link_lateness_seconds"] = json_of(link_lateness);
   json["wallet_lateness_seconds"] = json_of(wallet_lateness);
   json["pools_watched_live"] = watched_live;
@@ -113,6 +115,10 @@ double CpuGauge::busy_since_last_call() {
   return busy;
 }
 
-std::size_t usable_cores() { return tbb::info::default_concurrency(); }
+std::size_t usable_cores() {
+  cpu_set_t cores;
+  return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores)
+                                                           : std::thread::hardware_concurrency();
+}
 
 }  // namespace larkspur::lab

@@ -20,6 +20,7 @@ struct Conditions {
   std::vector<double> busy;     // the share of the whole machine's CPU time in use, each second
   std::size_t watched_live = 0;
   std::uint64_t examined = 0;  // bodies and stems from honest nodes that adversaries checked
+  double lab_cpu_seconds = 0;  // from time 0 on, with the adversaries
   double seconds = 0;          // from time 0 to the end
 
   // Whether the times say more about this machine than about the nodes.

@@ -12,6 +12,13 @@ FaultDirector::FaultDirector(const Plan& plan, const Stopwatch& stopwatch, LinkE
       members_(members),
       progress_(plan.faults.all().size()) {}
 
+void FaultDirector::skip_the_past() {
+  for (std::size_t index = 0; index < progress_.size(); ++index) {
+    const Span planned = plan_.faults.all()[index].span;
+    if (planned.end <= stopwatch_.now()) progress_[index] = {Stage::kOver, planned};
+  }
+}
+
 void FaultDirector::step() {
   const auto& faults = plan_.faults.all();
   const Duration now = stopwatch_.now();

@@ -13,6 +13,8 @@ class FaultDirector {
   FaultDirector(const Plan& plan, const Stopwatch& stopwatch, LinkEmulator& links,
                 const std::vector<std::unique_ptr<Member>>& members);
 
+  // For a lab that starts late: faults that are past by now are taken to have kept to the plan.
+  void skip_the_past();
   // Begins and ends whatever is due. Call it every few milliseconds.
   void step();
   bool over() const;

@@ -62,7 +62,9 @@ std::size_t Flow::advance(Clock::time_point now) {
     untaken_ += size;
     sent += size;
   }
-  while (landing_ ? landing_->ready <= now + kSlack : !flying_.empty() && flying_.front().ready <= now) {
+  // With no latency, a packet in the air is only waiting for the uplink.
+  const auto flown_by = path_.latency == Clock::duration::zero() ? now + kSlack : now;
+  while (landing_ ? landing_->ready <= now + kSlack : !flying_.empty() && flying_.front().ready <= flown_by) {
     if (landing_) {
       arrived_ += landing_->size;
       end_arrived_ = landing_->size == 0;

@@ -43,7 +43,10 @@ HonestNode::HonestNode(const Site& site, NodeIndex node, PoolReader& reader)
       data_(site.folder / fmt::format("node-{}", node)),
       may_lose_power_(std::ranges::any_of(site.plan.faults.of(node), [&](std::uint32_t fault) {
         return site.plan.faults.all()[fault].kind == FaultKind::kPowerLoss;
-      })) {}
+      })) {
+  disk_is_blank_ = !site.has_disks || !fs::exists(data_);
+  if (!disk_is_blank_ && may_lose_power_) SyncedDisk(data_).sync_everything();
+}
 
 ChildProcess::Command HonestNode::command() const {
   const NodePlan& plan = site_.plan.nodes[node_];
@@ -76,9 +79,13 @@ ChildProcess::Command HonestNode::command() const {
 
   if (may_lose_power_ || plan.clock_skew != Duration::zero()) {
     command.environment = {
-        fmt::format("LD_PRELOAD={}", (site_.programs / "liblarkspur-shim.so").string()),
         fmt::format("LARKSPUR_SHIM_SKEW_MS={}", plan.clock_skew / std::chrono::milliseconds(1)),
         "ASAN_OPTIONS=verify_asan_link_order=0"};  // a sanitized node otherwise refuses any preloaded library
+    if (fs::exists(site_.programs / kShimmedNode)) {
+      command.arguments[0] = site_.programs / kShimmedNode;
+    } else {
+      command.environment.push_back("LD_PRELOAD=" + (site_.programs / kShim).string());
+    }
     if (may_lose_power_) command.environment.push_back("LARKSPUR_SHIM_FOLDER=" + data_.string());
   }
   return command;

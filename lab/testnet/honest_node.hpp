@@ -20,6 +20,7 @@ class HonestNode final : public Member {
     std::filesystem::path folder;    // for every node's data and log
     LinkEmulator& links;
     Wallets& wallets;
+    bool has_disks = false;  // from an earlier lab
   };
 
   HonestNode(const Site& site, NodeIndex node, PoolReader& reader);
@@ -55,6 +56,10 @@ class HonestNode final : public Member {
   bool disk_is_blank_ = true, disk_lost_power_ = false, was_killed_ = false;
   ChildProcess::Usage earlier_;  // the times of earlier lives, and the most memory so far
 };
+
+// Beside a static node, into which nothing can be preloaded: the same node with the shim linked in.
+inline constexpr const char* kShimmedNode = "larkspur-shimmed";
+inline constexpr const char* kShim = "liblarkspur-shim.so";
 
 // Writes the configuration file that all of a site's nodes read.
 void write_node_configuration(const HonestNode::Site& site);

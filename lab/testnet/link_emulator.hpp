@@ -3,6 +3,11 @@
 // It has one port. Every address in 127.0.0.0/8 is loopback, so the address that a node dials can spell out
 // both who dials and who is dialled. A dial costs a round trip, as a real one does. Across a cut nothing
 // passes, not even a dial or a close; connections that both ends kept carry on within 200 ms of the heal.
+//
+// A link between two machines is a real connection between their emulators. Each emulates its own host's
+// half: the uplink for what leaves, and the latency and the downlink for what comes. Both must be told of
+// every cut.
+//
 // Every call is safe from any thread.
 #pragma once
 
@@ -10,14 +15,18 @@
 #include <memory>
 
 #include "lab/testnet/lateness.hpp"
+#include "lab/testnet/placement.hpp"
 #include "lab/testnet/workers.hpp"
 
 namespace larkspur::lab {
 
+struct EmulatedNetwork;
+
 class LinkEmulator {
  public:
   using HostIndex = std::uint32_t;
-  static constexpr std::size_t kMostHosts = 4000;  // so that every pair has an address
+  // Each pair of a host on this machine and any other needs an address.
+  static bool has_addresses_for(std::size_t hosts, const Placement& placement);
 
   struct Host {
     double down_bytes_per_second = 0;  // infinity for no cap
@@ -29,6 +38,7 @@ class LinkEmulator {
     std::function<Clock::duration(HostIndex, HostIndex)> latency;  // one way
     double jitter = 0;
     std::uint64_t seed = 0;
+    Placement placement;
   };
   struct Traffic {
     std::uint64_t sent = 0;
@@ -38,10 +48,10 @@ class LinkEmulator {
   LinkEmulator(Shape shape, std::size_t threads);
   ~LinkEmulator();
 
-  // What `from` must dial to reach `to`.
+  // What `from`, a host on this machine, must dial to reach `to`.
   Address route(HostIndex from, HostIndex to) const;
-  // For discovery, whose nodes pass addresses on: where anybody who dials from its own `source` reaches a
-  // host.
+  // For discovery on one machine, whose nodes pass addresses on: where anybody who dials from its own
+  // `source` reaches a host.
   Address public_address(HostIndex host) const;
   static asio::ip::address_v4 source(HostIndex host);
   // Gives a host a new public address. Dials to the old one are closed.
@@ -63,13 +73,13 @@ class LinkEmulator {
   std::size_t failures() const;
 
  private:
-  struct Network;
-  class Connection;
   void accept();
+  void accept_other_machines();
+  void read_header(Socket socket);
 
-  std::unique_ptr<Network> network_;
+  std::unique_ptr<EmulatedNetwork> network_;
   Workers workers_;
-  Tcp::acceptor acceptor_;
+  Tcp::acceptor acceptor_, other_machines_;
   std::uint16_t port_ = 0;
 };
 

@@ -25,16 +25,20 @@ constexpr double kBytesInMbit = 1e6 / 8;
 std::size_t link_threads() { return std::clamp<std::size_t>(usable_cores() / 2, 1, 16); }
 std::size_t client_threads() { return std::clamp<std::size_t>(usable_cores() / 4, 1, 8); }
 
-void make_room_for(const Plan& plan) {
-  if (plan.nodes.size() > LinkEmulator::kMostHosts) {
+void make_room_for(const Plan& plan, const Placement& placement) {
+  if (!LinkEmulator::has_addresses_for(plan.nodes.size(), placement)) {
     throw std::runtime_error(
-        fmt::format("{} nodes are too many for real processes; use `sim`, or --set "
+        fmt::format("{} nodes are too many for real processes on {}; use `sim`, more machines, or --set "
                     "network.public=10 --set network.home=60",
-                    plan.nodes.size()));
+                    plan.nodes.size(), placement.alone() ? "one machine" : "so few machines"));
   }
   rlim_t needed = 2 * ApiClient::kMostConnections;
-  for (const NodePlan& node : plan.nodes) {
-    needed += 2 * node.links + (plan.supernode ? 3 : 0) + (node.honest() ? 4 : 12 + 3 * node.links);
+  for (NodeIndex index = 0; index < plan.nodes.size(); ++index) {
+    const NodePlan& node = plan.nodes[index];
+    if (plan.supernode && (placement.here(index) || placement.here(*plan.supernode))) needed += 3;
+    for (const NodeIndex peer : node.linked())
+      needed += placement.here(index) || placement.here(peer) ? 2 : 0;
+    if (placement.here(index)) needed += node.honest() ? 4 : 12 + 3 * node.links;
   }
   rlimit limit{};
   ::getrlimit(RLIMIT_NOFILE, &limit);
@@ -46,11 +50,12 @@ void make_room_for(const Plan& plan) {
   }
 }
 
-LinkEmulator::Shape shape_of(const Plan& plan) {
-  make_room_for(plan);
+LinkEmulator::Shape shape_of(const Plan& plan, const Placement& placement) {
+  make_room_for(plan, placement);
   LinkEmulator::Shape shape{.latency = [&plan](NodeIndex a, NodeIndex b) { return plan.latency(a, b); },
                             .jitter = plan.scenario.network.jitter,
-                            .seed = plan.scenario.seed};
+                            .seed = plan.scenario.seed,
+                            .placement = placement};
   for (const NodePlan& node : plan.nodes) {
     shape.hosts.push_back({node.mbit.down_mbit * kBytesInMbit, node.mbit.up_mbit * kBytesInMbit,
                            node.behaviour.role != Role::kSupernode});
@@ -63,33 +68,49 @@ LinkEmulator::Shape shape_of(const Plan& plan) {
 LocalNetwork::LocalNetwork(const Plan& plan, const Options& options, const Stopwatch& stopwatch)
     : plan_(plan),
       stopwatch_(stopwatch),
-      links_(shape_of(plan), link_threads()),
+      share_(options.share),
+      links_(shape_of(plan, share_.placement), link_threads()),
+      sent_(plan.submissions.size()),
       workers_(client_threads()),
-      wallets_(plan, stopwatch, sent_, workers_),
+      wallets_(plan, stopwatch, sent_, share_, workers_),
       status_client_(workers_.next()),
-      reading_{plan, stopwatch, sent_, live_lag_, options.on_delivery},
-      site_{plan, options.programs, {}, links_, wallets_},
+      reading_{plan, stopwatch, sent_, share_, live_lag_, options.on_delivery},
+      site_{plan, options.programs, {}, links_, wallets_, share_.rejoins},
       gang_{plan, stopwatch, sent_, links_} {
-  for (const char* program : {"larkspur", "liblarkspur-shim.so"}) {
+  for (const char* program :
+       {"larkspur", fs::exists(options.programs / kShimmedNode) ? kShimmedNode : kShim}) {
     if (!fs::exists(options.programs / program)) {
       throw std::runtime_error(
           fmt::format("{} is missing; run `make`", (options.programs / program).string()));
     }
   }
   if (options.keep) fs::create_directories(*options.keep);
-  if (options.keep && !fs::is_empty(*options.keep))
+  if (options.keep && !share_.rejoins && !fs::is_empty(*options.keep))
     throw std::runtime_error(options.keep->string() + " is not empty");
   site_.folder = options.keep ? fs::absolute(*options.keep) : scratch_.emplace().path();
   write_node_configuration(site_);
+  add_members(options.watched_live);
+  if (!share_.placement.alone()) wallets_.foresee_ids();
+}
 
-  const std::size_t honest = std::ranges::count_if(plan.nodes, &NodePlan::honest);
-  for (NodeIndex node = 0; node < plan.nodes.size(); ++node) {
-    if (!plan.nodes[node].honest()) {
+void LocalNetwork::add_members(std::size_t watched_live) {
+  std::size_t honest = 0;
+  for (NodeIndex node = 0; node < plan_.nodes.size(); ++node) {
+    honest += share_.placement.here(node) && plan_.nodes[node].honest() ? 1 : 0;
+  }
+  for (NodeIndex node = 0; node < plan_.nodes.size(); ++node) {
+    if (!share_.placement.here(node)) {
+      members_.push_back(std::make_unique<Elsewhere>());
+      continue;
+    }
+    // A refused dial would move a node on to its spares, so dials wait until the public nodes listen.
+    links_.set_power(node, false);
+    if (!plan_.nodes[node].honest()) {
       members_.push_back(
           std::make_unique<HostileNode>(gang_, node, site_.folder / fmt::format("adversary-{}", node)));
       continue;
     }
-    const bool live = watched_live_ * honest <= honest_.size() * options.watched_live;
+    const bool live = watched_live_ * honest <= honest_.size() * watched_live;
     watched_live_ += live ? 1 : 0;
     auto member = std::make_unique<HonestNode>(site_, node,
                                                readers_.emplace_back(reading_, node, workers_.next(), live));
@@ -114,11 +135,40 @@ void LocalNetwork::start(NodeKind kind) {
   }
 }
 
-bool LocalNetwork::settle(const std::atomic<bool>& give_up) {
-  // A refused dial would move a node on to its spares, so dials wait until every public node listens.
-  for (NodeIndex node = 0; node < members_.size(); ++node) links_.set_power(node, false);
+void LocalNetwork::start_public_nodes() {
   start(NodeKind::kPublic);
   for (NodeIndex node = 0; node < members_.size(); ++node) links_.set_power(node, true);
+}
+
+bool LocalNetwork::start_on_time(const std::atomic<bool>& give_up) {
+  const auto wait_until = [&](Duration time) {
+    while (!give_up && stopwatch_.now() < time) std::this_thread::sleep_for(5ms);
+    return !give_up;
+  };
+  if (!wait_until(share_.nodes_start)) return false;
+  start_public_nodes();
+  // Home nodes follow a machine at a time, which spreads their handshakes at the public nodes.
+  const Placement& placement = share_.placement;
+  const double turn = static_cast<double>(placement.index) / static_cast<double>(placement.machines.size());
+  if (!wait_until(from_seconds(to_seconds(share_.nodes_start) * (0.9 - 0.2 * turn)))) return false;
+  start(NodeKind::kHome);
+  return true;
+}
+
+std::size_t LocalNetwork::count_unsettled(const std::atomic<bool>& give_up) {
+  std::vector<HonestNode*> unsettled = honest_;
+  // A question may take a second, and the wallets must not start late.
+  const auto may_ask = [&] { return stopwatch_.now() < -kRestAfterSettling; };
+  while (!give_up && may_ask()) {
+    check_health();
+    std::erase_if(unsettled, [&](const HonestNode* node) { return may_ask() && !why_unsettled(*node); });
+    std::this_thread::sleep_for(200ms);
+  }
+  return unsettled.size();
+}
+
+bool LocalNetwork::settle(const std::atomic<bool>& give_up) {
+  start_public_nodes();
   const auto started = Clock::now();
   start(NodeKind::kHome);
   if (plan_.discovers()) return form(give_up, started);

@@ -1,5 +1,5 @@
-// A plan's network on this machine: its nodes, the links between them, and the wallets and readers around
-// them.
+// This machine's share of a plan's network: its nodes, the links between them, and the wallets and readers
+// around them.
 //
 // It must be made, used and destroyed on the main thread, since the nodes die with the thread that started
 // them. Whatever goes wrong with the lab or a node's process is thrown, as a sentence for the user.
@@ -20,6 +20,7 @@ class LocalNetwork {
     std::optional<std::filesystem::path> keep;  // for data and logs, in place of a folder that is removed
     std::size_t watched_live = 8;               // pools, spread over the honest nodes
     PoolReader::OnDelivery on_delivery;
+    Share share;
   };
 
   LocalNetwork(const Plan& plan, const Options& options, const Stopwatch& stopwatch);
@@ -27,6 +28,11 @@ class LocalNetwork {
 
   // Starts every node, and waits until each has its links and has caught up. False if `give_up` was set.
   bool settle(const std::atomic<bool>& give_up);
+  // For one machine of several: starts its nodes by the timetable, or at once if that is past, and returns
+  // when they serve.
+  bool start_on_time(const std::atomic<bool>& give_up);
+  // Waits until about a second before time 0, and tells how many nodes had not settled by then.
+  std::size_t count_unsettled(const std::atomic<bool>& give_up);
   // With discovery: each node's outbound peers as it tells them now, and how long `settle` saw them take.
   Graph graph();
   Duration formed_after() const { return formed_after_; }
@@ -46,7 +52,9 @@ class LocalNetwork {
   std::size_t watched_live() const { return watched_live_; }
 
  private:
+  void start_public_nodes();
   void start(NodeKind kind);
+  void add_members(std::size_t watched_live);
   bool form(const std::atomic<bool>& give_up, Clock::time_point started);
   std::future<std::string> ask(const HonestNode& node, const char* target);
   void stop_threads();
@@ -54,6 +62,7 @@ class LocalNetwork {
 
   const Plan& plan_;
   const Stopwatch& stopwatch_;
+  const Share share_;
   std::optional<ScratchFolder> scratch_;
   LinkEmulator links_;
   SentTransactions sent_;

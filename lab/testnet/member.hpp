@@ -19,4 +19,13 @@ class Member {
   virtual bool poll_up() = 0;
 };
 
+// A node on another machine, whose own lab carries out the same faults.
+class Elsewhere final : public Member {
+ public:
+  void run() override {}
+  void pause() override {}
+  void kill(FaultKind) override {}
+  bool poll_up() override { return true; }
+};
+
 }  // namespace larkspur::lab

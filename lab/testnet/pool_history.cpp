@@ -15,7 +15,22 @@ constexpr std::size_t kMostWitnessed = 100;
 PoolHistory::PoolHistory(const Plan& plan, NodeIndex node)
     : plan_(plan), node_(node), held_(plan.submissions.size()) {}
 
+void PoolHistory::tell(const Step& step) const {
+  if (listener_) listener_(step);
+}
+
+void PoolHistory::repeat(const Step& step) {
+  using enum Step::Kind;
+  if (step.kind == kPage || step.kind == kCompletePage)
+    read(step.entries, step.at, step.kind == kCompletePage);
+  if (step.kind == kShown && !step.entries.empty()) shown(step.entries[0], step.at);
+  if (step.kind == kResumed) resumed(step.at);
+  if (step.kind == kRestarted) restarted();
+  if (step.kind == kWiped) wiped();
+}
+
 void PoolHistory::read(std::span<const Entry> page, Duration asked, bool complete) {
+  tell({complete ? Step::Kind::kCompletePage : Step::Kind::kPage, asked, page});
   for (const Entry& entry : page) {
     for (; compared_ < known_.size() && known_[compared_].entry.seq < entry.seq; ++compared_) {
       vanished(known_[compared_].entry, asked);
@@ -43,6 +58,7 @@ void PoolHistory::read(std::span<const Entry> page, Duration asked, bool complet
 
 std::optional<Duration> PoolHistory::shown(const Entry& entry, Duration now) {
   if (entry.seq <= forgotten_through_) return std::nullopt;
+  tell({Step::Kind::kShown, now, {&entry, 1}});
   if (entry.seq > last_seq()) add(entry);
   const auto known =
       std::ranges::lower_bound(known_, entry.seq, {}, [](const Known& k) { return k.entry.seq; });
@@ -82,13 +98,20 @@ void PoolHistory::witness(Witnessed::What what, const Entry& entry, Duration at,
   witnessed_.push_back({what, node_, entry.tx, at, fmt::format("seq {} {}", entry.seq, detail)});
 }
 
+void PoolHistory::resumed(Duration now) {
+  tell({Step::Kind::kResumed, now});
+  running_since_ = now;
+}
+
 void PoolHistory::restarted() {
+  tell({Step::Kind::kRestarted});
   seq_before_restart_ = last_seq();
   compared_ = 0;
   cursor_ = forgotten_through_;
 }
 
 void PoolHistory::wiped() {
+  tell({Step::Kind::kWiped});
   for (const Known& known : known_) wiped_.push_back({known.entry.tx, disk_, known.believed});
   ++disk_;
   known_.clear();

@@ -21,7 +21,18 @@ class PoolHistory {
     Duration at{};  // as the node claims, in true time
   };
 
+  // One of the calls below that change it. The same steps make the same history, in another process too.
+  struct Step {
+    enum class Kind : std::uint8_t { kPage, kCompletePage, kShown, kResumed, kRestarted, kWiped };
+    Kind kind = Kind::kPage;
+    Duration at{};
+    std::span<const Entry> entries;
+  };
+
   PoolHistory(const Plan& plan, NodeIndex node);
+
+  void tell_steps_to(std::function<void(const Step&)> listener) { listener_ = std::move(listener); }
+  void repeat(const Step& step);
 
   // The `after` of the next page to read.
   std::uint64_t cursor() const { return cursor_; }
@@ -32,7 +43,8 @@ class PoolHistory {
   std::optional<Duration> shown(const Entry& entry, Duration now);
 
   // The node runs again. After a restart the whole stream is read anew, and compared.
-  void resumed(Duration now) { running_since_ = now; }
+  void resumed(Duration now);
+  Duration running_since() const { return running_since_; }
   void restarted();
   void wiped();
   // For a run without end: entries from before then, but for the last, are no longer kept or compared.
@@ -50,6 +62,7 @@ class PoolHistory {
     Entry entry;
     Duration believed{};
   };
+  void tell(const Step& step) const;
   void add(const Entry& entry);
   void hidden_until(Known& known, Duration until);
   void vanished(const Entry& entry, Duration now);
@@ -57,6 +70,7 @@ class PoolHistory {
 
   const Plan& plan_;
   NodeIndex node_;
+  std::function<void(const Step&)> listener_;
   std::vector<Delivery> wiped_;  // of earlier disks
   std::uint32_t disk_ = 0;
   std::vector<Known> known_;

@@ -19,6 +19,9 @@ constexpr std::size_t kPageSize = 2000;
 
 PoolReader::PoolReader(const Shared& shared, NodeIndex node, asio::io_context& loop, bool live)
     : shared_(shared), node_(node), live_(live), client_(loop), timer_(loop), history_(shared.plan, node) {
+  if (shared.share.recall) shared.share.recall(node, history_);
+  if (shared.share.on_pool_step) history_.tell_steps_to(std::bind_front(shared.share.on_pool_step, node));
+  if (shared.share.rejoins) history_.restarted();
   timer_.expires_after(kReadEvery * node / shared.plan.nodes.size());
   timer_.async_wait([this](ErrorCode) { take_turn(); });
 }
@@ -70,7 +73,8 @@ void PoolReader::take_turn() {
 std::pair<PoolHistory::Entry, TxId> PoolReader::parse(const json::value& entry) const {
   const TxId id = TxId::parse(entry.at("id").as_string()).value();
   const Duration claimed = std::chrono::milliseconds(entry.at("at_ms").to_number<std::int64_t>());
-  const Duration at = claimed - shared_.plan.nodes[node_].clock_skew - shared_.stopwatch.unix_time_at_start();
+  const Duration at =
+      claimed - shared_.plan.nodes[node_].clock_skew - shared_.stopwatch.wall_clock_at_start();
   return {{entry.at("seq").to_number<std::uint64_t>(), shared_.sent.find(id), at}, id};
 }
 
@@ -124,8 +128,10 @@ void PoolReader::follow() {
 void PoolReader::take_event(std::string_view data) {
   try {
     const auto [entry, id] = parse(json::parse(data));
+    const Duration now = shared_.stopwatch.now(), awake_since = shared_.stopwatch.awake_since();
+    if (awake_since > history_.running_since()) history_.resumed(awake_since);
     const bool is_news = entry.seq > history_.last_seq();
-    if (const auto lag = history_.shown(entry, shared_.stopwatch.now())) shared_.live_lag.add(*lag);
+    if (const auto lag = history_.shown(entry, now)) shared_.live_lag.add(*lag);
     if (is_news && shared_.on_delivery) shared_.on_delivery(node_, id, history_.believed(entry.seq));
   } catch (const std::exception&) {
     complaint_ = fmt::format("streamed the event {:.200}", data);

@@ -10,6 +10,7 @@
 #include "lab/testnet/api_client.hpp"
 #include "lab/testnet/pool_history.hpp"
 #include "lab/testnet/sent_transactions.hpp"
+#include "lab/testnet/share.hpp"
 #include "lab/testnet/stopwatch.hpp"
 
 namespace larkspur::lab {
@@ -23,6 +24,7 @@ class PoolReader {
     const Plan& plan;
     const Stopwatch& stopwatch;
     const SentTransactions& sent;
+    const Share& share;
     Lateness& live_lag;      // from an entry's `at_ms` until a live stream showed it
     OnDelivery on_delivery;  // may be empty
   };

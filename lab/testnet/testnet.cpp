@@ -1,6 +1,7 @@
 #include "lab/testnet/testnet.hpp"
 
 #include <algorithm>
+#include <ctime>
 
 #include "lab/judge/judge.hpp"
 #include "lab/testnet/disk_gauge.hpp"
@@ -20,19 +21,24 @@ constexpr Duration kReadBeforeWipe = 100ms;
 // With everything everywhere, the drain still waits this long for a late second delivery or forwarding.
 constexpr Duration kQuiet = 3s;
 
+double own_cpu_seconds() { return static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
+
 class Run {
  public:
-  Run(const Plan& plan, const TestnetOptions& options)
+  Run(const Plan& plan, const TestnetOptions& options, Stopwatch& stopwatch)
       : plan_(plan),
         options_(options),
+        share_(options.network.share),
+        stopwatch_(stopwatch),
         network_(plan, options.network, stopwatch_),
         faults_(plan, stopwatch_, network_.links(), network_.members()),
-        traffic_(network_.links(), plan.nodes.size(), plan.submissions.empty() ? 0s : plan.submissions[0].at),
+        traffic_(network_.links(), share_.placement, plan.nodes.size(),
+                 plan.submissions.empty() ? 0s : plan.submissions[0].at),
         end_(plan.end) {}
 
   // False if it was stopped before it had anything to judge.
   bool carry_out(const std::atomic<bool>& stop) {
-    if (!network_.settle(stop)) return false;
+    if (!(share_.placement.alone() ? network_.settle(stop) : join(stop))) return false;
     if (plan_.discovers()) graph_ = network_.graph();
     begin();
     for (Duration next_look{}, next_measure = kMeasureEvery; stopwatch_.now() < end_ || !faults_.over();) {
@@ -56,8 +62,17 @@ class Run {
 
   Record record();
   Conditions conditions();
+  ShareReport report(bool finished);
 
  private:
+  bool join(const std::atomic<bool>& stop) {
+    if (!network_.start_on_time(stop)) return false;
+    up_at_ = stopwatch_.now();
+    if (up_at_ < 0s) unsettled_ = network_.count_unsettled(stop);
+    faults_.skip_the_past();
+    return !stop;
+  }
+
   void begin() {
     std::map<NodeIndex, std::uint16_t> ports;
     for (HonestNode* node : network_.honest()) {
@@ -67,10 +82,13 @@ class Run {
     if (options_.on_start) options_.on_start(ports);
     cpu_.busy_since_last_call();
     disk_.emplace(network_.folder() / "disk-gauge");
-    stopwatch_.start();
+    share_.placement.alone() ? stopwatch_.start() : std::this_thread::sleep_until(stopwatch_.when(0s));
+    began_at_ = stopwatch_.now();
+    own_cpu_at_start_ = own_cpu_seconds();
     traffic_.sample(0s, 0s);
     faults_.step();
     network_.wallets().start();
+    if (share_.on_report) share_.on_report(report(false));
   }
 
   bool due(Duration& next, Duration every) const {
@@ -95,7 +113,7 @@ class Run {
     network_.check_health();
     const Duration now = stopwatch_.now(), delivered = last_delivery();
     traffic_.sample(now, delivered);
-    if (!faults_.over() || !network_.wallets().finished()) return false;
+    if (!share_.placement.alone() || !faults_.over() || !network_.wallets().finished()) return false;
     if (!calm_since_) calm_since_ = now;
     return now >= std::max(*calm_since_, delivered) + kQuiet && everything_is_everywhere();
   }
@@ -125,19 +143,23 @@ class Run {
 
   void measure() {
     busy_.push_back(cpu_.busy_since_last_call());
+    if (share_.on_report) return share_.on_report(report(false));
     for (HonestNode* node : network_.honest()) node->measure();
   }
 
   const Plan& plan_;
   const TestnetOptions& options_;
-  Stopwatch stopwatch_;
+  const Share& share_;
+  Stopwatch& stopwatch_;
   LocalNetwork network_;
   FaultDirector faults_;
   TrafficWindow traffic_;
   CpuGauge cpu_;
   std::optional<DiskGauge> disk_;
   Duration end_;  // stopping before it means that every deadline up to it has been met already
-  Duration stopped_at_{};
+  Duration up_at_{}, began_at_{}, stopped_at_ = kForever;
+  std::size_t unsettled_ = 0;
+  double own_cpu_at_start_ = 0;
   std::optional<Duration> calm_since_;  // when the last fault was over and the last submission answered
   std::size_t nodes_complete_ = 0;
   std::vector<double> busy_;
@@ -179,7 +201,8 @@ Conditions Run::conditions() {
                         .disk_sync = percentiles_of(disk_->sync_times()),
                         .busy = busy_,
                         .watched_live = network_.watched_live(),
-                        .seconds = to_seconds(stopped_at_)};
+                        .lab_cpu_seconds = own_cpu_seconds() - own_cpu_at_start_,
+                        .seconds = to_seconds(std::min(stopped_at_, stopwatch_.now()) - began_at_)};
   for (HonestNode* node : network_.honest()) {
     ChildProcess::Usage usage = node->measure();
     usage.cpu_seconds -= usage_at_start_[node->index()].cpu_seconds;
@@ -187,20 +210,42 @@ Conditions Run::conditions() {
     const bool home = plan_.nodes[node->index()].kind == NodeKind::kHome;
     (home ? conditions.home_nodes : conditions.public_nodes).push_back(usage);
   }
+  if (stopped_at_ == kForever) return conditions;  // the adversaries are still at work
   for (const HostileNode* node : network_.gang().members) conditions.examined += node->testimony().examined;
   return conditions;
+}
+
+ShareReport Run::report(bool finished) {
+  ShareReport report{up_at_, unsettled_, conditions(), traffic_.traffic(), faults_.spans(), finished};
+  if (!finished) return report;
+  for (const HostileNode* node : network_.gang().members) {
+    std::ranges::copy(node->testimony().wrongs, std::back_inserter(report.witnessed));
+  }
+  report.sightings = network_.gang().spies.notes();
+  return report;
 }
 
 }  // namespace
 
 tl::expected<TestnetResult, std::string> run_testnet(const Plan& plan, const TestnetOptions& options,
                                                      const std::atomic<bool>& stop) try {
-  auto run = std::make_unique<Run>(plan, options);
+  Stopwatch stopwatch;
+  auto run = std::make_unique<Run>(plan, options, stopwatch);
   if (!run->carry_out(stop)) return tl::unexpected<std::string>("interrupted");
   Conditions conditions = run->conditions();
   const Record record = run->record();
   run.reset();
   return TestnetResult{judge(plan, record), std::move(conditions)};
+} catch (const std::runtime_error& error) {
+  return tl::unexpected<std::string>(error.what());
+}
+
+tl::expected<void, std::string> run_share(const Plan& plan, const TestnetOptions& options,
+                                          Stopwatch& stopwatch, const std::atomic<bool>& stop) try {
+  const auto run = std::make_unique<Run>(plan, options, stopwatch);
+  if (!run->carry_out(stop)) return tl::unexpected<std::string>("interrupted");
+  options.network.share.on_report(run->report(true));
+  return {};
 } catch (const std::runtime_error& error) {
   return tl::unexpected<std::string>(error.what());
 }

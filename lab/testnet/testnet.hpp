@@ -22,4 +22,9 @@ struct TestnetResult {
 tl::expected<TestnetResult, std::string> run_testnet(const Plan& plan, const TestnetOptions& options,
                                                      const std::atomic<bool>& stop);
 
+// Carries out one machine's share, which `options.network.share` describes and is told about. The stopwatch
+// must have its time 0. The rest is as above.
+tl::expected<void, std::string> run_share(const Plan& plan, const TestnetOptions& options,
+                                          Stopwatch& stopwatch, const std::atomic<bool>& stop);
+
 }  // namespace larkspur::lab

@@ -4,8 +4,8 @@ namespace larkspur::lab {
 
 void TrafficWindow::sample(Duration now, Duration last_delivery_so_far) {
   Sample& sample = trail_.emplace_back(Sample{now, {}});
-  for (NodeIndex node = 0; node < nodes_; ++node) {
-    const auto [sent, received] = links_.traffic(node);
+  for (std::size_t slot = 0; slot < slots_; ++slot) {
+    const auto [sent, received] = links_.traffic(placement_.node_in(slot));
     sample.totals.push_back({sent, received});
   }
   if (now <= opens_ || first_.totals.empty()) first_ = sample;

@@ -9,11 +9,13 @@ namespace larkspur::lab {
 
 class TrafficWindow {
  public:
-  TrafficWindow(const LinkEmulator& links, std::size_t nodes, Duration first_submission)
-      : links_(links), nodes_(nodes), opens_(first_submission) {}
+  TrafficWindow(const LinkEmulator& links, const Placement& placement, std::size_t nodes,
+                Duration first_submission)
+      : links_(links), placement_(placement), slots_(placement.slots(nodes)), opens_(first_submission) {}
 
   // The window's ends are as exact as these calls are frequent.
   void sample(Duration now, Duration last_delivery_so_far);
+  // By this machine's slots.
   std::vector<Traffic> traffic() const;
 
  private:
@@ -24,7 +26,8 @@ class TrafficWindow {
   static constexpr std::size_t kLongestTrail = 400;
 
   const LinkEmulator& links_;
-  std::size_t nodes_;
+  const Placement& placement_;
+  std::size_t slots_;
   Duration opens_;
   Sample first_;
   std::deque<Sample> trail_;  // begins with the first sample after the last known delivery

@@ -15,18 +15,36 @@ std::string refusal_in(const ApiClient::Reply& reply, const TxId& id) {
   return text.empty() ? "http-" + std::to_string(reply.status) : text;
 }
 
-Wallets::Wallets(const Plan& plan, const Stopwatch& stopwatch, SentTransactions& sent, Workers& workers)
+Wallets::Wallets(const Plan& plan, const Stopwatch& stopwatch, SentTransactions& sent, const Share& share,
+                 Workers& workers)
     : plan_(plan),
       stopwatch_(stopwatch),
       sent_(sent),
+      share_(share),
       timer_(workers.next()),
       dealt_(plan.submissions.size()),
       answers_(plan.submissions.size()) {
   while (wallets_.size() < plan.nodes.size()) wallets_.emplace_back(workers.next());
 }
 
+void Wallets::foresee_ids() {
+  std::atomic<TxIndex> next = 0;
+  std::vector<std::jthread> signers;
+  while (signers.size() < usable_cores()) {
+    signers.emplace_back([&] {
+      for (TxIndex tx = next++; tx < plan_.submissions.size(); tx = next++) {
+        if (plan_.submissions[tx].tx == tx) sent_.add(sign(tx).id(), tx);
+      }
+    });
+  }
+}
+
 void Wallets::start() {
-  asio::post(timer_.get_executor(), [this] { deal(); });
+  asio::post(timer_.get_executor(), [this] {
+    const Duration now = stopwatch_.now();
+    if (!share_.placement.alone() && (share_.rejoins || now > Stopwatch::kLongestStall)) started_at_ = now;
+    deal();
+  });
 }
 
 void Wallets::deal() {
@@ -35,7 +53,9 @@ void Wallets::deal() {
     const Submission& submission = submissions[next_];
     Wallet& wallet = wallets_[submission.node];
     const std::uint16_t port = wallet.port;
-    if (port == 0 || (submission.tx != next_ && !dealt_[submission.tx])) continue;
+    if (port == 0 || submission.at < std::max(started_at_, stopwatch_.awake_since())) continue;
+    const bool original_is_ours = share_.placement.here(submissions[submission.tx].node);
+    if (submission.tx != next_ && original_is_ours && !dealt_[submission.tx]) continue;
     dealt_[next_] = true;
     ++outstanding_;
     asio::post(wallet.client.loop(), [this, index = next_, port] { submit(index, port); });
@@ -48,23 +68,29 @@ void Wallets::deal() {
   });
 }
 
+RawTx Wallets::sign(TxIndex tx) const {
+  // Signatures are deterministic, so signing by the original's planned time gives a duplicate the same bytes.
+  const Submission& original = plan_.submissions[tx];
+  const Duration wall = stopwatch_.unix_time_at_start() + original.at + plan_.nodes[original.node].clock_skew;
+  return plan_.sign(tx, static_cast<Minute>(wall / std::chrono::minutes(1)));
+}
+
 void Wallets::submit(std::size_t index, std::uint16_t port) {
   const Submission& submission = plan_.submissions[index];
-  // Signatures are deterministic, so signing by the original's planned time gives a duplicate the same bytes.
-  const Submission& original = plan_.submissions[submission.tx];
-  const Duration wall = stopwatch_.unix_time_at_start() + original.at + plan_.nodes[original.node].clock_skew;
-  const RawTx raw = plan_.sign(submission.tx, static_cast<Minute>(wall / std::chrono::minutes(1)));
+  const RawTx raw = sign(submission.tx);
   sent_.add(raw.id(), submission.tx);
 
   Answer& answer = answers_[index];
   answer.sent = stopwatch_.now();
   lateness_.add(answer.sent - submission.at);
+  if (share_.on_answer) share_.on_answer(index, answer);
   wallets_[submission.node].client.post(
       port, "/v1/transactions", {raw.bytes().begin(), raw.bytes().end()},
-      [this, &answer, id = raw.id()](std::optional<ApiClient::Reply> reply) {
+      [this, index, &answer, id = raw.id()](std::optional<ApiClient::Reply> reply) {
         if (reply) {
           answer.answered = stopwatch_.now();
           answer.refusal = refusal_in(*reply, id);
+          if (share_.on_answer) share_.on_answer(index, answer);
         }
         --outstanding_;
       });

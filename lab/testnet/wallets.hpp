@@ -8,6 +8,7 @@
 #include "lab/judge/record.hpp"
 #include "lab/testnet/api_client.hpp"
 #include "lab/testnet/sent_transactions.hpp"
+#include "lab/testnet/share.hpp"
 #include "lab/testnet/stopwatch.hpp"
 
 namespace larkspur::lab {
@@ -18,11 +19,16 @@ std::string refusal_in(const ApiClient::Reply& reply, const TxId& id);
 // Any thread may call it. The workers must have stopped before it is destroyed.
 class Wallets {
  public:
-  Wallets(const Plan& plan, const Stopwatch& stopwatch, SentTransactions& sent, Workers& workers);
+  Wallets(const Plan& plan, const Stopwatch& stopwatch, SentTransactions& sent, const Share& share,
+          Workers& workers);
+
+  // Makes the ids known of all that the plan sends, since other machines' wallets don't tell this one. The
+  // stopwatch must have its time 0.
+  void foresee_ids();
 
   // Where a node's API is. While that is 0, its wallet skips its turns.
   void set_port(NodeIndex node, std::uint16_t port) { wallets_[node].port = port; }
-  // The stopwatch must be running.
+  // The stopwatch must be running. Turns that passed while the lab was not running are skipped.
   void start();
 
   // Every submission has been answered, skipped or cut off.
@@ -38,13 +44,16 @@ class Wallets {
     std::atomic<std::uint16_t> port = 0;
   };
   void deal();
+  RawTx sign(TxIndex tx) const;
   void submit(std::size_t index, std::uint16_t port);
 
   const Plan& plan_;
   const Stopwatch& stopwatch_;
   SentTransactions& sent_;
+  const Share& share_;
   std::deque<Wallet> wallets_;
   asio::steady_timer timer_;
+  Duration started_at_{};
   std::size_t next_ = 0;
   std::vector<bool> dealt_;
   std::vector<Answer> answers_;
