@@ -42,9 +42,10 @@ Work TrafficMeter::work() const {
     if (!plan.nodes[node].honest()) continue;
     const LineTraffic& reading = readings_[node];
     const bool home = plan.nodes[node].kind == NodeKind::kHome;
+    NodeWork& mean = home ? *work.home : work.public_mean;
     const auto count = [&](double NodeWork::* figure, std::uint64_t total) {
       const double each = static_cast<double>(total) / transactions;
-      (home ? *work.home : work.public_mean).*figure += each / (home ? homes : publics);
+      mean.*figure += each / (home ? homes : publics);
       if (!home) work.public_most.*figure = std::max(work.public_most.*figure, each);
     };
     count(&NodeWork::messages, reading.messages);
