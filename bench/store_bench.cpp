@@ -128,7 +128,7 @@ BENCHMARK(body)->Arg(1000)->Arg(50'000)->Arg(kEntries);
 void page_of_one_payee(benchmark::State& state) {
   const Store& store = full_store();
   for ([[maybe_unused]] auto _ : state)
-    benchmark::DoNotOptimize(store.page({.limit = 10'000, .payee = PublicKey{1}}));
+    benchmark::DoNotOptimize(store.page({.limit = 10'000, .filter = {.payee = PublicKey{1}}}));
 }
 BENCHMARK(page_of_one_payee)->Unit(benchmark::kMillisecond);
 

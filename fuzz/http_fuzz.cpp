@@ -13,6 +13,7 @@ namespace {
 namespace asio = boost::asio;
 
 constexpr const char* kToken = "sesame";
+constexpr const char* kChainToken = "chain";
 
 // Its pool holds a few payments, and its outbox keeps nothing, so that inputs leave little behind.
 struct Node {
@@ -42,7 +43,9 @@ struct Node {
   void handle(HttpRequest request, HttpReply reply) {
     const std::string body = dated(request.body);
     request.body = body;
-    const bool unwelcome = !request.origin.empty() || (api.token && !request.authorization.ends_with(kToken));
+    const bool is_block = request.path == "/v1/chain/blocks";
+    const bool bears_token = request.authorization.ends_with(is_block ? kChainToken : kToken);
+    const bool unwelcome = !request.origin.empty() || ((is_block || api.token) && !bears_token);
     api.handle(request, [unwelcome, reply = std::move(reply)](HttpResponse response) {
       require(!unwelcome || response.status == 401 || response.status == 403, "strangers are refused");
       require(response.status < 400 || response.content_type == "application/problem+json",
@@ -64,12 +67,15 @@ struct Node {
   NodeConfig config;
   LinkLog link_log;
   AddressBook book{{}, 1};
+  BlockIntake blocks{io, *store};
   Api api{relay,
           *store,
           submissions,
+          blocks,
           PoolFeed(*store),
-          {settings, relay, store->pool(), links, submissions, config, link_log, book}};
-  HttpServer server{io, 64, std::bind_front(&Node::handle, this)};
+          {settings, relay, store->pool(), store->ledger(), links, submissions, config, link_log, book},
+          {"chain.token", kChainToken}};
+  HttpServer server{io, 64, std::bind_front(&Node::handle, this), std::bind_front(&Api::allow_body, &api)};
   Tcp::endpoint address = server.listen({"127.0.0.1", 0}).value().literal().value();
 };
 
@@ -77,7 +83,7 @@ struct Node {
 
 void run(Input input) {
   static Node node;
-  node.api.token = input.flag() ? std::optional<std::string>(kToken) : std::nullopt;
+  node.api.token = input.flag() ? std::optional(Token{"api.token", kToken}) : std::nullopt;
   const std::size_t step = 1 + input.below(256) * 64;
 
   Tcp::socket client(node.io);

@@ -91,8 +91,10 @@ class ApiClient::Exchange {
     json::value document = json::parse(parser_.get().body(), error_);
     if (error_) return tl::unexpected(ApiError{status, address_.text() + " is not a Larkspur node's API"});
     if (status < 300) return document;
-    return tl::unexpected(ApiError{status, fmt::format("{}: {}", document.at("code").as_string().c_str(),
-                                                       document.at("detail").as_string().c_str())});
+    ApiError refusal{status, fmt::format("{}: {}", document.at("code").as_string().c_str(),
+                                         document.at("detail").as_string().c_str())};
+    if (status == 402) refusal.min_fee = document.at("min_fee").to_number<std::uint64_t>();
+    return tl::unexpected(std::move(refusal));
   }
 
   tl::unexpected<ApiError> no_answer() const {

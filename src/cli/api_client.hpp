@@ -17,6 +17,7 @@ struct NodeLocation {
 struct ApiError {
   unsigned status = 0;  // 0 if the node gave no answer
   std::string message;
+  std::optional<std::uint64_t> min_fee;  // for each byte, if that was the trouble
 };
 
 class ApiClient {

@@ -17,7 +17,7 @@ struct CommandContext {
 struct PayRequest {
   std::string payee;  // 64 hex digits
   std::uint64_t amount = 0;
-  std::optional<std::uint64_t> fee;  // 1 for each byte, if not given
+  std::optional<std::uint64_t> fee;  // the node's least, if not given
   std::string memo;
   Minute expires_in = 20;
   bool wait = false;  // until it is in the node's pool
@@ -29,6 +29,12 @@ struct WatchRequest {
   std::uint64_t after = 0;
   std::optional<std::uint64_t> count;
 };
+
+inline constexpr std::chrono::seconds kRetryPause{1};
+
+// A string as it is, and anything else as JSON.
+std::string text(const boost::json::value& value);
+void show(const CommandContext& context, const boost::json::value& document, std::string_view for_people);
 
 Outcome new_wallet(const CommandContext& context);
 Outcome pay(const CommandContext& context, const ApiClient& node, const PayRequest& request);

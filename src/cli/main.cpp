@@ -140,7 +140,9 @@ class CommandLine {
                                    [this](const auto& node) { return pay(context_, node, pay_); });
     command.add_option("payee,--to", pay_.payee, "Whom to pay")->type_name("KEY")->required()->check(kHexKey);
     command.add_option("amount,--amount", pay_.amount, "How much")->required()->transform(whole_number(1));
-    command.add_option("--fee", pay_.fee, "The fee (default 1 for each byte)")->transform(whole_number(0));
+    command
+        .add_option("--fee", pay_.fee, "The fee (default: the node's least, and at least 1 for each byte)")
+        ->transform(whole_number(0));
     command.add_option("--memo", pay_.memo, "A note that everyone can read")
         ->check([](const std::string& memo) {
           constexpr std::size_t kLongest = layout::kMaxSize - layout::kMinSize;
@@ -161,8 +163,9 @@ class CommandLine {
   }
 
   void add_watch(CLI::App& wallet) {
-    CLI::App& command = add_client(wallet, "watch", "Print payments to this wallet as they reach the pool",
-                                   [this](const auto& node) { return watch(context_, node, watch_); });
+    CLI::App& command = add_client(
+        wallet, "watch", "Print payments to this wallet as they reach the pool, and double-spend alerts",
+        [this](const auto& node) { return watch(context_, node, watch_); });
     auto* payee = command.add_option("--payee", watch_.payee, "Payments to this key instead");
     payee->type_name("KEY")->check(kHexKey);
     command.add_flag("--all", watch_.all, "Everyone's payments")->excludes(payee);

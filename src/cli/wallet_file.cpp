@@ -6,8 +6,8 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <fstream>
+#include <functional>
 
 namespace larkspur {
 namespace {
@@ -39,6 +39,21 @@ class Descriptor {
 tl::unexpected<std::string> cannot(std::string_view verb, const fs::path& file) {
   return tl::unexpected(
       fmt::format("cannot {} the wallet {}: {}", verb, file.string(), std::strerror(errno)));
+}
+
+// Appends what `next_line` makes of the lines after the key, and lets nobody else in between.
+tl::expected<void, std::string> add_line(const fs::path& file,
+                                         const std::function<std::string(std::string_view)>& next_line) {
+  const Descriptor out(file, O_WRONLY | O_APPEND);
+  if (!out.is_open() || !out.lock()) return cannot("update", file);
+  std::ifstream in(file);
+  std::string text(std::istreambuf_iterator<char>(in), {});
+  if (text.empty()) return cannot("read", file);
+  const std::string mend = text.ends_with('\n') ? "" : "\n";
+  text += mend;
+  if (!out.append(mend + next_line(std::string_view(text).substr(text.find('\n') + 1))))
+    return cannot("update", file);
+  return {};
 }
 
 }  // namespace
@@ -73,17 +88,18 @@ tl::expected<SigningKey, std::string> read_wallet(const fs::path& file) {
   return SigningKey(load<SigningKey::Seed>(*seed, 0));
 }
 
-tl::expected<std::uint64_t, std::string> take_nonce(const fs::path& file) {
-  const Descriptor out(file, O_WRONLY | O_APPEND);
-  if (!out.is_open() || !out.lock()) return cannot("update", file);
-  std::ifstream in(file);
-  const std::string text(std::istreambuf_iterator<char>(in), {});
-  if (text.empty()) return cannot("read", file);
-  // A line that a crash cut short counts too.
-  const bool torn = !text.ends_with('\n');
-  const auto nonce = static_cast<std::uint64_t>(std::ranges::count(text, '\n') + (torn ? 1 : 0) - 1);
-  if (!out.append(fmt::format("{}used-nonce {}\n", torn ? "\n" : "", nonce))) return cannot("update", file);
-  return nonce;
+tl::expected<std::uint64_t, std::string> take_nonce(const fs::path& file, const NonceQuery& query,
+                                                    Minute expiry) {
+  std::uint64_t nonce = 0;
+  const auto use = [&](std::string_view lines) {
+    nonce = choose_nonce(lines, query);
+    return used_nonce_line(nonce, expiry);
+  };
+  return add_line(file, use).map([&] { return nonce; });
+}
+
+tl::expected<void, std::string> free_nonce(const fs::path& file, std::uint64_t nonce) {
+  return add_line(file, [&](std::string_view) { return free_nonce_line(nonce); });
 }
 
 }  // namespace larkspur

@@ -1,4 +1,4 @@
-// A wallet on disk: a secret key, and a line for each nonce that it has used.
+// A wallet on disk: a secret key, and a line for each nonce that it has used (cli/nonces.hpp).
 //
 // Only its owner may read it, and it is only ever appended to, so no crash can lose the key. A nonce is
 // synced, under a lock, before anything is signed with it, so neither a crash nor a second command at the
@@ -7,6 +7,7 @@
 
 #include <filesystem>
 
+#include "cli/nonces.hpp"
 #include "tx/signing_key.hpp"
 
 namespace larkspur {
@@ -14,6 +15,8 @@ namespace larkspur {
 // Errors are sentences for the user.
 tl::expected<SigningKey, std::string> create_wallet(const std::filesystem::path& file);
 tl::expected<SigningKey, std::string> read_wallet(const std::filesystem::path& file);
-tl::expected<std::uint64_t, std::string> take_nonce(const std::filesystem::path& file);
+tl::expected<std::uint64_t, std::string> take_nonce(const std::filesystem::path& file,
+                                                    const NonceQuery& query, Minute expiry);
+tl::expected<void, std::string> free_nonce(const std::filesystem::path& file, std::uint64_t nonce);
 
 }  // namespace larkspur

@@ -1,5 +1,6 @@
 #include "node/access.hpp"
 
+#include <fmt/format.h>
 #include <sodium.h>
 
 #include <boost/beast/core/string.hpp>
@@ -25,13 +26,13 @@ bool safe_from_rebinding(std::string_view host) {
 
 }  // namespace
 
-std::optional<HttpResponse> check_access(const HttpRequest& request,
-                                         const std::optional<std::string>& token) {
+std::optional<HttpResponse> check_access(const HttpRequest& request, const std::optional<Token>& token) {
   if (!request.origin.empty() || (!request.fetch_site.empty() && request.fetch_site != "none")) {
     return HttpResponse::problem(403, "forbidden", "Web pages may not use this API.");
   }
-  if (token && !bears(request.authorization, *token)) {
-    auto refusal = HttpResponse::problem(401, "unauthorized", "Send the node's api.token as a bearer token.");
+  if (token && !bears(request.authorization, token->secret)) {
+    auto refusal = HttpResponse::problem(401, "unauthorized",
+                                         fmt::format("Send the node's {} as a bearer token.", token->file));
     refusal.headers = "WWW-Authenticate: Bearer\r\n";
     return refusal;
   }

@@ -1,6 +1,8 @@
 // The routes of the HTTP API. docs/interfaces.md fixes them, and docs/node.md lists what we add.
 #pragma once
 
+#include "node/access.hpp"
+#include "node/block_intake.hpp"
 #include "node/health.hpp"
 #include "node/pool_feed.hpp"
 
@@ -10,11 +12,14 @@ struct Api {
   const Relay& relay;
   Store& store;
   Submissions& submissions;
+  BlockIntake& blocks;
   PoolFeed feed;
   Health health;
-  std::optional<std::string> token;  // demanded of every request, if there is one
+  Token chain_token;
+  std::optional<Token> token;  // demanded of every request but a block, if there is one
 
   void handle(const HttpRequest& request, HttpReply reply);
+  BodyAllowance allow_body(const HttpRequest& head) const;
 };
 
 }  // namespace larkspur

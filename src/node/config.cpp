@@ -77,9 +77,9 @@ Outcome set_dial_from(NodeConfig& config, Text text) {
   return error ? tl::unexpected(fmt::format("'{}' is not an IP address", text)) : Outcome();
 }
 
-Outcome set_ledger(NodeConfig& /*config*/, Text text) {
-  if (text == "open") return {};
-  if (text == "chain") return tl::make_unexpected("this version cannot follow a chain; use open");
+Outcome set_ledger(NodeConfig& config, Text text) {
+  config.settings.chain_ledger = text == "chain";
+  if (config.settings.chain_ledger || text == "open") return {};
   return tl::unexpected(fmt::format("'{}' is neither open nor chain", text));
 }
 
@@ -113,7 +113,7 @@ constexpr std::array<NodeOption, 16> kOptions{{
      set_advertise},
     {"dial_from", Kind::kText, "IP", "Make outbound links from this address of the machine", set_dial_from},
     {"ledger", Kind::kText, "open|chain",
-     "open, the default: every payer is funded (chain: not in this version)", set_ledger},
+     "chain: payers must be funded by its blocks; open (the default): all are", set_ledger},
     {"proxy", Kind::kText, "HOST:PORT", "Dial only through this SOCKS5 proxy, such as Tor's 127.0.0.1:9050",
      set_proxy},
     {"outbound", Kind::kNumber, "N", "Outbound links to keep (default 8)",

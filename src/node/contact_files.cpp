@@ -1,7 +1,9 @@
 #include "node/contact_files.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sodium.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -11,6 +13,15 @@ namespace larkspur {
 namespace {
 
 constexpr std::size_t kShortestToken = 16;
+
+tl::expected<void, std::string> sync(const std::filesystem::path& path) {
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  const int error = descriptor >= 0 && ::fsync(descriptor) == 0 ? 0 : errno;
+  if (descriptor >= 0) ::close(descriptor);
+  if (error == 0) return {};
+  return tl::unexpected(
+      fmt::format("cannot sync {}: {}", path.string(), std::generic_category().message(error)));
+}
 
 }  // namespace
 
@@ -40,7 +51,10 @@ tl::expected<std::string, std::string> load_or_make_token(const std::filesystem:
   std::array<std::uint8_t, 32> secret{};
   randombytes_buf(secret.data(), secret.size());
   const std::string token = to_hex(secret);
-  return write_line(file, token).map([&] { return std::string(token); });
+  return write_line(file, token)
+      .and_then([&] { return sync(file); })
+      .and_then([&] { return sync(file.parent_path()); })
+      .map([&] { return std::string(token); });
 }
 
 }  // namespace larkspur

@@ -12,12 +12,13 @@ namespace larkspur {
 inline constexpr const char* kApiAddressFile = "api.address";
 inline constexpr const char* kListenAddressFile = "listen.address";
 inline constexpr const char* kApiTokenFile = "api.token";
+inline constexpr const char* kChainTokenFile = "chain.token";
 
 // Each holds one line. It appears whole or not at all, and only its owner may read it.
 tl::expected<void, std::string> write_line(const std::filesystem::path& file, std::string_view line);
 std::optional<std::string> read_line(const std::filesystem::path& file);
 
-// The token in `file`, or a new one that is written there.
+// The token in `file`, or a new one that is written there and synced.
 tl::expected<std::string, std::string> load_or_make_token(const std::filesystem::path& file);
 
 }  // namespace larkspur

@@ -38,7 +38,8 @@ HttpResponse Health::status() const {
             {"peers",
              {{"outbound", count(now, Direction::kOutbound)}, {"inbound", count(now, Direction::kInbound)}}},
             {"pool", {{"transactions", pool.count()}, {"bytes", pool.bytes()}}},
-            {"min_fee", 0},  // an open ledger asks for none
+            {"min_fee", relay.min_fee()},
+            {"chain", {{"ledger", settings.chain_ledger ? "chain" : "open"}, {"height", ledger.height()}}},
             {"traffic", to_json(links.traffic())}});
 }
 
@@ -78,9 +79,12 @@ HttpResponse Health::metrics() const {
   out.add("known_addresses", "Public nodes in the address book.", book.contacts().size());
   out.add("peer_bytes_total", "Socket bytes on peer links, in steps of 64 KiB.", "direction",
           {{"sent", blurred(traffic.sent)}, {"received", blurred(traffic.received)}});
-  out.add("pool_transactions", "Transactions in the pool.", pool.count());
+  out.add("pool_transactions", "Unsettled transactions in the pool.", pool.count());
   out.add("pool_bytes", "Transaction bytes in the pool.", pool.bytes());
   out.add("pool_limit_bytes", "Transaction bytes that the pool may hold.", settings.pool_bytes);
+  out.add("min_fee", "The least fee that a wallet must pay for each byte.", relay.min_fee());
+  out.add("chain_height", "The last block that the chain has posted.", ledger.height());
+  out.add("declined_transactions", "Peers' transactions that are known and were not taken.", now.declined);
   out.add("deliveries_total", "Transactions that ever entered this folder's pool.", pool.end());
   out.add("submissions_total", "Wallets' submissions, by answer.", "answer", submissions.answers());
   out.add("acknowledgement_seconds", "How long new payments waited for the disk.", submissions.waits());

@@ -12,6 +12,7 @@ struct Health {
   const Settings& settings;
   const Relay& relay;
   const Pool& pool;
+  const Ledger& ledger;
   const PeerLinks& links;
   const Submissions& submissions;
   const NodeConfig& config;

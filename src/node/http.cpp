@@ -27,12 +27,15 @@ HttpResponse HttpResponse::json(unsigned status, const boost::json::value& value
   return {.status = status, .content_type = "application/json", .body = boost::json::serialize(value) + "\n"};
 }
 
-HttpResponse HttpResponse::problem(unsigned status, std::string_view code, std::string_view detail) {
-  HttpResponse response = json(status, {{"type", "about:blank"},
-                                        {"title", reason_phrase(status)},
-                                        {"status", status},
-                                        {"code", code},
-                                        {"detail", detail}});
+HttpResponse HttpResponse::problem(unsigned status, std::string_view code, std::string_view detail,
+                                   const boost::json::object& further) {
+  boost::json::object members{{"type", "about:blank"},
+                              {"title", reason_phrase(status)},
+                              {"status", status},
+                              {"code", code},
+                              {"detail", detail}};
+  members.insert(further.begin(), further.end());
+  HttpResponse response = json(status, members);
   response.content_type = "application/problem+json";
   if (status == 503) response.headers = "Retry-After: 1\r\n";
   return response;

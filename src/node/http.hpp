@@ -6,6 +6,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <tl/expected.hpp>
 #include <vector>
 
 namespace larkspur {
@@ -50,11 +51,16 @@ struct HttpResponse {
 
   static HttpResponse json(unsigned status, const boost::json::value& value);
   // An RFC 9457 problem document. A 503 says when to retry.
-  static HttpResponse problem(unsigned status, std::string_view code, std::string_view detail);
+  static HttpResponse problem(unsigned status, std::string_view code, std::string_view detail,
+                              const boost::json::object& further = {});
 };
 
 // To be called once, now or later.
 using HttpReply = std::function<void(HttpResponse)>;
+
+// Asked about a request, before its body is read, if that may be larger than usual. The answer is how large
+// it may be (0 for the usual limit), or a refusal.
+using BodyAllowance = tl::expected<std::size_t, HttpResponse>;
 
 // For a Content-Type header, and for the list in an Accept header.
 bool is_media_type(std::string_view header, std::string_view type);

@@ -20,8 +20,10 @@ constexpr std::size_t kMaxHeaders = 8 << 10;
 constexpr std::size_t kMaxBody = 16 << 10;
 constexpr std::size_t kMaxBuffered = 16 << 10;
 constexpr std::size_t kReadSize = 1536;
+constexpr std::size_t kLargeReadSize = 64 << 10;
 constexpr Duration kIdleTimeout = 120s;
 constexpr Duration kRequestTimeout = 10s;
+constexpr Duration kLargeRequestTimeout = 60s;
 constexpr Duration kWriteTimeout = 60s;
 // Closing a socket with unread input resets it, and the client may then lose our answer.
 constexpr Duration kLinger = 2s;
@@ -109,13 +111,14 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     deadline_ = monotonic_time() + kIdleTimeout;
     parser_.emplace();
     parser_->header_limit(kMaxHeaders);
-    parser_->body_limit(kMaxBody);
+    parser_->body_limit(UINT64_MAX);  // until the head has been seen
     head_sent_ = head_only_ = keep_alive_ = continued_ = false;
+    if (std::exchange(large_, false)) input_.shrink_to_fit();
     parse();
   }
 
   void read(Step then) {
-    socket_.async_read_some(input_.prepare(kReadSize),
+    socket_.async_read_some(input_.prepare(large_ ? kLargeReadSize : kReadSize),
                             [self = shared_from_this(), then](error_code error, std::size_t size) {
                               if (error || !self->list_) return self->close();
                               self->input_.commit(size);
@@ -135,12 +138,15 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void parse() {
-    if (input_.size() > 0) deadline_ = std::min(deadline_, monotonic_time() + kRequestTimeout);
+    if (input_.size() > 0 && !large_) deadline_ = std::min(deadline_, monotonic_time() + kRequestTimeout);
     while (input_.size() > 0 && !parser_->is_done()) {
       error_code error;
+      const bool in_head = !parser_->is_header_done();
       input_.consume(parser_->put(input_.data(), error));
       if (error == http::error::need_more && input_.size() <= kMaxBuffered) break;
       if (error) return respond(problem_for(error));
+      if (!in_head || !parser_->is_header_done()) continue;
+      if (auto refusal = limit_body()) return respond(std::move(*refusal));
     }
     if (parser_->is_done()) return dispatch();
     if (parser_->is_header_done() && !std::exchange(continued_, true) &&
@@ -149,6 +155,21 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
       return write(&Connection::parse);
     }
     read(&Connection::parse);
+  }
+
+  std::optional<HttpResponse> limit_body() {
+    const std::uint64_t announced = parser_->content_length().value_or(0);
+    std::size_t limit = kMaxBody;
+    if (server_.gate_ && (announced > kMaxBody || parser_->chunked())) {
+      BodyAllowance allowed = server_.gate_(view_of(parser_->get()));
+      if (!allowed) return std::move(allowed.error());
+      limit = std::max(limit, *allowed);
+    }
+    if (announced > limit) return problem_for(http::error::body_limit);
+    parser_->body_limit(limit);
+    large_ = limit > kMaxBody;
+    if (large_) deadline_ = monotonic_time() + kLargeRequestTimeout;
+    return std::nullopt;
   }
 
   void dispatch() {
@@ -173,14 +194,15 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   void add_head(std::string_view framing) {
     head_sent_ = true;
     output_ = fmt::format(
-        "HTTP/1.1 {} {}\r\nContent-Type: {}\r\nCache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n"
+        "HTTP/1.1 {} {}\r\n{}Cache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n"
         "Connection: {}\r\n{}{}\r\n",
-        response_.status, reason_phrase(response_.status), response_.content_type,
+        response_.status, reason_phrase(response_.status),
+        response_.content_type.empty() ? "" : fmt::format("Content-Type: {}\r\n", response_.content_type),
         keep_alive_ ? "keep-alive" : "close", response_.headers, framing);
   }
 
   void send_whole(std::string_view body) {
-    add_head(fmt::format("Content-Length: {}\r\n", body.size()));
+    add_head(response_.status == 204 ? "" : fmt::format("Content-Length: {}\r\n", body.size()));
     if (!head_only_) output_ += body;
     write(&Connection::finish);
   }
@@ -216,12 +238,14 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   bool head_only_ = false;
   bool head_sent_ = false;
   bool continued_ = false;
+  bool large_ = false;  // the gate has allowed this request a large body
 };
 
-HttpServer::HttpServer(asio::io_context& io, std::size_t max_connections, Handler handler)
+HttpServer::HttpServer(asio::io_context& io, std::size_t max_connections, Handler handler, Gate gate)
     : io_(io),
       max_connections_(max_connections),
       handler_(std::move(handler)),
+      gate_(std::move(gate)),
       sweep_alarm_(io, [this] { sweep(); }) {}
 
 HttpServer::~HttpServer() {

@@ -47,21 +47,29 @@ RandomSeed fresh_seed() {
 
 class Node {
  public:
-  Node(asio::io_context& io, const NodeConfig& config, Store& store)
+  Node(asio::io_context& io, const NodeConfig& config, Store& store, Token chain_token)
       : io_(io),
         config_(config),
         store_(store),
-        relay_(read_clocks(), config.settings, store.pool(), signatures_, fresh_seed(), store.recovered()),
+        relay_(read_clocks(), config.settings, store.pool(), signatures_, fresh_seed(), store.recovered(),
+               store.ledger()),
         discovery_(monotonic_time(), relay_,
                    {config.discovers(), config.seeds.size(), config.outbound, config.max_inbound,
                     config.listen.has_value()},
                    config.discovers() ? BookFile::load(config.data) : std::nullopt, fresh_seed()),
         links_(io, discovery_, link_options()),
         submissions_(io, relay_, store, [this] { relay_changed(); }),
-        api_{relay_, store, submissions_, PoolFeed(store),
-             Health{config.settings, relay_, store.pool(), links_, submissions_, config, link_log_,
-                    discovery_.book()}},
-        server_(io, api_connection_limit(config), std::bind_front(&Api::handle, &api_)),
+        blocks_(io, store),
+        api_{relay_,
+             store,
+             submissions_,
+             blocks_,
+             PoolFeed(store),
+             Health{config.settings, relay_, store.pool(), store.ledger(), links_, submissions_, config,
+                    link_log_, discovery_.book()},
+             std::move(chain_token)},
+        server_(io, api_connection_limit(config), std::bind_front(&Api::handle, &api_),
+                std::bind_front(&Api::allow_body, &api_)),
         stop_alarm_(io, [this] { stop(); }) {
     if (config.discovers()) book_file_.emplace(io, config.data, discovery_);
     remove_address_files();
@@ -84,7 +92,7 @@ class Node {
     if (!api->is_loopback()) {
       const auto token = load_or_make_token(config_.data / kApiTokenFile);
       if (!token) return tl::unexpected(token.error());
-      api_.token = *token;
+      api_.token = {kApiTokenFile, *token};
       spdlog::warn("the API is off loopback: it demands the token in {}, and needs TLS or a tunnel in front",
                    (config_.data / kApiTokenFile).string());
     }
@@ -94,17 +102,20 @@ class Node {
   void poll_store() {
     const StoreNews news = store_.poll();
     const Now now = read_clocks();
+    if (news.taken) relay_.settle(now, *news.taken);
     for (const TxId& id : news.saved) relay_.outbox_synced(now, id);
     if (news.pool_synced) {
       relay_.pool_synced(*news.pool_synced);
       server_.resume_bodies();
     }
     relay_changed();
+    blocks_.store_changed();
     if (!news.failure) return;
     log_event(spdlog::level::err, "disk-failed", {}, *news.failure + "; refusing wallets, and stopping soon");
     outcome_ = tl::unexpected(*news.failure);
     relay_.disk_failed();
     submissions_.refuse_waiting(Busy::kDiskFailed);
+    blocks_.disk_failed();
     stop_alarm_.ring_by(now.time + kStopAfterDiskFailure);
   }
 
@@ -179,6 +190,7 @@ class Node {
   LinkLog link_log_;
   PeerLinks links_;
   Submissions submissions_;
+  BlockIntake blocks_;
   Api api_;
   HttpServer server_;
   Alarm stop_alarm_;
@@ -202,8 +214,10 @@ Outcome run_node(const NodeConfig& config) {
   if (config.listen) options.recent_bytes = kRecentBytesWhenPublic;
   const auto store = Store::open(options);
   if (!store) return tl::unexpected(store.error());
+  const auto chain_token = load_or_make_token(config.data / kChainTokenFile);
+  if (!chain_token) return tl::unexpected(chain_token.error());
 
-  Node node(io, config, **store);
+  Node node(io, config, **store, {kChainTokenFile, *chain_token});
   running = &node;
   if (Outcome serving = node.serve(); !serving) return serving;
   notify_systemd("READY=1");

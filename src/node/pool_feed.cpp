@@ -5,6 +5,7 @@
 #include <charconv>
 
 #include "link/clock.hpp"
+#include "node/transaction_state.hpp"
 
 namespace larkspur {
 namespace {
@@ -31,6 +32,11 @@ bool parse_number(std::optional<std::string_view> text, Number& number) {
   return error == std::errc{} && end == text->end();
 }
 
+bool parse_flag(std::optional<std::string_view> text, bool& flag) {
+  if (text) flag = text == "true";
+  return !text || flag || text == "false";
+}
+
 tl::expected<FeedQuery, const char*> parse_query(const HttpRequest& request) {
   FeedQuery query{.live = accepts(request.accept, "text/event-stream")};
   if (!parse_number(request.parameter("after"), query.page.after)) {
@@ -48,11 +54,13 @@ tl::expected<FeedQuery, const char*> parse_query(const HttpRequest& request) {
     const auto bytes = from_hex(*payee);
     if (!bytes || bytes->size() != sizeof(PublicKey))
       return tl::make_unexpected("`payee` must be 64 hex digits.");
-    query.page.payee = load<PublicKey>(*bytes, 0);
+    query.page.filter.payee = load<PublicKey>(*bytes, 0);
   }
-  const std::string_view hex = request.parameter("hex").value_or("true");
-  if (hex != "true" && hex != "false") return tl::make_unexpected("`hex` must be true or false.");
-  query.hex = hex == "true";
+  if (!parse_flag(request.parameter("hex"), query.hex))
+    return tl::make_unexpected("`hex` must be true or false.");
+  if (!parse_flag(request.parameter("settled"), query.page.filter.settled)) {
+    return tl::make_unexpected("`settled` must be true or false.");
+  }
   return query;
 }
 
@@ -81,22 +89,28 @@ class PoolFeed::Reader final : public BodySource {
  private:
   Next step(std::string& out) {
     PageQuery& rest = query_.page;
-    const Page page = feed_.store_.page({rest.after, std::min(rest.limit, kEntriesPerStep), rest.payee});
+    const Page page = feed_.store_.page({rest.after, std::min(rest.limit, kEntriesPerStep), rest.filter});
     rest.after = page.resume_after;
     rest.limit -= page.entries.size();
     return query_.live ? add_events(page, out) : add_to_page(page, out);
   }
 
   // Numbers and hex need no escaping.
-  void add_entry(const Delivery& entry, std::string& out) const {
+  void add_entry(const PageEntry& entry, std::string& out) const {
     out += fmt::format(R"({{"seq":{},"id":"{}","at_ms":{})", entry.seq, entry.raw.id().hex(), entry.at_ms);
+    if (query_.page.filter.settled) out += fmt::format(R"(,"state":"{}")", state_name(entry.fate));
+    for (const TxId& other : entry.conflicts) {
+      out += fmt::format(R"({}"{}")", &other == &entry.conflicts.front() ? R"(,"conflicts":[)" : ",",
+                         other.hex());
+    }
+    if (!entry.conflicts.empty()) out += ']';
     if (query_.hex) out += fmt::format(R"(,"hex":"{}")", to_hex(entry.raw.bytes()));
     out += '}';
   }
 
   Next add_to_page(const Page& page, std::string& out) {
     if (!std::exchange(opened_, true)) out += R"({"entries":[)";
-    for (const Delivery& entry : page.entries) {
+    for (const PageEntry& entry : page.entries) {
       if (std::exchange(needs_comma_, true)) out += ',';
       add_entry(entry, out);
     }
@@ -111,7 +125,7 @@ class PoolFeed::Reader final : public BodySource {
   }
 
   Next add_events(const Page& page, std::string& out) {
-    for (const Delivery& entry : page.entries) {
+    for (const PageEntry& entry : page.entries) {
       out += fmt::format("id: {}\ndata: ", entry.seq);
       add_entry(entry, out);
       out += "\n\n";

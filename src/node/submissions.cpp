@@ -38,11 +38,14 @@ Explanation explain(Unpaid why) {
 Explanation explain(Busy why) {
   switch (why) {
     case Busy::kConflict:
-      return {409, "The pool holds another transaction with this payer and nonce."};
+      return {409,
+              "The pool holds another transaction with this payer and nonce, or the chain has spent it."};
     case Busy::kPoolFull:
       return {503, "The pool has no room until some of it expires."};
     case Busy::kQueueFull:
-      return {503, "The node is overloaded. The payment may yet be relayed, so retry with the same bytes."};
+      return {503,
+              "The node is overloaded, or this payer has too much unsettled. The payment may yet be relayed, "
+              "so retry with the same bytes."};
     case Busy::kDiskFailed:
       return {503, "The disk failed. The payment may yet be relayed, so retry with the same bytes."};
   }
@@ -130,7 +133,9 @@ void Submissions::accept(const TxId& id, const HttpReply& reply) {
 void Submissions::refuse(const Refusal& why, const HttpReply& reply) {
   ++answers_[code(why)];
   const Explanation explanation = std::visit([](auto reason) { return explain(reason); }, why);
-  reply(HttpResponse::problem(explanation.status, code(why), explanation.detail));
+  boost::json::object further;
+  if (why == Refusal(Unpaid::kFeeTooLow)) further["min_fee"] = relay_.min_fee();
+  reply(HttpResponse::problem(explanation.status, code(why), explanation.detail, further));
 }
 
 }  // namespace larkspur

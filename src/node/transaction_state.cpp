@@ -8,7 +8,11 @@ namespace {
 
 using State = TxHistory::State;
 
-HttpResponse describe(const TxId& id, std::string_view state, const TxHistory& history) {
+HttpResponse describe(const TxId& id, const TxHistory& history) {
+  std::string_view state = state_name(history.fate);
+  if (history.fate == Fate::kOpen && (history.state == State::kOwn || history.state == State::kShelved))
+    state = "relaying";
+  if (history.fate == Fate::kOpen && history.state == State::kExpired) state = "expired";
   boost::json::array conflicts;
   for (const TxId& other : history.conflicts) conflicts.emplace_back(other.hex());
   return HttpResponse::json(200, {{"id", id.hex()}, {"state", state}, {"conflicts", conflicts}});
@@ -22,7 +26,7 @@ class OnceSynced final : public BodySource {
   Next produce(std::string& out) override {
     const TxHistory history = store_.history(id_);
     if (history.state == State::kSyncing && monotonic_time() < give_up_at_) return Next::kLater;
-    out += describe(id_, history.state == State::kExpired ? "expired" : "seen", history).body;
+    out += describe(id_, history).body;
     return Next::kDone;
   }
 
@@ -34,20 +38,30 @@ class OnceSynced final : public BodySource {
 
 }  // namespace
 
+std::string_view state_name(Fate fate) {
+  if (fate == Fate::kOpen) return "seen";
+  return fate == Fate::kConfirmed ? "confirmed" : "replaced";
+}
+
 HttpResponse transaction_state(std::string_view text, const Relay& relay, Store& store) {
   const auto id = TxId::parse(text);
   if (!id) return HttpResponse::problem(400, "bad-request", "A transaction's id is 64 hex digits.");
-  const TxHistory history = store.history(*id);
-  if (relay.relaying(*id)) return describe(*id, "relaying", history);
-  if (relay.lapsed(*id)) return describe(*id, "expired", history);
-  if (history.state == State::kUnknown) {
+  TxHistory history = store.history(*id);
+  if (relay.relaying(*id)) {
+    history.state = State::kOwn;
+  } else if (relay.lapsed(*id)) {
+    history.state = State::kExpired;
+  } else if (history.state == State::kOwn) {
+    history.state = State::kUnknown;  // not acknowledged yet
+  }
+  if (history.state == State::kUnknown && history.fate == Fate::kOpen) {
     return HttpResponse::problem(404, "not-found", "This node knows of no such transaction.");
   }
   if (history.state == State::kSyncing) {
     store.hurry_pool();
     return {.content_type = "application/json", .source = std::make_unique<OnceSynced>(*id, store)};
   }
-  return describe(*id, history.state == State::kSeen ? "seen" : "expired", history);
+  return describe(*id, history);
 }
 
 }  // namespace larkspur

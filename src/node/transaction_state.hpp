@@ -1,4 +1,5 @@
-// GET /v1/transactions/ID. It asks only about the outbox and the pool, so it can't give away a stem.
+// GET /v1/transactions/ID. It asks only about the outbox, the pool and the ledger, so it can't give away a
+// stem.
 #pragma once
 
 #include "node/http.hpp"
@@ -6,7 +7,10 @@
 
 namespace larkspur {
 
-// The response must not outlive `relay` or `store`.
+// As the API spells an entry of the pool with this fate.
+std::string_view state_name(Fate fate);
+
+// The response must not outlive `store`.
 HttpResponse transaction_state(std::string_view id, const Relay& relay, Store& store);
 
 }  // namespace larkspur

@@ -12,7 +12,7 @@ DurablePool::DurablePool(Folder& folder, Alarm& alarm, const PoolLogOptions& opt
       log_(folder, alarm, options,
            [this](Position position, const Transaction& transaction, std::size_t offset, bool expired) {
              if (expired) {
-               note_expired(transaction.id());
+               note_expired(transaction.id(), Fate::kOpen);
              } else {
                index_.add(position, transaction, offset, /*backlog=*/false);
              }
@@ -25,7 +25,8 @@ void DurablePool::read(Position from, std::span<PoolEntry> out) const {
             .expiry = static_cast<Minute>(entry.expiry),
             .present = entry.present != 0,
             .ambiguous = entry.ambiguous != 0,
-            .backlog = entry.backlog != 0};
+            .backlog = entry.backlog != 0,
+            .fate = entry.fate()};
   }
 }
 
@@ -38,6 +39,19 @@ std::optional<Position> DurablePool::find(const TxId& id) const {
     if (!raw || raw->id() == id) found = position;
   });
   return found;
+}
+
+std::optional<Position> DurablePool::find(Fingerprint id) const {
+  std::optional<Position> found;
+  index_.each_with(id.short_id(), [&](Position position) {
+    if (index_.at(position).id == id) found = position;
+  });
+  return found;
+}
+
+bool DurablePool::has_confirmed(Fingerprint id) const {
+  const auto position = find(id);
+  return position && index_.at(*position).fate() == Fate::kConfirmed;
 }
 
 std::optional<PoolMatch> DurablePool::find(ShortId id) const {
@@ -67,28 +81,55 @@ std::optional<RawTx> DurablePool::body(Position position) const {
   return std::move(found->raw);
 }
 
-std::vector<TxId> DurablePool::conflicts(const Transaction& transaction, std::size_t most) const {
-  std::vector<TxId> ids;
-  for (const Position position : index_.likely_spends(transaction)) {
-    if (ids.size() == most) break;
-    const auto raw = body(position);
-    if (!raw || raw->id() == transaction.id()) continue;
-    const auto other = Transaction::checked_earlier(*raw);
-    if (other.payer() == transaction.payer() && other.nonce() == transaction.nonce())
-      ids.push_back(other.id());
+std::vector<DurablePool::Rival> DurablePool::rivals(const RawTx& raw) const {
+  const auto spend = Transaction::checked_earlier(raw);  // only its payer and nonce are read
+  std::vector<Rival> found;
+  for (const Position position : index_.likely_spends(spend)) {
+    if (found.size() == PoolIndex::kMostSpends - 1) break;
+    if (index_.at(position).id == raw.id().fingerprint()) continue;
+    auto other_raw = body(position);
+    if (!other_raw) continue;
+    auto other = Transaction::checked_earlier(std::move(*other_raw));
+    if (other.payer() == spend.payer() && other.nonce() == spend.nonce())
+      found.push_back({position, std::move(other)});
   }
-  return ids;
+  return found;
 }
 
 std::vector<Position> DurablePool::conflicts(const RawTx& raw) const {
   std::vector<Position> positions;
-  for (const TxId& id : conflicts(Transaction::checked_earlier(raw), PoolIndex::kMostSpends))
-    positions.push_back(*find(id));
+  for (const Rival& rival : rivals(raw)) positions.push_back(rival.position);
   return positions;
 }
 
-void DurablePool::settle(Position /*position*/, Fate /*fate*/) {
-  throw std::logic_error("no block can reach this node");
+std::vector<TxId> DurablePool::conflicting_ids(const RawTx& raw) const {
+  std::vector<TxId> ids;
+  for (const Rival& rival : rivals(raw)) ids.push_back(rival.transaction.id());
+  return ids;
+}
+
+bool DurablePool::give_fate(Position position, Fate fate) {
+  const PoolIndex::Entry& entry = index_.at(position);
+  if (!entry.present || fate == Fate::kOpen || entry.fate() == fate || entry.fate() == Fate::kConfirmed)
+    return false;
+  index_.settle(position, fate);
+  return true;
+}
+
+void DurablePool::settle(Position position, Fate fate) {
+  if (!give_fate(position, fate) || !settled_) return;
+  const PoolIndex::Entry& entry = index_.at(position);
+  settled_({.id = entry.id, .expiry = static_cast<Minute>(entry.expiry), .fate = fate});
+}
+
+bool DurablePool::restore(const FateRecord& record) {
+  if (record.expiry != FateRecord::kUnknownExpiry && record.expiry <= expired_through()) {
+    expired_.add(record.id, record.fate);
+    return true;
+  }
+  const auto position = find(record.id);
+  if (position) give_fate(*position, record.fate);
+  return position.has_value();
 }
 
 void DurablePool::append(const Transaction& transaction, bool backlog) {
@@ -97,15 +138,21 @@ void DurablePool::append(const Transaction& transaction, bool backlog) {
 }
 
 void DurablePool::expire(Minute minute) {
+  expiry_minute_ = minute;
   Minute latest = 0;
   index_.expire(minute, [&](const PoolIndex::Entry& entry) {
     latest = std::max<Minute>(latest, entry.expiry);
-    expired_.add(entry.id);
+    expired_.add(entry.id, entry.fate());
   });
   if (latest == 0) return;
   log_.release(std::max(latest, expired_through()), [&](const Segment& segment) {
     return index_.next_present(segment.first, segment.end) != segment.end;
   });
+}
+
+Minute DurablePool::minute() const {
+  const auto wall = std::chrono::floor<std::chrono::minutes>(std::chrono::milliseconds(wall_ms_()));
+  return std::max(static_cast<Minute>(wall.count()), expiry_minute_);
 }
 
 bool DurablePool::is_stale() const {
@@ -115,36 +162,49 @@ bool DurablePool::is_stale() const {
   return age > PoolWriter::kSyncInterval || age.count() < 0;  // the clock may have been set back
 }
 
+std::optional<PageEntry> DurablePool::shown(Delivery delivery, const PoolFilter& filter) const {
+  const Position position = delivery.seq - 1;
+  PageEntry entry{std::move(delivery), index_.at(position).fate()};
+  bool wanted = !filter.payee || Transaction::checked_earlier(entry.raw).payee() == filter.payee;
+  if (index_.contested(position)) {
+    for (const Rival& rival : rivals(entry.raw)) {
+      entry.conflicts.push_back(rival.transaction.id());
+      wanted |= rival.position < position && rival.transaction.payee() == filter.payee;
+    }
+  }
+  return wanted ? std::optional(std::move(entry)) : std::nullopt;
+}
+
 Page DurablePool::page(const PageQuery& query) const {
   const bool stale = is_stale();  // asked first, so that a sync that ends just now can't hide entries
-  const Position shown = synced();
+  const Position synced_end = synced();
   Page page{.resume_after = query.after, .stale = stale};
-  if (query.after >= shown) return page;
-  Position position = index_.next_present(query.after, shown, query.payee);
-  for (std::size_t reads = 0; reads < query.limit && position < shown; ++reads) {
+  if (query.after >= synced_end) return page;
+  Position position = index_.next_match(query.after, synced_end, query.filter);
+  for (std::size_t reads = 0; reads < query.limit && position < synced_end; ++reads) {
     auto found = delivery(position);
     if (!found) {
       page.resume_after = position;
       return page;
     }
-    if (!query.payee || Transaction::checked_earlier(found->raw).payee() == *query.payee) {
-      page.entries.push_back(std::move(*found));
-    }
-    position = index_.next_present(position + 1, shown, query.payee);
+    if (auto entry = shown(std::move(*found), query.filter)) page.entries.push_back(std::move(*entry));
+    position = index_.next_match(position + 1, synced_end, query.filter);
   }
   page.resume_after = position;
-  page.more = position < shown;
+  page.more = position < synced_end;
   return page;
 }
 
 TxHistory DurablePool::history(const TxId& id) const {
   using State = TxHistory::State;
   const auto position = find(id);
-  if (!position) return {.state = expired_.contains(id.fingerprint()) ? State::kExpired : State::kUnknown};
-  TxHistory history{.state = *position < synced() ? State::kSeen : State::kSyncing};
-  if (const auto raw = body(*position)) {
-    history.conflicts = conflicts(Transaction::checked_earlier(*raw), PoolIndex::kMostSpends - 1);
+  if (!position) {
+    const auto fate = expired_.find(id.fingerprint());
+    return fate ? TxHistory{.state = State::kExpired, .fate = *fate} : TxHistory{};
   }
+  TxHistory history{.state = *position < synced() ? State::kSeen : State::kSyncing,
+                    .fate = index_.at(*position).fate()};
+  if (const auto raw = body(*position)) history.conflicts = conflicting_ids(*raw);
   return history;
 }
 

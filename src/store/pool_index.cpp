@@ -42,7 +42,7 @@ std::uint32_t PoolIndex::spend_tag_at(Position position) const {
 }
 
 std::uint8_t PoolIndex::payee_tag(const PublicKey& payee) const {
-  return static_cast<std::uint8_t>(siphash(payee, key_));
+  return std::max<std::uint8_t>(static_cast<std::uint8_t>(siphash(payee, key_)), kLeastPayeeTag);
 }
 
 std::vector<Position> PoolIndex::spends(std::uint32_t tag) const {
@@ -60,15 +60,22 @@ std::vector<Position> PoolIndex::likely_spends(const Transaction& transaction) c
   return positions;
 }
 
-Position PoolIndex::next_present(Position from, Position to, const std::optional<PublicKey>& payee) const {
-  const std::uint8_t tag = payee ? payee_tag(*payee) : 0;
-  const Position last = count_ == 0 ? 0 : std::min(to, newest_ + 1);
+bool PoolIndex::contested(Position position) const {
+  return chunk_of(position)->rival_tags[position % kChunkSize] != kNoRival;
+}
+
+Position PoolIndex::next_match(Position from, Position to, const PoolFilter& filter) const {
+  const std::uint8_t tag = filter.payee ? payee_tag(*filter.payee) : 0;
+  const Position last = empty() ? 0 : std::min(to, newest_ + 1);
   for (Position position = std::max(from, begin_); position < last;) {
     const Chunk* chunk = chunk_of(position);
     const Position chunk_end = std::min(last, position - position % kChunkSize + kChunkSize);
     for (; chunk != nullptr && position < chunk_end; ++position) {
       const std::size_t slot = position % kChunkSize;
-      if ((!payee || chunk->payee_tags[slot] == tag) && chunk->entries[slot].present) return position;
+      const std::uint8_t rival = chunk->rival_tags[slot];
+      if (filter.payee && chunk->payee_tags[slot] != tag && rival != tag && rival != kEarlierRivals) continue;
+      const Entry& entry = chunk->entries[slot];
+      if (entry.present && (filter.settled || entry.fate() == Fate::kOpen)) return position;
     }
     position = chunk_end;
   }
@@ -102,7 +109,8 @@ void PoolIndex::add(Position position, const Transaction& transaction, std::size
   chunk.earliest = std::min(chunk.earliest, transaction.expiry());
   earliest_ = std::min(earliest_, chunk.earliest);
   newest_ = position;
-  if (count_++ == 0) begin_ = position;
+  if (present_++ == 0) begin_ = position;
+  ++count_;
   bytes_ += transaction.size();
 
   by_short_id_.insert(hash(id.short_id()), low_half(position),
@@ -112,7 +120,9 @@ void PoolIndex::add(Position position, const Transaction& transaction, std::size
 
 void PoolIndex::add_spend(Position position) {
   const std::uint32_t tag = spend_tag_at(position);
-  if (const std::vector<Position> others = spends(tag); others.size() >= kMostSpends) {
+  const std::vector<Position> others = spends(tag);
+  if (!others.empty()) mark_rivals(position, others);
+  if (others.size() >= kMostSpends) {
     const Position soonest =
         std::ranges::min(others, {}, [&](Position other) -> Minute { return at(other).expiry; });
     if (at(soonest).expiry >= at(position).expiry) return;
@@ -122,6 +132,25 @@ void PoolIndex::add_spend(Position position) {
                    [&](std::uint32_t low) { return spread(spend_tag_at(widen(low))); });
 }
 
+void PoolIndex::mark_rivals(Position position, std::span<const Position> earlier) {
+  std::uint8_t& own_tag = chunk_of(position)->rival_tags[position % kChunkSize];
+  for (const Position other : earlier) {
+    Chunk& chunk = *chunk_of(other);
+    const std::size_t slot = other % kChunkSize;
+    if (chunk.rival_tags[slot] == kNoRival) chunk.rival_tags[slot] = kLaterRivals;
+    own_tag = earlier.size() == 1 ? chunk.payee_tags[slot] : std::uint8_t{kEarlierRivals};
+  }
+}
+
+void PoolIndex::settle(Position position, Fate fate) {
+  Entry& entry = chunk_of(position)->entries[position % kChunkSize];
+  if (entry.fate() == Fate::kOpen) {
+    --count_;
+    bytes_ -= entry.size();
+  }
+  entry.fate_bits = static_cast<std::uint8_t>(fate);
+}
+
 void PoolIndex::remove(Position position) {
   Chunk& chunk = *chunk_of(position);
   Entry& entry = chunk.entries[position % kChunkSize];
@@ -129,6 +158,8 @@ void PoolIndex::remove(Position position) {
   by_spend_.erase(spread(spend_tag_at(position)), low_half(position));
   entry.present = false;
   --chunk.present;
+  --present_;
+  if (entry.fate() != Fate::kOpen) return;
   --count_;
   bytes_ -= entry.size();
 }

@@ -1,4 +1,4 @@
-// What the pool keeps in memory: 29 bytes for each position, and two tables that lead to it by short id and
+// What the pool keeps in memory: 30 bytes for each position, and two tables that lead to it by short id and
 // by payer and nonce. Positions are held in chunks, each freed when its last entry leaves.
 //
 // Every hash is keyed afresh at each start. A payer can still make any number of spends of one nonce, so
@@ -10,6 +10,7 @@
 #include <functional>
 
 #include "relay/pool.hpp"
+#include "store/pool_page.hpp"
 #include "store/position_table.hpp"
 
 namespace larkspur::store {
@@ -23,18 +24,22 @@ class PoolIndex {
     Fingerprint id;
     std::uint64_t offset : kOffsetBits = 0;  // of its record, in its segment
     std::uint64_t memo_size : 10 = 0;
-    std::uint64_t expiry : 29 = 0;  // enough for another 900 years
+    std::uint64_t expiry : 27 = 0;  // enough until the year 2225
+    std::uint64_t fate_bits : 2 = 0;
     std::uint64_t present : 1 = 0;
     std::uint64_t ambiguous : 1 = 0;
     std::uint64_t backlog : 1 = 0;
 
     std::size_t size() const { return layout::kMinSize + memo_size; }
+    Fate fate() const { return static_cast<Fate>(fate_bits); }
   };
   static_assert(sizeof(Entry) == 24);
 
   PoolIndex();
 
+  bool empty() const { return present_ == 0; }
   Position begin() const { return begin_; }
+  // Of the open entries.
   std::size_t count() const { return count_; }
   std::size_t bytes() const { return bytes_; }
 
@@ -56,11 +61,17 @@ class PoolIndex {
 
   // Entries that very probably have this transaction's payer and nonce, itself included.
   std::vector<Position> likely_spends(const Transaction& transaction) const;
-  // The first present entry in [from, to) that may pay `payee`, or `to`. One in 256 others is a false match.
-  Position next_present(Position from, Position to, const std::optional<PublicKey>& payee = {}) const;
+  // False for a present entry only if no other has ever shared its payer and nonce.
+  bool contested(Position position) const;
+  // The first present entry in [from, to), or `to`.
+  Position next_present(Position from, Position to) const { return next_match(from, to, {.settled = true}); }
+  // The same, of those that may pass the filter. With a payee, about one in 256 others is a false match.
+  Position next_match(Position from, Position to, const PoolFilter& filter) const;
 
   // `position` is later than any before.
   void add(Position position, const Transaction& transaction, std::size_t offset, bool backlog);
+  // The entry is present.
+  void settle(Position position, Fate fate);
   // Removes every entry whose expiry is `minute` or earlier, and shows each to `leaving` first.
   void expire(Minute minute, const std::function<void(const Entry&)>& leaving);
 
@@ -68,11 +79,14 @@ class PoolIndex {
   static constexpr std::size_t kChunkSize = 1024;
   static constexpr Minute kNoExpiry = ~Minute{0};
   static const Entry kAbsent;
+  // An entry's rival tag is one of these, or else the payee tag of the one earlier spend of its nonce.
+  enum : std::uint8_t { kNoRival, kLaterRivals, kEarlierRivals, kLeastPayeeTag };
 
   struct Chunk {
     std::array<Entry, kChunkSize> entries;
     std::array<std::uint32_t, kChunkSize> spend_tags{};
     std::array<std::uint8_t, kChunkSize> payee_tags{};
+    std::array<std::uint8_t, kChunkSize> rival_tags{};
     std::size_t present = 0;
     Minute earliest = kNoExpiry;  // no present entry expires sooner
   };
@@ -92,6 +106,7 @@ class PoolIndex {
 
   Chunk& make_chunk(Position position);
   void add_spend(Position position);
+  void mark_rivals(Position position, std::span<const Position> earlier);
   void remove(Position position);
   void give_back_memory();
 
@@ -100,9 +115,10 @@ class PoolIndex {
   std::uint64_t first_chunk_ = 0;
   PositionTable by_short_id_;
   PositionTable by_spend_;
-  Position begin_ = 0;  // of no meaning while `count_` is 0
+  Position begin_ = 0;  // of no meaning while it is empty
   Position newest_ = 0;
   Minute earliest_ = kNoExpiry;
+  std::size_t present_ = 0;
   std::size_t count_ = 0;
   std::size_t bytes_ = 0;
 };

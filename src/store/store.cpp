@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "store/data_folder.hpp"
-#include "store/durable_pool.hpp"
+#include "store/durable_ledger.hpp"
 #include "store/outbox.hpp"
 
 namespace larkspur {
@@ -19,12 +19,25 @@ struct Store::Parts {
         folder(std::move(opened)),
         alarm(options.wake),
         pool(*folder, alarm, {.wake = options.wake, .recent_bytes = options.recent_bytes}, options.wall_ms),
+        ledger(*folder, pool, alarm, options.wake),
         outbox(*folder, alarm, options.wake) {}
+
+  // Of an own payment that is not in the pool, and has not expired from it.
+  Fate fate_of(const store::Outbox::Payment& payment) const {
+    const Transaction& own = payment.transaction;
+    if (ledger.confirmed(own.id())) return Fate::kConfirmed;
+    if (const Fate known = payment.shelved.value_or(Fate::kOpen); known != Fate::kOpen) return known;
+    const auto is_settled = [&](Position rival) { return entry_at(pool, rival).fate != Fate::kOpen; };
+    const bool spent = own.nonce() < ledger.account(own.payer()).next_nonce ||
+                       std::ranges::any_of(pool.conflicts(own.raw()), is_settled);
+    return spent ? Fate::kReplaced : Fate::kOpen;
+  }
 
   std::function<std::int64_t()> wall_ms;
   std::unique_ptr<store::Folder> folder;
   store::Alarm alarm;
   store::DurablePool pool;
+  store::DurableLedger ledger;
   store::Outbox outbox;
   Position reported_synced = pool.synced();
 };
@@ -47,32 +60,60 @@ Store::Store(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 Store::~Store() = default;
 
 Pool& Store::pool() { return parts_->pool; }
+const Ledger& Store::ledger() const { return parts_->ledger; }
 Recovered Store::recovered() const { return parts_->outbox.contents(); }
 
 void Store::save(const Transaction& transaction) { parts_->outbox.save(transaction); }
 
 void Store::retire(const TxId& id) {
-  const auto retired = parts_->outbox.retire(id);
-  if (retired && std::chrono::minutes(retired->expiry()) <= std::chrono::milliseconds(parts_->wall_ms())) {
-    parts_->pool.note_expired(id);
+  const auto* payment = parts_->outbox.find(id);
+  if (payment == nullptr) return;
+  store::DurablePool& pool = parts_->pool;
+  if (pool.find(id.fingerprint())) return parts_->outbox.retire(id);
+  if (payment->transaction.expiry() > std::max(pool.minute(), pool.expired_through())) {
+    return parts_->outbox.shelve(id, parts_->fate_of(*payment));
   }
+  pool.note_expired(id, Fate::kOpen);
+  parts_->outbox.retire(id);
 }
 
 void Store::remember_first_hops(std::vector<AddressKey> addresses) {
   parts_->outbox.remember_first_hops(std::move(addresses));
 }
 
+void Store::save_block(Block block) { parts_->ledger.save(std::move(block)); }
+std::uint64_t Store::ledger_writes_begun() const { return parts_->ledger.writes_begun(); }
+std::uint64_t Store::ledger_writes_done() const { return parts_->ledger.writes_done(); }
+
 void Store::hurry_pool() { parts_->pool.hurry(); }
 void Store::set_pool_watched(bool watched) { parts_->pool.set_watched(watched); }
 
 StoreNews Store::poll() {
-  StoreNews news{.saved = parts_->outbox.take_saved(), .failure = parts_->alarm.take()};
+  for (const auto& payment : parts_->outbox.clear_shelf(parts_->pool.expiry_minute())) {
+    parts_->pool.note_expired(payment.transaction.id(), parts_->fate_of(payment));
+  }
+  StoreNews news{.taken = parts_->ledger.take_piece(),
+                 .saved = parts_->outbox.take_saved(),
+                 .failure = parts_->alarm.take()};
   const Position synced = parts_->pool.synced();
   if (std::exchange(parts_->reported_synced, synced) != synced) news.pool_synced = synced;
   return news;
 }
 
 Page Store::page(const PageQuery& query) const { return parts_->pool.page(query); }
-TxHistory Store::history(const TxId& id) const { return parts_->pool.history(id); }
+
+TxHistory Store::history(const TxId& id) const {
+  using State = TxHistory::State;
+  TxHistory history = parts_->pool.history(id);
+  if (const auto* own = parts_->outbox.find(id); own && history.state == State::kUnknown) {
+    const bool expired = own->transaction.expiry() <= parts_->pool.expiry_minute();
+    const State once_shelved = expired ? State::kExpired : State::kShelved;
+    return {.state = own->shelved ? once_shelved : State::kOwn,
+            .fate = parts_->fate_of(*own),
+            .conflicts = parts_->pool.conflicting_ids(own->transaction.raw())};
+  }
+  if (parts_->ledger.confirmed(id)) history.fate = Fate::kConfirmed;
+  return history;
+}
 
 }  // namespace larkspur

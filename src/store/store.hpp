@@ -1,8 +1,9 @@
-// Everything that a node keeps on disk: the pool, the outbox and the first hops, in one locked folder.
+// Everything that a node keeps on disk: the pool, the outbox, the first hops and the ledger, in one locked
+// folder.
 //
-// All calls come from one thread, and none waits for a sync. The pool and the outbox each have a thread of
-// their own, so an acknowledgement never queues behind the pool. When one has news it calls `wake`, and the
-// shell then calls `poll`.
+// All calls come from one thread, and none waits for a sync. The pool, the outbox and the ledger each have a
+// thread of their own, so an acknowledgement never queues behind the pool or a block. When one has news it
+// calls `wake`, and the shell then calls `poll`.
 //
 // The first disk error is final: nothing is retried, and `poll` reports it once. The shell must then refuse
 // wallets and should stop soon, since new pool entries are no longer kept. Damage to anything that was once
@@ -30,7 +31,8 @@ struct StoreOptions {
 };
 
 struct StoreNews {
-  std::vector<TxId> saved;              // for `Relay::outbox_synced`
+  std::optional<Block> taken;  // by the ledger just now: a block or a piece of one, for `Relay::settle`
+  std::vector<TxId> saved;     // for `Relay::outbox_synced`
   std::optional<Position> pool_synced;  // for `Relay::pool_synced`; pages have grown
   std::optional<std::string> failure;   // for `Relay::disk_failed`; a sentence for the operator
 };
@@ -43,6 +45,7 @@ class Store {
   ~Store();
 
   Pool& pool();
+  const Ledger& ledger() const;
   // The outbox and first hops as they are now; at start-up, for the relay's constructor.
   Recovered recovered() const;
 
@@ -51,6 +54,13 @@ class Store {
   void retire(const TxId& id);
   void remember_first_hops(std::vector<AddressKey> addresses);
 
+  // The ledger takes it once it is synced. Its height is above the ledger's, and no other block is on its
+  // way.
+  void save_block(Block block);
+  // The blocks and fates of some moment are on disk once `ledger_writes_done` reaches the `begun` of then.
+  std::uint64_t ledger_writes_begun() const;
+  std::uint64_t ledger_writes_done() const;
+
   // The pool is synced every second or two, unless somebody waits: for what it holds now, or for all to come.
   void hurry_pool();
   void set_pool_watched(bool watched);
@@ -58,6 +68,7 @@ class Store {
   StoreNews poll();
 
   Page page(const PageQuery& query) const;
+  // By the pool, the ledger and the outbox. The conflicts are the pool's entries, so none is ever a stem.
   TxHistory history(const TxId& id) const;
 
  private:

@@ -47,7 +47,7 @@ def exchange(connection, method, target, body=None, headers=None):
     connection.request(method, target, body, headers or {})
     response = connection.getresponse()
     text = response.read().decode()
-    is_json = "json" in response.headers["Content-Type"] and text
+    is_json = "json" in response.headers.get("Content-Type", "") and text
     return Answer(response.status, response.headers, json.loads(text) if is_json else text)
 
 
@@ -131,6 +131,18 @@ class Node:
         with ThreadPoolExecutor(16) as threads:
             list(threads.map(submit_share, [transactions[first::16] for first in range(16)]))
         return transactions
+
+    def chain_header(self):
+        return {"Authorization": "Bearer " + (self.data / "chain.token").read_text().strip()}
+
+    def post_block(self, block):
+        return self.request("POST", "/v1/chain/blocks", json.dumps(block), self.chain_header())
+
+    def take_block(self, height, confirmed=(), accounts=(), **more):
+        """`confirmed` are transactions."""
+        block = {"height": height, "confirmed": list(map(tx_id, confirmed)), "accounts": list(accounts), **more}
+        answer = self.post_block(block)
+        assert answer.status == 204, answer.body
 
     def state(self, transaction):
         return self.request("GET", f"/v1/transactions/{tx_id(transaction)}").body.get("state")

@@ -21,13 +21,17 @@ class Wallet:
         self.key = SigningKey.generate()
         self.nonces = itertools.count()
 
-    def pay(self, payee=bytes(32), amount=1, nonce=None, minutes=20, size=300, network=b"test", memo=None):
+    def pay(self, payee=bytes(32), amount=1, nonce=None, minutes=20, size=300, network=b"test", memo=None, fee=None):
         nonce = next(self.nonces) if nonce is None else nonce
         expiry = int(time.time() // 60) + minutes
+        fee = size if fee is None else fee
         memo = bytes(size - 163) if memo is None else memo
-        fields = (1, network, bytes(self.key.verify_key), payee, amount, size, nonce, expiry, len(memo))
+        fields = (1, network, bytes(self.key.verify_key), payee, amount, fee, nonce, expiry, len(memo))
         body = struct.pack("<B4s32s32sQQQIH", *fields) + memo
         return body + self.key.sign(body).signature
+
+    def account(self, balance, next_nonce=0):
+        return {"key": bytes(self.key.verify_key).hex(), "balance": balance, "next_nonce": next_nonce}
 
     def pay_many(self, count, **fields):
         return [self.pay(**fields) for _ in range(count)]

@@ -33,7 +33,7 @@ def run(tmp_path):
         ("node --data d --seed-node a:0", "port above 0"),
         ("node --data d --advertise 192.0.2.1:1", "--listen"),
         ("node --data d --dial-from nowhere", "not an IP address"),
-        ("node --data d --ledger chain", "--ledger"),
+        ("node --data d --ledger closed", "--ledger"),
         ("node --data d --config missing.toml", "missing.toml"),
         ("node --data d --log-format xml", "neither text nor json"),
         ("node --data d --log-level loud", "--log-level"),

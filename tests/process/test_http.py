@@ -27,6 +27,7 @@ def test_status_and_peers_describe_the_links(network, wallet):
         "peers": {"outbound": 0, "inbound": 0},
         "pool": {"transactions": 0, "bytes": 0},
         "min_fee": 0,
+        "chain": {"ledger": "open", "height": 0},
         "traffic": {"sent": 0, "received": 0},
     }
     home = network.home(hub).wait_ready()
@@ -159,8 +160,9 @@ def test_the_openapi_document_matches_what_the_node_answers(pair, wallet):
     del api["paths"]["/openapi.json"]
     for path, methods in api["paths"].items():
         [(method, operation)] = methods.items()
+        target = path.format(id=tx_id(payment), key="0" * 64)
         for body in [payment, b"junk"] if method == "post" else [None]:
-            answer = home.request(method.upper(), path.replace("{id}", tx_id(payment)), body, OCTETS)
+            answer = home.request(method.upper(), target, body, OCTETS)
             described = operation["responses"][str(answer.status)]
             if "$ref" in described:
                 described = api["components"]["responses"]["Problem"]

@@ -17,7 +17,7 @@ def test_bad_usage_exits_with_2_and_a_bad_file_is_named_with_its_line_and_key(tm
     data = ("node", "--data", tmp_path / "data")
     for arguments in (("node",), ("nonsense",), (*data, "--pool-mb", "0"), (*data, "--network", "main"),
                       (*data, "--connect", "nowhere"), (*data, "--config", tmp_path / "missing"),
-                      (*data, "--ledger", "chain"), (*data, "--proxy", "proxy.example.org:9050")):
+                      (*data, "--ledger", "closed"), (*data, "--proxy", "proxy.example.org:9050")):
         assert larkspur(*arguments).returncode == 2, arguments
     files = {"pool_size": "\npool_size = 1", "pool_mb": '\npool_mb = "big"', "epoc": "[protocol]\nepoc = 1"}
     for key, text in files.items():

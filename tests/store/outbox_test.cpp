@@ -75,7 +75,8 @@ TEST(Outbox, ItAgreesWithASetThroughRestartsAndItsFileStaysSmall) {
         ASSERT_TRUE(++saves % 50 != 0 || node.await(saves));
       } else {
         model.erase(transaction.id());
-        ASSERT_TRUE(node.outbox.retire(transaction.id()).has_value());
+        ASSERT_NE(node.outbox.find(transaction.id()), nullptr);
+        node.outbox.retire(transaction.id());
       }
     }
     EXPECT_LT(folder.total_size(), 1'300'000U);
@@ -91,7 +92,9 @@ void live(FragileFolder& folder, std::set<TxId>& owed) {
     for (std::uint64_t serial = round * 600; serial < (round + 1) * 600; ++serial) {
       const Transaction transaction = make({.serial = serial, .memo_size = 800});
       node.outbox.save(transaction);
-      if (serial % 50 != 0 && node.outbox.retire(transaction.id())) retired.insert(transaction.id());
+      if (serial % 50 == 0 || node.outbox.find(transaction.id()) == nullptr) continue;
+      node.outbox.retire(transaction.id());
+      retired.insert(transaction.id());
     }
     folder.hold_syncs(false);
     EXPECT_TRUE(node.await((round + 1) * 600));

@@ -16,6 +16,7 @@ struct NaivePool {
     Transaction transaction;
     std::int64_t at_ms = 0;
     bool present = true;
+    Fate fate = Fate::kOpen;
   };
 
   template <typename Predicate>
@@ -35,6 +36,15 @@ struct NaivePool {
     }
     return ids;
   }
+  bool shows(Position position, const PoolFilter& filter) const {
+    const Transaction& shown = log[position].transaction;
+    if (!filter.settled && log[position].fate != Fate::kOpen) return false;
+    const auto paying = where([&](const Transaction& other) {
+      return other.nonce() == shown.nonce() && other.payer() == shown.payer() &&
+             other.payee() == filter.payee;
+    });
+    return !filter.payee || (!paying.empty() && paying.front() <= position);
+  }
   void expire(Minute minute) {
     for (const Position position : where([&](const Transaction& one) { return one.expiry() <= minute; })) {
       log[position].present = false;
@@ -47,7 +57,7 @@ struct NaivePool {
 };
 
 void expect_same_entry(const DurablePool& pool, const NaivePool& model, Position position) {
-  const auto& [transaction, at_ms, present] = model.log[position];
+  const auto& [transaction, at_ms, present, fate] = model.log[position];
   std::array<PoolEntry, 1> entry;
   pool.read(position, entry);
   ASSERT_EQ(entry[0].present, present);
@@ -59,6 +69,7 @@ void expect_same_entry(const DurablePool& pool, const NaivePool& model, Position
             model.where([&](const Transaction& other) { return other.id().short_id() == short_id; }));
   if (!present) return;
   EXPECT_EQ(entry[0].id, transaction.id().fingerprint());
+  EXPECT_EQ(entry[0].fate, fate);
   EXPECT_EQ(entry[0].expiry, transaction.expiry());
   EXPECT_EQ(pool.body(position)->id(), transaction.id());
   EXPECT_EQ(pool.history(transaction.id()).conflicts, model.conflicts(transaction));
@@ -66,9 +77,14 @@ void expect_same_entry(const DurablePool& pool, const NaivePool& model, Position
 
 void expect_same_totals(const DurablePool& pool, const NaivePool& model) {
   const auto present = model.where([](const Transaction&) { return true; });
+  std::size_t count = 0;
   std::size_t bytes = 0;
-  for (const Position position : present) bytes += model.log[position].transaction.size();
-  EXPECT_EQ(pool.count(), present.size());
+  for (const Position position : present) {
+    if (model.log[position].fate != Fate::kOpen) continue;
+    ++count;
+    bytes += model.log[position].transaction.size();
+  }
+  EXPECT_EQ(pool.count(), count);
   EXPECT_EQ(pool.bytes(), bytes);
   EXPECT_EQ(pool.begin(), present.empty() ? model.log.size() : present.front());
   EXPECT_EQ(pool.end(), model.log.size());
@@ -76,14 +92,17 @@ void expect_same_totals(const DurablePool& pool, const NaivePool& model) {
 }
 
 void expect_same_pages(const DurablePool& pool, const NaivePool& model, PageQuery query) {
-  auto expected =
-      model.where([&](const Transaction& one) { return !query.payee || one.payee() == query.payee; });
-  std::erase_if(expected, [&](Position position) { return position < query.after; });
+  auto expected = model.where([](const Transaction&) { return true; });
+  std::erase_if(expected, [&](Position position) {
+    return position < query.after || !model.shows(position, query.filter);
+  });
   std::vector<Position> seen;
   for (bool more = true; more;) {
     const Page page = pool.page(query);
     EXPECT_LE(page.entries.size(), query.limit);
-    for (const Delivery& delivery : page.entries) {
+    for (const PageEntry& delivery : page.entries) {
+      EXPECT_EQ(delivery.fate, model.log.at(delivery.seq - 1).fate);
+      EXPECT_EQ(delivery.conflicts, model.conflicts(model.log.at(delivery.seq - 1).transaction));
       seen.push_back(delivery.seq - 1);
       EXPECT_EQ(delivery.raw.id(), model.log.at(delivery.seq - 1).transaction.id());
       EXPECT_EQ(delivery.at_ms, model.log.at(delivery.seq - 1).at_ms);
@@ -94,9 +113,25 @@ void expect_same_pages(const DurablePool& pool, const NaivePool& model, PageQuer
   EXPECT_EQ(seen, expected);
 }
 
+void settle_some(RunningPool& node, NaivePool& model, std::mt19937_64& random) {
+  Block block{.height = node.ledger.height() + 1};
+  for (auto count = random() % 40; count > 0 && !model.log.empty(); --count) {
+    const Position position = model.log.size() - 1 - random() % std::min(model.log.size(), 1000UL);
+    NaivePool::Entry& entry = model.log[position];
+    if (random() % 3 == 0) {
+      node.pool.settle(position, Fate::kReplaced);
+      if (entry.fate == Fate::kOpen) entry.fate = Fate::kReplaced;
+    } else {
+      block.confirmed.push_back(entry.transaction.id());
+      entry.fate = Fate::kConfirmed;
+    }
+  }
+  ASSERT_TRUE(node.take(block));
+}
+
 class PoolModel : public testing::TestWithParam<int> {};
 
-TEST_P(PoolModel, ThePoolAgreesWithANaiveOneThroughExpiryAndRestarts) {
+TEST_P(PoolModel, ThePoolAgreesWithANaiveOneThroughSettlementExpiryAndRestarts) {
   std::mt19937_64 random(GetParam());
   FragileFolder folder;
   auto node = std::make_unique<RunningPool>(folder, 20'000);
@@ -113,6 +148,7 @@ TEST_P(PoolModel, ThePoolAgreesWithANaiveOneThroughExpiryAndRestarts) {
       model.log.push_back({transaction, ++node->wall_ms});
       node->pool.append(transaction, false);
     }
+    settle_some(*node, model, random);
     now += random() % 60 == 0 ? 40 : random() % 2;
     node->pool.expire(now);
     model.expire(now);
@@ -122,7 +158,7 @@ TEST_P(PoolModel, ThePoolAgreesWithANaiveOneThroughExpiryAndRestarts) {
       node = std::make_unique<RunningPool>(folder, 20'000);
       expect_same_pages(node->pool, model,
                         {.after = random() % (model.log.size() + 2), .limit = 1 + random() % 99});
-      expect_same_pages(node->pool, model, {.limit = 3, .payee = PublicKey{7}});
+      expect_same_pages(node->pool, model, {.limit = 3, .filter = {PublicKey{7}, random() % 2 == 0}});
     }
     expect_same_totals(node->pool, model);
     for (int probe = 0; probe < 20 && !model.log.empty(); ++probe) {
@@ -254,10 +290,10 @@ TEST(PoolSyncs, WithNobodyWaitingNewsLiesForASecondAndPagesSayThatTheyAreStale) 
 
 TEST(ExpiredIds, OnlyTheLatestAreRemembered) {
   ExpiredIds ids;
-  for (std::uint64_t id = 0; id <= ExpiredIds::kCapacity; ++id) ids.add({id});
-  EXPECT_FALSE(ids.contains({0}));
-  EXPECT_TRUE(ids.contains({1}));
-  EXPECT_TRUE(ids.contains({ExpiredIds::kCapacity}));
+  for (std::uint64_t id = 0; id <= ExpiredIds::kCapacity; ++id) ids.add({id}, Fate::kOpen);
+  EXPECT_FALSE(ids.find({0}));
+  EXPECT_TRUE(ids.find({1}));
+  EXPECT_TRUE(ids.find({ExpiredIds::kCapacity}));
 }
 
 TEST(PoolIndex, EntriesAreFoundOnBothSidesOfFourBillion) {

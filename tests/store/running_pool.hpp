@@ -1,7 +1,7 @@
-// One life of a node's pool, with segments and a cache so small that a few entries exercise them.
+// One life of a node's pool and ledger, with segments and a cache so small that a few entries exercise them.
 #pragma once
 
-#include "store/durable_pool.hpp"
+#include "store/durable_ledger.hpp"
 #include "tests/store/samples.hpp"
 
 namespace larkspur::store {
@@ -9,18 +9,31 @@ namespace larkspur::store {
 struct RunningPool {
   explicit RunningPool(Folder& folder, std::size_t segment_bytes = 2000)
       : pool(folder, alarm, {.wake = [] {}, .recent_bytes = 1000, .segment_bytes = segment_bytes},
-             [this] { return wall_ms; }) {}
+             [this] { return wall_ms; }),
+        ledger(folder, pool, alarm, [] {}) {}
 
   // Waits until all is synced, or the disk has failed.
   bool settle() {
     pool.hurry();
     return eventually([&] { return pool.synced() == pool.end() || alarm.raised(); });
   }
-  std::vector<Delivery> stream() const { return pool.page({.limit = SIZE_MAX}).entries; }
+  // Does the relay's part too, for the confirmed ids. False if the disk fails.
+  bool take(const Block& block) {
+    ledger.save(block);
+    eventually([&] {
+      for (const TxId& id : ledger.take_piece().value_or(Block{}).confirmed) {
+        if (const auto position = pool.find(id)) pool.settle(*position, Fate::kConfirmed);
+      }
+      return ledger.height() == block.height || alarm.raised();
+    });
+    return ledger.height() == block.height;
+  }
+  std::vector<PageEntry> stream() const { return pool.page({.limit = SIZE_MAX}).entries; }
 
   std::int64_t wall_ms = 0;
   Alarm alarm{[] {}};
   DurablePool pool;
+  DurableLedger ledger;
 };
 
 }  // namespace larkspur::store

@@ -64,7 +64,7 @@ TEST_F(StoreOnDisk, APaymentThatExpiresInTheOutboxIsKnownAsExpired) {
     store->retire(make({1, expiry}).id());
   }
   EXPECT_EQ(store->history(make({1, 100}).id()).state, TxHistory::State::kExpired);
-  EXPECT_EQ(store->history(make({1, 101}).id()).state, TxHistory::State::kUnknown);
+  EXPECT_EQ(store->history(make({1, 101}).id()).state, TxHistory::State::kShelved);
 }
 
 TEST_F(StoreOnDisk, TheFolderAndItsFilesAreForTheirOwnerOnly) {
