@@ -7,6 +7,7 @@ larkspur_embed(scenario world.toml)
 larkspur_module(estimators scenario TBB::tbb)
 larkspur_module(judge scenario TBB::tbb)
 larkspur_module(report judge Boost::json)
+larkspur_embed(report report/page/report.html)
 larkspur_module(adversary estimators judge)
 larkspur_module(sim adversary estimators judge peers)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")  # or a prefetch for writing is compiled as one for reading

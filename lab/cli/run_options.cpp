@@ -33,9 +33,9 @@ CLI::Option* add_run_options(CLI::App& command, RunOptions& options) {
   command.add_option("--json", options.json, "Write the result here; - is standard output")
       ->type_name("FILE")
       ->check(check_writable);
-  command.add_option("--html", "Write a report with charts (not built yet)")
+  command.add_option("--html", options.html, "Write a self-contained report, with charts and replays")
       ->type_name("FILE")
-      ->check([](const std::string&) { return "HTML reports are not built yet; use --json"; });
+      ->check(check_writable);
   return command.add_option("FILE", options.file, "A scenario; docs/scenario-format.md has the keys");
 }
 
@@ -70,16 +70,20 @@ void print_text(const RunOptions& options, std::string_view text) {
   std::fflush(out);
 }
 
-ExitStatus finish(const RunOptions& options, const boost::json::value& json, bool promises_kept) {
+ExitStatus finish(const RunOptions& options, const boost::json::value& json, bool promises_kept,
+                  const HtmlReport& html) {
   if (!options.json.empty()) {
     if (const auto written = write_json(json, options.json); !written) return fail(kFailed, written.error());
+  }
+  if (!options.html.empty()) {
+    if (const auto written = html.write(options.html); !written) return fail(kFailed, written.error());
   }
   return promises_kept ? kDone : kFailed;
 }
 
-ExitStatus report(const RunOptions& options, const Result& result) {
+ExitStatus report(const RunOptions& options, const Result& result, const HtmlReport& html) {
   print_text(options, summary(result));
-  return finish(options, to_json(result), result.violations.total() == 0);
+  return finish(options, to_json(result), result.violations.total() == 0, html);
 }
 
 ExitStatus fail(ExitStatus status, std::string_view problem) {

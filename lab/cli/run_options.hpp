@@ -7,6 +7,7 @@
 #include <boost/json/value.hpp>
 
 #include "lab/judge/result.hpp"
+#include "lab/report/html_report.hpp"
 #include "lab/scenario/scenario.hpp"
 
 namespace larkspur::lab {
@@ -18,6 +19,7 @@ struct RunOptions {
   std::optional<std::uint64_t> seed;
   Overrides overrides;
   std::string json;
+  std::string html;
 };
 
 // Adds FILE, --seed, --set, --json and --html to `command`, and returns the option for FILE.
@@ -35,10 +37,11 @@ std::string replay_command(std::string_view subcommand, const RunOptions& option
 
 // Prints for a person: on standard output, unless `--json -` has taken that.
 void print_text(const RunOptions& options, std::string_view text);
-// Writes `json` if --json was given, and returns the exit status.
-ExitStatus finish(const RunOptions& options, const boost::json::value& json, bool promises_kept);
+// Writes `json` if --json was given and `html` if --html was, and returns the exit status.
+ExitStatus finish(const RunOptions& options, const boost::json::value& json, bool promises_kept,
+                  const HtmlReport& html = {});
 // Both, for a single run.
-ExitStatus report(const RunOptions& options, const Result& result);
+ExitStatus report(const RunOptions& options, const Result& result, const HtmlReport& html = {});
 
 // Prints the problem on standard error, and returns `status`.
 ExitStatus fail(ExitStatus status, std::string_view problem);

@@ -17,14 +17,16 @@ struct Options {
   std::string seeds;
 };
 
-tl::expected<Result, std::string> run_once(const RunOptions& run, const Scenario& scenario, SimOptions sim) {
+tl::expected<Result, std::string> run_once(const RunOptions& run, const Plan& plan, SimOptions sim) {
+  const Scenario& scenario = plan.scenario;
+  sim.details = !run.html.empty();
   ProgressBar bar(fmt::format("{}, seed {}", scenario.name, scenario.seed));
   sim.progress = [&](double done) { bar.show(done); };
   sim.print = [&](const std::string& line) {
     bar.clear();
     print_text(run, line + "\n");
   };
-  auto result = simulate(make_plan(scenario), sim);
+  auto result = simulate(plan, sim);
   if (result) result->replay = replay_command("sim", run, scenario.seed);
   return result;
 }
@@ -63,16 +65,19 @@ tl::expected<std::vector<Setting>, std::string> settings_of(const Options& optio
 ExitStatus sweep(const Options& options, const std::vector<Setting>& settings,
                  std::optional<SeedRange> seeds) {
   boost::json::array runs;
+  HtmlReport html;
   bool promises_kept = true;
   for (auto [assignment, run, scenario] : settings) {
     std::vector<Result> results;
     const SeedRange range = seeds.value_or(SeedRange{scenario.seed, scenario.seed});
     for (scenario.seed = range.first; scenario.seed <= range.last; ++scenario.seed) {
-      const auto result = run_once(run, scenario, options.sim);
+      const Plan plan = make_plan(scenario);
+      const auto result = run_once(run, plan, options.sim);
       if (!result) return fail(kFailed, result.error());
       boost::json::object json = to_json(results.emplace_back(*result));
       if (!assignment.empty()) json["sweep"] = assignment;
       runs.push_back(json);
+      if (result->details) html.add(plan, *result, json);
     }
     print_text(run, fmt::format("{} {}\n{}", scenario.name, assignment, summary_of_runs(results)));
     const Result& worst = *std::ranges::max_element(
@@ -80,7 +85,7 @@ ExitStatus sweep(const Options& options, const std::vector<Setting>& settings,
     print_text(run, verdict(worst) + "\n");
     promises_kept &= worst.violations.total() == 0;
   }
-  return finish(options.run, runs, promises_kept);
+  return finish(options.run, runs, promises_kept, html);
 }
 
 ExitStatus run(const Options& options) {
@@ -91,8 +96,12 @@ ExitStatus run(const Options& options) {
     return seeds ? sweep(options, *settings, *seeds) : fail(kBadUsage, seeds.error());
   }
   if (!options.sweep.empty()) return sweep(options, *settings, std::nullopt);
-  const auto result = run_once(options.run, settings->front().scenario, options.sim);
-  return result ? report(options.run, *result) : fail(kFailed, result.error());
+  const Plan plan = make_plan(settings->front().scenario);
+  const auto result = run_once(options.run, plan, options.sim);
+  if (!result) return fail(kFailed, result.error());
+  HtmlReport html;
+  if (result->details) html.add(plan, *result, to_json(*result));
+  return report(options.run, *result, html);
 }
 
 }  // namespace
@@ -116,6 +125,7 @@ void add_sim_command(CLI::App& app, ExitStatus& status) {
   command.footer(R"(Examples:
   larkspur-lab sim scenarios/small.toml --trace 100
   larkspur-lab sim scenarios/spies.toml --set protocol.design=textbook --json result.json
+  larkspur-lab sim scenarios/small.toml --sweep protocol.design=default,textbook --html report.html
   larkspur-lab sim scenarios/paper.toml --sweep adversary.0.share=0.05,0.1,0.2 --seeds 1..10)");
   command.callback([options, &status] { status = run(*options); });
 }

@@ -117,6 +117,7 @@ void add_swarm_command(CLI::App& app, ExitStatus& status) {
       *app.add_subcommand("swarm", "Simulate many small random scenarios with overlapping faults");
   const auto options = std::make_shared<Options>();
   command.remove_option(add_run_options(command, options->run));
+  command.remove_option(command.get_option("--html"));
   CLI::Option* seed = command.get_option("--seed")->description("Run this seed alone, and report in full");
   command.add_option("--seeds", options->seeds, "The seeds to run")
       ->type_name("A..B")

@@ -86,7 +86,7 @@ ExitStatus run(const Options& options) {
   if (!scenario) return fail(kBadUsage, scenario.error());
   const Plan plan = make_plan(*scenario);
 
-  TestnetOptions testnet{.network = network_options(options)};
+  TestnetOptions testnet{.network = network_options(options), .details = !options.run.html.empty()};
   testnet.on_start = [&](const auto&) {
     print_text(options.run,
                fmt::format("Connected. Sending {} transactions over {:g} s, and then draining.\n",
@@ -103,7 +103,9 @@ ExitStatus run(const Options& options) {
   print_text(options.run, "\n" + summary(result) + "\n" + conditions.summary());
   boost::json::object json = to_json(result);
   json["testnet"] = conditions.to_json();
-  return finish(options.run, json, result.violations.total() == 0);
+  HtmlReport html;
+  if (result.details) html.add(plan, result, json);
+  return finish(options.run, json, result.violations.total() == 0, html);
 }
 
 }  // namespace

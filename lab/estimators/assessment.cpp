@@ -57,6 +57,7 @@ std::vector<Sighting> kept_of(std::vector<Sighting> sightings) {
 struct Blinded {
   Sightings sightings;
   std::vector<Source> truth;
+  std::vector<TxIndex> transactions;
 };
 
 Blinded blind(const Plan& plan, const SpyLog& log) {
@@ -74,8 +75,25 @@ Blinded blind(const Plan& plan, const SpyLog& log) {
     const NodeIndex source = plan.submissions[entry->tx].node;
     blinded.sightings.push_back({payers[source], kept_of(entry->sightings)});
     blinded.truth.push_back({source, plan.nodes[source].kind});
+    blinded.transactions.push_back(entry->tx);
   }
   return blinded;
+}
+
+std::map<TxIndex, Accusation> accusations_of(const Blinded& blinded, std::span<const Guess> guesses) {
+  std::vector<Guess> ranked(guesses.begin(), guesses.end());
+  std::ranges::sort(ranked, {}, &Guess::confidence);
+  std::map<TxIndex, Accusation> accusations;
+  for (std::size_t place = 0; place < guesses.size(); ++place) {
+    const auto less_sure =
+        std::ranges::lower_bound(ranked, guesses[place].confidence, {}, &Guess::confidence) - ranked.begin();
+    const std::vector<Sighting>& seen = blinded.sightings[place].sightings;
+    accusations[blinded.transactions[place]] = {
+        .accused = guesses[place].source,
+        .surer_than = static_cast<double>(less_sure) / static_cast<double>(guesses.size()),
+        .first_sighting = seen.empty() ? std::nullopt : std::optional(seen.front())};
+  }
+  return accusations;
 }
 
 std::string_view name(NodeKind kind) { return kind == NodeKind::kHome ? "home" : "public"; }
@@ -115,9 +133,13 @@ Privacy assess_privacy(const Plan& plan, const SpyLog& log) {
   for (const Source& source : blinded.truth) senders.insert(source.node);
 
   Privacy privacy{.senders = senders.size()};
-  for (const auto& [estimator, guesses] : run_estimators(knowledge_of(plan), blinded.sightings)) {
+  const auto guesses_by = run_estimators(knowledge_of(plan), blinded.sightings);
+  for (const auto& [estimator, guesses] : guesses_by) {
     keep_best(privacy.best, privacy.estimators[estimator] = score(guesses, blinded.truth));
   }
+  const auto hit_rate = [](const auto& named) { return named.second.hit_rate; };
+  privacy.accuser = std::ranges::max_element(privacy.estimators, {}, hit_rate)->first;
+  privacy.accusations = accusations_of(blinded, guesses_by.at(privacy.accuser));
   return privacy;
 }
 

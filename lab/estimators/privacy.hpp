@@ -6,6 +6,8 @@
 #include <string>
 #include <vector>
 
+#include "lab/estimators/sightings.hpp"
+
 namespace larkspur::lab {
 
 // A figure is missing when the run has no such senders.
@@ -38,10 +40,19 @@ inline constexpr NamedFigure kPrivacyFigures[] = {
     {"senders_unmasked", &PrivacyFigures::senders_unmasked, false},
 };
 
+// Whom an estimator blames for one transaction.
+struct Accusation {
+  NodeIndex accused = 0;
+  double surer_than = 0;  // the share of its guesses in which it has less confidence
+  std::optional<Sighting> first_sighting;
+};
+
 struct Privacy {
   std::size_t senders = 0;  // honest nodes that had a transaction acknowledged
   PrivacyFigures best;      // for each figure, the highest of any estimator
   std::map<std::string, PrivacyFigures> estimators;
+  std::string accuser;                        // the estimator with the highest hit rate
+  std::map<TxIndex, Accusation> accusations;  // and its guesses
 };
 
 }  // namespace larkspur::lab

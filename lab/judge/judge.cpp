@@ -125,8 +125,8 @@ Result judge(const Plan& plan, const Record& record) {
   for (const Witnessed& seen : record.witnessed) judge_witnessed(plan, seen, result.violations);
   result.overhead = find_overhead(plan, record, findings);
   result.work = record.work;
-  if (record.privacy && privacy_is_promised(plan, *record.privacy))
-    judge_privacy(record.privacy->best, result.violations);
+  result.privacy_judged = record.privacy && privacy_is_promised(plan, *record.privacy);
+  if (result.privacy_judged) judge_privacy(record.privacy->best, result.violations);
   return result;
 }
 

@@ -7,6 +7,7 @@
 
 #include "lab/estimators/privacy.hpp"
 #include "lab/judge/graph.hpp"
+#include "lab/judge/journey.hpp"
 #include "lab/judge/work.hpp"
 
 namespace larkspur::lab {
@@ -76,6 +77,7 @@ struct Record {
   std::optional<Work> work;
   std::optional<Privacy> privacy;  // from `assess_privacy`, if spies were listening
   std::optional<DiscoveryFigures> discovery;
+  std::vector<Journey> journeys;  // those that the shell followed, if any
 };
 
 }  // namespace larkspur::lab

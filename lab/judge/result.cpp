@@ -7,10 +7,12 @@ namespace larkspur::lab {
 
 Percentiles Percentiles::of(std::vector<double> seconds) {
   std::ranges::sort(seconds);
-  const auto percentile = [&](std::size_t percent) {
-    return seconds[(seconds.size() * percent + 99) / 100 - 1];
-  };
-  return {percentile(50), percentile(99), seconds.back()};
+  constexpr std::size_t kRungs = 200;
+  std::vector<double> ladder{seconds.front()};
+  for (std::size_t rung = 1; rung <= kRungs; ++rung) {
+    ladder.push_back(seconds[(seconds.size() * rung + kRungs - 1) / kRungs - 1]);
+  }
+  return {ladder[kRungs / 2], ladder[kRungs * 99 / 100], seconds.back(), ladder};
 }
 
 void Violations::add(Violation violation) {

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "lab/estimators/privacy.hpp"
+#include "lab/judge/details.hpp"
 #include "lab/judge/graph.hpp"
 #include "lab/judge/work.hpp"
 
@@ -15,6 +16,7 @@ struct Percentiles {
   double p50 = 0;
   double p99 = 0;
   double max = 0;
+  std::vector<double> ladder;  // the least value, and then every half percentile up to the greatest
 
   // By nearest rank, of at least one value.
   static Percentiles of(std::vector<double> seconds);
@@ -97,9 +99,11 @@ struct Result {
   std::optional<Overhead> overhead;
   std::optional<Work> work;
   std::optional<Privacy> privacy;
+  bool privacy_judged = false;  // the run had enough senders, and few enough spies, for the promise to apply
   std::optional<DiscoveryFigures> discovery;
   Cost cost;
-  std::string replay;  // the command that runs it again; the command line fills this in
+  std::optional<Details> details;  // only if the shell was asked for them
+  std::string replay;              // the command that runs it again; the command line fills this in
 };
 
 }  // namespace larkspur::lab

@@ -12,10 +12,9 @@ namespace {
 
 namespace json = boost::json;
 
-json::value seconds(double value) { return std::isfinite(value) ? json::value(value) : json::value(); }
-
 json::object to_json(const Percentiles& times) {
-  return {{"p50", seconds(times.p50)}, {"p99", seconds(times.p99)}, {"max", seconds(times.max)}};
+  return {
+      {"p50", json_seconds(times.p50)}, {"p99", json_seconds(times.p99)}, {"max", json_seconds(times.max)}};
 }
 
 json::object to_json(const Overhead& overhead) {
@@ -78,7 +77,7 @@ json::object to_json(const GraphFigures& graph) {
 }
 
 json::object to_json(const DiscoveryFigures& discovery) {
-  json::object figures{{"formed_seconds", seconds(to_seconds(discovery.formed_after))},
+  json::object figures{{"formed_seconds", json_seconds(to_seconds(discovery.formed_after))},
                        {"at_start", to_json(discovery.at_start)},
                        {"at_end", to_json(discovery.at_end)}};
   if (discovery.by_minute.empty()) return figures;
@@ -126,6 +125,8 @@ std::string indented(const json::value& value, const std::string& margin) {
 
 }  // namespace
 
+json::value json_seconds(double time) { return std::isfinite(time) ? json::value(time) : json::value(); }
+
 json::object to_json(const Result& result) {
   json::object out{{"scenario", result.scenario},
                    {"seed", result.seed},
@@ -139,9 +140,9 @@ json::object to_json(const Result& result) {
   json::array by_second;
   for (std::size_t second = 0; second < result.reach99_p99_by_second.size(); ++second) {
     if (const auto p99 = result.reach99_p99_by_second[second])
-      by_second.push_back({{"second", second}, {"p99", seconds(*p99)}});
+      by_second.push_back({{"second", second}, {"p99", json_seconds(*p99)}});
   }
-  if (result.catch_up_seconds) out["catch_up_seconds"] = seconds(*result.catch_up_seconds);
+  if (result.catch_up_seconds) out["catch_up_seconds"] = json_seconds(*result.catch_up_seconds);
   out["excused"] = result.excused;
   add_violations(result.violations, out);
   if (result.overhead) out["overhead"] = to_json(*result.overhead);

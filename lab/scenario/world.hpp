@@ -1,6 +1,7 @@
 // The regions of lab/world.toml, which is built into the program.
 #pragma once
 
+#include <string>
 #include <vector>
 
 #include "lab/scenario/units.hpp"
@@ -8,7 +9,8 @@
 namespace larkspur::lab {
 
 struct World {
-  Duration home_access{};                      // added for each end of a link that is a home node
+  Duration home_access{};  // added for each end of a link that is a home node
+  std::vector<std::string> names;
   std::vector<double> share;                   // of the nodes, by region
   std::vector<std::vector<Duration>> one_way;  // between two regions
 };

@@ -86,7 +86,7 @@ void Host::step(Duration at) {
   } else if (endpoint_due_ <= clock_) {
     if (has_wallet_work_) relay_->pool_synced(pool_.synced_by(clock_));
     endpoint_->tick(now());
-    note_deliveries(index_);
+    note_deliveries(Journey::Arrival::kTimerFired);
   } else if (line_.next_read() <= at) {
     if (auto packet = line_.read_queued(clock_)) read(std::move(*packet));
   }
@@ -184,15 +184,14 @@ void Host::read(Packet&& packet) {
   clock_ += kFrameTime;
   line_.consumed(clock_, packet);
   const NodeIndex from = stage_.node_of(packet.from);
-  if (const auto* stem = std::get_if<wire::Stem>(&packet.message); stem != nullptr && stage_.journey) {
-    const TxId traced = stage_.catalogue.raw(stage_.journey->tx()).id();
-    if (std::ranges::count(stem->transactions, traced, &RawTx::id) > 0) {
-      stage_.journey->stemmed(clock_, from, stage_.node_of(index_));
+  if (const auto* stem = std::get_if<wire::Stem>(&packet.message); stem != nullptr && stage_.journeys) {
+    for (const RawTx& raw : stem->transactions) {
+      stage_.journeys->stemmed(stage_.catalogue.find(raw.id()), {clock_, from, stage_.node_of(index_)});
     }
   }
   const bool stem = std::holds_alternative<wire::Stem>(packet.message);
   endpoint_->receive(now(), packet.to_socket, std::move(packet.message));
-  note_deliveries(stem ? index_ : from);
+  note_deliveries(stem ? Journey::Arrival::kStemEnded : from);
 }
 
 void Host::echo(const Packet& packet) {
@@ -206,12 +205,10 @@ void Host::echo(const Packet& packet) {
 }
 
 void Host::note_deliveries(NodeIndex from) {
-  if (!pool_.stamp(clock_)) return;
-  delivered_ = adversary_ == nullptr;
-  if (stage_.journey && !traced_ && pool_.holds(stage_.journey->tx())) {
-    traced_ = true;
-    stage_.journey->delivered(clock_, from, index_);
+  if (stage_.journeys) {
+    pool_.for_each_unstamped([&](TxIndex tx) { stage_.journeys->delivered(tx, index_, {clock_, from}); });
   }
+  if (pool_.stamp(clock_)) delivered_ = adversary_ == nullptr;
 }
 
 void Host::hang_up(PeerId id, bool misbehaved) {

@@ -118,7 +118,6 @@ class Host final : private SignatureChecker {
   std::uint32_t inbound_ = 0;
   std::uint32_t process_ = 0;       // counts starts
   bool powered_ = true;             // a machine without power sends no resets
-  bool traced_ = false;             // the journey knows that it holds the transaction
   Duration stopped_at_ = kForever;  // by a kill or a pause; a process that is not running syncs nothing
   std::vector<Chore> chores_while_paused_;
 

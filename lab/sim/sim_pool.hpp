@@ -25,6 +25,9 @@ class SimPool final : public Pool {
     add_stamp(at);
     return true;
   }
+  void for_each_unstamped(const auto& visit) const {
+    for (const Logged& logged : std::span(log_).subspan(stamped_)) visit(logged.tx);
+  }
   Position synced_by(Duration at) const;
   void lose_unsynced(Duration at);
   // Keeps the deliveries that had shown by then for the record, and starts an empty disk.

@@ -11,11 +11,16 @@ namespace larkspur::lab {
 namespace {
 
 tl::expected<Result, std::string> run_and_judge(const Plan& plan, const SimOptions& options) {
-  Stage stage(plan, options.trace);
+  Stage stage(plan);
+  std::vector<TxIndex> followed = transactions_to_follow(plan, options.details ? plan.submissions.size() : 0);
+  if (options.trace) followed.insert(followed.begin(), *options.trace);
+  if (!followed.empty()) stage.journeys.emplace(plan, followed);
   Simulation simulation(stage);
   simulation.run(options.progress);
-  if (stage.journey && options.print) {
-    for (const std::string& line : stage.journey->tell(stage.record.answers[*options.trace]))
+  if (stage.journeys) stage.record.journeys = stage.journeys->finish();
+  if (options.trace && options.print) {
+    for (const std::string& line :
+         tell(plan, stage.record.journeys.front(), stage.record.answers[*options.trace]))
       options.print(line);
   }
   if (stage.spies.exists() || options.sightings) {
@@ -27,7 +32,9 @@ tl::expected<Result, std::string> run_and_judge(const Plan& plan, const SimOptio
         return tl::unexpected(exported.error());
     }
   }
-  return judge(plan, stage.record);
+  Result result = judge(plan, stage.record);
+  if (options.details) result.details = find_details(plan, stage.record, options.trace);
+  return result;
 }
 
 double cpu_seconds(const rusage& usage) {

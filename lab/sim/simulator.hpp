@@ -20,6 +20,7 @@ struct SimOptions {
   std::optional<std::filesystem::path> sightings;  // export what the spies saw to this folder
   std::function<void(double)> progress;            // from 0 to 1
   bool estimators = true;                          // false: leave privacy unmeasured
+  bool details = false;                            // fill in the result's
 };
 
 // Fills in all of the result but `replay`. Fails only on options that can't be carried out.

@@ -13,14 +13,13 @@ Duration unix_time_at_start(const Plan& plan) {
 
 }  // namespace
 
-Stage::Stage(const Plan& given, std::optional<TxIndex> trace)
+Stage::Stage(const Plan& given)
     : plan(given),
       record{.unix_time_at_start = unix_time_at_start(given), .end = given.end},
       catalogue(given, record.unix_time_at_start),
       spies(given, catalogue) {
   record.answers.resize(plan.submissions.size());
   find_hostile_neighbours(plan);
-  if (trace) journey.emplace(plan, *trace);
 
   // Latency depends on region and kind alone, so one node of each stands for all.
   std::map<std::pair<std::uint8_t, NodeKind>, NodeIndex> samples;

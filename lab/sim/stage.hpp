@@ -4,7 +4,7 @@
 #include "lab/adversary/spy_ring.hpp"
 #include "lab/judge/record.hpp"
 #include "lab/sim/catalogue.hpp"
-#include "lab/sim/journey.hpp"
+#include "lab/sim/journeys.hpp"
 #include "lab/sim/packet.hpp"
 
 namespace larkspur::lab {
@@ -13,7 +13,7 @@ struct Stage {
   // Links shorter than this would make the windows of time too many.
   static constexpr Duration kLeastLatency = std::chrono::milliseconds(1);
 
-  Stage(const Plan& given, std::optional<TxIndex> trace);
+  explicit Stage(const Plan& given);
 
   // The plan's nodes, without the supernode.
   NodeIndex nodes() const { return static_cast<NodeIndex>(plan.supernode.value_or(plan.nodes.size())); }
@@ -35,7 +35,7 @@ struct Stage {
   std::vector<std::vector<NodeIndex>> hostile_neighbours;  // by node, when the load starts
   Graph graph;  // as discovery has made it halfway through the load
   SpyRing spies;
-  std::optional<Journey> journey;
+  std::optional<Journeys> journeys;  // only if some are to be followed
 };
 
 }  // namespace larkspur::lab

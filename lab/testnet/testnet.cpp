@@ -235,7 +235,9 @@ tl::expected<TestnetResult, std::string> run_testnet(const Plan& plan, const Tes
   Conditions conditions = run->conditions();
   const Record record = run->record();
   run.reset();
-  return TestnetResult{judge(plan, record), std::move(conditions)};
+  Result result = judge(plan, record);
+  if (options.details) result.details = find_details(plan, record);
+  return TestnetResult{std::move(result), std::move(conditions)};
 } catch (const std::runtime_error& error) {
   return tl::unexpected<std::string>(error.what());
 }

@@ -52,7 +52,7 @@ class HomeLine {
   }
 
   Plan plan_;
-  Stage stage_{plan_, std::nullopt};
+  Stage stage_{plan_};
   Mailbag mailbag_{stage_.catalogue, 0, 1, 0s, 1ms};
 
  public:

@@ -35,7 +35,7 @@ struct WatchedRun {
   }
 
   Plan plan;
-  Stage stage{plan, std::nullopt};
+  Stage stage{plan};
   Simulation simulation{stage};
 };
 

@@ -1,0 +1,80 @@
+// How well the spies did. docs/interfaces.md defines the figures.
+"use strict";
+
+const PROMISED_FIGURES = {
+  hit_rate: "hit rate",
+  hit_rate_home: "hit rate, home",
+  hit_rate_public: "hit rate, public",
+  precision: "precision",
+  precision_home: "precision, home",
+  precision_public: "precision, public",
+};
+const PRIVACY_FIGURES = { ...PROMISED_FIGURES, surest_5: "surest 5%", senders_unmasked: "keys unmasked" };
+const PRIVACY_LIMIT = { value: LIMITS.privacy, label: `promised: under ${wholePercent(LIMITS.privacy)}` };
+
+const measured = (run, figures) => Object.keys(figures).filter((name) => name in run.figures.privacy.best);
+
+function confidenceChart(run) {
+  const curve = ({ figures }, estimator) => {
+    const { share_guessed: shares = [], right } = figures.privacy?.curves[estimator] ?? {};
+    return shares.map((x, place) => ({ x, y: right[place] }));
+  };
+  return lineChart({
+    title: "If they keep only their surest guesses",
+    note: "How often those are right. Lower is more private.",
+    series: IS_SWEEP
+      ? rivalsOf(run).map((rival) => ({ ...rival, data: curve(rival.run, "best"), dots: true }))
+      : [{ label: "the best of all", tone: "accent", data: curve(run, "best"), dots: true },
+        { label: "blaming the first node seen", tone: "muted", data: curve(run, "first-spy"), thin: true }],
+    x: { ...shareAxis("of guesses kept"), max: 1 },
+    y: { ...shareAxis("right"), max: 1 },
+  });
+}
+
+function bySenderChart(run) {
+  const names = measured(run, PROMISED_FIGURES);
+  return barChart({
+    title: "If they guess for every payment",
+    note: "Hit rate: payments whose sender is named. Precision: how much of a sender's blame is deserved.",
+    rows: names.map((name) => PROMISED_FIGURES[name]),
+    series: rivalsOf(run).map((rival) => ({ ...rival, data: names.map((name) => rival.run.figures.privacy?.best[name]) })),
+    limit: run.privacy_judged && PRIVACY_LIMIT,
+  });
+}
+
+// For a sweep over numbers, such as the share of spies.
+function sweepChart() {
+  if (!IS_SWEEP || SETTINGS.some(({ name }) => Number.isNaN(Number(name)))) return null;
+  const line = (name, tone) => ({
+    label: PROMISED_FIGURES[name],
+    tone,
+    dots: true,
+    data: SETTINGS.map((setting) => ({ x: Number(setting.name), y: rangeOf(setting.runs, `privacy.best.${name}`)?.mean }))
+      .sort((a, b) => a.x - b.x),
+  });
+  return lineChart({
+    title: `As ${SWEPT_KEY} changes`,
+    note: "The best estimator, averaged over the seeds.",
+    series: [line("hit_rate", "text"), line("precision", "faint")],
+    x: { title: SWEPT_KEY, format: (value) => `${+value.toPrecision(6)}` },
+    y: shareAxis(),
+  });
+}
+
+function privacySection(run) {
+  const { privacy } = run.figures;
+  if (privacy?.best.hit_rate === undefined) return [];
+  const names = measured(run, PRIVACY_FIGURES);
+  const estimators = Object.keys(privacy.estimators);
+  return [
+    lead("Privacy", whichRun(run),
+      `The spies pooled what they saw and tried ${estimators.length} ways of naming each payment's sender. `,
+      "At best they were right for ", el("b", figure(run, "privacy.best.hit_rate", percent)), " of payments, and for ",
+      figure(run, "privacy.best.surest_5", percent), " of the 5% that they were surest of."),
+    el("div.grid", confidenceChart(run), bySenderChart(run)),
+    sweepChart(),
+    el("details.card", el("summary", "Every estimator"),
+      table(["Estimator", ...names.map((name) => PRIVACY_FIGURES[name])], estimators.map((estimator) =>
+        [estimator, ...names.map((name) => figure(run, `privacy.estimators.${estimator}.${name}`, percent))]))),
+  ];
+}
