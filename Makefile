@@ -3,6 +3,7 @@
 # make test     everything that CI runs
 # make deb      a Debian package of the node, in build-deb/
 # make bench    the benchmarks
+# make figures  the simulator's figures in the documents, again: nine CPU-hours; FLAGS=--help has less
 # make fuzz     30 CPU-minutes for each fuzz target; scripts/fuzz has more
 # make format   lay the code out;  make lint   check its layout and run clang-tidy
 #
@@ -21,7 +22,7 @@ CTEST = ctest --parallel $(JOBS) --timeout 600 --output-on-failure --no-tests=er
 THOROUGH ?= $(shell test $(JOBS) -ge 8 && echo yes)
 
 .NOTPARALLEL:
-.PHONY: all demo test test-unit test-process test-asan test-tsan bench fuzz format check-format tidy lint \
+.PHONY: all demo test test-unit test-process test-asan test-tsan bench figures fuzz format check-format tidy lint \
         deb configure packages test-packages analysis-packages clean
 
 all: configure
@@ -53,6 +54,9 @@ bench: configure
 deb: packages
 	@scripts/install-packages Packaging
 	JOBS=$(JOBS) scripts/build-deb
+
+figures: all
+	scripts/results $(FLAGS)
 
 fuzz: analysis-packages
 	JOBS=$(JOBS) scripts/fuzz run

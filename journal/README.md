@@ -25,5 +25,6 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | --- | --- |
 | [simulator](simulator.md), [testnet](testnet.md) | The two instruments |
 | [judge](judge.md), [estimators](estimators.md) | How the promises are read, and the spies |
+| [report](report.md) | What `--html` records and draws, and what it costs |
 | [planted-bugs](planted-bugs.md), [fuzzing](fuzzing.md) | That the checks can fail |
 | [bugs](bugs.md) | Every bug found, with its cause and its test |

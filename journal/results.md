@@ -13,10 +13,12 @@
 
 ## The simulator
 
-`scripts/results` prints both tables. The default's rows are the worst of seeds 11 to 15 for the three privacy scenarios, seed 11 for repeat-senders, and 11
+`make figures` rewrites both tables. The default's rows are the worst of seeds 11 to 15 for the three privacy scenarios, seed 11 for repeat-senders, and 11
 to 13 for the rest; none of those seeds was tuned on. They are at `452f9bf`. The baselines' rows are seed 1, at `476eade` or `d3bdad4`. Their spike was
 stopped at full size, having passed 33 GiB. "Never" means not by the end of the run. With skewed load (spike, repeat-senders) a few busy senders decide the
 hit rates, and the promise is not judged.
+
+<!-- figures: speed -->
 
 | scenario | design | seconds to 99%: p50 / p99 / max | home overhead | network overhead | catch-up, s | violations |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -51,6 +53,10 @@ hit rates, and the promise is not judged.
 | paper | textbook | 3.43 / 5.84 / 8.28 |  | 106.2% |  | none |
 | paper | diffusion | 2.67 / 3.67 / 4.18 |  | 96.1% |  | none |
 
+<!-- end -->
+
+<!-- figures: privacy -->
+
 | scenario | design | hit rate | home | public | precision | home | public | surest 5% | unmasked |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | spike | default | 12.9% | 13.4% | 23.7% | 11.2% | 11.5% | 9.9% | 100.0% | 12.3% |
@@ -72,13 +78,15 @@ hit rates, and the promise is not judged.
 | paper | textbook | 11.0% |  | 11.0% | 7.9% |  | 7.9% | 80.0% |  |
 | paper | diffusion | 32.7% |  | 32.7% | 29.4% |  | 29.4% | 71.1% |  |
 
+<!-- end -->
+
 The baselines' `invalid` are honest peers that dropped each other as wasteful, once the offers alone had swamped home links.
 
-- `larkspur-lab sim scenarios/paper.toml --seeds 1..10`: first-spy has recall 0.101 and precision 0.061; the Dandelion++ authors' simulator gives 0.099 and 0.056.
+- `larkspur-lab sim scenarios/paper.toml --seeds 1..10`: first-spy has <!-- figures: paper -->recall 0.101 and precision 0.061<!-- end -->; the Dandelion++ authors' simulator gives 0.099 and 0.056.
 - `larkspur-lab swarm --seeds 1..10000`: no violations, at `452f9bf`. The first pass had three: [bugs.md](bugs.md).
-- spike.toml does not drift: the worst second's p99 was 1.92 to 1.95 s in the spike's first five seconds, and 1.93 to 1.94 s in its last five. Nothing was refused.
-- On a graph that discovery made (`--seed 11 --set discovery.seeds=3 --set discovery.forming=60`), spies, black-holes and dropping-spies give hit rates of
-  10.5%, 11.1% and 12.7%, and p99s of 1.84, 3.55 and 4.37 s. churn.toml forms in 30 s and breaks no promise.
+- spike.toml does not drift: the worst second's p99 was <!-- figures: drift -->1.92 to 1.95 s in the spike's first five seconds, and 1.93 to 1.94 s in its last five<!-- end -->. Nothing was refused.
+- On a graph that discovery made (`--seed 11 --set discovery.seeds=3 --set discovery.forming=60`), spies, black-holes and dropping-spies give hit rates
+  of <!-- figures: discovered -->10.5%, 11.1% and 12.7%, and p99s of 1.84, 3.55 and 4.37 s<!-- end -->. churn.toml forms in 30 s and breaks no promise.
 - Speed, three runs on a quiet 32-core machine at `476eade`: normal.toml's 168 million deliveries took 9.8, 10.6 and 12.2 s in 3.2 GiB, about three times faster than
   its 30 s of load. `bench/simulator.sh scenarios/normal.toml --set load.seconds=3 --set drain=4` gave speed-ups of 12.6, 13.6 and 14.1. A spike takes 16 GiB.
 

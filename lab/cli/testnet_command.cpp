@@ -57,9 +57,10 @@ void announce(const Options& options, const Scenario& scenario) {
                                       scenario.network.public_nodes, scenario.network.home_nodes));
 }
 
-// Nothing if a FILE is named, or if --set has made a script of the demo.
+// Nothing if a FILE is named, if --set has made a script of the demo, or if a report needs the judge's
+// record.
 std::optional<Scenario> demo_asked_for(const RunOptions& options) {
-  if (!options.file.empty()) return std::nullopt;
+  if (!options.file.empty() || !options.html.empty()) return std::nullopt;
   const bool watched = ::isatty(STDOUT_FILENO) != 0 || options.json.empty();
   const Scenario demo = demo_scenario(usable_cores(), watched ? kWatchedDemoLasts : kUnwatchedDemoLasts);
   const auto scenario = load_scenario(options, to_toml(demo));

@@ -128,7 +128,8 @@ def test_the_replay_steps_from_the_sender_through_a_black_hole_and_the_embargo_t
     browser.find(".timeline input").send_keys(Keys.HOME)
     seen = []
     for _ in steps(browser):
-        seen.append((browser.text(".steps [aria-current=true] span:last-child"), int(browser.text("#reached")[:-1]),
+        seen.append((browser.find(".steps [aria-current=true] span:last-child").get_attribute("textContent"),
+                     int(browser.text("#reached")[:-1]),
                      browser.evaluate("document.querySelector('.map canvas').toDataURL()")))
         browser.driver.switch_to.active_element.send_keys(Keys.ARROW_RIGHT)
     told, reached, pictures = zip(*seen)
