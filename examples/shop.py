@@ -35,10 +35,10 @@ def get(path, headers=None):
 
 def follow(events):
     """Queues each entry once, however often the node restarts, and None at each new connection."""
-    last = 0
+    last, path = 0, f"/v1/pool?payee={args.key.hex()}&settled=true"  # or it would miss what settled meanwhile
     while True:
         headers = {"Accept": "text/event-stream", "Last-Event-ID": last}
-        with suppress(*LOST), get(f"/v1/pool?payee={args.key.hex()}", headers) as stream:
+        with suppress(*LOST), get(path, headers) as stream:
             events.put(None)
             for line in stream:
                 if line.startswith(b"data:") and line.endswith(b"\n"):  # not one that was cut short
@@ -53,7 +53,8 @@ def looks_good(payment_id):
     """Silence proves nothing unless the node is hearing the network."""
     with suppress(*LOST), get("/v1/status") as status, get(f"/v1/transactions/{payment_id}") as state:
         ready, payment = json.load(status).get("ready"), json.load(state)
-        return ready and payment.get("state") in ("seen", "confirmed") and not payment["conflicts"]
+        unchallenged = payment.get("state") == "seen" and not payment["conflicts"]
+        return (ready and unchallenged) or payment.get("state") == "confirmed"
 
 
 def say(order, news, payment_id):
@@ -70,7 +71,7 @@ def take(entry):
     order = payment[99:-64].decode(errors="replace")
     if payee != args.key or order not in prices:
         return
-    if entry.get("conflicts"):
+    if entry["state"] == "replaced" or (entry["state"] == "seen" and entry.get("conflicts")):
         say(order, "DOUBLE SPEND, keep the goods:", entry["id"])
     elif amount < prices[order]:
         say(order, "too little in", entry["id"])

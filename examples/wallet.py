@@ -90,14 +90,15 @@ while True:
     time.sleep(1)
 
 payment_id, state = hashlib.blake2b(payment, digest_size=32).hexdigest(), None
-nonce_is_spent = status in (202, 409) or in_doubt
-save(wallet | {"nonce": wallet["nonce"] + nonce_is_spent, "unsent": None})
+save(wallet | {"nonce": wallet["nonce"] + (status in (202, 409)), "unsent": None})
 if status != 202:
     sys.exit(f"refused: {answer['code']}" + (f". Look for {payment_id} before paying again" if in_doubt else ""))
 while state not in (args.until, "confirmed"):
     last, state = state, ask("GET", f"/v1/transactions/{payment_id}")[1].get("state", "unknown")
     if state != last:
         print(payment_id, state, flush=True)
+    if state == "expired":  # the chain takes nonces in order, so this one must be used after all
+        save(wallet | {"unsent": None})
     if state in ("replaced", "expired", "unknown"):
         sys.exit(1)
     time.sleep(0.2)

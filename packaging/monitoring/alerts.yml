@@ -44,6 +44,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has had no payment from the main network for 15 minutes."}
 
+      - alert: LarkspurNoBlocks
+        expr: changes(larkspur_chain_height[10m]) == 0 and on (job, instance) larkspur_info{ledger="chain"}
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has had no block for 15 minutes."}
+
       - alert: LarkspurRefusingWallets
         expr: increase(larkspur_submissions_total{answer=~"queue-full|pool-full|disk-failed"}[2m]) > 0
         for: 3m

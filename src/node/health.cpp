@@ -67,6 +67,7 @@ HttpResponse Health::metrics() const {
   out.add_info("info", "What this node is.",
                {{"version", LARKSPUR_VERSION},
                 {"network", name(settings.network)},
+                {"ledger", settings.chain_ledger ? "chain" : "open"},
                 {"kind", settings.listens ? "public" : "home"}});
   out.add("ready", "1 if the node has peers and has caught up.", now.ready);
   out.add("behind", "1 if the node has long known of transactions that it cannot fetch.", now.behind);

@@ -89,6 +89,22 @@ tests:
           - exp_labels: {instance: a, severity: critical}
             exp_annotations: {summary: a has had no payment from the main network for 15 minutes.}
 
+  - name: a height that stands still alerts only on a node that follows the chain
+    interval: 1m
+    input_series:
+      - {series: 'larkspur_chain_height{instance="a"}', values: 7x20}
+      - {series: 'larkspur_chain_height{instance="b"}', values: 0x20}
+      - {series: 'larkspur_chain_height{instance="c"}', values: 7+1x20}
+      - {series: 'larkspur_info{instance="a", ledger="chain"}', values: 1x20}
+      - {series: 'larkspur_info{instance="b", ledger="open"}', values: 1x20}
+      - {series: 'larkspur_info{instance="c", ledger="chain"}', values: 1x20}
+    alert_rule_test:
+      - alertname: LarkspurNoBlocks
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: a has had no block for 15 minutes.}
+
   - name: lasting refusals alert, and neither one burst nor wallets' own mistakes do
     interval: 1m
     input_series:

@@ -5,10 +5,14 @@ import struct
 import subprocess
 import sys
 import time
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from threading import Thread
+from types import SimpleNamespace
 
 import pytest
+from nacl.signing import SigningKey
 
-from nodes import ROOT, preloading, wait_for
+from nodes import OCTETS, ROOT, preloading, wait_for
 from payments import Wallet, tx_id
 from raw_peer import plant
 
@@ -101,6 +105,70 @@ def test_the_wallet_keeps_its_nonce_after_a_plain_refusal(example, pair):
     assert refused.finish(status=1) == [] and "wrong-network" in refused.err.read_text()
     example("wallet", home, 30).finish()
     assert spends(home) == [(30, 163, 0)]
+
+
+def test_the_wallet_signs_again_when_the_fee_rises_under_it(example, network, wallet):
+    hub = network.public(flags=["--pool-mb", 1])
+    network.home(hub).wait_ready()
+    statuses = []
+
+    class FillsThePoolBeforeTheFirstPost(BaseHTTPRequestHandler):
+        def forward(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            if body and not statuses:
+                plant(hub, wallet.pay_many(1800))
+            answer = hub.request(self.command, self.path, body, OCTETS)
+            statuses.extend([answer.status] if body else [])
+            self.send_response_only(answer.status)
+            self.end_headers()
+            self.wfile.write(json.dumps(answer.body).encode())
+
+        do_GET = do_POST = forward
+
+    with HTTPServer(("127.0.0.1", 0), FillsThePoolBeforeTheFirstPost) as proxy:
+        Thread(target=proxy.serve_forever, daemon=True).start()
+        example("wallet", SimpleNamespace(api=f"127.0.0.1:{proxy.server_port}"), 25).finish()
+        proxy.shutdown()
+    min_fee = hub.status()["min_fee"]
+    assert statuses == [402, 202] and min_fee > 1
+    wait_for(lambda: spends(hub)[1800:] == [(25, 163 * min_fee, 0)], "the one payment")
+    dear = example("wallet", hub, 25, "--most-fee", 163)
+    assert dear.finish(status=1) == [] and "not paid" in dear.err.read_text()
+
+
+def test_the_wallet_waits_for_the_chain_and_a_shop_that_was_away_still_sees_the_payment(example, network, tmp_path):
+    hub = network.public(flags=["--ledger", "chain"])
+    home = network.home(hub, flags=["--ledger", "chain"]).wait_ready()
+    unfunded = example("wallet", home, 25)
+    assert unfunded.finish(status=1) == [] and "unfunded" in unfunded.err.read_text()
+    payer = Wallet()
+    payer.key = SigningKey(bytes.fromhex(json.loads((tmp_path / "wallet.json").read_text())["seed"]))
+    for node in hub, home:
+        node.take_block(1, accounts=[payer.account(1000)])
+
+    paying = example("wallet", home, 25, "--memo", "tea", "--until", "confirmed")
+    paying.wait_says("seen")
+    payment = bytes.fromhex(wait_for(hub.pool, "the payment")[0]["hex"])
+    assert paying.process.poll() is None
+    for node in hub, home:
+        node.take_block(2, [payment], [payer.account(1000 - 25 - 166, next_nonce=1)])
+    assert paying.finish()[-1] == f"{tx_id(payment)} confirmed"
+    assert example("shop", hub, "tea=25", "--wait", 0).finish()[-1] == f"tea: PAID by {tx_id(payment)}"
+
+
+@pytest.mark.parametrize("other_comes", ["first", "second"])
+def test_the_shop_keeps_the_goods_when_the_nonce_also_pays_somebody_else(example, pair, wallet, other_comes):
+    hub, home = pair
+    shop = example("shop", home, "tea=1", "--wait", 3)
+    cheat, other = wallet.pay(SHOP, nonce=0, memo=b"tea"), wallet.pay(nonce=0, memo=b"tea")
+    if other_comes == "second":
+        plant(hub, [cheat])
+        shop.wait_says("arrived")
+    plant(hub, [other, cheat] if other_comes == "first" else [other])
+    shop.wait_says(f"tea: DOUBLE SPEND, keep the goods: {tx_id(cheat)}")
+    [honest] = plant(hub, [Wallet().pay(SHOP, memo=b"tea")])
+    assert [line for line in shop.finish() if "PAID" in line] == [f"tea: PAID by {tx_id(honest)}"]
+    assert tx_id(other) not in shop.out.read_text()
 
 
 def test_the_shop_misses_nothing_and_repeats_nothing_when_its_node_restarts(example, pair):

@@ -1,4 +1,4 @@
-"""What is common to the whole API: who may use it, its limits, and its description."""
+"""What is common to the whole API: who may use it, and its limits."""
 
 import re
 import stat
@@ -137,33 +137,3 @@ def test_idle_connections_cannot_lock_out_a_wallet_or_use_up_the_descriptors(net
     node.accept([wallet.pay()])
     assert hangs_up(idle[0])
     network.home(node).wait_ready()
-
-
-def test_the_openapi_document_matches_what_the_node_answers(pair, wallet):
-    hub, home = pair
-    payment = wallet.pay()
-    home.wait_holds(home.accept([payment]))
-    api = hub.get("/openapi.json")
-
-    def check(value, schema):
-        if "$ref" in schema:
-            schema = api["components"]["schemas"][schema["$ref"].rsplit("/", 1)[1]]
-        kinds = {"object": dict, "array": list, "string": str, "integer": int, "boolean": bool}
-        assert isinstance(value, kinds[schema["type"]]) and value in schema.get("enum", [value])
-        if isinstance(value, dict):
-            assert set(schema.get("required", [])) <= value.keys()
-            for key, item in value.items():
-                check(item, schema["properties"][key] if "properties" in schema else schema["additionalProperties"])
-        for item in value if isinstance(value, list) else []:
-            check(item, schema["items"])
-
-    del api["paths"]["/openapi.json"]
-    for path, methods in api["paths"].items():
-        [(method, operation)] = methods.items()
-        target = path.format(id=tx_id(payment), key="0" * 64)
-        for body in [payment, b"junk"] if method == "post" else [None]:
-            answer = home.request(method.upper(), target, body, OCTETS)
-            described = operation["responses"][str(answer.status)]
-            if "$ref" in described:
-                described = api["components"]["responses"]["Problem"]
-            check(answer.body, described["content"][answer.headers["Content-Type"].split(";")[0]]["schema"])

@@ -146,7 +146,7 @@ def test_the_dashboard_shows_every_metric_and_the_alerts_select_only_series_that
         selectors = re.findall(r"\b(?:up|larkspur_\w+|process_\w+)(?:\{.*?\})?", rule["expr"])
         assert selectors
         for selector in selectors:
-            assert ask("query", query=selector.replace('"lark"', '"test"'))["result"], selector
+            assert ask("query", query=selector.replace('"lark"', '"test"').replace('"chain"', '"open"'))["result"], selector
 
 
 def test_every_panel_draws_something_and_a_node_without_peers_sets_off_its_alert(pair, wallet, scrape):

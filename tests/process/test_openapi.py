@@ -1,0 +1,134 @@
+"""/openapi.json against running nodes, both ways: all that they answer is in it, and all that is in it happens."""
+
+import json
+import re
+from contextlib import ExitStack
+
+import pytest
+from jsonschema import Draft202012Validator
+
+from nodes import OCTETS, ROOT, connect, preloading, wait_for
+from payments import Wallet, tx_id
+from raw_peer import plant
+
+DOCUMENT = json.loads((ROOT / "src/node/openapi.json").read_text())
+OPERATIONS = {(method.upper(), path): it for path, item in DOCUMENT["paths"].items() for method, it in item.items()}
+PAY, BLOCKS = "/v1/transactions", "/v1/chain/blocks"
+ANY = "0" * 64
+
+
+def resolved(part):
+    """With its references filled in, and no field allowed that it does not name."""
+    if isinstance(part, list):
+        return list(map(resolved, part))
+    if not isinstance(part, dict):
+        return part
+    if "$ref" in part:
+        _, _, kind, name = part["$ref"].split("/")
+        part = DOCUMENT["components"][kind][name] | {key: value for key, value in part.items() if key != "$ref"}
+    closed = {"additionalProperties": False} if "properties" in part else {}
+    return closed | {key: resolved(value) for key, value in part.items()}
+
+
+def validate(value, schema):
+    Draft202012Validator.check_schema(schema)
+    Draft202012Validator(schema).validate(value)
+
+
+class Witness:
+    """Asks, holds each answer against the document, and remembers which of its responses have happened."""
+
+    def __init__(self):
+        self.seen = set()
+
+    def ask(self, node, method, path, body=None, headers=OCTETS, query="", name=ANY):
+        answer = node.request(method, re.sub(r"\{\w+\}", name, path) + query, body, headers)
+        operation = resolved(OPERATIONS[method, path])
+        assert set(re.findall(r"[?&](\w+)=", query)) <= {it["name"] for it in operation.get("parameters", [])}
+        status = str(answer.status) if str(answer.status) in operation["responses"] else "default"
+        described = operation["responses"][status]
+        if "content" in described:
+            validate(answer.body, described["content"][answer.headers["Content-Type"].split(";")[0]]["schema"])
+        else:
+            assert answer.body == ""
+        if answer.status >= 400:
+            assert answer.body["code"] in described["description"], (method, path, answer.body)
+        self.seen.add((method, path, status))
+        return answer
+
+    def post_block(self, node, block):
+        return self.ask(node, "POST", BLOCKS, json.dumps(block), node.chain_header())
+
+
+def pay_and_settle(witness, network):
+    node, payer = network.public(flags=["--ledger", "chain"]), Wallet()
+    network.home(node, flags=["--ledger", "chain"]).wait_ready()
+    block = {"height": 1, "confirmed": [], "accounts": [payer.account(10**6)]}
+    validate(block, resolved(DOCUMENT["components"]["schemas"]["Block"]))
+    for posted in block, {"height": 9}, {"height": "one"}:
+        witness.post_block(node, posted)
+    witness.ask(node, "POST", BLOCKS, b"", node.chain_header() | {"Content-Length": str(65 << 20)})
+    witness.ask(node, "POST", BLOCKS, "{}")
+
+    won, lost = plant(node, [payer.pay(nonce=0), payer.pay(nonce=0, amount=2)])
+    for payment in payer.pay(nonce=1), payer.pay(nonce=0, amount=3), payer.pay(nonce=2, fee=1), b"", bytes(1025):
+        witness.ask(node, "POST", PAY, payment)
+    for payment in Wallet().pay(), payer.pay(network=b"lark"), payer.pay(minutes=1), won[:-64] + bytes(64):
+        assert witness.ask(node, "POST", PAY, payment).status == 422
+    witness.ask(node, "POST", PAY, won, {"Content-Type": "text/plain"})
+    assert "conflicts" in witness.ask(node, "GET", "/v1/pool").body["entries"][1]
+
+    node.take_block(2, [won], [payer.account(10**5, next_nonce=1)])
+    for name in tx_id(won), tx_id(lost), ANY, "nonsense":
+        witness.ask(node, "GET", "/v1/transactions/{id}", name=name)
+        witness.ask(node, "GET", "/v1/accounts/{key}", name=name)
+    assert witness.ask(node, "GET", "/v1/pool", query=f"?after=0&limit=1&payee={ANY}&hex=false&settled=true").body["entries"]
+    witness.ask(node, "GET", "/v1/pool", query="?after=-1")
+    assert witness.ask(node, "GET", "/v1/peers").body["peers"]
+    assert witness.ask(node, "GET", "/openapi.json").body == DOCUMENT
+    for path in "/v1/status", "/metrics":
+        witness.ask(node, "GET", path)
+
+
+def exhaust(witness, network):
+    disk = network.folder / "disk"
+    node = network.public(flags=["--ledger", "chain"], env=preloading("tests/libtroubled_disk.so", TROUBLED_DISK=str(disk)))
+    with ExitStack() as readers:
+        for _ in range(512):
+            reader = readers.enter_context(connect(node.api))
+            reader.sendall(b"GET /v1/pool HTTP/1.1\r\nAccept: text/event-stream\r\n\r\n")
+        wait_for(lambda: witness.ask(node, "GET", "/v1/pool").status == 503, "the readers to be too many")
+    payer = Wallet()
+    node.take_block(1, accounts=[payer.account(10**6)])
+    disk.with_suffix(".fails").touch()
+    witness.ask(node, "POST", PAY, payer.pay())
+    witness.post_block(node, {"height": 2})
+    node.process.terminate()
+    node.wait_exit()
+
+
+def intrude(witness, network):
+    node = network.home(api="0.0.0.0:0")
+    for method, path in OPERATIONS:
+        assert witness.ask(node, method, path).status == 401
+        assert witness.ask(node, method, path, headers={"Origin": "https://example.org"}).status == 403
+
+
+def test_every_answer_fits_the_document_and_every_response_in_it_happens(network):
+    witness = Witness()
+    for provoke in pay_and_settle, exhaust, intrude:
+        provoke(witness, network)
+    assert witness.seen == {(*route, status) for route, it in OPERATIONS.items() for status in it["responses"]}
+
+
+def test_the_document_has_exactly_the_paths_that_the_code_routes():
+    routed = set(re.findall(r'"(/[\w/.]+)"', (ROOT / "src/node/api.cpp").read_text()))
+    assert routed == {path.partition("{")[0] for path in DOCUMENT["paths"]}
+
+
+@pytest.mark.parametrize("path", DOCUMENT["paths"])
+def test_no_path_takes_a_method_that_the_document_leaves_out(lone, path):
+    documented = {method.upper() for method in DOCUMENT["paths"][path]}
+    for method in {"GET", "POST", "PUT", "PATCH", "DELETE"} - documented:
+        answer = lone.request(method, re.sub(r"\{\w+\}", ANY, path), headers=lone.chain_header())
+        assert (answer.status, {answer.headers["Allow"]}) == (405, documented)
