@@ -118,12 +118,12 @@ void add_testnet_command(CLI::App& app, ExitStatus& status) {
   add_run_options(command, options->run);
   command.add_option("--keep", options->keep, "Leave each node's data and log in this folder")
       ->type_name("DIR");
+  command.add_option("--page-port", options->page_port, "Serve the demo's page here (default 7480, or any)")
+      ->type_name("PORT");
   command.footer(R"(Examples:
   larkspur-lab testnet
   larkspur-lab testnet scenarios/small.toml --seed 2 --json result.json
   larkspur-lab testnet scenarios/small.toml --set network.home=10 --keep nodes)");
-  command.add_option("--page-port", options->page_port, "Serve the demo's page here (default 7480, or any)")
-      ->type_name("PORT");
   command.callback([options, &status] { status = run(*options); });
 }
 

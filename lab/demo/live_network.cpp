@@ -15,7 +15,18 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kMarkEvery = 1s;
+constexpr Duration kLargestClockJump = 2s;
 constexpr const char* kWallet = "demo.wallet";
+
+// Nodes stamp entries by the wall clock, so after a jump every one would look late or early.
+void check_wall_clock(const Stopwatch& stopwatch) {
+  const auto wall = [] { return std::chrono::system_clock::now().time_since_epoch(); };
+  const auto before = wall();
+  const Duration expected = stopwatch.unix_time_at_start() + stopwatch.now();
+  if (before > expected + kLargestClockJump || wall() < expected - kLargestClockJump)
+    throw std::runtime_error(
+        "this machine has slept or its clock was set, so the demo can't go on; start it again");
+}
 
 }  // namespace
 
@@ -50,6 +61,7 @@ bool LiveNetwork::start(const std::atomic<bool>& give_up) {
 }
 
 void LiveNetwork::step() {
+  check_wall_clock(stopwatch_);
   switchboard_.step();
   payers_.step();
   const Duration now = stopwatch_.now();

@@ -2,6 +2,9 @@
 
 #include <oneapi/tbb/task_arena.h>
 
+#include <boost/asio/packaged_task.hpp>
+#include <boost/asio/post.hpp>
+
 #include "lab/judge/judge.hpp"
 
 namespace larkspur::lab {
@@ -48,17 +51,16 @@ void Scorekeeper::begin(Progress progress) {
   Excerpt alive = excerpt(oldest, progress.settled_until);
   alive.record.witnessed = std::move(progress.witnessed);
   const Span surely_alive{now - std::chrono::minutes(kWalletExpiry - 2), now - kBehindAfter};
+  Excerpt recent = excerpt(progress.settled_until - 1min, progress.settled_until);
 
-  judgement_ =
-      std::async(std::launch::async, [=, expired = std::move(expired), alive = std::move(alive),
-                                      recent = excerpt(progress.settled_until - 1min, progress.settled_until),
-                                      behind = logbook_.missing(surely_alive)] {
-        Judgement done{judge_on_one_core(expired),
-                       {judge_on_one_core(alive), judge_on_one_core(recent), behind}};
-        const auto took = std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - began);
-        done.next_at = now + std::max(kJudgeEvery, kRestsTimesAsLong * took);
-        return done;
-      });
+  std::packaged_task<Judgement()> task([=, expired = std::move(expired), alive = std::move(alive),
+                                        recent = std::move(recent), behind = logbook_.missing(surely_alive)] {
+    Judgement done{judge_on_one_core(expired), {judge_on_one_core(alive), judge_on_one_core(recent), behind}};
+    const auto took = std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - began);
+    done.next_at = now + std::max(kJudgeEvery, kRestsTimesAsLong * took);
+    return done;
+  });
+  judgement_ = asio::post(thread_.next(), std::move(task));
 }
 
 void Scorekeeper::finish() {

@@ -9,6 +9,7 @@
 
 #include "lab/demo/logbook.hpp"
 #include "lab/judge/result.hpp"
+#include "lab/testnet/workers.hpp"
 
 namespace larkspur::lab {
 
@@ -54,6 +55,7 @@ class Scorekeeper {
   Standing standing_;
   Duration next_at_{};
   std::future<Judgement> judgement_;
+  Workers thread_{1};  // kept, because the lab's allocator loses a little with each thread that ends
 };
 
 }  // namespace larkspur::lab

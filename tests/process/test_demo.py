@@ -149,9 +149,13 @@ def test_a_node_stopped_behind_the_labs_back_breaks_promises_on_the_page_and_in_
     browser.wait_for(lambda: [verdicts(browser)[place] for place in (1, 3)] == ["Broken"] * 2, seconds=60)
     assert "node 15" in browser.text("#fast")
     os.kill(process, signal.SIGCONT)
-    browser.open("about:blank")
+    assert browser.errors() == []
+
     violations = demo.end(1)["violations"]
     assert violations["late"] > 0 and violations["unanswered"] > 0
+    browser.wait_for(lambda: "The demo has ended" in browser.text("#notice"))
+    browser.open("about:blank")
+    assert all("net::ERR_" in error for error in browser.errors())
 
 
 def test_the_page_fits_a_phone_and_a_desk_and_can_be_worked_by_keyboard(demo, browser):

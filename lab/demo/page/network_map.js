@@ -68,7 +68,7 @@ class NetworkMap {
         button.classList.toggle(condition.replace(" ", "-"), node.condition === condition);
       }
       if (button.dataset.behind !== `${node.behind}`) button.dataset.behind = node.behind;
-      button.ariaLabel = this.describe(index);
+      if (button.ariaLabel !== this.describe(index)) button.ariaLabel = this.describe(index);
     });
     for (const { from, to, line } of this.links) {
       const carries = [from, to].every((end) => nodes[end].condition === "running" && nodes[end].side === nodes[from].side);

@@ -8,7 +8,7 @@ const PROMISES = [
     name: "Durable",
     brokenBy: ["lost"],
     kept: ({ catch_up_seconds: seconds }) => {
-      if (seconds === undefined) return "No acknowledged payment was lost.";
+      if (seconds === undefined || seconds === 0) return "No acknowledged payment was lost.";
       return `None lost. ${seconds === null ? "A node is catching up." : `Slowest catch-up: ${inSeconds(seconds)}.`}`;
     },
   },
@@ -30,8 +30,8 @@ class Verdicts {
     });
   }
 
-  show({ whole, last_minute: recent, rate, nodes, machine_busy: busy }) {
-    say(byId("judged"), `${counted(whole.submitted, "payment")} judged so far`);
+  show({ whole, last_minute: recent, nodes, machine_busy: busy }) {
+    say(byId("judged"), `${counted(whole.submitted, "payment")}, ${whole.excused.toLocaleString("en")} not yet due`);
     for (const { promise, words, badge } of this.rows) {
       const [tone, verdict, detail] = Verdicts.of(promise, whole);
       badge.className = `badge ${tone}`;
@@ -39,7 +39,7 @@ class Verdicts {
       say(words, detail);
     }
     Verdicts.showReach(recent.reach99_seconds, recent.acknowledged > 0 && nodes.some(({ side }) => side !== 0));
-    Verdicts.showOverhead(recent.overhead?.home, rate);
+    say(byId("overhead"), recent.overhead?.home === undefined ? "–" : inPercent(recent.overhead.home));
     byId("machine-busy").hidden = busy < Verdicts.BUSY_SHARE;
   }
 
@@ -56,10 +56,5 @@ class Verdicts {
     say(byId("reach"), reach ? time(reach.p50) : "–");
     const none = suspended ? "Payments within 10 s of a cut are timed once it heals." : "Nothing to time in the last minute.";
     say(byId("reach-words"), reach ? `The last minute's median. The slowest: ${time(reach.max)}.` : none);
-  }
-
-  static showOverhead(overhead, rate) {
-    say(byId("overhead"), overhead === undefined ? "–" : inPercent(overhead));
-    say(byId("overhead-words"), `Bytes beyond the payments. ${rate < 50 ? "It falls as traffic rises." : "It falls as a network grows."}`);
   }
 }

@@ -13,7 +13,7 @@ function make(tag, className, parent) {
 }
 
 const inSeconds = (seconds) => `${seconds.toFixed(seconds < 10 ? 2 : 1)} s`;
-const inBrief = (ms) => (ms < 1000 ? `${Math.round(ms)} ms` : inSeconds(ms / 1000));
+const inBrief = (ms) => (ms < 1000 ? `${Math.max(1, Math.round(ms))} ms` : inSeconds(ms / 1000));
 const inPercent = (share) => `${(100 * share).toFixed(share < 0.1 ? 1 : 0)}%`;
 const counted = (count, noun) => `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
 

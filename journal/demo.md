@@ -1,0 +1,27 @@
+# Judging a run that has no script and no end
+
+The judge takes a plan that was fixed before the run, and a record that is complete. On the live page a user makes the payments and
+the faults, wants the verdicts now, and may leave it open for hours.
+
+| way | why not |
+| --- | --- |
+| Count arrivals in the page, or in a small live checker | A second judge, which would have to learn every excuse of the first: who is connected, whose clock is suspended, what a returning node owes. |
+| Plan a day of payments, with spare places for clicks | The first demo planned a day. Every pool's history grew with every payment, and neither the rate nor the faults could change. |
+| Judge only the last minute | A node that returns after ten minutes owes all ten. What it failed to fetch would go unseen. |
+| **Keep a logbook, and write stretches of it out as a plan and a record** | Chosen. The judge is used as it is. |
+
+No promise outlasts a payment, and the lab's live 20 minutes. So the logbook holds 21, all of which are judged again twice a second,
+or less often if that would take over a tenth of a core. What is older is judged once more, added to the counts, and forgotten. A
+test holds this against a logbook that forgets nothing, over six hours of random faults and losses.
+
+A payment on its way is infinitely slow to the judge, and its bytes are not yet matched by deliveries. So a stretch ends at the last
+whole second before the oldest payment that is still spreading, for both the payments and the bytes.
+
+## What surprised us
+
+- **The first version grew by 4.9 MB a minute**, at one payment a second. It started a thread for each judgement. We blamed oneTBB's
+  arenas, but 2,000 of those, each on a new thread, cost nothing. The lab's allocator keeps freed blocks on shelves of each thread,
+  and loses them when the thread ends. The judge now has one thread for good.
+- **Cutting off one node blanks the time to 99%** at first. That is the promise as written: a partition suspends the clocks of all
+  that was acknowledged within 10 s of its start. The page says so, and counts those payments as not yet due.
+- **The map draws no path.** From outside, a node shows when it got a payment, and not from whom. A guess would have looked better.
