@@ -84,7 +84,8 @@ class History {
   void answer_dial(PeerId peer, std::size_t how) {
     if (dials_.empty() || links_.contains(peer)) return;
     const Dial dial = dials_.extract(std::next(dials_.begin(), long(input_.below(dials_.size())))).mapped();
-    if (how == 0) return discovery_->dial_failed(now_.time, dial.ticket, input_.flag());
+    using enum DialFailure;
+    if (how == 0) return discovery_->dial_failed(now_.time, dial.ticket, input_.flag() ? kLasting : kAbsent);
     links_[peer] = {Direction::kOutbound, AddressKey{static_cast<std::uint64_t>(peer)},
                     dial.seed ? address() : dial.address, dial.ticket};
     discovery_->connected(now_, peer, links_[peer]);

@@ -217,7 +217,7 @@ void Host::hang_up(PeerId id, bool misbehaved) {
   if (socket.state == Socket::State::kOpen) endpoint_->disconnected(now(), id);
   if (socket.candidate != Socket::kNoCandidate && discovery_) {
     if (socket.state == Socket::State::kDialling)
-      discovery_->dial_failed(now().time, static_cast<DialTicket>(socket.candidate), false);
+      discovery_->dial_failed(now().time, static_cast<DialTicket>(socket.candidate), DialFailure::kAbsent);
   } else if (socket.candidate != Socket::kNoCandidate) {
     dialer_->closed(now().time, socket.candidate, misbehaved);
     dialer_stale_ = true;

@@ -71,7 +71,7 @@ void Host::dial_discovered() {
     const bool exists =
         node != kNoNode && (dial->seed || dial->address == address_of(stage_.plan, node, clock_));
     if (exists && node == index_) {
-      discovery_->dial_failed(now().time, dial->ticket, true);
+      discovery_->dial_failed(now().time, dial->ticket, DialFailure::kLasting);
     } else {
       await_dial(exists ? line_.dial(clock_, node) : line_.dial_nowhere(),
                  static_cast<std::size_t>(dial->ticket));

@@ -35,7 +35,9 @@ void PeerLinks::tell_discovery(Now now, const Peer& peer, Ending why) {
   if (options_.discovery == nullptr) return;
   if (peer.id && why == Ending::kBadMessage) options_.discovery->misbehaved(now, *peer.id);
   if (!peer.id && discovered(peer)) {
-    options_.discovery->dial_failed(now.time, static_cast<DialTicket>(peer.candidate), is_lasting(why));
+    using enum DialFailure;
+    const DialFailure failure = is_lasting(why) ? kLasting : why == Ending::kHungUp ? kBusy : kAbsent;
+    options_.discovery->dial_failed(now.time, static_cast<DialTicket>(peer.candidate), failure);
   }
 }
 

@@ -158,7 +158,8 @@ void Discovery::forget(Now now, PeerId peer, bool misbehaved) {
   } else {
     std::erase(lobby_, peer);
     std::erase(calling_, peer);
-    if (link.ticket) scout_.failed(now.time, *link.ticket, misbehaved);
+    if (link.ticket)
+      scout_.failed(now.time, *link.ticket, misbehaved ? DialFailure::kLasting : DialFailure::kBusy);
   }
   if (misbehaved && !is_localhost(link.remote)) {
     banned_.ban(machine_of(link.remote), now.time + ban_for(link.remote));

@@ -40,7 +40,7 @@ class Discovery final : public Endpoint {
   std::optional<Dial> poll_dial(Time now) {
     return options_.discovers ? scout_.poll_dial(now) : std::nullopt;
   }
-  void dial_failed(Time now, DialTicket ticket, bool for_good) { scout_.failed(now, ticket, for_good); }
+  void dial_failed(Time now, DialTicket ticket, DialFailure failure) { scout_.failed(now, ticket, failure); }
   // In place of `disconnected`, for a peer that sent what does not parse.
   void misbehaved(Now now, PeerId peer) { forget(now, peer, true); }
 

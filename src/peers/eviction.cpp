@@ -23,6 +23,11 @@ std::optional<PeerId> choose_eviction(Time now, std::vector<Tenant> tenants, con
   }
   if (idlest != nullptr) return idlest->peer;
 
+  const auto own_group = std::ranges::count(tenants, newcomer_group, &Tenant::group);
+  std::ranges::sort(tenants, {}, [](const Tenant& tenant) { return std::tie(tenant.since, tenant.peer); });
+  std::vector<Tenant> younger_half(tenants.begin() + std::ssize(tenants) / 2, tenants.end());
+  tenants.erase(tenants.begin(), tenants.begin() + std::ssize(tenants) / 4);
+
   std::ranges::sort(tenants, {}, [](const Tenant& tenant) { return std::tie(tenant.group, tenant.peer); });
   std::span<const Tenant> largest;
   for (auto first = tenants.begin(); first != tenants.end();) {
@@ -31,16 +36,11 @@ std::optional<PeerId> choose_eviction(Time now, std::vector<Tenant> tenants, con
     if (last - first > std::ssize(largest)) largest = {first, last};
     first = last;
   }
-  if (std::ssize(largest) >= std::ranges::count(tenants, newcomer_group, &Tenant::group) + 2) {
-    return least_useful(largest);
-  }
+  if (std::ssize(largest) >= own_group + 2) return least_useful(largest);
   if (!urgent) return std::nullopt;
 
-  std::ranges::stable_sort(tenants, {}, &Tenant::since);
-  tenants.erase(tenants.begin(), tenants.begin() + std::ssize(tenants) / 2);
-  std::erase_if(tenants,
-                [&](const Tenant& tenant) { return tenant.urgent && now - tenant.since < kShortestTenancy; });
-  return tenants.empty() ? std::nullopt : std::optional(least_useful(tenants));
+  std::erase_if(younger_half, [&](const Tenant& t) { return t.urgent && now - t.since < kShortestTenancy; });
+  return younger_half.empty() ? std::nullopt : std::optional(least_useful(younger_half));
 }
 
 }  // namespace larkspur

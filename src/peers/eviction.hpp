@@ -6,7 +6,8 @@
 //   2. the least useful peer of the largest network group, if its own group would still be no larger; or else
 //   3. if it is urgent, the least useful of the younger half. One that was urgent itself first has time to
 //   catch up.
-// The least useful peer is the one that last brought a transaction longest ago, and then the youngest.
+// The oldest quarter is left out of 2, or strangers with a group each could unseat honest peers that share
+// one. The least useful peer is the one that last brought a transaction longest ago, and then the youngest.
 #pragma once
 
 #include <span>

@@ -13,6 +13,7 @@ using State = Contact::State;
 constexpr std::size_t kPublicContacts = wire::kMaxAddresses;
 constexpr std::size_t kHomeContacts = 64;
 constexpr Rate kDials{50ms, 40};
+constexpr Rate kSeedDials{100ms, 24};  // of those, so that many missing seeds leave turns for links
 constexpr Rate kTests{125ms, 64};
 
 // The wait between two requests for addresses is this share of the node's age, within limits.
@@ -47,6 +48,7 @@ Scout::Scout(Time now, Options options, const std::optional<SavedBook>& saved, R
             std::max(options.listens ? kPublicContacts : kHomeContacts, 4 * options.slots)),
       seeds_(options.seeds),
       dials_(kDials),
+      seed_dials_(kSeedDials),
       tests_(kTests),
       born_(now),
       ask_at_(now + kLeastAskWait),
@@ -108,6 +110,7 @@ Scout::Outcome Scout::answered(Time now, DialTicket ticket, const wire::Addresse
   book_.hear(now, errand.address, answer.addresses);
   if (errand.kind == Kind::kSeed) {
     seeds_[errand.seed].wanted = false;
+    seeds_[errand.seed].busy = false;
     seeds_[errand.seed].failures = 0;
   } else if (errand.kind == Kind::kAsk) {
     const Duration wait = std::clamp((now - born_) / kAsksInALifetime, kLeastAskWait,
@@ -149,19 +152,20 @@ Scout::Outcome Scout::link(Time now, DialTicket ticket, Errand errand, Contact& 
   return outcome;
 }
 
-void Scout::failed(Time now, DialTicket ticket, bool for_good) {
+void Scout::failed(Time now, DialTicket ticket, DialFailure failure) {
   const Errand errand = finish(now, ticket);
   if (errand.kind == Kind::kSeed) {
     Seed& seed = seeds_[errand.seed];
     if (seed.failures == 0) seed.missing_since = now;
-    if (for_good) seed.missing_since = kLongAgo;
+    // A long absence says nothing of how busy it is now.
+    if (failure != DialFailure::kAbsent && !std::exchange(seed.busy, true)) seed.failures = 0;
     return count_failure(seed.failures);
   }
   if (errand.kind == Kind::kAsk) ask_at_ = now + kLeastAskWait / 3;
   if (errand.kind == Kind::kDial || errand.kind == Kind::kRedial) struggling_ = links_ < options_.slots;
   book_.disprove(now, errand.address, errand.teller);
   // A visit that fails says nothing against a link that works.
-  if (!linked(errand.rank)) mark_down(now, errand.address, for_good);
+  if (!linked(errand.rank)) mark_down(now, errand.address, failure == DialFailure::kLasting);
 }
 
 void Scout::lost(Time now, DialTicket ticket, bool misbehaved) {

@@ -22,6 +22,12 @@ struct Dial {
   bool visit = false;
 };
 
+enum class DialFailure : std::uint8_t {
+  kAbsent,   // nothing answered, so trying again costs the far end nothing
+  kBusy,     // it took the connection, and hung up or kept silent
+  kLasting,  // the same would happen again: it misbehaved, is on another network, or is this very node
+};
+
 class Scout {
  public:
   struct Options {
@@ -44,8 +50,7 @@ class Scout {
     std::optional<DialTicket> displaced;  // a link to close, of which nothing more is to be reported
   };
   Outcome answered(Time now, DialTicket ticket, const wire::Addresses& answer);
-  // `for_good` if the same would happen again: it misbehaved, is on another network, or is this very node.
-  void failed(Time now, DialTicket ticket, bool for_good);
+  void failed(Time now, DialTicket ticket, DialFailure failure);
   void lost(Time now, DialTicket ticket, bool misbehaved);
 
   void hear(Time now, const NetAddress& teller, std::span<const NetAddress> addresses);
@@ -67,8 +72,9 @@ class Scout {
   };
   struct Seed {
     bool dialling = false;
-    bool wanted = true;  // it has not answered yet, and the node had no book
-    std::uint8_t failures = 0;
+    bool wanted = true;         // it has not answered yet, and the node had no book
+    bool busy = false;          // it was more than absent at one of its failures
+    std::uint8_t failures = 0;  // in a row
     Time tried_at = kLongAgo;
     Time missing_since{};  // the first of those failures
     double jitter = 1;
@@ -109,6 +115,7 @@ class Scout {
   unsigned refusals_ = 0;    // since the last new link
   bool struggling_ = false;  // a dial has failed since the slots were last full
   Allowance dials_;
+  Allowance seed_dials_;
   Allowance tests_;
   Time born_;
   Time ask_at_;

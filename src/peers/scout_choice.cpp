@@ -66,11 +66,11 @@ std::optional<Dial> Scout::poll_dial(Time now) {
 }
 
 Duration Scout::wait_for(const Seed& seed) const {
-  if (seed.failures > 0 && (options_.listens || needy())) {
-    return share_of(seed.tried_at - seed.missing_since,
-                    links_ == 0 || options_.listens ? kPublicWait : kIdleWait);
+  if (links_ == 0 || (options_.listens && (seed.wanted || seed.failures > 0))) {
+    // A whole network may be knocking at a busy seed, and would keep it from answering anybody.
+    if (seed.busy || seed.failures == 0) return backoff(kFirstSeedWait, seed.failures, kPublicWait);
+    return share_of(seed.tried_at - seed.missing_since, kPublicWait);
   }
-  if (links_ == 0 || (options_.listens && seed.wanted)) return kFirstSeedWait;
   if (seed.wanted) return backoff(kFirstSeedWait, seed.failures, kIdleWait);
   // A seed may have lost its book, or be on another island. And a node whose first answers named only liars
   // would never hear of anybody else.
@@ -79,14 +79,19 @@ Duration Scout::wait_for(const Seed& seed) const {
 }
 
 std::optional<Scout::Errand> Scout::next_seed(Time now) {
+  std::optional<Errand> first;
+  Time first_at = kNever;
   for (std::size_t index = 0; index < seeds_.size(); ++index) {
-    Seed& seed = seeds_[index];
-    const auto wait = std::chrono::duration_cast<Duration>(wait_for(seed) * seed.jitter);
-    if (seed.dialling || !is_time(now, seed.tried_at + wait)) continue;
-    seed.dialling = true;
-    return Errand{.kind = Kind::kSeed, .seed = index};
+    const Seed& seed = seeds_[index];
+    const Time at = seed.tried_at + std::chrono::duration_cast<Duration>(wait_for(seed) * seed.jitter);
+    if (seed.dialling || at >= first_at) continue;
+    first = Errand{.kind = Kind::kSeed, .seed = index};
+    first_at = at;
   }
-  return std::nullopt;
+  if (!first || !is_time(now, std::max(first_at, seed_dials_.ready_at()))) return std::nullopt;
+  seeds_[first->seed].dialling = true;
+  seed_dials_.spend(now);
+  return first;
 }
 
 Time Scout::retry_at(const Contact& contact) const {

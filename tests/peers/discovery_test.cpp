@@ -137,6 +137,15 @@ TEST(Discovery, AGroupWithManySlotsLosesOneButCannotTakeOne) {
   EXPECT_THAT(node.dropped(), ElementsAre(crowd[1]));
 }
 
+TEST(Discovery, StrangersWithAGroupEachCannotUnseatOldPeersThatShareOne) {
+  Node node({.max_inbound = 12, .listens = true});
+  for (std::uint8_t machine = 1; machine <= 3; ++machine) node.settle_in(in_group(0, machine));
+  node.wait(1s);
+  for (unsigned group = 1; group <= 9; ++group) node.settle_in(in_group(group));
+  EXPECT_EQ(node.ask_in(in_group(10)), Kind::kGoodbye);
+  EXPECT_THAT(node.dropped(), IsEmpty());
+}
+
 TEST(Discovery, UrgentNewcomersGetInButNeverUnseatTheOlderHalf) {
   Node node;
   std::vector<PeerId> peers;
@@ -234,7 +243,8 @@ TEST(Discovery, UnderRandomEventsTheRelayHasOnlyOpenLinksAndNoMoreThanTheLimits)
     } else if (open.contains(peer)) {
       node.discovery.receive(node.now, peer, random_message(dice));
     } else if (const auto dial = node.discovery.poll_dial(node.now.time); dial && dice.below(4) == 0) {
-      node.discovery.dial_failed(node.now.time, dial->ticket, dice.below(9) == 0);
+      node.discovery.dial_failed(node.now.time, dial->ticket,
+                                 dice.below(9) == 0 ? DialFailure::kLasting : DialFailure::kAbsent);
     } else {
       LinkInfo link{.direction = Direction::kInbound, .remote = in_group(dice.below(9000))};
       if (dial) link = {.remote = dial->seed ? link.remote : dial->address, .ticket = dial->ticket};

@@ -32,7 +32,7 @@ struct World {
     ++dials;
     if (!up.contains(address)) {
       ++failures;
-      return scout->failed(now, dial.ticket, false);
+      return scout->failed(now, dial.ticket, failure);
     }
     const wire::Introduce introduction = scout->reached(dial.ticket, address);
     urgent |= introduction.purpose == wire::Introduce::Purpose::kLinkUrgently;
@@ -81,6 +81,7 @@ struct World {
   NetAddress liar;
   std::map<NetAddress, DialTicket> links;
   int dials = 0, failures = 0;
+  DialFailure failure = DialFailure::kAbsent;
   bool urgent = false;
 };
 
@@ -152,6 +153,21 @@ TEST(Scout, WithNoBookItFindsItsSeedSoonAfterAnOutageAndSparesOneThatStaysAway) 
     world.run(std::clamp<Duration>(outage / 20, 400ms, 12s));
     EXPECT_EQ(world.links.size(), 8) << outage.count();
   }
+}
+
+TEST(Scout, ItBacksOffFromASeedThatIsTooBusyToAnswer) {
+  World world(0);
+  world.failure = DialFailure::kBusy;
+  world.run(30s);
+  EXPECT_NEAR(world.dials, 9, 3);
+}
+
+TEST(Scout, ManyMissingSeedsTakeOnlyHalfOfItsDials) {
+  World world(0);
+  world.options.seeds = 30;
+  world.restart();
+  world.run(10s);
+  EXPECT_NEAR(world.dials, 24 + 100, 1);
 }
 
 TEST(Scout, TheFirstHopKeepsItsSlotWhenBetterRankedNodesAppearAndAcrossARestart) {
