@@ -11,8 +11,9 @@ namespace larkspur::lab {
 namespace {
 
 constexpr std::size_t kBacklogSteps = 600;
-// A stem that is swallowed later than this has taken so long that there is no wait for the embargo to see.
-constexpr std::size_t kEarlyHops = 5;
+// A stem swallowed sooner shows no walk, and one swallowed later shows no wait for the embargo.
+constexpr std::size_t kSwallowedFromHop = 3;
+constexpr std::size_t kSwallowedByHop = 6;
 
 // By transaction: when it was first acknowledged, or kForever.
 std::vector<Duration> acknowledgements(const Plan& plan, const Record& record) {
@@ -140,8 +141,9 @@ std::vector<Showpiece> choose_showpieces(const Plan& plan, const Record& record,
   choose(kAskedFor, [&](const Journey& journey) { return journey.tx == asked_for; });
   choose(kTypical, [](const Journey&) { return true; });
   choose(kSwallowed, [&](const Journey& journey) {
-    return std::ranges::any_of(std::span(journey.stem).first(std::min(journey.stem.size(), kEarlyHops)),
-                               swallows);
+    const auto hop =
+        static_cast<std::size_t>(std::ranges::find_if(journey.stem, swallows) - journey.stem.begin()) + 1;
+    return hop >= kSwallowedFromHop && hop <= std::min(kSwallowedByHop, journey.stem.size());
   });
   choose(kNamed, named);
   choose(kSlowest, [&](const Journey& journey) { return &journey == slowest; });

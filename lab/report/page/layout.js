@@ -31,6 +31,20 @@ function placeDiscs(nodes, tall) {
   return discs.map((disc) => ({ ...disc, x: disc.x * spread, y: disc.y * spread }));
 }
 
+// A place within a disc means nothing, so nodes that will be marked may move until their marks don't overlap.
+function pushApart(points, distance) {
+  for (let round = 0; round < 30; ++round) {
+    for (const a of points) {
+      for (const b of points) {
+        const [right, down] = [a[0] - b[0], a[1] - b[1]];
+        const shortfall = a === b ? 0 : Math.max(0, distance / Math.hypot(right, down) - 1);
+        a[0] += 0.3 * shortfall * right;
+        a[1] += 0.3 * shortfall * down;
+      }
+    }
+  }
+}
+
 // In pixels: the discs, a point for each node but the supernode, and the distance between neighbours.
 function layOut(nodes, width, height) {
   const discs = placeDiscs(nodes, height > width);

@@ -4,6 +4,8 @@
 // How long a node glows after it gets the payment, in milliseconds.
 const AFTERGLOW = 70;
 const MOST_FLUFF_LINES = 260;
+// A node's colour and opacity.
+const LOOKS = { waiting: ["faint", 0.8], glowing: ["fluff", 0.9], reached: ["fluff", 0.65], warn: ["warn", 0.55], bad: ["bad", 0.55] };
 
 const toneOfRole = (role) => (role.includes("spy") || role === "supernode" ? "warn" : "bad");
 
@@ -19,6 +21,10 @@ class NetworkMap {
     const { clientWidth: width, clientHeight: height } = this.canvas;
     if (width === this.width && height === this.height) return;
     Object.assign(this, { width, height }, layOut(this.story.nodes, width, height));
+    const { stem, sender, guess } = this.story.payment;
+    const marked = new Set([sender, guess?.accused, ...stem.map((hop) => hop.to)]);
+    this.marked = [...marked].map((node) => this.points[node]).filter(Boolean);
+    pushApart(this.marked, Math.min(38, width / 16));
     Object.assign(this.canvas, { width: width * devicePixelRatio, height: height * devicePixelRatio });
     this.pen.scale(devicePixelRatio, devicePixelRatio);
   }
@@ -53,14 +59,21 @@ class NetworkMap {
     const { nodes, payment } = this.story;
     const radius = clamp(0.32 * this.spacing, Math.min(1.3, 0.48 * this.spacing), 7);
     for (const disc of this.discs) this.fill(circle([disc.x, disc.y], disc.radius + 4), "sunken", 0.6);
-    this.points.forEach((point, node) => {
-      const { kind, role } = nodes[node];
+    // Setting a colour is slow, so those that look alike are drawn together.
+    const looks = Map.groupBy(this.points.keys(), (node) => {
       const age = now - (payment.arrived[node] ?? Infinity);
-      const size = radius * (kind === "public" ? 1.3 : 1);
-      if (role !== "honest") this.fill(circle(point, size), toneOfRole(role), 0.55);
-      else if (age < 0) this.fill(circle(point, size), "faint", 0.8);
-      else this.fill(circle(point, size), "fluff", age < AFTERGLOW ? 0.9 : 0.65);
+      if (nodes[node].role !== "honest") return LOOKS[toneOfRole(nodes[node].role)];
+      return age < 0 ? LOOKS.waiting : age < AFTERGLOW ? LOOKS.glowing : LOOKS.reached;
     });
+    const { pen } = this;
+    for (const [[tone, opacity], alike] of looks) {
+      Object.assign(pen, { fillStyle: this.colours[tone], globalAlpha: opacity });
+      for (const node of alike) {
+        pen.beginPath();
+        pen.arc(...this.points[node], radius * (nodes[node].kind === "public" ? 1.3 : 1), 0, 2 * Math.PI);
+        pen.fill();
+      }
+    }
   }
 
   drawFluffLines(now) {
@@ -115,6 +128,8 @@ class NetworkMap {
 
     labels.push(...this.drawFirstStart(now));
     if (guess && now >= (guess.first_sighting?.at ?? this.story.end)) {
+      const onTheStem = guess.accused === sender || stem.some(({ at, to }) => to === guess.accused && at <= now);
+      if (!onTheStem) this.marker(guess.accused, "warn", "?");
       const ring = circle(this.points[guess.accused], 17);
       this.stroke(ring, "card", 5);
       this.stroke(ring, "warn", 2.25);
@@ -140,9 +155,7 @@ class NetworkMap {
 
   // Each takes the first place around its node that covers no other label, no hop and no region's name.
   drawLabels(labels, names) {
-    const { stem, sender, guess } = this.story.payment;
-    const taken = [sender, guess?.accused, ...stem.map((hop) => hop.to)].filter((node) => this.points[node])
-      .map((node) => ({ x: this.points[node][0], y: this.points[node][1], width: 18 })).concat(names);
+    const taken = [...names, ...this.marked.map(([x, y]) => ({ x, y, width: 18 }))];
     for (const { node, tone, text } of labels) {
       this.pen.font = `600 12px ${this.font}`;
       const width = this.pen.measureText(text).width + 16;
