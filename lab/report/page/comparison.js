@@ -11,7 +11,7 @@ const COMPARED = [
 
 // The least, the mean and the greatest, with null for never. Undefined if no run has the figure.
 function rangeOf(runs, path) {
-  const values = runs.map((run) => valueOf(run, path)).filter((value) => value !== undefined);
+  const values = runs.map((run) => valueAt(run, path)).filter((value) => value !== undefined);
   if (values.length === 0) return undefined;
   const numbers = values.map((value) => value ?? Infinity);
   const [least, mean, most] = [Math.min(...numbers), sum(numbers) / numbers.length, Math.max(...numbers)]

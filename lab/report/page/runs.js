@@ -17,17 +17,19 @@ const settingOf = (run) => SETTINGS.find((setting) => setting.runs.includes(run)
 const breaches = (run) => sum(Object.values(run.figures.violations));
 
 function nameOf(run) {
-  return [IS_SWEEP && settingOf(run).name, `seed ${run.figures.seed}`].filter(Boolean).join(", ");
+  const { name } = settingOf(run);
+  const setting = IS_SWEEP && (Number.isNaN(Number(name)) ? name : `${SWEPT_KEY} = ${name}`);
+  return [setting, `seed ${run.figures.seed}`].filter(Boolean).join(", ");
 }
 
 // Starts a sentence that is about one run of several.
 const whichRun = (run) => RUNS.length > 1 && el("b", `${nameOf(run)}: `);
 
 // Undefined if the run has no such figure.
-const valueOf = (run, path) => path.split(".").reduce((part, key) => part?.[key], run.figures);
+const valueAt = (run, path) => path.split(".").reduce((part, key) => part?.[key], run.figures);
 
 function figure(run, path, format) {
-  const value = valueOf(run, path);
+  const value = valueAt(run, path);
   return value === undefined ? "–" : el("span", { "data-figure": path }, format(value));
 }
 

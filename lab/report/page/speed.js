@@ -5,7 +5,8 @@ const FAST_LIMIT = { value: LIMITS.reach99, label: `promised: ${LIMITS.reach99} 
 const FAULT_NAMES = { crash: "crashed", "power-loss": "lost power", wipe: "wiped", pause: "paused", partition: "cut off" };
 
 const faultBands = ({ scenario }) =>
-  scenario.faults.map((fault) => ({ ...fault, label: `${count(fault.nodes)} ${FAULT_NAMES[fault.kind]}` }));
+  scenario.faults.toSorted((a, b) => a.from - b.from)
+    .map((fault) => ({ ...fault, label: `${count(fault.nodes)} ${FAULT_NAMES[fault.kind]}` }));
 
 // A curve stops short of the top if some payments never arrived.
 const curveOf = (ladder = []) =>

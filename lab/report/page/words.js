@@ -4,7 +4,7 @@
 // A time of null is infinite, as in the JSON.
 function seconds(time) {
   if (time === null) return "never";
-  return time < 0.1 ? `${+(time * 1000).toFixed(1)}\u00a0ms` : `${time.toFixed(2)}\u00a0s`;
+  return time < 0.1 ? `${+(time * 1000).toFixed(1)} ms` : `${time.toFixed(2)} s`;
 }
 const percent = (share) => `${(100 * share).toFixed(1)}%`;
 const wholePercent = (share) => `${+(100 * share).toFixed(1)}%`;
@@ -26,13 +26,15 @@ const roleNames = (role) => ROLE_NAMES[role] ?? [role];
 // The present value of a colour of base.css, for drawing on a canvas.
 const colour = (name) => getComputedStyle(document.documentElement).getPropertyValue(`--${name}`).trim();
 
-// el("p.small.muted", {title: "..."}, "text", child). Children that are not text or elements are left out.
+// el("p.small.muted", {title: "..."}, "text", child). What is false or missing is left out.
 function el(tagAndClasses, ...content) {
   const [tag, ...classes] = tagAndClasses.split(".");
   const element = document.createElement(tag);
   element.classList.add(...classes);
   for (const item of content.flat(Infinity)) {
-    if (typeof item === "string" || item instanceof Node) {
+    if (typeof item === "string" && tag !== "pre") {
+      element.append(item.replace(/(\d) (m?s)\b/g, "$1\u00a0$2")); // so that a time stays on one line
+    } else if (typeof item === "string" || item instanceof Node) {
       element.append(item);
     } else if (item) {
       for (const [name, value] of Object.entries(item)) {
