@@ -90,6 +90,20 @@ The baselines' `invalid` are honest peers that dropped each other as wasteful, o
 - Speed, three runs on a quiet 32-core machine at `476eade`: normal.toml's 168 million deliveries took 9.8, 10.6 and 12.2 s in 3.2 GiB, about three times faster than
   its 30 s of load. `bench/simulator.sh scenarios/normal.toml --set load.seconds=3 --set drain=4` gave speed-ups of 12.6, 13.6 and 14.1. A spike takes 16 GiB.
 
+**From 1,400 to 140,000 nodes.** growth.toml, seed 11, one public node in seven, at `b2ead67`; no violations. The last three columns are for each payment, at a home node, the mean
+public node and the busiest. A tenfold network costs about 0.1 s, and the mean node does no more work; the busiest is bounded by its 120 slots.
+The largest run takes 14 GiB and 11 CPU-minutes.
+
+<!-- figures: growth -->
+| nodes | seconds to 99%: p50 / p99 / max | home overhead | network overhead | messages | signature checks | bytes sent |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,400 | 0.83 / 1.65 / 1.81 | 3.4% | 7.0% | 0.19 / 5.38 / 8.05 | 1.00 / 1.02 / 1.15 | 4 / 2,220 / 3,982 |
+| 4,200 | 0.89 / 1.74 / 1.93 | 2.6% | 6.5% | 0.18 / 5.26 / 8.51 | 1.00 / 1.01 / 1.12 | 1 / 2,223 / 4,666 |
+| 14,000 | 0.93 / 1.79 / 1.92 | 2.4% | 6.4% | 0.18 / 5.19 / 9.91 | 1.00 / 1.00 / 1.10 | 1 / 2,224 / 4,956 |
+| 42,000 | 0.97 / 1.80 / 1.95 | 2.3% | 6.3% | 0.18 / 5.11 / 9.61 | 1.00 / 1.00 / 1.09 | 0 / 2,224 / 4,707 |
+| 140,000 | 1.02 / 1.87 / 2.04 | 2.3% | 6.2% | 0.18 / 5.05 / 9.90 | 1.00 / 1.00 / 1.08 | 0 / 2,223 / 5,154 |
+<!-- end -->
+
 ## Real processes
 
 **Against the baseline.** `larkspur-lab testnet scenarios/small.toml`, 70 nodes, run alternately on a quiet 32-core machine. No run broke a promise.
