@@ -4,6 +4,7 @@
 # make deb      a Debian package of the node, in build-deb/
 # make bench    the benchmarks
 # make figures  the simulator's figures in the documents, again: nine CPU-hours; FLAGS=--help has less
+# make static   static programs for the machines of a cluster, in build-static/
 # make fuzz     30 CPU-minutes for each fuzz target; scripts/fuzz has more
 # make format   lay the code out;  make lint   check its layout and run clang-tidy
 #
@@ -23,7 +24,7 @@ THOROUGH ?= $(shell test $(JOBS) -ge 8 && echo yes)
 
 .NOTPARALLEL:
 .PHONY: all demo test test-unit test-process test-asan test-tsan bench figures fuzz format check-format tidy lint \
-        deb configure packages test-packages analysis-packages clean
+        deb static configure packages test-packages analysis-packages clean
 
 all: configure
 	ninja -C build -j$(JOBS)
@@ -50,6 +51,10 @@ test-asan test-tsan: test-%: packages
 bench: configure
 	ninja -C build -j$(JOBS) benchmarks
 	for program in build/bench/*_bench; do $$program || exit; done
+
+static: packages
+	cmake --preset static --log-level=WARNING
+	ninja -C build-static -j$(JOBS) larkspur larkspur-shimmed larkspur-lab
 
 deb: packages
 	@scripts/install-packages Packaging
@@ -87,4 +92,4 @@ analysis-packages:
 	@scripts/install-packages Building Libraries Analysis
 
 clean:
-	rm -rf build build-asan build-tsan build-fuzz build-coverage build-deb
+	rm -rf build build-static build-asan build-tsan build-fuzz build-coverage build-deb

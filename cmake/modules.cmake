@@ -10,7 +10,7 @@ function(larkspur_module name)
   target_link_libraries(${name} PUBLIC ${ARGN})
 
   file(GLOB tests CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/tests/${name}/*_test.cpp)
-  if(tests)
+  if(tests AND NOT LARKSPUR_STATIC)
     add_executable(${name}_test EXCLUDE_FROM_ALL ${tests})
     set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
     target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})

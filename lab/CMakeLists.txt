@@ -19,6 +19,24 @@ if(NOT LARKSPUR_SANITIZE)  # sanitizers bring their own allocator
 endif()
 
 larkspur_module(testnet adversary link store Boost::json)
+larkspur_module(cluster testnet)
+
+if(LARKSPUR_STATIC)
+  add_executable(larkspur-lab cli/main.cpp cli/run_options.cpp cli/cluster_command.cpp)
+  target_compile_definitions(larkspur-lab PRIVATE LARKSPUR_VERSION="${PROJECT_VERSION}" LARKSPUR_STATIC)
+  target_link_libraries(larkspur-lab PRIVATE report cluster)
+
+  # Nothing can be preloaded into a static node, so this one has the shim linked in.
+  add_executable(larkspur-shimmed ../src/cli/main.cpp testnet/shim/shim.cpp testnet/synced_disk.cpp)
+  target_include_directories(larkspur-shimmed PRIVATE ${PROJECT_SOURCE_DIR})
+  target_compile_definitions(larkspur-shimmed PRIVATE LARKSPUR_VERSION="${PROJECT_VERSION}" LARKSPUR_STATIC)
+  target_link_libraries(larkspur-shimmed PRIVATE cli)
+  foreach(call write writev pwrite pwritev ftruncate pwrite64 pwritev64 ftruncate64 fsync fdatasync
+               clock_gettime gettimeofday time)
+    target_link_options(larkspur-shimmed PRIVATE -Wl,--wrap=${call})
+  endforeach()
+  return()
+endif()
 
 # Preloaded into nodes and other programs, so it is never sanitized and shows only the calls that it replaces.
 add_library(larkspur-shim MODULE testnet/shim/shim.cpp testnet/synced_disk.cpp)
@@ -35,4 +53,4 @@ larkspur_embed(demo demo/page/demo.html)
 file(GLOB commands CONFIGURE_DEPENDS cli/*.cpp)
 add_executable(larkspur-lab ${commands})
 target_compile_definitions(larkspur-lab PRIVATE LARKSPUR_VERSION="${PROJECT_VERSION}")
-target_link_libraries(larkspur-lab PRIVATE demo report sim testnet)
+target_link_libraries(larkspur-lab PRIVATE cluster demo report sim testnet)

@@ -8,6 +8,7 @@ int main(int argc, char** argv) {
   app.require_subcommand(1);
 
   ExitStatus status = kDone;
+#ifndef LARKSPUR_STATIC
   add_sim_command(app, status);
   add_swarm_command(app, status);
   add_testnet_command(app, status);
@@ -17,6 +18,9 @@ int main(int argc, char** argv) {
   larkspur-lab swarm --seeds 1..100
 
 Exit status: 0 done, 1 failed or a promise was broken, 2 bad usage.)");
+  add_merge_command(app, status);
+#endif
+  add_cluster_command(app, status);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

@@ -23,6 +23,12 @@ std::string check_writable(const std::string& file) {
 }  // namespace
 
 CLI::Option* add_run_options(CLI::App& command, RunOptions& options) {
+  CLI::Option* file = add_scenario_options(command, options);
+  add_result_options(command, options);
+  return file;
+}
+
+CLI::Option* add_scenario_options(CLI::App& command, RunOptions& options) {
   command.add_option("--seed", options.seed, "Use this seed, and not the file's")
       ->check(CLI::NonNegativeNumber.description(""));
   command
@@ -30,13 +36,16 @@ CLI::Option* add_run_options(CLI::App& command, RunOptions& options) {
                   "Override a key, as in network.home=0, load.rate=3000 or adversary.0.share=0.2")
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);
+  return command.add_option("FILE", options.file, "A scenario; docs/scenario-format.md has the keys");
+}
+
+void add_result_options(CLI::App& command, RunOptions& options) {
   command.add_option("--json", options.json, "Write the result here; - is standard output")
       ->type_name("FILE")
       ->check(check_writable);
   command.add_option("--html", options.html, "Write a self-contained report, with charts and replays")
       ->type_name("FILE")
       ->check(check_writable);
-  return command.add_option("FILE", options.file, "A scenario; docs/scenario-format.md has the keys");
 }
 
 void add_threads_option(CLI::App& command, unsigned& threads) {

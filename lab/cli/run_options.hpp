@@ -24,6 +24,9 @@ struct RunOptions {
 
 // Adds FILE, --seed, --set, --json and --html to `command`, and returns the option for FILE.
 CLI::Option* add_run_options(CLI::App& command, RunOptions& options);
+// Its two halves.
+CLI::Option* add_scenario_options(CLI::App& command, RunOptions& options);
+void add_result_options(CLI::App& command, RunOptions& options);
 // For the commands that simulate.
 void add_threads_option(CLI::App& command, unsigned& threads);
 CLI::Option* add_trace_option(CLI::App& command, std::optional<TxIndex>& trace);

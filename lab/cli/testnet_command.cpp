@@ -3,10 +3,10 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
-#include <csignal>
 #include <iostream>
 
 #include "lab/cli/commands.hpp"
+#include "lab/cli/interrupt.hpp"
 #include "lab/demo/demo.hpp"
 #include "lab/report/result_json.hpp"
 #include "lab/report/summary.hpp"
@@ -24,16 +24,6 @@ struct Options {
   std::optional<std::filesystem::path> keep;
   std::optional<std::uint16_t> page_port;
 };
-
-std::atomic<bool> interrupted = false;
-
-// The first Ctrl-C ends the run in good order, and a second kills the lab. The nodes go with it either way.
-void catch_first(int signal) {
-  struct sigaction action{};
-  action.sa_handler = [](int) { interrupted = true; };
-  action.sa_flags = SA_RESETHAND | SA_RESTART;
-  ::sigaction(signal, &action, nullptr);
-}
 
 // Of the lab and of the nodes, which have all ended by now. The memory is the lab's alone.
 void add_cost(Cost& cost, Clock::time_point began) {

@@ -17,6 +17,24 @@
 
 #include "lab/testnet/synced_disk.hpp"
 
+// In a static program it is the linker's --wrap that puts these calls in the library's place.
+#ifdef LARKSPUR_STATIC
+#define IN_PLACE_OF(call) __wrap_##call
+#define ORIGINAL(call) __real_##call
+extern "C" {
+decltype(write) __real_write;
+decltype(writev) __real_writev;
+decltype(pwrite) __real_pwrite;
+decltype(pwritev) __real_pwritev;
+decltype(ftruncate) __real_ftruncate;
+decltype(fsync) __real_fsync, __real_fdatasync;
+decltype(clock_gettime) __real_clock_gettime;
+}
+#else
+#define IN_PLACE_OF(call) call
+#define ORIGINAL(call) reinterpret_cast<decltype(&(call))>(::dlsym(RTLD_NEXT, #call))
+#endif
+
 namespace {
 
 using larkspur::lab::SyncedDisk;
@@ -24,11 +42,6 @@ using larkspur::lab::SyncedDisk;
 // An ordinary SSD's. It is the window in which an early acknowledgement can be caught.
 constexpr std::chrono::milliseconds kSyncTakes{4};
 constexpr off_t kAtCursor = -1;
-
-template <typename Function>
-Function* original(Function*, const char* name) {
-  return reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, name));
-}
 
 // Never destroyed, since threads may still write while the process exits.
 SyncedDisk* const disk = [] {
@@ -73,56 +86,56 @@ int journal_sync(int descriptor, int (*real_sync)(int)) {
 #pragma GCC visibility push(default)
 extern "C" {
 
-ssize_t write(int descriptor, const void* bytes, size_t size) {
-  static const auto real = original(write, "write");
+ssize_t IN_PLACE_OF(write)(int descriptor, const void* bytes, size_t size) {
+  static const auto real = ORIGINAL(write);
   return note_write(descriptor, kAtCursor, real(descriptor, bytes, size));
 }
 
-ssize_t writev(int descriptor, const iovec* pieces, int count) {
-  static const auto real = original(writev, "writev");
+ssize_t IN_PLACE_OF(writev)(int descriptor, const iovec* pieces, int count) {
+  static const auto real = ORIGINAL(writev);
   return note_write(descriptor, kAtCursor, real(descriptor, pieces, count));
 }
 
-ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
-  static const auto real = original(pwrite, "pwrite");
+ssize_t IN_PLACE_OF(pwrite)(int descriptor, const void* bytes, size_t size, off_t offset) {
+  static const auto real = ORIGINAL(pwrite);
   return note_write(descriptor, offset, real(descriptor, bytes, size, offset));
 }
 
-ssize_t pwritev(int descriptor, const iovec* pieces, int count, off_t offset) {
-  static const auto real = original(pwritev, "pwritev");
+ssize_t IN_PLACE_OF(pwritev)(int descriptor, const iovec* pieces, int count, off_t offset) {
+  static const auto real = ORIGINAL(pwritev);
   return note_write(descriptor, offset, real(descriptor, pieces, count, offset));
 }
 
-int ftruncate(int descriptor, off_t size) noexcept {
-  static const auto real = original(ftruncate, "ftruncate");
+int IN_PLACE_OF(ftruncate)(int descriptor, off_t size) noexcept {
+  static const auto real = ORIGINAL(ftruncate);
   const int result = real(descriptor, size);
   if (result == 0) note_change(descriptor, size, std::numeric_limits<off_t>::max());
   return result;
 }
 
-ssize_t pwrite64(int descriptor, const void* bytes, size_t size, off64_t offset) {
+ssize_t IN_PLACE_OF(pwrite64)(int descriptor, const void* bytes, size_t size, off64_t offset) {
   return pwrite(descriptor, bytes, size, offset);
 }
 
-ssize_t pwritev64(int descriptor, const iovec* pieces, int count, off64_t offset) {
+ssize_t IN_PLACE_OF(pwritev64)(int descriptor, const iovec* pieces, int count, off64_t offset) {
   return pwritev(descriptor, pieces, count, offset);
 }
 
-int ftruncate64(int descriptor, off64_t size) noexcept { return ftruncate(descriptor, size); }
+int IN_PLACE_OF(ftruncate64)(int descriptor, off64_t size) noexcept { return ftruncate(descriptor, size); }
 
-int fsync(int descriptor) {
-  static const auto real = original(fsync, "fsync");
+int IN_PLACE_OF(fsync)(int descriptor) {
+  static const auto real = ORIGINAL(fsync);
   return journal_sync(descriptor, real);
 }
 
-int fdatasync(int descriptor) {
-  static const auto real = original(fdatasync, "fdatasync");
+int IN_PLACE_OF(fdatasync)(int descriptor) {
+  static const auto real = ORIGINAL(fdatasync);
   return journal_sync(descriptor, real);
 }
 
-int clock_gettime(clockid_t clock, timespec* reading) noexcept {
+int IN_PLACE_OF(clock_gettime)(clockid_t clock, timespec* reading) noexcept {
   using namespace std::chrono;
-  static const auto real = original(clock_gettime, "clock_gettime");
+  static const auto real = ORIGINAL(clock_gettime);
   const int result = real(clock, reading);
   if (result == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) {
     const nanoseconds skewed = seconds(reading->tv_sec) + nanoseconds(reading->tv_nsec) + skew;
@@ -131,14 +144,14 @@ int clock_gettime(clockid_t clock, timespec* reading) noexcept {
   return result;
 }
 
-int gettimeofday(timeval* reading, void*) noexcept {
+int IN_PLACE_OF(gettimeofday)(timeval* reading, void*) noexcept {
   timespec now{};
   clock_gettime(CLOCK_REALTIME, &now);
   *reading = {now.tv_sec, now.tv_nsec / 1000};
   return 0;
 }
 
-time_t time(time_t* reading) noexcept {
+time_t IN_PLACE_OF(time)(time_t* reading) noexcept {
   timespec now{};
   clock_gettime(CLOCK_REALTIME, &now);
   if (reading != nullptr) *reading = now.tv_sec;

@@ -1,0 +1,25 @@
+# `make static`: programs that need no library on the machines of a cluster. This takes the place of
+# dependencies.cmake.
+#
+# Debian has no static oneTBB or mimalloc, which the judge and the simulator use. So this larkspur-lab has only the
+# `cluster` command, and the linker drops the code that it can't reach.
+add_compile_options(-ffunction-sections -fdata-sections)
+add_link_options(-static -Wl,--gc-sections -s)
+set(CMAKE_FIND_LIBRARY_SUFFIXES .a)
+set(Boost_USE_STATIC_LIBS ON)
+
+find_package(Threads REQUIRED)
+find_package(PkgConfig REQUIRED)
+find_package(Boost 1.81 REQUIRED COMPONENTS json)
+pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
+pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+
+function(use_headers_only target)
+  add_library(${target} INTERFACE IMPORTED)
+  target_compile_definitions(${target} INTERFACE ${ARGN})
+endfunction()
+use_headers_only(fmt::fmt FMT_HEADER_ONLY)
+use_headers_only(spdlog::spdlog SPDLOG_FMT_EXTERNAL FMT_HEADER_ONLY)
+use_headers_only(tomlplusplus::tomlplusplus)
+use_headers_only(TBB::tbb)
+use_headers_only(mimalloc)

@@ -1,0 +1,146 @@
+#include "lab/cluster/entries.hpp"
+
+#include <sys/utsname.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <boost/pfr/core.hpp>
+#include <cereal/archives/portable_binary.hpp>
+#include <cereal/types/chrono.hpp>
+#include <cereal/types/string.hpp>
+#include <cereal/types/utility.hpp>
+#include <cereal/types/variant.hpp>
+#include <cereal/types/vector.hpp>
+#include <fstream>
+#include <sstream>
+
+namespace larkspur::lab {
+
+// Every struct of an entry is stored as its fields, in order.
+template <typename Archive, typename Struct>
+  requires std::is_aggregate_v<Struct>
+void serialize(Archive& archive, Struct& value) {
+  boost::pfr::for_each_field(value, [&](auto& field) { archive(field); });
+}
+
+namespace {
+
+// It seeds the checksums, so a record in another format reads as empty. Change it with any entry's fields.
+constexpr std::uint64_t kFormat = 1;
+constexpr char kPoolStep = 'p', kOther = 'o';
+
+struct Frame {
+  std::uint32_t size = 0;
+  std::uint32_t checksum = 0;
+};
+
+std::uint32_t checksum_of(std::string_view body) {
+  return static_cast<std::uint32_t>(XXH3_64bits_withSeed(body.data(), body.size(), kFormat));
+}
+
+std::string framed(const std::string& body) {
+  const auto frame = std::bit_cast<std::array<char, sizeof(Frame)>>(
+      Frame{static_cast<std::uint32_t>(body.size()), checksum_of(body)});
+  return std::string(frame.begin(), frame.end()) + body;
+}
+
+// Seven bits a byte, with the sign in the lowest.
+void put_number(std::string& out, std::int64_t number) {
+  std::uint64_t bits = (static_cast<std::uint64_t>(number) << 1) ^ static_cast<std::uint64_t>(number >> 63);
+  for (; bits >= 0x80; bits >>= 7) out += static_cast<char>(bits | 0x80);
+  out += static_cast<char>(bits);
+}
+
+std::int64_t take_number(std::string_view& bytes) {
+  std::uint64_t bits = 0;
+  for (int shift = 0; shift < 64 && !bytes.empty(); shift += 7) {
+    const auto byte = static_cast<std::uint8_t>(bytes.front());
+    bytes.remove_prefix(1);
+    bits |= std::uint64_t{byte & 0x7fU} << shift;
+    if (byte < 0x80) break;
+  }
+  return static_cast<std::int64_t>((bits >> 1) ^ -(bits & 1));
+}
+
+// Entries come in batches, so most have the next `seq` and the same time as the one before. A step holds each
+// entry's change of `tx`, and these flags for what else follows.
+constexpr std::int64_t kHasTime = 1, kHasSeq = 2, kFlags = 4;
+
+}  // namespace
+
+std::string encode(const RecordEntry& entry) {
+  std::ostringstream body;
+  body << kOther;
+  cereal::PortableBinaryOutputArchive{body}(entry);
+  return framed(body.str());
+}
+
+std::string encode(NodeIndex node, const PoolHistory::Step& step) {
+  std::string body{kPoolStep};
+  put_number(body, node);
+  put_number(body, static_cast<std::int64_t>(step.kind));
+  put_number(body, step.at.count());
+  PoolHistory::Entry last{.tx = 0};
+  for (const PoolHistory::Entry& entry : step.entries) {
+    const std::int64_t flags =
+        (entry.at != last.at ? kHasTime : 0) | (entry.seq != last.seq + 1 ? kHasSeq : 0);
+    put_number(body, (std::int64_t{entry.tx} - last.tx) * kFlags + flags);
+    if ((flags & kHasTime) != 0) put_number(body, (entry.at - last.at).count());
+    if ((flags & kHasSeq) != 0) put_number(body, static_cast<std::int64_t>(entry.seq));
+    last = entry;
+  }
+  return framed(body);
+}
+
+PoolHistory::Step PackedStep::unpack(std::size_t submissions,
+                                     std::vector<PoolHistory::Entry>& entries) const {
+  std::string_view left = bytes;
+  const auto kind = static_cast<PoolHistory::Step::Kind>(take_number(left));
+  const Duration at{take_number(left)};
+  entries.clear();
+  for (PoolHistory::Entry entry{.tx = 0}; !left.empty();) {
+    const std::int64_t number = take_number(left), flags = number & (kFlags - 1);
+    entry.tx += static_cast<TxIndex>((number - flags) / kFlags);
+    if ((flags & kHasTime) != 0) entry.at += Duration(take_number(left));
+    entry.seq = (flags & kHasSeq) != 0 ? take_number(left) : entry.seq + 1;
+    entries.push_back({entry.seq, entry.tx < submissions ? entry.tx : kUnknownTx, entry.at});
+  }
+  return {kind, at, entries};
+}
+
+std::optional<std::variant<RecordEntry, PackedStep>> take_entry(std::string_view& bytes) {
+  Frame frame;
+  if (bytes.size() <= sizeof frame) return std::nullopt;
+  std::memcpy(static_cast<void*>(&frame), bytes.data(), sizeof frame);
+  std::string_view body = bytes.substr(sizeof frame, frame.size);
+  if (body.empty() || body.size() != frame.size || checksum_of(body) != frame.checksum) return std::nullopt;
+  const bool is_step = body.front() == kPoolStep;
+  body.remove_prefix(1);
+  RecordEntry entry;
+  try {
+    if (!is_step) {
+      std::istringstream in{std::string(body)};
+      cereal::PortableBinaryInputArchive{in}(entry);
+    }
+  } catch (const std::exception&) {
+    return std::nullopt;
+  }
+  bytes.remove_prefix(sizeof frame + frame.size);
+  if (!is_step) return entry;
+  const auto node = static_cast<NodeIndex>(take_number(body));
+  return PackedStep{node, body};
+}
+
+Hardware Hardware::of_this_machine() {
+  Hardware hardware{
+      .cores = usable_cores(),
+      .memory_mib = static_cast<std::size_t>(::sysconf(_SC_PHYS_PAGES) * ::sysconf(_SC_PAGESIZE) >> 20)};
+  std::ifstream processors("/proc/cpuinfo");
+  for (std::string line; hardware.processor.empty() && std::getline(processors, line);) {
+    if (line.starts_with("model name")) hardware.processor = line.substr(line.find(": ") + 2);
+  }
+  if (utsname system{}; ::uname(&system) == 0) hardware.kernel = system.release;
+  return hardware;
+}
+
+}  // namespace larkspur::lab

@@ -1,0 +1,61 @@
+#include "lab/cluster/machine_record.hpp"
+
+#include <fstream>
+
+#include "lab/testnet/stopwatch.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+struct Filer {
+  void operator()(Launch& launch) const {
+    if (record.lives.empty()) record.launch = std::move(launch);
+    record.lives.emplace_back();
+  }
+  void operator()(Beat beat) const {
+    MachineRecord::Life& life = record.lives.back();
+    if (life.last_beat != Duration::min() && beat.at - life.last_beat > Stopwatch::kLongestStall) {
+      life.pauses.push_back({life.last_beat, beat.at});
+    }
+    life.last_beat = beat.at;
+  }
+  void operator()(ClockReading reading) const { record.lives.back().readings.push_back(reading); }
+  void operator()(Answered& answered) const {
+    record.answers[answered.submission] = std::move(answered.answer);
+  }
+  void operator()(ShareReport& report) const { record.lives.back().report = std::move(report); }
+  void operator()(Failure& failure) const { record.lives.back().failure = std::move(failure.why); }
+
+  MachineRecord& record;
+};
+
+}  // namespace
+
+tl::expected<MachineRecord, std::string> MachineRecord::read(const std::filesystem::path& file) {
+  std::error_code error;
+  const std::uintmax_t size = std::filesystem::file_size(file, error);
+  const auto bytes = std::make_shared<std::string>(error ? 0 : size, '\0');
+  if (error || !std::ifstream(file, std::ios::binary).read(bytes->data(), std::ssize(*bytes))) {
+    return tl::unexpected("can't read " + file.string());
+  }
+  MachineRecord record{.bytes = bytes};
+  std::string_view left = *bytes;
+  while (auto taken = take_entry(left)) {
+    RecordEntry* entry = std::get_if<RecordEntry>(&*taken);
+    if (record.lives.empty() && (entry == nullptr || !std::holds_alternative<Launch>(*entry))) break;
+    if (entry != nullptr) std::visit(Filer{record}, *entry);
+    if (const auto* step = std::get_if<PackedStep>(&*taken)) record.steps[step->node].push_back(*step);
+  }
+  if (record.lives.empty()) return tl::unexpected(file.string() + " is no record of this version of the lab");
+  record.whole_size = bytes->size() - left.size();
+  return record;
+}
+
+void MachineRecord::recall(NodeIndex node, PoolHistory& history) const {
+  const auto found = steps.find(node);
+  if (found == steps.end()) return;
+  std::vector<PoolHistory::Entry> entries;
+  for (const PackedStep& step : found->second) history.repeat(step.unpack(launch.submissions, entries));
+}
+
+}  // namespace larkspur::lab

@@ -1,0 +1,35 @@
+// What each machine of a cluster does: set its clock by machine 0's, run its share, and keep its record.
+//
+// If it finds its own record of this run, it rejoins: the nodes start on the disks that they had, and their
+// pools are held against what they showed before.
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+
+#include "lab/scenario/scenario.hpp"
+#include "link/address.hpp"
+
+namespace larkspur::lab {
+
+struct MachineOptions {
+  std::vector<Address> hosts;
+  std::size_t index = 0;
+  Duration start{};   // the Unix time, by machine 0's clock, at which the nodes start
+  Duration settle{};  // from then until time 0
+  std::filesystem::path programs;
+  std::filesystem::path records;  // a folder, which the machines may share
+  std::optional<std::filesystem::path>
+      keep;  // likewise, for the nodes' folders; without it there is no rejoining
+};
+
+// Why this scenario can't span machines, if it can't.
+std::optional<std::string> objection_to_spanning(const Scenario& scenario);
+
+// The scenario's `network.machines` must be the number of hosts. Returns the record's path; see `run_testnet`
+// for the rest.
+tl::expected<std::filesystem::path, std::string> run_machine(const Scenario& scenario,
+                                                             const MachineOptions& options,
+                                                             const std::atomic<bool>& stop);
+
+}  // namespace larkspur::lab

@@ -1,0 +1,179 @@
+"""`larkspur-lab cluster` and `merge`, with each "machine" a lab of its own at a loopback address."""
+
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from nodes import BUILD
+
+LAB = BUILD / "larkspur-lab"
+# `make static` leaves others to try as the machines' programs.
+MACHINE_LAB = Path(os.environ.get("LARKSPUR_MACHINE_LAB", LAB))
+LEAD, SETTLE = 3, 6
+
+
+def scenario(seconds, drain, network="", more=""):
+    load = f"[[load]]\nseconds = {seconds}\nrate = 60\ninvalid = 0.05\nduplicate = 0.05\n"
+    return f"drain = {drain}\n[network]\npublic = 9\nhome = 9\n{network}\n{load}{more}"
+
+
+def free_address(host):
+    with socket.create_server((host, 0)) as listener:
+        return f"{host}:{listener.getsockname()[1]}"
+
+
+class Cluster:
+    def __init__(self, folder):
+        self.folder = folder
+        self.hosts = [free_address(f"127.0.0.{10 + index}") for index in range(3)]
+        self.labs = {}
+
+    def plan(self, text):
+        (self.folder / "scenario.toml").write_text(text)
+        self.start = time.time() + LEAD
+
+    def launch(self, index, program=MACHINE_LAB, environment={}):
+        command = [program, "cluster", "scenario.toml", "--hosts", ",".join(self.hosts), "--index", str(index)]
+        command += ["--start", str(self.start), "--settle", str(SETTLE), "--records", "records", "--keep", "nodes"]
+        self.labs[index] = subprocess.Popen(
+            command, cwd=self.folder, env=os.environ | environment, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT
+        )
+
+    def run(self, text):
+        self.plan(text)
+        for index in range(len(self.hosts)):
+            self.launch(index)
+
+    def sleep_until(self, seconds):
+        time.sleep(max(0, self.start + SETTLE + seconds - time.time()))
+
+    def signal_machine(self, index, number):
+        lab = self.labs[index].pid
+        for process in [lab, *Path(f"/proc/{lab}/task/{lab}/children").read_text().split()]:
+            os.kill(int(process), number)
+
+    def cut_power(self, index):
+        self.labs[index].kill()
+        self.labs.pop(index).communicate()
+
+    def finish(self):
+        for lab in self.labs.values():
+            output = lab.communicate(timeout=200)[0]
+            assert lab.returncode == 0, output
+
+    def merge(self, status, *options):
+        command = [LAB, "merge", "records", "--json", "-", *options]
+        merged = subprocess.run(command, cwd=self.folder, capture_output=True, text=True, timeout=200)
+        assert merged.returncode == status, merged.stderr
+        return json.loads(merged.stdout), merged.stderr
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    cluster = Cluster(tmp_path)
+    yield cluster
+    for lab in cluster.labs.values():
+        lab.kill()
+        lab.wait()
+
+
+def kept_every_promise(result):
+    return set(result["violations"].values()) == {0}
+
+
+def outages(result):
+    return [(outage["what"], outage["machines"]) for outage in result["cluster"]["outages"]]
+
+
+def test_machines_with_wrong_clocks_make_one_network_with_the_planned_latency_and_one_verdict(cluster):
+    spies = '[[adversary]]\nrole = "spy"\nshare = 0.12\n[[adversary]]\nrole = "supernode"\n'
+    cluster.plan(scenario(4, 12, "latency = 100", spies))
+    cluster.launch(0)
+    for index, skew in [(1, 2500), (2, -2000)]:
+        shim = {"LD_PRELOAD": str(BUILD / "liblarkspur-shim.so"), "LARKSPUR_SHIM_SKEW_MS": str(skew)}
+        cluster.launch(index, LAB, shim)
+    cluster.finish()
+    result, _ = cluster.merge(0)
+    assert kept_every_promise(result) and result["acknowledged"] > 200
+    assert result["cost"]["deliveries"] > 200 * 16
+    assert 0.2 < result["reach99_seconds"]["p50"] < 2, "at least two hops, and neither clock's error"
+    assert result["overhead"]["home"] > 0 and result["privacy"]["best"]["hit_rate"] > 0
+    assert result["testnet"]["examined_on_the_wire"] > 0
+    for machine, ahead in zip(result["cluster"]["machines"], [0, 2.5, -2], strict=True):
+        assert abs(machine["clock_ahead"] - ahead) <= machine["clock_uncertainty"] + 0.001
+        assert machine["cores"] > 0 and machine["honest_nodes"] > 0
+
+    # Whatever a machine's record lacks, the merge says so.
+    record = cluster.folder / "records" / "machine-2.record"
+    record.write_bytes(record.read_bytes()[: record.stat().st_size // 2])
+    result, text = cluster.merge(1, "--outages", "1")
+    assert kept_every_promise(result) and result["cluster"]["lost"] == [2] and "machine 2 lost" in text
+    record.unlink()
+    result, _ = cluster.merge(1, "--outages", "1")
+    assert kept_every_promise(result) and result["cluster"]["lost"] == [2]
+    assert result["cluster"]["machines"][2] is None and 0 < result["submitted"] < 250
+
+
+def test_the_promises_hold_while_the_plan_takes_whole_machines_away(cluster):
+    kinds = ["power-loss", "pause", "partition"]
+    faults = "".join(f'[[fault]]\nkind = "{kind}"\nat = {1 + place}\nseconds = 6\nmachines = 1\n' for place, kind in enumerate(kinds))
+    cluster.run(scenario(9, 31, more=faults))
+    cluster.finish()
+    result, _ = cluster.merge(0)
+    assert kept_every_promise(result) and result["catch_up_seconds"] > 0 and result["excused"] == 0
+    assert result["reach99_seconds"]["max"] > 1 and outages(result) == []
+
+
+def test_a_machine_that_is_killed_rejoins_and_one_that_is_frozen_is_found_out(cluster):
+    cluster.run(scenario(10, 32))
+    cluster.sleep_until(2)
+    cluster.cut_power(1)
+    cluster.sleep_until(4)
+    cluster.launch(1)
+    cluster.sleep_until(6)
+    cluster.signal_machine(2, signal.SIGSTOP)
+    cluster.sleep_until(9)
+    cluster.signal_machine(2, signal.SIGCONT)
+    cluster.finish()
+    result, _ = cluster.merge(0, "--outages", "2", "--html", "report.html")
+    assert "power-loss" in (cluster.folder / "report.html").read_text()
+    assert kept_every_promise(result) and result["catch_up_seconds"] > 0
+    assert outages(result) == [("down", [1]), ("paused", [2])]
+    down, paused = result["cluster"]["outages"]
+    assert 1 < down["from"] < 3 and 4 < down["to"] and 5 < paused["from"] < 7 and 9 <= paused["to"]
+    assert "show 2 outages" in cluster.merge(1)[1], "outages that nobody owns up to are no pass"
+
+
+def test_a_machine_that_comes_back_without_what_its_pools_had_shown_fails_the_merge(cluster):
+    cluster.run(scenario(3, 8))
+    cluster.sleep_until(4)
+    cluster.cut_power(1)
+    shutil.rmtree(cluster.folder / "nodes" / "machine-1")
+    cluster.launch(1)
+    cluster.finish()
+    result, text = cluster.merge(1, "--outages", "1")
+    assert result["violations"]["duplicate"] > 6 * 50 and "BROKEN" in text, "most seqs changed at each of its nodes"
+
+
+@pytest.mark.parametrize(
+    "arguments, words",
+    [
+        (["--hosts", "a", "--index", "0"], "two machines or more"),
+        (["--hosts", "a,a", "--index", "0"], "listed twice"),
+        (["--hosts", "a,b", "--index", "2"], "numbered from 0 to 1"),
+        (["--hosts", "a,b", "--index", "0", "--set", "discovery.seeds=1"], "one machine only"),
+        (["--hosts", "a,b", "--index", "0", "--set", "fault.0.machines=3"], "more than network.machines"),
+    ],
+)
+def test_a_run_that_cannot_work_is_refused_before_it_starts(tmp_path, arguments, words):
+    (tmp_path / "empty.toml").touch()
+    command = [MACHINE_LAB, "cluster", "empty.toml", "--start", "2000000000", "--records", "records", *arguments]
+    refused = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=60)
+    assert refused.returncode == 2 and words in refused.stderr
