@@ -6,7 +6,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | --- | --- |
 | [embargo](embargo.md) | Which timers, and why speed and the spies' surest guesses can't both be had |
 | [stem-routes](stem-routes.md) | Weaving through home nodes, routes drawn for each stem, and a lasting first hop |
-| [attack](attack.md) | An independent attack on the stem, and the two leaks that it found |
+| [attack](attack.md) | An independent attack on the stem, and the two leaks that it found; and one on the seam to the chain |
 | [fluff](fluff.md) | Slices, and why geography mattered more than timers |
 | [tallies](tallies.md) | Every peer a witness, at 2.4 bits a payment |
 | [reconciliation](reconciliation.md) | Erlay's way: built, measured and removed |

@@ -103,3 +103,52 @@ a key's first hop sooner, and leave its 56 or so inbound peers. No estimator her
 Nothing in it was found to leak the truth: `tx`, `payer` and time correlate with the source's number by 0.014 at most, which is chance.
 One seed gives the same shuffle in every scenario, so training and testing need different seeds. It leaves out `passed_to`, which the
 built-in estimators get, so an outside attack can find only part of the companions.
+
+# Attack: the seam to the chain
+
+A second reader tried to break [the rules for the chain](settlement.md). Each of these twelve has a test in
+[cheats_test.cpp](../tests/relay/cheats_test.cpp) that failed before its fix. Eleven came from reading, and the last from the `chain` fuzz target.
+
+| what went wrong | fix |
+| --- | --- |
+| After a late block, what was asked for again passed for the peer's own offers. With 20,000 waiting, **the honest peer was banned** and none was fetched. | Asking again blames nobody. What doesn't fit is left to catch-up. |
+| The allowance for offers shrank with the *open* entries, so a peer that offered 110,000 settled ones, once each, **was banned**. | It follows the whole log. |
+| Stems were held against the pool alone, which they reach a second later. Twenty payers of 1,025 coins pushed 9.3 MB over one link, until **the next hop dropped the honest relay**. | A payer's stems under embargo are counted. Under 164 kB now. |
+| Two unsigned transactions in a payer's name were chosen over its real one when its funds came, which then **waited for another block**. | A second look after 2 s. |
+| A payment that was declined a second time lost its mark as covering others' offers, and **was lost** when its bringer left. | It is marked again. |
+| A payer's "first" pair got in again whenever half of the last had expired: 1 KiB more each minute for 1,025 coins. | No pair while the payer's bytes are beyond its limits. |
+| A forgery took the place of a double spend's waiting half, which **hid the conflict**. | Only a checked rival replaces one. |
+| Two decoys that expire made the real rival a third spend for good, which **hid the conflict**. | Third spends are reconsidered at expiry. |
+| Two declined spends with one short id threw each other out, with a catch-up after every block. | Both are remembered. |
+| Once spam had filled the shared memory, an honest peer kept only 1,024 declined, and the rest were fetched again after every block. | Whoever brought most loses one. |
+| A wallet got `unfunded` because a payment was counted both as on its way and in the balance, when its block beat its fluff. | A block ends the wait. |
+| A lagging node kept a payment out of a catch-up as unpayable, and never said when its ledger had caught up. **It was lost.** | It nudges the peers concerned. |
+
+## Not fixed
+
+- **A payer who overspends can still hide a double spend**, by a race. It gives A to the shop's node, the rival B to a node that feeds the chain, and at the
+  same moment a third payment, of another nonce, to all nodes between. That uses up its balance there, so they decline both, and no node sees the two together.
+  Reproduced on a line of four. Any limit on a payer allows this. The shop's node does see the third payment and declines it, so it could warn that this *payer* overspends.
+- By reading, the pair rule is also beaten by 1,024 declined spends between the halves, or by an earlier double spend of the same payer, which all nodes then know of.
+- **Expiry walks every open spend.** With 1.7 million, a full pool, `Commitments::remove_if` took 0.2 to 0.5 CPU-seconds on a busy machine, once a minute.
+  The process peaked at 180 to 460 MiB, by the number of payers. An index by minute would end the stall, at the price of more memory.
+
+These were only reasoned:
+
+- A node that hears of a payer's funding over 3.8 s before both its first hops do has its stems declined, and then starts the fluff itself, which names it.
+- Two links and one unfunded transaction, offered on both and then abandoned, buy a catch-up with every peer after the next block. The scan budget bounds that.
+- Declined spam with an unacceptable expiry never reaches the spot check, so it needs no real signatures. It is bounded like any other.
+- While a payer's own stem has a rival in the pool, that nonce is counted twice against it, so it may get `unfunded` for a second or two.
+
+## What it costs to fill a pool
+
+Small first spends and then large second ones hold 3,819,440 bytes for a balance of 527,424 coins, or 9,170 bytes for 1,025 with the pair (both measured).
+For 512 MiB that makes:
+
+| way | coins held | fees paid | time |
+| --- | --- | --- | --- |
+| 141 such large accounts, whose spends the chain does not take | 74 million | 23,000 to fund them | at once |
+| 58,500 small ones | 60 million | 9.5 million | at once |
+| One balance, moved on by a second spend in each block, which strands the rest | 550,000 | 23,000 | 141 blocks, and again every 70 minutes |
+
+The last is the cheapest by far, and follows from evicting nothing.

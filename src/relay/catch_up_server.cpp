@@ -68,8 +68,12 @@ std::optional<wire::Message> CatchUpServer::poll_page(PeerId peer) {
   const Position to = std::min(client.end, client.cursor + kMostScannedForPage);
   client.cursor = scan(context_.pool, client.cursor, to, [&](Position position, const PoolEntry& entry) {
     const std::uint32_t* difference = PoolSummary::bucket(client.differences, entry);
-    if (difference != nullptr && *difference != 0 && !settlement_.stranded(position))
+    if (difference == nullptr || *difference == 0) return true;
+    if (settlement_.stranded(position)) {
+      client.withheld = true;
+    } else {
       draft.add(context_, peer, position, entry);
+    }
     return !draft.full();
   });
   client.paging = client.cursor < client.end;

@@ -23,6 +23,8 @@ class CatchUpServer {
   void digests(Time now, PeerId peer, wire::Digests&& digests);
   void next_page(PeerId peer);
   std::optional<wire::Message> poll_page(PeerId peer);
+  // Whether a stranded entry was kept out of this peer's pages since the last call.
+  bool poll_withheld(PeerId peer) { return std::exchange(clients_[peer].withheld, false); }
   // Begins the catch-ups that the budget now allows. Call several times a second.
   void review(Time now);
 
@@ -34,6 +36,7 @@ class CatchUpServer {
     bool waiting = false;  // for the budget, with its digests in `differences`
     bool paging = false;
     bool page_due = false;
+    bool withheld = false;
     Position cursor = 0;
     Position end = 0;
     wire::Digests differences;

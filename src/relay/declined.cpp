@@ -25,7 +25,7 @@ void Declined::disconnected(PeerId peer) {
 }
 
 void Declined::lose(const Entry& entry) {
-  if (entry.final) return;
+  if (is_final(entry.verdict)) return;
   peers_[entry.peer].lost_some = true;
   lost_shared_ |= entry.shared;
 }
@@ -37,20 +37,34 @@ void Declined::forget_oldest(PeerId peer) {
   entries_.erase(found);
 }
 
+Declined::Entry* Declined::find(const TxId& id) {
+  for (const Key key : {key_of(id.short_id()), spare_key(id)}) {
+    const auto found = entries_.find(key);
+    if (found != entries_.end() && found->second.id == id) return &found->second;
+  }
+  return nullptr;
+}
+
+void Declined::erase(const TxId& id) {
+  const auto found = entries_.find(key_of(id.short_id()));
+  if (found != entries_.end() && found->second.id == id) entries_.erase(found);
+  entries_.erase(spare_key(id));
+}
+
 void Declined::add(Time now, PeerId peer, const RawTx& raw, Verdict verdict) {
   charge(now, peer, raw, verdict);
-  const Entry entry{raw.id(), Terms::of(raw), load<Minute>(raw.bytes(), layout::kExpiry), peer,
-                    is_final(verdict)};
-  if (const auto [found, added] = entries_.emplace(raw.id().short_id(), entry); !added) {
-    if (found->second.id == raw.id()) {
-      found->second.shared |= found->second.peer != peer;
-      return;
-    }
-    lose(std::exchange(found->second, entry));
-  }
-  Fifo<ShortId>& brought = peers_[peer].brought;
-  brought.push(raw.id().short_id());
-  if (brought.size() > (entries_.size() > kShared ? kForEachPeer : kShared)) forget_oldest(peer);
+  const TxId& id = raw.id();
+  const Entry entry{id, Terms::of(raw), load<Minute>(raw.bytes(), layout::kExpiry), peer, verdict};
+  Key key = key_of(id.short_id());
+  auto placed = entries_.emplace(key, entry);
+  if (placed.first->second.id != id) placed = entries_.emplace(key = spare_key(id), entry);
+  placed.first->second.shared |= placed.first->second.peer != peer;
+  if (!placed.second) return;
+  peers_[peer].brought.push(key);
+  if (entries_.size() <= kShared) return;
+  const auto brought = [&](PeerId each) { return peers_[each].brought.size(); };
+  const PeerId heaviest = std::ranges::max(context_.links.all(), {}, brought);
+  if (brought(heaviest) > kForEachPeer) forget_oldest(heaviest);
 }
 
 void Declined::charge(Time now, PeerId peer, const RawTx& raw, Verdict verdict) {
@@ -70,26 +84,34 @@ void Declined::charge(Time now, PeerId peer, std::size_t bytes) {
   context_.links.condemn(peer, context_.settings.listens ? Drop::Why::kUnwanted : Drop::Why::kMisbehaved);
 }
 
+void Declined::note_offer(Time now, PeerId peer, Entry& entry) {
+  entry.shared |= entry.peer != peer;
+  charge(now, peer, sizeof(ShortId));
+}
+
 std::optional<Fingerprint> Declined::covers(Time now, PeerId peer, ShortId id) {
-  const auto found = entries_.find(id);
+  const auto found = entries_.find(key_of(id));
   if (found == entries_.end()) return std::nullopt;
-  found->second.shared |= found->second.peer != peer;
-  charge(now, peer, sizeof id);
+  note_offer(now, peer, found->second);
   return found->second.id.fingerprint();
 }
 
 bool Declined::covers(Time now, PeerId peer, const TxId& id) {
-  const auto found = entries_.find(id.short_id());
-  return found != entries_.end() && found->second.id == id && covers(now, peer, id.short_id());
+  Entry* entry = find(id);
+  if (entry != nullptr) note_offer(now, peer, *entry);
+  return entry != nullptr;
 }
 
 bool Declined::resting(Time now, PeerId peer) const { return peers_[peer].paid_until > now + kAtOnce; }
 
 // The lowest nonces go first, as on the chain, so that all nodes choose alike.
-std::vector<Declined::Entry> Declined::take_affordable(Minute expired_through) {
+std::vector<Declined::Entry> Declined::take_affordable(Time now, Minute expired_through) {
+  const bool second_look = second_look_due(now);
+  if (second_look) second_look_at_ = kNever;
   std::vector<Entry> waiting;
   for (const auto& [id, entry] : entries_) {
-    if (!entry.final && entry.expiry > expired_through &&
+    const bool third = entry.verdict == Verdict::kThirdSpend && context_.settings.chain_ledger;
+    if ((third || !is_final(entry.verdict)) && entry.expiry > expired_through &&
         settlement_.affords(entry.terms, {}) == Verdict::kTake)
       waiting.push_back(entry);
   }
@@ -102,19 +124,22 @@ std::vector<Declined::Entry> Declined::take_affordable(Minute expired_through) {
     const Terms& terms = entry.terms;
     const bool same_payer = !taken.empty() && taken.back().terms.payer == terms.payer;
     if (!same_payer) besides = {};
-    if (!same_payer || taken.back().terms.nonce != terms.nonce) {
-      if (settlement_.affords(terms, besides) != Verdict::kTake) continue;
+    if (!second_look && (!same_payer || taken.back().terms.nonce != terms.nonce)) {
+      if (settlement_.affords(terms, besides) != Verdict::kTake) {
+        second_look_at_ = std::min(second_look_at_, now + kTimeToReturn);
+        continue;
+      }
       besides += {terms.cost, terms.size};
     }
     taken.push_back(entry);
-    entries_.erase(entry.id.short_id());
+    erase(entry.id);
   }
   return taken;
 }
 
 std::vector<std::pair<PeerId, wire::Offer>> Declined::reconsider(Time now, Minute expired_through) {
   std::vector<std::pair<PeerId, wire::Offer>> offers;
-  std::vector<Entry> taken = take_affordable(expired_through);
+  std::vector<Entry> taken = take_affordable(now, expired_through);
   std::ranges::stable_sort(taken, {}, &Entry::peer);
   for (const Entry& entry : taken) {
     if (offers.empty() || offers.back().first != entry.peer ||
@@ -133,8 +158,8 @@ std::vector<std::pair<PeerId, wire::Offer>> Declined::reconsider(Time now, Minut
     Peer& state = peers_[peer];
     state.missed |= std::exchange(state.lost_some, false) || lost_shared_;
     state.contested = {};
-    for (const ShortId id : std::exchange(state.brought, {})) {
-      if (entries_.contains(id)) state.brought.push(id);
+    for (const Key key : std::exchange(state.brought, {})) {
+      if (entries_.contains(key)) state.brought.push(key);
     }
   }
   lost_shared_ = false;
@@ -145,8 +170,9 @@ std::vector<PeerId> Declined::poll_missed(Time now) {
   bool everyone = false;
   while (!awaited_.empty() && awaited_.front().first <= now) {
     const TxId id = awaited_.pop()->second;
-    const auto again = entries_.find(id.short_id());
-    everyone |= !context_.pool.find(id) && (again == entries_.end() || again->second.id != id);
+    Entry* again = find(id);
+    if (again != nullptr) again->shared = true;  // as it may have been before
+    everyone |= again == nullptr && !context_.pool.find(id);
   }
   std::vector<PeerId> missed;
   for (const PeerId peer : context_.links.all()) {

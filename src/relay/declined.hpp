@@ -5,11 +5,15 @@
 // fits is asked for again from the peer that brought it. Should that fail, or should we have had to forget
 // one that another peer offered too, we catch up with everyone. So declining costs time, and never a payment.
 //
+// Most entries are unchecked, so a forgery may be chosen over a real payment of the same payer. Whatever was
+// passed over therefore gets a second look two seconds later, and is all asked for if there is still room.
+//
 // No peer is blamed for any of this, since its ledger may merely differ. But we stop asking a peer that
 // brings more than 128 kB a second of it (4 MiB at once), and hang up if 4 MiB more come unasked. Not counted
 // is whatever a cheat could have got into an honest peer's pool, or it could have us slow down honest links.
 //
 // Peers can make it remember 131,072 between them, at about 100 bytes each, and 1,024 each beyond that.
+// The one that has brought most loses its oldest.
 #pragma once
 
 #include "relay/settlement.hpp"
@@ -36,6 +40,8 @@ class Declined {
   // Call after a block, or after expiry has made room. Gives offers to act on as if those peers had made
   // them.
   std::vector<std::pair<PeerId, wire::Offer>> reconsider(Time now, Minute expired_through);
+  // Whether to call that again now, although nothing has happened.
+  bool second_look_due(Time now) const { return now >= second_look_at_; }
   // The peers to catch up with.
   std::vector<PeerId> poll_missed(Time now);
 
@@ -43,33 +49,41 @@ class Declined {
   std::size_t count() const { return entries_.size(); }
 
  private:
+  // The short id; or, if another has that, a number that no short id is.
+  using Key = std::uint64_t;
   struct Entry {
     TxId id;
     Terms terms;
     Minute expiry = 0;
     PeerId peer{};
-    bool final = false;
+    Verdict verdict{};
     bool shared = false;  // it has dealt with another peer's offer
   };
   struct Peer {
-    Fifo<ShortId> brought;  // the oldest first; some may be gone
+    Fifo<Key> brought;  // the oldest first; some may be gone
     Time paid_until = kLongAgo;
     bool lost_some = false;  // that a block might have let in
     bool missed = false;
     boost::unordered_flat_map<std::uint64_t, std::size_t> contested;  // bytes by payer, since the last block
   };
-  using Entries = boost::unordered_flat_map<ShortId, Entry, SaltedHasher>;
+  using Entries = boost::unordered_flat_map<Key, Entry, SaltedHasher>;
 
+  static Key key_of(ShortId id) { return static_cast<Key>(id); }
+  Key spare_key(const TxId& id) const { return entries_.hash_function()(id) | Key{1} << 63; }
+  void erase(const TxId& id);
+  Entry* find(const TxId& id);
+  void note_offer(Time now, PeerId peer, Entry& entry);
   void charge(Time now, PeerId peer, std::size_t bytes);
   void forget_oldest(PeerId peer);
   void lose(const Entry& entry);
-  std::vector<Entry> take_affordable(Minute expired_through);
+  std::vector<Entry> take_affordable(Time now, Minute expired_through);
 
   Context context_;
   const Settlement& settlement_;
   Entries entries_;
   PerPeer<Peer> peers_;
   bool lost_shared_ = false;
+  Time second_look_at_ = kNever;
   Fifo<std::pair<Time, TxId>> awaited_;  // asked for again, and due by then
 };
 

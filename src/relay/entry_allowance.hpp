@@ -5,15 +5,16 @@
 #pragma once
 
 #include "relay/pool.hpp"
-#include "relay/time.hpp"
+#include "relay/settings.hpp"
 
 namespace larkspur {
 
 class EntryAllowance {
  public:
   // False, and nothing is left, if `count` is more than there was.
-  bool spend(Time now, const Pool& pool, std::size_t count) {
-    if (count > left_) earn(now, pool);
+  bool spend(Time now, const Pool& pool, const Settings& settings, std::size_t count) {
+    // What we have settled is still news to a peer whose chain lags.
+    if (count > left_) earn(now, pool, settings.chain_ledger ? pool.end() - pool.begin() : pool.count());
     const bool enough = count <= left_;
     left_ = enough ? left_ - count : 0;
     return enough;
@@ -27,10 +28,10 @@ class EntryAllowance {
   // So that a peer that has run out is still served when the network is quiet.
   static constexpr Duration kOneMoreEvery = std::chrono::milliseconds(10);
 
-  void earn(Time now, const Pool& pool) {
+  void earn(Time now, const Pool& pool, std::size_t entries) {
     const auto by_time = (now - earned_at_) / kOneMoreEvery;
     const std::size_t earned = kForEachEntry * (pool.end() - earned_through_) + by_time;
-    left_ = std::min(left_ + earned, kForEachEntry * pool.count() + kSpare);
+    left_ = std::min(left_ + earned, kForEachEntry * entries + kSpare);
     earned_at_ += by_time * kOneMoreEvery;
     earned_through_ = pool.end();
   }

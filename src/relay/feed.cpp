@@ -74,7 +74,7 @@ void Feed::request(Time now, PeerId peer, const wire::Request& request) {
   Fifo<Position>& asked = request.backlog ? reader.asked_backlog : reader.asked;
   const std::size_t count = std::min(request.short_ids.size() + request.ids.size(), kMaxAsked - asked.size());
   if (count == 0) return;
-  if (!reader.allowance.spend(now, context_.pool, count))
+  if (!reader.allowance.spend(now, context_.pool, context_.settings, count))
     return context_.links.wasted(now, peer, count * sizeof(ShortId));
   for (const ShortId id : request.short_ids) {
     const auto match = context_.pool.find(id);
@@ -93,7 +93,7 @@ void Feed::clarify(Time now, PeerId peer, const wire::Clarify& clarify) {
   for (const ShortId id : clarify.short_ids) {
     const std::vector<Position> matches = context_.pool.find_all(id);
     const std::size_t count = std::min(matches.size(), kMostMatches);
-    if (!allowance.spend(now, context_.pool, std::max<std::size_t>(count, 1))) break;
+    if (!allowance.spend(now, context_.pool, context_.settings, std::max<std::size_t>(count, 1))) break;
     for (const Position position : std::span(matches).last(count)) {
       if (const auto body = context_.pool.body(position)) offer.ids.push_back(body->id());
       if (offer.ids.size() == wire::kMaxFullIds) context_.links.send(peer, std::exchange(offer, {}));

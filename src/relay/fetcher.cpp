@@ -53,7 +53,7 @@ void Fetcher::offered(Time now, PeerId peer, wire::Offer&& offer, Time ask_from)
   }
   bool throttled = false;
   const bool done = pursue(now, peer, batch, throttled);
-  if (!batch.backlog && !source.allowance.spend(now, context_.pool, batch.held))
+  if (!batch.backlog && !source.allowance.spend(now, context_.pool, context_.settings, batch.held))
     context_.links.wasted(now, peer, batch.held * sizeof(ShortId));
   if (done) return;
   if (throttled) source.throttled_since = std::min(source.throttled_since, now);
@@ -62,6 +62,12 @@ void Fetcher::offered(Time now, PeerId peer, wire::Offer&& offer, Time ask_from)
   source.batches.push_back(std::move(batch));
   if (!std::exchange(source.listed, true)) busy_.push_back(peer);
   sweep_at_ = std::min(sweep_at_, now + kSweepInterval);
+}
+
+void Fetcher::ask_again(Time now, PeerId peer, wire::Offer&& offer) {
+  Source& source = sources_[peer];
+  if (source.bytes < kMaxBytes) return offered(now, peer, std::move(offer), now);
+  source.missed = true;
 }
 
 bool Fetcher::dealt_with(Time now, PeerId peer, Batch& batch, ShortId id) {

@@ -25,6 +25,8 @@ class Fetcher {
   void disconnected(PeerId peer);
   // What is still missing at `ask_from` is asked for.
   void offered(Time now, PeerId peer, wire::Offer&& offer, Time ask_from);
+  // For what we declined earlier. The peer did not say it just now, so it is not to blame for how much it is.
+  void ask_again(Time now, PeerId peer, wire::Offer&& offer);
 
   struct Answer {
     bool asked = false;  // of this peer, or at least it owes us a late answer

@@ -91,14 +91,18 @@ void Fluff::expire(Time now, Minute minute) {
 }
 
 void Fluff::settle(Time now, const Block& block) {
-  settlement_.apply(block);
+  if (settlement_.apply(block)) {
+    for (const PeerId peer : context_.links.all()) {
+      if (catch_up_server_.poll_withheld(peer)) nudges_.owe(peer);
+    }
+  }
   reconsider(now);
 }
 
 void Fluff::reconsider(Time now) {
   const Minute expired = std::max(minute_, context_.pool.expired_through());
   for (auto& [peer, offer] : declined_.reconsider(now, expired))
-    fetcher_.offered(now, peer, std::move(offer), now);
+    fetcher_.ask_again(now, peer, std::move(offer));
 }
 
 void Fluff::catch_up_with_everyone(Time now) {
@@ -156,11 +160,11 @@ bool Fluff::excuse_repeat(PeerId peer) {
 }
 
 bool Fluff::take_with_rival(Now now, PeerId peer, const RawTx& raw) {
-  if (settlement_.known_cheat(Terms::of(raw).payer)) return false;
-  const auto kept = lone_spends_.exchange(raw);
-  if (!kept || context_.pool.find(kept->id())) return false;
-  const auto second = check(now, peer, raw);
-  if (!second || verdict(*kept) < Verdict::kOverdrawn) return false;
+  if (!settlement_.takes_pair(Terms::of(raw).payer)) return false;
+  const auto kept = lone_spends_.rival(raw);
+  const auto second = kept ? check(now, peer, raw) : std::nullopt;
+  if (!kept || second) lone_spends_.keep(raw);
+  if (!second || context_.pool.find(kept->id()) || verdict(*kept) < Verdict::kOverdrawn) return false;
   const auto first =
       Transaction::check(*kept, context_.settings.network, acceptable(now.minute), signatures_);
   if (!first) return false;
@@ -278,6 +282,7 @@ void Fluff::prefetch(PeerId peer) const {
 void Fluff::review(Time now) {
   fetcher_.set_paused(!has_room());
   subscriptions_.review(now);
+  if (declined_.second_look_due(now)) reconsider(now);
   for (const PeerId peer : declined_.poll_missed(now)) catch_up_.want(now, peer);
   catch_up_.review(now);
   const bool behind = fetcher_.behind(now);

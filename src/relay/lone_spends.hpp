@@ -1,7 +1,8 @@
 // The latest transactions that were declined for their payer's limits, in case a rival follows.
 //
 // Every node is to learn of a double spend, even one whose pool had room for neither half. So a payer's first
-// double spend gets in as a pair, whatever its limits. This holds 1,024 bodies, none of them checked yet.
+// double spend gets in as a pair, whatever its limits. This holds 1,024 bodies, which may be forged; only one
+// that has been checked may take the place of another.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -15,16 +16,17 @@ class LoneSpends {
  public:
   explicit LoneSpends(std::uint64_t salt) : bodies_(0, SaltedHasher{salt}) {}
 
-  // Keeps it, and gives the other spend of its nonce that was kept until now.
-  std::optional<RawTx> exchange(const RawTx& raw) {
-    const Terms terms = Terms::of(raw);
-    const Key key{terms.payer, terms.nonce};
-    const auto [kept, added] = bodies_.emplace(key, raw);
-    if (!added)
-      return kept->second.id() == raw.id() ? std::nullopt : std::optional(std::exchange(kept->second, raw));
-    order_.push(key);
+  // The other spend of its nonce, if one is kept.
+  std::optional<RawTx> rival(const RawTx& raw) const {
+    const auto kept = bodies_.find(key_of(raw));
+    if (kept == bodies_.end() || kept->second.id() == raw.id()) return std::nullopt;
+    return kept->second;
+  }
+  // In place of any rival.
+  void keep(const RawTx& raw) {
+    if (!bodies_.insert_or_assign(key_of(raw), raw).second) return;
+    order_.push(key_of(raw));
     if (order_.size() > kMostKept) bodies_.erase(*order_.pop());
-    return std::nullopt;
   }
 
  private:
@@ -35,6 +37,10 @@ class LoneSpends {
     std::uint64_t nonce;
     bool operator==(const Key&) const = default;
   };
+  static Key key_of(const RawTx& raw) {
+    const Terms terms = Terms::of(raw);
+    return {terms.payer, terms.nonce};
+  }
 
   boost::unordered_flat_map<Key, RawTx, SaltedHasher> bodies_;
   Fifo<Key> order_;

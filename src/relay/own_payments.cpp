@@ -103,6 +103,14 @@ void OwnPayments::links_changed(Time now) {
   settled_at_ = context_.links.all().empty() ? kNever : std::min(settled_at_, now + kSettling);
 }
 
+void OwnPayments::settled() {
+  note_arrivals();
+  for (const auto& [id, payment] : payments_) {
+    if (to_come_.contains(id.fingerprint()) && is_final(settlement_.verdict(payment.transaction.raw())))
+      stop_expecting(id.fingerprint());
+  }
+}
+
 bool OwnPayments::heard_since(Time time) const {
   const Links& links = context_.links;
   return std::ranges::any_of(links.all(), [&](PeerId peer) { return links[peer].heard_at > time; });

@@ -46,6 +46,8 @@ class OwnPayments {
   void pool_synced(Position end) { pool_synced_ = end; }
   Position pool_synced() const { return pool_synced_; }
   void links_changed(Time now);
+  // Call after a block. What it settled is in its payer's balance already, and so no longer to come.
+  void settled();
 
   // Runs the timers that are due, and returns the next payment that this node must fluff itself.
   std::optional<Transaction> poll_fluff(Time now, Minute minute);

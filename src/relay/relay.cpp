@@ -135,6 +135,8 @@ void Relay::Parts::take_stem(Now now, PeerId peer, wire::Stem&& stem) {
     if (!embargo.admits(peer, raw.id())) continue;
     const auto transaction = fluff.check_stem(now, peer, std::move(raw));
     if (!transaction) continue;
+    const PublicKey payer = transaction->payer();
+    if (embargo.bytes_of(payer) > fluff.settlement().most_in_stems(payer)) continue;
     if (const auto next = routes.next_hop(peer, transaction->id()); !next) {
       launch(now.time, *transaction);
     } else {
@@ -225,6 +227,7 @@ std::optional<Action> Relay::poll_action() { return parts_->actions.pop(); }
 
 void Relay::settle(Now now, const Block& block) {
   parts_->fluff.settle(now.time, block);
+  parts_->own.settled();
   parts_->drop_condemned(now.time);
 }
 

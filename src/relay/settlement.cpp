@@ -56,17 +56,30 @@ Verdict Settlement::affords(const Terms& terms, const Exposure& besides) const {
   const Account account = ledger_.account(terms.payer);
   if (terms.nonce < account.next_nonce) return Verdict::kSpent;
   if (terms.cost > account.balance) return Verdict::kUnfunded;
-  if (open_.spends(terms.payer).contains(terms.nonce)) return Verdict::kTake;
+  if (const std::size_t rivals = open_.spends(terms.payer).count(terms.nonce); rivals > 0)
+    return rivals < kMostSpends ? Verdict::kTake : Verdict::kThirdSpend;
   Exposure exposure = open_.exposure(terms.payer);
   exposure += besides;
   if (exposure.cost + terms.cost > account.balance) return Verdict::kOverdrawn;
   return exposure.bytes + terms.size > context_.settings.payer_cap ? Verdict::kOverCap : Verdict::kTake;
 }
 
+std::size_t Settlement::quota(const PublicKey& payer) const {
+  return std::min<std::uint64_t>(context_.settings.payer_cap,
+                                 ledger_.account(payer).balance / kChainFeePerByte);
+}
+
 std::size_t Settlement::most_held(const PublicKey& payer) const {
-  if (!context_.settings.chain_ledger) return SIZE_MAX;
-  const std::uint64_t paid_for = ledger_.account(payer).balance / kChainFeePerByte;
-  return kMostInflation * std::min<std::uint64_t>(context_.settings.payer_cap, paid_for);
+  return context_.settings.chain_ledger ? kMostInflation * quota(payer) : SIZE_MAX;
+}
+
+std::size_t Settlement::most_in_stems(const PublicKey& payer) const {
+  return context_.settings.chain_ledger ? kMostSpends * quota(payer) : SIZE_MAX;
+}
+
+bool Settlement::takes_pair(const PublicKey& payer) const {
+  const Exposure exposure = open_.exposure(payer);
+  return exposure.double_spends == 0 && exposure.bytes <= quota(payer);
 }
 
 void Settlement::appended(Position position, const Transaction& transaction) {
@@ -104,9 +117,10 @@ void Settlement::confirm(Position position) {
   }
 }
 
-void Settlement::review(const PublicKey& payer) {
+bool Settlement::review(const PublicKey& payer) {
   const Account account = ledger_.account(payer);
   std::vector<Position> replaced;
+  bool revived = false;
   Coins owed = 0;  // for the lower nonces
   std::uint64_t last_nonce = 0;
   std::uint64_t last_cost = 0;
@@ -121,18 +135,21 @@ void Settlement::review(const PublicKey& payer) {
     if (owed + spend.cost > account.balance) {
       stranded_.insert(spend.handle);
     } else {
-      stranded_.erase(spend.handle);
+      revived |= stranded_.erase(spend.handle) > 0;
     }
   }
   for (const Position position : replaced) settle(position, Fate::kReplaced);
+  return revived;
 }
 
-void Settlement::apply(const Block& block) {
+bool Settlement::apply(const Block& block) {
   if (!started_) start();
   for (const TxId& id : block.confirmed) {
     if (const auto position = context_.pool.find(id)) confirm(*position);
   }
-  for (const AccountUpdate& update : block.accounts) review(update.key);
+  bool revived = false;
+  for (const AccountUpdate& update : block.accounts) revived |= review(update.key);
+  return revived;
 }
 
 void Settlement::expired() {

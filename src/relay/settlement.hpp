@@ -3,7 +3,8 @@
 // With any ledger, the pool takes two spends of a nonce, which is what an alert needs, and no third. With the
 // chain's, a payer's first spends must fit its balance and `payer_cap`. A second spend need only be
 // affordable by itself, or a payer could hide one by running up to its limits first. So one payer can make a
-// pool hold `payer_cap` of first spends, and at worst 6.3 times that in large second spends of small ones.
+// pool hold `payer_cap` of first spends, and at worst 6.3 times that in large second spends of small ones,
+// and one pair more: lone_spends.hpp.
 //
 // A verdict reads the pool and the ledger, and never a stem. It needs no signature check either, so spam is
 // turned away at the price of a few lookups.
@@ -20,7 +21,7 @@ namespace larkspur {
 
 enum class Verdict : std::uint8_t {
   kTake,
-  // No later block changes these.
+  // No later block changes these, though a third spend has its turn if the others expire.
   kConfirmed,  // its block came first; it may join the log, already settled
   kFeeTooLow,
   kSpent,  // the chain has settled its nonce otherwise
@@ -41,27 +42,34 @@ class Settlement {
   // For bytes that are at least `layout::kMinSize` long and not in the pool. `besides` is what else its payer
   // has on the way.
   Verdict verdict(const RawTx& raw, const Exposure& besides = {}) const;
-  // The part of that which a block can change, for the first spend of a nonce.
+  // The part of that which a block or expiry can change.
   Verdict affords(const Terms& terms, const Exposure& besides) const;
   // The most bytes of this payer that an honest peer's pool can hold.
   std::size_t most_held(const PublicKey& payer) const;
-  // Whether the pool holds a double spend of this payer. Only with the chain's ledger.
-  bool known_cheat(const PublicKey& payer) const { return open_.exposure(payer).double_spends > 0; }
-  // Whether blocks have left this open entry's payer unable to pay it. It is then not for handing on.
+  // The most bytes of this payer that are worth relaying as stems at one time.
+  std::size_t most_in_stems(const PublicKey& payer) const;
+  // Whether a double spend may still take this payer beyond its limits: the pool holds none, and not what is
+  // left of an earlier one either. Only with the chain's ledger.
+  bool takes_pair(const PublicKey& payer) const;
+  // Whether blocks have left this open entry's payer unable to pay it. It is then not for handing on, until
+  // one says otherwise.
   bool stranded(Position position) const { return !stranded_.empty() && stranded_.contains(position); }
 
   void appended(Position position, const Transaction& transaction);
-  void apply(const Block& block);
+  // Returns whether an entry has ceased to be stranded.
+  bool apply(const Block& block);
   // Call once the pool has expired entries.
   void expired();
 
  private:
   // A node on an open ledger pays nothing for all this until it hears of a block.
   void start();
+  // The most bytes of first spends that its balance and the cap allow.
+  std::size_t quota(const PublicKey& payer) const;
   bool spent(const Terms& terms, const Account& account, std::span<const Position> rivals) const;
   void settle(Position position, Fate fate);
   void confirm(Position position);
-  void review(const PublicKey& payer);
+  bool review(const PublicKey& payer);
 
   Context context_;
   const Ledger& ledger_;

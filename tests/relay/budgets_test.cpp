@@ -159,13 +159,13 @@ TEST(Counters, TalliesStillRepairAfterTheirNumberHasWrapped) {
 TEST(EntryAllowance, ComesBackSlowlyWithTimeAndQuicklyWithThePool) {
   NaivePool pool;
   EntryAllowance allowance;
-  EXPECT_TRUE(allowance.spend(Time{}, pool, 16'384));
-  EXPECT_FALSE(allowance.spend(Time{}, pool, 1));
-  EXPECT_TRUE(allowance.spend(Time{1s}, pool, 100));
+  EXPECT_TRUE(allowance.spend(Time{}, pool, {}, 16'384));
+  EXPECT_FALSE(allowance.spend(Time{}, pool, {}, 1));
+  EXPECT_TRUE(allowance.spend(Time{1s}, pool, {}, 100));
   pool.append(Transaction::checked_earlier(payment(0)), false);
-  EXPECT_TRUE(allowance.spend(Time{1s}, pool, 4));
-  EXPECT_FALSE(allowance.spend(Time{1s}, pool, 1));
-  EXPECT_FALSE(allowance.spend(Time{24h}, pool, 16'389)) << "it can't be saved up";
+  EXPECT_TRUE(allowance.spend(Time{1s}, pool, {}, 4));
+  EXPECT_FALSE(allowance.spend(Time{1s}, pool, {}, 1));
+  EXPECT_FALSE(allowance.spend(Time{24h}, pool, {}, 16'389)) << "it can't be saved up";
 }
 
 }  // namespace
