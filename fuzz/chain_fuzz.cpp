@@ -1,0 +1,199 @@
+// The histories of relay_fuzz.cpp on the chain's ledger: honest payers, cheats, spam, forgeries in honest
+// names, and blocks that reach the node and its neighbour at different moments.
+//
+// The neighbours never drop each other, and nothing that a node knows to be settled is open in its pool. Once
+// both have every block, both hold each open payment of an honest payer that either held or acknowledged.
+#include "fuzz/history.hpp"
+#include "tests/relay/chained.hpp"
+
+namespace larkspur::fuzz {
+namespace {
+
+using testing::key;
+using testing::kToday;
+
+constexpr std::size_t kPayerCap = 3000;
+// Payers are numbered from 1, the honest ones first.
+constexpr std::uint64_t kHonest = 2;
+constexpr std::uint64_t kPayers = 4;
+constexpr std::array<std::size_t, 3> kSizes{300, layout::kMinSize, layout::kMaxSize};
+
+class ChainHistory : History {
+ public:
+  explicit ChainHistory(Input& input) : History(input, kPayerCap) {}
+
+  void step() {
+    const std::size_t choice = input_.below(16);
+    if (choice < 3) pay_honestly();
+    if (choice == 3 || choice == 4) cheat();
+    if (choice == 5) forge();
+    if (choice == 6 && !made_.empty()) bring(input_.one_of(made_));
+    if (choice == 7) answer_request(stranger());
+    if (choice == 8 || choice == 9) make_block();
+    if (choice == 10 || choice == 11) hear_block(either());
+    if (choice == 12 && time_ < Time{kLongestHistory}) wait(40ms * input_.below(256));
+    if (choice > 12) History::step();
+    settle();
+  }
+
+  void finish() {
+    while (!strangers_.empty()) hang_up(strangers_.begin()->first);
+    node_.disk_works = true;
+    while (int{hear_block(node_)} + int{hear_block(neighbour_)} > 0) settle();
+    if (!comparable_) return;
+    for (const Time end = time_ + kCatchUpPromise; time_ < end && !all_held();) wait(1s);
+    require(all_held(), "the neighbours come to hold the same open payments of honest payers");
+    require_settled(node_);
+    require_settled(neighbour_);
+  }
+
+ private:
+  TestNode& either() { return input_.flag() ? node_ : neighbour_; }
+
+  PeerId stranger() {
+    const PeerId peer{static_cast<std::uint16_t>(1 + input_.below(3))};
+    if (!strangers_.contains(peer)) connect(peer);
+    return peer;
+  }
+
+  testing::Draft draft(std::uint64_t payer, std::uint64_t nonce) {
+    const std::size_t size = input_.one_of(kSizes);
+    return {.nonce = nonce,
+            .memo = made_.size(),
+            .size = size,
+            .payer = payer,
+            .amount = 1 + 400 * input_.below(8),
+            .fee = size};
+  }
+
+  bool open_on_chain(const RawTx& raw) const {
+    const Terms terms = Terms::of(raw);
+    return terms.nonce >= chain_.account(terms.payer).next_nonce;
+  }
+
+  // It keeps to its balance and its cap as the newest block has them, and may spend a nonce twice.
+  void pay_honestly() {
+    const std::uint64_t payer = 1 + input_.below(kHonest);
+    const bool twice = input_.below(8) == 1;
+    const RawTx raw = testing::make(draft(payer, (nonces_[payer] + (twice ? 1 : 2)) / 2));
+    Commitments owed(0);
+    owed.add(Terms::of(raw), 0);
+    for (const RawTx& earlier : honest_) {
+      if (open_on_chain(earlier)) owed.add(Terms::of(earlier), 0);
+    }
+    const Exposure exposure = owed.exposure(key(payer));
+    if (exposure.cost > chain_.account(key(payer)).balance || exposure.bytes > kPayerCap) return;
+    nonces_[payer] = twice ? nonces_[payer] + 1 : (nonces_[payer] + 2) / 2 * 2;
+    bring(made_.emplace_back(honest_.emplace_back(raw)));
+  }
+
+  void cheat() {
+    const std::uint64_t payer = kHonest + 1 + input_.below(kPayers - kHonest);
+    testing::Draft spend = draft(payer, chain_.account(key(payer)).next_nonce + input_.below(6));
+    if (input_.below(4) == 1) spend.expiry = now(neighbour_).minute + 1;
+    if (input_.below(16) == 1) spend.fee = 0;
+    bring(made_.emplace_back(testing::make(spend)));
+  }
+
+  void forge() {
+    const std::uint64_t payer = 1 + input_.below(kPayers);
+    testing::Draft spend = draft(payer, chain_.account(key(payer)).next_nonce + input_.below(4));
+    spend.signed_well = false;
+    if (input_.below(4) == 1) spend.expiry = kToday + 1000;
+    bring(made_.emplace_back(testing::make(spend)));
+  }
+
+  void bring(const RawTx& raw) {
+    const std::size_t way = input_.below(6);
+    TestNode& wallets = way == 0 ? node_ : neighbour_;
+    if (way < 2) std::ignore = wallets.relay->submit(now(wallets), raw);
+    if (way == 2) say(stranger(), wire::Bodies{{raw}});
+    if (way == 3) say(stranger(), wire::Stem{{raw}});
+    if (way == 4) say(stranger(), wire::Offer{.ids = {raw.id()}});
+    if (way != 5) return;
+    constexpr PeerId kVisitor{1};
+    neighbour_.relay->connected(now(neighbour_), kVisitor, {Direction::kInbound});
+    neighbour_.relay->receive(now(neighbour_), kVisitor, wire::Hello{});
+    neighbour_.relay->receive(now(neighbour_), kVisitor, wire::Bodies{{raw}});
+    neighbour_.relay->disconnected(now(neighbour_), kVisitor);
+    while (const auto drop = neighbour_.relay->poll_drop())
+      require(drop->peer == kVisitor, "an honest neighbour is never dropped");
+  }
+
+  void answer_request(PeerId peer) {
+    const std::optional<wire::Message> heard = strangers_[peer].heard;
+    const auto* request = heard ? std::get_if<wire::Request>(&*heard) : nullptr;
+    if (request == nullptr) return;
+    for (const RawTx& raw : made_) {
+      if (std::ranges::count(request->ids, raw.id()) > 0) say(peer, wire::Bodies{{raw}});
+    }
+  }
+
+  // For one payer: it may confirm a payment, which spends all lower nonces too, and may bring it coins.
+  void make_block() {
+    const PublicKey payer = key(1 + input_.below(kPayers));
+    Account account = chain_.account(payer);
+    Block block{.height = blocks_.size() + 1};
+    std::size_t skipped = input_.below(4);
+    for (const RawTx& raw : made_) {
+      const Terms terms = Terms::of(raw);
+      const bool held = node_.has(raw) || neighbour_.has(raw);
+      if (terms.payer != payer || !held || !open_on_chain(raw) || terms.cost > account.balance) continue;
+      if (skipped-- > 0) continue;
+      account = {account.balance - terms.cost, terms.nonce + 1};
+      block.confirmed.push_back(raw.id());
+      break;
+    }
+    account.balance += 1500 * input_.below(4);
+    block.accounts.push_back({payer, account});
+    chain_.take(blocks_.emplace_back(std::move(block)));
+    if (input_.flag()) hear_block(either());
+  }
+
+  bool hear_block(TestNode& node) {
+    if (node.ledger.height() == blocks_.size()) return false;
+    const Block& block = blocks_[node.ledger.height()];
+    node.ledger.take(block);
+    node.relay->settle(now(node), block);
+    require_settled(node);
+    return true;
+  }
+
+  void require_settled(const TestNode& node) const {
+    for (const RawTx& raw : made_) {
+      const auto fate = testing::fate(node, raw);
+      if (!fate) continue;
+      const Terms terms = Terms::of(raw);
+      require((fate == Fate::kConfirmed) == node.ledger.confirmed(raw.id()) &&
+                  (fate == Fate::kOpen) == (terms.nonce >= node.ledger.account(terms.payer).next_nonce),
+              "an entry's fate is what the node's ledger says");
+    }
+  }
+
+  bool all_held() const {
+    return std::ranges::all_of(honest_, [&](const RawTx& raw) {
+      const bool promised = node_.acknowledged.contains(raw.id()) ||
+                            neighbour_.acknowledged.contains(raw.id()) || node_.has(raw) ||
+                            neighbour_.has(raw);
+      return !promised || !open_on_chain(raw) || (node_.has(raw) && neighbour_.has(raw));
+    });
+  }
+
+  testing::NaiveLedger chain_;
+  std::vector<Block> blocks_;
+  std::vector<RawTx> made_;
+  std::vector<RawTx> honest_;
+  // Twice the payer's last nonce, and one more if it has spent that twice.
+  std::array<std::uint64_t, kHonest + 1> nonces_{};
+};
+
+}  // namespace
+
+void run(Input input) {
+  GTEST_FLAG_SET(throw_on_failure, true);  // the naive pool checks what it is given
+  ChainHistory history(input);
+  for (int steps = 0; steps < 250 && !input.empty(); ++steps) history.step();
+  history.finish();
+}
+
+}  // namespace larkspur::fuzz

@@ -1,0 +1,217 @@
+// A relay, one honest neighbour that is a relay too, and strangers, all driven by a fuzzer's input.
+#pragma once
+
+#include "fuzz/peer_messages.hpp"
+#include "tests/relay/test_node.hpp"
+#include "wire/codec.hpp"
+
+namespace larkspur::fuzz {
+
+using testing::TestNode;
+
+inline constexpr PeerId kNeighbour{0};
+inline constexpr std::size_t kStrangers = 8;
+inline constexpr Duration kLongestHistory = 200s;
+inline constexpr Duration kCatchUpPromise = 30s;
+
+inline wire::Message through_codec(const wire::Message& message) {
+  Bytes bytes;
+  wire::encode(message, bytes);
+  auto decoded = wire::decode(bytes);
+  require(decoded.has_value(), "every message fits the wire");
+  return std::move(*decoded);
+}
+
+inline Settings choose_settings(Input& input) {
+  static const std::array kDesigns{Settings(), make_settings({{"witnesses", "2"}}).value(),
+                                   make_settings({{"fluff", "offers"}}).value(),
+                                   testing::design("quick-textbook")};
+  return input.one_of(kDesigns);
+}
+
+class History {
+ public:
+  // With a `payer_cap`, both are on the chain's ledger.
+  explicit History(Input& input, std::size_t payer_cap = 0) : input_(input), messages_(input) {
+    neighbour_.settings = testing::listening(choose_settings(input));
+    neighbour_.settings.chain_ledger = payer_cap > 0;
+    if (payer_cap > 0) neighbour_.settings.payer_cap = payer_cap;
+    node_.settings = neighbour_.settings;
+    node_.settings.listens = input.flag();
+    node_dials_ = !node_.settings.listens || input.flag();
+    if (input.below(8) == 1) node_.settings.pool_bytes = 20'000;
+    comparable_ = node_.settings.pool_bytes == neighbour_.settings.pool_bytes;
+    node_.seed = input.below(256);
+    neighbour_.seed = 1 << 20;
+    for (const RawTx& raw : messages_.transactions(payer_cap > 0 ? 0 : 1000)) {
+      const auto range = ExpiryRange::from_peer(testing::kToday);
+      if (const auto held = Transaction::check(raw, Network::kLark, range, neighbour_.signatures))
+        neighbour_.pool.append(*held, false);
+    }
+    neighbour_.start(now(neighbour_));
+    restart();
+  }
+
+  void step() {
+    const std::size_t choice = input_.below(16);
+    const PeerId peer{static_cast<std::uint16_t>(1 + input_.below(kStrangers))};
+    if (!strangers_.contains(peer)) connect(peer);
+    if (choice < 7) say(peer, messages_.message());
+    if (choice == 7) say_raw(peer, input_.piece());
+    if (choice == 8) reply(peer);
+    if (choice == 9) strangers_[peer].frozen ^= true;
+    if (choice == 10) hang_up(peer);
+    if (choice == 11) submit(input_.flag() ? node_ : neighbour_);
+    if (choice == 12) fault();
+    if (choice > 12 && time_ < Time{kLongestHistory})
+      wait(Duration(choice == 13 ? 1ms : 40ms) * input_.below(256));
+    settle();
+  }
+
+  void finish() {
+    while (!strangers_.empty()) hang_up(strangers_.begin()->first);
+    node_.disk_works = true;
+    if (!comparable_) return;
+    for (const Time end = time_ + kCatchUpPromise; time_ < end && !agree();) wait(1s);
+    require(agree(), "the neighbours come to hold the same, and all that they acknowledged");
+  }
+
+ protected:
+  struct Stranger {
+    bool frozen = false;
+    bool keeps_alive = true;
+    std::optional<wire::Message> heard;  // last
+  };
+
+  Now now(const TestNode& node) const {
+    return {time_, Minute(testing::kToday + time_.time_since_epoch() / 1min + node.clock_error)};
+  }
+
+  // What is at the edge of the acceptable expiries may have been refused by one and not the other.
+  bool agree() const {
+    const auto lacks = [](const TestNode& one, const TestNode& other) {
+      bool lacking =
+          std::ranges::any_of(other.acknowledged, [&](const TxId& id) { return !one.pool.find(id); });
+      scan(other.pool, 0, other.pool.end(), [&](Position position, const PoolEntry& entry) {
+        lacking |= entry.expiry - testing::kToday - 10 <= 50 && !one.has(*other.pool.body(position));
+        return !lacking;
+      });
+      return lacking;
+    };
+    return !lacks(node_, neighbour_) && !lacks(neighbour_, node_);
+  }
+
+  void restart() {
+    using enum Direction;
+    strangers_.clear();
+    node_.start(now(node_));
+    node_.relay->connected(now(node_), kNeighbour, {node_dials_ ? kOutbound : kInbound});
+    neighbour_.relay->connected(now(neighbour_), kNeighbour, {node_dials_ ? kInbound : kOutbound});
+  }
+
+  void fault() {
+    const std::size_t kind = input_.below(4);
+    if (kind == 0) restart();
+    if (kind == 1) node_.disk_works ^= true;
+    if (kind == 2) node_.relay->disk_failed();
+    if (kind != 3) return;
+    node_.clock_error = input_.number<std::int8_t>();
+    comparable_ = false;
+  }
+
+  void connect(PeerId peer) {
+    const bool inbound = input_.flag();
+    strangers_[peer].keeps_alive = input_.below(8) != 1;
+    node_.relay->connected(
+        now(node_), peer,
+        {inbound ? Direction::kInbound : Direction::kOutbound, AddressKey{1 + input_.below(64)}});
+    if (input_.below(16) != 1) say(peer, wire::Hello{input_.flag(), 0});
+  }
+
+  void hang_up(PeerId peer) {
+    strangers_.erase(peer);
+    node_.relay->disconnected(now(node_), peer);
+  }
+
+  void say(PeerId peer, const wire::Message& message) {
+    node_.relay->receive(now(node_), peer, through_codec(message));
+  }
+  void say_raw(PeerId peer, ByteView bytes) {
+    if (const auto message = wire::decode(bytes)) say(peer, *message);
+  }
+
+  // Answers a request truly, and says anything else back.
+  void reply(PeerId peer) {
+    const std::optional<wire::Message> heard = strangers_[peer].heard;
+    if (!heard) return;
+    const auto* request = std::get_if<wire::Request>(&*heard);
+    if (request == nullptr) return say(peer, *heard);
+    static const auto kByShortId = [] {
+      std::map<ShortId, RawTx> index;
+      for (const RawTx& raw : stock()) index.emplace(raw.id().short_id(), raw);
+      return index;
+    }();
+    std::vector<ShortId> asked = request->short_ids;
+    for (const TxId& id : request->ids) asked.push_back(id.short_id());
+    for (const ShortId id : asked) {
+      if (kByShortId.contains(id)) say(peer, wire::Bodies{{kByShortId.at(id)}});
+    }
+  }
+
+  void submit(TestNode& node) {
+    for (const RawTx& raw : messages_.transactions(300)) {
+      const Minute expiry = load<Minute>(raw.bytes(), layout::kExpiry);
+      if (expiry - testing::kToday - 10 <= 50) std::ignore = node.relay->submit(now(node), raw);
+    }
+  }
+
+  // Returns whether it had anything to say.
+  bool serve(TestNode& node, TestNode& other) {
+    node.serve_disk(now(node));
+    if (node.relay->deadline() <= time_) node.relay->tick(now(node));
+    while (const auto drop = node.relay->poll_drop()) {
+      require(drop->peer != kNeighbour, "an honest neighbour is never dropped");
+      strangers_.erase(drop->peer);
+    }
+    bool spoke = node.relay->deadline() <= time_;
+    while (node.relay->poll_ready()) spoke = true;
+    while (const auto message = node.relay->poll_transmit(now(node), kNeighbour)) {
+      other.relay->receive(now(other), kNeighbour, through_codec(*message));
+      spoke = true;
+    }
+    return spoke;
+  }
+
+  void settle() {
+    for (int rounds = 0; int{serve(node_, neighbour_)} + int{serve(neighbour_, node_)} > 0; ++rounds)
+      require(rounds < 10'000, "the neighbours fall quiet, and their deadlines advance");
+    for (auto& [peer, stranger] : strangers_) {
+      while (const auto message =
+                 stranger.frozen ? std::nullopt : node_.relay->poll_transmit(now(node_), peer))
+        stranger.heard = through_codec(*message);
+    }
+  }
+
+  void wait(Duration duration) {
+    for (const Time end = time_ + duration; time_ < end;) {
+      const Time before = time_;
+      time_ = std::clamp(std::min(node_.relay->deadline(), neighbour_.relay->deadline()), time_, end);
+      for (const auto& [peer, stranger] : strangers_) {
+        if (stranger.keeps_alive && floor<std::chrono::seconds>(time_) > before) say(peer, wire::KeepAlive{});
+      }
+      settle();
+    }
+    node_.relay->status(now(node_));
+  }
+
+  Input& input_;
+  PeerMessages messages_;
+  Time time_{};
+  TestNode node_;
+  TestNode neighbour_;
+  std::map<PeerId, Stranger> strangers_;
+  bool node_dials_ = true;
+  bool comparable_ = true;  // the node's pool is large, and its clock has been right
+};
+
+}  // namespace larkspur::fuzz
