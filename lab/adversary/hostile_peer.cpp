@@ -15,6 +15,7 @@ HostilePeer::HostilePeer(Behaviour behaviour, Endpoint& relay, Hooks hooks, cons
     : behaviour_(behaviour), relay_(relay), hooks_(std::move(hooks)) {
   if (behaviour.role == Role::kFlooder) junk_.emplace(seed);
   if (behaviour.greedy) greed_.emplace();
+  if (behaviour.role == Role::kSpammer) pump_ = std::make_unique<SpamPump>(hooks_.spam, seed);
 }
 
 void HostilePeer::send(PeerId peer, wire::Message message) {
@@ -40,10 +41,20 @@ void HostilePeer::connected(Now now, PeerId peer, LinkInfo link) {
   Peer& state = peers_.reset(peer);
   if (junk_) state.diet = junk_->draw_diet();
   if (greed_) greed_->connected(peer);
+  if (pump_) pump_->connected(peer);
   relay_.connected(now, peer, link);
 }
 
-void HostilePeer::disconnected(Now now, PeerId peer) { relay_.disconnected(now, peer); }
+void HostilePeer::disconnected(Now now, PeerId peer) {
+  if (pump_) pump_->disconnected(peer);
+  relay_.disconnected(now, peer);
+}
+
+void HostilePeer::tick(Now now) {
+  relay_.tick(now);
+  if (!pump_) return;
+  for (const PeerId peer : pump_->tick(now.time)) ready_.push(peer);
+}
 
 void HostilePeer::receive(Now now, PeerId peer, wire::Message&& message) {
   if (hooks_.heard) hooks_.heard(now, peer, message);
@@ -60,6 +71,7 @@ void HostilePeer::receive(Now now, PeerId peer, wire::Message&& message) {
     }
   } else if (const auto* request = std::get_if<wire::Request>(&message)) {
     answer_for_echoes(peer, *request);
+    if (pump_ && pump_->requested(peer, *request)) ready_.push(peer);
   }
   if (auto* bodies = std::get_if<wire::Bodies>(&message)) {
     if (junk_) junk_->remember(*bodies);
@@ -75,6 +87,7 @@ std::optional<PeerId> HostilePeer::poll_ready() {
 std::optional<wire::Message> HostilePeer::next_message(Now now, PeerId peer) {
   auto message = relay_.poll_transmit(now, peer);
   if (!message) message = peers_[peer].extra.pop();
+  if (!message && pump_) return pump_->poll_transmit(peer);
   if (!message) return junk_ ? std::optional(junk_->make(now, peers_[peer].diet)) : std::nullopt;
 
   if (greed_) greed_->sending(peer, *message);

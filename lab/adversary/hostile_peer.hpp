@@ -7,6 +7,7 @@
 
 #include "lab/adversary/greed.hpp"
 #include "lab/adversary/junk.hpp"
+#include "lab/adversary/spam_pump.hpp"
 #include "lab/scenario/scenario.hpp"
 #include "relay/links.hpp"
 
@@ -18,6 +19,7 @@ struct Hooks {
   std::function<void(Now, PeerId, const wire::Message&)> sent;
   // It has swallowed this peer's stem, and wants every adversary linked to that node to `echo` it.
   std::function<void(Now, PeerId, const RawTx&)> wants_echo;
+  SpamPump::Supply spam;  // a spammer must have it
 };
 
 class HostilePeer final : public Endpoint {
@@ -31,8 +33,8 @@ class HostilePeer final : public Endpoint {
   void connected(Now now, PeerId peer, LinkInfo link) override;
   void disconnected(Now now, PeerId peer) override;
   void receive(Now now, PeerId peer, wire::Message&& message) override;
-  void tick(Now now) override { relay_.tick(now); }
-  Time deadline() const override { return relay_.deadline(); }
+  void tick(Now now) override;
+  Time deadline() const override { return std::min(relay_.deadline(), pump_ ? pump_->deadline() : kNever); }
   std::optional<PeerId> poll_ready() override;
   std::optional<wire::Message> poll_transmit(Now now, PeerId peer) override;
   std::optional<Drop> poll_drop() override { return relay_.poll_drop(); }
@@ -53,6 +55,7 @@ class HostilePeer final : public Endpoint {
   Hooks hooks_;
   std::optional<Junk> junk_;
   std::optional<Greed> greed_;
+  std::unique_ptr<SpamPump> pump_;
   PerPeer<Peer> peers_;
   Fifo<PeerId> ready_;
 };

@@ -21,7 +21,7 @@ SpyRing::SpyRing(const Plan& plan, const TxDirectory& directory)
 }
 
 void SpyRing::note(TxIndex tx, const Sighting& sighting) {
-  if (tx == kUnknownTx) return;
+  if (tx >= files_.size()) return;
   if (sighting.phase == Phase::kFluff && sighting.at.count() > too_late_[tx].load(std::memory_order_relaxed))
     return;
   File& file = files_[tx];
@@ -58,7 +58,7 @@ void SpyRing::sent(NodeIndex spy, NodeIndex to, const wire::Message& message) {
   if (stem == nullptr) return;
   for (const RawTx& raw : stem->transactions) {
     const TxIndex tx = directory_.find(raw.id());
-    if (tx == kUnknownTx) continue;
+    if (tx >= files_.size()) continue;
     File& file = files_[tx];
     const std::lock_guard lock(file.mutex);
     const auto latest = std::ranges::find(file.stem.rbegin(), file.stem.rend(), spy, &Sighting::spy);

@@ -41,7 +41,8 @@ TxIndex WireWitness::examine(const Seen& link, const RawTx& raw) {
   ++testimony_.examined;
   // Only the lab's wallets make valid transactions, so the plan knows, and no signature need be checked.
   const TxIndex tx = sent_.find(raw.id());
-  if (tx != kUnknownTx && plan_.submissions[tx].valid()) return tx;
+  if (tx < plan_.submissions.size() && plan_.submissions[tx].valid()) return tx;
+  if (plan_.is_spam(tx) && plan_.scenario.spam.is_paid_for()) return kUnknownTx;
   witness(Witnessed::What::kForwardedInvalid, link, tx, raw.id().hex());
   return kUnknownTx;
 }
@@ -70,7 +71,7 @@ void WireWitness::take_body(Seen& link, const RawTx& raw) {
 void WireWitness::take_offer(Seen& link, const wire::Offer& offer) {
   for (const ShortId id : offer.short_ids) {
     const TxIndex tx = sent_.first(id);
-    if (tx == kUnknownTx) continue;
+    if (tx >= link.shown.size()) continue;
     // Among 150,000 transactions a few short ids collide, and such an offer may be of either.
     const bool shared = sent_.shared(id);
     if (!shared) link.shown[tx].in_pool = true;
@@ -79,7 +80,7 @@ void WireWitness::take_offer(Seen& link, const wire::Offer& offer) {
   }
   // Full ids also answer `Clarify`, as often as it is asked.
   for (const TxId& id : offer.ids) {
-    if (const TxIndex tx = sent_.find(id); tx != kUnknownTx) link.shown[tx].in_pool = true;
+    if (const TxIndex tx = sent_.find(id); tx < link.shown.size()) link.shown[tx].in_pool = true;
   }
 }
 

@@ -59,7 +59,7 @@ class WireWitness final : public Endpoint {
     std::vector<Shown> shown;                                    // by TxIndex
     boost::unordered_flat_map<ShortId, std::uint32_t> requests;  // not answered yet
   };
-  // kUnknownTx if it is invalid.
+  // kUnknownTx if it is invalid, or spam.
   TxIndex examine(const Seen& link, const RawTx& raw);
   void take_stem(Seen& link, const RawTx& raw);
   void take_body(Seen& link, const RawTx& raw);

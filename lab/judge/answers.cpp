@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "lab/judge/ledger_refusals.hpp"
 #include "lab/judge/limits.hpp"
 #include "lab/judge/overload.hpp"
 
@@ -82,6 +83,7 @@ void judge_refusals(const Evidence& evidence, NodeIndex node, const Stream& stre
   if (refused.empty()) return;
 
   const Occupancy occupancy = stream.occupancy();
+  LedgerRefusals by_the_ledger(evidence, node, stream);
   std::vector<Span> excused = above_peak(plan);
   for (const Span span : above_upload(evidence, node)) excused.push_back(span);
   if (const auto failed = evidence.record.failed_disks.find(node);
@@ -94,13 +96,14 @@ void judge_refusals(const Evidence& evidence, NodeIndex node, const Stream& stre
     // What was sent up to a second earlier may still be waiting for its answer.
     if (any_touches(excused, answer.sent - kAnswerLimit, answer.answered) ||
         2 * bytes >= plan.scenario.pool_bytes() ||
-        !expiry_suits(evidence, plan.submissions[index], answer.answered)) {
+        !expiry_suits(evidence, plan.submissions[index], answer.answered) || by_the_ledger.excuses(index)) {
       continue;
     }
     violations.add(
         {Broken::kRefusedNeedlessly, plan.submissions[index].tx, node,
          fmt::format("refused with {} at {:.3f} s, when the pool held {} of {} bytes", answer.refusal,
-                     to_seconds(answer.answered), bytes, plan.scenario.pool_bytes())});
+                     to_seconds(answer.answered), bytes, plan.scenario.pool_bytes()),
+         plan.scenario.chain.exists() ? "honest_payment_refused" : ""});
   }
 }
 

@@ -63,10 +63,11 @@ class Clockwork {
 
   void wind(Promise& promise) const {
     const Cohort& sender = evidence_.cohorts.of(promise.sender);
-    std::set<Duration> starts(returns_.upper_bound(promise.acknowledged), returns_.end());
+    const Duration ends = std::max(promise.acknowledged, std::min(settled(promise), first_expiry(promise)));
+    std::set<Duration> starts(returns_.upper_bound(promise.acknowledged), returns_.upper_bound(ends));
     starts.insert(promise.acknowledged);
     // What a wiped sender left in somebody's stem is owed from whenever it shows in a pool.
-    if (sender.disk_at(promise.acknowledged) < sender.wipes.size()) {
+    if (wiped(promise, ends)) {
       for (const Holder& holder : holders_)
         starts.insert(std::max(promise.acknowledged, from_tick(holder.since[promise.tx])));
       starts.erase(kForever);
@@ -84,12 +85,21 @@ class Clockwork {
   }
 
  private:
+  Duration settled(const Promise& promise) const {
+    return evidence_.record.settlements.settled_at(promise.tx);
+  }
+  Duration first_expiry(const Promise& promise) const {
+    return from_tick(evidence_.catalogue[promise.tx].expires) -
+           from_seconds(evidence_.plan.scenario.network.clock_skew);
+  }
+
   bool wiped(const Promise& promise, Duration by) const {
     const Cohort& sender = evidence_.cohorts.of(promise.sender);
     return sender.disk_at(by) != sender.disk_at(promise.acknowledged);
   }
 
   std::optional<Clock> clock(const Promise& promise, Duration start, Duration allowed) const {
+    if (start >= settled(promise)) return std::nullopt;
     std::vector<Span> suspensions;
     for (const Fault& partition : evidence_.cohorts.partitions()) {
       if (std::chrono::abs(promise.acknowledged - partition.span.begin) <= kNearPartition)
@@ -106,11 +116,10 @@ class Clockwork {
     }
     if (!has_source(promise, start, deadline)) return std::nullopt;
 
-    const Duration first_expiry = from_tick(evidence_.catalogue[promise.tx].expires) -
-                                  from_seconds(evidence_.plan.scenario.network.clock_skew);
-    if (deadline >= first_expiry) return std::nullopt;
-    return Clock{start, deadline, deadline <= evidence_.record.end,
-                 start > promise.acknowledged && fault_ends_.contains(start)};
+    if (deadline >= first_expiry(promise)) return std::nullopt;
+    const bool unsettled = deadline <= settled(promise);
+    return Clock{start, deadline, unsettled && deadline <= evidence_.record.end,
+                 unsettled && start > promise.acknowledged && fault_ends_.contains(start)};
   }
 
   bool has_source(const Promise& promise, Duration start, Duration deadline) const {

@@ -2,7 +2,7 @@
 //
 // A clock needs a source: the sender, present with its disk from start to deadline, or an honest node that
 // had the transaction by the time the sender left and that stays connected. No clock outlasts the
-// transaction.
+// transaction, and none binds if the chain settles that first.
 #pragma once
 
 #include "lab/judge/streams.hpp"
@@ -13,7 +13,7 @@ namespace larkspur::lab {
 struct Clock {
   Duration start{};
   Duration deadline{};
-  bool binding = false;      // the run lasted until the deadline
+  bool binding = false;      // the run lasted, and the transaction was unsettled, until the deadline
   bool after_fault = false;  // a heal, restart or resume started it
 };
 

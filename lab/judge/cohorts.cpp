@@ -118,7 +118,8 @@ void Cohorts::find_slow_spans(const Plan& plan, const Record& record, Cohort& co
     Duration at = reachable_from(submission.node, answer.answered);
     if (at == answer.answered) fresh.push_back({at, submission.size});
     // Once, and again after each wipe, for as long as it lives.
-    while (at < answer.answered + std::chrono::minutes(kWalletExpiry)) {
+    const Duration expires = answer.answered + std::chrono::minutes(kWalletExpiry);
+    while (at < std::min(expires, record.settlements.settled_at(tx))) {
       with_backlogs.push_back({at, submission.size});
       const std::size_t disk = cohort.disk_at(at);
       at = disk < cohort.wipes.size() ? reachable_from(submission.node, cohort.wipes[disk]) : kForever;

@@ -5,7 +5,9 @@
 #include <oneapi/tbb/parallel_for.h>
 
 #include "lab/judge/answers.hpp"
+#include "lab/judge/double_spends.hpp"
 #include "lab/judge/limits.hpp"
+#include "lab/judge/spam_checks.hpp"
 #include "lab/judge/spread.hpp"
 
 namespace larkspur::lab {
@@ -43,20 +45,30 @@ std::vector<NodeFindings> judge_streams(const Evidence& evidence, Result& result
   return findings;
 }
 
-std::pair<Broken, std::string_view> charge_for(Witnessed::What what) {
+struct Charge {
+  Broken promise;
+  std::string_view what;
+  std::string_view rule = {};
+};
+
+Charge charge_for(Witnessed::What what) {
   using enum Witnessed::What;
   if (what == kForwardedInvalid) return {Broken::kInvalid, "forwarded something invalid"};
   if (what == kForwardedDuplicate) return {Broken::kDuplicate, "forwarded a duplicate"};
   if (what == kShownLate) return {Broken::kLate, "showed an entry long after the time that it claims"};
+  if (what == kCameBack) return {Broken::kDuplicate, "had a settled transaction open", "settled_came_back"};
+  if (what == kDroppedHonestPeer) return {Broken::kInvalid, "dropped an honest peer", "honest_peer_dropped"};
+  if (what == kLostBlocks) return {Broken::kLost, "had forgotten blocks", "blocks_forgotten"};
   return {Broken::kDuplicate, "its pool stream had changed"};
 }
 
 void judge_witnessed(const Plan& plan, const Witnessed& seen, Violations& violations) {
   if (!plan.nodes.at(seen.node).honest()) return;
-  const auto [promise, what] = charge_for(seen.what);
+  const auto [promise, what, rule] = charge_for(seen.what);
   violations.add({promise, seen.tx, seen.node,
                   fmt::format("{} at {:.3f} s{}{}", what, to_seconds(seen.at),
-                              seen.detail.empty() ? "" : ": ", seen.detail)});
+                              seen.detail.empty() ? "" : ": ", seen.detail),
+                  rule});
 }
 
 std::optional<Overhead> find_overhead(const Plan& plan, const Record& record,
@@ -107,6 +119,20 @@ void judge_privacy(const PrivacyFigures& best, Violations& violations) {
   }
 }
 
+ChainFigures find_chain_figures(const Plan& plan, const Record& record) {
+  const Settlements& settlements = record.settlements;
+  ChainFigures figures{.blocks = settlements.made.size()};
+  for (TxIndex tx = 0; tx < plan.submissions.size(); ++tx) {
+    const Submission& submission = plan.submissions[tx];
+    figures.skipped += record.answers[tx].sent == kForever ? 1 : 0;
+    figures.confirmed += settlements.confirmed[tx] ? 1 : 0;
+    if (!record.answers[tx].acknowledged()) continue;
+    figures.fresh_funds += submission.fresh_funds ? 1 : 0;
+    figures.passed_over += settlements.replaced(tx) && submission.rival == kUnknownTx ? 1 : 0;
+  }
+  return figures;
+}
+
 }  // namespace
 
 Result judge(const Plan& plan, const Record& record) {
@@ -123,6 +149,9 @@ Result judge(const Plan& plan, const Record& record) {
     result.cost.deliveries += found.deliveries;
   }
   for (const Witnessed& seen : record.witnessed) judge_witnessed(plan, seen, result.violations);
+  if (!record.settlements.made.empty()) result.chain = find_chain_figures(plan, record);
+  result.double_spends = time_double_spends(evidence);
+  if (!plan.spam.empty()) result.spam = judge_spam(evidence, result.violations);
   result.overhead = find_overhead(plan, record, findings);
   result.work = record.work;
   result.privacy_judged = record.privacy && privacy_is_promised(plan, *record.privacy);

@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 
+#include "lab/chain/settlements.hpp"
 #include "lab/estimators/privacy.hpp"
 #include "lab/judge/graph.hpp"
 #include "lab/judge/journey.hpp"
@@ -39,6 +40,9 @@ struct Witnessed {
     kForwardedDuplicate,
     kStreamChanged,  // a `seq` that was read once later meant something else, or nothing, on the same disk
     kShownLate,      // an entry showed far later than its `at_ms` claims
+    kCameBack,       // it was open in the pool after the node had taken the block that settled it
+    kDroppedHonestPeer,
+    kLostBlocks,  // a restart on the same disk forgot a block that the node had answered for
   };
   What what = What::kForwardedInvalid;
   NodeIndex node = 0;
@@ -78,6 +82,16 @@ struct Record {
   std::optional<Privacy> privacy;  // from `assess_privacy`, if spies were listening
   std::optional<DiscoveryFigures> discovery;
   std::vector<Journey> journeys;  // those that the shell followed, if any
+
+  Settlements settlements;
+  // One for each of the plan's spam. What a spammer's node made is `sent` once it has gone out on some link.
+  std::vector<Answer> spam_answers;
+  // By node, where a shop watched it: when it first heard of each double spend, by the spend that pays it.
+  std::map<NodeIndex, std::map<TxIndex, Duration>> shop_alerts;
+
+  Answer& answer(TxIndex index) {
+    return index < answers.size() ? answers[index] : spam_answers[index - answers.size()];
+  }
 };
 
 }  // namespace larkspur::lab

@@ -16,6 +16,7 @@ Percentiles Percentiles::of(std::vector<double> seconds) {
 }
 
 void Violations::add(Violation violation) {
+  if (!violation.rule.empty()) ++by_rule_[violation.rule];
   if (++counts_[static_cast<std::size_t>(violation.promise)] <= kExamplesOfEach) {
     examples_.push_back(std::move(violation));
   }
@@ -23,7 +24,10 @@ void Violations::add(Violation violation) {
 
 void Violations::add(const Violations& later) {
   const auto before = counts_;
+  auto by_rule = by_rule_;
+  for (const auto& [rule, count] : later.by_rule_) by_rule[rule] += count;
   for (const Violation& example : later.examples_) add(example);
+  by_rule_ = std::move(by_rule);
   std::ranges::transform(before, later.counts_, counts_.begin(), std::plus());
 }
 

@@ -39,7 +39,8 @@ struct Violation {
   Broken promise = Broken::kLost;
   TxIndex tx = kUnknownTx;
   NodeIndex node = kNoNode;
-  std::string detail;  // a sentence with the times
+  std::string detail;     // a sentence with the times
+  std::string_view rule;  // for the rules of the chain and of cheats, which are also counted by these names
   bool operator==(const Violation&) const = default;
 };
 
@@ -53,11 +54,13 @@ class Violations {
 
   std::size_t count(Broken promise) const { return counts_[static_cast<std::size_t>(promise)]; }
   std::size_t total() const;
+  const std::map<std::string_view, std::size_t>& by_rule() const { return by_rule_; }
   const std::vector<Violation>& examples() const { return examples_; }
   bool operator==(const Violations&) const = default;
 
  private:
   std::array<std::size_t, kBrokenNames.size()> counts_{};
+  std::map<std::string_view, std::size_t> by_rule_;
   std::vector<Violation> examples_;
 };
 
@@ -75,6 +78,33 @@ struct Cost {
   double cpu_seconds = 0;
   double wall_seconds = 0;
   double peak_mib = 0;
+};
+
+struct ChainFigures {
+  std::size_t blocks = 0;
+  // Of the wallets' payments, spam aside.
+  std::size_t confirmed = 0;
+  std::size_t passed_over = 0;  // acknowledged, and replaced though nothing conflicted with it
+  std::size_t fresh_funds = 0;  // acknowledged, and paid with money from the latest block
+  std::size_t skipped = 0;      // turns of running nodes' wallets, mostly since the node was behind the chain
+};
+
+struct DoubleSpendFigures {
+  std::size_t sent = 0;
+  std::size_t both_acknowledged = 0;
+  // From the submissions of those, for each honest node that stayed connected to both senders.
+  std::optional<Percentiles> alert_seconds;       // until its pool held both
+  std::optional<Percentiles> shop_alert_seconds;  // until its stream of the shop's payments said so
+};
+
+struct SpamFigures {
+  double wallets_per_second = 0;  // as really sent
+  double nodes_per_second = 0;    // different transactions that left the spammers' nodes
+  std::size_t acknowledged = 0;
+  std::map<std::string, std::size_t> refused;
+  std::size_t confirmed = 0;
+  std::size_t most_delivered = 0;   // to one honest node
+  std::size_t most_bytes_held = 0;  // unsettled, by one honest node at one time
 };
 
 struct Result {
@@ -101,6 +131,9 @@ struct Result {
   std::optional<Privacy> privacy;
   bool privacy_judged = false;  // the run had enough senders, and few enough spies, for the promise to apply
   std::optional<DiscoveryFigures> discovery;
+  std::optional<ChainFigures> chain;
+  std::optional<DoubleSpendFigures> double_spends;
+  std::optional<SpamFigures> spam;
   Cost cost;
   std::optional<Details> details;  // only if the shell was asked for them
   std::string replay;              // the command that runs it again; the command line fills this in

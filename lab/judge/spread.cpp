@@ -171,6 +171,8 @@ void Spread::conclude(Result& result) {
     }
     if (promise.submission != promise.tx)
       continue;  // a repeat has a head start, and would flatter the figures
+    if (!clock.binding && evidence_.record.settlements.replaced(promise.tx))
+      continue;  // nodes that have heard of the block rightly turn it away
     to_most.push_back(seconds);
     to_all.push_back(to_seconds(from_tick(tally.slowest_delay)));
     const auto second = static_cast<std::size_t>(std::max(0.0, to_seconds(promise.acknowledged)));

@@ -13,11 +13,14 @@ Catalogue::Catalogue(const Plan& plan, const Record& record)
     const Duration sent = record.answers[index].sent;
     if (sent == kForever) continue;
     by_node_[submission.node].push_back(index);
-    if (submission.tx != index || !submission.valid()) continue;
-    const Duration wallets_clock = record.unix_time_at_start + sent + plan.nodes[submission.node].clock_skew;
+    // A repeat is the first to be sent if the wallet that signed it was waiting for a block.
+    if (entries_[submission.tx].size != 0 || !submission.valid()) continue;
+    const Submission& original = plan.submissions[submission.tx];
+    const Duration wallets_clock = record.unix_time_at_start + (submission.tx == index ? sent : original.at) +
+                                   plan.nodes[original.node].clock_skew;
     const auto expiry =
         std::chrono::floor<std::chrono::minutes>(wallets_clock) + std::chrono::minutes(kWalletExpiry);
-    entries_[index] = {to_tick(expiry - record.unix_time_at_start), submission.size};
+    entries_[submission.tx] = {to_tick(expiry - record.unix_time_at_start), submission.size};
   }
 }
 
@@ -68,7 +71,11 @@ void Stream::read(NodeIndex node, Violations& violations) {
                       fmt::format("delivered at {:.3f} s, {}", to_seconds(delivery.at), what)});
     };
     if (delivery.tx >= catalogue.size() || catalogue[delivery.tx].size == 0) [[unlikely]] {
-      report(Broken::kInvalid, "though no wallet sent it as a valid transaction");
+      if (evidence_.plan.is_spam(delivery.tx)) {
+        bytes += evidence_.plan.submission(delivery.tx).size;
+      } else {
+        report(Broken::kInvalid, "though no wallet sent it as a valid transaction");
+      }
       continue;
     }
     const Tick at = to_tick(delivery.at);
@@ -90,6 +97,16 @@ void Stream::read(NodeIndex node, Violations& violations) {
 Occupancy Stream::occupancy() const {
   const Cohort& cohort = evidence_.cohorts.of(node_);
   std::vector<std::pair<Span, std::size_t>> entries;
+  const auto leaves = [&](std::size_t disk, TxIndex tx) {
+    return std::min(disk < cohort.wipes.size() ? cohort.wipes[disk] : kForever,
+                    evidence_.record.settlements.heard_settled(node_, disk, tx).end);
+  };
+  for (const auto& [tx, disk, at] : deliveries_) {
+    if (!evidence_.plan.is_spam(tx)) continue;
+    const Submission& spam = evidence_.plan.submission(tx);
+    entries.emplace_back(Span{at, std::min(leaves(disk, tx), spam.at + std::chrono::minutes(kWalletExpiry))},
+                         spam.size);
+  }
   for (std::size_t disk = 0; disk < arrivals_.size(); ++disk) {
     std::vector<Tick> held_from = arrivals_[disk];
     for (const TxIndex index : evidence_.catalogue.submitted_to(node_)) {
@@ -98,12 +115,11 @@ Occupancy Stream::occupancy() const {
       Tick& from = held_from[evidence_.plan.submissions[index].tx];
       from = std::min(from, to_tick(answer.answered));
     }
-    const Duration wiped = disk < cohort.wipes.size() ? cohort.wipes[disk] : kForever;
     for (TxIndex tx = 0; tx < held_from.size(); ++tx) {
       if (held_from[tx] == kNeverTick) continue;
       const Duration expires =
           from_tick(evidence_.catalogue[tx].expires) - evidence_.plan.nodes[node_].clock_skew;
-      entries.emplace_back(Span{from_tick(held_from[tx]), std::min(wiped, expires)},
+      entries.emplace_back(Span{from_tick(held_from[tx]), std::min(leaves(disk, tx), expires)},
                            evidence_.catalogue[tx].size);
     }
   }

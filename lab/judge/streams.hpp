@@ -46,7 +46,8 @@ struct Evidence {
   Catalogue catalogue{plan, record};
 };
 
-// The bytes in a node's pool over time. Its own payments count from their acknowledgement.
+// The bytes in a node's pool over time. Its own payments count from their acknowledgement, and all until it
+// has taken the block that settles them.
 class Occupancy {
  public:
   // Each entry holds its bytes over a span.
@@ -64,7 +65,7 @@ class Stream {
  public:
   explicit Stream(const Evidence& evidence) : evidence_(evidence) {}
 
-  // Adds a violation for each entry that is invalid or a repeat.
+  // Adds a violation for each entry that is invalid or a repeat. Spam is left to spam_checks.hpp.
   void read(NodeIndex node, Violations& violations);
 
   // By transaction; kNeverTick for those that this disk never got.

@@ -86,12 +86,38 @@ json::object to_json(const DiscoveryFigures& discovery) {
   return figures;
 }
 
+json::object to_json(const ChainFigures& chain) {
+  return {{"blocks", chain.blocks},
+          {"confirmed", chain.confirmed},
+          {"passed_over", chain.passed_over},
+          {"fresh_funds", chain.fresh_funds},
+          {"skipped", chain.skipped}};
+}
+
+json::object to_json(const DoubleSpendFigures& pairs) {
+  json::object out{{"sent", pairs.sent}, {"both_acknowledged", pairs.both_acknowledged}};
+  if (pairs.alert_seconds) out["alert_seconds"] = to_json(*pairs.alert_seconds);
+  if (pairs.shop_alert_seconds) out["shop_alert_seconds"] = to_json(*pairs.shop_alert_seconds);
+  return out;
+}
+
+json::object to_json(const SpamFigures& spam) {
+  return {{"wallets_per_second", spam.wallets_per_second},
+          {"nodes_per_second", spam.nodes_per_second},
+          {"acknowledged", spam.acknowledged},
+          {"refused", json::value_from(spam.refused)},
+          {"confirmed", spam.confirmed},
+          {"most_delivered", spam.most_delivered},
+          {"most_bytes_held", spam.most_bytes_held}};
+}
+
 void add_violations(const Violations& violations, json::object& out) {
   json::object counts;
   for (std::size_t kind = 0; kind < kBrokenNames.size(); ++kind) {
     counts[kBrokenNames[kind]] = violations.count(static_cast<Broken>(kind));
   }
   out["violations"] = counts;
+  if (!violations.by_rule().empty()) out["violations_by_rule"] = json::value_from(violations.by_rule());
   json::array examples;
   for (const Violation& violation : violations.examples()) {
     json::object example{{"kind", kBrokenNames[static_cast<std::size_t>(violation.promise)]}};
@@ -149,6 +175,9 @@ json::object to_json(const Result& result) {
   if (result.work) out["work_per_transaction"] = to_json(*result.work);
   if (result.privacy) out["privacy"] = to_json(*result.privacy);
   if (result.discovery) out["discovery"] = to_json(*result.discovery);
+  if (result.chain) out["chain"] = to_json(*result.chain);
+  if (result.double_spends) out["double_spends"] = to_json(*result.double_spends);
+  if (result.spam) out["spam"] = to_json(*result.spam);
   out["cost"] = {{"deliveries", result.cost.deliveries},
                  {"cpu_seconds", result.cost.cpu_seconds},
                  {"wall_seconds", result.cost.wall_seconds},

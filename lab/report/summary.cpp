@@ -36,6 +36,33 @@ std::string by_message_line(std::string_view label, const std::map<std::string, 
   return parts.empty() ? "" : line(label, fmt::to_string(fmt::join(parts, ", ")));
 }
 
+std::string chain_lines(const Result& result) {
+  std::string text;
+  if (const auto& chain = result.chain) {
+    text += line(
+        "stand-in chain",
+        fmt::format("{} blocks confirmed {} and passed over {}; {} spent fresh funds; {} turns skipped",
+                    chain->blocks, chain->confirmed, chain->passed_over, chain->fresh_funds, chain->skipped));
+  }
+  if (const auto& pairs = result.double_spends) {
+    text += line("double spends",
+                 fmt::format("{} sent, {} acknowledged twice", pairs->sent, pairs->both_acknowledged)) +
+            times_line("  a node knew in", pairs->alert_seconds) +
+            times_line("  a shop knew in", pairs->shop_alert_seconds);
+  }
+  if (const auto& spam = result.spam) {
+    std::string answers = fmt::format("{} acknowledged", spam->acknowledged);
+    for (const auto& [code, times] : spam->refused) answers += fmt::format(", {} {}", times, code);
+    text += line("spam", fmt::format("{:.0f} a second through wallets, and {:.0f} from its own nodes",
+                                     spam->wallets_per_second, spam->nodes_per_second)) +
+            line("  its answers", answers) +
+            line("  in one pool",
+                 fmt::format("at most {} delivered, and {} KiB at once; {} confirmed", spam->most_delivered,
+                             spam->most_bytes_held >> 10, spam->confirmed));
+  }
+  return text;
+}
+
 std::string privacy_table(const Privacy& privacy) {
   constexpr std::string_view kRow = "{:>9}{:>8}{:>8}{:>11}{:>8}{:>8}{:>11}{:>10}";
   std::string table = line("estimator", fmt::format(kRow, "hit rate", "home", "public", "precision", "home",
@@ -73,6 +100,8 @@ void gather(const Result& result, std::vector<Figure>& figures) {
     add("to 99%, max", seconds, result.reach99_seconds->max);
   }
   add("catch-up", seconds, result.catch_up_seconds);
+  if (result.double_spends && result.double_spends->alert_seconds)
+    add("alert, p99", seconds, result.double_spends->alert_seconds->p99);
   if (result.overhead) {
     add("home overhead", percent, result.overhead->home);
     add("network overhead", percent, result.overhead->network);
@@ -104,7 +133,7 @@ std::string summary(const Result& result) {
   if (result.catch_up_seconds) text += line("caught up in", seconds(*result.catch_up_seconds));
   if (result.excused > 0)
     text += line("had no deadline",
-                 fmt::format("{} (wiped, cut off for good, or due after the run)", result.excused));
+                 fmt::format("{} (settled, wiped, cut off for good, or due after the run)", result.excused));
   if (const auto& overhead = result.overhead) {
     text +=
         line("overhead", fmt::format("home {}   network {}", overhead->home ? percent(*overhead->home) : "-",
@@ -115,6 +144,7 @@ std::string summary(const Result& result) {
     text += line("formed in", seconds(to_seconds(discovery->formed_after))) +
             graph_line("  at the start", discovery->at_start) + graph_line("  at the end", discovery->at_end);
   }
+  text += chain_lines(result);
   if (result.privacy) text += privacy_table(*result.privacy);
   const Cost& cost = result.cost;
   text += line("cost", fmt::format("{} deliveries in {:.1f} s, with {:.1f} CPU s and {:.0f} MiB",
@@ -137,6 +167,8 @@ std::string verdict(const Result& result) {
           violation.node == kNoNode ? "" : fmt::format("node {}: ", violation.node), violation.detail);
     }
   }
+  for (const auto& [rule, times] : result.violations.by_rule())
+    text += fmt::format("Of these, {} {}\n", times, rule);
   return result.replay.empty() ? text : text + fmt::format("Replay with: {}\n", result.replay);
 }
 

@@ -22,7 +22,8 @@ class FaultSchedule {
   FaultSchedule() = default;
   FaultSchedule(std::vector<Fault> faults, std::size_t node_count);
 
-  // In the order of the scenario's [[fault]] entries, and then those of its [discovery].
+  // In the order of the scenario's [[fault]] entries, each as often as it strikes, and then those of its
+  // [discovery].
   const std::vector<Fault>& all() const { return faults_; }
   // The places in `all` of the faults that name this node, ascending.
   const std::vector<std::uint32_t>& of(NodeIndex node) const { return by_node_[node]; }

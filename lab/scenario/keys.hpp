@@ -23,11 +23,16 @@ inline constexpr Limits kMbit{0.001, 1e6};
 constexpr auto spellings(Among) { return std::to_array<std::string_view>({"all", "home", "public"}); }
 constexpr auto spellings(Role) {
   return std::to_array<std::string_view>(
-      {"honest", "spy", "supernode", "black-hole", "withholder", "flooder"});
+      {"honest", "spy", "supernode", "black-hole", "withholder", "flooder", "spammer"});
 }
 constexpr auto spellings(FaultKind) {
   return std::to_array<std::string_view>({"crash", "power-loss", "wipe", "pause", "partition"});
 }
+constexpr auto spellings(LedgerKind) { return std::to_array<std::string_view>({"open", "chain"}); }
+constexpr auto spellings(SpamKind) {
+  return std::to_array<std::string_view>({"unfunded", "zero-fee", "conflicts", "self-payments"});
+}
+constexpr auto spellings(SpamRoute) { return std::to_array<std::string_view>({"wallets", "nodes", "both"}); }
 
 void walk_keys(auto& keys, Scenario& scenario) {
   keys.text("name", scenario.name);
@@ -58,6 +63,25 @@ void walk_keys(auto& keys, Scenario::Discovery& discovery) {
   keys.flag("kill_seeds", discovery.kill_seeds);
 }
 
+void walk_keys(auto& keys, Scenario::Chain& chain) {
+  keys.number("interval", chain.interval, kSeconds);
+  keys.choice("ledger", chain.ledger);
+  keys.number("confirms_after", chain.confirms_after, kSeconds);
+  keys.number("spread", chain.spread, {0, 600});
+  keys.number("fresh_funds", chain.fresh_funds, kShare);
+  keys.whole("keys", chain.keys, {1, 1000});
+}
+
+void walk_keys(auto& keys, Scenario::Spam& spam) {
+  keys.choice("kind", spam.kind);
+  keys.choice("through", spam.through);
+  keys.number("rate", spam.rate, {0, 1e6});
+  keys.number("at", spam.at, kSeconds);
+  keys.number("seconds", spam.seconds, kSomeSeconds);
+  keys.pair("size", spam.min_size, spam.max_size, {layout::kMinSize, layout::kMaxSize});
+  if (spam.kind == SpamKind::kConflicts) keys.whole("spends", spam.spends, {2, 1e9});
+}
+
 void walk_keys(auto& keys, Scenario::Slow& slow) {
   keys.choice("among", slow.among);
   keys.number("share", slow.share, kShare);
@@ -74,6 +98,7 @@ void walk_keys(auto& keys, Scenario::Load& load) {
   keys.whole("burst", load.burst, {1, 1e6});
   keys.number("invalid", load.invalid, {0, 100});
   keys.number("duplicate", load.duplicate, {0, 100});
+  keys.number("double_spend", load.double_spend, kShare);
 }
 
 // Which keys an adversary has depends on its role, so that one without effect is an error.
@@ -94,6 +119,7 @@ void walk_keys(auto& keys, Scenario::Fault& fault) {
   keys.number("at", fault.at, kSeconds);
   keys.number("seconds", fault.seconds, kSomeSeconds);
   keys.choice("kind", fault.kind);
+  keys.number("every", fault.every, kSeconds);
   keys.whole("machines", fault.machines, {0, kMostMachines});
   if (fault.machines > 0) return;
   keys.choice("among", fault.among);

@@ -65,6 +65,38 @@ void draw_phase(const Scenario::Load& load, double start, const Senders& senders
   });
 }
 
+// Two spends of one nonce at the same moment, at a node and at the farthest of a few others. Until they are
+// numbered, each has a `rival` of 0.
+void draw_double_spends(const Plan& plan, const Scenario::Load& load, double start, const Senders& senders,
+                        Dice dice, std::vector<Submission>& out) {
+  constexpr int kCandidates = 8;
+  const double rate = load.rate * load.double_spend;
+  if (rate <= 0) return;
+  for (double at = dice.exponential(1 / rate); at < load.seconds; at += dice.exponential(1 / rate)) {
+    const Duration when = from_seconds(start + at);
+    const NodeIndex near = dice.pick(senders.all());
+    NodeIndex far = near;
+    for (int tried = 0; tried < kCandidates; ++tried) {
+      const NodeIndex other = dice.pick(senders.all());
+      if (other != near && (far == near || plan.latency(near, other) > plan.latency(near, far))) far = other;
+    }
+    const auto size = static_cast<std::uint16_t>(dice.between(load.min_size, load.max_size));
+    if (far == near || !plan.faults.running(near, when) || !plan.faults.running(far, when)) continue;
+    for (const NodeIndex node : {near, far})
+      out.push_back({.at = when, .node = node, .size = size, .rival = 0});
+  }
+}
+
+void draw_fresh_funds(const Plan& plan, std::vector<Submission>& numbered) {
+  if (!plan.settings.chain_ledger) return;
+  Dice dice(plan.scenario.seed, "fresh funds");
+  for (TxIndex tx = 0; tx < numbered.size(); ++tx) {
+    Submission& submission = numbered[tx];
+    if (submission.tx == tx && submission.valid() && submission.rival == kUnknownTx)
+      submission.fresh_funds = dice.chance(plan.scenario.chain.fresh_funds);
+  }
+}
+
 // Leaves out the turns that are skipped, and gives each duplicate something to repeat.
 std::vector<Submission> number(const Plan& plan, const std::vector<Submission>& drawn) {
   Dice dice(plan.scenario.seed, "duplicates");
@@ -81,10 +113,16 @@ std::vector<Submission> number(const Plan& plan, const std::vector<Submission>& 
       submission.size = numbered[submission.tx].size;
     } else {
       submission.tx = static_cast<TxIndex>(numbered.size());
-      if (submission.valid()) originals.push_back(submission.tx);
+      if (submission.rival != kUnknownTx) {
+        const bool second_spend = !numbered.empty() && numbered.back().rival == submission.tx;
+        submission.rival = second_spend ? submission.tx - 1 : submission.tx + 1;
+      } else if (submission.valid()) {
+        originals.push_back(submission.tx);
+      }
     }
     numbered.push_back(submission);
   }
+  draw_fresh_funds(plan, numbered);
   return numbered;
 }
 
@@ -103,7 +141,10 @@ std::vector<Submission> draw_submissions(const Plan& plan) {
   for (const Scenario::Load& load : plan.scenario.load) {
     Dice dice(plan.scenario.seed, "load", phase++);
     const Senders senders(plan, honest_by_rank, load);
-    if (!senders.all().empty()) draw_phase(load, start, senders, honest_by_rank, dice, drawn);
+    if (!senders.all().empty()) {
+      draw_phase(load, start, senders, honest_by_rank, dice, drawn);
+      draw_double_spends(plan, load, start, senders, Dice(plan.scenario.seed, "double spends", phase), drawn);
+    }
     start += load.seconds;
   }
   std::ranges::stable_sort(drawn, {}, &Submission::at);

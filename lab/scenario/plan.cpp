@@ -6,6 +6,7 @@
 #include "lab/scenario/churn.hpp"
 #include "lab/scenario/dice.hpp"
 #include "lab/scenario/load.hpp"
+#include "lab/scenario/spam.hpp"
 #include "lab/scenario/topology.hpp"
 #include "lab/scenario/world.hpp"
 
@@ -87,16 +88,28 @@ std::vector<NodeIndex> draw_machines(std::size_t nodes, std::size_t machines, st
   return drawn;
 }
 
-std::vector<Fault> draw_faults(const Scenario& scenario, const std::vector<NodePlan>& nodes) {
+std::vector<Fault> draw_faults(const Scenario& scenario, const std::vector<NodePlan>& nodes,
+                               Duration load_end) {
   std::vector<Fault> faults;
   for (const Scenario::Fault& fault : scenario.faults) {
-    const Dice dice(scenario.seed, "faults", faults.size());
-    faults.push_back(
-        {.kind = fault.kind,
-         .span = {from_seconds(fault.at), from_seconds(fault.at + fault.seconds)},
-         .nodes = fault.machines > 0
-                      ? draw_machines(nodes.size(), scenario.network.machines, fault.machines, dice)
-                      : draw_nodes(nodes, fault.among, fault.share, dice, kAnyNode)});
+    const auto strike = [&](double at, double seconds) {
+      const Dice dice(scenario.seed, "faults", faults.size());
+      faults.push_back(
+          {.kind = fault.kind,
+           .span = {from_seconds(at), from_seconds(at + seconds)},
+           .nodes = fault.machines > 0
+                        ? draw_machines(nodes.size(), scenario.network.machines, fault.machines, dice)
+                        : draw_nodes(nodes, fault.among, fault.share, dice, kAnyNode)});
+    };
+    if (fault.every == 0) {
+      strike(fault.at, fault.seconds);
+      continue;
+    }
+    Dice dice(scenario.seed, "recurring faults", faults.size());
+    for (double at = fault.at + dice.exponential(fault.every); at < to_seconds(load_end);
+         at += dice.exponential(fault.every)) {
+      strike(at, fault.seconds * dice.uniform(0.1, 1));
+    }
   }
   return faults;
 }
@@ -127,15 +140,17 @@ Plan make_plan(const Scenario& scenario) {
             .nodes = draw_places(scenario)};
   plan.settings.network = Network::kTest;
   plan.settings.pool_bytes = scenario.pool_bytes();
+  plan.settings.chain_ledger = scenario.chain.checks_funds();
   draw_topology(scenario, draw_roles(scenario, plan.nodes), plan.nodes);
-  std::vector<Fault> faults = draw_faults(scenario, plan.nodes);
   for (const Scenario::Load& load : scenario.load) plan.load_end += from_seconds(load.seconds);
+  std::vector<Fault> faults = draw_faults(scenario, plan.nodes, plan.load_end);
   draw_discovery(plan, faults);
   add_supernode(plan);
   plan.faults = FaultSchedule(std::move(faults), plan.nodes.size());
   plan.submissions = draw_submissions(plan);
+  plan.spam = draw_spam(plan);
 
-  plan.end = plan.load_end;
+  plan.end = plan.spam.empty() ? plan.load_end : std::max(plan.load_end, plan.spam.back().at);
   for (const Fault& fault : plan.faults.all()) plan.end = std::max(plan.end, fault.span.end);
   plan.end += from_seconds(scenario.drain);
   return plan;

@@ -52,6 +52,8 @@ struct Submission {
   TxIndex tx = 0;
   std::uint16_t size = 0;
   Flaw flaw = Flaw::kNone;
+  bool fresh_funds = false;    // it spends money that came in the last block that its node has heard of
+  TxIndex rival = kUnknownTx;  // the other half of a double spend
 
   bool valid() const { return flaw == Flaw::kNone; }
 };
@@ -61,14 +63,16 @@ inline constexpr Minute kWalletExpiry = 20;
 
 struct Plan {
   Scenario scenario;
-  Settings settings;  // from [protocol], with `network` and `pool_bytes` set; `listens` is the shell's to set
+  Settings settings;  // from [protocol], and the rest but `listens`, which is the shell's to set
   std::vector<NodePlan> nodes;
   std::optional<NodeIndex> supernode;
   // In order of time, at honest nodes only, and without the turns of wallets whose nodes are down or paused.
   std::vector<Submission> submissions;
+  // In order of time, and numbered after the submissions. Each is at an honest node's wallet or at a spammer.
+  std::vector<Submission> spam;
   FaultSchedule faults;
   Duration load_end{};
-  Duration end{};  // the later of the load's and the faults' ends, plus the drain
+  Duration end{};  // the latest of the load's, the spam's and the faults' ends, plus the drain
 
   // With discovery, nodes are given these and not their `connect` lists, and `links` is only what to expect.
   std::vector<NodeIndex> seeds;
@@ -77,11 +81,17 @@ struct Plan {
   // Whether it comes back as a new node, at a new address, having vanished without a reset.
   bool moves_when_wiped(NodeIndex node) const;
 
+  std::size_t transactions() const { return submissions.size() + spam.size(); }
+  bool is_spam(TxIndex tx) const { return tx >= submissions.size() && tx < transactions(); }
+  const Submission& submission(TxIndex index) const {
+    return index < submissions.size() ? submissions[index] : spam[index - submissions.size()];
+  }
+
   // One way, without jitter, and the same in both directions.
   Duration latency(NodeIndex a, NodeIndex b) const;
 
-  // The bytes of transaction `tx`, signed when its node's wall clock shows `minute`. Each node's wallet has
-  // one key. Safe to call from many threads; costs about 50 us.
+  // The bytes of transaction `tx`, signed when its node's wall clock shows `minute`. payers.hpp says whose
+  // key signs it. Safe to call from many threads; costs about 50 us.
   RawTx sign(TxIndex tx, Minute minute) const;
 };
 

@@ -31,6 +31,12 @@ class KeyPrinter {
   }
 
   void heading(std::string_view heading) { printed_ += fmt::format("\n{}\n", heading); }
+  template <typename Table>
+  void table_if_changed(std::string_view key, Table& table) {
+    if (table == Table()) return;
+    heading(fmt::format("[{}]", key));
+    walk_keys(*this, table);
+  }
   void tables(std::string_view key, auto& entries) {
     for (auto& entry : entries) {
       heading(fmt::format("[[{}]]", key));
@@ -51,6 +57,9 @@ class KeyPrinter {
 std::string_view name(Among among) { return spellings(among)[static_cast<std::size_t>(among)]; }
 std::string_view name(Role role) { return spellings(role)[static_cast<std::size_t>(role)]; }
 std::string_view name(FaultKind kind) { return spellings(kind)[static_cast<std::size_t>(kind)]; }
+std::string_view name(LedgerKind kind) { return spellings(kind)[static_cast<std::size_t>(kind)]; }
+std::string_view name(SpamKind kind) { return spellings(kind)[static_cast<std::size_t>(kind)]; }
+std::string_view name(SpamRoute route) { return spellings(route)[static_cast<std::size_t>(route)]; }
 
 ProtocolKeys Scenario::protocol_keys() const {
   ProtocolKeys keys = protocol;
@@ -64,10 +73,9 @@ std::string to_toml(const Scenario& scenario) {
   walk_keys(keys, walked);
   keys.heading("[network]");
   walk_keys(keys, walked.network);
-  if (walked.discovery != Scenario::Discovery()) {
-    keys.heading("[discovery]");
-    walk_keys(keys, walked.discovery);
-  }
+  keys.table_if_changed("discovery", walked.discovery);
+  keys.table_if_changed("chain", walked.chain);
+  keys.table_if_changed("spam", walked.spam);
   if (!walked.protocol.empty()) keys.heading("[protocol]");
   for (const auto& [key, value] : walked.protocol) keys.text(key, value);
   keys.tables("slow", walked.slow);

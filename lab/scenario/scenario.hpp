@@ -11,13 +11,19 @@
 namespace larkspur::lab {
 
 enum class Among : std::uint8_t { kAll, kHome, kPublic };
-enum class Role : std::uint8_t { kHonest, kSpy, kSupernode, kBlackHole, kWithholder, kFlooder };
+enum class Role : std::uint8_t { kHonest, kSpy, kSupernode, kBlackHole, kWithholder, kFlooder, kSpammer };
 enum class FaultKind : std::uint8_t { kCrash, kPowerLoss, kWipe, kPause, kPartition };
+enum class LedgerKind : std::uint8_t { kOpen, kChain };
+enum class SpamKind : std::uint8_t { kUnfunded, kZeroFee, kConflicts, kSelfPayments };
+enum class SpamRoute : std::uint8_t { kWallets, kNodes, kBoth };
 
 // As a scenario file spells them.
 std::string_view name(Among among);
 std::string_view name(Role role);
 std::string_view name(FaultKind kind);
+std::string_view name(LedgerKind kind);
+std::string_view name(SpamKind kind);
+std::string_view name(SpamRoute route);
 
 struct Bandwidth {
   double down_mbit = 0;
@@ -66,6 +72,29 @@ struct Scenario {
     bool kill_seeds = false;
     bool operator==(const Discovery&) const = default;
   };
+  struct Chain {
+    double interval = 0;  // none: there is no chain
+    LedgerKind ledger = LedgerKind::kChain;
+    double confirms_after = 35;
+    double spread = 2;
+    double fresh_funds = 0.1;
+    std::uint32_t keys = 1;
+    bool exists() const { return interval > 0; }
+    bool checks_funds() const { return exists() && ledger == LedgerKind::kChain; }
+    bool operator==(const Chain&) const = default;
+  };
+  struct Spam {
+    SpamKind kind = SpamKind::kUnfunded;
+    SpamRoute through = SpamRoute::kWallets;
+    double rate = 0;
+    double at = 0;
+    double seconds = 10;
+    std::uint32_t min_size = 250;
+    std::uint32_t max_size = 350;
+    std::uint32_t spends = 30;  // of each nonce, for conflicts
+    bool is_paid_for() const { return kind == SpamKind::kConflicts || kind == SpamKind::kSelfPayments; }
+    bool operator==(const Spam&) const = default;
+  };
   struct Slow {
     Among among = Among::kHome;
     double share = 0.1;
@@ -83,6 +112,7 @@ struct Scenario {
     std::uint32_t burst = 1;
     double invalid = 0;
     double duplicate = 0;
+    double double_spend = 0;
     bool operator==(const Load&) const = default;
   };
   struct Adversary {
@@ -99,6 +129,7 @@ struct Scenario {
     Among among = Among::kAll;
     double share = 0.1;
     std::uint32_t machines = 0;  // if any, it hits all nodes of so many machines, in place of a share
+    double every = 0;            // none: it strikes once
     bool operator==(const Fault&) const = default;
   };
 
@@ -107,6 +138,8 @@ struct Scenario {
   double drain = 35;
   Network network;
   Discovery discovery;
+  Chain chain;
+  Spam spam;
   ProtocolKeys protocol;  // the [protocol] table alone; see `protocol_keys`
   std::vector<Slow> slow;
   std::vector<Load> load = std::vector<Load>(1);

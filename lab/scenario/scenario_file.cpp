@@ -9,6 +9,7 @@ namespace larkspur::lab {
 namespace {
 
 constexpr double kMostSubmissions = 5e7;
+constexpr double kMostSpam = 2e7;
 
 template <typename Entry>
 std::vector<Entry> read_list(KeyReader& file, std::string_view key, auto check) {
@@ -86,13 +87,35 @@ void read_load(KeyReader& file, Scenario& scenario, HonestShares honest) {
     if (load.among != Among::kHome) senders += honest.of_public * scenario.network.public_nodes;
     if (load.among != Among::kPublic) senders += honest.of_home * scenario.network.home_nodes;
     if (senders < 1e-3) keys.reject("among", "there are no such honest nodes to send");
-    submissions +=
-        (load.once_each ? senders : load.rate * load.seconds) * (1 + load.invalid + load.duplicate);
+    submissions += (load.once_each ? senders : load.rate * load.seconds) *
+                   (1 + load.invalid + load.duplicate + 2 * load.double_spend);
     if (submissions > kMostSubmissions) keys.reject("rate", "a run may have 50 million submissions at most");
     if ((seconds += load.seconds) > kLongestRunSeconds) keys.reject("seconds", "the load may last two days");
   };
   auto phases = read_list<Scenario::Load>(file, "load", check);
   if (!phases.empty()) scenario.load = std::move(phases);
+}
+
+void read_chain_and_spam(KeyReader& file, Scenario& scenario) {
+  KeyReader chain_keys = file.table("chain");
+  Scenario::Chain& chain = scenario.chain;
+  walk_keys(chain_keys, chain);
+  chain_keys.finish();
+  if (chain.interval > 0 && chain.interval < 0.1)
+    chain_keys.reject("interval", "must be at least 0.1, or 0 for no chain");
+
+  KeyReader keys = file.table("spam");
+  Scenario::Spam& spam = scenario.spam;
+  walk_keys(keys, spam);
+  keys.finish();
+  if (spam.min_size > spam.max_size) keys.reject("size", "the least size must come first");
+  if (spam.rate == 0) return;
+  if (!chain.checks_funds()) keys.reject("rate", "needs chain.interval, and the chain's ledger");
+  if (spam.rate * spam.seconds > kMostSpam)
+    keys.reject("rate", "spam may be 20 million transactions at most");
+  const auto spams = [](const Scenario::Adversary& entry) { return entry.behaviour.role == Role::kSpammer; };
+  if (spam.through != SpamRoute::kWallets && std::ranges::none_of(scenario.adversaries, spams))
+    keys.reject("through", "needs an adversary whose role is \"spammer\"");
 }
 
 }  // namespace
@@ -125,7 +148,10 @@ tl::expected<Scenario, std::string> parse_scenario(std::string_view toml, std::s
       read_list<Scenario::Fault>(file, "fault", [&](KeyReader& keys, const Scenario::Fault& fault) {
         if (fault.machines > scenario.network.machines)
           keys.reject("machines", "is more than network.machines");
+        if (fault.every > 0 && fault.every < 1)
+          keys.reject("every", "must be at least 1, or 0 to strike once");
       });
+  read_chain_and_spam(file, scenario);
   file.finish();
   if (problem.message) return tl::unexpected(*problem.message);
   return scenario;

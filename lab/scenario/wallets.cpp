@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 #include <sodium.h>
 
-#include "lab/scenario/plan.hpp"
+#include "lab/scenario/payers.hpp"
 #include "tx/signing_key.hpp"
 
 namespace larkspur::lab {
@@ -23,24 +23,41 @@ RawTx sign_again(Bytes bytes, const SigningKey::Seed& seed) {
   return RawTx(std::move(bytes));
 }
 
+SigningKey::Seed seed_of(const Plan& plan, Payer payer) {
+  constexpr auto kPurposes =
+      std::to_array<std::string_view>({"wallet", "hand to mouth", "double spender", "spammer", "pauper"});
+  return derive(kPurposes.at(static_cast<std::size_t>(payer.kind)), plan.scenario.seed, payer.number);
+}
+
+PublicKey payee_of(const Plan& plan, TxIndex tx, const SigningKey& payer) {
+  if (plan.is_spam(tx) && plan.scenario.spam.kind == SpamKind::kSelfPayments) return payer.public_key();
+  const TxIndex rival = plan.submission(tx).rival;
+  return rival != kUnknownTx && tx < rival ? shop_key(plan) : derive("payee", plan.scenario.seed, tx);
+}
+
 }  // namespace
 
+PublicKey key_of(const Plan& plan, Payer payer) { return SigningKey(seed_of(plan, payer)).public_key(); }
+
+PublicKey shop_key(const Plan& plan) { return derive("shop", plan.scenario.seed, 0); }
+
 RawTx Plan::sign(TxIndex tx, Minute minute) const {
-  const Submission& submission = submissions[tx];
-  const Flaw flaw = submission.flaw;
+  const Flaw flaw = submission(tx).flaw;
+  const Spend spend = spend_of(*this, tx);
+  const SigningKey::Seed seed = seed_of(*this, spend.payer);
+  const SigningKey key(seed);
   Payment payment{.network = flaw == Flaw::kNetwork ? Network::kLark : Network::kTest,
-                  .payee = derive("payee", scenario.seed, tx),
-                  .amount = flaw == Flaw::kZeroAmount ? 0U : 1000U,
-                  .fee = submission.size,
-                  .nonce = tx,
+                  .payee = payee_of(*this, tx, key),
+                  .amount = flaw == Flaw::kZeroAmount ? 0 : Spend::kAmount,
+                  .fee = spend.fee,
+                  .nonce = spend.nonce,
                   .expiry = minute + kWalletExpiry,
-                  .memo = Bytes(submission.size - layout::kMinSize)};
+                  .memo = Bytes(submission(tx).size - layout::kMinSize)};
   if (flaw == Flaw::kOverflow) payment.amount = std::numeric_limits<std::uint64_t>::max();
   if (flaw == Flaw::kExpired) payment.expiry = minute - kWalletExpiry;
   if (flaw == Flaw::kExpiresTooLate) payment.expiry = minute + 6 * kWalletExpiry;
 
-  const SigningKey::Seed seed = derive("wallet", scenario.seed, submission.node);
-  RawTx raw = SigningKey(seed).sign(payment);
+  RawTx raw = key.sign(payment);
   if (flaw != Flaw::kSignature && flaw != Flaw::kVersion && flaw != Flaw::kTruncated) return raw;
 
   Bytes bytes(raw.bytes().begin(), raw.bytes().end());

@@ -2,15 +2,18 @@
 
 #include <tbb/parallel_for.h>
 
+#include "lab/scenario/payers.hpp"
+
 namespace larkspur::lab {
 
 Catalogue::Catalogue(const Plan& plan, Duration unix_time_at_start)
-    : bodies_(plan.submissions.size()),
-      entries_(plan.submissions.size()),
-      slots_(std::bit_ceil(8 * plan.submissions.size() + 1)),
-      mask_(slots_.size() - 1) {
+    : bodies_(plan.transactions()),
+      entries_(plan.transactions()),
+      slots_(std::bit_ceil(8 * plan.transactions() + 1)),
+      mask_(slots_.size() - 1),
+      ordinary_(plan.submissions.size()) {
   tbb::parallel_for(TxIndex{0}, static_cast<TxIndex>(size()), [&](TxIndex tx) {
-    const Submission& submission = plan.submissions[tx];
+    const Submission& submission = plan.submission(tx);
     if (submission.tx != tx) return;
     const Duration skew = plan.nodes[submission.node].clock_skew;
     const RawTx& raw =
@@ -20,7 +23,8 @@ Catalogue::Catalogue(const Plan& plan, Duration unix_time_at_start)
     entry.size = static_cast<std::uint16_t>(raw.size());
     if (raw.size() < layout::kMinSize) return;
     entry.expiry = load<Minute>(raw.bytes(), layout::kExpiry);
-    entry.well_signed = SignatureChecker().verify(raw);
+    entry.contest = spend_of(plan, tx).contest;
+    entry.well_signed = plan.is_spam(tx) || SignatureChecker().verify(raw);
   });
   for (TxIndex tx = 0; tx < size(); ++tx) {
     if (bodies_[tx]) index(tx);

@@ -13,11 +13,15 @@ class Catalogue final : public TxDirectory {
   Catalogue(const Plan& plan, Duration unix_time_at_start);
 
   std::size_t size() const { return entries_.size(); }
+  // Those after these are spam.
+  std::size_t ordinary() const { return ordinary_; }
   RawTx raw(TxIndex tx) const { return bodies_[tx]->borrow(); }
   Fingerprint id(TxIndex tx) const { return entries_[tx].id; }
   Minute expiry(TxIndex tx) const { return entries_[tx].expiry; }
   std::size_t bytes(TxIndex tx) const { return entries_[tx].size; }
   bool well_signed(TxIndex tx) const { return entries_[tx].well_signed; }
+  // As in `Spend`.
+  TxIndex contest(TxIndex tx) const { return entries_[tx].contest; }
 
   // The first transaction with this short id, and the others after it; kUnknownTx when there are no more.
   TxIndex first(ShortId id) const override {
@@ -39,6 +43,7 @@ class Catalogue final : public TxDirectory {
     Fingerprint id;
     Minute expiry = 0;
     TxIndex next = kUnknownTx;
+    TxIndex contest = kUnknownTx;
     std::uint16_t size = 0;
     bool well_signed = false;
   };
@@ -53,6 +58,7 @@ class Catalogue final : public TxDirectory {
   std::vector<Entry> entries_;
   std::vector<Slot> slots_;
   std::size_t mask_;
+  std::size_t ordinary_;
 };
 
 // What a node's wall clock shows at a moment of the run.

@@ -42,7 +42,9 @@ Host::Host(Stage& stage, HostIndex index, Duration start)
 }
 
 void Host::will_submit(TxIndex submission) {
-  schedule(stage_.plan.submissions[submission].at, {Chore::Kind::kSubmit, submission});
+  if (plan_.honest())
+    return schedule(stage_.plan.submission(submission).at, {Chore::Kind::kSubmit, submission});
+  spam_.push_back(submission);
 }
 
 Now Host::now() const { return {Time(clock_ + kClockOffset), wall_minute(wall_offset_, {}, clock_)}; }
@@ -98,6 +100,7 @@ void Host::run(const Chore& chore) {
     return apply_faults(chore.subject == UINT32_MAX ? std::nullopt : std::optional(chore.subject));
   }
   if (chore.kind == Chore::Kind::kSubmit) return submit(chore.subject);
+  if (chore.kind == Chore::Kind::kBlock) return chore.tag == process_ ? take_block() : void();
   if (state_ == NodeState::kPaused) chores_while_paused_.push_back(chore);
   if (state_ != NodeState::kRunning) return;
 
@@ -224,10 +227,6 @@ void Host::hang_up(PeerId id, bool misbehaved) {
   } else if (socket.metered) {
     --inbound_;
   }
-  if (misbehaved && plan_.honest() && stage_.plan.nodes[stage_.node_of(socket.far_host)].honest()) {
-    testimony_.wrongs.push_back({Witnessed::What::kForwardedInvalid, socket.far_host, kUnknownTx, clock_,
-                                 "node " + std::to_string(index_) + " dropped it for misbehaviour"});
-  }
   line_.close(clock_, id, true);
 }
 
@@ -270,7 +269,10 @@ void Host::settle() {
   next_due_ = chore == kNever ? kForever : chore.time_since_epoch();
   if (state_ != NodeState::kRunning) return;
 
-  while (const auto drop = endpoint_->poll_drop()) hang_up(drop->peer, drop->why == Drop::Why::kMisbehaved);
+  while (const auto drop = endpoint_->poll_drop()) {
+    note_drop(*drop);
+    hang_up(drop->peer, drop->why == Drop::Why::kMisbehaved);
+  }
   if (has_wallet_work_) {
     while (const auto action = relay_->poll_action()) perform(*action);
     has_wallet_work_ = !outbox_.empty() || !unanswered_.empty();

@@ -39,11 +39,22 @@ class Host final : private SignatureChecker {
   const WireWitness::Testimony& testimony() const { return testimony_; }
   // The outbound peers that it has discovered.
   std::vector<NodeIndex> outbound() const;
+  const Settlements::Hearings& heard() const { return heard_; }
+  // Testifies against itself for each open entry that a block which it has taken has settled.
+  void audit_pool();
   LineTraffic& traffic() { return line_.traffic(); }
 
  private:
   struct Chore {
-    enum class Kind : std::uint8_t { kFault, kSubmit, kOutboxSynced, kPoolSynced, kDialTimeout, kWritable };
+    enum class Kind : std::uint8_t {
+      kFault,
+      kSubmit,
+      kOutboxSynced,
+      kPoolSynced,
+      kDialTimeout,
+      kWritable,
+      kBlock
+    };
     Kind kind;
     std::uint32_t subject = 0;  // a fault, a submission or a socket
     std::uint32_t tag = 0;      // the process or the connection that it is meant for
@@ -78,6 +89,12 @@ class Host final : private SignatureChecker {
   Hooks hooks();
   void submit(TxIndex submission);
   void perform(const Action& action);
+
+  // host_chain.cpp
+  void take_block();
+  void await_block();
+  SpamPump::Supply spam_supply();
+  void note_drop(const Drop& drop);
 
   // host_discovery.cpp
   void start_discovery(const RandomSeed& seed, const RandomSeed& poison_seed);
@@ -126,6 +143,12 @@ class Host final : private SignatureChecker {
   std::vector<AddressKey> first_hops_;
   std::optional<SavedBook> saved_book_;
   std::multimap<TxIndex, TxIndex> unanswered_;  // submissions, by transaction
+
+  LedgerView ledger_{stage_.blocks};
+  Settlements::Hearings heard_{1};
+  Duration block_awaited_at_ = kForever;
+  std::vector<TxIndex> spam_;  // a spammer's
+  std::size_t spam_made_ = 0;
 };
 
 }  // namespace larkspur::lab

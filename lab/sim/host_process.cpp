@@ -24,6 +24,7 @@ void Host::apply_faults(std::optional<std::uint32_t> begun) {
     stopped_at_ = clock_;
   }
   if (state_ == NodeState::kPaused && wanted == NodeState::kRunning) resume();
+  await_block();
 }
 
 void Host::strike(FaultKind kind) {
@@ -33,12 +34,15 @@ void Host::strike(FaultKind kind) {
                (kind == FaultKind::kWipe && stage_.plan.moves_when_wiped(index_)));
   if (kind == FaultKind::kPowerLoss) {
     pool_.lose_unsynced(stopped_at_);
+    pool_.forget_fates();
     std::erase_if(outbox_, [&](const auto& saved) { return saved.second > stopped_at_; });
   } else if (kind == FaultKind::kWipe) {
     pool_.wipe(stopped_at_);
     outbox_.clear();
     first_hops_.clear();
     saved_book_.reset();
+    ledger_.forget_everything();
+    heard_.emplace_back();
   }
 }
 
@@ -59,7 +63,7 @@ void Host::resume() {
 void Host::start_process() {
   Dice dice(stage_.plan.scenario.seed, "process", std::uint64_t{++process_} << 32 | index_);
   state_ = NodeState::kRunning;
-  stopped_at_ = kForever;
+  stopped_at_ = block_awaited_at_ = kForever;
   powered_ = dialer_stale_ = true;
   line_.power_on(clock_);
   if (index_ >= stage_.nodes()) {
@@ -77,7 +81,7 @@ void Host::start_process() {
     recovered.outbox.push_back(Transaction::checked_earlier(stage_.catalogue.raw(saved.first)));
   has_wallet_work_ = !outbox_.empty();
   relay_.emplace(now(), settings, pool_, static_cast<SignatureChecker&>(*this), draw_seed(dice),
-                 std::move(recovered));
+                 std::move(recovered), ledger_);
   if (!plan_.honest())
     adversary_ = std::make_unique<HostilePeer>(plan_.behaviour, *relay_, hooks(), draw_seed(dice));
   endpoint_ = adversary_ ? adversary_.get() : &*relay_;
@@ -131,13 +135,15 @@ Hooks Host::hooks() {
                  {.size = sender, .kind = Packet::Kind::kEcho, .message = wire::Bodies{{raw}}});
     }
   };
+  if (plan_.behaviour.role == Role::kSpammer) hooks.spam = spam_supply();
   return hooks;
 }
 
 void Host::submit(TxIndex submission) {
   if (state_ != NodeState::kRunning) return;
-  const Submission& planned = stage_.plan.submissions[submission];
-  Answer& answer = stage_.record.answers[submission];
+  if (stage_.timetable && ledger_.height() < stage_.timetable->awaited_by(submission)) return;
+  const Submission& planned = stage_.plan.submission(submission);
+  Answer& answer = stage_.record.answer(submission);
   answer.sent = planned.at;
   has_wallet_work_ = true;
   relay_->pool_synced(pool_.synced_by(clock_));
@@ -165,7 +171,7 @@ void Host::perform(const Action& action) {
   } else if (const auto* acknowledge = std::get_if<action::Acknowledge>(&action)) {
     const auto [first, last] = unanswered_.equal_range(catalogue.find(acknowledge->id));
     for (auto waiting = first; waiting != last; ++waiting)
-      stage_.record.answers[waiting->second].answered = clock_;
+      stage_.record.answer(waiting->second).answered = clock_;
     unanswered_.erase(first, last);
   } else {
     first_hops_ = std::get<action::RememberFirstHops>(action).addresses;

@@ -3,6 +3,7 @@
 #include <tbb/parallel_for.h>
 #include <tbb/task_arena.h>
 
+#include "lab/sim/chain_driver.hpp"
 #include "lab/sim/graph_watch.hpp"
 #include "lab/sim/traffic_meter.hpp"
 
@@ -24,8 +25,8 @@ Simulation::Simulation(Stage& stage)
   const auto threads = static_cast<std::size_t>(tbb::this_task_arena::max_concurrency());
   tbb::parallel_for(HostIndex{0}, stage.hosts(),
                     [&](HostIndex host) { hosts_[host] = std::make_unique<Host>(stage, host, start_); });
-  for (TxIndex index = 0; index < stage.plan.submissions.size(); ++index) {
-    hosts_[stage.plan.submissions[index].node]->will_submit(index);
+  for (TxIndex index = 0; index < stage.plan.transactions(); ++index) {
+    hosts_[stage.plan.submission(index).node]->will_submit(index);
   }
   const std::size_t count =
       std::clamp<std::size_t>(hosts_.size() / kLeastHostsPerGroup, 1, threads * kGroupsPerThread);
@@ -49,7 +50,9 @@ void Simulation::run(const std::function<void(double)>& progress) {
   const Plan& plan = stage_.plan;
   TrafficMeter meter(stage_, hosts_);
   GraphWatch graph(stage_, hosts_, start_);
+  ChainDriver chain(stage_, hosts_);
   for (Duration end = start_ + stage_.window; end < plan.end + stage_.window; end += stage_.window) {
+    chain.advance(end - stage_.window, end);
     run_window(end);
     bool delivered = false;
     for (Group& group : groups_) delivered |= group.poll_delivered();
@@ -64,6 +67,7 @@ void Simulation::run(const std::function<void(double)>& progress) {
   Record& record = stage_.record;
   meter.finish(record);
   graph.finish();
+  chain.finish();
   hear_witnesses();
   record.deliveries = [this](NodeIndex node, std::vector<Delivery>& out) {
     hosts_[node]->pool().deliveries(out);

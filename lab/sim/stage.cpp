@@ -19,6 +19,11 @@ Stage::Stage(const Plan& given)
       catalogue(given, record.unix_time_at_start),
       spies(given, catalogue) {
   record.answers.resize(plan.submissions.size());
+  record.spam_answers.resize(plan.spam.size());
+  if (plan.scenario.chain.exists()) {
+    timetable.emplace(plan);
+    chain.emplace(plan);
+  }
   find_hostile_neighbours(plan);
 
   // Latency depends on region and kind alone, so one node of each stands for all.

@@ -2,6 +2,8 @@
 #pragma once
 
 #include "lab/adversary/spy_ring.hpp"
+#include "lab/chain/block_history.hpp"
+#include "lab/chain/stand_in_chain.hpp"
 #include "lab/judge/record.hpp"
 #include "lab/sim/catalogue.hpp"
 #include "lab/sim/journeys.hpp"
@@ -36,6 +38,10 @@ struct Stage {
   Graph graph;  // as discovery has made it halfway through the load
   SpyRing spies;
   std::optional<Journeys> journeys;  // only if some are to be followed
+  // If there is a chain. Blocks are added between windows.
+  std::optional<Timetable> timetable;
+  std::optional<StandInChain> chain;
+  BlockHistory blocks;
 };
 
 }  // namespace larkspur::lab

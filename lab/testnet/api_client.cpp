@@ -46,14 +46,27 @@ void ApiClient::get(std::uint16_t port, const std::string& target, Handler handl
   send(std::move(exchange));
 }
 
-void ApiClient::post(std::uint16_t port, const std::string& target, std::string bytes, Handler handler) {
+std::shared_ptr<ApiClient::Exchange> ApiClient::make_post(std::uint16_t port, const std::string& target,
+                                                          const char* type, std::string bytes,
+                                                          Handler handler) {
   auto exchange = std::make_shared<Exchange>();
   exchange->port = port;
   exchange->request = make_request(http::verb::post, target);
-  exchange->request.set(http::field::content_type, "application/octet-stream");
+  exchange->request.set(http::field::content_type, type);
   exchange->request.body() = std::move(bytes);
   exchange->request.prepare_payload();
   exchange->handler = std::move(handler);
+  return exchange;
+}
+
+void ApiClient::post(std::uint16_t port, const std::string& target, std::string bytes, Handler handler) {
+  send(make_post(port, target, "application/octet-stream", std::move(bytes), std::move(handler)));
+}
+
+void ApiClient::post_json(std::uint16_t port, const std::string& target, const std::string& token,
+                          std::string text, Handler handler) {
+  auto exchange = make_post(port, target, "application/json", std::move(text), std::move(handler));
+  exchange->request.set(http::field::authorization, "Bearer " + token);
   send(std::move(exchange));
 }
 

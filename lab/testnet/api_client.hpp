@@ -28,6 +28,8 @@ class ApiClient {
   asio::io_context& loop() const { return loop_; }
   void get(std::uint16_t port, const std::string& target, Handler handler);
   void post(std::uint16_t port, const std::string& target, std::string bytes, Handler handler);
+  void post_json(std::uint16_t port, const std::string& target, const std::string& token, std::string text,
+                 Handler handler);
 
   // Follows an event stream, and gives each event's data to `on_event` until it ends or that returns false.
   void follow(std::uint16_t port, const std::string& target, std::function<bool(std::string_view)> on_event,
@@ -37,6 +39,8 @@ class ApiClient {
   struct Exchange;
   struct Connection;
   struct Stream;
+  static std::shared_ptr<Exchange> make_post(std::uint16_t port, const std::string& target, const char* type,
+                                             std::string bytes, Handler handler);
   void send(std::shared_ptr<Exchange> exchange);
   void converse(const std::shared_ptr<Connection>& connection, const std::shared_ptr<Exchange>& exchange);
   void finish(std::shared_ptr<Connection> connection, std::shared_ptr<Exchange> exchange, ErrorCode error);

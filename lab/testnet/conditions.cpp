@@ -79,6 +79,7 @@ boost::json::object Conditions::to_json() const {
   json["disk_sync_seconds"] = json_of(disk_sync);
   json["machine_busy"] = json_of(spread_of(busy));
   json["overloaded"] = overloaded();
+  if (!footprint.empty()) json["footprint"] = footprint.to_json();
   return json;
 }
 
@@ -88,6 +89,7 @@ std::string Conditions::summary() const {
       "The machine was {:.0f}% busy. At p99, links ran {:.1f} ms late, wallets {:.1f} ms, and a sync took "
       "{:.1f} ms.\n",
       100 * spread_of(busy).mean, 1000 * link_lateness.p99, 1000 * wallet_lateness.p99, 1000 * disk_sync.p99);
+  text += footprint.summary();
   if (short_of_cores())
     text += "Warning: the cores were overloaded, so these times are worse than the nodes' own.\n";
   if (disk_stalled()) {

@@ -6,6 +6,7 @@
 
 #include "lab/judge/result.hpp"
 #include "lab/testnet/child_process.hpp"
+#include "lab/testnet/footprint.hpp"
 #include "lab/testnet/lateness.hpp"
 
 namespace larkspur::lab {
@@ -22,6 +23,7 @@ struct Conditions {
   std::uint64_t examined = 0;  // bodies and stems from honest nodes that adversaries checked
   double lab_cpu_seconds = 0;  // from time 0 on, with the adversaries
   double seconds = 0;          // from time 0 to the end
+  Footprint footprint;
 
   // Whether the times say more about this machine than about the nodes.
   bool overloaded() const { return short_of_cores() || disk_stalled(); }

@@ -63,6 +63,7 @@ ChildProcess::Command HonestNode::command() const {
   flag("--api", "127.0.0.1:0");
   flag("--pool-mb", fmt::format("{}", network.pool_mb));
   flag("--outbound", std::to_string(site_.plan.discovers() ? network.outbound : plan.links));
+  if (site_.plan.settings.chain_ledger) flag("--ledger", "chain");
   if (plan.kind == NodeKind::kPublic) {
     flag("--listen", "127.0.0.1:0");
     flag("--max-inbound", std::to_string(network.max_inbound));
@@ -171,6 +172,10 @@ ChildProcess::Usage HonestNode::measure() {
   earlier_.private_mib = std::max(earlier_.private_mib, usage.private_mib);
   return {earlier_.cpu_seconds + usage.cpu_seconds, earlier_.waited_seconds + usage.waited_seconds,
           earlier_.private_mib};
+}
+
+double HonestNode::private_mib() const {
+  return state_ == NodeState::kDown ? 0 : process_->usage().private_mib;
 }
 
 void HonestNode::fail(const std::string& what) const {

@@ -33,6 +33,8 @@ class HonestNode final : public Member {
   NodeIndex index() const { return node_; }
   PoolReader& reader() const { return reader_; }
   std::uint16_t api_port() const { return api_port_; }
+  const std::filesystem::path& folder() const { return data_; }
+  double private_mib() const;
   // Times over all its lives, and the most memory that any call has found it using.
   ChildProcess::Usage measure();
   // Ends the run, with the end of this node's log.

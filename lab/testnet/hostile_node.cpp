@@ -155,7 +155,7 @@ std::unique_ptr<Endpoint> HostileNode::make_adversary() {
   Settings settings = gang_.plan.settings;
   settings.listens = own.kind == NodeKind::kPublic;
   life_->relay.emplace(read_clocks(), settings, life_->store->pool(), life_->signatures, fresh_seed(),
-                       Recovered{});
+                       Recovered{}, ledger_);
   return std::make_unique<HostilePeer>(own.behaviour, *life_->relay, hooks(), fresh_seed());
 }
 
@@ -172,7 +172,17 @@ Hooks HostileNode::hooks() {
   hooks.wants_echo = [this](Now, PeerId peer, const RawTx& raw) {
     for (HostileNode* accomplice : gang_.members) accomplice->echo(life_->peers.at(peer), raw);
   };
+  hooks.spam = gang_.spam.supply(node_, gang_.stopwatch, gang_.sent);
   return hooks;
+}
+
+void HostileNode::hear(const Block& block) {
+  if (node_ == gang_.plan.supernode) return;
+  asio::post(loop_, [=, this] {
+    blocks_.add(block);
+    life_->relay->settle(read_clocks(), ledger_.advance());
+    life_->links->wake();
+  });
 }
 
 void HostileNode::echo(NodeIndex victim, const RawTx& raw) {

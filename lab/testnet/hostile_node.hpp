@@ -7,9 +7,11 @@
 #include "lab/adversary/hostile_peer.hpp"
 #include "lab/adversary/spy_ring.hpp"
 #include "lab/adversary/wire_witness.hpp"
+#include "lab/chain/block_history.hpp"
 #include "lab/testnet/link_emulator.hpp"
 #include "lab/testnet/member.hpp"
 #include "lab/testnet/sent_transactions.hpp"
+#include "lab/testnet/spam_stock.hpp"
 #include "lab/testnet/stopwatch.hpp"
 #include "link/peer_links.hpp"
 
@@ -25,6 +27,7 @@ class HostileNode final : public Member {
     LinkEmulator& links;
     SpyRing spies{plan, sent};
     std::vector<HostileNode*> members;
+    SpamStock spam{plan};
   };
 
   HostileNode(Gang& gang, NodeIndex node, std::filesystem::path folder);
@@ -34,6 +37,10 @@ class HostileNode final : public Member {
   void pause() override;
   void kill(FaultKind kind) override;
   bool poll_up() override { return running_; }
+
+  // From any thread, in order of height. No fault keeps a block from an adversary for longer than it is
+  // stopped.
+  void hear(const Block& block);
 
   NodeIndex index() const { return node_; }
   // Read it only while it is paused or down.
@@ -56,6 +63,8 @@ class HostileNode final : public Member {
   WireWitness::Testimony testimony_;
   mutable std::mutex outbound_mutex_;
   std::vector<NodeIndex> outbound_;
+  BlockHistory blocks_;
+  LedgerView ledger_{blocks_};
   asio::io_context loop_{1};
   std::unique_ptr<Life> life_;  // none while it is down
   std::atomic<bool> running_ = false;

@@ -70,7 +70,7 @@ LocalNetwork::LocalNetwork(const Plan& plan, const Options& options, const Stopw
       stopwatch_(stopwatch),
       share_(options.share),
       links_(shape_of(plan, share_.placement), link_threads()),
-      sent_(plan.submissions.size()),
+      sent_(plan.transactions()),
       workers_(client_threads()),
       wallets_(plan, stopwatch, sent_, share_, workers_),
       status_client_(workers_.next()),

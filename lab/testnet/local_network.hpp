@@ -44,6 +44,7 @@ class LocalNetwork {
 
   const std::filesystem::path& folder() const { return site_.folder; }
   LinkEmulator& links() { return links_; }
+  SentTransactions& sent() { return sent_; }
   Wallets& wallets() { return wallets_; }
   const std::vector<std::unique_ptr<Member>>& members() const { return members_; }
   const std::vector<HonestNode*>& honest() const { return honest_; }

@@ -13,7 +13,7 @@ constexpr std::size_t kMostWitnessed = 100;
 }  // namespace
 
 PoolHistory::PoolHistory(const Plan& plan, NodeIndex node)
-    : plan_(plan), node_(node), held_(plan.submissions.size()) {}
+    : plan_(plan), node_(node), held_(plan.transactions()) {}
 
 void PoolHistory::tell(const Step& step) const {
   if (listener_) listener_(step);
@@ -89,7 +89,7 @@ void PoolHistory::vanished(const Entry& entry, Duration now) {
   // The expiry is rounded down to a minute, and both the sender's clock and this node's may be off.
   const Duration lives =
       std::chrono::minutes(kWalletExpiry - 1) - 2 * from_seconds(plan_.scenario.network.clock_skew);
-  if (entry.tx == kUnknownTx || now >= plan_.submissions[entry.tx].at + lives) return;
+  if (entry.tx == kUnknownTx || now >= plan_.submission(entry.tx).at + lives) return;
   witness(Witnessed::What::kStreamChanged, entry, now, "was read once, and later missing");
 }
 

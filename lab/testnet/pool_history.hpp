@@ -50,6 +50,7 @@ class PoolHistory {
   // For a run without end: entries from before then, but for the last, are no longer kept or compared.
   void forget_before(Duration at);
 
+  std::uint32_t disk() const { return disk_; }
   bool holds(TxIndex tx) const { return held_[tx]; }
   // When an entry that has been read counts as delivered.
   Duration believed(std::uint64_t seq) const;

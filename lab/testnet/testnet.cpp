@@ -6,6 +6,9 @@
 #include "lab/judge/judge.hpp"
 #include "lab/testnet/disk_gauge.hpp"
 #include "lab/testnet/fault_director.hpp"
+#include "lab/testnet/local_chain.hpp"
+#include "lab/testnet/shop_watch.hpp"
+#include "lab/testnet/spam_wallets.hpp"
 #include "lab/testnet/traffic_window.hpp"
 
 namespace larkspur::lab {
@@ -34,7 +37,17 @@ class Run {
         faults_(plan, stopwatch_, network_.links(), network_.members()),
         traffic_(network_.links(), share_.placement, plan.nodes.size(),
                  plan.submissions.empty() ? 0s : plan.submissions[0].at),
-        end_(plan.end) {}
+        end_(plan.end),
+        footprint_(plan.end) {
+    if (!share_.placement.alone()) {
+      if (plan.scenario.chain.exists())
+        throw std::runtime_error("the stand-in chain runs on one machine only");
+      return;
+    }
+    network_.gang().spam.sign(network_.sent());
+    if (plan.scenario.chain.exists()) chain_.emplace(plan, stopwatch, network_);
+    if (ShopWatch::is_needed(plan)) shops_.emplace(plan, stopwatch, network_);
+  }
 
   // False if it was stopped before it had anything to judge.
   bool carry_out(const std::atomic<bool>& stop) {
@@ -43,6 +56,7 @@ class Run {
     begin();
     for (Duration next_look{}, next_measure = kMeasureEvery; stopwatch_.now() < end_ || !faults_.over();) {
       if (stop) return false;
+      if (chain_) chain_->check_health();
       read_pools_about_to_be_wiped();
       faults_.step();
       if (due(next_look, kLookEvery) && look()) break;
@@ -55,6 +69,9 @@ class Run {
       discovery_ = {network_.formed_after(), GraphFigures::of(plan_, graph_),
                     GraphFigures::of(plan_, network_.graph())};
     }
+    if (spam_) spam_->stop();
+    if (chain_) chain_->stop();
+    if (shops_) shops_->stop();
     network_.stop_observing();
     traffic_.sample(stopwatch_.now(), last_delivery());
     return true;
@@ -88,6 +105,7 @@ class Run {
     traffic_.sample(0s, 0s);
     faults_.step();
     network_.wallets().start();
+    if (!plan_.spam.empty()) spam_.emplace(plan_, stopwatch_, network_);
     if (share_.on_report) share_.on_report(report(false));
   }
 
@@ -114,6 +132,7 @@ class Run {
     const Duration now = stopwatch_.now(), delivered = last_delivery();
     traffic_.sample(now, delivered);
     if (!share_.placement.alone() || !faults_.over() || !network_.wallets().finished()) return false;
+    if (!plan_.spam.empty()) return false;
     if (!calm_since_) calm_since_ = now;
     return now >= std::max(*calm_since_, delivered) + kQuiet && everything_is_everywhere();
   }
@@ -145,6 +164,9 @@ class Run {
     busy_.push_back(cpu_.busy_since_last_call());
     if (share_.on_report) return share_.on_report(report(false));
     for (HonestNode* node : network_.honest()) node->measure();
+    if (!footprint_.begin_sample(stopwatch_.now())) return;
+    for (const HonestNode* node : network_.honest())
+      footprint_.add(node->index(), node->private_mib(), node->folder());
   }
 
   const Plan& plan_;
@@ -166,6 +188,10 @@ class Run {
   Graph graph_;  // as discovery had made it when the load began
   std::optional<DiscoveryFigures> discovery_;
   std::map<NodeIndex, ChildProcess::Usage> usage_at_start_;
+  Footprint footprint_;
+  std::optional<LocalChain> chain_;
+  std::optional<ShopWatch> shops_;
+  std::optional<SpamWallets> spam_;
 };
 
 Record Run::record() {
@@ -174,7 +200,10 @@ Record Run::record() {
                 .answers = network_.wallets().answers(),
                 .fault_spans = faults_.spans(),
                 .traffic = traffic_.traffic(),
-                .discovery = discovery_};
+                .discovery = discovery_,
+                .spam_answers = network_.gang().spam.answers()};
+  if (chain_) chain_->add_to(record);
+  if (shops_) record.shop_alerts = shops_->alerts();
   const auto streams = std::make_shared<std::vector<std::vector<Delivery>>>(plan_.nodes.size());
   for (const HonestNode* node : network_.honest()) {
     std::vector<Delivery>& stream = (*streams)[node->index()];
@@ -202,7 +231,8 @@ Conditions Run::conditions() {
                         .busy = busy_,
                         .watched_live = network_.watched_live(),
                         .lab_cpu_seconds = own_cpu_seconds() - own_cpu_at_start_,
-                        .seconds = to_seconds(std::min(stopped_at_, stopwatch_.now()) - began_at_)};
+                        .seconds = to_seconds(std::min(stopped_at_, stopwatch_.now()) - began_at_),
+                        .footprint = footprint_};
   for (HonestNode* node : network_.honest()) {
     ChildProcess::Usage usage = node->measure();
     usage.cpu_seconds -= usage_at_start_[node->index()].cpu_seconds;

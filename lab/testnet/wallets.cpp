@@ -54,6 +54,9 @@ void Wallets::deal() {
     Wallet& wallet = wallets_[submission.node];
     const std::uint16_t port = wallet.port;
     if (port == 0 || submission.at < std::max(started_at_, stopwatch_.awake_since())) continue;
+    if (plan_.scenario.chain.exists() &&
+        wallet.height < Timetable(plan_).awaited_by(static_cast<TxIndex>(next_)))
+      continue;
     const bool original_is_ours = share_.placement.here(submissions[submission.tx].node);
     if (submission.tx != next_ && original_is_ours && !dealt_[submission.tx]) continue;
     dealt_[next_] = true;

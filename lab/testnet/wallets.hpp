@@ -28,6 +28,9 @@ class Wallets {
 
   // Where a node's API is. While that is 0, its wallet skips its turns.
   void set_port(NodeIndex node, std::uint16_t port) { wallets_[node].port = port; }
+  std::uint16_t port(NodeIndex node) const { return wallets_[node].port; }
+  // The last block that a node has taken. Its wallet also skips its turns while that is behind the timetable.
+  void set_height(NodeIndex node, Height height) { wallets_[node].height = height; }
   // The stopwatch must be running. Turns that passed while the lab was not running are skipped.
   void start();
 
@@ -42,6 +45,7 @@ class Wallets {
     explicit Wallet(asio::io_context& loop) : client(loop) {}
     ApiClient client;
     std::atomic<std::uint16_t> port = 0;
+    std::atomic<Height> height = 0;
   };
   void deal();
   RawTx sign(TxIndex tx) const;

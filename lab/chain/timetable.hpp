@@ -1,0 +1,42 @@
+// When the stand-in chain makes its blocks, and when each node is told of them. It follows from the plan
+// alone.
+//
+// Block 1 funds the wallets, and every node has it before time 0. In a partition the chain stays with the
+// rest, so the drawn nodes can still get the blocks that were made before it began, and no later ones. Two
+// nodes on one side are therefore never further apart than the scenario's `spread`.
+#pragma once
+
+#include "lab/scenario/plan.hpp"
+
+namespace larkspur::lab {
+
+using Height = std::uint32_t;
+
+class Timetable {
+ public:
+  // The plan must have a chain.
+  explicit Timetable(const Plan& plan);
+
+  Duration made_at(Height height) const { return height == 1 ? kLongAgo : (height - 1) * interval_; }
+  // Unless it is stopped, cut off or still without an earlier block.
+  Duration told_at(NodeIndex node, Height height) const;
+  // The last block that a running node should have been told of by then.
+  Height due(NodeIndex node, Duration at) const;
+  // A wallet skips its turn if its node has not taken this block, as it would wait to see its money. Fresh
+  // funds come in this very block.
+  Height awaited_by(TxIndex submission) const;
+
+  // Since when the node has been running and on the chain's side; kForever if it is not now.
+  Duration in_touch_since(NodeIndex node, Duration at) const;
+
+ private:
+  static constexpr Duration kLongAgo = -std::chrono::hours(24);
+
+  Height made_by(Duration at) const;
+
+  const Plan& plan_;
+  Duration interval_;
+  Duration spread_;
+};
+
+}  // namespace larkspur::lab

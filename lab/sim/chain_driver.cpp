@@ -1,0 +1,34 @@
+#include "lab/sim/chain_driver.hpp"
+
+namespace larkspur::lab {
+
+void ChainDriver::advance(Duration now, Duration until) {
+  if (!stage_.chain) return;
+  read_stream(now);
+  StandInChain& chain = *stage_.chain;
+  while (chain.next_block_at() < until)
+    stage_.blocks.add(chain.make_block(std::max(now, chain.next_block_at())));
+}
+
+void ChainDriver::read_stream(Duration now) {
+  const NodeIndex node = stage_.chain->follow(now);
+  const Duration since = node == kNoNode ? kForever : stage_.timetable->in_touch_since(node, now);
+  if (std::tie(node, since) != std::tie(followed_, followed_since_)) read_ = 0;
+  std::tie(followed_, followed_since_) = std::tie(node, since);
+  if (node == kNoNode) return;
+  const SimPool& pool = hosts_[node]->pool();
+  const Position synced = pool.synced_by(now);
+  for (const TxIndex tx : pool.logged(std::exchange(read_, synced), synced))
+    stage_.chain->saw(tx, stage_.catalogue.raw(tx).id(), now);
+}
+
+void ChainDriver::finish() {
+  if (!stage_.chain) return;
+  Settlements& settlements = stage_.record.settlements = stage_.chain->settlements();
+  for (const auto& host : hosts_.first(stage_.nodes())) {
+    host->audit_pool();
+    settlements.heard.push_back(host->heard());
+  }
+}
+
+}  // namespace larkspur::lab

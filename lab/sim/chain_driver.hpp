@@ -1,0 +1,27 @@
+// Runs the stand-in chain between the simulator's windows, while no host runs. Without a chain it does
+// nothing.
+#pragma once
+
+#include "lab/sim/host.hpp"
+
+namespace larkspur::lab {
+
+class ChainDriver {
+ public:
+  ChainDriver(Stage& stage, std::span<const std::unique_ptr<Host>> hosts) : stage_(stage), hosts_(hosts) {}
+
+  // Shows the chain the followed stream as it is `now`, and makes the blocks that are due before `until`.
+  void advance(Duration now, Duration until);
+  void finish();
+
+ private:
+  void read_stream(Duration now);
+
+  Stage& stage_;
+  std::span<const std::unique_ptr<Host>> hosts_;
+  NodeIndex followed_ = kNoNode;
+  Duration followed_since_{};  // a fault may have come and gone within one window
+  Position read_ = 0;
+};
+
+}  // namespace larkspur::lab
