@@ -124,6 +124,8 @@ A second reader tried to break [the rules for the chain](settlement.md). Each of
 | A wallet got `unfunded` because a payment was counted both as on its way and in the balance, when its block beat its fluff. | A block ends the wait. |
 | A lagging node kept a payment out of a catch-up as unpayable, and never said when its ledger had caught up. **It was lost.** | It nudges the peers concerned. |
 
+The target found its one in its first 3 CPU-minutes. With all twelve fixed it ran 16 more, 79,700 inputs, and found nothing.
+
 ## Not fixed
 
 - **A payer who overspends can still hide a double spend**, by a race. It gives A to the shop's node, the rival B to a node that feeds the chain, and at the
