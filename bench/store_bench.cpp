@@ -17,6 +17,7 @@ using Milliseconds = std::chrono::duration<double, std::milli>;
 
 constexpr std::uint64_t kPerMinute = 400 * 60;
 constexpr std::uint64_t kEntries = 20 * kPerMinute;
+constexpr std::uint64_t kAccounts = 100'000;
 
 Transaction numbered(std::uint64_t serial) {
   return make({.serial = serial,
@@ -38,6 +39,7 @@ struct Scratch {
   explicit Scratch(std::uint64_t entries) {
     std::string pattern = std::filesystem::temp_directory_path() / "larkspur-bench-XXXXXX";
     options.folder = ::mkdtemp(pattern.data());
+    options.wall_ms = [] { return 0; };
     options.wake = [this] { woken.release(); };
     store = Store::open(options).value();
     fill(entries);
@@ -56,6 +58,38 @@ struct Scratch {
       store->hurry_pool();
       eventually([&] { return store->poll().pool_synced == pool.end(); });
     }
+  }
+
+  // Posts a block that confirms these entries and names as many accounts, and does the relay's part. Returns
+  // the longest that a call took.
+  Milliseconds confirm(Position from, Position to, std::uint64_t accounts) const {
+    Block block{.height = store->ledger().height() + 1};
+    for (Position position = from; position < to; ++position)
+      block.confirmed.push_back(numbered(position).id());
+    for (std::uint64_t number = 0; number < accounts; ++number)
+      block.accounts.push_back({numbered((from + number) % kAccounts).id().bytes});
+    const std::uint64_t height = block.height;
+    auto start = Clock::now();
+    store->save_block(std::move(block));
+    Milliseconds longest = Clock::now() - start;
+    eventually([&] {
+      start = Clock::now();
+      for (const TxId& id : store->poll().taken.value_or(Block{}).confirmed)
+        store->pool().settle(store->pool().find(id).value(), Fate::kConfirmed);
+      longest = std::max<Milliseconds>(longest, Clock::now() - start);
+      return store->ledger().height() == height;
+    });
+    return longest;
+  }
+
+  double disk_bytes(std::string_view prefix) const {
+    std::uintmax_t total = 0;
+    std::error_code gone;
+    for (const auto& file : std::filesystem::directory_iterator(options.folder)) {
+      const std::uintmax_t size = file.file_size(gone);
+      if (!gone && file.path().filename().string().starts_with(prefix)) total += size;
+    }
+    return static_cast<double>(total);
   }
 
   std::counting_semaphore<> woken{0};
@@ -140,6 +174,48 @@ void restart(benchmark::State& state) {
   }
 }
 BENCHMARK(restart)->Iterations(3)->Unit(benchmark::kMillisecond);
+
+// The argument is how many of a million entries have been settled.
+void restart_with_a_million(benchmark::State& state) {
+  Scratch scratch(1'000'000);
+  for (Position from = 0; from < static_cast<Position>(state.range(0)); from += 100'000)
+    scratch.confirm(from, from + 100'000, kAccounts);
+  for ([[maybe_unused]] auto _ : state) {
+    scratch.store.reset();
+    scratch.store = Store::open(scratch.options).value();
+  }
+  state.counters["open"] = static_cast<double>(scratch.store->pool().count());
+}
+BENCHMARK(restart_with_a_million)->Arg(0)->Arg(1'000'000)->Iterations(3)->Unit(benchmark::kMillisecond);
+
+void block_of_a_minutes_spike(benchmark::State& state) {
+  const Scratch scratch(180'000);
+  for ([[maybe_unused]] auto _ : state)
+    state.counters["longest_call_ms"] = scratch.confirm(0, 180'000, kAccounts).count();
+}
+BENCHMARK(block_of_a_minutes_spike)->Iterations(1)->Unit(benchmark::kMillisecond);
+
+// 400 payments a second that last 20 minutes, and a block every 10 s. Run it alone, for a fresh heap.
+void four_hours_of_blocks(benchmark::State& state) {
+  constexpr std::uint64_t kPerBlock = kPerMinute / 6;
+  for ([[maybe_unused]] auto _ : state) {
+    const double before = private_bytes();
+    const Scratch scratch(kEntries);
+    Pool& pool = scratch.store->pool();
+    for (Minute minute = 1; minute <= 240; ++minute) {
+      pool.expire(minute);
+      for (int block = 0; block < 6; ++block) {
+        scratch.fill(kPerBlock);
+        scratch.confirm(pool.end() - kPerBlock, pool.end(), kPerBlock);
+      }
+      if (minute % 60 != 0) continue;
+      const std::string hour = std::to_string(minute / 60);
+      state.counters["memory_MiB_" + hour] = (private_bytes() - before) / (1 << 20);
+      state.counters["ledger_MiB_" + hour] = scratch.disk_bytes("ledger") / (1 << 20);
+    }
+  }
+}
+BENCHMARK(four_hours_of_blocks)->Iterations(1)->Unit(benchmark::kSecond);
 
 // Each payment is saved on schedule, enters the pool when acknowledged, and is retired two seconds later.
 void acknowledge_3000_a_second(benchmark::State& state) {

@@ -2,7 +2,7 @@
 //
 // No mutation gets past a checksum, so the input may also write whole files whose checksums are right.
 #include "fuzz/input.hpp"
-#include "store/durable_pool.hpp"
+#include "store/durable_ledger.hpp"
 #include "store/outbox.hpp"
 #include "store/pool_manifest.hpp"
 #include "tests/relay/naive_pool.hpp"
@@ -17,10 +17,12 @@ using testing::kToday;
 struct Opened {
   explicit Opened(Folder& folder)
       : pool(folder, alarm, {.wake = [] {}, .segment_bytes = 1000}, [] { return 0; }),
+        ledger(folder, pool, alarm, [] {}),
         outbox(folder, alarm, [] {}) {}
 
   store::Alarm alarm{[] {}};
   DurablePool pool;
+  DurableLedger ledger;
   Outbox outbox;
 };
 
@@ -34,6 +36,10 @@ std::map<std::string, Bytes> sound_files() {
     Opened opened(folder);
     for (std::uint64_t nonce = 0; nonce < 8; ++nonce) opened.pool.append(sample(nonce), false);
     opened.outbox.save(sample(8));
+    opened.outbox.save(sample(9));
+    opened.outbox.shelve(sample(9).id(), Fate::kReplaced);
+    opened.ledger.save({1, {sample(1).id(), sample(10).id()}, {{PublicKey{1}, {5, 6}}}});
+    opened.pool.settle(2, Fate::kReplaced);
     opened.outbox.remember_first_hops({AddressKey{1}});
   }
   std::map<std::string, Bytes> files;
@@ -78,17 +84,21 @@ bool alter(Input& input, FragileFolder& folder) {
 
 void use(Opened& opened, bool forged) {
   DurablePool& pool = opened.pool;
-  const Page page = pool.page({});
-  for (const Delivery& entry : page.entries) {
+  const Page page = pool.page({.filter = {.settled = true}});
+  for (const PageEntry& entry : page.entries) {
     require(forged || entry.raw.id() == sample(entry.seq - 1).id(), "a seq never changes its meaning");
     require(pool.find(entry.raw.id()).has_value(), "what a page shows is in the pool");
+    require(forged || opened.ledger.height() == 0 || entry.seq != 2 || entry.fate == Fate::kConfirmed,
+            "a height never outlives what it confirmed");
     pool.history(entry.raw.id());
   }
   for (const Transaction& saved : opened.outbox.contents().outbox)
-    require(forged || saved.id() == sample(8).id(), "the outbox holds only what was saved");
+    require(forged || saved.id() == sample(8).id(), "the relay gets only what was saved and not shelved");
   if (const Transaction next = sample(100); next.expiry() > pool.expired_through() && !pool.find(next.id()))
     pool.append(next, false);
   pool.expire(kToday + 3);
+  opened.outbox.clear_shelf(kToday + 9);
+  opened.ledger.save({opened.ledger.height() + 1, {sample(4).id()}});
 }
 
 }  // namespace

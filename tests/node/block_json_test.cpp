@@ -1,0 +1,52 @@
+#include "node/block_json.hpp"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+namespace larkspur {
+namespace {
+
+using testing::HasSubstr;
+
+const std::string kKey(64, 'a');
+
+std::string with_balance(std::string_view balance) {
+  return fmt::format(R"({{"height":1,"accounts":[{{"key":"{}","balance":{},"next_nonce":3}}]}})", kKey,
+                     balance);
+}
+
+std::string problem(std::string_view text) {
+  const auto posted = parse_block(text);
+  return posted ? "it parsed" : posted.error();
+}
+
+TEST(BlockJson, ABalanceKeepsAllItsBitsAndIsNeverRounded) {
+  const AccountUpdate update = parse_block(with_balance("18446744073709551615")).value().block.accounts.at(0);
+  EXPECT_EQ(to_hex(update.key), kKey);
+  EXPECT_EQ(update.account.balance, UINT64_MAX);
+  EXPECT_EQ(update.account.next_nonce, 3U);
+  for (const char* balance : {"18446744073709551616", "-1", "1.0", "1e3", "\"1\"", "null"}) {
+    EXPECT_THAT(problem(with_balance(balance)), HasSubstr("accounts[0]")) << balance;
+  }
+}
+
+TEST(BlockJson, AMissingListIsEmptyAndAnUnknownMemberIsIgnored) {
+  const auto posted =
+      parse_block(fmt::format(R"({{"height":7,"hash":[],"confirmed":["{}"]}})", kKey)).value();
+  EXPECT_EQ(posted.block.height, 7U);
+  EXPECT_EQ(posted.block.confirmed.at(0).hex(), kKey);
+  EXPECT_TRUE(posted.block.accounts.empty());
+  EXPECT_FALSE(posted.snapshot);
+}
+
+TEST(BlockJson, ARefusalNamesWhatIsWrong) {
+  EXPECT_THAT(problem("[]"), HasSubstr("JSON object"));
+  EXPECT_THAT(problem(std::string(100'000, '[')), HasSubstr("JSON object"));
+  EXPECT_THAT(problem(R"({"height":0})"), HasSubstr("`height`"));
+  EXPECT_THAT(problem(R"({"height":1,"snapshot":1})"), HasSubstr("`snapshot`"));
+  EXPECT_THAT(problem(R"({"height":1,"confirmed":{}})"), HasSubstr("`confirmed` must be a list"));
+  EXPECT_THAT(problem(R"({"height":1,"confirmed":["ab"]})"), HasSubstr("confirmed[0]"));
+}
+
+}  // namespace
+}  // namespace larkspur

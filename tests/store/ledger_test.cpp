@@ -1,0 +1,208 @@
+#include <gmock/gmock.h>
+
+#include "tests/store/fragile_folder.hpp"
+#include "tests/store/running_pool.hpp"
+
+namespace larkspur::store {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::int64_t kMinuteMs = 60'000;
+
+PublicKey key(std::uint64_t number) {
+  PublicKey bytes{};
+  std::memcpy(bytes.data(), &number, sizeof number);
+  return bytes;
+}
+
+// Every account holds the height of the last block that named it.
+Block block_of(std::uint64_t height, std::vector<TxId> confirmed, std::uint64_t accounts) {
+  Block block{height, std::move(confirmed)};
+  for (std::uint64_t number = 0; number < accounts; ++number)
+    block.accounts.push_back({key(number), {height, height}});
+  return block;
+}
+
+Fate fate_of(const RunningPool& node, const Transaction& transaction) {
+  return node.ledger.confirmed(transaction.id()) ? Fate::kConfirmed
+                                                 : node.pool.history(transaction.id()).fate;
+}
+
+// Blocks 40 minutes apart, with enough accounts that their file is rewritten and old generations go. Each
+// confirms a payment of the pool and one never seen, and replaces a third.
+class Story {
+ public:
+  static constexpr std::uint64_t kHeights = 6, kAccounts = 11'000;
+
+  static Transaction payment(std::uint64_t height, std::uint64_t which) {
+    return make({.serial = 3 * height + which, .expiry = static_cast<Minute>(40 * height + 60)});
+  }
+
+  // False if the disk fails before the end.
+  bool live(FragileFolder& folder) {
+    try {
+      RunningPool node(folder);
+      expect_nothing_forgotten(node);
+      for (std::uint64_t height = answered_ + 1; height <= kHeights; ++height) {
+        if (!post(node, height)) return false;
+        answered_ = height;
+      }
+      return true;
+    } catch (const DiskError& error) {
+      EXPECT_STREQ(error.what(), "the disk failed") << "a crash must never look like damage";
+      return false;
+    }
+  }
+
+ private:
+  static bool post(RunningPool& node, std::uint64_t height) {
+    node.pool.expire(static_cast<Minute>(40 * height));
+    for (const std::uint64_t which : {0, 1}) {
+      if (!node.pool.find(payment(height, which).id())) node.pool.append(payment(height, which), false);
+    }
+    node.settle();
+    const Block block = block_of(height, {payment(height, 0).id(), payment(height, 2).id()}, kAccounts);
+    if (node.alarm.raised() || (node.ledger.height() < height && !node.take(block))) return false;
+    node.pool.settle(node.pool.find(payment(height, 1).id()).value(), Fate::kReplaced);
+    eventually(
+        [&] { return node.ledger.writes_done() == node.ledger.writes_begun() || node.alarm.raised(); });
+    return !node.alarm.raised();
+  }
+
+  void expect_nothing_forgotten(const RunningPool& node) const {
+    const std::uint64_t height = node.ledger.height();
+    EXPECT_THAT(height, testing::AnyOf(answered_, answered_ + 1));
+    for (std::uint64_t number = 0; number < kAccounts; ++number)
+      ASSERT_EQ(node.ledger.account(key(number)).balance, height) << "a block is all or nothing";
+    for (std::uint64_t earlier = std::max<std::uint64_t>(answered_, 1); earlier <= height; ++earlier) {
+      EXPECT_EQ(fate_of(node, payment(earlier, 0)), Fate::kConfirmed);
+      EXPECT_EQ(fate_of(node, payment(earlier, 2)), Fate::kConfirmed);
+    }
+    if (answered_ == 0) return;
+    EXPECT_EQ(fate_of(node, payment(answered_, 1)), Fate::kReplaced);
+  }
+
+  std::uint64_t answered_ = 0;
+};
+
+class LedgerCrash : public testing::TestWithParam<int> {
+ protected:
+  static constexpr int kCrashPoints = 216;
+  static constexpr int kShards = 12;
+};
+
+TEST_P(LedgerCrash, WhereverThePowerFailsNoAnsweredBlockIsForgottenAndNoneIsTakenInPart) {
+  for (int point = GetParam(); point < kCrashPoints; point += kShards) {
+    SCOPED_TRACE(point);
+    std::mt19937_64 random(point);
+    FragileFolder folder;
+    Story story;
+    folder.fail_after(point);
+    const bool finished = story.live(folder);
+    EXPECT_TRUE(finished || point < kCrashPoints - kShards) << "a life has more operations than are tried";
+    for (int life = 0; life < 2; ++life) {
+      folder.lose_power(random);
+      folder.repair();
+      EXPECT_TRUE(story.live(folder));
+    }
+  }
+}
+INSTANTIATE_TEST_SUITE_P(Points, LedgerCrash, testing::Range(0, 12));
+
+TEST(LedgerDamage, AFlippedBitOrAMissingFileIsAnErrorAndNeverAnEarlierLedger) {
+  using Harm = std::function<void(FragileFolder&, const std::string&)>;
+  const std::array<Harm, 3> harms{
+      [](auto& folder, auto& name) { folder.remove(name); },
+      [](auto& folder, auto& name) { folder.tamper(name, [](Bytes& bytes) { bytes.back() ^= 1; }); },
+      [](auto& folder, auto& name) { folder.tamper(name, [](Bytes& bytes) { bytes.pop_back(); }); }};
+  for (const std::string name : {"ledger-accounts", "ledger-fates-00000000000000000000"}) {
+    for (const Harm& harm : harms) {
+      FragileFolder folder;
+      for (const std::uint64_t height : {1, 2})
+        ASSERT_TRUE(RunningPool(folder).take(block_of(height, {make({height}).id()}, 1)));
+      harm(folder, name);
+      EXPECT_THAT([&] { RunningPool{folder}; },
+                  testing::ThrowsMessage<DiskError>(HasSubstr(name + " is damaged")));
+    }
+  }
+}
+
+class SmallLedger : public testing::Test {
+ protected:
+  void restart() {
+    node.reset();
+    node.emplace(folder);
+  }
+
+  FragileFolder folder;
+  std::optional<RunningPool> node{folder};
+};
+
+TEST_F(SmallLedger, NothingOfABlockShowsBeforeItsSyncAndThenItsIdsComeBeforeItsAccounts) {
+  std::vector<TxId> ids;
+  for (std::uint64_t serial = 0; serial < 2500; ++serial) ids.push_back(make({serial}).id());
+  DurableLedger& ledger = node->ledger;
+  folder.hold_syncs(true);
+  ledger.save(block_of(1, ids, 2500));
+  std::this_thread::sleep_for(std::chrono::milliseconds(50));
+  EXPECT_FALSE(ledger.take_piece() || ledger.confirmed(ids[0]));
+  folder.hold_syncs(false);
+  ASSERT_TRUE(eventually([&] { return ledger.writes_done() == 1; }));
+
+  std::size_t taken = 0;
+  while (const auto piece = ledger.take_piece()) {
+    EXPECT_LE(piece->confirmed.size() + piece->accounts.size(), DurableLedger::kPieceSize);
+    taken += piece->confirmed.size() + piece->accounts.size();
+    EXPECT_TRUE(ledger.account(key(0)).balance == 0 || ledger.confirmed(ids.back()));
+    EXPECT_EQ(ledger.height(), taken == 5000 ? 1U : 0U);
+  }
+  EXPECT_EQ(taken, 5000U);
+}
+
+TEST_F(SmallLedger, AReplacedEntryStaysSoAfterItsRivalHasExpiredAndTheRivalStaysConfirmed) {
+  const Transaction winner = make({.serial = 1, .expiry = 10, .nonce = 0});
+  const Transaction loser = make({.serial = 2, .expiry = 60, .nonce = 0});
+  for (const Transaction& spend : {winner, loser}) node->pool.append(spend, false);
+  ASSERT_TRUE(node->take({1, {winner.id()}}));
+  node->pool.settle(1, Fate::kReplaced);
+  node->pool.expire(10);
+  for (int life = 0; life < 2; ++life, restart()) {
+    EXPECT_EQ(node->pool.count(), 0U);
+    EXPECT_EQ(fate_of(*node, loser), Fate::kReplaced);
+    EXPECT_EQ(fate_of(*node, winner), Fate::kConfirmed);
+    EXPECT_EQ(node->ledger.strays(), 0U);
+  }
+}
+
+TEST_F(SmallLedger, AnIdThatWasNeverSeenIsRememberedForAsLongAsAPeerCouldBringIt) {
+  const TxId unseen = make({1}).id();
+  ASSERT_TRUE(node->take({1, {unseen}}));
+  restart();
+  node->wall_ms = 1000 * kMinuteMs;  // a clock that the relay does not believe yet
+  node->pool.expire(70);
+  ASSERT_TRUE(node->take({2}));
+  EXPECT_TRUE(node->ledger.confirmed(unseen));
+  node->pool.expire(DurableLedger::kKeptMinutes + 1);
+  ASSERT_TRUE(node->take({3}));
+  EXPECT_FALSE(node->ledger.confirmed(unseen));
+}
+
+TEST_F(SmallLedger, HoursOfBlocksNeedNoMoreMemoryOrDiskThanTheFirstTwo) {
+  std::array<std::size_t, 3> most_bytes{};
+  std::array<std::size_t, 3> most_strays{};
+  for (Minute minute = 0; minute < 360; ++minute) {
+    node->pool.expire(minute);
+    std::vector<TxId> ids;
+    for (std::uint64_t serial = minute * 500UL; serial < (minute + 1) * 500UL; ++serial)
+      ids.push_back(TxId::of(bytes_of(serial)));
+    ASSERT_TRUE(node->take(block_of(minute + 1, ids, 2000)));
+    most_bytes.at(minute / 120) = std::max(most_bytes.at(minute / 120), folder.total_size());
+    most_strays.at(minute / 120) = std::max(most_strays.at(minute / 120), node->ledger.strays());
+  }
+  EXPECT_LE(most_bytes[2], most_bytes[0] * 105 / 100);
+  EXPECT_EQ(most_strays[2], most_strays[0]);
+}
+
+}  // namespace
+}  // namespace larkspur::store
