@@ -19,6 +19,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [state-machine](state-machine.md) | The boundary that lets the simulator run the code that ships |
 | [store](store.md), [leaving-the-pool](leaving-the-pool.md) | The pool and the outbox on disk |
 | [operations](operations.md) | Metrics that show no stem, the package, and a new user's first run |
+| [ledger-store](ledger-store.md) | Blocks, fates and alerts in the node |
 | [links](links.md) | Many peers on one thread |
 | [baseline](baseline.md), [node-cost](node-cost.md) | What real nodes cost, at first and now |
 

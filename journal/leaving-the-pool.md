@@ -8,8 +8,8 @@ is by the wall clock, which can jump either way.
 
 ## The rules
 
-**Nothing is evicted.** A full pool refuses. An entry leaves only when it expires (and, once there is a chain,
-when that settles it).
+**Nothing is evicted.** A full pool refuses. An entry leaves only when it expires or the chain
+settles it.
 
 **Entries leave in place.** Leaving clears a bit; no position moves. Memory comes back a chunk of 1,024
 positions at a time, and disk a 4 MiB segment at a time, wherever in the log they lie. The open segment stays
@@ -46,10 +46,9 @@ payment's expiry anyway.
   clock is right again it turns away transactions that expire no later than those it removed, until time
   catches up or its `pool-*` files are removed. We prefer that to a shop seeing a payment twice.
 
-## Settlement, later
+## Settlement
 
-The index removes single entries already. What settlement adds is a durable record that they have left, to be
-kept until they expire and applied when the log is read back.
+A settled entry stays in the log until it expires, with a fate. [ledger-store.md](ledger-store.md) has how that is kept.
 
 ## Testing it
 

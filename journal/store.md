@@ -44,8 +44,8 @@ wrong payments.
 when somebody needs it (below), and not at all without news. The event loop never writes. It reads only bodies that are
 older than its cache, and waits only when 32 MiB are unsynced.
 
-**The index** is 29 bytes a position (fingerprint, offset, size, expiry, and keyed tags of the spend and the
-payee) and two tables of five-byte slots, 66 to 86% full. A table that doubles would, at 480,000 entries, have
+**The index** is 30 bytes a position (fingerprint, offset, size, expiry, fate, and keyed tags of the spend, the
+payee and a rival's payee) and two tables of five-byte slots, 66 to 86% full. A table that doubles would, at 480,000 entries, have
 just under a million slots; ours are 64 shards that each grow by a third. The one-byte payee tag lets a shop's
 filter skip 255 of 256 other records without touching the disk.
 
