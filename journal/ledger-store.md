@@ -77,3 +77,8 @@ Each of these was planted in turn.
 
 | planted | caught by |
 | --- | --- |
+| later fates of a generation are written and not synced | `PoolModel` |
+| every other block's accounts are not synced | `LedgerCrash`, `PoolModel` |
+| the height goes to disk before the ids | `LedgerCrash` |
+| replacements are not recorded | those two, and `AReplacedEntryStaysSoAfterItsRivalHasExpired...` |
+| the payee filter ignores a rival's tag | `PoolModel` |
