@@ -183,3 +183,10 @@ Each is a `SwarmFinding` test.
 Fault run 12, on real processes at 3,000 tx/s: a home node refused 35 payments just after a 4.8 s partition healed. Its links had survived, so the stems
 that had waited in them made its upload look too slow. A link that starts moving again now gets 4 s to clear them.
 `Admission.NothingIsRefusedWhileALinkWorksOffWhatPiledUpInAStandstill`.
+
+## A wrong clock emptied the outbox
+
+A node that started with its wall clock far ahead retired every own payment as expired, and they were gone when the clock was put right. Now a
+payment's lifetime must also have passed on the monotonic clock, which after a restart means an hour. The pool is still emptied, and stays closed to
+those expiries, so the node stems such a payment every 20 s or so until it expires, and never shows it as `seen`. One that the node had to put in its
+own pool, and that no peer had yet taken, is still lost. `test_acknowledged_payments_get_out_once_a_clock_that_started_years_ahead_is_right`.

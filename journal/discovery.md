@@ -44,30 +44,79 @@ count of eclipsed nodes showed it.
 Random scenarios with discovery turned on crashed the simulator: an adversary echoed on a connection that was only a
 visit, which its relay had never been shown. That was the lab's bug, not the node's.
 
+## Finding a seed again
+
+With one seed, 13 of 1,000 random scenarios were late (`swarm --seeds 1..1000 --set discovery.seeds=1`). A wiped node
+knows only its seed, and its waits doubled, which added up to half to the seed's outage. Now it waits a 32nd of the
+outage so far, and public nodes do the same for missing peers, which is how a wiped seed learns of the network again.
+
+| retries of a seed | late, of 1,000 | 14,000 nodes form in | poisoners' share after forming |
+| --- | --- | --- | --- |
+| doubling from 1 s | 13 | 30 s | 10.3% |
+| a 32nd of the absence | 6 (at least 500 ms apart) | 75 s (250 ms) | 13.2%, and 11 nodes eclipsed |
+| the same, but doubling if the seed took the connection | 7 | 30 s | 10.3% |
+
+The second row passed every small test. At full size the retries kept the three seeds from answering, presumably by
+pushing each other out of their lobbies. It also let 21 missing seeds use up all of a node's dials (swarm seed 31390), so
+seeds now get half at most.
+
+In each of the seven that remain, a wiped node's only seed is down too. In 335, 488, 655 and 933 it is still down at the
+deadline, or within 0.2 s of it, and no design could help. In 95, 879 and 966 it returns, itself wiped, 2 to 4 s before, and the
+payments are late by 3 s or less. The judge excuses none of them. Three in ten swarm scenarios now use discovery, from one
+or three seeds, but from all public nodes if another fault is in force as a wipe ends.
+
+## When slots are scarce
+
+In scarce-slots.toml, 80 of 100 public nodes lose power, and the rest have room for under four links a node. Three of four
+seeds broke a promise, with some node alone for up to 40 s. A full node evicts only once in 2 s, and every node with
+under four links, which was about half of them, competed for that. Nor was anybody evicted in the first 10 s, since all the
+candidates were new. Now only a node with fewer than two links insists; it goes back first to peers that said they were
+full, rather than wait on dead ones; and only a peer that had to insist is safe for 10 s. Seeds 1 to 8 then kept every
+promise, and the slowest payment reached the last node in 11.0 s.
+
+The siege failed twice in three runs on a machine loaded to twice its cores. There the victim's slots filled, which they
+otherwise don't, and its honest peers, all at 127.0.0.1, were the largest group. The same would befall peers behind one
+carrier's NAT. The oldest quarter of the peers no longer counts towards a group.
+
 ## Measured
 
-All with `protocol.design=woven` and scenario seed 1, once each, on a busy machine.
+Scenario seed 1, once each, on a machine that other work kept saturated. The first four have the `src/peers` of `109af3f`.
 
 | run | result |
 | --- | --- |
 | `sim scenarios/churn.toml`: 14,000 nodes started at once from 3 seeds, 1% replaced a minute, 5 tx/s | Formed in 30 s. No violation; p99 to 99% of nodes 1.8 s; the slowest newcomer caught up in 2.8 s. |
-| `testnet scenarios/one-seed.toml`: 300 processes, the seed killed, the same churn, 10 tx/s | Formed in 3.3 s. No violation; p99 1.6 s. |
-| `sim scenarios/poisoning.toml`: an hour, 10% of the public nodes, honest nodes churning | 10.3% of honest outbound links at the start and 11.1% at the end; nobody eclipsed. It takes 41 CPU minutes. |
-| `sim scenarios/spies.toml --set discovery.seeds=3 --set discovery.forming=60` | Best hit rate 12.5% (home 13.0%, public 13.1%), best precision 11.1%. |
-| `partition.toml` on 100 public and 300 home nodes from 3 seeds, cut for 15 minutes, 2 tx/s | Caught up 3.7 s after the heal. |
+| `testnet scenarios/one-seed.toml`: 300 processes, the seed killed, the same churn, 10 tx/s | Formed in 3.7 s. No violation; p99 2.1 s. |
+| `sim scenarios/poisoning.toml`: an hour, 10% of the public nodes, honest nodes churning | 10.3% of honest outbound links at the start and 11.1% at the end; nobody eclipsed, no violation. It takes 33 CPU minutes. |
+| `LARKSPUR_SIEGE=full pytest -s tests/process/test_siege.py -k honest`, three runs | No honest link lost. The slowest of 12,000 payments took 1.7 to 2.5 s, and the victim 27 MiB. |
+| `swarm --seeds 40001..41500`, at `109af3f` | No violation. |
+| `scripts/fuzz run --minutes 8 discovery`, at `109af3f` | No finding. |
+| `sim scenarios/spies.toml --set discovery.seeds=3 --set discovery.forming=60`, before these changes | Best hit rate 12.5% (home 13.0%, public 13.1%), best precision 11.1%. |
+| `partition.toml` on 100 public and 300 home nodes from 3 seeds, cut for 15 minutes, 2 tx/s, likewise | Caught up 3.7 s after the heal. |
+
+### Where poisoning levels off
+
+The share rises because every poisoner is known to all, and an honest newcomer at first only to some. So it should stop once the
+nodes' ages have settled, which takes about their mean life of 100 minutes. Four hours with the same 2,000 public nodes and 1,000
+at home show that (`sim scenarios/poisoning.toml --set network.home=1000 --set load.seconds=14400 --set load.rate=0.002`, with
+the `src/peers` of `3fde6ea`; `discovery.by_minute` in its JSON):
+
+| minute | 15 | 30 | 60 | 90 | 120 | 180 | 240 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| poisoners' share of home nodes' links, % | 10.7 | 10.8 | 11.5 | 11.4 | 11.4 | 11.4 | 11.2 |
+| of all honest links | 10.4 | 10.4 | 10.8 | 10.7 | 10.5 | 10.2 | 10.4 |
+
+Nobody was eclipsed at those times. With six home nodes to each public one, that works out at about 11.3%.
 
 ## What it costs, and what is still weak
 
 - In the poisoning hour, when every node was young, discovery cost a home node 570 kB, about as much as keep-alives and
   tallies. A settled node in a stable network dials 48 times a day, which works out at 0.5 MB. A whole day under churn
   was not measured.
-- The poisoners' share was still rising at the end of the hour, as nodes that know of an honest newcomer are fewer than
-  those that know of a poisoner. Where it levels off was not measured.
-- Of 200 random scenarios (`swarm --seed N --print`, run with one seed node), five broke a promise: 52, 71, 95 and 126
-  were late by up to 3 s, and 54 refused one payment. All five wipe many nodes at once, and all pass when every public
-  node is a seed. A wiped node knows only its seed, and retries it up to 12 s apart, which is what spares three seeds
-  from 14,000 nodes. The refusal is not explained, and is gone at `452f9bf`; the other four remain. Give a node several seeds.
+- A home node that outlives its honest first hops keeps drawing new ones, and a poisoner, once drawn, never leaves. So in
+  the end that one link of eight is the attacker's. This is the price of a lasting first hop, and is an argument only: in
+  the runs above, home nodes live no longer than public ones.
+- A wiped node whose seeds are all down stays alone until one returns. Give a node several.
 - On one address, such as loopback, eviction can't tell an attacker who imitates a node from honest nodes. A newcomer
-  then gets in only while it has under half of its links.
+  then gets in only while it has fewer than two links.
 - Groups are prefixes, not autonomous systems, and a group weighs the same however many nodes it has. The simulator
   gives nearly every node a group of its own, so only unit tests cover shared groups.

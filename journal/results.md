@@ -7,7 +7,7 @@
 | Spies right at most 50% of the time on their surest 5% | 70% on spies.toml, 82% on black-holes.toml. No design met it together with the time limits: [embargo.md](embargo.md). |
 | dropping-spies: hit rate 13%, precision 12%, public senders 15% | 13.4%, 13.1% and 19.9%. Echoes: [embargo.md](embargo.md). The last is close enough to the promise's 20% that some seeds will break it. |
 | No violations in 20 real runs with random faults | 17 of 20. Three of the four at 9,000 tx/s had late payments, and none lost any: below, and [overload.md](overload.md). |
-| A node needs only one seed | With a single seed node and many nodes wiped at once, payments can be late: 4 of 200 random scenarios. [discovery.md](discovery.md). |
+| A node needs only one seed | A wiped node stays alone while its only seed is down, and payments are then late: 7 of 1,000 random scenarios. [discovery.md](discovery.md). |
 | 700,000 deliveries a CPU-second | Met on 1 to 3 threads (750,000 to 960,000). On all 32, which share cores, 570,000 to 650,000. |
 | An idle home node under 20 MB a day | 13.8 in socket bytes, but 100 with TCP/IP headers: [node-cost.md](node-cost.md). |
 
@@ -168,4 +168,5 @@ in the log come from one node, and the simulator repeats the failure; that node 
 
 **The independent check** (`tests/promises`), repeated at `452f9bf`: 31 further fault runs with hostile peers had no violation, and the slowest payment reached the
 last node in 8.4 s. In its very first run, on a starved machine, a home node was found dead after a pause, with nothing in its log. That has not recurred in over a hundred pauses,
-and its cause is unknown.
+nor in 4,022 more under load, and its cause is unknown. The kernel logged neither a fault nor a lack of memory, which leaves a signal from outside, or the check's own
+disk recorder, which aborted in silence if it could not write. Both now leave a line in the log, unless the signal is SIGKILL.
