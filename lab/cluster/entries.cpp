@@ -25,8 +25,6 @@ void serialize(Archive& archive, Struct& value) {
 
 namespace {
 
-// It seeds the checksums, so a record in another format reads as empty. Change it with any entry's fields.
-constexpr std::uint64_t kFormat = 1;
 constexpr char kPoolStep = 'p', kOther = 'o';
 
 struct Frame {
@@ -35,7 +33,7 @@ struct Frame {
 };
 
 std::uint32_t checksum_of(std::string_view body) {
-  return static_cast<std::uint32_t>(XXH3_64bits_withSeed(body.data(), body.size(), kFormat));
+  return static_cast<std::uint32_t>(XXH3_64bits(body.data(), body.size()));
 }
 
 std::string framed(const std::string& body) {
@@ -65,6 +63,14 @@ std::int64_t take_number(std::string_view& bytes) {
 // Entries come in batches, so most have the next `seq` and the same time as the one before. A step holds each
 // entry's change of `tx`, and these flags for what else follows.
 constexpr std::int64_t kHasTime = 1, kHasSeq = 2, kFlags = 4;
+
+RecordEntry decode(std::string_view body) {
+  std::istringstream in{std::string(body)};
+  RecordEntry entry;
+  cereal::PortableBinaryInputArchive{in}(entry);
+  if (in.peek() != EOF) throw std::runtime_error("the entry has more fields");
+  return entry;
+}
 
 }  // namespace
 
@@ -114,19 +120,9 @@ std::optional<std::variant<RecordEntry, PackedStep>> take_entry(std::string_view
   std::memcpy(static_cast<void*>(&frame), bytes.data(), sizeof frame);
   std::string_view body = bytes.substr(sizeof frame, frame.size);
   if (body.empty() || body.size() != frame.size || checksum_of(body) != frame.checksum) return std::nullopt;
-  const bool is_step = body.front() == kPoolStep;
-  body.remove_prefix(1);
-  RecordEntry entry;
-  try {
-    if (!is_step) {
-      std::istringstream in{std::string(body)};
-      cereal::PortableBinaryInputArchive{in}(entry);
-    }
-  } catch (const std::exception&) {
-    return std::nullopt;
-  }
   bytes.remove_prefix(sizeof frame + frame.size);
-  if (!is_step) return entry;
+  if (body.front() != kPoolStep) return decode(body.substr(1));
+  body.remove_prefix(1);
   const auto node = static_cast<NodeIndex>(take_number(body));
   return PackedStep{node, body};
 }

@@ -59,7 +59,8 @@ using RecordEntry = std::variant<Launch, Beat, ClockReading, Answered, ShareRepo
 
 std::string encode(const RecordEntry& entry);
 std::string encode(NodeIndex node, const PoolHistory::Step& step);
-// Takes an entry off the front. Nothing, and takes nothing, unless a whole one is there.
+// Takes an entry off the front. Nothing, and takes nothing, unless a whole one is there. Throws if
+// a whole one has other fields, as from another version of the lab.
 std::optional<std::variant<RecordEntry, PackedStep>> take_entry(std::string_view& bytes);
 
 }  // namespace larkspur::lab

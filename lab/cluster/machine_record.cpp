@@ -31,7 +31,7 @@ struct Filer {
 
 }  // namespace
 
-tl::expected<MachineRecord, std::string> MachineRecord::read(const std::filesystem::path& file) {
+tl::expected<MachineRecord, std::string> MachineRecord::read(const std::filesystem::path& file) try {
   std::error_code error;
   const std::uintmax_t size = std::filesystem::file_size(file, error);
   const auto bytes = std::make_shared<std::string>(error ? 0 : size, '\0');
@@ -46,9 +46,11 @@ tl::expected<MachineRecord, std::string> MachineRecord::read(const std::filesyst
     if (entry != nullptr) std::visit(Filer{record}, *entry);
     if (const auto* step = std::get_if<PackedStep>(&*taken)) record.steps[step->node].push_back(*step);
   }
-  if (record.lives.empty()) return tl::unexpected(file.string() + " is no record of this version of the lab");
+  if (record.lives.empty()) return tl::unexpected(file.string() + " is not a record");
   record.whole_size = bytes->size() - left.size();
   return record;
+} catch (const std::exception&) {
+  return tl::unexpected(file.string() + " was made by another version of the lab");
 }
 
 void MachineRecord::recall(NodeIndex node, PoolHistory& history) const {

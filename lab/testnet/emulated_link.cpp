@@ -193,7 +193,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void wake_at(Clock::time_point time) {
     if (wakes_at_ && *wakes_at_ <= time) return;
     wakes_at_ = time;
-    timer_.expires_at(time);
+    // A machine of a cluster has tens of thousands of these a second, and a wake costs more than a packet.
+    timer_.expires_at(network_.shape.placement.alone() ? time
+                                                       : std::chrono::ceil<std::chrono::milliseconds>(time));
     timer_.async_wait([self = shared_from_this(), time](ErrorCode cancelled) {
       if (cancelled || self->wakes_at_ != time) return;
       self->wakes_at_.reset();

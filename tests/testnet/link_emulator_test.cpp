@@ -157,5 +157,72 @@ TEST_F(Emulated, ADialToACrashedHostIsRefused) {
   EXPECT_EQ(links.failures(), 0);
 }
 
+// Host 0 listens on one machine, and host 1 dials it from another.
+class TwoMachines : public testing::Test {
+ protected:
+  TwoMachines() { far.set_port(0, listener.local_endpoint().port()); }
+
+  Tcp::endpoint free_endpoint(const char* host) {
+    return Tcp::acceptor(loop, {asio::ip::make_address(host), 0}).local_endpoint();
+  }
+  LinkEmulator::Shape shape(std::size_t index, std::uint64_t run = 1) const {
+    return {.hosts = {{1e8, 1e8}, {4e6, 2e6}},
+            .latency = [](auto, auto) { return kLatency; },
+            .placement = {machines, index, run}};
+  }
+  Socket dial() {
+    Socket socket(loop);
+    socket.connect(*near->route(1, 0).literal());
+    return socket;
+  }
+  Socket answer() {
+    if (!stirs_within(listener, kPatience)) throw std::runtime_error("the dial never came");
+    return listener.accept();
+  }
+
+  asio::io_context loop;
+  Tcp::acceptor listener{loop, {asio::ip::address_v4::loopback(), 0}};
+  std::vector<Tcp::endpoint> machines{free_endpoint("127.0.0.10"), free_endpoint("127.0.0.11")};
+  LinkEmulator far{shape(0), 1};
+  std::optional<LinkEmulator> near{std::in_place, shape(1), 1};
+};
+
+TEST_F(TwoMachines, ADialTakesARoundTripAndEachMessageALatency) {
+  const auto start = Clock::now();
+  Socket dialler = dial();
+  say(dialler, "hello");
+  Socket dialled = answer();
+  EXPECT_EQ(next_from(dialled), "hello");
+  const auto heard = Clock::now();
+  EXPECT_GE(heard - start, 3 * kLatency);
+  say(dialled, "welcome");
+  EXPECT_EQ(next_from(dialler), "welcome");
+  EXPECT_GE(Clock::now() - heard, kLatency - 1ms);
+  EXPECT_EQ(far.host_at(Address::of(dialled.remote_endpoint())), 1);
+}
+
+TEST_F(TwoMachines, AHostsOwnMachineHoldsItToBothItsCapsAndCountsItsBytes) {
+  Socket dialler = dial(), dialled = answer();
+  Bytes sent(1'000'000), received(sent.size());
+  std::ranges::generate(sent, std::minstd_rand());
+  for (const auto& [from, to, takes] :
+       {std::tuple(&dialler, &dialled, 500ms), std::tuple(&dialled, &dialler, 250ms)}) {
+    const auto start = Clock::now();
+    const std::jthread sender([&sent, socket = from] { asio::write(*socket, asio::buffer(sent)); });
+    asio::read(*to, asio::buffer(received));
+    EXPECT_GE(Clock::now() - start, takes);
+    EXPECT_TRUE(received == sent);
+  }
+  EXPECT_EQ(near->traffic(1).sent, sent.size());
+  EXPECT_EQ(far.traffic(0).received, sent.size());
+}
+
+TEST_F(TwoMachines, AMachineOfAnotherRunIsTurnedAway) {
+  near.emplace(shape(1, 2), 1);
+  Socket dialler = dial();
+  EXPECT_EQ(next_from(dialler), "");
+  EXPECT_FALSE(stirs_within(listener, 0ms));
+}
+
 }  // namespace
 }  // namespace larkspur::lab
