@@ -4,7 +4,6 @@
 #include <unistd.h>
 #include <xxhash.h>
 
-#include <boost/pfr/core.hpp>
 #include <cereal/archives/portable_binary.hpp>
 #include <cereal/types/chrono.hpp>
 #include <cereal/types/string.hpp>
@@ -16,11 +15,31 @@
 
 namespace larkspur::lab {
 
-// Every struct of an entry is stored as its fields, in order.
-template <typename Archive, typename Struct>
-  requires std::is_aggregate_v<Struct>
-void serialize(Archive& archive, Struct& value) {
-  boost::pfr::for_each_field(value, [&](auto& field) { archive(field); });
+// The fields that are stored.
+void serialize(auto& archive, Hardware& it) { archive(it.processor, it.cores, it.memory_mib, it.kernel); }
+void serialize(auto& archive, Launch& it) {
+  archive(it.run, it.scenario, it.submissions, it.machine, it.unix_time_at_start, it.clock, it.hardware);
+}
+void serialize(auto& archive, Beat& it) { archive(it.at); }
+void serialize(auto& archive, ClockReading& it) { archive(it.ahead, it.round_trip, it.at); }
+void serialize(auto& archive, Answer& it) { archive(it.sent, it.answered, it.refusal); }
+void serialize(auto& archive, Answered& it) { archive(it.submission, it.answer); }
+void serialize(auto& archive, Failure& it) { archive(it.why); }
+void serialize(auto& archive, Span& it) { archive(it.begin, it.end); }
+void serialize(auto& archive, Traffic& it) { archive(it.sent, it.received); }
+void serialize(auto& archive, Percentiles& it) { archive(it.p50, it.p99, it.max); }
+void serialize(auto& archive, ChildProcess::Usage& it) {
+  archive(it.cpu_seconds, it.waited_seconds, it.private_mib);
+}
+void serialize(auto& archive, Witnessed& it) { archive(it.what, it.node, it.tx, it.at, it.detail); }
+void serialize(auto& archive, Sighting& it) { archive(it.at, it.spy, it.from, it.phase, it.passed_to); }
+void serialize(auto& archive, Conditions& it) {
+  archive(it.home_nodes, it.public_nodes, it.link_lateness, it.wallet_lateness, it.live_lag, it.disk_sync,
+          it.busy, it.watched_live, it.examined, it.lab_cpu_seconds, it.seconds);
+}
+void serialize(auto& archive, ShareReport& it) {
+  archive(it.up_at, it.unsettled, it.conditions, it.traffic, it.fault_spans, it.finished, it.witnessed,
+          it.sightings);
 }
 
 namespace {
