@@ -69,6 +69,11 @@ void tell(Recorder& recorder, Share& share) {
 
 std::optional<std::string> objection_to_spanning(const Scenario& scenario) {
   if (scenario.discovery.seeds > 0) return "[discovery] works on one machine only";
+  if (scenario.chain.exists()) return "[chain] works on one machine only";
+  if (scenario.spam.rate > 0) return "[spam] works on one machine only";
+  for (const Scenario::Load& load : scenario.load) {
+    if (load.double_spend > 0) return "load.double_spend works on one machine only";
+  }
   for (const Scenario::Adversary& adversary : scenario.adversaries) {
     if (adversary.behaviour.echoes)
       return "adversaries that echo act as one, which works on one machine only";

@@ -39,11 +39,7 @@ class Run {
                  plan.submissions.empty() ? 0s : plan.submissions[0].at),
         end_(plan.end),
         footprint_(plan.end) {
-    if (!share_.placement.alone()) {
-      if (plan.scenario.chain.exists())
-        throw std::runtime_error("the stand-in chain runs on one machine only");
-      return;
-    }
+    if (!share_.placement.alone()) return;
     network_.gang().spam.sign(network_.sent());
     if (plan.scenario.chain.exists()) chain_.emplace(plan, stopwatch, network_);
     if (ShopWatch::is_needed(plan)) shops_.emplace(plan, stopwatch, network_);

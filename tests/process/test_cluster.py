@@ -169,6 +169,7 @@ def test_a_machine_that_comes_back_without_what_its_pools_had_shown_fails_the_me
         (["--hosts", "a,a", "--index", "0"], "listed twice"),
         (["--hosts", "a,b", "--index", "2"], "numbered from 0 to 1"),
         (["--hosts", "a,b", "--index", "0", "--set", "discovery.seeds=1"], "one machine only"),
+        (["--hosts", "a,b", "--index", "0", "--set", "chain.interval=5"], "one machine only"),
         (["--hosts", "a,b", "--index", "0", "--set", "fault.0.machines=3"], "more than network.machines"),
     ],
 )
