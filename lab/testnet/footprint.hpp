@@ -14,7 +14,8 @@ class Footprint {
   // A run of any length has about this many samples at most.
   static constexpr int kMostSamples = 360;
 
-  explicit Footprint(Duration run_lasts = {}) : step_(run_lasts / kMostSamples) {}
+  Footprint() = default;
+  explicit Footprint(Duration run_lasts) : step_(run_lasts / kMostSamples) {}
 
   // Whether one is due. If so, `add` every node.
   bool begin_sample(Duration now);
@@ -31,7 +32,7 @@ class Footprint {
   };
   std::string peaks(std::vector<double> Series::* figure) const;
 
-  Duration step_;
+  Duration step_{};
   Duration next_{};
   std::vector<double> seconds_;
   std::map<NodeIndex, Series> nodes_;
