@@ -24,7 +24,7 @@ THOROUGH ?= $(shell test $(JOBS) -ge 8 && echo yes)
 
 .NOTPARALLEL:
 .PHONY: all demo test test-unit test-process test-asan test-tsan bench figures fuzz format check-format tidy lint \
-        deb static configure packages test-packages analysis-packages clean
+        deb static test-static configure packages test-packages analysis-packages clean
 
 all: configure
 	ninja -C build -j$(JOBS)
@@ -33,8 +33,8 @@ demo: configure
 	ninja -C build -j$(JOBS) larkspur larkspur-lab
 	build/larkspur-lab testnet $(FLAGS)
 
-test: test-packages test-unit test-process check-format $(if $(filter yes,$(THOROUGH)),test-asan tidy)
-	@test "$(THOROUGH)" = yes || echo "Left out the sanitizers and clang-tidy: 'make test THOROUGH=yes' runs them."
+test: test-packages test-unit test-process check-format $(if $(filter yes,$(THOROUGH)),test-static test-asan tidy)
+	@test "$(THOROUGH)" = yes || echo "Left out the static build, the sanitizers and clang-tidy: 'make test THOROUGH=yes' runs them."
 
 test-unit: configure
 	ninja -C build -j$(JOBS) all unit_tests benchmarks
@@ -42,6 +42,10 @@ test-unit: configure
 
 test-process: test-packages all
 	$(if $(PROCESS_TESTS),$(PYTHON) -m pytest --numprocesses=$(TEST_WORKERS) $(PROCESS_TESTS))
+
+test-static: all static
+	LARKSPUR_MACHINE_LAB=$(CURDIR)/build-static/larkspur-lab $(PYTHON) -m pytest --numprocesses=$(TEST_WORKERS) \
+	  tests/process/test_cluster.py
 
 test-asan test-tsan: test-%: packages
 	cmake --preset $* --log-level=WARNING

@@ -1,6 +1,6 @@
 #include "lab/testnet/spam_stock.hpp"
 
-#include <tbb/parallel_for.h>
+#include "lab/testnet/workers.hpp"
 
 namespace larkspur::lab {
 
@@ -14,7 +14,7 @@ void SpamStock::sign(SentTransactions& sent) {
   if (plan_.spam.empty()) return;
   // A minute late, so that nothing expires before it would have if it were signed when it is sent.
   const Duration start = unix_time() + std::chrono::minutes(1);
-  tbb::parallel_for(std::size_t{0}, plan_.spam.size(), [&](std::size_t index) {
+  on_all_cores(plan_.spam.size(), [&](std::size_t index) {
     const Submission& spam = plan_.spam[index];
     signed_[index] = plan_.sign(spam.tx, static_cast<Minute>((start + spam.at) / std::chrono::minutes(1)));
   });

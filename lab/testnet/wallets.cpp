@@ -28,15 +28,9 @@ Wallets::Wallets(const Plan& plan, const Stopwatch& stopwatch, SentTransactions&
 }
 
 void Wallets::foresee_ids() {
-  std::atomic<TxIndex> next = 0;
-  std::vector<std::jthread> signers;
-  while (signers.size() < usable_cores()) {
-    signers.emplace_back([&] {
-      for (TxIndex tx = next++; tx < plan_.submissions.size(); tx = next++) {
-        if (plan_.submissions[tx].tx == tx) sent_.add(sign(tx).id(), tx);
-      }
-    });
-  }
+  on_all_cores(plan_.submissions.size(), [&](TxIndex tx) {
+    if (plan_.submissions[tx].tx == tx) sent_.add(sign(tx).id(), tx);
+  });
 }
 
 void Wallets::start() {

@@ -2,7 +2,19 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 
+#include "lab/testnet/conditions.hpp"
+
 namespace larkspur::lab {
+
+void on_all_cores(std::size_t count, const std::function<void(std::size_t)>& work) {
+  std::atomic<std::size_t> next = 0;
+  std::vector<std::jthread> threads(usable_cores());
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (std::size_t index = next++; index < count; index = next++) work(index);
+    });
+  }
+}
 
 Workers::Workers(std::size_t count) {
   for (std::size_t index = 0; index < std::max<std::size_t>(count, 1); ++index) {

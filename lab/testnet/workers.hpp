@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <deque>
+#include <functional>
 #include <thread>
 
 #include "link/address.hpp"
@@ -12,6 +13,9 @@ namespace larkspur::lab {
 namespace asio = boost::asio;
 using Socket = Tcp::socket;
 using ErrorCode = boost::system::error_code;
+
+// Calls `work` with each number below `count`, and returns when all is done. The static lab has no oneTBB.
+void on_all_cores(std::size_t count, const std::function<void(std::size_t)>& work);
 
 class Workers {
  public:
