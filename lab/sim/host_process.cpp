@@ -154,7 +154,8 @@ void Host::submit(TxIndex submission) {
       schedule(clock_ + SimPool::kSyncLag + 1ms, {Chore::Kind::kPoolSynced, 0, process_});
     return;
   }
-  answer.answered = clock_;
+  // Rounded as deliveries are, or a refusal could seem to come before those that filled the pool.
+  answer.answered = verdict ? clock_ : std::chrono::ceil<std::chrono::milliseconds>(clock_);
   if (!verdict) answer.refusal = code(verdict.error());
 }
 
