@@ -17,6 +17,19 @@ test holds this against a logbook that forgets nothing, over six hours of random
 A payment on its way is infinitely slow to the judge, and its bytes are not yet matched by deliveries. So a stretch ends at the last
 whole second before the oldest payment that is still spreading, for both the payments and the bytes.
 
+## What it costs
+
+Thirty nodes and the lab, held to two cores of a machine that was busy with other work, for 24 minutes, with one reader of the stream
+and no browser. From the third minute on, two random nodes were struck for 15 s of each minute, and every sixth minute had a split.
+
+| payments a second | ready after | the lab's MB at minute 1, 21 and 24 | the lab's cores, at first and at last | the nodes' cores at first | violations |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 2.0 s | 14, 24, 25 | 0.03, 0.13 | 0.05 | 0 of 1,439 |
+| 20 | 2.1 s | 23, 114, 116 | 0.13, 0.28 | 0.31 | 0 of 28,578 |
+
+That is only three minutes past the point where forgetting begins, and no real run has been longer. With the logbook cut to one minute,
+the process still grew from 20 to 24 MB in nine; whether that is the allocator settling or a slow leak is not known.
+
 ## What surprised us
 
 - **The first version grew by 4.9 MB a minute**, at one payment a second. It started a thread for each judgement. We blamed oneTBB's
