@@ -37,7 +37,7 @@ breaks no promise. `catch_up_seconds` is the longest that any node took, from it
 | Its own upload | What its wallets send would keep the upload busy for over a second without a break. |
 | Private | Judged for every design, so the baselines fail where they should. Spies that fill slots are still within the share. |
 
-Every scenario has an open ledger and honest payers, so the clauses on cheats and on settlement are not judged yet.
+The clauses on cheats and on settlement are read in [stand-in-chain.md](stand-in-chain.md).
 
 ## A wrong first reading
 

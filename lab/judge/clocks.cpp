@@ -7,6 +7,7 @@
 #include <set>
 
 #include "lab/judge/limits.hpp"
+#include "lab/judge/over_cap.hpp"
 
 namespace larkspur::lab {
 namespace {
@@ -114,7 +115,8 @@ class Clockwork {
       deadline += span.end - std::max(span.begin, counted_to);
       counted_to = span.end;
     }
-    if (!has_source(promise, start, deadline)) return std::nullopt;
+    if (!has_source(promise, start, deadline) || over_cap_.during(promise.tx, start, deadline))
+      return std::nullopt;
 
     if (deadline >= first_expiry(promise)) return std::nullopt;
     const bool unsettled = deadline <= settled(promise);
@@ -133,6 +135,7 @@ class Clockwork {
   }
 
   const Evidence& evidence_;
+  OverCap over_cap_{evidence_};
   std::vector<Holder> holders_;
   std::set<Duration> fault_ends_;
   std::set<Duration> returns_;  // those, and the moments when a slow link has worked off its queue

@@ -2,7 +2,7 @@
 //
 // A clock needs a source: the sender, present with its disk from start to deadline, or an honest node that
 // had the transaction by the time the sender left and that stays connected. No clock outlasts the
-// transaction, and none binds if the chain settles that first.
+// transaction, and none binds if the chain settles that first. None runs while its payer is over the cap.
 #pragma once
 
 #include "lab/judge/streams.hpp"

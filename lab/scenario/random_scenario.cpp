@@ -98,9 +98,40 @@ Scenario::Discovery draw_discovery(const Scenario& scenario) {
   return {.seeds = may_strand_a_node(scenario.faults) ? public_nodes : few, .forming = draw(dice, 8, 15)};
 }
 
+// Little enough to keep a seed quick, and with a cap so small that it overflows.
+void draw_spam(Dice& dice, Scenario& scenario, double load_seconds) {
+  scenario.spam = {.kind = static_cast<SpamKind>(dice.below(4)),
+                   .through = static_cast<SpamRoute>(dice.below(3)),
+                   .rate = draw(dice, 20, 200),
+                   .at = draw(dice, 0, load_seconds),
+                   .seconds = draw(dice, 0.5, 3)};
+  if (dice.chance(0.5))
+    scenario.spam.min_size = scenario.spam.max_size = dice.pick<std::uint32_t>({163, 1024});
+  if (scenario.spam.kind == SpamKind::kConflicts) scenario.spam.spends = dice.pick<std::uint32_t>({2, 3, 30});
+  scenario.protocol["payer_cap"] = dice.pick<std::string>({"16384", "65536"});
+  if (scenario.spam.through != SpamRoute::kWallets)
+    scenario.adversaries.push_back({.behaviour = {.role = Role::kSpammer}, .share = draw(dice, 0.05, 0.12)});
+}
+
+void draw_chain_and_cheats(Scenario& scenario, double load_seconds) {
+  Dice dice(scenario.seed, "swarm chain");
+  // A small pool's load is set to what it can just take.
+  const bool roomy = scenario.network.pool_mb > 1;
+  if (dice.chance(0.25) && roomy) {
+    for (Scenario::Load& load : scenario.load) load.double_spend = draw(dice, 0.02, 0.2);
+  }
+  if (dice.chance(0.6)) return;
+  scenario.chain = {.interval = draw(dice, 0.5, 8),
+                    .ledger = dice.chance(0.8) ? LedgerKind::kChain : LedgerKind::kOpen,
+                    .confirms_after = dice.chance(0.5) ? draw(dice, 0, 10) : draw(dice, 30, 60),
+                    .spread = draw(dice, 0, 3),
+                    .fresh_funds = draw(dice, 0, 0.5)};
+  if (scenario.chain.checks_funds() && roomy && dice.chance(0.5)) draw_spam(dice, scenario, load_seconds);
+}
+
 }  // namespace
 
-Scenario random_scenario(std::uint64_t seed) {
+Scenario random_scenario(std::uint64_t seed, bool with_cheats) {
   Dice dice(seed, "swarm");
   Scenario scenario{.name = "swarm", .seed = seed, .network = draw_network(dice), .load = {}};
   const Scenario::Network& network = scenario.network;
@@ -122,6 +153,7 @@ Scenario random_scenario(std::uint64_t seed) {
   for (std::uint32_t left = dice.between(0, 5); left > 0; --left)
     scenario.faults.push_back(draw_fault(dice, load_seconds));
   scenario.discovery = draw_discovery(scenario);
+  if (with_cheats) draw_chain_and_cheats(scenario, load_seconds);
   return scenario;
 }
 

@@ -6,6 +6,7 @@
 namespace larkspur::lab {
 
 // The same seed gives the same scenario, which has that seed.
-Scenario random_scenario(std::uint64_t seed);
+// Without `with_cheats` it is the same but for any chain, double spends and spam.
+Scenario random_scenario(std::uint64_t seed, bool with_cheats = true);
 
 }  // namespace larkspur::lab

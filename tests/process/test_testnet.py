@@ -190,3 +190,31 @@ def test_nodes_discover_each_other_past_poisoners_and_outlive_their_seed_and_som
     assert result["discovery"]["formed_seconds"] is not None
     assert 0.1 < result["discovery"]["at_start"]["hostile_share"] < 0.3
     assert result["catch_up_seconds"] > 0
+
+
+CHAIN = "[chain]\ninterval = 1\nconfirms_after = 3\nspread = 1\nfresh_funds = 0.3\n"
+
+
+def test_blocks_reach_wiped_and_restarted_nodes_and_a_shop_hears_of_double_spends(lab):
+    traffic = "[[load]]\nseconds = 8\nrate = 50\ndouble_spend = 0.1\n"
+    faults = fault("wipe", 12, 1, 0.3) + fault("power-loss", 14, 1, 0.5)
+    lab.run_without_violations("drain = 8\n" + TINY + CHAIN + traffic + faults)
+    result = lab.result()
+    pairs = result["double_spends"]
+    assert result["chain"]["fresh_funds"] > 50
+    assert result["chain"]["confirmed"] > 300
+    assert pairs["alert_seconds"]["p50"] <= pairs["shop_alert_seconds"]["p50"] < 3
+    footprint = result["testnet"]["footprint"]
+    assert len(footprint["nodes"]) == 5
+    assert all(len(node["disk_mib"]) == len(footprint["seconds"]) for node in footprint["nodes"])
+    assert all(max(node["private_mib"]) > 0 and max(node["disk_mib"]) > 0 for node in footprint["nodes"])
+
+
+def test_a_flood_of_conflicts_is_offered_by_both_routes_and_kept_within_the_cap(lab):
+    spam = '[spam]\nkind = "conflicts"\nthrough = "both"\nrate = 500\nseconds = 3\nspends = 4\n'
+    spammer = '[[adversary]]\nrole = "spammer"\namong = "public"\nshare = 0.3\n'
+    traffic = "[protocol]\npayer_cap = 30000\n[[load]]\nseconds = 4\nrate = 20\n"
+    lab.run_without_violations("drain = 11\n" + TINY + CHAIN + traffic + spam + spammer)
+    figures = lab.result()["spam"]
+    assert min(figures["wallets_per_second"], figures["nodes_per_second"]) > 250
+    assert figures["refused"]["queue-full"] > 0 and figures["confirmed"] > 0

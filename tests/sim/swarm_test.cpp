@@ -12,9 +12,9 @@ void expect_promises_kept(const Scenario& scenario) {
   EXPECT_EQ(result.violations.total(), 0) << "larkspur-lab swarm --seed " << scenario.seed;
 }
 
-// A finding keeps the discovery that it was found with, whatever its seed now draws.
+// A finding keeps the discovery that it was found with, and has no chain, whatever its seed now draws.
 void expect_promises_kept(std::uint64_t seed, const Scenario::Discovery& discovery = {}) {
-  Scenario scenario = random_scenario(seed);
+  Scenario scenario = random_scenario(seed, false);
   scenario.discovery = discovery;
   expect_promises_kept(scenario);
 }

@@ -1,0 +1,172 @@
+#include "lab/chain/stand_in_chain.hpp"
+
+#include <gmock/gmock.h>
+
+#include "lab/chain/block_history.hpp"
+#include "lab/scenario/dice.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+Plan plan_with(const Overrides& overrides) {
+  constexpr std::string_view kScenario = R"(
+    network = {public = 3, home = 3}
+    chain = {interval = 1, confirms_after = 2, fresh_funds = 0}
+    load = [{seconds = 10, rate = 0}])";
+  return make_plan(parse_scenario(kScenario, "", overrides).value());
+}
+
+// Node 4's wallet pays at 1, 2 and 3 s.
+Plan three_payments(std::vector<Fault> faults = {}) {
+  Plan plan = plan_with({});
+  for (TxIndex tx = 0; tx < 3; ++tx) plan.submissions.push_back({from_seconds(1 + tx), 4, tx, 300});
+  plan.faults = FaultSchedule(std::move(faults), plan.nodes.size());
+  return plan;
+}
+
+struct ChainRun {
+  explicit ChainRun(Plan given) : plan(std::move(given)) {}
+
+  void show(TxIndex tx, double at) { chain.saw(tx, plan.sign(tx, 0).id(), from_seconds(at)); }
+  // Makes the blocks up to then, and gives all that has been confirmed.
+  std::vector<TxIndex> confirmed_by(double seconds) {
+    while (chain.next_block_at() <= from_seconds(seconds)) {
+      chain.follow(chain.next_block_at());
+      history.add(chain.make_block(chain.next_block_at()));
+    }
+    std::vector<TxIndex> confirmed;
+    for (TxIndex tx = 0; tx < plan.transactions(); ++tx) {
+      if (chain.settlements().confirmed[tx]) confirmed.push_back(tx);
+    }
+    return confirmed;
+  }
+  Account account_of(TxIndex tx, Height height) const {
+    return history.account(key_of(plan, spend_of(plan, tx).payer), height);
+  }
+
+  Plan plan;
+  StandInChain chain{plan};
+  BlockHistory history;
+};
+
+TEST(StandInChain, ItConfirmsAPaymentOnlyOnceItHasSeenItForLongEnough) {
+  ChainRun run(three_payments());
+  run.show(0, 1.5);
+  EXPECT_THAT(run.confirmed_by(3), IsEmpty());
+  EXPECT_THAT(run.confirmed_by(4), ElementsAre(0));
+  EXPECT_THAT(run.history.block(5).confirmed, ElementsAre(run.plan.sign(0, 0).id()));
+  EXPECT_EQ(run.account_of(0, 4).balance - run.account_of(0, 5).balance, Spend::kAmount + 300);
+  EXPECT_EQ(run.account_of(0, 5).next_nonce, 1);
+}
+
+TEST(StandInChain, LaterNoncesWaitForAPaymentThatIsStillOnItsWay) {
+  ChainRun run(three_payments());
+  run.show(1, 2.5);
+  EXPECT_THAT(run.confirmed_by(30), IsEmpty());
+  run.show(0, 30);
+  EXPECT_THAT(run.confirmed_by(32), ElementsAre(0, 1));
+}
+
+TEST(StandInChain, ItPassesOverAPaymentOnlyAfterItsLastDeadline) {
+  ChainRun run(three_payments());
+  run.show(1, 2.5);
+  EXPECT_THAT(run.confirmed_by(35), IsEmpty());
+  EXPECT_THAT(run.confirmed_by(36), ElementsAre(1));
+  EXPECT_TRUE(run.chain.settlements().replaced(0));
+  EXPECT_EQ(run.chain.settlements().settled_at(2), kForever);
+}
+
+TEST(StandInChain, ItsPatienceStartsAgainWhenTheSenderReturns) {
+  ChainRun run(three_payments({{FaultKind::kCrash, {20s, 100s}, {4}}}));
+  run.show(1, 2.5);
+  EXPECT_THAT(run.confirmed_by(134), IsEmpty());
+  EXPECT_THAT(run.confirmed_by(135), ElementsAre(1));
+}
+
+TEST(StandInChain, WhenItsNodeFailsItFollowsTheOneThatHasBeenUpLongest) {
+  const Plan plan = three_payments({{FaultKind::kPause, {1s, 2s}, {1}},
+                                    {FaultKind::kPartition, {5s, 9s}, {0}},
+                                    {FaultKind::kCrash, {20s, 30s}, {0, 1, 2}}});
+  StandInChain chain(plan);
+  EXPECT_EQ(chain.follow(4s), 0);
+  EXPECT_EQ(chain.follow(5s), 2);
+  EXPECT_EQ(chain.follow(10s), 2);
+  EXPECT_EQ(chain.follow(20s), kNoNode);
+}
+
+TEST(StandInChain, OfADoubleSpendTheHalfThatItSawFirstWins) {
+  ChainRun run(plan_with({"load.rate=1", "load.double_spend=1"}));
+  const auto first =
+      std::ranges::find_if(run.plan.submissions, [](auto& one) { return one.rival != kUnknownTx; });
+  run.show(first->rival, 10.1);
+  run.show(first->tx, 10.2);
+  EXPECT_THAT(run.confirmed_by(20), ElementsAre(first->rival));
+  EXPECT_TRUE(run.chain.settlements().replaced(first->tx));
+  EXPECT_EQ(run.account_of(first->tx, run.history.height()).balance, 0);
+}
+
+TEST(StandInChain, ItConfirmsNoSpamThatIsUnfundedOrUnderpaid) {
+  for (const std::string kind : {"unfunded", "zero-fee", "self-payments"}) {
+    ChainRun run(plan_with({"spam.rate=1", "spam.kind=" + kind}));
+    run.show(3, 4);
+    EXPECT_EQ(run.confirmed_by(10).size(), kind == "self-payments" ? 1 : 0) << kind;
+  }
+}
+
+TEST(StandInChain, FreshFundsComeInTheVeryBlockThatTheWalletWaitsFor) {
+  ChainRun run(plan_with({"load.rate=20", "chain.fresh_funds=1"}));
+  run.confirmed_by(10);
+  std::map<NodeIndex, std::uint64_t> owed;
+  for (const Submission& submission : run.plan.submissions) {
+    const Height height = Timetable(run.plan).awaited_by(submission.tx);
+    owed[submission.node] += spend_of(run.plan, submission.tx).cost();
+    EXPECT_GE(run.account_of(submission.tx, height).balance, owed[submission.node]);
+    EXPECT_LT(run.account_of(submission.tx, height - 1).balance, owed[submission.node]);
+  }
+  EXPECT_EQ(owed.size(), 6);
+}
+
+TEST(Timetable, NodesHearOfEachBlockAtDifferentTimesWithinTheSpread) {
+  const Plan plan = plan_with({"chain.interval=5", "chain.spread=2", "network.home=200"});
+  const Timetable timetable(plan);
+  std::array<int, 3> told{};
+  for (NodeIndex node = 0; node < plan.nodes.size(); ++node) {
+    EXPECT_EQ(timetable.due(node, -1s), 1);
+    for (int second = 0; second < 3; ++second) told.at(second) += timetable.due(node, (5 + second) * 1s) == 2;
+  }
+  EXPECT_THAT(told, ElementsAre(0, ::testing::AllOf(::testing::Gt(70), ::testing::Lt(130)), 203));
+}
+
+TEST(Timetable, ANodeThatIsCutOffGetsOnlyTheBlocksFromBeforeTheCutUntilItHeals) {
+  const Plan plan = three_payments({{FaultKind::kPartition, {5500ms, 20s}, {4}}});
+  const Timetable timetable(plan);
+  EXPECT_EQ(timetable.due(4, 19s), 6);
+  EXPECT_GE(timetable.due(3, 19s), 18);
+  EXPECT_GE(timetable.due(4, 20s), 19);
+}
+
+TEST(BlockHistory, EveryViewAgreesWithALedgerThatTookThatManyBlocks) {
+  Dice dice(1, "history");
+  BlockHistory history;
+  std::vector<std::map<std::uint8_t, std::uint64_t>> balances(1);
+  for (Height height = 1; height <= 40; ++height) {
+    Block block{height, {TxId{{static_cast<std::uint8_t>(height)}}}, {}};
+    balances.push_back(balances.back());
+    for (std::uint8_t key = 0; key < 8; ++key) {
+      if (dice.chance(0.2)) block.accounts.push_back({{key}, {balances.back()[key] = dice.bits(), 0}});
+    }
+    history.add(block);
+  }
+  LedgerView view(history);
+  for (Height height = 1; height <= 40; ++height) {
+    EXPECT_FALSE(view.confirmed(history.block(height).confirmed[0]));
+    EXPECT_TRUE(view.confirmed(view.advance().confirmed[0]));
+    for (std::uint8_t key = 0; key < 8; ++key) EXPECT_EQ(view.account({key}).balance, balances[height][key]);
+  }
+}
+
+}  // namespace
+}  // namespace larkspur::lab

@@ -1,0 +1,236 @@
+// The clauses on settlement, double spends and spam, from both sides of each line.
+#include <gmock/gmock.h>
+
+#include "tests/judge/made_up_run.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+// Submissions come before any spam, as their numbers do.
+class ChainedRun : public MadeUpRun {
+ public:
+  explicit ChainedRun(SpamKind kind = SpamKind::kUnfunded) : MadeUpRun({"chain.interval=10"}) {
+    plan.scenario.spam.kind = kind;
+    plan.scenario.spam.spends = 3;
+    plan.settings.payer_cap = 10'000;
+    record.settlements = {.settled_in = std::vector<Height>(100),
+                          .confirmed = std::vector<bool>(100),
+                          .heard = std::vector(plan.nodes.size(), Settlements::Hearings(1))};
+  }
+
+  // Every node takes it a second later.
+  void block(double at, const std::vector<TxIndex>& confirmed, const std::vector<TxIndex>& replaced = {}) {
+    Settlements& settlements = record.settlements;
+    settlements.made.push_back(from_seconds(at));
+    for (const TxIndex tx : confirmed) settlements.confirmed[tx] = true;
+    for (const auto& settled : {confirmed, replaced}) {
+      for (const TxIndex tx : settled)
+        settlements.settled_in[tx] = static_cast<Height>(settlements.made.size());
+    }
+    for (auto& disks : settlements.heard) disks[0].push_back({from_seconds(at + 1), from_seconds(at + 1)});
+  }
+  TxIndex spam(NodeIndex node, double at, std::string refusal = "queue-full") {
+    const auto tx = static_cast<TxIndex>(plan.transactions());
+    plan.spam.push_back({from_seconds(at), node, tx, 1000});
+    record.spam_answers.push_back({from_seconds(at), from_seconds(at), std::move(refusal)});
+    return tx;
+  }
+  void make_rivals(TxIndex first, TxIndex second) {
+    plan.submissions[first].rival = second;
+    plan.submissions[second].rival = first;
+  }
+  // The rules that were broken, such as "third_spend 2".
+  std::string rules() {
+    const Violations violations = result().violations;
+    std::string text;
+    for (const auto& [rule, count] : violations.by_rule())
+      text += std::string(rule) + " " + std::to_string(count);
+    return text;
+  }
+};
+
+TEST(Settlement, ItEndsOnlyTheDeadlinesThatLieAfterIt) {
+  for (const auto& [settled, broken] :
+       {std::pair(10.9, ""), {11.1, "late"}, {30.9, "late"}, {31.1, "lost late"}}) {
+    ChainedRun run;
+    const TxIndex tx = run.acknowledge(2, 1);
+    run.deliver_to_all_but(tx, 2, {5});
+    run.block(settled, {tx});
+    EXPECT_EQ(run.broken(), broken) << settled;
+  }
+}
+
+TEST(Settlement, AQuickChainLeavesASlowRelayInTheFigures) {
+  ChainedRun run;
+  const TxIndex tx = run.acknowledge(2, 1);
+  run.deliver_to_all_but(tx, 2, {5});
+  run.deliver(tx, 21, {5});
+  run.block(3, {tx});
+  EXPECT_EQ(run.result().reach99_seconds->max, 20);
+  EXPECT_EQ(run.result().excused, 1);
+}
+
+TEST(Settlement, ANodeThatReturnsOwesOnlyWhatStaysUnsettled) {
+  for (const auto& [settled, broken] : {std::pair(40.0, ""), {79.0, ""}, {81.0, "lost"}}) {
+    ChainedRun run;
+    run.fault(FaultKind::kCrash, 0, 50, {5});
+    const TxIndex tx = run.acknowledge(2, 1);
+    run.deliver_to_all_but(tx, 2, {5});
+    run.block(settled, {tx});
+    EXPECT_EQ(run.broken(), broken) << settled;
+  }
+}
+
+TEST(Settlement, WhatIsSettledExcusesNoRefusalOverFeesOrRoom) {
+  for (const auto& [refused_at, rules] : {std::pair(40.0, ""), {42.0, "honest_payment_refused 1"}}) {
+    ChainedRun run;
+    run.plan.scenario.network.pool_mb = 2000.0 / (1 << 20);
+    const TxIndex tx = run.acknowledge(2, 1, 1000);
+    run.deliver_to_all_but(tx, 2);
+    run.block(40, {tx});
+    run.submit(3, refused_at, refused_at, "fee-too-low");
+    EXPECT_EQ(run.rules(), rules);
+  }
+}
+
+TEST(Settlement, AWalletMayBeRefusedOnlyOnceItsPayerIsAtTheCap) {
+  for (const auto& [earlier, rules] : {std::pair(9, "honest_payment_refused 1"), {10, ""}}) {
+    ChainedRun run;
+    for (int count = 0; count < earlier; ++count) run.deliver_to_all_but(run.acknowledge(2, 1, 1000), 2);
+    run.submit(2, 5, 5, "queue-full", 1000);
+    EXPECT_EQ(run.rules(), rules);
+  }
+}
+
+TEST(Settlement, APayerIsOwedEveryPaymentUpToTheCapAndNoneBeyondIt) {
+  for (const auto& [others, broken] : {std::pair(9, "lost late"), {10, ""}}) {
+    ChainedRun run;
+    for (int count = 0; count < others; ++count) run.deliver_to_all_but(run.acknowledge(2, 1, 1000), 2);
+    run.submit(2, 1, 1, "queue-full", 1000);
+    run.acknowledge(2, 1, 1000);
+    EXPECT_EQ(run.broken(), broken);
+  }
+}
+
+TEST(Settlement, AnHonestPaymentIsNeverUnfunded) {
+  ChainedRun run;
+  const TxIndex tx = run.submit(2, 5, 5, "unfunded");
+  run.plan.submissions[tx].fresh_funds = true;
+  EXPECT_EQ(run.broken(), "refused_needlessly");
+}
+
+TEST(Settlement, WhatShellsWitnessIsCountedByItsRule) {
+  using enum Witnessed::What;
+  for (const auto& [what, rules] : {std::pair(kCameBack, "settled_came_back 1"),
+                                    {kDroppedHonestPeer, "honest_peer_dropped 1"},
+                                    {kLostBlocks, "blocks_forgotten 1"}}) {
+    ChainedRun run;
+    run.record.witnessed.push_back({what, 3});
+    EXPECT_EQ(run.rules(), rules);
+    EXPECT_EQ(run.result().violations.total(), 1);
+  }
+}
+
+TEST(DoubleSpend, AnAlertIsTimedFromTheSubmissionsToTheLaterHalf) {
+  ChainedRun run;
+  run.make_rivals(run.submit(2, 1, 1.5), run.submit(3, 1, 1.5));
+  run.deliver_to_all_but(0, 2);
+  run.deliver_to_all_but(1, 3, {5});
+  run.deliver(1, 5, {5});
+  run.record.shop_alerts = {{4, {{0, 3500ms}}}, {5, {}}};
+  const DoubleSpendFigures figures = run.result().double_spends.value();
+  EXPECT_EQ(figures.alert_seconds->p50, 2);
+  EXPECT_EQ(figures.alert_seconds->max, 4);
+  EXPECT_EQ(figures.shop_alert_seconds->p50, 2.5);
+  EXPECT_TRUE(std::isinf(figures.shop_alert_seconds->max));
+}
+
+TEST(DoubleSpend, ANodeThatGetsOnlyOneHalfHasLostTheOther) {
+  ChainedRun run;
+  run.make_rivals(run.acknowledge(2, 1), run.acknowledge(3, 1));
+  run.deliver_to_all_but(0, 2);
+  run.deliver_to_all_but(1, 2, {5});
+  EXPECT_EQ(run.broken(), "lost late");
+}
+
+TEST(DoubleSpend, AConflictMayBeRefusedOnlyAgainstThePool) {
+  for (const auto& [in_pool_at, broken] : {std::pair(1.5, ""), {2.5, "refused_needlessly"}}) {
+    ChainedRun run;
+    const TxIndex first = run.acknowledge(2, 1);
+    run.make_rivals(first, run.submit(3, 2, 2, "conflict"));
+    run.deliver_to_all_but(first, in_pool_at);
+    EXPECT_EQ(run.broken(), broken);
+  }
+}
+
+TEST(Spam, WhatTheLedgerForbidsIsNeitherAcknowledgedNorDelivered) {
+  for (const auto& [kind, rules] : {std::pair(SpamKind::kUnfunded, "unfunded_taken 2"),
+                                    {SpamKind::kZeroFee, "underpaid_taken 2"},
+                                    {SpamKind::kSelfPayments, ""}}) {
+    ChainedRun run(kind);
+    const TxIndex refused = run.spam(2, 1);
+    EXPECT_EQ(run.broken(), "");
+    run.spam(2, 1, "");
+    run.deliver(refused, 2, {4});
+    EXPECT_EQ(run.rules(), rules);
+  }
+}
+
+TEST(Spam, ASecondDeliveryOfItIsADuplicate) {
+  ChainedRun run(SpamKind::kSelfPayments);
+  run.deliver(run.spam(2, 1), 2, {4, 4});
+  EXPECT_EQ(run.broken(), "duplicate");
+}
+
+TEST(Spam, AThirdSpendMayJoinAPoolOnlyOnceABlockHasConfirmedIt) {
+  for (const auto& [arrives, rules] : {std::pair(3.0, "third_spend 1"), {42.0, ""}}) {
+    ChainedRun run(SpamKind::kConflicts);
+    for (int spend = 0; spend < 2; ++spend) run.deliver_to_all_but(run.spam(2, 1), 2);
+    run.deliver(run.spam(2, 1), arrives, {4});
+    run.block(40, {2}, {0, 1});
+    EXPECT_EQ(run.rules(), rules);
+  }
+}
+
+TEST(Spam, APoolMayHoldAPayersCapAndAFewKilobytes) {
+  for (const auto& [count, rules] : {std::pair(14, ""), {15, "payer_above_cap 1"}}) {
+    ChainedRun run(SpamKind::kSelfPayments);
+    for (int sent = 0; sent < count; ++sent) run.deliver(run.spam(2, 1), 2, {4});
+    EXPECT_EQ(run.rules(), rules);
+    EXPECT_EQ(run.result().spam->most_bytes_held, 1000 * count);
+  }
+}
+
+TEST(Spam, SecondSpendsAndWhatIsSettledDoNotCountTowardsTheCap) {
+  ChainedRun run(SpamKind::kConflicts);
+  for (TxIndex tx = 0; tx < 3 * 15; ++tx) {
+    run.spam(2, 1);
+    if (tx % 3 < 2) run.deliver_to_all_but(tx, tx < 3 * 14 ? 2 : 50);
+  }
+  EXPECT_EQ(run.rules(), "payer_above_cap 6");
+  run.block(40, {0}, {1, 2});
+  EXPECT_EQ(run.rules(), "");
+}
+
+TEST(Spam, EveryNodeMustLearnOfSomeDoubleSpendOfTheCheat) {
+  ChainedRun run(SpamKind::kConflicts);
+  for (NodeIndex node = 0; node < 6; ++node) run.spam(node, 1, "");
+  EXPECT_EQ(run.rules(), "conflict_unheard 6");
+  for (const TxIndex tx : {0, 1}) run.deliver_to_all_but(tx, 2, {5});
+  run.deliver(0, 2, {5});
+  EXPECT_EQ(run.rules(), "conflict_unheard 1");
+  for (const TxIndex tx : {3, 5}) run.deliver(tx, 30, {5});
+  EXPECT_EQ(run.rules(), "");
+}
+
+TEST(Spam, ItsRateIsWhatWasReallySent) {
+  ChainedRun run;
+  run.plan.scenario.spam.seconds = 1;
+  for (int sent = 0; sent < 10; ++sent) run.spam(2, 0.1 * sent);
+  run.record.spam_answers[0] = {};
+  run.record.spam_answers[9].sent = 2s;
+  EXPECT_EQ(run.result().spam->wallets_per_second, 4.5);
+}
+
+}  // namespace
+}  // namespace larkspur::lab

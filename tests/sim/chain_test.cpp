@@ -1,0 +1,87 @@
+// Blocks, double spends and spam in a small simulated network.
+#include <gtest/gtest.h>
+
+#include "lab/judge/judge.hpp"
+#include "tests/sim/small_network.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+Plan chained_plan(Overrides overrides) {
+  overrides.insert(overrides.begin(), {"chain.interval=2", "drain=45"});
+  return small_plan(overrides);
+}
+
+Plan spam_plan(const std::string& kind) {
+  return chained_plan({"spam.kind=" + kind, "spam.rate=500", "spam.seconds=2", "spam.through=both",
+                       "adversary.role=spammer", "adversary.among=public", "protocol.payer_cap=20000"});
+}
+
+Result result_of(const Plan& plan, unsigned threads = 1) {
+  return simulate(plan, {.threads = threads}).value();
+}
+
+TEST(SimulatedChain, EveryPaymentIsConfirmedAndEveryNodeHearsOfItThroughFaultsOfEachKind) {
+  for (const std::string kind : {"crash", "power-loss", "wipe", "pause", "partition"}) {
+    const WatchedRun run(
+        chained_plan({"chain.confirms_after=3", "fault.kind=" + kind, "fault.at=9", "fault.share=0.3"}));
+    const Result result = judge(run.plan, run.stage.record);
+    EXPECT_EQ(result.violations.total(), 0) << kind;
+    EXPECT_EQ(result.chain->confirmed, result.acknowledged) << kind;
+    for (const Settlements::Hearings& disks : run.stage.record.settlements.heard)
+      EXPECT_GE(disks.back().size() + 2, result.chain->blocks) << kind;
+  }
+}
+
+TEST(SimulatedChain, FreshFundsWaitForTheLastNodeToHearOfTheirBlock) {
+  const auto median = [](const std::string& fresh) {
+    const Result result =
+        result_of(chained_plan({"chain.spread=4", "chain.fresh_funds=" + fresh, "load.seconds=12"}));
+    EXPECT_EQ(result.violations.total(), 0);
+    return result.reach100_seconds->p50;
+  };
+  EXPECT_GT(median("1"), median("0") + 0.3);
+}
+
+TEST(SimulatedChain, TheThreadsChangeNothing) {
+  const Plan plan = chained_plan({"network.home=200", "chain.confirms_after=1", "load.double_spend=0.1"});
+  const Result one = result_of(plan, 1), two = result_of(plan, 2);
+  EXPECT_EQ(one.reach100_seconds, two.reach100_seconds);
+  EXPECT_EQ(one.double_spends->alert_seconds, two.double_spends->alert_seconds);
+  EXPECT_EQ(one.cost.deliveries, two.cost.deliveries);
+}
+
+TEST(SimulatedChain, ADoubleSpendAlertsEveryNodeWithEitherLedger) {
+  for (const std::string interval : {"0", "2"}) {
+    const Result result = run_small({"chain.interval=" + interval, "load.double_spend=0.2"});
+    EXPECT_EQ(result.violations.total(), 0);
+    EXPECT_GT(result.double_spends->both_acknowledged, 30);
+    EXPECT_LT(result.double_spends->alert_seconds->p99, 3);
+  }
+}
+
+TEST(SimulatedSpam, NoKindOfItBreaksAPromise) {
+  for (const std::string kind : {"unfunded", "zero-fee", "conflicts", "self-payments"}) {
+    const Result result = result_of(spam_plan(kind));
+    EXPECT_EQ(result.violations.total(), 0) << kind;
+    EXPECT_EQ(result.acknowledged, result.submitted) << kind;
+    EXPECT_EQ(result.spam->wallets_per_second, 500) << kind;
+    EXPECT_GT(result.spam->nodes_per_second, 450) << kind;
+  }
+}
+
+// The nodes run under laxer settings than the judge holds them to.
+TEST(SimulatedSpam, TheJudgeCatchesNodesThatIgnoreTheLedgerOrTheCap) {
+  for (const auto& [kind, rule] : {std::pair("unfunded", "unfunded_taken"),
+                                   {"zero-fee", "underpaid_taken"},
+                                   {"self-payments", "payer_above_cap"}}) {
+    const Plan plan = spam_plan(kind);
+    Plan lax = plan;
+    lax.settings.chain_ledger = false;
+    const WatchedRun run(lax);
+    EXPECT_TRUE(judge(plan, run.stage.record).violations.by_rule().contains(rule)) << kind;
+  }
+}
+
+}  // namespace
+}  // namespace larkspur::lab
