@@ -37,6 +37,7 @@ against a real node, but Grafana itself has never loaded the file.
 | --- | --- | --- | --- |
 | `make demo` | 332 s | 596 s | 20 s of packages, 292 s of compiling, and 20 s of demo |
 | then `make test` | 994 s | 734 s | 240 s of packages and compiling, 89 s of unit tests, 662 s of real processes, which mostly wait |
+| the same two with the chain's seam, the pages and their tests, on a busier machine | 439 and 1,268 s | 651 and 873 s | `make test` failed: the promises' checker did not know `402` yet |
 
 `make demo` now installs only the compiler and the libraries, and builds only the two programs. What is left is the compiler. On every eighth source file
 it took 82 CPU-seconds, and 43 only to parse; `-g0` saved nothing measurable, and `-O1` a fifth. Precompiled headers could save up to half, and were not tried:

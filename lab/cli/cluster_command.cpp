@@ -68,6 +68,11 @@ void add_cluster_command(CLI::App& app, ExitStatus& status) {
       .add_option("--keep", options->machine.keep,
                   "Keep the nodes' data and logs here, so that the same command can rejoin")
       ->type_name("DIR");
+  command.footer(R"(Examples:
+  larkspur-lab cluster scenarios/small.toml --hosts one,two --index 0 --start "$START" --records records
+  larkspur-lab cluster scenarios/small.toml --hosts one,two --index 1 --start "$START" --records records
+
+Each runs on its own machine, with the same START. `larkspur-lab merge` then gives the result.)");
   command.callback([options, &status] { status = run(*options); });
 }
 

@@ -46,6 +46,9 @@ void add_merge_command(CLI::App& app, ExitStatus& status) {
   command.add_option("--outages", options->outages, "How many were made on purpose, from outside")
       ->type_name("N");
   add_result_options(command, options->run);
+  command.footer(R"(Examples:
+  larkspur-lab merge records
+  larkspur-lab merge records --outages 1 --json result.json)");
   command.callback([options, &status] { status = run(*options); });
 }
 

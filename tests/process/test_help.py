@@ -8,6 +8,8 @@ import pytest
 from nodes import BUILD
 
 PROGRAMS = pytest.mark.parametrize("program", ["larkspur", "larkspur-lab"])
+# One only logs, and the other writes records that `merge` reads.
+PRINT_NO_DATA = {("larkspur", "node"), ("larkspur-lab", "cluster")}
 
 
 def output(program, *arguments):
@@ -47,5 +49,5 @@ def test_every_command_has_examples_of_itself_that_use_only_real_flags(program):
 @PROGRAMS
 def test_every_command_that_prints_data_can_print_json(program):
     for command, text in helps(program).items():
-        if "Subcommands:" not in text and command != ("larkspur", "node"):
+        if "Subcommands:" not in text and command not in PRINT_NO_DATA:
             assert "--json" in flags_of(text.partition("Examples:")[0]), command
