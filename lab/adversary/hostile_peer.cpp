@@ -96,7 +96,6 @@ std::optional<wire::Message> HostilePeer::next_message(Now now, PeerId peer) {
       subscription != nullptr && behaviour_.spies()) {
     // Offers run on the quickest timer, and every node makes them.
     subscription->offer = wire::kAllSlices;
-    subscription->witness = 0;
     if (behaviour_.greedy) subscription->push = wire::kAllSlices;
   }
   return message;

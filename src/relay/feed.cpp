@@ -17,9 +17,7 @@ constexpr int kLaunchBurst = 64;
 constexpr std::size_t kOffered = 0;
 constexpr std::size_t kPushed = 1;
 
-wire::Slices wanted(const wire::Subscribe& subscription) {
-  return subscription.push | subscription.offer | subscription.witness;
-}
+wire::Slices wanted(const wire::Subscribe& subscription) { return subscription.push | subscription.offer; }
 
 }  // namespace
 
@@ -139,7 +137,6 @@ void Feed::start_timers(Time now) {
 void Feed::tick(Time now) {
   if (now < deadline_) return;
   deadline_ = kNever;
-  bool unfinished = false;
   const Position end = context_.pool.end();
   for (Audience& audience : audiences_) {
     if (!audience.armed) continue;
@@ -157,11 +154,9 @@ void Feed::tick(Time now) {
       Reader& reader = readers_[peer];
       if (reader.cursor == reader.limit) reader.level_at = now;
       reader.limit = end;
-      unfinished |= reader.subscription.witness != 0 && (reader.cursor < end || !reader.draft.empty());
       if (reader.cursor < end || !reader.draft.empty()) context_.links.wake(peer, Lane::kFresh);
     }
   }
-  if (unfinished) start_timers(now);
 }
 
 std::optional<wire::Message> Feed::answer(Fifo<Position>& asked) {
@@ -188,7 +183,6 @@ wire::Bodies Feed::run_cursor(Time now, PeerId peer, Reader& reader) {
         if ((slice & slices) == 0 || entry.backlog || reader.known.contains(position)) return true;
         if ((slice & pushed) == 0) {
           reader.draft.add(context_, peer, position, entry);
-          if ((slice & reader.subscription.witness) == 0) reader.named_at = kLongAgo;
           return !reader.draft.full();
         }
         if (auto body = context_.pool.body(position)) {
@@ -213,9 +207,6 @@ std::optional<wire::Message> Feed::poll_fresh(Time now, PeerId peer) {
     if (!bodies.transactions.empty()) return bodies;
   }
   if (reader.draft.empty()) return std::nullopt;
-  const bool can_wait = reader.subscription.witness != 0 && !reader.draft.full();
-  if (can_wait && now - reader.named_at < context_.settings.witness_delay) return std::nullopt;
-  reader.named_at = now;
   return reader.draft.take(wire::Offer::Kind::kFresh);
 }
 

@@ -55,7 +55,6 @@ class Feed {
     Position cursor = 0;
     Position limit = 0;  // how far the cursor may run
     Time level_at{};     // when it last reached its limit
-    Time named_at{};     // when it last got an offer
     Fifo<Position> asked;
     PositionSet known;
     OfferDraft draft;

@@ -141,8 +141,7 @@ Duration Fluff::patience(Time now, PeerId peer, const wire::Offer& offer) {
   }
   const wire::Subscribe& subscription = subscriptions_.to(peer);
   slices &= ~(subscription.offer | subscriptions_.pushed_by(now, peer));
-  if (slices == 0) return {};
-  return (slices & ~subscription.witness) == 0 ? context_.settings.grace : kUnsubscribedPatience;
+  return slices == 0 ? Duration{} : kUnsubscribedPatience;
 }
 
 void Fluff::offered(Time now, PeerId peer, wire::Offer&& offer) {

@@ -32,15 +32,6 @@ Settings diffusion() {
   return settings;
 }
 
-// The textbook with timers short enough for the 10 s promise on an honest network.
-Settings quick_textbook() {
-  Settings settings = textbook();
-  settings.relay_embargo = settings.home_embargo = settings.origin_embargo = {3s, {}, 2s, 6s};
-  settings.outbound_delay = Delay::exponential(100ms);
-  settings.inbound_delay = Delay::exponential(250ms);
-  return settings;
-}
-
 std::optional<double> number(std::string_view text, double least, double most) {
   double value = 0;
   const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
@@ -116,9 +107,7 @@ std::map<std::string, Key> keys_of(Settings& settings) {
   using enum Settings::Ends;
   using enum Settings::Fluff;
   return {
-      {"routes",
-       one_of(settings.routes,
-              {{"none", kNone}, {"textbook", kTextbook}, {"outbound", kOutbound}, {"woven", kWoven}})},
+      {"routes", one_of(settings.routes, {{"none", kNone}, {"textbook", kTextbook}, {"woven", kWoven}})},
       {"ends", one_of(settings.ends, {{"diffusers", kDiffusers}, {"turns", kTurns}})},
       {"pinned_routes", key(settings.pinned_routes)},
       {"epoch", key(settings.epoch)},
@@ -137,9 +126,6 @@ std::map<std::string, Key> keys_of(Settings& settings) {
       {"push_delay", key(settings.push_delay)},
       {"remote_margin", key(settings.remote_margin)},
       {"launch_pushes", key(settings.launch_pushes)},
-      {"witnesses", key(settings.witnesses)},
-      {"witness_delay", key(settings.witness_delay)},
-      {"tallies", key(settings.tallies)},
       {"tally_period", key(settings.tally_period)},
       {"grace", key(settings.grace)},
       {"request_timeout", key(settings.request_timeout)},
@@ -169,12 +155,8 @@ tl::expected<Settings, BadSetting> make_settings(const ProtocolKeys& keys) {
                : std::optional(BadSetting{name, "must be " + reader.expects + ", not " + text});
   };
   if (const auto design = keys.find("design"); design != keys.end()) {
-    const Key designs = one_of(settings, {{"default", settings},
-
-                                          {"woven", settings},
-                                          {"textbook", textbook()},
-                                          {"quick-textbook", quick_textbook()},
-                                          {"diffusion", diffusion()}});
+    const Key designs =
+        one_of(settings, {{"default", settings}, {"textbook", textbook()}, {"diffusion", diffusion()}});
     if (const auto bad = apply(design->first, designs, design->second)) return tl::unexpected(*bad);
   }
   const auto known = keys_of(settings);

@@ -23,7 +23,6 @@ struct Settings {
   enum class Routes : std::uint8_t {
     kNone,      // no stem: own payments fluff at once
     kTextbook,  // two outbound relays an epoch
-    kOutbound,  // every peer is pinned to any outbound peer
     kWoven,     // inbound to inbound and outbound to outbound, so home nodes relay too
   };
   Routes routes = Routes::kWoven;
@@ -56,14 +55,11 @@ struct Settings {
   Delay inbound_delay = Delay::between(20ms, 60ms);   // one timer for all inbound peers
   bool one_offer_timer = true;                        // outbound peers share the inbound peers' timer
   Delay push_delay = Delay::between(80ms, 120ms);     // one timer for all
-  Duration remote_margin =
-      50ms;                    // a peer that would push this much later than the median one is not asked to
+  // A peer that would push this much later than the median one is not asked to.
+  Duration remote_margin = 50ms;
   unsigned launch_pushes = 8;  // outbound peers that get the body at once from the node that starts a fluff
 
   // Repair: journal/tallies.md.
-  unsigned witnesses = 0;  // peers besides the pusher that name each slice's ids
-  Duration witness_delay = 500ms;
-  bool tallies = true;
   Duration tally_period = 2s;
   Duration grace = 800ms;  // how much later than another peer an honest one may be with a transaction
   Duration request_timeout = 700ms;

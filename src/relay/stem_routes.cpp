@@ -69,8 +69,8 @@ std::optional<PeerId> StemRoutes::draw_next_hop(PeerId from, Random& dice) {
   const Links& links = context_.links;
   const Settings& settings = context_.settings;
   if (settings.routes == Routes::kTextbook) return draw_textbook_relay();
-  const bool inward = settings.routes == Routes::kWoven && settings.listens &&
-                      links[from].direction == Direction::kInbound && links.inbound().size() > 1;
+  const bool inward =
+      settings.listens && links[from].direction == Direction::kInbound && links.inbound().size() > 1;
   std::vector<PeerId> peers = inward ? links.inbound() : links.outbound();
   if (settings.pinned_routes) return draw_unused(peers, from);
   // Inwards it may go straight back, or a busy wallet's node would be the one that never gets its payments.

@@ -73,23 +73,12 @@ void Subscriptions::share_slices(Time now, const std::vector<PeerId>& pushers) {
   }
 }
 
-wire::Subscribe Subscriptions::for_feeder(PeerId peer, const std::vector<PeerId>& pushers) const {
-  const Settings& settings = context_.settings;
-  if (pushers.empty()) return {.offer = wire::kAllSlices, .tallies = settings.tallies};
-  wire::Subscribe subscription{.tallies = settings.tallies};
-  const auto place = [&](PeerId of) {
-    return static_cast<std::size_t>(std::ranges::find(pushers, of) - pushers.begin());
-  };
-  if (place(peer) == pushers.size()) return subscription;
+wire::Subscribe Subscriptions::for_feeder(PeerId peer, bool any_pushers) const {
+  wire::Subscribe subscription{.tallies = true};
   for (unsigned slice = 0; slice < wire::kSliceCount; ++slice) {
-    const std::size_t after_pusher =
-        (place(peer) + pushers.size() - place(*pushers_[slice])) % pushers.size();
-    if (after_pusher == 0) {
-      subscription.push |= wire::Slices{1} << slice;
-    } else if (after_pusher <= settings.witnesses) {
-      subscription.witness |= wire::Slices{1} << slice;
-    }
+    if (pushers_[slice] == peer) subscription.push |= wire::Slices{1} << slice;
   }
+  if (!any_pushers) subscription.offer = wire::kAllSlices;
   return subscription;
 }
 
@@ -107,7 +96,7 @@ void Subscriptions::revise(Time now) {
   if (by_slices()) {
     const std::vector<PeerId> pushers = choose_pushers();
     share_slices(now, pushers);
-    for (const PeerId peer : links.outbound()) update(now, peer, for_feeder(peer, pushers));
+    for (const PeerId peer : links.outbound()) update(now, peer, for_feeder(peer, !pushers.empty()));
     return;
   }
   const auto publics = std::ranges::count_if(links.all(), [&](PeerId peer) { return links[peer].listens; });

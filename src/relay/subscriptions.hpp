@@ -35,7 +35,7 @@ class Subscriptions {
   void delivered(Time now, PeerId peer, ShortId id);
   // It has pushed what we already had.
   void pushed_too_late(PeerId peer) { peers_[peer].missed += 0.5F; }
-  // It pushes too much that the pool won't take, which needs no second witness.
+  // It pushes too much that the pool won't take, for which no other peer's word is needed.
   void pushed_spam(PeerId peer) { peers_[peer].spams = true; }
   // Demotes pushers that fail, and restores those whose time is up.
   void review(Time now);
@@ -61,7 +61,7 @@ class Subscriptions {
   std::uint8_t own_lag() const;
   std::vector<PeerId> choose_pushers() const;
   void share_slices(Time now, const std::vector<PeerId>& pushers);
-  wire::Subscribe for_feeder(PeerId peer, const std::vector<PeerId>& pushers) const;
+  wire::Subscribe for_feeder(PeerId peer, bool any_pushers) const;
   void update(Time now, PeerId peer, const wire::Subscribe& subscription);
 
   Context context_;

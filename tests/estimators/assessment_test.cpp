@@ -15,8 +15,8 @@ namespace {
 using namespace std::chrono_literals;
 
 Plan spied_on() {
-  const Overrides overrides = {"network.public=40",     "network.home=240",     "load.once_each=true",
-                               "protocol.design=woven", "adversary.0.role=spy", "adversary.1.role=supernode"};
+  const Overrides overrides = {"network.public=40", "network.home=240", "load.once_each=true",
+                               "adversary.0.role=spy", "adversary.1.role=supernode"};
   return make_plan(parse_scenario("", "", overrides).value());
 }
 

@@ -36,7 +36,7 @@ TEST(CatchUp, CostsBytesInProportionToWhatWasMissed) {
 }
 
 TEST(CatchUp, JoinsTwoSidesAndTheirNeighboursWithoutNewTraffic) {
-  for (const char* name : {"woven", "quick-textbook"}) {
+  for (const char* name : {"default", "quick-textbook"}) {
     for (const std::size_t each : {10, 6000}) {
       TestNetwork network;
       const Settings settings = design(name);

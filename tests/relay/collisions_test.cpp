@@ -49,7 +49,7 @@ TEST(Collisions, APeerThatOffersOneTwinIsStillToldOfTheOther) {
 }
 
 TEST(Collisions, TwinsOfferedAtOnceByTwoPeersBothArrive) {
-  for (const char* name : {"woven", "quick-textbook"}) {
+  for (const char* name : {"default", "quick-textbook"}) {
     TestNetwork network;
     TestNode& middle = network.add(listening(design(name)));
     TestNode& left = network.add(listening(design(name)));

@@ -51,7 +51,7 @@ struct Star {
 };
 
 TEST(Fluff, EveryDesignTakesEachNodesPaymentToEveryPool) {
-  for (const char* name : {"woven", "quick-textbook", "textbook", "diffusion"}) {
+  for (const char* name : {"default", "quick-textbook", "textbook", "diffusion"}) {
     Star star(design(name));
     star.hubs.push_back(&star.leaf);
     for (TestNode* node : star.hubs) star.network.submit(*node, payment(star.nonce++));
@@ -94,7 +94,7 @@ TEST(Fluff, ADuplicateIsNeitherDeliveredNorForwardedAgain) {
 }
 
 TEST(Fluff, ARequestGoesToOnePeerAtATimeAndMovesOnWhenItLapsesOrThePeerLeaves) {
-  for (const char* name : {"woven", "textbook"}) {
+  for (const char* name : {"default", "textbook"}) {
     TestNetwork network;
     TestNode& node = network.add(listening(design(name)));
     const auto peers = network.scripts(node, kOutbound, 3);
@@ -183,7 +183,7 @@ TEST(Tallies, WhatOnlyAHomeNodeHoldsGetsOut) {
 }
 
 TEST(Tallies, AHomeNodeCanBeTheOnlyBridgeBetweenPublicNodes) {
-  for (const char* name : {"woven", "quick-textbook"}) {
+  for (const char* name : {"default", "quick-textbook"}) {
     for (const std::size_t other_public_peers : {0, 8}) {
       TestNetwork network;
       TestNode& bridge = network.add(home(design(name)));

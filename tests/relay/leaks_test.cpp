@@ -69,7 +69,7 @@ std::string case_name(const ::testing::TestParamInfo<HeldStem::ParamType>& test)
 }
 
 INSTANTIATE_TEST_SUITE_P(Leaks, HeldStem,
-                         ::testing::Combine(::testing::Values("woven", "textbook"), ::testing::Bool(),
+                         ::testing::Combine(::testing::Values("default", "textbook"), ::testing::Bool(),
                                             ::testing::Bool()),
                          case_name);
 
@@ -112,7 +112,7 @@ TEST(Leaks, TheSenderOfAStemThatEndsHereIsHandedItLikeAnyoneElse) {
 }
 
 TEST(Leaks, ADiffuserStemsItsOwnPayments) {
-  for (const char* name : {"woven", "textbook"}) {
+  for (const char* name : {"default", "textbook"}) {
     Watched world(diffuser(design(name)));
     world.network.say(*world.peers[0], wire::Stem{{payment(2)}});
     world.network.submit(world.node, kSecret);
@@ -258,7 +258,7 @@ TEST(Leaks, BatchesAreNotInOrderOfArrival) {
 }
 
 TEST(Leaks, AllInboundLinksShareOneTimer) {
-  for (const char* name : {"woven", "textbook"}) {
+  for (const char* name : {"default", "textbook"}) {
     Watched world(listening(design(name)));
     for (const RawTx& raw : payments(1, 5)) {
       world.network.inject(world.node, {raw});

@@ -81,11 +81,9 @@ class RandomMessages : public ::testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(RandomMessages, NeverCrashARelayOrCostAnHonestPeerItsLinkOrATransaction) {
   const std::uint64_t seed = GetParam();
-  const std::array<ProtocolKeys, 4> designs{{{{"design", "woven"}},
-                                             {{"design", "woven"}, {"witnesses", "2"}},
-                                             {{"design", "woven"}, {"fluff", "offers"}},
-                                             {{"design", "quick-textbook"}}}};
-  const Settings settings = make_settings(designs.at(seed / 2 % designs.size())).value();
+  const std::array designs{Settings(), pinned({}), make_settings({{"fluff", "offers"}}).value(),
+                           design("quick-textbook")};
+  const Settings& settings = designs.at(seed / 2 % designs.size());
   const bool listens = seed % 2 == 0;
   TestNetwork network(seed);
   Babbler babbler(seed);

@@ -45,7 +45,7 @@ struct Router {
 };
 
 TEST(Routes, EachPeerIsPinnedForTheEpoch) {
-  for (const char* name : {"woven", "textbook"}) {
+  for (const char* name : {"default", "textbook"}) {
     Router router(pinned(stem_relay(design(name))));
     for (const PeerId from : router.links.all()) {
       const auto hop = router.next_hop(from);

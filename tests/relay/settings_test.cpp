@@ -25,7 +25,7 @@ TEST(Settings, ABadValueIsRefusedByTheNameOfItsKey) {
       {"fluff_chance", {"-0.1", "1.1", "nan"}},
       {"restems", {"-1", "1.5", "1000"}},
       {"tally_period", {"0", "soon"}},
-      {"tallies", {"1", "yes"}},
+      {"short_ids", {"1", "yes"}},
       {"dead_after", {"0.01"}},
       {"no_such_key", {"1"}}};
   for (const auto& [key, values] : bad) {

@@ -35,7 +35,16 @@ inline Settings pinned(Settings settings) {
   return settings;
 }
 
-inline Settings design(const std::string& name) { return make_settings({{"design", name}}).value(); }
+// One of the node's designs, or "quick-textbook": the textbook with timers short enough for a test's
+// deadlines.
+inline Settings design(const std::string& name) {
+  if (name != "quick-textbook") return make_settings({{"design", name}}).value();
+  Settings settings = design("textbook");
+  settings.relay_embargo = settings.home_embargo = settings.origin_embargo = {3s, {}, 2s, 6s};
+  settings.outbound_delay = Delay::exponential(100ms);
+  settings.inbound_delay = Delay::exponential(250ms);
+  return settings;
+}
 
 inline Duration longest(const Delay& delay) {
   return delay.exponential_mean > Duration{} ? delay.most : delay.least + delay.spread;

@@ -9,9 +9,6 @@
 namespace larkspur::lab {
 namespace {
 
-// For the tests that tell bodies by their bytes.
-constexpr const char* kSparing = "protocol.design=woven";
-
 std::vector<Sighting> sightings(WatchedRun& run, Phase phase) {
   std::vector<Sighting> all;
   for (const SpyLog::Entry& entry : run.stage.spies.log(run.stage.record).transactions) {
@@ -54,7 +51,7 @@ TEST(Roles, TheSupernodeHearsHomeNodesAndFullNodesToo) {
 }
 
 TEST(Roles, AGreedySpyGetsEveryBodyManyTimesAndKeepsItsLinks) {
-  const WatchedRun run(small_plan({kSparing, "adversary.0.greedy=true", "load.rate=400"}));
+  const WatchedRun run(small_plan({"adversary.0.greedy=true", "load.rate=400"}));
   for (const NodeKind kind : {NodeKind::kPublic, NodeKind::kHome})
     EXPECT_GT(mean_traffic(run, Role::kSpy, kind).received,
               3 * mean_traffic(run, Role::kHonest, kind).received);
@@ -64,7 +61,7 @@ TEST(Roles, AGreedySpyGetsEveryBodyManyTimesAndKeepsItsLinks) {
 
 TEST(Roles, WithholdersTakeEverythingAndSendLittle) {
   const WatchedRun run(
-      small_plan({kSparing, "adversary.0.role=withholder", "adversary.0.among=public", "load.rate=200"}));
+      small_plan({"adversary.0.role=withholder", "adversary.0.among=public", "load.rate=200"}));
   EXPECT_LT(2 * mean_traffic(run, Role::kWithholder, NodeKind::kPublic).sent,
             mean_traffic(run, Role::kHonest, NodeKind::kPublic).sent);
   for (NodeIndex node = 0; node < run.stage.nodes(); ++node) {

@@ -30,18 +30,18 @@ TEST(Teeth, TimingOverManyObserversBeatsFirstSpyOnDiffusion) {
 
 TEST(Teeth, AFixedEmbargoGivesAwayTheSendersOfSwallowedStems) {
   const Privacy privacy =
-      spy_on("black-holes.toml", {"protocol.design=woven", "protocol.routes=textbook", "protocol.restems=0",
-                                  "network.public=200", "network.home=1200", "protocol.relay_embargo=4",
-                                  "protocol.home_embargo=4", "protocol.origin_embargo=4"});
+      spy_on("black-holes.toml",
+             {"protocol.routes=textbook", "protocol.restems=0", "network.public=200", "network.home=1200",
+              "protocol.relay_embargo=4", "protocol.home_embargo=4", "protocol.origin_embargo=4"});
   EXPECT_GT(hits(privacy, "embargo"), 0.2);
   EXPECT_GT(hits(privacy, "embargo"), hits(privacy, "bayes"));
   EXPECT_GT(hits(privacy, "embargo"), hits(privacy, "first-spy") + 0.05);
 }
 
 TEST(Teeth, SilenceAfterADroppedStemShowsThatItCameFromItsOrigin) {
-  const Privacy privacy = spy_on(
-      "spies.toml", {"protocol.design=woven", "adversary.0.drops_stem=true", "protocol.relay_embargo=0.3..1",
-                     "protocol.home_embargo=0.3..1", "protocol.origin_embargo=2"});
+  const Privacy privacy =
+      spy_on("spies.toml", {"adversary.0.drops_stem=true", "protocol.relay_embargo=0.3..1",
+                            "protocol.home_embargo=0.3..1", "protocol.origin_embargo=2"});
   EXPECT_GT(privacy.estimators.at("embargo").surest_5.value(), 0.9);
   EXPECT_LT(privacy.estimators.at("bayes").surest_5.value(), 0.8);
 }
@@ -54,8 +54,11 @@ TEST(Teeth, APaymentThatSharesAPinnedRouteGivesAwayTheOneThatJoinedIt) {
 
 TEST(Teeth, AKeyReusedOverManyFirstHopsIsUnmasked) {
   const Privacy privacy =
-      spy_on("spies.toml", {"protocol.design=quick-textbook", "network.public=30", "network.home=120",
-                            "network.epoch=1", "load.once_each=false", "load.seconds=30", "load.rate=80"});
+      spy_on("spies.toml", {"protocol.design=textbook", "protocol.relay_embargo=3+exp(2)..6",
+                            "protocol.home_embargo=3+exp(2)..6", "protocol.origin_embargo=3+exp(2)..6",
+                            "protocol.outbound_delay=exp(0.1)", "protocol.inbound_delay=exp(0.25)",
+                            "network.public=30", "network.home=120", "network.epoch=1",
+                            "load.once_each=false", "load.seconds=30", "load.rate=80"});
   EXPECT_GT(privacy.estimators.at("key-link").senders_unmasked.value(), 0.5);
   EXPECT_GT(hits(privacy, "key-link"), hits(privacy, "embargo") + 0.3);
 }
