@@ -1,9 +1,7 @@
-// A token bucket: one token each `interval`, of which `burst` can be saved up. It starts full.
+// A `Pace` that knows its rate: one token each `interval`, of which `burst` can be saved up. It starts full.
 #pragma once
 
-#include <algorithm>
-
-#include "relay/time.hpp"
+#include "relay/pace.hpp"
 
 namespace larkspur {
 
@@ -17,16 +15,16 @@ class Allowance {
   explicit Allowance(Rate rate) : rate_(rate) {}
 
   // When it next has a token.
-  Time ready_at() const { return paid_until_ - (rate_.burst - 1) * rate_.interval; }
+  Time ready_at() const { return pace_.paid_until() - (rate_.burst - 1) * rate_.interval; }
   // It may go into debt.
   void spend(Time now, std::size_t tokens = 1) {
-    paid_until_ = std::max(paid_until_, now) + static_cast<int>(tokens) * rate_.interval;
+    pace_.spend(now, static_cast<int>(tokens) * rate_.interval);
   }
-  void refund(int tokens) { paid_until_ -= tokens * rate_.interval; }
+  void refund(int tokens) { pace_.refund(tokens * rate_.interval); }
 
  private:
   Rate rate_;
-  Time paid_until_ = kLongAgo;
+  Pace pace_;
 };
 
 }  // namespace larkspur

@@ -16,8 +16,8 @@ void CatchUpServer::reset(PeerId peer) {
 
 void CatchUpServer::survey(Time now, PeerId peer) {
   Client& client = clients_[peer];
-  client.paid_until = std::max(client.paid_until, now) + kSurveyCost;
-  if (client.paid_until > now + kSurveyBurst * kSurveyCost)
+  client.surveys.spend(now, kSurveyCost);
+  if (client.surveys.exceeds(now, kSurveyBurst * kSurveyCost))
     return context_.links.condemn(peer, Drop::Why::kMisbehaved);
   client.surveyed = true;
   client.waiting = client.paging = client.page_due = false;

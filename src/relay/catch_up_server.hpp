@@ -30,7 +30,7 @@ class CatchUpServer {
 
  private:
   struct Client {
-    Time paid_until = kLongAgo;
+    Pace surveys;
     bool surveyed = false;
     bool served_before = false;
     bool waiting = false;  // for the budget, with its digests in `differences`

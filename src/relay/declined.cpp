@@ -77,9 +77,9 @@ void Declined::charge(Time now, PeerId peer, const RawTx& raw, Verdict verdict) 
 }
 
 void Declined::charge(Time now, PeerId peer, std::size_t bytes) {
-  Time& paid_until = peers_[peer].paid_until;
-  paid_until = std::max(paid_until, now) + cost_of(bytes);
-  if (paid_until <= now + 2 * kAtOnce) return;
+  Pace& spam = peers_[peer].spam;
+  spam.spend(now, cost_of(bytes));
+  if (!spam.exceeds(now, 2 * kAtOnce)) return;
   // A public node's peer may have that many stems and launches from payers whom we don't know yet.
   context_.links.condemn(peer, context_.settings.listens ? Drop::Why::kUnwanted : Drop::Why::kMisbehaved);
 }
@@ -102,7 +102,7 @@ bool Declined::covers(Time now, PeerId peer, const TxId& id) {
   return entry != nullptr;
 }
 
-bool Declined::resting(Time now, PeerId peer) const { return peers_[peer].paid_until > now + kAtOnce; }
+bool Declined::resting(Time now, PeerId peer) const { return peers_[peer].spam.exceeds(now, kAtOnce); }
 
 // The lowest nonces go first, as on the chain, so that all nodes choose alike.
 std::vector<Declined::Entry> Declined::take_affordable(Time now, Minute expired_through) {
@@ -147,8 +147,7 @@ std::vector<std::pair<PeerId, wire::Offer>> Declined::reconsider(Time now, Minut
       offers.emplace_back(entry.peer, wire::Offer{});
     }
     offers.back().second.ids.push_back(entry.id);
-    Time& paid_until = peers_[entry.peer].paid_until;
-    paid_until = std::max(kLongAgo, paid_until - cost_of(entry.terms.size));
+    peers_[entry.peer].spam.refund(cost_of(entry.terms.size));
     if (awaited_.size() < kShared) awaited_.push({now + kTimeToReturn, entry.id});
   }
   boost::unordered::erase_if(entries_,

@@ -61,7 +61,7 @@ class Declined {
   };
   struct Peer {
     Fifo<Key> brought;  // the oldest first; some may be gone
-    Time paid_until = kLongAgo;
+    Pace spam;
     bool lost_some = false;  // that a block might have let in
     bool missed = false;
     boost::unordered_flat_map<std::uint64_t, std::size_t> contested;  // bytes by payer, since the last block

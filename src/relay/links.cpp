@@ -87,9 +87,9 @@ std::optional<wire::Message> Links::poll_control(PeerId peer) {
 }
 
 void Links::wasted(Time now, PeerId peer, std::size_t bytes) {
-  Time& paid_until = links_[peer].waste_paid_until;
-  paid_until = std::max(paid_until, now) + kWastedByteCosts * static_cast<Duration::rep>(bytes);
-  if (paid_until > now + kWasteAllowed) condemn(peer, Drop::Why::kMisbehaved);
+  Pace& waste = links_[peer].waste;
+  waste.spend(now, kWastedByteCosts * static_cast<Duration::rep>(bytes));
+  if (waste.exceeds(now, kWasteAllowed)) condemn(peer, Drop::Why::kMisbehaved);
 }
 
 void Links::check_liveness(Time now) {

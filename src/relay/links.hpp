@@ -7,6 +7,7 @@
 
 #include "relay/endpoint.hpp"
 #include "relay/fifo.hpp"
+#include "relay/pace.hpp"
 #include "relay/pool.hpp"
 #include "relay/prefetch.hpp"
 #include "relay/settings.hpp"
@@ -49,7 +50,7 @@ struct Link {
   std::uint64_t their_salt = 0;
   AddressKey address{};
   std::optional<Duration> round_trip;  // the shortest measured
-  Time waste_paid_until = kLongAgo;
+  Pace waste;
   Position repeats_excused = 0;  // one for each pool entry before this
   std::size_t control_bytes = 0;
   Fifo<wire::Message> control;

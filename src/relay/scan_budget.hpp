@@ -11,9 +11,9 @@ class ScanBudget {
  public:
   explicit ScanBudget(const Settings& settings) : settings_(settings) {}
 
-  bool allows(Time now) const { return paid_until_ <= now + kSavedUp; }
+  bool allows(Time now) const { return !scans_.exceeds(now, kSavedUp); }
   void charge(Time now, std::uint64_t entries) {
-    paid_until_ = std::max(paid_until_, now) + Duration(entries * 1'000'000 / settings_.scanned_per_second);
+    scans_.spend(now, Duration(entries * 1'000'000 / settings_.scanned_per_second));
   }
   // Whether a new link's first pass may go ahead of the budget. Nearly always, but hanging up and dialling
   // again must not be a way round it.
@@ -25,7 +25,7 @@ class ScanBudget {
   static constexpr Duration kSavedUp = 10s;
 
   const Settings& settings_;
-  Time paid_until_ = kLongAgo;
+  Pace scans_;
   Pace newcomers_;
 };
 
