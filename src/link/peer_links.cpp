@@ -167,12 +167,4 @@ std::optional<LinkStatus> PeerLinks::status(PeerId peer) const {
   return found ? std::optional(status_of(*found)) : std::nullopt;
 }
 
-std::vector<LinkStatus> PeerLinks::statuses() const {
-  std::vector<LinkStatus> all;
-  for (const PeerPtr& peer : peers_) {
-    if (peer) all.push_back(status_of(*peer));
-  }
-  return all;
-}
-
 }  // namespace larkspur

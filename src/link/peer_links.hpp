@@ -70,7 +70,6 @@ class PeerLinks final : private PeerSocket::Owner {
   void wake();
 
   std::optional<LinkStatus> status(PeerId peer) const;
-  std::vector<LinkStatus> statuses() const;  // of established links
   Traffic traffic() const { return context_.total; }
 
  private:

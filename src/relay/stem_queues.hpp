@@ -16,8 +16,7 @@ class StemQueues {
   void send(Time now, PeerId peer, const Transaction& transaction, Whose whose);
   std::optional<wire::Message> poll_transmit(Time now, PeerId peer);
   // Whether links are moving, but too slowly for our own stems. A frozen peer is not our upload's fault, nor
-  // is
-  // one slow peer among several, nor one that dawdles over other nodes' stems.
+  // is one slow peer among several, nor one that dawdles over other nodes' stems.
   bool congested(Time now) const;
   // A weaker sign: own stems have lately had to wait. Anything optional should then be left out.
   Upload upload(Time now) const { return now - strained_at_ < 5s ? Upload::kStrained : Upload::kFree; }

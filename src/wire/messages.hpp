@@ -54,8 +54,7 @@ struct Offer {
   enum class Kind : std::uint8_t {
     kFresh,     // lately added to the pool
     kItemized,  // the answer to `Itemize`
-
-    kPage,  // catch-up, with more to come
+    kPage,      // catch-up, with more to come
     kLastPage,
   };
   Kind kind = Kind::kFresh;
