@@ -72,7 +72,7 @@ def stand_in(publics, count):
         for place, public in enumerate(publics):
             pushed = sum(1 << index for index in range(SLICES) if (index + number) % len(publics) == place)
             peer = RawPeer(public)
-            peer.send(SUBSCRIBE + struct.pack("<III?B", pushed, 0, 0, True, 0))
+            peer.send(SUBSCRIBE + struct.pack("<II?B", pushed, 0, True, 0))
             links.register(peer.socket, selectors.EVENT_READ, peer)
     spoke_at = 0
     while True:

@@ -52,7 +52,7 @@ class PeerMessages {
       case 1:
         return Bodies{bodies()};
       case 2:
-        return Subscribe{word(), word(), word(), input_.flag(), byte()};
+        return Subscribe{word(), word(), input_.flag(), byte()};
       case 3:
         return offer();
       case 4:

@@ -17,7 +17,6 @@ void fields(Io& io, M& message) {
   } else if constexpr (std::is_same_v<T, Subscribe>) {
     io.fixed(message.push);
     io.fixed(message.offer);
-    io.fixed(message.witness);
     io.choice(message.tallies, true);
     io.fixed(message.lag_centiseconds);
   } else if constexpr (std::is_same_v<T, Offer>) {

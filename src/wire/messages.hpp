@@ -42,7 +42,6 @@ struct Stem {
 struct Subscribe {
   Slices push = 0;       // send these bodies unasked
   Slices offer = 0;      // name these promptly
-  Slices witness = 0;    // name these when convenient
   bool tallies = false;  // account for everything in tallies
   // About the sender: how long after the bulk of the network it expects to get a transaction.
   std::uint8_t lag_centiseconds = 0;

@@ -36,7 +36,7 @@ class Peer:
         self.link.send_bytes(wire.encode(kind, *fields))
 
     def subscribe(self, push=0, offer=0, tallies=False):
-        self.send(wire.SUBSCRIBE, push, offer, 0, tallies, 0)
+        self.send(wire.SUBSCRIBE, push, offer, tallies, 0)
 
     def offer(self, bodies):
         ids = sorted(map(id_of, bodies))

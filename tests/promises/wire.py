@@ -26,7 +26,7 @@ LAYOUTS = {
     HELLO: ("B", "Q"),
     KEEP_ALIVE: (),
     STEM: (Transactions,),
-    SUBSCRIBE: ("I", "I", "I", "B", "B"),
+    SUBSCRIBE: ("I", "I", "B", "B"),
     OFFER: ("B", ["I"], ("?", 1, "I"), ["32s"]),
     REQUEST: ("B", ["I"], ["32s"]),
     BODIES: (Transactions,),

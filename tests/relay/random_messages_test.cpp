@@ -27,7 +27,7 @@ class Babbler {
       case 0:
         return Stem{bodies()};
       case 1:
-        return Subscribe{word(), word(), word(), below(2) == 0};
+        return Subscribe{word(), word(), below(2) == 0};
       case 2:
       case 3:
         return Offer{static_cast<Offer::Kind>(below(4)), short_ids(), word(), ids()};

@@ -36,7 +36,7 @@ std::vector<Example> examples() {
       {Hello{true, 0x0807060504030201}, joined("00 01 0102030405060708")},
       {KeepAlive{}, "01"},
       {Stem{{body(0), body(861)}}, "02" + two_bodies},
-      {Subscribe{1, 2, 3, true, 9}, joined("03 01000000 02000000 03000000 01 09")},
+      {Subscribe{1, 2, true, 9}, joined("03 01000000 02000000 01 09")},
       {Offer{Offer::Kind::kLastPage, {one}, 9, {id}}, joined("04 03 01 01020304 09000000 01") + id.hex()},
       {Offer{}, joined("04 00 00 00")},
       {Request{true, {one, one}, {id}}, joined("05 01 02 01020304 01020304 01") + id.hex()},
