@@ -5,7 +5,6 @@
 #include <charconv>
 
 #include "link/clock.hpp"
-#include "node/transaction_state.hpp"
 
 namespace larkspur {
 namespace {
@@ -65,6 +64,11 @@ tl::expected<FeedQuery, const char*> parse_query(const HttpRequest& request) {
 }
 
 }  // namespace
+
+std::string_view state_name(Fate fate) {
+  if (fate == Fate::kOpen) return "seen";
+  return fate == Fate::kConfirmed ? "confirmed" : "replaced";
+}
 
 class PoolFeed::Reader final : public BodySource {
  public:

@@ -15,6 +15,9 @@ namespace larkspur {
 // After this a reader is told what there is, since the disk may never answer.
 inline constexpr Duration kLongestWaitForSync = std::chrono::milliseconds(500);
 
+// As the API spells an entry of the pool with this fate.
+std::string_view state_name(Fate fate);
+
 class PoolFeed {
  public:
   // Pages in progress and streams together. Each holds at most about 140 KiB.

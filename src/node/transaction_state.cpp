@@ -38,11 +38,6 @@ class OnceSynced final : public BodySource {
 
 }  // namespace
 
-std::string_view state_name(Fate fate) {
-  if (fate == Fate::kOpen) return "seen";
-  return fate == Fate::kConfirmed ? "confirmed" : "replaced";
-}
-
 HttpResponse transaction_state(std::string_view text, const Relay& relay, Store& store) {
   const auto id = TxId::parse(text);
   if (!id) return HttpResponse::problem(400, "bad-request", "A transaction's id is 64 hex digits.");

@@ -7,9 +7,6 @@
 
 namespace larkspur {
 
-// As the API spells an entry of the pool with this fate.
-std::string_view state_name(Fate fate);
-
 // The response must not outlive `store`.
 HttpResponse transaction_state(std::string_view id, const Relay& relay, Store& store);
 

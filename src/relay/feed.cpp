@@ -1,6 +1,6 @@
 #include "relay/feed.hpp"
 
-#include "relay/stem_queues.hpp"
+#include "relay/body_batch.hpp"
 
 namespace larkspur {
 namespace {

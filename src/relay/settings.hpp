@@ -67,8 +67,8 @@ struct Settings {
   // Admission: journal/overload.md. Twice the designed peak.
   std::uint64_t overload_per_second = 6000;
 
-  // With the chain's ledger, the unsettled bytes that one payer may have: journal/spam.md. All nodes of a
-  // network need the same.
+  // With the chain's ledger, the unsettled bytes that one payer may have: journal/settlement.md. All nodes of
+  // a network need the same.
   std::size_t payer_cap = std::size_t{512} << 10;
 
   // Links.

@@ -1,5 +1,7 @@
 #include "relay/stem_queues.hpp"
 
+#include "relay/body_batch.hpp"
+
 namespace larkspur {
 namespace {
 
