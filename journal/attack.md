@@ -54,7 +54,7 @@ Every estimator, the trained one too, worked out each payment's route alone. But
 at the same place in an epoch came the same way. Say a spy hands payment A to node *u*, or *u*'s timer launches it, and A surfaces on some
 link. If B surfaces there as well, *u*'s link was on its route or just behind its start, and B is often *u*'s own. The graph alone leaves 50
 to 500 suspects. That is [companions.hpp](../lab/estimators/companions.hpp). Its constants were chosen at half size on seed 101.
-Each cell is **the best with both changes / the best before**, at commit ba6099c's protocol:
+Each cell is **the best with both changes / the best before**, with the protocol as it stood shortly before `3b9cd0e`:
 
 | run | hit rate | home | public | precision | home | public | surest 5% |
 | --- | --- | --- | --- | --- | --- | --- | --- |

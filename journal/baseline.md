@@ -1,7 +1,7 @@
 # The baseline
 
 The tag `baseline` is commit `03ca466`: the first on which 420 real nodes kept every promise. Its default is plain Dandelion++ with short timers, which
-still runs as `design = "quick-textbook"`: an embargo of 3 s plus an exponential, cut off at 6 s, and 32-byte offers on every link after 100 ms
+ran as `design = "quick-textbook"` until `b51f5ad` removed that name: an embargo of 3 s plus an exponential, cut off at 6 s, and 32-byte offers on every link after 100 ms
 (outbound) or 250 ms (inbound) on average.
 
 `larkspur-lab testnet scenarios/small.toml`, 30 s at 400 tx/s on 32 cores. CPU and private memory are the mean for a node over the run's 35 s.

@@ -22,7 +22,7 @@ the protocol's settings, and the *share* of black holes). Only `assessment.cpp` 
 ## Measured
 
 Seed 1, one payment from each honest node, with the timers and routes as they stood when the simulator was first run. "Woven" is
-`protocol.design=woven`. The first row has 14,000 nodes. The rest have 3,500, so about 450 public senders and ±2 points on their figure.
+what became the default design, and "quick-textbook" is [the baseline](baseline.md). The first row has 14,000 nodes. The rest have 3,500, so about 450 public senders and ±2 points on their figure.
 
 | scenario and design | first-spy | timing | bayes | embargo | best | best, public senders | best precision | surest 5%: first-spy / best |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |

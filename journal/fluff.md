@@ -12,7 +12,7 @@ normal.toml, 14,000 nodes, 10 s of load, at `4e2eb75`. [reconciliation.md](recon
 | --- | --- | --- | --- | --- |
 | 4-byte offers on every link | 0.99 / 1.51 | 33.2% | 29.1% | `fluff=offers` |
 | set reconciliation, every 0.2 s | 1.52 / 2.13 | 6.0% | 7.4% | added in `4e2eb75`, removed in `699ed41` |
-| slices with 2 witnesses | 1.13 / 1.64 | 4.6% | 8.3% | `tallies=false witnesses=2` |
+| slices with 2 witnesses | 1.13 / 1.64 | 4.6% | 8.3% | `tallies=false witnesses=2`; removed in `b51f5ad` |
 | **slices with [tallies](tallies.md)** | 1.14 / 1.65 | **2.6%** | 6.6% | |
 
 Short ids are 4 bytes, where the starting design had 5. The sender knows when one of its own short ids is ambiguous and sends that id in full,

@@ -39,7 +39,7 @@ the p99 or the overhead in any digit.
 | Tallies solved 8 rows at a time; a timer's peers fetched together; a counting sort of the mail | 718,000 | 757,000 | kept |
 | A shelf of lately freed blocks before mimalloc | 757,000 | 837,000 | kept |
 | `-O3` and link-time optimisation, without the shelf | 757,000 | 811,000 | |
-| The same, with the shelf | 818,000 | 810,000 | tried for a while, and removed |
+| The same, with the shelf | 818,000 | 810,000 | tried for a while, and removed in `e77cc51` |
 
 - A message's lists were allocated on one thread and freed on another, and read cold in between. Encoding and decoding
   cost less than that.

@@ -10,7 +10,7 @@ Figures are spies.toml or black-holes.toml with 14,000 nodes and seed 1, at `62e
 
 | | keys | to 99%: p50 / p99 | hit rate (public senders) | surest 5% |
 | --- | --- | --- | --- | --- |
-| outbound only | `routes=outbound ends=diffusers` | 0.77 / 1.68 | 10.5% (13.7%) | **100%** |
+| outbound only | `routes=outbound ends=diffusers`; removed in `b51f5ad` | 0.77 / 1.68 | 10.5% (13.7%) | **100%** |
 | woven | `ends=diffusers` | 0.87 / 1.84 | 10.7% (13.8%) | 64% |
 | **woven, ending at the turns** | | 0.95 / 1.86 | 10.2% (12.7%) | 69.5% |
 

@@ -41,6 +41,8 @@ direction for free.
 | 1 witness | 1.65 s, 3.2% | never: 119 payments late, 4.0% |
 | 2 witnesses | 1.64 s, 4.6% | 5.66 s, 5.1% |
 
+Witnesses were removed in `b51f5ad`, and their mask in `Subscribe` in `e576725`.
+
 Tallies are 0.8 points of that overhead, or 2.4 bits a payment from each peer. They stand in for keep-alives too.
 
 ## What they cost elsewhere
