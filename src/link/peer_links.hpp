@@ -89,7 +89,8 @@ class PeerLinks final : private PeerSocket::Owner {
     Errand errand = Errand::kNone;
     std::optional<PeerId> id;
     Time since{};
-    std::size_t overdrawn = 0;  // bytes read beyond its share, which its next visits pay for
+    std::size_t overdrawn =
+        0;  // bytes read beyond its share, or in a visit cut short, which its next visits pay for
     bool awaits_write = false;  // it is in `writable_`
   };
   using PeerPtr = std::shared_ptr<Peer>;
@@ -117,7 +118,8 @@ class PeerLinks final : private PeerSocket::Owner {
 
   void turn();
   void read_until(Time limit);
-  void read_from(Peer& peer, Now now);
+  // False if the turn ended before the visit did.
+  bool read_from(Peer& peer, Now now, Time limit);
   void tick_if_due(Now now);
   void poll_endpoint();
   void write_until(Time limit);

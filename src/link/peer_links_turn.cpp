@@ -77,22 +77,32 @@ void PeerLinks::read_until(Time limit) {
     if (now.time > limit) return;
     const PeerPtr peer = std::move(readable_.front());
     readable_.pop_front();
-    read_from(*peer, now);
-    if (!peer->closed() && peer->has_message()) readable_.push_back(peer);
+    const bool visit_is_over = read_from(*peer, now, limit);
+    if (peer->closed() || !peer->has_message()) continue;
+    visit_is_over ? readable_.push_back(peer) : readable_.push_front(peer);
   }
 }
 
-void PeerLinks::read_from(Peer& peer, Now now) {
+bool PeerLinks::read_from(Peer& peer, Now now, Time limit) {
   const std::size_t share = peer.list ? kBytesPerOutboundVisit : kBytesPerVisit;
   std::size_t taken = peer.overdrawn;
   while (taken < share && !peer.closed() && peer.has_message()) {
     taken += peer.frame_size();
     auto message = peer.take();
-    if (!message) return close(peer, message.error());
+    if (!message) {
+      close(peer, message.error());
+      return true;
+    }
     endpoint_.receive(now, *peer.id, std::move(*message));
     poll_endpoint();
+    // A long visit goes on in the next turn. On a slow core, a wallet can't wait for several of them.
+    if (taken < share && !peer.closed() && peer.has_message() && monotonic_time() > limit) {
+      peer.overdrawn = taken;
+      return false;
+    }
   }
   peer.overdrawn = taken - std::min(taken, share);
+  return true;
 }
 
 void PeerLinks::tick_if_due(Now now) {
