@@ -21,10 +21,11 @@ writes for 2 ms, and yields. Pool pages and streams are pulled 64 entries at a t
 | 50 readers fetch pages of 10,000: max | 1,576 ms | 21 ms |
 | memory for 20 stuck readers (`test_pool_feed.py`) | 432 MiB | under 10 MiB, the test's limit |
 
-The turns cost no throughput. Two refinements come from reasoning, and were not measured apart:
+The turns cost no throughput. Three refinements come from reasoning, and were not measured apart:
 
 - A visit takes 4 KiB, where it first took one message. That had given a peer that sends single stems a hundredth of the
   share of one that sends batches.
+- A visit that outlasts the turn goes on in the next, so one message is the longest that a wallet waits for a turn ([cluster.md](cluster.md)).
 - If the rest of the loop takes longer than 2 ms between turns, the links get as long, up to 50 ms. Otherwise a
   crowd of wallets would starve the peers.
 

@@ -162,6 +162,22 @@ TEST(PeerLinks, ReadAsManyBytesFromSmallMessagesAsFromLargeAndMoreFromAnOutbound
   EXPECT_GT(received[PeerId{0}], 2 * received[PeerId{2}]);
 }
 
+TEST(PeerLinks, LetTheRestOfTheLoopRunBetweenAnOutboundPeersCostlyMessages) {
+  Host dialled;
+  Host server({.connect = {dialled.address}});
+  server.endpoint.work_per_id = 60ms;  // longer than any turn
+  dialled.endpoint.ids_in_each = 1;
+  dialled.endpoint.to_send = 5;
+  const std::uint32_t& received = server.endpoint.received[PeerId{}];
+  for (const Time end = monotonic_time() + 20s; received < 5 && monotonic_time() < end;) {
+    dialled.io.run_for(1ms);
+    const std::uint32_t before = received;
+    server.io.poll_one();
+    ASSERT_LE(received, before + 1);
+  }
+  EXPECT_EQ(received, 5U);
+}
+
 TEST(PeerLinks, ReplaceADroppedPeerWithASpareAndKeepTheExtraLinkOutOfTheSlots) {
   Host first, spare, supernode;
   Host client(
