@@ -86,7 +86,7 @@ tl::expected<fs::path, std::string> run_machine(const Scenario& scenario, const 
   const std::string name = fmt::format("machine-{}", options.index);
   const Placement placement{value_of(resolve_hosts(options.hosts)), options.index,
                             name_of_run(scenario, options)};
-  const fs::path file = options.records / (name + ".record");
+  fs::path file = options.records / (name + ".record");
   fs::create_directories(options.records);
   Stopwatch stopwatch;
   Recorder recorder(file);

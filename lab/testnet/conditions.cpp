@@ -2,13 +2,11 @@
 
 #include <fmt/format.h>
 #include <sched.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <boost/json/value.hpp>
 #include <fstream>
 #include <thread>
-#include <utility>
 
 namespace larkspur::lab {
 namespace {
@@ -110,13 +108,13 @@ Percentiles percentiles_of(const Lateness& lateness) {
 double CpuGauge::busy_since_last_call() {
   std::ifstream stat("/proc/stat");
   std::string label;
-  double user = 0, nice = 0, system = 0, idle = 0, waiting = 0;
-  stat >> label >> user >> nice >> system >> idle >> waiting;
-  // The kernel times idleness exactly. It only samples the rest, and misses work that falls between its
-  // ticks.
-  idle = (idle + waiting) / static_cast<double>(::sysconf(_SC_CLK_TCK) * ::sysconf(_SC_NPROCESSORS_ONLN));
-  const double now = std::chrono::duration<double>(Clock::now().time_since_epoch()).count();
-  return std::clamp(1 - (idle - std::exchange(idle_, idle)) / (now - std::exchange(at_, now)), 0.0, 1.0);
+  double user = 0, nice = 0, system = 0, idle = 0, waiting = 0, hard = 0, soft = 0, stolen = 0;
+  stat >> label >> user >> nice >> system >> idle >> waiting >> hard >> soft >> stolen;
+  const double total = user + nice + system + idle + waiting + hard + soft + stolen;
+  const double busy = total > total_ ? 1 - (idle + waiting - idle_) / (total - total_) : 0;
+  idle_ = idle + waiting;
+  total_ = total;
+  return busy;
 }
 
 std::size_t usable_cores() {

@@ -43,7 +43,7 @@ class CpuGauge {
   double busy_since_last_call();
 
  private:
-  double idle_ = 0, at_ = 0;  // in seconds, of the mean core and of the clock
+  double idle_ = 0, total_ = 0;
 };
 
 // The cores that this process may use.

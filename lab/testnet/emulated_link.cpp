@@ -13,6 +13,9 @@ using namespace std::chrono_literals;
 using HostIndex = LinkEmulator::HostIndex;
 
 constexpr Clock::duration kRetransmitEvery = 200ms;  // Linux's shortest timeout
+// Not a whole millisecond, or all the work would fall between the kernel's ticks and the machine would look
+// idle.
+constexpr Clock::duration kWakeEvery = 977us;
 constexpr std::size_t kLargestRead = 16384;
 
 // The latency is the work of the receiver's machine.
@@ -194,8 +197,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (wakes_at_ && *wakes_at_ <= time) return;
     wakes_at_ = time;
     // A machine of a cluster has tens of thousands of these a second, and a wake costs more than a packet.
-    timer_.expires_at(network_.shape.placement.alone() ? time
-                                                       : std::chrono::ceil<std::chrono::milliseconds>(time));
+    timer_.expires_at(
+        network_.shape.placement.alone() ? time : time + (kWakeEvery - time.time_since_epoch() % kWakeEvery));
     timer_.async_wait([self = shared_from_this(), time](ErrorCode cancelled) {
       if (cancelled || self->wakes_at_ != time) return;
       self->wakes_at_.reset();
