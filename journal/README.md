@@ -27,6 +27,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | --- | --- |
 | [simulator](simulator.md), [testnet](testnet.md) | The two instruments |
 | [stand-in-chain](stand-in-chain.md) | Blocks, double spends and spam that can't hide a broken relay |
+| [cluster](cluster.md) | The testnet across machines, and what it costs |
 | [demo](demo.md) | Judging a run that has no script and no end |
 | [judge](judge.md), [estimators](estimators.md) | How the promises are read, and the spies |
 | [report](report.md) | What `--html` records and draws, and what it costs |
