@@ -1,7 +1,6 @@
 #include "lab/testnet/hostile_node.hpp"
 
 #include <fmt/format.h>
-#include <sodium.h>
 
 #include <boost/asio/post.hpp>
 
@@ -10,14 +9,10 @@
 #include "lab/testnet/child_process.hpp"
 #include "store/store.hpp"
 
+#include "link/entropy.hpp"
+
 namespace larkspur::lab {
 namespace {
-
-RandomSeed fresh_seed() {
-  RandomSeed seed;
-  randombytes_buf(seed.data(), seed.size());
-  return seed;
-}
 
 template <typename Value>
 Value value_of(tl::expected<Value, std::string> outcome, NodeIndex node) {

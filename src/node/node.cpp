@@ -6,6 +6,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 
+#include "link/entropy.hpp"
 #include "node/api.hpp"
 #include "node/book_file.hpp"
 #include "node/contact_files.hpp"
@@ -37,12 +38,6 @@ std::size_t api_connection_limit(const NodeConfig& config) {
   return std::clamp<std::size_t>(limit.rlim_cur, reserved + kFewestApiConnections,
                                  reserved + kMostApiConnections) -
          reserved;
-}
-
-RandomSeed fresh_seed() {
-  RandomSeed seed;
-  randombytes_buf(seed.data(), seed.size());
-  return seed;
 }
 
 class Node {
