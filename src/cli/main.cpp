@@ -2,12 +2,12 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
-#include <charconv>
 
 #include "cli/commands.hpp"
-#include "cli/last_words.hpp"
 #include "cli/help_examples.hpp"
+#include "cli/last_words.hpp"
 #include "node/node.hpp"
+#include "tx/decimal.hpp"
 
 namespace larkspur {
 namespace {
@@ -21,12 +21,11 @@ const CLI::Validator kHexKey(
 // CLI11 alone would wrap a negative number around, and read a leading zero as octal.
 CLI::Validator whole_number(std::uint64_t least, std::uint64_t most = UINT64_MAX) {
   return {[=](std::string& text) {
-            std::uint64_t number = 0;
-            const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-            if (error != std::errc{} || end != text.data() + text.size() || number < least || number > most) {
+            const auto number = parse_decimal(text, least, most);
+            if (!number) {
               return fmt::format("'{}' is not a whole number from {} to {}", text, least, most);
             }
-            text = std::to_string(number);
+            text = std::to_string(*number);
             return std::string();
           },
           ""};

@@ -1,7 +1,7 @@
 #include "link/address.hpp"
 
 #include <algorithm>
-#include <charconv>
+#include "tx/decimal.hpp"
 
 namespace larkspur {
 namespace {
@@ -22,9 +22,9 @@ tl::expected<Address, std::string> Address::parse(std::string_view text) {
   if (colon == std::string_view::npos) return bad("is not HOST:PORT");
 
   Address address;
-  const std::string_view port = text.substr(colon + 1);
-  const auto [end, error] = std::from_chars(port.begin(), port.end(), address.port);
-  if (error != std::errc{} || end != port.end()) return bad("needs a port from 0 to 65535");
+  const auto port = parse_decimal<std::uint16_t>(text.substr(colon + 1));
+  if (!port) return bad("needs a port from 0 to 65535");
+  address.port = *port;
 
   const std::string_view host = text.substr(0, colon);
   const bool bracketed = host.starts_with('[') && host.ends_with(']');

@@ -89,8 +89,8 @@ class PeerLinks final : private PeerSocket::Owner {
     Errand errand = Errand::kNone;
     std::optional<PeerId> id;
     Time since{};
-    std::size_t overdrawn =
-        0;  // bytes read beyond its share, or in a visit cut short, which its next visits pay for
+    // Bytes read beyond its share, or in a visit cut short, which its next visits pay for.
+    std::size_t overdrawn = 0;
     bool awaits_write = false;  // it is in `writable_`
   };
   using PeerPtr = std::shared_ptr<Peer>;

@@ -4,7 +4,7 @@
 #include <toml++/toml.h>
 
 #include <algorithm>
-#include <charconv>
+#include "tx/decimal.hpp"
 
 namespace larkspur {
 namespace {
@@ -14,10 +14,11 @@ using Kind = NodeOption::Kind;
 using Text = const std::string&;
 
 Outcome set_number(std::size_t& number, Text text, std::size_t least, std::size_t most) {
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-  if (error == std::errc{} && end == text.data() + text.size() && number >= least && number <= most)
-    return {};
-  return tl::unexpected(fmt::format("'{}' is not a whole number from {} to {}", text, least, most));
+  const auto parsed = parse_decimal(text, least, most);
+  if (!parsed)
+    return tl::unexpected(fmt::format("'{}' is not a whole number from {} to {}", text, least, most));
+  number = *parsed;
+  return {};
 }
 
 Outcome set_address(std::optional<Address>& address, Text text) {
@@ -55,12 +56,9 @@ Outcome set_network(NodeConfig& config, Text text) {
 }
 
 Outcome set_pool_mb(NodeConfig& config, Text text) {
-  double mb = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), mb);
-  if (error != std::errc{} || end != text.data() + text.size() || !(mb >= 0.01 && mb <= 65'536)) {
-    return tl::unexpected(fmt::format("'{}' is not a number from 0.01 to 65536", text));
-  }
-  config.settings.pool_bytes = static_cast<std::size_t>(mb * (1 << 20));
+  const auto mb = parse_decimal<double>(text, 0.01, 65'536);
+  if (!mb) return tl::unexpected(fmt::format("'{}' is not a number from 0.01 to 65536", text));
+  config.settings.pool_bytes = static_cast<std::size_t>(*mb * (1 << 20));
   return {};
 }
 

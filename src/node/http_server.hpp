@@ -1,11 +1,10 @@
 // HTTP/1.1 with keep-alive, on the node's one event loop, with a limit on everything that a client controls.
 //
 // A request has at most 8 KiB of headers and 16 KiB of body, and 10 s from its first byte to its last,
-// unless the `Gate` allows it a larger body, which may take a minute. A
-// connection may idle for 2 minutes, and a reader may leave a piece of an answer untaken for 1. At the limit
-// of connections a newcomer pushes out the one that has waited longest for a request. Long bodies are
-// pulled, in rotation and for 2 ms a turn, so a slow reader costs one piece and a fast one can't hog the
-// loop.
+// unless the `Gate` allows it a larger body, which may take a minute. A connection may idle for 2 minutes,
+// and a reader may leave a piece of an answer untaken for 1. At the limit of connections a newcomer pushes
+// out the one that has waited longest for a request. Long bodies are pulled, in rotation and for 2 ms a turn,
+// so a slow reader costs one piece and a fast one can't hog the loop.
 #pragma once
 
 #include <deque>

@@ -2,9 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
-
 #include "link/clock.hpp"
+#include "tx/decimal.hpp"
 
 namespace larkspur {
 namespace {
@@ -27,8 +26,9 @@ struct FeedQuery {
 template <typename Number>
 bool parse_number(std::optional<std::string_view> text, Number& number) {
   if (!text) return true;
-  const auto [end, error] = std::from_chars(text->begin(), text->end(), number);
-  return error == std::errc{} && end == text->end();
+  const auto parsed = parse_decimal<Number>(*text);
+  if (parsed) number = *parsed;
+  return parsed.has_value();
 }
 
 bool parse_flag(std::optional<std::string_view> text, bool& flag) {

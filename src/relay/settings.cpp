@@ -1,9 +1,9 @@
 #include "relay/settings.hpp"
 
 #include <algorithm>
-#include <charconv>
 #include <cmath>
 #include <functional>
+#include "tx/decimal.hpp"
 
 namespace larkspur {
 namespace {
@@ -32,15 +32,8 @@ Settings diffusion() {
   return settings;
 }
 
-std::optional<double> number(std::string_view text, double least, double most) {
-  double value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error != std::errc{} || end != text.end() || !(value >= least && value <= most)) return std::nullopt;
-  return value;
-}
-
 std::optional<Duration> seconds(std::string_view text, double least = 0) {
-  const auto value = number(text, least, 1e8);
+  const auto value = parse_decimal<double>(text, least, 1e8);
   return value ? std::optional(Duration(std::llround(*value * 1e6))) : std::nullopt;
 }
 
@@ -93,11 +86,12 @@ Key key(Duration& field) {
   return parsed(field, "seconds, 0.01 or more", [](std::string_view text) { return seconds(text, 0.01); });
 }
 Key key(double& field) {
-  return parsed(field, "a chance from 0 to 1", [](std::string_view text) { return number(text, 0, 1); });
+  return parsed(field, "a chance from 0 to 1",
+                [](std::string_view text) { return parse_decimal<double>(text, 0, 1); });
 }
 Key key(unsigned& field) {
   return parsed(field, "a whole number from 0 to 16", [](std::string_view text) {
-    const auto value = number(text, 0, 16);
+    const auto value = parse_decimal<double>(text, 0, 16);
     return value && *value == std::floor(*value) ? value : std::nullopt;
   });
 }
@@ -129,10 +123,11 @@ std::map<std::string, Key> keys_of(Settings& settings) {
       {"tally_period", key(settings.tally_period)},
       {"grace", key(settings.grace)},
       {"request_timeout", key(settings.request_timeout)},
-      {"overload_per_second", parsed(settings.overload_per_second, "payments a second, 5,700 or more",
-                                     [](std::string_view text) { return number(text, 5700, 1e9); })},
+      {"overload_per_second",
+       parsed(settings.overload_per_second, "payments a second, 5,700 or more",
+              [](std::string_view text) { return parse_decimal<double>(text, 5700, 1e9); })},
       {"payer_cap", parsed(settings.payer_cap, "bytes, 1,024 or more",
-                           [](std::string_view text) { return number(text, 1024, 1e9); })},
+                           [](std::string_view text) { return parse_decimal<double>(text, 1024, 1e9); })},
       {"keep_alive", key(settings.keep_alive)},
       {"dead_after", key(settings.dead_after)},
   };
