@@ -1,0 +1,62 @@
+# The testnet across machines
+
+14,000 real nodes need some hundreds of machines, which must act as one experiment with nobody in charge.
+[docs/cluster.md](../docs/cluster.md) says how to use it. Numbers in brackets are single runs in [results/cluster/](../results/cluster/README.md).
+
+## Decisions
+
+Of the alternatives named here, none was built.
+
+- **A timetable, and no barrier.** A barrier waits for a lost machine, or needs somebody to give up on it. With a start time each
+  machine keeps to the plan alone, and says if its nodes had not settled. The price is that no run ends early.
+- **Each lab emulates its own node's half of a link.** A node's caps are shared by all its links, so they can only be kept on its own machine.
+  One trunk for each pair of machines would save packets, but needs flow control of its own, and at 250 machines a pair shares under four links.
+- **Every machine signs every payment beforehand.** Signatures are deterministic and time 0 is known, so each learns all ids without being told.
+- **The record is a log of what the readers saw, not a summary at the end.** Playing it back makes the same `PoolHistory`, so one format
+  serves the merge and a machine that rejoins, and a pool that changed across a real power loss is caught. It takes 3.4 bytes a delivery, and
+  121 million were merged and judged in 2.0 s on 8 cores (12).
+- **Outages are found, not declared.** The records know when to 20 ms, or 200 for a cut. But what is found excuses nodes, and a starved
+  machine looks paused, so the merge must be told how many to expect. In runs 03, 07 and 11 it found the three that were made, and in the others none.
+- **Clocks are corrected once.** They were up to 87 ms apart, and drifted by some 3 ms in a run. The uncertainty stayed under 7 ms.
+
+## What a node costs
+
+Cores under load. The nodes are means over all machines; the lab and the network are `top` on one machine.
+
+| | home node | public node | the lab, for each node | the network's tunnels, for each node |
+| --- | --- | --- | --- | --- |
+| 400 tx/s (11) | 0.030 | 0.066 | 0.011 | 0.023 |
+| 3,000 tx/s (09) | 0.22 | 0.39 | 0.057 | 0.10 |
+
+From 16 machines to 48, at 64 nodes each, the tunnels went from 1.3 cores to 1.5 and nothing else moved.
+
+## Against the simulator
+
+| | real: p50 / p99, s | simulated | real: home overhead | simulated | real: caught up, s | simulated |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1,024 nodes (06) | 0.93 / 1.93 | 0.93 / 1.96 | 3.6% | 3.6% | | |
+| 160 nodes at 3,000 tx/s, one machine failing (09) | 0.99 / 3.14 | 0.86 / 2.56 | 15.0% | 13.4% | 17.0 | 8.0 |
+| 1,024 nodes with faults (10) | 1.44 / 7.88 | 1.00 / 3.48 | 11.3% | 7.4% | 20.2 | 4.2 |
+
+The simulator ran at commit b106dff. They agree until a machine comes back. Then its nodes share 8 cores for a backlog that each simulated node has a core for.
+
+## What broke
+
+- **Too many nodes on a machine.** 100 nodes left a fifth of a machine idle, and ran well (02) until a fault. A returning machine then needed up to 28 s to
+  catch up, and being a tenth of the network it made 1,081 payments late (03). With 64 the same outages broke nothing (07, 11), but a longer
+  partition of a slow machine did (10).
+- **A node that was catching up kept wallets waiting** for over a second (08). An outbound peer's visit could take several messages without a look at the
+  clock, which is long on a thirteenth of a core. A turn now ends between messages. The longest wait fell from 1.32 s to 0.90 on the same machines (10),
+  though the nodes' priority changed too.
+- **A small side of a partition falls apart. This is not fixed.** With 2 machines of 48 cut off, a node's 64 listed peers hold two or three on its own side, and for some none. So
+  payments made there wait for the heal. The promise excuses those of the first 10 s. The next ones have 5 s from the heal of a 15 s
+  partition, and five took up to 5.8 (12). The simulator passes that plan at 50 tx/s, and with `--set fault.2.seconds=25` has 30 late, so the machines are not the cause.
+- **A record of another version read as that of a lost machine.** It is now an error.
+
+Wrong guesses:
+
+- *Nodes should give way to the lab by more.* 15 nice levels in place of 5 cut the worst machine's link lateness from 44 ms to 12, together with
+  waking links once a millisecond. But the median time to 99% rose from 1.02 s to 1.40 (02, 04). Switching priorities within one run showed that the nodes
+  waited no less at any other level, and that real-time threads cost the lab a third more CPU time. It is 5 again.
+- *The kernel had lost count of busy time,* when machines at 67% by their threads' own clocks showed 53% or less. Its ticks added up. Wakes on whole
+  milliseconds had put the work between them. At 977 µs, `top` shows 53% busy where its processes add up to 53% (12).
