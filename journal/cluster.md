@@ -56,7 +56,7 @@ The simulator ran at commit b106dff. They agree until a machine comes back. Then
 Wrong guesses:
 
 - *Nodes should give way to the lab by more.* 15 nice levels in place of 5 cut the worst machine's link lateness from 44 ms to 12, together with
-  waking links once a millisecond. But the median time to 99% rose from 1.02 s to 1.40 (02, 04). Switching priorities within one run showed that the nodes
-  waited no less at any other level, and that real-time threads cost the lab a third more CPU time. It is 5 again.
+  waking links once a millisecond. But the median time to 99% rose from 1.02 s to 1.40 (02, 04). Switching priorities within one run showed that 15 was
+  worse and no other level much better, and that real-time threads cost the lab a third more CPU time. It is 5 again.
 - *The kernel had lost count of busy time,* when machines at 67% by their threads' own clocks showed 53% or less. Its ticks added up. Wakes on whole
   milliseconds had put the work between them. At 977 µs, `top` shows 53% busy where its processes add up to 53% (12).
