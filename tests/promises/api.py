@@ -73,6 +73,10 @@ class Api:
     async def submit(self, raw):
         return await self.request("POST", "/v1/transactions", raw, {"Content-Type": "application/octet-stream"})
 
+    async def post_block(self, token, **block):
+        headers = {"Content-Type": "application/json", "Authorization": f"Bearer {token}"}
+        return await self.request("POST", "/v1/chain/blocks", json.dumps(block).encode(), headers)
+
     async def status(self):
         return (await self.get("/v1/status")).json
 

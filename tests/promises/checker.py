@@ -3,28 +3,24 @@
 import collections
 import itertools
 import math
-from typing import NamedTuple
 
+from . import chain_checker
+from .chain_record import History
 from .deadlines import Deadlines
-from .wallet import JUNK
+from .record import Violation
+from .wallet import JUNK, SPAM
 from .wire import short_id
 
 BUSY = {"pool-full", "queue-full", "disk-failed"}
+TURNED_DOWN = {"pool-full", "conflict", "fee-too-low", "unfunded"}
 # The promise is "about 100 ms", which test_api.py holds a quiet node to. This bound is for a node under load.
 SLOWEST_SHOWING = 1
 
 
-class Violation(NamedTuple):
-    kind: str
-    node: str
-    tx: str
-    time: float
-    detail: str = ""
-
-
 def check(record):
     checks = (deadlines, answers, refusals, provenance, streams, showing, conflicts, forwarding, survival)
-    return [violation for one in checks for violation in one(record)]
+    violations = [violation for one in checks for violation in one(record)]
+    return violations + (chain_checker.check(record) if record.chain else [])
 
 
 def deadlines(record):
@@ -46,8 +42,12 @@ def answers(record):
             continue
         if one.status == 503:
             right = one.code in BUSY and one.retry_after
+        elif one.status == 402 and one.junk in (None, "underpaid"):
+            right = one.code == "fee-too-low" and one.fee < (one.min_fee or 0) * one.size
         elif one.junk:
-            right = (one.status, one.code) == JUNK[one.junk]
+            right = (one.status, one.code) == (JUNK | SPAM)[one.junk]
+        elif one.status == 422:
+            right = record.chain and one.code == "unfunded"
         else:
             right = (one.status, one.answered_id) == (202, one.tx) or (one.status, one.code) == (409, "conflict")
         if not right:
@@ -59,6 +59,10 @@ def _rivals(record):
     for one in record.submissions:
         if not one.junk:
             spends[one.spend].add(one.tx)
+    if record.chain:  # It also knows the spends that peers brought.
+        spends.clear()
+        for tx, payment in record.chain.payments.items():
+            spends[payment.spend].add(tx)
     return {tx: ids - {tx} for ids in spends.values() if len(ids) > 1 for tx in ids}
 
 
@@ -69,16 +73,19 @@ def refusals(record):
     sizes, half_full = {}, math.inf
     total = 0  # No pool can hold more than all that was offered and not turned down.
     for one in sorted(record.submissions, key=lambda one: one.sent):
-        if not one.junk and one.tx not in sizes and one.code not in ("pool-full", "conflict"):
+        if not one.junk and one.tx not in sizes and one.code not in TURNED_DOWN:
             sizes[one.tx] = one.size
             total += one.size
             if total >= record.pool_bytes / 2:
                 half_full = min(half_full, one.sent)
+    history = record.chain and History(record)
     for one in record.submissions:
-        if one.junk or one.status in (None, 202):
+        if one.junk or one.status in (None, 202) or (history and history.excuses(one)):
             continue
         if one.status == 409:
             excused = any(pooled.get((one.node, tx), math.inf) <= one.answered for tx in rivals.get(one.tx, ()))
+        elif one.status in (402, 422):
+            excused = one.status == 402 and one.answered >= half_full
         else:
             overloaded = any(start <= one.answered and one.sent <= end for start, end in record.overloads)
             excused = one.answered >= half_full or overloaded or record.disturbed(one.node, one.sent, one.answered)
@@ -88,7 +95,8 @@ def refusals(record):
 
 def _relayable(record):
     """After `queue-full` or no answer, docs/node.md lets a payment be relayed all the same."""
-    return {one.tx for one in record.submissions if not one.junk and one.code in (None, "queue-full")}
+    taken = {one.tx for one in record.submissions if not one.junk and one.code in (None, "queue-full")}
+    return taken | (record.chain.injected if record.chain else set())
 
 
 def provenance(record):

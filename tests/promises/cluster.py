@@ -20,10 +20,13 @@ from .disk import scratch_folder
 from .node import Node
 from .proxy import Network
 from .record import Entry, Fault, Reading, Record, Submission
-from .wallet import id_of, spend_of
+from .wallet import fee_of, id_of, spend_of
 
 
 class Cluster:
+    flags = []  # For every node.
+    whole = ""  # What a query needs to list every entry.
+
     def __init__(self, plan, folder):
         self.plan, self.folder = plan, Path(folder)
         self.random = random.Random(f"cluster {plan.seed}")
@@ -36,12 +39,12 @@ class Cluster:
         self.origin = self.writes_lost = 0
 
     async def run(self):
-        load = plans.submissions(self.plan)
+        load = self._load()
         background = [asyncio.create_task(self._note_stalls())]
         try:
             await (self._discover() if self.plan.seed_dies else self._build())
             public = {name: self.nodes[name] for name in self.plan.public}
-            background.append(asyncio.create_task(self.attacker.harass(public)))
+            background += map(asyncio.create_task, await self._beside_the_load(public))
             for node in self.nodes.values():
                 node.disk.set_trouble(self.plan.disk_trouble)
             self.origin = time.time()
@@ -58,6 +61,12 @@ class Cluster:
                 self.network.close()
         self.record.forwarded = self.attacker.evidence()
 
+    def _load(self):
+        return plans.submissions(self.plan)
+
+    async def _beside_the_load(self, public):
+        return [self.attacker.harass(public)]
+
     async def _build(self):
         """Every node is told of every public node in an order of its own, the hostile ones among the first eight."""
         targets = {}
@@ -69,7 +78,7 @@ class Cluster:
             targets[name] = self.random.sample(first, len(first)) + honest[8 - len(hostile) :]
         self.network = Network([(a, b, self.random.uniform(0.005, 0.05)) for a in targets for b in targets[a]])
         for name in targets:
-            flags = ["--pool-mb", self.plan.pool_mb] if self.plan.pool_mb else []
+            flags = self.flags + (["--pool-mb", self.plan.pool_mb] if self.plan.pool_mb else [])
             for target in targets[name]:
                 flags += ["--connect", f"127.0.0.1:{self.network.ports[name, target]}"]
                 if target not in self.plan.public:
@@ -177,27 +186,30 @@ class Cluster:
                 self.record.overloads.append((start, start + seconds + 1))
             start += seconds
         waiting = set()
-        for due, name, raw, junk in load:
-            if len(self.record.submissions) % 32 == 0:
+        for number, (due, name, raw, junk) in enumerate(load):
+            if number % 32 == 0:
                 await asyncio.sleep(0)  # Lets answers in, even when sending has fallen behind.
             if (early := self.origin + due - time.time()) > 0:
                 await asyncio.sleep(early)
-            if name not in self.stopped:
-                submission = Submission(name, id_of(raw), len(raw), time.time(), spend_of(raw), junk)
-                self.record.submissions.append(submission)
-                task = asyncio.create_task(self._submit(submission, raw))
-                waiting.add(task)
-                task.add_done_callback(waiting.discard)
+            task = asyncio.create_task(self._pay(name, raw, junk))
+            waiting.add(task)
+            task.add_done_callback(waiting.discard)
         if waiting:
             await asyncio.wait(waiting, timeout=15)
 
-    async def _submit(self, submission, raw):
+    async def _pay(self, name, raw, junk):
+        if name in self.stopped:
+            return None
+        submission = Submission(name, id_of(raw), len(raw), time.time(), spend_of(raw), junk, fee=fee_of(raw))
+        self.record.submissions.append(submission)
         with contextlib.suppress(*BROKEN):
             answer = await self.nodes[submission.node].api.submit(raw)
             body = answer.json
             submission.answered, submission.status = time.time(), answer.status
             submission.code, submission.answered_id = body.get("code"), body.get("id")
             submission.retry_after = "retry-after" in answer.headers
+            submission.min_fee = body.get("min_fee")
+        return submission.status
 
     def _open_reading(self, name, how):
         self.record.readings.append(Reading(name, self.wipes[name], how, time.time()))
@@ -212,13 +224,13 @@ class Cluster:
     async def _read_live(self, name):
         reading = self._open_reading(name, "live")
         with contextlib.suppress(*BROKEN):
-            async for event, entry in self.nodes[name].api.stream("hex=false"):
+            async for event, entry in self.nodes[name].api.stream("hex=false" + self.whole):
                 self._note(reading, entry)
                 if event != entry["seq"]:
                     reading.damaged.append(entry["id"])
 
     async def _read_to_the_end(self, api, reading, query):
-        while page := await api.page(f"after={reading.entries[-1].seq if reading.entries else 0}&{query}"):
+        while page := await api.page(f"after={reading.entries[-1].seq if reading.entries else 0}&{query}{self.whole}"):
             for entry in page:
                 self._note(reading, entry)
             if len(page) < 1000:
@@ -251,16 +263,20 @@ class Cluster:
         # Once all pools agree, later deadlines can be judged too: nothing is left to arrive.
         self.record.end = float("inf") if settled else time.time()
 
-    async def _look_one_last_time(self):
+    def _contested(self):
         spends = collections.defaultdict(set)
         for submission in self.record.submissions:
             spends[submission.spend].add(submission.tx)
-        contested = [tx for ids in spends.values() if len(ids) > 1 for tx in ids]
+        return {tx for ids in spends.values() if len(ids) > 1 for tx in ids}
+
+    async def _look_one_last_time(self):
+        contested = self._contested()
         for name, node in self.nodes.items():
             self._note_death(name)
             with contextlib.suppress(*BROKEN):
-                await self._read_to_the_end(node.api, self._open_reading(name, "last"), "hex=true")
-                for tx in contested:
+                last = self._open_reading(name, "last")
+                await self._read_to_the_end(node.api, last, "hex=true")
+                for tx in contested.intersection(entry.tx for entry in last.entries):
                     self.record.flags[name, tx] = (await node.api.transaction(tx)).json.get("conflicts", [])
 
     def summary(self):
@@ -280,13 +296,13 @@ class Cluster:
         ])
 
 
-def run(plan, folder=None):
+def run(plan, folder=None, kind=Cluster):
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     gc.disable()  # A collection over a large record would stall the wallets.
     try:
         with scratch_folder() as scratch:
-            cluster = Cluster(plan, folder or scratch)
+            cluster = kind(plan, folder or scratch)
             asyncio.run(cluster.run())
             return cluster
     finally:

@@ -6,12 +6,15 @@ A delivery counts from when a reader saw it, never from the node's `at_ms`.
 import collections
 import math
 
+from .chain_record import History
+
 FAST, EVERYWHERE = 10, 30
 
 
 class Deadlines:
     def __init__(self, record):
         self.record = record
+        self.history = record.chain and History(record)
         self.partitions = [fault for fault in record.faults if fault.kind == "partition"]
         times = sorted({-math.inf, math.inf} | {time for fault in record.faults for time in (fault.start, fault.end)})
         self.periods = [(start, end, self._sides(start)) for start, end in zip(times, times[1:])]
@@ -57,12 +60,18 @@ class Deadlines:
             got_out = min([self.shown(submission.tx, node, start + FAST) for node in others] + [start + FAST])
             later = [cut.end for cut in self.partitions if abs(start - cut.start) <= FAST]
             later += [last for first, last, (_, able) in self.periods if sender not in able and first < got_out]
+            later += self._funding(submission.tx, others, start)
             if max(later, default=start) <= start:
                 return start
             start = max(later)
 
+    def _funding(self, tx, nodes, start):
+        """When each of those nodes heard of the block that funds the payer, unless that is the first."""
+        height = self.record.chain.payments[tx].funded if self.history else 1
+        return [self.history.heard(node, height, start) for node in nodes if height > 1]
+
     def missing(self, tx, nodes, deadline):
-        if deadline > self.record.end:
+        if deadline > self.record.end or (self.history and self.history.settled_time(tx) < deadline):
             return []
         return sorted(node for node in nodes if self.shown(tx, node, deadline) > deadline)
 
@@ -75,7 +84,7 @@ class Deadlines:
     def violations(self):
         returns = self.quiet_returns()
         for submission in self.record.acknowledged():
-            if self.is_wiped_out(submission):
+            if self.is_wiped_out(submission) or (self.history and self.history.cheats(submission.tx)):
                 continue
             tx, start = submission.tx, self.clock_start(submission)
             nodes = self.connected(submission.node, start, start + FAST)
@@ -91,7 +100,8 @@ class Deadlines:
     def reach_seconds(self):
         """For each acknowledgement, from the start of its clock until the last connected node showed it."""
         for submission in self.record.acknowledged():
-            if not self.is_wiped_out(submission):
+            settled = self.history and self.history.settled_time(submission.tx) < math.inf
+            if not (self.is_wiped_out(submission) or settled or (self.history and self.history.cheats(submission.tx))):
                 start = self.clock_start(submission)
                 nodes = self.connected(submission.node, start, start + FAST)
                 yield max([self.shown(submission.tx, node, start + FAST) - start for node in nodes] + [0])

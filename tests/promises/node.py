@@ -52,6 +52,14 @@ class Node:
             self.address = (self.disk.folder / "listen.address").read_text().strip()
         return self
 
+    async def restart(self, clock_shift=0):
+        self.kill()
+        self.clock_shift = clock_shift
+        await self.start()
+
+    def chain_token(self):
+        return (self.disk.folder / "chain.token").read_text().strip()
+
     def kill(self):
         if self.process:
             self.process.kill()

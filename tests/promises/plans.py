@@ -24,6 +24,10 @@ class Plan:
     seed_dies: float | None = None  # If set, nodes find each other from one seed, which is killed for good then.
     pool_mb: int | None = None
     disk_trouble: str | None = None  # From the start of the load until a node's first power loss or wipe.
+    block_lag: float | None = None  # If set, there is a chain, and a node hears of a block up to this much later.
+    first_settlement: float = 0  # Until then, blocks only fund.
+    spam_rate: int = 0
+    alert_seconds: float | None = None
     replay: str = ""
 
 
@@ -92,7 +96,42 @@ def orphaned(plan, draw, rate):
         _add_stop(plan, _random_fault(draw, plan, kind, draw.uniform(5, 8), draw.uniform(0.5, 3)))
 
 
+def chain(plan, draw, rate):
+    """A short run with a chain, cheats, some spam, and one fault of each kind."""
+    plan.phases, plan.block_lag, plan.spam_rate = [(16, rate)], 3, rate // 2
+    for kind in STOPS:
+        victim, start = draw.choice(plan.public + plan.home), draw.uniform(3, 13)
+        _add_stop(plan, Fault(kind, [victim], start, start + draw.uniform(0.5, 3)))
+    plan.faults.append(Fault("partition", [draw.choice(plan.public), draw.choice(plan.home)], 14, 17))
+
+
+def with_chain(kind):
+    def both(plan, draw, rate):
+        kind(plan, draw, rate)
+        plan.block_lag, plan.spam_rate = draw.choice([1, 4, 12]), rate // 2
+
+    return both
+
+
+def fees(plan, draw, rate):
+    """Pools fill and the least fee rises, until the chain begins to drain them."""
+    full(plan, draw, rate)
+    plan.block_lag, plan.first_settlement = 2, 0.8 * plan.phases[0][0]
+
+
+def spam(plan, _, rate):
+    """No faults, so no excuses: spam through wallets and peers, while blocks come very unevenly."""
+    plan.phases, plan.block_lag, plan.spam_rate = [(20, rate)], 12, 8 * rate
+
+
+def alerts(plan, _, rate):
+    """No faults and no hostile peers: shops must hear of double spends within 3 s."""
+    plan.phases, plan.block_lag, plan.alert_seconds, plan.hostile = [(20, rate)], 2, 3, 0
+
+
 KINDS = {kind.__name__: kind for kind in (mayhem, blackouts, split, full, spike, orphaned)}
+CHAIN_KINDS = {kind.__name__: kind for kind in (chain, fees, spam, alerts)}
+CHAIN_KINDS |= {f"chain-{kind.__name__}": with_chain(kind) for kind in (mayhem, blackouts, split)}
 
 
 def default_size():
@@ -102,8 +141,8 @@ def default_size():
 
 def make(name, seed, public, home, rate, hostile=2):
     plan = Plan(name, seed, [f"public{i}" for i in range(public)], [f"home{i}" for i in range(home)], [])
-    KINDS[name](plan, random.Random(f"{name} {seed}"), rate)
     plan.hostile = hostile
+    (KINDS | CHAIN_KINDS)[name](plan, random.Random(f"{name} {seed}"), rate)
     sizes = f"--public {public} --home {home} --rate {rate} --hostile {hostile}"
     plan.replay = f"python3 -m tests.promises {name} --seed {seed} {sizes}"
     return plan

@@ -4,6 +4,16 @@ import math
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from .chain_record import ChainRecord
+
+
+class Violation(NamedTuple):
+    kind: str
+    node: str
+    tx: str
+    time: float
+    detail: str = ""
+
 
 @dataclass
 class Submission:
@@ -18,6 +28,8 @@ class Submission:
     code: str | None = None
     answered_id: str | None = None
     retry_after: bool = False
+    fee: int = 0
+    min_fee: int | None = None  # For each byte, as a refusal gave it.
 
 
 class Entry(NamedTuple):
@@ -70,6 +82,7 @@ class Record:
     overloads: list[tuple[float, float]] = field(default_factory=list)  # When over 3,000 a second were offered.
     stalls: list[tuple[float, float]] = field(default_factory=list)  # When the checker itself could not look.
     deaths: list[tuple[str, str]] = field(default_factory=list)  # Nodes that exited unasked, and their logs.
+    chain: ChainRecord | None = None
 
     @property
     def nodes(self):
@@ -77,6 +90,9 @@ class Record:
 
     def acknowledged(self):
         return [submission for submission in self.submissions if submission.status == 202]
+
+    def disk_at(self, node, time):
+        return sum(fault.kind == "wipe" and node in fault.nodes and fault.start < time for fault in self.faults)
 
     def next_stop(self, node, time):
         """When the node next went down or was paused: earlier than `time` if it already had."""

@@ -4,6 +4,11 @@ import pytest
 
 from . import checker, cluster, plans
 from .attacker import DISCOVERERS
+from .chain_cluster import ChainCluster
+
+# Broken promises that test_chain_findings.py holds open. `python3 -m tests.promises` reports these too.
+OPEN_FINDINGS = {"overspender-unexposed", "unaware-after-a-restart", "repeat-refused-once-replaced",
+                 "sale-of-new-money-missed"}
 
 
 @pytest.mark.parametrize("name", plans.KINDS)
@@ -36,3 +41,27 @@ def test_a_run_on_disks_that_only_pretend_to_sync_is_caught():
     plan.faults[0].start, plan.faults[0].end = 6, 6.5
     found = {violation.kind for violation in checker.check(cluster.run(plan).record)}
     assert {"lost", "not-caught-up", "evicted"} <= found
+
+
+def test_the_promises_hold_with_a_chain():
+    plan = plans.make("chain", 1, *((4, 4, 200) if plans.CORES >= 16 else plans.default_size()))
+    run = cluster.run(plan, kind=ChainCluster)
+    print(plan.replay, run.summary(), sep="\n")
+    violations = [violation for violation in checker.check(run.record) if violation.kind not in OPEN_FINDINGS]
+    assert not violations, f"{plan.replay}\n{checker.describe(violations, run.origin)}"
+
+    record, chain = run.record, run.record.chain
+    assert len(record.acknowledged()) > 500 and sum(look.last for look in chain.looks) == len(record.nodes)
+    assert {"unfunded", "fee-too-low"} <= {one.code for one in record.submissions}
+    states = {state for look in chain.looks if look.what == "states" for state in look.value.values()}
+    assert {"seen", "confirmed", "replaced"} <= states
+    assert {"next", "repeat", "gap", "no-token"} <= {post.how for posts in chain.posts.values() for post in posts}
+    assert all(any(sale.conflicts for sale in sales) for sales in chain.shops.values())
+
+
+def test_blocks_on_disks_that_only_pretend_to_sync_are_caught():
+    plan = plans.make("chain-blackouts", 1, public=2, home=1, rate=30)
+    plan.disk_trouble, plan.phases, plan.faults, plan.block_lag = "lie", [(7, 30)], plan.faults[:1], 1
+    plan.faults[0].start, plan.faults[0].end = 6, 6.5
+    found = {violation.kind for violation in checker.check(cluster.run(plan, kind=ChainCluster).record)}
+    assert "wrong-height" in found

@@ -23,6 +23,7 @@ JUNK = {
     "far-expiry": (422, "bad-expiry"),
     "oversized": (413, "too-large"),
 }
+SPAM = {"unfunded": (422, "unfunded"), "underpaid": (402, "fee-too-low")}  # With the chain's ledger.
 
 
 def id_of(raw):
@@ -32,6 +33,10 @@ def id_of(raw):
 def spend_of(raw):
     """The payer and nonce, which two conflicting transactions share."""
     return raw[5:37] + raw[85:93]
+
+
+def fee_of(raw):
+    return HEAD.unpack_from(raw)[5]
 
 
 def minutes_now():

@@ -1,0 +1,180 @@
+"""Each check of a run with a chain can fail: a clean record is doctored in one way, and exactly that must be found."""
+
+import pytest
+
+from .chain_record import CAP, Block, ChainRecord, Look, Payment, Post, Sale
+from .checker import check
+from .record import Submission
+from .test_checker import A, B, NODES, REFUSED, RIVAL, change, clean, deliver, fault, refuse
+from .wallet import id_of
+
+X, Y, Z = (id_of(bytes([i])) for i in range(10, 13))
+
+
+def chained():
+    """As `clean`, and B pays the shop. Block 2, made at 140 s and heard at 141 s, confirms RIVAL and replaces B."""
+    record = clean()
+    chain = record.chain = ChainRecord("shop", alert_seconds=3)
+    chain.payments = {A: Payment("a", 1, "other", 300, "honest"), B: Payment("b", 1, "shop", 300, "double-spender"),
+                      RIVAL: Payment("b", 1, "other", 300, "double-spender"),
+                      REFUSED: Payment("r", 1, "", 300, "honest")}
+    chain.blocks = [Block(50, [], {"a": (900, 1), "b": (900, 1)}), Block(140, [RIVAL], {"b": (0, 2)})]
+    for node in NODES:
+        chain.posts[node] = [Post(node, "next", 1, 50, 51, 204), Post(node, "next", 2, 140.5, 141, 204)]
+        for how in ("stream", "pages"):
+            chain.shops[node, how] = [Sale(2, B, [], 103.1), Sale(3, RIVAL, [B], 104.1)]
+        chain.looks.append(Look(node, "open", 199, 199, [A], last=True))
+    return record
+
+
+def look(record, what, value, time=150):
+    record.chain.looks.append(Look("hub", what, time, time + 0.1, value))
+
+
+def status(record, height=2, share=0.0, min_fee=1):
+    pool = {"bytes": share * record.pool_bytes}
+    look(record, "status", {"chain": {"height": height}, "pool": pool, "min_fee": min_fee})
+
+
+def post(record, how, height, answer, said_height=None):
+    record.chain.posts["hub"].append(Post("hub", how, height, 160, 160.1, answer, said_height))
+
+
+def refuse_for_fee(record, min_fee):
+    change(refuse(record, 402, "fee-too-low").submissions[-1], fee=300, min_fee=min_fee)
+    return record
+
+
+def repeat(record, tx, status, code):
+    record.submissions.append(Submission("home", tx, 300, 150, b"", None, 150.1, status, code, None, True))
+    return record
+
+
+def amend(record, tx, **fields):
+    record.chain.payments[tx] = record.chain.payments[tx]._replace(**fields)
+    return record
+
+
+def cheat(record, role, held, size=300, nonces=(1, 1, 1)):
+    """X and Y are acknowledged, and `held` says what each node's open pool has of them and of Z."""
+    for tx, nonce in zip((X, Y, Z), nonces):
+        record.chain.payments[tx] = Payment("c", nonce, "", size, role)
+    record.submissions += [Submission("hub", tx, 300, 120, b"c", None, 120.1, 202, None, tx) for tx in (X, Y)]
+    for last, ids in zip(record.chain.looks, held):
+        last.value.extend(ids)
+
+
+def settle_a(record, time):
+    """A is confirmed at that time, by block 2."""
+    record.chain.blocks[1] = Block(time, [RIVAL, A], {"a": (0, 2), "b": (0, 2)})
+    for last in record.chain.looks:
+        last.value.clear()
+    return record
+
+
+def late_at_relay(record, time):
+    """A comes last there, so the shop's two entries move up."""
+    deliver(record, time, "relay")
+    for how in ("stream", "pages"):
+        sales = record.chain.shops["relay", how]
+        sales[:] = [sale._replace(seq=sale.seq - 1) for sale in sales]
+    return record
+
+
+def never_pooled_b(record):
+    for one in record.readings:
+        one.entries = [entry._replace(seq=seq) for seq, entry in enumerate((e for e in one.entries if e.tx != B), 1)]
+    record.chain.shops = {place: [] for place in record.chain.shops}
+    record.chain.blocks[1], record.chain.alert_seconds = record.chain.blocks[1]._replace(made=103), None
+    return record
+
+
+def shop(record):
+    return record.chain.shops["hub", "stream"]
+
+
+def name_a_stem(record):
+    record.chain.payments[X] = record.chain.payments[B]
+    shop(record)[1].conflicts.append(X)
+    return record
+
+
+CASES = {
+    "nothing": (lambda r: None, set()),
+    "an open payment is late": (lambda r: late_at_relay(r, 111), {"late"}),
+    "a confirmed one misses a connected node": (lambda r: settle_a(late_at_relay(r, None), 105), {"sale-missed"}),
+    "nor one of new money": (
+        lambda r: amend(settle_a(late_at_relay(r, None), 105), A, funded=2), {"sale-of-new-money-missed"}),
+    "nor one that was down": (lambda r: fault(settle_a(late_at_relay(r, None), 105), "crash", "relay", 95, 99), set()),
+    "settled too late to excuse it": (lambda r: settle_a(late_at_relay(r, 115), 111), {"late", "sale-missed"}),
+    "new money waits for its block": (lambda r: amend(late_at_relay(r, 150), A, funded=2), set()),
+    "but no longer": (lambda r: amend(late_at_relay(r, 152), A, funded=2), {"late"}),
+    "a block is refused": (lambda r: post(r, "repeat", 2, 409), {"wrong-block-answer"}),
+    "a block is not answered": (lambda r: post(r, "repeat", 2, None), {"wrong-block-answer"}),
+    "a block without the token": (lambda r: post(r, "no-token", 3, 204), {"wrong-block-answer"}),
+    "a gap is refused": (lambda r: post(r, "gap", 4, 409, 2), set()),
+    "with the wrong height": (lambda r: post(r, "gap", 4, 409, 1), {"wrong-block-answer"}),
+    "the right height": (status, set()),
+    "a block is forgotten": (lambda r: status(r, height=1), {"wrong-height"}),
+    "a block from nowhere": (lambda r: status(r, height=3), {"wrong-height"}),
+    "the right account": (
+        lambda r: look(r, "account", {"key": "b", "balance": 0, "next_nonce": 2, "height": 2}), set()),
+    "a stale account": (
+        lambda r: look(r, "account", {"key": "b", "balance": 900, "next_nonce": 1, "height": 2}), {"wrong-account"}),
+    "the right states": (lambda r: look(r, "states", {A: "seen", B: "replaced", RIVAL: "confirmed"}), set()),
+    "still seen after its block": (lambda r: look(r, "states", {B: "seen"}), {"wrong-state"}),
+    "seen while its block is on the way": (lambda r: look(r, "states", {B: "seen"}, 140.7), set()),
+    "confirmed before its block": (lambda r: look(r, "states", {RIVAL: "confirmed"}, 130), {"wrong-state"}),
+    "the loser is confirmed": (lambda r: look(r, "states", {B: "confirmed"}), {"wrong-state"}),
+    "held, then unknown": (lambda r: look(r, "states", {A: None}), {"wrong-state"}),
+    "open before its block": (lambda r: look(r, "open", [B], 140), set()),
+    "open after its block": (lambda r: look(r, "open", [B]), {"came-back"}),
+    "gone, though not settled": (lambda r: r.chain.looks[0].value.clear(), {"evicted"}),
+    "the fee rises": (lambda r: [status(r, share=0.55, min_fee=2), status(r, share=0.7, min_fee=9)], set()),
+    "too soon": (lambda r: status(r, share=0.4, min_fee=2), {"wrong-least-fee"}),
+    "not at all": (lambda r: status(r, share=0.7), {"wrong-least-fee"}),
+    "and falls as the pool fills": (
+        lambda r: [status(r, share=0.6, min_fee=9), status(r, share=0.7, min_fee=2)], {"wrong-least-fee"}),
+    "outbid in a half full pool": (lambda r: change(refuse_for_fee(r, 2), pool_bytes=1800), set()),
+    "outbid with room": (lambda r: refuse_for_fee(r, 2), {"refused-needlessly"}),
+    "refused though it pays the fee": (lambda r: change(refuse_for_fee(r, 1), pool_bytes=1800), {"wrong-answer"}),
+    "refused and not told the fee": (lambda r: change(refuse_for_fee(r, None), pool_bytes=1800), {"wrong-answer"}),
+    "funded, but refused": (lambda r: refuse(r, 422, "unfunded"), {"refused-needlessly"}),
+    "funded by a block to come": (lambda r: amend(refuse(r, 422, "unfunded"), REFUSED, funded=3), set()),
+    "a cheat is refused": (lambda r: amend(refuse(r, code="queue-full"), REFUSED, role="flooder"), set()),
+    "spam is acknowledged": (lambda r: change(r.submissions[0], junk="unfunded"), {
+        "wrong-answer", "invalid", "forwarded-invalid"}),
+    "a repeat is refused": (lambda r: change(repeat(r, A, 503, "pool-full"), pool_bytes=1800), {"repeat-refused"}),
+    "once it is replaced": (lambda r: repeat(never_pooled_b(r), B, 409, "conflict"), {"repeat-refused-once-replaced"}),
+    "a shop misses a payment": (lambda r: shop(r).pop(0), {"shop-gap"}),
+    "a shop misses the alert": (lambda r: shop(r).pop(), {"shop-gap", "slow-alert"}),
+    "a shop reads one twice": (lambda r: shop(r).append(shop(r)[-1]), {"shop-surplus"}),
+    "a shop reads another's": (lambda r: shop(r).insert(0, Sale(1, A, [], 102.1)), {"shop-surplus"}),
+    "the alert names nothing": (lambda r: shop(r)[1].conflicts.clear(), {"unflagged", "slow-alert"}),
+    "it names a rival that is in no pool": (name_a_stem, {"unflagged"}),
+    "which a power loss may have taken": (lambda r: fault(name_a_stem(r), "power-loss", "hub", 104.5, 105), set()),
+    "the alert is slow": (lambda r: shop(r).append(shop(r).pop()._replace(shown=105.1)), {"slow-alert"}),
+    "all know a cheat": (lambda r: cheat(r, "many-spends", [[X, Y], [X, Z], [Y, Z]]), set()),
+    "one does not": (lambda r: cheat(r, "many-spends", [[X, Y], [X, Z], [Y]]), {"unaware"}),
+    "none does": (lambda r: cheat(r, "many-spends", [[X], [X], [Y]]), {"unaware"}),
+    "one does not know an overspender": (lambda r: cheat(r, "overspender", [[X, Y], [X, Y], []]), {"unaware"}),
+    "only a restarted node does": (
+        lambda r: cheat(fault(r, "crash", "hub", 60, 61), "overspender", [[X, Y], [], []]),
+        {"unaware-after-a-restart"}),
+    "none knows an overspender": (lambda r: cheat(r, "overspender", [[X], [], []]), {"overspender-unexposed"}),
+    "a third spend": (lambda r: cheat(r, "many-spends", [[X, Y, Z], [X, Y], [X, Y]]), {"third-spend"}),
+    "at the cap": (lambda r: cheat(r, "flooder", [[X, Y]], CAP // 2, (1, 2, 3)), set()),
+    "over the cap": (lambda r: cheat(r, "flooder", [[X, Y, Z]], CAP // 2, (1, 2, 3)), {"over-cap"}),
+    "a link ends for no fault": (lambda r: r.chain.broken_links.append(("home", "hub", "hung-up")), {"punished"}),
+    "an honest peer is blamed": (
+        lambda r: fault(r, "pause", "hub", 60, 61).chain.broken_links.append(("home", "hub", "misbehaved")),
+        {"punished"}),
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_the_checker_finds_what_was_planted_in_a_run_with_a_chain_and_nothing_else(case):
+    doctor, expected = CASES[case]
+    record = chained()
+    doctor(record)
+    assert {violation.kind for violation in check(record)} == expected

@@ -1,0 +1,112 @@
+"""What was found broken, each reduced to a few payments. A mended one fails until its mark is removed."""
+
+import asyncio
+
+import pytest
+
+from .chain import tell
+from .node import until
+from .wallet import id_of
+
+SHOP = bytes([1] * 32)
+
+
+def broken(reason):
+    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
+
+
+@broken("run: overspender-unexposed")
+async def test_every_node_learns_of_an_overspenders_two_acknowledged_spends(bench, wallet):
+    """The payer owns enough for one payment. Two nodes acknowledge rival spends before another nonce gets there."""
+    hub = await bench.node("--ledger", "chain", public=True)
+    homes = [await bench.node("--ledger", "chain", "--connect", hub.address) for _ in range(2)]
+    for node in (hub, *homes):
+        await tell(node, 1, wallet, 2001)
+    hub.kill()
+    rivals = [wallet.pay(nonce=2, payee=payee) for payee in (SHOP, bytes(32))]
+    for home, raw in zip(homes, rivals):
+        await bench.pay(home, raw)
+        home.kill()
+    hub.flags[hub.flags.index("--listen") + 1] = hub.address
+    await hub.start()
+    payer = await bench.node("--ledger", "chain", "--connect", hub.address)
+    await tell(payer, 1, wallet, 2001)
+    await hub.holds(await bench.pay(payer, wallet.pay(nonce=1)))
+    for home in homes:
+        await home.start()
+    await hub.holds(map(id_of, rivals))
+
+
+@broken("run: repeat-refused-once-replaced")
+async def test_a_repeat_gets_the_same_answer_after_the_chain_has_replaced_it(bench, wallet):
+    swallower = await bench.listener()
+    node, raw = await bench.node("--ledger", "chain", "--connect", swallower.address), wallet.pay()
+    await tell(node, 1, wallet, 10**6)
+    await bench.pay(node, raw)
+    await tell(node, 2, wallet, 10**5, 2, [id_of(wallet.spend_again(raw))])
+    await asyncio.sleep(6)  # Until its timers have run out.
+    await bench.pay(node, raw)
+
+
+@broken("docs/node.md promises it with settled=true, but catch-up leaves out what is settled")
+async def test_a_shop_reads_a_payment_that_was_confirmed_while_its_node_was_down(bench, wallet):
+    hub, shop = await bench.pair("--ledger", "chain")
+    for node in (hub, shop):
+        await tell(node, 1, wallet, 10**6)
+    shop.kill()
+    payer = await bench.node("--ledger", "chain", "--connect", hub.address)
+    await tell(payer, 1, wallet, 10**6)
+    ids = await bench.pay(payer, wallet.pay(payee=SHOP))
+    await hub.holds(ids)
+    await tell(hub, 2, wallet, 10**5, 2, ids)
+    await asyncio.sleep(5)  # Until no tally covers it any more.
+    await shop.start()
+    await tell(shop, 2, wallet, 10**5, 2, ids)
+    await until(lambda: shop.api.page(f"payee={SHOP.hex()}&settled=true"), 10, "the sale")
+
+
+@broken("run: sale-of-new-money-missed")
+async def test_a_shop_that_gets_a_snapshot_reads_a_payment_of_new_money(bench, wallet):
+    """Its node stays linked, declines the payment as unfunded, and then a snapshot funds and confirms it."""
+    hub, shop = await bench.pair("--ledger", "chain")
+    await tell(hub, 1, wallet, 2001)
+    ids = await bench.pay(hub, wallet.pay(payee=SHOP))
+    await hub.holds(ids)
+    await asyncio.sleep(4)
+    await tell(hub, 2, wallet, 0, 2, ids)
+    await tell(shop, 2, wallet, 0, 2, ids, snapshot=True)
+    await until(lambda: shop.api.page(f"payee={SHOP.hex()}&settled=true"), 10, "the sale")
+
+
+@broken("run: unaware-after-a-restart")
+async def test_a_restarted_node_passes_on_an_overspenders_conflict(bench, wallet):
+    """Without the restart of the node that holds the pair, catch-up does bring it."""
+    swallower = await bench.listener()
+    hub = await bench.node("--ledger", "chain", "--connect", swallower.address, public=True)
+    hub.flags[hub.flags.index("--listen") + 1] = hub.address
+    home = await bench.node("--ledger", "chain", "--connect", hub.address, "--connect", swallower.address)
+    for node in (hub, home):
+        await tell(node, 1, wallet, 2001)
+    ids = await bench.pay(hub, wallet.pay(nonce=1))
+    for node in (hub, home):
+        await node.holds(ids)
+    hub.kill()
+    rivals = [wallet.pay(nonce=2, payee=payee) for payee in (SHOP, bytes(32))]
+    for peer in swallower.peers:
+        peer.offer(rivals)
+    await home.holds(map(id_of, rivals))
+    await home.restart()
+    await hub.start()
+    await hub.holds(map(id_of, rivals))
+
+
+@broken("it ignores and refuses all that expires before what it dropped, and says that it is ready")
+async def test_a_node_whose_clock_has_been_put_right_takes_new_payments(bench, wallet):
+    hub, home = await bench.pair()
+    await home.holds(await bench.pay(hub, wallet.pay()))
+    await home.restart(clock_shift=1800)
+    await asyncio.sleep(3)
+    await home.restart()
+    await home.ready()
+    await home.holds(await bench.pay(hub, wallet.pay(minutes=10)))
+    await bench.pay(home, wallet.pay(minutes=10))
