@@ -48,9 +48,13 @@ The simulator ran at commit b106dff. They agree until a machine comes back. Then
 - **A node that was catching up kept wallets waiting** for over a second (08). An outbound peer's visit could take several messages without a look at the
   clock, which is long on a thirteenth of a core. A turn now ends between messages. The longest wait fell from 1.32 s to 0.90 on the same machines (10),
   though the nodes' priority changed too.
-- **A small side of a partition falls apart. This is not fixed.** With 2 machines of 48 cut off, a node's 64 listed peers hold two or three on its own side, and for some none. So
+- **A small side of a partition fell apart.** With 2 machines of 48 cut off, a node's 64 listed peers hold two or three on its own side, and for some none. So
   payments made there wait for the heal. The promise excuses those of the first 10 s. The next ones have 5 s from the heal of a 15 s
   partition, and five took up to 5.8 (12). The simulator passes that plan at 50 tx/s, and with `--set fault.2.seconds=25` has 30 late, so the machines are not the cause.
+  There were two causes. The lab told a node of only 64 peers, and with `--connect` it may dial no other, so no design could have passed; it now lists 320, which is
+  still fewer than discovery teaches. And a node with no link dialled only 16 at once, each for 2 s; now 64, or 40 with discovery. small-side.toml in the simulator,
+  3,500 nodes at 25 tx/s, seeds 1 to 3, p99 to 99%: 11.0, 4.8 and 6.8 s with the longer list alone, and 3.5, 2.9 and 3.0 s with both. With the short list (50 tx/s, seed 1) 33 were late.
+  With discovery, 12.2, 5.0 and 4.1 s became 7.2, 2.9 and 3.4 s, but on seed 1 one node of 140 still stayed alone until the heal. A side much smaller than 4% will fall apart.
 - **A record of another version read as that of a lost machine.** It is now an error.
 
 Wrong guesses:

@@ -8,7 +8,9 @@
 namespace larkspur::lab {
 namespace {
 
-constexpr std::size_t kSpares = 56;
+// A list stands in for what discovery would have taught the node, which at home is up to 576 addresses. With
+// 64, one node in fourteen on a 4% side of a partition was told of nobody that it could reach.
+constexpr std::size_t kSpares = 312;
 
 std::vector<NodeIndex> shuffled_indices(std::size_t count, Dice& dice) {
   std::vector<NodeIndex> indices(count);

@@ -15,6 +15,10 @@ constexpr Duration kWaitAfterMisbehaviour = 30s;
 constexpr Duration kProvenAfter = 10s;
 // While attempts fail, this many run beyond the free slots, since each may take the whole timeout.
 constexpr std::size_t kExtraAttempts = 8;
+// With under two links, we may be on a side of a partition where one address in twenty answers. Then
+// enough run to get through the list in this many timeouts, up to a limit.
+constexpr std::size_t kRoundsAlone = 5;
+constexpr std::size_t kMostExtraAttempts = 56;
 
 }  // namespace
 
@@ -26,8 +30,9 @@ std::optional<Dialer::Candidate> Dialer::next_in_line() const {
   for (Candidate regular = 0; regular < std::min(slots_, records_.size()); ++regular) {
     if (records_[regular].state == State::kDialling && records_[regular].failures > 0) --hopeful;
   }
-  const bool spare_wanted =
-      connected_ < slots_ && connected_ + hopeful < slots_ + (struggling_ ? kExtraAttempts : 0);
+  const std::size_t alone = std::clamp(records_.size() / kRoundsAlone, kExtraAttempts, kMostExtraAttempts);
+  const std::size_t extra = !struggling_ ? 0 : connected_ < 2 ? alone : kExtraAttempts;
+  const bool spare_wanted = connected_ < slots_ && connected_ + hopeful < slots_ + extra;
   const std::size_t eligible = spare_wanted ? records_.size() : std::min(slots_, records_.size());
   std::optional<Candidate> best;
   for (Candidate candidate = 0; candidate < eligible; ++candidate) {

@@ -7,8 +7,10 @@ namespace {
 using namespace std::chrono_literals;
 using State = Contact::State;
 
-// Dials at once: beyond the free slots while some fail, to better a full set of links, and to test.
+// Dials at once: beyond the free slots while some fail, and with no link at all; to better a full set of
+// links, and to test.
 constexpr std::size_t kExtraDials = 8;
+constexpr std::size_t kExtraDialsAlone = 32;
 constexpr std::size_t kUpgradeDials = 2;
 constexpr std::size_t kTestDials = 16;
 
@@ -130,9 +132,8 @@ std::optional<Scout::Errand> Scout::next_link(Time now) {
       doubtful = &contact;
     }
   }
-  if (count(Kind::kDial) >= (free > 0 ? free + (struggling_ ? kExtraDials : 0) : kUpgradeDials)) {
-    return std::nullopt;
-  }
+  const std::size_t extra = !struggling_ ? 0 : links_ == 0 ? kExtraDialsAlone : kExtraDials;
+  if (count(Kind::kDial) >= (free > 0 ? free + extra : kUpgradeDials)) return std::nullopt;
   // It answered seconds ago, and after a mass outage most that are thought to be up would time out.
   if (full != nullptr) return Errand{Kind::kDial, full->rank, full->address};
   if (up != nullptr) return Errand{Kind::kDial, up->rank, up->address};

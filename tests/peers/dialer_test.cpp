@@ -73,6 +73,12 @@ TEST(Dialer, AfterAFailedAttemptItTriesSeveralAtOnceAndKeepsOnlyWhatFits) {
   EXPECT_FALSE(dialer.connected(kStart, 1));
 }
 
+TEST(Dialer, WithNoLinkAndALongListItTriesSixtyFourAtOnce) {
+  Dialer dialer(1000, 8);
+  for (const Candidate regular : dials(dialer, kStart)) dialer.closed(kStart, regular, false);
+  EXPECT_EQ(dials(dialer, kStart).size(), 64);
+}
+
 // Peers come and go at random, and an attempt at one that is down takes the whole timeout.
 class FlakyNetwork {
  public:

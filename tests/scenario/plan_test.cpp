@@ -29,7 +29,7 @@ TEST(Plan, EveryNodeHasEightLinksAndNoPairIsLinkedTwice) {
   std::set<std::pair<NodeIndex, NodeIndex>> pairs;
   for (NodeIndex from = 0; from < plan.nodes.size(); ++from) {
     EXPECT_EQ(plan.nodes[from].links, 8);
-    EXPECT_EQ(plan.nodes[from].connect.size(), 64);
+    EXPECT_EQ(plan.nodes[from].connect.size(), 200 - (plan.nodes[from].kind == NodeKind::kPublic));
     for (const NodeIndex to : plan.nodes[from].linked())
       EXPECT_TRUE(pairs.insert(std::minmax(from, to)).second);
   }
