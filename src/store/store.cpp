@@ -116,4 +116,9 @@ TxHistory Store::history(const TxId& id) const {
   return history;
 }
 
+bool Store::replaced_in_outbox(const TxId& id) const {
+  const auto* own = parts_->outbox.find(id);
+  return own != nullptr && own->shelved && parts_->fate_of(*own) == Fate::kReplaced;
+}
+
 }  // namespace larkspur

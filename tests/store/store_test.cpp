@@ -67,6 +67,22 @@ TEST_F(StoreOnDisk, APaymentThatExpiresInTheOutboxIsKnownAsExpired) {
   EXPECT_EQ(store->history(make({1, 101}).id()).state, TxHistory::State::kShelved);
 }
 
+TEST_F(StoreOnDisk, APaymentThatIsReplacedInTheOutboxIsRecognisedAfterARestart) {
+  const Transaction own = make({1, 101});
+  {
+    const auto store = Store::open(options).value();
+    store->save(own);
+    store->save_block({.height = 1, .accounts = {{own.payer(), {.next_nonce = own.nonce() + 1}}}});
+    ASSERT_TRUE(eventually([&] { return store->poll().taken.has_value(); }));
+    EXPECT_FALSE(store->replaced_in_outbox(own.id())) << "it may not be synced yet";
+    store->retire(own.id());
+    EXPECT_TRUE(store->replaced_in_outbox(own.id()));
+  }
+  const auto store = Store::open(options).value();
+  EXPECT_TRUE(store->replaced_in_outbox(own.id()));
+  EXPECT_FALSE(store->replaced_in_outbox(make({2, 101}).id()));
+}
+
 TEST_F(StoreOnDisk, TheFolderAndItsFilesAreForTheirOwnerOnly) {
   const auto store = Store::open(options).value();
   EXPECT_EQ(fs::status(options.folder).permissions(), fs::perms::owner_all);
