@@ -137,9 +137,21 @@ std::vector<Declined::Entry> Declined::take_affordable(Time now, Minute expired_
   return taken;
 }
 
+// A block names only ids, and a shop needs the body.
+std::vector<Declined::Entry> Declined::take_confirmed(Minute expired_through) {
+  std::vector<Entry> taken;
+  for (const auto& [key, entry] : entries_) {
+    if (entry.expiry > expired_through && settlement_.confirmed(entry.id)) taken.push_back(entry);
+  }
+  std::ranges::sort(taken, {}, &Entry::id);
+  for (const Entry& entry : taken) erase(entry.id);
+  return taken;
+}
+
 std::vector<std::pair<PeerId, wire::Offer>> Declined::reconsider(Time now, Minute expired_through) {
   std::vector<std::pair<PeerId, wire::Offer>> offers;
-  std::vector<Entry> taken = take_affordable(now, expired_through);
+  std::vector<Entry> taken = take_confirmed(expired_through);
+  std::ranges::copy(take_affordable(now, expired_through), std::back_inserter(taken));
   std::ranges::stable_sort(taken, {}, &Entry::peer);
   for (const Entry& entry : taken) {
     if (offers.empty() || offers.back().first != entry.peer ||

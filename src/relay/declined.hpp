@@ -2,8 +2,9 @@
 //
 // Pools may rightly differ: over a cheat's spends, or because one node has heard of a block and another not
 // yet. An offer of what was declined counts as dealt with, so the two stop there. After each block, what now
-// fits is asked for again from the peer that brought it. Should that fail, or should we have had to forget
-// one that another peer offered too, we catch up with everyone. So declining costs time, and never a payment.
+// fits or is confirmed is asked for again from the peer that brought it. Should that fail, or should we have
+// had to forget one that another peer offered too, we catch up with everyone. So declining costs time, and
+// never an open payment.
 //
 // Most entries are unchecked, so a forgery may be chosen over a real payment of the same payer. Whatever was
 // passed over therefore gets a second look two seconds later, and is all asked for if there is still room.
@@ -76,6 +77,7 @@ class Declined {
   void charge(Time now, PeerId peer, std::size_t bytes);
   void forget_oldest(PeerId peer);
   void lose(const Entry& entry);
+  std::vector<Entry> take_confirmed(Minute expired_through);
   std::vector<Entry> take_affordable(Time now, Minute expired_through);
 
   Context context_;

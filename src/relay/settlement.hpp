@@ -44,6 +44,7 @@ class Settlement {
   Verdict verdict(const RawTx& raw, const Exposure& besides = {}) const;
   // The part of that which a block or expiry can change.
   Verdict affords(const Terms& terms, const Exposure& besides) const;
+  bool confirmed(const TxId& id) const { return ledger_.confirmed(id); }
   // The most bytes of this payer that an honest peer's pool can hold.
   std::size_t most_held(const PublicKey& payer) const;
   // The most bytes of this payer that are worth relaying as stems at one time.

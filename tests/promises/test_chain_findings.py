@@ -37,7 +37,6 @@ async def test_every_node_learns_of_an_overspenders_two_acknowledged_spends(benc
     await hub.holds(map(id_of, rivals))
 
 
-@broken("run: repeat-refused-once-replaced")
 async def test_a_repeat_gets_the_same_answer_after_the_chain_has_replaced_it(bench, wallet):
     swallower = await bench.listener()
     node, raw = await bench.node("--ledger", "chain", "--connect", swallower.address), wallet.pay()
@@ -65,7 +64,6 @@ async def test_a_shop_reads_a_payment_that_was_confirmed_while_its_node_was_down
     await until(lambda: shop.api.page(f"payee={SHOP.hex()}&settled=true"), 10, "the sale")
 
 
-@broken("run: sale-of-new-money-missed")
 async def test_a_shop_that_gets_a_snapshot_reads_a_payment_of_new_money(bench, wallet):
     """Its node stays linked, declines the payment as unfunded, and then a snapshot funds and confirms it."""
     hub, shop = await bench.pair("--ledger", "chain")

@@ -7,8 +7,7 @@ from .attacker import DISCOVERERS
 from .chain_cluster import ChainCluster
 
 # Broken promises that test_chain_findings.py holds open. `python3 -m tests.promises` reports these too.
-OPEN_FINDINGS = {"overspender-unexposed", "unaware-after-a-restart", "repeat-refused-once-replaced",
-                 "sale-of-new-money-missed"}
+OPEN_FINDINGS = {"overspender-unexposed", "unaware-after-a-restart"}
 
 
 @pytest.mark.parametrize("name", plans.KINDS)

@@ -66,6 +66,16 @@ TEST_P(Declined, WhatCameBeforeTheBlockThatFundsItIsFetchedAsSoonAsThatBlockCome
   EXPECT_TRUE(network.nobody_was_dropped());
 }
 
+TEST_P(Declined, WhatOneBlockBothFundsAndConfirmsIsFetchedForTheShops) {
+  network.settle(peer, funding(1, 1000));
+  network.inject(peer, {spend(1, 0)});
+  network.run(kSettle);
+  ASSERT_FALSE(node.has(spend(1, 0)));
+  settle_both(confirming({spend(1, 0)}, funding(1, 0, 1)));
+  network.run(500ms);
+  EXPECT_EQ(fate(node, spend(1, 0)), Fate::kConfirmed);
+}
+
 TEST_P(Declined, APayerBeyondTheCapHereButNotWhereTheBlockHasComeLosesNothing) {
   settle_both(funding(1, kRich));
   const std::size_t most = Settings().payer_cap / 300;
