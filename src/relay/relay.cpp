@@ -104,7 +104,7 @@ std::optional<Refusal> Relay::Parts::ledger_refuses(const Transaction& transacti
   const std::size_t spends = on_the_way.spends(transaction.payer()).count(transaction.nonce());
   Exposure besides = on_the_way.exposure(transaction.payer());
   if (spends > 0) besides.cost = 0;  // the chain will take only one of them
-  const Verdict verdict = fluff.settlement().verdict(transaction.raw(), besides);
+  const Verdict verdict = fluff.settlement().wallet_verdict(transaction.raw(), besides);
   if (verdict == Verdict::kFeeTooLow) return Unpaid::kFeeTooLow;
   if (verdict == Verdict::kSpent || !pool.conflicts(transaction.raw()).empty()) return Busy::kConflict;
   if (verdict == Verdict::kUnfunded || verdict == Verdict::kOverdrawn) return Unpaid::kUnfunded;

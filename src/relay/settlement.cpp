@@ -8,6 +8,26 @@ namespace {
 constexpr std::size_t kMostSpends = 2;
 // First spends of the least size, each with a second of the largest, rounded up.
 constexpr std::size_t kMostInflation = 2 + layout::kMaxSize / layout::kMinSize;
+constexpr std::size_t kOverdraftNonces = 3;
+
+// What the highest nonces cost, among these spends and one of a new nonce.
+Coins overdraft_for(const Commitments::Spends& spends, const Terms& terms) {
+  Coins cost = 0;
+  bool counted = false;
+  auto spend = spends.rbegin();
+  for (std::size_t nonces = 0; nonces < kOverdraftNonces; ++nonces) {
+    if (!counted && (spend == spends.rend() || spend->first < terms.nonce)) {
+      cost += terms.cost;
+      counted = true;
+    } else if (spend != spends.rend()) {
+      std::uint64_t dearest = 0;
+      for (const std::uint64_t nonce = spend->first; spend != spends.rend() && spend->first == nonce; ++spend)
+        dearest = std::max(dearest, spend->second.cost);
+      cost += dearest;
+    }
+  }
+  return cost;
+}
 
 }  // namespace
 
@@ -37,7 +57,7 @@ bool Settlement::spent(const Terms& terms, const Account& account, std::span<con
              rivals, [&](Position rival) { return entry_at(context_.pool, rival).fate != Fate::kOpen; });
 }
 
-Verdict Settlement::verdict(const RawTx& raw, const Exposure& besides) const {
+Verdict Settlement::verdict(const RawTx& raw, const Exposure& besides, Overdraft overdraft) const {
   const std::vector<Position> rivals = context_.pool.conflicts(raw);
   if (!started_) return rivals.size() < kMostSpends ? Verdict::kTake : Verdict::kThirdSpend;
   if (ledger_.confirmed(raw.id())) return Verdict::kConfirmed;
@@ -48,25 +68,32 @@ Verdict Settlement::verdict(const RawTx& raw, const Exposure& besides) const {
   if (spent(terms, account, rivals)) return Verdict::kSpent;
   if (rivals.size() >= kMostSpends) return Verdict::kThirdSpend;
   if (!chained) return Verdict::kTake;
-  if (rivals.empty()) return affords(terms, besides);
+  if (rivals.empty()) return affords(terms, besides, overdraft);
   return terms.cost <= account.balance ? Verdict::kTake : Verdict::kUnfunded;
 }
 
-Verdict Settlement::affords(const Terms& terms, const Exposure& besides) const {
+Verdict Settlement::affords(const Terms& terms, const Exposure& besides, Overdraft overdraft) const {
   const Account account = ledger_.account(terms.payer);
   if (terms.nonce < account.next_nonce) return Verdict::kSpent;
   if (terms.cost > account.balance) return Verdict::kUnfunded;
-  if (const std::size_t rivals = open_.spends(terms.payer).count(terms.nonce); rivals > 0)
+  const Commitments::Spends& spends = open_.spends(terms.payer);
+  if (const std::size_t rivals = spends.count(terms.nonce); rivals > 0)
     return rivals < kMostSpends ? Verdict::kTake : Verdict::kThirdSpend;
   Exposure exposure = open_.exposure(terms.payer);
   exposure += besides;
-  if (exposure.cost + terms.cost > account.balance) return Verdict::kOverdrawn;
+  const Coins credit = overdraft == Overdraft::kAllowed ? overdraft_for(spends, terms) : 0;
+  if (exposure.cost + terms.cost > account.balance + credit) return Verdict::kOverdrawn;
   return exposure.bytes + terms.size > context_.settings.payer_cap ? Verdict::kOverCap : Verdict::kTake;
 }
 
-std::size_t Settlement::quota(const PublicKey& payer) const {
+std::size_t Settlement::paid_for(const PublicKey& payer) const {
   return std::min<std::uint64_t>(context_.settings.payer_cap,
                                  ledger_.account(payer).balance / kChainFeePerByte);
+}
+
+std::size_t Settlement::quota(const PublicKey& payer) const {
+  const std::size_t bytes = paid_for(payer);
+  return std::min(context_.settings.payer_cap, bytes + kOverdraftNonces * std::min(bytes, layout::kMaxSize));
 }
 
 std::size_t Settlement::most_held(const PublicKey& payer) const {
@@ -74,7 +101,7 @@ std::size_t Settlement::most_held(const PublicKey& payer) const {
 }
 
 std::size_t Settlement::most_in_stems(const PublicKey& payer) const {
-  return context_.settings.chain_ledger ? kMostSpends * quota(payer) : SIZE_MAX;
+  return context_.settings.chain_ledger ? kMostSpends * paid_for(payer) : SIZE_MAX;
 }
 
 bool Settlement::takes_pair(const PublicKey& payer) const {
@@ -88,8 +115,10 @@ void Settlement::appended(Position position, const Transaction& transaction) {
   open_.add(terms, position);
   if (ledger_.confirmed(transaction.id())) {
     confirm(position);
-  } else if (spent(terms, {}, context_.pool.conflicts(transaction.raw()))) {
+  } else if (const auto rivals = context_.pool.conflicts(transaction.raw()); spent(terms, {}, rivals)) {
     settle(position, Fate::kReplaced);
+  } else if (!rivals.empty() && open_.exposure(terms.payer).double_spends <= kOverdraftNonces) {
+    for (const Position rival : rivals) stranded_.erase(rival);
   }
 }
 
@@ -120,25 +149,41 @@ void Settlement::confirm(Position position) {
 bool Settlement::review(const PublicKey& payer) {
   const Account account = ledger_.account(payer);
   std::vector<Position> replaced;
+  for (const auto& [nonce, spend] : open_.spends(payer)) {
+    if (nonce >= account.next_nonce) break;
+    replaced.push_back(spend.handle);
+  }
+  const bool revived = context_.settings.chain_ledger && strand_unpayable(payer, account);
+  for (const Position position : replaced) settle(position, Fate::kReplaced);
+  return revived;
+}
+
+bool Settlement::strand_unpayable(const PublicKey& payer, const Account& account) {
+  const Commitments::Spends& spends = open_.spends(payer);
   bool revived = false;
   Coins owed = 0;  // for the lower nonces
-  std::uint64_t last_nonce = 0;
-  std::uint64_t last_cost = 0;
-  for (const auto& [nonce, spend] : open_.spends(payer)) {
-    if (nonce < account.next_nonce) {
-      replaced.push_back(spend.handle);
-      continue;
+  std::size_t overdrawn = 0;
+  std::size_t double_spends = 0;
+  for (auto first = spends.lower_bound(account.next_nonce), last = first; first != spends.end();
+       first = last) {
+    std::uint64_t dearest = 0;
+    std::size_t affordable = 0;  // by themselves: no pool would take another
+    for (; last != spends.end() && last->first == first->first; ++last) {
+      dearest = std::max(dearest, last->second.cost);
+      affordable += last->second.cost <= account.balance ? 1 : 0;
     }
-    if (!context_.settings.chain_ledger) break;
-    if (std::exchange(last_nonce, nonce) != nonce) owed += std::exchange(last_cost, 0);
-    last_cost = std::max(last_cost, spend.cost);
-    if (owed + spend.cost > account.balance) {
-      stranded_.insert(spend.handle);
-    } else {
-      revived |= stranded_.erase(spend.handle) > 0;
+    const bool spared =
+        affordable > 0 && owed + dearest > account.balance &&
+        (overdrawn++ < kOverdraftNonces || (affordable > 1 && double_spends++ < kOverdraftNonces));
+    for (auto spend = first; spend != last; ++spend) {
+      if ((spared ? 0 : owed) + spend->second.cost > account.balance) {
+        stranded_.insert(spend->second.handle);
+      } else {
+        revived |= stranded_.erase(spend->second.handle) > 0;
+      }
     }
+    owed += dearest;
   }
-  for (const Position position : replaced) settle(position, Fate::kReplaced);
   return revived;
 }
 

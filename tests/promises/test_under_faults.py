@@ -6,9 +6,6 @@ from . import checker, cluster, plans
 from .attacker import DISCOVERERS
 from .chain_cluster import ChainCluster
 
-# Broken promises that test_chain_findings.py holds open. `python3 -m tests.promises` reports these too.
-OPEN_FINDINGS = {"overspender-unexposed", "unaware-after-a-restart"}
-
 
 @pytest.mark.parametrize("name", plans.KINDS)
 def test_the_promises_hold(name):
@@ -46,7 +43,7 @@ def test_the_promises_hold_with_a_chain():
     plan = plans.make("chain", 1, *((4, 4, 200) if plans.CORES >= 16 else plans.default_size()))
     run = cluster.run(plan, kind=ChainCluster)
     print(plan.replay, run.summary(), sep="\n")
-    violations = [violation for violation in checker.check(run.record) if violation.kind not in OPEN_FINDINGS]
+    violations = checker.check(run.record)
     assert not violations, f"{plan.replay}\n{checker.describe(violations, run.origin)}"
 
     record, chain = run.record, run.record.chain

@@ -1,3 +1,4 @@
+#include <numeric>
 #include <random>
 
 #include "tests/relay/chained.hpp"
@@ -48,6 +49,30 @@ TEST(Settlement, AWalletMustPayTheLeastFeeAndCoverItsPoolAndItsStemsTogether) {
   EXPECT_EQ(answer(network, node, spend(1, 1, 1)), "after-sync") << "a stem's nonce is paid for once";
   network.settle(node, funding(1, 3000));
   EXPECT_EQ(answer(network, node, spend(1, 2)), "after-sync");
+}
+
+TEST(Settlement, APoolTakesJustWhatLeavesAllButAPayersThreeHighestNoncesWithinItsBalance) {
+  std::mt19937_64 dice(1);
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  for (std::uint64_t payer = 1; payer <= 100; ++payer) {
+    constexpr std::uint64_t kBalance = 3000;
+    network.settle(node, funding(payer, kBalance));
+    std::vector<std::uint64_t> nonces(12);
+    std::iota(nonces.begin(), nonces.end(), 0);
+    std::ranges::shuffle(nonces, dice);
+    std::map<std::uint64_t, std::uint64_t, std::greater<>> costs;
+    for (const std::uint64_t nonce : nonces) {
+      const std::uint64_t cost = costs[nonce] = 301 + dice() % kBalance;
+      std::uint64_t owed = 0;
+      std::size_t rank = 0;
+      for (const auto& each : costs) owed += ++rank > 3 ? each.second : 0;
+      const RawTx raw = make({.nonce = nonce, .payer = payer, .amount = cost - 300, .fee = 300});
+      network.inject(node, {raw});
+      ASSERT_EQ(node.has(raw), cost <= kBalance && owed <= kBalance);
+      if (!node.has(raw)) costs.erase(nonce);
+    }
+  }
 }
 
 TEST(Settlement, APayerAtItsCapWaitsForABlockAndOthersDoNot) {
@@ -164,11 +189,11 @@ TEST(Settlement, CatchUpHandsOnNeitherWhatIsSettledNorWhatItsPayerCanNoLongerPay
   TestNetwork network;
   TestNode& node = network.add(chained());
   network.settle(node, funding(1, kRich));
-  network.inject(node, spends(1, 0, 4));
+  network.inject(node, spends(1, 0, 7));
   network.settle(node, confirming({spend(1, 0)}, funding(1, 2000, 1)));
-  EXPECT_EQ(node.pool.count(), 3) << "nothing is evicted";
+  EXPECT_EQ(node.pool.count(), 6) << "nothing is evicted";
   network.run(kSettle);
-  for (const std::size_t expected : {2, 3}) {
+  for (const std::size_t expected : {5, 6}) {  // three of them on its overdraft
     TestNode& newcomer = network.add(home());
     network.dial(newcomer, node);
     network.run(kSettle);

@@ -33,14 +33,15 @@ TEST(SimulatedChain, EveryPaymentIsConfirmedAndEveryNodeHearsOfItThroughFaultsOf
   }
 }
 
-TEST(SimulatedChain, FreshFundsWaitForTheLastNodeToHearOfTheirBlock) {
-  const auto median = [](const std::string& fresh) {
+// Most don't wait: while their payer's earlier money is unsettled, its overdraft covers them.
+TEST(SimulatedChain, FreshFundsBeyondTheOverdraftWaitForTheLastNodeToHearOfTheirBlock) {
+  const auto slowest = [](const std::string& fresh) {
     const Result result =
         result_of(chained_plan({"chain.spread=4", "chain.fresh_funds=" + fresh, "load.seconds=12"}));
     EXPECT_EQ(result.violations.total(), 0);
-    return result.reach100_seconds->p50;
+    return result.reach100_seconds->p99;
   };
-  EXPECT_GT(median("1"), median("0") + 0.3);
+  EXPECT_GT(slowest("1"), slowest("0") + 1);
 }
 
 TEST(SimulatedChain, TheThreadsChangeNothing) {
