@@ -3,7 +3,7 @@
 #include <benchmark/benchmark.h>
 #include <sys/resource.h>
 
-#include "lab/testnet/link_emulator.hpp"
+#include "lab/testnet/links/link_emulator.hpp"
 //
 #include <boost/asio/post.hpp>
 #include <boost/asio/read.hpp>

@@ -1,10 +1,10 @@
 include(GoogleTest)
 
-# A module is one folder: its sources make the library NAME, and the *_test.cpp files in the folder of the
-# same name under tests/ make the program NAME_test. The remaining arguments are what it may depend on.
+# A module is one folder with its sub-folders: its sources make the library NAME, and the *_test.cpp files in the
+# folder of the same name under tests/ make the program NAME_test. The remaining arguments are what it may depend on.
 function(larkspur_module name)
-  file(GLOB sources CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/${name}/*.cpp)
-  list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/${name}/*.cpp)
+  list(FILTER sources EXCLUDE REGEX "/(main|shim)\\.cpp$")  # these make programs of their own
   add_library(${name} STATIC ${sources})
   target_include_directories(${name} PUBLIC ${module_include_root})
   target_link_libraries(${name} PUBLIC ${ARGN})

@@ -1,6 +1,6 @@
 // A block's JSON. What parses is taken by a ledger, which must then say the same before and after a restart.
 #include "fuzz/input.hpp"
-#include "node/block_json.hpp"
+#include "node/api/block_json.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/running_pool.hpp"
 

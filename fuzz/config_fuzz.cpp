@@ -1,7 +1,7 @@
 // A node's configuration file, and after a zero byte the value of one flag. What is accepted can start a
 // relay.
 #include "fuzz/scratch_folder.hpp"
-#include "node/config.hpp"
+#include "node/service/config.hpp"
 #include "relay/relay.hpp"
 #include "tests/relay/naive_pool.hpp"
 

@@ -3,8 +3,8 @@
 #include <boost/asio/write.hpp>
 
 #include "fuzz/scratch_folder.hpp"
-#include "node/api.hpp"
-#include "node/http_server.hpp"
+#include "node/api/api.hpp"
+#include "node/http/http_server.hpp"
 #include "tests/relay/naive_pool.hpp"
 
 namespace larkspur::fuzz {

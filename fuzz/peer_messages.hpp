@@ -4,7 +4,7 @@
 #pragma once
 
 #include "fuzz/input.hpp"
-#include "relay/salted_hash.hpp"
+#include "relay/containers/salted_hash.hpp"
 #include "tests/relay/naive_pool.hpp"
 #include "wire/messages.hpp"
 

@@ -3,7 +3,7 @@
 #include <ranges>
 
 #include "fuzz/input.hpp"
-#include "lab/scenario/plan.hpp"
+#include "lab/scenario/plan/plan.hpp"
 
 namespace larkspur::fuzz {
 namespace {

@@ -2,9 +2,9 @@
 //
 // No mutation gets past a checksum, so the input may also write whole files whose checksums are right.
 #include "fuzz/input.hpp"
-#include "store/durable_ledger.hpp"
+#include "store/ledger/durable_ledger.hpp"
 #include "store/outbox.hpp"
-#include "store/pool_manifest.hpp"
+#include "store/pool/pool_manifest.hpp"
 #include "tests/relay/naive_pool.hpp"
 #include "tests/store/fragile_folder.hpp"
 

@@ -28,7 +28,7 @@ if(LARKSPUR_STATIC)
   target_link_libraries(larkspur-lab PRIVATE report cluster)
 
   # Nothing can be preloaded into a static node, so this one has the shim linked in.
-  add_executable(larkspur-shimmed ../src/cli/main.cpp testnet/shim/shim.cpp testnet/synced_disk.cpp)
+  add_executable(larkspur-shimmed ../src/cli/main.cpp testnet/shim/shim.cpp testnet/shim/synced_disk.cpp)
   target_include_directories(larkspur-shimmed PRIVATE ${PROJECT_SOURCE_DIR})
   target_compile_definitions(larkspur-shimmed PRIVATE LARKSPUR_VERSION="${PROJECT_VERSION}" LARKSPUR_STATIC)
   target_link_libraries(larkspur-shimmed PRIVATE cli)
@@ -40,7 +40,7 @@ if(LARKSPUR_STATIC)
 endif()
 
 # Preloaded into nodes and other programs, so it is never sanitized and shows only the calls that it replaces.
-add_library(larkspur-shim MODULE testnet/shim/shim.cpp testnet/synced_disk.cpp)
+add_library(larkspur-shim MODULE testnet/shim/shim.cpp testnet/shim/synced_disk.cpp)
 target_include_directories(larkspur-shim PRIVATE ${PROJECT_SOURCE_DIR})
 target_compile_options(larkspur-shim PRIVATE -fno-sanitize=all -fvisibility=hidden)
 target_link_options(larkspur-shim PRIVATE -fno-sanitize=all)

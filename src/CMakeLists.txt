@@ -8,7 +8,7 @@ larkspur_module(peers relay)
 larkspur_module(store relay fmt::fmt PkgConfig::xxhash Threads::Threads)
 larkspur_module(link peers Boost::headers Threads::Threads)
 larkspur_module(node link store Boost::json spdlog::spdlog tomlplusplus::tomlplusplus)
-larkspur_embed(node node/openapi.json)
+larkspur_embed(node node/api/openapi.json)
 target_compile_definitions(node PUBLIC LARKSPUR_VERSION="${PROJECT_VERSION}")
 larkspur_module(cli node)
 

@@ -5,7 +5,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <set>
 
-#include "relay/links.hpp"
+#include "relay/links/links.hpp"
 
 namespace larkspur::lab {
 

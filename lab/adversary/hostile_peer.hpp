@@ -8,8 +8,8 @@
 #include "lab/adversary/greed.hpp"
 #include "lab/adversary/junk.hpp"
 #include "lab/adversary/spam_pump.hpp"
-#include "lab/scenario/scenario.hpp"
-#include "relay/links.hpp"
+#include "lab/scenario/format/scenario.hpp"
+#include "relay/links/links.hpp"
 
 namespace larkspur::lab {
 

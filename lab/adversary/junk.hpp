@@ -1,7 +1,7 @@
 // What a flooder sends: invalid transactions, repeats, and offers of transactions that don't exist.
 #pragma once
 
-#include "relay/random.hpp"
+#include "relay/boundary/random.hpp"
 #include "wire/messages.hpp"
 
 namespace larkspur::lab {

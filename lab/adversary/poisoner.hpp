@@ -6,7 +6,7 @@
 
 #include <functional>
 
-#include "relay/links.hpp"
+#include "relay/links/links.hpp"
 
 namespace larkspur::lab {
 

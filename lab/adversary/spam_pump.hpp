@@ -10,8 +10,8 @@
 #include <functional>
 #include <map>
 
-#include "relay/endpoint.hpp"
-#include "relay/random.hpp"
+#include "relay/boundary/endpoint.hpp"
+#include "relay/boundary/random.hpp"
 
 namespace larkspur::lab {
 

@@ -6,8 +6,8 @@
 #include <mutex>
 
 #include "lab/estimators/assessment.hpp"
-#include "lab/judge/record.hpp"
-#include "lab/scenario/tx_directory.hpp"
+#include "lab/judge/record/record.hpp"
+#include "lab/scenario/plan/tx_directory.hpp"
 #include "wire/messages.hpp"
 
 namespace larkspur::lab {

@@ -7,9 +7,9 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "lab/judge/record.hpp"
-#include "lab/scenario/tx_directory.hpp"
-#include "relay/endpoint.hpp"
+#include "lab/judge/record/record.hpp"
+#include "lab/scenario/plan/tx_directory.hpp"
+#include "relay/boundary/endpoint.hpp"
 
 namespace larkspur::lab {
 

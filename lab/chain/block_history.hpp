@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "lab/chain/timetable.hpp"
-#include "relay/ledger.hpp"
+#include "relay/boundary/ledger.hpp"
 
 namespace larkspur::lab {
 

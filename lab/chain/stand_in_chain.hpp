@@ -12,8 +12,8 @@
 #include <map>
 
 #include "lab/chain/settlements.hpp"
-#include "lab/scenario/payers.hpp"
-#include "relay/ledger.hpp"
+#include "lab/scenario/plan/payers.hpp"
+#include "relay/boundary/ledger.hpp"
 
 namespace larkspur::lab {
 

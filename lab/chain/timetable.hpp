@@ -6,7 +6,7 @@
 // nodes on one side are therefore never further apart than the scenario's `spread`.
 #pragma once
 
-#include "lab/scenario/plan.hpp"
+#include "lab/scenario/plan/plan.hpp"
 
 namespace larkspur::lab {
 

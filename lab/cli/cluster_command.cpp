@@ -5,7 +5,7 @@
 #include "lab/cli/interrupt.hpp"
 #include "lab/cluster/host_list.hpp"
 #include "lab/cluster/machine_run.hpp"
-#include "lab/scenario/units.hpp"
+#include "lab/scenario/format/units.hpp"
 
 namespace larkspur::lab {
 namespace {

@@ -6,9 +6,9 @@
 #include <CLI/Formatter.hpp>
 #include <boost/json/value.hpp>
 
-#include "lab/judge/result.hpp"
+#include "lab/judge/record/result.hpp"
 #include "lab/report/html_report.hpp"
-#include "lab/scenario/scenario.hpp"
+#include "lab/scenario/format/scenario.hpp"
 
 namespace larkspur::lab {
 

@@ -2,8 +2,8 @@
 
 #include <poll.h>
 
-#include "lab/testnet/stopwatch.hpp"
-#include "lab/testnet/workers.hpp"
+#include "lab/testnet/machine/stopwatch.hpp"
+#include "lab/testnet/machine/workers.hpp"
 
 namespace larkspur::lab {
 namespace {

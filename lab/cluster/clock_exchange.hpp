@@ -13,7 +13,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/udp.hpp>
 
-#include "lab/testnet/placement.hpp"
+#include "lab/testnet/links/placement.hpp"
 
 namespace larkspur::lab {
 

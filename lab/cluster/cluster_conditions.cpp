@@ -5,7 +5,7 @@
 #include <boost/json.hpp>
 #include <numeric>
 
-#include "lab/judge/limits.hpp"
+#include "lab/judge/record/limits.hpp"
 
 namespace larkspur::lab {
 namespace {

@@ -7,7 +7,7 @@
 #include <variant>
 
 #include "lab/cluster/clock_exchange.hpp"
-#include "lab/testnet/share.hpp"
+#include "lab/testnet/clients/share.hpp"
 
 namespace larkspur::lab {
 

@@ -7,7 +7,7 @@
 #include <fstream>
 #include <sstream>
 
-#include "lab/scenario/keys.hpp"
+#include "lab/scenario/format/keys.hpp"
 
 namespace larkspur::lab {
 

@@ -2,7 +2,7 @@
 
 #include <fstream>
 
-#include "lab/testnet/stopwatch.hpp"
+#include "lab/testnet/machine/stopwatch.hpp"
 
 namespace larkspur::lab {
 namespace {

@@ -7,7 +7,7 @@
 #include <atomic>
 #include <filesystem>
 
-#include "lab/scenario/scenario.hpp"
+#include "lab/scenario/format/scenario.hpp"
 #include "link/address.hpp"
 
 namespace larkspur::lab {

@@ -4,10 +4,10 @@
 #include <oneapi/tbb/parallel_for.h>
 
 #include "lab/adversary/spy_ring.hpp"
-#include "lab/judge/details.hpp"
 #include "lab/judge/judge.hpp"
-#include "lab/testnet/sent_transactions.hpp"
-#include "lab/testnet/stopwatch.hpp"
+#include "lab/judge/record/details.hpp"
+#include "lab/testnet/clients/sent_transactions.hpp"
+#include "lab/testnet/machine/stopwatch.hpp"
 
 namespace larkspur::lab {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "lab/testnet/stopwatch.hpp"
+#include "lab/testnet/machine/stopwatch.hpp"
 
 namespace larkspur::lab {
 namespace {

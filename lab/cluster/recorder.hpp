@@ -8,7 +8,7 @@
 #include <mutex>
 
 #include "lab/cluster/entries.hpp"
-#include "lab/testnet/stopwatch.hpp"
+#include "lab/testnet/machine/stopwatch.hpp"
 
 namespace larkspur::lab {
 

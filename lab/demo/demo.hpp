@@ -4,8 +4,8 @@
 
 #include <iosfwd>
 
-#include "lab/judge/result.hpp"
-#include "lab/testnet/local_network.hpp"
+#include "lab/judge/record/result.hpp"
+#include "lab/testnet/nodes/local_network.hpp"
 
 namespace larkspur::lab {
 

@@ -6,7 +6,7 @@
 #include <ranges>
 
 #include "cli/wallet_file.hpp"
-#include "lab/judge/limits.hpp"
+#include "lab/judge/record/limits.hpp"
 #include "lab/report/shell_word.hpp"
 
 namespace larkspur::lab {

@@ -6,7 +6,7 @@
 
 #include "lab/demo/payers.hpp"
 #include "lab/demo/scorekeeper.hpp"
-#include "lab/testnet/conditions.hpp"
+#include "lab/testnet/machine/conditions.hpp"
 
 namespace larkspur::lab {
 

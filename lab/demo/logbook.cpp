@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "lab/judge/limits.hpp"
+#include "lab/judge/record/limits.hpp"
 
 namespace larkspur::lab {
 namespace {

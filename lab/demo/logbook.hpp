@@ -7,7 +7,7 @@
 
 #include <deque>
 
-#include "lab/judge/record.hpp"
+#include "lab/judge/record/record.hpp"
 
 namespace larkspur::lab {
 

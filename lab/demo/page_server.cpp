@@ -6,7 +6,7 @@
 #include <charconv>
 
 #include "lab/demo/snapshot.hpp"
-#include "node/access.hpp"
+#include "node/http/access.hpp"
 
 namespace larkspur::lab {
 namespace {

@@ -5,7 +5,7 @@
 #pragma once
 
 #include "lab/demo/live_network.hpp"
-#include "node/http_server.hpp"
+#include "node/http/http_server.hpp"
 
 namespace larkspur::lab {
 

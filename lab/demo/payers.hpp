@@ -2,7 +2,7 @@
 #pragma once
 
 #include "lab/demo/switchboard.hpp"
-#include "lab/scenario/dice.hpp"
+#include "lab/scenario/plan/dice.hpp"
 #include "tx/signing_key.hpp"
 
 namespace larkspur::lab {

@@ -8,8 +8,8 @@
 #include <future>
 
 #include "lab/demo/logbook.hpp"
-#include "lab/judge/result.hpp"
-#include "lab/testnet/workers.hpp"
+#include "lab/judge/record/result.hpp"
+#include "lab/testnet/machine/workers.hpp"
 
 namespace larkspur::lab {
 

@@ -5,7 +5,7 @@
 #pragma once
 
 #include "lab/demo/logbook.hpp"
-#include "lab/testnet/local_network.hpp"
+#include "lab/testnet/nodes/local_network.hpp"
 
 namespace larkspur::lab {
 

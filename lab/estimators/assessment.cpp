@@ -8,7 +8,7 @@
 
 #include "lab/estimators/estimators.hpp"
 #include "lab/estimators/scoring.hpp"
-#include "lab/scenario/dice.hpp"
+#include "lab/scenario/plan/dice.hpp"
 
 namespace larkspur::lab {
 namespace {

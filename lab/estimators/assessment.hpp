@@ -5,7 +5,7 @@
 
 #include "lab/estimators/privacy.hpp"
 #include "lab/estimators/sightings.hpp"
-#include "lab/scenario/plan.hpp"
+#include "lab/scenario/plan/plan.hpp"
 
 namespace larkspur::lab {
 

@@ -4,8 +4,8 @@
 
 #include <span>
 
-#include "lab/scenario/units.hpp"
-#include "relay/settings.hpp"
+#include "lab/scenario/format/units.hpp"
+#include "relay/boundary/settings.hpp"
 
 namespace larkspur::lab {
 

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "lab/scenario/units.hpp"
+#include "lab/scenario/format/units.hpp"
 
 namespace larkspur::lab {
 

@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "lab/judge/ledger_refusals.hpp"
-#include "lab/judge/limits.hpp"
-#include "lab/judge/overload.hpp"
+#include "lab/judge/deadlines/ledger_refusals.hpp"
+#include "lab/judge/deadlines/overload.hpp"
+#include "lab/judge/record/limits.hpp"
 
 namespace larkspur::lab {
 namespace {

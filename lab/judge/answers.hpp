@@ -1,7 +1,7 @@
 // Promise 4, and the wallets' side of promise 3: what each submission was told, and when.
 #pragma once
 
-#include "lab/judge/streams.hpp"
+#include "lab/judge/deadlines/streams.hpp"
 
 namespace larkspur::lab {
 

@@ -3,7 +3,7 @@
 #include <oneapi/tbb/enumerable_thread_specific.h>
 #include <oneapi/tbb/parallel_for.h>
 
-#include "lab/judge/limits.hpp"
+#include "lab/judge/record/limits.hpp"
 
 namespace larkspur::lab {
 namespace {

@@ -3,7 +3,7 @@
 // Two spends of a nonce are no cheat, so each half has the deadlines of any payment, and those judge it.
 #pragma once
 
-#include "lab/judge/streams.hpp"
+#include "lab/judge/deadlines/streams.hpp"
 
 namespace larkspur::lab {
 

@@ -6,7 +6,7 @@
 
 #include "lab/judge/answers.hpp"
 #include "lab/judge/double_spends.hpp"
-#include "lab/judge/limits.hpp"
+#include "lab/judge/record/limits.hpp"
 #include "lab/judge/spam_checks.hpp"
 #include "lab/judge/spread.hpp"
 

@@ -2,8 +2,8 @@
 // excuses; journal/judge.md says how each clause is read.
 #pragma once
 
-#include "lab/judge/record.hpp"
-#include "lab/judge/result.hpp"
+#include "lab/judge/record/record.hpp"
+#include "lab/judge/record/result.hpp"
 
 namespace larkspur::lab {
 

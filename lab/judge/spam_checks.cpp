@@ -5,8 +5,8 @@
 
 #include <set>
 
-#include "lab/judge/limits.hpp"
-#include "lab/scenario/payers.hpp"
+#include "lab/judge/record/limits.hpp"
+#include "lab/scenario/plan/payers.hpp"
 
 namespace larkspur::lab {
 namespace {

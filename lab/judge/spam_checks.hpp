@@ -5,7 +5,7 @@
 // and a payer above the cap. Promised: that every node learns of the payer's conflict, if there is one.
 #pragma once
 
-#include "lab/judge/streams.hpp"
+#include "lab/judge/deadlines/streams.hpp"
 
 namespace larkspur::lab {
 

@@ -5,8 +5,8 @@
 
 #include <set>
 
-#include "lab/judge/limits.hpp"
-#include "lab/judge/overload.hpp"
+#include "lab/judge/deadlines/overload.hpp"
+#include "lab/judge/record/limits.hpp"
 
 namespace larkspur::lab {
 namespace {

@@ -4,7 +4,7 @@
 // keeps only its slowest 1% of delays, which is all that the time to 99% depends on.
 #pragma once
 
-#include "lab/judge/clocks.hpp"
+#include "lab/judge/deadlines/clocks.hpp"
 
 namespace larkspur::lab {
 

@@ -6,7 +6,7 @@
 #include <boost/json.hpp>
 #include <fstream>
 
-#include "lab/judge/limits.hpp"
+#include "lab/judge/record/limits.hpp"
 #include "lab/report/replay_json.hpp"
 #include "lab/report/result_json.hpp"
 

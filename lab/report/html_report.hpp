@@ -7,7 +7,7 @@
 #include <filesystem>
 #include <set>
 
-#include "lab/judge/result.hpp"
+#include "lab/judge/record/result.hpp"
 
 namespace larkspur::lab {
 

@@ -2,7 +2,7 @@
 
 #include <boost/json.hpp>
 
-#include "lab/scenario/world.hpp"
+#include "lab/scenario/plan/world.hpp"
 
 namespace larkspur::lab {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <boost/json/object.hpp>
 
-#include "lab/judge/result.hpp"
+#include "lab/judge/record/result.hpp"
 
 namespace larkspur::lab {
 

@@ -1,7 +1,7 @@
 // Results as a few lines for a person to read.
 #pragma once
 
-#include "lab/judge/result.hpp"
+#include "lab/judge/record/result.hpp"
 
 namespace larkspur::lab {
 

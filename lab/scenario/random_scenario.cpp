@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "lab/scenario/dice.hpp"
+#include "lab/scenario/plan/dice.hpp"
 
 namespace larkspur::lab {
 namespace {

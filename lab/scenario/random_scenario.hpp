@@ -1,7 +1,7 @@
 // Small random scenarios for the swarm: everything that can go wrong, but only what the promises cover.
 #pragma once
 
-#include "lab/scenario/scenario.hpp"
+#include "lab/scenario/format/scenario.hpp"
 
 namespace larkspur::lab {
 

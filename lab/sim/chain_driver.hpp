@@ -2,7 +2,7 @@
 // nothing.
 #pragma once
 
-#include "lab/sim/host.hpp"
+#include "lab/sim/host/host.hpp"
 
 namespace larkspur::lab {
 

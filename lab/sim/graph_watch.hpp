@@ -1,7 +1,7 @@
 // Looks between windows at the graph that discovery is making, and tells the stage and the record.
 #pragma once
 
-#include "lab/sim/host.hpp"
+#include "lab/sim/host/host.hpp"
 
 namespace larkspur::lab {
 

@@ -1,6 +1,6 @@
 #include "lab/sim/group.hpp"
 
-#include "relay/prefetch.hpp"
+#include "relay/containers/prefetch.hpp"
 
 namespace larkspur::lab {
 

@@ -5,7 +5,7 @@
 // pipelined: while one runs, the state of the next three is being fetched, each a pointer deeper.
 #pragma once
 
-#include "lab/sim/host.hpp"
+#include "lab/sim/host/host.hpp"
 
 namespace larkspur::lab {
 

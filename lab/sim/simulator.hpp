@@ -8,8 +8,8 @@
 #include <filesystem>
 #include <functional>
 
-#include "lab/judge/result.hpp"
-#include "lab/scenario/plan.hpp"
+#include "lab/judge/record/result.hpp"
+#include "lab/scenario/plan/plan.hpp"
 
 namespace larkspur::lab {
 

@@ -2,7 +2,7 @@
 // is the last until the run is over, so the counters are read each time that deliveries stop.
 #pragma once
 
-#include "lab/sim/host.hpp"
+#include "lab/sim/host/host.hpp"
 
 namespace larkspur::lab {
 

@@ -4,12 +4,12 @@
 #include <ctime>
 
 #include "lab/judge/judge.hpp"
-#include "lab/testnet/disk_gauge.hpp"
-#include "lab/testnet/fault_director.hpp"
-#include "lab/testnet/local_chain.hpp"
-#include "lab/testnet/shop_watch.hpp"
-#include "lab/testnet/spam_wallets.hpp"
-#include "lab/testnet/traffic_window.hpp"
+#include "lab/testnet/chain/local_chain.hpp"
+#include "lab/testnet/chain/shop_watch.hpp"
+#include "lab/testnet/chain/spam_wallets.hpp"
+#include "lab/testnet/links/traffic_window.hpp"
+#include "lab/testnet/machine/disk_gauge.hpp"
+#include "lab/testnet/nodes/fault_director.hpp"
 
 namespace larkspur::lab {
 namespace {

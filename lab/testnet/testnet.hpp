@@ -1,8 +1,8 @@
 // Carries out a plan on real processes, and judges what wallets, pool readers and listening peers saw.
 #pragma once
 
-#include "lab/testnet/conditions.hpp"
-#include "lab/testnet/local_network.hpp"
+#include "lab/testnet/machine/conditions.hpp"
+#include "lab/testnet/nodes/local_network.hpp"
 
 namespace larkspur::lab {
 

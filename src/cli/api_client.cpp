@@ -8,8 +8,8 @@
 #include <boost/json/parse.hpp>
 #include <thread>
 
-#include "node/config.hpp"
 #include "node/contact_files.hpp"
+#include "node/service/config.hpp"
 
 namespace larkspur {
 namespace {

@@ -8,7 +8,7 @@
 #include <string>
 #include <tl/expected.hpp>
 
-#include "relay/endpoint.hpp"
+#include "relay/boundary/endpoint.hpp"
 
 namespace larkspur {
 

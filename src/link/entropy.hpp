@@ -3,7 +3,7 @@
 
 #include <sodium.h>
 
-#include "relay/random.hpp"
+#include "relay/boundary/random.hpp"
 
 namespace larkspur {
 

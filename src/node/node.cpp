@@ -7,12 +7,12 @@
 #include <boost/asio/signal_set.hpp>
 
 #include "link/entropy.hpp"
-#include "node/api.hpp"
+#include "node/api/api.hpp"
 #include "node/book_file.hpp"
 #include "node/contact_files.hpp"
-#include "node/http_server.hpp"
-#include "node/link_log.hpp"
-#include "node/systemd.hpp"
+#include "node/http/http_server.hpp"
+#include "node/service/link_log.hpp"
+#include "node/service/systemd.hpp"
 
 namespace larkspur {
 namespace {

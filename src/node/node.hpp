@@ -5,7 +5,7 @@
 // fluff, PeerLinks, Relay, Store (pool) and PoolFeed.
 #pragma once
 
-#include "node/config.hpp"
+#include "node/service/config.hpp"
 
 namespace larkspur {
 

@@ -15,7 +15,7 @@
 
 #include "peers/allowance.hpp"
 #include "peers/ban_list.hpp"
-#include "relay/random.hpp"
+#include "relay/boundary/random.hpp"
 
 namespace larkspur {
 

@@ -1,7 +1,7 @@
 // A `Pace` that knows its rate: one token each `interval`, of which `burst` can be saved up. It starts full.
 #pragma once
 
-#include "relay/pace.hpp"
+#include "relay/containers/pace.hpp"
 
 namespace larkspur {
 

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "peers/network_group.hpp"
-#include "relay/time.hpp"
+#include "relay/boundary/time.hpp"
 
 namespace larkspur {
 

@@ -5,7 +5,7 @@
 // otherwise the two sides of a long partition would refill their slots and never meet again.
 #pragma once
 
-#include "relay/time.hpp"
+#include "relay/boundary/time.hpp"
 
 namespace larkspur {
 

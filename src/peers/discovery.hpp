@@ -10,7 +10,7 @@
 
 #include "peers/eviction.hpp"
 #include "peers/scout.hpp"
-#include "relay/fifo.hpp"
+#include "relay/containers/fifo.hpp"
 
 namespace larkspur {
 

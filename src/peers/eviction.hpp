@@ -12,7 +12,7 @@
 
 #include <span>
 
-#include "relay/endpoint.hpp"
+#include "relay/boundary/endpoint.hpp"
 
 namespace larkspur {
 

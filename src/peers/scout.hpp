@@ -10,7 +10,7 @@
 #pragma once
 
 #include "peers/saved_book.hpp"
-#include "relay/endpoint.hpp"
+#include "relay/boundary/endpoint.hpp"
 
 namespace larkspur {
 

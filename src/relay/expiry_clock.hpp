@@ -7,7 +7,7 @@
 
 #include <utility>
 
-#include "relay/time.hpp"
+#include "relay/boundary/time.hpp"
 
 namespace larkspur {
 

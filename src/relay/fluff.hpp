@@ -4,12 +4,12 @@
 // offer, request, tally or catch-up can depend on which stems the node holds.
 #pragma once
 
-#include "relay/catch_up.hpp"
-#include "relay/catch_up_server.hpp"
-#include "relay/lone_spends.hpp"
-#include "relay/subscriptions.hpp"
-#include "relay/tally_checker.hpp"
-#include "relay/tally_sender.hpp"
+#include "relay/catch_up/catch_up.hpp"
+#include "relay/catch_up/catch_up_server.hpp"
+#include "relay/fluff/subscriptions.hpp"
+#include "relay/settlement/lone_spends.hpp"
+#include "relay/tallies/tally_checker.hpp"
+#include "relay/tallies/tally_sender.hpp"
 
 namespace larkspur {
 

@@ -6,8 +6,8 @@
 // biting as soon as the wallets slow down, and a quiet wallet never feels it, whoever floods the network.
 #pragma once
 
-#include "relay/pace.hpp"
-#include "relay/settings.hpp"
+#include "relay/boundary/settings.hpp"
+#include "relay/containers/pace.hpp"
 
 namespace larkspur {
 

@@ -1,11 +1,11 @@
 #include "relay/relay.hpp"
 
-#include "relay/embargo.hpp"
 #include "relay/expiry_clock.hpp"
-#include "relay/fees.hpp"
 #include "relay/fluff.hpp"
 #include "relay/overload.hpp"
-#include "relay/own_payments.hpp"
+#include "relay/settlement/fees.hpp"
+#include "relay/stem/embargo.hpp"
+#include "relay/stem/own_payments.hpp"
 
 namespace larkspur {
 namespace {

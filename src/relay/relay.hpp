@@ -4,11 +4,11 @@
 // it. Peers reach it through `Endpoint`; wallets and the disk through the calls below.
 #pragma once
 
-#include "relay/actions.hpp"
-#include "relay/endpoint.hpp"
-#include "relay/ledger.hpp"
-#include "relay/pool.hpp"
-#include "relay/settings.hpp"
+#include "relay/boundary/actions.hpp"
+#include "relay/boundary/endpoint.hpp"
+#include "relay/boundary/ledger.hpp"
+#include "relay/boundary/pool.hpp"
+#include "relay/boundary/settings.hpp"
 
 namespace larkspur {
 
@@ -42,7 +42,8 @@ struct RelayStatus {
   bool ready = false;   // has peers, has caught up, and is not behind
   bool behind = false;  // knows of transactions that it has not managed to fetch for seconds
   std::vector<PeerStatus> peers;
-  std::size_t declined = 0;  // peers' transactions that are known and were not taken: relay/declined.hpp
+  std::size_t declined =
+      0;  // peers' transactions that are known and were not taken: relay/settlement/declined.hpp
 };
 
 class Relay final : public Endpoint {

@@ -15,8 +15,8 @@
 #include <thread>
 
 #include "relay/relay.hpp"
-#include "store/alarm.hpp"
-#include "store/record_file.hpp"
+#include "store/disk/alarm.hpp"
+#include "store/disk/record_file.hpp"
 
 namespace larkspur::store {
 

@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
-#include "store/data_folder.hpp"
-#include "store/durable_ledger.hpp"
+#include "store/disk/data_folder.hpp"
+#include "store/ledger/durable_ledger.hpp"
 #include "store/outbox.hpp"
 
 namespace larkspur {

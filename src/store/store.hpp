@@ -14,7 +14,7 @@
 #include <functional>
 
 #include "relay/relay.hpp"
-#include "store/pool_page.hpp"
+#include "store/pool/pool_page.hpp"
 
 namespace larkspur {
 

@@ -79,7 +79,8 @@ struct Clarify {
   std::vector<ShortId> short_ids;
 };
 
-// A few bits for each transaction that the sender's pool took since its last tally. See relay/tally.hpp.
+// A few bits for each transaction that the sender's pool took since its last tally. See
+// relay/tallies/tally.hpp.
 struct Tally {
   std::uint8_t number = 0;  // counts up, and wraps
   std::uint32_t salt = 0;

@@ -1,8 +1,8 @@
 // An endpoint that says what it is told to, and keeps what it hears.
 #pragma once
 
-#include "relay/endpoint.hpp"
-#include "relay/fifo.hpp"
+#include "relay/boundary/endpoint.hpp"
+#include "relay/containers/fifo.hpp"
 
 namespace larkspur::lab {
 

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "lab/testnet/sent_transactions.hpp"
+#include "lab/testnet/clients/sent_transactions.hpp"
 #include "tests/adversary/puppet.hpp"
 
 namespace larkspur::lab {

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "lab/chain/block_history.hpp"
-#include "lab/scenario/dice.hpp"
+#include "lab/scenario/plan/dice.hpp"
 
 namespace larkspur::lab {
 namespace {

@@ -4,7 +4,7 @@
 #include <gmock/gmock.h>
 
 #include "lab/judge/judge.hpp"
-#include "lab/scenario/dice.hpp"
+#include "lab/scenario/plan/dice.hpp"
 
 namespace larkspur::lab {
 namespace {

@@ -7,7 +7,7 @@
 #include <fstream>
 
 #include "lab/estimators/matching.hpp"
-#include "lab/scenario/dice.hpp"
+#include "lab/scenario/plan/dice.hpp"
 
 namespace larkspur::lab {
 namespace {

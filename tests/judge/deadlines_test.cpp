@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 #include <oneapi/tbb/task_arena.h>
 
-#include "lab/scenario/dice.hpp"
+#include "lab/scenario/plan/dice.hpp"
 #include "tests/judge/made_up_run.hpp"
 
 namespace larkspur::lab {

@@ -1,4 +1,4 @@
-#include "lab/judge/details.hpp"
+#include "lab/judge/record/details.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "node/block_json.hpp"
+#include "node/api/block_json.hpp"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

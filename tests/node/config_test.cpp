@@ -1,4 +1,4 @@
-#include "node/config.hpp"
+#include "node/service/config.hpp"
 
 #include <gmock/gmock.h>
 #include <unistd.h>

@@ -5,7 +5,7 @@
 #include <fstream>
 #include <regex>
 
-#include "node/config.hpp"
+#include "node/service/config.hpp"
 
 namespace larkspur {
 namespace {

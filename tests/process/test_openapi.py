@@ -11,7 +11,7 @@ from nodes import OCTETS, ROOT, connect, preloading, wait_for
 from payments import Wallet, tx_id
 from raw_peer import plant
 
-DOCUMENT = json.loads((ROOT / "src/node/openapi.json").read_text())
+DOCUMENT = json.loads((ROOT / "src/node/api/openapi.json").read_text())
 OPERATIONS = {(method.upper(), path): it for path, item in DOCUMENT["paths"].items() for method, it in item.items()}
 PAY, BLOCKS = "/v1/transactions", "/v1/chain/blocks"
 ANY = "0" * 64
@@ -122,7 +122,7 @@ def test_every_answer_fits_the_document_and_every_response_in_it_happens(network
 
 
 def test_the_document_has_exactly_the_paths_that_the_code_routes():
-    routed = set(re.findall(r'"(/[\w/.]+)"', (ROOT / "src/node/api.cpp").read_text()))
+    routed = set(re.findall(r'"(/[\w/.]+)"', (ROOT / "src/node/api/api.cpp").read_text()))
     assert routed == {path.partition("{")[0] for path in DOCUMENT["paths"]}
 
 

@@ -1,5 +1,5 @@
 // What a peer can make a relay spend by repeating itself, and that an honest one never meets those limits.
-#include "relay/entry_allowance.hpp"
+#include "relay/fluff/entry_allowance.hpp"
 #include "tests/relay/test_network.hpp"
 
 namespace larkspur::testing {

@@ -1,7 +1,7 @@
 // Nodes on the chain's ledger, and the blocks and payments that go with them.
 #pragma once
 
-#include "relay/commitments.hpp"
+#include "relay/settlement/commitments.hpp"
 #include "tests/relay/test_network.hpp"
 
 namespace larkspur::testing {

@@ -1,9 +1,9 @@
 #include <deque>
 #include <random>
 
-#include "relay/fifo.hpp"
-#include "relay/position_set.hpp"
-#include "relay/timers.hpp"
+#include "relay/containers/fifo.hpp"
+#include "relay/containers/position_set.hpp"
+#include "relay/containers/timers.hpp"
 #include "tests/relay/test_node.hpp"
 
 namespace larkspur::testing {

@@ -5,7 +5,7 @@
 
 #include <map>
 
-#include "relay/pool.hpp"
+#include "relay/boundary/pool.hpp"
 
 namespace larkspur::testing {
 

@@ -1,4 +1,4 @@
-#include "relay/stem_routes.hpp"
+#include "relay/stem/stem_routes.hpp"
 #include "tests/relay/test_node.hpp"
 
 namespace larkspur::testing {

@@ -1,4 +1,4 @@
-#include "relay/tally.hpp"
+#include "relay/tallies/tally.hpp"
 
 #include <random>
 

@@ -1,10 +1,10 @@
-#include "lab/scenario/plan.hpp"
+#include "lab/scenario/plan/plan.hpp"
 
 #include <gmock/gmock.h>
 
 #include <set>
 
-#include "lab/scenario/dice.hpp"
+#include "lab/scenario/plan/dice.hpp"
 #include "lab/scenario/random_scenario.hpp"
 
 namespace larkspur::lab {

@@ -1,4 +1,4 @@
-#include "lab/scenario/scenario.hpp"
+#include "lab/scenario/format/scenario.hpp"
 
 #include <gmock/gmock.h>
 

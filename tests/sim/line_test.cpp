@@ -1,4 +1,4 @@
-#include "lab/sim/line.hpp"
+#include "lab/sim/host/line.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "lab/sim/mailbag.hpp"
+#include "lab/sim/stage/mailbag.hpp"
 
 #include <gtest/gtest.h>
 

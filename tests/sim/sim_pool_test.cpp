@@ -1,8 +1,8 @@
-#include "lab/sim/sim_pool.hpp"
+#include "lab/sim/host/sim_pool.hpp"
 
 #include <gtest/gtest.h>
 
-#include "lab/scenario/dice.hpp"
+#include "lab/scenario/plan/dice.hpp"
 #include "tests/sim/small_network.hpp"
 
 namespace larkspur::lab {

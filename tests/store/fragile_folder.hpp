@@ -9,7 +9,7 @@
 #include <random>
 #include <utility>
 
-#include "store/disk.hpp"
+#include "store/disk/disk.hpp"
 
 namespace larkspur::store {
 

@@ -1,7 +1,7 @@
 // One life of a node's pool and ledger, with segments and a cache so small that a few entries exercise them.
 #pragma once
 
-#include "store/durable_ledger.hpp"
+#include "store/ledger/durable_ledger.hpp"
 #include "tests/store/samples.hpp"
 
 namespace larkspur::store {

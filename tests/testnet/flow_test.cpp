@@ -1,4 +1,4 @@
-#include "lab/testnet/flow.hpp"
+#include "lab/testnet/links/flow.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "lab/testnet/link_emulator.hpp"
+#include "lab/testnet/links/link_emulator.hpp"
 
 #include <gtest/gtest.h>
 #include <poll.h>

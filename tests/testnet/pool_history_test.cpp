@@ -1,4 +1,4 @@
-#include "lab/testnet/pool_history.hpp"
+#include "lab/testnet/clients/pool_history.hpp"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "lab/testnet/synced_disk.hpp"
+#include "lab/testnet/shim/synced_disk.hpp"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
@@ -8,7 +8,7 @@
 #include <random>
 #include <thread>
 
-#include "lab/testnet/child_process.hpp"
+#include "lab/testnet/machine/child_process.hpp"
 
 namespace larkspur::lab {
 namespace {

@@ -15,7 +15,7 @@
 #include <limits>
 #include <thread>
 
-#include "lab/testnet/synced_disk.hpp"
+#include "lab/testnet/shim/synced_disk.hpp"
 
 // In a static program it is the linker's --wrap that puts these calls in the library's place.
 #ifdef LARKSPUR_STATIC

@@ -1,0 +1,165 @@
+#include "lab/judge/deadlines/clocks.hpp"
+
+#include <oneapi/tbb/enumerable_thread_specific.h>
+#include <oneapi/tbb/parallel_for_each.h>
+
+#include <atomic>
+#include <set>
+
+#include "lab/judge/deadlines/over_cap.hpp"
+#include "lab/judge/record/limits.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+// When any node of a cohort first had each transaction on one of its disks.
+struct Holder {
+  const Cohort* cohort = nullptr;
+  std::size_t disk = 0;
+  std::vector<Tick> since;
+};
+
+void lower_to(Tick& shared, Tick value) {
+  const std::atomic_ref<Tick> least(shared);
+  for (Tick seen = least.load(); value < seen && !least.compare_exchange_weak(seen, value);) {
+  }
+}
+
+std::vector<Holder> find_holders(const Evidence& evidence) {
+  std::vector<Holder> holders;
+  const auto& cohorts = evidence.cohorts.all();
+  if (std::ranges::all_of(cohorts, [](const Cohort& cohort) { return cohort.away.empty(); })) return holders;
+  tbb::enumerable_thread_specific<Stream> streams([&] { return Stream(evidence); });
+  for (const Cohort& cohort : cohorts) {
+    const std::size_t first = holders.size();
+    for (std::size_t disk = 0; disk < cohort.disks(); ++disk) {
+      holders.push_back({&cohort, disk, std::vector<Tick>(evidence.catalogue.size(), kNeverTick)});
+    }
+    tbb::parallel_for_each(cohort.nodes, [&](NodeIndex node) {
+      Stream& stream = streams.local();
+      Violations found_again_later;
+      stream.read(node, found_again_later);
+      for (std::size_t disk = 0; disk < cohort.disks(); ++disk) {
+        const std::span<const Tick> arrivals = stream.arrivals(disk);
+        for (TxIndex tx = 0; tx < arrivals.size(); ++tx)
+          lower_to(holders[first + disk].since[tx], arrivals[tx]);
+      }
+    });
+  }
+  return holders;
+}
+
+class Clockwork {
+ public:
+  explicit Clockwork(const Evidence& evidence) : evidence_(evidence), holders_(find_holders(evidence)) {
+    for (const Fault& fault : evidence.cohorts.faults().all()) {
+      if (!fault.nodes.empty()) fault_ends_.insert(fault.span.end);
+    }
+    returns_ = fault_ends_;
+    for (const Cohort& cohort : evidence.cohorts.all()) {
+      for (const Span& span : cohort.too_slow) returns_.insert(span.end);
+    }
+    returns_.erase(kForever);
+  }
+
+  void wind(Promise& promise) const {
+    const Cohort& sender = evidence_.cohorts.of(promise.sender);
+    const Duration ends = std::max(promise.acknowledged, std::min(settled(promise), first_expiry(promise)));
+    std::set<Duration> starts(returns_.upper_bound(promise.acknowledged), returns_.upper_bound(ends));
+    starts.insert(promise.acknowledged);
+    // What a wiped sender left in somebody's stem is owed from whenever it shows in a pool.
+    if (wiped(promise, ends)) {
+      for (const Holder& holder : holders_)
+        starts.insert(std::max(promise.acknowledged, from_tick(holder.since[promise.tx])));
+      starts.erase(kForever);
+    }
+
+    Duration earliest = promise.acknowledged;
+    for (const Duration start : starts) {
+      if (start < earliest) continue;
+      if ((promise.to_most = clock(promise, start, kReach99Limit))) break;
+      earliest = sender.present_from(wiped(promise, start) ? start : sender.away_from(start));
+    }
+    for (const Duration start : starts) {
+      if (const auto to_all = clock(promise, start, kReachAllLimit)) promise.to_all.push_back(*to_all);
+    }
+  }
+
+ private:
+  Duration settled(const Promise& promise) const {
+    return evidence_.record.settlements.settled_at(promise.tx);
+  }
+  Duration first_expiry(const Promise& promise) const {
+    return from_tick(evidence_.catalogue[promise.tx].expires) -
+           from_seconds(evidence_.plan.scenario.network.clock_skew);
+  }
+
+  bool wiped(const Promise& promise, Duration by) const {
+    const Cohort& sender = evidence_.cohorts.of(promise.sender);
+    return sender.disk_at(by) != sender.disk_at(promise.acknowledged);
+  }
+
+  std::optional<Clock> clock(const Promise& promise, Duration start, Duration allowed) const {
+    if (start >= settled(promise)) return std::nullopt;
+    std::vector<Span> suspensions;
+    for (const Fault& partition : evidence_.cohorts.partitions()) {
+      if (std::chrono::abs(promise.acknowledged - partition.span.begin) <= kNearPartition)
+        suspensions.push_back(partition.span);
+    }
+    std::ranges::sort(suspensions);
+    Duration deadline = start + allowed;
+    Duration counted_to = start;
+    for (const Span& span : suspensions) {
+      if (span.begin >= deadline || span.end <= counted_to) continue;
+      if (span.end == kForever) return std::nullopt;
+      deadline += span.end - std::max(span.begin, counted_to);
+      counted_to = span.end;
+    }
+    if (!has_source(promise, start, deadline) || over_cap_.during(promise.tx, start, deadline))
+      return std::nullopt;
+
+    if (deadline >= first_expiry(promise)) return std::nullopt;
+    const bool unsettled = deadline <= settled(promise);
+    return Clock{start, deadline, unsettled && deadline <= evidence_.record.end,
+                 unsettled && start > promise.acknowledged && fault_ends_.contains(start)};
+  }
+
+  bool has_source(const Promise& promise, Duration start, Duration deadline) const {
+    const Cohort& sender = evidence_.cohorts.of(promise.sender);
+    const Duration leaves = wiped(promise, start) ? start : sender.away_from(start);
+    return leaves > deadline || std::ranges::any_of(holders_, [&](const Holder& holder) {
+             const Duration since = from_tick(holder.since[promise.tx]);
+             return since <= leaves && holder.cohort->disk_at(deadline) == holder.disk &&
+                    evidence_.cohorts.connected(*holder.cohort, sender, std::max(start, since), deadline);
+           });
+  }
+
+  const Evidence& evidence_;
+  OverCap over_cap_{evidence_};
+  std::vector<Holder> holders_;
+  std::set<Duration> fault_ends_;
+  std::set<Duration> returns_;  // those, and the moments when a slow link has worked off its queue
+};
+
+}  // namespace
+
+std::vector<Promise> find_promises(const Evidence& evidence) {
+  std::vector<Promise> promises;
+  for (TxIndex index = 0; index < evidence.plan.submissions.size(); ++index) {
+    const Submission& submission = evidence.plan.submissions[index];
+    const Answer& answer = evidence.record.answers[index];
+    if (!answer.acknowledged() || evidence.catalogue[submission.tx].size == 0) continue;
+    // An answer that was still on its way to the wallet when a wipe began came from the old disk.
+    const Cohort& sender = evidence.cohorts.of(submission.node);
+    std::size_t disk = sender.disk_at(submission.at);
+    // But a wallet that ran so late that the node was back by then spoke to the new one.
+    while (disk < sender.wipes.size() && sender.present_from(sender.wipes[disk]) <= answer.sent) ++disk;
+    const Duration disk_ends = disk < sender.wipes.size() ? sender.wipes[disk] - Duration{1} : kForever;
+    promises.push_back({index, submission.tx, submission.node, std::min(answer.answered, disk_ends)});
+  }
+  const Clockwork clockwork(evidence);
+  tbb::parallel_for_each(promises, [&](Promise& promise) { clockwork.wind(promise); });
+  return promises;
+}
+
+}  // namespace larkspur::lab

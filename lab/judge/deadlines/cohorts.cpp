@@ -1,0 +1,134 @@
+#include "lab/judge/deadlines/cohorts.hpp"
+
+#include <oneapi/tbb/parallel_for_each.h>
+
+#include <algorithm>
+#include <set>
+
+#include "lab/judge/deadlines/overload.hpp"
+#include "lab/judge/record/limits.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+// A link that clears a burst in half the time allowed is not too slow for it.
+constexpr Duration kToleratedQueue = kReach99Limit / 2;
+
+FaultSchedule actual_faults(const Plan& plan, const Record& record) {
+  std::vector<Fault> faults = plan.faults.all();
+  for (std::size_t index = 0; index < record.fault_spans.size(); ++index) {
+    faults.at(index).span = record.fault_spans[index];
+  }
+  return {std::move(faults), plan.nodes.size()};
+}
+
+void extend(std::vector<Span>& spans, Span next) {
+  if (!spans.empty() && spans.back().end == next.begin) {
+    spans.back().end = next.end;
+  } else {
+    spans.push_back(next);
+  }
+}
+
+}  // namespace
+
+std::size_t Cohort::disk_at(Duration at) const { return std::ranges::upper_bound(wipes, at) - wipes.begin(); }
+
+Duration Cohort::away_from(Duration at) const {
+  const auto next = std::ranges::upper_bound(away, at, {}, &Span::end);
+  return next == away.end() ? kForever : std::max(at, next->begin);
+}
+
+Duration Cohort::present_from(Duration at) const {
+  const auto next = std::ranges::upper_bound(away, at, {}, &Span::end);
+  return next != away.end() && next->contains(at) ? next->end : at;
+}
+
+Cohorts::Cohorts(const Plan& plan, const Record& record)
+    : faults_(actual_faults(plan, record)), index_(plan.nodes.size()) {
+  for (const Fault& fault : faults_.all()) {
+    const bool cuts = !fault.nodes.empty() && fault.nodes.size() < plan.supernode.value_or(plan.nodes.size());
+    if (fault.kind == FaultKind::kPartition && cuts) partitions_.push_back(fault);
+  }
+
+  std::map<std::tuple<NodeKind, double, std::vector<std::uint32_t>>, std::uint32_t> places;
+  for (NodeIndex node = 0; node < plan.nodes.size(); ++node) {
+    if (!plan.nodes[node].honest()) continue;
+    const auto [place, is_new] = places.try_emplace(
+        {plan.nodes[node].kind, plan.nodes[node].mbit.down_mbit, faults_.of(node)}, places.size());
+    if (is_new) cohorts_.emplace_back();
+    cohorts_[index_[node] = place->second].nodes.push_back(node);
+  }
+  for (Cohort& cohort : cohorts_) {
+    for (const std::uint32_t index : faults_.of(cohort.nodes[0])) {
+      const Fault& fault = faults_.all()[index];
+      if (fault.kind == FaultKind::kWipe) cohort.wipes.push_back(fault.span.begin);
+    }
+    std::ranges::sort(cohort.wipes);
+  }
+  find_absences(plan);
+  tbb::parallel_for_each(cohorts_, [&](Cohort& cohort) { find_slow_spans(plan, record, cohort); });
+}
+
+bool Cohorts::connected(const Cohort& cohort, const Cohort& sender, Duration first, Duration last) const {
+  if (cohort.away_from(first) <= last) return false;
+  // A cut that touches the stretch is in force at its start, or begins inside it.
+  return std::ranges::none_of(partitions_, [&](const Fault& partition) {
+    return partition.span.touches(first, last) &&
+           faults_.cut(cohort.nodes[0], sender.nodes[0], std::max(first, partition.span.begin));
+  });
+}
+
+void Cohorts::find_absences(const Plan& plan) {
+  std::set<Duration> edges{Duration::min(), kForever};
+  for (const Fault& fault : faults_.all()) edges.insert({fault.span.begin, fault.span.end});
+  for (auto edge = edges.begin(); *edge != kForever; ++edge) {
+    const Span span{*edge, *std::next(edge)};
+    for (Cohort& cohort : cohorts_) {
+      // A public node is its own side's public node, as long as there is anybody to dial it.
+      const auto serves = [&](const Cohort& other) {
+        const NodeIndex node = other.nodes[0];
+        const bool can_link = plan.nodes[node].kind == NodeKind::kPublic ||
+                              plan.nodes[cohort.nodes[0]].kind == NodeKind::kPublic;
+        return can_link && (&other != &cohort || other.nodes.size() > 1) &&
+               faults_.running(node, span.begin) && !faults_.cut(node, cohort.nodes[0], span.begin);
+      };
+      const bool stopped = !faults_.running(cohort.nodes[0], span.begin);
+      if (stopped) extend(cohort.stopped, span);
+      if (stopped || std::ranges::none_of(cohorts_, serves)) extend(cohort.away, span);
+    }
+  }
+}
+
+void Cohorts::find_slow_spans(const Plan& plan, const Record& record, Cohort& cohort) const {
+  const NodeIndex node = cohort.nodes[0];
+  const auto reachable_from = [&](NodeIndex sender, Duration at) {
+    for (Duration before = kForever; before != at && at != kForever;) {
+      before = at;
+      at = faults_.joined_from(node, sender, cohort.present_from(at));
+    }
+    return at;
+  };
+
+  std::vector<Payload> fresh, with_backlogs;
+  for (TxIndex tx = 0; tx < plan.submissions.size(); ++tx) {
+    const Submission& submission = plan.submissions[tx];
+    const Answer& answer = record.answers[tx];
+    if (submission.tx != tx || !answer.acknowledged()) continue;
+    Duration at = reachable_from(submission.node, answer.answered);
+    if (at == answer.answered) fresh.push_back({at, submission.size});
+    // Once, and again after each wipe, for as long as it lives.
+    const Duration expires = answer.answered + std::chrono::minutes(kWalletExpiry);
+    while (at < std::min(expires, record.settlements.settled_at(tx))) {
+      with_backlogs.push_back({at, submission.size});
+      const std::size_t disk = cohort.disk_at(at);
+      at = disk < cohort.wipes.size() ? reachable_from(submission.node, cohort.wipes[disk]) : kForever;
+    }
+  }
+  const double mbit = plan.nodes[node].mbit.down_mbit;
+  cohort.too_slow = overloads(std::move(fresh), mbit, kToleratedQueue);
+  for (const Span span : overloads(std::move(with_backlogs), mbit, kReachAllLimit))
+    cohort.too_slow.push_back(span);
+}
+
+}  // namespace larkspur::lab

@@ -1,0 +1,47 @@
+// Who counts as connected, and when. Honest nodes of one kind, with the same link and the same faults, share
+// every excuse, so the judge reasons about a few cohorts and not about each node.
+#pragma once
+
+#include "lab/judge/record/record.hpp"
+
+namespace larkspur::lab {
+
+struct Cohort {
+  std::vector<NodeIndex> nodes;
+  std::vector<Span> stopped;    // down or paused
+  std::vector<Span> away;       // stopped, or with no honest public node running on its side; in order, apart
+  std::vector<Span> too_slow;   // its link can't carry the payload, or a backlog in the time allowed
+  std::vector<Duration> wipes;  // when each began, in order
+
+  std::size_t disks() const { return wipes.size() + 1; }
+  std::size_t disk_at(Duration at) const;
+  // The first moment from `at` on at which it is away (kForever if none), and at which it is not.
+  Duration away_from(Duration at) const;
+  Duration present_from(Duration at) const;
+};
+
+class Cohorts {
+ public:
+  Cohorts(const Plan& plan, const Record& record);
+
+  const std::vector<Cohort>& all() const { return cohorts_; }
+  const Cohort& of(NodeIndex honest_node) const { return cohorts_[index_[honest_node]]; }
+  // With the times at which they really held.
+  const FaultSchedule& faults() const { return faults_; }
+  // The partitions that have honest or hostile nodes on both sides.
+  const std::vector<Fault>& partitions() const { return partitions_; }
+
+  // Present and on the side of `sender` from `first` to `last`.
+  bool connected(const Cohort& cohort, const Cohort& sender, Duration first, Duration last) const;
+
+ private:
+  void find_absences(const Plan& plan);
+  void find_slow_spans(const Plan& plan, const Record& record, Cohort& cohort) const;
+
+  FaultSchedule faults_;
+  std::vector<Fault> partitions_;
+  std::vector<Cohort> cohorts_;
+  std::vector<std::uint32_t> index_;
+};
+
+}  // namespace larkspur::lab

@@ -1,0 +1,51 @@
+#include "lab/judge/deadlines/ledger_refusals.hpp"
+
+#include "lab/judge/deadlines/overload.hpp"
+#include "lab/judge/record/limits.hpp"
+
+namespace larkspur::lab {
+
+bool LedgerRefusals::excuses(TxIndex submission) {
+  const Plan& plan = evidence_.plan;
+  const Answer& answer = evidence_.record.answers[submission];
+  const TxIndex tx = plan.submissions[submission].tx;
+  if (answer.refusal == "conflict") return conflicts(tx, answer);
+  if (!plan.settings.chain_ledger) return false;
+  // A node that is behind the payer's own may have let a later payment in on this one's money.
+  if (answer.refusal == "unfunded") return tx != submission && plan.submissions[tx].fresh_funds;
+  if (answer.refusal != "queue-full") return false;
+  const std::size_t disk = evidence_.cohorts.of(node_).disk_at(answer.sent);
+  const std::size_t bytes =
+      unsettled_bytes(spend_of(plan, tx).payer, disk).most(answer.sent, answer.answered);
+  return bytes + plan.submissions[tx].size > plan.settings.payer_cap;
+}
+
+// Only against the pool or the chain, since a conflict with a stem would reveal that stem.
+bool LedgerRefusals::conflicts(TxIndex tx, const Answer& answer) const {
+  const Settlements& settlements = evidence_.record.settlements;
+  if (settlements.replaced(tx) && settlements.settled_at(tx) <= answer.answered) return true;
+  const TxIndex rival = evidence_.plan.submissions[tx].rival;
+  if (rival == kUnknownTx) return false;
+  const Cohort& cohort = evidence_.cohorts.of(node_);
+  // Deliveries are timed to the millisecond, and a crash may take one before its stream shows it.
+  return from_tick(stream_.arrivals(cohort.disk_at(answer.sent))[rival]) <= answer.answered + 1ms ||
+         any_touches(cohort.stopped, answer.sent, answer.answered + kAnswerLimit);
+}
+
+const Occupancy& LedgerRefusals::unsettled_bytes(Payer payer, std::size_t disk) {
+  if (const auto known = unsettled_.find({payer, disk}); known != unsettled_.end()) return known->second;
+  const Plan& plan = evidence_.plan;
+  std::vector<std::pair<Span, std::size_t>> entries;
+  for (TxIndex tx = 0; tx < plan.submissions.size(); ++tx) {
+    if (evidence_.catalogue[tx].size == 0 || spend_of(plan, tx).payer != payer) continue;
+    const Answer& answer = evidence_.record.answers[tx];
+    const Duration delivered = from_tick(stream_.arrivals(disk)[tx]);
+    const bool taken_here = plan.submissions[tx].node == node_ && answer.refusal.empty();
+    entries.emplace_back(Span{taken_here ? std::min(answer.sent, delivered) : delivered,
+                              evidence_.record.settlements.heard_settled(node_, disk, tx).end},
+                         evidence_.catalogue[tx].size);
+  }
+  return unsettled_.emplace(std::pair(payer, disk), Occupancy(entries)).first->second;
+}
+
+}  // namespace larkspur::lab

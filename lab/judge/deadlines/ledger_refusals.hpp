@@ -1,0 +1,29 @@
+// Promise 4's exceptions for a valid payment that conflicts, or whose payer cheats by the refusing node's
+// ledger.
+#pragma once
+
+#include "lab/judge/deadlines/streams.hpp"
+#include "lab/scenario/plan/payers.hpp"
+
+namespace larkspur::lab {
+
+class LedgerRefusals {
+ public:
+  // `stream` has read this node.
+  LedgerRefusals(const Evidence& evidence, NodeIndex node, const Stream& stream)
+      : evidence_(evidence), node_(node), stream_(stream) {}
+
+  // Whether this node had a right to the refusal that it gave this submission.
+  bool excuses(TxIndex submission);
+
+ private:
+  bool conflicts(TxIndex tx, const Answer& answer) const;
+  const Occupancy& unsettled_bytes(Payer payer, std::size_t disk);
+
+  const Evidence& evidence_;
+  NodeIndex node_;
+  const Stream& stream_;
+  std::map<std::pair<Payer, std::size_t>, Occupancy> unsettled_;
+};
+
+}  // namespace larkspur::lab

@@ -1,0 +1,129 @@
+#include "lab/judge/deadlines/streams.hpp"
+
+#include <fmt/format.h>
+
+#include "lab/judge/record/limits.hpp"
+
+namespace larkspur::lab {
+
+Catalogue::Catalogue(const Plan& plan, const Record& record)
+    : entries_(plan.submissions.size()), by_node_(plan.nodes.size()) {
+  for (TxIndex index = 0; index < plan.submissions.size(); ++index) {
+    const Submission& submission = plan.submissions[index];
+    const Duration sent = record.answers[index].sent;
+    if (sent == kForever) continue;
+    by_node_[submission.node].push_back(index);
+    // A repeat is the first to be sent if the wallet that signed it was waiting for a block.
+    if (entries_[submission.tx].size != 0 || !submission.valid()) continue;
+    const Submission& original = plan.submissions[submission.tx];
+    const Duration wallets_clock = record.unix_time_at_start + (submission.tx == index ? sent : original.at) +
+                                   plan.nodes[original.node].clock_skew;
+    const auto expiry =
+        std::chrono::floor<std::chrono::minutes>(wallets_clock) + std::chrono::minutes(kWalletExpiry);
+    entries_[submission.tx] = {to_tick(expiry - record.unix_time_at_start), submission.size};
+  }
+}
+
+Occupancy::Occupancy(const std::vector<std::pair<Span, std::size_t>>& entries) : from_{{Duration::min(), 0}} {
+  for (const auto& [span, bytes] : entries) {
+    if (span.begin >= span.end) continue;
+    from_[span.begin] += static_cast<std::int64_t>(bytes);
+    from_[span.end] -= static_cast<std::int64_t>(bytes);
+  }
+  std::int64_t level = 0;
+  for (auto& [at, change] : from_) change = level += change;
+}
+
+std::size_t Occupancy::most(Duration first, Duration last) const {
+  std::int64_t most = 0;
+  for (auto step = std::prev(from_.upper_bound(first)); step != from_.end() && step->first <= last; ++step) {
+    most = std::max(most, step->second);
+  }
+  return most;
+}
+
+std::vector<Span> Occupancy::above(std::size_t bytes) const {
+  std::vector<Span> spans;
+  bool was_above = false;
+  for (const auto& [at, level] : from_) {
+    const bool is_above = std::cmp_greater(level, bytes);
+    if (is_above && !was_above) spans.push_back({at, kForever});
+    if (!is_above && was_above) spans.back().end = at;
+    was_above = is_above;
+  }
+  return spans;
+}
+
+void Stream::read(NodeIndex node, Violations& violations) {
+  const Catalogue& catalogue = evidence_.catalogue;
+  node_ = node;
+  deliveries_.clear();
+  evidence_.record.deliveries(node, deliveries_);
+  arrivals_.resize(evidence_.cohorts.of(node).disks());
+  for (std::vector<Tick>& disk : arrivals_) disk.assign(catalogue.size(), kNeverTick);
+
+  // An entry is stamped a moment after the node has checked its expiry.
+  const Tick expiry_slack = to_tick(kAnswerLimit - evidence_.plan.nodes[node].clock_skew);
+  std::uint64_t bytes = 0;
+  for (const Delivery& delivery : deliveries_) {
+    const auto report = [&](Broken promise, std::string_view what) {
+      violations.add({promise, delivery.tx, node,
+                      fmt::format("delivered at {:.3f} s, {}", to_seconds(delivery.at), what)});
+    };
+    if (delivery.tx >= catalogue.size() || catalogue[delivery.tx].size == 0) [[unlikely]] {
+      if (evidence_.plan.is_spam(delivery.tx)) {
+        bytes += evidence_.plan.submission(delivery.tx).size;
+      } else {
+        report(Broken::kInvalid, "though no wallet sent it as a valid transaction");
+      }
+      continue;
+    }
+    const Tick at = to_tick(delivery.at);
+    Tick& arrival = arrivals_.at(delivery.disk)[delivery.tx];
+    if (arrival != kNeverTick) [[unlikely]] {
+      report(Broken::kDuplicate,
+             fmt::format("and on the same disk at {:.3f} s", to_seconds(from_tick(arrival))));
+      continue;
+    }
+    if (at - expiry_slack > catalogue[delivery.tx].expires) [[unlikely]] {
+      report(Broken::kInvalid, "when it had expired");
+    }
+    arrival = at;
+    bytes += catalogue[delivery.tx].size;
+  }
+  bytes_ = bytes;
+}
+
+Occupancy Stream::occupancy() const {
+  const Cohort& cohort = evidence_.cohorts.of(node_);
+  std::vector<std::pair<Span, std::size_t>> entries;
+  const auto leaves = [&](std::size_t disk, TxIndex tx) {
+    return std::min(disk < cohort.wipes.size() ? cohort.wipes[disk] : kForever,
+                    evidence_.record.settlements.heard_settled(node_, disk, tx).end);
+  };
+  for (const auto& [tx, disk, at] : deliveries_) {
+    if (!evidence_.plan.is_spam(tx)) continue;
+    const Submission& spam = evidence_.plan.submission(tx);
+    entries.emplace_back(Span{at, std::min(leaves(disk, tx), spam.at + std::chrono::minutes(kWalletExpiry))},
+                         spam.size);
+  }
+  for (std::size_t disk = 0; disk < arrivals_.size(); ++disk) {
+    std::vector<Tick> held_from = arrivals_[disk];
+    for (const TxIndex index : evidence_.catalogue.submitted_to(node_)) {
+      const Answer& answer = evidence_.record.answers[index];
+      if (!answer.acknowledged() || cohort.disk_at(answer.answered) != disk) continue;
+      Tick& from = held_from[evidence_.plan.submissions[index].tx];
+      from = std::min(from, to_tick(answer.answered));
+    }
+    for (TxIndex tx = 0; tx < held_from.size(); ++tx) {
+      if (held_from[tx] == kNeverTick) continue;
+      const Duration expires =
+          from_tick(evidence_.catalogue[tx].expires) - evidence_.plan.nodes[node_].clock_skew;
+      entries.emplace_back(Span{from_tick(held_from[tx]), std::min(leaves(disk, tx), expires)},
+                           evidence_.catalogue[tx].size);
+    }
+  }
+  return Occupancy(entries);
+}
+
+}  // namespace larkspur::lab

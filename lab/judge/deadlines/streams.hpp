@@ -1,0 +1,85 @@
+// One node's pool stream: what arrived when, whether it was clean, and how full it made the pool.
+#pragma once
+
+#include <algorithm>
+
+#include "lab/judge/deadlines/cohorts.hpp"
+#include "lab/judge/record/result.hpp"
+
+namespace larkspur::lab {
+
+// A moment to a tenth of a millisecond, in half the room of a `Duration`. It spans 59 hours.
+using Tick = std::int32_t;
+inline constexpr Duration kTick = std::chrono::microseconds(100);
+inline constexpr Tick kNeverTick = std::numeric_limits<Tick>::max();
+
+inline Tick to_tick(Duration at) {
+  return static_cast<Tick>(std::min<Duration::rep>(at / kTick, kNeverTick));
+}
+inline Duration from_tick(Tick tick) { return tick == kNeverTick ? kForever : tick * kTick; }
+
+// What is known of each transaction before any stream is read.
+class Catalogue {
+ public:
+  struct Entry {
+    Tick expires = 0;        // by a true clock
+    std::uint16_t size = 0;  // 0 unless a wallet sent it and it was valid
+  };
+
+  Catalogue(const Plan& plan, const Record& record);
+
+  std::size_t size() const { return entries_.size(); }
+  const Entry& operator[](TxIndex tx) const { return entries_[tx]; }
+  // The submissions that went to this node.
+  const std::vector<TxIndex>& submitted_to(NodeIndex node) const { return by_node_[node]; }
+
+ private:
+  std::vector<Entry> entries_;
+  std::vector<std::vector<TxIndex>> by_node_;
+};
+
+// Everything that the parts of the judge share.
+struct Evidence {
+  const Plan& plan;
+  const Record& record;
+  Cohorts cohorts{plan, record};
+  Catalogue catalogue{plan, record};
+};
+
+// The bytes in a node's pool over time. Its own payments count from their acknowledgement, and all until it
+// has taken the block that settles them.
+class Occupancy {
+ public:
+  // Each entry holds its bytes over a span.
+  explicit Occupancy(const std::vector<std::pair<Span, std::size_t>>& entries);
+
+  std::size_t most(Duration first, Duration last) const;
+  std::vector<Span> above(std::size_t bytes) const;
+
+ private:
+  std::map<Duration, std::int64_t> from_;
+};
+
+// Reads streams one after another, in the same memory.
+class Stream {
+ public:
+  explicit Stream(const Evidence& evidence) : evidence_(evidence) {}
+
+  // Adds a violation for each entry that is invalid or a repeat. Spam is left to spam_checks.hpp.
+  void read(NodeIndex node, Violations& violations);
+
+  // By transaction; kNeverTick for those that this disk never got.
+  std::span<const Tick> arrivals(std::size_t disk) const { return arrivals_[disk]; }
+  std::size_t deliveries() const { return deliveries_.size(); }
+  std::uint64_t bytes() const { return bytes_; }
+  Occupancy occupancy() const;
+
+ private:
+  const Evidence& evidence_;
+  NodeIndex node_ = 0;
+  std::vector<Delivery> deliveries_;
+  std::vector<std::vector<Tick>> arrivals_;
+  std::uint64_t bytes_ = 0;
+};
+
+}  // namespace larkspur::lab

@@ -1,0 +1,97 @@
+// What happened in a run, as wallets, pool readers and listening peers saw it. The simulator and the testnet
+// each fill one in. All times are true ones, since the start of the first load phase.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "lab/chain/settlements.hpp"
+#include "lab/estimators/privacy.hpp"
+#include "lab/judge/record/graph.hpp"
+#include "lab/judge/record/journey.hpp"
+#include "lab/judge/record/work.hpp"
+
+namespace larkspur::lab {
+
+// What a wallet got back for one submission.
+struct Answer {
+  Duration sent = kForever;      // left so if the wallet skipped its turn
+  Duration answered = kForever;  // left so if no answer came
+  std::string refusal;           // the problem's `code`; empty for an acknowledgement
+
+  bool acknowledged() const { return answered != kForever && refusal.empty(); }
+};
+
+// One entry of a node's pool stream. What a crash or power loss took before it showed there is left out.
+struct Delivery {
+  TxIndex tx = 0;          // kUnknownTx for an id that no wallet sent
+  std::uint32_t disk = 0;  // how many wipe faults had begun at this node by then
+  Duration at{};
+};
+
+// Appends one honest node's deliveries to `out`, in the order of its stream and over all its disks. The judge
+// calls it from many threads at once, and up to twice for a node.
+using DeliverySource = std::function<void(NodeIndex node, std::vector<Delivery>& out)>;
+
+// Something wrong that an honest node was seen to do.
+struct Witnessed {
+  enum class What : std::uint8_t {
+    kForwardedInvalid,
+    kForwardedDuplicate,
+    kStreamChanged,  // a `seq` that was read once later meant something else, or nothing, on the same disk
+    kShownLate,      // an entry showed far later than its `at_ms` claims
+    kCameBack,       // it was open in the pool after the node had taken the block that settled it
+    kDroppedHonestPeer,
+    kLostBlocks,  // a restart on the same disk forgot a block that the node had answered for
+  };
+  What what = What::kForwardedInvalid;
+  NodeIndex node = 0;
+  TxIndex tx = kUnknownTx;
+  Duration at{};
+  std::string detail;
+};
+
+// Socket bytes on peer links, the supernode's aside, from the first submission to the last delivery.
+struct Traffic {
+  std::uint64_t sent = 0;
+  std::uint64_t received = 0;
+};
+
+// Shares of the bytes that `Traffic` counts, by the name of a kind of message.
+struct MessageBytes {
+  std::map<std::string, std::uint64_t> home;     // sent plus received by honest home nodes
+  std::map<std::string, std::uint64_t> network;  // sent by all honest nodes
+};
+
+struct Record {
+  Duration unix_time_at_start{};  // the true wall clock at time 0, which fixes when transactions expire
+  Duration end{};                 // until when the pools were watched
+
+  std::vector<Answer> answers;  // one for each of the plan's submissions
+  DeliverySource deliveries;
+  std::vector<Witnessed> witnessed;
+
+  // When each of the plan's faults really held: from just before the first node was hit until the last was
+  // back. Leave it empty if they kept to the plan.
+  std::vector<Span> fault_spans;
+  std::map<NodeIndex, Duration> failed_disks;  // disks that were made to fail, and from when
+
+  std::vector<Traffic> traffic;  // one for each node, or empty if it was not measured
+  MessageBytes message_bytes;    // may be empty
+  std::optional<Work> work;
+  std::optional<Privacy> privacy;  // from `assess_privacy`, if spies were listening
+  std::optional<DiscoveryFigures> discovery;
+  std::vector<Journey> journeys;  // those that the shell followed, if any
+
+  Settlements settlements;
+  // One for each of the plan's spam. What a spammer's node made is `sent` once it has gone out on some link.
+  std::vector<Answer> spam_answers;
+  // By node, where a shop watched it: when it first heard of each double spend, by the spend that pays it.
+  std::map<NodeIndex, std::map<TxIndex, Duration>> shop_alerts;
+
+  Answer& answer(TxIndex index) {
+    return index < answers.size() ? answers[index] : spam_answers[index - answers.size()];
+  }
+};
+
+}  // namespace larkspur::lab

@@ -1,0 +1,142 @@
+// The figures of a run and the promises that it broke. docs/interfaces.md defines the figures.
+#pragma once
+
+#include <array>
+#include <map>
+
+#include "lab/estimators/privacy.hpp"
+#include "lab/judge/record/details.hpp"
+#include "lab/judge/record/graph.hpp"
+#include "lab/judge/record/work.hpp"
+
+namespace larkspur::lab {
+
+// In seconds, which may be infinite.
+struct Percentiles {
+  double p50 = 0;
+  double p99 = 0;
+  double max = 0;
+  std::vector<double> ladder;  // the least value, and then every half percentile up to the greatest
+
+  // By nearest rank, of at least one value.
+  static Percentiles of(std::vector<double> seconds);
+  bool operator==(const Percentiles&) const = default;
+};
+
+enum class Broken : std::uint8_t {
+  kLost,
+  kLate,
+  kInvalid,
+  kDuplicate,
+  kUnanswered,
+  kRefusedNeedlessly,
+  kPrivate,
+};
+inline constexpr std::array<std::string_view, 7> kBrokenNames = {
+    "lost", "late", "invalid", "duplicate", "unanswered", "refused_needlessly", "private"};
+
+struct Violation {
+  Broken promise = Broken::kLost;
+  TxIndex tx = kUnknownTx;
+  NodeIndex node = kNoNode;
+  std::string detail;     // a sentence with the times
+  std::string_view rule;  // for the rules of the chain and of cheats, which are also counted by these names
+  bool operator==(const Violation&) const = default;
+};
+
+// Counts every violation, and keeps the first few of each kind.
+class Violations {
+ public:
+  static constexpr std::size_t kExamplesOfEach = 10;
+
+  void add(Violation violation);
+  void add(const Violations& later);
+
+  std::size_t count(Broken promise) const { return counts_[static_cast<std::size_t>(promise)]; }
+  std::size_t total() const;
+  const std::map<std::string_view, std::size_t>& by_rule() const { return by_rule_; }
+  const std::vector<Violation>& examples() const { return examples_; }
+  bool operator==(const Violations&) const = default;
+
+ private:
+  std::array<std::size_t, kBrokenNames.size()> counts_{};
+  std::map<std::string_view, std::size_t> by_rule_;
+  std::vector<Violation> examples_;
+};
+
+struct Overhead {
+  std::optional<double> home;
+  double network = 0;
+  // Each kind of message's bytes over the transaction bytes delivered; these add up to the overhead plus 1.
+  std::map<std::string, double> home_by_message;
+  std::map<std::string, double> network_by_message;
+};
+
+// The judge counts the deliveries, and the shell fills in the rest.
+struct Cost {
+  std::uint64_t deliveries = 0;
+  double cpu_seconds = 0;
+  double wall_seconds = 0;
+  double peak_mib = 0;
+};
+
+struct ChainFigures {
+  std::size_t blocks = 0;
+  // Of the wallets' payments, spam aside.
+  std::size_t confirmed = 0;
+  std::size_t passed_over = 0;  // acknowledged, and replaced though nothing conflicted with it
+  std::size_t fresh_funds = 0;  // acknowledged, and paid with money from the latest block
+  std::size_t skipped = 0;      // turns of running nodes' wallets, mostly since the node was behind the chain
+};
+
+struct DoubleSpendFigures {
+  std::size_t sent = 0;
+  std::size_t both_acknowledged = 0;
+  // From the submissions of those, for each honest node that stayed connected to both senders.
+  std::optional<Percentiles> alert_seconds;       // until its pool held both
+  std::optional<Percentiles> shop_alert_seconds;  // until its stream of the shop's payments said so
+};
+
+struct SpamFigures {
+  double wallets_per_second = 0;  // as really sent
+  double nodes_per_second = 0;    // different transactions that left the spammers' nodes
+  std::size_t acknowledged = 0;
+  std::map<std::string, std::size_t> refused;
+  std::size_t confirmed = 0;
+  std::size_t most_delivered = 0;   // to one honest node
+  std::size_t most_bytes_held = 0;  // unsettled, by one honest node at one time
+};
+
+struct Result {
+  std::string scenario;
+  std::uint64_t seed = 0;
+  std::size_t nodes = 0;  // without the supernode
+
+  std::size_t submitted = 0;
+  std::size_t acknowledged = 0;
+  std::map<std::string, std::size_t> refused;
+  std::optional<Percentiles> ack_seconds;
+
+  std::optional<Percentiles> reach99_seconds;
+  std::optional<Percentiles> reach100_seconds;  // to the last of the same nodes
+  // The p99 of reach99 for each second of acknowledgement, which shows drift. Nothing for an idle second.
+  std::vector<std::optional<double>> reach99_p99_by_second;
+  std::optional<double> catch_up_seconds;
+  // Acknowledgements that no deadline applied to: wiped with their sender, expired, or due after the run.
+  std::size_t excused = 0;
+
+  Violations violations;
+  std::optional<Overhead> overhead;
+  std::optional<Work> work;
+  std::optional<Privacy> privacy;
+  bool privacy_judged = false;  // the run had enough senders, and few enough spies, for the promise to apply
+  std::optional<DiscoveryFigures> discovery;
+  std::optional<ChainFigures> chain;
+  std::optional<DoubleSpendFigures> double_spends;
+  std::optional<SpamFigures> spam;
+  Cost cost;
+  std::optional<Details> details;  // only if the shell was asked for them
+  std::string replay;              // the command that runs it again; the command line fills this in
+};
+
+}  // namespace larkspur::lab

@@ -1,0 +1,129 @@
+// Every key of a scenario file, with its field and its limits. Reading and printing both walk these lists.
+#pragma once
+
+#include <array>
+
+#include "lab/scenario/format/scenario.hpp"
+
+namespace larkspur::lab {
+
+// Both ends included.
+struct Limits {
+  double least = 0;
+  double most = 0;
+};
+inline constexpr Limits kShare{0, 1};
+inline constexpr double kLongestRunSeconds = 2 * 86'400;
+inline constexpr Limits kSeconds{0, kLongestRunSeconds};
+inline constexpr Limits kSomeSeconds{0.001, kLongestRunSeconds};
+inline constexpr double kMostMachines = 1000;
+inline constexpr Limits kMbit{0.001, 1e6};
+
+// In the order of each enumeration.
+constexpr auto spellings(Among) { return std::to_array<std::string_view>({"all", "home", "public"}); }
+constexpr auto spellings(Role) {
+  return std::to_array<std::string_view>(
+      {"honest", "spy", "supernode", "black-hole", "withholder", "flooder", "spammer"});
+}
+constexpr auto spellings(FaultKind) {
+  return std::to_array<std::string_view>({"crash", "power-loss", "wipe", "pause", "partition"});
+}
+constexpr auto spellings(LedgerKind) { return std::to_array<std::string_view>({"open", "chain"}); }
+constexpr auto spellings(SpamKind) {
+  return std::to_array<std::string_view>({"unfunded", "zero-fee", "conflicts", "self-payments"});
+}
+constexpr auto spellings(SpamRoute) { return std::to_array<std::string_view>({"wallets", "nodes", "both"}); }
+
+void walk_keys(auto& keys, Scenario& scenario) {
+  keys.text("name", scenario.name);
+  keys.whole("seed", scenario.seed, {0, 0x1p63});
+  keys.number("drain", scenario.drain, kSeconds);
+}
+
+void walk_keys(auto& keys, Scenario::Network& network) {
+  keys.whole("public", network.public_nodes, {1, 1e6});
+  keys.whole("home", network.home_nodes, {0, 1e6});
+  keys.whole("outbound", network.outbound, {1, 1000});
+  keys.whole("max_inbound", network.max_inbound, {1, 60'000});
+  keys.number("crowded", network.crowded, kShare);
+  keys.number_or("latency", "world", network.latency_ms, {0, 60'000});
+  keys.number("jitter", network.jitter, {0, 100});
+  keys.pair("public_mbit", network.public_mbit.down_mbit, network.public_mbit.up_mbit, kMbit);
+  keys.pair("home_mbit", network.home_mbit.down_mbit, network.home_mbit.up_mbit, kMbit);
+  keys.number("pool_mb", network.pool_mb, {0.01, 1e6});
+  keys.number("epoch", network.epoch, {0.001, 1e8});
+  keys.number("clock_skew", network.clock_skew, kSeconds);
+  keys.whole("machines", network.machines, {1, kMostMachines});
+}
+
+void walk_keys(auto& keys, Scenario::Discovery& discovery) {
+  keys.whole("seeds", discovery.seeds, {0, 1000});
+  keys.number("forming", discovery.forming, {1, 1800});
+  keys.number("churn", discovery.churn, kShare);
+  keys.flag("kill_seeds", discovery.kill_seeds);
+}
+
+void walk_keys(auto& keys, Scenario::Chain& chain) {
+  keys.number("interval", chain.interval, kSeconds);
+  keys.choice("ledger", chain.ledger);
+  keys.number("confirms_after", chain.confirms_after, kSeconds);
+  keys.number("spread", chain.spread, {0, 600});
+  keys.number("fresh_funds", chain.fresh_funds, kShare);
+  keys.whole("keys", chain.keys, {1, 1000});
+}
+
+void walk_keys(auto& keys, Scenario::Spam& spam) {
+  keys.choice("kind", spam.kind);
+  keys.choice("through", spam.through);
+  keys.number("rate", spam.rate, {0, 1e6});
+  keys.number("at", spam.at, kSeconds);
+  keys.number("seconds", spam.seconds, kSomeSeconds);
+  keys.pair("size", spam.min_size, spam.max_size, {layout::kMinSize, layout::kMaxSize});
+  if (spam.kind == SpamKind::kConflicts) keys.whole("spends", spam.spends, {2, 1e9});
+}
+
+void walk_keys(auto& keys, Scenario::Slow& slow) {
+  keys.choice("among", slow.among);
+  keys.number("share", slow.share, kShare);
+  keys.pair("mbit", slow.mbit.down_mbit, slow.mbit.up_mbit, kMbit);
+}
+
+void walk_keys(auto& keys, Scenario::Load& load) {
+  keys.number("seconds", load.seconds, kSomeSeconds);
+  keys.number("rate", load.rate, {0, 1e6});
+  keys.flag("once_each", load.once_each);
+  keys.choice("among", load.among);
+  keys.number("skew", load.skew, {0, 100});
+  keys.pair("size", load.min_size, load.max_size, {layout::kMinSize, layout::kMaxSize});
+  keys.whole("burst", load.burst, {1, 1e6});
+  keys.number("invalid", load.invalid, {0, 100});
+  keys.number("duplicate", load.duplicate, {0, 100});
+  keys.number("double_spend", load.double_spend, kShare);
+}
+
+// Which keys an adversary has depends on its role, so that one without effect is an error.
+void walk_keys(auto& keys, Scenario::Adversary& adversary) {
+  Behaviour& behaviour = adversary.behaviour;
+  keys.choice("role", behaviour.role);
+  if (behaviour.spies()) keys.flag("greedy", behaviour.greedy);
+  if (behaviour.role == Role::kSupernode) return;
+  keys.choice("among", adversary.among);
+  keys.number("share", adversary.share, kShare);
+  keys.flag("drops_stem", behaviour.drops_stem);
+  keys.flag("echoes", behaviour.echoes);
+  keys.flag("poisons", behaviour.poisons);
+  keys.number("fills_slots", adversary.fills_slots, kShare);
+}
+
+void walk_keys(auto& keys, Scenario::Fault& fault) {
+  keys.number("at", fault.at, kSeconds);
+  keys.number("seconds", fault.seconds, kSomeSeconds);
+  keys.choice("kind", fault.kind);
+  keys.number("every", fault.every, kSeconds);
+  keys.whole("machines", fault.machines, {0, kMostMachines});
+  if (fault.machines > 0) return;
+  keys.choice("among", fault.among);
+  keys.number("share", fault.share, kShare);
+}
+
+}  // namespace larkspur::lab

@@ -1,0 +1,168 @@
+// A scenario file as values. docs/scenario-format.md gives each key's meaning; the defaults are its defaults.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "relay/boundary/settings.hpp"
+
+namespace larkspur::lab {
+
+enum class Among : std::uint8_t { kAll, kHome, kPublic };
+enum class Role : std::uint8_t { kHonest, kSpy, kSupernode, kBlackHole, kWithholder, kFlooder, kSpammer };
+enum class FaultKind : std::uint8_t { kCrash, kPowerLoss, kWipe, kPause, kPartition };
+enum class LedgerKind : std::uint8_t { kOpen, kChain };
+enum class SpamKind : std::uint8_t { kUnfunded, kZeroFee, kConflicts, kSelfPayments };
+enum class SpamRoute : std::uint8_t { kWallets, kNodes, kBoth };
+
+// As a scenario file spells them.
+std::string_view name(Among among);
+std::string_view name(Role role);
+std::string_view name(FaultKind kind);
+std::string_view name(LedgerKind kind);
+std::string_view name(SpamKind kind);
+std::string_view name(SpamRoute route);
+
+struct Bandwidth {
+  double down_mbit = 0;
+  double up_mbit = 0;
+  auto operator<=>(const Bandwidth&) const = default;
+};
+
+// What a node does besides, or instead of, relaying.
+struct Behaviour {
+  Role role = Role::kHonest;
+  bool drops_stem = false;  // a spy that also swallows every stem
+  bool echoes = false;      // a stem that it swallows is shown as fluff to its sender alone
+  bool greedy = false;      // a spy that asks for every body on every link
+  bool poisons = false;  // under discovery it names only accomplices and false addresses, and is never full
+
+  bool honest() const { return role == Role::kHonest; }
+  bool spies() const { return role == Role::kSpy || role == Role::kSupernode; }
+  // A withholder that does not echo lets its relay hold a stem, and so offers it to everyone in the end.
+  bool swallows_stems() const {
+    return drops_stem || role == Role::kBlackHole || (role == Role::kWithholder && echoes);
+  }
+  bool operator==(const Behaviour&) const = default;
+};
+
+struct Scenario {
+  struct Network {
+    std::uint32_t public_nodes = 2000;
+    std::uint32_t home_nodes = 12000;
+    std::uint32_t outbound = 8;
+    std::uint32_t max_inbound = 120;
+    double crowded = 0;
+    std::optional<double> latency_ms;  // nothing: the regions of world.toml
+    double jitter = 0.1;
+    Bandwidth public_mbit{200, 200};
+    Bandwidth home_mbit{25, 5};
+    double pool_mb = 512;
+    double epoch = 600;
+    double clock_skew = 0;
+    std::uint32_t machines = 1;  // that the nodes are dealt to, for faults of whole machines
+    bool operator==(const Network&) const = default;
+  };
+  struct Discovery {
+    std::uint32_t seeds = 0;  // none: the plan draws the links
+    double forming = 120;
+    double churn = 0;  // the share of the nodes that is replaced each minute
+    bool kill_seeds = false;
+    bool operator==(const Discovery&) const = default;
+  };
+  struct Chain {
+    double interval = 0;  // none: there is no chain
+    LedgerKind ledger = LedgerKind::kChain;
+    double confirms_after = 35;
+    double spread = 2;
+    double fresh_funds = 0.1;
+    std::uint32_t keys = 1;
+    bool exists() const { return interval > 0; }
+    bool checks_funds() const { return exists() && ledger == LedgerKind::kChain; }
+    bool operator==(const Chain&) const = default;
+  };
+  struct Spam {
+    SpamKind kind = SpamKind::kUnfunded;
+    SpamRoute through = SpamRoute::kWallets;
+    double rate = 0;
+    double at = 0;
+    double seconds = 10;
+    std::uint32_t min_size = 250;
+    std::uint32_t max_size = 350;
+    std::uint32_t spends = 30;  // of each nonce, for conflicts
+    bool is_paid_for() const { return kind == SpamKind::kConflicts || kind == SpamKind::kSelfPayments; }
+    bool operator==(const Spam&) const = default;
+  };
+  struct Slow {
+    Among among = Among::kHome;
+    double share = 0.1;
+    Bandwidth mbit{10, 1};
+    bool operator==(const Slow&) const = default;
+  };
+  struct Load {
+    double seconds = 30;
+    double rate = 400;
+    bool once_each = false;
+    Among among = Among::kAll;
+    double skew = 0;
+    std::uint32_t min_size = 250;
+    std::uint32_t max_size = 350;
+    std::uint32_t burst = 1;
+    double invalid = 0;
+    double duplicate = 0;
+    double double_spend = 0;
+    bool operator==(const Load&) const = default;
+  };
+  struct Adversary {
+    Behaviour behaviour{.role = Role::kSpy};
+    Among among = Among::kAll;
+    double share = 0.1;
+    double fills_slots = 0;  // the share of public nodes' spare inbound slots that these nodes take
+    bool operator==(const Adversary&) const = default;
+  };
+  struct Fault {
+    double at = 10;
+    double seconds = 10;
+    FaultKind kind = FaultKind::kCrash;
+    Among among = Among::kAll;
+    double share = 0.1;
+    std::uint32_t machines = 0;  // if any, it hits all nodes of so many machines, in place of a share
+    double every = 0;            // none: it strikes once
+    bool operator==(const Fault&) const = default;
+  };
+
+  std::string name = "normal";
+  std::uint64_t seed = 1;
+  double drain = 35;
+  Network network;
+  Discovery discovery;
+  Chain chain;
+  Spam spam;
+  ProtocolKeys protocol;  // the [protocol] table alone; see `protocol_keys`
+  std::vector<Slow> slow;
+  std::vector<Load> load = std::vector<Load>(1);
+  std::vector<Adversary> adversaries;
+  std::vector<Fault> faults;
+
+  // What to give `make_settings` or a node's configuration: [protocol], and network.epoch as `epoch`.
+  ProtocolKeys protocol_keys() const;
+  std::size_t pool_bytes() const { return static_cast<std::size_t>(network.pool_mb * (1 << 20)); }
+  bool operator==(const Scenario&) const = default;
+};
+
+// Each override is KEY=VALUE, as for --set: `network.home=0`, `load.rate=3000` (every phase), or
+// `adversary.0.share=0.2` (the first; the index after the last adds an entry).
+using Overrides = std::vector<std::string>;
+
+// An error reads "FILE:LINE: KEY: what is wrong".
+tl::expected<Scenario, std::string> read_scenario(const std::filesystem::path& file,
+                                                  const Overrides& overrides = {});
+tl::expected<Scenario, std::string> parse_scenario(std::string_view toml, std::string_view file_name,
+                                                   const Overrides& overrides = {});
+
+// Text that `parse_scenario` turns back into an equal scenario.
+std::string to_toml(const Scenario& scenario);
+
+}  // namespace larkspur::lab

@@ -1,0 +1,154 @@
+#include "lab/scenario/plan/load.hpp"
+
+#include <algorithm>
+
+#include "lab/scenario/plan/dice.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+// A duplicate repeats something recent enough that its expiry is still acceptable from a wallet.
+constexpr Duration kOldestRepeated = std::chrono::minutes(5);
+
+// A phase's wallets, busiest first.
+class Senders {
+ public:
+  Senders(const Plan& plan, const std::vector<NodeIndex>& honest_by_rank, const Scenario::Load& load) {
+    double total = 0;
+    for (const NodeIndex node : honest_by_rank) {
+      if (!includes(load.among, plan.nodes[node].kind)) continue;
+      nodes_.push_back(node);
+      weight_through_.push_back(total += std::pow(static_cast<double>(nodes_.size()), -load.skew));
+    }
+  }
+
+  const std::vector<NodeIndex>& all() const { return nodes_; }
+  NodeIndex draw(Dice& dice) const {
+    const auto found = std::ranges::lower_bound(weight_through_, dice.uniform() * weight_through_.back());
+    return nodes_[found - weight_through_.begin()];
+  }
+
+ private:
+  std::vector<NodeIndex> nodes_;
+  std::vector<double> weight_through_;
+};
+
+// Adds one phase's submissions, in no order. Duplicates have the `tx` kUnknownTx until they are numbered.
+void draw_phase(const Scenario::Load& load, double start, const Senders& senders,
+                const std::vector<NodeIndex>& honest, Dice& dice, std::vector<Submission>& out) {
+  const auto payment = [&](double at, NodeIndex node) {
+    const auto size = static_cast<std::uint16_t>(dice.between(load.min_size, load.max_size));
+    return Submission{.at = from_seconds(start + at), .node = node, .size = size};
+  };
+  const auto poisson = [&](double rate, auto arrive) {
+    if (rate <= 0) return;
+    for (double at = dice.exponential(1 / rate); at < load.seconds; at += dice.exponential(1 / rate))
+      arrive(at);
+  };
+
+  const double rate = load.once_each ? static_cast<double>(senders.all().size()) / load.seconds : load.rate;
+  if (load.once_each) {
+    for (const NodeIndex node : senders.all()) out.push_back(payment(dice.uniform() * load.seconds, node));
+  } else {
+    poisson(rate / load.burst, [&](double at) {
+      const NodeIndex node = senders.draw(dice);
+      for (std::uint32_t sent = 0; sent < load.burst; ++sent) out.push_back(payment(at, node));
+    });
+  }
+  poisson(rate * load.invalid, [&](double at) {
+    Submission& junk = out.emplace_back(payment(at, senders.draw(dice)));
+    junk.flaw = static_cast<Flaw>(dice.between(1, static_cast<std::uint32_t>(Flaw::kExpiresTooLate)));
+    if (junk.flaw == Flaw::kTooLarge) junk.size = layout::kMaxSize + 1;
+  });
+  poisson(rate * load.duplicate, [&](double at) {
+    out.push_back({.at = from_seconds(start + at), .node = dice.pick(honest), .tx = kUnknownTx});
+  });
+}
+
+// Two spends of one nonce at the same moment, at a node and at the farthest of a few others. Until they are
+// numbered, each has a `rival` of 0.
+void draw_double_spends(const Plan& plan, const Scenario::Load& load, double start, const Senders& senders,
+                        Dice dice, std::vector<Submission>& out) {
+  constexpr int kCandidates = 8;
+  const double rate = load.rate * load.double_spend;
+  if (rate <= 0) return;
+  for (double at = dice.exponential(1 / rate); at < load.seconds; at += dice.exponential(1 / rate)) {
+    const Duration when = from_seconds(start + at);
+    const NodeIndex near = dice.pick(senders.all());
+    NodeIndex far = near;
+    for (int tried = 0; tried < kCandidates; ++tried) {
+      const NodeIndex other = dice.pick(senders.all());
+      if (other != near && (far == near || plan.latency(near, other) > plan.latency(near, far))) far = other;
+    }
+    const auto size = static_cast<std::uint16_t>(dice.between(load.min_size, load.max_size));
+    if (far == near || !plan.faults.running(near, when) || !plan.faults.running(far, when)) continue;
+    for (const NodeIndex node : {near, far})
+      out.push_back({.at = when, .node = node, .size = size, .rival = 0});
+  }
+}
+
+void draw_fresh_funds(const Plan& plan, std::vector<Submission>& numbered) {
+  if (!plan.settings.chain_ledger) return;
+  Dice dice(plan.scenario.seed, "fresh funds");
+  for (TxIndex tx = 0; tx < numbered.size(); ++tx) {
+    Submission& submission = numbered[tx];
+    if (submission.tx == tx && submission.valid() && submission.rival == kUnknownTx)
+      submission.fresh_funds = dice.chance(plan.scenario.chain.fresh_funds);
+  }
+}
+
+// Leaves out the turns that are skipped, and gives each duplicate something to repeat.
+std::vector<Submission> number(const Plan& plan, const std::vector<Submission>& drawn) {
+  Dice dice(plan.scenario.seed, "duplicates");
+  std::vector<Submission> numbered;
+  std::vector<TxIndex> originals;
+  std::size_t oldest = 0;
+  for (Submission submission : drawn) {
+    if (!plan.faults.running(submission.node, submission.at)) continue;
+    if (submission.tx == kUnknownTx) {
+      while (oldest < originals.size() && numbered[originals[oldest]].at < submission.at - kOldestRepeated)
+        ++oldest;
+      if (oldest == originals.size()) continue;
+      submission.tx = originals[oldest + dice.below(originals.size() - oldest)];
+      submission.size = numbered[submission.tx].size;
+    } else {
+      submission.tx = static_cast<TxIndex>(numbered.size());
+      if (submission.rival != kUnknownTx) {
+        const bool second_spend = !numbered.empty() && numbered.back().rival == submission.tx;
+        submission.rival = second_spend ? submission.tx - 1 : submission.tx + 1;
+      } else if (submission.valid()) {
+        originals.push_back(submission.tx);
+      }
+    }
+    numbered.push_back(submission);
+  }
+  draw_fresh_funds(plan, numbered);
+  return numbered;
+}
+
+}  // namespace
+
+std::vector<Submission> draw_submissions(const Plan& plan) {
+  std::vector<NodeIndex> honest_by_rank;
+  for (NodeIndex node = 0; node < plan.nodes.size(); ++node) {
+    if (plan.nodes[node].honest()) honest_by_rank.push_back(node);
+  }
+  Dice(plan.scenario.seed, "ranks").shuffle(honest_by_rank);
+
+  std::vector<Submission> drawn;
+  double start = 0;
+  std::uint64_t phase = 0;
+  for (const Scenario::Load& load : plan.scenario.load) {
+    Dice dice(plan.scenario.seed, "load", phase++);
+    const Senders senders(plan, honest_by_rank, load);
+    if (!senders.all().empty()) {
+      draw_phase(load, start, senders, honest_by_rank, dice, drawn);
+      draw_double_spends(plan, load, start, senders, Dice(plan.scenario.seed, "double spends", phase), drawn);
+    }
+    start += load.seconds;
+  }
+  std::ranges::stable_sort(drawn, {}, &Submission::at);
+  return number(plan, drawn);
+}
+
+}  // namespace larkspur::lab

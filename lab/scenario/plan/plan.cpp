@@ -1,0 +1,159 @@
+#include "lab/scenario/plan/plan.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+#include "lab/scenario/plan/churn.hpp"
+#include "lab/scenario/plan/dice.hpp"
+#include "lab/scenario/plan/load.hpp"
+#include "lab/scenario/plan/spam.hpp"
+#include "lab/scenario/plan/topology.hpp"
+#include "lab/scenario/plan/world.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+// `share` of each kind that `among` includes, drawn from those that are `free`; ascending.
+std::vector<NodeIndex> draw_nodes(const std::vector<NodePlan>& nodes, Among among, double share, Dice dice,
+                                  auto free) {
+  std::vector<NodeIndex> drawn;
+  for (const NodeKind kind : {NodeKind::kPublic, NodeKind::kHome}) {
+    if (!includes(among, kind)) continue;
+    std::vector<NodeIndex> candidates;
+    for (NodeIndex node = 0; node < nodes.size(); ++node) {
+      if (nodes[node].kind == kind && free(nodes[node])) candidates.push_back(node);
+    }
+    dice.shuffle(candidates);
+    const auto of_kind = static_cast<double>(std::ranges::count(nodes, kind, &NodePlan::kind));
+    candidates.resize(std::min<std::size_t>(candidates.size(), std::lround(share * of_kind)));
+    drawn.insert(drawn.end(), candidates.begin(), candidates.end());
+  }
+  std::ranges::sort(drawn);
+  return drawn;
+}
+
+constexpr auto kAnyNode = [](const NodePlan&) { return true; };
+
+std::uint8_t draw_region(Dice& dice) {
+  const std::vector<double>& shares = world().share;
+  double left = dice.uniform();
+  std::uint8_t region = 0;
+  while (region + 1U < shares.size() && (left -= shares[region]) >= 0) ++region;
+  return region;
+}
+
+std::vector<NodePlan> draw_places(const Scenario& scenario) {
+  const Scenario::Network& network = scenario.network;
+  Dice dice(scenario.seed, "places");
+  std::vector<NodePlan> nodes;
+  for (NodeIndex node = 0; node < network.public_nodes + network.home_nodes; ++node) {
+    const bool home = node >= network.public_nodes;
+    nodes.push_back({.kind = home ? NodeKind::kHome : NodeKind::kPublic,
+                     .region = draw_region(dice),
+                     .mbit = home ? network.home_mbit : network.public_mbit,
+                     .clock_skew = from_seconds(dice.uniform(-network.clock_skew, network.clock_skew))});
+  }
+  std::uint64_t index = 0;
+  for (const Scenario::Slow& slow : scenario.slow) {
+    for (const NodeIndex node :
+         draw_nodes(nodes, slow.among, slow.share, Dice(scenario.seed, "slow", index++), kAnyNode)) {
+      nodes[node].mbit = slow.mbit;
+    }
+  }
+  return nodes;
+}
+
+std::vector<SlotFillers> draw_roles(const Scenario& scenario, std::vector<NodePlan>& nodes) {
+  std::vector<SlotFillers> fillers;
+  for (const Scenario::Adversary& adversary : scenario.adversaries) {
+    if (adversary.behaviour.role == Role::kSupernode) continue;
+    auto drawn =
+        draw_nodes(nodes, adversary.among, adversary.share, Dice(scenario.seed, "roles", fillers.size()),
+                   [](const NodePlan& node) { return node.honest(); });
+    for (const NodeIndex node : drawn) nodes[node].behaviour = adversary.behaviour;
+    fillers.push_back({std::move(drawn), adversary.fills_slots});
+  }
+  return fillers;
+}
+
+// All the nodes of `count` machines; ascending.
+std::vector<NodeIndex> draw_machines(std::size_t nodes, std::size_t machines, std::size_t count, Dice dice) {
+  std::vector<std::size_t> ranks(machines);
+  std::iota(ranks.begin(), ranks.end(), 0);
+  dice.shuffle(ranks);
+  std::vector<NodeIndex> drawn;
+  for (NodeIndex node = 0; node < nodes; ++node) {
+    if (ranks[machine_of(node, machines)] < count) drawn.push_back(node);
+  }
+  return drawn;
+}
+
+std::vector<Fault> draw_faults(const Scenario& scenario, const std::vector<NodePlan>& nodes,
+                               Duration load_end) {
+  std::vector<Fault> faults;
+  for (const Scenario::Fault& fault : scenario.faults) {
+    const auto strike = [&](double at, double seconds) {
+      const Dice dice(scenario.seed, "faults", faults.size());
+      faults.push_back(
+          {.kind = fault.kind,
+           .span = {from_seconds(at), from_seconds(at + seconds)},
+           .nodes = fault.machines > 0
+                        ? draw_machines(nodes.size(), scenario.network.machines, fault.machines, dice)
+                        : draw_nodes(nodes, fault.among, fault.share, dice, kAnyNode)});
+    };
+    if (fault.every == 0) {
+      strike(fault.at, fault.seconds);
+      continue;
+    }
+    Dice dice(scenario.seed, "recurring faults", faults.size());
+    for (double at = fault.at + dice.exponential(fault.every); at < to_seconds(load_end);
+         at += dice.exponential(fault.every)) {
+      strike(at, fault.seconds * dice.uniform(0.1, 1));
+    }
+  }
+  return faults;
+}
+
+void add_supernode(Plan& plan) {
+  for (const Scenario::Adversary& adversary : plan.scenario.adversaries) {
+    if (adversary.behaviour.role != Role::kSupernode) continue;
+    constexpr double kUncapped = std::numeric_limits<double>::infinity();
+    const auto largest_region = std::ranges::max_element(world().share) - world().share.begin();
+    plan.supernode = static_cast<NodeIndex>(plan.nodes.size());
+    plan.nodes.push_back({.region = static_cast<std::uint8_t>(largest_region),
+                          .mbit = {kUncapped, kUncapped},
+                          .behaviour = adversary.behaviour});
+  }
+}
+
+}  // namespace
+
+Duration Plan::latency(NodeIndex a, NodeIndex b) const {
+  if (scenario.network.latency_ms) return from_seconds(*scenario.network.latency_ms / 1000);
+  const int home_ends = (nodes[a].kind == NodeKind::kHome) + (nodes[b].kind == NodeKind::kHome);
+  return world().one_way[nodes[a].region][nodes[b].region] + home_ends * world().home_access;
+}
+
+Plan make_plan(const Scenario& scenario) {
+  Plan plan{.scenario = scenario,
+            .settings = make_settings(scenario.protocol_keys()).value(),
+            .nodes = draw_places(scenario)};
+  plan.settings.network = Network::kTest;
+  plan.settings.pool_bytes = scenario.pool_bytes();
+  plan.settings.chain_ledger = scenario.chain.checks_funds();
+  draw_topology(scenario, draw_roles(scenario, plan.nodes), plan.nodes);
+  for (const Scenario::Load& load : scenario.load) plan.load_end += from_seconds(load.seconds);
+  std::vector<Fault> faults = draw_faults(scenario, plan.nodes, plan.load_end);
+  draw_discovery(plan, faults);
+  add_supernode(plan);
+  plan.faults = FaultSchedule(std::move(faults), plan.nodes.size());
+  plan.submissions = draw_submissions(plan);
+  plan.spam = draw_spam(plan);
+
+  plan.end = plan.spam.empty() ? plan.load_end : std::max(plan.load_end, plan.spam.back().at);
+  for (const Fault& fault : plan.faults.all()) plan.end = std::max(plan.end, fault.span.end);
+  plan.end += from_seconds(scenario.drain);
+  return plan;
+}
+
+}  // namespace larkspur::lab

@@ -1,0 +1,101 @@
+// A scenario with every random choice made: what the simulator and the testnet both carry out.
+//
+// A plan depends on the scenario and its seed alone, not on the machine or the standard library. Topology,
+// roles, load and faults are drawn from separate streams, so changing [protocol] changes none of them.
+#pragma once
+
+#include "lab/scenario/plan/faults.hpp"
+
+namespace larkspur::lab {
+
+inline bool includes(Among among, NodeKind kind) {
+  return among == Among::kAll || (among == Among::kHome) == (kind == NodeKind::kHome);
+}
+
+struct NodePlan {
+  NodeKind kind = NodeKind::kPublic;  // the supernode counts as public
+  std::uint8_t region = 0;            // of world.toml
+  Bandwidth mbit;                     // infinite for the supernode
+  Behaviour behaviour;
+  Duration clock_skew{};  // its wall clock less the true time
+
+  // Its --connect list, of distinct public nodes. It starts with links to the first `links` of them: that is
+  // network.outbound, or fewer where the network has no room, or more for an adversary that fills slots. The
+  // rest are spares, and may include nodes that link to this one. The supernode has no list: the shell links
+  // it to every node, and those links take no inbound slot.
+  std::vector<NodeIndex> connect;
+  std::uint32_t links = 0;
+
+  bool honest() const { return behaviour.honest(); }
+  std::span<const NodeIndex> linked() const { return std::span(connect).first(links); }
+};
+
+// The one validity rule that a submission breaks.
+enum class Flaw : std::uint8_t {
+  kNone,
+  kVersion,
+  kTruncated,
+  kTooLarge,
+  kNetwork,
+  kZeroAmount,
+  kOverflow,
+  kSignature,
+  kExpired,
+  kExpiresTooLate,
+};
+
+struct Submission {
+  Duration at{};
+  NodeIndex node = 0;
+  // Its own index, or for a duplicate that of the earlier valid submission whose very bytes it sends again.
+  // If the shell had to skip that one, it skips the duplicate too.
+  TxIndex tx = 0;
+  std::uint16_t size = 0;
+  Flaw flaw = Flaw::kNone;
+  bool fresh_funds = false;    // it spends money that came in the last block that its node has heard of
+  TxIndex rival = kUnknownTx;  // the other half of a double spend
+
+  bool valid() const { return flaw == Flaw::kNone; }
+};
+
+// Wallets sign with an expiry this many minutes ahead of their node's clock.
+inline constexpr Minute kWalletExpiry = 20;
+
+struct Plan {
+  Scenario scenario;
+  Settings settings;  // from [protocol], and the rest but `listens`, which is the shell's to set
+  std::vector<NodePlan> nodes;
+  std::optional<NodeIndex> supernode;
+  // In order of time, at honest nodes only, and without the turns of wallets whose nodes are down or paused.
+  std::vector<Submission> submissions;
+  // In order of time, and numbered after the submissions. Each is at an honest node's wallet or at a spammer.
+  std::vector<Submission> spam;
+  FaultSchedule faults;
+  Duration load_end{};
+  Duration end{};  // the latest of the load's, the spam's and the faults' ends, plus the drain
+
+  // With discovery, nodes are given these and not their `connect` lists, and `links` is only what to expect.
+  std::vector<NodeIndex> seeds;
+  std::vector<NodeIndex> later_seeds;  // for nodes that start after time 0
+  bool discovers() const { return !seeds.empty(); }
+  // Whether it comes back as a new node, at a new address, having vanished without a reset.
+  bool moves_when_wiped(NodeIndex node) const;
+
+  std::size_t transactions() const { return submissions.size() + spam.size(); }
+  bool is_spam(TxIndex tx) const { return tx >= submissions.size() && tx < transactions(); }
+  const Submission& submission(TxIndex index) const {
+    return index < submissions.size() ? submissions[index] : spam[index - submissions.size()];
+  }
+
+  // One way, without jitter, and the same in both directions.
+  Duration latency(NodeIndex a, NodeIndex b) const;
+
+  // The bytes of transaction `tx`, signed when its node's wall clock shows `minute`. payers.hpp says whose
+  // key signs it. Safe to call from many threads; costs about 50 us.
+  RawTx sign(TxIndex tx, Minute minute) const;
+};
+
+// Takes a scenario that `parse_scenario` would accept.
+Plan make_plan(const Scenario& scenario);
+
+}  // namespace larkspur::lab

@@ -1,0 +1,73 @@
+// The bytes that the plan's wallets send.
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include "lab/scenario/plan/payers.hpp"
+#include "tx/signing_key.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+std::array<std::uint8_t, 32> derive(std::string_view purpose, std::uint64_t seed, std::uint32_t index) {
+  const std::string text = fmt::format("{} {} {}", purpose, seed, index);
+  return TxId::of(Bytes(text.begin(), text.end())).bytes;
+}
+
+// For flaws that no `Payment` can express. The signature stays good, so that only one rule is broken.
+RawTx sign_again(Bytes bytes, const SigningKey::Seed& seed) {
+  PublicKey public_key;
+  std::array<std::uint8_t, crypto_sign_SECRETKEYBYTES> secret_key;
+  crypto_sign_seed_keypair(public_key.data(), secret_key.data(), seed.data());
+  const std::size_t signed_size = bytes.size() - layout::kSignatureSize;
+  crypto_sign_detached(&bytes[signed_size], nullptr, bytes.data(), signed_size, secret_key.data());
+  return RawTx(std::move(bytes));
+}
+
+SigningKey::Seed seed_of(const Plan& plan, Payer payer) {
+  constexpr auto kPurposes =
+      std::to_array<std::string_view>({"wallet", "hand to mouth", "double spender", "spammer", "pauper"});
+  return derive(kPurposes.at(static_cast<std::size_t>(payer.kind)), plan.scenario.seed, payer.number);
+}
+
+PublicKey payee_of(const Plan& plan, TxIndex tx, const SigningKey& payer) {
+  if (plan.is_spam(tx) && plan.scenario.spam.kind == SpamKind::kSelfPayments) return payer.public_key();
+  const TxIndex rival = plan.submission(tx).rival;
+  return rival != kUnknownTx && tx < rival ? shop_key(plan) : derive("payee", plan.scenario.seed, tx);
+}
+
+}  // namespace
+
+PublicKey key_of(const Plan& plan, Payer payer) { return SigningKey(seed_of(plan, payer)).public_key(); }
+
+PublicKey shop_key(const Plan& plan) { return derive("shop", plan.scenario.seed, 0); }
+
+RawTx Plan::sign(TxIndex tx, Minute minute) const {
+  const Flaw flaw = submission(tx).flaw;
+  const Spend spend = spend_of(*this, tx);
+  const SigningKey::Seed seed = seed_of(*this, spend.payer);
+  const SigningKey key(seed);
+  Payment payment{.network = flaw == Flaw::kNetwork ? Network::kLark : Network::kTest,
+                  .payee = payee_of(*this, tx, key),
+                  .amount = flaw == Flaw::kZeroAmount ? 0 : Spend::kAmount,
+                  .fee = spend.fee,
+                  .nonce = spend.nonce,
+                  .expiry = minute + kWalletExpiry,
+                  .memo = Bytes(submission(tx).size - layout::kMinSize)};
+  if (flaw == Flaw::kOverflow) payment.amount = std::numeric_limits<std::uint64_t>::max();
+  if (flaw == Flaw::kExpired) payment.expiry = minute - kWalletExpiry;
+  if (flaw == Flaw::kExpiresTooLate) payment.expiry = minute + 6 * kWalletExpiry;
+
+  RawTx raw = key.sign(payment);
+  if (flaw != Flaw::kSignature && flaw != Flaw::kVersion && flaw != Flaw::kTruncated) return raw;
+
+  Bytes bytes(raw.bytes().begin(), raw.bytes().end());
+  if (flaw == Flaw::kSignature) {
+    bytes[bytes.size() - layout::kSignatureSize] ^= 1;
+    return RawTx(std::move(bytes));
+  }
+  if (flaw == Flaw::kVersion) ++bytes[0];
+  if (flaw == Flaw::kTruncated) bytes[layout::kMemoLength + 1] += 1;  // claims a longer memo than it has
+  return sign_again(std::move(bytes), seed);
+}
+
+}  // namespace larkspur::lab

@@ -1,0 +1,74 @@
+// A host's dealings with the chain and its cheats: taking blocks, making spam, and owning up to what went
+// wrong.
+#include <fmt/format.h>
+
+#include "lab/sim/host/host.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+// A node that is behind takes one block at a time, and syncs each.
+constexpr Duration kBetweenBlocks = 10ms;
+// One is enough to fail a run.
+constexpr std::size_t kMostWitnessed = 100;
+
+}  // namespace
+
+void Host::await_block() {
+  if (!stage_.timetable || !relay_ || state_ != NodeState::kRunning || block_awaited_at_ != kForever) return;
+  const auto next = static_cast<Height>(ledger_.height() + 1);
+  const Duration at = std::max(stage_.timetable->told_at(index_, next), clock_ + kBetweenBlocks);
+  // If a partition is in the way, the end of that fault has it ask again.
+  if (stage_.timetable->due(index_, at) < next) return;
+  schedule(block_awaited_at_ = at, {Chore::Kind::kBlock, 0, process_});
+}
+
+void Host::take_block() {
+  const Duration at = std::exchange(block_awaited_at_, kForever);
+  if (state_ == NodeState::kRunning && ledger_.height() < stage_.timetable->due(index_, at)) {
+    audit_pool();
+    relay_->settle(now(), ledger_.advance());
+    heard_.back().push_back({clock_, clock_});
+    has_wallet_work_ = true;
+    note_deliveries(index_);
+  }
+  await_block();
+}
+
+void Host::audit_pool() {
+  if (!plan_.honest() || !relay_) return;
+  const std::vector<Height>& settled_in = stage_.chain->settlements().settled_in;
+  for (const TxIndex tx : pool_.open_entries()) {
+    if (settled_in[tx] == 0 || settled_in[tx] > ledger_.height()) continue;
+    if (testimony_.wrongs.size() >= kMostWitnessed) return;
+    testimony_.wrongs.push_back(
+        {Witnessed::What::kCameBack, index_, tx, clock_, fmt::format("block {} settled it", settled_in[tx])});
+  }
+}
+
+SpamPump::Supply Host::spam_supply() {
+  const auto next = [this]() -> std::optional<RawTx> {
+    if (spam_made_ == spam_.size() || stage_.plan.submission(spam_[spam_made_]).at > clock_)
+      return std::nullopt;
+    return stage_.catalogue.raw(spam_[spam_made_++]);
+  };
+  return {next,
+          [this](const RawTx& raw) { stage_.record.answer(stage_.catalogue.find(raw.id())).sent = clock_; }};
+}
+
+void Host::note_drop(const Drop& drop) {
+  const Plan& plan = stage_.plan;
+  const Socket& socket = line_[drop.peer];
+  if (socket.state == Socket::State::kFree || !plan_.honest()) return;
+  const NodeIndex peer = stage_.node_of(socket.far_host);
+  if (!plan.nodes[peer].honest()) return;
+  // Discovery has its own reasons not to want a peer, and faults explain silence.
+  if (drop.why == Drop::Why::kUnwanted && discovery_) return;
+  if (drop.why == Drop::Why::kSilent && (plan.spam.empty() || !plan.faults.all().empty())) return;
+  constexpr auto kReasons = std::to_array<std::string_view>({"silence", "misbehaviour", "spam"});
+  testimony_.wrongs.push_back(
+      {Witnessed::What::kDroppedHonestPeer, index_, kUnknownTx, clock_,
+       fmt::format("node {}, for {}", peer, kReasons.at(static_cast<std::size_t>(drop.why)))});
+}
+
+}  // namespace larkspur::lab

@@ -1,0 +1,42 @@
+#include "lab/sim/stage/catalogue.hpp"
+
+#include <tbb/parallel_for.h>
+
+#include "lab/scenario/plan/payers.hpp"
+
+namespace larkspur::lab {
+
+Catalogue::Catalogue(const Plan& plan, Duration unix_time_at_start)
+    : bodies_(plan.transactions()),
+      entries_(plan.transactions()),
+      slots_(std::bit_ceil(8 * plan.transactions() + 1)),
+      mask_(slots_.size() - 1),
+      ordinary_(plan.submissions.size()) {
+  tbb::parallel_for(TxIndex{0}, static_cast<TxIndex>(size()), [&](TxIndex tx) {
+    const Submission& submission = plan.submission(tx);
+    if (submission.tx != tx) return;
+    const Duration skew = plan.nodes[submission.node].clock_skew;
+    const RawTx& raw =
+        bodies_[tx].emplace(plan.sign(tx, wall_minute(unix_time_at_start, skew, submission.at)));
+    Entry& entry = entries_[tx];
+    entry.id = raw.id().fingerprint();
+    entry.size = static_cast<std::uint16_t>(raw.size());
+    if (raw.size() < layout::kMinSize) return;
+    entry.expiry = load<Minute>(raw.bytes(), layout::kExpiry);
+    entry.contest = spend_of(plan, tx).contest;
+    entry.well_signed = plan.is_spam(tx) || SignatureChecker().verify(raw);
+  });
+  for (TxIndex tx = 0; tx < size(); ++tx) {
+    if (bodies_[tx]) index(tx);
+  }
+}
+
+void Catalogue::index(TxIndex tx) {
+  const ShortId id = entries_[tx].id.short_id();
+  std::size_t slot = static_cast<std::uint32_t>(id) & mask_;
+  while (slots_[slot].tx != kUnknownTx && slots_[slot].id != id) slot = (slot + 1) & mask_;
+  entries_[tx].next = slots_[slot].tx;
+  slots_[slot] = {id, tx};
+}
+
+}  // namespace larkspur::lab

@@ -1,0 +1,42 @@
+// What travels between simulated machines.
+#pragma once
+
+#include "lab/scenario/format/units.hpp"
+#include "relay/boundary/endpoint.hpp"
+
+namespace larkspur::lab {
+
+// A plan's nodes come first. The supernode is many machines, one for its end of each link, which follow in
+// the order of the nodes that they listen to. That lets it be run in parallel like everything else.
+using HostIndex = std::uint32_t;
+
+struct Packet {
+  enum class Kind : std::uint8_t {
+    kDial,    // the TCP and key handshakes, up to the point where the listener has its link
+    kAccept,  // and their last leg
+    kFrame,
+    kCredit,  // the receiver has read `size` more bytes
+    kClose,
+    kEcho,  // between adversaries: show `message`'s transaction to node `size`
+  };
+
+  Duration at{};
+  HostIndex to = 0;
+  HostIndex from = 0;
+  std::uint32_t sequence = 0;    // of the sender's packets; it orders those that arrive together
+  std::uint32_t connection = 0;  // the dialler's `sequence` when it dialled
+  std::uint32_t size = 0;
+  PeerId to_socket{};
+  PeerId from_socket{};
+  Kind kind = Kind::kFrame;
+  wire::Message message;
+};
+
+// Of a stem or of bodies; none for any other message.
+inline std::span<const RawTx> transactions_in(const wire::Message& message) {
+  if (const auto* bodies = std::get_if<wire::Bodies>(&message)) return bodies->transactions;
+  if (const auto* stem = std::get_if<wire::Stem>(&message)) return stem->transactions;
+  return {};
+}
+
+}  // namespace larkspur::lab

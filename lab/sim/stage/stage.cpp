@@ -1,0 +1,54 @@
+#include "lab/sim/stage/stage.hpp"
+
+#include "lab/scenario/plan/dice.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+// Somewhere in a minute, so that runs differ in where expiry minutes change.
+Duration unix_time_at_start(const Plan& plan) {
+  return std::chrono::minutes(30'000'000) +
+         from_seconds(Dice(plan.scenario.seed, "wall clock").uniform(0, 60));
+}
+
+}  // namespace
+
+Stage::Stage(const Plan& given)
+    : plan(given),
+      record{.unix_time_at_start = unix_time_at_start(given), .end = given.end},
+      catalogue(given, record.unix_time_at_start),
+      spies(given, catalogue) {
+  record.answers.resize(plan.submissions.size());
+  record.spam_answers.resize(plan.spam.size());
+  if (plan.scenario.chain.exists()) {
+    timetable.emplace(plan);
+    chain.emplace(plan);
+  }
+  find_hostile_neighbours(plan);
+
+  // Latency depends on region and kind alone, so one node of each stands for all.
+  std::map<std::pair<std::uint8_t, NodeKind>, NodeIndex> samples;
+  for (NodeIndex node = 0; node < plan.nodes.size(); ++node) {
+    samples.try_emplace({plan.nodes[node].region, plan.nodes[node].kind}, node);
+  }
+  for (const auto& a : samples) {
+    for (const auto& b : samples) window = std::min(window, latency(a.second, b.second));
+  }
+}
+
+void Stage::find_hostile_neighbours(const Plan& linked) {
+  hostile_neighbours.assign(nodes(), {});
+  for (NodeIndex node = 0; node < nodes(); ++node) {
+    for (const NodeIndex peer : linked.nodes[node].linked()) {
+      if (!plan.nodes[peer].honest()) hostile_neighbours[node].push_back(peer);
+      if (!plan.nodes[node].honest()) hostile_neighbours[peer].push_back(node);
+    }
+  }
+}
+
+bool Stage::has_witness(HostIndex host) const {
+  constexpr std::size_t kMostDeliveriesWitnessed = 1'000'000;
+  return host < nodes() && host % (nodes() * plan.submissions.size() / kMostDeliveriesWitnessed + 1) == 0;
+}
+
+}  // namespace larkspur::lab

@@ -1,0 +1,146 @@
+#include "lab/testnet/chain/block_feed.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/json.hpp>
+#include <fstream>
+
+namespace larkspur::lab {
+namespace {
+
+namespace json = boost::json;
+
+// One is enough to fail a run.
+constexpr std::size_t kMostWitnessed = 100;
+
+}  // namespace
+
+std::string to_json_text(const Block& block) {
+  json::array confirmed, accounts;
+  for (const TxId& id : block.confirmed) confirmed.emplace_back(id.hex());
+  for (const auto& [key, account] : block.accounts) {
+    accounts.push_back(
+        {{"key", to_hex(key)}, {"balance", account.balance}, {"next_nonce", account.next_nonce}});
+  }
+  return json::serialize(json::object{
+      {"height", block.height}, {"confirmed", std::move(confirmed)}, {"accounts", std::move(accounts)}});
+}
+
+void BlockFeed::step() {
+  Wallets& wallets = shared_.network.wallets();
+  // The port first: a node that is back from a wipe has had its new disk for a while.
+  const std::uint16_t port = wallets.port(node());
+  if (std::exchange(port_, port) != port) token_.clear();
+  if (const std::size_t disks = node_.reader().inspect(std::mem_fn(&PoolHistory::disk)) + 1;
+      disks > heard_.size()) {
+    heard_.resize(disks);
+    wallets.set_height(node(), height_ = 0);
+    token_.clear();
+  }
+  if (busy_ || port == 0) return;
+  if (token_.empty()) return ask_height();
+  if (height_ < std::min(shared_.chain.height(), shared_.timetable.due(node(), shared_.stopwatch.now())))
+    return post_block();
+  if (std::exchange(pool_audited_, height_) != height_) return audit_pool();
+  if (std::exchange(drops_audited_, height_) == height_) return;
+  const Plan& plan = shared_.plan;
+  if (!plan.spam.empty() && plan.faults.all().empty() && !plan.discovers() && height_ > 1)
+    return audit_links();
+  if (plan.scenario.adversaries.empty()) audit_drops();
+}
+
+ApiClient::Handler BlockFeed::awaiting(std::function<void(const ApiClient::Reply&)> take) {
+  busy_ = true;
+  return [this, take = std::move(take), disks = heard_.size()](std::optional<ApiClient::Reply> reply) {
+    busy_ = false;
+    if (!reply) return token_.clear();
+    try {
+      if (disks == heard_.size()) take(*reply);
+    } catch (const std::exception&) {
+      return shared_.fail(
+          fmt::format("node {} answered the chain with {} {:.200}", node(), reply->status, reply->body));
+    }
+    step();
+  };
+}
+
+void BlockFeed::ask_height() {
+  client_.get(port_, "/v1/status", awaiting([this](const ApiClient::Reply& reply) {
+                const auto height = json::parse(reply.body).at("chain").at("height").to_number<Height>();
+                if (height < height_) {
+                  witness(Witnessed::What::kLostBlocks, kUnknownTx,
+                          fmt::format("it had taken block {}, and is at {}", height_, height));
+                }
+                reached(height);
+                std::ifstream(node_.folder() / "chain.token") >> token_;
+              }));
+}
+
+void BlockFeed::post_block() {
+  if (heard_.back().size() == height_) heard_.back().push_back({shared_.stopwatch.now(), kForever});
+  client_.post_json(port_, "/v1/chain/blocks", token_, shared_.blocks[height_],
+                    awaiting([this](const ApiClient::Reply& reply) {
+                      if (reply.status != 204) throw std::runtime_error("it refused a block");
+                      reached(height_ + 1);
+                    }));
+}
+
+void BlockFeed::reached(Height height) {
+  for (; height_ < height; ++height_) heard_.back().at(height_).end = shared_.stopwatch.now();
+  shared_.network.wallets().set_height(node(), height_ = height);
+}
+
+// The stream is oldest first, so whatever stays in it wrongly soon comes to the front.
+void BlockFeed::audit_pool() {
+  client_.get(port_, "/v1/pool?limit=200&hex=false", awaiting([this](const ApiClient::Reply& reply) {
+                const json::value page = json::parse(reply.body);
+                for (const json::value& entry : page.at("entries").as_array()) {
+                  const TxIndex tx =
+                      shared_.network.sent().find(TxId::parse(entry.at("id").as_string()).value());
+                  const Height settled = tx == kUnknownTx ? 0 : shared_.chain.settlements().settled_in[tx];
+                  if (settled != 0 && settled <= height_)
+                    witness(Witnessed::What::kCameBack, tx, fmt::format("block {} settled it", settled));
+                }
+              }));
+}
+
+void BlockFeed::audit_drops() {
+  client_.get(port_, "/metrics", awaiting([this](const ApiClient::Reply& reply) {
+                constexpr std::string_view kCounter = R"(link_endings_total{reason="misbehaved"} )";
+                const std::size_t found = reply.body.find(kCounter);
+                if (found == std::string::npos) throw std::runtime_error("it doesn't count dropped links");
+                if (std::stod(reply.body.substr(found + kCounter.size())) > 0)
+                  witness(Witnessed::What::kDroppedHonestPeer, kUnknownTx,
+                          "for misbehaviour, by its metrics");
+              }));
+}
+
+// Spares may rightly be dropped, so only the links that the plan starts it with are watched.
+void BlockFeed::audit_links() {
+  client_.get(
+      port_, "/v1/peers", awaiting([this, asked = shared_.stopwatch.now()](const ApiClient::Reply& reply) {
+        const Plan& plan = shared_.plan;
+        const json::value table = json::parse(reply.body);
+        std::map<NodeIndex, Duration> since;
+        for (const json::value& link : table.at("peers").as_array()) {
+          if (link.at("direction") != "outbound") continue;
+          const NodeIndex peer =
+              shared_.network.links().host_at(Address::parse(link.at("address").as_string()).value());
+          if (std::ranges::count(plan.nodes[node()].linked(), peer) > 0 && plan.nodes[peer].honest())
+            since[peer] = asked - std::chrono::seconds(link.at("connected_seconds").to_number<int>() + 1);
+        }
+        for (const auto& [peer, seen] : std::exchange(linked_, {})) {
+          if (!since.contains(peer) || since[peer] > seen)
+            witness(Witnessed::What::kDroppedHonestPeer, kUnknownTx,
+                    fmt::format("or node {} dropped it", peer));
+        }
+        for (const auto& link : since) linked_[link.first] = shared_.stopwatch.now();
+      }));
+}
+
+void BlockFeed::witness(Witnessed::What what, TxIndex tx, std::string detail) {
+  if (shared_.witnessed.size() < kMostWitnessed)
+    shared_.witnessed.push_back({what, node(), tx, shared_.stopwatch.now(), std::move(detail)});
+}
+
+}  // namespace larkspur::lab

@@ -1,0 +1,61 @@
+// The chain's software beside one node. It posts each block once the timetable has it due, and after a
+// restart or a wipe carries on from the height that the node reports.
+//
+// Whenever the node is up to date, it also looks for what should not be: a settled transaction among the
+// oldest in the pool, a peer dropped for misbehaviour when all are honest, and under spam with no faults, any
+// link between honest nodes that has not lasted.
+#pragma once
+
+#include "lab/chain/stand_in_chain.hpp"
+#include "lab/testnet/nodes/local_network.hpp"
+
+namespace larkspur::lab {
+
+// For its loop's thread only.
+class BlockFeed {
+ public:
+  struct Shared {
+    const Plan& plan;
+    const Stopwatch& stopwatch;
+    LocalNetwork& network;
+    const StandInChain& chain;
+    std::function<void(std::string)> fail;  // a node has broken the API's format
+    Timetable timetable{plan};
+    std::deque<std::string> blocks{};  // as JSON
+    std::vector<Witnessed> witnessed{};
+  };
+
+  BlockFeed(Shared& shared, const HonestNode& node, asio::io_context& loop)
+      : shared_(shared), node_(node), client_(loop) {}
+
+  // Call it every few milliseconds.
+  void step();
+  NodeIndex node() const { return node_.index(); }
+  const Settlements::Hearings& heard() const { return heard_; }
+
+ private:
+  // Runs `take` unless the disk has been wiped since, and then goes on to the next thing.
+  ApiClient::Handler awaiting(std::function<void(const ApiClient::Reply&)> take);
+  void ask_height();
+  void post_block();
+  void reached(Height height);
+  void audit_pool();
+  void audit_drops();
+  void audit_links();
+  void witness(Witnessed::What what, TxIndex tx, std::string detail);
+
+  Shared& shared_;
+  const HonestNode& node_;
+  ApiClient client_;
+  std::uint16_t port_ = 0;
+  std::string token_;  // empty until this life of the node has told its height
+  Height height_ = 0;
+  Height pool_audited_ = 0, drops_audited_ = 0;
+  std::map<NodeIndex, Duration> linked_;  // honest peers, and when each was last seen
+  bool busy_ = false;
+  Settlements::Hearings heard_{1};
+};
+
+std::string to_json_text(const Block& block);
+
+}  // namespace larkspur::lab

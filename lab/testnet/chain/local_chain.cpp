@@ -1,0 +1,84 @@
+#include "lab/testnet/chain/local_chain.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/json.hpp>
+
+namespace larkspur::lab {
+namespace {
+
+constexpr Duration kStep = 10ms;
+constexpr Duration kReadEvery = 250ms;
+constexpr std::size_t kPageSize = 2000;
+
+}  // namespace
+
+LocalChain::LocalChain(const Plan& plan, const Stopwatch& stopwatch, LocalNetwork& network)
+    : chain_(plan), shared_{plan, stopwatch, network, chain_, std::bind_front(&LocalChain::fail, this)} {
+  for (const HonestNode* node : network.honest()) feeds_.emplace_back(shared_, *node, client_.loop());
+  asio::post(client_.loop(), [this] { take_turn(); });
+}
+
+void LocalChain::take_turn() {
+  const Duration now = shared_.stopwatch.now();
+  read_stream(now);
+  while (chain_.next_block_at() <= now) {
+    const Block block = chain_.make_block(now);
+    shared_.blocks.push_back(to_json_text(block));
+    for (HostileNode* node : shared_.network.gang().members) node->hear(block);
+  }
+  for (BlockFeed& feed : feeds_) feed.step();
+  timer_.expires_after(kStep);
+  timer_.async_wait([this](ErrorCode) { take_turn(); });
+}
+
+void LocalChain::read_stream(Duration now) {
+  const NodeIndex node = chain_.follow(now);
+  if (node == kNoNode) return;
+  const std::pair followed(node, shared_.timetable.in_touch_since(node, now));
+  // A read of a node that has been paused may hang for long.
+  if (std::exchange(followed_, followed) != followed) std::tie(cursor_, reading_) = std::pair(0, false);
+  const std::uint16_t port = shared_.network.wallets().port(node);
+  if (reading_ || port == 0 || now < read_at_) return;
+  reading_ = true;
+  read_at_ = now + kReadEvery;
+  client_.get(port, fmt::format("/v1/pool?after={}&limit={}&hex=false", cursor_, kPageSize),
+              [this, followed](std::optional<ApiClient::Reply> reply) {
+                if (followed != followed_) return;
+                reading_ = false;
+                if (reply) take_page(*reply);
+              });
+}
+
+void LocalChain::take_page(const ApiClient::Reply& reply) try {
+  const boost::json::value page = boost::json::parse(reply.body);
+  const boost::json::array& entries = page.at("entries").as_array();
+  for (const boost::json::value& entry : entries) {
+    const TxId id = TxId::parse(entry.at("id").as_string()).value();
+    chain_.saw(shared_.network.sent().find(id), id, shared_.stopwatch.now());
+    cursor_ = entry.at("seq").to_number<std::uint64_t>();
+  }
+  if (entries.size() == kPageSize) read_at_ = {};
+} catch (const std::exception&) {
+  fail(fmt::format("node {} answered the chain with {} {:.200}", followed_.first, reply.status, reply.body));
+}
+
+void LocalChain::fail(std::string why) {
+  const std::lock_guard lock(mutex_);
+  if (!failure_) failure_ = std::move(why);
+}
+
+void LocalChain::check_health() const {
+  const std::lock_guard lock(mutex_);
+  if (failure_) throw std::runtime_error(*failure_);
+}
+
+void LocalChain::add_to(Record& record) const {
+  record.settlements = chain_.settlements();
+  record.settlements.heard.resize(shared_.plan.nodes.size());
+  for (const BlockFeed& feed : feeds_) record.settlements.heard[feed.node()] = feed.heard();
+  std::ranges::copy(shared_.witnessed, std::back_inserter(record.witnessed));
+}
+
+}  // namespace larkspur::lab

@@ -1,0 +1,42 @@
+// Runs the stand-in chain beside a testnet, on a thread of its own and through the nodes' HTTP APIs alone.
+#pragma once
+
+#include "lab/testnet/chain/block_feed.hpp"
+
+namespace larkspur::lab {
+
+class LocalChain {
+ public:
+  // It starts at once, and gives each node the first block as soon as that node serves.
+  LocalChain(const Plan& plan, const Stopwatch& stopwatch, LocalNetwork& network);
+  ~LocalChain() { stop(); }
+
+  // Throws if a node has broken the API's format.
+  void check_health() const;
+  void stop() { worker_.stop(); }
+  // Once it has stopped.
+  void add_to(Record& record) const;
+
+ private:
+  void take_turn();
+  void read_stream(Duration now);
+  void take_page(const ApiClient::Reply& reply);
+  void fail(std::string why);
+
+  StandInChain chain_;
+  BlockFeed::Shared shared_;
+  Workers worker_{1};
+  ApiClient client_{worker_.next()};
+  asio::steady_timer timer_{client_.loop()};
+  std::deque<BlockFeed> feeds_;
+
+  std::pair<NodeIndex, Duration> followed_{kNoNode, kForever};  // and since when it has been in touch
+  std::uint64_t cursor_ = 0;
+  Duration read_at_{};
+  bool reading_ = false;
+
+  mutable std::mutex mutex_;
+  std::optional<std::string> failure_;
+};
+
+}  // namespace larkspur::lab

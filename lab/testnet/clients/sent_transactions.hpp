@@ -1,0 +1,52 @@
+// Which of the plan's transactions an id stands for. Wallets add to it, and readers and witnesses look in it.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <mutex>
+#include <shared_mutex>
+
+#include "lab/scenario/plan/tx_directory.hpp"
+
+namespace larkspur::lab {
+
+// Any thread may call it.
+class SentTransactions final : public TxDirectory {
+ public:
+  // With room for `expected`, so that nobody waits while it grows.
+  explicit SentTransactions(std::size_t expected = 0) {
+    indexes_.reserve(expected);
+    firsts_.reserve(expected);
+  }
+
+  void add(const TxId& id, TxIndex tx) {
+    const std::lock_guard lock(mutex_);
+    indexes_.emplace(id, tx);
+    TxIndex& first = firsts_.emplace(id.short_id(), tx).first->second;
+    if (first != tx) shared_.insert(id.short_id());
+    first = std::min(first, tx);
+  }
+  TxIndex find(const TxId& id) const override { return look_up(indexes_, id); }
+  TxIndex first(ShortId id) const override { return look_up(firsts_, id); }
+  bool shared(ShortId id) const override {
+    const std::shared_lock lock(mutex_);
+    return shared_.contains(id);
+  }
+
+ private:
+  struct Hash {
+    std::size_t operator()(const TxId& id) const { return id.fingerprint().low; }
+  };
+  TxIndex look_up(const auto& table, const auto& key) const {
+    const std::shared_lock lock(mutex_);
+    const auto found = table.find(key);
+    return found == table.end() ? kUnknownTx : found->second;
+  }
+
+  mutable std::shared_mutex mutex_;
+  boost::unordered_flat_map<TxId, TxIndex, Hash> indexes_;
+  boost::unordered_flat_map<ShortId, TxIndex> firsts_;
+  boost::unordered_flat_set<ShortId> shared_;
+};
+
+}  // namespace larkspur::lab

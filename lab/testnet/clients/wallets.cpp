@@ -1,0 +1,96 @@
+#include "lab/testnet/clients/wallets.hpp"
+
+#include <boost/asio/post.hpp>
+#include <boost/json.hpp>
+
+namespace larkspur::lab {
+
+std::string refusal_in(const ApiClient::Reply& reply, const TxId& id) {
+  ErrorCode error;
+  const boost::json::value answer = boost::json::parse(reply.body, error);
+  const bool accepted = reply.status == 202;
+  const boost::json::value* field = answer.find_pointer(accepted ? "/id" : "/code", error);
+  const std::string text = field != nullptr && field->is_string() ? std::string(field->get_string()) : "";
+  if (accepted) return text == id.hex() ? "" : "acknowledged-another-id";
+  return text.empty() ? "http-" + std::to_string(reply.status) : text;
+}
+
+Wallets::Wallets(const Plan& plan, const Stopwatch& stopwatch, SentTransactions& sent, const Share& share,
+                 Workers& workers)
+    : plan_(plan),
+      stopwatch_(stopwatch),
+      sent_(sent),
+      share_(share),
+      timer_(workers.next()),
+      dealt_(plan.submissions.size()),
+      answers_(plan.submissions.size()) {
+  while (wallets_.size() < plan.nodes.size()) wallets_.emplace_back(workers.next());
+}
+
+void Wallets::foresee_ids() {
+  on_all_cores(plan_.submissions.size(), [&](TxIndex tx) {
+    if (plan_.submissions[tx].tx == tx) sent_.add(sign(tx).id(), tx);
+  });
+}
+
+void Wallets::start() {
+  asio::post(timer_.get_executor(), [this] {
+    const Duration now = stopwatch_.now();
+    if (!share_.placement.alone() && (share_.rejoins || now > Stopwatch::kLongestStall)) started_at_ = now;
+    deal();
+  });
+}
+
+void Wallets::deal() {
+  const auto& submissions = plan_.submissions;
+  for (; next_ < submissions.size() && submissions[next_].at <= stopwatch_.now(); ++next_) {
+    const Submission& submission = submissions[next_];
+    Wallet& wallet = wallets_[submission.node];
+    const std::uint16_t port = wallet.port;
+    if (port == 0 || submission.at < std::max(started_at_, stopwatch_.awake_since())) continue;
+    if (plan_.scenario.chain.exists() &&
+        wallet.height < Timetable(plan_).awaited_by(static_cast<TxIndex>(next_)))
+      continue;
+    const bool original_is_ours = share_.placement.here(submissions[submission.tx].node);
+    if (submission.tx != next_ && original_is_ours && !dealt_[submission.tx]) continue;
+    dealt_[next_] = true;
+    ++outstanding_;
+    asio::post(wallet.client.loop(), [this, index = next_, port] { submit(index, port); });
+  }
+  all_dealt_ = next_ == submissions.size();
+  if (all_dealt_) return;
+  timer_.expires_at(stopwatch_.when(submissions[next_].at));
+  timer_.async_wait([this](ErrorCode cancelled) {
+    if (!cancelled) deal();
+  });
+}
+
+RawTx Wallets::sign(TxIndex tx) const {
+  // Signatures are deterministic, so signing by the original's planned time gives a duplicate the same bytes.
+  const Submission& original = plan_.submissions[tx];
+  const Duration wall = stopwatch_.unix_time_at_start() + original.at + plan_.nodes[original.node].clock_skew;
+  return plan_.sign(tx, static_cast<Minute>(wall / std::chrono::minutes(1)));
+}
+
+void Wallets::submit(std::size_t index, std::uint16_t port) {
+  const Submission& submission = plan_.submissions[index];
+  const RawTx raw = sign(submission.tx);
+  sent_.add(raw.id(), submission.tx);
+
+  Answer& answer = answers_[index];
+  answer.sent = stopwatch_.now();
+  lateness_.add(answer.sent - submission.at);
+  if (share_.on_answer) share_.on_answer(index, answer);
+  wallets_[submission.node].client.post(
+      port, "/v1/transactions", {raw.bytes().begin(), raw.bytes().end()},
+      [this, index, &answer, id = raw.id()](std::optional<ApiClient::Reply> reply) {
+        if (reply) {
+          answer.answered = stopwatch_.now();
+          answer.refusal = refusal_in(*reply, id);
+          if (share_.on_answer) share_.on_answer(index, answer);
+        }
+        --outstanding_;
+      });
+}
+
+}  // namespace larkspur::lab

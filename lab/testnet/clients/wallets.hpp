@@ -1,0 +1,69 @@
+// Sends a plan's submissions through the nodes' HTTP APIs, each at its time, whatever became of the others.
+#pragma once
+
+#include <utility>
+//
+#include <boost/asio/steady_timer.hpp>
+
+#include "lab/judge/record/record.hpp"
+#include "lab/testnet/clients/api_client.hpp"
+#include "lab/testnet/clients/sent_transactions.hpp"
+#include "lab/testnet/clients/share.hpp"
+#include "lab/testnet/machine/stopwatch.hpp"
+
+namespace larkspur::lab {
+
+// Empty for a proper acknowledgement. An answer that the API doesn't allow gets a code of the lab's own.
+std::string refusal_in(const ApiClient::Reply& reply, const TxId& id);
+
+// Any thread may call it. The workers must have stopped before it is destroyed.
+class Wallets {
+ public:
+  Wallets(const Plan& plan, const Stopwatch& stopwatch, SentTransactions& sent, const Share& share,
+          Workers& workers);
+
+  // Makes the ids known of all that the plan sends, since other machines' wallets don't tell this one. The
+  // stopwatch must have its time 0.
+  void foresee_ids();
+
+  // Where a node's API is. While that is 0, its wallet skips its turns.
+  void set_port(NodeIndex node, std::uint16_t port) { wallets_[node].port = port; }
+  std::uint16_t port(NodeIndex node) const { return wallets_[node].port; }
+  // The last block that a node has taken. Its wallet also skips its turns while that is behind the timetable.
+  void set_height(NodeIndex node, Height height) { wallets_[node].height = height; }
+  // The stopwatch must be running. Turns that passed while the lab was not running are skipped.
+  void start();
+
+  // Every submission has been answered, skipped or cut off.
+  bool finished() const { return all_dealt_ && outstanding_ == 0; }
+  // One for each submission. Read them once `finished`, or once the workers have stopped.
+  const std::vector<Answer>& answers() const { return answers_; }
+  const Lateness& lateness() const { return lateness_; }
+
+ private:
+  struct Wallet {
+    explicit Wallet(asio::io_context& loop) : client(loop) {}
+    ApiClient client;
+    std::atomic<std::uint16_t> port = 0;
+    std::atomic<Height> height = 0;
+  };
+  void deal();
+  RawTx sign(TxIndex tx) const;
+  void submit(std::size_t index, std::uint16_t port);
+
+  const Plan& plan_;
+  const Stopwatch& stopwatch_;
+  SentTransactions& sent_;
+  const Share& share_;
+  std::deque<Wallet> wallets_;
+  asio::steady_timer timer_;
+  Duration started_at_{};
+  std::size_t next_ = 0;
+  std::vector<bool> dealt_;
+  std::vector<Answer> answers_;
+  std::atomic<std::size_t> outstanding_ = 0;
+  std::atomic<bool> all_dealt_ = false;
+  Lateness lateness_;
+};
+
+}  // namespace larkspur::lab

@@ -1,0 +1,33 @@
+#include "lab/testnet/machine/workers.hpp"
+
+#include <boost/asio/executor_work_guard.hpp>
+
+#include "lab/testnet/machine/conditions.hpp"
+
+namespace larkspur::lab {
+
+void on_all_cores(std::size_t count, const std::function<void(std::size_t)>& work) {
+  std::atomic<std::size_t> next = 0;
+  std::vector<std::jthread> threads(usable_cores());
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&] {
+      for (std::size_t index = next++; index < count; index = next++) work(index);
+    });
+  }
+}
+
+Workers::Workers(std::size_t count) {
+  for (std::size_t index = 0; index < std::max<std::size_t>(count, 1); ++index) {
+    threads_.emplace_back([&loop = loops_.emplace_back(1)] {
+      const auto keep_running = asio::make_work_guard(loop);
+      loop.run();
+    });
+  }
+}
+
+void Workers::stop() {
+  for (asio::io_context& loop : loops_) loop.stop();
+  threads_.clear();
+}
+
+}  // namespace larkspur::lab

@@ -1,0 +1,25 @@
+// The routes of the HTTP API. docs/interfaces.md fixes them, and docs/node.md lists what we add.
+#pragma once
+
+#include "node/api/block_intake.hpp"
+#include "node/api/health.hpp"
+#include "node/api/pool_feed.hpp"
+#include "node/http/access.hpp"
+
+namespace larkspur {
+
+struct Api {
+  const Relay& relay;
+  Store& store;
+  Submissions& submissions;
+  BlockIntake& blocks;
+  PoolFeed feed;
+  Health health;
+  Token chain_token;
+  std::optional<Token> token;  // demanded of every request but a block, if there is one
+
+  void handle(const HttpRequest& request, HttpReply reply);
+  BodyAllowance allow_body(const HttpRequest& head) const;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,57 @@
+// POST /v1/chain/blocks, from the request to its answer.
+//
+// Posts take turns, in the order in which they came. Each is parsed on a thread of its own and synced on the
+// ledger's; only then does the relay see it. The 204 follows once the fates that the relay gave are on disk
+// too. A height that the ledger has already is answered at once and changes nothing, whatever it lists. One
+// that would leave a gap is refused, unless it is a snapshot.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <deque>
+#include <thread>
+
+#include "node/api/block_json.hpp"
+#include "node/http/http.hpp"
+#include "store/store.hpp"
+
+namespace larkspur {
+
+class BlockIntake {
+ public:
+  // About a million ids, or half a million accounts.
+  static constexpr std::size_t kLargestBody = std::size_t{64} << 20;
+  static constexpr std::size_t kMostWaitingBytes = 2 * kLargestBody;
+  static constexpr std::size_t kMostWaiting = 256;
+
+  BlockIntake(boost::asio::io_context& io, Store& store) : io_(io), store_(store) {}
+
+  // The caller has borne the chain's token.
+  void post(const HttpRequest& request, HttpReply reply);
+  // Call once the relay has been told all that `Store::poll` said.
+  void store_changed();
+  void disk_failed();
+
+ private:
+  struct Post {
+    std::string body;
+    HttpReply reply;
+  };
+  struct Saving {
+    std::uint64_t height = 0;
+    std::optional<std::uint64_t> last_write;  // known once the relay has seen all of it
+  };
+
+  void start_next();
+  void parsed(tl::expected<PostedBlock, std::string> posted);
+  void finish(HttpResponse response);
+
+  boost::asio::io_context& io_;
+  Store& store_;
+  std::deque<Post> posts_;  // the first is having its turn
+  std::size_t waiting_bytes_ = 0;
+  std::optional<Saving> saving_;
+  bool disk_failed_ = false;
+  std::jthread parser_;
+};
+
+}  // namespace larkspur

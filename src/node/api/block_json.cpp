@@ -1,0 +1,75 @@
+#include "node/api/block_json.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/json/monotonic_resource.hpp>
+#include <boost/json/parse.hpp>
+
+namespace larkspur {
+namespace {
+
+namespace json = boost::json;
+
+// A fraction or an exponent makes it a double, which would round a balance.
+std::optional<std::uint64_t> whole_number(const json::value* value) {
+  if (value == nullptr) return std::nullopt;
+  if (value->is_uint64()) return value->get_uint64();
+  if (value->is_int64() && value->get_int64() >= 0) return static_cast<std::uint64_t>(value->get_int64());
+  return std::nullopt;
+}
+
+std::optional<TxId> read_id(const json::value& value) {
+  return value.is_string() ? TxId::parse(value.get_string()) : std::nullopt;
+}
+
+std::optional<AccountUpdate> read_account(const json::value& value) {
+  const json::object* members = value.if_object();
+  if (members == nullptr || !members->contains("key")) return std::nullopt;
+  const auto key = read_id(members->at("key"));
+  const auto balance = whole_number(members->if_contains("balance"));
+  const auto next_nonce = whole_number(members->if_contains("next_nonce"));
+  if (!key || !balance || !next_nonce) return std::nullopt;
+  return AccountUpdate{key->bytes, {*balance, *next_nonce}};
+}
+
+template <typename Item>
+std::optional<std::string> read_list(const json::object& block, std::string_view name,
+                                     std::optional<Item> (*read)(const json::value&), std::string_view form,
+                                     std::vector<Item>& items) {
+  const json::value* list = block.if_contains(name);
+  if (list == nullptr) return std::nullopt;
+  if (!list->is_array()) return fmt::format("`{}` must be a list.", name);
+  for (const json::value& value : list->get_array()) {
+    const auto item = read(value);
+    if (!item) return fmt::format("`{}[{}]` must be {}.", name, items.size(), form);
+    items.push_back(*item);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+tl::expected<PostedBlock, std::string> parse_block(std::string_view text) {
+  json::monotonic_resource memory;
+  boost::system::error_code error;
+  const json::value document = json::parse(text, error, &memory);
+  if (error || !document.is_object()) return tl::make_unexpected("A block is a JSON object.");
+  const json::object& members = document.get_object();
+
+  PostedBlock posted;
+  posted.block.height = whole_number(members.if_contains("height")).value_or(0);
+  if (posted.block.height == 0) return tl::make_unexpected("`height` must be a whole number above 0.");
+  if (const json::value* snapshot = members.if_contains("snapshot")) {
+    if (!snapshot->is_bool()) return tl::make_unexpected("`snapshot` must be true or false.");
+    posted.snapshot = snapshot->get_bool();
+  }
+  if (auto problem = read_list(members, "confirmed", read_id, "64 hex digits", posted.block.confirmed))
+    return tl::unexpected(std::move(*problem));
+  constexpr std::string_view kAccount =
+      "a `key` of 64 hex digits, with a `balance` and a `next_nonce` that are whole numbers below 2^64";
+  if (auto problem = read_list(members, "accounts", read_account, kAccount, posted.block.accounts))
+    return tl::unexpected(std::move(*problem));
+  return posted;
+}
+
+}  // namespace larkspur

@@ -1,0 +1,97 @@
+#include "node/api/health.hpp"
+
+#include <algorithm>
+
+#include "node/api/exposition.hpp"
+
+namespace larkspur {
+namespace {
+
+namespace json = boost::json;
+
+json::object to_json(Traffic traffic) { return {{"sent", traffic.sent}, {"received", traffic.received}}; }
+
+std::uint64_t count(const RelayStatus& status, Direction direction) {
+  return static_cast<std::uint64_t>(std::ranges::count(status.peers, direction, &PeerStatus::direction));
+}
+
+// On a quiet node an exact count would show each stem that passes, and its size.
+std::uint64_t blurred(std::uint64_t bytes) {
+  constexpr std::uint64_t kStep = 64 << 10;
+  return bytes - bytes % kStep;
+}
+
+std::uint64_t available_bytes(const std::filesystem::path& folder) {
+  std::error_code error;
+  const auto space = std::filesystem::space(folder, error);
+  return error ? 0 : space.available;
+}
+
+}  // namespace
+
+HttpResponse Health::status() const {
+  const RelayStatus now = relay.status(read_clocks());
+  return HttpResponse::json(
+      200, {{"ready", now.ready},
+            {"behind", now.behind},
+            {"network", name(settings.network)},
+            {"peers",
+             {{"outbound", count(now, Direction::kOutbound)}, {"inbound", count(now, Direction::kInbound)}}},
+            {"pool", {{"transactions", pool.count()}, {"bytes", pool.bytes()}}},
+            {"min_fee", relay.min_fee()},
+            {"chain", {{"ledger", settings.chain_ledger ? "chain" : "open"}, {"height", ledger.height()}}},
+            {"traffic", to_json(links.traffic())}});
+}
+
+HttpResponse Health::peers() const {
+  const Now now = read_clocks();
+  json::array table;
+  for (const PeerStatus& peer : relay.status(now).peers) {
+    const auto link = links.status(peer.id);
+    if (!link) continue;
+    table.push_back({{"address", link->address.text()},
+                     {"direction", peer.direction == Direction::kOutbound ? "outbound" : "inbound"},
+                     {"listens", peer.listens},
+                     {"connected_seconds", (now.time - link->since) / std::chrono::seconds(1)},
+                     {"slices_pushed", peer.slices_pushed},
+                     {"catching_up", peer.catching_up},
+                     {"traffic", to_json(link->traffic)}});
+  }
+  return HttpResponse::json(200, json::object{{"peers", table}});
+}
+
+HttpResponse Health::metrics() const {
+  const RelayStatus now = relay.status(read_clocks());
+  const Traffic traffic = links.traffic();
+  Exposition out;
+  out.add_info("info", "What this node is.",
+               {{"version", LARKSPUR_VERSION},
+                {"network", name(settings.network)},
+                {"ledger", settings.chain_ledger ? "chain" : "open"},
+                {"kind", settings.listens ? "public" : "home"}});
+  out.add("ready", "1 if the node has peers and has caught up.", now.ready);
+  out.add("behind", "1 if the node has long known of transactions that it cannot fetch.", now.behind);
+  out.add("peers", "Established links.", "direction",
+          {{"outbound", count(now, Direction::kOutbound)}, {"inbound", count(now, Direction::kInbound)}});
+  out.add("peer_slots", "Links that the node would keep.", "direction",
+          {{"outbound", config.outbound}, {"inbound", settings.listens ? config.max_inbound : 0}});
+  out.add("link_endings_total", "Links that ended and dials that failed, by reason.", "reason",
+          link_log.endings());
+  out.add("known_addresses", "Public nodes in the address book.", book.contacts().size());
+  out.add("peer_bytes_total", "Socket bytes on peer links, in steps of 64 KiB.", "direction",
+          {{"sent", blurred(traffic.sent)}, {"received", blurred(traffic.received)}});
+  out.add("pool_transactions", "Unsettled transactions in the pool.", pool.count());
+  out.add("pool_bytes", "Transaction bytes in the pool.", pool.bytes());
+  out.add("pool_limit_bytes", "Transaction bytes that the pool may hold.", settings.pool_bytes);
+  out.add("min_fee", "The least fee that a wallet must pay for each byte.", relay.min_fee());
+  out.add("chain_height", "The last block that the chain has posted.", ledger.height());
+  out.add("declined_transactions", "Peers' transactions that are known and were not taken.", now.declined);
+  out.add("deliveries_total", "Transactions that ever entered this folder's pool.", pool.end());
+  out.add("submissions_total", "Wallets' submissions, by answer.", "answer", submissions.answers());
+  out.add("acknowledgement_seconds", "How long new payments waited for the disk.", submissions.waits());
+  out.add("disk_available_bytes", "Room left where the data folder is.", available_bytes(config.data));
+  out.add_process();
+  return {.content_type = "text/plain; version=0.0.4", .body = out.text()};
+}
+
+}  // namespace larkspur

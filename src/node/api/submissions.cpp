@@ -1,0 +1,142 @@
+#include "node/api/submissions.hpp"
+
+namespace larkspur {
+namespace {
+
+// The rest of the promised second is for getting through a busy event loop.
+constexpr Duration kLongestWait = std::chrono::milliseconds(850);
+// If the whole node was frozen, the second is gone anyway and the disk is not to blame.
+constexpr Duration kFrozenAfter = std::chrono::milliseconds(250);
+constexpr Duration kWaitAfterFreeze = std::chrono::milliseconds(250);
+
+struct Explanation {
+  unsigned status = 0;
+  std::string_view detail;
+};
+
+Explanation explain(Invalid why) {
+  switch (why) {
+    case Invalid::kMalformed:
+      return {422, "These bytes do not have a transaction's layout."};
+    case Invalid::kTooLarge:
+      return {413, "A transaction is at most 1,024 bytes."};
+    case Invalid::kWrongNetwork:
+      return {422, "The transaction is for another network than this node's."};
+    case Invalid::kBadSignature:
+      return {422, "The signature is not the payer's."};
+    case Invalid::kBadExpiry:
+      return {422, "The expiry must lie 5 to 60 minutes ahead of this node's clock."};
+  }
+  return {};
+}
+
+Explanation explain(Unpaid why) {
+  if (why == Unpaid::kUnfunded) return {422, "The payer can't cover this and its other unsettled payments."};
+  return {402, "The fee for each byte is below this node's least."};
+}
+
+Explanation explain(Busy why) {
+  switch (why) {
+    case Busy::kConflict:
+      return {409,
+              "The pool holds another transaction with this payer and nonce, or the chain has spent it."};
+    case Busy::kPoolFull:
+      return {503, "The pool has no room until some of it expires."};
+    case Busy::kQueueFull:
+      return {503,
+              "The node is overloaded, or this payer has too much unsettled. The payment may yet be relayed, "
+              "so retry with the same bytes."};
+    case Busy::kDiskFailed:
+      return {503, "The disk failed. The payment may yet be relayed, so retry with the same bytes."};
+  }
+  return {};
+}
+
+}  // namespace
+
+Submissions::Submissions(boost::asio::io_context& io, Relay& relay, Store& store,
+                         std::function<void()> submitted)
+    : relay_(relay),
+      store_(store),
+      submitted_(std::move(submitted)),
+      alarm_(io, [this] { refuse_overdue(); }) {}
+
+void Submissions::submit(const HttpRequest& request, HttpReply reply) {
+  // A web page can send the usual form and text types without asking, but not this one.
+  if (!is_media_type(request.content_type, "application/octet-stream")) {
+    return reply(HttpResponse::problem(415, "unsupported-media-type",
+                                       "Send the raw bytes with Content-Type: application/octet-stream."));
+  }
+  if (drained_) return refuse(Busy::kQueueFull, reply);
+
+  const Now now = read_clocks();
+  const RawTx raw(Bytes(request.body.begin(), request.body.end()));
+  auto outcome = relay_.submit(now, raw);
+  if (!outcome && store_.replaced_in_outbox(raw.id())) outcome = Accepted::kDurable;  // a repeat
+  if (!outcome) {
+    refuse(outcome.error(), reply);
+  } else if (*outcome == Accepted::kDurable) {
+    accept(raw.id(), reply);
+  } else {
+    if (store_.pool().find(raw.id())) store_.hurry_pool();  // then it is the pool's sync that it waits for
+    waits_.push_back({raw.id(), now.time, now.time + kLongestWait, std::move(reply)});
+    unanswered_.emplace(raw.id(), &waits_.back());
+    alarm_.ring_by(waits_.back().deadline);
+  }
+  submitted_();
+}
+
+void Submissions::acknowledge(const TxId& id) {
+  const auto [first, last] = unanswered_.equal_range(id);
+  for (auto waiting = first; waiting != last; ++waiting) {
+    waited_.observe(monotonic_time() - waiting->second->since);
+    accept(id, std::exchange(waiting->second->reply, {}));
+  }
+  unanswered_.erase(first, last);
+  refuse_until(kLongAgo, Busy::kQueueFull);
+}
+
+void Submissions::refuse_waiting(Busy why) { refuse_until(kNever, why); }
+
+void Submissions::stop(std::function<void()> drained) {
+  drained_ = std::move(drained);
+  if (waits_.empty()) drained_();
+}
+
+void Submissions::refuse_overdue() {
+  const Time now = monotonic_time();
+  if (!waits_.empty() && now - waits_.front().deadline > kFrozenAfter && !waits_.front().extended) {
+    for (Wait& wait : waits_) {
+      wait.deadline = std::max(wait.deadline, now + kWaitAfterFreeze);
+      wait.extended = true;
+    }
+  }
+  refuse_until(now, Busy::kQueueFull);
+}
+
+// Also lets go of answered waits at the front.
+void Submissions::refuse_until(Time time, Busy why) {
+  for (; !waits_.empty(); waits_.pop_front()) {
+    const Wait& wait = waits_.front();
+    if (!wait.reply) continue;
+    if (wait.deadline > time) return alarm_.ring_by(wait.deadline);
+    refuse(why, wait.reply);
+    unanswered_.erase(unanswered_.lower_bound(wait.id));  // equal keys keep their order
+  }
+  if (drained_) drained_();
+}
+
+void Submissions::accept(const TxId& id, const HttpReply& reply) {
+  ++answers_["accepted"];
+  reply(HttpResponse::json(202, boost::json::object{{"id", id.hex()}}));
+}
+
+void Submissions::refuse(const Refusal& why, const HttpReply& reply) {
+  ++answers_[code(why)];
+  const Explanation explanation = std::visit([](auto reason) { return explain(reason); }, why);
+  boost::json::object further;
+  if (why == Refusal(Unpaid::kFeeTooLow)) further["min_fee"] = relay_.min_fee();
+  reply(HttpResponse::problem(explanation.status, code(why), explanation.detail, further));
+}
+
+}  // namespace larkspur

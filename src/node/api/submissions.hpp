@@ -1,0 +1,63 @@
+// Wallets' submissions, from the request to the one answer that each gets within a second.
+//
+// An accepted payment is acknowledged when the relay says that it is on disk. If that takes too long the
+// wallet is told `queue-full`, since a slow disk has not failed. The payment may then still be saved and
+// relayed, so the wallet should send the same bytes again. At most one submission waits for each connection
+// to the API.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "link/clock.hpp"
+#include "node/api/exposition.hpp"
+#include "node/http/http.hpp"
+#include "relay/relay.hpp"
+#include "store/store.hpp"
+
+namespace larkspur {
+
+class Submissions {
+ public:
+  // `submitted` is called whenever the relay has been given one.
+  Submissions(boost::asio::io_context& io, Relay& relay, Store& store, std::function<void()> submitted);
+
+  void submit(const HttpRequest& request, HttpReply reply);
+  void acknowledge(const TxId& id);
+  void refuse_waiting(Busy why);
+  // Refuses new submissions from now on, and calls `drained` when none waits any more.
+  void stop(std::function<void()> drained);
+
+  // How many got each answer: `accepted`, or a refusal's code.
+  const std::map<std::string_view, std::uint64_t>& answers() const { return answers_; }
+  // How long those that were acknowledged after a sync had waited for it.
+  const WaitHistogram& waits() const { return waited_; }
+
+ private:
+  struct Wait {
+    TxId id;
+    Time since;
+    Time deadline;
+    HttpReply reply;  // none once answered
+    bool extended = false;
+  };
+
+  void accept(const TxId& id, const HttpReply& reply);
+  void refuse(const Refusal& why, const HttpReply& reply);
+  void refuse_overdue();
+  void refuse_until(Time time, Busy why);
+
+  Relay& relay_;
+  Store& store_;
+  std::function<void()> submitted_;
+  std::function<void()> drained_;
+  std::deque<Wait> waits_;  // oldest first
+  std::multimap<TxId, Wait*> unanswered_;
+  Alarm alarm_;
+  // Those that alerts watch start at zero, or Prometheus would miss the first of each.
+  std::map<std::string_view, std::uint64_t> answers_{
+      {"accepted", 0}, {"disk-failed", 0}, {"pool-full", 0}, {"queue-full", 0}};
+  WaitHistogram waited_;
+};
+
+}  // namespace larkspur

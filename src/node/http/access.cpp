@@ -1,0 +1,45 @@
+#include "node/http/access.hpp"
+
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include <boost/beast/core/string.hpp>
+
+#include "link/address.hpp"
+
+namespace larkspur {
+namespace {
+
+bool bears(std::string_view authorization, std::string_view token) {
+  constexpr std::string_view kScheme = "Bearer ";
+  return authorization.size() == kScheme.size() + token.size() &&
+         boost::beast::iequals(authorization.substr(0, kScheme.size()), kScheme) &&
+         sodium_memcmp(&authorization[kScheme.size()], token.data(), token.size()) == 0;
+}
+
+bool safe_from_rebinding(std::string_view host) {
+  if (host.empty()) return true;  // browsers always send one
+  const bool has_port = host.find(':') != std::string_view::npos && !host.ends_with(']');
+  const auto address = Address::parse(has_port ? std::string(host) : std::string(host) + ":80");
+  return address && (address->host == "localhost" || address->literal());
+}
+
+}  // namespace
+
+std::optional<HttpResponse> check_access(const HttpRequest& request, const std::optional<Token>& token) {
+  if (!request.origin.empty() || (!request.fetch_site.empty() && request.fetch_site != "none")) {
+    return HttpResponse::problem(403, "forbidden", "Web pages may not use this API.");
+  }
+  if (token && !bears(request.authorization, token->secret)) {
+    auto refusal = HttpResponse::problem(401, "unauthorized",
+                                         fmt::format("Send the node's {} as a bearer token.", token->file));
+    refusal.headers = "WWW-Authenticate: Bearer\r\n";
+    return refusal;
+  }
+  if (!token && !safe_from_rebinding(request.host)) {
+    return HttpResponse::problem(403, "forbidden", "The Host header must be localhost or an IP address.");
+  }
+  return std::nullopt;
+}
+
+}  // namespace larkspur

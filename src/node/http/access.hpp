@@ -1,0 +1,24 @@
+// Who may use the API. It can tell which payments are this node's own, so by default only programs on this
+// machine may, and never a web page in the operator's browser.
+//
+// - A browser marks what a page sends with Origin or Sec-Fetch-Site. Such requests are refused.
+// - A page can point its own name at 127.0.0.1 to look same-origin (DNS rebinding), so without a token the
+//   Host must be an IP address or `localhost`.
+// - Off loopback there is a token, and every request must bear it.
+// - Blocks are the exception. They bear the chain's token instead, on loopback too, and neither token does
+//   the other's work: a shop can't settle payments, and the chain can't ask which are this node's own.
+#pragma once
+
+#include "node/http/http.hpp"
+
+namespace larkspur {
+
+struct Token {
+  std::string_view file;  // its name in the data folder
+  std::string secret;
+};
+
+// The refusal, if there is one.
+std::optional<HttpResponse> check_access(const HttpRequest& request, const std::optional<Token>& token);
+
+}  // namespace larkspur

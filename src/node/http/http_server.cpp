@@ -1,0 +1,304 @@
+#include "node/http/http_server.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/asio/post.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
+
+namespace larkspur {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using namespace std::chrono_literals;
+using boost::system::error_code;
+
+constexpr std::size_t kMaxHeaders = 8 << 10;
+constexpr std::size_t kMaxBody = 16 << 10;
+constexpr std::size_t kMaxBuffered = 16 << 10;
+constexpr std::size_t kReadSize = 1536;
+constexpr std::size_t kLargeReadSize = 64 << 10;
+constexpr Duration kIdleTimeout = 120s;
+constexpr Duration kRequestTimeout = 10s;
+constexpr Duration kLargeRequestTimeout = 60s;
+constexpr Duration kWriteTimeout = 60s;
+// Closing a socket with unread input resets it, and the client may then lose our answer.
+constexpr Duration kLinger = 2s;
+constexpr Duration kSweepEvery = 1s;
+constexpr Duration kProducingShare = 2ms;
+
+HttpRequest view_of(const http::request<http::string_body>& message) {
+  const std::string_view target = message.target();
+  const std::string_view path = target.substr(0, target.find('?'));
+  return {.method = message.method_string(),
+          .path = path,
+          .query = target.substr(std::min(target.size(), path.size() + 1)),
+          .body = message.body(),
+          .host = message[http::field::host],
+          .origin = message[http::field::origin],
+          .fetch_site = message["Sec-Fetch-Site"],
+          .authorization = message[http::field::authorization],
+          .content_type = message[http::field::content_type],
+          .accept = message[http::field::accept],
+          .last_event_id = message["Last-Event-ID"]};
+}
+
+HttpResponse problem_for(error_code error) {
+  if (error == http::error::body_limit)
+    return HttpResponse::problem(413, "too-large", "The body is too large.");
+  if (error == http::error::header_limit) {
+    return HttpResponse::problem(431, "too-large", "The headers are too large.");
+  }
+  return HttpResponse::problem(400, "bad-request", "This is not well-formed HTTP/1.1.");
+}
+
+}  // namespace
+
+class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
+ public:
+  Connection(HttpServer& server, Tcp::socket socket) : server_(server), socket_(std::move(socket)) {}
+
+  void start() {
+    error_code ignored;
+    socket_.set_option(Tcp::no_delay(true), ignored);
+    list_ = &server_.reading_;
+    place_ = list_->insert(list_->end(), shared_from_this());
+    await_request();
+  }
+
+  void close() {
+    if (!list_) return;
+    error_code ignored;
+    socket_.close(ignored);
+    response_ = {};
+    std::exchange(list_, nullptr)->erase(place_);
+  }
+
+  bool overdue(Time now) const { return now > deadline_; }
+
+  void send_piece() {
+    if (!list_) return;
+    std::string piece;
+    const BodySource::Next next = response_.source->produce(piece);
+    if (next == BodySource::Next::kDone) response_.source.reset();
+    if (!response_.source && !head_sent_) return send_whole(piece);
+
+    const auto carry_on = next == BodySource::Next::kDone   ? &Connection::finish
+                          : next == BodySource::Next::kMore ? &Connection::want_piece
+                                                            : &Connection::wait_for_news;
+    if (piece.empty() && response_.source) return (this->*carry_on)();
+    keep_alive_ &= chunks_allowed_;
+    if (!head_sent_) add_head(chunks_allowed_ ? "Transfer-Encoding: chunked\r\n" : "");
+    if (!piece.empty())
+      output_ += chunks_allowed_ ? fmt::format("{:x}\r\n{}\r\n", piece.size(), piece) : piece;
+    if (!response_.source && chunks_allowed_) output_ += "0\r\n\r\n";
+    write(carry_on);
+  }
+
+ private:
+  using Step = void (Connection::*)();
+
+  void move_to(Connections& list) {
+    list.splice(list.end(), *list_, place_);
+    list_ = &list;
+  }
+
+  void await_request() {
+    move_to(server_.reading_);
+    deadline_ = monotonic_time() + kIdleTimeout;
+    parser_.emplace();
+    parser_->header_limit(kMaxHeaders);
+    parser_->body_limit(UINT64_MAX);  // until the head has been seen
+    head_sent_ = head_only_ = keep_alive_ = continued_ = false;
+    if (std::exchange(large_, false)) input_.shrink_to_fit();
+    parse();
+  }
+
+  void read(Step then) {
+    socket_.async_read_some(input_.prepare(large_ ? kLargeReadSize : kReadSize),
+                            [self = shared_from_this(), then](error_code error, std::size_t size) {
+                              if (error || !self->list_) return self->close();
+                              self->input_.commit(size);
+                              (*self.*then)();
+                            });
+  }
+
+  void write(Step then) {
+    const Time before = std::exchange(deadline_, std::min(deadline_, monotonic_time() + kWriteTimeout));
+    asio::async_write(socket_, asio::buffer(output_),
+                      [self = shared_from_this(), then, before](error_code error, std::size_t) {
+                        if (error || !self->list_) return self->close();
+                        std::string().swap(self->output_);
+                        self->deadline_ = before;
+                        (*self.*then)();
+                      });
+  }
+
+  void parse() {
+    if (input_.size() > 0 && !large_) deadline_ = std::min(deadline_, monotonic_time() + kRequestTimeout);
+    while (input_.size() > 0 && !parser_->is_done()) {
+      error_code error;
+      const bool in_head = !parser_->is_header_done();
+      input_.consume(parser_->put(input_.data(), error));
+      if (error == http::error::need_more && input_.size() <= kMaxBuffered) break;
+      if (error) return respond(problem_for(error));
+      if (!in_head || !parser_->is_header_done()) continue;
+      if (auto refusal = limit_body()) return respond(std::move(*refusal));
+    }
+    if (parser_->is_done()) return dispatch();
+    if (parser_->is_header_done() && !std::exchange(continued_, true) &&
+        boost::beast::iequals(parser_->get()[http::field::expect], "100-continue")) {
+      output_ = "HTTP/1.1 100 Continue\r\n\r\n";
+      return write(&Connection::parse);
+    }
+    read(&Connection::parse);
+  }
+
+  std::optional<HttpResponse> limit_body() {
+    const std::uint64_t announced = parser_->content_length().value_or(0);
+    std::size_t limit = kMaxBody;
+    if (server_.gate_ && (announced > kMaxBody || parser_->chunked())) {
+      BodyAllowance allowed = server_.gate_(view_of(parser_->get()));
+      if (!allowed) return std::move(allowed.error());
+      limit = std::max(limit, *allowed);
+    }
+    if (announced > limit) return problem_for(http::error::body_limit);
+    parser_->body_limit(limit);
+    large_ = limit > kMaxBody;
+    if (large_) deadline_ = monotonic_time() + kLargeRequestTimeout;
+    return std::nullopt;
+  }
+
+  void dispatch() {
+    const auto message = parser_->release();
+    keep_alive_ = message.keep_alive();
+    chunks_allowed_ = message.version() >= 11;
+    head_only_ = message.method() == http::verb::head;
+    move_to(server_.answering_);
+    deadline_ = kNever;
+    server_.handler_(view_of(message), [self = shared_from_this()](HttpResponse response) {
+      self->respond(std::move(response));
+    });
+  }
+
+  void respond(HttpResponse response) {
+    if (!list_) return;
+    response_ = std::move(response);
+    if (response_.source) return want_piece();
+    send_whole(std::exchange(response_.body, {}));
+  }
+
+  void add_head(std::string_view framing) {
+    head_sent_ = true;
+    output_ = fmt::format(
+        "HTTP/1.1 {} {}\r\n{}Cache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n"
+        "Connection: {}\r\n{}{}\r\n",
+        response_.status, reason_phrase(response_.status),
+        response_.content_type.empty() ? "" : fmt::format("Content-Type: {}\r\n", response_.content_type),
+        keep_alive_ ? "keep-alive" : "close", response_.headers, framing);
+  }
+
+  void send_whole(std::string_view body) {
+    add_head(response_.status == 204 ? "" : fmt::format("Content-Length: {}\r\n", body.size()));
+    if (!head_only_) output_ += body;
+    write(&Connection::finish);
+  }
+
+  void want_piece() { server_.want_piece(shared_from_this()); }
+  void wait_for_news() { server_.waiting_for_news_.push_back(shared_from_this()); }
+
+  void finish() {
+    if (keep_alive_) return await_request();
+    error_code ignored;
+    socket_.shutdown(Tcp::socket::shutdown_send, ignored);
+    move_to(server_.reading_);
+    deadline_ = monotonic_time() + kLinger;
+    discard_input();
+  }
+
+  void discard_input() {
+    input_.clear();
+    read(&Connection::discard_input);
+  }
+
+  HttpServer& server_;
+  Tcp::socket socket_;
+  Connections* list_ = nullptr;  // none once closed
+  Connections::iterator place_;
+  Time deadline_ = kNever;
+  boost::beast::flat_buffer input_;
+  std::optional<http::request_parser<http::string_body>> parser_;
+  HttpResponse response_;
+  std::string output_;
+  bool keep_alive_ = false;
+  bool chunks_allowed_ = false;
+  bool head_only_ = false;
+  bool head_sent_ = false;
+  bool continued_ = false;
+  bool large_ = false;  // the gate has allowed this request a large body
+};
+
+HttpServer::HttpServer(asio::io_context& io, std::size_t max_connections, Handler handler, Gate gate)
+    : io_(io),
+      max_connections_(max_connections),
+      handler_(std::move(handler)),
+      gate_(std::move(gate)),
+      sweep_alarm_(io, [this] { sweep(); }) {}
+
+HttpServer::~HttpServer() {
+  for (Connections* list : {&reading_, &answering_}) {
+    while (!list->empty()) ConnectionPtr(list->front())->close();
+  }
+}
+
+tl::expected<Address, std::string> HttpServer::listen(const Address& address) {
+  auto listener = Listener::open(io_, address, [this](Tcp::socket socket) { accept(std::move(socket)); });
+  if (!listener) return tl::unexpected(listener.error());
+  listener_ = std::move(*listener);
+  return listener_->address();
+}
+
+void HttpServer::accept(Tcp::socket socket) {
+  if (reading_.size() + answering_.size() >= max_connections_) {
+    if (reading_.empty()) return;
+    ConnectionPtr(reading_.front())->close();
+  }
+  std::make_shared<Connection>(*this, std::move(socket))->start();
+  sweep_alarm_.ring_by(monotonic_time() + kSweepEvery);
+}
+
+void HttpServer::sweep() {
+  const Time now = monotonic_time();
+  for (Connections* list : {&reading_, &answering_}) {
+    for (auto next = list->begin(); next != list->end();) {
+      if (const ConnectionPtr connection = *next++; connection->overdue(now)) connection->close();
+    }
+  }
+  resume_bodies();
+  if (!reading_.empty() || !answering_.empty()) sweep_alarm_.ring_by(now + kSweepEvery);
+}
+
+void HttpServer::resume_bodies() {
+  for (ConnectionPtr& connection : std::exchange(waiting_for_news_, {})) want_piece(std::move(connection));
+}
+
+void HttpServer::want_piece(ConnectionPtr connection) {
+  wanting_piece_.push_back(std::move(connection));
+  if (!std::exchange(producing_, true)) asio::post(io_, [this] { produce_pieces(); });
+}
+
+void HttpServer::produce_pieces() {
+  const Time limit = monotonic_time() + kProducingShare;
+  while (!wanting_piece_.empty()) {
+    if (monotonic_time() > limit) return asio::post(io_, [this] { produce_pieces(); });
+    const ConnectionPtr connection = std::move(wanting_piece_.front());
+    wanting_piece_.pop_front();
+    connection->send_piece();
+  }
+  producing_ = false;
+}
+
+}  // namespace larkspur

@@ -1,0 +1,56 @@
+// What an operator tells a node, by flags or in a TOML file. One table of options serves both.
+#pragma once
+
+#include <filesystem>
+
+#include "link/address.hpp"
+#include "node/service/logging.hpp"
+#include "relay/boundary/settings.hpp"
+
+namespace larkspur {
+
+// Where the API listens unless told otherwise, and so where wallets look first.
+inline const Address kUsualApi{"127.0.0.1", 7401};
+
+struct NodeConfig {
+  std::filesystem::path data;
+  std::optional<Address> api;  // if not given: the usual one, or any free port if that is taken
+  std::optional<Address> listen;
+  std::vector<Address> connect;
+  std::vector<Address> seeds;
+  std::optional<Address> advertise;  // an IP address and a port
+  std::optional<boost::asio::ip::address> dial_from;
+  std::vector<Address> dial_as_inbound;
+  std::optional<Tcp::endpoint> proxy;
+  std::size_t outbound = 8;
+  std::size_t max_inbound = 120;
+  LogOptions log;
+  Settings settings;
+
+  bool discovers() const { return connect.empty(); }
+  bool operator==(const NodeConfig&) const = default;
+};
+
+struct NodeOption {
+  enum class Kind : std::uint8_t { kText, kNumber, kList };
+  // Its error is a phrase for the operator.
+  using Apply = tl::expected<void, std::string> (*)(NodeConfig&, const std::string& value);
+
+  std::string_view key;  // in the file; the flag has dashes for underscores
+  Kind kind;
+  std::string_view value_name;
+  std::string_view help;
+  Apply apply;
+
+  std::string flag() const;
+};
+std::span<const NodeOption> node_options();
+
+// The values given on the command line, by key.
+using NodeFlags = std::map<std::string, std::vector<std::string>, std::less<>>;
+
+// A flag replaces the file's value, lists included. The error names the flag, or the file, line and key.
+tl::expected<NodeConfig, std::string> make_config(const std::optional<std::filesystem::path>& file,
+                                                  const NodeFlags& flags);
+
+}  // namespace larkspur

@@ -1,0 +1,88 @@
+#include "node/service/link_log.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace larkspur {
+namespace {
+
+constexpr Duration kPeriod = std::chrono::minutes(1);
+constexpr unsigned kLinesPerPeriod = 30;
+
+bool is_routine(const LinkStatus& link) {
+  return link.direction == Direction::kInbound || link.errand == Errand::kVisit ||
+         (link.errand == Errand::kFound && !link.peer);
+}
+
+// What an operator would do about it is the same for all of a kind.
+std::string_view kind_of(Ending why) {
+  switch (why) {
+    case Ending::kUnresolved:
+    case Ending::kUnreachable:
+    case Ending::kTimedOut:
+      return "unreachable";
+    case Ending::kNoProxy:
+    case Ending::kProxyRefused:
+      return "proxy";
+    case Ending::kHungUp:
+      return "hung-up";
+    case Ending::kSilent:
+      return "silent";
+    case Ending::kNotLarkspur:
+    case Ending::kOtherVersion:
+    case Ending::kOtherNetwork:
+    case Ending::kOversizedOutput:
+      return "incompatible";
+    case Ending::kBadFrame:
+    case Ending::kBadMessage:
+    case Ending::kMisbehaved:
+      return "misbehaved";
+    case Ending::kSelf:
+    case Ending::kDuplicate:
+    case Ending::kNoRoom:
+      return "unneeded";
+  }
+  return {};
+}
+
+}  // namespace
+
+void LinkLog::opened(const LinkStatus& link) {
+  if (link.direction == Direction::kOutbound) last_failure_.erase(link.address.key());
+  if (link.errand != Errand::kSeed) write(link, spdlog::level::info, "connected");
+}
+
+void LinkLog::closed(const LinkStatus& link, Ending why) {
+  ++endings_[kind_of(why)];
+  if (link.peer && link.errand == Errand::kSeed) return;
+  if (link.peer) return write(link, spdlog::level::info, "closed", why);
+  if (!is_routine(link)) {
+    const auto [last, first_time] = last_failure_.try_emplace(link.address.key(), why);
+    if (why == Ending::kNoRoom || (!first_time && std::exchange(last->second, why) == why)) return;
+  }
+  write(link, spdlog::level::warn, "failed", why);
+}
+
+void LinkLog::write(const LinkStatus& link, spdlog::level::level_enum level, std::string_view what,
+                    std::optional<Ending> why) {
+  const std::string_view kind = link.errand == Errand::kSeed             ? "seed"
+                                : link.direction == Direction::kOutbound ? "outbound"
+                                                                         : "inbound";
+  if (is_routine(link)) level = spdlog::level::debug;
+  Quota& quota = is_routine(link) ? inbound_ : outbound_;
+  if (const Time now = monotonic_time(); now - quota.since > kPeriod) {
+    if (quota.lines > kLinesPerPeriod) {
+      spdlog::log(level, "left out {} lines about {} links", quota.lines - kLinesPerPeriod, kind);
+    }
+    quota = {now, 0};
+  }
+  if (++quota.lines > kLinesPerPeriod) return;
+  boost::json::object fields{{"link", kind}, {"peer", link.address.text()}};
+  std::string message = fmt::format("{} link {} {}", kind, link.address.text(), what);
+  if (why) {
+    fields["reason"] = kind_of(*why);
+    message += fmt::format(": {}", describe(*why));
+  }
+  log_event(level, fmt::format("link-{}", what), std::move(fields), message);
+}
+
+}  // namespace larkspur

@@ -1,0 +1,65 @@
+// What a set of peer links drives: the relay, or in the lab a hostile peer. The node's sockets and the
+// simulator's links both speak to this and to nothing behind it.
+//
+// After any input (or a batch of them) the shell drains `poll_drop` and `poll_ready`, and sets one timer to
+// `deadline`. Output is pulled: the shell calls `poll_transmit` only while that peer's link has room, so a
+// slow peer slows its own feed and nothing piles up.
+#pragma once
+
+#include "relay/boundary/time.hpp"
+#include "wire/messages.hpp"
+
+namespace larkspur {
+
+// A small number chosen by the shell, which may use it again after `disconnected`.
+enum class PeerId : std::uint16_t {};
+
+enum class Direction : std::uint8_t { kOutbound, kInbound };
+
+// Stands for the address that an outbound link was dialled at, and is the same after a restart.
+enum class AddressKey : std::uint64_t {};
+
+// Names one of discovery's dials.
+enum class DialTicket : std::uint16_t {};
+
+struct LinkInfo {
+  Direction direction = Direction::kOutbound;
+  AddressKey address{};  // outbound links only
+
+  // For peers/discovery.hpp.
+  NetAddress remote;
+  std::optional<DialTicket> ticket;  // if it asked for the link
+  bool invited = false;              // an inbound link that takes no slot
+};
+
+// Asks the shell to close a link. The endpoint has already forgotten the peer; `disconnected` is harmless.
+struct Drop {
+  enum class Why : std::uint8_t {
+    kSilent,      // nothing heard for too long
+    kMisbehaved,  // sent what no honest node sends
+    kUnwanted,    // a visit is over, or another peer has its slot
+  };
+  PeerId peer{};
+  Why why = Why::kSilent;
+};
+
+class Endpoint {
+ public:
+  virtual ~Endpoint() = default;
+
+  // A link has finished its handshake.
+  virtual void connected(Now now, PeerId peer, LinkInfo link) = 0;
+  virtual void disconnected(Now now, PeerId peer) = 0;
+  virtual void receive(Now now, PeerId peer, wire::Message&& message) = 0;
+  // Call at `deadline`; earlier is harmless.
+  virtual void tick(Now now) = 0;
+  virtual Time deadline() const = 0;
+
+  // A peer that may have something new to be sent. The shell then calls `poll_transmit` until it returns
+  // nothing; if the link fills first, the shell itself carries on once there is room.
+  virtual std::optional<PeerId> poll_ready() = 0;
+  virtual std::optional<wire::Message> poll_transmit(Now now, PeerId peer) = 0;
+  virtual std::optional<Drop> poll_drop() = 0;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,63 @@
+// Gets from each peer what its pool holds and ours doesn't: on every new link, and whenever offers were lost.
+//
+// It compares pools rather than remembering where it left off, so it works the same after a restart, a
+// wipe or a partition, and with a peer never seen before. While much is coming in, only a few outbound
+// peers are used, since each would name the same things, and a home node's upload is the last resort.
+//
+// A large backlog is not fed on to peers, most of which have it. They are nudged instead, once it is in.
+#pragma once
+
+#include "relay/catch_up/scan_budget.hpp"
+#include "relay/containers/pool_summary.hpp"
+#include "relay/fluff/fetcher.hpp"
+#include "relay/links/nudges.hpp"
+
+namespace larkspur {
+
+class CatchUp {
+ public:
+  CatchUp(Context context, const PoolSummary& summary, Fetcher& fetcher, Nudges& nudges)
+      : context_(context), summary_(summary), fetcher_(fetcher), nudges_(nudges), budget_(context.settings) {}
+
+  void connected(Time now, PeerId peer);
+  void want(Time now, PeerId peer);
+  void summary(Time now, PeerId peer, const wire::Summary& theirs, ExpiryRange acceptable);
+  void page(Time now, PeerId peer, wire::Offer&& offer);
+  // A transaction has come by catch-up. Returns whether it is part of a large backlog.
+  bool gained(Time now, PeerId peer);
+  // Asks for the next page, or finishes, if the fetcher has got that far.
+  void advance(Time now, PeerId peer);
+  // Starts the catch-ups whose turn has come. Call several times a second.
+  void review(Time now);
+
+  bool running(PeerId peer) const { return peers_[peer].stage != Stage::kIdle; }
+  // Whether a large backlog is coming in.
+  bool gaining(Time now) const;
+  bool caught_up(Time now) const;
+
+ private:
+  enum class Stage : std::uint8_t { kIdle, kAwaitingSummary, kAwaitingPage, kBetweenPages, kFinishing };
+  struct Peer {
+    Stage stage = Stage::kIdle;
+    bool finished_once = false;
+    Time wanted_since = kNever;
+    Time started_at = kLongAgo;
+    Time asked_at{};
+    bool budgeted = false;  // an inbound peer's, and not its first
+  };
+
+  void start_waiting(Time now);
+
+  Context context_;
+  const PoolSummary& summary_;
+  Fetcher& fetcher_;
+  Nudges& nudges_;
+  ScanBudget budget_;
+  PerPeer<Peer> peers_;
+  Time active_at_ = kLongAgo;  // when the present burst began or last gained something
+  Time gained_at_ = kLongAgo;
+  std::size_t gained_ = 0;  // in this burst
+  bool backlog_grew_ = false;
+};
+
+}  // namespace larkspur

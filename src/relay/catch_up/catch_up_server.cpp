@@ -1,0 +1,84 @@
+#include "relay/catch_up/catch_up_server.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr Duration kSurveyCost = 1s;
+constexpr int kSurveyBurst = 8;
+constexpr Position kMostScannedForPage = 262'144;
+
+}  // namespace
+
+void CatchUpServer::reset(PeerId peer) {
+  clients_.reset(peer);
+  std::erase(queue_, peer);
+}
+
+void CatchUpServer::survey(Time now, PeerId peer) {
+  Client& client = clients_[peer];
+  client.surveys.spend(now, kSurveyCost);
+  if (client.surveys.exceeds(now, kSurveyBurst * kSurveyCost))
+    return context_.links.condemn(peer, Drop::Why::kMisbehaved);
+  client.surveyed = true;
+  client.waiting = client.paging = client.page_due = false;
+  context_.links.send(peer, summary_.summary());
+}
+
+void CatchUpServer::digests(Time now, PeerId peer, wire::Digests&& digests) {
+  Client& client = clients_[peer];
+  if (!std::exchange(client.surveyed, false)) return;
+  std::ranges::sort(digests.rows, {}, &wire::Digests::Row::expiry);
+  client.differences = std::move(digests);
+  const bool repeat = std::exchange(client.served_before, true);
+  const bool outbound = context_.links[peer].direction == Direction::kOutbound;
+  if (outbound || (!repeat && budget_.welcomes_newcomer(now))) return begin(peer);
+  client.waiting = true;
+  if (std::ranges::count(queue_, peer) == 0) queue_.push_back(peer);
+  review(now);
+}
+
+void CatchUpServer::review(Time now) {
+  for (; !queue_.empty() && budget_.allows(now); queue_.erase(queue_.begin())) {
+    Client& client = clients_[queue_.front()];
+    if (!std::exchange(client.waiting, false)) continue;
+    begin(queue_.front());
+    budget_.charge(now, 2 * (client.end - client.cursor));
+  }
+}
+
+void CatchUpServer::begin(PeerId peer) {
+  Client& client = clients_[peer];
+  summary_.fold_into(client.differences, context_.links[peer].their_salt);
+  client.cursor = summary_.first_position(client.differences);
+  client.end = context_.pool.end();
+  client.paging = true;
+  next_page(peer);
+}
+
+void CatchUpServer::next_page(PeerId peer) {
+  Client& client = clients_[peer];
+  client.page_due = client.paging;
+  context_.links.wake(peer, Lane::kBacklog);
+}
+
+std::optional<wire::Message> CatchUpServer::poll_page(PeerId peer) {
+  Client& client = clients_[peer];
+  if (!std::exchange(client.page_due, false)) return std::nullopt;
+  OfferDraft draft;
+  const Position to = std::min(client.end, client.cursor + kMostScannedForPage);
+  client.cursor = scan(context_.pool, client.cursor, to, [&](Position position, const PoolEntry& entry) {
+    const std::uint32_t* difference = PoolSummary::bucket(client.differences, entry);
+    if (difference == nullptr || *difference == 0) return true;
+    if (settlement_.stranded(position)) {
+      client.withheld = true;
+    } else {
+      draft.add(context_, peer, position, entry);
+    }
+    return !draft.full();
+  });
+  client.paging = client.cursor < client.end;
+  if (!client.paging) client.differences = {};
+  return draft.take(client.paging ? wire::Offer::Kind::kPage : wire::Offer::Kind::kLastPage);
+}
+
+}  // namespace larkspur

@@ -1,0 +1,44 @@
+// How often a peer may bring up the entries of our pool: by offering them, or by asking for them.
+//
+// An honest peer does that about once for each entry, so the allowance grows with the pool and not with the
+// clock. No rate of traffic and no size of backlog runs it out, and saying the same things over again does.
+#pragma once
+
+#include "relay/boundary/pool.hpp"
+#include "relay/boundary/settings.hpp"
+
+namespace larkspur {
+
+class EntryAllowance {
+ public:
+  // False, and nothing is left, if `count` is more than there was.
+  bool spend(Time now, const Pool& pool, const Settings& settings, std::size_t count) {
+    // What we have settled is still news to a peer whose chain lags.
+    if (count > left_) earn(now, pool, settings.chain_ledger ? pool.end() - pool.begin() : pool.count());
+    const bool enough = count <= left_;
+    left_ = enough ? left_ - count : 0;
+    return enough;
+  }
+  // For entries that we have asked the peer to bring up again.
+  void grant(std::size_t count) { left_ += count; }
+
+ private:
+  static constexpr std::size_t kForEachEntry = 4;
+  static constexpr std::size_t kSpare = 16'384;
+  // So that a peer that has run out is still served when the network is quiet.
+  static constexpr Duration kOneMoreEvery = std::chrono::milliseconds(10);
+
+  void earn(Time now, const Pool& pool, std::size_t entries) {
+    const auto by_time = (now - earned_at_) / kOneMoreEvery;
+    const std::size_t earned = kForEachEntry * (pool.end() - earned_through_) + by_time;
+    left_ = std::min(left_ + earned, kForEachEntry * entries + kSpare);
+    earned_at_ += by_time * kOneMoreEvery;
+    earned_through_ = pool.end();
+  }
+
+  std::size_t left_ = 0;
+  Position earned_through_ = 0;
+  Time earned_at_ = kLongAgo;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,215 @@
+#include "relay/fluff/feed.hpp"
+
+#include "relay/links/body_batch.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr std::size_t kMaxAsked = 8192;
+// A short id that was ground to match many entries is not answered with all of them.
+constexpr std::size_t kMostMatches = 16;
+// A peer this far behind has probably been served by others, so it is offered what it would be pushed.
+constexpr Duration kTooLateToPush = 1s;
+// Eight copies at this rate are half a megabit a second.
+constexpr Duration kLaunchInterval = 40ms;
+constexpr int kLaunchBurst = 64;
+// The first two audiences; outbound peers with timers of their own follow.
+constexpr std::size_t kOffered = 0;
+constexpr std::size_t kPushed = 1;
+
+wire::Slices wanted(const wire::Subscribe& subscription) { return subscription.push | subscription.offer; }
+
+}  // namespace
+
+void Feed::connected(Time now, PeerId peer) {
+  if (audiences_.empty()) audiences_ = {{context_.settings.inbound_delay}, {context_.settings.push_delay}};
+  Reader& reader = readers_.reset(peer);
+  reader.cursor = reader.limit = context_.pool.end();
+  reader.known.forget_before(reader.cursor);
+  reader.level_at = now;
+}
+
+void Feed::disconnected(PeerId peer) {
+  unseat(peer);
+  readers_.reset(peer);
+}
+
+void Feed::seat(PeerId peer) {
+  const Settings& settings = context_.settings;
+  if (readers_[peer].subscription.offer == 0) {
+    audiences_[kPushed].peers.push_back(peer);
+  } else if (settings.one_offer_timer || context_.links[peer].direction == Direction::kInbound) {
+    audiences_[kOffered].peers.push_back(peer);
+  } else {
+    audiences_.push_back({.delay = settings.outbound_delay, .peers = {peer}});
+  }
+}
+
+void Feed::unseat(PeerId peer) {
+  for (Audience& audience : audiences_) std::erase(audience.peers, peer);
+  const auto unused = std::remove_if(audiences_.begin() + kPushed + 1, audiences_.end(),
+                                     [](const Audience& audience) { return audience.peers.empty(); });
+  audiences_.erase(unused, audiences_.end());
+}
+
+void Feed::subscribe(Time now, PeerId peer, const wire::Subscribe& subscription) {
+  Reader& reader = readers_[peer];
+  // The first subscription reaches back to the start of the link, where catch-up leaves off.
+  if (std::exchange(reader.has_subscribed, true) && wanted(reader.subscription) == 0) {
+    reader.cursor = reader.limit = context_.pool.end();
+    reader.known.forget_before(reader.cursor);
+  }
+  reader.subscription = subscription;
+  // A home node's upload is not for strangers to spend unasked.
+  if (!context_.settings.listens) reader.subscription.offer |= std::exchange(reader.subscription.push, 0);
+  unseat(peer);
+  if (wanted(subscription) != 0) seat(peer);
+  start_timers(now);
+}
+
+void Feed::request(Time now, PeerId peer, const wire::Request& request) {
+  Reader& reader = readers_[peer];
+  Fifo<Position>& asked = request.backlog ? reader.asked_backlog : reader.asked;
+  const std::size_t count = std::min(request.short_ids.size() + request.ids.size(), kMaxAsked - asked.size());
+  if (count == 0) return;
+  if (!reader.allowance.spend(now, context_.pool, context_.settings, count))
+    return context_.links.wasted(now, peer, count * sizeof(ShortId));
+  for (const ShortId id : request.short_ids) {
+    const auto match = context_.pool.find(id);
+    if (match && asked.size() < kMaxAsked) asked.push(match->position);
+  }
+  for (const TxId& id : request.ids) {
+    const auto position = context_.pool.find(id);
+    if (position && asked.size() < kMaxAsked) asked.push(*position);
+  }
+  context_.links.wake(peer, request.backlog ? Lane::kBacklog : Lane::kFresh);
+}
+
+void Feed::clarify(Time now, PeerId peer, const wire::Clarify& clarify) {
+  EntryAllowance& allowance = readers_[peer].allowance;
+  wire::Offer offer;
+  for (const ShortId id : clarify.short_ids) {
+    const std::vector<Position> matches = context_.pool.find_all(id);
+    const std::size_t count = std::min(matches.size(), kMostMatches);
+    if (!allowance.spend(now, context_.pool, context_.settings, std::max<std::size_t>(count, 1))) break;
+    for (const Position position : std::span(matches).last(count)) {
+      if (const auto body = context_.pool.body(position)) offer.ids.push_back(body->id());
+      if (offer.ids.size() == wire::kMaxFullIds) context_.links.send(peer, std::exchange(offer, {}));
+    }
+  }
+  if (!offer.ids.empty()) context_.links.send(peer, std::move(offer));
+}
+
+void Feed::launch(Time now, Position position, Upload upload) {
+  std::vector<PeerId> peers = context_.links.outbound();
+  const PoolEntry entry = entry_at(context_.pool, position);
+  // A busy sender's stems all end at one node. Past a home upload's means, one peer has to do; should that
+  // one fail us, the others' tallies will show it.
+  const bool affordable = upload == Upload::kFree && launches_.take(now, kLaunchInterval, kLaunchBurst);
+  const std::size_t told = affordable ? peers.size() : std::min<std::size_t>(peers.size(), 1);
+  for (std::size_t index = 0; index < told; ++index) {
+    std::swap(peers[index], peers[index + context_.random.below(peers.size() - index)]);
+    const PeerId peer = peers[index];
+    Reader& reader = readers_[peer];
+    if (index < context_.settings.launch_pushes && reader.asked.size() < kMaxAsked) {
+      reader.asked.push(position);
+      reader.known.insert(position);
+    } else if (wanted(reader.subscription) == 0 && !reader.draft.full()) {
+      reader.draft.add(context_, peer, position, entry);
+    }
+    context_.links.wake(peer, Lane::kFresh);
+  }
+}
+
+void Feed::start_timers(Time now) {
+  running_ = true;
+  for (Audience& audience : audiences_) {
+    if (audience.armed || audience.peers.empty()) continue;
+    // After a long rest the phase is as good as random, and a few draws from before now restore that.
+    const Delay& delay = audience.delay;
+    audience.next = std::max(audience.next, now - 4 * (delay.least + delay.spread + delay.exponential_mean));
+    while (audience.next < now) audience.next += std::max(context_.random.draw(delay), Duration{1ms});
+    audience.armed = true;
+    deadline_ = std::min(deadline_, audience.next);
+  }
+}
+
+void Feed::tick(Time now) {
+  if (now < deadline_) return;
+  deadline_ = kNever;
+  const Position end = context_.pool.end();
+  for (Audience& audience : audiences_) {
+    if (!audience.armed) continue;
+    if (audience.next > now) {
+      deadline_ = std::min(deadline_, audience.next);
+      continue;
+    }
+    audience.armed = running_ = false;
+    audience.next += std::max(context_.random.draw(audience.delay), Duration{1ms});
+    for (const PeerId peer : audience.peers) {
+      readers_.prefetch(peer);
+      context_.links.prefetch(peer);
+    }
+    for (const PeerId peer : audience.peers) {
+      Reader& reader = readers_[peer];
+      if (reader.cursor == reader.limit) reader.level_at = now;
+      reader.limit = end;
+      if (reader.cursor < end || !reader.draft.empty()) context_.links.wake(peer, Lane::kFresh);
+    }
+  }
+}
+
+std::optional<wire::Message> Feed::answer(Fifo<Position>& asked) {
+  wire::Bodies bodies;
+  bodies.transactions.reserve(std::min(asked.size(), kBodyBatchBytes / layout::kMinSize));
+  for (std::size_t bytes = 0; bytes < kBodyBatchBytes && !asked.empty();) {
+    if (auto body = context_.pool.body(*asked.pop())) {
+      bytes += body->size();
+      bodies.transactions.push_back(std::move(*body));
+    }
+  }
+  if (bodies.transactions.empty()) return std::nullopt;
+  return bodies;
+}
+
+wire::Bodies Feed::run_cursor(Time now, PeerId peer, Reader& reader) {
+  const wire::Slices slices = wanted(reader.subscription);
+  const wire::Slices pushed = now - reader.level_at < kTooLateToPush ? reader.subscription.push : 0;
+  wire::Bodies bodies;
+  std::size_t bytes = 0;
+  reader.cursor =
+      scan(context_.pool, reader.cursor, reader.limit, [&](Position position, const PoolEntry& entry) {
+        const wire::Slices slice = wire::slice_of(entry.id.short_id());
+        if ((slice & slices) == 0 || entry.backlog || reader.known.contains(position)) return true;
+        if ((slice & pushed) == 0) {
+          reader.draft.add(context_, peer, position, entry);
+          return !reader.draft.full();
+        }
+        if (auto body = context_.pool.body(position)) {
+          if (bytes == 0) bodies.transactions.reserve(16);
+          bytes += body->size();
+          bodies.transactions.push_back(std::move(*body));
+        }
+        return bytes < kBodyBatchBytes;
+      });
+  reader.known.forget_before(reader.cursor);
+  hide_order(bodies.transactions);
+  return bodies;
+}
+
+std::optional<wire::Message> Feed::poll_fresh(Time now, PeerId peer) {
+  Reader& reader = readers_[peer];
+  if (!reader.asked.empty()) {
+    if (auto bodies = answer(reader.asked)) return bodies;
+  }
+  if (reader.cursor < reader.limit && !reader.draft.full()) {
+    wire::Bodies bodies = run_cursor(now, peer, reader);
+    if (!bodies.transactions.empty()) return bodies;
+  }
+  if (reader.draft.empty()) return std::nullopt;
+  return reader.draft.take(wire::Offer::Kind::kFresh);
+}
+
+std::optional<wire::Message> Feed::poll_backlog(PeerId peer) { return answer(readers_[peer].asked_backlog); }
+
+}  // namespace larkspur

@@ -1,0 +1,115 @@
+// The relay's view of its links: who is there, who is still alive, and who has something to be sent.
+//
+// Output waits in lanes, served in order. Only the control lane is a queue of messages, and it is bounded:
+// a peer that provokes answers and doesn't read them is dropped. The other lanes are flags, and their
+// messages are made when the link has room.
+#pragma once
+
+#include "relay/boundary/endpoint.hpp"
+#include "relay/boundary/pool.hpp"
+#include "relay/boundary/settings.hpp"
+#include "relay/containers/fifo.hpp"
+#include "relay/containers/pace.hpp"
+#include "relay/containers/prefetch.hpp"
+
+namespace larkspur {
+
+enum class Lane : std::uint8_t { kControl, kStem, kFresh, kBacklog };
+
+enum class Upload : std::uint8_t { kFree, kStrained };
+
+// A value for each peer.
+template <typename T>
+class PerPeer {
+ public:
+  T& operator[](PeerId peer) { return values_[static_cast<std::size_t>(peer)]; }
+  const T& operator[](PeerId peer) const { return values_[static_cast<std::size_t>(peer)]; }
+  bool covers(PeerId peer) const { return static_cast<std::size_t>(peer) < values_.size(); }
+  void prefetch(PeerId peer) const {
+    if (covers(peer)) prefetch_one((*this)[peer]);
+  }
+  T& reset(PeerId peer) {
+    if (!covers(peer)) values_.resize(static_cast<std::size_t>(peer) + 1);
+    return (*this)[peer] = T{};
+  }
+
+ private:
+  std::vector<T> values_;
+};
+
+struct Link {
+  bool open = false;
+  bool greeted = false;  // its Hello has come
+  bool listens = false;  // known for outbound peers, claimed by inbound ones
+  bool announced = false;
+  std::uint8_t lanes = 0;
+  Direction direction = Direction::kOutbound;
+  Time heard_at{};
+  Time sent_at{};
+  std::uint64_t our_salt = 0;  // also tells this link from an earlier one with its PeerId
+  std::uint64_t their_salt = 0;
+  AddressKey address{};
+  std::optional<Duration> round_trip;  // the shortest measured
+  Pace waste;
+  Position repeats_excused = 0;  // one for each pool entry before this
+  std::size_t control_bytes = 0;
+  Fifo<wire::Message> control;
+};
+
+class Links {
+ public:
+  explicit Links(const Settings& settings) : settings_(settings) {}
+
+  void open(Time now, PeerId peer, LinkInfo info, std::uint64_t salt);
+  void close(PeerId peer);
+  bool is_open(PeerId peer) const { return links_.covers(peer) && links_[peer].open; }
+  Link& operator[](PeerId peer) { return links_[peer]; }
+  const Link& operator[](PeerId peer) const { return links_[peer]; }
+  void prefetch(PeerId peer) const { links_.prefetch(peer); }
+  const std::vector<PeerId>& all() const { return all_; }
+  const std::vector<PeerId>& outbound() const { return outbound_; }
+  const std::vector<PeerId>& inbound() const { return inbound_; }
+
+  // By how much the median round trip to outbound peers exceeds a usual one, up to a limit. Timers that wait
+  // for the network grow with this, or a node behind Tor would take every first hop for a black hole.
+  Duration extra_round_trip() const { return extra_round_trip_; }
+  void measured(PeerId peer, Duration round_trip);
+
+  void send(PeerId peer, wire::Message message);
+  // Says that the lane has something for this peer.
+  void wake(PeerId peer, Lane lane);
+  std::optional<PeerId> poll_ready();
+  // The first lane that has something, which stays so until `rest`.
+  std::optional<Lane> first_lane(PeerId peer) const;
+  void rest(PeerId peer, Lane lane);
+  std::optional<wire::Message> poll_control(PeerId peer);
+
+  // Sends keep-alives, and condemns the links that have been silent for too long.
+  void check_liveness(Time now);
+  // Counts bytes that an honest peer rarely sends, and condemns a peer that keeps sending them.
+  void wasted(Time now, PeerId peer, std::size_t bytes);
+  // The link stays open until the relay takes it from `poll_condemned`, so callers may go on using it.
+  void condemn(PeerId peer, Drop::Why why) { condemned_.push({peer, why}); }
+  bool any_condemned() const { return !condemned_.empty(); }
+  std::optional<Drop> poll_condemned() { return condemned_.pop(); }
+
+ private:
+  const Settings& settings_;
+  PerPeer<Link> links_;
+  Fifo<PeerId> ready_;
+  Fifo<Drop> condemned_;
+  Duration extra_round_trip_{};
+  std::vector<PeerId> all_;
+  std::vector<PeerId> outbound_;
+  std::vector<PeerId> inbound_;
+};
+
+// What every part of the relay works with.
+struct Context {
+  const Settings& settings;
+  Pool& pool;
+  Random& random;
+  Links& links;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,195 @@
+#include "relay/settlement/declined.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr std::size_t kShared = 131'072;
+constexpr std::size_t kForEachPeer = 1024;
+constexpr std::size_t kMostContested = 1024;
+
+// 128 kB a second is the whole network's usual traffic, so a node whose chain has stalled still keeps up.
+constexpr Duration kByteCosts = 8us;
+constexpr Duration kAtOnce = (4 << 20) * kByteCosts;
+constexpr Duration kTimeToReturn = 2s;
+
+Duration cost_of(std::size_t bytes) { return kByteCosts * static_cast<Duration::rep>(bytes); }
+
+}  // namespace
+
+Declined::Declined(Context context, const Settlement& settlement)
+    : context_(context), settlement_(settlement), entries_(0, SaltedHasher{context.random.table_salt()}) {}
+
+void Declined::disconnected(PeerId peer) {
+  while (!peers_[peer].brought.empty()) forget_oldest(peer);
+  peers_.reset(peer);
+}
+
+void Declined::lose(const Entry& entry) {
+  if (is_final(entry.verdict)) return;
+  peers_[entry.peer].lost_some = true;
+  lost_shared_ |= entry.shared;
+}
+
+void Declined::forget_oldest(PeerId peer) {
+  const auto found = entries_.find(*peers_[peer].brought.pop());
+  if (found == entries_.end() || found->second.peer != peer) return;
+  lose(found->second);
+  entries_.erase(found);
+}
+
+Declined::Entry* Declined::find(const TxId& id) {
+  for (const Key key : {key_of(id.short_id()), spare_key(id)}) {
+    const auto found = entries_.find(key);
+    if (found != entries_.end() && found->second.id == id) return &found->second;
+  }
+  return nullptr;
+}
+
+void Declined::erase(const TxId& id) {
+  const auto found = entries_.find(key_of(id.short_id()));
+  if (found != entries_.end() && found->second.id == id) entries_.erase(found);
+  entries_.erase(spare_key(id));
+}
+
+void Declined::add(Time now, PeerId peer, const RawTx& raw, Verdict verdict) {
+  charge(now, peer, raw, verdict);
+  const TxId& id = raw.id();
+  const Entry entry{id, Terms::of(raw), load<Minute>(raw.bytes(), layout::kExpiry), peer, verdict};
+  Key key = key_of(id.short_id());
+  auto placed = entries_.emplace(key, entry);
+  if (placed.first->second.id != id) placed = entries_.emplace(key = spare_key(id), entry);
+  placed.first->second.shared |= placed.first->second.peer != peer;
+  if (!placed.second) return;
+  peers_[peer].brought.push(key);
+  if (entries_.size() <= kShared) return;
+  const auto brought = [&](PeerId each) { return peers_[each].brought.size(); };
+  const PeerId heaviest = std::ranges::max(context_.links.all(), {}, brought);
+  if (brought(heaviest) > kForEachPeer) forget_oldest(heaviest);
+}
+
+void Declined::charge(Time now, PeerId peer, const RawTx& raw, Verdict verdict) {
+  if (verdict == Verdict::kFeeTooLow || verdict == Verdict::kUnfunded) return charge(now, peer, raw.size());
+  auto& contested = peers_[peer].contested;
+  if (contested.size() >= kMostContested) contested.clear();
+  const PublicKey payer = Terms::of(raw).payer;
+  const std::size_t bytes = contested[entries_.hash_function()(payer)] += raw.size();
+  if (bytes > settlement_.most_held(payer)) charge(now, peer, raw.size());
+}
+
+void Declined::charge(Time now, PeerId peer, std::size_t bytes) {
+  Pace& spam = peers_[peer].spam;
+  spam.spend(now, cost_of(bytes));
+  if (!spam.exceeds(now, 2 * kAtOnce)) return;
+  // A public node's peer may have that many stems and launches from payers whom we don't know yet.
+  context_.links.condemn(peer, context_.settings.listens ? Drop::Why::kUnwanted : Drop::Why::kMisbehaved);
+}
+
+void Declined::note_offer(Time now, PeerId peer, Entry& entry) {
+  entry.shared |= entry.peer != peer;
+  charge(now, peer, sizeof(ShortId));
+}
+
+std::optional<Fingerprint> Declined::covers(Time now, PeerId peer, ShortId id) {
+  const auto found = entries_.find(key_of(id));
+  if (found == entries_.end()) return std::nullopt;
+  note_offer(now, peer, found->second);
+  return found->second.id.fingerprint();
+}
+
+bool Declined::covers(Time now, PeerId peer, const TxId& id) {
+  Entry* entry = find(id);
+  if (entry != nullptr) note_offer(now, peer, *entry);
+  return entry != nullptr;
+}
+
+bool Declined::resting(Time now, PeerId peer) const { return peers_[peer].spam.exceeds(now, kAtOnce); }
+
+// The lowest nonces go first, as on the chain, so that all nodes choose alike.
+std::vector<Declined::Entry> Declined::take_affordable(Time now, Minute expired_through) {
+  const bool second_look = second_look_due(now);
+  if (second_look) second_look_at_ = kNever;
+  std::vector<Entry> waiting;
+  for (const auto& [id, entry] : entries_) {
+    const bool third = entry.verdict == Verdict::kThirdSpend && context_.settings.chain_ledger;
+    if ((third || !is_final(entry.verdict)) && entry.expiry > expired_through &&
+        settlement_.affords(entry.terms, {}) == Verdict::kTake)
+      waiting.push_back(entry);
+  }
+  std::ranges::sort(waiting, {}, [](const Entry& entry) {
+    return std::tie(entry.terms.payer, entry.terms.nonce, entry.id);
+  });
+  std::vector<Entry> taken;
+  Exposure besides;
+  for (const Entry& entry : waiting) {
+    const Terms& terms = entry.terms;
+    const bool same_payer = !taken.empty() && taken.back().terms.payer == terms.payer;
+    if (!same_payer) besides = {};
+    if (!second_look && (!same_payer || taken.back().terms.nonce != terms.nonce)) {
+      if (settlement_.affords(terms, besides) != Verdict::kTake) {
+        second_look_at_ = std::min(second_look_at_, now + kTimeToReturn);
+        continue;
+      }
+      besides += {terms.cost, terms.size};
+    }
+    taken.push_back(entry);
+    erase(entry.id);
+  }
+  return taken;
+}
+
+// A block names only ids, and a shop needs the body.
+std::vector<Declined::Entry> Declined::take_confirmed(Minute expired_through) {
+  std::vector<Entry> taken;
+  for (const auto& [key, entry] : entries_) {
+    if (entry.expiry > expired_through && settlement_.confirmed(entry.id)) taken.push_back(entry);
+  }
+  std::ranges::sort(taken, {}, &Entry::id);
+  for (const Entry& entry : taken) erase(entry.id);
+  return taken;
+}
+
+std::vector<std::pair<PeerId, wire::Offer>> Declined::reconsider(Time now, Minute expired_through) {
+  std::vector<std::pair<PeerId, wire::Offer>> offers;
+  std::vector<Entry> taken = take_confirmed(expired_through);
+  std::ranges::copy(take_affordable(now, expired_through), std::back_inserter(taken));
+  std::ranges::stable_sort(taken, {}, &Entry::peer);
+  for (const Entry& entry : taken) {
+    if (offers.empty() || offers.back().first != entry.peer ||
+        offers.back().second.ids.size() == wire::kMaxFullIds) {
+      offers.emplace_back(entry.peer, wire::Offer{});
+    }
+    offers.back().second.ids.push_back(entry.id);
+    peers_[entry.peer].spam.refund(cost_of(entry.terms.size));
+    if (awaited_.size() < kShared) awaited_.push({now + kTimeToReturn, entry.id});
+  }
+  boost::unordered::erase_if(entries_,
+                             [&](const auto& each) { return each.second.expiry <= expired_through; });
+  entries_.rehash(0);
+  for (const PeerId peer : context_.links.all()) {
+    Peer& state = peers_[peer];
+    state.missed |= std::exchange(state.lost_some, false) || lost_shared_;
+    state.contested = {};
+    for (const Key key : std::exchange(state.brought, {})) {
+      if (entries_.contains(key)) state.brought.push(key);
+    }
+  }
+  lost_shared_ = false;
+  return offers;
+}
+
+std::vector<PeerId> Declined::poll_missed(Time now) {
+  bool everyone = false;
+  while (!awaited_.empty() && awaited_.front().first <= now) {
+    const TxId id = awaited_.pop()->second;
+    Entry* again = find(id);
+    if (again != nullptr) again->shared = true;  // as it may have been before
+    everyone |= again == nullptr && !context_.pool.find(id);
+  }
+  std::vector<PeerId> missed;
+  for (const PeerId peer : context_.links.all()) {
+    if (std::exchange(peers_[peer].missed, false) || everyone) missed.push_back(peer);
+  }
+  return missed;
+}
+
+}  // namespace larkspur

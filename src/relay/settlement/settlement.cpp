@@ -1,0 +1,206 @@
+#include "relay/settlement/settlement.hpp"
+
+#include "relay/settlement/fees.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr std::size_t kMostSpends = 2;
+// First spends of the least size, each with a second of the largest, rounded up.
+constexpr std::size_t kMostInflation = 2 + layout::kMaxSize / layout::kMinSize;
+constexpr std::size_t kOverdraftNonces = 3;
+
+// What the highest nonces cost, among these spends and one of a new nonce.
+Coins overdraft_for(const Commitments::Spends& spends, const Terms& terms) {
+  Coins cost = 0;
+  bool counted = false;
+  auto spend = spends.rbegin();
+  for (std::size_t nonces = 0; nonces < kOverdraftNonces; ++nonces) {
+    if (!counted && (spend == spends.rend() || spend->first < terms.nonce)) {
+      cost += terms.cost;
+      counted = true;
+    } else if (spend != spends.rend()) {
+      std::uint64_t dearest = 0;
+      for (const std::uint64_t nonce = spend->first; spend != spends.rend() && spend->first == nonce; ++spend)
+        dearest = std::max(dearest, spend->second.cost);
+      cost += dearest;
+    }
+  }
+  return cost;
+}
+
+}  // namespace
+
+Settlement::Settlement(Context context, const Ledger& ledger, PoolSummary& summary)
+    : context_(context), ledger_(ledger), summary_(summary), open_(context.random.table_salt()) {
+  if (context.settings.chain_ledger || ledger.height() > 0) start();
+}
+
+void Settlement::start() {
+  started_ = true;
+  const Pool& pool = context_.pool;
+  boost::unordered_flat_set<PublicKey, SaltedHasher> payers(0, SaltedHasher{context_.random.table_salt()});
+  for (Position position = pool.begin(); position < pool.end(); ++position) {
+    const PoolEntry entry = entry_at(pool, position);
+    if (!entry.present || entry.fate != Fate::kOpen) continue;
+    if (const auto raw = pool.body(position)) {
+      appended(position, Transaction::checked_earlier(*raw));
+      payers.insert(Terms::of(*raw).payer);
+    }
+  }
+  for (const PublicKey& payer : payers) review(payer);
+}
+
+bool Settlement::spent(const Terms& terms, const Account& account, std::span<const Position> rivals) const {
+  return terms.nonce < account.next_nonce ||
+         std::ranges::any_of(
+             rivals, [&](Position rival) { return entry_at(context_.pool, rival).fate != Fate::kOpen; });
+}
+
+Verdict Settlement::verdict(const RawTx& raw, const Exposure& besides, Overdraft overdraft) const {
+  const std::vector<Position> rivals = context_.pool.conflicts(raw);
+  if (!started_) return rivals.size() < kMostSpends ? Verdict::kTake : Verdict::kThirdSpend;
+  if (ledger_.confirmed(raw.id())) return Verdict::kConfirmed;
+  const bool chained = context_.settings.chain_ledger;
+  if (chained && !pays(raw, kChainFeePerByte)) return Verdict::kFeeTooLow;
+  const Terms terms = Terms::of(raw);
+  const Account account = ledger_.account(terms.payer);
+  if (spent(terms, account, rivals)) return Verdict::kSpent;
+  if (rivals.size() >= kMostSpends) return Verdict::kThirdSpend;
+  if (!chained) return Verdict::kTake;
+  if (rivals.empty()) return affords(terms, besides, overdraft);
+  return terms.cost <= account.balance ? Verdict::kTake : Verdict::kUnfunded;
+}
+
+Verdict Settlement::affords(const Terms& terms, const Exposure& besides, Overdraft overdraft) const {
+  const Account account = ledger_.account(terms.payer);
+  if (terms.nonce < account.next_nonce) return Verdict::kSpent;
+  if (terms.cost > account.balance) return Verdict::kUnfunded;
+  const Commitments::Spends& spends = open_.spends(terms.payer);
+  if (const std::size_t rivals = spends.count(terms.nonce); rivals > 0)
+    return rivals < kMostSpends ? Verdict::kTake : Verdict::kThirdSpend;
+  Exposure exposure = open_.exposure(terms.payer);
+  exposure += besides;
+  const Coins credit = overdraft == Overdraft::kAllowed ? overdraft_for(spends, terms) : 0;
+  if (exposure.cost + terms.cost > account.balance + credit) return Verdict::kOverdrawn;
+  return exposure.bytes + terms.size > context_.settings.payer_cap ? Verdict::kOverCap : Verdict::kTake;
+}
+
+std::size_t Settlement::paid_for(const PublicKey& payer) const {
+  return std::min<std::uint64_t>(context_.settings.payer_cap,
+                                 ledger_.account(payer).balance / kChainFeePerByte);
+}
+
+std::size_t Settlement::quota(const PublicKey& payer) const {
+  const std::size_t bytes = paid_for(payer);
+  return std::min(context_.settings.payer_cap, bytes + kOverdraftNonces * std::min(bytes, layout::kMaxSize));
+}
+
+std::size_t Settlement::most_held(const PublicKey& payer) const {
+  return context_.settings.chain_ledger ? kMostInflation * quota(payer) : SIZE_MAX;
+}
+
+std::size_t Settlement::most_in_stems(const PublicKey& payer) const {
+  return context_.settings.chain_ledger ? kMostSpends * paid_for(payer) : SIZE_MAX;
+}
+
+bool Settlement::takes_pair(const PublicKey& payer) const {
+  const Exposure exposure = open_.exposure(payer);
+  return exposure.double_spends == 0 && exposure.bytes <= quota(payer);
+}
+
+void Settlement::appended(Position position, const Transaction& transaction) {
+  if (!started_) return;
+  const Terms terms = Terms::of(transaction.raw());
+  open_.add(terms, position);
+  if (ledger_.confirmed(transaction.id())) {
+    confirm(position);
+  } else if (const auto rivals = context_.pool.conflicts(transaction.raw()); spent(terms, {}, rivals)) {
+    settle(position, Fate::kReplaced);
+  } else if (!rivals.empty() && open_.exposure(terms.payer).double_spends <= kOverdraftNonces) {
+    for (const Position rival : rivals) stranded_.erase(rival);
+  }
+}
+
+void Settlement::settle(Position position, Fate fate) {
+  const PoolEntry entry = entry_at(context_.pool, position);
+  if (entry.fate == Fate::kConfirmed || entry.fate == fate) return;
+  if (entry.fate == Fate::kOpen) {
+    summary_.removed(entry);
+    stranded_.erase(position);
+    if (const auto raw = context_.pool.body(position)) {
+      const Terms terms = Terms::of(*raw);
+      open_.remove(terms.payer, terms.nonce, position);
+    }
+  }
+  context_.pool.settle(position, fate);
+}
+
+void Settlement::confirm(Position position) {
+  settle(position, Fate::kConfirmed);
+  const auto raw = context_.pool.body(position);
+  if (!raw) return;
+  for (const Position rival : context_.pool.conflicts(*raw)) {
+    const auto other = context_.pool.body(rival);
+    if (other && !ledger_.confirmed(other->id())) settle(rival, Fate::kReplaced);
+  }
+}
+
+bool Settlement::review(const PublicKey& payer) {
+  const Account account = ledger_.account(payer);
+  std::vector<Position> replaced;
+  for (const auto& [nonce, spend] : open_.spends(payer)) {
+    if (nonce >= account.next_nonce) break;
+    replaced.push_back(spend.handle);
+  }
+  const bool revived = context_.settings.chain_ledger && strand_unpayable(payer, account);
+  for (const Position position : replaced) settle(position, Fate::kReplaced);
+  return revived;
+}
+
+bool Settlement::strand_unpayable(const PublicKey& payer, const Account& account) {
+  const Commitments::Spends& spends = open_.spends(payer);
+  bool revived = false;
+  Coins owed = 0;  // for the lower nonces
+  std::size_t overdrawn = 0;
+  std::size_t double_spends = 0;
+  for (auto first = spends.lower_bound(account.next_nonce), last = first; first != spends.end();
+       first = last) {
+    std::uint64_t dearest = 0;
+    std::size_t affordable = 0;  // by themselves: no pool would take another
+    for (; last != spends.end() && last->first == first->first; ++last) {
+      dearest = std::max(dearest, last->second.cost);
+      affordable += last->second.cost <= account.balance ? 1 : 0;
+    }
+    const bool spared =
+        affordable > 0 && owed + dearest > account.balance &&
+        (overdrawn++ < kOverdraftNonces || (affordable > 1 && double_spends++ < kOverdraftNonces));
+    for (auto spend = first; spend != last; ++spend) {
+      if ((spared ? 0 : owed) + spend->second.cost > account.balance) {
+        stranded_.insert(spend->second.handle);
+      } else {
+        revived |= stranded_.erase(spend->second.handle) > 0;
+      }
+    }
+    owed += dearest;
+  }
+  return revived;
+}
+
+bool Settlement::apply(const Block& block) {
+  if (!started_) start();
+  for (const TxId& id : block.confirmed) {
+    if (const auto position = context_.pool.find(id)) confirm(*position);
+  }
+  bool revived = false;
+  for (const AccountUpdate& update : block.accounts) revived |= review(update.key);
+  return revived;
+}
+
+void Settlement::expired() {
+  const auto gone = [&](Position position) { return !entry_at(context_.pool, position).present; };
+  open_.remove_if(gone);
+  boost::unordered::erase_if(stranded_, gone);
+}
+
+}  // namespace larkspur

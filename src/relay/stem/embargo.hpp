@@ -1,0 +1,63 @@
+// The timers on other nodes' stems. When one runs out and the transaction has not reached the pool, this
+// node fluffs it.
+//
+// Each arrival is held by itself, under the link that it came by. So a replay from another peer is handled
+// exactly as if it were new, and tells the prober nothing, while a stem that loops ends on the first link
+// that it uses twice. A timer is drawn once, and nothing that a peer sends moves it.
+//
+// Peers can make it hold 16 MiB between them, and 128 KiB each beyond that.
+//
+// A payer's limits are judged by the pool, which a stem reaches only a second later. So with the chain's
+// ledger its stems are counted too, or a few coins would buy a second of every link's bandwidth, and the next
+// hop would blame us. Copies count once, so nobody but a cheating payer itself can reach that limit.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
+
+#include "relay/containers/salted_hash.hpp"
+#include "relay/containers/timers.hpp"
+#include "relay/links/links.hpp"
+
+namespace larkspur {
+
+class Embargo {
+ public:
+  explicit Embargo(Context context);
+
+  void connected(PeerId peer) { bytes_by_peer_.reset(peer); }
+  // False if this link has brought the stem before, or has too much held already.
+  bool admits(PeerId from, const TxId& id) const;
+  // The bytes of this payer's stems that it holds. Zero on an open ledger.
+  std::size_t bytes_of(const PublicKey& payer) const;
+  // For a stem that it admits.
+  void hold(Time now, PeerId from, const Transaction& transaction);
+  // The next transaction whose timer has run out, whether or not it has reached the pool since.
+  std::optional<Transaction> poll_expired(Time now);
+  Time deadline() const { return timers_.deadline(); }
+
+ private:
+  struct Arrival {
+    Fingerprint id;
+    std::uint64_t link = 0;
+    bool operator==(const Arrival&) const = default;
+  };
+  struct Held {
+    Transaction transaction;
+    PeerId from;
+    std::uint64_t link;
+  };
+
+  void count_in(const Transaction& transaction);
+  void count_out(const Transaction& transaction);
+
+  Context context_;
+  Timers<Held> timers_;
+  boost::unordered_flat_set<Arrival, SaltedHasher> arrivals_;
+  boost::unordered_flat_map<Fingerprint, std::size_t, SaltedHasher> copies_;
+  boost::unordered_flat_map<PublicKey, std::size_t, SaltedHasher> bytes_by_payer_;
+  PerPeer<std::size_t> bytes_by_peer_;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,198 @@
+#include "relay/stem/own_payments.hpp"
+
+namespace larkspur {
+namespace {
+
+// After having had no peers: time for the usual first hop to connect, rather than use whoever is quickest.
+constexpr Duration kSettling = 1s;
+constexpr Duration kLookAgain = 250ms;
+// Out along the stem, across the public nodes, and back.
+constexpr int kRoundTripsToReturn = 3;
+constexpr Duration kAwaitBlock = 1s;
+constexpr std::size_t kCrowd = 64 << 10;
+constexpr Duration kLookAtTheClockAgain = 1s;
+constexpr Duration kBetweenBlindRounds = 20s;
+
+// The least that is left, since the present minute may be nearly over.
+Time end_of_life(Now now, Minute expiry) { return now.time + std::chrono::minutes(expiry - now.minute - 1); }
+
+}  // namespace
+
+OwnPayments::OwnPayments(Context context, const Settlement& settlement, StemRoutes& routes,
+                         StemQueues& queues, Fifo<Action>& actions)
+    : context_(context),
+      settlement_(settlement),
+      routes_(routes),
+      queues_(queues),
+      actions_(actions),
+      payments_(0, SaltedHasher{context.random.bits()}),
+      to_come_(0, payments_.hash_function()),
+      commitments_(context.random.table_salt()),
+      pool_synced_(context.pool.end()) {}
+
+OwnPayments::Stage OwnPayments::stage(const TxId& id) const {
+  const auto found = payments_.find(id);
+  return found == payments_.end() ? Stage::kUnknown : found->second.stage;
+}
+
+void OwnPayments::expect_in_pool(const Transaction& transaction) {
+  if (to_come_.empty()) scanned_ = context_.pool.end();
+  const Fingerprint id = transaction.id().fingerprint();
+  const Terms terms = Terms::of(transaction.raw());
+  if (!to_come_.emplace(id, terms).second) return;
+  bytes_to_come_ += terms.size;
+  commitments_.add(terms, id.low);
+  if (commitments_.exposure(terms.payer).bytes > commitments_.exposure(heaviest_).bytes)
+    heaviest_ = terms.payer;
+}
+
+void OwnPayments::stop_expecting(Fingerprint id) {
+  const auto found = to_come_.find(id);
+  if (found == to_come_.end()) return;
+  const Terms& terms = found->second;
+  bytes_to_come_ -= terms.size;
+  commitments_.remove(terms.payer, terms.nonce, id.low);
+  to_come_.erase(found);
+}
+
+void OwnPayments::note_arrivals() {
+  if (to_come_.empty()) return;
+  scanned_ = scan(context_.pool, scanned_, context_.pool.end(), [&](Position, const PoolEntry& entry) {
+    stop_expecting(entry.id);
+    return true;
+  });
+}
+
+std::size_t OwnPayments::bytes_to_come() {
+  note_arrivals();
+  return bytes_to_come_;
+}
+
+const Commitments& OwnPayments::to_come() {
+  note_arrivals();
+  return commitments_;
+}
+
+bool OwnPayments::crowded_by_another(const PublicKey& payer) {
+  const std::size_t heaviest = to_come().exposure(heaviest_).bytes;
+  return payer != heaviest_ && heaviest >= kCrowd && 2 * heaviest > bytes_to_come_;
+}
+
+void OwnPayments::save(Now now, const Transaction& transaction) {
+  payments_.emplace(transaction.id(), Payment{transaction, end_of_life(now, transaction.expiry())});
+  expect_in_pool(transaction);
+  actions_.push(action::Save{transaction});
+}
+
+void OwnPayments::restore(Now now, const Transaction& transaction) {
+  const Time kept_until = end_of_life(now, ExpiryRange::from_wallet(now.minute).latest);
+  if (!payments_.emplace(transaction.id(), Payment{transaction, kept_until, Stage::kDurable}).second) return;
+  if (!context_.pool.find(transaction.id())) expect_in_pool(transaction);
+  timers_.set(now.time, transaction.id());
+}
+
+void OwnPayments::outbox_synced(Time now, const TxId& id) {
+  const auto found = payments_.find(id);
+  if (found == payments_.end() || found->second.stage != Stage::kSaving) return;
+  found->second.stage = Stage::kDurable;
+  actions_.push(action::Acknowledge{id});
+  timers_.set(now, id);
+}
+
+void OwnPayments::links_changed(Time now) {
+  settled_at_ = context_.links.all().empty() ? kNever : std::min(settled_at_, now + kSettling);
+}
+
+void OwnPayments::settled() {
+  note_arrivals();
+  for (const auto& [id, payment] : payments_) {
+    if (to_come_.contains(id.fingerprint()) && is_final(settlement_.verdict(payment.transaction.raw())))
+      stop_expecting(id.fingerprint());
+  }
+}
+
+bool OwnPayments::heard_since(Time time) const {
+  const Links& links = context_.links;
+  return std::ranges::any_of(links.all(), [&](PeerId peer) { return links[peer].heard_at > time; });
+}
+
+// The ranking may have changed since the last attempt, and a hop that has swallowed the payment would again.
+std::optional<PeerId> OwnPayments::untried_hop(const Payment& payment) {
+  for (unsigned rank = 0;; ++rank) {
+    const auto hop = routes_.first_hop(rank);
+    if (!hop || std::ranges::count(payment.tried, *hop) == 0) return hop;
+  }
+}
+
+bool OwnPayments::advance(Time now, Payment& payment) {
+  const Settings& settings = context_.settings;
+  const TxId& id = payment.transaction.id();
+  if (now < settled_at_) payment.tried.clear();
+  // With our own line down, silence says nothing about the first hop.
+  if (now < settled_at_ || (!payment.tried.empty() && !heard_since(payment.sent_at + kLookAgain))) {
+    timers_.set(now + kLookAgain, id);
+    return false;
+  }
+  const bool stems = settings.routes != Settings::Routes::kNone && payment.tried.size() <= settings.restems;
+  const auto hop = stems ? untried_hop(payment) : std::nullopt;
+  if (!hop && payment.transaction.expiry() <= context_.pool.expired_through()) {
+    // A wrong clock has closed our pool to it for good, so we can neither fluff it nor see it return.
+    payment.tried.clear();
+    timers_.set(now + kBetweenBlindRounds, id);
+    return false;
+  }
+  if (!hop) {
+    payment.fluffed_here = true;
+    timers_.set(now + kLookAgain, id);
+    return true;
+  }
+  if (payment.tried.empty()) payment.first_hop = context_.links[*hop].address;
+  payment.tried.push_back(*hop);
+  payment.sent_at = now;
+  queues_.send(now, *hop, payment.transaction, StemQueues::Whose::kOwn);
+  timers_.set(now + context_.random.draw(settings.origin_embargo) +
+                  kRoundTripsToReturn * context_.links.extra_round_trip(),
+              id);
+  return false;
+}
+
+void OwnPayments::lapse(Time now, Payment& payment) {
+  payment.stage = Stage::kLapsed;
+  payment.tried.clear();
+  timers_.set(now + kLookAtTheClockAgain, payment.transaction.id());
+}
+
+void OwnPayments::finish(Payment& payment) {
+  if (!payment.tried.empty() && !payment.fluffed_here) {
+    routes_.judge_first_hop(payment.first_hop, payment.tried.size() == 1);
+  }
+  const TxId id = payment.transaction.id();
+  payments_.erase(id);
+  stop_expecting(id.fingerprint());
+  actions_.push(action::Retire{id});
+}
+
+std::optional<Transaction> OwnPayments::poll_fluff(Time now, Minute minute) {
+  while (const auto id = timers_.poll(now)) {
+    Payment& payment = payments_.at(*id);
+    const auto position = context_.pool.find(*id);
+    const bool expired = payment.transaction.expiry() <= minute;
+    payment.stage = Stage::kDurable;
+    if ((expired && now >= payment.kept_until) || (position && *position < pool_synced_)) {
+      finish(payment);
+    } else if (expired) {
+      lapse(now, payment);
+    } else if (position) {
+      timers_.set(now + kLookAgain, *id);
+    } else if (const Verdict verdict = settlement_.verdict(payment.transaction.raw());
+               verdict != Verdict::kTake) {
+      payment.tried.clear();  // no fault of its first hop
+      is_final(verdict) ? finish(payment) : timers_.set(now + kAwaitBlock, *id);
+    } else if (advance(now, payment)) {
+      return payment.transaction;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace larkspur

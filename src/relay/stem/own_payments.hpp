@@ -1,0 +1,93 @@
+// The node's own payments, from the wallet's submission until the pool has them on disk.
+//
+// A payment is acknowledged and sent only once the outbox has synced it. If it does not come back as fluff,
+// it is stemmed again by other first hops, and only then fluffed here, since that names the sender. It is
+// never fluffed for want of peers, after a restart, or because the node is a diffuser.
+//
+// Reaching the pool ends all this, whoever showed it, and that is safe against hostile echoes: the pool is
+// durable, and whatever is in it is offered to every peer that turns out to lack it. So does the chain's
+// settling its nonce, or two other spends of it reaching the pool. If the payer has meanwhile run into its
+// limits elsewhere, the payment waits for the block that makes room.
+//
+// A wall clock may be wrong, so a payment is given up as expired only once its lifetime has also passed on
+// the monotonic clock: after a restart, the longest that a wallet may give. Until then it lapses: it is kept
+// but not sent, and goes on if the wall clock comes back.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "relay/boundary/actions.hpp"
+#include "relay/containers/salted_hash.hpp"
+#include "relay/containers/timers.hpp"
+#include "relay/settlement/settlement.hpp"
+#include "relay/stem/stem_queues.hpp"
+#include "relay/stem/stem_routes.hpp"
+
+namespace larkspur {
+
+class OwnPayments {
+ public:
+  enum class Stage : std::uint8_t { kUnknown, kSaving, kDurable, kLapsed };
+
+  OwnPayments(Context context, const Settlement& settlement, StemRoutes& routes, StemQueues& queues,
+              Fifo<Action>& actions);
+
+  Stage stage(const TxId& id) const;
+  std::size_t count() const { return payments_.size(); }
+  // The size of those that are not in the pool yet.
+  std::size_t bytes_to_come();
+  const Commitments& to_come();
+  // Whether one other payer has sent most of those, and so is the cause if the upload can't keep up.
+  bool crowded_by_another(const PublicKey& payer);
+
+  void save(Now now, const Transaction& transaction);
+  void restore(Now now, const Transaction& transaction);
+  void outbox_synced(Time now, const TxId& id);
+  void pool_synced(Position end) { pool_synced_ = end; }
+  Position pool_synced() const { return pool_synced_; }
+  void links_changed(Time now);
+  // Call after a block. What it settled is in its payer's balance already, and so no longer to come.
+  void settled();
+
+  // Runs the timers that are due, and returns the next payment that this node must fluff itself.
+  std::optional<Transaction> poll_fluff(Time now, Minute minute);
+  Time deadline() const { return timers_.deadline(); }
+
+ private:
+  struct Payment {
+    Transaction transaction;
+    Time kept_until{};
+    Stage stage = Stage::kSaving;
+    std::vector<PeerId> tried;  // its first hops so far
+    bool fluffed_here = false;
+    Time sent_at{};
+    AddressKey first_hop{};
+  };
+
+  void expect_in_pool(const Transaction& transaction);
+  void note_arrivals();
+  void stop_expecting(Fingerprint id);
+  bool heard_since(Time time) const;
+  std::optional<PeerId> untried_hop(const Payment& payment);
+  // True if the payment has no hop left to try.
+  bool advance(Time now, Payment& payment);
+  void lapse(Time now, Payment& payment);
+  void finish(Payment& payment);
+
+  Context context_;
+  const Settlement& settlement_;
+  StemRoutes& routes_;
+  StemQueues& queues_;
+  Fifo<Action>& actions_;
+  Timers<TxId> timers_;  // one for each durable payment
+  boost::unordered_flat_map<TxId, Payment, SaltedHasher> payments_;
+  boost::unordered_flat_map<Fingerprint, Terms, SaltedHasher> to_come_;
+  Commitments commitments_;  // of the same
+  PublicKey heaviest_{};     // the payer with the most bytes in them, when it last added any
+  Position scanned_ = 0;     // the pool before this holds none of `to_come_`
+  std::size_t bytes_to_come_ = 0;
+  Position pool_synced_;
+  Time settled_at_ = kNever;  // from when the present peers may be used
+};
+
+}  // namespace larkspur

@@ -1,0 +1,43 @@
+// Stems that wait for room on their link. Own and relayed ones share a queue, and leave it alike.
+//
+// A full queue drops the newcomer: whoever holds a stem has a timer on it, so that costs only time.
+#pragma once
+
+#include "relay/links/links.hpp"
+
+namespace larkspur {
+
+class StemQueues {
+ public:
+  explicit StemQueues(Context context) : context_(context) {}
+
+  void reset(PeerId peer) { queues_.reset(peer); }
+  enum class Whose : std::uint8_t { kOwn, kRelayed };
+  void send(Time now, PeerId peer, const Transaction& transaction, Whose whose);
+  std::optional<wire::Message> poll_transmit(Time now, PeerId peer);
+  // Whether links are moving, but too slowly for our own stems. A frozen peer is not our upload's fault, nor
+  // is one slow peer among several, nor one that dawdles over other nodes' stems.
+  bool congested(Time now) const;
+  // A weaker sign: own stems have lately had to wait. Anything optional should then be left out.
+  Upload upload(Time now) const { return now - strained_at_ < 5s ? Upload::kStrained : Upload::kFree; }
+
+ private:
+  struct Waiting {
+    Time since;
+    RawTx raw;
+    Whose whose;
+  };
+  struct Queue {
+    Fifo<Waiting> waiting;
+    std::size_t bytes = 0;
+    Time moved_at = kLongAgo;
+    Time resumed_at = kLongAgo;  // both are of own stems
+    Duration last_wait{};
+  };
+
+  Context context_;
+  PerPeer<Queue> queues_;
+  Time strained_at_ = kLongAgo;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,41 @@
+#include "relay/tallies/tally.hpp"
+
+#include <algorithm>
+
+namespace larkspur {
+
+// Compiled once for each width of vector. The choice is made as the program loads, too early for a sanitizer.
+#if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__)
+[[gnu::target_clones("avx512f", "avx2", "default")]]
+#endif
+std::optional<std::uint64_t> solve_xor(std::span<const std::uint64_t> unknowns, std::uint64_t target) {
+  if (unknowns.size() > kMostUnknowns) return std::nullopt;
+  // Each row is a value and the unknowns that it is made of. The target is the last row.
+  constexpr std::size_t kLanes = 8;
+  using Rows = std::uint64_t __attribute__((vector_size(kLanes * sizeof(std::uint64_t))));
+  std::array<Rows, kMostUnknowns / kLanes + 1> values;   // NOLINT(cppcoreguidelines-pro-type-member-init)
+  std::array<Rows, kMostUnknowns / kLanes + 1> made_of;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  const std::size_t count = unknowns.size();
+  const std::size_t last = count / kLanes;
+  values[last] = Rows{};
+  if (count > 0) std::memcpy(values.data(), unknowns.data(), unknowns.size_bytes());
+  values[last][count % kLanes] = target;
+  for (std::size_t block = 0; block <= last; ++block)
+    made_of[block] = Rows{1, 2, 4, 8, 16, 32, 64, 128} << block * kLanes;
+
+  for (std::size_t row = 0; row < count; ++row) {
+    const std::uint64_t value = values[row / kLanes][row % kLanes];
+    const std::uint64_t parts = made_of[row / kLanes][row % kLanes];
+    if (value == 0) continue;
+    const int pivot = std::countr_zero(value);
+    for (std::size_t block = row / kLanes; block <= last; ++block) {
+      const Rows has_pivot = -(values[block] >> pivot & 1);
+      values[block] ^= has_pivot & value;
+      made_of[block] ^= has_pivot & parts;
+    }
+  }
+  if (values[last][count % kLanes] != 0) return std::nullopt;
+  return made_of[last][count % kLanes] ^ std::uint64_t{1} << count;
+}
+
+}  // namespace larkspur

@@ -1,0 +1,75 @@
+// Holds each peer's tallies against the pool. See relay/tallies/tally.hpp.
+//
+// Every outbound peer of a home node tallies everything, so one honest peer is enough to expose a
+// transaction that the others keep from us. It works the other way too: an entry of ours that no tally of
+// a peer accounts for is offered to that peer, so nothing can end in a home node's pool, however it got
+// there. A bucket that doesn't add up is itemized, which settles both directions.
+//
+// A peer can have 4 tallies waiting, and each costs a pass over what the pool took since its last.
+#pragma once
+
+#include "relay/containers/position_set.hpp"
+#include "relay/fluff/offer_draft.hpp"
+#include "relay/links/nudges.hpp"
+
+namespace larkspur {
+
+class TallyChecker {
+ public:
+  TallyChecker(Context context, Nudges& nudges) : context_(context), nudges_(nudges) {}
+
+  void connected(PeerId peer);
+  // Call before the pool grows.
+  void appending(Time now) {
+    if (now >= next_mark_at_) mark(now);
+  }
+  // False if the tally was dropped unchecked.
+  bool received(Time now, PeerId peer, wire::Tally&& tally);
+  // False if we did not ask this peer to itemize.
+  bool itemized(Time now, PeerId peer, const wire::Offer& offer);
+
+  // A node that is behind takes everything long after its peers tallied it, and offering all that back would
+  // fill its upload. So it nudges them instead.
+  void set_behind(bool behind) { behind_ = behind; }
+
+  void tick(Time now);
+  Time deadline() const { return deadline_; }
+
+ private:
+  struct Peer {
+    Position settled = 0;   // everything before this it holds, or has been offered
+    Position settling = 0;  // the same, once it has itemized
+    Time asked_at = kLongAgo;
+    unsigned waiting = 0;
+    PositionSet accounted;  // by its tallies so far
+  };
+  struct Waiting {
+    Time arrived_at;
+    PeerId peer;
+    std::uint64_t link;
+    wire::Tally tally;
+  };
+  struct Mark {
+    Time time;
+    Position end;
+  };
+
+  void mark(Time now);
+  // The pool's end at about that time.
+  Position end_at(Time time) const;
+  // Returns the buckets that don't add up.
+  std::vector<std::uint16_t> explain(Peer& state, const wire::Tally& tally, Position sure_before) const;
+  void check(Time now, const Waiting& waiting);
+  void offer_unaccounted(PeerId peer);
+
+  Context context_;
+  Time deadline_ = kNever;
+  Time next_mark_at_{};
+  bool behind_ = false;
+  Nudges& nudges_;
+  PerPeer<Peer> peers_;
+  Fifo<Waiting> waiting_;
+  Fifo<Mark> marks_;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,142 @@
+#include "store/disk/record_file.hpp"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+namespace larkspur::store {
+namespace {
+
+constexpr std::size_t kChecksumSize = 8;
+constexpr std::size_t kMarkSize = RecordFile::kHeaderSize / 2;
+
+std::uint64_t stamp_of(const std::string& name) { return XXH3_64bits(name.data(), name.size()); }
+std::string draft_name(const std::string& name) { return name + ".new"; }
+
+// A mark and a record both start with the checksum of their remaining bytes.
+std::uint64_t checksum(ByteView sealed, std::uint64_t seed) {
+  return XXH3_64bits_withSeed(sealed.data() + kChecksumSize, sealed.size() - kChecksumSize, seed);
+}
+
+void seal(std::span<std::uint8_t> sealed, std::uint64_t seed) {
+  const std::uint64_t sum = checksum(sealed, seed);
+  std::memcpy(sealed.data(), &sum, sizeof sum);
+}
+
+bool intact(ByteView sealed, std::uint64_t seed) {
+  return load<std::uint64_t>(sealed, 0) == checksum(sealed, seed);
+}
+
+// The payload of the record that `bytes` start with.
+std::optional<ByteView> open_record(ByteView bytes, std::uint64_t seed) {
+  if (bytes.size() < RecordFile::kRecordOverhead) return std::nullopt;
+  const std::size_t size = RecordFile::kRecordOverhead + load<std::uint32_t>(bytes, kChecksumSize);
+  if (size > bytes.size() || !intact(bytes.first(size), seed)) return std::nullopt;
+  return bytes.first(size).subspan(RecordFile::kRecordOverhead);
+}
+
+// Zero if the mark is not intact.
+std::size_t marked_length(ByteView file, std::size_t which, std::uint64_t stamp) {
+  if (file.size() < RecordFile::kHeaderSize) return 0;
+  const ByteView mark = file.subspan(which * kMarkSize, kMarkSize);
+  return intact(mark, stamp) ? load<std::uint64_t>(mark, kChecksumSize) : 0;
+}
+
+Damage bad_record(const std::string& name, std::size_t offset) {
+  return {name, fmt::format("the synced record at byte {} is cut short or altered", offset)};
+}
+
+}  // namespace
+
+RecordFile::RecordFile(Folder& folder, const std::string& name, std::unique_ptr<File> file)
+    : folder_(&folder), name_(name), stamp_(stamp_of(name)), file_(std::move(file)) {}
+
+RecordFile RecordFile::draft(Folder& folder, const std::string& name) {
+  RecordFile file(folder, name, folder.create(draft_name(name)));
+  file.is_draft_ = true;
+  file.unwritten_.resize(kHeaderSize);
+  return file;
+}
+
+std::optional<RecordFile> RecordFile::recover(Folder& folder, const std::string& name, const Visitor& visit) {
+  RecordFile file(folder, name, folder.open(name));
+  if (!file.file_) return std::nullopt;
+  const Bytes contents = file.file_->read(0, file.file_->size());
+  const ByteView bytes = contents;
+  const std::array marks{marked_length(bytes, 0, file.stamp_), marked_length(bytes, 1, file.stamp_)};
+  file.older_mark_ = marks[0] < marks[1] ? 0 : 1;
+  file.synced_ = std::max(marks[0], marks[1]);
+  if (file.synced_ < kHeaderSize) throw Damage(name, "its header is cut short or altered");
+
+  std::size_t end = kHeaderSize;
+  while (const auto payload = open_record(bytes.subspan(end), file.stamp_ + end)) {
+    visit(end, *payload);
+    end += kRecordOverhead + payload->size();
+  }
+  if (end < file.synced_) throw bad_record(name, end);
+
+  // The tail is written again, since after a failed sync it may be in the page cache only, marked as clean.
+  file.written_ = file.synced_;
+  file.unwritten_.assign(bytes.data() + file.synced_, bytes.data() + end);
+  if (end < bytes.size()) {
+    file.file_->truncate(end);
+    file.file_->sync();
+  }
+  file.sync();
+  return file;
+}
+
+Bytes RecordFile::read(File& file, const std::string& name, std::size_t offset, std::size_t payload_size) {
+  Bytes record = file.read(offset, kRecordOverhead + payload_size);
+  const auto payload = open_record(record, stamp_of(name) + offset);
+  if (!payload || payload->size() != payload_size) throw bad_record(name, offset);
+  record.erase(record.begin(), record.begin() + kRecordOverhead);
+  return record;
+}
+
+void RecordFile::add(ByteView head, ByteView body) {
+  const std::size_t start = unwritten_.size();
+  const auto payload_size = static_cast<std::uint32_t>(head.size() + body.size());
+  unwritten_.resize(start + kChecksumSize);
+  for (const ByteView part : {bytes_of(payload_size), head, body}) {
+    unwritten_.insert(unwritten_.end(), part.begin(), part.end());
+  }
+  seal(std::span(unwritten_).subspan(start), stamp_ + written_ + start);
+}
+
+void RecordFile::write() {
+  if (unwritten_.empty()) return;
+  file_->write(written_, unwritten_);
+  written_ += unwritten_.size();
+  unwritten_ = Bytes();  // so that one burst's memory isn't held for good
+}
+
+void RecordFile::sync() {
+  if (synced_ == size()) return;
+  write();
+  if (is_draft_) {
+    // Nobody reads a draft, so its marks may run ahead of its sync.
+    write_mark();
+    write_mark();
+    file_->sync();
+    folder_->rename(draft_name(name_), name_);
+    folder_->sync();
+    file_ = folder_->open(name_);  // so that errors name it rightly
+    if (!file_) throw Damage(name_, "it has vanished");
+    is_draft_ = false;
+  } else {
+    file_->sync();
+    write_mark();
+  }
+  synced_ = written_;
+}
+
+void RecordFile::write_mark() {
+  std::array<std::uint8_t, kMarkSize> mark{};
+  const std::uint64_t length = written_;
+  std::memcpy(&mark[kChecksumSize], &length, sizeof length);
+  seal(mark, stamp_);
+  file_->write(older_mark_ * kMarkSize, mark);
+  older_mark_ ^= 1;
+}
+
+}  // namespace larkspur::store

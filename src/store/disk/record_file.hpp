@@ -1,0 +1,58 @@
+// An append-only file of checksummed records, which can tell a torn tail from damage.
+//
+//   file:    mark, mark, record...
+//   mark:    checksum (8), synced length (8)
+//   record:  checksum (8), payload size (4), payload
+//
+// After each sync the length is written to the older mark, and becomes durable with the next sync. Whatever
+// lies past the newer mark may be torn, and is cut at its first bad record. Anything wrong before it is
+// `Damage`. A checksum covers the record's offset and the file's name, so a record counts only where it
+// was written.
+#pragma once
+
+#include <functional>
+
+#include "store/disk/disk.hpp"
+
+namespace larkspur::store {
+
+template <typename T>
+ByteView bytes_of(const T& value) {
+  return {reinterpret_cast<const std::uint8_t*>(&value), sizeof value};
+}
+
+class RecordFile {
+ public:
+  static constexpr std::size_t kHeaderSize = 32;
+  static constexpr std::size_t kRecordOverhead = 12;
+  using Visitor = std::function<void(std::size_t offset, ByteView payload)>;
+
+  // A new file, which takes the place of `name` at its first `sync`: all at once, or not at all.
+  static RecordFile draft(Folder& folder, const std::string& name);
+  // Visits every record. On return they are all synced. Nothing if there is no such file.
+  static std::optional<RecordFile> recover(Folder& folder, const std::string& name, const Visitor& visit);
+  // The payload of one record.
+  static Bytes read(File& file, const std::string& name, std::size_t offset, std::size_t payload_size);
+
+  // Adds one record, in memory, whose payload is the two parts joined.
+  void add(ByteView head, ByteView body);
+  void write();
+  void sync();
+  std::size_t size() const { return written_ + unwritten_.size(); }
+
+ private:
+  RecordFile(Folder& folder, const std::string& name, std::unique_ptr<File> file);
+  void write_mark();
+
+  Folder* folder_;
+  std::string name_;
+  std::uint64_t stamp_;
+  std::unique_ptr<File> file_;
+  bool is_draft_ = false;
+  Bytes unwritten_;
+  std::size_t written_ = 0;
+  std::size_t synced_ = 0;
+  std::size_t older_mark_ = 0;
+};
+
+}  // namespace larkspur::store

@@ -1,0 +1,64 @@
+#include "store/ledger/ledger_writer.hpp"
+
+namespace larkspur::store {
+
+LedgerWriter::LedgerWriter(LedgerFiles& files, const Accounts& accounts, Alarm& alarm,
+                           std::function<void()> wake)
+    : files_(files), accounts_(accounts), alarm_(alarm), wake_(std::move(wake)), thread_([this] { run(); }) {}
+
+LedgerWriter::~LedgerWriter() {
+  {
+    const std::lock_guard lock(mutex_);
+    stopping_ = true;
+  }
+  has_work_.notify_one();
+  thread_.join();
+}
+
+void LedgerWriter::enqueue(Job job) {
+  std::unique_lock lock(mutex_);
+  ++enqueued_;
+  if (alarm_.raised()) return;
+  if (job.block == nullptr && !jobs_.empty() && jobs_.back().head == job.head) {
+    std::ranges::copy(job.fates, std::back_inserter(jobs_.back().fates));
+    return;
+  }
+  jobs_.push_back(std::move(job));
+  lock.unlock();
+  has_work_.notify_one();
+}
+
+void LedgerWriter::run() {
+  try {
+    std::unique_lock lock(mutex_);
+    while (true) {
+      has_work_.wait(lock, [&] { return stopping_ || !jobs_.empty(); });
+      if (jobs_.empty() || alarm_.raised()) return;
+      const std::vector<Job> jobs = std::exchange(jobs_, {});
+      const std::uint64_t taken = enqueued_;
+      lock.unlock();
+
+      for (const Job& job : jobs) perform(job);
+      done_ = taken;
+      wake_();
+
+      lock.lock();
+      if (jobs.back().block != nullptr) continue;
+      has_work_.wait_for(lock, kRest,
+                         [&] { return stopping_ || (!jobs_.empty() && jobs_.back().block != nullptr); });
+    }
+  } catch (const DiskError& error) {
+    alarm_.raise(error.what());
+  }
+}
+
+void LedgerWriter::perform(const Job& job) {
+  if (!job.fates.empty()) files_.add_fates(job.head.end_generation - 1, job.now, job.fates);
+  if (job.block != nullptr) {
+    files_.commit(job.head, job.block->accounts, &accounts_);
+  } else if (job.head != files_.head()) {
+    files_.commit(job.head, {}, nullptr);
+  }
+}
+
+}  // namespace larkspur::store

@@ -1,0 +1,55 @@
+// The thread that puts blocks and fates on disk, in the order in which it was told.
+//
+// At most one block waits. Fates outside blocks are limited by the pool's entries, and share their
+// syncs: a stream of them causes one in `kRest` at most.
+#pragma once
+
+#include <condition_variable>
+#include <thread>
+
+#include "store/disk/alarm.hpp"
+#include "store/ledger/ledger_files.hpp"
+
+namespace larkspur::store {
+
+class LedgerWriter {
+ public:
+  static constexpr std::chrono::milliseconds kRest{50};
+
+  struct Job {
+    LedgerHead head;  // after it
+    Minute now = 0;
+    std::vector<FateRecord> fates;  // for the head's last generation
+    // If there is one, neither it nor the writer's `accounts` may change until the job is done.
+    const Block* block = nullptr;
+  };
+
+  // `wake` is called whenever `done` has grown.
+  LedgerWriter(LedgerFiles& files, const Accounts& accounts, Alarm& alarm, std::function<void()> wake);
+  ~LedgerWriter();
+
+  void enqueue(Job job);
+  // How many jobs it has been given, and how many of them are on disk.
+  std::uint64_t enqueued() const { return enqueued_; }
+  std::uint64_t done() const { return done_; }
+
+ private:
+  void run();
+  void perform(const Job& job);
+
+  LedgerFiles& files_;
+  const Accounts& accounts_;
+  Alarm& alarm_;
+  std::function<void()> wake_;
+  std::atomic<std::uint64_t> done_ = 0;
+
+  std::mutex mutex_;  // for all that follows
+  std::condition_variable has_work_;
+  std::vector<Job> jobs_;
+  std::uint64_t enqueued_ = 0;
+  bool stopping_ = false;
+
+  std::thread thread_;
+};
+
+}  // namespace larkspur::store

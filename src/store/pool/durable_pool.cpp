@@ -1,0 +1,211 @@
+#include "store/pool/durable_pool.hpp"
+
+#include <algorithm>
+
+namespace larkspur::store {
+
+static_assert(PoolLogOptions::kMostSegmentBytes <= std::size_t{1} << PoolIndex::kOffsetBits);
+
+DurablePool::DurablePool(Folder& folder, Alarm& alarm, const PoolLogOptions& options,
+                         std::function<std::int64_t()> wall_ms)
+    : wall_ms_(std::move(wall_ms)),
+      log_(folder, alarm, options,
+           [this](Position position, const Transaction& transaction, std::size_t offset, bool expired) {
+             if (expired) {
+               note_expired(transaction.id(), Fate::kOpen);
+             } else {
+               index_.add(position, transaction, offset, /*backlog=*/false);
+             }
+           }) {}
+
+void DurablePool::read(Position from, std::span<PoolEntry> out) const {
+  for (PoolEntry& copy : out) {
+    const PoolIndex::Entry& entry = index_.at(from++);
+    copy = {.id = entry.id,
+            .expiry = static_cast<Minute>(entry.expiry),
+            .present = entry.present != 0,
+            .ambiguous = entry.ambiguous != 0,
+            .backlog = entry.backlog != 0,
+            .fate = entry.fate()};
+  }
+}
+
+std::optional<Position> DurablePool::find(const TxId& id) const {
+  std::optional<Position> found;
+  index_.each_with(id.short_id(), [&](Position position) {
+    if (index_.at(position).id != id.fingerprint()) return;
+    // An unreadable record counts as a match, since the other mistake would be a second delivery.
+    const auto raw = body(position);
+    if (!raw || raw->id() == id) found = position;
+  });
+  return found;
+}
+
+std::optional<Position> DurablePool::find(Fingerprint id) const {
+  std::optional<Position> found;
+  index_.each_with(id.short_id(), [&](Position position) {
+    if (index_.at(position).id == id) found = position;
+  });
+  return found;
+}
+
+bool DurablePool::has_confirmed(Fingerprint id) const {
+  const auto position = find(id);
+  return position && index_.at(*position).fate() == Fate::kConfirmed;
+}
+
+std::optional<PoolMatch> DurablePool::find(ShortId id) const {
+  std::optional<PoolMatch> oldest;
+  index_.each_with(id, [&](Position position) {
+    if (!oldest || position < oldest->position) oldest = PoolMatch{position, index_.at(position).id};
+  });
+  return oldest;
+}
+
+std::vector<Position> DurablePool::find_all(ShortId id) const {
+  std::vector<Position> positions;
+  index_.each_with(id, [&](Position position) { positions.push_back(position); });
+  std::ranges::sort(positions);
+  return positions;
+}
+
+std::optional<Delivery> DurablePool::delivery(Position position) const {
+  const PoolIndex::Entry& entry = index_.at(position);
+  if (!entry.present) return std::nullopt;
+  return log_.read(position, entry.offset, entry.size());
+}
+
+std::optional<RawTx> DurablePool::body(Position position) const {
+  auto found = delivery(position);
+  if (!found) return std::nullopt;
+  return std::move(found->raw);
+}
+
+std::vector<DurablePool::Rival> DurablePool::rivals(const RawTx& raw) const {
+  const auto spend = Transaction::checked_earlier(raw);  // only its payer and nonce are read
+  std::vector<Rival> found;
+  for (const Position position : index_.likely_spends(spend)) {
+    if (found.size() == PoolIndex::kMostSpends - 1) break;
+    if (index_.at(position).id == raw.id().fingerprint()) continue;
+    auto other_raw = body(position);
+    if (!other_raw) continue;
+    auto other = Transaction::checked_earlier(std::move(*other_raw));
+    if (other.payer() == spend.payer() && other.nonce() == spend.nonce())
+      found.push_back({position, std::move(other)});
+  }
+  return found;
+}
+
+std::vector<Position> DurablePool::conflicts(const RawTx& raw) const {
+  std::vector<Position> positions;
+  for (const Rival& rival : rivals(raw)) positions.push_back(rival.position);
+  return positions;
+}
+
+std::vector<TxId> DurablePool::conflicting_ids(const RawTx& raw) const {
+  std::vector<TxId> ids;
+  for (const Rival& rival : rivals(raw)) ids.push_back(rival.transaction.id());
+  return ids;
+}
+
+bool DurablePool::give_fate(Position position, Fate fate) {
+  const PoolIndex::Entry& entry = index_.at(position);
+  if (!entry.present || fate == Fate::kOpen || entry.fate() == fate || entry.fate() == Fate::kConfirmed)
+    return false;
+  index_.settle(position, fate);
+  return true;
+}
+
+void DurablePool::settle(Position position, Fate fate) {
+  if (!give_fate(position, fate) || !settled_) return;
+  const PoolIndex::Entry& entry = index_.at(position);
+  settled_({.id = entry.id, .expiry = static_cast<Minute>(entry.expiry), .fate = fate});
+}
+
+bool DurablePool::restore(const FateRecord& record) {
+  if (record.expiry != FateRecord::kUnknownExpiry && record.expiry <= expired_through()) {
+    expired_.add(record.id, record.fate);
+    return true;
+  }
+  const auto position = find(record.id);
+  if (position) give_fate(*position, record.fate);
+  return position.has_value();
+}
+
+void DurablePool::append(const Transaction& transaction, bool backlog) {
+  const Position position = end();
+  index_.add(position, transaction, log_.append(transaction.raw(), wall_ms_()), backlog);
+}
+
+void DurablePool::expire(Minute minute) {
+  expiry_minute_ = minute;
+  Minute latest = 0;
+  index_.expire(minute, [&](const PoolIndex::Entry& entry) {
+    latest = std::max<Minute>(latest, entry.expiry);
+    expired_.add(entry.id, entry.fate());
+  });
+  if (latest == 0) return;
+  log_.release(std::max(latest, expired_through()), [&](const Segment& segment) {
+    return index_.next_present(segment.first, segment.end) != segment.end;
+  });
+}
+
+Minute DurablePool::minute() const {
+  const auto wall = std::chrono::floor<std::chrono::minutes>(std::chrono::milliseconds(wall_ms_()));
+  return std::max(static_cast<Minute>(wall.count()), expiry_minute_);
+}
+
+bool DurablePool::is_stale() const {
+  const auto since_ms = log_.unsynced_since_ms();
+  if (!since_ms) return false;
+  const std::chrono::milliseconds age(wall_ms_() - *since_ms);
+  return age > PoolWriter::kSyncInterval || age.count() < 0;  // the clock may have been set back
+}
+
+std::optional<PageEntry> DurablePool::shown(Delivery delivery, const PoolFilter& filter) const {
+  const Position position = delivery.seq - 1;
+  PageEntry entry{std::move(delivery), index_.at(position).fate()};
+  bool wanted = !filter.payee || Transaction::checked_earlier(entry.raw).payee() == filter.payee;
+  if (index_.contested(position)) {
+    for (const Rival& rival : rivals(entry.raw)) {
+      entry.conflicts.push_back(rival.transaction.id());
+      wanted |= rival.position < position && rival.transaction.payee() == filter.payee;
+    }
+  }
+  return wanted ? std::optional(std::move(entry)) : std::nullopt;
+}
+
+Page DurablePool::page(const PageQuery& query) const {
+  const bool stale = is_stale();  // asked first, so that a sync that ends just now can't hide entries
+  const Position synced_end = synced();
+  Page page{.resume_after = query.after, .stale = stale};
+  if (query.after >= synced_end) return page;
+  Position position = index_.next_match(query.after, synced_end, query.filter);
+  for (std::size_t reads = 0; reads < query.limit && position < synced_end; ++reads) {
+    auto found = delivery(position);
+    if (!found) {
+      page.resume_after = position;
+      return page;
+    }
+    if (auto entry = shown(std::move(*found), query.filter)) page.entries.push_back(std::move(*entry));
+    position = index_.next_match(position + 1, synced_end, query.filter);
+  }
+  page.resume_after = position;
+  page.more = position < synced_end;
+  return page;
+}
+
+TxHistory DurablePool::history(const TxId& id) const {
+  using State = TxHistory::State;
+  const auto position = find(id);
+  if (!position) {
+    const auto fate = expired_.find(id.fingerprint());
+    return fate ? TxHistory{.state = State::kExpired, .fate = *fate} : TxHistory{};
+  }
+  TxHistory history{.state = *position < synced() ? State::kSeen : State::kSyncing,
+                    .fate = index_.at(*position).fate()};
+  if (const auto raw = body(*position)) history.conflicts = conflicting_ids(*raw);
+  return history;
+}
+
+}  // namespace larkspur::store

@@ -1,0 +1,78 @@
+// The node's pool: an index in memory over a log on disk.
+//
+// A restart brings back every synced entry at its position, less those at or before `expired_through`. So
+// an id that was ever shown is either still present or refused as expired, and is never delivered twice.
+// Fates are not in its log: `DurableLedger` keeps them, and restores them after a restart.
+#pragma once
+
+#include "store/pool/expired_ids.hpp"
+#include "store/pool/fate_record.hpp"
+#include "store/pool/pool_index.hpp"
+#include "store/pool/pool_log.hpp"
+
+namespace larkspur::store {
+
+class DurablePool final : public Pool {
+ public:
+  // Recovers what the folder holds.
+  DurablePool(Folder& folder, Alarm& alarm, const PoolLogOptions& options,
+              std::function<std::int64_t()> wall_ms);
+
+  Position begin() const override { return index_.empty() ? end() : index_.begin(); }
+  Position end() const override { return log_.end(); }
+  std::size_t count() const override { return index_.count(); }
+  std::size_t bytes() const override { return index_.bytes(); }
+  void read(Position from, std::span<PoolEntry> out) const override;
+  std::optional<Position> find(const TxId& id) const override;
+  std::optional<PoolMatch> find(ShortId id) const override;
+  std::vector<Position> find_all(ShortId id) const override;
+  std::optional<RawTx> body(Position position) const override;
+  std::vector<Position> conflicts(const RawTx& raw) const override;
+  void settle(Position position, Fate fate) override;
+  void append(const Transaction& transaction, bool backlog) override;
+  void expire(Minute minute) override;
+  Minute expired_through() const override { return log_.expired_through(); }
+
+  Position synced() const { return log_.synced(); }
+  void hurry() { log_.hurry(); }
+  void set_watched(bool watched) { log_.set_watched(watched); }
+  // A page stops short of a damaged record, and never steps over it.
+  Page page(const PageQuery& query) const;
+  TxHistory history(const TxId& id) const;
+  // The ids at `conflicts`.
+  std::vector<TxId> conflicting_ids(const RawTx& raw) const;
+  // For a transaction that expired before it could be delivered.
+  void note_expired(const TxId& id, Fate fate) { expired_.add(id.fingerprint(), fate); }
+
+  // These two answer from memory.
+  std::optional<Position> find(Fingerprint id) const;
+  bool has_confirmed(Fingerprint id) const;
+  // `listener` is told of each fate that `settle` gives.
+  void on_settled(std::function<void(const FateRecord&)> listener) { settled_ = std::move(listener); }
+  // Gives back a fate from before a restart. False if the transaction may be yet to come.
+  bool restore(const FateRecord& record);
+  // The minute of the last `expire`, and the later of that and the wall clock's.
+  Minute expiry_minute() const { return expiry_minute_; }
+  Minute minute() const;
+
+ private:
+  struct Rival {
+    Position position = 0;
+    Transaction transaction;
+  };
+
+  std::optional<Delivery> delivery(Position position) const;
+  bool is_stale() const;
+  std::vector<Rival> rivals(const RawTx& raw) const;
+  std::optional<PageEntry> shown(Delivery delivery, const PoolFilter& filter) const;
+  bool give_fate(Position position, Fate fate);
+
+  std::function<std::int64_t()> wall_ms_;
+  std::function<void(const FateRecord&)> settled_;
+  Minute expiry_minute_ = 0;
+  PoolIndex index_;
+  ExpiredIds expired_;
+  PoolLog log_;
+};
+
+}  // namespace larkspur::store

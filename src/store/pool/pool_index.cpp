@@ -1,0 +1,201 @@
+#include "store/pool/pool_index.hpp"
+
+#include <sodium.h>
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace larkspur::store {
+namespace {
+
+std::uint64_t siphash(ByteView bytes, const std::array<std::uint8_t, crypto_shorthash_KEYBYTES>& key) {
+  std::array<std::uint8_t, crypto_shorthash_BYTES> hash{};
+  crypto_shorthash(hash.data(), bytes.data(), bytes.size(), key.data());
+  return load<std::uint64_t>(hash, 0);
+}
+
+std::uint32_t low_half(Position position) { return static_cast<std::uint32_t>(position); }
+
+}  // namespace
+
+const PoolIndex::Entry PoolIndex::kAbsent{};
+
+PoolIndex::PoolIndex() { randombytes_buf(key_.data(), key_.size()); }
+
+// On four bytes XXH3 is a permutation, so no two values collide under every key.
+std::uint64_t PoolIndex::spread(std::uint32_t value) const {
+  return XXH3_64bits_withSeed(&value, sizeof value, load<std::uint64_t>(key_, 0));
+}
+
+std::uint32_t PoolIndex::spend_tag(const Transaction& transaction) const {
+  std::array<std::uint8_t, sizeof(PublicKey) + sizeof(std::uint64_t)> spend{};
+  const ByteView bytes = transaction.raw().bytes();
+  std::memcpy(spend.data(), &bytes[layout::kPayer], sizeof(PublicKey));
+  std::memcpy(&spend[sizeof(PublicKey)], &bytes[layout::kNonce], sizeof(std::uint64_t));
+  return static_cast<std::uint32_t>(siphash(spend, key_));
+}
+
+std::uint32_t PoolIndex::spend_tag_at(Position position) const {
+  const Chunk* chunk = chunk_of(position);
+  return chunk != nullptr ? chunk->spend_tags[position % kChunkSize] : 0;
+}
+
+std::uint8_t PoolIndex::payee_tag(const PublicKey& payee) const {
+  return std::max<std::uint8_t>(static_cast<std::uint8_t>(siphash(payee, key_)), kLeastPayeeTag);
+}
+
+std::vector<Position> PoolIndex::spends(std::uint32_t tag) const {
+  std::vector<Position> positions;
+  by_spend_.candidates(spread(tag), [&](std::uint32_t low) {
+    const Position position = widen(low);
+    if (spend_tag_at(position) == tag) positions.push_back(position);
+  });
+  return positions;
+}
+
+std::vector<Position> PoolIndex::likely_spends(const Transaction& transaction) const {
+  std::vector<Position> positions = spends(spend_tag(transaction));
+  std::ranges::sort(positions);
+  return positions;
+}
+
+bool PoolIndex::contested(Position position) const {
+  return chunk_of(position)->rival_tags[position % kChunkSize] != kNoRival;
+}
+
+Position PoolIndex::next_match(Position from, Position to, const PoolFilter& filter) const {
+  const std::uint8_t tag = filter.payee ? payee_tag(*filter.payee) : 0;
+  const Position last = empty() ? 0 : std::min(to, newest_ + 1);
+  for (Position position = std::max(from, begin_); position < last;) {
+    const Chunk* chunk = chunk_of(position);
+    const Position chunk_end = std::min(last, position - position % kChunkSize + kChunkSize);
+    for (; chunk != nullptr && position < chunk_end; ++position) {
+      const std::size_t slot = position % kChunkSize;
+      const std::uint8_t rival = chunk->rival_tags[slot];
+      if (filter.payee && chunk->payee_tags[slot] != tag && rival != tag && rival != kEarlierRivals) continue;
+      const Entry& entry = chunk->entries[slot];
+      if (entry.present && (filter.settled || entry.fate() == Fate::kOpen)) return position;
+    }
+    position = chunk_end;
+  }
+  return to;
+}
+
+PoolIndex::Chunk& PoolIndex::make_chunk(Position position) {
+  if (chunks_.empty()) first_chunk_ = position / kChunkSize;
+  chunks_.resize(position / kChunkSize - first_chunk_ + 1);
+  if (!chunks_.back()) chunks_.back() = std::make_unique<Chunk>();
+  return *chunks_.back();
+}
+
+void PoolIndex::add(Position position, const Transaction& transaction, std::size_t offset, bool backlog) {
+  const Fingerprint id = transaction.id().fingerprint();
+  bool ambiguous = false;
+  each_with(id.short_id(), [&](Position) { ambiguous = true; });
+
+  Chunk& chunk = make_chunk(position);
+  const std::size_t slot = position % kChunkSize;
+  chunk.entries[slot] = {.id = id,
+                         .offset = offset,
+                         .memo_size = transaction.size() - layout::kMinSize,
+                         .expiry = transaction.expiry(),
+                         .present = true,
+                         .ambiguous = ambiguous,
+                         .backlog = backlog};
+  chunk.spend_tags[slot] = spend_tag(transaction);
+  chunk.payee_tags[slot] = payee_tag(transaction.payee());
+  ++chunk.present;
+  chunk.earliest = std::min(chunk.earliest, transaction.expiry());
+  earliest_ = std::min(earliest_, chunk.earliest);
+  newest_ = position;
+  if (present_++ == 0) begin_ = position;
+  ++count_;
+  bytes_ += transaction.size();
+
+  by_short_id_.insert(hash(id.short_id()), low_half(position),
+                      [&](std::uint32_t low) { return hash(at(widen(low)).id.short_id()); });
+  add_spend(position);
+}
+
+void PoolIndex::add_spend(Position position) {
+  const std::uint32_t tag = spend_tag_at(position);
+  const std::vector<Position> others = spends(tag);
+  if (!others.empty()) mark_rivals(position, others);
+  if (others.size() >= kMostSpends) {
+    const Position soonest =
+        std::ranges::min(others, {}, [&](Position other) -> Minute { return at(other).expiry; });
+    if (at(soonest).expiry >= at(position).expiry) return;
+    by_spend_.erase(spread(tag), low_half(soonest));
+  }
+  by_spend_.insert(spread(tag), low_half(position),
+                   [&](std::uint32_t low) { return spread(spend_tag_at(widen(low))); });
+}
+
+void PoolIndex::mark_rivals(Position position, std::span<const Position> earlier) {
+  std::uint8_t& own_tag = chunk_of(position)->rival_tags[position % kChunkSize];
+  for (const Position other : earlier) {
+    Chunk& chunk = *chunk_of(other);
+    const std::size_t slot = other % kChunkSize;
+    if (chunk.rival_tags[slot] == kNoRival) chunk.rival_tags[slot] = kLaterRivals;
+    own_tag = earlier.size() == 1 ? chunk.payee_tags[slot] : std::uint8_t{kEarlierRivals};
+  }
+}
+
+void PoolIndex::settle(Position position, Fate fate) {
+  Entry& entry = chunk_of(position)->entries[position % kChunkSize];
+  if (entry.fate() == Fate::kOpen) {
+    --count_;
+    bytes_ -= entry.size();
+  }
+  entry.fate_bits = static_cast<std::uint8_t>(fate);
+}
+
+void PoolIndex::remove(Position position) {
+  Chunk& chunk = *chunk_of(position);
+  Entry& entry = chunk.entries[position % kChunkSize];
+  by_short_id_.erase(hash(entry.id.short_id()), low_half(position));
+  by_spend_.erase(spread(spend_tag_at(position)), low_half(position));
+  entry.present = false;
+  --chunk.present;
+  --present_;
+  if (entry.fate() != Fate::kOpen) return;
+  --count_;
+  bytes_ -= entry.size();
+}
+
+void PoolIndex::expire(Minute minute, const std::function<void(const Entry&)>& leaving) {
+  if (minute < earliest_) return;
+  earliest_ = kNoExpiry;
+  for (std::size_t number = 0; number < chunks_.size(); ++number) {
+    Chunk* chunk = chunks_[number].get();
+    if (chunk == nullptr) continue;
+    if (chunk->earliest <= minute) {
+      chunk->earliest = kNoExpiry;
+      for (std::size_t slot = 0; slot < kChunkSize; ++slot) {
+        const Entry& entry = chunk->entries[slot];
+        if (!entry.present) continue;
+        if (entry.expiry > minute) {
+          chunk->earliest = std::min<Minute>(chunk->earliest, entry.expiry);
+          continue;
+        }
+        leaving(entry);
+        remove((first_chunk_ + number) * kChunkSize + slot);
+      }
+    }
+    earliest_ = std::min(earliest_, chunk->earliest);
+  }
+  give_back_memory();
+}
+
+void PoolIndex::give_back_memory() {
+  for (auto& chunk : chunks_) {
+    if (chunk && chunk->present == 0) chunk.reset();
+  }
+  for (; !chunks_.empty() && !chunks_.front(); ++first_chunk_) chunks_.pop_front();
+  begin_ = next_present(begin_, newest_ + 1);
+  by_short_id_.shrink([&](std::uint32_t low) { return hash(at(widen(low)).id.short_id()); });
+  by_spend_.shrink([&](std::uint32_t low) { return spread(spend_tag_at(widen(low))); });
+}
+
+}  // namespace larkspur::store

@@ -1,0 +1,126 @@
+// What the pool keeps in memory: 30 bytes for each position, and two tables that lead to it by short id and
+// by payer and nonce. Positions are held in chunks, each freed when its last entry leaves.
+//
+// Every hash is keyed afresh at each start. A payer can still make any number of spends of one nonce, so
+// only the `kMostSpends` that expire last are found by it: enough to know of a conflict while there is one.
+// The tables hold the low half of a position, so they lose sight of an entry 2^32 deliveries after it.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "relay/boundary/pool.hpp"
+#include "store/pool/pool_page.hpp"
+#include "store/pool/position_table.hpp"
+
+namespace larkspur::store {
+
+class PoolIndex {
+ public:
+  static constexpr std::size_t kMostSpends = 17;
+  static constexpr unsigned kOffsetBits = 22;
+
+  struct Entry {
+    Fingerprint id;
+    std::uint64_t offset : kOffsetBits = 0;  // of its record, in its segment
+    std::uint64_t memo_size : 10 = 0;
+    std::uint64_t expiry : 27 = 0;  // enough until the year 2225
+    std::uint64_t fate_bits : 2 = 0;
+    std::uint64_t present : 1 = 0;
+    std::uint64_t ambiguous : 1 = 0;
+    std::uint64_t backlog : 1 = 0;
+
+    std::size_t size() const { return layout::kMinSize + memo_size; }
+    Fate fate() const { return static_cast<Fate>(fate_bits); }
+  };
+  static_assert(sizeof(Entry) == 24);
+
+  PoolIndex();
+
+  bool empty() const { return present_ == 0; }
+  Position begin() const { return begin_; }
+  // Of the open entries.
+  std::size_t count() const { return count_; }
+  std::size_t bytes() const { return bytes_; }
+
+  // For any position at all; one that holds nothing gives an entry that is not present.
+  const Entry& at(Position position) const {
+    const Chunk* chunk = chunk_of(position);
+    return chunk != nullptr ? chunk->entries[position % kChunkSize] : kAbsent;
+  }
+
+  // Visits the position of every present entry with this short id, in no order.
+  template <typename Visit>
+  void each_with(ShortId id, const Visit& visit) const {
+    by_short_id_.candidates(hash(id), [&](std::uint32_t low) {
+      const Position position = widen(low);
+      const Entry& entry = at(position);
+      if (entry.present && entry.id.short_id() == id) visit(position);
+    });
+  }
+
+  // Entries that very probably have this transaction's payer and nonce, itself included.
+  std::vector<Position> likely_spends(const Transaction& transaction) const;
+  // False for a present entry only if no other has ever shared its payer and nonce.
+  bool contested(Position position) const;
+  // The first present entry in [from, to), or `to`.
+  Position next_present(Position from, Position to) const { return next_match(from, to, {.settled = true}); }
+  // The same, of those that may pass the filter. With a payee, about one in 256 others is a false match.
+  Position next_match(Position from, Position to, const PoolFilter& filter) const;
+
+  // `position` is later than any before.
+  void add(Position position, const Transaction& transaction, std::size_t offset, bool backlog);
+  // The entry is present.
+  void settle(Position position, Fate fate);
+  // Removes every entry whose expiry is `minute` or earlier, and shows each to `leaving` first.
+  void expire(Minute minute, const std::function<void(const Entry&)>& leaving);
+
+ private:
+  static constexpr std::size_t kChunkSize = 1024;
+  static constexpr Minute kNoExpiry = ~Minute{0};
+  static const Entry kAbsent;
+  // An entry's rival tag is one of these, or else the payee tag of the one earlier spend of its nonce.
+  enum : std::uint8_t { kNoRival, kLaterRivals, kEarlierRivals, kLeastPayeeTag };
+
+  struct Chunk {
+    std::array<Entry, kChunkSize> entries;
+    std::array<std::uint32_t, kChunkSize> spend_tags{};
+    std::array<std::uint8_t, kChunkSize> payee_tags{};
+    std::array<std::uint8_t, kChunkSize> rival_tags{};
+    std::size_t present = 0;
+    Minute earliest = kNoExpiry;  // no present entry expires sooner
+  };
+
+  Chunk* chunk_of(Position position) const {
+    const std::uint64_t number = position / kChunkSize - first_chunk_;
+    return number < chunks_.size() ? chunks_[number].get() : nullptr;
+  }
+  Position widen(std::uint32_t low) const { return newest_ - static_cast<std::uint32_t>(newest_ - low); }
+
+  std::uint64_t hash(ShortId id) const { return spread(static_cast<std::uint32_t>(id)); }
+  std::uint64_t spread(std::uint32_t value) const;
+  std::uint32_t spend_tag(const Transaction& transaction) const;
+  std::uint32_t spend_tag_at(Position position) const;
+  std::uint8_t payee_tag(const PublicKey& payee) const;
+  std::vector<Position> spends(std::uint32_t tag) const;
+
+  Chunk& make_chunk(Position position);
+  void add_spend(Position position);
+  void mark_rivals(Position position, std::span<const Position> earlier);
+  void remove(Position position);
+  void give_back_memory();
+
+  std::array<std::uint8_t, 16> key_{};
+  std::deque<std::unique_ptr<Chunk>> chunks_;
+  std::uint64_t first_chunk_ = 0;
+  PositionTable by_short_id_;
+  PositionTable by_spend_;
+  Position begin_ = 0;  // of no meaning while it is empty
+  Position newest_ = 0;
+  Minute earliest_ = kNoExpiry;
+  std::size_t present_ = 0;
+  std::size_t count_ = 0;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace larkspur::store

@@ -1,0 +1,118 @@
+#include "store/pool/pool_log.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace larkspur::store {
+namespace {
+
+constexpr std::size_t kTimeSize = sizeof(Delivery::at_ms);
+constexpr std::size_t kMostReaders = 8;
+
+// The memory that a body takes, with its id, its count of references and the allocator's share.
+std::size_t footprint(const RawTx& raw) { return raw.size() + 128; }
+
+RawTx body_of(ByteView record) { return RawTx(Bytes(record.begin() + kTimeSize, record.end())); }
+
+}  // namespace
+
+PoolLog::PoolLog(Folder& folder, Alarm& alarm, const PoolLogOptions& options, const Visitor& visit)
+    : folder_(folder), alarm_(alarm), options_(options) {
+  try {
+    manifest_ = PoolManifest::recover(folder);
+    std::optional<RecordFile> last;
+    for (Segment& segment : manifest_.segments) last = recover(segment, visit);
+    manifest_.remove_other_segments(folder);
+    open_segment_bytes_ = last.value().size();
+    writer_.emplace(folder, std::move(last.value()), manifest_.segments.back(), alarm, options.wake);
+  } catch (const Damage& damage) {
+    throw DiskError(
+        std::string(damage.what()) +
+        ". Removing every pool-* file lets the node start and refill its pool from its peers, but "
+        "the pool's readers must then start again from seq 1");
+  }
+}
+
+RecordFile PoolLog::recover(Segment& segment, const Visitor& visit) {
+  const std::string name = segment.file_name();
+  Position position = segment.first;
+  auto file = RecordFile::recover(folder_, name, [&](std::size_t offset, ByteView record) {
+    if (record.size() < kTimeSize + layout::kMinSize) throw Damage(name, "it has a record that is too short");
+    const auto transaction = Transaction::checked_earlier(body_of(record));
+    visit(position++, transaction, offset, transaction.expiry() <= manifest_.expired_through);
+  });
+  if (!file) throw Damage(name, "it is missing");
+  if (&segment == &manifest_.segments.back()) segment.end = position;
+  if (position != segment.end) {
+    throw Damage(
+        name, fmt::format("it has {} records of {}", position - segment.first, segment.end - segment.first));
+  }
+  return std::move(*file);
+}
+
+std::size_t PoolLog::append(const RawTx& raw, std::int64_t at_ms) {
+  if (open_segment_bytes_ >= options_.segment_bytes) {
+    start_segment();
+    writer_->enqueue(manifest_);
+  }
+  const std::size_t offset = open_segment_bytes_;
+  open_segment_bytes_ += RecordFile::kRecordOverhead + kTimeSize + raw.size();
+  recent_.push_back({.seq = ++manifest_.segments.back().end, .at_ms = at_ms, .raw = raw});
+  recent_bytes_ += footprint(raw);
+  writer_->enqueue(recent_.back());
+  forget_old_bodies();
+  return offset;
+}
+
+std::optional<std::int64_t> PoolLog::unsynced_since_ms() const {
+  const std::size_t unsynced = end() - synced();
+  if (unsynced == 0 || alarm_.raised()) return std::nullopt;
+  return recent_[recent_.size() - unsynced].at_ms;
+}
+
+void PoolLog::start_segment() {
+  manifest_.segments.push_back({end(), end()});
+  open_segment_bytes_ = RecordFile::kHeaderSize;
+}
+
+void PoolLog::forget_old_bodies() {
+  while (recent_bytes_ > options_.recent_bytes && (recent_.front().seq <= synced() || alarm_.raised())) {
+    recent_bytes_ -= footprint(recent_.front().raw);
+    recent_.pop_front();
+  }
+}
+
+std::optional<Delivery> PoolLog::read(Position position, std::size_t offset, std::size_t size) const {
+  if (end() - position <= recent_.size()) return recent_[recent_.size() - (end() - position)];
+  if (position >= synced()) return std::nullopt;  // the disk failed before it was written
+  const Segment& segment = *std::ranges::upper_bound(manifest_.segments, position, {}, &Segment::end);
+  try {
+    const Bytes record = RecordFile::read(reader(segment), segment.file_name(), offset, kTimeSize + size);
+    return Delivery{.seq = position + 1, .at_ms = load<std::int64_t>(record, 0), .raw = body_of(record)};
+  } catch (const DiskError& error) {
+    alarm_.raise(error.what());
+    return std::nullopt;
+  }
+}
+
+File& PoolLog::reader(const Segment& segment) const {
+  if (const auto found = readers_.find(segment.first); found != readers_.end()) return *found->second;
+  if (readers_.size() == kMostReaders) readers_.erase(readers_.begin());
+  auto file = folder_.open(segment.file_name());
+  if (!file) throw Damage(segment.file_name(), "it is missing");
+  return *(readers_[segment.first] = std::move(file));
+}
+
+void PoolLog::release(Minute expired_through, const std::function<bool(const Segment&)>& in_use) {
+  manifest_.expired_through = expired_through;
+  if (const Segment open = manifest_.segments.back(); open.first != open.end && !in_use(open))
+    start_segment();
+  const Position open_first = manifest_.segments.back().first;
+  std::erase_if(manifest_.segments,
+                [&](const Segment& segment) { return segment.first != open_first && !in_use(segment); });
+  readers_.clear();  // a deleted file keeps its space for as long as it is open
+  writer_->enqueue(manifest_);
+}
+
+}  // namespace larkspur::store

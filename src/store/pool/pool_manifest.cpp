@@ -1,0 +1,70 @@
+#include "store/pool/pool_manifest.hpp"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "store/disk/record_file.hpp"
+
+namespace larkspur::store {
+namespace {
+
+const char* const kFileName = "pool-manifest";
+constexpr std::string_view kSegmentPrefix = "pool-segment-";
+
+// Its one record is `expired_through` and then the segments.
+PoolManifest decode(ByteView record) {
+  PoolManifest manifest;
+  if (record.size() < sizeof(Minute)) return manifest;
+  manifest.expired_through = load<Minute>(record, 0);
+  for (std::size_t at = sizeof(Minute); at + sizeof(Segment) <= record.size(); at += sizeof(Segment)) {
+    manifest.segments.push_back({load<Position>(record, at), load<Position>(record, at + sizeof(Position))});
+  }
+  return manifest;
+}
+
+// A crash during the very first start leaves at most the first segment, empty.
+bool has_ever_delivered(Folder& folder) {
+  for (const std::string& name : folder.list()) {
+    if (!name.starts_with(kSegmentPrefix)) continue;
+    if (!name.starts_with(Segment{}.file_name())) return true;
+    if (const auto file = folder.open(name); file && file->size() > RecordFile::kHeaderSize) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::string Segment::file_name() const { return fmt::format("{}{:020}", kSegmentPrefix, first); }
+
+PoolManifest PoolManifest::recover(Folder& folder) {
+  PoolManifest manifest;
+  if (RecordFile::recover(folder, kFileName,
+                          [&](std::size_t, ByteView record) { manifest = decode(record); })) {
+    if (manifest.segments.empty()) throw Damage(kFileName, "it names no segment");
+    return manifest;
+  }
+  if (has_ever_delivered(folder)) throw Damage(kFileName, "it is missing");
+  manifest.segments.emplace_back();
+  RecordFile::draft(folder, manifest.segments.back().file_name()).sync();
+  manifest.commit(folder);
+  return manifest;
+}
+
+void PoolManifest::commit(Folder& folder) const {
+  RecordFile file = RecordFile::draft(folder, kFileName);
+  file.add(bytes_of(expired_through),
+           {reinterpret_cast<const std::uint8_t*>(segments.data()), segments.size() * sizeof(Segment)});
+  file.sync();
+  remove_other_segments(folder);
+}
+
+void PoolManifest::remove_other_segments(Folder& folder) const {
+  std::set<std::string> named;
+  for (const Segment& segment : segments) named.insert(segment.file_name());
+  for (const std::string& name : folder.list()) {
+    if (name.starts_with(kSegmentPrefix) && !named.contains(name)) folder.remove(name);
+  }
+}
+
+}  // namespace larkspur::store

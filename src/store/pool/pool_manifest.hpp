@@ -1,0 +1,30 @@
+// The one file that says what the pool's log consists of. It is replaced whole, and before anything that it
+// stops naming is deleted, so a segment that is missing or short is damage and never mistaken for expiry.
+#pragma once
+
+#include "relay/boundary/pool.hpp"
+#include "store/disk/disk.hpp"
+
+namespace larkspur::store {
+
+struct Segment {
+  Position first = 0;
+  Position end = 0;
+
+  std::string file_name() const;
+};
+
+struct PoolManifest {
+  Minute expired_through = 0;
+  // In order. The last is open, and is there even when it is empty: that is how positions outlive entries.
+  // On disk its `end` means nothing.
+  std::vector<Segment> segments;
+
+  // Starts a new pool if the folder has none.
+  static PoolManifest recover(Folder& folder);
+  // Syncs it, and then deletes the segments that it doesn't name.
+  void commit(Folder& folder) const;
+  void remove_other_segments(Folder& folder) const;
+};
+
+}  // namespace larkspur::store

@@ -1,0 +1,55 @@
+// The pool as wallets and shops read it. Only synced entries show, so a `seq` never changes its meaning.
+#pragma once
+
+#include "relay/boundary/pool.hpp"
+
+namespace larkspur {
+
+struct Delivery {
+  std::uint64_t seq = 0;   // from 1; one more than the entry's position
+  std::int64_t at_ms = 0;  // the wall clock when it entered the pool
+  RawTx raw;
+};
+
+struct PoolFilter {
+  // Only payments to this key, and alerts: later spends of such a payment's nonce, whomever they pay. A
+  // rival that came first is no entry of its own, since the payment's `conflicts` name it from the start.
+  std::optional<PublicKey> payee;
+  bool settled = false;  // whether entries that the chain has settled show too
+};
+
+struct PageQuery {
+  std::uint64_t after = 0;
+  std::size_t limit = 1000;
+  PoolFilter filter;
+};
+
+struct PageEntry : Delivery {
+  Fate fate = Fate::kOpen;
+  std::vector<TxId> conflicts;  // as in `TxHistory`
+};
+
+// One call reads at most `limit` records, so that a reader can't stall the node. With a payee filter a few
+// of those turn out to pay someone else, so a page may be short, or even empty, and still have `more`.
+struct Page {
+  std::vector<PageEntry> entries;
+  std::uint64_t resume_after = 0;  // the `after` that continues with no gap and no repeat
+  bool more = false;               // synced entries after `resume_after` are still to be looked at
+  bool stale = false;              // entries that are over 50 ms old still wait for their sync
+};
+
+struct TxHistory {
+  enum class State : std::uint8_t {
+    kUnknown,
+    kOwn,      // in the outbox only, and maybe not synced yet
+    kShelved,  // there too, and the relay has given it up
+    kSyncing,  // in the pool, and on no page yet
+    kSeen,
+    kExpired,  // one of the last 131,072 to expire, in the pool or in the outbox
+  };
+  State state = State::kUnknown;
+  Fate fate = Fate::kOpen;      // in any state
+  std::vector<TxId> conflicts;  // other entries of the pool with its payer and nonce, settled or not
+};
+
+}  // namespace larkspur
