@@ -3,11 +3,6 @@
 #include <fmt/format.h>
 
 namespace larkspur::lab {
-namespace {
-
-constexpr std::size_t kMostWitnessed = 100;
-
-}  // namespace
 
 void WireWitness::introduce(PeerId peer, NodeIndex node) {
   links_[peer] = {node, std::vector<Shown>(plan_.submissions.size())};

@@ -2,11 +2,10 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
-
 #include "lab/report/result_json.hpp"
 #include "lab/report/shell_word.hpp"
 #include "lab/report/summary.hpp"
+#include "tx/decimal.hpp"
 
 namespace larkspur::lab {
 namespace {
@@ -101,17 +100,13 @@ ExitStatus fail(ExitStatus status, std::string_view problem) {
 }
 
 tl::expected<SeedRange, std::string> SeedRange::parse(std::string_view text) {
-  const auto read = [](std::string_view digits, std::uint64_t& number) {
-    const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
-    return error == std::errc() && end == digits.end() && number < (std::uint64_t{1} << 63);
+  const auto read = [](std::string_view digits) {
+    return parse_decimal<std::uint64_t>(digits, 0, INT64_MAX);
   };
   const std::size_t dots = text.find("..");
-  SeedRange range;
-  if (read(text.substr(0, dots), range.first) &&
-      read(dots == std::string_view::npos ? text : text.substr(dots + 2), range.last) &&
-      range.first <= range.last) {
-    return range;
-  }
+  const auto first = read(text.substr(0, dots));
+  const auto last = read(dots == std::string_view::npos ? text : text.substr(dots + 2));
+  if (first && last && *first <= *last) return SeedRange{*first, *last};
   return tl::unexpected(fmt::format("--seeds {}: must be a range such as 1..5", text));
 }
 

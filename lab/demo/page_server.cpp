@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include <boost/json/serialize.hpp>
-#include <charconv>
 
 #include "lab/demo/snapshot.hpp"
 #include "node/http/access.hpp"
+#include "tx/decimal.hpp"
 
 namespace larkspur::lab {
 namespace {
@@ -24,12 +24,6 @@ std::optional<HttpResponse> check_page_access(HttpRequest request) {
   if (request.origin == fmt::format("http://{}", request.host)) request.origin = {};
   if (request.fetch_site == "same-origin") request.fetch_site = {};
   return check_access(request, std::nullopt);
-}
-
-std::optional<std::uint32_t> whole_number(std::string_view text) {
-  std::uint32_t number = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
-  return error == std::errc() && end == text.end() ? std::optional(number) : std::nullopt;
 }
 
 HttpResponse not_found() { return HttpResponse::problem(404, "not-found", "There is nothing at this path."); }
@@ -104,7 +98,7 @@ HttpResponse PageServer::obey(const HttpRequest& request) {
     return outcome();
   }
   if (path.starts_with(kRate)) {
-    const auto rate = whole_number(path.substr(kRate.size()));
+    const auto rate = parse_decimal<std::uint32_t>(path.substr(kRate.size()));
     if (!rate || *rate > Payers::kMostRate) {
       return HttpResponse::problem(400, "bad-request",
                                    fmt::format("A rate is a whole number from 0 to {}.", Payers::kMostRate));
@@ -114,7 +108,7 @@ HttpResponse PageServer::obey(const HttpRequest& request) {
   }
   const std::size_t last_slash = path.rfind('/');
   if (!path.starts_with(kNodes) || last_slash < kNodes.size()) return not_found();
-  const auto node = whole_number(path.substr(kNodes.size(), last_slash - kNodes.size()));
+  const auto node = parse_decimal<std::uint32_t>(path.substr(kNodes.size(), last_slash - kNodes.size()));
   if (!node || *node >= network_.plan().nodes.size()) return not_found();
   return obey_at_node(*node, path.substr(last_slash + 1));
 }

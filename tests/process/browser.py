@@ -60,7 +60,7 @@ class Browser:
         return self.evaluate("document.documentElement.scrollWidth > document.documentElement.clientWidth")
 
     def screenshot(self, file):
-        """Of the whole page, at its present width."""
+        """Of the whole page, at its present width: for a look at a failing test, or a picture for docs/."""
         width = self.evaluate("innerWidth")
         self.resize(width, self.evaluate("document.documentElement.scrollHeight"))
         self.driver.save_screenshot(str(file))

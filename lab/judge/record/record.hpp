@@ -33,6 +33,9 @@ struct Delivery {
 // calls it from many threads at once, and up to twice for a node.
 using DeliverySource = std::function<void(NodeIndex node, std::vector<Delivery>& out)>;
 
+// No observer keeps more than this many of the following.
+inline constexpr std::size_t kMostWitnessed = 100;
+
 // Something wrong that an honest node was seen to do.
 struct Witnessed {
   enum class What : std::uint8_t {

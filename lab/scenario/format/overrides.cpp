@@ -1,8 +1,7 @@
 #include "lab/scenario/format/overrides.hpp"
+#include "tx/decimal.hpp"
 
 #include <fmt/format.h>
-
-#include <charconv>
 
 namespace larkspur::lab {
 namespace {
@@ -43,11 +42,9 @@ Outcome assign_in_list(toml::array& list, std::string_view path, std::string_vie
     }
     return {};
   }
-  std::size_t index = 0;
-  const auto [end, error] = std::from_chars(first.begin(), first.end(), index);
-  if (error != std::errc() || end != first.end() || index > list.size()) {
-    return tl::unexpected(fmt::format("the entry must be a number from 0 to {}", list.size()));
-  }
+  const auto parsed = parse_decimal<std::size_t>(first, 0, list.size());
+  if (!parsed) return tl::unexpected(fmt::format("the entry must be a number from 0 to {}", list.size()));
+  const std::size_t index = *parsed;
   if (index == list.size()) list.emplace_back<toml::table>();
   if (list[index].is_table()) assign(*list[index].as_table(), key, value);
   return {};

@@ -9,8 +9,6 @@ namespace {
 
 // A node that is behind takes one block at a time, and syncs each.
 constexpr Duration kBetweenBlocks = 10ms;
-// One is enough to fail a run.
-constexpr std::size_t kMostWitnessed = 100;
 
 }  // namespace
 

@@ -10,9 +10,6 @@ namespace {
 
 namespace json = boost::json;
 
-// One is enough to fail a run.
-constexpr std::size_t kMostWitnessed = 100;
-
 }  // namespace
 
 std::string to_json_text(const Block& block) {

@@ -5,12 +5,6 @@
 #include <algorithm>
 
 namespace larkspur::lab {
-namespace {
-
-// One is enough to fail a run, and a node that is wrong once is often wrong about every entry.
-constexpr std::size_t kMostWitnessed = 100;
-
-}  // namespace
 
 PoolHistory::PoolHistory(const Plan& plan, NodeIndex node)
     : plan_(plan), node_(node), held_(plan.transactions()) {}

@@ -1,8 +1,8 @@
 // Loaded into an unchanged node with LD_PRELOAD, to give it a disk that can lose power and a clock that is
 // off.
 //
-//   LARKSPUR_SHIM_FOLDER    keep a `SyncedDisk` of this folder, and make each sync in it take a few
-//   milliseconds LARKSPUR_SHIM_SKEW_MS   add this to the wall clock
+//   LARKSPUR_SHIM_FOLDER    keep a `SyncedDisk` of this folder, whose syncs take a few milliseconds
+//   LARKSPUR_SHIM_SKEW_MS   add this to the wall clock
 //
 // It sees the C library's calls. An overwrite made some other way (mmap, io_uring, O_SYNC) is taken as never
 // synced, so the shim errs towards losing data, never towards keeping it.
