@@ -14,7 +14,7 @@ JOBS ?= $(shell scripts/count-jobs)
 JOBS := $(JOBS)
 PYTHON ?= /usr/bin/python3
 CODE = $(shell find src lab tests bench fuzz -name '*.cpp' -o -name '*.hpp')
-PROCESS_TESTS = $(wildcard tests/process tests/promises)
+PYTEST_FOLDERS = tests/tree tests/process tests/promises
 # A test of real processes runs several nodes, and some hold them to the clock.
 TEST_WORKERS = $(shell expr $(JOBS) / 4)
 CTEST = ctest --parallel $(JOBS) --timeout 600 --output-on-failure --no-tests=error
@@ -41,7 +41,7 @@ test-unit: configure
 	$(CTEST) --test-dir build
 
 test-process: test-packages all
-	$(if $(PROCESS_TESTS),$(PYTHON) -m pytest --numprocesses=$(TEST_WORKERS) $(PROCESS_TESTS))
+	$(PYTHON) -m pytest --numprocesses=$(TEST_WORKERS) $(PYTEST_FOLDERS)
 
 test-static: all static
 	LARKSPUR_MACHINE_LAB=$(CURDIR)/build-static/larkspur-lab $(PYTHON) -m pytest --numprocesses=$(TEST_WORKERS) \

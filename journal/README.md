@@ -10,6 +10,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [fluff](fluff.md) | Slices, and why geography mattered more than timers |
 | [tallies](tallies.md) | Every peer a witness, at 2.4 bits a payment |
 | [reconciliation](reconciliation.md) | Erlay's way: built, measured and removed |
+| [settlement](settlement.md) | Pools that rightly differ: late blocks, cheats and spam |
 | [overload](overload.md) | Three times the peak |
 | [discovery](discovery.md) | Finding peers, and keeping out of an eclipse |
 | [budgets](budgets.md) | What a stranger can make a node spend |
