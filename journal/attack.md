@@ -129,8 +129,9 @@ The target found its one in its first 3 CPU-minutes. With all twelve fixed it ra
 ## Not fixed
 
 - **A payer who overspends can still hide a double spend**, by a race. It gives A to the shop's node, the rival B to a node that feeds the chain, and at the
-  same moment a third payment, of another nonce, to all nodes between. That uses up its balance there, so they decline both, and no node sees the two together.
-  Reproduced on a line of four. Any limit on a payer allows this. The shop's node does see the third payment and declines it, so it could warn that this *payer* overspends.
+  same moment other payments to all nodes between, so that they decline both, and no node sees the two together. One such payment used to be enough
+  (reproduced on a line of four), and a check from outside ran into that in ordinary runs. With [the overdraft](settlement.md#the-overdraft) it takes four, or 512 KiB.
+  Any limit on a payer allows this. The shop's node does see the other payments, so it could warn that this *payer* overspends.
 - By reading, the pair rule is also beaten by 1,024 declined spends between the halves, or by an earlier double spend of the same payer, which all nodes then know of.
 - **Expiry walks every open spend.** With 1.7 million, a full pool, `Commitments::remove_if` took 0.2 to 0.5 CPU-seconds on a busy machine, once a minute.
   The process peaked at 180 to 460 MiB, by the number of payers. An index by minute would end the stall, at the price of more memory.
@@ -145,12 +146,13 @@ These were only reasoned:
 ## What it costs to fill a pool
 
 Small first spends and then large second ones hold 3,819,440 bytes for a balance of 527,424 coins, or 9,170 bytes for 1,025 with the pair (both measured).
+The overdraft has since added three nonces of 2,048 bytes to the second, which makes 15,314 (calculated).
 For 512 MiB that makes:
 
 | way | coins held | fees paid | time |
 | --- | --- | --- | --- |
 | 141 such large accounts, whose spends the chain does not take | 74 million | 23,000 to fund them | at once |
-| 58,500 small ones | 60 million | 9.5 million | at once |
+| 35,100 small ones | 36 million | 5.7 million | at once |
 | One balance, moved on by a second spend in each block, which strands the rest | 550,000 | 23,000 | 141 blocks, and again every 70 minutes |
 
 The last is the cheapest by far, and follows from evicting nothing.

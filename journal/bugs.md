@@ -190,3 +190,17 @@ A node that started with its wall clock far ahead retired every own payment as e
 payment's lifetime must also have passed on the monotonic clock, which after a restart means an hour. The pool is still emptied, and stays closed to
 those expiries, so the node stems such a payment every 20 s or so until it expires, and never shows it as `seen`. One that the node had to put in its
 own pool, and that no peer had yet taken, is still lost. `test_acknowledged_payments_get_out_once_a_clock_that_started_years_ahead_is_right`.
+
+## Found by checking the chain from outside
+
+Each is reduced to a few payments in [test_chain_findings.py](../tests/promises/test_chain_findings.py).
+
+- **An overspender's conflict reached nobody.** Two nodes acknowledged rivals, and a third nonce had used up the balance between them. Pools now allow
+  [an overdraft](settlement.md#the-overdraft). `Cheats.RivalsThatTwoNodesAcknowledgedMeetThoughAnotherNonceUsedUpTheBalanceBetweenThem`.
+- **A restart hid such a pair**, since catch-up withheld all that a payer can't pay. It now hands on three such nonces, and three double spends more.
+  `Cheats.AnOverspendersDoubleSpendIsHandedOnAfterARestartEvenBeyondItsOverdraft`.
+- **A shop missed a sale of new money.** Its node declined it as unfunded, and one snapshot then funded and confirmed it, so it never came to fit. What is
+  confirmed is now asked for again too. `Declined.WhatOneBlockBothFundsAndConfirmsIsFetchedForTheShops`.
+- **`202` became `409`** once a payment was replaced before it reached its node's pool. The relay had let it go; the node now asks the outbox's shelf, which
+  holds 16,384 until they expire. `StoreOnDisk.APaymentThatIsReplacedInTheOutboxIsRecognisedAfterARestart`.
+- **The docs promised shops too much.** What is confirmed while a node is away never reaches it. That is by design, and they now say so.

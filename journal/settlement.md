@@ -49,7 +49,19 @@ network; and it means evicting. So a pool keeps the first two, and pools differ.
 Limits can hide a double spend: pay the shop, run up to the balance or the cap, and the second spend is refused as one too many. So a second spend need only be
 affordable by itself. A node that had room for neither still takes a payer's first pair. That last part is best effort, since it keeps only the latest 1,024 declined bodies.
 
+## The overdraft
+
+The pair rule needs both halves to reach one node. If a third nonce has used up the balance everywhere between them, each stays where it was acknowledged.
+So a pool lets a payer's three highest nonces go beyond its balance. "Highest" makes it a property of the set, which holds for every subset too: what
+one pool took, another takes in any order. It also costs three lookups, where "dearest" would cost a scan for each piece of spam.
+
+The cap has no overdraft, since nobody gets there by accident. So the pair rule stays: for the cap, and for an overdraft that is used up.
+
+The price is that a shop may see a payment which its payer can't cover together with its others, with no alert, where before it would have seen nothing.
+A side effect is that new money seldom waits for its block while older money is unsettled: on 60 nodes that hear of blocks up to 4 s apart, the median to all nodes is
+0.78 s with only fresh funds and 0.75 s with none, and p99 is 2.8 s against 1.5 s. The test that looked for that wait in the median now looks at p99.
+
 ## Wrong guesses
 
-- That peers should allow twice the wallets' cap, as slack for a late block. Asking again at the block makes slack needless, and slack only widens what a cheat can send.
+- That peers should allow twice the wallets' cap, as slack for a late block. Asking again at the block makes slack needless, and slack only widens what a cheat can send. (The overdraft is for another reason.)
 - That a test's failed tallies came from blocks. They came from its bursts of 100 at one instant, which overfill a bucket with no block at all.
