@@ -27,6 +27,16 @@ otherwise end the node's life; this way the damage is at most the 70 minutes tha
 acknowledged payments with it. `relay/expiry_clock.hpp` has the rule. A clock that goes back removes nothing,
 and `expired_through` keeps what has gone from returning.
 
+**For ten minutes after a start, expiry can be undone.** The outside checks restarted a node 30 minutes ahead for 3 s.
+It emptied its pool, and with the clock right again it ignored and refused new payments, yet said `ready`. That is only a
+boot and then NTP. But at a start a leap looks just like having been switched off, so the clock must be obeyed at once.
+What it calls expired is therefore *set aside*: it leaves the index, and raises `expired_through` in memory only. If the clock comes back,
+so do the entries, at their old positions; the summary and the settlement are recounted, and every peer is nudged. The ledger's old fates
+and the outbox's shelf wait likewise. Only what expired 70 minutes before the latest entry goes at once, or short runs would fill the disk.
+
+**A pool that is closed says so.** If `expired_through` is two minutes or more ahead of the clock, the node is not ready:
+[operating.md](../docs/operating.md#when-the-clock-jumps).
+
 **`expired` is a courtesy.** The API can say it of the last 131,072 ids to expire (1 MiB; five and a half
 minutes at 400 tx/s), and after a restart of those still on disk. Older ones are unknown. A wallet knows its
 payment's expiry anyway.
@@ -35,6 +45,8 @@ payment's expiry anyway.
 
 - *A file for each expiry minute* would free space exactly on time. But a sync would touch up to 70 files, and
   the order of delivery would have to be rebuilt at each start.
+- *Disbelieving a leap from the last time on disk*, as we do while running, leaves the entries present. Pages, totals, conflicts, repeats, payers'
+  caps and catch-up would each need to skip them, after every ordinary restart. Set aside, they are absent to all of those by the usual code.
 - *Compacting* old segments would rewrite records that are about to expire anyway.
 
 ## What it costs
@@ -42,7 +54,9 @@ payment's expiry anyway.
 - A segment or chunk lasts as long as its longest-lived entry. With mixed expiries the disk holds up to 70
   minutes of deliveries, whatever `--pool-mb` says: by arithmetic 540 MB at 400 tx/s, and 49 MB of index.
 - A minute's entries leave in one step of the event loop: 11 ms for 24,000 (`make bench`).
-- A node that *starts* with its clock far ahead, or stays there, does empty its pool and its outbox. Once the
+- After a start, disk and index are given back up to 11 minutes late. A reader that went past entries while they were set aside
+  is not shown them again, since a new `seq` would be a second delivery to others.
+- A node whose clock *stays* far ahead does empty its pool, and after an hour its outbox. Once the
   clock is right again it turns away transactions that expire no later than those it removed, until time
   catches up or its `pool-*` files are removed. We prefer that to a shop seeing a payment twice.
 

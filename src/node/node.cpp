@@ -11,6 +11,7 @@
 #include "node/book_file.hpp"
 #include "node/contact_files.hpp"
 #include "node/http/http_server.hpp"
+#include "node/service/clock_log.hpp"
 #include "node/service/link_log.hpp"
 #include "node/service/systemd.hpp"
 
@@ -65,6 +66,7 @@ class Node {
              std::move(chain_token)},
         server_(io, api_connection_limit(config), std::bind_front(&Api::handle, &api_),
                 std::bind_front(&Api::allow_body, &api_)),
+        clock_log_(io, relay_),
         stop_alarm_(io, [this] { stop(); }) {
     if (config.discovers()) book_file_.emplace(io, config.data, discovery_);
     remove_address_files();
@@ -188,6 +190,7 @@ class Node {
   BlockIntake blocks_;
   Api api_;
   HttpServer server_;
+  ClockLog clock_log_;
   Alarm stop_alarm_;
   Outcome outcome_;
 };

@@ -3,6 +3,9 @@
 // Throwing away can't be undone, and takes acknowledged payments with it, so a wall clock that leaps ahead
 // is believed only once it has stayed there for two minutes. One that goes back is followed at once; the
 // pool's own `expired_through` then keeps what is gone from coming back.
+//
+// At a start, a leap looks just like having been switched off. So the clock is obeyed at once, but is on
+// probation: what it calls expired is only set aside, and comes back if the clock does.
 #pragma once
 
 #include <utility>
@@ -13,9 +16,10 @@ namespace larkspur {
 
 class ExpiryClock {
  public:
-  explicit ExpiryClock(Now now) : minute_(now.minute) {}
+  ExpiryClock(Now now, Duration probation) : minute_(now.minute), trusted_from_(now.time + probation) {}
 
   Minute minute() const { return minute_; }
+  bool on_probation(Time now) const { return now < trusted_from_; }
 
   // Returns whether the minute has changed.
   bool follow(Now now) {
@@ -29,6 +33,7 @@ class ExpiryClock {
   static constexpr Duration kBelievedAfter = std::chrono::minutes(2);
 
   Minute minute_;
+  Time trusted_from_;
   Time leapt_at_ = kNever;
 };
 

@@ -82,10 +82,17 @@ void Fluff::launch(Time now, const Transaction& transaction, Upload upload) {
     feed_.launch(now, append(now, transaction, false), upload);
 }
 
-void Fluff::expire(Time now, Minute minute) {
-  minute_ = minute;
-  context_.pool.expire(minute);
-  summary_.expire(minute);
+void Fluff::expire(Time now, const ExpiryClock& clock) {
+  Pool& pool = context_.pool;
+  minute_ = clock.minute();
+  if (pool.bring_back(minute_)) {
+    summary_.recount();
+    settlement_.recount();
+    // Every feed is past them, and ours may be the only pool that has them.
+    for (const PeerId peer : context_.links.all()) nudges_.owe(peer);
+  }
+  clock.on_probation(now) ? pool.set_aside(minute_) : pool.expire(minute_);
+  summary_.expire(minute_);
   settlement_.expired();
   reconsider(now);
 }

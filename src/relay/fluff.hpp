@@ -6,6 +6,7 @@
 
 #include "relay/catch_up/catch_up.hpp"
 #include "relay/catch_up/catch_up_server.hpp"
+#include "relay/expiry_clock.hpp"
 #include "relay/fluff/subscriptions.hpp"
 #include "relay/settlement/lone_spends.hpp"
 #include "relay/tallies/tally_checker.hpp"
@@ -23,7 +24,7 @@ class Fluff {
   bool has_room() const;
   // Starts the fluff of a transaction here, unless the pool has it already or would not take it.
   void launch(Time now, const Transaction& transaction, Upload upload);
-  void expire(Time now, Minute minute);
+  void expire(Time now, const ExpiryClock& clock);
   void settle(Time now, const Block& block);
   void catch_up_with_everyone(Time now);
 

@@ -59,7 +59,7 @@ struct Relay::Parts {
         stem_queues(stem_context()),
         own(stem_context(), fluff.settlement(), routes, stem_queues, actions),
         overload(now.time, settings),
-        expiry(now),
+        expiry(now, pool.begin() < pool.end() ? settings.clock_probation : Duration{}),
         last_minute(now.minute),
         review_at(now.time + random.draw(Delay::between({}, kReviewInterval))) {}
 
@@ -164,7 +164,7 @@ void Relay::Parts::drop_condemned(Time now) {
 
 void Relay::Parts::review(Now now) {
   review_at = now.time + kReviewInterval;
-  if (expiry.follow(now)) fluff.expire(now.time, expiry.minute());
+  if (expiry.follow(now)) fluff.expire(now.time, expiry);
   // While the clock was wrong, good transactions were turned away.
   if (now.minute < last_minute || now.minute > last_minute + 1) fluff.catch_up_with_everyone(now.time);
   last_minute = now.minute;
@@ -178,7 +178,7 @@ Relay::Relay(Now now, const Settings& settings, Pool& pool, SignatureChecker& si
              const RandomSeed& seed, Recovered recovered, const Ledger& ledger)
     : parts_(std::make_unique<Parts>(now, settings, pool, signatures, seed, std::move(recovered.first_hops),
                                      ledger)) {
-  parts_->fluff.expire(now.time, now.minute);
+  parts_->fluff.expire(now.time, parts_->expiry);
   for (const Transaction& transaction : recovered.outbox) parts_->own.restore(now, transaction);
 }
 
@@ -239,10 +239,17 @@ bool Relay::relaying(const TxId& id) const {
 
 bool Relay::lapsed(const TxId& id) const { return parts_->own.stage(id) == OwnPayments::Stage::kLapsed; }
 
+Minute Relay::closed_minutes(Now now) const {
+  const Minute minute = std::max(now.minute, parts_->expiry.minute());
+  const Minute through = parts_->pool.expired_through();
+  // One minute is no more than a clock that was put back a second, and shuts out no new payment.
+  return through > minute + 1 ? through - minute : 0;
+}
+
 RelayStatus Relay::status(Now now) const {
   const Fluff& fluff = parts_->fluff;
   RelayStatus status{.behind = fluff.behind(now.time), .declined = fluff.declined()};
-  status.ready = !status.behind && fluff.caught_up(now.time);
+  status.ready = !status.behind && closed_minutes(now) == 0 && fluff.caught_up(now.time);
   for (const PeerId peer : parts_->links.all()) {
     const Link& link = parts_->links[peer];
     const auto slices = static_cast<unsigned>(std::popcount(fluff.pushed_by(peer)));

@@ -39,7 +39,7 @@ struct PeerStatus {
 };
 
 struct RelayStatus {
-  bool ready = false;   // has peers, has caught up, and is not behind
+  bool ready = false;   // has peers, has caught up, is not behind, and has no `closed_minutes`
   bool behind = false;  // knows of transactions that it has not managed to fetch for seconds
   std::vector<PeerStatus> peers;
   std::size_t declined =
@@ -69,6 +69,9 @@ class Relay final : public Endpoint {
   bool relaying(const TxId& id) const;
   // Whether it is an own payment that has expired by the wall clock, and is kept in case that is wrong.
   bool lapsed(const TxId& id) const;
+  // Normally 0. After a clock that was ahead, or with one that is behind, the pool may have dropped what has
+  // yet to expire. It can't take anything that expires within this many minutes, lest that be a repeat.
+  Minute closed_minutes(Now now) const;
   RelayStatus status(Now now) const;
 
   // For a shell that runs many relays by turns: this one runs soon, and then will hear from this peer.

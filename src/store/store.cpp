@@ -89,7 +89,7 @@ void Store::hurry_pool() { parts_->pool.hurry(); }
 void Store::set_pool_watched(bool watched) { parts_->pool.set_watched(watched); }
 
 StoreNews Store::poll() {
-  for (const auto& payment : parts_->outbox.clear_shelf(parts_->pool.expiry_minute())) {
+  for (const auto& payment : parts_->outbox.clear_shelf(parts_->pool.final_minute())) {
     parts_->pool.note_expired(payment.transaction.id(), parts_->fate_of(payment));
   }
   StoreNews news{.taken = parts_->ledger.take_piece(),

@@ -59,12 +59,80 @@ def test_what_expired_does_not_return_when_the_clock_goes_back(network, wallet, 
     ]
 
 
-def test_a_start_years_ahead_empties_the_pool_but_reuses_no_seq_and_is_not_the_end(network, wallet, clock):
+@pytest.fixture
+def no_probation(tmp_path):
+    """Flags for a node that behaves at once as it otherwise would after ten minutes."""
+    config = tmp_path / "brief.toml"
+    config.write_text("[protocol]\nclock_probation = 0.01\n")
+    return ["--config", config]
+
+
+def outlast_probation(node, clock):
+    """What a start has set aside goes for good at the next turn of the minute."""
+    clock.set(int(clock.file.read_text()) // 60 + 1)
+    wait_for(lambda: sum(path.stat().st_size for path in node.data.glob("pool-*")) < 200, "the pool's files to go")
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("minutes", [30, 10 * 365 * 24 * 60])
+def test_a_clock_that_starts_ahead_and_is_soon_put_right_costs_nothing(network, wallet, clock, minutes, restarts):
+    hub = network.public()
     node = network.public(env=clock.env)
+    only_here = plant(node, wallet.pay_many(20))
+    before = node.pool()
+    node.stop()
+    meanwhile = plant(hub, wallet.pay_many(20, minutes=10))
+
+    clock.set(clock.true_minute + minutes)
+    node.flags += ["--connect", hub.listen]
+    node.start().wait_ready()
+    assert node.pool() == []
+    assert node.status()["pool"] == {"transactions": 0, "bytes": 0}
+    assert node.state(only_here[0]) == "expired"
+    assert node.submit(only_here[0]).body["code"] == "bad-expiry"
+
+    if restarts:
+        node.kill()
+    clock.set(clock.true_minute)
+    if restarts:
+        node.start()
+    hub.wait_holds(only_here)
+    everything = only_here + meanwhile + node.accept([wallet.pay(minutes=10)])
+    node.wait_ready().wait_holds(everything)
+    assert node.pool()[:20] == before
+    assert len(node.pool()) == len(everything)
+    assert "not ready" not in node.log.read_text()
+
+
+def test_after_a_clock_that_stayed_ahead_a_node_says_why_it_is_not_ready(network, wallet, clock, no_probation):
+    hub = network.public()
+    home = network.home(hub, env=clock.env, flags=no_probation).wait_ready()
+    home.wait_holds(payments := plant(hub, wallet.pay_many(20)))
+    home.stop()
+    clock.set(clock.true_minute + 30)
+    outlast_probation(home.start().wait_ready(), clock)
+
+    clock.set(clock.true_minute)
+    minutes = max(map(expiry, payments)) - clock.true_minute
+    wait_for(lambda: f"expire in the next {minutes} minutes" in home.log.read_text(), "the log to say so")
+    status = home.status()
+    assert (status["ready"], status["closed_minutes"]) == (False, minutes)
+    assert f"larkspur_pool_closed_seconds {60 * minutes}\n" in home.get("/metrics")
+
+    clock.set(clock.true_minute + minutes)
+    assert home.wait_ready().status()["closed_minutes"] == 0
+    wait_for(lambda: "takes all payments again" in home.log.read_text(), "the log to say that it is over")
+
+
+def test_staying_years_ahead_empties_the_pool_but_reuses_no_seq_and_is_not_the_end(
+    network, wallet, clock, no_probation
+):
+    node = network.public(env=clock.env, flags=no_probation)
     payments = plant(node, wallet.pay_many(100))
     node.stop()
     clock.set(clock.true_minute + 10 * 365 * 24 * 60)
     assert node.start().pool() == []
+    outlast_probation(node, clock)
     node.stop()
     assert sum(path.stat().st_size for path in node.data.iterdir()) < 1000
 
@@ -74,9 +142,12 @@ def test_a_start_years_ahead_empties_the_pool_but_reuses_no_seq_and_is_not_the_e
 
 
 @pytest.mark.parametrize("restarts", [False, True])
-def test_acknowledged_payments_get_out_once_a_clock_that_started_years_ahead_is_right(network, wallet, clock, restarts):
+@pytest.mark.parametrize("for_long", [False, True])
+def test_acknowledged_payments_get_out_once_a_clock_that_started_years_ahead_is_right(
+    network, wallet, clock, no_probation, restarts, for_long
+):
     hub = network.public()
-    home = network.home(hub, env=clock.env).wait_ready()
+    home = network.home(hub, env=clock.env, flags=no_probation if for_long else []).wait_ready()
     home.wait_holds(plant(hub, wallet.pay_many(5, minutes=40)))  # their expiry will close the pool to the rest
     hub.stop()
     own = home.accept(wallet.pay_many(10))
@@ -87,6 +158,8 @@ def test_acknowledged_payments_get_out_once_a_clock_that_started_years_ahead_is_
     hub.start()
     wait_for(home.peers, "the link to come back")
     assert {home.state(payment) for payment in own} == {"expired"}
+    if for_long:
+        outlast_probation(home, clock)
     time.sleep(2)  # for any retirement to reach the disk
     if restarts:
         home.stop()

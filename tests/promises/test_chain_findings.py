@@ -1,18 +1,12 @@
-"""What was found broken, each reduced to a few payments. A mended one fails until its mark is removed."""
+"""What was found broken, each reduced to a few payments."""
 
 import asyncio
-
-import pytest
 
 from .chain import tell
 from .node import until
 from .wallet import id_of
 
 SHOP = bytes([1] * 32)
-
-
-def broken(reason):
-    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
 
 
 async def test_every_node_learns_of_an_overspenders_two_acknowledged_spends(bench, wallet):
@@ -99,7 +93,6 @@ async def test_a_restarted_node_passes_on_an_overspenders_conflict(bench, wallet
     await hub.holds(map(id_of, rivals))
 
 
-@broken("it ignores and refuses all that expires before what it dropped, and says that it is ready")
 async def test_a_node_whose_clock_has_been_put_right_takes_new_payments(bench, wallet):
     hub, home = await bench.pair()
     await home.holds(await bench.pay(hub, wallet.pay()))

@@ -1,4 +1,4 @@
-#include "tests/relay/test_network.hpp"
+#include "tests/relay/chained.hpp"
 
 namespace larkspur::testing {
 namespace {
@@ -11,6 +11,7 @@ TEST(Expiry, ATransactionLeavesAsItsMinuteBeginsAndNeverComesBack) {
   EXPECT_TRUE(node.has(brief));
   network.run(2s);
   EXPECT_FALSE(node.has(brief));
+  network.run(node.settings.clock_probation);
 
   node.clock_error = -20;
   network.restart(node);
@@ -47,7 +48,9 @@ TEST(Expiry, AnOwnPaymentThatSeemsExpiredAtAStartIsKeptForAnHourAndNoLonger) {
 
 TEST(Expiry, AnOwnPaymentGetsOutAfterALeapThatWasBelievedAndClosedThePoolToIt) {
   TestNetwork network;
-  TestNode& node = network.add(home(), {make({.expiry = kToday + 30})});
+  Settings settings = home();
+  settings.clock_probation = {};
+  TestNode& node = network.add(settings, {make({.expiry = kToday + 30})});
   TestNode& peer = network.add(diffuser());
   const RawTx own = make({.nonce = 1, .expiry = kToday + 20});
   ASSERT_TRUE(network.submit(node, own));
@@ -91,6 +94,65 @@ TEST(Expiry, AClockThatStaysAheadIsBelieved) {
   EXPECT_EQ(node.pool.count(), 1);
   network.run(2s);
   EXPECT_EQ(node.pool.count(), 0);
+}
+
+TEST(Expiry, AClockThatStartsAheadAndIsPutRightWithinTheProbationCostsNothing) {
+  for (const Settings& settings : {home(), listening()}) {
+    TestNetwork network;
+    const RawTx only_here = make({.nonce = 1, .expiry = kToday + 25});
+    const RawTx meanwhile = make({.nonce = 2, .expiry = kToday + 20});
+    TestNode& node = network.add(settings, {only_here});
+    TestNode& peer = network.add(diffuser(), {meanwhile});
+    node.clock_error = 30;
+    network.restart(node);
+    EXPECT_EQ(node.pool.bytes(), 0);
+    network.dial(node, peer);
+    network.run(9min);
+    EXPECT_FALSE(peer.has(only_here) || node.has(meanwhile));
+
+    node.clock_error = 0;
+    EXPECT_TRUE(network.run_until([&] { return peer.has(only_here) && node.has(meanwhile); }, kPromised));
+    EXPECT_EQ(node.pool.find(only_here.id()), 0);
+    EXPECT_EQ(answer(network, node, make({.nonce = 3, .expiry = kToday + 15})), "after-sync");
+    EXPECT_TRUE(node.relay->status(network.now(node)).ready);
+    EXPECT_TRUE(network.nobody_was_dropped());
+  }
+}
+
+TEST(Expiry, WhatComesBackWithTheClockHeedsTheBlocksThatItMissed) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  network.settle(node, funding(1, 3500));
+  network.inject(node, {spend(1, 0), spend(1, 1), spend(1, 2)});
+  ASSERT_EQ(node.pool.count(), 3);
+  node.clock_error = 100;
+  network.restart(node);
+  network.settle(
+      node, {.confirmed = {spend(1, 0).id()}, .accounts = {{key(1), {.balance = 1500, .next_nonce = 2}}}});
+  node.clock_error = 0;
+  network.run(1s);
+  EXPECT_EQ(entry_at(node.pool, 0).fate, Fate::kConfirmed);
+  EXPECT_EQ(entry_at(node.pool, 1).fate, Fate::kReplaced);
+  EXPECT_EQ(node.pool.count(), 1);
+  EXPECT_EQ(answer(network, node, spend(1, 3)), "unfunded");
+}
+
+TEST(Expiry, AfterAClockThatStayedAheadANodeIsNotReadyUntilItsPoolIsOpenAgain) {
+  TestNetwork network;
+  TestNode& node = network.add(home(), {make({.expiry = kToday + 20})});
+  node.clock_error = 30;
+  network.restart(node);
+  network.dial(node, network.add(diffuser()));
+  network.run(11min + 1s);
+  EXPECT_TRUE(node.relay->status(network.now(node)).ready);
+
+  node.clock_error = 0;
+  network.run(7min);
+  EXPECT_EQ(node.pool.count(), 0);
+  EXPECT_EQ(node.relay->closed_minutes(network.now(node)), 2);
+  EXPECT_FALSE(node.relay->status(network.now(node)).ready);
+  network.run(1min);
+  EXPECT_TRUE(node.relay->status(network.now(node)).ready);
 }
 
 TEST(Expiry, APeerMayBeTenMinutesAheadAndIsNotBlamedForMore) {

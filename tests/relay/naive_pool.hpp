@@ -102,7 +102,7 @@ class NaivePool final : public Pool {
 
   void append(const Transaction& transaction, bool backlog) override {
     EXPECT_FALSE(find(transaction.id())) << "delivered twice";
-    EXPECT_GT(transaction.expiry(), expired_through_);
+    EXPECT_GT(transaction.expiry(), expired_through());
     EXPECT_TRUE(MarkChecker().verify(transaction.raw())) << "delivered an invalid transaction";
     const TxId& id = transaction.id();
     const bool ambiguous = present_.contains(id.short_id());
@@ -119,6 +119,21 @@ class NaivePool final : public Pool {
     bytes_ -= record.transaction.size();
   }
   void expire(Minute minute) override {
+    set_aside(minute);
+    expired_through_ = expired_through();
+    aside_.clear();
+  }
+  bool bring_back(Minute minute) override {
+    return 0 < std::erase_if(aside_, [&](Position position) {
+             Record& record = log_[position];
+             if (record.entry.expiry <= minute) return false;
+             record.entry.present = true;
+             present_.emplace(record.entry.id.short_id(), position);
+             record.entry.fate == Fate::kOpen ? bytes_ += record.transaction.size() : ++settled_;
+             return true;
+           });
+  }
+  void set_aside(Minute minute) override {
     std::erase_if(present_, [&](const auto& match) {
       Record& record = log_[match.second];
       if (record.entry.expiry > minute) return false;
@@ -128,11 +143,15 @@ class NaivePool final : public Pool {
       } else {
         --settled_;
       }
-      expired_through_ = std::max(expired_through_, record.entry.expiry);
+      aside_.push_back(match.second);
       return true;
     });
   }
-  Minute expired_through() const override { return expired_through_; }
+  Minute expired_through() const override {
+    Minute latest = expired_through_;
+    for (const Position position : aside_) latest = std::max(latest, log_[position].entry.expiry);
+    return latest;
+  }
 
   // Measures of work that no clock disturbs.
   mutable std::size_t lookups = 0;
@@ -147,6 +166,7 @@ class NaivePool final : public Pool {
   std::vector<Record> log_;
   std::multimap<ShortId, Position> present_;
   std::multimap<std::pair<PublicKey, std::uint64_t>, Position> spends_;
+  std::vector<Position> aside_;
   std::size_t settled_ = 0;
   std::size_t bytes_ = 0;
   Minute expired_through_ = 0;

@@ -170,6 +170,45 @@ TEST_P(PoolModel, ThePoolAgreesWithANaiveOneThroughSettlementExpiryAndRestarts) 
 }
 INSTANTIATE_TEST_SUITE_P(Seeds, PoolModel, testing::Range(0, 6));
 
+TEST_P(PoolModel, WhatIsSetAsideLooksExpiredAndComesBackWithTheClockOrARestart) {
+  std::mt19937_64 random(GetParam());
+  FragileFolder folder;
+  auto node = std::make_unique<RunningPool>(folder, 20'000);
+  NaivePool model;
+  const auto follow = [&](Minute now) {
+    node->pool.bring_back(now);
+    node->pool.set_aside(now);
+    for (NaivePool::Entry& entry : model.log) entry.present = true;
+    model.expired_through = 0;
+    model.expire(now);
+  };
+  for (int step = 0; step < 30 && !HasFailure(); ++step) {
+    follow(100);
+    settle_some(*node, model, random);
+    if (random() % 5 == 0) {
+      node->pool.set_aside(1000);
+      node.reset();
+      node = std::make_unique<RunningPool>(folder, 20'000);
+    }
+    const Minute now = 100 + static_cast<Minute>(random() % 40);
+    follow(now);
+    for (auto burst = random() % 150; burst > 0; --burst) {
+      const Transaction transaction = make({.serial = model.log.size(),
+                                            .expiry = now + 1 + static_cast<Minute>(random() % 30),
+                                            .nonce = random() % 1000,
+                                            .payee = static_cast<std::uint8_t>(random() % 20)});
+      model.log.push_back({transaction, ++node->wall_ms});
+      node->pool.append(transaction, false);
+    }
+    follow(100 + static_cast<Minute>(random() % 80));
+    ASSERT_TRUE(node->settle());
+    expect_same_totals(node->pool, model);
+    expect_same_pages(node->pool, model, {.filter = {PublicKey{7}, true}});
+    for (int probe = 0; probe < 20 && !model.log.empty(); ++probe)
+      expect_same_entry(node->pool, model, random() % model.log.size());
+  }
+}
+
 class SmallPool : public testing::Test {
  protected:
   FragileFolder folder;
@@ -250,6 +289,26 @@ TEST(PoolSpace, ExpiryGivesTheDiskBackAndPositionsCarryOn) {
   RunningPool node(folder);
   EXPECT_EQ(node.pool.end(), 100U);
   EXPECT_EQ(node.pool.expired_through(), 200U);
+}
+
+TEST(PoolSpace, ShortRunsThatOnlySetAsideKeepSeventyMinutesOnDiskAndExpiryThenTakesThose) {
+  FragileFolder folder;
+  for (Minute now = 100; now < 500; now += 50) {
+    RunningPool node(folder);
+    node.pool.set_aside(now);
+    node.pool.append(make({.serial = now, .expiry = now + 20}), false);
+  }
+  {
+    RunningPool node(folder);
+    node.pool.set_aside(500);
+    EXPECT_TRUE(node.pool.bring_back(0));
+    EXPECT_EQ(node.pool.count(), 2U);
+    node.pool.set_aside(500);
+    node.pool.expire(500);
+    EXPECT_FALSE(node.pool.bring_back(0));
+  }
+  EXPECT_LT(folder.total_size(), 200U);
+  EXPECT_EQ(RunningPool(folder).pool.expired_through(), 470U);
 }
 
 TEST(PoolSyncs, ThereIsAtMostOneAnIntervalAndNoneWithoutNews) {

@@ -34,6 +34,7 @@ HttpResponse Health::status() const {
   return HttpResponse::json(
       200, {{"ready", now.ready},
             {"behind", now.behind},
+            {"closed_minutes", relay.closed_minutes(read_clocks())},
             {"network", name(settings.network)},
             {"peers",
              {{"outbound", count(now, Direction::kOutbound)}, {"inbound", count(now, Direction::kInbound)}}},
@@ -71,6 +72,8 @@ HttpResponse Health::metrics() const {
                 {"kind", settings.listens ? "public" : "home"}});
   out.add("ready", "1 if the node has peers and has caught up.", now.ready);
   out.add("behind", "1 if the node has long known of transactions that it cannot fetch.", now.behind);
+  out.add("pool_closed_seconds", "How long until the pool takes all payments again, after a wrong clock.",
+          std::uint64_t{60} * relay.closed_minutes(read_clocks()));
   out.add("peers", "Established links.", "direction",
           {{"outbound", count(now, Direction::kOutbound)}, {"inbound", count(now, Direction::kInbound)}});
   out.add("peer_slots", "Links that the node would keep.", "direction",

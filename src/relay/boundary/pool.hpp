@@ -62,10 +62,15 @@ class Pool {
   // Gives a present entry its fate, if it is open, or if it was replaced and is confirmed after all. What a
   // restart forgets of this, the relay works out again from the ledger.
   virtual void settle(Position position, Fate fate) = 0;
-  // Removes every entry whose expiry is `minute` or earlier.
+  // Removes every entry whose expiry is `minute` or earlier for good, and with them all that are set aside.
   virtual void expire(Minute minute) = 0;
-  // The latest expiry of any entry that was ever removed, across restarts. Nothing at or before it is
-  // delivered again, wherever the clock jumps to.
+  // The same to every reader, but `bring_back` or a restart undoes it. A pool whose clock is never put back
+  // need not keep what it sets aside.
+  virtual void set_aside(Minute minute) { expire(minute); }
+  // What is set aside and expires after `minute` is present again, where it was. Returns whether any is.
+  virtual bool bring_back(Minute /*minute*/) { return false; }
+  // The latest expiry of any entry that is set aside or was ever removed, across restarts. Nothing at or
+  // before it is delivered again, wherever the clock jumps to.
   virtual Minute expired_through() const = 0;
 };
 

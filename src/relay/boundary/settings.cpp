@@ -128,6 +128,7 @@ std::map<std::string, Key> keys_of(Settings& settings) {
               [](std::string_view text) { return parse_decimal<double>(text, 5700, 1e9); })},
       {"payer_cap", parsed(settings.payer_cap, "bytes, 1,024 or more",
                            [](std::string_view text) { return parse_decimal<double>(text, 1024, 1e9); })},
+      {"clock_probation", key(settings.clock_probation)},
       {"keep_alive", key(settings.keep_alive)},
       {"dead_after", key(settings.dead_after)},
   };

@@ -71,6 +71,9 @@ struct Settings {
   // a network need the same.
   std::size_t payer_cap = std::size_t{512} << 10;
 
+  // After a start, how long expiry can be undone by putting the clock right: journal/leaving-the-pool.md.
+  Duration clock_probation = 600s;
+
   // Links.
   Duration keep_alive = 2200ms;  // above the tally period, so that tallies stand in for keep-alives
   Duration dead_after = 5s;

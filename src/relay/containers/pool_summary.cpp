@@ -11,8 +11,11 @@ constexpr std::size_t kEntriesPerDigest = 16;
 
 }  // namespace
 
-PoolSummary::PoolSummary(const Pool& pool) : pool_(pool) {
-  scan(pool, pool.begin(), pool.end(), [&](Position position, const PoolEntry& entry) {
+PoolSummary::PoolSummary(const Pool& pool) : pool_(pool) { recount(); }
+
+void PoolSummary::recount() {
+  minutes_.clear();
+  scan(pool_, pool_.begin(), pool_.end(), [&](Position position, const PoolEntry& entry) {
     if (entry.fate == Fate::kOpen) added(position, entry.id, entry.expiry);
     return true;
   });

@@ -17,6 +17,8 @@ class PoolSummary {
  public:
   explicit PoolSummary(const Pool& pool);
 
+  // Starts again from what the pool holds.
+  void recount();
   void added(Position position, Fingerprint id, Minute expiry);
   void removed(const PoolEntry& entry);
   void expire(Minute minute);

@@ -197,6 +197,13 @@ bool Settlement::apply(const Block& block) {
   return revived;
 }
 
+void Settlement::recount() {
+  if (!started_) return;
+  open_.remove_if([](Position) { return true; });
+  stranded_.clear();
+  start();
+}
+
 void Settlement::expired() {
   const auto gone = [&](Position position) { return !entry_at(context_.pool, position).present; };
   open_.remove_if(gone);

@@ -69,6 +69,8 @@ class Settlement {
   bool apply(const Block& block);
   // Call once the pool has expired entries.
   void expired();
+  // Call once it has brought entries back, which may have missed blocks.
+  void recount();
 
  private:
   enum class Overdraft : std::uint8_t { kRefused, kAllowed };

@@ -84,7 +84,7 @@ void DurableLedger::write(std::vector<FateRecord> fates, const Block* block) {
 }
 
 void DurableLedger::drop_old_generations() {
-  while (!generations_.empty() && (generations_.front().kept_through < pool_.expiry_minute() ||
+  while (!generations_.empty() && (generations_.front().kept_through < pool_.final_minute() ||
                                    generations_.size() >= kMostGenerations)) {
     generations_.pop_front();
     ++head_.first_generation;

@@ -15,6 +15,7 @@ DurablePool::DurablePool(Folder& folder, Alarm& alarm, const PoolLogOptions& opt
                note_expired(transaction.id(), Fate::kOpen);
              } else {
                index_.add(position, transaction, offset, /*backlog=*/false);
+               latest_recovered_ = std::max(latest_recovered_, transaction.expiry());
              }
            }) {}
 
@@ -137,15 +138,27 @@ void DurablePool::append(const Transaction& transaction, bool backlog) {
   index_.add(position, transaction, log_.append(transaction.raw(), wall_ms_()), backlog);
 }
 
-void DurablePool::expire(Minute minute) {
+void DurablePool::hide_expired(Minute minute) {
   expiry_minute_ = minute;
-  Minute latest = 0;
-  index_.expire(minute, [&](const PoolIndex::Entry& entry) {
-    latest = std::max<Minute>(latest, entry.expiry);
-    expired_.add(entry.id, entry.fate());
-  });
-  if (latest == 0) return;
-  log_.release(std::max(latest, expired_through()), [&](const Segment& segment) {
+  index_.set_aside(minute, [&](const PoolIndex::Entry& entry) { expired_.add(entry.id, entry.fate()); });
+}
+
+void DurablePool::set_aside(Minute minute) {
+  // An earlier run's clock vouches for what had expired before the latest entry could arrive. If that stayed
+  // too, a node that only ever runs for some minutes would fill its disk.
+  const Minute longest_life = ExpiryRange::from_peer(0).latest;
+  if (index_.aside_through() == 0 && latest_recovered_ > longest_life)
+    expire(std::min(minute, latest_recovered_ - longest_life));
+  hide_expired(minute);
+}
+
+void DurablePool::expire(Minute minute) {
+  final_minute_ = minute;
+  hide_expired(minute);
+  if (index_.aside_through() == 0) return;
+  const Minute through = expired_through();
+  index_.discard();
+  log_.release(through, [&](const Segment& segment) {
     return index_.next_present(segment.first, segment.end) != segment.end;
   });
 }

@@ -2,6 +2,7 @@
 //
 // A restart brings back every synced entry at its position, less those at or before `expired_through`. So
 // an id that was ever shown is either still present or refused as expired, and is never delivered twice.
+// What is only set aside stays on disk as it was, so a restart brings that back too.
 // Fates are not in its log: `DurableLedger` keeps them, and restores them after a restart.
 #pragma once
 
@@ -31,7 +32,9 @@ class DurablePool final : public Pool {
   void settle(Position position, Fate fate) override;
   void append(const Transaction& transaction, bool backlog) override;
   void expire(Minute minute) override;
-  Minute expired_through() const override { return log_.expired_through(); }
+  void set_aside(Minute minute) override;
+  bool bring_back(Minute minute) override { return index_.bring_back(minute); }
+  Minute expired_through() const override { return std::max(log_.expired_through(), index_.aside_through()); }
 
   Position synced() const { return log_.synced(); }
   void hurry() { log_.hurry(); }
@@ -51,9 +54,11 @@ class DurablePool final : public Pool {
   void on_settled(std::function<void(const FateRecord&)> listener) { settled_ = std::move(listener); }
   // Gives back a fate from before a restart. False if the transaction may be yet to come.
   bool restore(const FateRecord& record);
-  // The minute of the last `expire`, and the later of that and the wall clock's.
+  // The minute of the last `expire` or `set_aside`, and the later of that and the wall clock's.
   Minute expiry_minute() const { return expiry_minute_; }
   Minute minute() const;
+  // That of the last `expire` alone: the one to delete things by.
+  Minute final_minute() const { return final_minute_; }
 
  private:
   struct Rival {
@@ -66,10 +71,13 @@ class DurablePool final : public Pool {
   std::vector<Rival> rivals(const RawTx& raw) const;
   std::optional<PageEntry> shown(Delivery delivery, const PoolFilter& filter) const;
   bool give_fate(Position position, Fate fate);
+  void hide_expired(Minute minute);
 
   std::function<std::int64_t()> wall_ms_;
   std::function<void(const FateRecord&)> settled_;
   Minute expiry_minute_ = 0;
+  Minute final_minute_ = 0;
+  Minute latest_recovered_ = 0;  // expiry
   PoolIndex index_;
   ExpiredIds expired_;
   PoolLog log_;

@@ -90,30 +90,37 @@ PoolIndex::Chunk& PoolIndex::make_chunk(Position position) {
 }
 
 void PoolIndex::add(Position position, const Transaction& transaction, std::size_t offset, bool backlog) {
-  const Fingerprint id = transaction.id().fingerprint();
-  bool ambiguous = false;
-  each_with(id.short_id(), [&](Position) { ambiguous = true; });
-
   Chunk& chunk = make_chunk(position);
   const std::size_t slot = position % kChunkSize;
-  chunk.entries[slot] = {.id = id,
+  chunk.entries[slot] = {.id = transaction.id().fingerprint(),
                          .offset = offset,
                          .memo_size = transaction.size() - layout::kMinSize,
                          .expiry = transaction.expiry(),
-                         .present = true,
-                         .ambiguous = ambiguous,
                          .backlog = backlog};
   chunk.spend_tags[slot] = spend_tag(transaction);
   chunk.payee_tags[slot] = payee_tag(transaction.payee());
-  ++chunk.present;
-  chunk.earliest = std::min(chunk.earliest, transaction.expiry());
-  earliest_ = std::min(earliest_, chunk.earliest);
   newest_ = position;
-  if (present_++ == 0) begin_ = position;
-  ++count_;
-  bytes_ += transaction.size();
+  make_present(position);
+}
 
-  by_short_id_.insert(hash(id.short_id()), low_half(position),
+void PoolIndex::make_present(Position position) {
+  Chunk& chunk = *chunk_of(position);
+  Entry& entry = chunk.entries[position % kChunkSize];
+  each_with(entry.id.short_id(), [&](Position other) {
+    const Position later = std::max(position, other);
+    chunk_of(later)->entries[later % kChunkSize].ambiguous = true;
+  });
+  entry.present = true;
+  ++chunk.present;
+  chunk.earliest = std::min<Minute>(chunk.earliest, entry.expiry);
+  earliest_ = std::min(earliest_, chunk.earliest);
+  if (present_++ == 0 || position < begin_) begin_ = position;
+  if (entry.fate() == Fate::kOpen) {
+    ++count_;
+    bytes_ += entry.size();
+  }
+
+  by_short_id_.insert(hash(entry.id.short_id()), low_half(position),
                       [&](std::uint32_t low) { return hash(at(widen(low)).id.short_id()); });
   add_spend(position);
 }
@@ -132,13 +139,14 @@ void PoolIndex::add_spend(Position position) {
                    [&](std::uint32_t low) { return spread(spend_tag_at(widen(low))); });
 }
 
-void PoolIndex::mark_rivals(Position position, std::span<const Position> earlier) {
+void PoolIndex::mark_rivals(Position position, std::span<const Position> others) {
   std::uint8_t& own_tag = chunk_of(position)->rival_tags[position % kChunkSize];
-  for (const Position other : earlier) {
+  for (const Position other : others) {
     Chunk& chunk = *chunk_of(other);
     const std::size_t slot = other % kChunkSize;
     if (chunk.rival_tags[slot] == kNoRival) chunk.rival_tags[slot] = kLaterRivals;
-    own_tag = earlier.size() == 1 ? chunk.payee_tags[slot] : std::uint8_t{kEarlierRivals};
+    if (other > position) chunk.rival_tags[slot] = kEarlierRivals;  // this one is being brought back
+    own_tag = others.size() == 1 ? chunk.payee_tags[slot] : std::uint8_t{kEarlierRivals};
   }
 }
 
@@ -164,7 +172,7 @@ void PoolIndex::remove(Position position) {
   bytes_ -= entry.size();
 }
 
-void PoolIndex::expire(Minute minute, const std::function<void(const Entry&)>& leaving) {
+void PoolIndex::set_aside(Minute minute, const std::function<void(const Entry&)>& leaving) {
   if (minute < earliest_) return;
   earliest_ = kNoExpiry;
   for (std::size_t number = 0; number < chunks_.size(); ++number) {
@@ -180,20 +188,39 @@ void PoolIndex::expire(Minute minute, const std::function<void(const Entry&)>& l
           continue;
         }
         leaving(entry);
+        chunk->aside.set(slot);
+        aside_through_ = std::max<Minute>(aside_through_, entry.expiry);
         remove((first_chunk_ + number) * kChunkSize + slot);
       }
     }
     earliest_ = std::min(earliest_, chunk->earliest);
   }
-  give_back_memory();
+  begin_ = next_present(begin_, newest_ + 1);
 }
 
-void PoolIndex::give_back_memory() {
+bool PoolIndex::bring_back(Minute minute) {
+  if (aside_through_ <= minute) return false;
+  aside_through_ = 0;
+  for (Position position = first_chunk_ * kChunkSize; position <= newest_; ++position) {
+    Chunk* chunk = chunk_of(position);
+    if (chunk == nullptr || !chunk->aside[position % kChunkSize]) continue;
+    if (const Minute expiry = at(position).expiry; expiry <= minute) {
+      aside_through_ = std::max(aside_through_, expiry);
+    } else {
+      chunk->aside.reset(position % kChunkSize);
+      make_present(position);
+    }
+  }
+  return true;
+}
+
+void PoolIndex::discard() {
+  aside_through_ = 0;
   for (auto& chunk : chunks_) {
+    if (chunk) chunk->aside.reset();
     if (chunk && chunk->present == 0) chunk.reset();
   }
   for (; !chunks_.empty() && !chunks_.front(); ++first_chunk_) chunks_.pop_front();
-  begin_ = next_present(begin_, newest_ + 1);
   by_short_id_.shrink([&](std::uint32_t low) { return hash(at(widen(low)).id.short_id()); });
   by_spend_.shrink([&](std::uint32_t low) { return spread(spend_tag_at(widen(low))); });
 }

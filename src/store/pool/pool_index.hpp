@@ -6,6 +6,7 @@
 // The tables hold the low half of a position, so they lose sight of an entry 2^32 deliveries after it.
 #pragma once
 
+#include <bitset>
 #include <deque>
 #include <functional>
 
@@ -72,8 +73,14 @@ class PoolIndex {
   void add(Position position, const Transaction& transaction, std::size_t offset, bool backlog);
   // The entry is present.
   void settle(Position position, Fate fate);
-  // Removes every entry whose expiry is `minute` or earlier, and shows each to `leaving` first.
-  void expire(Minute minute, const std::function<void(const Entry&)>& leaving);
+  // Every entry whose expiry is `minute` or earlier is shown to `leaving`, and is then no longer present.
+  void set_aside(Minute minute, const std::function<void(const Entry&)>& leaving);
+  // Undoes that for those that expire after `minute`, and returns whether there were any.
+  bool bring_back(Minute minute);
+  // Forgets all that are set aside.
+  void discard();
+  // Their latest expiry, or 0.
+  Minute aside_through() const { return aside_through_; }
 
  private:
   static constexpr std::size_t kChunkSize = 1024;
@@ -88,6 +95,7 @@ class PoolIndex {
     std::array<std::uint8_t, kChunkSize> payee_tags{};
     std::array<std::uint8_t, kChunkSize> rival_tags{};
     std::size_t present = 0;
+    std::bitset<kChunkSize> aside;
     Minute earliest = kNoExpiry;  // no present entry expires sooner
   };
 
@@ -105,10 +113,10 @@ class PoolIndex {
   std::vector<Position> spends(std::uint32_t tag) const;
 
   Chunk& make_chunk(Position position);
+  void make_present(Position position);
   void add_spend(Position position);
-  void mark_rivals(Position position, std::span<const Position> earlier);
+  void mark_rivals(Position position, std::span<const Position> others);
   void remove(Position position);
-  void give_back_memory();
 
   std::array<std::uint8_t, 16> key_{};
   std::deque<std::unique_ptr<Chunk>> chunks_;
@@ -118,6 +126,7 @@ class PoolIndex {
   Position begin_ = 0;  // of no meaning while it is empty
   Position newest_ = 0;
   Minute earliest_ = kNoExpiry;
+  Minute aside_through_ = 0;
   std::size_t present_ = 0;
   std::size_t count_ = 0;
   std::size_t bytes_ = 0;

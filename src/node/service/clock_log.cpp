@@ -1,0 +1,34 @@
+#include "node/service/clock_log.hpp"
+
+#include <fmt/format.h>
+
+#include "node/service/logging.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr Duration kLookEvery = 1s;
+
+}  // namespace
+
+ClockLog::ClockLog(boost::asio::io_context& io, const Relay& relay)
+    : relay_(relay), alarm_(io, [this] { look(); }) {
+  alarm_.ring_by(monotonic_time());
+}
+
+void ClockLog::look() {
+  const Now now = read_clocks();
+  alarm_.ring_by(now.time + kLookEvery);
+  const Minute minutes = relay_.closed_minutes(now);
+  if (std::exchange(closed_, minutes > 0) == (minutes > 0)) return;
+  if (!closed_)
+    return log_event(spdlog::level::info, "pool-reopened", {}, "the pool takes all payments again");
+  log_event(spdlog::level::err, "pool-closed", {{"minutes", minutes}},
+            fmt::format("not ready: the clock is behind, or was ahead, so the pool can't take payments that "
+                        "expire in the next {} minutes. If the clock is wrong, put it right. If it is right, "
+                        "wait that long; or stop the node and remove its pool-* files, after which the "
+                        "pool's readers must start again from seq 1",
+                        minutes));
+}
+
+}  // namespace larkspur
