@@ -204,3 +204,6 @@ Each is reduced to a few payments in [test_chain_findings.py](../tests/promises/
 - **`202` became `409`** once a payment was replaced before it reached its node's pool. The relay had let it go; the node now asks the outbox's shelf, which
   holds 16,384 until they expire. `StoreOnDisk.APaymentThatIsReplacedInTheOutboxIsRecognisedAfterARestart`.
 - **The docs promised shops too much.** What is confirmed while a node is away never reaches it. That is by design, and they now say so.
+
+After these, `larkspur-lab swarm --seeds 1..1500` broke no promise, nor did five runs of `python3 -m tests.promises chain --public 5 --home 6 --rate 400`, and the
+`chain` fuzz target found nothing in 5.4 CPU-minutes (21,300 inputs).
