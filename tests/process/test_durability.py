@@ -27,7 +27,8 @@ def test_a_full_pool_refuses_wallets_loses_nothing_and_still_relays(network, wal
     hub = network.public()
     small = network.home(hub, flags=["--pool-mb", 1]).wait_ready()
     acknowledged = []
-    while (answer := small.submit(payment := wallet.pay(size=1024))).status == 202:
+    ample = 256 * 1024  # the least fee rises as a pool fills, to 256 for each byte, and must not be what stops us
+    while (answer := small.submit(payment := wallet.pay(size=1024, fee=ample))).status == 202:
         acknowledged.append(payment)
         assert len(acknowledged) <= 1024
     assert answer.status == 503 and answer.body["code"] in ("pool-full", "queue-full")
