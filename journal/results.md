@@ -104,6 +104,19 @@ The largest run takes 14 GiB and 11 CPU-minutes.
 | 140,000 | 1.02 / 1.87 / 2.04 | 2.3% | 6.2% | 0.18 / 5.05 / 9.90 | 1.00 / 1.00 / 1.08 | 0 / 2,223 / 5,154 |
 <!-- end -->
 
+**The chain**, seed 11, at `fe92223`. On double-spend.toml, 14,000 nodes, a pool holds both spends after <!-- figures: alerts -->?<!-- end --> (p50 / p99 / max).
+Spam is offered at 30,000 a second through all wallets, and as much again by a tenth of the public nodes; 1,400 nodes. [spam.md](spam.md) says more.
+
+<!-- figures: spam -->
+| spam | honest payments, seconds to 99%: p50 / p99 / max | home overhead | most KiB of it in a pool | honest refused | violations |
+| --- | --- | --- | --- | --- | --- |
+| `spam-unfunded` | | | | | |
+| `spam-zero-fee` | | | | | |
+| `spam-conflicts` | | | | | |
+| `spam-large` | | | | | |
+| `spam-small` | | | | | |
+<!-- end -->
+
 ## Real processes
 
 **Against the baseline.** `larkspur-lab testnet scenarios/small.toml`, 70 nodes, run alternately on a quiet 32-core machine. No run broke a promise.
