@@ -112,6 +112,23 @@ TEST(Settlement, APayerIsOwedEveryPaymentUpToTheCapAndNoneBeyondIt) {
   }
 }
 
+TEST(Settlement, BeingOverTheCapExcusesNoOtherPayerAndNothingAfterItIsSettled) {
+  struct Case {
+    NodeIndex sender;
+    double at;
+    std::string broken;
+  };
+  for (const auto& [sender, at, broken] : {Case{2, 4.9, ""}, {3, 4.9, "lost late"}, {2, 5.1, "lost late"}}) {
+    ChainedRun run;
+    std::vector<TxIndex> too_many;
+    while (too_many.size() < 11)
+      run.deliver_to_all_but(too_many.emplace_back(run.acknowledge(2, 1, 1000)), 2);
+    run.block(5, too_many);
+    run.acknowledge(sender, at);
+    EXPECT_EQ(run.broken(), broken) << sender << " at " << at;
+  }
+}
+
 TEST(Settlement, AnHonestPaymentIsNeverUnfunded) {
   ChainedRun run;
   const TxIndex tx = run.submit(2, 5, 5, "unfunded");

@@ -26,13 +26,12 @@ def test_a_node_killed_right_after_acknowledging_with_no_peers_relays_once_it_is
 def test_a_full_pool_refuses_wallets_loses_nothing_and_still_relays(network, wallet):
     hub = network.public()
     small = network.home(hub, flags=["--pool-mb", 1]).wait_ready()
-    acknowledged = []
+    acknowledged = small.accept(wallet.pay_many(512, size=1024))  # up to half full, an ordinary fee must do
     ample = 256 * 1024  # the least fee rises as a pool fills, to 256 for each byte, and must not be what stops us
     while (answer := small.submit(payment := wallet.pay(size=1024, fee=ample))).status == 202:
         acknowledged.append(payment)
         assert len(acknowledged) <= 1024
     assert answer.status == 503 and answer.body["code"] in ("pool-full", "queue-full")
-    assert len(acknowledged) >= 512
     small.wait_holds(acknowledged)
 
     answer = small.submit(wallet.pay())

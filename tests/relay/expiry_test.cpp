@@ -21,6 +21,27 @@ TEST(Expiry, ATransactionLeavesAsItsMinuteBeginsAndNeverComesBack) {
   EXPECT_TRUE(node.has(payment(1)));
 }
 
+TEST(Expiry, WhatExpiresOnProbationIsNotDeliveredAgainWhenTheClockGoesBack) {
+  for (const bool restarts : {false, true}) {
+    TestNetwork network;
+    const RawTx brief = make({.expiry = kToday + 1});
+    TestNode& node = network.add(listening(), {brief, payment(1)});
+    network.run(61s);
+    network.inject(node, {brief});
+    EXPECT_FALSE(node.has(brief));
+
+    node.clock_error = -20;
+    if (restarts) network.restart(node);
+    for (int second = 0; second < 3; ++second) {
+      network.inject(node, {brief});
+      network.submit(node, brief);
+      network.run(1s);
+    }
+    EXPECT_EQ(node.pool.end(), 2);
+    EXPECT_EQ(node.pool.find(brief.id()), 0);
+  }
+}
+
 TEST(Expiry, AnOwnPaymentThatNeverGotOutIsRetiredWhenItExpires) {
   TestNetwork network;
   TestNode& node = network.add(home());

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "lab/judge/judge.hpp"
 #include "tests/sim/small_network.hpp"
 
@@ -104,6 +106,25 @@ TEST(Faults, NothingCrossesAPartitionUntilItHealsWhileEachSideCarriesOn) {
   }
   EXPECT_GT(crossed, 10'000);
   EXPECT_GT(delivered(run, 4s, partition.end), 50 * kStruck.size());
+}
+
+// The lab's lists are long enough for luck to help. Here each has 64 addresses, and may hold just one on its
+// side.
+TEST(SmallSide, FindsItselfFromShortListsIfEachNamesSomebodyOnIt) {
+  for (const std::string seed : {"1", "2", "3"}) {
+    Plan plan = small_plan({"seed=" + seed, "network.public=200", "network.home=200", "load.seconds=26",
+                            "load.rate=10", "drain=35", "fault.kind=partition", "fault.at=2",
+                            "fault.seconds=35", "fault.share=0.04"});
+    const std::vector<NodeIndex> side = plan.faults.all().front().nodes;
+    for (NodePlan& node : plan.nodes) node.connect.resize(64);
+    for (const NodeIndex node : side | std::views::drop(1)) {
+      std::vector<NodeIndex>& list = plan.nodes[node].connect;
+      if (std::ranges::count(list, side.front()) == 0) list.back() = side.front();
+    }
+    const Result result = simulate(plan, {.threads = 1, .estimators = false}).value();
+    EXPECT_EQ(result.violations.total(), 0) << seed;
+    EXPECT_EQ(result.excused, 0) << seed;
+  }
 }
 
 }  // namespace

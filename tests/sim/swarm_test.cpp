@@ -1,6 +1,8 @@
 // A bounded part of the swarm. `larkspur-lab swarm --seeds 1..10000` runs the rest.
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "lab/scenario/random_scenario.hpp"
 #include "lab/sim/simulator.hpp"
 
@@ -27,6 +29,26 @@ TEST_P(Swarm, KeepsEveryPromiseThroughRandomFaults) {
 }
 
 INSTANTIATE_TEST_SUITE_P(TenSeedsFrom, Swarm, ::testing::Range<std::uint64_t>(1, 201, 10));
+
+// The swarm makes every public node a seed if any fault is in force as a wipe ends. Only a fault that takes
+// the seed away calls for that, so here the rest of those scenarios have one.
+TEST(SwarmWithOneSeed, KeepsEveryPromiseThroughFaultsThatOverlapAWipeAndLeaveTheSeedInReach) {
+  int tried = 0;
+  for (std::uint64_t seed = 1; seed <= 3000; ++seed) {
+    Scenario scenario = random_scenario(seed, false);
+    if (scenario.discovery.seeds <= 3) continue;
+    scenario.discovery.seeds = 1;
+    const Plan plan = make_plan(scenario);
+    const auto takes_the_seed = [&](const Fault& fault) {
+      return fault.kind == FaultKind::kPartition ||
+             std::ranges::binary_search(fault.nodes, plan.seeds.front());
+    };
+    if (std::ranges::any_of(plan.faults.all(), takes_the_seed)) continue;
+    ++tried;
+    expect_promises_kept(scenario);
+  }
+  EXPECT_GE(tried, 10);
+}
 
 TEST(SwarmFinding, ASenderWithAFullUploadStartsItsFluffsWithOneCopy) { expect_promises_kept(2285); }
 TEST(SwarmFinding, ABurstOfFluffsAfterARestartGoesToEveryPeer) { expect_promises_kept(4542); }
