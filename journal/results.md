@@ -4,17 +4,22 @@
 
 | target | measured |
 | --- | --- |
-| Spies right at most 50% of the time on their surest 5% | 70% on spies.toml, 82% on black-holes.toml. No design met it together with the time limits: [embargo.md](embargo.md). |
-| dropping-spies: hit rate 13%, precision 12%, public senders 15% | 13.4%, 13.1% and 19.9%. Echoes: [embargo.md](embargo.md). The last is close enough to the promise's 20% that some seeds will break it. |
+| 14,000 real processes with no violations | On 1,200 cores, all overloaded: 415 late and 2 unanswered, with a p99 of 3.93 s. With machine faults, 5,383 lost (not held in time), 866 late and 11 unanswered. 8,400 on the same machines had none. [cluster.md](cluster.md). |
+| The simulator within 20% of those runs | It is not, on p50 and p99: [cluster.md](cluster.md). |
+| Promise 5 on dropping-spies.toml | **Broken on one seed of five**: 20.5% of public senders named. |
+| Every node learns of a cheat's conflict | Not if the cheat wins a race with four other nonces: [attack.md](attack.md). |
+| Spies right at most 50% of the time on their surest 5% | 70% on spies.toml, 83% on black-holes.toml. No design met it together with the time limits: [embargo.md](embargo.md). |
+| dropping-spies: hit rate 13%, precision 12%, public senders 15% | 13.4%, 12.9% and 20.5%. Echoes: [embargo.md](embargo.md). |
 | No violations in 20 real runs with random faults | 17 of 20. Three of the four at 9,000 tx/s had late payments, and none lost any: below, and [overload.md](overload.md). |
 | A node needs only one seed | A wiped node stays alone while its only seed is down, and payments are then late: 7 of 1,000 random scenarios. [discovery.md](discovery.md). |
+| Any side of a partition keeps the promises | With discovery, one node of a 4% side stayed alone until the heal, on one seed of three. Smaller sides will fall apart. [cluster.md](cluster.md). |
 | 700,000 deliveries a CPU-second | Met on 1 to 3 threads (750,000 to 960,000). On all 32, which share cores, 570,000 to 650,000. |
 | An idle home node under 20 MB a day | 13.8 in socket bytes, but 100 with TCP/IP headers: [node-cost.md](node-cost.md). |
 
 ## The simulator
 
 `make figures` rewrites both tables. The default's rows are the worst of seeds 11 to 15 for the three privacy scenarios, seed 11 for repeat-senders, and 11
-to 13 for the rest; none of those seeds was tuned on. They are at `452f9bf`. The baselines' rows are seed 1, at `476eade` or `d3bdad4`. Their spike was
+to 13 for the rest; none of those seeds was tuned on. They are at `b106dff`. The baselines' rows are seed 1, at `476eade` or `d3bdad4`. Their spike was
 stopped at full size, having passed 33 GiB. "Never" means not by the end of the run. With skewed load (spike, repeat-senders) a few busy senders decide the
 hit rates, and the promise is not judged.
 
@@ -127,8 +132,32 @@ Spam is offered at 30,000 a second through all wallets, and as much again by a t
 | 32 | 3.86 / 5.33 / 6.67 | 115% | 0.66 / 1.49 / 1.71 | 26.1% |
 | 33 | 4.01 / 5.37 / 6.89 | 116% | 0.68 / 1.52 / 1.69 | 26.5% |
 
+Again on a quiet machine, with the chain's code in. On seed 51 the baseline was the faster at p99; with skewed load, the routes that a few busy wallets draw decide its tail.
+
+| seed | `baseline`: p50 / p99 / max | home overhead | `b106dff`: p50 / p99 / max | home overhead |
+| --- | --- | --- | --- | --- |
+| 51 | 0.83 / 1.31 / 1.50 | 113% | 0.71 / 1.53 / 1.73 | 25.9% |
+| 52 | 4.07 / 5.01 / 6.77 | 118% | 0.69 / 1.53 / 2.17 | 26.1% |
+| 53 | 0.73 / 4.60 / 6.52 | 115% | 0.64 / 1.50 / 1.69 | 26.3% |
+
 The simulator gives 0.70 / 1.53 / 1.69 and 26.0% (seed 1). The overhead is ten times the full network's because 60 home nodes carry the stems, and start the fluffs, that
 12,000 would share.
+
+**The hour.** `larkspur-lab testnet scenarios/hour.toml`, 25 nodes at `788fb20`, which is before the overdraft and the clock's probation; [the record](../results/hour.json).
+1,348,975 were acknowledged, through 364 blocks and random faults of every kind, with no violations: 0.67 / 3.01 / 7.48 s to 99%. From minute 20, when entries begin to expire,
+the 16 nodes that were never wiped stayed within 3 MiB in each ten minutes' peak: 32 to 42 MiB at home, and 51 to 54 in public. Their disks went from 155 to 164 MiB, and were
+at 160 from minute 30 to 50. **A wiped node takes more**, up to 85 MiB: it is given every block again, and remembers the ids that it never held for 70 minutes. A snapshot avoids that.
+
+**Double spends and spam**, seed 11, at `59a6007`, with the settings in each file's comment. On 70 nodes a shop's live stream flagged a double spend after 0.73 / 1.48 / 1.74 s.
+On 24 nodes, no spam broke a promise or got an honest payment refused:
+
+| spam | honest payments, seconds to 99%: p50 / p99 / max | offered a second, by wallets + own nodes |
+| --- | --- | --- |
+| unfunded | 0.53 / 1.95 / 3.06 | 29,994 + 29,046 |
+| zero-fee | 0.54 / 1.78 / 3.39 | 29,992 + 29,653 |
+| conflicts | 0.69 / 3.09 / 4.14 | 29,037 + 29,355 |
+| large | 0.58 / 2.45 / 3.34 | 29,961 + 27,279 |
+| small | 0.61 / 2.98 / 3.84 | 29,824 + 29,964 |
 
 **CPU at 3,000 tx/s.** `bench/node_cost.py`, 8 public nodes with 120 real peers each, alternately, in bare signature checks timed during the same run:
 
@@ -144,7 +173,7 @@ took 1.37 checks.
 **Ten minutes at 3,000 tx/s**, 7 nodes at `78576bb`, beside simulations: all 1,800,000 were in every pool. Acknowledgements took 42 ms at p99 (12 to 72 ms by the
 minute, following the machine's load), and the p50 to a home pool stayed between 1.21 and 1.24 s. [node-cost.md](node-cost.md) has the command, memory and traffic.
 
-**Repeated on the last code, on a quiet machine**, once each:
+**Repeated at `452f9bf`, on a quiet machine**, once each:
 
 - small.toml with 60 + 360 nodes, seed 41: no violations; 0.82 / 1.65 / 1.81 s to 99%; overhead 6.3% at home and 8.3% in all.
 - Holding 480,000 transactions: 25.3 MiB at home (29.7 if it sends 1,500 a second, which also costs it 2.5 checks a transaction), and 42.5 MiB with 120 peers, 109 of them stand-ins.
@@ -183,3 +212,7 @@ in the log come from one node, and the simulator repeats the failure; that node 
 last node in 8.4 s. In its very first run, on a starved machine, a home node was found dead after a pause, with nothing in its log. That has not recurred in over a hundred pauses,
 nor in 4,022 more under load, and its cause is unknown. The kernel logged neither a fault nor a lack of memory, which leaves a signal from outside, or the check's own
 disk recorder, which aborted in silence if it could not write. Both now leave a line in the log, unless the signal is SIGKILL.
+
+Renewed for the chain, it found six broken promises in 29 runs ([bugs.md](bugs.md)). Repeated after the last fix, at `59a6007`, 16 runs of all 13 plans with 165,372 acknowledgements
+had no violation, and the slowest payment reached the last node in 7.5 s. A probe beside them hid a double spend behind four other nonces, as under Misses. With hostile peers or
+faults, alerts took 3.0 to 7.1 s at p99.

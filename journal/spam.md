@@ -35,7 +35,7 @@ A flood through a home node's wallet fills its upload, and the node then refuses
 
 ## The least fee
 
-The promise forbids any refusal below half full, so the fee can rise only between there and three quarters, where wallets are refused outright. It doubles eight times over
+The promise forbids any refusal below half full, so the fee can rise only between there and three quarters (of the default pool), where wallets are refused outright. It doubles eight times over
 that stretch. It binds wallets alone, so an attacker's own nodes pay just the chain's least fee: it rations the room among honest users, and is no defence.
 
 ## What remains
