@@ -35,13 +35,18 @@ bool LedgerRefusals::conflicts(TxIndex tx, const Answer& answer) const {
 const Occupancy& LedgerRefusals::unsettled_bytes(Payer payer, std::size_t disk) {
   if (const auto known = unsettled_.find({payer, disk}); known != unsettled_.end()) return known->second;
   const Plan& plan = evidence_.plan;
+  // A repeat counts too: this node may have acknowledged it before the original's fluff came.
+  std::vector<Duration> taken_here(plan.submissions.size(), kForever);
+  for (const TxIndex index : evidence_.catalogue.submitted_to(node_)) {
+    const Answer& answer = evidence_.record.answers[index];
+    Duration& first = taken_here[plan.submissions[index].tx];
+    if (answer.refusal.empty()) first = std::min(first, answer.sent);
+  }
   std::vector<std::pair<Span, std::size_t>> entries;
   for (TxIndex tx = 0; tx < plan.submissions.size(); ++tx) {
     if (evidence_.catalogue[tx].size == 0 || spend_of(plan, tx).payer != payer) continue;
-    const Answer& answer = evidence_.record.answers[tx];
     const Duration delivered = from_tick(stream_.arrivals(disk)[tx]);
-    const bool taken_here = plan.submissions[tx].node == node_ && answer.refusal.empty();
-    entries.emplace_back(Span{taken_here ? std::min(answer.sent, delivered) : delivered,
+    entries.emplace_back(Span{std::min(taken_here[tx], delivered),
                               evidence_.record.settlements.heard_settled(node_, disk, tx).end},
                          evidence_.catalogue[tx].size);
   }
