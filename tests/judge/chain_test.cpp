@@ -35,6 +35,9 @@ class ChainedRun : public MadeUpRun {
     record.spam_answers.push_back({from_seconds(at), from_seconds(at), std::move(refusal)});
     return tx;
   }
+  void repeat(TxIndex tx, NodeIndex node, double at, std::string refusal = "") {
+    plan.submissions[submit(node, at, at, std::move(refusal), plan.submissions[tx].size)].tx = tx;
+  }
   void make_rivals(TxIndex first, TxIndex second) {
     plan.submissions[first].rival = second;
     plan.submissions[second].rival = first;
@@ -99,6 +102,46 @@ TEST(Settlement, AWalletMayBeRefusedOnlyOnceItsPayerIsAtTheCap) {
     for (int count = 0; count < earlier; ++count) run.deliver_to_all_but(run.acknowledge(2, 1, 1000), 2);
     run.submit(2, 5, 5, "queue-full", 1000);
     EXPECT_EQ(run.rules(), rules);
+  }
+}
+
+TEST(Settlement, ARepeatCountsTowardsTheCapOnlyWhereAndOnceItWasAcknowledged) {
+  struct Case {
+    NodeIndex node;
+    double at;
+    std::string refusal, rules;
+  };
+  for (const auto& [node, at, refusal, rules] : {Case{3, 2, "", ""},
+                                                 {4, 2, "", "honest_payment_refused 1"},
+                                                 {3, 3.5, "", "honest_payment_refused 1"},
+                                                 {3, 2, "queue-full", "honest_payment_refused 2"}}) {
+    ChainedRun run;
+    for (int count = 0; count < 9; ++count) run.deliver_to_all_but(run.acknowledge(2, 1, 1000), 1.5);
+    const TxIndex tenth = run.acknowledge(2, 1, 1000), eleventh = run.acknowledge(2, 1, 1000);
+    for (const TxIndex tx : {tenth, eleventh}) run.deliver_to_all_but(tx, 4);
+    run.repeat(tenth, node, at, refusal);
+    run.repeat(eleventh, 3, 3, "queue-full");
+    EXPECT_EQ(run.rules(), rules) << node << " at " << at << refusal;
+  }
+}
+
+TEST(Settlement, APaymentCountsOnceTowardsTheCapHoweverOftenItIsRepeated) {
+  for (const auto& [payments, rules] : {std::pair(10, "honest_payment_refused 1"), {11, ""}}) {
+    ChainedRun run;
+    for (int count = 0; count < payments; ++count) run.deliver_to_all_but(run.acknowledge(2, 1, 1000), 2);
+    run.repeat(0, 3, 1.5);
+    run.repeat(0, 3, 5, "queue-full");
+    EXPECT_EQ(run.rules(), rules);
+  }
+}
+
+TEST(Settlement, WhatWentWithAWipedDiskDoesNotCountTowardsTheCap) {
+  for (const auto& [kind, needless] : {std::pair(FaultKind::kCrash, 0), {FaultKind::kWipe, 1}}) {
+    ChainedRun run;
+    run.fault(kind, 1.1, 2, {2});
+    for (int count = 0; count < 10; ++count) run.acknowledge(2, 1, 1000);
+    run.submit(2, 5, 5, "queue-full", 1000);
+    EXPECT_EQ(run.result().violations.count(Broken::kRefusedNeedlessly), needless);
   }
 }
 

@@ -1,5 +1,7 @@
 #include "lab/judge/deadlines/ledger_refusals.hpp"
 
+#include <utility>
+
 #include "lab/judge/deadlines/overload.hpp"
 #include "lab/judge/record/limits.hpp"
 
@@ -17,7 +19,10 @@ bool LedgerRefusals::excuses(TxIndex submission) {
   const std::size_t disk = evidence_.cohorts.of(node_).disk_at(answer.sent);
   const std::size_t bytes =
       unsettled_bytes(spend_of(plan, tx).payer, disk).most(answer.sent, answer.answered);
-  return bytes + plan.submissions[tx].size > plan.settings.payer_cap;
+  // A repeat of what the node holds adds nothing to its payer's bytes.
+  const Span span = held(tx, disk);
+  const bool counted = span.begin <= answer.sent && answer.answered < span.end;
+  return bytes + (counted ? 0 : plan.submissions[tx].size) > plan.settings.payer_cap;
 }
 
 // Only against the pool or the chain, since a conflict with a stem would reveal that stem.
@@ -32,23 +37,31 @@ bool LedgerRefusals::conflicts(TxIndex tx, const Answer& answer) const {
          any_touches(cohort.stopped, answer.sent, answer.answered + kAnswerLimit);
 }
 
+Span LedgerRefusals::held(TxIndex tx, std::size_t disk) {
+  // A repeat counts too: this node may have acknowledged it before the original's fluff came.
+  if (!std::exchange(answers_read_, true)) {
+    for (const TxIndex index : evidence_.catalogue.submitted_to(node_)) {
+      const Answer& answer = evidence_.record.answers[index];
+      if (answer.sent == kForever || !answer.refusal.empty()) continue;
+      const std::pair key(evidence_.plan.submissions[index].tx,
+                          evidence_.cohorts.of(node_).disk_at(answer.sent));
+      Duration& first = taken_here_.try_emplace(key, answer.sent).first->second;
+      first = std::min(first, answer.sent);
+    }
+  }
+  const auto taken = taken_here_.find({tx, disk});
+  const Duration delivered = from_tick(stream_.arrivals(disk)[tx]);
+  return {taken == taken_here_.end() ? delivered : std::min(taken->second, delivered),
+          evidence_.record.settlements.heard_settled(node_, disk, tx).end};
+}
+
 const Occupancy& LedgerRefusals::unsettled_bytes(Payer payer, std::size_t disk) {
   if (const auto known = unsettled_.find({payer, disk}); known != unsettled_.end()) return known->second;
   const Plan& plan = evidence_.plan;
-  // A repeat counts too: this node may have acknowledged it before the original's fluff came.
-  std::vector<Duration> taken_here(plan.submissions.size(), kForever);
-  for (const TxIndex index : evidence_.catalogue.submitted_to(node_)) {
-    const Answer& answer = evidence_.record.answers[index];
-    Duration& first = taken_here[plan.submissions[index].tx];
-    if (answer.refusal.empty()) first = std::min(first, answer.sent);
-  }
   std::vector<std::pair<Span, std::size_t>> entries;
   for (TxIndex tx = 0; tx < plan.submissions.size(); ++tx) {
     if (evidence_.catalogue[tx].size == 0 || spend_of(plan, tx).payer != payer) continue;
-    const Duration delivered = from_tick(stream_.arrivals(disk)[tx]);
-    entries.emplace_back(Span{std::min(taken_here[tx], delivered),
-                              evidence_.record.settlements.heard_settled(node_, disk, tx).end},
-                         evidence_.catalogue[tx].size);
+    entries.emplace_back(held(tx, disk), evidence_.catalogue[tx].size);
   }
   return unsettled_.emplace(std::pair(payer, disk), Occupancy(entries)).first->second;
 }

@@ -18,11 +18,15 @@ class LedgerRefusals {
 
  private:
   bool conflicts(TxIndex tx, const Answer& answer) const;
+  // While it counts towards its payer's cap on this disk of the node's.
+  Span held(TxIndex tx, std::size_t disk);
   const Occupancy& unsettled_bytes(Payer payer, std::size_t disk);
 
   const Evidence& evidence_;
   NodeIndex node_;
   const Stream& stream_;
+  bool answers_read_ = false;
+  std::map<std::pair<TxIndex, std::size_t>, Duration> taken_here_;  // by transaction and disk
   std::map<std::pair<Payer, std::size_t>, Occupancy> unsettled_;
 };
 
