@@ -25,6 +25,12 @@ Three more, for the chain, are in [stand-in-chain.md](stand-in-chain.md).
 - **An early acknowledgement is the hardest to see from outside**, since the power must fail in the few milliseconds before
   the sync. One seed in 300 does that, and cutting every node's power twice at 400 tx/s lost 5 payments in one run and 6 in another. The tests
   that hold a sync up find it every time.
+- **That scenario was too weak to rely on.** Later `scripts/plant-bug early-ack` lost nothing twice running. It was chance, not a
+  blind check: of ten more runs, four lost one payment each and six lost none. At 400 tx/s, two windows of a 4 ms sync hold
+  about three payments at best. `restarts.toml` now cuts the power six times at 1,500 tx/s. Seven runs of seven caught the bug,
+  with 24, 26, 28, 32, 35, 49 and 55 lost, and four without it broke nothing, one of them on two cores. One run each of the
+  others gave 9,741 lost for `no-sync`, 9,608 lost for `forget-outbox` and 12,624 duplicates for `deliver-twice`.
+  The load average was 12 to 17, on 32 cores. The table's `restarts` figures are from the old scenario.
 - **The testnet missed `trust-echoes` at first**: with half the public nodes black holes that echo, nothing was lost. They hand the
   echoed body over when asked, so the sender got back what it had just thrown away. A withholder may now echo too, and
   never hands it over. The swarm draws such withholders, and `echoes.toml` has them.
