@@ -40,6 +40,26 @@ From 16 machines to 48, at 64 nodes each, the tunnels went from 1.3 cores to 1.5
 
 The simulator ran at commit b106dff. They agree until a machine comes back. Then its nodes share 8 cores for a backlog that each simulated node has a core for.
 
+## At full size
+
+250 machines were wanted and 150 could be had, so the full size ran at 93 nodes a machine, well over the 56 that had been found safe. Every machine reported itself overloaded.
+
+| | real: p50 / p99, s | simulated | real: home overhead | simulated | violations |
+| --- | --- | --- | --- | --- | --- |
+| 14,000 nodes (13) | 2.07 / 3.93 | 0.99 / 2.73 | 3.1% | 2.0% | **415 late, 2 unanswered** |
+| the same with outages (14) | 2.50 / 10.14 | | 5.2% | | **5,383 lost, 866 late, 11 unanswered** |
+| 8,400 with those outages (16) | 1.16 / 3.62 | | 3.3% | | none |
+| 2,000 at 3,000 tx/s, one machine failing (15) | 1.19 / 2.40 | 0.96 / 1.90 | 2.5% | 2.2% | none |
+
+**The simulator is not within 20%** of 13 or, on times, of 15. The evidence points at the machines: in 13 the lab's own links ran 182 ms late at p99, a round trip between machines took up to 114 ms, and a payment
+crosses a dozen links. With 56 nodes a machine (16) the median was 1.16 s although it had outages, and on 16 machines (06) the two agreed within 2%. That is an inference. Only a full-size run with room to spare can settle it.
+
+In 13 no payment took over 5.7 s to 99%. The late ones that were kept as examples are all one node's entries, which showed a second after their time; a disk stalled in that run. In 14 the examples of *lost*
+are on the paused machine, whose 93 nodes had not caught up after 30 s; the slowest catch-up ended after 38. Those of *late* are on the cut-off machines.
+Run 16 was not a retry of 14: it is a smaller network, run to tell the machines' share from the protocol's.
+
+A wrong guess: that 100 nodes a machine, which had run cleanly on 10 machines (02), would do so on 150. With almost no link inside a machine, the network's share of the cores is larger.
+
 ## What broke
 
 - **Too many nodes on a machine.** 100 nodes left a fifth of a machine idle, and ran well (02) until a fault. A returning machine then needed up to 28 s to

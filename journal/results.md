@@ -11,6 +11,7 @@
 | Spies right at most 50% of the time on their surest 5% | 70% on spies.toml, 83% on black-holes.toml. No design met it together with the time limits: [embargo.md](embargo.md). |
 | dropping-spies: hit rate 13%, precision 12%, public senders 15% | 13.4%, 12.9% and 20.5%. Echoes: [embargo.md](embargo.md). |
 | No violations in 20 real runs with random faults | 17 of 20. Three of the four at 9,000 tx/s had late payments, and none lost any: below, and [overload.md](overload.md). |
+| No violations in random simulated scenarios | 1 of 3,000. In `swarm --seed 52758` four payments are up to 1.3 s late: the one traced met withholders on both its stems, and then 60% of the public nodes lost power. |
 | A node needs only one seed | A wiped node stays alone while its only seed is down, and payments are then late: 7 of 1,000 random scenarios. [discovery.md](discovery.md). |
 | Any side of a partition keeps the promises | With discovery, one node of a 4% side stayed alone until the heal, on one seed of three. Smaller sides will fall apart. [cluster.md](cluster.md). |
 | 700,000 deliveries a CPU-second | Met on 1 to 3 threads (750,000 to 960,000). On all 32, which share cores, 570,000 to 650,000. |
@@ -89,11 +90,27 @@ The baselines' `invalid` are honest peers that dropped each other as wasteful, o
 
 - `larkspur-lab sim scenarios/paper.toml --seeds 1..10`: first-spy has <!-- figures: paper -->recall 0.101 and precision 0.061<!-- end -->; the Dandelion++ authors' simulator gives 0.099 and 0.056.
 - `larkspur-lab swarm --seeds 1..10000`: no violations, at `452f9bf`. The first pass had three: [bugs.md](bugs.md).
+  With chains, cheats and discovery in it, seeds 50,001 to 53,000 had two, at `59a6007`. 50660 was the judge's mistake, and is mended; 52758 is under Misses.
 - spike.toml does not drift: the worst second's p99 was <!-- figures: drift -->1.91 to 1.94 s in the spike's first five seconds, and 1.92 to 1.94 s in its last five<!-- end -->. Nothing was refused.
 - On a graph that discovery made (`--seed 11 --set discovery.seeds=3 --set discovery.forming=60`), spies, black-holes and dropping-spies give hit rates
   of <!-- figures: discovered -->10.7%, 11.9% and 13.4%, and p99s of 1.85, 3.61 and 4.37 s<!-- end -->. churn.toml forms in 30 s and breaks no promise.
 - Speed, three runs on a quiet 32-core machine at `476eade`: normal.toml's 168 million deliveries took 9.8, 10.6 and 12.2 s in 3.2 GiB, about three times faster than
   its 30 s of load. `bench/simulator.sh scenarios/normal.toml --set load.seconds=3 --set drain=4` gave speed-ups of 12.6, 13.6 and 14.1. A spike takes 16 GiB.
+
+**After the last fix**, at `59a6007`, each scenario once more with `--seed 21`. repeat-senders unmasked 16.2% of keys on this seed.
+
+| scenario | seconds to 99%: p50 / p99 / max | home overhead | hit rate: all / public | violations |
+| --- | --- | --- | --- | --- |
+| normal | 0.94 / 1.78 / 2.01 | 2.1% |  | none |
+| spike | 1.02 / 1.92 / 2.15 | 2.7% | 11.7% / 28.2% | none |
+| hostile | 1.19 / 4.10 / 6.19 | 3.5% |  | none |
+| partition | 1.07 / 5.49 / 7.59 | 16.4% |  | none |
+| spies | 0.95 / 1.86 / 2.06 | 3.8% | 10.1% / 12.3% | none |
+| black-holes | 1.03 / 3.64 / 4.88 | 3.9% | 11.1% / 15.1% | none |
+| dropping-spies | 1.21 / 4.39 / 5.38 | 4.0% | 12.6% / 19.9% | none |
+| repeat-senders | 1.01 / 2.87 / 4.45 | 11.6% | 13.0% / 26.6% | none |
+| small | 0.75 / 1.56 / 1.80 | 25.8% |  | none |
+| paper, which runs the textbook design | 3.48 / 7.98 / 30.93 |  | 8.9% / 8.9% | 1 lost, 5 late |
 
 **From 1,400 to 140,000 nodes.** growth.toml, seed 11, one public node in seven, at `b2ead67`; no violations. The last three columns are for each payment, at a home node, the mean
 public node and the busiest. A tenfold network costs about 0.1 s, and the mean node does no more work; the busiest is bounded by its 120 slots.
