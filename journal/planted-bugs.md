@@ -40,3 +40,5 @@ Three more, for the chain, are in [stand-in-chain.md](stand-in-chain.md).
 - Its testnet did not start at all, even without the bug: see [bugs.md](bugs.md). With the bug it still may not (one run of two):
   junk gets into pools before time 0, and the network never settles. The lab then fails without a result, and the script
   says `NO VERDICT`.
+
+At `59a6007`, `scripts/plant-bug unsigned-stems` gives no verdict: the patched nodes pass on the flooders' junk and drop each other, so the network never settles. The run fails, but not as `invalid`.

@@ -10,7 +10,7 @@
 | Every node learns of a cheat's conflict | Not if the cheat wins a race with four other nonces: [attack.md](attack.md). |
 | Spies right at most 50% of the time on their surest 5% | 70% on spies.toml, 83% on black-holes.toml. No design met it together with the time limits: [embargo.md](embargo.md). |
 | dropping-spies: hit rate 13%, precision 12%, public senders 15% | 13.4%, 12.9% and 20.5%. Echoes: [embargo.md](embargo.md). |
-| No violations in 20 real runs with random faults | 17 of 20. Three of the four at 9,000 tx/s had late payments, and none lost any: below, and [overload.md](overload.md). |
+| No violations in 20 real runs with random faults | 16 of 20. Three of the four at 9,000 tx/s had late payments, as did one at 3,000 on an overloaded machine, and none lost any: below, and [overload.md](overload.md). |
 | No violations in random simulated scenarios | 1 of 3,000. In `swarm --seed 52758` four payments are up to 1.3 s late: the one traced met withholders on both its stems, and then 60% of the public nodes lost power. |
 | A node needs only one seed | A wiped node stays alone while its only seed is down, and payments are then late: 7 of 1,000 random scenarios. [discovery.md](discovery.md). |
 | Any side of a partition keeps the promises | With discovery, one node of a 4% side stayed alone until the heal, on one seed of three. Smaller sides will fall apart. [cluster.md](cluster.md). |
@@ -197,32 +197,33 @@ minute, following the machine's load), and the p50 to a home pool stayed between
 - `bench/node_traffic.py`: idle, 13.9 MB a day, or 101 with headers. At 1, 10 and 100 tx/s the overhead is 76%, 13.5% and 5.3%, or 454%, 90% and 34% with headers. Those leave
   stems out. The script's way of doing so had stopped working when stems began to end at the turns, and with the one node also ending its tiny network's stems it read 140%, 91% and 69%.
 
-**Random faults.** `scripts/fault-runs 20 --cores 14`, two at a time, at `452f9bf`. Answers slower than a second were judged excused: their node was paused or went down.
+**Random faults.** `scripts/fault-runs 20 --cores 14`, at `59a6007`; seeds 1 to 8 shared the machine with simulations and other tests. Answers slower than a second were judged excused: their node was paused or went down.
 
 | seed | load | faults | nodes | acknowledged | refused as full | slowest ack, s | to 99%: p50 / p99 / max, s | catch-up, s | machine busy | violations |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 1 | normal | wipe crash | 70 | 7337 | none | 0.04 | 0.74 / 2.53 / 3.54 | 2.85 | 42% | none |
-| 2 | peak | crash wipe | 35 | 49516 | none | 0.09 | 0.90 / 4.34 / 6.17 | 6.88 | 53% | none |
-| 3 | skewed | wipe pause partition | 35 | 55700 | none | 6.83 | 1.67 / 7.45 / 10.15 | 7.83 | 40% | none |
-| 4 | full-pools | crash pause power-loss partition | 35 | 18771 | 35490 pool-full | 0.04 | 1.20 / 4.93 / 5.76 | 2.83 | 44% | none |
-| 5 | overload | partition crash power-loss pause | 11 | 124789 | 13863 queue-full | 11.01 | 1.90 / 6.56 / 8.27 | 10.16 | 50% | none |
-| 6 | normal | wipe crash pause partition power-loss | 70 | 6275 | none | 0.03 | 1.87 / 5.78 / 6.53 | 3.76 | 34% | none |
-| 7 | peak | pause crash partition | 35 | 58653 | none | 1.63 | 1.54 / 5.59 / 7.21 | 5.37 | 70% overloaded | none |
-| 8 | skewed | pause power-loss crash wipe | 35 | 42811 | none | 0.07 | 1.61 / 4.79 / 7.10 | 5.55 | 44% | none |
-| 9 | full-pools | wipe power-loss crash partition | 35 | 19114 | 30663 pool-full | 0.04 | 0.76 / 2.69 / 3.84 | 3.71 | 41% | none |
-| 10 | overload | pause crash partition power-loss wipe | 11 | 111634 | 33770 queue-full | 0.09 | 1.75 / 5.42 / 10.46 | 11.50 | 35% | 1 late |
-| 11 | normal | pause power-loss crash partition wipe | 70 | 7256 | none | 0.02 | 1.19 / 3.32 / 4.73 | 3.02 | 37% | none |
-| 12 | peak | partition wipe crash power-loss | 35 | 49600 | none | 0.04 | 1.61 / 5.82 / 8.03 | 8.61 | 55% | none |
-| 13 | skewed | power-loss partition wipe crash | 35 | 54102 | none | 0.04 | 1.56 / 4.94 / 7.62 | 5.77 | 43% | none |
-| 14 | full-pools | wipe partition power-loss | 35 | 19805 | 37318 pool-full | 0.04 | 1.38 / 4.36 / 5.83 | 4.29 | 38% | none |
-| 15 | overload | partition crash | 11 | 150371 | 9237 queue-full | 0.08 | 1.73 / 16.04 / 16.77 | 16.77 | 54% | 23738 late |
-| 16 | normal | pause wipe power-loss crash partition | 70 | 5777 | none | 0.03 | 1.71 / 5.30 / 7.23 | 3.56 | 30% | none |
-| 17 | peak | wipe partition crash power-loss | 35 | 47297 | none | 0.31 | 1.36 / 4.87 / 6.58 | 7.70 | 59% overloaded | none |
-| 18 | skewed | pause wipe | 35 | 42994 | none | 0.05 | 1.13 / 4.14 / 8.20 | 5.58 | 39% | none |
-| 19 | full-pools | partition power-loss | 35 | 20468 | 38292 pool-full | 0.08 | 1.44 / 5.51 / 7.40 | 5.78 | 50% | none |
-| 20 | overload | crash wipe pause partition | 11 | 126912 | 24253 queue-full | 0.06 | 4.07 / 11.71 / 14.36 | 14.58 | 25% | 4330 late |
+| 1 | normal | wipe crash | 70 | 7339 | none | 0.07 | 0.75 / 2.44 / 4.33 | 2.65 | 61% | none |
+| 2 | peak | crash wipe | 35 | 49553 | none | 0.14 | 1.03 / 4.57 / 7.26 | 7.73 | 64% | none |
+| 3 | skewed | wipe pause partition | 35 | 55726 | none | 6.81 | 1.83 / 7.99 / 11.12 | 11.10 | 77% overloaded | none |
+| 4 | full-pools | crash pause power-loss partition | 35 | 20823 | 32661 pool-full | 11.93 | 2.32 / 4.93 / 6.95 | 5.77 | 81% overloaded | none |
+| 5 | overload | partition crash power-loss pause | 11 | 126530 | 12086 queue-full | 11.04 | 3.36 / 8.01 / 14.75 | 14.66 | 82% | none |
+| 6 | normal | wipe crash pause partition power-loss | 70 | 6274 | none | 0.10 | 1.88 / 5.66 / 7.06 | 3.88 | 59% | none |
+| 7 | peak | pause crash partition | 35 | 58601 | none | 1.67 | 2.37 / 5.99 / 7.56 | 6.38 | 88% overloaded | none |
+| 8 | skewed | pause power-loss crash wipe | 35 | 42814 | none | 3.32 | 2.72 / 9.02 / 11.40 | 11.40 | 58% overloaded | 144 late |
+| 9 | full-pools | wipe power-loss crash partition | 35 | 19053 | 30088 pool-full | 0.15 | 0.93 / 2.86 / 3.88 | 3.67 | 45% | none |
+| 10 | overload | pause crash partition power-loss wipe | 11 | 110682 | 34657 queue-full | 8.14 | 3.60 / 8.12 / 10.72 | 11.37 | 38% | 2 late |
+| 11 | normal | pause power-loss crash partition wipe | 70 | 7257 | none | 0.02 | 1.22 / 3.37 / 5.52 | 3.27 | 22% | none |
+| 12 | peak | partition wipe crash power-loss | 35 | 49642 | none | 0.10 | 1.83 / 6.13 / 7.58 | 7.13 | 41% | none |
+| 13 | skewed | power-loss partition wipe crash | 35 | 54113 | none | 0.09 | 1.62 / 5.25 / 7.70 | 7.26 | 36% | none |
+| 14 | full-pools | wipe partition power-loss | 35 | 20126 | 36505 pool-full | 0.16 | 1.60 / 4.74 / 6.07 | 3.63 | 41% | none |
+| 15 | overload | partition crash | 11 | 130673 | 28945 queue-full | 0.08 | 2.00 / 17.30 / 19.36 | 19.36 | 35% | 18542 late |
+| 16 | normal | pause wipe power-loss crash partition | 70 | 5776 | none | 0.03 | 1.69 / 5.26 / 5.97 | 3.81 | 18% | none |
+| 17 | peak | wipe partition crash power-loss | 35 | 47355 | none | 0.04 | 1.19 / 3.91 / 6.13 | 4.94 | 22% | none |
+| 18 | skewed | pause wipe | 35 | 43026 | none | 0.07 | 1.25 / 4.46 / 5.53 | 6.33 | 18% | none |
+| 19 | full-pools | partition power-loss | 35 | 18139 | 39741 pool-full | 0.05 | 1.16 / 4.38 / 7.10 | 4.23 | 22% | none |
+| 20 | overload | crash wipe pause partition | 11 | 130305 | 20898 queue-full | 2.83 | 7.89 / 17.75 / 20.30 | 20.61 | 18% | 39941 late |
 
-An earlier pass, at `7386337`, also kept 17 of 20: seeds 15 and 20 were late, and 12 refused 35 payments, which is fixed ([bugs.md](bugs.md)). Seed 15's late payments
+Seed 8 is new. Its late payments were about a second late, on a machine that the lab called overloaded, whose home nodes waited for a core nearly as long as they ran. It was not run again.
+At `452f9bf`, on a quiet machine, it passed, and 10, 15 and 20 were late. An earlier pass, at `7386337`, also kept 17 of 20: seeds 15 and 20 were late, and 12 refused 35 payments, which is fixed ([bugs.md](bugs.md)). Seed 15's late payments
 in the log come from one node, and the simulator repeats the failure; that node seems to take more while it is cut off than it can send in the 10 s after the heal.
 
 **The independent check** (`tests/promises`), repeated at `452f9bf`: 31 further fault runs with hostile peers had no violation, and the slowest payment reached the
