@@ -36,3 +36,6 @@ Nothing in the node. The faults of [budgets.md](budgets.md) were all found by re
 were good inputs, repeated. No bug was planted to measure what these targets would catch.
 
 The corpora are minimised by edges alone, not by how often each is taken, and packed, one archive a target: 135 kB in all.
+
+At the end of step 8, the two new targets and the one whose code had changed ran again, ten processes each on one corpus: `chain` for 32 CPU-minutes (81,759 inputs),
+`discovery` for 32 (554,042) and `block` for 32. Nothing was found. Their coverage was not measured again.
