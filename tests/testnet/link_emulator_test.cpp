@@ -220,8 +220,27 @@ TEST_F(TwoMachines, AHostsOwnMachineHoldsItToBothItsCapsAndCountsItsBytes) {
 TEST_F(TwoMachines, AMachineOfAnotherRunIsTurnedAway) {
   near.emplace(shape(1, 2), 1);
   Socket dialler = dial();
-  EXPECT_EQ(next_from(dialler), "");
-  EXPECT_FALSE(stirs_within(listener, 0ms));
+  EXPECT_FALSE(stirs_within(listener, 5 * kSilence));
+  EXPECT_FALSE(stirs_within(dialler, 0ms));
+}
+
+TEST_F(TwoMachines, ALabThatRestartsLosesItsLinksAndCanDialAgain) {
+  Socket dialler = dial(), dialled = answer();
+  near.emplace(shape(1), 1);
+  EXPECT_EQ(next_from(dialled), "");
+  Socket again = dial();
+  say(again, "hello");
+  Socket answered = answer();
+  EXPECT_EQ(next_from(answered), "hello");
+}
+
+TEST_F(TwoMachines, AMachineThatFallsSilentIsDialledAfresh) {
+  Tcp::acceptor mute(loop, {machines[0].address(), 0});
+  machines[0] = mute.local_endpoint();
+  near.emplace(shape(1), 1);
+  std::vector<Socket> kept;
+  while (kept.size() < 2 && stirs_within(mute, kPatience)) kept.push_back(mute.accept());
+  EXPECT_EQ(kept.size(), 2);
 }
 
 }  // namespace

@@ -13,9 +13,6 @@ using namespace std::chrono_literals;
 using HostIndex = LinkEmulator::HostIndex;
 
 constexpr Clock::duration kRetransmitEvery = 200ms;  // Linux's shortest timeout
-// Not a whole millisecond, or all the work would fall between the kernel's ticks and the machine would look
-// idle.
-constexpr Clock::duration kWakeEvery = 977us;
 constexpr std::size_t kLargestRead = 16384;
 
 // The latency is the work of the receiver's machine.
@@ -25,25 +22,30 @@ Clock::duration latency_here(const EmulatedNetwork& network, HostIndex from, Hos
 
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(EmulatedNetwork& network, Socket dialler, HostIndex from, HostIndex to)
+  Connection(EmulatedNetwork& network, const asio::any_io_executor& thread, HostIndex from, HostIndex to)
       : network_(network),
         from_(from),
         to_(to),
         latency_(latency_here(network, from, to)),
-        timer_(dialler.get_executor()),
-        dialled_(timer_.get_executor(), network, to, from),
-        dialler_(timer_.get_executor(), network, from, to) {
-    dialler_.socket = std::move(dialler);
-  }
+        timer_(thread),
+        dialled_(thread, network, to, from),
+        dialler_(thread, network, from, to) {}
 
-  void start() {
+  void start(Socket dialler) {
+    dialler_.socket = std::move(dialler);
     prepare(dialler_.socket);
     dial_lands_at_ = Clock::now() + latency_;
     step();
   }
 
+  void start(std::shared_ptr<Channel> dialler, Clock::time_point left) {
+    attach(dialler_, std::move(dialler));
+    dial_lands_at_ = left + latency_;
+    step();
+  }
+
  private:
-  // A host's socket, and the flow of what it sends.
+  // A host's socket or channel, and the flow of what it sends.
   struct End {
     End(const asio::any_io_executor& executor, EmulatedNetwork& network, HostIndex self, HostIndex other)
         : socket(executor),
@@ -52,6 +54,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
                 network.shape.jitter},
                static_cast<std::uint32_t>(network.shape.seed * 0x9e3779b1 + ++network.dials * 0x85ebca6b)) {}
     Socket socket;
+    std::shared_ptr<Channel> channel;
     EmulatedNetwork::State& host;
     Flow flow;
     boost::beast::flat_buffer bytes;
@@ -64,16 +67,25 @@ class Connection : public std::enable_shared_from_this<Connection> {
     socket.set_option(Tcp::no_delay(true), ignored);
     socket.non_blocking(true, ignored);
   }
-  bool cut() const {
+  void attach(End& end, std::shared_ptr<Channel> channel) {
+    end.channel = std::move(channel);
+    end.channel->listen([self = shared_from_this()] { self->step(); });
+  }
+  Trunk* trunk(Clock::time_point now) const {
+    return network_.switchboard->trunk_to(network_.shape.placement.machine_with(to_), now);
+  }
+  // A dial to a machine that is not heard fares like one across a cut.
+  bool cut(Clock::time_point now) const {
+    if (!established_ && !network_.shape.placement.here(to_) && !trunk(now)) return true;
     return dialler_.host.side != dialled_.host.side || !dialler_.host.powered || !dialled_.host.powered;
   }
   std::uint32_t power_losses() const { return dialler_.host.power_losses + dialled_.host.power_losses; }
 
   void step() {
-    if (!dialler_.socket.is_open()) return;
-    if (calling_ && dialler_.closed) return close();
+    if (closed_) return;
     const auto now = Clock::now();
-    if (cut()) {
+    for (End* end : {&dialler_, &dialled_}) read_channel(*end);
+    if (cut(now)) {
       if (dialler_.closed && (!established_ || dialled_.closed)) return close();
       was_cut_ = true;
       wake_at(now + kRetransmitEvery);
@@ -84,7 +96,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
         return step();
       }
       wake_at(dial_lands_at_);
-    } else if (!calling_) {
+    } else {
       if (power_losses() != power_losses_at_start_) return close();
       if (std::exchange(was_cut_, false)) {
         for (End* end : {&dialler_, &dialled_}) end->flow.hold_until(now);
@@ -93,8 +105,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
       carry(now, dialled_, dialler_);
       if (dialler_.flow.ended() || dialled_.flow.ended()) return close();
     }
-    read(dialler_);
-    if (established_ && !calling_) read(dialled_);
+    for (End* end : {&dialler_, &dialled_}) read_socket(*end);
   }
 
   void establish(Clock::time_point now) {
@@ -102,7 +113,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
     power_losses_at_start_ = power_losses();
     dialler_.flow.hold_until(now + latency_);
     dialled_.flow.hold_until(now + 2 * latency_);
-    if (!connect()) {
+    if (!network_.shape.placement.here(to_)) {
+      attach(dialled_, trunk(now)->call({from_, to_, now}, network_.shape.latency(from_, to_)));
+    } else if (!connect()) {
       // The refusal takes the place of the answer to the dial.
       dialled_.closed = true;
       dialled_.flow.accept_end(now);
@@ -111,45 +124,38 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   bool connect() {
     const std::uint16_t port = dialled_.host.port;
-    const bool here = network_.shape.placement.here(to_);
-    if (here && port == 0) return false;
+    if (port == 0) return false;
     Socket& socket = dialled_.socket;
     ErrorCode error;
     if (!socket.open(Tcp::v4(), error)) {
       const int on = 1;
       ::setsockopt(socket.native_handle(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &on, sizeof on);
-      shrink_buffers(socket.native_handle(), !here);
+      shrink_buffers(socket.native_handle());
       prepare(socket);
-      if (here) socket.bind({LinkEmulator::source(from_), 0}, error);
+      socket.bind({LinkEmulator::source(from_), 0}, error);
     }
     if (error) {
       ++network_.failures;
       return false;
     }
-    if (here) {
-      // Reads and writes wait for this to finish, and report its failure.
-      socket.async_connect({asio::ip::address_v4::loopback(), port}, [](ErrorCode) {});
-    } else {
-      call_other_machine();
-    }
+    // Reads and writes wait for this to finish, and report its failure.
+    socket.async_connect({asio::ip::address_v4::loopback(), port}, [](ErrorCode) {});
     return true;
   }
 
-  void call_other_machine() {
-    calling_ = true;
-    const Placement& placement = network_.shape.placement;
-    dialled_.socket.async_connect(
-        placement.lab_of(to_),
-        [self = shared_from_this(), header = LinkHeader{placement.run, from_, to_}](ErrorCode error) {
-          self->calling_ = false;
-          // A new socket has room for it.
-          if (!error) self->dialled_.socket.write_some(asio::buffer(&header, sizeof header), error);
-          error ? self->close() : self->step();
-        });
+  // Whether there was anything.
+  static bool read_channel(End& end) {
+    bool any = false;
+    while (const auto piece = end.channel ? end.channel->read(end.bytes, end.flow.room()) : std::nullopt) {
+      end.closed = piece->size == 0;
+      end.closed ? end.flow.accept_end(piece->left) : end.flow.accept(piece->left, piece->size);
+      any = true;
+    }
+    return any;
   }
 
-  void read(End& end) {
-    if (end.reading || end.closed || end.flow.room() == 0) return;
+  void read_socket(End& end) {
+    if (!end.socket.is_open() || end.reading || end.closed || end.flow.room() == 0) return;
     end.reading = true;
     end.socket.async_read_some(asio::buffer(end.incoming.get(), std::min(kLargestRead, end.flow.room())),
                                [self = shared_from_this(), &end](ErrorCode error, std::size_t size) {
@@ -167,19 +173,20 @@ class Connection : public std::enable_shared_from_this<Connection> {
     const bool counted = from.host.counted && to.host.counted;
     for (bool moved = true; moved;) {
       const std::size_t sent = from.flow.advance(now);
-      const std::size_t written = write(from, to);
+      const std::size_t written = write(now, from, to);
       from.flow.taken(now, written);
       if (counted && sent > 0) from.host.sent += sent;
       if (counted && written > 0 && !to.closed) to.host.received += written;
-      moved = written > 0;
+      moved = read_channel(from) || written > 0;
     }
     if (const auto deadline = from.flow.deadline()) wake_at(*deadline);
   }
 
-  std::size_t write(End& from, End& to) {
+  std::size_t write(Clock::time_point now, End& from, End& to) {
     if (from.flow.arrived() == 0 || to.awaits_room) return 0;
     ErrorCode error;
-    std::size_t size = to.socket.write_some(asio::buffer(from.bytes.data(), from.flow.arrived()), error);
+    const auto bytes = asio::buffer(from.bytes.data(), from.flow.arrived());
+    std::size_t size = to.channel ? to.channel->write(now, bytes) : to.socket.write_some(bytes, error);
     if (error == asio::error::would_block) {
       to.awaits_room = true;
       to.socket.async_wait(Socket::wait_write, [self = shared_from_this(), &to](ErrorCode) {
@@ -196,9 +203,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void wake_at(Clock::time_point time) {
     if (wakes_at_ && *wakes_at_ <= time) return;
     wakes_at_ = time;
-    // A machine of a cluster has tens of thousands of these a second, and a wake costs more than a packet.
-    timer_.expires_at(
-        network_.shape.placement.alone() ? time : time + (kWakeEvery - time.time_since_epoch() % kWakeEvery));
+    timer_.expires_at(network_.shape.placement.alone() ? time : next_beat(time));
     timer_.async_wait([self = shared_from_this(), time](ErrorCode cancelled) {
       if (cancelled || self->wakes_at_ != time) return;
       self->wakes_at_.reset();
@@ -208,9 +213,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void close() {
-    ErrorCode ignored;
-    dialler_.socket.close(ignored);
-    dialled_.socket.close(ignored);
+    closed_ = true;
+    for (End* end : {&dialler_, &dialled_}) {
+      ErrorCode ignored;
+      end->socket.close(ignored);
+      if (end->channel) end->channel->close();
+    }
     timer_.cancel();
   }
 
@@ -222,24 +230,29 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::optional<Clock::time_point> wakes_at_;
   Clock::time_point dial_lands_at_;
   std::uint32_t power_losses_at_start_ = 0;
-  bool established_ = false, was_cut_ = false;
-  bool calling_ = false;  // the other machine has yet to answer
+  bool established_ = false, was_cut_ = false, closed_ = false;
 };
 
 }  // namespace
 
-void shrink_buffers(int socket, bool between_machines) {
-  const int segment = between_machines ? 8192 : 2048, receive = between_machines ? 49152 : 16384,
-            send = 32768;
+void shrink_buffers(int socket) {
+  const int segment = 2048, receive = 16384, send = 32768;
   ::setsockopt(socket, IPPROTO_TCP, TCP_MAXSEG, &segment, sizeof segment);
   ::setsockopt(socket, SOL_SOCKET, SO_RCVBUF, &receive, sizeof receive);
   ::setsockopt(socket, SOL_SOCKET, SO_SNDBUF, &send, sizeof send);
 }
 
 void emulate_link(EmulatedNetwork& network, Socket dialler, HostIndex from, HostIndex to) {
-  const auto executor = dialler.get_executor();
-  auto connection = std::make_shared<Connection>(network, std::move(dialler), from, to);
-  asio::post(executor, [connection = std::move(connection)] { connection->start(); });
+  if (const Placement& placement = network.shape.placement; !placement.here(to))
+    dialler = moved_to(network.switchboard->thread_of(placement.machine_with(to)), dialler);
+  const auto thread = dialler.get_executor();
+  asio::post(thread, [connection = std::make_shared<Connection>(network, thread, from, to),
+                      dialler = std::move(dialler)]() mutable { connection->start(std::move(dialler)); });
+}
+
+void emulate_link(EmulatedNetwork& network, const asio::any_io_executor& thread,
+                  std::shared_ptr<Channel> dialler, const Trunk::Call& call) {
+  std::make_shared<Connection>(network, thread, call.from, call.to)->start(std::move(dialler), call.left);
 }
 
 }  // namespace larkspur::lab

@@ -1,8 +1,10 @@
-// One connection through the link emulator: two sockets, and a `Flow` each way between them.
+// One connection through the link emulator: two ends, and a `Flow` each way between them. An end is a socket
+// to a node on this machine, or a channel to another machine's lab.
 #pragma once
 
 #include "lab/testnet/links/flow.hpp"
 #include "lab/testnet/links/link_emulator.hpp"
+#include "lab/testnet/links/switchboard.hpp"
 
 namespace larkspur::lab {
 
@@ -23,20 +25,18 @@ struct EmulatedNetwork {
   std::deque<State> hosts;
   Lateness lateness;
   std::atomic<std::size_t> dials = 0, failures = 0;
-};
-
-// The first bytes on a connection from another machine's emulator.
-struct LinkHeader {
-  std::uint64_t run = 0;
-  LinkEmulator::HostIndex from = 0, to = 0;
+  Switchboard* switchboard = nullptr;  // none on one machine
 };
 
 // Left alone, buffers grow to megabytes and hide a full link from the sender. Small ones stall unless they
-// hold several segments, so the segments shrink too, though less where each costs a real packet.
-void shrink_buffers(int socket, bool between_machines);
+// hold several segments, so the segments shrink too.
+void shrink_buffers(int socket);
 
-// Carries a dial and all that follows, on the socket's thread. At least one of the hosts is on this machine.
+// Carries a dial by a host on this machine, and all that follows.
 void emulate_link(EmulatedNetwork& network, Socket dialler, LinkEmulator::HostIndex from,
                   LinkEmulator::HostIndex to);
+// The same for a dial from another machine, on the channel's thread.
+void emulate_link(EmulatedNetwork& network, const asio::any_io_executor& thread,
+                  std::shared_ptr<Channel> dialler, const Trunk::Call& call);
 
 }  // namespace larkspur::lab

@@ -1,6 +1,7 @@
 #include "lab/testnet/links/flow.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 namespace larkspur::lab {
 namespace {
@@ -19,6 +20,8 @@ constexpr Clock::duration kSlack = 500us;
 }  // namespace
 
 Clock::time_point Line::book(Clock::time_point ready, std::size_t size) {
+  // Packets from another machine come in no order, and must not wait for each other here.
+  if (std::isinf(bytes_per_second_)) return ready;
   const auto takes =
       std::chrono::duration_cast<Clock::duration>(RealSeconds(static_cast<double>(size) / bytes_per_second_));
   Clock::time_point free_at = free_at_.load(std::memory_order_relaxed);

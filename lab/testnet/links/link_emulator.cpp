@@ -1,8 +1,5 @@
 #include "lab/testnet/links/link_emulator.hpp"
 
-#include <boost/asio/read.hpp>
-#include <boost/asio/steady_timer.hpp>
-
 #include "lab/testnet/links/emulated_link.hpp"
 
 namespace larkspur::lab {
@@ -16,8 +13,18 @@ constexpr std::uint32_t kBlock = 4096;
 constexpr std::uint32_t kBlocks = 15;
 constexpr std::uint32_t kFirstFalse = 0x7f000100;  // 127.0.1.0
 constexpr std::size_t kRoutes = 16'000'000;
-// A caller that has not said which link it is for by then is a stranger.
-constexpr std::chrono::seconds kHeaderWithin{10};
+
+Trunk::Site site_for(EmulatedNetwork& network) {
+  const auto latency = [&shape = network.shape](std::size_t machine, const Trunk::Call& call) {
+    const bool fits = std::max(call.from, call.to) < shape.hosts.size() && shape.placement.here(call.to) &&
+                      shape.placement.machine_with(call.from) == machine;
+    return fits ? std::optional(shape.latency(call.from, call.to)) : std::nullopt;
+  };
+  const auto on_call = [&network](const auto& thread, auto channel, const Trunk::Call& call) {
+    emulate_link(network, thread, std::move(channel), call);
+  };
+  return {network.shape.zero, network.lateness, latency, on_call};
+}
 
 }  // namespace
 
@@ -28,30 +35,23 @@ bool LinkEmulator::has_addresses_for(std::size_t hosts, const Placement& placeme
 LinkEmulator::LinkEmulator(Shape shape, std::size_t threads)
     : network_(std::make_unique<EmulatedNetwork>()),
       workers_(threads),
-      acceptor_(workers_.next(), Tcp::v4()),
-      other_machines_(workers_.next(), Tcp::v4()) {
+      acceptor_(workers_.next(), Tcp::v4()) {
   for (Host host : shape.hosts) {
     if (!shape.placement.here(network_->hosts.size()))
       host.down_bytes_per_second = host.up_bytes_per_second = std::numeric_limits<double>::infinity();
     network_->hosts.emplace_back(host);
   }
   network_->shape = std::move(shape);
-  shrink_buffers(acceptor_.native_handle(), false);
+  shrink_buffers(acceptor_.native_handle());
   // Only the wildcard address covers all of 127.0.0.0/8. `accept` turns away strangers even if this fails.
   ::setsockopt(acceptor_.native_handle(), SOL_SOCKET, SO_BINDTODEVICE, "lo", 2);
   acceptor_.bind({asio::ip::address_v4::any(), 0});
   acceptor_.listen();
   port_ = acceptor_.local_endpoint().port();
   if (const Placement& placement = network_->shape.placement; !placement.alone()) {
-    shrink_buffers(other_machines_.native_handle(), true);
-    other_machines_.set_option(Tcp::acceptor::reuse_address(true));
-    ErrorCode error;
-    if (other_machines_.bind(placement.listens_at(), error)) {
-      throw std::runtime_error("can't listen at " + Address::of(placement.listens_at()).text() + ": " +
-                               error.message());
-    }
-    other_machines_.listen();
-    accept_other_machines();
+    switchboard_ = std::make_unique<Switchboard>(placement, site_for(*network_), workers_);
+    network_->switchboard = switchboard_.get();
+    switchboard_->start();
   }
   accept();
 }
@@ -77,35 +77,6 @@ void LinkEmulator::accept() {
         }
         accept();
       });
-}
-
-void LinkEmulator::accept_other_machines() {
-  other_machines_.async_accept(
-      asio::any_io_executor(workers_.next().get_executor()), [this](ErrorCode error, Socket socket) {
-        error ? static_cast<void>(++network_->failures) : read_header(std::move(socket));
-        accept_other_machines();
-      });
-}
-
-void LinkEmulator::read_header(Socket socket) {
-  struct Caller {
-    asio::steady_timer patience;
-    Socket socket;
-    LinkHeader header;
-  };
-  const auto caller = std::make_shared<Caller>(
-      Caller{asio::steady_timer(socket.get_executor(), kHeaderWithin), std::move(socket)});
-  caller->patience.async_wait([caller](ErrorCode error) { caller->socket.close(error); });
-  asio::async_read(caller->socket, asio::buffer(&caller->header, sizeof(LinkHeader)),
-                   [this, caller](ErrorCode error, std::size_t) {
-                     caller->patience.cancel();
-                     const auto [run, from, to] = caller->header;
-                     const Placement& placement = network_->shape.placement;
-                     if (error || !caller->socket.is_open() || run != placement.run ||
-                         std::max(from, to) >= network_->hosts.size() || !placement.here(to))
-                       return;
-                     emulate_link(*network_, std::move(caller->socket), from, to);
-                   });
 }
 
 Address LinkEmulator::route(HostIndex from, HostIndex to) const {

@@ -4,9 +4,9 @@
 // both who dials and who is dialled. A dial costs a round trip, as a real one does. Across a cut nothing
 // passes, not even a dial or a close; connections that both ends kept carry on within 200 ms of the heal.
 //
-// A link between two machines is a real connection between their emulators. Each emulates its own host's
-// half: the uplink for what leaves, and the latency and the downlink for what comes. Both must be told of
-// every cut.
+// A link between two machines is a channel of the `Trunk` between their emulators. Each emulates its own
+// host's half: the uplink for what leaves, and the latency and the downlink for what comes. Both must be told
+// of every cut.
 //
 // Every call is safe from any thread.
 #pragma once
@@ -21,6 +21,7 @@
 namespace larkspur::lab {
 
 struct EmulatedNetwork;
+class Switchboard;
 
 class LinkEmulator {
  public:
@@ -39,6 +40,7 @@ class LinkEmulator {
     double jitter = 0;
     std::uint64_t seed = 0;
     Placement placement;
+    Clock::time_point zero;  // the same moment on every machine
   };
   struct Traffic {
     std::uint64_t sent = 0;
@@ -74,12 +76,11 @@ class LinkEmulator {
 
  private:
   void accept();
-  void accept_other_machines();
-  void read_header(Socket socket);
 
   std::unique_ptr<EmulatedNetwork> network_;
   Workers workers_;
-  Tcp::acceptor acceptor_, other_machines_;
+  Tcp::acceptor acceptor_;
+  std::unique_ptr<Switchboard> switchboard_;
   std::uint16_t port_ = 0;
 };
 

@@ -13,8 +13,8 @@ struct Placement {
   std::uint64_t run = 0;  // the same on all machines of a run, so that strangers can be told apart
 
   bool alone() const { return machines.size() == 1; }
-  bool here(NodeIndex node) const { return machine_of(node, machines.size()) == index; }
-  const Tcp::endpoint& lab_of(NodeIndex node) const { return machines[machine_of(node, machines.size())]; }
+  std::size_t machine_with(NodeIndex node) const { return machine_of(node, machines.size()); }
+  bool here(NodeIndex node) const { return machine_with(node) == index; }
 
   // This machine's nodes are numbered from 0 too, in slots.
   std::size_t slots(std::size_t nodes) const {

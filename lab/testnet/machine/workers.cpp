@@ -16,6 +16,17 @@ void on_all_cores(std::size_t count, const std::function<void(std::size_t)>& wor
   }
 }
 
+Socket moved_to(const asio::any_io_executor& loop, Socket& socket) {
+  return {loop, Tcp::v4(), socket.release()};
+}
+
+Clock::time_point next_beat(Clock::time_point time) {
+  // Not a whole millisecond, or all the work would fall between the kernel's ticks and the machine would look
+  // idle.
+  constexpr Clock::duration kBeat = std::chrono::microseconds(977);
+  return time + (kBeat - time.time_since_epoch() % kBeat);
+}
+
 Workers::Workers(std::size_t count) {
   for (std::size_t index = 0; index < std::max<std::size_t>(count, 1); ++index) {
     threads_.emplace_back([&loop = loops_.emplace_back(1)] {

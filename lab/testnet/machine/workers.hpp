@@ -6,6 +6,7 @@
 #include <functional>
 #include <thread>
 
+#include "lab/testnet/machine/lateness.hpp"
 #include "link/address.hpp"
 
 namespace larkspur::lab {
@@ -16,6 +17,13 @@ using ErrorCode = boost::system::error_code;
 
 // Calls `work` with each number below `count`, and returns when all is done. The static lab has no oneTBB.
 void on_all_cores(std::size_t count, const std::function<void(std::size_t)>& work);
+
+// `socket`, which must be idle, on another loop.
+Socket moved_to(const asio::any_io_executor& loop, Socket& socket);
+
+// Rounds up by at most a millisecond, so that timers ring together. A machine of a cluster has tens of
+// thousands a second, and a wake costs more than a packet.
+Clock::time_point next_beat(Clock::time_point time);
 
 class Workers {
  public:

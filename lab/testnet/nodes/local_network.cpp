@@ -32,12 +32,12 @@ void make_room_for(const Plan& plan, const Placement& placement) {
                     "network.public=10 --set network.home=60",
                     plan.nodes.size(), placement.alone() ? "one machine" : "so few machines"));
   }
-  rlim_t needed = 2 * ApiClient::kMostConnections;
+  rlim_t needed = 2 * ApiClient::kMostConnections + 2 * placement.machines.size();
   for (NodeIndex index = 0; index < plan.nodes.size(); ++index) {
     const NodePlan& node = plan.nodes[index];
     if (plan.supernode && (placement.here(index) || placement.here(*plan.supernode))) needed += 3;
     for (const NodeIndex peer : node.linked())
-      needed += placement.here(index) || placement.here(peer) ? 2 : 0;
+      needed += (placement.here(index) ? 1 : 0) + (placement.here(peer) ? 1 : 0);
     if (placement.here(index)) needed += node.honest() ? 4 : 12 + 3 * node.links;
   }
   rlimit limit{};
@@ -50,12 +50,13 @@ void make_room_for(const Plan& plan, const Placement& placement) {
   }
 }
 
-LinkEmulator::Shape shape_of(const Plan& plan, const Placement& placement) {
+LinkEmulator::Shape shape_of(const Plan& plan, const Placement& placement, const Stopwatch& stopwatch) {
   make_room_for(plan, placement);
   LinkEmulator::Shape shape{.latency = [&plan](NodeIndex a, NodeIndex b) { return plan.latency(a, b); },
                             .jitter = plan.scenario.network.jitter,
                             .seed = plan.scenario.seed,
-                            .placement = placement};
+                            .placement = placement,
+                            .zero = stopwatch.when(0s)};
   for (const NodePlan& node : plan.nodes) {
     shape.hosts.push_back({node.mbit.down_mbit * kBytesInMbit, node.mbit.up_mbit * kBytesInMbit,
                            node.behaviour.role != Role::kSupernode});
@@ -69,7 +70,7 @@ LocalNetwork::LocalNetwork(const Plan& plan, const Options& options, const Stopw
     : plan_(plan),
       stopwatch_(stopwatch),
       share_(options.share),
-      links_(shape_of(plan, share_.placement), link_threads()),
+      links_(shape_of(plan, share_.placement, stopwatch), link_threads()),
       sent_(plan.transactions()),
       workers_(client_threads()),
       wallets_(plan, stopwatch, sent_, share_, workers_),
