@@ -92,12 +92,16 @@ bool Fetcher::dealt_with(Time now, PeerId peer, Batch& batch, const TxId& id) {
 }
 
 template <typename Id>
+void Fetcher::Wanted<Id>::cross_off(std::uint32_t index) {
+  std::uint32_t place = index;
+  if (index < unasked) std::swap(ids[index], ids[place = --unasked]);
+  std::swap(ids[place], ids[--missing]);
+}
+
+template <typename Id>
 void Fetcher::cross_off(Time now, PeerId peer, Batch& batch, Wanted<Id>& wanted) {
   for (std::uint32_t index = wanted.missing; index-- > 0;) {
-    if (!dealt_with(now, peer, batch, wanted.ids[index])) continue;
-    std::uint32_t place = index;
-    if (index < wanted.unasked) std::swap(wanted.ids[index], wanted.ids[place = --wanted.unasked]);
-    std::swap(wanted.ids[place], wanted.ids[--wanted.missing]);
+    if (dealt_with(now, peer, batch, wanted.ids[index])) wanted.cross_off(index);
   }
 }
 
@@ -110,15 +114,18 @@ void Fetcher::cross_off(Time now, PeerId peer) {
   }
 }
 
-// False if the peer's window filled first.
 template <typename Id>
 bool Fetcher::ask(Time now, PeerId peer, Batch& batch, Wanted<Id>& wanted, std::vector<Id>& request) {
   Source& source = sources_[peer];
   std::uint32_t& outstanding = source.outstanding[batch.backlog ? 1 : 0];
   for (std::uint32_t index = wanted.unasked; index-- > 0;) {
+    const ShortId id = short_id(wanted.ids[index]);
+    if (batch.backlog && !flights_.contains(id) && dealt_with(now, peer, batch, wanted.ids[index])) {
+      wanted.cross_off(index);
+      continue;
+    }
     if (outstanding >= source.window) return false;
-    const auto [flight, added] =
-        flights_.try_emplace(short_id(wanted.ids[index]), Flight{now, peer, batch.backlog});
+    const auto [flight, added] = flights_.try_emplace(id, Flight{now, peer, batch.backlog});
     // A short id that this peer has named twice needs asking for only once.
     if (!added && (flight->second.peer != peer || !std::is_same_v<Id, ShortId>)) continue;
     if (added) {
@@ -132,8 +139,21 @@ bool Fetcher::ask(Time now, PeerId peer, Batch& batch, Wanted<Id>& wanted, std::
   return true;
 }
 
+bool Fetcher::ask(Time now, PeerId peer, Batch& batch) {
+  if (paused_ || now < batch.ask_from || (!declined_.empty() && declined_.resting(now, peer))) return true;
+  wire::Request request{.backlog = batch.backlog};
+  const bool fitted = ask(now, peer, batch, batch.short_ids, request.short_ids) &&
+                      ask(now, peer, batch, batch.ids, request.ids);
+  if (!request.short_ids.empty() || !request.ids.empty()) context_.links.send(peer, std::move(request));
+  return fitted;
+}
+
 bool Fetcher::pursue(Time now, PeerId peer, Batch& batch, bool& throttled) {
   Source& source = sources_[peer];
+  // A page is long, and is pursued after every answer. So it is looked through only as far as it is asked
+  // for.
+  throttled = batch.backlog && !ask(now, peer, batch);
+  if (throttled) return false;
   cross_off(now, peer, batch, batch.short_ids);
   cross_off(now, peer, batch, batch.ids);
   if (batch.short_ids.missing + batch.ids.missing == 0) {
@@ -148,12 +168,7 @@ bool Fetcher::pursue(Time now, PeerId peer, Batch& batch, bool& throttled) {
     source.missed = true;
     return true;
   }
-  if (now < batch.ask_from || (!declined_.empty() && declined_.resting(now, peer))) return false;
-
-  wire::Request request{.backlog = batch.backlog};
-  throttled = !ask(now, peer, batch, batch.short_ids, request.short_ids) ||
-              !ask(now, peer, batch, batch.ids, request.ids);
-  if (!request.short_ids.empty() || !request.ids.empty()) context_.links.send(peer, std::move(request));
+  throttled = !batch.backlog && !ask(now, peer, batch);
   return false;
 }
 

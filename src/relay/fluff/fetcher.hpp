@@ -61,6 +61,8 @@ class Fetcher {
     std::vector<Id> ids;
     std::uint32_t unasked = 0;
     std::uint32_t missing = 0;
+
+    void cross_off(std::uint32_t index);
   };
   struct Batch {
     Wanted<ShortId> short_ids;
@@ -102,6 +104,8 @@ class Fetcher {
   bool dealt_with(Time now, PeerId peer, Batch& batch, const TxId& id);
   template <typename Id>
   void cross_off(Time now, PeerId peer, Batch& batch, Wanted<Id>& wanted);
+  // False if the peer's window filled first.
+  bool ask(Time now, PeerId peer, Batch& batch);
   template <typename Id>
   bool ask(Time now, PeerId peer, Batch& batch, Wanted<Id>& wanted, std::vector<Id>& request);
   // True once the batch needs no more attention.
