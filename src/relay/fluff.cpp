@@ -121,7 +121,7 @@ void Fluff::connected(Time now, PeerId peer) {
   feed_.connected(now, peer);
   fetcher_.connected(peer);
   declined_.connected(peer);
-  subscriptions_.connected(peer);
+  subscriptions_.connected(now, peer);
   tally_checker_.connected(peer);
   tally_sender_.connected(peer);
   catch_up_.connected(now, peer);
@@ -287,7 +287,7 @@ void Fluff::prefetch(PeerId peer) const {
 
 void Fluff::review(Time now) {
   fetcher_.set_paused(!has_room());
-  subscriptions_.review(now);
+  subscriptions_.review(now, catch_up_.caught_up(now));
   if (declined_.second_look_due(now)) reconsider(now);
   for (const PeerId peer : declined_.poll_missed(now)) catch_up_.want(now, peer);
   catch_up_.review(now);

@@ -139,5 +139,26 @@ TEST(CatchUp, NeverKeepsAStemOrAFreshTransactionWaiting) {
   }
 }
 
+TEST(CatchUp, CostsNoPusherItsSlicesForWhatItHadBeforeTheLink) {
+  const auto all = history(20'000);
+  // As the links open, each peer has yet to hear of thirty that the others have.
+  const auto late_at = [&](std::ptrdiff_t peer) { return all.begin() + 10'000 + 30 * peer; };
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  std::vector<TestLink*> links;
+  for (int peer = 0; peer < 8; ++peer) {
+    std::vector<RawTx> held(all.begin(), late_at(peer));
+    held.insert(held.end(), late_at(peer + 1), all.end());
+    links.push_back(&network.dial(node, network.add(listening(), held)));
+    links.back()->back.bytes_per_second = 40'000;  // the backlog takes 20 s
+  }
+  network.run(2500ms);
+  for (int peer = 0; peer < 8; ++peer) network.inject(*links[peer]->far, {late_at(peer), late_at(peer + 1)});
+  // The tallies show them long before the pages get there.
+  ASSERT_TRUE(network.run_until([&] { return node.has({late_at(0), late_at(8)}); }, 6s));
+  ASSERT_TRUE(network.run_until([&] { return node.pool.count() == all.size(); }, kAllowed));
+  for (const PeerStatus& peer : node.relay->status(network.now(node)).peers) EXPECT_EQ(peer.slices_pushed, 4);
+}
+
 }  // namespace
 }  // namespace larkspur::testing

@@ -9,6 +9,8 @@ constexpr std::size_t kEnoughPublicPeers = 4;
 constexpr std::size_t kLeastPushers = 5;
 // A slice that has just changed hands has gaps that are nobody's fault.
 constexpr Duration kHandover = 2s;
+// The time that a catch-up is promised. A peer that draws ours out gains no more than this.
+constexpr Duration kLongestExcuse = 30s;
 constexpr Duration kBodiesInFlight = 5s;
 constexpr float kLeastMisses = 2.5F;
 constexpr float kMissShare = 0.3F;
@@ -129,11 +131,12 @@ void Subscriptions::delivered(Time now, PeerId peer, ShortId id) {
   pusher.corroborated |= pusher.filled_in_by != peer;
 }
 
-void Subscriptions::review(Time now) {
+void Subscriptions::review(Time now, bool caught_up) {
   bool changed = std::exchange(stale_, false);
   for (const PeerId peer : context_.links.outbound()) {
     if (!by_slices()) break;
     Peer& state = peers_[peer];
+    if (!caught_up && now - state.connected_at < kLongestExcuse) state.missed = 0;
     const bool believed = state.corroborated || context_.links.outbound().size() <= 2;
     const bool failing = std::exchange(state.spams, false) || (believed && state.missed >= kLeastMisses &&
                                                                state.missed > kMissShare * state.delivered);

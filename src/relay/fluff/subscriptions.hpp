@@ -6,6 +6,8 @@
 // A pusher that lets other peers fill in too much of its share loses it for a while. If all have, the link
 // is probably too slow for pushes, and the node takes offers, which it can fetch at its own pace. One peer's
 // word is not enough for that, or it could oust the rest with transactions that it shows to us alone.
+// While a backlog comes in, a new link's misses don't count: they are mostly from before it was asked to
+// push.
 #pragma once
 
 #include "relay/links/links.hpp"
@@ -21,7 +23,7 @@ class Subscriptions {
     return !context_.settings.listens && context_.settings.fluff == Settings::Fluff::kSlices;
   }
 
-  void connected(PeerId peer) { peers_.reset(peer); }
+  void connected(Time now, PeerId peer) { peers_.reset(peer).connected_at = now; }
   // Works the subscriptions out afresh, and sends those that changed.
   void revise(Time now);
   const wire::Subscribe& to(PeerId peer) const { return peers_[peer].sent; }
@@ -38,7 +40,7 @@ class Subscriptions {
   // It pushes too much that the pool won't take, for which no other peer's word is needed.
   void pushed_spam(PeerId peer) { peers_[peer].spams = true; }
   // Demotes pushers that fail, and restores those whose time is up.
-  void review(Time now);
+  void review(Time now, bool caught_up);
   void prefetch(PeerId peer) const { peers_.prefetch(peer); }
 
  private:
@@ -46,6 +48,7 @@ class Subscriptions {
     wire::Subscribe sent;
     bool subscribed = false;
     wire::Slices pushed_before = 0;
+    Time connected_at{};
     Time changed_at{};
     float delivered = 0;  // both counts fade
     float missed = 0;
