@@ -1,5 +1,6 @@
 #include "node/node.hpp"
 
+#include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
@@ -25,6 +26,7 @@ constexpr std::size_t kMostApiConnections = 8192;
 constexpr std::size_t kFewestApiConnections = 64;
 constexpr std::size_t kDescriptorsForStoreAndDialling = 256;
 constexpr std::size_t kRecentBytesWhenPublic = std::size_t{16} << 20;
+constexpr int kSpareHeap = 512 << 10;
 // Wallets are told why, and what was acknowledged gets out, before a node whose disk failed stops.
 constexpr Duration kStopAfterDiskFailure = std::chrono::seconds(10);
 
@@ -202,7 +204,12 @@ Outcome run_node(const NodeConfig& config) {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
 
-  asio::io_context io(1);
+  // Or the heap would shrink after every page and every sync, and the next would fault it in again.
+  mallopt(M_TRIM_THRESHOLD, kSpareHeap);
+  mallopt(M_MMAP_THRESHOLD, kSpareHeap);
+
+  // The store's threads post to it, but only this one touches its sockets.
+  asio::io_context io(BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO);
   asio::signal_set signals(io, SIGTERM, SIGINT);
 
   Node* running = nullptr;  // by the time the loop runs

@@ -1,6 +1,6 @@
 #include "node/api/pool_feed.hpp"
 
-#include <fmt/format.h>
+#include <fmt/compile.h>
 
 #include "link/clock.hpp"
 #include "tx/decimal.hpp"
@@ -82,11 +82,14 @@ class PoolFeed::Reader final : public BodySource {
   }
 
   Next produce(std::string& out) override {
+    out += std::exchange(held_, {});
     Next next = Next::kMore;
     for (std::size_t steps = 0; next == Next::kMore && steps < kStepsPerPiece && out.size() < kFullPiece;
          ++steps) {
       next = step(out);
     }
+    // Half a page is of no use to its reader, and would cost both ends a wake-up.
+    if (next == Next::kLater && !query_.live) held_.swap(out);
     return next;
   }
 
@@ -101,8 +104,9 @@ class PoolFeed::Reader final : public BodySource {
 
   // Numbers and hex need no escaping.
   void add_entry(const PageEntry& entry, std::string& out) const {
-    out += fmt::format(R"({{"seq":{},"id":"{}","at_ms":{})", entry.seq, entry.raw.id().hex(), entry.at_ms);
-    if (query_.page.filter.settled) out += fmt::format(R"(,"state":"{}")", state_name(entry.fate));
+    out += fmt::format(FMT_COMPILE(R"({{"seq":{},"id":"{}","at_ms":{})"), entry.seq, entry.raw.id().hex(),
+                       entry.at_ms);
+    if (query_.page.filter.settled) out.append(R"(,"state":")").append(state_name(entry.fate)) += '"';
     for (const TxId& other : entry.conflicts) {
       out += fmt::format(R"({}"{}")", &other == &entry.conflicts.front() ? R"(,"conflicts":[)" : ",",
                          other.hex());
@@ -144,6 +148,7 @@ class PoolFeed::Reader final : public BodySource {
   FeedQuery query_;  // what is left of it
   Position end_when_asked_ = feed_.store_.pool().end();
   Time give_up_at_ = monotonic_time() + kLongestWaitForSync;
+  std::string held_;  // the start of a page that waits for a sync
   bool opened_ = false;
   bool needs_comma_ = false;
   Time last_output_ = kLongAgo;
