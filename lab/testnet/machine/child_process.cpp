@@ -37,7 +37,7 @@ std::vector<char*> pointers_to(const std::vector<std::string>& strings, char** m
 // posix_spawn can't ask for a parent-death signal, and fork would stall the emulator's threads while it
 // copies their page tables. So: vfork, and nothing but system calls before the exec.
 [[gnu::noinline]] pid_t spawn(char* const* arguments, char* const* environment, int input, const char* log,
-                              bool dies_with_parent) {
+                              bool dies_with_parent, NodeKind kind = NodeKind::kHome) {
   const pid_t parent = ::getpid();
   const pid_t child = ::vfork();  // NOLINT(*vfork,*unsafe-functions)
   if (child != 0) return child;
@@ -45,7 +45,7 @@ std::vector<char*> pointers_to(const std::vector<std::string>& strings, char** m
   if (dies_with_parent) ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   if (::getppid() != parent) ::_exit(1);
   ::setpgid(0, 0);
-  give_way_to_the_lab();
+  give_way_to_the_lab(kind);
   ::dup2(input >= 0 ? input : ::open("/dev/null", O_RDONLY), STDIN_FILENO);
   ::dup2(::open(log, O_WRONLY | O_CREAT | O_APPEND, 0644), STDOUT_FILENO);
   ::dup2(STDOUT_FILENO, STDERR_FILENO);
@@ -62,14 +62,15 @@ void reap(pid_t child) {
 
 }  // namespace
 
-void give_way_to_the_lab() {
-  constexpr int kNicerBy = 5;
-  ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, 0) + kNicerBy);
+void give_way_to_the_lab(NodeKind kind) {
+  const int nicer_by = kind == NodeKind::kHome ? 6 : 2;  // four levels are a factor of 2.4
+  ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, 0) + nicer_by);
 }
 
 ChildProcess::ChildProcess(const Command& command)
     : id_(spawn(pointers_to(command.arguments, nullptr).data(),
-                pointers_to(command.environment, environ).data(), -1, command.log.c_str(), true)) {
+                pointers_to(command.environment, environ).data(), -1, command.log.c_str(), true,
+                command.kind)) {
   if (id_ < 0) fail("can't start " + command.arguments.front());
 }
 

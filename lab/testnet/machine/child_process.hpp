@@ -11,11 +11,14 @@
 #include <string>
 #include <vector>
 
+#include "lab/scenario/format/units.hpp"
+
 namespace larkspur::lab {
 
 // Lowers the calling thread's priority, as every child's is. Hundreds of nodes wake in bursts, and the few
-// threads that carry all their links must not queue behind them.
-void give_way_to_the_lab();
+// threads that carry all their links must not queue behind them. A public node gives way less,
+// in proportion to its work: with equal shares of a full machine, it alone can't keep up.
+void give_way_to_the_lab(NodeKind kind);
 
 class ChildProcess {
  public:
@@ -23,6 +26,7 @@ class ChildProcess {
     std::vector<std::string> arguments;    // the first is the program's path
     std::vector<std::string> environment;  // NAME=VALUE, before the lab's own
     std::filesystem::path log;             // its output is appended here
+    NodeKind kind = NodeKind::kHome;       // for its priority
   };
   struct Usage {
     double cpu_seconds = 0;

@@ -51,8 +51,8 @@ HonestNode::HonestNode(const Site& site, NodeIndex node, PoolReader& reader)
 ChildProcess::Command HonestNode::command() const {
   const NodePlan& plan = site_.plan.nodes[node_];
   const Scenario::Network& network = site_.plan.scenario.network;
-  ChildProcess::Command command{.arguments = {site_.programs / "larkspur", "node"},
-                                .log = data_.string() + ".log"};
+  ChildProcess::Command command{
+      .arguments = {site_.programs / "larkspur", "node"}, .log = data_.string() + ".log", .kind = plan.kind};
   const auto flag = [&](const char* name, std::string value) {
     command.arguments.emplace_back(name);
     command.arguments.push_back(std::move(value));

@@ -48,7 +48,7 @@ void HostileNode::run() {
   running_ = true;
   loop_.restart();
   thread_ = std::jthread([this] {
-    give_way_to_the_lab();
+    give_way_to_the_lab(gang_.plan.nodes[node_].kind);
     const auto keep_running = asio::make_work_guard(loop_);
     loop_.run();
   });
