@@ -139,6 +139,17 @@ TEST(CatchUp, NeverKeepsAStemOrAFreshTransactionWaiting) {
   }
 }
 
+TEST(CatchUp, BringsWhatWasPaidLastFirst) {
+  const auto all = history(20'000);
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  for (int peer = 0; peer < 4; ++peer)
+    network.dial(node, network.add(listening(), all)).back.bytes_per_second =
+        75'000;  // 1,000 a second in all
+  EXPECT_TRUE(network.run_until([&] { return node.has({all.end() - 1000, all.end()}); }, 3s));
+  EXPECT_TRUE(network.run_until([&] { return node.pool.count() == all.size(); }, kAllowed));
+}
+
 TEST(CatchUp, CostsNoPusherItsSlicesForWhatItHadBeforeTheLink) {
   const auto all = history(20'000);
   // As the links open, each peer has yet to hear of thirty that the others have.

@@ -5,6 +5,8 @@ namespace {
 
 constexpr Duration kSurveyCost = 1s;
 constexpr int kSurveyBurst = 8;
+// A page has no order within, so the first is short, and each is twice the last until they are full.
+constexpr std::size_t kFirstPageSize = 1024;
 constexpr Position kMostScannedForPage = 262'144;
 
 }  // namespace
@@ -42,15 +44,16 @@ void CatchUpServer::review(Time now) {
     Client& client = clients_[queue_.front()];
     if (!std::exchange(client.waiting, false)) continue;
     begin(queue_.front());
-    budget_.charge(now, 2 * (client.end - client.cursor));
+    budget_.charge(now, 2 * (client.cursor - client.first));
   }
 }
 
 void CatchUpServer::begin(PeerId peer) {
   Client& client = clients_[peer];
   summary_.fold_into(client.differences, context_.links[peer].their_salt);
-  client.cursor = summary_.first_position(client.differences);
-  client.end = context_.pool.end();
+  client.first = summary_.first_position(client.differences);
+  client.cursor = context_.pool.end();
+  client.page_size = kFirstPageSize;
   client.paging = true;
   next_page(peer);
 }
@@ -65,18 +68,21 @@ std::optional<wire::Message> CatchUpServer::poll_page(PeerId peer) {
   Client& client = clients_[peer];
   if (!std::exchange(client.page_due, false)) return std::nullopt;
   OfferDraft draft;
-  const Position to = std::min(client.end, client.cursor + kMostScannedForPage);
-  client.cursor = scan(context_.pool, client.cursor, to, [&](Position position, const PoolEntry& entry) {
-    const std::uint32_t* difference = PoolSummary::bucket(client.differences, entry);
-    if (difference == nullptr || *difference == 0) return true;
+  const Position stop = client.cursor - std::min(client.cursor - client.first, kMostScannedForPage);
+  while (client.cursor > stop && draft.size() < client.page_size && !draft.full()) {
+    const Position position = --client.cursor;
+    const PoolEntry entry = entry_at(context_.pool, position);
+    const std::uint32_t* difference =
+        entry.present ? PoolSummary::bucket(client.differences, entry) : nullptr;
+    if (difference == nullptr || *difference == 0) continue;
     if (settlement_.stranded(position)) {
       client.withheld = true;
     } else {
       draft.add(context_, peer, position, entry);
     }
-    return !draft.full();
-  });
-  client.paging = client.cursor < client.end;
+  }
+  client.page_size = std::min(2 * client.page_size, wire::kMaxShortIds);
+  client.paging = client.cursor > client.first;
   if (!client.paging) client.differences = {};
   return draft.take(client.paging ? wire::Offer::Kind::kPage : wire::Offer::Kind::kLastPage);
 }

@@ -1,5 +1,6 @@
 // Answers a peer's catch-up: names, a page at a time and only when asked, the entries in the buckets where
 // its digests differ from ours. Pages go in the last lane, behind stems and fresh transactions.
+// The newest entries come first: a shop may still be waiting for those, and not for the rest.
 //
 // A catch-up costs two passes over the minutes concerned, and 64 KiB while it lasts. A peer may start one
 // each second, and a few more at once. After its first, an inbound peer's wait their turn for a shared
@@ -37,8 +38,9 @@ class CatchUpServer {
     bool paging = false;
     bool page_due = false;
     bool withheld = false;
-    Position cursor = 0;
-    Position end = 0;
+    Position first = 0;
+    Position cursor = 0;  // it runs back to `first`
+    std::size_t page_size = 0;
     wire::Digests differences;
   };
 

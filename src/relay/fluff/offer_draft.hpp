@@ -21,7 +21,8 @@ class OfferDraft {
     }
   }
 
-  bool empty() const { return offer_.short_ids.empty() && offer_.ids.empty(); }
+  std::size_t size() const { return offer_.short_ids.size() + offer_.ids.size(); }
+  bool empty() const { return size() == 0; }
   bool full() const {
     return offer_.short_ids.size() >= wire::kMaxShortIds || offer_.ids.size() >= wire::kMaxFullIds;
   }
