@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdint>
+#include <cstring>
 #include <vector>
 
 namespace larkspur::store {
@@ -72,9 +73,18 @@ class PositionTable {
     void probe(std::uint64_t hash, const Visit& visit) const {
       if (tags.empty()) return;
       const std::uint8_t tag = tag_of(hash);
-      for (std::size_t slot = home(hash); tags[slot] != kEmpty; slot = next(slot)) {
-        if (tags[slot] == tag) visit(slot);
+      for (std::size_t from = home(hash);; from = 0) {
+        const std::size_t end = seek(kEmpty, from, tags.size());
+        for (auto slot = seek(tag, from, end); slot < end; slot = seek(tag, slot + 1, end)) visit(slot);
+        if (end < tags.size()) return;
       }
+    }
+
+    // The first slot in [from, to) with this tag, or `to`. Runs are long, and `memchr` takes them in one
+    // step.
+    std::size_t seek(std::uint8_t tag, std::size_t from, std::size_t to) const {
+      const void* found = std::memchr(tags.data() + from, tag, to - from);
+      return found != nullptr ? static_cast<const std::uint8_t*>(found) - tags.data() : to;
     }
 
     void place(std::uint64_t hash, std::uint32_t value) {
