@@ -61,7 +61,7 @@ the result depends on what else is running:
 | 99%, with a disk stall of 2.6 s | 305 ms | 14.5 / 29.9 | thousands of violations; warned |
 
 So the lab measures its own timers, the nodes' wait for a core, and a sync of its own, and says when they spoil a run. It excuses nothing
-for that. The disk gauge came from six testnets that broke the same promises in the same second. Nodes run 5 nice levels below the lab, whose
+for that. The disk gauge came from six testnets that broke the same promises in the same second. Nodes run some nice levels below the lab, whose
 few threads carry all their links; at 10, other work on the machine starved them.
 
 small.toml at 9,000 tx/s does not fit 32 cores, since its signatures alone take 33. `scripts/fault-runs` therefore shrinks the

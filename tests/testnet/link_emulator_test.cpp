@@ -234,6 +234,24 @@ TEST_F(TwoMachines, ALabThatRestartsLosesItsLinksAndCanDialAgain) {
   EXPECT_EQ(next_from(answered), "hello");
 }
 
+TEST_F(TwoMachines, NewLinksTakeTheNewestTrunkAndOldOnesKeepTheirs) {
+  Socket old_dialler = dial(), old_dialled = answer();
+  // To machine 0, a second lab with the same index is a second trunk.
+  LinkEmulator::Shape twin_shape = shape(1);
+  twin_shape.placement.machines[1] = free_endpoint("127.0.0.11");
+  LinkEmulator twin(twin_shape, 1);
+  Tcp::acceptor at_twin(loop, {asio::ip::address_v4::loopback(), 0});
+  twin.set_port(1, at_twin.local_endpoint().port());
+  Socket from_twin(loop), from_far(loop);
+  from_twin.connect(*twin.route(1, 0).literal());
+  const Socket trunk_is_up = answer();
+
+  from_far.connect(*far.route(0, 1).literal());
+  EXPECT_TRUE(stirs_within(at_twin, kPatience));
+  say(old_dialler, "hello");
+  EXPECT_EQ(next_from(old_dialled), "hello");
+}
+
 TEST_F(TwoMachines, AMachineThatFallsSilentIsDialledAfresh) {
   Tcp::acceptor mute(loop, {machines[0].address(), 0});
   machines[0] = mute.local_endpoint();

@@ -118,6 +118,12 @@ TEST_F(Trunks, AnIdleTrunkStaysLivelyUntilItsFarEndStops) {
   EXPECT_TRUE(near->silent(Clock::now() + 2 * Trunk::kSilence));
 }
 
+TEST_F(Trunks, ASilenceIsRememberedWhenTheFarEndIsHeardAgain) {
+  std::this_thread::sleep_for(Trunk::kSilence + 1ms);
+  EXPECT_TRUE(comes_true([&] { return near->lively(Clock::now()); }));
+  EXPECT_TRUE(near->has_been_silent(Clock::now()));
+}
+
 TEST_F(Trunks, UnderRandomOperationsEachEndReadsWhatTheOtherWroteAndThenTheEnd) {
   struct End {
     std::shared_ptr<Channel> channel;

@@ -61,7 +61,7 @@ void Switchboard::read_greeting(Socket socket) {
     if (machine <= placement_.index || machine >= others_.size()) return;
     auto trunk = std::make_shared<Trunk>(site_, machine, moved_to(thread_of(machine), caller->socket), false);
     asio::post(thread_of(machine), [&other = others_[machine], trunk = std::move(trunk)] {
-      other.trunks.emplace_back(trunk)->start();
+      other.trunks.emplace_front(trunk)->start();
     });
   };
   asio::async_read(caller->socket, asio::buffer(&caller->greeting, sizeof(Greeting)), greeted);
@@ -69,7 +69,7 @@ void Switchboard::read_greeting(Socket socket) {
 
 void Switchboard::dial(std::size_t machine) {
   const auto trunk = std::make_shared<Trunk>(site_, machine, Socket(thread_of(machine)), true);
-  others_[machine].trunks.push_back(trunk);
+  others_[machine].trunks.push_front(trunk);
   trunk->socket().async_connect(
       placement_.machines[machine],
       [trunk, greeting = Greeting{placement_.run, placement_.index}](ErrorCode error) {
@@ -88,8 +88,8 @@ void Switchboard::tend(std::size_t machine) {
     has_lively |= trunk->lively(now);
   }
   std::erase_if(other.trunks, std::mem_fn(&Trunk::closed));
-  const auto is_silent = [&](const auto& trunk) { return trunk->silent(now); };
-  if (machine < placement_.index && std::ranges::all_of(other.trunks, is_silent)) dial(machine);
+  if (machine < placement_.index && (other.trunks.empty() || other.trunks.front()->has_been_silent(now)))
+    dial(machine);
   other.timer.expires_at(next_beat(now + kTendEvery));
   other.timer.async_wait([this, machine](ErrorCode) { tend(machine); });
 }

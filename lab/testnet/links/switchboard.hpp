@@ -2,7 +2,8 @@
 //
 // After a real partition TCP may wait many seconds before it tries an old connection again, while a new one
 // gets through at once. So that nodes meet the same, a silent trunk keeps its links, and a fresh one is
-// dialled for new links. A trunk is closed once it has no links, and is silent or has a lively elder.
+// dialled for new links. They go on the newest, even if an older one is heard again: its
+// other direction may still be waiting. A trunk with no links is closed once it is silent or outdone.
 #pragma once
 
 #include "lab/testnet/links/placement.hpp"
@@ -26,7 +27,7 @@ class Switchboard {
  private:
   struct Other {
     asio::steady_timer timer;
-    std::vector<std::shared_ptr<Trunk>> trunks;  // the oldest first
+    std::deque<std::shared_ptr<Trunk>> trunks;  // the newest first
   };
   // The first bytes on a trunk.
   struct Greeting {

@@ -157,6 +157,7 @@ void Trunk::read() {
                           [self = shared_from_this()](ErrorCode error, std::size_t size) {
                             if (self->closed_) return;
                             self->input_.commit(size);
+                            self->was_silent_ = self->has_been_silent(Clock::now());
                             self->heard_at_ = Clock::now();
                             error || !self->take_frames(*self->heard_at_) ? self->close() : self->read();
                           });

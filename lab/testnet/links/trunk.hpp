@@ -85,6 +85,7 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   bool closed() const { return closed_; }
   bool idle() const { return channels_.empty(); }
   bool silent(Clock::time_point now) const { return now - heard_at_.value_or(made_at_) > kSilence; }
+  bool has_been_silent(Clock::time_point now) const { return was_silent_ || silent(now); }
   bool lively(Clock::time_point now) const { return !closed_ && heard_at_ && !silent(now); }
 
  private:
@@ -121,7 +122,7 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   boost::beast::flat_buffer input_, output_;
   Clock::time_point made_at_ = Clock::now();
   std::optional<Clock::time_point> heard_at_, flushes_at_;
-  bool closed_ = false, awaits_room_ = false;
+  bool closed_ = false, awaits_room_ = false, was_silent_ = false;
 };
 
 }  // namespace larkspur::lab
