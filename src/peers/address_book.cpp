@@ -69,7 +69,24 @@ void AddressBook::hear(Time now, const NetAddress& teller, std::span<const NetAd
     if (buckets_.size() > kMostTellers) buckets_.erase(buckets_.begin() + 1);
     buckets_.push_back({rank_of(teller), Allowance(kCredit)});
   }
-  add(now, buckets_.back(), heard, capacity_ / 2);
+  Bucket& bucket = buckets_.back();
+  add(now, bucket, heard, capacity_ / 2);
+  if (heard.size() <= std::max(capacity_ / 2, kSpares)) return;
+  bucket.spares.resize(kSpares);  // an answer is in random order
+  std::ranges::transform(std::span(heard).first(kSpares), bucket.spares.begin(), &Rumour::address);
+}
+
+std::optional<Rumour> AddressBook::next_spare(Time now, std::size_t& place) const {
+  for (; place < kMostTellers * kSpares; ++place) {
+    const std::size_t teller = 1 + place % kMostTellers;
+    if (teller >= buckets_.size() || buckets_[teller].spares.empty()) continue;
+    const NetAddress& address = buckets_[teller].spares[place / kMostTellers];
+    if (const Rumour spare{rank_of(address), address}; is_news(now, spare)) {
+      ++place;
+      return spare;
+    }
+  }
+  return std::nullopt;
 }
 
 void AddressBook::hear_caller(Time now, const NetAddress& caller, NetAddress claimed) {

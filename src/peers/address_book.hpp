@@ -9,6 +9,9 @@
 // Rumours are kept in a bucket for the group that told them, so false ones crowd out only their teller's
 // own. Trying a rumour costs the teller credit, and a true one earns it back twice, so a liar soon costs us
 // four dials a minute. Only nodes that we dialled get a bucket. A node that dials us can name just itself.
+//
+// All tellers name the same best ranks, so those come to about a hundred addresses: too few on a small side
+// of a partition. A bucket therefore also keeps *spares* of any rank, from its teller's last long answer.
 #pragma once
 
 #include <span>
@@ -46,9 +49,11 @@ class AddressBook {
     Rank teller = 0;
     Allowance credit;
     std::vector<Rumour> rumours;  // by rank, one for each
+    std::vector<NetAddress> spares;
   };
   static constexpr Rank kCallers = 0;  // the teller of nodes that named themselves
   static constexpr std::size_t kMostTellers = 16;
+  static constexpr std::size_t kSpares = 32;  // for each
 
   // It keeps `capacity` contacts and as many callers, and half as many rumours from each teller.
   AddressBook(const Key& key, std::size_t capacity);
@@ -60,6 +65,8 @@ class AddressBook {
   // A node that dialled us from `caller` says where it listens.
   void hear_caller(Time now, const NetAddress& caller, NetAddress claimed);
   std::span<const Bucket> buckets() const { return buckets_; }
+  // The next spare that is no contact, from each teller in turn. `place` starts at 0, and is moved past it.
+  std::optional<Rumour> next_spare(Time now, std::size_t& place) const;
   // The three steps of trying a rumour. An address that answers has proved it, whoever told of it.
   void charge(Time now, Rank teller);
   void disprove(Time now, const NetAddress& address, std::optional<Rank> teller);

@@ -146,6 +146,7 @@ Scout::Outcome Scout::link(Time now, DialTicket ticket, Errand errand, Contact& 
   contact.regular = true;
   refusals_ = 0;
   struggling_ = struggling_ && links_ < options_.slots;
+  if (links_ == options_.slots) spares_tried_ = 0;
   errand.kind = Kind::kLink;
   errand.since = now;
   errands_[static_cast<std::size_t>(ticket)] = errand;

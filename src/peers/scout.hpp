@@ -86,6 +86,7 @@ class Scout {
   std::optional<Errand> next_link(Time now);
   std::optional<Errand> next_visit(Time now);
   std::optional<Errand> best_rumour(Time now, Kind kind, Rank bar, bool on_credit);
+  std::optional<Errand> next_spare(Time now);
   Duration wait_for(const Seed& seed) const;
   Time retry_at(const Contact& contact) const;
   // If not, the scout wakes then.
@@ -112,8 +113,10 @@ class Scout {
   std::vector<Seed> seeds_;
   std::optional<Rank> first_hop_;
   std::size_t links_ = 0;
-  unsigned refusals_ = 0;    // since the last new link
-  bool struggling_ = false;  // a dial has failed since the slots were last full
+  unsigned refusals_ = 0;         // since the last new link
+  std::size_t spares_tried_ = 0;  // since the slots were last full
+  bool struggling_ = false;       // a dial has failed since the slots were last full
+  bool doubtful_turn_ = false;
   Allowance dials_;
   Allowance seed_dials_;
   Allowance tests_;

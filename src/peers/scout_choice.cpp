@@ -13,6 +13,7 @@ constexpr std::size_t kExtraDials = 8;
 constexpr std::size_t kExtraDialsAlone = 32;
 constexpr std::size_t kUpgradeDials = 2;
 constexpr std::size_t kTestDials = 16;
+constexpr std::size_t kLinksToDoWithoutSpares = 2;
 
 // The longest waits before a missing peer or seed is tried again. Public nodes heal a partition, and the 30 s
 // to catch up start at the heal. A home node that has links saves its bytes.
@@ -138,12 +139,23 @@ std::optional<Scout::Errand> Scout::next_link(Time now) {
   if (full != nullptr) return Errand{Kind::kDial, full->rank, full->address};
   if (up != nullptr) return Errand{Kind::kDial, up->rank, up->address};
   if (auto rumour = best_rumour(now, Kind::kDial, bar, true)) return rumour;
-  if (doubtful != nullptr && count(Kind::kDial) % 2 == 0) {
+  // They take turns with the untried, or a book of contacts that refuse at once would use up every dial.
+  doubtful_turn_ = !doubtful_turn_;
+  if (doubtful != nullptr && doubtful_turn_) {
     return Errand{Kind::kDial, doubtful->rank, doubtful->address};
   }
   // With a slot to fill and nothing better, even a liar's word is worth a dial.
   if (auto rumour = free > 0 ? best_rumour(now, Kind::kDial, bar, false) : std::nullopt) return rumour;
+  if (auto spare = next_spare(now)) return spare;
   return doubtful ? std::optional(Errand{Kind::kDial, doubtful->rank, doubtful->address}) : std::nullopt;
+}
+
+std::optional<Scout::Errand> Scout::next_spare(Time now) {
+  if (!needy() || links_ >= kLinksToDoWithoutSpares) return std::nullopt;
+  while (const auto spare = book_.next_spare(now, spares_tried_)) {
+    if (!under_way(spare->rank)) return Errand{Kind::kDial, spare->rank, spare->address};
+  }
+  return std::nullopt;
 }
 
 std::optional<Scout::Errand> Scout::next_visit(Time now) {

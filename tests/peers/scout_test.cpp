@@ -38,6 +38,8 @@ struct World {
     urgent |= introduction.purpose == wire::Introduce::Purpose::kLinkUrgently;
     wire::Addresses answer{dial.visit || full.contains(address) ? Kind::kGoodbye : Kind::kWelcome,
                            {up.begin(), up.end()}};
+    for (std::size_t left = answer.addresses.size(); left > 1; --left)
+      std::swap(answer.addresses[left - 1], answer.addresses[random.below(left)]);
     if (gang.contains(address)) answer.addresses.assign(gang.begin(), gang.end());
     if (address == liar)
       std::ranges::generate(answer.addresses, [&] { return in_group(1000 + random.below(9000)); });
@@ -141,6 +143,19 @@ TEST(Scout, ANodeThatWasOfflineForADayForgetsNobodyAndIsBackWithinSeconds) {
   world.up.erase(in_group(0));
   world.run(3s);
   EXPECT_EQ(world.links.size(), 8);
+}
+
+TEST(Scout, AHomeNodeFindsItsSideOfAPartitionThoughNoneOfItsBestRankedAreThere) {
+  World world(500);
+  world.run(10min);
+  std::vector<NetAddress> by_rank(world.up.begin(), world.up.end());
+  std::ranges::sort(by_rank, {}, [&](const NetAddress& each) { return world.scout->book().rank_of(each); });
+  std::erase(by_rank, in_group(0));
+  world.take_down(in_group(0));
+  for (const NetAddress& address : std::span(by_rank).first(480)) world.take_down(address);
+  ASSERT_TRUE(world.links.empty());
+  world.run(15s);
+  EXPECT_FALSE(world.links.empty());
 }
 
 TEST(Scout, WithNoBookItFindsItsSeedSoonAfterAnOutageAndSparesOneThatStaysAway) {
