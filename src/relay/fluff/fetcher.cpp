@@ -187,6 +187,7 @@ void Fetcher::pursue_all(Time now, PeerId peer) {
 
 Fetcher::Answer Fetcher::arrived(Time now, PeerId peer, ShortId id, bool pushed) {
   Source& source = sources_[peer];
+  source.brought_at = now;
   const auto found = flights_.empty() ? flights_.end() : flights_.find(id);
   if (found == flights_.end() || found->second.peer != peer) {
     if (pushed || source.lapsed == 0) return {};
@@ -258,9 +259,12 @@ void Fetcher::tick(Time now) {
   if (now < sweep_at_) return;
   time_out(now);
   // The first chance at what has just timed out goes to outbound peers, since an attacker can open any number
-  // of inbound links, and then to whoever has gone longest without letting a request lapse.
+  // of inbound links, and then to whoever has gone longest without letting a request lapse. Of those that
+  // never have, one that has just brought a body is neither frozen nor a withholder.
   std::ranges::sort(busy_, {}, [&](PeerId peer) {
-    return std::tuple(context_.links[peer].direction == Direction::kInbound, sources_[peer].lapsed_at, peer);
+    const Source& source = sources_[peer];
+    return std::tuple(context_.links[peer].direction == Direction::kInbound, source.lapsed_at,
+                      now - source.brought_at, peer);
   });
   for (const PeerId peer : busy_) pursue_all(now, peer);
   std::erase_if(busy_,

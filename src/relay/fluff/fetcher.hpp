@@ -82,6 +82,7 @@ class Fetcher {
     std::uint32_t lapsed = 0;  // requests that it may yet answer
     bool missed = false;
     bool listed = false;
+    Time brought_at = kLongAgo;  // any body, asked for or not
     Time doubted_until = kLongAgo;
     Time lapsed_at = kLongAgo;
     Time answered_at = kLongAgo;

@@ -9,6 +9,8 @@ constexpr std::size_t kMaxControlBytes = 512 << 10;
 
 constexpr Duration kUsualRoundTrip = 220ms;
 constexpr Duration kMostExtraRoundTrip = 400ms;
+// Of the time between `keep_alive` and `dead_after`, which makes 3 s in all: journal/outages.md.
+constexpr int kSlackInAnOutagePercent = 30;
 // 16 kB a second, and 320 kB at once.
 constexpr Duration kWastedByteCosts = 62us;
 constexpr Duration kWasteAllowed = 20s;
@@ -92,10 +94,23 @@ void Links::wasted(Time now, PeerId peer, std::size_t bytes) {
   if (waste.exceeds(now, kWasteAllowed)) condemn(peer, Drop::Why::kMisbehaved);
 }
 
+Duration Links::longest_silence(Time now) const {
+  const Duration slack = (settings_.dead_after - settings_.keep_alive) * kSlackInAnOutagePercent / 100;
+  const Duration overdue = settings_.keep_alive + slack;
+  const auto silent_for = [&](PeerId peer) { return now - links_[peer].heard_at; };
+  const auto missing =
+      std::ranges::count_if(outbound_, [&](PeerId peer) { return silent_for(peer) > overdue; });
+  const bool outage = missing > 1 && 2 * missing > std::ssize(outbound_) &&
+                      std::ranges::any_of(all_, [&](PeerId peer) { return silent_for(peer) < slack; });
+  return outage ? overdue : settings_.dead_after;
+}
+
 void Links::check_liveness(Time now) {
+  const Duration for_outbound = longest_silence(now);
   for (const PeerId peer : all_) {
     const Link& link = links_[peer];
-    if (now - link.heard_at > settings_.dead_after) {
+    if (now - link.heard_at >
+        (link.direction == Direction::kOutbound ? for_outbound : settings_.dead_after)) {
       condemn(peer, Drop::Why::kSilent);
     } else if (now - link.sent_at >= settings_.keep_alive && link.control.empty()) {
       send(peer, wire::KeepAlive{});

@@ -84,7 +84,9 @@ class Links {
   void rest(PeerId peer, Lane lane);
   std::optional<wire::Message> poll_control(PeerId peer);
 
-  // Sends keep-alives, and condemns the links that have been silent for too long.
+  // Sends keep-alives, and condemns the links that have been silent for too long. That is sooner when most
+  // outbound peers are overdue at once and another peer shows that our own line works: those that are left
+  // may all be hostile, and there is no time to wait.
   void check_liveness(Time now);
   // Counts bytes that an honest peer rarely sends, and condemns a peer that keeps sending them.
   void wasted(Time now, PeerId peer, std::size_t bytes);
@@ -94,6 +96,8 @@ class Links {
   std::optional<Drop> poll_condemned() { return condemned_.pop(); }
 
  private:
+  Duration longest_silence(Time now) const;  // of an outbound peer
+
   const Settings& settings_;
   PerPeer<Link> links_;
   Fifo<PeerId> ready_;
