@@ -89,7 +89,7 @@ class ChainHistory : History {
 
   void cheat() {
     const std::uint64_t payer = kHonest + 1 + input_.below(kPayers - kHonest);
-    testing::Draft spend = draft(payer, chain_.account(key(payer)).next_nonce + input_.below(6));
+    testing::Draft spend = draft(payer, chain_.account(key(payer)).next_nonce + input_.below(12));
     if (input_.below(4) == 1) spend.expiry = now(neighbour_).minute + 1;
     if (input_.below(16) == 1) spend.fee = 0;
     bring(made_.emplace_back(testing::make(spend)));
@@ -103,13 +103,25 @@ class ChainHistory : History {
     bring(made_.emplace_back(testing::make(spend)));
   }
 
+  // Itself, if there is none.
+  const RawTx& rival_of(const RawTx& raw) const {
+    const Terms terms = Terms::of(raw);
+    const auto found = std::ranges::find_if(made_, [&](const RawTx& other) {
+      const Terms others = Terms::of(other);
+      return others.payer == terms.payer && others.nonce == terms.nonce && other.id() != raw.id();
+    });
+    return found == made_.end() ? raw : *found;
+  }
+
   void bring(const RawTx& raw) {
-    const std::size_t way = input_.below(6);
+    const std::size_t way = input_.below(8);
     TestNode& wallets = way == 0 ? node_ : neighbour_;
     if (way < 2) std::ignore = wallets.relay->submit(now(wallets), raw);
     if (way == 2) say(stranger(), wire::Bodies{{raw}});
     if (way == 3) say(stranger(), wire::Stem{{raw}});
     if (way == 4) say(stranger(), wire::Offer{.ids = {raw.id()}});
+    if (way == 6) say(stranger(), wire::Excess{{raw}});
+    if (way == 7) say(stranger(), wire::Conflict{{rival_of(raw), raw}});
     if (way != 5) return;
     constexpr PeerId kVisitor{1};
     neighbour_.relay->connected(now(neighbour_), kVisitor, {Direction::kInbound});

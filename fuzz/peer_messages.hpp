@@ -46,7 +46,7 @@ class PeerMessages {
   // The peer's salt is zero.
   wire::Message message() {
     using namespace wire;
-    switch (input_.below(13)) {
+    switch (input_.below(15)) {
       case 0:
         return Stem{bodies()};
       case 1:
@@ -71,6 +71,10 @@ class PeerMessages {
         return NextPage{};
       case 11:
         return Survey{};
+      case 13:
+        return Excess{bodies()};
+      case 14:
+        return Conflict{bodies()};
       default:
         return Nudge{};
     }

@@ -6,7 +6,7 @@ namespace {
 constexpr std::size_t kEchoesKept = 256;
 
 bool hands_over(const wire::Message& message) {
-  return std::holds_alternative<wire::Bodies>(message) || std::holds_alternative<wire::Stem>(message);
+  return std::visit([](const auto& said) { return requires { said.transactions; }; }, message);
 }
 
 }  // namespace

@@ -8,8 +8,9 @@ namespace larkspur::lab {
 namespace {
 
 constexpr std::array<const char*, std::tuple_size_v<BytesByType>> kNames{
-    "link",  "link",     "stem",     "subscribe", "offer",    "request",  "bodies",    "request",   "tally",
-    "tally", "catch-up", "catch-up", "catch-up",  "catch-up", "catch-up", "discovery", "discovery", "link"};
+    "link",     "link",      "stem",      "subscribe", "offer",    "request",  "bodies",
+    "request",  "tally",     "tally",     "catch-up",  "catch-up", "catch-up", "catch-up",
+    "catch-up", "discovery", "discovery", "excess",    "excess",   "link"};
 
 }  // namespace
 

@@ -23,7 +23,7 @@ Fluff::Fluff(Time now, Context context, SignatureChecker& signatures, const Ledg
       summary_(context.pool),
       settlement_(context, ledger, summary_),
       declined_(context, settlement_),
-      lone_spends_(context.random.table_salt()),
+      excess_feed_(context, excess_),
       feed_(context),
       fetcher_(context, feed_, declined_),
       subscriptions_(context),
@@ -72,14 +72,16 @@ Position Fluff::append(Time now, const Transaction& transaction, bool backlog) {
   settlement_.appended(position, transaction);
   feed_.appended(now);
   fresh_deliveries_ += backlog ? 0 : 1;
+  if (!excess_.empty()) meet_excess(now, transaction);
   return position;
 }
 
 void Fluff::launch(Time now, const Transaction& transaction, Upload upload) {
   const Pool& pool = context_.pool;
   if (!has_room() || transaction.expiry() <= pool.expired_through() || pool.find(transaction.id())) return;
-  if (verdict(transaction.raw()) == Verdict::kTake)
-    feed_.launch(now, append(now, transaction, false), upload);
+  const Verdict found = verdict(transaction.raw());
+  if (found == Verdict::kTake) feed_.launch(now, append(now, transaction, false), upload);
+  if (is_excess(found)) keep_excess(now, transaction, true);
 }
 
 void Fluff::expire(Time now, const ExpiryClock& clock) {
@@ -108,6 +110,7 @@ void Fluff::settle(Time now, const Block& block) {
 
 void Fluff::reconsider(Time now) {
   const Minute expired = std::max(minute_, context_.pool.expired_through());
+  forget_settled_excess(expired);
   for (auto& [peer, offer] : declined_.reconsider(now, expired))
     fetcher_.ask_again(now, peer, std::move(offer));
 }
@@ -122,6 +125,7 @@ void Fluff::connected(Time now, PeerId peer) {
   fetcher_.connected(peer);
   declined_.connected(peer);
   subscriptions_.connected(now, peer);
+  excess_feed_.connected(peer);
   tally_checker_.connected(peer);
   tally_sender_.connected(peer);
   catch_up_.connected(now, peer);
@@ -165,22 +169,11 @@ bool Fluff::excuse_repeat(PeerId peer) {
   return true;
 }
 
-bool Fluff::take_with_rival(Now now, PeerId peer, const RawTx& raw) {
-  if (!settlement_.takes_pair(Terms::of(raw).payer)) return false;
-  const auto kept = lone_spends_.rival(raw);
-  const auto second = kept ? check(now, peer, raw) : std::nullopt;
-  if (!kept || second) lone_spends_.keep(raw);
-  if (!second || context_.pool.find(kept->id()) || verdict(*kept) < Verdict::kOverdrawn) return false;
-  const auto first =
-      Transaction::check(*kept, context_.settings.network, acceptable(now.minute), signatures_);
-  if (!first) return false;
-  append(now.time, *first, false);
-  if (has_room()) append(now.time, *second, false);
-  return true;
-}
-
 void Fluff::decline(Now now, PeerId peer, const RawTx& raw, Verdict verdict) {
-  if (verdict >= Verdict::kOverdrawn && take_with_rival(now, peer, raw)) return;
+  if (is_excess(verdict)) {
+    consider_excess(now, peer, raw);
+    if (context_.pool.find(raw.id())) return;
+  }
   declined_.add(now.time, peer, raw, verdict);
   if (declined_.resting(now.time, peer)) subscriptions_.pushed_spam(peer);
   if (context_.random.below(kSpotChecks) == 0) check(now, peer, raw);
@@ -237,6 +230,8 @@ void Fluff::receive(Now now, PeerId peer, wire::Message&& message) {
           [&](wire::Offer& offer) { offered(time, peer, std::move(offer)); },
           [&](wire::Request& request) { feed_.request(time, peer, request); },
           [&](wire::Bodies& bodies) { take_bodies(now, peer, std::move(bodies)); },
+          [&](wire::Excess& excess) { take_excess(now, peer, std::move(excess)); },
+          [&](wire::Conflict& conflict) { take_conflict(now, peer, conflict); },
           [&](wire::Clarify& clarify) { feed_.clarify(time, peer, clarify); },
           [&](wire::Tally& tally) {
             if (!subscriptions_.to(peer).tallies) return;
@@ -260,9 +255,10 @@ std::optional<wire::Message> Fluff::poll_fresh(Time now, PeerId peer) {
   return feed_.poll_fresh(now, peer);
 }
 
-std::optional<wire::Message> Fluff::poll_backlog(PeerId peer) {
+std::optional<wire::Message> Fluff::poll_backlog(Time now, PeerId peer) {
   if (auto page = catch_up_server_.poll_page(peer)) return page;
-  return feed_.poll_backlog(peer);
+  if (auto bodies = feed_.poll_backlog(peer)) return bodies;
+  return excess_feed_.poll(now, peer);
 }
 
 void Fluff::tick(Time now) {
@@ -295,6 +291,7 @@ void Fluff::review(Time now) {
   tally_checker_.set_behind(behind && !fetcher_.paused());
   nudges_.review(now, behind || catch_up_.gaining(now));
   catch_up_server_.review(now);
+  excess_feed_.review(now);
 }
 
 }  // namespace larkspur

@@ -8,7 +8,7 @@
 #include "relay/catch_up/catch_up_server.hpp"
 #include "relay/expiry_clock.hpp"
 #include "relay/fluff/subscriptions.hpp"
-#include "relay/settlement/lone_spends.hpp"
+#include "relay/settlement/excess_feed.hpp"
 #include "relay/tallies/tally_checker.hpp"
 #include "relay/tallies/tally_sender.hpp"
 
@@ -22,7 +22,8 @@ class Fluff {
   std::optional<Transaction> check_stem(Now now, PeerId peer, RawTx raw);
   // Whether the pool can take a transaction of any size.
   bool has_room() const;
-  // Starts the fluff of a transaction here, unless the pool has it already or would not take it.
+  // Starts the fluff of a transaction here, unless the pool has it already or would not take it. What is
+  // merely beyond its payer's limits goes out as an excess spend.
   void launch(Time now, const Transaction& transaction, Upload upload);
   void expire(Time now, const ExpiryClock& clock);
   void settle(Time now, const Block& block);
@@ -33,7 +34,7 @@ class Fluff {
   void disconnected(Time now, PeerId peer);
   void receive(Now now, PeerId peer, wire::Message&& message);
   std::optional<wire::Message> poll_fresh(Time now, PeerId peer);
-  std::optional<wire::Message> poll_backlog(PeerId peer);
+  std::optional<wire::Message> poll_backlog(Time now, PeerId peer);
   void tick(Time now);
   Time deadline() const;
   // Call five times a second.
@@ -60,11 +61,23 @@ class Fluff {
   // A node that starts a fluff pushes it to outbound peers, and can't know that another got there first. So
   // an inbound peer may send one needless body for each that the pool takes.
   bool excuse_repeat(PeerId peer);
-  // Whether it got in after all, as half of a double spend.
-  bool take_with_rival(Now now, PeerId peer, const RawTx& raw);
   void decline(Now now, PeerId peer, const RawTx& raw, Verdict verdict);
   void reconsider(Time now);
   void take_bodies(Now now, PeerId peer, wire::Bodies&& bodies);
+
+  // fluff_excess.cpp
+  bool is_news(const Transaction& transaction) const;
+  bool takes_half(const RawTx& half, const RawTx& other) const;
+  void take_pair(Time now, const Transaction& first, const Transaction& second);
+  // Whether the pool has a double spend of this payer, which is then kept as its proof.
+  bool prove(const PublicKey& payer, bool pass_on);
+  void meet_excess(Time now, const Transaction& appended);
+  void keep_excess(Time now, const Transaction& transaction, bool pass_on);
+  // The same for what a peer brought, which is checked only if it is wanted.
+  void consider_excess(Now now, PeerId peer, const RawTx& raw);
+  void take_excess(Now now, PeerId peer, wire::Excess&& excess);
+  void take_conflict(Now now, PeerId peer, const wire::Conflict& conflict);
+  void forget_settled_excess(Minute expired_through);
 
   Context context_;
   SignatureChecker& signatures_;
@@ -73,7 +86,8 @@ class Fluff {
   PoolSummary summary_;
   Settlement settlement_;
   Declined declined_;
-  LoneSpends lone_spends_;
+  ExcessSpends excess_;
+  ExcessFeed excess_feed_;
   Feed feed_;
   Fetcher fetcher_;
   Subscriptions subscriptions_;

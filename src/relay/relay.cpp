@@ -342,7 +342,7 @@ std::optional<wire::Message> Relay::poll_transmit(Now now, PeerId peer) {
       case Lane::kFresh:
         return parts.fluff.poll_fresh(now.time, peer);
       default:
-        return parts.fluff.poll_backlog(peer);
+        return parts.fluff.poll_backlog(now.time, peer);
     }
   };
   while (const auto lane = parts.links.first_lane(peer)) {

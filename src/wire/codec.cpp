@@ -12,7 +12,7 @@ void fields(Io& io, M& message) {
   if constexpr (std::is_same_v<T, Hello>) {
     io.choice(message.listens, true);
     io.fixed(message.salt);
-  } else if constexpr (std::is_same_v<T, Stem> || std::is_same_v<T, Bodies>) {
+  } else if constexpr (requires { message.transactions; }) {
     io.transactions(message.transactions);
   } else if constexpr (std::is_same_v<T, Subscribe>) {
     io.fixed(message.push);

@@ -145,8 +145,19 @@ struct Addresses {
   std::vector<NetAddress> addresses;
 };
 
+// Valid spends that the sender's pool declined for their payers' limits, in case the receiver knows a rival.
+struct Excess {
+  std::vector<RawTx> transactions;
+};
+
+// The two halves of a double spend in the sender's pool, whose payer is beyond its limits.
+struct Conflict {
+  std::vector<RawTx> transactions;
+};
+
 // A message's place in this list is its type byte.
-using Message = std::variant<Hello, KeepAlive, Stem, Subscribe, Offer, Request, Bodies, Clarify, Tally,
-                             Itemize, Survey, Summary, Digests, NextPage, Nudge, Introduce, Addresses>;
+using Message =
+    std::variant<Hello, KeepAlive, Stem, Subscribe, Offer, Request, Bodies, Clarify, Tally, Itemize, Survey,
+                 Summary, Digests, NextPage, Nudge, Introduce, Addresses, Excess, Conflict>;
 
 }  // namespace larkspur::wire

@@ -2,6 +2,7 @@
 
 import asyncio
 
+from . import wire
 from .chain import tell
 from .node import until
 from .wallet import id_of
@@ -28,6 +29,28 @@ async def test_every_node_learns_of_an_overspenders_two_acknowledged_spends(benc
     for home in homes:
         await home.start()
     await hub.holds(map(id_of, rivals))
+
+
+async def test_no_race_of_other_nonces_hides_a_double_spend_on_a_line_of_nodes(bench, wallet):
+    """The ends acknowledge a half each, once the two nodes between them are full of forty other nonces."""
+    between = [await bench.node("--ledger", "chain", public=True)]
+    between.append(await bench.node("--ledger", "chain", "--connect", between[0].address, public=True))
+    others = [wallet.pay(nonce=nonce) for nonce in range(1, 41)]
+    for node in between:
+        await tell(node, 1, wallet, 2001)
+        (await bench.peer(node)).send(wire.BODIES, others)
+        await node.holds(map(id_of, others[:4]))
+    ends, rivals = [], [wallet.pay(nonce=50, payee=payee) for payee in (SHOP, bytes(32))]
+    for raw in rivals:
+        ends.append(await bench.node("--ledger", "chain"))
+        await tell(ends[-1], 1, wallet, 2001)
+        await bench.pay(ends[-1], raw)
+    for end, hub in zip(ends, between):
+        end.flags += ["--connect", hub.address]
+        await end.restart()
+    for node in ends + between:
+        await node.holds(map(id_of, rivals))
+    assert (await ends[0].api.get(f"/v1/transactions/{id_of(rivals[0])}")).json["conflicts"] == [id_of(rivals[1])]
 
 
 async def test_a_repeat_gets_the_same_answer_after_the_chain_has_replaced_it(bench, wallet):

@@ -23,7 +23,7 @@ class Babbler {
       return list(200, [&] { return below(5000) == 0 ? make({.signed_well = false}) : known(); });
     };
     const auto words = [&] { return list(100, [&] { return word(); }); };
-    switch (below(14)) {
+    switch (below(15)) {
       case 0:
         return Stem{bodies()};
       case 1:
@@ -49,6 +49,8 @@ class Babbler {
         return NextPage{};
       case 12:
         return Survey{};
+      case 13:
+        return Excess{bodies()};
       default:
         return Nudge{};
     }

@@ -54,6 +54,8 @@ std::vector<Example> examples() {
        joined("0f 01 0002 00000000000000000000000000000000 e81c")},
       {Addresses{Addresses::Kind::kNews, {NetAddress::v4({192, 0, 2, 1}, 7400)}},
        joined("10 02 01 00000000000000000000ffffc0000201 e81c")},
+      {Excess{{body(0), body(861)}}, "11" + two_bodies},
+      {Conflict{{body(0), body(861)}}, "12" + two_bodies},
   };
 }
 
@@ -77,7 +79,8 @@ TEST(Codec, EncodingAppends) {
 TEST(Codec, AMessageCutShortOrPaddedIsRefused) {
   for (const auto& [message, hex] : examples()) {
     Bytes bytes = encoded(message);
-    const bool has_bodies = std::holds_alternative<Stem>(message) || std::holds_alternative<Bodies>(message);
+    const bool has_bodies =
+        std::visit([](const auto& said) { return requires { said.transactions; }; }, message);
     for (std::size_t size = 0; size < bytes.size(); ++size) {
       const bool between_bodies = has_bodies && (size == 1 || size == 1 + layout::kMinSize);
       EXPECT_EQ(decode(Bytes(bytes.data(), bytes.data() + size)).has_value(), between_bodies)

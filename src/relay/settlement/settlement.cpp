@@ -32,7 +32,11 @@ Coins overdraft_for(const Commitments::Spends& spends, const Terms& terms) {
 }  // namespace
 
 Settlement::Settlement(Context context, const Ledger& ledger, PoolSummary& summary)
-    : context_(context), ledger_(ledger), summary_(summary), open_(context.random.table_salt()) {
+    : context_(context),
+      ledger_(ledger),
+      summary_(summary),
+      open_(context.random.table_salt()),
+      latest_pairs_(0, SaltedHasher{context.random.table_salt()}) {
   if (context.settings.chain_ledger || ledger.height() > 0) start();
 }
 
@@ -106,7 +110,37 @@ std::size_t Settlement::most_in_stems(const PublicKey& payer) const {
 
 bool Settlement::takes_pair(const PublicKey& payer) const {
   const Exposure exposure = open_.exposure(payer);
-  return exposure.double_spends == 0 && exposure.bytes <= quota(payer);
+  if (exposure.double_spends > 0) return false;
+  if (exposure.bytes <= quota(payer)) return true;
+  // A block that took its money has put it there, unless a pair did.
+  const auto latest = latest_pairs_.find(payer);
+  return exposure.bytes <= context_.settings.payer_cap &&
+         (latest == latest_pairs_.end() || !any_open(latest->second));
+}
+
+bool Settlement::any_open(std::span<const Position> positions) const {
+  return std::ranges::any_of(positions, [&](Position position) {
+    const PoolEntry entry = entry_at(context_.pool, position);
+    return entry.present && entry.fate == Fate::kOpen;
+  });
+}
+
+std::optional<std::pair<Transaction, Transaction>> Settlement::double_spend(const PublicKey& payer) const {
+  if (open_.exposure(payer).double_spends == 0) return std::nullopt;
+  const Commitments::Spends& spends = open_.spends(payer);
+  const auto find_within = [&](std::uint64_t balance) {
+    return std::ranges::adjacent_find(spends, [&](const auto& one, const auto& next) {
+      return one.first == next.first && std::max(one.second.cost, next.second.cost) <= balance;
+    });
+  };
+  auto found = find_within(ledger_.account(payer).balance);
+  if (found == spends.end()) found = find_within(UINT64_MAX);
+  if (found == spends.end()) return std::nullopt;
+  auto first = context_.pool.body(found->second.handle);
+  auto second = context_.pool.body(std::next(found)->second.handle);
+  if (!first || !second) return std::nullopt;
+  return std::pair(Transaction::checked_earlier(std::move(*first)),
+                   Transaction::checked_earlier(std::move(*second)));
 }
 
 void Settlement::appended(Position position, const Transaction& transaction) {
@@ -117,7 +151,9 @@ void Settlement::appended(Position position, const Transaction& transaction) {
     confirm(position);
   } else if (const auto rivals = context_.pool.conflicts(transaction.raw()); spent(terms, {}, rivals)) {
     settle(position, Fate::kReplaced);
-  } else if (!rivals.empty() && open_.exposure(terms.payer).double_spends <= kOverdraftNonces) {
+  } else if (!rivals.empty() && context_.settings.chain_ledger) {
+    latest_pairs_[terms.payer] = {rivals.front(), position};
+    if (open_.exposure(terms.payer).double_spends > kOverdraftNonces) return;
     for (const Position rival : rivals) stranded_.erase(rival);
   }
 }
@@ -208,6 +244,7 @@ void Settlement::expired() {
   const auto gone = [&](Position position) { return !entry_at(context_.pool, position).present; };
   open_.remove_if(gone);
   boost::unordered::erase_if(stranded_, gone);
+  boost::unordered::erase_if(latest_pairs_, [&](const auto& each) { return !any_open(each.second); });
 }
 
 }  // namespace larkspur

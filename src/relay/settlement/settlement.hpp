@@ -7,12 +7,13 @@
 //
 // Every spend must be affordable by itself. A second spend need be no more, or a payer could hide one by
 // running up to its limits first. So one payer can make a pool hold `payer_cap` of first spends, and at worst
-// 6.3 times that in large second spends of small ones, and one pair more: lone_spends.hpp.
+// 6.3 times that in large second spends of small ones, and one pair more: excess_spends.hpp.
 //
 // A verdict reads the pool and the ledger, and never a stem. It needs no signature check either, so spam is
 // turned away at the price of a few lookups.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 
 #include "relay/boundary/ledger.hpp"
@@ -36,6 +37,7 @@ enum class Verdict : std::uint8_t {
 };
 
 inline bool is_final(Verdict verdict) { return verdict > Verdict::kTake && verdict < Verdict::kUnfunded; }
+inline bool is_excess(Verdict verdict) { return verdict >= Verdict::kOverdrawn; }
 
 class Settlement {
  public:
@@ -60,6 +62,8 @@ class Settlement {
   // Whether a double spend may still take this payer beyond its limits: the pool holds none, and not what is
   // left of an earlier one either. Only with the chain's ledger.
   bool takes_pair(const PublicKey& payer) const;
+  // One that is open in the pool: if there is a choice, one that other pools would take.
+  std::optional<std::pair<Transaction, Transaction>> double_spend(const PublicKey& payer) const;
   // Whether blocks have left this open entry's payer unable to pay it. It is then not for handing on, until
   // one says otherwise. An overdraft's worth of such nonces is spared, and as many double spends besides.
   bool stranded(Position position) const { return !stranded_.empty() && stranded_.contains(position); }
@@ -83,6 +87,7 @@ class Settlement {
   std::size_t paid_for(const PublicKey& payer) const;
   std::size_t quota(const PublicKey& payer) const;
   bool spent(const Terms& terms, const Account& account, std::span<const Position> rivals) const;
+  bool any_open(std::span<const Position> positions) const;
   void settle(Position position, Fate fate);
   void confirm(Position position);
   // Both return whether an entry has ceased to be stranded.
@@ -95,6 +100,8 @@ class Settlement {
   bool started_ = false;
   Commitments open_;  // by position
   boost::unordered_flat_set<Position> stranded_;
+  // The halves of each payer's latest double spend, while either may be open.
+  boost::unordered_flat_map<PublicKey, std::array<Position, 2>, SaltedHasher> latest_pairs_;
 };
 
 }  // namespace larkspur

@@ -9,6 +9,8 @@ constexpr Duration kLookAgain = 250ms;
 // Out along the stem, across the public nodes, and back.
 constexpr int kRoundTripsToReturn = 3;
 constexpr Duration kAwaitBlock = 1s;
+// About as long as nodes take to hear of one block, so that a late block does not name an honest sender.
+constexpr unsigned kQuietWaits = 3;
 constexpr std::size_t kCrowd = 64 << 10;
 constexpr Duration kLookAtTheClockAgain = 1s;
 constexpr Duration kBetweenBlindRounds = 20s;
@@ -187,7 +189,12 @@ std::optional<Transaction> OwnPayments::poll_fluff(Time now, Minute minute) {
     } else if (const Verdict verdict = settlement_.verdict(payment.transaction.raw());
                verdict != Verdict::kTake) {
       payment.tried.clear();  // no fault of its first hop
-      is_final(verdict) ? finish(payment) : timers_.set(now + kAwaitBlock, *id);
+      if (is_final(verdict)) {
+        finish(payment);
+        continue;
+      }
+      timers_.set(now + kAwaitBlock, *id);
+      if (is_excess(verdict) && ++payment.waits_in_excess > kQuietWaits) return payment.transaction;
     } else if (advance(now, payment)) {
       return payment.transaction;
     }

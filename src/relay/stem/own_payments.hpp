@@ -7,7 +7,8 @@
 // Reaching the pool ends all this, whoever showed it, and that is safe against hostile echoes: the pool is
 // durable, and whatever is in it is offered to every peer that turns out to lack it. So does the chain's
 // settling its nonce, or two other spends of it reaching the pool. If the payer has meanwhile run into its
-// limits elsewhere, the payment waits for the block that makes room.
+// limits elsewhere, the payment waits for the block that makes room, and after 3 s also goes out as an
+// excess spend, since it may be half of a double spend.
 //
 // A wall clock may be wrong, so a payment is given up as expired only once its lifetime has also passed on
 // the monotonic clock: after a restart, the longest that a wallet may give. Until then it lapses: it is kept
@@ -60,6 +61,7 @@ class OwnPayments {
     Stage stage = Stage::kSaving;
     std::vector<PeerId> tried;  // its first hops so far
     bool fluffed_here = false;
+    unsigned waits_in_excess = 0;
     Time sent_at{};
     AddressKey first_hop{};
   };
