@@ -150,6 +150,23 @@ TEST(CatchUp, BringsWhatWasPaidLastFirst) {
   EXPECT_TRUE(network.run_until([&] { return node.pool.count() == all.size(); }, kAllowed));
 }
 
+TEST(CatchUp, AsksForLessWhenItsAnswersQueueButNotWhenTheyComeFromAfar) {
+  const auto gained_in_8_seconds = [](Duration distance, Duration queue) {
+    TestNetwork network;
+    TestNode& node = network.add(home());
+    TestLink& link = network.dial(node, network.add(listening(), history(20'000)));
+    link.back.latency = distance;
+    network.run(800ms);  // the round trip has been measured
+    link.back.latency += queue;
+    network.run(8s);
+    return node.pool.count();
+  };
+  EXPECT_GT(gained_in_8_seconds(400ms, 0ms), 10'000);
+  const std::size_t queued = gained_in_8_seconds(10ms, 390ms);
+  EXPECT_GT(queued, 1000);
+  EXPECT_LT(queued, 2000);
+}
+
 TEST(CatchUp, CostsNoPusherItsSlicesForWhatItHadBeforeTheLink) {
   const auto all = history(20'000);
   // As the links open, each peer has yet to hear of thirty that the others have.

@@ -8,6 +8,10 @@ namespace {
 constexpr std::size_t kMaxBytes = 256 << 10;
 constexpr std::uint32_t kLeastWindow = 16;
 constexpr std::uint32_t kMostWindow = wire::kMaxFullIds;
+// Fresh bodies wait behind the backlog that is on its way, in the line or for a slow core. Its window aims
+// for this much of a queue, but stays large enough to finish in time when the queue is not of its making.
+constexpr Duration kBacklogQueue = 200ms;
+constexpr std::uint32_t kLeastBacklogWindow = 64;
 constexpr Duration kSweepInterval = 100ms;
 // A peer that keeps answering is given this many timeouts for any one request.
 constexpr int kPatience = 4;
@@ -118,13 +122,14 @@ template <typename Id>
 bool Fetcher::ask(Time now, PeerId peer, Batch& batch, Wanted<Id>& wanted, std::vector<Id>& request) {
   Source& source = sources_[peer];
   std::uint32_t& outstanding = source.outstanding[batch.backlog ? 1 : 0];
+  const std::uint32_t window = batch.backlog ? std::min(source.window, source.backlog_window) : source.window;
   for (std::uint32_t index = wanted.unasked; index-- > 0;) {
     const ShortId id = short_id(wanted.ids[index]);
     if (batch.backlog && !flights_.contains(id) && dealt_with(now, peer, batch, wanted.ids[index])) {
       wanted.cross_off(index);
       continue;
     }
-    if (outstanding >= source.window) return false;
+    if (outstanding >= window) return false;
     const auto [flight, added] = flights_.try_emplace(id, Flight{now, peer, batch.backlog});
     // A short id that this peer has named twice needs asking for only once.
     if (!added && (flight->second.peer != peer || !std::is_same_v<Id, ShortId>)) continue;
@@ -206,6 +211,11 @@ Fetcher::Answer Fetcher::arrived(Time now, PeerId peer, ShortId id, bool pushed)
     source.doubted_until = kLongAgo;
   } else {
     source.window = std::max(source.window - 1, kLeastWindow);
+  }
+  if (flight.backlog) {
+    const Duration queued = now - flight.asked_at - context_.links[peer].round_trip.value_or(Duration{});
+    std::uint32_t& window = source.backlog_window;
+    window = std::clamp(queued < kBacklogQueue ? window + 1 : window - 1, kLeastBacklogWindow, kMostWindow);
   }
   return {true, flight.backlog};
 }

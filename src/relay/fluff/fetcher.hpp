@@ -78,6 +78,7 @@ class Fetcher {
     std::size_t bytes = 0;
     std::array<std::uint32_t, 2> outstanding{};  // fresh, backlog
     std::uint32_t window = 256;
+    std::uint32_t backlog_window = 64;  // a further limit, for that lane
     std::uint32_t pages = 0;
     std::uint32_t lapsed = 0;  // requests that it may yet answer
     bool missed = false;
