@@ -139,7 +139,7 @@ TEST(CatchUp, NeverKeepsAStemOrAFreshTransactionWaiting) {
   }
 }
 
-TEST(CatchUp, BringsWhatWasPaidLastFirst) {
+TEST(CatchUp, BringsTheNewestFirstAndThenTheOldest) {
   const auto all = history(20'000);
   TestNetwork network;
   TestNode& node = network.add(home());
@@ -147,6 +147,7 @@ TEST(CatchUp, BringsWhatWasPaidLastFirst) {
     network.dial(node, network.add(listening(), all)).back.bytes_per_second =
         75'000;  // 1,000 a second in all
   EXPECT_TRUE(network.run_until([&] { return node.has({all.end() - 1000, all.end()}); }, 3s));
+  EXPECT_TRUE(network.run_until([&] { return node.has({all.begin(), all.begin() + 1000}); }, 6s));
   EXPECT_TRUE(network.run_until([&] { return node.pool.count() == all.size(); }, kAllowed));
 }
 

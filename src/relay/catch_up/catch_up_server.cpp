@@ -5,8 +5,9 @@ namespace {
 
 constexpr Duration kSurveyCost = 1s;
 constexpr int kSurveyBurst = 8;
-// A page has no order within, so the first is short, and each is twice the last until they are full.
-constexpr std::size_t kFirstPageSize = 1024;
+// What is paid while a node that has come back makes its links. A page has no order within.
+constexpr Position kNewest = 1024;
+static_assert(kNewest <= wire::kMaxFullIds, "they must fit one page");
 constexpr Position kMostScannedForPage = 262'144;
 
 }  // namespace
@@ -44,16 +45,16 @@ void CatchUpServer::review(Time now) {
     Client& client = clients_[queue_.front()];
     if (!std::exchange(client.waiting, false)) continue;
     begin(queue_.front());
-    budget_.charge(now, 2 * (client.cursor - client.first));
+    budget_.charge(now, 2 * (client.end - client.cursor));
   }
 }
 
 void CatchUpServer::begin(PeerId peer) {
   Client& client = clients_[peer];
   summary_.fold_into(client.differences, context_.links[peer].their_salt);
-  client.first = summary_.first_position(client.differences);
-  client.cursor = context_.pool.end();
-  client.page_size = kFirstPageSize;
+  client.cursor = summary_.first_position(client.differences);
+  client.end = context_.pool.end();
+  client.newest_sent = false;
   client.paging = true;
   next_page(peer);
 }
@@ -68,21 +69,23 @@ std::optional<wire::Message> CatchUpServer::poll_page(PeerId peer) {
   Client& client = clients_[peer];
   if (!std::exchange(client.page_due, false)) return std::nullopt;
   OfferDraft draft;
-  const Position stop = client.cursor - std::min(client.cursor - client.first, kMostScannedForPage);
-  while (client.cursor > stop && draft.size() < client.page_size && !draft.full()) {
-    const Position position = --client.cursor;
-    const PoolEntry entry = entry_at(context_.pool, position);
-    const std::uint32_t* difference =
-        entry.present ? PoolSummary::bucket(client.differences, entry) : nullptr;
-    if (difference == nullptr || *difference == 0) continue;
+  const auto consider = [&](Position position, const PoolEntry& entry) {
+    const std::uint32_t* difference = PoolSummary::bucket(client.differences, entry);
+    if (difference == nullptr || *difference == 0) return true;
     if (settlement_.stranded(position)) {
       client.withheld = true;
     } else {
       draft.add(context_, peer, position, entry);
     }
+    return !draft.full();
+  };
+  if (!std::exchange(client.newest_sent, true) && client.end - client.cursor > kNewest) {
+    scan(context_.pool, client.end - kNewest, client.end, consider);
+    client.end -= kNewest;
   }
-  client.page_size = std::min(2 * client.page_size, wire::kMaxShortIds);
-  client.paging = client.cursor > client.first;
+  const Position to = std::min(client.end, client.cursor + kMostScannedForPage);
+  if (draft.empty()) client.cursor = scan(context_.pool, client.cursor, to, consider);
+  client.paging = client.cursor < client.end;
   if (!client.paging) client.differences = {};
   return draft.take(client.paging ? wire::Offer::Kind::kPage : wire::Offer::Kind::kLastPage);
 }

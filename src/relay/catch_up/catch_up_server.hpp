@@ -1,6 +1,7 @@
 // Answers a peer's catch-up: names, a page at a time and only when asked, the entries in the buckets where
 // its digests differ from ours. Pages go in the last lane, behind stems and fresh transactions.
-// The newest entries come first: a shop may still be waiting for those, and not for the rest.
+// The first page has the newest entries, which a shop may be waiting for. The rest go oldest first: those
+// were on their way as the peer went down, and their senders may have gone down with it.
 //
 // A catch-up costs two passes over the minutes concerned, and 64 KiB while it lasts. A peer may start one
 // each second, and a few more at once. After its first, an inbound peer's wait their turn for a shared
@@ -38,9 +39,9 @@ class CatchUpServer {
     bool paging = false;
     bool page_due = false;
     bool withheld = false;
-    Position first = 0;
-    Position cursor = 0;  // it runs back to `first`
-    std::size_t page_size = 0;
+    bool newest_sent = false;
+    Position cursor = 0;
+    Position end = 0;
     wire::Digests differences;
   };
 

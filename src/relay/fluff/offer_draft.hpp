@@ -21,8 +21,7 @@ class OfferDraft {
     }
   }
 
-  std::size_t size() const { return offer_.short_ids.size() + offer_.ids.size(); }
-  bool empty() const { return size() == 0; }
+  bool empty() const { return offer_.short_ids.empty() && offer_.ids.empty(); }
   bool full() const {
     return offer_.short_ids.size() >= wire::kMaxShortIds || offer_.ids.size() >= wire::kMaxFullIds;
   }
