@@ -13,6 +13,7 @@ constexpr std::size_t kExtraDials = 8;
 constexpr std::size_t kExtraDialsAlone = 32;
 constexpr std::size_t kUpgradeDials = 2;
 constexpr std::size_t kTestDials = 16;
+constexpr std::size_t kMostDials = 64;  // of all kinds together
 constexpr std::size_t kLinksToDoWithoutSpares = 2;
 
 // The longest waits before a missing peer or seed is tried again. Public nodes heal a partition, and the 30 s
@@ -49,6 +50,7 @@ Duration backoff(Duration first, std::uint8_t failures, Duration longest) {
 std::optional<Dial> Scout::poll_dial(Time now) {
   if (now < due_) return std::nullopt;
   due_ = kNever;
+  if (errands_.size() - count(Kind::kFree) - links_ >= kMostDials) return std::nullopt;
   if (!is_time(now, dials_.ready_at())) return std::nullopt;
   auto errand = next_seed(now);
   if (!errand) errand = next_link(now);
