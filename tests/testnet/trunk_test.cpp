@@ -90,6 +90,34 @@ TEST_F(Trunks, BytesThatComeAfterTheyWereDueCountAsLatenessAndMeetTheDownlinkOnl
   EXPECT_GE(lateness.greatest(), 29ms);
 }
 
+TEST_F(Trunks, BytesThatAreHeldUpForLongShowInTheGreatestLatenessButCountOnlyOnce) {
+  far_site.zero = near_site.zero;
+  const auto [here, there] = open(*near);
+  for (int count = 0; count < 3; ++count) lateness.add(0s);
+  for (int count = 0; count < 10; ++count) here->write(Clock::now() - 1min, asio::buffer("pay", 3));
+  for (int count = 0; count < 10; ++count) next_piece(*there);
+  EXPECT_GE(lateness.greatest(), 59s);
+  EXPECT_LT(lateness.quantile(0.7), 1s);
+}
+
+// The other direction gains what this one loses, so a round trip stays as planned.
+TEST_F(Trunks, BytesFromAClockThatIsALittleAheadKeepTheirTime) {
+  far_site.zero = near_site.zero + 20ms;
+  far_latency = 1h;
+  const auto [here, there] = open(*near);
+  const auto left = Clock::now();
+  here->write(left, asio::buffer("pay", 3));
+  EXPECT_EQ(next_piece(*there).left, left + 20ms);
+}
+
+TEST_F(Trunks, BytesThatWereWaitingForCompanyGoWhenTheTrunkIsClosed) {
+  const auto [here, there] = open(*near, 1h);
+  here->write(Clock::now(), asio::buffer("bye", 3));
+  here->close();
+  near->close();
+  EXPECT_EQ(next_piece(*there).size, 3);
+}
+
 TEST_F(Trunks, AChannelThatIsNotReadTakesOneWindowAndHoldsUpNoOther) {
   const auto [stuck, stuck_end] = open(*near);
   const auto [other, other_end] = open(*near);

@@ -10,6 +10,9 @@ namespace {
 constexpr std::chrono::milliseconds kTendEvery{250};
 // A caller that has not said which machine it is by then is a stranger.
 constexpr std::chrono::seconds kGreetingWithin{10};
+// While a machine is paused, every other calls it about once a second. Taking one call for each turn of a
+// busy thread may never get to those whose callers still wait.
+constexpr int kCallsInATurn = 64;
 
 }  // namespace
 
@@ -21,6 +24,7 @@ Switchboard::Switchboard(const Placement& placement, Trunk::Site site, Workers& 
                              error.message());
   }
   acceptor_.listen();
+  acceptor_.non_blocking(true);
   while (others_.size() < placement.machines.size()) others_.push_back({asio::steady_timer(workers.next())});
 }
 
@@ -41,6 +45,9 @@ Trunk* Switchboard::trunk_to(std::size_t machine, Clock::time_point now) const {
 void Switchboard::accept() {
   acceptor_.async_accept([this](ErrorCode error, Socket socket) {
     if (!error) read_greeting(std::move(socket));
+    for (int calls = 1; !error && calls < kCallsInATurn; ++calls) {
+      if (Socket next = acceptor_.accept(error); !error) read_greeting(std::move(next));
+    }
     accept();
   });
 }

@@ -13,6 +13,8 @@ constexpr Clock::duration kHeadStart = 10ms;
 // This much goes at once, whether it is bytes or room. Less room than `kRoomWorthTelling` waits for more.
 constexpr std::size_t kFullPacket = Channel::kWindow / 4, kRoomWorthTelling = Channel::kWindow / 16;
 constexpr std::size_t kLargestRead = 64 << 10;
+// The clocks agree only to a few milliseconds, which one direction gains and the other must lose.
+constexpr Clock::duration kFurthestAhead = 100ms;
 
 void append(flat_buffer& buffer, asio::const_buffer bytes) {
   buffer.commit(asio::buffer_copy(buffer.prepare(bytes.size()), bytes));
@@ -79,6 +81,7 @@ void Trunk::start() {
 void Trunk::close() {
   if (std::exchange(closed_, true)) return;
   ErrorCode ignored;
+  if (output_.size() > 0) socket_.write_some(output_.data(), ignored);  // a link's last words
   socket_.close(ignored);
   timer_.cancel();
   while (!channels_.empty()) end(*std::shared_ptr(channels_.begin()->second), Clock::now());
@@ -163,6 +166,12 @@ void Trunk::read() {
                           });
 }
 
+void Trunk::count_lateness(Clock::duration late) {
+  // A hold-up counts once, or an outage would pass for an overloaded machine.
+  const bool was_held_up = std::exchange(held_up_, late >= kSilence);
+  if (late > 0s && !(held_up_ && was_held_up)) site_.lateness.add(late);
+}
+
 bool Trunk::take_frames(Clock::time_point now) {
   while (input_.size() >= sizeof(Frame)) {
     Frame frame;
@@ -177,8 +186,7 @@ bool Trunk::take_frames(Clock::time_point now) {
 }
 
 bool Trunk::take(Clock::time_point now, const Frame& frame, asio::const_buffer bytes) {
-  // The clocks agree only to a few milliseconds.
-  const Clock::time_point left = site_.zero + std::min(frame.left, now - site_.zero);
+  const Clock::time_point left = site_.zero + std::min(frame.left, now + kFurthestAhead - site_.zero);
   const auto found = channels_.find(frame.channel);
   if (frame.kind == Frame::Kind::kCall) {
     const Call call{frame.from, frame.to, left};
@@ -199,9 +207,7 @@ bool Trunk::take(Clock::time_point now, const Frame& frame, asio::const_buffer b
     append(channel->unread_, bytes);
     // What comes late can't have used the downlink earlier.
     channel->pieces_.push_back({bytes.size(), std::max(left, now - channel->latency_)});
-    // Anything longer is an outage, and is reported as one.
-    const Clock::duration late = now - left - channel->latency_;
-    if (late > 0s && late < kSilence) site_.lateness.add(late);
+    count_lateness(now - left - channel->latency_);
   } else {
     return false;
   }

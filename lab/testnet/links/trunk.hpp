@@ -107,6 +107,7 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   void flush_by(Clock::time_point time);
   void flush();
   void read();
+  void count_lateness(Clock::duration late);
   // False if the far lab broke the format.
   bool take_frames(Clock::time_point now);
   bool take(Clock::time_point now, const Frame& frame, asio::const_buffer bytes);
@@ -122,7 +123,7 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   boost::beast::flat_buffer input_, output_;
   Clock::time_point made_at_ = Clock::now();
   std::optional<Clock::time_point> heard_at_, flushes_at_;
-  bool closed_ = false, awaits_room_ = false, was_silent_ = false;
+  bool closed_ = false, awaits_room_ = false, was_silent_ = false, held_up_ = false;
 };
 
 }  // namespace larkspur::lab
