@@ -2,15 +2,18 @@
 
 import json
 import os
+import re
 import shutil
 import signal
 import socket
 import subprocess
+import sys
 import time
 from pathlib import Path
 
 import pytest
 
+from kernel_partition import ACROSS, CUT
 from nodes import BUILD
 
 LAB = BUILD / "larkspur-lab"
@@ -34,13 +37,14 @@ class Cluster:
         self.folder = folder
         self.hosts = [free_address(f"127.0.0.{10 + index}") for index in range(3)]
         self.labs = {}
+        self.enter = []  # what a command needs before it to run on the machines' network
 
     def plan(self, text):
         (self.folder / "scenario.toml").write_text(text)
         self.start = time.time() + LEAD
 
     def launch(self, index, program=MACHINE_LAB, environment={}):
-        command = [program, "cluster", "scenario.toml", "--hosts", ",".join(self.hosts), "--index", str(index)]
+        command = [*self.enter, program, "cluster", "scenario.toml", "--hosts", ",".join(self.hosts), "--index", str(index)]
         command += ["--start", str(self.start), "--settle", str(SETTLE), "--records", "records", "--keep", "nodes"]
         self.labs[index] = subprocess.Popen(
             command, cwd=self.folder, env=os.environ | environment, text=True, stdout=subprocess.PIPE, stderr=subprocess.STDOUT
@@ -82,6 +86,23 @@ def cluster(tmp_path):
     for lab in cluster.labs.values():
         lab.kill()
         lab.wait()
+
+
+@pytest.fixture
+def nft(cluster):
+    """Gives the cluster a network namespace, and returns a function that runs nftables there."""
+    hold = "import kernel_partition; kernel_partition.raise_loopback(); print(flush=True); open(0).read()"
+    unshare = ["unshare", "--net", "--map-root-user"]
+    program = shutil.which("nft", path=os.environ["PATH"] + ":/usr/sbin")
+    assert program, "nftables is not installed"
+    probe = subprocess.run([*unshare, program, "add table ip probe"], capture_output=True, text=True)
+    if probe.returncode != 0:
+        pytest.skip(f"the kernel refuses a network namespace with nftables: {probe.stderr.strip()}")
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen([*unshare, sys.executable, "-c", hold], cwd=Path(__file__).parent, **pipes) as holder:
+        assert holder.stdout.readline()
+        cluster.enter = ["nsenter", f"--target={holder.pid}", "--net", "--user", "--preserve-credentials"]
+        yield lambda rules: subprocess.check_output([*cluster.enter, program, "-f", "-"], input=rules, text=True)
 
 
 def kept_every_promise(result):
@@ -149,6 +170,21 @@ def test_a_machine_that_is_killed_rejoins_and_one_that_is_frozen_is_found_out(cl
     down, paused = result["cluster"]["outages"]
     assert 1 < down["from"] < 3 and 4 < down["to"] and 5 < paused["from"] < 7 and 9 <= paused["to"]
     assert "show 2 outages" in cluster.merge(1)[1], "outages that nobody owns up to are no pass"
+
+
+def test_machines_that_the_kernel_cuts_off_are_found_out_and_catch_up_after_the_heal(cluster, nft):
+    cluster.run(scenario(10, 32))
+    cluster.sleep_until(1)
+    # Machine 0 dials no lab, so all of its packets have its address.
+    host = cluster.hosts[0].split(":")[0]
+    nft(CUT.replace(ACROSS, host) + f"\ninsert rule ip cut input ip daddr {host} tcp flags == syn counter")
+    cluster.sleep_until(9)
+    assert re.search("counter packets [1-9]", nft("list table ip cut")), "the trunks fell silent and were dialled afresh"
+    nft("delete table ip cut")
+    cluster.finish()
+    result, _ = cluster.merge(0, "--outages", "1")
+    assert kept_every_promise(result) and result["catch_up_seconds"] > 0
+    assert outages(result) == [("cut off", [1, 2])]
 
 
 def test_a_machine_that_comes_back_without_what_its_pools_had_shown_fails_the_merge(cluster):
