@@ -105,5 +105,12 @@ TEST(Flow, TheEndArrivesBehindTheLastByte) {
   EXPECT_TRUE(flow.ended());
 }
 
+TEST(Line, WithoutACapAPacketDoesNotWaitForOneThatWasBookedForLater) {
+  Line line(kUncapped);
+  const Clock::time_point now = Clock::now();
+  line.book(now + 1s, 1000);
+  EXPECT_EQ(line.book(now, 1000), now);
+}
+
 }  // namespace
 }  // namespace larkspur::lab

@@ -34,6 +34,17 @@ std::string next_from(Socket& socket) {
 
 void say(Socket& socket, std::string_view text) { asio::write(socket, asio::buffer(text)); }
 
+std::size_t written_until_full(Socket& socket) {
+  socket.set_option(Socket::send_buffer_size(16384));
+  socket.non_blocking(true);
+  const Bytes block(4096);
+  std::size_t written = 0;
+  for (ErrorCode full; written < 2'000'000 && stirs_within(socket, kSilence, POLLOUT);) {
+    written += socket.write_some(asio::buffer(block), full);
+  }
+  return written;
+}
+
 // Host 0 listens. Hosts 1 and 2 dial it, and host 2 is not counted.
 class Emulated : public testing::Test {
  protected:
@@ -99,14 +110,7 @@ TEST_F(Emulated, TheLinksOfAnUncountedHostCountForNobody) {
 
 TEST_F(Emulated, AReceiverThatDoesNotReadStopsTheSender) {
   Socket dialler = dial(1), dialled = answer();
-  dialler.set_option(Socket::send_buffer_size(16384));
-  dialler.non_blocking(true);
-  const Bytes block(4096);
-  std::size_t written = 0;
-  for (ErrorCode full; written < 2'000'000 && stirs_within(dialler, kSilence, POLLOUT);) {
-    written += dialler.write_some(asio::buffer(block), full);
-  }
-  EXPECT_LT(written, 600'000);
+  EXPECT_LT(written_until_full(dialler), 600'000);
 }
 
 TEST_F(Emulated, NothingCrossesAPartitionAndConnectionsCarryOnAfterIt) {
@@ -252,13 +256,40 @@ TEST_F(TwoMachines, NewLinksTakeTheNewestTrunkAndOldOnesKeepTheirs) {
   EXPECT_EQ(next_from(old_dialled), "hello");
 }
 
-TEST_F(TwoMachines, AMachineThatFallsSilentIsDialledAfresh) {
+TEST_F(TwoMachines, ACloseCrossesMachinesBehindTheLastBytes) {
+  Socket dialler = dial(), dialled = answer();
+  say(dialled, "bye");
+  dialled.close();
+  EXPECT_EQ(next_from(dialler), "bye");
+  EXPECT_EQ(next_from(dialler), "");
+}
+
+TEST_F(TwoMachines, AReceiverThatDoesNotReadStopsTheSender) {
+  Socket dialler = dial(), dialled = answer();
+  EXPECT_LT(written_until_full(dialled), 1'000'000);
+}
+
+TEST_F(TwoMachines, AMachineThatFallsSilentIsDialledAfreshAndOnlyItsTrunksWithLinksAreKept) {
   Tcp::acceptor mute(loop, {machines[0].address(), 0});
   machines[0] = mute.local_endpoint();
   near.emplace(shape(1), 1);
-  std::vector<Socket> kept;
-  while (kept.size() < 2 && stirs_within(mute, kPatience)) kept.push_back(mute.accept());
-  EXPECT_EQ(kept.size(), 2);
+  const auto next_trunk = [&] {
+    if (!stirs_within(mute, kPatience)) throw std::runtime_error("no trunk was dialled");
+    return mute.accept();
+  };
+  Socket used = next_trunk(), dialler = dial();
+  const std::string heartbeat(32, '\0');
+  say(dialler, "hello");
+  const auto gives_up = Clock::now() + kPatience;
+  for (std::string heard; heard.find("hello") == std::string::npos;) {
+    say(used, heartbeat);
+    const std::string more = next_from(used);
+    ASSERT_TRUE(!more.empty() && Clock::now() < gives_up);
+    heard += more;
+  }
+  Socket unused = next_trunk();
+  EXPECT_TRUE(stirs_within(unused, kPatience, POLLRDHUP));
+  EXPECT_FALSE(stirs_within(used, 0ms, POLLRDHUP));
 }
 
 }  // namespace

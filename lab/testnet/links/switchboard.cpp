@@ -78,11 +78,16 @@ void Switchboard::dial(std::size_t machine) {
   const auto trunk = std::make_shared<Trunk>(site_, machine, Socket(thread_of(machine)), true);
   others_[machine].trunks.push_front(trunk);
   trunk->socket().async_connect(
-      placement_.machines[machine],
-      [trunk, greeting = Greeting{placement_.run, placement_.index}](ErrorCode error) {
+      placement_.machines[machine], [&trunks = others_[machine].trunks, trunk,
+                                     greeting = Greeting{placement_.run, placement_.index}](ErrorCode error) {
         // A new socket has room for it.
         if (!error) trunk->socket().write_some(asio::buffer(&greeting, sizeof greeting), error);
-        error ? trunk->close() : trunk->start();
+        if (error) return trunk->close();
+        trunk->start();
+        // Only one may greet, or the two labs could differ on which is the newest.
+        for (const auto& rival : trunks) {
+          if (!rival->started()) rival->close();
+        }
       });
 }
 
@@ -95,7 +100,8 @@ void Switchboard::tend(std::size_t machine) {
     has_lively |= trunk->lively(now);
   }
   std::erase_if(other.trunks, std::mem_fn(&Trunk::closed));
-  if (machine < placement_.index && (other.trunks.empty() || other.trunks.front()->has_been_silent(now)))
+  const Trunk* newest = other.trunks.empty() ? nullptr : other.trunks.front().get();
+  if (machine < placement_.index && (!newest || !newest->started() || newest->has_been_silent(now)))
     dial(machine);
   other.timer.expires_at(next_beat(now + kTendEvery));
   other.timer.async_wait([this, machine](ErrorCode) { tend(machine); });

@@ -2,8 +2,9 @@
 //
 // After a real partition TCP may wait many seconds before it tries an old connection again, while a new one
 // gets through at once. So that nodes meet the same, a silent trunk keeps its links, and a fresh one is
-// dialled for new links. They go on the newest, even if an older one is heard again: its
-// other direction may still be waiting. A trunk with no links is closed once it is silent or outdone.
+// dialled for new links, four times a second until one connects. They go on the newest, even if an older one
+// is heard again: its other direction may still be waiting. A trunk with no links is closed once it is silent
+// or outdone.
 #pragma once
 
 #include "lab/testnet/links/placement.hpp"

@@ -71,6 +71,7 @@ Trunk::~Trunk() {
 }
 
 void Trunk::start() {
+  started_ = true;
   ErrorCode ignored;  // a broken socket says so when it is read
   socket_.set_option(Tcp::no_delay(true), ignored);
   socket_.non_blocking(true, ignored);

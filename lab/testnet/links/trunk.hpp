@@ -82,6 +82,7 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   // Ends every channel.
   void close();
 
+  bool started() const { return started_; }
   bool closed() const { return closed_; }
   bool idle() const { return channels_.empty(); }
   bool silent(Clock::time_point now) const { return now - heard_at_.value_or(made_at_) > kSilence; }
@@ -123,7 +124,7 @@ class Trunk : public std::enable_shared_from_this<Trunk> {
   boost::beast::flat_buffer input_, output_;
   Clock::time_point made_at_ = Clock::now();
   std::optional<Clock::time_point> heard_at_, flushes_at_;
-  bool closed_ = false, awaits_room_ = false, was_silent_ = false, held_up_ = false;
+  bool started_ = false, closed_ = false, awaits_room_ = false, was_silent_ = false, held_up_ = false;
 };
 
 }  // namespace larkspur::lab

@@ -32,7 +32,7 @@ void make_room_for(const Plan& plan, const Placement& placement) {
                     "network.public=10 --set network.home=60",
                     plan.nodes.size(), placement.alone() ? "one machine" : "so few machines"));
   }
-  rlim_t needed = 2 * ApiClient::kMostConnections + 2 * placement.machines.size();
+  rlim_t needed = 2 * ApiClient::kMostConnections + 6 * placement.machines.size();
   for (NodeIndex index = 0; index < plan.nodes.size(); ++index) {
     const NodePlan& node = plan.nodes[index];
     if (plan.supernode && (placement.here(index) || placement.here(*plan.supernode))) needed += 3;
