@@ -146,7 +146,7 @@ TEST(CatchUp, BringsTheNewestFirstAndThenTheOldest) {
   for (int peer = 0; peer < 4; ++peer)
     network.dial(node, network.add(listening(), all)).back.bytes_per_second =
         75'000;  // 1,000 a second in all
-  EXPECT_TRUE(network.run_until([&] { return node.has({all.end() - 1000, all.end()}); }, 3s));
+  EXPECT_TRUE(network.run_until([&] { return node.has({all.end() - 2000, all.end()}); }, 4s));
   EXPECT_TRUE(network.run_until([&] { return node.has({all.begin(), all.begin() + 1000}); }, 6s));
   EXPECT_TRUE(network.run_until([&] { return node.pool.count() == all.size(); }, kAllowed));
 }

@@ -6,8 +6,7 @@ namespace {
 constexpr Duration kSurveyCost = 1s;
 constexpr int kSurveyBurst = 8;
 // What is paid while a node that has come back makes its links. A page has no order within.
-constexpr Position kNewest = 1024;
-static_assert(kNewest <= wire::kMaxFullIds, "they must fit one page");
+constexpr Position kNewest = 2048;
 constexpr Position kMostScannedForPage = 262'144;
 
 }  // namespace
@@ -80,8 +79,8 @@ std::optional<wire::Message> CatchUpServer::poll_page(PeerId peer) {
     return !draft.full();
   };
   if (!std::exchange(client.newest_sent, true) && client.end - client.cursor > kNewest) {
-    scan(context_.pool, client.end - kNewest, client.end, consider);
-    client.end -= kNewest;
+    // If their full ids don't fit a page, they are named again in their turn.
+    if (scan(context_.pool, client.end - kNewest, client.end, consider) == client.end) client.end -= kNewest;
   }
   const Position to = std::min(client.end, client.cursor + kMostScannedForPage);
   if (draft.empty()) client.cursor = scan(context_.pool, client.cursor, to, consider);
