@@ -66,6 +66,68 @@ It is not built. A node would answer 55 µs sooner for each transaction that it 
 hundred of one sender's stems could show them to every public node, time a request sent behind them, and read the route off a
 difference of 5 ms. We did not mount that attack, but the gain exists only in networks too small to be private.
 
+### At 400 tx/s, with many nodes to a core
+
+A cluster is short of cores, so we looked for what is not the signature. `scenarios/cluster-normal.toml` with 14 public and 84 home
+nodes and `fluff_chance=1`, static nodes, on 8 cores that others used too (load 27 to 43). The same binary took from 88 to 128 µs a delivery
+as the machine's load moved, so the figure is all of a node's `perf` samples over those in the signature. Three runs each, in turn.
+
+| | home | public |
+| --- | --- | --- |
+| before | 1.339, 1.327, 1.354 | 2.32, 2.28, 2.25 |
+| after | **1.307, 1.308, 1.290** | 2.16, 2.26, 2.29 |
+| after, with link-time optimisation | 1.311, 1.330, 1.349 | 2.26, 2.28, 2.31 |
+
+That is 3% at home, and nothing that shows at a public node. It came from sending a page that waits for a sync in one piece, keeping 512 KiB of
+heap that was given back and faulted in again after every page, taking the locks off Asio's sockets, and searching the index with `memchr`
+(in the cache, 22 to 34 ns became 15 for an absent id). What is left is flat. At home, the pool's syncs are 3%, sockets and `epoll` 4%, and the
+index's cache misses 2%. A public node's largest part is `send`, 15%, which on loopback includes waking the receiver.
+
+| tried, and left out | what it gave |
+| --- | --- |
+| compiling libsodium ourselves, ten ways | 48.5 to 54.0 µs against Debian's 51.8: not worth losing its security updates |
+| resting 3 ms between wake-ups, or 20 ms at home | two runs each: 0 and 6% at home, 5 and 10% at a public node, inside the noise above. It would delay every stem. |
+| `fallocate` for a segment | a sync waits for the disk 4 times instead of 5, and takes 5 to 20% less CPU, of those 3% |
+| a quicker parser for the lab's readers | an entry's JSON takes 0.24 µs and its id 0.20, which could be 0.08, beside 35 for each delivery in the lab |
+
+Reads that find nothing are half of all reads, but all reads together are 1.3% at home and 3.9% at a public node, and avoiding them means replacing Asio's reactor.
+The timer is 0.1 to 0.3%. A page does not read or hash bodies again: it is served from the cache of recent ones.
+
+**A wrong measurement:** `perf record -p` put 6 and 14% in `finish_task_switch`. Sampling whole cores puts 0.7 and 1.7% there; the rest was `perf` itself.
+
+### Catching up on a twelfth of a core
+
+20 public and 60 home nodes at 400 tx/s with `fluff_chance=1`, of which 12 are paused for 12 s or cut off for 15, and come back to share one core.
+A body that arrives twice is not checked twice. But there were four faults:
+
+- **Two of three home nodes that we traced demoted all eight pushers** (the third, four), and then paid for offers on every link for 30 s. Tallies exposed
+  what was spreading as the links opened, before the slow catch-up got there, and that counted as the pushers' misses. Now a link's first 30 s are excused while the node is
+  catching up. None was demoted, and the nodes then used 47 ms a second where they had used 68 to 79.
+- **The newest payments came last**, though they have 10 s and the rest 30. The first page now has the newest 2,048 entries.
+- **Fresh bodies waited behind the backlog** in the node's own sockets, 2 to 4 s at the median, since a window grew until answers took 0.7 s.
+  The backlog's window now aims for a queue of 0.2 s. The median was then 1 to 3 s.
+- **Every answer looked up a whole page of ids again.** Lookups were 3.7% of a home node's catch-up and 7.4% of a public one's, and then 2.6 and 5.8.
+
+After the partition, at a load of 34 to 89:
+
+| | late payments | slowest to 99%, s | caught up, s | slowest answer to a wallet, s |
+| --- | --- | --- | --- | --- |
+| before | 722, 813, 21 | 13.3, 12.7, 11.4 | 18.1, 16.3, 17.4 | 0.46, 1.42, 0.51 |
+| every page newest first | 0, 0, 0, 62 | 8.5, 8.6, 7.9, 12.4 | 16.4, 16.7, 14.6, 20.0 | 0.46, 0.55, 0.43, 0.55 |
+| and the backlog's window | 0, 0, 0 | 7.6, 7.1, 8.5 | 14.1, 17.4, 18.2 | 0.43, 0.35, 0.51 |
+| that, with only a first page of the newest 1,024 | 3, 7, 0 | 10.5, 10.8, 9.2 | 20.3, 22.0, 17.3 | 0.56, 0.42, 0.37 |
+| **as built:** of the newest 2,048 | 0, 0, 0 | 8.2, 7.4, 9.4 | 17.1, 11.4, 19.3 | 0.53, 0.37, 0.62 |
+
+The rows were not all run in turn, and the time to catch up mostly shows how busy the machine was.
+
+**Why not every page newest first?** A payment whose sender went down with the node is due 10 s after their return, and is the oldest of the backlog.
+The simulator showed it, with `slow-links.toml` at 420 nodes and a fifth of them without power from 3 s to 18: the slowest took 12.5 s before, 32.8 with
+every page newest first, and 13.0 as built. That scenario is broken either way, since its backlog hardly fits the slow links. Its late payments went from 1,361 to 80,
+but its catch-up from 31.7 s to 34.3, and so its `lost` from 2,517 to 7,001.
+
+The window first seemed useless. That was while public nodes had no more of the core than home nodes, and needed all of it for fresh traffic. Such a node also
+times out requests whose answers lie unread in its own sockets, and gets some 200 bodies a second twice. That is not fixed.
+
 ## Memory
 
 `bench/node_cost.py --home 4 --senders 2 --stand-ins 109 --seconds 160`, which delivers 480,000 transactions. `RssAnon` at the end, the most of each kind:
