@@ -53,6 +53,9 @@ TEST(SwarmWithOneSeed, KeepsEveryPromiseThroughFaultsThatOverlapAWipeAndLeaveThe
 TEST(SwarmFinding, ASenderWithAFullUploadStartsItsFluffsWithOneCopy) { expect_promises_kept(2285); }
 TEST(SwarmFinding, ABurstOfFluffsAfterARestartGoesToEveryPeer) { expect_promises_kept(4542); }
 TEST(SwarmFinding, ANodeThatLosesMostPeersAtOnceDialsManySpares) { expect_promises_kept(6836); }
+TEST(SwarmFinding, ANodeThatAPowerCutLeavesWithOnlyAWithholderFindsOthersInTime) {
+  expect_promises_kept(random_scenario(52758));
+}
 TEST(SwarmFinding, WipedNodesFindTheirOnlySeedAsSoonAsItIsBack) {
   for (const std::uint64_t seed : {52, 71, 126}) expect_promises_kept(seed, {.seeds = 1});
 }
