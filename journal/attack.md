@@ -128,11 +128,8 @@ The target found its one in its first 3 CPU-minutes. With all twelve fixed it ra
 
 ## Not fixed
 
-- **A payer who overspends can still hide a double spend**, by a race. It gives A to the shop's node, the rival B to a node that feeds the chain, and at the
-  same moment other payments to all nodes between, so that they decline both, and no node sees the two together. One such payment used to be enough
-  (reproduced on a line of four), and a check from outside ran into that in ordinary runs. With [the overdraft](settlement.md#the-overdraft) it takes four, or 512 KiB.
-  Any limit on a payer allows this. The shop's node does see the other payments, so it could warn that this *payer* overspends.
-- By reading, the pair rule is also beaten by 1,024 declined spends between the halves, or by an earlier double spend of the same payer, which all nodes then know of.
+- **A payer who overspends could still hide a double spend**, by racing four other nonces to the nodes between its halves. That has since been mended,
+  as far as it can be: [conflicts.md](conflicts.md).
 - **Expiry walks every open spend.** With 1.7 million, a full pool, `Commitments::remove_if` took 0.2 to 0.5 CPU-seconds on a busy machine, once a minute.
   The process peaked at 180 to 460 MiB, by the number of payers. An index by minute would end the stall, at the price of more memory.
 

@@ -65,6 +65,40 @@ deadline, or within 0.2 s of it, and no design could help. In 95, 879 and 966 it
 payments are late by 3 s or less. The judge excuses none of them. Three in ten swarm scenarios now use discovery, from one
 or three seeds, but from all public nodes if another fault is in force as a wipe ends.
 
+Those three looked fixable, and were traced. Discovery is not where their time goes: it links the node 0.1 to 1.6 s after the seed is back. Then an own payment waits
+1 s for the node's other peers, and in each of the three a stem is swallowed. Two changes were tried, and neither was kept:
+
+| slowest payment, s | 95 | 879 | 966 |
+| --- | --- | --- | --- |
+| as it is | 10.3 | 13.8 | 11.4 |
+| after an outage, ask the seed for a link at once, with no visit first | 9.7 | 12.7 | 11.5 |
+| own payments don't wait for the other peers | 9.1 | 11.8 | 9.2 |
+| both | 9.3 | 10.9 | 8.5 |
+
+The first saves one connection, 60 ms in seed 95, so that pass is luck. Both make it likelier that the seed becomes a wiped node's lasting first hop, which would let whoever
+runs a seed see newcomers' payments first.
+
+## A small side
+
+On a 4% side of a partition one home node stayed alone until the heal. Every teller's bucket keeps the best ranks, which are the same for all tellers, so sixteen buckets
+hold few more addresses than two. If a hundred are known, all of them are on the other side for one node in 60. A bucket now also keeps 32 *spares* of any rank, which a node
+with under two links tries once each. A liar can spoil only its own.
+
+The unit test for it found a second cause. Contacts that were down had their turn whenever an even number of dials was under way, and where dials are refused at once
+that is always, so they took every dial. They now alternate with the untried. Then the `discovery` fuzz target got over 64 dials under way, and there is now one limit on all kinds.
+
+small-side.toml with 500 public and 3,000 home nodes, 5 tx/s, `discovery.seeds=3` and `discovery.forming=60`, before and after these and [outages.md](outages.md):
+
+| side | seed | seconds to every node: p99 / max | late |
+| --- | --- | --- | --- |
+| 4% | 1 | 23.1 / 31.4 → 6.9 / 15.1 | none |
+| 4% | 2 | 3.6 / 10.1 → 3.6 / 10.1 | none |
+| 4% | 3 | 3.2 / 3.6 → 3.8 / 3.9 | none |
+| 2% | 1 | 20.7 / 32.4 → 3.7 / 12.1 | 4 → none |
+
+At full size poisoning.toml still forms in 30 s, with 10.4% of the links to poisoners and nobody eclipsed. The spares take 9 kB a node. They are not saved, and a node dials
+20 addresses a second, so a side much under 2%, or a restart on one, is still slow.
+
 ## When slots are scarce
 
 In scarce-slots.toml, 80 of 100 public nodes lose power, and the rest have room for under four links a node. Three of four

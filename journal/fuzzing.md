@@ -39,3 +39,5 @@ The corpora are minimised by edges alone, not by how often each is taken, and pa
 
 At the end of step 8, the two new targets and the one whose code had changed ran again, ten processes each on one corpus: `chain` for 32 CPU-minutes (81,759 inputs),
 `discovery` for 32 (554,042) and `block` for 32. Nothing was found. Their coverage was not measured again.
+
+After [a change to whom a lone node dials](discovery.md#a-small-side), `discovery` had more than 64 dials under way within a minute. There is now one limit on them all, and 4 more CPU-minutes found nothing.

@@ -47,7 +47,7 @@ Keeping the two *lowest ids* would make all pools agree. But a cheat can sign a 
 network; and it means evicting. So a pool keeps the first two, and pools differ.
 
 Limits can hide a double spend: pay the shop, run up to the balance or the cap, and the second spend is refused as one too many. So a second spend need only be
-affordable by itself. A node that had room for neither still takes a payer's first pair. That last part is best effort, since it keeps only the latest 1,024 declined bodies.
+affordable by itself. A node that had room for neither still takes a payer's first pair. [conflicts.md](conflicts.md) says how the halves find each other.
 
 ## The overdraft
 
