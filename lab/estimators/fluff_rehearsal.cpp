@@ -3,6 +3,8 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <queue>
 
+#include "relay/fluff/hearsay.hpp"
+
 namespace larkspur::lab {
 namespace {
 
@@ -20,10 +22,27 @@ struct Arrival {
   Duration at{};
   NodeIndex node = 0;
   NodeIndex from = 0;
+  bool pushed = false;
   bool operator<(const Arrival& other) const {
     return std::tie(other.at, other.node, other.from) < std::tie(at, node, from);
   }
 };
+
+// Returns how long the node waits before it announces. Witnesses seldom end that before the spies have heard
+// enough, and are left out.
+Duration be_wary(const Knowledge& knowledge, const Arrival& arrival, Random& random,
+                 std::priority_queue<Arrival>& next) {
+  const Settings& settings = knowledge.settings;
+  const KnownNode& node = knowledge.nodes[arrival.node];
+  if (node.kind != NodeKind::kPublic || node.outbound < Hearsay::kLeastOutbound || settings.wary_share == 0 ||
+      random.share() >= settings.wary_share) {
+    return {};
+  }
+  const KnownLink& link = node.side(true)[random.below(node.outbound)];
+  const Duration handed = arrival.pushed ? Duration{} : settings.hearsay_wait / 3;
+  next.push({arrival.at + handed + from_seconds(link.latency), link.peer, arrival.node, true});
+  return settings.hearsay_wait;
+}
 
 void pass_on(const Knowledge& knowledge, const Arrival& arrival, Random& random,
              std::priority_queue<Arrival>& next) {
@@ -37,17 +56,21 @@ void pass_on(const Knowledge& knowledge, const Arrival& arrival, Random& random,
   // A node that takes an echo for the real fluff passes it on as it would any other, without a launch's
   // pushes.
   const bool echoed = launches && knowledge.echoers > 0 && random.share() < kEchoesRehearsed;
+  const Duration ready =
+      arrival.at + (launches && !echoed ? Duration{} : be_wary(knowledge, arrival, random, next));
   std::size_t pushes_left = launches && !echoed ? settings.launch_pushes : 0;
   std::size_t outbound_left = node.outbound;
   for (const KnownLink& link : node.links) {
     const KnownNode& peer = knowledge.nodes[link.peer];
     const Duration latency = from_seconds(link.latency);
-    const auto send = [&](Duration after) { next.push({arrival.at + after, link.peer, arrival.node}); };
+    const auto send = [&](Duration after, bool at_once = false) {
+      next.push({ready + after, link.peer, arrival.node, at_once});
+    };
     const Duration offered =
         link.outbound && !settings.one_offer_timer ? wait_for(settings.outbound_delay, random) : shared;
     if (link.outbound && random.below(outbound_left--) < pushes_left) {
       --pushes_left;
-      send(latency);
+      send(latency, true);
     } else if (link.peer == arrival.from) {
       continue;
     } else if (peer.spy) {
@@ -66,7 +89,7 @@ std::vector<Sighting> rehearse_fluff(const Knowledge& knowledge, NodeIndex launc
   std::vector<Sighting> sightings;
   boost::unordered_flat_set<NodeIndex> reached;
   std::priority_queue<Arrival> next;
-  next.push({Duration::zero(), launcher, launcher});
+  next.push({Duration::zero(), launcher, launcher, true});
   while (!next.empty() && sightings.size() < kFluffSightingsKept) {
     const Arrival arrival = next.top();
     next.pop();

@@ -25,7 +25,8 @@ Fluff::Fluff(Time now, Context context, SignatureChecker& signatures, const Ledg
       declined_(context, settlement_),
       excess_feed_(context, excess_),
       feed_(context),
-      fetcher_(context, feed_, declined_),
+      hearsay_(context),
+      fetcher_(context, feed_, declined_, hearsay_),
       subscriptions_(context),
       nudges_(context),
       tally_checker_(context, nudges_),
@@ -61,7 +62,7 @@ std::optional<Transaction> Fluff::check_stem(Now now, PeerId peer, RawTx raw) {
 }
 
 bool Fluff::has_room() const {
-  return context_.pool.bytes() + layout::kMaxSize <= context_.settings.pool_bytes;
+  return context_.pool.bytes() + hearsay_.bytes() + layout::kMaxSize <= context_.settings.pool_bytes;
 }
 
 Position Fluff::append(Time now, const Transaction& transaction, bool backlog) {
@@ -79,6 +80,8 @@ Position Fluff::append(Time now, const Transaction& transaction, bool backlog) {
 void Fluff::launch(Time now, const Transaction& transaction, Upload upload) {
   const Pool& pool = context_.pool;
   if (!has_room() || transaction.expiry() <= pool.expired_through() || pool.find(transaction.id())) return;
+  if (hearsay_.holds(transaction.id())) return;
+  end_wait_of(now, transaction.payer());
   const Verdict found = verdict(transaction.raw());
   if (found == Verdict::kTake) feed_.launch(now, append(now, transaction, false), upload);
   if (is_excess(found)) keep_excess(now, transaction, true);
@@ -122,6 +125,7 @@ void Fluff::catch_up_with_everyone(Time now) {
 void Fluff::connected(Time now, PeerId peer) {
   context_.links[peer].repeats_excused = context_.pool.end();
   feed_.connected(now, peer);
+  hearsay_.connected(peer);
   fetcher_.connected(peer);
   declined_.connected(peer);
   subscriptions_.connected(now, peer);
@@ -135,6 +139,7 @@ void Fluff::connected(Time now, PeerId peer) {
 
 void Fluff::disconnected(Time now, PeerId peer) {
   feed_.disconnected(peer);
+  hearsay_.disconnected(peer);
   fetcher_.disconnected(peer);
   declined_.disconnected(peer);
   catch_up_server_.reset(peer);
@@ -179,6 +184,43 @@ void Fluff::decline(Now now, PeerId peer, const RawTx& raw, Verdict verdict) {
   if (context_.random.below(kSpotChecks) == 0) check(now, peer, raw);
 }
 
+void Fluff::take(Now now, PeerId peer, const Transaction& transaction, const Fetcher::Answer& answer) {
+  const Time time = now.time;
+  const bool second = end_wait_of(time, transaction.payer());
+  if (second) {
+    if (!is_news(transaction)) return;  // it has met its rival
+    const Verdict found = verdict(transaction.raw());
+    if (found > Verdict::kConfirmed) return decline(now, peer, transaction.raw(), found);
+  }
+  const bool backlog = answer.backlog && catch_up_.gained(time, peer);
+  if (!second && !backlog && hearsay_.hold(time, peer, transaction, answer.witnesses, !answer.asked)) return;
+  const Position position = append(time, transaction, backlog);
+  if (!subscriptions_.by_slices()) return feed_.holds(peer, position);
+  if (!answer.backlog) subscriptions_.delivered(time, peer, transaction.id().short_id());
+}
+
+bool Fluff::end_wait_of(Time now, const PublicKey& payer) {
+  const bool waited = hearsay_.believe(payer);
+  if (waited) take_believed(now);
+  return waited;
+}
+
+void Fluff::take_believed(Time now) {
+  const Pool& pool = context_.pool;
+  while (const auto story = hearsay_.poll_believed()) {
+    const Transaction& transaction = story->transaction;
+    if (transaction.expiry() <= pool.expired_through() || pool.find(transaction.id())) continue;
+    // A block may have come meanwhile.
+    if (const Verdict found = verdict(transaction.raw()); found > Verdict::kConfirmed) {
+      if (story->from) decline({now, minute_}, *story->from, transaction.raw(), found);
+      continue;
+    }
+    const Position position = append(now, transaction, false);
+    if (story->from) feed_.holds(*story->from, position);
+    if (story->handed_to) feed_.holds(*story->handed_to, position);
+  }
+}
+
 void Fluff::take_bodies(Now now, PeerId peer, wire::Bodies&& bodies) {
   const Time time = now.time;
   const bool by_slices = subscriptions_.by_slices();
@@ -193,7 +235,7 @@ void Fluff::take_bodies(Now now, PeerId peer, wire::Bodies&& bodies) {
     answered_backlog |= answer.backlog;
     const auto held = context_.pool.find(raw.id());
     const bool invited = in_its_slices || answer.asked;
-    if (held || (by_slices && !invited)) {
+    if (held || hearsay_.holds(raw.id()) || (by_slices && !invited)) {
       if (held) feed_.holds(peer, *held);
       if (!invited && !excuse_repeat(peer)) context_.links.wasted(time, peer, raw.size());
       if (in_its_slices && !answer.asked) subscriptions_.pushed_too_late(peer);
@@ -210,9 +252,7 @@ void Fluff::take_bodies(Now now, PeerId peer, wire::Bodies&& bodies) {
       if (context_.links.any_condemned()) return;
       continue;
     }
-    const Position position = append(time, *transaction, answer.backlog && catch_up_.gained(time, peer));
-    if (!by_slices) feed_.holds(peer, position);
-    if (by_slices && !answer.backlog) subscriptions_.delivered(time, peer, id);
+    take(now, peer, *transaction, answer);
   }
   if (answered) fetcher_.refill(time, peer);
   if (answered_backlog) catch_up_.advance(time, peer);
@@ -248,9 +288,11 @@ void Fluff::receive(Now now, PeerId peer, wire::Message&& message) {
           [&](wire::Nudge&) { catch_up_.want(time, peer); }, [](wire::Hello&) {}, [](wire::KeepAlive&) {},
           [](wire::Stem&) {}, [](wire::Introduce&) {}, [](wire::Addresses&) {}),
       message);
+  take_believed(time);
 }
 
 std::optional<wire::Message> Fluff::poll_fresh(Time now, PeerId peer) {
+  if (auto bodies = hearsay_.poll_handed(peer)) return bodies;
   if (feed_.has_news(peer)) fetcher_.cross_off(now, peer);
   return feed_.poll_fresh(now, peer);
 }
@@ -264,14 +306,16 @@ std::optional<wire::Message> Fluff::poll_backlog(Time now, PeerId peer) {
 void Fluff::tick(Time now) {
   if (now >= std::min(fetcher_.deadline(), feed_.deadline())) fetcher_.prefetch_offers();
   fetcher_.tick(now);
+  hearsay_.tick(now);
+  take_believed(now);
   feed_.tick(now);
   tally_checker_.tick(now);
   tally_sender_.tick(now);
 }
 
 Time Fluff::deadline() const {
-  return std::min(
-      {fetcher_.deadline(), feed_.deadline(), tally_checker_.deadline(), tally_sender_.deadline()});
+  return std::min({fetcher_.deadline(), hearsay_.deadline(), feed_.deadline(), tally_checker_.deadline(),
+                   tally_sender_.deadline()});
 }
 
 void Fluff::prefetch(PeerId peer) const {

@@ -22,8 +22,8 @@ class Fluff {
   std::optional<Transaction> check_stem(Now now, PeerId peer, RawTx raw);
   // Whether the pool can take a transaction of any size.
   bool has_room() const;
-  // Starts the fluff of a transaction here, unless the pool has it already or would not take it. What is
-  // merely beyond its payer's limits goes out as an excess spend.
+  // Starts the fluff of a transaction here, unless it has come as fluff or the pool would not take it. What
+  // is merely beyond its payer's limits goes out as an excess spend.
   void launch(Time now, const Transaction& transaction, Upload upload);
   void expire(Time now, const ExpiryClock& clock);
   void settle(Time now, const Block& block);
@@ -44,6 +44,7 @@ class Fluff {
   // How many transactions the pool has taken in this run, large backlogs aside.
   std::uint64_t fresh_deliveries() const { return fresh_deliveries_; }
   const Settlement& settlement() const { return settlement_; }
+  const Hearsay& hearsay() const { return hearsay_; }
   std::size_t declined() const { return declined_.count(); }
   bool behind(Time now) const { return fetcher_.behind(now); }
   bool caught_up(Time now) const { return catch_up_.caught_up(now); }
@@ -64,6 +65,11 @@ class Fluff {
   void decline(Now now, PeerId peer, const RawTx& raw, Verdict verdict);
   void reconsider(Time now);
   void take_bodies(Now now, PeerId peer, wire::Bodies&& bodies);
+  // A checked body that the pool would take.
+  void take(Now now, PeerId peer, const Transaction& transaction, const Fetcher::Answer& answer);
+  void take_believed(Time now);
+  // Before another of this payer's transactions is judged for the pool. False if none was waiting.
+  bool end_wait_of(Time now, const PublicKey& payer);
 
   // fluff_excess.cpp
   bool is_news(const Transaction& transaction) const;
@@ -75,6 +81,7 @@ class Fluff {
   void keep_excess(Time now, const Transaction& transaction, bool pass_on);
   // The same for what a peer brought, which is checked only if it is wanted.
   void consider_excess(Now now, PeerId peer, const RawTx& raw);
+  void take_fitting_excess(Time now, const Transaction& transaction);
   void take_excess(Now now, PeerId peer, wire::Excess&& excess);
   void take_conflict(Now now, PeerId peer, const wire::Conflict& conflict);
   void forget_settled_excess(Minute expired_through);
@@ -89,6 +96,7 @@ class Fluff {
   ExcessSpends excess_;
   ExcessFeed excess_feed_;
   Feed feed_;
+  Hearsay hearsay_;
   Fetcher fetcher_;
   Subscriptions subscriptions_;
   Nudges nudges_;

@@ -28,6 +28,7 @@ bool Fluff::takes_half(const RawTx& half, const RawTx& other) const {
 
 void Fluff::take_pair(Time now, const Transaction& first, const Transaction& second) {
   if (std::min(first.expiry(), second.expiry()) <= std::max(minute_, context_.pool.expired_through())) return;
+  end_wait_of(now, first.payer());
   if (is_news(first) && takes_half(first.raw(), second.raw())) append(now, first, false);
   if (is_news(second) && verdict(second.raw()) == Verdict::kTake) append(now, second, false);
 }
@@ -76,16 +77,27 @@ void Fluff::consider_excess(Now now, PeerId peer, const RawTx& raw) {
   if (const auto slot = kept_here()) excess_feed_.holds(peer, *slot);
 }
 
+// It waits for witnesses as a push would, or an echo could come this way. Its sender's pool lacks it.
+void Fluff::take_fitting_excess(Time now, const Transaction& transaction) {
+  if (!end_wait_of(now, transaction.payer()) && hearsay_.hold(now, std::nullopt, transaction, {}, true))
+    return;
+  if (!is_news(transaction)) return;
+  const Verdict found = verdict(transaction.raw());
+  if (found == Verdict::kTake) append(now, transaction, false);
+  if (is_excess(found)) keep_excess(now, transaction, true);
+}
+
 void Fluff::take_excess(Now now, PeerId peer, wire::Excess&& excess) {
   if (!excess_feed_.admits(now.time, peer, excess.transactions) || !context_.settings.listens) return;
   for (RawTx& raw : excess.transactions) {
     if (context_.links.any_condemned() || !has_room()) return;
-    if (context_.pool.find(raw.id())) continue;
+    if (context_.pool.find(raw.id()) || hearsay_.holds(raw.id())) continue;
     const Verdict found = verdict(raw);
     if (is_excess(found)) {
       consider_excess(now, peer, raw);
     } else if (found == Verdict::kTake) {
-      if (const auto transaction = check(now, peer, std::move(raw))) append(now.time, *transaction, false);
+      if (const auto transaction = check(now, peer, std::move(raw)))
+        take_fitting_excess(now.time, *transaction);
     }
   }
 }

@@ -57,7 +57,7 @@ struct Relay::Parts {
         embargo(stem_context()),
         routes(now.time, stem_context(), std::move(first_hops)),
         stem_queues(stem_context()),
-        own(stem_context(), fluff.settlement(), routes, stem_queues, actions),
+        own(stem_context(), fluff.settlement(), fluff.hearsay(), routes, stem_queues, actions),
         overload(now.time, settings),
         expiry(now, pool.begin() < pool.end() ? settings.clock_probation : Duration{}),
         last_minute(now.minute),
@@ -128,7 +128,7 @@ std::optional<Refusal> Relay::Parts::admit(Time now, const Transaction& transact
 void Relay::Parts::take_stem(Now now, PeerId peer, wire::Stem&& stem) {
   for (RawTx& raw : stem.transactions) {
     if (links.any_condemned() || !fluff.has_room()) return;
-    if (pool.find(raw.id())) continue;
+    if (pool.find(raw.id()) || fluff.hearsay().holds(raw.id())) continue;
     if (!settings.listens && !stem_paces[peer].take(now.time, settings.home_stem_interval, kHomeStemsAtOnce))
       continue;
     // Asked before the signature is checked, or one stem sent over and over would cost a check each time.

@@ -25,7 +25,9 @@ TEST(Embargo, ARelayPassesAStemOnAtOnceAndFluffsItIfItIsSwallowed) {
 }
 
 TEST(Embargo, AStemThatComesBackAsFluffIsNotLaunchedAgain) {
-  Watched world(stem_relay());
+  Settings settings = stem_relay();
+  settings.wary_share = 0;  // hearsay_test.cpp has the other case
+  Watched world(settings);
   world.network.say(*world.peers[0], wire::Stem{{kSecret}});
   world.network.run(10ms);
   world.network.inject(world.node, {kSecret});

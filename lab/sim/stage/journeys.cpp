@@ -21,10 +21,16 @@ void Journeys::stemmed(TxIndex tx, Journey::StemHop hop) {
   by_tx_[tx]->stem.push_back(hop);
 }
 
+void Journeys::shown(TxIndex tx, NodeIndex node, NodeIndex from) {
+  if (tx >= by_tx_.size() || by_tx_[tx] == nullptr) return;
+  Journey::Arrival& first = by_tx_[tx]->arrivals[node];
+  if (first.from == kNoNode) first.from = from;
+}
+
 void Journeys::delivered(TxIndex tx, NodeIndex node, Journey::Arrival arrival) {
   if (tx >= by_tx_.size() || by_tx_[tx] == nullptr) return;
   Journey::Arrival& first = by_tx_[tx]->arrivals[node];
-  if (first.at == kForever) first = arrival;
+  if (first.at == kForever) first = {arrival.at, first.from == kNoNode ? arrival.from : first.from};
 }
 
 std::vector<Journey> Journeys::finish() {
@@ -61,7 +67,7 @@ std::vector<std::string> tell(const Plan& plan, const Journey& journey, const An
       const auto [at, from] = arrivals[node];
       steps.emplace(
           at, fmt::format("fluff  {} -> {}, on the way to the last node", describe(from), describe(node)));
-      if (arrivals[from].at >= at) break;  // an echo, from a node that had only the stem
+      if (arrivals[from].at >= at) break;  // an echo, or handed on by a node that awaited witnesses
     }
   }
   std::vector<std::string> lines{fmt::format("transaction {}:", journey.tx)};

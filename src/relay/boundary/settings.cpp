@@ -23,6 +23,7 @@ Settings textbook() {
   settings.inbound_delay = Delay::exponential(5s);
   settings.one_offer_timer = false;
   settings.launch_pushes = 0;
+  settings.wary_share = 0;
   return settings;
 }
 
@@ -120,6 +121,8 @@ std::map<std::string, Key> keys_of(Settings& settings) {
       {"push_delay", key(settings.push_delay)},
       {"remote_margin", key(settings.remote_margin)},
       {"launch_pushes", key(settings.launch_pushes)},
+      {"wary_share", key(settings.wary_share)},
+      {"hearsay_wait", key(settings.hearsay_wait)},
       {"tally_period", key(settings.tally_period)},
       {"grace", key(settings.grace)},
       {"request_timeout", key(settings.request_timeout)},

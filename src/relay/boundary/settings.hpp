@@ -59,6 +59,10 @@ struct Settings {
   Duration remote_margin = 50ms;
   unsigned launch_pushes = 8;  // outbound peers that get the body at once from the node that starts a fluff
 
+  // Echoes: journal/embargo.md.
+  double wary_share = 0.5;        // of the payers, whose transactions a public node wants witnesses for
+  Duration hearsay_wait = 750ms;  // before it does without; a third of the way it hands the body on
+
   // Repair: journal/tallies.md.
   Duration tally_period = 2s;
   Duration grace = 800ms;  // how much later than another peer an honest one may be with a transaction

@@ -26,8 +26,12 @@ ShortId short_id(const TxId& id) { return id.short_id(); }
 
 }  // namespace
 
-Fetcher::Fetcher(Context context, Feed& feed, Declined& declined)
-    : context_(context), feed_(feed), declined_(declined), flights_(0, SaltedHasher{context.random.bits()}) {}
+Fetcher::Fetcher(Context context, Feed& feed, Declined& declined, Hearsay& hearsay)
+    : context_(context),
+      feed_(feed),
+      declined_(declined),
+      hearsay_(hearsay),
+      flights_(0, SaltedHasher{context.random.bits()}) {}
 
 void Fetcher::disconnected(PeerId peer) {
   boost::unordered::erase_if(flights_, [&](const auto& flight) { return flight.second.peer == peer; });
@@ -130,7 +134,9 @@ bool Fetcher::ask(Time now, PeerId peer, Batch& batch, Wanted<Id>& wanted, std::
       continue;
     }
     if (outstanding >= window) return false;
+    if (hearsay_.vouch(peer, id)) continue;
     const auto [flight, added] = flights_.try_emplace(id, Flight{now, peer, batch.backlog});
+    flight->second.witnesses.add(context_.links, peer);
     // A short id that this peer has named twice needs asking for only once.
     if (!added && (flight->second.peer != peer || !std::is_same_v<Id, ShortId>)) continue;
     if (added) {
@@ -217,7 +223,7 @@ Fetcher::Answer Fetcher::arrived(Time now, PeerId peer, ShortId id, bool pushed)
     std::uint32_t& window = source.backlog_window;
     window = std::clamp(queued < kBacklogQueue ? window + 1 : window - 1, kLeastBacklogWindow, kMostWindow);
   }
-  return {true, flight.backlog};
+  return {true, flight.backlog, flight.witnesses};
 }
 
 void Fetcher::refill(Time now, PeerId peer) {

@@ -13,13 +13,14 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "relay/fluff/feed.hpp"
+#include "relay/fluff/hearsay.hpp"
 #include "relay/settlement/declined.hpp"
 
 namespace larkspur {
 
 class Fetcher {
  public:
-  Fetcher(Context context, Feed& feed, Declined& declined);
+  Fetcher(Context context, Feed& feed, Declined& declined, Hearsay& hearsay);
 
   void connected(PeerId peer) { sources_.reset(peer); }
   void disconnected(PeerId peer);
@@ -31,6 +32,7 @@ class Fetcher {
   struct Answer {
     bool asked = false;  // of this peer, or at least it owes us a late answer
     bool backlog = false;
+    Witnesses witnesses;
   };
   // A body has come from this peer, valid or not; `pushed` if it is in a slice that the peer pushes.
   Answer arrived(Time now, PeerId peer, ShortId id, bool pushed);
@@ -95,6 +97,7 @@ class Fetcher {
     Time asked_at;
     PeerId peer;
     bool backlog;
+    Witnesses witnesses;
   };
 
   Duration request_timeout() const {
@@ -118,6 +121,7 @@ class Fetcher {
   Context context_;
   Feed& feed_;
   Declined& declined_;
+  Hearsay& hearsay_;
   Time sweep_at_ = kNever;
   bool paused_ = false;
   PerPeer<Source> sources_;

@@ -20,10 +20,11 @@ Time end_of_life(Now now, Minute expiry) { return now.time + std::chrono::minute
 
 }  // namespace
 
-OwnPayments::OwnPayments(Context context, const Settlement& settlement, StemRoutes& routes,
-                         StemQueues& queues, Fifo<Action>& actions)
+OwnPayments::OwnPayments(Context context, const Settlement& settlement, const Hearsay& hearsay,
+                         StemRoutes& routes, StemQueues& queues, Fifo<Action>& actions)
     : context_(context),
       settlement_(settlement),
+      hearsay_(hearsay),
       routes_(routes),
       queues_(queues),
       actions_(actions),
@@ -184,7 +185,7 @@ std::optional<Transaction> OwnPayments::poll_fluff(Time now, Minute minute) {
       finish(payment);
     } else if (expired) {
       lapse(now, payment);
-    } else if (position) {
+    } else if (position || hearsay_.holds(*id)) {
       timers_.set(now + kLookAgain, *id);
     } else if (const Verdict verdict = settlement_.verdict(payment.transaction.raw());
                verdict != Verdict::kTake) {

@@ -20,6 +20,7 @@
 #include "relay/boundary/actions.hpp"
 #include "relay/containers/salted_hash.hpp"
 #include "relay/containers/timers.hpp"
+#include "relay/fluff/hearsay.hpp"
 #include "relay/settlement/settlement.hpp"
 #include "relay/stem/stem_queues.hpp"
 #include "relay/stem/stem_routes.hpp"
@@ -30,8 +31,8 @@ class OwnPayments {
  public:
   enum class Stage : std::uint8_t { kUnknown, kSaving, kDurable, kLapsed };
 
-  OwnPayments(Context context, const Settlement& settlement, StemRoutes& routes, StemQueues& queues,
-              Fifo<Action>& actions);
+  OwnPayments(Context context, const Settlement& settlement, const Hearsay& hearsay, StemRoutes& routes,
+              StemQueues& queues, Fifo<Action>& actions);
 
   Stage stage(const TxId& id) const;
   std::size_t count() const { return payments_.size(); }
@@ -78,6 +79,7 @@ class OwnPayments {
 
   Context context_;
   const Settlement& settlement_;
+  const Hearsay& hearsay_;
   StemRoutes& routes_;
   StemQueues& queues_;
   Fifo<Action>& actions_;
