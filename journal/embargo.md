@@ -63,15 +63,93 @@ Worked through on paper and not built:
 - **Encrypting the stem past the first hop.** It would beat the 10% floor against listeners, but with no directory of keys the first hop
   supplies the second's, and an active spy supplies its own. That would flatter the scenarios and protect nobody.
 
-## Echoes: a second target that stands
+## Echoes: a promise mended, and a second target that stands
 
 A black hole that shows a stem back as fluff makes its sender the first to announce it. The sender could ignore the echo only by treating
 a held stem differently, and then a spy anywhere on the path could find every holder by probing, which is worse. So the defence is a rule for
-everybody: a home node takes nothing unasked except from that slice's pusher. That leaves about a quarter of the echoes. A public node must relay
-whatever it is shown, so for public senders an echoing black hole is as good as a spy, and dropping-spies.toml names 16 to 20% of them.
+everybody. A home node takes nothing unasked except from that slice's pusher, which leaves about a quarter of the echoes. A public node used to relay
+whatever it was shown, so for public senders an echoing black hole was as good as a spy. dropping-spies.toml named 16.1 to 20.6% of them on eleven seeds,
+three of which broke the promise of 20%.
 
-Starting a public node's fluffs without pushes, so that they look like echoes, gave 19.6% for 19.9% and 16.9% for 17.9% on two seeds. It was
-not kept, since it slows every fluff that a first hop has to start.
+### Why they were named
+
+Each public sender's payment, by the first adversary that its stem met, with a temporary log of what black holes swallowed. The figures are % of some
+8,500 payments: full size, seeds 31 to 35, `rivals-public`. "Before" is `--set protocol.wary_share=0`.
+
+| the stem met | payments, before / now | named before | named now |
+| --- | --- | --- | --- |
+| a spy, as first hop | 10.1 / 10.1 | 10.0 | 10.0 |
+| **an echoing black hole, as first hop** | 5.1 / 4.9 | **5.1** | **2.6** |
+| a spy, as second hop | 9.1 / 9.4 | 1.5 | 1.6 |
+| nobody, and the sender was taken for the launcher | 0.3 / 0.3 | 0.3 | 0.3 |
+| anything else | 75.4 / 75.4 | 1.6 | 1.8 |
+| all | | 18.6 | 16.4 |
+
+The first row is the floor. The third and the last are the graph's: a node has about 7 honest public inbound peers, so finding a first hop names a public
+sender one time in six. Only the second row can be had, and every echo worked. One run has 1,700 public senders, so chance adds a point or two either way.
+
+### Witnesses
+
+The echo has to fail at nodes that hold no stem as well, or a probe would show who does. But some nodes must take one peer's word, or no fluff could
+start. So each public node is *wary* of a secret share of the payers ([hearsay.hpp](../src/relay/fluff/hearsay.hpp)), and that share of the echoes fails.
+The price is a flood that grows through fewer nodes. A prototype that drew for each transaction, on normal.toml with 1.5 s of load, seed 1:
+
+| wary of | witnesses | otherwise | to 99%: p50 / p99 | network overhead |
+| --- | --- | --- | --- | --- |
+| nobody | | | 0.95 / 1.77 | 8.5% |
+| a third | 4 | hands it on, and believes it after 0.8 s | 1.02 / 1.83 | 8.7% |
+| half | 3 | the same | 1.05 / 1.87 | 8.7% |
+| **half** | **4** | **the same** | 1.11 / 1.91 | 9.2% |
+| half | 4 | waits 4 s | 1.12 / 1.95 | 8.7% |
+| three quarters | 3 | hands it on | 1.30 / 2.07 | 10.9% |
+| three quarters | 4 | the same | 1.58 / 2.36 | 17.2% |
+| everybody | 3 | hands it on at once | 2.50 / 2.95 | 17.9% |
+
+Half is at the bend. With three witnesses, a black hole has enough accomplices among the sender's outbound peers 28% of the time, and with four 7% (calculated).
+Waiting 4 s for the second stem is simpler, but where witnesses are scarce three such waits in a row would make a payment late; handing on bounds each at under a second.
+
+The final rule, as **before / now**, at full size on seeds that nothing was tuned on. Privacy is the best estimator's, as mean (worst); times are the worst seed's.
+`timing` rehearses wary nodes and what they hand on.
+
+| scenario, seeds | to 99%: p50 | p99 | max | hit rate | public senders | precision | surest 5% |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| dropping-spies, 31 to 35 | 1.23 / 1.40 | 4.40 / 4.56 | 7.23 / 7.56 | 13.1 (13.8) / 12.8 (13.3) | **18.6 (20.6) / 16.4 (17.6)** | 12.7 (13.3) / 12.4 (12.9) | 100 / 100 |
+| black-holes, 31 to 33 | 1.05 / 1.21 | 3.61 / 3.79 | 4.89 / 5.29 | 11.5 (11.9) / 11.8 (12.0) | 14.5 (15.3) / 15.4 (15.9) | 10.6 (11.1) / 10.8 (11.0) | 79 / 81 |
+| spies, 31 and 32 | 0.97 / 1.13 | 1.88 / 2.04 | 2.09 / 2.28 | 10.5 (10.8) / 10.4 (10.7) | 13.7 (14.9) / 13.4 (14.1) | 9.5 (9.8) / 9.4 (9.8) | 68 / 66 |
+
+| scenario, seed 31 | to 99%: p50 | p99 | max | home overhead | network overhead |
+| --- | --- | --- | --- | --- | --- |
+| normal | 0.95 / 1.06 | 1.80 / 1.90 | 2.01 / 2.13 | 2.1% / 2.1% | 6.1% / 6.4% |
+| hostile | 1.20 / 1.38 | 4.42 / 4.60 | 6.31 / 6.57 | 3.5% / 3.5% | 8.7% / 9.8% |
+| partition, caught up in 5.2 to 5.3 s | 1.07 / 1.19 | 5.40 / 5.62 | 8.59 / 8.33 | 15.7% / 15.9% | 18.3% / 19.0% |
+| spike, 4,200 nodes | 0.97 / 1.06 | 1.87 / 1.98 | 2.16 / 2.31 | 2.9% / 3.1% | 5.9% / 6.2% |
+| small, mean of 31 to 38 | 0.69 / 0.71 | 1.52 / 1.57 | 1.75 / 2.19 | 26.1% / 26.6% | 17.7% / 21.7% |
+
+So the promise holds on all those seeds, and **the targets of 15% for public senders, 13% and 12% are still missed**. Every payment pays 0.1 to 0.2 s for it, within every limit on time,
+and the simulator about a tenth more CPU. A real node's CPU was not measured again.
+
+On black-holes.toml public senders were named more often on three seeds of four (1 and 31 to 33), by 0.8 points on average, which puts them just over the 15% that they
+used to straddle. On the three of those that were broken down, 0.5 points were the luck of drawing a spy as first hop, which differs between the two runs, and about 0.3 is unexplained.
+
+### Attacks on it
+
+- An adversary that echoes by offers alone, and whose public nodes swallow every body that they did not ask for, named 64% of the echoed public senders against 54% above, and 16.6%
+  of all (seed 15, a temporary patch).
+- An attacker who could tell a node that was handed a body from one that was echoed would name one in seven of the rest: 0.35 points, calculated. No estimator does.
+- A second payment of the same payer ends the wait. So does filling it with 4,096 others, or hiding the echo behind 256 new ones in a catch-up. These were not simulated; at worst they bring back the old figure.
+- **A black hole that tells the spies is a spy**, and whoever can arrange an echo could. Against that attacker 15% of first hops are spies, and no rule here helps.
+
+### What failed, or was not built
+
+- Starting a public node's fluffs without pushes, so that they look like echoes, gave 19.6% for 19.9% and 16.9% for 17.9% on two seeds. It slows every fluff that a first hop has to start.
+- Holding four transactions of a payer. One could be handed on, then declined, and later handed on again, which the judge caught as a duplicate. It also caught stems that followed their own handed body.
+
+These were only reasoned:
+
+- **The sender is always wary**, and others half the time. That ends the echo, but a probe then halves the suspects behind every sighted stem, which costs about as much as it gains.
+- **Distrusting a first hop that echoes**, or an echo that comes too soon. The accomplices then echo without it, or later. It would flatter the scenario and protect nobody.
+- **Choosing a first hop that has been seen to relay a stem.** Spies would send one to every peer, and be a new node's only candidates.
+- **Routing public senders' stems outwards**, so that a second hop blames the first. A spy that drops the stem sees whose timer it was.
 
 ## Slow links
 
