@@ -166,6 +166,16 @@ TEST(Hearsay, AFloodIsBelievedBeyondTheLimitAndTheRestAfterTheWait) {
   EXPECT_EQ(world.node.pool.count() - before, 5000);
 }
 
+TEST(Hearsay, FourSilentOutboundPeersDoNotEndTheWaitingButFiveDo) {
+  for (const std::size_t silent : {4, 5}) {
+    Watched world(wary());
+    for (TestLink* peer : std::span(world.peers).first(silent)) peer->keeps_alive = false;
+    world.network.run(1500ms);
+    world.network.inject(world.node, {kSecret});
+    EXPECT_EQ(world.fluffed(kSecret), silent == 5);
+  }
+}
+
 TEST(Hearsay, ANodeWithTooFewOutboundPeersForWitnessesDoesNotWait) {
   Watched world(wary());
   for (TestLink* peer : std::span(world.peers).first(3)) world.network.hang_up(*peer);

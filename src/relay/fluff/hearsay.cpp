@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t kMostHeld = 4096;
 constexpr std::size_t kMostToHand = 32;  // waiting for one peer, and sent in one message
+constexpr Duration kLately = 1s;
 constexpr Duration kSweepInterval = 100ms;
 
 }  // namespace
@@ -29,6 +30,14 @@ Random Hearsay::dice_for(const PublicKey& payer) const {
   return context_.random.about(first, second.low);
 }
 
+// After an outage the wait would only run its length. Hostile peers can't silence the honest ones.
+bool Hearsay::witnesses_are_about(Time now) const {
+  const Links& links = context_.links;
+  const auto heard = std::ranges::count_if(links.outbound(),
+                                           [&](PeerId peer) { return now - links[peer].heard_at < kLately; });
+  return static_cast<std::size_t>(heard) >= Witnesses::kEnough;
+}
+
 bool Hearsay::hold(Time now, std::optional<PeerId> from, const Transaction& transaction,
                    const Witnesses& witnesses, bool pushed) {
   const Settings& settings = context_.settings;
@@ -36,6 +45,7 @@ bool Hearsay::hold(Time now, std::optional<PeerId> from, const Transaction& tran
     return false;
   const ShortId id = transaction.id().short_id();
   if (dice_for(transaction.payer()).share() >= settings.wary_share) return false;
+  if (!witnesses_are_about(now)) return false;
   if (held_.size() >= kMostHeld || held_.contains(id)) return false;
   if (!held_by_payer_.emplace(transaction.payer(), id).second) return false;
   bytes_ += transaction.size();

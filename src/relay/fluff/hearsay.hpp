@@ -77,6 +77,7 @@ class Hearsay {
   };
 
   Random dice_for(const PublicKey& payer) const;
+  bool witnesses_are_about(Time now) const;
   void hand_on(Held& held);
 
   Context context_;
