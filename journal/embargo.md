@@ -131,6 +131,11 @@ and the simulator about a tenth more CPU. A real node's CPU was not measured aga
 On black-holes.toml public senders were named more often on three seeds of four (1 and 31 to 33), by 0.8 points on average, which puts them just over the 15% that they
 used to straddle. On the three of those that were broken down, 0.5 points were the luck of drawing a spy as first hop, which differs between the two runs, and about 0.3 is unexplained.
 
+**Silent witnesses.** With that rule, the test of `swarm --seed 52758` had a payment 38 ms late, and a log showed waits running their full length while most public nodes had no power.
+So a node now waits only if it has heard from four outbound peers in the last second. That payment, by the same stems, then took 1.8 s less. It may be luck: on 300 seeds of that scenario
+37 runs broke a promise without witnesses, 38 with, and 43 with this as well, which are all the same within chance. It costs some protection on an almost idle network. The tables above are from before it;
+dropping-spies' worst seed, 33, then gave 18.2% of public senders, a hit rate of 13.4% and a precision of 13.0%, in the same time.
+
 ### Attacks on it
 
 - An adversary that echoes by offers alone, and whose public nodes swallow every body that they did not ask for, named 64% of the echoed public senders against 54% above, and 16.6%
