@@ -134,7 +134,8 @@ used to straddle. On the three of those that were broken down, 0.5 points were t
 **Silent witnesses.** With that rule, the test of `swarm --seed 52758` had a payment 38 ms late, and a log showed waits running their full length while most public nodes had no power.
 So a node now waits only if it has heard from four outbound peers in the last second. That payment, by the same stems, then took 1.8 s less. It may be luck: on 300 seeds of that scenario
 37 runs broke a promise without witnesses, 38 with, and 43 with this as well, which are all the same within chance. It costs some protection on an almost idle network. The tables above are from before it;
-dropping-spies' worst seed, 33, then gave 18.2% of public senders, a hit rate of 13.4% and a precision of 13.0%, in the same time.
+dropping-spies' worst seed, 33, then gave 18.2% of public senders, a hit rate of 13.4% and a precision of 13.0%, in the same time. The other two seeds that had broken the promise, 13 and 15,
+went from 20.4% and 20.5% to 18.4% and 17.3%. On real processes small.toml took 0.72 / 1.58 / 2.27 s (seed 31), and swarm seeds 2,001 to 2,500 broke no promise.
 
 ### Attacks on it
 
