@@ -25,16 +25,24 @@ TEST(Embargo, ARelayPassesAStemOnAtOnceAndFluffsItIfItIsSwallowed) {
 }
 
 TEST(Embargo, AStemThatComesBackAsFluffIsNotLaunchedAgain) {
-  Settings settings = stem_relay();
-  settings.wary_share = 0;  // hearsay_test.cpp has the other case
-  Watched world(settings);
-  world.network.say(*world.peers[0], wire::Stem{{kSecret}});
-  world.network.run(10ms);
-  world.network.inject(world.node, {kSecret});
-  world.network.run(kPromised);
-  for (const TestLink* peer : world.peers) {
-    EXPECT_TRUE(peer->out.all<wire::Bodies>().empty());
-    EXPECT_EQ(peer->out.all<wire::Offer>().size(), 1);
+  for (const bool wary : {false, true}) {
+    // Just before the embargo ends, the timer runs out while a wary node is waiting for witnesses.
+    for (const Duration after : {Duration(10ms), kSettings.relay_embargo.least - 10ms}) {
+      Settings settings = stem_relay();
+      settings.wary_share = wary ? 1 : 0;
+      Watched world(settings);
+      world.network.say(*world.peers[0], wire::Stem{{kSecret}});
+      world.network.run(after);
+      world.network.inject(world.node, {kSecret});
+      world.network.run(kPromised);
+      std::size_t handed = 0;
+      for (const TestLink* peer : world.peers) {
+        const std::size_t bodies = peer->out.all<wire::Bodies>().size();
+        EXPECT_EQ(bodies + peer->out.all<wire::Offer>().size(), 1);
+        handed += bodies;
+      }
+      EXPECT_EQ(handed, wary ? 1 : 0);
+    }
   }
 }
 
