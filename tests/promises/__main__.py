@@ -13,7 +13,7 @@ from pathlib import Path
 from . import checker, cluster, plans
 from .chain_cluster import ChainCluster
 
-KINDS = plans.KINDS | plans.CHAIN_KINDS
+KINDS = plans.ALL_KINDS
 
 
 def main():

@@ -12,6 +12,7 @@ from .record import Forwarded
 from .wallet import JUNK, Wallet, id_of
 
 DISCOVERERS = "a node that discovered us"
+CARRIERS = {wire.STEM: "stem", wire.BODIES: "body", wire.EXCESS: "excess", wire.CONFLICT: "conflict"}
 
 
 class Attacker:
@@ -92,8 +93,8 @@ class Attacker:
     def _notes(node, peer):
         notes = Forwarded(node, garbled=peer.garbled)
         for time, kind, fields in peer.heard:
-            if kind in (wire.STEM, wire.BODIES):
-                notes.sightings += [(time, "stem" if kind == wire.STEM else "body", id_of(raw)) for raw in fields[0]]
+            if kind in CARRIERS:
+                notes.sightings += [(time, CARRIERS[kind], id_of(raw)) for raw in fields[0]]
             elif kind == wire.OFFER and fields[0] == wire.FRESH:
                 notes.sightings += [(time, "offer", short) for short in fields[1]]
         return notes

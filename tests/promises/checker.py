@@ -164,7 +164,7 @@ def forwarding(record):
         for time, how, name in link.sightings:
             if name not in (shorts if how == "offer" else relayable):
                 yield Violation("forwarded-invalid", link.node, str(name), time, how)
-            if (how, name) in fluffed and (how == "body" or shorts[name] == 1):
+            if (how, name) in fluffed and (how != "offer" or shorts[name] == 1):
                 yield Violation("forwarded-twice", link.node, str(name), time, how)
             if how != "stem":
                 fluffed.add((how, name))

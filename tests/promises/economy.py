@@ -29,7 +29,7 @@ class Economy:
                 self._pay_honestly(time, regulars)
             else:
                 rare = (self._spend_twice, self._spend_twice, self._go_behind, self._pay_new_money, self._pay_new_money,
-                        self._spend_many_times, self._overspend)
+                        self._spend_many_times, self._race if plan.crowd else self._overspend)
                 self.draw.choice(rare)(time, self._wallet())
         self._spam()
         self.load.sort(key=lambda submission: submission[0])
@@ -105,6 +105,13 @@ class Economy:
                   for payee, nonce in ((ELSEWHERE, 1), (SHOP, 2), (ELSEWHERE, 2))]
         self._fund(spends[0])
         self._send(time, *spends)
+
+    def _race(self, time, wallet):
+        """Owns enough for one payment, and gives each node another nonce, but for two that get rivals."""
+        twice = self.draw.randint(1, len(self.nodes) - 1)
+        spends = [self._sign(wallet, "overspender", nonce=nonce) for nonce in range(1, len(self.nodes))]
+        self._fund(spends[0])
+        self._send(time, *spends, self._sign(wallet, "overspender", SHOP, nonce=twice))
 
     def _spam(self):
         """Empty accounts, low fees, large self-payments and conflicts: a third by wallets, the rest by peers."""

@@ -11,6 +11,7 @@ from .wallet import id_of
 
 class Peer:
     salt = 0x1122334455667788
+    keep_alive_seconds = 1
 
     def __init__(self, link, listens=False, on_stem=None):
         self.link, self.on_stem = link, on_stem
@@ -60,7 +61,7 @@ class Peer:
 
     async def _keep_alive(self):
         while True:
-            await asyncio.sleep(1)
+            await asyncio.sleep(self.keep_alive_seconds)
             self.send(wire.KEEP_ALIVE)
 
     async def _listen(self):

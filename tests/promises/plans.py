@@ -28,6 +28,7 @@ class Plan:
     first_settlement: float = 0  # Until then, blocks only fund.
     spam_rate: int = 0
     alert_seconds: float | None = None
+    crowd: bool = False  # Many payers, so that waits for witnesses run their course, and repeats that land in them.
     replay: str = ""
 
 
@@ -129,9 +130,40 @@ def alerts(plan, _, rate):
     plan.phases, plan.block_lag, plan.alert_seconds, plan.hostile = [(20, rate)], 2, 3, 0
 
 
+def flicker(plan, draw, rate):
+    """Many short stops of public nodes, and a cut just long enough for silent peers to be dropped early."""
+    plan.phases = [(20, rate)]
+    for kind in ("crash", "power-loss", "pause") * 5:
+        start = draw.uniform(1, 19)
+        _add_stop(plan, Fault(kind, draw.sample(plan.public, 2), start, start + draw.choice([0.2, 0.7, 3.3])))
+    start = draw.uniform(18, 20)
+    plan.faults.append(Fault("partition", draw.sample(plan.public, 2) + plan.home[:1], start, start + 3.6))
+
+
+def peak(plan, draw, rate):
+    """The peak and no more, so that no refusal is excused, with a fault of each kind that keeps the disk."""
+    plan.phases = [(2, rate), (8, PEAK), (2, rate)]
+    for kind in ("crash", "power-loss", "pause"):
+        start = draw.uniform(3, 9)
+        _add_stop(plan, Fault(kind, [draw.choice(plan.public)], start, start + 1))
+
+
+def with_crowd(kind):
+    """Nine public nodes give each of them eight outbound peers, and six are still left when two are down."""
+
+    def both(plan, draw, rate):
+        plan.public, plan.crowd = [f"public{i}" for i in range(max(9, len(plan.public)))], True
+        kind(plan, draw, rate)
+
+    return both
+
+
 KINDS = {kind.__name__: kind for kind in (mayhem, blackouts, split, full, spike, orphaned)}
 CHAIN_KINDS = {kind.__name__: kind for kind in (chain, fees, spam, alerts)}
 CHAIN_KINDS |= {f"chain-{kind.__name__}": with_chain(kind) for kind in (mayhem, blackouts, split)}
+WARY_KINDS = {f"wary-{kind.__name__}": with_crowd(kind) for kind in (flicker, blackouts, split, full, peak, fees)}
+WARY_KINDS |= {f"races-{kind.__name__}": with_crowd(with_chain(kind)) for kind in (flicker, blackouts, split)}
+ALL_KINDS = KINDS | CHAIN_KINDS | WARY_KINDS
 
 
 def default_size():
@@ -142,7 +174,7 @@ def default_size():
 def make(name, seed, public, home, rate, hostile=2):
     plan = Plan(name, seed, [f"public{i}" for i in range(public)], [f"home{i}" for i in range(home)], [])
     plan.hostile = hostile
-    (KINDS | CHAIN_KINDS)[name](plan, random.Random(f"{name} {seed}"), rate)
+    ALL_KINDS[name](plan, random.Random(f"{name} {seed}"), rate)
     sizes = f"--public {public} --home {home} --rate {rate} --hostile {hostile}"
     plan.replay = f"python3 -m tests.promises {name} --seed {seed} {sizes}"
     return plan
@@ -156,7 +188,8 @@ def submissions(plan):
     wallets = {node: Wallet(f"{node} {plan.seed}") for node in nodes}
     load, valid, start = [], [], 0
     for seconds, rate in plan.phases:
-        for time in sorted(start + draw.uniform(0, seconds) for _ in range(int(seconds * rate * 0.99))):
+        count = int(seconds * rate * (0.94 if plan.crowd else 0.99))  # Rivals and repeats make up the rest.
+        for time in sorted(start + draw.uniform(0, seconds) for _ in range(count)):
             (node,), chance = draw.choices(nodes, weights), draw.random()
             if chance < 0.02:
                 how = draw.choice(sorted(JUNK))
@@ -165,10 +198,14 @@ def submissions(plan):
                 load.append((time, draw.choice(nodes), draw.choice(valid[-2000:]), None))
             else:
                 size = draw.choice([163, 1024]) if chance > 0.98 else draw.randint(250, 350)
-                valid.append(wallets[node].pay(size))
+                wallet = Wallet(f"crowd {len(valid)} {plan.seed}") if plan.crowd else wallets[node]
+                valid.append(wallet.pay(size))
                 load.append((time, node, valid[-1], None))
+                if plan.crowd and 0.06 <= chance < 0.11:
+                    echo = wallet.spend_again(valid[-1]) if chance < 0.07 else valid[-1]
+                    load.append((time + draw.uniform(0.1, 2), draw.choice(plan.public), echo, None))
                 if chance < 0.06:
-                    rival = wallets[node].spend_again(valid[-1])
+                    rival = wallet.spend_again(valid[-1])
                     load.append((time + draw.choice([0, 0.2, 3]), draw.choice(nodes), rival, None))
         start += seconds
     return sorted(load, key=lambda submission: submission[0])

@@ -178,7 +178,7 @@ async def test_links_end_for_silence_surveys_waste_and_nonsense_and_the_node_liv
         surveyor.send(wire.SURVEY)
         waster.send(wire.BODIES, pooled)
     draw = random.Random(1)
-    for kind in range(17):
+    for kind in range(wire.CONFLICT + 2):
         for size in (0, 1, 2, 5, 14, 200):
             peer = await bench.peer(hub)
             peer.link.send_bytes(bytes([kind]) + draw.randbytes(size))
@@ -197,3 +197,22 @@ async def test_a_peer_that_sent_junk_is_not_redialled_at_once(bench):
     await until(lambda: liar.peers and liar.peers[0].dropped, 10)
     await asyncio.sleep(5)
     assert len(liar.peers) == 1
+
+
+async def test_catch_up_offers_the_newest_first_and_then_the_rest_from_the_oldest_on(bench, wallet):
+    hub, payments = await bench.node(public=True), [wallet.pay(size=163) for _ in range(9000)]
+    source = await bench.peer(hub, listens=True)
+    for start in range(0, len(payments), 300):
+        source.send(wire.BODIES, payments[start : start + 300])
+    await hub.holds(map(id_of, payments))
+    shorts = [wire.short_id(tx) for tx in await hub.api.ids()]
+    peer, minutes = await bench.peer(hub), {int.from_bytes(raw[93:97], "little") for raw in payments}
+    await peer.ask(wire.SUMMARY, wire.SURVEY)
+    pages = [await peer.ask(wire.OFFER, wire.DIGESTS, [(minute, [1]) for minute in sorted(minutes)])]
+    while pages[-1][0] != wire.LAST_PAGE:
+        pages.append(await peer.ask(wire.OFFER, wire.NEXT_PAGE))
+    expected, offered = shorts[-2048:] + shorts[:-2048], 0
+    for _, page, _, full_ids in pages:
+        page = page + [wire.short_id(tx.hex()) for tx in full_ids]
+        assert sorted(page) == sorted(expected[offered : (offered := offered + len(page))])
+    assert offered == len(payments) and len(pages) > 2
