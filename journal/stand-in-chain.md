@@ -62,6 +62,9 @@ Spam costs bandwidth all the same. Home overhead was 140 to 270% at 1,400 nodes,
 | `third-spend` | `third_spend` | 1,500 | 1,500 |
 | `blame-early-news` | `honest_peer_dropped` | 29 | 39 |
 
+By `6ca0a65` the testnet caught `blame-early-news` in only 3 runs of 8, and at `87bc452` in 2 of 8, by one violation each. So the scenario's `spread` is now 4 s,
+and 8 runs of 8 caught it, by 24 to 32.
+
 No bug was planted for the testnet's `blocks_forgotten`, nor for its watch on honest links under spam.
 
 ## Wrong guesses
