@@ -234,3 +234,9 @@ disk recorder, which aborted in silence if it could not write. Both now leave a 
 Renewed for the chain, it found six broken promises in 29 runs ([bugs.md](bugs.md)). Repeated after the last fix, at `59a6007`, 16 runs of all 13 plans with 165,372 acknowledgements
 had no violation, and the slowest payment reached the last node in 7.5 s. A probe beside them hid a double spend behind four other nonces, as under Misses. With hostile peers or
 faults, alerts took 3.0 to 7.1 s at p99.
+
+Renewed for witnesses and excess spends, at `87bc452`, with a load of 13 to 33 on 32 cores. 25 runs of the 13 older plans (seed 9101 on 14 nodes, but for `spike`, and 9102 on 11) with 228,725
+acknowledgements had no violation. 21 runs of nine new plans (seeds 9201 to 9206, 11 to 18 nodes, 400 to 3,000 tx/s) with 245,189 had **nine, all `overspender-unexposed`**. They fell in
+all four runs that had both overspenders' races and hostile peers, and in none of the six with races alone. In each, a hostile peer had swallowed and echoed a home node's half, which that node then never sent as
+excess: `python3 -m tests.promises races-flicker --seed 9201`, or `test_a_home_nodes_half_that_became_excess` in small. No honest payment was late, and the slowest reached the last node in 7.7 s.
+Besides, `Excess` is sent at 16,130 bytes a second where the protocol allows 16,000. Both are strict expected failures in [test_excess.py](../tests/promises/test_excess.py).
