@@ -55,7 +55,11 @@ void Fluff::meet_excess(Time now, const Transaction& appended) {
 void Fluff::keep_excess(Time now, const Transaction& transaction, bool pass_on) {
   if (const auto slot = excess_.find(Terms::of(transaction.raw()))) {
     const std::optional<ExcessSpends::Exhibit> kept = excess_[*slot];
-    if (!kept || kept->spend.id() == transaction.id()) return;
+    if (!kept) return;
+    if (kept->spend.id() == transaction.id()) {
+      if (pass_on) excess_feed_.pass_on(*slot);  // an echo came before our own launch, and must not end it
+      return;
+    }
     take_pair(now, transaction, kept->spend);
   }
   if (prove(transaction.payer(), pass_on)) return;

@@ -63,7 +63,6 @@ async def test_excess_goes_once_to_peers_that_listen_and_lowest_nonce_first(benc
     assert sent == len(spends) and not home.ids_in(wire.EXCESS) and len(await hub.api.ids()) == 4
 
 
-@pytest.mark.xfail(strict=True, reason="the node sends about 16,130 bytes a second, and one spend beyond its burst")
 async def test_excess_keeps_to_the_documented_pace(bench, wallet):
     hub, _, spends = await hub_with_excess(bench, wallet)
     public = await bench.peer(hub, listens=True)
@@ -161,8 +160,7 @@ async def test_an_acknowledged_half_that_is_excess_meets_its_rival_after_a_power
     await asyncio.gather(*(node.holds(map(id_of, pair), 30) for node in (hub, sender)))
 
 
-@pytest.mark.parametrize("echoed", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=True, reason="a home node never sends its own excess spend once a hostile peer has echoed it"))])
+@pytest.mark.parametrize("echoed", [False, True])
 async def test_a_home_nodes_half_that_became_excess_meets_its_rival_though_its_stem_is_swallowed(bench, wallet, echoed):
     """Other nonces reach the sender's pool just after it acknowledged the half. Its honest peer has the rival."""
     hub, source = await overdrawn(bench, wallet)

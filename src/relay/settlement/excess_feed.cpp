@@ -8,9 +8,12 @@ namespace {
 // journal/conflicts.md has the reasons for these.
 constexpr Duration kByteCosts = 62us;
 constexpr Duration kAtOnce = (256 << 10) * kByteCosts;
+// We send a little less than we take, so that neither rounding nor the last message crosses the limits.
+constexpr Duration kSentByteCosts = kByteCosts + 1us;
+constexpr Duration kSentAtOnce = (240 << 10) * kSentByteCosts;
 constexpr int kHomeThrift = 4;
 
-Duration cost_of(std::size_t bytes) { return kByteCosts * static_cast<Duration::rep>(bytes); }
+Duration cost_of(std::size_t bytes, Duration each) { return each * static_cast<Duration::rep>(bytes); }
 
 void set(std::vector<bool>& bits, std::size_t index, bool value) {
   if (value && index >= bits.size()) bits.resize(index + 1);
@@ -27,6 +30,11 @@ void ExcessFeed::kept(ExcessSpends::Slot slot, bool pass_on) {
   reorder_ |= pass_on;
 }
 
+void ExcessFeed::pass_on(ExcessSpends::Slot slot) {
+  reorder_ |= !is_set(passed_on_, slot);
+  set(passed_on_, slot, true);
+}
+
 void ExcessFeed::holds(PeerId peer, ExcessSpends::Slot slot) { set(readers_[peer].told, slot, true); }
 
 bool ExcessFeed::admits(Time now, PeerId peer, std::span<const RawTx> transactions) {
@@ -34,7 +42,7 @@ bool ExcessFeed::admits(Time now, PeerId peer, std::span<const RawTx> transactio
   for (const RawTx& raw : transactions) bytes += raw.size();
   Pace& received = readers_[peer].received;
   const bool within = !received.exceeds(now, 2 * kAtOnce);
-  within ? received.spend(now, cost_of(bytes)) : context_.links.wasted(now, peer, bytes);
+  within ? received.spend(now, cost_of(bytes, kByteCosts)) : context_.links.wasted(now, peer, bytes);
   return within;
 }
 
@@ -46,7 +54,8 @@ void ExcessFeed::review(Time now) {
     Reader& reader = readers_[peer];
     if (reordered) reader.cursor = 0;
     // Until its `Hello`, we don't know whether it listens.
-    if (context_.links[peer].greeted && reader.cursor < order_.size() && !reader.sent.exceeds(now, kAtOnce))
+    if (context_.links[peer].greeted && reader.cursor < order_.size() &&
+        !reader.sent.exceeds(now, kSentAtOnce))
       context_.links.wake(peer, Lane::kBacklog);
   }
 }
@@ -59,7 +68,7 @@ std::optional<wire::Message> ExcessFeed::poll(Time now, PeerId peer) {
   Reader& reader = readers_[peer];
   wire::Excess lone;
   for (std::size_t bytes = 0; reader.cursor < order_.size(); ++reader.cursor) {
-    if (bytes >= kBodyBatchBytes || reader.sent.exceeds(now, kAtOnce)) break;
+    if (bytes >= kBodyBatchBytes || reader.sent.exceeds(now, kSentAtOnce)) break;
     const ExcessSpends::Slot slot = order_[reader.cursor];
     if (!owed(peer, slot)) continue;
     const auto& exhibit = spends_[slot];
@@ -67,7 +76,7 @@ std::optional<wire::Message> ExcessFeed::poll(Time now, PeerId peer) {
     if (exhibit->rival && bytes > 0) break;
     holds(peer, slot);
     const std::size_t size = exhibit->spend.size() + (exhibit->rival ? exhibit->rival->size() : 0);
-    reader.sent.spend(now, cost_of(size) * (context_.settings.listens ? 1 : kHomeThrift));
+    reader.sent.spend(now, cost_of(size, kSentByteCosts) * (context_.settings.listens ? 1 : kHomeThrift));
     if (exhibit->rival) return wire::Conflict{{exhibit->spend.raw(), exhibit->rival->raw()}};
     bytes += size;
     lone.transactions.push_back(exhibit->spend.raw());

@@ -20,6 +20,8 @@ class ExcessFeed {
   void connected(PeerId peer) { readers_.reset(peer); }
   // The slot has a new exhibit, for all peers or for none.
   void kept(ExcessSpends::Slot slot, bool pass_on);
+  // What was kept for no peer is for all after all.
+  void pass_on(ExcessSpends::Slot slot);
   // The peer has shown that it has this exhibit.
   void holds(PeerId peer, ExcessSpends::Slot slot);
   // Whether the peer may send this much more.
