@@ -40,6 +40,9 @@ Two more holes showed in writing the tests. A half that its own node had acknowl
 first. It now goes out after 3 s, without a stem, which may name an overspender's node. And a block that took a payer's money left its stranded spends
 beyond the quota, which shut the pair out.
 
+The independent check then found that a hostile peer could swallow a home node's half and echo it. The echo was kept for no peer, and the node's own launch was taken for a repeat.
+`test_a_home_nodes_half_that_became_excess` holds the fix.
+
 ## Measured
 
 On the tests' line of five public nodes and two at home, with the halves at its ends, 10 ms a link and spends of 300 bytes:

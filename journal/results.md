@@ -4,23 +4,23 @@
 
 | target | measured |
 | --- | --- |
-| 14,000 real processes with no violations | On 1,200 cores, all overloaded: 415 late and 2 unanswered, with a p99 of 3.93 s. With machine faults, 5,383 lost (not held in time), 866 late and 11 unanswered. 8,400 on the same machines had none. [cluster.md](cluster.md). |
-| The simulator within 20% of those runs | It is not, on p50 and p99: [cluster.md](cluster.md). |
-| Promise 5 on dropping-spies.toml | **Broken on one seed of five**: 20.5% of public senders named. |
-| Every node learns of a cheat's conflict | Not if the cheat wins a race with four other nonces: [attack.md](attack.md). |
-| Spies right at most 50% of the time on their surest 5% | 70% on spies.toml, 83% on black-holes.toml. No design met it together with the time limits: [embargo.md](embargo.md). |
-| dropping-spies: hit rate 13%, precision 12%, public senders 15% | 13.4%, 12.9% and 20.5%. Echoes: [embargo.md](embargo.md). |
+| The independent check finds nothing | 1 run of 30 failed: a shop whose node had no peers for 5 s missed sales that the chain confirmed meanwhile. At the end of this page. |
+| The simulator within 20% of real runs | Met at 14,000 nodes and on small.toml. Not on the time to catch up, nor on the home overhead of the 3,920-node spike (23%), where real nodes were short of cores: [cluster.md](cluster.md). |
+| Every node learns of a cheat's conflict | Not behind some 16,000 lower nonces, or fewer if many accounts overspend, and only slowly behind 4,000: [conflicts.md](conflicts.md). |
+| Spies right at most 50% of the time on their surest 5% | 73% on spies.toml, 82% on black-holes.toml. No design met it together with the time limits: [embargo.md](embargo.md). |
+| dropping-spies: hit rate 13%, precision 12%, public senders 15% | 13.1%, 12.9% and 18.4%. Echoes: [embargo.md](embargo.md). |
 | No violations in 20 real runs with random faults | 16 of 20. Three of the four at 9,000 tx/s had late payments, as did one at 3,000 on an overloaded machine, and none lost any: below, and [overload.md](overload.md). |
-| No violations in random simulated scenarios | 1 of 3,000. In `swarm --seed 52758` four payments are up to 1.3 s late: the one traced met withholders on both its stems, and then 60% of the public nodes lost power. |
+| No violations in random simulated scenarios | The one failure in 3,000, seed 52758, is mended. But its scenario, in which 60% of the public nodes lose power among withholders, has late payments on 43 of 300 other seeds: [outages.md](outages.md). |
+| Catching up over slow links | slow-links.toml with a fifth of the nodes without power for 15 s takes 34 s, where it took 32 before fresh payments were put first: [node-cost.md](node-cost.md). |
 | A node needs only one seed | A wiped node stays alone while its only seed is down, and payments are then late: 7 of 1,000 random scenarios. [discovery.md](discovery.md). |
-| Any side of a partition keeps the promises | With discovery, one node of a 4% side stayed alone until the heal, on one seed of three. Smaller sides will fall apart. [cluster.md](cluster.md). |
-| 700,000 deliveries a CPU-second | Met on 1 to 3 threads (750,000 to 960,000). On all 32, which share cores, 570,000 to 650,000. |
+| Any side of a partition keeps the promises | Sides of 4% and 2% now do, and much smaller ones will fall apart. [discovery.md](discovery.md), [cluster.md](cluster.md). |
+| 700,000 deliveries a CPU-second | Met on 1 to 3 threads (750,000 to 960,000). On all 32, which share cores, 570,000 to 650,000. Waiting for witnesses has since cost about a tenth. |
 | An idle home node under 20 MB a day | 13.8 in socket bytes, but 100 with TCP/IP headers: [node-cost.md](node-cost.md). |
 
 ## The simulator
 
 `make figures` rewrites both tables. The default's rows are the worst of seeds 11 to 15 for the three privacy scenarios, seed 11 for repeat-senders, and 11
-to 13 for the rest; none of those seeds was tuned on. They are at `b106dff`. The baselines' rows are seed 1, at `476eade` or `d3bdad4`. Their spike was
+to 13 for the rest; none of those seeds was tuned on. They are at `87bc452`. The baselines' rows are seed 1, at `476eade` or `d3bdad4`. Their spike was
 stopped at full size, having passed 33 GiB. "Never" means not by the end of the run. With skewed load (spike, repeat-senders) a few busy senders decide the
 hit rates, and the promise is not judged.
 
@@ -90,27 +90,29 @@ The baselines' `invalid` are honest peers that dropped each other as wasteful, o
 
 - `larkspur-lab sim scenarios/paper.toml --seeds 1..10`: first-spy has <!-- figures: paper -->recall 0.101 and precision 0.061<!-- end -->; the Dandelion++ authors' simulator gives 0.099 and 0.056.
 - `larkspur-lab swarm --seeds 1..10000`: no violations, at `452f9bf`. The first pass had three: [bugs.md](bugs.md).
-  With chains, cheats and discovery in it, seeds 50,001 to 53,000 had two, at `59a6007`. 50660 was the judge's mistake, and is mended; 52758 is under Misses.
+  With chains, cheats and discovery in it, seeds 50,001 to 53,000 had two, at `59a6007`. 50660 was the judge's mistake, and is mended; so is 52758.
 - spike.toml does not drift: the worst second's p99 was <!-- figures: drift -->1.91 to 1.94 s in the spike's first five seconds, and 1.92 to 1.94 s in its last five<!-- end -->. Nothing was refused.
 - On a graph that discovery made (`--seed 11 --set discovery.seeds=3 --set discovery.forming=60`), spies, black-holes and dropping-spies give hit rates
   of <!-- figures: discovered -->10.7%, 11.9% and 13.4%, and p99s of 1.85, 3.61 and 4.37 s<!-- end -->. churn.toml forms in 30 s and breaks no promise.
 - Speed, three runs on a quiet 32-core machine at `476eade`: normal.toml's 168 million deliveries took 9.8, 10.6 and 12.2 s in 3.2 GiB, about three times faster than
   its 30 s of load. `bench/simulator.sh scenarios/normal.toml --set load.seconds=3 --set drain=4` gave speed-ups of 12.6, 13.6 and 14.1. A spike takes 16 GiB.
 
-**After the last fix**, at `59a6007`, each scenario once more with `--seed 21`. repeat-senders unmasked 16.2% of keys on this seed.
+**After the last fix**, at `ce2d85a`, each scenario once more with `--seed 41`. repeat-senders unmasked 13.7% of keys on this seed. With the default design, seed 21 had broken no promise at `59a6007` either.
 
 | scenario | seconds to 99%: p50 / p99 / max | home overhead | hit rate: all / public | violations |
 | --- | --- | --- | --- | --- |
-| normal | 0.94 / 1.78 / 2.01 | 2.1% |  | none |
-| spike | 1.02 / 1.92 / 2.15 | 2.7% | 11.7% / 28.2% | none |
-| hostile | 1.19 / 4.10 / 6.19 | 3.5% |  | none |
-| partition | 1.07 / 5.49 / 7.59 | 16.4% |  | none |
-| spies | 0.95 / 1.86 / 2.06 | 3.8% | 10.1% / 12.3% | none |
-| black-holes | 1.03 / 3.64 / 4.88 | 3.9% | 11.1% / 15.1% | none |
-| dropping-spies | 1.21 / 4.39 / 5.38 | 4.0% | 12.6% / 19.9% | none |
-| repeat-senders | 1.01 / 2.87 / 4.45 | 11.6% | 13.0% / 26.6% | none |
-| small | 0.75 / 1.56 / 1.80 | 25.8% |  | none |
-| paper, which runs the textbook design | 3.48 / 7.98 / 30.93 |  | 8.9% / 8.9% | 1 lost, 5 late |
+| normal | 1.06 / 1.92 / 2.13 | 2.1% |  | none |
+| spike | 1.16 / 2.08 / 2.33 | 2.8% | 11.0% / 26.1% | none |
+| hostile | 1.41 / 4.66 / 6.43 | 3.6% |  | none |
+| partition, caught up in 6.3 s | 1.17 / 5.47 / 7.94 | 18.3% |  | none |
+| spies | 1.13 / 2.03 / 2.20 | 4.1% | 10.0% / 11.6% | none |
+| black-holes | 1.20 / 3.75 / 4.67 | 4.2% | 11.8% / 12.9% | none |
+| dropping-spies | 1.42 / 4.54 / 5.63 | 4.3% | 12.6% / 15.1% | none |
+| repeat-senders | 1.15 / 3.10 / 4.71 | 11.9% | 11.0% / 13.2% | none |
+| small | 0.73 / 1.61 / 2.28 | 26.2% |  | none |
+| paper, which runs the textbook design | 3.65 / 11.32 / 21.21 |  | 10.6% / 10.6% | 15 late |
+
+Since `b106dff` the default has become 0.1 to 0.2 s slower, which bought promise 5 under dropping spies ([embargo.md](embargo.md)), and takes a second longer to catch up after partition.toml's heal.
 
 **From 1,400 to 140,000 nodes.** growth.toml, seed 11, one public node in seven, at `b2ead67`; no violations. The last three columns are for each payment, at a home node, the mean
 public node and the busiest. A tenfold network costs about 0.1 s, and the mean node does no more work; the busiest is bounded by its 120 slots.
@@ -141,6 +143,8 @@ Spam is offered at 30,000 a second through all wallets, and as much again by a t
 
 ## Real processes
 
+**At full size**, on 200 machines, no run broke a promise: [cluster.md](cluster.md#at-full-size) has them beside the simulator, and the earlier ones that did.
+
 **Against the baseline.** `larkspur-lab testnet scenarios/small.toml`, 70 nodes, run alternately on a quiet 32-core machine. No run broke a promise.
 
 | seed | `baseline`: p50 / p99 / max | home overhead | `452f9bf`: p50 / p99 / max | home overhead |
@@ -157,7 +161,16 @@ Again on a quiet machine, with the chain's code in. On seed 51 the baseline was 
 | 52 | 4.07 / 5.01 / 6.77 | 118% | 0.69 / 1.53 / 2.17 | 26.1% |
 | 53 | 0.73 / 4.60 / 6.52 | 115% | 0.64 / 1.50 / 1.69 | 26.3% |
 
-The simulator gives 0.70 / 1.53 / 1.69 and 26.0% (seed 1). The overhead is ten times the full network's because 60 home nodes carry the stems, and start the fluffs, that
+And after the last fix, with the simulator on the same seeds:
+
+| seed | `baseline`: p50 / p99 / max | home overhead | `ce2d85a`: p50 / p99 / max | home overhead | simulated | home overhead |
+| --- | --- | --- | --- | --- | --- | --- |
+| 61 | 0.80 / 4.71 / 6.60 | 115% | 0.71 / 1.57 / 2.08 | 26.8% | 0.71 / 1.58 / 2.25 | 27.0% |
+| 62 | 0.86 / 4.86 / 6.70 | 115% | 0.66 / 1.52 / 2.26 | 26.5% | 0.65 / 1.53 / 2.27 | 26.4% |
+| 63 | 4.16 / 5.31 / 6.83 | 119% | 0.82 / 1.68 / 2.28 | 26.9% | 0.83 / 1.68 / 2.36 | 26.4% |
+| 64 | 3.99 / 5.55 / 6.88 | 119% | 0.79 / 1.66 / 2.37 | 26.8% | 0.79 / 1.66 / 2.25 | 26.8% |
+
+The overhead is ten times the full network's because 60 home nodes carry the stems, and start the fluffs, that
 12,000 would share.
 
 **The hour.** `larkspur-lab testnet scenarios/hour.toml`, 25 nodes at `788fb20`, which is before the overdraft and the clock's probation; [the record](../results/hour.json).
@@ -232,11 +245,16 @@ nor in 4,022 more under load, and its cause is unknown. The kernel logged neithe
 disk recorder, which aborted in silence if it could not write. Both now leave a line in the log, unless the signal is SIGKILL.
 
 Renewed for the chain, it found six broken promises in 29 runs ([bugs.md](bugs.md)). Repeated after the last fix, at `59a6007`, 16 runs of all 13 plans with 165,372 acknowledgements
-had no violation, and the slowest payment reached the last node in 7.5 s. A probe beside them hid a double spend behind four other nonces, as under Misses. With hostile peers or
+had no violation, and the slowest payment reached the last node in 7.5 s. A probe beside them hid a double spend behind four other nonces, which is [mended](conflicts.md). With hostile peers or
 faults, alerts took 3.0 to 7.1 s at p99.
 
 Renewed for witnesses and excess spends, at `87bc452`, with a load of 13 to 33 on 32 cores. 25 runs of the 13 older plans (seed 9101 on 14 nodes, but for `spike`, and 9102 on 11) with 228,725
 acknowledgements had no violation. 21 runs of nine new plans (seeds 9201 to 9206, 11 to 18 nodes, 400 to 3,000 tx/s) with 245,189 had **nine, all `overspender-unexposed`**. They fell in
 all four runs that had both overspenders' races and hostile peers, and in none of the six with races alone. In each, a hostile peer had swallowed and echoed a home node's half, which that node then never sent as
 excess: `python3 -m tests.promises races-flicker --seed 9201`, or `test_a_home_nodes_half_that_became_excess` in small. No honest payment was late, and the slowest reached the last node in 7.7 s.
-Besides, `Excess` is sent at 16,130 bytes a second where the protocol allows 16,000. Both are strict expected failures in [test_excess.py](../tests/promises/test_excess.py).
+Besides, `Excess` is sent at 16,130 bytes a second where the protocol allows 16,000. Both are mended in `ce2d85a`.
+
+Repeated after that last fix, 30 runs of all 22 plans (seed 9201 again, and 9401 to 9403) had 284,775 acknowledgements. None was lost, late, repeated or needlessly refused, and the slowest reached the last node in 8.8 s.
+**One run failed, with 81 `sale-missed`:** `python3 -m tests.promises races-split --seed 9401 --public 5 --home 6 --rate 400 --hostile 2`. A cut took all of a home node's links, it took 5 s to find the one public node on its side,
+and by then a block had confirmed those payments, which catch-up leaves out. The five promises end at settlement, but a shop is hurt all the same. It is older than that fix, and is not mended:
+catch-up would have to carry confirmed payments. The check's own load reached only 3,260 a second in that round, so it says nothing of 9,000.
