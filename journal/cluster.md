@@ -97,7 +97,7 @@ The simulator ran at commit b106dff. They agree until a machine comes back. Then
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 14,000 nodes (26) | 1.16 / 2.98 | 1.11 / 2.92 | 2.07% | 2.04% | | | none |
 | the same with outages (27) | 1.21 / 3.29 | | 3.27% | | 12.0 | | none |
-| the same with the plan's faults (28) | 1.25 / 3.68 | TWINFAULTS | none |
+| the same with the plan's faults (28) | 1.25 / 3.68 | 1.16 / 3.72 | 3.41% | 3.45% | 9.9 | 4.6 | none |
 | 2,800 at 3,000 tx/s, one machine failing (29) | 1.07 / 1.92 | 1.04 / 1.89 | 1.97% | 1.88% | 15.5 | 9.8 | none |
 | 3,920, the same (30) | 1.23 / 2.14 | 1.09 / 1.94 | 2.03% | 1.65% | 27.4 | 9.4 | none |
 
