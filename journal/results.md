@@ -28,34 +28,34 @@ hit rates, and the promise is not judged.
 
 | scenario | design | seconds to 99%: p50 / p99 / max | home overhead | network overhead | catch-up, s | violations |
 | --- | --- | --- | --- | --- | --- | --- |
-| normal | default | 0.96 / 1.82 / 1.99 | 2.1% | 6.1% |  | none |
+| normal | default | 1.06 / 1.92 / 2.12 | 2.1% | 6.4% |  | none |
 | normal | textbook | 5.77 / 7.12 / 16.73 | 105.8% | 98.7% |  | **13 late** |
 | normal | diffusion | 5.64 / 6.78 / 7.88 | 105.8% | 98.6% |  | none |
-| spike | default | 1.02 / 1.93 / 2.16 | 2.7% | 5.5% |  | none |
+| spike | default | 1.15 / 2.07 / 2.37 | 2.9% | 5.8% |  | none |
 | spike | textbook, 1,400 nodes | 15.29 / 34.58 / never | 166.5% | 159.3% |  | **44,451 lost**, **59,905 late**, **79 invalid** |
 | spike | diffusion, 1,400 nodes | 15.53 / 34.43 / 42.87 | 172.5% | 169.2% |  | **48,187 lost**, **62,137 late**, **82 invalid** |
-| hostile | default | 1.21 / 4.52 / 6.84 | 3.7% | 8.7% |  | none |
+| hostile | default | 1.38 / 4.66 / 6.61 | 3.7% | 9.8% |  | none |
 | hostile | textbook | 6.70 / never / never | 117.4% | 99.7% |  | **1,293 lost**, **3,335 late** |
 | hostile | diffusion | 6.29 / 7.70 / 10.00 | 108.4% | 99.4% |  | **1 late** |
-| partition | default | 1.07 / 5.63 / 8.41 | 17.4% | 19.8% | 5.36 | none |
+| partition | default | 1.17 / 5.60 / 8.10 | 19.8% | 23.2% | 6.34 | none |
 | partition | textbook | 5.55 / 58.35 / never | 231.2% | 218.9% | never | **310 lost**, **683 late** |
 | partition | diffusion | 5.41 / 9.01 / 12.40 | 223.8% | 211.9% | 11.69 | none |
-| spies | default | 0.96 / 1.87 / 2.12 | 3.8% | 9.4% |  | none |
+| spies | default | 1.12 / 2.03 / 2.26 | 4.1% | 10.0% |  | none |
 | spies | textbook | 5.81 / 7.17 / 8.32 | 105.7% | 98.3% |  | none |
 | spies | diffusion | 5.68 / 6.90 / 8.61 | 105.7% | 97.7% |  | **6 private** |
-| black-holes | default | 1.05 / 3.64 / 4.83 | 4.0% | 9.7% |  | none |
+| black-holes | default | 1.20 / 3.81 / 5.00 | 4.3% | 10.2% |  | none |
 | black-holes | textbook | 5.84 / never / never | 105.9% | 97.6% |  | **585 lost**, **1,493 late** |
 | black-holes | diffusion | 5.63 / 6.86 / 8.24 | 105.8% | 98.0% |  | **6 private** |
-| dropping-spies | default | 1.25 / 4.40 / 5.52 | 4.0% | 9.7% |  | **1 private** |
+| dropping-spies | default | 1.42 / 4.56 / 5.92 | 4.3% | 10.3% |  | none |
 | dropping-spies | textbook | 5.95 / never / never | 105.9% | 97.7% |  | **1,155 lost**, **2,680 late** |
 | dropping-spies | diffusion | 5.63 / 6.86 / 8.24 | 105.8% | 98.0% |  | **6 private** |
-| repeat-senders | default | 1.01 / 3.11 / 4.94 | 11.7% | 24.2% |  | none |
+| repeat-senders | default | 1.15 / 3.33 / 5.05 | 12.0% | 24.7% |  | none |
 | repeat-senders | textbook | 5.58 / 83.17 / never | 108.0% | 100.0% |  | **1,134 lost**, **2,842 late** |
 | repeat-senders | diffusion, 1,400 nodes | 4.83 / 6.27 / 7.90 | 107.5% | 100.1% |  | none |
-| small | default | 0.76 / 1.58 / 1.84 | 26.1% | 17.8% |  | none |
+| small | default | 0.78 / 1.64 / 2.32 | 26.6% | 22.1% |  | none |
 | small | textbook | 2.87 / 5.91 / 7.98 | 100.4% | 102.1% |  | none |
 | small | diffusion | 2.74 / 5.36 / 6.36 | 101.9% | 96.6% |  | none |
-| paper | default | 1.32 / 1.36 / 1.38 |  | 73.7% |  | none |
+| paper | default | 1.39 / 1.43 / 1.45 |  | 73.1% |  | none |
 | paper | textbook | 3.43 / 5.84 / 8.28 |  | 106.2% |  | none |
 | paper | diffusion | 2.67 / 3.67 / 4.18 |  | 96.1% |  | none |
 
@@ -65,22 +65,22 @@ hit rates, and the promise is not judged.
 
 | scenario | design | hit rate | home | public | precision | home | public | surest 5% | unmasked |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| spike | default | 12.8% | 12.3% | 24.8% | 11.2% | 11.4% | 10.4% | 100.0% | 12.2% |
+| spike | default | 13.0% | 12.0% | 24.1% | 11.2% | 11.4% | 10.8% | 100.0% | 12.7% |
 | spike | textbook, 1,400 nodes | 19.5% | 17.7% | 36.2% | 23.9% | 27.6% | 3.0% | 100.0% | 16.7% |
 | spike | diffusion, 1,400 nodes | 99.9% | 100.0% | 100.0% | 99.9% | 99.9% | 100.0% | 100.0% | 99.9% |
-| spies | default | 11.1% | 11.2% | 13.6% | 10.0% | 10.2% | 10.4% | 70.3% |  |
+| spies | default | 11.2% | 11.4% | 14.2% | 10.1% | 10.3% | 11.6% | 72.5% |  |
 | spies | textbook | 10.5% | 10.7% | 11.7% | 9.6% | 10.6% | 4.1% | 100.0% |  |
 | spies | diffusion | 62.6% | 69.7% | 56.9% | 61.1% | 66.5% | 30.6% | 100.0% |  |
-| black-holes | default | 11.9% | 12.2% | 14.5% | 11.1% | 11.2% | 11.4% | 82.9% |  |
+| black-holes | default | 12.1% | 12.3% | 14.9% | 11.1% | 11.3% | 11.2% | 81.5% |  |
 | black-holes | textbook | 14.5% | 15.4% | 15.0% | 13.6% | 15.0% | 5.6% | 100.0% |  |
 | black-holes | diffusion | 63.5% | 70.3% | 58.2% | 62.0% | 66.9% | 34.4% | 100.0% |  |
-| dropping-spies | default | 13.4% | 13.3% | 20.5% | 12.9% | 12.9% | 16.8% | 100.0% |  |
+| dropping-spies | default | 13.1% | 13.2% | 18.4% | 12.9% | 13.0% | 15.4% | 100.0% |  |
 | dropping-spies | textbook | 16.3% | 17.3% | 16.7% | 15.5% | 16.8% | 7.6% | 100.0% |  |
 | dropping-spies | diffusion | 63.4% | 70.2% | 57.8% | 62.2% | 67.1% | 33.4% | 100.0% |  |
-| repeat-senders | default | 10.9% | 11.7% | 16.6% | 11.7% | 11.3% | 15.3% | 100.0% | 11.7% |
+| repeat-senders | default | 10.8% | 10.6% | 16.6% | 11.8% | 11.7% | 16.4% | 100.0% | 11.5% |
 | repeat-senders | textbook | 68.2% | 74.1% | 62.6% | 26.5% | 28.2% | 22.7% | 100.0% | 69.3% |
 | repeat-senders | diffusion, 1,400 nodes | 98.5% | 98.9% | 98.6% | 90.2% | 90.9% | 86.7% | 100.0% | 98.6% |
-| paper | default | 14.9% |  | 14.9% | 14.8% |  | 14.8% | 93.3% |  |
+| paper | default | 14.3% |  | 14.3% | 13.9% |  | 13.9% | 97.8% |  |
 | paper | textbook | 11.0% |  | 11.0% | 7.9% |  | 7.9% | 80.0% |  |
 | paper | diffusion | 32.7% |  | 32.7% | 29.4% |  | 29.4% | 71.1% |  |
 
@@ -91,9 +91,9 @@ The baselines' `invalid` are honest peers that dropped each other as wasteful, o
 - `larkspur-lab sim scenarios/paper.toml --seeds 1..10`: first-spy has <!-- figures: paper -->recall 0.101 and precision 0.061<!-- end -->; the Dandelion++ authors' simulator gives 0.099 and 0.056.
 - `larkspur-lab swarm --seeds 1..10000`: no violations, at `452f9bf`. The first pass had three: [bugs.md](bugs.md).
   With chains, cheats and discovery in it, seeds 50,001 to 53,000 had two, at `59a6007`. 50660 was the judge's mistake, and is mended; so is 52758.
-- spike.toml does not drift: the worst second's p99 was <!-- figures: drift -->1.91 to 1.94 s in the spike's first five seconds, and 1.92 to 1.94 s in its last five<!-- end -->. Nothing was refused.
+- spike.toml does not drift: the worst second's p99 was <!-- figures: drift -->2.06 to 2.08 s in the spike's first five seconds, and 2.07 to 2.09 s in its last five<!-- end -->. Nothing was refused.
 - On a graph that discovery made (`--seed 11 --set discovery.seeds=3 --set discovery.forming=60`), spies, black-holes and dropping-spies give hit rates
-  of <!-- figures: discovered -->10.7%, 11.9% and 13.4%, and p99s of 1.85, 3.61 and 4.37 s<!-- end -->. churn.toml forms in 30 s and breaks no promise.
+  of <!-- figures: discovered -->10.4%, 11.7% and 12.5%, and p99s of 1.98, 3.74 and 4.52 s<!-- end -->. churn.toml forms in 30 s and breaks no promise.
 - Speed, three runs on a quiet 32-core machine at `476eade`: normal.toml's 168 million deliveries took 9.8, 10.6 and 12.2 s in 3.2 GiB, about three times faster than
   its 30 s of load. `bench/simulator.sh scenarios/normal.toml --set load.seconds=3 --set drain=4` gave speed-ups of 12.6, 13.6 and 14.1. A spike takes 16 GiB.
 
@@ -114,31 +114,31 @@ The baselines' `invalid` are honest peers that dropped each other as wasteful, o
 
 Since `b106dff` the default has become 0.1 to 0.2 s slower, which bought promise 5 under dropping spies ([embargo.md](embargo.md)), and takes a second longer to catch up after partition.toml's heal.
 
-**From 1,400 to 140,000 nodes.** growth.toml, seed 11, one public node in seven, at `b2ead67`; no violations. The last three columns are for each payment, at a home node, the mean
-public node and the busiest. A tenfold network costs about 0.1 s, and the mean node does no more work; the busiest is bounded by its 120 slots.
+**From 1,400 to 140,000 nodes.** growth.toml, seed 11, one public node in seven, at `ce2d85a`; no violations. The last three columns are for each payment, at a home node, the mean
+public node and the busiest. A tenfold network costs about 0.15 s, and the mean node does no more work; the busiest is bounded by its 120 slots.
 The largest run takes 14 GiB and 11 CPU-minutes.
 
 <!-- figures: growth -->
 | nodes | seconds to 99%: p50 / p99 / max | home overhead | network overhead | messages | signature checks | bytes sent |
 | --- | --- | --- | --- | --- | --- | --- |
-| 1,400 | 0.83 / 1.65 / 1.81 | 3.4% | 7.0% | 0.19 / 5.38 / 8.05 | 1.00 / 1.02 / 1.15 | 4 / 2,220 / 3,982 |
-| 4,200 | 0.89 / 1.74 / 1.93 | 2.6% | 6.5% | 0.18 / 5.26 / 8.51 | 1.00 / 1.01 / 1.12 | 1 / 2,223 / 4,666 |
-| 14,000 | 0.93 / 1.79 / 1.92 | 2.4% | 6.4% | 0.18 / 5.19 / 9.91 | 1.00 / 1.00 / 1.10 | 1 / 2,224 / 4,956 |
-| 42,000 | 0.97 / 1.80 / 1.95 | 2.3% | 6.3% | 0.18 / 5.11 / 9.61 | 1.00 / 1.00 / 1.09 | 0 / 2,224 / 4,707 |
-| 140,000 | 1.02 / 1.87 / 2.04 | 2.3% | 6.2% | 0.18 / 5.05 / 9.90 | 1.00 / 1.00 / 1.08 | 0 / 2,223 / 5,154 |
+| 1,400 | 0.91 / 1.75 / 1.98 | 3.5% | 7.4% | 0.19 / 5.50 / 8.19 | 1.00 / 1.02 / 1.15 | 4 / 2,227 / 3,976 |
+| 4,200 | 0.99 / 1.82 / 2.00 | 2.7% | 6.9% | 0.18 / 5.39 / 8.68 | 1.00 / 1.01 / 1.12 | 1 / 2,230 / 4,730 |
+| 14,000 | 1.04 / 1.90 / 2.07 | 2.4% | 6.7% | 0.18 / 5.34 / 10.16 | 1.00 / 1.00 / 1.10 | 1 / 2,232 / 4,896 |
+| 42,000 | 1.10 / 1.95 / 2.10 | 2.3% | 6.7% | 0.18 / 5.30 / 9.80 | 1.00 / 1.00 / 1.09 | 0 / 2,232 / 4,725 |
+| 140,000 | 1.17 / 2.03 / 2.20 | 2.3% | 6.7% | 0.18 / 5.26 / 10.15 | 1.00 / 1.00 / 1.08 | 0 / 2,233 / 5,105 |
 <!-- end -->
 
-**The chain**, seed 11, at `fe92223`. On double-spend.toml, 14,000 nodes, a pool holds both spends after <!-- figures: alerts -->0.93 / 1.62 / 2.14 s<!-- end --> (p50 / p99 / max).
+**The chain**, seed 11, at `ce2d85a`. On double-spend.toml, 14,000 nodes, a pool holds both spends after <!-- figures: alerts -->1.02 / 1.80 / 2.25 s<!-- end --> (p50 / p99 / max).
 Spam is offered at 30,000 a second through all wallets, and as much again by a tenth of the public nodes; 1,400 nodes. [spam.md](spam.md) says more.
 
 <!-- figures: spam -->
 | spam | honest payments, seconds to 99%: p50 / p99 / max | home overhead | most KiB of it in a pool | honest refused | violations |
 | --- | --- | --- | --- | --- | --- |
-| `spam-unfunded` | 0.88 / 1.85 / 3.69 | 134% | 0 | 0 | none |
-| `spam-zero-fee` | 0.88 / 1.84 / 3.28 | 134% | 0 | 0 | none |
-| `spam-conflicts` | 1.02 / 2.17 / 3.73 | 254% | 770 | 0 | none |
-| `spam-large` | 1.03 / 2.19 / 3.89 | 238% | 512 | 0 | none |
-| `spam-small` | 0.87 / 1.81 / 3.69 | 130% | 512 | 0 | none |
+| `spam-unfunded` | 1.03 / 1.96 / 3.62 | 134% | 0 | 0 | none |
+| `spam-zero-fee` | 1.03 / 1.98 / 4.06 | 134% | 0 | 0 | none |
+| `spam-conflicts` | 1.10 / 2.35 / 3.58 | 255% | 759 | 0 | none |
+| `spam-large` | 1.13 / 2.28 / 3.86 | 237% | 512 | 0 | none |
+| `spam-small` | 1.00 / 1.95 / 3.71 | 129% | 512 | 0 | none |
 <!-- end -->
 
 ## Real processes
