@@ -101,7 +101,7 @@ The simulator ran at commit b106dff. They agree until a machine comes back. Then
 | 2,800 at 3,000 tx/s, one machine failing (29) | 1.07 / 1.92 | 1.04 / 1.89 | 1.97% | 1.88% | 15.5 | 9.8 | none |
 | 3,920, the same (30) | 1.23 / 2.14 | 1.09 / 1.94 | 2.03% | 1.65% | 27.4 | 9.4 | none |
 
-Without faults the two are within 4%. So the simulator was right about run 13, and the machines were wrong. They part where cores are short: in catching up, where a machine's nodes share 8 cores,
+Without faults the two are within 4%, and with the plan's within 8%. So the simulator was right about run 13, and the machines were wrong. They part where cores are short: in catching up, where a machine's nodes share 8 cores,
 and in run 30, where 59 machines were overloaded and the home overhead is 23% apart. That is about the largest network that those cores could check at 3,000 tx/s.
 
 The slowest payments of 27 and 28 took 10.3 and 10.8 s from their acknowledgement. The promise restarts its clock after a fault, and by that none was late.

@@ -10,7 +10,7 @@
 | Spies right at most 50% of the time on their surest 5% | 73% on spies.toml, 82% on black-holes.toml. No design met it together with the time limits: [embargo.md](embargo.md). |
 | dropping-spies: hit rate 13%, precision 12%, public senders 15% | 13.1%, 12.9% and 18.4%. Echoes: [embargo.md](embargo.md). |
 | No violations in 20 real runs with random faults | 16 of 20. Three of the four at 9,000 tx/s had late payments, as did one at 3,000 on an overloaded machine, and none lost any: below, and [overload.md](overload.md). |
-| No violations in random simulated scenarios | The one failure in 3,000, seed 52758, is mended. But its scenario, in which 60% of the public nodes lose power among withholders, has late payments on 43 of 300 other seeds: [outages.md](outages.md). |
+| No violations in random simulated scenarios | 1 of 3,000 (seeds 80,001 to 83,000, at `ce2d85a`). In `swarm --seed 81192` a payment is 1.4 s late: its sender came back from a power loss, and three stems in a row went to withholders. The earlier failure, seed 52758, is mended, but its scenario, in which 60% of the public nodes lose power among withholders, has late payments on 43 of 300 other seeds: [outages.md](outages.md). |
 | Catching up over slow links | slow-links.toml with a fifth of the nodes without power for 15 s takes 34 s, where it took 32 before fresh payments were put first: [node-cost.md](node-cost.md). |
 | A node needs only one seed | A wiped node stays alone while its only seed is down, and payments are then late: 7 of 1,000 random scenarios. [discovery.md](discovery.md). |
 | Any side of a partition keeps the promises | Sides of 4% and 2% now do, and much smaller ones will fall apart. [discovery.md](discovery.md), [cluster.md](cluster.md). |
