@@ -9,7 +9,7 @@
 | Every node learns of a cheat's conflict | Not behind some 16,000 lower nonces, or fewer if many accounts overspend, and only slowly behind 4,000: [conflicts.md](conflicts.md). |
 | Spies right at most 50% of the time on their surest 5% | 73% on spies.toml, 82% on black-holes.toml. No design met it together with the time limits: [embargo.md](embargo.md). |
 | dropping-spies: hit rate 13%, precision 12%, public senders 15% | 13.1%, 12.9% and 18.4%. Echoes: [embargo.md](embargo.md). |
-| No violations in 20 real runs with random faults | 16 of 20. Three of the four at 9,000 tx/s had late payments, as did one at 3,000 on an overloaded machine, and none lost any: below, and [overload.md](overload.md). |
+| No violations in 20 real runs with random faults | 16 of 20: all those at up to 3,000 tx/s. All four at 9,000 had late payments, where three had before, and none lost any: below, and [overload.md](overload.md). |
 | No violations in random simulated scenarios | 1 of 3,000 (seeds 80,001 to 83,000, at `ce2d85a`). In `swarm --seed 81192` a payment is 1.4 s late: its sender came back from a power loss, and three stems in a row went to withholders. The earlier failure, seed 52758, is mended, but its scenario, in which 60% of the public nodes lose power among withholders, has late payments on 43 of 300 other seeds: [outages.md](outages.md). |
 | Catching up over slow links | slow-links.toml with a fifth of the nodes without power for 15 s takes 34 s, where it took 32 before fresh payments were put first: [node-cost.md](node-cost.md). |
 | A node needs only one seed | A wiped node stays alone while its only seed is down, and payments are then late: 7 of 1,000 random scenarios. [discovery.md](discovery.md). |
@@ -210,33 +210,32 @@ minute, following the machine's load), and the p50 to a home pool stayed between
 - `bench/node_traffic.py`: idle, 13.9 MB a day, or 101 with headers. At 1, 10 and 100 tx/s the overhead is 76%, 13.5% and 5.3%, or 454%, 90% and 34% with headers. Those leave
   stems out. The script's way of doing so had stopped working when stems began to end at the turns, and with the one node also ending its tiny network's stems it read 140%, 91% and 69%.
 
-**Random faults.** `scripts/fault-runs 20 --cores 14`, at `59a6007`; seeds 1 to 8 shared the machine with simulations and other tests. Answers slower than a second were judged excused: their node was paused or went down.
+**Random faults.** `scripts/fault-runs 20 --cores 14`, at `ce2d85a`, on a quiet machine. Answers slower than a second were judged excused: their node was paused or went down.
 
 | seed | load | faults | nodes | acknowledged | refused as full | slowest ack, s | to 99%: p50 / p99 / max, s | catch-up, s | machine busy | violations |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 1 | normal | wipe crash | 70 | 7339 | none | 0.07 | 0.75 / 2.44 / 4.33 | 2.65 | 61% | none |
-| 2 | peak | crash wipe | 35 | 49553 | none | 0.14 | 1.03 / 4.57 / 7.26 | 7.73 | 64% | none |
-| 3 | skewed | wipe pause partition | 35 | 55726 | none | 6.81 | 1.83 / 7.99 / 11.12 | 11.10 | 77% overloaded | none |
-| 4 | full-pools | crash pause power-loss partition | 35 | 20823 | 32661 pool-full | 11.93 | 2.32 / 4.93 / 6.95 | 5.77 | 81% overloaded | none |
-| 5 | overload | partition crash power-loss pause | 11 | 126530 | 12086 queue-full | 11.04 | 3.36 / 8.01 / 14.75 | 14.66 | 82% | none |
-| 6 | normal | wipe crash pause partition power-loss | 70 | 6274 | none | 0.10 | 1.88 / 5.66 / 7.06 | 3.88 | 59% | none |
-| 7 | peak | pause crash partition | 35 | 58601 | none | 1.67 | 2.37 / 5.99 / 7.56 | 6.38 | 88% overloaded | none |
-| 8 | skewed | pause power-loss crash wipe | 35 | 42814 | none | 3.32 | 2.72 / 9.02 / 11.40 | 11.40 | 58% overloaded | 144 late |
-| 9 | full-pools | wipe power-loss crash partition | 35 | 19053 | 30088 pool-full | 0.15 | 0.93 / 2.86 / 3.88 | 3.67 | 45% | none |
-| 10 | overload | pause crash partition power-loss wipe | 11 | 110682 | 34657 queue-full | 8.14 | 3.60 / 8.12 / 10.72 | 11.37 | 38% | 2 late |
-| 11 | normal | pause power-loss crash partition wipe | 70 | 7257 | none | 0.02 | 1.22 / 3.37 / 5.52 | 3.27 | 22% | none |
-| 12 | peak | partition wipe crash power-loss | 35 | 49642 | none | 0.10 | 1.83 / 6.13 / 7.58 | 7.13 | 41% | none |
-| 13 | skewed | power-loss partition wipe crash | 35 | 54113 | none | 0.09 | 1.62 / 5.25 / 7.70 | 7.26 | 36% | none |
-| 14 | full-pools | wipe partition power-loss | 35 | 20126 | 36505 pool-full | 0.16 | 1.60 / 4.74 / 6.07 | 3.63 | 41% | none |
-| 15 | overload | partition crash | 11 | 130673 | 28945 queue-full | 0.08 | 2.00 / 17.30 / 19.36 | 19.36 | 35% | 18542 late |
-| 16 | normal | pause wipe power-loss crash partition | 70 | 5776 | none | 0.03 | 1.69 / 5.26 / 5.97 | 3.81 | 18% | none |
-| 17 | peak | wipe partition crash power-loss | 35 | 47355 | none | 0.04 | 1.19 / 3.91 / 6.13 | 4.94 | 22% | none |
-| 18 | skewed | pause wipe | 35 | 43026 | none | 0.07 | 1.25 / 4.46 / 5.53 | 6.33 | 18% | none |
-| 19 | full-pools | partition power-loss | 35 | 18139 | 39741 pool-full | 0.05 | 1.16 / 4.38 / 7.10 | 4.23 | 22% | none |
-| 20 | overload | crash wipe pause partition | 11 | 130305 | 20898 queue-full | 2.83 | 7.89 / 17.75 / 20.30 | 20.61 | 18% | 39941 late |
+| 1 | normal | wipe crash | 70 | 7334 | none | 0.03 | 0.77 / 2.46 / 4.10 | 3.50 | 9% | none |
+| 2 | peak | crash wipe | 35 | 49456 | none | 0.04 | 0.88 / 5.47 / 7.15 | 8.48 | 23% | none |
+| 3 | skewed | wipe pause partition | 35 | 55640 | none | 6.81 | 1.67 / 6.94 / 10.55 | 10.38 | 29% | none |
+| 4 | full-pools | crash pause power-loss partition | 35 | 18212 | 35101 pool-full | 0.06 | 1.24 / 3.24 / 5.15 | 3.18 | 25% | none |
+| 5 | overload | partition crash power-loss pause | 11 | 123335 | 15004 queue-full | 11.01 | 3.72 / 9.53 / 17.93 | 17.93 | 29% | 30 late |
+| 6 | normal | wipe crash pause partition power-loss | 70 | 6274 | none | 0.03 | 1.76 / 5.46 / 6.43 | 3.70 | 8% | none |
+| 7 | peak | pause crash partition | 35 | 58646 | none | 1.62 | 1.38 / 4.95 / 6.52 | 5.31 | 56% | none |
+| 8 | skewed | pause power-loss crash wipe | 35 | 42641 | none | 0.09 | 1.95 / 5.33 / 7.54 | 6.85 | 21% | none |
+| 9 | full-pools | wipe power-loss crash partition | 35 | 18423 | 30357 pool-full | 0.03 | 0.76 / 2.73 / 5.62 | 4.18 | 20% | none |
+| 10 | overload | pause crash partition power-loss wipe | 11 | 124768 | 20612 queue-full | 8.22 | 3.00 / 7.18 / 11.57 | 13.90 | 13% | 4 late |
+| 11 | normal | pause power-loss crash partition wipe | 70 | 7255 | none | 0.02 | 1.23 / 3.52 / 4.25 | 3.58 | 7% | none |
+| 12 | peak | partition wipe crash power-loss | 35 | 49249 | none | 0.09 | 1.67 / 6.39 / 8.16 | 7.43 | 25% | none |
+| 13 | skewed | power-loss partition wipe crash | 35 | 54071 | none | 0.06 | 1.57 / 4.85 / 5.95 | 7.95 | 20% | none |
+| 14 | full-pools | wipe partition power-loss | 35 | 19188 | 37293 pool-full | 0.05 | 1.44 / 4.39 / 5.30 | 3.65 | 20% | none |
+| 15 | overload | partition crash | 11 | 147143 | 12456 queue-full | 0.13 | 4.45 / 16.39 / 17.50 | 17.66 | 27% | 24816 late |
+| 16 | normal | pause wipe power-loss crash partition | 70 | 5776 | none | 0.02 | 1.77 / 5.17 / 6.58 | 4.75 | 6% | none |
+| 17 | peak | wipe partition crash power-loss | 35 | 47262 | none | 0.05 | 1.18 / 4.02 / 6.37 | 5.48 | 23% | none |
+| 18 | skewed | pause wipe | 35 | 42969 | none | 0.05 | 1.19 / 4.71 / 7.59 | 6.87 | 20% | none |
+| 19 | full-pools | partition power-loss | 35 | 19173 | 38534 pool-full | 0.05 | 1.33 / 5.85 / 7.64 | 4.75 | 23% | none |
+| 20 | overload | crash wipe pause partition | 11 | 127226 | 23879 queue-full | 2.83 | 4.02 / 14.77 / 17.28 | 17.45 | 16% | 2035 late |
 
-Seed 8 is new. Its late payments were about a second late, on a machine that the lab called overloaded, whose home nodes waited for a core nearly as long as they ran. It was not run again.
-At `452f9bf`, on a quiet machine, it passed, and 10, 15 and 20 were late. An earlier pass, at `7386337`, also kept 17 of 20: seeds 15 and 20 were late, and 12 refused 35 payments, which is fixed ([bugs.md](bugs.md)). Seed 15's late payments
+Seed 5 is new, and was not run again. At `59a6007`, 10, 15 and 20 were late, and so was 8 on an overloaded machine. At `452f9bf` only those three were. An earlier pass, at `7386337`, also kept 17 of 20: seeds 15 and 20 were late, and 12 refused 35 payments, which is fixed ([bugs.md](bugs.md)). Seed 15's late payments
 in the log come from one node, and the simulator repeats the failure; that node seems to take more while it is cut off than it can send in the 10 s after the heal.
 
 **The independent check** (`tests/promises`), repeated at `452f9bf`: 31 further fault runs with hostile peers had no violation, and the slowest payment reached the
