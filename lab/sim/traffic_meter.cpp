@@ -10,7 +10,7 @@ namespace {
 constexpr std::array<const char*, std::tuple_size_v<BytesByType>> kNames{
     "link",     "link",      "stem",      "subscribe", "offer",    "request",  "bodies",
     "request",  "tally",     "tally",     "catch-up",  "catch-up", "catch-up", "catch-up",
-    "catch-up", "discovery", "discovery", "excess",    "excess",   "link"};
+    "catch-up", "discovery", "discovery", "excess",    "excess",   "link",     "link"};
 
 }  // namespace
 

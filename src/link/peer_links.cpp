@@ -33,6 +33,7 @@ PeerLinks::PeerLinks(boost::asio::io_context& io, Endpoint& endpoint, LinkOption
         if (!*turn_posted_) turn();
       }) {
   context_.proxy = options_.proxy;
+  context_.versions = options_.versions;
   wake();
 }
 

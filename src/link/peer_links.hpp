@@ -34,6 +34,7 @@ struct LinkStatus {
 
 struct LinkOptions {
   Network network = Network::kTest;
+  wire::VersionRange versions = wire::kVersions;
   // Dialled in this order until `outbound` are up. The rest are spares, and repeats are ignored.
   std::vector<Address> connect;
   std::size_t outbound = 8;

@@ -28,7 +28,8 @@ LinkInfo PeerLinks::link_info(const Peer& peer) const {
           .address = outbound ? status.address.key() : AddressKey{},
           .remote = net_address(peer.remote()),
           .ticket = discovered(peer) ? std::optional(static_cast<DialTicket>(peer.candidate)) : std::nullopt,
-          .invited = peer.list == &as_inbound_};
+          .invited = peer.list == &as_inbound_,
+          .version = peer.version()};
 }
 
 void PeerLinks::tell_discovery(Now now, const Peer& peer, Ending why) {

@@ -44,7 +44,7 @@ std::string_view describe(Ending ending) {
     case Ending::kNotLarkspur:
       return "it does not speak this protocol";
     case Ending::kOtherVersion:
-      return "it speaks another version of the protocol";
+      return "it shares no version of the protocol with us";
     case Ending::kOtherNetwork:
       return "it is on another network";
     case Ending::kBadFrame:
@@ -160,7 +160,7 @@ void PeerSocket::greet(SecureChannel::Role role) {
   local_ = socket_.local_endpoint(ignored);
 
   context_.frames.clear();
-  channel_.emplace(role, context_.network, context_.frames);
+  channel_.emplace(role, context_.network, context_.frames, context_.versions);
   write_frames();
   read();
 }

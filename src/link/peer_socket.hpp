@@ -66,6 +66,7 @@ class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
     Bytes frames;  // the write being put together
     // If there is one, every dial goes through it, and is given much longer.
     std::optional<Tcp::endpoint> proxy;
+    wire::VersionRange versions = wire::kVersions;
   };
 
   PeerSocket(Context& context, Tcp::socket socket);
@@ -89,6 +90,7 @@ class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
   bool faces(const PeerSocket& other) const {
     return channel_ && other.channel_ && channel_->faces(*other.channel_);
   }
+  wire::Version version() const { return channel_->version(); }  // once established
   // Through a proxy: the address that it was asked for, or nothing if that was a name.
   const Tcp::endpoint& remote() const { return remote_; }
   const Tcp::endpoint& local() const { return local_; }

@@ -1,18 +1,16 @@
 #include "link/secure_channel.hpp"
 
 #include <algorithm>
+#include <bit>
 
 namespace larkspur {
 namespace {
 
-constexpr std::size_t kVersionAt = 3, kNetworkAt = 4, kKeyAt = 8;
-constexpr std::size_t kGreetingSize = kKeyAt + crypto_kx_PUBLICKEYBYTES;
 constexpr std::size_t kHeaderSize = crypto_secretstream_xchacha20poly1305_HEADERBYTES;
 constexpr std::size_t kLengthSize = sizeof(std::uint16_t);
 constexpr std::size_t kSealSize = crypto_secretstream_xchacha20poly1305_ABYTES;
 
 // The simulator charges these sizes.
-static_assert(kGreetingSize + kHeaderSize == wire::kHandshakeSize);
 static_assert(kLengthSize + kSealSize == wire::kFrameOverhead);
 static_assert(wire::kMaxMessageSize + kSealSize == UINT16_MAX);
 
@@ -23,11 +21,12 @@ std::uint8_t* extend(Bytes& out, std::size_t size) {
 
 }  // namespace
 
-SecureChannel::SecureChannel(Role role, Network network, Bytes& out) : role_(role) {
-  std::ranges::copy(name(network), preamble_.begin() + kNetworkAt);
-  crypto_kx_keypair(own_key_.data(), secret_.data());
-  std::ranges::copy(preamble_, extend(out, preamble_.size()));
-  std::ranges::copy(own_key_, extend(out, own_key_.size()));
+SecureChannel::SecureChannel(Role role, Network network, Bytes& out, wire::VersionRange versions)
+    : role_(role), ours_{.versions = versions} {
+  static_assert(sizeof(Greeting) + kHeaderSize == wire::kHandshakeSize);
+  std::ranges::copy(name(network), ours_.network.begin());
+  crypto_kx_keypair(ours_.key.data(), secret_.data());
+  std::memcpy(extend(out, sizeof ours_), &ours_, sizeof ours_);
 }
 
 SecureChannel::~SecureChannel() {
@@ -36,12 +35,14 @@ SecureChannel::~SecureChannel() {
   sodium_memzero(&receiving_, sizeof receiving_);
 }
 
-std::optional<SecureChannel::Error> SecureChannel::check_preamble(ByteView in) const {
-  const auto [theirs, ours] = std::ranges::mismatch(in, preamble_);
-  if (theirs == in.end() || ours == preamble_.end()) return std::nullopt;
-  const auto at = static_cast<std::size_t>(ours - preamble_.begin());
-  if (at < kVersionAt) return Error::kNotLarkspur;
-  return at == kVersionAt ? Error::kOtherVersion : Error::kOtherNetwork;
+std::optional<SecureChannel::Error> SecureChannel::take_greeting(ByteView in, Bytes& out) {
+  theirs_ = load<Greeting>(in, 0);
+  if (theirs_.network != ours_.network) return Error::kOtherNetwork;
+  const auto common = wire::highest_common(ours_.versions, theirs_.versions);
+  if (!common) return Error::kOtherVersion;
+  version_ = *common;
+  if (theirs_.key == ours_.key || !agree_on_keys(out)) return Error::kBadKey;
+  return std::nullopt;
 }
 
 bool SecureChannel::agree_on_keys(Bytes& out) {
@@ -50,12 +51,14 @@ bool SecureChannel::agree_on_keys(Bytes& out) {
   } keys{};
   const auto exchange =
       role_ == Role::kDialler ? crypto_kx_client_session_keys : crypto_kx_server_session_keys;
-  if (exchange(keys.receive.data(), keys.send.data(), own_key_.data(), secret_.data(), peer_key_.data()) !=
+  if (exchange(keys.receive.data(), keys.send.data(), ours_.key.data(), secret_.data(), theirs_.key.data()) !=
       0) {
     return false;
   }
+  const auto greetings = role_ == Role::kDialler ? std::array{ours_, theirs_} : std::array{theirs_, ours_};
+  const auto transcript = std::bit_cast<std::array<std::uint8_t, sizeof greetings>>(greetings);
   const auto bind = [&](const Key& session, Key& bound) {
-    crypto_generichash(bound.data(), bound.size(), preamble_.data(), preamble_.size(), session.data(),
+    crypto_generichash(bound.data(), bound.size(), transcript.data(), transcript.size(), session.data(),
                        session.size());
   };
   bind(keys.receive, secret_);
@@ -68,11 +71,11 @@ bool SecureChannel::agree_on_keys(Bytes& out) {
 tl::expected<std::size_t, SecureChannel::Error> SecureChannel::shake(ByteView in, Bytes& out) {
   std::size_t taken = 0;
   if (stage_ == Stage::kAwaitingGreeting) {
-    if (const auto error = check_preamble(in)) return tl::unexpected(*error);
-    if (in.size() < kGreetingSize) return 0;
-    peer_key_ = load<Key>(in, kKeyAt);
-    if (peer_key_ == own_key_ || !agree_on_keys(out)) return tl::unexpected(Error::kBadKey);
-    taken = kGreetingSize;
+    const auto [theirs, ours] = std::ranges::mismatch(in, ours_.protocol);
+    if (theirs != in.end() && ours != ours_.protocol.end()) return tl::unexpected(Error::kNotLarkspur);
+    if (in.size() < sizeof(Greeting)) return 0;
+    if (const auto error = take_greeting(in, out)) return tl::unexpected(*error);
+    taken = sizeof(Greeting);
     stage_ = Stage::kAwaitingHeader;
   }
   if (stage_ == Stage::kAwaitingHeader && in.size() >= taken + kHeaderSize) {

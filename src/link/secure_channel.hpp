@@ -1,11 +1,14 @@
 // The encryption of one link, with no I/O: libsodium's key exchange, and a secretstream each way.
 //
-//   greeting  "LSP", version, network (4), a fresh X25519 key (32)     each side, at once
-//   header    secretstream's (24)                                      each side, on the other's greeting
-//   frame     length (2, little-endian), one sealed message (+ 17)     from then on
+//   greeting  "LSP", lowest and highest version, network (4), a fresh X25519 key (32)   each side, at once
+//   header    secretstream's (24)                                     each side, on the other's greeting
+//   frame     length (2, little-endian), one sealed message (+ 17)    from then on
 //
-// Each stream's key is the BLAKE2b of the greeting's first 8 bytes, keyed with crypto_kx's session key, so
-// rewriting a version or a network in transit yields frames that don't open. Keys are never used twice and
+// The link uses the highest version that both ends speak. Each stream's key is the BLAKE2b of both greetings,
+// keyed with crypto_kx's session key. So if a greeting is rewritten in transit, to force an old version for
+// example, no frame opens.
+//
+// Keys are never used twice and
 // nobody is authenticated: there is no identity to recognise a node by, and an attacker who sits on the
 // path from the first byte can be the peer, as any stranger can. A peer can make it cost one key exchange,
 // and then work in proportion to the bytes that it sends.
@@ -23,10 +26,8 @@ class SecureChannel {
   enum class Error : std::uint8_t { kNotLarkspur, kOtherVersion, kOtherNetwork, kBadKey };
   using Key = std::array<std::uint8_t, crypto_kx_PUBLICKEYBYTES>;
 
-  static constexpr std::uint8_t kVersion = 1;
-
   // Appends the greeting to `out`.
-  SecureChannel(Role role, Network network, Bytes& out);
+  SecureChannel(Role role, Network network, Bytes& out, wire::VersionRange versions = wire::kVersions);
   SecureChannel(const SecureChannel&) = delete;
   SecureChannel& operator=(const SecureChannel&) = delete;
   ~SecureChannel();
@@ -34,8 +35,9 @@ class SecureChannel {
   // Takes what it can use from the front of `in`, says how much that was, and appends any answer to `out`.
   tl::expected<std::size_t, Error> shake(ByteView in, Bytes& out);
   bool established() const { return stage_ == Stage::kEstablished; }
+  wire::Version version() const { return version_; }  // once established
   // Whether `other` is this channel's far end: the node has dialled itself.
-  bool faces(const SecureChannel& other) const { return established() && peer_key_ == other.own_key_; }
+  bool faces(const SecureChannel& other) const { return established() && theirs_.key == other.ours_.key; }
 
   // Appends the frame for a message of at most wire::kMaxMessageSize.
   void seal(ByteView message, Bytes& out);
@@ -46,16 +48,21 @@ class SecureChannel {
 
  private:
   enum class Stage : std::uint8_t { kAwaitingGreeting, kAwaitingHeader, kEstablished };
-  using Preamble = std::array<std::uint8_t, 8>;
+  struct Greeting {
+    std::array<std::uint8_t, 3> protocol{'L', 'S', 'P'};
+    wire::VersionRange versions;
+    std::array<std::uint8_t, 4> network{};
+    Key key{};
+  };
 
-  std::optional<Error> check_preamble(ByteView in) const;
+  std::optional<Error> take_greeting(ByteView in, Bytes& out);
   bool agree_on_keys(Bytes& out);
 
   Role role_;
   Stage stage_ = Stage::kAwaitingGreeting;
-  Preamble preamble_{'L', 'S', 'P', kVersion};
-  Key own_key_{};
-  Key peer_key_{};
+  wire::Version version_ = 0;
+  Greeting ours_;
+  Greeting theirs_;
   Key secret_{};  // the exchange's secret key, and then the receiving stream's until its header comes
   crypto_secretstream_xchacha20poly1305_state sending_{};
   crypto_secretstream_xchacha20poly1305_state receiving_{};

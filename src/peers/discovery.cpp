@@ -78,6 +78,11 @@ void Discovery::receive(Now now, PeerId peer, wire::Message&& message) {
   const Stage stage = stage_of(peer);
   if (stage == Stage::kRelaying) return take_relayed(now, peer, std::move(message));
   if (stage == Stage::kClosed) return;
+  if (const auto* unknown = std::get_if<wire::Unknown>(&message)) {
+    const std::size_t bytes = WasteBudget::kChatterBytes + unknown->fields.size();
+    if (!at(peer).waste.spend(now.time, bytes)) drop(now, peer, Drop::Why::kMisbehaved);
+    return;
+  }
 
   const auto* introduction = std::get_if<wire::Introduce>(&message);
   const auto* addresses = std::get_if<wire::Addresses>(&message);
@@ -95,7 +100,8 @@ void Discovery::take_relayed(Now now, PeerId peer, wire::Message&& message) {
   if (const auto* news = std::get_if<wire::Addresses>(&message)) return take_news(now, peer, *news);
   if (std::holds_alternative<wire::Introduce>(message)) return drop(now, peer, Drop::Why::kMisbehaved);
   Peer& state = at(peer);
-  if (!std::holds_alternative<wire::KeepAlive>(message) && !std::holds_alternative<wire::Hello>(message)) {
+  if (!std::holds_alternative<wire::KeepAlive>(message) && !std::holds_alternative<wire::Hello>(message) &&
+      !std::holds_alternative<wire::Unknown>(message)) {
     state.idle = false;
   }
   if (std::holds_alternative<wire::Stem>(message) || std::holds_alternative<wire::Bodies>(message)) {

@@ -3,6 +3,8 @@
 // The relay sees a link only once both ends want it. Until then, and for all of a visit, the link is in the
 // lobby, where it may say one thing and stay 3 s. A stranger can make a node hold `kLobbySize` such links,
 // send about 9 kB of addresses a second to its network group, and dial that group once a minute in vain.
+// A message of unknown type is charged as waste and skipped. It neither extends a stay nor makes a peer
+// useful.
 //
 // A peer that misbehaves is kept out by its machine's address, for 10 minutes, or for 30 s off the internet.
 // 127.0.0.1 and ::1 are never kept out, since a whole test network dials from there.
@@ -11,6 +13,7 @@
 #include "peers/eviction.hpp"
 #include "peers/scout.hpp"
 #include "relay/containers/fifo.hpp"
+#include "relay/links/waste_budget.hpp"
 
 namespace larkspur {
 
@@ -72,6 +75,7 @@ class Discovery final : public Endpoint {
     Fifo<wire::Message> output;
     Time useful_at = kLongAgo;
     Time since{};
+    WasteBudget waste;  // in the lobby
     LinkInfo link;
   };
 

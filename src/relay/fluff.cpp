@@ -286,7 +286,7 @@ void Fluff::receive(Now now, PeerId peer, wire::Message&& message) {
           [&](wire::Digests& digests) { catch_up_server_.digests(time, peer, std::move(digests)); },
           [&](wire::NextPage&) { catch_up_server_.next_page(peer); },
           [&](wire::Nudge&) { catch_up_.want(time, peer); }, [](wire::Hello&) {}, [](wire::KeepAlive&) {},
-          [](wire::Stem&) {}, [](wire::Introduce&) {}, [](wire::Addresses&) {}),
+          [](wire::Stem&) {}, [](wire::Introduce&) {}, [](wire::Addresses&) {}, [](wire::Unknown&) {}),
       message);
   take_believed(time);
 }

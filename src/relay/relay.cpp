@@ -18,9 +18,6 @@ constexpr int kHomeStemsAtOnce = 200;
 // A conflict with a stem may not be refused as one, but a payer needs no more than this of them.
 constexpr std::size_t kMostOwnSpends = 8;
 
-// Counted as waste for a message that names no transaction: 800 of them a second are too many.
-constexpr std::size_t kChatterBytes = 20;
-
 bool is_chatter(const wire::Message& message, Direction from) {
   return std::visit(
       [&]<typename M>(const M& said) {
@@ -253,7 +250,8 @@ RelayStatus Relay::status(Now now) const {
   for (const PeerId peer : parts_->links.all()) {
     const Link& link = parts_->links[peer];
     const auto slices = static_cast<unsigned>(std::popcount(fluff.pushed_by(peer)));
-    status.peers.push_back({peer, link.direction, link.listens, slices, fluff.catching_up(peer)});
+    status.peers.push_back(
+        {peer, link.direction, link.listens, slices, fluff.catching_up(peer), link.features});
   }
   return status;
 }
@@ -287,15 +285,20 @@ void Relay::receive(Now now, PeerId peer, wire::Message&& message) {
   Parts& parts = *parts_;
   if (!parts.links.is_open(peer)) return;
   Link& link = parts.links[peer];
-  link.heard_at = now.time;
-  if (is_chatter(message, link.direction)) parts.links.wasted(now.time, peer, kChatterBytes);
+  const auto* unknown = std::get_if<wire::Unknown>(&message);
+  // Or a peer could keep a link for ever without saying hello.
+  if (link.greeted || unknown == nullptr) link.heard_at = now.time;
+  if (is_chatter(message, link.direction)) parts.links.wasted(now.time, peer, WasteBudget::kChatterBytes);
   const auto* hello = std::get_if<wire::Hello>(&message);
-  if (link.greeted == (hello != nullptr)) {
+  if (unknown != nullptr) {
+    parts.links.wasted(now.time, peer, unknown->fields.size());
+  } else if (link.greeted == (hello != nullptr)) {
     parts.links.condemn(peer, Drop::Why::kMisbehaved);
   } else if (hello != nullptr) {
     link.greeted = true;
     link.listens |= hello->listens;
     link.their_salt = hello->salt;
+    link.features = hello->features & parts.settings.features;
     parts.fluff.greeted(now.time);
   } else if (auto* stem = std::get_if<wire::Stem>(&message)) {
     parts.take_stem(now, peer, std::move(*stem));

@@ -34,8 +34,9 @@ struct PeerStatus {
   PeerId id{};
   Direction direction = Direction::kOutbound;
   bool listens = false;
-  unsigned slices_pushed = 0;  // to us, of wire::kSliceCount
-  bool catching_up = false;    // we are, from it
+  unsigned slices_pushed = 0;   // to us, of wire::kSliceCount
+  bool catching_up = false;     // we are, from it
+  wire::Features features = 0;  // those that both ends support
 };
 
 struct RelayStatus {

@@ -1,5 +1,6 @@
 #include "wire/codec.hpp"
 
+#include <algorithm>
 #include <type_traits>
 
 namespace larkspur::wire {
@@ -12,6 +13,9 @@ void fields(Io& io, M& message) {
   if constexpr (std::is_same_v<T, Hello>) {
     io.choice(message.listens, true);
     io.fixed(message.salt);
+    io.fixed(message.features);
+  } else if constexpr (std::is_same_v<T, Unknown>) {
+    io.bytes(message.fields);
   } else if constexpr (requires { message.transactions; }) {
     io.transactions(message.transactions);
   } else if constexpr (std::is_same_v<T, Subscribe>) {
@@ -64,7 +68,7 @@ class Writer {
   explicit Writer(Bytes* out) : out_(out) {}
 
   std::size_t message(const Message& message) {
-    fixed(static_cast<std::uint8_t>(message.index()));
+    fixed(type_of(message));
     std::visit([&](const auto& alternative) { fields(*this, alternative); }, message);
     return size_;
   }
@@ -89,9 +93,10 @@ class Writer {
     length(items, most);
     put(items.data(), items.size() * sizeof(T));
   }
+  void bytes(ByteView bytes) { put(bytes.data(), bytes.size()); }
   // No count and no lengths: each transaction states its own, and they run to the end of the message.
   void transactions(const std::vector<RawTx>& items) {
-    for (const RawTx& raw : items) put(raw.bytes().data(), raw.size());
+    for (const RawTx& raw : items) bytes(raw.bytes());
   }
 
  private:
@@ -157,13 +162,25 @@ class Reader {
   bool ok_ = true;
 };
 
-template <std::size_t Type = 0>
-std::optional<Message> read(std::size_t type, Reader& reader) {
-  if constexpr (Type == std::variant_size_v<Message>) {
-    return std::nullopt;
+constexpr std::size_t kKnownTypes = std::variant_size_v<Message> - 1;
+
+template <std::size_t... Index>
+constexpr bool types_differ(std::index_sequence<Index...> /*known*/) {
+  std::array types{std::variant_alternative_t<Index, Message>::kType...};
+  std::ranges::sort(types);
+  return std::ranges::adjacent_find(types) == types.end();
+}
+static_assert(types_differ(std::make_index_sequence<kKnownTypes>()), "two messages have one type byte");
+
+template <std::size_t Index = 0>
+std::optional<Message> read(Type type, ByteView bytes) {
+  if constexpr (Index == kKnownTypes) {
+    return Unknown{type, Bytes(bytes.begin(), bytes.end())};
   } else {
-    if (type != Type) return read<Type + 1>(type, reader);
-    std::variant_alternative_t<Type, Message> message;
+    using Known = std::variant_alternative_t<Index, Message>;
+    if (type != Known::kType) return read<Index + 1>(type, bytes);
+    Known message;
+    Reader reader(bytes);
     fields(reader, message);
     return reader.finished() ? std::optional<Message>(std::move(message)) : std::nullopt;
   }
@@ -171,14 +188,25 @@ std::optional<Message> read(std::size_t type, Reader& reader) {
 
 }  // namespace
 
+Type type_of(const Message& message) {
+  return std::visit(
+      []<typename M>(const M& said) {
+        if constexpr (std::is_same_v<M, Unknown>) {
+          return said.type;
+        } else {
+          return M::kType;
+        }
+      },
+      message);
+}
+
 void encode(const Message& message, Bytes& out) { Writer(&out).message(message); }
 
 std::size_t encoded_size(const Message& message) { return Writer(nullptr).message(message); }
 
 std::optional<Message> decode(ByteView bytes) {
   if (bytes.empty() || bytes.size() > kMaxMessageSize) return std::nullopt;
-  Reader reader(bytes.subspan(1));
-  return read(bytes[0], reader);
+  return read(bytes[0], bytes.subspan(1));
 }
 
 }  // namespace larkspur::wire

@@ -5,6 +5,7 @@
 
 #include "tx/transaction.hpp"
 #include "wire/net_address.hpp"
+#include "wire/versions.hpp"
 
 namespace larkspur::wire {
 
@@ -24,22 +25,31 @@ inline constexpr std::size_t kMaxTallyBuckets = 4096;
 inline constexpr std::size_t kMaxAddresses = 512;
 inline constexpr std::size_t kMaxNews = 64;  // addresses, in the whole life of a link
 
+// The first byte of a message. A type that has been released is never given another meaning.
+using Type = std::uint8_t;
+
 // The relay's first message on a link.
 struct Hello {
+  static constexpr Type kType = 0;
   bool listens = false;    // the sender is a public node. Only a claim, so no stem route depends on it.
   std::uint64_t salt = 0;  // keys the checksums that the sender makes on this link
+  Features features = 0;   // bits that the receiver does not know are ignored
 };
 
 // Sent when there has been nothing else to say for a while.
-struct KeepAlive {};
+struct KeepAlive {
+  static constexpr Type kType = 1;
+};
 
 // Transactions in their stem phase.
 struct Stem {
+  static constexpr Type kType = 2;
   std::vector<RawTx> transactions;
 };
 
 // How the sender wants to hear of what enters the receiver's pool. It replaces the last one.
 struct Subscribe {
+  static constexpr Type kType = 3;
   Slices push = 0;       // send these bodies unasked
   Slices offer = 0;      // name these promptly
   bool tallies = false;  // account for everything in tallies
@@ -50,6 +60,7 @@ struct Subscribe {
 
 // Transactions that the sender's pool holds.
 struct Offer {
+  static constexpr Type kType = 4;
   enum class Kind : std::uint8_t {
     kFresh,     // lately added to the pool
     kItemized,  // the answer to `Itemize`
@@ -64,6 +75,7 @@ struct Offer {
 
 // Asks for bodies from the receiver's pool.
 struct Request {
+  static constexpr Type kType = 5;
   bool backlog = false;  // part of a catch-up, so fresh transactions go first
   std::vector<ShortId> short_ids;
   std::vector<TxId> ids;
@@ -71,17 +83,20 @@ struct Request {
 
 // Transactions in their fluff phase, pushed or requested.
 struct Bodies {
+  static constexpr Type kType = 6;
   std::vector<RawTx> transactions;
 };
 
 // An offer's checksum did not add up: asks for the full ids behind these.
 struct Clarify {
+  static constexpr Type kType = 7;
   std::vector<ShortId> short_ids;
 };
 
 // A few bits for each transaction that the sender's pool took since its last tally. See
 // relay/tallies/tally.hpp.
 struct Tally {
+  static constexpr Type kType = 8;
   std::uint8_t number = 0;  // counts up, and wraps
   std::uint32_t salt = 0;
   std::vector<std::uint64_t> buckets;  // none if the pool took nothing
@@ -89,15 +104,19 @@ struct Tally {
 
 // These buckets of a tally could not be explained: asks for an offer of what is in them.
 struct Itemize {
+  static constexpr Type kType = 9;
   std::uint8_t number = 0;
   std::vector<std::uint16_t> buckets;
 };
 
 // Starts a catch-up: asks for a `Summary`.
-struct Survey {};
+struct Survey {
+  static constexpr Type kType = 10;
+};
 
 // The sender's pool, by expiry minute.
 struct Summary {
+  static constexpr Type kType = 11;
   struct Row {
     Minute expiry = 0;
     std::uint32_t count = 0;
@@ -109,6 +128,7 @@ struct Summary {
 
 // The minutes in which the pools differ, each cut into buckets. Asks for offers of the buckets that differ.
 struct Digests {
+  static constexpr Type kType = 12;
   struct Row {
     Minute expiry = 0;
     std::vector<std::uint32_t> buckets;
@@ -117,13 +137,18 @@ struct Digests {
 };
 
 // Asks for the next page of a catch-up.
-struct NextPage {};
+struct NextPage {
+  static constexpr Type kType = 13;
+};
 
 // The sender holds more than it can name: suggests that the receiver start a catch-up.
-struct Nudge {};
+struct Nudge {
+  static constexpr Type kType = 14;
+};
 
 // What a discovering node says first on a connection that it dialled. See peers/discovery.hpp.
 struct Introduce {
+  static constexpr Type kType = 15;
   enum class Purpose : std::uint8_t {
     kVisit,  // it hangs up after the answer
     kLink,
@@ -136,6 +161,7 @@ struct Introduce {
 
 // Public nodes that have answered the sender.
 struct Addresses {
+  static constexpr Type kType = 16;
   enum class Kind : std::uint8_t {
     kGoodbye,  // answers an `Introduce`: the visit is over, or there is no room
     kWelcome,  // answers an `Introduce`: this is now a link, and each side sends its `Hello`
@@ -147,17 +173,25 @@ struct Addresses {
 
 // Valid spends that the sender's pool declined for their payers' limits, in case the receiver knows a rival.
 struct Excess {
+  static constexpr Type kType = 17;
   std::vector<RawTx> transactions;
 };
 
 // The two halves of a double spend in the sender's pool, whose payer is beyond its limits.
 struct Conflict {
+  static constexpr Type kType = 18;
   std::vector<RawTx> transactions;
 };
 
-// A message's place in this list is its type byte.
+// A message of any other type, perhaps from a newer node. It is charged as waste and skipped.
+struct Unknown {
+  Type type = UINT8_MAX;
+  Bytes fields;
+};
+
+// The order means nothing on the wire, but `Unknown` stays last.
 using Message =
     std::variant<Hello, KeepAlive, Stem, Subscribe, Offer, Request, Bodies, Clarify, Tally, Itemize, Survey,
-                 Summary, Digests, NextPage, Nudge, Introduce, Addresses, Excess, Conflict>;
+                 Summary, Digests, NextPage, Nudge, Introduce, Addresses, Excess, Conflict, Unknown>;
 
 }  // namespace larkspur::wire

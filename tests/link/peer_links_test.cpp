@@ -109,6 +109,20 @@ TEST(PeerLinks, RefuseAnotherNetwork) {
   EXPECT_TRUE(run_until({&server, &client}, [&] { return client.endings[Ending::kOtherNetwork] == 1; }));
 }
 
+TEST(PeerLinks, TalkToOlderAndNewerNodesEachInTheHighestCommonVersion) {
+  Host server({.versions = {2, 4}});
+  Host older({.versions = {1, 3}, .connect = {server.address}});
+  Host newer({.versions = {3, 9}, .connect = {server.address}});
+  Host too_old({.versions = {1, 1}, .connect = {server.address}});
+  server.endpoint.to_send = 10;
+  ASSERT_TRUE(run_until({&server, &older, &newer, &too_old}, [&] {
+    return older.endpoint.received[PeerId{}] == 10 && newer.endpoint.received[PeerId{}] == 10 &&
+           too_old.endings[Ending::kOtherVersion] == 1;
+  }));
+  EXPECT_EQ(older.endpoint.links.at(PeerId{}).version, 3);
+  EXPECT_EQ(newer.endpoint.links.at(PeerId{}).version, 4);
+}
+
 TEST(PeerLinks, TakeNoMoreThanMaxInbound) {
   Host server({.max_inbound = 1});
   Host first({.connect = {server.address}}), second({.connect = {server.address}});

@@ -9,7 +9,8 @@ using Role = SecureChannel::Role;
 using Error = SecureChannel::Error;
 
 struct Side {
-  Side(Role role, Network network) : channel(role, network, sent) {}
+  Side(Role role, Network network, wire::VersionRange versions = wire::kVersions)
+      : channel(role, network, sent, versions) {}
 
   // Reads what the other side has sent, up to `end`.
   tl::expected<std::size_t, Error> hear(const Side& other, std::size_t end = SIZE_MAX) {
@@ -80,16 +81,49 @@ TEST(SecureChannel, SaysWhatIsWrongWithAGreeting) {
 TEST(SecureChannel, RefusesAZeroKeyAndItsOwnReflection) {
   Pair pair;
   EXPECT_EQ(pair.dialler.hear(pair.dialler), tl::unexpected(Error::kBadKey));
-  std::fill(pair.dialler.sent.begin() + 8, pair.dialler.sent.end(), 0);
+  std::fill(pair.dialler.sent.begin() + 9, pair.dialler.sent.end(), 0);
   EXPECT_EQ(pair.listener.hear(pair.dialler), tl::unexpected(Error::kBadKey));
 }
 
 TEST(SecureChannel, RewritingTheNetworkInTransitYieldsFramesThatDoNotOpen) {
   Side dialler(Role::kDialler, Network::kTest);
   Side listener(Role::kListener, Network::kLark);
-  std::swap_ranges(dialler.sent.begin(), dialler.sent.begin() + 8, listener.sent.begin());
+  std::swap_ranges(dialler.sent.begin(), dialler.sent.begin() + 9, listener.sent.begin());
   ASSERT_TRUE(listener.hear(dialler) && dialler.hear(listener) && listener.hear(dialler));
   EXPECT_EQ(listener.open(dialler.frame(kMessage)), std::nullopt);
+}
+
+TEST(SecureChannel, AgreesOnTheHighestVersionInBothRangesOrRefuses) {
+  for (unsigned digits = 0; digits < 256; ++digits) {
+    const auto digit = [&](unsigned place) { return static_cast<wire::Version>(digits >> 2 * place & 3); };
+    Pair pair{{Role::kDialler, Network::kTest, {digit(0), digit(1)}},
+              {Role::kListener, Network::kTest, {digit(2), digit(3)}}};
+    std::optional<wire::Version> best;
+    for (wire::Version version = 0; version < 4; ++version) {
+      if (digit(0) <= version && version <= digit(1) && digit(2) <= version && version <= digit(3))
+        best = version;
+    }
+    if (!best) {
+      EXPECT_EQ(pair.listener.hear(pair.dialler), tl::unexpected(Error::kOtherVersion));
+      EXPECT_EQ(pair.dialler.hear(pair.listener), tl::unexpected(Error::kOtherVersion));
+      continue;
+    }
+    pair.shake();
+    EXPECT_EQ(pair.dialler.channel.version(), best);
+    EXPECT_EQ(pair.listener.channel.version(), best);
+    EXPECT_EQ(pair.listener.open(pair.dialler.frame(kMessage)), kMessage);
+  }
+}
+
+TEST(SecureChannel, LoweringEitherHighestVersionInTransitYieldsFramesThatDoNotOpen) {
+  for (const auto& [dialler, listener] : {std::pair{1, 2}, {2, 1}, {1, 1}}) {
+    Pair pair{{Role::kDialler, Network::kTest, {1, 2}}, {Role::kListener, Network::kTest, {1, 2}}};
+    pair.dialler.sent[4] = static_cast<wire::Version>(dialler);
+    pair.listener.sent[4] = static_cast<wire::Version>(listener);
+    pair.shake();
+    EXPECT_EQ(pair.listener.open(pair.dialler.frame(kMessage)), std::nullopt);
+    EXPECT_EQ(pair.dialler.open(pair.listener.frame(kMessage)), std::nullopt);
+  }
 }
 
 TEST(SecureChannel, RejectsAFrameWithAnySealedByteAltered) {

@@ -122,8 +122,31 @@ TEST(Discovery, AnIdleLinkLosesItsSlotToANewcomer) {
   for (unsigned group = 1; group < 4; ++group) node.settle_in(in_group(group));
   node.wait(3s);
   node.discovery.receive(node.now, idle, wire::KeepAlive{});
+  node.discovery.receive(node.now, idle, wire::Unknown{});
   EXPECT_EQ(node.ask_in(in_group(9)), Kind::kWelcome);
   EXPECT_THAT(node.dropped(), ElementsAre(idle));
+}
+
+TEST(Discovery, UnknownMessagesAreSkippedInTheLobbyAndDoNotExtendAStay) {
+  Node node;
+  const PeerId newer = node.accept(in_group(1));
+  const PeerId dawdler = node.accept(in_group(2));
+  node.wait(2s);
+  for (const PeerId peer : {newer, dawdler}) node.discovery.receive(node.now, peer, wire::Unknown{});
+  EXPECT_EQ(node.introduce(newer, Purpose::kLink).kind, Kind::kWelcome);
+  EXPECT_THAT(node.dropped(), IsEmpty());
+  node.wait(1s);
+  EXPECT_THAT(node.dropped(), ElementsAre(dawdler));
+}
+
+TEST(Discovery, UnknownMessagesInTheLobbyAreChargedByTheirSize) {
+  Node node;
+  const PeerId peer = node.accept(in_group(1));
+  const auto say = [&] { node.discovery.receive(node.now, peer, wire::Unknown{.fields = Bytes(60'000)}); };
+  for (int count = 0; count < 5; ++count) say();
+  EXPECT_THAT(node.dropped(), IsEmpty());
+  say();
+  EXPECT_THAT(node.dropped(), ElementsAre(peer));
 }
 
 TEST(Discovery, AGroupWithManySlotsLosesOneButCannotTakeOne) {

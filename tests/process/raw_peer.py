@@ -10,7 +10,7 @@ from nacl import bindings as sodium
 from nodes import connect
 
 HELLO, STEM, BODIES = b"\0", b"\2", b"\6"
-PREAMBLE = b"LSP\x01test"
+PREAMBLE = b"LSP\1\1test"  # a greeting up to its key
 
 
 def hangs_up(sock):
@@ -24,18 +24,18 @@ def hangs_up(sock):
 
 
 class RawPeer:
-    def __init__(self, node, from_host=None):
+    def __init__(self, node, from_host=None, preamble=PREAMBLE, features=0):
         self.socket = connect(node.listen, from_host)
         public, secret = sodium.crypto_kx_keypair()
-        self.socket.sendall(PREAMBLE + public)
+        self.socket.sendall(preamble + public)
         with self.socket.makefile("rb") as stream:
-            greeting = stream.read(40)
-        assert greeting[:8] == PREAMBLE
-        _, session = sodium.crypto_kx_client_session_keys(public, secret, greeting[8:])
-        key = hashlib.blake2b(PREAMBLE, key=session, digest_size=32).digest()
+            greeting = stream.read(41)
+        assert greeting[:9] == PREAMBLE
+        _, session = sodium.crypto_kx_client_session_keys(public, secret, greeting[9:])
+        key = hashlib.blake2b(preamble + public + greeting, key=session, digest_size=32).digest()
         self.state = sodium.crypto_secretstream_xchacha20poly1305_state()
         self.socket.sendall(sodium.crypto_secretstream_xchacha20poly1305_init_push(self.state, key))
-        self.send(HELLO + b"\0" + os.urandom(8))
+        self.send(HELLO + b"\0" + os.urandom(8) + struct.pack("<I", features))
 
     def send(self, message):
         sealed = sodium.crypto_secretstream_xchacha20poly1305_push(self.state, message)

@@ -64,7 +64,7 @@ def test_garbage_on_the_peer_port_costs_only_its_own_link(network, wallet):
         with connect(hub.listen) as sock:
             sock.sendall(garbage)
             assert hangs_up(sock)
-    for message in b"", b"\xff", BODIES + b"short", BODIES + wallet.pay()[:-64] + bytes(64):
+    for message in b"", BODIES + b"short", BODIES + wallet.pay()[:-64] + bytes(64):
         peer = RawPeer(hub)
         peer.send(message)
         assert hangs_up(peer.socket)
@@ -78,6 +78,25 @@ def test_garbage_on_the_peer_port_costs_only_its_own_link(network, wallet):
     assert len(hub.pool()) == 1
     assert "closed" not in home.log.read_text()
     assert len(hub.log.read_text().splitlines()) < 40
+
+
+def test_a_newer_peer_is_served_despite_its_versions_features_and_messages(lone, wallet):
+    peer = RawPeer(lone, preamble=b"LSP\1\7test", features=2**32 - 1)
+    peer.send(b"\xff" + os.urandom(1000))
+    lone.wait_holds(peer.fluff([wallet.pay()]))
+
+
+def test_a_peer_with_no_version_in_common_or_a_flood_of_unknown_messages_is_dropped(network):
+    hub = network.public(env={"SPDLOG_LEVEL": "debug"})
+    with connect(hub.listen) as sock:
+        sock.sendall(b"LSP\2\7test" + os.urandom(32))
+        assert hangs_up(sock)
+    peer = RawPeer(hub)
+    with suppress(ConnectionError):
+        for _ in range(7):
+            peer.send(b"\xff" + bytes(60_000))
+    assert hangs_up(peer.socket)
+    wait_for(lambda: all(why in hub.log.read_text() for why in ("shares no version", "broke the")), "both reasons")
 
 
 def test_a_host_name_is_dialled(network, lone):

@@ -104,7 +104,7 @@ def test_names_go_to_the_proxy_unresolved_with_fresh_credentials_and_it_may_take
         time.sleep(8)  # a circuit is built; a direct dial is given 2 s
         for link in links:
             link.sendall(b"\5\0\0\1" + bytes(6))
-            assert link.recv(8, socket.MSG_WAITALL) == b"LSP\x01test"
+            assert link.recv(9, socket.MSG_WAITALL) == b"LSP\1\1test"
 
 
 def test_a_proxy_that_would_have_to_be_looked_up_is_bad_usage(tmp_path):

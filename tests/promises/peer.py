@@ -18,7 +18,7 @@ class Peer:
         self.heard = []  # (time, kind, fields)
         self.garbled = None
         self.shown = {}  # What it has offered and will hand over, by short id.
-        self.send(wire.HELLO, listens, self.salt)
+        self.send(wire.HELLO, listens, self.salt, 0)
         self._listening = asyncio.create_task(self._listen())
         self.keeping_alive = asyncio.create_task(self._keep_alive())
 

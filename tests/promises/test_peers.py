@@ -173,7 +173,7 @@ async def test_links_end_for_silence_surveys_waste_and_nonsense_and_the_node_liv
     hub = await filled_hub(bench, pooled)
     polite, silent, surveyor, waster, greeter = [await bench.peer(hub) for _ in range(5)]
     silent.keeping_alive.cancel()
-    greeter.send(wire.HELLO, False, 1)
+    greeter.send(wire.HELLO, False, 1, 0)
     for _ in range(20):
         surveyor.send(wire.SURVEY)
         waster.send(wire.BODIES, pooled)

@@ -23,7 +23,7 @@ class Transactions:
 # A field is a struct format, a list of one layout, a tuple of fields, or ("?", index, field): there only if the list
 # at that index is not empty.
 LAYOUTS = {
-    HELLO: ("B", "Q"),
+    HELLO: ("B", "Q", "I"),
     KEEP_ALIVE: (),
     STEM: (Transactions,),
     SUBSCRIBE: ("I", "I", "B", "B"),
@@ -134,13 +134,14 @@ class Link:
         self._opener = bindings.crypto_secretstream_xchacha20poly1305_state()
 
     async def shake_hands(self, dialled, network=b"test"):
-        prefix = b"LSP\x01" + network
         public, secret = bindings.crypto_kx_keypair()
-        self.writer.write(prefix + public)
-        theirs = (await self.reader.readexactly(40))[8:]
+        ours = b"LSP\1\1" + network + public
+        self.writer.write(ours)
+        theirs = await self.reader.readexactly(41)
+        greetings = ours + theirs if dialled else theirs + ours
         derive = bindings.crypto_kx_client_session_keys if dialled else bindings.crypto_kx_server_session_keys
         receiving, sending = (
-            hashlib.blake2b(prefix, key=key, digest_size=32).digest() for key in derive(public, secret, theirs)
+            hashlib.blake2b(greetings, key=key, digest_size=32).digest() for key in derive(public, secret, theirs[9:])
         )
         self.writer.write(bindings.crypto_secretstream_xchacha20poly1305_init_push(self._sealer, sending))
         header = await self.reader.readexactly(24)

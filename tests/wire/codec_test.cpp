@@ -33,7 +33,7 @@ std::vector<Example> examples() {
   const std::string two_bodies = to_hex(body(0).bytes()) + to_hex(body(861).bytes());
   const auto joined = [](std::string spaced) { return std::erase(spaced, ' '), spaced; };
   return {
-      {Hello{true, 0x0807060504030201}, joined("00 01 0102030405060708")},
+      {Hello{true, 0x0807060504030201, 9}, joined("00 01 0102030405060708 09000000")},
       {KeepAlive{}, "01"},
       {Stem{{body(0), body(861)}}, "02" + two_bodies},
       {Subscribe{1, 2, true, 9}, joined("03 01000000 02000000 01 09")},
@@ -67,7 +67,20 @@ TEST(Codec, EveryKindOfMessageHasTheBytesOfItsExampleAndComesBackTheSame) {
     EXPECT_EQ(encoded_size(message), hex.size() / 2);
     EXPECT_EQ(to_hex(encoded(decode(encoded(message)).value())), hex);
   }
-  EXPECT_EQ(kinds.size(), std::variant_size_v<Message>);
+  EXPECT_EQ(kinds.size(), std::variant_size_v<Message> - 1);  // all but `Unknown`
+}
+
+TEST(Codec, EveryOtherTypeDecodesAsUnknownWhateverItsLength) {
+  std::set<Type> known;
+  for (const Example& example : examples()) known.insert(type_of(example.message));
+  for (unsigned type = 0; type <= UINT8_MAX; ++type) {
+    for (const std::size_t size : {std::size_t{1}, std::size_t{200}, kMaxMessageSize}) {
+      const Bytes bytes(size, static_cast<Type>(type));
+      const auto message = decode(bytes);
+      ASSERT_EQ(message && std::holds_alternative<Unknown>(*message), !known.contains(bytes[0])) << type;
+      ASSERT_TRUE(!message || encoded(*message) == bytes) << type;
+    }
+  }
 }
 
 TEST(Codec, EncodingAppends) {
@@ -116,9 +129,8 @@ TEST(Codec, ListsAreTakenUpToTheirLimitAndNoFurther) {
                [](std::size_t count) { return Bodies{vector(count, body(0))}; });
 }
 
-TEST(Codec, UnknownTypesOddFlagsPaddedLengthsAndOversizedBodiesAreRefused) {
-  EXPECT_FALSE(decode(Bytes{std::variant_size_v<Message>}).has_value());
-  for (const char* hex : {"00020000000000000000", "04050000", "078000"}) {
+TEST(Codec, OddFlagsPaddedLengthsAndOversizedBodiesAreRefused) {
+  for (const char* hex : {"0002000000000000000000000000", "04050000", "078000"}) {
     EXPECT_FALSE(decode(from_hex(hex).value()).has_value()) << hex;
   }
   EXPECT_FALSE(decode(encoded(Stem{{body(862)}})).has_value());

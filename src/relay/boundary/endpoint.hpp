@@ -30,6 +30,8 @@ struct LinkInfo {
   NetAddress remote;
   std::optional<DialTicket> ticket;  // if it asked for the link
   bool invited = false;              // an inbound link that takes no slot
+
+  wire::Version version = wire::kVersions.highest;  // what the handshake agreed on
 };
 
 // Asks the shell to close a link. The endpoint has already forgotten the peer; `disconnected` is harmless.

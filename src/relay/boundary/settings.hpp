@@ -5,6 +5,7 @@
 #include <string>
 
 #include "relay/boundary/random.hpp"
+#include "wire/versions.hpp"
 
 namespace larkspur {
 
@@ -14,6 +15,7 @@ struct Settings {
   // What the node is. The shell sets these; they are not keys of [protocol].
   Network network = Network::kLark;
   bool listens = false;
+  wire::Features features = wire::kFeatures;
   bool chain_ledger = false;  // payers must be funded and pay the chain's least fee
   std::size_t pool_bytes = std::size_t{512} << 20;
   // Pool entries, for repeated catch-ups: relay/catch_up/scan_budget.hpp.

@@ -11,9 +11,6 @@ constexpr Duration kUsualRoundTrip = 220ms;
 constexpr Duration kMostExtraRoundTrip = 400ms;
 // Of the time between `keep_alive` and `dead_after`, which makes 3 s in all: journal/outages.md.
 constexpr int kSlackInAnOutagePercent = 30;
-// 16 kB a second, and 320 kB at once.
-constexpr Duration kWastedByteCosts = 62us;
-constexpr Duration kWasteAllowed = 20s;
 
 std::uint8_t flag(Lane lane) { return static_cast<std::uint8_t>(1U << static_cast<unsigned>(lane)); }
 
@@ -31,7 +28,7 @@ void Links::open(Time now, PeerId peer, LinkInfo info, std::uint64_t salt) {
   link.heard_at = link.sent_at = now;
   all_.push_back(peer);
   (info.direction == Direction::kOutbound ? outbound_ : inbound_).push_back(peer);
-  send(peer, wire::Hello{settings_.listens, salt});
+  send(peer, wire::Hello{settings_.listens, salt, settings_.features});
 }
 
 void Links::close(PeerId peer) {
@@ -89,9 +86,7 @@ std::optional<wire::Message> Links::poll_control(PeerId peer) {
 }
 
 void Links::wasted(Time now, PeerId peer, std::size_t bytes) {
-  Pace& waste = links_[peer].waste;
-  waste.spend(now, kWastedByteCosts * static_cast<Duration::rep>(bytes));
-  if (waste.exceeds(now, kWasteAllowed)) condemn(peer, Drop::Why::kMisbehaved);
+  if (!links_[peer].waste.spend(now, bytes)) condemn(peer, Drop::Why::kMisbehaved);
 }
 
 Duration Links::longest_silence(Time now) const {

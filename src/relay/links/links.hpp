@@ -11,6 +11,7 @@
 #include "relay/containers/fifo.hpp"
 #include "relay/containers/pace.hpp"
 #include "relay/containers/prefetch.hpp"
+#include "relay/links/waste_budget.hpp"
 
 namespace larkspur {
 
@@ -50,7 +51,8 @@ struct Link {
   std::uint64_t their_salt = 0;
   AddressKey address{};
   std::optional<Duration> round_trip;  // the shortest measured
-  Pace waste;
+  wire::Features features = 0;         // those that both ends support, once greeted
+  WasteBudget waste;
   Position repeats_excused = 0;  // one for each pool entry before this
   std::size_t control_bytes = 0;
   Fifo<wire::Message> control;

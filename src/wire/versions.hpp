@@ -1,0 +1,28 @@
+// How two nodes of different ages find what they have in common. docs/protocol.md says when to use which.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+
+namespace larkspur::wire {
+
+// A version fixes the framing, and the bytes and meaning of the messages that every node must know.
+using Version = std::uint8_t;
+
+struct VersionRange {
+  Version lowest = 0;
+  Version highest = 0;
+};
+inline constexpr VersionRange kVersions{1, 1};  // what this program speaks
+
+inline std::optional<Version> highest_common(VersionRange ours, VersionRange theirs) {
+  const Version highest = std::min(ours.highest, theirs.highest);
+  return highest >= std::max(ours.lowest, theirs.lowest) ? std::optional(highest) : std::nullopt;
+}
+
+// A feature is an optional part of the protocol, with one bit. A link has the features that both ends state.
+using Features = std::uint32_t;
+inline constexpr Features kFeatures = 0;  // what this program supports
+
+}  // namespace larkspur::wire
