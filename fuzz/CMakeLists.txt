@@ -26,4 +26,6 @@ foreach(source ${sources})
   endif()
 endforeach()
 
+target_link_libraries(attack_fuzz PRIVATE adversary)
+
 add_library(replay OBJECT EXCLUDE_FROM_ALL replay.cpp)

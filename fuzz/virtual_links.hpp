@@ -1,0 +1,161 @@
+// Endpoints joined by links in virtual time. It jumps from event to event, so an idle link costs nothing.
+//
+// A link delays each message by its latency, keeps their order, and has no limit on bandwidth.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "fuzz/input.hpp"
+#include "relay/containers/timers.hpp"
+#include "relay/links/links.hpp"
+#include "wire/codec.hpp"
+
+namespace larkspur::fuzz {
+
+class VirtualLinks {
+ public:
+  // What passed between two endpoints in one direction, over all their links.
+  struct Traffic {
+    std::size_t bytes = 0;
+    std::size_t hang_ups = 0;  // by the sender
+  };
+
+  explicit VirtualLinks(Minute minute) : now_{Time{}, minute} {}
+
+  Now now() const { return now_; }
+  const Traffic& traffic(std::size_t from, std::size_t to) { return stations_[from].sent[to]; }
+
+  // Endpoints are numbered in the order that they are added. `after_input` does the rest of a shell's work.
+  void add(Endpoint& endpoint, std::function<void()> after_input) {
+    stations_.push_back({&endpoint, std::move(after_input)});
+    for (Station& station : stations_) station.sent.resize(stations_.size());
+  }
+
+  // The link is up after one latency. Its `address` is the number of the endpoint that was dialled.
+  void dial(std::size_t from, std::size_t to, Duration latency) {
+    stations_[from].sent[to].bytes += wire::kHandshakeSize;
+    links_.push_back({{End{from}, End{to}}, latency});
+    events_.set(now_.time + latency, {Event::Kind::kConnect, links_.size() - 1});
+  }
+
+  void run_until(Time end) {
+    for (std::size_t station = 0; station < stations_.size(); ++station) take_output(station);
+    while (true) {
+      const auto next = std::ranges::min_element(stations_, {}, &Station::deadline);
+      const Time due = std::min(next->deadline, events_.deadline());
+      if (due > end) break;
+      now_.time = std::max(now_.time, due);
+      if (auto event = events_.poll(now_.time)) {
+        handle(std::move(*event));
+        continue;
+      }
+      next->ticks = std::exchange(next->ticked_at, now_.time) == now_.time ? next->ticks + 1 : 0;
+      require(next->ticks < kMostTicksAtOnce, "an endpoint's deadline advances");
+      next->endpoint->tick(now_);
+      take_output(static_cast<std::size_t>(next - stations_.begin()));
+    }
+    now_.time = end;
+  }
+
+ private:
+  static constexpr std::size_t kMostTicksAtOnce = 1000;
+
+  struct End {
+    std::size_t station = 0;
+    std::optional<PeerId> peer;  // while the link is open at this end
+  };
+  struct Wire {
+    std::array<End, 2> ends;
+    Duration latency;
+  };
+  struct Port {
+    std::size_t link = 0;
+    std::size_t side = 0;
+  };
+  struct Station {
+    Endpoint* endpoint = nullptr;
+    std::function<void()> after_input;
+    Time deadline{};
+    Time ticked_at = kLongAgo;
+    std::size_t ticks = 0;
+    std::vector<std::optional<Port>> ports;  // by PeerId
+    std::vector<Traffic> sent;               // by receiver
+  };
+  struct Event {
+    enum class Kind : std::uint8_t { kConnect, kMessage, kHangUp };
+    Kind kind = Kind::kConnect;
+    std::size_t link = 0;
+    std::size_t side = 0;  // where it arrives
+    wire::Message message;
+  };
+
+  void open(Port port) {
+    auto& ends = links_[port.link].ends;
+    End& end = ends[port.side];
+    Station& station = stations_[end.station];
+    auto free = std::ranges::find_if(station.ports, [](const auto& used) { return !used; });
+    if (free == station.ports.end()) free = station.ports.emplace(free);
+    *free = port;
+    end.peer = static_cast<PeerId>(free - station.ports.begin());
+    const LinkInfo outbound{Direction::kOutbound, AddressKey{ends[1].station}};
+    station.endpoint->connected(now_, *end.peer, port.side == 0 ? outbound : LinkInfo{Direction::kInbound});
+  }
+
+  void close(End& end) {
+    const PeerId peer = *std::exchange(end.peer, std::nullopt);
+    stations_[end.station].ports[static_cast<std::size_t>(peer)].reset();
+    stations_[end.station].endpoint->disconnected(now_, peer);
+  }
+
+  void handle(Event&& event) {
+    auto& ends = links_[event.link].ends;
+    if (event.kind == Event::Kind::kConnect) {
+      for (const std::size_t side : {0, 1}) open({event.link, side});
+      for (const End& end : ends) take_output(end.station);
+      return;
+    }
+    End& end = ends[event.side];
+    if (!end.peer) return;
+    if (event.kind == Event::Kind::kHangUp) {
+      close(end);
+    } else {
+      stations_[end.station].endpoint->receive(now_, *end.peer, std::move(event.message));
+    }
+    take_output(end.station);
+  }
+
+  // Sends an event to the far end, and returns the count of what has gone that way.
+  Traffic& post(Port from, Event::Kind kind, wire::Message message = {}) {
+    const Wire& link = links_[from.link];
+    events_.set(now_.time + link.latency, {kind, from.link, 1 - from.side, std::move(message)});
+    return stations_[link.ends[from.side].station].sent[link.ends[1 - from.side].station];
+  }
+
+  void take_output(std::size_t index) {
+    Station& station = stations_[index];
+    while (const auto drop = station.endpoint->poll_drop()) {
+      const std::optional<Port> port = station.ports[static_cast<std::size_t>(drop->peer)];
+      if (!port) continue;
+      ++post(*port, Event::Kind::kHangUp).hang_ups;
+      close(links_[port->link].ends[port->side]);
+    }
+    station.after_input();
+    while (const auto peer = station.endpoint->poll_ready()) {
+      const std::optional<Port> port = station.ports[static_cast<std::size_t>(*peer)];
+      while (auto message = port ? station.endpoint->poll_transmit(now_, *peer) : std::nullopt) {
+        const std::size_t size = wire::encoded_size(*message);
+        require(size <= wire::kMaxMessageSize, "every message fits a frame");
+        post(*port, Event::Kind::kMessage, std::move(*message)).bytes += size + wire::kFrameOverhead;
+      }
+    }
+    station.deadline = station.endpoint->deadline();
+  }
+
+  Now now_;
+  std::vector<Station> stations_;
+  std::deque<Wire> links_;
+  Timers<Event> events_;
+};
+
+}  // namespace larkspur::fuzz

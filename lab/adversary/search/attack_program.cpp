@@ -1,0 +1,128 @@
+#include "lab/adversary/search/attack_program.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/core/demangle.hpp>
+
+namespace larkspur::lab {
+namespace {
+
+using namespace std::chrono_literals;
+using Action = AttackStep::Action;
+using Links = AttackStep::Links;
+using Trigger = AttackRule::Trigger;
+
+// A choice that is listed twice is twice as likely.
+template <typename T>
+T pick(std::uint8_t byte, std::initializer_list<T> choices) {
+  return std::data(choices)[byte % choices.size()];
+}
+
+// Half of the time it is a type that names transactions, since those leave the most state behind.
+MessageType message_type(std::uint8_t byte) {
+  using namespace wire;
+  if (byte >= 128) return byte % std::variant_size_v<Message>;
+  return pick(byte, {kTypeOf<Offer>, kTypeOf<Offer>, kTypeOf<Offer>, kTypeOf<Request>, kTypeOf<Bodies>,
+                     kTypeOf<Stem>});
+}
+
+AttackRule decode_trigger(ByteView bytes) {
+  AttackRule rule;
+  rule.trigger =
+      pick(bytes[1], {Trigger::kOnce, Trigger::kPeriod, Trigger::kPeriod, Trigger::kPeriod,
+                      Trigger::kConnected, Trigger::kNewId, Trigger::kMessage, Trigger::kAnyMessage});
+  rule.type = message_type(bytes[2]);
+  // From 20 ms to 6 s, with as many values in each doubling.
+  rule.wait = std::chrono::milliseconds((32 + bytes[3] % 32) * 20 * (1 << bytes[3] / 32) / 32);
+  const bool on_a_timer = rule.trigger <= Trigger::kPeriod;
+  if (!on_a_timer && bytes[3] % 4 != 3) rule.wait = {};
+  return rule;
+}
+
+AttackStep decode_step(ByteView bytes) {
+  return {.action = pick(bytes[4],
+                         {Action::kSend, Action::kSend, Action::kSend, Action::kReply, Action::kReconnect}),
+          .links = static_cast<Links>(bytes[5] % 5),
+          .type = message_type(bytes[6]),
+          .contents = {.source = static_cast<Contents::Source>(bytes[7] % 8),
+                       .form = static_cast<Contents::Form>(pick(bytes[8], {0, 0, 1, 2, 3})),
+                       .count = pick<std::size_t>(bytes[9], {1, 4, 32, 256, 256, 1024, wire::kMaxShortIds}),
+                       .repeated = bytes[8] >= 216,
+                       .variant = bytes[10]},
+          .times = pick<std::size_t>(bytes[11], {1, 1, 1, 1, 1, 1, 3, 16})};
+}
+
+std::string name_of(MessageType type) {
+  const std::string name =
+      boost::mp11::mp_with_index<std::variant_size_v<wire::Message>>(type, [](auto index) {
+        return boost::core::demangle(typeid(std::variant_alternative_t<index, wire::Message>).name());
+      });
+  return name.substr(name.rfind(':') + 1);
+}
+
+template <typename Enum>
+std::string_view word(Enum value, std::initializer_list<std::string_view> words) {
+  return std::data(words)[static_cast<std::size_t>(value)];
+}
+
+std::string describe_step(const AttackStep& step) {
+  const std::string_view links =
+      word(step.links, {"the same link", "the node's next link", "each node's next link",
+                        "all the node's links", "all links"});
+  if (step.action == Action::kReconnect) return fmt::format("reconnect {}", links);
+  const Contents& contents = step.contents;
+  return fmt::format("send {} x {} on {} ({} {}{}, {}, variant {})", step.times,
+                     step.action == Action::kReply ? "a reply or " + name_of(step.type) : name_of(step.type),
+                     links, contents.count,
+                     word(contents.source, {"named", "newest heard", "oldest heard", "random heard",
+                                            "invented", "same invented", "new own", "earlier own"}),
+                     contents.repeated ? ", repeated" : "",
+                     word(contents.form, {"short", "full", "both", "colliding"}), contents.variant);
+}
+
+}  // namespace
+
+AttackProgram AttackProgram::decode(ByteView bytes) {
+  std::array<std::uint8_t, kHeaderBytes> header{};
+  std::ranges::copy(bytes.first(std::min(bytes.size(), kHeaderBytes)), header.begin());
+  AttackProgram program{.links_to_first = pick<std::size_t>(header[0], {1, 1, 2, 2, 4, 8, 24, 100}),
+                        .links_to_others = pick<std::size_t>(header[1], {0, 1, 1, 2, 3}),
+                        .claims_to_listen = header[2] % 2 == 1,
+                        .bytes_per_second = header[4] >= 240 ? 256'000U : 32'000U,
+                        .seed = header[5]};
+  program.subscription = pick<std::optional<wire::Subscribe>>(
+      header[3],
+      {std::nullopt, wire::Subscribe{.offer = wire::kAllSlices}, wire::Subscribe{.offer = wire::kAllSlices},
+       wire::Subscribe{.push = wire::kAllSlices, .tallies = true}});
+
+  const std::size_t end = std::min(bytes.size(), kMostBytes);
+  for (std::size_t at = kHeaderBytes; at + kStepBytes <= end; at += kStepBytes) {
+    const ByteView step = bytes.subspan(at, kStepBytes);
+    const bool continues = step[0] % 2 == 1 && !program.rules.empty();
+    if (!continues) program.rules.push_back(decode_trigger(step));
+    program.rules.back().steps.push_back(decode_step(step));
+  }
+  return program;
+}
+
+std::string AttackProgram::describe() const {
+  std::string text = fmt::format(
+      "{} links to the first node and {} to each other; {}; subscribes to {}; {} bytes a second for each "
+      "rule\n",
+      links_to_first, links_to_others, claims_to_listen ? "claims to listen" : "claims to be a home node",
+      !subscription           ? "nothing"
+      : subscription->tallies ? "bodies and tallies"
+                              : "offers",
+      bytes_per_second);
+  for (const AttackRule& rule : rules) {
+    text += fmt::format("{} ms {}{}:", rule.wait / 1ms,
+                        word(rule.trigger, {"after the start", "apart", "after connecting", "after a new id",
+                                            "after each ", "after any message"}),
+                        rule.trigger == Trigger::kMessage ? name_of(rule.type) : "");
+    for (const AttackStep& step : rule.steps) text += fmt::format("\n    {}", describe_step(step));
+    text += '\n';
+  }
+  return text;
+}
+
+}  // namespace larkspur::lab
