@@ -111,6 +111,15 @@ void Fluff::settle(Time now, const Block& block) {
   reconsider(now);
 }
 
+// Catch-up compares open entries, so it finds what is open again at one end of a link and missing at the
+// other. Either end may hear of the reorganisation last, so each asks for a catch-up in both directions.
+void Fluff::unsettle(Time now, const Rollback& rollback) {
+  settlement_.undo(rollback);
+  declined_.forget_all();
+  for (const PeerId peer : context_.links.all()) nudges_.owe(peer);
+  catch_up_with_everyone(now);
+}
+
 void Fluff::reconsider(Time now) {
   const Minute expired = std::max(minute_, context_.pool.expired_through());
   forget_settled_excess(expired);

@@ -27,6 +27,7 @@ class Fluff {
   void launch(Time now, const Transaction& transaction, Upload upload);
   void expire(Time now, const ExpiryClock& clock);
   void settle(Time now, const Block& block);
+  void unsettle(Time now, const Rollback& rollback);
   void catch_up_with_everyone(Time now);
 
   void connected(Time now, PeerId peer);

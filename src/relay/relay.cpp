@@ -228,6 +228,11 @@ void Relay::settle(Now now, const Block& block) {
   parts_->drop_condemned(now.time);
 }
 
+void Relay::unsettle(Now now, const Rollback& rollback) {
+  parts_->fluff.unsettle(now.time, rollback);
+  parts_->drop_condemned(now.time);
+}
+
 std::uint64_t Relay::min_fee() const { return least_fee(parts_->settings, parts_->pool.bytes()); }
 
 bool Relay::relaying(const TxId& id) const {

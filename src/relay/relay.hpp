@@ -63,6 +63,8 @@ class Relay final : public Endpoint {
   std::optional<Action> poll_action();
   // The ledger has just taken this block.
   void settle(Now now, const Block& block);
+  // The ledger has just gone back. A large rollback may come in pieces, its accounts before its ids.
+  void unsettle(Now now, const Rollback& rollback);
   // The least fee, for each byte, that a wallet must pay here now.
   std::uint64_t min_fee() const;
 

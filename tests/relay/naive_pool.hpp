@@ -113,10 +113,16 @@ class NaivePool final : public Pool {
   }
   void settle(Position position, Fate fate) override {
     Record& record = log_.at(position);
-    EXPECT_TRUE(record.entry.present && fate != Fate::kOpen && record.entry.fate != Fate::kConfirmed);
-    if (std::exchange(record.entry.fate, fate) != Fate::kOpen) return;
-    ++settled_;
-    bytes_ -= record.transaction.size();
+    const Fate before = std::exchange(record.entry.fate, fate);
+    EXPECT_TRUE(record.entry.present && fate != before &&
+                (before != Fate::kConfirmed || fate == Fate::kOpen));
+    if (before == Fate::kOpen) {
+      ++settled_;
+      bytes_ -= record.transaction.size();
+    } else if (fate == Fate::kOpen) {
+      --settled_;
+      bytes_ += record.transaction.size();
+    }
   }
   void expire(Minute minute) override {
     set_aside(minute);

@@ -153,7 +153,7 @@ TEST(Settlement, ExpiryGivesAPayerItsFundsBack) {
   EXPECT_EQ(answer(network, node, spend(1, 1)), "after-sync");
 }
 
-TEST(Settlement, AnOwnPaymentThatTheChainSettlesIsRetiredAndNeverFluffedHere) {
+TEST(Settlement, AnOwnPaymentThatTheChainSettlesIsNeverFluffedHereAndIsRetiredWhenItExpires) {
   TestNetwork network;
   TestNode& node = network.add(home());
   const auto peers = network.scripts(node, kOutbound, 3);
@@ -162,6 +162,9 @@ TEST(Settlement, AnOwnPaymentThatTheChainSettlesIsRetiredAndNeverFluffedHere) {
   ASSERT_EQ(node.outbox.size(), 2);
   network.settle(node, confirming({spend(1, 1)}, funding(1, 0, 2)));
   network.run(kPromised);
+  EXPECT_EQ(node.outbox.size(), 2) << "a reorganisation may yet free their nonces";
+  for (TestLink* peer : peers) network.hang_up(*peer);
+  network.run(30min);
   EXPECT_TRUE(node.outbox.empty());
   EXPECT_EQ(node.pool.end(), 0);
 }

@@ -140,6 +140,10 @@ class TestNetwork {
     node.relay->settle(now(node), block);
   }
 
+  void drop_blocks(TestNode& node, std::size_t count) {
+    node.relay->unsettle(now(node), node.ledger.drop(count));
+  }
+
   // Puts transactions in a public node's pool, as a peer that then hangs up.
   void inject(TestNode& node, const std::vector<RawTx>& transactions) {
     TestLink& link = script(node, Direction::kInbound, 0, false);

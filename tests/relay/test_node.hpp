@@ -64,14 +64,34 @@ struct NaiveLedger final : Ledger {
   bool confirmed(const TxId& id) const override { return ids.contains(id); }
 
   void take(const Block& block) {
-    ++blocks;
-    ids.insert(block.confirmed.begin(), block.confirmed.end());
+    Rollback& undo = undos.emplace_back(Rollback{.height = blocks++});
+    for (const TxId& id : block.confirmed) {
+      if (ids.insert(id).second) undo.unconfirmed.push_back(id);
+    }
+    for (const AccountUpdate& update : block.accounts)
+      undo.accounts.push_back({update.key, account(update.key)});
     for (const AccountUpdate& update : block.accounts) accounts[update.key] = update.account;
+  }
+
+  // Drops the newest blocks.
+  Rollback drop(std::size_t count) {
+    Rollback rollback{.height = blocks -= count};
+    std::set<PublicKey> changed;
+    for (; count > 0; --count, undos.pop_back()) {
+      for (const TxId& id : undos.back().unconfirmed) ids.erase(rollback.unconfirmed.emplace_back(id));
+      for (const AccountUpdate& update : undos.back().accounts) {
+        accounts[update.key] = update.account;
+        changed.insert(update.key);
+      }
+    }
+    for (const PublicKey& key : changed) rollback.accounts.push_back({key, account(key)});
+    return rollback;
   }
 
   std::uint64_t blocks = 0;
   std::map<PublicKey, Account> accounts;
   std::set<TxId> ids;
+  std::vector<Rollback> undos;  // of each block
 };
 
 struct TestNode {

@@ -57,8 +57,14 @@ void SimPool::remove(Logged& logged) {
 }
 
 void SimPool::settle(Position position, Fate fate) {
-  close(log_[position]);
-  log_[position].fate = static_cast<std::uint32_t>(fate);
+  Logged& logged = log_[position];
+  close(logged);
+  logged.fate = static_cast<std::uint32_t>(fate);
+  if (!logged.open()) return;
+  ++count_;
+  bytes_ += catalogue_.bytes(logged.tx);
+  were_open_.clear();
+  audited_ = 0;
 }
 
 void SimPool::forget_fates() {

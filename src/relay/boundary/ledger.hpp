@@ -9,6 +9,8 @@ namespace larkspur {
 struct Account {
   std::uint64_t balance = 0;
   std::uint64_t next_nonce = 0;  // every nonce below this is spent
+
+  bool operator==(const Account&) const = default;
 };
 
 struct AccountUpdate {
@@ -16,10 +18,22 @@ struct AccountUpdate {
   Account account;
 };
 
+using BlockHash = std::array<std::uint8_t, 32>;
+
 struct Block {
   std::uint64_t height = 0;  // from 1
   std::vector<TxId> confirmed;
   std::vector<AccountUpdate> accounts;
+  // The shell uses these to find where the chain has branched. The relay does not read them.
+  std::optional<BlockHash> hash;
+  std::optional<BlockHash> parent;
+};
+
+// What a reorganisation undoes: the chain has dropped every block above `height`.
+struct Rollback {
+  std::uint64_t height = 0;
+  std::vector<TxId> unconfirmed;        // only the dropped blocks confirmed these
+  std::vector<AccountUpdate> accounts;  // those that they changed, as they were before
 };
 
 // As it stands, this is the ledger of a node that never hears of a block.

@@ -59,8 +59,8 @@ class Pool {
 
   // Delivers a transaction that is not present and that expires after `expired_through`.
   virtual void append(const Transaction& transaction, bool backlog) = 0;
-  // Gives a present entry its fate, if it is open, or if it was replaced and is confirmed after all. What a
-  // restart forgets of this, the relay works out again from the ledger.
+  // Gives a present entry its fate. A confirmed entry can only become open again, which a reorganisation
+  // causes. A restart may leave a settled entry open, and the relay then settles it again from the ledger.
   virtual void settle(Position position, Fate fate) = 0;
   // Removes every entry whose expiry is `minute` or earlier for good, and with them all that are set aside.
   virtual void expire(Minute minute) = 0;

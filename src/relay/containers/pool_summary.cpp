@@ -23,7 +23,7 @@ void PoolSummary::recount() {
 
 void PoolSummary::added(Position position, Fingerprint id, Minute expiry) {
   Totals& totals = minutes_[expiry];
-  if (totals.count++ == 0) totals.first = position;
+  if (totals.count++ == 0 || position < totals.first) totals.first = position;
   totals.sum += id.high;
 }
 

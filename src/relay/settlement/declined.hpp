@@ -41,7 +41,9 @@ class Declined {
   // Call after a block, or after expiry has made room. Gives offers to act on as if those peers had made
   // them.
   std::vector<std::pair<PeerId, wire::Offer>> reconsider(Time now, Minute expired_through);
-  // Whether to call that again now, although nothing has happened.
+  // Call after a reorganisation, which may change any verdict. A catch-up then brings them again.
+  void forget_all() { entries_.clear(); }
+  // Whether to call `reconsider` again now, although nothing has happened.
   bool second_look_due(Time now) const { return now >= second_look_at_; }
   // The peers to catch up with.
   std::vector<PeerId> poll_missed(Time now);

@@ -1,5 +1,7 @@
 #include "relay/settlement/settlement.hpp"
 
+#include <set>
+
 #include "relay/settlement/fees.hpp"
 
 namespace larkspur {
@@ -231,6 +233,47 @@ bool Settlement::apply(const Block& block) {
   bool revived = false;
   for (const AccountUpdate& update : block.accounts) revived |= review(update.key);
   return revived;
+}
+
+void Settlement::reopen(Position position, const Terms& terms) {
+  const PoolEntry entry = entry_at(context_.pool, position);
+  context_.pool.settle(position, Fate::kOpen);
+  summary_.added(position, entry.id, entry.expiry);
+  open_.add(terms, position);
+}
+
+void Settlement::undo(const Rollback& rollback) {
+  if (!started_) start();
+  const Pool& pool = context_.pool;
+  const auto has_fate = [&](Position position, Fate fate) { return entry_at(pool, position).fate == fate; };
+  std::set<PublicKey> payers;
+  std::vector<Position> in_doubt;
+  for (const AccountUpdate& update : rollback.accounts) payers.insert(update.key);
+  // No index leads from a payer to its replaced entries, and reorganisations are too rare to keep one.
+  if (!payers.empty()) {
+    scan(pool, pool.begin(), pool.end(), [&](Position position, const PoolEntry& entry) {
+      if (entry.fate == Fate::kReplaced) in_doubt.push_back(position);
+      return true;
+    });
+  }
+  for (const TxId& id : rollback.unconfirmed) {
+    const auto position = pool.find(id);
+    const auto raw = position && has_fate(*position, Fate::kConfirmed) ? pool.body(*position) : std::nullopt;
+    if (!raw) continue;
+    reopen(*position, Terms::of(*raw));
+    payers.insert(Terms::of(*raw).payer);
+    std::ranges::copy(pool.conflicts(*raw), std::back_inserter(in_doubt));
+  }
+  const auto is_confirmed = [&](Position rival) { return has_fate(rival, Fate::kConfirmed); };
+  for (const Position position : in_doubt) {
+    const auto raw = has_fate(position, Fate::kReplaced) ? pool.body(position) : std::nullopt;
+    if (!raw) continue;
+    const Terms terms = Terms::of(*raw);
+    if (payers.contains(terms.payer) && terms.nonce >= ledger_.account(terms.payer).next_nonce &&
+        std::ranges::none_of(pool.conflicts(*raw), is_confirmed))
+      reopen(position, terms);
+  }
+  for (const PublicKey& payer : payers) review(payer);
 }
 
 void Settlement::recount() {

@@ -25,7 +25,7 @@ namespace larkspur {
 
 enum class Verdict : std::uint8_t {
   kTake,
-  // No later block changes these, though a third spend has its turn if the others expire.
+  // Only a reorganisation changes these, though a third spend has its turn if the others expire.
   kConfirmed,  // its block came first; it may join the log, already settled
   kFeeTooLow,
   kSpent,  // the chain has settled its nonce otherwise
@@ -71,6 +71,8 @@ class Settlement {
   void appended(Position position, const Transaction& transaction);
   // Returns whether an entry has ceased to be stranded.
   bool apply(const Block& block);
+  // Reopens the entries that only the dropped blocks had confirmed or replaced.
+  void undo(const Rollback& rollback);
   // Call once the pool has expired entries.
   void expired();
   // Call once it has brought entries back, which may have missed blocks.
@@ -90,6 +92,7 @@ class Settlement {
   bool any_open(std::span<const Position> positions) const;
   void settle(Position position, Fate fate);
   void confirm(Position position);
+  void reopen(Position position, const Terms& terms);
   // Both return whether an entry has ceased to be stranded.
   bool review(const PublicKey& payer);
   bool strand_unpayable(const PublicKey& payer, const Account& account);

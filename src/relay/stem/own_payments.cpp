@@ -165,12 +165,21 @@ void OwnPayments::lapse(Time now, Payment& payment) {
   timers_.set(now + kLookAtTheClockAgain, payment.transaction.id());
 }
 
+void OwnPayments::shelve(Time now, Payment& payment) {
+  const TxId id = payment.transaction.id();
+  if (shelved_.size() == kMostShelved && !shelved_.contains(id)) return finish(payment);
+  shelved_.insert(id);
+  stop_expecting(id.fingerprint());
+  timers_.set(now + kAwaitBlock, id);
+}
+
 void OwnPayments::finish(Payment& payment) {
   if (!payment.tried.empty() && !payment.fluffed_here) {
     routes_.judge_first_hop(payment.first_hop, payment.tried.size() == 1);
   }
   const TxId id = payment.transaction.id();
   payments_.erase(id);
+  shelved_.erase(id);
   stop_expecting(id.fingerprint());
   actions_.push(action::Retire{id});
 }
@@ -191,13 +200,14 @@ std::optional<Transaction> OwnPayments::poll_fluff(Time now, Minute minute) {
                verdict != Verdict::kTake) {
       payment.tried.clear();  // no fault of its first hop
       if (is_final(verdict)) {
-        finish(payment);
+        shelve(now, payment);
         continue;
       }
       timers_.set(now + kAwaitBlock, *id);
       if (is_excess(verdict) && ++payment.waits_in_excess > kQuietWaits) return payment.transaction;
-    } else if (advance(now, payment)) {
-      return payment.transaction;
+    } else {
+      if (shelved_.erase(*id) > 0) expect_in_pool(payment.transaction);
+      if (advance(now, payment)) return payment.transaction;
     }
   }
   return std::nullopt;

@@ -5,10 +5,13 @@
 // never fluffed for want of peers, after a restart, or because the node is a diffuser.
 //
 // Reaching the pool ends all this, whoever showed it, and that is safe against hostile echoes: the pool is
-// durable, and whatever is in it is offered to every peer that turns out to lack it. So does the chain's
-// settling its nonce, or two other spends of it reaching the pool. If the payer has meanwhile run into its
-// limits elsewhere, the payment waits for the block that makes room, and after 3 s also goes out as an
-// excess spend, since it may be half of a double spend.
+// durable, and whatever is in it is offered to every peer that turns out to lack it. If the payer has
+// meanwhile run into its limits elsewhere, the payment waits for the block that makes room, and after 3 s
+// also goes out as an excess spend, since it may be half of a double spend.
+//
+// A payment is shelved if the chain settles its nonce first, or two other spends of it reach the pool. It
+// stays in the outbox until it expires, and goes on if a reorganisation frees the nonce. It does not count
+// against wallets. Beyond `kMostShelved`, such payments are given up.
 //
 // A wall clock may be wrong, so a payment is given up as expired only once its lifetime has also passed on
 // the monotonic clock: after a restart, the longest that a wallet may give. Until then it lapses: it is kept
@@ -16,6 +19,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
 
 #include "relay/boundary/actions.hpp"
 #include "relay/containers/salted_hash.hpp"
@@ -30,12 +34,13 @@ namespace larkspur {
 class OwnPayments {
  public:
   enum class Stage : std::uint8_t { kUnknown, kSaving, kDurable, kLapsed };
+  static constexpr std::size_t kMostShelved = 16'384;
 
   OwnPayments(Context context, const Settlement& settlement, const Hearsay& hearsay, StemRoutes& routes,
               StemQueues& queues, Fifo<Action>& actions);
 
   Stage stage(const TxId& id) const;
-  std::size_t count() const { return payments_.size(); }
+  std::size_t count() const { return payments_.size() - shelved_.size(); }
   // The size of those that are not in the pool yet.
   std::size_t bytes_to_come();
   const Commitments& to_come();
@@ -75,6 +80,7 @@ class OwnPayments {
   // True if the payment has no hop left to try.
   bool advance(Time now, Payment& payment);
   void lapse(Time now, Payment& payment);
+  void shelve(Time now, Payment& payment);
   void finish(Payment& payment);
 
   Context context_;
@@ -85,6 +91,7 @@ class OwnPayments {
   Fifo<Action>& actions_;
   Timers<TxId> timers_;  // one for each durable payment
   boost::unordered_flat_map<TxId, Payment, SaltedHasher> payments_;
+  std::set<TxId> shelved_;
   boost::unordered_flat_map<Fingerprint, Terms, SaltedHasher> to_come_;
   Commitments commitments_;  // of the same
   PublicKey heaviest_{};     // the payer with the most bytes in them, when it last added any

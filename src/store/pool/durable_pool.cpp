@@ -111,8 +111,8 @@ std::vector<TxId> DurablePool::conflicting_ids(const RawTx& raw) const {
 
 bool DurablePool::give_fate(Position position, Fate fate) {
   const PoolIndex::Entry& entry = index_.at(position);
-  if (!entry.present || fate == Fate::kOpen || entry.fate() == fate || entry.fate() == Fate::kConfirmed)
-    return false;
+  if (!entry.present || entry.fate() == fate) return false;
+  if (entry.fate() == Fate::kConfirmed && fate != Fate::kOpen) return false;
   index_.settle(position, fate);
   return true;
 }

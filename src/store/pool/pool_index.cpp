@@ -156,6 +156,10 @@ void PoolIndex::settle(Position position, Fate fate) {
     --count_;
     bytes_ -= entry.size();
   }
+  if (fate == Fate::kOpen) {
+    ++count_;
+    bytes_ += entry.size();
+  }
   entry.fate_bits = static_cast<std::uint8_t>(fate);
 }
 
