@@ -72,6 +72,7 @@ Position Fluff::append(Time now, const Transaction& transaction, bool backlog) {
   summary_.added(position, transaction.id().fingerprint(), transaction.expiry());
   settlement_.appended(position, transaction);
   feed_.appended(now);
+  fetcher_.cross_off(now, transaction.id());
   fresh_deliveries_ += backlog ? 0 : 1;
   if (!excess_.empty()) meet_excess(now, transaction);
   return position;
@@ -149,7 +150,7 @@ void Fluff::connected(Time now, PeerId peer) {
 void Fluff::disconnected(Time now, PeerId peer) {
   feed_.disconnected(peer);
   hearsay_.disconnected(peer);
-  fetcher_.disconnected(peer);
+  fetcher_.disconnected(now, peer);
   declined_.disconnected(peer);
   catch_up_server_.reset(peer);
   subscriptions_.revise(now);
@@ -189,6 +190,7 @@ void Fluff::decline(Now now, PeerId peer, const RawTx& raw, Verdict verdict) {
     if (context_.pool.find(raw.id())) return;
   }
   declined_.add(now.time, peer, raw, verdict);
+  fetcher_.cross_off(now.time, raw.id());
   if (declined_.resting(now.time, peer)) subscriptions_.pushed_spam(peer);
   if (context_.random.below(kSpotChecks) == 0) check(now, peer, raw);
 }
@@ -234,13 +236,10 @@ void Fluff::take_bodies(Now now, PeerId peer, wire::Bodies&& bodies) {
   const Time time = now.time;
   const bool by_slices = subscriptions_.by_slices();
   const wire::Slices pushed = subscriptions_.pushed_by(time, peer);
-  bool answered = false;
   bool answered_backlog = false;
   for (RawTx& raw : bodies.transactions) {
-    const ShortId id = raw.id().short_id();
-    const bool in_its_slices = (wire::slice_of(id) & pushed) != 0;
-    const Fetcher::Answer answer = fetcher_.arrived(time, peer, id, in_its_slices);
-    answered |= answer.asked;
+    const bool in_its_slices = (wire::slice_of(raw.id().short_id()) & pushed) != 0;
+    const Fetcher::Answer answer = fetcher_.arrived(time, peer, raw.id(), in_its_slices);
     answered_backlog |= answer.backlog;
     const auto held = context_.pool.find(raw.id());
     const bool invited = in_its_slices || answer.asked;
@@ -263,7 +262,6 @@ void Fluff::take_bodies(Now now, PeerId peer, wire::Bodies&& bodies) {
     }
     take(now, peer, *transaction, answer);
   }
-  if (answered) fetcher_.refill(time, peer);
   if (answered_backlog) catch_up_.advance(time, peer);
 }
 
@@ -298,11 +296,11 @@ void Fluff::receive(Now now, PeerId peer, wire::Message&& message) {
           [](wire::Stem&) {}, [](wire::Introduce&) {}, [](wire::Addresses&) {}, [](wire::Unknown&) {}),
       message);
   take_believed(time);
+  fetcher_.send_requests(time);
 }
 
 std::optional<wire::Message> Fluff::poll_fresh(Time now, PeerId peer) {
   if (auto bodies = hearsay_.poll_handed(peer)) return bodies;
-  if (feed_.has_news(peer)) fetcher_.cross_off(now, peer);
   return feed_.poll_fresh(now, peer);
 }
 
@@ -313,10 +311,10 @@ std::optional<wire::Message> Fluff::poll_backlog(Time now, PeerId peer) {
 }
 
 void Fluff::tick(Time now) {
-  if (now >= std::min(fetcher_.deadline(), feed_.deadline())) fetcher_.prefetch_offers();
   fetcher_.tick(now);
   hearsay_.tick(now);
   take_believed(now);
+  fetcher_.send_requests(now);
   feed_.tick(now);
   tally_checker_.tick(now);
   tally_sender_.tick(now);

@@ -126,6 +126,7 @@ std::map<std::string, Key> keys_of(Settings& settings) {
       {"tally_period", key(settings.tally_period)},
       {"grace", key(settings.grace)},
       {"request_timeout", key(settings.request_timeout)},
+      {"inbound_head_start", key(settings.inbound_head_start)},
       {"overload_per_second",
        parsed(settings.overload_per_second, "payments a second, 5,700 or more",
               [](std::string_view text) { return parse_decimal<double>(text, 5700, 1e9); })},

@@ -68,7 +68,11 @@ struct Settings {
   // Repair: journal/tallies.md.
   Duration tally_period = 2s;
   Duration grace = 800ms;  // how much later than another peer an honest one may be with a transaction
+
+  // Requests: journal/requests.md.
   Duration request_timeout = 700ms;
+  // How long a request to an inbound peer keeps an outbound peer from being asked for the same id.
+  Duration inbound_head_start = 200ms;
 
   // Admission: journal/overload.md. Twice the designed peak.
   std::uint64_t overload_per_second = 6000;

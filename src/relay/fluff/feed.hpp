@@ -37,12 +37,6 @@ class Feed {
   // The fluff of this entry starts here, so no peer can have it yet, and none may be subscribed to it.
   void launch(Time now, Position position, Upload upload);
 
-  // Whether the cursor is about to run, for a peer that also makes offers to us.
-  bool has_news(PeerId peer) const {
-    const Reader& reader = readers_[peer];
-    return reader.subscription.offer != 0 && reader.cursor < reader.limit;
-  }
-
   void prefetch(PeerId peer) const { readers_.prefetch(peer); }
   void tick(Time now);
   Time deadline() const { return deadline_; }

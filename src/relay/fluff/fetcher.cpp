@@ -1,28 +1,36 @@
 #include "relay/fluff/fetcher.hpp"
 
-#include <ranges>
-
 namespace larkspur {
 namespace {
 
-constexpr std::size_t kMaxBytes = 256 << 10;
-constexpr std::uint32_t kLeastWindow = 16;
-constexpr std::uint32_t kMostWindow = wire::kMaxFullIds;
-// Fresh bodies wait behind the backlog that is on its way, in the line or for a slow core. Its window aims
-// for this much of a queue, but stays large enough to finish in time when the queue is not of its making.
-constexpr Duration kBacklogQueue = 200ms;
-constexpr std::uint32_t kLeastBacklogWindow = 64;
-constexpr Duration kSweepInterval = 100ms;
-// A peer that keeps answering is given this many timeouts for any one request.
-constexpr int kPatience = 4;
-constexpr std::uint32_t kMostLapsed = 8192;
-constexpr Duration kDoubt = 30s;
+constexpr std::size_t kMaxOfferBytes = 256 << 10;
+constexpr std::size_t kMaxAnnouncements = 4096;
+// An honest peer may name an id in a fresh offer, an itemized tally and a catch-up page.
+constexpr std::ptrdiff_t kMostRepeats = 3;
+constexpr int kLongestWaitInTimeouts = RequestWindow::kMostTimeouts + 1;
 constexpr Duration kGiveUp = 4s;
 constexpr Duration kBehindAfter = 3s;
-constexpr std::size_t kUsualBatches = 8;
+// Timers are rounded up to this, so that many share a tick.
+constexpr Duration kTimerStep = 50ms;
 
-ShortId short_id(ShortId id) { return id; }
-ShortId short_id(const TxId& id) { return id.short_id(); }
+Time round_up(Time time) { return time + (kTimerStep - time.time_since_epoch() % kTimerStep) % kTimerStep; }
+
+std::size_t id_count(const wire::Offer& offer) { return offer.short_ids.size() + offer.ids.size(); }
+
+std::size_t footprint(const wire::Offer& offer) {
+  constexpr std::size_t kBookkeeping = 128;
+  return kBookkeeping + std::span(offer.short_ids).size_bytes() + std::span(offer.ids).size_bytes();
+}
+
+// Null if that place in the offer has a short id.
+const TxId* full_id(const wire::Offer& offer, std::size_t index) {
+  return index < offer.short_ids.size() ? nullptr : &offer.ids[index - offer.short_ids.size()];
+}
+
+ShortId short_id(const wire::Offer& offer, std::size_t index) {
+  const TxId* full = full_id(offer, index);
+  return full != nullptr ? full->short_id() : offer.short_ids[index];
+}
 
 }  // namespace
 
@@ -31,261 +39,318 @@ Fetcher::Fetcher(Context context, Feed& feed, Declined& declined, Hearsay& hears
       feed_(feed),
       declined_(declined),
       hearsay_(hearsay),
-      flights_(0, SaltedHasher{context.random.bits()}) {}
+      wanted_(0, SaltedHasher{context.random.bits()}) {}
 
-void Fetcher::disconnected(PeerId peer) {
-  boost::unordered::erase_if(flights_, [&](const auto& flight) { return flight.second.peer == peer; });
-  std::erase(busy_, peer);
-  sources_.reset(peer);
-}
-
-std::size_t Fetcher::footprint(const Batch& batch) {
-  return sizeof batch + std::span(batch.short_ids.ids).size_bytes() + std::span(batch.ids.ids).size_bytes();
+Fetcher::Key Fetcher::key_of(const OpenOffer& offer, Index index) const {
+  const TxId* full = full_id(offer.offer, index);
+  return full != nullptr ? key_of(*full) : static_cast<Key>(offer.offer.short_ids[index]);
 }
 
 void Fetcher::offered(Time now, PeerId peer, wire::Offer&& offer, Time ask_from) {
-  Source& source = sources_[peer];
-  const auto shorts = static_cast<std::uint32_t>(offer.short_ids.size());
-  const auto fulls = static_cast<std::uint32_t>(offer.ids.size());
-  if (now < source.doubted_until) ask_from = std::max(ask_from, now + request_timeout());
-  Batch batch{.short_ids = {std::move(offer.short_ids), shorts, shorts},
-              .ids = {std::move(offer.ids), fulls, fulls},
-              .residue = shorts > 0 ? offer.checksum : 0,
-              .backlog = offer.kind >= wire::Offer::Kind::kPage,
-              .ask_from = ask_from};
-  if (source.bytes >= kMaxBytes) {
-    source.missed = true;
-    if (now - source.answered_at > kGiveUp && !declined_.resting(now, peer))
-      context_.links.wasted(now, peer, footprint(batch));
+  Peer& state = peers_[peer];
+  if (state.bytes >= kMaxOfferBytes) {
+    state.missed = true;
+    if (now - state.window.answered_at() > kGiveUp && !declined_.resting(now, peer))
+      context_.links.wasted(now, peer, footprint(offer));
     return;
   }
-  bool throttled = false;
-  const bool done = pursue(now, peer, batch, throttled);
-  if (!batch.backlog && !source.allowance.spend(now, context_.pool, context_.settings, batch.held))
-    context_.links.wasted(now, peer, batch.held * sizeof(ShortId));
-  if (done) return;
-  if (throttled) source.throttled_since = std::min(source.throttled_since, now);
-  source.bytes += footprint(batch);
-  source.pages += batch.backlog ? 1 : 0;
-  source.batches.push_back(std::move(batch));
-  if (!std::exchange(source.listed, true)) busy_.push_back(peer);
-  sweep_at_ = std::min(sweep_at_, now + kSweepInterval);
+  const bool backlog = offer.kind >= wire::Offer::Kind::kPage;
+  OpenOffer open{std::move(offer), peer, backlog};
+  for (Index index = 0; index < id_count(open.offer); ++index) {
+    if (!try_cross_off(now, open, index)) open.queued.push_back(index);
+  }
+  const std::size_t known = id_count(open.offer) - open.queued.size();
+  if (!backlog && !state.allowance.spend(now, context_.pool, context_.settings, known))
+    context_.links.wasted(now, peer, known * sizeof(ShortId));
+  if (open.queued.empty()) return verify(now, open);
+
+  open.missing = static_cast<Index>(open.queued.size());
+  open.references = 1;
+  state.bytes += footprint(open.offer);
+  state.pages += backlog ? 1 : 0;
+  if (state.window.doubted(now)) ask_from = std::max(ask_from, now + timeout());
+  state.lanes[backlog].queue.set(ask_from, state.offers.insert(state.offers.end(), std::move(open)));
+  serve(now, peer);
 }
 
 void Fetcher::ask_again(Time now, PeerId peer, wire::Offer&& offer) {
-  Source& source = sources_[peer];
-  if (source.bytes < kMaxBytes) return offered(now, peer, std::move(offer), now);
-  source.missed = true;
+  Peer& state = peers_[peer];
+  if (state.bytes < kMaxOfferBytes) return offered(now, peer, std::move(offer), now);
+  state.missed = true;
 }
 
-bool Fetcher::dealt_with(Time now, PeerId peer, Batch& batch, ShortId id) {
-  std::optional<Fingerprint> full;
+// True if the pool has the transaction, or has declined it.
+bool Fetcher::try_cross_off(Time now, OpenOffer& offer, Index index) {
+  const PeerId peer = offer.peer;
+  if (const TxId* id = full_id(offer.offer, index)) {
+    const auto position = context_.pool.find(*id);
+    if (position) feed_.holds(peer, *position);
+    return position || declined_.covers(now, peer, *id);
+  }
+  const ShortId id = offer.offer.short_ids[index];
+  std::optional<Fingerprint> match;
   if (const auto found = context_.pool.find(id)) {
-    full = found->id;
-    ++batch.held;
-    if (!batch.backlog) feed_.holds(peer, found->position);
+    match = found->id;
+    if (!offer.backlog) feed_.holds(peer, found->position);
   } else if (!declined_.empty()) {
-    full = declined_.covers(now, peer, id);
+    match = declined_.covers(now, peer, id);
   }
-  if (full) batch.residue ^= static_cast<std::uint32_t>(salted_hash(*full, context_.links[peer].their_salt));
-  return full.has_value();
+  if (match)
+    offer.offer.checksum ^= static_cast<std::uint32_t>(salted_hash(*match, context_.links[peer].their_salt));
+  return match.has_value();
 }
 
-bool Fetcher::dealt_with(Time now, PeerId peer, Batch& batch, const TxId& id) {
-  const auto found = context_.pool.find(id);
-  if (!found) return declined_.covers(now, peer, id);
-  ++batch.held;
-  feed_.holds(peer, *found);
-  return true;
+void Fetcher::count_off(Time now, OpenOffer& offer) {
+  if (--offer.missing > 0) return;
+  peers_[offer.peer].pages -= offer.backlog ? 1 : 0;
+  if (!offer.incomplete) verify(now, offer);
 }
 
-template <typename Id>
-void Fetcher::Wanted<Id>::cross_off(std::uint32_t index) {
-  std::uint32_t place = index;
-  if (index < unasked) std::swap(ids[index], ids[place = --unasked]);
-  std::swap(ids[place], ids[--missing]);
+void Fetcher::give_up(Time now, OpenOffer& offer) {
+  offer.incomplete = peers_[offer.peer].missed = true;
+  count_off(now, offer);
 }
 
-template <typename Id>
-void Fetcher::cross_off(Time now, PeerId peer, Batch& batch, Wanted<Id>& wanted) {
-  for (std::uint32_t index = wanted.missing; index-- > 0;) {
-    if (dealt_with(now, peer, batch, wanted.ids[index])) wanted.cross_off(index);
-  }
-}
-
-void Fetcher::cross_off(Time now, PeerId peer) {
-  Source& source = sources_[peer];
-  if (source.throttled_since != kNever) return;  // too many to look through at every turn
-  for (Batch& batch : source.batches) {
-    cross_off(now, peer, batch, batch.short_ids);
-    cross_off(now, peer, batch, batch.ids);
-  }
-}
-
-template <typename Id>
-bool Fetcher::ask(Time now, PeerId peer, Batch& batch, Wanted<Id>& wanted, std::vector<Id>& request) {
-  Source& source = sources_[peer];
-  std::uint32_t& outstanding = source.outstanding[batch.backlog ? 1 : 0];
-  const std::uint32_t window = batch.backlog ? std::min(source.window, source.backlog_window) : source.window;
-  for (std::uint32_t index = wanted.unasked; index-- > 0;) {
-    const ShortId id = short_id(wanted.ids[index]);
-    if (batch.backlog && !flights_.contains(id) && dealt_with(now, peer, batch, wanted.ids[index])) {
-      wanted.cross_off(index);
-      continue;
-    }
-    if (outstanding >= window) return false;
-    if (hearsay_.vouch(peer, id)) continue;
-    const auto [flight, added] = flights_.try_emplace(id, Flight{now, peer, batch.backlog});
-    flight->second.witnesses.add(context_.links, peer);
-    // A short id that this peer has named twice needs asking for only once.
-    if (!added && (flight->second.peer != peer || !std::is_same_v<Id, ShortId>)) continue;
-    if (added) {
-      ++outstanding;
-      if (request.empty()) request.reserve(index + 1);
-      request.push_back(wanted.ids[index]);
-    }
-    batch.asked_at = now;
-    std::swap(wanted.ids[index], wanted.ids[--wanted.unasked]);
-  }
-  return true;
-}
-
-bool Fetcher::ask(Time now, PeerId peer, Batch& batch) {
-  if (paused_ || now < batch.ask_from || (!declined_.empty() && declined_.resting(now, peer))) return true;
-  wire::Request request{.backlog = batch.backlog};
-  const bool fitted = ask(now, peer, batch, batch.short_ids, request.short_ids) &&
-                      ask(now, peer, batch, batch.ids, request.ids);
-  if (!request.short_ids.empty() || !request.ids.empty()) context_.links.send(peer, std::move(request));
-  return fitted;
-}
-
-bool Fetcher::pursue(Time now, PeerId peer, Batch& batch, bool& throttled) {
-  Source& source = sources_[peer];
-  // A page is long, and is pursued after every answer. So it is looked through only as far as it is asked
-  // for.
-  throttled = batch.backlog && !ask(now, peer, batch);
-  if (throttled) return false;
-  cross_off(now, peer, batch, batch.short_ids);
-  cross_off(now, peer, batch, batch.ids);
-  if (batch.short_ids.missing + batch.ids.missing == 0) {
-    if (batch.residue == 0) return true;
-    // We took it to hold an entry that it may well lack, and so have not offered it that one.
-    if (!batch.backlog) feed_.clarify(now, peer, {batch.short_ids.ids});
-    if (batch.backlog) source.allowance.grant(batch.short_ids.ids.size());
-    context_.links.send(peer, wire::Clarify{batch.short_ids.ids});
-    return true;
-  }
-  if (paused_ || (batch.short_ids.unasked + batch.ids.unasked == 0 && now - batch.asked_at > kGiveUp)) {
-    source.missed = true;
-    return true;
-  }
-  throttled = !batch.backlog && !ask(now, peer, batch);
-  return false;
-}
-
-void Fetcher::pursue_all(Time now, PeerId peer) {
-  Source& source = sources_[peer];
-  std::array<bool, 2> throttled{};
-  std::erase_if(source.batches, [&](Batch& batch) {
-    bool& lane_throttled = throttled[batch.backlog ? 1 : 0];
-    if (lane_throttled || !pursue(now, peer, batch, lane_throttled)) return false;
-    source.bytes -= footprint(batch);
-    source.pages -= batch.backlog ? 1 : 0;
-    return true;
-  });
-  source.throttled_since = throttled[0] || throttled[1] ? std::min(source.throttled_since, now) : kNever;
-}
-
-Fetcher::Answer Fetcher::arrived(Time now, PeerId peer, ShortId id, bool pushed) {
-  Source& source = sources_[peer];
-  source.brought_at = now;
-  const auto found = flights_.empty() ? flights_.end() : flights_.find(id);
-  if (found == flights_.end() || found->second.peer != peer) {
-    if (pushed || source.lapsed == 0) return {};
-    --source.lapsed;
-    source.answered_at = now;
-    return {.asked = true};
-  }
-  const Flight flight = found->second;
-  flights_.erase(found);
-
-  --source.outstanding[flight.backlog ? 1 : 0];
-  source.answered_at = now;
-  if (!pushed) source.answered_through[flight.backlog ? 1 : 0] = flight.asked_at;
-  if (now - flight.asked_at < request_timeout()) {
-    source.window = std::min(source.window + 1, kMostWindow);
-    source.doubted_until = kLongAgo;
+void Fetcher::verify(Time now, const OpenOffer& offer) {
+  const std::vector<ShortId>& ids = offer.offer.short_ids;
+  if (ids.empty() || offer.offer.checksum == 0) return;
+  if (offer.backlog) {
+    peers_[offer.peer].allowance.grant(ids.size());
   } else {
-    source.window = std::max(source.window - 1, kLeastWindow);
+    feed_.clarify(now, offer.peer, {ids});  // we took it to hold our matches, and so did not offer them
   }
-  if (flight.backlog) {
-    const Duration queued = now - flight.asked_at - context_.links[peer].round_trip.value_or(Duration{});
-    std::uint32_t& window = source.backlog_window;
-    window = std::clamp(queued < kBacklogQueue ? window + 1 : window - 1, kLeastBacklogWindow, kMostWindow);
+  context_.links.send(offer.peer, wire::Clarify{ids});
+}
+
+void Fetcher::release(OfferRef offer) {
+  if (--offer->references > 0) return;
+  Peer& state = peers_[offer->peer];
+  state.bytes -= footprint(offer->offer);
+  state.offers.erase(offer);
+}
+
+void Fetcher::serve_soon(PeerId peer) {
+  if (!std::exchange(peers_[peer].to_serve, true)) to_serve_.push(peer);
+}
+
+void Fetcher::send_requests(Time now) {
+  while (const auto peer = to_serve_.pop()) {
+    if (std::exchange(peers_[*peer].to_serve, false)) serve(now, *peer);
   }
-  return {true, flight.backlog, flight.witnesses};
 }
 
-void Fetcher::refill(Time now, PeerId peer) {
-  if (sources_[peer].throttled_since != kNever) pursue_all(now, peer);
+void Fetcher::serve(Time now, PeerId peer) {
+  Peer& state = peers_[peer];
+  const bool resting = !declined_.empty() && declined_.resting(now, peer);
+  bool throttled = false;
+  Time wake_at = resting && !state.offers.empty() ? now + timeout() : kNever;
+  for (const bool backlog : {false, true}) {
+    const bool drained = !resting && drain(now, peer, backlog);
+    if (drained) wake_at = std::min(wake_at, state.lanes[backlog].queue.deadline());
+    throttled |= !resting && !drained;
+    flush(peer, backlog);
+  }
+  state.throttled_since = throttled ? std::min(state.throttled_since, now) : kNever;
+  if (wake_at != kNever && round_up(wake_at) < state.wake_at)
+    wake_ups_.set(state.wake_at = round_up(wake_at), peer);
 }
 
-bool Fetcher::poll_missed(PeerId peer) {
-  Source& source = sources_[peer];
-  return source.missed && !paused_ && source.throttled_since == kNever && std::exchange(source.missed, false);
+bool Fetcher::drain(Time now, PeerId peer, bool backlog) {
+  Peer& state = peers_[peer];
+  Lane& lane = state.lanes[backlog];
+  while (lane.current || (lane.current = lane.queue.poll(now))) {
+    const OfferRef offer = *lane.current;
+    for (; !offer->queued.empty(); offer->queued.pop_back()) {
+      if (try_cross_off(now, *offer, offer->queued.back())) {
+        count_off(now, *offer);
+      } else if (paused_) {
+        give_up(now, *offer);
+      } else if (state.window.has_room(backlog) && lane.announcements < kMaxAnnouncements) {
+        announce(now, offer, offer->queued.back());
+      } else {
+        return false;
+      }
+    }
+    lane.current.reset();
+    release(offer);
+  }
+  return true;
 }
 
-bool Fetcher::behind(Time now) const {
-  const Links& links = context_.links;
-  return paused_ ||
-         std::ranges::any_of(links.outbound().empty() ? links.inbound() : links.outbound(), [&](PeerId peer) {
-           const Source& source = sources_[peer];
-           return source.throttled_since <= now - kBehindAfter && now - source.answered_at < kBehindAfter;
-         });
+void Fetcher::flush(PeerId peer, bool backlog) {
+  wire::Request& request = peers_[peer].lanes[backlog].request;
+  if (request.short_ids.empty() && request.ids.empty()) return;
+  request.backlog = backlog;
+  context_.links.send(peer, std::exchange(request, {}));
 }
 
-void Fetcher::time_out(Time now) {
-  const Duration timeout = request_timeout();
-  boost::unordered::erase_if(flights_, [&](const auto& entry) {
-    const Flight& flight = entry.second;
-    Source& source = sources_[flight.peer];
-    // Requests are answered in order, so one that has been passed over is not on its way.
-    const bool answering = now - source.answered_at < timeout &&
-                           source.answered_through[flight.backlog ? 1 : 0] <= flight.asked_at;
-    if (now - flight.asked_at < (answering ? kPatience : 1) * timeout) return false;
-    --source.outstanding[flight.backlog ? 1 : 0];
-    source.window = std::max(source.window - 1, kLeastWindow);
-    source.doubted_until = now + kDoubt;
-    source.lapsed_at = now;
-    source.lapsed = std::min<std::uint32_t>(source.lapsed + 1, kMostLapsed);
-    return true;
+void Fetcher::announce(Time now, OfferRef offer, Index index) {
+  const PeerId peer = offer->peer;
+  const Key key = key_of(*offer, index);
+  Wanted& wanted = wanted_.try_emplace(key, Wanted{now}).first->second;
+  if (std::ranges::count(wanted.announcements, peer, &Announcement::peer) >= kMostRepeats)
+    return give_up(now, *offer);
+  ++offer->references;
+  ++peers_[peer].lanes[offer->backlog].announcements;
+  const bool outbound = context_.links[peer].direction == Direction::kOutbound;
+  wanted.announcements.push_back({offer, now, index, peer, outbound});
+  review_by(request_if_due(now, wanted.announcements.back(), wanted), key, wanted);
+}
+
+Time Fetcher::turn_of(const Announcement& announcement, const Wanted& wanted) const {
+  const Duration head_start = context_.settings.inbound_head_start + context_.links.extra_round_trip();
+  const Time latest = announcement.at + kLongestWaitInTimeouts * timeout();
+  Time turn = kLongAgo;
+  for (const Announcement& other : wanted.announcements) {
+    if (other.state != Announcement::State::kRequested) continue;
+    if (other.outbound) return latest;
+    turn = wanted.since + (announcement.outbound ? head_start : timeout());
+  }
+  return turn;
+}
+
+Time Fetcher::request_if_due(Time now, Announcement& announcement, const Wanted& wanted) {
+  const OpenOffer& offer = *announcement.offer;
+  const PeerId peer = announcement.peer;
+  const ShortId id = short_id(offer.offer, announcement.index);
+  if (hearsay_.vouch(peer, id)) return now + timeout();  // the body is here, and waits for witnesses
+  if (const Time turn = turn_of(announcement, wanted); turn > now) return turn;
+
+  announcement.state = Announcement::State::kRequested;
+  announcement.at = now;
+  Peer& state = peers_[peer];
+  state.window.requested(offer.backlog);
+  wire::Request& request = state.lanes[offer.backlog].request;
+  const TxId* full = full_id(offer.offer, announcement.index);
+  full != nullptr ? request.ids.push_back(*full) : request.short_ids.push_back(id);
+  if (request.short_ids.size() + request.ids.size() == wire::kMaxFullIds) flush(peer, offer.backlog);
+  serve_soon(peer);
+  return now + timeout();
+}
+
+Time Fetcher::time_out_if_due(Time now, Announcement& announcement) {
+  if (!peers_[announcement.peer].window.time_out(now, announcement.offer->backlog, announcement.at, timeout()))
+    return std::max(announcement.at + timeout(), now + 2 * kTimerStep);
+  announcement.state = Announcement::State::kTimedOut;
+  serve_soon(announcement.peer);
+  return announcement.at + kGiveUp;
+}
+
+void Fetcher::remove(Time now, const Announcement& announcement) {
+  if (!announcement.crossed_off) give_up(now, *announcement.offer);
+  Peer& state = peers_[announcement.peer];
+  --state.lanes[announcement.offer->backlog].announcements;
+  if (state.throttled_since != kNever) serve_soon(announcement.peer);
+  release(announcement.offer);
+}
+
+// Does whatever is due for one id: crosses it off, times requests out, and asks the next announcers.
+void Fetcher::review(Time now, Key key) {
+  using enum Announcement::State;
+  const auto found = wanted_.find(key);
+  if (found == wanted_.end()) return;
+  auto& announcements = found->second.announcements;
+  Time due = kNever;
+  const auto is_over = [&](Announcement& each) {
+    if (!each.crossed_off && (each.crossed_off = try_cross_off(now, *each.offer, each.index)))
+      count_off(now, *each.offer);
+    if (each.state == kRequested) due = std::min(due, time_out_if_due(now, each));
+    if (each.state == kRequested) return false;
+    if (each.crossed_off || paused_) return true;
+    if (each.state == kWaiting) return !declined_.empty() && declined_.resting(now, each.peer);
+    if (now < each.at + kGiveUp) due = std::min(due, each.at + kGiveUp);
+    return now >= each.at + kGiveUp;
+  };
+  auto kept = announcements.begin();
+  for (Announcement& each : announcements) is_over(each) ? remove(now, each) : void(*kept++ = each);
+  announcements.erase(kept, announcements.end());
+  if (announcements.empty()) return void(wanted_.erase(found));
+
+  // Of peers that have never timed out, one that has just brought a body is neither frozen nor withholding.
+  std::ranges::stable_sort(announcements, {}, [&](const Announcement& each) {
+    const Peer& state = peers_[each.peer];
+    return std::tuple(!each.outbound, state.window.timed_out_at(), now - state.brought_at);
   });
+  for (Announcement& each : announcements) {
+    if (each.state == kWaiting) due = std::min(due, request_if_due(now, each, found->second));
+  }
+  review_by(due, key, found->second);
 }
 
-void Fetcher::prefetch_offers() const {
-  for (const PeerId peer : busy_) sources_.prefetch(peer);
-  for (const PeerId peer : busy_) prefetch_all(sources_[peer].batches);
-  for (const PeerId peer : busy_) {
-    for (const Batch& batch : sources_[peer].batches | std::views::take(kUsualBatches))
-      prefetch_all(batch.short_ids.ids);
+void Fetcher::review_by(Time due, Key key, Wanted& wanted) {
+  if (round_up(due) < wanted.review_at) reviews_.set(wanted.review_at = round_up(due), key);
+}
+
+Fetcher::Answer Fetcher::arrived(Time now, PeerId peer, const TxId& id, bool pushed) {
+  Peer& state = peers_[peer];
+  state.brought_at = now;
+  Answer answer;
+  for (const bool full : {false, true}) {
+    if (wanted_.empty()) break;
+    const auto found = wanted_.find(full ? key_of(id) : static_cast<Key>(id.short_id()));
+    if (found == wanted_.end()) continue;
+    for (Announcement& each : found->second.announcements) {
+      answer.witnesses.add(context_.links, each.peer);
+      if (answer.asked || each.peer != peer || each.state != Announcement::State::kRequested) continue;
+      each.state = Announcement::State::kAnswered;
+      answer.asked = true;
+      answer.backlog = each.offer->backlog;
+      state.window.answered(now, answer.backlog, each.at, pushed, timeout(),
+                            context_.links[peer].round_trip.value_or(Duration{}));
+      if (state.throttled_since != kNever) serve_soon(peer);
+    }
   }
+  if (!answer.asked && !pushed) answer.asked = state.window.answered_late(now);
+  return answer;
+}
+
+void Fetcher::cross_off(Time now, const TxId& id) {
+  if (!wanted_.empty()) review(now, static_cast<Key>(id.short_id()));
+  if (!wanted_.empty()) review(now, key_of(id));
+}
+
+void Fetcher::disconnected(Time now, PeerId peer) {
+  std::vector<Key> keys;
+  for (const OpenOffer& offer : peers_[peer].offers) {
+    for (Index index = 0; index < id_count(offer.offer); ++index) {
+      const auto found = wanted_.find(key_of(offer, index));
+      if (found == wanted_.end()) continue;
+      auto& announcements = found->second.announcements;
+      const auto gone = std::ranges::remove(announcements, peer, &Announcement::peer);
+      if (!gone.empty()) keys.push_back(found->first);
+      announcements.erase(gone.begin(), gone.end());
+    }
+  }
+  peers_.reset(peer);
+  for (const Key key : keys) review(now, key);
+  send_requests(now);
 }
 
 void Fetcher::tick(Time now) {
-  if (now < sweep_at_) return;
-  time_out(now);
-  // The first chance at what has just timed out goes to outbound peers, since an attacker can open any number
-  // of inbound links, and then to whoever has gone longest without letting a request lapse. Of those that
-  // never have, one that has just brought a body is neither frozen nor a withholder.
-  std::ranges::sort(busy_, {}, [&](PeerId peer) {
-    const Source& source = sources_[peer];
-    return std::tuple(context_.links[peer].direction == Direction::kInbound, source.lapsed_at,
-                      now - source.brought_at, peer);
-  });
-  for (const PeerId peer : busy_) pursue_all(now, peer);
-  std::erase_if(busy_,
-                [&](PeerId peer) { return !(sources_[peer].listed = !sources_[peer].batches.empty()); });
-  sweep_at_ = busy_.empty() && flights_.empty() ? kNever : now + kSweepInterval;
+  while (const auto key = reviews_.poll(now)) {
+    const auto found = wanted_.find(*key);
+    if (found == wanted_.end() || found->second.review_at > now) continue;
+    found->second.review_at = kNever;
+    review(now, *key);
+  }
+  while (const auto peer = wake_ups_.poll(now)) {
+    if (peers_[*peer].wake_at > now) continue;
+    peers_[*peer].wake_at = kNever;
+    serve_soon(*peer);
+  }
+}
+
+bool Fetcher::poll_missed(PeerId peer) {
+  Peer& state = peers_[peer];
+  return state.missed && !paused_ && state.throttled_since == kNever && std::exchange(state.missed, false);
+}
+
+bool Fetcher::behind(Time now) const {
+  return paused_ || std::ranges::any_of(context_.links.outbound(), [&](PeerId peer) {
+           const Peer& state = peers_[peer];
+           return state.throttled_since <= now - kBehindAfter &&
+                  now - state.window.answered_at() < kBehindAfter;
+         });
 }
 
 }  // namespace larkspur

@@ -1,19 +1,28 @@
-// The receiving side of offers: asks one peer at a time for each missing transaction.
+// Requests the transactions that peers offer and the pool lacks.
 //
-// An offer is kept, under the peer that made it, until everything in it has reached the pool or been
-// declined. So when a request goes unanswered, the next peer that offered the same id is asked without any
-// list of who else has it, and no peer can touch what another offered. Then the offer's checksum must add up;
-// if it doesn't, a short id has collided, and we and the peer tell each other the full ids.
+// Each missing id has one record, which lists the peers that announced it. The record lasts while any of them
+// is waiting, so hanging up and coming back resets nothing. The first announcer is asked at once, and the rest
+// wait while a request is outstanding:
+//   - A request to an outbound peer holds the others back until it times out.
+//   - Inbound links cost an attacker nothing, so they share one turn, which starts with the record. Their
+//     requests hold outbound peers back for a short head start, and each other for one timeout.
+//   - Nobody waits more than five timeouts.
+// Outbound peers are asked first, and of those the one whose last timeout is longest ago.
 //
-// Each peer has a window of requests that follows how fast it answers, so a slow link is not buried, and
-// a peer that lets requests lapse waits behind the others for a while. A peer can make us keep 256 KiB of
-// its offers. Whatever we drop or give up on is left to catch-up.
+// An offer is kept until each id in it has reached the pool or been declined. Then its checksum must add up.
+// If it does not, a short id has collided, and we and the peer tell each other the full ids.
+//
+// Nothing is scanned: work is done when an id is offered, arrives or times out. A peer can make us keep 256 KiB
+// of its offers, and 4,096 announcements in each lane. Whatever we drop or give up on is left to catch-up.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <list>
 
+#include "relay/containers/timers.hpp"
 #include "relay/fluff/feed.hpp"
 #include "relay/fluff/hearsay.hpp"
+#include "relay/fluff/request_window.hpp"
 #include "relay/settlement/declined.hpp"
 
 namespace larkspur {
@@ -22,8 +31,8 @@ class Fetcher {
  public:
   Fetcher(Context context, Feed& feed, Declined& declined, Hearsay& hearsay);
 
-  void connected(PeerId peer) { sources_.reset(peer); }
-  void disconnected(PeerId peer);
+  void connected(PeerId peer) { peers_.reset(peer); }
+  void disconnected(Time now, PeerId peer);
   // What is still missing at `ask_from` is asked for.
   void offered(Time now, PeerId peer, wire::Offer&& offer, Time ask_from);
   // For what we declined earlier. The peer did not say it just now, so it is not to blame for how much it is.
@@ -35,98 +44,117 @@ class Fetcher {
     Witnesses witnesses;
   };
   // A body has come from this peer, valid or not; `pushed` if it is in a slice that the peer pushes.
-  Answer arrived(Time now, PeerId peer, ShortId id, bool pushed);
-  // After a message of bodies: uses the room that it made in the peer's window.
-  void refill(Time now, PeerId peer);
-  // Crosses off what has reached the pool, so that it isn't offered back.
-  void cross_off(Time now, PeerId peer);
+  Answer arrived(Time now, PeerId peer, const TxId& id, bool pushed);
+  // Call when the pool has taken or declined this transaction.
+  void cross_off(Time now, const TxId& id);
+  // Call after `arrived` and `cross_off`, to use the room that they made in peers' windows.
+  void send_requests(Time now);
   // While the pool is full nothing is asked for, and offers are dropped.
   void set_paused(bool paused) { paused_ = paused; }
   bool paused() const { return paused_; }
 
-  std::size_t open_pages(PeerId peer) const { return sources_[peer].pages; }
+  std::size_t open_pages(PeerId peer) const { return peers_[peer].pages; }
   // Whether offers of this peer were lost since the last call. Waits until the rest have been dealt with.
   bool poll_missed(PeerId peer);
-  // Whether outbound peers, if we have any, have offered more than we can fetch, for seconds.
+  // Whether outbound peers have offered more than we can fetch, for seconds.
   bool behind(Time now) const;
 
-  void prefetch(PeerId peer) const { sources_.prefetch(peer); }
-  // Before a timer has every peer's offers looked through.
-  void prefetch_offers() const;
+  void prefetch(PeerId peer) const { peers_.prefetch(peer); }
   void tick(Time now);
-  Time deadline() const { return sweep_at_; }
+  Time deadline() const { return std::min(reviews_.deadline(), wake_ups_.deadline()); }
 
  private:
-  // Ids in three runs: not yet asked of this peer, asked, and in the pool.
-  template <typename Id>
-  struct Wanted {
-    std::vector<Id> ids;
-    std::uint32_t unasked = 0;
-    std::uint32_t missing = 0;
+  // A short id, or a hash of a full id that no short id can equal.
+  using Key = std::uint64_t;
+  // Counts through an offer's short ids and then its full ids.
+  using Index = std::uint16_t;
 
-    void cross_off(std::uint32_t index);
-  };
-  struct Batch {
-    Wanted<ShortId> short_ids;
-    Wanted<TxId> ids;
-    std::uint32_t residue = 0;  // the checksum, less what has reached the pool
-    std::uint32_t held = 0;     // how many have
+  struct OpenOffer {
+    wire::Offer offer;  // each id that is crossed off is taken out of its checksum
+    PeerId peer{};
     bool backlog = false;
-    Time ask_from{};
-    Time asked_at{};
+    bool incomplete = false;  // we gave up on one of its ids
+    Index missing = 0;        // ids that are not crossed off
+    Index references = 0;     // its announcements, and its place in the queue
+    boost::container::small_vector<Index, 8> queued;  // missing ids that have no announcement yet
   };
-  struct Source {
-    std::vector<Batch> batches;
-    std::size_t bytes = 0;
-    std::array<std::uint32_t, 2> outstanding{};  // fresh, backlog
-    std::uint32_t window = 256;
-    std::uint32_t backlog_window = 64;  // a further limit, for that lane
-    std::uint32_t pages = 0;
-    std::uint32_t lapsed = 0;  // requests that it may yet answer
-    bool missed = false;
-    bool listed = false;
-    Time brought_at = kLongAgo;  // any body, asked for or not
-    Time doubted_until = kLongAgo;
-    Time lapsed_at = kLongAgo;
-    Time answered_at = kLongAgo;
-    std::array<Time, 2> answered_through{};  // when the request that it last answered was made
-    Time throttled_since = kNever;           // the window has been too small since then
-    EntryAllowance allowance;                // for offers of what the pool already held
+  using OfferRef = std::list<OpenOffer>::iterator;
+
+  struct Announcement {
+    enum class State : std::uint8_t { kWaiting, kRequested, kTimedOut, kAnswered };
+    OfferRef offer;
+    Time at;  // when it was made, and later when it was requested
+    Index index = 0;
+    PeerId peer{};
+    bool outbound = false;
+    bool crossed_off = false;  // it stays only to see whether the peer answers
+    State state = State::kWaiting;
   };
-  struct Flight {
-    Time asked_at;
-    PeerId peer;
-    bool backlog;
-    Witnesses witnesses;
+  struct Wanted {
+    Time since;
+    Time review_at = kNever;
+    boost::container::small_vector<Announcement, 4> announcements;
   };
 
-  Duration request_timeout() const {
-    return context_.settings.request_timeout + context_.links.extra_round_trip();
-  }
-  static std::size_t footprint(const Batch& batch);
-  // Whether the pool has it or has declined it.
-  bool dealt_with(Time now, PeerId peer, Batch& batch, ShortId id);
-  bool dealt_with(Time now, PeerId peer, Batch& batch, const TxId& id);
-  template <typename Id>
-  void cross_off(Time now, PeerId peer, Batch& batch, Wanted<Id>& wanted);
+  struct Lane {
+    Timers<OfferRef> queue;  // by the time from which they may be asked for
+    std::optional<OfferRef> current;
+    std::size_t announcements = 0;
+    wire::Request request;  // not sent yet
+  };
+  struct Peer {
+    std::list<OpenOffer> offers;
+    std::size_t bytes = 0;
+    std::size_t pages = 0;
+    std::array<Lane, 2> lanes;  // fresh, backlog
+    RequestWindow window;
+    EntryAllowance allowance;       // for offers of what the pool already held
+    Time brought_at = kLongAgo;     // any body, asked for or not
+    Time throttled_since = kNever;  // its queue has waited for room since then
+    Time wake_at = kNever;
+    bool missed = false;
+    bool to_serve = false;  // it is in `to_serve_`
+  };
+  static_assert(std::is_nothrow_move_constructible_v<Peer>, "a copy would leave every OfferRef dangling");
+
+  Duration timeout() const { return context_.settings.request_timeout + context_.links.extra_round_trip(); }
+  Key key_of(const TxId& id) const { return wanted_.hash_function()(id) | Key{1} << 63; }
+  Key key_of(const OpenOffer& offer, Index index) const;
+
+  // Offers
+  bool try_cross_off(Time now, OpenOffer& offer, Index index);
+  void count_off(Time now, OpenOffer& offer);
+  void give_up(Time now, OpenOffer& offer);
+  void verify(Time now, const OpenOffer& offer);
+  void release(OfferRef offer);
+
+  // Each peer's queue
+  void serve_soon(PeerId peer);
+  void serve(Time now, PeerId peer);
   // False if the peer's window filled first.
-  bool ask(Time now, PeerId peer, Batch& batch);
-  template <typename Id>
-  bool ask(Time now, PeerId peer, Batch& batch, Wanted<Id>& wanted, std::vector<Id>& request);
-  // True once the batch needs no more attention.
-  bool pursue(Time now, PeerId peer, Batch& batch, bool& throttled);
-  void pursue_all(Time now, PeerId peer);
-  void time_out(Time now);
+  bool drain(Time now, PeerId peer, bool backlog);
+  void flush(PeerId peer, bool backlog);
+
+  // Each missing id
+  void announce(Time now, OfferRef offer, Index index);
+  Time turn_of(const Announcement& announcement, const Wanted& wanted) const;
+  // These return when the announcement next needs attention.
+  Time request_if_due(Time now, Announcement& announcement, const Wanted& wanted);
+  Time time_out_if_due(Time now, Announcement& announcement);
+  void remove(Time now, const Announcement& announcement);
+  void review(Time now, Key key);
+  void review_by(Time due, Key key, Wanted& wanted);
 
   Context context_;
   Feed& feed_;
   Declined& declined_;
   Hearsay& hearsay_;
-  Time sweep_at_ = kNever;
   bool paused_ = false;
-  PerPeer<Source> sources_;
-  boost::unordered_flat_map<ShortId, Flight, SaltedHasher> flights_;
-  std::vector<PeerId> busy_;  // the peers with batches
+  PerPeer<Peer> peers_;
+  boost::unordered_flat_map<Key, Wanted, SaltedHasher> wanted_;
+  Timers<Key> reviews_;
+  Timers<PeerId> wake_ups_;
+  Fifo<PeerId> to_serve_;
 };
 
 }  // namespace larkspur

@@ -1,0 +1,85 @@
+// How many requests one peer may have outstanding, and when one of them has timed out.
+//
+// The window grows with each prompt answer and shrinks with each late or missing one, so a slow link is not
+// buried. Fresh transactions and catch-up are requested in separate lanes, and each lane is answered in order.
+#pragma once
+
+#include <algorithm>
+
+#include "relay/boundary/time.hpp"
+#include "wire/messages.hpp"
+
+namespace larkspur {
+
+class RequestWindow {
+ public:
+  // A peer that keeps answering is given this many timeouts for any one request.
+  static constexpr int kMostTimeouts = 4;
+
+  bool has_room(bool backlog) const {
+    return lanes_[backlog].outstanding < (backlog ? std::min(size_, backlog_size_) : size_);
+  }
+  void requested(bool backlog) { ++lanes_[backlog].outstanding; }
+
+  // The body has come. A `pushed` one may have overtaken other answers, so it says nothing about those.
+  void answered(Time now, bool backlog, Time requested_at, bool pushed, Duration timeout, Duration round_trip) {
+    --lanes_[backlog].outstanding;
+    answered_at_ = now;
+    if (!pushed) lanes_[backlog].answered_through = requested_at;
+    const bool prompt = now - requested_at < timeout;
+    size_ = std::clamp(prompt ? size_ + 1 : size_ - 1, kLeast, kMost);
+    if (prompt) doubted_until_ = kLongAgo;
+    if (!backlog) return;
+    const bool short_queue = now - requested_at - round_trip < kBacklogQueue;
+    backlog_size_ = std::clamp(short_queue ? backlog_size_ + 1 : backlog_size_ - 1, kLeastBacklog, kMost);
+  }
+  // False if no request that has timed out is still unanswered.
+  bool answered_late(Time now) {
+    if (overdue_ == 0) return false;
+    --overdue_;
+    answered_at_ = now;
+    return true;
+  }
+
+  // Gives up on the request if its time is over. One that later answers have passed over is not on its way.
+  bool time_out(Time now, bool backlog, Time requested_at, Duration timeout) {
+    const bool answering = now - answered_at_ < timeout && lanes_[backlog].answered_through <= requested_at;
+    if (now - requested_at < (answering ? kMostTimeouts : 1) * timeout) return false;
+    --lanes_[backlog].outstanding;
+    size_ = std::max(size_ - 1, kLeast);
+    overdue_ = std::min(overdue_ + 1, kMostOverdue);
+    timed_out_at_ = now;
+    doubted_until_ = now + kDoubt;
+    return true;
+  }
+
+  // Whether a request has timed out lately, and none has been answered promptly since.
+  bool doubted(Time now) const { return now < doubted_until_; }
+  Time timed_out_at() const { return timed_out_at_; }
+  Time answered_at() const { return answered_at_; }
+
+ private:
+  static constexpr std::uint32_t kLeast = 16;
+  static constexpr std::uint32_t kMost = wire::kMaxFullIds;
+  // Fresh bodies wait behind the backlog that is on its way. Its window aims for this much of a queue, but
+  // stays large enough to finish in time when the queue is not of its making.
+  static constexpr Duration kBacklogQueue = std::chrono::milliseconds(200);
+  static constexpr std::uint32_t kLeastBacklog = 64;
+  static constexpr std::uint32_t kMostOverdue = 8192;
+  static constexpr Duration kDoubt = std::chrono::seconds(30);
+
+  struct Lane {
+    std::uint32_t outstanding = 0;
+    Time answered_through{};  // when the request that was last answered was made
+  };
+
+  std::array<Lane, 2> lanes_{};  // fresh, backlog
+  std::uint32_t size_ = 256;
+  std::uint32_t backlog_size_ = kLeastBacklog;  // a further limit, for that lane
+  std::uint32_t overdue_ = 0;
+  Time answered_at_ = kLongAgo;
+  Time timed_out_at_ = kLongAgo;
+  Time doubted_until_ = kLongAgo;
+};
+
+}  // namespace larkspur
