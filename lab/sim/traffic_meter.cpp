@@ -7,10 +7,12 @@
 namespace larkspur::lab {
 namespace {
 
-constexpr std::array<const char*, std::tuple_size_v<BytesByType>> kNames{
-    "link",     "link",      "stem",      "subscribe", "offer",    "request",  "bodies",
-    "request",  "tally",     "tally",     "catch-up",  "catch-up", "catch-up", "catch-up",
-    "catch-up", "discovery", "discovery", "excess",    "excess",   "link",     "link"};
+// In the order of `wire::Message`, and then the handshake.
+constexpr std::array kNames{"link",     "link",     "stem",     "subscribe", "offer",     "request",
+                            "bodies",   "request",  "tally",    "tally",     "catch-up",  "catch-up",
+                            "catch-up", "catch-up", "catch-up", "link",      "discovery", "discovery",
+                            "excess",   "excess",   "link",     "link"};
+static_assert(kNames.size() == std::tuple_size_v<BytesByType>);
 
 }  // namespace
 

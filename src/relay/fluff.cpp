@@ -73,7 +73,6 @@ Position Fluff::append(Time now, const Transaction& transaction, bool backlog) {
   settlement_.appended(position, transaction);
   feed_.appended(now);
   fetcher_.cross_off(now, transaction.id());
-  fresh_deliveries_ += backlog ? 0 : 1;
   if (!excess_.empty()) meet_excess(now, transaction);
   return position;
 }
@@ -84,7 +83,10 @@ void Fluff::launch(Time now, const Transaction& transaction, Upload upload) {
   if (hearsay_.holds(transaction.id())) return;
   end_wait_of(now, transaction.payer());
   const Verdict found = verdict(transaction.raw());
-  if (found == Verdict::kTake) feed_.launch(now, append(now, transaction, false), upload);
+  if (found == Verdict::kTake) {
+    ++fresh_deliveries_;
+    feed_.launch(now, append(now, transaction, false), upload);
+  }
   if (is_excess(found)) keep_excess(now, transaction, true);
 }
 
@@ -203,6 +205,7 @@ void Fluff::take(Now now, PeerId peer, const Transaction& transaction, const Fet
     const Verdict found = verdict(transaction.raw());
     if (found > Verdict::kConfirmed) return decline(now, peer, transaction.raw(), found);
   }
+  fresh_deliveries_ += answer.backlog ? 0 : 1;
   const bool backlog = answer.backlog && catch_up_.gained(time, peer);
   if (!second && !backlog && hearsay_.hold(time, peer, transaction, answer.witnesses, !answer.asked)) return;
   const Position position = append(time, transaction, backlog);
@@ -267,34 +270,34 @@ void Fluff::take_bodies(Now now, PeerId peer, wire::Bodies&& bodies) {
 
 void Fluff::receive(Now now, PeerId peer, wire::Message&& message) {
   const Time time = now.time;
-  std::visit(
-      boost::hana::overload(
-          [&](wire::Subscribe& subscription) {
-            feed_.subscribe(time, peer, subscription);
-            tally_sender_.subscribe(peer, subscription.tallies);
-            subscriptions_.heard_lag(peer, subscription.lag_centiseconds);
-          },
-          [&](wire::Offer& offer) { offered(time, peer, std::move(offer)); },
-          [&](wire::Request& request) { feed_.request(time, peer, request); },
-          [&](wire::Bodies& bodies) { take_bodies(now, peer, std::move(bodies)); },
-          [&](wire::Excess& excess) { take_excess(now, peer, std::move(excess)); },
-          [&](wire::Conflict& conflict) { take_conflict(now, peer, conflict); },
-          [&](wire::Clarify& clarify) { feed_.clarify(time, peer, clarify); },
-          [&](wire::Tally& tally) {
-            if (!subscriptions_.to(peer).tallies) return;
-            if (!tally_checker_.received(time, peer, std::move(tally))) catch_up_.want(time, peer);
-          },
-          [&](wire::Itemize& itemize) { tally_sender_.itemize(peer, itemize); },
-          [&](wire::Survey&) { catch_up_server_.survey(time, peer); },
-          [&](wire::Summary& theirs) {
-            catch_up_.summary(time, peer, theirs, acceptable(now.minute));
-            subscriptions_.distances_changed();
-          },
-          [&](wire::Digests& digests) { catch_up_server_.digests(time, peer, std::move(digests)); },
-          [&](wire::NextPage&) { catch_up_server_.next_page(peer); },
-          [&](wire::Nudge&) { catch_up_.want(time, peer); }, [](wire::Hello&) {}, [](wire::KeepAlive&) {},
-          [](wire::Stem&) {}, [](wire::Introduce&) {}, [](wire::Addresses&) {}, [](wire::Unknown&) {}),
-      message);
+  std::visit(boost::hana::overload(
+                 [&](wire::Subscribe& subscription) {
+                   feed_.subscribe(time, peer, subscription);
+                   tally_sender_.subscribe(peer, subscription.tallies);
+                   subscriptions_.heard_lag(peer, subscription.lag_centiseconds);
+                 },
+                 [&](wire::Offer& offer) { offered(time, peer, std::move(offer)); },
+                 [&](wire::Request& request) { feed_.request(time, peer, request); },
+                 [&](wire::Bodies& bodies) { take_bodies(now, peer, std::move(bodies)); },
+                 [&](wire::Excess& excess) { take_excess(now, peer, std::move(excess)); },
+                 [&](wire::Conflict& conflict) { take_conflict(now, peer, conflict); },
+                 [&](wire::Clarify& clarify) { feed_.clarify(time, peer, clarify); },
+                 [&](wire::Tally& tally) {
+                   if (!subscriptions_.to(peer).tallies) return;
+                   if (!tally_checker_.received(time, peer, std::move(tally))) catch_up_.want(time, peer);
+                 },
+                 [&](wire::Itemize& itemize) { tally_sender_.itemize(peer, itemize); },
+                 [&](wire::Survey&) { catch_up_server_.survey(time, peer); },
+                 [&](wire::Summary& theirs) {
+                   catch_up_.summary(time, peer, theirs, acceptable(now.minute));
+                   subscriptions_.distances_changed();
+                 },
+                 [&](wire::Digests& digests) { catch_up_server_.digests(time, peer, std::move(digests)); },
+                 [&](wire::NextPage&) { catch_up_server_.next_page(peer); },
+                 [&](wire::Nudge&) { catch_up_.want(time, peer); }, [](wire::Hello&) {},
+                 [](wire::KeepAlive&) {}, [](wire::Stem&) {}, [](wire::Full&) {}, [](wire::Introduce&) {},
+                 [](wire::Addresses&) {}, [](wire::Unknown&) {}),
+             message);
   take_believed(time);
   fetcher_.send_requests(time);
 }

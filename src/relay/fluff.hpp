@@ -42,7 +42,7 @@ class Fluff {
   void review(Time now);
   void prefetch(PeerId peer) const;
 
-  // How many transactions the pool has taken in this run, large backlogs aside.
+  // How many transactions the pool has taken in this run, other than by catch-up.
   std::uint64_t fresh_deliveries() const { return fresh_deliveries_; }
   const Settlement& settlement() const { return settlement_; }
   const Hearsay& hearsay() const { return hearsay_; }

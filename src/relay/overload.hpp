@@ -15,7 +15,7 @@ class Overload {
  public:
   Overload(Time now, const Settings& settings) : settings_(settings), measured_at_(now) {}
 
-  // Call several times a second, with a running count of deliveries that leaves out large backlogs.
+  // Call several times a second, with a running count of deliveries that leaves out catch-up.
   void review(Time now, std::uint64_t deliveries);
   // Whether a wallet's payment may be taken now. If so, it is counted.
   bool admit(Time now);

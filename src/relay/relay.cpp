@@ -63,6 +63,8 @@ struct Relay::Parts {
   Context context() { return {settings, pool, random, links}; }
   Context stem_context() { return {settings, pool, stem_random, links}; }
   Minute expired_through() const { return std::max(expiry.minute(), pool.expired_through()); }
+  // Wallets are refused, here and at our peers, while there is still room for what others acknowledged.
+  bool full_for_wallets() const { return pool.bytes() >= settings.pool_bytes - headroom(settings); }
   std::optional<Refusal> ledger_refuses(const Transaction& transaction);
   std::optional<Refusal> admit(Time now, const Transaction& transaction);
   void take_stem(Now now, PeerId peer, wire::Stem&& stem);
@@ -113,7 +115,7 @@ std::optional<Refusal> Relay::Parts::admit(Time now, const Transaction& transact
   if (disk_failed) return Busy::kDiskFailed;
   if (const auto refusal = ledger_refuses(transaction)) return refusal;
   const std::size_t kept_free = headroom(settings);
-  if (pool.bytes() >= settings.pool_bytes - kept_free) return Busy::kPoolFull;
+  if (full_for_wallets() || links.most_outbound_full()) return Busy::kPoolFull;
   if (!pays(transaction.raw(), least_fee(settings, pool.bytes()))) return Unpaid::kFeeTooLow;
   if (pool.bytes() + own.bytes_to_come() >= settings.pool_bytes - kept_free / 2) return Busy::kQueueFull;
   if (own.count() >= kMaxOwnPayments) return Busy::kQueueFull;
@@ -167,6 +169,7 @@ void Relay::Parts::review(Now now) {
   last_minute = now.minute;
   routes.rotate_if_due(now.time);
   links.check_liveness(now.time);
+  links.report_full(full_for_wallets());
   fluff.review(now.time);
   overload.review(now.time, fluff.fresh_deliveries());
 }
@@ -235,9 +238,7 @@ void Relay::unsettle(Now now, const Rollback& rollback) {
 
 std::uint64_t Relay::min_fee() const { return least_fee(parts_->settings, parts_->pool.bytes()); }
 
-bool Relay::relaying(const TxId& id) const {
-  return parts_->own.stage(id) == OwnPayments::Stage::kDurable && !parts_->pool.find(id);
-}
+bool Relay::relaying(const TxId& id) const { return parts_->own.relaying(id); }
 
 bool Relay::lapsed(const TxId& id) const { return parts_->own.stage(id) == OwnPayments::Stage::kLapsed; }
 
@@ -307,7 +308,10 @@ void Relay::receive(Now now, PeerId peer, wire::Message&& message) {
     parts.fluff.greeted(now.time);
   } else if (auto* stem = std::get_if<wire::Stem>(&message)) {
     parts.take_stem(now, peer, std::move(*stem));
+  } else if (const auto* full = std::get_if<wire::Full>(&message)) {
+    link.full = full->full;
   } else {
+    if (const auto* offer = std::get_if<wire::Offer>(&message)) parts.own.shown(peer, offer->ids);
     parts.fluff.receive(now, peer, std::move(message));
   }
   parts.drop_condemned(now.time);

@@ -68,7 +68,7 @@ class Relay final : public Endpoint {
   // The least fee, for each byte, that a wallet must pay here now.
   std::uint64_t min_fee() const;
 
-  // Whether this is an acknowledged payment of the node's own that has not reached its pool yet.
+  // Whether this is an acknowledged payment of the node's own that no peer has been seen to hold yet.
   bool relaying(const TxId& id) const;
   // Whether it is an own payment that has expired by the wall clock, and is kept in case that is wrong.
   bool lapsed(const TxId& id) const;

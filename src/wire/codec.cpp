@@ -50,6 +50,8 @@ void fields(Io& io, M& message) {
       io.fixed(row.expiry);
       io.list(row.buckets, kMaxDigests);
     }
+  } else if constexpr (std::is_same_v<T, Full>) {
+    io.choice(message.full, true);
   } else if constexpr (std::is_same_v<T, Introduce>) {
     io.choice(message.purpose, Introduce::Purpose::kLinkUrgently);
     io.fixed(message.wanted);

@@ -146,6 +146,12 @@ struct Nudge {
   static constexpr Type kType = 14;
 };
 
+// Whether the sender's pool has no room for new payments. Until it says so, it has room.
+struct Full {
+  static constexpr Type kType = 19;
+  bool full = false;
+};
+
 // What a discovering node says first on a connection that it dialled. See peers/discovery.hpp.
 struct Introduce {
   static constexpr Type kType = 15;
@@ -192,6 +198,6 @@ struct Unknown {
 // The order means nothing on the wire, but `Unknown` stays last.
 using Message =
     std::variant<Hello, KeepAlive, Stem, Subscribe, Offer, Request, Bodies, Clarify, Tally, Itemize, Survey,
-                 Summary, Digests, NextPage, Nudge, Introduce, Addresses, Excess, Conflict, Unknown>;
+                 Summary, Digests, NextPage, Nudge, Full, Introduce, Addresses, Excess, Conflict, Unknown>;
 
 }  // namespace larkspur::wire

@@ -50,6 +50,7 @@ std::vector<Example> examples() {
       {Digests{{{1, {2}}, {3, {}}}}, joined("0c 02 01000000 01 02000000 03000000 00")},
       {NextPage{}, "0d"},
       {Nudge{}, "0e"},
+      {Full{true}, "1301"},
       {Introduce{Introduce::Purpose::kLink, 512, {.port = 7400}},
        joined("0f 01 0002 00000000000000000000000000000000 e81c")},
       {Addresses{Addresses::Kind::kNews, {NetAddress::v4({192, 0, 2, 1}, 7400)}},

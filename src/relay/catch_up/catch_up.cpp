@@ -4,7 +4,9 @@ namespace larkspur {
 namespace {
 
 constexpr std::size_t kPeersAtOnce = 4;
-constexpr std::size_t kLargeBacklog = 256;
+// Up to this much is passed on like any other transaction: 20 a second, and 256 at once.
+constexpr Duration kTrickleInterval = 50ms;
+constexpr int kTrickleAtOnce = 256;
 constexpr Duration kRestBetween = 2s;  // with one peer
 constexpr Duration kQuiet = 500ms;
 constexpr Duration kTimeToGetGoing = 1500ms;
@@ -42,12 +44,9 @@ void CatchUp::page(Time now, PeerId peer, wire::Offer&& offer) {
 }
 
 bool CatchUp::gained(Time now, PeerId peer) {
-  // What a home node has and our outbound peers don't is news to everybody, however much of it there is.
-  const Links& links = context_.links;
-  if (!links[peer].listens && !links.outbound().empty() && !gaining(now)) return false;
-  if (now - gained_at_ > kTimeToGetGoing) gained_ = 0;
-  gained_at_ = now;
-  if (++gained_ <= kLargeBacklog) return false;
+  if (context_.links[peer].direction == Direction::kInbound) return gaining(now);
+  if (trickle_.take(now, kTrickleInterval, kTrickleAtOnce)) return gaining(now);
+  gained_at_ = peers_[peer].gained_at = now;
   backlog_grew_ = true;
   return true;
 }
@@ -73,13 +72,13 @@ void CatchUp::start_waiting(Time now) {
       Peer& state = peers_[peer];
       if (state.wanted_since == kNever || running(peer) || now - state.started_at < kRestBetween) continue;
       const bool outbound = peers == &links.outbound();
-      const bool has_turn = outbound ? in_use < kPeersAtOnce : in_use == 0 && now - gained_at_ > kQuiet;
-      const bool stalled = now - active_at_ > kTimeToGetGoing && now - gained_at_ > kQuiet;
+      const bool has_turn = outbound ? in_use < kPeersAtOnce : in_use == 0 && !gaining(now);
+      const bool stalled = now - active_at_ > kTimeToGetGoing && !gaining(now);
       if (!has_turn && !stalled && now - state.wanted_since < kLongestWait) continue;
       const bool budgeted = !outbound && (state.started_at != kLongAgo || !budget_.welcomes_newcomer(now));
       if (budgeted && !budget_.allows(now)) continue;
       if (outbound && in_use++ == 0) active_at_ = now;
-      state = {Stage::kAwaitingSummary, state.finished_once, kNever, now, now, budgeted};
+      state = {Stage::kAwaitingSummary, state.finished_once, kNever, now, now, budgeted, state.gained_at};
       context_.links.send(peer, wire::Survey{});
     }
   }
@@ -101,15 +100,16 @@ void CatchUp::review(Time now) {
   if (wanted && !fetcher_.paused()) start_waiting(now);
 }
 
-bool CatchUp::gaining(Time now) const { return gained_ > kLargeBacklog && now - gained_at_ < kQuiet; }
+bool CatchUp::gaining(Time now) const { return now - gained_at_ < kQuiet; }
 
 bool CatchUp::caught_up(Time now) const {
-  if (gaining(now)) return false;
-  // Half is enough, so that a few peers can neither hurry nor hold up the answer.
-  const Links& links = context_.links;
-  const std::vector<PeerId>& peers = links.outbound().empty() ? links.inbound() : links.outbound();
-  const auto finished = std::ranges::count_if(peers, [&](PeerId peer) { return peers_[peer].finished_once; });
-  return finished > 0 && 2 * static_cast<std::size_t>(finished) >= peers.size();
+  const auto finished = [&](PeerId peer) { return peers_[peer].finished_once; };
+  const auto supplying = [&](PeerId peer) { return now - peers_[peer].gained_at < kQuiet; };
+  const std::vector<PeerId>& peers = context_.links.outbound();
+  if (peers.empty()) return std::ranges::any_of(context_.links.inbound(), finished);
+  // A few peers can neither hurry nor hold up the answer.
+  return 2 * std::ranges::count_if(peers, finished) >= std::ssize(peers) &&
+         4 * std::ranges::count_if(peers, supplying) <= std::ssize(peers);
 }
 
 }  // namespace larkspur

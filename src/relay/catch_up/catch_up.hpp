@@ -5,6 +5,8 @@
 // peers are used, since each would name the same things, and a home node's upload is the last resort.
 //
 // A large backlog is not fed on to peers, most of which have it. They are nudged instead, once it is in.
+// Only outbound peers can start or prolong a backlog, and only by supplying more than a trickle. So nothing
+// that a stranger sends makes this node keep a transaction from its peers, or say that it is not ready.
 #pragma once
 
 #include "relay/catch_up/scan_budget.hpp"
@@ -43,7 +45,8 @@ class CatchUp {
     Time wanted_since = kNever;
     Time started_at = kLongAgo;
     Time asked_at{};
-    bool budgeted = false;  // an inbound peer's, and not its first
+    bool budgeted = false;      // an inbound peer's, and not its first
+    Time gained_at = kLongAgo;  // when it last supplied part of a backlog
   };
 
   void start_waiting(Time now);
@@ -54,9 +57,9 @@ class CatchUp {
   Nudges& nudges_;
   ScanBudget budget_;
   PerPeer<Peer> peers_;
-  Time active_at_ = kLongAgo;  // when the present burst began or last gained something
+  Time active_at_ = kLongAgo;  // when outbound catch-ups last began after a rest
   Time gained_at_ = kLongAgo;
-  std::size_t gained_ = 0;  // in this burst
+  Pace trickle_;
   bool backlog_grew_ = false;
 };
 

@@ -229,7 +229,8 @@ Time Fetcher::request_if_due(Time now, Announcement& announcement, const Wanted&
 }
 
 Time Fetcher::time_out_if_due(Time now, Announcement& announcement) {
-  if (!peers_[announcement.peer].window.time_out(now, announcement.offer->backlog, announcement.at, timeout()))
+  if (!peers_[announcement.peer].window.time_out(now, announcement.offer->backlog, announcement.at,
+                                                 timeout()))
     return std::max(announcement.at + timeout(), now + 2 * kTimerStep);
   announcement.state = Announcement::State::kTimedOut;
   serve_soon(announcement.peer);

@@ -1,8 +1,8 @@
 // Requests the transactions that peers offer and the pool lacks.
 //
 // Each missing id has one record, which lists the peers that announced it. The record lasts while any of them
-// is waiting, so hanging up and coming back resets nothing. The first announcer is asked at once, and the rest
-// wait while a request is outstanding:
+// is waiting, so hanging up and coming back resets nothing. The first announcer is asked at once, and the
+// rest wait while a request is outstanding:
 //   - A request to an outbound peer holds the others back until it times out.
 //   - Inbound links cost an attacker nothing, so they share one turn, which starts with the record. Their
 //     requests hold outbound peers back for a short head start, and each other for one timeout.
@@ -12,8 +12,9 @@
 // An offer is kept until each id in it has reached the pool or been declined. Then its checksum must add up.
 // If it does not, a short id has collided, and we and the peer tell each other the full ids.
 //
-// Nothing is scanned: work is done when an id is offered, arrives or times out. A peer can make us keep 256 KiB
-// of its offers, and 4,096 announcements in each lane. Whatever we drop or give up on is left to catch-up.
+// Nothing is scanned: work is done when an id is offered, arrives or times out. A peer can make us keep 256
+// KiB of its offers, and 4,096 announcements in each lane. Whatever we drop or give up on is left to
+// catch-up.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -73,9 +74,9 @@ class Fetcher {
     wire::Offer offer;  // each id that is crossed off is taken out of its checksum
     PeerId peer{};
     bool backlog = false;
-    bool incomplete = false;  // we gave up on one of its ids
-    Index missing = 0;        // ids that are not crossed off
-    Index references = 0;     // its announcements, and its place in the queue
+    bool incomplete = false;                          // we gave up on one of its ids
+    Index missing = 0;                                // ids that are not crossed off
+    Index references = 0;                             // its announcements, and its place in the queue
     boost::container::small_vector<Index, 8> queued;  // missing ids that have no announcement yet
   };
   using OfferRef = std::list<OpenOffer>::iterator;

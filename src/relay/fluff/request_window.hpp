@@ -1,7 +1,8 @@
 // How many requests one peer may have outstanding, and when one of them has timed out.
 //
 // The window grows with each prompt answer and shrinks with each late or missing one, so a slow link is not
-// buried. Fresh transactions and catch-up are requested in separate lanes, and each lane is answered in order.
+// buried. Fresh transactions and catch-up are requested in separate lanes, and each lane is answered in
+// order.
 #pragma once
 
 #include <algorithm>
@@ -22,7 +23,8 @@ class RequestWindow {
   void requested(bool backlog) { ++lanes_[backlog].outstanding; }
 
   // The body has come. A `pushed` one may have overtaken other answers, so it says nothing about those.
-  void answered(Time now, bool backlog, Time requested_at, bool pushed, Duration timeout, Duration round_trip) {
+  void answered(Time now, bool backlog, Time requested_at, bool pushed, Duration timeout,
+                Duration round_trip) {
     --lanes_[backlog].outstanding;
     answered_at_ = now;
     if (!pushed) lanes_[backlog].answered_through = requested_at;

@@ -29,6 +29,7 @@ void Links::open(Time now, PeerId peer, LinkInfo info, std::uint64_t salt) {
   all_.push_back(peer);
   (info.direction == Direction::kOutbound ? outbound_ : inbound_).push_back(peer);
   send(peer, wire::Hello{settings_.listens, salt, settings_.features});
+  if (full_ && info.direction == Direction::kInbound) send(peer, wire::Full{true});
 }
 
 void Links::close(PeerId peer) {
@@ -47,6 +48,16 @@ void Links::measured(PeerId peer, Duration round_trip) {
   std::ranges::sort(trips);
   extra_round_trip_ =
       std::clamp(trips[(trips.size() - 1) / 2] - kUsualRoundTrip, Duration{}, kMostExtraRoundTrip);
+}
+
+void Links::report_full(bool full) {
+  if (std::exchange(full_, full) == full) return;
+  for (const PeerId peer : inbound_) send(peer, wire::Full{full});
+}
+
+bool Links::most_outbound_full() const {
+  const auto full = std::ranges::count_if(outbound_, [&](PeerId peer) { return links_[peer].full; });
+  return 2 * full > std::ssize(outbound_);
 }
 
 void Links::send(PeerId peer, wire::Message message) {

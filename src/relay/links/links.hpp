@@ -42,6 +42,7 @@ struct Link {
   bool open = false;
   bool greeted = false;  // its Hello has come
   bool listens = false;  // known for outbound peers, claimed by inbound ones
+  bool full = false;     // it says that its pool has no room
   bool announced = false;
   std::uint8_t lanes = 0;
   Direction direction = Direction::kOutbound;
@@ -77,6 +78,11 @@ class Links {
   Duration extra_round_trip() const { return extra_round_trip_; }
   void measured(PeerId peer, Duration round_trip);
 
+  // Tells inbound peers, now and as they connect, whether our pool has room for new payments.
+  void report_full(bool full);
+  // Whether more than half of the outbound peers report no room, so that a new payment might go nowhere.
+  bool most_outbound_full() const;
+
   void send(PeerId peer, wire::Message message);
   // Says that the lane has something for this peer.
   void wake(PeerId peer, Lane lane);
@@ -105,6 +111,7 @@ class Links {
   Fifo<PeerId> ready_;
   Fifo<Drop> condemned_;
   Duration extra_round_trip_{};
+  bool full_ = false;
   std::vector<PeerId> all_;
   std::vector<PeerId> outbound_;
   std::vector<PeerId> inbound_;

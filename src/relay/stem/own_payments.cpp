@@ -14,6 +14,8 @@ constexpr unsigned kQuietWaits = 3;
 constexpr std::size_t kCrowd = 64 << 10;
 constexpr Duration kLookAtTheClockAgain = 1s;
 constexpr Duration kBetweenBlindRounds = 20s;
+// The wait doubles after each of these, and from then on the other peers take turns.
+constexpr unsigned kProbesOfFirstHop = 4;
 
 // The least that is left, since the present minute may be nearly over.
 Time end_of_life(Now now, Minute expiry) { return now.time + std::chrono::minutes(expiry - now.minute - 1); }
@@ -36,6 +38,19 @@ OwnPayments::OwnPayments(Context context, const Settlement& settlement, const He
 OwnPayments::Stage OwnPayments::stage(const TxId& id) const {
   const auto found = payments_.find(id);
   return found == payments_.end() ? Stage::kUnknown : found->second.stage;
+}
+
+bool OwnPayments::relaying(const TxId& id) const {
+  const auto found = payments_.find(id);
+  if (found == payments_.end() || found->second.stage != Stage::kDurable) return false;
+  return found->second.unshown || !context_.pool.find(id);
+}
+
+void OwnPayments::shown(PeerId peer, std::span<const TxId> ids) {
+  for (const TxId& id : ids) {
+    const auto found = payments_.find(id);
+    if (found != payments_.end() && found->second.probed == peer) found->second.unshown = false;
+  }
 }
 
 void OwnPayments::expect_in_pool(const Transaction& transaction) {
@@ -89,8 +104,11 @@ void OwnPayments::save(Now now, const Transaction& transaction) {
 
 void OwnPayments::restore(Now now, const Transaction& transaction) {
   const Time kept_until = end_of_life(now, ExpiryRange::from_wallet(now.minute).latest);
-  if (!payments_.emplace(transaction.id(), Payment{transaction, kept_until, Stage::kDurable}).second) return;
-  if (!context_.pool.find(transaction.id())) expect_in_pool(transaction);
+  const bool pooled = context_.pool.find(transaction.id()).has_value();
+  const Payment payment{
+      .transaction = transaction, .kept_until = kept_until, .stage = Stage::kDurable, .unshown = pooled};
+  if (!payments_.emplace(transaction.id(), payment).second) return;
+  if (!pooled) expect_in_pool(transaction);
   timers_.set(now.time, transaction.id());
 }
 
@@ -145,7 +163,7 @@ bool OwnPayments::advance(Time now, Payment& payment) {
     return false;
   }
   if (!hop) {
-    payment.fluffed_here = true;
+    payment.fluffed_here = payment.unshown = true;
     timers_.set(now + kLookAgain, id);
     return true;
   }
@@ -157,6 +175,29 @@ bool OwnPayments::advance(Time now, Payment& payment) {
                   kRoundTripsToReturn * context_.links.extra_round_trip(),
               id);
   return false;
+}
+
+void OwnPayments::probe(Time now, Payment& payment) {
+  const TxId& id = payment.transaction.id();
+  const Time step = now - now.time_since_epoch() % kLookAgain;  // so that probes come due together
+  if (now < settled_at_ || step == probed_at_ || probes_.size() == wire::kMaxFullIds)
+    return timers_.set(step + kLookAgain, id);
+  const Links& links = context_.links;
+  const std::vector<PeerId>& peers = links.outbound().empty() ? links.inbound() : links.outbound();
+  PeerId peer = peers[payment.probes % peers.size()];
+  if (payment.probes < kProbesOfFirstHop) peer = routes_.first_hop(0).value_or(peer);
+  payment.probed = peer;
+  probes_.emplace_back(peer, id.short_id());
+  timers_.set(step + kLookAgain * (1 << std::min(payment.probes++, kProbesOfFirstHop)), id);
+}
+
+void OwnPayments::send_probes(Time now) {
+  if (probes_.empty()) return;
+  probed_at_ = now - now.time_since_epoch() % kLookAgain;
+  std::ranges::sort(probes_);
+  std::map<PeerId, wire::Clarify> questions;
+  for (const auto& [peer, id] : std::exchange(probes_, {})) questions[peer].short_ids.push_back(id);
+  for (auto& [peer, question] : questions) context_.links.send(peer, std::move(question));
 }
 
 void OwnPayments::lapse(Time now, Payment& payment) {
@@ -190,10 +231,14 @@ std::optional<Transaction> OwnPayments::poll_fluff(Time now, Minute minute) {
     const auto position = context_.pool.find(*id);
     const bool expired = payment.transaction.expiry() <= minute;
     payment.stage = Stage::kDurable;
-    if ((expired && now >= payment.kept_until) || (position && *position < pool_synced_)) {
+    const bool unshown =
+        position && payment.unshown && entry_at(context_.pool, *position).fate == Fate::kOpen;
+    if ((expired && now >= payment.kept_until) || (position && *position < pool_synced_ && !unshown)) {
       finish(payment);
     } else if (expired) {
       lapse(now, payment);
+    } else if (unshown) {
+      probe(now, payment);
     } else if (position || hearsay_.holds(*id)) {
       timers_.set(now + kLookAgain, *id);
     } else if (const Verdict verdict = settlement_.verdict(payment.transaction.raw());
@@ -210,6 +255,7 @@ std::optional<Transaction> OwnPayments::poll_fluff(Time now, Minute minute) {
       if (advance(now, payment)) return payment.transaction;
     }
   }
+  send_probes(now);
   return std::nullopt;
 }
 

@@ -13,6 +13,10 @@
 // stays in the outbox until it expires, and goes on if a reorganisation frees the nonce. It does not count
 // against wallets. Beyond `kMostShelved`, such payments are given up.
 //
+// A payment that this node fluffed itself is in its pool on nobody's word, and peers that it gave the body to
+// will not offer it back. So we ask a peer whether it holds it, until one does. The first hop is asked first,
+// since it has seen the stem already. The same goes for a payment that is in the pool after a restart.
+//
 // A wall clock may be wrong, so a payment is given up as expired only once its lifetime has also passed on
 // the monotonic clock: after a restart, the longest that a wallet may give. Until then it lapses: it is kept
 // but not sent, and goes on if the wall clock comes back.
@@ -40,6 +44,8 @@ class OwnPayments {
               StemQueues& queues, Fifo<Action>& actions);
 
   Stage stage(const TxId& id) const;
+  // Whether it is acknowledged, and no peer has shown that it holds it.
+  bool relaying(const TxId& id) const;
   std::size_t count() const { return payments_.size() - shelved_.size(); }
   // The size of those that are not in the pool yet.
   std::size_t bytes_to_come();
@@ -52,6 +58,8 @@ class OwnPayments {
   void outbox_synced(Time now, const TxId& id);
   void pool_synced(Position end) { pool_synced_ = end; }
   Position pool_synced() const { return pool_synced_; }
+  // The peer has offered these in full, which is how it answers when asked whether it holds them.
+  void shown(PeerId peer, std::span<const TxId> ids);
   void links_changed(Time now);
   // Call after a block. What it settled is in its payer's balance already, and so no longer to come.
   void settled();
@@ -67,6 +75,9 @@ class OwnPayments {
     Stage stage = Stage::kSaving;
     std::vector<PeerId> tried;  // its first hops so far
     bool fluffed_here = false;
+    bool unshown = false;  // if it is in the pool, we may have put it there ourselves
+    unsigned probes = 0;
+    std::optional<PeerId> probed;
     unsigned waits_in_excess = 0;
     Time sent_at{};
     AddressKey first_hop{};
@@ -79,6 +90,8 @@ class OwnPayments {
   std::optional<PeerId> untried_hop(const Payment& payment);
   // True if the payment has no hop left to try.
   bool advance(Time now, Payment& payment);
+  void probe(Time now, Payment& payment);
+  void send_probes(Time now);
   void lapse(Time now, Payment& payment);
   void shelve(Time now, Payment& payment);
   void finish(Payment& payment);
@@ -98,6 +111,8 @@ class OwnPayments {
   Position scanned_ = 0;     // the pool before this holds none of `to_come_`
   std::size_t bytes_to_come_ = 0;
   Position pool_synced_;
+  std::vector<std::pair<PeerId, ShortId>> probes_;  // not sent yet; four batches a second at most
+  Time probed_at_ = kLongAgo;
   Time settled_at_ = kNever;  // from when the present peers may be used
 };
 

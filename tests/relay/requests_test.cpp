@@ -1,0 +1,131 @@
+// Whom the relay asks for a missing transaction, and what hostile announcers can do about it.
+#include <gmock/gmock.h>
+
+#include "tests/relay/test_network.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+using enum Direction;
+
+const Settings kSettings;
+constexpr Duration kSlack = 150ms;  // timers are rounded, and links have latency
+
+wire::Offer short_offer(const RawTx& raw) { return {.short_ids = {raw.id().short_id()}}; }
+
+Settings trusting() {
+  Settings settings = listening();
+  settings.wary_share = 0;
+  return settings;
+}
+
+class Requests : public ::testing::Test {
+ protected:
+  bool asked(const TestLink& link) const { return link.out.carried<wire::Request>(wanted).has_value(); }
+  // Offers `wanted` on that link, and returns how long it was until the node asked for it there.
+  Duration wait_of(TestLink& honest, const std::function<void()>& meddle = [] {}) {
+    network.say(honest, short_offer(wanted));
+    const Time start = network.time();
+    for (; !asked(honest) && network.time() < start + 30s; network.run(10ms)) meddle();
+    return network.time() - start;
+  }
+
+  TestNetwork network;
+  TestNode& node = network.add(trusting());
+  const RawTx wanted = payment(1);
+};
+
+TEST_F(Requests, AStrangerThatHangsUpAndOffersAgainDelaysNobodyBeyondOneTimeout) {
+  for (const Direction direction : {kOutbound, kInbound}) {
+    TestLink& honest = network.script(node, direction);
+    TestLink* censor = &network.script(node, kInbound);
+    network.say(*censor, short_offer(wanted));
+    const Duration waited = wait_of(honest, [&] {
+      TestLink* next = &network.script(node, kInbound);
+      network.say(*next, short_offer(wanted));
+      network.hang_up(*std::exchange(censor, next));
+    });
+    EXPECT_LT(waited, kSettings.request_timeout + kSlack);
+    network.hang_up(*censor);
+    network.hang_up(honest);
+  }
+}
+
+TEST_F(Requests, AHundredStrangersShareOneHeadStartOverAnOutboundPeer) {
+  TestLink& honest = network.script(node, kOutbound);
+  for (TestLink* censor : network.scripts(node, kInbound, 100)) network.say(*censor, short_offer(wanted));
+  const Duration waited = wait_of(honest);
+  EXPECT_GE(waited, kSettings.inbound_head_start);
+  EXPECT_LT(waited, kSettings.inbound_head_start + kSlack);
+}
+
+TEST_F(Requests, AHundredStrangersShareOneTimeoutOverAnInboundPeer) {
+  for (TestLink* censor : network.scripts(node, kInbound, 100)) network.say(*censor, short_offer(wanted));
+  EXPECT_LT(wait_of(network.script(node, kInbound)), kSettings.request_timeout + kSlack);
+}
+
+TEST_F(Requests, WhenTheAskedPeerHangsUpAnOutboundAnnouncerIsAskedAtOnceAndInboundOnesAreNot) {
+  TestLink& first = network.script(node, kOutbound);
+  TestLink& inbound = network.script(node, kInbound);
+  TestLink& outbound = network.script(node, kOutbound);
+  for (TestLink* link : {&first, &inbound, &outbound}) network.say(*link, short_offer(wanted));
+  network.run(100ms);
+  EXPECT_FALSE(asked(outbound));
+  network.hang_up(first);
+  network.run(2ms);
+  EXPECT_TRUE(asked(outbound));
+  EXPECT_FALSE(asked(inbound));
+}
+
+TEST_F(Requests, OutboundPeersThatTakeTurnsToHangUpDelayNobodyBeyondFiveTimeouts) {
+  TestLink* censor = &network.script(node, kOutbound);
+  network.say(*censor, short_offer(wanted));
+  const Duration waited = wait_of(network.script(node, kInbound), [&] {
+    TestLink* next = &network.script(node, kOutbound);
+    network.say(*next, short_offer(wanted));
+    network.hang_up(*std::exchange(censor, next));
+  });
+  EXPECT_LT(waited, 5 * kSettings.request_timeout + kSlack);
+}
+
+TEST_F(Requests, APeerThatLeftARequestUnansweredLosesItsHeadStartEvenIfAnotherPeerDelivered) {
+  TestLink& honest = network.script(node, kOutbound);
+  TestLink& withholder = network.script(node, kInbound);
+  const RawTx earlier = payment(2);
+  network.say(withholder, offer_of({earlier}));
+  network.say(honest, wire::Bodies{{earlier}});
+  network.run(kSettings.request_timeout + kSlack);
+  network.say(withholder, short_offer(wanted));
+  EXPECT_LT(wait_of(honest), 20ms);
+}
+
+TEST_F(Requests, AnIdThatOneOfferRepeatsIsAskedForOnlyAFewTimes) {
+  TestLink& link = network.script(node, kInbound);
+  network.say(link, wire::Offer{.short_ids = std::vector(wire::kMaxShortIds, wanted.id().short_id())});
+  network.run(kPromised);
+  std::size_t ids = 0;
+  for (const wire::Request& request : link.out.all<wire::Request>()) ids += request.short_ids.size();
+  EXPECT_THAT(ids, ::testing::AllOf(::testing::Ge(1), ::testing::Le(3)));
+}
+
+TEST_F(Requests, OffersThatAreNeverHonouredCostAFewLookUpsForEachIdHoweverLongTheyStay) {
+  constexpr std::size_t kLinks = 20;
+  constexpr std::size_t kOffers = 4;
+  std::uint32_t next = 0;
+  for (TestLink* link : network.scripts(node, kInbound, kLinks)) {
+    network.say(*link, wire::Subscribe{.offer = 1});
+    for (std::size_t count = 0; count < kOffers; ++count) {
+      wire::Offer offer{.short_ids = std::vector(wire::kMaxShortIds / 2, ShortId{7})};
+      while (offer.short_ids.size() < wire::kMaxShortIds) offer.short_ids.push_back(ShortId{next++});
+      network.say(*link, offer);
+    }
+  }
+  for (std::uint64_t round = 0; round < 200; ++round) {
+    network.inject(node, payments(1000 + round * 10, 10));
+    network.run(100ms);
+  }
+  EXPECT_LT(node.pool.lookups, 3 * kLinks * kOffers * wire::kMaxShortIds);
+}
+
+}  // namespace
+}  // namespace larkspur::testing
