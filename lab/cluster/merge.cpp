@@ -95,7 +95,7 @@ class Merger {
 
   Fault as_fault(const Outage& outage) const {
     Fault fault{outage.kind, outage.span};
-    for (NodeIndex node = 0; node < plan_.supernode.value_or(plan_.nodes.size()); ++node) {
+    for (NodeIndex node = 0; node < plan_.network_size(); ++node) {
       if (std::ranges::binary_search(outage.machines, machine_of_node(node))) fault.nodes.push_back(node);
     }
     return fault;

@@ -28,14 +28,16 @@ Knowledge knowledge_of(const Plan& plan) {
     KnownNode& known = knowledge.nodes[node];
     known.kind = plan.nodes[node].kind;
     known.spy = behaviour.spies();
-    known.supernode = node == plan.supernode;
+    known.supernode = behaviour.is_extra();
     known.swallows = behaviour.drops_stem || known.supernode;
     if (!known.spy) knowledge.suspects.push_back(node);
     black_holes += behaviour.role == Role::kBlackHole || behaviour.role == Role::kWithholder;
     if (behaviour.echoes && behaviour.swallows_stems())
       knowledge.echoers += 1 / static_cast<double>(plan.nodes.size());
     for (const NodeIndex to : plan.nodes[node].linked()) link(node, to);
-    if (plan.supernode && node != plan.supernode) link(*plan.supernode, node);
+    if (behaviour.is_extra()) continue;
+    if (plan.supernode) link(*plan.supernode, node);
+    if (plan.censor && known.kind == NodeKind::kPublic) link(*plan.censor, node);
   }
   knowledge.black_holes = black_holes / std::max(1.0, static_cast<double>(knowledge.suspects.size()));
   return knowledge;

@@ -18,7 +18,7 @@ struct KnownLink {
 struct KnownNode {
   NodeKind kind = NodeKind::kPublic;
   bool spy = false;
-  bool supernode = false;
+  bool supernode = false;        // or the censor: it passes nothing on
   bool swallows = false;         // a spy that passes no stem on
   std::vector<KnownLink> links;  // outbound ones first
   std::uint32_t outbound = 0;

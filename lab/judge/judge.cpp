@@ -139,7 +139,7 @@ Result judge(const Plan& plan, const Record& record) {
   const Evidence evidence{plan, record};
   Result result{.scenario = plan.scenario.name,
                 .seed = plan.scenario.seed,
-                .nodes = plan.supernode.value_or(plan.nodes.size()),
+                .nodes = plan.network_size(),
                 .privacy = record.privacy,
                 .discovery = record.discovery};
   judge_answers(evidence, result);

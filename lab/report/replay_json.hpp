@@ -1,5 +1,6 @@
 // The nodes of a run and its showpiece journeys, as page/story.js reads them. Times are in whole milliseconds
-// since the payment's acknowledgement, and null is never. Lists by node end with the supernode, if any.
+// since the payment's acknowledgement, and null is never. Lists by node end with the supernode and censor, if
+// any.
 #pragma once
 
 #include <boost/json/object.hpp>

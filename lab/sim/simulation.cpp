@@ -54,6 +54,7 @@ void Simulation::run(const std::function<void(double)>& progress) {
   for (Duration end = start_ + stage_.window; end < plan.end + stage_.window; end += stage_.window) {
     chain.advance(end - stage_.window, end);
     run_window(end);
+    stage_.censor_heard.publish();
     bool delivered = false;
     for (Group& group : groups_) delivered |= group.poll_delivered();
     meter.advance(end, delivered);

@@ -40,7 +40,7 @@ TEST(Plan, EveryNodeHasEightLinksAndNoPairIsLinkedTwice) {
 TEST(Plan, ASmallNetworkGetsAsManyLinksAsItCanHave) {
   for (std::uint64_t seed = 0; seed < 200; ++seed) {
     const Plan plan = make_plan(random_scenario(seed));
-    for (NodeIndex from = 0; from < plan.supernode.value_or(plan.nodes.size()); ++from) {
+    for (NodeIndex from = 0; from < plan.network_size(); ++from) {
       const NodePlan& node = plan.nodes[from];
       const std::size_t others = plan.scenario.network.public_nodes - (node.kind == NodeKind::kPublic);
       const std::set<NodeIndex> listed(node.connect.begin(), node.connect.end());

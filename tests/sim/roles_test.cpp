@@ -50,6 +50,17 @@ TEST(Roles, TheSupernodeHearsHomeNodesAndFullNodesToo) {
   EXPECT_EQ(heard.size(), 30);
 }
 
+TEST(Roles, TheCensorReportsOnEveryPublicNodeAndOnNoHomeNode) {
+  WatchedRun run(small_plan({"adversary.0.role=censor", "load.seconds=2", "drain=5"}));
+  std::set<NodeIndex> heard;
+  for (const Sighting& seen : sightings(run, Phase::kFluff)) {
+    EXPECT_EQ(seen.spy, run.plan.censor);
+    heard.insert(seen.from);
+  }
+  ASSERT_EQ(heard.size(), 20);
+  EXPECT_EQ(run.plan.nodes[*heard.rbegin()].kind, NodeKind::kPublic);
+}
+
 TEST(Roles, AGreedySpyGetsEveryBodyManyTimesAndKeepsItsLinks) {
   const WatchedRun run(small_plan({"adversary.0.greedy=true", "load.rate=400"}));
   for (const NodeKind kind : {NodeKind::kPublic, NodeKind::kHome})

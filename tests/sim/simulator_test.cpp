@@ -43,6 +43,13 @@ TEST(Simulator, ASeedGivesOneRunOnAnyNumberOfThreadsAndAnotherSeedAnother) {
   EXPECT_FALSE(transcript(plan, 1) == first);
 }
 
+// Its hosts share what they hear, which no other hosts do.
+TEST(Simulator, ACensorActsTheSameOnAnyNumberOfThreads) {
+  const Plan plan = small_plan(
+      {"network.public=60", "network.home=60", "load.seconds=2", "drain=3", "adversary.0.role=censor"});
+  EXPECT_TRUE(transcript(plan, 3) == transcript(plan, 1));
+}
+
 TEST(Simulator, EachNodeChecksAboutOneSignatureForEachPaymentAndPublicNodesDoTheSending) {
   const Work work = simulate(small_plan(), {.threads = 1}).value().work.value();
   EXPECT_THAT(work.home->signature_checks, testing::AllOf(testing::Ge(1), testing::Lt(1.3)));

@@ -47,7 +47,7 @@ Duration Cohort::present_from(Duration at) const {
 Cohorts::Cohorts(const Plan& plan, const Record& record)
     : faults_(actual_faults(plan, record)), index_(plan.nodes.size()) {
   for (const Fault& fault : faults_.all()) {
-    const bool cuts = !fault.nodes.empty() && fault.nodes.size() < plan.supernode.value_or(plan.nodes.size());
+    const bool cuts = !fault.nodes.empty() && fault.nodes.size() < plan.network_size();
     if (fault.kind == FaultKind::kPartition && cuts) partitions_.push_back(fault);
   }
 

@@ -110,7 +110,7 @@ struct SpamFigures {
 struct Result {
   std::string scenario;
   std::uint64_t seed = 0;
-  std::size_t nodes = 0;  // without the supernode
+  std::size_t nodes = 0;  // without the supernode and the censor
 
   std::size_t submitted = 0;
   std::size_t acknowledged = 0;

@@ -19,8 +19,8 @@ const LABEL_ROOM = 20;
 function placeDiscs(nodes, tall) {
   const members = new Map();
   nodes.forEach(({ region, role }, node) => {
-    if (!members.has(region) && role !== "supernode") members.set(region, []);
-    if (role !== "supernode") members.get(region).push(node);
+    if (!members.has(region) && !isExtra(role)) members.set(region, []);
+    if (!isExtra(role)) members.get(region).push(node);
   });
   const discs = [...members].map(([region, inside], index) => {
     const [x, y] = REGION_PLACES[region]?.[Number(tall)] ?? [index, 1.5];
@@ -45,7 +45,7 @@ function pushApart(points, distance) {
   }
 }
 
-// In pixels: the discs, a point for each node but the supernode, and the distance between neighbours.
+// In pixels: the discs, a point for each node on the map, and the distance between neighbours.
 function layOut(nodes, width, height) {
   const discs = placeDiscs(nodes, height > width);
   const extent = (axis) =>

@@ -7,7 +7,7 @@ const MOST_FLUFF_LINES = 260;
 // A node's colour and opacity.
 const LOOKS = { waiting: ["faint", 0.8], glowing: ["fluff", 0.9], reached: ["fluff", 0.65], warn: ["warn", 0.55], bad: ["bad", 0.55] };
 
-const toneOfRole = (role) => (role.includes("spy") || role === "supernode" ? "warn" : "bad");
+const toneOfRole = (role) => (role.includes("spy") || isExtra(role) ? "warn" : "bad");
 
 class NetworkMap {
   constructor(canvas, story) {

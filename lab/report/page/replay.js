@@ -106,7 +106,7 @@ function phaseBar({ name, tone, from, until }, end) {
 }
 
 function mapKey({ nodes }) {
-  const roles = [...new Set(nodes.map(({ role }) => role))].filter((role) => !["honest", "supernode"].includes(role));
+  const roles = [...new Set(nodes.map(({ role }) => role))].filter((role) => role !== "honest" && !isExtra(role));
   const entry = (tone, words) => el("span", el("i", { style: `background: var(--${tone})` }), words);
   return el("div.row.key", entry("faint", "not yet"), entry("fluff", "has it"),
     roles.map((role) => entry(toneOfRole(role), roleNames(role)[0])),

@@ -21,7 +21,7 @@ class Story {
 
   name(node) {
     const { kind, role } = this.nodes[node];
-    if (role === "supernode") return "the supernode";
+    if (isExtra(role)) return `the ${role}`;
     return `${role === "honest" ? `${kind} node` : role.replace("dropping-", "").replace("-", " ")} ${node}`;
   }
 

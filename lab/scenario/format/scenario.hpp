@@ -11,7 +11,16 @@
 namespace larkspur::lab {
 
 enum class Among : std::uint8_t { kAll, kHome, kPublic };
-enum class Role : std::uint8_t { kHonest, kSpy, kSupernode, kBlackHole, kWithholder, kFlooder, kSpammer };
+enum class Role : std::uint8_t {
+  kHonest,
+  kSpy,
+  kSupernode,
+  kBlackHole,
+  kWithholder,
+  kFlooder,
+  kSpammer,
+  kCensor
+};
 enum class FaultKind : std::uint8_t { kCrash, kPowerLoss, kWipe, kPause, kPartition };
 enum class LedgerKind : std::uint8_t { kOpen, kChain };
 enum class SpamKind : std::uint8_t { kUnfunded, kZeroFee, kConflicts, kSelfPayments };
@@ -40,7 +49,9 @@ struct Behaviour {
   bool poisons = false;  // under discovery it names only accomplices and false addresses, and is never full
 
   bool honest() const { return role == Role::kHonest; }
-  bool spies() const { return role == Role::kSpy || role == Role::kSupernode; }
+  // The supernode and the censor are machines of their own. Other roles are given to nodes of the network.
+  bool is_extra() const { return role == Role::kSupernode || role == Role::kCensor; }
+  bool spies() const { return role == Role::kSpy || is_extra(); }
   // A withholder that does not echo lets its relay hold a stem, and so offers it to everyone in the end.
   bool swallows_stems() const {
     return drops_stem || role == Role::kBlackHole || (role == Role::kWithholder && echoes);

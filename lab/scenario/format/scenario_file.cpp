@@ -1,5 +1,6 @@
 // Reads a scenario, and rejects values that are possible alone but not together.
 #include <fstream>
+#include <set>
 #include <sstream>
 
 #include "lab/scenario/format/key_reader.hpp"
@@ -58,12 +59,13 @@ struct HonestShares {
 
 HonestShares read_adversaries(KeyReader& file, Scenario& scenario) {
   HonestShares honest;
-  bool has_supernode = false;
+  std::set<Role> extras;
   const auto check = [&](KeyReader& keys, const Scenario::Adversary& adversary) {
     const Behaviour& behaviour = adversary.behaviour;
     if (behaviour.honest()) keys.reject("role", "\"honest\" is no adversary's role");
-    if (behaviour.role == Role::kSupernode) {
-      if (std::exchange(has_supernode, true)) keys.reject("role", "there is only one supernode");
+    if (behaviour.is_extra()) {
+      if (!extras.insert(behaviour.role).second)
+        keys.reject("role", fmt::format("there is only one {}", name(behaviour.role)));
       return;
     }
     if (behaviour.drops_stem && behaviour.role != Role::kSpy) keys.reject("drops_stem", "is only for a spy");

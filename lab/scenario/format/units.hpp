@@ -9,7 +9,7 @@
 
 namespace larkspur::lab {
 
-// Public nodes come first, then home nodes, then the supernode if there is one.
+// Public nodes come first, then home nodes, then the supernode and the censor if there are any.
 using NodeIndex = std::uint32_t;
 inline constexpr NodeIndex kNoNode = std::numeric_limits<NodeIndex>::max();
 

@@ -9,7 +9,7 @@ namespace larkspur::lab {
 struct Fault {
   FaultKind kind = FaultKind::kCrash;
   Span span;
-  std::vector<NodeIndex> nodes;  // ascending; never the supernode, which stays with the rest in a partition
+  std::vector<NodeIndex> nodes;  // ascending; never the supernode or the censor, which stay with the rest
 };
 
 enum class NodeState : std::uint8_t { kRunning, kPaused, kDown };

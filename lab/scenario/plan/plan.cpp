@@ -66,7 +66,7 @@ std::vector<NodePlan> draw_places(const Scenario& scenario) {
 std::vector<SlotFillers> draw_roles(const Scenario& scenario, std::vector<NodePlan>& nodes) {
   std::vector<SlotFillers> fillers;
   for (const Scenario::Adversary& adversary : scenario.adversaries) {
-    if (adversary.behaviour.role == Role::kSupernode) continue;
+    if (adversary.behaviour.is_extra()) continue;
     auto drawn =
         draw_nodes(nodes, adversary.among, adversary.share, Dice(scenario.seed, "roles", fillers.size()),
                    [](const NodePlan& node) { return node.honest(); });
@@ -114,16 +114,18 @@ std::vector<Fault> draw_faults(const Scenario& scenario, const std::vector<NodeP
   return faults;
 }
 
-void add_supernode(Plan& plan) {
+// Appends the machine with this role, if the scenario has one.
+std::optional<NodeIndex> add_extra(Plan& plan, Role role) {
   for (const Scenario::Adversary& adversary : plan.scenario.adversaries) {
-    if (adversary.behaviour.role != Role::kSupernode) continue;
+    if (adversary.behaviour.role != role) continue;
     constexpr double kUncapped = std::numeric_limits<double>::infinity();
     const auto largest_region = std::ranges::max_element(world().share) - world().share.begin();
-    plan.supernode = static_cast<NodeIndex>(plan.nodes.size());
     plan.nodes.push_back({.region = static_cast<std::uint8_t>(largest_region),
                           .mbit = {kUncapped, kUncapped},
                           .behaviour = adversary.behaviour});
+    return static_cast<NodeIndex>(plan.nodes.size() - 1);
   }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -145,7 +147,8 @@ Plan make_plan(const Scenario& scenario) {
   for (const Scenario::Load& load : scenario.load) plan.load_end += from_seconds(load.seconds);
   std::vector<Fault> faults = draw_faults(scenario, plan.nodes, plan.load_end);
   draw_discovery(plan, faults);
-  add_supernode(plan);
+  plan.supernode = add_extra(plan, Role::kSupernode);
+  plan.censor = add_extra(plan, Role::kCensor);
   plan.faults = FaultSchedule(std::move(faults), plan.nodes.size());
   plan.submissions = draw_submissions(plan);
   plan.spam = draw_spam(plan);

@@ -13,16 +13,17 @@ inline bool includes(Among among, NodeKind kind) {
 }
 
 struct NodePlan {
-  NodeKind kind = NodeKind::kPublic;  // the supernode counts as public
+  NodeKind kind = NodeKind::kPublic;  // the supernode and the censor count as public
   std::uint8_t region = 0;            // of world.toml
-  Bandwidth mbit;                     // infinite for the supernode
+  Bandwidth mbit;                     // infinite for those two
   Behaviour behaviour;
   Duration clock_skew{};  // its wall clock less the true time
 
   // Its --connect list, of distinct public nodes. It starts with links to the first `links` of them: that is
   // network.outbound, or fewer where the network has no room, or more for an adversary that fills slots. The
   // rest are spares, and may include nodes that link to this one. The supernode has no list: the shell links
-  // it to every node, and those links take no inbound slot.
+  // it to every node, and those links take no inbound slot. Nor has the censor, which dials every public
+  // node.
   std::vector<NodeIndex> connect;
   std::uint32_t links = 0;
 
@@ -66,6 +67,7 @@ struct Plan {
   Settings settings;  // from [protocol], and the rest but `listens`, which is the shell's to set
   std::vector<NodePlan> nodes;
   std::optional<NodeIndex> supernode;
+  std::optional<NodeIndex> censor;
   // In order of time, at honest nodes only, and without the turns of wallets whose nodes are down or paused.
   std::vector<Submission> submissions;
   // In order of time, and numbered after the submissions. Each is at an honest node's wallet or at a spammer.
@@ -80,6 +82,11 @@ struct Plan {
   bool discovers() const { return !seeds.empty(); }
   // Whether it comes back as a new node, at a new address, having vanished without a reset.
   bool moves_when_wiped(NodeIndex node) const;
+
+  // How many nodes there are without the supernode and the censor, which come last.
+  NodeIndex network_size() const {
+    return supernode.value_or(censor.value_or(static_cast<NodeIndex>(nodes.size())));
+  }
 
   std::size_t transactions() const { return submissions.size() + spam.size(); }
   bool is_spam(TxIndex tx) const { return tx >= submissions.size() && tx < transactions(); }

@@ -30,7 +30,7 @@ Host::Host(Stage& stage, HostIndex index, Duration start)
   constexpr std::uint32_t kNone = UINT32_MAX;
   schedule(start, {Chore::Kind::kFault, kNone});
   if (index >= stage.nodes()) {
-    candidates_ = {index - stage.nodes()};
+    candidates_ = {index - (stage.is_supernode(index) ? stage.nodes() : stage.first_censor_host())};
     return;
   }
   pool_.format();
@@ -154,7 +154,7 @@ void Host::await_dial(PeerId socket, std::size_t candidate) {
 }
 
 void Host::answer_dial(const Packet& dial) {
-  const bool supernode = dial.from >= stage_.nodes();
+  const bool supernode = stage_.is_supernode(dial.from);
   if (!supernode && inbound_ >= max_inbound_) return line_.reset(clock_, dial);
   if (!supernode) ++inbound_;
   connected(line_.accept(clock_, dial), {Direction::kInbound});
@@ -163,7 +163,7 @@ void Host::answer_dial(const Packet& dial) {
 void Host::dial_accepted(const Packet& accept) {
   const PeerId id = accept.to_socket;
   line_.accepted(accept);
-  if (discovery_) return connected(id, {Direction::kOutbound});
+  if (discovery_ || censor_ != nullptr) return connected(id, {Direction::kOutbound});
   dialer_stale_ = true;
   if (!dialer_->connected(now().time, line_[id].candidate)) return line_.close(clock_, id, true);
   if (const auto spare = dialer_->poll_surplus()) {
@@ -223,7 +223,9 @@ void Host::hang_up(PeerId id, bool misbehaved) {
   const Socket& socket = line_[id];
   if (socket.state == Socket::State::kFree) return;
   if (socket.state == Socket::State::kOpen) endpoint_->disconnected(now(), id);
-  if (socket.candidate != Socket::kNoCandidate && discovery_) {
+  if (censor_ != nullptr) {
+    if (socket.state == Socket::State::kDialling) censor_->dial_failed(now().time);
+  } else if (socket.candidate != Socket::kNoCandidate && discovery_) {
     if (socket.state == Socket::State::kDialling)
       discovery_->dial_failed(now().time, static_cast<DialTicket>(socket.candidate), DialFailure::kAbsent);
   } else if (socket.candidate != Socket::kNoCandidate) {
@@ -285,6 +287,8 @@ void Host::settle() {
   write_ready();
   if (discovery_) {
     dial_discovered();
+  } else if (censor_ != nullptr) {
+    while (censor_->poll_dial(now().time)) await_dial(line_.dial(clock_, candidates_.front()), 0);
   } else if (std::exchange(dialer_stale_, false) || dialer_due_ <= clock_) {
     while (const auto candidate = dialer_->poll_dial(now().time)) {
       await_dial(line_.dial(clock_, candidates_[*candidate]), *candidate);

@@ -83,7 +83,7 @@ void Host::describe_for_discovery(PeerId id, LinkInfo& link) {
   const Socket& socket = line_[id];
   link.invited = !socket.metered;
   if (link.invited) return;
-  link.remote = address_of(stage_.plan, socket.far_host, clock_);
+  link.remote = address_of(stage_.plan, stage_.node_of(socket.far_host), clock_);
   if (socket.candidate == Socket::kNoCandidate) return;
   link.ticket = static_cast<DialTicket>(socket.candidate);
   link.address = AddressKey{load<std::uint64_t>(link.remote.ip, offsetof(Place, node))};

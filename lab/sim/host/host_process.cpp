@@ -66,7 +66,14 @@ void Host::start_process() {
   stopped_at_ = block_awaited_at_ = kForever;
   powered_ = dialer_stale_ = true;
   line_.power_on(clock_);
-  if (index_ >= stage_.nodes()) {
+  if (plan_.behaviour.role == Role::kCensor) {
+    auto censor = std::make_unique<Censor>(now().time, stage_.plan.settings, stage_.censor_heard, hooks(),
+                                           draw_seed(dice));
+    endpoint_ = censor_ = censor.get();
+    adversary_ = std::move(censor);
+    return;
+  }
+  if (stage_.is_supernode(index_)) {
     dialer_.emplace(1, 1);
     adversary_ = std::make_unique<ListeningPeer>(hooks());
     endpoint_ = adversary_.get();

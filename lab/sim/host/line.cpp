@@ -50,7 +50,7 @@ PeerId Line::open_socket(HostIndex far_host, std::uint32_t connection, Socket::S
   if (socket == sockets_.end()) socket = sockets_.emplace(socket);
   inboxes_.resize(sockets_.size());
   *socket = {.state = state,
-             .metered = std::max(host_, far_host) < stage_.nodes(),
+             .metered = !stage_.is_supernode(host_) && !stage_.is_supernode(far_host),
              .far_host = far_host,
              .connection = connection,
              .latency_us = static_cast<std::uint32_t>(stage_.latency(host_, far_host).count()),

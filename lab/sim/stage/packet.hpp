@@ -7,7 +7,8 @@
 namespace larkspur::lab {
 
 // A plan's nodes come first. The supernode is many machines, one for its end of each link, which follow in
-// the order of the nodes that they listen to. That lets it be run in parallel like everything else.
+// the order of the nodes that they listen to. That lets it be run in parallel like everything else. The
+// censor comes last, as one machine for each public node.
 using HostIndex = std::uint32_t;
 
 struct Packet {

@@ -1,6 +1,7 @@
 // What all the hosts of one run share.
 #pragma once
 
+#include "lab/adversary/heard_ids.hpp"
 #include "lab/adversary/spy_ring.hpp"
 #include "lab/chain/block_history.hpp"
 #include "lab/chain/stand_in_chain.hpp"
@@ -17,10 +18,17 @@ struct Stage {
 
   explicit Stage(const Plan& given);
 
-  // The plan's nodes, without the supernode.
-  NodeIndex nodes() const { return static_cast<NodeIndex>(plan.supernode.value_or(plan.nodes.size())); }
-  HostIndex hosts() const { return nodes() * (plan.supernode ? 2 : 1); }
-  NodeIndex node_of(HostIndex host) const { return std::min(host, nodes()); }
+  // The plan's nodes, without the supernode and the censor.
+  NodeIndex nodes() const { return plan.network_size(); }
+  HostIndex first_censor_host() const { return nodes() * (plan.supernode ? 2 : 1); }
+  HostIndex hosts() const {
+    return first_censor_host() + (plan.censor ? plan.scenario.network.public_nodes : 0);
+  }
+  NodeIndex node_of(HostIndex host) const {
+    return host < first_censor_host() ? std::min(host, nodes())
+                                      : static_cast<NodeIndex>(plan.nodes.size() - 1);
+  }
+  bool is_supernode(HostIndex host) const { return host >= nodes() && host < first_censor_host(); }
   Duration latency(HostIndex a, HostIndex b) const {
     return std::max(plan.latency(node_of(a), node_of(b)), kLeastLatency);
   }
@@ -37,6 +45,7 @@ struct Stage {
   std::vector<std::vector<NodeIndex>> hostile_neighbours;  // by node, when the load starts
   Graph graph;  // as discovery has made it halfway through the load
   SpyRing spies;
+  HeardIds censor_heard;             // published between windows
   std::optional<Journeys> journeys;  // only if some are to be followed
   // If there is a chain. Blocks are added between windows.
   std::optional<Timetable> timetable;

@@ -7,6 +7,7 @@
 #include "lab/adversary/listening_peer.hpp"
 #include "lab/adversary/poisoner.hpp"
 #include "lab/testnet/machine/child_process.hpp"
+#include "lab/testnet/nodes/censor_sockets.hpp"
 #include "store/store.hpp"
 
 #include "link/entropy.hpp"
@@ -22,7 +23,8 @@ Value value_of(tl::expected<Value, std::string> outcome, NodeIndex node) {
 
 }  // namespace
 
-// From one start to the next kill. The supernode has no store and no relay.
+// From one start to the next kill. The supernode has no store and no relay, and the censor has only the last
+// two.
 struct HostileNode::Life {
   std::unique_ptr<Store> store;
   SignatureChecker signatures;
@@ -33,6 +35,8 @@ struct HostileNode::Life {
   std::optional<Poisoner> poisoner;
   std::map<PeerId, NodeIndex> peers;
   std::optional<PeerLinks> links;
+  HeardIds censor_heard;
+  std::deque<CensorSockets> censor_sockets;
 };
 
 HostileNode::HostileNode(Gang& gang, NodeIndex node, std::filesystem::path folder)
@@ -71,6 +75,7 @@ void HostileNode::start_life() {
   const Plan& plan = gang_.plan;
   const NodePlan& own = plan.nodes[node_];
   life_ = std::make_unique<Life>();
+  if (node_ == plan.censor) return start_censor();
   life_->adversary = make_adversary();
   life_->witness.emplace(
       plan, [this] { return gang_.stopwatch.now(); }, gang_.sent, node_, *life_->adversary, testimony_);
@@ -90,6 +95,16 @@ void HostileNode::start_life() {
   life_->links.emplace(loop_, endpoint, std::move(options));
   if (own.kind == NodeKind::kPublic) {
     gang_.links.set_port(node_, value_of(life_->links->listen({"127.0.0.1", 0}), node_).port);
+  }
+}
+
+void HostileNode::start_censor() {
+  for (NodeIndex target = 0; target < gang_.plan.scenario.network.public_nodes; ++target) {
+    const auto report = [this, target](Now, PeerId, const wire::Message& message) {
+      gang_.spies.heard(gang_.stopwatch.now(), node_, target, message);
+    };
+    life_->censor_sockets.emplace_back(loop_, gang_.links.route(node_, target), gang_.plan.settings,
+                                       life_->censor_heard, Hooks{.heard = report});
   }
 }
 
@@ -172,7 +187,7 @@ Hooks HostileNode::hooks() {
 }
 
 void HostileNode::hear(const Block& block) {
-  if (node_ == gang_.plan.supernode) return;
+  if (gang_.plan.nodes[node_].behaviour.is_extra()) return;
   asio::post(loop_, [=, this] {
     blocks_.add(block);
     life_->relay->settle(read_clocks(), ledger_.advance());
@@ -181,7 +196,7 @@ void HostileNode::hear(const Block& block) {
 }
 
 void HostileNode::echo(NodeIndex victim, const RawTx& raw) {
-  if (!running_ || node_ == gang_.plan.supernode) return;
+  if (!running_ || gang_.plan.nodes[node_].behaviour.is_extra()) return;
   asio::post(loop_, [=, this] {
     for (const auto& [peer, node] : life_->peers) {
       if (node != victim || !life_->links->status(peer)) continue;

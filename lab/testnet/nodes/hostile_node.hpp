@@ -51,6 +51,7 @@ class HostileNode final : public Member {
  private:
   struct Life;
   void start_life();
+  void start_censor();
   std::unique_ptr<Endpoint> make_adversary();
   Endpoint& discover(LinkOptions& options);
   Hooks hooks();

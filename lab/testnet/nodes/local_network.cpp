@@ -36,6 +36,9 @@ void make_room_for(const Plan& plan, const Placement& placement) {
   for (NodeIndex index = 0; index < plan.nodes.size(); ++index) {
     const NodePlan& node = plan.nodes[index];
     if (plan.supernode && (placement.here(index) || placement.here(*plan.supernode))) needed += 3;
+    if (plan.censor && node.kind == NodeKind::kPublic &&
+        (placement.here(index) || placement.here(*plan.censor)))
+      needed += 3 * rlim_t{plan.scenario.network.max_inbound};
     for (const NodeIndex peer : node.linked())
       needed += (placement.here(index) ? 1 : 0) + (placement.here(peer) ? 1 : 0);
     if (placement.here(index)) needed += node.honest() ? 4 : 12 + 3 * node.links;
@@ -199,9 +202,9 @@ bool LocalNetwork::form(const std::atomic<bool>& give_up, Clock::time_point star
 }
 
 Graph LocalNetwork::graph() {
-  Graph graph(plan_.supernode.value_or(plan_.nodes.size()));
+  Graph graph(plan_.network_size());
   for (const HostileNode* node : gang_.members) {
-    if (node->index() != plan_.supernode) graph[node->index()] = node->outbound();
+    if (node->index() < graph.size()) graph[node->index()] = node->outbound();
   }
   std::map<NodeIndex, std::future<std::string>> answers;
   for (HonestNode* node : honest_) {
