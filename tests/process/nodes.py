@@ -100,6 +100,10 @@ class Node:
         status = Path(f"/proc/{self.process.pid}/status").read_text()
         return int(status.split("RssAnon:")[1].split()[0]) / 1024
 
+    def cpu_seconds(self):
+        fields = Path(f"/proc/{self.process.pid}/stat").read_text().split()
+        return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
+
     def is_sanitized(self):
         """Sanitizers keep freed memory."""
         return "san.so" in Path(f"/proc/{self.process.pid}/maps").read_text()

@@ -13,19 +13,12 @@ import time
 from contextlib import contextmanager, suppress
 
 from payments import Wallet, tx_id
-from raw_peer import BODIES, PREAMBLE, STEM, RawPeer
-
-KEEP_ALIVE, OFFER, REQUEST, CLARIFY, SURVEY, DIGESTS = b"\1", b"\4", b"\5", b"\7", b"\x0a", b"\x0c"
+from raw_peer import BODIES, CLARIFY, DIGESTS, KEEP_ALIVE, OFFER, PREAMBLE, REQUEST, STEM, SURVEY, RawPeer, listed
 
 
 def stranger_host():
     """A new one each time, so that keeping an address out keeps nobody out."""
     return f"127.{random.randrange(1, 255)}.{random.randrange(256)}.{random.randrange(1, 255)}"
-
-
-def listed(short_ids):
-    count = len(short_ids) // 4
-    return bytes([count & 0x7F | 0x80, count >> 7]) + short_ids
 
 
 def diets(held):

@@ -8,7 +8,6 @@ import resource
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from nodes import ROOT, wait_for
 from payments import ids
@@ -32,11 +31,6 @@ def links(node):
     return {address for address in node.peers() if address.startswith("127.0.0.1:")}
 
 
-def cpu_seconds(node):
-    fields = Path(f"/proc/{node.process.pid}/stat").read_text().split()
-    return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")
-
-
 def pay_steadily(node, batches):
     """A batch a second. Returns when each payment was sent, which is before its promise begins."""
     sent, started = {}, time.monotonic()
@@ -55,7 +49,7 @@ def test_honest_peers_keep_their_links_and_the_promise_while_strangers_flood_and
     held = plant(victim, wallet.pay_many(2000))
     senders = [upstream, victim, *homes]
     batches = [[wallet.pay_many(rate // len(senders)) for _ in range(seconds)] for _ in senders]
-    links_before, cpu_before, started = links(upstream) | links(victim), cpu_seconds(victim), time.time()
+    links_before, cpu_before, started = links(upstream) | links(victim), victim.cpu_seconds(), time.time()
 
     with siege(victim, held, flooders, idlers, processes) as counts, ThreadPoolExecutor() as threads:
         wait_for(lambda: counts["links"].value >= flooders and counts["idlers"].value >= idlers, "the siege")
@@ -68,7 +62,7 @@ def test_honest_peers_keep_their_links_and_the_promise_while_strangers_flood_and
         everything = [payment for batch in sum(batches, []) for payment in batch]
         for node in [*senders, newcomer]:
             node.wait_holds(everything)
-        busy = (cpu_seconds(victim) - cpu_before) / (time.time() - started)
+        busy = (victim.cpu_seconds() - cpu_before) / (time.time() - started)
         assert links_before <= links(upstream) | links(victim)
 
     waits = sorted(e["at_ms"] / 1e3 - sent[e["id"]] for node in senders for e in node.pool() if e["id"] in sent)
