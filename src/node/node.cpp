@@ -101,6 +101,7 @@ class Node {
   void poll_store() {
     const StoreNews news = store_.poll();
     const Now now = read_clocks();
+    if (news.undone) relay_.unsettle(now, *news.undone);
     if (news.taken) relay_.settle(now, *news.taken);
     for (const TxId& id : news.saved) relay_.outbox_synced(now, id);
     if (news.pool_synced) {

@@ -81,6 +81,14 @@ void Store::remember_first_hops(std::vector<AddressKey> addresses) {
   parts_->outbox.remember_first_hops(std::move(addresses));
 }
 
+bool Store::ledger_busy() const { return parts_->ledger.busy(); }
+store::Placement Store::place_block(const Block& block, bool snapshot) const {
+  return parts_->ledger.place(block, snapshot);
+}
+std::optional<BlockHash> Store::tip() const { return parts_->ledger.tip(); }
+void Store::reorganise(std::uint64_t height, Block block) {
+  parts_->ledger.reorganise(height, std::move(block));
+}
 void Store::save_block(Block block) { parts_->ledger.save(std::move(block)); }
 std::uint64_t Store::ledger_writes_begun() const { return parts_->ledger.writes_begun(); }
 std::uint64_t Store::ledger_writes_done() const { return parts_->ledger.writes_done(); }
@@ -92,7 +100,8 @@ StoreNews Store::poll() {
   for (const auto& payment : parts_->outbox.clear_shelf(parts_->pool.final_minute())) {
     parts_->pool.note_expired(payment.transaction.id(), parts_->fate_of(payment));
   }
-  StoreNews news{.taken = parts_->ledger.take_piece(),
+  StoreNews news{.undone = parts_->ledger.take_undone(),
+                 .taken = parts_->ledger.take_piece(),
                  .saved = parts_->outbox.take_saved(),
                  .failure = parts_->alarm.take()};
   const Position synced = parts_->pool.synced();

@@ -14,6 +14,7 @@
 #include <functional>
 
 #include "relay/relay.hpp"
+#include "store/ledger/recent_blocks.hpp"
 #include "store/pool/pool_page.hpp"
 
 namespace larkspur {
@@ -31,6 +32,8 @@ struct StoreOptions {
 };
 
 struct StoreNews {
+  std::optional<Rollback>
+      undone;                  // by the ledger just now: a rollback or a piece of one, for `Relay::unsettle`
   std::optional<Block> taken;  // by the ledger just now: a block or a piece of one, for `Relay::settle`
   std::vector<TxId> saved;     // for `Relay::outbox_synced`
   std::optional<Position> pool_synced;  // for `Relay::pool_synced`; pages have grown
@@ -54,9 +57,16 @@ class Store {
   void retire(const TxId& id);
   void remember_first_hops(std::vector<AddressKey> addresses);
 
-  // The ledger takes it once it is synced. Its height is above the ledger's, and no other block is on its
-  // way.
+  // Whether the ledger has yet to take the whole of a block. If so, don't call the next four.
+  bool ledger_busy() const;
+  store::Placement place_block(const Block& block, bool snapshot) const;
+  // The hash of the ledger's newest block, if it had one.
+  std::optional<BlockHash> tip() const;
+  // The ledger takes it once it is synced. Its height is above the ledger's.
   void save_block(Block block);
+  // The same, after dropping the blocks above `height`. `place_block` gave that, and it is below the
+  // ledger's.
+  void reorganise(std::uint64_t height, Block block);
   // The blocks and fates of some moment are on disk once `ledger_writes_done` reaches the `begun` of then.
   std::uint64_t ledger_writes_begun() const;
   std::uint64_t ledger_writes_done() const;

@@ -60,8 +60,10 @@ def test_repeats_change_nothing_and_only_a_snapshot_may_leave_a_gap(lone, wallet
     assert account() == wallet.account(0) | {"height": 0}
     lone.take_block(1, accounts=[wallet.account(5)])
     lone.take_block(2, accounts=[wallet.account(2**64 - 1, 2**53 + 1)])
-    for repeated in 1, 2:
-        lone.take_block(repeated, accounts=[wallet.account(7)], snapshot=True)
+    lone.take_block(1, accounts=[wallet.account(5)])
+    for taken in 1, 2:
+        other = {"height": taken, "accounts": [wallet.account(7)], "snapshot": True}
+        assert refusal(lone.post_block(other)) == (409, "block-differs")
     gap = lone.post_block({"height": 4, "accounts": [wallet.account(7)]})
     assert (*refusal(gap), gap.body["height"]) == (409, "height-gap", 2)
     assert account() == wallet.account(2**64 - 1, 2**53 + 1) | {"height": 2}
@@ -165,8 +167,8 @@ def test_a_payment_that_is_settled_in_its_stem_never_becomes_unknown_and_never_t
 def test_a_damaged_ledger_stops_the_node_and_says_what_to_do(lone, wallet):
     lone.take_block(1, [wallet.pay()], [wallet.account(5)])
     lone.stop()
-    next(lone.data.glob("ledger-fates-*")).unlink()
-    with pytest.raises(AssertionError, match="ledger-fates-0+ is damaged.*Removing every ledger-"):
+    next(lone.data.glob("ledger-blocks-*")).unlink()
+    with pytest.raises(AssertionError, match="ledger-blocks-0+ is damaged.*Removing every ledger-"):
         lone.start()
     lone.wait_exit()
     (lone.data / "ledger-accounts").unlink()

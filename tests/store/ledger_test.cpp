@@ -116,7 +116,7 @@ TEST(LedgerDamage, AFlippedBitOrAMissingFileIsAnErrorAndNeverAnEarlierLedger) {
       [](auto& folder, auto& name) { folder.remove(name); },
       [](auto& folder, auto& name) { folder.tamper(name, [](Bytes& bytes) { bytes.back() ^= 1; }); },
       [](auto& folder, auto& name) { folder.tamper(name, [](Bytes& bytes) { bytes.pop_back(); }); }};
-  for (const std::string name : {"ledger-accounts", "ledger-fates-00000000000000000000"}) {
+  for (const std::string name : {"ledger-accounts", "ledger-blocks-00000000000000000000"}) {
     for (const Harm& harm : harms) {
       FragileFolder folder;
       for (const std::uint64_t height : {1, 2})

@@ -18,15 +18,20 @@ struct RunningPool {
     return eventually([&] { return pool.synced() == pool.end() || alarm.raised(); });
   }
   // Does the relay's part too, for the confirmed ids. False if the disk fails.
-  bool take(const Block& block) {
-    ledger.save(block);
-    eventually([&] {
-      for (const TxId& id : ledger.take_piece().value_or(Block{}).confirmed) {
-        if (const auto position = pool.find(id)) pool.settle(*position, Fate::kConfirmed);
+  bool take(const Block& block) { return take(block, ledger.height()); }
+  bool take(const Block& block, std::uint64_t after) {
+    after == ledger.height() ? ledger.save(block) : ledger.reorganise(after, block);
+    const auto give = [&](const std::vector<TxId>& ids, Fate fate) {
+      for (const TxId& id : ids) {
+        if (const auto position = pool.find(id)) pool.settle(*position, fate);
       }
-      return ledger.height() == block.height || alarm.raised();
+    };
+    eventually([&] {
+      give(ledger.take_undone().value_or(Rollback{}).unconfirmed, Fate::kOpen);
+      give(ledger.take_piece().value_or(Block{}).confirmed, Fate::kConfirmed);
+      return !ledger.busy() || alarm.raised();
     });
-    return ledger.height() == block.height;
+    return !ledger.busy();
   }
   std::vector<PageEntry> stream() const { return pool.page({.limit = SIZE_MAX}).entries; }
 

@@ -4,16 +4,47 @@
 
 #include <boost/asio/post.hpp>
 
+#include "node/service/logging.hpp"
+
 namespace larkspur {
 namespace {
 
 HttpResponse no_disk() { return HttpResponse::problem(503, "disk-failed", "The disk failed."); }
 
-HttpResponse gap_after(std::uint64_t height) {
-  return HttpResponse::problem(
-      409, "height-gap",
-      fmt::format("This node is at height {}. Send block {} next, or a snapshot.", height, height + 1),
-      {{"height", height}});
+// A 409 that tells the chain where this node is.
+HttpResponse out_of_step(const Store& store, std::string_view code, std::string_view advice) {
+  const std::uint64_t height = store.ledger().height();
+  boost::json::object members{{"height", height}};
+  if (const auto tip = store.tip()) members["hash"] = to_hex(*tip);
+  return HttpResponse::problem(409, code, fmt::format("This node is at height {}. {}", height, advice),
+                               std::move(members));
+}
+
+// Nothing for a new block.
+std::optional<HttpResponse> immediate_answer(const store::Placement& placement, const Store& store) {
+  using enum store::Placement::Kind;
+  switch (placement.kind) {
+    case kNew:
+      break;
+    case kRepeat:
+      return HttpResponse{.status = 204};
+    case kGap:
+      return out_of_step(store, "height-gap",
+                         fmt::format("Send block {} next, or a snapshot.", store.ledger().height() + 1));
+    case kUnknownParent:
+      return out_of_step(
+          store, "unknown-parent",
+          "The parent is none of its recent blocks, so send the parent first. If the chain has "
+          "branched further back than the node remembers, stop the node, remove the ledger-* "
+          "files from its data folder, start it, and send a snapshot.");
+    case kWrongHeight:
+      return HttpResponse::problem(400, "bad-request", "`height` must be one more than the parent's.");
+    case kDiffers:
+      return out_of_step(store, "block-differs",
+                         "It has a different block at that height. To replace that one, send `hash` and "
+                         "`parent` with every block.");
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -40,15 +71,18 @@ void BlockIntake::start_next() {
 void BlockIntake::parsed(tl::expected<PostedBlock, std::string> posted) {
   if (disk_failed_) return;
   if (!posted) return finish(HttpResponse::problem(400, "bad-request", posted.error()));
+  const store::Placement placement = store_.place_block(posted->block, posted->snapshot);
+  if (auto answer = immediate_answer(placement, store_)) return finish(std::move(*answer));
+  saving_ = Saving{};
   const std::uint64_t height = store_.ledger().height();
-  if (posted->block.height <= height) return finish({.status = 204});
-  if (posted->block.height != height + 1 && !posted->snapshot) return finish(gap_after(height));
-  saving_ = Saving{posted->block.height};
-  store_.save_block(std::move(posted->block));
+  if (placement.after == height) return store_.save_block(std::move(posted->block));
+  log_event(spdlog::level::info, "reorganisation", {{"from", height}, {"to", placement.after}},
+            fmt::format("the chain has dropped blocks {} to {}", placement.after + 1, height));
+  store_.reorganise(placement.after, std::move(posted->block));
 }
 
 void BlockIntake::store_changed() {
-  if (!saving_ || store_.ledger().height() != saving_->height) return;
+  if (!saving_ || store_.ledger_busy()) return;
   if (!saving_->last_write) saving_->last_write = store_.ledger_writes_begun();
   if (store_.ledger_writes_done() < saving_->last_write) return;
   saving_.reset();

@@ -2,8 +2,10 @@
 //
 // Posts take turns, in the order in which they came. Each is parsed on a thread of its own and synced on the
 // ledger's; only then does the relay see it. The 204 follows once the fates that the relay gave are on disk
-// too. A height that the ledger has already is answered at once and changes nothing, whatever it lists. One
-// that would leave a gap is refused, unless it is a snapshot.
+// too. If the block's parent is not the ledger's newest, the blocks after that parent are dropped first. A
+// crash between the two steps leaves the ledger at the parent, and the chain's retry finishes the work.
+//
+// store/ledger/recent_blocks.hpp decides which blocks are new, repeats, or to be refused.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
@@ -37,7 +39,6 @@ class BlockIntake {
     HttpReply reply;
   };
   struct Saving {
-    std::uint64_t height = 0;
     std::optional<std::uint64_t> last_write;  // known once the relay has seen all of it
   };
 

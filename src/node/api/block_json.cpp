@@ -63,6 +63,13 @@ tl::expected<PostedBlock, std::string> parse_block(std::string_view text) {
     if (!snapshot->is_bool()) return tl::make_unexpected("`snapshot` must be true or false.");
     posted.snapshot = snapshot->get_bool();
   }
+  for (const auto& [name, hash] : {std::pair("hash", &posted.block.hash), {"parent", &posted.block.parent}}) {
+    const json::value* value = members.if_contains(name);
+    if (value == nullptr || value->is_null()) continue;
+    const auto read = read_id(*value);
+    if (!read) return tl::unexpected(fmt::format("`{}` must be 64 hex digits.", name));
+    *hash = read->bytes;
+  }
   if (auto problem = read_list(members, "confirmed", read_id, "64 hex digits", posted.block.confirmed))
     return tl::unexpected(std::move(*problem));
   constexpr std::string_view kAccount =

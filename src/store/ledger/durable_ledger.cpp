@@ -16,10 +16,11 @@ std::vector<T> take(const std::vector<T>& all, std::size_t& taken, std::size_t m
 DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, std::function<void()> wake)
     : pool_(pool),
       wake_(std::move(wake)),
-      files_(folder, accounts_, std::bind_front(&DurableLedger::recover, this)),
+      files_(folder, accounts_),
       head_(files_.head()),
       height_(head_.height),
       writer_(files_, accounts_, alarm, wake_) {
+  files_.recover_blocks(std::bind_front(&DurableLedger::recover, this));
   while (generations_.size() < head_.end_generation - head_.first_generation) add_generation(0);
   limit_strays();
   pool_.on_settled(std::bind_front(&DurableLedger::record, this));
@@ -38,6 +39,10 @@ bool DurableLedger::confirmed(const TxId& id) const {
   });
 }
 
+std::optional<BlockHash> DurableLedger::tip() const {
+  return recent_.all().empty() ? std::nullopt : recent_.all().back().header.hash;
+}
+
 std::size_t DurableLedger::strays() const {
   std::size_t count = 0;
   for (const Generation& generation : generations_) count += generation.strays.size();
@@ -51,43 +56,71 @@ void DurableLedger::add_generation(Minute now) {
       {.opened_at = now, .strays = decltype(Generation::strays)(0, SaltedHasher{AccountHasher().seed})});
 }
 
-void DurableLedger::recover(std::size_t generation, Minute written_at, const FateRecord& settled) {
-  while (generations_.size() <= generation) add_generation(written_at);
+void DurableLedger::count_in_last_generation(const BlockRecord& record) {
   Generation& last = generations_.back();
-  ++last.fates;
-  last.kept_through = std::max({last.kept_through, written_at + kKeptMinutes, settled.expiry});
-  if (!pool_.restore(settled) && settled.fate == Fate::kConfirmed) last.strays.insert(settled.id);
+  last.size += record.confirmed.size() + record.earlier.size() + record.replaced.size();
+  last.kept_through = std::max(last.kept_through, record.written_at + kKeptMinutes);
+  for (const Confirmation& one : record.confirmed)
+    last.kept_through = std::max(last.kept_through, one.expiry);
+  for (const FateRecord& one : record.replaced) last.kept_through = std::max(last.kept_through, one.expiry);
+  if (record.header) recent_.add({*record.header, head_.first_generation + generations_.size() - 1});
 }
 
-// A confirmation is on disk already, with its block.
+void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record) {
+  while (head_.first_generation + generations_.size() <= generation) add_generation(record.written_at);
+  count_in_last_generation(record);
+  for (const Confirmation& one : record.confirmed) {
+    const Fingerprint id = one.id.fingerprint();
+    if (!pool_.restore({id, one.expiry, Fate::kConfirmed})) generations_.back().strays.insert(id);
+  }
+  for (const FateRecord& one : record.replaced) pool_.restore(one);
+}
+
 void DurableLedger::record(const FateRecord& settled) {
-  if (settled.fate == Fate::kReplaced) return write({settled}, nullptr);
+  // A confirmation is on disk already, with its block.
+  if (settled.fate == Fate::kConfirmed) erase_stray(settled.id);
+  // During a rollback, a dropped block may still be the cause. If not, a restart finds the fate again.
+  if (settled.fate == Fate::kReplaced && !undoing_) write({.replaced = {settled}}, nullptr);
+}
+
+void DurableLedger::erase_stray(Fingerprint id) {
   for (Generation& generation : generations_) {
-    if (!generation.strays.empty()) generation.strays.erase(settled.id);
+    if (!generation.strays.empty()) generation.strays.erase(id);
   }
 }
 
-void DurableLedger::write(std::vector<FateRecord> fates, const Block* block) {
+// Only a block opens a new generation, so all that belongs to one height is in one file.
+void DurableLedger::write(BlockRecord record, const Block* block) {
   const Minute now = pool_.minute();
-  if (!fates.empty()) {
-    if (generations_.empty() || now >= generations_.back().opened_at + kGenerationMinutes ||
-        generations_.back().fates >= kGenerationSize) {
-      add_generation(now);
-      ++head_.end_generation;
-    }
-    Generation& last = generations_.back();
-    last.fates += fates.size();
-    last.kept_through = std::max(last.kept_through, now + kKeptMinutes);
-    for (const FateRecord& one : fates) last.kept_through = std::max(last.kept_through, one.expiry);
+  if (generations_.empty() ||
+      (block != nullptr && (now >= generations_.back().opened_at + kGenerationMinutes ||
+                            generations_.back().size >= kGenerationSize))) {
+    add_generation(now);
+    ++head_.end_generation;
   }
-  writer_.enqueue({.head = head_, .now = now, .fates = std::move(fates), .block = block});
+  record.height = head_.height;
+  record.written_at = now;
+  count_in_last_generation(record);
+  if (block != nullptr) generations_.back().size += block->accounts.size();
+  writer_.enqueue({.head = head_, .record = std::move(record), .block = block});
 }
 
 void DurableLedger::drop_old_generations() {
-  while (!generations_.empty() && (generations_.front().kept_through < pool_.final_minute() ||
-                                   generations_.size() >= kMostGenerations)) {
+  const auto is_old = [&](const Generation& generation) {
+    return generation.kept_through < pool_.final_minute();
+  };
+  const auto& blocks = recent_.all();
+  const std::uint64_t needed =
+      blocks.size() < kLeastDepth ? head_.first_generation : blocks[blocks.size() - kLeastDepth].generation;
+  while (generations_.size() >= kMostGenerations ||
+         (head_.first_generation < needed && is_old(generations_.front()))) {
     generations_.pop_front();
-    ++head_.first_generation;
+    recent_.forget_generation(head_.first_generation++);
+  }
+  for (Generation& generation : generations_) {
+    if (!is_old(generation)) break;
+    generation.strays.clear();
+    generation.strays.rehash(0);
   }
 }
 
@@ -100,35 +133,72 @@ void DurableLedger::limit_strays() {
 }
 
 void DurableLedger::save(Block block) {
-  Incoming& incoming = incoming_.emplace(Incoming{std::move(block)});
-  std::vector<FateRecord> fates;
-  fates.reserve(incoming.block.confirmed.size());
-  for (const TxId& id : incoming.block.confirmed) {
+  BlockRecord record{.header = BlockHeader::of(block, height_)};
+  record.confirmed.reserve(block.confirmed.size());
+  for (const TxId& id : block.confirmed) {
+    // A snapshot may list an id again, and dropping the snapshot must leave that one confirmed.
     const auto position = pool_.find(id.fingerprint());
-    fates.push_back({.id = id.fingerprint(),
-                     .expiry = position ? entry_at(pool_, *position).expiry : FateRecord::kUnknownExpiry});
+    const PoolEntry entry = position ? entry_at(pool_, *position) : PoolEntry{};
+    if (position ? entry.fate == Fate::kConfirmed : confirmed(id)) continue;
+    record.confirmed.push_back({id, position ? entry.expiry : FateRecord::kUnknownExpiry});
   }
   drop_old_generations();
-  head_.height = incoming.block.height;
-  write(std::move(fates), &incoming.block);
+  head_.height = block.height;
+  Pending<Block>& incoming = incoming_.emplace(Pending<Block>{std::move(block)});
+  write(std::move(record), &incoming.change);
   incoming.write = writes_begun();
 }
 
 std::optional<Block> DurableLedger::take_piece() {
   if (!incoming_ || writes_done() < incoming_->write) return std::nullopt;
-  const Block& block = incoming_->block;
+  const Block& block = incoming_->change;
   Block piece{.height = block.height, .confirmed = take(block.confirmed, incoming_->ids_taken, kPieceSize)};
   piece.accounts = take(block.accounts, incoming_->accounts_taken, kPieceSize - piece.confirmed.size());
   for (const TxId& id : piece.confirmed) {
     if (!pool_.has_confirmed(id.fingerprint())) generations_.back().strays.insert(id.fingerprint());
   }
-  for (const AccountUpdate& update : piece.accounts) accounts_[update.key] = update.account;
+  for (const AccountUpdate& update : piece.accounts) set_account(update, accounts_);
 
   if (incoming_->ids_taken < block.confirmed.size() || incoming_->accounts_taken < block.accounts.size()) {
     wake_();
   } else {
     height_ = block.height;
     incoming_.reset();
+  }
+  return piece;
+}
+
+void DurableLedger::reorganise(std::uint64_t height, Block block) {
+  after_rollback_ = std::move(block);
+  const std::uint64_t oldest_generation = recent_.all().front().generation;
+  recent_.drop_above(height);
+  head_.height = height;
+  head_.end_generation = 1 + (recent_.all().empty() ? oldest_generation : recent_.all().back().generation);
+  Pending<DroppedBlocks>& undoing = undoing_.emplace(Pending<DroppedBlocks>{});
+  writer_.enqueue({.head = head_, .dropped = &undoing.change});
+  undoing.write = writes_begun();
+}
+
+std::optional<Rollback> DurableLedger::take_undone() {
+  if (!undoing_ && after_rollback_) {
+    save(std::move(*after_rollback_));
+    after_rollback_.reset();
+  }
+  if (!undoing_ || writes_done() < undoing_->write) return std::nullopt;
+  const Rollback& whole = undoing_->change.rollback;
+  Rollback piece{.height = whole.height,
+                 .accounts = take(whole.accounts, undoing_->accounts_taken, kRestoredPieceSize)};
+  if (undoing_->accounts_taken == whole.accounts.size())
+    piece.unconfirmed = take(whole.unconfirmed, undoing_->ids_taken, kPieceSize);
+  for (const AccountUpdate& update : piece.accounts) set_account(update, accounts_);
+  for (const TxId& id : piece.unconfirmed) erase_stray(id.fingerprint());
+
+  wake_();
+  if (undoing_->ids_taken == whole.unconfirmed.size() && undoing_->accounts_taken == whole.accounts.size()) {
+    pool_.forget_fates_of_absent(undoing_->change.settled);
+    generations_.resize(head_.end_generation - head_.first_generation);
+    height_ = whole.height;
+    undoing_.reset();
   }
   return piece;
 }

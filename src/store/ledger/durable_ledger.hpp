@@ -5,10 +5,13 @@
 // that a large one does not hold up the event loop. In between, a payer looks richer than it is and never
 // poorer, and no confirmed payment looks replaced.
 //
-// Memory holds only the strays: confirmed ids that the pool does not have as settled. Fates are kept
-// in generations of `kGenerationMinutes`, until `kKeptMinutes` after the last, when all that they name has
-// expired. A chain that outruns `kMostStrays` or `kMostGenerations` makes the oldest go sooner, and those
-// are then stopped by their payers' nonces alone.
+// A rollback is the mirror image: synced whole, and then taken in pieces, its accounts before its ids.
+//
+// Of the confirmed ids, memory holds only the strays: those that the pool does not have as settled. Blocks
+// are kept on disk in generations of `kGenerationMinutes`. A generation goes `kKeptMinutes` after its last
+// record, when all that it names has expired, unless it holds one of the newest `kLeastDepth` blocks. Any
+// block that is still kept can be undone. A chain that outruns `kMostStrays` or `kMostGenerations` makes the
+// oldest go sooner, and those payments are then stopped by their payers' nonces alone.
 #pragma once
 
 #include <boost/unordered/unordered_flat_set.hpp>
@@ -23,26 +26,42 @@ namespace larkspur::store {
 class DurableLedger final : public Ledger {
  public:
   static constexpr std::size_t kPieceSize = 1024;  // ids and accounts
+  // Each piece of a rollback that has accounts costs the relay a pass over the pool's index.
+  static constexpr std::size_t kRestoredPieceSize = 32'768;
+  static constexpr std::size_t kLeastDepth = 100;
   static constexpr Minute kGenerationMinutes = 5;
-  static constexpr std::size_t kGenerationSize = std::size_t{1} << 18;
+  static constexpr std::size_t kGenerationSize = std::size_t{1} << 20;  // ids and accounts: 48 MiB at most
   static constexpr Minute kKeptMinutes = 80;  // a peer's 70, and ten for the chain's clock
-  static constexpr std::size_t kMostGenerations = 64;
+  static constexpr std::size_t kMostGenerations = 128;
+  static_assert(kMostGenerations > kLeastDepth + 1, "a block opens one generation at most");
   static constexpr std::size_t kMostStrays = std::size_t{1} << 21;
 
   // Recovers what the folder holds, settles `pool` by it, and from then on records the fates that `pool` is
-  // given. `wake` is called, from any thread, when `take_piece` or `writes_done` may have news.
+  // given. `wake` is called, from any thread, when `take_piece`, `take_undone` or `writes_done` may have
+  // news.
   DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, std::function<void()> wake);
   ~DurableLedger() override;
 
-  // That of the last block that has been taken whole.
+  // That after the last block or rollback that has been taken whole.
   std::uint64_t height() const override { return height_; }
   Account account(const PublicKey& key) const override;
   bool confirmed(const TxId& id) const override;
 
-  // The block before it must have been taken whole.
+  // Whether a block has yet to be taken whole. If so, don't call `place`, `save` or `reorganise`.
+  bool busy() const { return incoming_ || after_rollback_; }
+  Placement place(const Block& block, bool snapshot) const { return recent_.place(block, snapshot, height_); }
+  std::optional<BlockHash> tip() const;
+
+  // Its height is above the ledger's.
   void save(Block block);
   // Once the block is synced, takes its next piece and returns that, for `Relay::settle`.
   std::optional<Block> take_piece();
+  // Drops the blocks above `height`, and then saves this one. `place` gave the height, which is below the
+  // ledger's.
+  void reorganise(std::uint64_t height, Block block);
+  // Once the rollback is synced, takes its next piece and returns that, for `Relay::unsettle`. The call after
+  // the last piece saves the block, since the pool's fates are right again by then.
+  std::optional<Rollback> take_undone();
 
   // All that it has been told by some moment is on disk once `writes_done` reaches `writes_begun` of then.
   std::uint64_t writes_begun() const { return writer_.enqueued(); }
@@ -53,20 +72,24 @@ class DurableLedger final : public Ledger {
   struct Generation {
     Minute opened_at = 0;
     Minute kept_through = 0;
-    std::size_t fates = 0;
+    std::size_t size = 0;
     boost::unordered_flat_set<Fingerprint, SaltedHasher> strays;
   };
-  struct Incoming {
-    Block block;
+  // A change that the writer has been given, and how much of it memory has taken.
+  template <typename Change>
+  struct Pending {
+    Change change;
     std::uint64_t write = 0;
     std::size_t ids_taken = 0;
     std::size_t accounts_taken = 0;
   };
 
   void add_generation(Minute now);
-  void recover(std::size_t generation, Minute written_at, const FateRecord& settled);
+  void count_in_last_generation(const BlockRecord& record);
+  void recover(std::uint64_t generation, const BlockRecord& record);
   void record(const FateRecord& settled);
-  void write(std::vector<FateRecord> fates, const Block* block);
+  void write(BlockRecord record, const Block* block);
+  void erase_stray(Fingerprint id);
   void drop_old_generations();
   void limit_strays();
 
@@ -74,10 +97,13 @@ class DurableLedger final : public Ledger {
   std::function<void()> wake_;
   Accounts accounts_;
   std::deque<Generation> generations_;
+  RecentBlocks recent_;
   LedgerFiles files_;  // the writer's alone, once that runs
   LedgerHead head_;    // as it will be when the writer is done
   std::uint64_t height_;
-  std::optional<Incoming> incoming_;
+  std::optional<Pending<Block>> incoming_;
+  std::optional<Pending<DroppedBlocks>> undoing_;
+  std::optional<Block> after_rollback_;
   LedgerWriter writer_;
 };
 

@@ -4,24 +4,32 @@
 #include <sodium.h>
 #include <xxhash.h>
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <set>
 
 namespace larkspur::store {
 namespace {
 
 const char* const kAccountsFile = "ledger-accounts";
-constexpr std::string_view kFatesPrefix = "ledger-fates-";
+constexpr std::string_view kBlocksPrefix = "ledger-blocks-";
 constexpr std::size_t kDeadAllowance = std::size_t{1} << 20;
 constexpr std::size_t kAccountsPerRewrittenRecord = 4096;
-constexpr std::size_t kFateRecordSize = sizeof(Fingerprint) + sizeof(Minute) + sizeof(Fate);
 
 static_assert(sizeof(AccountUpdate) == 48 && sizeof(LedgerHead) == 24, "they are written as they are");
 
-std::string fates_file(std::uint64_t generation) { return fmt::format("{}{:020}", kFatesPrefix, generation); }
+std::string blocks_file(std::uint64_t generation) {
+  return fmt::format("{}{:020}", kBlocksPrefix, generation);
+}
 
 void add_accounts(RecordFile& file, const LedgerHead& head, std::span<const AccountUpdate> accounts) {
   file.add(bytes_of(head), {reinterpret_cast<const std::uint8_t*>(accounts.data()), accounts.size_bytes()});
   file.write();
+}
+
+DiskError with_remedy(const Damage& damage) {
+  return DiskError(std::string(damage.what()) +
+                   ". Removing every ledger-* file lets the node start, but the chain must then send it "
+                   "every block again, or a snapshot, and until then settled payments show as unsettled");
 }
 
 }  // namespace
@@ -32,17 +40,36 @@ std::size_t AccountHasher::operator()(const PublicKey& key) const {
   return XXH3_64bits_withSeed(key.data(), key.size(), seed);
 }
 
-LedgerFiles::LedgerFiles(Folder& folder, Accounts& accounts, const Visitor& visit) : folder_(folder) {
+void set_account(const AccountUpdate& update, Accounts& accounts) {
+  if (update.account == Account{}) {
+    accounts.erase(update.key);
+  } else {
+    accounts[update.key] = update.account;
+  }
+}
+
+LedgerFiles::LedgerFiles(Folder& folder, Accounts& accounts) : folder_(folder) {
   try {
     recover_accounts(accounts);
+  } catch (const Damage& damage) {
+    throw with_remedy(damage);
+  }
+}
+
+void LedgerFiles::recover_blocks(const Visitor& visit) {
+  try {
+    bool any_void = false;
     for (auto generation = head_.first_generation; generation != head_.end_generation; ++generation) {
-      recover_generation(generation, visit);
+      open_generation_ = generation;
+      blocks_file_ = read_generation(generation, [&](const BlockRecord& record) {
+        any_void |= record.height > head_.height;
+        if (record.height <= head_.height) visit(generation, record);
+      });
     }
+    if (any_void) cut_void_records();
     remove_other_generations();
   } catch (const Damage& damage) {
-    throw DiskError(std::string(damage.what()) +
-                    ". Removing every ledger-* file lets the node start, but the chain must then send it "
-                    "every block again, or a snapshot, and until then settled payments show as unsettled");
+    throw with_remedy(damage);
   }
 }
 
@@ -53,34 +80,36 @@ void LedgerFiles::recover_accounts(Accounts& accounts) {
     }
     head_ = load<LedgerHead>(record, 0);
     for (std::size_t at = sizeof(LedgerHead); at < record.size(); at += sizeof(AccountUpdate)) {
-      const auto update = load<AccountUpdate>(record, at);
-      accounts[update.key] = update.account;
+      set_account(load<AccountUpdate>(record, at), accounts);
     }
   });
   if (accounts_file_) return;
   for (const std::string& name : folder_.list()) {
-    if (name.starts_with(kFatesPrefix)) throw Damage(kAccountsFile, "it is missing");
+    if (name.starts_with(kBlocksPrefix)) throw Damage(kAccountsFile, "it is missing");
   }
 }
 
-void LedgerFiles::recover_generation(std::uint64_t generation, const Visitor& visit) {
-  const std::string name = fates_file(generation);
-  fates_file_ = RecordFile::recover(folder_, name, [&](std::size_t, ByteView record) {
-    if (record.size() % kFateRecordSize != sizeof(Minute)) {
-      throw Damage(name, "it has a record of the wrong size");
-    }
-    for (std::size_t at = sizeof(Minute); at < record.size(); at += kFateRecordSize) {
-      const FateRecord settled{.id = load<Fingerprint>(record, at),
-                               .expiry = load<Minute>(record, at + sizeof(Fingerprint)),
-                               .fate = load<Fate>(record, at + sizeof(Fingerprint) + sizeof(Minute))};
-      if (settled.fate != Fate::kConfirmed && settled.fate != Fate::kReplaced) {
-        throw Damage(name, "it has a fate of no known kind");
-      }
-      visit(generation - head_.first_generation, load<Minute>(record, 0), settled);
-    }
+RecordFile LedgerFiles::read_generation(std::uint64_t generation,
+                                        const std::function<void(const BlockRecord&)>& visit) {
+  const std::string name = blocks_file(generation);
+  auto file = RecordFile::recover(folder_, name, [&](std::size_t, ByteView bytes) {
+    const auto record = BlockRecord::decode(bytes);
+    if (!record) throw Damage(name, "it has a record that is not a block's");
+    visit(*record);
   });
-  if (!fates_file_) throw Damage(name, "it is missing");
-  open_generation_ = generation;
+  if (!file) throw Damage(name, "it is missing");
+  return std::move(*file);
+}
+
+// Only the last generation can hold any. It is replaced all at once, or not at all.
+void LedgerFiles::cut_void_records() {
+  open_generation_ = head_.end_generation - 1;
+  RecordFile kept = RecordFile::draft(folder_, blocks_file(open_generation_));
+  read_generation(open_generation_, [&](const BlockRecord& record) {
+    if (record.height <= head_.height) kept.add(record.encode(), {});
+  });
+  kept.sync();
+  blocks_file_ = std::move(kept);
 }
 
 void LedgerFiles::start_accounts_file() {
@@ -89,21 +118,14 @@ void LedgerFiles::start_accounts_file() {
   accounts_file_->sync();
 }
 
-void LedgerFiles::add_fates(std::uint64_t generation, Minute now, std::span<const FateRecord> fates) {
+void LedgerFiles::add(std::uint64_t generation, const BlockRecord& record) {
   start_accounts_file();
-  if (!fates_file_ || generation != open_generation_) {
-    fates_file_ = RecordFile::draft(folder_, fates_file(generation));
+  if (!blocks_file_ || generation != open_generation_) {
+    blocks_file_ = RecordFile::draft(folder_, blocks_file(generation));
     open_generation_ = generation;
   }
-  Bytes packed;
-  packed.reserve(fates.size() * kFateRecordSize);
-  for (const FateRecord& one : fates) {
-    for (const ByteView part : {bytes_of(one.id), bytes_of(one.expiry), bytes_of(one.fate)}) {
-      packed.insert(packed.end(), part.begin(), part.end());
-    }
-  }
-  fates_file_->add(bytes_of(now), packed);
-  fates_file_->sync();
+  blocks_file_->add(record.encode(), {});
+  blocks_file_->sync();
 }
 
 void LedgerFiles::commit(const LedgerHead& head, std::span<const AccountUpdate> changes,
@@ -121,16 +143,39 @@ void LedgerFiles::commit(const LedgerHead& head, std::span<const AccountUpdate> 
   }
   add_accounts(file, head, changes);
   file.sync();
-  if (std::exchange(head_, head).first_generation != head.first_generation) remove_other_generations();
+  const LedgerHead before = std::exchange(head_, head);
+  if (head.first_generation > before.first_generation || head.end_generation < before.end_generation)
+    remove_other_generations();
+}
+
+DroppedBlocks LedgerFiles::roll_back(const LedgerHead& head, const Accounts& earlier) {
+  DroppedBlocks dropped{.rollback = {.height = head.height}};
+  boost::unordered_flat_set<PublicKey, AccountHasher> restored;  // by the oldest block that lists it
+  for (auto generation = head.end_generation - 1; generation != head_.end_generation; ++generation) {
+    read_generation(generation, [&](const BlockRecord& record) {
+      if (record.height <= head.height) return;
+      for (const Confirmation& one : record.confirmed) {
+        dropped.rollback.unconfirmed.push_back(one.id);
+        dropped.settled.push_back(one.id.fingerprint());
+      }
+      for (const FateRecord& one : record.replaced) dropped.settled.push_back(one.id);
+      for (const AccountUpdate& update : record.earlier) {
+        if (restored.insert(update.key).second) dropped.rollback.accounts.push_back(update);
+      }
+    });
+  }
+  commit(head, dropped.rollback.accounts, &earlier);
+  cut_void_records();
+  return dropped;
 }
 
 void LedgerFiles::remove_other_generations() {
   std::set<std::string> named;
   for (auto generation = head_.first_generation; generation != head_.end_generation; ++generation) {
-    named.insert(fates_file(generation));
+    named.insert(blocks_file(generation));
   }
   for (const std::string& name : folder_.list()) {
-    if (name.starts_with(kFatesPrefix) && !named.contains(name)) folder_.remove(name);
+    if (name.starts_with(kBlocksPrefix) && !named.contains(name)) folder_.remove(name);
   }
 }
 

@@ -1,18 +1,22 @@
 // The ledger on disk.
 //
-//   ledger-accounts   a record for each block: the head, and the accounts that changed. It is rewritten when
-//                     it has grown to 1 MiB more than twice its contents.
-//   ledger-fates-N    one generation of fates. Only the last is appended to, and they are deleted whole.
+//   ledger-accounts   a record for each block or rollback: the head, and the accounts that changed. It is
+//                     rewritten when it has grown to 1 MiB more than twice its contents.
+//   ledger-blocks-N   one generation of `BlockRecord`s. Only the last is appended to, and old ones are
+//   deleted
+//                     whole.
 //
-// A block's fates are synced before its head, so a height never outlives what it confirmed. The head
-// names the generations, so one that is missing is damage. No file exists before the first block.
+// Writing the head is the one step that changes the ledger. Records above the head's height are void, and are
+// cut out before anything else is written. A block's record is synced before its head, and a rollback's head
+// before the cut. So after a crash at any point, the accounts and the fates belong to the same block.
+//
+// The head names the generations, so one that is missing is damage. No file exists before the first block.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "relay/boundary/ledger.hpp"
 #include "store/disk/record_file.hpp"
-#include "store/pool/fate_record.hpp"
+#include "store/ledger/block_record.hpp"
 
 namespace larkspur::store {
 
@@ -25,6 +29,9 @@ struct AccountHasher {
 };
 using Accounts = boost::unordered_flat_map<PublicKey, Account, AccountHasher>;
 
+// An account of zeros takes no room.
+void set_account(const AccountUpdate& update, Accounts& accounts);
+
 struct LedgerHead {
   std::uint64_t height = 0;
   std::uint64_t first_generation = 0;
@@ -33,32 +40,41 @@ struct LedgerHead {
   bool operator==(const LedgerHead&) const = default;
 };
 
+struct DroppedBlocks {
+  Rollback rollback;
+  std::vector<Fingerprint> settled;  // all that they confirmed or replaced
+};
+
 class LedgerFiles {
  public:
-  // Generations are counted from the head's first.
-  using Visitor = std::function<void(std::size_t generation, Minute written_at, const FateRecord&)>;
+  using Visitor = std::function<void(std::uint64_t generation, const BlockRecord&)>;
 
-  // Recovers what the folder holds, and visits the fates in order.
-  LedgerFiles(Folder& folder, Accounts& accounts, const Visitor& visit);
+  // Recovers the head and the accounts.
+  LedgerFiles(Folder& folder, Accounts& accounts);
+  // Visits the records that are not void, in order. Call it once, before any change.
+  void recover_blocks(const Visitor& visit);
 
   const LedgerHead& head() const { return head_; }
 
   // These are durable on return. A new generation counts only once a head names it.
-  void add_fates(std::uint64_t generation, Minute now, std::span<const FateRecord> fates);
+  void add(std::uint64_t generation, const BlockRecord& record);
   // With `earlier`, which is every account before these changes, the file may be rewritten.
   void commit(const LedgerHead& head, std::span<const AccountUpdate> changes, const Accounts* earlier);
+  // Drops the blocks above this head, none of which lies before its last generation.
+  DroppedBlocks roll_back(const LedgerHead& head, const Accounts& earlier);
 
  private:
   void recover_accounts(Accounts& accounts);
-  void recover_generation(std::uint64_t generation, const Visitor& visit);
+  RecordFile read_generation(std::uint64_t generation, const std::function<void(const BlockRecord&)>& visit);
+  void cut_void_records();
   void start_accounts_file();
   void remove_other_generations();
 
   Folder& folder_;
   LedgerHead head_;
   std::optional<RecordFile> accounts_file_;
-  std::optional<RecordFile> fates_file_;
-  std::uint64_t open_generation_ = 0;  // that of `fates_file_`
+  std::optional<RecordFile> blocks_file_;
+  std::uint64_t open_generation_ = 0;  // that of `blocks_file_`
 };
 
 }  // namespace larkspur::store

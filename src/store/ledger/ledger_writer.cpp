@@ -19,8 +19,8 @@ void LedgerWriter::enqueue(Job job) {
   std::unique_lock lock(mutex_);
   ++enqueued_;
   if (alarm_.raised()) return;
-  if (job.block == nullptr && !jobs_.empty() && jobs_.back().head == job.head) {
-    std::ranges::copy(job.fates, std::back_inserter(jobs_.back().fates));
+  if (!job.urgent() && !jobs_.empty() && jobs_.back().head == job.head) {
+    std::ranges::copy(job.record.replaced, std::back_inserter(jobs_.back().record.replaced));
     return;
   }
   jobs_.push_back(std::move(job));
@@ -34,26 +34,35 @@ void LedgerWriter::run() {
     while (true) {
       has_work_.wait(lock, [&] { return stopping_ || !jobs_.empty(); });
       if (jobs_.empty() || alarm_.raised()) return;
-      const std::vector<Job> jobs = std::exchange(jobs_, {});
+      std::vector<Job> jobs = std::exchange(jobs_, {});
       const std::uint64_t taken = enqueued_;
       lock.unlock();
 
-      for (const Job& job : jobs) perform(job);
+      for (Job& job : jobs) perform(job);
       done_ = taken;
       wake_();
 
       lock.lock();
-      if (jobs.back().block != nullptr) continue;
-      has_work_.wait_for(lock, kRest,
-                         [&] { return stopping_ || (!jobs_.empty() && jobs_.back().block != nullptr); });
+      if (jobs.back().urgent()) continue;
+      has_work_.wait_for(lock, kRest, [&] { return stopping_ || (!jobs_.empty() && jobs_.back().urgent()); });
     }
   } catch (const DiskError& error) {
     alarm_.raise(error.what());
   }
 }
 
-void LedgerWriter::perform(const Job& job) {
-  if (!job.fates.empty()) files_.add_fates(job.head.end_generation - 1, job.now, job.fates);
+void LedgerWriter::perform(Job& job) {
+  if (job.dropped != nullptr) {
+    *job.dropped = files_.roll_back(job.head, accounts_);
+    return;
+  }
+  if (job.block != nullptr) {
+    for (const AccountUpdate& update : job.block->accounts) {
+      const auto found = accounts_.find(update.key);
+      job.record.earlier.push_back({update.key, found == accounts_.end() ? Account{} : found->second});
+    }
+  }
+  files_.add(job.head.end_generation - 1, job.record);
   if (job.block != nullptr) {
     files_.commit(job.head, job.block->accounts, &accounts_);
   } else if (job.head != files_.head()) {

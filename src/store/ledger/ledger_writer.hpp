@@ -1,7 +1,7 @@
-// The thread that puts blocks and fates on disk, in the order in which it was told.
+// The thread that puts blocks, rollbacks and fates on disk, in the order in which it was told.
 //
-// At most one block waits. Fates outside blocks are limited by the pool's entries, and share their
-// syncs: a stream of them causes one in `kRest` at most.
+// At most one block or rollback waits. Fates outside blocks are limited by the pool's entries, and share
+// their syncs: a stream of them causes one in `kRest` at most.
 #pragma once
 
 #include <condition_variable>
@@ -17,11 +17,13 @@ class LedgerWriter {
   static constexpr std::chrono::milliseconds kRest{50};
 
   struct Job {
-    LedgerHead head;  // after it
-    Minute now = 0;
-    std::vector<FateRecord> fates;  // for the head's last generation
-    // If there is one, neither it nor the writer's `accounts` may change until the job is done.
+    LedgerHead head;     // after it
+    BlockRecord record;  // for the head's last generation; the writer fills in `earlier`
+    // With either of these, neither it nor the writer's `accounts` may be touched until the job is done.
     const Block* block = nullptr;
+    DroppedBlocks* dropped = nullptr;  // makes the job a rollback to its head, and receives the result
+
+    bool urgent() const { return block != nullptr || dropped != nullptr; }
   };
 
   // `wake` is called whenever `done` has grown.
@@ -35,7 +37,7 @@ class LedgerWriter {
 
  private:
   void run();
-  void perform(const Job& job);
+  void perform(Job& job);
 
   LedgerFiles& files_;
   const Accounts& accounts_;

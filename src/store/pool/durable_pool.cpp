@@ -133,6 +133,11 @@ bool DurablePool::restore(const FateRecord& record) {
   return position.has_value();
 }
 
+void DurablePool::forget_fates_of_absent(std::span<const Fingerprint> ids) {
+  expired_.forget_fates(ids);
+  index_.reopen_aside(ids);
+}
+
 void DurablePool::append(const Transaction& transaction, bool backlog) {
   const Position position = end();
   index_.add(position, transaction, log_.append(transaction.raw(), wall_ms_()), backlog);

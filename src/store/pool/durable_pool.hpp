@@ -54,6 +54,9 @@ class DurablePool final : public Pool {
   void on_settled(std::function<void(const FateRecord&)> listener) { settled_ = std::move(listener); }
   // Gives back a fate from before a restart. False if the transaction may be yet to come.
   bool restore(const FateRecord& record);
+  // A reorganisation has undone these fates. The relay reopens the entries that are present, and this does
+  // the same for those that have expired or are set aside.
+  void forget_fates_of_absent(std::span<const Fingerprint> ids);
   // The minute of the last `expire` or `set_aside`, and the later of that and the wall clock's.
   Minute expiry_minute() const { return expiry_minute_; }
   Minute minute() const;

@@ -3,6 +3,7 @@
 // A ring of eight bytes each, 1 MiB when full, searched from end to end: only a wallet's question reads it.
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 
 #include "relay/boundary/pool.hpp"
@@ -29,6 +30,15 @@ class ExpiredIds {
       if (found != Fate::kReplaced) found = fate;
     }
     return found;
+  }
+
+  void forget_fates(std::span<const Fingerprint> ids) {
+    boost::unordered_flat_set<std::uint64_t> forgotten;
+    for (const Fingerprint id : ids) forgotten.insert(id.low << kFateBits);
+    for (std::uint64_t& entry : ids_) {
+      const std::uint64_t open = entry >> kFateBits << kFateBits;
+      if (forgotten.contains(open)) entry = open;
+    }
   }
 
  private:

@@ -1,5 +1,4 @@
-// The fate of one transaction, as it is kept on disk. It is known by its id and not by its position, since
-// it may not be in the pool yet, and since a crash gives unsynced positions to others.
+// The fate of one transaction, as it is kept on disk.
 #pragma once
 
 #include "relay/boundary/pool.hpp"

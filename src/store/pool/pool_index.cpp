@@ -218,6 +218,19 @@ bool PoolIndex::bring_back(Minute minute) {
   return true;
 }
 
+void PoolIndex::reopen_aside(std::span<const Fingerprint> ids) {
+  if (aside_through_ == 0) return;
+  std::vector<Fingerprint> sorted(ids.begin(), ids.end());
+  std::ranges::sort(sorted);
+  for (const auto& chunk : chunks_) {
+    for (std::size_t slot = 0; chunk && slot < kChunkSize; ++slot) {
+      Entry& entry = chunk->entries[slot];
+      if (chunk->aside[slot] && std::ranges::binary_search(sorted, entry.id))
+        entry.fate_bits = static_cast<std::uint8_t>(Fate::kOpen);
+    }
+  }
+}
+
 void PoolIndex::discard() {
   aside_through_ = 0;
   for (auto& chunk : chunks_) {

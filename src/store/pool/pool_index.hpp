@@ -77,6 +77,8 @@ class PoolIndex {
   void set_aside(Minute minute, const std::function<void(const Entry&)>& leaving);
   // Undoes that for those that expire after `minute`, and returns whether there were any.
   bool bring_back(Minute minute);
+  // Those of these that are set aside will be open if they are brought back.
+  void reopen_aside(std::span<const Fingerprint> ids);
   // Forgets all that are set aside.
   void discard();
   // Their latest expiry, or 0.

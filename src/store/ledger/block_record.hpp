@@ -1,0 +1,31 @@
+// What the ledger writes down about a block: enough to give the pool its fates back after a restart, and to
+// undo the block. The relay finds the replaced entries later, so they follow in records without a header.
+//
+// A transaction is known by its id and not by its position in the pool. It may not be in the pool yet, and a
+// crash gives unsynced positions to others.
+#pragma once
+
+#include "store/ledger/recent_blocks.hpp"
+#include "store/pool/fate_record.hpp"
+
+namespace larkspur::store {
+
+struct Confirmation {
+  TxId id;
+  Minute expiry = FateRecord::kUnknownExpiry;
+};
+
+struct BlockRecord {
+  std::uint64_t height = 0;  // the record is void once the ledger is below this
+  Minute written_at = 0;
+  std::optional<BlockHeader> header;
+  std::vector<Confirmation> confirmed;  // those that no earlier block had confirmed
+  std::vector<AccountUpdate> earlier;   // the accounts that it lists, as they were before it
+  std::vector<FateRecord> replaced;
+
+  Bytes encode() const;
+  // Nothing if the bytes are not such a record.
+  static std::optional<BlockRecord> decode(ByteView bytes);
+};
+
+}  // namespace larkspur::store

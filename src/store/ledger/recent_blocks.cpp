@@ -1,0 +1,86 @@
+#include "store/ledger/recent_blocks.hpp"
+
+#include <xxhash.h>
+
+#include <algorithm>
+
+namespace larkspur::store {
+namespace {
+
+using Kind = Placement::Kind;
+
+// The chain is trusted, so this need not resist forgery.
+std::uint64_t checksum(const Block& block) {
+  std::uint64_t sum = 0;
+  for (const TxId& id : block.confirmed) sum += XXH3_64bits(&id, sizeof id);
+  for (const AccountUpdate& update : block.accounts) sum += XXH3_64bits(&update, sizeof update);
+  return sum;
+}
+
+bool is_same(const Block& block, const BlockHeader& known) {
+  if (block.hash && known.hash) return block.hash == known.hash;
+  if (block.parent && known.parent && block.parent != known.parent) return false;
+  return checksum(block) == known.contents;
+}
+
+}  // namespace
+
+BlockHeader BlockHeader::of(const Block& block, std::uint64_t previous_height) {
+  return {block.height, previous_height, checksum(block), block.hash, block.parent};
+}
+
+const BlockHeader* RecentBlocks::at(std::uint64_t height) const {
+  const auto found =
+      std::ranges::lower_bound(blocks_, height, {}, [](const Entry& entry) { return entry.header.height; });
+  return found != blocks_.end() && found->header.height == height ? &found->header : nullptr;
+}
+
+// A block also vouches for its parent, which may be the chain's genesis or have come without a hash.
+std::optional<std::uint64_t> RecentBlocks::height_of(const BlockHash& hash) const {
+  for (auto entry = blocks_.rbegin(); entry != blocks_.rend(); ++entry) {
+    const BlockHeader& header = entry->header;
+    if (header.hash == hash) return header.height;
+    if (header.parent == hash && header.previous_height + 1 == header.height) return header.previous_height;
+  }
+  return std::nullopt;
+}
+
+Placement RecentBlocks::place(const Block& block, bool snapshot, std::uint64_t height) const {
+  const BlockHeader* rival = at(block.height);
+  if (rival != nullptr && is_same(block, *rival)) return {Kind::kRepeat};
+
+  if (const auto parent = block.parent ? height_of(*block.parent) : std::nullopt) {
+    if (block.height <= *parent) return {Kind::kWrongHeight};
+    if (block.height > *parent + 1 && !snapshot) return {*parent == height ? Kind::kGap : Kind::kWrongHeight};
+    if (*parent < height && !block.hash) return {Kind::kDiffers};
+    return {Kind::kNew, *parent};
+  }
+
+  const BlockHeader* tip = at(height);
+  const bool follows = block.height == height + 1;
+  if (block.height > height && (follows || snapshot)) {
+    const bool contradicts_tip = follows && block.parent && tip != nullptr && tip->hash;
+    return {contradicts_tip ? Kind::kUnknownParent : Kind::kNew, height};
+  }
+  // The first block may come without a parent, since there is only one that it can have.
+  if (block.height == 1 && block.hash && rival != nullptr && rival->hash && !(block.parent && rival->parent))
+    return {Kind::kNew, 0};
+  if (block.parent) return {Kind::kUnknownParent};
+  if (block.height > height) return {Kind::kGap};
+  return {rival != nullptr ? Kind::kDiffers : Kind::kRepeat};
+}
+
+void RecentBlocks::add(const Entry& entry) {
+  if (blocks_.size() == kMostBlocks) blocks_.pop_front();
+  blocks_.push_back(entry);
+}
+
+void RecentBlocks::drop_above(std::uint64_t height) {
+  while (!blocks_.empty() && blocks_.back().header.height > height) blocks_.pop_back();
+}
+
+void RecentBlocks::forget_generation(std::uint64_t generation) {
+  while (!blocks_.empty() && blocks_.front().generation <= generation) blocks_.pop_front();
+}
+
+}  // namespace larkspur::store

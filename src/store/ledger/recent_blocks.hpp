@@ -1,0 +1,63 @@
+// The newest blocks of the branch that the ledger is on, and where a posted block belongs among them.
+//
+// A block is known by its hash. If it or the block at its height has none, their contents are compared.
+// Dropped blocks are forgotten. So when the chain returns to a branch, it posts those blocks again, and they
+// count as new.
+#pragma once
+
+#include <deque>
+
+#include "relay/boundary/ledger.hpp"
+
+namespace larkspur::store {
+
+struct BlockHeader {
+  std::uint64_t height = 0;
+  std::uint64_t previous_height = 0;  // the ledger's, before it: one less, unless it is a snapshot
+  std::uint64_t contents = 0;         // a checksum of its ids and accounts, in any order
+  std::optional<BlockHash> hash;
+  std::optional<BlockHash> parent;
+
+  static BlockHeader of(const Block& block, std::uint64_t previous_height);
+};
+
+struct Placement {
+  enum class Kind : std::uint8_t {
+    kNew,
+    kRepeat,         // or it has no parent, and is too old to compare
+    kGap,            // blocks before it are missing
+    kUnknownParent,  // on another branch, or too deep
+    kWrongHeight,    // for its parent
+    kDiffers,        // from the block at its height, and it does not say where the chain branched
+  };
+
+  Kind kind = Kind::kNew;
+  std::uint64_t after = 0;  // the height that a new block follows; any blocks above that must be dropped
+};
+
+class RecentBlocks {
+ public:
+  // 18 hours of a block a second, in 6.5 MiB.
+  static constexpr std::size_t kMostBlocks = 65'536;
+
+  struct Entry {
+    BlockHeader header;
+    std::uint64_t generation = 0;  // the file that can undo it
+  };
+
+  // `height` is the ledger's. A snapshot may skip heights.
+  Placement place(const Block& block, bool snapshot, std::uint64_t height) const;
+  const std::deque<Entry>& all() const { return blocks_; }
+
+  void add(const Entry& entry);
+  void drop_above(std::uint64_t height);
+  void forget_generation(std::uint64_t generation);
+
+ private:
+  const BlockHeader* at(std::uint64_t height) const;
+  std::optional<std::uint64_t> height_of(const BlockHash& hash) const;
+
+  std::deque<Entry> blocks_;  // the oldest first
+};
+
+}  // namespace larkspur::store

@@ -1,0 +1,136 @@
+"""Real nodes beside a chain that drops blocks."""
+
+import hashlib
+import http.client
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+from nodes import wait_for
+from payments import Wallet, ids, tx_id
+from raw_peer import plant
+
+CHAIN = ["--ledger", "chain"]
+PLENTY = 10**12
+
+
+def hash_of(name):
+    return hashlib.sha256(name.encode()).hexdigest()
+
+
+def block(name, parent, confirmed=(), accounts=(), **more):
+    """A block's name is a letter for its branch, and then its height."""
+    members = {"hash": hash_of(name), "parent": hash_of(parent), "confirmed": list(map(tx_id, confirmed))}
+    return {"height": int(name[1:]), "accounts": list(accounts), **members, **more}
+
+
+def take(node, *blocks):
+    for one in blocks:
+        answer = node.post_block(one)
+        assert answer.status == 204, answer.body
+
+
+def refusal(answer):
+    return answer.status, answer.body["code"]
+
+
+def account(node, wallet):
+    found = node.get(f"/v1/accounts/{wallet.account(0)['key']}")
+    return found["height"], found["balance"], found["next_nonce"]
+
+
+def test_a_node_follows_the_chain_to_another_branch_and_back(lone, wallet):
+    kept, moved, waiting = wallet.pay_many(3)
+    rival, unseen = wallet.pay(nonce=1, amount=2), Wallet().pay()
+    plant(lone, [kept, moved, rival, waiting])
+    stream = [(entry["seq"], entry["id"]) for entry in lone.pool()]
+    first = block("a1", "a0", [kept], [wallet.account(90, 1)])
+    old = [block("a2", "a1", [moved, unseen], [wallet.account(80, 2)]), block("a3", "a2", [waiting], [wallet.account(70, 3)])]
+
+    def expect(states, standing):
+        for _ in range(2):
+            assert list(map(lone.state, (kept, moved, rival, waiting, unseen))) == ["confirmed", *states]
+            assert account(lone, wallet) == standing
+            assert lone.status()["pool"]["transactions"] == states.count("seen")
+            lone.kill()
+            lone.start()
+
+    take(lone, first, *old, block("b2", "a1"), first)
+    expect(["seen", "seen", "seen", None], (2, 90, 1))
+    assert [(entry["seq"], entry["id"]) for entry in lone.pool()] == stream[1:]
+    take(lone, block("b3", "b2", [rival], [wallet.account(60, 2)]))
+    expect(["replaced", "confirmed", "seen", None], (3, 60, 2))
+
+    orphan = lone.post_block(old[1])
+    assert (*refusal(orphan), orphan.body["height"], orphan.body["hash"]) == (409, "unknown-parent", 3, hash_of("b3"))
+    assert refusal(lone.post_block({"height": 3})) == (409, "block-differs")
+    take(lone, *old, *old)
+    expect(["confirmed", "replaced", "confirmed", "confirmed"], (3, 70, 3))
+
+
+def test_what_is_unsettled_again_reaches_nodes_that_lack_it(network):
+    payer, other = Wallet(), Wallet()
+    funding = block("a1", "a0", accounts=[payer.account(PLENTY), other.account(PLENTY)])
+    holder, sender, bystander = (network.public(flags=CHAIN) for _ in range(3))
+    for node in holder, sender, bystander:
+        take(node, funding)
+    [pooled], [own] = plant(holder, [payer.pay()]), sender.accept([other.pay()])
+    rivals = [payer.pay(nonce=0, amount=2), other.pay(nonce=0, amount=2)]
+    for node in holder, sender:
+        take(node, block("a2", "a1", rivals, [payer.account(5, 1), other.account(5, 1)]))
+    assert (holder.state(pooled), sender.state(own)) == ("replaced", "replaced")
+    sender.kill()
+    sender.start()
+    bystander.stop()
+    bystander.flags += ["--connect", holder.listen, "--connect", sender.listen]
+    bystander.start().wait_ready()
+    wait_for(lambda: len(bystander.peers()) == 2, "both links")
+    assert not bystander.pool_ids()
+
+    for node in holder, sender, bystander:
+        take(node, block("b2", "a1"))
+    for node in holder, sender, bystander:
+        node.wait_holds([pooled, own])
+
+
+def test_a_kill_during_a_reorganisation_leaves_one_branch_or_the_parent(lone, wallet):
+    payments = plant(lone, wallet.pay_many(300))
+    take(lone, block("a1", "a0", accounts=[wallet.account(1)]))
+    chance = random.Random(1)
+    confirmed_by_balance = {1: set()}
+    for turn, branch in enumerate("bcdefghijk", start=2):
+        confirmed = chance.sample(payments, 150)
+        confirmed_by_balance[turn] = ids(confirmed)
+        posted = block(f"{branch}2", "a1", confirmed, [wallet.account(turn)])
+        with ThreadPoolExecutor(1) as chain, suppress(OSError, http.client.HTTPException):
+            posting = chain.submit(lone.post_block, posted)
+            time.sleep(chance.uniform(0, 0.02))
+            lone.kill()
+            posting.result()
+        _, balance, _ = account(lone.start(), wallet)
+        assert balance in (1, turn - 1, turn)
+        assert lone.pool_ids() == ids(payments) - confirmed_by_balance[balance]
+        take(lone, posted)
+        assert lone.pool_ids() == ids(payments) - ids(confirmed)
+
+
+def test_the_documented_recovery_from_a_reorganisation_that_is_too_deep_loses_no_payment(network, wallet):
+    node = network.public(flags=CHAIN)
+    # The node starts from a snapshot, so it can't go back to any block before that.
+    take(node, block("a500", "a499", accounts=[wallet.account(PLENTY)], snapshot=True))
+    [pooled] = plant(node, [wallet.pay()])
+    own = node.accept(wallet.pay_many(2))
+    take(node, block("a501", "a500", [pooled, own[0]], [wallet.account(5, 3)]))
+    answer = node.post_block(block("b500", "a499"))
+    assert refusal(answer) == (409, "unknown-parent") and "remove the ledger-* files" in answer.body["detail"]
+
+    node.stop()
+    for file in node.data.glob("ledger-*"):
+        file.unlink()
+    take(node.start(), block("b502", "b501", accounts=[wallet.account(PLENTY)], snapshot=True))
+    peer = network.home(node, flags=CHAIN)
+    take(peer, block("b502", "b501", accounts=[wallet.account(PLENTY)], snapshot=True))
+    for each in peer, node:
+        each.wait_holds([pooled, *own])
+    assert (node.pool()[0]["seq"], node.pool()[0]["id"]) == (1, tx_id(pooled))
