@@ -73,11 +73,12 @@ class Conversation final : PeerSocket::Owner {
   void established(PeerSocket& /*link*/) override {}
   void writable(PeerSocket& /*link*/) override {}
   void readable(PeerSocket& link) override {
-    while (link.has_message()) {
+    for (bool more = true; more; more = link.has_message()) {
       const auto message = link.take();
       if (!message) return failed(link, message.error());
+      if (!*message) continue;
       Bytes bytes;
-      wire::encode(*message, bytes);
+      wire::encode(**message, bytes);
       require(!sealed_.empty() && sealed_.front() == bytes, "only what was sealed arrives, and in order");
       sealed_.pop_front();
     }

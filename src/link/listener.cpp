@@ -4,8 +4,8 @@ namespace larkspur {
 namespace {
 
 constexpr Duration kPauseAfterError = std::chrono::milliseconds(50);
-// Enough that a burst of wallets is let in over few turns, and few enough that a flood of peers, which
-// cost a key each, holds the event loop for milliseconds.
+// Enough that a burst of wallets is let in over few turns, and few enough that a flood of them holds
+// the event loop only briefly.
 constexpr int kAcceptsPerTurn = 64;
 
 }  // namespace
@@ -36,8 +36,15 @@ tl::expected<std::unique_ptr<Listener>, std::string> Listener::open(boost::asio:
   return listener;
 }
 
+void Listener::resume() {
+  paused_ = false;
+  if (std::exchange(stopped_, false)) retry_.ring_by(Time{});
+}
+
 void Listener::accept_waiting() {
   for (int count = 0; count < kAcceptsPerTurn; ++count) {
+    stopped_ = paused_;
+    if (stopped_) return;
     boost::system::error_code error;
     Tcp::socket socket = acceptor_->accept(error);
     if (error == boost::asio::error::would_block) break;

@@ -16,6 +16,9 @@ class Listener {
 
   // With the port that the system chose, if it was asked for port 0.
   const Address& address() const { return address_; }
+  // While it is paused, connections wait in the kernel.
+  void pause() { paused_ = true; }
+  void resume();
 
  private:
   Listener(boost::asio::io_context& io, Accepted accepted);
@@ -25,6 +28,8 @@ class Listener {
   Alarm retry_;
   Accepted accepted_;
   Address address_;
+  bool paused_ = false;
+  bool stopped_ = false;  // for the pause, so nothing is waiting on the socket
 };
 
 }  // namespace larkspur

@@ -57,18 +57,16 @@ PeerLinks::PeerPtr PeerLinks::add(Tcp::socket socket) {
   return peer;
 }
 
-void PeerLinks::accept(Tcp::socket socket) {
-  if (inbound_ >= options_.max_inbound) return;
+void PeerLinks::answer(Peer& peer) {
+  --unanswered_;
+  if (inbound_ >= options_.max_inbound) return forget(peer, Ending::kNoRoom);
   if (answering_.size() >= options_.max_handshakes) {
-    boost::system::error_code ignored;
-    const auto host = socket.remote_endpoint(ignored).address();
-    const auto own = std::ranges::find(answering_, host,
+    const auto own = std::ranges::find(answering_, peer.remote().address(),
                                        [](const auto& entry) { return entry.second->remote().address(); });
     close(*(own != answering_.end() ? own : answering_.begin())->second, Ending::kNoRoom);
   }
-  const PeerPtr peer = add(std::move(socket));
-  answering_.emplace(peer->serial, peer);
-  peer->answer(options_.handshake_timeout);
+  answering_.emplace(peer.serial, share(peer));
+  peer.answer(options_.handshake_timeout);
 }
 
 void PeerLinks::dial(DialList& list, Time now) {
@@ -128,8 +126,6 @@ void PeerLinks::close_surplus(DialList& list) {
   close(**found, Ending::kNoRoom);
 }
 
-void PeerLinks::failed(PeerSocket& link, Ending why) { close(static_cast<Peer&>(link), why); }
-
 void PeerLinks::close(Peer& peer, Ending why) {
   const Now now = read_clocks();
   if (peer.list && !discovered(peer)) peer.list->dialer.closed(now.time, peer.candidate, is_lasting(why));
@@ -141,6 +137,9 @@ void PeerLinks::close(Peer& peer, Ending why) {
 void PeerLinks::forget(Peer& peer, Ending why) {
   const PeerPtr keep = share(peer);
   peer.close();
+  for (Queue* queue : {&outbound_reads_, &outbound_writes_, &newcomers_, &inbound_reads_, &inbound_writes_}) {
+    queue->remove(keep);
+  }
   (peer.list ? dialling_ : answering_).erase(peer.serial);
   if (peer.id) peers_[static_cast<std::size_t>(*peer.id)] = nullptr;
   if (peer.id && !peer.list) --inbound_;

@@ -3,15 +3,24 @@
 // Links come from listening and from dialling. This class never judges a peer: keep-alives and dropping
 // the silent are the endpoint's. It closes a link only for a failed handshake or a frame that doesn't parse.
 //
-// Work is done in turns. In a turn the links that have messages give a few KiB each, in rotation, then the
-// endpoint is ticked if that is due, then the links that have room get one write each, in rotation. A
-// turn stops after a few milliseconds and lets the rest of the event loop run, so neither one busy peer
-// nor a hundred can starve timers, the API, or a quiet peer.
+// Work is done in turns of a few milliseconds: links are read, the endpoint is ticked if that is due, and
+// links are written. Between turns the rest of the event loop runs. A turn is made of steps, such as one
+// message in or one write out, and every step is timed. Inbound links cost a stranger nothing, so:
+//
+// - All inbound links together get no more of a turn than the outbound links may take, or than the rest of
+// the
+//   loop just took. If a long step overruns that share, they all rest for as long as the overrun. So they get
+//   about half of the thread at most while anything else has work.
+// - That share has three equal parts: newcomers (accepting, handshakes and discovery's lobby), reading, and
+//   writing. So a storm of connections can't starve the links that are up, nor those the newcomers.
+// - Within each part, the link that has taken least time goes next: link/fair_queue.hpp.
+//
+// The endpoint must keep each call short. What it does for a peer in `tick` is charged to nobody.
 #pragma once
 
-#include <deque>
 #include <map>
 
+#include "link/fair_queue.hpp"
 #include "link/listener.hpp"
 #include "link/peer_socket.hpp"
 #include "peers/dialer.hpp"
@@ -90,11 +99,10 @@ class PeerLinks final : private PeerSocket::Owner {
     Errand errand = Errand::kNone;
     std::optional<PeerId> id;
     Time since{};
-    // Bytes read beyond its share, or in a visit cut short, which its next visits pay for.
-    std::size_t overdrawn = 0;
-    bool awaits_write = false;  // it is in `writable_`
+    bool answered = false;  // it dialled us, and has had its first step
   };
   using PeerPtr = std::shared_ptr<Peer>;
+  using Queue = FairQueue<PeerPtr>;
 
   void established(PeerSocket& link) override;
   void readable(PeerSocket& link) override;
@@ -103,6 +111,7 @@ class PeerLinks final : private PeerSocket::Owner {
 
   PeerPtr add(Tcp::socket socket);
   void accept(Tcp::socket socket);
+  void answer(Peer& peer);
   void dial(DialList& list, Time now);
   std::optional<Ending> objection(const Peer& peer);
   void close(Peer& peer, Ending why);
@@ -118,13 +127,13 @@ class PeerLinks final : private PeerSocket::Owner {
   void tell_discovery(Now now, const Peer& peer, Ending why);
 
   void turn();
-  void read_until(Time limit);
-  // False if the turn ended before the visit did.
-  bool read_from(Peer& peer, Now now, Time limit);
+  void end_turn(Duration inbound_share);
+  // Takes steps until the queue is empty or the share is used up, and returns how long that took.
+  Duration serve(Queue& queue, void (PeerLinks::*step)(Peer&, Now), Duration share);
+  void read_step(Peer& peer, Now now);
+  void write_step(Peer& peer, Now now);
   void tick_if_due(Now now);
   void poll_endpoint();
-  void write_until(Time limit);
-  void queue_write(Peer& peer);
 
   boost::asio::io_context& io_;
   Endpoint& endpoint_;
@@ -140,10 +149,15 @@ class PeerLinks final : private PeerSocket::Owner {
   std::map<std::uint64_t, PeerPtr> answering_;  // by serial, so the oldest is first
   std::vector<PeerPtr> peers_;                  // by PeerId, with gaps
   std::size_t inbound_ = 0;
+  std::size_t unanswered_ = 0;  // accepted, and waiting for their first step
 
-  // A link is in each at most once.
-  std::deque<PeerPtr> readable_;
-  std::deque<PeerPtr> writable_;
+  Queue outbound_reads_;
+  Queue outbound_writes_;
+  Queue newcomers_;
+  Queue inbound_reads_;
+  Queue inbound_writes_;
+  Duration inbound_took_{};  // since the last turn ended
+  Time inbound_rests_until_ = kLongAgo;
   Alarm alarm_;
   std::shared_ptr<bool> turn_posted_ = std::make_shared<bool>(false);  // shared, so the turn can outlast us
   Time due_ = kNever;                                                  // when the alarm should have rung

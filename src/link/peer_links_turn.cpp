@@ -8,14 +8,15 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// How long reading, and then writing, may go on in one turn. When the rest of the event loop takes longer
-// than this between turns, the links get as long, so that a crowd of wallets can't starve them either.
+// How long the inbound links may take in one turn, and the outbound links to read and then to write. When the
+// rest of the event loop takes longer than this between turns, the links get as long, so that a crowd of
+// wallets can't starve them either.
 constexpr Duration kShortestShare = 2ms;
 constexpr Duration kLongestShare = 50ms;
-// Counted in bytes, or a peer that sends single stems would get a hundredth of one that sends batches.
-constexpr std::size_t kBytesPerVisit = 4 << 10;
-// Strangers can fill every inbound slot, and the eight peers that we chose still get half of the reading.
-constexpr std::size_t kBytesPerOutboundVisit = 16 * kBytesPerVisit;
+// A step that seems to take longer than this was probably interrupted, which is not the link's fault.
+constexpr Duration kLongestCharge = 100ms;
+// With this many connections yet to be answered, further ones wait in the kernel.
+constexpr std::size_t kMostUnanswered = 64;
 
 // Waking this late means that we were frozen or starved, and that peers which look silent may not be. The
 // tick then waits for the sockets to be polled, and for what they hold to be read, within reason.
@@ -32,18 +33,33 @@ void PeerLinks::wake() {
   });
 }
 
+void PeerLinks::accept(Tcp::socket socket) {
+  newcomers_.push(add(std::move(socket)));
+  if (++unanswered_ >= kMostUnanswered) {
+    for (const auto& listener : listeners_) listener->pause();
+  }
+  wake();
+}
+
 void PeerLinks::readable(PeerSocket& link) {
-  readable_.push_back(share(link));
+  const PeerPtr peer = share(link);
+  const bool admitted =
+      peer->id && (options_.discovery == nullptr || options_.discovery->is_relaying(*peer->id));
+  (peer->list ? outbound_reads_ : admitted ? inbound_reads_ : newcomers_).push(peer);
   wake();
 }
 
 void PeerLinks::writable(PeerSocket& link) {
-  queue_write(static_cast<Peer&>(link));
+  const PeerPtr peer = share(link);
+  if (peer->has_room()) (peer->list ? outbound_writes_ : inbound_writes_).push(peer);
   wake();
 }
 
-void PeerLinks::queue_write(Peer& peer) {
-  if (peer.has_room() && !std::exchange(peer.awaits_write, true)) writable_.push_back(share(peer));
+void PeerLinks::failed(PeerSocket& link, Ending why) {
+  const PeerPtr peer = share(link);
+  const Time start = monotonic_time();
+  close(*peer, why);
+  if (!peer->list) inbound_took_ += monotonic_time() - start;
 }
 
 void PeerLinks::turn() {
@@ -51,64 +67,82 @@ void PeerLinks::turn() {
   const Time start = monotonic_time();
   const Duration share = std::clamp(start - cut_short_at_.value_or(start), kShortestShare, kLongestShare);
 
-  read_until(start + share);
+  const Duration outbound_took = serve(outbound_reads_, &PeerLinks::read_step, share);
+  const Duration inbound_share =
+      start < inbound_rests_until_ ? Duration{} : std::clamp(outbound_took, share, kLongestShare);
+  inbound_took_ += serve(newcomers_, &PeerLinks::read_step, inbound_share / 3);
+  inbound_took_ += serve(inbound_reads_, &PeerLinks::read_step, inbound_share / 3);
+
   const Now now = read_clocks();
   tick_if_due(now);
   if (options_.after_input) options_.after_input(now);
   poll_endpoint();
-  write_until(monotonic_time() + share);
+
+  serve(outbound_writes_, &PeerLinks::write_step, share);
+  inbound_took_ += serve(inbound_writes_, &PeerLinks::write_step, inbound_share / 3);
   dial(outbound_, now.time);
   dial(as_inbound_, now.time);
   dial_discovered(now.time);
+  if (unanswered_ < kMostUnanswered) {
+    for (const auto& listener : listeners_) listener->resume();
+  }
+  end_turn(inbound_share);
+}
+
+void PeerLinks::end_turn(Duration inbound_share) {
+  const Time now = monotonic_time();
+  const Duration overrun = std::exchange(inbound_took_, {}) - inbound_share;
+  if (overrun > Duration{}) {
+    inbound_rests_until_ = std::min(std::max(inbound_rests_until_, now) + overrun, now + kLongestCharge);
+  }
+  const bool inbound_waits = !newcomers_.empty() || !inbound_reads_.empty() || !inbound_writes_.empty();
+  const Time inbound_due = inbound_waits ? inbound_rests_until_ : kNever;
 
   *turn_posted_ = false;
   cut_short_at_.reset();
-  if (!readable_.empty() || !writable_.empty()) {
-    cut_short_at_ = monotonic_time();
+  if (!outbound_reads_.empty() || !outbound_writes_.empty() || inbound_due <= now) {
+    cut_short_at_ = now;
     wake();
   }
-  due_ = std::max(now.time, resumed_at_ ? *resumed_at_ + kPollAfterStall : endpoint_.deadline());
-  alarm_.ring_by(std::min({due_, outbound_.dialer.deadline(), as_inbound_.dialer.deadline()}));
+  due_ = std::max(now, resumed_at_ ? *resumed_at_ + kPollAfterStall : endpoint_.deadline());
+  alarm_.ring_by(std::min({due_, inbound_due > now ? inbound_due : kNever, outbound_.dialer.deadline(),
+                           as_inbound_.dialer.deadline()}));
 }
 
-void PeerLinks::read_until(Time limit) {
-  while (!readable_.empty()) {
-    const Now now = read_clocks();
-    if (now.time > limit) return;
-    const PeerPtr peer = std::move(readable_.front());
-    readable_.pop_front();
-    const bool visit_is_over = read_from(*peer, now, limit);
-    if (peer->closed() || !peer->has_message()) continue;
-    visit_is_over ? readable_.push_back(peer) : readable_.push_front(peer);
-  }
-}
-
-bool PeerLinks::read_from(Peer& peer, Now now, Time limit) {
-  const std::size_t share = peer.list ? kBytesPerOutboundVisit : kBytesPerVisit;
-  std::size_t taken = peer.overdrawn;
-  while (taken < share && !peer.closed() && peer.has_message()) {
-    taken += peer.frame_size();
-    auto message = peer.take();
-    if (!message) {
-      close(peer, message.error());
-      return true;
-    }
-    endpoint_.receive(now, *peer.id, std::move(*message));
+Duration PeerLinks::serve(Queue& queue, void (PeerLinks::*step)(Peer&, Now), Duration share) {
+  if (queue.empty()) return {};
+  Now now = read_clocks();
+  const Time start = now.time;
+  while (!queue.empty() && now.time < start + share) {
+    const PeerPtr peer = queue.pop();
+    (this->*step)(*peer, now);
     poll_endpoint();
-    // A long visit goes on in the next turn. On a slow core, a wallet can't wait for several of them.
-    if (taken < share && !peer.closed() && peer.has_message() && monotonic_time() > limit) {
-      peer.overdrawn = taken;
-      return false;
-    }
+    const Time began = std::exchange(now, read_clocks()).time;
+    queue.charge(peer, std::min(now.time - began, kLongestCharge));
   }
-  peer.overdrawn = taken - std::min(taken, share);
-  return true;
+  return now.time - start;
+}
+
+void PeerLinks::read_step(Peer& peer, Now now) {
+  if (!peer.list && !std::exchange(peer.answered, true)) return answer(peer);
+  auto message = peer.take();
+  if (!message) return close(peer, message.error());
+  if (*message) endpoint_.receive(now, *peer.id, std::move(**message));
+  if (!peer.closed() && peer.has_message()) readable(peer);
+}
+
+void PeerLinks::write_step(Peer& peer, Now now) {
+  if (!peer.has_room()) return;  // it says so when it has
+  const auto more = peer.send([&] { return endpoint_.poll_transmit(now, *peer.id); });
+  if (!more) return close(peer, more.error());
+  if (*more) writable(peer);
 }
 
 void PeerLinks::tick_if_due(Now now) {
   if (!resumed_at_ && now.time - kStall > due_) resumed_at_ = now.time;
   if (resumed_at_) {
-    if (now.time < *resumed_at_ + (readable_.empty() ? kPollAfterStall : kReadAfterStall)) return;
+    const bool all_read = outbound_reads_.empty() && inbound_reads_.empty() && newcomers_.empty();
+    if (now.time < *resumed_at_ + (all_read ? kPollAfterStall : kReadAfterStall)) return;
     resumed_at_.reset();
   }
   if (now.time >= endpoint_.deadline()) endpoint_.tick(now);
@@ -121,22 +155,7 @@ void PeerLinks::poll_endpoint() {
     if (Peer* peer = find(drop->peer)) close(*peer, why);
   }
   while (const auto ready = endpoint_.poll_ready()) {
-    if (Peer* peer = find(*ready)) queue_write(*peer);
-  }
-}
-
-void PeerLinks::write_until(Time limit) {
-  while (!writable_.empty()) {
-    const Now now = read_clocks();
-    if (now.time > limit) return;
-    const PeerPtr peer = std::move(writable_.front());
-    writable_.pop_front();
-    peer->awaits_write = false;
-    if (peer->closed()) continue;
-    const auto more = peer->send([&] { return endpoint_.poll_transmit(now, *peer->id); });
-    if (!more) close(*peer, more.error());
-    if (more.value_or(false)) queue_write(*peer);
-    poll_endpoint();
+    if (Peer* peer = find(*ready)) writable(*peer);
   }
 }
 

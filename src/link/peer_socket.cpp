@@ -73,7 +73,10 @@ bool is_lasting(Ending ending) {
 }
 
 PeerSocket::PeerSocket(Context& context, Tcp::socket socket)
-    : context_(context), socket_(std::move(socket)), handshake_timer_(socket_.get_executor()) {}
+    : context_(context), socket_(std::move(socket)), handshake_timer_(socket_.get_executor()) {
+  error_code ignored;  // one that is yet to dial has no far end
+  remote_ = socket_.remote_endpoint(ignored);
+}
 
 // A completion handler that keeps the link alive, and does nothing once the owner has let go of it.
 template <typename Step>
@@ -156,7 +159,7 @@ void PeerSocket::greet(SecureChannel::Role role) {
   socket_.non_blocking(true, ignored);
   socket_.set_option(Tcp::no_delay(true), ignored);
   ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kWriteSize, sizeof kWriteSize);
-  if (!context_.proxy || role == SecureChannel::Role::kListener) remote_ = socket_.remote_endpoint(ignored);
+  if (!context_.proxy && role == SecureChannel::Role::kDialler) remote_ = socket_.remote_endpoint(ignored);
   local_ = socket_.local_endpoint(ignored);
 
   context_.frames.clear();
@@ -198,21 +201,20 @@ void PeerSocket::received(std::size_t size) {
   traffic_.received += size;
   context_.total.received += size;
   usual_read_ = std::max(size, usual_read_ - usual_read_ / 8);
-  if (!channel_->established()) shake();
-  if (closed_) return;
-  if (has_message()) return context_.owner.readable(*this);
-  read();
+  context_.owner.readable(*this);
 }
 
-void PeerSocket::shake() {
+std::optional<Ending> PeerSocket::shake() {
   context_.frames.clear();
   const auto taken = channel_->shake(unread(), context_.frames);
-  if (!taken) return context_.owner.failed(*this, ending_for(taken.error()));
+  if (!taken) return ending_for(taken.error());
   input_begin_ += *taken;
   write_frames();
-  if (!channel_->established()) return;
-  handshake_timer_.cancel();
-  context_.owner.established(*this);
+  if (channel_->established()) {
+    handshake_timer_.cancel();
+    context_.owner.established(*this);
+  }
+  return std::nullopt;
 }
 
 bool PeerSocket::has_message() const {
@@ -220,14 +222,19 @@ bool PeerSocket::has_message() const {
   return channel_->established() && size && *size <= unread().size();
 }
 
-tl::expected<wire::Message, Ending> PeerSocket::take() {
-  const ByteView frame = unread().first(frame_size());
-  if (!channel_->unseal(frame, context_.plain)) return tl::unexpected(Ending::kBadFrame);
-  auto message = wire::decode(context_.plain);
-  if (!message) return tl::unexpected(Ending::kBadMessage);
-  input_begin_ += frame.size();
-  if (!has_message()) read();
-  return std::move(*message);
+tl::expected<std::optional<wire::Message>, Ending> PeerSocket::take() {
+  std::optional<wire::Message> message;
+  if (!channel_->established()) {
+    if (const auto why = shake()) return tl::unexpected(*why);
+  } else if (has_message()) {
+    const ByteView frame = unread().first(*SecureChannel::frame_size(unread()));
+    if (!channel_->unseal(frame, context_.plain)) return tl::unexpected(Ending::kBadFrame);
+    message = wire::decode(context_.plain);
+    if (!message) return tl::unexpected(Ending::kBadMessage);
+    input_begin_ += frame.size();
+  }
+  if (!closed_ && !has_message()) read();
+  return message;
 }
 
 tl::expected<bool, Ending> PeerSocket::send(const std::function<std::optional<wire::Message>()>& source) {

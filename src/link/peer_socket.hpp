@@ -43,12 +43,12 @@ bool is_lasting(Ending ending);
 
 class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
  public:
-  // Called from the event loop, and never after `close`.
+  // Called from the event loop, or `established` from `take`, and never after `close`.
   class Owner {
    public:
     virtual ~Owner() = default;
     virtual void established(PeerSocket& link) = 0;
-    // A message waits. Nothing more is read until `take` has had all that do.
+    // Bytes have come. Nothing more is read until a `take` leaves no whole message waiting.
     virtual void readable(PeerSocket& link) = 0;
     // The link has room again.
     virtual void writable(PeerSocket& link) = 0;
@@ -78,9 +78,9 @@ class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
   bool closed() const { return closed_; }
 
   bool has_message() const;
-  // These two need a message to be waiting.
-  std::size_t frame_size() const { return *SecureChannel::frame_size(unread()); }
-  tl::expected<wire::Message, Ending> take();
+  // Works on what has come: the handshake, or one message if it is whole. Call it once after `readable`, and
+  // again while `has_message`. So the owner decides when a peer's bytes get any time.
+  tl::expected<std::optional<wire::Message>, Ending> take();
 
   bool has_room() const { return unsent_.empty(); }
   // Pulls messages until there are no more, or enough for one write, and writes them. True if the source
@@ -106,7 +106,7 @@ class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
   void greet(SecureChannel::Role role);
   void read();
   void received(std::size_t size);
-  void shake();
+  std::optional<Ending> shake();
   void write_frames();
   void write_unsent();
   void count_sent(std::size_t size);

@@ -10,6 +10,8 @@ using namespace std::chrono_literals;
 
 constexpr Duration kLongestInLobby = 3s;
 constexpr Rate kUrgentEvictions{2s, 4};
+constexpr std::size_t kMachinesToFillTheSlots = 8;
+constexpr std::size_t kLeastForOneMachine = 8;
 constexpr std::size_t kAnswerBudgets = 64;
 constexpr Rate kAddressesAnswered{2ms, 4096};
 
@@ -60,10 +62,28 @@ void Discovery::connected(Now now, PeerId peer, LinkInfo link) {
     calling_.push_back(peer);
     return introduce(peer);
   }
+  const auto own_oldest = oldest_at_limit(link.remote, Place::kLobby);
   at(peer).stage = Stage::kAnswering;
+  at(peer).machine = machine_of(link.remote);
   lobby_.push_back(peer);
-  if (banned_.has(now.time, machine_of(link.remote))) return drop(now, peer, Drop::Why::kUnwanted);
+  if (banned_.has(now.time, at(peer).machine)) return drop(now, peer, Drop::Why::kUnwanted);
+  if (own_oldest) drop(now, *own_oldest, Drop::Why::kUnwanted);
   if (lobby_.size() > kLobbySize) drop(now, lobby_.front(), Drop::Why::kUnwanted);
+}
+
+std::optional<PeerId> Discovery::oldest_at_limit(const NetAddress& remote, Place place) const {
+  if (may_be_gateway(remote)) return std::nullopt;
+  const NetAddress machine = machine_of(remote);
+  std::size_t count = 0;
+  const Peer* oldest = nullptr;
+  for (const Peer& other : peers_) {
+    if (other.machine != machine || other.tenant != (place == Place::kSlot)) continue;
+    ++count;
+    if (oldest == nullptr || other.since < oldest->since) oldest = &other;
+  }
+  if (count < std::max(options_.max_inbound / kMachinesToFillTheSlots, kLeastForOneMachine))
+    return std::nullopt;
+  return static_cast<PeerId>(oldest - peers_.data());
 }
 
 void Discovery::start_relaying(Now now, PeerId peer) {

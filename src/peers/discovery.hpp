@@ -6,6 +6,10 @@
 // A message of unknown type is charged as waste and skipped. It neither extends a stay nor makes a peer
 // useful.
 //
+// One machine (an IPv4 address or an IPv6 /64) gets an eighth of the inbound slots, or 8 if that is more, and
+// as many seats in the lobby. That leaves room for the nodes behind a carrier's NAT or a Tor exit. An address
+// that may be the operator's own gateway has no such limit.
+//
 // A peer that misbehaves is kept out by its machine's address, for 10 minutes, or for 30 s off the internet.
 // 127.0.0.1 and ::1 are never kept out, since a whole test network dials from there.
 #pragma once
@@ -65,6 +69,7 @@ class Discovery final : public Endpoint {
 
  private:
   enum class Stage : std::uint8_t { kClosed, kCalling, kAnswering, kLeaving, kRelaying };
+  enum class Place : std::uint8_t { kLobby, kSlot };
   struct Peer {
     Stage stage = Stage::kClosed;
     bool tenant = false;  // it takes an inbound slot
@@ -77,11 +82,14 @@ class Discovery final : public Endpoint {
     Time since{};
     WasteBudget waste;  // in the lobby
     LinkInfo link;
+    NetAddress machine;  // of an inbound link that the limits count
   };
 
   Peer& at(PeerId peer) { return peers_[static_cast<std::size_t>(peer)]; }
   Stage stage_of(PeerId peer) const;
   void send(PeerId peer, wire::Message message);
+  // If this machine has all the inbound slots, or all the seats in the lobby, that it may: its oldest there.
+  std::optional<PeerId> oldest_at_limit(const NetAddress& remote, Place place) const;
   void start_relaying(Now now, PeerId peer);
   void drop(Now now, PeerId peer, Drop::Why why);
   void forget(Now now, PeerId peer, bool misbehaved);

@@ -48,6 +48,7 @@ void Discovery::answer(Now now, PeerId peer, const wire::Introduce& introduction
 }
 
 bool Discovery::admit(Now now, PeerId peer, bool urgent) {
+  if (oldest_at_limit(at(peer).link.remote, Place::kSlot)) return false;
   at(peer).urgent = urgent;
   if (tenants_ >= options_.max_inbound) {
     std::vector<Tenant> tenants;

@@ -66,4 +66,9 @@ bool is_localhost(const NetAddress& address) {
   return address.ip == kLocalhostV6.ip || address.ip == NetAddress::v4({127, 0, 0, 1}, 0).ip;
 }
 
+bool may_be_gateway(const NetAddress& address) {
+  const Scope scope = scope_of(address);
+  return is_localhost(address) || (scope != Scope::kGlobal && scope != Scope::kLoopback);
+}
+
 }  // namespace larkspur

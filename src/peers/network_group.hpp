@@ -28,5 +28,8 @@ NetAddress machine_of(const NetAddress& address);
 
 // 127.0.0.1 and ::1, from which every program on this machine dials.
 bool is_localhost(const NetAddress& address);
+// Those, and private addresses. A whole test network may dial from one, or the operator's own proxy on behalf
+// of every caller.
+bool may_be_gateway(const NetAddress& address);
 
 }  // namespace larkspur

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <thread>
 
 namespace larkspur {
@@ -9,13 +10,16 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Sends each peer `to_send` numbered messages, and notes all that happens.
+// Sends each peer `to_send` numbered messages, and notes all that happens. Each id after the first costs
+// work.
 struct Counter : Endpoint {
   void connected(Now, PeerId peer, LinkInfo link) override { links[peer] = link; }
   void disconnected(Now, PeerId peer) override { links.erase(peer); }
   void receive(Now, PeerId peer, wire::Message&& message) override {
     EXPECT_EQ(std::get<wire::Offer>(message).checksum, received[peer]++);
-    std::this_thread::sleep_for(work_per_id * std::get<wire::Offer>(message).short_ids.size());
+    const Time start = monotonic_time();
+    std::this_thread::sleep_for(work_per_id * (std::get<wire::Offer>(message).short_ids.size() - 1));
+    worked[links.at(peer).direction] += monotonic_time() - start;
   }
   void tick(Now) override {
     peers_heard_at_tick = received.size();
@@ -34,6 +38,7 @@ struct Counter : Endpoint {
   std::uint32_t to_send = 0;
   std::optional<std::size_t> ids_in_each;
   std::chrono::nanoseconds work_per_id{};
+  std::map<Direction, Duration> worked;
   std::map<PeerId, LinkInfo> links;
   std::map<PeerId, std::uint32_t> sent, received;
   std::optional<PeerId> ready;
@@ -46,13 +51,17 @@ struct Host {
   explicit Host(LinkOptions options = {}, const Address& at = {"127.0.0.1", 0})
       : links(io, endpoint, noting_endings(std::move(options))), address(links.listen(at).value()) {}
   LinkOptions noting_endings(LinkOptions options) {
-    options.closed = [this](const LinkStatus&, Ending why) { ++endings[why]; };
+    options.closed = [this](const LinkStatus&, Ending why) {
+      ++endings[why];
+      if (on_ending) on_ending();
+    };
     return options;
   }
 
   boost::asio::io_context io;
   Counter endpoint;
   std::map<Ending, int> endings;
+  std::function<void()> on_ending;
   PeerLinks links;
   Address address;
 };
@@ -153,34 +162,81 @@ TEST(PeerLinks, LetOneHostsIdleSocketsPushOutOnlyEachOther) {
   EXPECT_EQ(client.endings[Ending::kHungUp], 0);
 }
 
-TEST(PeerLinks, ReadAsManyBytesFromSmallMessagesAsFromLargeAndMoreFromAnOutboundPeer) {
+// Links `client` to `server`, and leaves messages in the server's socket that will each cost it `cost`.
+void queue_work(Host& server, Host& client, std::uint32_t messages, std::chrono::milliseconds cost) {
+  const std::size_t links = server.endpoint.links.size() + 1;
+  server.endpoint.work_per_id = 1ms;
+  client.endpoint.ids_in_each = 1 + cost.count();
+  ASSERT_TRUE(run_until({&server, &client}, [&] {
+    return server.endpoint.links.size() == links && client.endpoint.links.size() == 1;
+  }));
+  client.endpoint.to_send = messages;
+  client.endpoint.ready = PeerId{};
+  client.links.wake();  // it sends when it is next run
+}
+
+void deliver(Host& client) {
+  ASSERT_TRUE(
+      run_until({&client}, [&] { return client.endpoint.sent[PeerId{}] == client.endpoint.to_send; }));
+}
+
+// Eight inbound links, whose messages each take many times an inbound share.
+std::deque<Host> costly_strangers(Host& server) {
+  std::deque<Host> strangers;
+  while (strangers.size() < 8) {
+    queue_work(server, strangers.emplace_back(LinkOptions{.connect = {server.address}}), 200, 20ms);
+  }
+  return strangers;
+}
+
+TEST(PeerLinks, GiveAllInboundLinksTogetherAboutAsMuchTimeAsOneBusyOutboundLink) {
   Host dialled;
   Host server({.connect = {dialled.address}});
-  Host large({.connect = {server.address}}), small({.connect = {server.address}});
-  server.endpoint.work_per_id = 4us;  // so that every link always has more waiting
-  dialled.endpoint.ids_in_each = small.endpoint.ids_in_each = 1000;
-  large.endpoint.ids_in_each = 4096;
-  std::size_t links = 0;
-  for (Host* host : {&dialled, &large, &small}) {
-    ++links;
-    ASSERT_TRUE(run_until({&server, host}, [&] { return server.endpoint.links.size() == links; }));
-  }
-  for (Host* host : {&dialled, &large, &small}) {
-    host->endpoint.to_send = UINT32_MAX;
-    host->endpoint.ready = PeerId{};
-    host->links.wake();
-  }
+  queue_work(server, dialled, 1000, 1ms);
+  std::deque<Host> strangers = costly_strangers(server);
+  deliver(dialled);
+  for (Host& stranger : strangers) deliver(stranger);
+  while (server.endpoint.received[PeerId{}] < 1000) server.io.run_one();
+  const double ratio =
+      1.0 * server.endpoint.worked[Direction::kInbound] / server.endpoint.worked[Direction::kOutbound];
+  EXPECT_LT(ratio, 2);  // 10 or more if each turn took one of their messages
+  EXPECT_GT(ratio, 0.5);
+}
+
+TEST(PeerLinks, ServeACheapInboundLinkAheadOfCostlyOnes) {
+  Host server;
+  Host cheap({.connect = {server.address}});
+  queue_work(server, cheap, 500, 0ms);
+  std::deque<Host> strangers = costly_strangers(server);
+  for (Host& stranger : strangers) deliver(stranger);
+  deliver(cheap);
   auto& received = server.endpoint.received;
-  ASSERT_TRUE(run_until({&server, &dialled, &large, &small}, [&] { return received[PeerId{1}] >= 10; }));
-  EXPECT_GT(received[PeerId{2}], 25U);
-  EXPECT_GT(received[PeerId{0}], 2 * received[PeerId{2}]);
+  ASSERT_TRUE(run_until({&server}, [&] { return received[PeerId{}] == 500; }));
+  EXPECT_LT(received[PeerId{1}], 20U);
+}
+
+TEST(PeerLinks, ServeLinksThatAreUpDuringAStormOfConnections) {
+  int answered = 0;
+  Host server({.max_handshakes = 1});
+  Host dialler({.connect = {server.address}});
+  queue_work(server, dialler, 3, 0ms);
+  server.on_ending = [&] {  // each newcomer pushes out the last
+    ++answered;
+    std::this_thread::sleep_for(5ms);
+  };
+  std::vector<Tcp::socket> storm;
+  while (storm.size() < 200) storm.emplace_back(server.io).connect(*server.address.literal());
+  deliver(dialler);
+  while (server.endpoint.received[PeerId{}] < 3) server.io.run_one();
+  EXPECT_LT(answered, 30);
+  EXPECT_TRUE(run_until({&server}, [&] { return answered >= 199; }));
 }
 
 TEST(PeerLinks, LetTheRestOfTheLoopRunBetweenAnOutboundPeersCostlyMessages) {
   Host dialled;
   Host server({.connect = {dialled.address}});
   server.endpoint.work_per_id = 60ms;  // longer than any turn
-  dialled.endpoint.ids_in_each = 1;
+  dialled.endpoint.ids_in_each = 2;
   dialled.endpoint.to_send = 5;
   const std::uint32_t& received = server.endpoint.received[PeerId{}];
   for (const Time end = monotonic_time() + 20s; received < 5 && monotonic_time() < end;) {

@@ -149,6 +149,36 @@ TEST(Discovery, UnknownMessagesInTheLobbyAreChargedByTheirSize) {
   EXPECT_THAT(node.dropped(), ElementsAre(peer));
 }
 
+TEST(Discovery, OneMachineGetsAnEighthOfTheSlotsAndIsThenPointedElsewhere) {
+  for (const NetAddress& machine : {in_group(1), NetAddress::v4({127, 9, 9, 9}, 7)}) {
+    Node node({.listens = true});
+    for (int count = 0; count < 15; ++count) node.settle_in(machine);
+    EXPECT_EQ(node.ask_in(machine, Purpose::kLinkUrgently), Kind::kGoodbye);
+    const PeerId plain = node.accept(machine);
+    node.discovery.receive(node.now, plain, wire::Hello{});
+    EXPECT_THAT(node.dropped(), ElementsAre(plain));
+    EXPECT_EQ(node.ask_in(in_group(1, 2)), Kind::kWelcome);
+    node.discovery.disconnected(node.now, PeerId{0});
+    EXPECT_EQ(node.ask_in(machine), Kind::kWelcome);
+  }
+}
+
+TEST(Discovery, OneMachineThatCrowdsTheLobbyPushesOutOnlyItself) {
+  Node node({.listens = true});
+  const PeerId honest = node.accept(in_group(2));
+  for (int count = 0; count < 1000; ++count) node.accept(in_group(1));
+  EXPECT_EQ(node.dropped().size(), 1000 - 15);
+  EXPECT_EQ(node.introduce(honest, Purpose::kLink).kind, Kind::kWelcome);
+}
+
+TEST(Discovery, AnAddressThatMayBeTheOperatorsGatewayCanFillEverySlot) {
+  for (const NetAddress& gateway : {NetAddress::v4({127, 0, 0, 1}, 7), NetAddress::v4({172, 17, 0, 1}, 7)}) {
+    Node node({.listens = true});
+    for (int count = 0; count < 120; ++count) node.settle_in(gateway);
+    EXPECT_EQ(node.relay.peers.size(), 120);
+  }
+}
+
 TEST(Discovery, AGroupWithManySlotsLosesOneButCannotTakeOne) {
   Node node;
   node.settle_in(in_group(0));

@@ -9,7 +9,7 @@ from nodes import wait_for
 from raw_peer import RawPeer, hangs_up
 from test_links import has_ipv6
 
-KEEP_ALIVE, NONSENSE = b"\1", b"\xff"
+KEEP_ALIVE, NONSENSE = b"\1", b"\1 has no fields"
 
 
 def seeded(*addresses):
