@@ -25,13 +25,14 @@ MOST_UNANSWERED = 4096
 DRAIN_SECONDS = 240  # the textbook's embargo is long
 
 
-def parse_options(description, **numbers):
+def parse_options(description, add_more=lambda parser: None, **numbers):
     """Each keyword is an option: its default, and its help."""
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("larkspur", nargs="?", type=Path, default=nodes.BUILD / "larkspur", help="the program")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a key of [protocol]")
     for name, (default, text) in numbers.items():
         parser.add_argument(f"--{name.replace('_', '-')}", type=int, default=default, help=f"{text} ({default})")
+    add_more(parser)
     return parser.parse_args()
 
 
@@ -56,14 +57,19 @@ def quantile(values, share):
 class Load:
     """Payments at a steady rate, each to a random sender. Delays count from when a payment was due."""
 
-    def __init__(self, senders, rate, seconds):
+    def __init__(self, senders, rate, seconds, samples=SAMPLES):
         self.senders, self.rate, self.count = senders, rate, rate * seconds
         self.wallets = [Wallet() for _ in range(PAYERS)]
         self.answer_delays = [0.0] * self.count
         self.send_delays = [0.0] * self.count  # the benchmark's own share of those
+        self.sent_to = []
+        self.sample_every = self.count // samples + 1
         self.refusals = Counter()
         self.acknowledged = self.id_sum = 0
         self.sampled = {}  # id: the payment's number, and the wall clock when it was due
+
+    def payment(self, number):
+        return self.wallets[number % PAYERS].pay(minutes=30, size=SIZE)
 
     def run(self):
         idle, waiting = {sender: [] for sender in self.senders}, selectors.DefaultSelector()
@@ -75,7 +81,8 @@ class Load:
                 and len(waiting.get_map()) < MOST_UNANSWERED
             ):
                 sender = random.choice(self.senders)
-                payment = self.wallets[sent % PAYERS].pay(minutes=30, size=SIZE)
+                payment = self.payment(sent)
+                self.sent_to.append(sender)
                 sock = idle[sender].pop(0) if idle[sender] else nodes.connect(sender.api)
                 sock.sendall(HEAD + payment)
                 self.send_delays[sent] = time.monotonic() - started - sent / self.rate
@@ -95,7 +102,7 @@ class Load:
         name = hashlib.blake2b(payment, digest_size=32).hexdigest()
         self.acknowledged += 1
         self.id_sum += hash(name)
-        if number % (self.count // SAMPLES + 1) == 0:
+        if number % self.sample_every == 0:
             self.sampled[name] = number, due
 
     def wait_delivered(self, holders):
@@ -112,9 +119,9 @@ class Load:
             count, id_sum = count + len(names), id_sum + sum(map(hash, names))
         return (count, id_sum) == (self.acknowledged, self.id_sum)
 
-    def delivery_delays(self, node):
+    def delivery_delays(self, node, after=0):
         """Pairs of a payment's number and its seconds to this node's pool."""
-        for page in pages(node):
+        for page in pages(node, after):
             for name, at_ms in re.findall(r'"id":"(\w+)","at_ms":(\d+)', page):
                 if name in self.sampled:
                     number, due = self.sampled[name]
@@ -130,8 +137,7 @@ class Load:
         return True, f"{line}; none refused"
 
 
-def pages(node):
-    after = 0
+def pages(node, after=0):
     with node.connection() as connection:
         while True:
             connection.request("GET", f"/v1/pool?after={after}&limit=10000&hex=false")

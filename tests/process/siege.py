@@ -60,8 +60,7 @@ def flood(node, diet, counts):
         time.sleep(0.01)
 
 
-def run_flooders(node, held, numbers, counts):
-    menu = diets(held)
+def run_flooders(node, menu, numbers, counts):
     for number in numbers:
         threading.Thread(target=flood, args=(node, menu[number % len(menu)], counts)).start()
 
@@ -93,13 +92,13 @@ def run_idlers(node, count, counts):
 
 
 @contextmanager
-def siege(node, held, flooders, idlers, processes):
-    """Gives rough counts of the flooders' links and bytes, and of the idlers' connections."""
+def siege(node, menu, flooders, idlers, processes):
+    """The flooders share out the diets of `menu`. Gives rough counts of the flooders' links and bytes, and of the idlers' connections."""
     fork = multiprocessing.get_context("fork")
     counts = {name: fork.RawValue("q") for name in ("links", "bytes", "idlers")}
     attackers = [fork.Process(target=run_idlers, args=(node, idlers, counts))]
     for first in range(processes):
-        attackers.append(fork.Process(target=run_flooders, args=(node, held, range(first, flooders, processes), counts)))
+        attackers.append(fork.Process(target=run_flooders, args=(node, menu, range(first, flooders, processes), counts)))
     try:
         for attacker in attackers:
             attacker.start()

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from nodes import ROOT, wait_for
 from payments import ids
 from raw_peer import RawPeer, hangs_up, plant
-from siege import siege
+from siege import diets, siege
 
 MOST_MIB = 200
 
@@ -51,7 +51,7 @@ def test_honest_peers_keep_their_links_and_the_promise_while_strangers_flood_and
     batches = [[wallet.pay_many(rate // len(senders)) for _ in range(seconds)] for _ in senders]
     links_before, cpu_before, started = links(upstream) | links(victim), victim.cpu_seconds(), time.time()
 
-    with siege(victim, held, flooders, idlers, processes) as counts, ThreadPoolExecutor() as threads:
+    with siege(victim, diets(held), flooders, idlers, processes) as counts, ThreadPoolExecutor() as threads:
         wait_for(lambda: counts["links"].value >= flooders and counts["idlers"].value >= idlers, "the siege")
         paying = [threads.submit(pay_steadily, *work) for work in zip(senders, batches)]
         newcomer, mib = network.home(victim), 0
