@@ -32,11 +32,19 @@ TEST(BlockJson, ABalanceKeepsAllItsBitsAndIsNeverRounded) {
 
 TEST(BlockJson, AMissingListIsEmptyAndAnUnknownMemberIsIgnored) {
   const auto posted =
-      parse_block(fmt::format(R"({{"height":7,"hash":[],"confirmed":["{}"]}})", kKey)).value();
+      parse_block(fmt::format(R"({{"height":7,"time":[],"confirmed":["{}"]}})", kKey)).value();
   EXPECT_EQ(posted.block.height, 7U);
   EXPECT_EQ(posted.block.confirmed.at(0).hex(), kKey);
   EXPECT_TRUE(posted.block.accounts.empty());
   EXPECT_FALSE(posted.snapshot);
+}
+
+TEST(BlockJson, AHashAndAParentAreEachOptional) {
+  const Block block =
+      parse_block(fmt::format(R"({{"height":1,"hash":"{}","parent":null}})", kKey)).value().block;
+  EXPECT_EQ(to_hex(block.hash.value()), kKey);
+  EXPECT_EQ(block.parent, std::nullopt);
+  EXPECT_THAT(problem(R"({"height":1,"parent":"ab"})"), HasSubstr("`parent`"));
 }
 
 TEST(BlockJson, ARefusalNamesWhatIsWrong) {
