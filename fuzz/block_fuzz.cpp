@@ -1,4 +1,8 @@
-// A block's JSON. What parses is taken by a ledger, which must then say the same before and after a restart.
+// Blocks' JSON, one to a line. What parses is placed on a ledger, as the node does it. The ledger must then
+// say what the blocks of its branch say, before and after a restart.
+#include <set>
+#include <sstream>
+
 #include "fuzz/input.hpp"
 #include "node/api/block_json.hpp"
 #include "tests/store/fragile_folder.hpp"
@@ -7,32 +11,54 @@
 namespace larkspur::fuzz {
 namespace {
 
-void require_taken(const Ledger& ledger, const Block& block) {
-  require(ledger.height() == block.height, "the height is the block's");
-  for (const TxId& id : block.confirmed) require(ledger.confirmed(id), "every id is confirmed");
+void require_branch(const Ledger& ledger, const std::vector<Block>& branch, const std::vector<Block>& all) {
+  require(ledger.height() == (branch.empty() ? 0 : branch.back().height), "the height is the last block's");
+  std::set<Fingerprint> confirmed;
   std::map<PublicKey, Account> last_word;
-  for (const AccountUpdate& update : block.accounts) last_word[update.key] = update.account;
-  for (const auto& [key, account] : last_word) {
-    require(ledger.account(key).balance == account.balance &&
-                ledger.account(key).next_nonce == account.next_nonce,
-            "every account is as it was last listed");
+  for (const Block& block : branch) {
+    for (const TxId& id : block.confirmed) confirmed.insert(id.fingerprint());
+    for (const AccountUpdate& update : block.accounts) last_word[update.key] = update.account;
+  }
+  for (const Block& block : all) {
+    for (const TxId& id : block.confirmed)
+      require(ledger.confirmed(id) == confirmed.contains(id.fingerprint()), "only the branch confirms ids");
+    for (const AccountUpdate& update : block.accounts)
+      require(ledger.account(update.key) == last_word[update.key],
+              "every account is as the branch last listed it");
   }
 }
 
 }  // namespace
 
 void run(Input input) {
+  using Kind = store::Placement::Kind;
   const ByteView text = input.rest();
-  const auto posted = parse_block({reinterpret_cast<const char*>(text.data()), text.size()});
-  if (!posted) return require(!posted.error().empty(), "a refusal says why");
-  require(posted->block.height > 0, "heights count from 1");
+  std::istringstream lines(std::string(text.begin(), text.end()));
   store::FragileFolder folder;
-  {
-    store::RunningPool node(folder);
-    require(node.take(posted->block), "what parses is taken");
-    require_taken(node.ledger, posted->block);
+  std::optional<store::RunningPool> node;
+  std::vector<Block> branch;
+  std::vector<Block> all;
+  for (std::string line; std::getline(lines, line);) {
+    const auto posted = parse_block(line);
+    require(posted || !posted.error().empty(), "a refusal says why");
+    if (!posted) continue;
+    const Block& block = all.emplace_back(posted->block);
+    require(block.height > 0, "heights count from 1");
+    if (!node) node.emplace(folder);
+    const store::Placement placement = node->ledger.place(block, posted->snapshot);
+    if (placement.kind == Kind::kNew) {
+      require(placement.after == node->ledger.height() || block.hash,
+              "only a block with a hash drops others");
+      require(node->take(block, placement.after), "a new block is taken");
+      std::erase_if(branch, [&](const Block& earlier) { return earlier.height > placement.after; });
+      branch.push_back(block);
+      require(node->ledger.place(block, posted->snapshot).kind == Kind::kRepeat, "posting it again is safe");
+    }
+    require_branch(node->ledger, branch, all);
   }
-  require_taken(store::RunningPool(folder).ledger, posted->block);
+  if (!node) return;
+  node.reset();
+  require_branch(store::RunningPool(folder).ledger, branch, all);
 }
 
 }  // namespace larkspur::fuzz

@@ -1,5 +1,5 @@
 // The histories of relay_fuzz.cpp on the chain's ledger: honest payers, cheats, spam, forgeries in honest
-// names, and blocks that reach the node and its neighbour at different moments.
+// names, and blocks and reorganisations that reach the node and its neighbour at different moments.
 //
 // The neighbours never drop each other, and nothing that a node knows to be settled is open in its pool. Once
 // both have every block, both hold each open payment of an honest payer that either held or acknowledged.
@@ -29,6 +29,7 @@ class ChainHistory : History {
     if (choice == 5) forge();
     if (choice == 6 && !made_.empty()) bring(input_.one_of(made_));
     if (choice == 7) answer_request(stranger());
+    if (choice == 9 && input_.flag()) drop_blocks();
     if (choice == 8 || choice == 9) make_block();
     if (choice == 10 || choice == 11) hear_block(either());
     if (choice == 12 && time_ < Time{kLongestHistory}) wait(40ms * input_.below(256));
@@ -71,18 +72,22 @@ class ChainHistory : History {
     return terms.nonce >= chain_.account(terms.payer).next_nonce;
   }
 
+  bool within_limits(std::uint64_t payer, std::vector<RawTx> spends = {}) const {
+    std::ranges::copy(honest_, std::back_inserter(spends));
+    Commitments owed(0);
+    for (const RawTx& raw : spends) {
+      if (open_on_chain(raw)) owed.add(Terms::of(raw), 0);
+    }
+    const Exposure exposure = owed.exposure(key(payer));
+    return exposure.cost <= chain_.account(key(payer)).balance && exposure.bytes <= kPayerCap;
+  }
+
   // It keeps to its balance and its cap as the newest block has them, and may spend a nonce twice.
   void pay_honestly() {
     const std::uint64_t payer = 1 + input_.below(kHonest);
     const bool twice = input_.below(8) == 1;
     const RawTx raw = testing::make(draft(payer, (nonces_[payer] + (twice ? 1 : 2)) / 2));
-    Commitments owed(0);
-    owed.add(Terms::of(raw), 0);
-    for (const RawTx& earlier : honest_) {
-      if (open_on_chain(earlier)) owed.add(Terms::of(earlier), 0);
-    }
-    const Exposure exposure = owed.exposure(key(payer));
-    if (exposure.cost > chain_.account(key(payer)).balance || exposure.bytes > kPayerCap) return;
+    if (!within_limits(payer, {raw})) return;
     nonces_[payer] = twice ? nonces_[payer] + 1 : (nonces_[payer] + 2) / 2 * 2;
     bring(made_.emplace_back(honest_.emplace_back(raw)));
   }
@@ -162,9 +167,23 @@ class ChainHistory : History {
     if (input_.flag()) hear_block(either());
   }
 
+  // A payer whom this takes beyond its limits is promised nothing from then on.
+  void drop_blocks() {
+    blocks_.resize(chain_.drop(std::min(blocks_.size(), 1 + input_.below(4))).height);
+    for (auto& [node, height] : shared_height_) height = std::min(height, blocks_.size());
+    for (std::uint64_t payer = 1; payer <= kHonest; ++payer) {
+      if (!within_limits(payer)) overdrawn_.insert(key(payer));
+    }
+  }
+
   bool hear_block(TestNode& node) {
-    if (node.ledger.height() == blocks_.size()) return false;
-    const Block& block = blocks_[node.ledger.height()];
+    std::size_t& height = shared_height_[&node];
+    if (height == blocks_.size()) return false;
+    if (height < node.ledger.height()) {
+      node.relay->unsettle(now(node), node.ledger.drop(node.ledger.height() - height));
+      require_settled(node);
+    }
+    const Block& block = blocks_[height++];
     node.ledger.take(block);
     node.relay->settle(now(node), block);
     require_settled(node);
@@ -187,12 +206,15 @@ class ChainHistory : History {
       const bool promised = node_.acknowledged.contains(raw.id()) ||
                             neighbour_.acknowledged.contains(raw.id()) || node_.has(raw) ||
                             neighbour_.has(raw);
-      return !promised || !open_on_chain(raw) || (node_.has(raw) && neighbour_.has(raw));
+      return !promised || overdrawn_.contains(Terms::of(raw).payer) || !open_on_chain(raw) ||
+             (node_.has(raw) && neighbour_.has(raw));
     });
   }
 
   testing::NaiveLedger chain_;
   std::vector<Block> blocks_;
+  std::map<const TestNode*, std::size_t> shared_height_;  // how many of them each node has
+  std::set<PublicKey> overdrawn_;
   std::vector<RawTx> made_;
   std::vector<RawTx> honest_;
   // Twice the payer's last nonce, and one more if it has spent that twice.

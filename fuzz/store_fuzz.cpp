@@ -38,7 +38,11 @@ std::map<std::string, Bytes> sound_files() {
     opened.outbox.save(sample(8));
     opened.outbox.save(sample(9));
     opened.outbox.shelve(sample(9).id(), Fate::kReplaced);
-    opened.ledger.save({1, {sample(1).id(), sample(10).id()}, {{PublicKey{1}, {5, 6}}}});
+    opened.ledger.save({.height = 1,
+                        .confirmed = {sample(1).id(), sample(10).id()},
+                        .accounts = {{PublicKey{1}, {5, 6}}},
+                        .hash = BlockHash{1},
+                        .parent = BlockHash{}});
     opened.pool.settle(2, Fate::kReplaced);
     opened.outbox.remember_first_hops({AddressKey{1}});
   }
@@ -82,6 +86,23 @@ bool alter(Input& input, FragileFolder& folder) {
   return how >= 3;
 }
 
+// Reads the undo data, which a start only checks.
+void reorganise(Opened& opened, bool forged) {
+  DurableLedger& ledger = opened.ledger;
+  const Block block{.height = 1, .confirmed = {sample(4).id()}, .hash = BlockHash{2}, .parent = BlockHash{}};
+  const Placement placement = ledger.place(block, /*snapshot=*/false);
+  require(forged || placement.kind == Placement::Kind::kNew, "the first block can be dropped");
+  if (placement.kind != Placement::Kind::kNew) return;
+  placement.after == ledger.height() ? ledger.save(block) : ledger.reorganise(placement.after, block);
+  for (; ledger.busy() && !opened.alarm.raised(); std::this_thread::yield()) {
+    ledger.take_undone();
+    ledger.take_piece();
+  }
+  require(forged || opened.alarm.raised() ||
+              (!ledger.confirmed(sample(10).id()) && ledger.account(PublicKey{1}) == Account{}),
+          "nothing is left of a dropped block");
+}
+
 void use(Opened& opened, bool forged) {
   DurablePool& pool = opened.pool;
   const Page page = pool.page({.filter = {.settled = true}});
@@ -98,7 +119,7 @@ void use(Opened& opened, bool forged) {
     pool.append(next, false);
   pool.expire(kToday + 3);
   opened.outbox.clear_shelf(kToday + 9);
-  opened.ledger.save({opened.ledger.height() + 1, {sample(4).id()}});
+  reorganise(opened, forged);
 }
 
 }  // namespace
