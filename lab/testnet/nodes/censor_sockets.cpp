@@ -46,11 +46,11 @@ void CensorSockets::established(PeerSocket& link) {
 }
 
 void CensorSockets::readable(PeerSocket& link) {
-  while (link.has_message()) {
+  do {
     auto message = link.take();
     if (!message) return failed(link, message.error());
-    censor_.receive(read_clocks(), static_cast<Socket&>(link).peer, std::move(*message));
-  }
+    if (*message) censor_.receive(read_clocks(), static_cast<Socket&>(link).peer, std::move(**message));
+  } while (!link.closed() && link.has_message());
   heard_.publish();
   serve();
 }
