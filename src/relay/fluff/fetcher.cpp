@@ -279,7 +279,7 @@ void Fetcher::review(Time now, Key key) {
 }
 
 void Fetcher::review_by(Time due, Key key, Wanted& wanted) {
-  if (round_up(due) < wanted.review_at) reviews_.set(wanted.review_at = round_up(due), key);
+  if (round_up(due) < wanted.review_at) reviews_[wanted.review_at = round_up(due)].push_back(key);
 }
 
 Fetcher::Answer Fetcher::arrived(Time now, PeerId peer, const TxId& id, bool pushed) {
@@ -291,6 +291,9 @@ Fetcher::Answer Fetcher::arrived(Time now, PeerId peer, const TxId& id, bool pus
     const auto found = wanted_.find(full ? key_of(id) : static_cast<Key>(id.short_id()));
     if (found == wanted_.end()) continue;
     for (Announcement& each : found->second.announcements) {
+      prefetch_one(*each.offer);  // for `cross_off`, after the signature check
+      feed_.prefetch(each.peer);
+      peers_.prefetch(each.peer);
       answer.witnesses.add(context_.links, each.peer);
       if (answer.asked || each.peer != peer || each.state != Announcement::State::kRequested) continue;
       each.state = Announcement::State::kAnswered;
@@ -328,11 +331,15 @@ void Fetcher::disconnected(Time now, PeerId peer) {
 }
 
 void Fetcher::tick(Time now) {
-  while (const auto key = reviews_.poll(now)) {
-    const auto found = wanted_.find(*key);
-    if (found == wanted_.end() || found->second.review_at > now) continue;
-    found->second.review_at = kNever;
-    review(now, *key);
+  while (!reviews_.empty() && reviews_.begin()->first <= now) {
+    const std::vector<Key> keys = std::move(reviews_.begin()->second);
+    reviews_.erase(reviews_.begin());
+    for (const Key key : keys) {
+      const auto found = wanted_.find(key);
+      if (found == wanted_.end() || found->second.review_at > now) continue;
+      found->second.review_at = kNever;
+      review(now, key);
+    }
   }
   while (const auto peer = wake_ups_.poll(now)) {
     if (peers_[*peer].wake_at > now) continue;

@@ -62,7 +62,9 @@ class Fetcher {
 
   void prefetch(PeerId peer) const { peers_.prefetch(peer); }
   void tick(Time now);
-  Time deadline() const { return std::min(reviews_.deadline(), wake_ups_.deadline()); }
+  Time deadline() const {
+    return std::min(reviews_.empty() ? kNever : reviews_.begin()->first, wake_ups_.deadline());
+  }
 
  private:
   // A short id, or a hash of a full id that no short id can equal.
@@ -153,7 +155,7 @@ class Fetcher {
   bool paused_ = false;
   PerPeer<Peer> peers_;
   boost::unordered_flat_map<Key, Wanted, SaltedHasher> wanted_;
-  Timers<Key> reviews_;
+  boost::container::flat_map<Time, std::vector<Key>> reviews_;
   Timers<PeerId> wake_ups_;
   Fifo<PeerId> to_serve_;
 };
