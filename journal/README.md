@@ -8,6 +8,8 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [stem-routes](stem-routes.md) | Weaving through home nodes, routes drawn for each stem, and a lasting first hop |
 | [attack](attack.md) | An independent attack on the stem, and the two leaks that it found; and one on the seam to the chain |
 | [fluff](fluff.md) | Slices, and why geography mattered more than timers |
+| [requests](requests.md) | Whom to ask for a missing transaction, so that no stranger can censor it |
+| [trusting-peers](trusting-peers.md) | False backlogs, full peers, and when a payment counts as seen |
 | [tallies](tallies.md) | Every peer a witness, at 2.4 bits a payment |
 | [reconciliation](reconciliation.md) | Erlay's way: built, measured and removed |
 | [settlement](settlement.md) | Pools that rightly differ: late blocks, cheats and spam |

@@ -41,7 +41,7 @@ Explanation explain(Busy why) {
       return {409,
               "The pool holds another transaction with this payer and nonce, or the chain has spent it."};
     case Busy::kPoolFull:
-      return {503, "The pool has no room until some of it expires."};
+      return {503, "This node's pool has no room, or most of its peers' pools have none."};
     case Busy::kQueueFull:
       return {503,
               "The node is overloaded, or this payer has too much unsettled. The payment may yet be relayed, "
