@@ -3,6 +3,7 @@
 //
 // The neighbours never drop each other, and nothing that a node knows to be settled is open in its pool. Once
 // both have every block, both hold each open payment of an honest payer that either held or acknowledged.
+// They then also agree on what is covered, whatever the cheats have sent, so no rival is silent.
 #include "fuzz/history.hpp"
 #include "tests/relay/chained.hpp"
 
@@ -42,8 +43,10 @@ class ChainHistory : History {
     node_.disk_works = true;
     while (int{hear_block(node_)} + int{hear_block(neighbour_)} > 0) settle();
     if (!comparable_) return;
-    for (const Time end = time_ + kCatchUpPromise; time_ < end && !all_held();) wait(1s);
+    for (const Time end = time_ + kCatchUpPromise; time_ < end && !(all_held() && agree_on_cover());)
+      wait(1s);
     require(all_held(), "the neighbours come to hold the same open payments of honest payers");
+    require(agree_on_cover(), "the neighbours come to agree on what is covered");
     require_settled(node_);
     require_settled(neighbour_);
   }
@@ -74,11 +77,11 @@ class ChainHistory : History {
 
   bool within_limits(std::uint64_t payer, std::vector<RawTx> spends = {}) const {
     std::ranges::copy(honest_, std::back_inserter(spends));
-    Commitments owed(0);
+    Commitments owed;
     for (const RawTx& raw : spends) {
-      if (open_on_chain(raw)) owed.add(Terms::of(raw), 0);
+      if (Terms::of(raw).payer == key(payer) && open_on_chain(raw)) owed.add(Terms::of(raw), 0);
     }
-    const Exposure exposure = owed.exposure(key(payer));
+    const Exposure exposure = owed.total();
     return exposure.cost <= chain_.account(key(payer)).balance && exposure.bytes <= kPayerCap;
   }
 
@@ -108,25 +111,13 @@ class ChainHistory : History {
     bring(made_.emplace_back(testing::make(spend)));
   }
 
-  // Itself, if there is none.
-  const RawTx& rival_of(const RawTx& raw) const {
-    const Terms terms = Terms::of(raw);
-    const auto found = std::ranges::find_if(made_, [&](const RawTx& other) {
-      const Terms others = Terms::of(other);
-      return others.payer == terms.payer && others.nonce == terms.nonce && other.id() != raw.id();
-    });
-    return found == made_.end() ? raw : *found;
-  }
-
   void bring(const RawTx& raw) {
     const std::size_t way = input_.below(8);
     TestNode& wallets = way == 0 ? node_ : neighbour_;
     if (way < 2) std::ignore = wallets.relay->submit(now(wallets), raw);
-    if (way == 2) say(stranger(), wire::Bodies{{raw}});
+    if (way == 2 || way > 5) say(stranger(), wire::Bodies{{raw}});
     if (way == 3) say(stranger(), wire::Stem{{raw}});
     if (way == 4) say(stranger(), wire::Offer{.ids = {raw.id()}});
-    if (way == 6) say(stranger(), wire::Excess{{raw}});
-    if (way == 7) say(stranger(), wire::Conflict{{rival_of(raw), raw}});
     if (way != 5) return;
     constexpr PeerId kVisitor{1};
     neighbour_.relay->connected(now(neighbour_), kVisitor, {Direction::kInbound});
@@ -196,7 +187,7 @@ class ChainHistory : History {
       if (!fate) continue;
       const Terms terms = Terms::of(raw);
       require((fate == Fate::kConfirmed) == node.ledger.confirmed(raw.id()) &&
-                  (fate == Fate::kOpen) == (terms.nonce >= node.ledger.account(terms.payer).next_nonce),
+                  !is_settled(*fate) == (terms.nonce >= node.ledger.account(terms.payer).next_nonce),
               "an entry's fate is what the node's ledger says");
     }
   }
@@ -208,6 +199,12 @@ class ChainHistory : History {
                             neighbour_.has(raw);
       return !promised || overdrawn_.contains(Terms::of(raw).payer) || !open_on_chain(raw) ||
              (node_.has(raw) && neighbour_.has(raw));
+    });
+  }
+
+  bool agree_on_cover() const {
+    return std::ranges::all_of(made_, [&](const RawTx& raw) {
+      return node_.relay->covered(raw.id()) == neighbour_.relay->covered(raw.id());
     });
   }
 

@@ -71,10 +71,6 @@ class PeerMessages {
         return NextPage{};
       case 11:
         return Survey{};
-      case 13:
-        return Excess{bodies()};
-      case 14:
-        return Conflict{bodies()};
       default:
         return Nudge{};
     }

@@ -50,8 +50,6 @@ void SpyRing::heard(Duration at, NodeIndex spy, NodeIndex from, const wire::Mess
     for (const TxId& id : offer->ids) note(directory_.find(id), fluff);
   } else if (const auto* bodies = std::get_if<wire::Bodies>(&message)) {
     for (const RawTx& raw : bodies->transactions) note(directory_.find(raw.id()), fluff);
-  } else if (const auto* excess = std::get_if<wire::Excess>(&message)) {
-    for (const RawTx& raw : excess->transactions) note(directory_.find(raw.id()), fluff);
   }
 }
 

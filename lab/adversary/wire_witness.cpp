@@ -17,10 +17,6 @@ void WireWitness::receive(Now now, PeerId peer, wire::Message&& message) {
       for (const RawTx& raw : bodies->transactions) take_body(link, raw);
     } else if (const auto* offer = std::get_if<wire::Offer>(&message)) {
       take_offer(link, *offer);
-    } else if (const auto* excess = std::get_if<wire::Excess>(&message)) {
-      for (const RawTx& raw : excess->transactions) examine(link, raw);
-    } else if (const auto* conflict = std::get_if<wire::Conflict>(&message)) {
-      for (const RawTx& raw : conflict->transactions) examine(link, raw);
     }
   }
   inner_.receive(now, peer, std::move(message));

@@ -53,7 +53,11 @@ Holdings::Holdings(const Evidence& evidence, NodeIndex node) : evidence_(evidenc
   most_bytes = Occupancy(all_spends_).most(Duration{}, kForever);
   const Occupancy occupancy(first_spends_);
   const std::size_t cap = evidence.plan.settings.payer_cap;
-  for (const Span span : occupancy.above(cap + kBeyondTheCap)) {
+  std::size_t largest = 0;
+  for (const auto& [held, size] : first_spends_) largest = std::max(largest, size);
+  // Beyond the cap, a pool takes only nonces that could still be covered: one for each smallest payment in
+  // it.
+  for (const Span span : occupancy.above(cap + cap / layout::kMinSize * largest)) {
     violations.add(
         {Broken::kInvalid, kUnknownTx, node,
          fmt::format("from {:.3f} s it held up to {} bytes of one payer's first spends, and the cap is {}",

@@ -9,9 +9,6 @@
 
 namespace larkspur::lab {
 
-// A payer's first double spend may get in whatever its limits, so that it can't be hidden.
-inline constexpr std::size_t kBeyondTheCap = 4 * layout::kMaxSize;
-
 // The plan must have spam.
 SpamFigures judge_spam(const Evidence& evidence, Violations& violations);
 

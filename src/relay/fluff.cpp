@@ -23,7 +23,6 @@ Fluff::Fluff(Time now, Context context, SignatureChecker& signatures, const Ledg
       summary_(context.pool),
       settlement_(context, ledger, summary_),
       declined_(context, settlement_),
-      excess_feed_(context, excess_),
       feed_(context),
       hearsay_(context),
       fetcher_(context, feed_, declined_, hearsay_),
@@ -32,7 +31,7 @@ Fluff::Fluff(Time now, Context context, SignatureChecker& signatures, const Ledg
       tally_checker_(context, nudges_),
       tally_sender_(now, context),
       catch_up_(context, summary_, fetcher_, nudges_),
-      catch_up_server_(context, summary_, settlement_) {}
+      catch_up_server_(context, summary_) {}
 
 ExpiryRange Fluff::acceptable(Minute now) const {
   ExpiryRange range = ExpiryRange::from_peer(now);
@@ -73,7 +72,6 @@ Position Fluff::append(Time now, const Transaction& transaction, bool backlog) {
   settlement_.appended(position, transaction);
   feed_.appended(now);
   fetcher_.cross_off(now, transaction.id());
-  if (!excess_.empty()) meet_excess(now, transaction);
   return position;
 }
 
@@ -82,12 +80,9 @@ void Fluff::launch(Time now, const Transaction& transaction, Upload upload) {
   if (!has_room() || transaction.expiry() <= pool.expired_through() || pool.find(transaction.id())) return;
   if (hearsay_.holds(transaction.id())) return;
   end_wait_of(now, transaction.payer());
-  const Verdict found = verdict(transaction.raw());
-  if (found == Verdict::kTake) {
-    ++fresh_deliveries_;
-    feed_.launch(now, append(now, transaction, false), upload);
-  }
-  if (is_excess(found)) keep_excess(now, transaction, true);
+  if (verdict(transaction.raw()) != Verdict::kTake) return;
+  ++fresh_deliveries_;
+  feed_.launch(now, append(now, transaction, false), upload);
 }
 
 void Fluff::expire(Time now, const ExpiryClock& clock) {
@@ -101,16 +96,12 @@ void Fluff::expire(Time now, const ExpiryClock& clock) {
   }
   clock.on_probation(now) ? pool.set_aside(minute_) : pool.expire(minute_);
   summary_.expire(minute_);
-  settlement_.expired();
+  settlement_.expired(minute_);
   reconsider(now);
 }
 
 void Fluff::settle(Time now, const Block& block) {
-  if (settlement_.apply(block)) {
-    for (const PeerId peer : context_.links.all()) {
-      if (catch_up_server_.poll_withheld(peer)) nudges_.owe(peer);
-    }
-  }
+  settlement_.apply(block);
   reconsider(now);
 }
 
@@ -124,8 +115,11 @@ void Fluff::unsettle(Time now, const Rollback& rollback) {
 }
 
 void Fluff::reconsider(Time now) {
+  // Every feed is past an entry that is open again, and catch-up has been leaving it out.
+  if (settlement_.poll_revived()) {
+    for (const PeerId peer : context_.links.all()) nudges_.owe(peer);
+  }
   const Minute expired = std::max(minute_, context_.pool.expired_through());
-  forget_settled_excess(expired);
   for (auto& [peer, offer] : declined_.reconsider(now, expired))
     fetcher_.ask_again(now, peer, std::move(offer));
 }
@@ -141,7 +135,6 @@ void Fluff::connected(Time now, PeerId peer) {
   fetcher_.connected(peer);
   declined_.connected(peer);
   subscriptions_.connected(now, peer);
-  excess_feed_.connected(peer);
   tally_checker_.connected(peer);
   tally_sender_.connected(peer);
   catch_up_.connected(now, peer);
@@ -187,10 +180,6 @@ bool Fluff::excuse_repeat(PeerId peer) {
 }
 
 void Fluff::decline(Now now, PeerId peer, const RawTx& raw, Verdict verdict) {
-  if (is_excess(verdict)) {
-    consider_excess(now, peer, raw);
-    if (context_.pool.find(raw.id())) return;
-  }
   declined_.add(now.time, peer, raw, verdict);
   fetcher_.cross_off(now.time, raw.id());
   if (declined_.resting(now.time, peer)) subscriptions_.pushed_spam(peer);
@@ -201,7 +190,6 @@ void Fluff::take(Now now, PeerId peer, const Transaction& transaction, const Fet
   const Time time = now.time;
   const bool second = end_wait_of(time, transaction.payer());
   if (second) {
-    if (!is_news(transaction)) return;  // it has met its rival
     const Verdict found = verdict(transaction.raw());
     if (found > Verdict::kConfirmed) return decline(now, peer, transaction.raw(), found);
   }
@@ -279,8 +267,6 @@ void Fluff::receive(Now now, PeerId peer, wire::Message&& message) {
                  [&](wire::Offer& offer) { offered(time, peer, std::move(offer)); },
                  [&](wire::Request& request) { feed_.request(time, peer, request); },
                  [&](wire::Bodies& bodies) { take_bodies(now, peer, std::move(bodies)); },
-                 [&](wire::Excess& excess) { take_excess(now, peer, std::move(excess)); },
-                 [&](wire::Conflict& conflict) { take_conflict(now, peer, conflict); },
                  [&](wire::Clarify& clarify) { feed_.clarify(time, peer, clarify); },
                  [&](wire::Tally& tally) {
                    if (!subscriptions_.to(peer).tallies) return;
@@ -307,10 +293,9 @@ std::optional<wire::Message> Fluff::poll_fresh(Time now, PeerId peer) {
   return feed_.poll_fresh(now, peer);
 }
 
-std::optional<wire::Message> Fluff::poll_backlog(Time now, PeerId peer) {
+std::optional<wire::Message> Fluff::poll_backlog(PeerId peer) {
   if (auto page = catch_up_server_.poll_page(peer)) return page;
-  if (auto bodies = feed_.poll_backlog(peer)) return bodies;
-  return excess_feed_.poll(now, peer);
+  return feed_.poll_backlog(peer);
 }
 
 void Fluff::tick(Time now) {
@@ -345,7 +330,6 @@ void Fluff::review(Time now) {
   tally_checker_.set_behind(behind && !fetcher_.paused());
   nudges_.review(now, behind || catch_up_.gaining(now));
   catch_up_server_.review(now);
-  excess_feed_.review(now);
 }
 
 }  // namespace larkspur

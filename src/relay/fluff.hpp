@@ -8,7 +8,6 @@
 #include "relay/catch_up/catch_up_server.hpp"
 #include "relay/expiry_clock.hpp"
 #include "relay/fluff/subscriptions.hpp"
-#include "relay/settlement/excess_feed.hpp"
 #include "relay/tallies/tally_checker.hpp"
 #include "relay/tallies/tally_sender.hpp"
 
@@ -22,8 +21,7 @@ class Fluff {
   std::optional<Transaction> check_stem(Now now, PeerId peer, RawTx raw);
   // Whether the pool can take a transaction of any size.
   bool has_room() const;
-  // Starts the fluff of a transaction here, unless it has come as fluff or the pool would not take it. What
-  // is merely beyond its payer's limits goes out as an excess spend.
+  // Starts the fluff of a transaction here, unless it has come as fluff or the pool would not take it.
   void launch(Time now, const Transaction& transaction, Upload upload);
   void expire(Time now, const ExpiryClock& clock);
   void settle(Time now, const Block& block);
@@ -35,7 +33,7 @@ class Fluff {
   void disconnected(Time now, PeerId peer);
   void receive(Now now, PeerId peer, wire::Message&& message);
   std::optional<wire::Message> poll_fresh(Time now, PeerId peer);
-  std::optional<wire::Message> poll_backlog(Time now, PeerId peer);
+  std::optional<wire::Message> poll_backlog(PeerId peer);
   void tick(Time now);
   Time deadline() const;
   // Call five times a second.
@@ -45,6 +43,7 @@ class Fluff {
   // How many transactions the pool has taken in this run, other than by catch-up.
   std::uint64_t fresh_deliveries() const { return fresh_deliveries_; }
   const Settlement& settlement() const { return settlement_; }
+  std::optional<Position> poll_coverage_change() { return settlement_.poll_coverage_change(); }
   const Hearsay& hearsay() const { return hearsay_; }
   std::size_t declined() const { return declined_.count(); }
   bool behind(Time now) const { return fetcher_.behind(now); }
@@ -72,21 +71,6 @@ class Fluff {
   // Before another of this payer's transactions is judged for the pool. False if none was waiting.
   bool end_wait_of(Time now, const PublicKey& payer);
 
-  // fluff_excess.cpp
-  bool is_news(const Transaction& transaction) const;
-  bool takes_half(const RawTx& half, const RawTx& other) const;
-  void take_pair(Time now, const Transaction& first, const Transaction& second);
-  // Whether the pool has a double spend of this payer, which is then kept as its proof.
-  bool prove(const PublicKey& payer, bool pass_on);
-  void meet_excess(Time now, const Transaction& appended);
-  void keep_excess(Time now, const Transaction& transaction, bool pass_on);
-  // The same for what a peer brought, which is checked only if it is wanted.
-  void consider_excess(Now now, PeerId peer, const RawTx& raw);
-  void take_fitting_excess(Time now, const Transaction& transaction);
-  void take_excess(Now now, PeerId peer, wire::Excess&& excess);
-  void take_conflict(Now now, PeerId peer, const wire::Conflict& conflict);
-  void forget_settled_excess(Minute expired_through);
-
   Context context_;
   SignatureChecker& signatures_;
   std::uint64_t fresh_deliveries_ = 0;
@@ -94,8 +78,6 @@ class Fluff {
   PoolSummary summary_;
   Settlement settlement_;
   Declined declined_;
-  ExcessSpends excess_;
-  ExcessFeed excess_feed_;
   Feed feed_;
   Hearsay hearsay_;
   Fetcher fetcher_;

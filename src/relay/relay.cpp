@@ -13,6 +13,11 @@ namespace {
 constexpr Duration kReviewInterval = 200ms;
 // Own payments that have not come back yet: twenty seconds of the whole network's peak.
 constexpr std::size_t kMaxOwnPayments = 65'536;
+// A payer that moves its money on strands what it has on the way, and the node must keep that. Once many are
+// shelved, each payer may have only a few on the way, so that shelving more costs real fees.
+constexpr std::size_t kManyShelved = 32'768;
+constexpr std::size_t kFewOnTheWay = 32;
+constexpr std::size_t kTooManyShelved = 262'144;
 
 constexpr int kHomeStemsAtOnce = 200;
 // A conflict with a stem may not be refused as one, but a payer needs no more than this of them.
@@ -99,14 +104,14 @@ struct Relay::Parts {
 };
 
 std::optional<Refusal> Relay::Parts::ledger_refuses(const Transaction& transaction) {
-  const Commitments& on_the_way = own.to_come();
-  const std::size_t spends = on_the_way.spends(transaction.payer()).count(transaction.nonce());
-  Exposure besides = on_the_way.exposure(transaction.payer());
-  if (spends > 0) besides.cost = 0;  // the chain will take only one of them
-  const Verdict verdict = fluff.settlement().wallet_verdict(transaction.raw(), besides);
+  const Commitments& on_the_way = own.to_come(transaction.payer());
+  const std::size_t spends = on_the_way.entries().count(transaction.nonce());
+  const Verdict verdict = fluff.settlement().wallet_verdict(transaction.raw(), on_the_way);
   if (verdict == Verdict::kFeeTooLow) return Unpaid::kFeeTooLow;
-  if (verdict == Verdict::kSpent || !pool.conflicts(transaction.raw()).empty()) return Busy::kConflict;
-  if (verdict == Verdict::kUnfunded || verdict == Verdict::kOverdrawn) return Unpaid::kUnfunded;
+  const auto is_open = [&](Position rival) { return entry_at(pool, rival).fate == Fate::kOpen; };
+  if (verdict == Verdict::kSpent || std::ranges::any_of(pool.conflicts(transaction.raw()), is_open))
+    return Busy::kConflict;
+  if (verdict == Verdict::kUnfunded) return Unpaid::kUnfunded;
   if (verdict == Verdict::kOverCap || spends >= kMostOwnSpends) return Busy::kQueueFull;
   return std::nullopt;
 }
@@ -118,7 +123,9 @@ std::optional<Refusal> Relay::Parts::admit(Time now, const Transaction& transact
   if (full_for_wallets() || links.most_outbound_full()) return Busy::kPoolFull;
   if (!pays(transaction.raw(), least_fee(settings, pool.bytes()))) return Unpaid::kFeeTooLow;
   if (pool.bytes() + own.bytes_to_come() >= settings.pool_bytes - kept_free / 2) return Busy::kQueueFull;
-  if (own.count() >= kMaxOwnPayments) return Busy::kQueueFull;
+  if (own.count() >= kMaxOwnPayments || own.shelved() >= kTooManyShelved) return Busy::kQueueFull;
+  if (own.shelved() >= kManyShelved && own.to_come(transaction.payer()).entries().size() >= kFewOnTheWay)
+    return Busy::kQueueFull;
   if (own.crowded_by_another(transaction.payer())) return std::nullopt;
   if (stem_queues.congested(now) || !overload.admit(now)) return Busy::kQueueFull;
   return std::nullopt;
@@ -163,7 +170,10 @@ void Relay::Parts::drop_condemned(Time now) {
 
 void Relay::Parts::review(Now now) {
   review_at = now.time + kReviewInterval;
-  if (expiry.follow(now)) fluff.expire(now.time, expiry);
+  if (expiry.follow(now)) {
+    fluff.expire(now.time, expiry);
+    own.verdicts_changed(now.time, expiry.minute());
+  }
   // While the clock was wrong, good transactions were turned away.
   if (now.minute < last_minute || now.minute > last_minute + 1) fluff.catch_up_with_everyone(now.time);
   last_minute = now.minute;
@@ -227,14 +237,19 @@ std::optional<Action> Relay::poll_action() { return parts_->actions.pop(); }
 
 void Relay::settle(Now now, const Block& block) {
   parts_->fluff.settle(now.time, block);
-  parts_->own.settled();
+  parts_->own.verdicts_changed(now.time, parts_->expiry.minute());
   parts_->drop_condemned(now.time);
 }
 
 void Relay::unsettle(Now now, const Rollback& rollback) {
   parts_->fluff.unsettle(now.time, rollback);
+  parts_->own.verdicts_changed(now.time, parts_->expiry.minute());
   parts_->drop_condemned(now.time);
 }
+
+bool Relay::covered(const TxId& id) const { return parts_->fluff.settlement().covered(id); }
+
+std::optional<Position> Relay::poll_coverage_change() { return parts_->fluff.poll_coverage_change(); }
 
 std::uint64_t Relay::min_fee() const { return least_fee(parts_->settings, parts_->pool.bytes()); }
 
@@ -354,7 +369,7 @@ std::optional<wire::Message> Relay::poll_transmit(Now now, PeerId peer) {
       case Lane::kFresh:
         return parts.fluff.poll_fresh(now.time, peer);
       default:
-        return parts.fluff.poll_backlog(now.time, peer);
+        return parts.fluff.poll_backlog(peer);
     }
   };
   while (const auto lane = parts.links.first_lane(peer)) {

@@ -65,6 +65,14 @@ class Relay final : public Endpoint {
   void settle(Now now, const Block& block);
   // The ledger has just gone back. A large rollback may come in pieces, its accounts before its ids.
   void unsettle(Now now, const Rollback& rollback);
+  // Whether the pool holds this unsettled payment, and exactly one spend of each of its payer's nonces from
+  // the account's next up to its own, and together they fit the balance and the cap. Entries that are set
+  // aside don't count. Always false on an open ledger.
+  bool covered(const TxId& id) const;
+  // A pool entry that may have become covered, or ceased to be, for any reason but its own settlement or
+  // expiry. It may have expired since. Nothing is kept before the first call, which therefore begins by
+  // naming every unsettled entry.
+  std::optional<Position> poll_coverage_change();
   // The least fee, for each byte, that a wallet must pay here now.
   std::uint64_t min_fee() const;
 

@@ -27,9 +27,9 @@ struct Store::Parts {
     const Transaction& own = payment.transaction;
     if (ledger.confirmed(own.id())) return Fate::kConfirmed;
     if (const Fate known = payment.shelved.value_or(Fate::kOpen); known != Fate::kOpen) return known;
-    const auto is_settled = [&](Position rival) { return entry_at(pool, rival).fate != Fate::kOpen; };
+    const auto settled = [&](Position rival) { return is_settled(entry_at(pool, rival).fate); };
     const bool spent = own.nonce() < ledger.account(own.payer()).next_nonce ||
-                       std::ranges::any_of(pool.conflicts(own.raw()), is_settled);
+                       std::ranges::any_of(pool.conflicts(own.raw()), settled);
     return spent ? Fate::kReplaced : Fate::kOpen;
   }
 

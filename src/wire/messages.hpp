@@ -177,18 +177,6 @@ struct Addresses {
   std::vector<NetAddress> addresses;
 };
 
-// Valid spends that the sender's pool declined for their payers' limits, in case the receiver knows a rival.
-struct Excess {
-  static constexpr Type kType = 17;
-  std::vector<RawTx> transactions;
-};
-
-// The two halves of a double spend in the sender's pool, whose payer is beyond its limits.
-struct Conflict {
-  static constexpr Type kType = 18;
-  std::vector<RawTx> transactions;
-};
-
 // A message of any other type, perhaps from a newer node. It is charged as waste and skipped.
 struct Unknown {
   Type type = UINT8_MAX;
@@ -198,6 +186,6 @@ struct Unknown {
 // The order means nothing on the wire, but `Unknown` stays last.
 using Message =
     std::variant<Hello, KeepAlive, Stem, Subscribe, Offer, Request, Bodies, Clarify, Tally, Itemize, Survey,
-                 Summary, Digests, NextPage, Nudge, Full, Introduce, Addresses, Excess, Conflict, Unknown>;
+                 Summary, Digests, NextPage, Nudge, Full, Introduce, Addresses, Unknown>;
 
 }  // namespace larkspur::wire

@@ -33,6 +33,13 @@ TEST(Config, WithOnlyAFolderIsAHomeNodeOnTheMainNetwork) {
   EXPECT_EQ(config.max_inbound, 120U);
 }
 
+TEST(Config, TheLedgerIsTheChainsOnTheMainNetworkUnlessItIsSaidToBeOpen) {
+  EXPECT_TRUE(configure("")->settings.chain_ledger);
+  EXPECT_FALSE(configure("network = 'test'")->settings.chain_ledger);
+  EXPECT_FALSE(configure("ledger = 'open'")->settings.chain_ledger);
+  EXPECT_FALSE(make_config(std::nullopt, {{"data", {"d"}}, {"ledger", {"open"}}})->settings.chain_ledger);
+}
+
 TEST(Config, ReadsEveryKeyFromTheFile) {
   const NodeConfig config = configure(R"(
     data = "folder"

@@ -12,7 +12,7 @@ from .record import Forwarded
 from .wallet import JUNK, Wallet, id_of
 
 DISCOVERERS = "a node that discovered us"
-CARRIERS = {wire.STEM: "stem", wire.BODIES: "body", wire.EXCESS: "excess", wire.CONFLICT: "conflict"}
+CARRIERS = {wire.STEM: "stem", wire.BODIES: "body"}
 
 
 class Attacker:

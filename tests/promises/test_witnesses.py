@@ -128,7 +128,7 @@ async def test_repeats_of_a_held_payment_neither_prolong_the_wait_nor_are_forwar
     await reader.ask(wire.SUMMARY, wire.SURVEY)
     payments = [wallet.pay() for wallet in payers()]
     await watched.hold(payments)
-    for kind in (wire.BODIES, wire.STEM, wire.EXCESS) * 3:
+    for kind in (wire.BODIES, wire.STEM) * 3:
         watched.stranger.send(kind, payments)
         await asyncio.gather(*(bench.pay(watched.node, raw) for raw in payments))
         await asyncio.sleep(0.2)
@@ -183,7 +183,7 @@ async def test_a_held_payment_hides_no_other_with_its_short_id(bench, wallet):
 
 
 @pytest.mark.parametrize("echo, trouble", [
-    (wire.BODIES, None), (wire.EXCESS, None), (wire.OFFER, None),
+    (wire.BODIES, None), (wire.OFFER, None),
     (wire.BODIES, "power-loss"), (wire.BODIES, "late block")])
 async def test_one_honest_peer_is_enough_for_a_wary_sender_against_seven_that_echo(bench, echo, trouble):
     def swallow(peer, bodies):

@@ -9,7 +9,7 @@ import struct
 from nacl import bindings
 
 (HELLO, KEEP_ALIVE, STEM, SUBSCRIBE, OFFER, REQUEST, BODIES, CLARIFY, TALLY, ITEMIZE, SURVEY, SUMMARY, DIGESTS,
- NEXT_PAGE, NUDGE, INTRODUCE, ADDRESSES, EXCESS, CONFLICT) = range(19)
+ NEXT_PAGE, NUDGE, INTRODUCE, ADDRESSES) = range(17)
 FRESH, ITEMIZED, PAGE, LAST_PAGE = range(4)
 VISIT, GOODBYE, WELCOME = 0, 0, 1
 ALL_SLICES = 2**32 - 1
@@ -40,8 +40,6 @@ LAYOUTS = {
     NUDGE: (),
     INTRODUCE: ("B", "H", ("16s", "H")),
     ADDRESSES: ("B", [("16s", "H")]),
-    EXCESS: (Transactions,),
-    CONFLICT: (Transactions,),
 }
 
 _xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed

@@ -49,60 +49,16 @@ TEST_F(Cheats, ThePeerThatBroughtMuchBeforeALateBlockIsNotBlamedWhenItIsAskedAga
 }
 
 TEST_F(Cheats, WhatALaggingNodeKeptOutOfACatchUpIsHandedOnOnceItsPayerCanPay) {
-  settle_both(funding(1, 2000));
   network.hang_up(link);
+  network.settle(peer, funding(1, 5000));
   network.inject(peer, spends(1, 0, 5));
-  network.inject(peer, {large(1, 0)});
-  network.restart(peer);
-  network.settle(node, funding(1, 3000));
+  network.settle(peer, funding(1, 2000));
+  network.settle(node, funding(1, 5000));
   network.dial(node, peer);
   network.run(kSettle);
   ASSERT_FALSE(node.has(spend(1, 4)));
-  network.settle(peer, funding(1, 3000));
+  network.settle(peer, funding(1, 5000));
   EXPECT_TRUE(comes_to_hold(spend(1, 4)));
-}
-
-TEST_F(Cheats, RivalsThatTwoNodesAcknowledgedMeetThoughAnotherNonceUsedUpTheBalanceBetweenThem) {
-  TestNode& other = network.add(chained());
-  network.hang_up(link);
-  for (TestNode* each : {&peer, &node, &other}) network.settle(*each, funding(1, 1000));
-  network.inject(peer, {spend(1, 1)});
-  network.inject(node, {spend(1, 2)});
-  network.inject(other, {spend(1, 2, 1)});
-  TestNode& between = network.add(chained());
-  network.settle(between, funding(1, 1000));
-  network.inject(between, {spend(1, 1)});
-  for (TestNode* end : {&node, &other}) network.restart(*end);
-  network.dial(node, peer);
-  network.dial(peer, between);
-  network.dial(other, between);
-  network.run(kPromised);
-  for (TestNode* each : {&node, &peer, &between, &other})
-    EXPECT_TRUE(each->has({spend(1, 2), spend(1, 2, 1)}));
-}
-
-TEST_F(Cheats, AnOverspendersDoubleSpendIsHandedOnAfterARestartEvenBeyondItsOverdraft) {
-  settle_both(funding(1, 1000));
-  network.inject(peer, spends(1, 0, 4));
-  ASSERT_TRUE(comes_to_hold(spend(1, 3)));
-  network.hang_up(link);
-  network.inject(peer, {spend(1, 9), spend(1, 9, 1)});
-  network.restart(peer);
-  network.dial(node, peer);
-  network.run(kPromised);
-  EXPECT_TRUE(node.has({spend(1, 9), spend(1, 9, 1)}));
-}
-
-TEST_F(Cheats, AStrandedSpendIsHandedOnOnceItHasARival) {
-  network.hang_up(link);
-  network.settle(peer, funding(1, kRich));
-  network.inject(peer, spends(1, 0, 9));
-  settle_both(funding(1, 1000));
-  network.inject(peer, {spend(1, 8, 1)});
-  network.dial(node, peer);
-  network.run(kPromised);
-  EXPECT_TRUE(node.has({spend(1, 8), spend(1, 8, 1)}));
-  EXPECT_EQ(node.pool.count(), 6);
 }
 
 TEST(LaggingPeer, MayOfferOnceEachEntryThatWeHaveSettledAlready) {
@@ -163,15 +119,14 @@ TEST_F(Cheats, DoubleSpendsOfWhichOneHalfExpiresDoNotPileUp) {
     network.inject(node, {large(1, nonce), large(1, nonce, 1, network.now(node).minute + 1)});
     network.run(61s);
   }
-  EXPECT_EQ(node.pool.count(), 5) << "its balance, its overdraft and half a pair";
+  EXPECT_EQ(node.pool.count(), 1);
 }
 
 TEST_F(Cheats, AForgedRivalCannotPartTheHalvesOfADoubleSpend) {
   settle_both(funding(1, 1000));
-  network.inject(node, spends(1, 0, 4));
-  const RawTx forged = make({.nonce = 4, .signed_well = false, .payer = 1, .fee = 300});
-  for (const RawTx& raw : {spend(1, 4), forged, spend(1, 4, 1)}) network.inject(node, {raw});
-  EXPECT_TRUE(node.has({spend(1, 4), spend(1, 4, 1)}));
+  const RawTx forged = make({.signed_well = false, .payer = 1, .fee = 300});
+  for (const RawTx& raw : {spend(1, 0), forged, spend(1, 0, 1)}) network.inject(node, {raw});
+  EXPECT_TRUE(node.has({spend(1, 0), spend(1, 0, 1)}));
 }
 
 TEST_F(Cheats, DecoysThatExpireCannotHideTheSpendThatWasThird) {

@@ -72,12 +72,6 @@ TEST(Hearsay, OffersThatComeWhileTheBodyIsOnItsWayCount) {
   EXPECT_TRUE(world.fluffed(kSecret));
 }
 
-TEST(Hearsay, AnEchoDressedAsAnExcessSpendWaitsToo) {
-  Watched world(wary());
-  world.network.say(*world.peers[8], wire::Excess{{kSecret, kSecret}});
-  EXPECT_GE(world.await_fluff(kSecret, kWait + 110ms), kWait);
-}
-
 TEST(Hearsay, HangingUpNeitherHurriesNorLosesIt) {
   Watched world(wary());
   world.network.inject(world.node, {kSecret});

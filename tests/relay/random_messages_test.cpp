@@ -49,8 +49,6 @@ class Babbler {
         return NextPage{};
       case 12:
         return Survey{};
-      case 13:
-        return Excess{bodies()};
       default:
         return Nudge{};
     }

@@ -33,8 +33,7 @@ TEST(SimulatedChain, EveryPaymentIsConfirmedAndEveryNodeHearsOfItThroughFaultsOf
   }
 }
 
-// Most don't wait: while their payer's earlier money is unsettled, its overdraft covers them.
-TEST(SimulatedChain, FreshFundsBeyondTheOverdraftWaitForTheLastNodeToHearOfTheirBlock) {
+TEST(SimulatedChain, FreshFundsWaitForTheLastNodeToHearOfTheirBlock) {
   const auto slowest = [](const std::string& fresh) {
     const Result result =
         result_of(chained_plan({"chain.spread=4", "chain.fresh_funds=" + fresh, "load.seconds=12"}));

@@ -55,8 +55,6 @@ std::vector<Example> examples() {
        joined("0f 01 0002 00000000000000000000000000000000 e81c")},
       {Addresses{Addresses::Kind::kNews, {NetAddress::v4({192, 0, 2, 1}, 7400)}},
        joined("10 02 01 00000000000000000000ffffc0000201 e81c")},
-      {Excess{{body(0), body(861)}}, "11" + two_bodies},
-      {Conflict{{body(0), body(861)}}, "12" + two_bodies},
   };
 }
 

@@ -66,7 +66,7 @@ tl::expected<FeedQuery, const char*> parse_query(const HttpRequest& request) {
 }  // namespace
 
 std::string_view state_name(Fate fate) {
-  if (fate == Fate::kOpen) return "seen";
+  if (!is_settled(fate)) return "seen";
   return fate == Fate::kConfirmed ? "confirmed" : "replaced";
 }
 

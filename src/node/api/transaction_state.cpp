@@ -10,9 +10,9 @@ using State = TxHistory::State;
 
 HttpResponse describe(const TxId& id, const TxHistory& history) {
   std::string_view state = state_name(history.fate);
-  if (history.fate == Fate::kOpen && (history.state == State::kOwn || history.state == State::kShelved))
+  if (!is_settled(history.fate) && (history.state == State::kOwn || history.state == State::kShelved))
     state = "relaying";
-  if (history.fate == Fate::kOpen && history.state == State::kExpired) state = "expired";
+  if (!is_settled(history.fate) && history.state == State::kExpired) state = "expired";
   boost::json::array conflicts;
   for (const TxId& other : history.conflicts) conflicts.emplace_back(other.hex());
   return HttpResponse::json(200, {{"id", id.hex()}, {"state", state}, {"conflicts", conflicts}});
@@ -49,7 +49,7 @@ HttpResponse transaction_state(std::string_view text, const Relay& relay, Store&
   } else if (history.state == State::kOwn) {
     history.state = State::kUnknown;  // not acknowledged yet
   }
-  if (history.state == State::kUnknown && history.fate == Fate::kOpen) {
+  if (history.state == State::kUnknown && !is_settled(history.fate)) {
     return HttpResponse::problem(404, "not-found", "This node knows of no such transaction.");
   }
   if (history.state == State::kSyncing) {

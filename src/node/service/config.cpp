@@ -111,7 +111,7 @@ constexpr std::array<NodeOption, 16> kOptions{{
      set_advertise},
     {"dial_from", Kind::kText, "IP", "Make outbound links from this address of the machine", set_dial_from},
     {"ledger", Kind::kText, "open|chain",
-     "chain: payers must be funded by its blocks; open (the default): all are", set_ledger},
+     "chain: payers must be funded by its blocks; open (the default on test networks): all are", set_ledger},
     {"proxy", Kind::kText, "HOST:PORT", "Dial only through this SOCKS5 proxy, such as Tor's 127.0.0.1:9050",
      set_proxy},
     {"outbound", Kind::kNumber, "N", "Outbound links to keep (default 8)",
@@ -218,6 +218,9 @@ tl::expected<NodeConfig, std::string> make_config(const std::optional<std::files
       if (!applied) return tl::unexpected(fmt::format("{}: {}", option.flag(), applied.error()));
     }
   }
+  // Without the ledger, anyone can fill every pool for nothing.
+  if (!flags.contains("ledger") && !table->contains("ledger"))
+    config.settings.chain_ledger = config.settings.network == Network::kLark;
   if (config.data.empty()) return tl::make_unexpected("--data is required");
   if (!config.dial_as_inbound.empty() && config.settings.network != Network::kTest) {
     return tl::make_unexpected("--dial-as-inbound is only for --network test");

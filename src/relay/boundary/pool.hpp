@@ -17,7 +17,16 @@ namespace larkspur {
 // An entry's place in the log, from 0. The HTTP API's `seq` is one more.
 using Position = std::uint64_t;
 
-enum class Fate : std::uint8_t { kOpen, kConfirmed, kReplaced };
+enum class Fate : std::uint8_t {
+  kOpen,
+  kConfirmed,
+  kReplaced,
+  // Not settled, but set aside because its payer can't pay for it. Like a settled entry it takes no room and
+  // stays in the log. It may become open again. No disk keeps this fate: relay/settlement/settlement.hpp.
+  kUnaffordable,
+};
+
+inline bool is_settled(Fate fate) { return fate == Fate::kConfirmed || fate == Fate::kReplaced; }
 
 struct PoolEntry {
   Fingerprint id;

@@ -71,11 +71,7 @@ std::optional<wire::Message> CatchUpServer::poll_page(PeerId peer) {
   const auto consider = [&](Position position, const PoolEntry& entry) {
     const std::uint32_t* difference = PoolSummary::bucket(client.differences, entry);
     if (difference == nullptr || *difference == 0) return true;
-    if (settlement_.stranded(position)) {
-      client.withheld = true;
-    } else {
-      draft.add(context_, peer, position, entry);
-    }
+    draft.add(context_, peer, position, entry);
     return !draft.full();
   };
   if (!std::exchange(client.newest_sent, true) && client.end - client.cursor > kNewest) {

@@ -11,22 +11,19 @@
 #include "relay/catch_up/scan_budget.hpp"
 #include "relay/containers/pool_summary.hpp"
 #include "relay/fluff/offer_draft.hpp"
-#include "relay/settlement/settlement.hpp"
 
 namespace larkspur {
 
 class CatchUpServer {
  public:
-  CatchUpServer(Context context, const PoolSummary& summary, const Settlement& settlement)
-      : context_(context), summary_(summary), settlement_(settlement), budget_(context.settings) {}
+  CatchUpServer(Context context, const PoolSummary& summary)
+      : context_(context), summary_(summary), budget_(context.settings) {}
 
   void reset(PeerId peer);
   void survey(Time now, PeerId peer);
   void digests(Time now, PeerId peer, wire::Digests&& digests);
   void next_page(PeerId peer);
   std::optional<wire::Message> poll_page(PeerId peer);
-  // Whether a stranded entry was kept out of this peer's pages since the last call.
-  bool poll_withheld(PeerId peer) { return std::exchange(clients_[peer].withheld, false); }
   // Begins the catch-ups that the budget now allows. Call several times a second.
   void review(Time now);
 
@@ -38,7 +35,6 @@ class CatchUpServer {
     bool waiting = false;  // for the budget, with its digests in `differences`
     bool paging = false;
     bool page_due = false;
-    bool withheld = false;
     bool newest_sent = false;
     Position cursor = 0;
     Position end = 0;
@@ -49,7 +45,6 @@ class CatchUpServer {
 
   Context context_;
   const PoolSummary& summary_;
-  const Settlement& settlement_;
   ScanBudget budget_;
   PerPeer<Client> clients_;
   std::vector<PeerId> queue_;  // a peer is in it once at most, and keeps its place if it starts again

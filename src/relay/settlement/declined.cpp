@@ -24,8 +24,14 @@ void Declined::disconnected(PeerId peer) {
   peers_.reset(peer);
 }
 
+// A third spend counts: it may be a covered payment's rival, behind two decoys that expire sooner.
+bool Declined::may_fit_later(const Entry& entry) const {
+  return !is_final(entry.verdict) ||
+         (entry.verdict == Verdict::kThirdSpend && context_.settings.chain_ledger);
+}
+
 void Declined::lose(const Entry& entry) {
-  if (is_final(entry.verdict)) return;
+  if (!may_fit_later(entry)) return;
   peers_[entry.peer].lost_some = true;
   lost_shared_ |= entry.shared;
 }
@@ -68,12 +74,13 @@ void Declined::add(Time now, PeerId peer, const RawTx& raw, Verdict verdict) {
 }
 
 void Declined::charge(Time now, PeerId peer, const RawTx& raw, Verdict verdict) {
-  if (verdict == Verdict::kFeeTooLow || verdict == Verdict::kUnfunded) return charge(now, peer, raw.size());
+  const PublicKey payer = Terms::of(raw).payer;
+  const std::size_t excused = verdict == Verdict::kFeeTooLow ? 0 : settlement_.most_held(payer);
+  if (excused == 0) return charge(now, peer, raw.size());
   auto& contested = peers_[peer].contested;
   if (contested.size() >= kMostContested) contested.clear();
-  const PublicKey payer = Terms::of(raw).payer;
   const std::size_t bytes = contested[entries_.hash_function()(payer)] += raw.size();
-  if (bytes > settlement_.most_held(payer)) charge(now, peer, raw.size());
+  if (bytes > excused) charge(now, peer, raw.size());
 }
 
 void Declined::charge(Time now, PeerId peer, std::size_t bytes) {
@@ -110,26 +117,24 @@ std::vector<Declined::Entry> Declined::take_affordable(Time now, Minute expired_
   if (second_look) second_look_at_ = kNever;
   std::vector<Entry> waiting;
   for (const auto& [id, entry] : entries_) {
-    const bool third = entry.verdict == Verdict::kThirdSpend && context_.settings.chain_ledger;
-    if ((third || !is_final(entry.verdict)) && entry.expiry > expired_through &&
-        settlement_.affords(entry.terms, {}) == Verdict::kTake)
+    if (may_fit_later(entry) && entry.expiry > expired_through &&
+        settlement_.affords(entry.terms) == Verdict::kTake)
       waiting.push_back(entry);
   }
   std::ranges::sort(waiting, {}, [](const Entry& entry) {
     return std::tie(entry.terms.payer, entry.terms.nonce, entry.id);
   });
   std::vector<Entry> taken;
-  Exposure besides;
+  std::optional<PendingSpends> trial;  // the payer's spends, with those taken so far
   for (const Entry& entry : waiting) {
     const Terms& terms = entry.terms;
-    const bool same_payer = !taken.empty() && taken.back().terms.payer == terms.payer;
-    if (!same_payer) besides = {};
-    if (!second_look && (!same_payer || taken.back().terms.nonce != terms.nonce)) {
-      if (settlement_.affords(terms, besides) != Verdict::kTake) {
+    if (!second_look) {
+      if (taken.empty() || taken.back().terms.payer != terms.payer) trial = settlement_.pending(terms.payer);
+      if (trial->verdict(terms) != Verdict::kTake) {
         second_look_at_ = std::min(second_look_at_, now + kTimeToReturn);
         continue;
       }
-      besides += {terms.cost, terms.size};
+      trial->add(terms, 0);
     }
     taken.push_back(entry);
     erase(entry.id);

@@ -78,6 +78,7 @@ class Declined {
   void note_offer(Time now, PeerId peer, Entry& entry);
   void charge(Time now, PeerId peer, std::size_t bytes);
   void forget_oldest(PeerId peer);
+  bool may_fit_later(const Entry& entry) const;
   void lose(const Entry& entry);
   std::vector<Entry> take_confirmed(Minute expired_through);
   std::vector<Entry> take_affordable(Time now, Minute expired_through);

@@ -1,251 +1,235 @@
 #include "relay/settlement/settlement.hpp"
 
-#include <set>
-
 #include "relay/settlement/fees.hpp"
 
 namespace larkspur {
-namespace {
-
-constexpr std::size_t kMostSpends = 2;
-// First spends of the least size, each with a second of the largest, rounded up.
-constexpr std::size_t kMostInflation = 2 + layout::kMaxSize / layout::kMinSize;
-constexpr std::size_t kOverdraftNonces = 3;
-
-// What the highest nonces cost, among these spends and one of a new nonce.
-Coins overdraft_for(const Commitments::Spends& spends, const Terms& terms) {
-  Coins cost = 0;
-  bool counted = false;
-  auto spend = spends.rbegin();
-  for (std::size_t nonces = 0; nonces < kOverdraftNonces; ++nonces) {
-    if (!counted && (spend == spends.rend() || spend->first < terms.nonce)) {
-      cost += terms.cost;
-      counted = true;
-    } else if (spend != spends.rend()) {
-      std::uint64_t dearest = 0;
-      for (const std::uint64_t nonce = spend->first; spend != spends.rend() && spend->first == nonce; ++spend)
-        dearest = std::max(dearest, spend->second.cost);
-      cost += dearest;
-    }
-  }
-  return cost;
-}
-
-}  // namespace
 
 Settlement::Settlement(Context context, const Ledger& ledger, PoolSummary& summary)
     : context_(context),
       ledger_(ledger),
       summary_(summary),
-      open_(context.random.table_salt()),
-      latest_pairs_(0, SaltedHasher{context.random.table_salt()}) {
+      payers_(0, SaltedHasher{context.random.table_salt()}) {
   if (context.settings.chain_ledger || ledger.height() > 0) start();
 }
 
 void Settlement::start() {
   started_ = true;
   const Pool& pool = context_.pool;
-  boost::unordered_flat_set<PublicKey, SaltedHasher> payers(0, SaltedHasher{context_.random.table_salt()});
   for (Position position = pool.begin(); position < pool.end(); ++position) {
     const PoolEntry entry = entry_at(pool, position);
-    if (!entry.present || entry.fate != Fate::kOpen) continue;
-    if (const auto raw = pool.body(position)) {
-      appended(position, Transaction::checked_earlier(*raw));
-      payers.insert(Terms::of(*raw).payer);
-    }
+    const auto raw = entry.present && !is_settled(entry.fate) ? pool.body(position) : std::nullopt;
+    if (!raw) continue;
+    settle_latecomer(position, *raw);
+    const Terms terms = Terms::of(*raw);
+    enrol(terms.payer).others.push_back({terms, position});
+    note_coverage_change(position);
   }
-  for (const PublicKey& payer : payers) review(payer);
+  expired(~Minute{0});  // which reviews every payer
 }
 
-bool Settlement::spent(const Terms& terms, const Account& account, std::span<const Position> rivals) const {
-  return terms.nonce < account.next_nonce ||
-         std::ranges::any_of(
-             rivals, [&](Position rival) { return entry_at(context_.pool, rival).fate != Fate::kOpen; });
+PendingSpends Settlement::nothing_pending(const PublicKey& key) const {
+  return {ledger_.account(key), context_.settings.payer_cap};
 }
 
-Verdict Settlement::verdict(const RawTx& raw, const Exposure& besides, Overdraft overdraft) const {
+const Settlement::Payer* Settlement::find(const PublicKey& key) const {
+  const auto found = payers_.find(key);
+  return found == payers_.end() ? nullptr : &found->second;
+}
+
+Settlement::Payer& Settlement::enrol(const PublicKey& key) {
+  const auto found = payers_.find(key);
+  return (found != payers_.end() ? found : payers_.emplace(key, Payer{nothing_pending(key)}).first)->second;
+}
+
+PendingSpends Settlement::pending(const PublicKey& key) const {
+  const Payer* payer = find(key);
+  return payer != nullptr ? payer->pending : nothing_pending(key);
+}
+
+bool Settlement::any_settled(std::span<const Position> positions) const {
+  return std::ranges::any_of(
+      positions, [&](Position position) { return is_settled(entry_at(context_.pool, position).fate); });
+}
+
+Verdict Settlement::verdict(const RawTx& raw) const {
   const std::vector<Position> rivals = context_.pool.conflicts(raw);
-  if (!started_) return rivals.size() < kMostSpends ? Verdict::kTake : Verdict::kThirdSpend;
+  const Verdict by_count = rivals.size() < PendingSpends::kMostSpends ? Verdict::kTake : Verdict::kThirdSpend;
+  if (!started_) return by_count;
   if (ledger_.confirmed(raw.id())) return Verdict::kConfirmed;
   const bool chained = context_.settings.chain_ledger;
   if (chained && !pays(raw, kChainFeePerByte)) return Verdict::kFeeTooLow;
+  if (any_settled(rivals)) return Verdict::kSpent;
   const Terms terms = Terms::of(raw);
-  const Account account = ledger_.account(terms.payer);
-  if (spent(terms, account, rivals)) return Verdict::kSpent;
-  if (rivals.size() >= kMostSpends) return Verdict::kThirdSpend;
-  if (!chained) return Verdict::kTake;
-  if (rivals.empty()) return affords(terms, besides, overdraft);
-  return terms.cost <= account.balance ? Verdict::kTake : Verdict::kUnfunded;
+  if (chained) return affords(terms);
+  return terms.nonce < ledger_.account(terms.payer).next_nonce ? Verdict::kSpent : by_count;
 }
 
-Verdict Settlement::affords(const Terms& terms, const Exposure& besides, Overdraft overdraft) const {
-  const Account account = ledger_.account(terms.payer);
-  if (terms.nonce < account.next_nonce) return Verdict::kSpent;
-  if (terms.cost > account.balance) return Verdict::kUnfunded;
-  const Commitments::Spends& spends = open_.spends(terms.payer);
-  if (const std::size_t rivals = spends.count(terms.nonce); rivals > 0)
-    return rivals < kMostSpends ? Verdict::kTake : Verdict::kThirdSpend;
-  Exposure exposure = open_.exposure(terms.payer);
-  exposure += besides;
-  const Coins credit = overdraft == Overdraft::kAllowed ? overdraft_for(spends, terms) : 0;
-  if (exposure.cost + terms.cost > account.balance + credit) return Verdict::kOverdrawn;
-  return exposure.bytes + terms.size > context_.settings.payer_cap ? Verdict::kOverCap : Verdict::kTake;
+Verdict Settlement::affords(const Terms& terms) const {
+  const Payer* payer = find(terms.payer);
+  return payer != nullptr ? payer->pending.verdict(terms) : nothing_pending(terms.payer).verdict(terms);
 }
 
-std::size_t Settlement::paid_for(const PublicKey& payer) const {
-  return std::min<std::uint64_t>(context_.settings.payer_cap,
-                                 ledger_.account(payer).balance / kChainFeePerByte);
+Verdict Settlement::wallet_verdict(const RawTx& raw, const Commitments& on_the_way) const {
+  const Verdict found = verdict(raw);
+  if (found != Verdict::kTake || !context_.settings.chain_ledger) return found;
+  const Terms terms = Terms::of(raw);
+  Exposure more = on_the_way.total() + Exposure{terms.cost, terms.size};
+  // A conflict with a stem may not be refused, and the chain will take only one of the two.
+  if (on_the_way.entries().contains(terms.nonce)) more.cost = terms.cost;
+  const Payer* payer = find(terms.payer);
+  return payer != nullptr ? payer->pending.room_for(more) : nothing_pending(terms.payer).room_for(more);
 }
 
-std::size_t Settlement::quota(const PublicKey& payer) const {
-  const std::size_t bytes = paid_for(payer);
-  return std::min(context_.settings.payer_cap, bytes + kOverdraftNonces * std::min(bytes, layout::kMaxSize));
+std::size_t Settlement::most_held(const PublicKey& key) const {
+  if (!context_.settings.chain_ledger) return SIZE_MAX;
+  const Payer* payer = find(key);
+  // What is set aside shows that the payer lately had at least the fees for it.
+  const std::uint64_t lately =
+      payer != nullptr ? payer->others.size() * layout::kMinSize * kChainFeePerByte : 0;
+  return PendingSpends::most_bytes(std::max(ledger_.account(key).balance, lately),
+                                   context_.settings.payer_cap);
 }
 
-std::size_t Settlement::most_held(const PublicKey& payer) const {
-  return context_.settings.chain_ledger ? kMostInflation * quota(payer) : SIZE_MAX;
+std::size_t Settlement::most_in_stems(const PublicKey& key) const {
+  if (!context_.settings.chain_ledger) return SIZE_MAX;
+  return PendingSpends::kMostSpends *
+         std::min<std::uint64_t>(context_.settings.payer_cap,
+                                 ledger_.account(key).balance / kChainFeePerByte);
 }
 
-std::size_t Settlement::most_in_stems(const PublicKey& payer) const {
-  return context_.settings.chain_ledger ? kMostSpends * paid_for(payer) : SIZE_MAX;
+bool Settlement::covered(const TxId& id) const {
+  const Pool& pool = context_.pool;
+  const auto position = context_.settings.chain_ledger ? pool.find(id) : std::nullopt;
+  const auto raw =
+      position && entry_at(pool, *position).fate == Fate::kOpen ? pool.body(*position) : std::nullopt;
+  if (!raw) return false;
+  const Terms terms = Terms::of(*raw);
+  const Payer* payer = find(terms.payer);
+  return payer != nullptr && terms.nonce < payer->pending.covered_end();
 }
 
-bool Settlement::takes_pair(const PublicKey& payer) const {
-  const Exposure exposure = open_.exposure(payer);
-  if (exposure.double_spends > 0) return false;
-  if (exposure.bytes <= quota(payer)) return true;
-  // A block that took its money has put it there, unless a pair did.
-  const auto latest = latest_pairs_.find(payer);
-  return exposure.bytes <= context_.settings.payer_cap &&
-         (latest == latest_pairs_.end() || !any_open(latest->second));
+void Settlement::note_coverage_change(Position position) {
+  if (coverage_changes_) coverage_changes_->insert(position);
 }
 
-bool Settlement::any_open(std::span<const Position> positions) const {
-  return std::ranges::any_of(positions, [&](Position position) {
-    const PoolEntry entry = entry_at(context_.pool, position);
-    return entry.present && entry.fate == Fate::kOpen;
-  });
-}
-
-std::optional<std::pair<Transaction, Transaction>> Settlement::double_spend(const PublicKey& payer) const {
-  if (open_.exposure(payer).double_spends == 0) return std::nullopt;
-  const Commitments::Spends& spends = open_.spends(payer);
-  const auto find_within = [&](std::uint64_t balance) {
-    return std::ranges::adjacent_find(spends, [&](const auto& one, const auto& next) {
-      return one.first == next.first && std::max(one.second.cost, next.second.cost) <= balance;
-    });
-  };
-  auto found = find_within(ledger_.account(payer).balance);
-  if (found == spends.end()) found = find_within(UINT64_MAX);
-  if (found == spends.end()) return std::nullopt;
-  auto first = context_.pool.body(found->second.handle);
-  auto second = context_.pool.body(std::next(found)->second.handle);
-  if (!first || !second) return std::nullopt;
-  return std::pair(Transaction::checked_earlier(std::move(*first)),
-                   Transaction::checked_earlier(std::move(*second)));
-}
-
-void Settlement::appended(Position position, const Transaction& transaction) {
-  if (!started_) return;
-  const Terms terms = Terms::of(transaction.raw());
-  open_.add(terms, position);
-  if (ledger_.confirmed(transaction.id())) {
-    confirm(position);
-  } else if (const auto rivals = context_.pool.conflicts(transaction.raw()); spent(terms, {}, rivals)) {
-    settle(position, Fate::kReplaced);
-  } else if (!rivals.empty() && context_.settings.chain_ledger) {
-    latest_pairs_[terms.payer] = {rivals.front(), position};
-    if (open_.exposure(terms.payer).double_spends > kOverdraftNonces) return;
-    for (const Position rival : rivals) stranded_.erase(rival);
-  }
-}
-
-void Settlement::settle(Position position, Fate fate) {
-  const PoolEntry entry = entry_at(context_.pool, position);
-  if (entry.fate == Fate::kConfirmed || entry.fate == fate) return;
-  if (entry.fate == Fate::kOpen) {
-    summary_.removed(entry);
-    stranded_.erase(position);
-    if (const auto raw = context_.pool.body(position)) {
-      const Terms terms = Terms::of(*raw);
-      open_.remove(terms.payer, terms.nonce, position);
+std::optional<Position> Settlement::poll_coverage_change() {
+  if (!context_.settings.chain_ledger) return std::nullopt;
+  if (!coverage_changes_) {
+    coverage_changes_.emplace();
+    for (const auto& [key, payer] : payers_) {
+      for (const auto& [nonce, entry] : payer.pending.spends().entries()) note_coverage_change(entry.handle);
+      for (const Commitments::Entry& entry : payer.others) note_coverage_change(entry.handle);
     }
   }
+  if (coverage_changes_->empty()) return std::nullopt;
+  return coverage_changes_->extract(coverage_changes_->begin()).value();
+}
+
+void Settlement::set_fate(Position position, Fate fate) {
+  const PoolEntry entry = entry_at(context_.pool, position);
+  if (entry.fate == fate) return;
+  if (entry.fate == Fate::kOpen) summary_.removed(entry);
+  if (fate == Fate::kOpen) summary_.added(position, entry.id, entry.expiry);
+  if (!is_settled(fate)) note_coverage_change(position);
+  revived_ |= entry.fate == Fate::kUnaffordable && fate == Fate::kOpen;
   context_.pool.settle(position, fate);
 }
 
 void Settlement::confirm(Position position) {
-  settle(position, Fate::kConfirmed);
+  set_fate(position, Fate::kConfirmed);
   const auto raw = context_.pool.body(position);
   if (!raw) return;
   for (const Position rival : context_.pool.conflicts(*raw)) {
+    if (is_settled(entry_at(context_.pool, rival).fate)) continue;
     const auto other = context_.pool.body(rival);
-    if (other && !ledger_.confirmed(other->id())) settle(rival, Fate::kReplaced);
+    if (other && !ledger_.confirmed(other->id())) set_fate(rival, Fate::kReplaced);
   }
 }
 
-bool Settlement::review(const PublicKey& payer) {
-  const Account account = ledger_.account(payer);
-  std::vector<Position> replaced;
-  for (const auto& [nonce, spend] : open_.spends(payer)) {
-    if (nonce >= account.next_nonce) break;
-    replaced.push_back(spend.handle);
+void Settlement::settle_latecomer(Position position, const RawTx& raw) {
+  if (ledger_.confirmed(raw.id())) {
+    confirm(position);
+  } else if (any_settled(context_.pool.conflicts(raw))) {
+    set_fate(position, Fate::kReplaced);
   }
-  const bool revived = context_.settings.chain_ledger && strand_unpayable(payer, account);
-  for (const Position position : replaced) settle(position, Fate::kReplaced);
-  return revived;
 }
 
-bool Settlement::strand_unpayable(const PublicKey& payer, const Account& account) {
-  const Commitments::Spends& spends = open_.spends(payer);
-  bool revived = false;
-  Coins owed = 0;  // for the lower nonces
-  std::size_t overdrawn = 0;
-  std::size_t double_spends = 0;
-  for (auto first = spends.lower_bound(account.next_nonce), last = first; first != spends.end();
-       first = last) {
-    std::uint64_t dearest = 0;
-    std::size_t affordable = 0;  // by themselves: no pool would take another
-    for (; last != spends.end() && last->first == first->first; ++last) {
-      dearest = std::max(dearest, last->second.cost);
-      affordable += last->second.cost <= account.balance ? 1 : 0;
-    }
-    const bool spared =
-        affordable > 0 && owed + dearest > account.balance &&
-        (overdrawn++ < kOverdraftNonces || (affordable > 1 && double_spends++ < kOverdraftNonces));
-    for (auto spend = first; spend != last; ++spend) {
-      if ((spared ? 0 : owed) + spend->second.cost > account.balance) {
-        stranded_.insert(spend->second.handle);
-      } else {
-        revived |= stranded_.erase(spend->second.handle) > 0;
-      }
-    }
-    owed += dearest;
-  }
-  return revived;
+void Settlement::appended(Position position, const Transaction& transaction) {
+  if (!started_) return;
+  settle_latecomer(position, transaction.raw());
+  const Terms terms = Terms::of(transaction.raw());
+  if (terms.nonce < ledger_.account(terms.payer).next_nonce) return;
+  Payer& payer = enrol(terms.payer);
+  payer.earliest_expiry = std::min(payer.earliest_expiry, transaction.expiry());
+  const std::uint64_t before = payer.pending.covered_end();
+  payer.pending.add(terms, position);
+  if (!coverage_changes_) return;
+  const std::uint64_t after = payer.pending.covered_end();
+  const Commitments::Entries& entries = payer.pending.spends().entries();
+  const auto last = entries.lower_bound(std::max(before, after));
+  for (auto each = entries.lower_bound(std::min(before, after)); each != last; ++each)
+    note_coverage_change(each->second.handle);
 }
 
-bool Settlement::apply(const Block& block) {
+Fate Settlement::fate_after_review(Fate fate, const Spend& spend, const PendingSpends& lower) const {
+  if (is_settled(fate)) return fate;
+  const Verdict found = lower.verdict(spend);
+  if (found == Verdict::kSpent) return Fate::kReplaced;
+  if (found == Verdict::kTake || !context_.settings.chain_ledger) return Fate::kOpen;
+  // The cap keeps a spend out, but evicts none.
+  return found == Verdict::kOverCap ? fate : Fate::kUnaffordable;
+}
+
+void Settlement::review(const PublicKey& key) {
+  const auto found = payers_.find(key);
+  if (found == payers_.end()) return;
+  Payer& payer = found->second;
+  const std::uint64_t was_covered_end = payer.pending.covered_end();
+  std::vector<Commitments::Entry> all = std::move(payer.others);
+  for (const auto& [nonce, entry] : payer.pending.spends().entries()) all.push_back(entry);
+  // Within a nonce, what is open keeps its place.
+  std::ranges::sort(all, {}, [&](const Commitments::Entry& each) {
+    return std::tuple(each.spend.nonce, entry_at(context_.pool, each.handle).fate, each.handle);
+  });
+  all.erase(std::ranges::unique(all, {}, &Commitments::Entry::handle).begin(), all.end());
+
+  payer = Payer{nothing_pending(key)};
+  const std::uint64_t next_nonce = payer.pending.covered_end();
+  for (const auto& [spend, position] : all) {
+    const PoolEntry entry = entry_at(context_.pool, position);
+    if (!entry.present) continue;
+    const Fate fate = fate_after_review(entry.fate, spend, payer.pending);
+    set_fate(position, fate);
+    if (fate == Fate::kReplaced || spend.nonce < next_nonce) continue;
+    payer.earliest_expiry = std::min(payer.earliest_expiry, entry.expiry);
+    fate == Fate::kUnaffordable ? payer.others.push_back({spend, position})
+                                : payer.pending.add(spend, position);
+  }
+  payer.others.shrink_to_fit();
+  const Commitments::Entries& kept = payer.pending.spends().entries();
+  for (const auto& [nonce, entry] : kept) {
+    if ((nonce < was_covered_end) != (nonce < payer.pending.covered_end()))
+      note_coverage_change(entry.handle);
+  }
+  if (kept.empty() && payer.others.empty()) payers_.erase(found);
+}
+
+void Settlement::apply(const Block& block) {
   if (!started_) start();
   for (const TxId& id : block.confirmed) {
     if (const auto position = context_.pool.find(id)) confirm(*position);
   }
-  bool revived = false;
-  for (const AccountUpdate& update : block.accounts) revived |= review(update.key);
-  return revived;
-}
-
-void Settlement::reopen(Position position, const Terms& terms) {
-  const PoolEntry entry = entry_at(context_.pool, position);
-  context_.pool.settle(position, Fate::kOpen);
-  summary_.added(position, entry.id, entry.expiry);
-  open_.add(terms, position);
+  for (const AccountUpdate& update : block.accounts) review(update.key);
 }
 
 void Settlement::undo(const Rollback& rollback) {
   if (!started_) start();
   const Pool& pool = context_.pool;
   const auto has_fate = [&](Position position, Fate fate) { return entry_at(pool, position).fate == fate; };
+  const auto reopen = [&](Position position, const Terms& terms) {
+    set_fate(position, Fate::kOpen);
+    enrol(terms.payer).others.push_back({terms, position});
+  };
   std::set<PublicKey> payers;
   std::vector<Position> in_doubt;
   for (const AccountUpdate& update : rollback.accounts) payers.insert(update.key);
@@ -278,16 +262,19 @@ void Settlement::undo(const Rollback& rollback) {
 
 void Settlement::recount() {
   if (!started_) return;
-  open_.remove_if([](Position) { return true; });
-  stranded_.clear();
+  payers_.clear();
   start();
 }
 
-void Settlement::expired() {
-  const auto gone = [&](Position position) { return !entry_at(context_.pool, position).present; };
-  open_.remove_if(gone);
-  boost::unordered::erase_if(stranded_, gone);
-  boost::unordered::erase_if(latest_pairs_, [&](const auto& each) { return !any_open(each.second); });
+void Settlement::expired(Minute minute) {
+  std::vector<PublicKey> due;
+  for (const auto& [key, payer] : payers_) {
+    if (payer.earliest_expiry <= minute) due.push_back(key);
+  }
+  for (const PublicKey& key : due) review(key);
+  if (coverage_changes_)
+    coverage_changes_->erase(coverage_changes_->begin(),
+                             coverage_changes_->lower_bound(context_.pool.begin()));
 }
 
 }  // namespace larkspur

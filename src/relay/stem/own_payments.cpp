@@ -8,9 +8,6 @@ constexpr Duration kSettling = 1s;
 constexpr Duration kLookAgain = 250ms;
 // Out along the stem, across the public nodes, and back.
 constexpr int kRoundTripsToReturn = 3;
-constexpr Duration kAwaitBlock = 1s;
-// About as long as nodes take to hear of one block, so that a late block does not name an honest sender.
-constexpr unsigned kQuietWaits = 3;
 constexpr std::size_t kCrowd = 64 << 10;
 constexpr Duration kLookAtTheClockAgain = 1s;
 constexpr Duration kBetweenBlindRounds = 20s;
@@ -32,7 +29,7 @@ OwnPayments::OwnPayments(Context context, const Settlement& settlement, const He
       actions_(actions),
       payments_(0, SaltedHasher{context.random.bits()}),
       to_come_(0, payments_.hash_function()),
-      commitments_(context.random.table_salt()),
+      commitments_(0, SaltedHasher{context.random.table_salt()}),
       pool_synced_(context.pool.end()) {}
 
 OwnPayments::Stage OwnPayments::stage(const TxId& id) const {
@@ -59,9 +56,8 @@ void OwnPayments::expect_in_pool(const Transaction& transaction) {
   const Terms terms = Terms::of(transaction.raw());
   if (!to_come_.emplace(id, terms).second) return;
   bytes_to_come_ += terms.size;
-  commitments_.add(terms, id.low);
-  if (commitments_.exposure(terms.payer).bytes > commitments_.exposure(heaviest_).bytes)
-    heaviest_ = terms.payer;
+  commitments_[terms.payer].add(terms, id.low);
+  if (committed(terms.payer).total().bytes > committed(heaviest_).total().bytes) heaviest_ = terms.payer;
 }
 
 void OwnPayments::stop_expecting(Fingerprint id) {
@@ -69,7 +65,9 @@ void OwnPayments::stop_expecting(Fingerprint id) {
   if (found == to_come_.end()) return;
   const Terms& terms = found->second;
   bytes_to_come_ -= terms.size;
-  commitments_.remove(terms.payer, terms.nonce, id.low);
+  Commitments& commitments = commitments_.at(terms.payer);
+  commitments.remove(terms.nonce, id.low);
+  if (commitments.entries().empty()) commitments_.erase(terms.payer);
   to_come_.erase(found);
 }
 
@@ -86,13 +84,19 @@ std::size_t OwnPayments::bytes_to_come() {
   return bytes_to_come_;
 }
 
-const Commitments& OwnPayments::to_come() {
+const Commitments& OwnPayments::committed(const PublicKey& payer) const {
+  static const Commitments kNone;
+  const auto found = commitments_.find(payer);
+  return found == commitments_.end() ? kNone : found->second;
+}
+
+const Commitments& OwnPayments::to_come(const PublicKey& payer) {
   note_arrivals();
-  return commitments_;
+  return committed(payer);
 }
 
 bool OwnPayments::crowded_by_another(const PublicKey& payer) {
-  const std::size_t heaviest = to_come().exposure(heaviest_).bytes;
+  const std::size_t heaviest = to_come(heaviest_).total().bytes;
   return payer != heaviest_ && heaviest >= kCrowd && 2 * heaviest > bytes_to_come_;
 }
 
@@ -124,12 +128,22 @@ void OwnPayments::links_changed(Time now) {
   settled_at_ = context_.links.all().empty() ? kNever : std::min(settled_at_, now + kSettling);
 }
 
-void OwnPayments::settled() {
+void OwnPayments::verdicts_changed(Time now, Minute minute) {
   note_arrivals();
   for (const auto& [id, payment] : payments_) {
-    if (to_come_.contains(id.fingerprint()) && is_final(settlement_.verdict(payment.transaction.raw())))
+    const Transaction& transaction = payment.transaction;
+    if (to_come_.contains(id.fingerprint()) && is_final(settlement_.verdict(transaction.raw())))
       stop_expecting(id.fingerprint());
   }
+  std::erase_if(shelved_, [&](const TxId& id) {
+    const Transaction& transaction = payments_.at(id).transaction;
+    if (transaction.expiry() > minute && !context_.pool.find(id)) {
+      if (settlement_.verdict(transaction.raw()) != Verdict::kTake) return false;
+      expect_in_pool(transaction);
+    }
+    timers_.set(now, id);
+    return true;
+  });
 }
 
 bool OwnPayments::heard_since(Time time) const {
@@ -206,12 +220,12 @@ void OwnPayments::lapse(Time now, Payment& payment) {
   timers_.set(now + kLookAtTheClockAgain, payment.transaction.id());
 }
 
-void OwnPayments::shelve(Time now, Payment& payment) {
-  const TxId id = payment.transaction.id();
-  if (shelved_.size() == kMostShelved && !shelved_.contains(id)) return finish(payment);
+void OwnPayments::shelve(Payment& payment, Verdict verdict) {
+  payment.tried.clear();  // no fault of its first hop
+  if (is_final(verdict) && shelved_.size() >= kMostShelved) return finish(payment);
+  const TxId& id = payment.transaction.id();
   shelved_.insert(id);
   stop_expecting(id.fingerprint());
-  timers_.set(now + kAwaitBlock, id);
 }
 
 void OwnPayments::finish(Payment& payment) {
@@ -220,7 +234,6 @@ void OwnPayments::finish(Payment& payment) {
   }
   const TxId id = payment.transaction.id();
   payments_.erase(id);
-  shelved_.erase(id);
   stop_expecting(id.fingerprint());
   actions_.push(action::Retire{id});
 }
@@ -243,16 +256,9 @@ std::optional<Transaction> OwnPayments::poll_fluff(Time now, Minute minute) {
       timers_.set(now + kLookAgain, *id);
     } else if (const Verdict verdict = settlement_.verdict(payment.transaction.raw());
                verdict != Verdict::kTake) {
-      payment.tried.clear();  // no fault of its first hop
-      if (is_final(verdict)) {
-        shelve(now, payment);
-        continue;
-      }
-      timers_.set(now + kAwaitBlock, *id);
-      if (is_excess(verdict) && ++payment.waits_in_excess > kQuietWaits) return payment.transaction;
-    } else {
-      if (shelved_.erase(*id) > 0) expect_in_pool(payment.transaction);
-      if (advance(now, payment)) return payment.transaction;
+      shelve(payment, verdict);
+    } else if (advance(now, payment)) {
+      return payment.transaction;
     }
   }
   send_probes(now);

@@ -5,13 +5,12 @@
 // never fluffed for want of peers, after a restart, or because the node is a diffuser.
 //
 // Reaching the pool ends all this, whoever showed it, and that is safe against hostile echoes: the pool is
-// durable, and whatever is in it is offered to every peer that turns out to lack it. If the payer has
-// meanwhile run into its limits elsewhere, the payment waits for the block that makes room, and after 3 s
-// also goes out as an excess spend, since it may be half of a double spend.
+// durable, and whatever is in it is offered to every peer that turns out to lack it.
 //
-// A payment is shelved if the chain settles its nonce first, or two other spends of it reach the pool. It
-// stays in the outbox until it expires, and goes on if a reorganisation frees the nonce. It does not count
-// against wallets. Beyond `kMostShelved`, such payments are given up.
+// A payment is shelved if the pool would no longer take it: the chain has settled its nonce first, two other
+// spends of it have reached the pool, or its payer has run into its limits. It stays in the outbox until it
+// expires, and goes on if that changes. It does not count as room taken. Beyond `kMostShelved`, payments of
+// the first two kinds are given up. Those of the third are always kept, so `Relay` limits how many can come.
 //
 // A payment that this node fluffed itself is in its pool on nobody's word, and peers that it gave the body to
 // will not offer it back. So we ask a peer whether it holds it, until one does. The first hop is asked first,
@@ -47,9 +46,10 @@ class OwnPayments {
   // Whether it is acknowledged, and no peer has shown that it holds it.
   bool relaying(const TxId& id) const;
   std::size_t count() const { return payments_.size() - shelved_.size(); }
+  std::size_t shelved() const { return shelved_.size(); }
   // The size of those that are not in the pool yet.
   std::size_t bytes_to_come();
-  const Commitments& to_come();
+  const Commitments& to_come(const PublicKey& payer);
   // Whether one other payer has sent most of those, and so is the cause if the upload can't keep up.
   bool crowded_by_another(const PublicKey& payer);
 
@@ -61,8 +61,9 @@ class OwnPayments {
   // The peer has offered these in full, which is how it answers when asked whether it holds them.
   void shown(PeerId peer, std::span<const TxId> ids);
   void links_changed(Time now);
-  // Call after a block. What it settled is in its payer's balance already, and so no longer to come.
-  void settled();
+  // Call after a block, a reorganisation or an expiry. Nothing else can make the pool take what it refused.
+  // What a block settled is in its payer's balance already, and so no longer to come.
+  void verdicts_changed(Time now, Minute minute);
 
   // Runs the timers that are due, and returns the next payment that this node must fluff itself.
   std::optional<Transaction> poll_fluff(Time now, Minute minute);
@@ -78,11 +79,11 @@ class OwnPayments {
     bool unshown = false;  // if it is in the pool, we may have put it there ourselves
     unsigned probes = 0;
     std::optional<PeerId> probed;
-    unsigned waits_in_excess = 0;
     Time sent_at{};
     AddressKey first_hop{};
   };
 
+  const Commitments& committed(const PublicKey& payer) const;
   void expect_in_pool(const Transaction& transaction);
   void note_arrivals();
   void stop_expecting(Fingerprint id);
@@ -93,7 +94,7 @@ class OwnPayments {
   void probe(Time now, Payment& payment);
   void send_probes(Time now);
   void lapse(Time now, Payment& payment);
-  void shelve(Time now, Payment& payment);
+  void shelve(Payment& payment, Verdict verdict);
   void finish(Payment& payment);
 
   Context context_;
@@ -102,13 +103,13 @@ class OwnPayments {
   StemRoutes& routes_;
   StemQueues& queues_;
   Fifo<Action>& actions_;
-  Timers<TxId> timers_;  // one for each durable payment
+  Timers<TxId> timers_;  // one for each durable payment that is not shelved
   boost::unordered_flat_map<TxId, Payment, SaltedHasher> payments_;
   std::set<TxId> shelved_;
   boost::unordered_flat_map<Fingerprint, Terms, SaltedHasher> to_come_;
-  Commitments commitments_;  // of the same
-  PublicKey heaviest_{};     // the payer with the most bytes in them, when it last added any
-  Position scanned_ = 0;     // the pool before this holds none of `to_come_`
+  boost::unordered_flat_map<PublicKey, Commitments, SaltedHasher> commitments_;  // of the same
+  PublicKey heaviest_{};  // the payer with the most bytes in them, when it last added any
+  Position scanned_ = 0;  // the pool before this holds none of `to_come_`
   std::size_t bytes_to_come_ = 0;
   Position pool_synced_;
   std::vector<std::pair<PeerId, ShortId>> probes_;  // not sent yet; four batches a second at most
