@@ -39,7 +39,9 @@ void show_entry(const CommandContext& context, const json::value& entry, std::st
   const std::string payer = to_hex(payment.payer());
   const std::string payee = to_hex(payment.payee());
   json::object document = entry.as_object();
-  document.insert({{"payer", payer}, {"payee", payee}, {"amount", payment.amount()}, {"fee", payment.fee()}});
+  document["amount"] = payment.amount();  // numbers, as in this program's other output
+  document["fee"] = payment.fee();
+  document["nonce"] = payment.nonce();
   const bool is_alert = !watched.empty() && payee != watched;
   document["alert"] = is_alert;
   const std::string state = text(entry.at("state"));

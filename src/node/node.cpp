@@ -15,6 +15,7 @@
 #include "node/service/clock_log.hpp"
 #include "node/service/link_log.hpp"
 #include "node/service/systemd.hpp"
+#include "store/events/shop_events.hpp"
 
 namespace larkspur {
 namespace {
@@ -104,11 +105,9 @@ class Node {
     if (news.undone) relay_.unsettle(now, *news.undone);
     if (news.taken) relay_.settle(now, *news.taken);
     for (const TxId& id : news.saved) relay_.outbox_synced(now, id);
-    if (news.pool_synced) {
-      relay_.pool_synced(*news.pool_synced);
-      server_.resume_bodies();
-    }
+    if (news.pool_synced) relay_.pool_synced(*news.pool_synced);
     relay_changed();
+    if (news.pool_synced || store_.events().follows_any()) server_.resume_bodies();
     blocks_.store_changed();
     if (!news.failure) return;
     log_event(spdlog::level::err, "disk-failed", {}, *news.failure + "; refusing wallets, and stopping soon");
@@ -171,6 +170,15 @@ class Node {
 
   void carry_out_actions() {
     while (auto action = relay_.poll_action()) std::visit([this](auto& asked) { carry_out(asked); }, *action);
+    update_events();
+  }
+  void update_events() {
+    if (!store_.events().follows_any()) return;
+    while (const auto position = relay_.poll_coverage_change()) {
+      const PoolEntry entry = entry_at(store_.pool(), *position);
+      if (entry.present) store_.events().changed(entry.id, entry.fate);
+    }
+    store_.update_events([this](const TxId& id) { return relay_.covered(id); });
   }
   void carry_out(const action::Save& save) { store_.save(save.transaction); }
   void carry_out(const action::Retire& retire) { store_.retire(retire.id); }

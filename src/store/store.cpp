@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "store/disk/data_folder.hpp"
+#include "store/events/shop_events.hpp"
 #include "store/ledger/durable_ledger.hpp"
 #include "store/outbox.hpp"
 
@@ -18,9 +19,13 @@ struct Store::Parts {
       : wall_ms(options.wall_ms),
         folder(std::move(opened)),
         alarm(options.wake),
-        pool(*folder, alarm, {.wake = options.wake, .recent_bytes = options.recent_bytes}, options.wall_ms),
+        events(*folder, alarm, {.wake = options.wake}, options.wall_ms),
+        pool(*folder, alarm, {.wake = options.wake, .recent_bytes = options.recent_bytes}, options.wall_ms,
+             &events),
         ledger(*folder, pool, alarm, options.wake),
-        outbox(*folder, alarm, options.wake) {}
+        outbox(*folder, alarm, options.wake) {
+    events.ledger_recovered(ledger);
+  }
 
   // Of an own payment that is not in the pool, and has not expired from it.
   Fate fate_of(const store::Outbox::Payment& payment) const {
@@ -36,6 +41,7 @@ struct Store::Parts {
   std::function<std::int64_t()> wall_ms;
   std::unique_ptr<store::Folder> folder;
   store::Alarm alarm;
+  store::ShopEvents events;
   store::DurablePool pool;
   store::DurableLedger ledger;
   store::Outbox outbox;
@@ -106,7 +112,21 @@ StoreNews Store::poll() {
                  .failure = parts_->alarm.take()};
   const Position synced = parts_->pool.synced();
   if (std::exchange(parts_->reported_synced, synced) != synced) news.pool_synced = synced;
+  if (news.undone) {
+    for (const TxId& id : news.undone->unconfirmed) parts_->events.changed(id.fingerprint(), Fate::kOpen);
+  }
+  if (news.taken) {
+    for (const TxId& id : news.taken->confirmed)
+      parts_->events.confirmed(id.fingerprint(), news.taken->height);
+  }
   return news;
+}
+
+store::ShopEvents& Store::events() { return parts_->events; }
+
+void Store::update_events(const std::function<bool(const TxId&)>& covered) {
+  // Half of a block, or of a reorganisation, would show states that the chain never had.
+  if (!parts_->ledger.busy()) parts_->events.update(parts_->pool, covered);
 }
 
 Page Store::page(const PageQuery& query) const { return parts_->pool.page(query); }
@@ -119,7 +139,8 @@ TxHistory Store::history(const TxId& id) const {
     const State once_shelved = expired ? State::kExpired : State::kShelved;
     return {.state = own->shelved ? once_shelved : State::kOwn,
             .fate = parts_->fate_of(*own),
-            .conflicts = parts_->pool.conflicting_ids(own->transaction.raw())};
+            .conflicts = parts_->pool.conflicting_ids(own->transaction.raw()),
+            .raw = own->transaction.raw()};
   }
   if (parts_->ledger.confirmed(id)) history.fate = Fate::kConfirmed;
   return history;

@@ -1,5 +1,5 @@
-// Everything that a node keeps on disk: the pool, the outbox, the first hops and the ledger, in one locked
-// folder.
+// Everything that a node keeps on disk: the pool, the outbox, the first hops, the ledger and the shops'
+// events, in one locked folder.
 //
 // All calls come from one thread, and none waits for a sync. The pool, the outbox and the ledger each have a
 // thread of their own, so an acknowledgement never queues behind the pool or a block. When one has news it
@@ -18,6 +18,9 @@
 #include "store/pool/pool_page.hpp"
 
 namespace larkspur {
+namespace store {
+class ShopEvents;
+}  // namespace store
 
 std::int64_t system_wall_ms();
 
@@ -76,6 +79,10 @@ class Store {
   void set_pool_watched(bool watched);
 
   StoreNews poll();
+
+  store::ShopEvents& events();
+  // Call after anything that may have changed the pool, and once the relay has been told what `poll` said.
+  void update_events(const std::function<bool(const TxId&)>& covered);
 
   Page page(const PageQuery& query) const;
   // By the pool, the ledger and the outbox. The conflicts are the pool's entries, so none is ever a stem.

@@ -69,9 +69,9 @@ def test_the_wallet_pays_the_shop_at_another_node(example, pair):
         for amount, memo in [(24, "tea"), (40, "nothing we sell"), (25, "tea"), (40, "cake")]
     ]
     assert sorted(shop.finish()) == [
-        f"cake: PAID by {paid[3]}",
+        f"cake: SHIPPED for {paid[3]}",
         f"cake: arrived in {paid[3]}",
-        f"tea: PAID by {paid[2]}",
+        f"tea: SHIPPED for {paid[2]}",
         f"tea: arrived in {paid[2]}",
         f"tea: too little in {paid[0]}",
     ]
@@ -153,7 +153,7 @@ def test_the_wallet_waits_for_the_chain_and_a_shop_that_was_away_still_sees_the_
     for node in hub, home:
         node.take_block(2, [payment], [payer.account(1000 - 25 - 166, next_nonce=1)])
     assert paying.finish()[-1] == f"{tx_id(payment)} confirmed"
-    assert example("shop", hub, "tea=25", "--wait", 0).finish()[-1] == f"tea: PAID by {tx_id(payment)}"
+    assert example("shop", hub, "tea=25", "--wait", 0).finish()[-1] == f"tea: SHIPPED for {tx_id(payment)}"
 
 
 @pytest.mark.parametrize("other_comes", ["first", "second"])
@@ -165,9 +165,9 @@ def test_the_shop_keeps_the_goods_when_the_nonce_also_pays_somebody_else(example
         plant(hub, [cheat])
         shop.wait_says("arrived")
     plant(hub, [other, cheat] if other_comes == "first" else [other])
-    shop.wait_says(f"tea: DOUBLE SPEND, keep the goods: {tx_id(cheat)}")
+    shop.wait_says(f"tea: DOUBLE SPEND: {tx_id(cheat)}")
     [honest] = plant(hub, [Wallet().pay(SHOP, memo=b"tea")])
-    assert [line for line in shop.finish() if "PAID" in line] == [f"tea: PAID by {tx_id(honest)}"]
+    assert [line for line in shop.finish() if "SHIPPED" in line] == [f"tea: SHIPPED for {tx_id(honest)}"]
     assert tx_id(other) not in shop.out.read_text()
 
 
@@ -185,8 +185,8 @@ def test_the_shop_misses_nothing_and_repeats_nothing_when_its_node_restarts(exam
     assert shop.finish() == [
         f"a: arrived in {tx_id(first)}",
         f"b: arrived in {tx_id(second)}",
-        f"a: PAID by {tx_id(first)}",
-        f"b: PAID by {tx_id(second)}",
+        f"a: SHIPPED for {tx_id(first)}",
+        f"b: SHIPPED for {tx_id(second)}",
     ]
 
 
@@ -198,4 +198,58 @@ def test_the_shop_does_not_trust_the_silence_of_a_node_that_is_cut_off(example, 
     with pytest.raises(subprocess.TimeoutExpired):
         shop.process.wait(1.5)
     network.home(lone)
-    assert "PAID" in shop.finish()[-1]
+    assert "SHIPPED" in shop.finish()[-1]
+
+
+def test_the_shop_ships_on_cover_and_keeps_its_books_through_kills_a_reorganisation_and_a_gap(example, network, wallet):
+    def take_block(name, parent, *contents):
+        for node in hub, home:
+            node.take_block(int(name[0]), *contents, hash=name.ljust(64, "0"), parent=parent.ljust(64, "0"))
+
+    def start_shop():
+        return example("shop", home, "tea=1", "cake=1", "--wait", 0.5, "--until", "confirmed")
+
+    hub = network.public(flags=["--ledger", "chain"])
+    home = network.home(hub, flags=["--ledger", "chain"]).wait_ready()
+    take_block("1a", "0a", [], [wallet.account(1000)])
+    shop = start_shop()
+    tea, cake = wallet.pay(SHOP, memo=b"tea"), wallet.pay(SHOP, memo=b"cake")
+    plant(hub, [tea])
+    shop.wait_says("tea: SHIPPED")
+    shop.process.kill()
+    shop.process.wait()
+    assert shop.lines() == [f"tea: {news} {tx_id(tea)}" for news in ("arrived in", "covered:", "SHIPPED for")]
+
+    take_block("2a", "1a", [tea], [wallet.account(699, next_nonce=1)])
+    wait_for(lambda: "confirmed" in str(home.get(f"/v1/events?payee={SHOP.hex()}")), "the event")
+    take_block("2b", "1a")
+    home.kill()
+    restart(home)
+    shop = start_shop()
+    shop.wait_says("covered")
+    assert shop.lines() == [f"tea: {news} {tx_id(tea)}" for news in ("confirmed:", "unsettled again:", "covered:")]
+
+    home.stop()
+    for file in home.data.glob("events-*"):
+        file.unlink()
+    restart(home)
+    shop.wait_says("GAP (unknown-cursor)")
+    plant(hub, [cake])
+    take_block("3b", "2b", [tea, cake], [wallet.account(398, next_nonce=2)])
+    assert [line for line in shop.finish() if "SHIPPED" in line or "arrived" in line] == [
+        f"cake: {news} {tx_id(cake)}" for news in ("arrived in", "SHIPPED for")
+    ]
+
+
+def test_the_shop_keeps_the_goods_while_a_payment_is_not_covered(example, network, wallet):
+    hub = network.public(flags=["--ledger", "chain"])
+    network.home(hub, flags=["--ledger", "chain"]).wait_ready()
+    hub.take_block(1, accounts=[wallet.account(1000)])
+    earlier, tea = wallet.pay(nonce=0), wallet.pay(SHOP, nonce=1, memo=b"tea")
+    plant(hub, [earlier, tea, wallet.pay(nonce=0, amount=2)])
+    shop = example("shop", hub, "tea=1", "--wait", 0.2)
+    shop.wait_says("arrived")
+    with pytest.raises(subprocess.TimeoutExpired):
+        shop.process.wait(1.5)
+    hub.take_block(2, [earlier], [wallet.account(699, next_nonce=1)])
+    assert shop.finish()[-2:] == [f"tea: {news} {tx_id(tea)}" for news in ("covered:", "SHIPPED for")]

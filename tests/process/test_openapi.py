@@ -78,12 +78,20 @@ def pay_and_settle(witness, network):
     witness.ask(node, "POST", PAY, won, {"Content-Type": "text/plain"})
     assert "conflicts" in witness.ask(node, "GET", "/v1/pool").body["entries"][1]
 
+    witness.ask(node, "GET", "/v1/events", query=f"?payee={ANY}")
     node.take_block(2, [won], [payer.account(10**5, next_nonce=1)])
     for name in tx_id(won), tx_id(lost), ANY, "nonsense":
         witness.ask(node, "GET", "/v1/transactions/{id}", name=name)
         witness.ask(node, "GET", "/v1/accounts/{key}", name=name)
     assert witness.ask(node, "GET", "/v1/pool", query=f"?after=0&limit=1&payee={ANY}&hex=false&settled=true").body["entries"]
-    witness.ask(node, "GET", "/v1/pool", query="?after=-1")
+    witness.ask(node, "GET", "/v1/pool", query="?after=-1&terms=false")
+
+    def types():
+        events = witness.ask(node, "GET", "/v1/events", query=f"?payee={ANY}&after=0123abcd-1&limit=99").body["events"]
+        return {event["type"] for event in events}
+
+    wait_for(lambda: types() >= {"gap", "start", "seen", "conflict", "confirmed", "replaced"}, "the events")
+    witness.ask(node, "GET", "/v1/events")
     assert witness.ask(node, "GET", "/v1/peers").body["peers"]
     assert witness.ask(node, "GET", "/openapi.json").body == DOCUMENT
     for path in "/v1/status", "/metrics":
@@ -98,6 +106,7 @@ def exhaust(witness, network):
             reader = readers.enter_context(connect(node.api))
             reader.sendall(b"GET /v1/pool HTTP/1.1\r\nAccept: text/event-stream\r\n\r\n")
         wait_for(lambda: witness.ask(node, "GET", "/v1/pool").status == 503, "the readers to be too many")
+        witness.ask(node, "GET", "/v1/events", query=f"?payee={ANY}")
     payer = Wallet()
     node.take_block(1, accounts=[payer.account(10**6)])
     disk.with_suffix(".fails").touch()
@@ -105,6 +114,14 @@ def exhaust(witness, network):
     witness.post_block(node, {"height": 2})
     node.process.terminate()
     node.wait_exit()
+
+
+def follow_too_many(witness, network):
+    node = network.home()
+    for key in range(1024):
+        node.get(f"/v1/events?payee={key:064x}&after=00000000-1&limit=1")
+    assert witness.ask(node, "GET", "/v1/events", query=f"?payee={'f' * 64}").status == 409
+    assert witness.ask(node, "GET", "/v1/events", query=f"?payee={ANY}").status == 200
 
 
 def intrude(witness, network):
@@ -116,7 +133,7 @@ def intrude(witness, network):
 
 def test_every_answer_fits_the_document_and_every_response_in_it_happens(network):
     witness = Witness()
-    for provoke in pay_and_settle, exhaust, intrude:
+    for provoke in pay_and_settle, exhaust, follow_too_many, intrude:
         provoke(witness, network)
     assert witness.seen == {(*route, status) for route, it in OPERATIONS.items() for status in it["responses"]}
 

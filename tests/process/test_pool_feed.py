@@ -43,7 +43,8 @@ def test_pages_list_deliveries_in_order_from_one(lone, wallet):
     assert all(started - 1 <= entry["at_ms"] <= time.time() * 1000 for entry in entries)
 
     assert lone.get("/v1/pool?after=10&limit=130") == {"entries": entries[10:140], "next_after": 140}
-    assert lone.get("/v1/pool?limit=1&hex=false")["entries"][0].keys() == {"seq", "id", "at_ms"}
+    assert lone.get("/v1/pool?limit=1&hex=false")["entries"][0].keys() == entries[0].keys() - {"hex"}
+    assert lone.get("/v1/pool?limit=1&hex=false&terms=false")["entries"][0].keys() == {"seq", "id", "at_ms"}
     for after in 200, 2**64 - 1:
         assert lone.get(f"/v1/pool?after={after}")["entries"] == []
 
@@ -65,7 +66,7 @@ def test_the_payee_filter_fills_a_page_however_far_apart_the_matches_are(lone, w
         assert [entry["seq"] for entry in take(events, 2)] == [600, 900]
 
 
-@pytest.mark.parametrize("query", ["after=-1", "after=x", "limit=0", "limit=", "payee=00", "hex=maybe"])
+@pytest.mark.parametrize("query", ["after=-1", "after=x", "limit=0", "limit=", "payee=00", "hex=maybe", "terms=1"])
 def test_a_bad_query_is_refused(lone, query):
     answer = lone.request("GET", f"/v1/pool?{query}")
     assert (answer.status, answer.body["code"]) == (400, "bad-request")
@@ -84,7 +85,7 @@ def test_the_stream_is_live_and_resumes_from_the_last_event_id(pair, wallet):
 def test_a_stream_that_is_behind_gets_hundreds_of_entries_in_one_turn_of_the_node(lone, wallet):
     plant(lone, wallet.pay_many(600))
     with connect(lone.api) as reader, reader.makefile("rb") as lines:
-        reader.sendall(b"GET /v1/pool?hex=false HTTP/1.1\r\nAccept: text/event-stream\r\n\r\n")
+        reader.sendall(b"GET /v1/pool?hex=false&terms=false HTTP/1.1\r\nAccept: text/event-stream\r\n\r\n")
         next(line for line in lines if line == b"\r\n")
         first_chunk = lines.read(int(lines.readline(), 16))
     assert first_chunk.count(b"data: ") == 600

@@ -95,7 +95,7 @@ def test_each_command_of_the_lab_gives_a_result_on_a_smaller_network(clone, comm
 
 def test_the_examples_work_as_their_readme_shows(clone, pair):
     [block] = blocks((ROOT / "examples/README.md").read_text())
-    assert "order-17: PAID" in paste(block.replace(".py ", f".py --api {pair[1].api} "), clone)
+    assert "order-17: SHIPPED" in paste(block.replace(".py ", f".py --api {pair[1].api} "), clone)
 
 
 def test_every_link_in_the_documents_leads_to_a_file():

@@ -59,8 +59,8 @@ def test_a_conflict_with_the_pool_is_refused_but_one_from_a_peer_is_kept_and_fla
 
     plant(lone, [second])
     for one, other in (first, second), (second, first):
-        expected = {"id": tx_id(one), "state": "seen", "conflicts": [tx_id(other)]}
-        assert lone.get(f"/v1/transactions/{tx_id(one)}") == expected
+        expected = {"id": tx_id(one), "state": "seen", "conflicts": [tx_id(other)], "hex": one.hex()}
+        assert lone.get(f"/v1/transactions/{tx_id(one)}").items() >= expected.items()
 
 
 def test_payments_expire_from_the_pool_and_the_outbox_and_no_seq_is_used_again(lone, wallet):

@@ -12,6 +12,8 @@ from .node import REPOSITORY, Node, until
 from .plans import CORES
 from .wallet import JUNK, Wallet, id_of
 
+TERMS = "payer", "payee", "amount", "fee", "nonce", "expiry"
+
 
 async def test_the_published_vectors_get_the_published_answers(bench):
     vectors = json.loads((REPOSITORY / "tests/data/transaction-vectors.json").read_text())
@@ -60,7 +62,9 @@ async def test_a_repeat_gets_the_same_answer_at_every_stage_and_one_delivery(ben
 async def test_a_payment_is_relaying_then_seen_then_expired(bench, wallet):
     hub, home = await bench.pair()
     early, late = await bench.pay(home, wallet.pay(minutes=10), wallet.pay(minutes=40))
-    assert (await home.api.transaction(early)).json == {"id": early, "state": "relaying", "conflicts": []}
+    answer = (await home.api.transaction(early)).json
+    assert set(answer) == {"id", "state", "conflicts", "hex", *TERMS}
+    assert (answer["id"], answer["state"], answer["conflicts"]) == (early, "relaying", [])
     await home.holds([early, late])
     assert (await home.api.transaction(early)).json["state"] == "seen"
     assert (await home.api.status())["pool"] == {"transactions": 2, "bytes": 600}
@@ -147,7 +151,7 @@ async def test_the_pool_pages_filters_and_resumes(bench, wallet):
     assert (await hub.api.get("/v1/pool?after=5&limit=7")).json == {"entries": entries[5:12], "next_after": 12}
     assert await hub.api.page("after=30") == []
     assert await hub.api.page("limit=999999") == entries
-    assert set((await hub.api.page("hex=false"))[0]) == {"seq", "id", "at_ms"}
+    assert set((await hub.api.page("hex=false"))[0]) == {"seq", "id", "at_ms", *TERMS}
     for_the_shop = [entry for entry in entries if entry["hex"][74:138] == shop.hex()]
     assert len(for_the_shop) == 10 and await hub.api.page(f"payee={shop.hex()}") == for_the_shop
     stream = hub.api.stream(f"payee={shop.hex()}", last_event=for_the_shop[6]["seq"])

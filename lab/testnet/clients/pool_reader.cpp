@@ -81,7 +81,8 @@ std::pair<PoolHistory::Entry, TxId> PoolReader::parse(const json::value& entry) 
 void PoolReader::read_page() {
   reading_ = true;
   client_.get(port_,
-              fmt::format("/v1/pool?after={}&limit={}&hex=false&settled=true", history_.cursor(), kPageSize),
+              fmt::format("/v1/pool?after={}&limit={}&hex=false&terms=false&settled=true", history_.cursor(),
+                          kPageSize),
               [this, life = life_, asked = shared_.stopwatch.now()](std::optional<ApiClient::Reply> reply) {
                 const std::lock_guard lock(mutex_);
                 reading_ = false;
@@ -117,7 +118,7 @@ void PoolReader::take_page(const ApiClient::Reply& reply, Duration asked) {
 void PoolReader::follow() {
   following_ = true;
   client_.follow(
-      port_, fmt::format("/v1/pool?after={}&hex=false&settled=true", history_.last_seq()),
+      port_, fmt::format("/v1/pool?after={}&hex=false&terms=false&settled=true", history_.last_seq()),
       [this, life = life_](std::string_view data) {
         const std::lock_guard lock(mutex_);
         if (life == life_) take_event(data);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "node/api/event_feed.hpp"
 #include "node/api/transaction_state.hpp"
 
 namespace larkspur {
@@ -49,12 +50,16 @@ void Api::handle(const HttpRequest& request, HttpReply reply) {
   }
   const auto get = [&](const auto& answer) { reply(request.method == "GET" ? answer() : only("GET")); };
   if (path.starts_with(kOneTransaction)) {
-    return get([&] { return transaction_state(path.substr(kOneTransaction.size()), relay, store); });
+    return get([&] {
+      return transaction_state(path.substr(kOneTransaction.size()), relay, store,
+                               health.settings.chain_ledger);
+    });
   }
   if (path.starts_with(kOneAccount)) {
     return get([&] { return account_state(path.substr(kOneAccount.size()), store.ledger()); });
   }
-  if (path == "/v1/pool") return get([&] { return feed.answer(request); });
+  if (path == "/v1/pool") return get([&] { return feed.answer(request, readers); });
+  if (path == "/v1/events") return get([&] { return shop_events(request, store.events(), readers); });
   if (path == "/v1/status") return get([&] { return health.status(); });
   if (path == "/v1/peers") return get([&] { return health.peers(); });
   if (path == "/metrics") return get([&] { return health.metrics(); });

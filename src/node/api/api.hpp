@@ -17,6 +17,7 @@ struct Api {
   Health health;
   Token chain_token;
   std::optional<Token> token;  // demanded of every request but a block, if there is one
+  FeedReaders readers;
 
   void handle(const HttpRequest& request, HttpReply reply);
   BodyAllowance allow_body(const HttpRequest& head) const;

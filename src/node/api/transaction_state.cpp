@@ -1,6 +1,7 @@
 #include "node/api/transaction_state.hpp"
 
-#include "link/clock.hpp"
+#include <fmt/format.h>
+
 #include "node/api/pool_feed.hpp"
 
 namespace larkspur {
@@ -8,37 +9,45 @@ namespace {
 
 using State = TxHistory::State;
 
-HttpResponse describe(const TxId& id, const TxHistory& history) {
+// `coverage` is null on an open ledger.
+HttpResponse describe(const TxId& id, const TxHistory& history, const Relay* coverage) {
   std::string_view state = state_name(history.fate);
   if (!is_settled(history.fate) && (history.state == State::kOwn || history.state == State::kShelved))
     state = "relaying";
   if (!is_settled(history.fate) && history.state == State::kExpired) state = "expired";
-  boost::json::array conflicts;
-  for (const TxId& other : history.conflicts) conflicts.emplace_back(other.hex());
-  return HttpResponse::json(200, {{"id", id.hex()}, {"state", state}, {"conflicts", conflicts}});
+  std::string body = fmt::format(R"({{"id":"{}","state":"{}")", id.hex(), state);
+  append_ids("conflicts", history.conflicts, body);
+  if (coverage != nullptr) body += fmt::format(R"(,"covered":{})", coverage->covered(id));
+  if (history.raw) {
+    append_terms(*history.raw, body);
+    body += fmt::format(R"(,"hex":"{}")", to_hex(history.raw->bytes()));
+  }
+  return {.content_type = "application/json", .body = body + "}\n"};
 }
 
 // Holds `seen` back for the moment until the entry is synced, so that whoever hears it finds it on a page.
 class OnceSynced final : public BodySource {
  public:
-  OnceSynced(const TxId& id, const Store& store) : id_(id), store_(store) {}
+  OnceSynced(const TxId& id, const Store& store, const Relay* coverage)
+      : id_(id), store_(store), coverage_(coverage) {}
 
   Next produce(std::string& out) override {
     const TxHistory history = store_.history(id_);
     if (history.state == State::kSyncing && monotonic_time() < give_up_at_) return Next::kLater;
-    out += describe(id_, history).body;
+    out += describe(id_, history, coverage_).body;
     return Next::kDone;
   }
 
  private:
   TxId id_;
   const Store& store_;
+  const Relay* coverage_;
   Time give_up_at_ = monotonic_time() + kLongestWaitForSync;
 };
 
 }  // namespace
 
-HttpResponse transaction_state(std::string_view text, const Relay& relay, Store& store) {
+HttpResponse transaction_state(std::string_view text, const Relay& relay, Store& store, bool chain_ledger) {
   const auto id = TxId::parse(text);
   if (!id) return HttpResponse::problem(400, "bad-request", "A transaction's id is 64 hex digits.");
   TxHistory history = store.history(*id);
@@ -52,11 +61,12 @@ HttpResponse transaction_state(std::string_view text, const Relay& relay, Store&
   if (history.state == State::kUnknown && !is_settled(history.fate)) {
     return HttpResponse::problem(404, "not-found", "This node knows of no such transaction.");
   }
+  const Relay* coverage = chain_ledger ? &relay : nullptr;
   if (history.state == State::kSyncing) {
     store.hurry_pool();
-    return {.content_type = "application/json", .source = std::make_unique<OnceSynced>(*id, store)};
+    return {.content_type = "application/json", .source = std::make_unique<OnceSynced>(*id, store, coverage)};
   }
-  return describe(*id, history);
+  return describe(*id, history, coverage);
 }
 
 }  // namespace larkspur

@@ -7,7 +7,7 @@
 
 namespace larkspur {
 
-// The response must not outlive `store`.
-HttpResponse transaction_state(std::string_view id, const Relay& relay, Store& store);
+// The response must not outlive `relay` or `store`.
+HttpResponse transaction_state(std::string_view id, const Relay& relay, Store& store, bool chain_ledger);
 
 }  // namespace larkspur

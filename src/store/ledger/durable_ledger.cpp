@@ -43,6 +43,11 @@ std::optional<BlockHash> DurableLedger::tip() const {
   return recent_.all().empty() ? std::nullopt : recent_.all().back().header.hash;
 }
 
+std::optional<std::uint64_t> DurableLedger::oldest_kept() const {
+  if (generations_.empty()) return std::nullopt;
+  return recent_.all().empty() ? height_ + 1 : recent_.all().front().header.height;
+}
+
 std::size_t DurableLedger::strays() const {
   std::size_t count = 0;
   for (const Generation& generation : generations_) count += generation.strays.size();

@@ -51,6 +51,8 @@ class DurableLedger final : public Ledger {
   bool busy() const { return incoming_ || after_rollback_; }
   Placement place(const Block& block, bool snapshot) const { return recent_.place(block, snapshot, height_); }
   std::optional<BlockHash> tip() const;
+  // It has every block from this height on. Nothing if it has never had a block.
+  std::optional<std::uint64_t> oldest_kept() const;
 
   // Its height is above the ledger's.
   void save(Block block);

@@ -7,17 +7,27 @@ namespace larkspur::store {
 static_assert(PoolLogOptions::kMostSegmentBytes <= std::size_t{1} << PoolIndex::kOffsetBits);
 
 DurablePool::DurablePool(Folder& folder, Alarm& alarm, const PoolLogOptions& options,
-                         std::function<std::int64_t()> wall_ms)
+                         std::function<std::int64_t()> wall_ms, PoolListener* listener)
     : wall_ms_(std::move(wall_ms)),
+      listener_(listener),
       log_(folder, alarm, options,
            [this](Position position, const Transaction& transaction, std::size_t offset, bool expired) {
              if (expired) {
                note_expired(transaction.id(), Fate::kOpen);
              } else {
-               index_.add(position, transaction, offset, /*backlog=*/false);
+               add(position, transaction, offset, /*backlog=*/false);
                latest_recovered_ = std::max(latest_recovered_, transaction.expiry());
              }
            }) {}
+
+void DurablePool::add(Position position, const Transaction& transaction, std::size_t offset, bool backlog) {
+  index_.add(position, transaction, offset, backlog);
+  if (listener_ == nullptr) return;
+  listener_->appended(transaction);
+  if (!index_.contested(position)) return;
+  for (const Position spend : index_.likely_spends(transaction))
+    listener_->changed(index_.at(spend).id, index_.at(spend).fate());
+}
 
 void DurablePool::read(Position from, std::span<PoolEntry> out) const {
   for (PoolEntry& copy : out) {
@@ -114,6 +124,7 @@ bool DurablePool::give_fate(Position position, Fate fate) {
   if (!entry.present || entry.fate() == fate) return false;
   if (entry.fate() == Fate::kConfirmed && fate != Fate::kOpen) return false;
   index_.settle(position, fate);
+  if (listener_ != nullptr) listener_->changed(entry.id, fate);
   return true;
 }
 
@@ -124,6 +135,7 @@ void DurablePool::settle(Position position, Fate fate) {
 }
 
 bool DurablePool::restore(const FateRecord& record) {
+  if (listener_ != nullptr) listener_->changed(record.id, record.fate);
   if (record.expiry != FateRecord::kUnknownExpiry && record.expiry <= expired_through()) {
     expired_.add(record.id, record.fate);
     return true;
@@ -140,7 +152,7 @@ void DurablePool::forget_fates_of_absent(std::span<const Fingerprint> ids) {
 
 void DurablePool::append(const Transaction& transaction, bool backlog) {
   const Position position = end();
-  index_.add(position, transaction, log_.append(transaction.raw(), wall_ms_()), backlog);
+  add(position, transaction, log_.append(transaction.raw(), wall_ms_()), backlog);
 }
 
 void DurablePool::hide_expired(Minute minute) {
@@ -222,7 +234,8 @@ TxHistory DurablePool::history(const TxId& id) const {
   }
   TxHistory history{.state = *position < synced() ? State::kSeen : State::kSyncing,
                     .fate = index_.at(*position).fate()};
-  if (const auto raw = body(*position)) history.conflicts = conflicting_ids(*raw);
+  history.raw = body(*position);
+  if (history.raw) history.conflicts = conflicting_ids(*history.raw);
   return history;
 }
 

@@ -13,11 +13,21 @@
 
 namespace larkspur::store {
 
+// Hears of each change to a pool, starting with all that the pool recovers. It must not call the pool.
+class PoolListener {
+ public:
+  virtual ~PoolListener() = default;
+
+  virtual void appended(const Transaction& transaction) = 0;
+  // It has been given this fate, or has a new rival.
+  virtual void changed(Fingerprint id, Fate fate) = 0;
+};
+
 class DurablePool final : public Pool {
  public:
   // Recovers what the folder holds.
   DurablePool(Folder& folder, Alarm& alarm, const PoolLogOptions& options,
-              std::function<std::int64_t()> wall_ms);
+              std::function<std::int64_t()> wall_ms, PoolListener* listener = nullptr);
 
   Position begin() const override { return index_.empty() ? end() : index_.begin(); }
   Position end() const override { return log_.end(); }
@@ -42,6 +52,8 @@ class DurablePool final : public Pool {
   // A page stops short of a damaged record, and never steps over it.
   Page page(const PageQuery& query) const;
   TxHistory history(const TxId& id) const;
+  // False only if this present entry has no conflicts. It answers from memory.
+  bool contested(Position position) const { return index_.contested(position); }
   // The ids at `conflicts`.
   std::vector<TxId> conflicting_ids(const RawTx& raw) const;
   // For a transaction that expired before it could be delivered.
@@ -69,6 +81,7 @@ class DurablePool final : public Pool {
     Transaction transaction;
   };
 
+  void add(Position position, const Transaction& transaction, std::size_t offset, bool backlog);
   std::optional<Delivery> delivery(Position position) const;
   bool is_stale() const;
   std::vector<Rival> rivals(const RawTx& raw) const;
@@ -77,6 +90,7 @@ class DurablePool final : public Pool {
   void hide_expired(Minute minute);
 
   std::function<std::int64_t()> wall_ms_;
+  PoolListener* listener_;
   std::function<void(const FateRecord&)> settled_;
   Minute expiry_minute_ = 0;
   Minute final_minute_ = 0;

@@ -50,6 +50,7 @@ struct TxHistory {
   State state = State::kUnknown;
   Fate fate = Fate::kOpen;      // in any state
   std::vector<TxId> conflicts;  // other entries of the pool with its payer and nonce, settled or not
+  std::optional<RawTx> raw;     // if the pool or the outbox has it
 };
 
 }  // namespace larkspur

@@ -1,0 +1,106 @@
+#include "node/api/event_feed.hpp"
+
+#include <fmt/format.h>
+
+#include "tx/decimal.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr std::size_t kRunDigits = 8;
+
+std::string_view type_name(EventType type) {
+  constexpr std::array<std::string_view, 10> kNames{"start",     "seen",      "covered",  "uncovered",
+                                                    "conflict",  "confirmed", "replaced", "expired",
+                                                    "unsettled", "gap"};
+  return kNames.at(static_cast<std::size_t>(type));
+}
+
+std::string cursor_text(Cursor cursor) {
+  return fmt::format("{}-{}", to_hex(store::bytes_of(cursor.run)), cursor.seq);
+}
+
+std::optional<Cursor> parse_cursor(std::string_view text) {
+  if (text.find('-') != kRunDigits) return std::nullopt;
+  const auto run = from_hex(text.substr(0, kRunDigits));
+  const auto seq = parse_decimal<std::uint64_t>(text.substr(kRunDigits + 1));
+  if (!run || !seq) return std::nullopt;
+  return Cursor{load<std::uint32_t>(*run, 0), *seq};
+}
+
+void append_details(const Event& event, std::string& out) {
+  if (event.type == EventType::kGap) {
+    out += fmt::format(R"(,"reason":"missed-payments","height":{},"count":{})", event.height, event.count);
+    return append_ids("ids", event.others, out);
+  }
+  if (event.type != EventType::kStart) out += fmt::format(R"(,"id":"{}")", event.id.hex());
+  if (event.type == EventType::kConflict) append_ids("conflicts", event.others, out);
+  if (!event.payment) return;
+  append_terms(*event.payment, out);
+  out += fmt::format(R"(,"hex":"{}")", to_hex(event.payment->bytes()));
+}
+
+class EventReader final : public FeedReader {
+ public:
+  EventReader(FeedReaders& readers, const FeedQuery& query, const store::ShopEvents& events,
+              PayeeNumber payee, Cursor after)
+      : FeedReader(readers, query, "events"), events_(events), payee_(payee), after_(after) {}
+
+ private:
+  Next step(std::size_t most, std::string& out) override {
+    const EventPage page = events_.page(payee_, after_, most);
+    if (page.gap != EventPage::Gap::kNone) {
+      add(page.start, out, [&] {
+        const bool too_old = page.gap == EventPage::Gap::kTooOld;
+        out += fmt::format(R"(,"type":"gap","reason":"{}")", too_old ? "too-old" : "unknown-cursor");
+      });
+      return Next::kMore;
+    }
+    for (const LoggedEvent& logged : page.events) {
+      add(logged.cursor, out, [&] {
+        out += fmt::format(R"(,"seq":{},"at_ms":{},"type":"{}")", logged.cursor.seq, logged.at_ms,
+                           type_name(logged.event.type));
+        append_details(logged.event, out);
+      });
+    }
+    if (page.more) return Next::kMore;
+    return empty_ && !events_.up_to_date() ? Next::kLater : Next::kDone;
+  }
+
+  std::string next_after() const override { return fmt::format(R"("{}")", cursor_text(after_)); }
+
+  void add(Cursor cursor, std::string& out, const auto& append_fields) {
+    const std::string id = cursor_text(cursor);
+    begin_item(id, out);
+    out += fmt::format(R"({{"cursor":"{}")", id);
+    append_fields();
+    out += '}';
+    end_item(out);
+    after_ = cursor;
+    empty_ = false;
+  }
+
+  const store::ShopEvents& events_;
+  PayeeNumber payee_;
+  Cursor after_;
+  bool empty_ = true;
+};
+
+}  // namespace
+
+HttpResponse shop_events(const HttpRequest& request, store::ShopEvents& events, FeedReaders& readers) {
+  const auto query = FeedQuery::parse(request);
+  if (!query) return HttpResponse::problem(400, "bad-request", query.error());
+  if (!query->payee) return HttpResponse::problem(400, "bad-request", "`payee` is required.");
+  const auto after = query->after ? parse_cursor(*query->after) : Cursor{};
+  if (!after) {
+    return HttpResponse::problem(400, "bad-request", "`after` and Last-Event-ID must be an event's cursor.");
+  }
+  if (auto refusal = readers.refusal()) return std::move(*refusal);
+  const auto payee = events.follow(*query->payee);
+  if (!payee)
+    return HttpResponse::problem(409, "too-many-payees", "This node follows too many keys already.");
+  return FeedReader::respond(std::make_unique<EventReader>(readers, *query, events, *payee, *after));
+}
+
+}  // namespace larkspur

@@ -1,0 +1,79 @@
+// What GET /v1/pool and GET /v1/events share: a list that grows, read as a JSON page or as a live stream of
+// server-sent events.
+//
+// A reader is only a cursor into the store. Items are read a few dozen at a time, when its socket has room,
+// so a reader costs the same little memory however slow it is and however much it asks for.
+#pragma once
+
+#include "link/clock.hpp"
+#include "node/http/http.hpp"
+#include "tx/transaction.hpp"
+
+namespace larkspur {
+
+// After this a reader is told what there is, since the disk may never answer.
+inline constexpr Duration kLongestWaitForSync = std::chrono::milliseconds(500);
+
+struct FeedQuery {
+  bool live = false;
+  std::optional<std::string_view> after;  // a view into the request; in a stream, Last-Event-ID comes first
+  std::size_t limit = 1000;
+  std::optional<PublicKey> payee;
+
+  // The error is a sentence for the client.
+  static tl::expected<FeedQuery, const char*> parse(const HttpRequest& request);
+};
+
+// Appends `,"payer":...` and so on, up to the expiry. Amounts are strings, as JSON loses digits beyond 53
+// bits.
+void append_terms(const RawTx& raw, std::string& out);
+// Appends `,"NAME":[...]`.
+void append_ids(std::string_view name, std::span<const TxId> ids, std::string& out);
+
+// Pages in progress and streams together. Each holds at most about 140 KiB.
+class FeedReaders {
+ public:
+  static constexpr std::size_t kMost = 512;
+
+  std::optional<HttpResponse> refusal() const;
+
+ private:
+  friend class FeedReader;
+  std::size_t count_ = 0;
+};
+
+class FeedReader : public BodySource {
+ public:
+  static HttpResponse respond(std::unique_ptr<FeedReader> reader);
+
+  ~FeedReader() override { --readers_.count_; }
+  Next produce(std::string& out) final;
+
+ protected:
+  // A page is `{"LIST": [...], "next_after": ...}`.
+  FeedReader(FeedReaders& readers, const FeedQuery& query, std::string_view list);
+
+  // Adds up to `most` items, which is at least 1. Returns `kMore` if there are more, `kLater` if a page
+  // should wait for the disk, and otherwise `kDone`.
+  virtual Next step(std::size_t most, std::string& out) = 0;
+  // As JSON.
+  virtual std::string next_after() const = 0;
+
+  bool live() const { return live_; }
+  // An item's JSON goes between these two.
+  void begin_item(std::string_view id, std::string& out);
+  void end_item(std::string& out) const;
+
+ private:
+  Next finish_page(Next next, std::string& out);
+
+  FeedReaders& readers_;
+  bool live_;
+  std::size_t left_;
+  std::string held_;  // the start of a page, while it waits for the disk
+  bool needs_comma_ = false;
+  Time give_up_at_ = monotonic_time() + kLongestWaitForSync;
+  Time last_output_ = kLongAgo;
+};
+
+}  // namespace larkspur

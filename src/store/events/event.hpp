@@ -1,0 +1,60 @@
+// An event of a shop's stream, and a place in that stream. docs/shops.md says what each event means.
+#pragma once
+
+#include "tx/transaction.hpp"
+
+namespace larkspur {
+
+// These numbers are on disk.
+enum class EventType : std::uint8_t {
+  kStart,
+  kSeen,
+  kCovered,
+  kUncovered,
+  kConflict,
+  kConfirmed,
+  kReplaced,
+  kExpired,
+  kUnsettled,
+  kGap,
+};
+
+// Followed keys are numbered from 0, in the order of their `kStart` events.
+using PayeeNumber = std::uint16_t;
+
+struct Event {
+  EventType type = EventType::kStart;
+  PayeeNumber payee = 0;         // of no meaning in a gap, which every payee gets
+  TxId id;                       // the payment's; in `kStart`, the payee's key
+  std::optional<RawTx> payment;  // only in `kSeen`
+  std::vector<TxId> others;      // in `kConflict` the rivals, and in `kGap` some of the missed payments
+  std::uint64_t height = 0;      // the confirming block: in `kGap`, and in `kConfirmed` if it is known
+  std::uint64_t count = 0;       // in `kGap`, how many they are
+};
+
+// Names one event of one payee. As it stands, it is the place before the first.
+struct Cursor {
+  // Drawn at each start of the node. An event of another disk, or one that a restored backup never had, may
+  // have the same `seq`, but it has another `run`.
+  std::uint32_t run = 0;
+  std::uint64_t seq = 0;
+
+  bool operator==(const Cursor&) const = default;
+};
+
+struct LoggedEvent {
+  Cursor cursor;
+  std::int64_t at_ms = 0;
+  Event event;
+};
+
+struct EventPage {
+  enum class Gap : std::uint8_t { kNone, kTooOld, kUnknownCursor };
+
+  Gap gap = Gap::kNone;  // why the page does not start where it was asked to
+  Cursor start;          // the place before its first event
+  std::vector<LoggedEvent> events;
+  bool more = false;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,111 @@
+#include "store/events/event_files.hpp"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "tx/decimal.hpp"
+
+namespace larkspur::store {
+namespace {
+
+constexpr std::string_view kPrefix = "events-";
+
+std::string file_name(std::uint32_t number) { return fmt::format("{}{}", kPrefix, number); }
+
+// The newest run of consecutive files. It removes what else a crash has left.
+std::set<std::uint32_t> files_to_keep(Folder& folder) {
+  std::set<std::uint32_t> numbers;
+  for (const std::string& name : folder.list()) {
+    if (!name.starts_with(kPrefix)) continue;
+    const auto number = parse_decimal<std::uint32_t>(std::string_view(name).substr(kPrefix.size()));
+    number ? void(numbers.insert(*number)) : folder.remove(name);
+  }
+  while (!numbers.empty() && *numbers.rbegin() - *numbers.begin() >= numbers.size()) {
+    folder.remove(file_name(numbers.extract(numbers.begin()).value()));
+  }
+  return numbers;
+}
+
+}  // namespace
+
+EventFiles::EventFiles(Folder& folder, Alarm& alarm, std::function<void()> wake, const Visitor& visit)
+    : folder_(folder), alarm_(alarm), wake_(std::move(wake)) {
+  try {
+    for (const std::uint32_t number : files_to_keep(folder)) {
+      newest_ = RecordFile::recover(folder, file_name(number), [&](std::size_t offset, ByteView record) {
+        visit({number, static_cast<std::uint32_t>(offset)}, record);
+      });
+      files_.push_back({number});
+      end_ = {number, static_cast<std::uint32_t>(newest_.value().size())};
+    }
+  } catch (const Damage& damage) {
+    throw DiskError(std::string(damage.what()) +
+                    ". Removing every events-* file lets the node start, and shops are then told of a gap");
+  }
+  synced_ = sealed_end_ = end_;
+}
+
+void EventFiles::start_file() {
+  end_ = {end_.file + 1, RecordFile::kHeaderSize};
+  files_.push_back({end_.file});
+}
+
+void EventFiles::drop_oldest() {
+  open_.dropped.push_back(oldest());
+  files_.pop_front();
+}
+
+EventFiles::Place EventFiles::add(Bytes record) {
+  const Place place = end_;
+  end_.offset += static_cast<std::uint32_t>(RecordFile::kRecordOverhead + record.size());
+  if (!alarm_.raised()) open_.records.emplace_back(place, std::move(record));
+  return place;
+}
+
+bool EventFiles::seal() {
+  if (open_.records.empty() || synced_.load() != sealed_end_ || alarm_.raised()) return false;
+  open_.end = sealed_end_ = end_;
+  sealed_ = std::exchange(open_, {});
+  return true;
+}
+
+void EventFiles::write() {
+  if (!sealed_) return;
+  thread_ = std::jthread([this, batch = *std::exchange(sealed_, std::nullopt)] {
+    try {
+      perform(batch);
+      synced_ = batch.end;
+      wake_();
+    } catch (const DiskError& error) {
+      alarm_.raise(error.what());
+    }
+  });
+}
+
+void EventFiles::perform(const Batch& batch) {
+  for (const auto& [place, record] : batch.records) {
+    if (place.offset == RecordFile::kHeaderSize) {
+      if (newest_) newest_->sync();
+      newest_ = RecordFile::draft(folder_, file_name(place.file));
+    }
+    newest_->add(record, {});
+  }
+  newest_->sync();
+  for (const std::uint32_t number : batch.dropped) folder_.remove(file_name(number));
+}
+
+std::optional<Bytes> EventFiles::read(Place place, std::size_t size) const {
+  try {
+    const std::string name = file_name(place.file);
+    auto& reader = files_.at(place.file - oldest()).reader;
+    if (!reader) reader = folder_.open(name);
+    if (!reader) throw Damage(name, "it is missing");
+    return RecordFile::read(*reader, name, place.offset, size);
+  } catch (const DiskError& error) {
+    alarm_.raise(error.what());
+    return std::nullopt;
+  }
+}
+
+}  // namespace larkspur::store

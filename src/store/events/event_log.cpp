@@ -1,0 +1,227 @@
+#include "store/events/event_log.hpp"
+
+#include <sodium.h>
+
+#include <numeric>
+
+namespace larkspur::store {
+namespace {
+
+using Payment = ReportedPayments::Payment;
+
+constexpr std::size_t kFilesKept = 8;
+constexpr std::size_t kPaymentsPerRecord = 1024;
+
+// A record is one of these bytes, and then `SavedStream`s, `Payment`s, or an event.
+enum class Kind : std::uint8_t { kStreams, kPayments, kEvent };
+
+struct SavedStream {
+  PublicKey key{};
+  std::uint64_t seq = 0;
+  std::uint64_t run = 0;
+};
+
+// An event is this, and then those of its payment, height, count and others that its type has.
+struct EventHead {
+  TxId id;
+  std::int64_t at_ms = 0;
+  std::uint32_t run = 0;
+  PayeeNumber payee = 0;
+  std::uint16_t type = 0;
+};
+
+Damage unreadable() { return {"an events-* file", "it has a record that makes no sense"}; }
+
+template <typename T>
+void put(Bytes& record, const T& value) {
+  static_assert(std::has_unique_object_representations_v<T>);
+  std::ranges::copy(bytes_of(value), std::back_inserter(record));
+}
+
+template <typename T>
+T take(ByteView& record) {
+  if (record.size() < sizeof(T)) throw unreadable();
+  return load<T>(std::exchange(record, record.subspan(sizeof(T))), 0);
+}
+
+bool has_height(EventType type) { return type == EventType::kConfirmed || type == EventType::kGap; }
+
+Bytes record_of(Kind kind) { return {static_cast<std::uint8_t>(kind)}; }
+
+Bytes encode(const Event& event, std::uint32_t run, std::int64_t at_ms) {
+  Bytes record = record_of(Kind::kEvent);
+  record.reserve(1 + sizeof(EventHead) + (event.payment ? event.payment->size() : 0));
+  put(record, EventHead{event.id, at_ms, run, event.payee, static_cast<std::uint16_t>(event.type)});
+  if (event.payment) std::ranges::copy(event.payment->bytes(), std::back_inserter(record));
+  if (has_height(event.type)) put(record, event.height);
+  if (event.type == EventType::kGap) put(record, event.count);
+  for (const TxId& other : event.others) put(record, other);
+  return record;
+}
+
+// The cursor's `seq` is left for the caller.
+LoggedEvent decode(ByteView record) {
+  if (take<Kind>(record) != Kind::kEvent) throw unreadable();
+  const auto head = take<EventHead>(record);
+  if (head.type > static_cast<std::uint16_t>(EventType::kGap)) throw unreadable();
+  Event event{.type = static_cast<EventType>(head.type), .payee = head.payee, .id = head.id};
+  if (event.type == EventType::kSeen) {
+    if (record.size() < layout::kMinSize) throw unreadable();
+    event.payment = RawTx(Bytes(record.begin(), record.end()));
+    record = {};
+  }
+  if (has_height(event.type)) event.height = take<std::uint64_t>(record);
+  if (event.type == EventType::kGap) event.count = take<std::uint64_t>(record);
+  while (!record.empty()) event.others.push_back(take<TxId>(record));
+  if (event.type == EventType::kConflict && event.others.empty()) throw unreadable();
+  return {{.run = head.run}, head.at_ms, std::move(event)};
+}
+
+std::uint64_t random_bits() {
+  std::uint64_t bits = 0;
+  randombytes_buf(&bits, sizeof bits);
+  return bits;
+}
+
+}  // namespace
+
+EventLog::EventLog(Folder& folder, Alarm& alarm, const EventLogOptions& options)
+    : options_(options),
+      run_(static_cast<std::uint32_t>(random_bits())),
+      reported_(random_bits()),
+      numbers_(0, SaltedHasher{random_bits()}),
+      files_(folder, alarm, options.wake, std::bind_front(&EventLog::recover, this)) {}
+
+Cursor EventLog::Stream::cursor_after(std::size_t count) const {
+  return count == 0 ? dropped : Cursor{entries[count - 1].run, dropped.seq + count};
+}
+
+std::optional<PayeeNumber> EventLog::find(const PublicKey& key) const {
+  const auto found = numbers_.find(key);
+  return found == numbers_.end() ? std::nullopt : std::optional(found->second);
+}
+
+void EventLog::recover(EventFiles::Place place, ByteView record) {
+  ByteView rest = record;
+  const auto kind = take<Kind>(rest);
+  if ((kind == Kind::kStreams) != (place.offset == RecordFile::kHeaderSize)) throw unreadable();
+  if (kind == Kind::kStreams) {
+    recover_streams(rest);
+    reported_.clear();
+    sizes_.push_back({.checkpoint = record.size()});
+  } else if (kind == Kind::kPayments) {
+    while (!rest.empty()) {
+      const auto payment = take<Payment>(rest);
+      if (payment.payee >= streams_.size()) throw unreadable();
+      reported_.restore(payment);
+    }
+    sizes_.back().checkpoint += record.size();
+  } else {
+    const LoggedEvent logged = decode(record);
+    const Event& event = logged.event;
+    if (event.payee >= streams_.size() + (event.type == EventType::kStart ? 1 : 0)) throw unreadable();
+    index(event, {place, static_cast<std::uint32_t>(record.size()), logged.cursor.run});
+  }
+}
+
+// The oldest file says where each stream starts. A later one must agree with the files before it.
+void EventLog::recover_streams(ByteView saved) {
+  for (std::size_t payee = 0; !saved.empty(); ++payee) {
+    const auto stream = take<SavedStream>(saved);
+    const Cursor last{static_cast<std::uint32_t>(stream.run), stream.seq};
+    if (sizes_.empty()) add_stream(stream.key, last);
+    if (payee >= streams_.size() || streams_[payee].cursor_after(streams_[payee].entries.size()) != last)
+      throw Damage("an events-* file", "the file before it is cut short");
+  }
+}
+
+void EventLog::add_stream(const PublicKey& key, Cursor dropped) {
+  numbers_.emplace(key, static_cast<PayeeNumber>(streams_.size()));
+  streams_.push_back({.key = key, .dropped = dropped});
+}
+
+void EventLog::index(const Event& event, const Entry& entry) {
+  reported_.apply(event);
+  if (event.type == EventType::kStart) add_stream(event.id.bytes, {});
+  sizes_.back().events += RecordFile::kRecordOverhead + entry.size;
+  if (event.type != EventType::kGap) return streams_[event.payee].entries.push_back(entry);
+  for (Stream& stream : streams_) stream.entries.push_back(entry);
+  sizes_.back().events += streams_.size() * sizeof entry;  // so that the limit on the files bounds the index
+}
+
+void EventLog::add(const Event& event, std::int64_t at_ms, Minute final_minute) {
+  if (sizes_.empty()) start_file(final_minute);
+  Bytes record = encode(event, run_, at_ms);
+  const auto size = static_cast<std::uint32_t>(record.size());
+  index(event, {files_.add(std::move(record)), size, run_});
+  if (sizes_.back().events >= std::max(options_.kept_bytes / kFilesKept, sizes_.back().checkpoint))
+    start_file(final_minute);
+}
+
+void EventLog::start_file(Minute final_minute) {
+  reported_.forget_old(final_minute);
+  files_.start_file();
+  sizes_.emplace_back();
+  const auto add_to_checkpoint = [&](Bytes record) {
+    sizes_.back().checkpoint += record.size();
+    files_.add(std::move(record));
+  };
+  Bytes record = record_of(Kind::kStreams);
+  for (const Stream& stream : streams_) {
+    const Cursor last = stream.cursor_after(stream.entries.size());
+    put(record, SavedStream{stream.key, last.seq, last.run});
+  }
+  std::size_t count = 0;
+  for (const auto& [id, payment] : reported_.all()) {
+    if (count++ % kPaymentsPerRecord == 0)
+      add_to_checkpoint(std::exchange(record, record_of(Kind::kPayments)));
+    put(record, payment);
+  }
+  add_to_checkpoint(std::move(record));
+  drop_old_files();
+}
+
+void EventLog::drop_old_files() {
+  const auto add_size = [](std::size_t sum, FileSize size) { return sum + size.checkpoint + size.events; };
+  while (sizes_.size() > 2 &&
+         std::accumulate(sizes_.begin(), sizes_.end(), std::size_t{0}, add_size) > options_.kept_bytes) {
+    sizes_.pop_front();
+    files_.drop_oldest();
+  }
+  for (Stream& stream : streams_) {
+    while (!stream.entries.empty() && stream.entries.front().place.file < files_.oldest()) {
+      stream.dropped = stream.cursor_after(1);
+      stream.entries.pop_front();
+    }
+  }
+}
+
+EventPage EventLog::page(PayeeNumber payee, Cursor after, std::size_t limit) const {
+  const Stream& stream = streams_[payee];
+  const auto is_synced = [&](std::size_t next) {
+    return next < stream.entries.size() && files_.is_synced(stream.entries[next].place);
+  };
+  EventPage page{.start = after};
+  std::size_t next = after.seq - stream.dropped.seq;
+  if (after.seq < stream.dropped.seq) {
+    page.gap = EventPage::Gap::kTooOld;
+  } else if (next > stream.entries.size() || stream.cursor_after(next) != after) {
+    page.gap = EventPage::Gap::kUnknownCursor;
+  }
+  if (page.gap != EventPage::Gap::kNone) {
+    // The page will show the cursor of the last deleted event, which a slow disk may not have synced yet.
+    if (!files_.is_synced({files_.oldest(), 0}) && stream.dropped.seq > 0) return {.start = after};
+    page.start = stream.dropped;
+    next = 0;
+  }
+  for (; page.events.size() < limit && is_synced(next); ++next) {
+    const auto record = files_.read(stream.entries[next].place, stream.entries[next].size);
+    if (!record) return page;
+    page.events.push_back(decode(*record));
+    page.events.back().cursor = stream.cursor_after(next + 1);
+  }
+  page.more = is_synced(next);
+  return page;
+}
+
+}  // namespace larkspur::store

@@ -1,0 +1,75 @@
+// The events of all followed payees, in one log, with an index in memory of 16 bytes an event.
+//
+// Each file of the log starts with a checkpoint: the payees, and what has been reported of each payment. So
+// the oldest file can be deleted without forgetting either. A restart reads the last checkpoint and applies
+// the events after it. Only synced events can be read, so a cursor never changes its meaning.
+//
+// A file is closed when its events take an eighth of `kept_bytes`, or as much as its checkpoint if that is
+// more. Then the oldest files go until `kept_bytes` are left, but the file just closed always stays.
+#pragma once
+
+#include "store/events/event_files.hpp"
+#include "store/events/reported_payments.hpp"
+
+namespace larkspur::store {
+
+struct EventLogOptions {
+  std::function<void()> wake = [] {};  // called from any thread when there is more to read or to do
+  std::size_t kept_bytes = std::size_t{128} << 20;
+};
+
+class EventLog {
+ public:
+  // Recovers what the folder holds.
+  EventLog(Folder& folder, Alarm& alarm, const EventLogOptions& options);
+
+  const ReportedPayments& reported() const { return reported_; }
+  std::size_t payee_count() const { return streams_.size(); }
+  const PublicKey& key_of(PayeeNumber payee) const { return streams_[payee].key; }
+  std::optional<PayeeNumber> find(const PublicKey& key) const;
+
+  // `final_minute` is one that the pool has expired for good.
+  void add(const Event& event, std::int64_t at_ms, Minute final_minute);
+  // As in `EventFiles`.
+  bool seal() { return files_.seal(); }
+  void write() { files_.write(); }
+  bool all_synced() const { return files_.all_synced(); }
+
+  // It stops short of a damaged record, and never steps over it.
+  EventPage page(PayeeNumber payee, Cursor after, std::size_t limit) const;
+
+ private:
+  struct Entry {
+    EventFiles::Place place;
+    std::uint32_t size = 0;
+    std::uint32_t run = 0;
+  };
+  struct Stream {
+    PublicKey key{};
+    Cursor dropped;  // the last event that has been deleted
+    std::deque<Entry> entries;
+
+    Cursor cursor_after(std::size_t count) const;
+  };
+  struct FileSize {
+    std::size_t checkpoint = 0;
+    std::size_t events = 0;
+  };
+
+  void recover(EventFiles::Place place, ByteView record);
+  void recover_streams(ByteView saved);
+  void index(const Event& event, const Entry& entry);
+  void add_stream(const PublicKey& key, Cursor dropped);
+  void start_file(Minute final_minute);
+  void drop_old_files();
+
+  EventLogOptions options_;
+  std::uint32_t run_;
+  ReportedPayments reported_;
+  std::deque<Stream> streams_;
+  boost::unordered_flat_map<PublicKey, PayeeNumber, SaltedHasher> numbers_;
+  std::deque<FileSize> sizes_;
+  EventFiles files_;
+};
+
+}  // namespace larkspur::store

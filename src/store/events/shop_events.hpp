@@ -1,0 +1,83 @@
+// Turns what happens to the pool into events for the payees that shops have asked about.
+//
+// Whatever may have changed a payment only puts it in a queue. `update` then compares each queued payment
+// with what was last reported. At start-up the pool and the ledger tell this class all that they recover, by
+// the same two calls, so whatever a crash kept out of the log is reported then.
+//
+// An event is written only after the pool entries that it speaks of, so no power loss makes it untrue.
+// While no payee is followed, this costs one lookup in an empty table for each change, and no file.
+#pragma once
+
+#include <map>
+
+#include "store/events/event_log.hpp"
+#include "store/ledger/durable_ledger.hpp"
+
+namespace larkspur::store {
+
+class ShopEvents final : public PoolListener {
+ public:
+  static constexpr std::size_t kMostPayees = 1024;
+  static constexpr std::size_t kMostIdsInGap = 256;
+  static constexpr std::size_t kPaymentsPerUpdate = 512;
+
+  using IsCovered = std::function<bool(const TxId&)>;
+
+  // Recovers what the folder holds.
+  ShopEvents(Folder& folder, Alarm& alarm, const EventLogOptions& options,
+             std::function<std::int64_t()> wall_ms);
+
+  // Starts to follow the key, if it is new. Nothing if there are too many.
+  std::optional<PayeeNumber> follow(const PublicKey& key);
+  bool follows_any() const { return log_.payee_count() > 0; }
+  EventPage page(PayeeNumber payee, Cursor after, std::size_t limit) const {
+    return log_.page(payee, after, limit);
+  }
+  // Whether every change that it has been told of can be read.
+  bool up_to_date() const { return queue_.empty() && scans_.empty() && gaps_.empty() && log_.all_synced(); }
+
+  void appended(const Transaction& transaction) override;
+  // Also for a payment that has left the pool, and for one whose coverage may have changed.
+  void changed(Fingerprint id, Fate fate) override;
+  // For each id of each block. The pool can't speak for a payment that has expired from it.
+  void confirmed(Fingerprint id, std::uint64_t height);
+  // The ledger has just recovered its blocks. If one of the newest was reported to confirm a payment, and the
+  // ledger has not named that payment, then a rollback came just before a crash.
+  void ledger_recovered(const DurableLedger& ledger);
+  // The block at `height` confirmed a payment that the node can't get.
+  void missed(std::uint64_t height, const TxId& id);
+
+  // Does a bounded amount of work, and wakes the shell if there is more. Call it after every change to the
+  // pool and every `wake`, but not while a block is half taken.
+  void update(DurablePool& pool, const IsCovered& covered);
+
+ private:
+  // A newly followed payee's walk over the entries that the pool had already.
+  struct Scan {
+    PayeeNumber payee = 0;
+    Position next = 0;
+    std::optional<Position> end;
+  };
+
+  void add(const Event& event) { log_.add(event, wall_ms_(), final_minute_); }
+  // The payment's place in the queue.
+  PaymentState& queued(Fingerprint id);
+  void follow_clock(const DurablePool& pool);
+  bool scan(DurablePool& pool);
+  void compare(const DurablePool& pool, const IsCovered& covered, Fingerprint id, PaymentState present);
+
+  std::function<void()> wake_;
+  std::function<std::int64_t()> wall_ms_;
+  EventLog log_;
+  std::deque<Fingerprint> queue_;
+  // For each in the queue, its latest fate and height. That is all there is to go by once it has left the
+  // pool.
+  boost::unordered_flat_map<Fingerprint, PaymentState, SaltedHasher> latest_;
+  std::deque<Scan> scans_;
+  std::map<std::uint64_t, Event> gaps_;  // by height
+  Minute expired_through_ = 0;
+  Minute final_minute_ = 0;
+  Position pool_end_ = 0;  // when the last batch was sealed
+};
+
+}  // namespace larkspur::store
