@@ -15,6 +15,8 @@ void WireWitness::receive(Now now, PeerId peer, wire::Message&& message) {
       for (const RawTx& raw : stem->transactions) take_stem(link, raw);
     } else if (const auto* bodies = std::get_if<wire::Bodies>(&message)) {
       for (const RawTx& raw : bodies->transactions) take_body(link, raw);
+    } else if (const auto* confirmed = std::get_if<wire::Confirmed>(&message)) {
+      for (const RawTx& raw : confirmed->transactions) examine(link, raw);
     } else if (const auto* offer = std::get_if<wire::Offer>(&message)) {
       take_offer(link, *offer);
     }

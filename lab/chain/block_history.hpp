@@ -40,6 +40,7 @@ class LedgerView final : public Ledger {
 
   // The history must have the next block.
   const Block& advance() { return history_.block(++height_); }
+  const Block& block(Height height) const { return history_.block(height); }
   void forget_everything() { height_ = 0; }
 
   std::uint64_t height() const override { return height_; }

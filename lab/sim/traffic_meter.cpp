@@ -8,9 +8,10 @@ namespace larkspur::lab {
 namespace {
 
 // In the order of `wire::Message`, and then the handshake.
-constexpr std::array kNames{"link",     "link",  "stem",      "subscribe", "offer",    "request",  "bodies",
-                            "request",  "tally", "tally",     "catch-up",  "catch-up", "catch-up", "catch-up",
-                            "catch-up", "link",  "discovery", "discovery", "link",     "link"};
+constexpr std::array kNames{"link",     "link",     "stem",     "subscribe", "offer",     "request",
+                            "bodies",   "request",  "tally",    "tally",     "catch-up",  "catch-up",
+                            "catch-up", "catch-up", "catch-up", "link",      "discovery", "discovery",
+                            "catch-up", "catch-up", "catch-up", "link",      "link"};
 static_assert(kNames.size() == std::tuple_size_v<BytesByType>);
 
 }  // namespace

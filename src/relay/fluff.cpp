@@ -31,7 +31,9 @@ Fluff::Fluff(Time now, Context context, SignatureChecker& signatures, const Ledg
       tally_checker_(context, nudges_),
       tally_sender_(now, context),
       catch_up_(context, summary_, fetcher_, nudges_),
-      catch_up_server_(context, summary_) {}
+      catch_up_server_(context, summary_),
+      missed_(context),
+      confirmed_server_(context) {}
 
 ExpiryRange Fluff::acceptable(Minute now) const {
   ExpiryRange range = ExpiryRange::from_peer(now);
@@ -100,15 +102,20 @@ void Fluff::expire(Time now, const ExpiryClock& clock) {
   reconsider(now);
 }
 
-void Fluff::settle(Time now, const Block& block) {
+void Fluff::settle(Now now, const Block& block) {
   settlement_.apply(block);
-  reconsider(now);
+  reconsider(now.time);
+  if (block.history) return;
+  for (const TxId& id : block.confirmed) {
+    if (!context_.pool.find(id)) missed_.add({block.height, id, ExpiryRange::from_peer(now.minute).latest});
+  }
 }
 
 // Catch-up compares open entries, so it finds what is open again at one end of a link and missing at the
 // other. Either end may hear of the reorganisation last, so each asks for a catch-up in both directions.
 void Fluff::unsettle(Time now, const Rollback& rollback) {
   settlement_.undo(rollback);
+  missed_.forget_above(rollback.height);
   declined_.forget_all();
   for (const PeerId peer : context_.links.all()) nudges_.owe(peer);
   catch_up_with_everyone(now);
@@ -139,6 +146,8 @@ void Fluff::connected(Time now, PeerId peer) {
   tally_sender_.connected(peer);
   catch_up_.connected(now, peer);
   catch_up_server_.reset(peer);
+  missed_.connected(peer);
+  confirmed_server_.connected(peer);
   subscriptions_.revise(now);
 }
 
@@ -147,6 +156,7 @@ void Fluff::disconnected(Time now, PeerId peer) {
   hearsay_.disconnected(peer);
   fetcher_.disconnected(now, peer);
   declined_.disconnected(peer);
+  missed_.disconnected(peer);
   catch_up_server_.reset(peer);
   subscriptions_.revise(now);
 }
@@ -256,6 +266,23 @@ void Fluff::take_bodies(Now now, PeerId peer, wire::Bodies&& bodies) {
   if (answered_backlog) catch_up_.advance(time, peer);
 }
 
+// These join the log as settled backlog, so they take no room, are not fed on, and are not counted as load.
+void Fluff::take_confirmed(Now now, PeerId peer, wire::Confirmed&& answer) {
+  if (!missed_.expects(peer, answer.transactions.size()))
+    return context_.links.condemn(peer, Drop::Why::kMisbehaved);
+  std::size_t gained = 0;
+  for (RawTx& raw : answer.transactions) {
+    if (context_.pool.find(raw.id()) || verdict(raw) != Verdict::kConfirmed) continue;
+    const auto transaction = check(now, peer, std::move(raw));
+    if (context_.links.any_condemned()) return;
+    if (!transaction) continue;
+    append(now.time, *transaction, true);
+    confirmed_server_.gained();
+    ++gained;
+  }
+  missed_.answered(now.time, peer, gained, answer.last);
+}
+
 void Fluff::receive(Now now, PeerId peer, wire::Message&& message) {
   const Time time = now.time;
   std::visit(boost::hana::overload(
@@ -280,9 +307,15 @@ void Fluff::receive(Now now, PeerId peer, wire::Message&& message) {
                  },
                  [&](wire::Digests& digests) { catch_up_server_.digests(time, peer, std::move(digests)); },
                  [&](wire::NextPage&) { catch_up_server_.next_page(peer); },
-                 [&](wire::Nudge&) { catch_up_.want(time, peer); }, [](wire::Hello&) {},
-                 [](wire::KeepAlive&) {}, [](wire::Stem&) {}, [](wire::Full&) {}, [](wire::Introduce&) {},
-                 [](wire::Addresses&) {}, [](wire::Unknown&) {}),
+                 [&](wire::GetConfirmed& request) { confirmed_server_.request(peer, std::move(request)); },
+                 [&](wire::Confirmed& answer) { take_confirmed(now, peer, std::move(answer)); },
+                 [&](wire::MoreConfirmed&) { missed_.ask_again(peer); },
+                 [&](wire::Nudge&) {
+                   catch_up_.want(time, peer);
+                   missed_.ask_again(peer);
+                 },
+                 [](wire::Hello&) {}, [](wire::KeepAlive&) {}, [](wire::Stem&) {}, [](wire::Full&) {},
+                 [](wire::Introduce&) {}, [](wire::Addresses&) {}, [](wire::Unknown&) {}),
              message);
   take_believed(time);
   fetcher_.send_requests(time);
@@ -295,7 +328,8 @@ std::optional<wire::Message> Fluff::poll_fresh(Time now, PeerId peer) {
 
 std::optional<wire::Message> Fluff::poll_backlog(PeerId peer) {
   if (auto page = catch_up_server_.poll_page(peer)) return page;
-  return feed_.poll_backlog(peer);
+  if (auto bodies = feed_.poll_backlog(peer)) return bodies;
+  return confirmed_server_.poll_answer(peer);
 }
 
 void Fluff::tick(Time now) {
@@ -330,6 +364,8 @@ void Fluff::review(Time now) {
   tally_checker_.set_behind(behind && !fetcher_.paused());
   nudges_.review(now, behind || catch_up_.gaining(now));
   catch_up_server_.review(now);
+  missed_.review(now, minute_, catch_up_);
+  confirmed_server_.review(now);
 }
 
 }  // namespace larkspur

@@ -6,6 +6,8 @@
 
 #include "relay/catch_up/catch_up.hpp"
 #include "relay/catch_up/catch_up_server.hpp"
+#include "relay/catch_up/confirmed_server.hpp"
+#include "relay/catch_up/missed_payments.hpp"
 #include "relay/expiry_clock.hpp"
 #include "relay/fluff/subscriptions.hpp"
 #include "relay/tallies/tally_checker.hpp"
@@ -24,9 +26,11 @@ class Fluff {
   // Starts the fluff of a transaction here, unless it has come as fluff or the pool would not take it.
   void launch(Time now, const Transaction& transaction, Upload upload);
   void expire(Time now, const ExpiryClock& clock);
-  void settle(Time now, const Block& block);
+  void settle(Now now, const Block& block);
   void unsettle(Time now, const Rollback& rollback);
   void catch_up_with_everyone(Time now);
+  void seek(const MissedPayment& missed) { missed_.add(missed); }
+  std::optional<action::ReportGap> poll_gap() { return missed_.poll_gap(); }
 
   void connected(Time now, PeerId peer);
   void greeted(Time now) { subscriptions_.revise(now); }
@@ -46,6 +50,7 @@ class Fluff {
   std::optional<Position> poll_coverage_change() { return settlement_.poll_coverage_change(); }
   const Hearsay& hearsay() const { return hearsay_; }
   std::size_t declined() const { return declined_.count(); }
+  std::size_t missed() const { return missed_.sought(); }
   bool behind(Time now) const { return fetcher_.behind(now); }
   bool caught_up(Time now) const { return catch_up_.caught_up(now); }
   bool catching_up(PeerId peer) const { return catch_up_.running(peer); }
@@ -67,6 +72,7 @@ class Fluff {
   void take_bodies(Now now, PeerId peer, wire::Bodies&& bodies);
   // A checked body that the pool would take.
   void take(Now now, PeerId peer, const Transaction& transaction, const Fetcher::Answer& answer);
+  void take_confirmed(Now now, PeerId peer, wire::Confirmed&& answer);
   void take_believed(Time now);
   // Before another of this payer's transactions is judged for the pool. False if none was waiting.
   bool end_wait_of(Time now, const PublicKey& payer);
@@ -87,6 +93,8 @@ class Fluff {
   TallySender tally_sender_;
   CatchUp catch_up_;
   CatchUpServer catch_up_server_;
+  MissedPayments missed_;
+  ConfirmedServer confirmed_server_;
 };
 
 }  // namespace larkspur

@@ -190,6 +190,7 @@ Relay::Relay(Now now, const Settings& settings, Pool& pool, SignatureChecker& si
                                      ledger)) {
   parts_->fluff.expire(now.time, parts_->expiry);
   for (const Transaction& transaction : recovered.outbox) parts_->own.restore(now, transaction);
+  for (const MissedPayment& missed : recovered.missed) parts_->fluff.seek(missed);
 }
 
 Relay::~Relay() = default;
@@ -233,10 +234,13 @@ void Relay::pool_synced(Position end) {
 
 void Relay::disk_failed() { parts_->disk_failed = true; }
 
-std::optional<Action> Relay::poll_action() { return parts_->actions.pop(); }
+std::optional<Action> Relay::poll_action() {
+  if (auto action = parts_->actions.pop()) return action;
+  return parts_->fluff.poll_gap();
+}
 
 void Relay::settle(Now now, const Block& block) {
-  parts_->fluff.settle(now.time, block);
+  parts_->fluff.settle(now, block);
   parts_->own.verdicts_changed(now.time, parts_->expiry.minute());
   parts_->drop_condemned(now.time);
 }
@@ -266,7 +270,8 @@ Minute Relay::closed_minutes(Now now) const {
 
 RelayStatus Relay::status(Now now) const {
   const Fluff& fluff = parts_->fluff;
-  RelayStatus status{.behind = fluff.behind(now.time), .declined = fluff.declined()};
+  RelayStatus status{
+      .behind = fluff.behind(now.time), .missed = fluff.missed(), .declined = fluff.declined()};
   status.ready = !status.behind && closed_minutes(now) == 0 && fluff.caught_up(now.time);
   for (const PeerId peer : parts_->links.all()) {
     const Link& link = parts_->links[peer];

@@ -28,6 +28,7 @@ enum class Accepted : std::uint8_t {
 struct Recovered {
   std::vector<Transaction> outbox;
   std::vector<AddressKey> first_hops;
+  std::vector<MissedPayment> missed;  // in order of height
 };
 
 struct PeerStatus {
@@ -43,6 +44,7 @@ struct RelayStatus {
   bool ready = false;   // has peers, has caught up, is not behind, and has no `closed_minutes`
   bool behind = false;  // knows of transactions that it has not managed to fetch for seconds
   std::vector<PeerStatus> peers;
+  std::size_t missed = 0;  // confirmed payments that are still being fetched
   std::size_t declined =
       0;  // peers' transactions that are known and were not taken: relay/settlement/declined.hpp
 };

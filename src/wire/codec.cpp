@@ -16,7 +16,10 @@ void fields(Io& io, M& message) {
     io.fixed(message.features);
   } else if constexpr (std::is_same_v<T, Unknown>) {
     io.bytes(message.fields);
+  } else if constexpr (std::is_same_v<T, GetConfirmed>) {
+    io.list(message.prefixes, kMaxConfirmedIds);
   } else if constexpr (requires { message.transactions; }) {
+    if constexpr (std::is_same_v<T, Confirmed>) io.choice(message.last, true);
     io.transactions(message.transactions);
   } else if constexpr (std::is_same_v<T, Subscribe>) {
     io.fixed(message.push);

@@ -22,6 +22,8 @@ inline constexpr std::size_t kMaxBodies = 512;
 inline constexpr std::size_t kMaxMinutes = 128;
 inline constexpr std::size_t kMaxDigests = 15'000;
 inline constexpr std::size_t kMaxTallyBuckets = 4096;
+inline constexpr std::size_t kMaxConfirmedIds = 1024;
+inline constexpr std::size_t kMaxPrefixMatches = 16;  // more would take over 2^60 signatures to grind
 inline constexpr std::size_t kMaxAddresses = 512;
 inline constexpr std::size_t kMaxNews = 64;  // addresses, in the whole life of a link
 
@@ -177,6 +179,24 @@ struct Addresses {
   std::vector<NetAddress> addresses;
 };
 
+// Asks for payments that a block confirmed and the sender lacks. One may be open at a time.
+struct GetConfirmed {
+  static constexpr Type kType = 20;
+  std::vector<std::uint64_t> prefixes;  // the first eight bytes of each id
+};
+
+// Part of the answer to `GetConfirmed`. The sender's pool holds no match besides those in the whole answer.
+struct Confirmed {
+  static constexpr Type kType = 21;
+  bool last = false;
+  std::vector<RawTx> transactions;
+};
+
+// The sender has fetched confirmed payments, so a receiver that still lacks some may ask again.
+struct MoreConfirmed {
+  static constexpr Type kType = 22;
+};
+
 // A message of any other type, perhaps from a newer node. It is charged as waste and skipped.
 struct Unknown {
   Type type = UINT8_MAX;
@@ -184,8 +204,8 @@ struct Unknown {
 };
 
 // The order means nothing on the wire, but `Unknown` stays last.
-using Message =
-    std::variant<Hello, KeepAlive, Stem, Subscribe, Offer, Request, Bodies, Clarify, Tally, Itemize, Survey,
-                 Summary, Digests, NextPage, Nudge, Full, Introduce, Addresses, Unknown>;
+using Message = std::variant<Hello, KeepAlive, Stem, Subscribe, Offer, Request, Bodies, Clarify, Tally,
+                             Itemize, Survey, Summary, Digests, NextPage, Nudge, Full, Introduce, Addresses,
+                             GetConfirmed, Confirmed, MoreConfirmed, Unknown>;
 
 }  // namespace larkspur::wire

@@ -126,6 +126,7 @@ struct TestNode {
       if (const auto* retire = std::get_if<action::Retire>(&*action)) outbox.erase(retire->id);
       if (const auto* done = std::get_if<action::Acknowledge>(&*action)) acknowledged.insert(done->id);
       if (const auto* hops = std::get_if<action::RememberFirstHops>(&*action)) first_hops = hops->addresses;
+      if (const auto* gap = std::get_if<action::ReportGap>(&*action)) gaps.push_back(*gap);
     }
   }
 
@@ -143,6 +144,7 @@ struct TestNode {
   std::map<TxId, Transaction> outbox;
   std::vector<AddressKey> first_hops;
   std::multiset<TxId> acknowledged;
+  std::vector<action::ReportGap> gaps;
 };
 
 }  // namespace larkspur::testing

@@ -55,6 +55,9 @@ std::vector<Example> examples() {
        joined("0f 01 0002 00000000000000000000000000000000 e81c")},
       {Addresses{Addresses::Kind::kNews, {NetAddress::v4({192, 0, 2, 1}, 7400)}},
        joined("10 02 01 00000000000000000000ffffc0000201 e81c")},
+      {GetConfirmed{{1, 2}}, joined("14 02 0100000000000000 0200000000000000")},
+      {Confirmed{true, {body(0), body(861)}}, "1501" + two_bodies},
+      {MoreConfirmed{}, "16"},
   };
 }
 
@@ -93,8 +96,9 @@ TEST(Codec, AMessageCutShortOrPaddedIsRefused) {
     Bytes bytes = encoded(message);
     const bool has_bodies =
         std::visit([](const auto& said) { return requires { said.transactions; }; }, message);
+    const std::size_t head = std::holds_alternative<Confirmed>(message) ? 2 : 1;
     for (std::size_t size = 0; size < bytes.size(); ++size) {
-      const bool between_bodies = has_bodies && (size == 1 || size == 1 + layout::kMinSize);
+      const bool between_bodies = has_bodies && (size == head || size == head + layout::kMinSize);
       EXPECT_EQ(decode(Bytes(bytes.data(), bytes.data() + size)).has_value(), between_bodies)
           << hex << " at " << size;
     }

@@ -66,6 +66,8 @@ std::optional<MessageType> reply_to(MessageType type) {
       return kTypeOf<Summary>;
     case kTypeOf<Summary>:
       return kTypeOf<Digests>;
+    case kTypeOf<GetConfirmed>:
+      return kTypeOf<Confirmed>;
     case kTypeOf<Clarify>:
     case kTypeOf<Itemize>:
     case kTypeOf<Digests>:

@@ -93,6 +93,8 @@ class Host final : private SignatureChecker {
 
   // host_chain.cpp
   void take_block();
+  // What a real ledger would recover from its disk.
+  std::vector<MissedPayment> missed_payments() const;
   void await_block();
   SpamPump::Supply spam_supply();
   void note_drop(const Drop& drop);

@@ -33,6 +33,20 @@ void Host::take_block() {
   await_block();
 }
 
+std::vector<MissedPayment> Host::missed_payments() const {
+  if (ledger_.height() == 0) return {};
+  std::vector<TxIndex> delivered = pool_.logged(0, pool_.end());
+  std::ranges::sort(delivered);
+  std::vector<MissedPayment> missed;
+  for (Height height = 1; height <= ledger_.height(); ++height) {
+    for (const TxId& id : ledger_.block(height).confirmed) {
+      if (!std::ranges::binary_search(delivered, stage_.catalogue.find(id)))
+        missed.push_back({height, id, ExpiryRange::from_peer(now().minute).latest});
+    }
+  }
+  return missed;
+}
+
 void Host::audit_pool() {
   if (!plan_.honest() || !relay_) return;
   const std::vector<Height>& settled_in = stage_.chain->settlements().settled_in;

@@ -83,7 +83,7 @@ void Host::start_process() {
   dialer_.emplace(candidates_.size(), plan_.links);
   Settings settings = stage_.plan.settings;
   settings.listens = plan_.kind == NodeKind::kPublic;
-  Recovered recovered{.first_hops = first_hops_};
+  Recovered recovered{.first_hops = first_hops_, .missed = missed_payments()};
   for (const auto& saved : outbox_)
     recovered.outbox.push_back(Transaction::checked_earlier(stage_.catalogue.raw(saved.first)));
   has_wallet_work_ = !outbox_.empty();
@@ -181,8 +181,8 @@ void Host::perform(const Action& action) {
     for (auto waiting = first; waiting != last; ++waiting)
       stage_.record.answer(waiting->second).answered = clock_;
     unanswered_.erase(first, last);
-  } else {
-    first_hops_ = std::get<action::RememberFirstHops>(action).addresses;
+  } else if (const auto* hops = std::get_if<action::RememberFirstHops>(&action)) {
+    first_hops_ = hops->addresses;
     if (discovery_) discovery_->keep_first_hop(first_hops_);
   }
 }

@@ -26,8 +26,16 @@ struct RememberFirstHops {
   std::vector<AddressKey> addresses;
 };
 
+// Tell shops that the block at this height confirmed a payment that no peer could supply. The payment may
+// still arrive later. After a restart the same gap may be reported again.
+struct ReportGap {
+  std::uint64_t height = 0;
+  TxId id;
+};
+
 }  // namespace action
 
-using Action = std::variant<action::Save, action::Retire, action::Acknowledge, action::RememberFirstHops>;
+using Action = std::variant<action::Save, action::Retire, action::Acknowledge, action::RememberFirstHops,
+                            action::ReportGap>;
 
 }  // namespace larkspur

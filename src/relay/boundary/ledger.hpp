@@ -24,6 +24,7 @@ struct Block {
   std::uint64_t height = 0;  // from 1
   std::vector<TxId> confirmed;
   std::vector<AccountUpdate> accounts;
+  bool history = false;  // the snapshot that a brand-new node starts from, whose payments are not fetched
   // The shell uses these to find where the chain has branched. The relay does not read them.
   std::optional<BlockHash> hash;
   std::optional<BlockHash> parent;
@@ -34,6 +35,15 @@ struct Rollback {
   std::uint64_t height = 0;
   std::vector<TxId> unconfirmed;        // only the dropped blocks confirmed these
   std::vector<AccountUpdate> accounts;  // those that they changed, as they were before
+};
+
+// A payment that a block confirmed and that has not reached the pool.
+struct MissedPayment {
+  std::uint64_t height = 0;
+  TxId id;
+  Minute expired_by = 0;  // no pool holds it from this minute on
+
+  bool operator==(const MissedPayment&) const = default;
 };
 
 // As it stands, this is the ledger of a node that never hears of a block.
