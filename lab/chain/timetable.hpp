@@ -10,21 +10,19 @@
 
 namespace larkspur::lab {
 
-using Height = std::uint32_t;
-
 class Timetable {
  public:
   // The plan must have a chain.
   explicit Timetable(const Plan& plan);
 
-  Duration made_at(Height height) const { return height == 1 ? kLongAgo : (height - 1) * interval_; }
+  Duration made_at(BlockNumber block) const { return block == 1 ? kLongAgo : (block - 1) * interval_; }
   // Unless it is stopped, cut off or still without an earlier block.
-  Duration told_at(NodeIndex node, Height height) const;
+  Duration told_at(NodeIndex node, BlockNumber block) const;
   // The last block that a running node should have been told of by then.
-  Height due(NodeIndex node, Duration at) const;
+  BlockNumber due(NodeIndex node, Duration at) const;
   // A wallet skips its turn if its node has not taken this block, as it would wait to see its money. Fresh
   // funds come in this very block.
-  Height awaited_by(TxIndex submission) const;
+  BlockNumber awaited_by(TxIndex submission) const;
 
   // Since when the node has been running and on the chain's side; kForever if it is not now.
   Duration in_touch_since(NodeIndex node, Duration at) const;
@@ -32,7 +30,7 @@ class Timetable {
  private:
   static constexpr Duration kLongAgo = -std::chrono::hours(24);
 
-  Height made_by(Duration at) const;
+  BlockNumber made_by(Duration at) const;
 
   const Plan& plan_;
   Duration interval_;

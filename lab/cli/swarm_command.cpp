@@ -21,10 +21,12 @@ struct Options {
   unsigned threads = 0;
   std::optional<TxIndex> trace;
   bool print = false;
+  bool shops = false;
 };
 
 tl::expected<Scenario, std::string> scenario_of(const Options& options, std::uint64_t seed) {
-  return load_scenario(options.run, to_toml(random_scenario(seed)));
+  return load_scenario(options.run,
+                       to_toml(random_scenario(seed, options.shops ? Cheats::kAlways : Cheats::kSometimes)));
 }
 
 tl::expected<Result, std::string> run_seed(const Options& options, std::uint64_t seed) {
@@ -43,7 +45,7 @@ tl::expected<Result, std::string> run_seed(const Options& options, std::uint64_t
       return tl::expected<Result, std::string>(std::move(cut_short));
     }
   });
-  if (result) result->replay = replay_command("swarm", options.run, seed);
+  if (result) result->replay = replay_command(options.shops ? "swarm --shops" : "swarm", options.run, seed);
   return result;
 }
 
@@ -63,9 +65,17 @@ struct Findings {
   std::uint64_t seeds = 0;
   std::uint64_t acknowledged = 0;
   std::uint64_t excused = 0;
+  ShopFigures shops;
   std::map<std::uint64_t, Result> failures;
   std::optional<std::string> error;
 };
+
+void add_counts(const ShopFigures& run, ShopFigures& total) {
+  for (const auto count :
+       {&ShopFigures::nodes, &ShopFigures::rivals_covered, &ShopFigures::sales,
+        &ShopFigures::sales_after_block, &ShopFigures::gaps, &ShopFigures::unsettled_again})
+    total.*count += run.*count;
+}
 
 ExitStatus run_many(const Options& options, SeedRange range) {
   Findings found;
@@ -79,6 +89,7 @@ ExitStatus run_many(const Options& options, SeedRange range) {
       if (found.error) return;
       found.acknowledged += result->acknowledged;
       found.excused += result->excused;
+      if (result->shops) add_counts(*result->shops, found.shops);
       if (result->violations.total() > 0) {
         bar.clear();
         print_text(options.run, verdict(found.failures[seed] = *result) + "\n");
@@ -95,11 +106,13 @@ ExitStatus run_many(const Options& options, SeedRange range) {
   print_text(options.run, fmt::format("{} of {} seeds broke a promise. {} transactions were acknowledged, "
                                       "and {} of those had no deadline.\n",
                                       found.failures.size(), found.seeds, found.acknowledged, found.excused));
+  print_text(options.run, fmt::format("Shops saw: {}.\n", summary(found.shops)));
   boost::json::array failures;
   for (const auto& [seed, result] : found.failures) failures.push_back(to_json(result));
   const boost::json::object json{{"seeds", found.seeds},
                                  {"acknowledged", found.acknowledged},
                                  {"excused", found.excused},
+                                 {"shops", to_json(found.shops)},
                                  {"failures", failures}};
   return finish(options.run, json, failures.empty());
 }
@@ -124,6 +137,8 @@ void add_swarm_command(CLI::App& app, ExitStatus& status) {
       ->capture_default_str()
       ->excludes(seed);
   command.add_flag("--print", options->print, "Print the seed's scenario file, and run nothing")->needs(seed);
+  command.add_flag("--shops", options->shops,
+                   "Draw only scenarios with a chain and overspenders, most with reorganisations");
   add_threads_option(command, options->threads);
   add_trace_option(command, options->trace)->needs(seed);
   command.footer(R"(Examples:

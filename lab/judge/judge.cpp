@@ -7,6 +7,10 @@
 #include "lab/judge/answers.hpp"
 #include "lab/judge/double_spends.hpp"
 #include "lab/judge/record/limits.hpp"
+#include "lab/judge/shops/cover_times.hpp"
+#include "lab/judge/shops/missed_sales.hpp"
+#include "lab/judge/shops/silent_rivals.hpp"
+#include "lab/judge/shops/stale_answers.hpp"
 #include "lab/judge/spam_checks.hpp"
 #include "lab/judge/spread.hpp"
 
@@ -121,7 +125,7 @@ void judge_privacy(const PrivacyFigures& best, Violations& violations) {
 
 ChainFigures find_chain_figures(const Plan& plan, const Record& record) {
   const Settlements& settlements = record.settlements;
-  ChainFigures figures{.blocks = settlements.made.size()};
+  ChainFigures figures{.blocks = settlements.made.size(), .reorganisations = settlements.reorganisations};
   for (TxIndex tx = 0; tx < plan.submissions.size(); ++tx) {
     const Submission& submission = plan.submissions[tx];
     figures.skipped += record.answers[tx].sent == kForever ? 1 : 0;
@@ -130,6 +134,16 @@ ChainFigures find_chain_figures(const Plan& plan, const Record& record) {
     figures.fresh_funds += submission.fresh_funds ? 1 : 0;
     figures.passed_over += settlements.replaced(tx) && submission.rival == kUnknownTx ? 1 : 0;
   }
+  return figures;
+}
+
+ShopFigures judge_shops(const Evidence& evidence, Violations& violations) {
+  std::vector<ShopLog> logs;
+  for (const auto& [node, events] : evidence.record.shops.events) logs.emplace_back(evidence, node);
+  ShopFigures figures{.nodes = logs.size(), .covered_seconds = time_coverage(evidence, logs)};
+  judge_rivals(evidence, logs, figures, violations);
+  judge_sales(evidence, logs, figures, violations);
+  for (const ShopLog& shop : logs) judge_staleness(evidence, shop, figures, violations);
   return figures;
 }
 
@@ -150,6 +164,7 @@ Result judge(const Plan& plan, const Record& record) {
   }
   for (const Witnessed& seen : record.witnessed) judge_witnessed(plan, seen, result.violations);
   if (!record.settlements.made.empty()) result.chain = find_chain_figures(plan, record);
+  if (!record.shops.events.empty()) result.shops = judge_shops(evidence, result.violations);
   result.double_spends = time_double_spends(evidence);
   if (!plan.spam.empty()) result.spam = judge_spam(evidence, result.violations);
   result.overhead = find_overhead(plan, record, findings);

@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 #include <oneapi/tbb/parallel_for.h>
 
-#include <set>
-
 #include "lab/judge/record/limits.hpp"
 #include "lab/scenario/plan/payers.hpp"
 
@@ -15,14 +13,6 @@ std::string_view unpaid_rule(const Plan& plan) {
   return plan.scenario.spam.kind == SpamKind::kUnfunded ? "unfunded_taken" : "underpaid_taken";
 }
 
-// A moment at which two spends of a nonce were with honest nodes.
-struct Conflict {
-  Duration at = kForever;
-  TxIndex tx = kUnknownTx;
-  std::array<NodeIndex, 2> holders{};
-  auto operator<=>(const Conflict&) const = default;
-};
-
 // The spam in one node's pool stream.
 class Holdings {
  public:
@@ -31,7 +21,6 @@ class Holdings {
   Violations violations;
   std::size_t delivered = 0;
   std::size_t most_bytes = 0;
-  std::map<std::size_t, Conflict> first_conflict;  // by disk
 
  private:
   void take(const Delivery& delivery);
@@ -39,12 +28,13 @@ class Holdings {
 
   const Evidence& evidence_;
   NodeIndex node_;
-  std::set<std::pair<std::size_t, TxIndex>> seen_;
+  std::vector<std::vector<bool>> seen_;                         // by disk and transaction
   std::map<std::pair<std::size_t, TxIndex>, unsigned> spends_;  // by disk and contest
   std::vector<std::pair<Span, std::size_t>> first_spends_, all_spends_;
 };
 
 Holdings::Holdings(const Evidence& evidence, NodeIndex node) : evidence_(evidence), node_(node) {
+  seen_.assign(evidence.cohorts.of(node).disks(), std::vector<bool>(evidence.plan.transactions()));
   std::vector<Delivery> stream;
   evidence.record.deliveries(node, stream);
   for (const Delivery& delivery : stream) {
@@ -80,66 +70,26 @@ void Holdings::take(const Delivery& delivery) {
   const Settlements& settlements = evidence_.record.settlements;
   const auto [tx, disk, at] = delivery;
   ++delivered;
-  if (!seen_.emplace(disk, tx).second) return report(delivery, "", "and before on the same disk");
-  if (!plan.scenario.spam.is_paid_for()) report(delivery, unpaid_rule(plan), "though the ledger forbids it");
+  if (seen_.at(disk)[tx]) return report(delivery, "", "and before on the same disk");
+  seen_[disk][tx] = true;
+  if (!is_paid_for(plan, tx)) report(delivery, unpaid_rule(plan), "though the ledger forbids it");
 
   const std::vector<Duration>& wipes = evidence_.cohorts.of(node_).wipes;
   // To the node's advantage: its clock is read to a millisecond, and a block may act as soon as it is sent.
   const Span held{at + 1ms, std::min({settlements.heard_settled(node_, disk, tx).begin,
                                       disk < wipes.size() ? wipes[disk] : kForever,
-                                      plan.submission(tx).at + std::chrono::minutes(kWalletExpiry - 1)})};
-  const TxIndex contest = spend_of(plan, tx).contest;
-  const unsigned spends = contest == kUnknownTx ? 1 : ++spends_[{disk, contest}];
+                                      plan.submission(tx).at + std::chrono::minutes(kWalletExpiry - 1),
+                                      unaffordable_from(evidence_, node_, disk, tx)})};
+  const Spend spend = spend_of(plan, tx);
+  const unsigned spends = spend.contest == kUnknownTx ? 1 : ++spends_[{disk, spend.contest}];
   all_spends_.emplace_back(held, plan.submission(tx).size);
-  if (spends == 1) first_spends_.push_back(all_spends_.back());
-  if (spends == 2) first_conflict.try_emplace(disk, Conflict{at, tx, {node_, node_}});
+  if (spends == 1 && spend.payer.kind == Payer::Kind::kSpammer) first_spends_.push_back(all_spends_.back());
   // The one that a block has confirmed may join the log, already settled.
-  if (spends > 2 && (held.begin < held.end || settlements.replaced(tx)))
+  const auto confirmed_it = [&](const Settling& settling) {
+    return settling.confirmed && settlements.heard_of(node_, disk, settling.in).begin <= held.begin;
+  };
+  if (spends > 2 && std::ranges::none_of(settlements.history(tx), confirmed_it))
     report(delivery, "third_spend", "when it had two spends of that nonce");
-}
-
-Conflict first_acknowledged_conflict(const Evidence& evidence) {
-  const Plan& plan = evidence.plan;
-  std::map<TxIndex, std::pair<Duration, NodeIndex>> earlier;  // by contest
-  Conflict first;
-  for (std::size_t index = 0; index < plan.spam.size(); ++index) {
-    const Submission& spam = plan.spam[index];
-    const Answer& answer = evidence.record.spam_answers[index];
-    const TxIndex contest = spend_of(plan, spam.tx).contest;
-    if (!answer.acknowledged() || contest == kUnknownTx) continue;
-    const auto [other, is_first] = earlier.try_emplace(contest, answer.answered, spam.node);
-    const auto [at, node] = other->second;
-    if (!is_first) first = std::min(first, {std::max(at, answer.answered), spam.tx, {node, spam.node}});
-  }
-  return first;
-}
-
-// Any double spend of the payer will do, since a pool can't hold them all.
-void judge_learning(const Evidence& evidence, const std::vector<std::optional<Holdings>>& by_node,
-                    Violations& violations) {
-  Conflict first = first_acknowledged_conflict(evidence);
-  for (const auto& holdings : by_node) {
-    if (holdings && !holdings->first_conflict.empty())
-      first = std::min(first, holdings->first_conflict.begin()->second);
-  }
-  if (first.at == kForever) return;
-  const Duration deadline = first.at + kReachAllLimit;
-  if (deadline > std::min(evidence.record.end, evidence.record.settlements.settled_at(first.tx))) return;
-  const Cohorts& cohorts = evidence.cohorts;
-  for (NodeIndex node = 0; node < by_node.size(); ++node) {
-    const auto reaches = [&](NodeIndex holder) {
-      return cohorts.of(holder).away_from(first.at) > deadline &&
-             cohorts.connected(cohorts.of(node), cohorts.of(holder), first.at, deadline);
-    };
-    if (!by_node[node] || !std::ranges::all_of(first.holders, reaches)) continue;
-    const auto learnt = by_node[node]->first_conflict.find(cohorts.of(node).disk_at(first.at));
-    if (learnt != by_node[node]->first_conflict.end() && learnt->second.at <= deadline) continue;
-    violations.add(
-        {Broken::kLost, first.tx, node,
-         fmt::format("its payer spent a nonce twice at {:.3f} s, and no double spend was here by {:.3f} s",
-                     to_seconds(first.at), to_seconds(deadline)),
-         "conflict_unheard"});
-  }
 }
 
 SpamFigures judge_spam_answers(const Evidence& evidence, Violations& violations) {
@@ -151,16 +101,17 @@ SpamFigures judge_spam_answers(const Evidence& evidence, Violations& violations)
     const Submission& spam = plan.spam[index];
     const Answer& answer = evidence.record.spam_answers[index];
     const Settlements& settlements = evidence.record.settlements;
-    figures.confirmed +=
-        settlements.settled_at(spam.tx) != kForever && !settlements.replaced(spam.tx) ? 1 : 0;
+    figures.confirmed += settlements.confirmed[spam.tx] ? 1 : 0;
     if (answer.sent == kForever) continue;
     const std::size_t route = plan.nodes[spam.node].honest() ? 0 : 1;
-    ++sent.at(route);
-    seconds.at(route) = std::max(seconds.at(route), to_seconds(answer.sent) - plan.scenario.spam.at);
+    if (plan.spam_spends[index].payer.kind != Payer::Kind::kOverspender) {
+      ++sent.at(route);
+      seconds.at(route) = std::max(seconds.at(route), to_seconds(answer.sent) - plan.scenario.spam.at);
+    }
     if (!answer.refusal.empty()) ++figures.refused[answer.refusal];
     if (!answer.acknowledged()) continue;
     ++figures.acknowledged;
-    if (plan.scenario.spam.is_paid_for()) continue;
+    if (is_paid_for(plan, spam.tx)) continue;
     violations.add({Broken::kInvalid, spam.tx, spam.node,
                     fmt::format("spam acknowledged at {:.3f} s, though the ledger forbids it",
                                 to_seconds(answer.answered)),
@@ -186,7 +137,6 @@ SpamFigures judge_spam(const Evidence& evidence, Violations& violations) {
     figures.most_delivered = std::max(figures.most_delivered, holdings->delivered);
     figures.most_bytes_held = std::max(figures.most_bytes_held, holdings->most_bytes);
   }
-  judge_learning(evidence, by_node, violations);
   return figures;
 }
 

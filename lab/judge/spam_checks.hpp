@@ -1,8 +1,8 @@
-// What honest nodes did with a scenario's spam. Its payer cheats, so no deadline holds for any one
-// transaction.
+// What honest nodes did with the transactions of a scenario's cheats. Their payers cheat, so no deadline
+// holds for any one transaction.
 //
 // Held against a node: acknowledging or delivering what is unfunded or underpaid, a third spend of a nonce,
-// and a payer above the cap. Promised: that every node learns of the payer's conflict, if there is one.
+// and a spammer above the cap. What a shop is promised about them is judged in shops/.
 #pragma once
 
 #include "lab/judge/deadlines/streams.hpp"

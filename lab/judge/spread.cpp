@@ -53,7 +53,7 @@ void Spread::set_duties(const Cohort& cohort, std::size_t place) {
   }
   // Backwards, so that each disk is left with the earliest clock that binds it.
   for (auto clock = promise.to_all.rbegin(); clock != promise.to_all.rend(); ++clock) {
-    if (Duty* duty = duty_under(*clock)) {
+    if (Duty* duty = duty_under(*clock); duty != nullptr && (clock->binding || duty->due == kNeverTick)) {
       duty->due = clock->binding ? to_tick(clock->deadline) : kNeverTick;
       duty->returned = clock->after_fault ? to_tick(clock->start) : kNeverTick;
     }

@@ -87,11 +87,9 @@ json::object to_json(const DiscoveryFigures& discovery) {
 }
 
 json::object to_json(const ChainFigures& chain) {
-  return {{"blocks", chain.blocks},
-          {"confirmed", chain.confirmed},
-          {"passed_over", chain.passed_over},
-          {"fresh_funds", chain.fresh_funds},
-          {"skipped", chain.skipped}};
+  return {{"blocks", chain.blocks},           {"reorganisations", chain.reorganisations},
+          {"confirmed", chain.confirmed},     {"passed_over", chain.passed_over},
+          {"fresh_funds", chain.fresh_funds}, {"skipped", chain.skipped}};
 }
 
 json::object to_json(const DoubleSpendFigures& pairs) {
@@ -153,6 +151,14 @@ std::string indented(const json::value& value, const std::string& margin) {
 
 json::value json_seconds(double time) { return std::isfinite(time) ? json::value(time) : json::value(); }
 
+json::object to_json(const ShopFigures& shops) {
+  json::object out{{"nodes", shops.nodes}, {"rivals_covered", shops.rivals_covered},
+                   {"sales", shops.sales}, {"sales_after_block", shops.sales_after_block},
+                   {"gaps", shops.gaps},   {"unsettled_again", shops.unsettled_again}};
+  if (shops.covered_seconds) out["covered_seconds"] = to_json(*shops.covered_seconds);
+  return out;
+}
+
 json::object to_json(const Result& result) {
   json::object out{{"scenario", result.scenario},
                    {"seed", result.seed},
@@ -176,6 +182,7 @@ json::object to_json(const Result& result) {
   if (result.privacy) out["privacy"] = to_json(*result.privacy);
   if (result.discovery) out["discovery"] = to_json(*result.discovery);
   if (result.chain) out["chain"] = to_json(*result.chain);
+  if (result.shops) out["shops"] = to_json(*result.shops);
   if (result.double_spends) out["double_spends"] = to_json(*result.double_spends);
   if (result.spam) out["spam"] = to_json(*result.spam);
   out["cost"] = {{"deliveries", result.cost.deliveries},

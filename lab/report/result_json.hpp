@@ -9,6 +9,7 @@
 namespace larkspur::lab {
 
 boost::json::object to_json(const Result& result);
+boost::json::object to_json(const ShopFigures& shops);
 boost::json::value json_seconds(double time);
 
 // Indented, with numbers in plain decimals.

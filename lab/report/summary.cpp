@@ -43,7 +43,10 @@ std::string chain_lines(const Result& result) {
         "stand-in chain",
         fmt::format("{} blocks confirmed {} and passed over {}; {} spent fresh funds; {} turns skipped",
                     chain->blocks, chain->confirmed, chain->passed_over, chain->fresh_funds, chain->skipped));
+    if (chain->reorganisations > 0) text += line("  reorganisations", fmt::to_string(chain->reorganisations));
   }
+  if (result.shops)
+    text += line("shops", summary(*result.shops)) + times_line("  covered in", result.shops->covered_seconds);
   if (const auto& pairs = result.double_spends) {
     text += line("double spends",
                  fmt::format("{} sent, {} acknowledged twice", pairs->sent, pairs->both_acknowledged)) +
@@ -102,6 +105,8 @@ void gather(const Result& result, std::vector<Figure>& figures) {
   add("catch-up", seconds, result.catch_up_seconds);
   if (result.double_spends && result.double_spends->alert_seconds)
     add("alert, p99", seconds, result.double_spends->alert_seconds->p99);
+  if (result.shops && result.shops->covered_seconds)
+    add("covered, p99", seconds, result.shops->covered_seconds->p99);
   if (result.overhead) {
     add("home overhead", percent, result.overhead->home);
     add("network overhead", percent, result.overhead->network);
@@ -122,6 +127,12 @@ void gather(const Result& result, std::vector<Figure>& figures) {
 }
 
 }  // namespace
+
+std::string summary(const ShopFigures& shops) {
+  return fmt::format(
+      "{} covered beside a rival; {} sales, {} shown after their block; {} gaps; {} unsettled again",
+      shops.rivals_covered, shops.sales, shops.sales_after_block, shops.gaps, shops.unsettled_again);
+}
 
 std::string summary(const Result& result) {
   std::string text = fmt::format("{}, seed {}: {} nodes, {} submitted, {} acknowledged", result.scenario,

@@ -7,6 +7,8 @@ namespace larkspur::lab {
 
 // The figures, then the verdict.
 std::string summary(const Result& result);
+// How often a shop's promises were put to the test, without a line break.
+std::string summary(const ShopFigures& shops);
 // That every promise was kept; or which were not, with examples and the command that replays the run.
 std::string verdict(const Result& result);
 // The mean, least and greatest of each figure over several runs.

@@ -100,7 +100,7 @@ Scenario::Discovery draw_discovery(const Scenario& scenario) {
 
 // Little enough to keep a seed quick, and with a cap so small that it overflows.
 void draw_spam(Dice& dice, Scenario& scenario, double load_seconds) {
-  scenario.spam = {.kind = static_cast<SpamKind>(dice.below(4)),
+  scenario.spam = {.kind = static_cast<SpamKind>(dice.below(5)),
                    .through = static_cast<SpamRoute>(dice.below(3)),
                    .rate = draw(dice, 20, 200),
                    .at = draw(dice, 0, load_seconds),
@@ -109,29 +109,55 @@ void draw_spam(Dice& dice, Scenario& scenario, double load_seconds) {
     scenario.spam.min_size = scenario.spam.max_size = dice.pick<std::uint32_t>({163, 1024});
   if (scenario.spam.kind == SpamKind::kConflicts) scenario.spam.spends = dice.pick<std::uint32_t>({2, 3, 30});
   scenario.protocol["payer_cap"] = dice.pick<std::string>({"16384", "65536"});
-  if (scenario.spam.through != SpamRoute::kWallets)
-    scenario.adversaries.push_back({.behaviour = {.role = Role::kSpammer}, .share = draw(dice, 0.05, 0.12)});
 }
 
-void draw_chain_and_cheats(Scenario& scenario, double load_seconds) {
+void draw_overspenders(Dice& dice, Scenario& scenario, double load_seconds) {
+  for (std::uint32_t left = dice.between(1, 2); left > 0; --left) {
+    const bool clutters = dice.chance(0.4);
+    scenario.overspenders.push_back(
+        {.race = static_cast<Race>(dice.below(2)),
+         .through = dice.pick<SpamRoute>({SpamRoute::kWallets, SpamRoute::kWallets, SpamRoute::kBoth}),
+         .accounts = dice.between(1, clutters ? 3 : 12),
+         .other_nonces = clutters ? dice.between(10, 150) : 0,
+         .seconds = load_seconds});
+  }
+  scenario.protocol.try_emplace("payer_cap", dice.pick<std::string>({"16384", "65536"}));
+  if (dice.chance(0.6)) scenario.chain.races_last = draw(dice, 35, 70);
+  scenario.drain = 45;  // the last race may come 6 s after the load
+}
+
+void draw_chain_and_cheats(Scenario& scenario, double load_seconds, bool for_shops) {
   Dice dice(scenario.seed, "swarm chain");
   // A small pool's load is set to what it can just take.
   const bool roomy = scenario.network.pool_mb > 1;
   if (dice.chance(0.25) && roomy) {
     for (Scenario::Load& load : scenario.load) load.double_spend = draw(dice, 0.02, 0.2);
   }
-  if (dice.chance(0.6)) return;
-  scenario.chain = {.interval = draw(dice, 0.5, 8),
-                    .ledger = dice.chance(0.8) ? LedgerKind::kChain : LedgerKind::kOpen,
-                    .confirms_after = dice.chance(0.5) ? draw(dice, 0, 10) : draw(dice, 30, 60),
-                    .spread = draw(dice, 0, 3),
-                    .fresh_funds = draw(dice, 0, 0.5)};
-  if (scenario.chain.checks_funds() && roomy && dice.chance(0.5)) draw_spam(dice, scenario, load_seconds);
+  if (dice.chance(0.6) && !for_shops) return;
+  Scenario::Chain& chain = scenario.chain;
+  chain = {.interval = draw(dice, 0.5, 8),
+           .ledger = dice.chance(0.8) || for_shops ? LedgerKind::kChain : LedgerKind::kOpen,
+           .confirms_after = dice.chance(0.5) ? draw(dice, 0, 10) : draw(dice, 30, 60),
+           .spread = draw(dice, 0, 3),
+           .fresh_funds = draw(dice, 0, 0.5)};
+  const bool cheats = chain.checks_funds() && roomy;
+  if (cheats && dice.chance(for_shops ? 0.2 : 0.5)) draw_spam(dice, scenario, load_seconds);
+  if (cheats && dice.chance(for_shops ? 1 : 0.5)) draw_overspenders(dice, scenario, load_seconds);
+  if (dice.chance(for_shops ? 0.7 : 0.4)) {
+    chain.reorg_chance = draw(dice, 0.05, 0.4);
+    chain.reorg_depth = dice.pick<std::uint32_t>({1, 3, 20});
+  }
+  if (dice.chance(0.2)) chain.unrelayed = draw(dice, 0.05, 0.3);
+  for (Scenario::Load& load : scenario.load) load.burst_nodes = load.burst > 1 && dice.chance(0.5) ? 2 : 1;
+
+  const auto uses_nodes = [](const auto& cheat) { return cheat.through != SpamRoute::kWallets; };
+  if (uses_nodes(scenario.spam) || std::ranges::any_of(scenario.overspenders, uses_nodes))
+    scenario.adversaries.push_back({.behaviour = {.role = Role::kSpammer}, .share = draw(dice, 0.05, 0.12)});
 }
 
 }  // namespace
 
-Scenario random_scenario(std::uint64_t seed, bool with_cheats) {
+Scenario random_scenario(std::uint64_t seed, Cheats cheats) {
   Dice dice(seed, "swarm");
   Scenario scenario{.name = "swarm", .seed = seed, .network = draw_network(dice), .load = {}};
   const Scenario::Network& network = scenario.network;
@@ -145,7 +171,7 @@ Scenario random_scenario(std::uint64_t seed, bool with_cheats) {
   for (std::uint32_t phase = 0; phase < phases; ++phase) {
     scenario.load.push_back(draw_load(dice, network, transactions / phases));
   }
-  if (dice.chance(0.1)) fill_small_pools(dice, scenario);
+  if (dice.chance(0.1) && cheats != Cheats::kAlways) fill_small_pools(dice, scenario);
 
   double load_seconds = 0;
   for (const Scenario::Load& load : scenario.load) load_seconds += load.seconds;
@@ -153,7 +179,7 @@ Scenario random_scenario(std::uint64_t seed, bool with_cheats) {
   for (std::uint32_t left = dice.between(0, 5); left > 0; --left)
     scenario.faults.push_back(draw_fault(dice, load_seconds));
   scenario.discovery = draw_discovery(scenario);
-  if (with_cheats) draw_chain_and_cheats(scenario, load_seconds);
+  if (cheats != Cheats::kNever) draw_chain_and_cheats(scenario, load_seconds, cheats == Cheats::kAlways);
   return scenario;
 }
 

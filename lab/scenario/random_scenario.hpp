@@ -5,8 +5,13 @@
 
 namespace larkspur::lab {
 
+enum class Cheats : std::uint8_t {
+  kNever,  // the same scenario as with `kSometimes`, but for any chain, double spends and spam
+  kSometimes,
+  kAlways,  // with the chain's ledger and overspenders, and mostly with reorganisations
+};
+
 // The same seed gives the same scenario, which has that seed.
-// Without `with_cheats` it is the same but for any chain, double spends and spam.
-Scenario random_scenario(std::uint64_t seed, bool with_cheats = true);
+Scenario random_scenario(std::uint64_t seed, Cheats cheats = Cheats::kSometimes);
 
 }  // namespace larkspur::lab

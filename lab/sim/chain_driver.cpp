@@ -25,9 +25,11 @@ void ChainDriver::read_stream(Duration now) {
 void ChainDriver::finish() {
   if (!stage_.chain) return;
   Settlements& settlements = stage_.record.settlements = stage_.chain->settlements();
-  for (const auto& host : hosts_.first(stage_.nodes())) {
-    host->audit_pool();
-    settlements.heard.push_back(host->heard());
+  for (NodeIndex node = 0; node < stage_.nodes(); ++node) {
+    Host& host = *hosts_[node];
+    host.audit_pool();
+    settlements.heard.push_back(host.heard());
+    if (host.shop() != nullptr) stage_.record.shops.events[node] = host.shop()->take_events();
   }
 }
 

@@ -128,7 +128,8 @@ class Run {
     const Duration now = stopwatch_.now(), delivered = last_delivery();
     traffic_.sample(now, delivered);
     if (!share_.placement.alone() || !faults_.over() || !network_.wallets().finished()) return false;
-    if (!plan_.spam.empty()) return false;
+    const Scenario::Chain& chain = plan_.scenario.chain;
+    if (!plan_.spam.empty() || chain.sales > 0 || chain.reorg_chance > 0 || chain.unrelayed > 0) return false;
     if (!calm_since_) calm_since_ = now;
     return now >= std::max(*calm_since_, delivered) + kQuiet && everything_is_everywhere();
   }
@@ -199,7 +200,7 @@ Record Run::record() {
                 .discovery = discovery_,
                 .spam_answers = network_.gang().spam.answers()};
   if (chain_) chain_->add_to(record);
-  if (shops_) record.shop_alerts = shops_->alerts();
+  if (shops_) shops_->add_to(record);
   const auto streams = std::make_shared<std::vector<std::vector<Delivery>>>(plan_.nodes.size());
   for (const HonestNode* node : network_.honest()) {
     std::vector<Delivery>& stream = (*streams)[node->index()];

@@ -43,7 +43,7 @@ struct ChainRun {
     }
     return confirmed;
   }
-  Account account_of(TxIndex tx, Height height) const {
+  Account account_of(TxIndex tx, BlockNumber height) const {
     return history.account(key_of(plan, spend_of(plan, tx).payer), height);
   }
 
@@ -57,7 +57,7 @@ TEST(StandInChain, ItConfirmsAPaymentOnlyOnceItHasSeenItForLongEnough) {
   run.show(0, 1.5);
   EXPECT_THAT(run.confirmed_by(3), IsEmpty());
   EXPECT_THAT(run.confirmed_by(4), ElementsAre(0));
-  EXPECT_THAT(run.history.block(5).confirmed, ElementsAre(run.plan.sign(0, 0).id()));
+  EXPECT_THAT(run.history[5].block.confirmed, ElementsAre(run.plan.sign(0, 0).id()));
   EXPECT_EQ(run.account_of(0, 4).balance - run.account_of(0, 5).balance, Spend::kAmount + 300);
   EXPECT_EQ(run.account_of(0, 5).next_nonce, 1);
 }
@@ -105,7 +105,7 @@ TEST(StandInChain, OfADoubleSpendTheHalfThatItSawFirstWins) {
   run.show(first->tx, 10.2);
   EXPECT_THAT(run.confirmed_by(20), ElementsAre(first->rival));
   EXPECT_TRUE(run.chain.settlements().replaced(first->tx));
-  EXPECT_EQ(run.account_of(first->tx, run.history.height()).balance, 0);
+  EXPECT_EQ(run.account_of(first->tx, run.chain.blocks()).balance, 0);
 }
 
 TEST(StandInChain, ItConfirmsNoSpamThatIsUnfundedOrUnderpaid) {
@@ -121,12 +121,86 @@ TEST(StandInChain, FreshFundsComeInTheVeryBlockThatTheWalletWaitsFor) {
   run.confirmed_by(10);
   std::map<NodeIndex, std::uint64_t> owed;
   for (const Submission& submission : run.plan.submissions) {
-    const Height height = Timetable(run.plan).awaited_by(submission.tx);
+    const BlockNumber height = Timetable(run.plan).awaited_by(submission.tx);
     owed[submission.node] += spend_of(run.plan, submission.tx).cost();
     EXPECT_GE(run.account_of(submission.tx, height).balance, owed[submission.node]);
     EXPECT_LT(run.account_of(submission.tx, height - 1).balance, owed[submission.node]);
   }
   EXPECT_EQ(owed.size(), 6);
+}
+
+// It is shown every transaction as that is sent.
+void run_to_the_end(ChainRun& run) {
+  std::multimap<Duration, TxIndex> sent;
+  for (TxIndex tx = 0; tx < run.plan.transactions(); ++tx) sent.emplace(run.plan.submission(tx).at, tx);
+  for (const auto& [at, tx] : sent) {
+    run.confirmed_by(to_seconds(at));
+    run.show(tx, to_seconds(at));
+  }
+  run.confirmed_by(100);
+}
+
+TEST(StandInChain, ThroughReorganisationsItsBlocksAgreeWithItsRecordAndNobodyOverspends) {
+  ChainRun run(plan_with({"load.rate=10", "load.double_spend=1", "chain.fresh_funds=0.3",
+                          "chain.reorg_chance=0.3", "overspender.accounts=20",
+                          "overspender.race=different-nonces", "overspender.other_nonces=6"}));
+  run_to_the_end(run);
+  const Settlements& settlements = run.chain.settlements();
+  std::size_t confirmed_again = 0, lost_to_a_rival = 0;
+  std::map<std::uint32_t, std::uint64_t> paid;
+  for (TxIndex tx = 0; tx < run.plan.transactions(); ++tx) {
+    const TxId id = run.plan.sign(tx, 0).id();
+    const Spend spend = spend_of(run.plan, tx);
+    const PublicKey key = key_of(run.plan, spend.payer);
+    for (BlockNumber block = 1; block <= run.chain.blocks(); ++block) {
+      const auto settling = settlements.as_of(tx, block);
+      ASSERT_EQ(run.history.confirmed(id, block), settling && settling->confirmed);
+      ASSERT_EQ(run.history.account(key, block).next_nonce > spend.nonce, settling.has_value());
+    }
+    EXPECT_TRUE(settlements.confirmed[tx] || !spend.payer.honest());
+    if (spend.payer.kind == Payer::Kind::kOverspender && settlements.confirmed[tx])
+      paid[spend.payer.number] += spend.cost();
+    const std::vector<Settling> history = settlements.history(tx);
+    if (history.size() > 1 && history.front().confirmed)
+      ++(history.back().confirmed ? confirmed_again : lost_to_a_rival);
+  }
+  EXPECT_GT(confirmed_again, 0);
+  EXPECT_GT(lost_to_a_rival, 0);
+  EXPECT_EQ(paid.size(), 20);
+  for (const auto& [number, sum] : paid) EXPECT_LE(sum, run.plan.overspenders[number].balance);
+}
+
+TEST(StandInChain, EachBlockNamesItsParentWhichIsNeverDeeperThanTheScenarioSays) {
+  ChainRun run(plan_with({"chain.reorg_chance=0.4", "chain.reorg_depth=4"}));
+  run.confirmed_by(300);
+  std::uint64_t greatest = 1, deepest = 0;
+  for (BlockNumber number = 2; number <= run.chain.blocks(); ++number) {
+    const auto& [block, parent, rollback] = run.history[number];
+    EXPECT_EQ(block.parent, run.history[parent].block.hash);
+    deepest = std::max(deepest, greatest + 1 - block.height);
+    greatest = std::max(greatest, block.height);
+  }
+  EXPECT_EQ(deepest, 4);
+}
+
+TEST(StandInChain, APoolFillerPromisesAllItsCoinsInEachBlockAndNeverOwnsMore) {
+  ChainRun run(plan_with({"network.pool_mb=16", "protocol.payer_cap=50000", "spam.kind=pool-filler",
+                          "spam.rate=1000", "chain.spread=0"}));
+  run.confirmed_by(10);
+  constexpr std::uint64_t kCoins = (16 << 20) / 100;
+  std::set<Payer> payers;
+  std::map<BlockNumber, std::uint64_t> promised;
+  for (const Spend& spend : run.plan.spam_spends) {
+    payers.insert(spend.payer);
+    promised[spend.funded_in] += spend.cost();
+  }
+  for (BlockNumber block = 1; block <= 10; ++block) {
+    std::uint64_t owned = 0;
+    for (const Payer payer : payers) owned += run.history.account(key_of(run.plan, payer), block).balance;
+    EXPECT_LE(owned, kCoins);
+    EXPECT_LE(promised[block], owned);
+    EXPECT_GT(promised[block], kCoins * 98 / 100);
+  }
 }
 
 TEST(Timetable, NodesHearOfEachBlockAtDifferentTimesWithinTheSpread) {
@@ -148,23 +222,46 @@ TEST(Timetable, ANodeThatIsCutOffGetsOnlyTheBlocksFromBeforeTheCutUntilItHeals) 
   EXPECT_GE(timetable.due(4, 20s), 19);
 }
 
-TEST(BlockHistory, EveryViewAgreesWithALedgerThatTookThatManyBlocks) {
+TEST(BlockHistory, AViewAgreesWithANaiveLedgerBeforeAndAfterEachRollback) {
+  struct Naive {
+    std::map<std::uint8_t, std::uint64_t> balances;
+    std::set<std::uint8_t> confirmed;
+  };
   Dice dice(1, "history");
   BlockHistory history;
-  std::vector<std::map<std::uint8_t, std::uint64_t>> balances(1);
-  for (Height height = 1; height <= 40; ++height) {
-    Block block{height, {TxId{{static_cast<std::uint8_t>(height)}}}, {}};
-    balances.push_back(balances.back());
-    for (std::uint8_t key = 0; key < 8; ++key) {
-      if (dice.chance(0.2)) block.accounts.push_back({{key}, {balances.back()[key] = dice.bits(), 0}});
+  std::vector<Naive> by_height(1);
+  std::vector<std::pair<Naive, Naive>> steps;  // each block's parent, and the block
+  while (steps.size() < 100) {
+    if (dice.chance(0.2)) by_height.resize(1 + dice.below(by_height.size()));
+    Naive next = by_height.back();
+    Block block{by_height.size()};
+    for (std::uint8_t key = 0; key < 16; ++key) {
+      if (dice.chance(0.2)) block.accounts.push_back({{key}, {next.balances[key] = dice.bits(), 0}});
+      if (dice.chance(0.1) && next.confirmed.insert(key).second) block.confirmed.push_back(TxId{{key}});
     }
     history.add(block);
+    steps.emplace_back(by_height.back(), next);
+    by_height.push_back(next);
   }
+
   LedgerView view(history);
-  for (Height height = 1; height <= 40; ++height) {
-    EXPECT_FALSE(view.confirmed(history.block(height).confirmed[0]));
-    EXPECT_TRUE(view.confirmed(view.advance().confirmed[0]));
-    for (std::uint8_t key = 0; key < 8; ++key) EXPECT_EQ(view.account({key}).balance, balances[height][key]);
+  const auto expect_to_agree = [&](Naive naive) {
+    for (std::uint8_t key = 0; key < 16; ++key) {
+      EXPECT_EQ(view.account({key}).balance, naive.balances[key]);
+      EXPECT_EQ(view.confirmed(TxId{{key}}), naive.confirmed.contains(key));
+    }
+  };
+  Naive told;  // by rollbacks and blocks alone
+  for (const auto& [parent, next] : steps) {
+    if (const Rollback* rollback = view.go_back()) {
+      EXPECT_EQ(rollback->height, view.height());
+      for (const TxId& id : rollback->unconfirmed) told.confirmed.erase(id.bytes[0]);
+      for (const auto& [key, account] : rollback->accounts) told.balances[key[0]] = account.balance;
+    }
+    expect_to_agree(parent);
+    expect_to_agree(told);
+    view.advance();
+    expect_to_agree(told = next);
   }
 }
 

@@ -1,56 +1,10 @@
 // The clauses on settlement, double spends and spam, from both sides of each line.
 #include <gmock/gmock.h>
 
-#include "tests/judge/made_up_run.hpp"
+#include "tests/judge/chained_run.hpp"
 
 namespace larkspur::lab {
 namespace {
-
-// Submissions come before any spam, as their numbers do.
-class ChainedRun : public MadeUpRun {
- public:
-  explicit ChainedRun(SpamKind kind = SpamKind::kUnfunded) : MadeUpRun({"chain.interval=10"}) {
-    plan.scenario.spam.kind = kind;
-    plan.scenario.spam.spends = 3;
-    plan.settings.payer_cap = 10'000;
-    record.settlements = {.settled_in = std::vector<Height>(100),
-                          .confirmed = std::vector<bool>(100),
-                          .heard = std::vector(plan.nodes.size(), Settlements::Hearings(1))};
-  }
-
-  // Every node takes it a second later.
-  void block(double at, const std::vector<TxIndex>& confirmed, const std::vector<TxIndex>& replaced = {}) {
-    Settlements& settlements = record.settlements;
-    settlements.made.push_back(from_seconds(at));
-    for (const TxIndex tx : confirmed) settlements.confirmed[tx] = true;
-    for (const auto& settled : {confirmed, replaced}) {
-      for (const TxIndex tx : settled)
-        settlements.settled_in[tx] = static_cast<Height>(settlements.made.size());
-    }
-    for (auto& disks : settlements.heard) disks[0].push_back({from_seconds(at + 1), from_seconds(at + 1)});
-  }
-  TxIndex spam(NodeIndex node, double at, std::string refusal = "queue-full") {
-    const auto tx = static_cast<TxIndex>(plan.transactions());
-    plan.spam.push_back({from_seconds(at), node, tx, 1000});
-    record.spam_answers.push_back({from_seconds(at), from_seconds(at), std::move(refusal)});
-    return tx;
-  }
-  void repeat(TxIndex tx, NodeIndex node, double at, std::string refusal = "") {
-    plan.submissions[submit(node, at, at, std::move(refusal), plan.submissions[tx].size)].tx = tx;
-  }
-  void make_rivals(TxIndex first, TxIndex second) {
-    plan.submissions[first].rival = second;
-    plan.submissions[second].rival = first;
-  }
-  // The rules that were broken, such as "third_spend 2".
-  std::string rules() {
-    const Violations violations = result().violations;
-    std::string text;
-    for (const auto& [rule, count] : violations.by_rule())
-      text += std::string(rule) + " " + std::to_string(count);
-    return text;
-  }
-};
 
 TEST(Settlement, ItEndsOnlyTheDeadlinesThatLieAfterIt) {
   for (const auto& [settled, broken] :
@@ -274,15 +228,16 @@ TEST(Spam, SecondSpendsAndWhatIsSettledDoNotCountTowardsTheCap) {
   EXPECT_EQ(run.rules(), "");
 }
 
-TEST(Spam, EveryNodeMustLearnOfSomeDoubleSpendOfTheCheat) {
-  ChainedRun run(SpamKind::kConflicts);
-  for (NodeIndex node = 0; node < 6; ++node) run.spam(node, 1, "");
-  EXPECT_EQ(run.rules(), "conflict_unheard 6");
-  for (const TxIndex tx : {0, 1}) run.deliver_to_all_but(tx, 2, {5});
-  run.deliver(0, 2, {5});
-  EXPECT_EQ(run.rules(), "conflict_unheard 1");
-  for (const TxIndex tx : {3, 5}) run.deliver(tx, 30, {5});
-  EXPECT_EQ(run.rules(), "");
+TEST(Spam, APoolFillersPaymentsExcuseARefusalOnlyWhileItCanPayForThem) {
+  for (const auto& [refused_at, rules] : {std::pair(10.9, ""), {11.1, "honest_payment_refused 1"}}) {
+    ChainedRun run(SpamKind::kPoolFiller);
+    run.plan.scenario.network.pool_mb = 2000.0 / (1 << 20);
+    run.submit(3, refused_at, refused_at, "pool-full");
+    run.block(0, {});
+    run.deliver_to_all_but(run.spam(2, 1), 2);
+    run.block(10, {});
+    EXPECT_EQ(run.rules(), rules);
+  }
 }
 
 TEST(Spam, ItsRateIsWhatWasReallySent) {

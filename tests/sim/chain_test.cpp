@@ -60,6 +60,35 @@ TEST(SimulatedChain, ADoubleSpendAlertsEveryNodeWithEitherLedger) {
   }
 }
 
+Result shop_scenario(const std::string& file, const Overrides& overrides = {}) {
+  return result_of(make_plan(read_scenario(LARKSPUR_SOURCE_DIR "/scenarios/" + file, overrides).value()));
+}
+
+TEST(SimulatedShops, EachOfTheirPromisesIsPutToTheTestAndKept) {
+  const Result result = shop_scenario("shops.toml");
+  EXPECT_EQ(result.violations.total(), 0);
+  EXPECT_GT(result.shops->rivals_covered, 0);
+  EXPECT_GT(result.shops->sales_after_block, 0);
+  EXPECT_GT(result.shops->gaps, 0);
+  EXPECT_GT(result.shops->unsettled_again, 0);
+}
+
+TEST(SimulatedShops, ABurstThroughTwoNodesIsCoveredEverywhereWithinThreeSeconds) {
+  const Result result =
+      shop_scenario("bursts.toml", {"network.public=20", "network.home=40", "load.seconds=4"});
+  EXPECT_EQ(result.violations.total(), 0);
+  EXPECT_LT(result.shops->covered_seconds->p99, 3);
+}
+
+TEST(SimulatedSpam, APoolFillerWhoSendsMoreThanAPoolHoldsGetsNoWalletRefused) {
+  const Result result = shop_scenario(
+      "pool-filler.toml",
+      {"network.pool_mb=4", "load.seconds=60", "spam.seconds=60", "chain.interval=0.4", "chain.spread=0"});
+  EXPECT_EQ(result.violations.total(), 0);
+  EXPECT_EQ(result.acknowledged, result.submitted);
+  EXPECT_GT(result.spam->most_delivered * layout::kMaxSize, 4 << 20);
+}
+
 TEST(SimulatedSpam, NoKindOfItBreaksAPromise) {
   for (const std::string kind : {"unfunded", "zero-fee", "conflicts", "self-payments"}) {
     const Result result = result_of(spam_plan(kind));

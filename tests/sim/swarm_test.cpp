@@ -16,7 +16,7 @@ void expect_promises_kept(const Scenario& scenario) {
 
 // A finding keeps the discovery that it was found with, and has no chain, whatever its seed now draws.
 void expect_promises_kept(std::uint64_t seed, const Scenario::Discovery& discovery = {}) {
-  Scenario scenario = random_scenario(seed, false);
+  Scenario scenario = random_scenario(seed, Cheats::kNever);
   scenario.discovery = discovery;
   expect_promises_kept(scenario);
 }
@@ -28,6 +28,13 @@ TEST_P(Swarm, KeepsEveryPromiseThroughRandomFaults) {
     expect_promises_kept(random_scenario(seed));
 }
 
+TEST_P(Swarm, KeepsEveryPromiseThroughOverspendersAndReorganisations) {
+  for (std::uint64_t seed = GetParam(); seed < GetParam() + 2; ++seed) {
+    SCOPED_TRACE("with --shops");
+    expect_promises_kept(random_scenario(seed, Cheats::kAlways));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(TenSeedsFrom, Swarm, ::testing::Range<std::uint64_t>(1, 201, 10));
 
 // The swarm makes every public node a seed if any fault is in force as a wipe ends. Only a fault that takes
@@ -35,7 +42,7 @@ INSTANTIATE_TEST_SUITE_P(TenSeedsFrom, Swarm, ::testing::Range<std::uint64_t>(1,
 TEST(SwarmWithOneSeed, KeepsEveryPromiseThroughFaultsThatOverlapAWipeAndLeaveTheSeedInReach) {
   int tried = 0;
   for (std::uint64_t seed = 1; seed <= 3000; ++seed) {
-    Scenario scenario = random_scenario(seed, false);
+    Scenario scenario = random_scenario(seed, Cheats::kNever);
     if (scenario.discovery.seeds <= 3) continue;
     scenario.discovery.seeds = 1;
     const Plan plan = make_plan(scenario);

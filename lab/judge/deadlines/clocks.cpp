@@ -28,7 +28,8 @@ void lower_to(Tick& shared, Tick value) {
 std::vector<Holder> find_holders(const Evidence& evidence) {
   std::vector<Holder> holders;
   const auto& cohorts = evidence.cohorts.all();
-  if (std::ranges::all_of(cohorts, [](const Cohort& cohort) { return cohort.away.empty(); })) return holders;
+  const auto stays = [](const Cohort& cohort) { return cohort.away.empty(); };
+  if (std::ranges::all_of(cohorts, stays) && evidence.record.settlements.undone.empty()) return holders;
   tbb::enumerable_thread_specific<Stream> streams([&] { return Stream(evidence); });
   for (const Cohort& cohort : cohorts) {
     const std::size_t first = holders.size();
@@ -83,6 +84,12 @@ class Clockwork {
     for (const Duration start : starts) {
       if (const auto to_all = clock(promise, start, kReachAllLimit)) promise.to_all.push_back(*to_all);
     }
+    const std::vector<Settling> history = evidence_.record.settlements.history(promise.tx);
+    for (std::size_t index = 0; index < history.size() && history[index].dropped_by != 0; ++index) {
+      const BlockNumber next = index + 1 < history.size() ? history[index + 1].in : 0;
+      if (const auto again = clock_after_reorganisation(promise, history[index].dropped_by, next))
+        promise.to_all.push_back(*again);
+    }
   }
 
  private:
@@ -124,14 +131,36 @@ class Clockwork {
                  unsettled && start > promise.acknowledged && fault_ends_.contains(start)};
   }
 
+  std::optional<Clock> clock_after_reorganisation(const Promise& promise, BlockNumber dropped_by,
+                                                  BlockNumber settled_again) const {
+    const Settlements& settlements = evidence_.record.settlements;
+    const Duration made = settlements.made_at(dropped_by);
+    const Duration start =
+        std::max(promise.acknowledged, made + from_seconds(evidence_.plan.scenario.chain.spread));
+    const Duration deadline = start + kReachAllLimit;
+    const auto keeps_it_back = [&](const Fault& partition) { return partition.span.touches(made, deadline); };
+    if (deadline >
+            std::min({settlements.made_at(settled_again), evidence_.record.end, first_expiry(promise)}) ||
+        std::ranges::any_of(evidence_.cohorts.partitions(), keeps_it_back) ||
+        over_cap_.during(promise.tx, start, deadline) || !has_holder(promise, start, start, deadline)) {
+      return std::nullopt;
+    }
+    return Clock{start, deadline, true};
+  }
+
   bool has_source(const Promise& promise, Duration start, Duration deadline) const {
     const Cohort& sender = evidence_.cohorts.of(promise.sender);
     const Duration leaves = wiped(promise, start) ? start : sender.away_from(start);
-    return leaves > deadline || std::ranges::any_of(holders_, [&](const Holder& holder) {
-             const Duration since = from_tick(holder.since[promise.tx]);
-             return since <= leaves && holder.cohort->disk_at(deadline) == holder.disk &&
-                    evidence_.cohorts.connected(*holder.cohort, sender, std::max(start, since), deadline);
-           });
+    return leaves > deadline || has_holder(promise, leaves, start, deadline);
+  }
+
+  bool has_holder(const Promise& promise, Duration by, Duration start, Duration deadline) const {
+    const Cohort& sender = evidence_.cohorts.of(promise.sender);
+    return std::ranges::any_of(holders_, [&](const Holder& holder) {
+      const Duration since = from_tick(holder.since[promise.tx]);
+      return since <= by && holder.cohort->disk_at(deadline) == holder.disk &&
+             evidence_.cohorts.connected(*holder.cohort, sender, std::max(start, since), deadline);
+    });
   }
 
   const Evidence& evidence_;

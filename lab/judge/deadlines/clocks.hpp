@@ -3,6 +3,8 @@
 // A clock needs a source: the sender, present with its disk from start to deadline, or an honest node that
 // had the transaction by the time the sender left and that stays connected. No clock outlasts the
 // transaction, and none binds if the chain settles that first. None runs while its payer is over the cap.
+//
+// A reorganisation that leaves it unsettled again starts one more clock to all nodes, if some pool holds it.
 #pragma once
 
 #include "lab/judge/deadlines/streams.hpp"

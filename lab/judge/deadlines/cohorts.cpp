@@ -119,7 +119,7 @@ void Cohorts::find_slow_spans(const Plan& plan, const Record& record, Cohort& co
     if (at == answer.answered) fresh.push_back({at, submission.size});
     // Once, and again after each wipe, for as long as it lives.
     const Duration expires = answer.answered + std::chrono::minutes(kWalletExpiry);
-    while (at < std::min(expires, record.settlements.settled_at(tx))) {
+    while (at < std::min(expires, record.settlements.finally_settled_at(tx))) {
       with_backlogs.push_back({at, submission.size});
       const std::size_t disk = cohort.disk_at(at);
       at = disk < cohort.wipes.size() ? reachable_from(submission.node, cohort.wipes[disk]) : kForever;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "lab/judge/record/limits.hpp"
+#include "lab/scenario/plan/payers.hpp"
 
 namespace larkspur::lab {
 
@@ -22,6 +23,11 @@ Catalogue::Catalogue(const Plan& plan, const Record& record)
         std::chrono::floor<std::chrono::minutes>(wallets_clock) + std::chrono::minutes(kWalletExpiry);
     entries_[submission.tx] = {to_tick(expiry - record.unix_time_at_start), submission.size};
   }
+}
+
+Duration unaffordable_from(const Evidence& evidence, NodeIndex node, std::size_t disk, TxIndex tx) {
+  const BlockNumber funded_in = spend_of(evidence.plan, tx).funded_in;
+  return funded_in == 0 ? kForever : evidence.record.settlements.heard_of(node, disk, funded_in + 1).end;
 }
 
 Occupancy::Occupancy(const std::vector<std::pair<Span, std::size_t>>& entries) : from_{{Duration::min(), 0}} {
@@ -104,7 +110,8 @@ Occupancy Stream::occupancy() const {
   for (const auto& [tx, disk, at] : deliveries_) {
     if (!evidence_.plan.is_spam(tx)) continue;
     const Submission& spam = evidence_.plan.submission(tx);
-    entries.emplace_back(Span{at, std::min(leaves(disk, tx), spam.at + std::chrono::minutes(kWalletExpiry))},
+    entries.emplace_back(Span{at, std::min({leaves(disk, tx), spam.at + std::chrono::minutes(kWalletExpiry),
+                                            unaffordable_from(evidence_, node_, disk, tx)})},
                          spam.size);
   }
   for (std::size_t disk = 0; disk < arrivals_.size(); ++disk) {

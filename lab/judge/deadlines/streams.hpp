@@ -46,6 +46,10 @@ struct Evidence {
   Catalogue catalogue{plan, record};
 };
 
+// When the node took the block that left a pool filler's payment unaffordable; kForever for any other
+// payment. From then on it excuses no refusal, whether or not the node has set it aside.
+Duration unaffordable_from(const Evidence& evidence, NodeIndex node, std::size_t disk, TxIndex tx);
+
 // The bytes in a node's pool over time. Its own payments count from their acknowledgement, and all until it
 // has taken the block that settles them.
 class Occupancy {

@@ -9,6 +9,7 @@
 #include "lab/estimators/privacy.hpp"
 #include "lab/judge/record/graph.hpp"
 #include "lab/judge/record/journey.hpp"
+#include "lab/judge/record/shops.hpp"
 #include "lab/judge/record/work.hpp"
 
 namespace larkspur::lab {
@@ -87,6 +88,7 @@ struct Record {
   std::vector<Journey> journeys;  // those that the shell followed, if any
 
   Settlements settlements;
+  Shops shops;
   // One for each of the plan's spam. What a spammer's node made is `sent` once it has gone out on some link.
   std::vector<Answer> spam_answers;
   // By node, where a shop watched it: when it first heard of each double spend, by the spend that pays it.

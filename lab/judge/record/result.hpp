@@ -31,9 +31,13 @@ enum class Broken : std::uint8_t {
   kUnanswered,
   kRefusedNeedlessly,
   kPrivate,
+  kSilentRival,
+  kMissedSale,
+  kStaleAnswer,
 };
-inline constexpr std::array<std::string_view, 7> kBrokenNames = {
-    "lost", "late", "invalid", "duplicate", "unanswered", "refused_needlessly", "private"};
+inline constexpr std::array<std::string_view, 10> kBrokenNames = {
+    "lost",    "late",         "invalid",     "duplicate",   "unanswered", "refused_needlessly",
+    "private", "silent_rival", "missed_sale", "stale_answer"};
 
 struct Violation {
   Broken promise = Broken::kLost;
@@ -82,11 +86,24 @@ struct Cost {
 
 struct ChainFigures {
   std::size_t blocks = 0;
+  std::size_t reorganisations = 0;
   // Of the wallets' payments, spam aside.
   std::size_t confirmed = 0;
   std::size_t passed_over = 0;  // acknowledged, and replaced though nothing conflicted with it
   std::size_t fresh_funds = 0;  // acknowledged, and paid with money from the latest block
   std::size_t skipped = 0;      // turns of running nodes' wallets, mostly since the node was behind the chain
+};
+
+// The counts say how often each of a shop's promises was put to the test.
+struct ShopFigures {
+  std::size_t nodes = 0;                       // that a shop watched
+  std::optional<Percentiles> covered_seconds;  // from the acknowledgement of an honest payer's payment
+  std::size_t rivals_covered = 0;              // payments that were covered somewhere while a rival was too
+  // The rest are summed over those nodes.
+  std::size_t sales = 0;              // payments confirmed by a block that the node took
+  std::size_t sales_after_block = 0;  // of those, shown only after it had taken the block
+  std::size_t gaps = 0;
+  std::size_t unsettled_again = 0;  // answers that were taken back after a reorganisation
 };
 
 struct DoubleSpendFigures {
@@ -132,6 +149,7 @@ struct Result {
   bool privacy_judged = false;  // the run had enough senders, and few enough spies, for the promise to apply
   std::optional<DiscoveryFigures> discovery;
   std::optional<ChainFigures> chain;
+  std::optional<ShopFigures> shops;
   std::optional<DoubleSpendFigures> double_spends;
   std::optional<SpamFigures> spam;
   Cost cost;

@@ -30,8 +30,10 @@ constexpr auto spellings(FaultKind) {
 }
 constexpr auto spellings(LedgerKind) { return std::to_array<std::string_view>({"open", "chain"}); }
 constexpr auto spellings(SpamKind) {
-  return std::to_array<std::string_view>({"unfunded", "zero-fee", "conflicts", "self-payments"});
+  return std::to_array<std::string_view>(
+      {"unfunded", "zero-fee", "conflicts", "self-payments", "pool-filler"});
 }
+constexpr auto spellings(Race) { return std::to_array<std::string_view>({"same-nonce", "different-nonces"}); }
 constexpr auto spellings(SpamRoute) { return std::to_array<std::string_view>({"wallets", "nodes", "both"}); }
 
 void walk_keys(auto& keys, Scenario& scenario) {
@@ -67,9 +69,14 @@ void walk_keys(auto& keys, Scenario::Chain& chain) {
   keys.number("interval", chain.interval, kSeconds);
   keys.choice("ledger", chain.ledger);
   keys.number("confirms_after", chain.confirms_after, kSeconds);
+  keys.number("races_last", chain.races_last, kSeconds);
   keys.number("spread", chain.spread, {0, 600});
   keys.number("fresh_funds", chain.fresh_funds, kShare);
   keys.whole("keys", chain.keys, {1, 1000});
+  keys.number("sales", chain.sales, kShare);
+  keys.number("reorg_chance", chain.reorg_chance, kShare);
+  keys.whole("reorg_depth", chain.reorg_depth, {1, 100});
+  keys.number("unrelayed", chain.unrelayed, kShare);
 }
 
 void walk_keys(auto& keys, Scenario::Spam& spam) {
@@ -80,6 +87,15 @@ void walk_keys(auto& keys, Scenario::Spam& spam) {
   keys.number("seconds", spam.seconds, kSomeSeconds);
   keys.pair("size", spam.min_size, spam.max_size, {layout::kMinSize, layout::kMaxSize});
   if (spam.kind == SpamKind::kConflicts) keys.whole("spends", spam.spends, {2, 1e9});
+}
+
+void walk_keys(auto& keys, Scenario::Overspender& overspender) {
+  keys.choice("race", overspender.race);
+  keys.choice("through", overspender.through);
+  keys.whole("accounts", overspender.accounts, {1, 1e6});
+  keys.whole("other_nonces", overspender.other_nonces, {0, 1e7});
+  keys.number("at", overspender.at, kSeconds);
+  keys.number("seconds", overspender.seconds, kSomeSeconds);
 }
 
 void walk_keys(auto& keys, Scenario::Slow& slow) {
@@ -96,6 +112,7 @@ void walk_keys(auto& keys, Scenario::Load& load) {
   keys.number("skew", load.skew, {0, 100});
   keys.pair("size", load.min_size, load.max_size, {layout::kMinSize, layout::kMaxSize});
   keys.whole("burst", load.burst, {1, 1e6});
+  keys.whole("burst_nodes", load.burst_nodes, {1, 1000});
   keys.number("invalid", load.invalid, {0, 100});
   keys.number("duplicate", load.duplicate, {0, 100});
   keys.number("double_spend", load.double_spend, kShare);

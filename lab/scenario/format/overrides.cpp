@@ -62,7 +62,8 @@ Outcome apply_override(toml::table& scenario, std::string_view assignment) {
     return {};
   }
   // A section of the wrong type is left as it is, for the reader to report with its line.
-  if (section == "slow" || section == "load" || section == "adversary" || section == "fault") {
+  if (section == "slow" || section == "load" || section == "adversary" || section == "fault" ||
+      section == "overspender") {
     toml::array* list = scenario.emplace<toml::array>(section).first->second.as_array();
     if (list && list->empty() && section == "load") list->emplace_back<toml::table>();  // the default phase
     return list ? assign_in_list(*list, rest, value) : Outcome();

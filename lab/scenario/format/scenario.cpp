@@ -60,6 +60,7 @@ std::string_view name(FaultKind kind) { return spellings(kind)[static_cast<std::
 std::string_view name(LedgerKind kind) { return spellings(kind)[static_cast<std::size_t>(kind)]; }
 std::string_view name(SpamKind kind) { return spellings(kind)[static_cast<std::size_t>(kind)]; }
 std::string_view name(SpamRoute route) { return spellings(route)[static_cast<std::size_t>(route)]; }
+std::string_view name(Race race) { return spellings(race)[static_cast<std::size_t>(race)]; }
 
 ProtocolKeys Scenario::protocol_keys() const {
   ProtocolKeys keys = protocol;
@@ -81,6 +82,7 @@ std::string to_toml(const Scenario& scenario) {
   keys.tables("slow", walked.slow);
   keys.tables("load", walked.load);
   keys.tables("adversary", walked.adversaries);
+  keys.tables("overspender", walked.overspenders);
   keys.tables("fault", walked.faults);
   return keys.printed();
 }

@@ -23,7 +23,8 @@ enum class Role : std::uint8_t {
 };
 enum class FaultKind : std::uint8_t { kCrash, kPowerLoss, kWipe, kPause, kPartition };
 enum class LedgerKind : std::uint8_t { kOpen, kChain };
-enum class SpamKind : std::uint8_t { kUnfunded, kZeroFee, kConflicts, kSelfPayments };
+enum class SpamKind : std::uint8_t { kUnfunded, kZeroFee, kConflicts, kSelfPayments, kPoolFiller };
+enum class Race : std::uint8_t { kSameNonce, kDifferentNonces };
 enum class SpamRoute : std::uint8_t { kWallets, kNodes, kBoth };
 
 // As a scenario file spells them.
@@ -33,6 +34,7 @@ std::string_view name(FaultKind kind);
 std::string_view name(LedgerKind kind);
 std::string_view name(SpamKind kind);
 std::string_view name(SpamRoute route);
+std::string_view name(Race race);
 
 struct Bandwidth {
   double down_mbit = 0;
@@ -87,9 +89,14 @@ struct Scenario {
     double interval = 0;  // none: there is no chain
     LedgerKind ledger = LedgerKind::kChain;
     double confirms_after = 35;
+    double races_last = 0;  // the least `confirms_after` for what an overspender races with
     double spread = 2;
     double fresh_funds = 0.1;
     std::uint32_t keys = 1;
+    double sales = 0;         // the share of wallets' payments that pay a shop
+    double reorg_chance = 0;  // that a block drops some of those before it
+    std::uint32_t reorg_depth = 3;
+    double unrelayed = 0;  // the chance that a block confirms a payment that no node was ever sent
     bool exists() const { return interval > 0; }
     bool checks_funds() const { return exists() && ledger == LedgerKind::kChain; }
     bool operator==(const Chain&) const = default;
@@ -103,8 +110,16 @@ struct Scenario {
     std::uint32_t min_size = 250;
     std::uint32_t max_size = 350;
     std::uint32_t spends = 30;  // of each nonce, for conflicts
-    bool is_paid_for() const { return kind == SpamKind::kConflicts || kind == SpamKind::kSelfPayments; }
     bool operator==(const Spam&) const = default;
+  };
+  struct Overspender {
+    Race race = Race::kSameNonce;
+    SpamRoute through = SpamRoute::kWallets;
+    std::uint32_t accounts = 1;      // each races once
+    std::uint32_t other_nonces = 0;  // that each account signs as well
+    double at = 0;
+    double seconds = 10;
+    bool operator==(const Overspender&) const = default;
   };
   struct Slow {
     Among among = Among::kHome;
@@ -121,6 +136,7 @@ struct Scenario {
     std::uint32_t min_size = 250;
     std::uint32_t max_size = 350;
     std::uint32_t burst = 1;
+    std::uint32_t burst_nodes = 1;  // that take turns with a burst's payments
     double invalid = 0;
     double duplicate = 0;
     double double_spend = 0;
@@ -155,6 +171,7 @@ struct Scenario {
   std::vector<Slow> slow;
   std::vector<Load> load = std::vector<Load>(1);
   std::vector<Adversary> adversaries;
+  std::vector<Overspender> overspenders;
   std::vector<Fault> faults;
 
   // What to give `make_settings` or a node's configuration: [protocol], and network.epoch as `epoch`.

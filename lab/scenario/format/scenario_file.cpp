@@ -111,13 +111,21 @@ void read_chain_and_spam(KeyReader& file, Scenario& scenario) {
   walk_keys(keys, spam);
   keys.finish();
   if (spam.min_size > spam.max_size) keys.reject("size", "the least size must come first");
-  if (spam.rate == 0) return;
-  if (!chain.checks_funds()) keys.reject("rate", "needs chain.interval, and the chain's ledger");
-  if (spam.rate * spam.seconds > kMostSpam)
-    keys.reject("rate", "spam may be 20 million transactions at most");
-  const auto spams = [](const Scenario::Adversary& entry) { return entry.behaviour.role == Role::kSpammer; };
-  if (spam.through != SpamRoute::kWallets && std::ranges::none_of(scenario.adversaries, spams))
-    keys.reject("through", "needs an adversary whose role is \"spammer\"");
+  const auto check_cheat = [&](KeyReader& its, std::string_view amount, double transactions,
+                               SpamRoute through) {
+    if (!chain.checks_funds()) its.reject(amount, "needs chain.interval, and the chain's ledger");
+    if (transactions > kMostSpam) its.reject(amount, "spam may be 20 million transactions at most");
+    const auto spams = [](const Scenario::Adversary& entry) {
+      return entry.behaviour.role == Role::kSpammer;
+    };
+    if (through != SpamRoute::kWallets && std::ranges::none_of(scenario.adversaries, spams))
+      its.reject("through", "needs an adversary whose role is \"spammer\"");
+  };
+  if (spam.rate > 0) check_cheat(keys, "rate", spam.rate * spam.seconds, spam.through);
+  scenario.overspenders = read_list<Scenario::Overspender>(
+      file, "overspender", [&](KeyReader& its, const Scenario::Overspender& cheat) {
+        check_cheat(its, "accounts", 1.0 * cheat.accounts * cheat.other_nonces, cheat.through);
+      });
 }
 
 }  // namespace

@@ -22,6 +22,10 @@ enum class NodeKind : std::uint8_t { kPublic, kHome };
 using TxIndex = std::uint32_t;
 inline constexpr TxIndex kUnknownTx = std::numeric_limits<TxIndex>::max();
 
+// Blocks are numbered from 1 in the order in which they are made. After a reorganisation, a block's number is
+// higher than its height.
+using BlockNumber = std::uint32_t;
+
 // A moment of a run is a `Duration` since the start of its first load phase.
 inline constexpr Duration kForever = Duration::max();
 

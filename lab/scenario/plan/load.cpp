@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "lab/scenario/plan/dice.hpp"
+#include "lab/scenario/plan/payers.hpp"
 
 namespace larkspur::lab {
 namespace {
@@ -51,8 +52,15 @@ void draw_phase(const Scenario::Load& load, double start, const Senders& senders
     for (const NodeIndex node : senders.all()) out.push_back(payment(dice.uniform() * load.seconds, node));
   } else {
     poisson(rate / load.burst, [&](double at) {
-      const NodeIndex node = senders.draw(dice);
-      for (std::uint32_t sent = 0; sent < load.burst; ++sent) out.push_back(payment(at, node));
+      std::vector<NodeIndex> nodes{senders.draw(dice)};
+      while (nodes.size() < std::min<std::size_t>(load.burst_nodes, honest.size())) {
+        if (const NodeIndex other = dice.pick(honest); std::ranges::count(nodes, other) == 0)
+          nodes.push_back(other);
+      }
+      for (std::uint32_t sent = 0; sent < load.burst; ++sent) {
+        out.push_back(payment(at, nodes[sent % nodes.size()]));
+        if (nodes.size() > 1) out.back().wallet = nodes.front();
+      }
     });
   }
   poisson(rate * load.invalid, [&](double at) {
@@ -87,13 +95,14 @@ void draw_double_spends(const Plan& plan, const Scenario::Load& load, double sta
   }
 }
 
-void draw_fresh_funds(const Plan& plan, std::vector<Submission>& numbered) {
-  if (!plan.settings.chain_ledger) return;
+void draw_fresh_funds_and_nonces(Plan& plan) {
   Dice dice(plan.scenario.seed, "fresh funds");
-  for (TxIndex tx = 0; tx < numbered.size(); ++tx) {
-    Submission& submission = numbered[tx];
-    if (submission.tx == tx && submission.valid() && submission.rival == kUnknownTx)
-      submission.fresh_funds = dice.chance(plan.scenario.chain.fresh_funds);
+  std::map<Payer, std::uint32_t> next_nonces;
+  for (TxIndex tx = 0; tx < plan.submissions.size(); ++tx) {
+    Submission& submission = plan.submissions[tx];
+    if (submission.tx != tx || !submission.valid() || submission.rival != kUnknownTx) continue;
+    submission.fresh_funds = dice.chance(plan.scenario.chain.fresh_funds) && submission.wallet == kNoNode;
+    submission.nonce = next_nonces[spend_of(plan, tx).payer]++;
   }
 }
 
@@ -122,13 +131,12 @@ std::vector<Submission> number(const Plan& plan, const std::vector<Submission>& 
     }
     numbered.push_back(submission);
   }
-  draw_fresh_funds(plan, numbered);
   return numbered;
 }
 
 }  // namespace
 
-std::vector<Submission> draw_submissions(const Plan& plan) {
+void draw_submissions(Plan& plan) {
   std::vector<NodeIndex> honest_by_rank;
   for (NodeIndex node = 0; node < plan.nodes.size(); ++node) {
     if (plan.nodes[node].honest()) honest_by_rank.push_back(node);
@@ -148,7 +156,8 @@ std::vector<Submission> draw_submissions(const Plan& plan) {
     start += load.seconds;
   }
   std::ranges::stable_sort(drawn, {}, &Submission::at);
-  return number(plan, drawn);
+  plan.submissions = number(plan, drawn);
+  if (plan.settings.chain_ledger) draw_fresh_funds_and_nonces(plan);
 }
 
 }  // namespace larkspur::lab

@@ -6,6 +6,6 @@
 namespace larkspur::lab {
 
 // Needs the plan's scenario, nodes and faults.
-std::vector<Submission> draw_submissions(const Plan& plan);
+void draw_submissions(Plan& plan);
 
 }  // namespace larkspur::lab

@@ -1,34 +1,34 @@
 #include "lab/scenario/plan/payers.hpp"
 
 namespace larkspur::lab {
-namespace {
-
-Spend spam_spend(const Plan& plan, TxIndex tx) {
-  const Scenario::Spam& spam = plan.scenario.spam;
-  const auto serial = static_cast<std::uint32_t>(tx - plan.submissions.size());
-  Spend spend{{Payer::Kind::kSpammer}, serial, plan.spam[serial].size};
-  if (spam.kind == SpamKind::kUnfunded) spend.payer = {Payer::Kind::kPauper, serial};
-  if (spam.kind == SpamKind::kZeroFee) spend.fee = 0;
-  if (spam.kind == SpamKind::kConflicts) {
-    spend.nonce = serial / spam.spends;
-    spend.contest = tx - serial % spam.spends;
-  }
-  return spend;
-}
-
-}  // namespace
 
 Spend spend_of(const Plan& plan, TxIndex tx) {
-  if (plan.is_spam(tx)) return spam_spend(plan, tx);
+  if (plan.is_spam(tx)) return plan.spam_spends[tx - plan.submissions.size()];
   const Submission& submission = plan.submissions[tx];
   if (submission.rival != kUnknownTx) {
     const TxIndex first = std::min(tx, submission.rival);
     return {{Payer::Kind::kDoubleSpender, first}, 0, submission.size, first};
   }
-  if (submission.fresh_funds) return {{Payer::Kind::kHandToMouth, submission.node}, tx, submission.size};
+  const std::uint64_t nonce = submission.nonce.value_or(tx);
+  if (submission.fresh_funds) return {{Payer::Kind::kHandToMouth, submission.node}, nonce, submission.size};
+  if (submission.wallet != kNoNode)
+    return {{Payer::Kind::kWallet, submission.wallet}, nonce, submission.size};
   const std::uint32_t key = tx % plan.scenario.chain.keys;
   const auto number = static_cast<std::uint32_t>(key * plan.nodes.size() + submission.node);
-  return {{Payer::Kind::kWallet, number}, tx, submission.size};
+  return {{Payer::Kind::kWallet, number}, nonce, submission.size};
+}
+
+std::optional<std::uint32_t> shop_paid_by(const Plan& plan, TxIndex tx) {
+  const Payer payer = spend_of(plan, tx).payer;
+  if (payer.kind == Payer::Kind::kDoubleSpender) return tx == payer.number ? 0 : 1;
+  const double sales = plan.scenario.chain.sales;
+  const bool is_sale = payer.honest() && std::floor((tx + 1) * sales) > std::floor(tx * sales);
+  return is_sale || payer.kind == Payer::Kind::kOverspender ? std::optional(0U) : std::nullopt;
+}
+
+bool is_paid_for(const Plan& plan, TxIndex tx) {
+  const Spend spend = spend_of(plan, tx);
+  return spend.payer.kind != Payer::Kind::kPauper && spend.fee >= plan.submission(tx).size;
 }
 
 }  // namespace larkspur::lab

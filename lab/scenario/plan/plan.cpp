@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <numeric>
 
+#include "lab/scenario/plan/cheats.hpp"
 #include "lab/scenario/plan/churn.hpp"
 #include "lab/scenario/plan/dice.hpp"
 #include "lab/scenario/plan/load.hpp"
-#include "lab/scenario/plan/spam.hpp"
 #include "lab/scenario/plan/topology.hpp"
 #include "lab/scenario/plan/world.hpp"
 
@@ -150,8 +150,8 @@ Plan make_plan(const Scenario& scenario) {
   plan.supernode = add_extra(plan, Role::kSupernode);
   plan.censor = add_extra(plan, Role::kCensor);
   plan.faults = FaultSchedule(std::move(faults), plan.nodes.size());
-  plan.submissions = draw_submissions(plan);
-  plan.spam = draw_spam(plan);
+  draw_submissions(plan);
+  draw_cheats(plan);
 
   plan.end = plan.spam.empty() ? plan.load_end : std::max(plan.load_end, plan.spam.back().at);
   for (const Fault& fault : plan.faults.all()) plan.end = std::max(plan.end, fault.span.end);

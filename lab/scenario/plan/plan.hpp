@@ -5,6 +5,8 @@
 #pragma once
 
 #include "lab/scenario/plan/faults.hpp"
+#include "lab/scenario/plan/spend.hpp"
+#include "relay/boundary/ledger.hpp"
 
 namespace larkspur::lab {
 
@@ -55,6 +57,9 @@ struct Submission {
   Flaw flaw = Flaw::kNone;
   bool fresh_funds = false;    // it spends money that came in the last block that its node has heard of
   TxIndex rival = kUnknownTx;  // the other half of a double spend
+  NodeIndex wallet = kNoNode;  // in a burst through several nodes: the one whose first key signs it
+  // With the chain's ledger, each payer's nonces count up from 0. Otherwise the nonce is `tx`.
+  std::optional<std::uint32_t> nonce{};
 
   bool valid() const { return flaw == Flaw::kNone; }
 };
@@ -70,8 +75,11 @@ struct Plan {
   std::optional<NodeIndex> censor;
   // In order of time, at honest nodes only, and without the turns of wallets whose nodes are down or paused.
   std::vector<Submission> submissions;
-  // In order of time, and numbered after the submissions. Each is at an honest node's wallet or at a spammer.
+  // All that cheats send, from [spam] and [[overspender]]. In order of time, and numbered after the
+  // submissions. Each is at an honest node's wallet or at a spammer.
   std::vector<Submission> spam;
+  std::vector<Spend> spam_spends;     // one for each of those
+  std::vector<Account> overspenders;  // as the first block has them, by `Payer::number`
   FaultSchedule faults;
   Duration load_end{};
   Duration end{};  // the latest of the load's, the spam's and the faults' ends, plus the drain

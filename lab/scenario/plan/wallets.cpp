@@ -24,22 +24,23 @@ RawTx sign_again(Bytes bytes, const SigningKey::Seed& seed) {
 }
 
 SigningKey::Seed seed_of(const Plan& plan, Payer payer) {
-  constexpr auto kPurposes =
-      std::to_array<std::string_view>({"wallet", "hand to mouth", "double spender", "spammer", "pauper"});
+  constexpr auto kPurposes = std::to_array<std::string_view>(
+      {"wallet", "hand to mouth", "double spender", "spammer", "pauper", "overspender", "pool filler"});
   return derive(kPurposes.at(static_cast<std::size_t>(payer.kind)), plan.scenario.seed, payer.number);
 }
 
 PublicKey payee_of(const Plan& plan, TxIndex tx, const SigningKey& payer) {
-  if (plan.is_spam(tx) && plan.scenario.spam.kind == SpamKind::kSelfPayments) return payer.public_key();
-  const TxIndex rival = plan.submission(tx).rival;
-  return rival != kUnknownTx && tx < rival ? shop_key(plan) : derive("payee", plan.scenario.seed, tx);
+  const bool spams = spend_of(plan, tx).payer.kind == Payer::Kind::kSpammer;
+  if (spams && plan.scenario.spam.kind == SpamKind::kSelfPayments) return payer.public_key();
+  const auto shop = shop_paid_by(plan, tx);
+  return shop ? shop_key(plan, *shop) : derive("payee", plan.scenario.seed, tx);
 }
 
 }  // namespace
 
 PublicKey key_of(const Plan& plan, Payer payer) { return SigningKey(seed_of(plan, payer)).public_key(); }
 
-PublicKey shop_key(const Plan& plan) { return derive("shop", plan.scenario.seed, 0); }
+PublicKey shop_key(const Plan& plan, std::uint32_t shop) { return derive("shop", plan.scenario.seed, shop); }
 
 RawTx Plan::sign(TxIndex tx, Minute minute) const {
   const Flaw flaw = submission(tx).flaw;
@@ -48,7 +49,7 @@ RawTx Plan::sign(TxIndex tx, Minute minute) const {
   const SigningKey key(seed);
   Payment payment{.network = flaw == Flaw::kNetwork ? Network::kLark : Network::kTest,
                   .payee = payee_of(*this, tx, key),
-                  .amount = flaw == Flaw::kZeroAmount ? 0 : Spend::kAmount,
+                  .amount = flaw == Flaw::kZeroAmount ? 0 : spend.amount,
                   .fee = spend.fee,
                   .nonce = spend.nonce,
                   .expiry = minute + kWalletExpiry,

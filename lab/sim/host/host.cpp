@@ -34,6 +34,7 @@ Host::Host(Stage& stage, HostIndex index, Duration start)
     return;
   }
   pool_.format();
+  if (stage.has_shop(index)) shop_ = std::make_unique<SimShop>(stage.plan, stage.catalogue, pool_);
   for (const std::uint32_t fault : stage.plan.faults.of(index)) {
     const Span span = stage.plan.faults.all()[fault].span;
     schedule(span.begin, {Chore::Kind::kFault, fault});
@@ -280,10 +281,11 @@ void Host::settle() {
     note_drop(*drop);
     hang_up(drop->peer, drop->why == Drop::Why::kMisbehaved);
   }
-  if (has_wallet_work_) {
+  if (has_wallet_work_ || (stage_.chain && relay_)) {
     while (const auto action = relay_->poll_action()) perform(*action);
     has_wallet_work_ = !outbox_.empty() || !unanswered_.empty();
   }
+  if (shop_) shop_->update(clock_, *relay_);
   write_ready();
   if (discovery_) {
     dial_discovered();

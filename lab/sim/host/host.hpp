@@ -7,7 +7,7 @@
 #include "lab/adversary/poisoner.hpp"
 #include "lab/adversary/wire_witness.hpp"
 #include "lab/sim/host/line.hpp"
-#include "lab/sim/host/sim_pool.hpp"
+#include "lab/sim/host/sim_shop.hpp"
 #include "peers/dialer.hpp"
 #include "peers/discovery.hpp"
 #include "relay/containers/timers.hpp"
@@ -41,6 +41,7 @@ class Host final : private SignatureChecker {
   // The outbound peers that it has discovered.
   std::vector<NodeIndex> outbound() const;
   const Settlements::Hearings& heard() const { return heard_; }
+  SimShop* shop() { return shop_.get(); }
   // Testifies against itself for each open entry that a block which it has taken has settled.
   void audit_pool();
   LineTraffic& traffic() { return line_.traffic(); }
@@ -123,6 +124,7 @@ class Host final : private SignatureChecker {
   std::unique_ptr<Endpoint> adversary_;
   Censor* censor_ = nullptr;              // if `adversary_` is one, it has no dialer
   std::unique_ptr<Discovery> discovery_;  // if there is one, the dialer is idle
+  std::unique_ptr<SimShop> shop_;
   Duration resumed_at_ = Duration::min();
   SimPool pool_;
   Line line_;

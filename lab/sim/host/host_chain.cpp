@@ -14,7 +14,7 @@ constexpr Duration kBetweenBlocks = 10ms;
 
 void Host::await_block() {
   if (!stage_.timetable || !relay_ || state_ != NodeState::kRunning || block_awaited_at_ != kForever) return;
-  const auto next = static_cast<Height>(ledger_.height() + 1);
+  const auto next = ledger_.taken() + 1;
   const Duration at = std::max(stage_.timetable->told_at(index_, next), clock_ + kBetweenBlocks);
   // If a partition is in the way, the end of that fault has it ask again.
   if (stage_.timetable->due(index_, at) < next) return;
@@ -23,9 +23,9 @@ void Host::await_block() {
 
 void Host::take_block() {
   const Duration at = std::exchange(block_awaited_at_, kForever);
-  if (state_ == NodeState::kRunning && ledger_.height() < stage_.timetable->due(index_, at)) {
+  if (state_ == NodeState::kRunning && ledger_.taken() < stage_.timetable->due(index_, at)) {
     audit_pool();
-    relay_->settle(now(), ledger_.advance());
+    ledger_.take_next_block(now(), *relay_);
     heard_.back().push_back({clock_, clock_});
     has_wallet_work_ = true;
     note_deliveries(index_);
@@ -38,10 +38,10 @@ std::vector<MissedPayment> Host::missed_payments() const {
   std::vector<TxIndex> delivered = pool_.logged(0, pool_.end());
   std::ranges::sort(delivered);
   std::vector<MissedPayment> missed;
-  for (Height height = 1; height <= ledger_.height(); ++height) {
-    for (const TxId& id : ledger_.block(height).confirmed) {
+  for (const Block* block : ledger_.blocks()) {
+    for (const TxId& id : block->confirmed) {
       if (!std::ranges::binary_search(delivered, stage_.catalogue.find(id)))
-        missed.push_back({height, id, ExpiryRange::from_peer(now().minute).latest});
+        missed.push_back({block->height, id, ExpiryRange::from_peer(now().minute).latest});
     }
   }
   return missed;
@@ -49,12 +49,12 @@ std::vector<MissedPayment> Host::missed_payments() const {
 
 void Host::audit_pool() {
   if (!plan_.honest() || !relay_) return;
-  const std::vector<Height>& settled_in = stage_.chain->settlements().settled_in;
   for (const TxIndex tx : pool_.open_entries()) {
-    if (settled_in[tx] == 0 || settled_in[tx] > ledger_.height()) continue;
+    const auto settling = stage_.chain->settlements().as_of(tx, ledger_.taken());
+    if (!settling) continue;
     if (testimony_.wrongs.size() >= kMostWitnessed) return;
     testimony_.wrongs.push_back(
-        {Witnessed::What::kCameBack, index_, tx, clock_, fmt::format("block {} settled it", settled_in[tx])});
+        {Witnessed::What::kCameBack, index_, tx, clock_, fmt::format("block {} settled it", settling->in)});
   }
 }
 

@@ -43,6 +43,7 @@ void Host::strike(FaultKind kind) {
     saved_book_.reset();
     ledger_.forget_everything();
     heard_.emplace_back();
+    if (shop_) shop_->wiped();
   }
 }
 
@@ -89,6 +90,7 @@ void Host::start_process() {
   has_wallet_work_ = !outbox_.empty();
   relay_.emplace(now(), settings, pool_, static_cast<SignatureChecker&>(*this), draw_seed(dice),
                  std::move(recovered), ledger_);
+  if (shop_) shop_->restarted(clock_, *relay_);
   if (!plan_.honest())
     adversary_ = std::make_unique<HostilePeer>(plan_.behaviour, *relay_, hooks(), draw_seed(dice));
   endpoint_ = adversary_ ? adversary_.get() : &*relay_;
@@ -148,7 +150,7 @@ Hooks Host::hooks() {
 
 void Host::submit(TxIndex submission) {
   if (state_ != NodeState::kRunning) return;
-  if (stage_.timetable && ledger_.height() < stage_.timetable->awaited_by(submission)) return;
+  if (stage_.timetable && ledger_.taken() < stage_.timetable->awaited_by(submission)) return;
   const Submission& planned = stage_.plan.submission(submission);
   Answer& answer = stage_.record.answer(submission);
   answer.sent = planned.at;
@@ -184,6 +186,8 @@ void Host::perform(const Action& action) {
   } else if (const auto* hops = std::get_if<action::RememberFirstHops>(&action)) {
     first_hops_ = hops->addresses;
     if (discovery_) discovery_->keep_first_hop(first_hops_);
+  } else if (shop_) {
+    shop_->gap(clock_, std::get<action::ReportGap>(action).id);
   }
 }
 

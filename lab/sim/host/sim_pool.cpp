@@ -57,6 +57,7 @@ void SimPool::remove(Logged& logged) {
 }
 
 void SimPool::settle(Position position, Fate fate) {
+  if (notes_fate_changes_) fate_changes_.push_back(position);
   Logged& logged = log_[position];
   close(logged);
   logged.fate = static_cast<std::uint32_t>(fate);

@@ -36,6 +36,10 @@ class SimPool final : public Pool {
   bool holds(TxIndex tx) const { return !places_.empty() && place(tx) != 0; }
   // The entries from `from` up to `to`, present or not.
   std::vector<TxIndex> logged(Position from, Position to) const;
+  TxIndex tx_at(Position position) const { return log_[position].tx; }
+  // From the first call on, the second gives the entries whose fate was set since it was last called.
+  void note_fate_changes() { notes_fate_changes_ = true; }
+  std::vector<Position> take_fate_changes() { return std::exchange(fate_changes_, {}); }
   // What is open now.
   std::vector<TxIndex> open_entries();
   // As a power loss may.
@@ -101,6 +105,8 @@ class SimPool final : public Pool {
   Position begin_ = 0;
   std::vector<std::uint32_t> were_open_;  // of the positions before `audited_`
   std::uint32_t audited_ = 0;
+  bool notes_fate_changes_ = false;
+  std::vector<Position> fate_changes_;
 };
 
 }  // namespace larkspur::lab

@@ -46,6 +46,12 @@ void Stage::find_hostile_neighbours(const Plan& linked) {
   }
 }
 
+bool Stage::has_shop(HostIndex host) const {
+  constexpr std::size_t kMostDeliveriesWatched = 4'000'000;
+  return chain && plan.nodes[host].honest() &&
+         host % (nodes() * plan.submissions.size() / kMostDeliveriesWatched + 1) == 0;
+}
+
 bool Stage::has_witness(HostIndex host) const {
   constexpr std::size_t kMostDeliveriesWitnessed = 1'000'000;
   return host < nodes() && host % (nodes() * plan.submissions.size() / kMostDeliveriesWitnessed + 1) == 0;

@@ -35,6 +35,9 @@ struct Stage {
   // A witness keeps a few bytes for each link and transaction. So every node of a small run has one, and
   // evenly spaced ones in a large run. They only listen.
   bool has_witness(HostIndex host) const;
+  // With a chain, honest nodes have a shop. It costs some bytes for each transaction, so the same goes for
+  // it.
+  bool has_shop(HostIndex host) const;
   // From the links of `linked`, which is the plan or a copy with the graph that discovery made.
   void find_hostile_neighbours(const Plan& linked);
 

@@ -19,8 +19,11 @@ std::string to_json_text(const Block& block) {
     accounts.push_back(
         {{"key", to_hex(key)}, {"balance", account.balance}, {"next_nonce", account.next_nonce}});
   }
-  return json::serialize(json::object{
-      {"height", block.height}, {"confirmed", std::move(confirmed)}, {"accounts", std::move(accounts)}});
+  return json::serialize(json::object{{"height", block.height},
+                                      {"hash", to_hex(block.hash.value())},
+                                      {"parent", to_hex(block.parent.value())},
+                                      {"confirmed", std::move(confirmed)},
+                                      {"accounts", std::move(accounts)}});
 }
 
 void BlockFeed::step() {
@@ -31,17 +34,17 @@ void BlockFeed::step() {
   if (const std::size_t disks = node_.reader().inspect(std::mem_fn(&PoolHistory::disk)) + 1;
       disks > heard_.size()) {
     heard_.resize(disks);
-    wallets.set_height(node(), height_ = 0);
+    wallets.set_blocks_taken(node(), taken_ = 0);
     token_.clear();
   }
   if (busy_ || port == 0) return;
   if (token_.empty()) return ask_height();
-  if (height_ < std::min(shared_.chain.height(), shared_.timetable.due(node(), shared_.stopwatch.now())))
+  if (taken_ < std::min(shared_.chain.blocks(), shared_.timetable.due(node(), shared_.stopwatch.now())))
     return post_block();
-  if (std::exchange(pool_audited_, height_) != height_) return audit_pool();
-  if (std::exchange(drops_audited_, height_) == height_) return;
+  if (std::exchange(pool_audited_, taken_) != taken_) return audit_pool();
+  if (std::exchange(drops_audited_, taken_) == taken_) return;
   const Plan& plan = shared_.plan;
-  if (!plan.spam.empty() && plan.faults.all().empty() && !plan.discovers() && height_ > 1)
+  if (!plan.spam.empty() && plan.faults.all().empty() && !plan.discovers() && taken_ > 1)
     return audit_links();
   if (plan.scenario.adversaries.empty()) audit_drops();
 }
@@ -63,28 +66,32 @@ ApiClient::Handler BlockFeed::awaiting(std::function<void(const ApiClient::Reply
 
 void BlockFeed::ask_height() {
   client_.get(port_, "/v1/status", awaiting([this](const ApiClient::Reply& reply) {
-                const auto height = json::parse(reply.body).at("chain").at("height").to_number<Height>();
-                if (height < height_) {
+                const auto height =
+                    json::parse(reply.body).at("chain").at("height").to_number<std::uint64_t>();
+                // If a block was on its way when the node stopped, it may have gone back to that one's
+                // parent.
+                const bool on_its_way = heard_.back().size() > taken_;
+                const std::uint64_t least = on_its_way    ? shared_.blocks[taken_].height - 1
+                                            : taken_ == 0 ? 0
+                                                          : shared_.blocks[taken_ - 1].height;
+                if (height < least) {
                   witness(Witnessed::What::kLostBlocks, kUnknownTx,
-                          fmt::format("it had taken block {}, and is at {}", height_, height));
+                          fmt::format("it had reached height {}, and is at {}", least, height));
+                  taken_ = 0;
                 }
-                reached(height);
                 std::ifstream(node_.folder() / "chain.token") >> token_;
               }));
 }
 
 void BlockFeed::post_block() {
-  if (heard_.back().size() == height_) heard_.back().push_back({shared_.stopwatch.now(), kForever});
-  client_.post_json(port_, "/v1/chain/blocks", token_, shared_.blocks[height_],
+  if (heard_.back().size() == taken_) heard_.back().push_back({shared_.stopwatch.now(), kForever});
+  client_.post_json(port_, "/v1/chain/blocks", token_, shared_.blocks[taken_].json,
                     awaiting([this](const ApiClient::Reply& reply) {
                       if (reply.status != 204) throw std::runtime_error("it refused a block");
-                      reached(height_ + 1);
+                      Duration& answered = heard_.back().at(taken_).end;
+                      answered = std::min(answered, shared_.stopwatch.now());
+                      shared_.network.wallets().set_blocks_taken(node(), ++taken_);
                     }));
-}
-
-void BlockFeed::reached(Height height) {
-  for (; height_ < height; ++height_) heard_.back().at(height_).end = shared_.stopwatch.now();
-  shared_.network.wallets().set_height(node(), height_ = height);
 }
 
 // The stream is oldest first, so whatever stays in it wrongly soon comes to the front.
@@ -94,9 +101,8 @@ void BlockFeed::audit_pool() {
                 for (const json::value& entry : page.at("entries").as_array()) {
                   const TxIndex tx =
                       shared_.network.sent().find(TxId::parse(entry.at("id").as_string()).value());
-                  const Height settled = tx == kUnknownTx ? 0 : shared_.chain.settlements().settled_in[tx];
-                  if (settled != 0 && settled <= height_)
-                    witness(Witnessed::What::kCameBack, tx, fmt::format("block {} settled it", settled));
+                  if (const auto settling = shared_.chain.settlements().as_of(tx, taken_))
+                    witness(Witnessed::What::kCameBack, tx, fmt::format("block {} settled it", settling->in));
                 }
               }));
 }

@@ -1,5 +1,5 @@
-// The chain's software beside one node. It posts each block once the timetable has it due, and after a
-// restart or a wipe carries on from the height that the node reports.
+// The chain's software beside one node. It posts each block once the timetable has it due, dropped ones too.
+// After a restart it posts again the block that got no answer, and after a wipe all of them.
 //
 // Whenever the node is up to date, it also looks for what should not be: a settled transaction among the
 // oldest in the pool, a peer dropped for misbehaviour when all are honest, and under spam with no faults, any
@@ -14,6 +14,10 @@ namespace larkspur::lab {
 // For its loop's thread only.
 class BlockFeed {
  public:
+  struct Made {
+    std::uint64_t height = 0;
+    std::string json;
+  };
   struct Shared {
     const Plan& plan;
     const Stopwatch& stopwatch;
@@ -21,7 +25,7 @@ class BlockFeed {
     const StandInChain& chain;
     std::function<void(std::string)> fail;  // a node has broken the API's format
     Timetable timetable{plan};
-    std::deque<std::string> blocks{};  // as JSON
+    std::deque<Made> blocks{};
     std::vector<Witnessed> witnessed{};
   };
 
@@ -38,7 +42,6 @@ class BlockFeed {
   ApiClient::Handler awaiting(std::function<void(const ApiClient::Reply&)> take);
   void ask_height();
   void post_block();
-  void reached(Height height);
   void audit_pool();
   void audit_drops();
   void audit_links();
@@ -49,8 +52,8 @@ class BlockFeed {
   ApiClient client_;
   std::uint16_t port_ = 0;
   std::string token_;  // empty until this life of the node has told its height
-  Height height_ = 0;
-  Height pool_audited_ = 0, drops_audited_ = 0;
+  BlockNumber taken_ = 0;
+  BlockNumber pool_audited_ = 0, drops_audited_ = 0;
   std::map<NodeIndex, Duration> linked_;  // honest peers, and when each was last seen
   bool busy_ = false;
   Settlements::Hearings heard_{1};

@@ -5,22 +5,48 @@
 #include <boost/asio/post.hpp>
 #include <boost/json.hpp>
 
-#include "lab/scenario/plan/payers.hpp"
+#include "lab/chain/stand_in_chain.hpp"
 
 namespace larkspur::lab {
+namespace {
+
+using enum ShopEvent::What;
+
+std::optional<ShopEvent::What> state_after(std::string_view type) {
+  if (type == "covered") return kCovered;
+  if (type == "confirmed") return kConfirmed;
+  if (type == "replaced") return kReplaced;
+  if (type == "uncovered" || type == "unsettled" || type == "expired") return kOpen;
+  return std::nullopt;
+}
+
+}  // namespace
 
 bool ShopWatch::is_needed(const Plan& plan) {
-  return std::ranges::any_of(plan.submissions,
+  const Scenario& scenario = plan.scenario;
+  return scenario.chain.sales > 0 || scenario.chain.unrelayed > 0 || !scenario.overspenders.empty() ||
+         std::ranges::any_of(plan.submissions,
                              [](const Submission& each) { return each.rival != kUnknownTx; });
 }
 
 ShopWatch::ShopWatch(const Plan& plan, const Stopwatch& stopwatch, LocalNetwork& network)
     : plan_(plan), stopwatch_(stopwatch), network_(network) {
   for (const HonestNode* node : network.honest()) {
-    watches_.push_back({node});
+    for (std::uint32_t shop = 0; shop < kShops; ++shop) watches_.push_back({node, shop});
+    shops_.events[node->index()] = {};
     alerts_[node->index()] = {};
   }
   asio::post(client_.loop(), [this] { take_turn(); });
+}
+
+void ShopWatch::stop() {
+  shops_.until = std::min(shops_.until, stopwatch_.now());
+  worker_.stop();
+}
+
+void ShopWatch::add_to(Record& record) const {
+  record.shop_alerts = alerts_;
+  if (plan_.scenario.chain.exists()) record.shops = shops_;
 }
 
 void ShopWatch::take_turn() {
@@ -34,10 +60,12 @@ void ShopWatch::take_turn() {
 
 void ShopWatch::follow(Watch& watch, std::uint16_t port) {
   const std::uint32_t disk = watch.node->reader().inspect(std::mem_fn(&PoolHistory::disk));
-  if (std::exchange(watch.disk, disk) != disk) watch.last_seq = 0;
+  if (std::exchange(watch.disk, disk) != disk) watch.cursor.clear();
   watch.following = true;
   client_.follow(
-      port, fmt::format("/v1/pool?payee={}&after={}&hex=false", to_hex(shop_key(plan_)), watch.last_seq),
+      port,
+      fmt::format("/v1/events?payee={}{}{}", to_hex(shop_key(plan_, watch.shop)),
+                  watch.cursor.empty() ? "" : "&after=", watch.cursor),
       [this, &watch](std::string_view data) {
         take_event(watch, data);
         return true;
@@ -45,19 +73,28 @@ void ShopWatch::follow(Watch& watch, std::uint16_t port) {
       [&watch] { watch.following = false; });
 }
 
-// An event that the shop can't read alerts nobody, which shows in the figures.
+TxIndex ShopWatch::find(std::string_view hex_id) const {
+  const TxId id = TxId::parse(hex_id).value();
+  const BlockNumber block = block_of_unrelayed(id);
+  return block == 0 ? network_.sent().find(id) : static_cast<TxIndex>(plan_.transactions()) + block;
+}
+
+// An event that the shop can't read tells it nothing, and the judge will miss it.
 void ShopWatch::take_event(Watch& watch, std::string_view data) try {
   const boost::json::value event = boost::json::parse(data);
-  watch.last_seq = event.at("seq").to_number<std::uint64_t>();
-  const boost::json::value* conflicts = event.as_object().if_contains("conflicts");
-  if (conflicts == nullptr) return;
-  const auto find = [&](const boost::json::value& id) {
-    return network_.sent().find(TxId::parse(id.as_string()).value());
+  const NodeIndex node = watch.node->index();
+  const auto note = [&](TxIndex tx, ShopEvent::What what) {
+    if (tx != kUnknownTx)
+      shops_.events[node].push_back({stopwatch_.now(), tx, static_cast<std::uint16_t>(watch.disk), what});
   };
-  const TxIndex tx = find(event.at("id"));
-  for (const boost::json::value& other : conflicts->as_array()) {
-    if (tx < plan_.submissions.size() && find(other) == plan_.submissions[tx].rival)
-      alerts_[watch.node->index()].try_emplace(std::min(tx, find(other)), stopwatch_.now());
+  watch.cursor = event.at("cursor").as_string();
+  const std::string_view type = event.at("type").as_string();
+  if (const auto state = state_after(type)) {
+    note(find(event.at("id").as_string()), *state);
+  } else if (type == "conflict") {
+    alerts_[node].try_emplace(find(event.at("id").as_string()), stopwatch_.now());
+  } else if (type == "gap" && watch.shop == 0) {  // every shop is told of the same gaps
+    for (const boost::json::value& id : event.at("ids").as_array()) note(find(id.as_string()), kGap);
   }
 } catch (const std::exception&) {
   return;

@@ -1,5 +1,5 @@
-// The shop that every double spend cheats, watching its own payments at every honest node as a checkout
-// would: by a live stream, filtered by payee. It notes when each stream first flags each payment.
+// The plan's shops, watching their own payments at every honest node as a checkout would: by the live stream
+// of docs/shops.md, resumed from its cursor. It notes when each event arrives.
 #pragma once
 
 #include "lab/testnet/nodes/local_network.hpp"
@@ -8,27 +8,27 @@ namespace larkspur::lab {
 
 class ShopWatch {
  public:
-  using Alerts = std::map<NodeIndex, std::map<TxIndex, Duration>>;
-
   static bool is_needed(const Plan& plan);
   // It starts at once, on a thread of its own.
   ShopWatch(const Plan& plan, const Stopwatch& stopwatch, LocalNetwork& network);
   ~ShopWatch() { stop(); }
-  void stop() { worker_.stop(); }
+  void stop();
 
   // Once it has stopped.
-  const Alerts& alerts() const { return alerts_; }
+  void add_to(Record& record) const;
 
  private:
   struct Watch {
     const HonestNode* node = nullptr;
+    std::uint32_t shop = 0;
     bool following = false;
     std::uint32_t disk = 0;
-    std::uint64_t last_seq = 0;
+    std::string cursor{};
   };
   void take_turn();
   void follow(Watch& watch, std::uint16_t port);
   void take_event(Watch& watch, std::string_view data);
+  TxIndex find(std::string_view hex_id) const;
 
   const Plan& plan_;
   const Stopwatch& stopwatch_;
@@ -37,7 +37,8 @@ class ShopWatch {
   ApiClient client_{worker_.next()};
   asio::steady_timer timer_{client_.loop()};
   std::vector<Watch> watches_;
-  Alerts alerts_;
+  Shops shops_{.sales_only = true};
+  std::map<NodeIndex, std::map<TxIndex, Duration>> alerts_;
 };
 
 }  // namespace larkspur::lab

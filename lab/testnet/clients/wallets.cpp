@@ -49,7 +49,7 @@ void Wallets::deal() {
     const std::uint16_t port = wallet.port;
     if (port == 0 || submission.at < std::max(started_at_, stopwatch_.awake_since())) continue;
     if (plan_.scenario.chain.exists() &&
-        wallet.height < Timetable(plan_).awaited_by(static_cast<TxIndex>(next_)))
+        wallet.blocks_taken < Timetable(plan_).awaited_by(static_cast<TxIndex>(next_)))
       continue;
     const bool original_is_ours = share_.placement.here(submissions[submission.tx].node);
     if (submission.tx != next_ && original_is_ours && !dealt_[submission.tx]) continue;

@@ -30,7 +30,9 @@ class Wallets {
   void set_port(NodeIndex node, std::uint16_t port) { wallets_[node].port = port; }
   std::uint16_t port(NodeIndex node) const { return wallets_[node].port; }
   // The last block that a node has taken. Its wallet also skips its turns while that is behind the timetable.
-  void set_height(NodeIndex node, Height height) { wallets_[node].height = height; }
+  void set_blocks_taken(NodeIndex node, BlockNumber blocks_taken) {
+    wallets_[node].blocks_taken = blocks_taken;
+  }
   // The stopwatch must be running. Turns that passed while the lab was not running are skipped.
   void start();
 
@@ -45,7 +47,7 @@ class Wallets {
     explicit Wallet(asio::io_context& loop) : client(loop) {}
     ApiClient client;
     std::atomic<std::uint16_t> port = 0;
-    std::atomic<Height> height = 0;
+    std::atomic<BlockNumber> blocks_taken = 0;
   };
   void deal();
   RawTx sign(TxIndex tx) const;

@@ -190,7 +190,7 @@ void HostileNode::hear(const Block& block) {
   if (gang_.plan.nodes[node_].behaviour.is_extra()) return;
   asio::post(loop_, [=, this] {
     blocks_.add(block);
-    life_->relay->settle(read_clocks(), ledger_.advance());
+    ledger_.take_next_block(read_clocks(), *life_->relay);
     life_->links->wake();
   });
 }

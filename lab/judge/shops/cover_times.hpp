@@ -1,0 +1,15 @@
+// How soon after its acknowledgement an honest payer's payment is covered at a shop, or else confirmed there.
+//
+// A payment is timed at each shop whose node is connected to the sender from 30 s before until 10 s after. It
+// is left out if an earlier nonce of its payer was skipped or refused and is still unspent, since no node can
+// call it covered then.
+#pragma once
+
+#include "lab/judge/shops/shop_log.hpp"
+
+namespace larkspur::lab {
+
+// Nothing if no payment could be timed.
+std::optional<Percentiles> time_coverage(const Evidence& evidence, std::span<const ShopLog> logs);
+
+}  // namespace larkspur::lab

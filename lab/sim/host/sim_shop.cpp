@@ -1,0 +1,53 @@
+#include "lab/sim/host/sim_shop.hpp"
+
+#include "lab/chain/stand_in_chain.hpp"
+
+namespace larkspur::lab {
+
+using enum ShopEvent::What;
+
+SimShop::SimShop(const Plan& plan, const Catalogue& catalogue, SimPool& pool)
+    : plan_(plan), catalogue_(catalogue), pool_(pool) {
+  pool.note_fate_changes();
+}
+
+void SimShop::restarted(Duration now, Relay& relay) {
+  // A real stream would not have shown what a power loss could take from the pool.
+  for (const auto& [tx, what] : shown_) {
+    if (!pool_.holds(tx) && catalogue_.expiry(tx) > pool_.expired_through()) show(now, tx, kOpen);
+  }
+  next_ = pool_.begin();
+  update(now, relay);
+}
+
+void SimShop::update(Duration now, Relay& relay) {
+  for (; next_ < pool_.end(); ++next_) look_at(now, relay, next_);
+  for (const Position position : pool_.take_fate_changes()) look_at(now, relay, position);
+  while (const auto position = relay.poll_coverage_change()) look_at(now, relay, *position);
+}
+
+void SimShop::gap(Duration now, const TxId& id) {
+  const BlockNumber block = block_of_unrelayed(id);
+  events_.push_back(
+      {now, block == 0 ? catalogue_.find(id) : static_cast<TxIndex>(catalogue_.size()) + block, disk_, kGap});
+}
+
+void SimShop::wiped() {
+  shown_.clear();
+  ++disk_;
+}
+
+void SimShop::look_at(Duration now, const Relay& relay, Position position) {
+  const TxIndex tx = pool_.tx_at(position);
+  const PoolEntry entry = entry_at(pool_, position);
+  if (!entry.present || spend_of(plan_, tx).payer.kind == Payer::Kind::kPoolFiller) return;
+  if (entry.fate == Fate::kConfirmed) return show(now, tx, kConfirmed);
+  if (entry.fate == Fate::kReplaced) return show(now, tx, kReplaced);
+  show(now, tx, relay.covered(catalogue_.raw(tx).id()) ? kCovered : kOpen);
+}
+
+void SimShop::show(Duration now, TxIndex tx, ShopEvent::What what) {
+  if (std::exchange(shown_[tx], what) != what) events_.push_back({now, tx, disk_, what});
+}
+
+}  // namespace larkspur::lab

@@ -1,0 +1,246 @@
+// What a shop is promised, from both sides of each line.
+#include <gmock/gmock.h>
+
+#include "tests/judge/chained_run.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+using enum ShopEvent::What;
+
+class ShopRun : public ChainedRun {
+ public:
+  ShopRun() { plan.overspenders = {{.balance = 10'000}}; }
+
+  // A payment of the overspender. Its cost includes the fee.
+  TxIndex overspend(std::uint64_t nonce, std::uint64_t cost) {
+    const TxIndex tx = spam(2, 1);
+    plan.spam_spends.back() = {
+        .payer = {Payer::Kind::kOverspender}, .nonce = nonce, .fee = 1000, .amount = cost - 1000};
+    return tx;
+  }
+  void tell(NodeIndex node, double at, TxIndex tx, ShopEvent::What what, std::uint16_t disk = 0) {
+    record.shops.events[node].push_back({from_seconds(at), tx, disk, what});
+  }
+  // Node 2 has the first covered from 2 s, and node 3 has the second covered from 2 s to 3 s.
+  void race(TxIndex first, TxIndex second, double first_until) {
+    tell(2, 2, first, kCovered);
+    tell(2, first_until, first, kOpen);
+    tell(3, 2, second, kCovered);
+    tell(3, 3, second, kOpen);
+  }
+  // A payment that all nodes but 5 hold, and that a block confirms at 4 s. Every node takes that at 5 s.
+  TxIndex sale() {
+    const TxIndex tx = acknowledge(2, 1);
+    deliver_to_all_but(tx, 2, {5});
+    block(4, {tx});
+    record.shops.events.try_emplace(5);
+    return tx;
+  }
+  std::size_t count(Broken promise) { return result().violations.count(promise); }
+};
+
+TEST(SilentRival, APaymentMustLoseItsCoverWithinTenSecondsOfARivalsBeingCovered) {
+  for (const auto& [until, broken] : {std::pair(11.9, ""), {12.1, "silent_rival"}}) {
+    ShopRun run;
+    const TxIndex first = run.overspend(0, 2000);
+    run.race(first, run.overspend(0, 2000), until);
+    EXPECT_EQ(run.broken(), broken) << until;
+    EXPECT_EQ(run.result().shops->rivals_covered, 2);
+  }
+}
+
+TEST(SilentRival, TheHalvesOfADoubleSpendAreRivals) {
+  ShopRun run;
+  run.make_rivals(run.acknowledge(2, 1), run.acknowledge(3, 1));
+  run.race(0, 1, 100);
+  EXPECT_EQ(run.count(Broken::kSilentRival), 1);
+}
+
+TEST(SilentRival, DifferentNoncesAreRivalsOnlyIfTheCheapestRunWithBothIsUnaffordable) {
+  for (const auto& [between, broken] : {std::pair(2000, ""), {2001, "silent_rival"}}) {
+    ShopRun run;
+    const TxIndex first = run.overspend(0, 4000);
+    run.overspend(1, between);
+    run.overspend(1, 5000);
+    run.race(first, run.overspend(2, 4000), 100);
+    EXPECT_EQ(run.broken(), broken) << between;
+  }
+}
+
+TEST(SilentRival, RivalsThatWereNeverCoveredAtTheSameTimeStartNoClock) {
+  ShopRun run;
+  const TxIndex first = run.overspend(0, 2000), second = run.overspend(0, 2000);
+  run.tell(3, 1, second, kCovered);
+  run.tell(3, 1.5, second, kOpen);
+  run.tell(2, 2, first, kCovered);
+  EXPECT_EQ(run.broken(), "");
+}
+
+TEST(SilentRival, AcrossAPartitionBothHaveThirtySecondsFromTheHeal) {
+  for (const auto& [until, violations] : {std::pair(79.9, 0), {80.1, 2}}) {
+    ShopRun run;
+    run.fault(FaultKind::kPartition, 0, 50, {1, 3});
+    for (const NodeIndex node : {2, 3}) {
+      const TxIndex tx = run.overspend(0, 2000);
+      run.tell(node, 2, tx, kCovered);
+      run.tell(node, until, tx, kOpen);
+    }
+    EXPECT_EQ(run.count(Broken::kSilentRival), violations) << until;
+  }
+}
+
+TEST(SilentRival, ANodeThatGoesDownWithTheRivalExcusesTheOther) {
+  ShopRun run;
+  run.fault(FaultKind::kCrash, 2.5, 200, {3});
+  const TxIndex first = run.overspend(0, 2000);
+  run.race(first, run.overspend(0, 2000), 100);
+  EXPECT_EQ(run.broken(), "");
+}
+
+TEST(SilentRival, OnlyABlockThatChoosesBetweenThePayersSpendsEndsTheClock) {
+  for (const bool chooses : {false, true}) {
+    ShopRun run;
+    const TxIndex lower = run.overspend(0, 1500), its_rival = run.overspend(0, 1500);
+    const TxIndex first = run.overspend(1, 2000);
+    run.race(first, run.overspend(1, 2000), 100);
+    run.block(5, {lower}, chooses ? std::vector{its_rival} : std::vector<TxIndex>{});
+    EXPECT_EQ(run.count(Broken::kSilentRival), chooses ? 0 : 1);
+  }
+}
+
+TEST(MissedSale, AConfirmedPaymentMustShowWithinThirtySecondsOfItsBlock) {
+  for (const auto& [shown, broken] : {std::pair(34.9, ""), {35.1, "missed_sale"}}) {
+    ShopRun run;
+    run.tell(5, shown, run.sale(), kConfirmed);
+    EXPECT_EQ(run.broken(), broken) << shown;
+    EXPECT_EQ(run.result().shops->sales_after_block, 1);
+  }
+}
+
+TEST(MissedSale, ANodeThatWasAwayHasThirtySecondsFromItsReturn) {
+  for (const FaultKind kind : {FaultKind::kCrash, FaultKind::kPause, FaultKind::kPartition}) {
+    for (const auto& [shown, broken] : {std::pair(79.9, ""), {80.1, "missed_sale"}}) {
+      ShopRun run;
+      run.fault(kind, 6, 50, {1, 5});
+      run.tell(5, shown, run.sale(), kConfirmed);
+      EXPECT_EQ(run.broken(), broken) << shown;
+    }
+  }
+}
+
+TEST(MissedSale, AWipedNodeOwesOnlyTheBlocksThatAreMadeAfterItsReturn) {
+  for (const auto& [back, violations] : {std::pair(3.9, 1), {4.1, 0}}) {
+    ShopRun run;
+    run.fault(FaultKind::kWipe, 0, back, {5});
+    run.sale();
+    Settlements::Hearings& disks = run.record.settlements.heard[5];
+    disks.emplace(disks.begin());
+    EXPECT_EQ(run.count(Broken::kMissedSale), violations) << back;
+  }
+}
+
+TEST(MissedSale, NothingIsOwedForABlockThatIsDroppedFirst) {
+  for (const auto& [dropped, violations] : {std::pair(34.9, 0), {35.1, 1}}) {
+    ShopRun run;
+    run.drop(dropped, {run.sale()});
+    EXPECT_EQ(run.count(Broken::kMissedSale), violations) << dropped;
+  }
+}
+
+TEST(MissedSale, APaymentThatNobodyHoldsMustBeReportedAsAGap) {
+  ShopRun run;
+  run.block(4, {});
+  run.record.settlements.unrelayed[1] = 0;
+  run.record.shops.events.try_emplace(5);
+  EXPECT_EQ(run.broken(), "missed_sale");
+  run.tell(5, 20, 1, kGap);
+  EXPECT_EQ(run.broken(), "");
+}
+
+TEST(MissedSale, AGapIsWrongOnlyWhileAConnectedNodeHoldsThePayment) {
+  for (const auto& [back, rules] : {std::pair(9.9, "needless_gap 1"), {10.1, ""}}) {
+    ShopRun run;
+    run.fault(FaultKind::kCrash, 3, back, {0});
+    const TxIndex tx = run.acknowledge(0, 1);
+    run.deliver(tx, 2, {0});
+    run.block(2.5, {tx});
+    run.tell(5, 20, tx, kGap);
+    EXPECT_EQ(run.rules(), rules) << back;
+  }
+}
+
+TEST(MissedSale, ANodeThatHasJustReturnedMayNotGiveUpAtOnce) {
+  ShopRun run;
+  run.fault(FaultKind::kCrash, 6, 50, {5});
+  run.tell(5, 50.1, run.sale(), kGap);
+  EXPECT_EQ(run.rules(), "needless_gap 1");
+}
+
+TEST(StaleAnswer, WhatADroppedBlockSettledMustBeTakenBackWithinASecond) {
+  for (const ShopEvent::What what : {kConfirmed, kReplaced}) {
+    for (const auto& [told, broken] : {std::pair(21.9, ""), {22.1, "stale_answer"}}) {
+      ShopRun run;
+      const TxIndex tx = run.overspend(0, 2000);
+      what == kConfirmed ? run.block(10, {tx}) : run.block(10, {}, {tx});
+      run.drop(20, {tx});
+      run.tell(2, 11, tx, what);
+      run.tell(2, told, tx, kOpen);
+      EXPECT_EQ(run.broken(), broken) << told;
+    }
+  }
+}
+
+TEST(StaleAnswer, AnAnswerMayStandIfTheNewBlockSaysTheSame) {
+  for (const bool same : {true, false}) {
+    ShopRun run;
+    const TxIndex tx = run.overspend(0, 2000);
+    run.block(10, {tx});
+    run.drop(20, {tx});
+    run.record.settlements.settled_in[tx] = 2;
+    run.record.settlements.confirmed[tx] = same;
+    run.tell(2, 11, tx, kConfirmed);
+    EXPECT_EQ(run.broken(), same ? "" : "stale_answer");
+  }
+}
+
+TEST(StaleAnswer, NothingMayShowAsConfirmedBeforeABlockSaysSo) {
+  ShopRun run;
+  const TxIndex tx = run.overspend(0, 2000);
+  run.block(10, {tx});
+  run.tell(2, 9, tx, kConfirmed);
+  EXPECT_EQ(run.broken(), "stale_answer");
+}
+
+TEST(StaleAnswer, APaymentThatIsUnsettledAgainMustReachTheNodesThatLackIt) {
+  for (const auto& [arrives, lost] : {std::pair(51.9, 0), {52.1, 1}}) {
+    ShopRun run;
+    const TxIndex tx = run.sale();
+    run.drop(20, {tx});
+    run.deliver(tx, arrives, {5});
+    EXPECT_EQ(run.count(Broken::kLost), lost) << arrives;
+  }
+}
+
+TEST(Coverage, ItIsTimedFromTheAcknowledgementAtEachShop) {
+  ShopRun run;
+  const TxIndex tx = run.submit(2, 1, 1.5);
+  run.tell(3, 2, tx, kCovered);
+  run.tell(4, 3.5, tx, kCovered);
+  run.record.shops.events.try_emplace(5);
+  const Percentiles times = run.result().shops->covered_seconds.value();
+  EXPECT_EQ(times.ladder.front(), 0.5);
+  EXPECT_EQ(times.p50, 2);
+  EXPECT_TRUE(std::isinf(times.max));
+}
+
+TEST(Coverage, APaymentBehindARefusedOneIsNotTimed) {
+  ShopRun run;
+  run.submit(2, 1, 1, "pool-full");
+  run.acknowledge(2, 2);
+  run.record.shops.events.try_emplace(5);
+  EXPECT_FALSE(run.result().shops->covered_seconds);
+}
+
+}  // namespace
+}  // namespace larkspur::lab
