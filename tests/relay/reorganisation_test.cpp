@@ -62,6 +62,19 @@ TEST_F(Reorganisation, AReopenedPaymentCountsAgainstItsPayersBalance) {
   EXPECT_EQ(answer(network, node, spend(1, 1)), "unfunded");
 }
 
+TEST_F(Reorganisation, ANewPeerCatchesUpOnAReopenedEntryThatIsOlderThanEveryOpenOne) {
+  TestNode& holder = funded();
+  network.inject(holder, {spend(1, 0)});
+  network.run(kSettle);
+  network.settle(holder, spending({spend(1, 0)}, 1));
+  network.inject(holder, {spend(1, 1)});
+  network.run(kSettle);
+  network.drop_blocks(holder, 1);
+  TestNode& newcomer = funded(home());
+  network.dial(newcomer, holder);
+  EXPECT_TRUE(network.run_until([&] { return newcomer.has(spends(1, 0, 2)); }, kPromised));
+}
+
 // The parameter says whether the node that holds the payment hears of the reorganisation first.
 class ReorganisationOrder : public Reorganisation, public ::testing::WithParamInterface<bool> {};
 

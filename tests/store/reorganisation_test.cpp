@@ -279,6 +279,17 @@ TEST_F(Branches, ALargeRollbackComesInPiecesWithItsAccountsFirst) {
   EXPECT_EQ(ledger.account(large.accounts.back().key), Account{});
 }
 
+TEST_F(Branches, AFateThatIsGivenWhileItsBlockIsBeingDroppedDoesNotOutliveARestart) {
+  const Transaction payment = make({1});
+  node->pool.append(payment, false);
+  grow(2);
+  node->ledger.reorganise(1, block(2, 1));
+  node->pool.settle(0, Fate::kReplaced);
+  restart();
+  EXPECT_EQ(node->ledger.height(), 1U);
+  EXPECT_EQ(node->pool.history(payment.id()).fate, Fate::kOpen);
+}
+
 TEST_F(Branches, APaymentThatHasLeftThePoolIsNoLongerConfirmedOnceItsBlockIsDropped) {
   const Transaction expired = make({.serial = 1, .expiry = 10});
   const Transaction aside = make({.serial = 2, .expiry = 20});
