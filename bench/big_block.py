@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""How long a real node keeps a wallet waiting while it takes a minute's spike in one block, and how long it then
-takes to restart. journal/ledger-store.md has the figures."""
+"""How long a real node keeps a wallet waiting while it takes a minute's spike in one block, how long it then
+takes to restart, and the same wait while it drops that block. journal/ledger-store.md has the figures."""
 
 import json
 import sys
@@ -18,6 +18,21 @@ from raw_peer import RawPeer
 PAYERS, EACH, IDLE_ACCOUNTS, PLENTY = 1800, 100, 100_000, 10**12
 
 
+def post(node, wallet, name, block):
+    body = json.dumps(block).encode()
+    waits, before, began = [], node.private_mib(), time.monotonic()
+    with ThreadPoolExecutor(1) as chain:
+        posting = chain.submit(node.request, "POST", "/v1/chain/blocks", body, node.chain_header())
+        while not posting.done():
+            payment, asked = wallet.pay(), time.monotonic()
+            assert node.submit(payment).status == 202
+            waits.append(time.monotonic() - asked)
+    assert posting.result().status == 204
+    print(f"{name} of {len(body) / 1e6:.0f} MB was answered in {time.monotonic() - began:.2f} s")
+    print(f"the longest of {len(waits)} acknowledgements meanwhile took {max(waits):.3f} s")
+    print(f"private memory went from {before:.0f} to {node.private_mib():.0f} MiB")
+
+
 def measure(node):
     payers, wallet = [Wallet() for _ in range(PAYERS)], Wallet()
     node.take_block(1, accounts=[one.account(PLENTY) for one in [wallet, *payers]])
@@ -31,22 +46,14 @@ def measure(node):
 
     accounts = [payer.account(PLENTY, EACH) for payer in payers]
     accounts += [{"key": f"{number:064x}", "balance": 1, "next_nonce": 0} for number in range(IDLE_ACCOUNTS)]
-    body = json.dumps({"height": 2, "confirmed": list(map(tx_id, payments)), "accounts": accounts}).encode()
-    waits, before, began = [], node.private_mib(), time.monotonic()
-    with ThreadPoolExecutor(1) as chain:
-        posting = chain.submit(node.request, "POST", "/v1/chain/blocks", body, node.chain_header())
-        while not posting.done():
-            payment, asked = wallet.pay(), time.monotonic()
-            assert node.submit(payment).status == 202
-            waits.append(time.monotonic() - asked)
-    assert posting.result().status == 204
-    print(f"a block of {len(body) / 1e6:.0f} MB was answered in {time.monotonic() - began:.2f} s")
-    print(f"the longest of {len(waits)} acknowledgements meanwhile took {max(waits):.3f} s")
-    print(f"private memory went from {before:.0f} to {node.private_mib():.0f} MiB")
+    confirmed, parent = list(map(tx_id, payments)), "1" * 64
+    post(node, wallet, "a block", {"height": 2, "hash": "a" * 64, "parent": parent, "confirmed": confirmed, "accounts": accounts})
     node.kill()
     began = time.monotonic()
     node.start()
     print(f"a restart took {time.monotonic() - began:.2f} s, to {node.private_mib():.0f} MiB")
+    post(node, wallet, "its empty rival", {"height": 2, "hash": "b" * 64, "parent": parent})
+    assert node.status()["pool"]["transactions"] >= len(payments)
 
 
 if __name__ == "__main__":

@@ -37,7 +37,7 @@ std::map<std::string, Bytes> sound_files() {
     for (std::uint64_t nonce = 0; nonce < 8; ++nonce) opened.pool.append(sample(nonce), false);
     opened.outbox.save(sample(8));
     opened.outbox.save(sample(9));
-    opened.outbox.shelve(sample(9).id(), Fate::kReplaced);
+    opened.outbox.retire(sample(9).id());
     opened.ledger.save({.height = 1,
                         .confirmed = {sample(1).id(), sample(10).id()},
                         .accounts = {{PublicKey{1}, {5, 6}}},
@@ -114,11 +114,10 @@ void use(Opened& opened, bool forged) {
     pool.history(entry.raw.id());
   }
   for (const Transaction& saved : opened.outbox.contents().outbox)
-    require(forged || saved.id() == sample(8).id(), "the relay gets only what was saved and not shelved");
+    require(forged || saved.id() == sample(8).id(), "the relay gets only what was saved and not retired");
   if (const Transaction next = sample(100); next.expiry() > pool.expired_through() && !pool.find(next.id()))
     pool.append(next, false);
   pool.expire(kToday + 3);
-  opened.outbox.clear_shelf(kToday + 9);
   reorganise(opened, forged);
 }
 

@@ -11,17 +11,14 @@ constexpr std::chrono::seconds kRetirementDelay{1};
 // A fast disk would otherwise sync for every payment of a busy wallet, at twice the CPU of checking it.
 constexpr std::chrono::milliseconds kCommitInterval{2};
 
-// A record is one of these bytes, and then a transaction, an id, some addresses, or an id and a fate.
-enum class Kind : std::uint8_t { kSave, kRetire, kFirstHops, kShelve };
+// A record is one of these bytes, and then a transaction, an id or some addresses.
+enum class Kind : std::uint8_t { kSave, kRetire, kFirstHops };
 
 struct Encoder {
   RecordFile& file;
 
   void operator()(const Transaction& saved) const { file.add(bytes_of(Kind::kSave), saved.raw().bytes()); }
   void operator()(const TxId& retired) const { file.add(bytes_of(Kind::kRetire), retired.bytes); }
-  void operator()(const Outbox::Shelving& shelving) const {
-    file.add(bytes_of(Kind::kShelve), bytes_of(shelving));
-  }
   void operator()(const std::vector<AddressKey>& hops) const {
     const auto* first = reinterpret_cast<const std::uint8_t*>(hops.data());
     file.add(bytes_of(Kind::kFirstHops), {first, hops.size() * sizeof(AddressKey)});
@@ -36,10 +33,6 @@ Outbox::Change decode(ByteView record) {
     return Transaction::checked_earlier(RawTx(Bytes(body.begin(), body.end())));
   }
   if (kind == Kind::kRetire && body.size() == sizeof(TxId)) return TxId{load<decltype(TxId::bytes)>(body, 0)};
-  if (kind == Kind::kShelve && body.size() == sizeof(Outbox::Shelving) &&
-      Fate{body.back()} <= Fate::kReplaced) {
-    return load<Outbox::Shelving>(body, 0);
-  }
   if (kind != Kind::kFirstHops) throw Damage(kFileName, "it has a record of no known kind");
   std::vector<AddressKey> hops(body.size() / sizeof(AddressKey));
   for (std::size_t i = 0; i < hops.size(); ++i) hops[i] = load<AddressKey>(body, i * sizeof(AddressKey));
@@ -77,37 +70,20 @@ Outbox::~Outbox() {
 Recovered Outbox::contents() const {
   const std::lock_guard lock(mutex_);
   Recovered recovered{.first_hops = first_hops_};
-  for (const auto& [id, payment] : live_) {
-    if (!payment.shelved) recovered.outbox.push_back(payment.transaction);
-  }
+  for (const auto& [id, payment] : live_) recovered.outbox.push_back(payment);
   return recovered;
 }
 
 void Outbox::save(const Transaction& transaction) { enqueue(transaction); }
 
-// Only the calling thread changes `live_` and `shelf_`, so it may read them without the lock.
-const Outbox::Payment* Outbox::find(const TxId& id) const {
+// Only the calling thread changes `live_`, so it may read it without the lock.
+const Transaction* Outbox::find(const TxId& id) const {
   const auto found = live_.find(id);
   return found == live_.end() ? nullptr : &found->second;
 }
 
 void Outbox::retire(const TxId& id) {
   if (live_.contains(id)) enqueue(id);
-}
-
-void Outbox::shelve(const TxId& id, Fate fate) {
-  if (shelf_.size() >= kMostShelved) return retire(id);
-  if (live_.contains(id)) enqueue(Shelving{id, fate});
-}
-
-std::vector<Outbox::Payment> Outbox::clear_shelf(Minute minute) {
-  std::vector<Payment> cleared;
-  for (const auto& [expiry, id] : shelf_) {
-    if (expiry > minute) break;
-    cleared.push_back(live_.at(id));
-  }
-  for (const Payment& payment : cleared) retire(payment.transaction.id());
-  return cleared;
 }
 
 void Outbox::remember_first_hops(std::vector<AddressKey> addresses) { enqueue(std::move(addresses)); }
@@ -119,18 +95,11 @@ std::vector<TxId> Outbox::take_saved() {
 
 void Outbox::apply(const Change& change) {
   if (const auto* saved = std::get_if<Transaction>(&change)) {
-    shelf_.erase({saved->expiry(), saved->id()});
-    if (live_.insert_or_assign(saved->id(), Payment{*saved}).second) live_bytes_ += saved->size();
+    if (live_.insert_or_assign(saved->id(), *saved).second) live_bytes_ += saved->size();
   } else if (const auto* retired = std::get_if<TxId>(&change)) {
     const auto node = live_.extract(*retired);
     if (!node) return;
-    live_bytes_ -= node.mapped().transaction.size();
-    shelf_.erase({node.mapped().transaction.expiry(), *retired});
-  } else if (const auto* shelving = std::get_if<Shelving>(&change)) {
-    const auto found = live_.find(shelving->id);
-    if (found == live_.end()) return;
-    found->second.shelved = shelving->fate;
-    shelf_.emplace(found->second.transaction.expiry(), shelving->id);
+    live_bytes_ -= node.mapped().size();
   } else {
     first_hops_ = std::get<std::vector<AddressKey>>(change);
   }
@@ -139,7 +108,7 @@ void Outbox::apply(const Change& change) {
 void Outbox::enqueue(Change change) {
   if (alarm_.raised()) return;
   std::unique_lock lock(mutex_);
-  const bool urgent = !std::holds_alternative<TxId>(change) && !std::holds_alternative<Shelving>(change);
+  const bool urgent = !std::holds_alternative<TxId>(change);
   const bool is_news = pending_.empty() || (urgent && !needs_sync_);
   apply(change);
   pending_.push_back(std::move(change));
@@ -150,10 +119,7 @@ void Outbox::enqueue(Change change) {
 
 std::vector<Outbox::Change> Outbox::snapshot() const {
   std::vector<Change> changes{first_hops_};
-  for (const auto& [id, payment] : live_) {
-    changes.emplace_back(payment.transaction);
-    if (payment.shelved) changes.emplace_back(Shelving{id, *payment.shelved});
-  }
+  for (const auto& [id, payment] : live_) changes.emplace_back(payment);
   return changes;
 }
 

@@ -28,10 +28,8 @@ struct Store::Parts {
   }
 
   // Of an own payment that is not in the pool, and has not expired from it.
-  Fate fate_of(const store::Outbox::Payment& payment) const {
-    const Transaction& own = payment.transaction;
+  Fate fate_of(const Transaction& own) const {
     if (ledger.confirmed(own.id())) return Fate::kConfirmed;
-    if (const Fate known = payment.shelved.value_or(Fate::kOpen); known != Fate::kOpen) return known;
     const auto settled = [&](Position rival) { return is_settled(entry_at(pool, rival).fate); };
     const bool spent = own.nonce() < ledger.account(own.payer()).next_nonce ||
                        std::ranges::any_of(pool.conflicts(own.raw()), settled);
@@ -75,11 +73,8 @@ void Store::retire(const TxId& id) {
   const auto* payment = parts_->outbox.find(id);
   if (payment == nullptr) return;
   store::DurablePool& pool = parts_->pool;
-  if (pool.find(id.fingerprint())) return parts_->outbox.retire(id);
-  if (payment->transaction.expiry() > std::max(pool.minute(), pool.expired_through())) {
-    return parts_->outbox.shelve(id, parts_->fate_of(*payment));
-  }
-  pool.note_expired(id, Fate::kOpen);
+  const bool expired = payment->expiry() <= std::max(pool.minute(), pool.expired_through());
+  if (expired && !pool.find(id.fingerprint())) pool.note_expired(id, parts_->fate_of(*payment));
   parts_->outbox.retire(id);
 }
 
@@ -103,9 +98,6 @@ void Store::hurry_pool() { parts_->pool.hurry(); }
 void Store::set_pool_watched(bool watched) { parts_->pool.set_watched(watched); }
 
 StoreNews Store::poll() {
-  for (const auto& payment : parts_->outbox.clear_shelf(parts_->pool.final_minute())) {
-    parts_->pool.note_expired(payment.transaction.id(), parts_->fate_of(payment));
-  }
   StoreNews news{.undone = parts_->ledger.take_undone(),
                  .taken = parts_->ledger.take_piece(),
                  .saved = parts_->outbox.take_saved(),
@@ -135,20 +127,13 @@ TxHistory Store::history(const TxId& id) const {
   using State = TxHistory::State;
   TxHistory history = parts_->pool.history(id);
   if (const auto* own = parts_->outbox.find(id); own && history.state == State::kUnknown) {
-    const bool expired = own->transaction.expiry() <= parts_->pool.expiry_minute();
-    const State once_shelved = expired ? State::kExpired : State::kShelved;
-    return {.state = own->shelved ? once_shelved : State::kOwn,
+    return {.state = State::kOwn,
             .fate = parts_->fate_of(*own),
-            .conflicts = parts_->pool.conflicting_ids(own->transaction.raw()),
-            .raw = own->transaction.raw()};
+            .conflicts = parts_->pool.conflicting_ids(own->raw()),
+            .raw = own->raw()};
   }
   if (parts_->ledger.confirmed(id)) history.fate = Fate::kConfirmed;
   return history;
-}
-
-bool Store::replaced_in_outbox(const TxId& id) const {
-  const auto* own = parts_->outbox.find(id);
-  return own != nullptr && own->shelved && parts_->fate_of(*own) == Fate::kReplaced;
 }
 
 }  // namespace larkspur

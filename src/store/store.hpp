@@ -87,9 +87,6 @@ class Store {
   Page page(const PageQuery& query) const;
   // By the pool, the ledger and the outbox. The conflicts are the pool's entries, so none is ever a stem.
   TxHistory history(const TxId& id) const;
-  // Whether it was acknowledged here and replaced before it reached the pool, so that the relay has let it
-  // go.
-  bool replaced_in_outbox(const TxId& id) const;
 
  private:
   struct Parts;

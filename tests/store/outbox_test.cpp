@@ -31,27 +31,6 @@ struct RunningOutbox {
   Outbox outbox;
 };
 
-TEST(Outbox, AShelvedPaymentKeepsItsFateThroughRewritesAndIsNeverRecoveredForTheRelay) {
-  FragileFolder folder;
-  const Transaction shelved = make({.serial = 9999, .expiry = 100});
-  {
-    RunningOutbox node(folder);
-    node.outbox.save(shelved);
-    node.outbox.shelve(shelved.id(), Fate::kReplaced);
-    for (std::uint64_t serial = 0; serial < 5000; ++serial) {
-      node.outbox.save(make({serial}));
-      node.outbox.retire(make({serial}).id());
-      ASSERT_TRUE(serial % 500 != 0 || node.await(serial + 2));
-    }
-  }
-  EXPECT_LT(folder.total_size(), 5000U * 300) << "it was rewritten";
-  RunningOutbox node(folder);
-  EXPECT_TRUE(node.ids().empty());
-  EXPECT_TRUE(node.outbox.clear_shelf(99).empty());
-  EXPECT_EQ(node.outbox.clear_shelf(100).at(0).shelved, Fate::kReplaced);
-  EXPECT_EQ(node.outbox.find(shelved.id()), nullptr);
-}
-
 TEST(Outbox, NothingIsAcknowledgedBeforeItsSyncAndSavesThatWaitShareOne) {
   FragileFolder folder;
   RunningOutbox node(folder);

@@ -64,23 +64,23 @@ TEST_F(StoreOnDisk, APaymentThatExpiresInTheOutboxIsKnownAsExpired) {
     store->retire(make({1, expiry}).id());
   }
   EXPECT_EQ(store->history(make({1, 100}).id()).state, TxHistory::State::kExpired);
-  EXPECT_EQ(store->history(make({1, 101}).id()).state, TxHistory::State::kShelved);
+  EXPECT_EQ(store->history(make({1, 101}).id()).state, TxHistory::State::kUnknown);
 }
 
-TEST_F(StoreOnDisk, APaymentThatIsReplacedInTheOutboxIsRecognisedAfterARestart) {
-  const Transaction own = make({1, 101});
+TEST_F(StoreOnDisk, APaymentThatIsReplacedInTheOutboxIsKnownAsSuchAfterARestartAndOnceItHasExpired) {
+  const Transaction own = make({1, 100});
   {
     const auto store = Store::open(options).value();
     store->save(own);
     store->save_block({.height = 1, .accounts = {{own.payer(), {.next_nonce = own.nonce() + 1}}}});
     ASSERT_TRUE(eventually([&] { return store->poll().taken.has_value(); }));
-    EXPECT_FALSE(store->replaced_in_outbox(own.id())) << "it may not be synced yet";
-    store->retire(own.id());
-    EXPECT_TRUE(store->replaced_in_outbox(own.id()));
+    EXPECT_EQ(store->history(own.id()).fate, Fate::kReplaced);
   }
   const auto store = Store::open(options).value();
-  EXPECT_TRUE(store->replaced_in_outbox(own.id()));
-  EXPECT_FALSE(store->replaced_in_outbox(make({2, 101}).id()));
+  EXPECT_EQ(store->history(own.id()).fate, Fate::kReplaced);
+  store->retire(own.id());
+  EXPECT_EQ(store->history(own.id()).state, TxHistory::State::kExpired);
+  EXPECT_EQ(store->history(own.id()).fate, Fate::kReplaced);
 }
 
 TEST_F(StoreOnDisk, TheFolderAndItsFilesAreForTheirOwnerOnly) {

@@ -71,8 +71,7 @@ void Submissions::submit(const HttpRequest& request, HttpReply reply) {
 
   const Now now = read_clocks();
   const RawTx raw(Bytes(request.body.begin(), request.body.end()));
-  auto outcome = relay_.submit(now, raw);
-  if (!outcome && store_.replaced_in_outbox(raw.id())) outcome = Accepted::kDurable;  // a repeat
+  const auto outcome = relay_.submit(now, raw);
   if (!outcome) {
     refuse(outcome.error(), reply);
   } else if (*outcome == Accepted::kDurable) {

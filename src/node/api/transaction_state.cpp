@@ -12,8 +12,7 @@ using State = TxHistory::State;
 // `coverage` is null on an open ledger.
 HttpResponse describe(const TxId& id, const TxHistory& history, const Relay* coverage) {
   std::string_view state = state_name(history.fate);
-  if (!is_settled(history.fate) && (history.state == State::kOwn || history.state == State::kShelved))
-    state = "relaying";
+  if (!is_settled(history.fate) && history.state == State::kOwn) state = "relaying";
   if (!is_settled(history.fate) && history.state == State::kExpired) state = "expired";
   std::string body = fmt::format(R"({{"id":"{}","state":"{}")", id.hex(), state);
   append_ids("conflicts", history.conflicts, body);

@@ -42,7 +42,6 @@ struct TxHistory {
   enum class State : std::uint8_t {
     kUnknown,
     kOwn,      // in the outbox only, and maybe not synced yet
-    kShelved,  // there too, and the relay has given it up
     kSyncing,  // in the pool, and on no page yet
     kSeen,
     kExpired,  // one of the last 131,072 to expire, in the pool or in the outbox
