@@ -225,8 +225,15 @@ Outcome run_node(const NodeConfig& config) {
   asio::signal_set signals(io, SIGTERM, SIGINT);
 
   Node* running = nullptr;  // by the time the loop runs
+  // One poll waits at a time. Each takes a piece of a large block and asks for the next, so several would
+  // crowd out wallets and peers.
+  std::atomic<bool> poll_due = false;
   StoreOptions options{.folder = config.data, .network = config.settings.network, .wake = [&] {
-                         asio::post(io, [&] { running->poll_store(); });
+                         if (poll_due.exchange(true)) return;
+                         asio::post(io, [&] {
+                           poll_due = false;
+                           running->poll_store();
+                         });
                        }};
   if (config.listen) options.recent_bytes = kRecentBytesWhenPublic;
   const auto store = Store::open(options);
