@@ -26,6 +26,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [store](store.md), [leaving-the-pool](leaving-the-pool.md) | The pool and the outbox on disk |
 | [operations](operations.md) | Metrics that show no stem, the package, and a new user's first run |
 | [ledger-store](ledger-store.md) | Blocks, fates and alerts in the node |
+| [shop-stream](shop-stream.md) | Whose events to log, and finding them again after a crash |
 | [links](links.md) | Many peers on one thread |
 | [baseline](baseline.md), [node-cost](node-cost.md) | What real nodes cost, at first and now |
 

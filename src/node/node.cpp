@@ -183,9 +183,7 @@ class Node {
   void carry_out(const action::Save& save) { store_.save(save.transaction); }
   void carry_out(const action::Retire& retire) { store_.retire(retire.id); }
   void carry_out(const action::Acknowledge& acknowledge) { submissions_.acknowledge(acknowledge.id); }
-  static void carry_out(const action::ReportGap& gap) {
-    spdlog::debug("no peer has payment {}, which block {} confirmed", gap.id.hex(), gap.height);
-  }
+  void carry_out(const action::ReportGap& gap) { store_.events().missed(gap.height, gap.id); }
   void carry_out(const action::RememberFirstHops& hops) {
     store_.remember_first_hops(hops.addresses);
     discovery_.keep_first_hop(hops.addresses);

@@ -232,3 +232,15 @@ def test_an_expired_payment_can_still_be_confirmed_by_a_late_block_and_unsettled
     shop.hears()
     chained.take_block(2, hash=block_hash("2b"), parent=block_hash("1"))
     shop.hears(("unsettled", payment), ("expired", payment))
+
+
+def test_a_shop_whose_node_was_down_gets_the_sale_that_it_missed_and_a_gap_for_what_no_peer_has(pair, wallet):
+    hub, home = pair
+    shop = following(home)
+    home.kill()
+    [sale], unknown = plant(hub, [wallet.pay(SHOP)]), Wallet().pay(SHOP)
+    hub.take_block(1, [sale, unknown])
+    home.start().take_block(1, [sale, unknown])
+    shop.hears(("seen", sale), ("confirmed", sale))
+    [gap] = shop.hears("gap")
+    assert gap.items() >= {"reason": "missed-payments", "height": 1, "count": 1, "ids": [tx_id(unknown)]}.items()

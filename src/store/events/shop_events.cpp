@@ -91,7 +91,7 @@ void ShopEvents::follow_clock(const DurablePool& pool) {
   if (now > before) return;
   // The clock was wrong, and the pool may have brought entries back.
   scans_.clear();
-  for (PayeeNumber payee = 0; payee < log_.payee_count(); ++payee) scans_.push_back({payee});
+  while (scans_.size() < log_.payee_count()) scans_.push_back({static_cast<PayeeNumber>(scans_.size())});
 }
 
 // Returns whether it can go on without waiting for the pool's sync.
