@@ -1,0 +1,140 @@
+// Payments that a block leaves unaffordable: journal/setting-aside.md.
+#include "tests/relay/chained.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+using enum Direction;
+
+class SetAside : public ::testing::Test {
+ protected:
+  // The payer has five payments in the pool, and then a block leaves it enough for two.
+  SetAside() {
+    network.settle(node, funding(1, 5000));
+    network.inject(node, spends(1, 0, 5));
+    network.settle(node, funding(1, 2000));
+  }
+
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+};
+
+TEST_F(SetAside, TakesNoRoomAndIsNotDeliveredAgainEvenAfterARestart) {
+  for (int start = 0; start < 2; ++start) {
+    network.inject(node, spends(1, 0, 5));
+    EXPECT_EQ(fate(node, spend(1, 2)), Fate::kUnaffordable);
+    EXPECT_EQ(node.pool.bytes(), 600);
+    EXPECT_EQ(node.pool.end(), 5);
+    for (Position position = 2; position < 5; ++position)
+      node.pool.settle(position, Fate::kOpen);  // as a disk has it
+    network.restart(node);
+  }
+}
+
+TEST_F(SetAside, ComesBackInPlaceAndCoveredWithTheFundsForIt) {
+  network.restart(node);
+  network.settle(node, funding(1, 4000));
+  EXPECT_TRUE(node.relay->covered(spend(1, 3).id()));
+  EXPECT_EQ(node.pool.count(), 4);
+  EXPECT_EQ(node.pool.end(), 5);
+}
+
+TEST_F(SetAside, ComesBackWhenALowerNonceExpires) {
+  network.settle(node, funding(2, 2000));
+  network.inject(node, {make({.expiry = kToday + 1, .payer = 2, .amount = 700, .fee = 300}), spend(2, 1)});
+  network.settle(node, funding(2, 1000));
+  ASSERT_EQ(fate(node, spend(2, 1)), Fate::kUnaffordable);
+  network.run(61s);
+  EXPECT_EQ(fate(node, spend(2, 1)), Fate::kOpen);
+}
+
+TEST_F(SetAside, IsSettledLikeAnyOtherEntry) {
+  network.settle(node, confirming({spend(1, 3)}, funding(1, 0, 4)));
+  EXPECT_EQ(fate(node, spend(1, 2)), Fate::kReplaced);
+  EXPECT_EQ(fate(node, spend(1, 3)), Fate::kConfirmed);
+  EXPECT_EQ(fate(node, spend(1, 4)), Fate::kUnaffordable);
+}
+
+TEST_F(SetAside, LeavesItsNonceFreeAndEvictsNoneOfItsRivalsWhenItCouldComeBack) {
+  network.settle(node, funding(1, 500));
+  const std::vector<RawTx> cheaper{make({.payer = 1, .fee = 300}), make({.payer = 1, .fee = 301})};
+  EXPECT_EQ(answer(network, node, cheaper[0]), "after-sync");
+  network.inject(node, cheaper);
+  network.settle(node, funding(1, kRich));
+  for (const RawTx& raw : cheaper) EXPECT_EQ(fate(node, raw), Fate::kOpen);
+  EXPECT_EQ(fate(node, spend(1, 0)), Fate::kUnaffordable) << "it would be a third spend";
+}
+
+TEST_F(SetAside, WhatAPeerSentBeforeItHeardOfTheBlockIsNotHeldAgainstIt) {
+  network.settle(node, funding(2, kRich));
+  network.inject(node, spends(2, 0, 1700));
+  network.settle(node, funding(2, 0));
+  TestLink& lagging = network.script(node, kOutbound);
+  // Strangers' spam has used up all but a little of what this link may bring.
+  for (std::uint64_t nonce = 0; nonce < 27'000; ++nonce)
+    network.say(lagging, wire::Bodies{{spend(3, nonce)}});
+  for (const RawTx& raw : spends(2, 2000, 1700)) network.say(lagging, wire::Bodies{{raw}});
+  EXPECT_TRUE(lagging.open);
+}
+
+TEST(MovedBalance, FillsNoPoolAndRaisesNoFee) {
+  TestNetwork network;
+  Settings settings = chained();
+  settings.pool_bytes = 4 << 20;
+  TestNode& node = network.add(settings);
+  const std::uint64_t coins = settings.pool_bytes / 100;
+  network.settle(node, funding(1, kRich));
+  for (std::uint64_t payer = 2; payer < 30; ++payer) {
+    network.settle(node, {.accounts = {{key(payer - 1), {payer == 2 ? kRich : 0}}, {key(payer), {coins}}}});
+    std::vector<RawTx> worst;
+    for (std::uint64_t nonce = 300; nonce-- > 0;) {
+      for (const std::uint64_t memo : {0, 1})
+        worst.push_back(make({.nonce = nonce, .memo = memo, .size = 1024, .payer = payer, .fee = 1024}));
+    }
+    network.inject(node, worst);
+    EXPECT_GT(node.pool.bytes(), settings.pool_bytes / 10);
+    EXPECT_EQ(node.relay->min_fee(), 1);
+  }
+  EXPECT_GT(node.pool.end() * 1024, 3 * settings.pool_bytes);
+}
+
+// A home node with no peers, so that nothing reaches its pool.
+TEST(StrandedOwnPayments, AreKeptAndGoOnWithTheFundsAndMeanwhileKeepNoWalletOut) {
+  TestNetwork network;
+  Settings settings = chained(home());
+  settings.pool_bytes = 1 << 20;
+  TestNode& node = network.add(settings);
+  for (std::uint64_t payer = 1; payer <= 10; ++payer) {
+    network.settle(node, funding(payer, kRich));
+    for (const RawTx& raw : spends(payer, 0, 1000))
+      ASSERT_EQ(answer(network, node, raw), "after-sync") << payer;
+    network.settle(node, funding(payer, 0));
+    network.run(1s);
+  }
+  const auto peers = network.scripts(node, kOutbound, 3);
+  network.run(kSettle);
+  EXPECT_EQ(node.outbox.size(), 10'000);
+  EXPECT_TRUE(stemmed_to(peers, spend(4, 0)).empty());
+  network.settle(node, funding(4, 1000));
+  network.run(1s);
+  EXPECT_EQ(stemmed_to(peers, spend(4, 0)).size(), 1);
+}
+
+TEST(StrandedOwnPayments, OnceTheyAreManyLeaveEachPayerOnlyAFewOnTheWay) {
+  TestNetwork network;
+  TestNode& node = network.add(chained(home()));
+  std::size_t taken = 0;
+  for (std::uint64_t payer = 1; payer <= 25; ++payer) {
+    network.settle(node, funding(payer, kRich));
+    taken = 0;
+    for (const RawTx& raw : spends(payer, 0, 1700))
+      taken += answer(network, node, raw) == "after-sync" ? 1 : 0;
+    network.settle(node, funding(payer, 0));
+    network.run(300ms);
+  }
+  EXPECT_EQ(taken, 32);
+  EXPECT_LT(node.outbox.size(), 35'000);
+}
+
+}  // namespace
+}  // namespace larkspur::testing
