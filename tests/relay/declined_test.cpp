@@ -123,6 +123,26 @@ TEST_P(Declined, APeerCannotLoseUsAPaymentByBringingItEarlyAndThenWithholdingItO
   }
 }
 
+TEST(DeclinedFromAStranger, IsAskedOfAnOutboundPeerThatOfferedItTooAndCostsNoCatchUp) {
+  for (const bool leaves : {false, true}) {
+    TestNetwork network;
+    TestNode& peer = network.add(chained());
+    TestNode& node = network.add(chained());
+    const TestLink& link = network.dial(node, peer);
+    TestLink& stranger = network.script(node, kInbound);
+    network.say(stranger, wire::Bodies{{spend(1, 0)}});
+    network.settle(peer, funding(1, kRich));
+    network.inject(peer, {spend(1, 0)});
+    network.run(kSettle);
+    if (leaves) network.hang_up(stranger);
+    const std::size_t surveys = link.out.all<wire::Survey>().size();
+    network.settle(node, funding(1, kRich));
+    network.run(kPromised);
+    EXPECT_TRUE(node.has(spend(1, 0)));
+    EXPECT_EQ(link.out.all<wire::Survey>().size(), surveys);
+  }
+}
+
 TEST_P(Declined, APayerAtItsLimitCannotHideASecondSpend) {
   settle_both(funding(1, 2000));
   network.inject(peer, spends(1, 0, 5));

@@ -20,7 +20,11 @@ Declined::Declined(Context context, const Settlement& settlement)
     : context_(context), settlement_(settlement), entries_(0, SaltedHasher{context.random.table_salt()}) {}
 
 void Declined::disconnected(PeerId peer) {
-  while (!peers_[peer].brought.empty()) forget_oldest(peer);
+  while (const auto key = peers_[peer].brought.pop()) {
+    const auto found = entries_.find(*key);
+    if (found == entries_.end() || found->second.peer != peer) continue;
+    if (!hand_over(*key, found->second)) forget(found);
+  }
   peers_.reset(peer);
 }
 
@@ -36,11 +40,21 @@ void Declined::lose(const Entry& entry) {
   lost_shared_ |= entry.shared;
 }
 
+void Declined::forget(Entries::iterator entry) {
+  lose(entry->second);
+  entries_.erase(entry);
+}
+
 void Declined::forget_oldest(PeerId peer) {
   const auto found = entries_.find(*peers_[peer].brought.pop());
-  if (found == entries_.end() || found->second.peer != peer) return;
-  lose(found->second);
-  entries_.erase(found);
+  if (found != entries_.end() && found->second.peer == peer) forget(found);
+}
+
+bool Declined::hand_over(Key key, Entry& entry) {
+  if (entry.other == entry.peer || !context_.links.is_open(entry.other)) return false;
+  entry.peer = entry.other;
+  peers_[entry.peer].brought.push(key);
+  return true;
 }
 
 Declined::Entry* Declined::find(const TxId& id) {
@@ -60,11 +74,11 @@ void Declined::erase(const TxId& id) {
 void Declined::add(Time now, PeerId peer, const RawTx& raw, Verdict verdict) {
   charge(now, peer, raw, verdict);
   const TxId& id = raw.id();
-  const Entry entry{id, Terms::of(raw), load<Minute>(raw.bytes(), layout::kExpiry), peer, verdict};
+  const Entry entry{id, Terms::of(raw), load<Minute>(raw.bytes(), layout::kExpiry), peer, peer, verdict};
   Key key = key_of(id.short_id());
   auto placed = entries_.emplace(key, entry);
   if (placed.first->second.id != id) placed = entries_.emplace(key = spare_key(id), entry);
-  placed.first->second.shared |= placed.first->second.peer != peer;
+  note_holder(peer, placed.first->second);
   if (!placed.second) return;
   peers_[peer].brought.push(key);
   if (entries_.size() <= kShared) return;
@@ -91,8 +105,14 @@ void Declined::charge(Time now, PeerId peer, std::size_t bytes) {
   context_.links.condemn(peer, context_.settings.listens ? Drop::Why::kUnwanted : Drop::Why::kMisbehaved);
 }
 
+void Declined::note_holder(PeerId peer, Entry& entry) const {
+  if (peer == entry.peer) return;
+  entry.shared = true;
+  if (entry.other == entry.peer || is_outbound(peer)) entry.other = peer;
+}
+
 void Declined::note_offer(Time now, PeerId peer, Entry& entry) {
-  entry.shared |= entry.peer != peer;
+  note_holder(peer, entry);
   charge(now, peer, sizeof(ShortId));
 }
 
@@ -157,6 +177,10 @@ std::vector<std::pair<PeerId, wire::Offer>> Declined::reconsider(Time now, Minut
   std::vector<std::pair<PeerId, wire::Offer>> offers;
   std::vector<Entry> taken = take_confirmed(expired_through);
   std::ranges::copy(take_affordable(now, expired_through), std::back_inserter(taken));
+  for (Entry& entry : taken) {
+    peers_[entry.peer].spam.refund(cost_of(entry.terms.size));
+    if (!is_outbound(entry.peer) && is_outbound(entry.other)) entry.peer = entry.other;
+  }
   std::ranges::stable_sort(taken, {}, &Entry::peer);
   for (const Entry& entry : taken) {
     if (offers.empty() || offers.back().first != entry.peer ||
@@ -164,7 +188,6 @@ std::vector<std::pair<PeerId, wire::Offer>> Declined::reconsider(Time now, Minut
       offers.emplace_back(entry.peer, wire::Offer{});
     }
     offers.back().second.ids.push_back(entry.id);
-    peers_[entry.peer].spam.refund(cost_of(entry.terms.size));
     if (awaited_.size() < kShared) awaited_.push({now + kTimeToReturn, entry.id});
   }
   boost::unordered::erase_if(entries_,

@@ -2,9 +2,9 @@
 //
 // Pools may rightly differ: over a cheat's spends, or because one node has heard of a block and another not
 // yet. An offer of what was declined counts as dealt with, so the two stop there. After each block, what now
-// fits or is confirmed is asked for again from the peer that brought it. Should that fail, or should we have
-// had to forget one that another peer offered too, we catch up with everyone. So declining costs time, and
-// never an open payment.
+// fits or is confirmed is asked for again, from a peer that had it. Should that fail, or should we have had
+// to forget one that several peers offered, we catch up with everyone. So declining costs time, and never an
+// open payment.
 //
 // Most entries are unchecked, so a forgery may be chosen over a real payment of the same payer. Whatever was
 // passed over therefore gets a second look two seconds later, and is all asked for if there is still room.
@@ -59,6 +59,7 @@ class Declined {
     Terms terms;
     Minute expiry = 0;
     PeerId peer{};
+    PeerId other{};  // another that offered it, an outbound one if possible; or else `peer`
     Verdict verdict{};
     bool shared = false;  // it has dealt with another peer's offer
   };
@@ -77,6 +78,13 @@ class Declined {
   Entry* find(const TxId& id);
   void note_offer(Time now, PeerId peer, Entry& entry);
   void charge(Time now, PeerId peer, std::size_t bytes);
+  bool is_outbound(PeerId peer) const {
+    return context_.links.is_open(peer) && context_.links[peer].direction == Direction::kOutbound;
+  }
+  void note_holder(PeerId peer, Entry& entry) const;
+  // Makes it the other peer's, if that is still there.
+  bool hand_over(Key key, Entry& entry);
+  void forget(Entries::iterator entry);
   void forget_oldest(PeerId peer);
   bool may_fit_later(const Entry& entry) const;
   void lose(const Entry& entry);

@@ -8,6 +8,8 @@ constexpr Duration kSettling = 1s;
 constexpr Duration kLookAgain = 250ms;
 // Out along the stem, across the public nodes, and back.
 constexpr int kRoundTripsToReturn = 3;
+// Time for peers to hear of the block too, and for the payer's lower nonces to take the room that it made.
+constexpr Duration kAfterShelf = 1s;
 constexpr std::size_t kCrowd = 64 << 10;
 constexpr Duration kLookAtTheClockAgain = 1s;
 constexpr Duration kBetweenBlindRounds = 20s;
@@ -141,7 +143,7 @@ void OwnPayments::verdicts_changed(Time now, Minute minute) {
       if (settlement_.verdict(transaction.raw()) != Verdict::kTake) return false;
       expect_in_pool(transaction);
     }
-    timers_.set(now, id);
+    timers_.set(now + kAfterShelf, id);
     return true;
   });
 }
