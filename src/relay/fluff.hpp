@@ -38,6 +38,8 @@ class Fluff {
   void receive(Now now, PeerId peer, wire::Message&& message);
   std::optional<wire::Message> poll_fresh(Time now, PeerId peer);
   std::optional<wire::Message> poll_backlog(PeerId peer);
+  // Does a bounded part of the work on a message that is long in the making. True if more remains.
+  bool prepare_backlog(Time now, PeerId peer) { return catch_up_.fold(now, peer); }
   void tick(Time now);
   Time deadline() const;
   // Call five times a second.

@@ -383,6 +383,10 @@ std::optional<wire::Message> Relay::poll_transmit(Now now, PeerId peer) {
       return message;
     }
     parts.links.rest(peer, *lane);
+    if (*lane == Lane::kBacklog && parts.fluff.prepare_backlog(now.time, peer)) {
+      parts.links.wake(peer, Lane::kBacklog);  // the shell comes back when it has time for this peer
+      break;
+    }
   }
   return std::nullopt;
 }

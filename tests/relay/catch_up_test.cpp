@@ -82,6 +82,26 @@ TEST(CatchUp, IsNotHeldUpByPeersThatNeverAnswerOrLeaveHalfway) {
   EXPECT_TRUE(network.run_until([&] { return node.pool.count() == 5000; }, kPromised));
 }
 
+TEST(CatchUp, ReadsALargePoolInPartsAndStillFindsExactlyWhatIsMissing) {
+  TestNetwork network;
+  const auto all = payments(0, 20'000);
+  auto most = all;
+  for (const int missed : {19'990, 12'345, 3}) most.erase(most.begin() + missed);
+  Settings settings = listening();
+  settings.scanned_at_once = 1000;
+  TestNode& behind = network.add(settings, most);
+  TestNode& ahead = network.add(settings, all);
+  const TestLink& link = network.dial(behind, ahead);
+  for (int step = 0; step < 5000; ++step) {
+    behind.pool.entries_read = ahead.pool.entries_read = 0;
+    network.run(1ms);
+    // Each node asks and answers at once, and the first page also has the newest 2,048.
+    ASSERT_LT(std::max(behind.pool.entries_read, ahead.pool.entries_read), 6000U);
+  }
+  EXPECT_EQ(behind.pool.count(), all.size());
+  EXPECT_LT(link.out.bytes + link.back.bytes, 20'000U);  // naming everything would take 160,000
+}
+
 TEST(CatchUp, ManyInboundLinksShareOneBudgetAndAnHonestOneStillGetsItsTurn) {
   TestNetwork network;
   Settings settings = listening();

@@ -20,6 +20,8 @@ struct Settings {
   std::size_t pool_bytes = std::size_t{512} << 20;
   // Pool entries, for repeated catch-ups: relay/catch_up/scan_budget.hpp.
   std::uint64_t scanned_per_second = 20'000'000;
+  // And in one call, which is a few milliseconds. Any stranger can ask for a pass over the whole pool.
+  std::uint64_t scanned_at_once = 262'144;
 
   // The stem: journal/stem-routes.md.
   enum class Routes : std::uint8_t {

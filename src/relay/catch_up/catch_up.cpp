@@ -26,12 +26,24 @@ void CatchUp::summary(Time now, PeerId peer, const wire::Summary& theirs, Expiry
   Peer& state = peers_[peer];
   if (state.stage != Stage::kAwaitingSummary) return;
   context_.links.measured(peer, now - state.asked_at);
-  wire::Digests digests = summary_.digests(theirs, acceptable, context_.links[peer].our_salt);
-  if (state.budgeted) budget_.charge(now, context_.pool.end() - summary_.first_position(digests));
-  state.stage = digests.rows.empty() ? Stage::kFinishing : Stage::kAwaitingPage;
-  state.asked_at = now;
-  if (!digests.rows.empty()) context_.links.send(peer, std::move(digests));
+  state.digests = summary_.blank_digests(theirs, acceptable);
+  state.folded = summary_.first_position(state.digests);
+  if (state.budgeted) budget_.charge(now, context_.pool.end() - state.folded);
+  state.stage = state.digests.rows.empty() ? Stage::kFinishing : Stage::kFolding;
+  if (fold(now, peer)) context_.links.wake(peer, Lane::kBacklog);
   advance(now, peer);
+}
+
+bool CatchUp::fold(Time now, PeerId peer) {
+  Peer& state = peers_[peer];
+  if (state.stage != Stage::kFolding) return false;
+  const Position to = std::min(context_.pool.end(), state.folded + context_.settings.scanned_at_once);
+  state.folded = summary_.fold_into(state.digests, context_.links[peer].our_salt, state.folded, to);
+  if (state.folded < context_.pool.end()) return true;
+  state.stage = Stage::kAwaitingPage;
+  state.asked_at = now;
+  context_.links.send(peer, std::exchange(state.digests, {}));
+  return false;
 }
 
 void CatchUp::page(Time now, PeerId peer, wire::Offer&& offer) {

@@ -24,6 +24,9 @@ class CatchUp {
   void connected(Time now, PeerId peer);
   void want(Time now, PeerId peer);
   void summary(Time now, PeerId peer, const wire::Summary& theirs, ExpiryRange acceptable);
+  // Reads the next part of a large pool into the digests for this peer, if any are being made, and sends them
+  // once they are whole. True if there is more to read.
+  bool fold(Time now, PeerId peer);
   void page(Time now, PeerId peer, wire::Offer&& offer);
   // A transaction has come by catch-up. Returns whether it is part of a large backlog.
   bool gained(Time now, PeerId peer);
@@ -38,7 +41,14 @@ class CatchUp {
   bool caught_up(Time now) const;
 
  private:
-  enum class Stage : std::uint8_t { kIdle, kAwaitingSummary, kAwaitingPage, kBetweenPages, kFinishing };
+  enum class Stage : std::uint8_t {
+    kIdle,
+    kAwaitingSummary,
+    kFolding,
+    kAwaitingPage,
+    kBetweenPages,
+    kFinishing
+  };
   struct Peer {
     Stage stage = Stage::kIdle;
     bool finished_once = false;
@@ -47,6 +57,8 @@ class CatchUp {
     Time asked_at{};
     bool budgeted = false;      // an inbound peer's, and not its first
     Time gained_at = kLongAgo;  // when it last supplied part of a backlog
+    wire::Digests digests;      // while folding
+    Position folded = 0;        // our entries before this are in them
   };
 
   void start_waiting(Time now);

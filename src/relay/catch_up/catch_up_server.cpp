@@ -7,7 +7,6 @@ constexpr Duration kSurveyCost = 1s;
 constexpr int kSurveyBurst = 8;
 // What is paid while a node that has come back makes its links. A page has no order within.
 constexpr Position kNewest = 2048;
-constexpr Position kMostScannedForPage = 262'144;
 
 }  // namespace
 
@@ -50,8 +49,7 @@ void CatchUpServer::review(Time now) {
 
 void CatchUpServer::begin(PeerId peer) {
   Client& client = clients_[peer];
-  summary_.fold_into(client.differences, context_.links[peer].their_salt);
-  client.cursor = summary_.first_position(client.differences);
+  client.cursor = client.folded = summary_.first_position(client.differences);
   client.end = context_.pool.end();
   client.newest_sent = false;
   client.paging = true;
@@ -67,6 +65,12 @@ void CatchUpServer::next_page(PeerId peer) {
 std::optional<wire::Message> CatchUpServer::poll_page(PeerId peer) {
   Client& client = clients_[peer];
   if (!std::exchange(client.page_due, false)) return std::nullopt;
+  const auto part_from = [&](Position from) {
+    return std::min(client.end, from + context_.settings.scanned_at_once);
+  };
+  client.folded = summary_.fold_into(client.differences, context_.links[peer].their_salt, client.folded,
+                                     part_from(client.folded));
+  if (client.folded < client.end) return wire::Offer{wire::Offer::Kind::kPage};
   OfferDraft draft;
   const auto consider = [&](Position position, const PoolEntry& entry) {
     const std::uint32_t* difference = PoolSummary::bucket(client.differences, entry);
@@ -78,8 +82,7 @@ std::optional<wire::Message> CatchUpServer::poll_page(PeerId peer) {
     // If their full ids don't fit a page, they are named again in their turn.
     if (scan(context_.pool, client.end - kNewest, client.end, consider) == client.end) client.end -= kNewest;
   }
-  const Position to = std::min(client.end, client.cursor + kMostScannedForPage);
-  if (draft.empty()) client.cursor = scan(context_.pool, client.cursor, to, consider);
+  if (draft.empty()) client.cursor = scan(context_.pool, client.cursor, part_from(client.cursor), consider);
   client.paging = client.cursor < client.end;
   if (!client.paging) client.differences = {};
   return draft.take(client.paging ? wire::Offer::Kind::kPage : wire::Offer::Kind::kLastPage);

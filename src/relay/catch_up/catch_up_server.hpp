@@ -5,7 +5,7 @@
 //
 // A catch-up costs two passes over the minutes concerned, and 64 KiB while it lasts. A peer may start one
 // each second, and a few more at once. After its first, an inbound peer's wait their turn for a shared
-// budget.
+// budget. Each page does a bounded part of those passes, so in a large pool the first pages are empty.
 #pragma once
 
 #include "relay/catch_up/scan_budget.hpp"
@@ -36,6 +36,7 @@ class CatchUpServer {
     bool paging = false;
     bool page_due = false;
     bool newest_sent = false;
+    Position folded = 0;  // our entries before this are in `differences`
     Position cursor = 0;
     Position end = 0;
     wire::Digests differences;

@@ -43,8 +43,7 @@ wire::Summary PoolSummary::summary() const {
   return summary;
 }
 
-wire::Digests PoolSummary::digests(const wire::Summary& theirs, ExpiryRange acceptable,
-                                   std::uint64_t salt) const {
+wire::Digests PoolSummary::blank_digests(const wire::Summary& theirs, ExpiryRange acceptable) const {
   boost::container::flat_map<Minute, std::size_t> shared;  // at most, by minute
   std::size_t total = 0;
   for (const wire::Summary::Row& row : theirs.rows) {
@@ -60,7 +59,6 @@ wire::Digests PoolSummary::digests(const wire::Summary& theirs, ExpiryRange acce
   for (const auto& [expiry, count] : shared) {
     digests.rows.push_back({expiry, std::vector<std::uint32_t>(count / per_digest + 1)});
   }
-  fold_into(digests, salt);
   return digests;
 }
 
@@ -71,8 +69,9 @@ std::uint32_t* PoolSummary::bucket(wire::Digests& digests, const PoolEntry& entr
   return &row->buckets[bucket_of(entry.id, row->buckets.size())];
 }
 
-void PoolSummary::fold_into(wire::Digests& digests, std::uint64_t salt) const {
-  scan(pool_, first_position(digests), pool_.end(), [&](Position, const PoolEntry& entry) {
+Position PoolSummary::fold_into(wire::Digests& digests, std::uint64_t salt, Position from,
+                                Position to) const {
+  return scan(pool_, from, to, [&](Position, const PoolEntry& entry) {
     if (auto* digest = bucket(digests, entry))
       *digest ^= static_cast<std::uint32_t>(salted_hash(entry.id, salt));
     return true;

@@ -27,10 +27,11 @@ class PoolSummary {
   }
 
   wire::Summary summary() const;
-  // Our digests of the acceptable minutes in which `theirs` holds something and differs from us.
-  wire::Digests digests(const wire::Summary& theirs, ExpiryRange acceptable, std::uint64_t salt) const;
-  // XORs our entries into the digests, whose rows must be in order. Where both agree, that leaves zero.
-  void fold_into(wire::Digests& digests, std::uint64_t salt) const;
+  // Empty digests of the acceptable minutes in which `theirs` holds something and differs from us.
+  wire::Digests blank_digests(const wire::Summary& theirs, ExpiryRange acceptable) const;
+  // XORs our entries from `from` up to `to` into the digests, whose rows must be in order. Where both agree,
+  // that leaves zero. Returns where to go on from.
+  Position fold_into(wire::Digests& digests, std::uint64_t salt, Position from, Position to) const;
   // No entry of these digests' minutes lies before this.
   Position first_position(const wire::Digests& digests) const;
 
