@@ -137,9 +137,7 @@ void PeerLinks::close(Peer& peer, Ending why) {
 void PeerLinks::forget(Peer& peer, Ending why) {
   const PeerPtr keep = share(peer);
   peer.close();
-  for (Queue* queue : {&outbound_reads_, &outbound_writes_, &newcomers_, &inbound_reads_, &inbound_writes_}) {
-    queue->remove(keep);
-  }
+  for (Duty* duty : duties()) duty->queue.remove(keep);
   (peer.list ? dialling_ : answering_).erase(peer.serial);
   if (peer.id) peers_[static_cast<std::size_t>(*peer.id)] = nullptr;
   if (peer.id && !peer.list) --inbound_;

@@ -7,13 +7,13 @@
 // links are written. Between turns the rest of the event loop runs. A turn is made of steps, such as one
 // message in or one write out, and every step is timed. Inbound links cost a stranger nothing, so:
 //
-// - All inbound links together get no more of a turn than the outbound links may take, or than the rest of
-// the
-//   loop just took. If a long step overruns that share, they all rest for as long as the overrun. So they get
-//   about half of the thread at most while anything else has work.
-// - That share has three equal parts: newcomers (accepting, handshakes and discovery's lobby), reading, and
+// - All inbound links together get the same share of a turn as reading the outbound links does. That is also
+//   the most that they get for each pass of the rest of the loop. So they take about half of the thread at
+//   most while anything else has work, and all that is left otherwise.
+// - Their share has three equal parts: newcomers (accepting, handshakes and discovery's lobby), reading, and
 //   writing. So a storm of connections can't starve the links that are up, nor those the newcomers.
-// - Within each part, the link that has taken least time goes next: link/fair_queue.hpp.
+// - A long step that overruns a share is paid for out of the same share in the next turns.
+// - Within each share, the link that has taken least time goes next: link/fair_queue.hpp.
 //
 // The endpoint must keep each call short. What it does for a peer in `tick` is charged to nobody.
 #pragma once
@@ -102,7 +102,11 @@ class PeerLinks final : private PeerSocket::Owner {
     bool answered = false;  // it dialled us, and has had its first step
   };
   using PeerPtr = std::shared_ptr<Peer>;
-  using Queue = FairQueue<PeerPtr>;
+  // One kind of work, with its own share of each turn.
+  struct Duty {
+    FairQueue<PeerPtr> queue;
+    Duration overrun{};
+  };
 
   void established(PeerSocket& link) override;
   void readable(PeerSocket& link) override;
@@ -127,9 +131,10 @@ class PeerLinks final : private PeerSocket::Owner {
   void tell_discovery(Now now, const Peer& peer, Ending why);
 
   void turn();
-  void end_turn(Duration inbound_share);
-  // Takes steps until the queue is empty or the share is used up, and returns how long that took.
-  Duration serve(Queue& queue, void (PeerLinks::*step)(Peer&, Now), Duration share);
+  std::array<Duty*, 5> duties() {
+    return {&outbound_reads_, &outbound_writes_, &newcomers_, &inbound_reads_, &inbound_writes_};
+  }
+  void serve(Duty& duty, void (PeerLinks::*step)(Peer&, Now), Duration share);
   void read_step(Peer& peer, Now now);
   void write_step(Peer& peer, Now now);
   void tick_if_due(Now now);
@@ -151,13 +156,11 @@ class PeerLinks final : private PeerSocket::Owner {
   std::size_t inbound_ = 0;
   std::size_t unanswered_ = 0;  // accepted, and waiting for their first step
 
-  Queue outbound_reads_;
-  Queue outbound_writes_;
-  Queue newcomers_;
-  Queue inbound_reads_;
-  Queue inbound_writes_;
-  Duration inbound_took_{};  // since the last turn ended
-  Time inbound_rests_until_ = kLongAgo;
+  Duty outbound_reads_;
+  Duty outbound_writes_;
+  Duty newcomers_;
+  Duty inbound_reads_;
+  Duty inbound_writes_;
   Alarm alarm_;
   std::shared_ptr<bool> turn_posted_ = std::make_shared<bool>(false);  // shared, so the turn can outlast us
   Time due_ = kNever;                                                  // when the alarm should have rung

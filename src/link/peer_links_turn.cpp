@@ -34,7 +34,7 @@ void PeerLinks::wake() {
 }
 
 void PeerLinks::accept(Tcp::socket socket) {
-  newcomers_.push(add(std::move(socket)));
+  newcomers_.queue.push(add(std::move(socket)));
   if (++unanswered_ >= kMostUnanswered) {
     for (const auto& listener : listeners_) listener->pause();
   }
@@ -45,13 +45,13 @@ void PeerLinks::readable(PeerSocket& link) {
   const PeerPtr peer = share(link);
   const bool admitted =
       peer->id && (options_.discovery == nullptr || options_.discovery->is_relaying(*peer->id));
-  (peer->list ? outbound_reads_ : admitted ? inbound_reads_ : newcomers_).push(peer);
+  (peer->list ? outbound_reads_ : admitted ? inbound_reads_ : newcomers_).queue.push(peer);
   wake();
 }
 
 void PeerLinks::writable(PeerSocket& link) {
   const PeerPtr peer = share(link);
-  if (peer->has_room()) (peer->list ? outbound_writes_ : inbound_writes_).push(peer);
+  if (peer->has_room()) (peer->list ? outbound_writes_ : inbound_writes_).queue.push(peer);
   wake();
 }
 
@@ -59,7 +59,7 @@ void PeerLinks::failed(PeerSocket& link, Ending why) {
   const PeerPtr peer = share(link);
   const Time start = monotonic_time();
   close(*peer, why);
-  if (!peer->list) inbound_took_ += monotonic_time() - start;
+  if (!peer->list) newcomers_.overrun += std::min(monotonic_time() - start, kLongestCharge);
 }
 
 void PeerLinks::turn() {
@@ -67,60 +67,46 @@ void PeerLinks::turn() {
   const Time start = monotonic_time();
   const Duration share = std::clamp(start - cut_short_at_.value_or(start), kShortestShare, kLongestShare);
 
-  const Duration outbound_took = serve(outbound_reads_, &PeerLinks::read_step, share);
-  const Duration inbound_share =
-      start < inbound_rests_until_ ? Duration{} : std::clamp(outbound_took, share, kLongestShare);
-  inbound_took_ += serve(newcomers_, &PeerLinks::read_step, inbound_share / 3);
-  inbound_took_ += serve(inbound_reads_, &PeerLinks::read_step, inbound_share / 3);
-
+  serve(outbound_reads_, &PeerLinks::read_step, share);
+  serve(newcomers_, &PeerLinks::read_step, share / 3);
+  serve(inbound_reads_, &PeerLinks::read_step, share / 3);
   const Now now = read_clocks();
   tick_if_due(now);
   if (options_.after_input) options_.after_input(now);
   poll_endpoint();
 
   serve(outbound_writes_, &PeerLinks::write_step, share);
-  inbound_took_ += serve(inbound_writes_, &PeerLinks::write_step, inbound_share / 3);
+  serve(inbound_writes_, &PeerLinks::write_step, share / 3);
   dial(outbound_, now.time);
   dial(as_inbound_, now.time);
   dial_discovered(now.time);
   if (unanswered_ < kMostUnanswered) {
     for (const auto& listener : listeners_) listener->resume();
   }
-  end_turn(inbound_share);
-}
-
-void PeerLinks::end_turn(Duration inbound_share) {
-  const Time now = monotonic_time();
-  const Duration overrun = std::exchange(inbound_took_, {}) - inbound_share;
-  if (overrun > Duration{}) {
-    inbound_rests_until_ = std::min(std::max(inbound_rests_until_, now) + overrun, now + kLongestCharge);
-  }
-  const bool inbound_waits = !newcomers_.empty() || !inbound_reads_.empty() || !inbound_writes_.empty();
-  const Time inbound_due = inbound_waits ? inbound_rests_until_ : kNever;
 
   *turn_posted_ = false;
   cut_short_at_.reset();
-  if (!outbound_reads_.empty() || !outbound_writes_.empty() || inbound_due <= now) {
-    cut_short_at_ = now;
+  if (std::ranges::any_of(duties(), [](const Duty* duty) { return !duty->queue.empty(); })) {
+    cut_short_at_ = monotonic_time();
     wake();
   }
-  due_ = std::max(now, resumed_at_ ? *resumed_at_ + kPollAfterStall : endpoint_.deadline());
-  alarm_.ring_by(std::min({due_, inbound_due > now ? inbound_due : kNever, outbound_.dialer.deadline(),
-                           as_inbound_.dialer.deadline()}));
+  due_ = std::max(now.time, resumed_at_ ? *resumed_at_ + kPollAfterStall : endpoint_.deadline());
+  alarm_.ring_by(std::min({due_, outbound_.dialer.deadline(), as_inbound_.dialer.deadline()}));
 }
 
-Duration PeerLinks::serve(Queue& queue, void (PeerLinks::*step)(Peer&, Now), Duration share) {
-  if (queue.empty()) return {};
+void PeerLinks::serve(Duty& duty, void (PeerLinks::*step)(Peer&, Now), Duration share) {
+  duty.overrun -= share;
   Now now = read_clocks();
-  const Time start = now.time;
-  while (!queue.empty() && now.time < start + share) {
-    const PeerPtr peer = queue.pop();
+  while (!duty.queue.empty() && duty.overrun < Duration{}) {
+    const PeerPtr peer = duty.queue.pop();
     (this->*step)(*peer, now);
     poll_endpoint();
     const Time began = std::exchange(now, read_clocks()).time;
-    queue.charge(peer, std::min(now.time - began, kLongestCharge));
+    const Duration cost = std::min(now.time - began, kLongestCharge);
+    duty.queue.charge(peer, cost);
+    duty.overrun += cost;
   }
-  return now.time - start;
+  duty.overrun = std::max(duty.overrun, Duration{});
 }
 
 void PeerLinks::read_step(Peer& peer, Now now) {
@@ -141,7 +127,8 @@ void PeerLinks::write_step(Peer& peer, Now now) {
 void PeerLinks::tick_if_due(Now now) {
   if (!resumed_at_ && now.time - kStall > due_) resumed_at_ = now.time;
   if (resumed_at_) {
-    const bool all_read = outbound_reads_.empty() && inbound_reads_.empty() && newcomers_.empty();
+    const bool all_read =
+        outbound_reads_.queue.empty() && inbound_reads_.queue.empty() && newcomers_.queue.empty();
     if (now.time < *resumed_at_ + (all_read ? kPollAfterStall : kReadAfterStall)) return;
     resumed_at_.reset();
   }

@@ -26,9 +26,15 @@ struct Counter : Endpoint {
     next_tick = kNever;
   }
   Time deadline() const override { return next_tick; }
-  std::optional<PeerId> poll_ready() override { return std::exchange(ready, std::nullopt); }
+  std::optional<PeerId> poll_ready() override {
+    if (ready.empty()) return std::nullopt;
+    const PeerId peer = ready.back();
+    ready.pop_back();
+    return peer;
+  }
   std::optional<wire::Message> poll_transmit(Now, PeerId peer) override {
     if (sent[peer] >= to_send) return std::nullopt;
+    std::this_thread::sleep_for(work_per_message_sent);
     const std::uint32_t number = sent[peer]++;
     return wire::Offer{.short_ids = std::vector<ShortId>(ids_in_each.value_or(1 + number * 37 % 4096)),
                        .checksum = number};
@@ -38,10 +44,11 @@ struct Counter : Endpoint {
   std::uint32_t to_send = 0;
   std::optional<std::size_t> ids_in_each;
   std::chrono::nanoseconds work_per_id{};
+  Duration work_per_message_sent{};
   std::map<Direction, Duration> worked;
   std::map<PeerId, LinkInfo> links;
   std::map<PeerId, std::uint32_t> sent, received;
-  std::optional<PeerId> ready;
+  std::vector<PeerId> ready;
   std::optional<Drop> drop;
   Time next_tick = kNever;
   std::optional<std::size_t> peers_heard_at_tick;
@@ -92,7 +99,7 @@ TEST(PeerLinks, PullNoMoreForAFrozenPeerUntilItReadsAgain) {
   Host client({.connect = {server.address}});
   ASSERT_TRUE(run_until({&server, &client}, [&] { return server.endpoint.links.size() == 1; }));
   server.endpoint.to_send = 2000;
-  server.endpoint.ready = PeerId{};
+  server.endpoint.ready = {PeerId{}};
   server.links.wake();
   EXPECT_FALSE(run_until({&server}, [&] { return server.endpoint.sent[PeerId{}] > 500; }, 300ms));
   EXPECT_TRUE(run_until({&server, &client}, [&] { return client.endpoint.received[PeerId{}] == 2000; }));
@@ -171,7 +178,7 @@ void queue_work(Host& server, Host& client, std::uint32_t messages, std::chrono:
     return server.endpoint.links.size() == links && client.endpoint.links.size() == 1;
   }));
   client.endpoint.to_send = messages;
-  client.endpoint.ready = PeerId{};
+  client.endpoint.ready = {PeerId{}};
   client.links.wake();  // it sends when it is next run
 }
 
@@ -189,7 +196,7 @@ std::deque<Host> costly_strangers(Host& server) {
   return strangers;
 }
 
-TEST(PeerLinks, GiveAllInboundLinksTogetherAboutAsMuchTimeAsOneBusyOutboundLink) {
+TEST(PeerLinks, GiveAllInboundLinksTogetherLessTimeThanOneBusyOutboundLink) {
   Host dialled;
   Host server({.connect = {dialled.address}});
   queue_work(server, dialled, 1000, 1ms);
@@ -199,8 +206,9 @@ TEST(PeerLinks, GiveAllInboundLinksTogetherAboutAsMuchTimeAsOneBusyOutboundLink)
   while (server.endpoint.received[PeerId{}] < 1000) server.io.run_one();
   const double ratio =
       1.0 * server.endpoint.worked[Direction::kInbound] / server.endpoint.worked[Direction::kOutbound];
-  EXPECT_LT(ratio, 2);  // 10 or more if each turn took one of their messages
-  EXPECT_GT(ratio, 0.5);
+  // Reading is a third of their share.
+  EXPECT_LT(ratio, 1);  // 10 or more if each turn took one of their messages
+  EXPECT_GT(ratio, 0.15);
 }
 
 TEST(PeerLinks, ServeACheapInboundLinkAheadOfCostlyOnes) {
@@ -213,6 +221,23 @@ TEST(PeerLinks, ServeACheapInboundLinkAheadOfCostlyOnes) {
   auto& received = server.endpoint.received;
   ASSERT_TRUE(run_until({&server}, [&] { return received[PeerId{}] == 500; }));
   EXPECT_LT(received[PeerId{1}], 20U);
+}
+
+TEST(PeerLinks, KeepWritingToInboundLinksWhileOthersAreCostlyToRead) {
+  Host server;
+  std::deque<Host> strangers = costly_strangers(server);
+  for (Host& stranger : strangers) deliver(stranger);
+  server.endpoint.ids_in_each = 4096;  // a whole write
+  server.endpoint.work_per_message_sent = 1ms;
+  server.endpoint.to_send = 3;  // which every socket has room for
+  for (std::uint16_t peer = 0; peer < 8; ++peer) server.endpoint.ready.push_back(PeerId{peer});
+  const auto total = [](const auto& counts) {
+    std::uint32_t sum = 0;
+    for (const auto& [peer, count] : counts) sum += count;
+    return sum;
+  };
+  while (total(server.endpoint.sent) < 8 * 3) server.io.run_one();
+  EXPECT_LT(total(server.endpoint.received), 16U);  // 24 if each turn had one step of each kind
 }
 
 TEST(PeerLinks, ServeLinksThatAreUpDuringAStormOfConnections) {
@@ -272,7 +297,7 @@ TEST(PeerLinks, ReadWhatIsWaitingBeforeTickingAfterAStall) {
   server.links.wake();  // this turn comes before any socket is polled
 
   client.endpoint.to_send = 1;
-  client.endpoint.ready = PeerId{};
+  client.endpoint.ready = {PeerId{}};
   client.links.wake();
   std::this_thread::sleep_for(900ms);
   client.io.poll();
