@@ -22,11 +22,10 @@ from load import Load, parse_options, quantile, started_network
 from nacl.signing import SigningKey
 from nodes import wait_for
 from payments import Wallet
-from raw_peer import BODIES, STEM, RawPeer
-from siege import DIGESTS, OFFER, SURVEY, diets, siege
-from test_siege import cpu_seconds
+from raw_peer import BODIES, DIGESTS, NEXT_PAGE, STEM, SUBSCRIBE, SUMMARY, SURVEY, RawPeer, offer
+from siege import diets, siege
 
-SUBSCRIBE, SUMMARY, NEXT_PAGE, NUDGE = b"\3", b"\x0b", b"\x0d", b"\x0e"
+NUDGE = b"\x0e"
 EVERYTHING = SUBSCRIBE + struct.pack("<IIBB", 2**32 - 1, 0, 1, 0)
 # Of unknown type. Ten a second are within the waste budget, and after each one the flooder reads what it was sent.
 FILLER = b"\xff" + bytes(1001)
@@ -49,12 +48,6 @@ class LeakyLoad(Load):
         return payment
 
 
-def offer(short_ids, ids=()):
-    count = len(short_ids) // 4
-    length = bytes([count] if count < 128 else [count & 0x7F | 0x80, count >> 7])
-    return OFFER + b"\0" + length + short_ids + bytes(4 if count else 0) + bytes([len(ids)]) + b"".join(ids)
-
-
 def steadily(make=tuple, seconds=math.inf):
     """Ten times a second, the messages that `make` gives."""
     end = time.monotonic() + seconds
@@ -72,7 +65,7 @@ def hostile_diets(load, held):
 
     def park():
         one = os.urandom(4)
-        yield from (offer(one * 4096, [one + os.urandom(28) for _ in range(4)]) for _ in range(16))
+        yield from (offer([one] * 4096, [one + os.urandom(28) for _ in range(4)]) for _ in range(16))
         yield from steadily()
 
     def censor():
@@ -80,7 +73,7 @@ def hostile_diets(load, held):
 
         def newest():
             end = load.leaked.value
-            return [offer(load.short_ids[4 * max(0, end - min(4096, load.rate // 5)) : 4 * end])]
+            return [offer([load.short_ids[4 * max(0, end - min(4096, load.rate // 5)) : 4 * end]] if end else [])]
 
         return steadily(newest, 0.6)
 
@@ -191,9 +184,9 @@ def measure(network, flags, options, filled, held):
     with attack if options.strangers else nullcontext({}) as counts:
         time.sleep(3)
         threading.Thread(target=watch, args=(victim, done, seen), daemon=True).start()
-        cpu_before, started = cpu_seconds(victim), time.monotonic()
+        cpu_before, started = victim.cpu_seconds(), time.monotonic()
         load.run()
-        busy = (cpu_seconds(victim) - cpu_before) / (time.monotonic() - started)
+        busy = (victim.cpu_seconds() - cpu_before) / (time.monotonic() - started)
         time.sleep(PAYMENT_SECONDS)  # the attack goes on until the last payment is due
         done.set()
     time.sleep(1)
