@@ -21,11 +21,11 @@ from contextlib import nullcontext
 from load import Load, parse_options, quantile, started_network
 from nacl.signing import SigningKey
 from nodes import wait_for
-from payments import Wallet
-from raw_peer import BODIES, DIGESTS, NEXT_PAGE, STEM, SUBSCRIBE, SUMMARY, SURVEY, RawPeer, offer
+from payments import Wallet, tx_id
+from raw_peer import BODIES, DIGESTS, NEXT_PAGE, STEM, SUBSCRIBE, SUMMARY, SURVEY, RawPeer, listed, offer
 from siege import diets, siege
 
-NUDGE = b"\x0e"
+NUDGE, GET_CONFIRMED = b"\x0e", b"\x14"
 EVERYTHING = SUBSCRIBE + struct.pack("<IIBB", 2**32 - 1, 0, 1, 0)
 # Of unknown type. Ten a second are within the waste budget, and after each one the flooder reads what it was sent.
 FILLER = b"\xff" + bytes(1001)
@@ -62,6 +62,7 @@ def hostile_diets(load, held):
     minutes = range(this_minute + 1, this_minute + 61)
     summary = SUMMARY + b"\x3c" + b"".join(struct.pack("<IIQ", minute, 2**31, 0) for minute in minutes)
     digests = DIGESTS + b"\x3c" + b"".join(struct.pack("<IBI", minute, 1, 1) for minute in minutes)
+    held_prefixes = b"".join(bytes.fromhex(tx_id(payment))[:8] for payment in held)
 
     def park():
         one = os.urandom(4)
@@ -106,6 +107,7 @@ def hostile_diets(load, held):
         "rescan": rescan,
         "summary": lambda: steadily(lambda: [NUDGE, summary]),
         "restem": restem,
+        "confirmed": lambda: steadily(lambda: [GET_CONFIRMED + listed(held_prefixes, 8)]),
         "subscribe": steadily,
         "unknown": lambda: itertools.repeat(b"\xff" + bytes(60_000)),
         "churn": tuple,
