@@ -104,11 +104,12 @@ void Fluff::expire(Time now, const ExpiryClock& clock) {
 
 void Fluff::settle(Now now, const Block& block) {
   settlement_.apply(block);
-  reconsider(now.time);
-  if (block.history) return;
   for (const TxId& id : block.confirmed) {
-    if (!context_.pool.find(id)) missed_.add({block.height, id, ExpiryRange::from_peer(now.minute).latest});
+    if (block.history || context_.pool.find(id)) continue;
+    missed_.add({block.height, id, ExpiryRange::from_peer(now.minute).latest});
+    if (declined_.forget_confirmed(id)) missed_.hurry();
   }
+  reconsider(now.time);
 }
 
 // Catch-up compares open entries, so it finds what is open again at one end of a link and missing at the

@@ -65,7 +65,11 @@ Store::~Store() = default;
 
 Pool& Store::pool() { return parts_->pool; }
 const Ledger& Store::ledger() const { return parts_->ledger; }
-Recovered Store::recovered() const { return parts_->outbox.contents(); }
+Recovered Store::recovered() {
+  Recovered recovered = parts_->outbox.contents();
+  recovered.missed = parts_->ledger.take_missed();
+  return recovered;
+}
 
 void Store::save(const Transaction& transaction) { parts_->outbox.save(transaction); }
 

@@ -52,8 +52,9 @@ class Store {
 
   Pool& pool();
   const Ledger& ledger() const;
-  // The outbox and first hops as they are now; at start-up, for the relay's constructor.
-  Recovered recovered() const;
+  // The outbox and first hops as they are now, for the relay's constructor. Only the first call has the
+  // missed payments.
+  Recovered recovered();
 
   // The relay's actions.
   void save(const Transaction& transaction);

@@ -104,6 +104,11 @@ struct TestNode {
   void start(Now now) {
     Recovered recovered{.first_hops = first_hops};
     for (const auto& [id, transaction] : outbox) recovered.outbox.push_back(transaction);
+    for (const Rollback& block : ledger.undos) {
+      for (const TxId& id : block.unconfirmed) {
+        if (!pool.find(id)) recovered.missed.push_back({block.height + 1, id, kToday + 70});
+      }
+    }
     unsynced.clear();
     relay = std::make_unique<Relay>(now, settings, pool, signatures, seed_of(seed++), std::move(recovered),
                                     ledger);

@@ -40,7 +40,10 @@ HttpResponse Health::status() const {
              {{"outbound", count(now, Direction::kOutbound)}, {"inbound", count(now, Direction::kInbound)}}},
             {"pool", {{"transactions", pool.count()}, {"bytes", pool.bytes()}}},
             {"min_fee", relay.min_fee()},
-            {"chain", {{"ledger", settings.chain_ledger ? "chain" : "open"}, {"height", ledger.height()}}},
+            {"chain",
+             {{"ledger", settings.chain_ledger ? "chain" : "open"},
+              {"height", ledger.height()},
+              {"missed", now.missed}}},
             {"traffic", to_json(links.traffic())}});
 }
 

@@ -39,6 +39,8 @@ void MissedPayments::add(const MissedPayment& missed) {
   groups_.erase(groups_.begin());
 }
 
+void MissedPayments::hurry() { groups_.rbegin()->second.stage_began = clock_ - kTimeToArrive; }
+
 void MissedPayments::forget_above(std::uint64_t height) {
   while (!groups_.empty() && groups_.rbegin()->second.height > height) {
     ids_ -= groups_.rbegin()->second.ids.size();

@@ -39,6 +39,8 @@ class MissedPayments {
 
   // Call in order of height.
   void add(const MissedPayment& missed);
+  // The one just added has been here and was declined, so it will not arrive by itself.
+  void hurry();
   // The chain has dropped the blocks above this height.
   void forget_above(std::uint64_t height);
 

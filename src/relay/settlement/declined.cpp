@@ -71,6 +71,14 @@ void Declined::erase(const TxId& id) {
   entries_.erase(spare_key(id));
 }
 
+bool Declined::forget_confirmed(const TxId& id) {
+  const Entry* entry = find(id);
+  if (entry == nullptr) return false;
+  peers_[entry->peer].spam.refund(cost_of(entry->terms.size));
+  erase(id);
+  return true;
+}
+
 void Declined::add(Time now, PeerId peer, const RawTx& raw, Verdict verdict) {
   charge(now, peer, raw, verdict);
   const TxId& id = raw.id();
@@ -162,21 +170,9 @@ std::vector<Declined::Entry> Declined::take_affordable(Time now, Minute expired_
   return taken;
 }
 
-// A block names only ids, and a shop needs the body.
-std::vector<Declined::Entry> Declined::take_confirmed(Minute expired_through) {
-  std::vector<Entry> taken;
-  for (const auto& [key, entry] : entries_) {
-    if (entry.expiry > expired_through && settlement_.confirmed(entry.id)) taken.push_back(entry);
-  }
-  std::ranges::sort(taken, {}, &Entry::id);
-  for (const Entry& entry : taken) erase(entry.id);
-  return taken;
-}
-
 std::vector<std::pair<PeerId, wire::Offer>> Declined::reconsider(Time now, Minute expired_through) {
   std::vector<std::pair<PeerId, wire::Offer>> offers;
-  std::vector<Entry> taken = take_confirmed(expired_through);
-  std::ranges::copy(take_affordable(now, expired_through), std::back_inserter(taken));
+  std::vector<Entry> taken = take_affordable(now, expired_through);
   for (Entry& entry : taken) {
     peers_[entry.peer].spam.refund(cost_of(entry.terms.size));
     if (!is_outbound(entry.peer) && is_outbound(entry.other)) entry.peer = entry.other;

@@ -2,9 +2,8 @@
 //
 // Pools may rightly differ: over a cheat's spends, or because one node has heard of a block and another not
 // yet. An offer of what was declined counts as dealt with, so the two stop there. After each block, what now
-// fits or is confirmed is asked for again, from a peer that had it. Should that fail, or should we have had
-// to forget one that several peers offered, we catch up with everyone. So declining costs time, and never an
-// open payment.
+// fits is asked for again, from a peer that had it. Should that fail, or should we have had to forget one
+// that several peers offered, we catch up with everyone. So declining costs time, and never an open payment.
 //
 // Most entries are unchecked, so a forgery may be chosen over a real payment of the same payer. Whatever was
 // passed over therefore gets a second look two seconds later, and is all asked for if there is still room.
@@ -41,6 +40,8 @@ class Declined {
   // Call after a block, or after expiry has made room. Gives offers to act on as if those peers had made
   // them.
   std::vector<std::pair<PeerId, wire::Offer>> reconsider(Time now, Minute expired_through);
+  // A block has confirmed it, so `MissedPayments` takes over. Returns whether it had been declined.
+  bool forget_confirmed(const TxId& id);
   // Call after a reorganisation, which may change any verdict. A catch-up then brings them again.
   void forget_all() { entries_.clear(); }
   // Whether to call `reconsider` again now, although nothing has happened.
@@ -88,7 +89,6 @@ class Declined {
   void forget_oldest(PeerId peer);
   bool may_fit_later(const Entry& entry) const;
   void lose(const Entry& entry);
-  std::vector<Entry> take_confirmed(Minute expired_through);
   std::vector<Entry> take_affordable(Time now, Minute expired_through);
 
   Context context_;

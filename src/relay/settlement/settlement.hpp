@@ -37,7 +37,6 @@ class Settlement {
   Verdict affords(const Terms& terms) const;
   // A copy, on which to try several spends together.
   PendingSpends pending(const PublicKey& key) const;
-  bool confirmed(const TxId& id) const { return ledger_.confirmed(id); }
   // The most bytes of this payer that an honest peer's pool can hold, or could before the latest blocks.
   std::size_t most_held(const PublicKey& key) const;
   // The most bytes of this payer that are worth relaying as stems at one time.

@@ -12,11 +12,15 @@ void transfer(Archive& archive, Self& self) {
   using Type = std::remove_const_t<Self>;
   const auto fields = [&](auto&... field) { (transfer(archive, field), ...); };
   if constexpr (std::is_same_v<Type, BlockRecord>) {
-    fields(self.height, self.written_at, self.header, self.confirmed, self.earlier, self.replaced);
+    fields(self.height, self.written_at, self.header, self.confirmed, self.earlier, self.later, self.history);
   } else if constexpr (std::is_same_v<Type, BlockHeader>) {
     fields(self.height, self.previous_height, self.contents, self.hash, self.parent);
   } else if constexpr (std::is_same_v<Type, FateRecord>) {
     fields(self.id, self.expiry, self.fate);
+  } else if constexpr (std::is_same_v<Type, bool>) {
+    std::uint8_t byte = self;
+    archive.copy(byte);
+    if constexpr (!std::is_const_v<Self>) self = byte != 0;
   } else if constexpr (requires { self.has_value(); }) {
     archive.count(self);
     if (self) fields(*self);
@@ -86,9 +90,11 @@ std::optional<BlockRecord> BlockRecord::decode(ByteView bytes) {
   BlockRecord record;
   Reader reader{bytes};
   transfer(reader, record);
-  const bool sound =
-      reader.sound && reader.rest.empty() && (!record.header || record.header->height == record.height) &&
-      std::ranges::all_of(record.replaced, [](const FateRecord& one) { return one.fate == Fate::kReplaced; });
+  const bool sound = reader.sound && reader.rest.empty() &&
+                     (!record.header || record.header->height == record.height) &&
+                     std::ranges::all_of(record.later, [](const FateRecord& one) {
+                       return one.fate == Fate::kReplaced || one.fate == Fate::kConfirmed;
+                     });
   return sound ? std::optional(std::move(record)) : std::nullopt;
 }
 

@@ -1,5 +1,6 @@
 // What the ledger writes down about a block: enough to give the pool its fates back after a restart, and to
-// undo the block. The relay finds the replaced entries later, so they follow in records without a header.
+// undo the block. Some fates are known only later, and follow in records without a header: those of replaced
+// entries, and those of confirmed payments that reached the pool after their block.
 //
 // A transaction is known by its id and not by its position in the pool. It may not be in the pool yet, and a
 // crash gives unsynced positions to others.
@@ -21,7 +22,8 @@ struct BlockRecord {
   std::optional<BlockHeader> header;
   std::vector<Confirmation> confirmed;  // those that no earlier block had confirmed
   std::vector<AccountUpdate> earlier;   // the accounts that it lists, as they were before it
-  std::vector<FateRecord> replaced;
+  std::vector<FateRecord> later;
+  bool history = false;  // as in `Block`
 
   Bytes encode() const;
   // Nothing if the bytes are not such a record.

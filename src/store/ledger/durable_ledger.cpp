@@ -22,6 +22,7 @@ DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, st
       writer_(files_, accounts_, alarm, wake_) {
   files_.recover_blocks(std::bind_front(&DurableLedger::recover, this));
   while (generations_.size() < head_.end_generation - head_.first_generation) add_generation(0);
+  std::erase_if(missed_, [&](const MissedPayment& missed) { return !confirmed(missed.id); });
   limit_strays();
   pool_.on_settled(std::bind_front(&DurableLedger::record, this));
 }
@@ -63,11 +64,11 @@ void DurableLedger::add_generation(Minute now) {
 
 void DurableLedger::count_in_last_generation(const BlockRecord& record) {
   Generation& last = generations_.back();
-  last.size += record.confirmed.size() + record.earlier.size() + record.replaced.size();
+  last.size += record.confirmed.size() + record.earlier.size() + record.later.size();
   last.kept_through = std::max(last.kept_through, record.written_at + kKeptMinutes);
   for (const Confirmation& one : record.confirmed)
     last.kept_through = std::max(last.kept_through, one.expiry);
-  for (const FateRecord& one : record.replaced) last.kept_through = std::max(last.kept_through, one.expiry);
+  for (const FateRecord& one : record.later) last.kept_through = std::max(last.kept_through, one.expiry);
   if (record.header) recent_.add({*record.header, head_.first_generation + generations_.size() - 1});
 }
 
@@ -76,16 +77,31 @@ void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record)
   count_in_last_generation(record);
   for (const Confirmation& one : record.confirmed) {
     const Fingerprint id = one.id.fingerprint();
-    if (!pool_.restore({id, one.expiry, Fate::kConfirmed})) generations_.back().strays.insert(id);
+    if (pool_.restore({id, one.expiry, Fate::kConfirmed})) continue;
+    generations_.back().strays.insert(id);
+    if (record.history) continue;
+    missed_.push_back({record.height, one.id, ExpiryRange::from_peer(record.written_at).latest});
+    if (missed_.size() > kMostStrays) missed_.pop_front();
+    // However old it is, the record stays until the relay has had the time to report a gap.
+    generations_.back().kept_through = std::max(generations_.back().kept_through, pool_.minute() + 1);
   }
-  for (const FateRecord& one : record.replaced) pool_.restore(one);
+  for (const FateRecord& one : record.later) {
+    if (pool_.restore(one) && one.fate == Fate::kConfirmed) erase_stray(one.id);
+  }
+}
+
+std::vector<MissedPayment> DurableLedger::take_missed() {
+  const std::deque<MissedPayment> all = std::exchange(missed_, {});
+  return {all.begin(), all.end()};
 }
 
 void DurableLedger::record(const FateRecord& settled) {
-  // A confirmation is on disk already, with its block.
   if (settled.fate == Fate::kConfirmed) erase_stray(settled.id);
+  // A confirmation is on disk already, with its block. But if the payment came later, that record does not
+  // show that the pool had it. Once it has expired, a restart would take it for missed.
+  const bool latecomer = settled.fate == Fate::kConfirmed && pool_.find(settled.id) >= end_at_last_block_;
   // During a rollback, a dropped block may still be the cause. If not, a restart finds the fate again.
-  if (settled.fate == Fate::kReplaced && !undoing_) write({.replaced = {settled}}, nullptr);
+  if ((latecomer || settled.fate == Fate::kReplaced) && !undoing_) write({.later = {settled}}, nullptr);
 }
 
 void DurableLedger::erase_stray(Fingerprint id) {
@@ -138,7 +154,9 @@ void DurableLedger::limit_strays() {
 }
 
 void DurableLedger::save(Block block) {
-  BlockRecord record{.header = BlockHeader::of(block, height_)};
+  block.history = height_ == 0 && block.height > 1 && pool_.minute() < new_until_;
+  end_at_last_block_ = pool_.end();
+  BlockRecord record{.header = BlockHeader::of(block, height_), .history = block.history};
   record.confirmed.reserve(block.confirmed.size());
   for (const TxId& id : block.confirmed) {
     // A snapshot may list an id again, and dropping the snapshot must leave that one confirmed.
@@ -157,7 +175,9 @@ void DurableLedger::save(Block block) {
 std::optional<Block> DurableLedger::take_piece() {
   if (!incoming_ || writes_done() < incoming_->write) return std::nullopt;
   const Block& block = incoming_->change;
-  Block piece{.height = block.height, .confirmed = take(block.confirmed, incoming_->ids_taken, kPieceSize)};
+  Block piece{.height = block.height,
+              .confirmed = take(block.confirmed, incoming_->ids_taken, kPieceSize),
+              .history = block.history};
   piece.accounts = take(block.accounts, incoming_->accounts_taken, kPieceSize - piece.confirmed.size());
   for (const TxId& id : piece.confirmed) {
     if (!pool_.has_confirmed(id.fingerprint())) generations_.back().strays.insert(id.fingerprint());

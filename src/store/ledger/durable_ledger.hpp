@@ -12,6 +12,10 @@
 // record, when all that it names has expired, unless it holds one of the newest `kLeastDepth` blocks. Any
 // block that is still kept can be undone. A chain that outruns `kMostStrays` or `kMostGenerations` makes the
 // oldest go sooner, and those payments are then stopped by their payers' nonces alone.
+//
+// The strays that a restart finds are the missed payments, which the relay fetches. A node is brand-new for
+// `kNewMinutes` after it starts with no block and no pool entry ever on its disk. If its first block is a
+// snapshot, that is history, and its payments do not count as missed.
 #pragma once
 
 #include <boost/unordered/unordered_flat_set.hpp>
@@ -35,6 +39,7 @@ class DurableLedger final : public Ledger {
   static constexpr std::size_t kMostGenerations = 128;
   static_assert(kMostGenerations > kLeastDepth + 1, "a block opens one generation at most");
   static constexpr std::size_t kMostStrays = std::size_t{1} << 21;
+  static constexpr Minute kNewMinutes = 10;
 
   // Recovers what the folder holds, settles `pool` by it, and from then on records the fates that `pool` is
   // given. `wake` is called, from any thread, when `take_piece`, `take_undone` or `writes_done` may have
@@ -46,6 +51,9 @@ class DurableLedger final : public Ledger {
   std::uint64_t height() const override { return height_; }
   Account account(const PublicKey& key) const override;
   bool confirmed(const TxId& id) const override;
+
+  // Those that the disk held at start-up, in order of height. It hands them over once.
+  std::vector<MissedPayment> take_missed();
 
   // Whether a block has yet to be taken whole. If so, don't call `place`, `save` or `reorganise`.
   bool busy() const { return incoming_ || after_rollback_; }
@@ -103,6 +111,9 @@ class DurableLedger final : public Ledger {
   LedgerFiles files_;  // the writer's alone, once that runs
   LedgerHead head_;    // as it will be when the writer is done
   std::uint64_t height_;
+  std::deque<MissedPayment> missed_;
+  Position end_at_last_block_ = pool_.end();
+  Minute new_until_ = height_ == 0 && pool_.end() == 0 ? pool_.minute() + kNewMinutes : 0;
   std::optional<Pending<Block>> incoming_;
   std::optional<Pending<DroppedBlocks>> undoing_;
   std::optional<Block> after_rollback_;

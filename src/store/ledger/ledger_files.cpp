@@ -158,7 +158,9 @@ DroppedBlocks LedgerFiles::roll_back(const LedgerHead& head, const Accounts& ear
         dropped.rollback.unconfirmed.push_back(one.id);
         dropped.settled.push_back(one.id.fingerprint());
       }
-      for (const FateRecord& one : record.replaced) dropped.settled.push_back(one.id);
+      for (const FateRecord& one : record.later) {
+        if (one.fate == Fate::kReplaced) dropped.settled.push_back(one.id);
+      }
       for (const AccountUpdate& update : record.earlier) {
         if (restored.insert(update.key).second) dropped.rollback.accounts.push_back(update);
       }

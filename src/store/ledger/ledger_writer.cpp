@@ -20,7 +20,7 @@ void LedgerWriter::enqueue(Job job) {
   ++enqueued_;
   if (alarm_.raised()) return;
   if (!job.urgent() && !jobs_.empty() && jobs_.back().head == job.head) {
-    std::ranges::copy(job.record.replaced, std::back_inserter(jobs_.back().record.replaced));
+    std::ranges::copy(job.record.later, std::back_inserter(jobs_.back().record.later));
     return;
   }
   jobs_.push_back(std::move(job));

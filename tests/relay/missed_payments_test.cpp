@@ -1,0 +1,367 @@
+// Confirmed payments that a node missed: fetching them, and the gaps where that fails.
+#include "relay/catch_up/missed_payments.hpp"
+
+#include <gmock/gmock.h>
+
+#include "tests/relay/chained.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+using ::testing::IsEmpty;
+
+constexpr Duration kReturn = 30s;  // the promise
+
+void confirm(TestNetwork& network, const std::vector<TestNode*>& nodes, const std::vector<RawTx>& paid) {
+  for (TestNode* node : nodes) network.settle(*node, confirming(paid, {.height = node->ledger.blocks + 1}));
+}
+
+// Public nodes whose pools hold these payments as confirmed.
+std::vector<TestNode*> holders(TestNetwork& network, std::size_t count, const std::vector<RawTx>& paid) {
+  std::vector<TestNode*> made;
+  while (made.size() < count) made.push_back(&network.add(listening(), paid));
+  confirm(network, made, paid);
+  return made;
+}
+
+std::size_t bodies_in(const Pipe& pipe) {
+  std::size_t count = 0;
+  for (const auto& answer : pipe.all<wire::Confirmed>()) count += answer.transactions.size();
+  for (const auto& bodies : pipe.all<wire::Bodies>()) count += bodies.transactions.size();
+  return count;
+}
+
+std::vector<TxId> gaps_of(const TestNode& node) {
+  std::vector<TxId> ids;
+  for (const action::ReportGap& gap : node.gaps) ids.push_back(gap.id);
+  return ids;
+}
+
+// The far end of this link gets each request, but its answers are lost.
+void withhold(Pipe& pipe) {
+  pipe.tamper = [](wire::Message& message) { return !std::holds_alternative<wire::Confirmed>(message); };
+}
+
+TEST(MissedPayments, ANodeThatWasAwayGetsEachOnceAndAsConfirmed) {
+  TestNetwork network;
+  const auto paid = payments(0, 3000);
+  TestNode& shop = network.add(home());
+  confirm(network, {&shop}, paid);
+  network.run(1min);
+  std::vector<TestLink*> links;
+  for (TestNode* peer : holders(network, 8, paid)) links.push_back(&network.dial(shop, *peer));
+  ASSERT_TRUE(network.run_until([&] { return shop.pool.end() == paid.size(); }, 4s));
+  network.run(kReturn);
+  std::size_t bodies = 0;
+  for (const TestLink* link : links) bodies += bodies_in(link->back);
+  EXPECT_EQ(bodies, paid.size());
+  EXPECT_EQ(fate(shop, paid[7]), Fate::kConfirmed);
+  EXPECT_EQ(shop.pool.count(), 0U);
+  EXPECT_THAT(shop.gaps, IsEmpty());
+  EXPECT_TRUE(network.nobody_was_dropped());
+}
+
+TEST(MissedPayments, AreStillFetchedAfterARestartAndIntoAFullPool) {
+  TestNetwork network;
+  const auto paid = payments(0, 100);
+  Settings small = home();
+  small.pool_bytes = 10 * 300;
+  TestNode& shop = network.add(small, payments(1000, 10));
+  confirm(network, {&shop}, paid);
+  network.restart(shop);
+  network.dial(shop, *holders(network, 1, paid)[0]);
+  EXPECT_TRUE(network.run_until([&] { return shop.has(paid); }, kReturn));
+}
+
+TEST(MissedPayments, ComeAfterTheOpenOnes) {
+  TestNetwork network;
+  const auto paid = payments(0, 100);
+  const auto open = payments(1000, 4000);
+  TestNode& peer = *holders(network, 1, paid)[0];
+  network.inject(peer, open);
+  network.run(kSettle);
+  TestNode& shop = network.add(home());
+  confirm(network, {&shop}, paid);
+  TestLink& link = network.dial(shop, peer);
+  link.back.bytes_per_second = 150'000;
+  ASSERT_TRUE(network.run_until([&] { return !link.out.all<wire::GetConfirmed>().empty(); }, kReturn));
+  EXPECT_TRUE(shop.has(open));
+  EXPECT_TRUE(network.run_until([&] { return shop.has(paid); }, 2s));
+}
+
+TEST(MissedPayments, DoNotHoldUpFreshOnesOnASlowLink) {
+  TestNetwork network;
+  const auto paid = payments(0, 10'000);
+  TestNode& peer = *holders(network, 1, paid)[0];
+  TestNode& shop = network.add(home());
+  confirm(network, {&shop}, paid);
+  network.dial(shop, peer).back.bytes_per_second = 60'000;
+  network.run(kReturn);
+  network.inject(peer, {payment(20'000)});
+  EXPECT_TRUE(network.run_until([&] { return shop.has(payment(20'000)); }, 2s));
+  EXPECT_TRUE(network.run_until([&] { return shop.pool.end() == paid.size() + 1; }, kReturn));
+  EXPECT_THAT(shop.gaps, IsEmpty()) << "a slow link is no gap";
+}
+
+TEST(MissedPayments, NothingIsAskedWhenABlockMerelyOvertakesAPayment) {
+  TestNetwork network;
+  TestNode& peer = network.add(listening());
+  TestNode& shop = network.add(home());
+  TestLink& link = network.dial(shop, peer);
+  network.run(kSettle);
+  confirm(network, {&shop}, {payment(1)});
+  network.inject(peer, {payment(1)});
+  network.run(kReturn);
+  EXPECT_EQ(fate(shop, payment(1)), Fate::kConfirmed);
+  EXPECT_THAT(link.out.all<wire::GetConfirmed>(), IsEmpty());
+  EXPECT_THAT(link.out.all<wire::MoreConfirmed>(), IsEmpty());
+}
+
+TEST(MissedPayments, AreNotFedOnToPeersNorCountedAsOverload) {
+  TestNetwork network;
+  const auto paid = payments(0, 6000);
+  Settings touchy = listening();
+  touchy.overload_per_second = 100;
+  TestNode& late = network.add(touchy);
+  TestNode& bystander = network.add(home(), paid);
+  confirm(network, {&late, &bystander}, paid);
+  TestLink& link = network.dial(bystander, late);
+  network.dial(late, *holders(network, 1, paid)[0]).back.bytes_per_second = 300'000;
+  ASSERT_TRUE(network.run_until([&] { return late.pool.end() == paid.size(); }, kReturn));
+  for (const RawTx& raw : payments(10'000, 200)) ASSERT_EQ(answer(network, late, raw), "after-sync");
+  network.run(kSettle);
+  EXPECT_TRUE(
+      std::ranges::none_of(std::span(paid).first(500), [&](auto& raw) { return link.back.fluffed(raw); }));
+  EXPECT_EQ(bodies_in(link.out), 0U) << "a home node's upload is the last resort";
+}
+
+TEST(MissedPayments, ReachAHomeNodeWhosePeerWasCutOffToo) {
+  TestNetwork network;
+  const auto paid = payments(0, 10);
+  TestNode& peer = network.add(listening());
+  TestNode& shop = network.add(home());
+  network.dial(shop, peer);
+  confirm(network, {&peer, &shop}, paid);
+  network.run(2min);
+  EXPECT_EQ(shop.gaps.size(), paid.size());
+  network.dial(peer, *holders(network, 1, paid)[0]);
+  EXPECT_TRUE(network.run_until([&] { return shop.has(paid); }, 5s));
+  EXPECT_EQ(shop.gaps.size(), paid.size());
+}
+
+TEST(MissedPayments, OfTwoWithOneShortIdTheRightOneComes) {
+  std::map<ShortId, std::uint64_t> seen;
+  std::vector<RawTx> twins;
+  for (std::uint64_t nonce = 0; twins.empty(); ++nonce) {
+    const auto [earlier, fresh] = seen.emplace(payment(nonce).id().short_id(), nonce);
+    if (!fresh) twins = {payment(earlier->second), payment(nonce)};
+  }
+  TestNetwork network;
+  TestNode& shop = network.add(home(), {twins[0]});
+  confirm(network, {&shop}, twins);
+  TestLink& link = network.dial(shop, *holders(network, 1, twins)[0]);
+  EXPECT_TRUE(network.run_until([&] { return shop.has(twins[1]); }, kReturn));
+  EXPECT_EQ(bodies_in(link.back), 1U);
+}
+
+TEST(MissedPayments, AStemOrAnOwnPaymentIsAskedForAndDeniedLikeAnyOther) {
+  TestNetwork network;
+  Settings patient = stem_relay();
+  patient.relay_embargo = patient.origin_embargo = Delay::between(60s, 60s);
+  TestNode& node = network.add(patient);
+  const auto peers = network.scripts(node, Direction::kOutbound, 2);
+  const auto spies = network.scripts(node, Direction::kInbound, 2);
+  const auto paid = payments(0, 3);
+  network.say(*spies[0], wire::Stem{{paid[0]}});
+  network.submit(node, paid[1]);
+  network.run(100ms);
+  std::vector<std::uint64_t> prefixes;
+  for (const RawTx& raw : paid) prefixes.push_back(raw.id().fingerprint().low);
+  network.say(*spies[1], wire::GetConfirmed{prefixes});
+  network.run(100ms);
+  EXPECT_EQ(spies[1]->out.all<wire::Confirmed>().size(), 1U);
+  EXPECT_EQ(bodies_in(spies[1]->out), 0U);
+  confirm(network, {&node}, paid);
+  network.run(10s);
+  EXPECT_EQ(peers[0]->out.all<wire::GetConfirmed>().at(0).prefixes, prefixes);
+}
+
+TEST(MissedPayments, ThoseOfHistoryOrOfADroppedBlockAreNeitherAskedForNorGaps) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  TestLink& link = network.dial(shop, network.add(listening()));
+  network.settle(shop, confirming({payment(1)}, {.height = 1, .history = true}));
+  confirm(network, {&shop}, {payment(2)});
+  confirm(network, {&shop}, {payment(3)});
+  network.drop_blocks(shop, 1);
+  network.run(kReturn);
+  EXPECT_EQ(link.out.all<wire::GetConfirmed>().at(0).prefixes.size(), 1U);
+  EXPECT_EQ(gaps_of(shop), std::vector{payment(2).id()});
+}
+
+TEST(Gaps, OneIsReportedOnceForEachPaymentThatNoPeerHoldsAndThenPeersAreLeftAlone) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  TestLink& link = network.dial(shop, *holders(network, 1, {payment(1)})[0]);
+  confirm(network, {&shop}, {});
+  confirm(network, {&shop}, {payment(1), payment(2)});
+  EXPECT_EQ(shop.relay->status(network.now(shop)).missed, 2U);
+  network.run(15s);
+  ASSERT_EQ(gaps_of(shop), std::vector{payment(2).id()});
+  EXPECT_EQ(shop.gaps[0].height, 2U);
+  EXPECT_EQ(shop.relay->status(network.now(shop)).missed, 0U);
+  network.run(2min);
+  EXPECT_EQ(shop.gaps.size(), 1U);
+  EXPECT_EQ(link.out.all<wire::GetConfirmed>().size(), 2U);
+}
+
+TEST(Gaps, NoneIsReportedForAPaymentThatAPeerGetsWithinTenSecondsAndDoesNotMention) {
+  TestNetwork network;
+  TestNode& peer = network.add(listening());
+  TestNode& shop = network.add(home());
+  network.dial(shop, peer);
+  confirm(network, {&peer, &shop}, {payment(1)});
+  network.run(kPromised);
+  peer.pool.append(Transaction::checked_earlier(payment(1)), true);
+  network.run(kReturn);
+  EXPECT_TRUE(shop.has(payment(1)));
+  EXPECT_THAT(shop.gaps, IsEmpty());
+}
+
+TEST(Gaps, ANodeWithoutPeersReportsNoneUntilThePaymentsMustHaveExpired) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  TestLink& link = network.script(shop, Direction::kOutbound);
+  confirm(network, {&shop}, {payment(1)});
+  network.run(14s);
+  network.hang_up(link);
+  network.run(69min);
+  EXPECT_THAT(shop.gaps, IsEmpty());
+  network.run(1min);
+  EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
+}
+
+TEST(Gaps, APauseOfTheNodeDoesNotCountAgainstItsPeers) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  TestLink& link = network.script(shop, Direction::kOutbound);
+  confirm(network, {&shop}, {payment(1)});
+  network.run(6s);
+  Now resumed = network.now(shop);
+  resumed.time += 1min;
+  for (int review = 0; review < 5; ++review, resumed.time += 200ms) {
+    shop.relay->receive(resumed, link.near_id, wire::KeepAlive{});
+    shop.relay->tick(resumed);
+  }
+  shop.take_actions();
+  EXPECT_THAT(shop.gaps, IsEmpty());
+}
+
+TEST(Gaps, SevenWithholdersOrLiarsOfEightCauseNoFalseOneAndHoldUpNoTrueOne) {
+  for (const bool lying : {false, true}) {
+    TestNetwork network;
+    const auto paid = payments(0, 2000);
+    TestNode& shop = network.add(home());
+    for (int hostile = 0; hostile < 7; ++hostile) {
+      TestLink& link = network.dial(shop, network.add(listening()));
+      if (!lying) withhold(link.back);
+    }
+    network.dial(shop, *holders(network, 1, paid)[0]);
+    confirm(network, {&shop}, paid);
+    confirm(network, {&shop}, {payment(9000)});
+    EXPECT_TRUE(network.run_until([&] { return shop.pool.end() == paid.size(); }, kPromised));
+    EXPECT_TRUE(network.run_until([&] { return !shop.gaps.empty(); }, kReturn - kPromised));
+    EXPECT_EQ(gaps_of(shop), std::vector{payment(9000).id()});
+  }
+}
+
+TEST(Gaps, StrangersThatComeAndGoHideNoInboundHolderAndHoldUpNoGap) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  network.dial(node, network.add(listening()));
+  auto strangers = network.scripts(node, Direction::kInbound, 119);
+  TestNode& holder = network.add(home(), {payment(1)});
+  confirm(network, {&holder, &node}, {payment(1), payment(2)});
+  network.dial(holder, node);
+  for (std::size_t turn = 0; turn < 300; ++turn) {
+    // Half of them stay, and keep saying that they have more.
+    TestLink*& leaving = strangers[turn % 60];
+    network.hang_up(*leaving);
+    leaving = &network.script(node, Direction::kInbound);
+    network.say(*strangers[60 + turn % 59], wire::MoreConfirmed{});
+    network.run(kReturn / 300);
+  }
+  EXPECT_TRUE(node.has(payment(1)));
+  EXPECT_EQ(gaps_of(node), std::vector{payment(2).id()});
+}
+
+TEST(Gaps, APeerThatAnswersEachRequestAtTheLastMomentHoldsThemUpOnlyOnce) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  network.dial(shop, network.add(listening()));
+  TestLink& slow = network.script(shop, Direction::kOutbound);
+  confirm(network, {&shop}, payments(0, 5000));
+  for (std::size_t answered = 0; network.time() < Time(kReturn); network.run(5s)) {
+    network.say(slow, wire::MoreConfirmed{});
+    if (answered == slow.out.all<wire::GetConfirmed>().size()) continue;
+    network.say(slow, wire::Confirmed{.last = true});
+    ++answered;
+  }
+  EXPECT_EQ(shop.gaps.size(), 5000U);
+}
+
+TEST(Gaps, BeyondTheLimitOnMemoryTheOldestAreReportedAtOnce) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  confirm(network, {&shop}, {payment(1)});
+  Block large{.height = 2, .confirmed = std::vector<TxId>(MissedPayments::kMostIds)};
+  shop.relay->settle(network.now(shop), large);
+  shop.take_actions();
+  EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
+  EXPECT_EQ(shop.relay->status(network.now(shop)).missed, MissedPayments::kMostIds);
+}
+
+TEST(ConfirmedMessages, AnAnswerBringsNothingThatNoBlockConfirmed) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  TestLink& link = network.script(shop, Direction::kOutbound);
+  confirm(network, {&shop}, {payment(1)});
+  network.run(6s);
+  network.say(link, wire::Confirmed{true, {payment(2), payment(1), payment(1)}});
+  EXPECT_TRUE(shop.has(payment(1)));
+  EXPECT_EQ(shop.pool.end(), 1U);
+}
+
+TEST(ConfirmedMessages, APeerIsDroppedForAnAnswerThatIsUnaskedTooLongOrForged) {
+  const RawTx forged = make({.signed_well = false});
+  for (const auto& [wait, bodies] :
+       {std::pair{0s, std::vector<RawTx>{}}, {6s, payments(1, 17)}, {6s, {forged}}}) {
+    TestNetwork network;
+    TestNode& shop = network.add(home());
+    TestLink& link = network.script(shop, Direction::kOutbound);
+    confirm(network, {&shop}, {forged});
+    network.run(wait);
+    network.say(link, wire::Confirmed{false, bodies});
+    EXPECT_EQ(link.dropped, Drop::Why::kMisbehaved);
+    EXPECT_EQ(shop.pool.end(), 0U);
+  }
+}
+
+TEST(ConfirmedMessages, APeerIsDroppedForTwoRequestsAtOnceOrForAskingTheSameOverAndOver) {
+  TestNetwork network;
+  TestNode& node = *holders(network, 1, {payment(1)})[0];
+  const wire::GetConfirmed request{std::vector(wire::kMaxConfirmedIds, payment(1).id().fingerprint().low)};
+  const auto peers = network.scripts(node, Direction::kInbound, 2);
+  network.say(*peers[0], request);
+  network.say(*peers[0], request);
+  EXPECT_EQ(peers[0]->dropped, Drop::Why::kMisbehaved);
+  for (int turn = 0; turn < 10; ++turn) {
+    network.say(*peers[1], request);
+    network.run(100ms);
+  }
+  EXPECT_EQ(peers[1]->dropped, Drop::Why::kMisbehaved);
+  EXPECT_EQ(bodies_in(peers[1]->out), 2 * wire::kMaxConfirmedIds);
+}
+
+}  // namespace
+}  // namespace larkspur::testing
