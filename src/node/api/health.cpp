@@ -34,16 +34,14 @@ HttpResponse Health::status() const {
   return HttpResponse::json(
       200, {{"ready", now.ready},
             {"behind", now.behind},
+            {"missed_payments", now.missed},
             {"closed_minutes", relay.closed_minutes(read_clocks())},
             {"network", name(settings.network)},
             {"peers",
              {{"outbound", count(now, Direction::kOutbound)}, {"inbound", count(now, Direction::kInbound)}}},
             {"pool", {{"transactions", pool.count()}, {"bytes", pool.bytes()}}},
             {"min_fee", relay.min_fee()},
-            {"chain",
-             {{"ledger", settings.chain_ledger ? "chain" : "open"},
-              {"height", ledger.height()},
-              {"missed", now.missed}}},
+            {"chain", {{"ledger", settings.chain_ledger ? "chain" : "open"}, {"height", ledger.height()}}},
             {"traffic", to_json(links.traffic())}});
 }
 
