@@ -29,6 +29,7 @@ def post(node, wallets, name, block):
             answer = node.submit(payment)
             assert answer.status == 202, answer.body
             waits.append(time.monotonic() - asked)
+            time.sleep(0.005)
     assert posting.result().status == 204
     print(f"{name} of {len(body) / 1e6:.0f} MB was answered in {time.monotonic() - began:.2f} s")
     print(f"the longest of {len(waits)} acknowledgements meanwhile took {max(waits):.3f} s")
@@ -46,6 +47,7 @@ def measure(node):
         peer.discard_input()
     wait_for(lambda: node.status()["pool"]["transactions"] == len(payments), "the pool to fill")
     peer.socket.close()
+    time.sleep(10)  # after such a flood, the node refuses wallets for a while
 
     accounts = [payer.account(PLENTY, EACH) for payer in payers]
     accounts += [{"key": f"{number:064x}", "balance": 1, "next_nonce": 0} for number in range(IDLE_ACCOUNTS)]
