@@ -27,6 +27,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [operations](operations.md) | Metrics that show no stem, the package, and a new user's first run |
 | [ledger-store](ledger-store.md) | Blocks, fates and alerts in the node |
 | [shop-stream](shop-stream.md) | Whose events to log, and finding them again after a crash |
+| [reorganisations](reorganisations.md) | Undoing blocks on disk and in the pool, through a crash |
 | [links](links.md) | Many peers on one thread |
 | [baseline](baseline.md), [node-cost](node-cost.md) | What real nodes cost, at first and now |
 

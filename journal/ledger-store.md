@@ -1,5 +1,7 @@
 # The ledger in the node
 
+[reorganisations.md](reorganisations.md) has since changed the records, and moved the outbox's shelf into the relay.
+
 ## The problem
 
 What the chain has settled must never come back: not after power loss, not if the block lists no accounts, and not if

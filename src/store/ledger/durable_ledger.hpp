@@ -34,7 +34,7 @@ class DurableLedger final : public Ledger {
   static constexpr std::size_t kRestoredPieceSize = 32'768;
   static constexpr std::size_t kLeastDepth = 100;
   static constexpr Minute kGenerationMinutes = 5;
-  static constexpr std::size_t kGenerationSize = std::size_t{1} << 20;  // ids and accounts: 48 MiB at most
+  static constexpr std::size_t kGenerationSize = std::size_t{1} << 20;  // ids and accounts: about 48 MiB
   static constexpr Minute kKeptMinutes = 80;  // a peer's 70, and ten for the chain's clock
   static constexpr std::size_t kMostGenerations = 128;
   static_assert(kMostGenerations > kLeastDepth + 1, "a block opens one generation at most");
