@@ -284,6 +284,7 @@ TEST_F(Branches, AFateThatIsGivenWhileItsBlockIsBeingDroppedDoesNotOutliveAResta
   node->pool.append(payment, false);
   grow(2);
   node->ledger.reorganise(1, block(2, 1));
+  ASSERT_TRUE(eventually([&] { return node->ledger.writes_done() == node->ledger.writes_begun(); }));
   node->pool.settle(0, Fate::kReplaced);
   restart();
   EXPECT_EQ(node->ledger.height(), 1U);

@@ -17,7 +17,7 @@ HttpResponse out_of_step(const Store& store, std::string_view code, std::string_
   boost::json::object members{{"height", height}};
   if (const auto tip = store.tip()) members["hash"] = to_hex(*tip);
   return HttpResponse::problem(409, code, fmt::format("This node is at height {}. {}", height, advice),
-                               std::move(members));
+                               members);
 }
 
 // Nothing for a new block.
