@@ -62,8 +62,10 @@ void WireWitness::take_body(Seen& link, const RawTx& raw) {
   link.shown[tx].in_pool = true;
   if (const auto request = link.requests.find(raw.id().short_id()); request != link.requests.end()) {
     if (--request->second == 0) link.requests.erase(request);
-  } else if (std::exchange(link.shown[tx].pushed, true)) {
-    witness(Witnessed::What::kForwardedDuplicate, link, tx, "the same body again, unasked");
+  } else if (std::int32_t& pushed_at = link.shown[tx].pushed_at_ms; pushed_at == kNotPushed) {
+    pushed_at = static_cast<std::int32_t>(clock_() / 1ms);
+  } else {
+    witness(Witnessed::What::kForwardedDuplicate, link, tx, "the same body again, unasked", pushed_at * 1ms);
   }
 }
 
@@ -83,10 +85,11 @@ void WireWitness::take_offer(Seen& link, const wire::Offer& offer) {
   }
 }
 
-void WireWitness::witness(Witnessed::What what, const Seen& link, TxIndex tx, std::string detail) {
+void WireWitness::witness(Witnessed::What what, const Seen& link, TxIndex tx, std::string detail,
+                          Duration first_at) {
   if (testimony_.wrongs.size() >= kMostWitnessed) return;
   testimony_.wrongs.push_back(
-      {what, link.node, tx, clock_(), fmt::format("{}, on its link to node {}", detail, self_)});
+      {what, link.node, tx, clock_(), fmt::format("{}, on its link to node {}", detail, self_), first_at});
 }
 
 }  // namespace larkspur::lab

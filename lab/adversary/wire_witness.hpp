@@ -48,11 +48,12 @@ class WireWitness final : public Endpoint {
   std::optional<Drop> poll_drop() override { return inner_.poll_drop(); }
 
  private:
+  static constexpr std::int32_t kNotPushed = INT32_MIN;
   struct Shown {
     std::uint8_t stems = 0;
     std::uint8_t offers = 0;  // as fresh, by its short id
     bool in_pool = false;
-    bool pushed = false;
+    std::int32_t pushed_at_ms = kNotPushed;
   };
   struct Seen {
     NodeIndex node = kNoNode;
@@ -64,7 +65,8 @@ class WireWitness final : public Endpoint {
   void take_stem(Seen& link, const RawTx& raw);
   void take_body(Seen& link, const RawTx& raw);
   void take_offer(Seen& link, const wire::Offer& offer);
-  void witness(Witnessed::What what, const Seen& link, TxIndex tx, std::string detail);
+  void witness(Witnessed::What what, const Seen& link, TxIndex tx, std::string detail,
+               Duration first_at = kForever);
 
   const Plan& plan_;
   std::function<Duration()> clock_;

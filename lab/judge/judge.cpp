@@ -66,8 +66,21 @@ Charge charge_for(Witnessed::What what) {
   return {Broken::kDuplicate, "its pool stream had changed"};
 }
 
-void judge_witnessed(const Plan& plan, const Witnessed& seen, Violations& violations) {
-  if (!plan.nodes.at(seen.node).honest()) return;
+// A node may hand a body on while it waits for witnesses, and then decline it after all, because a block came
+// or its payer reached a limit. That id was never in its pool, so it is no duplicate when it comes again.
+bool was_declined_in_between(const Evidence& evidence, const Witnessed& seen) {
+  if (seen.first_at == kForever || !evidence.plan.settings.chain_ledger) return false;
+  const Duration wait_ended = seen.first_at + evidence.plan.settings.hearsay_wait + kAnswerLimit;
+  std::vector<Delivery> stream;
+  evidence.record.deliveries(seen.node, stream);
+  return std::ranges::none_of(stream, [&](const Delivery& each) {
+    return each.tx == seen.tx && each.at <= wait_ended &&
+           each.disk == evidence.cohorts.of(seen.node).disk_at(seen.first_at);
+  });
+}
+
+void judge_witnessed(const Evidence& evidence, const Witnessed& seen, Violations& violations) {
+  if (!evidence.plan.nodes.at(seen.node).honest() || was_declined_in_between(evidence, seen)) return;
   const auto [promise, what, rule] = charge_for(seen.what);
   violations.add({promise, seen.tx, seen.node,
                   fmt::format("{} at {:.3f} s{}{}", what, to_seconds(seen.at),
@@ -162,7 +175,7 @@ Result judge(const Plan& plan, const Record& record) {
     result.violations.add(found.violations);
     result.cost.deliveries += found.deliveries;
   }
-  for (const Witnessed& seen : record.witnessed) judge_witnessed(plan, seen, result.violations);
+  for (const Witnessed& seen : record.witnessed) judge_witnessed(evidence, seen, result.violations);
   if (!record.settlements.made.empty()) result.chain = find_chain_figures(plan, record);
   if (!record.shops.events.empty()) result.shops = judge_shops(evidence, result.violations);
   result.double_spends = time_double_spends(evidence);

@@ -31,7 +31,7 @@ struct Delivery {
 };
 
 // Appends one honest node's deliveries to `out`, in the order of its stream and over all its disks. The judge
-// calls it from many threads at once, and up to twice for a node.
+// calls it from many threads at once, and several times for a node.
 using DeliverySource = std::function<void(NodeIndex node, std::vector<Delivery>& out)>;
 
 // No observer keeps more than this many of the following.
@@ -53,6 +53,7 @@ struct Witnessed {
   TxIndex tx = kUnknownTx;
   Duration at{};
   std::string detail;
+  Duration first_at = kForever;  // for a body that came twice
 };
 
 // Socket bytes on peer links, the supernode's aside, from the first submission to the last delivery.

@@ -101,7 +101,7 @@ struct ShopFigures {
   std::size_t rivals_covered = 0;              // payments that were covered somewhere while a rival was too
   // The rest are summed over those nodes.
   std::size_t sales = 0;              // payments confirmed by a block that the node took
-  std::size_t sales_after_block = 0;  // of those, shown only after it had taken the block
+  std::size_t sales_after_block = 0;  // of those, shown over a second after it had taken the block
   std::size_t gaps = 0;
   std::size_t unsettled_again = 0;  // answers that were taken back after a reorganisation
 };

@@ -60,7 +60,7 @@ void judge_shown(const Evidence& evidence, const ShopLog& shop, const std::vecto
       if (heard == kForever || settlements.made_at(sale.settling.in) < born) continue;
       ++figures.sales;
       const auto came_later = [&](const ShopLog::Shown& shown) {
-        return shown.what == kConfirmed && shown.disk == disk && shown.span.begin > heard &&
+        return shown.what == kConfirmed && shown.disk == disk && shown.span.begin > heard + kAnswerLimit &&
                shown.span.begin < settlements.made_at(sale.settling.dropped_by);
       };
       figures.sales_after_block += std::ranges::any_of(shop.of(sale.tx), came_later) ? 1 : 0;
