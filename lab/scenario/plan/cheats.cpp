@@ -95,7 +95,7 @@ std::vector<Drawn> draw_spam(const Plan& plan) {
 
 // One account of an overspender. It first sends a run of small payments that every node is meant to hold. It
 // then continues that run differently at two or three nodes at once. Each of these branches ends in a payment
-// of most of its money.
+// of most of its money. Half of the accounts then spend their last coin, to leave no room for a rival.
 class Racer {
  public:
   Racer(const Plan& plan, const Routes& routes, std::uint32_t number, std::vector<Drawn>& out)
@@ -120,7 +120,8 @@ class Racer {
     for (std::uint64_t nonce = first_nonce; nonce < first_nonce + common; ++nonce)
       send(start, first_node, nonce, 1, layout::kMinSize);
     const std::size_t drawn_before = out_.size();
-    const std::uint64_t end = race(cheat.race, start + kLead, first_nonce + common, balance * 6 / 10);
+    const std::uint64_t end =
+        race(cheat.race, start + kLead, first_nonce + common, balance - common * (1 + layout::kMinSize));
     for (Drawn& drawn : std::span(out_).subspan(drawn_before)) drawn.spend.races = true;
 
     // Those that the chain has spent already, and then higher ones, each at a time and a node of its own.
@@ -150,20 +151,26 @@ class Racer {
                     {.payer = payer_, .nonce = nonce, .fee = size, .amount = amount}});
   }
 
-  // Gives the nonce after the longest branch.
-  std::uint64_t race(Race race, double at, std::uint64_t fork, std::uint64_t amount) {
+  // `unspent` is what the common run leaves. Gives the nonce after the longest branch.
+  std::uint64_t race(Race race, double at, std::uint64_t fork, std::uint64_t unspent) {
     std::uint64_t last = fork + dice_.below(2);
+    const bool drains = dice_.chance(0.5);
     for (int left = dice_.chance(0.25) ? 3 : 2; left > 0; --left) {
       if (race == Race::kDifferentNonces && !branches_.empty()) ++last;
       const NodeIndex node = branches_.emplace_back(any_node());
       const double when = at + dice_.uniform(0, dice_.chance(0.7) ? 0.05 : 2);
+      std::uint64_t rest = unspent;
+      const auto pay = [&](std::uint64_t nonce, std::uint64_t amount, std::size_t size) {
+        rest -= amount + size;
+        send(when, node, nonce, amount, size);
+      };
       // Without its small payments, a branch relies on the others to fill its gap.
       const bool leaves_gap = dice_.chance(0.15);
-      for (std::uint64_t nonce = fork; nonce < last && !leaves_gap; ++nonce)
-        send(when, node, nonce, 1, any_size());
-      send(when, node, last, amount, any_size());
+      for (std::uint64_t nonce = fork; nonce < last && !leaves_gap; ++nonce) pay(nonce, 1, any_size());
+      pay(last, unspent * 6 / 10, any_size());
+      if (drains) pay(last + 1, rest - layout::kMinSize, layout::kMinSize);
     }
-    return last + 1;
+    return last + (drains ? 2 : 1);
   }
 
   const Plan& plan_;
