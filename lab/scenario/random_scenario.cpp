@@ -123,6 +123,15 @@ void draw_overspenders(Dice& dice, Scenario& scenario, double load_seconds) {
   }
   scenario.protocol.try_emplace("payer_cap", dice.pick<std::string>({"16384", "65536"}));
   if (dice.chance(0.6)) scenario.chain.races_last = draw(dice, 35, 70);
+  // In a small network, rivals are seldom both in pools unless something keeps them apart.
+  if (dice.chance(0.4)) {
+    scenario.faults.push_back({.at = draw(dice, 0, load_seconds),
+                               .seconds = draw(dice, 4, 15),
+                               .kind = FaultKind::kPartition,
+                               .share = draw(dice, 0.3, 0.6)});
+    if (scenario.discovery.seeds > 0 && may_strand_a_node(scenario.faults))
+      scenario.discovery.seeds = scenario.network.public_nodes;
+  }
   scenario.drain = 45;  // the last race may come 6 s after the load
 }
 
