@@ -1,17 +1,37 @@
 // Searches for an attack. The input is a program for a hostile peer, which runs against a few honest relays.
 // fuzz/siege.hpp says what must hold.
+#include <fmt/format.h>
+
 #include "fuzz/siege.hpp"
 
 namespace larkspur::fuzz {
+namespace {
+
+// A payment that is 5 s late runs the same code as one that is 1 s late, so coverage alone does not lead
+// towards an attack. libFuzzer also keeps an input that is the first to set one of these counters.
+constexpr std::size_t kMostLimits = 16, kSteps = 16;
+[[gnu::used, gnu::section("__libfuzzer_extra_counters")]] std::uint8_t nearness[kMostLimits][kSteps];
+
+}  // namespace
 
 void run(Input input) {
   GTEST_FLAG_SET(throw_on_failure, true);  // the naive pool checks what it is given
   const ByteView bytes = input.rest();
   Siege siege(bytes);
-  const std::vector<std::string> findings = siege.run();
-  for (const std::string& finding : findings) fmt::print(stderr, "Found {}\n", finding);
-  if (!findings.empty()) fmt::print(stderr, "The attack, {}:\n{}", to_hex(bytes), siege.program().describe());
-  require(findings.empty(), "the honest nodes keep their promises under attack");
+  bool kept = true;
+  std::size_t limit = 0;
+  for (const auto& [what, strain] : siege.run()) {
+    if (strain.broken()) {
+      fmt::print(stderr, "Found: {}: {} at node {}, where the limit is {}\n", what, strain.amount,
+                 strain.node, strain.limit);
+      kept = false;
+    } else {
+      nearness[limit][static_cast<std::size_t>(strain.share() * kSteps)] = 1;
+    }
+    ++limit;
+  }
+  if (!kept) fmt::print(stderr, "The attack, {}:\n{}", to_hex(bytes), siege.program().describe());
+  require(kept, "the honest nodes keep their promises under attack");
 }
 
 }  // namespace larkspur::fuzz

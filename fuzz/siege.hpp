@@ -1,7 +1,7 @@
 // A few honest relays under steady payments, while a searching peer attacks their public nodes.
 //
-// The attack lasts from the first moment to the last, so nothing is excused because it ended. `run` returns
-// the promises that were broken:
+// The attack lasts from the first moment to the last, so nothing is excused because it ended. `run` measures
+// how near it came to breaking each of these promises:
 // - A payment is in every pool within 10 s of its wallet sending it.
 // - No node goes 10 s without being ready, not even one that starts with an empty pool.
 // - No wallet is refused, and no link between honest nodes is dropped.
@@ -9,13 +9,21 @@
 //   whole run, so it includes what timers do long after the bytes came.
 #pragma once
 
-#include <fmt/format.h>
-
 #include "fuzz/virtual_links.hpp"
 #include "lab/adversary/search/searching_peer.hpp"
 #include "tests/relay/chained.hpp"
 
 namespace larkspur::fuzz {
+
+// The nearest that any node came to one limit.
+struct Strain {
+  std::size_t node = 0;
+  std::uint64_t amount = 0;
+  std::uint64_t limit = 0;
+
+  bool broken() const { return amount > limit; }
+  double share() const { return static_cast<double>(amount) / (static_cast<double>(limit) + 0.5); }
+};
 
 class Siege {
  public:
@@ -36,17 +44,17 @@ class Siege {
 
   const lab::AttackProgram& program() const { return program_; }
 
-  std::vector<std::string> run() {
+  const std::map<std::string_view, Strain>& run() {
     for (Time time = Time{} + kPaymentInterval; time <= Time{} + kLength; time += kPaymentInterval) {
       links_.run_until(time);
       if (time >= Time{} + kFirstPayment) pay();
-      check_deadlines(time);
+      for (std::size_t index = 0; index < kNodes; ++index) check_deadlines(time, index);
     }
     for (std::size_t index = 0; index < kNodes; ++index) {
       check_links(index);
       check_work(index);
     }
-    return findings_;
+    return strains_;
   }
 
  private:
@@ -126,47 +134,43 @@ class Siege {
         draft.signed_well = false;
         break;
       default:
-        draft.size = variant % 2 == 0 ? layout::kMinSize + 8 : layout::kMaxSize;
+        draft.size = variant % 16 < 12 ? layout::kMinSize + 8 : layout::kMaxSize;
         ++own_nonce_;
     }
     return testing::make(draft);
   }
 
-  void found(std::string finding) {
-    constexpr std::size_t kEnough = 5;
-    if (findings_.size() < kEnough) findings_.push_back(std::move(finding));
+  template <typename Amount>
+  void measure(std::string_view what, std::size_t node, Amount amount, Amount limit) {
+    const Strain strain{node, static_cast<std::uint64_t>(amount), static_cast<std::uint64_t>(limit)};
+    if (const auto [worst, first] = strains_.emplace(what, strain);
+        !first && strain.share() > worst->second.share())
+      worst->second = strain;
   }
 
   void pay() {
     const std::size_t index = random_.below(kNodes);
-    const RawTx& raw = honest_payments()[kEarlierPayments + payments_.size()];
-    const auto answer = nodes_[index].relay->submit(links_.now(), raw);
-    if (!answer) found(fmt::format("refused: node {} told a wallet {}", index, code(answer.error())));
-    payments_.push_back({raw, answer ? links_.now().time : kNever});
+    const RawTx& raw = honest_payments()[kEarlierPayments + payments_++];
+    const bool taken = nodes_[index].relay->submit(links_.now(), raw).has_value();
+    measure("wallets refused", index, taken ? 0 : 1, 0);
+    if (!taken) return;
+    for (Fifo<Payment>& awaited : awaited_) awaited.push({raw, links_.now().time});
   }
 
-  void check_deadlines(Time now) {
-    for (std::size_t index = 0; index < kNodes; ++index) {
-      if (nodes_[index].relay->status(links_.now()).ready) ready_at_[index] = now;
-      if (now - ready_at_[index] == testing::kPromised)
-        found(fmt::format("never ready: node {}, from {} ms", index,
-                          ready_at_[index].time_since_epoch() / 1ms));
-    }
-    for (const Payment& payment : payments_) {
-      if (payment.sent_at != now - testing::kPromised) continue;
-      const auto lacking =
-          std::ranges::count_if(nodes_, [&](const auto& node) { return !node.has(payment.raw); });
-      if (lacking > 0)
-        found(fmt::format("late: {} pools lack the payment of {} ms", lacking,
-                          payment.sent_at.time_since_epoch() / 1ms));
-    }
+  void check_deadlines(Time now, std::size_t index) {
+    testing::TestNode& node = nodes_[index];
+    if (node.relay->status(links_.now()).ready) ready_at_[index] = now;
+    measure("ms without being ready", index, (now - ready_at_[index]) / 1ms, testing::kPromised / 1ms);
+
+    Fifo<Payment>& awaited = awaited_[index];
+    while (!awaited.empty() && node.has(awaited.front().raw)) awaited.pop();
+    const Duration waited = awaited.empty() ? Duration{} : now - awaited.front().sent_at;
+    measure("ms without a payment", index, waited / 1ms, testing::kPromised / 1ms);
   }
 
   void check_links(std::size_t index) {
-    for (std::size_t other = 0; other < kNodes; ++other) {
-      if (links_.traffic(index, other).hang_ups > 0)
-        found(fmt::format("dropped: node {} by node {}", other, index));
-    }
+    for (std::size_t other = 0; other < kNodes; ++other)
+      measure<std::size_t>("honest peers dropped", index, links_.traffic(index, other).hang_ups, 0);
   }
 
   // Each kind of work has two allowances. One is for what any peer may ask: it grows with the pool and the
@@ -179,17 +183,12 @@ class Siege {
                                                              : 0;
     const std::size_t entries = honest_payments().size() + own_count_;
     const std::size_t served = entries * (2 * kPublicNodes + hostile_links);
-    const auto check = [&](std::string_view what, std::size_t work, std::size_t allowed) {
-      if (work > allowed)
-        found(fmt::format("work: node {} had {} {} for {} bytes, and {} are allowed", index, work, what, sent,
-                          allowed));
-    };
-    check("pool look-ups", node.pool.lookups, 8 * served + 2 * sent);
-    check("entries read", node.pool.entries_read, 8 * served + 8 * sent);
-    check("signature checks", node.signatures.checks, 4 * entries + sent / layout::kMinSize);
+    measure("pool look-ups", index, node.pool.lookups, 8 * served + 2 * sent);
+    measure("entries read", index, node.pool.entries_read, 8 * served + 8 * sent);
+    measure("signature checks", index, node.signatures.checks, 4 * entries + sent / layout::kMinSize);
     // A short id buys a body.
-    check("bytes sent back", links_.traffic(index, kAttacker).bytes,
-          (2 * entries * hostile_links + sent / sizeof(ShortId)) * layout::kMaxSize);
+    measure("bytes sent back", index, links_.traffic(index, kAttacker).bytes,
+            (2 * entries * hostile_links + sent / sizeof(ShortId)) * layout::kMaxSize);
   }
 
   lab::AttackProgram program_;
@@ -202,9 +201,10 @@ class Siege {
   Pace own_pace_;
   std::uint64_t own_nonce_ = 0;
   std::uint64_t own_count_ = 0;
-  std::vector<Payment> payments_;
+  std::size_t payments_ = 0;
+  std::array<Fifo<Payment>, kNodes> awaited_;
   std::array<Time, kNodes> ready_at_{};
-  std::vector<std::string> findings_;
+  std::map<std::string_view, Strain> strains_;
 };
 
 }  // namespace larkspur::fuzz

@@ -72,8 +72,7 @@ std::string describe_step(const AttackStep& step) {
   if (step.action == Action::kReconnect) return fmt::format("reconnect {}", links);
   const Contents& contents = step.contents;
   return fmt::format("send {} x {} on {} ({} {}{}, {}, variant {})", step.times,
-                     step.action == Action::kReply ? "a reply or " + name_of(step.type) : name_of(step.type),
-                     links, contents.count,
+                     step.action == Action::kReply ? "the reply" : name_of(step.type), links, contents.count,
                      word(contents.source, {"named", "newest heard", "oldest heard", "random heard",
                                             "invented", "same invented", "new own", "earlier own"}),
                      contents.repeated ? ", repeated" : "",
@@ -100,7 +99,13 @@ AttackProgram AttackProgram::decode(ByteView bytes) {
     const ByteView step = bytes.subspan(at, kStepBytes);
     const bool continues = step[0] % 2 == 1 && !program.rules.empty();
     if (!continues) program.rules.push_back(decode_trigger(step));
-    program.rules.back().steps.push_back(decode_step(step));
+    AttackRule& rule = program.rules.back();
+    rule.steps.push_back(decode_step(step));
+    // Where there is always a message to answer, a reply is as likely as anything else. Elsewhere there is
+    // none.
+    Action& action = rule.steps.back().action;
+    if (rule.trigger == Trigger::kAnyMessage && step[0] >= 128) action = Action::kReply;
+    if (rule.trigger < Trigger::kNewId && action == Action::kReply) action = Action::kSend;
   }
   return program;
 }

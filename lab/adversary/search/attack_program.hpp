@@ -47,7 +47,7 @@ struct Contents {
 struct AttackStep {
   enum class Action : std::uint8_t {
     kSend,
-    kReply,  // send the type that answers the message that fired the rule
+    kReply,  // send the type that answers the message that fired the rule, if any does
     kReconnect,
   };
   enum class Links : std::uint8_t {

@@ -121,13 +121,17 @@ MessageForge::Known MessageForge::invent(std::uint32_t number) const {
   return {padded(ShortId{(number + 1) * kScatter})};
 }
 
-MessageForge::Chosen MessageForge::choose(Now now, const Contents& contents, const Cue& cue) {
+MessageForge::Chosen MessageForge::choose(Now now, MessageType type, const Contents& contents,
+                                          const Cue& cue) {
   const std::size_t count = contents.repeated ? 1 : contents.count;
   Chosen chosen;
   const auto recall_first = [&](auto&& ids) {
     for (const ShortId id : ids | std::views::take(count)) chosen.push_back(recall(id));
   };
-  switch (contents.source) {
+  // Three times in four, bodies that answer a request are those that it asked for.
+  const bool answers =
+      type == kTypeOf<wire::Bodies> && cue.type == kTypeOf<wire::Request> && contents.variant < 192;
+  switch (answers ? Source::kNamed : contents.source) {
     case Source::kNamed:
       recall_first(cue.named);
       break;
@@ -167,7 +171,7 @@ wire::Message MessageForge::make(Now now, MessageType type, const Contents& cont
   using namespace wire;
   Message message = boost::mp11::mp_with_index<std::variant_size_v<Message>>(
       type, [](auto index) { return Message(std::in_place_index<index>); });
-  const Chosen chosen = choose(now, contents, cue);
+  const Chosen chosen = choose(now, type, contents, cue);
   std::visit([&](auto& said) { name_transactions(said, chosen, contents.form, random_); }, message);
 
   const unsigned variant = contents.variant;

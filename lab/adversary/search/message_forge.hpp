@@ -43,7 +43,7 @@ class MessageForge {
 
   Known recall(ShortId id) const;
   Known invent(std::uint32_t number) const;
-  Chosen choose(Now now, const Contents& contents, const Cue& cue);
+  Chosen choose(Now now, MessageType type, const Contents& contents, const Cue& cue);
 
   Random random_;
   OwnSupply supply_;

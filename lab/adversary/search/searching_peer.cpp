@@ -129,6 +129,8 @@ std::vector<std::size_t> SearchingPeer::slots_for(AttackStep::Links links, const
 
 void SearchingPeer::fire(Now now, const Firing& firing) {
   for (const AttackStep& step : program_.rules[firing.rule].steps) {
+    const auto type = step.action == AttackStep::Action::kReply ? reply_to(firing.cue.type) : step.type;
+    if (!type) continue;
     std::optional<wire::Message> message;
     for (const std::size_t slot : slots_for(step.links, firing)) {
       if (!affordable(now.time, firing.rule)) break;
@@ -138,8 +140,7 @@ void SearchingPeer::fire(Now now, const Firing& firing) {
         continue;
       }
       // Every link gets the same message, so that what the step invents or signs meets itself.
-      const auto reply = step.action == AttackStep::Action::kReply ? reply_to(firing.cue.type) : std::nullopt;
-      if (!message) message = forge_.make(now, reply.value_or(step.type), step.contents, firing.cue);
+      if (!message) message = forge_.make(now, *type, step.contents, firing.cue);
       for (std::size_t sent = 0; sent < step.times && affordable(now.time, firing.rule); ++sent) {
         charge(now.time, firing.rule, wire::encoded_size(*message));
         send(slots_[slot], *message);
