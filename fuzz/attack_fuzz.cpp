@@ -2,6 +2,8 @@
 // fuzz/siege.hpp says what must hold.
 #include <fmt/format.h>
 
+#include <random>
+
 #include "fuzz/siege.hpp"
 
 namespace larkspur::fuzz {
@@ -35,3 +37,30 @@ void run(Input input) {
 }
 
 }  // namespace larkspur::fuzz
+
+// libFuzzer's own mutations shift bytes from field to field, and let inputs grow only slowly. This changes
+// single fields, and adds or removes whole steps.
+extern "C" std::size_t LLVMFuzzerCustomMutator(std::uint8_t* data, std::size_t size, std::size_t most,
+                                               unsigned seed) {
+  using Program = larkspur::lab::AttackProgram;
+  std::mt19937 random(seed);
+  const auto random_byte = [&] { return static_cast<std::uint8_t>(random()); };
+  larkspur::Bytes bytes(data, data + size);
+  while (bytes.size() % Program::kStepBytes != Program::kHeaderBytes) bytes.push_back(random_byte());
+  for (auto changes = 1 + random() % 4; changes > 0; --changes) {
+    const std::size_t steps = bytes.size() / Program::kStepBytes;
+    const auto step =
+        bytes.begin() +
+        static_cast<std::ptrdiff_t>(Program::kHeaderBytes + random() % (steps + 1) * Program::kStepBytes);
+    if (const auto kind = random() % 6; kind < 2) {
+      std::generate_n(bytes.insert(step, Program::kStepBytes, 0), Program::kStepBytes, random_byte);
+    } else if (kind == 2 && step != bytes.end()) {
+      bytes.erase(step, step + Program::kStepBytes);
+    } else {
+      bytes[random() % bytes.size()] = random_byte();
+    }
+  }
+  size = std::min({bytes.size(), most, Program::kMostBytes});
+  std::copy_n(bytes.begin(), size, data);
+  return size;
+}
