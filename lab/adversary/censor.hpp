@@ -15,20 +15,17 @@
 // each node some ids are held back for one timeout, to meet the honest offers that were delayed elsewhere.
 #pragma once
 
-#include "lab/adversary/heard_ids.hpp"
-#include "lab/adversary/hostile_peer.hpp"
+#include "lab/adversary/caller.hpp"
 
 namespace larkspur::lab {
 
-class Censor final : public Endpoint {
+class Censor final : public Caller {
  public:
   // `settings` are the node's. All of the censor's instances share `heard`, which must outlive them.
   Censor(Time now, const Settings& settings, HeardIds& heard, Hooks hooks, const RandomSeed& seed);
 
-  // Whether to dial the node once more. Poll it after any input. Each dial ends in `connected` or
-  // `dial_failed`.
-  bool poll_dial(Time now);
-  void dial_failed(Time now);
+  bool poll_dial(Time now) override;
+  void dial_failed(Time now) override;
 
   void connected(Now now, PeerId peer, LinkInfo link) override;
   void disconnected(Now now, PeerId peer) override;

@@ -61,6 +61,19 @@ TEST(Roles, TheCensorReportsOnEveryPublicNodeAndOnNoHomeNode) {
   EXPECT_EQ(run.plan.nodes[*heard.rbegin()].kind, NodeKind::kPublic);
 }
 
+TEST(Roles, TheSearcherDialsThePublicNodesThatItsProgramNames) {
+  const auto heard_by = [](const std::string& program) {
+    WatchedRun run(small_plan(
+        {"adversary.0.role=searcher", "adversary.0.program='" + program + "'", "load.seconds=2", "drain=5"}));
+    std::set<NodeIndex> heard;
+    for (const Sighting& seen : sightings(run, Phase::kFluff)) heard.insert(seen.from);
+    return heard;
+  };
+  // The second byte sets the links to all but the first node, and the fourth subscribes to offers.
+  EXPECT_EQ(heard_by("00000001"), std::set<NodeIndex>{0});
+  EXPECT_EQ(heard_by("00010001").size(), 20);
+}
+
 TEST(Roles, AGreedySpyGetsEveryBodyManyTimesAndKeepsItsLinks) {
   const WatchedRun run(small_plan({"adversary.0.greedy=true", "load.rate=400"}));
   for (const NodeKind kind : {NodeKind::kPublic, NodeKind::kHome})

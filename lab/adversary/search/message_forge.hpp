@@ -31,6 +31,7 @@ class MessageForge {
     bool news = false;  // some of them had never been named before
   };
   Cue overhear(const wire::Message& message);
+  std::span<const ShortId> overheard() const { return heard_; }  // oldest first
   wire::Message make(Now now, MessageType type, const Contents& contents, const Cue& cue);
 
  private:

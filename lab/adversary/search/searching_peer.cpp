@@ -94,6 +94,14 @@ void SearchingPeer::receive(Now now, PeerId peer, wire::Message&& message) {
   }
 }
 
+void SearchingPeer::heard_elsewhere(Time now, std::span<const ShortId> ids) {
+  const MessageForge::Cue cue = forge_.overhear(wire::Offer{.short_ids = {ids.begin(), ids.end()}});
+  if (!cue.news) return;
+  for (std::size_t rule = 0; rule < rules_.size(); ++rule) {
+    if (program_.rules[rule].trigger == Trigger::kNewId) schedule(now, {rule, std::nullopt, cue});
+  }
+}
+
 bool SearchingPeer::affordable(Time now, std::size_t rule) const {
   return !rules_[rule].budget.exceeds(now, kBudgetSavedUp);
 }
@@ -113,6 +121,7 @@ void SearchingPeer::schedule(Time now, Firing firing) {
 std::vector<std::size_t> SearchingPeer::slots_for(AttackStep::Links links, const Firing& firing) const {
   using Links = AttackStep::Links;
   if (links == Links::kSame && firing.slot) return {*firing.slot};
+  if (slots_.empty()) return {};
   std::span victims(slots_of_victim_);
   if (links == Links::kAllToSame || (links == Links::kNextToSame && firing.slot))
     victims = victims.subspan(firing.slot ? slots_[*firing.slot].victim : 0, 1);

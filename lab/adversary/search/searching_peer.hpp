@@ -22,6 +22,10 @@ class SearchingPeer final : public Endpoint {
   // failure.
   std::optional<std::size_t> poll_dial() { return dials_.pop(); }
 
+  // For a shell that runs one of these for each victim, and shares what they hear.
+  std::span<const ShortId> overheard() const { return forge_.overheard(); }
+  void heard_elsewhere(Time now, std::span<const ShortId> ids);
+
   void connected(Now now, PeerId peer, LinkInfo link) override;
   void disconnected(Now now, PeerId peer) override;
   void receive(Now now, PeerId peer, wire::Message&& message) override;
@@ -41,7 +45,7 @@ class SearchingPeer final : public Endpoint {
   };
   struct Firing {
     std::size_t rule = 0;
-    std::optional<std::size_t> slot;  // nothing for a timer
+    std::optional<std::size_t> slot;  // nothing for a timer, or for news from elsewhere
     MessageForge::Cue cue;
   };
   struct RuleState {

@@ -20,10 +20,11 @@ const ROLE_NAMES = {
   "dropping-spy": ["spy that drops stems", "spies that drop stems"],
   supernode: ["supernode that listens to every node"],
   censor: ["censor that dials every public node"],
+  searcher: ["hostile client that runs a random program"],
   "black-hole": ["black hole"],
 };
 // These are machines outside the network, with no place on the map.
-const isExtra = (role) => role === "supernode" || role === "censor";
+const isExtra = (role) => ["supernode", "censor", "searcher"].includes(role);
 const roleNames = (role) => ROLE_NAMES[role] ?? [role];
 
 // The present value of a colour of base.css, for drawing on a canvas.

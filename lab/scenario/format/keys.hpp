@@ -23,7 +23,7 @@ inline constexpr Limits kMbit{0.001, 1e6};
 constexpr auto spellings(Among) { return std::to_array<std::string_view>({"all", "home", "public"}); }
 constexpr auto spellings(Role) {
   return std::to_array<std::string_view>(
-      {"honest", "spy", "supernode", "black-hole", "withholder", "flooder", "spammer", "censor"});
+      {"honest", "spy", "supernode", "black-hole", "withholder", "flooder", "spammer", "censor", "searcher"});
 }
 constexpr auto spellings(FaultKind) {
   return std::to_array<std::string_view>({"crash", "power-loss", "wipe", "pause", "partition"});
@@ -122,7 +122,8 @@ void walk_keys(auto& keys, Scenario::Load& load) {
 void walk_keys(auto& keys, Scenario::Adversary& adversary) {
   Behaviour& behaviour = adversary.behaviour;
   keys.choice("role", behaviour.role);
-  if (behaviour.role == Role::kCensor) return;
+  if (behaviour.role == Role::kSearcher) keys.text("program", adversary.program);
+  if (behaviour.calls()) return;
   if (behaviour.spies()) keys.flag("greedy", behaviour.greedy);
   if (behaviour.role == Role::kSupernode) return;
   keys.choice("among", adversary.among);

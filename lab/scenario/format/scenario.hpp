@@ -19,7 +19,8 @@ enum class Role : std::uint8_t {
   kWithholder,
   kFlooder,
   kSpammer,
-  kCensor
+  kCensor,
+  kSearcher
 };
 enum class FaultKind : std::uint8_t { kCrash, kPowerLoss, kWipe, kPause, kPartition };
 enum class LedgerKind : std::uint8_t { kOpen, kChain };
@@ -51,8 +52,10 @@ struct Behaviour {
   bool poisons = false;  // under discovery it names only accomplices and false addresses, and is never full
 
   bool honest() const { return role == Role::kHonest; }
-  // The supernode and the censor are machines of their own. Other roles are given to nodes of the network.
-  bool is_extra() const { return role == Role::kSupernode || role == Role::kCensor; }
+  // The searcher takes the censor's place in a plan, so a scenario may have only one of the two.
+  bool calls() const { return role == Role::kCensor || role == Role::kSearcher; }
+  // These are machines of their own. Other roles are given to nodes of the network.
+  bool is_extra() const { return role == Role::kSupernode || calls(); }
   bool spies() const { return role == Role::kSpy || is_extra(); }
   // A withholder that does not echo lets its relay hold a stem, and so offers it to everyone in the end.
   bool swallows_stems() const {
@@ -147,6 +150,7 @@ struct Scenario {
     Among among = Among::kAll;
     double share = 0.1;
     double fills_slots = 0;  // the share of public nodes' spare inbound slots that these nodes take
+    std::string program;     // the searcher's, in hex: lab/adversary/search/attack_program.hpp
     bool operator==(const Adversary&) const = default;
   };
   struct Fault {

@@ -66,6 +66,9 @@ HonestShares read_adversaries(KeyReader& file, Scenario& scenario) {
     if (behaviour.is_extra()) {
       if (!extras.insert(behaviour.role).second)
         keys.reject("role", fmt::format("there is only one {}", name(behaviour.role)));
+      if (extras.contains(Role::kCensor) && extras.contains(Role::kSearcher))
+        keys.reject("role", "there may be a censor or a searcher, but not both");
+      if (!from_hex(adversary.program)) keys.reject("program", "must be hexadecimal");
       return;
     }
     if (behaviour.drops_stem && behaviour.role != Role::kSpy) keys.reject("drops_stem", "is only for a spy");

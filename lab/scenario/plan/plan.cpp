@@ -149,6 +149,7 @@ Plan make_plan(const Scenario& scenario) {
   draw_discovery(plan, faults);
   plan.supernode = add_extra(plan, Role::kSupernode);
   plan.censor = add_extra(plan, Role::kCensor);
+  if (!plan.censor) plan.censor = add_extra(plan, Role::kSearcher);
   plan.faults = FaultSchedule(std::move(faults), plan.nodes.size());
   draw_submissions(plan);
   draw_cheats(plan);

@@ -72,7 +72,7 @@ struct Plan {
   Settings settings;  // from [protocol], and the rest but `listens`, which is the shell's to set
   std::vector<NodePlan> nodes;
   std::optional<NodeIndex> supernode;
-  std::optional<NodeIndex> censor;
+  std::optional<NodeIndex> censor;  // or the searcher
   // In order of time, at honest nodes only, and without the turns of wallets whose nodes are down or paused.
   std::vector<Submission> submissions;
   // All that cheats send, from [spam] and [[overspender]]. In order of time, and numbered after the

@@ -164,7 +164,7 @@ void Host::answer_dial(const Packet& dial) {
 void Host::dial_accepted(const Packet& accept) {
   const PeerId id = accept.to_socket;
   line_.accepted(accept);
-  if (discovery_ || censor_ != nullptr) return connected(id, {Direction::kOutbound});
+  if (discovery_ || caller_ != nullptr) return connected(id, {Direction::kOutbound});
   dialer_stale_ = true;
   if (!dialer_->connected(now().time, line_[id].candidate)) return line_.close(clock_, id, true);
   if (const auto spare = dialer_->poll_surplus()) {
@@ -224,8 +224,8 @@ void Host::hang_up(PeerId id, bool misbehaved) {
   const Socket& socket = line_[id];
   if (socket.state == Socket::State::kFree) return;
   if (socket.state == Socket::State::kOpen) endpoint_->disconnected(now(), id);
-  if (censor_ != nullptr) {
-    if (socket.state == Socket::State::kDialling) censor_->dial_failed(now().time);
+  if (caller_ != nullptr) {
+    if (socket.state == Socket::State::kDialling) caller_->dial_failed(now().time);
   } else if (socket.candidate != Socket::kNoCandidate && discovery_) {
     if (socket.state == Socket::State::kDialling)
       discovery_->dial_failed(now().time, static_cast<DialTicket>(socket.candidate), DialFailure::kAbsent);
@@ -289,8 +289,8 @@ void Host::settle() {
   write_ready();
   if (discovery_) {
     dial_discovered();
-  } else if (censor_ != nullptr) {
-    while (censor_->poll_dial(now().time)) await_dial(line_.dial(clock_, candidates_.front()), 0);
+  } else if (caller_ != nullptr) {
+    while (caller_->poll_dial(now().time)) await_dial(line_.dial(clock_, candidates_.front()), 0);
   } else if (std::exchange(dialer_stale_, false) || dialer_due_ <= clock_) {
     while (const auto candidate = dialer_->poll_dial(now().time)) {
       await_dial(line_.dial(clock_, candidates_[*candidate]), *candidate);

@@ -2,7 +2,7 @@
 // disk, one processor, a wallet, and a process that faults kill and freeze.
 #pragma once
 
-#include "lab/adversary/censor.hpp"
+#include "lab/adversary/caller.hpp"
 #include "lab/adversary/hostile_peer.hpp"
 #include "lab/adversary/poisoner.hpp"
 #include "lab/adversary/wire_witness.hpp"
@@ -122,7 +122,7 @@ class Host final : private SignatureChecker {
   Timers<Chore> chores_;
   HostIndex index_;
   std::unique_ptr<Endpoint> adversary_;
-  Censor* censor_ = nullptr;              // if `adversary_` is one, it has no dialer
+  Caller* caller_ = nullptr;              // if `adversary_` is one, it has no dialer
   std::unique_ptr<Discovery> discovery_;  // if there is one, the dialer is idle
   std::unique_ptr<SimShop> shop_;
   Duration resumed_at_ = Duration::min();

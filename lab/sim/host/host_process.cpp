@@ -67,11 +67,11 @@ void Host::start_process() {
   stopped_at_ = block_awaited_at_ = kForever;
   powered_ = dialer_stale_ = true;
   line_.power_on(clock_);
-  if (plan_.behaviour.role == Role::kCensor) {
-    auto censor = std::make_unique<Censor>(now().time, stage_.plan.settings, stage_.censor_heard, hooks(),
-                                           draw_seed(dice));
-    endpoint_ = censor_ = censor.get();
-    adversary_ = std::move(censor);
+  if (plan_.behaviour.calls()) {
+    auto caller = make_caller(now().time, stage_.plan, candidates_.front(), stage_.censor_heard, hooks(),
+                              draw_seed(dice));
+    endpoint_ = caller_ = caller.get();
+    adversary_ = std::move(caller);
     return;
   }
   if (stage_.is_supernode(index_)) {

@@ -2,22 +2,17 @@
 
 #include <algorithm>
 
-#include "link/entropy.hpp"
 #include "peers/dialer.hpp"
 
 namespace larkspur::lab {
 
-CensorSockets::CensorSockets(boost::asio::io_context& io, Address node, const Settings& settings,
-                             HeardIds& heard, Hooks hooks)
-    : io_(io),
-      node_(std::move(node)),
-      heard_(heard),
-      censor_(monotonic_time(), settings, heard, std::move(hooks), fresh_seed()),
-      alarm_(io, [this] {
-        censor_.tick(read_clocks());
+CensorSockets::CensorSockets(boost::asio::io_context& io, Address node, HeardIds& heard,
+                             std::unique_ptr<Caller> caller)
+    : io_(io), node_(std::move(node)), heard_(heard), caller_(std::move(caller)), alarm_(io, [this] {
+        caller_->tick(read_clocks());
         serve();
       }) {
-  alarm_.ring_by(censor_.deadline());
+  alarm_.ring_by(caller_->deadline());
 }
 
 CensorSockets::~CensorSockets() {
@@ -41,7 +36,7 @@ void CensorSockets::close(PeerId peer) {
 void CensorSockets::established(PeerSocket& link) {
   auto& socket = static_cast<Socket&>(link);
   socket.open = true;
-  censor_.connected(read_clocks(), socket.peer, {});
+  caller_->connected(read_clocks(), socket.peer, {});
   serve();
 }
 
@@ -49,7 +44,7 @@ void CensorSockets::readable(PeerSocket& link) {
   do {
     auto message = link.take();
     if (!message) return failed(link, message.error());
-    if (*message) censor_.receive(read_clocks(), static_cast<Socket&>(link).peer, std::move(**message));
+    if (*message) caller_->receive(read_clocks(), static_cast<Socket&>(link).peer, std::move(**message));
   } while (!link.closed() && link.has_message());
   heard_.publish();
   serve();
@@ -59,21 +54,21 @@ void CensorSockets::writable(PeerSocket& link) { write(static_cast<Socket&>(link
 
 void CensorSockets::failed(PeerSocket& link, Ending /*why*/) {
   const auto& socket = static_cast<Socket&>(link);
-  socket.open ? censor_.disconnected(read_clocks(), socket.peer) : censor_.dial_failed(monotonic_time());
+  socket.open ? caller_->disconnected(read_clocks(), socket.peer) : caller_->dial_failed(monotonic_time());
   close(socket.peer);
   serve();
 }
 
 void CensorSockets::write(Socket& socket) {
-  const auto next = [&] { return censor_.poll_transmit(read_clocks(), socket.peer); };
+  const auto next = [&] { return caller_->poll_transmit(read_clocks(), socket.peer); };
   for (bool more = true; more && socket.has_room();) more = socket.send(next).value();
 }
 
 void CensorSockets::serve() {
-  while (const auto drop = censor_.poll_drop()) close(drop->peer);
-  while (const auto peer = censor_.poll_ready()) write(*sockets_[static_cast<std::size_t>(*peer)]);
-  while (censor_.poll_dial(monotonic_time())) dial();
-  alarm_.ring_by(censor_.deadline());
+  while (const auto drop = caller_->poll_drop()) close(drop->peer);
+  while (const auto peer = caller_->poll_ready()) write(*sockets_[static_cast<std::size_t>(*peer)]);
+  while (caller_->poll_dial(monotonic_time())) dial();
+  alarm_.ring_by(caller_->deadline());
 }
 
 }  // namespace larkspur::lab

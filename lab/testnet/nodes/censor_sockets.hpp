@@ -1,9 +1,9 @@
-// Runs a `Censor` on real encrypted links to one public node.
+// Runs the censor, or the searcher, on real encrypted links to one public node.
 //
 // `PeerLinks` can't do this, because it holds one link to each address and waits before it dials again.
 #pragma once
 
-#include "lab/adversary/censor.hpp"
+#include "lab/adversary/caller.hpp"
 #include "link/peer_socket.hpp"
 
 namespace larkspur::lab {
@@ -11,8 +11,7 @@ namespace larkspur::lab {
 class CensorSockets final : private PeerSocket::Owner {
  public:
   // All that share `heard` must run on one thread.
-  CensorSockets(boost::asio::io_context& io, Address node, const Settings& settings, HeardIds& heard,
-                Hooks hooks);
+  CensorSockets(boost::asio::io_context& io, Address node, HeardIds& heard, std::unique_ptr<Caller> caller);
   ~CensorSockets() override;
 
  private:
@@ -36,7 +35,7 @@ class CensorSockets final : private PeerSocket::Owner {
   boost::asio::io_context& io_;
   Address node_;
   HeardIds& heard_;
-  Censor censor_;
+  std::unique_ptr<Caller> caller_;
   PeerSocket::Context context_{*this, Network::kTest};
   std::vector<std::shared_ptr<Socket>> sockets_;  // by PeerId, with gaps
   Alarm alarm_;

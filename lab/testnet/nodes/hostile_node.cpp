@@ -103,8 +103,10 @@ void HostileNode::start_censor() {
     const auto report = [this, target](Now, PeerId, const wire::Message& message) {
       gang_.spies.heard(gang_.stopwatch.now(), node_, target, message);
     };
-    life_->censor_sockets.emplace_back(loop_, gang_.links.route(node_, target), gang_.plan.settings,
-                                       life_->censor_heard, Hooks{.heard = report});
+    auto caller = make_caller(monotonic_time(), gang_.plan, target, life_->censor_heard, {.heard = report},
+                              fresh_seed());
+    life_->censor_sockets.emplace_back(loop_, gang_.links.route(node_, target), life_->censor_heard,
+                                       std::move(caller));
   }
 }
 
