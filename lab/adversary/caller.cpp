@@ -11,6 +11,8 @@ std::unique_ptr<Caller> make_caller(Time now, const Plan& plan, NodeIndex victim
     if (adversary.behaviour.role != Role::kSearcher) continue;
     AttackProgram program = AttackProgram::decode(from_hex(adversary.program).value());
     if (victim > 0) program.links_to_first = program.links_to_others;
+    // A flooder's false offers would drown the ids that matter.
+    if (!plan.nodes[victim].honest()) program.links_to_first = 0;
     return std::make_unique<Searcher>(now, std::move(program), heard, std::move(hooks));
   }
   return std::make_unique<Censor>(now, plan.settings, heard, std::move(hooks), seed);

@@ -119,6 +119,16 @@ TEST(SearchingPeer, AGreedyRuleKeepsToItsBudgetAndStarvesNoOther) {
   EXPECT_EQ(victim.all<wire::Nudge>(0).size(), 10U);
 }
 
+TEST(MessageForge, AFloodOfIdsTakesBoundedMemory) {
+  MessageForge forge(0, {});
+  for (std::uint32_t next = 0; next < 200'000;) {
+    wire::Offer offer;
+    while (offer.short_ids.size() < wire::kMaxShortIds) offer.short_ids.push_back(ShortId{next++});
+    forge.overhear(offer);
+  }
+  EXPECT_EQ(forge.overheard().size(), 65'536U);
+}
+
 TEST(SearchingPeer, RandomProgramsSendEveryTypeOfMessageAndEachIsWellFormed) {
   Random random({1});
   std::set<MessageType> types;

@@ -11,6 +11,7 @@ namespace {
 using Form = Contents::Form;
 using Source = Contents::Source;
 
+constexpr std::size_t kMostHeard = 65'536;
 constexpr std::size_t kCollidingIds = 4;
 constexpr std::size_t kMostBodyBytes = wire::kMaxMessageSize - 8;
 
@@ -83,6 +84,7 @@ MessageForge::MessageForge(std::uint8_t seed, OwnSupply supply)
 
 MessageForge::Cue MessageForge::overhear(const wire::Message& message) {
   Cue cue{.type = message.index()};
+  if (heard_.size() >= kMostHeard) return cue;
   const auto note = [&](const TxId& id) -> Known& {
     cue.named.push_back(id.short_id());
     const auto [entry, added] = known_.try_emplace(id.short_id(), Known{id});

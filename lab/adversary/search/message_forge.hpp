@@ -30,6 +30,7 @@ class MessageForge {
     std::vector<ShortId> named;
     bool news = false;  // some of them had never been named before
   };
+  // It stops learning at about 65,536 ids, which bounds its memory.
   Cue overhear(const wire::Message& message);
   std::span<const ShortId> overheard() const { return heard_; }  // oldest first
   wire::Message make(Now now, MessageType type, const Contents& contents, const Cue& cue);
