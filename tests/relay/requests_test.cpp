@@ -127,5 +127,18 @@ TEST_F(Requests, OffersThatAreNeverHonouredCostAFewLookUpsForEachIdHoweverLongTh
   EXPECT_LT(node.pool.lookups, 3 * kLinks * kOffers * wire::kMaxShortIds);
 }
 
+TEST_F(Requests, AStrangersTimeoutOrHangUpCostsNoLookUpForTheOthersThatOfferedTheSameIds) {
+  constexpr std::size_t kLinks = 100;
+  wire::Offer offer;
+  for (std::uint32_t id = 0; id < 64; ++id) offer.short_ids.push_back(ShortId{id});
+  const std::vector<TestLink*> links = network.scripts(node, kInbound, kLinks);
+  for (TestLink* link : links) {
+    network.say(*link, offer);
+    network.run(20ms);
+  }
+  for (TestLink* link : links) network.hang_up(*link);
+  EXPECT_LT(node.pool.lookups, 3 * kLinks * offer.short_ids.size());
+}
+
 }  // namespace
 }  // namespace larkspur::testing

@@ -194,30 +194,37 @@ void Fetcher::announce(Time now, OfferRef offer, Index index) {
   ++peers_[peer].lanes[offer->backlog].announcements;
   const bool outbound = context_.links[peer].direction == Direction::kOutbound;
   wanted.announcements.push_back({offer, now, index, peer, outbound});
-  review_by(request_if_due(now, wanted.announcements.back(), wanted), key, wanted);
+  Asked asked = who_is_asked(wanted);
+  review_by(request_if_due(now, wanted.announcements.back(), wanted, asked), key, wanted);
 }
 
-Time Fetcher::turn_of(const Announcement& announcement, const Wanted& wanted) const {
-  const Duration head_start = context_.settings.inbound_head_start + context_.links.extra_round_trip();
-  const Time latest = announcement.at + kLongestWaitInTimeouts * timeout();
-  Time turn = kLongAgo;
-  for (const Announcement& other : wanted.announcements) {
-    if (other.state != Announcement::State::kRequested) continue;
-    if (other.outbound) return latest;
-    turn = wanted.since + (announcement.outbound ? head_start : timeout());
+Fetcher::Asked Fetcher::who_is_asked(const Wanted& wanted) {
+  Asked asked = Asked::kNobody;
+  for (const Announcement& each : wanted.announcements) {
+    if (each.state != Announcement::State::kRequested) continue;
+    if (each.outbound) return Asked::kOutbound;
+    asked = Asked::kInbound;
   }
-  return turn;
+  return asked;
 }
 
-Time Fetcher::request_if_due(Time now, Announcement& announcement, const Wanted& wanted) {
+Time Fetcher::turn_of(const Announcement& announcement, const Wanted& wanted, Asked asked) const {
+  if (asked == Asked::kNobody) return kLongAgo;
+  if (asked == Asked::kOutbound) return announcement.at + kLongestWaitInTimeouts * timeout();
+  const Duration head_start = context_.settings.inbound_head_start + context_.links.extra_round_trip();
+  return wanted.since + (announcement.outbound ? head_start : timeout());
+}
+
+Time Fetcher::request_if_due(Time now, Announcement& announcement, const Wanted& wanted, Asked& asked) {
   const OpenOffer& offer = *announcement.offer;
   const PeerId peer = announcement.peer;
   const ShortId id = short_id(offer.offer, announcement.index);
   if (hearsay_.vouch(peer, id)) return now + timeout();  // the body is here, and waits for witnesses
-  if (const Time turn = turn_of(announcement, wanted); turn > now) return turn;
+  if (const Time turn = turn_of(announcement, wanted, asked); turn > now) return turn;
 
   announcement.state = Announcement::State::kRequested;
   announcement.at = now;
+  asked = std::max(asked, announcement.outbound ? Asked::kOutbound : Asked::kInbound);
   Peer& state = peers_[peer];
   state.window.requested(offer.backlog);
   wire::Request& request = state.lanes[offer.backlog].request;
@@ -245,16 +252,15 @@ void Fetcher::remove(Time now, const Announcement& announcement) {
   release(announcement.offer);
 }
 
-// Does whatever is due for one id: crosses it off, times requests out, and asks the next announcers.
+// Does whatever is due for one id: times requests out, forgets what is over, and asks the next announcers.
 void Fetcher::review(Time now, Key key) {
   using enum Announcement::State;
   const auto found = wanted_.find(key);
   if (found == wanted_.end()) return;
-  auto& announcements = found->second.announcements;
+  Wanted& wanted = found->second;
+  auto& announcements = wanted.announcements;
   Time due = kNever;
   const auto is_over = [&](Announcement& each) {
-    if (!each.crossed_off && (each.crossed_off = try_cross_off(now, *each.offer, each.index)))
-      count_off(now, *each.offer);
     if (each.state == kRequested) due = std::min(due, time_out_if_due(now, each));
     if (each.state == kRequested) return false;
     if (each.crossed_off || paused_) return true;
@@ -268,14 +274,17 @@ void Fetcher::review(Time now, Key key) {
   if (announcements.empty()) return void(wanted_.erase(found));
 
   // Of peers that have never timed out, one that has just brought a body is neither frozen nor withholding.
-  std::ranges::stable_sort(announcements, {}, [&](const Announcement& each) {
+  const auto best = std::ranges::min_element(announcements, {}, [&](const Announcement& each) {
     const Peer& state = peers_[each.peer];
-    return std::tuple(!each.outbound, state.window.timed_out_at(), now - state.brought_at);
+    return std::tuple(each.state != kWaiting, !each.outbound, state.window.timed_out_at(),
+                      now - state.brought_at);
   });
+  std::rotate(announcements.begin(), best, best + 1);
+  Asked asked = who_is_asked(wanted);
   for (Announcement& each : announcements) {
-    if (each.state == kWaiting) due = std::min(due, request_if_due(now, each, found->second));
+    if (each.state == kWaiting) due = std::min(due, request_if_due(now, each, wanted, asked));
   }
-  review_by(due, key, found->second);
+  review_by(due, key, wanted);
 }
 
 void Fetcher::review_by(Time due, Key key, Wanted& wanted) {
@@ -309,8 +318,16 @@ Fetcher::Answer Fetcher::arrived(Time now, PeerId peer, const TxId& id, bool pus
 }
 
 void Fetcher::cross_off(Time now, const TxId& id) {
-  if (!wanted_.empty()) review(now, static_cast<Key>(id.short_id()));
-  if (!wanted_.empty()) review(now, key_of(id));
+  for (const bool full : {false, true}) {
+    if (wanted_.empty()) break;
+    const auto found = wanted_.find(full ? key_of(id) : static_cast<Key>(id.short_id()));
+    if (found == wanted_.end()) continue;
+    for (Announcement& each : found->second.announcements) {
+      if (!each.crossed_off && (each.crossed_off = try_cross_off(now, *each.offer, each.index)))
+        count_off(now, *each.offer);
+    }
+    review(now, found->first);
+  }
 }
 
 void Fetcher::disconnected(Time now, PeerId peer) {

@@ -12,8 +12,9 @@
 // An offer is kept until each id in it has reached the pool or been declined. Then its checksum must add up.
 // If it does not, a short id has collided, and we and the peer tell each other the full ids.
 //
-// Nothing is scanned: work is done when an id is offered, arrives or times out. A peer can make us keep 256
-// KiB of its offers, and 4,096 announcements in each lane. Whatever we drop or give up on is left to
+// Nothing is scanned: work is done when an id is offered, arrives or times out, or its announcer hangs up. It
+// is linear in that id's announcers, and only an offer or an arrival looks in the pool. A peer can make us
+// keep 256 KiB of its offers, and 4,096 announcements in each lane. Whatever we drop or give up on is left to
 // catch-up.
 #pragma once
 
@@ -93,6 +94,8 @@ class Fetcher {
     bool crossed_off = false;  // it stays only to see whether the peer answers
     State state = State::kWaiting;
   };
+  // Who has a request outstanding. An outbound peer counts before an inbound one.
+  enum class Asked : std::uint8_t { kNobody, kInbound, kOutbound };
   struct Wanted {
     Time since;
     Time review_at = kNever;
@@ -140,9 +143,10 @@ class Fetcher {
 
   // Each missing id
   void announce(Time now, OfferRef offer, Index index);
-  Time turn_of(const Announcement& announcement, const Wanted& wanted) const;
+  static Asked who_is_asked(const Wanted& wanted);
+  Time turn_of(const Announcement& announcement, const Wanted& wanted, Asked asked) const;
   // These return when the announcement next needs attention.
-  Time request_if_due(Time now, Announcement& announcement, const Wanted& wanted);
+  Time request_if_due(Time now, Announcement& announcement, const Wanted& wanted, Asked& asked);
   Time time_out_if_due(Time now, Announcement& announcement);
   void remove(Time now, const Announcement& announcement);
   void review(Time now, Key key);
