@@ -189,7 +189,7 @@ wire::Message MessageForge::make(Now now, MessageType type, const Contents& cont
         offer.checksum = bit(3) && bit(4) ? 1 : 0;
         for (const Known& known : chosen) offer.checksum ^= static_cast<std::uint32_t>(hash_of(known.id));
       },
-      [&](Request& request) { request.backlog = bit(0); },
+      [&](Full& report) { report.full = bit(0); }, [&](Request& request) { request.backlog = bit(0); },
       [&](Subscribe& subscription) {
         subscription = {bit(0) ? kAllSlices : 0, bit(1) ? kAllSlices : 0, bit(2), contents.variant};
       },
