@@ -34,6 +34,7 @@ breaks no promise. `catch_up_seconds` is the longest that any node took, from it
 | Within a second | Excused only if that node went down or was paused in that second. A partition is no excuse. |
 | At up to 3,000 tx/s | The phase's own rate of valid submissions, then or in the second before. |
 | Under half full | That node's deliveries and its own acknowledged payments, less what has expired. |
+| Most outbound peers are full | The record has no links, so `pool-full` is excused while any other honest public node is over half full. Swarm seed 44 showed the need: a wiped node was refusing rightly while it caught up. |
 | Its own upload | What its wallets send would keep the upload busy for over a second without a break. |
 | Private | Judged for every design, so the baselines fail where they should. Spies that fill slots are still within the share. |
 

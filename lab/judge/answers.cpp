@@ -40,6 +40,34 @@ bool expiry_suits(const Evidence& evidence, const Submission& submission, Durati
   return left >= std::chrono::minutes(5) && left <= std::chrono::minutes(60);
 }
 
+// A node may refuse with `pool-full` when most of its outbound peers are full. The record does not say who
+// those were, so any other honest public node with a pool over half full will do. Streams are read only as
+// needed.
+class FullPeers {
+ public:
+  FullPeers(const Evidence& evidence, NodeIndex node) : evidence_(evidence), node_(node) {}
+
+  bool excuses(const Answer& answer) {
+    if (answer.refusal != "pool-full") return false;
+    const Plan& plan = evidence_.plan;
+    for (; !any_touches(spans_, answer.sent - kAnswerLimit, answer.answered); ++next_) {
+      if (next_ == plan.scenario.network.public_nodes) return false;
+      if (next_ == node_ || !plan.nodes[next_].honest()) continue;
+      Stream stream(evidence_);
+      Violations reported_elsewhere;
+      stream.read(next_, reported_elsewhere);
+      for (const Span span : stream.occupancy().above(plan.scenario.pool_bytes() / 2)) spans_.push_back(span);
+    }
+    return true;
+  }
+
+ private:
+  const Evidence& evidence_;
+  NodeIndex node_;
+  NodeIndex next_ = 0;
+  std::vector<Span> spans_;
+};
+
 }  // namespace
 
 void judge_answers(const Evidence& evidence, Result& result) {
@@ -84,6 +112,7 @@ void judge_refusals(const Evidence& evidence, NodeIndex node, const Stream& stre
 
   const Occupancy occupancy = stream.occupancy();
   LedgerRefusals by_the_ledger(evidence, node, stream);
+  FullPeers full_peers(evidence, node);
   std::vector<Span> excused = above_peak(plan);
   for (const Span span : above_upload(evidence, node)) excused.push_back(span);
   if (const auto failed = evidence.record.failed_disks.find(node);
@@ -96,7 +125,8 @@ void judge_refusals(const Evidence& evidence, NodeIndex node, const Stream& stre
     // What was sent up to a second earlier may still be waiting for its answer.
     if (any_touches(excused, answer.sent - kAnswerLimit, answer.answered) ||
         2 * bytes >= plan.scenario.pool_bytes() ||
-        !expiry_suits(evidence, plan.submissions[index], answer.answered) || by_the_ledger.excuses(index)) {
+        !expiry_suits(evidence, plan.submissions[index], answer.answered) || by_the_ledger.excuses(index) ||
+        full_peers.excuses(answer)) {
       continue;
     }
     violations.add(

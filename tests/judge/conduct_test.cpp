@@ -93,6 +93,22 @@ TEST(Explicit, OrWhenThatNodesPoolIsHalfFull) {
   EXPECT_EQ(run.broken(), "");
 }
 
+TEST(Explicit, OrAsPoolFullWhenAPublicNodesPoolIsHalfFull) {
+  const auto verdict = [](const std::string& refusal, int held_elsewhere) {
+    MadeUpRun run({"network.pool_mb=0.01"});
+    run.submit(2, 5, 5, refusal);
+    for (int held = 0; held < held_elsewhere; ++held) {
+      const TxIndex tx = run.acknowledge(3, 1, 1000);
+      run.deliver_to_all_but(tx, 2, {2});
+      run.deliver(tx, 6, {2});
+    }
+    return run.broken();
+  };
+  EXPECT_EQ(verdict("pool-full", 6), "");
+  EXPECT_EQ(verdict("pool-full", 5), "refused_needlessly");
+  EXPECT_EQ(verdict("queue-full", 6), "refused_needlessly");
+}
+
 TEST(Explicit, OrOnceThatNodesDiskHasFailed) {
   MadeUpRun run = refusing();
   run.record.failed_disks = {{2, from_seconds(6)}, {3, from_seconds(0)}};
