@@ -14,9 +14,16 @@ void expect_promises_kept(const Scenario& scenario) {
   EXPECT_EQ(result.violations.total(), 0) << "larkspur-lab swarm --seed " << scenario.seed;
 }
 
+// For findings that are older than the searcher.
+Scenario without_searcher(Scenario scenario) {
+  std::erase_if(scenario.adversaries,
+                [](const auto& each) { return each.behaviour.role == Role::kSearcher; });
+  return scenario;
+}
+
 // A finding keeps the discovery that it was found with, and has no chain, whatever its seed now draws.
 void expect_promises_kept(std::uint64_t seed, const Scenario::Discovery& discovery = {}) {
-  Scenario scenario = random_scenario(seed, Cheats::kNever);
+  Scenario scenario = without_searcher(random_scenario(seed, Cheats::kNever));
   scenario.discovery = discovery;
   expect_promises_kept(scenario);
 }
@@ -61,7 +68,7 @@ TEST(SwarmFinding, ASenderWithAFullUploadStartsItsFluffsWithOneCopy) { expect_pr
 TEST(SwarmFinding, ABurstOfFluffsAfterARestartGoesToEveryPeer) { expect_promises_kept(4542); }
 TEST(SwarmFinding, ANodeThatLosesMostPeersAtOnceDialsManySpares) { expect_promises_kept(6836); }
 TEST(SwarmFinding, ANodeThatAPowerCutLeavesWithOnlyAWithholderFindsOthersInTime) {
-  expect_promises_kept(random_scenario(52758));
+  expect_promises_kept(without_searcher(random_scenario(52758)));
 }
 TEST(SwarmFinding, WipedNodesFindTheirOnlySeedAsSoonAsItIsBack) {
   for (const std::uint64_t seed : {52, 71, 126}) expect_promises_kept(seed, {.seeds = 1});
