@@ -86,6 +86,8 @@ def main():
             spent = (cpu_seconds(node) - before[node]) / load.acknowledged
             disk = sum(file.stat().st_size for file in node.data.glob("events-*")) / 2**20
             print(f"{name}: {spent * 1e6:.1f} us a transaction, {node.private_mib():.1f} MiB, {disk:.1f} MiB of events")
+        first = every.get(f"/v1/events?payee={SHOP.hex()}&limit=1")["events"][0]
+        print(f"following every payee, the shop's stream now begins with: {first['type']} {first.get('reason', '')}")
         delays = list(delays)
         print(f"from covered to the shop: p50 {quantile(delays, 0.5):.0f} ms, p99 {quantile(delays, 0.99):.0f} ms")
         print(f"{load.acknowledged} acknowledged, {len(delays)} covered at the shop; refused: {dict(load.refusals)}")

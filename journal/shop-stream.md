@@ -19,8 +19,10 @@ This is one run, on a machine whose 32 cores were all busy:
 | every payee | 90 µs | 65.5 MiB | 131 MiB, which is the limit |
 
 A payment that is seen, covered and confirmed takes about 490 bytes. With every payee, 128 MiB hold 90 s of history, which is no use to a shop that
-restarts. Memory would also grow with the pool, to an estimated 400 MB for the 3.6 million payments of twenty minutes. The shop with 1% keeps
+restarts. Memory would also grow with the pool, to about 600 MiB for the 3.6 million payments of twenty minutes. The shop with 1% keeps
 two and a half hours, and one that makes a sale a minute keeps half a year. So the node logs only for keys that were asked about.
+
+A second run gave 76, 79 and 91 µs.
 
 An event reached the live reader 41 ms after the node noticed the change at the median, and 122 ms at p99. That is two syncs: the pool's, and then the log's.
 
@@ -48,8 +50,9 @@ These options were reasoned about and not built:
 
 ## What is left
 
-- A checkpoint is built on the event loop, at 56 bytes for each followed payment. For a shop that gets all of the network's payments, that is a
-  pause that has not been measured, and checkpoints can take the files past 128 MiB.
+- A checkpoint is built on the event loop, at 56 bytes for each followed payment. Adding `seen` events to an `EventLog` in a loop,
+  the longest pause was 2 ms with 40,000 payments and 11 ms with 200,000. With 3.6 million, which is every payment of the network's peak, it was 342 ms.
+  Checkpoints then took the files to 590 MiB, and the process held 630 MiB. A node that must serve such a shop needs smaller checkpoints.
 - A payer can fill the log by paying a shop, or by making its own payments to that shop lose and regain their cover. Other shops of that node
   then get `too-old` if they were away meanwhile. They are never misled.
 - A single key can't be unfollowed.

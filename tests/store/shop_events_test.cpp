@@ -132,22 +132,28 @@ void expect_knows_all(const NaiveShop& shop, Life& life, const std::vector<Trans
 }
 
 TEST(ShopEvents, AShopMissesNoChangeAndHearsNoneTwiceWhereverThePowerFails) {
-  for (std::uint64_t seed = 0; seed < 12 && !HasFailure(); ++seed) {
+  bool deleted_any = false;
+  for (std::uint64_t seed = 0; seed < 8 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937_64 random(seed);
     FragileFolder folder;
     Reader reader;
     std::vector<Transaction> made;
     Minute now = 0;
-    for (int lives = 0; lives < 8; ++lives) {
+    for (int lives = 0; lives < 10; ++lives) {
       {
-        Life life(folder, /*kept_bytes=*/40'000);
+        // Enough for all that the reader can fall behind in one life, but not for all lives.
+        Life life(folder, /*kept_bytes=*/64'000);
         life.pool.set_aside(now);
         life.events.follow(kShop);
         life.events.follow(kOtherShop);
         ASSERT_TRUE(life.catch_up());
         reader.read(life);
         expect_knows_all(reader.shop, life, made);
+        for (int step = 0; step < 40; ++step) act_at_random(life, made, now, random);
+        ASSERT_TRUE(life.catch_up());
+        reader.read(life);
+        deleted_any |= life.page().gap == EventPage::Gap::kTooOld;
         folder.fail_after(random() % 60);
         for (int step = 0; step < 60 && !life.alarm.raised(); ++step) {
           act_at_random(life, made, now, random);
@@ -159,8 +165,9 @@ TEST(ShopEvents, AShopMissesNoChangeAndHearsNoneTwiceWhereverThePowerFails) {
       folder.lose_power(random);
       folder.repair();
     }
-    EXPECT_GT(reader.cursor.seq, 10U);
+    EXPECT_GT(reader.cursor.seq, 30U);
   }
+  EXPECT_TRUE(deleted_any);
 }
 
 TEST(ShopEvents, APaymentThatWasConfirmedAndExpiredWhileItsEventsWereLostIsStillReported) {

@@ -3,7 +3,7 @@
 // Nothing here knows why a payment changed. It compares the payment's present state with the state that the
 // events so far describe. So a change that a crash hid is found by the same comparison as any other.
 //
-// A payment takes about 110 bytes. It is kept for two hours after its expiry, since a block may be late or be
+// A payment takes 90 to 170 bytes. It is kept for two hours after its expiry, since a block may be late or be
 // dropped. If more than `kMostExpired` are kept for that reason, they are kept for only a minute.
 #pragma once
 
