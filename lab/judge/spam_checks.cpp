@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <oneapi/tbb/parallel_for.h>
 
+#include <set>
+
 #include "lab/judge/record/limits.hpp"
 #include "lab/scenario/plan/payers.hpp"
 
@@ -13,10 +15,24 @@ std::string_view unpaid_rule(const Plan& plan) {
   return plan.scenario.spam.kind == SpamKind::kUnfunded ? "unfunded_taken" : "underpaid_taken";
 }
 
+// For each overspender, the blocks that changed its account.
+using Turns = std::map<Payer, std::set<BlockNumber>>;
+
+Turns find_turns(const Evidence& evidence) {
+  Turns turns;
+  for (const Submission& spam : evidence.plan.spam) {
+    const Payer payer = spend_of(evidence.plan, spam.tx).payer;
+    if (payer.kind != Payer::Kind::kOverspender) continue;
+    for (const Settling& settling : evidence.record.settlements.history(spam.tx))
+      turns[payer].insert({settling.in, settling.dropped_by});
+  }
+  return turns;
+}
+
 // The spam in one node's pool stream.
 class Holdings {
  public:
-  Holdings(const Evidence& evidence, NodeIndex node);
+  Holdings(const Evidence& evidence, const Turns& turns, NodeIndex node);
 
   Violations violations;
   std::size_t delivered = 0;
@@ -26,14 +42,20 @@ class Holdings {
   void take(const Delivery& delivery);
   void report(const Delivery& delivery, std::string_view rule, std::string_view what);
 
+  // The last of the payer's turns that the node had been sent by then, or 0.
+  BlockNumber last_turn(Payer payer, const Delivery& delivery) const;
+
   const Evidence& evidence_;
+  const Turns& turns_;
   NodeIndex node_;
-  std::vector<std::vector<bool>> seen_;                         // by disk and transaction
-  std::map<std::pair<std::size_t, TxIndex>, unsigned> spends_;  // by disk and contest
+  std::vector<std::vector<bool>> seen_;  // by disk and transaction
+  // By disk, contest and last turn. A turn may set spends aside, and then they leave room for others.
+  std::map<std::tuple<std::size_t, TxIndex, BlockNumber>, unsigned> spends_;
   std::vector<std::pair<Span, std::size_t>> first_spends_, all_spends_;
 };
 
-Holdings::Holdings(const Evidence& evidence, NodeIndex node) : evidence_(evidence), node_(node) {
+Holdings::Holdings(const Evidence& evidence, const Turns& turns, NodeIndex node)
+    : evidence_(evidence), turns_(turns), node_(node) {
   seen_.assign(evidence.cohorts.of(node).disks(), std::vector<bool>(evidence.plan.transactions()));
   std::vector<Delivery> stream;
   evidence.record.deliveries(node, stream);
@@ -65,6 +87,16 @@ void Holdings::report(const Delivery& delivery, std::string_view rule, std::stri
                   fmt::format("spam delivered at {:.3f} s, {}", to_seconds(delivery.at), what), rule});
 }
 
+BlockNumber Holdings::last_turn(Payer payer, const Delivery& delivery) const {
+  const auto found = turns_.find(payer);
+  if (found == turns_.end()) return 0;
+  BlockNumber last = 0;
+  for (const BlockNumber turn : found->second) {
+    if (evidence_.record.settlements.heard_of(node_, delivery.disk, turn).begin <= delivery.at) last = turn;
+  }
+  return last;
+}
+
 void Holdings::take(const Delivery& delivery) {
   const Plan& plan = evidence_.plan;
   const Settlements& settlements = evidence_.record.settlements;
@@ -81,7 +113,8 @@ void Holdings::take(const Delivery& delivery) {
                                       plan.submission(tx).at + std::chrono::minutes(kWalletExpiry - 1),
                                       unaffordable_from(evidence_, node_, disk, tx)})};
   const Spend spend = spend_of(plan, tx);
-  const unsigned spends = spend.contest == kUnknownTx ? 1 : ++spends_[{disk, spend.contest}];
+  const unsigned spends =
+      spend.contest == kUnknownTx ? 1 : ++spends_[{disk, spend.contest, last_turn(spend.payer, delivery)}];
   all_spends_.emplace_back(held, plan.submission(tx).size);
   if (spends == 1 && spend.payer.kind == Payer::Kind::kSpammer) first_spends_.push_back(all_spends_.back());
   // The one that a block has confirmed may join the log, already settled.
@@ -127,9 +160,10 @@ SpamFigures judge_spam_answers(const Evidence& evidence, Violations& violations)
 SpamFigures judge_spam(const Evidence& evidence, Violations& violations) {
   const Plan& plan = evidence.plan;
   SpamFigures figures = judge_spam_answers(evidence, violations);
+  const Turns turns = find_turns(evidence);
   std::vector<std::optional<Holdings>> by_node(plan.nodes.size());
   tbb::parallel_for(NodeIndex{0}, static_cast<NodeIndex>(plan.nodes.size()), [&](NodeIndex node) {
-    if (plan.nodes[node].honest()) by_node[node].emplace(evidence, node);
+    if (plan.nodes[node].honest()) by_node[node].emplace(evidence, turns, node);
   });
   for (const auto& holdings : by_node) {
     if (!holdings) continue;

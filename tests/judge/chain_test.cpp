@@ -99,6 +99,22 @@ TEST(Settlement, WhatWentWithAWipedDiskDoesNotCountTowardsTheCap) {
   }
 }
 
+TEST(Settlement, JustBeforeACrashThePayersOtherPaymentsMayHaveBeenThereUnseen) {
+  struct Case {
+    int earlier;
+    double crash;
+    std::size_t needless;
+  };
+  for (const auto& [earlier, crash, needless] : {Case{10, 5.5, 0}, {9, 5.5, 1}, {10, 6.5, 1}}) {
+    ChainedRun run;
+    run.fault(FaultKind::kPowerLoss, crash, 8, {2});
+    for (int count = 0; count < earlier; ++count)
+      run.plan.submissions[run.acknowledge(3, 4, 1000)].wallet = 2;
+    run.submit(2, 5, 5, "queue-full", 1000);
+    EXPECT_EQ(run.result().violations.count(Broken::kRefusedNeedlessly), needless) << earlier << " " << crash;
+  }
+}
+
 TEST(Settlement, APayerIsOwedEveryPaymentUpToTheCapAndNoneBeyondIt) {
   for (const auto& [others, broken] : {std::pair(9, "lost late"), {10, ""}}) {
     ChainedRun run;

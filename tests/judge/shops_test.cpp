@@ -222,6 +222,20 @@ TEST(StaleAnswer, APaymentThatIsUnsettledAgainMustReachTheNodesThatLackIt) {
   }
 }
 
+TEST(Overspender, ItsThirdSpendOfANonceMayFollowOnlyABlockThatCouldSetTheOthersAside) {
+  for (const bool changes_its_account : {false, true}) {
+    ShopRun run;
+    const TxIndex lower = run.overspend(0, 6000);
+    for (const double at : {2, 2, 12}) {
+      const TxIndex tx = run.overspend(1, at < 10 ? 6000 : 2000);
+      run.plan.spam_spends.back().contest = lower + 1;
+      run.deliver(tx, at, {4});
+    }
+    run.block(10, changes_its_account ? std::vector{lower} : std::vector<TxIndex>{});
+    EXPECT_EQ(run.rules(), changes_its_account ? "" : "third_spend 1");
+  }
+}
+
 TEST(Coverage, ItIsTimedFromTheAcknowledgementAtEachShop) {
   ShopRun run;
   const TxIndex tx = run.submit(2, 1, 1.5);

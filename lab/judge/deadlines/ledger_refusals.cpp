@@ -22,7 +22,28 @@ bool LedgerRefusals::excuses(TxIndex submission) {
   // A repeat of what the node holds adds nothing to its payer's bytes.
   const Span span = held(tx, disk);
   const bool counted = span.begin <= answer.sent && answer.answered < span.end;
-  return bytes + (counted ? 0 : plan.submissions[tx].size) > plan.settings.payer_cap;
+  const std::size_t more = counted ? 0 : plan.submissions[tx].size;
+  // A crash may take deliveries before its stream shows them, and then only the wallets' record is left.
+  return std::max(bytes, stops_soon(answer) ? bytes_out(spend_of(plan, tx).payer, answer.answered) : 0) +
+             more >
+         plan.settings.payer_cap;
+}
+
+bool LedgerRefusals::stops_soon(const Answer& answer) const {
+  return any_touches(evidence_.cohorts.of(node_).stopped, answer.sent, answer.answered + kAnswerLimit);
+}
+
+std::size_t LedgerRefusals::bytes_out(Payer payer, Duration at) const {
+  const std::size_t disk = evidence_.cohorts.of(node_).disk_at(at);
+  std::size_t bytes = 0;
+  for (TxIndex tx = 0; tx < evidence_.catalogue.size(); ++tx) {
+    const Answer& answer = evidence_.record.answers[tx];
+    if (answer.sent <= at && answer.refusal.empty() && spend_of(evidence_.plan, tx).payer == payer &&
+        at < evidence_.record.settlements.heard_settled(node_, disk, tx).end) {
+      bytes += evidence_.catalogue[tx].size;
+    }
+  }
+  return bytes;
 }
 
 // Only against the pool or the chain, since a conflict with a stem would reveal that stem.
@@ -34,7 +55,7 @@ bool LedgerRefusals::conflicts(TxIndex tx, const Answer& answer) const {
   const Cohort& cohort = evidence_.cohorts.of(node_);
   // Deliveries are timed to the millisecond, and a crash may take one before its stream shows it.
   return from_tick(stream_.arrivals(cohort.disk_at(answer.sent))[rival]) <= answer.answered + 1ms ||
-         any_touches(cohort.stopped, answer.sent, answer.answered + kAnswerLimit);
+         stops_soon(answer);
 }
 
 Span LedgerRefusals::held(TxIndex tx, std::size_t disk) {

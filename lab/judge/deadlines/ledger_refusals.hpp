@@ -18,6 +18,9 @@ class LedgerRefusals {
 
  private:
   bool conflicts(TxIndex tx, const Answer& answer) const;
+  bool stops_soon(const Answer& answer) const;
+  // What any node had taken from this payer by then, and this node did not know to be settled.
+  std::size_t bytes_out(Payer payer, Duration at) const;
   // While it counts towards its payer's cap on this disk of the node's.
   Span held(TxIndex tx, std::size_t disk);
   const Occupancy& unsettled_bytes(Payer payer, std::size_t disk);
