@@ -46,6 +46,21 @@ TEST(Distance, ANearPeerThatSaysItHearsLateIsPassedOver) {
   EXPECT_EQ(feeders.pushers(), std::vector({true, true, false, true, true, true, true, true}));
 }
 
+TEST(Distance, InboundPeersCannotChangeTheLagThatAPublicNodeStates) {
+  TestNetwork network;
+  TestNode& hub = network.add(listening());
+  TestLink& upstream = network.dial(hub, network.add(listening()));
+  upstream.out.latency = upstream.back.latency = 100ms;
+  const TestLink& leaf = network.dial(network.add(home()), hub);
+  network.run(5s);
+  for (int stranger = 0; stranger < 8; ++stranger) {
+    TestLink& near = network.dial(network.add(listening()), hub);
+    near.out.latency = near.back.latency = 1ms;
+    network.run(1s);
+  }
+  EXPECT_EQ(leaf.back.all<wire::Subscribe>().back().lag_centiseconds, 28);
+}
+
 // From an own payment's first stem to its second, when every first hop swallows it.
 Duration patience(const std::vector<Duration>& distances) {
   Feeders feeders(distances);

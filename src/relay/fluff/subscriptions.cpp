@@ -21,11 +21,13 @@ constexpr unsigned kMostDoublings = 6;
 }  // namespace
 
 // A public node hears first from its nearer public peers, and fetching takes a round trip and a half.
+// Only outbound peers count. Otherwise a stranger could swing the figure by opening and closing links, and
+// our home peers would keep moving their slices.
 std::uint8_t Subscriptions::own_lag() const {
   const Links& links = context_.links;
   std::vector<Duration> trips;
-  for (const PeerId peer : links.all()) {
-    if (links[peer].listens && links[peer].round_trip) trips.push_back(*links[peer].round_trip);
+  for (const PeerId peer : links.outbound()) {
+    if (links[peer].round_trip) trips.push_back(*links[peer].round_trip);
   }
   if (trips.empty()) return 0;
   std::ranges::sort(trips);
