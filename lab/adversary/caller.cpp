@@ -15,7 +15,8 @@ std::unique_ptr<Caller> make_caller(Time now, const Plan& plan, NodeIndex victim
     if (!plan.nodes[victim].honest()) program.links_to_first = 0;
     return std::make_unique<Searcher>(now, std::move(program), heard, std::move(hooks));
   }
-  return std::make_unique<Censor>(now, plan.settings, heard, std::move(hooks), seed);
+  return std::make_unique<Censor>(now, plan.settings, plan.nodes[victim].behaviour.role, heard,
+                                  std::move(hooks), seed);
 }
 
 }  // namespace larkspur::lab

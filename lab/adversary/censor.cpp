@@ -24,8 +24,10 @@ constexpr std::size_t kOneHeldBackIn = 8;
 
 }  // namespace
 
-Censor::Censor(Time now, const Settings& settings, HeardIds& heard, Hooks hooks, const RandomSeed& seed)
+Censor::Censor(Time now, const Settings& settings, Role role, HeardIds& heard, Hooks hooks,
+               const RandomSeed& seed)
     : settings_(settings),
+      believes_node_(role != Role::kFlooder),
       heard_(heard),
       hooks_(std::move(hooks)),
       random_(seed),
@@ -73,7 +75,7 @@ void Censor::receive(Now now, PeerId peer, wire::Message&& message) {
   if (!links_.is_open(peer)) return;
   links_[peer].heard_at = now.time;
   if (hooks_.heard) hooks_.heard(now, peer, message);
-  learn(message);
+  if (believes_node_) learn(message);
   if (std::holds_alternative<wire::Hello>(message) && !std::exchange(links_[peer].greeted, true)) {
     --dialling_;
     dials_at_once_ = std::min(dials_at_once_ + 1, kMostDialsAtOnce);

@@ -21,8 +21,9 @@ namespace larkspur::lab {
 
 class Censor final : public Caller {
  public:
-  // `settings` are the node's. All of the censor's instances share `heard`, which must outlive them.
-  Censor(Time now, const Settings& settings, HeardIds& heard, Hooks hooks, const RandomSeed& seed);
+  // `settings` and `role` are the node's. All of the censor's instances share `heard`, which must outlive
+  // them.
+  Censor(Time now, const Settings& settings, Role role, HeardIds& heard, Hooks hooks, const RandomSeed& seed);
 
   bool poll_dial(Time now) override;
   void dial_failed(Time now) override;
@@ -59,6 +60,7 @@ class Censor final : public Caller {
   void forget(Time now, PeerId peer);
 
   Settings settings_;
+  bool believes_node_;  // a flooder offers ids that don't exist, without end
   HeardIds& heard_;
   Hooks hooks_;
   Random random_;

@@ -164,11 +164,16 @@ void draw_chain_and_cheats(Scenario& scenario, double load_seconds, bool for_sho
     scenario.adversaries.push_back({.behaviour = {.role = Role::kSpammer}, .share = draw(dice, 0.05, 0.12)});
 }
 
+void draw_censor(Scenario& scenario) {
+  const auto calls = [](const Scenario::Adversary& adversary) { return adversary.behaviour.calls(); };
+  if (Dice(scenario.seed, "swarm censor").chance(0.1) && std::ranges::none_of(scenario.adversaries, calls))
+    scenario.adversaries.push_back({.behaviour = {.role = Role::kCensor}});
+}
+
 // Any bytes are a program. These make up to ten steps.
 void draw_searcher(Scenario& scenario) {
   Dice dice(scenario.seed, "swarm searcher");
-  const auto calls = [](const Scenario::Adversary& adversary) { return adversary.behaviour.calls(); };
-  if (dice.chance(0.8) || std::ranges::any_of(scenario.adversaries, calls)) return;
+  if (dice.chance(0.8)) return;
   Bytes program(dice.between(20, 128));
   std::ranges::generate(program, [&] { return static_cast<std::uint8_t>(dice.bits()); });
   scenario.adversaries.push_back({.behaviour = {.role = Role::kSearcher}, .program = to_hex(program)});
@@ -200,6 +205,7 @@ Scenario random_scenario(std::uint64_t seed, Cheats cheats) {
   scenario.discovery = draw_discovery(scenario);
   if (cheats != Cheats::kNever) draw_chain_and_cheats(scenario, load_seconds, cheats == Cheats::kAlways);
   draw_searcher(scenario);
+  if (cheats != Cheats::kNever) draw_censor(scenario);
   return scenario;
 }
 

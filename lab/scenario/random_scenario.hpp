@@ -6,7 +6,7 @@
 namespace larkspur::lab {
 
 enum class Cheats : std::uint8_t {
-  kNever,  // the same scenario as with `kSometimes`, but for any chain, cheats and their partition
+  kNever,  // the same scenario as with `kSometimes`, but for any chain, cheats, their partition and a censor
   kSometimes,
   kAlways,  // with the chain's ledger and overspenders, and mostly with reorganisations
 };

@@ -10,8 +10,6 @@ using namespace std::chrono_literals;
 
 constexpr Duration kLongestInLobby = 3s;
 constexpr Rate kUrgentEvictions{2s, 4};
-constexpr std::size_t kMachinesToFillTheSlots = 8;
-constexpr std::size_t kLeastForOneMachine = 8;
 constexpr std::size_t kAnswerBudgets = 64;
 constexpr Rate kAddressesAnswered{2ms, 4096};
 
@@ -81,8 +79,7 @@ std::optional<PeerId> Discovery::oldest_at_limit(const NetAddress& remote, Place
     ++count;
     if (oldest == nullptr || other.since < oldest->since) oldest = &other;
   }
-  if (count < std::max(options_.max_inbound / kMachinesToFillTheSlots, kLeastForOneMachine))
-    return std::nullopt;
+  if (count < slots_for_one_machine(options_.max_inbound)) return std::nullopt;
   return static_cast<PeerId>(oldest - peers_.data());
 }
 

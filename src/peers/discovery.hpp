@@ -25,6 +25,9 @@ class Discovery final : public Endpoint {
  public:
   // One more inbound link pushes out the oldest. The shell must accept more than `max_inbound` plus this.
   static constexpr std::size_t kLobbySize = 256;
+  static constexpr std::size_t slots_for_one_machine(std::size_t max_inbound) {
+    return std::max<std::size_t>(max_inbound / 8, 8);
+  }
 
   struct Options {
     bool discovers = true;  // false: it dials nobody and keeps no addresses, but still answers and evicts

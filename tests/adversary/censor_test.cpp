@@ -66,7 +66,7 @@ struct Siege {
   Now now{};
   Settings settings;
   HeardIds heard;
-  Censor censor{now.time, settings, heard, {}, {}};
+  Censor censor{now.time, settings, Role::kHonest, heard, {}, {}};
   std::map<PeerId, Link> links;
 };
 
@@ -83,7 +83,7 @@ TEST(Censor, TakesEverySlotThatItIsGivenAndKeepsAskingForMore) {
 
 TEST(Censor, OffersWhatOneNodeToldItToAnotherAndKeepsItsListenerAndSparesClean) {
   Siege siege(10);
-  Censor elsewhere(siege.now.time, siege.settings, siege.heard, {}, {});
+  Censor elsewhere(siege.now.time, siege.settings, Role::kHonest, siege.heard, {}, {});
   elsewhere.connected(siege.now, {}, {});
   wire::Offer offer;
   for (std::uint32_t id = 0; id < 100; ++id) offer.short_ids.push_back(ShortId{id});
@@ -99,6 +99,15 @@ TEST(Censor, OffersWhatOneNodeToldItToAnotherAndKeepsItsListenerAndSparesClean) 
   const auto listeners = siege.where([](const Siege::Link& link) { return link.subscribed; });
   ASSERT_EQ(listeners.size(), 1);
   EXPECT_TRUE(siege.links.at(listeners.front()).offered.empty());
+}
+
+TEST(Censor, LearnsNothingFromAFlooder) {
+  HeardIds heard;
+  Censor censor({}, {}, Role::kFlooder, heard, {}, {});
+  censor.connected({}, {}, {});
+  censor.receive({}, {}, wire::Offer{.short_ids = {kId}});
+  heard.publish();
+  EXPECT_TRUE(heard.read().empty());
 }
 
 TEST(Censor, HangsUpJustBeforeEachRequestTimesOutAndOffersTheIdOnACleanLink) {

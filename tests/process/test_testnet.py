@@ -124,6 +124,12 @@ def test_the_promises_hold_against_every_adversary_while_peers_listen(lab):
     assert result["privacy"]["best"]["hit_rate"] > 0
 
 
+def test_the_promises_hold_against_a_censor_that_reports_to_the_spies(lab):
+    result = lab.run_without_violations(NETWORK + load(4, 50) + '[[adversary]]\nrole = "censor"\n')
+    assert result["acknowledged"] > 100
+    assert result["privacy"]["best"]["hit_rate"] > 0
+
+
 def test_a_network_with_no_spares_starts_although_its_flooders_get_dropped(lab):
     network = "[network]\npublic = 6\nhome = 6\npublic_mbit = [200, 5]\n"
     flooders = '[[adversary]]\nrole = "flooder"\namong = "public"\nshare = 0.34\n'

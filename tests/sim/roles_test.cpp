@@ -74,6 +74,16 @@ TEST(Roles, TheSearcherDialsThePublicNodesThatItsProgramNames) {
   EXPECT_EQ(heard_by("00010001").size(), 20);
 }
 
+// With three outbound links, most nodes get a payment only by asking for it.
+TEST(Roles, TheCensorSlowsPaymentsAndMakesNoneLate) {
+  const Overrides sparse{"network.public=40", "network.outbound=3", "load.seconds=2", "drain=31"};
+  Overrides censored = sparse;
+  censored.push_back("adversary.0.role=censor");
+  const Result result = run_small(censored);
+  EXPECT_EQ(result.violations.total(), 0);
+  EXPECT_GT(result.reach99_seconds->p50, run_small(sparse).reach99_seconds->p50);
+}
+
 TEST(Roles, AGreedySpyGetsEveryBodyManyTimesAndKeepsItsLinks) {
   const WatchedRun run(small_plan({"adversary.0.greedy=true", "load.rate=400"}));
   for (const NodeKind kind : {NodeKind::kPublic, NodeKind::kHome})

@@ -154,9 +154,21 @@ void Host::await_dial(PeerId socket, std::size_t candidate) {
            {Chore::Kind::kDialTimeout, static_cast<std::uint32_t>(socket), line_[socket].connection});
 }
 
+bool Host::has_slot_for(HostIndex dialler) {
+  if (inbound_ >= max_inbound_) return false;
+  if (discovery_) return true;
+  // A real node always has discovery in front, and so its limit for one machine.
+  std::size_t held = 0;
+  for (std::size_t index = 0; index < line_.socket_count(); ++index) {
+    const Socket& socket = line_[static_cast<PeerId>(index)];
+    held += socket.state == Socket::State::kOpen && socket.far_host == dialler ? 1 : 0;
+  }
+  return held < Discovery::slots_for_one_machine(max_inbound_);
+}
+
 void Host::answer_dial(const Packet& dial) {
   const bool supernode = stage_.is_supernode(dial.from);
-  if (!supernode && inbound_ >= max_inbound_) return line_.reset(clock_, dial);
+  if (!supernode && !has_slot_for(dial.from)) return line_.reset(clock_, dial);
   if (!supernode) ++inbound_;
   connected(line_.accept(clock_, dial), {Direction::kInbound});
 }

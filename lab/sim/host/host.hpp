@@ -68,6 +68,7 @@ class Host final : private SignatureChecker {
   void step(Duration at);
   void run(const Chore& chore);
   void await_dial(PeerId socket, std::size_t candidate);
+  bool has_slot_for(HostIndex dialler);
   void answer_dial(const Packet& dial);
   void dial_accepted(const Packet& accept);
   void connected(PeerId socket, LinkInfo link);
