@@ -200,8 +200,8 @@ wire::Message MessageForge::make(Now now, MessageType type, const Contents& cont
       },
       [&](Itemize& itemize) {
         itemize.number = static_cast<std::uint8_t>(variant % 8);
-        for (std::uint16_t bucket = 0; bucket < contents.count; ++bucket)
-          itemize.buckets.push_back(contents.repeated ? 0 : bucket);
+        for (std::size_t bucket = 0; bucket < contents.count; ++bucket)
+          itemize.buckets.push_back(static_cast<std::uint16_t>(contents.repeated ? 0 : bucket));
       },
       [&](Summary& summary) {
         const auto count = static_cast<std::uint32_t>(bit(1) ? contents.count : UINT32_MAX);

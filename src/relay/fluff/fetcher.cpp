@@ -15,7 +15,9 @@ constexpr Duration kTimerStep = 50ms;
 
 Time round_up(Time time) { return time + (kTimerStep - time.time_since_epoch() % kTimerStep) % kTimerStep; }
 
-std::size_t id_count(const wire::Offer& offer) { return offer.short_ids.size() + offer.ids.size(); }
+std::uint16_t id_count(const wire::Offer& offer) {
+  return static_cast<std::uint16_t>(offer.short_ids.size() + offer.ids.size());
+}
 
 std::size_t footprint(const wire::Offer& offer) {
   constexpr std::size_t kBookkeeping = 128;
