@@ -39,6 +39,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [demo](demo.md) | Judging a run that has no script and no end |
 | [judge](judge.md), [estimators](estimators.md) | How the promises are read, and the spies |
 | [report](report.md) | What `--html` records and draws, and what it costs |
+| [censor](censor.md) | A stranger that tries to stop every payment, and what it still gains |
 | [planted-bugs](planted-bugs.md), [fuzzing](fuzzing.md) | That the checks can fail |
 | [searching-peer](searching-peer.md) | A hostile peer that finds attacks by itself |
 | [bugs](bugs.md) | Every bug found, with its cause and its test |
