@@ -152,9 +152,13 @@ std::string indented(const json::value& value, const std::string& margin) {
 json::value json_seconds(double time) { return std::isfinite(time) ? json::value(time) : json::value(); }
 
 json::object to_json(const ShopFigures& shops) {
-  json::object out{{"nodes", shops.nodes}, {"rivals_covered", shops.rivals_covered},
-                   {"sales", shops.sales}, {"sales_after_block", shops.sales_after_block},
-                   {"gaps", shops.gaps},   {"unsettled_again", shops.unsettled_again}};
+  json::object out{{"nodes", shops.nodes},
+                   {"rivals_covered", shops.rivals_covered},
+                   {"sales", shops.sales},
+                   {"sales_after_block", shops.sales_after_block},
+                   {"longest_after_block_seconds", to_seconds(shops.longest_after_block)},
+                   {"gaps", shops.gaps},
+                   {"unsettled_again", shops.unsettled_again}};
   if (shops.covered_seconds) out["covered_seconds"] = to_json(*shops.covered_seconds);
   return out;
 }

@@ -115,6 +115,7 @@ TEST(MissedSale, AConfirmedPaymentMustShowWithinThirtySecondsOfItsBlock) {
     run.tell(5, shown, run.sale(), kConfirmed);
     EXPECT_EQ(run.broken(), broken) << shown;
     EXPECT_EQ(run.result().shops->sales_after_block, 1);
+    EXPECT_NEAR(to_seconds(run.result().shops->longest_after_block), shown - 5, 0.001);
   }
 }
 

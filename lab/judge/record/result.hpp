@@ -102,6 +102,7 @@ struct ShopFigures {
   // The rest are summed over those nodes.
   std::size_t sales = 0;              // payments confirmed by a block that the node took
   std::size_t sales_after_block = 0;  // of those, shown over a second after it had taken the block
+  Duration longest_after_block{};     // the longest of those delays
   std::size_t gaps = 0;
   std::size_t unsettled_again = 0;  // answers that were taken back after a reorganisation
 };

@@ -63,7 +63,11 @@ void judge_shown(const Evidence& evidence, const ShopLog& shop, const std::vecto
         return shown.what == kConfirmed && shown.disk == disk && shown.span.begin > heard + kAnswerLimit &&
                shown.span.begin < settlements.made_at(sale.settling.dropped_by);
       };
-      figures.sales_after_block += std::ranges::any_of(shop.of(sale.tx), came_later) ? 1 : 0;
+      const auto shown = shop.of(sale.tx);
+      if (const auto later = std::ranges::find_if(shown, came_later); later != shown.end()) {
+        ++figures.sales_after_block;
+        figures.longest_after_block = std::max(figures.longest_after_block, later->span.begin - heard);
+      }
       if (const auto deadline = missed_deadline(evidence, shop, sale, heard)) {
         violations.add(
             {Broken::kMissedSale, sale.tx, shop.node,
