@@ -257,6 +257,23 @@ TEST(Gaps, APauseOfTheNodeDoesNotCountAgainstItsPeers) {
   EXPECT_THAT(shop.gaps, IsEmpty());
 }
 
+TEST(Gaps, NoneIsReportedWhileFreshPaymentsLeaveNoRoomOnTheLineForTheAnswers) {
+  TestNetwork network;
+  TestNode& peer = *holders(network, 1, {payment(0)})[0];
+  TestNode& shop = network.add(home());
+  TestLink& link = network.dial(shop, peer);
+  network.run(kSettle);
+  link.back.bytes_per_second = 20'000;
+  for (std::uint64_t second = 0; second < 60; ++second) {
+    network.inject(peer, payments(1 + 100 * second, 100));
+    network.run(1s);
+    if (second == 10) confirm(network, {&shop}, {payment(0)});
+  }
+  ASSERT_FALSE(shop.has(payment(0)));
+  EXPECT_TRUE(network.run_until([&] { return shop.has(payment(0)); }, 2min));
+  EXPECT_THAT(shop.gaps, IsEmpty());
+}
+
 TEST(Gaps, SevenWithholdersOrLiarsOfEightCauseNoFalseOneAndHoldUpNoTrueOne) {
   for (const bool lying : {false, true}) {
     TestNetwork network;

@@ -1,11 +1,10 @@
 #include "relay/catch_up/missed_payments.hpp"
 
-#include <ranges>
-
 namespace larkspur {
 namespace {
 
 constexpr std::size_t kGroupSize = 64;
+constexpr std::size_t kMostGroupsConsidered = 256;  // for one request
 constexpr Duration kTimeToArrive = 2s;
 // Open payments go first, but peers can't prolong that wait beyond these.
 constexpr Duration kWaitForCatchUp = 5s;
@@ -19,8 +18,12 @@ constexpr Duration kMostPatience = 10s;
 constexpr Duration kPatiencePerPayment = 100ms;
 // Fresh payments wait behind an answer that is on its way. Requests are sized for a queue of this length.
 constexpr Duration kQueue = 200ms;
-constexpr Duration kRestBetweenRenewals = 2s;
+constexpr Duration kBetweenPasses = 2s;
 constexpr Duration kLongestStep = 400ms;  // of the clock, so that a pause does not count
+
+auto keys(std::int64_t first, std::int64_t end) {
+  return boost::icl::discrete_interval<std::int64_t>::right_open(first, end);
+}
 
 }  // namespace
 
@@ -33,19 +36,14 @@ void MissedPayments::add(const MissedPayment& missed) {
   }
   group->ids.push_back(missed.id);
   if (++ids_ <= kMostIds) return;
-  Group& oldest = groups_.begin()->second;
-  report(oldest);
-  ids_ -= oldest.ids.size();
-  groups_.erase(groups_.begin());
+  report(groups_.begin()->second);
+  erase(groups_.begin());
 }
 
 void MissedPayments::hurry() { groups_.rbegin()->second.stage_began = clock_ - kTimeToArrive; }
 
 void MissedPayments::forget_above(std::uint64_t height) {
-  while (!groups_.empty() && groups_.rbegin()->second.height > height) {
-    ids_ -= groups_.rbegin()->second.ids.size();
-    groups_.erase(std::prev(groups_.end()));
-  }
+  while (!groups_.empty() && groups_.rbegin()->second.height > height) erase(std::prev(groups_.end()));
 }
 
 std::size_t MissedPayments::sought() const {
@@ -54,8 +52,57 @@ std::size_t MissedPayments::sought() const {
   return count;
 }
 
+MissedPayments::Groups::iterator MissedPayments::erase(Groups::iterator group) {
+  ids_ -= group->second.ids.size();
+  return groups_.erase(group);
+}
+
+void MissedPayments::cross_off(Group& group) {
+  ids_ -= std::erase_if(group.ids, [&](const TxId& id) { return context_.pool.find(id).has_value(); });
+}
+
+void MissedPayments::report(Group& group) {
+  if (std::exchange(group.stage, Stage::kReported) == Stage::kReported) return;
+  cross_off(group);
+  for (const TxId& id : group.ids) gaps_.push({group.height, id});
+}
+
+void MissedPayments::start_round(GroupKey key, Group& group, Stage stage) {
+  cross_off(group);
+  group.stage = stage;
+  group.stage_began = clock_;
+  group.last_round_asked.reset();
+  if (group.ids.empty()) return;
+  for (const PeerId peer : context_.links.all()) peers_[peer].unanswered.add(key);
+}
+
+void MissedPayments::advance(GroupKey key, Group& group, Duration wait) {
+  const std::vector<PeerId>& peers = context_.links.all();
+  const auto is_awaited = [&](PeerId peer) {
+    return owes_answer(peer, key) &&
+           peers_[peer].pass_began < group.last_round_asked.value_or(clock_) + kAwaitNewLinks;
+  };
+  const Duration age = clock_ - group.stage_began;
+  if (peers.empty()) {
+    if (group.stage != Stage::kReported) group.stage = Stage::kNew;
+    group.stage_began = clock_;
+  } else if (group.stage == Stage::kNew && age >= wait) {
+    start_round(key, group, Stage::kFirstRound);
+  } else if (group.stage == Stage::kFirstRound && age >= kBetweenRounds) {
+    start_round(key, group, Stage::kLastRound);
+  } else if (group.stage == Stage::kLastRound && std::ranges::none_of(peers, is_awaited)) {
+    report(group);
+  }
+}
+
 void MissedPayments::connected(PeerId peer) {
-  peers_.reset(peer) = {.request_size = kGroupSize, .patience = kMostPatience, .is_new = true};
+  begin_pass(peers_.reset(peer) = {.patience = kMostPatience, .request_size = kGroupSize});
+}
+
+void MissedPayments::begin_pass(Peer& peer) const {
+  peer.unanswered.add(keys(0, next_key_));
+  peer.pass_began = clock_;
+  peer.has_more = false;
 }
 
 void MissedPayments::release(Peer& peer) {
@@ -65,6 +112,10 @@ void MissedPayments::release(Peer& peer) {
     --found->second.in_flight;
     found->second.answered_at = clock_;
   }
+}
+
+bool MissedPayments::owes_answer(PeerId peer, GroupKey key) const {
+  return peers_[peer].patience > Duration{} && boost::icl::contains(peers_[peer].unanswered, key);
 }
 
 bool MissedPayments::expects(PeerId peer, std::size_t bodies) {
@@ -81,10 +132,8 @@ void MissedPayments::answered(Time now, PeerId peer, std::size_t gained, bool la
       std::min(state.patience + kPatiencePerPayment * static_cast<Duration::rep>(gained), kMostPatience);
   if (!last) return;
   for (const GroupKey key : state.asked) {
-    if (const auto found = groups_.find(key); found != groups_.end()) {
-      found->second.unanswered.erase(peer);
-      cross_off(found->second);
-    }
+    state.unanswered.subtract(key);
+    if (const auto found = groups_.find(key); found != groups_.end()) cross_off(found->second);
   }
   release(state);
   const Duration queued = now - state.asked_at - context_.links[peer].round_trip.value_or(Duration{});
@@ -92,132 +141,93 @@ void MissedPayments::answered(Time now, PeerId peer, std::size_t gained, bool la
   state.request_size = std::clamp(too_large ? state.request_size * 3 / 4 : state.request_size * 3 / 2,
                                   kGroupSize, wire::kMaxConfirmedIds);
   // A peer that brought nothing waits for the next review, so that it can't make us work at its own pace.
-  if (state.gained > 0) ask(now, {&peer, 1});
+  if (state.gained > 0) ask(now, peer);
 }
 
-void MissedPayments::cross_off(Group& group) {
-  ids_ -= std::erase_if(group.ids, [&](const TxId& id) { return context_.pool.find(id).has_value(); });
+bool MissedPayments::overdue(Time now, const Peer& peer) {
+  return !peer.asked.empty() && now - peer.asked_at > kPromptAnswer;
 }
 
-void MissedPayments::report(Group& group) {
-  if (std::exchange(group.stage, Stage::kReported) == Stage::kReported) return;
-  cross_off(group);
-  for (const TxId& id : group.ids) gaps_.push({group.height, id});
-}
-
-void MissedPayments::start_round(Group& group, Stage stage) {
-  cross_off(group);
-  group.stage = stage;
-  group.stage_began = clock_;
-  group.last_round_asked.reset();
-  for (const PeerId peer : context_.links.all()) group.unanswered[peer] = true;
-}
-
-// Returns the peers that are to be asked about every group, again or for the first time.
-std::vector<PeerId> MissedPayments::review_peers(Time now, Duration elapsed) {
-  std::vector<PeerId> renewed;
-  for (const PeerId peer : context_.links.all()) {
-    Peer& state = peers_[peer];
-    if (!state.asked.empty() && now - state.asked_at > kPromptAnswer)
-      state.patience = std::max(state.patience - elapsed, Duration{});
-    // It finishes one pass before it starts the next, or the oldest groups would never have their turn.
-    const bool again = state.has_more && state.finished && clock_ - state.renewed_at >= kRestBetweenRenewals;
-    if (!state.is_new && !again) continue;
-    state.has_more = false;
-    state.renewed_at = clock_;
-    renewed.push_back(peer);
-  }
-  return renewed;
-}
-
-void MissedPayments::renew(Group& group, std::span<const PeerId> peers) {
-  if (group.stage == Stage::kNew) return;
-  const bool awaited = !group.last_round_asked || clock_ - *group.last_round_asked < kAwaitNewLinks;
-  for (const PeerId peer : peers) {
-    bool& waits = group.unanswered[peer];
-    waits = awaited || (waits && !peers_[peer].is_new);
-  }
-}
-
-void MissedPayments::advance(Group& group, Duration wait) {
-  const Links& links = context_.links;
-  const auto holds_it_up = [&](const auto& peer) {
-    return peer.second && links.is_open(peer.first) && peers_[peer.first].patience > Duration{};
-  };
-  const Duration age = clock_ - group.stage_began;
-  if (links.all().empty()) {
-    if (group.stage != Stage::kReported) group.stage = Stage::kNew;
-    group.stage_began = clock_;
-  } else if (group.stage == Stage::kNew && age >= wait) {
-    start_round(group, Stage::kFirstRound);
-  } else if (group.stage == Stage::kFirstRound && age >= kBetweenRounds) {
-    start_round(group, Stage::kLastRound);
-  } else if (group.stage == Stage::kLastRound && std::ranges::none_of(group.unanswered, holds_it_up)) {
-    report(group);
-  }
+// If payments are coming in and yet every outbound peer is slow, the delay is most likely on our own line.
+bool MissedPayments::congested(Time now) const {
+  const std::vector<PeerId>& peers = context_.links.outbound();
+  return now - pool_grew_at_ < kPromptAnswer && !peers.empty() &&
+         std::ranges::all_of(peers, [&](PeerId peer) { return overdue(now, peers_[peer]); });
 }
 
 void MissedPayments::review(Time now, Minute minute, const CatchUp& catch_up) {
   const Links& links = context_.links;
-  const Duration elapsed = std::min(now - std::exchange(reviewed_at_, now), kLongestStep);
+  Duration elapsed = std::min(now - std::exchange(reviewed_at_, now), kLongestStep);
   if (groups_.empty()) return;
-  if (!links.all().empty()) clock_ += elapsed;
+  if (std::exchange(pool_end_, context_.pool.end()) != context_.pool.end()) pool_grew_at_ = now;
+  if (links.all().empty() || congested(now)) elapsed = {};
+  clock_ += elapsed;
+  for (const PeerId peer : links.all()) {
+    Peer& state = peers_[peer];
+    if (overdue(now, state)) state.patience = std::max(state.patience - elapsed, Duration{});
+    if (!state.unanswered.empty()) continue;
+    state.patience = kMostPatience;
+    // It finishes one pass before it begins the next, or the oldest groups would never have their turn.
+    if (state.has_more && clock_ - state.pass_began >= kBetweenPasses) begin_pass(state);
+  }
   Duration wait = catch_up.caught_up(now) ? kTimeToArrive : kWaitForCatchUp;
   if (catch_up.gaining(now)) wait = kWaitForBacklog;
-  const std::vector<PeerId> renewed = review_peers(now, elapsed);
   for (auto next = groups_.begin(); next != groups_.end();) {
-    Group& group = next->second;
-    renew(group, renewed);
-    advance(group, wait);
-    if (minute >= group.expired_by) {
-      report(group);
-      ids_ -= std::exchange(group.ids, {}).size();
-    }
-    next = group.ids.empty() ? groups_.erase(next) : std::next(next);
+    auto& [key, group] = *next;
+    const bool expired = minute >= group.expired_by;
+    expired ? report(group) : advance(key, group, wait);
+    next = expired || group.ids.empty() ? erase(next) : std::next(next);
   }
-  for (const PeerId peer : renewed) peers_[peer].is_new = false;
-  ask(now, links.outbound());
-  ask(now, links.inbound());
+  for (const PeerId peer : links.outbound()) ask(now, peer);
+  for (const PeerId peer : links.inbound()) ask(now, peer);
 }
 
-bool MissedPayments::may_ask(Group& group, PeerId peer) {
-  if (group.stage == Stage::kNew || !group.unanswered.contains(peer)) return false;
+bool MissedPayments::may_ask(PeerId peer, GroupKey key, Group& group) {
   if (group.in_flight == 0 && clock_ - group.answered_at > kWidenEvery) group.busy_since = clock_;
   const auto doublings = std::min<Duration::rep>((clock_ - group.busy_since) / kWidenEvery, 16);
   if (group.in_flight >= std::size_t{1} << doublings) return false;
   // Most inbound peers are home nodes, whose uploads are the last resort.
-  const auto will_answer = [&](PeerId outbound) {
-    return group.unanswered.contains(outbound) && peers_[outbound].patience > Duration{};
-  };
   return doublings > 0 || context_.links[peer].direction == Direction::kOutbound ||
-         std::ranges::none_of(context_.links.outbound(), will_answer);
+         std::ranges::none_of(context_.links.outbound(), [&](PeerId each) { return owes_answer(each, key); });
 }
 
-void MissedPayments::ask(Time now, std::span<const PeerId> peers) {
-  for (const PeerId peer : peers) {
-    Peer& state = peers_[peer];
-    if (!state.asked.empty() || state.is_new) continue;
-    wire::GetConfirmed request;
-    for (auto& [key, group] : groups_ | std::views::reverse) {
-      if (!may_ask(group, peer)) continue;
-      cross_off(group);
-      if (request.prefixes.size() + group.ids.size() > state.request_size) break;
-      if (group.ids.empty()) continue;
-      for (const TxId& id : group.ids) request.prefixes.push_back(id.fingerprint().low);
-      state.asked.push_back(key);
-      ++group.in_flight;
-      if (group.stage == Stage::kLastRound && !group.last_round_asked) group.last_round_asked = clock_;
-    }
-    state.finished = state.asked.empty();
-    if (state.finished) {
-      state.patience = kMostPatience;
-      continue;
-    }
-    state.asked_at = now;
-    state.gained = 0;
-    state.bodies_left = request.prefixes.size() * wire::kMaxPrefixMatches;
-    context_.links.send(peer, std::move(request));
+MissedPayments::Groups::iterator MissedPayments::next_unanswered(Peer& peer, GroupKey before) {
+  while (true) {
+    const auto [first, end] = peer.unanswered.equal_range(keys(-1, before));
+    if (first == end) return groups_.end();
+    const GroupKey key = std::min(boost::icl::last(*std::prev(end)), before - 1);
+    const auto above = groups_.upper_bound(key);
+    const GroupKey found = above == groups_.begin() ? -1 : std::prev(above)->first;
+    if (found == key && std::prev(above)->second.stage != Stage::kNew) return std::prev(above);
+    // These are gone, or will be added again when their first round starts.
+    peer.unanswered.subtract(keys(std::min(found + 1, key), key + 1));
   }
+}
+
+void MissedPayments::ask(Time now, PeerId peer) {
+  Peer& state = peers_[peer];
+  if (!state.asked.empty()) return;
+  wire::GetConfirmed request;
+  GroupKey before = next_key_;
+  for (std::size_t considered = 0; considered < kMostGroupsConsidered; ++considered) {
+    const auto next = next_unanswered(state, before);
+    if (next == groups_.end()) break;
+    auto& [key, group] = *next;
+    before = key;
+    if (!may_ask(peer, key, group)) continue;
+    cross_off(group);
+    if (request.prefixes.size() + group.ids.size() > state.request_size) break;
+    if (group.ids.empty()) continue;
+    for (const TxId& id : group.ids) request.prefixes.push_back(id.fingerprint().low);
+    state.asked.push_back(key);
+    ++group.in_flight;
+    if (group.stage == Stage::kLastRound && !group.last_round_asked) group.last_round_asked = clock_;
+  }
+  if (state.asked.empty()) return;
+  state.asked_at = now;
+  state.gained = 0;
+  state.bodies_left = request.prefixes.size() * wire::kMaxPrefixMatches;
+  context_.links.send(peer, std::move(request));
 }
 
 }  // namespace larkspur

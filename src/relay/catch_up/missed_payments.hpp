@@ -1,10 +1,10 @@
 // Fetches the payments that a block confirmed and the pool lacks, and reports a gap for each that no peer
-// has.
+// has. journal/missed-sales.md has the reasons and the figures.
 //
 // Catch-up compares only open entries, so it can't find what was confirmed while this node was away. But
 // blocks name every id, and peers keep settled entries until they expire. So the node asks for them by id,
 // the newest first. It reads only the pool and the blocks, so it asks for a stem that it holds like any
-// other.
+// other payment.
 //
 // Ids are kept in groups, and a group goes through these stages:
 //
@@ -17,12 +17,12 @@
 // One peer at a time has a group, so that bodies come once. That number doubles each second, so 120 silent
 // strangers delay a payment by 7 s. A peer's denial counts only for that peer, so a liar can't cause a gap.
 // A gap waits neither for a peer that has stalled for 10 s, nor for a link that opened over 5 s into the last
-// round. These times count only while the node is running and has a peer.
+// round. These times count only while the node is running, has a peer, and its own line is not congested.
 //
 // It keeps `kMostIds` ids of 32 bytes. Beyond that, the oldest are reported as gaps and forgotten.
 #pragma once
 
-#include <boost/container/flat_map.hpp>
+#include <boost/icl/interval_set.hpp>
 #include <map>
 
 #include "relay/boundary/actions.hpp"
@@ -61,51 +61,58 @@ class MissedPayments {
 
  private:
   enum class Stage : std::uint8_t { kNew, kFirstRound, kLastRound, kReported };
-  using GroupKey = std::uint64_t;
-  // Each `Duration` here is a reading of `clock_`.
+  using GroupKey = std::int64_t;
+  // Here and in `Peer`, a moment that is a `Duration` is a reading of `clock_`.
   struct Group {
     std::uint64_t height = 0;
     Minute expired_by = 0;
     std::vector<TxId> ids;
     Stage stage = Stage::kNew;
     Duration stage_began{};
-    // The peers that have yet to answer, each with whether a gap waits for it.
-    boost::container::flat_map<PeerId, bool> unanswered;
     std::optional<Duration> last_round_asked;  // when the first peer was asked in the last round
     std::size_t in_flight = 0;                 // requests that name it
     Duration busy_since{};
     Duration answered_at{};
   };
   struct Peer {
-    std::vector<GroupKey> asked;  // its one open request, if any
-    std::size_t bodies_left = 0;
-    std::size_t gained = 0;  // from that request
-    Time asked_at{};
-    std::size_t request_size = 0;  // in ids
-    Duration patience{};           // how much longer it may stall
-    Duration renewed_at{};
-    bool is_new = false;  // the groups don't know of this link yet
+    boost::icl::interval_set<GroupKey> unanswered;  // some of these groups may be gone
+    Duration pass_began{};                          // when it was last given all the groups
     bool has_more = false;
-    bool finished = false;  // there was nothing to ask it, the last time that we looked
-  };
+    Duration patience{};  // how much longer it may stall
 
-  void release(Peer& peer);
+    std::vector<GroupKey> asked;  // its one open request, if any
+    Time asked_at{};
+    std::size_t bodies_left = 0;
+    std::size_t gained = 0;        // from that request
+    std::size_t request_size = 0;  // in ids
+  };
+  using Groups = std::map<GroupKey, Group>;  // the oldest first
+
+  Groups::iterator erase(Groups::iterator group);
   void cross_off(Group& group);
   void report(Group& group);
-  void start_round(Group& group, Stage stage);
-  std::vector<PeerId> review_peers(Time now, Duration elapsed);
-  void renew(Group& group, std::span<const PeerId> peers);
-  void advance(Group& group, Duration wait);
-  bool may_ask(Group& group, PeerId peer);
-  void ask(Time now, std::span<const PeerId> peers);
+  void start_round(GroupKey key, Group& group, Stage stage);
+  void advance(GroupKey key, Group& group, Duration wait);
+
+  void begin_pass(Peer& peer) const;
+  void release(Peer& peer);
+  bool owes_answer(PeerId peer, GroupKey key) const;
+  static bool overdue(Time now, const Peer& peer);
+  bool congested(Time now) const;
+  bool may_ask(PeerId peer, GroupKey key, Group& group);
+  // The newest group below `before` for which the peer has yet to answer.
+  Groups::iterator next_unanswered(Peer& peer, GroupKey before);
+  void ask(Time now, PeerId peer);
 
   Context context_;
-  std::map<GroupKey, Group> groups_;  // the oldest first
+  Groups groups_;
   GroupKey next_key_ = 0;
   std::size_t ids_ = 0;
   PerPeer<Peer> peers_;
-  Duration clock_{};  // runs only while the node is running and has a peer
+  Duration clock_{};
   Time reviewed_at_ = kLongAgo;
+  Position pool_end_ = 0;  // at that review
+  Time pool_grew_at_ = kLongAgo;
   Fifo<action::ReportGap> gaps_;
 };
 
