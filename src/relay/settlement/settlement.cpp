@@ -160,7 +160,7 @@ void Settlement::appended(Position position, const Transaction& transaction) {
   const Terms terms = Terms::of(transaction.raw());
   if (terms.nonce < ledger_.account(terms.payer).next_nonce) return;
   Payer& payer = enrol(terms.payer);
-  payer.earliest_expiry = std::min(payer.earliest_expiry, transaction.expiry());
+  payer.review_at = std::min(payer.review_at, transaction.expiry());
   const std::uint64_t before = payer.pending.covered_end();
   payer.pending.add(terms, position);
   if (!coverage_changes_) return;
@@ -188,23 +188,33 @@ void Settlement::review(const PublicKey& key) {
   std::vector<Commitments::Entry> all = std::move(payer.others);
   for (const auto& [nonce, entry] : payer.pending.spends().entries()) all.push_back(entry);
   // Within a nonce, what is open keeps its place.
-  std::ranges::sort(all, {}, [&](const Commitments::Entry& each) {
-    return std::tuple(each.spend.nonce, entry_at(context_.pool, each.handle).fate, each.handle);
+  const auto rank = [&](Position position) {
+    return std::pair(entry_at(context_.pool, position).fate, position);
+  };
+  std::ranges::sort(all, [&](const Commitments::Entry& one, const Commitments::Entry& other) {
+    if (one.spend.nonce != other.spend.nonce) return one.spend.nonce < other.spend.nonce;
+    return rank(one.handle) < rank(other.handle);
   });
   all.erase(std::ranges::unique(all, {}, &Commitments::Entry::handle).begin(), all.end());
 
   payer = Payer{nothing_pending(key)};
   const std::uint64_t next_nonce = payer.pending.covered_end();
+  Minute last_aside = 0;
   for (const auto& [spend, position] : all) {
     const PoolEntry entry = entry_at(context_.pool, position);
     if (!entry.present) continue;
     const Fate fate = fate_after_review(entry.fate, spend, payer.pending);
     set_fate(position, fate);
     if (fate == Fate::kReplaced || spend.nonce < next_nonce) continue;
-    payer.earliest_expiry = std::min(payer.earliest_expiry, entry.expiry);
-    fate == Fate::kUnaffordable ? payer.others.push_back({spend, position})
-                                : payer.pending.add(spend, position);
+    if (fate == Fate::kUnaffordable) {
+      payer.others.push_back({spend, position});
+      last_aside = std::max(last_aside, entry.expiry);
+    } else {
+      payer.pending.add(spend, position);
+      payer.review_at = std::min(payer.review_at, entry.expiry);
+    }
   }
+  if (!payer.others.empty()) payer.review_at = std::min(payer.review_at, last_aside);
   payer.others.shrink_to_fit();
   const Commitments::Entries& kept = payer.pending.spends().entries();
   for (const auto& [nonce, entry] : kept) {
@@ -269,7 +279,7 @@ void Settlement::recount() {
 void Settlement::expired(Minute minute) {
   std::vector<PublicKey> due;
   for (const auto& [key, payer] : payers_) {
-    if (payer.earliest_expiry <= minute) due.push_back(key);
+    if (payer.review_at <= minute) due.push_back(key);
   }
   for (const PublicKey& key : due) review(key);
   if (coverage_changes_)

@@ -64,7 +64,7 @@ class Settlement {
     // balance, until the account has moved past it.
     PendingSpends pending;
     std::vector<Commitments::Entry> others;  // set aside, or awaiting a review
-    Minute earliest_expiry = ~Minute{0};
+    Minute review_at = ~Minute{0};           // when a pending spend first expires, or all the others have
   };
 
   // A node on an open ledger pays nothing for all this until it hears of a block.
