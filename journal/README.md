@@ -13,7 +13,9 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [tallies](tallies.md) | Every peer a witness, at 2.4 bits a payment |
 | [reconciliation](reconciliation.md) | Erlay's way: built, measured and removed |
 | [settlement](settlement.md) | Pools that rightly differ: late blocks, cheats and spam |
-| [conflicts](conflicts.md) | Making the halves of a double spend meet in a race, and what no design can promise |
+| [covered](covered.md) | One admission rule, under which no rival of a covered payment stays silent |
+| [setting-aside](setting-aside.md) | Pools that one moving balance can't fill |
+| [conflicts](conflicts.md) | The excess spends that this rule replaced, and what no design can promise |
 | [outages](outages.md) | Losing most peers at once |
 | [spam](spam.md) | One payer's share, and slowing a peer without blaming it |
 | [overload](overload.md) | Three times the peak |

@@ -1,12 +1,14 @@
 # A double spend in a race
 
+The design on this page was removed in `1571c4b`. [covered.md](covered.md) describes what replaced it.
+
 ## The problem
 
 Every node is to learn of a cheat's conflict. But a pool takes what comes first, up to a limit. So a payer gives one half to each of two nodes, and at the same
 moment four other nonces to the nodes between. Those decline both halves, and no node ever sees the two together. [The overdraft](settlement.md#the-overdraft)
 had only raised the number from one to four.
 
-The first eight tests of [races_test.cpp](../tests/relay/races_test.cpp) were written before the fix, and all failed. So did
+The first eight tests of races_test.cpp were written before the fix, and all failed. So did
 `test_no_race_of_other_nonces_hides_a_double_spend_on_a_line_of_nodes`, on four real processes.
 
 ## What can't be had

@@ -51,6 +51,8 @@ affordable by itself. A node that had room for neither still takes a payer's fir
 
 ## The overdraft
 
+The overdraft, and the rule for pairs, were removed in `1571c4b`: see [covered.md](covered.md).
+
 The pair rule needs both halves to reach one node. If a third nonce has used up the balance everywhere between them, each stays where it was acknowledged.
 So a pool lets a payer's three highest nonces go beyond its balance. "Highest" makes it a property of the set, which holds for every subset too: what
 one pool took, another takes in any order. It also costs three lookups, where "dearest" would cost a scan for each piece of spam.

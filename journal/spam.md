@@ -41,4 +41,4 @@ that stretch. It binds wallets alone, so an attacker's own nodes pay just the ch
 ## What remains
 
 Spam costs a home node 130 to 250% in overhead while it lasts ([results.md](results.md)). And pools can be filled cheaply by a payer that moves its balance on:
-[attack.md](attack.md#what-it-costs-to-fill-a-pool). Evicting what a block has stranded would end that, as Ethereum's pools do, but the interfaces forbid eviction.
+[attack.md](attack.md#what-it-costs-to-fill-a-pool). [Setting aside](setting-aside.md) has since ended that.

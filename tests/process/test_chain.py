@@ -197,6 +197,25 @@ def test_with_the_chains_ledger_a_payer_must_be_funded_and_pay_for_each_byte(net
     assert not node.pool_ids() & ids(spam)
 
 
+def test_what_a_block_leaves_unaffordable_takes_no_room_and_comes_back_in_place_after_a_restart(network, wallet):
+    node = network.public(flags=CHAIN)
+    node.take_block(1, accounts=[wallet.account(PLENTY)])
+    payments = [wallet.pay(nonce=nonce) for nonce in range(3)]
+    RawPeer(node).fluff(payments)
+    node.wait_holds(payments)
+    before = node.get("/v1/pool")["entries"]
+    node.take_block(2, accounts=[wallet.account(0)])
+    for _ in range(2):
+        assert (node.status()["pool"]["bytes"], node.pool_ids()) == (0, set())
+        answer = node.get(f"/v1/transactions/{tx_id(payments[2])}")
+        assert (answer["state"], answer["covered"]) == ("seen", False)
+        node.kill()
+        node.start()
+    node.take_block(3, accounts=[wallet.account(PLENTY)])
+    assert node.get("/v1/pool")["entries"] == before
+    assert node.get(f"/v1/transactions/{tx_id(payments[2])}")["covered"]
+
+
 def test_the_least_fee_rises_with_the_pool_binds_only_wallets_and_falls_with_a_block(network, wallet):
     hub = network.public(flags=[*CHAIN, "--pool-mb", 0.5])
     home = network.home(hub, flags=CHAIN).wait_ready()
