@@ -87,6 +87,10 @@ void Fluff::launch(Time now, const Transaction& transaction, Upload upload) {
   feed_.launch(now, append(now, transaction, false), upload);
 }
 
+void Fluff::set_aside(Time now, const Transaction& transaction) {
+  if (transaction.expiry() > context_.pool.expired_through()) append(now, transaction, /*backlog=*/true);
+}
+
 void Fluff::expire(Time now, const ExpiryClock& clock) {
   Pool& pool = context_.pool;
   minute_ = clock.minute();

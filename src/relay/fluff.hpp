@@ -25,6 +25,8 @@ class Fluff {
   bool has_room() const;
   // Starts the fluff of a transaction here, unless it has come as fluff or the pool would not take it.
   void launch(Time now, const Transaction& transaction, Upload upload);
+  // Puts a transaction that its payer can't pay for now into the log, set aside, and tells no peer.
+  void set_aside(Time now, const Transaction& transaction);
   void expire(Time now, const ExpiryClock& clock);
   void settle(Now now, const Block& block);
   void unsettle(Time now, const Rollback& rollback);

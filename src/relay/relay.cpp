@@ -13,11 +13,6 @@ namespace {
 constexpr Duration kReviewInterval = 200ms;
 // Own payments that have not come back yet: twenty seconds of the whole network's peak.
 constexpr std::size_t kMaxOwnPayments = 65'536;
-// A payer that moves its money on strands what it has on the way, and the node must keep that. Once many are
-// shelved, each payer may have only a few on the way, so that shelving more costs real fees.
-constexpr std::size_t kManyShelved = 32'768;
-constexpr std::size_t kFewOnTheWay = 32;
-constexpr std::size_t kTooManyShelved = 262'144;
 
 constexpr int kHomeStemsAtOnce = 200;
 // A conflict with a stem may not be refused as one, but a payer needs no more than this of them.
@@ -123,9 +118,7 @@ std::optional<Refusal> Relay::Parts::admit(Time now, const Transaction& transact
   if (full_for_wallets() || links.most_outbound_full()) return Busy::kPoolFull;
   if (!pays(transaction.raw(), least_fee(settings, pool.bytes()))) return Unpaid::kFeeTooLow;
   if (pool.bytes() + own.bytes_to_come() >= settings.pool_bytes - kept_free / 2) return Busy::kQueueFull;
-  if (own.count() >= kMaxOwnPayments || own.shelved() >= kTooManyShelved) return Busy::kQueueFull;
-  if (own.shelved() >= kManyShelved && own.to_come(transaction.payer()).entries().size() >= kFewOnTheWay)
-    return Busy::kQueueFull;
+  if (own.count() >= kMaxOwnPayments) return Busy::kQueueFull;
   if (own.crowded_by_another(transaction.payer())) return std::nullopt;
   if (stem_queues.congested(now) || !overload.admit(now)) return Busy::kQueueFull;
   return std::nullopt;
@@ -348,6 +341,7 @@ void Relay::tick(Now now) {
     while (const auto transaction = parts.own.poll_fluff(now.time, parts.expiry.minute())) {
       parts.launch(now.time, *transaction);
     }
+    while (const auto transaction = parts.own.poll_set_aside()) parts.fluff.set_aside(now.time, *transaction);
     if (auto hops = parts.routes.poll_first_hops())
       parts.actions.push(action::RememberFirstHops{std::move(*hops)});
   }

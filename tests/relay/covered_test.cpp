@@ -214,12 +214,12 @@ TEST_F(NoSilentRival, WhenDecoysExpireAndTheLinksThatBroughtTheRivalsAreGone) {
   cut();
   const Minute soon = network.now(middle).minute + 1;
   network.inject(middle, {sized(1, 0, 300, 1000, 2, soon), sized(1, 0, 300, 1000, 3, soon)});
-  TestLink& stranger = network.script(middle, kInbound);
-  network.say(stranger, wire::Bodies{{spend(1, 0), spend(1, 0, 1)}});
+  const auto strangers = network.scripts(middle, kInbound, 2);
+  for (TestLink* stranger : strangers) network.say(*stranger, wire::Bodies{{spend(1, 0), spend(1, 0, 1)}});
   pay_both_ends({spend(1, 0)}, {spend(1, 0, 1)});
   heal();
   network.run(kSettle);
-  network.hang_up(stranger);
+  for (TestLink* stranger : strangers) network.hang_up(*stranger);
   network.run(60s);
   EXPECT_TRUE(rivals_are_found_out());
 }

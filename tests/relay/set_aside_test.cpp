@@ -1,4 +1,5 @@
 // Payments that a block leaves unaffordable: journal/setting-aside.md.
+#include "relay/stem/own_payments.hpp"
 #include "tests/relay/chained.hpp"
 
 namespace larkspur::testing {
@@ -46,6 +47,24 @@ TEST_F(SetAside, ComesBackWhenALowerNonceExpires) {
   ASSERT_EQ(fate(node, spend(2, 1)), Fate::kUnaffordable);
   network.run(61s);
   EXPECT_EQ(fate(node, spend(2, 1)), Fate::kOpen);
+}
+
+TEST_F(SetAside, IsForgottenOnceItHasExpired) {
+  network.settle(node, funding(2, 1000));
+  network.inject(node, {make({.expiry = kToday + 1, .payer = 2, .fee = 300})});
+  network.settle(node, funding(2, 0));
+  network.run(61s);
+  std::size_t remembered = 0;  // the first poll names them all
+  while (node.relay->poll_coverage_change()) ++remembered;
+  EXPECT_EQ(remembered, 5);
+}
+
+TEST_F(SetAside, IsNeverWhatItsPayerCanAffordThoughItBeBeyondTheCap) {
+  network.settle(node, funding(2, kRich));
+  network.inject(node, spends(2, 10'000, 1747));
+  network.inject(node, spends(2, 0, 1747));
+  network.settle(node, funding(2, kRich));
+  EXPECT_EQ(fate(node, spend(2, 11'746)), Fate::kOpen);
 }
 
 TEST_F(SetAside, IsSettledLikeAnyOtherEntry) {
@@ -120,20 +139,25 @@ TEST(StrandedOwnPayments, AreKeptAndGoOnWithTheFundsAndMeanwhileKeepNoWalletOut)
   EXPECT_EQ(stemmed_to(peers, spend(4, 0)).size(), 1);
 }
 
-TEST(StrandedOwnPayments, OnceTheyAreManyLeaveEachPayerOnlyAFewOnTheWay) {
+TEST(StrandedOwnPayments, BeyondTheShelfAreSetAsideInSilenceAndStillComeBack) {
   TestNetwork network;
-  TestNode& node = network.add(chained(home()));
-  std::size_t taken = 0;
-  for (std::uint64_t payer = 1; payer <= 25; ++payer) {
+  TestNode& node = network.add(chained());
+  TestNode& peer = network.add(chained());
+  const TestLink& link = network.dial(node, peer);
+  network.run(kSettle);
+  for (std::uint64_t payer = 1; payer <= 20; ++payer) {
     network.settle(node, funding(payer, kRich));
-    taken = 0;
-    for (const RawTx& raw : spends(payer, 0, 1700))
-      taken += answer(network, node, raw) == "after-sync" ? 1 : 0;
+    for (const RawTx& raw : spends(payer, 0, 1000)) ASSERT_EQ(answer(network, node, raw), "after-sync");
     network.settle(node, funding(payer, 0));
-    network.run(300ms);
+    network.run(1s);
   }
-  EXPECT_EQ(taken, 32);
-  EXPECT_LT(node.outbox.size(), 35'000);
+  network.run(kSettle);
+  EXPECT_EQ(node.outbox.size(), OwnPayments::kMostShelved);
+  EXPECT_EQ(node.outbox.size() + node.pool.end(), 20'000);
+  EXPECT_EQ(node.pool.bytes(), 0);
+  EXPECT_FALSE(link.out.fluffed(spend(20, 0)));
+  for (TestNode* each : {&peer, &node}) network.settle(*each, funding(20, kRich));
+  EXPECT_TRUE(network.run_until([&] { return peer.has(spends(20, 0, 1000)); }, kPromised));
 }
 
 }  // namespace

@@ -161,6 +161,11 @@ void Settlement::appended(Position position, const Transaction& transaction) {
   if (terms.nonce < ledger_.account(terms.payer).next_nonce) return;
   Payer& payer = enrol(terms.payer);
   payer.review_at = std::min(payer.review_at, transaction.expiry());
+  if (context_.settings.chain_ledger && payer.pending.verdict(terms) != Verdict::kTake &&
+      entry_at(context_.pool, position).fate == Fate::kOpen) {
+    set_fate(position, Fate::kUnaffordable);
+    return payer.others.push_back({terms, position});
+  }
   const std::uint64_t before = payer.pending.covered_end();
   payer.pending.add(terms, position);
   if (!coverage_changes_) return;

@@ -48,6 +48,7 @@ class Settlement {
   // Whether an entry that was set aside has become open since the last call.
   bool poll_revived() { return std::exchange(revived_, false); }
 
+  // Sets it aside if the rule refuses it.
   void appended(Position position, const Transaction& transaction);
   void apply(const Block& block);
   // Reopens the entries that only the dropped blocks had confirmed or replaced.

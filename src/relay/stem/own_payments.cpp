@@ -222,12 +222,18 @@ void OwnPayments::lapse(Time now, Payment& payment) {
   timers_.set(now + kLookAtTheClockAgain, payment.transaction.id());
 }
 
-void OwnPayments::shelve(Payment& payment, Verdict verdict) {
+void OwnPayments::shelve(Time now, Payment& payment, Verdict verdict) {
   payment.tried.clear();  // no fault of its first hop
-  if (is_final(verdict) && shelved_.size() >= kMostShelved) return finish(payment);
   const TxId& id = payment.transaction.id();
-  shelved_.insert(id);
   stop_expecting(id.fingerprint());
+  if (shelved_.size() < kMostShelved) {
+    shelved_.insert(id);
+  } else if (is_final(verdict)) {
+    finish(payment);
+  } else {
+    to_set_aside_.push(payment.transaction);
+    timers_.set(now + kLookAgain, id);
+  }
 }
 
 void OwnPayments::finish(Payment& payment) {
@@ -258,7 +264,7 @@ std::optional<Transaction> OwnPayments::poll_fluff(Time now, Minute minute) {
       timers_.set(now + kLookAgain, *id);
     } else if (const Verdict verdict = settlement_.verdict(payment.transaction.raw());
                verdict != Verdict::kTake) {
-      shelve(payment, verdict);
+      shelve(now, payment, verdict);
     } else if (advance(now, payment)) {
       return payment.transaction;
     }

@@ -10,7 +10,8 @@
 // A payment is shelved if the pool would no longer take it: the chain has settled its nonce first, two other
 // spends of it have reached the pool, or its payer has run into its limits. It stays in the outbox until it
 // expires, and goes on if that changes. It does not count as room taken. Beyond `kMostShelved`, payments of
-// the first two kinds are given up. Those of the third are always kept, so `Relay` limits how many can come.
+// the first two kinds are given up. Those of the third go into the pool's log, set aside, which costs
+// little memory. If one of them comes back, its fluff starts here, without a stem.
 //
 // A payment that this node fluffed itself is in its pool on nobody's word, and peers that it gave the body to
 // will not offer it back. So we ask a peer whether it holds it, until one does. The first hop is asked first,
@@ -46,7 +47,6 @@ class OwnPayments {
   // Whether it is acknowledged, and no peer has shown that it holds it.
   bool relaying(const TxId& id) const;
   std::size_t count() const { return payments_.size() - shelved_.size(); }
-  std::size_t shelved() const { return shelved_.size(); }
   // The size of those that are not in the pool yet.
   std::size_t bytes_to_come();
   const Commitments& to_come(const PublicKey& payer);
@@ -67,6 +67,8 @@ class OwnPayments {
 
   // Runs the timers that are due, and returns the next payment that this node must fluff itself.
   std::optional<Transaction> poll_fluff(Time now, Minute minute);
+  // After that, the next payment that the pool must keep for us, since the shelf is full.
+  std::optional<Transaction> poll_set_aside() { return to_set_aside_.pop(); }
   Time deadline() const { return timers_.deadline(); }
 
  private:
@@ -94,7 +96,7 @@ class OwnPayments {
   void probe(Time now, Payment& payment);
   void send_probes(Time now);
   void lapse(Time now, Payment& payment);
-  void shelve(Payment& payment, Verdict verdict);
+  void shelve(Time now, Payment& payment, Verdict verdict);
   void finish(Payment& payment);
 
   Context context_;
@@ -106,6 +108,7 @@ class OwnPayments {
   Timers<TxId> timers_;  // one for each durable payment that is not shelved
   boost::unordered_flat_map<TxId, Payment, SaltedHasher> payments_;
   std::set<TxId> shelved_;
+  Fifo<Transaction> to_set_aside_;
   boost::unordered_flat_map<Fingerprint, Terms, SaltedHasher> to_come_;
   boost::unordered_flat_map<PublicKey, Commitments, SaltedHasher> commitments_;  // of the same
   PublicKey heaviest_{};  // the payer with the most bytes in them, when it last added any
