@@ -143,6 +143,22 @@ TEST(DeclinedFromAStranger, IsAskedOfAnOutboundPeerThatOfferedItTooAndCostsNoCat
   }
 }
 
+TEST(ThirdSpend, ThatWasForgottenWithTheStrangersWhoBroughtItIsFetchedOnceTheOthersExpire) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  TestNode& peer = network.add(chained(), {spend(1, 0)});
+  for (TestNode* each : {&node, &peer}) network.settle(*each, funding(1, kRich));
+  for (const std::uint64_t memo : {1, 2})
+    network.inject(node, {make({.expiry = kToday + 1, .memo = memo, .payer = 1, .fee = 300})});
+  const auto strangers = network.scripts(node, kInbound, 2);
+  for (TestLink* stranger : strangers) network.say(*stranger, wire::Bodies{{spend(1, 0)}});
+  network.dial(peer, node);
+  network.run(kSettle);
+  for (TestLink* stranger : strangers) network.hang_up(*stranger);
+  ASSERT_FALSE(node.has(spend(1, 0)));
+  EXPECT_TRUE(network.run_until([&] { return node.has(spend(1, 0)); }, 60s));
+}
+
 TEST_P(Declined, APayerAtItsLimitCannotHideASecondSpend) {
   settle_both(funding(1, 2000));
   network.inject(peer, spends(1, 0, 5));
