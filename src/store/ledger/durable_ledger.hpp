@@ -27,6 +27,16 @@
 
 namespace larkspur::store {
 
+// A change that the writer has been given, and how much of it memory has taken. Clang 19 crashes if this is
+// nested in the class.
+template <typename Change>
+struct Pending {
+  Change change;
+  std::uint64_t write = 0;
+  std::size_t ids_taken = 0;
+  std::size_t accounts_taken = 0;
+};
+
 class DurableLedger final : public Ledger {
  public:
   static constexpr std::size_t kPieceSize = 1024;  // ids and accounts
@@ -85,15 +95,6 @@ class DurableLedger final : public Ledger {
     std::size_t size = 0;
     boost::unordered_flat_set<Fingerprint, SaltedHasher> strays;
   };
-  // A change that the writer has been given, and how much of it memory has taken.
-  template <typename Change>
-  struct Pending {
-    Change change;
-    std::uint64_t write = 0;
-    std::size_t ids_taken = 0;
-    std::size_t accounts_taken = 0;
-  };
-
   void add_generation(Minute now);
   void count_in_last_generation(const BlockRecord& record);
   void recover(std::uint64_t generation, const BlockRecord& record);
