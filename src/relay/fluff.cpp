@@ -121,7 +121,7 @@ void Fluff::settle(Now now, const Block& block) {
 void Fluff::unsettle(Time now, const Rollback& rollback) {
   settlement_.undo(rollback);
   missed_.forget_above(rollback.height);
-  declined_.forget_all();
+  declined_.forget_all(now);
   for (const PeerId peer : context_.links.all()) nudges_.owe(peer);
   catch_up_with_everyone(now);
 }

@@ -184,7 +184,7 @@ std::vector<std::pair<PeerId, wire::Offer>> Declined::reconsider(Time now, Minut
       offers.emplace_back(entry.peer, wire::Offer{});
     }
     offers.back().second.ids.push_back(entry.id);
-    if (awaited_.size() < kShared) awaited_.push({now + kTimeToReturn, entry.id});
+    await(now, entry.id);
   }
   boost::unordered::erase_if(entries_,
                              [&](const auto& each) { return each.second.expiry <= expired_through; });
@@ -199,6 +199,17 @@ std::vector<std::pair<PeerId, wire::Offer>> Declined::reconsider(Time now, Minut
   }
   lost_shared_ = false;
   return offers;
+}
+
+void Declined::await(Time now, const TxId& id) {
+  if (awaited_.size() < kShared) awaited_.push({now + kTimeToReturn, id});
+}
+
+// The first catch-up misses a body that a peer handed us while it waited for witnesses, and that peer won't
+// offer it later.
+void Declined::forget_all(Time now) {
+  for (const auto& [key, entry] : entries_) await(now, entry.id);
+  entries_.clear();
 }
 
 std::vector<PeerId> Declined::poll_missed(Time now) {

@@ -43,7 +43,7 @@ class Declined {
   // A block has confirmed it, so `MissedPayments` takes over. Returns whether it had been declined.
   bool forget_confirmed(const TxId& id);
   // Call after a reorganisation, which may change any verdict. A catch-up then brings them again.
-  void forget_all() { entries_.clear(); }
+  void forget_all(Time now);
   // Whether to call `reconsider` again now, although nothing has happened.
   bool second_look_due(Time now) const { return now >= second_look_at_; }
   // The peers to catch up with.
@@ -88,6 +88,8 @@ class Declined {
   void forget(Entries::iterator entry);
   void forget_oldest(PeerId peer);
   bool may_fit_later(const Entry& entry) const;
+  // Unless it has come by then, we catch up with everyone in two seconds.
+  void await(Time now, const TxId& id);
   void lose(const Entry& entry);
   std::vector<Entry> take_affordable(Time now, Minute expired_through);
 
