@@ -64,10 +64,14 @@ In the simulator, on 100 public and 600 home nodes, seed 1. No promise was broke
 
 Funded spam, on 30 public and 110 home nodes, as the mean of seeds 11 to 13. "Before" is the parent of `dc9dbea`, which added `Excess`.
 
-SPAMTABLE
+| spam | network overhead, before → now | home overhead | spam delivered to a node | MB sent for each node |
+| --- | --- | --- | --- | --- |
+| small | 71% → 62% | 174% → 156% | 7,300 → 9,400 | 7.2 → 7.4 |
+| large | 58% → 36% | 172% → 129% | 1,200 → 2,100 | 6.7 → 7.1 |
+| conflicts | 71% → 65% | 178% → 167% | 4,000 → 4,400 | 7.3 → 7.2 |
 
-Overhead is lower than before, but more spam is delivered. A pool may now hold a payer's cap of far nonces and also the nonces within reach. Any rule that keeps
-the promise without evicting must allow twice the cap. The stand-in chain confirms the extra spam, so its payer pays for it. Megabytes are estimated from the
+Overhead is lower than before, but more spam is delivered, so the total is up to 5% higher. A pool may now hold a payer's cap of far nonces and also the nonces within reach. A rule that keeps
+the promise, serves nonces after a gap and evicts nothing must allow twice the cap. The stand-in chain confirms the extra spam, so its payer pays for it. Megabytes are estimated from the
 deliveries and the overhead.
 
 The first version had 73% network overhead on spam-small (seed 11). Counting the causes of catch-ups showed that most followed a declined spend whose bringer had

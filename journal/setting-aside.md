@@ -40,6 +40,12 @@ it has no stem if it comes back.
 
 pool-filler.toml in the simulator, seed 1, with pools of 512 MiB.
 
-FILLERTABLE
+| attack, at 2,500 a second for 30 minutes | honest payments refused | seconds to all nodes, p99 | spam in one log | most open at once |
+| --- | --- | --- | --- | --- |
+| 1,024 bytes each, from its own node | 0 of 17,853 | 2.17 | 4.1 million | 5.1 MiB |
+| 163 bytes each, through honest wallets | 0 of 17,853 | 1.88 | 2.5 million | 0.5 MiB |
+
+The second is `--set spam.through=wallets --set spam.size=[163,163]`. This attacker does not use the worst order, which
+`MovedBalance.FillsNoPoolAndRaisesNoFee` does.
 
 The attacker's 2,500 a second is well under the 6,000 at which nodes slow their wallets.
