@@ -207,3 +207,9 @@ Each is reduced to a few payments in [test_chain_findings.py](../tests/promises/
 
 After these, `larkspur-lab swarm --seeds 1..1500` broke no promise, nor did five runs of `python3 -m tests.promises chain --public 5 --home 6 --rate 400`, and the
 `chain` fuzz target found nothing in 5.4 CPU-minutes (21,300 inputs).
+
+## A reorganisation lost a payment that had been handed on
+
+A node that waits for witnesses hands the body to one peer, and never offers it to that peer afterwards. If the peer declined it and then heard of a
+reorganisation, it forgot the body and caught up at once, before the first node's pool had it. It now catches up again 2 s later if the payment is still missing.
+The `chain` fuzz target found this within two CPU-minutes, and its corpus has both inputs.
