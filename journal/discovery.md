@@ -154,3 +154,15 @@ Nobody was eclipsed at those times. With six home nodes to each public one, that
   then gets in only while it has fewer than two links.
 - Groups are prefixes, not autonomous systems, and a group weighs the same however many nodes it has. The simulator
   gives nearly every node a group of its own, so only unit tests cover shared groups.
+
+## Strangers that take every turn
+
+A full node lets one urgent newcomer in every 2 s. An independent attacker filled the slots of four public nodes and redialled 100 times a second. It took every
+turn, and a restarted home node had no peer for 40 s. The node also evicted whoever had sent a transaction longest ago, and an empty `Stem` counted.
+
+Nothing that a stranger can repeat or fake should decide who stays. So usefulness is gone, and each network group has a secret rank. A newcomer from a group with
+no slot may displace a worse-ranked peer of the younger half without a turn. Our first version let a well-ranked group do so again and again, and only 3 of 20 honest newcomers
+kept a slot against 150 hostile groups.
+
+This bounds the attack by the attacker's groups, and does not end it. On loopback every address is a group, so the attacker's script, which never reuses an address, still wins.
+Only a cost for each link, such as proof of work, would help against unlimited addresses. We did not build that.

@@ -54,3 +54,9 @@ The censor's median is still 0.9 s slower than without it. That is not censorshi
 - The simulator uses about a tenth more CPU on `normal.toml` at 1,400 nodes: 22.6 and 24.0 s against 19.7 and 22.0 s, on a busy machine. Crossing an id off
   touches each announcer's offer, and those are cache misses. With a heap of timers in place of 50 ms slots it was 25.1 s.
 - `hostile.toml`, `partition.toml` and `slow-links.toml` at 1,400 nodes had p99 of 4.77, 5.49 and 2.03 s, against 4.55, 5.52 and 2.03 s before (seed 1).
+
+## What attackers found afterwards
+
+- **Hanging up was quadratic.** 117 links offered the same ids and closed together. Each hang-up reviewed every id at once, and each review sorted all
+  announcers. The node froze for 2 to 3.8 s. The searching peer and an independent attacker both found it. A hang-up now only schedules a review, so many share one, and an inbound
+  peer gets a quarter of the announcements. The same attack stalls the node for 0.06 s.

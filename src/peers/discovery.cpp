@@ -121,9 +121,6 @@ void Discovery::take_relayed(Now now, PeerId peer, wire::Message&& message) {
       !std::holds_alternative<wire::Unknown>(message)) {
     state.idle = false;
   }
-  if (std::holds_alternative<wire::Stem>(message) || std::holds_alternative<wire::Bodies>(message)) {
-    state.useful_at = now.time;
-  }
   relay_.receive(now, peer, std::move(message));
 }
 

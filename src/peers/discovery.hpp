@@ -76,12 +76,12 @@ class Discovery final : public Endpoint {
   struct Peer {
     Stage stage = Stage::kClosed;
     bool tenant = false;  // it takes an inbound slot
-    bool urgent = false;  // it had nowhere else to go
+    bool came_on_a_turn = false;
     bool idle = true;
     std::uint8_t news_left = 0;  // addresses that we may still send it, or take from it, unasked
     std::uint16_t wanted = 0;    // addresses that we asked it for
     Fifo<wire::Message> output;
-    Time useful_at = kLongAgo;
+    std::uint64_t rank = 0;  // peers/eviction.hpp
     Time since{};
     WasteBudget waste;  // in the lobby
     LinkInfo link;

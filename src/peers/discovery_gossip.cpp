@@ -49,20 +49,23 @@ void Discovery::answer(Now now, PeerId peer, const wire::Introduce& introduction
 
 bool Discovery::admit(Now now, PeerId peer, bool urgent) {
   if (oldest_at_limit(at(peer).link.remote, Place::kSlot)) return false;
-  at(peer).urgent = urgent;
+  const NetAddress group = caller_group(at(peer).link.remote);
+  // Not the book's ranks, or evictions would show which groups we prefer to dial.
+  at(peer).rank = random_.about(std::bit_cast<Fingerprint>(group.ip), 0).bits();
+  const bool has_turn = urgent && urgent_evictions_.ready_at() <= now.time;
+  at(peer).came_on_a_turn = has_turn;
   if (tenants_ >= options_.max_inbound) {
     std::vector<Tenant> tenants;
     for (std::size_t index = 0; index < peers_.size(); ++index) {
       const Peer& other = peers_[index];
       if (!other.tenant) continue;
       tenants.push_back({static_cast<PeerId>(index), caller_group(other.link.remote), other.since, other.idle,
-                         other.useful_at, other.urgent});
+                         other.rank, other.came_on_a_turn});
     }
-    urgent = urgent && urgent_evictions_.ready_at() <= now.time;
     const auto evicted =
-        choose_eviction(now.time, std::move(tenants), caller_group(at(peer).link.remote), urgent);
+        choose_eviction(now.time, std::move(tenants), {group, at(peer).rank, urgent, has_turn});
     if (!evicted) return false;
-    if (urgent) urgent_evictions_.spend(now.time);
+    if (has_turn) urgent_evictions_.spend(now.time);
     drop(now, *evicted, Drop::Why::kUnwanted);
   }
   ++tenants_;

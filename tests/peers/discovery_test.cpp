@@ -182,12 +182,14 @@ TEST(Discovery, AnAddressThatMayBeTheOperatorsGatewayCanFillEverySlot) {
 TEST(Discovery, AGroupWithManySlotsLosesOneButCannotTakeOne) {
   Node node;
   node.settle_in(in_group(0));
-  const std::array crowd{node.settle_in(in_group(1, 1)), node.settle_in(in_group(1, 2)),
-                         node.settle_in(in_group(1, 3))};
-  for (const PeerId useful : {crowd[0], crowd[2]}) node.discovery.receive(node.now, useful, wire::Stem{});
+  node.settle_in(in_group(1, 1));
+  node.settle_in(in_group(1, 2));
+  node.wait(1s);
+  const PeerId youngest = node.settle_in(in_group(1, 3));
+  node.discovery.receive(node.now, youngest, wire::Stem{});  // which anyone can send, so it earns nothing
   EXPECT_EQ(node.ask_in(in_group(1, 4)), Kind::kGoodbye);
   EXPECT_EQ(node.ask_in(in_group(9)), Kind::kWelcome);
-  EXPECT_THAT(node.dropped(), ElementsAre(crowd[1]));
+  EXPECT_THAT(node.dropped(), ElementsAre(youngest));
 }
 
 TEST(Discovery, StrangersWithAGroupEachCannotUnseatOldPeersThatShareOne) {
@@ -217,6 +219,31 @@ TEST(Discovery, UrgentNewcomersGetInButNeverUnseatTheOlderHalf) {
   }
   EXPECT_NEAR(admitted, 2 * 60 / 10, 2);
   EXPECT_TRUE(node.relay.peers.contains(peers[0]) && node.relay.peers.contains(peers[1]));
+}
+
+TEST(Discovery, StrangersThatTakeEveryTurnByRediallingKeepNewcomersOutOnlyByTheirNumberOfGroups) {
+  constexpr unsigned kStrangers = 150;
+  Node node({.listens = true});
+  const auto siege = [&](int rounds) {
+    for (unsigned dial = 0; dial < rounds * kStrangers; ++dial) {
+      const PeerId peer = node.accept(in_group(dial % kStrangers));
+      node.discovery.receive(node.now, peer, wire::Hello{});
+      node.discovery.receive(node.now, peer, wire::Stem{});
+      node.dropped();
+      node.wait(10ms);
+    }
+  };
+  siege(10);
+  int kept = 0;
+  for (unsigned honest = 0; honest < 20; ++honest) {
+    const PeerId peer = node.accept(in_group(200 + honest));
+    node.discovery.receive(node.now, peer, wire::Hello{});
+    node.discovery.receive(node.now, peer, wire::Survey{});
+    siege(2);
+    kept += node.discovery.is_relaying(peer) ? 1 : 0;
+    node.discovery.disconnected(node.now, peer);
+  }
+  EXPECT_GE(kept, 7) << "about 55 of the 90 groups that compete for the younger half hold a slot";
 }
 
 TEST(Discovery, AnUrgentNewcomerAtOnceUnseatsAPeerThatHadAChoiceButNotOneThatHadNone) {

@@ -64,7 +64,7 @@ TEST_F(Requests, AHundredStrangersShareOneTimeoutOverAnInboundPeer) {
   EXPECT_LT(wait_of(network.script(node, kInbound)), kSettings.request_timeout + kSlack);
 }
 
-TEST_F(Requests, WhenTheAskedPeerHangsUpAnOutboundAnnouncerIsAskedAtOnceAndInboundOnesAreNot) {
+TEST_F(Requests, WhenTheAskedPeerHangsUpAnOutboundAnnouncerIsAskedOnTheNextTimerStepAndInboundOnesAreNot) {
   TestLink& first = network.script(node, kOutbound);
   TestLink& inbound = network.script(node, kInbound);
   TestLink& outbound = network.script(node, kOutbound);
@@ -72,7 +72,7 @@ TEST_F(Requests, WhenTheAskedPeerHangsUpAnOutboundAnnouncerIsAskedAtOnceAndInbou
   network.run(100ms);
   EXPECT_FALSE(asked(outbound));
   network.hang_up(first);
-  network.run(2ms);
+  network.run(52ms);
   EXPECT_TRUE(asked(outbound));
   EXPECT_FALSE(asked(inbound));
 }

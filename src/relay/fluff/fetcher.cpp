@@ -4,7 +4,9 @@ namespace larkspur {
 namespace {
 
 constexpr std::size_t kMaxOfferBytes = 256 << 10;
+// In each lane. Those of inbound peers are fewer, since a hang-up costs a pass over each id's announcers.
 constexpr std::size_t kMaxAnnouncements = 4096;
+constexpr std::size_t kMaxInboundAnnouncements = 1024;
 // An honest peer may name an id in a fresh offer, an itemized tally and a catch-up page.
 constexpr std::ptrdiff_t kMostRepeats = 3;
 constexpr int kLongestWaitInTimeouts = RequestWindow::kMostTimeouts + 1;
@@ -160,6 +162,8 @@ void Fetcher::serve(Time now, PeerId peer) {
 bool Fetcher::drain(Time now, PeerId peer, bool backlog) {
   Peer& state = peers_[peer];
   Lane& lane = state.lanes[backlog];
+  const bool outbound = context_.links[peer].direction == Direction::kOutbound;
+  const std::size_t most = outbound ? kMaxAnnouncements : kMaxInboundAnnouncements;
   while (lane.current || (lane.current = lane.queue.poll(now))) {
     const OfferRef offer = *lane.current;
     for (; !offer->queued.empty(); offer->queued.pop_back()) {
@@ -167,7 +171,7 @@ bool Fetcher::drain(Time now, PeerId peer, bool backlog) {
         count_off(now, *offer);
       } else if (paused_) {
         give_up(now, *offer);
-      } else if (state.window.has_room(backlog) && lane.announcements < kMaxAnnouncements) {
+      } else if (state.window.has_room(backlog) && lane.announcements < most) {
         announce(now, offer, offer->queued.back());
       } else {
         return false;
@@ -332,21 +336,21 @@ void Fetcher::cross_off(Time now, const TxId& id) {
   }
 }
 
+// The next announcers are asked on the coming timer step, so that many hang-ups share one review.
 void Fetcher::disconnected(Time now, PeerId peer) {
-  std::vector<Key> keys;
   for (const OpenOffer& offer : peers_[peer].offers) {
-    for (Index index = 0; index < id_count(offer.offer); ++index) {
+    // The queue is drained from its back, and those still in it have no announcement.
+    const std::size_t first = offer.queued.empty() ? 0 : offer.queued.back() + 1;
+    for (auto index = static_cast<Index>(first); index < id_count(offer.offer); ++index) {
       const auto found = wanted_.find(key_of(offer, index));
       if (found == wanted_.end()) continue;
       auto& announcements = found->second.announcements;
       const auto gone = std::ranges::remove(announcements, peer, &Announcement::peer);
-      if (!gone.empty()) keys.push_back(found->first);
+      if (!gone.empty()) review_by(now, found->first, found->second);
       announcements.erase(gone.begin(), gone.end());
     }
   }
   peers_.reset(peer);
-  for (const Key key : keys) review(now, key);
-  send_requests(now);
 }
 
 void Fetcher::tick(Time now) {

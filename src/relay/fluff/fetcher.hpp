@@ -14,8 +14,8 @@
 //
 // Nothing is scanned: work is done when an id is offered, arrives or times out, or its announcer hangs up. It
 // is linear in that id's announcers, and only an offer or an arrival looks in the pool. A peer can make us
-// keep 256 KiB of its offers, and 4,096 announcements in each lane. Whatever we drop or give up on is left to
-// catch-up.
+// keep 256 KiB of its offers, and 4,096 announcements in each lane (1,024 if it is inbound). Whatever we drop
+// or give up on is left to catch-up.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
