@@ -20,6 +20,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [spam](spam.md) | One payer's share, and slowing a peer without blaming it |
 | [overload](overload.md) | Three times the peak |
 | [discovery](discovery.md) | Finding peers, and keeping out of an eclipse |
+| [changing-the-wire](changing-the-wire.md) | Versions, feature bits and unknown messages |
 | [budgets](budgets.md) | What a stranger can make a node spend |
 
 | the node | |
@@ -31,6 +32,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [shop-stream](shop-stream.md) | Whose events to log, and finding them again after a crash |
 | [reorganisations](reorganisations.md) | Undoing blocks on disk and in the pool, through a crash |
 | [links](links.md) | Many peers on one thread |
+| [sharing-the-thread](sharing-the-thread.md) | Measured time for inbound links, and a node whose every slot is hostile |
 | [baseline](baseline.md), [node-cost](node-cost.md) | What real nodes cost, at first and now |
 
 | the checks | |

@@ -7,6 +7,8 @@ All figures are single runs on loopback, on 32 shared cores that other work kept
 
 ## Sharing the thread
 
+The shares counted in bytes that this section describes have since been replaced by [measured time](sharing-the-thread.md).
+
 The plain way to use Asio is to handle all that a read brings, and to build an answer whole. One frame holds up
 to 400 payments, or 20 ms of signatures, so a hundred busy peers can hold the loop for seconds, while a wallet is promised an answer in one.
 
