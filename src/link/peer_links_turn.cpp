@@ -15,6 +15,8 @@ constexpr Duration kShortestShare = 2ms;
 constexpr Duration kLongestShare = 50ms;
 // A step that seems to take longer than this was probably interrupted, which is not the link's fault.
 constexpr Duration kLongestCharge = 100ms;
+// Of an inbound link. Their signatures take 2 ms, where a whole frame's would keep wallets waiting for 20.
+constexpr std::size_t kMostTransactionsInAStep = 32;
 // With this many connections yet to be answered, further ones wait in the kernel.
 constexpr std::size_t kMostUnanswered = 64;
 
@@ -111,7 +113,7 @@ void PeerLinks::serve(Duty& duty, void (PeerLinks::*step)(Peer&, Now), Duration 
 
 void PeerLinks::read_step(Peer& peer, Now now) {
   if (!peer.list && !std::exchange(peer.answered, true)) return answer(peer);
-  auto message = peer.take();
+  auto message = peer.take(peer.list ? wire::kMaxBodies : kMostTransactionsInAStep);
   if (!message) return close(peer, message.error());
   if (*message) endpoint_.receive(now, *peer.id, std::move(**message));
   if (!peer.closed() && peer.has_message()) readable(peer);

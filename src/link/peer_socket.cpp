@@ -25,6 +25,18 @@ Ending ending_for(SecureChannel::Error error) {
   return error == SecureChannel::Error::kOtherNetwork ? Ending::kOtherNetwork : Ending::kNotLarkspur;
 }
 
+// Takes the first `count` transactions out of a message of this kind, if it has more than that.
+template <typename Kind>
+std::optional<wire::Message> split_off(wire::Message& message, std::size_t count) {
+  auto* whole = std::get_if<Kind>(&message);
+  if (whole == nullptr || whole->transactions.size() <= count) return std::nullopt;
+  std::vector<RawTx>& all = whole->transactions;
+  const auto end = all.begin() + std::ptrdiff_t(count);
+  Kind part{{std::move_iterator(all.begin()), std::move_iterator(end)}};
+  all.erase(all.begin(), end);
+  return part;
+}
+
 }  // namespace
 
 std::string_view describe(Ending ending) {
@@ -219,20 +231,23 @@ std::optional<Ending> PeerSocket::shake() {
 
 bool PeerSocket::has_message() const {
   const auto size = SecureChannel::frame_size(unread());
-  return channel_->established() && size && *size <= unread().size();
+  return untaken_ || (channel_->established() && size && *size <= unread().size());
 }
 
-tl::expected<std::optional<wire::Message>, Ending> PeerSocket::take() {
-  std::optional<wire::Message> message;
+tl::expected<std::optional<wire::Message>, Ending> PeerSocket::take(std::size_t most_transactions) {
   if (!channel_->established()) {
     if (const auto why = shake()) return tl::unexpected(*why);
-  } else if (has_message()) {
+  } else if (!untaken_ && has_message()) {
     const ByteView frame = unread().first(*SecureChannel::frame_size(unread()));
     if (!channel_->unseal(frame, context_.plain)) return tl::unexpected(Ending::kBadFrame);
-    message = wire::decode(context_.plain);
-    if (!message) return tl::unexpected(Ending::kBadMessage);
+    untaken_ = wire::decode(context_.plain);
+    if (!untaken_) return tl::unexpected(Ending::kBadMessage);
     input_begin_ += frame.size();
   }
+  std::optional<wire::Message> message;
+  if (untaken_) message = split_off<wire::Stem>(*untaken_, most_transactions);
+  if (untaken_ && !message) message = split_off<wire::Bodies>(*untaken_, most_transactions);
+  if (!message) message.swap(untaken_);
   if (!closed_ && !has_message()) read();
   return message;
 }

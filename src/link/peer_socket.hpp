@@ -1,8 +1,8 @@
 // One TCP connection to a peer: dialling, the handshake, and whole messages in and out.
 //
 // It reads no further while a whole frame waits to be taken, and takes no more output while the kernel
-// has not accepted the last, so a peer can make it hold one frame in and one write out: under 150 KiB.
-// An idle link holds 2 KiB.
+// has not accepted the last, so a peer can make it hold one frame in, its decoded form, and one write
+// out: under 250 KiB. An idle link holds 2 KiB.
 #pragma once
 
 #include "link/address.hpp"
@@ -80,7 +80,8 @@ class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
   bool has_message() const;
   // Works on what has come: the handshake, or one message if it is whole. Call it once after `readable`, and
   // again while `has_message`. So the owner decides when a peer's bytes get any time.
-  tl::expected<std::optional<wire::Message>, Ending> take();
+  // A `Stem` or `Bodies` with more than `most_transactions` comes as several messages, which mean the same.
+  tl::expected<std::optional<wire::Message>, Ending> take(std::size_t most_transactions = wire::kMaxBodies);
 
   bool has_room() const { return unsent_.empty(); }
   // Pulls messages until there are no more, or enough for one write, and writes them. True if the source
@@ -124,7 +125,8 @@ class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
   Bytes input_;
   std::size_t input_begin_ = 0;
   std::size_t input_end_ = 0;
-  std::size_t usual_read_ = 0;  // the largest lately, which sizes `input_`
+  std::size_t usual_read_ = 0;            // the largest lately, which sizes `input_`
+  std::optional<wire::Message> untaken_;  // decoded, and perhaps partly taken
   Bytes unsent_;
   bool closed_ = false;
 };

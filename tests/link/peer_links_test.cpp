@@ -16,6 +16,7 @@ struct Counter : Endpoint {
   void connected(Now, PeerId peer, LinkInfo link) override { links[peer] = link; }
   void disconnected(Now, PeerId peer) override { links.erase(peer); }
   void receive(Now, PeerId peer, wire::Message&& message) override {
+    if (!std::holds_alternative<wire::Offer>(message)) return others_received.push_back(std::move(message));
     EXPECT_EQ(std::get<wire::Offer>(message).checksum, received[peer]++);
     const Time start = monotonic_time();
     std::this_thread::sleep_for(work_per_id * (std::get<wire::Offer>(message).short_ids.size() - 1));
@@ -33,6 +34,7 @@ struct Counter : Endpoint {
     return peer;
   }
   std::optional<wire::Message> poll_transmit(Now, PeerId peer) override {
+    if (other_to_send) return std::exchange(other_to_send, std::nullopt);
     if (sent[peer] >= to_send) return std::nullopt;
     std::this_thread::sleep_for(work_per_message_sent);
     const std::uint32_t number = sent[peer]++;
@@ -45,6 +47,8 @@ struct Counter : Endpoint {
   std::optional<std::size_t> ids_in_each;
   std::chrono::nanoseconds work_per_id{};
   Duration work_per_message_sent{};
+  std::optional<wire::Message> other_to_send;
+  std::vector<wire::Message> others_received;
   std::map<Direction, Duration> worked;
   std::map<PeerId, LinkInfo> links;
   std::map<PeerId, std::uint32_t> sent, received;
@@ -238,6 +242,30 @@ TEST(PeerLinks, KeepWritingToInboundLinksWhileOthersAreCostlyToRead) {
   };
   while (total(server.endpoint.sent) < 8 * 3) server.io.run_one();
   EXPECT_LT(total(server.endpoint.received), 16U);  // 24 if each turn had one step of each kind
+}
+
+TEST(PeerLinks, HandOverAnInboundLinksLongBatchOfTransactionsInPartsAndInOrder) {
+  std::vector<RawTx> batch;
+  for (std::uint8_t number = 0; number < 70; ++number) {
+    Bytes bytes(layout::kMinSize);
+    bytes.back() = number;
+    batch.emplace_back(std::move(bytes));
+  }
+  const auto check = [&]<typename Kind>(const Kind& whole) {
+    Host server;
+    Host client({.connect = {server.address}});
+    client.endpoint.other_to_send = whole;
+    client.endpoint.to_send = 1;
+    ASSERT_TRUE(run_until({&server, &client}, [&] { return server.endpoint.received[PeerId{}] == 1; }));
+    std::size_t next = 0;
+    for (const wire::Message& part : server.endpoint.others_received) {
+      EXPECT_LE(std::get<Kind>(part).transactions.size(), 32U);
+      for (const RawTx& raw : std::get<Kind>(part).transactions) EXPECT_EQ(raw.id(), batch.at(next++).id());
+    }
+    EXPECT_EQ(next, batch.size());
+  };
+  check(wire::Stem{batch});
+  check(wire::Bodies{batch});
 }
 
 TEST(PeerLinks, ServeLinksThatAreUpDuringAStormOfConnections) {
