@@ -60,7 +60,9 @@ PeerId Line::open_socket(HostIndex far_host, std::uint32_t connection, Socket::S
 }
 
 PeerId Line::dial(Duration now, HostIndex far_host) {
-  const PeerId id = open_socket(far_host, sequence_++, Socket::State::kDialling);
+  // The last bit tells it from a connection that the far host dialled, which counts by its own sequence.
+  const std::uint32_t connection = 2 * sequence_++ + (host_ < far_host ? 1 : 0);
+  const PeerId id = open_socket(far_host, connection, Socket::State::kDialling);
   for (const Duration syn : {now, now + kSecondSyn}) {
     if (stage_.plan.faults.cut(stage_.node_of(host_), stage_.node_of(far_host), syn)) continue;
     post(syn + 2 * Duration((*this)[id].latency_us), id, {.kind = Packet::Kind::kDial});

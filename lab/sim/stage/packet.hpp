@@ -25,7 +25,7 @@ struct Packet {
   HostIndex to = 0;
   HostIndex from = 0;
   std::uint32_t sequence = 0;    // of the sender's packets; it orders those that arrive together
-  std::uint32_t connection = 0;  // the dialler's `sequence` when it dialled
+  std::uint32_t connection = 0;  // made from the dialler's `sequence` when it dialled
   std::uint32_t size = 0;
   PeerId to_socket{};
   PeerId from_socket{};
