@@ -74,7 +74,7 @@ bool was_declined_in_between(const Evidence& evidence, const Witnessed& seen) {
   std::vector<Delivery> stream;
   evidence.record.deliveries(seen.node, stream);
   return std::ranges::none_of(stream, [&](const Delivery& each) {
-    return each.tx == seen.tx && each.at <= wait_ended &&
+    return each.tx == seen.tx && each.at <= std::min(wait_ended, seen.at) &&
            each.disk == evidence.cohorts.of(seen.node).disk_at(seen.first_at);
   });
 }
