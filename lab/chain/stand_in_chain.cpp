@@ -28,7 +28,10 @@ BlockNumber block_of_unrelayed(const TxId& id) {
 }
 
 StandInChain::StandInChain(const Plan& plan)
-    : plan_(plan), timetable_(plan), dice_(plan.scenario.seed, "chain") {
+    : plan_(plan),
+      timetable_(plan),
+      dice_(plan.scenario.seed, "chain"),
+      delay_dice_(plan.scenario.seed, "dropped payments") {
   settlements_.settled_in.resize(plan.transactions());
   settlements_.confirmed.resize(plan.transactions());
   for (TxIndex tx = 0; tx < plan.transactions(); ++tx) {
@@ -126,7 +129,8 @@ void StandInChain::drop_block(Duration now) {
       settlements_.settled_in[tx] = 0;
       settlements_.confirmed[tx] = false;
       if (seen_.contains(tx)) holder.waiting.insert(place);
-      if (confirmed && dice_.chance(0.5)) seen_.at(tx).at = now;
+      if (confirmed && delay_dice_.chance(0.5))
+        seen_.at(tx).at = now + from_seconds(plan_.scenario.chain.reorg_wait);
     }
   }
   // Under their old number, so that they keep their order.

@@ -9,8 +9,9 @@
 // lasts.
 //
 // A reorganisation is one block that takes the place of the last few. Half of the payments that those
-// confirmed, drawn at random, count as seen only then. They are confirmed later, and a rival gets ahead of
-// them. Money that the dropped blocks paid in is paid in again at once, so that no honest payer overspends.
+// confirmed, drawn at random, count as seen only `reorg_wait` later. They are confirmed later, and a rival
+// gets ahead of them. Money that the dropped blocks paid in is paid in again at once, so that no honest payer
+// overspends.
 #pragma once
 
 #include <map>
@@ -88,7 +89,8 @@ class StandInChain {
 
   const Plan& plan_;
   Timetable timetable_;
-  Dice dice_;
+  Dice dice_;  // for the shape of the chain, which does not depend on what its blocks hold
+  Dice delay_dice_;
   std::map<Payer, Holder> holders_;
   std::map<TxIndex, Seen> seen_;
   std::multimap<BlockNumber, Transfer> transfers_;  // still to come

@@ -159,6 +159,9 @@ void draw_chain_and_cheats(Scenario& scenario, double load_seconds, bool for_sho
   if (dice.chance(0.2)) chain.unrelayed = draw(dice, 0.05, 0.3);
   for (Scenario::Load& load : scenario.load) load.burst_nodes = load.burst > 1 && dice.chance(0.5) ? 2 : 1;
 
+  if (chain.reorg_chance > 0 && dice.chance(0.4))
+    chain.reorg_wait = 35;  // long enough for a deadline to bind
+
   const auto uses_nodes = [](const auto& cheat) { return cheat.through != SpamRoute::kWallets; };
   if (uses_nodes(scenario.spam) || std::ranges::any_of(scenario.overspenders, uses_nodes))
     scenario.adversaries.push_back({.behaviour = {.role = Role::kSpammer}, .share = draw(dice, 0.05, 0.12)});

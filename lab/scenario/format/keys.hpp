@@ -76,6 +76,7 @@ void walk_keys(auto& keys, Scenario::Chain& chain) {
   keys.number("sales", chain.sales, kShare);
   keys.number("reorg_chance", chain.reorg_chance, kShare);
   keys.whole("reorg_depth", chain.reorg_depth, {1, 100});
+  keys.number("reorg_wait", chain.reorg_wait, kSeconds);
   keys.number("unrelayed", chain.unrelayed, kShare);
 }
 
