@@ -21,7 +21,7 @@ void Settlement::start() {
     if (!raw) continue;
     settle_latecomer(position, *raw);
     const Terms terms = Terms::of(*raw);
-    enrol(terms.payer).others.push_back({terms, position});
+    enrol(terms.payer).add_other(terms, position);
     note_coverage_change(position);
   }
   expired(~Minute{0});  // which reviews every payer
@@ -164,7 +164,7 @@ void Settlement::appended(Position position, const Transaction& transaction) {
   if (context_.settings.chain_ledger && payer.pending.verdict(terms) != Verdict::kTake &&
       entry_at(context_.pool, position).fate == Fate::kOpen) {
     set_fate(position, Fate::kUnaffordable);
-    return payer.others.push_back({terms, position});
+    return payer.add_other(terms, position);
   }
   const std::uint64_t before = payer.pending.covered_end();
   payer.pending.add(terms, position);
@@ -212,7 +212,7 @@ void Settlement::review(const PublicKey& key) {
     set_fate(position, fate);
     if (fate == Fate::kReplaced || spend.nonce < next_nonce) continue;
     if (fate == Fate::kUnaffordable) {
-      payer.others.push_back({spend, position});
+      payer.add_other(spend, position);
       last_aside = std::max(last_aside, entry.expiry);
     } else {
       payer.pending.add(spend, position);
@@ -243,7 +243,7 @@ void Settlement::undo(const Rollback& rollback) {
   const auto has_fate = [&](Position position, Fate fate) { return entry_at(pool, position).fate == fate; };
   const auto reopen = [&](Position position, const Terms& terms) {
     set_fate(position, Fate::kOpen);
-    enrol(terms.payer).others.push_back({terms, position});
+    enrol(terms.payer).add_other(terms, position);
   };
   std::set<PublicKey> payers;
   std::vector<Position> in_doubt;

@@ -66,6 +66,8 @@ class Settlement {
     PendingSpends pending;
     std::vector<Commitments::Entry> others;  // set aside, or awaiting a review
     Minute review_at = ~Minute{0};           // when a pending spend first expires, or all the others have
+
+    void add_other(const Spend& spend, Position position) { others.push_back({spend, position}); }
   };
 
   // A node on an open ledger pays nothing for all this until it hears of a block.
