@@ -153,3 +153,16 @@ For 512 MiB that makes:
 | One balance, moved on by a second spend in each block, which strands the rest | 550,000 | 23,000 | 141 blocks, and again every 70 minutes |
 
 The last is the cheapest by far, and follows from evicting nothing.
+
+## An independent attack on the wire, after the requests were rewritten
+
+The attacker had the source and the protocol page, and wrote a client of its own. It confirmed six findings on real nodes.
+
+| finding | cause | what we did |
+| --- | --- | --- |
+| Two rivals stayed `covered` at different nodes | It ground 16 decoys to share their short id, in 3 minutes. `Clarify` named the *newest* 16 matches, and only the oldest is never offered in full. | `Clarify` names the oldest 16. |
+| Newcomers were locked out of full nodes | Whoever dialled most often got every eviction. | Bounded, not ended: [discovery.md](discovery.md#strangers-that-take-every-turn). |
+| A freeze of up to 4 s | Hanging up was quadratic. | [requests.md](requests.md#what-attackers-found-afterwards). |
+| A node stopped fetching from an honest peer | It replayed stems through that peer, and the node charged the peer for each one that it declined. | Declined stems are not charged. They cost no signature check. |
+| Wallets stayed refused at 2,300 tx/s | One busy second in three kept the overload cap on. | The cap ends by the mean of three seconds. |
+| 5.9 MB of catch-up requests drew 1,373 MB | The shared budget counts entries read, and not bytes sent. | Left. Charging bytes to that budget would make honest home nodes queue behind the strangers for 40 s, and a stranger can draw as much by asking for bodies. |

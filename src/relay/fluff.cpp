@@ -56,10 +56,8 @@ Verdict Fluff::verdict(const RawTx& raw) const {
 }
 
 std::optional<Transaction> Fluff::check_stem(Now now, PeerId peer, RawTx raw) {
-  const Verdict found = verdict(raw);
-  if (found == Verdict::kTake) return check(now, peer, std::move(raw));
-  declined_.charge(now.time, peer, raw, found);
-  return std::nullopt;
+  // A declined stem is not held against the peer, since strangers can replay one through an honest relay.
+  return verdict(raw) == Verdict::kTake ? check(now, peer, std::move(raw)) : std::nullopt;
 }
 
 bool Fluff::has_room() const {

@@ -25,7 +25,7 @@ class Overload {
   Time measured_at_;
   std::uint64_t deliveries_ = 0;
   std::uint64_t admitted_ = 0;  // since then
-  int strikes_ = 0;             // measurements in a row that called for a change
+  std::vector<double> loads_;   // the latest measurements since the last cut
   std::optional<double> cap_;   // payments a second
   Pace pace_;
 };

@@ -35,6 +35,19 @@ TEST(Collisions, AnOfferOfTheTwinOfWhatWeHoldIsClarified) {
   EXPECT_EQ(link.out.all<wire::Clarify>().size(), 1);
 }
 
+TEST(Collisions, TheOldestMatchIsNamedInFullHoweverManyDecoysShareItsShortId) {
+  TestNetwork network;
+  const std::vector<RawTx> held = payments(0, 100);
+  TestNode& node = network.add(listening(), held);
+  for (Position position = 0; position < held.size(); ++position)
+    node.pool.ground_matches.push_back(position);
+  TestLink& link = network.script(node, Direction::kInbound);
+  network.say(link, wire::Clarify{{held[0].id().short_id()}});
+  network.run(10ms);
+  EXPECT_TRUE(link.out.carried<wire::Offer>(held[0]));
+  EXPECT_FALSE(link.out.carried<wire::Offer>(held[99]));
+}
+
 TEST(Collisions, APeerThatOffersOneTwinIsStillToldOfTheOther) {
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
     TestNetwork network(seed);

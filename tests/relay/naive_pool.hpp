@@ -81,6 +81,7 @@ class NaivePool final : public Pool {
     return PoolMatch{matches.front(), log_[matches.front()].entry.id};
   }
   std::vector<Position> find_all(ShortId id) const override {
+    if (!ground_matches.empty()) return ground_matches;
     ++lookups;
     std::vector<Position> matches;
     for (auto [at, last] = present_.equal_range(id); at != last; ++at) matches.push_back(at->second);
@@ -161,6 +162,7 @@ class NaivePool final : public Pool {
 
   // Measures of work that no clock disturbs.
   mutable std::size_t lookups = 0;
+  std::vector<Position> ground_matches;  // stands in for a short id that took hours of grinding
   mutable std::size_t entries_read = 0;
 
  private:

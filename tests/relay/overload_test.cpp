@@ -54,6 +54,22 @@ TEST(Overload, FarAboveThePeakTheNetworkSettlesJustAboveItAndRefusesNothingOnceI
   }
 }
 
+TEST(Overload, BurstsThatAverageUnderThePeakDoNotKeepTheCapOn) {
+  Steady network{.nodes = 1};
+  network.run(100, 20s, 30'000);
+  ASSERT_GT(network.refused, 0);
+  const auto bursts = [&] {
+    for (int count = 0; count < 5; ++count) {
+      network.run(100, 1s, 4000);
+      network.run(100, 1s);
+    }
+  };
+  bursts();
+  const std::uint64_t refused = network.refused;
+  bursts();
+  EXPECT_EQ(network.refused, refused);
+}
+
 TEST(Overload, AQuietWalletIsNotRefusedHoweverOthersFloodTheNetwork) {
   Steady network{.nodes = 1};
   network.run(15, 120s, 30'000);

@@ -6,7 +6,8 @@ namespace larkspur {
 namespace {
 
 constexpr std::size_t kMaxAsked = 8192;
-// A short id that was ground to match many entries is not answered with all of them.
+// A short id that was ground to match many entries is not answered with all of them. The oldest must be among
+// those that are, since it alone is never offered by its full id.
 constexpr std::size_t kMostMatches = 16;
 // A peer this far behind has probably been served by others, so it is offered what it would be pushed.
 constexpr Duration kTooLateToPush = 1s;
@@ -92,7 +93,7 @@ void Feed::clarify(Time now, PeerId peer, const wire::Clarify& clarify) {
     const std::vector<Position> matches = context_.pool.find_all(id);
     const std::size_t count = std::min(matches.size(), kMostMatches);
     if (!allowance.spend(now, context_.pool, context_.settings, std::max<std::size_t>(count, 1))) break;
-    for (const Position position : std::span(matches).last(count)) {
+    for (const Position position : std::span(matches).first(count)) {
       if (const auto body = context_.pool.body(position)) offer.ids.push_back(body->id());
       if (offer.ids.size() == wire::kMaxFullIds) context_.links.send(peer, std::exchange(offer, {}));
     }

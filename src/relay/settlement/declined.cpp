@@ -109,7 +109,7 @@ void Declined::charge(Time now, PeerId peer, std::size_t bytes) {
   Pace& spam = peers_[peer].spam;
   spam.spend(now, cost_of(bytes));
   if (!spam.exceeds(now, 2 * kAtOnce)) return;
-  // A public node's peer may have that many stems and launches from payers whom we don't know yet.
+  // A public node's peer may have that many launches from payers whom we don't know yet.
   context_.links.condemn(peer, context_.settings.listens ? Drop::Why::kUnwanted : Drop::Why::kMisbehaved);
 }
 

@@ -29,8 +29,6 @@ class Declined {
   void disconnected(PeerId peer);
 
   void add(Time now, PeerId peer, const RawTx& raw, Verdict verdict);
-  // For one that need not be remembered, such as a stem.
-  void charge(Time now, PeerId peer, const RawTx& raw, Verdict verdict);
   // Whether this peer's offer of it is hereby dealt with, and if so what the id stands for.
   std::optional<Fingerprint> covers(Time now, PeerId peer, ShortId id);
   bool covers(Time now, PeerId peer, const TxId& id);
@@ -78,6 +76,7 @@ class Declined {
   void erase(const TxId& id);
   Entry* find(const TxId& id);
   void note_offer(Time now, PeerId peer, Entry& entry);
+  void charge(Time now, PeerId peer, const RawTx& raw, Verdict verdict);
   void charge(Time now, PeerId peer, std::size_t bytes);
   bool is_outbound(PeerId peer) const {
     return context_.links.is_open(peer) && context_.links[peer].direction == Direction::kOutbound;
