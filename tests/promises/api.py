@@ -1,6 +1,7 @@
 """A client of a node's HTTP API, light enough to send thousands of requests a second."""
 
 import asyncio
+import contextlib
 import json
 from dataclasses import dataclass
 
@@ -89,10 +90,23 @@ class Api:
     async def ids(self):
         return [entry["id"] for entry in await self.page("limit=10000&hex=false")]
 
+    async def events(self, payee):
+        """A shop's whole stream, read by pages."""
+        events, after = [], ""
+        while (page := (await self.get(f"/v1/events?payee={payee}&limit=997{after}")).json)["events"]:
+            events, after = events + page["events"], f"&after={page['next_after']}"
+        return events
+
     async def stream(self, query="", last_event=None):
-        """Yields each event's id and its entry."""
+        """Yields each entry of the pool, after its event's id."""
+        async with contextlib.aclosing(self.follow(f"/v1/pool?{query}", last_event)) as events:
+            async for event, entry in events:
+                yield int(event), entry
+
+    async def follow(self, path, last_event=None):
+        """Yields the id and the data of each server-sent event."""
         headers = {"Accept": "text/event-stream"} | ({"Last-Event-ID": last_event} if last_event else {})
-        reader, writer = await self._send("GET", f"/v1/pool?{query}", b"", headers)
+        reader, writer = await self._send("GET", path, b"", headers)
         try:
             head = await _read_head(reader)
             assert (head.status, head.headers["content-type"]) == (200, "text/event-stream"), head
@@ -102,6 +116,6 @@ class Api:
                 for event in events:
                     fields = dict(line.split(":", 1) for line in event.split("\n"))
                     if "data" in fields:
-                        yield int(fields["id"]), json.loads(fields["data"])
+                        yield fields["id"].strip(), json.loads(fields["data"])
         finally:
             writer.close()

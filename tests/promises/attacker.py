@@ -60,6 +60,7 @@ class Attacker:
 
     def _adopt(self, node, peer):
         self.links[node].append(peer)
+        peer.denies = self.random.random() < 0.5
         peer.subscribe(**{self.random.choice(["push", "offer"]): wire.ALL_SLICES})
 
     def _open_links(self, node):

@@ -4,7 +4,6 @@ import collections
 import time
 
 from .chain_record import CHEATS, Block
-from .wallet import HEAD
 
 
 async def tell(node, height, wallet, balance, next_nonce=1, confirmed=(), **more):
@@ -14,30 +13,45 @@ async def tell(node, height, wallet, balance, next_nonce=1, confirmed=(), **more
     assert (await node.api.post_block(node.chain_token(), **block)).status == 204
 
 
+def hash_of(number):
+    return f"{number:064x}"
+
+
 class Chain:
     def __init__(self, record, economy, random):
         self.record, self.economy, self.random = record, economy, random
-        self.accounts = {}
+        self.branch, self.accounts = [], [{}]  # The numbers of the best branch, and the accounts after each block.
         self.waiting = collections.defaultdict(dict)  # Payer, then nonce, then each spend and when it was first seen.
 
     def notice(self, tx):
-        payment = self.record.payments.get(tx)
-        if payment and payment.role not in CHEATS and payment.role != "ignored":
-            self.waiting[payment.payer].setdefault(payment.nonce, {}).setdefault(tx, time.time())
+        """It takes the payments of half of the overspenders, and of no other cheat."""
+        if payment := self.record.payments.get(tx):
+            lucky = payment.role == "overspender" and payment.payer < "8"
+            if lucky or payment.role not in {*CHEATS, "ignored", "burst"}:
+                self.waiting[payment.payer].setdefault(payment.nonce, {}).setdefault(tx, time.time())
 
-    def make_block(self, settling=True):
-        height = len(self.record.blocks) + 1
-        changed = {key: (balance, 1) for key, balance in self.economy.funds[height].items()}
+    def reorganise(self, depth):
+        """Puts as many other blocks in place of the newest. They confirm less, and choose between rivals anew."""
+        depth = min(depth, len(self.branch) - 1)
+        del self.branch[len(self.branch) - depth :]
+        for _ in range(depth):
+            self.make_block(share=0.2)
+
+    def make_block(self, share=0.5):
+        """Confirms what that share of the payers have waiting."""
+        parent = self.branch[-1] if self.branch else 0
+        accounts, funds = self.accounts[parent], self.economy.funds[len(self.branch) + 1]
+        changed = {key: (balance, self.economy.first_nonces.get(key, 1)) for key, balance in funds.items()}
         confirmed = []
         for payer, nonces in self.waiting.items():
-            if settling and payer in self.accounts and self.random.random() < 0.5:
-                balance, nonce = self.accounts[payer]
-                while tx := self._choose(nonces.get(nonce)):
-                    amount, fee = HEAD.unpack_from(self.economy.bytes[tx])[4:6]
-                    balance, nonce = changed[payer] = balance - amount - fee, nonce + 1
+            if payer in accounts and self.random.random() < share:
+                balance, nonce = accounts[payer]
+                while (tx := self._choose(nonces.get(nonce))) and self.record.payments[tx].cost <= balance:
+                    balance, nonce = changed[payer] = balance - self.record.payments[tx].cost, nonce + 1
                     confirmed.append(tx)
-        self.accounts |= changed
-        self.record.blocks.append(Block(time.time(), confirmed, changed))
+        self.accounts.append(accounts | changed)
+        self.record.blocks.append(Block(time.time(), confirmed, changed, parent))
+        self.branch.append(len(self.record.blocks))
 
     def _choose(self, spends):
         if not spends:
@@ -48,11 +62,14 @@ class Chain:
         return self.economy.private_rivals.get(tx, tx)
 
     def document(self, first, last):
-        """The blocks from one height to another, as one."""
-        blocks = self.record.blocks[first - 1 : last]
+        """The best branch from one height to another, as one block."""
+        numbers = self.branch[first - 1 : last]
+        blocks = [self.record.blocks[number - 1] for number in numbers]
         accounts = {key: account for block in blocks for key, account in block.accounts.items()}
         return {
             "height": last,
+            "hash": hash_of(numbers[-1]),
+            "parent": hash_of(blocks[0].parent),
             "confirmed": [tx for block in blocks for tx in block.confirmed],
             "accounts": [{"key": key, "balance": one[0], "next_nonce": one[1]} for key, one in accounts.items()],
-        }
+        } | ({"snapshot": True} if last > first else {})

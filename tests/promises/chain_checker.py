@@ -1,19 +1,19 @@
-"""The promises to the chain's software, to shops and about cheats. Each check yields what it finds broken."""
+"""The promises to the chain's software, to readers of the pool and about limits. Each check yields what it finds broken."""
 
 import collections
 import math
 
-from .chain_record import CAP, CHEATS, History
+from .chain_record import CAP, History
 from .deadlines import FAST, Deadlines
 from .record import Violation
-from .wallet import LARGEST
+from .wallet import SMALLEST
 
-BLOCK_ANSWERS = {"next": 204, "snapshot": 204, "repeat": 204, "gap": 409, "no-token": 401}
+BLOCK_ANSWERS = {"next": 204, "snapshot": 204, "repeat": 204, "differs": 409, "orphan": 409, "gap": 409, "no-token": 401}
 PUNISHMENTS = {"misbehaved"}
 
 
 def check(record):
-    checks = (block_answers, ledgers, fates, open_pools, least_fees, repeats, shops, sales, alerts, cheats, links)
+    checks = (block_answers, ledgers, fates, open_pools, least_fees, repeats, shops, sales, alerts, limits, links)
     history = History(record)
     return [violation for one in checks for violation in one(record, history)]
 
@@ -31,9 +31,8 @@ def block_answers(record, history):
         if post.status is None:
             wrong = not record.disturbed(post.node, post.sent, post.sent + FAST)
         else:
-            least, most = history.heights(post.node, post.sent, post.answered)
             wrong = post.status != BLOCK_ANSWERS[post.how] or (
-                post.how == "gap" and not least <= post.said_height <= most)
+                post.status == 409 and post.said_height not in history.heights(post.node, post.sent, post.answered))
         if wrong:
             yield Violation("wrong-block-answer", post.node, "", post.sent, str(post))
 
@@ -41,43 +40,49 @@ def block_answers(record, history):
 def ledgers(record, history):
     """A block that got 204 outlasts any crash, one that was turned down changes nothing, and accounts follow."""
     for look in (*_looks(record, "status"), *_looks(record, "account")):
-        least, most = history.heights(look.node, look.sent, look.answered)
+        views = history.views(look.node, look.sent, look.answered)
         height = look.value.get("chain", look.value)["height"]
-        if not least <= height <= most:
-            yield Violation("wrong-height", look.node, "", look.sent, f"{height}, not {least} to {most}")
+        if not (blocks := [block for block in views if history.height[block] == height]):
+            yield Violation("wrong-height", look.node, "", look.sent, f"{height}, at blocks {views}")
         elif look.what == "account":
-            if (look.value["balance"], look.value["next_nonce"]) != history.account(look.value["key"], height):
+            account = look.value["balance"], look.value["next_nonce"]
+            if all(account != history.account(look.value["key"], block) for block in blocks):
                 yield Violation("wrong-account", look.node, "", look.sent, str(look.value))
 
 
 def fates(record, history):
-    """A state says just what the node's blocks say. A replaced payment may be unknown to a node that never had it."""
-    clocks = Deadlines(record)
+    """A state says just what the node's blocks say. A replaced payment may be unknown to a node that never had it.
+
+    Only a node's own payment can be `relaying` once it is in the pool. A state that only a dropped block gave is stale.
+    """
+    clocks, own = Deadlines(record), {(one.node, one.tx) for one in record.submissions}
     for look in _looks(record, "states"):
-        least, most = history.heights(look.node, look.sent, look.answered)
+        views = history.views(look.node, look.sent, look.answered)
         for tx, state in look.value.items():
-            height, fate = history.settled_height(tx), "confirmed" if tx in history.confirmed else "replaced"
-            held = clocks.shown(tx, look.node, look.sent) < look.sent
-            allowed = {fate} if height <= most else set()
-            if height > least:
-                allowed |= {"seen"} if held else {"seen", "relaying", None}
-            elif fate == "replaced" and not held:
+            allowed = {history.fate(tx, block) for block in views}
+            unsettled, held = None in allowed, clocks.shown(tx, look.node, look.sent) < look.sent
+            allowed.discard(None)
+            if unsettled:
+                allowed |= {"seen", "relaying"} if (look.node, tx) in own else {"seen"}
+            if not held and (unsettled or "replaced" in allowed):
                 allowed.add(None)
             if state not in allowed:
-                detail = f"{state} at heights {least} to {most}; {fate} by {height}"
-                yield Violation("wrong-state", look.node, tx, look.sent, detail)
+                earlier = [post.block for post in history.blocks_posted(look.node, look.sent) if post.sent < look.sent]
+                stale = state and any(history.fate(tx, block) == state for block in earlier)
+                detail = f"{state} at blocks {views}, not one of {allowed}"
+                yield Violation("stale-answer" if stale else "wrong-state", look.node, tx, look.sent, detail)
 
 
 def open_pools(record, history):
-    """What a block settled is in no later page, and nothing else leaves."""
+    """What a block settled is in no later page, and nothing else leaves but a cheat's surplus."""
     for look in _looks(record, "open"):
-        least, _ = history.heights(look.node, look.sent, look.answered)
+        views = history.views(look.node, look.sent, look.answered)
         for tx in look.value:
-            if history.settled_height(tx) <= least:
-                yield Violation("came-back", look.node, tx, look.sent, f"at height {least}")
+            if all(history.fate(tx, block) for block in views):
+                yield Violation("came-back", look.node, tx, look.sent, f"at blocks {views}")
         for last in (last for last in _last_readings(record) if look.last and last.node == look.node):
             for tx in {entry.tx for entry in last.entries}.difference(look.value):
-                if history.settled_height(tx) == math.inf:
+                if not history.fate(tx, history.tip) and not history.cheats(tx):
                     yield Violation("evicted", look.node, tx, look.sent, "listed only as settled")
 
 
@@ -174,37 +179,37 @@ def _spends(chain, ids):
     return spends
 
 
-def known_cheats(chain, ids):
-    """The cheats of whom these transactions hold a conflict."""
-    pairs = (ids for ids in _spends(chain, ids).values() if len(ids) > 1)
-    return {chain.payments[tx].payer for ids in pairs for tx in ids if chain.payments[tx].role in CHEATS}
-
-
-def cheats(record, _):
-    """Every node learns of a cheat's conflict, and holds no third spend and no more of a payer than the cap."""
-    chain, clocks = record.chain, Deadlines(record)
-    exposed = known_cheats(chain, {one.tx for one in record.acknowledged() if not clocks.is_wiped_out(one)})
-    pools = [(look, set(look.value)) for look in _looks(record, "open") if look.last]
-    pooled = set().union(*(known_cheats(chain, pool) for _, pool in pools))
-    overspenders = {payment.payer for payment in chain.payments.values() if payment.role == "overspender"}
-    for payer in exposed & overspenders - pooled:
-        yield Violation("overspender-unexposed", "all", "", record.end, f"a conflict of {payer}")
-    exposed = pooled | exposed - overspenders
-    restarted = {node for f in record.faults if f.kind in ("crash", "power-loss") for node in f.nodes}
-    steady = [pool for look, pool in pools if look.node not in restarted]
-    stranded = overspenders.difference(*(known_cheats(chain, pool) for pool in steady))
-    for look, pool in pools:
-        for payer in exposed - known_cheats(chain, pool):
-            kind = "unaware-after-a-restart" if payer in stranded else "unaware"
-            yield Violation(kind, look.node, "", look.sent, f"of a conflict of {payer}")
-        first_spends = collections.Counter()
-        for (payer, _), ids in _spends(chain, pool).items():
-            first_spends[payer] += min(chain.payments[tx].size for tx in ids)
+def limits(record, history):
+    """No pool holds a third spend of a nonce, or a spend that the rule of docs/protocol.md did not let in."""
+    chain = record.chain
+    for look in (look for look in _looks(record, "open") if look.last):
+        for ids in _spends(chain, set(look.value)).values():
             if len(ids) > 2:
                 yield Violation("third-spend", look.node, min(ids), look.sent, f"{len(ids)} spends")
-        for payer, size in first_spends.items():
-            if size > CAP + LARGEST:  # A payer's first pair gets in even if it does not fit.
-                yield Violation("over-cap", look.node, "", look.sent, f"{size} bytes of {payer}")
+        payers = collections.defaultdict(list)
+        for tx in (tx for tx in look.value if history.cheats(tx)):
+            payers[chain.payments[tx].payer].append(tx)
+        for payer, ids in payers.items():
+            if len(accounts := {history.account(payer, block) for block in range(1, history.tip + 1)}) == 1:
+                for tx in _beyond_the_rule(chain, ids, *accounts.pop()):
+                    yield Violation("over-limit", look.node, tx, look.sent, str(chain.payments[tx]))
+
+
+def _beyond_the_rule(chain, ids, balance, first):
+    """Replays one payer's entries in the pool's order. Each must be within reach, or fit with all before it."""
+    reach = min(balance, CAP) // SMALLEST
+    costs, sizes = [SMALLEST] * reach, [SMALLEST] * reach  # Of each nonce that can be within reach.
+    held, cost, size = {}, 0, 0
+    for tx in ids:
+        payment = chain.payments[tx]
+        old_cost, old_size = held.get(payment.nonce, (0, 0))
+        new = held[payment.nonce] = max(old_cost, payment.cost), old_size or payment.size
+        cost, size, rank = cost + new[0] - old_cost, size + new[1] - old_size, payment.nonce - first
+        if 0 <= rank < reach:
+            costs[rank], sizes[rank] = new
+        if cost > balance or size > CAP:
+            if not 0 <= rank < reach or sum(costs[:rank]) + SMALLEST > balance or sum(sizes[:rank]) + SMALLEST > CAP:
+                yield tx
 
 
 def links(record, _):

@@ -3,18 +3,19 @@
 import asyncio
 import collections
 import contextlib
+import functools
 import itertools
 import json
 import time
 
-from . import wire
+from . import shop_checker, wire
 from .api import BROKEN
-from .chain import Chain
-from .chain_checker import alert_seconds, known_cheats
-from .chain_record import CHEATS, History, Look, Post, Sale
+from .chain import Chain, hash_of
+from .chain_checker import alert_seconds
+from .chain_record import CHEATS, Event, History, Look, Post, Sale
 from .cluster import Cluster
-from .deadlines import EVERYWHERE, Deadlines
-from .economy import BLOCK_SECONDS, Economy
+from .deadlines import EVERYWHERE
+from .economy import BLOCK_SECONDS, OTHER_SHOP, SHOP, Economy
 from .node import until
 from .peer import Peer
 from .wallet import id_of
@@ -30,7 +31,9 @@ class ChainCluster(Cluster):
         self.notes = self.record.chain = self.economy.record
         self.chain = Chain(self.notes, self.economy, self.random)
         self.chain.make_block()
-        self.heights, self.tokens, self.latest_seq = collections.Counter(), {}, collections.Counter()
+        self.tokens, self.cursors, self.latest_seq = {}, {}, collections.Counter()
+        self.taken = {}  # The blocks that each node has acknowledged and not dropped, as (number, document).
+        self.unanswered = {}  # The post that each node must get again.
         self.recent = collections.deque(maxlen=3000)
         self.keys = sorted({key for funds in self.economy.funds.values() for key in funds})
 
@@ -38,18 +41,22 @@ class ChainCluster(Cluster):
         return self.economy.load
 
     async def _beside_the_load(self, public):
-        await until(lambda: all(self.heights[name] for name in self.nodes), what="the first block")
+        await until(lambda: all(self.taken[name] for name in self.nodes), what="the first block")
         hostile = await super()._beside_the_load(public) if self.plan.hostile else []
-        return [self._make_blocks(), self._spam_as_peers(), *hostile]
+        self.notes.outbound = self.dialled
+        return [self._make_blocks(), self._spam_as_peers(), *map(self._push_to, public), *hostile]
 
     async def _start(self, name):
         await super()._start(name)
         if (name, self.wipes[name]) not in self.tokens:  # Read once for each disk, since it must outlast a power loss.
             self.tokens[name, self.wipes[name]] = self.nodes[name].chain_token()
-            self.heights[name], self.notes.shops[name, "stream"] = 0, []
-        life = self.nodes[name].api
+            self.taken[name], self.unanswered[name], self.notes.shops[name, "stream"] = [], None, []
+        life, followers = self.nodes[name].api, []
+        for payee in (SHOP.hex(), OTHER_SHOP.hex()):
+            await life.get(f"/v1/events?payee={payee}&limit=1")  # A shop asks once before it takes payments.
+            followers.append(functools.partial(self._follow_events, payee))
         self.readers[name] += [asyncio.create_task(self._while_up(task, name, life))
-                               for task in (self._feed, self._question, self._keep_shop)]
+                               for task in (self._feed, self._question, self._keep_shop, *followers)]
 
     async def _kill(self, name):
         await super()._kill(name)
@@ -82,33 +89,54 @@ class ChainCluster(Cluster):
     async def _make_blocks(self):
         for number in range(1, int(self.economy.seconds / BLOCK_SECONDS) + 3):
             await asyncio.sleep(self.origin + number * BLOCK_SECONDS - time.time())
-            self.chain.make_block(time.time() > self.origin + self.plan.first_settlement)
+            if self.random.random() < self.plan.reorganisations:
+                self.chain.reorganise(self.random.randint(1, 5))
+            self.chain.make_block(0.5 if time.time() > self.origin + self.plan.first_settlement else 0)
 
     async def _feed(self, name, api):
         """Each node's feed is mostly prompt and now and then stalls. It also sends what must change nothing."""
-        height, blocks = self.heights[name], self.notes.blocks
-        while len(blocks) == height:
-            await asyncio.sleep(0.02)
-        lag = self.plan.block_lag * self.random.random() ** 4 if height else 0
-        await asyncio.sleep(blocks[height].made + lag - time.time())
-        if len(blocks) > height + 2 and self.random.random() < 0.3:
-            how, block = "snapshot", self.chain.document(height + 1, len(blocks)) | {"snapshot": True}
-        else:
-            how, block = "next", self.chain.document(height + 1, height + 1)
-        if await self._post(name, api, how, block) != 204:
+        self.unanswered[name] = self.unanswered[name] or await self._next_post(name)
+        how, number, parent, block = self.unanswered[name]
+        if await self._post(name, api, how, block, number, parent) != 204:
             await asyncio.sleep(0.5)
             return
-        height = self.heights[name] = block["height"]
+        self.taken[name] = [one for one in self.taken[name] if one[0] <= parent] + [(number, block)]
+        self.unanswered[name] = None
         await self._ask_states(name, api, self.random.sample(block["confirmed"], min(3, len(block["confirmed"]))))
         await self._ask_page(name, api, "open")
         if self.random.random() < 0.4:
-            mistakes = [("repeat", height), ("repeat", 1), ("gap", height + 2), ("no-token", height + 1)]
-            how, wrong = self.random.choice(mistakes)
-            ruin = [{"key": key, "balance": 0, "next_nonce": 10**6} for key in self.random.sample(self.keys, 20)]
-            await self._post(name, api, how, {"height": wrong, "confirmed": list(self.recent)[-20:], "accounts": ruin})
+            await self._post(name, api, *self._mistake(name))
 
-    async def _post(self, name, api, how, block):
-        post = Post(name, how, block["height"], time.time())
+    async def _next_post(self, name):
+        """What follows the newest block that the node shares with the best branch."""
+        taken, branch = self.taken[name], self.chain.branch
+        while taken and taken[-1][0] == branch[-1]:
+            await asyncio.sleep(0.02)
+        if taken:
+            due = next(number for number in branch if number > taken[-1][0])
+            lag = self.plan.block_lag * self.random.random() ** 4
+            await asyncio.sleep(self.notes.blocks[due - 1].made + lag - time.time())
+        parent = max((number for number, _ in taken if number in branch), default=0)
+        first = branch.index(parent) + 2 if parent else 1
+        if parent and len(branch) > first + 1 and self.random.random() < 0.3:
+            return "snapshot", branch[-1], parent, self.chain.document(first, len(branch))
+        return "next", branch[first - 1], parent, self.chain.document(first, first)
+
+    def _mistake(self, name):
+        """A true repeat of any block that the node has, or else one that would ruin accounts if it were taken."""
+        height = self.taken[name][-1][1]["height"]
+        ruin = [{"key": key, "balance": 0, "next_nonce": 10**6} for key in self.random.sample(self.keys, 20)]
+        wrong = {"confirmed": list(self.recent)[-20:], "accounts": ruin}
+        return self.random.choice([
+            ("repeat", self.random.choice(self.taken[name])[1]),
+            ("differs", wrong | {"height": height}),
+            ("orphan", wrong | {"height": height + 1, "hash": hash_of(2**200), "parent": hash_of(2**201)}),
+            ("gap", wrong | {"height": height + 2}),
+            ("no-token", wrong | {"height": height + 1}),
+        ])
+
+    async def _post(self, name, api, how, block, number=0, parent=0):
+        post = Post(name, how, number, time.time(), parent=parent)
         self.notes.posts[name].append(post)
         answer = await api.post_block("0" * 64 if how == "no-token" else self.tokens[name, self.wipes[name]], **block)
         post.answered, post.status = time.time(), answer.status
@@ -152,6 +180,37 @@ class ChainCluster(Cluster):
                 if not (left := left - 1):
                     return
 
+    def _event(self, name, data):
+        at = data.get("at_ms", 0) / 1000 - self.nodes[name].clock_shift
+        ids = tuple(data.get("conflicts") or data.get("ids") or ())
+        return Event(data.get("seq"), data["type"], data.get("id"), time.time(), at, ids, data.get("count", 0))
+
+    async def _follow_events(self, payee, name, api):
+        """Hangs up after a few events, and resumes from its cursor, as it does after the node's restart."""
+        place, left = (name, self.wipes[name], payee), self.random.randint(1, 400)
+        async with contextlib.aclosing(api.follow(f"/v1/events?payee={payee}", self.cursors.get(place))) as events:
+            async for self.cursors[place], data in events:
+                self.notes.events.setdefault(place, []).append(self._event(name, data))
+                if not (left := left - 1):
+                    return
+
+    async def _push_to(self, name):
+        """A stranger sends a cheat's transactions unasked, and dials again if it is dropped."""
+        peer = None
+        try:
+            for due, _, bodies in (push for push in self.economy.pushes if push[1] == name):
+                await asyncio.sleep(self.origin + due - time.time())
+                while not peer or peer.dropped:
+                    try:
+                        peer = await asyncio.wait_for(Peer.dial(self.nodes[name].address), 1)
+                    except (*BROKEN, asyncio.TimeoutError):
+                        await asyncio.sleep(0.2)
+                peer.send(wire.BODIES, bodies)
+            await asyncio.sleep(5)
+        finally:
+            if peer:
+                peer.close()
+
     async def _spam_as_peers(self):
         """Each kind has links of its own, since some end a link. A spammer that is dropped dials again."""
         peers = {}
@@ -175,22 +234,10 @@ class ChainCluster(Cluster):
                 peer.close()
 
     async def _drain(self):
-        """Waits out the last deadline, unless every node has had all that it is owed, and no more, for five seconds."""
-        await asyncio.sleep(self.origin + self.economy.seconds + 3 * BLOCK_SECONDS - time.time())
-        deadline, quiet, before = time.time() + EVERYWHERE + self.plan.block_lag + 1, 0, None
-        while time.time() < deadline and quiet < 5:
-            await asyncio.sleep(1)
-            history = History(self.record)
-            pools = {r.node: {entry.tx for entry in r.entries} for r in self.record.readings if r.how == "live"}
-            wiped = {node: fault.start for fault in self.record.faults if fault.kind == "wipe" for node in fault.nodes}
-            known = {one.tx for one in self.record.acknowledged() if one.sent > wiped.get(one.node, 0)}
-            known = known.union(*pools.values())
-            owed = {tx for tx in known if not history.cheats(tx) and history.settled_time(tx) == float("inf")}
-            cheats, sizes = known_cheats(self.notes, known), [len(pool) for pool in pools.values()]
-            level = all(owed <= pool and known_cheats(self.notes, pool) == cheats for pool in pools.values())
-            fed = all(self.heights[name] == len(self.notes.blocks) for name in self.nodes)
-            quiet, before = quiet + 1 if level and fed and sizes == before else 0, sizes
-        self.record.end = float("inf") if quiet else time.time()
+        """Waits out the last deadline, which runs from the last fault or from when the last node hears the last block."""
+        await asyncio.sleep(self.origin + self.economy.seconds + 3 * BLOCK_SECONDS + self.plan.block_lag - time.time())
+        await asyncio.sleep(EVERYWHERE + 1)
+        self.record.end = time.time()
 
     def _contested(self):
         spends = collections.Counter(payment.spend for payment in self.notes.payments.values())
@@ -207,6 +254,12 @@ class ChainCluster(Cluster):
                 entries = await self._all_pages(node.api, f"limit=97&payee={self.notes.shop}{self.whole}")
                 sales = [Sale(entry["seq"], entry["id"], entry.get("conflicts", []), sent) for entry in entries]
                 self.notes.shops[name, "pages"] = sales
+                for payee in (SHOP.hex(), OTHER_SHOP.hex()):
+                    events = await node.api.events(payee)
+                    self.notes.reread[name, self.wipes[name], payee] = [self._event(name, data) for data in events]
+                asked = self.random.sample(ids, min(300, len(ids)))
+                covered = {tx: (await node.api.transaction(tx)).json.get("covered") for tx in asked}
+                self.notes.looks.append(Look(name, "covered", sent, time.time(), covered, last=True))
 
     @staticmethod
     async def _all_pages(api, query):
@@ -224,17 +277,16 @@ class ChainCluster(Cluster):
                     self.notes.broken_links.append((name, honest[line["peer"]], line["reason"]))
 
     def summary(self):
-        history, clocks, notes = History(self.record), Deadlines(self.record), self.notes
+        history, notes = History(self.record), self.notes
         states = collections.Counter(s for look in notes.looks if look.what == "states" for s in look.value.values())
         posts = collections.Counter(post.how for posts in notes.posts.values() for post in posts)
-        paid = [tx for tx in history.confirmed if notes.payments[tx].payee == notes.shop]
-        missed = sum(clocks.shown(tx, node, float("inf")) == float("inf") for tx in paid for node in self.nodes)
         alerts = alert_seconds(self.record) or [0]
         return "\n".join([
             super().summary(),
-            f"{len(notes.blocks)} blocks, up to {self.plan.block_lag} s late, confirmed {len(history.confirmed)}; "
+            f"{len(notes.blocks)} blocks, {history.tip - history.height[-1]} dropped, up to {self.plan.block_lag} s late, "
+            f"confirmed {len(history.confirmed)}; "
             f"posts: {dict(posts)}; states read: {dict(states)}",
-            f"alerts: median {alerts[len(alerts) // 2]:.2f} s, p99 {alerts[len(alerts) * 99 // 100]:.2f} s; "
-            f"shops never saw {missed} of {len(paid) * len(self.nodes)} confirmed sales; "
+            f"alerts in the pool stream: median {alerts[len(alerts) // 2]:.2f} s, p99 {alerts[len(alerts) * 99 // 100]:.2f} s; "
             f"honest links ended: {dict(collections.Counter(reason for *_, reason in notes.broken_links))}",
+            shop_checker.summary(self.record),
         ])

@@ -1,12 +1,11 @@
 """What a run with a chain adds to the record: the blocks, who was told of them when, and what nodes and shops said."""
 
-import bisect
 import math
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
 CAP = 512 << 10
-CHEATS = {"many-spends", "overspender", "flooder"}
+CHEATS = {"many-spends", "overspender", "flooder", "swamper", "syndicate"}
 
 
 class Payment(NamedTuple):
@@ -16,6 +15,7 @@ class Payment(NamedTuple):
     size: int
     role: str
     funded: int = 1  # The height of the block that funds its payer.
+    cost: int = 0  # Its amount plus its fee.
 
     @property
     def spend(self):
@@ -26,21 +26,24 @@ class Block(NamedTuple):
     made: float
     confirmed: list[str]
     accounts: dict[str, tuple[int, int]]  # The balance and next nonce of each account that changed.
+    parent: int  # Blocks are numbered from 1 in the order of their making, whatever their branch.
 
 
 @dataclass
 class Post:
     node: str
-    how: str  # "next", "snapshot", or what must change nothing: "repeat", "gap" and "no-token".
-    height: int
+    how: str  # "next", "snapshot", or what must change nothing: "repeat", "differs", "orphan", "gap", "no-token".
+    block: int
     sent: float
     answered: float = math.inf
     status: int | None = None
     said_height: int | None = None
+    parent: int = 0  # The block that it was posted on top of.
 
 
 class Look(NamedTuple):
-    """One question to a node. `what` is "status", "account", "states" (id to state) or "open" (a plain page's ids)."""
+    """One question to a node. `what` is "status", "account", "states" (id to state), "open" (a plain page's ids)
+    or "covered" (id to whether it is)."""
 
     node: str
     what: str
@@ -57,17 +60,32 @@ class Sale(NamedTuple):
     shown: float
 
 
+class Event(NamedTuple):
+    """One event of `GET /v1/events`."""
+
+    seq: int | None
+    type: str
+    tx: str | None
+    shown: float
+    at: float = 0  # The node's own word, less the shift of its clock.
+    ids: tuple = ()  # The rivals in a `conflict`, or the payments in a `gap`.
+    count: int = 0  # Of the payments in a `gap`, which lists only some.
+
+
 @dataclass
 class ChainRecord:
     shop: str
     payments: dict[str, Payment] = field(default_factory=dict)
-    blocks: list[Block] = field(default_factory=list)  # Height 1 is the first.
+    blocks: list[Block] = field(default_factory=list)  # The last is the chain's tip.
     posts: dict[str, list[Post]] = field(default_factory=dict)
     looks: list[Look] = field(default_factory=list)
     shops: dict[tuple[str, str], list[Sale]] = field(default_factory=dict)  # By node and "stream" or "pages".
+    events: dict[tuple[str, int, str], list[Event]] = field(default_factory=dict)  # By node, disk and payee.
+    reread: dict[tuple[str, int, str], list[Event]] = field(default_factory=dict)  # The same, paged at the end.
+    outbound: dict[str, list[str]] = field(default_factory=dict)  # The honest peers that each node dials first.
     injected: set[str] = field(default_factory=set)  # Valid transactions that hostile peers brought.
     broken_links: list[tuple] = field(default_factory=list)  # (node, honest peer, reason)
-    alert_seconds: float | None = None  # The bound on the 99th percentile, where one is promised.
+    alert_seconds: float | None = None  # The bound on the 99th percentile of alerts and cover, where one is promised.
 
 
 class History:
@@ -75,25 +93,30 @@ class History:
 
     def __init__(self, record):
         self.record, self.chain = record, record.chain
-        self.confirmed, self.accounts = {}, {}
-        for height, block in enumerate(self.chain.blocks, 1):
-            self.confirmed |= dict.fromkeys(block.confirmed, height)
-            for key, account in block.accounts.items():
-                self.accounts.setdefault(key, []).append((height, *account))
+        self.height, self.confirmed_by, self.accounts = [0], [set()], [{}]  # Each by the number of a block.
+        for block in self.chain.blocks:
+            self.height.append(self.height[block.parent] + 1)
+            self.confirmed_by.append(self.confirmed_by[block.parent].union(block.confirmed))
+            self.accounts.append(self.accounts[block.parent] | block.accounts)
+        self.tip, self.confirmed = len(self.chain.blocks), self.confirmed_by[-1]
+        self._settled = {}
 
-    def account(self, key, height):
-        changes = self.accounts.get(key, [])
-        count = bisect.bisect(changes, (height, math.inf))
-        return changes[count - 1][1:] if count else (0, 0)
+    def account(self, key, block):
+        return self.accounts[block].get(key, (0, 0))
 
-    def settled_height(self, tx):
+    def fate(self, tx, block):
+        """What the branch that ends with this block has made of a payment: "confirmed", "replaced" or None."""
+        if tx in self.confirmed_by[block]:
+            return "confirmed"
         payment = self.chain.payments.get(tx)
-        changes = self.accounts.get(payment.payer, ()) if payment else ()
-        return next((height for height, _, next_nonce in changes if next_nonce > payment.nonce), math.inf)
+        return "replaced" if payment and self.account(payment.payer, block)[1] > payment.nonce else None
 
     def settled_time(self, tx):
-        height = self.settled_height(tx)
-        return height if height == math.inf else self.chain.blocks[height - 1].made
+        """When a block first settled it, even one that was dropped later."""
+        if tx not in self._settled:
+            made = (block.made for number, block in enumerate(self.chain.blocks, 1) if self.fate(tx, number))
+            self._settled[tx] = next(made, math.inf)
+        return self._settled[tx]
 
     def cheats(self, tx):
         return tx in self.chain.payments and self.chain.payments[tx].role in CHEATS
@@ -106,23 +129,34 @@ class History:
         posts = self.chain.posts[node]
         return [post for post in posts if first <= post.sent < last and post.how in ("next", "snapshot")]
 
-    def heights(self, node, sent, answered):
-        """The height that the node must have had at a question, and the greatest that it can have had at the answer."""
-        posts = self.blocks_posted(node, sent)
-        return (max((post.height for post in posts if post.status == 204 and post.answered <= sent), default=0),
-                max((post.height for post in posts if post.sent <= answered), default=0))
+    def views(self, node, sent, answered):
+        """The blocks that may have been the node's newest between a question and its answer.
 
-    def heard(self, node, height, time):
-        """When the disk that the node had at that time acknowledged that height."""
-        posts = self.blocks_posted(node, time)
-        return min((post.answered for post in posts if post.status == 204 and post.height >= height), default=time)
+        While a block is being posted the node may be at its old one, at the new one, or at the parent between them.
+        """
+        views = {0}
+        for post in self.blocks_posted(node, sent):
+            if post.status == 204 and post.answered <= sent:
+                views = {post.block}
+            elif post.sent <= answered:
+                views |= {post.block, post.parent}
+        return views
+
+    def heights(self, node, sent, answered):
+        return {self.height[block] for block in self.views(node, sent, answered)}
+
+    def heard(self, node, holds, time):
+        """Since when `holds` has been true of the newest block, on the disk that the node had at that time."""
+        since = None
+        for post in (post for post in self.blocks_posted(node, time) if post.status == 204):
+            since = (since or post.answered) if holds(post.block) else None
+        return since or time
 
     def excuses(self, refusal):
         """Its payer cheats, the node had not heard of its funds, or the chain had given its nonce to another."""
-        least, most = self.heights(refusal.node, refusal.sent, refusal.answered)
         if self.cheats(refusal.tx):
             return True
+        views = self.views(refusal.node, refusal.sent, refusal.answered)
         if refusal.code == "unfunded":
-            return least < self.chain.payments[refusal.tx].funded
-        replaced = self.settled_height(refusal.tx) <= most and refusal.tx not in self.confirmed
-        return refusal.code == "conflict" and replaced
+            return any(self.height[block] < self.chain.payments[refusal.tx].funded for block in views)
+        return refusal.code == "conflict" and any(self.fate(refusal.tx, block) == "replaced" for block in views)

@@ -35,7 +35,7 @@ class Cluster:
         self.nodes, self.network, self.seed = {}, None, None
         self.stopped = set()
         self.wipes = collections.Counter()
-        self.readers = {}
+        self.readers, self.dialled = {}, {}
         self.origin = self.writes_lost = 0
 
     async def run(self):
@@ -76,6 +76,7 @@ class Cluster:
             hostile = [f"hostile{i}-{name}" for i in range(self.plan.hostile)]
             first = hostile + honest[: 8 - len(hostile)]
             targets[name] = self.random.sample(first, len(first)) + honest[8 - len(hostile) :]
+        self.dialled = {name: [peer for peer in targets[name][:8] if peer in targets] for name in targets}
         self.network = Network([(a, b, self.random.uniform(0.005, 0.05)) for a in targets for b in targets[a]])
         for name in targets:
             flags = self.flags + (["--pool-mb", self.plan.pool_mb] if self.plan.pool_mb else [])

@@ -68,7 +68,8 @@ class Deadlines:
     def _funding(self, tx, nodes, start):
         """When each of those nodes heard of the block that funds the payer, unless that is the first."""
         height = self.record.chain.payments[tx].funded if self.history else 1
-        return [self.history.heard(node, height, start) for node in nodes if height > 1]
+        return [self.history.heard(node, lambda block: self.history.height[block] >= height, start)
+                for node in nodes if height > 1]
 
     def missing(self, tx, nodes, deadline):
         if deadline > self.record.end or (self.history and self.history.settled_time(tx) < deadline):

@@ -77,6 +77,15 @@ class Node:
 
         await until(is_ready, what="the node to be ready")
 
+    async def state(self, tx):
+        return (await self.api.transaction(tx)).json.get("state")
+
+    async def reaches(self, tx, state, seconds=10):
+        async def is_there():
+            return await self.state(tx) == state
+
+        await until(is_there, seconds, f"a payment to be {state}")
+
     async def holds(self, ids, seconds=10):
         ids = set(ids)
 

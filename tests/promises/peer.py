@@ -12,6 +12,7 @@ from .wallet import id_of
 class Peer:
     salt = 0x1122334455667788
     keep_alive_seconds = 1
+    denies = True  # Asked for confirmed payments, it says that it has none. Otherwise it says nothing.
 
     def __init__(self, link, listens=False, on_stem=None):
         self.link, self.on_stem = link, on_stem
@@ -83,6 +84,8 @@ class Peer:
             self.send(wire.SUMMARY, [])
         elif kind in (wire.DIGESTS, wire.NEXT_PAGE):
             self.send(wire.OFFER, wire.LAST_PAGE, [], None, [])
+        elif kind == wire.GET_CONFIRMED and self.denies:
+            self.send(wire.CONFIRMED, True, [])
         elif kind == wire.STEM and self.on_stem:
             self.on_stem(self, fields[0])
         elif kind == wire.REQUEST:

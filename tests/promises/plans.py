@@ -28,6 +28,11 @@ class Plan:
     first_settlement: float = 0  # Until then, blocks only fund.
     spam_rate: int = 0
     alert_seconds: float | None = None
+    reorganisations: float = 0  # The chance that a block comes on a new branch, up to five blocks deep.
+    burst_rate: float = 0  # Honest payers a second who send 20 payments at once.
+    rival_rate: float = 0  # Further overspenders a second, whose rivals go to both sides of a cut.
+    swamp_at: float | None = None  # When a payer with 100,000 other nonces spends twice.
+    syndicate_at: float | None = None  # When a payer with 1,000 accounts spends twice from each.
     crowd: bool = False  # Many payers, so that waits for witnesses run their course, and repeats that land in them.
     replay: str = ""
 
@@ -98,8 +103,9 @@ def orphaned(plan, draw, rate):
 
 
 def chain(plan, draw, rate):
-    """A short run with a chain, cheats, some spam, and one fault of each kind."""
+    """A short run with a chain, reorganisations, cheats, some spam, and one fault of each kind."""
     plan.phases, plan.block_lag, plan.spam_rate = [(16, rate)], 3, rate // 2
+    plan.reorganisations, plan.rival_rate = 0.25, 5
     for kind in STOPS:
         victim, start = draw.choice(plan.public + plan.home), draw.uniform(3, 13)
         _add_stop(plan, Fault(kind, [victim], start, start + draw.uniform(0.5, 3)))
@@ -126,8 +132,32 @@ def spam(plan, _, rate):
 
 
 def alerts(plan, _, rate):
-    """No faults and no hostile peers: shops must hear of double spends within 3 s."""
+    """No faults and no hostile peers: within 3 s shops must hear of double spends, and honest payments be covered."""
     plan.phases, plan.block_lag, plan.alert_seconds, plan.hostile = [(20, rate)], 2, 3, 0
+    plan.burst_rate = 1
+
+
+def with_shops(kind):
+    """Adds a chain that reorganises, and overspenders who race."""
+
+    def both(plan, draw, rate):
+        kind(plan, draw, rate)
+        plan.block_lag, plan.spam_rate = draw.choice([1, 4]), rate // 4
+        plan.reorganisations, plan.rival_rate, plan.burst_rate = 0.25, 5, 0.3
+
+    return both
+
+
+def swamp(plan, draw, rate):
+    """While a cut keeps them apart, both sides cover a rival of a payer with 100,000 other nonces."""
+    split(plan, draw, rate)
+    plan.faults[0].end, plan.swamp_at = 18, 6
+
+
+def syndicate(plan, draw, rate):
+    """While a cut keeps them apart, both sides cover the rivals of 1,000 accounts."""
+    split(plan, draw, rate)
+    plan.faults[0].end, plan.syndicate_at = 18, 4
 
 
 def flicker(plan, draw, rate):
@@ -163,7 +193,9 @@ CHAIN_KINDS = {kind.__name__: kind for kind in (chain, fees, spam, alerts)}
 CHAIN_KINDS |= {f"chain-{kind.__name__}": with_chain(kind) for kind in (mayhem, blackouts, split)}
 WARY_KINDS = {f"wary-{kind.__name__}": with_crowd(kind) for kind in (flicker, blackouts, split, full, peak, fees)}
 WARY_KINDS |= {f"races-{kind.__name__}": with_crowd(with_chain(kind)) for kind in (flicker, blackouts, split)}
-ALL_KINDS = KINDS | CHAIN_KINDS | WARY_KINDS
+SHOP_KINDS = {f"shops-{kind.__name__}": with_shops(kind)
+              for kind in (mayhem, blackouts, split, flicker, swamp, syndicate)}
+ALL_KINDS = KINDS | CHAIN_KINDS | WARY_KINDS | SHOP_KINDS
 
 
 def default_size():

@@ -77,14 +77,61 @@ async def test_a_payment_is_relaying_then_seen_then_expired(bench, wallet):
     assert (await home.api.transaction(early)).json.get("state") == "expired"
 
 
-async def test_a_swallowed_payment_is_seen_by_its_own_node_alone_which_goes_on_offering_it(bench, wallet):
+async def test_a_swallowed_payment_is_relaying_until_a_peer_holds_it(bench, wallet):
     swallowers = [await bench.listener() for _ in range(2)]
     hub = await bench.node(*(flag for one in swallowers for flag in ("--connect", one.address)), public=True)
     (tx,) = await bench.pay(hub, wallet.pay())
     await hub.holds([tx])
-    assert (await hub.api.transaction(tx)).json["state"] == "seen"
+    await asyncio.sleep(3)
+    assert await hub.state(tx) == "relaying"
     assert [one.stems() for one in swallowers] == [[tx], [tx]]
+    await hub.restart()
+    await hub.holds([tx])
+    assert await hub.state(tx) == "relaying"
     await (await bench.node("--connect", hub.address)).holds([tx])
+    honest = await bench.node(public=True)
+    hub.flags += ["--connect", honest.address]
+    await hub.restart()
+    await honest.holds([tx])
+    await hub.reaches(tx, "seen", 30)
+
+
+@pytest.mark.parametrize("full", [2, 3])
+async def test_wallets_are_refused_only_while_most_outbound_peers_are_full(bench, wallet, full):
+    """Two of four are not most, and inbound peers have no say."""
+    outbound = [await bench.listener() for _ in range(4)]
+    hub = await bench.node(*(flag for one in outbound for flag in ("--connect", one.address)), public=True)
+    await until(lambda: all(one.peers and one.peers[0].heard for one in outbound), what="four links")
+    claimants = [one.peers[0] for one in outbound[:full]] + [await bench.peer(hub, listens=True) for _ in range(8)]
+    earlier = wallet.pay()
+    await bench.pay(hub, earlier)
+    for peer in claimants:
+        peer.send(wire.FULL, True)
+        await peer.ask(wire.SUMMARY, wire.SURVEY)
+    raw = wallet.pay()
+    if full == 3:
+        answer = await hub.api.submit(raw)
+        assert answer.outcome == (503, "pool-full") and "retry-after" in answer.headers
+        await bench.pay(hub, earlier)
+        claimants[0].send(wire.FULL, False)
+        await claimants[0].ask(wire.SUMMARY, wire.SURVEY)
+    await bench.pay(hub, raw)
+
+
+async def test_a_node_with_a_larger_pool_than_its_full_peer_acknowledges_nothing_that_would_go_nowhere(bench, wallet):
+    hub = await bench.node("--pool-mb", 1, public=True)
+    home = await bench.node("--connect", hub.address)
+    await home.ready()
+    acknowledged = []
+    for _ in range(150):
+        payments = [wallet.pay(size=1000, fee=2**30) for _ in range(10)]
+        answers = await asyncio.gather(*map(home.api.submit, payments))
+        acknowledged += [id_of(raw) for raw, answer in zip(payments, answers) if answer.status == 202]
+        if refused := [answer for answer in answers if answer.status != 202]:
+            break
+        await hub.holds(acknowledged[:-100])
+    assert refused and {answer.outcome for answer in refused} == {(503, "pool-full")}
+    await hub.holds(acknowledged)
 
 
 @pytest.mark.skipif(CORES < 8, reason="checking 9,000 signatures a second needs cores to spare")
@@ -127,7 +174,7 @@ async def test_a_conflict_is_refused_against_the_pool_but_two_that_race_are_both
         await bench.pay(node, first)
 
 
-async def test_every_node_learns_of_a_cheats_conflict(bench, wallet):
+async def test_of_many_spends_of_one_nonce_every_node_flags_two(bench, wallet):
     hub, home = await bench.pair()
     first = wallet.pay()
     spends = [wallet.spend_again(first, amount) for amount in range(2, 40)]

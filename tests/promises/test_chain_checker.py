@@ -18,9 +18,9 @@ def chained():
     chain.payments = {A: Payment("a", 1, "other", 300, "honest"), B: Payment("b", 1, "shop", 300, "double-spender"),
                       RIVAL: Payment("b", 1, "other", 300, "double-spender"),
                       REFUSED: Payment("r", 1, "", 300, "honest")}
-    chain.blocks = [Block(50, [], {"a": (900, 1), "b": (900, 1)}), Block(140, [RIVAL], {"b": (0, 2)})]
+    chain.blocks = [Block(50, [], {"a": (900, 1), "b": (900, 1)}, 0), Block(140, [RIVAL], {"b": (0, 2)}, 1)]
     for node in NODES:
-        chain.posts[node] = [Post(node, "next", 1, 50, 51, 204), Post(node, "next", 2, 140.5, 141, 204)]
+        chain.posts[node] = [Post(node, "next", 1, 50, 51, 204), Post(node, "next", 2, 140.5, 141, 204, parent=1)]
         for how in ("stream", "pages"):
             chain.shops[node, how] = [Sale(2, B, [], 103.1), Sale(3, RIVAL, [B], 104.1)]
         chain.looks.append(Look(node, "open", 199, 199, [A], last=True))
@@ -55,18 +55,33 @@ def amend(record, tx, **fields):
     return record
 
 
-def cheat(record, role, held, size=300, nonces=(1, 1, 1)):
-    """X and Y are acknowledged, and `held` says what each node's open pool has of them and of Z."""
+def cheat(record, nonces, size=300, cost=300, balance=10**9):
+    """The hub's open pool has X, Y and Z in that order, with those nonces."""
+    record.chain.blocks[0].accounts["c"] = balance, 1
     for tx, nonce in zip((X, Y, Z), nonces):
-        record.chain.payments[tx] = Payment("c", nonce, "", size, role)
-    record.submissions += [Submission("hub", tx, 300, 120, b"c", None, 120.1, 202, None, tx) for tx in (X, Y)]
-    for last, ids in zip(record.chain.looks, held):
-        last.value.extend(ids)
+        record.chain.payments[tx] = Payment("c", nonce, "", size, "flooder", cost=cost)
+        record.chain.looks[0].value.append(tx)
+
+
+def drop_block_2(record):
+    """Every node hears at 146 s of another block 2, which settles nothing."""
+    record.chain.blocks.append(Block(145, [], {}, 1))
+    for node, last in zip(NODES, record.chain.looks):
+        record.chain.posts[node].append(Post(node, "next", 3, 145.5, 146, 204, parent=1))
+        last.value.extend([B, RIVAL])
+    return record
+
+
+def hand_on(record, time, block=None):
+    """The hub, which pools A at 102 s, also sent its body at that earlier time, and then took a block."""
+    record.forwarded[0].sightings[0] = (time, "body", A)
+    if block:
+        record.chain.posts["hub"].insert(1, Post("hub", "next", 1, block, block, 204))
 
 
 def settle_a(record, time):
     """A is confirmed at that time, by block 2."""
-    record.chain.blocks[1] = Block(time, [RIVAL, A], {"a": (0, 2), "b": (0, 2)})
+    record.chain.blocks[1] = Block(time, [RIVAL, A], {"a": (0, 2), "b": (0, 2)}, 1)
     for last in record.chain.looks:
         last.value.clear()
     return record
@@ -154,17 +169,25 @@ CASES = {
     "it names a rival that is in no pool": (name_a_stem, {"unflagged"}),
     "which a power loss may have taken": (lambda r: fault(name_a_stem(r), "power-loss", "hub", 104.5, 105), set()),
     "the alert is slow": (lambda r: shop(r).append(shop(r).pop()._replace(shown=105.1)), {"slow-alert"}),
-    "all know a cheat": (lambda r: cheat(r, "many-spends", [[X, Y], [X, Z], [Y, Z]]), set()),
-    "one does not": (lambda r: cheat(r, "many-spends", [[X, Y], [X, Z], [Y]]), {"unaware"}),
-    "none does": (lambda r: cheat(r, "many-spends", [[X], [X], [Y]]), {"unaware"}),
-    "one does not know an overspender": (lambda r: cheat(r, "overspender", [[X, Y], [X, Y], []]), {"unaware"}),
-    "only a restarted node does": (
-        lambda r: cheat(fault(r, "crash", "hub", 60, 61), "overspender", [[X, Y], [], []]),
-        {"unaware-after-a-restart"}),
-    "none knows an overspender": (lambda r: cheat(r, "overspender", [[X], [], []]), {"overspender-unexposed"}),
-    "a third spend": (lambda r: cheat(r, "many-spends", [[X, Y, Z], [X, Y], [X, Y]]), {"third-spend"}),
-    "at the cap": (lambda r: cheat(r, "flooder", [[X, Y]], CAP // 2, (1, 2, 3)), set()),
-    "over the cap": (lambda r: cheat(r, "flooder", [[X, Y, Z]], CAP // 2, (1, 2, 3)), {"over-cap"}),
+    "a body is declined, and sent again after a block": (lambda r: hand_on(r, 101, block=101.9), set()),
+    "with no block between": (lambda r: hand_on(r, 101), {"forwarded-twice"}),
+    "though its wait ended in the pool": (lambda r: hand_on(r, 101.5, block=101.9), {"forwarded-twice"}),
+    "a third spend": (lambda r: cheat(r, (1, 1, 1)), {"third-spend"}),
+    "at the cap": (lambda r: cheat(r, (1, 2), size=CAP // 2), set()),
+    "over the cap": (lambda r: cheat(r, (1, 2, 3), size=CAP // 2), {"over-limit"}),
+    "but higher nonces play no part": (lambda r: cheat(r, (3, 2, 1), size=CAP // 2), set()),
+    "over the balance": (lambda r: cheat(r, (1, 2, 3), balance=700), {"over-limit"}),
+    "out of reach": (lambda r: cheat(r, (9, 8, 7), balance=700), {"over-limit"}),
+    "unsettled again": (lambda r: look(drop_block_2(r), "states", {B: "seen", RIVAL: "seen"}), set()),
+    "still confirmed": (lambda r: look(drop_block_2(r), "states", {RIVAL: "confirmed"}), {"stale-answer"}),
+    "still replaced": (lambda r: look(drop_block_2(r), "states", {B: "replaced"}), {"stale-answer"}),
+    "while the new block is posted": (lambda r: look(drop_block_2(r), "states", {B: "replaced"}, 145.7), set()),
+    "the dropped block's account": (
+        lambda r: look(drop_block_2(r), "account", {"key": "b", "balance": 0, "next_nonce": 2, "height": 2}),
+        {"wrong-account"}),
+    "not open again": (lambda r: drop_block_2(r).chain.looks[0].value.remove(B), {"evicted"}),
+    "another block is taken without hashes": (lambda r: post(r, "differs", 2, 204), {"wrong-block-answer"}),
+    "another's payment is relaying": (lambda r: look(r, "states", {A: "relaying"}), {"wrong-state"}),
     "a link ends for no fault": (lambda r: r.chain.broken_links.append(("home", "hub", "hung-up")), {"punished"}),
     "an honest peer is blamed": (
         lambda r: fault(r, "pause", "hub", 60, 61).chain.broken_links.append(("home", "hub", "misbehaved")),

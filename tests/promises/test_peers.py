@@ -178,7 +178,7 @@ async def test_links_end_for_silence_surveys_waste_and_nonsense_and_the_node_liv
         surveyor.send(wire.SURVEY)
         waster.send(wire.BODIES, pooled)
     draw = random.Random(1)
-    for kind in range(24):  # every type that is in use, and some that are not
+    for kind in range(max(wire.LAYOUTS) + 2):
         for size in (0, 1, 2, 5, 14, 200):
             peer = await bench.peer(hub)
             peer.link.send_bytes(bytes([kind]) + draw.randbytes(size))

@@ -2,7 +2,7 @@
 
 import pytest
 
-from . import checker, cluster, plans
+from . import checker, cluster, plans, shop_checker
 from .attacker import DISCOVERERS
 from .chain_cluster import ChainCluster
 
@@ -51,8 +51,10 @@ def test_the_promises_hold_with_a_chain():
     assert {"unfunded", "fee-too-low"} <= {one.code for one in record.submissions}
     states = {state for look in chain.looks if look.what == "states" for state in look.value.values()}
     assert {"seen", "confirmed", "replaced"} <= states
-    assert {"next", "repeat", "gap", "no-token"} <= {post.how for posts in chain.posts.values() for post in posts}
+    assert {"next", "repeat", "differs", "orphan", "gap", "no-token"} <= {post.how for posts in chain.posts.values() for post in posts}
     assert all(any(sale.conflicts for sale in sales) for sales in chain.shops.values())
+    assert {*shop_checker.STEPS, "conflict", "gap"} <= {event.type for events in chain.events.values() for event in events}
+    assert shop_checker.contested(shop_checker.Shops(record))["overspender"]
 
 
 def test_blocks_on_disks_that_only_pretend_to_sync_are_caught():

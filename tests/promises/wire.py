@@ -10,6 +10,7 @@ from nacl import bindings
 
 (HELLO, KEEP_ALIVE, STEM, SUBSCRIBE, OFFER, REQUEST, BODIES, CLARIFY, TALLY, ITEMIZE, SURVEY, SUMMARY, DIGESTS,
  NEXT_PAGE, NUDGE, INTRODUCE, ADDRESSES) = range(17)
+FULL, GET_CONFIRMED, CONFIRMED, MORE_CONFIRMED = range(19, 23)
 FRESH, ITEMIZED, PAGE, LAST_PAGE = range(4)
 VISIT, GOODBYE, WELCOME = 0, 0, 1
 ALL_SLICES = 2**32 - 1
@@ -40,6 +41,10 @@ LAYOUTS = {
     NUDGE: (),
     INTRODUCE: ("B", "H", ("16s", "H")),
     ADDRESSES: ("B", [("16s", "H")]),
+    FULL: ("B",),
+    GET_CONFIRMED: (["Q"],),
+    CONFIRMED: ("B", Transactions),
+    MORE_CONFIRMED: (),
 }
 
 _xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
