@@ -34,6 +34,18 @@ TEST_P(Declined, BothSpendsOfANonceTravelAndAThirdDoesNot) {
   EXPECT_EQ(peer.pool.count(), 2);
 }
 
+// Strangers can replay a stem through an honest peer whose ledger or pool differs from ours.
+TEST_P(Declined, StemsThatWeDeclineNeverCostAPeerItsLinkOrOurRequests) {
+  settle_both(funding(1, kRich));
+  TestLink& relay = network.script(node, kOutbound);
+  const wire::Stem unfunded{spends(2, 0, 100)};
+  for (int round = 0; round < 400; ++round, network.run(10ms)) network.say(relay, unfunded);
+  network.say(relay, offer_of({spend(1, 0)}));
+  network.run(5s);
+  EXPECT_TRUE(relay.out.carried<wire::Request>(spend(1, 0)));
+  EXPECT_TRUE(relay.open);
+}
+
 TEST_P(Declined, NodesThatKeptDifferentSpendsExchangeThemOnceAndThenFallQuiet) {
   settle_both(funding(1, kRich));
   TestNode& other = network.add(chained());
