@@ -110,6 +110,7 @@ TEST(MissedPayments, NothingIsAskedWhenABlockMerelyOvertakesAPayment) {
   TestLink& link = network.dial(shop, peer);
   network.run(kSettle);
   confirm(network, {&shop}, {payment(1)});
+  network.run(500ms);
   network.inject(peer, {payment(1)});
   network.run(kReturn);
   EXPECT_EQ(fate(shop, payment(1)), Fate::kConfirmed);
@@ -233,7 +234,7 @@ TEST(Gaps, ANodeWithoutPeersReportsNoneUntilThePaymentsMustHaveExpired) {
   TestNode& shop = network.add(home());
   TestLink& link = network.script(shop, Direction::kOutbound);
   confirm(network, {&shop}, {payment(1)});
-  network.run(14s);
+  network.run(15'500ms);  // into the last round
   network.hang_up(link);
   network.run(69min);
   EXPECT_THAT(shop.gaps, IsEmpty());
@@ -272,6 +273,82 @@ TEST(Gaps, NoneIsReportedWhileFreshPaymentsLeaveNoRoomOnTheLineForTheAnswers) {
   ASSERT_FALSE(shop.has(payment(0)));
   EXPECT_TRUE(network.run_until([&] { return shop.has(payment(0)); }, 2min));
   EXPECT_THAT(shop.gaps, IsEmpty());
+}
+
+TEST(Gaps, NoneIsReportedWhileTheOnlyHolderIsSlowAndKeepsDelivering) {
+  TestNetwork network;
+  const auto paid = payments(0, 2000);
+  TestNode& shop = network.add(home());
+  network.dial(shop, network.add(listening()));
+  network.dial(shop, *holders(network, 1, paid)[0]).back.bytes_per_second = 8000;
+  confirm(network, {&shop}, paid);
+  EXPECT_TRUE(network.run_until([&] { return shop.pool.end() == paid.size(); }, 2min));
+  EXPECT_THAT(shop.gaps, IsEmpty());
+}
+
+TEST(Gaps, APeerThatNeverAnswersHoldsUpNoneOnAQuietLine) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  network.script(shop, Direction::kOutbound);
+  confirm(network, {&shop}, {payment(1)});
+  network.run(kReturn);
+  EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
+}
+
+// Such a peer has not had the block yet, so it does not know that the payment is confirmed.
+TEST(Gaps, APeerThatGotThePaymentInABacklogIsAskedAgain) {
+  TestNetwork network;
+  TestNode& peer = network.add(listening());
+  TestNode& shop = network.add(home());
+  TestLink& link = network.dial(shop, peer);
+  confirm(network, {&shop}, {payment(1)});
+  network.run(kReturn);
+  const std::size_t asked = link.out.all<wire::GetConfirmed>().size();
+  network.say(link, wire::Nudge{});
+  network.run(1s);
+  EXPECT_EQ(link.out.all<wire::GetConfirmed>().size(), asked + 1);
+}
+
+TEST(Gaps, AreExactlyWhatTheHonestPeerLacksWhateverOthersSayAndWhateverTheChainDoes) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed_of(seed));
+    TestNetwork network(seed);
+    constexpr std::size_t kBlocks = 20;
+    constexpr std::size_t kMostInBlock = 200;
+    TestNode& holder = network.add(listening());
+    TestNode& node = network.add(listening());
+    random.below(2) == 0 ? network.dial(node, holder) : network.dial(holder, node);
+    std::vector<TestLink*> hostile = network.scripts(node, Direction::kOutbound, 3);
+    for (TestLink* link : network.scripts(node, Direction::kInbound, 10)) hostile.push_back(link);
+    network.run(kSettle);
+    for (std::size_t block = 0; block < kBlocks; ++block) {
+      const auto paid = payments(block * kMostInBlock, random.below(kMostInBlock));
+      for (const RawTx& raw : paid) {
+        if (random.below(10) > 0) holder.pool.append(Transaction::checked_earlier(raw), true);
+      }
+      confirm(network, {&holder, &node}, paid);
+      for (int turn = 0; turn < 20; ++turn) {
+        const std::size_t which = random.below(hostile.size());
+        const auto direction = which < 3 ? Direction::kOutbound : Direction::kInbound;
+        if (random.below(4) == 0) network.hang_up(*hostile[which]);
+        if (!hostile[which]->open) hostile[which] = &network.script(node, direction);
+        network.run(Duration(1ms) * static_cast<int>(random.below(300)));
+        network.say(*hostile[which], random.below(3) == 0 ? wire::Message{wire::MoreConfirmed{}}
+                                                          : wire::Confirmed{.last = random.below(2) == 0});
+      }
+      if (random.below(5) == 0) network.drop_blocks(node, 1);
+    }
+    network.run(kReturn);
+    std::vector<TxId> lacking;
+    for (const TxId& id : node.ledger.ids) {
+      ASSERT_EQ(node.pool.find(id).has_value(), holder.pool.find(id).has_value());
+      if (!holder.pool.find(id)) lacking.push_back(id);
+    }
+    std::vector<TxId> gaps = gaps_of(node);
+    std::ranges::sort(gaps);
+    EXPECT_EQ(gaps, lacking);
+  }
 }
 
 TEST(Gaps, SevenWithholdersOrLiarsOfEightCauseNoFalseOneAndHoldUpNoTrueOne) {
