@@ -71,6 +71,10 @@ class PeerMessages {
         return NextPage{};
       case 11:
         return Survey{};
+      case 13:
+        return input_.flag() ? Message(Full{input_.flag()}) : MoreConfirmed{};
+      case 14:
+        return input_.flag() ? Message(Confirmed{input_.flag(), bodies()}) : GetConfirmed{prefixes()};
       default:
         return Nudge{};
     }
@@ -95,6 +99,11 @@ class PeerMessages {
     return {chosen.begin(), chosen.end()};
   }
   std::vector<ShortId> short_ids() { return offer_of(transactions(wire::kMaxShortIds)).short_ids; }
+  std::vector<std::uint64_t> prefixes() {
+    std::vector<std::uint64_t> made;
+    for (const TxId& id : ids()) made.push_back(id.fingerprint().low);
+    return made;
+  }
   std::vector<TxId> ids() {
     std::vector<TxId> made;
     for (const RawTx& raw : transactions(wire::kMaxFullIds)) made.push_back(raw.id());

@@ -41,8 +41,8 @@ bool expiry_suits(const Evidence& evidence, const Submission& submission, Durati
 }
 
 // A node may refuse with `pool-full` when most of its outbound peers are full. The record does not say who
-// those were, so any other honest public node with a pool over half full will do. Streams are read only as
-// needed.
+// those were, so any other honest public nodes with pools over half full will do, if there are enough of
+// them. Streams are read only as needed.
 class FullPeers {
  public:
   FullPeers(const Evidence& evidence, NodeIndex node) : evidence_(evidence), node_(node) {}
@@ -50,22 +50,32 @@ class FullPeers {
   bool excuses(const Answer& answer) {
     if (answer.refusal != "pool-full") return false;
     const Plan& plan = evidence_.plan;
-    for (; !any_touches(spans_, answer.sent - kAnswerLimit, answer.answered); ++next_) {
+    const auto is_full = [&](const std::vector<Span>& spans) {
+      return any_touches(spans, answer.sent - kAnswerLimit, answer.answered);
+    };
+    for (const auto least = needed(); std::ranges::count_if(spans_, is_full) < least; ++next_) {
       if (next_ == plan.scenario.network.public_nodes) return false;
       if (next_ == node_ || !plan.nodes[next_].honest()) continue;
       Stream stream(evidence_);
       Violations reported_elsewhere;
       stream.read(next_, reported_elsewhere);
-      for (const Span span : stream.occupancy().above(plan.scenario.pool_bytes() / 2)) spans_.push_back(span);
+      spans_.push_back(stream.occupancy().above(plan.scenario.pool_bytes() / 2));
     }
     return true;
   }
 
  private:
+  // Most of its links. One will do if faults or adversaries may have left it with few honest peers.
+  std::ptrdiff_t needed() const {
+    const Plan& plan = evidence_.plan;
+    const bool undisturbed = evidence_.cohorts.faults().all().empty() && plan.scenario.adversaries.empty();
+    return undisturbed ? plan.nodes[node_].links / 2 + 1 : 1;
+  }
+
   const Evidence& evidence_;
   NodeIndex node_;
   NodeIndex next_ = 0;
-  std::vector<Span> spans_;
+  std::vector<std::vector<Span>> spans_;  // for each public node that has been read
 };
 
 }  // namespace

@@ -93,7 +93,7 @@ TEST(Explicit, OrWhenThatNodesPoolIsHalfFull) {
   EXPECT_EQ(run.broken(), "");
 }
 
-TEST(Explicit, OrAsPoolFullWhenAPublicNodesPoolIsHalfFull) {
+TEST(Explicit, OrAsPoolFullWhenPublicNodesPoolsAreHalfFull) {
   const auto verdict = [](const std::string& refusal, int held_elsewhere) {
     MadeUpRun run({"network.pool_mb=0.01"});
     run.submit(2, 5, 5, refusal);
@@ -107,6 +107,20 @@ TEST(Explicit, OrAsPoolFullWhenAPublicNodesPoolIsHalfFull) {
   EXPECT_EQ(verdict("pool-full", 6), "");
   EXPECT_EQ(verdict("pool-full", 5), "refused_needlessly");
   EXPECT_EQ(verdict("queue-full", 6), "refused_needlessly");
+}
+
+TEST(Explicit, ButOneFullPeerOfTwoIsNotMostUnlessAFaultMayHaveTakenTheOther) {
+  for (const bool fault : {false, true}) {
+    MadeUpRun run({"network.pool_mb=0.01"});
+    if (fault) run.fault(FaultKind::kPause, 4, 5.5, {1});
+    run.submit(2, 5, 5, "pool-full");
+    for (int held = 0; held < 6; ++held) {
+      const TxIndex tx = run.acknowledge(3, 1, 1000);
+      run.deliver_to_all_but(tx, 2, {1, 2});
+      run.deliver(tx, 6, {1, 2});
+    }
+    EXPECT_EQ(run.broken(), fault ? "" : "refused_needlessly");
+  }
 }
 
 TEST(Explicit, OrOnceThatNodesDiskHasFailed) {

@@ -81,9 +81,9 @@ TEST_F(Budgets, ExpiredAndHeldTransactionsCostNoCheckNoAnswerAndNoLink) {
 
 TEST_F(Budgets, AStormOfMessagesThatNameNoTransactionEndsTheLink) {
   using namespace wire;
-  for (const Message& message :
-       std::vector<Message>{KeepAlive{}, Stem{}, Subscribe{}, Offer{}, Request{}, Bodies{}, Clarify{},
-                            Tally{}, Summary{}, Digests{}, NextPage{}, Nudge{}, Unknown{}}) {
+  for (const Message& message : std::vector<Message>{
+           KeepAlive{}, Stem{}, Subscribe{}, Offer{}, Request{}, Bodies{}, Clarify{}, Tally{}, Summary{},
+           Digests{}, NextPage{}, Nudge{}, Full{}, GetConfirmed{}, Confirmed{}, MoreConfirmed{}, Unknown{}}) {
     TestLink& link = network.script(node, kInbound);
     for (int count = 0; count < 17'000; ++count) network.say(link, message);
     EXPECT_EQ(link.dropped, Drop::Why::kMisbehaved) << "type " << message.index();

@@ -241,6 +241,45 @@ TEST_F(NoSilentRival, WhenForgeriesInThePayersNameAwaitTheSameBlock) {
   EXPECT_TRUE(no_rival_is_covered());
 }
 
+TEST_F(NoSilentRival, NorALateOneBehindAnotherPayersFlood) {
+  for (const std::uint64_t payer : {1, 2}) settle_all(funding(payer, 1000));
+  for (TestNode* node : line) network.inject(*node, spends(2, 0, 4));
+  for (const std::uint64_t first : {10, 10'010}) network.inject(*line[2], spends(2, first, 10'000));
+  network.run(5s);
+  for (TestNode* node : line) network.inject(*node, spends(1, 10, 4));
+  pay_both_ends({spend(1, 0)}, {spend(1, 0, 1)});
+  EXPECT_TRUE(rivals_are_found_out(3s));
+}
+
+TEST_F(NoSilentRival, ThatWalletsHandedInAndOtherNoncesOvertookInTheirOwnPools) {
+  settle_all(funding(1, 1000));
+  rivals = {spend(1, 0), spend(1, 0, 1)};
+  for (std::size_t end = 0; end < 2; ++end)
+    ASSERT_EQ(answer(network, *shops[end], rivals[end]), "after-sync");
+  for (TestNode* node : all) network.inject(*node, spends(1, 1, 10));
+  EXPECT_TRUE(rivals_are_found_out());
+  for (TestNode* node : all) EXPECT_TRUE(node->has(rivals));
+}
+
+class Overspender : public ::testing::Test, public Line {};
+
+TEST_F(Overspender, GetsNoMoreOverALinkThanOnePoolMayHoldHoweverItOrdersItsNonces) {
+  settle_all(funding(1, 1000));
+  const std::size_t before = links[3]->back.bytes;
+  for (std::uint64_t second = 1; second <= 60; ++second) {
+    std::vector<RawTx> lower = spends(1, 60'000 - 1000 * second, 1000);
+    std::ranges::reverse(lower);
+    network.inject(*line.front(), lower);
+    network.run(1s);
+  }
+  const std::size_t most = PendingSpends::most_bytes(1000, Settings().payer_cap);
+  EXPECT_TRUE(shops.back()->has(spend(1, 0)));
+  EXPECT_LT(links[3]->back.bytes - before, most + 60 * 100) << "100 bytes a second keep the link alive";
+  for (TestNode* node : all) EXPECT_LE(node->pool.bytes(), most);
+  EXPECT_EQ(shops.back()->signatures.checks, shops.back()->pool.count());
+  EXPECT_TRUE(network.nobody_was_dropped());
+}
+
 class HonestPayer : public ::testing::Test, public Line {
  protected:
   bool covered_everywhere_within(Duration limit, const RawTx& raw) {

@@ -23,7 +23,7 @@ class Babbler {
       return list(200, [&] { return below(5000) == 0 ? make({.signed_well = false}) : known(); });
     };
     const auto words = [&] { return list(100, [&] { return word(); }); };
-    switch (below(15)) {
+    switch (below(18)) {
       case 0:
         return Stem{bodies()};
       case 1:
@@ -49,6 +49,12 @@ class Babbler {
         return NextPage{};
       case 12:
         return Survey{};
+      case 13:
+        return Full{below(2) == 0};
+      case 14:
+        return GetConfirmed{list(kMaxConfirmedIds, [&] { return known().id().fingerprint().low; })};
+      case 15:  // An answer that nobody asked for ends the link, so it is rare.
+        return below(20) == 0 ? Message(Confirmed{below(2) == 0, bodies()}) : MoreConfirmed{};
       default:
         return Nudge{};
     }
@@ -105,6 +111,10 @@ TEST_P(RandomMessages, NeverCrashARelayOrCostAnHonestPeerItsLinkOrATransaction) 
     network.say(*peer, babbler.message());
     network.run(Duration(1ms) * static_cast<int>(babbler.below(15)));
     if (step % 50 != 0) continue;
+    // They may be most of the outbound peers, and then their word that they are full would refuse the wallet.
+    for (TestLink* each : hostile) {
+      if (each->open) network.say(*each, wire::Full{false});
+    }
     sent.push_back(payment(1'000'000 + sent.size()));
     ASSERT_TRUE(network.submit(step % 100 == 0 ? node : honest, sent.back()));
   }
