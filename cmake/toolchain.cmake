@@ -4,6 +4,8 @@ add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers -Werr
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # g++ 12 reports these falsely inside std::variant, std::string and std::vector once they are inlined.
   add_compile_options(-Wno-maybe-uninitialized -Wno-restrict -Wno-stringop-overflow -Wno-array-bounds)
+  # This is meant for headers, and takes the files of a unity build for such.
+  add_compile_options(-Wno-subobject-linkage)
 else()
   # clang reports libstdc++ 12's own use of get_temporary_buffer, in every stable_sort.
   add_compile_options(-Wno-deprecated-declarations)

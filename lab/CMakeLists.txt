@@ -53,5 +53,6 @@ larkspur_embed(demo demo/page/demo.html)
 
 file(GLOB commands CONFIGURE_DEPENDS cli/*.cpp)
 add_executable(larkspur-lab ${commands})
+larkspur_unity(larkspur-lab)
 target_compile_definitions(larkspur-lab PRIVATE LARKSPUR_VERSION="${PROJECT_VERSION}")
 target_link_libraries(larkspur-lab PRIVATE cluster demo report sim testnet)

@@ -5,16 +5,16 @@
 namespace larkspur::lab {
 namespace {
 
-constexpr std::size_t kBodiesAtOnce = 48;
+constexpr std::size_t kJunkAtOnce = 48;
 
 }  // namespace
 
 void Junk::remember(const wire::Bodies& bodies) {
   for (const RawTx& raw : bodies.transactions) {
-    if (seen_.size() < kBodiesAtOnce) {
+    if (seen_.size() < kJunkAtOnce) {
       seen_.push_back(raw);
     } else {
-      seen_[random_.below(kBodiesAtOnce)] = raw;
+      seen_[random_.below(kJunkAtOnce)] = raw;
     }
   }
 }
@@ -24,7 +24,7 @@ wire::Message Junk::invalid(Now now) {
   static const SigningKey key({});
   const RawTx model = key.sign({.expiry = now.minute + 20, .memo = Bytes(137)});
   std::vector<RawTx> transactions;
-  for (std::size_t count = 0; count < kBodiesAtOnce; ++count) {
+  for (std::size_t count = 0; count < kJunkAtOnce; ++count) {
     Bytes bytes(model.bytes().begin(), model.bytes().end());
     const std::uint64_t nonce = random_.bits() | 1;
     std::memcpy(&bytes[layout::kNonce], &nonce, sizeof nonce);

@@ -3,7 +3,7 @@
 namespace larkspur::lab {
 namespace {
 
-constexpr Duration kNewsEvery = 20ms;
+constexpr Duration kSearcherNewsEvery = 20ms;
 
 }  // namespace
 
@@ -15,7 +15,7 @@ void Searcher::receive(Now now, PeerId peer, wire::Message&& message) {
 
 void Searcher::tick(Now now) {
   if (now.time >= news_at_) {
-    news_at_ = now.time + kNewsEvery;
+    news_at_ = now.time + kSearcherNewsEvery;
     peer_.heard_elsewhere(now.time, heard_.read().subspan(read_));
     read_ = heard_.read().size();
     shared_ = peer_.overheard().size();

@@ -10,7 +10,7 @@
 namespace larkspur::lab {
 namespace {
 
-struct Options {
+struct ClusterCommand {
   RunOptions run;
   std::string hosts;
   double start = 0;
@@ -18,7 +18,7 @@ struct Options {
   MachineOptions machine;
 };
 
-ExitStatus run(Options options) {
+ExitStatus run(ClusterCommand options) {
   auto hosts = parse_hosts(options.hosts);
   if (!hosts) return fail(kBadUsage, "--hosts: " + hosts.error());
   MachineOptions& machine = options.machine;
@@ -46,7 +46,7 @@ ExitStatus run(Options options) {
 void add_cluster_command(CLI::App& app, ExitStatus& status) {
   CLI::App& command =
       *app.add_subcommand("cluster", "Run this machine's share of a testnet that spans several");
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<ClusterCommand>();
   add_scenario_options(command, options->run)->required();
   command.add_option("--hosts", options->hosts, "Every machine's HOST[:PORT], with commas; or @FILE")
       ->type_name("LIST")

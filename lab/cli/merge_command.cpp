@@ -7,13 +7,13 @@
 namespace larkspur::lab {
 namespace {
 
-struct Options {
+struct MergeCommand {
   RunOptions run;
   std::vector<std::filesystem::path> records;
   std::size_t outages = 0;
 };
 
-ExitStatus run(const Options& options) {
+ExitStatus run(const MergeCommand& options) {
   const auto records = read_records(options.records);
   if (!records) return fail(kBadUsage, records.error());
   const auto merged = merge(*records, !options.run.html.empty());
@@ -41,7 +41,7 @@ ExitStatus run(const Options& options) {
 
 void add_merge_command(CLI::App& app, ExitStatus& status) {
   CLI::App& command = *app.add_subcommand("merge", "Judge a cluster's run from its machines' records");
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<MergeCommand>();
   command.add_option("RECORDS", options->records, "Files, or folders that hold them")->required();
   command.add_option("--outages", options->outages, "How many were made on purpose, from outside")
       ->type_name("N");

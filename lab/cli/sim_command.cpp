@@ -10,7 +10,7 @@
 namespace larkspur::lab {
 namespace {
 
-struct Options {
+struct SimCommand {
   RunOptions run;
   SimOptions sim;
   std::string sweep;
@@ -50,7 +50,7 @@ struct Setting {
 };
 
 // All are read before any is run, so that a slip in the last costs no time.
-tl::expected<std::vector<Setting>, std::string> settings_of(const Options& options) {
+tl::expected<std::vector<Setting>, std::string> settings_of(const SimCommand& options) {
   std::vector<Setting> settings;
   for (const std::string& assignment : assignments_of(options.sweep)) {
     RunOptions run = options.run;
@@ -62,7 +62,7 @@ tl::expected<std::vector<Setting>, std::string> settings_of(const Options& optio
   return settings;
 }
 
-ExitStatus sweep(const Options& options, const std::vector<Setting>& settings,
+ExitStatus sweep(const SimCommand& options, const std::vector<Setting>& settings,
                  std::optional<SeedRange> seeds) {
   boost::json::array runs;
   HtmlReport html;
@@ -88,7 +88,7 @@ ExitStatus sweep(const Options& options, const std::vector<Setting>& settings,
   return finish(options.run, runs, promises_kept, html);
 }
 
-ExitStatus run(const Options& options) {
+ExitStatus run(const SimCommand& options) {
   const auto settings = settings_of(options);
   if (!settings) return fail(kBadUsage, settings.error());
   if (!options.seeds.empty()) {
@@ -108,7 +108,7 @@ ExitStatus run(const Options& options) {
 
 void add_sim_command(CLI::App& app, ExitStatus& status) {
   CLI::App& command = *app.add_subcommand("sim", "Simulate a scenario, with the node's own protocol code");
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<SimCommand>();
   add_run_options(command, options->run)->required();
   add_threads_option(command, options->sim.threads);
   CLI::Option* trace = add_trace_option(command, options->sim.trace);

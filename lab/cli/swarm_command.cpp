@@ -15,7 +15,7 @@
 namespace larkspur::lab {
 namespace {
 
-struct Options {
+struct SwarmCommand {
   RunOptions run;
   std::string seeds = "1..1000";
   unsigned threads = 0;
@@ -24,12 +24,12 @@ struct Options {
   bool shops = false;
 };
 
-tl::expected<Scenario, std::string> scenario_of(const Options& options, std::uint64_t seed) {
+tl::expected<Scenario, std::string> scenario_of(const SwarmCommand& options, std::uint64_t seed) {
   return load_scenario(options.run,
                        to_toml(random_scenario(seed, options.shops ? Cheats::kAlways : Cheats::kSometimes)));
 }
 
-tl::expected<Result, std::string> run_seed(const Options& options, std::uint64_t seed) {
+tl::expected<Result, std::string> run_seed(const SwarmCommand& options, std::uint64_t seed) {
   // Privacy is promised only for far more senders than these networks have.
   const SimOptions sim{.threads = 1,
                        .trace = options.trace,
@@ -49,7 +49,7 @@ tl::expected<Result, std::string> run_seed(const Options& options, std::uint64_t
   return result;
 }
 
-ExitStatus run_one(const Options& options, std::uint64_t seed) {
+ExitStatus run_one(const SwarmCommand& options, std::uint64_t seed) {
   if (options.print) {
     const auto scenario = scenario_of(options, seed);
     if (scenario) fmt::print("{}", to_toml(*scenario));
@@ -77,7 +77,7 @@ void add_counts(const ShopFigures& run, ShopFigures& total) {
     total.*count += run.*count;
 }
 
-ExitStatus run_many(const Options& options, SeedRange range) {
+ExitStatus run_many(const SwarmCommand& options, SeedRange range) {
   Findings found;
   ProgressBar bar("swarm");
   std::atomic<std::uint64_t> next = range.first;
@@ -117,7 +117,7 @@ ExitStatus run_many(const Options& options, SeedRange range) {
   return finish(options.run, json, failures.empty());
 }
 
-ExitStatus run(const Options& options) {
+ExitStatus run(const SwarmCommand& options) {
   if (options.run.seed) return run_one(options, *options.run.seed);
   const auto range = SeedRange::parse(options.seeds);
   return range ? run_many(options, *range) : fail(kBadUsage, range.error());
@@ -128,7 +128,7 @@ ExitStatus run(const Options& options) {
 void add_swarm_command(CLI::App& app, ExitStatus& status) {
   CLI::App& command =
       *app.add_subcommand("swarm", "Simulate many small random scenarios with overlapping faults");
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<SwarmCommand>();
   command.remove_option(add_run_options(command, options->run));
   command.remove_option(command.get_option("--html"));
   CLI::Option* seed = command.get_option("--seed")->description("Run this seed alone, and report in full");

@@ -19,7 +19,7 @@ namespace {
 constexpr std::chrono::hours kWatchedDemoLasts{24};
 constexpr std::chrono::seconds kUnwatchedDemoLasts{15};
 
-struct Options {
+struct TestnetCommand {
   RunOptions run;
   std::optional<std::filesystem::path> keep;
   std::optional<std::uint16_t> page_port;
@@ -38,11 +38,11 @@ void add_cost(Cost& cost, Clock::time_point began) {
   cost.wall_seconds = std::chrono::duration<double>(Clock::now() - began).count();
 }
 
-LocalNetwork::Options network_options(const Options& options) {
+LocalNetwork::Options network_options(const TestnetCommand& options) {
   return {.programs = std::filesystem::canonical("/proc/self/exe").parent_path(), .keep = options.keep};
 }
 
-void announce(const Options& options, const Scenario& scenario) {
+void announce(const TestnetCommand& options, const Scenario& scenario) {
   print_text(options.run, fmt::format("Starting {} public and {} home nodes.\n",
                                       scenario.network.public_nodes, scenario.network.home_nodes));
 }
@@ -57,7 +57,7 @@ std::optional<Scenario> demo_asked_for(const RunOptions& options) {
   return scenario && suits_a_demo(*scenario) ? std::optional(*scenario) : std::nullopt;
 }
 
-ExitStatus demonstrate(const Options& options, const Scenario& scenario) {
+ExitStatus demonstrate(const TestnetCommand& options, const Scenario& scenario) {
   const auto began = Clock::now();
   for (const int signal : {SIGINT, SIGTERM}) catch_first(signal);
   announce(options, scenario);
@@ -69,7 +69,7 @@ ExitStatus demonstrate(const Options& options, const Scenario& scenario) {
   return report(options.run, *result);
 }
 
-ExitStatus run(const Options& options) {
+ExitStatus run(const TestnetCommand& options) {
   if (const auto demo = demo_asked_for(options.run)) return demonstrate(options, *demo);
   const auto began = Clock::now();
   const auto scenario =
@@ -104,7 +104,7 @@ ExitStatus run(const Options& options) {
 void add_testnet_command(CLI::App& app, ExitStatus& status) {
   CLI::App& command =
       *app.add_subcommand("testnet", "Run a scenario on real processes; with no FILE, a demo");
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<TestnetCommand>();
   add_run_options(command, options->run);
   command.add_option("--keep", options->keep, "Leave each node's data and log in this folder")
       ->type_name("DIR");

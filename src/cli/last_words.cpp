@@ -10,11 +10,11 @@
 namespace larkspur {
 namespace {
 
-iovec text(const char* words) { return {const_cast<char*>(words), std::strlen(words)}; }
+iovec piece(const char* words) { return {const_cast<char*>(words), std::strlen(words)}; }
 
 // Only what is safe in a signal handler, so not the logger.
 void say_and_die(int number) {
-  const std::array line{text("fatal: the node dies of SIG"), text(::sigabbrev_np(number)), text("\n")};
+  const std::array line{piece("fatal: the node dies of SIG"), piece(::sigabbrev_np(number)), piece("\n")};
   [[maybe_unused]] const ssize_t written = ::writev(STDERR_FILENO, line.data(), line.size());
   std::raise(number);
 }

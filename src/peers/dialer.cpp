@@ -8,11 +8,11 @@ namespace {
 using namespace std::chrono_literals;
 
 // The longest wait is short because the 30 s to catch up start at the heal, not when we happen to notice it.
-constexpr Duration kFirstWait = 125ms;
+constexpr Duration kFirstRedialWait = 125ms;
 constexpr std::uint8_t kMostDoublings = 3;
 constexpr Duration kWaitAfterMisbehaviour = 30s;
 // A link that ends sooner than this counts as a failed attempt.
-constexpr Duration kProvenAfter = 10s;
+constexpr Duration kStableAfter = 10s;
 // While attempts fail, this many run beyond the free slots, since each may take the whole timeout.
 constexpr std::size_t kExtraAttempts = 8;
 // With under two links, we may be on a side of a partition where one address in twenty answers. Then
@@ -75,10 +75,10 @@ void Dialer::closed(Time now, Candidate candidate, bool misbehaved) {
     --connected_;
     // Losing most peers at once means that most spares are gone too.
     struggling_ |= 2 * connected_ < slots_ && slots_ > 2;
-    if (now - record.connected_at >= kProvenAfter) record.failures = 0;
+    if (now - record.connected_at >= kStableAfter) record.failures = 0;
   }
   record.state = State::kIdle;
-  record.not_before = now + (misbehaved ? kWaitAfterMisbehaviour : kFirstWait * (1 << record.failures));
+  record.not_before = now + (misbehaved ? kWaitAfterMisbehaviour : kFirstRedialWait * (1 << record.failures));
   record.failures = std::min<std::uint8_t>(record.failures + 1, kMostDoublings);
 }
 

@@ -12,7 +12,7 @@ constexpr std::size_t kMeasurements = 3;
 constexpr double kAim = 0.6;
 constexpr double kRelief = 0.53;
 constexpr double kLeastCap = 20;
-constexpr int kAtOnce = 64;
+constexpr int kBurst = 64;
 
 }  // namespace
 
@@ -35,7 +35,7 @@ void Overload::review(Time now, std::uint64_t deliveries) {
 }
 
 bool Overload::admit(Time now) {
-  if (cap_ && !pace_.take(now, std::chrono::duration_cast<Duration>(1s / *cap_), kAtOnce)) return false;
+  if (cap_ && !pace_.take(now, std::chrono::duration_cast<Duration>(1s / *cap_), kBurst)) return false;
   ++admitted_;
   return true;
 }

@@ -3,8 +3,8 @@
 namespace larkspur::store {
 namespace {
 
-const char* const kFileName = "outbox";
-constexpr std::size_t kDeadAllowance = std::size_t{1} << 20;
+const char* const kOutboxFile = "outbox";
+constexpr std::size_t kOutboxDeadAllowance = std::size_t{1} << 20;
 constexpr std::size_t kMostBytesPerLiveByte = 4;
 // How long retirements wait for a save to share a write with.
 constexpr std::chrono::seconds kRetirementDelay{1};
@@ -12,28 +12,31 @@ constexpr std::chrono::seconds kRetirementDelay{1};
 constexpr std::chrono::milliseconds kCommitInterval{2};
 
 // A record is one of these bytes, and then a transaction, an id or some addresses.
-enum class Kind : std::uint8_t { kSave, kRetire, kFirstHops };
+enum class OutboxRecordKind : std::uint8_t { kSave, kRetire, kFirstHops };
 
 struct Encoder {
   RecordFile& file;
 
-  void operator()(const Transaction& saved) const { file.add(bytes_of(Kind::kSave), saved.raw().bytes()); }
-  void operator()(const TxId& retired) const { file.add(bytes_of(Kind::kRetire), retired.bytes); }
+  void operator()(const Transaction& saved) const {
+    file.add(bytes_of(OutboxRecordKind::kSave), saved.raw().bytes());
+  }
+  void operator()(const TxId& retired) const { file.add(bytes_of(OutboxRecordKind::kRetire), retired.bytes); }
   void operator()(const std::vector<AddressKey>& hops) const {
     const auto* first = reinterpret_cast<const std::uint8_t*>(hops.data());
-    file.add(bytes_of(Kind::kFirstHops), {first, hops.size() * sizeof(AddressKey)});
+    file.add(bytes_of(OutboxRecordKind::kFirstHops), {first, hops.size() * sizeof(AddressKey)});
   }
 };
 
-Outbox::Change decode(ByteView record) {
-  if (record.empty()) throw Damage(kFileName, "it has an empty record");
-  const Kind kind{record[0]};
+Outbox::Change decode_change(ByteView record) {
+  if (record.empty()) throw Damage(kOutboxFile, "it has an empty record");
+  const OutboxRecordKind kind{record[0]};
   const ByteView body = record.subspan(1);
-  if (kind == Kind::kSave && body.size() >= layout::kMinSize) {
+  if (kind == OutboxRecordKind::kSave && body.size() >= layout::kMinSize) {
     return Transaction::checked_earlier(RawTx(Bytes(body.begin(), body.end())));
   }
-  if (kind == Kind::kRetire && body.size() == sizeof(TxId)) return TxId{load<decltype(TxId::bytes)>(body, 0)};
-  if (kind != Kind::kFirstHops) throw Damage(kFileName, "it has a record of no known kind");
+  if (kind == OutboxRecordKind::kRetire && body.size() == sizeof(TxId))
+    return TxId{load<decltype(TxId::bytes)>(body, 0)};
+  if (kind != OutboxRecordKind::kFirstHops) throw Damage(kOutboxFile, "it has a record of no known kind");
   std::vector<AddressKey> hops(body.size() / sizeof(AddressKey));
   for (std::size_t i = 0; i < hops.size(); ++i) hops[i] = load<AddressKey>(body, i * sizeof(AddressKey));
   return hops;
@@ -44,15 +47,15 @@ Outbox::Change decode(ByteView record) {
 Outbox::Outbox(Folder& folder, Alarm& alarm, std::function<void()> wake)
     : folder_(folder), alarm_(alarm), wake_(std::move(wake)) {
   try {
-    file_ =
-        RecordFile::recover(folder, kFileName, [&](std::size_t, ByteView record) { apply(decode(record)); });
+    file_ = RecordFile::recover(folder, kOutboxFile,
+                                [&](std::size_t, ByteView record) { apply(decode_change(record)); });
   } catch (const Damage& damage) {
     throw DiskError(
         std::string(damage.what()) +
         ". Removing it lets the node start, but wallets must then send again whatever had not got out");
   }
   if (!file_) {
-    file_ = RecordFile::draft(folder, kFileName);
+    file_ = RecordFile::draft(folder, kOutboxFile);
     file_->sync();
   }
   thread_ = std::thread([this] { run(); });
@@ -143,12 +146,12 @@ void Outbox::run() {
 
 void Outbox::commit(std::unique_lock<std::mutex>& lock) {
   const std::vector<Change> changes = std::exchange(pending_, {});
-  const bool rewrite = file_->size() > kDeadAllowance + kMostBytesPerLiveByte * live_bytes_;
+  const bool rewrite = file_->size() > kOutboxDeadAllowance + kMostBytesPerLiveByte * live_bytes_;
   const bool needs_sync = std::exchange(needs_sync_, false) || rewrite;
   const std::vector<Change> everything = rewrite ? snapshot() : std::vector<Change>();
   lock.unlock();
 
-  if (rewrite) file_ = RecordFile::draft(folder_, kFileName);
+  if (rewrite) file_ = RecordFile::draft(folder_, kOutboxFile);
   for (const Change& change : rewrite ? everything : changes) std::visit(Encoder{*file_}, change);
   file_->write();
   if (needs_sync) file_->sync();

@@ -8,9 +8,9 @@
 namespace larkspur::lab {
 namespace {
 
-constexpr Duration kStep = 10ms;
-constexpr Duration kReadEvery = 250ms;
-constexpr std::size_t kPageSize = 2000;
+constexpr Duration kChainStep = 10ms;
+constexpr Duration kReadPoolsEvery = 250ms;
+constexpr std::size_t kPoolPageSize = 2000;
 
 }  // namespace
 
@@ -29,7 +29,7 @@ void LocalChain::take_turn() {
     for (HostileNode* node : shared_.network.gang().members) node->hear(block);
   }
   for (BlockFeed& feed : feeds_) feed.step();
-  timer_.expires_after(kStep);
+  timer_.expires_after(kChainStep);
   timer_.async_wait([this](ErrorCode) { take_turn(); });
 }
 
@@ -42,8 +42,8 @@ void LocalChain::read_stream(Duration now) {
   const std::uint16_t port = shared_.network.wallets().port(node);
   if (reading_ || port == 0 || now < read_at_) return;
   reading_ = true;
-  read_at_ = now + kReadEvery;
-  client_.get(port, fmt::format("/v1/pool?after={}&limit={}&hex=false", cursor_, kPageSize),
+  read_at_ = now + kReadPoolsEvery;
+  client_.get(port, fmt::format("/v1/pool?after={}&limit={}&hex=false", cursor_, kPoolPageSize),
               [this, followed](std::optional<ApiClient::Reply> reply) {
                 if (followed != followed_) return;
                 reading_ = false;
@@ -59,7 +59,7 @@ void LocalChain::take_page(const ApiClient::Reply& reply) try {
     chain_.saw(shared_.network.sent().find(id), id, shared_.stopwatch.now());
     cursor_ = entry.at("seq").to_number<std::uint64_t>();
   }
-  if (entries.size() == kPageSize) read_at_ = {};
+  if (entries.size() == kPoolPageSize) read_at_ = {};
 } catch (const std::exception&) {
   fail(fmt::format("node {} answered the chain with {} {:.200}", followed_.first, reply.status, reply.body));
 }

@@ -12,7 +12,7 @@ using boost::beast::flat_buffer;
 constexpr Clock::duration kHeadStart = 10ms;
 // This much goes at once, whether it is bytes or room. Less room than `kRoomWorthTelling` waits for more.
 constexpr std::size_t kFullPacket = Channel::kWindow / 4, kRoomWorthTelling = Channel::kWindow / 16;
-constexpr std::size_t kLargestRead = 64 << 10;
+constexpr std::size_t kLargestTrunkRead = 64 << 10;
 // The clocks agree only to a few milliseconds, which one direction gains and the other must lose.
 constexpr Clock::duration kFurthestAhead = 100ms;
 
@@ -157,7 +157,7 @@ void Trunk::flush() {
 }
 
 void Trunk::read() {
-  socket_.async_read_some(input_.prepare(kLargestRead),
+  socket_.async_read_some(input_.prepare(kLargestTrunkRead),
                           [self = shared_from_this()](ErrorCode error, std::size_t size) {
                             if (self->closed_) return;
                             self->input_.commit(size);

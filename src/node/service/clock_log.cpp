@@ -7,7 +7,7 @@
 namespace larkspur {
 namespace {
 
-constexpr Duration kLookEvery = 1s;
+constexpr Duration kCompareClocksEvery = 1s;
 
 }  // namespace
 
@@ -18,7 +18,7 @@ ClockLog::ClockLog(boost::asio::io_context& io, const Relay& relay)
 
 void ClockLog::look() {
   const Now now = read_clocks();
-  alarm_.ring_by(now.time + kLookEvery);
+  alarm_.ring_by(now.time + kCompareClocksEvery);
   const Minute minutes = relay_.closed_minutes(now);
   if (std::exchange(closed_, minutes > 0) == (minutes > 0)) return;
   if (!closed_)

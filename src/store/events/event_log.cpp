@@ -13,7 +13,7 @@ constexpr std::size_t kFilesKept = 8;
 constexpr std::size_t kPaymentsPerRecord = 1024;
 
 // A record is one of these bytes, and then `SavedStream`s, `Payment`s, or an event.
-enum class Kind : std::uint8_t { kStreams, kPayments, kEvent };
+enum class RecordKind : std::uint8_t { kStreams, kPayments, kEvent };
 
 struct SavedStream {
   PublicKey key{};
@@ -46,10 +46,10 @@ T take(ByteView& record) {
 
 bool has_height(EventType type) { return type == EventType::kConfirmed || type == EventType::kGap; }
 
-Bytes record_of(Kind kind) { return {static_cast<std::uint8_t>(kind)}; }
+Bytes record_of(RecordKind kind) { return {static_cast<std::uint8_t>(kind)}; }
 
 Bytes encode(const Event& event, std::uint32_t run, std::int64_t at_ms) {
-  Bytes record = record_of(Kind::kEvent);
+  Bytes record = record_of(RecordKind::kEvent);
   record.reserve(1 + sizeof(EventHead) + (event.payment ? event.payment->size() : 0));
   put(record, EventHead{event.id, at_ms, run, event.payee, static_cast<std::uint16_t>(event.type)});
   if (event.payment) std::ranges::copy(event.payment->bytes(), std::back_inserter(record));
@@ -61,7 +61,7 @@ Bytes encode(const Event& event, std::uint32_t run, std::int64_t at_ms) {
 
 // The cursor's `seq` is left for the caller.
 LoggedEvent decode(ByteView record) {
-  if (take<Kind>(record) != Kind::kEvent) throw unreadable();
+  if (take<RecordKind>(record) != RecordKind::kEvent) throw unreadable();
   const auto head = take<EventHead>(record);
   if (head.type > static_cast<std::uint16_t>(EventType::kGap)) throw unreadable();
   Event event{.type = static_cast<EventType>(head.type), .payee = head.payee, .id = head.id};
@@ -103,13 +103,13 @@ std::optional<PayeeNumber> EventLog::find(const PublicKey& key) const {
 
 void EventLog::recover(EventFiles::Place place, ByteView record) {
   ByteView rest = record;
-  const auto kind = take<Kind>(rest);
-  if ((kind == Kind::kStreams) != (place.offset == RecordFile::kHeaderSize)) throw unreadable();
-  if (kind == Kind::kStreams) {
+  const auto kind = take<RecordKind>(rest);
+  if ((kind == RecordKind::kStreams) != (place.offset == RecordFile::kHeaderSize)) throw unreadable();
+  if (kind == RecordKind::kStreams) {
     recover_streams(rest);
     reported_.clear();
     sizes_.push_back({.checkpoint = record.size()});
-  } else if (kind == Kind::kPayments) {
+  } else if (kind == RecordKind::kPayments) {
     while (!rest.empty()) {
       const auto payment = take<Payment>(rest);
       if (payment.payee >= streams_.size()) throw unreadable();
@@ -166,7 +166,7 @@ void EventLog::start_file(Minute final_minute) {
     sizes_.back().checkpoint += record.size();
     files_.add(std::move(record));
   };
-  Bytes record = record_of(Kind::kStreams);
+  Bytes record = record_of(RecordKind::kStreams);
   for (const Stream& stream : streams_) {
     const Cursor last = stream.cursor_after(stream.entries.size());
     put(record, SavedStream{stream.key, last.seq, last.run});
@@ -174,7 +174,7 @@ void EventLog::start_file(Minute final_minute) {
   std::size_t count = 0;
   for (const auto& [id, payment] : reported_.all()) {
     if (count++ % kPaymentsPerRecord == 0)
-      add_to_checkpoint(std::exchange(record, record_of(Kind::kPayments)));
+      add_to_checkpoint(std::exchange(record, record_of(RecordKind::kPayments)));
     put(record, payment);
   }
   add_to_checkpoint(std::move(record));

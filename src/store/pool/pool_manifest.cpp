@@ -13,7 +13,7 @@ const char* const kFileName = "pool-manifest";
 constexpr std::string_view kSegmentPrefix = "pool-segment-";
 
 // Its one record is `expired_through` and then the segments.
-PoolManifest decode(ByteView record) {
+PoolManifest decode_manifest(ByteView record) {
   PoolManifest manifest;
   if (record.size() < sizeof(Minute)) return manifest;
   manifest.expired_through = load<Minute>(record, 0);
@@ -40,7 +40,7 @@ std::string Segment::file_name() const { return fmt::format("{}{:020}", kSegment
 PoolManifest PoolManifest::recover(Folder& folder) {
   PoolManifest manifest;
   if (RecordFile::recover(folder, kFileName,
-                          [&](std::size_t, ByteView record) { manifest = decode(record); })) {
+                          [&](std::size_t, ByteView record) { manifest = decode_manifest(record); })) {
     if (manifest.segments.empty()) throw Damage(kFileName, "it names no segment");
     return manifest;
   }
