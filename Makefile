@@ -30,7 +30,7 @@ all: configure
 	ninja -C build -j$(JOBS)
 
 demo: configure
-	ninja -C build -j$(JOBS) larkspur larkspur-lab
+	ninja -C build -j$(JOBS) larkspur larkspur-baseline larkspur-lab
 	build/larkspur-lab testnet $(FLAGS)
 
 test: test-packages test-unit test-process check-format $(if $(filter yes,$(THOROUGH)),test-static test-asan tidy)

@@ -28,7 +28,7 @@ DRAIN_SECONDS = 240  # the textbook's embargo is long
 def parse_options(description, add_more=lambda parser: None, **numbers):
     """Each keyword is an option: its default, and its help."""
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("larkspur", nargs="?", type=Path, default=nodes.BUILD / "larkspur", help="the program")
+    parser.add_argument("larkspur", nargs="?", type=Path, help="the program (larkspur, or larkspur-baseline with --set)")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a key of [protocol]")
     for name, (default, text) in numbers.items():
         parser.add_argument(f"--{name.replace('_', '-')}", type=int, default=default, help=f"{text} ({default})")
@@ -41,7 +41,8 @@ def started_network(options):
     """Yields an empty network, and the flags for its nodes."""
     with tempfile.TemporaryDirectory() as folder:
         program = Path(folder, "larkspur")
-        program.symlink_to(options.larkspur.resolve(strict=True))
+        chosen = options.larkspur or nodes.BUILD / ("larkspur-baseline" if options.set else "larkspur")
+        program.symlink_to(chosen.resolve(strict=True))
         nodes.BUILD = program.parent
         config = Path(folder, "node.toml")
         keys = (setting.split("=", 1) for setting in options.set)

@@ -24,7 +24,7 @@ inline wire::Message through_codec(const wire::Message& message) {
 
 inline Settings choose_settings(Input& input) {
   static const std::array kDesigns{Settings(), testing::pinned({}),
-                                   make_settings({{"fluff", "offers"}}).value(),
+                                   lab::make_lab_settings({{"fluff", "offers"}}).value(),
                                    testing::design("quick-textbook")};
   return input.one_of(kDesigns);
 }

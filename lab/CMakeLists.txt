@@ -1,7 +1,8 @@
 # What tests the node. Each module uses only src/ and those above it.
 set(module_include_root ${PROJECT_SOURCE_DIR})
 
-larkspur_module(scenario relay tomlplusplus::tomlplusplus fmt::fmt)
+larkspur_module(baselines relay)
+larkspur_module(scenario baselines tomlplusplus::tomlplusplus fmt::fmt)
 larkspur_embed(scenario world.toml)
 
 larkspur_module(estimators scenario TBB::tbb)
@@ -27,17 +28,21 @@ if(LARKSPUR_STATIC)
   target_compile_definitions(larkspur-lab PRIVATE LARKSPUR_VERSION="${PROJECT_VERSION}" LARKSPUR_STATIC)
   target_link_libraries(larkspur-lab PRIVATE report cluster)
 
-  # Nothing can be preloaded into a static node, so this one has the shim linked in.
-  add_executable(larkspur-shimmed ../src/cli/main.cpp testnet/shim/shim.cpp testnet/shim/synced_disk.cpp)
+  # Nothing can be preloaded into a static node, so this one has the shim linked in. It runs the baselines too.
+  add_executable(larkspur-shimmed baselines/main.cpp testnet/shim/shim.cpp testnet/shim/synced_disk.cpp)
   target_include_directories(larkspur-shimmed PRIVATE ${PROJECT_SOURCE_DIR})
   target_compile_definitions(larkspur-shimmed PRIVATE LARKSPUR_VERSION="${PROJECT_VERSION}" LARKSPUR_STATIC)
-  target_link_libraries(larkspur-shimmed PRIVATE cli)
+  target_link_libraries(larkspur-shimmed PRIVATE baselines cli)
   foreach(call write writev pwrite pwritev ftruncate pwrite64 pwritev64 ftruncate64 fsync fdatasync
                clock_gettime gettimeofday time)
     target_link_options(larkspur-shimmed PRIVATE -Wl,--wrap=${call})
   endforeach()
   return()
 endif()
+
+add_executable(larkspur-baseline baselines/main.cpp)
+target_link_libraries(larkspur-baseline PRIVATE baselines cli)
+target_link_libraries(relay_test PRIVATE baselines)  # the fluff is tested under the textbook's settings too
 
 # Preloaded into nodes and other programs, so it is never sanitized and shows only the calls that it replaces.
 add_library(larkspur-shim MODULE testnet/shim/shim.cpp testnet/shim/synced_disk.cpp)

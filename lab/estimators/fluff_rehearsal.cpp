@@ -49,7 +49,7 @@ void pass_on(const Knowledge& knowledge, const Arrival& arrival, Random& random,
   const Settings& settings = knowledge.settings;
   const KnownNode& node = knowledge.nodes[arrival.node];
   const bool launches = arrival.from == arrival.node;
-  const bool slices = settings.fluff == Settings::Fluff::kSlices;
+  const bool slices = settings.variant.slices;
   const Duration shared = wait_for(settings.inbound_delay, random);
   const Duration pushed = wait_for(settings.push_delay, random);
 
@@ -66,8 +66,8 @@ void pass_on(const Knowledge& knowledge, const Arrival& arrival, Random& random,
     const auto send = [&](Duration after, bool at_once = false) {
       next.push({ready + after, link.peer, arrival.node, at_once});
     };
-    const Duration offered =
-        link.outbound && !settings.one_offer_timer ? wait_for(settings.outbound_delay, random) : shared;
+    const auto& own_timer = settings.variant.outbound_delay;
+    const Duration offered = link.outbound && own_timer ? wait_for(*own_timer, random) : shared;
     if (link.outbound && random.below(outbound_left--) < pushes_left) {
       --pushes_left;
       send(latency, true);

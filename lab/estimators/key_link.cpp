@@ -17,8 +17,8 @@ using Suspect = std::pair<NodeIndex, NodeIndex>;  // a node, and its first hop o
 
 Origins link_key(const Knowledge& knowledge, std::span<const Origins* const> payments) {
   if (payments.size() == 1) return *payments[0];
-  const bool lasting =
-      knowledge.settings.lasting_first_hop && knowledge.settings.routes != Settings::Routes::kNone;
+  const StemDesign& design = stem_design(knowledge.settings);
+  const bool lasting = design.lasting_first_hop && design.routes != StemDesign::Routes::kNone;
   const double hops = lasting ? std::max(1U, knowledge.nodes[knowledge.suspects.front()].outbound) : 1;
   const double suspects = static_cast<double>(knowledge.suspects.size()) * hops;
 

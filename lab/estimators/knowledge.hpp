@@ -4,8 +4,8 @@
 
 #include <span>
 
+#include "lab/baselines/stem_design.hpp"
 #include "lab/scenario/format/units.hpp"
-#include "relay/boundary/settings.hpp"
 
 namespace larkspur::lab {
 

@@ -7,7 +7,7 @@
 namespace larkspur::lab {
 namespace {
 
-using Routes = Settings::Routes;
+using Routes = StemDesign::Routes;
 
 constexpr std::size_t kLongestStem = 40;
 constexpr std::size_t kBins = 160;
@@ -49,14 +49,16 @@ StemOdds::StemOdds(const Knowledge& knowledge, const std::vector<double>& lags)
 }
 
 double StemOdds::own(const KnownNode& node, bool outward) const {
-  return outward && knowledge_.settings.routes != Routes::kNone ? 1.0 / std::max(1U, node.outbound) : 0;
+  return outward && stem_design(knowledge_.settings).routes != Routes::kNone
+             ? 1.0 / std::max(1U, node.outbound)
+             : 0;
 }
 
 double StemOdds::relayed(const KnownNode& node, bool came_by_outbound, bool outward) const {
   const std::span<const KnownLink> choices = onward_links(knowledge_.settings, node, came_by_outbound);
   if (choices.empty() || choices[0].outbound != outward) return 0;
   const std::size_t count = std::max<std::size_t>(1, choices.size() - (came_by_outbound == outward));
-  const double ends = knowledge_.settings.end_chance(node.kind == NodeKind::kPublic, came_by_outbound);
+  const double ends = end_chance(knowledge_.settings, node.kind == NodeKind::kPublic, came_by_outbound);
   return (1 - ends) * (1 - knowledge_.black_holes) / static_cast<double>(count);
 }
 
@@ -81,7 +83,7 @@ void StemOdds::find_inflows() {
 
 void StemOdds::find_launch_chances(Random& random) {
   const Settings& settings = knowledge_.settings;
-  const unsigned attempts = settings.routes == Routes::kNone ? 0 : 1 + settings.restems;
+  const unsigned attempts = stem_design(settings).routes == Routes::kNone ? 0 : 1 + settings.restems;
   ByKind<double> sent{{1, 1}}, arrivals{{1, 1}};
   for (std::size_t left = rehearsals(knowledge_); left > 0; --left) {
     const NodeIndex origin = knowledge_.suspects[random.below(knowledge_.suspects.size())];

@@ -15,7 +15,7 @@ Random rehearsal_random(std::uint8_t purpose, std::uint64_t index) {
 
 std::span<const KnownLink> onward_links(const Settings& settings, const KnownNode& node,
                                         bool came_by_outbound) {
-  const bool weaves_in = settings.routes == Settings::Routes::kWoven && !came_by_outbound &&
+  const bool weaves_in = stem_design(settings).routes == StemDesign::Routes::kWoven && !came_by_outbound &&
                          node.kind == NodeKind::kPublic && node.side(false).size() > 1;
   return node.side(!weaves_in);
 }
@@ -33,7 +33,7 @@ RehearsedStem rehearse_stem(const Knowledge& knowledge, NodeIndex origin, Random
     if (!stem.seen) stem.arrivals[node.kind] += 1;
     if (node.spy ? node.swallows : random.share() < knowledge.black_holes) break;
 
-    const bool ends = random.share() < settings.end_chance(node.kind == NodeKind::kPublic, !link.outbound);
+    const bool ends = random.share() < end_chance(settings, node.kind == NodeKind::kPublic, !link.outbound);
     const Delay& embargo = node.kind == NodeKind::kPublic ? settings.relay_embargo : settings.home_embargo;
     const double fires = ends ? at : at + to_seconds(random.draw(embargo));
     if (fires < stem.launched) std::tie(stem.launched, stem.launcher) = std::pair(fires, node.kind);

@@ -52,9 +52,9 @@ struct Relay::Parts {
         links(settings),
         fluff(now.time, context(), checker, ledger),
         embargo(stem_context()),
-        routes(now.time, stem_context(), std::move(first_hops)),
+        routes(make_stem_routes(now.time, stem_context(), std::move(first_hops))),
         stem_queues(stem_context()),
-        own(stem_context(), fluff.settlement(), fluff.hearsay(), routes, stem_queues, actions),
+        own(stem_context(), fluff.settlement(), fluff.hearsay(), *routes, stem_queues, actions),
         overload(now.time, settings),
         expiry(now, pool.begin() < pool.end() ? settings.clock_probation : Duration{}),
         last_minute(now.minute),
@@ -86,7 +86,7 @@ struct Relay::Parts {
   Fifo<Drop> drops;
   Fluff fluff;
   Embargo embargo;
-  StemRoutes routes;
+  std::unique_ptr<StemRoutes> routes;
   StemQueues stem_queues;
   PerPeer<Pace> stem_paces;
   OwnPayments own;
@@ -136,7 +136,7 @@ void Relay::Parts::take_stem(Now now, PeerId peer, wire::Stem&& stem) {
     if (!transaction) continue;
     const PublicKey payer = transaction->payer();
     if (embargo.bytes_of(payer) > fluff.settlement().most_in_stems(payer)) continue;
-    if (const auto next = routes.next_hop(peer, transaction->id()); !next) {
+    if (const auto next = routes->next_hop(peer, transaction->id()); !next) {
       launch(now.time, *transaction);
     } else {
       embargo.hold(now.time, peer, *transaction);
@@ -148,7 +148,7 @@ void Relay::Parts::take_stem(Now now, PeerId peer, wire::Stem&& stem) {
 void Relay::Parts::forget(Time now, PeerId peer) {
   links.close(peer);
   fluff.disconnected(now, peer);
-  routes.disconnected(peer);
+  routes->disconnected(peer);
   stem_queues.reset(peer);
   own.links_changed(now);
 }
@@ -170,7 +170,7 @@ void Relay::Parts::review(Now now) {
   // While the clock was wrong, good transactions were turned away.
   if (now.minute < last_minute || now.minute > last_minute + 1) fluff.catch_up_with_everyone(now.time);
   last_minute = now.minute;
-  routes.rotate_if_due(now.time);
+  routes->rotate_if_due(now.time);
   links.check_liveness(now.time);
   links.report_full(full_for_wallets());
   fluff.review(now.time);
@@ -286,7 +286,6 @@ void Relay::connected(Now now, PeerId peer, LinkInfo link) {
   Parts& parts = *parts_;
   disconnected(now, peer);
   parts.links.open(now.time, peer, link, parts.random.bits());
-  parts.routes.connected(peer);
   parts.embargo.connected(peer);
   parts.stem_paces.reset(peer);
   parts.stem_queues.reset(peer);
@@ -342,7 +341,7 @@ void Relay::tick(Now now) {
       parts.launch(now.time, *transaction);
     }
     while (const auto transaction = parts.own.poll_set_aside()) parts.fluff.set_aside(now.time, *transaction);
-    if (auto hops = parts.routes.poll_first_hops())
+    if (auto hops = parts.routes->poll_first_hops())
       parts.actions.push(action::RememberFirstHops{std::move(*hops)});
   }
   parts.fluff.tick(now.time);

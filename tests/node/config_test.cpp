@@ -28,7 +28,7 @@ TEST(Config, WithOnlyAFolderIsAHomeNodeOnTheMainNetwork) {
   EXPECT_EQ(config.settings.network, Network::kLark);
   EXPECT_FALSE(config.settings.listens);
   EXPECT_EQ(config.settings.pool_bytes, std::size_t{512} << 20);
-  EXPECT_EQ(config.settings.fluff, make_settings({})->fluff);
+  EXPECT_EQ(config.settings.variant, Variant{});
   EXPECT_EQ(config.outbound, 8U);
   EXPECT_EQ(config.max_inbound, 120U);
 }
@@ -53,10 +53,9 @@ TEST(Config, ReadsEveryKeyFromTheFile) {
     outbound = 2
     max_inbound = 7
     [protocol]
-    design = "textbook"
+    design = "default"
     epoch = 30
-    fluff_chance = 0.25
-    short_ids = true
+    fluff_chance = 0.3
   )",
                                       {})
                                 .value();
@@ -69,10 +68,8 @@ TEST(Config, ReadsEveryKeyFromTheFile) {
   EXPECT_TRUE(config.settings.listens);
   EXPECT_EQ(config.settings.network, Network::kTest);
   EXPECT_EQ(config.settings.pool_bytes, std::size_t{3} << 19);
-  EXPECT_EQ(config.settings.routes, Settings::Routes::kTextbook);
   EXPECT_EQ(config.settings.epoch, std::chrono::seconds(30));
-  EXPECT_EQ(config.settings.fluff_chance, 0.25);
-  EXPECT_TRUE(config.settings.short_ids);
+  EXPECT_EQ(config.settings.fluff_chance, 0.3);
 }
 
 TEST(Config, AFlagReplacesTheFilesValueListsIncluded) {

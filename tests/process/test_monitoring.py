@@ -109,7 +109,7 @@ def test_the_metrics_count_what_happened(pair, wallet):
 
 def test_stems_that_pass_through_change_no_metric(network, wallet, tmp_path):
     config = tmp_path / "hold.toml"
-    config.write_text('[protocol]\nroutes = "textbook"\nfluff_chance = 0\nrelay_embargo = 600\ndead_after = 600\n')
+    config.write_text('[protocol]\nfluff_chance = 0\nrelay_embargo = 600\ndead_after = 600\n')
     next_hop = network.public(flags=["--config", config])
     node = network.public(next_hop, flags=["--config", config]).wait_ready()
     peer = RawPeer(node)

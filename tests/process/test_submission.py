@@ -78,7 +78,7 @@ def test_payments_expire_from_the_pool_and_the_outbox_and_no_seq_is_used_again(l
 
 def test_a_stem_never_shows_in_the_api(network, wallet, tmp_path):
     config = tmp_path / "hold.toml"
-    config.write_text('[protocol]\nroutes = "textbook"\nfluff_chance = 0\nrelay_embargo = 4\ndead_after = 60\n')
+    config.write_text('[protocol]\nfluff_chance = 0\nrelay_embargo = 4\ndead_after = 60\n')
     next_hop = network.public()
     node = network.public(next_hop, flags=["--config", config]).wait_ready()
     next_hop.pause()

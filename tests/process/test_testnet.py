@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 
-from nodes import BUILD, wait_for
+from nodes import BUILD, larkspur, wait_for
 
 LAB = BUILD / "larkspur-lab"
 CORES = len(os.sched_getaffinity(0))
@@ -105,6 +105,18 @@ def test_every_payment_reaches_every_pool_and_the_run_ends_once_it_has(lab):
     assert testnet["live_lag_seconds"]["max"] > 0
     for kind in ("home_node", "public_node"):
         assert testnet[kind]["cpu_seconds"]["mean"] > 0 and testnet[kind]["private_mib"]["mean"] > 0
+
+
+@pytest.mark.parametrize("design", ["textbook", "diffusion", "no-stem"])
+def test_a_baseline_runs_as_real_processes_though_the_released_node_refuses_it(lab, design):
+    quick = "inbound_delay = 0.1\noutbound_delay = 0.1\nrelay_embargo = 2\nhome_embargo = 2\norigin_embargo = 2\n"
+    result = lab.run_without_violations(f'{TINY}[protocol]\ndesign = "{design}"\n{quick}{load(2, 20)}')
+    assert result["acknowledged"] > 10
+
+    config = lab.folder / "node.toml"
+    config.write_text(f'[protocol]\ndesign = "{design}"\n')
+    refusal = larkspur("node", "--config", config, "--data", lab.folder / "data", "--check")
+    assert refusal.returncode == 2 and "no setting that turns the stem off" in refusal.stderr
 
 
 def test_the_promises_hold_through_every_fault_at_once(lab):

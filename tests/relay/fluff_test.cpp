@@ -51,7 +51,7 @@ struct Star {
 };
 
 TEST(Fluff, EveryDesignTakesEachNodesPaymentToEveryPool) {
-  for (const char* name : {"default", "quick-textbook", "textbook", "diffusion"}) {
+  for (const char* name : {"default", "quick-textbook", "textbook", "diffusion", "no-stem"}) {
     Star star(design(name));
     star.hubs.push_back(&star.leaf);
     for (TestNode* node : star.hubs) star.network.submit(*node, payment(star.nonce++));

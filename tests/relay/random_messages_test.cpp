@@ -87,7 +87,7 @@ class RandomMessages : public ::testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(RandomMessages, NeverCrashARelayOrCostAnHonestPeerItsLinkOrATransaction) {
   const std::uint64_t seed = GetParam();
-  const std::array designs{Settings(), pinned({}), make_settings({{"fluff", "offers"}}).value(),
+  const std::array designs{Settings(), pinned({}), lab::make_lab_settings({{"fluff", "offers"}}).value(),
                            design("quick-textbook")};
   const Settings& settings = designs.at(seed / 2 % designs.size());
   const bool listens = seed % 2 == 0;

@@ -11,13 +11,12 @@ struct Router {
   explicit Router(const Settings& given, std::uint64_t seed = 0, std::vector<AddressKey> first_hops = {})
       : settings(given),
         random(seed_of(seed)),
-        routes(Time{}, {settings, pool, random, links}, std::move(first_hops)) {
+        owner(make_stem_routes(Time{}, {settings, pool, random, links}, std::move(first_hops))) {
     for (std::uint16_t number = 0; number < 8; ++number) open(number, kOutbound);
     for (std::uint16_t number = 100; settings.listens && number < 120; ++number) open(number, kInbound);
   }
   void open(std::uint16_t number, Direction direction) {
     links.open(Time{}, PeerId{number}, {direction, AddressKey{number}}, number + 1U);
-    routes.connected(PeerId{number});
   }
   void close(PeerId peer) {
     links.close(peer);
@@ -39,7 +38,8 @@ struct Router {
   NaivePool pool;
   Random random;
   Links links{settings};
-  StemRoutes routes;
+  std::unique_ptr<StemRoutes> owner;
+  StemRoutes& routes = *owner;
   Time time{};
   std::uint32_t stems = 0;
 };

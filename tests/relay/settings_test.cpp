@@ -1,4 +1,4 @@
-#include "tests/relay/test_node.hpp"
+#include "tests/relay/watched_node.hpp"
 
 namespace larkspur::testing {
 namespace {
@@ -11,7 +11,7 @@ TEST(Settings, EveryFormOfDelayIsRead) {
                                            {"2+exp(3)", {2s, {}, 3s}},
                                            {"2+exp(3)..7", {2s, {}, 3s, 7s}}};
   for (const auto& [text, delay] : forms) {
-    EXPECT_EQ(make_settings({{"relay_embargo", text}}).value().relay_embargo, delay) << text;
+    EXPECT_EQ(lab::make_lab_settings({{"relay_embargo", text}}).value().relay_embargo, delay) << text;
   }
 }
 
@@ -30,7 +30,8 @@ TEST(Settings, ABadValueIsRefusedByTheNameOfItsKey) {
       {"no_such_key", {"1"}}};
   for (const auto& [key, values] : bad) {
     for (const std::string& value : values) {
-      const auto settings = make_settings({{key, value}});
+      EXPECT_FALSE(make_settings({{key, value}})) << key << " = " << value;
+      const auto settings = lab::make_lab_settings({{key, value}});
       ASSERT_FALSE(settings) << key << " = " << value;
       EXPECT_EQ(settings.error().key, key);
       EXPECT_FALSE(settings.error().problem.empty());
@@ -38,25 +39,51 @@ TEST(Settings, ABadValueIsRefusedByTheNameOfItsKey) {
   }
 }
 
-TEST(Settings, KeysApplyOnTopOfTheDesign) {
-  const Settings settings =
-      make_settings({{"design", "textbook"}, {"restems", "3"}, {"short_ids", "true"}, {"epoch", "1.5"}})
-          .value();
-  EXPECT_EQ(settings.routes, Settings::Routes::kTextbook);
-  EXPECT_EQ(settings.restems, 3);
-  EXPECT_TRUE(settings.short_ids);
-  EXPECT_EQ(settings.epoch, 1500ms);
+TEST(Settings, NoKeyOfTheReleasedNodeTurnsTheStemOff) {
+  const std::map<std::string, std::vector<std::string>> refused{
+      {"design", {"no-stem", "diffusion", "textbook"}},
+      {"fluff_chance", {"1", "0.51"}},
+      {"home_stem_interval", {"1000"}},
+      {"relay_embargo", {"0", "0.5", "0..2", "exp(1)", "exp(100)..0.01"}},
+      {"home_embargo", {"0", "0.1", "exp(0.5)"}},
+      {"origin_embargo", {"0", "0.9", "exp(2)"}}};
+  for (const auto& [key, values] : refused) {
+    for (const std::string& value : values) {
+      const auto settings = make_settings({{key, value}});
+      ASSERT_FALSE(settings) << key << " = " << value;
+      EXPECT_EQ(settings.error().key, key);
+      EXPECT_NE(settings.error().problem.find("no setting that turns the stem off"), std::string::npos);
+      EXPECT_TRUE(lab::make_lab_settings({{key, value}}));
+    }
+  }
+  EXPECT_FALSE(make_settings({{"routes", "none"}}));
+  EXPECT_FALSE(make_settings({{"ends", "diffusers"}}));
 }
 
-TEST(Settings, TheBaselinesAreThePapers) {
-  const Settings textbook = design("textbook");
-  EXPECT_EQ(textbook.fluff_chance, 0.2);
-  EXPECT_EQ(textbook.origin_embargo, Delay::exponential(39s));
-  EXPECT_EQ(textbook.outbound_delay, Delay::exponential(2s));
-  EXPECT_EQ(textbook.inbound_delay, Delay::exponential(5s));
-  EXPECT_EQ(textbook.fluff, Settings::Fluff::kOffers);
-  EXPECT_FALSE(textbook.short_ids || textbook.one_offer_timer || textbook.lasting_first_hop);
-  EXPECT_EQ(design("diffusion").routes, Settings::Routes::kNone);
+// Whatever keys are added later: each is tried at values from tiny to huge, on top of the weakest stem
+// allowed.
+TEST(Settings, WithAnyValueThatTheReleasedNodeAcceptsStemsAreSentAndHeld) {
+  int accepted = 0;
+  for (const std::string& key : protocol_key_names()) {
+    for (const char* value : {"0", "0.01", "0.5", "1", "16", "100000", "true", "false", "none"}) {
+      ProtocolKeys keys{{"restems", "0"}, {"origin_embargo", "1"}, {"relay_embargo", "0.6"}};
+      keys[key] = value;
+      const auto settings = make_settings(keys);
+      if (!settings) continue;
+      ++accepted;
+      SCOPED_TRACE(key + " = " + value);
+      Watched world(listening(*settings));
+      const RawTx relayed = payment(2);
+      world.network.submit(world.node, kSecret);
+      world.network.say(*world.peers[8], wire::Stem{{relayed}});
+      world.network.run(500ms);
+      for (const RawTx& raw : {kSecret, relayed}) {
+        EXPECT_EQ(stemmed_to(world.peers, raw).size(), 1);
+        EXPECT_FALSE(world.node.has(raw));
+      }
+    }
+  }
+  EXPECT_GT(accepted, 50);
 }
 
 TEST(Settings, EveryRelayFiresBeforeTheOriginAndTheOriginWithinThePromise) {

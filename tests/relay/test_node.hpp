@@ -3,6 +3,8 @@
 
 #include <set>
 
+#include "lab/baselines/designs.hpp"
+#include "lab/baselines/stem_design.hpp"
 #include "relay/relay.hpp"
 #include "tests/relay/naive_pool.hpp"
 
@@ -31,17 +33,19 @@ inline Settings home_relay(Settings settings = {}) {
 }
 
 inline Settings pinned(Settings settings) {
-  settings.pinned_routes = true;
+  lab::StemDesign design = lab::stem_design(settings);
+  design.pinned_routes = true;
+  lab::plug_in(settings, design);
   return settings;
 }
 
-// One of the node's designs, or "quick-textbook": the textbook with timers short enough for a test's
+// One of the lab's designs, or "quick-textbook": the textbook with timers short enough for a test's
 // deadlines.
 inline Settings design(const std::string& name) {
-  if (name != "quick-textbook") return make_settings({{"design", name}}).value();
+  if (name != "quick-textbook") return lab::make_lab_settings({{"design", name}}).value();
   Settings settings = design("textbook");
   settings.relay_embargo = settings.home_embargo = settings.origin_embargo = {3s, {}, 2s, 6s};
-  settings.outbound_delay = Delay::exponential(100ms);
+  settings.variant.outbound_delay = Delay::exponential(100ms);
   settings.inbound_delay = Delay::exponential(250ms);
   return settings;
 }

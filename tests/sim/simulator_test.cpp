@@ -131,7 +131,8 @@ TEST_P(SmallNetworks, DeliverEverythingEverywhereOnceOnEverySeed) {
   }
 }
 
-INSTANTIATE_TEST_SUITE_P(Designs, SmallNetworks, testing::Values("default", "textbook", "diffusion"));
+INSTANTIATE_TEST_SUITE_P(Designs, SmallNetworks,
+                         testing::Values("default", "textbook", "diffusion", "no-stem"));
 
 TEST(Simulator, NodesTooSlowForASpikeRecoverAfterwards) {
   const Scenario scenario = read_scenario(LARKSPUR_SOURCE_DIR "/scenarios/slow-links.toml").value();

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "relay/boundary/settings.hpp"
+#include "lab/baselines/designs.hpp"
 
 namespace larkspur::lab {
 
@@ -179,7 +179,7 @@ struct Scenario {
   std::vector<Overspender> overspenders;
   std::vector<Fault> faults;
 
-  // What to give `make_settings` or a node's configuration: [protocol], and network.epoch as `epoch`.
+  // What to give `make_lab_settings` or a node's configuration: [protocol], and network.epoch as `epoch`.
   ProtocolKeys protocol_keys() const;
   std::size_t pool_bytes() const { return static_cast<std::size_t>(network.pool_mb * (1 << 20)); }
   bool operator==(const Scenario&) const = default;

@@ -35,7 +35,7 @@ void read_network_and_protocol(KeyReader& file, Scenario& scenario) {
 
   KeyReader protocol_keys = file.table("protocol");
   scenario.protocol = protocol_keys.everything();
-  if (const auto settings = make_settings(scenario.protocol_keys()); !settings) {
+  if (const auto settings = make_lab_settings(scenario.protocol_keys()); !settings) {
     const auto& [key, problem] = settings.error();
     (scenario.protocol.contains(key) || key != "epoch" ? protocol_keys : network_keys).reject(key, problem);
   }

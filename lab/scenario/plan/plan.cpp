@@ -138,7 +138,7 @@ Duration Plan::latency(NodeIndex a, NodeIndex b) const {
 
 Plan make_plan(const Scenario& scenario) {
   Plan plan{.scenario = scenario,
-            .settings = make_settings(scenario.protocol_keys()).value(),
+            .settings = make_lab_settings(scenario.protocol_keys()).value(),
             .nodes = draw_places(scenario)};
   plan.settings.network = Network::kTest;
   plan.settings.pool_bytes = scenario.pool_bytes();

@@ -28,6 +28,11 @@ std::optional<std::uint16_t> port_in(const fs::path& file) {
 
 }  // namespace
 
+fs::path node_program(const Plan& plan, const fs::path& programs) {
+  if (make_settings(plan.scenario.protocol_keys())) return programs / "larkspur";
+  return programs / (fs::exists(programs / kShimmedNode) ? kShimmedNode : "larkspur-baseline");
+}
+
 void write_node_configuration(const HonestNode::Site& site) {
   std::ofstream file(site.folder / kConfiguration);
   file << "[protocol]\n";
@@ -51,8 +56,9 @@ HonestNode::HonestNode(const Site& site, NodeIndex node, PoolReader& reader)
 ChildProcess::Command HonestNode::command() const {
   const NodePlan& plan = site_.plan.nodes[node_];
   const Scenario::Network& network = site_.plan.scenario.network;
-  ChildProcess::Command command{
-      .arguments = {site_.programs / "larkspur", "node"}, .log = data_.string() + ".log", .kind = plan.kind};
+  ChildProcess::Command command{.arguments = {node_program(site_.plan, site_.programs), "node"},
+                                .log = data_.string() + ".log",
+                                .kind = plan.kind};
   const auto flag = [&](const char* name, std::string value) {
     command.arguments.emplace_back(name);
     command.arguments.push_back(std::move(value));

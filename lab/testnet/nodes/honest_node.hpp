@@ -59,9 +59,12 @@ class HonestNode final : public Member {
   ChildProcess::Usage earlier_;  // the times of earlier lives, and the most memory so far
 };
 
-// Beside a static node, into which nothing can be preloaded: the same node with the shim linked in.
+// Beside a static node, into which nothing can be preloaded: `larkspur-baseline` with the shim linked in.
 inline constexpr const char* kShimmedNode = "larkspur-shimmed";
 inline constexpr const char* kShim = "liblarkspur-shim.so";
+
+// The released node if it accepts the scenario's [protocol] keys, and otherwise one that runs the baselines.
+std::filesystem::path node_program(const Plan& plan, const std::filesystem::path& programs);
 
 // Writes the configuration file that all of a site's nodes read.
 void write_node_configuration(const HonestNode::Site& site);

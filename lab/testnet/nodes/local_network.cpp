@@ -81,12 +81,9 @@ LocalNetwork::LocalNetwork(const Plan& plan, const Options& options, const Stopw
       reading_{plan, stopwatch, sent_, share_, live_lag_, options.on_delivery},
       site_{plan, options.programs, {}, links_, wallets_, share_.rejoins},
       gang_{plan, stopwatch, sent_, links_} {
-  for (const char* program :
-       {"larkspur", fs::exists(options.programs / kShimmedNode) ? kShimmedNode : kShim}) {
-    if (!fs::exists(options.programs / program)) {
-      throw std::runtime_error(
-          fmt::format("{} is missing; run `make`", (options.programs / program).string()));
-    }
+  const char* shim = fs::exists(options.programs / kShimmedNode) ? kShimmedNode : kShim;
+  for (const fs::path& program : {node_program(plan, options.programs), options.programs / shim}) {
+    if (!fs::exists(program)) throw std::runtime_error(program.string() + " is missing; run `make`");
   }
   if (options.keep) fs::create_directories(*options.keep);
   if (options.keep && !share_.rejoins && !fs::is_empty(*options.keep))

@@ -138,7 +138,7 @@ std::optional<std::string> as_text(const toml::node& value) {
   return std::nullopt;
 }
 
-tl::expected<Settings, std::string> read_protocol(const toml::node* node) {
+tl::expected<Settings, std::string> read_protocol(const toml::node* node, SettingsMaker protocol) {
   if (node && !node->is_table())
     return tl::unexpected(located(node->source(), "protocol", "must be a table"));
   const toml::table none;
@@ -153,7 +153,7 @@ tl::expected<Settings, std::string> read_protocol(const toml::node* node) {
     if (!text) return tl::unexpected(blame({std::string(key), "must be a string, a number or a boolean"}));
     keys.emplace(key, *text);
   }
-  return make_settings(keys).map_error(blame);
+  return protocol(keys).map_error(blame);
 }
 
 Outcome apply_value(NodeConfig& config, const NodeOption& option, const toml::node& value) {
@@ -168,8 +168,9 @@ Outcome apply_value(NodeConfig& config, const NodeOption& option, const toml::no
   return {};
 }
 
-Outcome apply_file(NodeConfig& config, const toml::table& table, const NodeFlags& flags) {
-  const auto settings = read_protocol(table.get("protocol"));
+Outcome apply_file(NodeConfig& config, const toml::table& table, const NodeFlags& flags,
+                   SettingsMaker protocol) {
+  const auto settings = read_protocol(table.get("protocol"), protocol);
   if (!settings) return tl::unexpected(settings.error());
   config.settings = *settings;
   for (const auto& [key, value] : table) {
@@ -205,11 +206,12 @@ std::string NodeOption::flag() const {
 std::span<const NodeOption> node_options() { return kOptions; }
 
 tl::expected<NodeConfig, std::string> make_config(const std::optional<std::filesystem::path>& file,
-                                                  const NodeFlags& flags) {
+                                                  const NodeFlags& flags, SettingsMaker protocol) {
   NodeConfig config;
   const auto table = file ? parse(*file) : toml::table();
   if (!table) return tl::unexpected(table.error());
-  if (auto applied = apply_file(config, *table, flags); !applied) return tl::unexpected(applied.error());
+  if (auto applied = apply_file(config, *table, flags, protocol); !applied)
+    return tl::unexpected(applied.error());
   for (const NodeOption& option : kOptions) {
     const auto given = flags.find(option.key);
     if (given == flags.end()) continue;

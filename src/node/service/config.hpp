@@ -5,7 +5,7 @@
 
 #include "link/address.hpp"
 #include "node/service/logging.hpp"
-#include "relay/boundary/settings.hpp"
+#include "relay/boundary/protocol_keys.hpp"
 
 namespace larkspur {
 
@@ -51,6 +51,7 @@ using NodeFlags = std::map<std::string, std::vector<std::string>, std::less<>>;
 
 // A flag replaces the file's value, lists included. The error names the flag, or the file, line and key.
 tl::expected<NodeConfig, std::string> make_config(const std::optional<std::filesystem::path>& file,
-                                                  const NodeFlags& flags);
+                                                  const NodeFlags& flags,
+                                                  SettingsMaker protocol = make_settings);
 
 }  // namespace larkspur

@@ -1,8 +1,8 @@
 // Every choice and tuning constant of the protocol. journal/ has the measurement behind each default.
 #pragma once
 
-#include <map>
-#include <string>
+#include <memory>
+#include <optional>
 
 #include "relay/boundary/random.hpp"
 #include "wire/versions.hpp"
@@ -10,6 +10,19 @@
 namespace larkspur {
 
 using namespace std::chrono_literals;
+
+struct StemRoutesFactory;  // relay/stem/stem_routes.hpp
+
+// What the lab changes to run other protocols for comparison (lab/baselines). No key of a node's
+// configuration sets these.
+struct Variant {
+  std::shared_ptr<const StemRoutesFactory> routes;  // if given, it makes the node's `StemRoutes`
+  bool slices = true;                               // false: home nodes take offers, as public nodes do
+  bool short_ids = true;                            // false: offers carry full ids
+  std::optional<Delay> outbound_delay;              // if given, each outbound peer has its own offer timer
+
+  bool operator==(const Variant&) const = default;
+};
 
 struct Settings {
   // What the node is. The shell sets these; they are not keys of [protocol].
@@ -23,24 +36,13 @@ struct Settings {
   // And in one call, which is a few milliseconds. Any stranger can ask for a pass over the whole pool.
   std::uint64_t scanned_at_once = 262'144;
 
+  Variant variant;
+
   // The stem: journal/stem-routes.md.
-  enum class Routes : std::uint8_t {
-    kNone,      // no stem: own payments fluff at once
-    kTextbook,  // two outbound relays an epoch
-    kWoven,     // inbound to inbound and outbound to outbound, so home nodes relay too
-  };
-  Routes routes = Routes::kWoven;
-  bool pinned_routes = false;  // a peer's stems all go one way for the epoch
   Duration epoch = 600s;       // the mean time between rotations of the routes
-  enum class Ends : std::uint8_t {
-    kDiffusers,  // a public node ends all its stems or none
-    kTurns,      // a stem from an outbound peer, so mostly at a home node, may end
-  };
-  Ends ends = Ends::kTurns;
-  double fluff_chance = 0.25;  // of that: in an epoch, or for each stem if routes are not pinned
+  double fluff_chance = 0.25;  // that a stem which came from an outbound peer ends here
   // A home node takes a stem from each peer this often at most; the rest are left to that peer's timer.
   Duration home_stem_interval = 10ms;
-  bool lasting_first_hop = true;  // own payments keep their first hop across epochs and restarts
 
   // The embargo: journal/embargo.md.
   Delay relay_embargo = Delay::between(1150ms, 1250ms);   // a public node's, on a stem from a peer
@@ -49,16 +51,8 @@ struct Settings {
   unsigned restems = 1;                                   // further first hops to try before fluffing it
 
   // The fluff: journal/fluff.md.
-  enum class Fluff : std::uint8_t {
-    kOffers,  // on every link
-    kSlices,  // offers between public nodes; home nodes have each slice of the ids pushed by one peer
-  };
-  Fluff fluff = Fluff::kSlices;
-  bool short_ids = true;
-  Delay outbound_delay = Delay::between(20ms, 60ms);  // between offers; a timer for each outbound peer
-  Delay inbound_delay = Delay::between(20ms, 60ms);   // one timer for all inbound peers
-  bool one_offer_timer = true;                        // outbound peers share the inbound peers' timer
-  Delay push_delay = Delay::between(80ms, 120ms);     // one timer for all
+  Delay inbound_delay = Delay::between(20ms, 60ms);  // between offers; one timer for all peers
+  Delay push_delay = Delay::between(80ms, 120ms);    // one timer for all
   // A peer that would push this much later than the median one is not asked to.
   Duration remote_margin = 50ms;
   unsigned launch_pushes = 8;  // outbound peers that get the body at once from the node that starts a fluff
@@ -90,26 +84,7 @@ struct Settings {
   Duration keep_alive = 2200ms;  // above the tally period, so that tallies stand in for keep-alives
   Duration dead_after = 5s;
 
-  // The chance that a stem ends at a node of that kind, having come by a link of that direction.
-  double end_chance(bool at_public_node, bool by_outbound) const {
-    return (ends == Ends::kDiffusers ? at_public_node : by_outbound) ? fluff_chance : 0;
-  }
   bool operator==(const Settings&) const = default;
 };
-
-// The keys of a [protocol] table, in a node's configuration or a scenario, with each value as plain text.
-// They have the names of the fields above. Times are seconds. A delay is "4", "0.3..1" (uniform),
-// "exp(39)", "2+exp(3)" or, with a cap, "2+exp(3)..7".
-using ProtocolKeys = std::map<std::string, std::string>;
-
-struct BadSetting {
-  std::string key;
-  std::string problem;
-};
-
-// Starts from the design that `design` names, and then applies the other keys.
-tl::expected<Settings, BadSetting> make_settings(const ProtocolKeys& keys);
-// Every key that it takes.
-std::vector<std::string> protocol_key_names();
 
 }  // namespace larkspur

@@ -39,10 +39,10 @@ void Feed::seat(PeerId peer) {
   const Settings& settings = context_.settings;
   if (readers_[peer].subscription.offer == 0) {
     audiences_[kPushed].peers.push_back(peer);
-  } else if (settings.one_offer_timer || context_.links[peer].direction == Direction::kInbound) {
+  } else if (!settings.variant.outbound_delay || context_.links[peer].direction == Direction::kInbound) {
     audiences_[kOffered].peers.push_back(peer);
   } else {
-    audiences_.push_back({.delay = settings.outbound_delay, .peers = {peer}});
+    audiences_.push_back({.delay = *settings.variant.outbound_delay, .peers = {peer}});
   }
 }
 

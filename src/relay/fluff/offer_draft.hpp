@@ -12,7 +12,7 @@ namespace larkspur {
 class OfferDraft {
  public:
   void add(const Context& context, PeerId peer, Position position, const PoolEntry& entry) {
-    if (context.settings.short_ids && !entry.ambiguous) {
+    if (context.settings.variant.short_ids && !entry.ambiguous) {
       if (offer_.short_ids.empty()) offer_.short_ids.reserve(kUsualSize);
       offer_.short_ids.push_back(entry.id.short_id());
       offer_.checksum ^= static_cast<std::uint32_t>(salted_hash(entry.id, context.links[peer].our_salt));

@@ -104,8 +104,8 @@ void Subscriptions::revise(Time now) {
     return;
   }
   const auto publics = std::ranges::count_if(links.all(), [&](PeerId peer) { return links[peer].listens; });
-  const bool everyone = context_.settings.fluff == Settings::Fluff::kOffers ||
-                        static_cast<std::size_t>(publics) < kEnoughPublicPeers;
+  const bool everyone =
+      !context_.settings.variant.slices || static_cast<std::size_t>(publics) < kEnoughPublicPeers;
   const std::uint8_t lag = own_lag();
   for (const PeerId peer : links.all()) {
     if (!links[peer].greeted && !links[peer].listens) continue;

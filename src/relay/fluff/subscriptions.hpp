@@ -19,9 +19,7 @@ class Subscriptions {
   explicit Subscriptions(Context context) : context_(context) {}
 
   // Whether this node is fed by slices, and so takes nothing that it did not ask for.
-  bool by_slices() const {
-    return !context_.settings.listens && context_.settings.fluff == Settings::Fluff::kSlices;
-  }
+  bool by_slices() const { return !context_.settings.listens && context_.settings.variant.slices; }
 
   void connected(Time now, PeerId peer) { peers_.reset(peer).connected_at = now; }
   // Works the subscriptions out afresh, and sends those that changed.

@@ -170,8 +170,7 @@ bool OwnPayments::advance(Time now, Payment& payment) {
     timers_.set(now + kLookAgain, id);
     return false;
   }
-  const bool stems = settings.routes != Settings::Routes::kNone && payment.tried.size() <= settings.restems;
-  const auto hop = stems ? untried_hop(payment) : std::nullopt;
+  const auto hop = payment.tried.size() < routes_.attempts() ? untried_hop(payment) : std::nullopt;
   if (!hop && payment.transaction.expiry() <= context_.pool.expired_through()) {
     // A wrong clock has closed our pool to it for good, so we can neither fluff it nor see it return.
     payment.tried.clear();

@@ -2,7 +2,7 @@
 //
 // A payment is acknowledged and sent only once the outbox has synced it. If it does not come back as fluff,
 // it is stemmed again by other first hops, and only then fluffed here, since that names the sender. It is
-// never fluffed for want of peers, after a restart, or because the node is a diffuser.
+// never fluffed for want of peers, or after a restart.
 //
 // Reaching the pool ends all this, whoever showed it, and that is safe against hostile echoes: the pool is
 // durable, and whatever is in it is offered to every peer that turns out to lack it.

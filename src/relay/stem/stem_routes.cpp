@@ -3,95 +3,54 @@
 namespace larkspur {
 namespace {
 
-using Routes = Settings::Routes;
-using Ends = Settings::Ends;
-
-constexpr std::size_t kTextbookRelays = 2;
 // Absent first hops keep their place, since they are usually back soon, but no more than this many.
 constexpr std::size_t kMostFirstHops = 32;
 constexpr unsigned kFailuresToDemote = 2;
 
 }  // namespace
 
-StemRoutes::StemRoutes(Time now, Context context, std::vector<AddressKey> first_hops)
-    : context_(context), epoch_ends_(now), first_hops_(std::move(first_hops)) {
-  rotate_if_due(now);
-}
-
-void StemRoutes::disconnected(PeerId peer) {
-  std::erase(textbook_relays_, peer);
-  for (const PeerId other : context_.links.all()) {
-    Pin& pin = pins_[other];
-    if (pin.to == peer) pin = {.drawn = context_.settings.routes != Routes::kTextbook};
-  }
+std::unique_ptr<StemRoutes> make_stem_routes(Time now, Context context, std::vector<AddressKey> first_hops) {
+  const auto& factory = context.settings.variant.routes;
+  auto routes = factory ? factory->make(context, std::move(first_hops))
+                        : std::make_unique<StemRoutes>(context, std::move(first_hops));
+  routes->rotate_if_due(now);
+  return routes;
 }
 
 void StemRoutes::rotate_if_due(Time now) {
   if (now < epoch_ends_) return;
-  const Settings& settings = context_.settings;
   // Memoryless, so that seeing one rotation says nothing about the next, or about when the node started.
-  epoch_ends_ = now + context_.random.draw(Delay::exponential(settings.epoch));
-  diffuser_ = settings.ends == Ends::kDiffusers &&
-              context_.random.share() < settings.end_chance(settings.listens, false);
-  epoch_key_ = context_.random.bits();
-  textbook_relays_.clear();
-  for (const PeerId peer : context_.links.all()) pins_.reset(peer);
-  if (!settings.lasting_first_hop) first_hops_.clear();
+  epoch_ends_ = now + context_.random.draw(Delay::exponential(context_.settings.epoch));
+  begin_epoch();
 }
 
-std::optional<PeerId> StemRoutes::draw_among(const std::vector<PeerId>& peers,
-                                             std::span<const PeerId> except) {
-  std::vector<PeerId> choices = peers;
+std::optional<PeerId> StemRoutes::draw_outbound(std::span<const PeerId> except) const {
+  std::vector<PeerId> choices = context_.links.outbound();
   for (const PeerId peer : except) std::erase(choices, peer);
   if (choices.empty()) return std::nullopt;
   return choices[context_.random.below(choices.size())];
 }
 
-std::optional<PeerId> StemRoutes::draw_unused(const std::vector<PeerId>& peers, PeerId from) {
-  std::vector<PeerId> used{from};
-  for (const PeerId peer : context_.links.all()) {
-    if (pins_[peer].to) used.push_back(*pins_[peer].to);
-  }
-  const auto unused = draw_among(peers, used);
-  return unused ? unused : draw_among(peers, {&from, 1});
+Random StemRoutes::dice_for(PeerId from, const TxId& id) const {
+  return context_.random.about(id.fingerprint(), epoch_key_ ^ context_.links[from].our_salt);
 }
 
-std::optional<PeerId> StemRoutes::draw_textbook_relay() {
-  while (textbook_relays_.size() < kTextbookRelays) {
-    const auto relay = draw_among(context_.links.outbound(), textbook_relays_);
-    if (!relay) break;
-    textbook_relays_.push_back(*relay);
-  }
-  return draw_among(textbook_relays_, {});
-}
-
-std::optional<PeerId> StemRoutes::draw_next_hop(PeerId from, Random& dice) {
+std::vector<PeerId> StemRoutes::onward(PeerId from) const {
   const Links& links = context_.links;
-  const Settings& settings = context_.settings;
-  if (settings.routes == Routes::kTextbook) return draw_textbook_relay();
-  const bool inward =
-      settings.listens && links[from].direction == Direction::kInbound && links.inbound().size() > 1;
-  std::vector<PeerId> peers = inward ? links.inbound() : links.outbound();
-  if (settings.pinned_routes) return draw_unused(peers, from);
   // Inwards it may go straight back, or a busy wallet's node would be the one that never gets its payments.
-  if (!inward) std::erase(peers, from);
-  return peers.empty() ? std::nullopt : std::optional(peers[dice.below(peers.size())]);
+  if (context_.settings.listens && links[from].direction == Direction::kInbound && links.inbound().size() > 1)
+    return links.inbound();
+  std::vector<PeerId> peers = links.outbound();
+  std::erase(peers, from);
+  return peers;
 }
 
 std::optional<PeerId> StemRoutes::next_hop(PeerId from, const TxId& id) {
-  const Settings& settings = context_.settings;
-  if (diffuser_ || settings.routes == Routes::kNone) return std::nullopt;
-  if (pins_[from].drawn) return pins_[from].to;
-
-  // Within an epoch, sending a stem again draws nothing new.
-  const Link& link = context_.links[from];
-  Random dice = context_.random.about(id.fingerprint(), epoch_key_ ^ link.our_salt);
-  const bool ends =
-      settings.ends == Ends::kTurns &&
-      dice.share() < settings.end_chance(settings.listens, link.direction == Direction::kOutbound);
-  const auto hop = ends ? std::nullopt : draw_next_hop(from, dice);
-  if (settings.pinned_routes) pins_[from] = {ends || hop, hop};
-  return hop;
+  Random dice = dice_for(from, id);
+  const bool heads = dice.share() < context_.settings.fluff_chance;
+  if (heads && context_.links[from].direction == Direction::kOutbound) return std::nullopt;
+  const std::vector<PeerId> peers = onward(from);
+  return peers.empty() ? std::nullopt : std::optional(peers[dice.below(peers.size())]);
 }
 
 std::optional<PeerId> StemRoutes::link_to(AddressKey address) const {
@@ -113,8 +72,7 @@ std::optional<PeerId> StemRoutes::first_hop(unsigned attempt) {
     if (const auto peer = link_to(address)) hops.push_back(*peer);
   }
   while (hops.size() <= attempt) {
-    const bool textbook = context_.settings.routes == Routes::kTextbook && hops.empty();
-    const auto peer = textbook ? draw_textbook_relay() : draw_among(links.outbound(), hops);
+    const auto peer = draw_first_hop(hops);
     if (!peer) return std::nullopt;
     hops.push_back(*peer);
     const auto absent = std::ranges::find_if(first_hops_, [&](AddressKey hop) { return !link_to(hop); });
@@ -140,7 +98,7 @@ void StemRoutes::judge_first_hop(AddressKey address, bool delivered) {
 }
 
 std::optional<std::vector<AddressKey>> StemRoutes::poll_first_hops() {
-  if (!std::exchange(first_hops_changed_, false) || !context_.settings.lasting_first_hop) return std::nullopt;
+  if (!std::exchange(first_hops_changed_, false)) return std::nullopt;
   return first_hops_;
 }
 

@@ -1,0 +1,198 @@
+#include "cli/command_line.hpp"
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "cli/commands.hpp"
+#include "cli/help_examples.hpp"
+#include "cli/last_words.hpp"
+#include "node/node.hpp"
+#include "tx/decimal.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr int kDone = 0, kFailed = 1, kBadUsage = 2;
+
+const CLI::Validator kHexKey(
+    [](const std::string& text) { return TxId::parse(text) ? "" : "'" + text + "' is not 64 hex digits"; },
+    "");
+
+// CLI11 alone would wrap a negative number around, and read a leading zero as octal.
+CLI::Validator whole_number(std::uint64_t least, std::uint64_t most = UINT64_MAX) {
+  return {[=](std::string& text) {
+            const auto number = parse_decimal(text, least, most);
+            if (!number) {
+              return fmt::format("'{}' is not a whole number from {} to {}", text, least, most);
+            }
+            text = std::to_string(*number);
+            return std::string();
+          },
+          ""};
+}
+
+void add_examples(CLI::App& command) {
+  const auto examples = kHelpExamples.find(command.get_name());
+  if (examples != kHelpExamples.end()) command.footer("Examples:" + examples->second);
+  for (CLI::App* below : command.get_subcommands({})) add_examples(*below);
+}
+
+int fail(int status, std::string_view message) {
+  fmt::print(stderr, "larkspur: {}\n", message);
+  return status;
+}
+
+int exit_status(const Outcome& outcome) { return outcome ? kDone : fail(kFailed, outcome.error()); }
+
+class CommandLine {
+ public:
+  explicit CommandLine(SettingsMaker protocol) : protocol_(protocol) {
+    app_.set_version_flag("--version", "larkspur " LARKSPUR_VERSION);
+    app_.get_formatter()->column_width(36);
+    app_.require_subcommand(1);
+    add_node();
+    CLI::App& wallet = *app_.add_subcommand("wallet", "Make a wallet, pay, and follow payments");
+    wallet.require_subcommand(1);
+    add_command(wallet, "new", "Make a wallet with a new key",
+                [this] { return exit_status(new_wallet(context_)); });
+    add_pay(wallet);
+    add_status(wallet);
+    add_watch(wallet);
+    for (CLI::App* command : wallet.get_subcommands({})) {
+      command->add_option("--wallet", context_.wallet, "The wallet's file (default larkspur.wallet)")
+          ->type_name("FILE")
+          ->envname("LARKSPUR_WALLET");
+    }
+    add_client(app_, "peers", "List a node's peers",
+               [this](const auto& node) { return show_peers(context_, node); });
+    add_examples(app_);
+  }
+
+  int run(int count, char** arguments) {
+    try {
+      app_.parse(count, arguments);
+    } catch (const CLI::ParseError& error) {
+      return app_.exit(error) == 0 ? kDone : kBadUsage;
+    }
+    return chosen_();
+  }
+
+ private:
+  CLI::App& add_command(CLI::App& parent, const char* name, const char* help,
+                        const std::function<int()>& action) {
+    CLI::App& command = *parent.add_subcommand(name, help);
+    command.callback([this, action] { chosen_ = action; });
+    command.add_flag("--json", context_.json, "Print JSON");
+    return command;
+  }
+
+  CLI::App& add_client(CLI::App& parent, const char* name, const char* help,
+                       const std::function<Outcome(const ApiClient&)>& action) {
+    CLI::App& command = add_command(parent, name, help, [this, action] {
+      const auto node = ApiClient::locate(context_.node);
+      if (!node) return fail(context_.node.data.empty() ? kBadUsage : kFailed, node.error());
+      return exit_status(action(*node));
+    });
+    command.add_option("--api", context_.node.api, "The node's API (default " + kUsualApi.text() + ")")
+        ->type_name("HOST:PORT")
+        ->envname("LARKSPUR_API");
+    command.add_option("--data", context_.node.data, "Or find the node by its folder")->type_name("DIR");
+    command.add_option("--token-file", context_.node.token_file, "For an API off loopback")
+        ->type_name("FILE");
+    return command;
+  }
+
+  void add_node() {
+    CLI::App& command = *app_.add_subcommand("node", "Run a node");
+    command.callback([this] { chosen_ = [this] { return start_node(); }; });
+    command.add_option("--config", config_file_, "TOML with these names, and [protocol]; flags win")
+        ->type_name("FILE");
+    command.add_flag("--check", only_check_, "Check the flags and the file, and start nothing");
+    for (const NodeOption& option : node_options()) {
+      const auto keep = [this, &option](const CLI::results_t& values) {
+        node_flags_.emplace(option.key, values);
+        return true;
+      };
+      CLI::Option* flag = command.add_option(option.flag(), keep, std::string(option.help));
+      flag->type_name(std::string(option.value_name));
+      if (option.kind == NodeOption::Kind::kList) flag->take_all();
+    }
+  }
+
+  int start_node() const {
+    const auto config = make_config(config_file_, node_flags_, protocol_);
+    if (!config) return fail(kBadUsage, config.error());
+    if (only_check_) return kDone;
+    start_logging(config->log);
+    log_fatal_signals();
+    const Outcome outcome = run_node(*config);
+    if (outcome) {
+      log_event(spdlog::level::info, "stopped", {}, "stopped");
+    } else {
+      log_event(spdlog::level::err, "failed", {}, outcome.error());
+    }
+    return outcome ? kDone : kFailed;
+  }
+
+  void add_pay(CLI::App& wallet) {
+    CLI::App& command = add_client(wallet, "pay", "Sign a payment and hand it to the node",
+                                   [this](const auto& node) { return pay(context_, node, pay_); });
+    command.add_option("payee,--to", pay_.payee, "Whom to pay")->type_name("KEY")->required()->check(kHexKey);
+    command.add_option("amount,--amount", pay_.amount, "How much")->required()->transform(whole_number(1));
+    command
+        .add_option("--fee", pay_.fee, "The fee (default: the node's least, and at least 1 for each byte)")
+        ->transform(whole_number(0));
+    command.add_option("--memo", pay_.memo, "A note that everyone can read")
+        ->check([](const std::string& memo) {
+          constexpr std::size_t kLongest = layout::kMaxSize - layout::kMinSize;
+          return memo.size() <= kLongest ? "" : fmt::format("is longer than {} bytes", kLongest);
+        });
+    // One more than the node's least, since the minute may turn on the way.
+    command.add_option("--expires-in", pay_.expires_in, "Minutes until it expires, 6 to 60 (default 20)")
+        ->transform(whole_number(6, 60));
+    command.add_flag("--wait", pay_.wait, "Wait until it is in the node's pool");
+  }
+
+  void add_status(CLI::App& wallet) {
+    add_client(wallet, "status", "Show a payment's state, or the wallet's key and its node",
+               [this](const auto& node) { return show_status(context_, node, id_); })
+        .add_option("id", id_, "A payment's id")
+        ->type_name("ID")
+        ->check(kHexKey);
+  }
+
+  void add_watch(CLI::App& wallet) {
+    CLI::App& command = add_client(
+        wallet, "watch", "Print payments to this wallet as they reach the pool, and double-spend alerts",
+        [this](const auto& node) { return watch(context_, node, watch_); });
+    auto* payee = command.add_option("--payee", watch_.payee, "Payments to this key instead");
+    payee->type_name("KEY")->check(kHexKey);
+    command.add_flag("--all", watch_.all, "Everyone's payments")->excludes(payee);
+    command.add_option("--after", watch_.after, "Start after this seq")->transform(whole_number(0));
+    command.add_option("--count", watch_.count, "Stop after this many")->transform(whole_number(1));
+  }
+
+  SettingsMaker protocol_;
+  CLI::App app_{"Larkspur relays payments quickly, and hides where they came from.", "larkspur"};
+  std::function<int()> chosen_;
+  std::optional<std::string> config_file_;
+  NodeFlags node_flags_;
+  bool only_check_ = false;
+  CommandContext context_;
+  PayRequest pay_;
+  WatchRequest watch_;
+  std::string id_;
+};
+
+}  // namespace
+
+int run_command_line(int count, char** arguments, SettingsMaker protocol) {
+  try {
+    return CommandLine(protocol).run(count, arguments);
+  } catch (const std::exception& error) {  // such as an answer that lacks a field
+    return fail(kFailed, error.what());
+  }
+}
+
+}  // namespace larkspur

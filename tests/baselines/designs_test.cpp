@@ -1,0 +1,48 @@
+#include "lab/baselines/designs.hpp"
+
+#include <gtest/gtest.h>
+
+#include "lab/baselines/stem_design.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+using enum StemDesign::Routes;
+
+Settings design(const char* name) { return make_lab_settings({{"design", name}}).value(); }
+
+TEST(Designs, TheDefaultIsTheReleasedNodeWithNothingPluggedIn) {
+  EXPECT_EQ(design("default"), make_settings({}).value());
+  EXPECT_EQ(make_lab_settings({{"routes", "woven"}}).value(), Settings{});
+}
+
+TEST(Designs, KeysApplyOnTopOfTheDesign) {
+  const Settings settings =
+      make_lab_settings({{"design", "textbook"}, {"restems", "3"}, {"short_ids", "true"}, {"epoch", "1.5"}})
+          .value();
+  EXPECT_EQ(stem_design(settings).routes, kTextbook);
+  EXPECT_EQ(settings.restems, 3);
+  EXPECT_TRUE(settings.variant.short_ids);
+  EXPECT_EQ(settings.epoch, 1500ms);
+}
+
+TEST(Designs, TheBaselinesAreThePapers) {
+  const Settings textbook = design("textbook");
+  EXPECT_EQ(textbook.fluff_chance, 0.2);
+  EXPECT_EQ(textbook.origin_embargo, Delay::exponential(39s));
+  EXPECT_EQ(textbook.variant.outbound_delay, Delay::exponential(2s));
+  EXPECT_EQ(textbook.inbound_delay, Delay::exponential(5s));
+  EXPECT_FALSE(textbook.variant.slices || textbook.variant.short_ids ||
+               stem_design(textbook).lasting_first_hop);
+  EXPECT_EQ(stem_design(design("diffusion")).routes, kNone);
+}
+
+TEST(Designs, NoStemDiffersFromTheDefaultOnlyInItsRoutes) {
+  Settings settings = design("no-stem");
+  EXPECT_EQ(stem_design(settings).routes, kNone);
+  plug_in(settings, {});
+  EXPECT_EQ(settings, Settings{});
+}
+
+}  // namespace
+}  // namespace larkspur::lab
