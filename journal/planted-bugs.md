@@ -42,3 +42,5 @@ Three more, for the chain, are in [stand-in-chain.md](stand-in-chain.md).
   says `NO VERDICT`.
 
 At `59a6007`, `scripts/plant-bug unsigned-stems` gives no verdict: the patched nodes pass on the flooders' junk and drop each other, so the network never settles. The run fails, but not as `invalid`.
+
+Two more, `link-owns-request` and `scan-parked-offers`, are for [the searching peer](searching-peer.md) to find.
