@@ -35,8 +35,9 @@ Each search started from nothing. The table counts programs until the first find
 | code | search | censorship | parked offers |
 | --- | --- | --- | --- |
 | the fetcher of `5504196` | random | 134 (2.3 s); 16 of the first 20,000 | 46 (0.7 s); 653 of the first 20,000 |
-| today's, with the defect planted | random | 134 | 152 |
-| today's, with the defect planted | libFuzzer, three seeds | 1,249, 811 and 3,588 (36 to 129 s) | 26, 4 and 172 (5 s at most) |
+| `b49d982`, with the defect planted | random | 134 | 152 |
+| after `e487020`, with the censorship's patch remade | random | 1,393 | 152 |
+| `b49d982`, with the defect planted | libFuzzer, three seeds | 1,249, 811 and 3,588 (36 to 129 s) | 26, 4 and 172 (5 s at most) |
 
 Program 134 was luck: about one random program in 1,250 censors. libFuzzer ran without sanitizers. It did no better than chance here.
 
@@ -52,7 +53,7 @@ three times the allowed look-ups at worst. By hand, 120 links offered the same 2
 0.75 s, and the whole took 5.7 million look-ups. After `df23212` that is 0.07 s and 184,000.
 
 **A replayed stem is forwarded again. This is not fixed.** A stranger sends one stem on many new links, and the node passes on each copy.
-In `larkspur-lab swarm --seed 5457`, at `ec9bff0`, one honest link carried it eleven times, and the judge allows eight. The node handles each
+In `larkspur-lab swarm --seed 5457`, at `ec9bff0`, one honest link carried it at least eleven times, and the judge allows eight. The node handles each
 link's copy by itself on purpose: dropping a repeat would tell a prober that the node holds the stem. The stranger pays a byte for each byte forwarded,
 and only until the stem's fluff begins.
 
@@ -63,9 +64,15 @@ about 250 bytes back for each that it sends. The limit on bytes sent back permit
 
 After the fix, no program broke a limit of the fuzz target:
 
-RESULTS
+| search | code | programs |
+| --- | --- | --- |
+| random | `aa7defb` | 15,000 |
+| the hill climber | `df23212`'s fetcher, and `aa7defb` | 28,811 |
+| libFuzzer, 23 minutes in all | `b49d982` and `92e75c2` | 30,018 |
 
-The longest wait for a payment was 3.0 s. The most look-ups were a quarter of the limit.
+The swarm's first 9,896 seeds have 1,964 searchers. At `ec9bff0` only seed 5457, above, broke a promise.
+
+In the first two searches of that table, the longest wait for a payment was 3.0 s, and the most look-ups were a quarter of the limit.
 
 ## Wrong guesses
 
