@@ -13,7 +13,7 @@
 JOBS ?= $(shell scripts/count-jobs)
 JOBS := $(JOBS)
 PYTHON ?= /usr/bin/python3
-CODE = $(shell find src lab tests bench fuzz -name '*.cpp' -o -name '*.hpp')
+CODE = $(shell find include src lab tests bench fuzz -name '*.cpp' -o -name '*.hpp')
 PYTEST_FOLDERS = tests/tree tests/process tests/promises
 # A test of real processes runs several nodes, and some hold them to the clock.
 TEST_WORKERS = $(shell expr $(JOBS) / 4)

@@ -14,7 +14,7 @@ namespace {
 void require_branch(const Ledger& ledger, const std::vector<Block>& branch, const std::vector<Block>& all) {
   require(ledger.height() == (branch.empty() ? 0 : branch.back().height), "the height is the last block's");
   std::set<Fingerprint> confirmed;
-  std::map<PublicKey, Account> last_word;
+  std::map<PublicKey, PolicyData> last_word;
   for (const Block& block : branch) {
     for (const TxId& id : block.confirmed) confirmed.insert(id.fingerprint());
     for (const AccountUpdate& update : block.accounts) last_word[update.key] = update.account;

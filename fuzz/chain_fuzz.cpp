@@ -4,6 +4,7 @@
 // The neighbours never drop each other, and nothing that a node knows to be settled is open in its pool. Once
 // both have every block, both hold each open payment of an honest payer that either held or acknowledged.
 // They then also agree on what is covered, whatever the cheats have sent, so no rival is silent.
+#include "chain/account_policy.hpp"
 #include "fuzz/history.hpp"
 #include "tests/relay/chained.hpp"
 
@@ -72,7 +73,7 @@ class ChainHistory : History {
 
   bool open_on_chain(const RawTx& raw) const {
     const Terms terms = Terms::of(raw);
-    return terms.nonce >= chain_.account(terms.payer).next_nonce;
+    return terms.nonce >= Account::of(chain_.account(terms.payer)).next_nonce;
   }
 
   bool within_limits(std::uint64_t payer, std::vector<RawTx> spends = {}) const {
@@ -82,7 +83,7 @@ class ChainHistory : History {
       if (Terms::of(raw).payer == key(payer) && open_on_chain(raw)) owed.add(Terms::of(raw), 0);
     }
     const Exposure exposure = owed.total();
-    return exposure.cost <= chain_.account(key(payer)).balance && exposure.bytes <= kPayerCap;
+    return exposure.cost <= Account::of(chain_.account(key(payer))).balance && exposure.bytes <= kPayerCap;
   }
 
   // It keeps to its balance and its cap as the newest block has them, and may spend a nonce twice.
@@ -97,7 +98,8 @@ class ChainHistory : History {
 
   void cheat() {
     const std::uint64_t payer = kHonest + 1 + input_.below(kPayers - kHonest);
-    testing::Draft spend = draft(payer, chain_.account(key(payer)).next_nonce + input_.below(12));
+    testing::Draft spend =
+        draft(payer, Account::of(chain_.account(key(payer))).next_nonce + input_.below(12));
     if (input_.below(4) == 1) spend.expiry = now(neighbour_).minute + 1;
     if (input_.below(16) == 1) spend.fee = 0;
     bring(made_.emplace_back(testing::make(spend)));
@@ -105,7 +107,7 @@ class ChainHistory : History {
 
   void forge() {
     const std::uint64_t payer = 1 + input_.below(kPayers);
-    testing::Draft spend = draft(payer, chain_.account(key(payer)).next_nonce + input_.below(4));
+    testing::Draft spend = draft(payer, Account::of(chain_.account(key(payer))).next_nonce + input_.below(4));
     spend.signed_well = false;
     if (input_.below(4) == 1) spend.expiry = kToday + 1000;
     bring(made_.emplace_back(testing::make(spend)));
@@ -140,7 +142,7 @@ class ChainHistory : History {
   // For one payer: it may confirm a payment, which spends all lower nonces too, and may bring it coins.
   void make_block() {
     const PublicKey payer = key(1 + input_.below(kPayers));
-    Account account = chain_.account(payer);
+    Account account = Account::of(chain_.account(payer));
     Block block{.height = blocks_.size() + 1};
     std::size_t skipped = input_.below(4);
     for (const RawTx& raw : made_) {
@@ -186,9 +188,10 @@ class ChainHistory : History {
       const auto fate = testing::fate(node, raw);
       if (!fate) continue;
       const Terms terms = Terms::of(raw);
-      require((fate == Fate::kConfirmed) == node.ledger.confirmed(raw.id()) &&
-                  !is_settled(*fate) == (terms.nonce >= node.ledger.account(terms.payer).next_nonce),
-              "an entry's fate is what the node's ledger says");
+      require(
+          (fate == Fate::kConfirmed) == node.ledger.confirmed(raw.id()) &&
+              !is_settled(*fate) == (terms.nonce >= Account::of(node.ledger.account(terms.payer)).next_nonce),
+          "an entry's fate is what the node's ledger says");
     }
   }
 
@@ -204,7 +207,8 @@ class ChainHistory : History {
 
   bool agree_on_cover() const {
     return std::ranges::all_of(made_, [&](const RawTx& raw) {
-      return node_.relay->covered(raw.id()) == neighbour_.relay->covered(raw.id());
+      return AccountPolicy::of(node_.relay->policy()).covered(raw.id()) ==
+             AccountPolicy::of(neighbour_.relay->policy()).covered(raw.id());
     });
   }
 

@@ -106,7 +106,7 @@ class History {
     std::optional<Message> message = Hello{};
     if (kind == 1) message = Bodies{{testing::make({.signed_well = input_.flag()})}};
     if (kind == 2) message = addresses();
-    if (kind == 3) message = decode(input_.take(input_.below(64)));
+    if (kind == 3) message = decode(larkspur_chain(), input_.take(input_.below(64)));
     if (kind > 3) {
       const auto wanted = static_cast<std::uint16_t>(input_.below(kMaxAddresses + 1));
       message = Introduce{static_cast<Introduce::Purpose>(input_.below(3)), wanted, address()};
@@ -117,7 +117,7 @@ class History {
   void inspect(const wire::Message& message, const LinkInfo& link) const {
     Bytes bytes;
     wire::encode(message, bytes);
-    require(wire::decode(bytes).has_value(), "every message fits the wire");
+    require(wire::decode(larkspur_chain(), bytes).has_value(), "every message fits the wire");
     if (const auto* introduction = std::get_if<wire::Introduce>(&message))
       require(options_.listens || introduction->listens_at == NetAddress{}, "a home node never names itself");
     const auto* told = std::get_if<wire::Addresses>(&message);

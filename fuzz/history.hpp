@@ -1,8 +1,10 @@
 // A relay, one honest neighbour that is a relay too, and strangers, all driven by a fuzzer's input.
 #pragma once
 
+#include "chain/larkspur_chain.hpp"
 #include "fuzz/peer_messages.hpp"
 #include "tests/relay/test_node.hpp"
+#include "tx/validity.hpp"
 #include "wire/codec.hpp"
 
 namespace larkspur::fuzz {
@@ -17,7 +19,7 @@ inline constexpr Duration kCatchUpPromise = 30s;
 inline wire::Message through_codec(const wire::Message& message) {
   Bytes bytes;
   wire::encode(message, bytes);
-  auto decoded = wire::decode(bytes);
+  auto decoded = wire::decode(larkspur_chain(), bytes);
   require(decoded.has_value(), "every message fits the wire");
   return std::move(*decoded);
 }
@@ -31,11 +33,11 @@ inline Settings choose_settings(Input& input) {
 
 class History {
  public:
-  // With a `payer_cap`, both are on the chain's ledger.
-  explicit History(Input& input, std::size_t payer_cap = 0) : input_(input), messages_(input) {
+  // With a `sender_cap`, both are on the chain's ledger.
+  explicit History(Input& input, std::size_t sender_cap = 0) : input_(input), messages_(input) {
     neighbour_.settings = testing::listening(choose_settings(input));
-    neighbour_.settings.chain_ledger = payer_cap > 0;
-    if (payer_cap > 0) neighbour_.settings.payer_cap = payer_cap;
+    neighbour_.settings.chain_ledger = sender_cap > 0;
+    if (sender_cap > 0) neighbour_.settings.sender_cap = sender_cap;
     node_.settings = neighbour_.settings;
     node_.settings.listens = input.flag();
     node_dials_ = !node_.settings.listens || input.flag();
@@ -43,10 +45,9 @@ class History {
     comparable_ = node_.settings.pool_bytes == neighbour_.settings.pool_bytes;
     node_.seed = input.below(256);
     neighbour_.seed = 1 << 20;
-    for (const RawTx& raw : messages_.transactions(payer_cap > 0 ? 0 : 1000)) {
+    for (const RawTx& raw : messages_.transactions(sender_cap > 0 ? 0 : 1000)) {
       const auto range = ExpiryRange::from_peer(testing::kToday);
-      if (const auto held = Transaction::check(raw, Network::kLark, range, neighbour_.signatures))
-        neighbour_.pool.append(*held, false);
+      if (const auto held = validate(neighbour_.signatures, raw, range)) neighbour_.pool.append(*held, false);
     }
     neighbour_.start(now(neighbour_));
     restart();
@@ -137,7 +138,7 @@ class History {
     node_.relay->receive(now(node_), peer, through_codec(message));
   }
   void say_raw(PeerId peer, ByteView bytes) {
-    if (const auto message = wire::decode(bytes)) say(peer, *message);
+    if (const auto message = wire::decode(larkspur_chain(), bytes)) say(peer, *message);
   }
 
   // Answers a request truly, and says anything else back.

@@ -5,7 +5,7 @@
 #include <cstdio>
 #include <cstdlib>
 
-#include "tx/tx_id.hpp"
+#include "larkspur/tx_id.hpp"
 
 namespace larkspur::fuzz {
 

@@ -84,7 +84,7 @@ class Conversation final : PeerSocket::Owner {
     }
   }
   void failed(PeerSocket& link, Ending why) override {
-    const bool malformed = !sealed_.empty() && !wire::decode(sealed_.front());
+    const bool malformed = !sealed_.empty() && !wire::decode(larkspur_chain(), sealed_.front());
     require(!untouched_ || malformed, "a link fails only for a reason");
     require(!describe(why).empty(), "every ending has a description");
     link.close();

@@ -1,4 +1,5 @@
 // The codec: whatever decodes has exactly one encoding, so nothing can be smuggled beside a message.
+#include "chain/larkspur_chain.hpp"
 #include "fuzz/input.hpp"
 #include "wire/codec.hpp"
 
@@ -6,7 +7,7 @@ namespace larkspur::fuzz {
 
 void run(Input input) {
   const ByteView bytes = input.rest();
-  const auto message = wire::decode(bytes);
+  const auto message = wire::decode(larkspur_chain(), bytes);
   if (!message) return;
   Bytes again;
   wire::encode(*message, again);

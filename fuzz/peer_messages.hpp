@@ -3,6 +3,7 @@
 // Transactions come from a fixed stock, so that an offer, a request and a body can all mean the same one.
 #pragma once
 
+#include "chain/larkspur_chain.hpp"
 #include "fuzz/input.hpp"
 #include "relay/containers/salted_hash.hpp"
 #include "tests/relay/naive_pool.hpp"

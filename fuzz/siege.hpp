@@ -9,6 +9,7 @@
 //   whole run, so it includes what timers do long after the bytes came.
 #pragma once
 
+#include "chain/larkspur_chain.hpp"
 #include "fuzz/virtual_links.hpp"
 #include "lab/adversary/search/searching_peer.hpp"
 #include "tests/relay/chained.hpp"
@@ -95,7 +96,7 @@ class Siege {
     if (on_chain()) {
       Block funds = testing::funding(kAttackerKey, kAttackerFunds);
       for (const RawTx& raw : honest_payments())
-        funds.accounts.push_back({Transaction::checked_earlier(raw).payer(), {testing::kRich, 0}});
+        funds.accounts.push_back({Transaction::checked_earlier(raw).sender(), {testing::kRich, 0}});
       node.ledger.take(funds);
     }
     for (const RawTx& raw : std::span(honest_payments()).first(index == empty_node() ? 0 : kEarlierPayments))

@@ -99,7 +99,7 @@ void reorganise(Opened& opened, bool forged) {
     ledger.take_piece();
   }
   require(forged || opened.alarm.raised() ||
-              (!ledger.confirmed(sample(10).id()) && ledger.account(PublicKey{1}) == Account{}),
+              (!ledger.confirmed(sample(10).id()) && ledger.account(PublicKey{1}) == PolicyData{}),
           "nothing is left of a dropped block");
 }
 

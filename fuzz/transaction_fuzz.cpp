@@ -1,8 +1,9 @@
 // `Transaction::check` against the rules of docs/interfaces.md, written out again with their own numbers.
 #include <sodium.h>
 
+#include "chain/larkspur_chain.hpp"
 #include "fuzz/input.hpp"
-#include "tx/transaction.hpp"
+#include "tx/validity.hpp"
 
 namespace larkspur::fuzz {
 namespace {
@@ -36,9 +37,8 @@ void run(Input input) {
   Bytes bytes(given.begin(), given.end());
   if (signs && bytes.size() >= layout::kMinSize) sign(bytes);
 
-  SignatureChecker signatures;
   const auto checked =
-      Transaction::check(RawTx(bytes), Network::kTest, ExpiryRange::from_peer(kNow), signatures);
+      validate(larkspur_chain(Network::kTest), larkspur_tx(bytes), ExpiryRange::from_peer(kNow));
   require(checked.has_value() == valid_by_the_document(bytes), "valid means what the document says");
   if (checked) require(TxId::parse(checked->id().hex()) == TxId::of(bytes), "an id survives its hex form");
   if (!checked) require(!code(checked.error()).empty(), "every refusal has a code");

@@ -22,7 +22,7 @@ Only the last was built. The others fell on paper.
 
 A nonce is *within reach* if the lower nonces leave room for the smallest payment, where a missing nonce counts as the smallest payment too. This is the fixed
 window, shortened by what the pool already knows. Beyond reach, the pool takes spends while the payer's total stays within its limits, which is what an honest
-payer that skips nonces needs. [pending_spends.hpp](../src/relay/settlement/pending_spends.hpp) has the rule.
+payer that skips nonces needs. [pending_spends.hpp](../src/chain/pending_spends.hpp) has the rule.
 
 Reach only shrinks between blocks. So a spend that is declined stays declined until a block or an expiry, and those are when the node already asks again.
 Nothing is declined for a gap, and no code waits for one to close. One number per payer tracks reach, and another tracks cover.

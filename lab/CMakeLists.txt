@@ -1,13 +1,13 @@
 # What tests the node. Each module uses only src/ and those above it.
 set(module_include_root ${PROJECT_SOURCE_DIR})
 
-larkspur_module(baselines relay)
+larkspur_module(baselines chain)
 larkspur_module(scenario baselines tomlplusplus::tomlplusplus fmt::fmt)
 larkspur_embed(scenario world.toml)
 
 larkspur_module(estimators scenario TBB::tbb)
-larkspur_module(chain scenario)
-larkspur_module(judge chain TBB::tbb)
+larkspur_module(blocks scenario)
+larkspur_module(judge blocks TBB::tbb)
 larkspur_module(report judge Boost::json)
 larkspur_embed(report report/page/report.html)
 larkspur_module(adversary estimators judge)

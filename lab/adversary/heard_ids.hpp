@@ -9,7 +9,7 @@
 #include <span>
 #include <vector>
 
-#include "tx/tx_id.hpp"
+#include "larkspur/tx_id.hpp"
 
 namespace larkspur::lab {
 

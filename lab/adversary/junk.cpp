@@ -1,6 +1,6 @@
 #include "lab/adversary/junk.hpp"
 
-#include "tx/signing_key.hpp"
+#include "chain/signing_key.hpp"
 
 namespace larkspur::lab {
 namespace {
@@ -28,7 +28,7 @@ wire::Message Junk::invalid(Now now) {
     Bytes bytes(model.bytes().begin(), model.bytes().end());
     const std::uint64_t nonce = random_.bits() | 1;
     std::memcpy(&bytes[layout::kNonce], &nonce, sizeof nonce);
-    transactions.emplace_back(std::move(bytes));
+    transactions.push_back(larkspur_tx(std::move(bytes)));
   }
   if (random_.below(2) == 0) return wire::Stem{std::move(transactions)};
   return wire::Bodies{std::move(transactions)};

@@ -6,6 +6,7 @@
 //   no-stem     the default's fluff alone
 #pragma once
 
+#include <tl/expected.hpp>
 #include "relay/boundary/protocol_keys.hpp"
 
 namespace larkspur::lab {

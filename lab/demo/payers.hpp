@@ -1,9 +1,9 @@
 // The demo's wallets, one at each node. They pay when the page asks, and in the background at a steady rate.
 #pragma once
 
+#include "chain/signing_key.hpp"
 #include "lab/demo/switchboard.hpp"
 #include "lab/scenario/plan/dice.hpp"
-#include "tx/signing_key.hpp"
 
 namespace larkspur::lab {
 

@@ -64,7 +64,7 @@ Holdings::Holdings(const Evidence& evidence, const Turns& turns, NodeIndex node)
   }
   most_bytes = Occupancy(all_spends_).most(Duration{}, kForever);
   const Occupancy occupancy(first_spends_);
-  const std::size_t cap = evidence.plan.settings.payer_cap;
+  const std::size_t cap = evidence.plan.settings.sender_cap;
   std::size_t largest = 0;
   for (const auto& [held, size] : first_spends_) largest = std::max(largest, size);
   // Beyond the cap, a pool takes only nonces that could still be covered: one for each smallest payment in

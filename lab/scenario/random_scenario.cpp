@@ -108,7 +108,7 @@ void draw_spam(Dice& dice, Scenario& scenario, double load_seconds) {
   if (dice.chance(0.5))
     scenario.spam.min_size = scenario.spam.max_size = dice.pick<std::uint32_t>({163, 1024});
   if (scenario.spam.kind == SpamKind::kConflicts) scenario.spam.spends = dice.pick<std::uint32_t>({2, 3, 30});
-  scenario.protocol["payer_cap"] = dice.pick<std::string>({"16384", "65536"});
+  scenario.protocol["sender_cap"] = dice.pick<std::string>({"16384", "65536"});
 }
 
 void draw_overspenders(Dice& dice, Scenario& scenario, double load_seconds) {
@@ -121,7 +121,7 @@ void draw_overspenders(Dice& dice, Scenario& scenario, double load_seconds) {
          .other_nonces = clutters ? dice.between(10, 150) : 0,
          .seconds = load_seconds});
   }
-  scenario.protocol.try_emplace("payer_cap", dice.pick<std::string>({"16384", "65536"}));
+  scenario.protocol.try_emplace("sender_cap", dice.pick<std::string>({"16384", "65536"}));
   if (dice.chance(0.6)) scenario.chain.races_last = draw(dice, 35, 70);
   // In a small network, rivals are seldom both in pools unless something keeps them apart.
   if (dice.chance(0.4)) {

@@ -35,19 +35,19 @@ Outcome show_payment(const CommandContext& context, const ApiClient& node, const
 void show_entry(const CommandContext& context, const json::value& entry, std::string_view watched) {
   const Bytes bytes = from_hex(text(entry.at("hex"))).value_or(Bytes());
   if (bytes.size() < layout::kMinSize) return;
-  const auto payment = Transaction::checked_earlier(RawTx(bytes));  // by the user's own node
-  const std::string payer = to_hex(payment.payer());
-  const std::string payee = to_hex(payment.payee());
+  const auto payment = Transaction::checked_earlier(larkspur_tx(bytes));  // by the user's own node
+  const std::string payer = to_hex(payment.sender());
+  const std::string payee = to_hex(payee_of(payment.raw()));
   json::object document = entry.as_object();
-  document["amount"] = payment.amount();  // numbers, as in this program's other output
-  document["fee"] = payment.fee();
-  document["nonce"] = payment.nonce();
+  document["amount"] = amount_of(payment.raw());  // numbers, as in this program's other output
+  document["fee"] = fee_of(payment.raw());
+  document["nonce"] = payment.conflict_key();
   const bool is_alert = !watched.empty() && payee != watched;
   document["alert"] = is_alert;
   const std::string state = text(entry.at("state"));
   std::string lines = fmt::format("#{}  {}{} from {:.16} to {:.16}  id {}{}", text(entry.at("seq")),
-                                  is_alert ? "ALERT, not to you: " : "", payment.amount(), payer, payee,
-                                  payment.id().hex(), state == "seen" ? "" : "  " + state);
+                                  is_alert ? "ALERT, not to you: " : "", amount_of(payment.raw()), payer,
+                                  payee, payment.id().hex(), state == "seen" ? "" : "  " + state);
   if (const json::value* conflicts = document.if_contains("conflicts")) {
     for (const json::value& other : conflicts->as_array())
       lines += "\n    WARNING: a double spend; it conflicts with " + text(other);

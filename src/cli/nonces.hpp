@@ -7,7 +7,7 @@
 // lowest free nonce is used. One that the chain has not spent is free again once its payment has expired.
 #pragma once
 
-#include "tx/transaction.hpp"
+#include "chain/larkspur_chain.hpp"
 
 namespace larkspur {
 

@@ -6,9 +6,10 @@
 #pragma once
 
 #include <filesystem>
+#include <tl/expected.hpp>
 
+#include "chain/signing_key.hpp"
 #include "cli/nonces.hpp"
-#include "tx/signing_key.hpp"
 
 namespace larkspur {
 

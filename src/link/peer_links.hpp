@@ -20,6 +20,7 @@
 
 #include <map>
 
+#include "chain/larkspur_chain.hpp"
 #include "link/fair_queue.hpp"
 #include "link/listener.hpp"
 #include "link/peer_socket.hpp"

@@ -240,7 +240,7 @@ tl::expected<std::optional<wire::Message>, Ending> PeerSocket::take(std::size_t 
   } else if (!untaken_ && has_message()) {
     const ByteView frame = unread().first(*SecureChannel::frame_size(unread()));
     if (!channel_->unseal(frame, context_.plain)) return tl::unexpected(Ending::kBadFrame);
-    untaken_ = wire::decode(context_.plain);
+    untaken_ = wire::decode(larkspur_chain(context_.network), context_.plain);
     if (!untaken_) return tl::unexpected(Ending::kBadMessage);
     input_begin_ += frame.size();
   }

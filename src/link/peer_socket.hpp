@@ -5,6 +5,7 @@
 // out: under 250 KiB. An idle link holds 2 KiB.
 #pragma once
 
+#include "chain/larkspur_chain.hpp"
 #include "link/address.hpp"
 #include "link/clock.hpp"
 #include "link/secure_channel.hpp"

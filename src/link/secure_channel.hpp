@@ -15,7 +15,9 @@
 #pragma once
 
 #include <sodium.h>
+#include <tl/expected.hpp>
 
+#include "chain/larkspur_chain.hpp"
 #include "wire/codec.hpp"
 
 namespace larkspur {

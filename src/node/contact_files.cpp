@@ -7,7 +7,7 @@
 
 #include <fstream>
 
-#include "tx/tx_id.hpp"
+#include "larkspur/tx_id.hpp"
 
 namespace larkspur {
 namespace {

@@ -7,6 +7,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 
+#include "chain/account_policy.hpp"
 #include "link/entropy.hpp"
 #include "node/api/api.hpp"
 #include "node/book_file.hpp"
@@ -50,8 +51,8 @@ class Node {
       : io_(io),
         config_(config),
         store_(store),
-        relay_(read_clocks(), config.settings, store.pool(), signatures_, fresh_seed(), store.recovered(),
-               store.ledger()),
+        relay_(read_clocks(), config.settings, store.pool(), larkspur_chain(config.network), fresh_seed(),
+               store.recovered(), store.ledger()),
         discovery_(monotonic_time(), relay_,
                    {config.discovers(), config.seeds.size(), config.outbound, config.max_inbound,
                     config.listen.has_value()},
@@ -127,7 +128,7 @@ class Node {
 
  private:
   LinkOptions link_options() {
-    return {.network = config_.settings.network,
+    return {.network = config_.network,
             .connect = config_.connect,
             .outbound = config_.outbound,
             .dial_as_inbound = config_.dial_as_inbound,
@@ -142,7 +143,7 @@ class Node {
   }
 
   Outcome announce(const Address& api, const std::optional<Address>& listening) {
-    const std::string_view network = name(config_.settings.network);
+    const std::string_view network = name(config_.network);
     log_event(spdlog::level::info, "started",
               {{"version", LARKSPUR_VERSION}, {"network", network}, {"api", api.text()}},
               fmt::format("{} on network {}, with {} transactions in its pool; API at http://{}",
@@ -174,11 +175,11 @@ class Node {
   }
   void update_events() {
     if (!store_.events().follows_any()) return;
-    while (const auto position = relay_.poll_coverage_change()) {
+    while (const auto position = AccountPolicy::of(relay_.policy()).poll_coverage_change()) {
       const PoolEntry entry = entry_at(store_.pool(), *position);
       if (entry.present) store_.events().changed(entry.id, entry.fate);
     }
-    store_.update_events([this](const TxId& id) { return relay_.covered(id); });
+    store_.update_events([this](const TxId& id) { return AccountPolicy::of(relay_.policy()).covered(id); });
   }
   void carry_out(const action::Save& save) { store_.save(save.transaction); }
   void carry_out(const action::Retire& retire) { store_.retire(retire.id); }
@@ -192,7 +193,6 @@ class Node {
   asio::io_context& io_;
   const NodeConfig& config_;
   Store& store_;
-  SignatureChecker signatures_;
   Relay relay_;
   Discovery discovery_;
   std::optional<BookFile> book_file_;
@@ -226,7 +226,7 @@ Outcome run_node(const NodeConfig& config) {
   // One poll waits at a time. Each takes a piece of a large block and asks for the next, so several would
   // crowd out wallets and peers.
   std::atomic<bool> poll_due = false;
-  StoreOptions options{.folder = config.data, .network = config.settings.network, .wake = [&] {
+  StoreOptions options{.folder = config.data, .network = config.network, .wake = [&] {
                          if (poll_due.exchange(true)) return;
                          asio::post(io, [&] {
                            poll_due = false;

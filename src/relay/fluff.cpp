@@ -17,12 +17,14 @@ constexpr std::size_t kSpotChecks = 16;
 
 }  // namespace
 
-Fluff::Fluff(Time now, Context context, SignatureChecker& signatures, const Ledger& ledger)
+Fluff::Fluff(Time now, Context context, Pool& pool, const Chain& chain, const Ledger& ledger)
     : context_(context),
-      signatures_(signatures),
+      pool_(pool),
+      chain_(chain),
+      ledger_(ledger),
       summary_(context.pool),
-      settlement_(context, ledger, summary_),
-      declined_(context, settlement_),
+      policy_(chain.make_policy({context.settings, pool, ledger, *this, context.random.table_salt()})),
+      declined_(context, *policy_),
       feed_(context),
       hearsay_(context),
       fetcher_(context, feed_, declined_, hearsay_),
@@ -33,7 +35,9 @@ Fluff::Fluff(Time now, Context context, SignatureChecker& signatures, const Ledg
       catch_up_(context, summary_, fetcher_, nudges_),
       catch_up_server_(context, summary_),
       missed_(context),
-      confirmed_server_(context) {}
+      confirmed_server_(context) {
+  policy_->reload();
+}
 
 ExpiryRange Fluff::acceptable(Minute now) const {
   ExpiryRange range = ExpiryRange::from_peer(now);
@@ -42,34 +46,42 @@ ExpiryRange Fluff::acceptable(Minute now) const {
 }
 
 std::optional<Transaction> Fluff::check(Now now, PeerId peer, RawTx raw) {
-  auto checked =
-      Transaction::check(std::move(raw), context_.settings.network, acceptable(now.minute), signatures_);
+  auto checked = validate(chain_, std::move(raw), acceptable(now.minute));
   if (checked) return std::move(*checked);
   if (checked.error() != Invalid::kBadExpiry) context_.links.condemn(peer, Drop::Why::kMisbehaved);
   return std::nullopt;
 }
 
-// What is not even the size of a transaction is left for `check` to condemn.
+// What can't be read is left for `check` to condemn. What is confirmed may join the log, already settled.
 Verdict Fluff::verdict(const RawTx& raw) const {
-  if (raw.size() < layout::kMinSize || raw.size() > layout::kMaxSize) return Verdict::kTake;
-  return settlement_.verdict(raw);
+  return !raw.readable() || ledger_.confirmed(raw.id()) ? Verdict::kAccept : policy_->judge(raw.header());
+}
+
+void Fluff::set_fate(Position position, Fate fate) {
+  const PoolEntry entry = entry_at(pool_, position);
+  if (entry.fate == fate) return;
+  if (entry.fate == Fate::kOpen) summary_.removed(entry);
+  if (fate == Fate::kOpen) summary_.added(position, entry.id, entry.expiry);
+  revived_ |= entry.fate == Fate::kUnaffordable && fate == Fate::kOpen;
+  pool_.settle(position, fate);
 }
 
 std::optional<Transaction> Fluff::check_stem(Now now, PeerId peer, RawTx raw) {
   // A declined stem is not held against the peer, since strangers can replay one through an honest relay.
-  return verdict(raw) == Verdict::kTake ? check(now, peer, std::move(raw)) : std::nullopt;
+  if (ledger_.confirmed(raw.id()) || verdict(raw) != Verdict::kAccept) return std::nullopt;
+  return check(now, peer, std::move(raw));
 }
 
 bool Fluff::has_room() const {
-  return context_.pool.bytes() + hearsay_.bytes() + layout::kMaxSize <= context_.settings.pool_bytes;
+  return context_.pool.bytes() + hearsay_.bytes() + chain_.traits().max_size <= context_.settings.pool_bytes;
 }
 
 Position Fluff::append(Time now, const Transaction& transaction, bool backlog) {
   const Position position = context_.pool.end();
   tally_checker_.appending(now);
-  context_.pool.append(transaction, backlog);
+  pool_.append(transaction, backlog);
   summary_.added(position, transaction.id().fingerprint(), transaction.expiry());
-  settlement_.appended(position, transaction);
+  policy_->appended(position, transaction.header());
   feed_.appended(now);
   fetcher_.cross_off(now, transaction.id());
   return position;
@@ -79,8 +91,8 @@ void Fluff::launch(Time now, const Transaction& transaction, Upload upload) {
   const Pool& pool = context_.pool;
   if (!has_room() || transaction.expiry() <= pool.expired_through() || pool.find(transaction.id())) return;
   if (hearsay_.holds(transaction.id())) return;
-  end_wait_of(now, transaction.payer());
-  if (verdict(transaction.raw()) != Verdict::kTake) return;
+  end_wait_of(now, transaction.sender());
+  if (ledger_.confirmed(transaction.id()) || verdict(transaction.raw()) != Verdict::kAccept) return;
   ++fresh_deliveries_;
   feed_.launch(now, append(now, transaction, false), upload);
 }
@@ -90,22 +102,22 @@ void Fluff::set_aside(Time now, const Transaction& transaction) {
 }
 
 void Fluff::expire(Time now, const ExpiryClock& clock) {
-  Pool& pool = context_.pool;
+  Pool& pool = pool_;
   minute_ = clock.minute();
   if (pool.bring_back(minute_)) {
     summary_.recount();
-    settlement_.recount();
+    policy_->reload();
     // Every feed is past them, and ours may be the only pool that has them.
     for (const PeerId peer : context_.links.all()) nudges_.owe(peer);
   }
   clock.on_probation(now) ? pool.set_aside(minute_) : pool.expire(minute_);
   summary_.expire(minute_);
-  settlement_.expired(minute_);
+  policy_->expired(minute_);
   reconsider(now);
 }
 
 void Fluff::settle(Now now, const Block& block) {
-  settlement_.apply(block);
+  policy_->block_added(block);
   for (const TxId& id : block.confirmed) {
     if (block.history || context_.pool.find(id)) continue;
     missed_.add({block.height, id, ExpiryRange::from_peer(now.minute).latest});
@@ -117,7 +129,7 @@ void Fluff::settle(Now now, const Block& block) {
 // Catch-up compares open entries, so it finds what is open again at one end of a link and missing at the
 // other. Either end may hear of the reorganisation last, so each asks for a catch-up in both directions.
 void Fluff::unsettle(Time now, const Rollback& rollback) {
-  settlement_.undo(rollback);
+  policy_->rolled_back(rollback);
   missed_.forget_above(rollback.height);
   declined_.forget_all(now);
   for (const PeerId peer : context_.links.all()) nudges_.owe(peer);
@@ -126,7 +138,7 @@ void Fluff::unsettle(Time now, const Rollback& rollback) {
 
 void Fluff::reconsider(Time now) {
   // Every feed is past an entry that is open again, and catch-up has been leaving it out.
-  if (settlement_.poll_revived()) {
+  if (std::exchange(revived_, false)) {
     for (const PeerId peer : context_.links.all()) nudges_.owe(peer);
   }
   const Minute expired = std::max(minute_, context_.pool.expired_through());
@@ -193,7 +205,7 @@ bool Fluff::excuse_repeat(PeerId peer) {
 }
 
 void Fluff::decline(Now now, PeerId peer, const RawTx& raw, Verdict verdict) {
-  declined_.add(now.time, peer, raw, verdict);
+  declined_.add(now.time, peer, raw.header(), verdict);
   fetcher_.cross_off(now.time, raw.id());
   if (declined_.resting(now.time, peer)) subscriptions_.pushed_spam(peer);
   if (context_.random.below(kSpotChecks) == 0) check(now, peer, raw);
@@ -201,10 +213,10 @@ void Fluff::decline(Now now, PeerId peer, const RawTx& raw, Verdict verdict) {
 
 void Fluff::take(Now now, PeerId peer, const Transaction& transaction, const Fetcher::Answer& answer) {
   const Time time = now.time;
-  const bool second = end_wait_of(time, transaction.payer());
+  const bool second = end_wait_of(time, transaction.sender());
   if (second) {
     const Verdict found = verdict(transaction.raw());
-    if (found > Verdict::kConfirmed) return decline(now, peer, transaction.raw(), found);
+    if (found != Verdict::kAccept) return decline(now, peer, transaction.raw(), found);
   }
   fresh_deliveries_ += answer.backlog ? 0 : 1;
   const bool backlog = answer.backlog && catch_up_.gained(time, peer);
@@ -214,8 +226,8 @@ void Fluff::take(Now now, PeerId peer, const Transaction& transaction, const Fet
   if (!answer.backlog) subscriptions_.delivered(time, peer, transaction.id().short_id());
 }
 
-bool Fluff::end_wait_of(Time now, const PublicKey& payer) {
-  const bool waited = hearsay_.believe(payer);
+bool Fluff::end_wait_of(Time now, const Sender& sender) {
+  const bool waited = hearsay_.believe(sender);
   if (waited) take_believed(now);
   return waited;
 }
@@ -226,7 +238,7 @@ void Fluff::take_believed(Time now) {
     const Transaction& transaction = story->transaction;
     if (transaction.expiry() <= pool.expired_through() || pool.find(transaction.id())) continue;
     // A block may have come meanwhile.
-    if (const Verdict found = verdict(transaction.raw()); found > Verdict::kConfirmed) {
+    if (const Verdict found = verdict(transaction.raw()); found != Verdict::kAccept) {
       if (story->from) decline({now, minute_}, *story->from, transaction.raw(), found);
       continue;
     }
@@ -258,8 +270,8 @@ void Fluff::take_bodies(Now now, PeerId peer, wire::Bodies&& bodies) {
       continue;
     }
     const Verdict found = verdict(raw);
-    if (found > Verdict::kConfirmed) decline(now, peer, raw, found);
-    const auto transaction = found > Verdict::kConfirmed ? std::nullopt : check(now, peer, std::move(raw));
+    if (found != Verdict::kAccept) decline(now, peer, raw, found);
+    const auto transaction = found != Verdict::kAccept ? std::nullopt : check(now, peer, std::move(raw));
     if (!transaction) {
       if (context_.links.any_condemned()) return;
       continue;
@@ -275,7 +287,7 @@ void Fluff::take_confirmed(Now now, PeerId peer, wire::Confirmed&& answer) {
     return context_.links.condemn(peer, Drop::Why::kMisbehaved);
   std::size_t gained = 0;
   for (RawTx& raw : answer.transactions) {
-    if (context_.pool.find(raw.id()) || verdict(raw) != Verdict::kConfirmed) continue;
+    if (context_.pool.find(raw.id()) || !ledger_.confirmed(raw.id())) continue;
     const auto transaction = check(now, peer, std::move(raw));
     if (context_.links.any_condemned()) return;
     if (!transaction) continue;

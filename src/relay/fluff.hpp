@@ -12,12 +12,13 @@
 #include "relay/fluff/subscriptions.hpp"
 #include "relay/tallies/tally_checker.hpp"
 #include "relay/tallies/tally_sender.hpp"
+#include "tx/validity.hpp"
 
 namespace larkspur {
 
-class Fluff {
+class Fluff final : private FateSink {
  public:
-  Fluff(Time now, Context context, SignatureChecker& signatures, const Ledger& ledger);
+  Fluff(Time now, Context context, Pool& pool, const Chain& chain, const Ledger& ledger);
 
   // A peer's stem, if the pool would take it. Condemns the peer if it is invalid by anybody's clock.
   std::optional<Transaction> check_stem(Now now, PeerId peer, RawTx raw);
@@ -25,7 +26,7 @@ class Fluff {
   bool has_room() const;
   // Starts the fluff of a transaction here, unless it has come as fluff or the pool would not take it.
   void launch(Time now, const Transaction& transaction, Upload upload);
-  // Puts a transaction that its payer can't pay for now into the log, set aside, and tells no peer.
+  // Puts a transaction that the policy has deferred into the log, set aside, and tells no peer.
   void set_aside(Time now, const Transaction& transaction);
   void expire(Time now, const ExpiryClock& clock);
   void settle(Now now, const Block& block);
@@ -50,8 +51,7 @@ class Fluff {
 
   // How many transactions the pool has taken in this run, other than by catch-up.
   std::uint64_t fresh_deliveries() const { return fresh_deliveries_; }
-  const Settlement& settlement() const { return settlement_; }
-  std::optional<Position> poll_coverage_change() { return settlement_.poll_coverage_change(); }
+  Policy& policy() { return *policy_; }
   const Hearsay& hearsay() const { return hearsay_; }
   std::size_t declined() const { return declined_.count(); }
   std::size_t missed() const { return missed_.sought(); }
@@ -62,6 +62,7 @@ class Fluff {
 
  private:
   ExpiryRange acceptable(Minute now) const;
+  void set_fate(Position position, Fate fate) override;
   Verdict verdict(const RawTx& raw) const;
   std::optional<Transaction> check(Now now, PeerId peer, RawTx raw);
   Position append(Time now, const Transaction& transaction, bool backlog);
@@ -78,15 +79,18 @@ class Fluff {
   void take(Now now, PeerId peer, const Transaction& transaction, const Fetcher::Answer& answer);
   void take_confirmed(Now now, PeerId peer, wire::Confirmed&& answer);
   void take_believed(Time now);
-  // Before another of this payer's transactions is judged for the pool. False if none was waiting.
-  bool end_wait_of(Time now, const PublicKey& payer);
+  // Before another of this sender's transactions is judged for the pool. False if none was waiting.
+  bool end_wait_of(Time now, const Sender& sender);
 
   Context context_;
-  SignatureChecker& signatures_;
+  Pool& pool_;
+  const Chain& chain_;
+  const Ledger& ledger_;
+  bool revived_ = false;
   std::uint64_t fresh_deliveries_ = 0;
   Minute minute_ = 0;  // as `expire` was last told
   PoolSummary summary_;
-  Settlement settlement_;
+  std::unique_ptr<Policy> policy_;
   Declined declined_;
   Feed feed_;
   Hearsay hearsay_;

@@ -3,7 +3,6 @@
 #include "relay/expiry_clock.hpp"
 #include "relay/fluff.hpp"
 #include "relay/overload.hpp"
-#include "relay/settlement/fees.hpp"
 #include "relay/stem/embargo.hpp"
 #include "relay/stem/own_payments.hpp"
 
@@ -15,7 +14,7 @@ constexpr Duration kReviewInterval = 200ms;
 constexpr std::size_t kMaxOwnPayments = 65'536;
 
 constexpr int kHomeStemsAtOnce = 200;
-// A conflict with a stem may not be refused as one, but a payer needs no more than this of them.
+// A conflict with a stem may not be refused as one, but a sender needs no more than this of them.
 constexpr std::size_t kMostOwnSpends = 8;
 
 bool is_chatter(const wire::Message& message, Direction from) {
@@ -32,29 +31,21 @@ bool is_chatter(const wire::Message& message, Direction from) {
 
 }  // namespace
 
-std::string_view code(const Refusal& refusal) {
-  if (const auto* invalid = std::get_if<Invalid>(&refusal)) return code(*invalid);
-  if (const auto* unpaid = std::get_if<Unpaid>(&refusal))
-    return *unpaid == Unpaid::kUnfunded ? "unfunded" : "fee-too-low";
-  constexpr std::array<std::string_view, 4> kCodes{"conflict", "pool-full", "queue-full", "disk-failed"};
-  return kCodes.at(static_cast<std::size_t>(std::get<Busy>(refusal)));
-}
-
 struct Relay::Parts {
-  Parts(Now now, const Settings& given, Pool& given_pool, SignatureChecker& checker, const RandomSeed& seed,
+  Parts(Now now, const Settings& given, Pool& given_pool, const Chain& given_chain, const RandomSeed& seed,
         std::vector<AddressKey> first_hops, const Ledger& given_ledger)
       : settings(given),
         pool(given_pool),
         ledger(given_ledger),
-        signatures(checker),
+        chain(given_chain),
         random(seed),
         stem_random(random.fork()),
         links(settings),
-        fluff(now.time, context(), checker, ledger),
+        fluff(now.time, context(), given_pool, chain, ledger),
         embargo(stem_context()),
         routes(make_stem_routes(now.time, stem_context(), std::move(first_hops))),
         stem_queues(stem_context()),
-        own(stem_context(), fluff.settlement(), fluff.hearsay(), *routes, stem_queues, actions),
+        own(stem_context(), fluff.policy(), ledger, fluff.hearsay(), *routes, stem_queues, actions),
         overload(now.time, settings),
         expiry(now, pool.begin() < pool.end() ? settings.clock_probation : Duration{}),
         last_minute(now.minute),
@@ -64,8 +55,7 @@ struct Relay::Parts {
   Context stem_context() { return {settings, pool, stem_random, links}; }
   Minute expired_through() const { return std::max(expiry.minute(), pool.expired_through()); }
   // Wallets are refused, here and at our peers, while there is still room for what others acknowledged.
-  bool full_for_wallets() const { return pool.bytes() >= settings.pool_bytes - headroom(settings); }
-  std::optional<Refusal> ledger_refuses(const Transaction& transaction);
+  bool full_for_wallets() const { return pool.bytes() >= settings.pool_bytes - settings.headroom(); }
   std::optional<Refusal> admit(Time now, const Transaction& transaction);
   void take_stem(Now now, PeerId peer, wire::Stem&& stem);
   void launch(Time now, const Transaction& transaction) {
@@ -76,9 +66,9 @@ struct Relay::Parts {
   void drop_condemned(Time now);
 
   Settings settings;
-  Pool& pool;
+  const Pool& pool;
   const Ledger& ledger;
-  SignatureChecker& signatures;
+  const Chain& chain;
   Random random;
   Random stem_random;  // so that holding a stem shifts no timer or salt of the fluff
   Links links;
@@ -98,28 +88,16 @@ struct Relay::Parts {
   std::map<Position, TxId> awaiting_pool_sync;  // submitted here, but the pool had them first
 };
 
-std::optional<Refusal> Relay::Parts::ledger_refuses(const Transaction& transaction) {
-  const Commitments& on_the_way = own.to_come(transaction.payer());
-  const std::size_t spends = on_the_way.entries().count(transaction.nonce());
-  const Verdict verdict = fluff.settlement().wallet_verdict(transaction.raw(), on_the_way);
-  if (verdict == Verdict::kFeeTooLow) return Unpaid::kFeeTooLow;
-  const auto is_open = [&](Position rival) { return entry_at(pool, rival).fate == Fate::kOpen; };
-  if (verdict == Verdict::kSpent || std::ranges::any_of(pool.conflicts(transaction.raw()), is_open))
-    return Busy::kConflict;
-  if (verdict == Verdict::kUnfunded) return Unpaid::kUnfunded;
-  if (verdict == Verdict::kOverCap || spends >= kMostOwnSpends) return Busy::kQueueFull;
-  return std::nullopt;
-}
-
 std::optional<Refusal> Relay::Parts::admit(Time now, const Transaction& transaction) {
   if (disk_failed) return Busy::kDiskFailed;
-  if (const auto refusal = ledger_refuses(transaction)) return refusal;
-  const std::size_t kept_free = headroom(settings);
+  const InFlight& in_flight = own.to_come(transaction.sender());
+  if (const auto refusal = fluff.policy().judge_own(transaction.header(), in_flight)) return refusal;
+  if (in_flight.count(transaction.conflict_key()) >= kMostOwnSpends) return Busy::kQueueFull;
+  const std::size_t kept_free = settings.headroom();
   if (full_for_wallets() || links.most_outbound_full()) return Busy::kPoolFull;
-  if (!pays(transaction.raw(), least_fee(settings, pool.bytes()))) return Unpaid::kFeeTooLow;
   if (pool.bytes() + own.bytes_to_come() >= settings.pool_bytes - kept_free / 2) return Busy::kQueueFull;
   if (own.count() >= kMaxOwnPayments) return Busy::kQueueFull;
-  if (own.crowded_by_another(transaction.payer())) return std::nullopt;
+  if (own.crowded_by_another(transaction.sender())) return std::nullopt;
   if (stem_queues.congested(now) || !overload.admit(now)) return Busy::kQueueFull;
   return std::nullopt;
 }
@@ -134,8 +112,8 @@ void Relay::Parts::take_stem(Now now, PeerId peer, wire::Stem&& stem) {
     if (!embargo.admits(peer, raw.id())) continue;
     const auto transaction = fluff.check_stem(now, peer, std::move(raw));
     if (!transaction) continue;
-    const PublicKey payer = transaction->payer();
-    if (embargo.bytes_of(payer) > fluff.settlement().most_in_stems(payer)) continue;
+    const Sender sender = transaction->sender();
+    if (embargo.bytes_of(sender) > fluff.policy().most_in_stems(sender)) continue;
     if (const auto next = routes->next_hop(peer, transaction->id()); !next) {
       launch(now.time, *transaction);
     } else {
@@ -177,9 +155,9 @@ void Relay::Parts::review(Now now) {
   overload.review(now.time, fluff.fresh_deliveries());
 }
 
-Relay::Relay(Now now, const Settings& settings, Pool& pool, SignatureChecker& signatures,
-             const RandomSeed& seed, Recovered recovered, const Ledger& ledger)
-    : parts_(std::make_unique<Parts>(now, settings, pool, signatures, seed, std::move(recovered.first_hops),
+Relay::Relay(Now now, const Settings& settings, Pool& pool, const Chain& chain, const RandomSeed& seed,
+             Recovered recovered, const Ledger& ledger)
+    : parts_(std::make_unique<Parts>(now, settings, pool, chain, seed, std::move(recovered.first_hops),
                                      ledger)) {
   parts_->fluff.expire(now.time, parts_->expiry);
   for (const Transaction& transaction : recovered.outbox) parts_->own.restore(now, transaction);
@@ -207,8 +185,7 @@ tl::expected<Accepted, Refusal> Relay::submit(Now now, RawTx raw) {
 
   ExpiryRange range = ExpiryRange::from_wallet(now.minute);
   range.earliest = std::max(range.earliest, parts.expired_through() + 1);
-  const auto transaction =
-      Transaction::check(std::move(raw), parts.settings.network, range, parts.signatures);
+  const auto transaction = validate(parts.chain, std::move(raw), range);
   if (!transaction) return tl::unexpected(transaction.error());
   if (const auto refusal = parts.admit(now.time, *transaction)) return tl::unexpected(*refusal);
   parts.own.save(now, *transaction);
@@ -244,11 +221,9 @@ void Relay::unsettle(Now now, const Rollback& rollback) {
   parts_->drop_condemned(now.time);
 }
 
-bool Relay::covered(const TxId& id) const { return parts_->fluff.settlement().covered(id); }
+Policy& Relay::policy() { return parts_->fluff.policy(); }
 
-std::optional<Position> Relay::poll_coverage_change() { return parts_->fluff.poll_coverage_change(); }
-
-std::uint64_t Relay::min_fee() const { return least_fee(parts_->settings, parts_->pool.bytes()); }
+const Policy& Relay::policy() const { return parts_->fluff.policy(); }
 
 bool Relay::relaying(const TxId& id) const { return parts_->own.relaying(id); }
 

@@ -4,20 +4,14 @@
 // it. Peers reach it through `Endpoint`; wallets and the disk through the calls below.
 #pragma once
 
+#include <tl/expected.hpp>
+
+#include "larkspur/chain.hpp"
 #include "relay/boundary/actions.hpp"
 #include "relay/boundary/endpoint.hpp"
-#include "relay/boundary/ledger.hpp"
-#include "relay/boundary/pool.hpp"
 #include "relay/boundary/settings.hpp"
 
 namespace larkspur {
-
-// Why a valid transaction was not taken from a wallet. A nonce that the chain has spent is a conflict, and
-// a payer at its cap of unsettled bytes finds the queue full.
-enum class Busy : std::uint8_t { kConflict, kPoolFull, kQueueFull, kDiskFailed };
-enum class Unpaid : std::uint8_t { kUnfunded, kFeeTooLow };
-using Refusal = std::variant<Invalid, Busy, Unpaid>;
-std::string_view code(const Refusal& refusal);  // as the HTTP API spells it
 
 enum class Accepted : std::uint8_t {
   kDurable,    // a repeat of what is already on disk: acknowledge it now
@@ -46,13 +40,13 @@ struct RelayStatus {
   std::vector<PeerStatus> peers;
   std::size_t missed = 0;  // confirmed payments that are still being fetched
   std::size_t declined =
-      0;  // peers' transactions that are known and were not taken: relay/settlement/declined.hpp
+      0;  // peers' transactions that are known and were not taken: relay/admission/declined.hpp
 };
 
 class Relay final : public Endpoint {
  public:
-  // `pool`, `signatures` and `ledger` must outlive it. `seed` must be secret and fresh at each start.
-  Relay(Now now, const Settings& settings, Pool& pool, SignatureChecker& signatures, const RandomSeed& seed,
+  // `pool`, `chain` and `ledger` must outlive it. `seed` must be secret and fresh at each start.
+  Relay(Now now, const Settings& settings, Pool& pool, const Chain& chain, const RandomSeed& seed,
         Recovered recovered, const Ledger& ledger = Ledger::none());
   ~Relay() override;
 
@@ -67,16 +61,9 @@ class Relay final : public Endpoint {
   void settle(Now now, const Block& block);
   // The ledger has just gone back. A large rollback may come in pieces, its accounts before its ids.
   void unsettle(Now now, const Rollback& rollback);
-  // Whether the pool holds this unsettled payment, and exactly one spend of each of its payer's nonces from
-  // the account's next up to its own, and together they fit the balance and the cap. Entries that are set
-  // aside don't count. Always false on an open ledger.
-  bool covered(const TxId& id) const;
-  // A pool entry that may have become covered, or ceased to be, for any reason but its own settlement or
-  // expiry. It may have expired since. Nothing is kept before the first call, which therefore begins by
-  // naming every unsettled entry.
-  std::optional<Position> poll_coverage_change();
-  // The least fee, for each byte, that a wallet must pay here now.
-  std::uint64_t min_fee() const;
+  // What the chain's `make_policy` gave.
+  Policy& policy();
+  const Policy& policy() const;
 
   // Whether this is an acknowledged payment of the node's own that no peer has been seen to hold yet.
   bool relaying(const TxId& id) const;

@@ -1,4 +1,5 @@
 #include "store/outbox.hpp"
+#include "chain/larkspur_chain.hpp"
 
 namespace larkspur::store {
 namespace {
@@ -32,7 +33,7 @@ Outbox::Change decode_change(ByteView record) {
   const OutboxRecordKind kind{record[0]};
   const ByteView body = record.subspan(1);
   if (kind == OutboxRecordKind::kSave && body.size() >= layout::kMinSize) {
-    return Transaction::checked_earlier(RawTx(Bytes(body.begin(), body.end())));
+    return Transaction::checked_earlier(larkspur_tx(Bytes(body.begin(), body.end())));
   }
   if (kind == OutboxRecordKind::kRetire && body.size() == sizeof(TxId))
     return TxId{load<decltype(TxId::bytes)>(body, 0)};

@@ -31,8 +31,8 @@ struct Store::Parts {
   Fate fate_of(const Transaction& own) const {
     if (ledger.confirmed(own.id())) return Fate::kConfirmed;
     const auto settled = [&](Position rival) { return is_settled(entry_at(pool, rival).fate); };
-    const bool spent = own.nonce() < ledger.account(own.payer()).next_nonce ||
-                       std::ranges::any_of(pool.conflicts(own.raw()), settled);
+    const bool spent = own.conflict_key() < Account::of(ledger.account(own.sender())).next_nonce ||
+                       std::ranges::any_of(pool.conflicts(own.header()), settled);
     return spent ? Fate::kReplaced : Fate::kOpen;
   }
 

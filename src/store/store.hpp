@@ -13,6 +13,7 @@
 #include <filesystem>
 #include <functional>
 
+#include "chain/larkspur_chain.hpp"
 #include "relay/relay.hpp"
 #include "store/ledger/recent_blocks.hpp"
 #include "store/pool/pool_page.hpp"

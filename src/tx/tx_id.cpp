@@ -1,4 +1,4 @@
-#include "tx/tx_id.hpp"
+#include "larkspur/tx_id.hpp"
 
 #include <sodium.h>
 

@@ -99,7 +99,7 @@ class Writer {
     put(items.data(), items.size() * sizeof(T));
   }
   void bytes(ByteView bytes) { put(bytes.data(), bytes.size()); }
-  // No count and no lengths: each transaction states its own, and they run to the end of the message.
+  // No count and no lengths: the chain can tell where each ends, and they run to the end of the message.
   void transactions(const std::vector<RawTx>& items) {
     for (const RawTx& raw : items) bytes(raw.bytes());
   }
@@ -118,7 +118,7 @@ class Writer {
 // After its first failure it reads nothing more, so `fields` needs no error handling.
 class Reader {
  public:
-  explicit Reader(ByteView bytes) : rest_(bytes) {}
+  Reader(const Chain& chain, ByteView bytes) : chain_(chain), rest_(bytes) {}
 
   bool finished() const { return ok_ && rest_.empty(); }
 
@@ -147,11 +147,11 @@ class Reader {
     if (!items.empty()) get(items.data(), items.size() * sizeof(T));
   }
   void transactions(std::vector<RawTx>& items) {
-    while (!rest_.empty() && require(rest_.size() >= layout::kMinSize && items.size() < kMaxBodies)) {
-      const std::size_t size = layout::kMinSize + load<std::uint16_t>(rest_, layout::kMemoLength);
-      if (!require(size <= layout::kMaxSize && size <= rest_.size())) return;
-      items.emplace_back(Bytes(rest_.data(), rest_.data() + size));
-      rest_ = rest_.subspan(size);
+    while (!rest_.empty() && require(items.size() < kMaxBodies)) {
+      const auto header = chain_.read_within_limits(rest_);
+      if (!require(header.has_value())) return;
+      items.emplace_back(*header, Bytes(rest_.data(), rest_.data() + header->size));
+      rest_ = rest_.subspan(header->size);
     }
   }
 
@@ -163,6 +163,7 @@ class Reader {
     rest_ = rest_.subspan(size);
   }
 
+  const Chain& chain_;
   ByteView rest_;
   bool ok_ = true;
 };
@@ -178,14 +179,14 @@ constexpr bool types_differ(std::index_sequence<Index...> /*known*/) {
 static_assert(types_differ(std::make_index_sequence<kKnownTypes>()), "two messages have one type byte");
 
 template <std::size_t Index = 0>
-std::optional<Message> read(Type type, ByteView bytes) {
+std::optional<Message> read(const Chain& chain, Type type, ByteView bytes) {
   if constexpr (Index == kKnownTypes) {
     return Unknown{type, Bytes(bytes.begin(), bytes.end())};
   } else {
     using Known = std::variant_alternative_t<Index, Message>;
-    if (type != Known::kType) return read<Index + 1>(type, bytes);
+    if (type != Known::kType) return read<Index + 1>(chain, type, bytes);
     Known message;
-    Reader reader(bytes);
+    Reader reader(chain, bytes);
     fields(reader, message);
     return reader.finished() ? std::optional<Message>(std::move(message)) : std::nullopt;
   }
@@ -209,9 +210,9 @@ void encode(const Message& message, Bytes& out) { Writer(&out).message(message);
 
 std::size_t encoded_size(const Message& message) { return Writer(nullptr).message(message); }
 
-std::optional<Message> decode(ByteView bytes) {
+std::optional<Message> decode(const Chain& chain, ByteView bytes) {
   if (bytes.empty() || bytes.size() > kMaxMessageSize) return std::nullopt;
-  return read(bytes[0], bytes.subspan(1));
+  return read(chain, bytes[0], bytes.subspan(1));
 }
 
 }  // namespace larkspur::wire

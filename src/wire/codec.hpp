@@ -1,6 +1,7 @@
 // Peer messages to and from bytes. One message travels in one encrypted frame.
 #pragma once
 
+#include "larkspur/chain.hpp"
 #include "wire/messages.hpp"
 
 namespace larkspur::wire {
@@ -18,6 +19,6 @@ void encode(const Message& message, Bytes& out);
 std::size_t encoded_size(const Message& message);
 // Nothing, unless `bytes` are exactly one message within its limits. Allocates in proportion to `bytes`.
 // A type that this program does not know gives an `Unknown`.
-std::optional<Message> decode(ByteView bytes);
+std::optional<Message> decode(const Chain& chain, ByteView bytes);
 
 }  // namespace larkspur::wire

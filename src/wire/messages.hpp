@@ -3,7 +3,7 @@
 
 #include <variant>
 
-#include "tx/transaction.hpp"
+#include "larkspur/transaction.hpp"
 #include "wire/net_address.hpp"
 #include "wire/versions.hpp"
 

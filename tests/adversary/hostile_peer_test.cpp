@@ -2,9 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "chain/signing_key.hpp"
 #include "lab/adversary/listening_peer.hpp"
 #include "tests/adversary/puppet.hpp"
-#include "tx/signing_key.hpp"
 
 namespace larkspur::lab {
 namespace {
@@ -112,7 +112,7 @@ TEST(HostilePeer, AFlooderNeverRunsOutOfInvalidTransactionsRepeatsAndFalseOffers
                                                : std::get<wire::Bodies>(message).transactions)
                           .at(0);
     repeats += raw.id() == payment().id();
-    invalid += !SignatureChecker().verify(raw);
+    invalid += !larkspur_chain().verify(raw);
   }
   EXPECT_EQ(invalid + repeats + offers, 60);
   EXPECT_GT(std::min({invalid, repeats, offers}), 0);

@@ -143,7 +143,8 @@ TEST(SearchingPeer, RandomProgramsSendEveryTypeOfMessageAndEachIsWellFormed) {
       for (const wire::Message& message : link) {
         Bytes encoded;
         wire::encode(message, encoded);
-        ASSERT_TRUE(encoded.size() <= wire::kMaxMessageSize && wire::decode(encoded)) << program.describe();
+        ASSERT_TRUE(encoded.size() <= wire::kMaxMessageSize && wire::decode(larkspur_chain(), encoded))
+            << program.describe();
         types.insert(message.index());
       }
     }

@@ -29,7 +29,7 @@ class Witness : public testing::Test {
   }
 
   static constexpr PeerId kHonest{0}, kHostile{1};
-  const RawTx valid{Bytes{1}}, flawed{Bytes{2}}, unknown{Bytes{3}};
+  const RawTx valid = larkspur_tx({1}), flawed = larkspur_tx({2}), unknown = larkspur_tx({3});
   Plan plan{.nodes = std::vector<NodePlan>(3), .submissions = {{}, {.tx = 1, .flaw = Flaw::kSignature}}};
   SentTransactions sent;
   Puppet puppet;

@@ -235,7 +235,7 @@ TEST(Spam, AThirdSpendMayJoinAPoolOnlyOnceABlockHasConfirmedIt) {
 TEST(Spam, APoolMayHoldAPayersCapAndTheNoncesThatCouldStillBeCovered) {
   for (const auto& [count, rules] : {std::pair(14, ""), {15, "payer_above_cap 1"}}) {
     ChainedRun run(SpamKind::kSelfPayments);
-    run.plan.settings.payer_cap = 2000;
+    run.plan.settings.sender_cap = 2000;
     for (int sent = 0; sent < count; ++sent) run.deliver(run.spam(2, 1), 2, {4});
     EXPECT_EQ(run.rules(), rules);
     EXPECT_EQ(run.result().spam->most_bytes_held, 1000 * count);
@@ -244,7 +244,7 @@ TEST(Spam, APoolMayHoldAPayersCapAndTheNoncesThatCouldStillBeCovered) {
 
 TEST(Spam, SecondSpendsAndWhatIsSettledDoNotCountTowardsTheCap) {
   ChainedRun run(SpamKind::kConflicts);
-  run.plan.settings.payer_cap = 2000;
+  run.plan.settings.sender_cap = 2000;
   for (TxIndex tx = 0; tx < 3 * 15; ++tx) {
     run.spam(2, 1);
     if (tx % 3 < 2) run.deliver_to_all_but(tx, tx < 3 * 14 ? 2 : 50);

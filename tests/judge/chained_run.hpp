@@ -10,7 +10,7 @@ class ChainedRun : public MadeUpRun {
  public:
   explicit ChainedRun(SpamKind kind = SpamKind::kUnfunded) : MadeUpRun({"chain.interval=10"}) {
     plan.scenario.spam.kind = kind;
-    plan.settings.payer_cap = 10'000;
+    plan.settings.sender_cap = 10'000;
     record.settlements = {.settled_in = std::vector<BlockNumber>(100),
                           .confirmed = std::vector<bool>(100),
                           .heard = std::vector(plan.nodes.size(), Settlements::Hearings(1))};

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>
+#include "chain/larkspur_chain.hpp"
 
 namespace larkspur {
 namespace {
@@ -23,8 +24,8 @@ std::string problem(std::string_view text) {
 TEST(BlockJson, ABalanceKeepsAllItsBitsAndIsNeverRounded) {
   const AccountUpdate update = parse_block(with_balance("18446744073709551615")).value().block.accounts.at(0);
   EXPECT_EQ(to_hex(update.key), kKey);
-  EXPECT_EQ(update.account.balance, UINT64_MAX);
-  EXPECT_EQ(update.account.next_nonce, 3U);
+  EXPECT_EQ(Account::of(update.account).balance, UINT64_MAX);
+  EXPECT_EQ(Account::of(update.account).next_nonce, 3U);
   for (const char* balance : {"18446744073709551616", "-1", "1.0", "1e3", "\"1\"", "null"}) {
     EXPECT_THAT(problem(with_balance(balance)), HasSubstr("accounts[0]")) << balance;
   }

@@ -25,7 +25,7 @@ std::string error_of(const tl::expected<NodeConfig, std::string>& config) {
 
 TEST(Config, WithOnlyAFolderIsAHomeNodeOnTheMainNetwork) {
   const NodeConfig config = make_config(std::nullopt, {{"data", {"d"}}}).value();
-  EXPECT_EQ(config.settings.network, Network::kLark);
+  EXPECT_EQ(config.network, Network::kLark);
   EXPECT_FALSE(config.settings.listens);
   EXPECT_EQ(config.settings.pool_bytes, std::size_t{512} << 20);
   EXPECT_EQ(config.settings.variant, Variant{});
@@ -66,7 +66,7 @@ TEST(Config, ReadsEveryKeyFromTheFile) {
   EXPECT_EQ(config.outbound, 2U);
   EXPECT_EQ(config.max_inbound, 7U);
   EXPECT_TRUE(config.settings.listens);
-  EXPECT_EQ(config.settings.network, Network::kTest);
+  EXPECT_EQ(config.network, Network::kTest);
   EXPECT_EQ(config.settings.pool_bytes, std::size_t{3} << 19);
   EXPECT_EQ(config.settings.epoch, std::chrono::seconds(30));
   EXPECT_EQ(config.settings.fluff_chance, 0.3);

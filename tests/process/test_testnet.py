@@ -231,7 +231,7 @@ def test_blocks_reach_wiped_and_restarted_nodes_and_a_shop_hears_of_double_spend
 def test_a_flood_of_conflicts_is_offered_by_both_routes_and_kept_within_the_cap(lab):
     spam = '[spam]\nkind = "conflicts"\nthrough = "both"\nrate = 500\nseconds = 3\nspends = 4\n'
     spammer = '[[adversary]]\nrole = "spammer"\namong = "public"\nshare = 0.3\n'
-    traffic = "[protocol]\npayer_cap = 30000\n[[load]]\nseconds = 4\nrate = 20\n"
+    traffic = "[protocol]\nsender_cap = 30000\n[[load]]\nseconds = 4\nrate = 20\n"
     lab.run_without_violations("drain = 11\n" + TINY + CHAIN + traffic + spam + spammer)
     figures = lab.result()["spam"]
     assert min(figures["wallets_per_second"], figures["nodes_per_second"]) > 250

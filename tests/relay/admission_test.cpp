@@ -8,7 +8,7 @@ using enum Direction;
 TEST(Admission, EachInvalidTransactionIsRefusedWithItsCodeAndLeavesNoTrace) {
   TestNetwork network;
   TestNode& node = network.add(home());
-  EXPECT_EQ(answer(network, node, RawTx(Bytes{})), "malformed");
+  EXPECT_EQ(answer(network, node, larkspur_tx(Bytes{})), "malformed");
   EXPECT_EQ(answer(network, node, make({.size = layout::kMaxSize + 1})), "too-large");
   EXPECT_EQ(answer(network, node, make({.network = Network::kTest})), "wrong-network");
   EXPECT_EQ(answer(network, node, make({.signed_well = false})), "bad-signature");

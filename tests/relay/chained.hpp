@@ -1,7 +1,8 @@
 // Nodes on the chain's ledger, and the blocks and payments that go with them.
 #pragma once
 
-#include "relay/settlement/commitments.hpp"
+#include "chain/commitments.hpp"
+#include "chain/larkspur_chain.hpp"
 #include "tests/relay/test_network.hpp"
 
 namespace larkspur::testing {

@@ -1,7 +1,8 @@
 // What is covered, and the promise that no rival of a covered payment stays silent: journal/covered.md.
 #include <random>
 
-#include "relay/settlement/pending_spends.hpp"
+#include "chain/account_policy.hpp"
+#include "chain/pending_spends.hpp"
 #include "tests/relay/chained.hpp"
 
 namespace larkspur::testing {
@@ -9,7 +10,9 @@ namespace {
 
 using enum Direction;
 
-bool covered(const TestNode& node, const RawTx& raw) { return node.relay->covered(raw.id()); }
+bool covered(const TestNode& node, const RawTx& raw) {
+  return AccountPolicy::of(node.relay->policy()).covered(raw.id());
+}
 
 RawTx sized(std::uint64_t payer, std::uint64_t nonce, std::size_t size, std::uint64_t cost,
             std::uint64_t variant = 0, Minute expiry = kToday + 30) {
@@ -24,7 +27,8 @@ RawTx sized(std::uint64_t payer, std::uint64_t nonce, std::size_t size, std::uin
 
 std::set<Position> changes(TestNode& node) {
   std::set<Position> named;
-  while (const auto position = node.relay->poll_coverage_change()) named.insert(*position);
+  while (const auto position = AccountPolicy::of(node.relay->policy()).poll_coverage_change())
+    named.insert(*position);
   return named;
 }
 
@@ -272,7 +276,7 @@ TEST_F(Overspender, GetsNoMoreOverALinkThanOnePoolMayHoldHoweverItOrdersItsNonce
     network.inject(*line.front(), lower);
     network.run(1s);
   }
-  const std::size_t most = PendingSpends::most_bytes(1000, Settings().payer_cap);
+  const std::size_t most = PendingSpends::most_bytes(1000, Settings().sender_cap);
   EXPECT_TRUE(shops.back()->has(spend(1, 0)));
   EXPECT_LT(links[3]->back.bytes - before, most + 60 * 100) << "100 bytes a second keep the link alive";
   for (TestNode* node : all) EXPECT_LE(node->pool.bytes(), most);
@@ -321,7 +325,7 @@ class RandomCheats : public Line {
   static constexpr std::size_t kCap = 2500;
   static constexpr std::uint64_t kPayers = 3;
 
-  explicit RandomCheats(std::uint64_t seed) : Line(seed, {.payer_cap = kCap}), dice_(seed) {
+  explicit RandomCheats(std::uint64_t seed) : Line(seed, {.sender_cap = kCap}), dice_(seed) {
     for (std::uint64_t payer = 1; payer <= kPayers; ++payer) settle_all(funding(payer, 1000 + below(4000)));
   }
 
@@ -352,7 +356,7 @@ class RandomCheats : public Line {
 
  private:
   std::uint64_t below(std::uint64_t end) { return dice_() % end; }
-  Account account(std::uint64_t payer) const { return line[0]->ledger.account(key(payer)); }
+  Account account(std::uint64_t payer) const { return Account::of(line[0]->ledger.account(key(payer))); }
 
   // Mostly it goes on with the run that one node has covered, so that rivals get to be covered.
   void send(std::uint64_t payer) {
@@ -371,11 +375,10 @@ class RandomCheats : public Line {
   void make_block(std::uint64_t payer) {
     Block block = funding(payer, below(5000), account(payer).next_nonce);
     for (const RawTx& raw : made_) {
-      Account& after = block.accounts[0].account;
-      if (Terms::of(raw).payer != key(payer) || Terms::of(raw).nonce != after.next_nonce || below(2) == 0)
-        continue;
+      PolicyData& after = block.accounts[0].account;
+      if (Terms::of(raw).payer != key(payer) || Terms::of(raw).nonce != after[1] || below(2) == 0) continue;
       block.confirmed.push_back(raw.id());
-      ++after.next_nonce;
+      ++after[1];
     }
     for (TestNode* node : all) {
       network.settle(*node, block);
@@ -393,7 +396,7 @@ class RandomCheats : public Line {
     }
     std::set<TxId> ids;
     for (std::uint64_t payer = 1; payer <= kPayers; ++payer) {
-      const Account held = node.ledger.account(key(payer));
+      const Account held = Account::of(node.ledger.account(key(payer)));
       std::uint64_t cost = 0;
       std::size_t bytes = 0;
       for (std::pair at(key(payer), held.next_nonce); open.count(at) == 1; ++at.second) {
@@ -420,7 +423,7 @@ class RandomCheats : public Line {
     EXPECT_EQ(told, expected);
     std::size_t bound = 0;
     for (std::uint64_t payer = 1; payer <= kPayers; ++payer)
-      bound += PendingSpends::most_bytes(node.ledger.account(key(payer)).balance, kCap);
+      bound += PendingSpends::most_bytes(Account::of(node.ledger.account(key(payer))).balance, kCap);
     EXPECT_LE(node.pool.bytes(), bound);
   }
 

@@ -90,7 +90,7 @@ TEST_P(Declined, WhatOneBlockBothFundsAndConfirmsIsFetchedForTheShops) {
 
 TEST_P(Declined, APayerBeyondTheCapHereButNotWhereTheBlockHasComeLosesNothing) {
   settle_both(funding(1, kRich));
-  const std::size_t most = Settings().payer_cap / 300;
+  const std::size_t most = Settings().sender_cap / 300;
   network.inject(peer, spends(1, 0, most));
   network.run(kSettle);
   const Block block = confirming(spends(1, 0, most), funding(1, kRich, most));

@@ -148,8 +148,8 @@ TEST(Expiry, WhatComesBackWithTheClockHeedsTheBlocksThatItMissed) {
   ASSERT_EQ(node.pool.count(), 3);
   node.clock_error = 100;
   network.restart(node);
-  network.settle(
-      node, {.confirmed = {spend(1, 0).id()}, .accounts = {{key(1), {.balance = 1500, .next_nonce = 2}}}});
+  network.settle(node, {.confirmed = {spend(1, 0).id()},
+                        .accounts = {{key(1), Account{.balance = 1500, .next_nonce = 2}}}});
   node.clock_error = 0;
   network.run(1s);
   EXPECT_EQ(entry_at(node.pool, 0).fate, Fate::kConfirmed);

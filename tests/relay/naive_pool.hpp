@@ -5,7 +5,8 @@
 
 #include <map>
 
-#include "relay/boundary/pool.hpp"
+#include "chain/larkspur_chain.hpp"
+#include "larkspur/pool.hpp"
 
 namespace larkspur::testing {
 
@@ -13,12 +14,12 @@ inline constexpr Minute kToday = 30'000'000;
 
 // Stands in for Ed25519, so that tests can make transactions by the thousand: a signature is good if it
 // ends in zero.
-struct MarkChecker final : SignatureChecker {
-  bool verify(const RawTx& raw) override {
+struct MarkChecker final : LarkspurChain {
+  bool verify(const RawTx& raw) const override {
     ++checks;
     return raw.bytes().back() == 0;
   }
-  std::size_t checks = 0;
+  mutable std::size_t checks = 0;
 };
 
 struct Draft {
@@ -46,7 +47,7 @@ inline RawTx make(const Draft& draft) {
   put(layout::kMemoLength, static_cast<std::uint16_t>(draft.size - layout::kMinSize));
   put(layout::kMemo, draft.memo);
   bytes.back() = draft.signed_well ? 0 : 1;
-  return RawTx(std::move(bytes));
+  return larkspur_tx(std::move(bytes));
 }
 
 inline RawTx payment(std::uint64_t nonce) { return make({.nonce = nonce}); }
@@ -91,12 +92,11 @@ class NaivePool final : public Pool {
     const Record& record = log_.at(position);
     return record.entry.present ? std::optional(record.transaction.raw()) : std::nullopt;
   }
-  std::vector<Position> conflicts(const RawTx& raw) const override {
-    const auto given = Transaction::checked_earlier(raw);
+  std::vector<Position> conflicts(const Header& header) const override {
     std::vector<Position> others;
-    for (auto [at, last] = spends_.equal_range({given.payer(), given.nonce()}); at != last; ++at) {
+    for (auto [at, last] = spends_.equal_range({header.sender, header.conflict_key}); at != last; ++at) {
       const Record& record = log_[at->second];
-      if (record.entry.present && record.transaction.id() != raw.id()) others.push_back(at->second);
+      if (record.entry.present && record.transaction.id() != header.id) others.push_back(at->second);
     }
     return others;
   }
@@ -108,7 +108,7 @@ class NaivePool final : public Pool {
     const TxId& id = transaction.id();
     const bool ambiguous = present_.contains(id.short_id());
     present_.emplace(id.short_id(), end());
-    spends_.emplace(std::pair(transaction.payer(), transaction.nonce()), end());
+    spends_.emplace(std::pair(transaction.sender(), transaction.conflict_key()), end());
     log_.push_back({transaction, {id.fingerprint(), transaction.expiry(), true, ambiguous, backlog}});
     bytes_ += transaction.size();
   }

@@ -1,4 +1,5 @@
 // Payments that a block leaves unaffordable: journal/setting-aside.md.
+#include "chain/account_policy.hpp"
 #include "relay/stem/own_payments.hpp"
 #include "tests/relay/chained.hpp"
 
@@ -35,7 +36,7 @@ TEST_F(SetAside, TakesNoRoomAndIsNotDeliveredAgainEvenAfterARestart) {
 TEST_F(SetAside, ComesBackInPlaceAndCoveredWithTheFundsForIt) {
   network.restart(node);
   network.settle(node, funding(1, 4000));
-  EXPECT_TRUE(node.relay->covered(spend(1, 3).id()));
+  EXPECT_TRUE(AccountPolicy::of(node.relay->policy()).covered(spend(1, 3).id()));
   EXPECT_EQ(node.pool.count(), 4);
   EXPECT_EQ(node.pool.end(), 5);
 }
@@ -55,7 +56,7 @@ TEST_F(SetAside, IsForgottenOnceItHasExpired) {
   network.settle(node, funding(2, 0));
   network.run(61s);
   std::size_t remembered = 0;  // the first poll names them all
-  while (node.relay->poll_coverage_change()) ++remembered;
+  while (AccountPolicy::of(node.relay->policy()).poll_coverage_change()) ++remembered;
   EXPECT_EQ(remembered, 5);
 }
 
@@ -112,7 +113,7 @@ TEST(MovedBalance, FillsNoPoolAndRaisesNoFee) {
     }
     network.inject(node, worst);
     EXPECT_GT(node.pool.bytes(), settings.pool_bytes / 10);
-    EXPECT_EQ(node.relay->min_fee(), 1);
+    EXPECT_EQ(AccountPolicy::of(node.relay->policy()).min_fee(), 1);
   }
   EXPECT_GT(node.pool.end() * 1024, 3 * settings.pool_bytes);
 }

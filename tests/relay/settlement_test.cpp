@@ -1,4 +1,5 @@
 
+#include "chain/account_policy.hpp"
 #include "tests/relay/chained.hpp"
 
 namespace larkspur::testing {
@@ -23,7 +24,7 @@ TEST(Settlement, AWalletMustPayTheLeastFeeAndCoverItsPoolAndItsStemsTogether) {
 TEST(Settlement, APayerAtItsCapWaitsForABlockAndOthersDoNot) {
   TestNetwork network;
   Settings settings = chained();
-  settings.payer_cap = 3000;
+  settings.sender_cap = 3000;
   TestNode& node = network.add(settings);
   for (const std::uint64_t payer : {1, 2}) network.settle(node, funding(payer, kRich));
   network.inject(node, spends(1, 0, 20));
@@ -159,15 +160,15 @@ TEST(Fees, TheLeastFeeRisesOnlyAboveHalfBindsOnlyWalletsAndFallsWithABlock) {
   std::set<std::uint64_t> fees;
   for (const RawTx& raw : payments(5000, 300)) {
     network.inject(node, {raw});
-    EXPECT_GE(node.relay->min_fee(), fees.empty() ? 0 : *fees.rbegin());
-    fees.insert(node.relay->min_fee());
+    EXPECT_GE(AccountPolicy::of(node.relay->policy()).min_fee(), fees.empty() ? 0 : *fees.rbegin());
+    fees.insert(AccountPolicy::of(node.relay->policy()).min_fee());
   }
   EXPECT_EQ(fees, (std::set<std::uint64_t>{0, 2, 4, 8, 16, 32, 64, 128, 256}));
   EXPECT_EQ(node.pool.count(), 5300);
   EXPECT_EQ(answer(network, node, make({.nonce = 9001, .fee = 256 * 300 - 1})), "fee-too-low");
   EXPECT_EQ(answer(network, node, make({.nonce = 9001, .fee = 256 * 300})), "after-sync");
   network.settle(node, confirming(payments(0, 300)));
-  EXPECT_EQ(node.relay->min_fee(), 0);
+  EXPECT_EQ(AccountPolicy::of(node.relay->policy()).min_fee(), 0);
 }
 
 TEST(Settlement, APayerThatChokesTheUploadGetsNoOtherPayerRefused) {

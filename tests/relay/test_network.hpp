@@ -7,6 +7,7 @@
 #include <deque>
 #include <functional>
 
+#include "chain/larkspur_chain.hpp"
 #include "tests/relay/test_node.hpp"
 #include "wire/codec.hpp"
 
@@ -168,7 +169,7 @@ class TestNetwork {
   static wire::Message through_codec(const wire::Message& message) {
     Bytes bytes;
     wire::encode(message, bytes);
-    return wire::decode(bytes).value();
+    return wire::decode(larkspur_chain(), bytes).value();
   }
 
   TestLink* link_of(const TestNode& node, PeerId id) {

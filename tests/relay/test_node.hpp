@@ -3,6 +3,8 @@
 
 #include <set>
 
+#include "chain/account_policy.hpp"
+#include "chain/larkspur_chain.hpp"
 #include "lab/baselines/designs.hpp"
 #include "lab/baselines/stem_design.hpp"
 #include "relay/relay.hpp"
@@ -62,8 +64,8 @@ inline RandomSeed seed_of(std::uint64_t number) {
 
 struct NaiveLedger final : Ledger {
   std::uint64_t height() const override { return blocks; }
-  Account account(const PublicKey& key) const override {
-    return accounts.contains(key) ? accounts.at(key) : Account{};
+  PolicyData account(const PublicKey& key) const override {
+    return accounts.contains(key) ? accounts.at(key) : PolicyData{};
   }
   bool confirmed(const TxId& id) const override { return ids.contains(id); }
 
@@ -93,7 +95,7 @@ struct NaiveLedger final : Ledger {
   }
 
   std::uint64_t blocks = 0;
-  std::map<PublicKey, Account> accounts;
+  std::map<PublicKey, PolicyData> accounts;
   std::set<TxId> ids;
   std::vector<Rollback> undos;  // of each block
 };

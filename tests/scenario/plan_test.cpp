@@ -6,6 +6,7 @@
 
 #include "lab/scenario/plan/dice.hpp"
 #include "lab/scenario/random_scenario.hpp"
+#include "tx/validity.hpp"
 
 namespace larkspur::lab {
 namespace {
@@ -126,12 +127,10 @@ TEST(Plan, ASignedSubmissionIsValidUnlessItBreaksItsOneRule) {
       {Flaw::kSignature, Invalid::kBadSignature},  {Flaw::kExpired, Invalid::kBadExpiry},
       {Flaw::kExpiresTooLate, Invalid::kBadExpiry}};
   constexpr Minute kMinute = 30'000'000;
-  SignatureChecker signatures;
   std::set<Flaw> flaws;
   for (const Submission& submission : plan.submissions) {
     const RawTx raw = plan.sign(submission.tx, kMinute);
-    const auto checked =
-        Transaction::check(raw, Network::kTest, ExpiryRange::from_wallet(kMinute), signatures);
+    const auto checked = validate(larkspur_chain(Network::kTest), raw, ExpiryRange::from_wallet(kMinute));
     ASSERT_EQ(raw.size(), submission.size);
     ASSERT_EQ(checked.has_value(), submission.valid());
     if (!checked) {

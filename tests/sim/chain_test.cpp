@@ -14,7 +14,7 @@ Plan chained_plan(Overrides overrides) {
 
 Plan spam_plan(const std::string& kind) {
   return chained_plan({"spam.kind=" + kind, "spam.rate=500", "spam.seconds=2", "spam.through=both",
-                       "adversary.role=spammer", "adversary.among=public", "protocol.payer_cap=20000"});
+                       "adversary.role=spammer", "adversary.among=public", "protocol.sender_cap=20000"});
 }
 
 Result result_of(const Plan& plan, unsigned threads = 1) {

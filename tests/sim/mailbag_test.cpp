@@ -28,7 +28,7 @@ TEST_F(Mail, APacketComesOutAsItWentInWhetherOrNotTheCatalogueHasItsTransactions
   std::vector<Packet> packets;
   for (const wire::Message& message : std::vector<wire::Message>{
            wire::KeepAlive{}, wire::Stem{{known}}, wire::Bodies{{known, catalogue.raw(3)}}, wire::Bodies{},
-           wire::Stem{{known, RawTx(forged)}},
+           wire::Stem{{known, larkspur_tx(forged)}},
            wire::Offer{.short_ids = {ShortId{9}}, .checksum = 5, .ids = {known.id()}}}) {
     packets.push_back({25ms, 3, 4, 5, 6, 7, PeerId{8}, PeerId{9}, Packet::Kind::kEcho, message});
   }

@@ -74,7 +74,7 @@ class Story {
     const std::uint64_t height = node.ledger.height();
     EXPECT_THAT(height, testing::AnyOf(answered_, answered_ + 1));
     for (std::uint64_t number = 0; number < kAccounts; ++number)
-      ASSERT_EQ(node.ledger.account(key(number)).balance, height) << "a block is all or nothing";
+      ASSERT_EQ(Account::of(node.ledger.account(key(number))).balance, height) << "a block is all or nothing";
     for (std::uint64_t earlier = std::max<std::uint64_t>(answered_, 1); earlier <= height; ++earlier) {
       EXPECT_EQ(fate_of(node, payment(earlier, 0)), Fate::kConfirmed);
       EXPECT_EQ(fate_of(node, payment(earlier, 2)), Fate::kConfirmed);
@@ -154,7 +154,7 @@ TEST_F(SmallLedger, NothingOfABlockShowsBeforeItsSyncAndThenItsIdsComeBeforeItsA
   while (const auto piece = ledger.take_piece()) {
     EXPECT_LE(piece->confirmed.size() + piece->accounts.size(), DurableLedger::kPieceSize);
     taken += piece->confirmed.size() + piece->accounts.size();
-    EXPECT_TRUE(ledger.account(key(0)).balance == 0 || ledger.confirmed(ids.back()));
+    EXPECT_TRUE(Account::of(ledger.account(key(0))).balance == 0 || ledger.confirmed(ids.back()));
     EXPECT_EQ(ledger.height(), taken == 5000 ? 1U : 0U);
   }
   EXPECT_EQ(taken, 5000U);

@@ -30,7 +30,8 @@ struct NaivePool {
   std::vector<TxId> conflicts(const Transaction& with) const {
     std::vector<TxId> ids;
     for (const Position position : where([&](const Transaction& other) {
-           return other.nonce() == with.nonce() && other.payer() == with.payer() && other.id() != with.id();
+           return other.conflict_key() == with.conflict_key() && other.sender() == with.sender() &&
+                  other.id() != with.id();
          })) {
       ids.push_back(log[position].transaction.id());
     }
@@ -40,8 +41,8 @@ struct NaivePool {
     const Transaction& shown = log[position].transaction;
     if (!filter.settled && log[position].fate != Fate::kOpen) return false;
     const auto paying = where([&](const Transaction& other) {
-      return other.nonce() == shown.nonce() && other.payer() == shown.payer() &&
-             other.payee() == filter.payee;
+      return other.conflict_key() == shown.conflict_key() && other.sender() == shown.sender() &&
+             payee_of(other.raw()) == filter.payee;
     });
     return !filter.payee || (!paying.empty() && paying.front() <= position);
   }
@@ -63,7 +64,7 @@ void expect_same_entry(const DurablePool& pool, const NaivePool& model, Position
   ASSERT_EQ(entry[0].present, present);
   ASSERT_EQ(pool.body(position).has_value(), present);
   EXPECT_EQ(pool.find(transaction.id()), present ? std::optional(position) : std::nullopt);
-  EXPECT_EQ(pool.conflicts(transaction.raw()).empty(), model.conflicts(transaction).empty());
+  EXPECT_EQ(pool.conflicts(transaction.header()).empty(), model.conflicts(transaction).empty());
   const ShortId short_id = transaction.id().short_id();
   EXPECT_EQ(pool.find_all(short_id),
             model.where([&](const Transaction& other) { return other.id().short_id() == short_id; }));
@@ -251,9 +252,9 @@ TEST_F(SmallPool, AFloodOfSpendsOfOneNonceIsAConflictUntilTheLastExpires) {
   EXPECT_EQ(pool.history(make({.serial = 199, .nonce = 7}).id()).conflicts.size(), 16U);
   const Transaction another = make({.serial = 999, .nonce = 7});
   pool.expire(100);
-  EXPECT_FALSE(pool.conflicts(another.raw()).empty());
+  EXPECT_FALSE(pool.conflicts(another.header()).empty());
   pool.expire(101);
-  EXPECT_TRUE(pool.conflicts(another.raw()).empty());
+  EXPECT_TRUE(pool.conflicts(another.header()).empty());
 }
 
 TEST_F(SmallPool, AnEntryShowsOnlyOnceItIsSynced) {

@@ -18,7 +18,8 @@ struct NaiveChain {
   Account account(const PublicKey& key) const {
     Account found;
     for (const Block& block : blocks) {
-      for (const AccountUpdate& update : block.accounts) found = update.key == key ? update.account : found;
+      for (const AccountUpdate& update : block.accounts)
+        found = update.key == key ? Account::of(update.account) : found;
     }
     return found;
   }
@@ -26,7 +27,7 @@ struct NaiveChain {
     for (const Block& block : blocks) {
       if (std::ranges::count(block.confirmed, payment.id()) > 0) return Fate::kConfirmed;
     }
-    return payment.nonce() < account(payment.payer()).next_nonce ? Fate::kReplaced : Fate::kOpen;
+    return payment.conflict_key() < account(payment.sender()).next_nonce ? Fate::kReplaced : Fate::kOpen;
   }
   std::optional<BlockHash> tip() const { return blocks.empty() ? std::nullopt : blocks.back().hash; }
 
@@ -95,7 +96,7 @@ class ReorganisationModel : public testing::TestWithParam<int> {
     block.hash = hash_of(++blocks_made_);
     block.parent = chain_.tip().value_or(hash_of(0));
     for (std::uint64_t payer = 0; payer < kPayers; ++payer) {
-      const PublicKey key = payments_[payer * kNonces * kSpends].payer();
+      const PublicKey key = payments_[payer * kNonces * kSpends].sender();
       const std::uint64_t nonce = chain_.account(key).next_nonce + random_() % 2;
       if (nonce >= kNonces || random_() % 2 == 0) continue;
       block.confirmed.push_back(payments_[(payer * kNonces + nonce) * kSpends + random_() % kSpends].id());
@@ -111,7 +112,7 @@ class ReorganisationModel : public testing::TestWithParam<int> {
     ASSERT_EQ(node.ledger.height(), chain_.blocks.size());
     std::size_t open = 0;
     for (const Transaction& payment : payments_) {
-      ASSERT_EQ(node.ledger.account(payment.payer()), chain_.account(payment.payer()));
+      ASSERT_EQ(Account::of(node.ledger.account(payment.sender())), chain_.account(payment.sender()));
       const Fate expected = chain_.fate(payment);
       if (const auto position = node.pool.find(payment.id())) {
         const Fate found = entry_at(node.pool, *position).fate;
@@ -133,7 +134,7 @@ class ReorganisationModel : public testing::TestWithParam<int> {
 
  private:
   Settings settings_;
-  SignatureChecker signatures_;
+  LarkspurChain signatures_;
   std::vector<Transaction> payments_;
   NaiveChain chain_;
   std::vector<NaiveChain> possible_{1};  // after a crash now
@@ -213,17 +214,17 @@ TEST_F(Branches, ABlockIsNewARepeatOrRefusedByItsHashAndParent) {
 TEST_F(Branches, EvenTheFirstBlockCanBeDroppedAndTheChainMayReturnToADroppedBranch) {
   grow(3);
   EXPECT_EQ(post(block(1, 1)), Kind::kNew);
-  EXPECT_EQ(node->ledger.account({}), (Account{1, 1}));
+  EXPECT_EQ(node->ledger.account({}), (PolicyData{1, 1}));
   EXPECT_EQ(post(block(3)), Kind::kUnknownParent);
   for (const std::uint64_t height : {1, 2, 3}) EXPECT_EQ(post(block(height)), Kind::kNew);
-  EXPECT_EQ(node->ledger.account({}), (Account{3, 0}));
+  EXPECT_EQ(node->ledger.account({}), (PolicyData{3, 0}));
 }
 
 TEST_F(Branches, AChainMayStartToSendHashesAtAnyBlock) {
   ASSERT_EQ(post(without_hashes(block(1))), Kind::kNew);
   EXPECT_EQ(post(block(2)), Kind::kNew);
   EXPECT_EQ(post(block(2, 1)), Kind::kNew);
-  EXPECT_EQ(node->ledger.account({}), (Account{2, 1}));
+  EXPECT_EQ(node->ledger.account({}), (PolicyData{2, 1}));
 }
 
 TEST_F(Branches, AHundredBlocksCanBeDroppedHoweverOldTheyAre) {
@@ -234,7 +235,7 @@ TEST_F(Branches, AHundredBlocksCanBeDroppedHoweverOldTheyAre) {
   Block empty = block(51, 1);
   empty.accounts.clear();
   EXPECT_EQ(post(empty), Kind::kNew);
-  EXPECT_EQ(node->ledger.account({}), (Account{50, 0}));
+  EXPECT_EQ(node->ledger.account({}), (PolicyData{50, 0}));
 }
 
 TEST_F(Branches, AnyNumberOfBlocksCanBeDroppedWhileTheirPaymentsMayBeAlive) {
@@ -270,13 +271,13 @@ TEST_F(Branches, ALargeRollbackComesInPiecesWithItsAccountsFirst) {
       EXPECT_LE(piece->accounts.size(), DurableLedger::kRestoredPieceSize);
       EXPECT_LE(piece->unconfirmed.size(), DurableLedger::kPieceSize);
       EXPECT_TRUE(ledger.confirmed(large.confirmed.front()) ||
-                  ledger.account(large.accounts.back().key) == Account{});
+                  ledger.account(large.accounts.back().key) == PolicyData{});
     }
     ledger.take_piece();
     return !ledger.busy();
   }));
   EXPECT_EQ(ledger.strays(), 0U);
-  EXPECT_EQ(ledger.account(large.accounts.back().key), Account{});
+  EXPECT_EQ(ledger.account(large.accounts.back().key), PolicyData{});
 }
 
 TEST_F(Branches, AFateThatIsGivenWhileItsBlockIsBeingDroppedDoesNotOutliveARestart) {

@@ -3,7 +3,7 @@
 
 #include <thread>
 
-#include "tx/transaction.hpp"
+#include "chain/larkspur_chain.hpp"
 
 namespace larkspur::store {
 
@@ -24,7 +24,7 @@ inline Transaction make(const Sample& sample) {
   std::memcpy(&bytes[layout::kNonce], &sample.nonce, sizeof sample.nonce);
   std::memcpy(&bytes[layout::kExpiry], &sample.expiry, sizeof sample.expiry);
   std::memcpy(&bytes[layout::kMemoLength], &sample.memo_size, sizeof sample.memo_size);
-  return Transaction::checked_earlier(RawTx(std::move(bytes)));
+  return Transaction::checked_earlier(larkspur_tx(std::move(bytes)));
 }
 
 template <typename Condition>

@@ -113,10 +113,10 @@ void expect_knows_all(const NaiveShop& shop, Life& life, const std::vector<Trans
     const bool present = life.pool.find(payment.id()).has_value();
     const auto belief = shop.payments.find(payment.id());
     if (belief == shop.payments.end()) {
-      EXPECT_FALSE(present && payment.payee() == kShop);
+      EXPECT_FALSE(present && payee_of(payment.raw()) == kShop);
       continue;
     }
-    EXPECT_EQ(payment.payee(), kShop);
+    EXPECT_EQ(payee_of(payment.raw()), kShop);
     std::string state = life.covered.contains(payment.id()) ? "covered" : "seen";
     if (payment.expiry() <= life.pool.expiry_minute()) {
       state = "expired";

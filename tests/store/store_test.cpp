@@ -72,7 +72,8 @@ TEST_F(StoreOnDisk, APaymentThatIsReplacedInTheOutboxIsKnownAsSuchAfterARestartA
   {
     const auto store = Store::open(options).value();
     store->save(own);
-    store->save_block({.height = 1, .accounts = {{own.payer(), {.next_nonce = own.nonce() + 1}}}});
+    store->save_block(
+        {.height = 1, .accounts = {{own.sender(), Account{.next_nonce = own.conflict_key() + 1}}}});
     ASSERT_TRUE(eventually([&] { return store->poll().taken.has_value(); }));
     EXPECT_EQ(store->history(own.id()).fate, Fate::kReplaced);
   }

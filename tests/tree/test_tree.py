@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).resolve().parents[2]
-CODE = sorted(file for top in ("src", "lab") for file in (ROOT / top).rglob("*.[ch]pp"))
+CODE = sorted(file for top in ("include", "src", "lab") for file in (ROOT / top).rglob("*.[ch]pp"))
 DOCUMENTS = sorted([*ROOT.glob("*.md"), *(file for top in ("docs", "journal", "examples", "tests", "tools")
                                           for file in (ROOT / top).rglob("*.md") if ".pytest_cache" not in file.parts)])
 IMPURE = r"#include <(boost/asio.*|sys/.*|thread|mutex|random|ctime|unistd\.h|fstream|filesystem)>|_clock::now|randombytes_"
@@ -18,9 +18,10 @@ def folder_of(file):
 
 
 def includes(file):
-    """The project's own headers. Those of src/ are named from there, and the lab's from the root."""
+    """The project's own headers. Those of src/ and include/ are named from there, and the lab's from the root."""
     names = re.findall(r'^#include "(.+\.hpp)"', file.read_text(), re.M)
-    return [(ROOT / name if name.startswith("lab/") else ROOT / "src" / name).resolve() for name in names]
+    tops = {"lab": ROOT, "larkspur": ROOT / "include"}
+    return [(tops.get(name.split("/")[0], ROOT / "src") / name).resolve() for name in names]
 
 
 def layers():
@@ -50,7 +51,7 @@ def test_includes_run_one_way_in_the_order_of_the_map():
     ("src/relay/fluff", "src/relay/stem"),
     ("src/relay/tallies", "src/relay/stem"),
     ("src/relay/catch_up", "src/relay/stem"),
-    ("src/relay/settlement", "src/relay/stem"),
+    ("src/relay/admission", "src/relay/stem"),
     ("src/relay/fluff.hpp", "src/relay/stem"),
     ("src/relay/fluff.cpp", "src/relay/stem"),
 ])

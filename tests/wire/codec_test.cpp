@@ -4,6 +4,7 @@
 
 #include <random>
 #include <set>
+#include "chain/larkspur_chain.hpp"
 
 namespace larkspur::wire {
 namespace {
@@ -18,7 +19,7 @@ Bytes encoded(const Message& message) {
 RawTx body(std::uint16_t memo_size) {
   Bytes bytes(layout::kMinSize + memo_size, 0xab);
   std::memcpy(&bytes[layout::kMemoLength], &memo_size, sizeof memo_size);
-  return RawTx(std::move(bytes));
+  return larkspur_tx(std::move(bytes));
 }
 
 struct Example {
@@ -67,7 +68,7 @@ TEST(Codec, EveryKindOfMessageHasTheBytesOfItsExampleAndComesBackTheSame) {
     kinds.insert(message.index());
     EXPECT_EQ(to_hex(encoded(message)), hex);
     EXPECT_EQ(encoded_size(message), hex.size() / 2);
-    EXPECT_EQ(to_hex(encoded(decode(encoded(message)).value())), hex);
+    EXPECT_EQ(to_hex(encoded(decode(larkspur_chain(), encoded(message)).value())), hex);
   }
   EXPECT_EQ(kinds.size(), std::variant_size_v<Message> - 1);  // all but `Unknown`
 }
@@ -78,7 +79,7 @@ TEST(Codec, EveryOtherTypeDecodesAsUnknownWhateverItsLength) {
   for (unsigned type = 0; type <= UINT8_MAX; ++type) {
     for (const std::size_t size : {std::size_t{1}, std::size_t{200}, kMaxMessageSize}) {
       const Bytes bytes(size, static_cast<Type>(type));
-      const auto message = decode(bytes);
+      const auto message = decode(larkspur_chain(), bytes);
       ASSERT_EQ(message && std::holds_alternative<Unknown>(*message), !known.contains(bytes[0])) << type;
       ASSERT_TRUE(!message || encoded(*message) == bytes) << type;
     }
@@ -99,11 +100,12 @@ TEST(Codec, AMessageCutShortOrPaddedIsRefused) {
     const std::size_t head = std::holds_alternative<Confirmed>(message) ? 2 : 1;
     for (std::size_t size = 0; size < bytes.size(); ++size) {
       const bool between_bodies = has_bodies && (size == head || size == head + layout::kMinSize);
-      EXPECT_EQ(decode(Bytes(bytes.data(), bytes.data() + size)).has_value(), between_bodies)
+      EXPECT_EQ(decode(larkspur_chain(), Bytes(bytes.data(), bytes.data() + size)).has_value(),
+                between_bodies)
           << hex << " at " << size;
     }
     bytes.push_back(0);
-    EXPECT_FALSE(decode(bytes).has_value()) << hex;
+    EXPECT_FALSE(decode(larkspur_chain(), bytes).has_value()) << hex;
   }
 }
 
@@ -111,7 +113,8 @@ TEST(Codec, ListsAreTakenUpToTheirLimitAndNoFurther) {
   const auto expect_limit = [](std::size_t most, const auto& with) {
     for (const std::size_t count : {std::size_t{127}, std::size_t{128}, most, most + 1}) {
       const Message message = with(count);
-      EXPECT_EQ(decode(encoded(message)).has_value(), count <= most) << message.index() << " with " << count;
+      EXPECT_EQ(decode(larkspur_chain(), encoded(message)).has_value(), count <= most)
+          << message.index() << " with " << count;
       EXPECT_EQ(encoded_size(message), encoded(message).size());
     }
   };
@@ -134,9 +137,9 @@ TEST(Codec, ListsAreTakenUpToTheirLimitAndNoFurther) {
 
 TEST(Codec, OddFlagsPaddedLengthsAndOversizedBodiesAreRefused) {
   for (const char* hex : {"0002000000000000000000000000", "04050000", "078000"}) {
-    EXPECT_FALSE(decode(from_hex(hex).value()).has_value()) << hex;
+    EXPECT_FALSE(decode(larkspur_chain(), from_hex(hex).value()).has_value()) << hex;
   }
-  EXPECT_FALSE(decode(encoded(Stem{{body(862)}})).has_value());
+  EXPECT_FALSE(decode(larkspur_chain(), encoded(Stem{{body(862)}})).has_value());
 }
 
 TEST(Codec, WhateverDecodesFromMangledOrRandomBytesEncodesBackToThem) {
@@ -150,7 +153,7 @@ TEST(Codec, WhateverDecodesFromMangledOrRandomBytesEncodesBackToThem) {
     for (auto changes = random() % 4 == 0 ? bytes.size() : 1; changes > 0; --changes) {
       bytes[random() % bytes.size()] = static_cast<std::uint8_t>(random() % (random() % 2 == 0 ? 16 : 256));
     }
-    const auto message = decode(bytes);
+    const auto message = decode(larkspur_chain(), bytes);
     ++(message ? accepted : refused);
     ASSERT_TRUE(!message || encoded(*message) == bytes) << to_hex(bytes);
   }

@@ -26,7 +26,7 @@ bool LedgerRefusals::excuses(TxIndex submission) {
   // A crash may take deliveries before its stream shows them, and then only the wallets' record is left.
   return std::max(bytes, stops_soon(answer) ? bytes_out(spend_of(plan, tx).payer, answer.answered) : 0) +
              more >
-         plan.settings.payer_cap;
+         plan.settings.sender_cap;
 }
 
 bool LedgerRefusals::stops_soon(const Answer& answer) const {

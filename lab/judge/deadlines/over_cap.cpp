@@ -22,7 +22,7 @@ OverCap::OverCap(const Evidence& evidence) : plan_(evidence.plan) {
     unsettled[spend_of(plan_, tx).payer].emplace_back(Span{taken[tx], leaves}, entry.size);
   }
   for (const auto& [payer, entries] : unsettled) {
-    if (auto spans = Occupancy(entries).above(plan_.settings.payer_cap); !spans.empty())
+    if (auto spans = Occupancy(entries).above(plan_.settings.sender_cap); !spans.empty())
       spans_[payer] = std::move(spans);
   }
 }

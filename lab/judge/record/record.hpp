@@ -5,7 +5,7 @@
 #include <functional>
 #include <map>
 
-#include "lab/chain/settlements.hpp"
+#include "lab/blocks/settlements.hpp"
 #include "lab/estimators/privacy.hpp"
 #include "lab/judge/record/graph.hpp"
 #include "lab/judge/record/journey.hpp"

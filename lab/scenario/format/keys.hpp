@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "chain/larkspur_chain.hpp"
 #include "lab/scenario/format/scenario.hpp"
 
 namespace larkspur::lab {

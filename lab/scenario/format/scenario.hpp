@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "chain/larkspur_chain.hpp"
 #include "lab/baselines/designs.hpp"
 
 namespace larkspur::lab {

@@ -31,7 +31,7 @@ Routes entrances(const Plan& plan, SpamRoute through) {
 
 std::uint64_t pool_filler_coins(const Plan& plan) { return plan.settings.pool_bytes / 100; }
 std::uint32_t pool_filler_accounts(const Plan& plan) {
-  return static_cast<std::uint32_t>(pool_filler_coins(plan) / plan.settings.payer_cap + 1);
+  return static_cast<std::uint32_t>(pool_filler_coins(plan) / plan.settings.sender_cap + 1);
 }
 
 // Spends all that it owns on fees, from the accounts of the last block that every node has been told of.
@@ -107,7 +107,7 @@ class Racer {
 
   // Gives the account as the first block has it.
   Account draw(const Scenario::Overspender& cheat) {
-    const std::uint64_t cap = plan_.settings.payer_cap;
+    const std::uint64_t cap = plan_.settings.sender_cap;
     // Some reach their balance first, and some the cap.
     const std::uint64_t balance = dice_.chance(0.5) ? 20'000 : 8 * cap;
     const std::uint64_t lower = cheat.other_nonces / 2;

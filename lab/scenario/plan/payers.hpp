@@ -1,6 +1,7 @@
 // Who pays for each of a plan's transactions, and with which nonce. wallets.cpp makes the keys and the bytes.
 #pragma once
 
+#include "chain/larkspur_chain.hpp"
 #include "lab/scenario/plan/plan.hpp"
 
 namespace larkspur::lab {

@@ -140,7 +140,6 @@ Plan make_plan(const Scenario& scenario) {
   Plan plan{.scenario = scenario,
             .settings = make_lab_settings(scenario.protocol_keys()).value(),
             .nodes = draw_places(scenario)};
-  plan.settings.network = Network::kTest;
   plan.settings.pool_bytes = scenario.pool_bytes();
   plan.settings.chain_ledger = scenario.chain.checks_funds();
   draw_topology(scenario, draw_roles(scenario, plan.nodes), plan.nodes);

@@ -4,9 +4,10 @@
 // roles, load and faults are drawn from separate streams, so changing [protocol] changes none of them.
 #pragma once
 
+#include "chain/larkspur_chain.hpp"
 #include "lab/scenario/plan/faults.hpp"
 #include "lab/scenario/plan/spend.hpp"
-#include "relay/boundary/ledger.hpp"
+#include "larkspur/ledger.hpp"
 
 namespace larkspur::lab {
 

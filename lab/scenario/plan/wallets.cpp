@@ -2,8 +2,8 @@
 #include <fmt/format.h>
 #include <sodium.h>
 
+#include "chain/signing_key.hpp"
 #include "lab/scenario/plan/payers.hpp"
-#include "tx/signing_key.hpp"
 
 namespace larkspur::lab {
 namespace {
@@ -20,7 +20,7 @@ RawTx sign_again(Bytes bytes, const SigningKey::Seed& seed) {
   crypto_sign_seed_keypair(public_key.data(), secret_key.data(), seed.data());
   const std::size_t signed_size = bytes.size() - layout::kSignatureSize;
   crypto_sign_detached(&bytes[signed_size], nullptr, bytes.data(), signed_size, secret_key.data());
-  return RawTx(std::move(bytes));
+  return larkspur_tx(std::move(bytes));
 }
 
 SigningKey::Seed seed_of(const Plan& plan, Payer payer) {
@@ -64,7 +64,7 @@ RawTx Plan::sign(TxIndex tx, Minute minute) const {
   Bytes bytes(raw.bytes().begin(), raw.bytes().end());
   if (flaw == Flaw::kSignature) {
     bytes[bytes.size() - layout::kSignatureSize] ^= 1;
-    return RawTx(std::move(bytes));
+    return larkspur_tx(std::move(bytes));
   }
   if (flaw == Flaw::kVersion) ++bytes[0];
   if (flaw == Flaw::kTruncated) bytes[layout::kMemoLength + 1] += 1;  // claims a longer memo than it has

@@ -54,7 +54,7 @@ bool Host::verify(const RawTx& raw) {
   clock_ += kSignatureTime;
   ++traffic().signature_checks;
   const TxIndex tx = stage_.catalogue.find(raw.id());
-  return tx == kUnknownTx ? SignatureChecker::verify(raw) : stage_.catalogue.well_signed(tx);
+  return tx == kUnknownTx ? larkspur_chain().verify(raw) : stage_.catalogue.well_signed(tx);
 }
 
 void Host::prefetch_shell() const {

@@ -2,6 +2,7 @@
 // disk, one processor, a wallet, and a process that faults kill and freeze.
 #pragma once
 
+#include "chain/larkspur_chain.hpp"
 #include "lab/adversary/caller.hpp"
 #include "lab/adversary/hostile_peer.hpp"
 #include "lab/adversary/poisoner.hpp"
@@ -15,7 +16,7 @@
 
 namespace larkspur::lab {
 
-class Host final : private SignatureChecker {
+class Host final {
  public:
   Host(Stage& stage, HostIndex index, Duration start);
 
@@ -81,7 +82,13 @@ class Host final : private SignatureChecker {
   void note_deliveries(NodeIndex from);
   // Polls the endpoint and the dialer after any input.
   void settle();
-  bool verify(const RawTx& raw) override;
+  // Charges the time of a signature check, and looks its result up.
+  struct ChargingChain final : LarkspurChain {
+    explicit ChargingChain(Host& owner) : LarkspurChain(Network::kTest), host(owner) {}
+    bool verify(const RawTx& raw) const override { return host.verify(raw); }
+    Host& host;
+  };
+  bool verify(const RawTx& raw);
 
   // host_process.cpp: faults, the wallet and the disk
   void apply_faults(std::optional<std::uint32_t> begun);
@@ -109,7 +116,8 @@ class Host final : private SignatureChecker {
 
   Stage& stage_;
   Endpoint* endpoint_ = nullptr;  // none while it is down
-  Duration clock_;                // runs ahead of events while the processor is busy
+  ChargingChain chain_{*this};
+  Duration clock_;  // runs ahead of events while the processor is busy
   Duration next_due_;
   Duration endpoint_due_ = kForever;
   Duration dialer_due_ = kForever;

@@ -88,8 +88,7 @@ void Host::start_process() {
   for (const auto& saved : outbox_)
     recovered.outbox.push_back(Transaction::checked_earlier(stage_.catalogue.raw(saved.first)));
   has_wallet_work_ = !outbox_.empty();
-  relay_.emplace(now(), settings, pool_, static_cast<SignatureChecker&>(*this), draw_seed(dice),
-                 std::move(recovered), ledger_);
+  relay_.emplace(now(), settings, pool_, chain_, draw_seed(dice), std::move(recovered), ledger_);
   if (shop_) shop_->restarted(clock_, *relay_);
   if (!plan_.honest())
     adversary_ = std::make_unique<HostilePeer>(plan_.behaviour, *relay_, hooks(), draw_seed(dice));

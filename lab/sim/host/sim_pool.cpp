@@ -161,8 +161,8 @@ std::optional<RawTx> SimPool::body(Position position) const {
   return logged.present ? std::optional(catalogue_.raw(logged.tx)) : std::nullopt;
 }
 
-std::vector<Position> SimPool::conflicts(const RawTx& raw) const {
-  const TxIndex tx = contests_.empty() ? kUnknownTx : catalogue_.find(raw.id());
+std::vector<Position> SimPool::conflicts(const Header& header) const {
+  const TxIndex tx = contests_.empty() ? kUnknownTx : catalogue_.find(header.id);
   const auto contest = tx == kUnknownTx ? contests_.end() : contests_.find(catalogue_.contest(tx));
   if (contest == contests_.end()) return {};
   std::vector<Position> positions;

@@ -61,7 +61,7 @@ class SimPool final : public Pool {
   std::optional<PoolMatch> find(ShortId id) const override;
   std::vector<Position> find_all(ShortId id) const override;
   std::optional<RawTx> body(Position position) const override;
-  std::vector<Position> conflicts(const RawTx& raw) const override;
+  std::vector<Position> conflicts(const Header& header) const override;
   void settle(Position position, Fate fate) override;
   void append(const Transaction& transaction, bool backlog) override;
   void expire(Minute minute) override;

@@ -1,6 +1,7 @@
 #include "lab/sim/host/sim_shop.hpp"
 
-#include "lab/chain/stand_in_chain.hpp"
+#include "chain/account_policy.hpp"
+#include "lab/blocks/stand_in_chain.hpp"
 
 namespace larkspur::lab {
 
@@ -23,7 +24,8 @@ void SimShop::restarted(Duration now, Relay& relay) {
 void SimShop::update(Duration now, Relay& relay) {
   for (; next_ < pool_.end(); ++next_) look_at(now, relay, next_);
   for (const Position position : pool_.take_fate_changes()) look_at(now, relay, position);
-  while (const auto position = relay.poll_coverage_change()) look_at(now, relay, *position);
+  while (const auto position = AccountPolicy::of(relay.policy()).poll_coverage_change())
+    look_at(now, relay, *position);
 }
 
 void SimShop::gap(Duration now, const TxId& id) {
@@ -43,7 +45,7 @@ void SimShop::look_at(Duration now, const Relay& relay, Position position) {
   if (!entry.present || spend_of(plan_, tx).payer.kind == Payer::Kind::kPoolFiller) return;
   if (entry.fate == Fate::kConfirmed) return show(now, tx, kConfirmed);
   if (entry.fate == Fate::kReplaced) return show(now, tx, kReplaced);
-  show(now, tx, relay.covered(catalogue_.raw(tx).id()) ? kCovered : kOpen);
+  show(now, tx, AccountPolicy::of(relay.policy()).covered(catalogue_.raw(tx).id()) ? kCovered : kOpen);
 }
 
 void SimShop::show(Duration now, TxIndex tx, ShopEvent::What what) {

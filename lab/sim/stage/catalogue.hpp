@@ -4,7 +4,7 @@
 
 #include "lab/scenario/plan/plan.hpp"
 #include "lab/scenario/plan/tx_directory.hpp"
-#include "relay/boundary/pool.hpp"
+#include "larkspur/pool.hpp"
 
 namespace larkspur::lab {
 

@@ -3,8 +3,8 @@
 
 #include "lab/adversary/heard_ids.hpp"
 #include "lab/adversary/spy_ring.hpp"
-#include "lab/chain/block_history.hpp"
-#include "lab/chain/stand_in_chain.hpp"
+#include "lab/blocks/block_history.hpp"
+#include "lab/blocks/stand_in_chain.hpp"
 #include "lab/judge/record/record.hpp"
 #include "lab/sim/stage/catalogue.hpp"
 #include "lab/sim/stage/journeys.hpp"

@@ -16,8 +16,9 @@ std::string to_json_text(const Block& block) {
   json::array confirmed, accounts;
   for (const TxId& id : block.confirmed) confirmed.emplace_back(id.hex());
   for (const auto& [key, account] : block.accounts) {
-    accounts.push_back(
-        {{"key", to_hex(key)}, {"balance", account.balance}, {"next_nonce", account.next_nonce}});
+    accounts.push_back({{"key", to_hex(key)},
+                        {"balance", Account::of(account).balance},
+                        {"next_nonce", Account::of(account).next_nonce}});
   }
   return json::serialize(json::object{{"height", block.height},
                                       {"hash", to_hex(block.hash.value())},

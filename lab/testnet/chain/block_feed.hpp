@@ -6,7 +6,7 @@
 // link between honest nodes that has not lasted.
 #pragma once
 
-#include "lab/chain/stand_in_chain.hpp"
+#include "lab/blocks/stand_in_chain.hpp"
 #include "lab/testnet/nodes/local_network.hpp"
 
 namespace larkspur::lab {

@@ -5,7 +5,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/json.hpp>
 
-#include "lab/chain/stand_in_chain.hpp"
+#include "lab/blocks/stand_in_chain.hpp"
 
 namespace larkspur::lab {
 namespace {

@@ -3,6 +3,7 @@
 // `PeerLinks` can't do this, because it holds one link to each address and waits before it dials again.
 #pragma once
 
+#include "chain/larkspur_chain.hpp"
 #include "lab/adversary/caller.hpp"
 #include "link/peer_socket.hpp"
 

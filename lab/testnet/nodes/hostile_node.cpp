@@ -27,7 +27,6 @@ Value value_of(tl::expected<Value, std::string> outcome, NodeIndex node) {
 // two.
 struct HostileNode::Life {
   std::unique_ptr<Store> store;
-  SignatureChecker signatures;
   std::optional<Relay> relay;
   std::unique_ptr<Endpoint> adversary;
   std::optional<WireWitness> witness;
@@ -166,8 +165,8 @@ std::unique_ptr<Endpoint> HostileNode::make_adversary() {
   const NodePlan& own = gang_.plan.nodes[node_];
   Settings settings = gang_.plan.settings;
   settings.listens = own.kind == NodeKind::kPublic;
-  life_->relay.emplace(read_clocks(), settings, life_->store->pool(), life_->signatures, fresh_seed(),
-                       Recovered{}, ledger_);
+  life_->relay.emplace(read_clocks(), settings, life_->store->pool(), larkspur_chain(Network::kTest),
+                       fresh_seed(), Recovered{}, ledger_);
   return std::make_unique<HostilePeer>(own.behaviour, *life_->relay, hooks(), fresh_seed());
 }
 

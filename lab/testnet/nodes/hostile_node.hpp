@@ -7,7 +7,7 @@
 #include "lab/adversary/hostile_peer.hpp"
 #include "lab/adversary/spy_ring.hpp"
 #include "lab/adversary/wire_witness.hpp"
-#include "lab/chain/block_history.hpp"
+#include "lab/blocks/block_history.hpp"
 #include "lab/testnet/clients/sent_transactions.hpp"
 #include "lab/testnet/clients/spam_stock.hpp"
 #include "lab/testnet/links/link_emulator.hpp"

@@ -24,7 +24,7 @@ HttpResponse only(std::string_view method) {
 HttpResponse account_state(std::string_view text, const Ledger& ledger) {
   const auto key = TxId::parse(text);
   if (!key) return HttpResponse::problem(400, "bad-request", "A key is 64 hex digits.");
-  const Account account = ledger.account(key->bytes);
+  const Account account = Account::of(ledger.account(key->bytes));
   return HttpResponse::json(200, {{"key", key->hex()},
                                   {"balance", account.balance},
                                   {"next_nonce", account.next_nonce},

@@ -1,7 +1,8 @@
 // The body of POST /v1/chain/blocks. A missing list is an empty one, and unknown members are ignored.
 #pragma once
 
-#include "relay/boundary/ledger.hpp"
+#include <tl/expected.hpp>
+#include "larkspur/ledger.hpp"
 
 namespace larkspur {
 

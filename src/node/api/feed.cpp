@@ -39,8 +39,8 @@ void append_terms(const RawTx& raw, std::string& out) {
   const auto payment = Transaction::checked_earlier(raw);
   out += fmt::format(
       FMT_COMPILE(R"(,"payer":"{}","payee":"{}","amount":"{}","fee":"{}","nonce":"{}","expiry":{})"),
-      to_hex(payment.payer()), to_hex(payment.payee()), payment.amount(), payment.fee(), payment.nonce(),
-      payment.expiry());
+      to_hex(payment.sender()), to_hex(payee_of(payment.raw())), amount_of(payment.raw()),
+      fee_of(payment.raw()), payment.conflict_key(), payment.expiry());
 }
 
 void append_ids(std::string_view name, std::span<const TxId> ids, std::string& out) {

@@ -5,9 +5,9 @@
 // so a reader costs the same little memory however slow it is and however much it asks for.
 #pragma once
 
+#include "chain/larkspur_chain.hpp"
 #include "link/clock.hpp"
 #include "node/http/http.hpp"
-#include "tx/transaction.hpp"
 
 namespace larkspur {
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "chain/account_policy.hpp"
 #include "node/api/exposition.hpp"
 
 namespace larkspur {
@@ -36,11 +37,11 @@ HttpResponse Health::status() const {
             {"behind", now.behind},
             {"missed_payments", now.missed},
             {"closed_minutes", relay.closed_minutes(read_clocks())},
-            {"network", name(settings.network)},
+            {"network", name(config.network)},
             {"peers",
              {{"outbound", count(now, Direction::kOutbound)}, {"inbound", count(now, Direction::kInbound)}}},
             {"pool", {{"transactions", pool.count()}, {"bytes", pool.bytes()}}},
-            {"min_fee", relay.min_fee()},
+            {"min_fee", AccountPolicy::of(relay.policy()).min_fee()},
             {"chain", {{"ledger", settings.chain_ledger ? "chain" : "open"}, {"height", ledger.height()}}},
             {"traffic", to_json(links.traffic())}});
 }
@@ -68,7 +69,7 @@ HttpResponse Health::metrics() const {
   Exposition out;
   out.add_info("info", "What this node is.",
                {{"version", LARKSPUR_VERSION},
-                {"network", name(settings.network)},
+                {"network", name(config.network)},
                 {"ledger", settings.chain_ledger ? "chain" : "open"},
                 {"kind", settings.listens ? "public" : "home"}});
   out.add("ready", "1 if the node has peers and has caught up.", now.ready);
@@ -87,7 +88,8 @@ HttpResponse Health::metrics() const {
   out.add("pool_transactions", "Unsettled transactions in the pool.", pool.count());
   out.add("pool_bytes", "Transaction bytes in the pool.", pool.bytes());
   out.add("pool_limit_bytes", "Transaction bytes that the pool may hold.", settings.pool_bytes);
-  out.add("min_fee", "The least fee that a wallet must pay for each byte.", relay.min_fee());
+  out.add("min_fee", "The least fee that a wallet must pay for each byte.",
+          AccountPolicy::of(relay.policy()).min_fee());
   out.add("chain_height", "The last block that the chain has posted.", ledger.height());
   out.add("declined_transactions", "Peers' transactions that are known and were not taken.", now.declined);
   out.add("deliveries_total", "Transactions that ever entered this folder's pool.", pool.end());

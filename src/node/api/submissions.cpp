@@ -1,4 +1,5 @@
 #include "node/api/submissions.hpp"
+#include "chain/account_policy.hpp"
 
 namespace larkspur {
 namespace {
@@ -30,10 +31,7 @@ Explanation explain(Invalid why) {
   return {};
 }
 
-Explanation explain(Unpaid why) {
-  if (why == Unpaid::kUnfunded) return {422, "The payer can't cover this and its other unsettled payments."};
-  return {402, "The fee for each byte is below this node's least."};
-}
+Explanation explain(const PolicyRefusal& why) { return {why == kFeeTooLow ? 402U : 422U, why.explanation}; }
 
 Explanation explain(Busy why) {
   switch (why) {
@@ -70,7 +68,7 @@ void Submissions::submit(const HttpRequest& request, HttpReply reply) {
   if (drained_) return refuse(Busy::kQueueFull, reply);
 
   const Now now = read_clocks();
-  const RawTx raw(Bytes(request.body.begin(), request.body.end()));
+  const RawTx raw = larkspur_tx(Bytes(request.body.begin(), request.body.end()));
   const auto outcome = relay_.submit(now, raw);
   if (!outcome) {
     refuse(outcome.error(), reply);
@@ -134,7 +132,7 @@ void Submissions::refuse(const Refusal& why, const HttpReply& reply) {
   ++answers_[code(why)];
   const Explanation explanation = std::visit([](auto reason) { return explain(reason); }, why);
   boost::json::object further;
-  if (why == Refusal(Unpaid::kFeeTooLow)) further["min_fee"] = relay_.min_fee();
+  if (why == Refusal(kFeeTooLow)) further["min_fee"] = AccountPolicy::of(relay_.policy()).min_fee();
   reply(HttpResponse::problem(explanation.status, code(why), explanation.detail, further));
 }
 

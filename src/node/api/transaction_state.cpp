@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "chain/account_policy.hpp"
 #include "node/api/pool_feed.hpp"
 
 namespace larkspur {
@@ -16,7 +17,8 @@ HttpResponse describe(const TxId& id, const TxHistory& history, const Relay* cov
   if (!is_settled(history.fate) && history.state == State::kExpired) state = "expired";
   std::string body = fmt::format(R"({{"id":"{}","state":"{}")", id.hex(), state);
   append_ids("conflicts", history.conflicts, body);
-  if (coverage != nullptr) body += fmt::format(R"(,"covered":{})", coverage->covered(id));
+  if (coverage != nullptr)
+    body += fmt::format(R"(,"covered":{})", AccountPolicy::of(coverage->policy()).covered(id));
   if (history.raw) {
     append_terms(*history.raw, body);
     body += fmt::format(R"(,"hex":"{}")", to_hex(history.raw->bytes()));

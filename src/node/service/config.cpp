@@ -51,7 +51,7 @@ Outcome set_data(NodeConfig& config, Text text) {
 Outcome set_network(NodeConfig& config, Text text) {
   const auto network = parse_network(text);
   if (!network) return tl::unexpected(fmt::format("'{}' is neither lark nor test", text));
-  config.settings.network = *network;
+  config.network = *network;
   return {};
 }
 
@@ -222,9 +222,9 @@ tl::expected<NodeConfig, std::string> make_config(const std::optional<std::files
   }
   // Without the ledger, anyone can fill every pool for nothing.
   if (!flags.contains("ledger") && !table->contains("ledger"))
-    config.settings.chain_ledger = config.settings.network == Network::kLark;
+    config.settings.chain_ledger = config.network == Network::kLark;
   if (config.data.empty()) return tl::make_unexpected("--data is required");
-  if (!config.dial_as_inbound.empty() && config.settings.network != Network::kTest) {
+  if (!config.dial_as_inbound.empty() && config.network != Network::kTest) {
     return tl::make_unexpected("--dial-as-inbound is only for --network test");
   }
   if (config.advertise && !config.listen) return tl::make_unexpected("--advertise needs --listen");

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "chain/larkspur_chain.hpp"
 #include "link/address.hpp"
 #include "node/service/logging.hpp"
 #include "relay/boundary/protocol_keys.hpp"
@@ -13,6 +14,7 @@ namespace larkspur {
 inline const Address kUsualApi{"127.0.0.1", 7401};
 
 struct NodeConfig {
+  Network network = Network::kLark;
   std::filesystem::path data;
   std::optional<Address> api;  // if not given: the usual one, or any free port if that is taken
   std::optional<Address> listen;

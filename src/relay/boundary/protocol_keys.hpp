@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <string>
+#include <tl/expected.hpp>
 
 #include "relay/boundary/settings.hpp"
 

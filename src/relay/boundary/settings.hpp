@@ -26,10 +26,9 @@ struct Variant {
 
 struct Settings {
   // What the node is. The shell sets these; they are not keys of [protocol].
-  Network network = Network::kLark;
   bool listens = false;
   wire::Features features = wire::kFeatures;
-  bool chain_ledger = false;  // payers must be funded and pay the chain's least fee
+  bool chain_ledger = false;  // the chain's policy holds senders to the accounts that blocks state
   std::size_t pool_bytes = std::size_t{512} << 20;
   // Pool entries, for repeated catch-ups: relay/catch_up/scan_budget.hpp.
   std::uint64_t scanned_per_second = 20'000'000;
@@ -58,7 +57,7 @@ struct Settings {
   unsigned launch_pushes = 8;  // outbound peers that get the body at once from the node that starts a fluff
 
   // Echoes: journal/embargo.md.
-  double wary_share = 0.5;        // of the payers, whose transactions a public node wants witnesses for
+  double wary_share = 0.5;        // of the senders, whose transactions a public node wants witnesses for
   Duration hearsay_wait = 750ms;  // before it does without; a third of the way it hands the body on
 
   // Repair: journal/tallies.md.
@@ -73,9 +72,9 @@ struct Settings {
   // Admission: journal/overload.md. Twice the designed peak.
   std::uint64_t overload_per_second = 6000;
 
-  // With the chain's ledger, the unsettled bytes that one payer may have: journal/settlement.md. All nodes of
-  // a network need the same.
-  std::size_t payer_cap = std::size_t{512} << 10;
+  // With the chain's ledger, the unsettled bytes that one sender may have: journal/settlement.md. All nodes
+  // of a network need the same.
+  std::size_t sender_cap = std::size_t{512} << 10;
 
   // After a start, how long expiry can be undone by putting the clock right: journal/leaving-the-pool.md.
   Duration clock_probation = 600s;
@@ -84,6 +83,9 @@ struct Settings {
   Duration keep_alive = 2200ms;  // above the tally period, so that tallies stand in for keep-alives
   Duration dead_after = 5s;
 
+  // The room in the pool that wallets must leave for what other nodes have acknowledged: 128 MiB, or nearly
+  // half of a small pool. Not quite half, since nobody outside can tell to the millisecond when it crossed.
+  std::size_t headroom() const { return std::min(std::size_t{128} << 20, pool_bytes * 15 / 32); }
   bool operator==(const Settings&) const = default;
 };
 

@@ -2,8 +2,9 @@
 #pragma once
 
 #include <chrono>
+#include <utility>
 
-#include "tx/transaction.hpp"
+#include "larkspur/transaction.hpp"
 
 namespace larkspur {
 

@@ -25,8 +25,8 @@
 #include <boost/icl/interval_set.hpp>
 #include <map>
 
+#include "larkspur/ledger.hpp"
 #include "relay/boundary/actions.hpp"
-#include "relay/boundary/ledger.hpp"
 #include "relay/catch_up/catch_up.hpp"
 
 namespace larkspur {

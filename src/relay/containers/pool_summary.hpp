@@ -7,7 +7,7 @@
 
 #include <boost/container/flat_map.hpp>
 
-#include "relay/boundary/pool.hpp"
+#include "larkspur/pool.hpp"
 #include "relay/containers/prefetch.hpp"
 #include "wire/messages.hpp"
 

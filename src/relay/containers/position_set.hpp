@@ -6,7 +6,7 @@
 
 #include <boost/container/small_vector.hpp>
 
-#include "relay/boundary/pool.hpp"
+#include "larkspur/pool.hpp"
 
 namespace larkspur {
 

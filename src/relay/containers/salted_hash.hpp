@@ -7,7 +7,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
-#include "tx/tx_id.hpp"
+#include "larkspur/tx_id.hpp"
 
 namespace larkspur {
 

@@ -4,7 +4,7 @@
 // clock. No rate of traffic and no size of backlog runs it out, and saying the same things over again does.
 #pragma once
 
-#include "relay/boundary/pool.hpp"
+#include "larkspur/pool.hpp"
 #include "relay/boundary/settings.hpp"
 
 namespace larkspur {

@@ -162,7 +162,6 @@ void Feed::tick(Time now) {
 
 std::optional<wire::Message> Feed::answer(Fifo<Position>& asked) {
   wire::Bodies bodies;
-  bodies.transactions.reserve(std::min(asked.size(), kBodyBatchBytes / layout::kMinSize));
   for (std::size_t bytes = 0; bytes < kBodyBatchBytes && !asked.empty();) {
     if (auto body = context_.pool.body(*asked.pop())) {
       bytes += body->size();

@@ -18,14 +18,16 @@
 // or give up on is left to catch-up.
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
 
+#include "relay/admission/declined.hpp"
 #include "relay/containers/timers.hpp"
 #include "relay/fluff/feed.hpp"
 #include "relay/fluff/hearsay.hpp"
 #include "relay/fluff/request_window.hpp"
-#include "relay/settlement/declined.hpp"
 
 namespace larkspur {
 

@@ -15,7 +15,7 @@ constexpr Duration kSweepInterval = 100ms;
 Hearsay::Hearsay(Context context)
     : context_(context),
       held_(0, SaltedHasher{context.random.table_salt()}),
-      held_by_payer_(0, held_.hash_function()) {}
+      held_by_sender_(0, held_.hash_function()) {}
 
 void Hearsay::disconnected(PeerId peer) {
   waiting_to_hand_ -= std::exchange(to_hand_[peer], {}).size();
@@ -25,8 +25,8 @@ void Hearsay::disconnected(PeerId peer) {
   }
 }
 
-Random Hearsay::dice_for(const PublicKey& payer) const {
-  const auto [first, second] = std::bit_cast<std::array<Fingerprint, 2>>(payer);
+Random Hearsay::dice_for(const Sender& sender) const {
+  const auto [first, second] = std::bit_cast<std::array<Fingerprint, 2>>(sender);
   return context_.random.about(first, second.low);
 }
 
@@ -44,10 +44,10 @@ bool Hearsay::hold(Time now, std::optional<PeerId> from, const Transaction& tran
   if (!settings.listens || witnesses.enough() || context_.links.outbound().size() < kLeastOutbound)
     return false;
   const ShortId id = transaction.id().short_id();
-  if (dice_for(transaction.payer()).share() >= settings.wary_share) return false;
+  if (dice_for(transaction.sender()).share() >= settings.wary_share) return false;
   if (!witnesses_are_about(now)) return false;
   if (held_.size() >= kMostHeld || held_.contains(id)) return false;
-  if (!held_by_payer_.emplace(transaction.payer(), id).second) return false;
+  if (!held_by_sender_.emplace(transaction.sender(), id).second) return false;
   bytes_ += transaction.size();
   Held& held = held_.emplace(id, Held{{transaction, from}, now, witnesses}).first->second;
   if (pushed) hand_on(held);
@@ -70,9 +70,9 @@ bool Hearsay::vouch(PeerId peer, ShortId id) {
   return true;
 }
 
-bool Hearsay::believe(const PublicKey& payer) {
-  const auto found = held_.empty() ? held_by_payer_.end() : held_by_payer_.find(payer);
-  if (found == held_by_payer_.end()) return false;
+bool Hearsay::believe(const Sender& sender) {
+  const auto found = held_.empty() ? held_by_sender_.end() : held_by_sender_.find(sender);
+  if (found == held_by_sender_.end()) return false;
   believed_.push(found->second);
   return true;
 }
@@ -80,7 +80,7 @@ bool Hearsay::believe(const PublicKey& payer) {
 void Hearsay::hand_on(Held& held) {
   held.handed = true;
   const std::vector<PeerId>& peers = context_.links.outbound();
-  Random dice = dice_for(held.story.transaction.payer());
+  Random dice = dice_for(held.story.transaction.sender());
   dice.share();  // that one made us wary
   const std::size_t first = dice.below(std::max<std::size_t>(peers.size(), 1));
   for (std::size_t step = 0; step < peers.size(); ++step) {
@@ -100,7 +100,7 @@ std::optional<Hearsay::Story> Hearsay::poll_believed() {
     if (found == held_.end()) continue;
     Story story = std::move(found->second.story);
     held_.erase(found);
-    held_by_payer_.erase(story.transaction.payer());
+    held_by_sender_.erase(story.transaction.sender());
     bytes_ -= story.transaction.size();
     return story;
   }

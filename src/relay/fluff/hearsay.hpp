@@ -3,12 +3,12 @@
 //
 // A black hole can show a stem back to its sender as fluff. A sender that believed it would be the first to
 // announce its own payment, and one that alone did not could be found by probing. So every public node is
-// wary of a secret half of all payers, whatever stems it holds. It believes their transactions once four
+// wary of a secret half of all senders, whatever stems it holds. It believes their transactions once four
 // outbound peers have offered them, which a real fluff soon brings about through the nodes that are not wary.
 // Failing that it hands the body to one outbound peer, so that the fluff starts there, and a little later
-// believes it anyway. Both draws go by the payer, or a wallet's many payments would each be a new chance.
+// believes it anyway. Both draws go by the sender, or a wallet's many payments would each be a new chance.
 //
-// What is handed on must still fit the pool afterwards. So it holds one transaction of a payer, and only
+// What is handed on must still fit the pool afterwards. So it holds one transaction of a sender, and only
 // until another of theirs comes. Beyond 4,096 in all, newcomers are believed at once. journal/embargo.md has
 // what all this buys, and what it costs.
 #pragma once
@@ -59,8 +59,8 @@ class Hearsay {
   bool holds(const TxId& id) const;
   // The peer has offered this. False if it is not held.
   bool vouch(PeerId peer, ShortId id);
-  // Believes what it holds of this payer. False if that is nothing.
-  bool believe(const PublicKey& payer);
+  // Believes what it holds of this sender. False if that is nothing.
+  bool believe(const Sender& sender);
   std::size_t bytes() const { return bytes_; }
 
   std::optional<Story> poll_believed();
@@ -76,7 +76,7 @@ class Hearsay {
     bool handed = false;
   };
 
-  Random dice_for(const PublicKey& payer) const;
+  Random dice_for(const Sender& sender) const;
   bool witnesses_are_about(Time now) const;
   void hand_on(Held& held);
 
@@ -86,7 +86,7 @@ class Hearsay {
   std::size_t waiting_to_hand_ = 0;
   Fifo<ShortId> believed_;
   boost::unordered_flat_map<ShortId, Held, SaltedHasher> held_;
-  boost::unordered_flat_map<PublicKey, ShortId, SaltedHasher> held_by_payer_;
+  boost::unordered_flat_map<Sender, ShortId, SaltedHasher> held_by_sender_;
   PerPeer<std::vector<RawTx>> to_hand_;
 };
 

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "tx/transaction.hpp"
+#include "larkspur/transaction.hpp"
 
 namespace larkspur {
 

@@ -5,8 +5,8 @@
 // messages are made when the link has room.
 #pragma once
 
+#include "larkspur/pool.hpp"
 #include "relay/boundary/endpoint.hpp"
-#include "relay/boundary/pool.hpp"
 #include "relay/boundary/settings.hpp"
 #include "relay/containers/fifo.hpp"
 #include "relay/containers/pace.hpp"
@@ -120,7 +120,7 @@ class Links {
 // What every part of the relay works with.
 struct Context {
   const Settings& settings;
-  Pool& pool;
+  const Pool& pool;
   Random& random;
   Links& links;
 };

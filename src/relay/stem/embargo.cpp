@@ -14,23 +14,23 @@ Embargo::Embargo(Context context)
     : context_(context),
       arrivals_(0, SaltedHasher{context.random.bits()}),
       copies_(0, arrivals_.hash_function()),
-      bytes_by_payer_(0, arrivals_.hash_function()) {}
+      bytes_by_sender_(0, arrivals_.hash_function()) {}
 
-std::size_t Embargo::bytes_of(const PublicKey& payer) const {
-  const auto found = bytes_by_payer_.find(payer);
-  return found == bytes_by_payer_.end() ? 0 : found->second;
+std::size_t Embargo::bytes_of(const Sender& sender) const {
+  const auto found = bytes_by_sender_.find(sender);
+  return found == bytes_by_sender_.end() ? 0 : found->second;
 }
 
 void Embargo::count_in(const Transaction& transaction) {
   if (copies_[transaction.id().fingerprint()]++ == 0)
-    bytes_by_payer_[transaction.payer()] += transaction.size();
+    bytes_by_sender_[transaction.sender()] += transaction.size();
 }
 
 void Embargo::count_out(const Transaction& transaction) {
   if (--copies_[transaction.id().fingerprint()] > 0) return;
   copies_.erase(transaction.id().fingerprint());
-  if ((bytes_by_payer_[transaction.payer()] -= transaction.size()) == 0)
-    bytes_by_payer_.erase(transaction.payer());
+  if ((bytes_by_sender_[transaction.sender()] -= transaction.size()) == 0)
+    bytes_by_sender_.erase(transaction.sender());
 }
 
 bool Embargo::admits(PeerId from, const TxId& id) const {

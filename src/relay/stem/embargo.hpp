@@ -7,9 +7,9 @@
 //
 // Peers can make it hold 16 MiB between them, and 128 KiB each beyond that.
 //
-// A payer's limits are judged by the pool, which a stem reaches only a second later. So with the chain's
+// A sender's limits are judged by the pool, which a stem reaches only a second later. So with the chain's
 // ledger its stems are counted too, or a few coins would buy a second of every link's bandwidth, and the next
-// hop would blame us. Copies count once, so nobody but a cheating payer itself can reach that limit.
+// hop would blame us. Copies count once, so nobody but a cheating sender itself can reach that limit.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -28,8 +28,8 @@ class Embargo {
   void connected(PeerId peer) { bytes_by_peer_.reset(peer); }
   // False if this link has brought the stem before, or has too much held already.
   bool admits(PeerId from, const TxId& id) const;
-  // The bytes of this payer's stems that it holds. Zero on an open ledger.
-  std::size_t bytes_of(const PublicKey& payer) const;
+  // The bytes of this sender's stems that it holds. Zero on an open ledger.
+  std::size_t bytes_of(const Sender& sender) const;
   // For a stem that it admits.
   void hold(Time now, PeerId from, const Transaction& transaction);
   // The next transaction whose timer has run out, whether or not it has reached the pool since.
@@ -55,7 +55,7 @@ class Embargo {
   Timers<Held> timers_;
   boost::unordered_flat_set<Arrival, SaltedHasher> arrivals_;
   boost::unordered_flat_map<Fingerprint, std::size_t, SaltedHasher> copies_;
-  boost::unordered_flat_map<PublicKey, std::size_t, SaltedHasher> bytes_by_payer_;
+  boost::unordered_flat_map<Sender, std::size_t, SaltedHasher> bytes_by_sender_;
   PerPeer<std::size_t> bytes_by_peer_;
   std::size_t bytes_ = 0;
 };

@@ -8,7 +8,8 @@ constexpr Duration kSettling = 1s;
 constexpr Duration kLookAgain = 250ms;
 // Out along the stem, across the public nodes, and back.
 constexpr int kRoundTripsToReturn = 3;
-// Time for peers to hear of the block too, and for the payer's lower nonces to take the room that it made.
+// Time for peers to hear of the block too, and for the sender's earlier payments to take the room that it
+// made.
 constexpr Duration kAfterShelf = 1s;
 constexpr std::size_t kCrowd = 64 << 10;
 constexpr Duration kLookAtTheClockAgain = 1s;
@@ -21,10 +22,11 @@ Time end_of_life(Now now, Minute expiry) { return now.time + std::chrono::minute
 
 }  // namespace
 
-OwnPayments::OwnPayments(Context context, const Settlement& settlement, const Hearsay& hearsay,
+OwnPayments::OwnPayments(Context context, const Policy& policy, const Ledger& ledger, const Hearsay& hearsay,
                          StemRoutes& routes, StemQueues& queues, Fifo<Action>& actions)
     : context_(context),
-      settlement_(settlement),
+      policy_(policy),
+      ledger_(ledger),
       hearsay_(hearsay),
       routes_(routes),
       queues_(queues),
@@ -55,22 +57,30 @@ void OwnPayments::shown(PeerId peer, std::span<const TxId> ids) {
 void OwnPayments::expect_in_pool(const Transaction& transaction) {
   if (to_come_.empty()) scanned_ = context_.pool.end();
   const Fingerprint id = transaction.id().fingerprint();
-  const Terms terms = Terms::of(transaction.raw());
-  if (!to_come_.emplace(id, terms).second) return;
-  bytes_to_come_ += terms.size;
-  commitments_[terms.payer].add(terms, id.low);
-  if (committed(terms.payer).total().bytes > committed(heaviest_).total().bytes) heaviest_ = terms.payer;
+  const Header& header = transaction.header();
+  if (!to_come_.emplace(id, header).second) return;
+  bytes_to_come_ += header.size;
+  Queued& queued = commitments_[header.sender];
+  queued.headers.emplace(header.conflict_key, header);
+  if ((queued.bytes += header.size) > committed(heaviest_).bytes) heaviest_ = header.sender;
 }
 
 void OwnPayments::stop_expecting(Fingerprint id) {
   const auto found = to_come_.find(id);
   if (found == to_come_.end()) return;
-  const Terms& terms = found->second;
-  bytes_to_come_ -= terms.size;
-  Commitments& commitments = commitments_.at(terms.payer);
-  commitments.remove(terms.nonce, id.low);
-  if (commitments.entries().empty()) commitments_.erase(terms.payer);
+  const Header& header = found->second;
+  bytes_to_come_ -= header.size;
+  Queued& queued = commitments_.at(header.sender);
+  auto place = queued.headers.lower_bound(header.conflict_key);
+  while (place->second.id != header.id) ++place;
+  queued.headers.erase(place);
+  if ((queued.bytes -= header.size) == 0) commitments_.erase(header.sender);
   to_come_.erase(found);
+}
+
+Verdict OwnPayments::verdict(const Payment& payment) const {
+  const Header& header = payment.transaction.header();
+  return ledger_.confirmed(header.id) ? Verdict::kReject : policy_.judge(header);
 }
 
 void OwnPayments::note_arrivals() {
@@ -86,20 +96,21 @@ std::size_t OwnPayments::bytes_to_come() {
   return bytes_to_come_;
 }
 
-const Commitments& OwnPayments::committed(const PublicKey& payer) const {
-  static const Commitments kNone;
-  const auto found = commitments_.find(payer);
+const OwnPayments::Queued& OwnPayments::committed(const Sender& sender) const {
+  static const Queued kNone;
+  const auto found = commitments_.find(sender);
   return found == commitments_.end() ? kNone : found->second;
 }
 
-const Commitments& OwnPayments::to_come(const PublicKey& payer) {
+const InFlight& OwnPayments::to_come(const Sender& sender) {
   note_arrivals();
-  return committed(payer);
+  return committed(sender).headers;
 }
 
-bool OwnPayments::crowded_by_another(const PublicKey& payer) {
-  const std::size_t heaviest = to_come(heaviest_).total().bytes;
-  return payer != heaviest_ && heaviest >= kCrowd && 2 * heaviest > bytes_to_come_;
+bool OwnPayments::crowded_by_another(const Sender& sender) {
+  note_arrivals();
+  const std::size_t heaviest = committed(heaviest_).bytes;
+  return sender != heaviest_ && heaviest >= kCrowd && 2 * heaviest > bytes_to_come_;
 }
 
 void OwnPayments::save(Now now, const Transaction& transaction) {
@@ -133,14 +144,13 @@ void OwnPayments::links_changed(Time now) {
 void OwnPayments::verdicts_changed(Time now, Minute minute) {
   note_arrivals();
   for (const auto& [id, payment] : payments_) {
-    const Transaction& transaction = payment.transaction;
-    if (to_come_.contains(id.fingerprint()) && is_final(settlement_.verdict(transaction.raw())))
+    if (to_come_.contains(id.fingerprint()) && verdict(payment) == Verdict::kReject)
       stop_expecting(id.fingerprint());
   }
   std::erase_if(shelved_, [&](const TxId& id) {
     const Transaction& transaction = payments_.at(id).transaction;
     if (transaction.expiry() > minute && !context_.pool.find(id)) {
-      if (settlement_.verdict(transaction.raw()) != Verdict::kTake) return false;
+      if (verdict(payments_.at(id)) != Verdict::kAccept) return false;
       expect_in_pool(transaction);
     }
     timers_.set(now + kAfterShelf, id);
@@ -227,7 +237,7 @@ void OwnPayments::shelve(Time now, Payment& payment, Verdict verdict) {
   stop_expecting(id.fingerprint());
   if (shelved_.size() < kMostShelved) {
     shelved_.insert(id);
-  } else if (is_final(verdict)) {
+  } else if (verdict == Verdict::kReject) {
     finish(payment);
   } else {
     to_set_aside_.push(payment.transaction);
@@ -261,9 +271,8 @@ std::optional<Transaction> OwnPayments::poll_fluff(Time now, Minute minute) {
       probe(now, payment);
     } else if (position || hearsay_.holds(*id)) {
       timers_.set(now + kLookAgain, *id);
-    } else if (const Verdict verdict = settlement_.verdict(payment.transaction.raw());
-               verdict != Verdict::kTake) {
-      shelve(now, payment, verdict);
+    } else if (const Verdict found = verdict(payment); found != Verdict::kAccept) {
+      shelve(now, payment, found);
     } else if (advance(now, payment)) {
       return payment.transaction;
     }

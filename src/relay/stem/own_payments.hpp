@@ -7,11 +7,10 @@
 // Reaching the pool ends all this, whoever showed it, and that is safe against hostile echoes: the pool is
 // durable, and whatever is in it is offered to every peer that turns out to lack it.
 //
-// A payment is shelved if the pool would no longer take it: the chain has settled its nonce first, two other
-// spends of it have reached the pool, or its payer has run into its limits. It stays in the outbox until it
-// expires, and goes on if that changes. It does not count as room taken. Beyond `kMostShelved`, payments of
-// the first two kinds are given up. Those of the third go into the pool's log, set aside, which costs
-// little memory. If one of them comes back, its fluff starts here, without a stem.
+// A payment is shelved if the policy would no longer accept it. It stays in the outbox until it expires, and
+// goes on if that changes. It does not count as room taken. Beyond `kMostShelved`, rejected payments are
+// given up. Deferred ones go into the pool's log, set aside, which costs little memory. If one of those comes
+// back, its fluff starts here, without a stem.
 //
 // A payment that this node fluffed itself is in its pool on nobody's word, and peers that it gave the body to
 // will not offer it back. So we ask a peer whether it holds it, until one does. The first hop is asked first,
@@ -25,11 +24,11 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
+#include "larkspur/policy.hpp"
 #include "relay/boundary/actions.hpp"
 #include "relay/containers/salted_hash.hpp"
 #include "relay/containers/timers.hpp"
 #include "relay/fluff/hearsay.hpp"
-#include "relay/settlement/settlement.hpp"
 #include "relay/stem/stem_queues.hpp"
 #include "relay/stem/stem_routes.hpp"
 
@@ -40,8 +39,8 @@ class OwnPayments {
   enum class Stage : std::uint8_t { kUnknown, kSaving, kDurable, kLapsed };
   static constexpr std::size_t kMostShelved = 16'384;
 
-  OwnPayments(Context context, const Settlement& settlement, const Hearsay& hearsay, StemRoutes& routes,
-              StemQueues& queues, Fifo<Action>& actions);
+  OwnPayments(Context context, const Policy& policy, const Ledger& ledger, const Hearsay& hearsay,
+              StemRoutes& routes, StemQueues& queues, Fifo<Action>& actions);
 
   Stage stage(const TxId& id) const;
   // Whether it is acknowledged, and no peer has shown that it holds it.
@@ -49,9 +48,9 @@ class OwnPayments {
   std::size_t count() const { return payments_.size() - shelved_.size(); }
   // The size of those that are not in the pool yet.
   std::size_t bytes_to_come();
-  const Commitments& to_come(const PublicKey& payer);
-  // Whether one other payer has sent most of those, and so is the cause if the upload can't keep up.
-  bool crowded_by_another(const PublicKey& payer);
+  const InFlight& to_come(const Sender& sender);
+  // Whether one other sender has sent most of those, and so is the cause if the upload can't keep up.
+  bool crowded_by_another(const Sender& sender);
 
   void save(Now now, const Transaction& transaction);
   void restore(Now now, const Transaction& transaction);
@@ -62,7 +61,7 @@ class OwnPayments {
   void shown(PeerId peer, std::span<const TxId> ids);
   void links_changed(Time now);
   // Call after a block, a reorganisation or an expiry. Nothing else can make the pool take what it refused.
-  // What a block settled is in its payer's balance already, and so no longer to come.
+  // What a block settled is no longer to come.
   void verdicts_changed(Time now, Minute minute);
 
   // Runs the timers that are due, and returns the next payment that this node must fluff itself.
@@ -84,8 +83,13 @@ class OwnPayments {
     Time sent_at{};
     AddressKey first_hop{};
   };
+  struct Queued {
+    InFlight headers;
+    std::size_t bytes = 0;
+  };
 
-  const Commitments& committed(const PublicKey& payer) const;
+  Verdict verdict(const Payment& payment) const;
+  const Queued& committed(const Sender& sender) const;
   void expect_in_pool(const Transaction& transaction);
   void note_arrivals();
   void stop_expecting(Fingerprint id);
@@ -100,7 +104,8 @@ class OwnPayments {
   void finish(Payment& payment);
 
   Context context_;
-  const Settlement& settlement_;
+  const Policy& policy_;
+  const Ledger& ledger_;
   const Hearsay& hearsay_;
   StemRoutes& routes_;
   StemQueues& queues_;
@@ -109,9 +114,9 @@ class OwnPayments {
   boost::unordered_flat_map<TxId, Payment, SaltedHasher> payments_;
   std::set<TxId> shelved_;
   Fifo<Transaction> to_set_aside_;
-  boost::unordered_flat_map<Fingerprint, Terms, SaltedHasher> to_come_;
-  boost::unordered_flat_map<PublicKey, Commitments, SaltedHasher> commitments_;  // of the same
-  PublicKey heaviest_{};  // the payer with the most bytes in them, when it last added any
+  boost::unordered_flat_map<Fingerprint, Header, SaltedHasher> to_come_;
+  boost::unordered_flat_map<Sender, Queued, SaltedHasher> commitments_;  // of the same
+  Sender heaviest_{};     // the sender with the most bytes in them, when it last added any
   Position scanned_ = 0;  // the pool before this holds none of `to_come_`
   std::size_t bytes_to_come_ = 0;
   Position pool_synced_;

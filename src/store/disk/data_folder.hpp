@@ -7,8 +7,8 @@
 
 #include <filesystem>
 
+#include "chain/larkspur_chain.hpp"
 #include "store/disk/disk.hpp"
-#include "tx/transaction.hpp"
 
 namespace larkspur::store {
 

@@ -6,7 +6,7 @@
 #include <memory>
 #include <stdexcept>
 
-#include "tx/tx_id.hpp"
+#include "larkspur/tx_id.hpp"
 
 namespace larkspur::store {
 

@@ -67,7 +67,7 @@ LoggedEvent decode(ByteView record) {
   Event event{.type = static_cast<EventType>(head.type), .payee = head.payee, .id = head.id};
   if (event.type == EventType::kSeen) {
     if (record.size() < layout::kMinSize) throw unreadable();
-    event.payment = RawTx(Bytes(record.begin(), record.end()));
+    event.payment = larkspur_tx(Bytes(record.begin(), record.end()));
     record = {};
   }
   if (has_height(event.type)) event.height = take<std::uint64_t>(record);

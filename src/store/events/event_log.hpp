@@ -8,6 +8,7 @@
 // more. Then the oldest files go until `kept_bytes` are left, but the file just closed always stays.
 #pragma once
 
+#include "chain/larkspur_chain.hpp"
 #include "store/events/event_files.hpp"
 #include "store/events/reported_payments.hpp"
 

@@ -9,7 +9,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "relay/boundary/pool.hpp"
+#include "larkspur/pool.hpp"
 #include "relay/containers/salted_hash.hpp"
 #include "store/events/event.hpp"
 

@@ -20,7 +20,7 @@ std::optional<PayeeNumber> ShopEvents::follow(const PublicKey& key) {
 }
 
 void ShopEvents::appended(const Transaction& transaction) {
-  const auto payee = log_.find(transaction.payee());
+  const auto payee = log_.find(payee_of(transaction.raw()));
   if (!payee) return;
   const TxId& id = transaction.id();
   if (log_.reported().find(id.fingerprint()) == nullptr)

@@ -10,6 +10,7 @@
 
 #include <map>
 
+#include "chain/larkspur_chain.hpp"
 #include "store/events/event_log.hpp"
 #include "store/ledger/durable_ledger.hpp"
 

@@ -29,9 +29,9 @@ DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, st
 
 DurableLedger::~DurableLedger() { pool_.on_settled({}); }
 
-Account DurableLedger::account(const PublicKey& key) const {
+PolicyData DurableLedger::account(const PublicKey& key) const {
   const auto found = accounts_.find(key);
-  return found == accounts_.end() ? Account{} : found->second;
+  return found == accounts_.end() ? PolicyData{} : found->second;
 }
 
 bool DurableLedger::confirmed(const TxId& id) const {

@@ -21,6 +21,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 
+#include "chain/larkspur_chain.hpp"
 #include "relay/containers/salted_hash.hpp"
 #include "store/ledger/ledger_writer.hpp"
 #include "store/pool/durable_pool.hpp"
@@ -59,7 +60,7 @@ class DurableLedger final : public Ledger {
 
   // That after the last block or rollback that has been taken whole.
   std::uint64_t height() const override { return height_; }
-  Account account(const PublicKey& key) const override;
+  PolicyData account(const PublicKey& key) const override;
   bool confirmed(const TxId& id) const override;
 
   // Those that the disk held at start-up, in order of height. It hands them over once.

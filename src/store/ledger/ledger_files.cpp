@@ -41,7 +41,7 @@ std::size_t AccountHasher::operator()(const PublicKey& key) const {
 }
 
 void set_account(const AccountUpdate& update, Accounts& accounts) {
-  if (update.account == Account{}) {
+  if (update.account == PolicyData{}) {
     accounts.erase(update.key);
   } else {
     accounts[update.key] = update.account;

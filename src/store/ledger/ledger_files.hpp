@@ -15,6 +15,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "chain/larkspur_chain.hpp"
 #include "store/disk/record_file.hpp"
 #include "store/ledger/block_record.hpp"
 
@@ -27,7 +28,7 @@ struct AccountHasher {
 
   std::uint64_t seed = 0;
 };
-using Accounts = boost::unordered_flat_map<PublicKey, Account, AccountHasher>;
+using Accounts = boost::unordered_flat_map<PublicKey, PolicyData, AccountHasher>;
 
 // An account of zeros takes no room.
 void set_account(const AccountUpdate& update, Accounts& accounts);

@@ -7,7 +7,7 @@
 
 #include <deque>
 
-#include "relay/boundary/ledger.hpp"
+#include "larkspur/ledger.hpp"
 
 namespace larkspur::store {
 

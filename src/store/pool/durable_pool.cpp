@@ -25,7 +25,7 @@ void DurablePool::add(Position position, const Transaction& transaction, std::si
   if (listener_ == nullptr) return;
   listener_->appended(transaction);
   if (!index_.contested(position)) return;
-  for (const Position spend : index_.likely_spends(transaction))
+  for (const Position spend : index_.likely_spends(transaction.header()))
     listener_->changed(index_.at(spend).id, index_.at(spend).fate());
 }
 
@@ -92,30 +92,29 @@ std::optional<RawTx> DurablePool::body(Position position) const {
   return std::move(found->raw);
 }
 
-std::vector<DurablePool::Rival> DurablePool::rivals(const RawTx& raw) const {
-  const auto spend = Transaction::checked_earlier(raw);  // only its payer and nonce are read
+std::vector<DurablePool::Rival> DurablePool::rivals(const Header& spend) const {
   std::vector<Rival> found;
   for (const Position position : index_.likely_spends(spend)) {
     if (found.size() == PoolIndex::kMostSpends - 1) break;
-    if (index_.at(position).id == raw.id().fingerprint()) continue;
+    if (index_.at(position).id == spend.id.fingerprint()) continue;
     auto other_raw = body(position);
     if (!other_raw) continue;
     auto other = Transaction::checked_earlier(std::move(*other_raw));
-    if (other.payer() == spend.payer() && other.nonce() == spend.nonce())
+    if (other.sender() == spend.sender && other.conflict_key() == spend.conflict_key)
       found.push_back({position, std::move(other)});
   }
   return found;
 }
 
-std::vector<Position> DurablePool::conflicts(const RawTx& raw) const {
+std::vector<Position> DurablePool::conflicts(const Header& header) const {
   std::vector<Position> positions;
-  for (const Rival& rival : rivals(raw)) positions.push_back(rival.position);
+  for (const Rival& rival : rivals(header)) positions.push_back(rival.position);
   return positions;
 }
 
 std::vector<TxId> DurablePool::conflicting_ids(const RawTx& raw) const {
   std::vector<TxId> ids;
-  for (const Rival& rival : rivals(raw)) ids.push_back(rival.transaction.id());
+  for (const Rival& rival : rivals(raw.header())) ids.push_back(rival.transaction.id());
   return ids;
 }
 
@@ -195,11 +194,11 @@ bool DurablePool::is_stale() const {
 std::optional<PageEntry> DurablePool::shown(Delivery delivery, const PoolFilter& filter) const {
   const Position position = delivery.seq - 1;
   PageEntry entry{std::move(delivery), index_.at(position).fate()};
-  bool wanted = !filter.payee || Transaction::checked_earlier(entry.raw).payee() == filter.payee;
+  bool wanted = !filter.payee || payee_of(entry.raw) == filter.payee;
   if (index_.contested(position)) {
-    for (const Rival& rival : rivals(entry.raw)) {
+    for (const Rival& rival : rivals(entry.raw.header())) {
       entry.conflicts.push_back(rival.transaction.id());
-      wanted |= rival.position < position && rival.transaction.payee() == filter.payee;
+      wanted |= rival.position < position && payee_of(rival.transaction.raw()) == filter.payee;
     }
   }
   return wanted ? std::optional(std::move(entry)) : std::nullopt;

@@ -38,7 +38,7 @@ class DurablePool final : public Pool {
   std::optional<PoolMatch> find(ShortId id) const override;
   std::vector<Position> find_all(ShortId id) const override;
   std::optional<RawTx> body(Position position) const override;
-  std::vector<Position> conflicts(const RawTx& raw) const override;
+  std::vector<Position> conflicts(const Header& header) const override;
   void settle(Position position, Fate fate) override;
   void append(const Transaction& transaction, bool backlog) override;
   void expire(Minute minute) override;
@@ -84,7 +84,7 @@ class DurablePool final : public Pool {
   void add(Position position, const Transaction& transaction, std::size_t offset, bool backlog);
   std::optional<Delivery> delivery(Position position) const;
   bool is_stale() const;
-  std::vector<Rival> rivals(const RawTx& raw) const;
+  std::vector<Rival> rivals(const Header& spend) const;
   std::optional<PageEntry> shown(Delivery delivery, const PoolFilter& filter) const;
   bool give_fate(Position position, Fate fate);
   void hide_expired(Minute minute);

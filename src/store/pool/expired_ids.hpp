@@ -6,7 +6,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 
-#include "relay/boundary/pool.hpp"
+#include "larkspur/pool.hpp"
 
 namespace larkspur::store {
 

@@ -1,7 +1,7 @@
 // The fate of one transaction, as it is kept on disk.
 #pragma once
 
-#include "relay/boundary/pool.hpp"
+#include "larkspur/pool.hpp"
 
 namespace larkspur::store {
 

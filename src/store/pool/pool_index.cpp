@@ -28,11 +28,10 @@ std::uint64_t PoolIndex::spread(std::uint32_t value) const {
   return XXH3_64bits_withSeed(&value, sizeof value, load<std::uint64_t>(key_, 0));
 }
 
-std::uint32_t PoolIndex::spend_tag(const Transaction& transaction) const {
+std::uint32_t PoolIndex::spend_tag(const Header& header) const {
   std::array<std::uint8_t, sizeof(PublicKey) + sizeof(std::uint64_t)> spend{};
-  const ByteView bytes = transaction.raw().bytes();
-  std::memcpy(spend.data(), &bytes[layout::kPayer], sizeof(PublicKey));
-  std::memcpy(&spend[sizeof(PublicKey)], &bytes[layout::kNonce], sizeof(std::uint64_t));
+  std::memcpy(spend.data(), header.sender.data(), sizeof(PublicKey));
+  std::memcpy(&spend[sizeof(PublicKey)], &header.conflict_key, sizeof(std::uint64_t));
   return static_cast<std::uint32_t>(siphash(spend, key_));
 }
 
@@ -54,8 +53,8 @@ std::vector<Position> PoolIndex::spends(std::uint32_t tag) const {
   return positions;
 }
 
-std::vector<Position> PoolIndex::likely_spends(const Transaction& transaction) const {
-  std::vector<Position> positions = spends(spend_tag(transaction));
+std::vector<Position> PoolIndex::likely_spends(const Header& header) const {
+  std::vector<Position> positions = spends(spend_tag(header));
   std::ranges::sort(positions);
   return positions;
 }
@@ -97,8 +96,8 @@ void PoolIndex::add(Position position, const Transaction& transaction, std::size
                          .memo_size = transaction.size() - layout::kMinSize,
                          .expiry = transaction.expiry(),
                          .backlog = backlog};
-  chunk.spend_tags[slot] = spend_tag(transaction);
-  chunk.payee_tags[slot] = payee_tag(transaction.payee());
+  chunk.spend_tags[slot] = spend_tag(transaction.header());
+  chunk.payee_tags[slot] = payee_tag(payee_of(transaction.raw()));
   newest_ = position;
   make_present(position);
 }

@@ -10,7 +10,8 @@
 #include <deque>
 #include <functional>
 
-#include "relay/boundary/pool.hpp"
+#include "chain/larkspur_chain.hpp"
+#include "larkspur/pool.hpp"
 #include "store/pool/pool_page.hpp"
 #include "store/pool/position_table.hpp"
 
@@ -61,7 +62,7 @@ class PoolIndex {
   }
 
   // Entries that very probably have this transaction's payer and nonce, itself included.
-  std::vector<Position> likely_spends(const Transaction& transaction) const;
+  std::vector<Position> likely_spends(const Header& header) const;
   // False for a present entry only if no other has ever shared its payer and nonce.
   bool contested(Position position) const;
   // The first present entry in [from, to), or `to`.
@@ -109,7 +110,7 @@ class PoolIndex {
 
   std::uint64_t hash(ShortId id) const { return spread(static_cast<std::uint32_t>(id)); }
   std::uint64_t spread(std::uint32_t value) const;
-  std::uint32_t spend_tag(const Transaction& transaction) const;
+  std::uint32_t spend_tag(const Header& header) const;
   std::uint32_t spend_tag_at(Position position) const;
   std::uint8_t payee_tag(const PublicKey& payee) const;
   std::vector<Position> spends(std::uint32_t tag) const;

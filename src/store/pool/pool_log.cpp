@@ -13,7 +13,7 @@ constexpr std::size_t kMostReaders = 8;
 // The memory that a body takes, with its id, its count of references and the allocator's share.
 std::size_t footprint(const RawTx& raw) { return raw.size() + 128; }
 
-RawTx body_of(ByteView record) { return RawTx(Bytes(record.begin() + kTimeSize, record.end())); }
+RawTx body_of(ByteView record) { return larkspur_tx(Bytes(record.begin() + kTimeSize, record.end())); }
 
 }  // namespace
 

@@ -2,7 +2,7 @@
 // stops naming is deleted, so a segment that is missing or short is damage and never mistaken for expiry.
 #pragma once
 
-#include "relay/boundary/pool.hpp"
+#include "larkspur/pool.hpp"
 #include "store/disk/disk.hpp"
 
 namespace larkspur::store {

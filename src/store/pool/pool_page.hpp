@@ -1,7 +1,8 @@
 // The pool as wallets and shops read it. Only synced entries show, so a `seq` never changes its meaning.
 #pragma once
 
-#include "relay/boundary/pool.hpp"
+#include "chain/larkspur_chain.hpp"
+#include "larkspur/pool.hpp"
 
 namespace larkspur {
 

@@ -1,0 +1,68 @@
+// What the relay needs to know about a blockchain. To relay a new chain's transactions, derive one class from
+// `Chain`, and write `read` and `verify`:
+//
+//   class MyChain final : public larkspur::Chain {
+//    public:
+//     MyChain() : Chain({.network = {'m', 'i', 'n', 'e'}, .min_size = 112, .max_size = 1024}) {}
+//     std::optional<larkspur::Header> read(larkspur::ByteView bytes) const override;
+//     bool verify(const larkspur::RawTx& transaction) const override;
+//   };
+//
+// A transaction is valid if it can be read, passes `check`, has an acceptable expiry and passes `verify`.
+// A peer that sends one that fails `read`, `check` or `verify` is disconnected. So these three must depend on
+// the bytes alone, and give the same answer on every node. Rules that depend on the chain's state belong in a
+// `Policy`, which a chain may do without.
+//
+// A `Chain` is called from several threads, so it should not change after it is made.
+#pragma once
+
+#include "larkspur/policy.hpp"
+
+namespace larkspur {
+
+// Nodes with different names refuse each other's links and data folders. Use four printable characters.
+using NetworkName = std::array<char, 4>;
+
+class Chain {
+ public:
+  // No chain may have larger transactions than this.
+  static constexpr std::size_t kLargestSize = 16 << 10;
+
+  struct Traits {
+    NetworkName network{};
+    std::size_t min_size = 1;  // of a transaction, in bytes
+    std::size_t max_size = 1024;
+    // Set this only if the id is a hash of every byte, the signature included. The relay may then turn away
+    // spam without checking its signature. If the id leaves the signature out, a forgery can have the id of a
+    // real transaction, so the relay checks each body before it remembers anything about that id.
+    bool id_covers_all_bytes = false;
+  };
+
+  // Throws std::invalid_argument unless 0 < min_size <= max_size <= kLargestSize.
+  explicit Chain(const Traits& traits);
+  virtual ~Chain() = default;
+
+  const Traits& traits() const { return traits_; }
+  // How the relay calls `read`, with any number of bytes.
+  std::optional<Header> read_within_limits(ByteView bytes) const;
+
+  // Reads the transaction that `bytes` begin with. Messages carry transactions end to end, with no lengths,
+  // so more may follow it: `Header::size` says where it ends, and the id must cover nothing beyond that.
+  // Returns nothing if they begin with no whole transaction. They come from strangers, and all that is known
+  // of them is that there are from `min_size` to `max_size`.
+  virtual std::optional<Header> read(ByteView bytes) const = 0;
+
+  // Any further rules that are cheap to test, for a transaction that `read` has accepted.
+  virtual std::optional<Invalid> check(const RawTx& /*transaction*/) const { return std::nullopt; }
+
+  // Whether its sender has signed it. This is the costly part, so it comes last and is skipped for repeats.
+  virtual bool verify(const RawTx& transaction) const = 0;
+
+  // Each relay calls this once. The default is `Policy` itself.
+  virtual std::unique_ptr<Policy> make_policy(const Policy::Context& context) const;
+
+ private:
+  Traits traits_;
+};
+
+}  // namespace larkspur

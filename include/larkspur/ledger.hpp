@@ -1,0 +1,60 @@
+// What the chain has told this node. The shell keeps it (the node on disk, the simulator once for all nodes),
+// and the relay only reads it.
+#pragma once
+
+#include "larkspur/transaction.hpp"
+
+namespace larkspur {
+
+// What the chain says of one sender. Only a chain with a `Policy` of its own needs any.
+struct AccountUpdate {
+  Sender key{};
+  PolicyData account{};
+};
+
+using BlockHash = std::array<std::uint8_t, 32>;
+
+struct Block {
+  std::uint64_t height = 0;  // from 1
+  std::vector<TxId> confirmed;
+  std::vector<AccountUpdate> accounts;
+  bool history = false;  // the snapshot that a brand-new node starts from, whose payments are not fetched
+  // The shell uses these to find where the chain has branched. The relay does not read them.
+  std::optional<BlockHash> hash;
+  std::optional<BlockHash> parent;
+};
+
+// What a reorganisation undoes: the chain has dropped every block above `height`.
+struct Rollback {
+  std::uint64_t height = 0;
+  std::vector<TxId> unconfirmed;        // only the dropped blocks confirmed these
+  std::vector<AccountUpdate> accounts;  // those that they changed, as they were before
+};
+
+// A payment that a block confirmed and that has not reached the pool.
+struct MissedPayment {
+  std::uint64_t height = 0;
+  TxId id;
+  Minute expired_by = 0;  // no pool holds it from this minute on
+
+  bool operator==(const MissedPayment&) const = default;
+};
+
+// As it stands, this is the ledger of a node that never hears of a block.
+class Ledger {
+ public:
+  virtual ~Ledger() = default;
+  static const Ledger& none() {
+    static const Ledger kNone;
+    return kNone;
+  }
+
+  virtual std::uint64_t height() const { return 0; }
+  // Zeros for a key that no block has named. This and `confirmed` are asked for every transaction from
+  // anybody, so they answer from memory.
+  virtual PolicyData account(const Sender& /*key*/) const { return {}; }
+  // Whether a block has confirmed it. It may forget one that has expired, or that the pool has as settled.
+  virtual bool confirmed(const TxId& /*id*/) const { return false; }
+};
+
+}  // namespace larkspur

@@ -1,0 +1,114 @@
+// Which valid transactions one node's pool takes, and what blocks do to those that it holds.
+//
+// As it stands, `Policy` suits a chain whose accounts the relay is not told about:
+//   - The pool takes two transactions that conflict, so that everyone can see the conflict, and no third.
+//   - A block confirms the ids that it names, and replaces the entries that conflict with them.
+//   - A rollback opens them again.
+// Keys are free, so this does not keep a spammer from filling the pool. A chain that wants to charge for room
+// derives its own, and returns it from `Chain::make_policy`.
+//
+// A policy reads the pool and the ledger, and is never shown a peer's stem after judging it. It must keep
+// nothing from a call to a const method, or peers could find out which stems the node has seen.
+#pragma once
+
+#include <map>
+#include <variant>
+
+#include "larkspur/ledger.hpp"
+#include "larkspur/pool.hpp"
+
+namespace larkspur {
+
+struct Settings;
+
+// No peer is blamed for a transaction that is deferred or rejected, since its ledger may differ from ours.
+enum class Verdict : std::uint8_t {
+  kAccept,
+  kDefer,   // not now; it is judged again after each block and each expiry, and fetched again if it then fits
+  kReject,  // not unless the chain rolls back
+};
+
+// Why a wallet's transaction was refused.
+enum class Busy : std::uint8_t { kConflict, kPoolFull, kQueueFull, kDiskFailed };
+struct PolicyRefusal {
+  std::string_view code;         // for programs, such as "unfunded"; both must be string literals
+  std::string_view explanation;  // for people
+  bool operator==(const PolicyRefusal&) const = default;
+};
+using Refusal = std::variant<Invalid, Busy, PolicyRefusal>;
+std::string_view code(const Refusal& refusal);  // as the HTTP API spells it
+
+// One sender's transactions that this node has taken from wallets and that have not reached its pool yet, by
+// conflict key.
+using InFlight = std::multimap<std::uint64_t, Header>;
+
+// How a policy changes the pool. The relay implements it.
+class FateSink {
+ public:
+  virtual ~FateSink() = default;
+  virtual void set_fate(Position position, Fate fate) = 0;
+};
+
+class Policy {
+ public:
+  // Two are what an alert about a conflict needs.
+  static constexpr std::size_t kMostRivals = 2;
+
+  // All of these outlive the policy.
+  struct Context {
+    const Settings& settings;
+    const Pool& pool;
+    const Ledger& ledger;
+    FateSink& fates;
+    std::uint64_t secret = 0;  // for hash tables whose keys strangers choose
+  };
+
+  explicit Policy(const Context& context) : context_(context) {}
+  virtual ~Policy() = default;
+
+  // Judges a transaction that is not in the pool and that no block has confirmed. Its signature may not have
+  // been checked yet. This is called for whatever any peer sends, so it should cost a few lookups.
+  virtual Verdict judge(const Header& header) const;
+  // The same for a wallet's transaction, and at least as strict. A conflict with one that is `in_flight` must
+  // not be refused, or the answer would reveal a stem.
+  virtual std::optional<Refusal> judge_own(const Header& header, const InFlight& in_flight) const;
+  // These were deferred, and each would now be accepted. They have one sender, and are in order of conflict
+  // key. Says which of them would fit together, so that the rest need not be fetched.
+  virtual std::vector<bool> fit_together(std::span<const Header> headers) const;
+
+  // The most bytes like this, from its sender, that an honest peer's pool could hold. A peer that brings more
+  // of what we don't accept is slowed down.
+  virtual std::size_t most_in_a_pool(const Header& /*header*/) const { return SIZE_MAX; }
+  // The most bytes of one sender that are worth relaying as stems at one time.
+  virtual std::size_t most_in_stems(const Sender& /*sender*/) const { return SIZE_MAX; }
+
+  // The pool holds entries that the policy has not been told of: at the start, or when a clock is put back.
+  // This calls `appended` for each that is not settled.
+  virtual void reload();
+  // The pool has a new entry, which is open. It was accepted, or is confirmed already, or is one of the
+  // node's own that was deferred. The last kind must be set aside here.
+  virtual void appended(Position position, const Header& header);
+  // The ledger has just taken this block.
+  virtual void block_added(const Block& block);
+  // The ledger has just gone back. A large rollback may come in pieces, its accounts before its ids.
+  virtual void rolled_back(const Rollback& rollback);
+  // The pool has dropped the entries that expire by this minute.
+  virtual void expired(Minute /*minute*/) {}
+
+ protected:
+  const Settings& settings() const { return context_.settings; }
+  const Pool& pool() const { return context_.pool; }
+  const Ledger& ledger() const { return context_.ledger; }
+  Fate fate_of(Position position) const { return entry_at(pool(), position).fate; }
+  // Whether the chain has settled any of these entries.
+  bool any_settled(std::span<const Position> positions) const;
+  // Takes effect at once.
+  void set_fate(Position position, Fate fate) { context_.fates.set_fate(position, fate); }
+
+ private:
+  void confirm(Position position);
+
+  Context context_;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,109 @@
+// The pool as the protocol sees it: an append-only log of fluffed transactions, with an index.
+//
+// Stems are never in it. Entries leave in place, so a position never changes its meaning and each peer's
+// feed is just a cursor. The node keeps it on disk (store/); a simulated node keeps a few bytes an entry.
+//
+// An entry that the chain has settled has left the pool as wallets and shops see it, and takes no room. But
+// it stays present in the log until it expires. That is what keeps it from coming back, and it lets two nodes
+// agree on offers and tallies without having heard of the same blocks.
+#pragma once
+
+#include <algorithm>
+
+#include "larkspur/transaction.hpp"
+
+namespace larkspur {
+
+// An entry's place in the log, from 0. The HTTP API's `seq` is one more.
+using Position = std::uint64_t;
+
+enum class Fate : std::uint8_t {
+  kOpen,
+  kConfirmed,
+  kReplaced,
+  // Not settled, but set aside by the chain's `Policy`. Like a settled entry it takes no room and stays in
+  // the log. It may become open again. No disk keeps this fate.
+  kUnaffordable,
+};
+
+inline bool is_settled(Fate fate) { return fate == Fate::kConfirmed || fate == Fate::kReplaced; }
+
+struct PoolEntry {
+  Fingerprint id;
+  Minute expiry = 0;
+  bool present = false;    // false once it has expired; the other fields then mean nothing
+  bool ambiguous = false;  // when it was added, another entry had the same short id
+  bool backlog = false;    // it came in a large catch-up; need not survive a restart
+  Fate fate = Fate::kOpen;
+};
+
+struct PoolMatch {
+  Position position = 0;
+  Fingerprint id;
+};
+
+class Pool {
+ public:
+  virtual ~Pool() = default;
+
+  // No entry before `begin` is present. `end` is the position that the next entry will get.
+  virtual Position begin() const = 0;
+  virtual Position end() const = 0;
+  // How many entries are present and open, and their transaction bytes.
+  virtual std::size_t count() const = 0;
+  virtual std::size_t bytes() const = 0;
+
+  // Fills `out` from memory with the entries from `from` on. All lie before `end`, but maybe before `begin`.
+  virtual void read(Position from, std::span<PoolEntry> out) const = 0;
+
+  // These see present entries, settled or not and synced or not. Of several with one short id, `find` gives
+  // the oldest.
+  virtual std::optional<Position> find(const TxId& id) const = 0;
+  virtual std::optional<PoolMatch> find(ShortId id) const = 0;
+  virtual std::vector<Position> find_all(ShortId id) const = 0;
+  // Nothing if the entry has expired, or if its record turns out to be damaged.
+  virtual std::optional<RawTx> body(Position position) const = 0;
+  // The other entries with this one's sender and conflict key.
+  virtual std::vector<Position> conflicts(const Header& header) const = 0;
+
+  // Delivers a transaction that is not present and that expires after `expired_through`.
+  virtual void append(const Transaction& transaction, bool backlog) = 0;
+  // Gives a present entry its fate. A confirmed entry can only become open again, which a reorganisation
+  // causes. A restart may leave a settled entry open, and the relay then settles it again from the ledger.
+  virtual void settle(Position position, Fate fate) = 0;
+  // Removes every entry whose expiry is `minute` or earlier for good, and with them all that are set aside.
+  virtual void expire(Minute minute) = 0;
+  // The same to every reader, but `bring_back` or a restart undoes it. A pool whose clock is never put back
+  // need not keep what it sets aside.
+  virtual void set_aside(Minute minute) { expire(minute); }
+  // What is set aside and expires after `minute` is present again, where it was. Returns whether any is.
+  virtual bool bring_back(Minute /*minute*/) { return false; }
+  // The latest expiry of any entry that is set aside or was ever removed, across restarts. Nothing at or
+  // before it is delivered again, wherever the clock jumps to.
+  virtual Minute expired_through() const = 0;
+};
+
+inline PoolEntry entry_at(const Pool& pool, Position position) {
+  PoolEntry entry;
+  pool.read(position, {&entry, 1});
+  return entry;
+}
+
+// Calls `visit(position, entry)` for each present entry from `from` up to `to`, while it returns true.
+// Returns the position after the last one visited.
+template <typename Visit>
+Position scan(const Pool& pool, Position from, Position to, Visit&& visit) {
+  constexpr std::size_t kChunk = 16;
+  std::array<PoolEntry, kChunk> entries;
+  while (from < to) {
+    const std::span chunk(entries.data(), std::min<Position>(kChunk, to - from));
+    pool.read(from, chunk);
+    for (const PoolEntry& entry : chunk) {
+      const Position position = from++;
+      if (entry.present && !visit(position, entry)) return from;
+    }
+  }
+  return from;
+}
+
+}  // namespace larkspur

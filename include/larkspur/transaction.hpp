@@ -1,0 +1,105 @@
+// A transaction as the relay knows it: some bytes, and the header that its `Chain` has read from them.
+//
+// Received bytes are a `RawTx`. Only a check turns them into a `Transaction`, and only a `Transaction` can
+// enter a pool, an outbox or a stem, so nothing unchecked is ever forwarded.
+#pragma once
+
+#include <algorithm>
+#include <memory>
+
+#include "larkspur/tx_id.hpp"
+
+namespace larkspur {
+
+class Chain;
+
+// Whole minutes since the Unix epoch.
+using Minute = std::uint32_t;
+
+// The expiry of a transaction that is valid until this Unix time. It is rounded down, so the relay drops a
+// transaction up to a minute early and never delivers one late.
+constexpr Minute minute_of(std::uint64_t unix_seconds) {
+  return static_cast<Minute>(std::min<std::uint64_t>(unix_seconds / 60, UINT32_MAX));
+}
+
+// Who signed a transaction: a public key, or a hash or a zero-padded form of whatever names an account.
+using Sender = std::array<std::uint8_t, 32>;
+
+// Two numbers that only the chain's own `Policy` gives a meaning to. The relay just keeps them.
+using PolicyData = std::array<std::uint64_t, 2>;
+
+// All that the relay knows of a transaction.
+struct Header {
+  // A cryptographic hash that covers at least all the fields below but `size`.
+  TxId id;
+  Sender sender{};
+  // Two transactions conflict if they have the same sender and the same conflict key, and the chain confirms
+  // at most one of them. On most chains this is the account's sequence number.
+  std::uint64_t conflict_key = 0;
+  // It has expired once this minute has begun. See `minute_of` and `ExpiryRange`.
+  Minute expiry = 0;
+  std::uint32_t size = 0;  // in bytes, with the signature
+  PolicyData terms{};      // optional
+};
+
+// The expiries that are acceptable now, both ends included.
+struct ExpiryRange {
+  Minute earliest = 0;
+  Minute latest = 0;
+
+  static ExpiryRange from_wallet(Minute now) { return {now + 5, now + 60}; }
+  static ExpiryRange from_peer(Minute now) { return {now + 1, now + 70}; }
+};
+
+enum class Invalid : std::uint8_t { kMalformed, kTooLarge, kWrongNetwork, kBadSignature, kBadExpiry };
+std::string_view code(Invalid why);  // as the HTTP API spells it
+
+// Bytes that claim to be a transaction. Immutable, and cheap to copy.
+class RawTx {
+ public:
+  // Any bytes will do. Unless they are exactly one transaction of this chain, they are not `readable`.
+  RawTx(const Chain& chain, Bytes bytes);
+  // With the header that `Chain::read` gave for them.
+  RawTx(const Header& header, Bytes bytes);
+
+  // If not, the id is a hash of the bytes, and the rest of the header is zero.
+  bool readable() const { return body_->header.size != 0; }
+  const Header& header() const { return body_->header; }
+  const TxId& id() const { return body_->header.id; }
+  ByteView bytes() const { return body_->bytes; }
+  std::size_t size() const { return body_->bytes.size(); }
+
+  // A copy that counts no references, so threads can pass it around for free. It must not outlive this one.
+  RawTx borrow() const { return RawTx(std::shared_ptr<const Body>(std::shared_ptr<void>(), body_.get())); }
+
+ private:
+  struct Body {
+    Bytes bytes;
+    Header header;
+  };
+  explicit RawTx(std::shared_ptr<const Body> body) : body_(std::move(body)) {}
+
+  std::shared_ptr<const Body> body_;
+};
+
+// Bytes that have passed every check of their chain.
+class Transaction {
+ public:
+  // For bytes that this node checked, wrote to its own disk, and has read back under an intact checksum.
+  static Transaction checked_earlier(RawTx raw) { return Transaction(std::move(raw)); }
+
+  const RawTx& raw() const { return raw_; }
+  const Header& header() const { return raw_.header(); }
+  const TxId& id() const { return raw_.id(); }
+  std::size_t size() const { return raw_.size(); }
+  const Sender& sender() const { return header().sender; }
+  std::uint64_t conflict_key() const { return header().conflict_key; }
+  Minute expiry() const { return header().expiry; }
+
+ private:
+  explicit Transaction(RawTx raw) : raw_(std::move(raw)) {}
+
+  RawTx raw_;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,72 @@
+#include "lab/blocks/block_history.hpp"
+
+#include <algorithm>
+#include <set>
+
+namespace larkspur::lab {
+
+void BlockHistory::add(Block block) {
+  const auto number = static_cast<BlockNumber>(entries_.size() + 1);
+  const BlockNumber parent = standing_.at(block.height - 1);
+  Entry& added = entries_.emplace_back(Entry{std::move(block), parent});
+  if (parent != standing_.back()) added.rollback = drop_blocks_after(parent, number);
+  standing_.push_back(number);
+  for (const TxId& id : added.block.confirmed) confirmations_[id.bytes].push_back({number, 0, true});
+  for (const AccountUpdate& update : added.block.accounts)
+    accounts_[update.key].push_back({number, Account::of(update.account)});
+}
+
+Rollback BlockHistory::drop_blocks_after(BlockNumber parent, BlockNumber by) {
+  Rollback rollback;
+  std::set<PublicKey> changed;
+  for (; standing_.back() != parent; standing_.pop_back()) {
+    const Block& dropped = (*this)[standing_.back()].block;
+    for (const TxId& id : dropped.confirmed) {
+      confirmations_.at(id.bytes).back().dropped_by = by;
+      rollback.unconfirmed.push_back(id);
+    }
+    for (const AccountUpdate& update : dropped.accounts) changed.insert(update.key);
+  }
+  for (const PublicKey& key : changed) {
+    rollback.accounts.push_back({key, account(key, parent)});
+    accounts_.at(key).push_back({by, account(key, parent)});
+  }
+  rollback.height = standing_.size() - 1;
+  return rollback;
+}
+
+Account BlockHistory::account(const PublicKey& key, BlockNumber as_of) const {
+  const auto found = accounts_.find(key);
+  if (found == accounts_.end()) return {};
+  const auto later = std::ranges::upper_bound(found->second, as_of, {}, &Version::from);
+  return later == found->second.begin() ? Account{} : std::prev(later)->account;
+}
+
+bool BlockHistory::confirmed(const TxId& id, BlockNumber as_of) const {
+  const auto found = confirmations_.find(id.bytes);
+  return found != confirmations_.end() &&
+         std::ranges::any_of(found->second, [&](const Settling& each) { return each.holds_at(as_of); });
+}
+
+void LedgerView::take_next_block(Now now, Relay& relay) {
+  if (const Rollback* rollback = go_back()) relay.unsettle(now, *rollback);
+  relay.settle(now, advance());
+}
+
+const Rollback* LedgerView::go_back() {
+  const BlockHistory::Entry& next = history_[taken_ + 1];
+  tip_ = next.parent;
+  return next.rollback ? &*next.rollback : nullptr;
+}
+
+std::vector<const Block*> LedgerView::blocks() const {
+  std::vector<const Block*> chain;
+  for (BlockNumber block = tip_; block != 0; block = history_[block].parent)
+    chain.push_back(&history_[block].block);
+  std::ranges::reverse(chain);
+  return chain;
+}
+
+const Block& LedgerView::advance() { return history_[tip_ = ++taken_].block; }
+
+}  // namespace larkspur::lab

@@ -1,0 +1,92 @@
+// Larkspur's `Policy`. It holds transactions against their payers' accounts, to say which the pool may take,
+// which are covered, and which a block takes out of it.
+//
+// With any ledger, the pool takes two spends of a nonce and no third. With the chain's, it follows the rule
+// in pending_spends.hpp. A verdict reads the pool and the ledger, and never a stem. It needs no signature
+// check either, so spam is turned away at the price of a few lookups.
+//
+// When a payer's account changes, or one of its spends expires, the payer is *reviewed*: the same rule is
+// applied to its spends afresh, lowest nonce first. What the payer can no longer afford is set aside, with
+// the fate `kUnaffordable`. Such an entry takes no room and catch-up leaves it out. It stays in the log until
+// it expires, so it is never delivered twice, and a later review may open it again. Setting aside by any
+// other rule than that of admission would let one node ignore a rival that blocks another.
+//
+// A review costs a pass over that payer's spends. An entry that is set aside costs 32 bytes here.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
+
+#include "chain/pending_spends.hpp"
+#include "relay/containers/salted_hash.hpp"
+
+namespace larkspur {
+
+inline constexpr PolicyRefusal kUnfunded{"unfunded",
+                                         "The payer can't cover this and its other unsettled payments."};
+inline constexpr PolicyRefusal kFeeTooLow{"fee-too-low", "The fee for each byte is below this node's least."};
+
+class AccountPolicy final : public Policy {
+ public:
+  explicit AccountPolicy(const Context& context);
+  // For the policy of a relay that runs a `LarkspurChain`.
+  static AccountPolicy& of(Policy& policy) { return dynamic_cast<AccountPolicy&>(policy); }
+  static const AccountPolicy& of(const Policy& policy) { return dynamic_cast<const AccountPolicy&>(policy); }
+
+  // Whether the pool holds this unsettled payment, and exactly one spend of each of its payer's nonces from
+  // the account's next up to its own, and together they fit the balance and the cap. Entries that are set
+  // aside don't count. Always false on an open ledger.
+  bool covered(const TxId& id) const;
+  // A pool entry that may have become covered, or ceased to be, for any reason but its own settlement or
+  // expiry. It may have expired since. Nothing is kept before the first call, which therefore begins by
+  // naming every unsettled entry.
+  std::optional<Position> poll_coverage_change();
+  // The least fee, for each byte, that a wallet must pay here now.
+  std::uint64_t min_fee() const;
+
+  Verdict judge(const Header& header) const override;
+  // It must fit its payer's limits together with the pool's spends and those in flight. A nonce that the
+  // chain has spent is a conflict, and a payer at its cap finds the queue full.
+  std::optional<Refusal> judge_own(const Header& header, const InFlight& in_flight) const override;
+  std::vector<bool> fit_together(std::span<const Header> headers) const override;
+  std::size_t most_in_a_pool(const Header& header) const override;
+  std::size_t most_in_stems(const PublicKey& key) const override;
+
+  void reload() override;
+  void appended(Position position, const Header& header) override;
+  void block_added(const Block& block) override;
+  // Reopens the entries that only the dropped blocks had confirmed or replaced.
+  void rolled_back(const Rollback& rollback) override;
+  void expired(Minute minute) override;
+
+ private:
+  // Handles are positions.
+  struct Payer {
+    // A block may come in pieces, its accounts last. So a confirmed spend stays here, and counts against the
+    // balance, until the account has moved past it.
+    PendingSpends pending;
+    std::vector<Commitments::Entry> others;  // set aside, or awaiting a review
+    Minute review_at = ~Minute{0};           // when a pending spend first expires, or all the others have
+
+    void add_other(const Spend& spend, Position position) { others.push_back({spend, position}); }
+  };
+
+  // A node on an open ledger pays nothing for all this until it hears of a block.
+  void start();
+  PendingSpends nothing_pending(const PublicKey& key) const;
+  const Payer* find(const PublicKey& key) const;
+  Payer& enrol(const PublicKey& key);
+  Account account(const PublicKey& key) const { return Account::of(ledger().account(key)); }
+  SpendVerdict affords(const Terms& terms) const;
+  SpendVerdict room_for(const Terms& terms, const InFlight& in_flight) const;
+  void change_fate(Position position, Fate fate);
+  void review(const PublicKey& key);
+  Fate fate_after_review(Fate fate, const Spend& spend, const PendingSpends& lower) const;
+  void note_coverage_change(Position position);
+
+  bool started_ = false;
+  boost::unordered_flat_map<PublicKey, Payer, SaltedHasher> payers_;
+  std::optional<std::set<Position>> coverage_changes_;  // none are kept until somebody polls
+};
+
+}  // namespace larkspur

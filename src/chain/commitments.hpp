@@ -1,0 +1,61 @@
+// What one payer stands to spend, over some set of its unsettled transactions: the pool's, or the outbox's.
+//
+// The chain takes one spend of a nonce at most, so a nonce costs its dearest spend, while all take up bytes.
+#pragma once
+
+#include <map>
+
+#include "chain/larkspur_chain.hpp"
+
+namespace larkspur {
+
+// Wide enough for any sum of amounts.
+__extension__ using Coins = unsigned __int128;
+
+// What a transaction asks of its payer's account.
+struct Spend {
+  std::uint64_t nonce = 0;
+  std::uint64_t cost = 0;  // amount plus fee
+  std::uint32_t size = 0;
+};
+
+struct Terms : Spend {
+  PublicKey payer{};
+  std::uint64_t fee = 0;
+
+  static Terms of(const Header& header);
+  static Terms of(const RawTx& raw) { return of(raw.header()); }
+};
+
+struct Exposure {
+  Coins cost = 0;
+  std::size_t bytes = 0;
+
+  Exposure operator+(const Exposure& other) const { return {cost + other.cost, bytes + other.bytes}; }
+  Exposure operator-(const Exposure& other) const { return {cost - other.cost, bytes - other.bytes}; }
+  bool operator==(const Exposure&) const = default;
+};
+
+class Commitments {
+ public:
+  struct Entry {
+    Spend spend;
+    std::uint64_t handle = 0;  // the owner's name for it
+  };
+  using Entries = std::multimap<std::uint64_t, Entry>;  // by nonce
+
+  void add(const Spend& spend, std::uint64_t handle);
+
+  const Entries& entries() const { return entries_; }
+  Exposure total() const { return total_; }
+  // Of one nonce.
+  Exposure at(std::uint64_t nonce) const;
+  // What this spend would add to the total.
+  Exposure added_by(const Spend& spend) const;
+
+ private:
+  Entries entries_;
+  Exposure total_;
+};
+
+}  // namespace larkspur

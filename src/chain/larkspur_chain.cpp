@@ -1,0 +1,62 @@
+#include "chain/larkspur_chain.hpp"
+
+#include <sodium.h>
+
+#include "chain/account_policy.hpp"
+
+namespace larkspur {
+
+std::string_view name(Network network) { return network == Network::kLark ? "lark" : "test"; }
+
+std::optional<Network> parse_network(std::string_view text) {
+  for (const Network network : {Network::kLark, Network::kTest}) {
+    if (text == name(network)) return network;
+  }
+  return std::nullopt;
+}
+
+LarkspurChain::LarkspurChain(Network network)
+    : Chain({.network = {name(network)[0], name(network)[1], name(network)[2], name(network)[3]},
+             .min_size = layout::kMinSize,
+             .max_size = layout::kMaxSize,
+             .id_covers_all_bytes = true}) {}
+
+std::optional<Header> LarkspurChain::read(ByteView bytes) const {
+  const std::size_t size = layout::kMinSize + load<std::uint16_t>(bytes, layout::kMemoLength);
+  if (size > bytes.size()) return std::nullopt;
+  return Header{
+      .id = TxId::of(bytes.first(size)),
+      .sender = load<PublicKey>(bytes, layout::kPayer),
+      .conflict_key = load<std::uint64_t>(bytes, layout::kNonce),
+      .expiry = load<Minute>(bytes, layout::kExpiry),
+      .size = static_cast<std::uint32_t>(size),
+      .terms = {load<std::uint64_t>(bytes, layout::kAmount), load<std::uint64_t>(bytes, layout::kFee)}};
+}
+
+std::optional<Invalid> LarkspurChain::check(const RawTx& transaction) const {
+  const ByteView bytes = transaction.bytes();
+  const std::uint64_t amount = amount_of(transaction);
+  if (bytes[0] != layout::kCurrentVersion || amount == 0 || fee_of(transaction) > UINT64_MAX - amount)
+    return Invalid::kMalformed;
+  if (load<NetworkName>(bytes, layout::kNetwork) != traits().network) return Invalid::kWrongNetwork;
+  return std::nullopt;
+}
+
+bool LarkspurChain::verify(const RawTx& transaction) const {
+  const ByteView bytes = transaction.bytes();
+  const std::size_t signed_size = bytes.size() - layout::kSignatureSize;
+  return crypto_sign_verify_detached(&bytes[signed_size], bytes.data(), signed_size,
+                                     &bytes[layout::kPayer]) == 0;
+}
+
+std::unique_ptr<Policy> LarkspurChain::make_policy(const Policy::Context& context) const {
+  return std::make_unique<AccountPolicy>(context);
+}
+
+const LarkspurChain& larkspur_chain(Network network) {
+  static const LarkspurChain kLark(Network::kLark);
+  static const LarkspurChain kTest(Network::kTest);
+  return network == Network::kLark ? kLark : kTest;
+}
+
+}  // namespace larkspur

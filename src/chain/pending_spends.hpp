@@ -1,0 +1,76 @@
+// One payer's spends in the pool, held against its account: which further ones the pool takes, and which are
+// covered. The account is fixed. A block or an expiry makes a new `PendingSpends`.
+//
+// A spend is *covered* if the pool holds exactly one spend of each nonce from the account's next up to its
+// own, and together they fit the payer's limits: its balance, and the cap on unsettled bytes.
+//
+// A nonce is *within reach* if a spend of it could yet be covered here. That is, the lower nonces leave room
+// for the smallest payment there is, when each nonce that is missing counts as such a payment too.
+//
+// The rule: the pool takes two spends of a nonce, if each is affordable by itself, and if either
+//   - the nonce is within reach, whatever the payer's higher nonces occupy; or
+//   - all the payer's spends together still fit its limits. This serves an honest payer that skips nonces.
+//
+// So no rival stays silent. Say that a payment is covered at some node. Another node declines one of the
+// spends that lead up to it only if it holds a different spend of that nonce or a lower one. The first node
+// has that nonce within reach, so it takes the different spend, and the payment is no longer covered.
+// journal/covered.md has the full argument.
+//
+// Order of arrival does not matter to a spend that is covered elsewhere, so nothing waits for a gap to close.
+// Adding a spend never turns a refusal into an acceptance.
+//
+// Reach spans one nonce for each 163 coins, and 3,216 at most. A payer can therefore make a pool hold under
+// 15 bytes for each coin that it owns, and under 7.2 MB with the default cap. Each arrival costs a few
+// lookups, on average.
+#pragma once
+
+#include "chain/commitments.hpp"
+
+namespace larkspur {
+
+enum class SpendVerdict : std::uint8_t {
+  kTake,
+  kSpent,  // the chain has settled its nonce otherwise
+  kThirdSpend,
+  kUnfunded,  // it costs more than its payer owns, alone or with the payer's other spends
+  kOverCap,
+};
+
+class PendingSpends {
+ public:
+  static constexpr std::size_t kMostSpends = Policy::kMostRivals;
+  // The most bytes that the rule lets in for a payer with this balance.
+  static std::size_t most_bytes(std::uint64_t balance, std::size_t cap);
+
+  PendingSpends(const Account& account, std::size_t cap);
+
+  SpendVerdict verdict(const Spend& spend) const;
+  // Whether the payer's limits allow this much more than it has here. Reach plays no part.
+  SpendVerdict room_for(const Exposure& more) const { return limits_allow(spends_.total() + more); }
+  // Takes it, whatever the verdict. Its nonce is the account's next or higher.
+  void add(const Spend& spend, std::uint64_t handle);
+
+  const Commitments& spends() const { return spends_; }
+  // The lowest nonce that is not covered.
+  std::uint64_t covered_end() const { return account_.next_nonce + covered_; }
+
+ private:
+  SpendVerdict limits_allow(const Exposure& exposure) const;
+  // How many nonces the limits allow, if they cost the least and `surplus_` besides.
+  std::uint64_t nonces_that_fit() const;
+  // By how much a nonce's spends exceed the smallest payment.
+  Exposure surplus_at(std::uint64_t nonce) const;
+  void shorten_reach();
+  void extend_cover();
+
+  Account account_;
+  std::size_t cap_;
+  Commitments spends_;
+  Exposure surplus_;  // of all the nonces within reach but the last
+  Exposure covered_exposure_;
+  // Both count nonces from the account's next.
+  std::uint64_t reach_;
+  std::uint64_t covered_ = 0;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,105 @@
+// Transactions that peers hold and the pool would not take, remembered so that they are not fetched again.
+//
+// Pools may rightly differ: over a cheat's spends, or because one node has heard of a block and another not
+// yet. An offer of what was declined counts as dealt with, so the two stop there. After each block, what now
+// fits is asked for again, from a peer that had it. Should that fail, or should we have had to forget one
+// that several peers offered, we catch up with everyone. So declining costs time, and never an open payment.
+//
+// Most entries are unchecked, so a forgery may be chosen over a real payment of the same sender. Whatever was
+// passed over therefore gets a second look two seconds later, and is all asked for if there is still room.
+//
+// No peer is blamed for any of this, since its ledger may merely differ. But we stop asking a peer that
+// brings more than 128 kB a second of it (4 MiB at once), and hang up if 4 MiB more come unasked. Not counted
+// is whatever a cheat could have got into an honest peer's pool, or it could have us slow down honest links.
+//
+// Peers can make it remember 131,072 between them, at about 100 bytes each, and 1,024 each beyond that.
+// The one that has brought most loses its oldest.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "larkspur/policy.hpp"
+#include "relay/containers/salted_hash.hpp"
+#include "relay/links/links.hpp"
+#include "wire/messages.hpp"
+
+namespace larkspur {
+
+class Declined {
+ public:
+  Declined(Context context, const Policy& policy);
+
+  void connected(PeerId peer) { peers_.reset(peer); }
+  void disconnected(PeerId peer);
+
+  void add(Time now, PeerId peer, const Header& header, Verdict verdict);
+  // Whether this peer's offer of it is hereby dealt with, and if so what the id stands for.
+  std::optional<Fingerprint> covers(Time now, PeerId peer, ShortId id);
+  bool covers(Time now, PeerId peer, const TxId& id);
+  // Whether the peer is not to be asked for anything just now.
+  bool resting(Time now, PeerId peer) const;
+
+  // Call after a block, or after expiry has made room. Gives offers to act on as if those peers had made
+  // them.
+  std::vector<std::pair<PeerId, wire::Offer>> reconsider(Time now, Minute expired_through);
+  // A block has confirmed it, so `MissedPayments` takes over. Returns whether it had been declined.
+  bool forget_confirmed(const TxId& id);
+  // Call after a reorganisation, which may change any verdict. A catch-up then brings them again.
+  void forget_all(Time now);
+  // Whether to call `reconsider` again now, although nothing has happened.
+  bool second_look_due(Time now) const { return now >= second_look_at_; }
+  // The peers to catch up with.
+  std::vector<PeerId> poll_missed(Time now);
+
+  bool empty() const { return entries_.empty(); }
+  std::size_t count() const { return entries_.size(); }
+
+ private:
+  // The short id; or, if another has that, a number that no short id is.
+  using Key = std::uint64_t;
+  struct Entry {
+    Header header;
+    PeerId peer{};
+    PeerId other{};  // another that offered it, an outbound one if possible; or else `peer`
+    Verdict verdict{};
+    bool shared = false;  // it has dealt with another peer's offer
+  };
+  struct Peer {
+    Fifo<Key> brought;  // the oldest first; some may be gone
+    Pace spam;
+    bool lost_some = false;  // that a block might have let in
+    bool missed = false;
+    boost::unordered_flat_map<std::uint64_t, std::size_t> contested;  // bytes by sender, since the last block
+  };
+  using Entries = boost::unordered_flat_map<Key, Entry, SaltedHasher>;
+
+  static Key key_of(ShortId id) { return static_cast<Key>(id); }
+  Key spare_key(const TxId& id) const { return entries_.hash_function()(id) | Key{1} << 63; }
+  void erase(const TxId& id);
+  Entry* find(const TxId& id);
+  void note_offer(Time now, PeerId peer, Entry& entry);
+  void charge(Time now, PeerId peer, const Header& header);
+  void charge(Time now, PeerId peer, std::size_t bytes);
+  bool is_outbound(PeerId peer) const {
+    return context_.links.is_open(peer) && context_.links[peer].direction == Direction::kOutbound;
+  }
+  void note_holder(PeerId peer, Entry& entry) const;
+  // Makes it the other peer's, if that is still there.
+  bool hand_over(Key key, Entry& entry);
+  void forget(Entries::iterator entry);
+  void forget_oldest(PeerId peer);
+  // Unless it has come by then, we catch up with everyone in two seconds.
+  void await(Time now, const TxId& id);
+  void lose(const Entry& entry);
+  std::vector<Entry> take_affordable(Time now, Minute expired_through);
+
+  Context context_;
+  const Policy& policy_;
+  Entries entries_;
+  PerPeer<Peer> peers_;
+  bool lost_shared_ = false;
+  Time second_look_at_ = kNever;
+  Fifo<std::pair<Time, TxId>> awaited_;  // asked for again, and due by then
+};
+
+}  // namespace larkspur

@@ -1,0 +1,13 @@
+// The one way from received bytes to a `Transaction`.
+#pragma once
+
+#include <tl/expected.hpp>
+
+#include "larkspur/chain.hpp"
+
+namespace larkspur {
+
+// Checks the cheap rules first and the signature last.
+tl::expected<Transaction, Invalid> validate(const Chain& chain, RawTx raw, ExpiryRange expiry);
+
+}  // namespace larkspur
