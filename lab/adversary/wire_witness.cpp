@@ -5,6 +5,15 @@
 #include "lab/scenario/plan/payers.hpp"
 
 namespace larkspur::lab {
+namespace {
+
+// A relay passes on each link's copy of a stem, so that a replay tells a prober nothing. Only the searcher
+// sends one stem on many links, and then no count of copies shows a fault.
+bool stems_are_replayed(const Plan& plan) {
+  return plan.censor && plan.nodes[*plan.censor].behaviour.role == Role::kSearcher;
+}
+
+}  // namespace
 
 void WireWitness::introduce(PeerId peer, NodeIndex node) {
   links_[peer] = {node, std::vector<Shown>(plan_.submissions.size())};
@@ -51,7 +60,7 @@ void WireWitness::take_stem(Seen& link, const RawTx& raw) {
   if (tx == kUnknownTx) return;
   if (link.shown[tx].in_pool) {
     witness(Witnessed::What::kForwardedDuplicate, link, tx, "a stem of what it had already fluffed");
-  } else if (++link.shown[tx].stems > kMostStems) {
+  } else if (++link.shown[tx].stems > kMostStems && !stems_are_replayed(plan_)) {
     witness(Witnessed::What::kForwardedDuplicate, link, tx, "the same stem over and over");
   }
 }

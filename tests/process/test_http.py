@@ -24,6 +24,7 @@ def test_status_and_peers_describe_the_links(network, wallet):
         "ready": False,
         "behind": False,
         "closed_minutes": 0,
+        "missed_payments": 0,
         "network": "test",
         "peers": {"outbound": 0, "inbound": 0},
         "pool": {"transactions": 0, "bytes": 0},
