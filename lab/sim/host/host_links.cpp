@@ -1,0 +1,154 @@
+#include "lab/sim/host/host_links.hpp"
+
+#include <boost/container/small_vector.hpp>
+
+namespace larkspur::lab {
+
+HostLinks::HostLinks(const Stage& stage, HostIndex index, HostClock& clock, Chores& chores, Line& line,
+                     HostProcess& process)
+    : stage_(stage),
+      clock_(clock),
+      chores_(chores),
+      line_(line),
+      process_(process),
+      index_(index),
+      candidates_(listed_peers(stage, index)) {}
+
+void HostLinks::start() {
+  inbound_ = 0;
+  dialer_stale_ = true;
+  dialer_.emplace(candidates_.size(), index_ < stage_.nodes() ? stage_.plan.nodes[index_].links : 1);
+}
+
+void HostLinks::dial() {
+  const Duration at = clock_.time();
+  if (SimDiscovery* discovery = process_.discovery()) {
+    while (const auto target = discovery->poll_dial()) {
+      await_dial(target->node ? line_.dial(at, *target->node) : line_.dial_nowhere(),
+                 static_cast<std::size_t>(target->ticket));
+    }
+  } else if (Caller* caller = process_.caller()) {
+    while (caller->poll_dial(clock_.now().time)) await_dial(line_.dial(at, candidates_.front()), 0);
+  } else if (std::exchange(dialer_stale_, false) || dialer_due_ <= at) {
+    while (const auto candidate = dialer_->poll_dial(clock_.now().time))
+      await_dial(line_.dial(at, candidates_[*candidate]), *candidate);
+    dialer_due_ = HostClock::run_time(dialer_->deadline());
+  }
+}
+
+void HostLinks::await_dial(PeerId socket, std::size_t candidate) {
+  line_[socket].candidate = static_cast<std::uint16_t>(candidate);
+  chores_.schedule(clock_.time() + Dialer::kDialTimeout,
+                   {Chore::Kind::kDialTimeout, static_cast<std::uint32_t>(socket), line_[socket].connection});
+}
+
+bool HostLinks::has_slot_for(HostIndex dialler) {
+  if (const SimDiscovery* discovery = process_.discovery()) return inbound_ < discovery->max_connections();
+  const std::size_t max_inbound = stage_.plan.scenario.network.max_inbound;
+  if (inbound_ >= max_inbound) return false;
+  // A real node always has discovery in front, and so its limit for one machine.
+  std::size_t held = 0;
+  for (std::size_t index = 0; index < line_.socket_count(); ++index) {
+    const Socket& socket = line_[static_cast<PeerId>(index)];
+    held += socket.state == Socket::State::kOpen && socket.far_host == dialler ? 1 : 0;
+  }
+  return held < Discovery::slots_for_one_machine(max_inbound);
+}
+
+void HostLinks::answer_dial(const Packet& dial) {
+  const bool supernode = stage_.is_supernode(dial.from);
+  if (!supernode && !has_slot_for(dial.from)) return line_.reset(clock_.time(), dial);
+  if (!supernode) ++inbound_;
+  connected(line_.accept(clock_.time(), dial), {Direction::kInbound});
+}
+
+void HostLinks::dial_accepted(const Packet& accept) {
+  const PeerId id = accept.to_socket;
+  line_.accepted(accept);
+  if (process_.discovery() != nullptr || process_.caller() != nullptr)
+    return connected(id, {Direction::kOutbound});
+  dialer_stale_ = true;
+  if (!dialer_->connected(clock_.now().time, line_[id].candidate))
+    return line_.close(clock_.time(), id, true);
+  if (const auto surplus = dialer_->poll_surplus()) {
+    for (std::size_t index = 0; index < line_.socket_count(); ++index) {
+      const Socket& socket = line_[static_cast<PeerId>(index)];
+      if (socket.state == Socket::State::kOpen && socket.candidate == *surplus)
+        hang_up(static_cast<PeerId>(index), false);
+    }
+  }
+  connected(id, {Direction::kOutbound, AddressKey{accept.from}});
+}
+
+void HostLinks::connected(PeerId socket, LinkInfo link) {
+  if (const SimDiscovery* discovery = process_.discovery()) discovery->describe(line_[socket], link);
+  if (WireWitness* witness = process_.witness())
+    witness->introduce(socket, stage_.node_of(line_[socket].far_host));
+  process_.endpoint().connected(clock_.now(), socket, link);
+}
+
+void HostLinks::hang_up(PeerId id, bool misbehaved) {
+  const Socket& socket = line_[id];
+  if (socket.state == Socket::State::kFree) return;
+  const Now now = clock_.now();
+  if (socket.state == Socket::State::kOpen) process_.endpoint().disconnected(now, id);
+  const bool dialling = socket.state == Socket::State::kDialling;
+  if (Caller* caller = process_.caller()) {
+    if (dialling) caller->dial_failed(now.time);
+  } else if (socket.candidate == Socket::kNoCandidate) {
+    if (socket.metered) --inbound_;
+  } else if (SimDiscovery* found = process_.discovery()) {
+    if (dialling)
+      found->discovery().dial_failed(now.time, static_cast<DialTicket>(socket.candidate),
+                                     DialFailure::kAbsent);
+  } else {
+    dialer_->closed(now.time, socket.candidate, misbehaved);
+    dialer_stale_ = true;
+  }
+  line_.close(clock_.time(), id, true);
+}
+
+void HostLinks::run(const Chore& chore) {
+  const auto id = static_cast<PeerId>(chore.subject);
+  const Socket& socket = line_[id];
+  if (socket.connection != chore.tag) return;
+  if (chore.kind == Chore::Kind::kDialTimeout && socket.state == Socket::State::kDialling) hang_up(id, false);
+  if (chore.kind == Chore::Kind::kWritable && socket.state == Socket::State::kOpen)
+    wake(id, Socket::Awaits::kUpload);
+}
+
+void HostLinks::write(PeerId id) {
+  Socket& socket = line_[id];
+  while (socket.state == Socket::State::kOpen && socket.awaits == Socket::Awaits::kNothing) {
+    if (const Duration room = line_.room_at(clock_.time(), id); room > clock_.time()) {
+      socket.awaits = room == kForever ? Socket::Awaits::kCredit : Socket::Awaits::kUpload;
+      if (room != kForever)
+        chores_.schedule(room, {Chore::Kind::kWritable, static_cast<std::uint32_t>(id), socket.connection});
+      return;
+    }
+    auto message = process_.endpoint().poll_transmit(clock_.now(), id);
+    if (!message) return;
+    clock_.spend(HostClock::kFrameTime);
+    line_.send(clock_.time(), id, std::move(*message));
+  }
+}
+
+void HostLinks::wake(PeerId id, Socket::Awaits what) {
+  if (line_[id].awaits != what) return;
+  line_[id].awaits = Socket::Awaits::kNothing;
+  write(id);
+}
+
+void HostLinks::write_ready() {
+  boost::container::small_vector<PeerId, 128> ready;
+  do {
+    ready.clear();
+    while (const auto peer = process_.endpoint().poll_ready()) {
+      line_.prefetch(*peer);
+      ready.push_back(*peer);
+    }
+    for (const PeerId peer : ready) write(peer);
+  } while (!ready.empty());
+}
+
+}  // namespace larkspur::lab

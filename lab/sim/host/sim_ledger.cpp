@@ -1,0 +1,52 @@
+#include "lab/sim/host/sim_ledger.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+// A node that is behind takes one block at a time, and syncs each.
+constexpr Duration kBetweenBlocks = 10ms;
+
+}  // namespace
+
+bool SimLedger::is_behind_for(TxIndex submission) const {
+  return stage_.timetable && view_.taken() < stage_.timetable->awaited_by(submission);
+}
+
+std::optional<Duration> SimLedger::start_waiting() {
+  if (!stage_.timetable || awaited_at_ != kForever) return std::nullopt;
+  const auto next = view_.taken() + 1;
+  const Duration at = std::max(stage_.timetable->told_at(index_, next), clock_.time() + kBetweenBlocks);
+  // If a partition is in the way, the end of that fault has it ask again.
+  if (stage_.timetable->due(index_, at) < next) return std::nullopt;
+  return awaited_at_ = at;
+}
+
+bool SimLedger::finish_waiting() {
+  return view_.taken() < stage_.timetable->due(index_, std::exchange(awaited_at_, kForever));
+}
+
+void SimLedger::take_block(Relay& relay) {
+  view_.take_next_block(clock_.now(), relay);
+  heard_.back().push_back({clock_.time(), clock_.time()});
+}
+
+std::vector<MissedPayment> SimLedger::missed_payments(const SimPool& pool) const {
+  if (view_.height() == 0) return {};
+  std::vector<TxIndex> delivered = pool.logged(0, pool.end());
+  std::ranges::sort(delivered);
+  std::vector<MissedPayment> missed;
+  for (const Block* block : view_.blocks()) {
+    for (const TxId& id : block->confirmed) {
+      if (!std::ranges::binary_search(delivered, stage_.catalogue.find(id)))
+        missed.push_back({block->height, id, ExpiryRange::from_peer(clock_.now().minute).latest});
+    }
+  }
+  return missed;
+}
+
+void SimLedger::wipe() {
+  view_.forget_everything();
+  heard_.emplace_back();
+}
+
+}  // namespace larkspur::lab

@@ -1,0 +1,40 @@
+// A simulated node's ledger: which of the chain's blocks it has taken, and when it may take the next.
+#pragma once
+
+#include "lab/sim/host/host_clock.hpp"
+#include "lab/sim/host/sim_pool.hpp"
+#include "relay/relay.hpp"
+
+namespace larkspur::lab {
+
+class SimLedger {
+ public:
+  SimLedger(const Stage& stage, HostIndex index, const HostClock& clock)
+      : stage_(stage), clock_(clock), index_(index), view_(stage.blocks) {}
+
+  LedgerView& view() { return view_; }
+  const Settlements::Hearings& heard() const { return heard_; }
+  // Whether the wallet would hold this submission back, for want of a block.
+  bool is_behind_for(TxIndex submission) const;
+
+  // Starts waiting for the next block, and says until when. Nothing if it waits already, or none will come.
+  std::optional<Duration> start_waiting();
+  // Ends the wait, and says whether the block has come.
+  bool finish_waiting();
+  void cancel_waiting() { awaited_at_ = kForever; }
+  void take_block(Relay& relay);
+
+  // What a real ledger would recover from its disk.
+  std::vector<MissedPayment> missed_payments(const SimPool& pool) const;
+  void wipe();
+
+ private:
+  const Stage& stage_;
+  const HostClock& clock_;
+  HostIndex index_;
+  LedgerView view_;
+  Settlements::Hearings heard_{1};
+  Duration awaited_at_ = kForever;
+};
+
+}  // namespace larkspur::lab

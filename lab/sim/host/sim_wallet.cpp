@@ -1,0 +1,53 @@
+#include "lab/sim/host/sim_wallet.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+constexpr Duration kOutboxSyncTime = 2ms;
+
+}  // namespace
+
+void SimWallet::submit(TxIndex submission, Relay& relay, std::uint32_t process) {
+  const Submission& planned = stage_.plan.submission(submission);
+  Answer& answer = stage_.record.answer(submission);
+  answer.sent = planned.at;
+  relay.pool_synced(pool_.synced_by(clock_.time()));
+  const auto verdict = relay.submit(clock_.now(), stage_.catalogue.raw(planned.tx));
+  const Duration at = clock_.time();
+  if (verdict && *verdict == Accepted::kAfterSync) {
+    unanswered_.emplace(planned.tx, submission);
+    if (pool_.holds(planned.tx))
+      chores_.schedule(at + SimPool::kSyncLag + 1ms, {Chore::Kind::kPoolSynced, 0, process});
+    return;
+  }
+  // Rounded as deliveries are, or a refusal could seem to come before those that filled the pool.
+  answer.answered = verdict ? at : std::chrono::ceil<std::chrono::milliseconds>(at);
+  if (!verdict) answer.refusal = code(verdict.error());
+}
+
+void SimWallet::save(const TxId& id, std::uint32_t process) {
+  // Group commit: a record joins the commit that has yet to start.
+  if (clock_.time() > commit_starts_)
+    commit_starts_ = std::max(clock_.time(), commit_starts_ + kOutboxSyncTime);
+  const TxIndex tx = stage_.catalogue.find(id);
+  outbox_[tx] = commit_starts_ + kOutboxSyncTime;
+  chores_.schedule(outbox_[tx], {Chore::Kind::kOutboxSynced, tx, process});
+}
+
+void SimWallet::acknowledge(const TxId& id) {
+  const auto [first, last] = unanswered_.equal_range(stage_.catalogue.find(id));
+  for (auto waiting = first; waiting != last; ++waiting)
+    stage_.record.answer(waiting->second).answered = clock_.time();
+  unanswered_.erase(first, last);
+}
+
+void SimWallet::recover(Recovered& recovered) const {
+  for (const auto& saved : outbox_)
+    recovered.outbox.push_back(Transaction::checked_earlier(stage_.catalogue.raw(saved.first)));
+}
+
+void SimWallet::lose_unsynced(Duration at) {
+  std::erase_if(outbox_, [&](const auto& saved) { return saved.second > at; });
+}
+
+}  // namespace larkspur::lab

@@ -1,0 +1,43 @@
+// A wallet beside a simulated node, and the outbox on the node's disk that keeps its payments. It submits the
+// plan's payments, and records the answers.
+#pragma once
+
+#include <map>
+
+#include "lab/sim/host/chores.hpp"
+#include "lab/sim/host/host_clock.hpp"
+#include "lab/sim/host/sim_pool.hpp"
+#include "relay/relay.hpp"
+
+namespace larkspur::lab {
+
+class SimWallet {
+ public:
+  SimWallet(Stage& stage, const HostClock& clock, Chores& chores, const SimPool& pool)
+      : stage_(stage), clock_(clock), chores_(chores), pool_(pool) {}
+
+  // `process` tags the chores that say when something has reached the disk.
+  void submit(TxIndex submission, Relay& relay, std::uint32_t process);
+  void save(const TxId& id, std::uint32_t process);
+  void retire(const TxId& id) { outbox_.erase(stage_.catalogue.find(id)); }
+  void acknowledge(const TxId& id);
+  // Whether any payment is in the outbox or waits for an answer.
+  bool busy() const { return !outbox_.empty() || !unanswered_.empty(); }
+
+  // What a process that starts finds in the outbox.
+  void recover(Recovered& recovered) const;
+  void process_stopped() { unanswered_.clear(); }
+  void lose_unsynced(Duration at);
+  void wipe() { outbox_.clear(); }
+
+ private:
+  Stage& stage_;
+  const HostClock& clock_;
+  Chores& chores_;
+  const SimPool& pool_;
+  std::map<TxIndex, Duration> outbox_;  // with the time that each is synced by
+  Duration commit_starts_ = Duration::min();
+  std::multimap<TxIndex, TxIndex> unanswered_;  // submissions, by transaction
+};
+
+}  // namespace larkspur::lab
