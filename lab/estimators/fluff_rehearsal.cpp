@@ -34,8 +34,8 @@ Duration be_wary(const Knowledge& knowledge, const Arrival& arrival, Random& ran
                  std::priority_queue<Arrival>& next) {
   const Settings& settings = knowledge.settings;
   const KnownNode& node = knowledge.nodes[arrival.node];
-  if (node.kind != NodeKind::kPublic || node.outbound < Hearsay::kLeastOutbound || settings.wary_share == 0 ||
-      random.share() >= settings.wary_share) {
+  if (node.kind != NodeKind::kPublic || node.outbound < tuning::kLeastOutboundToWait ||
+      settings.wary_share == 0 || random.share() >= settings.wary_share) {
     return {};
   }
   const KnownLink& link = node.side(true)[random.below(node.outbound)];

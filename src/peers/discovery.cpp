@@ -96,7 +96,7 @@ void Discovery::receive(Now now, PeerId peer, wire::Message&& message) {
   if (stage == Stage::kRelaying) return take_relayed(now, peer, std::move(message));
   if (stage == Stage::kClosed) return;
   if (const auto* unknown = std::get_if<wire::Unknown>(&message)) {
-    const std::size_t bytes = WasteBudget::kChatterBytes + unknown->fields.size();
+    const std::size_t bytes = tuning::kChatterBytes + unknown->fields.size();
     if (!at(peer).waste.spend(now.time, bytes)) drop(now, peer, Drop::Why::kMisbehaved);
     return;
   }

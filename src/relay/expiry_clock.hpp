@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "relay/boundary/time.hpp"
+#include "relay/boundary/tuning.hpp"
 
 namespace larkspur {
 
@@ -24,14 +25,12 @@ class ExpiryClock {
   // Returns whether the minute has changed.
   bool follow(Now now) {
     leapt_at_ = now.minute > minute_ + 1 ? std::min(leapt_at_, now.time) : kNever;
-    if (leapt_at_ != kNever && now.time - leapt_at_ < kBelievedAfter) return false;
+    if (leapt_at_ != kNever && now.time - leapt_at_ < tuning::kClockLeapBelievedAfter) return false;
     leapt_at_ = kNever;
     return std::exchange(minute_, now.minute) != now.minute;
   }
 
  private:
-  static constexpr Duration kBelievedAfter = std::chrono::minutes(2);
-
   Minute minute_;
   Time trusted_from_;
   Time leapt_at_ = kNever;

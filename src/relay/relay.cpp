@@ -281,7 +281,7 @@ void Relay::receive(Now now, PeerId peer, wire::Message&& message) {
   const auto* unknown = std::get_if<wire::Unknown>(&message);
   // Or a peer could keep a link for ever without saying hello.
   if (link.greeted || unknown == nullptr) link.heard_at = now.time;
-  if (is_chatter(message, link.direction)) parts.links.wasted(now.time, peer, WasteBudget::kChatterBytes);
+  if (is_chatter(message, link.direction)) parts.links.wasted(now.time, peer, tuning::kChatterBytes);
   const auto* hello = std::get_if<wire::Hello>(&message);
   if (unknown != nullptr) {
     parts.links.wasted(now.time, peer, unknown->fields.size());

@@ -408,11 +408,11 @@ TEST(Gaps, BeyondTheLimitOnMemoryTheOldestAreReportedAtOnce) {
   TestNetwork network;
   TestNode& shop = network.add(home());
   confirm(network, {&shop}, {payment(1)});
-  Block large{.height = 2, .confirmed = std::vector<TxId>(MissedPayments::kMostIds)};
+  Block large{.height = 2, .confirmed = std::vector<TxId>(tuning::kMostMissedIds)};
   shop.relay->settle(network.now(shop), large);
   shop.take_actions();
   EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
-  EXPECT_EQ(shop.relay->status(network.now(shop)).missed, MissedPayments::kMostIds);
+  EXPECT_EQ(shop.relay->status(network.now(shop)).missed, tuning::kMostMissedIds);
 }
 
 TEST(ConfirmedMessages, AnAnswerBringsNothingThatNoBlockConfirmed) {

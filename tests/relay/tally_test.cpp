@@ -40,11 +40,11 @@ TEST(SolveXor, AgreesWithTryingEverySubset) {
 TEST(SolveXor, RecoversTheSubsetAtTheLargestSizeAndRefusesALargerOne) {
   std::mt19937_64 dice(2);
   for (int round = 0; round < 100; ++round) {
-    const auto unknowns = draw(dice, kMostUnknowns);
-    const std::uint64_t subset = dice() >> (64 - kMostUnknowns);
+    const auto unknowns = draw(dice, tuning::kMostUnknowns);
+    const std::uint64_t subset = dice() >> (64 - tuning::kMostUnknowns);
     ASSERT_EQ(solve_xor(unknowns, xor_of(unknowns, subset)), subset);
   }
-  EXPECT_FALSE(solve_xor(draw(dice, kMostUnknowns + 1), 0));
+  EXPECT_FALSE(solve_xor(draw(dice, tuning::kMostUnknowns + 1), 0));
 }
 
 TEST(SolveXor, ExplainsAForeignValueAsOftenAsTheBoundSays) {
@@ -53,10 +53,10 @@ TEST(SolveXor, ExplainsAForeignValueAsOftenAsTheBoundSays) {
   const auto false_accepts = [&](std::uint64_t mask) {
     int count = 0;
     for (int round = 0; round < 64'000; ++round)
-      count += solve_xor(draw(dice, kMostUnknowns, mask), dice() & mask) ? 1 : 0;
+      count += solve_xor(draw(dice, tuning::kMostUnknowns, mask), dice() & mask) ? 1 : 0;
     return count;
   };
-  EXPECT_NEAR(false_accepts((std::uint64_t{64} << kMostUnknowns) - 1), 1000, 120);
+  EXPECT_NEAR(false_accepts((std::uint64_t{64} << tuning::kMostUnknowns) - 1), 1000, 120);
   EXPECT_LE(false_accepts(UINT64_MAX), 6);
 }
 

@@ -1,20 +1,6 @@
 #include "relay/catch_up/catch_up.hpp"
 
 namespace larkspur {
-namespace {
-
-constexpr std::size_t kPeersAtOnce = 4;
-// Up to this much is passed on like any other transaction: 20 a second, and 256 at once.
-constexpr Duration kTrickleInterval = 50ms;
-constexpr int kTrickleAtOnce = 256;
-constexpr Duration kRestBetween = 2s;  // with one peer
-constexpr Duration kQuiet = 500ms;
-constexpr Duration kTimeToGetGoing = 1500ms;
-// However busy others keep us, no peer waits longer for its turn.
-constexpr Duration kLongestWait = 4s;
-constexpr Duration kAnswerWithin = 10s;
-
-}  // namespace
 
 void CatchUp::connected(Time now, PeerId peer) { peers_.reset(peer).wanted_since = now; }
 
@@ -57,7 +43,7 @@ void CatchUp::page(Time now, PeerId peer, wire::Offer&& offer) {
 
 bool CatchUp::gained(Time now, PeerId peer) {
   if (context_.links[peer].direction == Direction::kInbound) return gaining(now);
-  if (trickle_.take(now, kTrickleInterval, kTrickleAtOnce)) return gaining(now);
+  if (trickle_.take(now, tuning::kTrickleInterval, tuning::kTrickleAtOnce)) return gaining(now);
   gained_at_ = peers_[peer].gained_at = now;
   backlog_grew_ = true;
   return true;
@@ -82,11 +68,12 @@ void CatchUp::start_waiting(Time now) {
   for (const auto* peers : {&links.outbound(), &links.inbound()}) {
     for (const PeerId peer : *peers) {
       Peer& state = peers_[peer];
-      if (state.wanted_since == kNever || running(peer) || now - state.started_at < kRestBetween) continue;
+      if (state.wanted_since == kNever || running(peer) || now - state.started_at < tuning::kBetweenCatchUps)
+        continue;
       const bool outbound = peers == &links.outbound();
-      const bool has_turn = outbound ? in_use < kPeersAtOnce : in_use == 0 && !gaining(now);
-      const bool stalled = now - active_at_ > kTimeToGetGoing && !gaining(now);
-      if (!has_turn && !stalled && now - state.wanted_since < kLongestWait) continue;
+      const bool has_turn = outbound ? in_use < tuning::kCatchUpsAtOnce : in_use == 0 && !gaining(now);
+      const bool stalled = now - active_at_ > tuning::kTimeToGetGoing && !gaining(now);
+      if (!has_turn && !stalled && now - state.wanted_since < tuning::kLongestWaitForTurn) continue;
       const bool budgeted = !outbound && (state.started_at != kLongAgo || !budget_.welcomes_newcomer(now));
       if (budgeted && !budget_.allows(now)) continue;
       if (outbound && in_use++ == 0) active_at_ = now;
@@ -104,7 +91,7 @@ void CatchUp::review(Time now) {
     if (nudge) nudges_.owe(peer);
     advance(now, peer);
     const bool awaiting = state.stage == Stage::kAwaitingSummary || state.stage == Stage::kAwaitingPage;
-    const bool unanswered = awaiting && now - state.asked_at > kAnswerWithin;
+    const bool unanswered = awaiting && now - state.asked_at > tuning::kLongestStall;
     if (unanswered) state.stage = Stage::kIdle;
     if (unanswered || fetcher_.poll_missed(peer)) want(now, peer);
     wanted |= state.wanted_since != kNever;
@@ -112,11 +99,13 @@ void CatchUp::review(Time now) {
   if (wanted && !fetcher_.paused()) start_waiting(now);
 }
 
-bool CatchUp::gaining(Time now) const { return now - gained_at_ < kQuiet; }
+bool CatchUp::gaining(Time now) const { return now - gained_at_ < tuning::kBacklogOverAfter; }
 
 bool CatchUp::caught_up(Time now) const {
   const auto finished = [&](PeerId peer) { return peers_[peer].finished_once; };
-  const auto supplying = [&](PeerId peer) { return now - peers_[peer].gained_at < kQuiet; };
+  const auto supplying = [&](PeerId peer) {
+    return now - peers_[peer].gained_at < tuning::kBacklogOverAfter;
+  };
   const std::vector<PeerId>& peers = context_.links.outbound();
   if (peers.empty()) return std::ranges::any_of(context_.links.inbound(), finished);
   // A few peers can neither hurry nor hold up the answer.

@@ -1,14 +1,6 @@
 #include "relay/catch_up/catch_up_server.hpp"
 
 namespace larkspur {
-namespace {
-
-constexpr Duration kSurveyCost = 1s;
-constexpr int kSurveyBurst = 8;
-// What is paid while a node that has come back makes its links. A page has no order within.
-constexpr Position kNewest = 2048;
-
-}  // namespace
 
 void CatchUpServer::reset(PeerId peer) {
   clients_.reset(peer);
@@ -17,8 +9,8 @@ void CatchUpServer::reset(PeerId peer) {
 
 void CatchUpServer::survey(Time now, PeerId peer) {
   Client& client = clients_[peer];
-  client.surveys.spend(now, kSurveyCost);
-  if (client.surveys.exceeds(now, kSurveyBurst * kSurveyCost))
+  client.surveys.spend(now, tuning::kSurveyCost);
+  if (client.surveys.exceeds(now, tuning::kSurveyBurst * tuning::kSurveyCost))
     return context_.links.condemn(peer, Drop::Why::kMisbehaved);
   client.surveyed = true;
   client.waiting = client.paging = client.page_due = false;
@@ -78,9 +70,10 @@ std::optional<wire::Message> CatchUpServer::poll_page(PeerId peer) {
     draft.add(context_, peer, position, entry);
     return !draft.full();
   };
-  if (!std::exchange(client.newest_sent, true) && client.end - client.cursor > kNewest) {
+  if (!std::exchange(client.newest_sent, true) && client.end - client.cursor > tuning::kNewestFirst) {
     // If their full ids don't fit a page, they are named again in their turn.
-    if (scan(context_.pool, client.end - kNewest, client.end, consider) == client.end) client.end -= kNewest;
+    if (scan(context_.pool, client.end - tuning::kNewestFirst, client.end, consider) == client.end)
+      client.end -= tuning::kNewestFirst;
   }
   if (draft.empty()) client.cursor = scan(context_.pool, client.cursor, part_from(client.cursor), consider);
   client.paging = client.cursor < client.end;

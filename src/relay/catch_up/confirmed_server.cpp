@@ -3,11 +3,6 @@
 #include "relay/links/body_batch.hpp"
 
 namespace larkspur {
-namespace {
-
-constexpr Duration kTellEvery = 2s;
-
-}  // namespace
 
 void ConfirmedServer::request(PeerId peer, wire::GetConfirmed&& request) {
   Client& client = clients_[peer];
@@ -24,7 +19,7 @@ std::optional<wire::Message> ConfirmedServer::poll_answer(PeerId peer) {
   const Pool& pool = context_.pool;
   std::vector<std::uint64_t>& prefixes = client.request->prefixes;
   wire::Confirmed answer;
-  for (std::size_t bytes = 0; bytes < kBodyBatchBytes && !prefixes.empty(); prefixes.pop_back()) {
+  for (std::size_t bytes = 0; bytes < tuning::kBodyBatchBytes && !prefixes.empty(); prefixes.pop_back()) {
     std::size_t matches = 0;
     for (const Position position : pool.find_all(Fingerprint{.low = prefixes.back()}.short_id())) {
       auto body = entry_at(pool, position).id.low == prefixes.back() ? pool.body(position) : std::nullopt;
@@ -40,7 +35,7 @@ std::optional<wire::Message> ConfirmedServer::poll_answer(PeerId peer) {
 }
 
 void ConfirmedServer::review(Time now) {
-  if (!gained_ || now - told_at_ < kTellEvery) return;
+  if (!gained_ || now - told_at_ < tuning::kBetweenCatchUps) return;
   gained_ = false;
   told_at_ = now;
   for (const PeerId peer : context_.links.all()) context_.links.send(peer, wire::MoreConfirmed{});

@@ -3,24 +3,6 @@
 namespace larkspur {
 namespace {
 
-constexpr std::size_t kGroupSize = 64;
-constexpr std::size_t kMostGroupsConsidered = 256;  // for one request
-constexpr Duration kTimeToArrive = 2s;
-// Open payments go first, but peers can't prolong that wait beyond these.
-constexpr Duration kWaitForCatchUp = 5s;
-constexpr Duration kWaitForBacklog = 30s;
-constexpr Duration kBetweenRounds = 10s;
-constexpr Duration kAwaitNewLinks = 5s;
-constexpr Duration kWidenEvery = 1s;
-// A request that is open for longer than `kPromptAnswer` uses up its peer's patience. Payments earn it back.
-constexpr Duration kPromptAnswer = 1s;
-constexpr Duration kMostPatience = 10s;
-constexpr Duration kPatiencePerPayment = 100ms;
-// Fresh payments wait behind an answer that is on its way. Requests are sized for a queue of this length.
-constexpr Duration kQueue = 200ms;
-constexpr Duration kBetweenPasses = 2s;
-constexpr Duration kLongestStep = 400ms;  // of the clock, so that a pause does not count
-
 auto keys(std::int64_t first, std::int64_t end) {
   return boost::icl::discrete_interval<std::int64_t>::right_open(first, end);
 }
@@ -30,17 +12,17 @@ auto keys(std::int64_t first, std::int64_t end) {
 void MissedPayments::add(const MissedPayment& missed) {
   Group* group = groups_.empty() ? nullptr : &groups_.rbegin()->second;
   if (group == nullptr || group->height != missed.height || group->stage != Stage::kNew ||
-      group->ids.size() == kGroupSize) {
+      group->ids.size() == tuning::kLeastBacklogRequest) {
     group = &groups_[next_key_++];
     *group = {.height = missed.height, .expired_by = missed.expired_by, .stage_began = clock_};
   }
   group->ids.push_back(missed.id);
-  if (++ids_ <= kMostIds) return;
+  if (++ids_ <= tuning::kMostMissedIds) return;
   report(groups_.begin()->second);
   erase(groups_.begin());
 }
 
-void MissedPayments::hurry() { groups_.rbegin()->second.stage_began = clock_ - kTimeToArrive; }
+void MissedPayments::hurry() { groups_.rbegin()->second.stage_began = clock_ - tuning::kUsualSpread; }
 
 void MissedPayments::forget_above(std::uint64_t height) {
   while (!groups_.empty() && groups_.rbegin()->second.height > height) erase(std::prev(groups_.end()));
@@ -80,7 +62,7 @@ void MissedPayments::advance(GroupKey key, Group& group, Duration wait) {
   const std::vector<PeerId>& peers = context_.links.all();
   const auto is_awaited = [&](PeerId peer) {
     return owes_answer(peer, key) &&
-           peers_[peer].pass_began < group.last_round_asked.value_or(clock_) + kAwaitNewLinks;
+           peers_[peer].pass_began < group.last_round_asked.value_or(clock_) + tuning::kAwaitNewLinks;
   };
   const Duration age = clock_ - group.stage_began;
   if (peers.empty()) {
@@ -88,7 +70,7 @@ void MissedPayments::advance(GroupKey key, Group& group, Duration wait) {
     group.stage_began = clock_;
   } else if (group.stage == Stage::kNew && age >= wait) {
     start_round(key, group, Stage::kFirstRound);
-  } else if (group.stage == Stage::kFirstRound && age >= kBetweenRounds) {
+  } else if (group.stage == Stage::kFirstRound && age >= tuning::kPromisedSpread) {
     start_round(key, group, Stage::kLastRound);
   } else if (group.stage == Stage::kLastRound && std::ranges::none_of(peers, is_awaited)) {
     report(group);
@@ -96,7 +78,8 @@ void MissedPayments::advance(GroupKey key, Group& group, Duration wait) {
 }
 
 void MissedPayments::connected(PeerId peer) {
-  begin_pass(peers_.reset(peer) = {.patience = kMostPatience, .request_size = kGroupSize});
+  begin_pass(
+      peers_.reset(peer) = {.patience = tuning::kLongestStall, .request_size = tuning::kLeastBacklogRequest});
 }
 
 void MissedPayments::begin_pass(Peer& peer) const {
@@ -128,8 +111,8 @@ bool MissedPayments::expects(PeerId peer, std::size_t bodies) {
 void MissedPayments::answered(Time now, PeerId peer, std::size_t gained, bool last) {
   Peer& state = peers_[peer];
   state.gained += gained;
-  state.patience =
-      std::min(state.patience + kPatiencePerPayment * static_cast<Duration::rep>(gained), kMostPatience);
+  state.patience = std::min(state.patience + tuning::kPatiencePerPayment * static_cast<Duration::rep>(gained),
+                            tuning::kLongestStall);
   if (!last) return;
   for (const GroupKey key : state.asked) {
     state.unanswered.subtract(key);
@@ -137,27 +120,27 @@ void MissedPayments::answered(Time now, PeerId peer, std::size_t gained, bool la
   }
   release(state);
   const Duration queued = now - state.asked_at - context_.links[peer].round_trip.value_or(Duration{});
-  const bool too_large = state.gained > 0 && queued > kQueue;
+  const bool too_large = state.gained > 0 && queued > tuning::kBacklogQueue;
   state.request_size = std::clamp(too_large ? state.request_size * 3 / 4 : state.request_size * 3 / 2,
-                                  kGroupSize, wire::kMaxConfirmedIds);
+                                  tuning::kLeastBacklogRequest, wire::kMaxConfirmedIds);
   // A peer that brought nothing waits for the next review, so that it can't make us work at its own pace.
   if (state.gained > 0) ask(now, peer);
 }
 
 bool MissedPayments::overdue(Time now, const Peer& peer) {
-  return !peer.asked.empty() && now - peer.asked_at > kPromptAnswer;
+  return !peer.asked.empty() && now - peer.asked_at > tuning::kPromptAnswer;
 }
 
 // If payments are coming in and yet every outbound peer is slow, the delay is most likely on our own line.
 bool MissedPayments::congested(Time now) const {
   const std::vector<PeerId>& peers = context_.links.outbound();
-  return now - pool_grew_at_ < kPromptAnswer && !peers.empty() &&
+  return now - pool_grew_at_ < tuning::kPromptAnswer && !peers.empty() &&
          std::ranges::all_of(peers, [&](PeerId peer) { return overdue(now, peers_[peer]); });
 }
 
 void MissedPayments::review(Time now, Minute minute, const CatchUp& catch_up) {
   const Links& links = context_.links;
-  Duration elapsed = std::min(now - std::exchange(reviewed_at_, now), kLongestStep);
+  Duration elapsed = std::min(now - std::exchange(reviewed_at_, now), tuning::kLongestReviewGap);
   if (groups_.empty()) return;
   if (std::exchange(pool_end_, context_.pool.end()) != context_.pool.end()) pool_grew_at_ = now;
   if (links.all().empty() || congested(now)) elapsed = {};
@@ -166,12 +149,13 @@ void MissedPayments::review(Time now, Minute minute, const CatchUp& catch_up) {
     Peer& state = peers_[peer];
     if (overdue(now, state)) state.patience = std::max(state.patience - elapsed, Duration{});
     if (!state.unanswered.empty()) continue;
-    state.patience = kMostPatience;
+    state.patience = tuning::kLongestStall;
     // It finishes one pass before it begins the next, or the oldest groups would never have their turn.
-    if (state.has_more && clock_ - state.pass_began >= kBetweenPasses) begin_pass(state);
+    if (state.has_more && clock_ - state.pass_began >= tuning::kBetweenCatchUps) begin_pass(state);
   }
-  Duration wait = catch_up.caught_up(now) ? kTimeToArrive : kWaitForCatchUp;
-  if (catch_up.gaining(now)) wait = kWaitForBacklog;
+  Duration wait = catch_up.caught_up(now) ? tuning::kUsualSpread : tuning::kWaitForCatchUp;
+  // Open payments go first, but peers can't prolong that wait without end.
+  if (catch_up.gaining(now)) wait = tuning::kPromisedCatchUp;
   for (auto next = groups_.begin(); next != groups_.end();) {
     auto& [key, group] = *next;
     const bool expired = minute >= group.expired_by;
@@ -183,8 +167,8 @@ void MissedPayments::review(Time now, Minute minute, const CatchUp& catch_up) {
 }
 
 bool MissedPayments::may_ask(PeerId peer, GroupKey key, Group& group) {
-  if (group.in_flight == 0 && clock_ - group.answered_at > kWidenEvery) group.busy_since = clock_;
-  const auto doublings = std::min<Duration::rep>((clock_ - group.busy_since) / kWidenEvery, 16);
+  if (group.in_flight == 0 && clock_ - group.answered_at > tuning::kPromptAnswer) group.busy_since = clock_;
+  const auto doublings = std::min<Duration::rep>((clock_ - group.busy_since) / tuning::kPromptAnswer, 16);
   if (group.in_flight >= std::size_t{1} << doublings) return false;
   // Most inbound peers are home nodes, whose uploads are the last resort.
   return doublings > 0 || context_.links[peer].direction == Direction::kOutbound ||
@@ -209,7 +193,7 @@ void MissedPayments::ask(Time now, PeerId peer) {
   if (!state.asked.empty()) return;
   wire::GetConfirmed request;
   GroupKey before = next_key_;
-  for (std::size_t considered = 0; considered < kMostGroupsConsidered; ++considered) {
+  for (std::size_t considered = 0; considered < tuning::kMostGroupsConsidered; ++considered) {
     const auto next = next_unanswered(state, before);
     if (next == groups_.end()) break;
     auto& [key, group] = *next;

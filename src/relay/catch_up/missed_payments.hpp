@@ -19,7 +19,8 @@
 // A gap waits neither for a peer that has stalled for 10 s, nor for a link that opened over 5 s into the last
 // round. These times count only while the node is running, has a peer, and its own line is not congested.
 //
-// It keeps `kMostIds` ids of 32 bytes. Beyond that, the oldest are reported as gaps and forgotten.
+// It keeps `tuning::kMostMissedIds` ids of 32 bytes. Beyond that, the oldest are reported as gaps and
+// forgotten.
 #pragma once
 
 #include <boost/icl/interval_set.hpp>
@@ -33,8 +34,6 @@ namespace larkspur {
 
 class MissedPayments {
  public:
-  static constexpr std::size_t kMostIds = std::size_t{1} << 21;  // 87 minutes at 400 a second
-
   explicit MissedPayments(Context context) : context_(context) {}
 
   // Call in order of height.

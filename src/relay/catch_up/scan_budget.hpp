@@ -11,19 +11,17 @@ class ScanBudget {
  public:
   explicit ScanBudget(const Settings& settings) : settings_(settings) {}
 
-  bool allows(Time now) const { return !scans_.exceeds(now, kSavedUp); }
+  bool allows(Time now) const { return !scans_.exceeds(now, tuning::kScansSavedUp); }
   void charge(Time now, std::uint64_t entries) {
     scans_.spend(now, Duration(entries * 1'000'000 / settings_.scanned_per_second));
   }
   // Whether a new link's first pass may go ahead of the budget. Nearly always, but hanging up and dialling
   // again must not be a way round it.
-  bool welcomes_newcomer(Time now) { return newcomers_.take(now, kNewcomerEvery, kNewcomersAtOnce); }
+  bool welcomes_newcomer(Time now) {
+    return newcomers_.take(now, tuning::kNewcomerInterval, tuning::kAllLinks);
+  }
 
  private:
-  static constexpr int kNewcomersAtOnce = 128;
-  static constexpr Duration kNewcomerEvery = 500ms;
-  static constexpr Duration kSavedUp = 10s;
-
   const Settings& settings_;
   Pace scans_;
   Pace newcomers_;

@@ -1,15 +1,9 @@
 #include "relay/containers/pool_summary.hpp"
 
+#include "relay/boundary/tuning.hpp"
 #include "relay/containers/salted_hash.hpp"
 
 namespace larkspur {
-namespace {
-
-// A bucket that differs is offered whole. At this size its digest and its ids cost about the same when a
-// minute differs only by what is in flight.
-constexpr std::size_t kEntriesPerDigest = 16;
-
-}  // namespace
 
 PoolSummary::PoolSummary(const Pool& pool) : pool_(pool) { recount(); }
 
@@ -54,7 +48,7 @@ wire::Digests PoolSummary::blank_digests(const wire::Summary& theirs, ExpiryRang
       total += shared[row.expiry] = std::min(ours.count, row.count);
   }
   const std::size_t per_digest =
-      std::max(kEntriesPerDigest, total / (wire::kMaxDigests - wire::kMaxMinutes) + 1);
+      std::max(tuning::kEntriesPerDigest, total / (wire::kMaxDigests - wire::kMaxMinutes) + 1);
   wire::Digests digests;
   for (const auto& [expiry, count] : shared) {
     digests.rows.push_back({expiry, std::vector<std::uint32_t>(count / per_digest + 1)});

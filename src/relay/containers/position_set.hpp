@@ -7,6 +7,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "larkspur/pool.hpp"
+#include "relay/boundary/tuning.hpp"
 
 namespace larkspur {
 
@@ -14,7 +15,7 @@ class PositionSet {
  public:
   void insert(Position position) {
     const Position word = position / 64 - first_word_;  // wraps to a huge number before the window
-    if (word >= kMaxWords) return;
+    if (word >= tuning::kKnownEntriesWindow / 64) return;
     if (word >= words_.size()) words_.resize(word + 1);
     words_[word] |= std::uint64_t{1} << position % 64;
   }
@@ -33,8 +34,6 @@ class PositionSet {
   }
 
  private:
-  static constexpr std::size_t kMaxWords = 2048;
-
   Position first_word_ = 0;
   boost::container::small_vector<std::uint64_t, 2> words_;
 };

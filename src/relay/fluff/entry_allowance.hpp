@@ -23,16 +23,11 @@ class EntryAllowance {
   void grant(std::size_t count) { left_ += count; }
 
  private:
-  static constexpr std::size_t kForEachEntry = 4;
-  static constexpr std::size_t kSpare = 16'384;
-  // So that a peer that has run out is still served when the network is quiet.
-  static constexpr Duration kOneMoreEvery = std::chrono::milliseconds(10);
-
   void earn(Time now, const Pool& pool, std::size_t entries) {
-    const auto by_time = (now - earned_at_) / kOneMoreEvery;
-    const std::size_t earned = kForEachEntry * (pool.end() - earned_through_) + by_time;
-    left_ = std::min(left_ + earned, kForEachEntry * entries + kSpare);
-    earned_at_ += by_time * kOneMoreEvery;
+    const auto by_time = (now - earned_at_) / tuning::kMentionInterval;
+    const std::size_t earned = tuning::kMentionsOfOneEntry * (pool.end() - earned_through_) + by_time;
+    left_ = std::min(left_ + earned, tuning::kMentionsOfOneEntry * entries + tuning::kEntriesInFlight);
+    earned_at_ += by_time * tuning::kMentionInterval;
     earned_through_ = pool.end();
   }
 

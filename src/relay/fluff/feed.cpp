@@ -5,15 +5,6 @@
 namespace larkspur {
 namespace {
 
-constexpr std::size_t kMaxAsked = 8192;
-// A short id that was ground to match many entries is not answered with all of them. The oldest must be among
-// those that are, since it alone is never offered by its full id.
-constexpr std::size_t kMostMatches = 16;
-// A peer this far behind has probably been served by others, so it is offered what it would be pushed.
-constexpr Duration kTooLateToPush = 1s;
-// Eight copies at this rate are half a megabit a second.
-constexpr Duration kLaunchInterval = 40ms;
-constexpr int kLaunchBurst = 64;
 // The first two audiences; outbound peers with timers of their own follow.
 constexpr std::size_t kOffered = 0;
 constexpr std::size_t kPushed = 1;
@@ -71,17 +62,18 @@ void Feed::subscribe(Time now, PeerId peer, const wire::Subscribe& subscription)
 void Feed::request(Time now, PeerId peer, const wire::Request& request) {
   Reader& reader = readers_[peer];
   Fifo<Position>& asked = request.backlog ? reader.asked_backlog : reader.asked;
-  const std::size_t count = std::min(request.short_ids.size() + request.ids.size(), kMaxAsked - asked.size());
+  const std::size_t count =
+      std::min(request.short_ids.size() + request.ids.size(), tuning::kMostQueuedRequests - asked.size());
   if (count == 0) return;
   if (!reader.allowance.spend(now, context_.pool, context_.settings, count))
     return context_.links.wasted(now, peer, count * sizeof(ShortId));
   for (const ShortId id : request.short_ids) {
     const auto match = context_.pool.find(id);
-    if (match && asked.size() < kMaxAsked) asked.push(match->position);
+    if (match && asked.size() < tuning::kMostQueuedRequests) asked.push(match->position);
   }
   for (const TxId& id : request.ids) {
     const auto position = context_.pool.find(id);
-    if (position && asked.size() < kMaxAsked) asked.push(*position);
+    if (position && asked.size() < tuning::kMostQueuedRequests) asked.push(*position);
   }
   context_.links.wake(peer, request.backlog ? Lane::kBacklog : Lane::kFresh);
 }
@@ -91,7 +83,9 @@ void Feed::clarify(Time now, PeerId peer, const wire::Clarify& clarify) {
   wire::Offer offer;
   for (const ShortId id : clarify.short_ids) {
     const std::vector<Position> matches = context_.pool.find_all(id);
-    const std::size_t count = std::min(matches.size(), kMostMatches);
+    // A short id that was ground to match many entries is not answered with all of them. The oldest are
+    // named, since the oldest alone is never offered by its full id.
+    const std::size_t count = std::min(matches.size(), wire::kMaxPrefixMatches);
     if (!allowance.spend(now, context_.pool, context_.settings, std::max<std::size_t>(count, 1))) break;
     for (const Position position : std::span(matches).first(count)) {
       if (const auto body = context_.pool.body(position)) offer.ids.push_back(body->id());
@@ -106,13 +100,14 @@ void Feed::launch(Time now, Position position, Upload upload) {
   const PoolEntry entry = entry_at(context_.pool, position);
   // A busy sender's stems all end at one node. Past a home upload's means, one peer has to do; should that
   // one fail us, the others' tallies will show it.
-  const bool affordable = upload == Upload::kFree && launches_.take(now, kLaunchInterval, kLaunchBurst);
+  const bool affordable =
+      upload == Upload::kFree && launches_.take(now, tuning::kLaunchInterval, tuning::kWalletBurst);
   const std::size_t told = affordable ? peers.size() : std::min<std::size_t>(peers.size(), 1);
   for (std::size_t index = 0; index < told; ++index) {
     std::swap(peers[index], peers[index + context_.random.below(peers.size() - index)]);
     const PeerId peer = peers[index];
     Reader& reader = readers_[peer];
-    if (index < context_.settings.launch_pushes && reader.asked.size() < kMaxAsked) {
+    if (index < context_.settings.launch_pushes && reader.asked.size() < tuning::kMostQueuedRequests) {
       reader.asked.push(position);
       reader.known.insert(position);
     } else if (wanted(reader.subscription) == 0 && !reader.draft.full()) {
@@ -162,7 +157,7 @@ void Feed::tick(Time now) {
 
 std::optional<wire::Message> Feed::answer(Fifo<Position>& asked) {
   wire::Bodies bodies;
-  for (std::size_t bytes = 0; bytes < kBodyBatchBytes && !asked.empty();) {
+  for (std::size_t bytes = 0; bytes < tuning::kBodyBatchBytes && !asked.empty();) {
     if (auto body = context_.pool.body(*asked.pop())) {
       bytes += body->size();
       bodies.transactions.push_back(std::move(*body));
@@ -174,7 +169,8 @@ std::optional<wire::Message> Feed::answer(Fifo<Position>& asked) {
 
 wire::Bodies Feed::run_cursor(Time now, PeerId peer, Reader& reader) {
   const wire::Slices slices = wanted(reader.subscription);
-  const wire::Slices pushed = now - reader.level_at < kTooLateToPush ? reader.subscription.push : 0;
+  // A peer this far behind has probably been served by others, so it is offered what it would be pushed.
+  const wire::Slices pushed = now - reader.level_at < tuning::kSlowLink ? reader.subscription.push : 0;
   wire::Bodies bodies;
   std::size_t bytes = 0;
   reader.cursor =
@@ -190,7 +186,7 @@ wire::Bodies Feed::run_cursor(Time now, PeerId peer, Reader& reader) {
           bytes += body->size();
           bodies.transactions.push_back(std::move(*body));
         }
-        return bytes < kBodyBatchBytes;
+        return bytes < tuning::kBodyBatchBytes;
       });
   reader.known.forget_before(reader.cursor);
   hide_order(bodies.transactions);

@@ -3,19 +3,9 @@
 namespace larkspur {
 namespace {
 
-constexpr std::size_t kMaxOfferBytes = 256 << 10;
-// In each lane. Those of inbound peers are fewer, since a hang-up costs a pass over each id's announcers.
-constexpr std::size_t kMaxAnnouncements = 4096;
-constexpr std::size_t kMaxInboundAnnouncements = 1024;
-// An honest peer may name an id in a fresh offer, an itemized tally and a catch-up page.
-constexpr std::ptrdiff_t kMostRepeats = 3;
-constexpr int kLongestWaitInTimeouts = RequestWindow::kMostTimeouts + 1;
-constexpr Duration kGiveUp = 4s;
-constexpr Duration kBehindAfter = 3s;
-// Timers are rounded up to this, so that many share a tick.
-constexpr Duration kTimerStep = 50ms;
-
-Time round_up(Time time) { return time + (kTimerStep - time.time_since_epoch() % kTimerStep) % kTimerStep; }
+Time round_up(Time time) {
+  return time + (tuning::kTimerStep - time.time_since_epoch() % tuning::kTimerStep) % tuning::kTimerStep;
+}
 
 std::uint16_t id_count(const wire::Offer& offer) {
   return static_cast<std::uint16_t>(offer.short_ids.size() + offer.ids.size());
@@ -52,9 +42,9 @@ Fetcher::Key Fetcher::key_of(const OpenOffer& offer, Index index) const {
 
 void Fetcher::offered(Time now, PeerId peer, wire::Offer&& offer, Time ask_from) {
   Peer& state = peers_[peer];
-  if (state.bytes >= kMaxOfferBytes) {
+  if (state.bytes >= tuning::kMostOfferBytes) {
     state.missed = true;
-    if (now - state.window.answered_at() > kGiveUp && !declined_.resting(now, peer))
+    if (now - state.window.answered_at() > tuning::kGiveUpRequest && !declined_.resting(now, peer))
       context_.links.wasted(now, peer, footprint(offer));
     return;
   }
@@ -79,7 +69,7 @@ void Fetcher::offered(Time now, PeerId peer, wire::Offer&& offer, Time ask_from)
 
 void Fetcher::ask_again(Time now, PeerId peer, wire::Offer&& offer) {
   Peer& state = peers_[peer];
-  if (state.bytes < kMaxOfferBytes) return offered(now, peer, std::move(offer), now);
+  if (state.bytes < tuning::kMostOfferBytes) return offered(now, peer, std::move(offer), now);
   state.missed = true;
 }
 
@@ -163,7 +153,7 @@ bool Fetcher::drain(Time now, PeerId peer, bool backlog) {
   Peer& state = peers_[peer];
   Lane& lane = state.lanes[backlog];
   const bool outbound = context_.links[peer].direction == Direction::kOutbound;
-  const std::size_t most = outbound ? kMaxAnnouncements : kMaxInboundAnnouncements;
+  const std::size_t most = outbound ? tuning::kMostAnnouncements : tuning::kMostInboundAnnouncements;
   while (lane.current || (lane.current = lane.queue.poll(now))) {
     const OfferRef offer = *lane.current;
     for (; !offer->queued.empty(); offer->queued.pop_back()) {
@@ -194,7 +184,7 @@ void Fetcher::announce(Time now, OfferRef offer, Index index) {
   const PeerId peer = offer->peer;
   const Key key = key_of(*offer, index);
   Wanted& wanted = wanted_.try_emplace(key, Wanted{now}).first->second;
-  if (std::ranges::count(wanted.announcements, peer, &Announcement::peer) >= kMostRepeats)
+  if (std::ranges::count(wanted.announcements, peer, &Announcement::peer) >= tuning::kOffersOfOneId)
     return give_up(now, *offer);
   ++offer->references;
   ++peers_[peer].lanes[offer->backlog].announcements;
@@ -216,7 +206,7 @@ Fetcher::Asked Fetcher::who_is_asked(const Wanted& wanted) {
 
 Time Fetcher::turn_of(const Announcement& announcement, const Wanted& wanted, Asked asked) const {
   if (asked == Asked::kNobody) return kLongAgo;
-  if (asked == Asked::kOutbound) return announcement.at + kLongestWaitInTimeouts * timeout();
+  if (asked == Asked::kOutbound) return announcement.at + tuning::kLongestWaitInTimeouts * timeout();
   const Duration head_start = context_.settings.inbound_head_start + context_.links.extra_round_trip();
   return wanted.since + (announcement.outbound ? head_start : timeout());
 }
@@ -244,10 +234,10 @@ Time Fetcher::request_if_due(Time now, Announcement& announcement, const Wanted&
 Time Fetcher::time_out_if_due(Time now, Announcement& announcement) {
   if (!peers_[announcement.peer].window.time_out(now, announcement.offer->backlog, announcement.at,
                                                  timeout()))
-    return std::max(announcement.at + timeout(), now + 2 * kTimerStep);
+    return std::max(announcement.at + timeout(), now + 2 * tuning::kTimerStep);
   announcement.state = Announcement::State::kTimedOut;
   serve_soon(announcement.peer);
-  return announcement.at + kGiveUp;
+  return announcement.at + tuning::kGiveUpRequest;
 }
 
 void Fetcher::remove(Time now, const Announcement& announcement) {
@@ -271,8 +261,8 @@ void Fetcher::review(Time now, Key key) {
     if (each.state == kRequested) return false;
     if (each.crossed_off || paused_) return true;
     if (each.state == kWaiting) return !declined_.empty() && declined_.resting(now, each.peer);
-    if (now < each.at + kGiveUp) due = std::min(due, each.at + kGiveUp);
-    return now >= each.at + kGiveUp;
+    if (now < each.at + tuning::kGiveUpRequest) due = std::min(due, each.at + tuning::kGiveUpRequest);
+    return now >= each.at + tuning::kGiveUpRequest;
   };
   auto kept = announcements.begin();
   for (Announcement& each : announcements) is_over(each) ? remove(now, each) : void(*kept++ = each);
@@ -379,8 +369,8 @@ bool Fetcher::poll_missed(PeerId peer) {
 bool Fetcher::behind(Time now) const {
   return paused_ || std::ranges::any_of(context_.links.outbound(), [&](PeerId peer) {
            const Peer& state = peers_[peer];
-           return state.throttled_since <= now - kBehindAfter &&
-                  now - state.window.answered_at() < kBehindAfter;
+           return state.throttled_since <= now - tuning::kBehindAfter &&
+                  now - state.window.answered_at() < tuning::kBehindAfter;
          });
 }
 

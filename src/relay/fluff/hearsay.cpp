@@ -3,14 +3,6 @@
 #include "relay/links/body_batch.hpp"
 
 namespace larkspur {
-namespace {
-
-constexpr std::size_t kMostHeld = 4096;
-constexpr std::size_t kMostToHand = 32;  // waiting for one peer, and sent in one message
-constexpr Duration kLately = 1s;
-constexpr Duration kSweepInterval = 100ms;
-
-}  // namespace
 
 Hearsay::Hearsay(Context context)
     : context_(context),
@@ -33,25 +25,27 @@ Random Hearsay::dice_for(const Sender& sender) const {
 // After an outage the wait would only run its length. Hostile peers can't silence the honest ones.
 bool Hearsay::witnesses_are_about(Time now) const {
   const Links& links = context_.links;
-  const auto heard = std::ranges::count_if(links.outbound(),
-                                           [&](PeerId peer) { return now - links[peer].heard_at < kLately; });
-  return static_cast<std::size_t>(heard) >= Witnesses::kEnough;
+  const auto heard = std::ranges::count_if(links.outbound(), [&](PeerId peer) {
+    return now - links[peer].heard_at < tuning::kWitnessHeardWithin;
+  });
+  return static_cast<std::size_t>(heard) >= tuning::kEnoughWitnesses;
 }
 
 bool Hearsay::hold(Time now, std::optional<PeerId> from, const Transaction& transaction,
                    const Witnesses& witnesses, bool pushed) {
   const Settings& settings = context_.settings;
-  if (!settings.listens || witnesses.enough() || context_.links.outbound().size() < kLeastOutbound)
+  if (!settings.listens || witnesses.enough() ||
+      context_.links.outbound().size() < tuning::kLeastOutboundToWait)
     return false;
   const ShortId id = transaction.id().short_id();
   if (dice_for(transaction.sender()).share() >= settings.wary_share) return false;
   if (!witnesses_are_about(now)) return false;
-  if (held_.size() >= kMostHeld || held_.contains(id)) return false;
+  if (held_.size() >= tuning::kMostAwaitingWitnesses || held_.contains(id)) return false;
   if (!held_by_sender_.emplace(transaction.sender(), id).second) return false;
   bytes_ += transaction.size();
   Held& held = held_.emplace(id, Held{{transaction, from}, now, witnesses}).first->second;
   if (pushed) hand_on(held);
-  sweep_at_ = std::min(sweep_at_, now + kSweepInterval);
+  sweep_at_ = std::min(sweep_at_, now + tuning::kHearsaySweep);
   return true;
 }
 
@@ -85,7 +79,8 @@ void Hearsay::hand_on(Held& held) {
   const std::size_t first = dice.below(std::max<std::size_t>(peers.size(), 1));
   for (std::size_t step = 0; step < peers.size(); ++step) {
     const PeerId peer = peers[(first + step) % peers.size()];
-    if (peer == held.story.from || held.witnesses.include(peer) || to_hand_[peer].size() >= kMostToHand)
+    if (peer == held.story.from || held.witnesses.include(peer) ||
+        to_hand_[peer].size() >= tuning::kMostToHand)
       continue;
     held.story.handed_to = peer;
     to_hand_[peer].push_back(held.story.transaction.raw());
@@ -125,7 +120,7 @@ void Hearsay::tick(Time now) {
       hand_on(held);
     }
   }
-  sweep_at_ = held_.empty() ? kNever : now + kSweepInterval;
+  sweep_at_ = held_.empty() ? kNever : now + tuning::kHearsaySweep;
 }
 
 }  // namespace larkspur

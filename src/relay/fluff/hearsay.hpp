@@ -23,24 +23,19 @@ namespace larkspur {
 // The outbound peers that have offered a transaction. Inbound links are too cheap to count.
 class Witnesses {
  public:
-  static constexpr std::size_t kEnough = 4;
-
   void add(const Links& links, PeerId peer) {
     if (links[peer].direction == Direction::kOutbound && !enough() && !include(peer)) peers_[count_++] = peer;
   }
   bool include(PeerId peer) const { return std::ranges::count(std::span(peers_).first(count_), peer) > 0; }
-  bool enough() const { return count_ == kEnough; }
+  bool enough() const { return count_ == tuning::kEnoughWitnesses; }
 
  private:
-  std::array<PeerId, kEnough> peers_{};
+  std::array<PeerId, tuning::kEnoughWitnesses> peers_{};
   std::uint8_t count_ = 0;
 };
 
 class Hearsay {
  public:
-  // A node with fewer such peers would seldom find its witnesses, and is wary of nobody.
-  static constexpr std::size_t kLeastOutbound = Witnesses::kEnough + 2;
-
   struct Story {
     Transaction transaction;
     std::optional<PeerId> from;  // these two have it, unless they have hung up

@@ -8,15 +8,13 @@
 #include <algorithm>
 
 #include "relay/boundary/time.hpp"
+#include "relay/boundary/tuning.hpp"
 #include "wire/messages.hpp"
 
 namespace larkspur {
 
 class RequestWindow {
  public:
-  // A peer that keeps answering is given this many timeouts for any one request.
-  static constexpr int kMostTimeouts = 4;
-
   bool has_room(bool backlog) const {
     return lanes_[backlog].outstanding < (backlog ? std::min(size_, backlog_size_) : size_);
   }
@@ -29,11 +27,12 @@ class RequestWindow {
     answered_at_ = now;
     if (!pushed) lanes_[backlog].answered_through = requested_at;
     const bool prompt = now - requested_at < timeout;
-    size_ = std::clamp(prompt ? size_ + 1 : size_ - 1, kLeast, kMost);
+    size_ = std::clamp(prompt ? size_ + 1 : size_ - 1, tuning::kLeastRequestWindow, wire::kMaxFullIds);
     if (prompt) doubted_until_ = kLongAgo;
     if (!backlog) return;
-    const bool short_queue = now - requested_at - round_trip < kBacklogQueue;
-    backlog_size_ = std::clamp(short_queue ? backlog_size_ + 1 : backlog_size_ - 1, kLeastBacklog, kMost);
+    const bool short_queue = now - requested_at - round_trip < tuning::kBacklogQueue;
+    backlog_size_ = std::clamp(short_queue ? backlog_size_ + 1 : backlog_size_ - 1,
+                               tuning::kLeastBacklogRequest, wire::kMaxFullIds);
   }
   // False if no request that has timed out is still unanswered.
   bool answered_late(Time now) {
@@ -46,12 +45,12 @@ class RequestWindow {
   // Gives up on the request if its time is over. One that later answers have passed over is not on its way.
   bool time_out(Time now, bool backlog, Time requested_at, Duration timeout) {
     const bool answering = now - answered_at_ < timeout && lanes_[backlog].answered_through <= requested_at;
-    if (now - requested_at < (answering ? kMostTimeouts : 1) * timeout) return false;
+    if (now - requested_at < (answering ? tuning::kMostTimeouts : 1) * timeout) return false;
     --lanes_[backlog].outstanding;
-    size_ = std::max(size_ - 1, kLeast);
-    overdue_ = std::min(overdue_ + 1, kMostOverdue);
+    size_ = std::max(size_ - 1, tuning::kLeastRequestWindow);
+    overdue_ = std::min(overdue_ + 1, tuning::kMostQueuedRequests);
     timed_out_at_ = now;
-    doubted_until_ = now + kDoubt;
+    doubted_until_ = now + tuning::kDistrust;
     return true;
   }
 
@@ -61,24 +60,15 @@ class RequestWindow {
   Time answered_at() const { return answered_at_; }
 
  private:
-  static constexpr std::uint32_t kLeast = 16;
-  static constexpr std::uint32_t kMost = wire::kMaxFullIds;
-  // Fresh bodies wait behind the backlog that is on its way. Its window aims for this much of a queue, but
-  // stays large enough to finish in time when the queue is not of its making.
-  static constexpr Duration kBacklogQueue = std::chrono::milliseconds(200);
-  static constexpr std::uint32_t kLeastBacklog = 64;
-  static constexpr std::uint32_t kMostOverdue = 8192;
-  static constexpr Duration kDoubt = std::chrono::seconds(30);
-
   struct Lane {
-    std::uint32_t outstanding = 0;
+    std::size_t outstanding = 0;
     Time answered_through{};  // when the request that was last answered was made
   };
 
   std::array<Lane, 2> lanes_{};  // fresh, backlog
-  std::uint32_t size_ = 256;
-  std::uint32_t backlog_size_ = kLeastBacklog;  // a further limit, for that lane
-  std::uint32_t overdue_ = 0;
+  std::size_t size_ = tuning::kFirstRequestWindow;
+  std::size_t backlog_size_ = tuning::kLeastBacklogRequest;  // a further limit, for that lane
+  std::size_t overdue_ = 0;
   Time answered_at_ = kLongAgo;
   Time timed_out_at_ = kLongAgo;
   Time doubted_until_ = kLongAgo;

@@ -1,24 +1,6 @@
 #include "relay/fluff/subscriptions.hpp"
 
 namespace larkspur {
-namespace {
-
-// With fewer public peers than this, a public node takes offers from home nodes too.
-constexpr std::size_t kEnoughPublicPeers = 4;
-// Fewer would ask too much upload of a popular public node.
-constexpr std::size_t kLeastPushers = 5;
-// A slice that has just changed hands has gaps that are nobody's fault.
-constexpr Duration kHandover = 2s;
-// The time that a catch-up is promised. A peer that draws ours out gains no more than this.
-constexpr Duration kLongestExcuse = 30s;
-constexpr Duration kBodiesInFlight = 5s;
-constexpr float kLeastMisses = 2.5F;
-constexpr float kMissShare = 0.3F;
-constexpr float kFading = 0.9F;  // at each review, five times a second
-constexpr Duration kFirstDemotion = 30s;
-constexpr unsigned kMostDoublings = 6;
-
-}  // namespace
 
 // A public node hears first from its nearer public peers, and fetching takes a round trip and a half.
 // Only outbound peers count. Otherwise a stranger could swing the figure by opening and closing links, and
@@ -46,13 +28,13 @@ std::vector<PeerId> Subscriptions::choose_pushers() const {
   const Links& links = context_.links;
   std::vector<PeerId> pushers = links.outbound();
   std::erase_if(pushers, [&](PeerId peer) { return peers_[peer].demoted; });
-  if (pushers.size() <= kLeastPushers) return pushers;
+  if (pushers.size() <= tuning::kLeastPushers) return pushers;
   const auto lateness = [&](PeerId peer) {
     return links[peer].round_trip.value_or(Duration{}) / 2 + peers_[peer].lag;
   };
   std::ranges::stable_sort(pushers, {}, lateness);
   const Duration limit = lateness(pushers[(pushers.size() - 1) / 2]) + context_.settings.remote_margin;
-  while (pushers.size() > kLeastPushers && lateness(pushers.back()) > limit) pushers.pop_back();
+  while (pushers.size() > tuning::kLeastPushers && lateness(pushers.back()) > limit) pushers.pop_back();
   return pushers;
 }
 
@@ -105,7 +87,7 @@ void Subscriptions::revise(Time now) {
   }
   const auto publics = std::ranges::count_if(links.all(), [&](PeerId peer) { return links[peer].listens; });
   const bool everyone =
-      !context_.settings.variant.slices || static_cast<std::size_t>(publics) < kEnoughPublicPeers;
+      !context_.settings.variant.slices || static_cast<std::size_t>(publics) < tuning::kEnoughPublicPeers;
   const std::uint8_t lag = own_lag();
   for (const PeerId peer : links.all()) {
     if (!links[peer].greeted && !links[peer].listens) continue;
@@ -117,7 +99,7 @@ void Subscriptions::revise(Time now) {
 
 wire::Slices Subscriptions::pushed_by(Time now, PeerId peer) const {
   const Peer& state = peers_[peer];
-  return state.sent.push | (now - state.changed_at < kBodiesInFlight ? state.pushed_before : 0);
+  return state.sent.push | (now - state.changed_at < tuning::kDeadAfter ? state.pushed_before : 0);
 }
 
 void Subscriptions::delivered(Time now, PeerId peer, ShortId id) {
@@ -126,7 +108,8 @@ void Subscriptions::delivered(Time now, PeerId peer, ShortId id) {
     return;
   }
   const unsigned slice = wire::slice_index(id);
-  if (!pushers_[slice] || now - assigned_at_[slice] <= kHandover) return;
+  // A slice that has just changed hands has gaps that are nobody's fault.
+  if (!pushers_[slice] || now - assigned_at_[slice] <= tuning::kUsualSpread) return;
   Peer& pusher = peers_[*pushers_[slice]];
   ++pusher.missed;
   if (!pusher.filled_in_by) pusher.filled_in_by = peer;
@@ -138,23 +121,25 @@ void Subscriptions::review(Time now, bool caught_up) {
   for (const PeerId peer : context_.links.outbound()) {
     if (!by_slices()) break;
     Peer& state = peers_[peer];
-    if (!caught_up && now - state.connected_at < kLongestExcuse) state.missed = 0;
+    if (!caught_up && now - state.connected_at < tuning::kPromisedCatchUp) state.missed = 0;
     const bool believed = state.corroborated || context_.links.outbound().size() <= 2;
-    const bool failing = std::exchange(state.spams, false) || (believed && state.missed >= kLeastMisses &&
-                                                               state.missed > kMissShare * state.delivered);
+    const bool failing =
+        std::exchange(state.spams, false) || (believed && state.missed >= tuning::kLeastMisses &&
+                                              state.missed > tuning::kMissShare * state.delivered);
     if (state.demoted ? now >= state.demoted_until : failing) {
       state.demoted = !state.demoted;
       if (state.demoted)
-        state.demoted_until = now + kFirstDemotion * (1 << std::min(state.demotions++, kMostDoublings));
+        state.demoted_until =
+            now + tuning::kDistrust * (1 << std::min(state.demotions++, tuning::kMostDemotionDoublings));
       state.missed = state.delivered = 0;
       changed = true;
     }
-    state.missed = state.missed < 0.01F ? 0 : state.missed * kFading;
+    state.missed = state.missed < 0.01F ? 0 : state.missed * tuning::kFading;
     if (state.missed == 0) {
       state.filled_in_by.reset();
       state.corroborated = false;
     }
-    state.delivered = state.delivered < 0.01F ? 0 : state.delivered * kFading;
+    state.delivered = state.delivered < 0.01F ? 0 : state.delivered * tuning::kFading;
   }
   if (changed) revise(now);
 }

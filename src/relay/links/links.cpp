@@ -5,13 +5,6 @@
 namespace larkspur {
 namespace {
 
-constexpr std::size_t kMaxControlBytes = 512 << 10;
-
-constexpr Duration kUsualRoundTrip = 220ms;
-constexpr Duration kMostExtraRoundTrip = 400ms;
-// Of the time between `keep_alive` and `dead_after`, which makes 3 s in all: journal/outages.md.
-constexpr int kSlackInAnOutagePercent = 30;
-
 std::uint8_t flag(Lane lane) { return static_cast<std::uint8_t>(1U << static_cast<unsigned>(lane)); }
 
 std::size_t footprint(const wire::Message& message) { return sizeof message + wire::encoded_size(message); }
@@ -46,8 +39,8 @@ void Links::measured(PeerId peer, Duration round_trip) {
   }
   if (trips.empty()) return;
   std::ranges::sort(trips);
-  extra_round_trip_ =
-      std::clamp(trips[(trips.size() - 1) / 2] - kUsualRoundTrip, Duration{}, kMostExtraRoundTrip);
+  extra_round_trip_ = std::clamp(trips[(trips.size() - 1) / 2] - tuning::kUsualRoundTrip, Duration{},
+                                 tuning::kMostExtraRoundTrip);
 }
 
 void Links::report_full(bool full) {
@@ -62,7 +55,7 @@ bool Links::most_outbound_full() const {
 
 void Links::send(PeerId peer, wire::Message message) {
   Link& link = links_[peer];
-  if (link.control_bytes > kMaxControlBytes) return condemn(peer, Drop::Why::kSilent);
+  if (link.control_bytes > tuning::kMostControlBytes) return condemn(peer, Drop::Why::kSilent);
   link.control_bytes += footprint(message);
   link.control.push(std::move(message));
   wake(peer, Lane::kControl);
@@ -101,7 +94,8 @@ void Links::wasted(Time now, PeerId peer, std::size_t bytes) {
 }
 
 Duration Links::longest_silence(Time now) const {
-  const Duration slack = (settings_.dead_after - settings_.keep_alive) * kSlackInAnOutagePercent / 100;
+  const Duration slack =
+      (settings_.dead_after - settings_.keep_alive) * tuning::kSlackInAnOutagePercent / 100;
   const Duration overdue = settings_.keep_alive + slack;
   const auto silent_for = [&](PeerId peer) { return now - links_[peer].heard_at; };
   const auto missing =

@@ -19,17 +19,15 @@ class Nudges {
 
   // Call several times a second.
   void review(Time now, bool busy) {
-    if (owed_.empty()) next_at_ = now + kWhileBusy;
+    if (owed_.empty()) next_at_ = now + tuning::kNudgeWhileBusy;
     while (!owed_.empty() && (!busy || now >= next_at_)) {
       const PeerId peer = *owed_.pop();
       if (context_.links.is_open(peer)) context_.links.send(peer, wire::Nudge{});
-      if (!context_.settings.listens) next_at_ = now + kWhileBusy;
+      if (!context_.settings.listens) next_at_ = now + tuning::kNudgeWhileBusy;
     }
   }
 
  private:
-  static constexpr Duration kWhileBusy = 6s;
-
   Context context_;
   Fifo<PeerId> owed_;
   Time next_at_{};

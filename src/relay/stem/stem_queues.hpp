@@ -19,7 +19,9 @@ class StemQueues {
   // is one slow peer among several, nor one that dawdles over other nodes' stems.
   bool congested(Time now) const;
   // A weaker sign: own stems have lately had to wait. Anything optional should then be left out.
-  Upload upload(Time now) const { return now - strained_at_ < 5s ? Upload::kStrained : Upload::kFree; }
+  Upload upload(Time now) const {
+    return now - strained_at_ < tuning::kStrainLasts ? Upload::kStrained : Upload::kFree;
+  }
 
  private:
   struct Waiting {

@@ -1,13 +1,6 @@
 #include "relay/stem/stem_routes.hpp"
 
 namespace larkspur {
-namespace {
-
-// Absent first hops keep their place, since they are usually back soon, but no more than this many.
-constexpr std::size_t kMostFirstHops = 32;
-constexpr unsigned kFailuresToDemote = 2;
-
-}  // namespace
 
 std::unique_ptr<StemRoutes> make_stem_routes(Time now, Context context, std::vector<AddressKey> first_hops) {
   const auto& factory = context.settings.variant.routes;
@@ -76,7 +69,8 @@ std::optional<PeerId> StemRoutes::first_hop(unsigned attempt) {
     if (!peer) return std::nullopt;
     hops.push_back(*peer);
     const auto absent = std::ranges::find_if(first_hops_, [&](AddressKey hop) { return !link_to(hop); });
-    if (first_hops_.size() >= kMostFirstHops && absent != first_hops_.end()) first_hops_.erase(absent);
+    if (first_hops_.size() >= tuning::kMostFirstHops && absent != first_hops_.end())
+      first_hops_.erase(absent);
     first_hops_.push_back(links[*peer].address);
     first_hops_changed_ = true;
   }
@@ -90,7 +84,7 @@ void StemRoutes::judge_first_hop(AddressKey address, bool delivered) {
   const auto second = std::find_if(first + 1, first_hops_.end(), present);
   if (second == first_hops_.end()) return;
   first_hop_failures_ = delivered ? 0 : first_hop_failures_ + 1;
-  if (first_hop_failures_ < kFailuresToDemote) return;
+  if (first_hop_failures_ < tuning::kFailuresToDemote) return;
   // The second hop has seen these payments already, so promoting it shows them to nobody new.
   std::iter_swap(first, second);
   first_hop_failures_ = 0;

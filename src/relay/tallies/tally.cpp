@@ -9,12 +9,14 @@ namespace larkspur {
 [[gnu::target_clones("avx512f", "avx2", "default")]]
 #endif
 std::optional<std::uint64_t> solve_xor(std::span<const std::uint64_t> unknowns, std::uint64_t target) {
-  if (unknowns.size() > kMostUnknowns) return std::nullopt;
+  if (unknowns.size() > tuning::kMostUnknowns) return std::nullopt;
   // Each row is a value and the unknowns that it is made of. The target is the last row.
   constexpr std::size_t kLanes = 8;
   using Rows = std::uint64_t __attribute__((vector_size(kLanes * sizeof(std::uint64_t))));
-  std::array<Rows, kMostUnknowns / kLanes + 1> values;   // NOLINT(cppcoreguidelines-pro-type-member-init)
-  std::array<Rows, kMostUnknowns / kLanes + 1> made_of;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  std::array<Rows, tuning::kMostUnknowns / kLanes + 1>
+      values;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  std::array<Rows, tuning::kMostUnknowns / kLanes + 1>
+      made_of;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   const std::size_t count = unknowns.size();
   const std::size_t last = count / kLanes;
   values[last] = Rows{};

@@ -10,13 +10,10 @@
 // at most 48. The salt is drawn after the transactions were made, so grinding them does not help.
 #pragma once
 
+#include "relay/boundary/tuning.hpp"
 #include "relay/containers/salted_hash.hpp"
 
 namespace larkspur {
-
-// Buckets are sized to hold about this many doubtful transactions, which leaves room for chance.
-inline constexpr std::size_t kUsualUnknowns = 24;
-inline constexpr std::size_t kMostUnknowns = 48;
 
 // Which of `unknowns` XOR to `target`, as a bit for each; nothing if none do, or if there are too many.
 std::optional<std::uint64_t> solve_xor(std::span<const std::uint64_t> unknowns, std::uint64_t target);

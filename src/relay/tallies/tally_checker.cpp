@@ -3,13 +3,6 @@
 #include "relay/tallies/tally.hpp"
 
 namespace larkspur {
-namespace {
-
-constexpr Duration kMarkInterval = 50ms;
-constexpr unsigned kMostWaiting = 4;
-constexpr Duration kItemizeWithin = 5s;
-
-}  // namespace
 
 void TallyChecker::connected(PeerId peer) {
   Peer& state = peers_.reset(peer);
@@ -18,19 +11,19 @@ void TallyChecker::connected(PeerId peer) {
 }
 
 void TallyChecker::mark(Time now) {
-  next_mark_at_ = now + kMarkInterval;
+  next_mark_at_ = now + tuning::kTimerStep;
   marks_.push({now, context_.pool.end()});
   while (now - marks_.front().time > 4 * context_.settings.grace) marks_.pop();
 }
 
 Position TallyChecker::end_at(Time time) const {
-  const auto mark = std::ranges::lower_bound(marks_, time - kMarkInterval, {}, &Mark::time);
+  const auto mark = std::ranges::lower_bound(marks_, time - tuning::kTimerStep, {}, &Mark::time);
   return mark == marks_.end() ? context_.pool.end() : mark->end;
 }
 
 bool TallyChecker::received(Time now, PeerId peer, wire::Tally&& tally) {
   Peer& state = peers_[peer];
-  if (state.waiting >= kMostWaiting) return false;
+  if (state.waiting >= tuning::kTalliesKept) return false;
   if (tally.buckets.empty() && state.settled == context_.pool.end()) return true;
   ++state.waiting;
   waiting_.push({now, peer, context_.links[peer].our_salt, std::move(tally)});
@@ -43,8 +36,8 @@ std::vector<std::uint16_t> TallyChecker::explain(Peer& state, const wire::Tally&
   struct Bucket {
     std::uint64_t sum;
     std::size_t unknowns;
-    std::array<std::uint64_t, kMostUnknowns + 1> hashes;
-    std::array<std::uint32_t, kMostUnknowns + 1> offsets;
+    std::array<std::uint64_t, tuning::kMostUnknowns + 1> hashes;
+    std::array<std::uint32_t, tuning::kMostUnknowns + 1> offsets;
   };
   const std::size_t count = tally.buckets.size();
   const auto buckets = std::make_unique_for_overwrite<Bucket[]>(count);
@@ -60,7 +53,7 @@ std::vector<std::uint16_t> TallyChecker::explain(Peer& state, const wire::Tally&
     Bucket& bucket = buckets[bucket_of(entry.id, count)];
     if (position < sure_before) {
       bucket.sum ^= hash;
-    } else if (bucket.unknowns <= kMostUnknowns) {
+    } else if (bucket.unknowns <= tuning::kMostUnknowns) {
       bucket.hashes[bucket.unknowns] = hash;
       bucket.offsets[bucket.unknowns++] = offset;
     }
@@ -105,7 +98,7 @@ void TallyChecker::check(Time now, const Waiting& waiting) {
 
 bool TallyChecker::itemized(Time now, PeerId peer, const wire::Offer& offer) {
   Peer& state = peers_[peer];
-  if (now - state.asked_at > kItemizeWithin) return false;
+  if (now - state.asked_at > tuning::kDeadAfter) return false;
   // Should a short id collide here, the offer's checksum fails, and the fetcher then names our entry.
   for (const ShortId id : offer.short_ids) {
     if (const auto match = context_.pool.find(id)) state.accounted.insert(match->position);

@@ -3,12 +3,6 @@
 #include "relay/tallies/tally.hpp"
 
 namespace larkspur {
-namespace {
-
-constexpr std::size_t kPeriodsKept = 4;
-constexpr std::size_t kMostItemized = 32'768;
-
-}  // namespace
 
 TallySender::TallySender(Time now, Context context)
     : context_(context),
@@ -35,14 +29,14 @@ void TallySender::tick(Time now) {
     });
     // A reader is in doubt about what it took within the grace on either side of the cut.
     const auto doubtful = static_cast<std::size_t>(2 * settings.grace * ids.size() / settings.tally_period);
-    period.buckets = std::min(doubtful / kUsualUnknowns + 1, wire::kMaxTallyBuckets);
+    period.buckets = std::min(doubtful / tuning::kUsualUnknowns + 1, wire::kMaxTallyBuckets);
     tally.buckets.resize(period.buckets);
     for (const Fingerprint id : ids)
       tally.buckets[bucket_of(id, period.buckets)] ^= salted_hash(id, tally.salt);
   }
   for (const PeerId peer : readers) context_.links.send(peer, tally);
   periods_.push(period);
-  if (periods_.size() > kPeriodsKept) periods_.pop();
+  if (periods_.size() > tuning::kTalliesKept) periods_.pop();
 }
 
 void TallySender::itemize(PeerId peer, const wire::Itemize& itemize) {
@@ -63,10 +57,10 @@ void TallySender::itemize(PeerId peer, const wire::Itemize& itemize) {
     if (entry.backlog || !wanted[bucket_of(entry.id, wanted.size())]) return true;
     if (draft.full()) context_.links.send(peer, draft.take(wire::Offer::Kind::kItemized));
     draft.add(context_, peer, position, entry);
-    return ++items < kMostItemized;
+    return ++items < tuning::kMostItemized;
   });
   context_.links.send(peer, draft.take(wire::Offer::Kind::kItemized));
-  if (items == kMostItemized) context_.links.send(peer, wire::Nudge{});
+  if (items == tuning::kMostItemized) context_.links.send(peer, wire::Nudge{});
 }
 
 }  // namespace larkspur
