@@ -91,6 +91,8 @@ void Censor::receive(Now now, PeerId peer, wire::Message&& message) {
 
 void Censor::learn(const wire::Message& message) {
   if (const auto* offer = std::get_if<wire::Offer>(&message)) {
+    // Only a flooder fills an offer, and its invented ids would use up the lab's memory.
+    if (offer->short_ids.size() == wire::kMaxShortIds) return;
     for (const ShortId id : offer->short_ids) heard_.add(id);
     for (const TxId& id : offer->ids) heard_.add(id.short_id());
   } else if (const auto* stem = std::get_if<wire::Stem>(&message)) {
