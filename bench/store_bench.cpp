@@ -41,7 +41,7 @@ struct Scratch {
     options.folder = ::mkdtemp(pattern.data());
     options.wall_ms = [] { return 0; };
     options.wake = [this] { woken.release(); };
-    store = Store::open(options).value();
+    store = Store::open(larkspur_chain(), options).value();
     fill(entries);
   }
   ~Scratch() {
@@ -170,7 +170,7 @@ void restart(benchmark::State& state) {
   Scratch scratch(kEntries);
   for ([[maybe_unused]] auto _ : state) {
     scratch.store.reset();
-    scratch.store = Store::open(scratch.options).value();
+    scratch.store = Store::open(larkspur_chain(), scratch.options).value();
   }
 }
 BENCHMARK(restart)->Iterations(3)->Unit(benchmark::kMillisecond);
@@ -182,7 +182,7 @@ void restart_with_a_million(benchmark::State& state) {
     scratch.confirm(from, from + 100'000, kAccounts);
   for ([[maybe_unused]] auto _ : state) {
     scratch.store.reset();
-    scratch.store = Store::open(scratch.options).value();
+    scratch.store = Store::open(larkspur_chain(), scratch.options).value();
   }
   state.counters["open"] = static_cast<double>(scratch.store->pool().count());
 }

@@ -3,6 +3,7 @@
 #include <set>
 #include <sstream>
 
+#include "chain/larkspur_node.hpp"
 #include "fuzz/input.hpp"
 #include "node/api/block_json.hpp"
 #include "tests/store/fragile_folder.hpp"
@@ -39,7 +40,7 @@ void run(Input input) {
   std::vector<Block> branch;
   std::vector<Block> all;
   for (std::string line; std::getline(lines, line);) {
-    const auto posted = parse_block(line);
+    const auto posted = parse_block(larkspur_node(), line);
     require(posted || !posted.error().empty(), "a refusal says why");
     if (!posted) continue;
     const Block& block = all.emplace_back(posted->block);

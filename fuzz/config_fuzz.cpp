@@ -1,5 +1,6 @@
 // A node's configuration file, and after a zero byte the value of one flag. What is accepted can start a
 // relay.
+#include "chain/larkspur_node.hpp"
 #include "fuzz/scratch_folder.hpp"
 #include "node/service/config.hpp"
 #include "relay/relay.hpp"
@@ -14,12 +15,12 @@ void run(Input input) {
   NodeFlags flags;
   if (file.size() < bytes.size()) {
     Input flag(bytes.subspan(file.size() + 1));
-    const std::span options = node_options();
+    const std::vector options = node_options(larkspur_node());
     const std::string key(flag.one_of(options).key);
     flags[key].emplace_back(text_of(flag.rest()));
   }
 
-  const auto config = make_config(kFolder.write("node.toml", file), flags);
+  const auto config = make_config(larkspur_node(), kFolder.write("node.toml", file), flags);
   if (!config) return require(!config.error().empty(), "a refusal says why");
   for (const Address& address : config->connect)
     require(Address::parse(address.text()) == address, "an address survives being written out");

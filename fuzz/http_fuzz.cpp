@@ -2,6 +2,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
 
+#include "chain/larkspur_node.hpp"
 #include "fuzz/scratch_folder.hpp"
 #include "node/api/api.hpp"
 #include "node/http/http_server.hpp"
@@ -57,23 +58,25 @@ struct Node {
   ScratchFolder folder;
   asio::io_context io{1};
   Settings settings;
-  std::unique_ptr<Store> store = Store::open({.folder = folder.path() / "data"}).value();
+  std::unique_ptr<Store> store = Store::open(larkspur_chain(), {.folder = folder.path() / "data"}).value();
   testing::MarkChecker signatures;
   Relay relay{{Time{}, 0}, settings, store->pool(), signatures, {}, {}};
   testing::NaivePool no_pool;
   Relay unheard{{Time{}, 0}, settings, no_pool, signatures, {}, {}};
-  PeerLinks links{io, unheard, {}};
-  Submissions submissions{io, relay, *store, [this] { acknowledge(); }};
+  PeerLinks links{io, unheard, {.chain = &larkspur_chain()}};
+  Submissions submissions{io, larkspur_node(), relay, *store, [this] { acknowledge(); }};
   NodeConfig config;
   LinkLog link_log;
   AddressBook book{{}, 1};
-  BlockIntake blocks{io, *store};
-  Api api{relay,
+  BlockIntake blocks{io, larkspur_node(), *store};
+  Api api{larkspur_node(),
+          relay,
           *store,
           submissions,
           blocks,
           PoolFeed(*store),
-          {settings, relay, store->pool(), store->ledger(), links, submissions, config, link_log, book},
+          {larkspur_node(), settings, relay, store->pool(), store->ledger(), links, submissions, config,
+           link_log, book},
           {"chain.token", kChainToken}};
   HttpServer server{io, 64, std::bind_front(&Node::handle, this), std::bind_front(&Api::allow_body, &api)};
   Tcp::endpoint address = server.listen({"127.0.0.1", 0}).value().literal().value();

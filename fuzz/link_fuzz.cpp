@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "chain/larkspur_chain.hpp"
 #include "fuzz/input.hpp"
 #include "link/peer_socket.hpp"
 
@@ -91,11 +92,11 @@ class Conversation final : PeerSocket::Owner {
   }
 
   boost::asio::io_context io_{1};
-  PeerSocket::Context context_{*this, Network::kTest};
+  PeerSocket::Context context_{*this, larkspur_chain(Network::kTest)};
   std::shared_ptr<PeerSocket> link_;
   int far_end_ = -1;
   Bytes unsent_;
-  SecureChannel far_{SecureChannel::Role::kDialler, Network::kTest, unsent_};
+  SecureChannel far_{SecureChannel::Role::kDialler, larkspur_chain(Network::kTest).traits().network, unsent_};
   std::deque<Bytes> sealed_;  // and not yet arrived
   bool untouched_ = true;
 };

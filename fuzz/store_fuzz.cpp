@@ -16,9 +16,9 @@ using testing::kToday;
 
 struct Opened {
   explicit Opened(Folder& folder)
-      : pool(folder, alarm, {.wake = [] {}, .segment_bytes = 1000}, [] { return 0; }),
+      : pool(larkspur_chain(), folder, alarm, {.wake = [] {}, .segment_bytes = 1000}, [] { return 0; }),
         ledger(folder, pool, alarm, [] {}),
-        outbox(folder, alarm, [] {}) {}
+        outbox(larkspur_chain(), folder, alarm, [] {}) {}
 
   store::Alarm alarm{[] {}};
   DurablePool pool;

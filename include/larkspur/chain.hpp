@@ -23,6 +23,23 @@ namespace larkspur {
 // Nodes with different names refuse each other's links and data folders. Use four printable characters.
 using NetworkName = std::array<char, 4>;
 
+// Whom a transaction pays, in the same form as a `Sender`.
+using Recipient = Sender;
+
+// The members that a chain adds to a transaction's JSON in the HTTP API. Each is written as a string.
+class JsonFields {
+ public:
+  explicit JsonFields(std::string& out) : out_(out) {}
+
+  void text(std::string_view name, std::string_view utf8);
+  void hex(std::string_view name, ByteView bytes);
+  // In decimal. JSON's own numbers lose digits beyond 53 bits.
+  void number(std::string_view name, std::uint64_t value);
+
+ private:
+  std::string& out_;
+};
+
 class Chain {
  public:
   // No chain may have larger transactions than this.
@@ -60,6 +77,17 @@ class Chain {
 
   // Each relay calls this once. The default is `Policy` itself.
   virtual std::unique_ptr<Policy> make_policy(const Policy::Context& context) const;
+
+  // The rest are optional, and only a node's HTTP API uses them. They are given valid transactions.
+
+  // The key that `?payee=KEY` matches, in the pool's feed and in a shop's stream. By default there is none.
+  virtual std::optional<Recipient> recipient(const RawTx& /*transaction*/) const { return std::nullopt; }
+  // The members that the API shows beside `id`, `expiry` and `hex`. The default is `sender`, `conflict_key`
+  // and any `recipient`.
+  virtual void describe(const RawTx& transaction, JsonFields& fields) const;
+  // Whether the sender's account shows that the chain has used this conflict key. A wallet's transaction
+  // that is not confirmed is then reported as replaced, even if the node never saw its rival.
+  virtual bool is_spent(const Header& /*header*/, const PolicyData& /*account*/) const { return false; }
 
  private:
   Traits traits_;

@@ -95,6 +95,11 @@ class Policy {
   // The pool has dropped the entries that expire by this minute.
   virtual void expired(Minute /*minute*/) {}
 
+  // For shops: whether the sender's account can pay this unsettled entry, and nothing conflicts with it.
+  virtual bool covered(const TxId& /*id*/) const { return false; }
+  // An entry for which that may have changed, for any reason but its own settlement or expiry.
+  virtual std::optional<Position> poll_coverage_change() { return std::nullopt; }
+
  protected:
   const Settings& settings() const { return context_.settings; }
   const Pool& pool() const { return context_.pool; }

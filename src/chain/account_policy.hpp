@@ -36,11 +36,11 @@ class AccountPolicy final : public Policy {
   // Whether the pool holds this unsettled payment, and exactly one spend of each of its payer's nonces from
   // the account's next up to its own, and together they fit the balance and the cap. Entries that are set
   // aside don't count. Always false on an open ledger.
-  bool covered(const TxId& id) const;
+  bool covered(const TxId& id) const override;
   // A pool entry that may have become covered, or ceased to be, for any reason but its own settlement or
   // expiry. It may have expired since. Nothing is kept before the first call, which therefore begins by
   // naming every unsettled entry.
-  std::optional<Position> poll_coverage_change();
+  std::optional<Position> poll_coverage_change() override;
   // The least fee, for each byte, that a wallet must pay here now.
   std::uint64_t min_fee() const;
 

@@ -53,6 +53,18 @@ std::unique_ptr<Policy> LarkspurChain::make_policy(const Policy::Context& contex
   return std::make_unique<AccountPolicy>(context);
 }
 
+void LarkspurChain::describe(const RawTx& transaction, JsonFields& fields) const {
+  fields.hex("payer", transaction.header().sender);
+  fields.hex("payee", payee_of(transaction));
+  fields.number("amount", amount_of(transaction));
+  fields.number("fee", fee_of(transaction));
+  fields.number("nonce", transaction.header().conflict_key);
+}
+
+bool LarkspurChain::is_spent(const Header& header, const PolicyData& account) const {
+  return header.conflict_key < Account::of(account).next_nonce;
+}
+
 const LarkspurChain& larkspur_chain(Network network) {
   static const LarkspurChain kLark(Network::kLark);
   static const LarkspurChain kTest(Network::kTest);

@@ -45,6 +45,12 @@ class LarkspurChain : public Chain {
   bool verify(const RawTx& transaction) const override;
   // An `AccountPolicy`.
   std::unique_ptr<Policy> make_policy(const Policy::Context& context) const override;
+
+  std::optional<Recipient> recipient(const RawTx& transaction) const override {
+    return payee_of(transaction);
+  }
+  void describe(const RawTx& transaction, JsonFields& fields) const override;
+  bool is_spent(const Header& header, const PolicyData& account) const override;
 };
 
 const LarkspurChain& larkspur_chain(Network network = Network::kLark);

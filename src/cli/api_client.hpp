@@ -3,6 +3,7 @@
 
 #include <boost/json/value.hpp>
 
+#include "chain/larkspur_chain.hpp"
 #include "link/address.hpp"
 
 namespace larkspur {

@@ -4,10 +4,10 @@
 
 #include <CLI/CLI.hpp>
 
+#include "chain/larkspur_node.hpp"
 #include "cli/commands.hpp"
 #include "cli/help_examples.hpp"
-#include "cli/last_words.hpp"
-#include "node/node.hpp"
+#include "node/service/config.hpp"
 #include "tx/decimal.hpp"
 
 namespace larkspur {
@@ -47,11 +47,14 @@ int exit_status(const Outcome& outcome) { return outcome ? kDone : fail(kFailed,
 
 class CommandLine {
  public:
-  explicit CommandLine(SettingsMaker protocol) : protocol_(protocol) {
+  CommandLine() {
     app_.set_version_flag("--version", "larkspur " LARKSPUR_VERSION);
     app_.get_formatter()->column_width(36);
     app_.require_subcommand(1);
-    add_node();
+    // Only for the help, since a node reads its own command line.
+    app_.add_subcommand("node", "Run a node")->callback([this] {
+      chosen_ = [] { return fail(kBadUsage, "`node` must come first"); };
+    });
     CLI::App& wallet = *app_.add_subcommand("wallet", "Make a wallet, pay, and follow payments");
     wallet.require_subcommand(1);
     add_command(wallet, "new", "Make a wallet with a new key",
@@ -103,38 +106,6 @@ class CommandLine {
     return command;
   }
 
-  void add_node() {
-    CLI::App& command = *app_.add_subcommand("node", "Run a node");
-    command.callback([this] { chosen_ = [this] { return start_node(); }; });
-    command.add_option("--config", config_file_, "TOML with these names, and [protocol]; flags win")
-        ->type_name("FILE");
-    command.add_flag("--check", only_check_, "Check the flags and the file, and start nothing");
-    for (const NodeOption& option : node_options()) {
-      const auto keep = [this, &option](const CLI::results_t& values) {
-        node_flags_.emplace(option.key, values);
-        return true;
-      };
-      CLI::Option* flag = command.add_option(option.flag(), keep, std::string(option.help));
-      flag->type_name(std::string(option.value_name));
-      if (option.kind == NodeOption::Kind::kList) flag->take_all();
-    }
-  }
-
-  int start_node() const {
-    const auto config = make_config(config_file_, node_flags_, protocol_);
-    if (!config) return fail(kBadUsage, config.error());
-    if (only_check_) return kDone;
-    start_logging(config->log);
-    log_fatal_signals();
-    const Outcome outcome = run_node(*config);
-    if (outcome) {
-      log_event(spdlog::level::info, "stopped", {}, "stopped");
-    } else {
-      log_event(spdlog::level::err, "failed", {}, outcome.error());
-    }
-    return outcome ? kDone : kFailed;
-  }
-
   void add_pay(CLI::App& wallet) {
     CLI::App& command = add_client(wallet, "pay", "Sign a payment and hand it to the node",
                                    [this](const auto& node) { return pay(context_, node, pay_); });
@@ -173,12 +144,8 @@ class CommandLine {
     command.add_option("--count", watch_.count, "Stop after this many")->transform(whole_number(1));
   }
 
-  SettingsMaker protocol_;
   CLI::App app_{"Larkspur relays payments quickly, and hides where they came from.", "larkspur"};
   std::function<int()> chosen_;
-  std::optional<std::string> config_file_;
-  NodeFlags node_flags_;
-  bool only_check_ = false;
   CommandContext context_;
   PayRequest pay_;
   WatchRequest watch_;
@@ -187,9 +154,11 @@ class CommandLine {
 
 }  // namespace
 
-int run_command_line(int count, char** arguments, SettingsMaker protocol) {
+int run_command_line(int count, char** arguments, NodeRunner run) {
+  if (count > 1 && std::string_view(arguments[1]) == "node")
+    return run(count - 1, arguments + 1, larkspur_node());
   try {
-    return CommandLine(protocol).run(count, arguments);
+    return CommandLine().run(count, arguments);
   } catch (const std::exception& error) {  // such as an answer that lacks a field
     return fail(kFailed, error.what());
   }

@@ -1,11 +1,13 @@
 // The `larkspur` program's command line.
 #pragma once
 
-#include "relay/boundary/protocol_keys.hpp"
+#include "larkspur/node.hpp"
 
 namespace larkspur {
 
-// Returns the exit status. `protocol` reads the [protocol] table of a node's configuration.
-int run_command_line(int count, char** arguments, SettingsMaker protocol = make_settings);
+using NodeRunner = int (*)(int argc, const char* const* argv, const NodeProgram& program);
+
+// Returns the exit status. `run` carries out `larkspur node`.
+int run_command_line(int count, char** arguments, NodeRunner run = run_node);
 
 }  // namespace larkspur

@@ -17,13 +17,6 @@ inline const std::map<std::string, std::string> kHelpExamples{
   larkspur peers --data hub
 
 Exit status: 0 done, 1 failed, 2 bad usage.)"},
-    {"node", R"(
-  larkspur node --data home --seed-node 192.0.2.1:7400
-  larkspur node --data hub --listen 0.0.0.0:7400 --seed-node 192.0.2.1:7400 --log-format json
-  larkspur node --data home --connect 192.0.2.1:7400 --connect [2001:db8::1]:7400
-  larkspur node --config /etc/larkspur/node.toml --check
-
-Port 0 takes any free port; DIR/api.address and DIR/listen.address say which.)"},
     {"wallet", R"(
   larkspur wallet new
   larkspur wallet pay KEY 25 --wait

@@ -26,7 +26,7 @@ PeerLinks::PeerLinks(boost::asio::io_context& io, Endpoint& endpoint, LinkOption
     : io_(io),
       endpoint_(endpoint),
       options_(std::move(options)),
-      context_{*this, options_.network, options_.dial_from},
+      context_{*this, *options_.chain, options_.dial_from},
       outbound_(options_.connect, options_.outbound, Direction::kOutbound),
       as_inbound_(options_.dial_as_inbound, options_.dial_as_inbound.size(), Direction::kInbound),
       alarm_(io, [this] {

@@ -20,7 +20,7 @@
 
 #include <map>
 
-#include "chain/larkspur_chain.hpp"
+#include "larkspur/chain.hpp"
 #include "link/fair_queue.hpp"
 #include "link/listener.hpp"
 #include "link/peer_socket.hpp"
@@ -43,7 +43,7 @@ struct LinkStatus {
 };
 
 struct LinkOptions {
-  Network network = Network::kTest;
+  const Chain* chain = nullptr;  // required; it must outlive the links
   wire::VersionRange versions = wire::kVersions;
   // Dialled in this order until `outbound` are up. The rest are spares, and repeats are ignored.
   std::vector<Address> connect;

@@ -175,7 +175,7 @@ void PeerSocket::greet(SecureChannel::Role role) {
   local_ = socket_.local_endpoint(ignored);
 
   context_.frames.clear();
-  channel_.emplace(role, context_.network, context_.frames, context_.versions);
+  channel_.emplace(role, context_.chain.traits().network, context_.frames, context_.versions);
   write_frames();
   read();
 }
@@ -240,7 +240,7 @@ tl::expected<std::optional<wire::Message>, Ending> PeerSocket::take(std::size_t 
   } else if (!untaken_ && has_message()) {
     const ByteView frame = unread().first(*SecureChannel::frame_size(unread()));
     if (!channel_->unseal(frame, context_.plain)) return tl::unexpected(Ending::kBadFrame);
-    untaken_ = wire::decode(larkspur_chain(context_.network), context_.plain);
+    untaken_ = wire::decode(context_.chain, context_.plain);
     if (!untaken_) return tl::unexpected(Ending::kBadMessage);
     input_begin_ += frame.size();
   }

@@ -5,7 +5,7 @@
 // out: under 250 KiB. An idle link holds 2 KiB.
 #pragma once
 
-#include "chain/larkspur_chain.hpp"
+#include "larkspur/chain.hpp"
 #include "link/address.hpp"
 #include "link/clock.hpp"
 #include "link/secure_channel.hpp"
@@ -60,7 +60,7 @@ class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
   // What all of one owner's links have in common. It must last until they are closed.
   struct Context {
     Owner& owner;
-    Network network;
+    const Chain& chain;
     std::optional<boost::asio::ip::address> dial_from;
     Traffic total;
     Bytes plain;   // the message being encoded or decoded

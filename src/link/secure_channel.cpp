@@ -21,10 +21,10 @@ std::uint8_t* extend(Bytes& out, std::size_t size) {
 
 }  // namespace
 
-SecureChannel::SecureChannel(Role role, Network network, Bytes& out, wire::VersionRange versions)
+SecureChannel::SecureChannel(Role role, NetworkName network, Bytes& out, wire::VersionRange versions)
     : role_(role), ours_{.versions = versions} {
   static_assert(sizeof(Greeting) + kHeaderSize == wire::kHandshakeSize);
-  std::ranges::copy(name(network), ours_.network.begin());
+  ours_.network = network;
   crypto_kx_keypair(ours_.key.data(), secret_.data());
   std::memcpy(extend(out, sizeof ours_), &ours_, sizeof ours_);
 }

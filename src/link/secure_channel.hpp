@@ -17,7 +17,7 @@
 #include <sodium.h>
 #include <tl/expected.hpp>
 
-#include "chain/larkspur_chain.hpp"
+#include "larkspur/chain.hpp"
 #include "wire/codec.hpp"
 
 namespace larkspur {
@@ -29,7 +29,7 @@ class SecureChannel {
   using Key = std::array<std::uint8_t, crypto_kx_PUBLICKEYBYTES>;
 
   // Appends the greeting to `out`.
-  SecureChannel(Role role, Network network, Bytes& out, wire::VersionRange versions = wire::kVersions);
+  SecureChannel(Role role, NetworkName network, Bytes& out, wire::VersionRange versions = wire::kVersions);
   SecureChannel(const SecureChannel&) = delete;
   SecureChannel& operator=(const SecureChannel&) = delete;
   ~SecureChannel();
@@ -53,7 +53,7 @@ class SecureChannel {
   struct Greeting {
     std::array<std::uint8_t, 3> protocol{'L', 'S', 'P'};
     wire::VersionRange versions;
-    std::array<std::uint8_t, 4> network{};
+    NetworkName network{};
     Key key{};
   };
 

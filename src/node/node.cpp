@@ -7,7 +7,6 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 
-#include "chain/account_policy.hpp"
 #include "link/entropy.hpp"
 #include "node/api/api.hpp"
 #include "node/book_file.hpp"
@@ -47,26 +46,28 @@ std::size_t api_connection_limit(const NodeConfig& config) {
 
 class Node {
  public:
-  Node(asio::io_context& io, const NodeConfig& config, Store& store, Token chain_token)
+  Node(asio::io_context& io, const NodeProgram& program, const NodeConfig& config, Store& store,
+       Token chain_token)
       : io_(io),
         config_(config),
         store_(store),
-        relay_(read_clocks(), config.settings, store.pool(), larkspur_chain(config.network), fresh_seed(),
-               store.recovered(), store.ledger()),
+        relay_(read_clocks(), config.settings, store.pool(), *config.chain, fresh_seed(), store.recovered(),
+               store.ledger()),
         discovery_(monotonic_time(), relay_,
                    {config.discovers(), config.seeds.size(), config.outbound, config.max_inbound,
                     config.listen.has_value()},
                    config.discovers() ? BookFile::load(config.data) : std::nullopt, fresh_seed()),
         links_(io, discovery_, link_options()),
-        submissions_(io, relay_, store, [this] { relay_changed(); }),
-        blocks_(io, store),
-        api_{relay_,
+        submissions_(io, program, relay_, store, [this] { relay_changed(); }),
+        blocks_(io, program, store),
+        api_{program,
+             relay_,
              store,
              submissions_,
              blocks_,
              PoolFeed(store),
-             Health{config.settings, relay_, store.pool(), store.ledger(), links_, submissions_, config,
-                    link_log_, discovery_.book()},
+             Health{program, config.settings, relay_, store.pool(), store.ledger(), links_, submissions_,
+                    config, link_log_, discovery_.book()},
              std::move(chain_token)},
         server_(io, api_connection_limit(config), std::bind_front(&Api::handle, &api_),
                 std::bind_front(&Api::allow_body, &api_)),
@@ -77,7 +78,7 @@ class Node {
   }
   ~Node() { remove_address_files(); }
 
-  Outcome serve() {
+  Outcome listen() {
     std::optional<Address> listening;
     if (config_.listen) {
       const auto bound = links_.listen(*config_.listen);
@@ -128,7 +129,7 @@ class Node {
 
  private:
   LinkOptions link_options() {
-    return {.network = config_.network,
+    return {.chain = config_.chain,
             .connect = config_.connect,
             .outbound = config_.outbound,
             .dial_as_inbound = config_.dial_as_inbound,
@@ -143,7 +144,7 @@ class Node {
   }
 
   Outcome announce(const Address& api, const std::optional<Address>& listening) {
-    const std::string_view network = name(config_.network);
+    const std::string_view network = config_.network;
     log_event(spdlog::level::info, "started",
               {{"version", LARKSPUR_VERSION}, {"network", network}, {"api", api.text()}},
               fmt::format("{} on network {}, with {} transactions in its pool; API at http://{}",
@@ -175,11 +176,11 @@ class Node {
   }
   void update_events() {
     if (!store_.events().follows_any()) return;
-    while (const auto position = AccountPolicy::of(relay_.policy()).poll_coverage_change()) {
+    while (const auto position = relay_.policy().poll_coverage_change()) {
       const PoolEntry entry = entry_at(store_.pool(), *position);
       if (entry.present) store_.events().changed(entry.id, entry.fate);
     }
-    store_.update_events([this](const TxId& id) { return AccountPolicy::of(relay_.policy()).covered(id); });
+    store_.update_events([this](const TxId& id) { return relay_.policy().covered(id); });
   }
   void carry_out(const action::Save& save) { store_.save(save.transaction); }
   void carry_out(const action::Retire& retire) { store_.retire(retire.id); }
@@ -209,7 +210,7 @@ class Node {
 
 }  // namespace
 
-Outcome run_node(const NodeConfig& config) {
+Outcome serve(const NodeProgram& program, const NodeConfig& config) {
   // A closed log pipe and a limit on file size should be errors that we see, not sudden death.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
@@ -226,7 +227,7 @@ Outcome run_node(const NodeConfig& config) {
   // One poll waits at a time. Each takes a piece of a large block and asks for the next, so several would
   // crowd out wallets and peers.
   std::atomic<bool> poll_due = false;
-  StoreOptions options{.folder = config.data, .network = config.network, .wake = [&] {
+  StoreOptions options{.folder = config.data, .wake = [&] {
                          if (poll_due.exchange(true)) return;
                          asio::post(io, [&] {
                            poll_due = false;
@@ -234,14 +235,14 @@ Outcome run_node(const NodeConfig& config) {
                          });
                        }};
   if (config.listen) options.recent_bytes = kRecentBytesWhenPublic;
-  const auto store = Store::open(options);
+  const auto store = Store::open(*config.chain, options);
   if (!store) return tl::unexpected(store.error());
   const auto chain_token = load_or_make_token(config.data / kChainTokenFile);
   if (!chain_token) return tl::unexpected(chain_token.error());
 
-  Node node(io, config, **store, {kChainTokenFile, *chain_token});
+  Node node(io, program, config, **store, {kChainTokenFile, *chain_token});
   running = &node;
-  if (Outcome serving = node.serve(); !serving) return serving;
+  if (Outcome serving = node.listen(); !serving) return serving;
   notify_systemd("READY=1");
   signals.async_wait([&](boost::system::error_code, int) {
     log_event(spdlog::level::info, "stopping", {}, "stopping");

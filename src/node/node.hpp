@@ -10,6 +10,6 @@
 namespace larkspur {
 
 // Runs until SIGTERM or SIGINT. The error, a sentence for the operator, is why it could not start or go on.
-tl::expected<void, std::string> run_node(const NodeConfig& config);
+tl::expected<void, std::string> serve(const NodeProgram& program, const NodeConfig& config);
 
 }  // namespace larkspur

@@ -171,8 +171,15 @@ tl::expected<Accepted, Refusal> Relay::submit(Now now, RawTx raw) {
   // A repeat gets the same answer even if the payment is by now too near its expiry, or the pool is full.
   const OwnPayments::Stage stage = parts.own.stage(raw.id());
   const auto position = parts.pool.find(raw.id());
+  const bool confirmed = parts.ledger.confirmed(raw.id());
+  // Where an id does not vouch for every byte, a forgery can have the id of a known transaction.
+  const bool known = stage != OwnPayments::Stage::kUnknown || position || confirmed;
+  if (known && !(raw.readable() && parts.chain.traits().id_covers_all_bytes)) {
+    const auto genuine = validate(parts.chain, raw, {.earliest = 0, .latest = UINT32_MAX});
+    if (!genuine) return tl::unexpected(genuine.error());
+  }
   if (stage == OwnPayments::Stage::kDurable || (position && *position < parts.own.pool_synced()) ||
-      parts.ledger.confirmed(raw.id())) {
+      confirmed) {
     return Accepted::kDurable;
   }
   if (stage == OwnPayments::Stage::kSaving || position) {

@@ -1,5 +1,5 @@
 #include "store/outbox.hpp"
-#include "chain/larkspur_chain.hpp"
+#include "larkspur/chain.hpp"
 
 namespace larkspur::store {
 namespace {
@@ -28,12 +28,13 @@ struct Encoder {
   }
 };
 
-Outbox::Change decode_change(ByteView record) {
+Outbox::Change decode_change(const Chain& chain, ByteView record) {
   if (record.empty()) throw Damage(kOutboxFile, "it has an empty record");
   const OutboxRecordKind kind{record[0]};
   const ByteView body = record.subspan(1);
-  if (kind == OutboxRecordKind::kSave && body.size() >= layout::kMinSize) {
-    return Transaction::checked_earlier(larkspur_tx(Bytes(body.begin(), body.end())));
+  if (kind == OutboxRecordKind::kSave) {
+    RawTx raw(chain, Bytes(body.begin(), body.end()));
+    if (raw.readable()) return Transaction::checked_earlier(std::move(raw));
   }
   if (kind == OutboxRecordKind::kRetire && body.size() == sizeof(TxId))
     return TxId{load<decltype(TxId::bytes)>(body, 0)};
@@ -45,11 +46,11 @@ Outbox::Change decode_change(ByteView record) {
 
 }  // namespace
 
-Outbox::Outbox(Folder& folder, Alarm& alarm, std::function<void()> wake)
+Outbox::Outbox(const Chain& chain, Folder& folder, Alarm& alarm, std::function<void()> wake)
     : folder_(folder), alarm_(alarm), wake_(std::move(wake)) {
   try {
     file_ = RecordFile::recover(folder, kOutboxFile,
-                                [&](std::size_t, ByteView record) { apply(decode_change(record)); });
+                                [&](std::size_t, ByteView record) { apply(decode_change(chain, record)); });
   } catch (const Damage& damage) {
     throw DiskError(
         std::string(damage.what()) +

@@ -22,7 +22,7 @@ class Outbox {
   using Change = std::variant<Transaction, TxId, std::vector<AddressKey>>;
 
   // Recovers what the folder holds. `wake` is called from the outbox's thread when `take_saved` has news.
-  Outbox(Folder& folder, Alarm& alarm, std::function<void()> wake);
+  Outbox(const Chain& chain, Folder& folder, Alarm& alarm, std::function<void()> wake);
   ~Outbox();
 
   Recovered contents() const;

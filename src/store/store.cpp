@@ -15,15 +15,16 @@ std::int64_t system_wall_ms() {
 }
 
 struct Store::Parts {
-  Parts(std::unique_ptr<store::Folder> opened, const StoreOptions& options)
-      : wall_ms(options.wall_ms),
+  Parts(const Chain& its_chain, std::unique_ptr<store::Folder> opened, const StoreOptions& options)
+      : chain(its_chain),
+        wall_ms(options.wall_ms),
         folder(std::move(opened)),
         alarm(options.wake),
-        events(*folder, alarm, {.wake = options.wake}, options.wall_ms),
-        pool(*folder, alarm, {.wake = options.wake, .recent_bytes = options.recent_bytes}, options.wall_ms,
-             &events),
+        events(chain, *folder, alarm, {.wake = options.wake}, options.wall_ms),
+        pool(chain, *folder, alarm, {.wake = options.wake, .recent_bytes = options.recent_bytes},
+             options.wall_ms, &events),
         ledger(*folder, pool, alarm, options.wake),
-        outbox(*folder, alarm, options.wake) {
+        outbox(chain, *folder, alarm, options.wake) {
     events.ledger_recovered(ledger);
   }
 
@@ -31,11 +32,12 @@ struct Store::Parts {
   Fate fate_of(const Transaction& own) const {
     if (ledger.confirmed(own.id())) return Fate::kConfirmed;
     const auto settled = [&](Position rival) { return is_settled(entry_at(pool, rival).fate); };
-    const bool spent = own.conflict_key() < Account::of(ledger.account(own.sender())).next_nonce ||
+    const bool spent = chain.is_spent(own.header(), ledger.account(own.sender())) ||
                        std::ranges::any_of(pool.conflicts(own.header()), settled);
     return spent ? Fate::kReplaced : Fate::kOpen;
   }
 
+  const Chain& chain;
   std::function<std::int64_t()> wall_ms;
   std::unique_ptr<store::Folder> folder;
   store::Alarm alarm;
@@ -46,15 +48,16 @@ struct Store::Parts {
   Position reported_synced = pool.synced();
 };
 
-tl::expected<std::unique_ptr<Store>, std::string> Store::open(const StoreOptions& options) {
+tl::expected<std::unique_ptr<Store>, std::string> Store::open(const Chain& chain,
+                                                              const StoreOptions& options) {
   std::unique_ptr<store::Folder> folder;
   try {
-    folder = store::open_data_folder(options.folder, options.network);
+    folder = store::open_data_folder(options.folder, chain.traits().network);
   } catch (const store::DiskError& error) {
     return tl::unexpected<std::string>(error.what());
   }
   try {
-    return std::unique_ptr<Store>(new Store(std::make_unique<Parts>(std::move(folder), options)));
+    return std::unique_ptr<Store>(new Store(std::make_unique<Parts>(chain, std::move(folder), options)));
   } catch (const store::DiskError& error) {
     return tl::unexpected(fmt::format("in {}: {}", options.folder.string(), error.what()));
   }
@@ -63,6 +66,7 @@ tl::expected<std::unique_ptr<Store>, std::string> Store::open(const StoreOptions
 Store::Store(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 Store::~Store() = default;
 
+const Chain& Store::chain() const { return parts_->chain; }
 Pool& Store::pool() { return parts_->pool; }
 const Ledger& Store::ledger() const { return parts_->ledger; }
 Recovered Store::recovered() {

@@ -13,7 +13,7 @@
 #include <filesystem>
 #include <functional>
 
-#include "chain/larkspur_chain.hpp"
+#include "larkspur/chain.hpp"
 #include "relay/relay.hpp"
 #include "store/ledger/recent_blocks.hpp"
 #include "store/pool/pool_page.hpp"
@@ -27,7 +27,6 @@ std::int64_t system_wall_ms();
 
 struct StoreOptions {
   std::filesystem::path folder;  // made, for its owner only, if it is missing
-  Network network = Network::kLark;
   // Called from any thread, from the end of `open` until the destructor returns. It must not call the store.
   std::function<void()> wake = [] {};
   std::function<std::int64_t()> wall_ms = system_wall_ms;  // stamps `at_ms`
@@ -46,11 +45,14 @@ struct StoreNews {
 
 class Store {
  public:
-  // The error is a sentence for the operator. After success, all that was recovered is synced.
-  static tl::expected<std::unique_ptr<Store>, std::string> open(const StoreOptions& options);
+  // The error is a sentence for the operator. After success, all that was recovered is synced. The chain must
+  // outlive the store.
+  static tl::expected<std::unique_ptr<Store>, std::string> open(const Chain& chain,
+                                                                const StoreOptions& options);
   // Syncs what is pending.
   ~Store();
 
+  const Chain& chain() const;
   Pool& pool();
   const Ledger& ledger() const;
   // The outbox and first hops as they are now, for the relay's constructor. Only the first call has the

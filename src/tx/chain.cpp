@@ -4,6 +4,25 @@
 
 namespace larkspur {
 
+void JsonFields::text(std::string_view name, std::string_view utf8) {
+  out_.append(",\"").append(name).append("\":\"");
+  for (const char letter : utf8) {
+    const auto byte = static_cast<std::uint8_t>(letter);
+    if (byte < ' ' || letter == '"' || letter == '\\') {
+      out_.append("\\u00").append(to_hex({&byte, 1}));
+    } else {
+      out_ += letter;
+    }
+  }
+  out_ += '"';
+}
+
+void JsonFields::hex(std::string_view name, ByteView bytes) {
+  out_.append(",\"").append(name).append("\":\"").append(to_hex(bytes)) += '"';
+}
+
+void JsonFields::number(std::string_view name, std::uint64_t value) { text(name, std::to_string(value)); }
+
 Chain::Chain(const Traits& traits) : traits_(traits) {
   if (traits.min_size == 0 || traits.min_size > traits.max_size || traits.max_size > kLargestSize)
     throw std::invalid_argument("a chain's sizes must satisfy 0 < min_size <= max_size <= 16,384");
@@ -18,6 +37,12 @@ std::optional<Header> Chain::read_within_limits(ByteView bytes) const {
 
 std::unique_ptr<Policy> Chain::make_policy(const Policy::Context& context) const {
   return std::make_unique<Policy>(context);
+}
+
+void Chain::describe(const RawTx& transaction, JsonFields& fields) const {
+  fields.hex("sender", transaction.header().sender);
+  fields.number("conflict_key", transaction.header().conflict_key);
+  if (const auto key = recipient(transaction)) fields.hex("recipient", *key);
 }
 
 RawTx::RawTx(const Chain& chain, Bytes bytes) {

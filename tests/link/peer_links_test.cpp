@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "chain/larkspur_chain.hpp"
+
 #include <deque>
 #include <thread>
 
@@ -62,6 +64,7 @@ struct Host {
   explicit Host(LinkOptions options = {}, const Address& at = {"127.0.0.1", 0})
       : links(io, endpoint, noting_endings(std::move(options))), address(links.listen(at).value()) {}
   LinkOptions noting_endings(LinkOptions options) {
+    if (options.chain == nullptr) options.chain = &larkspur_chain(Network::kTest);
     options.closed = [this](const LinkStatus&, Ending why) {
       ++endings[why];
       if (on_ending) on_ending();
@@ -124,7 +127,7 @@ TEST(PeerLinks, KeepOneLinkToAPeerListedUnderTwoNames) {
 }
 
 TEST(PeerLinks, RefuseAnotherNetwork) {
-  Host server({.network = Network::kLark});
+  Host server({.chain = &larkspur_chain(Network::kLark)});
   Host client({.connect = {server.address}});
   EXPECT_TRUE(run_until({&server, &client}, [&] { return client.endings[Ending::kOtherNetwork] == 1; }));
 }
@@ -249,7 +252,7 @@ TEST(PeerLinks, HandOverAnInboundLinksLongBatchOfTransactionsInPartsAndInOrder) 
   for (std::uint8_t number = 0; number < 70; ++number) {
     Bytes bytes(layout::kMinSize);
     bytes.back() = number;
-    batch.emplace_back(std::move(bytes));
+    batch.push_back(larkspur_tx(std::move(bytes)));
   }
   const auto check = [&]<typename Kind>(const Kind& whole) {
     Host server;

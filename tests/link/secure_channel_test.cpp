@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "chain/larkspur_chain.hpp"
+
 namespace larkspur {
 namespace {
 
@@ -10,7 +12,7 @@ using Error = SecureChannel::Error;
 
 struct Side {
   Side(Role role, Network network, wire::VersionRange versions = wire::kVersions)
-      : channel(role, network, sent, versions) {}
+      : channel(role, larkspur_chain(network).traits().network, sent, versions) {}
 
   // Reads what the other side has sent, up to `end`.
   tl::expected<std::size_t, Error> hear(const Side& other, std::size_t end = SIZE_MAX) {

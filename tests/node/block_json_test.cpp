@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include "chain/larkspur_chain.hpp"
+#include "chain/larkspur_node.hpp"
 
 namespace larkspur {
 namespace {
@@ -17,12 +18,13 @@ std::string with_balance(std::string_view balance) {
 }
 
 std::string problem(std::string_view text) {
-  const auto posted = parse_block(text);
+  const auto posted = parse_block(larkspur_node(), text);
   return posted ? "it parsed" : posted.error();
 }
 
 TEST(BlockJson, ABalanceKeepsAllItsBitsAndIsNeverRounded) {
-  const AccountUpdate update = parse_block(with_balance("18446744073709551615")).value().block.accounts.at(0);
+  const AccountUpdate update =
+      parse_block(larkspur_node(), with_balance("18446744073709551615")).value().block.accounts.at(0);
   EXPECT_EQ(to_hex(update.key), kKey);
   EXPECT_EQ(Account::of(update.account).balance, UINT64_MAX);
   EXPECT_EQ(Account::of(update.account).next_nonce, 3U);
@@ -33,7 +35,8 @@ TEST(BlockJson, ABalanceKeepsAllItsBitsAndIsNeverRounded) {
 
 TEST(BlockJson, AMissingListIsEmptyAndAnUnknownMemberIsIgnored) {
   const auto posted =
-      parse_block(fmt::format(R"({{"height":7,"time":[],"confirmed":["{}"]}})", kKey)).value();
+      parse_block(larkspur_node(), fmt::format(R"({{"height":7,"time":[],"confirmed":["{}"]}})", kKey))
+          .value();
   EXPECT_EQ(posted.block.height, 7U);
   EXPECT_EQ(posted.block.confirmed.at(0).hex(), kKey);
   EXPECT_TRUE(posted.block.accounts.empty());
@@ -42,7 +45,9 @@ TEST(BlockJson, AMissingListIsEmptyAndAnUnknownMemberIsIgnored) {
 
 TEST(BlockJson, AHashAndAParentAreEachOptional) {
   const Block block =
-      parse_block(fmt::format(R"({{"height":1,"hash":"{}","parent":null}})", kKey)).value().block;
+      parse_block(larkspur_node(), fmt::format(R"({{"height":1,"hash":"{}","parent":null}})", kKey))
+          .value()
+          .block;
   EXPECT_EQ(to_hex(block.hash.value()), kKey);
   EXPECT_EQ(block.parent, std::nullopt);
   EXPECT_THAT(problem(R"({"height":1,"parent":"ab"})"), HasSubstr("`parent`"));

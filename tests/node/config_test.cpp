@@ -5,6 +5,8 @@
 
 #include <fstream>
 
+#include "chain/larkspur_node.hpp"
+
 namespace larkspur {
 namespace {
 
@@ -14,7 +16,7 @@ tl::expected<NodeConfig, std::string> configure(std::string_view toml,
                                                 const NodeFlags& flags = {{"data", {"d"}}}) {
   const std::string file = testing::TempDir() + std::to_string(getpid()) + "-node.toml";
   std::ofstream(file) << toml;
-  auto config = make_config(file, flags);
+  auto config = make_config(larkspur_node(), file, flags);
   std::filesystem::remove(file);
   return config;
 }
@@ -24,8 +26,8 @@ std::string error_of(const tl::expected<NodeConfig, std::string>& config) {
 }
 
 TEST(Config, WithOnlyAFolderIsAHomeNodeOnTheMainNetwork) {
-  const NodeConfig config = make_config(std::nullopt, {{"data", {"d"}}}).value();
-  EXPECT_EQ(config.network, Network::kLark);
+  const NodeConfig config = make_config(larkspur_node(), std::nullopt, {{"data", {"d"}}}).value();
+  EXPECT_EQ(config.network, "lark");
   EXPECT_FALSE(config.settings.listens);
   EXPECT_EQ(config.settings.pool_bytes, std::size_t{512} << 20);
   EXPECT_EQ(config.settings.variant, Variant{});
@@ -37,7 +39,8 @@ TEST(Config, TheLedgerIsTheChainsOnTheMainNetworkUnlessItIsSaidToBeOpen) {
   EXPECT_TRUE(configure("")->settings.chain_ledger);
   EXPECT_FALSE(configure("network = 'test'")->settings.chain_ledger);
   EXPECT_FALSE(configure("ledger = 'open'")->settings.chain_ledger);
-  EXPECT_FALSE(make_config(std::nullopt, {{"data", {"d"}}, {"ledger", {"open"}}})->settings.chain_ledger);
+  EXPECT_FALSE(make_config(larkspur_node(), std::nullopt, {{"data", {"d"}}, {"ledger", {"open"}}})
+                   ->settings.chain_ledger);
 }
 
 TEST(Config, ReadsEveryKeyFromTheFile) {
@@ -66,7 +69,7 @@ TEST(Config, ReadsEveryKeyFromTheFile) {
   EXPECT_EQ(config.outbound, 2U);
   EXPECT_EQ(config.max_inbound, 7U);
   EXPECT_TRUE(config.settings.listens);
-  EXPECT_EQ(config.network, Network::kTest);
+  EXPECT_EQ(config.network, "test");
   EXPECT_EQ(config.settings.pool_bytes, std::size_t{3} << 19);
   EXPECT_EQ(config.settings.epoch, std::chrono::seconds(30));
   EXPECT_EQ(config.settings.fluff_chance, 0.3);

@@ -5,6 +5,7 @@
 #include <fstream>
 #include <regex>
 
+#include "chain/larkspur_node.hpp"
 #include "node/service/config.hpp"
 
 namespace larkspur {
@@ -29,14 +30,14 @@ tl::expected<NodeConfig, std::string> uncommented(bool examples_too, const NodeF
     file << line.substr(wanted ? 1 : 0) << '\n';
   }
   file.close();
-  auto config = make_config(path, flags);
+  auto config = make_config(larkspur_node(), path, flags);
   std::filesystem::remove(path);
   return config;
 }
 
 TEST(ShippedConfig, HasEveryKeyOnceAndNoOther) {
   std::vector<std::string> known = protocol_key_names();
-  for (const NodeOption& option : node_options()) known.emplace_back(option.key);
+  for (const NodeOption& option : node_options(larkspur_node())) known.emplace_back(option.key);
   std::vector<std::string> shipped;
   for (const std::string& line : shipped_lines()) {
     if (std::smatch match; std::regex_match(line, match, kKeyLine)) shipped.push_back(match[1]);
@@ -45,9 +46,10 @@ TEST(ShippedConfig, HasEveryKeyOnceAndNoOther) {
 }
 
 TEST(ShippedConfig, ShowsTheRealDefaults) {
-  const NodeConfig plain =
-      make_config(std::nullopt, {{"data", {"/var/lib/larkspur"}}, {"api", {kUsualApi.text()}}}).value();
-  EXPECT_TRUE(make_config(kShipped, {}) == plain);
+  const NodeConfig plain = make_config(larkspur_node(), std::nullopt,
+                                       {{"data", {"/var/lib/larkspur"}}, {"api", {kUsualApi.text()}}})
+                               .value();
+  EXPECT_TRUE(make_config(larkspur_node(), kShipped, {}) == plain);
   EXPECT_TRUE(uncommented(false) == plain);
 }
 

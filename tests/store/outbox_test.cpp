@@ -11,7 +11,7 @@ namespace larkspur::store {
 namespace {
 
 struct RunningOutbox {
-  explicit RunningOutbox(Folder& folder) : outbox(folder, alarm, [] {}) {}
+  explicit RunningOutbox(Folder& folder) : outbox(larkspur_chain(), folder, alarm, [] {}) {}
 
   // Waits until `count` saves in all are acknowledged, or the disk has failed.
   bool await(std::size_t count) {

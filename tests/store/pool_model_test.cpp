@@ -359,7 +359,8 @@ TEST(ExpiredIds, OnlyTheLatestAreRemembered) {
 TEST(PoolIndex, EntriesAreFoundOnBothSidesOfFourBillion) {
   PoolIndex index;
   const Position first = (Position{1} << 32) - 2000;
-  for (std::uint64_t serial = 0; serial < 4000; ++serial) index.add(first + serial, make({serial}), 0, false);
+  for (std::uint64_t serial = 0; serial < 4000; ++serial)
+    index.add(first + serial, make({serial}).header(), std::nullopt, 0, false);
   for (std::uint64_t serial = 0; serial < 4000; ++serial) {
     std::vector<Position> found;
     index.each_with(make({serial}).id().short_id(), [&](Position position) { found.push_back(position); });

@@ -8,7 +8,8 @@ namespace larkspur::store {
 
 struct RunningPool {
   explicit RunningPool(Folder& folder, std::size_t segment_bytes = 2000)
-      : pool(folder, alarm, {.wake = [] {}, .recent_bytes = 1000, .segment_bytes = segment_bytes},
+      : pool(larkspur_chain(), folder, alarm,
+             {.wake = [] {}, .recent_bytes = 1000, .segment_bytes = segment_bytes},
              [this] { return wall_ms; }),
         ledger(folder, pool, alarm, [] {}) {}
 

@@ -22,9 +22,10 @@ constexpr PublicKey kOtherShop{2};
 // One life of a node's store. It does the relay's part for confirmed ids.
 struct Life {
   explicit Life(Folder& folder, std::size_t kept_bytes = 1 << 20)
-      : events(folder, alarm, {.kept_bytes = kept_bytes}, [] { return 0; }),
+      : events(larkspur_chain(), folder, alarm, {.kept_bytes = kept_bytes}, [] { return 0; }),
         pool(
-            folder, alarm, {.wake = [] {}, .recent_bytes = 1000}, [] { return 0; }, &events),
+            larkspur_chain(), folder, alarm, {.wake = [] {}, .recent_bytes = 1000}, [] { return 0; },
+            &events),
         ledger(folder, pool, alarm, [] {}) {
     events.ledger_recovered(ledger);
   }

@@ -25,12 +25,13 @@ class StoreOnDisk : public testing::Test {
   ~StoreOnDisk() override { fs::remove_all(root); }
 
   std::string refusal() const {
-    const auto opened = Store::open(options);
+    const auto opened = Store::open(*chain, options);
     return opened ? "it opened" : opened.error();
   }
 
   fs::path root;
   std::atomic<int> wakes = 0;
+  const Chain* chain = &larkspur_chain();
   StoreOptions options;
 };
 
@@ -38,7 +39,7 @@ TEST_F(StoreOnDisk, WhatIsSyncedIsAnnouncedAndIsThereAfterARestart) {
   const Transaction own = make({1});
   const Transaction delivered = make({2});
   {
-    const auto store = Store::open(options).value();
+    const auto store = Store::open(*chain, options).value();
     store->remember_first_hops({AddressKey{7}});
     store->save(own);
     ASSERT_TRUE(eventually([&] { return wakes == 1; }));
@@ -48,7 +49,7 @@ TEST_F(StoreOnDisk, WhatIsSyncedIsAnnouncedAndIsThereAfterARestart) {
     EXPECT_EQ(store->poll().pool_synced, 1U);
     EXPECT_EQ(store->poll().pool_synced, std::nullopt);
   }
-  const auto store = Store::open(options).value();
+  const auto store = Store::open(*chain, options).value();
   EXPECT_EQ(store->recovered().outbox.at(0).id(), own.id());
   EXPECT_THAT(store->recovered().first_hops, testing::ElementsAre(AddressKey{7}));
   const Delivery entry = store->page({}).entries.at(0);
@@ -58,7 +59,7 @@ TEST_F(StoreOnDisk, WhatIsSyncedIsAnnouncedAndIsThereAfterARestart) {
 }
 
 TEST_F(StoreOnDisk, APaymentThatExpiresInTheOutboxIsKnownAsExpired) {
-  const auto store = Store::open(options).value();
+  const auto store = Store::open(*chain, options).value();
   for (const Minute expiry : {100, 101}) {
     store->save(make({1, expiry}));
     store->retire(make({1, expiry}).id());
@@ -70,14 +71,14 @@ TEST_F(StoreOnDisk, APaymentThatExpiresInTheOutboxIsKnownAsExpired) {
 TEST_F(StoreOnDisk, APaymentThatIsReplacedInTheOutboxIsKnownAsSuchAfterARestartAndOnceItHasExpired) {
   const Transaction own = make({1, 100});
   {
-    const auto store = Store::open(options).value();
+    const auto store = Store::open(*chain, options).value();
     store->save(own);
     store->save_block(
         {.height = 1, .accounts = {{own.sender(), Account{.next_nonce = own.conflict_key() + 1}}}});
     ASSERT_TRUE(eventually([&] { return store->poll().taken.has_value(); }));
     EXPECT_EQ(store->history(own.id()).fate, Fate::kReplaced);
   }
-  const auto store = Store::open(options).value();
+  const auto store = Store::open(*chain, options).value();
   EXPECT_EQ(store->history(own.id()).fate, Fate::kReplaced);
   store->retire(own.id());
   EXPECT_EQ(store->history(own.id()).state, TxHistory::State::kExpired);
@@ -85,7 +86,7 @@ TEST_F(StoreOnDisk, APaymentThatIsReplacedInTheOutboxIsKnownAsSuchAfterARestartA
 }
 
 TEST_F(StoreOnDisk, TheFolderAndItsFilesAreForTheirOwnerOnly) {
-  const auto store = Store::open(options).value();
+  const auto store = Store::open(*chain, options).value();
   EXPECT_EQ(fs::status(options.folder).permissions(), fs::perms::owner_all);
   for (const auto& file : fs::directory_iterator(options.folder)) {
     EXPECT_EQ(file.status().permissions(), fs::perms::owner_read | fs::perms::owner_write) << file;
@@ -93,20 +94,20 @@ TEST_F(StoreOnDisk, TheFolderAndItsFilesAreForTheirOwnerOnly) {
 }
 
 TEST_F(StoreOnDisk, ASecondNodeIsLockedOutUntilTheFirstStops) {
-  auto first = Store::open(options).value();
+  auto first = Store::open(*chain, options).value();
   EXPECT_THAT(refusal(), HasSubstr("is in use by another node"));
   first.reset();
-  EXPECT_TRUE(Store::open(options).has_value());
+  EXPECT_TRUE(Store::open(*chain, options).has_value());
 }
 
 TEST_F(StoreOnDisk, AnotherNetworksFolderIsRefused) {
-  ASSERT_TRUE(Store::open(options).has_value());
-  options.network = Network::kTest;
+  ASSERT_TRUE(Store::open(*chain, options).has_value());
+  chain = &larkspur_chain(Network::kTest);
   EXPECT_THAT(refusal(), HasSubstr("network 'lark', and this node is on 'test'"));
 }
 
 TEST_F(StoreOnDisk, AnotherVersionsFolderIsRefused) {
-  ASSERT_TRUE(Store::open(options).has_value());
+  ASSERT_TRUE(Store::open(*chain, options).has_value());
   std::ofstream(options.folder / "format") << "larkspur data, format 2, network lark\n";
   EXPECT_THAT(refusal(), HasSubstr("from another version"));
 }
@@ -118,8 +119,8 @@ TEST_F(StoreOnDisk, AFileInPlaceOfTheFolderIsRefused) {
 }
 
 TEST_F(StoreOnDisk, DamageFoundWhileRunningIsReportedOnce) {
-  Store::open(options).value()->pool().append(make({1}), false);
-  const auto store = Store::open(options).value();
+  Store::open(*chain, options).value()->pool().append(make({1}), false);
+  const auto store = Store::open(*chain, options).value();
   fs::resize_file(options.folder / "pool-segment-00000000000000000000", 40);
   EXPECT_TRUE(store->page({}).entries.empty());
   EXPECT_THAT(store->poll().failure, testing::Optional(HasSubstr("is damaged")));

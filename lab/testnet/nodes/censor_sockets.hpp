@@ -37,7 +37,7 @@ class CensorSockets final : private PeerSocket::Owner {
   Address node_;
   HeardIds& heard_;
   std::unique_ptr<Caller> caller_;
-  PeerSocket::Context context_{*this, Network::kTest};
+  PeerSocket::Context context_{*this, larkspur_chain(Network::kTest)};
   std::vector<std::shared_ptr<Socket>> sockets_;  // by PeerId, with gaps
   Alarm alarm_;
 };

@@ -79,7 +79,9 @@ void HostileNode::start_life() {
   life_->witness.emplace(
       plan, [this] { return gang_.stopwatch.now(); }, gang_.sent, node_, *life_->adversary, testimony_);
 
-  LinkOptions options{.outbound = own.links, .max_inbound = plan.scenario.network.max_inbound};
+  LinkOptions options{.chain = &larkspur_chain(Network::kTest),
+                      .outbound = own.links,
+                      .max_inbound = plan.scenario.network.max_inbound};
   for (const NodeIndex peer : own.connect) options.connect.push_back(gang_.links.route(node_, peer));
   if (node_ == plan.supernode) {
     options.max_inbound = options.max_handshakes = 2 * plan.nodes.size();
@@ -158,10 +160,10 @@ std::unique_ptr<Endpoint> HostileNode::make_adversary() {
   const auto poll_store = [this] {
     if (const auto synced = life_->store->poll().pool_synced) life_->relay->pool_synced(*synced);
   };
-  life_->store = value_of(Store::open({.folder = folder_,
-                                       .network = Network::kTest,
-                                       .wake = [=, this] { asio::post(loop_, poll_store); }}),
-                          node_);
+  life_->store =
+      value_of(Store::open(larkspur_chain(Network::kTest),
+                           {.folder = folder_, .wake = [=, this] { asio::post(loop_, poll_store); }}),
+               node_);
   const NodePlan& own = gang_.plan.nodes[node_];
   Settings settings = gang_.plan.settings;
   settings.listens = own.kind == NodeKind::kPublic;

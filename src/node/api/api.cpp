@@ -11,9 +11,6 @@ namespace {
 constexpr std::string_view kOneTransaction = "/v1/transactions/";
 constexpr std::string_view kOneAccount = "/v1/accounts/";
 constexpr std::string_view kBlocks = "/v1/chain/blocks";
-constexpr const char* kOpenApi =
-#include "openapi_json.inc"
-    ;
 
 HttpResponse only(std::string_view method) {
   auto refusal = HttpResponse::problem(405, "method-not-allowed", fmt::format("Use {} here.", method));
@@ -21,14 +18,14 @@ HttpResponse only(std::string_view method) {
   return refusal;
 }
 
-HttpResponse account_state(std::string_view text, const Ledger& ledger) {
+HttpResponse account_state(std::string_view text, const std::array<std::string, 2>& fields,
+                           const Ledger& ledger) {
   const auto key = TxId::parse(text);
   if (!key) return HttpResponse::problem(400, "bad-request", "A key is 64 hex digits.");
-  const Account account = Account::of(ledger.account(key->bytes));
-  return HttpResponse::json(200, {{"key", key->hex()},
-                                  {"balance", account.balance},
-                                  {"next_nonce", account.next_nonce},
-                                  {"height", ledger.height()}});
+  const PolicyData account = ledger.account(key->bytes);
+  return HttpResponse::json(
+      200,
+      {{"key", key->hex()}, {fields[0], account[0]}, {fields[1], account[1]}, {"height", ledger.height()}});
 }
 
 }  // namespace
@@ -55,16 +52,18 @@ void Api::handle(const HttpRequest& request, HttpReply reply) {
                                health.settings.chain_ledger);
     });
   }
-  if (path.starts_with(kOneAccount)) {
-    return get([&] { return account_state(path.substr(kOneAccount.size()), store.ledger()); });
+  if (path.starts_with(kOneAccount) && program.account_fields) {
+    return get([&] {
+      return account_state(path.substr(kOneAccount.size()), *program.account_fields, store.ledger());
+    });
   }
   if (path == "/v1/pool") return get([&] { return feed.answer(request, readers); });
-  if (path == "/v1/events") return get([&] { return shop_events(request, store.events(), readers); });
+  if (path == "/v1/events") return get([&] { return shop_events(request, store, readers); });
   if (path == "/v1/status") return get([&] { return health.status(); });
   if (path == "/v1/peers") return get([&] { return health.peers(); });
   if (path == "/metrics") return get([&] { return health.metrics(); });
-  if (path == "/openapi.json") {
-    return get([] { return HttpResponse{.content_type = "application/json", .body = kOpenApi}; });
+  if (path == "/openapi.json" && !program.openapi.empty()) {
+    return get([&] { return HttpResponse{.content_type = "application/json", .body = program.openapi}; });
   }
   reply(HttpResponse::problem(404, "not-found", "There is nothing at this path."));
 }

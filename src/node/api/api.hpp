@@ -9,6 +9,7 @@
 namespace larkspur {
 
 struct Api {
+  const NodeProgram& program;
   const Relay& relay;
   Store& store;
   Submissions& submissions;

@@ -63,7 +63,7 @@ void BlockIntake::start_next() {
   std::string body = std::move(posts_.front().body);
   waiting_bytes_ -= body.size();
   parser_ = std::jthread([this, body = std::move(body)]() mutable {
-    auto posted = parse_block(std::exchange(body, {}));
+    auto posted = parse_block(program_, std::exchange(body, {}));
     boost::asio::post(io_, [this, posted = std::move(posted)]() mutable { parsed(std::move(posted)); });
   });
 }

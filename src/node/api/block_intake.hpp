@@ -25,7 +25,8 @@ class BlockIntake {
   static constexpr std::size_t kMostWaitingBytes = 2 * kLargestBody;
   static constexpr std::size_t kMostWaiting = 256;
 
-  BlockIntake(boost::asio::io_context& io, Store& store) : io_(io), store_(store) {}
+  BlockIntake(boost::asio::io_context& io, const NodeProgram& program, Store& store)
+      : io_(io), program_(program), store_(store) {}
 
   // The caller has borne the chain's token.
   void post(const HttpRequest& request, HttpReply reply);
@@ -47,6 +48,7 @@ class BlockIntake {
   void finish(HttpResponse response);
 
   boost::asio::io_context& io_;
+  const NodeProgram& program_;
   Store& store_;
   std::deque<Post> posts_;  // the first is having its turn
   std::size_t waiting_bytes_ = 0;

@@ -10,7 +10,7 @@ namespace {
 
 namespace json = boost::json;
 
-// A fraction or an exponent makes it a double, which would round a balance.
+// A fraction or an exponent makes it a double, which would round a large number.
 std::optional<std::uint64_t> whole_number(const json::value* value) {
   if (value == nullptr) return std::nullopt;
   if (value->is_uint64()) return value->get_uint64();
@@ -22,20 +22,20 @@ std::optional<TxId> read_id(const json::value& value) {
   return value.is_string() ? TxId::parse(value.get_string()) : std::nullopt;
 }
 
-std::optional<AccountUpdate> read_account(const json::value& value) {
+std::optional<AccountUpdate> read_account(const std::array<std::string, 2>& fields,
+                                          const json::value& value) {
   const json::object* members = value.if_object();
   if (members == nullptr || !members->contains("key")) return std::nullopt;
   const auto key = read_id(members->at("key"));
-  const auto balance = whole_number(members->if_contains("balance"));
-  const auto next_nonce = whole_number(members->if_contains("next_nonce"));
-  if (!key || !balance || !next_nonce) return std::nullopt;
-  return AccountUpdate{key->bytes, {*balance, *next_nonce}};
+  const auto first = whole_number(members->if_contains(fields[0]));
+  const auto second = whole_number(members->if_contains(fields[1]));
+  if (!key || !first || !second) return std::nullopt;
+  return AccountUpdate{key->bytes, {*first, *second}};
 }
 
 template <typename Item>
-std::optional<std::string> read_list(const json::object& block, std::string_view name,
-                                     std::optional<Item> (*read)(const json::value&), std::string_view form,
-                                     std::vector<Item>& items) {
+std::optional<std::string> read_list(const json::object& block, std::string_view name, const auto& read,
+                                     std::string_view form, std::vector<Item>& items) {
   const json::value* list = block.if_contains(name);
   if (list == nullptr) return std::nullopt;
   if (!list->is_array()) return fmt::format("`{}` must be a list.", name);
@@ -49,7 +49,7 @@ std::optional<std::string> read_list(const json::object& block, std::string_view
 
 }  // namespace
 
-tl::expected<PostedBlock, std::string> parse_block(std::string_view text) {
+tl::expected<PostedBlock, std::string> parse_block(const NodeProgram& program, std::string_view text) {
   json::monotonic_resource memory;
   boost::system::error_code error;
   const json::value document = json::parse(text, error, &memory);
@@ -72,9 +72,13 @@ tl::expected<PostedBlock, std::string> parse_block(std::string_view text) {
   }
   if (auto problem = read_list(members, "confirmed", read_id, "64 hex digits", posted.block.confirmed))
     return tl::unexpected(std::move(*problem));
-  constexpr std::string_view kAccount =
-      "a `key` of 64 hex digits, with a `balance` and a `next_nonce` that are whole numbers below 2^64";
-  if (auto problem = read_list(members, "accounts", read_account, kAccount, posted.block.accounts))
+  if (!program.account_fields) return posted;
+  const auto& fields = *program.account_fields;
+  const std::string form =
+      fmt::format("a `key` of 64 hex digits, with a `{}` and a `{}` that are whole numbers below 2^64",
+                  fields[0], fields[1]);
+  const auto read = [&](const json::value& value) { return read_account(fields, value); };
+  if (auto problem = read_list(members, "accounts", read, form, posted.block.accounts))
     return tl::unexpected(std::move(*problem));
   return posted;
 }

@@ -2,7 +2,9 @@
 #pragma once
 
 #include <tl/expected.hpp>
-#include "larkspur/ledger.hpp"
+
+#include <tl/expected.hpp>
+#include "larkspur/node.hpp"
 
 namespace larkspur {
 
@@ -11,7 +13,8 @@ struct PostedBlock {
   bool snapshot = false;  // it stands for all the blocks up to its height
 };
 
-// The error is a sentence for the chain's operator.
-tl::expected<PostedBlock, std::string> parse_block(std::string_view text);
+// The error is a sentence for the chain's operator. `accounts` is read only if the program names their
+// fields.
+tl::expected<PostedBlock, std::string> parse_block(const NodeProgram& program, std::string_view text);
 
 }  // namespace larkspur

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "store/events/shop_events.hpp"
 #include "tx/decimal.hpp"
 
 namespace larkspur {
@@ -28,7 +29,7 @@ std::optional<Cursor> parse_cursor(std::string_view text) {
   return Cursor{load<std::uint32_t>(*run, 0), *seq};
 }
 
-void append_details(const Event& event, std::string& out) {
+void append_details(const Chain& chain, const Event& event, std::string& out) {
   if (event.type == EventType::kGap) {
     out += fmt::format(R"(,"reason":"missed-payments","height":{},"count":{})", event.height, event.count);
     return append_ids("ids", event.others, out);
@@ -36,15 +37,18 @@ void append_details(const Event& event, std::string& out) {
   if (event.type != EventType::kStart) out += fmt::format(R"(,"id":"{}")", event.id.hex());
   if (event.type == EventType::kConflict) append_ids("conflicts", event.others, out);
   if (!event.payment) return;
-  append_terms(*event.payment, out);
+  append_terms(chain, *event.payment, out);
   out += fmt::format(R"(,"hex":"{}")", to_hex(event.payment->bytes()));
 }
 
 class EventReader final : public FeedReader {
  public:
-  EventReader(FeedReaders& readers, const FeedQuery& query, const store::ShopEvents& events,
-              PayeeNumber payee, Cursor after)
-      : FeedReader(readers, query, "events"), events_(events), payee_(payee), after_(after) {}
+  EventReader(FeedReaders& readers, const FeedQuery& query, Store& store, PayeeNumber payee, Cursor after)
+      : FeedReader(readers, query, "events"),
+        chain_(store.chain()),
+        events_(store.events()),
+        payee_(payee),
+        after_(after) {}
 
  private:
   Next step(std::size_t most, std::string& out) override {
@@ -60,7 +64,7 @@ class EventReader final : public FeedReader {
       add(logged.cursor, out, [&] {
         out += fmt::format(R"(,"seq":{},"at_ms":{},"type":"{}")", logged.cursor.seq, logged.at_ms,
                            type_name(logged.event.type));
-        append_details(logged.event, out);
+        append_details(chain_, logged.event, out);
       });
     }
     if (page.more) return Next::kMore;
@@ -80,6 +84,7 @@ class EventReader final : public FeedReader {
     empty_ = false;
   }
 
+  const Chain& chain_;
   const store::ShopEvents& events_;
   PayeeNumber payee_;
   Cursor after_;
@@ -88,7 +93,7 @@ class EventReader final : public FeedReader {
 
 }  // namespace
 
-HttpResponse shop_events(const HttpRequest& request, store::ShopEvents& events, FeedReaders& readers) {
+HttpResponse shop_events(const HttpRequest& request, Store& store, FeedReaders& readers) {
   const auto query = FeedQuery::parse(request);
   if (!query) return HttpResponse::problem(400, "bad-request", query.error());
   if (!query->payee) return HttpResponse::problem(400, "bad-request", "`payee` is required.");
@@ -97,10 +102,10 @@ HttpResponse shop_events(const HttpRequest& request, store::ShopEvents& events, 
     return HttpResponse::problem(400, "bad-request", "`after` and Last-Event-ID must be an event's cursor.");
   }
   if (auto refusal = readers.refusal()) return std::move(*refusal);
-  const auto payee = events.follow(*query->payee);
+  const auto payee = store.events().follow(*query->payee);
   if (!payee)
     return HttpResponse::problem(409, "too-many-payees", "This node follows too many keys already.");
-  return FeedReader::respond(std::make_unique<EventReader>(readers, *query, events, *payee, *after));
+  return FeedReader::respond(std::make_unique<EventReader>(readers, *query, store, *payee, *after));
 }
 
 }  // namespace larkspur

@@ -4,11 +4,11 @@
 #pragma once
 
 #include "node/api/feed.hpp"
-#include "store/events/shop_events.hpp"
+#include "store/store.hpp"
 
 namespace larkspur {
 
 // The response must outlive neither `events` nor `readers`.
-HttpResponse shop_events(const HttpRequest& request, store::ShopEvents& events, FeedReaders& readers);
+HttpResponse shop_events(const HttpRequest& request, Store& store, FeedReaders& readers);
 
 }  // namespace larkspur

@@ -34,13 +34,10 @@ tl::expected<FeedQuery, const char*> FeedQuery::parse(const HttpRequest& request
   return query;
 }
 
-// Numbers and hex need no escaping.
-void append_terms(const RawTx& raw, std::string& out) {
-  const auto payment = Transaction::checked_earlier(raw);
-  out += fmt::format(
-      FMT_COMPILE(R"(,"payer":"{}","payee":"{}","amount":"{}","fee":"{}","nonce":"{}","expiry":{})"),
-      to_hex(payment.sender()), to_hex(payee_of(payment.raw())), amount_of(payment.raw()),
-      fee_of(payment.raw()), payment.conflict_key(), payment.expiry());
+void append_terms(const Chain& chain, const RawTx& raw, std::string& out) {
+  JsonFields fields(out);
+  chain.describe(raw, fields);
+  out += fmt::format(FMT_COMPILE(R"(,"expiry":{})"), raw.header().expiry);
 }
 
 void append_ids(std::string_view name, std::span<const TxId> ids, std::string& out) {

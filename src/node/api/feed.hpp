@@ -5,7 +5,7 @@
 // so a reader costs the same little memory however slow it is and however much it asks for.
 #pragma once
 
-#include "chain/larkspur_chain.hpp"
+#include "larkspur/chain.hpp"
 #include "link/clock.hpp"
 #include "node/http/http.hpp"
 
@@ -18,15 +18,14 @@ struct FeedQuery {
   bool live = false;
   std::optional<std::string_view> after;  // a view into the request; in a stream, Last-Event-ID comes first
   std::size_t limit = 1000;
-  std::optional<PublicKey> payee;
+  std::optional<Recipient> payee;
 
   // The error is a sentence for the client.
   static tl::expected<FeedQuery, const char*> parse(const HttpRequest& request);
 };
 
-// Appends `,"payer":...` and so on, up to the expiry. Amounts are strings, as JSON loses digits beyond 53
-// bits.
-void append_terms(const RawTx& raw, std::string& out);
+// Appends the chain's own members, and the expiry.
+void append_terms(const Chain& chain, const RawTx& raw, std::string& out);
 // Appends `,"NAME":[...]`.
 void append_ids(std::string_view name, std::span<const TxId> ids, std::string& out);
 

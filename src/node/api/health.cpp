@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "chain/account_policy.hpp"
 #include "node/api/exposition.hpp"
 
 namespace larkspur {
@@ -32,18 +31,19 @@ std::uint64_t available_bytes(const std::filesystem::path& folder) {
 
 HttpResponse Health::status() const {
   const RelayStatus now = relay.status(read_clocks());
-  return HttpResponse::json(
-      200, {{"ready", now.ready},
-            {"behind", now.behind},
-            {"missed_payments", now.missed},
-            {"closed_minutes", relay.closed_minutes(read_clocks())},
-            {"network", name(config.network)},
-            {"peers",
-             {{"outbound", count(now, Direction::kOutbound)}, {"inbound", count(now, Direction::kInbound)}}},
-            {"pool", {{"transactions", pool.count()}, {"bytes", pool.bytes()}}},
-            {"min_fee", AccountPolicy::of(relay.policy()).min_fee()},
-            {"chain", {{"ledger", settings.chain_ledger ? "chain" : "open"}, {"height", ledger.height()}}},
-            {"traffic", to_json(links.traffic())}});
+  json::object document{
+      {"ready", now.ready},
+      {"behind", now.behind},
+      {"missed_payments", now.missed},
+      {"closed_minutes", relay.closed_minutes(read_clocks())},
+      {"network", config.network},
+      {"peers",
+       {{"outbound", count(now, Direction::kOutbound)}, {"inbound", count(now, Direction::kInbound)}}},
+      {"pool", {{"transactions", pool.count()}, {"bytes", pool.bytes()}}}};
+  for (const NodeProgram::Gauge& gauge : program.gauges) document[gauge.name] = gauge.read(relay.policy());
+  document["chain"] = {{"ledger", settings.chain_ledger ? "chain" : "open"}, {"height", ledger.height()}};
+  document["traffic"] = to_json(links.traffic());
+  return HttpResponse::json(200, document);
 }
 
 HttpResponse Health::peers() const {
@@ -69,7 +69,7 @@ HttpResponse Health::metrics() const {
   Exposition out;
   out.add_info("info", "What this node is.",
                {{"version", LARKSPUR_VERSION},
-                {"network", name(config.network)},
+                {"network", config.network},
                 {"ledger", settings.chain_ledger ? "chain" : "open"},
                 {"kind", settings.listens ? "public" : "home"}});
   out.add("ready", "1 if the node has peers and has caught up.", now.ready);
@@ -88,8 +88,8 @@ HttpResponse Health::metrics() const {
   out.add("pool_transactions", "Unsettled transactions in the pool.", pool.count());
   out.add("pool_bytes", "Transaction bytes in the pool.", pool.bytes());
   out.add("pool_limit_bytes", "Transaction bytes that the pool may hold.", settings.pool_bytes);
-  out.add("min_fee", "The least fee that a wallet must pay for each byte.",
-          AccountPolicy::of(relay.policy()).min_fee());
+  for (const NodeProgram::Gauge& gauge : program.gauges)
+    out.add(gauge.name, gauge.help, gauge.read(relay.policy()));
   out.add("chain_height", "The last block that the chain has posted.", ledger.height());
   out.add("declined_transactions", "Peers' transactions that are known and were not taken.", now.declined);
   out.add("deliveries_total", "Transactions that ever entered this folder's pool.", pool.end());

@@ -9,6 +9,7 @@
 namespace larkspur {
 
 struct Health {
+  const NodeProgram& program;
   const Settings& settings;
   const Relay& relay;
   const Pool& pool;

@@ -72,7 +72,7 @@ class PoolFeed::Reader final : public FeedReader {
                        entry.at_ms);
     if (query_.settled) out.append(R"(,"state":")").append(state_name(entry.fate)) += '"';
     if (!entry.conflicts.empty()) append_ids("conflicts", entry.conflicts, out);
-    if (query_.terms) append_terms(entry.raw, out);
+    if (query_.terms) append_terms(feed_.store_.chain(), entry.raw, out);
     if (query_.hex) out += fmt::format(R"(,"hex":"{}")", to_hex(entry.raw.bytes()));
     out += '}';
     end_item(out);

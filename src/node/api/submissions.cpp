@@ -1,5 +1,4 @@
 #include "node/api/submissions.hpp"
-#include "chain/account_policy.hpp"
 
 namespace larkspur {
 namespace {
@@ -10,40 +9,38 @@ constexpr Duration kLongestWait = std::chrono::milliseconds(850);
 constexpr Duration kFrozenAfter = std::chrono::milliseconds(250);
 constexpr Duration kWaitAfterFreeze = std::chrono::milliseconds(250);
 
-struct Explanation {
-  unsigned status = 0;
-  std::string_view detail;
-};
+using Answer = NodeProgram::Answer;
 
-Explanation explain(Invalid why) {
+Answer explain(Invalid why) {
   switch (why) {
     case Invalid::kMalformed:
       return {422, "These bytes do not have a transaction's layout."};
     case Invalid::kTooLarge:
-      return {413, "A transaction is at most 1,024 bytes."};
+      return {413, "The transaction is larger than this chain allows."};
     case Invalid::kWrongNetwork:
       return {422, "The transaction is for another network than this node's."};
     case Invalid::kBadSignature:
-      return {422, "The signature is not the payer's."};
+      return {422, "The signature is not the sender's."};
     case Invalid::kBadExpiry:
       return {422, "The expiry must lie 5 to 60 minutes ahead of this node's clock."};
   }
   return {};
 }
 
-Explanation explain(const PolicyRefusal& why) { return {why == kFeeTooLow ? 402U : 422U, why.explanation}; }
+Answer explain(const PolicyRefusal& why) { return {422, std::string(why.explanation)}; }
 
-Explanation explain(Busy why) {
+Answer explain(Busy why) {
   switch (why) {
     case Busy::kConflict:
       return {409,
-              "The pool holds another transaction with this payer and nonce, or the chain has spent it."};
+              "The pool holds a transaction that conflicts with this one, or the chain has settled one."};
     case Busy::kPoolFull:
       return {503, "This node's pool has no room, or most of its peers' pools have none."};
     case Busy::kQueueFull:
-      return {503,
-              "The node is overloaded, or this payer has too much unsettled. The payment may yet be relayed, "
-              "so retry with the same bytes."};
+      return {
+          503,
+          "The node is overloaded, or this sender has too much unsettled. The payment may yet be relayed, "
+          "so retry with the same bytes."};
     case Busy::kDiskFailed:
       return {503, "The disk failed. The payment may yet be relayed, so retry with the same bytes."};
   }
@@ -52,12 +49,11 @@ Explanation explain(Busy why) {
 
 }  // namespace
 
-Submissions::Submissions(boost::asio::io_context& io, Relay& relay, Store& store,
+Submissions::Submissions(boost::asio::io_context& io, const NodeProgram& program, Relay& relay, Store& store,
                          std::function<void()> submitted)
-    : relay_(relay),
-      store_(store),
-      submitted_(std::move(submitted)),
-      alarm_(io, [this] { refuse_overdue(); }) {}
+    : program_(program), relay_(relay), store_(store), submitted_(std::move(submitted)), alarm_(io, [this] {
+        refuse_overdue();
+      }) {}
 
 void Submissions::submit(const HttpRequest& request, HttpReply reply) {
   // A web page can send the usual form and text types without asking, but not this one.
@@ -68,7 +64,7 @@ void Submissions::submit(const HttpRequest& request, HttpReply reply) {
   if (drained_) return refuse(Busy::kQueueFull, reply);
 
   const Now now = read_clocks();
-  const RawTx raw = larkspur_tx(Bytes(request.body.begin(), request.body.end()));
+  const RawTx raw(store_.chain(), Bytes(request.body.begin(), request.body.end()));
   const auto outcome = relay_.submit(now, raw);
   if (!outcome) {
     refuse(outcome.error(), reply);
@@ -130,10 +126,10 @@ void Submissions::accept(const TxId& id, const HttpReply& reply) {
 
 void Submissions::refuse(const Refusal& why, const HttpReply& reply) {
   ++answers_[code(why)];
-  const Explanation explanation = std::visit([](auto reason) { return explain(reason); }, why);
-  boost::json::object further;
-  if (why == Refusal(kFeeTooLow)) further["min_fee"] = AccountPolicy::of(relay_.policy()).min_fee();
-  reply(HttpResponse::problem(explanation.status, code(why), explanation.detail, further));
+  Answer answer = std::visit([](auto reason) { return explain(reason); }, why);
+  if (program_.explain) program_.explain(why, relay_.policy(), answer);
+  const boost::json::object further(answer.numbers.begin(), answer.numbers.end());
+  reply(HttpResponse::problem(answer.status, code(why), answer.detail, further));
 }
 
 }  // namespace larkspur

@@ -9,6 +9,7 @@
 #include <deque>
 #include <map>
 
+#include "larkspur/node.hpp"
 #include "link/clock.hpp"
 #include "node/api/exposition.hpp"
 #include "node/http/http.hpp"
@@ -20,7 +21,8 @@ namespace larkspur {
 class Submissions {
  public:
   // `submitted` is called whenever the relay has been given one.
-  Submissions(boost::asio::io_context& io, Relay& relay, Store& store, std::function<void()> submitted);
+  Submissions(boost::asio::io_context& io, const NodeProgram& program, Relay& relay, Store& store,
+              std::function<void()> submitted);
 
   void submit(const HttpRequest& request, HttpReply reply);
   void acknowledge(const TxId& id);
@@ -47,6 +49,7 @@ class Submissions {
   void refuse_overdue();
   void refuse_until(Time time, Busy why);
 
+  const NodeProgram& program_;
   Relay& relay_;
   Store& store_;
   std::function<void()> submitted_;

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "chain/account_policy.hpp"
 #include "node/api/pool_feed.hpp"
 
 namespace larkspur {
@@ -11,16 +10,15 @@ namespace {
 using State = TxHistory::State;
 
 // `coverage` is null on an open ledger.
-HttpResponse describe(const TxId& id, const TxHistory& history, const Relay* coverage) {
+HttpResponse describe(const Chain& chain, const TxId& id, const TxHistory& history, const Policy* coverage) {
   std::string_view state = state_name(history.fate);
   if (!is_settled(history.fate) && history.state == State::kOwn) state = "relaying";
   if (!is_settled(history.fate) && history.state == State::kExpired) state = "expired";
   std::string body = fmt::format(R"({{"id":"{}","state":"{}")", id.hex(), state);
   append_ids("conflicts", history.conflicts, body);
-  if (coverage != nullptr)
-    body += fmt::format(R"(,"covered":{})", AccountPolicy::of(coverage->policy()).covered(id));
+  if (coverage != nullptr) body += fmt::format(R"(,"covered":{})", coverage->covered(id));
   if (history.raw) {
-    append_terms(*history.raw, body);
+    append_terms(chain, *history.raw, body);
     body += fmt::format(R"(,"hex":"{}")", to_hex(history.raw->bytes()));
   }
   return {.content_type = "application/json", .body = body + "}\n"};
@@ -29,20 +27,20 @@ HttpResponse describe(const TxId& id, const TxHistory& history, const Relay* cov
 // Holds `seen` back for the moment until the entry is synced, so that whoever hears it finds it on a page.
 class OnceSynced final : public BodySource {
  public:
-  OnceSynced(const TxId& id, const Store& store, const Relay* coverage)
+  OnceSynced(const TxId& id, const Store& store, const Policy* coverage)
       : id_(id), store_(store), coverage_(coverage) {}
 
   Next produce(std::string& out) override {
     const TxHistory history = store_.history(id_);
     if (history.state == State::kSyncing && monotonic_time() < give_up_at_) return Next::kLater;
-    out += describe(id_, history, coverage_).body;
+    out += describe(store_.chain(), id_, history, coverage_).body;
     return Next::kDone;
   }
 
  private:
   TxId id_;
   const Store& store_;
-  const Relay* coverage_;
+  const Policy* coverage_;
   Time give_up_at_ = monotonic_time() + kLongestWaitForSync;
 };
 
@@ -62,12 +60,12 @@ HttpResponse transaction_state(std::string_view text, const Relay& relay, Store&
   if (history.state == State::kUnknown && !is_settled(history.fate)) {
     return HttpResponse::problem(404, "not-found", "This node knows of no such transaction.");
   }
-  const Relay* coverage = chain_ledger ? &relay : nullptr;
+  const Policy* coverage = chain_ledger ? &relay.policy() : nullptr;
   if (history.state == State::kSyncing) {
     store.hurry_pool();
     return {.content_type = "application/json", .source = std::make_unique<OnceSynced>(*id, store, coverage)};
   }
-  return describe(*id, history, coverage);
+  return describe(store.chain(), *id, history, coverage);
 }
 
 }  // namespace larkspur

@@ -48,13 +48,6 @@ Outcome set_data(NodeConfig& config, Text text) {
   return {};
 }
 
-Outcome set_network(NodeConfig& config, Text text) {
-  const auto network = parse_network(text);
-  if (!network) return tl::unexpected(fmt::format("'{}' is neither lark nor test", text));
-  config.network = *network;
-  return {};
-}
-
 Outcome set_pool_mb(NodeConfig& config, Text text) {
   const auto mb = parse_decimal<double>(text, 0.01, 65'536);
   if (!mb) return tl::unexpected(fmt::format("'{}' is not a number from 0.01 to 65536", text));
@@ -75,12 +68,6 @@ Outcome set_dial_from(NodeConfig& config, Text text) {
   return error ? tl::unexpected(fmt::format("'{}' is not an IP address", text)) : Outcome();
 }
 
-Outcome set_ledger(NodeConfig& config, Text text) {
-  config.settings.chain_ledger = text == "chain";
-  if (config.settings.chain_ledger || text == "open") return {};
-  return tl::unexpected(fmt::format("'{}' is neither open nor chain", text));
-}
-
 Outcome set_log_format(NodeConfig& config, Text text) {
   config.log.json = text == "json";
   if (config.log.json || text == "text") return {};
@@ -93,38 +80,71 @@ Outcome set_log_level(NodeConfig& config, Text text) {
   return tl::unexpected(fmt::format("'{}' is not debug, info, warning or error", text));
 }
 
-constexpr std::array<NodeOption, 16> kOptions{{
-    {"data", Kind::kText, "DIR", "The node's folder, made if it is missing (required)", set_data},
-    {"network", Kind::kText, "lark|test", "The network to join (default lark)", set_network},
-    {"api", Kind::kText, "HOST:PORT",
-     "Serve the HTTP API here (default 127.0.0.1:7401, or a free port if that is taken)",
-     [](NodeConfig& config, Text text) { return set_address(config.api, text); }},
-    {"pool_mb", Kind::kNumber, "N", "MiB of transactions that the pool may hold (default 512)", set_pool_mb},
-    {"listen", Kind::kText, "HOST:PORT", "Accept peers here; without it, a home node",
-     [](NodeConfig& config, Text text) { return set_address(config.listen, text); }},
-    {"connect", Kind::kList, "HOST:PORT", "A peer to dial; repeat it for more, and for spares",
-     [](NodeConfig& config, Text text) { return add_peer(config.connect, text); }},
-    {"seed_node", Kind::kList, "HOST:PORT",
-     "Discover the network from here; repeat it for more. Ignored with --connect",
-     [](NodeConfig& config, Text text) { return add_peer(config.seeds, text); }},
-    {"advertise", Kind::kText, "IP:PORT", "Where others reach this public node, if not at --listen",
-     set_advertise},
-    {"dial_from", Kind::kText, "IP", "Make outbound links from this address of the machine", set_dial_from},
-    {"ledger", Kind::kText, "open|chain",
-     "chain: payers must be funded by its blocks; open (the default on test networks): all are", set_ledger},
-    {"proxy", Kind::kText, "HOST:PORT", "Dial only through this SOCKS5 proxy, such as Tor's 127.0.0.1:9050",
-     set_proxy},
-    {"outbound", Kind::kNumber, "N", "Outbound links to keep (default 8)",
-     [](NodeConfig& config, Text text) { return set_number(config.outbound, text, 0, 64); }},
-    {"max_inbound", Kind::kNumber, "N", "Inbound links to accept (default 120)",
-     [](NodeConfig& config, Text text) { return set_number(config.max_inbound, text, 0, 20'000); }},
-    {"log_format", Kind::kText, "text|json", "Lines for people (the default), or a JSON object a line",
-     set_log_format},
-    {"log_level", Kind::kText, "LEVEL", "debug, info (the default), warning or error", set_log_level},
-    {"dial_as_inbound", Kind::kList, "HOST:PORT",
-     "Test networks only: an extra link, dialled but treated as inbound",
-     [](NodeConfig& config, Text text) { return add_peer(config.dial_as_inbound, text); }},
-}};
+Outcome check_choice(const std::vector<std::string>& choices, Text text) {
+  if (choices.empty() || std::ranges::count(choices, text) > 0) return {};
+  if (choices.size() == 2)
+    return tl::unexpected(fmt::format("'{}' is neither {} nor {}", text, choices[0], choices[1]));
+  return tl::unexpected(fmt::format("'{}' is not {}", text, fmt::join(choices, " or ")));
+}
+
+NodeOption network_option(const NodeProgram& program) {
+  std::vector<std::string> names;
+  for (const NodeProgram::Network& network : program.networks) names.push_back(network.name);
+  return {"network", Kind::kText, fmt::to_string(fmt::join(names, "|")),
+          fmt::format("The network to join (default {})", names.at(0)),
+          [names](NodeConfig& config, Text text) {
+            config.network = text;
+            return check_choice(names, text);
+          }};
+}
+
+NodeOption chain_option(const NodeProgram::Option& option) {
+  return {option.key, Kind::kText,
+          option.choices.empty() ? "TEXT" : fmt::to_string(fmt::join(option.choices, "|")), option.help,
+          [option](NodeConfig& config, Text text) {
+            config.chain_options[option.key] = text;
+            return check_choice(option.choices, text);
+          }};
+}
+
+std::vector<NodeOption> basic_options(const NodeProgram& program) {
+  return {
+      {"data", Kind::kText, "DIR", "The node's folder, made if it is missing (required)", set_data},
+      network_option(program),
+      {"api", Kind::kText, "HOST:PORT",
+       "Serve the HTTP API here (default 127.0.0.1:7401, or a free port if that is taken)",
+       [](NodeConfig& config, Text text) { return set_address(config.api, text); }},
+      {"pool_mb", Kind::kNumber, "N", "MiB of transactions that the pool may hold (default 512)",
+       set_pool_mb},
+      {"listen", Kind::kText, "HOST:PORT", "Accept peers here; without it, a home node",
+       [](NodeConfig& config, Text text) { return set_address(config.listen, text); }},
+      {"connect", Kind::kList, "HOST:PORT", "A peer to dial; repeat it for more, and for spares",
+       [](NodeConfig& config, Text text) { return add_peer(config.connect, text); }},
+      {"seed_node", Kind::kList, "HOST:PORT",
+       "Discover the network from here; repeat it for more. Ignored with --connect",
+       [](NodeConfig& config, Text text) { return add_peer(config.seeds, text); }},
+      {"advertise", Kind::kText, "IP:PORT", "Where others reach this public node, if not at --listen",
+       set_advertise},
+      {"dial_from", Kind::kText, "IP", "Make outbound links from this address of the machine", set_dial_from},
+  };
+}
+
+std::vector<NodeOption> further_options() {
+  return {
+      {"proxy", Kind::kText, "HOST:PORT", "Dial only through this SOCKS5 proxy, such as Tor's 127.0.0.1:9050",
+       set_proxy},
+      {"outbound", Kind::kNumber, "N", "Outbound links to keep (default 8)",
+       [](NodeConfig& config, Text text) { return set_number(config.outbound, text, 0, 64); }},
+      {"max_inbound", Kind::kNumber, "N", "Inbound links to accept (default 120)",
+       [](NodeConfig& config, Text text) { return set_number(config.max_inbound, text, 0, 20'000); }},
+      {"log_format", Kind::kText, "text|json", "Lines for people (the default), or a JSON object a line",
+       set_log_format},
+      {"log_level", Kind::kText, "LEVEL", "debug, info (the default), warning or error", set_log_level},
+      {"dial_as_inbound", Kind::kList, "HOST:PORT",
+       "Test networks only: an extra link, dialled but treated as inbound",
+       [](NodeConfig& config, Text text) { return add_peer(config.dial_as_inbound, text); }},
+  };
+}
 
 std::string located(const toml::source_region& source, std::string_view key, std::string_view problem) {
   return fmt::format("{}:{}: {}: {}", *source.path, source.begin.line, key, problem);
@@ -168,16 +188,16 @@ Outcome apply_value(NodeConfig& config, const NodeOption& option, const toml::no
   return {};
 }
 
-Outcome apply_file(NodeConfig& config, const toml::table& table, const NodeFlags& flags,
-                   SettingsMaker protocol) {
+Outcome apply_file(NodeConfig& config, std::span<const NodeOption> options, const toml::table& table,
+                   const NodeFlags& flags, SettingsMaker protocol) {
   const auto settings = read_protocol(table.get("protocol"), protocol);
   if (!settings) return tl::unexpected(settings.error());
   config.settings = *settings;
   for (const auto& [key, value] : table) {
     if (key == "protocol" || flags.contains(key.str())) continue;
-    const auto* option = std::ranges::find(kOptions, key.str(), &NodeOption::key);
+    const auto option = std::ranges::find(options, key.str(), &NodeOption::key);
     const Outcome applied =
-        option == kOptions.end() ? tl::make_unexpected("unknown key") : apply_value(config, *option, value);
+        option == options.end() ? tl::make_unexpected("unknown key") : apply_value(config, *option, value);
     if (!applied) return tl::unexpected(located(key.source(), key, applied.error()));
   }
   return {};
@@ -195,6 +215,18 @@ tl::expected<toml::table, std::string> parse(const std::filesystem::path& file) 
   }
 }
 
+Outcome check_dial_as_inbound(const NodeProgram& program, const NodeConfig& config) {
+  if (config.dial_as_inbound.empty()) return {};
+  std::vector<std::string> allowed;
+  for (const NodeProgram::Network& network : program.networks) {
+    if (network.for_tests) allowed.push_back(network.name);
+  }
+  if (std::ranges::count(allowed, config.network) > 0) return {};
+  if (allowed.empty()) return tl::make_unexpected("--dial-as-inbound is only for test networks");
+  return tl::unexpected(
+      fmt::format("--dial-as-inbound is only for --network {}", fmt::join(allowed, " or ")));
+}
+
 }  // namespace
 
 std::string NodeOption::flag() const {
@@ -203,16 +235,23 @@ std::string NodeOption::flag() const {
   return name;
 }
 
-std::span<const NodeOption> node_options() { return kOptions; }
+std::vector<NodeOption> node_options(const NodeProgram& program) {
+  std::vector<NodeOption> options = basic_options(program);
+  std::ranges::transform(program.options, std::back_inserter(options), chain_option);
+  std::ranges::move(further_options(), std::back_inserter(options));
+  return options;
+}
 
-tl::expected<NodeConfig, std::string> make_config(const std::optional<std::filesystem::path>& file,
+tl::expected<NodeConfig, std::string> make_config(const NodeProgram& program,
+                                                  const std::optional<std::filesystem::path>& file,
                                                   const NodeFlags& flags, SettingsMaker protocol) {
-  NodeConfig config;
+  const std::vector<NodeOption> options = node_options(program);
+  NodeConfig config{.network = program.networks.at(0).name};
   const auto table = file ? parse(*file) : toml::table();
   if (!table) return tl::unexpected(table.error());
-  if (auto applied = apply_file(config, *table, flags, protocol); !applied)
+  if (auto applied = apply_file(config, options, *table, flags, protocol); !applied)
     return tl::unexpected(applied.error());
-  for (const NodeOption& option : kOptions) {
+  for (const NodeOption& option : options) {
     const auto given = flags.find(option.key);
     if (given == flags.end()) continue;
     for (const std::string& value : given->second) {
@@ -220,15 +259,14 @@ tl::expected<NodeConfig, std::string> make_config(const std::optional<std::files
       if (!applied) return tl::unexpected(fmt::format("{}: {}", option.flag(), applied.error()));
     }
   }
-  // Without the ledger, anyone can fill every pool for nothing.
-  if (!flags.contains("ledger") && !table->contains("ledger"))
-    config.settings.chain_ledger = config.network == Network::kLark;
   if (config.data.empty()) return tl::make_unexpected("--data is required");
-  if (!config.dial_as_inbound.empty() && config.network != Network::kTest) {
-    return tl::make_unexpected("--dial-as-inbound is only for --network test");
-  }
+  if (auto allowed = check_dial_as_inbound(program, config); !allowed) return tl::unexpected(allowed.error());
   if (config.advertise && !config.listen) return tl::make_unexpected("--advertise needs --listen");
   config.settings.listens = config.listen.has_value();
+  const NodeProgram::Setup setup = program.set_up(config.network, std::exchange(config.chain_options, {}));
+  if (setup.chain == nullptr) return tl::make_unexpected("the program has no chain for these options");
+  config.chain = setup.chain;
+  config.settings.chain_ledger = setup.checks_accounts;
   return config;
 }
 

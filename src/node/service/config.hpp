@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "chain/larkspur_chain.hpp"
+#include "larkspur/node.hpp"
 #include "link/address.hpp"
 #include "node/service/logging.hpp"
 #include "relay/boundary/protocol_keys.hpp"
@@ -14,7 +14,8 @@ namespace larkspur {
 inline const Address kUsualApi{"127.0.0.1", 7401};
 
 struct NodeConfig {
-  Network network = Network::kLark;
+  std::string network;
+  const Chain* chain = nullptr;  // of that network
   std::filesystem::path data;
   std::optional<Address> api;  // if not given: the usual one, or any free port if that is taken
   std::optional<Address> listen;
@@ -28,6 +29,7 @@ struct NodeConfig {
   std::size_t max_inbound = 120;
   LogOptions log;
   Settings settings;
+  NodeProgram::OptionValues chain_options;  // only until `NodeProgram::set_up` has had them
 
   bool discovers() const { return connect.empty(); }
   bool operator==(const NodeConfig&) const = default;
@@ -36,23 +38,25 @@ struct NodeConfig {
 struct NodeOption {
   enum class Kind : std::uint8_t { kText, kNumber, kList };
   // Its error is a phrase for the operator.
-  using Apply = tl::expected<void, std::string> (*)(NodeConfig&, const std::string& value);
+  using Apply = std::function<tl::expected<void, std::string>(NodeConfig&, const std::string& value)>;
 
-  std::string_view key;  // in the file; the flag has dashes for underscores
+  std::string key;  // in the file; the flag has dashes for underscores
   Kind kind;
-  std::string_view value_name;
-  std::string_view help;
+  std::string value_name;
+  std::string help;
   Apply apply;
 
   std::string flag() const;
 };
-std::span<const NodeOption> node_options();
+// The library's options and the chain's own, in the order of `--help`.
+std::vector<NodeOption> node_options(const NodeProgram& program);
 
 // The values given on the command line, by key.
 using NodeFlags = std::map<std::string, std::vector<std::string>, std::less<>>;
 
 // A flag replaces the file's value, lists included. The error names the flag, or the file, line and key.
-tl::expected<NodeConfig, std::string> make_config(const std::optional<std::filesystem::path>& file,
+tl::expected<NodeConfig, std::string> make_config(const NodeProgram& program,
+                                                  const std::optional<std::filesystem::path>& file,
                                                   const NodeFlags& flags,
                                                   SettingsMaker protocol = make_settings);
 

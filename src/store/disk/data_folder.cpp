@@ -136,28 +136,24 @@ void make_folder(const fs::path& path) {
   PosixFile(path.parent_path(), O_RDONLY | O_DIRECTORY).sync_names();
 }
 
-Bytes format_text(Network network) {
-  const std::string text =
-      fmt::format("larkspur data, format {}, network {}\n", kFormatVersion, name(network));
-  return {text.begin(), text.end()};
-}
-
-void claim_format(Folder& folder, const fs::path& path, Network network) {
-  const Bytes expected = format_text(network);
+void claim_format(Folder& folder, const fs::path& path, NetworkName network) {
+  const std::string_view name(network.data(), network.size());
+  const std::string preamble = fmt::format("larkspur data, format {}, network ", kFormatVersion);
+  const std::string expected = fmt::format("{}{}\n", preamble, name);
   const auto file = folder.open("format");
   if (!file) {
     const auto fresh = folder.create("format.new");
-    fresh->write(0, expected);
+    fresh->write(0, Bytes(expected.begin(), expected.end()));
     fresh->sync();
     folder.rename("format.new", "format");
     return;
   }
-  const Bytes found = file->read(0, 2 * expected.size());
+  const Bytes contents = file->read(0, 2 * expected.size());
+  const std::string found(contents.begin(), contents.end());
   if (found == expected) return;
-  const Network other = network == Network::kLark ? Network::kTest : Network::kLark;
-  if (found == format_text(other)) {
+  if (found.size() == expected.size() && found.starts_with(preamble) && found.ends_with('\n')) {
     throw DiskError(fmt::format("{} holds data of the network '{}', and this node is on '{}'", path.string(),
-                                name(other), name(network)));
+                                found.substr(preamble.size(), name.size()), name));
   }
   throw DiskError(fmt::format("{} is damaged, or from another version: this one reads format {}",
                               (path / "format").string(), kFormatVersion));
@@ -165,7 +161,7 @@ void claim_format(Folder& folder, const fs::path& path, Network network) {
 
 }  // namespace
 
-std::unique_ptr<Folder> open_data_folder(const fs::path& path, Network network) {
+std::unique_ptr<Folder> open_data_folder(const fs::path& path, NetworkName network) {
   std::error_code error;
   const fs::path absolute = fs::absolute(path, error);
   if (error) fail("find the data folder", path, error.value());

@@ -7,12 +7,12 @@
 
 #include <filesystem>
 
-#include "chain/larkspur_chain.hpp"
+#include "larkspur/chain.hpp"
 #include "store/disk/disk.hpp"
 
 namespace larkspur::store {
 
 // Makes the folder if it is missing. Whatever names it holds are durable on return.
-std::unique_ptr<Folder> open_data_folder(const std::filesystem::path& path, Network network);
+std::unique_ptr<Folder> open_data_folder(const std::filesystem::path& path, NetworkName network);
 
 }  // namespace larkspur::store

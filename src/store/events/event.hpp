@@ -1,7 +1,7 @@
 // An event of a shop's stream, and a place in that stream. docs/shops.md says what each event means.
 #pragma once
 
-#include "chain/larkspur_chain.hpp"
+#include "larkspur/chain.hpp"
 
 namespace larkspur {
 

@@ -16,7 +16,7 @@ constexpr std::size_t kPaymentsPerRecord = 1024;
 enum class RecordKind : std::uint8_t { kStreams, kPayments, kEvent };
 
 struct SavedStream {
-  PublicKey key{};
+  Recipient key{};
   std::uint64_t seq = 0;
   std::uint64_t run = 0;
 };
@@ -60,14 +60,14 @@ Bytes encode(const Event& event, std::uint32_t run, std::int64_t at_ms) {
 }
 
 // The cursor's `seq` is left for the caller.
-LoggedEvent decode(ByteView record) {
+LoggedEvent decode(const Chain& chain, ByteView record) {
   if (take<RecordKind>(record) != RecordKind::kEvent) throw unreadable();
   const auto head = take<EventHead>(record);
   if (head.type > static_cast<std::uint16_t>(EventType::kGap)) throw unreadable();
   Event event{.type = static_cast<EventType>(head.type), .payee = head.payee, .id = head.id};
   if (event.type == EventType::kSeen) {
-    if (record.size() < layout::kMinSize) throw unreadable();
-    event.payment = larkspur_tx(Bytes(record.begin(), record.end()));
+    event.payment.emplace(chain, Bytes(record.begin(), record.end()));
+    if (!event.payment->readable()) throw unreadable();
     record = {};
   }
   if (has_height(event.type)) event.height = take<std::uint64_t>(record);
@@ -85,8 +85,9 @@ std::uint64_t random_bits() {
 
 }  // namespace
 
-EventLog::EventLog(Folder& folder, Alarm& alarm, const EventLogOptions& options)
-    : options_(options),
+EventLog::EventLog(const Chain& chain, Folder& folder, Alarm& alarm, const EventLogOptions& options)
+    : chain_(chain),
+      options_(options),
       run_(static_cast<std::uint32_t>(random_bits())),
       reported_(random_bits()),
       numbers_(0, SaltedHasher{random_bits()}),
@@ -96,7 +97,7 @@ Cursor EventLog::Stream::cursor_after(std::size_t count) const {
   return count == 0 ? dropped : Cursor{entries[count - 1].run, dropped.seq + count};
 }
 
-std::optional<PayeeNumber> EventLog::find(const PublicKey& key) const {
+std::optional<PayeeNumber> EventLog::find(const Recipient& key) const {
   const auto found = numbers_.find(key);
   return found == numbers_.end() ? std::nullopt : std::optional(found->second);
 }
@@ -117,7 +118,7 @@ void EventLog::recover(EventFiles::Place place, ByteView record) {
     }
     sizes_.back().checkpoint += record.size();
   } else {
-    const LoggedEvent logged = decode(record);
+    const LoggedEvent logged = decode(chain_, record);
     const Event& event = logged.event;
     if (event.payee >= streams_.size() + (event.type == EventType::kStart ? 1 : 0)) throw unreadable();
     index(event, {place, static_cast<std::uint32_t>(record.size()), logged.cursor.run});
@@ -135,7 +136,7 @@ void EventLog::recover_streams(ByteView saved) {
   }
 }
 
-void EventLog::add_stream(const PublicKey& key, Cursor dropped) {
+void EventLog::add_stream(const Recipient& key, Cursor dropped) {
   numbers_.emplace(key, static_cast<PayeeNumber>(streams_.size()));
   streams_.push_back({.key = key, .dropped = dropped});
 }
@@ -217,7 +218,7 @@ EventPage EventLog::page(PayeeNumber payee, Cursor after, std::size_t limit) con
   for (; page.events.size() < limit && is_synced(next); ++next) {
     const auto record = files_.read(stream.entries[next].place, stream.entries[next].size);
     if (!record) return page;
-    page.events.push_back(decode(*record));
+    page.events.push_back(decode(chain_, *record));
     page.events.back().cursor = stream.cursor_after(next + 1);
   }
   page.more = is_synced(next);

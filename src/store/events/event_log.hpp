@@ -8,7 +8,7 @@
 // more. Then the oldest files go until `kept_bytes` are left, but the file just closed always stays.
 #pragma once
 
-#include "chain/larkspur_chain.hpp"
+#include "larkspur/chain.hpp"
 #include "store/events/event_files.hpp"
 #include "store/events/reported_payments.hpp"
 
@@ -22,12 +22,12 @@ struct EventLogOptions {
 class EventLog {
  public:
   // Recovers what the folder holds.
-  EventLog(Folder& folder, Alarm& alarm, const EventLogOptions& options);
+  EventLog(const Chain& chain, Folder& folder, Alarm& alarm, const EventLogOptions& options);
 
   const ReportedPayments& reported() const { return reported_; }
   std::size_t payee_count() const { return streams_.size(); }
-  const PublicKey& key_of(PayeeNumber payee) const { return streams_[payee].key; }
-  std::optional<PayeeNumber> find(const PublicKey& key) const;
+  const Recipient& key_of(PayeeNumber payee) const { return streams_[payee].key; }
+  std::optional<PayeeNumber> find(const Recipient& key) const;
 
   // `final_minute` is one that the pool has expired for good.
   void add(const Event& event, std::int64_t at_ms, Minute final_minute);
@@ -46,7 +46,7 @@ class EventLog {
     std::uint32_t run = 0;
   };
   struct Stream {
-    PublicKey key{};
+    Recipient key{};
     Cursor dropped;  // the last event that has been deleted
     std::deque<Entry> entries;
 
@@ -60,15 +60,16 @@ class EventLog {
   void recover(EventFiles::Place place, ByteView record);
   void recover_streams(ByteView saved);
   void index(const Event& event, const Entry& entry);
-  void add_stream(const PublicKey& key, Cursor dropped);
+  void add_stream(const Recipient& key, Cursor dropped);
   void start_file(Minute final_minute);
   void drop_old_files();
 
+  const Chain& chain_;
   EventLogOptions options_;
   std::uint32_t run_;
   ReportedPayments reported_;
   std::deque<Stream> streams_;
-  boost::unordered_flat_map<PublicKey, PayeeNumber, SaltedHasher> numbers_;
+  boost::unordered_flat_map<Recipient, PayeeNumber, SaltedHasher> numbers_;
   std::deque<FileSize> sizes_;
   EventFiles files_;
 };

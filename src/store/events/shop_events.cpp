@@ -2,14 +2,15 @@
 
 namespace larkspur::store {
 
-ShopEvents::ShopEvents(Folder& folder, Alarm& alarm, const EventLogOptions& options,
+ShopEvents::ShopEvents(const Chain& chain, Folder& folder, Alarm& alarm, const EventLogOptions& options,
                        std::function<std::int64_t()> wall_ms)
-    : wake_(options.wake),
+    : chain_(chain),
+      wake_(options.wake),
       wall_ms_(std::move(wall_ms)),
-      log_(folder, alarm, options),
+      log_(chain, folder, alarm, options),
       latest_(0, log_.reported().all().hash_function()) {}
 
-std::optional<PayeeNumber> ShopEvents::follow(const PublicKey& key) {
+std::optional<PayeeNumber> ShopEvents::follow(const Recipient& key) {
   if (const auto known = log_.find(key)) return known;
   if (log_.payee_count() >= kMostPayees) return std::nullopt;
   const auto payee = static_cast<PayeeNumber>(log_.payee_count());
@@ -20,7 +21,8 @@ std::optional<PayeeNumber> ShopEvents::follow(const PublicKey& key) {
 }
 
 void ShopEvents::appended(const Transaction& transaction) {
-  const auto payee = log_.find(payee_of(transaction.raw()));
+  const auto key = chain_.recipient(transaction.raw());
+  const auto payee = key ? log_.find(*key) : std::nullopt;
   if (!payee) return;
   const TxId& id = transaction.id();
   if (log_.reported().find(id.fingerprint()) == nullptr)

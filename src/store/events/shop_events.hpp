@@ -10,7 +10,7 @@
 
 #include <map>
 
-#include "chain/larkspur_chain.hpp"
+#include "larkspur/chain.hpp"
 #include "store/events/event_log.hpp"
 #include "store/ledger/durable_ledger.hpp"
 
@@ -25,11 +25,11 @@ class ShopEvents final : public PoolListener {
   using IsCovered = std::function<bool(const TxId&)>;
 
   // Recovers what the folder holds.
-  ShopEvents(Folder& folder, Alarm& alarm, const EventLogOptions& options,
+  ShopEvents(const Chain& chain, Folder& folder, Alarm& alarm, const EventLogOptions& options,
              std::function<std::int64_t()> wall_ms);
 
   // Starts to follow the key, if it is new. Nothing if there are too many.
-  std::optional<PayeeNumber> follow(const PublicKey& key);
+  std::optional<PayeeNumber> follow(const Recipient& key);
   bool follows_any() const { return log_.payee_count() > 0; }
   EventPage page(PayeeNumber payee, Cursor after, std::size_t limit) const {
     return log_.page(payee, after, limit);
@@ -67,6 +67,7 @@ class ShopEvents final : public PoolListener {
   bool scan(DurablePool& pool);
   void compare(const DurablePool& pool, const IsCovered& covered, Fingerprint id, PaymentState present);
 
+  const Chain& chain_;
   std::function<void()> wake_;
   std::function<std::int64_t()> wall_ms_;
   EventLog log_;

@@ -29,7 +29,7 @@ DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, st
 
 DurableLedger::~DurableLedger() { pool_.on_settled({}); }
 
-PolicyData DurableLedger::account(const PublicKey& key) const {
+PolicyData DurableLedger::account(const Sender& key) const {
   const auto found = accounts_.find(key);
   return found == accounts_.end() ? PolicyData{} : found->second;
 }

@@ -11,7 +11,7 @@
 // are kept on disk in generations of `kGenerationMinutes`. A generation goes `kKeptMinutes` after its last
 // record, when all that it names has expired, unless it holds one of the newest `kLeastDepth` blocks. Any
 // block that is still kept can be undone. A chain that outruns `kMostStrays` or `kMostGenerations` makes the
-// oldest go sooner, and those payments are then stopped by their payers' nonces alone.
+// oldest go sooner, and those payments are then stopped by their senders' accounts alone.
 //
 // The strays that a restart finds are the missed payments, which the relay fetches. A node is brand-new for
 // `kNewMinutes` after it starts with no block and no pool entry ever on its disk. If its first block is a
@@ -21,7 +21,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 
-#include "chain/larkspur_chain.hpp"
+#include "larkspur/chain.hpp"
 #include "relay/containers/salted_hash.hpp"
 #include "store/ledger/ledger_writer.hpp"
 #include "store/pool/durable_pool.hpp"
@@ -60,7 +60,7 @@ class DurableLedger final : public Ledger {
 
   // That after the last block or rollback that has been taken whole.
   std::uint64_t height() const override { return height_; }
-  PolicyData account(const PublicKey& key) const override;
+  PolicyData account(const Sender& key) const override;
   bool confirmed(const TxId& id) const override;
 
   // Those that the disk held at start-up, in order of height. It hands them over once.

@@ -36,7 +36,7 @@ DiskError with_remedy(const Damage& damage) {
 
 AccountHasher::AccountHasher() { randombytes_buf(&seed, sizeof seed); }
 
-std::size_t AccountHasher::operator()(const PublicKey& key) const {
+std::size_t AccountHasher::operator()(const Sender& key) const {
   return XXH3_64bits_withSeed(key.data(), key.size(), seed);
 }
 
@@ -150,7 +150,7 @@ void LedgerFiles::commit(const LedgerHead& head, std::span<const AccountUpdate> 
 
 DroppedBlocks LedgerFiles::roll_back(const LedgerHead& head, const Accounts& earlier) {
   DroppedBlocks dropped{.rollback = {.height = head.height}};
-  boost::unordered_flat_set<PublicKey, AccountHasher> restored;  // by the oldest block that lists it
+  boost::unordered_flat_set<Sender, AccountHasher> restored;  // by the oldest block that lists it
   for (auto generation = head.end_generation - 1; generation != head_.end_generation; ++generation) {
     read_generation(generation, [&](const BlockRecord& record) {
       if (record.height <= head.height) return;

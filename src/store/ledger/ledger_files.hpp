@@ -15,7 +15,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
-#include "chain/larkspur_chain.hpp"
+#include "larkspur/chain.hpp"
 #include "store/disk/record_file.hpp"
 #include "store/ledger/block_record.hpp"
 
@@ -24,11 +24,11 @@ namespace larkspur::store {
 // A payee's key is any bytes that a payer likes, so all of them are hashed, under a secret.
 struct AccountHasher {
   AccountHasher();
-  std::size_t operator()(const PublicKey& key) const;
+  std::size_t operator()(const Sender& key) const;
 
   std::uint64_t seed = 0;
 };
-using Accounts = boost::unordered_flat_map<PublicKey, PolicyData, AccountHasher>;
+using Accounts = boost::unordered_flat_map<Sender, PolicyData, AccountHasher>;
 
 // An account of zeros takes no room.
 void set_account(const AccountUpdate& update, Accounts& accounts);

@@ -6,11 +6,12 @@ namespace larkspur::store {
 
 static_assert(PoolLogOptions::kMostSegmentBytes <= std::size_t{1} << PoolIndex::kOffsetBits);
 
-DurablePool::DurablePool(Folder& folder, Alarm& alarm, const PoolLogOptions& options,
+DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLogOptions& options,
                          std::function<std::int64_t()> wall_ms, PoolListener* listener)
-    : wall_ms_(std::move(wall_ms)),
+    : chain_(chain),
+      wall_ms_(std::move(wall_ms)),
       listener_(listener),
-      log_(folder, alarm, options,
+      log_(chain, folder, alarm, options,
            [this](Position position, const Transaction& transaction, std::size_t offset, bool expired) {
              if (expired) {
                note_expired(transaction.id(), Fate::kOpen);
@@ -21,7 +22,7 @@ DurablePool::DurablePool(Folder& folder, Alarm& alarm, const PoolLogOptions& opt
            }) {}
 
 void DurablePool::add(Position position, const Transaction& transaction, std::size_t offset, bool backlog) {
-  index_.add(position, transaction, offset, backlog);
+  index_.add(position, transaction.header(), chain_.recipient(transaction.raw()), offset, backlog);
   if (listener_ == nullptr) return;
   listener_->appended(transaction);
   if (!index_.contested(position)) return;
@@ -83,7 +84,7 @@ std::vector<Position> DurablePool::find_all(ShortId id) const {
 std::optional<Delivery> DurablePool::delivery(Position position) const {
   const PoolIndex::Entry& entry = index_.at(position);
   if (!entry.present) return std::nullopt;
-  return log_.read(position, entry.offset, entry.size());
+  return log_.read(position, entry.offset, index_.size_at(position));
 }
 
 std::optional<RawTx> DurablePool::body(Position position) const {
@@ -194,11 +195,11 @@ bool DurablePool::is_stale() const {
 std::optional<PageEntry> DurablePool::shown(Delivery delivery, const PoolFilter& filter) const {
   const Position position = delivery.seq - 1;
   PageEntry entry{std::move(delivery), index_.at(position).fate()};
-  bool wanted = !filter.payee || payee_of(entry.raw) == filter.payee;
+  bool wanted = !filter.payee || chain_.recipient(entry.raw) == filter.payee;
   if (index_.contested(position)) {
     for (const Rival& rival : rivals(entry.raw.header())) {
       entry.conflicts.push_back(rival.transaction.id());
-      wanted |= rival.position < position && payee_of(rival.transaction.raw()) == filter.payee;
+      wanted |= rival.position < position && chain_.recipient(rival.transaction.raw()) == filter.payee;
     }
   }
   return wanted ? std::optional(std::move(entry)) : std::nullopt;

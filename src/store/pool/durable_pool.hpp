@@ -26,7 +26,7 @@ class PoolListener {
 class DurablePool final : public Pool {
  public:
   // Recovers what the folder holds.
-  DurablePool(Folder& folder, Alarm& alarm, const PoolLogOptions& options,
+  DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLogOptions& options,
               std::function<std::int64_t()> wall_ms, PoolListener* listener = nullptr);
 
   Position begin() const override { return index_.empty() ? end() : index_.begin(); }
@@ -89,6 +89,7 @@ class DurablePool final : public Pool {
   bool give_fate(Position position, Fate fate);
   void hide_expired(Minute minute);
 
+  const Chain& chain_;
   std::function<std::int64_t()> wall_ms_;
   PoolListener* listener_;
   std::function<void(const FateRecord&)> settled_;

@@ -29,9 +29,9 @@ std::uint64_t PoolIndex::spread(std::uint32_t value) const {
 }
 
 std::uint32_t PoolIndex::spend_tag(const Header& header) const {
-  std::array<std::uint8_t, sizeof(PublicKey) + sizeof(std::uint64_t)> spend{};
-  std::memcpy(spend.data(), header.sender.data(), sizeof(PublicKey));
-  std::memcpy(&spend[sizeof(PublicKey)], &header.conflict_key, sizeof(std::uint64_t));
+  std::array<std::uint8_t, sizeof(Sender) + sizeof(std::uint64_t)> spend{};
+  std::memcpy(spend.data(), header.sender.data(), sizeof(Sender));
+  std::memcpy(&spend[sizeof(Sender)], &header.conflict_key, sizeof(std::uint64_t));
   return static_cast<std::uint32_t>(siphash(spend, key_));
 }
 
@@ -40,7 +40,7 @@ std::uint32_t PoolIndex::spend_tag_at(Position position) const {
   return chunk != nullptr ? chunk->spend_tags[position % kChunkSize] : 0;
 }
 
-std::uint8_t PoolIndex::payee_tag(const PublicKey& payee) const {
+std::uint8_t PoolIndex::payee_tag(const Recipient& payee) const {
   return std::max<std::uint8_t>(static_cast<std::uint8_t>(siphash(payee, key_)), kLeastPayeeTag);
 }
 
@@ -57,6 +57,13 @@ std::vector<Position> PoolIndex::likely_spends(const Header& header) const {
   std::vector<Position> positions = spends(spend_tag(header));
   std::ranges::sort(positions);
   return positions;
+}
+
+std::size_t PoolIndex::size_at(Position position) const {
+  const Chunk& chunk = *chunk_of(position);
+  const std::size_t slot = position % kChunkSize;
+  const std::size_t high = chunk.high_sizes.empty() ? 0 : chunk.high_sizes[slot];
+  return 1 + chunk.entries[slot].low_size + (high << kLowSizeBits);
 }
 
 bool PoolIndex::contested(Position position) const {
@@ -88,16 +95,21 @@ PoolIndex::Chunk& PoolIndex::make_chunk(Position position) {
   return *chunks_.back();
 }
 
-void PoolIndex::add(Position position, const Transaction& transaction, std::size_t offset, bool backlog) {
+void PoolIndex::add(Position position, const Header& header, const std::optional<Recipient>& payee,
+                    std::size_t offset, bool backlog) {
   Chunk& chunk = make_chunk(position);
   const std::size_t slot = position % kChunkSize;
-  chunk.entries[slot] = {.id = transaction.id().fingerprint(),
+  chunk.entries[slot] = {.id = header.id.fingerprint(),
                          .offset = offset,
-                         .memo_size = transaction.size() - layout::kMinSize,
-                         .expiry = transaction.expiry(),
+                         .low_size = (header.size - 1) % (1U << kLowSizeBits),
+                         .expiry = header.expiry,
                          .backlog = backlog};
-  chunk.spend_tags[slot] = spend_tag(transaction.header());
-  chunk.payee_tags[slot] = payee_tag(payee_of(transaction.raw()));
+  if (const auto high = static_cast<std::uint8_t>((header.size - 1) >> kLowSizeBits)) {
+    chunk.high_sizes.resize(kChunkSize);
+    chunk.high_sizes[slot] = high;
+  }
+  chunk.spend_tags[slot] = spend_tag(header);
+  chunk.payee_tags[slot] = payee_tag(payee.value_or(Recipient{}));
   newest_ = position;
   make_present(position);
 }
@@ -116,7 +128,7 @@ void PoolIndex::make_present(Position position) {
   if (present_++ == 0 || position < begin_) begin_ = position;
   if (entry.fate() == Fate::kOpen) {
     ++count_;
-    bytes_ += entry.size();
+    bytes_ += size_at(position);
   }
 
   by_short_id_.insert(hash(entry.id.short_id()), low_half(position),
@@ -153,11 +165,11 @@ void PoolIndex::settle(Position position, Fate fate) {
   Entry& entry = chunk_of(position)->entries[position % kChunkSize];
   if (entry.fate() == Fate::kOpen) {
     --count_;
-    bytes_ -= entry.size();
+    bytes_ -= size_at(position);
   }
   if (fate == Fate::kOpen) {
     ++count_;
-    bytes_ += entry.size();
+    bytes_ += size_at(position);
   }
   entry.fate_bits = static_cast<std::uint8_t>(fate);
 }
@@ -172,7 +184,7 @@ void PoolIndex::remove(Position position) {
   --present_;
   if (entry.fate() != Fate::kOpen) return;
   --count_;
-  bytes_ -= entry.size();
+  bytes_ -= size_at(position);
 }
 
 void PoolIndex::set_aside(Minute minute, const std::function<void(const Entry&)>& leaving) {

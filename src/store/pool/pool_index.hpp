@@ -1,7 +1,7 @@
 // What the pool keeps in memory: 30 bytes for each position, and two tables that lead to it by short id and
-// by payer and nonce. Positions are held in chunks, each freed when its last entry leaves.
+// by sender and conflict key. Positions are held in chunks, each freed when its last entry leaves.
 //
-// Every hash is keyed afresh at each start. A payer can still make any number of spends of one nonce, so
+// Every hash is keyed afresh at each start. A sender can still make any number of spends of one key, so
 // only the `kMostSpends` that expire last are found by it: enough to know of a conflict while there is one.
 // The tables hold the low half of a position, so they lose sight of an entry 2^32 deliveries after it.
 #pragma once
@@ -10,7 +10,7 @@
 #include <deque>
 #include <functional>
 
-#include "chain/larkspur_chain.hpp"
+#include "larkspur/chain.hpp"
 #include "larkspur/pool.hpp"
 #include "store/pool/pool_page.hpp"
 #include "store/pool/position_table.hpp"
@@ -21,18 +21,18 @@ class PoolIndex {
  public:
   static constexpr std::size_t kMostSpends = 17;
   static constexpr unsigned kOffsetBits = 22;
+  static constexpr unsigned kLowSizeBits = 10;
 
   struct Entry {
     Fingerprint id;
-    std::uint64_t offset : kOffsetBits = 0;  // of its record, in its segment
-    std::uint64_t memo_size : 10 = 0;
-    std::uint64_t expiry : 27 = 0;  // enough until the year 2225
+    std::uint64_t offset : kOffsetBits = 0;     // of its record, in its segment
+    std::uint64_t low_size : kLowSizeBits = 0;  // see `size_at`
+    std::uint64_t expiry : 27 = 0;              // enough until the year 2225
     std::uint64_t fate_bits : 2 = 0;
     std::uint64_t present : 1 = 0;
     std::uint64_t ambiguous : 1 = 0;
     std::uint64_t backlog : 1 = 0;
 
-    std::size_t size() const { return layout::kMinSize + memo_size; }
     Fate fate() const { return static_cast<Fate>(fate_bits); }
   };
   static_assert(sizeof(Entry) == 24);
@@ -51,6 +51,9 @@ class PoolIndex {
     return chunk != nullptr ? chunk->entries[position % kChunkSize] : kAbsent;
   }
 
+  // The bytes of a present entry's transaction.
+  std::size_t size_at(Position position) const;
+
   // Visits the position of every present entry with this short id, in no order.
   template <typename Visit>
   void each_with(ShortId id, const Visit& visit) const {
@@ -61,9 +64,9 @@ class PoolIndex {
     });
   }
 
-  // Entries that very probably have this transaction's payer and nonce, itself included.
+  // Entries that very probably have this transaction's sender and conflict key, itself included.
   std::vector<Position> likely_spends(const Header& header) const;
-  // False for a present entry only if no other has ever shared its payer and nonce.
+  // False for a present entry only if no other has ever shared its sender and conflict key.
   bool contested(Position position) const;
   // The first present entry in [from, to), or `to`.
   Position next_present(Position from, Position to) const { return next_match(from, to, {.settled = true}); }
@@ -71,7 +74,8 @@ class PoolIndex {
   Position next_match(Position from, Position to, const PoolFilter& filter) const;
 
   // `position` is later than any before.
-  void add(Position position, const Transaction& transaction, std::size_t offset, bool backlog);
+  void add(Position position, const Header& header, const std::optional<Recipient>& payee, std::size_t offset,
+           bool backlog);
   // The entry is present.
   void settle(Position position, Fate fate);
   // Every entry whose expiry is `minute` or earlier is shown to `leaving`, and is then no longer present.
@@ -89,7 +93,7 @@ class PoolIndex {
   static constexpr std::size_t kChunkSize = 1024;
   static constexpr Minute kNoExpiry = ~Minute{0};
   static const Entry kAbsent;
-  // An entry's rival tag is one of these, or else the payee tag of the one earlier spend of its nonce.
+  // An entry's rival tag is one of these, or else the payee tag of the one earlier spend of its key.
   enum : std::uint8_t { kNoRival, kLaterRivals, kEarlierRivals, kLeastPayeeTag };
 
   struct Chunk {
@@ -97,6 +101,8 @@ class PoolIndex {
     std::array<std::uint32_t, kChunkSize> spend_tags{};
     std::array<std::uint8_t, kChunkSize> payee_tags{};
     std::array<std::uint8_t, kChunkSize> rival_tags{};
+    // A size less one is split between `Entry::low_size` and this, which stays empty while all fit there.
+    std::vector<std::uint8_t> high_sizes;
     std::size_t present = 0;
     std::bitset<kChunkSize> aside;
     Minute earliest = kNoExpiry;  // no present entry expires sooner
@@ -112,7 +118,7 @@ class PoolIndex {
   std::uint64_t spread(std::uint32_t value) const;
   std::uint32_t spend_tag(const Header& header) const;
   std::uint32_t spend_tag_at(Position position) const;
-  std::uint8_t payee_tag(const PublicKey& payee) const;
+  std::uint8_t payee_tag(const Recipient& payee) const;
   std::vector<Position> spends(std::uint32_t tag) const;
 
   Chunk& make_chunk(Position position);

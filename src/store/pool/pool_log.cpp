@@ -13,12 +13,15 @@ constexpr std::size_t kMostReaders = 8;
 // The memory that a body takes, with its id, its count of references and the allocator's share.
 std::size_t footprint(const RawTx& raw) { return raw.size() + 128; }
 
-RawTx body_of(ByteView record) { return larkspur_tx(Bytes(record.begin() + kTimeSize, record.end())); }
+RawTx body_of(const Chain& chain, ByteView record) {
+  return {chain, Bytes(record.begin() + kTimeSize, record.end())};
+}
 
 }  // namespace
 
-PoolLog::PoolLog(Folder& folder, Alarm& alarm, const PoolLogOptions& options, const Visitor& visit)
-    : folder_(folder), alarm_(alarm), options_(options) {
+PoolLog::PoolLog(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLogOptions& options,
+                 const Visitor& visit)
+    : chain_(chain), folder_(folder), alarm_(alarm), options_(options) {
   try {
     manifest_ = PoolManifest::recover(folder);
     std::optional<RecordFile> last;
@@ -38,8 +41,9 @@ RecordFile PoolLog::recover(Segment& segment, const Visitor& visit) {
   const std::string name = segment.file_name();
   Position position = segment.first;
   auto file = RecordFile::recover(folder_, name, [&](std::size_t offset, ByteView record) {
-    if (record.size() < kTimeSize + layout::kMinSize) throw Damage(name, "it has a record that is too short");
-    const auto transaction = Transaction::checked_earlier(body_of(record));
+    if (record.size() < kTimeSize) throw Damage(name, "it has a record that is too short");
+    const auto transaction = Transaction::checked_earlier(body_of(chain_, record));
+    if (!transaction.raw().readable()) throw Damage(name, "it has a record that is no transaction");
     visit(position++, transaction, offset, transaction.expiry() <= manifest_.expired_through);
   });
   if (!file) throw Damage(name, "it is missing");
@@ -89,7 +93,8 @@ std::optional<Delivery> PoolLog::read(Position position, std::size_t offset, std
   const Segment& segment = *std::ranges::upper_bound(manifest_.segments, position, {}, &Segment::end);
   try {
     const Bytes record = RecordFile::read(reader(segment), segment.file_name(), offset, kTimeSize + size);
-    return Delivery{.seq = position + 1, .at_ms = load<std::int64_t>(record, 0), .raw = body_of(record)};
+    return Delivery{
+        .seq = position + 1, .at_ms = load<std::int64_t>(record, 0), .raw = body_of(chain_, record)};
   } catch (const DiskError& error) {
     alarm_.raise(error.what());
     return std::nullopt;

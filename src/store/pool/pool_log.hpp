@@ -24,7 +24,8 @@ class PoolLog {
   using Visitor = std::function<void(Position, const Transaction&, std::size_t offset, bool expired)>;
 
   // Recovers what the folder holds, and visits it in order.
-  PoolLog(Folder& folder, Alarm& alarm, const PoolLogOptions& options, const Visitor& visit);
+  PoolLog(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLogOptions& options,
+          const Visitor& visit);
 
   Position end() const { return manifest_.segments.back().end; }
   Position synced() const { return writer_->synced(); }
@@ -48,6 +49,7 @@ class PoolLog {
   void forget_old_bodies();
   File& reader(const Segment& segment) const;
 
+  const Chain& chain_;
   Folder& folder_;
   Alarm& alarm_;
   PoolLogOptions options_;

@@ -1,7 +1,7 @@
 // The pool as wallets and shops read it. Only synced entries show, so a `seq` never changes its meaning.
 #pragma once
 
-#include "chain/larkspur_chain.hpp"
+#include "larkspur/chain.hpp"
 #include "larkspur/pool.hpp"
 
 namespace larkspur {
@@ -13,9 +13,9 @@ struct Delivery {
 };
 
 struct PoolFilter {
-  // Only payments to this key, and alerts: later spends of such a payment's nonce, whomever they pay. A
+  // Only payments to this key, and alerts: later rivals of such a payment, whomever they pay. A
   // rival that came first is no entry of its own, since the payment's `conflicts` name it from the start.
-  std::optional<PublicKey> payee;
+  std::optional<Recipient> payee;
   bool settled = false;  // whether entries that the chain has settled show too
 };
 
@@ -49,7 +49,7 @@ struct TxHistory {
   };
   State state = State::kUnknown;
   Fate fate = Fate::kOpen;      // in any state
-  std::vector<TxId> conflicts;  // other entries of the pool with its payer and nonce, settled or not
+  std::vector<TxId> conflicts;  // other entries of the pool with its sender and conflict key, settled or not
   std::optional<RawTx> raw;     // if the pool or the outbox has it
 };
 

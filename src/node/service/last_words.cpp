@@ -1,4 +1,4 @@
-#include "cli/last_words.hpp"
+#include "node/service/last_words.hpp"
 
 #include <sys/uio.h>
 #include <unistd.h>

@@ -1,0 +1,82 @@
+// A whole node for any `Chain`: flags and a configuration file, a data folder, encrypted links, discovery,
+// and the HTTP API for submissions, transaction states, the pool's stream, blocks, status, peers and metrics.
+//
+//   int main(int argc, char** argv) { return larkspur::run_node(argc, argv, MyChain()); }
+//
+// That program takes the flags of `larkspur node`, such as `--data DIR --listen HOST:PORT`. docs/node.md
+// describes them, and the API. A chain with several networks, flags of its own or accounts fills in a
+// `NodeProgram` instead.
+#pragma once
+
+#include <functional>
+
+#include "larkspur/chain.hpp"
+
+namespace larkspur {
+
+// Runs until SIGTERM or SIGINT, and logs to standard error. Returns the exit status: 0 after a clean stop, 1
+// after a failure, 2 for bad usage. It takes over the process's signals, so call it once, from `main`.
+int run_node(int argc, const char* const* argv, const Chain& chain);
+
+// All that a node's program may say about itself. Only `networks` and `set_up` are required.
+struct NodeProgram {
+  // A value of `--network`.
+  struct Network {
+    std::string name;
+    bool for_tests = false;  // it allows `--dial-as-inbound`
+  };
+  // A flag of the chain's own, which is also a key of the configuration file.
+  struct Option {
+    std::string key;                   // the flag has dashes for underscores
+    std::vector<std::string> choices;  // if there are none, it takes any text
+    std::string help;
+  };
+  // By key. An option that was not given is absent.
+  using OptionValues = std::map<std::string, std::string, std::less<>>;
+
+  struct Setup {
+    const Chain* chain = nullptr;  // it must outlive `run_node`
+    // Whether the chain's `Policy` holds senders to the accounts that blocks state. The API then reports the
+    // ledger as "chain", not "open", and says whether each transaction is `covered`.
+    bool checks_accounts = false;
+  };
+
+  // A number that /v1/status and /metrics both show.
+  struct Gauge {
+    std::string name;
+    std::string help;
+    std::function<std::uint64_t(const Policy&)> read;
+  };
+
+  // How the API answers a wallet whose transaction is refused.
+  struct Answer {
+    unsigned status = 422;
+    std::string detail;                            // a sentence for people
+    std::map<std::string, std::uint64_t> numbers;  // further members of the problem document
+  };
+
+  // The words that start a node, for `--help`. The first also begins each error. The default is `argv[0]`.
+  std::string command;
+  std::string help_footer;
+
+  std::vector<Network> networks;  // the first is the default
+  std::vector<Option> options;
+  // Called once the flags and the file have been read.
+  std::function<Setup(std::string_view network, const OptionValues& options)> set_up;
+
+  // The names of an account's two numbers (`PolicyData`), in posted blocks and at /v1/accounts/KEY. Without
+  // them the node keeps no accounts.
+  std::optional<std::array<std::string, 2>> account_fields;
+  std::vector<Gauge> gauges;
+  // May change the library's answer to a refusal. The policy is the one that the chain made.
+  std::function<void(const Refusal& refusal, const Policy& policy, Answer& answer)> explain;
+  // Served at /openapi.json, unless it is empty.
+  std::string openapi;
+
+  // For a chain with one network and no flags of its own. The chain must outlive `run_node`.
+  static NodeProgram of(const Chain& chain);
+};
+
+int run_node(int argc, const char* const* argv, const NodeProgram& program);
+
+}  // namespace larkspur

@@ -1,0 +1,68 @@
+#include "chain/larkspur_node.hpp"
+
+#include "chain/account_policy.hpp"
+#include "chain/larkspur_chain.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr const char* kOpenApi =
+#include "openapi_json.inc"
+    ;
+
+constexpr const char* kExamples = R"(Examples:
+  larkspur node --data home --seed-node 192.0.2.1:7400
+  larkspur node --data hub --listen 0.0.0.0:7400 --seed-node 192.0.2.1:7400 --log-format json
+  larkspur node --data home --connect 192.0.2.1:7400 --connect [2001:db8::1]:7400
+  larkspur node --config /etc/larkspur/node.toml --check
+
+Port 0 takes any free port; DIR/api.address and DIR/listen.address say which.)";
+
+NodeProgram::Setup set_up(std::string_view network_name, const NodeProgram::OptionValues& options) {
+  const Network network = parse_network(network_name).value();
+  const auto ledger = options.find("ledger");
+  // Without the ledger, anyone can fill every pool for nothing.
+  return {.chain = &larkspur_chain(network),
+          .checks_accounts = ledger == options.end() ? network == Network::kLark : ledger->second == "chain"};
+}
+
+std::uint64_t min_fee(const Policy& policy) { return AccountPolicy::of(policy).min_fee(); }
+
+void explain(const Refusal& refusal, const Policy& policy, NodeProgram::Answer& answer) {
+  if (refusal == Refusal(kFeeTooLow)) {
+    answer.status = 402;
+    answer.numbers["min_fee"] = min_fee(policy);
+  } else if (refusal == Refusal(Invalid::kTooLarge)) {
+    answer.detail = "A transaction is at most 1,024 bytes.";
+  } else if (refusal == Refusal(Invalid::kBadSignature)) {
+    answer.detail = "The signature is not the payer's.";
+  } else if (refusal == Refusal(Busy::kConflict)) {
+    answer.detail =
+        "The pool holds another transaction with this payer and nonce, or the chain has spent it.";
+  } else if (refusal == Refusal(Busy::kQueueFull)) {
+    answer.detail =
+        "The node is overloaded, or this payer has too much unsettled. The payment may yet be relayed, so "
+        "retry with the same bytes.";
+  }
+}
+
+}  // namespace
+
+const NodeProgram& larkspur_node() {
+  static const NodeProgram kProgram{
+      .command = "larkspur node",
+      .help_footer = kExamples,
+      .networks = {{std::string(name(Network::kLark))}, {std::string(name(Network::kTest)), true}},
+      .options =
+          {{"ledger",
+            {"open", "chain"},
+            "chain: payers must be funded by its blocks; open (the default on test networks): all are"}},
+      .set_up = set_up,
+      .account_fields = {{"balance", "next_nonce"}},
+      .gauges = {{"min_fee", "The least fee that a wallet must pay for each byte.", min_fee}},
+      .explain = explain,
+      .openapi = kOpenApi};
+  return kProgram;
+}
+
+}  // namespace larkspur

@@ -1,0 +1,83 @@
+#include "node/run_node.hpp"
+
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+
+#include "node/node.hpp"
+#include "node/service/last_words.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr int kDone = 0, kFailed = 1, kBadUsage = 2;
+
+void add_flag(CLI::App& app, const NodeOption& option, NodeFlags& flags) {
+  const auto keep = [&flags, key = option.key](const CLI::results_t& values) {
+    flags.emplace(key, values);
+    return true;
+  };
+  CLI::Option* flag = app.add_option(option.flag(), keep, option.help)->type_name(option.value_name);
+  if (option.kind == NodeOption::Kind::kList) flag->take_all();
+}
+
+int serve_and_log(const NodeProgram& program, const NodeConfig& config) {
+  start_logging(config.log);
+  log_fatal_signals();
+  const auto outcome = serve(program, config);
+  if (outcome) {
+    log_event(spdlog::level::info, "stopped", {}, "stopped");
+  } else {
+    log_event(spdlog::level::err, "failed", {}, outcome.error());
+  }
+  return outcome ? kDone : kFailed;
+}
+
+}  // namespace
+
+NodeProgram NodeProgram::of(const Chain& chain) {
+  const NetworkName& network = chain.traits().network;
+  return {.networks = {{std::string(network.begin(), network.end())}},
+          .set_up = [&chain](std::string_view, const OptionValues&) { return Setup{&chain}; }};
+}
+
+int run_node(int argc, const char* const* argv, const Chain& chain) {
+  return run_node(argc, argv, NodeProgram::of(chain));
+}
+
+int run_node(int argc, const char* const* argv, const NodeProgram& program) {
+  return run_node_with(argc, argv, program, make_settings);
+}
+
+int run_node_with(int argc, const char* const* argv, const NodeProgram& program, SettingsMaker protocol) {
+  const std::string command =
+      program.command.empty() ? std::filesystem::path(argv[0]).filename().string() : program.command;
+  const auto fail = [&](int status, std::string_view message) {
+    fmt::print(stderr, "{}: {}\n", command.substr(0, command.find(' ')), message);
+    return status;
+  };
+  if (program.networks.empty() || !program.set_up)
+    return fail(kFailed, "its NodeProgram needs `networks` and `set_up`");
+
+  CLI::App app("Run a node", command);
+  app.get_formatter()->column_width(36);
+  app.footer(program.help_footer);
+  std::optional<std::string> file;
+  bool only_check = false;
+  NodeFlags flags;
+  app.add_option("--config", file, "TOML with these names, and [protocol]; flags win")->type_name("FILE");
+  app.add_flag("--check", only_check, "Check the flags and the file, and start nothing");
+  try {
+    for (const NodeOption& option : node_options(program)) add_flag(app, option, flags);
+    app.parse(argc, argv);
+    const auto config = make_config(program, file, flags, protocol);
+    if (!config) return fail(kBadUsage, config.error());
+    return only_check ? kDone : serve_and_log(program, *config);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? kDone : kBadUsage;
+  } catch (const std::exception& error) {
+    return fail(kFailed, error.what());
+  }
+}
+
+}  // namespace larkspur
