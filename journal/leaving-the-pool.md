@@ -24,7 +24,7 @@ It is the latest expiry *removed*, not the latest clock reading. A clock that vi
 otherwise end the node's life; this way the damage is at most the 70 minutes that the pool held.
 
 **A clock that leaps ahead is not believed at once**, since removal can't be undone and takes the outbox's
-acknowledged payments with it. `relay/expiry_clock.hpp` has the rule. A clock that goes back removes nothing,
+acknowledged payments with it. `relay/admission/expiry_clock.hpp` has the rule. A clock that goes back removes nothing,
 and `expired_through` keeps what has gone from returning.
 
 **For ten minutes after a start, expiry can be undone.** The outside checks restarted a node 30 minutes ahead for 3 s.

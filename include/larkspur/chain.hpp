@@ -80,7 +80,7 @@ class Chain {
 
   // The rest are optional, and only a node's HTTP API uses them. They are given valid transactions.
 
-  // The key that `?payee=KEY` matches, in the pool's feed and in a shop's stream. By default there is none.
+  // The key by which the API filters the pool's feed and a shop's stream. By default there is none.
   virtual std::optional<Recipient> recipient(const RawTx& /*transaction*/) const { return std::nullopt; }
   // The members that the API shows beside `id`, `expiry` and `hex`. The default is `sender`, `conflict_key`
   // and any `recipient`.

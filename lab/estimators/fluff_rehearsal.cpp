@@ -3,7 +3,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <queue>
 
-#include "relay/fluff/hearsay.hpp"
+#include "relay/admission/hearsay.hpp"
 
 namespace larkspur::lab {
 namespace {

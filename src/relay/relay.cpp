@@ -1,7 +1,6 @@
 #include "relay/relay.hpp"
 
-#include "relay/expiry_clock.hpp"
-#include "relay/fluff.hpp"
+#include "relay/catch_up/sync.hpp"
 #include "relay/overload.hpp"
 #include "relay/stem/embargo.hpp"
 #include "relay/stem/own_payments.hpp"
@@ -41,26 +40,28 @@ struct Relay::Parts {
         random(seed),
         stem_random(random.fork()),
         links(settings),
-        fluff(now.time, context(), given_pool, chain, ledger),
+        admission(now, context(), given_pool, chain, ledger),
+        fluff(context(), admission),
+        sync(now.time, context(), admission, fluff),
         embargo(stem_context()),
         routes(make_stem_routes(now.time, stem_context(), std::move(first_hops))),
         stem_queues(stem_context()),
-        own(stem_context(), fluff.policy(), ledger, fluff.hearsay(), *routes, stem_queues, actions),
+        own(stem_context(), admission, *routes, stem_queues, actions),
         overload(now.time, settings),
-        expiry(now, pool.begin() < pool.end() ? settings.clock_probation : Duration{}),
         last_minute(now.minute),
         review_at(now.time + random.draw(Delay::between({}, kReviewInterval))) {}
 
   Context context() { return {settings, pool, random, links}; }
   Context stem_context() { return {settings, pool, stem_random, links}; }
-  Minute expired_through() const { return std::max(expiry.minute(), pool.expired_through()); }
   // Wallets are refused, here and at our peers, while there is still room for what others acknowledged.
   bool full_for_wallets() const { return pool.bytes() >= settings.pool_bytes - settings.headroom(); }
-  std::optional<Refusal> admit(Time now, const Transaction& transaction);
-  void take_stem(Now now, PeerId peer, wire::Stem&& stem);
-  void launch(Time now, const Transaction& transaction) {
-    fluff.launch(now, transaction, stem_queues.upload(now));
-  }
+  std::optional<Refusal> refusal_of(Time now, const Transaction& transaction);
+  void take_stem(Now now, PeerId peer, const wire::Stem& stem);
+  void take_bodies(Now now, PeerId peer, wire::Bodies&& bodies);
+  void take_confirmed(Now now, PeerId peer, wire::Confirmed&& answer);
+  void admit(Now now, Candidate&& candidate);
+  // Tells every part what admission has done with the candidates in its queue.
+  void run_admission(Now now);
   void forget(Time now, PeerId peer);
   void review(Now now);
   void drop_condemned(Time now);
@@ -74,24 +75,25 @@ struct Relay::Parts {
   Links links;
   Fifo<Action> actions;
   Fifo<Drop> drops;
+  Admission admission;
   Fluff fluff;
+  Sync sync;
   Embargo embargo;
   std::unique_ptr<StemRoutes> routes;
   StemQueues stem_queues;
   PerPeer<Pace> stem_paces;
   OwnPayments own;
   Overload overload;
-  ExpiryClock expiry;
   Minute last_minute;
   Time review_at;
   bool disk_failed = false;
   std::map<Position, TxId> awaiting_pool_sync;  // submitted here, but the pool had them first
 };
 
-std::optional<Refusal> Relay::Parts::admit(Time now, const Transaction& transaction) {
+std::optional<Refusal> Relay::Parts::refusal_of(Time now, const Transaction& transaction) {
   if (disk_failed) return Busy::kDiskFailed;
   const InFlight& in_flight = own.to_come(transaction.sender());
-  if (const auto refusal = fluff.policy().judge_own(transaction.header(), in_flight)) return refusal;
+  if (const auto refusal = admission.policy().judge_own(transaction.header(), in_flight)) return refusal;
   if (in_flight.count(transaction.conflict_key()) >= kMostOwnSpends) return Busy::kQueueFull;
   const std::size_t kept_free = settings.headroom();
   if (full_for_wallets() || links.most_outbound_full()) return Busy::kPoolFull;
@@ -102,20 +104,20 @@ std::optional<Refusal> Relay::Parts::admit(Time now, const Transaction& transact
   return std::nullopt;
 }
 
-void Relay::Parts::take_stem(Now now, PeerId peer, wire::Stem&& stem) {
-  for (RawTx& raw : stem.transactions) {
-    if (links.any_condemned() || !fluff.has_room()) return;
-    if (pool.find(raw.id()) || fluff.hearsay().holds(raw.id())) continue;
+void Relay::Parts::take_stem(Now now, PeerId peer, const wire::Stem& stem) {
+  for (const RawTx& raw : stem.transactions) {
+    if (links.any_condemned() || !admission.has_room()) return;
+    if (admission.has(raw.id())) continue;
     if (!settings.listens && !stem_paces[peer].take(now.time, settings.home_stem_interval, kHomeStemsAtOnce))
       continue;
     // Asked before the signature is checked, or one stem sent over and over would cost a check each time.
     if (!embargo.admits(peer, raw.id())) continue;
-    const auto transaction = fluff.check_stem(now, peer, std::move(raw));
+    const auto transaction = admission.check_stem(now, peer, raw);
     if (!transaction) continue;
     const Sender sender = transaction->sender();
-    if (embargo.bytes_of(sender) > fluff.policy().most_in_stems(sender)) continue;
+    if (embargo.bytes_of(sender) > admission.policy().most_in_stems(sender)) continue;
     if (const auto next = routes->next_hop(peer, transaction->id()); !next) {
-      launch(now.time, *transaction);
+      admit(now, Candidate::local(*transaction, Candidate::Source::kStem));
     } else {
       embargo.hold(now.time, peer, *transaction);
       stem_queues.send(now.time, *next, *transaction, StemQueues::Whose::kRelayed);
@@ -123,9 +125,48 @@ void Relay::Parts::take_stem(Now now, PeerId peer, wire::Stem&& stem) {
   }
 }
 
+void Relay::Parts::take_bodies(Now now, PeerId peer, wire::Bodies&& bodies) {
+  for (RawTx& raw : bodies.transactions) {
+    if (links.any_condemned()) return;
+    auto candidate = fluff.arrived(now.time, peer, std::move(raw));
+    if (!candidate) continue;
+    if (candidate->source == Candidate::Source::kCatchUp)
+      candidate->backlog = sync.catch_up().is_backlog(now.time, peer);
+    admit(now, std::move(*candidate));
+  }
+  sync.catch_up().advance(now.time, peer);
+}
+
+void Relay::Parts::take_confirmed(Now now, PeerId peer, wire::Confirmed&& answer) {
+  if (!sync.missed().expects(peer, answer.transactions.size()))
+    return links.condemn(peer, Drop::Why::kMisbehaved);
+  const Position before = pool.end();
+  for (RawTx& raw : answer.transactions) {
+    admit(now,
+          {.raw = std::move(raw), .source = Candidate::Source::kConfirmed, .backlog = true, .from = peer});
+    if (links.any_condemned()) return;
+  }
+  sync.confirmed_answered(now.time, peer, pool.end() - before, answer.last);
+}
+
+void Relay::Parts::admit(Now now, Candidate&& candidate) {
+  admission.push(std::move(candidate));
+  run_admission(now);
+}
+
+void Relay::Parts::run_admission(Now now) {
+  while (const auto outcome = admission.poll(now)) {
+    fluff.admitted(now.time, *outcome, stem_queues.upload(now.time));
+    sync.admitted(now.time, *outcome);
+    if (outcome->kind == Outcome::Kind::kAppended) own.appended(outcome->candidate.raw.id());
+  }
+}
+
 void Relay::Parts::forget(Time now, PeerId peer) {
   links.close(peer);
   fluff.disconnected(now, peer);
+  admission.disconnected(peer);
+  sync.disconnected(peer);
   routes->disconnected(peer);
   stem_queues.reset(peer);
   own.links_changed(now);
@@ -141,17 +182,18 @@ void Relay::Parts::drop_condemned(Time now) {
 
 void Relay::Parts::review(Now now) {
   review_at = now.time + kReviewInterval;
-  if (expiry.follow(now)) {
-    fluff.expire(now.time, expiry);
-    own.verdicts_changed(now.time, expiry.minute());
+  if (admission.follow_clock(now)) {
+    fluff.reconsider(now.time);
+    own.verdicts_changed(now.time);
   }
   // While the clock was wrong, good transactions were turned away.
-  if (now.minute < last_minute || now.minute > last_minute + 1) fluff.catch_up_with_everyone(now.time);
+  if (now.minute < last_minute || now.minute > last_minute + 1) sync.catch_up_with_everyone(now.time);
   last_minute = now.minute;
   routes->rotate_if_due(now.time);
   links.check_liveness(now.time);
   links.report_full(full_for_wallets());
-  fluff.review(now.time);
+  fluff.review(now.time, sync.catch_up().caught_up(now.time));
+  sync.review(now.time);
   overload.review(now.time, fluff.fresh_deliveries());
 }
 
@@ -159,15 +201,19 @@ Relay::Relay(Now now, const Settings& settings, Pool& pool, const Chain& chain, 
              Recovered recovered, const Ledger& ledger)
     : parts_(std::make_unique<Parts>(now, settings, pool, chain, seed, std::move(recovered.first_hops),
                                      ledger)) {
-  parts_->fluff.expire(now.time, parts_->expiry);
   for (const Transaction& transaction : recovered.outbox) parts_->own.restore(now, transaction);
-  for (const MissedPayment& missed : recovered.missed) parts_->fluff.seek(missed);
+  for (const MissedPayment& missed : recovered.missed) parts_->sync.missed().add(missed);
 }
 
 Relay::~Relay() = default;
 
 tl::expected<Accepted, Refusal> Relay::submit(Now now, RawTx raw) {
   Parts& parts = *parts_;
+  // Only a body that is known to be signed may be answered for by its id.
+  if (!parts.chain.traits().id_covers_all_bytes) {
+    const auto genuine = validate(parts.chain, raw, {0, ~Minute{0}});
+    if (!genuine) return tl::unexpected(genuine.error());
+  }
   // A repeat gets the same answer even if the payment is by now too near its expiry, or the pool is full.
   const OwnPayments::Stage stage = parts.own.stage(raw.id());
   const auto position = parts.pool.find(raw.id());
@@ -191,10 +237,10 @@ tl::expected<Accepted, Refusal> Relay::submit(Now now, RawTx raw) {
   if (stage == OwnPayments::Stage::kLapsed) return tl::unexpected(Invalid::kBadExpiry);
 
   ExpiryRange range = ExpiryRange::from_wallet(now.minute);
-  range.earliest = std::max(range.earliest, parts.expired_through() + 1);
+  range.earliest = std::max(range.earliest, parts.admission.expired_through() + 1);
   const auto transaction = validate(parts.chain, std::move(raw), range);
   if (!transaction) return tl::unexpected(transaction.error());
-  if (const auto refusal = parts.admit(now.time, *transaction)) return tl::unexpected(*refusal);
+  if (const auto refusal = parts.refusal_of(now.time, *transaction)) return tl::unexpected(*refusal);
   parts.own.save(now, *transaction);
   return Accepted::kAfterSync;
 }
@@ -213,46 +259,51 @@ void Relay::disk_failed() { parts_->disk_failed = true; }
 
 std::optional<Action> Relay::poll_action() {
   if (auto action = parts_->actions.pop()) return action;
-  return parts_->fluff.poll_gap();
+  return parts_->sync.missed().poll_gap();
 }
 
 void Relay::settle(Now now, const Block& block) {
-  parts_->fluff.settle(now, block);
-  parts_->own.verdicts_changed(now.time, parts_->expiry.minute());
+  parts_->admission.block_added(block);
+  parts_->sync.block_added(now, block);
+  parts_->fluff.reconsider(now.time);
+  parts_->own.verdicts_changed(now.time);
   parts_->drop_condemned(now.time);
 }
 
 void Relay::unsettle(Now now, const Rollback& rollback) {
-  parts_->fluff.unsettle(now.time, rollback);
-  parts_->own.verdicts_changed(now.time, parts_->expiry.minute());
+  parts_->admission.rolled_back(now.time, rollback);
+  parts_->sync.rolled_back(now.time, rollback);
+  parts_->own.verdicts_changed(now.time);
   parts_->drop_condemned(now.time);
 }
 
-Policy& Relay::policy() { return parts_->fluff.policy(); }
+Policy& Relay::policy() { return parts_->admission.policy(); }
 
-const Policy& Relay::policy() const { return parts_->fluff.policy(); }
+const Policy& Relay::policy() const { return parts_->admission.policy(); }
 
 bool Relay::relaying(const TxId& id) const { return parts_->own.relaying(id); }
 
 bool Relay::lapsed(const TxId& id) const { return parts_->own.stage(id) == OwnPayments::Stage::kLapsed; }
 
 Minute Relay::closed_minutes(Now now) const {
-  const Minute minute = std::max(now.minute, parts_->expiry.minute());
+  const Minute minute = std::max(now.minute, parts_->admission.minute());
   const Minute through = parts_->pool.expired_through();
   // One minute is no more than a clock that was put back a second, and shuts out no new payment.
   return through > minute + 1 ? through - minute : 0;
 }
 
 RelayStatus Relay::status(Now now) const {
-  const Fluff& fluff = parts_->fluff;
-  RelayStatus status{
-      .behind = fluff.behind(now.time), .missed = fluff.missed(), .declined = fluff.declined()};
-  status.ready = !status.behind && closed_minutes(now) == 0 && fluff.caught_up(now.time);
+  Fluff& fluff = parts_->fluff;
+  const CatchUp& catch_up = parts_->sync.catch_up();
+  RelayStatus status{.behind = fluff.fetcher().behind(now.time),
+                     .missed = parts_->sync.missed().sought(),
+                     .declined = parts_->admission.declined().count()};
+  status.ready = !status.behind && closed_minutes(now) == 0 && catch_up.caught_up(now.time);
   for (const PeerId peer : parts_->links.all()) {
     const Link& link = parts_->links[peer];
-    const auto slices = static_cast<unsigned>(std::popcount(fluff.pushed_by(peer)));
+    const auto slices = static_cast<unsigned>(std::popcount(fluff.subscriptions().to(peer).push));
     status.peers.push_back(
-        {peer, link.direction, link.listens, slices, fluff.catching_up(peer), link.features});
+        {peer, link.direction, link.listens, slices, catch_up.running(peer), link.features});
   }
   return status;
 }
@@ -261,6 +312,7 @@ void Relay::prefetch() const { prefetch_one(*parts_); }
 
 void Relay::prefetch(PeerId peer) const {
   parts_->links.prefetch(peer);
+  parts_->admission.summary().prefetch();
   parts_->fluff.prefetch(peer);
 }
 
@@ -271,7 +323,9 @@ void Relay::connected(Now now, PeerId peer, LinkInfo link) {
   parts.embargo.connected(peer);
   parts.stem_paces.reset(peer);
   parts.stem_queues.reset(peer);
+  parts.admission.connected(peer);
   parts.fluff.connected(now.time, peer);
+  parts.sync.connected(now.time, peer);
   parts.own.links_changed(now.time);
   parts.drop_condemned(now.time);
 }
@@ -300,14 +354,21 @@ void Relay::receive(Now now, PeerId peer, wire::Message&& message) {
     link.their_salt = hello->salt;
     link.features = hello->features & parts.settings.features;
     parts.fluff.greeted(now.time);
-  } else if (auto* stem = std::get_if<wire::Stem>(&message)) {
-    parts.take_stem(now, peer, std::move(*stem));
+  } else if (const auto* stem = std::get_if<wire::Stem>(&message)) {
+    parts.take_stem(now, peer, *stem);
   } else if (const auto* full = std::get_if<wire::Full>(&message)) {
     link.full = full->full;
+  } else if (auto* bodies = std::get_if<wire::Bodies>(&message)) {
+    parts.take_bodies(now, peer, std::move(*bodies));
+  } else if (auto* answer = std::get_if<wire::Confirmed>(&message)) {
+    parts.take_confirmed(now, peer, std::move(*answer));
   } else {
     if (const auto* offer = std::get_if<wire::Offer>(&message)) parts.own.shown(peer, offer->ids);
-    parts.fluff.receive(now, peer, std::move(message));
+    parts.fluff.receive(now.time, peer, message);
+    parts.sync.receive(now, peer, std::move(message));
   }
+  parts.run_admission(now);
+  parts.fluff.send_requests(now.time);
   parts.drop_condemned(now.time);
 }
 
@@ -316,23 +377,26 @@ void Relay::tick(Now now) {
   if (now.time >= parts.review_at) parts.review(now);
   parts.drop_condemned(now.time);
   while (const auto transaction = parts.embargo.poll_expired(now.time)) {
-    if (transaction->expiry() > now.minute) parts.launch(now.time, *transaction);
+    if (transaction->expiry() > now.minute)
+      parts.admit(now, Candidate::local(*transaction, Candidate::Source::kStem));
   }
   if (now.time >= parts.own.deadline()) {
-    while (const auto transaction = parts.own.poll_fluff(now.time, parts.expiry.minute())) {
-      parts.launch(now.time, *transaction);
-    }
-    while (const auto transaction = parts.own.poll_set_aside()) parts.fluff.set_aside(now.time, *transaction);
+    while (auto candidate = parts.own.poll_candidate(now.time)) parts.admit(now, std::move(*candidate));
     if (auto hops = parts.routes->poll_first_hops())
       parts.actions.push(action::RememberFirstHops{std::move(*hops)});
   }
+  parts.admission.hearsay().tick(now.time);
   parts.fluff.tick(now.time);
+  parts.run_admission(now);
+  parts.fluff.send_requests(now.time);
+  parts.sync.tick(now.time);
   parts.drop_condemned(now.time);
 }
 
 Time Relay::deadline() const {
-  return std::min(
-      {parts_->review_at, parts_->embargo.deadline(), parts_->own.deadline(), parts_->fluff.deadline()});
+  return std::min({parts_->review_at, parts_->embargo.deadline(), parts_->own.deadline(),
+                   parts_->admission.hearsay().deadline(), parts_->fluff.deadline(),
+                   parts_->sync.deadline()});
 }
 
 std::optional<PeerId> Relay::poll_ready() { return parts_->links.poll_ready(); }
@@ -349,7 +413,7 @@ std::optional<wire::Message> Relay::poll_transmit(Now now, PeerId peer) {
       case Lane::kFresh:
         return parts.fluff.poll_fresh(now.time, peer);
       default:
-        return parts.fluff.poll_backlog(peer);
+        return parts.sync.poll_backlog(peer);
     }
   };
   while (const auto lane = parts.links.first_lane(peer)) {
@@ -358,7 +422,7 @@ std::optional<wire::Message> Relay::poll_transmit(Now now, PeerId peer) {
       return message;
     }
     parts.links.rest(peer, *lane);
-    if (*lane == Lane::kBacklog && parts.fluff.prepare_backlog(now.time, peer)) {
+    if (*lane == Lane::kBacklog && parts.sync.catch_up().fold(now.time, peer)) {
       parts.links.wake(peer, Lane::kBacklog);  // the shell comes back when it has time for this peer
       break;
     }

@@ -46,19 +46,39 @@ def test_includes_run_one_way_in_the_order_of_the_map():
             if not header.exists() or height(folder_of(header)) > height(folder_of(file))] == []
 
 
-@pytest.mark.parametrize("user, barred", [
-    ("src", "lab"),
-    ("src/relay/fluff", "src/relay/stem"),
-    ("src/relay/tallies", "src/relay/stem"),
-    ("src/relay/catch_up", "src/relay/stem"),
-    ("src/relay/admission", "src/relay/stem"),
-    ("src/relay/fluff.hpp", "src/relay/stem"),
-    ("src/relay/fluff.cpp", "src/relay/stem"),
-])
-def test_the_node_never_includes_the_lab_nor_the_fluff_the_stem(user, barred):
-    files = [file for file in CODE if file.is_relative_to(ROOT / user)]
-    assert files and (ROOT / barred).is_dir()
-    assert [(file, header) for file in files for header in includes(file) if header.is_relative_to(ROOT / barred)] == []
+def under(*folders):
+    files = [file for file in CODE if any(file.is_relative_to(ROOT / folder) for folder in folders)]
+    assert files
+    return files
+
+
+def including(files, folder):
+    return [(file, header) for file in files for header in includes(file) if header in under(folder)]
+
+
+def test_the_node_never_includes_the_lab():
+    assert including(under("include", "src"), "lab") == []
+
+
+def test_no_code_but_the_relays_wiring_can_see_a_stem():
+    allowed = [*under("src/relay/stem"), ROOT / "src/relay/relay.cpp"]
+    assert including([file for file in under("include", "src") if file not in allowed], "src/relay/stem") == []
+
+
+def test_only_admission_is_given_a_pool_that_it_can_write():
+    writable = r"(?<!const )\bPool[&*]|const_cast"
+    holders = {file.stem for file in under("src/relay") if re.search(writable, file.read_text())}
+    assert holders <= {"admission", "relay"} and "admission" in holders
+    assert "  const Pool& pool;" in (ROOT / "src/relay/relay.cpp").read_text()  # it only hands the pool on
+
+
+def test_the_core_names_no_payer_nonce_balance_or_fee():
+    def words(file):
+        return {word.lower() for word in re.findall(r"[A-Z]?[a-z]+|[A-Z]+", file.read_text())}
+
+    barred = {word + ending for word in ("payer", "payee", "nonce", "balance", "fee") for ending in ("", "s")}
+    core = under("include", "src/tx", "src/wire", "src/relay")
+    assert [(file, words(file) & barred) for file in core if words(file) & barred] == []
 
 
 @pytest.mark.parametrize("folder", ["src/relay", "src/peers"])

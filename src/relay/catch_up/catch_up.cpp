@@ -41,12 +41,17 @@ void CatchUp::page(Time now, PeerId peer, wire::Offer&& offer) {
   advance(now, peer);
 }
 
-bool CatchUp::gained(Time now, PeerId peer) {
-  if (context_.links[peer].direction == Direction::kInbound) return gaining(now);
-  if (trickle_.take(now, tuning::kTrickleInterval, tuning::kTrickleAtOnce)) return gaining(now);
+bool CatchUp::is_backlog(Time now, PeerId peer) const {
+  const bool outbound = context_.links[peer].direction == Direction::kOutbound;
+  return gaining(now) ||
+         (outbound && !Pace(trickle_).take(now, tuning::kTrickleInterval, tuning::kTrickleAtOnce));
+}
+
+void CatchUp::gained(Time now, PeerId peer) {
+  const bool outbound = context_.links[peer].direction == Direction::kOutbound;
+  if (!outbound || trickle_.take(now, tuning::kTrickleInterval, tuning::kTrickleAtOnce)) return;
   gained_at_ = peers_[peer].gained_at = now;
   backlog_grew_ = true;
-  return true;
 }
 
 void CatchUp::advance(Time now, PeerId peer) {

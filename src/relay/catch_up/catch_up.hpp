@@ -28,8 +28,10 @@ class CatchUp {
   // once they are whole. True if there is more to read.
   bool fold(Time now, PeerId peer);
   void page(Time now, PeerId peer, wire::Offer&& offer);
-  // A transaction has come by catch-up. Returns whether it is part of a large backlog.
-  bool gained(Time now, PeerId peer);
+  // Whether a transaction that comes now by catch-up from this peer is part of a large backlog.
+  bool is_backlog(Time now, PeerId peer) const;
+  // One has come, and is good.
+  void gained(Time now, PeerId peer);
   // Asks for the next page, or finishes, if the fetcher has got that far.
   void advance(Time now, PeerId peer);
   // Starts the catch-ups whose turn has come. Call several times a second.

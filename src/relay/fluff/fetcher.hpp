@@ -24,9 +24,9 @@
 #include <list>
 
 #include "relay/admission/declined.hpp"
+#include "relay/admission/hearsay.hpp"
 #include "relay/containers/timers.hpp"
 #include "relay/fluff/feed.hpp"
-#include "relay/fluff/hearsay.hpp"
 #include "relay/fluff/request_window.hpp"
 
 namespace larkspur {

@@ -22,18 +22,15 @@ Time end_of_life(Now now, Minute expiry) { return now.time + std::chrono::minute
 
 }  // namespace
 
-OwnPayments::OwnPayments(Context context, const Policy& policy, const Ledger& ledger, const Hearsay& hearsay,
-                         StemRoutes& routes, StemQueues& queues, Fifo<Action>& actions)
+OwnPayments::OwnPayments(Context context, const Admission& admission, StemRoutes& routes, StemQueues& queues,
+                         Fifo<Action>& actions)
     : context_(context),
-      policy_(policy),
-      ledger_(ledger),
-      hearsay_(hearsay),
+      admission_(admission),
       routes_(routes),
       queues_(queues),
       actions_(actions),
       payments_(0, SaltedHasher{context.random.bits()}),
-      to_come_(0, payments_.hash_function()),
-      commitments_(0, SaltedHasher{context.random.table_salt()}),
+      queued_(0, SaltedHasher{context.random.table_salt()}),
       pool_synced_(context.pool.end()) {}
 
 OwnPayments::Stage OwnPayments::stage(const TxId& id) const {
@@ -54,68 +51,47 @@ void OwnPayments::shown(PeerId peer, std::span<const TxId> ids) {
   }
 }
 
-void OwnPayments::expect_in_pool(const Transaction& transaction) {
-  if (to_come_.empty()) scanned_ = context_.pool.end();
-  const Fingerprint id = transaction.id().fingerprint();
-  const Header& header = transaction.header();
-  if (!to_come_.emplace(id, header).second) return;
-  bytes_to_come_ += header.size;
-  Queued& queued = commitments_[header.sender];
-  queued.headers.emplace(header.conflict_key, header);
-  if ((queued.bytes += header.size) > committed(heaviest_).bytes) heaviest_ = header.sender;
-}
-
-void OwnPayments::stop_expecting(Fingerprint id) {
-  const auto found = to_come_.find(id);
-  if (found == to_come_.end()) return;
-  const Header& header = found->second;
-  bytes_to_come_ -= header.size;
-  Queued& queued = commitments_.at(header.sender);
-  auto place = queued.headers.lower_bound(header.conflict_key);
-  while (place->second.id != header.id) ++place;
-  queued.headers.erase(place);
-  if ((queued.bytes -= header.size) == 0) commitments_.erase(header.sender);
-  to_come_.erase(found);
-}
-
-Verdict OwnPayments::verdict(const Payment& payment) const {
+void OwnPayments::expect_in_pool(Payment& payment) {
+  if (std::exchange(payment.to_come, true)) return;
   const Header& header = payment.transaction.header();
-  return ledger_.confirmed(header.id) ? Verdict::kReject : policy_.judge(header);
+  bytes_to_come_ += header.size;
+  Queued& same_sender = queued_[header.sender];
+  same_sender.headers.emplace(header.conflict_key, header);
+  same_sender.bytes += header.size;
+  if (same_sender.bytes > queued(heaviest_).bytes) heaviest_ = header.sender;
 }
 
-void OwnPayments::note_arrivals() {
-  if (to_come_.empty()) return;
-  scanned_ = scan(context_.pool, scanned_, context_.pool.end(), [&](Position, const PoolEntry& entry) {
-    stop_expecting(entry.id);
-    return true;
-  });
+void OwnPayments::stop_expecting(Payment& payment) {
+  if (!std::exchange(payment.to_come, false)) return;
+  const Header& header = payment.transaction.header();
+  bytes_to_come_ -= header.size;
+  Queued& same_sender = queued_.at(header.sender);
+  auto place = same_sender.headers.lower_bound(header.conflict_key);
+  while (place->second.id != header.id) ++place;
+  same_sender.headers.erase(place);
+  same_sender.bytes -= header.size;
+  if (same_sender.headers.empty()) queued_.erase(header.sender);
 }
 
-std::size_t OwnPayments::bytes_to_come() {
-  note_arrivals();
-  return bytes_to_come_;
+void OwnPayments::appended(const TxId& id) {
+  const auto found = bytes_to_come_ == 0 ? payments_.end() : payments_.find(id);
+  if (found != payments_.end()) stop_expecting(found->second);
 }
 
-const OwnPayments::Queued& OwnPayments::committed(const Sender& sender) const {
+const OwnPayments::Queued& OwnPayments::queued(const Sender& sender) const {
   static const Queued kNone;
-  const auto found = commitments_.find(sender);
-  return found == commitments_.end() ? kNone : found->second;
+  const auto found = queued_.find(sender);
+  return found == queued_.end() ? kNone : found->second;
 }
 
-const InFlight& OwnPayments::to_come(const Sender& sender) {
-  note_arrivals();
-  return committed(sender).headers;
-}
-
-bool OwnPayments::crowded_by_another(const Sender& sender) {
-  note_arrivals();
-  const std::size_t heaviest = committed(heaviest_).bytes;
+bool OwnPayments::crowded_by_another(const Sender& sender) const {
+  const std::size_t heaviest = queued(heaviest_).bytes;
   return sender != heaviest_ && heaviest >= kCrowd && 2 * heaviest > bytes_to_come_;
 }
 
 void OwnPayments::save(Now now, const Transaction& transaction) {
-  payments_.emplace(transaction.id(), Payment{transaction, end_of_life(now, transaction.expiry())});
-  expect_in_pool(transaction);
+  const Payment payment{transaction, end_of_life(now, transaction.expiry())};
+  expect_in_pool(payments_.emplace(transaction.id(), payment).first->second);
   actions_.push(action::Save{transaction});
 }
 
@@ -125,7 +101,7 @@ void OwnPayments::restore(Now now, const Transaction& transaction) {
   const Payment payment{
       .transaction = transaction, .kept_until = kept_until, .stage = Stage::kDurable, .unshown = pooled};
   if (!payments_.emplace(transaction.id(), payment).second) return;
-  if (!pooled) expect_in_pool(transaction);
+  if (!pooled) expect_in_pool(payments_.at(transaction.id()));
   timers_.set(now.time, transaction.id());
 }
 
@@ -141,17 +117,16 @@ void OwnPayments::links_changed(Time now) {
   settled_at_ = context_.links.all().empty() ? kNever : std::min(settled_at_, now + kSettling);
 }
 
-void OwnPayments::verdicts_changed(Time now, Minute minute) {
-  note_arrivals();
-  for (const auto& [id, payment] : payments_) {
-    if (to_come_.contains(id.fingerprint()) && verdict(payment) == Verdict::kReject)
-      stop_expecting(id.fingerprint());
+void OwnPayments::verdicts_changed(Time now) {
+  for (auto& [id, payment] : payments_) {
+    if (payment.to_come && admission_.judge(payment.transaction.header()) == Verdict::kReject)
+      stop_expecting(payment);
   }
   std::erase_if(shelved_, [&](const TxId& id) {
-    const Transaction& transaction = payments_.at(id).transaction;
-    if (transaction.expiry() > minute && !context_.pool.find(id)) {
-      if (verdict(payments_.at(id)) != Verdict::kAccept) return false;
-      expect_in_pool(transaction);
+    Payment& payment = payments_.at(id);
+    if (payment.transaction.expiry() > admission_.minute() && !context_.pool.find(id)) {
+      if (admission_.judge(payment.transaction.header()) != Verdict::kAccept) return false;
+      expect_in_pool(payment);
     }
     timers_.set(now + kAfterShelf, id);
     return true;
@@ -231,18 +206,19 @@ void OwnPayments::lapse(Time now, Payment& payment) {
   timers_.set(now + kLookAtTheClockAgain, payment.transaction.id());
 }
 
-void OwnPayments::shelve(Time now, Payment& payment, Verdict verdict) {
+bool OwnPayments::shelve(Time now, Payment& payment, Verdict verdict) {
   payment.tried.clear();  // no fault of its first hop
   const TxId& id = payment.transaction.id();
-  stop_expecting(id.fingerprint());
+  stop_expecting(payment);
   if (shelved_.size() < kMostShelved) {
     shelved_.insert(id);
   } else if (verdict == Verdict::kReject) {
     finish(payment);
   } else {
-    to_set_aside_.push(payment.transaction);
     timers_.set(now + kLookAgain, id);
+    return true;
   }
+  return false;
 }
 
 void OwnPayments::finish(Payment& payment) {
@@ -250,16 +226,16 @@ void OwnPayments::finish(Payment& payment) {
     routes_.judge_first_hop(payment.first_hop, payment.tried.size() == 1);
   }
   const TxId id = payment.transaction.id();
+  stop_expecting(payment);
   payments_.erase(id);
-  stop_expecting(id.fingerprint());
   actions_.push(action::Retire{id});
 }
 
-std::optional<Transaction> OwnPayments::poll_fluff(Time now, Minute minute) {
+std::optional<Candidate> OwnPayments::poll_candidate(Time now) {
   while (const auto id = timers_.poll(now)) {
     Payment& payment = payments_.at(*id);
     const auto position = context_.pool.find(*id);
-    const bool expired = payment.transaction.expiry() <= minute;
+    const bool expired = payment.transaction.expiry() <= admission_.minute();
     payment.stage = Stage::kDurable;
     const bool unshown =
         position && payment.unshown && entry_at(context_.pool, *position).fate == Fate::kOpen;
@@ -269,12 +245,14 @@ std::optional<Transaction> OwnPayments::poll_fluff(Time now, Minute minute) {
       lapse(now, payment);
     } else if (unshown) {
       probe(now, payment);
-    } else if (position || hearsay_.holds(*id)) {
+    } else if (admission_.has(*id)) {
       timers_.set(now + kLookAgain, *id);
-    } else if (const Verdict found = verdict(payment); found != Verdict::kAccept) {
-      shelve(now, payment, found);
+    } else if (const Verdict found = admission_.judge(payment.transaction.header());
+               found != Verdict::kAccept) {
+      if (shelve(now, payment, found))
+        return Candidate::local(payment.transaction, Candidate::Source::kShelf);
     } else if (advance(now, payment)) {
-      return payment.transaction;
+      return Candidate::local(payment.transaction, Candidate::Source::kStem);
     }
   }
   send_probes(now);

@@ -24,11 +24,10 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
-#include "larkspur/policy.hpp"
+#include "relay/admission/admission.hpp"
 #include "relay/boundary/actions.hpp"
 #include "relay/containers/salted_hash.hpp"
 #include "relay/containers/timers.hpp"
-#include "relay/fluff/hearsay.hpp"
 #include "relay/stem/stem_queues.hpp"
 #include "relay/stem/stem_routes.hpp"
 
@@ -39,22 +38,24 @@ class OwnPayments {
   enum class Stage : std::uint8_t { kUnknown, kSaving, kDurable, kLapsed };
   static constexpr std::size_t kMostShelved = 16'384;
 
-  OwnPayments(Context context, const Policy& policy, const Ledger& ledger, const Hearsay& hearsay,
-              StemRoutes& routes, StemQueues& queues, Fifo<Action>& actions);
+  OwnPayments(Context context, const Admission& admission, StemRoutes& routes, StemQueues& queues,
+              Fifo<Action>& actions);
 
   Stage stage(const TxId& id) const;
   // Whether it is acknowledged, and no peer has shown that it holds it.
   bool relaying(const TxId& id) const;
   std::size_t count() const { return payments_.size() - shelved_.size(); }
   // The size of those that are not in the pool yet.
-  std::size_t bytes_to_come();
-  const InFlight& to_come(const Sender& sender);
+  std::size_t bytes_to_come() const { return bytes_to_come_; }
+  const InFlight& to_come(const Sender& sender) const { return queued(sender).headers; }
   // Whether one other sender has sent most of those, and so is the cause if the upload can't keep up.
-  bool crowded_by_another(const Sender& sender);
+  bool crowded_by_another(const Sender& sender) const;
 
   void save(Now now, const Transaction& transaction);
   void restore(Now now, const Transaction& transaction);
   void outbox_synced(Time now, const TxId& id);
+  // The pool has taken this, which need not be an own payment.
+  void appended(const TxId& id);
   void pool_synced(Position end) { pool_synced_ = end; }
   Position pool_synced() const { return pool_synced_; }
   // The peer has offered these in full, which is how it answers when asked whether it holds them.
@@ -62,12 +63,10 @@ class OwnPayments {
   void links_changed(Time now);
   // Call after a block, a reorganisation or an expiry. Nothing else can make the pool take what it refused.
   // What a block settled is no longer to come.
-  void verdicts_changed(Time now, Minute minute);
+  void verdicts_changed(Time now);
 
-  // Runs the timers that are due, and returns the next payment that this node must fluff itself.
-  std::optional<Transaction> poll_fluff(Time now, Minute minute);
-  // After that, the next payment that the pool must keep for us, since the shelf is full.
-  std::optional<Transaction> poll_set_aside() { return to_set_aside_.pop(); }
+  // Runs the timers that are due, and returns the next payment that this node must put in its pool itself.
+  std::optional<Candidate> poll_candidate(Time now);
   Time deadline() const { return timers_.deadline(); }
 
  private:
@@ -76,6 +75,7 @@ class OwnPayments {
     Time kept_until{};
     Stage stage = Stage::kSaving;
     std::vector<PeerId> tried;  // its first hops so far
+    bool to_come = false;       // it is counted in `queued_`
     bool fluffed_here = false;
     bool unshown = false;  // if it is in the pool, we may have put it there ourselves
     unsigned probes = 0;
@@ -88,11 +88,9 @@ class OwnPayments {
     std::size_t bytes = 0;
   };
 
-  Verdict verdict(const Payment& payment) const;
-  const Queued& committed(const Sender& sender) const;
-  void expect_in_pool(const Transaction& transaction);
-  void note_arrivals();
-  void stop_expecting(Fingerprint id);
+  const Queued& queued(const Sender& sender) const;
+  void expect_in_pool(Payment& payment);
+  void stop_expecting(Payment& payment);
   bool heard_since(Time time) const;
   std::optional<PeerId> untried_hop(const Payment& payment);
   // True if the payment has no hop left to try.
@@ -100,24 +98,20 @@ class OwnPayments {
   void probe(Time now, Payment& payment);
   void send_probes(Time now);
   void lapse(Time now, Payment& payment);
-  void shelve(Time now, Payment& payment, Verdict verdict);
+  // True if the shelf is full, and the pool must keep the payment for us.
+  bool shelve(Time now, Payment& payment, Verdict verdict);
   void finish(Payment& payment);
 
   Context context_;
-  const Policy& policy_;
-  const Ledger& ledger_;
-  const Hearsay& hearsay_;
+  const Admission& admission_;
   StemRoutes& routes_;
   StemQueues& queues_;
   Fifo<Action>& actions_;
   Timers<TxId> timers_;  // one for each durable payment that is not shelved
   boost::unordered_flat_map<TxId, Payment, SaltedHasher> payments_;
   std::set<TxId> shelved_;
-  Fifo<Transaction> to_set_aside_;
-  boost::unordered_flat_map<Fingerprint, Header, SaltedHasher> to_come_;
-  boost::unordered_flat_map<Sender, Queued, SaltedHasher> commitments_;  // of the same
-  Sender heaviest_{};     // the sender with the most bytes in them, when it last added any
-  Position scanned_ = 0;  // the pool before this holds none of `to_come_`
+  boost::unordered_flat_map<Sender, Queued, SaltedHasher> queued_;  // what is not in the pool yet
+  Sender heaviest_{};  // the sender with the most bytes in them, when it last added any
   std::size_t bytes_to_come_ = 0;
   Position pool_synced_;
   std::vector<std::pair<PeerId, ShortId>> probes_;  // not sent yet; four batches a second at most

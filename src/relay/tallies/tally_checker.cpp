@@ -10,9 +10,9 @@ void TallyChecker::connected(PeerId peer) {
   state.accounted.forget_before(state.settled);
 }
 
-void TallyChecker::mark(Time now) {
+void TallyChecker::mark(Time now, Position end) {
   next_mark_at_ = now + tuning::kTimerStep;
-  marks_.push({now, context_.pool.end()});
+  marks_.push({now, end});
   while (now - marks_.front().time > 4 * context_.settings.grace) marks_.pop();
 }
 

@@ -19,9 +19,8 @@ class TallyChecker {
   TallyChecker(Context context, Nudges& nudges) : context_(context), nudges_(nudges) {}
 
   void connected(PeerId peer);
-  // Call before the pool grows.
-  void appending(Time now) {
-    if (now >= next_mark_at_) mark(now);
+  void appended(Time now, Position position) {
+    if (now >= next_mark_at_) mark(now, position);
   }
   // False if the tally was dropped unchecked.
   bool received(Time now, PeerId peer, wire::Tally&& tally);
@@ -54,7 +53,7 @@ class TallyChecker {
     Position end;
   };
 
-  void mark(Time now);
+  void mark(Time now, Position end);
   // The pool's end at about that time.
   Position end_at(Time time) const;
   // Returns the buckets that don't add up.

@@ -1,4 +1,4 @@
-#include "relay/fluff/hearsay.hpp"
+#include "relay/admission/hearsay.hpp"
 
 #include "relay/links/body_batch.hpp"
 
