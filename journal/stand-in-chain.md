@@ -23,7 +23,7 @@ broken relay: settle quickly, or call people cheats. [docs/stand-in-chain.md](..
 | Under half full | An entry counts until that node has *taken* the block. |
 | Two spends of a nonce | No cheat: each half has every deadline. `conflict` is a fair refusal only with the other half in that node's pool. |
 | Over the cap | The payer's bytes that some node took and no block has settled. No clock runs while they exceed it. |
-| Learns of the conflict | Holds both halves of *any* double spend of that payer within 30 s, since no pool can hold them all. |
+| Learns of the conflict | Holds both halves of *any* double spend of that payer within 30 s, since no pool can hold them all. That promise and its check are gone: [judging-shops](judging-shops.md). |
 
 ## First figures
 
