@@ -81,6 +81,25 @@ def test_the_core_names_no_payer_nonce_balance_or_fee():
     assert [(file, words(file) & barred) for file in core if words(file) & barred] == []
 
 
+def test_only_larkspurs_own_program_and_the_lab_include_its_chain():
+    users = {"/".join(file.relative_to(ROOT).parts[:2]) for file in CODE for header in includes(file)
+             if header.is_relative_to(ROOT / "src/chain")}
+    assert {user for user in users if not user.startswith("lab/")} == {"src/chain", "src/cli"}
+
+
+def test_larkspurs_chain_reaches_the_node_only_through_the_public_headers():
+    files = [file for file in CODE if file.is_relative_to(ROOT / "src/chain")]
+    assert files and [(file, header) for file in files for header in includes(file)
+                      for shell in ("store", "link", "peers", "node") if header.is_relative_to(ROOT / "src" / shell)] == []
+
+
+@pytest.mark.parametrize("folder", ["src/store", "src/link", "src/peers", "src/node"])
+def test_the_generic_node_names_none_of_larkspurs_fields_keys_or_networks(folder):
+    own = r'(?i)payer|next_nonce|\bbalance|(?<![a-z])fees?\b|ed25519|crypto_sign|"lark"|"test"'
+    files = [file for file in CODE if file.is_relative_to(ROOT / folder)]
+    assert files and [(file, word) for file in files for word in re.findall(own, file.read_text())] == []
+
+
 @pytest.mark.parametrize("folder", ["src/relay", "src/peers"])
 def test_the_state_machines_reach_for_no_socket_clock_thread_or_entropy(folder):
     files = [file for file in CODE if file.is_relative_to(ROOT / folder)]

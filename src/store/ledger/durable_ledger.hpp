@@ -2,7 +2,7 @@
 // after a restart.
 //
 // A block is synced whole before any of it shows. Then it is taken in pieces, its ids before its accounts, so
-// that a large one does not hold up the event loop. In between, a payer looks richer than it is and never
+// that a large one does not hold up the event loop. In between, a sender looks richer than it is and never
 // poorer, and no confirmed payment looks replaced.
 //
 // A rollback is the mirror image: synced whole, and then taken in pieces, its accounts before its ids.

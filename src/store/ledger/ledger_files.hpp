@@ -21,7 +21,7 @@
 
 namespace larkspur::store {
 
-// A payee's key is any bytes that a payer likes, so all of them are hashed, under a secret.
+// A payee's key is any bytes that a sender likes, so all of them are hashed, under a secret.
 struct AccountHasher {
   AccountHasher();
   std::size_t operator()(const Sender& key) const;

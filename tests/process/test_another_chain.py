@@ -1,0 +1,182 @@
+"""What `run_node` gives a chain that is not Larkspur's. The chain is in note_node.cpp."""
+
+import hashlib
+import os
+import struct
+import subprocess
+import time
+
+import pytest
+
+from nodes import BUILD, Node, wait_for
+
+PROGRAM = BUILD / "tests/note_node"
+FULL = {"NOTE_PROGRAM": "1"}
+ALICE, BOB, CAROL = (bytes([number]) * 32 for number in (1, 2, 3))
+SMALLEST, LARGEST = 110, 16384
+
+
+def digest(data):
+    return hashlib.blake2b(data, digest_size=32).digest()
+
+
+def note(sequence, text=b"", to=BOB):
+    expiry = int(time.time()) // 60 + 20
+    signed = struct.pack("<H32s32sQI", SMALLEST + len(text), ALICE, to, sequence, expiry) + text
+    return signed + digest(digest(signed))
+
+
+def id_of(sent):
+    return digest(sent[:-32]).hex()
+
+
+def forged(sent):
+    return sent[:-32] + bytes(32)
+
+
+class NoteNode(Node):
+    def start(self):
+        address_file = self.data / "api.address"
+        address_file.unlink(missing_ok=True)
+        command = [PROGRAM, "--data", self.data, "--api", "127.0.0.1:0", *self.flags]
+        command += ["--listen", self.listen] if self.listen else []
+        with self.log.open("a") as log:
+            self.process = subprocess.Popen(command, stderr=log, env=os.environ | self.env)
+        wait_for(lambda: address_file.exists() or self.process.poll() is not None, "the node to start")
+        assert self.process.poll() is None, self.log.read_text()
+        self.api = address_file.read_text().strip()
+        self.listen = self.listen and (self.data / "listen.address").read_text().strip()
+        return self
+
+    def state(self, transaction):
+        return self.request("GET", f"/v1/transactions/{id_of(transaction)}").body.get("state")
+
+    def accept(self, transactions):
+        for sent in transactions:
+            answer = self.submit(sent)
+            assert (answer.status, answer.body) == (202, {"id": id_of(sent)})
+        return transactions
+
+    def wait_holds(self, transactions):
+        wanted = {sent.hex() for sent in transactions}
+        wait_for(lambda: wanted == {entry["hex"] for entry in self.pool()}, f"{self.data.name} to hold the notes")
+
+
+@pytest.fixture
+def start(network):
+    def start_node(*flags, listen=None, env=None):
+        network.nodes.append(NoteNode(network.folder / f"node{len(network.nodes)}", flags, listen, None, env, None))
+        return network.nodes[-1].start()
+
+    return start_node
+
+
+def linked(start, env=None):
+    hub = start(listen="127.0.0.1:0", env=env)
+    return hub, start("--seed-node", hub.listen, env=env).wait_ready()
+
+
+def run(*flags, env=None):
+    return subprocess.run([PROGRAM, *flags], capture_output=True, text=True, timeout=60, check=False,
+                          env=os.environ | (env or {}))
+
+
+def test_notes_of_every_size_are_relayed_kept_through_a_crash_and_caught_up_on(start):
+    hub, home = linked(start)
+    sizes = [SMALLEST, 1023, 1024, 1025, 2048, 2049, 9000] + [LARGEST] * 40
+    notes = home.accept([note(number, b"x" * (size - SMALLEST)) for number, size in enumerate(sizes)])
+    for node in hub, home:
+        node.wait_holds(notes)
+    hub.kill()
+    home.stop()
+    assert hub.start().status()["pool"] == {"transactions": len(sizes), "bytes": sum(sizes)}
+    hub.wait_holds(notes)
+    start("--connect", hub.listen).wait_holds(notes)
+
+
+def test_a_forgery_with_a_known_id_is_refused_at_every_stage_and_the_real_note_is_still_a_repeat(start):
+    hub = start(listen="127.0.0.1:0")
+    home = start("--connect", hub.listen).wait_ready()
+    alone, unseen = start(), start()
+    real = note(0, b"x" * 100)
+    assert home.submit(forged(real)).body["code"] == "bad-signature"
+    for node in home, alone:
+        node.accept([real])
+    hub.wait_holds([real])
+    assert unseen.post_block({"height": 1, "confirmed": [id_of(real)]}).status == 204
+    for node, state in (alone, "relaying"), (hub, "seen"), (unseen, "confirmed"):
+        assert node.state(real) == state
+        assert node.submit(forged(real)).body.get("code") == "bad-signature"
+        assert node.submit(real[:-32]).body.get("code") == "malformed"  # these bytes hash to the id
+        node.accept([real])
+
+
+def test_a_block_settles_rivals_and_a_reorganisation_reverses_that(start):
+    hub, home = linked(start)
+    other = start()
+    rivals = home.accept([note(0, b"one")]) + other.accept([note(0, b"two")])
+    other.stop()
+    other.flags = ["--connect", hub.listen]
+    other.start()
+    hub.wait_holds(rivals)
+    assert hub.post_block({"height": 1, "hash": "01" * 32}).status == 204
+    for name, winner, states in ("0a", 0, ["confirmed", "replaced"]), ("0b", 1, ["replaced", "confirmed"]):
+        block = {"height": 2, "hash": name * 32, "parent": "01" * 32, "confirmed": [id_of(rivals[winner])]}
+        assert hub.post_block(block).status == 204
+        assert [hub.state(sent) for sent in rivals] == states
+
+
+def test_the_simplest_chain_shows_nothing_that_is_larkspurs_own(start):
+    hub, home = linked(start)
+    hub.wait_holds(home.accept([note(7)]))
+    [entry] = hub.pool()
+    assert set(entry) == {"seq", "id", "at_ms", "sender", "conflict_key", "expiry", "hex"}
+    assert (entry["sender"], entry["conflict_key"]) == (ALICE.hex(), "7")
+    assert hub.get(f"/v1/pool?payee={'00' * 32}")["entries"] == []
+    assert hub.status()["network"] == "note" and home.peers() == {hub.listen}
+    assert "larkspur_pool_transactions 1\n" in hub.get("/metrics")
+    assert [hub.request("GET", path).status for path in ("/openapi.json", f"/v1/accounts/{ALICE.hex()}")] == [404, 404]
+    for text in run("--help").stdout, hub.get("/metrics"), str(hub.status()):
+        assert [word for word in ("fee", "payer", "--ledger", "lark|") if word in text] == []
+
+
+def test_a_chains_recipients_and_fields_reach_the_pools_filter_and_a_shops_stream(start):
+    hub, home = linked(start, FULL)
+    text = 'say "hi"\\\n\u00e9'
+    hub.wait_holds(home.accept([note(0, text.encode(), to=CAROL), note(1)]))
+    assert [entry["text"] for entry in hub.get(f"/v1/pool?payee={CAROL.hex()}")["entries"]] == [text]
+
+    def seen():
+        return [event["text"] for event in hub.get(f"/v1/events?payee={CAROL.hex()}")["events"] if event["type"] == "seen"]
+
+    assert wait_for(seen, "the event") == [text]
+    hub.kill()
+    hub.start()
+    assert seen() == [text]
+
+
+def test_a_programs_options_accounts_gauges_and_answers_reach_the_api(start, tmp_path):
+    (tmp_path / "node.toml").write_text("long_greeting = 'hello'\nnetwork = 'blue'")
+    node = start("--config", tmp_path / "node.toml", env=FULL)
+    assert (node.status()["network"], node.status()["greeting_size"]) == ("blue", 5)
+    assert "larkspur_greeting_size 5\n" in node.get("/metrics")
+    assert node.get("/openapi.json") == {"title": "notes"}
+    assert node.submit(b"junk").body["tries"] == 3
+    [own] = node.accept([note(0)])
+    account = {"key": ALICE.hex(), "sequence": 1, "stamps": 9}
+    assert node.post_block({"height": 1, "accounts": [account]}).status == 204
+    assert node.get(f"/v1/accounts/{ALICE.hex()}") == account | {"height": 1}
+    assert node.state(own) == "replaced"
+
+
+def test_errors_name_the_programs_own_command_and_networks(start):
+    node = start("--long-greeting", "hi", env=FULL)
+    node.stop()
+    for flags, env, status, error in [
+        ([], None, 2, "note_node: --data is required"),
+        (["--network", "lark"], FULL, 2, "notes: --network: 'lark' is neither red nor blue"),
+        (["--data", node.data, "--dial-as-inbound", "a:1"], None, 2, "only for test networks"),
+        (["--data", node.data], None, 1, "holds data of the network 'red.', and this node is on 'note'"),
+    ]:
+        result = run(*flags, env=env)
+        assert result.returncode == status and error in result.stderr
