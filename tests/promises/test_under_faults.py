@@ -47,7 +47,8 @@ def test_the_promises_hold_with_a_chain():
     assert not violations, f"{plan.replay}\n{checker.describe(violations, run.origin)}"
 
     record, chain = run.record, run.record.chain
-    assert len(record.acknowledged()) > 500 and sum(look.last for look in chain.looks) == len(record.nodes)
+    assert len(record.acknowledged()) > 500
+    assert sum(look.last and look.what == "covered" for look in chain.looks) == len(record.nodes)
     assert {"unfunded", "fee-too-low"} <= {one.code for one in record.submissions}
     states = {state for look in chain.looks if look.what == "states" for state in look.value.values()}
     assert {"seen", "confirmed", "replaced"} <= states
