@@ -37,7 +37,8 @@ def main():
     parser = argparse.ArgumentParser("python3 -m tests.promises", description=__doc__,
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     public, home, rate = plans.default_size()
-    parser.add_argument("plans", nargs="*", help=f"any of {', '.join(KINDS)}, or patterns like 'shops-*' (default: all)")
+    parser.add_argument("plans", nargs="*",
+                        help=f"any of {', '.join(KINDS)}, or patterns like 'shops-*' (default: all)")
     parser.add_argument("--seed", type=int, default=1, help="the first seed")
     parser.add_argument("--runs", type=int, default=1, help="seeds for each plan")
     parser.add_argument("--public", type=int, default=public, help="honest public nodes, at least 2")

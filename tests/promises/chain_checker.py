@@ -1,4 +1,4 @@
-"""The promises to the chain's software, to readers of the pool and about limits. Each check yields what it finds broken."""
+"""The promises to the chain's software and to readers of the pool. Each check yields what it finds broken."""
 
 import collections
 import math
@@ -8,7 +8,8 @@ from .deadlines import FAST, Deadlines
 from .record import Violation
 from .wallet import SMALLEST
 
-BLOCK_ANSWERS = {"next": 204, "snapshot": 204, "repeat": 204, "differs": 409, "orphan": 409, "gap": 409, "no-token": 401}
+BLOCK_ANSWERS = {"next": 204, "snapshot": 204, "repeat": 204, "differs": 409,
+                 "orphan": 409, "gap": 409, "no-token": 401}
 PUNISHMENTS = {"misbehaved"}
 
 

@@ -234,7 +234,7 @@ class ChainCluster(Cluster):
                 peer.close()
 
     async def _drain(self):
-        """Waits out the last deadline, which runs from the last fault or from when the last node hears the last block."""
+        """Waits out the last deadline, which runs from the last fault or the last node's last block."""
         await asyncio.sleep(self.origin + self.economy.seconds + 3 * BLOCK_SECONDS + self.plan.block_lag - time.time())
         await asyncio.sleep(EVERYWHERE + 1)
         self.record.end = time.time()
@@ -283,10 +283,11 @@ class ChainCluster(Cluster):
         alerts = alert_seconds(self.record) or [0]
         return "\n".join([
             super().summary(),
-            f"{len(notes.blocks)} blocks, {history.tip - history.height[-1]} dropped, up to {self.plan.block_lag} s late, "
-            f"confirmed {len(history.confirmed)}; "
+            f"{len(notes.blocks)} blocks, {history.tip - history.height[-1]} dropped, "
+            f"up to {self.plan.block_lag} s late, confirmed {len(history.confirmed)}; "
             f"posts: {dict(posts)}; states read: {dict(states)}",
-            f"alerts in the pool stream: median {alerts[len(alerts) // 2]:.2f} s, p99 {alerts[len(alerts) * 99 // 100]:.2f} s; "
+            f"alerts in the pool stream: median {alerts[len(alerts) // 2]:.2f} s, "
+            f"p99 {alerts[len(alerts) * 99 // 100]:.2f} s; "
             f"honest links ended: {dict(collections.Counter(reason for *_, reason in notes.broken_links))}",
             shop_checker.summary(self.record),
         ])

@@ -179,7 +179,7 @@ class Economy:
                 self._push(time, node, spends[i : i + 330])
 
     def _syndicate(self, time):
-        """Within four seconds, each of 1,000 accounts spends all that it has on higher nonces, and then on two rivals."""
+        """Within four seconds, each of 1,000 accounts spends all it has on higher nonces, and then on two rivals."""
         for number in range(1000):
             wallet, when = self._wallet(), time + number / 250
             rivals = [self._sign(wallet, "syndicate", payee, nonce=1) for payee in (SHOP, OTHER_SHOP)]

@@ -117,7 +117,8 @@ def silent_rivals(shops):
         until = min(record.end, shops.history.settled_time(tx), shops.history.settled_time(rival))
         if deadline < until and (place, tx) not in reported and record.disk_at(peer, deadline) == peers_disk:
             later = [state for time, state in shops.told[place][tx] if deadline < time < until]
-            if "covered" in [shops.state(place, tx, deadline), *later] and record.disk_at(place[0], deadline) == place[1]:
+            same_disk = record.disk_at(place[0], deadline) == place[1]
+            if same_disk and "covered" in [shops.state(place, tx, deadline), *later]:
                 reported.add((place, tx))
                 yield Violation("silent-rival", place[0], tx, deadline, f"{rival} was covered at {peer}")
 

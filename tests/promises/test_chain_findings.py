@@ -25,7 +25,7 @@ async def test_a_repeat_gets_the_same_answer_after_the_chain_has_replaced_it(ben
 async def test_a_shop_that_gets_a_snapshot_reads_a_payment_of_new_money(bench, wallet):
     """Its node stays linked, declines the payment as unfunded, and then a snapshot funds and confirms it.
 
-    The node has had a block before. What a brand-new node's first snapshot confirms is history, which it need not fetch.
+    The node has had a block before. A brand-new node need not fetch what its first snapshot confirms.
     """
     hub, shop = await bench.pair("--ledger", "chain")
     for node in (hub, shop):

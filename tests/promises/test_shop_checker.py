@@ -106,7 +106,8 @@ CASES = {
     "nothing": (lambda r: None, set()),
     "a rival is heard of in time": (lambda r: rivals(r, 159), set()),
     "or too late": (lambda r: rivals(r, 161), {"silent-rival"}),
-    "a cut elsewhere does not stop the clock": (lambda r: fault(rivals(r, 189), "partition", "relay", 145, 160), {"silent-rival"}),
+    "a cut elsewhere does not stop the clock": (
+        lambda r: fault(rivals(r, 189), "partition", "relay", 145, 160), {"silent-rival"}),
     "a cut between them does": (lambda r: fault(rivals(r, 189), "partition", "hub", 145, 160), set()),
     "but only for 30 s": (lambda r: fault(rivals(r, 191), "partition", "hub", 145, 160), {"silent-rival"}),
     "two nonces that cost too much": (lambda r: rivals(r, 161, nonce=2), {"silent-rival"}),

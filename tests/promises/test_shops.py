@@ -122,7 +122,8 @@ async def test_an_acknowledged_rival_gets_out_though_its_stem_is_swallowed_and_i
 
 async def test_rivals_with_different_nonces_both_lose_their_cover(bench, wallet):
     """One large payment and the second of two small ones can't both be confirmed."""
-    large, small = wallet.pay(nonce=1, amount=COST + 1, payee=SHOP), [wallet.pay(nonce=1), wallet.pay(nonce=2, payee=SHOP)]
+    large = wallet.pay(nonce=1, amount=COST + 1, payee=SHOP)
+    small = [wallet.pay(nonce=1), wallet.pay(nonce=2, payee=SHOP)]
     hub, *ends = [await chained(bench, wallet, 2 * COST, public=True) for _ in range(3)]
     for end, payments in zip(ends, ([large], small)):
         await push(bench, end, payments)
