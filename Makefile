@@ -1,7 +1,7 @@
 # make          the node and the lab, in build/
 # make demo     a network of real nodes on this machine, and its live page, until Ctrl-C; FLAGS=... go to the lab
 # make test     everything that CI runs
-# make deb      a Debian package of the node, in build-deb/
+# make deb      Debian packages of the node and of the library, in build-deb/
 # make bench    the benchmarks
 # make figures  the simulator's figures in the documents, again: nine CPU-hours; FLAGS=--help has less
 # make static   static programs for the machines of a cluster, in build-static/
@@ -13,7 +13,7 @@
 JOBS ?= $(shell scripts/count-jobs)
 JOBS := $(JOBS)
 PYTHON ?= /usr/bin/python3
-CODE = $(shell find include src lab tests bench fuzz -name '*.cpp' -o -name '*.hpp')
+CODE = $(shell find include src lab tests bench fuzz examples -name '*.cpp' -o -name '*.hpp')
 PYTEST_FOLDERS = tests/tree tests/process tests/promises
 # A test of real processes runs several nodes, and some hold them to the clock.
 TEST_WORKERS = $(shell expr $(JOBS) / 4)

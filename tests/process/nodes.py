@@ -52,6 +52,8 @@ def exchange(connection, method, target, body=None, headers=None):
 
 
 class Node:
+    program = (BUILD / "larkspur", "node", "--network", "test")
+
     def __init__(self, data, flags, listen, api, env, descriptors):
         self.data, self.flags, self.listen, self.env = data, list(flags), listen, env or {}
         self.wanted_api, self.descriptors = api, descriptors
@@ -62,7 +64,7 @@ class Node:
         """A public node comes back on the port that it had."""
         address_file = self.data / "api.address"
         address_file.unlink(missing_ok=True)
-        command = [BUILD / "larkspur", "node", "--data", self.data, "--network", "test", *map(str, self.flags)]
+        command = [*self.program, "--data", self.data, *map(str, self.flags)]
         for flag, address in ("--api", self.wanted_api), ("--listen", self.listen):
             command += [flag, address] if address else []
         if self.descriptors:
@@ -179,14 +181,14 @@ class Node:
 
 
 class Network:
-    def __init__(self, folder):
-        self.folder = folder
+    def __init__(self, folder, make_node=Node):
+        self.folder, self.make_node = folder, make_node
         self.nodes = []
 
     def home(self, *peers, flags=(), listen=None, api="127.0.0.1:0", env=None, descriptors=None):
         links = [word for peer in peers for word in ("--connect", peer.listen)]
         data = self.folder / f"node{len(self.nodes)}"
-        self.nodes.append(Node(data, [*links, *flags], listen, api, env, descriptors))
+        self.nodes.append(self.make_node(data, [*links, *flags], listen, api, env, descriptors))
         return self.nodes[-1].start()
 
     def public(self, *peers, listen="127.0.0.1:0", **options):

@@ -51,6 +51,8 @@ def named_in(message):
 
 
 class RawPeer:
+    expected_preamble = PREAMBLE
+
     def __init__(self, node, from_host=None, preamble=PREAMBLE, features=0, listens=False):
         self.greet(connect(node.listen, from_host), True, preamble, features, listens)
 
@@ -70,7 +72,7 @@ class RawPeer:
         sock.sendall(ours)
         while len(theirs) < 41 and (more := sock.recv(41 - len(theirs))):
             theirs += more
-        assert theirs[:9] == PREAMBLE
+        assert theirs[:9] == self.expected_preamble
         agree = sodium.crypto_kx_client_session_keys if dialled else sodium.crypto_kx_server_session_keys
         self.receiving_key, key = (
             hashlib.blake2b(ours + theirs if dialled else theirs + ours, key=session, digest_size=32).digest()

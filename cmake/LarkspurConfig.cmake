@@ -1,0 +1,17 @@
+# What `find_package(Larkspur)` reads. It finds the libraries that liblarkspur.a needs, and defines Larkspur::Larkspur.
+include(CMakeFindDependencyMacro)
+find_dependency(Threads)
+find_dependency(PkgConfig)
+find_dependency(Boost 1.81 CONFIG COMPONENTS json)
+find_dependency(fmt)
+find_dependency(spdlog)
+find_dependency(tomlplusplus)
+pkg_check_modules(sodium QUIET IMPORTED_TARGET libsodium)
+pkg_check_modules(xxhash QUIET IMPORTED_TARGET libxxhash)
+if(NOT sodium_FOUND OR NOT xxhash_FOUND)
+  set(Larkspur_FOUND FALSE)
+  set(Larkspur_NOT_FOUND_MESSAGE "Larkspur needs libsodium and libxxhash, and pkg-config did not find both.")
+  return()
+endif()
+
+include(${CMAKE_CURRENT_LIST_DIR}/LarkspurTargets.cmake)
