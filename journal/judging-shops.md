@@ -53,10 +53,10 @@ Times are p50 / p99 / max in seconds, from one run each on a busy machine.
 | `pool-filler.toml`, at `c938cf8` | All 17,853 payments acknowledged, though a pool took 4.1 million of the attacker's. It takes 8 CPU-minutes and 9 GiB. |
 | its first 300 s, before unaffordable payments were set aside | 1,496 of 3,023 refused, from 142 s on. |
 
-Two of the four seeds were the lab's mistakes, and are fixed. Two are open, and replay at `63b07fd`:
+Two of the four seeds were the lab's mistakes, and are fixed. The other two replay at `63b07fd`:
 
-- **5457.** A hostile peer replays one stem on many links, and the node forwards it once for each. The judge allows eight on a link.
-- **9983.** A home node on a 1 Mbit/s link gets 38 payments late after a power loss. It takes both a flooder and a backlog of funded spam.
+- **5457.** A hostile peer replays one stem on many links, and the node forwards it once for each. The judge allowed eight on a link, and expects such copies since `2604a87`.
+- **9983**, still open. A home node on a 1 Mbit/s link gets 38 payments late after a power loss. It takes both a flooder and a backlog of funded spam.
 
 ## Wrong guesses
 
