@@ -84,7 +84,7 @@ class Conversation final : PeerSocket::Owner {
       sealed_.pop_front();
     }
   }
-  void failed(PeerSocket& link, Ending why) override {
+  void failed(PeerSocket& link, CloseReason why) override {
     const bool malformed = !sealed_.empty() && !wire::decode(larkspur_chain(), sealed_.front());
     require(!untouched_ || malformed, "a link fails only for a reason");
     require(!describe(why).empty(), "every ending has a description");

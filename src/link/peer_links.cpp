@@ -1,34 +1,25 @@
-// How links come and go. peer_links_turn.cpp has what they do in between.
 #include "link/peer_links.hpp"
 
 #include <algorithm>
+#include <boost/asio/post.hpp>
 
 namespace larkspur {
 namespace {
 
-std::vector<Address> without_repeats(const std::vector<Address>& listed) {
-  std::vector<Address> addresses;
-  for (const Address& address : listed) {
-    if (std::ranges::find(addresses, address) == addresses.end()) addresses.push_back(address);
-  }
-  return addresses;
-}
+// Of an inbound link. Their signatures take 2 ms, where a whole frame's would keep wallets waiting for 20.
+constexpr std::size_t kMostTransactionsInAStep = 32;
+// With this many connections yet to be answered, further ones wait in the kernel.
+constexpr std::size_t kMostUnanswered = 64;
 
 }  // namespace
-
-PeerLinks::DialList::DialList(const std::vector<Address>& listed, std::size_t slots, Direction shown_as)
-    : addresses(without_repeats(listed)),
-      attempts(addresses.size()),
-      dialer(addresses.size(), slots),
-      direction(shown_as) {}
 
 PeerLinks::PeerLinks(boost::asio::io_context& io, Endpoint& endpoint, LinkOptions options)
     : io_(io),
       endpoint_(endpoint),
       options_(std::move(options)),
       context_{*this, *options_.chain, options_.dial_from},
-      outbound_(options_.connect, options_.outbound, Direction::kOutbound),
-      as_inbound_(options_.dial_as_inbound, options_.dial_as_inbound.size(), Direction::kInbound),
+      dialer_(options_.connect, options_.outbound, options_.dial_as_inbound, options_.discovery,
+              options_.seeds),
       alarm_(io, [this] {
         if (!*turn_posted_) turn();
       }) {
@@ -57,41 +48,50 @@ PeerLinks::PeerPtr PeerLinks::add(Tcp::socket socket) {
   return peer;
 }
 
+void PeerLinks::accept(Tcp::socket socket) {
+  scheduler_.push(LinkWork::kNewcomers, add(std::move(socket)));
+  if (++unanswered_ >= kMostUnanswered) {
+    for (const auto& listener : listeners_) listener->pause();
+  }
+  wake();
+}
+
 void PeerLinks::answer(Peer& peer) {
   --unanswered_;
-  if (inbound_ >= options_.max_inbound) return forget(peer, Ending::kNoRoom);
+  if (inbound_ >= options_.max_inbound) return forget(peer, CloseReason::kNoRoom);
   if (answering_.size() >= options_.max_handshakes) {
     const auto own = std::ranges::find(answering_, peer.remote().address(),
                                        [](const auto& entry) { return entry.second->remote().address(); });
-    close(*(own != answering_.end() ? own : answering_.begin())->second, Ending::kNoRoom);
+    close(*(own != answering_.end() ? own : answering_.begin())->second, CloseReason::kNoRoom);
   }
   answering_.emplace(peer.serial, share(peer));
   peer.answer(options_.handshake_timeout);
 }
 
-void PeerLinks::dial(DialList& list, Time now) {
-  while (const auto candidate = list.dialer.poll_dial(now)) {
+void PeerLinks::dial(Time now) {
+  while (auto request = dialer_.poll(now)) {
     const PeerPtr peer = add(Tcp::socket(io_));
-    peer->list = &list;
-    peer->candidate = *candidate;
+    peer->dialled = std::move(request);
     dialling_.emplace(peer->serial, peer);
-    peer->dial(list.addresses[*candidate], list.attempts[*candidate]++, Dialer::kDialTimeout);
+    peer->dial(peer->dialled->address, peer->dialled->attempt, Dialer::kDialTimeout);
   }
 }
 
-std::optional<Ending> PeerLinks::objection(const Peer& peer) {
+std::optional<CloseReason> PeerLinks::objection(const Peer& peer) {
   // Of a node's link to itself, whichever end finishes first finds the other still shaking hands.
-  for (const auto& [serial, other] : peer.list ? answering_ : dialling_) {
+  for (const auto& [serial, other] : peer.dialled ? answering_ : dialling_) {
     if (!peer.faces(*other)) continue;
-    close(*other, Ending::kSelf);
-    return Ending::kSelf;
+    close(*other, CloseReason::kSelf);
+    return CloseReason::kSelf;
   }
-  if (!peer.list) return inbound_ < options_.max_inbound ? std::nullopt : std::optional(Ending::kNoRoom);
-  if (discovered(peer)) return std::nullopt;  // a peer may be visited too
+  if (!peer.dialled)
+    return inbound_ < options_.max_inbound ? std::nullopt : std::optional(CloseReason::kNoRoom);
+  if (peer.dialled->discovered()) return std::nullopt;  // a peer may be visited too
   const bool duplicate = std::ranges::any_of(peers_, [&](const PeerPtr& other) {
-    return other && other->list == peer.list && other->remote() == peer.remote() && peer.remote().port() != 0;
+    return other && other->came_from(peer.dialled->origin) && other->remote() == peer.remote() &&
+           peer.remote().port() != 0;
   });
-  return duplicate ? std::optional(Ending::kDuplicate) : std::nullopt;
+  return duplicate ? std::optional(CloseReason::kDuplicate) : std::nullopt;
 }
 
 void PeerLinks::established(PeerSocket& link) {
@@ -99,13 +99,12 @@ void PeerLinks::established(PeerSocket& link) {
   poll_endpoint();  // or a drop that still waits could hit the next link to get its id
   if (const auto why = objection(*peer)) return close(*peer, *why);
   const Now now = read_clocks();
-  const bool listed = peer->list != nullptr && !discovered(*peer);
-  if (listed && !peer->list->dialer.connected(now.time, peer->candidate)) {
-    return forget(*peer, Ending::kNoRoom);
+  if (peer->dialled) {
+    if (!dialer_.connected(now.time, *peer->dialled)) return forget(*peer, CloseReason::kNoRoom);
+    close_surplus(*peer->dialled);
   }
-  if (listed) close_surplus(*peer->list);
-  (peer->list ? dialling_ : answering_).erase(peer->serial);
-  if (!peer->list) ++inbound_;
+  (peer->dialled ? dialling_ : answering_).erase(peer->serial);
+  if (!peer->dialled) ++inbound_;
 
   auto gap = std::ranges::find(peers_, nullptr);
   if (gap == peers_.end()) gap = peers_.emplace(gap);
@@ -118,31 +117,33 @@ void PeerLinks::established(PeerSocket& link) {
   writable(*peer);
 }
 
-void PeerLinks::close_surplus(DialList& list) {
-  const auto spare = list.dialer.poll_surplus();
-  if (!spare) return;
-  const auto found = std::ranges::find_if(
-      peers_, [&](const PeerPtr& peer) { return peer && peer->list == &list && peer->candidate == *spare; });
-  close(**found, Ending::kNoRoom);
+void PeerLinks::close_surplus(const DialRequest& dialled) {
+  const auto surplus = dialer_.poll_surplus(dialled);
+  if (!surplus) return;
+  const auto found = std::ranges::find_if(peers_, [&](const PeerPtr& peer) {
+    return peer && peer->came_from(dialled.origin) && peer->dialled->candidate == *surplus;
+  });
+  close(**found, CloseReason::kNoRoom);
 }
 
-void PeerLinks::close(Peer& peer, Ending why) {
+void PeerLinks::close(Peer& peer, CloseReason why) {
   const Now now = read_clocks();
-  if (peer.list && !discovered(peer)) peer.list->dialer.closed(now.time, peer.candidate, is_lasting(why));
-  tell_discovery(now, peer, why);
+  if (peer.dialled) dialer_.closed(now.time, *peer.dialled, peer.id.has_value(), why);
+  if (peer.id && why == CloseReason::kBadMessage && options_.discovery != nullptr)
+    options_.discovery->misbehaved(now, *peer.id);
   if (peer.id) endpoint_.disconnected(now, *peer.id);
   forget(peer, why);
 }
 
-void PeerLinks::forget(Peer& peer, Ending why) {
+void PeerLinks::forget(Peer& peer, CloseReason why) {
   const PeerPtr keep = share(peer);
   peer.close();
-  for (Duty* duty : duties()) duty->queue.remove(keep);
-  (peer.list ? dialling_ : answering_).erase(peer.serial);
+  scheduler_.remove(keep);
+  (peer.dialled ? dialling_ : answering_).erase(peer.serial);
   if (peer.id) peers_[static_cast<std::size_t>(*peer.id)] = nullptr;
-  if (peer.id && !peer.list) --inbound_;
+  if (peer.id && !peer.dialled) --inbound_;
   if (options_.closed) options_.closed(status_of(peer), why);
-  if (peer.id || peer.list) wake();
+  if (peer.id || peer.dialled) wake();
 }
 
 PeerLinks::Peer* PeerLinks::find(PeerId peer) const {
@@ -151,18 +152,115 @@ PeerLinks::Peer* PeerLinks::find(PeerId peer) const {
 }
 
 LinkStatus PeerLinks::status_of(const Peer& peer) {
+  const bool outbound = peer.dialled && !peer.came_from(DialRequest::Origin::kInboundList);
   return {.peer = peer.id,
-          .direction = peer.list ? peer.list->direction : Direction::kInbound,
-          .address = peer.list ? peer.list->addresses[peer.candidate] : Address::of(peer.remote()),
+          .direction = outbound ? Direction::kOutbound : Direction::kInbound,
+          .address = peer.dialled ? peer.dialled->address : Address::of(peer.remote()),
           .local = Address::of(peer.local()),
           .since = peer.since,
           .traffic = peer.traffic(),
-          .errand = peer.errand};
+          .purpose = peer.dialled ? peer.dialled->purpose : DialPurpose::kNone};
 }
 
 std::optional<LinkStatus> PeerLinks::status(PeerId peer) const {
   const Peer* found = find(peer);
   return found ? std::optional(status_of(*found)) : std::nullopt;
+}
+
+LinkInfo PeerLinks::link_info(const Peer& peer) {
+  using enum DialRequest::Origin;
+  const LinkStatus status = status_of(peer);
+  return {.direction = status.direction,
+          .address = status.direction == Direction::kOutbound ? status.address.key() : AddressKey{},
+          .remote = net_address(peer.remote()),
+          .ticket = peer.came_from(kDiscovery) ? std::optional(peer.dialled->ticket()) : std::nullopt,
+          .invited = peer.came_from(kInboundList),
+          .version = peer.version()};
+}
+
+void PeerLinks::wake() {
+  if (std::exchange(*turn_posted_, true)) return;
+  boost::asio::post(io_, [this, weak = std::weak_ptr(turn_posted_)] {
+    if (!weak.expired()) turn();
+  });
+}
+
+void PeerLinks::readable(PeerSocket& link) {
+  using enum LinkWork;
+  const PeerPtr peer = share(link);
+  const bool admitted =
+      peer->id && (options_.discovery == nullptr || options_.discovery->is_relaying(*peer->id));
+  scheduler_.push(peer->dialled ? kOutboundReads : admitted ? kInboundReads : kNewcomers, peer);
+  wake();
+}
+
+void PeerLinks::writable(PeerSocket& link) {
+  const PeerPtr peer = share(link);
+  if (peer->has_room())
+    scheduler_.push(peer->dialled ? LinkWork::kOutboundWrites : LinkWork::kInboundWrites, peer);
+  wake();
+}
+
+void PeerLinks::failed(PeerSocket& link, CloseReason why) {
+  const PeerPtr peer = share(link);
+  const Time start = monotonic_time();
+  close(*peer, why);
+  if (!peer->dialled) scheduler_.charge(LinkWork::kNewcomers, monotonic_time() - start);
+}
+
+void PeerLinks::turn() {
+  using enum LinkWork;
+  *turn_posted_ = true;  // what happens in this turn is seen to in this turn
+  scheduler_.begin_turn();
+  for (const LinkWork work : {kOutboundReads, kNewcomers, kInboundReads}) serve(work, &PeerLinks::read_step);
+
+  const Now now = read_clocks();
+  if (stall_guard_.may_tick(now.time, !scheduler_.has_reads()) && now.time >= endpoint_.deadline())
+    endpoint_.tick(now);
+  if (options_.after_input) options_.after_input(now);
+  poll_endpoint();
+
+  for (const LinkWork work : {kOutboundWrites, kInboundWrites}) serve(work, &PeerLinks::write_step);
+  dial(now.time);
+  if (unanswered_ < kMostUnanswered) {
+    for (const auto& listener : listeners_) listener->resume();
+  }
+
+  *turn_posted_ = false;
+  if (scheduler_.end_turn()) wake();
+  alarm_.ring_by(std::min(stall_guard_.plan_next_turn(now.time, endpoint_.deadline()), dialer_.deadline()));
+}
+
+void PeerLinks::serve(LinkWork work, void (PeerLinks::*step)(Peer&, Now)) {
+  scheduler_.serve(work, [&](const PeerPtr& peer, Now now) {
+    (this->*step)(*peer, now);
+    poll_endpoint();
+  });
+}
+
+void PeerLinks::read_step(Peer& peer, Now now) {
+  if (!peer.dialled && !std::exchange(peer.answered, true)) return answer(peer);
+  auto message = peer.take(peer.dialled ? wire::kMaxBodies : kMostTransactionsInAStep);
+  if (!message) return close(peer, message.error());
+  if (*message) endpoint_.receive(now, *peer.id, std::move(**message));
+  if (!peer.closed() && peer.has_message()) readable(peer);
+}
+
+void PeerLinks::write_step(Peer& peer, Now now) {
+  if (!peer.has_room()) return;  // it says so when it has
+  const auto more = peer.send([&] { return endpoint_.poll_transmit(now, *peer.id); });
+  if (!more) return close(peer, more.error());
+  if (*more) writable(peer);
+}
+
+void PeerLinks::poll_endpoint() {
+  while (const auto drop = endpoint_.poll_drop()) {
+    constexpr std::array kReasons{CloseReason::kSilent, CloseReason::kMisbehaved, CloseReason::kNoRoom};
+    if (Peer* peer = find(drop->peer)) close(*peer, kReasons.at(static_cast<std::size_t>(drop->why)));
+  }
+  while (const auto ready = endpoint_.poll_ready()) {
+    if (Peer* peer = find(*ready)) writable(*peer);
+  }
 }
 
 }  // namespace larkspur

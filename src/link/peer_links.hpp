@@ -1,36 +1,24 @@
 // All of a node's peer links, driving one `Endpoint` from one event-loop thread.
 //
-// Links come from listening and from dialling. This class never judges a peer: keep-alives and dropping
-// the silent are the endpoint's. It closes a link only for a failed handshake or a frame that doesn't parse.
+// Links come from listening, and from the dials that `LinkDialer` asks for. This class never judges a peer:
+// the endpoint sends keep-alives and drops silent peers. It closes a link only for a failed handshake or a
+// frame that doesn't parse.
 //
-// Work is done in turns of a few milliseconds: links are read, the endpoint is ticked if that is due, and
-// links are written. Between turns the rest of the event loop runs. A turn is made of steps, such as one
-// message in or one write out, and every step is timed. Inbound links cost a stranger nothing, so:
-//
-// - All inbound links together get the same share of a turn as reading the outbound links does. That is also
-//   the most that they get for each pass of the rest of the loop. So they take about half of the thread at
-//   most while anything else has work, and all that is left otherwise.
-// - Their share has three equal parts: newcomers (accepting, handshakes and discovery's lobby), reading, and
-//   writing. So a storm of connections can't starve the links that are up, nor those the newcomers.
-// - A long step that overruns a share is paid for out of the same share in the next turns.
-// - Within each share, the link that has taken least time goes next: link/fair_queue.hpp.
-//
-// The endpoint must keep each call short. What it does for a peer in `tick` is charged to nobody.
+// In each turn it reads from links, ticks the endpoint if that is due, and writes to links. `LinkScheduler`
+// decides which links get the time. The endpoint must keep each call short, since what it does for a peer in
+// `tick` is charged to nobody.
 #pragma once
 
 #include <map>
 
 #include "larkspur/chain.hpp"
-#include "link/fair_queue.hpp"
+#include "link/link_dialer.hpp"
+#include "link/link_scheduler.hpp"
 #include "link/listener.hpp"
 #include "link/peer_socket.hpp"
-#include "peers/dialer.hpp"
-#include "peers/discovery.hpp"
+#include "link/stall_guard.hpp"
 
 namespace larkspur {
-
-// Why discovery dialled, if it did.
-enum class Errand : std::uint8_t { kNone, kSeed, kVisit, kFound };
 
 struct LinkStatus {
   std::optional<PeerId> peer;  // none before the handshake ends
@@ -39,13 +27,13 @@ struct LinkStatus {
   Address local;    // our end
   Time since{};
   Traffic traffic;
-  Errand errand = Errand::kNone;
+  DialPurpose purpose = DialPurpose::kNone;
 };
 
 struct LinkOptions {
   const Chain* chain = nullptr;  // required; it must outlive the links
   wire::VersionRange versions = wire::kVersions;
-  // Dialled in this order until `outbound` are up. The rest are spares, and repeats are ignored.
+  // Dialled in this order until `outbound` are up. The rest are backups, and repeats are ignored.
   std::vector<Address> connect;
   std::size_t outbound = 8;
   // Always dialled, in no slot, and shown to the endpoint as inbound: how a test's supernode reaches a
@@ -65,8 +53,8 @@ struct LinkOptions {
 
   // All optional. `after_input` runs in each turn once the endpoint has had its input, before any output.
   std::function<void(Now)> after_input;
-  std::function<void(const LinkStatus&)> opened;          // just before `Endpoint::connected`
-  std::function<void(const LinkStatus&, Ending)> closed;  // failed attempts too
+  std::function<void(const LinkStatus&)> opened;               // just before `Endpoint::connected`
+  std::function<void(const LinkStatus&, CloseReason)> closed;  // failed attempts too
 };
 
 class PeerLinks final : private PeerSocket::Owner {
@@ -84,70 +72,47 @@ class PeerLinks final : private PeerSocket::Owner {
   Traffic traffic() const { return context_.total; }
 
  private:
-  // Addresses to dial, and what their links are to the endpoint.
-  struct DialList {
-    DialList(const std::vector<Address>& listed, std::size_t slots, Direction shown_as);
-    std::vector<Address> addresses;
-    std::vector<unsigned> attempts;
-    Dialer dialer;
-    Direction direction;
-  };
   struct Peer : PeerSocket {
     using PeerSocket::PeerSocket;
     std::uint64_t serial = 0;
-    DialList* list = nullptr;  // none if it dialled us
-    Dialer::Candidate candidate = 0;
-    Errand errand = Errand::kNone;
+    std::optional<DialRequest> dialled;  // none if it dialled us
     std::optional<PeerId> id;
     Time since{};
     bool answered = false;  // it dialled us, and has had its first step
+
+    bool came_from(DialRequest::Origin origin) const { return dialled && dialled->origin == origin; }
   };
   using PeerPtr = std::shared_ptr<Peer>;
-  // One kind of work, with its own share of each turn.
-  struct Duty {
-    FairQueue<PeerPtr> queue;
-    Duration overrun{};
-  };
 
   void established(PeerSocket& link) override;
   void readable(PeerSocket& link) override;
   void writable(PeerSocket& link) override;
-  void failed(PeerSocket& link, Ending why) override;
+  void failed(PeerSocket& link, CloseReason why) override;
 
   PeerPtr add(Tcp::socket socket);
   void accept(Tcp::socket socket);
   void answer(Peer& peer);
-  void dial(DialList& list, Time now);
-  std::optional<Ending> objection(const Peer& peer);
-  void close(Peer& peer, Ending why);
-  void close_surplus(DialList& list);
-  void forget(Peer& peer, Ending why);
+  void dial(Time now);
+  std::optional<CloseReason> objection(const Peer& peer);
+  void close(Peer& peer, CloseReason why);
+  void close_surplus(const DialRequest& dialled);
+  void forget(Peer& peer, CloseReason why);
   Peer* find(PeerId peer) const;
   static PeerPtr share(PeerSocket& link) { return std::static_pointer_cast<Peer>(link.shared_from_this()); }
   static LinkStatus status_of(const Peer& peer);
-
-  bool discovered(const Peer& peer) const { return peer.list == &discovered_; }
-  void dial_discovered(Time now);
-  LinkInfo link_info(const Peer& peer) const;
-  void tell_discovery(Now now, const Peer& peer, Ending why);
+  static LinkInfo link_info(const Peer& peer);
 
   void turn();
-  std::array<Duty*, 5> duties() {
-    return {&outbound_reads_, &outbound_writes_, &newcomers_, &inbound_reads_, &inbound_writes_};
-  }
-  void serve(Duty& duty, void (PeerLinks::*step)(Peer&, Now), Duration share);
+  void serve(LinkWork work, void (PeerLinks::*step)(Peer&, Now));
   void read_step(Peer& peer, Now now);
   void write_step(Peer& peer, Now now);
-  void tick_if_due(Now now);
   void poll_endpoint();
 
   boost::asio::io_context& io_;
   Endpoint& endpoint_;
   LinkOptions options_;
   PeerSocket::Context context_;
-  DialList outbound_;
-  DialList as_inbound_;
-  DialList discovered_{{}, 0, Direction::kOutbound};  // its addresses are by ticket, and its dialer is idle
+  LinkDialer dialer_;
   std::vector<std::unique_ptr<Listener>> listeners_;
 
   std::uint64_t next_serial_ = 0;
@@ -157,16 +122,10 @@ class PeerLinks final : private PeerSocket::Owner {
   std::size_t inbound_ = 0;
   std::size_t unanswered_ = 0;  // accepted, and waiting for their first step
 
-  Duty outbound_reads_;
-  Duty outbound_writes_;
-  Duty newcomers_;
-  Duty inbound_reads_;
-  Duty inbound_writes_;
+  LinkScheduler<PeerPtr> scheduler_;
+  StallGuard stall_guard_;
   Alarm alarm_;
   std::shared_ptr<bool> turn_posted_ = std::make_shared<bool>(false);  // shared, so the turn can outlast us
-  Time due_ = kNever;                                                  // when the alarm should have rung
-  std::optional<Time> cut_short_at_;                                   // the last turn left work undone
-  std::optional<Time> resumed_at_;                                     // from a stall, with no tick since
 };
 
 }  // namespace larkspur

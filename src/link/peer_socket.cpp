@@ -20,9 +20,10 @@ constexpr int kWriteSize = 16 << 10;
 // Tor may have to build a circuit, and to try a second one.
 constexpr Duration kDialThroughProxy = std::chrono::seconds(45);
 
-Ending ending_for(SecureChannel::Error error) {
-  if (error == SecureChannel::Error::kOtherVersion) return Ending::kOtherVersion;
-  return error == SecureChannel::Error::kOtherNetwork ? Ending::kOtherNetwork : Ending::kNotLarkspur;
+CloseReason reason_for(SecureChannel::Error error) {
+  if (error == SecureChannel::Error::kOtherVersion) return CloseReason::kOtherVersion;
+  return error == SecureChannel::Error::kOtherNetwork ? CloseReason::kOtherNetwork
+                                                      : CloseReason::kNotLarkspur;
 }
 
 // Takes the first `count` transactions out of a message of this kind, if it has more than that.
@@ -39,49 +40,50 @@ std::optional<wire::Message> split_off(wire::Message& message, std::size_t count
 
 }  // namespace
 
-std::string_view describe(Ending ending) {
-  switch (ending) {
-    case Ending::kUnresolved:
+std::string_view describe(CloseReason reason) {
+  switch (reason) {
+    case CloseReason::kUnresolved:
       return "its name does not resolve";
-    case Ending::kUnreachable:
+    case CloseReason::kUnreachable:
       return "it is unreachable";
-    case Ending::kNoProxy:
+    case CloseReason::kNoProxy:
       return "the proxy cannot be reached";
-    case Ending::kProxyRefused:
+    case CloseReason::kProxyRefused:
       return "the proxy refused, or does not speak SOCKS5";
-    case Ending::kTimedOut:
+    case CloseReason::kTimedOut:
       return "the handshake timed out";
-    case Ending::kHungUp:
+    case CloseReason::kHungUp:
       return "it hung up";
-    case Ending::kNotLarkspur:
+    case CloseReason::kNotLarkspur:
       return "it does not speak this protocol";
-    case Ending::kOtherVersion:
+    case CloseReason::kOtherVersion:
       return "it shares no version of the protocol with us";
-    case Ending::kOtherNetwork:
+    case CloseReason::kOtherNetwork:
       return "it is on another network";
-    case Ending::kBadFrame:
+    case CloseReason::kBadFrame:
       return "a frame was corrupt";
-    case Ending::kBadMessage:
+    case CloseReason::kBadMessage:
       return "it sent a malformed message";
-    case Ending::kOversizedOutput:
+    case CloseReason::kOversizedOutput:
       return "a message of ours did not fit a frame";
-    case Ending::kSilent:
+    case CloseReason::kSilent:
       return "it fell silent";
-    case Ending::kMisbehaved:
+    case CloseReason::kMisbehaved:
       return "it broke the protocol";
-    case Ending::kSelf:
+    case CloseReason::kSelf:
       return "it is this very node";
-    case Ending::kDuplicate:
+    case CloseReason::kDuplicate:
       return "there is a link to it already";
-    case Ending::kNoRoom:
+    case CloseReason::kNoRoom:
       return "there is no free slot";
   }
   return {};
 }
 
-bool is_lasting(Ending ending) {
-  return ending == Ending::kBadMessage || ending == Ending::kMisbehaved || ending == Ending::kSelf ||
-         ending == Ending::kDuplicate || ending == Ending::kOtherNetwork || ending == Ending::kOtherVersion;
+bool is_lasting(CloseReason reason) {
+  return reason == CloseReason::kBadMessage || reason == CloseReason::kMisbehaved ||
+         reason == CloseReason::kSelf || reason == CloseReason::kDuplicate ||
+         reason == CloseReason::kOtherNetwork || reason == CloseReason::kOtherVersion;
 }
 
 PeerSocket::PeerSocket(Context& context, Tcp::socket socket)
@@ -101,7 +103,7 @@ auto PeerSocket::unless_closed(Step step) {
 void PeerSocket::give_up_after(Duration timeout) {
   handshake_timer_.expires_after(timeout);
   handshake_timer_.async_wait(unless_closed([this](error_code) {
-    if (!channel_ || !channel_->established()) context_.owner.failed(*this, Ending::kTimedOut);
+    if (!channel_ || !channel_->established()) context_.owner.failed(*this, CloseReason::kTimedOut);
   }));
 }
 
@@ -117,7 +119,7 @@ void PeerSocket::dial(const Address& address, unsigned attempt, Duration timeout
   resolver_->async_resolve(
       address.host, std::to_string(address.port), Tcp::resolver::numeric_service,
       unless_closed([this, attempt](error_code error, const Tcp::resolver::results_type& results) {
-        if (error || results.empty()) return context_.owner.failed(*this, Ending::kUnresolved);
+        if (error || results.empty()) return context_.owner.failed(*this, CloseReason::kUnresolved);
         std::vector<Tcp::endpoint> endpoints(results.begin(), results.end());
         std::ranges::rotate(endpoints, endpoints.begin() + std::ptrdiff_t(attempt % endpoints.size()));
         connect(endpoints);
@@ -141,7 +143,8 @@ void PeerSocket::connect(const std::vector<Tcp::endpoint>& endpoints) {
 }
 
 void PeerSocket::dialled(bool answered) {
-  if (!answered) return context_.owner.failed(*this, socks_ ? Ending::kNoProxy : Ending::kUnreachable);
+  if (!answered)
+    return context_.owner.failed(*this, socks_ ? CloseReason::kNoProxy : CloseReason::kUnreachable);
   if (socks_) return ask_proxy();
   greet(SecureChannel::Role::kDialler);
 }
@@ -153,8 +156,9 @@ void PeerSocket::ask_proxy() {
   asio::async_read(socket_, asio::buffer(input_), unless_closed([this](error_code error, std::size_t) {
                      using enum SocksRequest::Error;
                      if (const auto heard = error ? tl::unexpected(kRefused) : socks_->hear(input_); !heard) {
-                       return context_.owner.failed(
-                           *this, heard.error() == kRefused ? Ending::kProxyRefused : Ending::kUnreachable);
+                       return context_.owner.failed(*this, heard.error() == kRefused
+                                                               ? CloseReason::kProxyRefused
+                                                               : CloseReason::kUnreachable);
                      }
                      if (socks_->granted()) socks_.reset();
                      dialled(true);
@@ -203,7 +207,7 @@ void PeerSocket::read() {
   input_end_ = partial.size();
   socket_.async_read_some(asio::buffer(input_) + input_end_,
                           unless_closed([this](error_code error, std::size_t size) {
-                            if (error) return context_.owner.failed(*this, Ending::kHungUp);
+                            if (error) return context_.owner.failed(*this, CloseReason::kHungUp);
                             received(size);
                           }));
 }
@@ -216,10 +220,10 @@ void PeerSocket::received(std::size_t size) {
   context_.owner.readable(*this);
 }
 
-std::optional<Ending> PeerSocket::shake() {
+std::optional<CloseReason> PeerSocket::shake() {
   context_.frames.clear();
   const auto taken = channel_->shake(unread(), context_.frames);
-  if (!taken) return ending_for(taken.error());
+  if (!taken) return reason_for(taken.error());
   input_begin_ += *taken;
   write_frames();
   if (channel_->established()) {
@@ -234,14 +238,14 @@ bool PeerSocket::has_message() const {
   return untaken_ || (channel_->established() && size && *size <= unread().size());
 }
 
-tl::expected<std::optional<wire::Message>, Ending> PeerSocket::take(std::size_t most_transactions) {
+tl::expected<std::optional<wire::Message>, CloseReason> PeerSocket::take(std::size_t most_transactions) {
   if (!channel_->established()) {
     if (const auto why = shake()) return tl::unexpected(*why);
   } else if (!untaken_ && has_message()) {
     const ByteView frame = unread().first(*SecureChannel::frame_size(unread()));
-    if (!channel_->unseal(frame, context_.plain)) return tl::unexpected(Ending::kBadFrame);
+    if (!channel_->unseal(frame, context_.plain)) return tl::unexpected(CloseReason::kBadFrame);
     untaken_ = wire::decode(context_.chain, context_.plain);
-    if (!untaken_) return tl::unexpected(Ending::kBadMessage);
+    if (!untaken_) return tl::unexpected(CloseReason::kBadMessage);
     input_begin_ += frame.size();
   }
   std::optional<wire::Message> message;
@@ -252,14 +256,15 @@ tl::expected<std::optional<wire::Message>, Ending> PeerSocket::take(std::size_t 
   return message;
 }
 
-tl::expected<bool, Ending> PeerSocket::send(const std::function<std::optional<wire::Message>()>& source) {
+tl::expected<bool, CloseReason> PeerSocket::send(
+    const std::function<std::optional<wire::Message>()>& source) {
   context_.frames.clear();
   while (context_.frames.size() < kWriteSize) {
     const auto message = source();
     if (!message) break;
     context_.plain.clear();
     wire::encode(*message, context_.plain);
-    if (context_.plain.size() > wire::kMaxMessageSize) return tl::unexpected(Ending::kOversizedOutput);
+    if (context_.plain.size() > wire::kMaxMessageSize) return tl::unexpected(CloseReason::kOversizedOutput);
     channel_->seal(context_.plain, context_.frames);
   }
   write_frames();
@@ -285,7 +290,7 @@ void PeerSocket::write_unsent() {
   socket_.async_wait(Tcp::socket::wait_write, unless_closed([this](error_code error) {
                        const std::size_t size = error ? 0 : socket_.write_some(asio::buffer(unsent_), error);
                        if (error && error != asio::error::would_block) {
-                         return context_.owner.failed(*this, Ending::kHungUp);
+                         return context_.owner.failed(*this, CloseReason::kHungUp);
                        }
                        count_sent(size);
                        unsent_.erase(unsent_.begin(), unsent_.begin() + std::ptrdiff_t(size));

@@ -1,8 +1,8 @@
 // One TCP connection to a peer: dialling, the handshake, and whole messages in and out.
 //
-// It reads no further while a whole frame waits to be taken, and takes no more output while the kernel
-// has not accepted the last, so a peer can make it hold one frame in, its decoded form, and one write
-// out: under 250 KiB. An idle link holds 2 KiB.
+// It reads no further while a whole frame waits to be taken. It takes no more output until the kernel has
+// accepted the last. So a peer can make it hold one frame in, its decoded form, and one write out, which come
+// to under 250 KiB. An idle link holds 2 KiB.
 #pragma once
 
 #include "larkspur/chain.hpp"
@@ -19,7 +19,7 @@ struct Traffic {
   std::uint64_t received = 0;
 };
 
-enum class Ending : std::uint8_t {
+enum class CloseReason : std::uint8_t {
   kUnresolved,
   kUnreachable,
   kNoProxy,
@@ -38,9 +38,9 @@ enum class Ending : std::uint8_t {
   kDuplicate,
   kNoRoom,
 };
-std::string_view describe(Ending ending);
+std::string_view describe(CloseReason reason);
 // Whether dialling the same address again at once would only end the same way.
-bool is_lasting(Ending ending);
+bool is_lasting(CloseReason reason);
 
 class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
  public:
@@ -54,7 +54,7 @@ class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
     // The link has room again.
     virtual void writable(PeerSocket& link) = 0;
     // The owner must close it.
-    virtual void failed(PeerSocket& link, Ending why) = 0;
+    virtual void failed(PeerSocket& link, CloseReason why) = 0;
   };
 
   // What all of one owner's links have in common. It must last until they are closed.
@@ -82,12 +82,13 @@ class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
   // Works on what has come: the handshake, or one message if it is whole. Call it once after `readable`, and
   // again while `has_message`. So the owner decides when a peer's bytes get any time.
   // A `Stem` or `Bodies` with more than `most_transactions` comes as several messages, which mean the same.
-  tl::expected<std::optional<wire::Message>, Ending> take(std::size_t most_transactions = wire::kMaxBodies);
+  tl::expected<std::optional<wire::Message>, CloseReason> take(
+      std::size_t most_transactions = wire::kMaxBodies);
 
   bool has_room() const { return unsent_.empty(); }
   // Pulls messages until there are no more, or enough for one write, and writes them. True if the source
   // may have more.
-  tl::expected<bool, Ending> send(const std::function<std::optional<wire::Message>()>& source);
+  tl::expected<bool, CloseReason> send(const std::function<std::optional<wire::Message>()>& source);
 
   bool faces(const PeerSocket& other) const {
     return channel_ && other.channel_ && channel_->faces(*other.channel_);
@@ -108,7 +109,7 @@ class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
   void greet(SecureChannel::Role role);
   void read();
   void received(std::size_t size);
-  std::optional<Ending> shake();
+  std::optional<CloseReason> shake();
   void write_frames();
   void write_unsent();
   void count_sent(std::size_t size);

@@ -8,10 +8,10 @@
 // keyed with crypto_kx's session key. So if a greeting is rewritten in transit, to force an old version for
 // example, no frame opens.
 //
-// Keys are never used twice and
-// nobody is authenticated: there is no identity to recognise a node by, and an attacker who sits on the
-// path from the first byte can be the peer, as any stranger can. A peer can make it cost one key exchange,
-// and then work in proportion to the bytes that it sends.
+// Keys are never used twice, and nobody is authenticated. So there is no identity to recognise a node by. An
+// attacker who sits on the path from the first byte can be the peer, as any stranger can.
+//
+// A peer can make it cost one key exchange, and then work in proportion to the bytes that it sends.
 #pragma once
 
 #include <sodium.h>

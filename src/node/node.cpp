@@ -37,8 +37,8 @@ std::size_t api_connection_limit(const NodeConfig& config) {
   getrlimit(RLIMIT_NOFILE, &limit);
   if (const rlimit raised{limit.rlim_max, limit.rlim_max}; setrlimit(RLIMIT_NOFILE, &raised) == 0)
     limit = raised;
-  const std::size_t reserved = kDescriptorsForStoreAndDialling + config.max_inbound + Discovery::kLobbySize +
-                               LinkOptions().max_handshakes;
+  const std::size_t reserved = kDescriptorsForStoreAndDialling + config.max_inbound +
+                               Discovery::kMostPending + LinkOptions().max_handshakes;
   return std::clamp<std::size_t>(limit.rlim_cur, reserved + kFewestApiConnections,
                                  reserved + kMostApiConnections) -
          reserved;
@@ -136,7 +136,7 @@ class Node {
             .discovery = &discovery_,
             .seeds = config_.seeds,
             .dial_from = config_.dial_from,
-            .max_inbound = config_.max_inbound + 2 * Discovery::kLobbySize,
+            .max_inbound = config_.max_inbound + 2 * Discovery::kMostPending,
             .proxy = config_.proxy,
             .after_input = [this](Now) { carry_out_actions(); },
             .opened = std::bind_front(&LinkLog::opened, &link_log_),
@@ -150,7 +150,7 @@ class Node {
               fmt::format("{} on network {}, with {} transactions in its pool; API at http://{}",
                           listening ? "public node at " + listening->text() : "home node", network,
                           store_.pool().count(), api.text()));
-    if (config_.discovers() && config_.seeds.empty() && !listening && discovery_.book().contacts().empty())
+    if (config_.discovers() && config_.seeds.empty() && !listening && discovery_.book().tried().empty())
       spdlog::warn("without --seed-node, --connect or --listen it will have no peers");
     if (!config_.discovers() && !config_.seeds.empty()) spdlog::warn("--connect turns --seed-node off");
     const Outcome written =

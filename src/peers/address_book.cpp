@@ -25,7 +25,7 @@ auto at_rank(Entries& entries, Rank rank) {
 }  // namespace
 
 AddressBook::AddressBook(const Key& key, std::size_t capacity)
-    : key_(key), capacity_(capacity), buckets_{{kCallers, Allowance({})}} {}
+    : key_(key), capacity_(capacity), buckets_{{kCallers, RateLimiter({})}} {}
 
 Rank AddressBook::rank_of(const NetAddress& address) const {
   const auto group = std::bit_cast<std::array<std::uint8_t, sizeof address>>(network_group(address));
@@ -34,56 +34,56 @@ Rank AddressBook::rank_of(const NetAddress& address) const {
   return std::bit_cast<Rank>(hash);
 }
 
-AddressBook::Bucket* AddressBook::bucket_of(Rank teller) {
-  const auto bucket = std::ranges::find(buckets_, teller, &Bucket::teller);
+AddressBook::Bucket* AddressBook::bucket_of(Rank source) {
+  const auto bucket = std::ranges::find(buckets_, source, &Bucket::source);
   return bucket == buckets_.end() ? nullptr : &*bucket;
 }
 
-bool AddressBook::is_news(Time now, const Rumour& rumour) const {
-  if (scope_of(rumour.address) == Scope::kNowhere || banned_.has(now, rumour.address)) return false;
-  const auto holder = at_rank(contacts_, rumour.rank);
-  return holder == contacts_.end() ||
-         (holder->state == Contact::State::kDown && holder->address != rumour.address);
+bool AddressBook::is_news(Time now, const NewAddress& candidate) const {
+  if (scope_of(candidate.address) == Scope::kNowhere || banned_.has(now, candidate.address)) return false;
+  const auto holder = at_rank(tried_, candidate.rank);
+  return holder == tried_.end() ||
+         (holder->state == TriedAddress::State::kDown && holder->address != candidate.address);
 }
 
-void AddressBook::add(Time now, Bucket& bucket, const std::vector<Rumour>& heard, std::size_t most) {
-  std::vector<Rumour>& kept = bucket.rumours;
-  for (const Rumour& rumour : heard) {
-    if (kept.size() >= most && rumour.rank >= kept.back().rank) continue;
-    if (at_rank(kept, rumour.rank) != kept.end() || !is_news(now, rumour)) continue;
+void AddressBook::add(Time now, Bucket& bucket, const std::vector<NewAddress>& heard, std::size_t most) {
+  std::vector<NewAddress>& kept = bucket.addresses;
+  for (const NewAddress& candidate : heard) {
+    if (kept.size() >= most && candidate.rank >= kept.back().rank) continue;
+    if (at_rank(kept, candidate.rank) != kept.end() || !is_news(now, candidate)) continue;
     if (kept.size() >= most) kept.pop_back();
-    kept.insert(std::ranges::lower_bound(kept, rumour.rank, {}, &Rumour::rank), rumour);
+    kept.insert(std::ranges::lower_bound(kept, candidate.rank, {}, &NewAddress::rank), candidate);
   }
 }
 
-void AddressBook::hear(Time now, const NetAddress& teller, std::span<const NetAddress> addresses) {
-  std::vector<Rumour> heard;
+void AddressBook::hear(Time now, const NetAddress& source, std::span<const NetAddress> addresses) {
+  std::vector<NewAddress> heard;
   heard.reserve(addresses.size());
   for (const NetAddress& address : addresses) {
-    if (may_share(address, teller)) heard.push_back({rank_of(address), address});
+    if (may_share(address, source)) heard.push_back({rank_of(address), address});
   }
   if (heard.empty()) return;
-  if (Bucket* known = bucket_of(rank_of(teller))) {
+  if (Bucket* known = bucket_of(rank_of(source))) {
     std::rotate(known, known + 1, std::to_address(buckets_.end()));
   } else {
-    if (buckets_.size() > kMostTellers) buckets_.erase(buckets_.begin() + 1);
-    buckets_.push_back({rank_of(teller), Allowance(kCredit)});
+    if (buckets_.size() > kMostSources) buckets_.erase(buckets_.begin() + 1);
+    buckets_.push_back({rank_of(source), RateLimiter(kCredit)});
   }
   Bucket& bucket = buckets_.back();
   add(now, bucket, heard, capacity_ / 2);
-  if (heard.size() <= std::max(capacity_ / 2, kSpares)) return;
-  bucket.spares.resize(kSpares);  // an answer is in random order
-  std::ranges::transform(std::span(heard).first(kSpares), bucket.spares.begin(), &Rumour::address);
+  if (heard.size() <= std::max(capacity_ / 2, kFallbacks)) return;
+  bucket.fallbacks.resize(kFallbacks);  // an answer is in random order
+  std::ranges::transform(std::span(heard).first(kFallbacks), bucket.fallbacks.begin(), &NewAddress::address);
 }
 
-std::optional<Rumour> AddressBook::next_spare(Time now, std::size_t& place) const {
-  for (; place < kMostTellers * kSpares; ++place) {
-    const std::size_t teller = 1 + place % kMostTellers;
-    if (teller >= buckets_.size() || buckets_[teller].spares.empty()) continue;
-    const NetAddress& address = buckets_[teller].spares[place / kMostTellers];
-    if (const Rumour spare{rank_of(address), address}; is_news(now, spare)) {
+std::optional<NewAddress> AddressBook::next_fallback(Time now, std::size_t& place) const {
+  for (; place < kMostSources * kFallbacks; ++place) {
+    const std::size_t source = 1 + place % kMostSources;
+    if (source >= buckets_.size() || buckets_[source].fallbacks.empty()) continue;
+    const NetAddress& address = buckets_[source].fallbacks[place / kMostSources];
+    if (const NewAddress fallback{rank_of(address), address}; is_news(now, fallback)) {
       ++place;
-      return spare;
+      return fallback;
     }
   }
   return std::nullopt;
@@ -95,62 +95,61 @@ void AddressBook::hear_caller(Time now, const NetAddress& caller, NetAddress cla
       scope_of(caller) != Scope::kGlobal || network_group(claimed) == network_group(caller);
   if (!plausible || !may_share(claimed, caller)) claimed.ip = caller.ip;
   if (!may_share(claimed, caller) || false_callers_.has(now, network_group(claimed))) return;
-  // A contact that was given up for dead is worth trying again.
-  if (Contact* contact = find(claimed); contact && contact->state == Contact::State::kDown &&
-                                        contact->tried_at + kFalseLocalCallerIgnored < now) {
-    contact->tried_at = kLongAgo;
+  // An address that was given up for dead is worth trying again.
+  if (TriedAddress* entry = find(claimed); entry && entry->state == TriedAddress::State::kDown &&
+                                           entry->tried_at + kFalseLocalCallerIgnored < now) {
+    entry->tried_at = kLongAgo;
   }
   add(now, buckets_.front(), {{rank_of(claimed), claimed}}, capacity_);
 }
 
-void AddressBook::charge(Time now, Rank teller) {
-  if (Bucket* bucket = bucket_of(teller)) bucket->credit.spend(now);
+void AddressBook::charge(Time now, Rank source) {
+  if (Bucket* bucket = bucket_of(source)) bucket->credit.spend(now);
 }
 
-void AddressBook::disprove(Time now, const NetAddress& address, std::optional<Rank> teller) {
+void AddressBook::disprove(Time now, const NetAddress& address, std::optional<Rank> source) {
   const Rank rank = rank_of(address);
   for (Bucket& bucket : buckets_) {
-    const auto rumour = at_rank(bucket.rumours, rank);
-    if (rumour != bucket.rumours.end() && rumour->address == address) bucket.rumours.erase(rumour);
+    const auto candidate = at_rank(bucket.addresses, rank);
+    if (candidate != bucket.addresses.end() && candidate->address == address)
+      bucket.addresses.erase(candidate);
   }
-  if (teller != kCallers) return;
+  if (source != kCallers) return;
   const bool global = scope_of(address) == Scope::kGlobal;
   false_callers_.ban(network_group(address), now + (global ? kFalseCallerIgnored : kFalseLocalCallerIgnored));
 }
 
-Contact* AddressBook::prove(Time now, const NetAddress& address, std::optional<Rank> teller) {
-  if (Bucket* bucket = teller ? bucket_of(*teller) : nullptr) bucket->credit.refund(2);
+TriedAddress* AddressBook::prove(Time now, const NetAddress& address, std::optional<Rank> source) {
+  if (Bucket* bucket = source ? bucket_of(*source) : nullptr) bucket->credit.refund(2);
   const Rank rank = rank_of(address);
   for (Bucket& bucket : buckets_) {
-    if (const auto rumour = at_rank(bucket.rumours, rank); rumour != bucket.rumours.end()) {
-      bucket.rumours.erase(rumour);
+    if (const auto candidate = at_rank(bucket.addresses, rank); candidate != bucket.addresses.end()) {
+      bucket.addresses.erase(candidate);
     }
   }
-  auto contact = at_rank(contacts_, rank);
-  if (contact == contacts_.end() || contact->address != address) {
+  auto entry = at_rank(tried_, rank);
+  if (entry == tried_.end() || entry->address != address) {
     if (!is_news(now, {rank, address})) return nullptr;
-    if (contact == contacts_.end() && contacts_.size() >= capacity_) {
-      const auto worst = std::find_if(contacts_.rbegin(), contacts_.rend(),
-                                      [](const Contact& other) { return !other.regular; });
-      if (worst != contacts_.rend()) contact = std::prev(worst.base());
+    if (entry == tried_.end() && tried_.size() >= capacity_) {
+      const auto worst = std::find_if(tried_.rbegin(), tried_.rend(),
+                                      [](const TriedAddress& other) { return !other.anchor; });
+      if (worst != tried_.rend()) entry = std::prev(worst.base());
     }
-    if (contact != contacts_.end()) contacts_.erase(contact);
-    contact =
-        contacts_.insert(std::ranges::lower_bound(contacts_, rank, {}, &Contact::rank), {rank, address});
+    if (entry != tried_.end()) tried_.erase(entry);
+    entry = tried_.insert(std::ranges::lower_bound(tried_, rank, {}, &TriedAddress::rank), {rank, address});
   }
-  contact->state = Contact::State::kUp;
-  contact->tried_at = contact->answered_at = now;
-  return &*contact;
+  entry->state = TriedAddress::State::kUp;
+  entry->tried_at = entry->answered_at = now;
+  return &*entry;
 }
 
-Contact* AddressBook::find(const NetAddress& address) {
-  const auto contact = at_rank(contacts_, rank_of(address));
-  return contact != contacts_.end() && contact->address == address ? &*contact : nullptr;
+TriedAddress* AddressBook::find(const NetAddress& address) {
+  const auto entry = at_rank(tried_, rank_of(address));
+  return entry != tried_.end() && entry->address == address ? &*entry : nullptr;
 }
 
 void AddressBook::forget(const NetAddress& address) {
-  if (const Contact* contact = find(address))
-    contacts_.erase(contacts_.begin() + (contact - contacts_.data()));
+  if (const TriedAddress* entry = find(address)) tried_.erase(tried_.begin() + (entry - tried_.data()));
 }
 
 void AddressBook::ban(const NetAddress& address, Time until) {
@@ -162,10 +161,10 @@ std::vector<NetAddress> AddressBook::sample(std::size_t count, const NetAddress&
                                             Random& random) const {
   std::vector<NetAddress> addresses;
   if (count == 0) return addresses;
-  addresses.reserve(contacts_.size());
-  for (const Contact& contact : contacts_) {
-    if (contact.state != Contact::State::kDown && may_share(contact.address, asker)) {
-      addresses.push_back(contact.address);
+  addresses.reserve(tried_.size());
+  for (const TriedAddress& entry : tried_) {
+    if (entry.state != TriedAddress::State::kDown && may_share(entry.address, asker)) {
+      addresses.push_back(entry.address);
     }
   }
   // Shuffled even if all are taken, since their order would give our ranks, and so our peers, away.

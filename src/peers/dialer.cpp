@@ -25,15 +25,15 @@ constexpr std::size_t kMostExtraAttempts = 56;
 Dialer::Dialer(std::size_t candidates, std::size_t slots) : records_(candidates), slots_(slots) {}
 
 std::optional<Dialer::Candidate> Dialer::next_in_line() const {
-  // A regular that has just failed is not expected to fill its slot.
+  // A primary that has just failed is not expected to fill its slot.
   std::size_t hopeful = dialling_;
-  for (Candidate regular = 0; regular < std::min(slots_, records_.size()); ++regular) {
-    if (records_[regular].state == State::kDialling && records_[regular].failures > 0) --hopeful;
+  for (Candidate primary = 0; primary < std::min(slots_, records_.size()); ++primary) {
+    if (records_[primary].state == State::kDialling && records_[primary].failures > 0) --hopeful;
   }
   const std::size_t alone = std::clamp(records_.size() / kRoundsAlone, kExtraAttempts, kMostExtraAttempts);
   const std::size_t extra = !struggling_ ? 0 : connected_ < 2 ? alone : kExtraAttempts;
-  const bool spare_wanted = connected_ < slots_ && connected_ + hopeful < slots_ + extra;
-  const std::size_t eligible = spare_wanted ? records_.size() : std::min(slots_, records_.size());
+  const bool backup_wanted = connected_ < slots_ && connected_ + hopeful < slots_ + extra;
+  const std::size_t eligible = backup_wanted ? records_.size() : std::min(slots_, records_.size());
   std::optional<Candidate> best;
   for (Candidate candidate = 0; candidate < eligible; ++candidate) {
     const Record& record = records_[candidate];
@@ -73,7 +73,7 @@ void Dialer::closed(Time now, Candidate candidate, bool misbehaved) {
     struggling_ = connected_ < slots_;
   } else {
     --connected_;
-    // Losing most peers at once means that most spares are gone too.
+    // Losing most peers at once means that most backups are gone too.
     struggling_ |= 2 * connected_ < slots_ && slots_ > 2;
     if (now - record.connected_at >= kStableAfter) record.failures = 0;
   }
@@ -84,12 +84,12 @@ void Dialer::closed(Time now, Candidate candidate, bool misbehaved) {
 
 std::optional<Dialer::Candidate> Dialer::poll_surplus() {
   if (connected_ <= slots_) return std::nullopt;
-  Candidate spare = records_.size() - 1;
-  while (records_[spare].state != State::kConnected) --spare;
-  // It is first in line again, so a regular that comes and goes can't walk us through all the spares.
-  records_[spare] = {};
+  Candidate backup = records_.size() - 1;
+  while (records_[backup].state != State::kConnected) --backup;
+  // It is first in line again, so a primary that comes and goes can't walk us through all the backups.
+  records_[backup] = {};
   --connected_;
-  return spare;
+  return backup;
 }
 
 Time Dialer::deadline() const {

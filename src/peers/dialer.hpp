@@ -1,8 +1,8 @@
-// Whom to dial, and when: a pure state machine that keeps a node's outbound slots filled.
+// Keeps a node's outbound slots filled from a fixed list of addresses. It is a pure state machine.
 //
-// The first candidates, one for each slot, are the regulars, and the rest are spares. A spare that fails goes
-// to the back of the line. A regular is redialled even while a spare has its slot, and takes the slot back:
-// otherwise the two sides of a long partition would refill their slots and never meet again.
+// The first candidates, one for each slot, are the *primaries*, and the rest are *backups*. A backup that
+// fails goes to the back of the line. A primary is redialled even while a backup has its slot, and takes the
+// slot back. Otherwise the two sides of a long partition would refill their slots and never meet again.
 #pragma once
 
 #include "relay/boundary/time.hpp"
@@ -21,12 +21,12 @@ class Dialer {
 
   // The next candidate to dial now. Every attempt ends in `connected` or `closed`.
   std::optional<Candidate> poll_dial(Time now);
-  // False for a spare if the slots filled in the meantime: the shell then closes the link, and reports
+  // False for a backup if the slots filled in the meantime: the shell then closes the link, and reports
   // nothing more.
   [[nodiscard]] bool connected(Time now, Candidate candidate);
   // An attempt failed, or a link ended. A peer that misbehaved is left alone for longer.
   void closed(Time now, Candidate candidate, bool misbehaved);
-  // A spare whose slot a regular has taken back. The shell closes the link, and reports nothing more.
+  // A backup whose slot a primary has taken back. The shell closes the link, and reports nothing more.
   std::optional<Candidate> poll_surplus();
   // When `poll_dial`, having returned nothing, may have something again.
   Time deadline() const;

@@ -1,4 +1,3 @@
-// How links pass through the lobby to the relay. discovery_gossip.cpp has what is said there.
 #include "peers/discovery.hpp"
 
 #include "peers/network_group.hpp"
@@ -6,12 +5,8 @@
 namespace larkspur {
 namespace {
 
-using namespace std::chrono_literals;
-
-constexpr Duration kLongestInLobby = 3s;
-constexpr Rate kUrgentEvictions{2s, 4};
-constexpr std::size_t kAnswerBudgets = 64;
-constexpr Rate kAddressesAnswered{2ms, 4096};
+// In a network this small, every new public node matters to everybody, and is passed on at once.
+constexpr std::size_t kSmallNetwork = 32;
 
 }  // namespace
 
@@ -20,10 +15,11 @@ Discovery::Discovery(Time now, Endpoint& relay, Options options, const std::opti
     : relay_(relay),
       options_(options),
       now_{now},
+      pending_(InboundSlots::for_one_machine(options.max_inbound)),
       random_(seed),
-      scout_(now, {options.outbound, options.seeds, options.listens}, saved, random_),
-      answer_budgets_(options.listens ? kAnswerBudgets : 1, Allowance(kAddressesAnswered)),
-      urgent_evictions_(kUrgentEvictions) {}
+      selector_(now, {options.outbound, options.seeds, options.listens}, saved, random_),
+      slots_(options.max_inbound, random_),
+      server_(selector_.book(), random_, options.listens) {}
 
 Discovery::Stage Discovery::stage_of(PeerId peer) const {
   const auto index = static_cast<std::size_t>(peer);
@@ -34,7 +30,7 @@ void Discovery::keep_first_hop(std::span<const AddressKey> first_hops) {
   for (const AddressKey address : first_hops) {
     for (const Peer& peer : peers_) {
       if (peer.stage != Stage::kRelaying || !peer.link.ticket || peer.link.address != address) continue;
-      return scout_.keep_as_first_hop(*peer.link.ticket);
+      return selector_.keep_as_first_hop(*peer.link.ticket);
     }
   }
 }
@@ -54,38 +50,52 @@ void Discovery::connected(Now now, PeerId peer, LinkInfo link) {
   if (!link.ticket && (link.direction == Direction::kOutbound || link.invited)) {
     return start_relaying(now, peer);
   }
-  lobby_due_ = std::min(lobby_due_, now.time + kLongestInLobby);
   if (link.ticket) {
     at(peer).stage = Stage::kCalling;
-    calling_.push_back(peer);
+    pending_.add_outbound(now.time, peer);
     return introduce(peer);
   }
-  const auto own_oldest = oldest_at_limit(link.remote, Place::kLobby);
   at(peer).stage = Stage::kAnswering;
-  at(peer).machine = machine_of(link.remote);
-  lobby_.push_back(peer);
-  if (banned_.has(now.time, at(peer).machine)) return drop(now, peer, Drop::Why::kUnwanted);
-  if (own_oldest) drop(now, *own_oldest, Drop::Why::kUnwanted);
-  if (lobby_.size() > kLobbySize) drop(now, lobby_.front(), Drop::Why::kUnwanted);
+  const auto pushed_out = pending_.add_inbound(now.time, peer, link.remote);
+  if (banned_.has(now.time, machine_of(link.remote))) return drop(now, peer, Drop::Why::kUnwanted);
+  if (pushed_out) drop(now, *pushed_out, Drop::Why::kUnwanted);
 }
 
-std::optional<PeerId> Discovery::oldest_at_limit(const NetAddress& remote, Place place) const {
-  if (may_be_gateway(remote)) return std::nullopt;
-  const NetAddress machine = machine_of(remote);
-  std::size_t count = 0;
-  const Peer* oldest = nullptr;
-  for (const Peer& other : peers_) {
-    if (other.machine != machine || other.tenant != (place == Place::kSlot)) continue;
-    ++count;
-    if (oldest == nullptr || other.since < oldest->since) oldest = &other;
+void Discovery::introduce(PeerId peer) {
+  const LinkInfo& link = at(peer).link;
+  wire::Introduce introduction = selector_.reached(*link.ticket, link.remote);
+  if (own_) introduction.listens_at = may_share(*own_, link.remote) ? *own_ : NetAddress{.port = own_->port};
+  at(peer).wanted = introduction.wanted;
+  send(peer, introduction);
+}
+
+void Discovery::answer(Now now, PeerId peer, const wire::Introduce& introduction) {
+  using enum wire::Introduce::Purpose;
+  using enum wire::Addresses::Kind;
+  const NetAddress asker = at(peer).link.remote;
+  const bool wants_link = introduction.purpose != kVisit;
+  const bool admitted = wants_link && admit(now, peer, introduction.purpose == kLinkUrgently);
+  if (admitted) {
+    at(peer).news_left = wire::kMaxNews;
+  } else {
+    at(peer).stage = Stage::kLeaving;
   }
-  if (count < slots_for_one_machine(options_.max_inbound)) return std::nullopt;
-  return static_cast<PeerId>(oldest - peers_.data());
+  send(peer, wire::Addresses{admitted ? kWelcome : kGoodbye,
+                             server_.answer(now.time, asker, introduction.wanted, wants_link && !admitted)});
+  if (options_.discovers && introduction.listens_at.port != 0) {
+    selector_.hear_caller(now.time, asker, introduction.listens_at);
+  }
+}
+
+bool Discovery::admit(Now now, PeerId peer, bool urgent) {
+  const auto [admitted, evicted] = slots_.admit(now.time, peer, at(peer).link.remote, at(peer).since, urgent);
+  if (evicted) drop(now, *evicted, Drop::Why::kUnwanted);
+  if (admitted) start_relaying(now, peer);
+  return admitted;
 }
 
 void Discovery::start_relaying(Now now, PeerId peer) {
-  std::erase(lobby_, peer);
-  std::erase(calling_, peer);
+  pending_.remove(peer);
   at(peer).stage = Stage::kRelaying;
   relay_.connected(now, peer, at(peer).link);
 }
@@ -113,33 +123,64 @@ void Discovery::receive(Now now, PeerId peer, wire::Message&& message) {
   relay_.receive(now, peer, std::move(message));
 }
 
+void Discovery::take_answer(Now now, PeerId peer, const wire::Addresses& answer) {
+  if (answer.kind == wire::Addresses::Kind::kNews || answer.addresses.size() > at(peer).wanted) {
+    return drop(now, peer, Drop::Why::kMisbehaved);
+  }
+  const OutboundSelector::Outcome outcome = selector_.answered(now.time, *at(peer).link.ticket, answer);
+  if (outcome.newly_tried) spread_news(at(peer).link.remote);
+  const auto dismiss = [&](PeerId done) {
+    at(done).link.ticket.reset();  // the selector knows already
+    drop(now, done, Drop::Why::kUnwanted);
+  };
+  if (!outcome.linked) return dismiss(peer);
+  at(peer).news_left = wire::kMaxNews;
+  start_relaying(now, peer);
+  if (!outcome.displaced) return;
+  const auto displaced =
+      std::ranges::find(peers_, outcome.displaced, [](const Peer& p) { return p.link.ticket; });
+  dismiss(static_cast<PeerId>(displaced - peers_.begin()));
+}
+
 void Discovery::take_relayed(Now now, PeerId peer, wire::Message&& message) {
   if (const auto* news = std::get_if<wire::Addresses>(&message)) return take_news(now, peer, *news);
   if (std::holds_alternative<wire::Introduce>(message)) return drop(now, peer, Drop::Why::kMisbehaved);
-  Peer& state = at(peer);
   if (!std::holds_alternative<wire::KeepAlive>(message) && !std::holds_alternative<wire::Hello>(message) &&
       !std::holds_alternative<wire::Unknown>(message)) {
-    state.idle = false;
+    slots_.mark_active(peer);
   }
   relay_.receive(now, peer, std::move(message));
 }
 
+void Discovery::take_news(Now now, PeerId peer, const wire::Addresses& news) {
+  Peer& source = at(peer);
+  if (!source.link.ticket || news.kind != wire::Addresses::Kind::kNews || news.addresses.empty() ||
+      news.addresses.size() > source.news_left) {
+    return drop(now, peer, Drop::Why::kMisbehaved);
+  }
+  source.news_left -= news.addresses.size();
+  selector_.hear(now.time, source.link.remote, news.addresses);
+}
+
+void Discovery::spread_news(const NetAddress& address) {
+  if (book().tried().size() > kSmallNetwork) return;
+  for (std::size_t index = 0; index < peers_.size(); ++index) {
+    const auto id = static_cast<PeerId>(index);
+    if (!slots_.holds(id) || at(id).news_left == 0 || !may_share(address, at(id).link.remote)) continue;
+    --at(id).news_left;
+    send(id, wire::Addresses{wire::Addresses::Kind::kNews, {address}});
+  }
+}
+
 void Discovery::tick(Now now) {
   now_ = now;
-  if (now.time >= lobby_due_) {
-    lobby_due_ = kNever;
-    for (const std::vector<PeerId>* waiting : {&lobby_, &calling_}) {
-      while (!waiting->empty() && now.time >= at(waiting->front()).since + kLongestInLobby) {
-        drop(now, waiting->front(), Drop::Why::kSilent);
-      }
-      if (!waiting->empty()) lobby_due_ = std::min(lobby_due_, at(waiting->front()).since + kLongestInLobby);
-    }
-  }
+  while (const auto peer = pending_.poll_expired(now.time)) drop(now, *peer, Drop::Why::kSilent);
   if (now.time >= relay_.deadline()) relay_.tick(now);
 }
 
 Time Discovery::deadline() const {
-  return std::min({relay_.deadline(), lobby_due_, options_.discovers ? scout_.deadline() : kNever});
+  return std::min(
+      {relay_.deadline(), pending_.deadline(), options_.discovers ? selector_.deadline() : kNever});
 }
 
 void Discovery::send(PeerId peer, wire::Message message) {
@@ -171,15 +212,14 @@ void Discovery::forget(Now now, PeerId peer, bool misbehaved) {
   if (stage_of(peer) == Stage::kClosed) return;
   const Peer gone = std::exchange(at(peer), {});
   const LinkInfo& link = gone.link;
-  tenants_ -= gone.tenant ? 1 : 0;
+  slots_.release(peer);
   if (gone.stage == Stage::kRelaying) {
     relay_.disconnected(now, peer);
-    if (link.ticket) scout_.lost(now.time, *link.ticket, misbehaved);
+    if (link.ticket) selector_.lost(now.time, *link.ticket, misbehaved);
   } else {
-    std::erase(lobby_, peer);
-    std::erase(calling_, peer);
+    pending_.remove(peer);
     if (link.ticket)
-      scout_.failed(now.time, *link.ticket, misbehaved ? DialFailure::kLasting : DialFailure::kBusy);
+      selector_.failed(now.time, *link.ticket, misbehaved ? DialFailure::kLasting : DialFailure::kBusy);
   }
   if (misbehaved && !is_localhost(link.remote)) {
     banned_.ban(machine_of(link.remote), now.time + ban_for(link.remote));

@@ -3,32 +3,32 @@
 namespace larkspur {
 namespace {
 
-Tenant last_of(std::span<const Tenant> tenants) {
-  return std::ranges::max(tenants, {},
-                          [](const Tenant& tenant) { return std::pair(tenant.rank, tenant.since); });
+InboundPeer last_of(std::span<const InboundPeer> peers) {
+  return std::ranges::max(peers, {},
+                          [](const InboundPeer& peer) { return std::pair(peer.rank, peer.since); });
 }
 
 }  // namespace
 
-std::optional<PeerId> choose_eviction(Time now, std::vector<Tenant> tenants, const Newcomer& newcomer) {
-  const Tenant* idlest = nullptr;
-  for (const Tenant& tenant : tenants) {
-    if (tenant.idle && now - tenant.since >= kIdleAfter && (!idlest || tenant.since < idlest->since)) {
-      idlest = &tenant;
+std::optional<PeerId> choose_eviction(Time now, std::vector<InboundPeer> peers, const Newcomer& newcomer) {
+  const InboundPeer* idlest = nullptr;
+  for (const InboundPeer& peer : peers) {
+    if (peer.idle && now - peer.since >= kIdleAfter && (!idlest || peer.since < idlest->since)) {
+      idlest = &peer;
     }
   }
   if (idlest != nullptr) return idlest->peer;
 
-  const auto own_group = std::ranges::count(tenants, newcomer.group, &Tenant::group);
-  std::ranges::sort(tenants, {}, [](const Tenant& tenant) { return std::tie(tenant.since, tenant.peer); });
-  std::vector<Tenant> younger_half(tenants.begin() + std::ssize(tenants) / 2, tenants.end());
-  tenants.erase(tenants.begin(), tenants.begin() + std::ssize(tenants) / 4);
+  const auto own_group = std::ranges::count(peers, newcomer.group, &InboundPeer::group);
+  std::ranges::sort(peers, {}, [](const InboundPeer& peer) { return std::tie(peer.since, peer.peer); });
+  std::vector<InboundPeer> younger_half(peers.begin() + std::ssize(peers) / 2, peers.end());
+  peers.erase(peers.begin(), peers.begin() + std::ssize(peers) / 4);
 
-  std::ranges::sort(tenants, {}, [](const Tenant& tenant) { return std::tie(tenant.group, tenant.peer); });
-  std::span<const Tenant> largest;
-  for (auto first = tenants.begin(); first != tenants.end();) {
+  std::ranges::sort(peers, {}, [](const InboundPeer& peer) { return std::tie(peer.group, peer.peer); });
+  std::span<const InboundPeer> largest;
+  for (auto first = peers.begin(); first != peers.end();) {
     const auto last =
-        std::find_if(first, tenants.end(), [&](const Tenant& t) { return t.group != first->group; });
+        std::find_if(first, peers.end(), [&](const InboundPeer& t) { return t.group != first->group; });
     if (last - first > std::ssize(largest)) largest = {first, last};
     first = last;
   }
@@ -36,11 +36,11 @@ std::optional<PeerId> choose_eviction(Time now, std::vector<Tenant> tenants, con
   if (!newcomer.urgent) return std::nullopt;
 
   std::erase_if(younger_half,
-                [&](const Tenant& t) { return t.came_on_a_turn && now - t.since < kShortestTenancy; });
+                [&](const InboundPeer& t) { return t.used_a_token && now - t.since < kEvictionGrace; });
   if (younger_half.empty()) return std::nullopt;
-  const Tenant last = last_of(younger_half);
+  const InboundPeer last = last_of(younger_half);
   const bool outranks = own_group == 0 && newcomer.rank < last.rank;
-  return newcomer.has_turn || outranks ? std::optional(last.peer) : std::nullopt;
+  return newcomer.has_token || outranks ? std::optional(last.peer) : std::nullopt;
 }
 
 }  // namespace larkspur

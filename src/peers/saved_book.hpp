@@ -6,10 +6,10 @@
 namespace larkspur {
 
 struct SavedBook {
-  enum class Role : std::uint8_t { kContact, kRegular, kFirstHop };
+  enum class Role : std::uint8_t { kTried, kAnchor, kFirstHop };
   struct Entry {
     NetAddress address;
-    Role role = Role::kContact;
+    Role role = Role::kTried;
     bool operator==(const Entry&) const = default;
   };
 

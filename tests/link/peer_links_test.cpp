@@ -65,7 +65,7 @@ struct Host {
       : links(io, endpoint, noting_endings(std::move(options))), address(links.listen(at).value()) {}
   LinkOptions noting_endings(LinkOptions options) {
     if (options.chain == nullptr) options.chain = &larkspur_chain(Network::kTest);
-    options.closed = [this](const LinkStatus&, Ending why) {
+    options.closed = [this](const LinkStatus&, CloseReason why) {
       ++endings[why];
       if (on_ending) on_ending();
     };
@@ -74,7 +74,7 @@ struct Host {
 
   boost::asio::io_context io;
   Counter endpoint;
-  std::map<Ending, int> endings;
+  std::map<CloseReason, int> endings;
   std::function<void()> on_ending;
   PeerLinks links;
   Address address;
@@ -115,21 +115,21 @@ TEST(PeerLinks, PullNoMoreForAFrozenPeerUntilItReadsAgain) {
 TEST(PeerLinks, NeverKeepALinkToThemselves) {
   const Address address = Host().address;
   Host host({.connect = {address}}, address);
-  ASSERT_TRUE(run_until({&host}, [&] { return host.endings[Ending::kSelf] == 2; }));
+  ASSERT_TRUE(run_until({&host}, [&] { return host.endings[CloseReason::kSelf] == 2; }));
   EXPECT_TRUE(host.endpoint.sent.empty());
 }
 
 TEST(PeerLinks, KeepOneLinkToAPeerListedUnderTwoNames) {
   Host server;
   Host client({.connect = {server.address, server.address, {"localhost", server.address.port}}});
-  ASSERT_TRUE(run_until({&server, &client}, [&] { return client.endings[Ending::kDuplicate] == 1; }));
+  ASSERT_TRUE(run_until({&server, &client}, [&] { return client.endings[CloseReason::kDuplicate] == 1; }));
   EXPECT_EQ(client.endpoint.links.size(), 1U);
 }
 
 TEST(PeerLinks, RefuseAnotherNetwork) {
   Host server({.chain = &larkspur_chain(Network::kLark)});
   Host client({.connect = {server.address}});
-  EXPECT_TRUE(run_until({&server, &client}, [&] { return client.endings[Ending::kOtherNetwork] == 1; }));
+  EXPECT_TRUE(run_until({&server, &client}, [&] { return client.endings[CloseReason::kOtherNetwork] == 1; }));
 }
 
 TEST(PeerLinks, TalkToOlderAndNewerNodesEachInTheHighestCommonVersion) {
@@ -140,7 +140,7 @@ TEST(PeerLinks, TalkToOlderAndNewerNodesEachInTheHighestCommonVersion) {
   server.endpoint.to_send = 10;
   ASSERT_TRUE(run_until({&server, &older, &newer, &too_old}, [&] {
     return older.endpoint.received[PeerId{}] == 10 && newer.endpoint.received[PeerId{}] == 10 &&
-           too_old.endings[Ending::kOtherVersion] == 1;
+           too_old.endings[CloseReason::kOtherVersion] == 1;
   }));
   EXPECT_EQ(older.endpoint.links.at(PeerId{}).version, 3);
   EXPECT_EQ(newer.endpoint.links.at(PeerId{}).version, 4);
@@ -150,7 +150,7 @@ TEST(PeerLinks, TakeNoMoreThanMaxInbound) {
   Host server({.max_inbound = 1});
   Host first({.connect = {server.address}}), second({.connect = {server.address}});
   ASSERT_TRUE(run_until({&server, &first}, [&] { return server.endpoint.links.size() == 1; }));
-  ASSERT_TRUE(run_until({&server, &second}, [&] { return second.endings[Ending::kHungUp] > 0; }));
+  ASSERT_TRUE(run_until({&server, &second}, [&] { return second.endings[CloseReason::kHungUp] > 0; }));
   EXPECT_EQ(server.endpoint.links.size(), 1U);
 }
 
@@ -160,9 +160,10 @@ TEST(PeerLinks, LetAnHonestPeerPastIdleSocketsAndThenTimeThoseOut) {
   for (int count = 0; count < 10; ++count) idle.emplace_back(server.io).connect(*server.address.literal());
   Host client({.connect = {server.address}});
   ASSERT_TRUE(run_until({&server, &client}, [&] { return server.endpoint.links.size() == 1; }));
-  EXPECT_GE(server.endings[Ending::kNoRoom], 6);
-  EXPECT_TRUE(run_until(
-      {&server}, [&] { return server.endings[Ending::kNoRoom] + server.endings[Ending::kTimedOut] == 10; }));
+  EXPECT_GE(server.endings[CloseReason::kNoRoom], 6);
+  EXPECT_TRUE(run_until({&server}, [&] {
+    return server.endings[CloseReason::kNoRoom] + server.endings[CloseReason::kTimedOut] == 10;
+  }));
 }
 
 TEST(PeerLinks, LetOneHostsIdleSocketsPushOutOnlyEachOther) {
@@ -171,9 +172,9 @@ TEST(PeerLinks, LetOneHostsIdleSocketsPushOutOnlyEachOther) {
   ASSERT_TRUE(run_until({&client, &server}, [&] { return server.links.traffic().sent > 0; }));
   std::vector<Tcp::socket> idle;
   for (int count = 0; count < 20; ++count) idle.emplace_back(server.io).connect(*server.address.literal());
-  ASSERT_TRUE(run_until({&server}, [&] { return server.endings[Ending::kNoRoom] >= 17; }));
+  ASSERT_TRUE(run_until({&server}, [&] { return server.endings[CloseReason::kNoRoom] >= 17; }));
   ASSERT_TRUE(run_until({&server, &client}, [&] { return server.endpoint.links.size() == 1; }));
-  EXPECT_EQ(client.endings[Ending::kHungUp], 0);
+  EXPECT_EQ(client.endings[CloseReason::kHungUp], 0);
 }
 
 // Links `client` to `server`, and leaves messages in the server's socket that will each cost it `cost`.
@@ -304,18 +305,18 @@ TEST(PeerLinks, LetTheRestOfTheLoopRunBetweenAnOutboundPeersCostlyMessages) {
   EXPECT_EQ(received, 5U);
 }
 
-TEST(PeerLinks, ReplaceADroppedPeerWithASpareAndKeepTheExtraLinkOutOfTheSlots) {
-  Host first, spare, supernode;
+TEST(PeerLinks, ReplaceADroppedPeerWithABackupAndKeepTheExtraLinkOutOfTheSlots) {
+  Host first, backup, supernode;
   Host client(
-      {.connect = {first.address, spare.address}, .outbound = 1, .dial_as_inbound = {supernode.address}});
+      {.connect = {first.address, backup.address}, .outbound = 1, .dial_as_inbound = {supernode.address}});
   ASSERT_TRUE(run_until({&client, &first}, [&] { return client.endpoint.links.size() == 1; }));
-  ASSERT_TRUE(run_until({&client, &spare, &supernode}, [&] { return client.endpoint.links.size() == 2; }));
+  ASSERT_TRUE(run_until({&client, &backup, &supernode}, [&] { return client.endpoint.links.size() == 2; }));
   EXPECT_EQ(client.endpoint.links.at(PeerId{1}).direction, Direction::kInbound);
-  EXPECT_TRUE(spare.endpoint.links.empty());
+  EXPECT_TRUE(backup.endpoint.links.empty());
 
   client.endpoint.drop = Drop{PeerId{0}, Drop::Why::kSilent};
   client.links.wake();
-  EXPECT_TRUE(run_until({&client, &spare}, [&] { return spare.endpoint.links.size() == 1; }));
+  EXPECT_TRUE(run_until({&client, &backup}, [&] { return backup.endpoint.links.size() == 1; }));
 }
 
 TEST(PeerLinks, ReadWhatIsWaitingBeforeTickingAfterAStall) {

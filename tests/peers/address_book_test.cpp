@@ -17,32 +17,32 @@ using testing::IsEmpty;
 constexpr Time kNow{};
 constexpr std::size_t kCapacity = 16;
 
-std::set<NetAddress> rumours_in(const AddressBook& book) {
+std::set<NetAddress> new_addresses_in(const AddressBook& book) {
   std::set<NetAddress> all;
   for (const auto& bucket : book.buckets()) {
-    for (const Rumour& rumour : bucket.rumours) all.insert(rumour.address);
+    for (const NewAddress& candidate : bucket.addresses) all.insert(candidate.address);
   }
   return all;
 }
 
-TEST(AddressBook, ATellersBucketHoldsItsBestRankedGroupsWhateverTheOrderOrRepetition) {
+TEST(AddressBook, ASourcesBucketHoldsItsBestRankedGroupsWhateverTheOrderOrRepetition) {
   Random random({1});
   AddressBook book({2}, kCapacity);
   std::map<unsigned, std::set<Rank>> told;
   for (int step = 0; step < 300; ++step) {
-    const auto teller = static_cast<unsigned>(random.below(5));
+    const auto source = static_cast<unsigned>(random.below(5));
     std::vector<NetAddress> addresses(1 + random.below(6));
     for (NetAddress& address : addresses) {
       address = in_group(random.below(200), random.below(250));
-      told[teller].insert(book.rank_of(address));
+      told[source].insert(book.rank_of(address));
     }
-    book.hear(kNow, in_group(teller, random.below(250)), addresses);
+    book.hear(kNow, in_group(source, random.below(250)), addresses);
 
     const auto bucket =
-        std::ranges::find(book.buckets(), book.rank_of(in_group(teller)), &AddressBook::Bucket::teller);
-    std::vector<Rank> expected(told[teller].begin(), told[teller].end()), kept;
+        std::ranges::find(book.buckets(), book.rank_of(in_group(source)), &AddressBook::Bucket::source);
+    std::vector<Rank> expected(told[source].begin(), told[source].end()), kept;
     expected.resize(std::min(expected.size(), kCapacity / 2));
-    for (const Rumour& rumour : bucket->rumours) kept.push_back(rumour.rank);
+    for (const NewAddress& candidate : bucket->addresses) kept.push_back(candidate.rank);
     ASSERT_EQ(kept, expected);
   }
 }
@@ -54,8 +54,8 @@ TEST(AddressBook, AFloodOfFalseAddressesCrowdsOutNothingThatAnotherToldOf) {
     book.hear(kNow, in_group(2, group % 250), std::array{in_group(group)});
     book.hear_caller(kNow, in_group(group), in_group(group));
   }
-  EXPECT_TRUE(rumours_in(book).contains(in_group(1)));
-  EXPECT_LE(rumours_in(book).size(), 1 + kCapacity / 2 + kCapacity);
+  EXPECT_TRUE(new_addresses_in(book).contains(in_group(1)));
+  EXPECT_LE(new_addresses_in(book).size(), 1 + kCapacity / 2 + kCapacity);
 }
 
 TEST(AddressBook, OnlyAnAddressThatHasAnsweredIsPassedOnAndOnlyWhileItIsUp) {
@@ -66,36 +66,36 @@ TEST(AddressBook, OnlyAnAddressThatHasAnsweredIsPassedOnAndOnlyWhileItIsUp) {
   book.prove(kNow, in_group(1), std::nullopt);
   book.prove(kNow, NetAddress::v4({10, 0, 0, 1}, 1), std::nullopt);
   EXPECT_THAT(book.sample(9, in_group(5), random), ElementsAre(in_group(1)));
-  book.find(in_group(1))->state = Contact::State::kDown;
+  book.find(in_group(1))->state = TriedAddress::State::kDown;
   EXPECT_THAT(book.sample(9, in_group(5), random), IsEmpty());
 }
 
-TEST(AddressBook, AContactHoldsItsGroupUntilItIsDown) {
+TEST(AddressBook, ATriedAddressHoldsItsGroupUntilItIsDown) {
   AddressBook book({5}, kCapacity);
   book.prove(kNow, in_group(1, 1), std::nullopt);
   EXPECT_EQ(book.prove(kNow, in_group(1, 2), std::nullopt), nullptr);
-  book.find(in_group(1, 1))->state = Contact::State::kDown;
+  book.find(in_group(1, 1))->state = TriedAddress::State::kDown;
   EXPECT_NE(book.prove(kNow, in_group(1, 2), std::nullopt), nullptr);
-  EXPECT_EQ(book.contacts().size(), 1);
+  EXPECT_EQ(book.tried().size(), 1);
 }
 
-TEST(AddressBook, AFullBookKeepsItsRegulars) {
+TEST(AddressBook, AFullBookKeepsItsAnchors) {
   AddressBook book({6}, kCapacity);
-  book.prove(kNow, in_group(0), std::nullopt)->regular = true;
+  book.prove(kNow, in_group(0), std::nullopt)->anchor = true;
   for (unsigned group = 1; group < 2000; ++group) book.prove(kNow, in_group(group), std::nullopt);
-  EXPECT_EQ(book.contacts().size(), kCapacity);
+  EXPECT_EQ(book.tried().size(), kCapacity);
   EXPECT_NE(book.find(in_group(0)), nullptr);
 }
 
 TEST(AddressBook, ACallerOnTheInternetCanNameOnlyItsOwnGroupAndIsIgnoredAfterALie) {
   AddressBook book({7}, kCapacity);
   book.hear_caller(kNow, in_group(1), in_group(2));
-  EXPECT_THAT(rumours_in(book), ElementsAre(in_group(1)));
+  EXPECT_THAT(new_addresses_in(book), ElementsAre(in_group(1)));
   book.disprove(kNow, in_group(1), AddressBook::kCallers);
   book.hear_caller(kNow + 59s, in_group(1, 2), in_group(1, 2));
-  EXPECT_THAT(rumours_in(book), IsEmpty());
+  EXPECT_THAT(new_addresses_in(book), IsEmpty());
   book.hear_caller(kNow + 61s, in_group(1, 2), {.port = 7400});
-  EXPECT_THAT(rumours_in(book), ElementsAre(in_group(1, 2)));
+  EXPECT_THAT(new_addresses_in(book), ElementsAre(in_group(1, 2)));
 }
 
 TEST(AddressBook, TheOrderOfAnAnswerDoesNotShowTheRanks) {

@@ -22,7 +22,7 @@ std::vector<Candidate> dials(Dialer& dialer, Time now) {
   return candidates;
 }
 
-TEST(Dialer, TheFirstCandidatesFillTheSlotsAndASpareReplacesOneThatCloses) {
+TEST(Dialer, TheFirstCandidatesFillTheSlotsAndABackupReplacesOneThatCloses) {
   Dialer dialer(5, 2);
   EXPECT_THAT(dials(dialer, kStart), ElementsAre(0, 1));
   EXPECT_TRUE(dialer.connected(kStart, 0));
@@ -75,7 +75,7 @@ TEST(Dialer, AfterAFailedAttemptItTriesSeveralAtOnceAndKeepsOnlyWhatFits) {
 
 TEST(Dialer, WithNoLinkAndALongListItTriesSixtyFourAtOnce) {
   Dialer dialer(1000, 8);
-  for (const Candidate regular : dials(dialer, kStart)) dialer.closed(kStart, regular, false);
+  for (const Candidate primary : dials(dialer, kStart)) dialer.closed(kStart, primary, false);
   EXPECT_EQ(dials(dialer, kStart).size(), 64);
 }
 
@@ -115,10 +115,10 @@ class FlakyNetwork {
       const bool kept = dialer_.connected(now_, candidate);
       EXPECT_EQ(kept, links.size() < kSlots || candidate < kSlots);
       if (kept) links.insert(candidate);
-      const auto spare = dialer_.poll_surplus();
-      EXPECT_EQ(spare.has_value(), links.size() > kSlots);
-      if (spare) {
-        EXPECT_TRUE(*spare >= kSlots && links.erase(*spare) == 1);
+      const auto backup = dialer_.poll_surplus();
+      EXPECT_EQ(backup.has_value(), links.size() > kSlots);
+      if (backup) {
+        EXPECT_TRUE(*backup >= kSlots && links.erase(*backup) == 1);
       }
       return true;
     }
@@ -143,8 +143,8 @@ TEST(Dialer, HoweverPeersComeAndGoItFindsThoseThatAreUpWithinTenSeconds) {
     }
     network.run_for(10s);
     ASSERT_EQ(network.links.size(), std::min(network.up.size(), FlakyNetwork::kSlots)) << round;
-    for (Candidate regular = 0; regular < FlakyNetwork::kSlots; ++regular) {
-      ASSERT_EQ(network.links.contains(regular), network.up.contains(regular)) << round;
+    for (Candidate primary = 0; primary < FlakyNetwork::kSlots; ++primary) {
+      ASSERT_EQ(network.links.contains(primary), network.up.contains(primary)) << round;
     }
   }
 }

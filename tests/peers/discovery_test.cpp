@@ -34,15 +34,15 @@ struct FakeRelay final : Endpoint {
   std::optional<Drop> drop;
 };
 
-SavedBook book_of(unsigned contacts) {
+SavedBook book_of(unsigned tried) {
   SavedBook book;
-  for (unsigned group = 0; group < contacts; ++group) book.entries.push_back({in_group(5000 + group)});
+  for (unsigned group = 0; group < tried; ++group) book.entries.push_back({in_group(5000 + group)});
   return book;
 }
 
 struct Node {
-  explicit Node(Discovery::Options options = {.max_inbound = 4, .listens = true}, unsigned contacts = 100)
-      : discovery(now.time, relay, options, book_of(contacts), {1}) {}
+  explicit Node(Discovery::Options options = {.max_inbound = 4, .listens = true}, unsigned tried = 100)
+      : discovery(now.time, relay, options, book_of(tried), {1}) {}
 
   PeerId accept(const NetAddress& from) {
     const auto peer = static_cast<PeerId>(next_peer++);
@@ -127,7 +127,7 @@ TEST(Discovery, AnIdleLinkLosesItsSlotToANewcomer) {
   EXPECT_THAT(node.dropped(), ElementsAre(idle));
 }
 
-TEST(Discovery, UnknownMessagesAreSkippedInTheLobbyAndDoNotExtendAStay) {
+TEST(Discovery, UnknownMessagesAreSkippedWhilePendingAndDoNotExtendAStay) {
   Node node;
   const PeerId newer = node.accept(in_group(1));
   const PeerId dawdler = node.accept(in_group(2));
@@ -139,7 +139,7 @@ TEST(Discovery, UnknownMessagesAreSkippedInTheLobbyAndDoNotExtendAStay) {
   EXPECT_THAT(node.dropped(), ElementsAre(dawdler));
 }
 
-TEST(Discovery, UnknownMessagesInTheLobbyAreChargedByTheirSize) {
+TEST(Discovery, UnknownMessagesWhilePendingAreChargedByTheirSize) {
   Node node;
   const PeerId peer = node.accept(in_group(1));
   const auto say = [&] { node.discovery.receive(node.now, peer, wire::Unknown{.fields = Bytes(60'000)}); };
@@ -163,7 +163,7 @@ TEST(Discovery, OneMachineGetsAnEighthOfTheSlotsAndIsThenPointedElsewhere) {
   }
 }
 
-TEST(Discovery, OneMachineThatCrowdsTheLobbyPushesOutOnlyItself) {
+TEST(Discovery, OneMachineThatOpensManyPendingLinksPushesOutOnlyItself) {
   Node node({.listens = true});
   const PeerId honest = node.accept(in_group(2));
   for (int count = 0; count < 1000; ++count) node.accept(in_group(1));
@@ -221,7 +221,7 @@ TEST(Discovery, UrgentNewcomersGetInButNeverUnseatTheOlderHalf) {
   EXPECT_TRUE(node.relay.peers.contains(peers[0]) && node.relay.peers.contains(peers[1]));
 }
 
-TEST(Discovery, StrangersThatTakeEveryTurnByRediallingKeepNewcomersOutOnlyByTheirNumberOfGroups) {
+TEST(Discovery, StrangersThatTakeEveryTokenByRediallingKeepNewcomersOutOnlyByTheirNumberOfGroups) {
   constexpr unsigned kStrangers = 150;
   Node node({.listens = true});
   const auto siege = [&](int rounds) {

@@ -31,15 +31,15 @@ def test_a_payment_from_every_node_reaches_every_pool_once(network, wallet):
 
 def test_a_frozen_peer_is_noticed_and_a_spare_replaces_it(network, wallet):
     first = network.public()
-    spare = network.public(first)
-    home = network.home(first, spare, flags=["--outbound", 1]).wait_ready()
+    backup = network.public(first)
+    home = network.home(first, backup, flags=["--outbound", 1]).wait_ready()
     assert home.peers() == {first.listen}
 
     first.pause()
     payments = home.accept([wallet.pay()])
-    wait_for(lambda: home.peers() == {spare.listen}, "the spare", seconds=10)
+    wait_for(lambda: home.peers() == {backup.listen}, "the backup", seconds=10)
     assert "fell silent" in home.log.read_text()
-    spare.wait_holds(payments)
+    backup.wait_holds(payments)
     first.resume()
     first.wait_holds(payments)
 

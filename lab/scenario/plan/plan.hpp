@@ -24,7 +24,7 @@ struct NodePlan {
 
   // Its --connect list, of distinct public nodes. It starts with links to the first `links` of them: that is
   // network.outbound, or fewer where the network has no room, or more for an adversary that fills slots. The
-  // rest are spares, and may include nodes that link to this one. The supernode has no list: the shell links
+  // rest are backups, and may include nodes that link to this one. The supernode has no list: the shell links
   // it to every node, and those links take no inbound slot. Nor has the censor, which dials every public
   // node.
   std::vector<NodeIndex> connect;

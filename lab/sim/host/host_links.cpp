@@ -52,7 +52,7 @@ bool HostLinks::has_slot_for(HostIndex dialler) {
     const Socket& socket = line_[static_cast<PeerId>(index)];
     held += socket.state == Socket::State::kOpen && socket.far_host == dialler ? 1 : 0;
   }
-  return held < Discovery::slots_for_one_machine(max_inbound);
+  return held < InboundSlots::for_one_machine(max_inbound);
 }
 
 void HostLinks::answer_dial(const Packet& dial) {

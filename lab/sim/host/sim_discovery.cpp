@@ -63,7 +63,7 @@ SimDiscovery::SimDiscovery(const Stage& stage, NodeIndex node, const HostClock& 
 }
 
 std::size_t SimDiscovery::max_connections() const {
-  return inbound_slots(stage_.plan, node_) + 2 * Discovery::kLobbySize;
+  return inbound_slots(stage_.plan, node_) + 2 * Discovery::kMostPending;
 }
 
 std::optional<SimDiscovery::Target> SimDiscovery::poll_dial() {

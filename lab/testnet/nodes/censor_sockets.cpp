@@ -52,7 +52,7 @@ void CensorSockets::readable(PeerSocket& link) {
 
 void CensorSockets::writable(PeerSocket& link) { write(static_cast<Socket&>(link)); }
 
-void CensorSockets::failed(PeerSocket& link, Ending /*why*/) {
+void CensorSockets::failed(PeerSocket& link, CloseReason /*why*/) {
   const auto& socket = static_cast<Socket&>(link);
   socket.open ? caller_->disconnected(read_clocks(), socket.peer) : caller_->dial_failed(monotonic_time());
   close(socket.peer);

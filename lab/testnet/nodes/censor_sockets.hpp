@@ -25,7 +25,7 @@ class CensorSockets final : private PeerSocket::Owner {
   void established(PeerSocket& link) override;
   void readable(PeerSocket& link) override;
   void writable(PeerSocket& link) override;
-  void failed(PeerSocket& link, Ending why) override;
+  void failed(PeerSocket& link, CloseReason why) override;
 
   void dial();
   void close(PeerId peer);

@@ -104,7 +104,7 @@ void LocalNetwork::add_members(std::size_t watched_live) {
       members_.push_back(std::make_unique<Elsewhere>());
       continue;
     }
-    // A refused dial would move a node on to its spares, so dials wait until the public nodes listen.
+    // A refused dial would move a node on to its backups, so dials wait until the public nodes listen.
     links_.set_power(node, false);
     if (!plan_.nodes[node].honest()) {
       members_.push_back(
@@ -236,7 +236,7 @@ std::optional<std::string> LocalNetwork::why_unsettled(const HonestNode& node) {
   std::future<std::string> answer = ask(node, "/v1/status");
   const std::string body = answer.wait_for(1s) == std::future_status::ready ? answer.get() : "no answer";
   const NodePlan& plan = plan_.nodes[node.index()];
-  // A flooder gets itself dropped, and a small network may have no spare for its slot.
+  // A flooder gets itself dropped, and a small network may have no backup for its slot.
   const auto lasts = [&](NodeIndex peer) { return plan_.nodes[peer].behaviour.role != Role::kFlooder; };
   const auto links = std::min<std::size_t>(plan.links, std::ranges::count_if(plan.connect, lasts));
   try {

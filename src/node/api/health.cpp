@@ -82,7 +82,7 @@ HttpResponse Health::metrics() const {
           {{"outbound", config.outbound}, {"inbound", settings.listens ? config.max_inbound : 0}});
   out.add("link_endings_total", "Links that ended and dials that failed, by reason.", "reason",
           link_log.endings());
-  out.add("known_addresses", "Public nodes in the address book.", book.contacts().size());
+  out.add("known_addresses", "Public nodes in the address book.", book.tried().size());
   out.add("peer_bytes_total", "Socket bytes on peer links, in steps of 64 KiB.", "direction",
           {{"sent", blurred(traffic.sent)}, {"received", blurred(traffic.received)}});
   out.add("pool_transactions", "Unsettled transactions in the pool.", pool.count());

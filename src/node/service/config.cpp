@@ -118,7 +118,7 @@ std::vector<NodeOption> basic_options(const NodeProgram& program) {
        set_pool_mb},
       {"listen", Kind::kText, "HOST:PORT", "Accept peers here; without it, a home node",
        [](NodeConfig& config, Text text) { return set_address(config.listen, text); }},
-      {"connect", Kind::kList, "HOST:PORT", "A peer to dial; repeat it for more, and for spares",
+      {"connect", Kind::kList, "HOST:PORT", "A peer to dial; repeat it for more, and for backups",
        [](NodeConfig& config, Text text) { return add_peer(config.connect, text); }},
       {"seed_node", Kind::kList, "HOST:PORT",
        "Discover the network from here; repeat it for more. Ignored with --connect",

@@ -9,36 +9,36 @@ constexpr Duration kPeriod = std::chrono::minutes(1);
 constexpr unsigned kLinesPerPeriod = 30;
 
 bool is_routine(const LinkStatus& link) {
-  return link.direction == Direction::kInbound || link.errand == Errand::kVisit ||
-         (link.errand == Errand::kFound && !link.peer);
+  return link.direction == Direction::kInbound || link.purpose == DialPurpose::kVisit ||
+         (link.purpose == DialPurpose::kFound && !link.peer);
 }
 
 // What an operator would do about it is the same for all of a kind.
-std::string_view kind_of(Ending why) {
+std::string_view kind_of(CloseReason why) {
   switch (why) {
-    case Ending::kUnresolved:
-    case Ending::kUnreachable:
-    case Ending::kTimedOut:
+    case CloseReason::kUnresolved:
+    case CloseReason::kUnreachable:
+    case CloseReason::kTimedOut:
       return "unreachable";
-    case Ending::kNoProxy:
-    case Ending::kProxyRefused:
+    case CloseReason::kNoProxy:
+    case CloseReason::kProxyRefused:
       return "proxy";
-    case Ending::kHungUp:
+    case CloseReason::kHungUp:
       return "hung-up";
-    case Ending::kSilent:
+    case CloseReason::kSilent:
       return "silent";
-    case Ending::kNotLarkspur:
-    case Ending::kOtherVersion:
-    case Ending::kOtherNetwork:
-    case Ending::kOversizedOutput:
+    case CloseReason::kNotLarkspur:
+    case CloseReason::kOtherVersion:
+    case CloseReason::kOtherNetwork:
+    case CloseReason::kOversizedOutput:
       return "incompatible";
-    case Ending::kBadFrame:
-    case Ending::kBadMessage:
-    case Ending::kMisbehaved:
+    case CloseReason::kBadFrame:
+    case CloseReason::kBadMessage:
+    case CloseReason::kMisbehaved:
       return "misbehaved";
-    case Ending::kSelf:
-    case Ending::kDuplicate:
-    case Ending::kNoRoom:
+    case CloseReason::kSelf:
+    case CloseReason::kDuplicate:
+    case CloseReason::kNoRoom:
       return "unneeded";
   }
   return {};
@@ -48,23 +48,23 @@ std::string_view kind_of(Ending why) {
 
 void LinkLog::opened(const LinkStatus& link) {
   if (link.direction == Direction::kOutbound) last_failure_.erase(link.address.key());
-  if (link.errand != Errand::kSeed) write(link, spdlog::level::info, "connected");
+  if (link.purpose != DialPurpose::kSeed) write(link, spdlog::level::info, "connected");
 }
 
-void LinkLog::closed(const LinkStatus& link, Ending why) {
+void LinkLog::closed(const LinkStatus& link, CloseReason why) {
   ++endings_[kind_of(why)];
-  if (link.peer && link.errand == Errand::kSeed) return;
+  if (link.peer && link.purpose == DialPurpose::kSeed) return;
   if (link.peer) return write(link, spdlog::level::info, "closed", why);
   if (!is_routine(link)) {
     const auto [last, first_time] = last_failure_.try_emplace(link.address.key(), why);
-    if (why == Ending::kNoRoom || (!first_time && std::exchange(last->second, why) == why)) return;
+    if (why == CloseReason::kNoRoom || (!first_time && std::exchange(last->second, why) == why)) return;
   }
   write(link, spdlog::level::warn, "failed", why);
 }
 
 void LinkLog::write(const LinkStatus& link, spdlog::level::level_enum level, std::string_view what,
-                    std::optional<Ending> why) {
-  const std::string_view kind = link.errand == Errand::kSeed             ? "seed"
+                    std::optional<CloseReason> why) {
+  const std::string_view kind = link.purpose == DialPurpose::kSeed       ? "seed"
                                 : link.direction == Direction::kOutbound ? "outbound"
                                                                          : "inbound";
   if (is_routine(link)) level = spdlog::level::debug;

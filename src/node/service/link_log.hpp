@@ -13,7 +13,7 @@ namespace larkspur {
 class LinkLog {
  public:
   void opened(const LinkStatus& link);
-  void closed(const LinkStatus& link, Ending why);
+  void closed(const LinkStatus& link, CloseReason why);
 
   // How many links and dials have ended for each kind of reason, logged or not.
   const std::map<std::string_view, std::uint64_t>& endings() const { return endings_; }
@@ -25,14 +25,14 @@ class LinkLog {
   };
 
   void write(const LinkStatus& link, spdlog::level::level_enum level, std::string_view what,
-             std::optional<Ending> why = std::nullopt);
+             std::optional<CloseReason> why = std::nullopt);
 
   std::map<std::string_view, std::uint64_t> endings_{
       {"hung-up", 0}, {"incompatible", 0}, {"misbehaved", 0}, {"proxy", 0},
       {"silent", 0},  {"unneeded", 0},     {"unreachable", 0}};
   Quota outbound_;
   Quota inbound_;
-  std::map<AddressKey, Ending> last_failure_;  // of outbound addresses, which the operator chose
+  std::map<AddressKey, CloseReason> last_failure_;  // of outbound addresses, which the operator chose
 };
 
 }  // namespace larkspur

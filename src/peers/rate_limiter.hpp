@@ -1,4 +1,5 @@
-// A `Pace` that knows its rate: one token each `interval`, of which `burst` can be saved up. It starts full.
+// A token bucket that knows its rate: one token each `interval`, of which `burst` can be saved up. It starts
+// full.
 #pragma once
 
 #include "relay/containers/pace.hpp"
@@ -10,9 +11,9 @@ struct Rate {
   int burst = 1;
 };
 
-class Allowance {
+class RateLimiter {
  public:
-  explicit Allowance(Rate rate) : rate_(rate) {}
+  explicit RateLimiter(Rate rate) : rate_(rate) {}
 
   // When it next has a token.
   Time ready_at() const { return pace_.paid_until() - (rate_.burst - 1) * rate_.interval; }

@@ -1,4 +1,4 @@
-#include "peers/scout.hpp"
+#include "peers/outbound_selector.hpp"
 
 #include <gmock/gmock.h>
 
@@ -12,17 +12,17 @@ namespace {
 using namespace std::chrono_literals;
 using Kind = wire::Addresses::Kind;
 
-// A scout in a world where every dial ends at once. The seed is group 0, and all tell of all that are up.
+// A selector in a world where every dial ends at once. The seed is group 0, and all tell of all that are up.
 struct World {
   explicit World(unsigned nodes, bool listens = false) : options{.seeds = 1, .listens = listens} {
     for (unsigned group = 0; group < nodes; ++group) up.insert(in_group(group));
-    scout.emplace(now, options, std::nullopt, random);
+    selector.emplace(now, options, std::nullopt, random);
   }
 
   void run(Duration duration) {
     const Time end = now + duration;
-    for (; scout->deadline() <= end; now = std::max(now, std::min(scout->deadline(), end))) {
-      while (const auto dial = scout->poll_dial(now)) carry_out(*dial);
+    for (; selector->deadline() <= end; now = std::max(now, std::min(selector->deadline(), end))) {
+      while (const auto dial = selector->poll_dial(now)) carry_out(*dial);
     }
     now = end;
   }
@@ -32,9 +32,9 @@ struct World {
     ++dials;
     if (!up.contains(address)) {
       ++failures;
-      return scout->failed(now, dial.ticket, failure);
+      return selector->failed(now, dial.ticket, failure);
     }
-    const wire::Introduce introduction = scout->reached(dial.ticket, address);
+    const wire::Introduce introduction = selector->reached(dial.ticket, address);
     urgent |= introduction.purpose == wire::Introduce::Purpose::kLinkUrgently;
     wire::Addresses answer{dial.visit || full.contains(address) ? Kind::kGoodbye : Kind::kWelcome,
                            {up.begin(), up.end()}};
@@ -44,20 +44,20 @@ struct World {
     if (address == liar)
       std::ranges::generate(answer.addresses, [&] { return in_group(1000 + random.below(9000)); });
     answer.addresses.resize(std::min<std::size_t>(answer.addresses.size(), introduction.wanted));
-    const Scout::Outcome outcome = scout->answered(now, dial.ticket, answer);
+    const OutboundSelector::Outcome outcome = selector->answered(now, dial.ticket, answer);
     std::erase_if(links, [&](const auto& link) { return link.second == outcome.displaced; });
     if (outcome.linked) links[address] = dial.ticket;
   }
 
   void take_down(const NetAddress& address, bool misbehaved = false) {
     if (!misbehaved) up.erase(address);
-    if (auto link = links.extract(address)) scout->lost(now, link.mapped(), misbehaved);
+    if (auto link = links.extract(address)) selector->lost(now, link.mapped(), misbehaved);
   }
 
   void restart() {
-    const SavedBook saved = scout->save();
+    const SavedBook saved = selector->save();
     links.clear();
-    scout.emplace(now, options, saved, random);
+    selector.emplace(now, options, saved, random);
   }
 
   std::set<NetAddress> peers() const {
@@ -70,15 +70,15 @@ struct World {
   std::set<NetAddress> best() const {
     std::vector<NetAddress> open;
     std::ranges::set_difference(up, full, std::back_inserter(open));
-    std::ranges::sort(open, {}, [&](const NetAddress& address) { return scout->book().rank_of(address); });
+    std::ranges::sort(open, {}, [&](const NetAddress& address) { return selector->book().rank_of(address); });
     open.resize(std::min(open.size(), options.slots));
     return {open.begin(), open.end()};
   }
 
   Time now{};
   Random random{{1}};
-  Scout::Options options;
-  std::optional<Scout> scout;
+  OutboundSelector::Options options;
+  std::optional<OutboundSelector> selector;
   std::set<NetAddress> up, full, gang;
   NetAddress liar;
   std::map<NetAddress, DialTicket> links;
@@ -87,7 +87,7 @@ struct World {
   bool urgent = false;
 };
 
-TEST(Scout, UnderRandomComingsAndGoingsItsPeersAreTheBestRankedThatAreUp) {
+TEST(OutboundSelector, UnderRandomComingsAndGoingsItsPeersAreTheBestRankedThatAreUp) {
   World world(60, true);
   Random dice({2});
   for (int step = 0; step < 200; ++step) {
@@ -101,14 +101,14 @@ TEST(Scout, UnderRandomComingsAndGoingsItsPeersAreTheBestRankedThatAreUp) {
   }
 }
 
-TEST(Scout, LinksToOneAddressOfAGroupAtMost) {
+TEST(OutboundSelector, LinksToOneAddressOfAGroupAtMost) {
   World world(3);
   for (std::uint8_t machine = 2; machine < 100; ++machine) world.up.insert(in_group(1, machine));
   world.run(10min);
   EXPECT_EQ(world.links.size(), 3);
 }
 
-TEST(Scout, AfterARestartItReturnsToTheSamePeersWithoutItsSeed) {
+TEST(OutboundSelector, AfterARestartItReturnsToTheSamePeersWithoutItsSeed) {
   World world(200);
   world.run(1min);
   world.take_down(in_group(0));
@@ -121,7 +121,7 @@ TEST(Scout, AfterARestartItReturnsToTheSamePeersWithoutItsSeed) {
   EXPECT_EQ(world.dials, 8);
 }
 
-TEST(Scout, APublicNodeGoesBackToItsPeersWithinSecondsOfTheEndOfADayLongPartition) {
+TEST(OutboundSelector, APublicNodeGoesBackToItsPeersWithinSecondsOfTheEndOfADayLongPartition) {
   World world(100, true);
   world.run(1min);
   const auto before = world.peers();
@@ -133,7 +133,7 @@ TEST(Scout, APublicNodeGoesBackToItsPeersWithinSecondsOfTheEndOfADayLongPartitio
   EXPECT_EQ(world.peers(), before);
 }
 
-TEST(Scout, ANodeThatWasOfflineForADayForgetsNobodyAndIsBackWithinSeconds) {
+TEST(OutboundSelector, ANodeThatWasOfflineForADayForgetsNobodyAndIsBackWithinSeconds) {
   World world(100);
   world.run(5min);
   const auto everyone = world.up;
@@ -145,11 +145,12 @@ TEST(Scout, ANodeThatWasOfflineForADayForgetsNobodyAndIsBackWithinSeconds) {
   EXPECT_EQ(world.links.size(), 8);
 }
 
-TEST(Scout, AHomeNodeFindsItsSideOfAPartitionThoughNoneOfItsBestRankedAreThere) {
+TEST(OutboundSelector, AHomeNodeFindsItsSideOfAPartitionThoughNoneOfItsBestRankedAreThere) {
   World world(500);
   world.run(10min);
   std::vector<NetAddress> by_rank(world.up.begin(), world.up.end());
-  std::ranges::sort(by_rank, {}, [&](const NetAddress& each) { return world.scout->book().rank_of(each); });
+  std::ranges::sort(by_rank, {},
+                    [&](const NetAddress& each) { return world.selector->book().rank_of(each); });
   std::erase(by_rank, in_group(0));
   world.take_down(in_group(0));
   for (const NetAddress& address : std::span(by_rank).first(480)) world.take_down(address);
@@ -158,7 +159,7 @@ TEST(Scout, AHomeNodeFindsItsSideOfAPartitionThoughNoneOfItsBestRankedAreThere) 
   EXPECT_FALSE(world.links.empty());
 }
 
-TEST(Scout, WithNoBookItFindsItsSeedSoonAfterAnOutageAndSparesOneThatStaysAway) {
+TEST(OutboundSelector, WithNoBookItFindsItsSeedSoonAfterAnOutageAndSparesOneThatStaysAway) {
   for (const Duration outage : {Duration(3s), Duration(13s), Duration(1min), Duration(1h)}) {
     World world(20);
     const auto everyone = std::exchange(world.up, {});
@@ -170,14 +171,14 @@ TEST(Scout, WithNoBookItFindsItsSeedSoonAfterAnOutageAndSparesOneThatStaysAway) 
   }
 }
 
-TEST(Scout, ItBacksOffFromASeedThatIsTooBusyToAnswer) {
+TEST(OutboundSelector, ItBacksOffFromASeedThatIsTooBusyToAnswer) {
   World world(0);
   world.failure = DialFailure::kBusy;
   world.run(30s);
   EXPECT_NEAR(world.dials, 9, 3);
 }
 
-TEST(Scout, ManyMissingSeedsTakeOnlyHalfOfItsDials) {
+TEST(OutboundSelector, ManyMissingSeedsTakeOnlyHalfOfItsDials) {
   World world(0);
   world.options.seeds = 30;
   world.restart();
@@ -185,11 +186,11 @@ TEST(Scout, ManyMissingSeedsTakeOnlyHalfOfItsDials) {
   EXPECT_NEAR(world.dials, 24 + 100, 1);
 }
 
-TEST(Scout, TheFirstHopKeepsItsSlotWhenBetterRankedNodesAppearAndAcrossARestart) {
+TEST(OutboundSelector, TheFirstHopKeepsItsSlotWhenBetterRankedNodesAppearAndAcrossARestart) {
   World world(8);
   world.run(1min);
-  const NetAddress hop = world.scout->book().contacts().back().address;
-  world.scout->keep_as_first_hop(world.links.at(hop));
+  const NetAddress hop = world.selector->book().tried().back().address;
+  world.selector->keep_as_first_hop(world.links.at(hop));
   for (unsigned group = 8; group < 400; ++group) world.up.insert(in_group(group));
   world.run(10min);
   ASSERT_FALSE(world.best().contains(hop));
@@ -199,21 +200,21 @@ TEST(Scout, TheFirstHopKeepsItsSlotWhenBetterRankedNodesAppearAndAcrossARestart)
   EXPECT_TRUE(world.links.contains(hop));
 }
 
-TEST(Scout, ALiarCostsAFewDialsAMinuteAndNoLink) {
+TEST(OutboundSelector, ALiarCostsAFewDialsAMinuteAndNoLink) {
   World world(200, true);
   world.run(1min);
   world.liar = *world.peers().rbegin();
   for (int minute = 0; minute < 10; ++minute) {
     std::vector<NetAddress> lies(wire::kMaxAddresses);
     std::ranges::generate(lies, [&] { return in_group(1000 + world.random.below(9000)); });
-    world.scout->hear(world.now, world.liar, lies);
+    world.selector->hear(world.now, world.liar, lies);
     world.run(1min);
   }
   EXPECT_THAT(world.failures, testing::AllOf(testing::Gt(8), testing::Le(8 + 4 * 10)));
   EXPECT_EQ(world.peers(), world.best());
 }
 
-TEST(Scout, AHomeNodeWhoseSeedFirstKnewOnlyAGangGetsAwayFromIt) {
+TEST(OutboundSelector, AHomeNodeWhoseSeedFirstKnewOnlyAGangGetsAwayFromIt) {
   World world(1);
   world.full = {in_group(0)};
   for (unsigned group = 1; group <= 100; ++group) world.gang.insert(in_group(group));
@@ -224,7 +225,7 @@ TEST(Scout, AHomeNodeWhoseSeedFirstKnewOnlyAGangGetsAwayFromIt) {
   EXPECT_EQ(world.peers(), world.best());
 }
 
-TEST(Scout, APeerThatMisbehavedIsLeftAloneForTenMinutes) {
+TEST(OutboundSelector, APeerThatMisbehavedIsLeftAloneForTenMinutes) {
   World world(20, true);
   world.run(1min);
   const NetAddress peer = *world.peers().rbegin();
@@ -235,7 +236,7 @@ TEST(Scout, APeerThatMisbehavedIsLeftAloneForTenMinutes) {
   EXPECT_TRUE(world.links.contains(peer));
 }
 
-TEST(Scout, ItInsistsOnlyWhileItHasFewerThanTwoLinks) {
+TEST(OutboundSelector, ItInsistsOnlyWhileItHasFewerThanTwoLinks) {
   for (const unsigned with_room : {1U, 2U}) {
     World world(40);
     for (unsigned group = with_room; group < 40; ++group) world.full.insert(in_group(group));
@@ -247,7 +248,7 @@ TEST(Scout, ItInsistsOnlyWhileItHasFewerThanTwoLinks) {
   }
 }
 
-TEST(Scout, ASettledHomeNodeDialsAboutTwiceAnHour) {
+TEST(OutboundSelector, ASettledHomeNodeDialsAboutTwiceAnHour) {
   World world(500);
   world.run(24h);
   world.dials = 0;

@@ -1,0 +1,49 @@
+#include "peers/dial_table.hpp"
+
+namespace larkspur {
+
+DialTicket DialTable::add(const DialAttempt& attempt) {
+  auto place = std::ranges::find(attempts_, DialAttempt::Kind::kFree, &DialAttempt::kind);
+  if (place == attempts_.end()) place = attempts_.emplace(place);
+  *place = attempt;
+  return static_cast<DialTicket>(place - attempts_.begin());
+}
+
+DialAttempt DialTable::remove(DialTicket ticket) {
+  if ((*this)[ticket].kind == DialAttempt::Kind::kLink) --links_;
+  return std::exchange((*this)[ticket], {});
+}
+
+void DialTable::make_link(Time now, DialTicket ticket, DialAttempt attempt) {
+  attempt.kind = DialAttempt::Kind::kLink;
+  attempt.since = now;
+  (*this)[ticket] = attempt;
+  ++links_;
+}
+
+std::size_t DialTable::count(DialAttempt::Kind kind) const {
+  return std::ranges::count(attempts_, kind, &DialAttempt::kind);
+}
+
+bool DialTable::is_dialling(Rank rank) const {
+  return std::ranges::any_of(attempts_, [&](const DialAttempt& attempt) {
+    return attempt.rank == rank && attempt.kind != DialAttempt::Kind::kLink;
+  });
+}
+
+bool DialTable::is_linked(Rank rank) const {
+  return std::ranges::any_of(attempts_, [&](const DialAttempt& attempt) {
+    return attempt.rank == rank && attempt.kind == DialAttempt::Kind::kLink;
+  });
+}
+
+DialTicket DialTable::worst_link() const {
+  const DialAttempt* worst = nullptr;
+  for (const DialAttempt& attempt : attempts_) {
+    if (attempt.kind != DialAttempt::Kind::kLink) continue;
+    if (worst == nullptr || standing(attempt.rank) > standing(worst->rank)) worst = &attempt;
+  }
+  return static_cast<DialTicket>(worst - attempts_.data());
+}
+
+}  // namespace larkspur

@@ -1,0 +1,56 @@
+// Who holds a public node's inbound slots, and whether a newcomer gets one.
+//
+// One machine (an IPv4 address or an IPv6 /64) gets an eighth of the slots, or 8 if that is more. That leaves
+// room for the nodes behind a carrier's NAT or a Tor exit. An address that may be the operator's own gateway
+// has no such limit. When every slot is taken, peers/eviction.hpp decides.
+#pragma once
+
+#include "peers/eviction.hpp"
+#include "peers/rate_limiter.hpp"
+#include "relay/boundary/random.hpp"
+
+namespace larkspur {
+
+class InboundSlots {
+ public:
+  static constexpr std::size_t for_one_machine(std::size_t slots) {
+    return std::max<std::size_t>(slots / 8, 8);
+  }
+
+  struct Admission {
+    bool admitted = false;
+    std::optional<PeerId> evicted;  // it has lost its slot, and the caller must close its link
+  };
+
+  // `random` must outlive it.
+  InboundSlots(std::size_t slots, Random& random);
+
+  // `since` is when the link came up. An urgent newcomer has nowhere else to go.
+  Admission admit(Time now, PeerId peer, const NetAddress& remote, Time since, bool urgent);
+  // The rest take any peer, with a slot or without.
+  void release(PeerId peer);
+  // The peer has said something that only a working node would.
+  void mark_active(PeerId peer) {
+    if (holds(peer)) holders_[static_cast<std::size_t>(peer)]->peer.idle = false;
+  }
+  bool holds(PeerId peer) const {
+    const auto index = static_cast<std::size_t>(peer);
+    return index < holders_.size() && holders_[index].has_value();
+  }
+
+ private:
+  struct Holder {
+    InboundPeer peer;
+    NetAddress machine;
+  };
+
+  bool is_at_limit(const NetAddress& remote) const;
+
+  std::size_t slots_;
+  Random& random_;
+  std::vector<std::optional<Holder>> holders_;  // by PeerId
+  std::size_t taken_ = 0;
+  RateLimiter eviction_tokens_;
+};
+
+}  // namespace larkspur

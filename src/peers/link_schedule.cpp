@@ -1,0 +1,104 @@
+#include "peers/link_schedule.hpp"
+
+#include "peers/retry.hpp"
+
+namespace larkspur {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Dials at once: beyond the free slots while some fail, the same with no link at all, and with full slots.
+constexpr std::size_t kExtraDials = 8;
+constexpr std::size_t kExtraDialsAlone = 32;
+constexpr std::size_t kUpgradeDials = 2;
+constexpr std::size_t kLinksToDoWithoutFallbacks = 2;
+
+constexpr Duration kNonAnchorWait = 10s;
+constexpr Duration kFullWait = 15s;
+
+constexpr unsigned kRefusalsToBeUrgent = 2;
+// Evictions are few. When slots are scarce, nodes that want a third link must not use them up.
+constexpr std::size_t kUrgentLinks = 2;
+
+DialAttempt dial_to(const TriedAddress& entry) {
+  return {DialAttempt::Kind::kDial, entry.rank, entry.address};
+}
+
+}  // namespace
+
+bool LinkSchedule::is_urgent(const DialTable& table) const {
+  return table.under_half_full() && table.links() < kUrgentLinks && refusals_ >= kRefusalsToBeUrgent;
+}
+
+void LinkSchedule::linked(const DialTable& table) {
+  refusals_ = 0;
+  if (!table.full()) return;
+  struggling_ = false;
+  fallbacks_tried_ = 0;
+}
+
+Time LinkSchedule::retry_at(const TriedAddress& entry, const DialTable& table) const {
+  using namespace retry;
+  if (entry.state == TriedAddress::State::kUp) return kLongAgo;
+  if (entry.state == TriedAddress::State::kFull)
+    return entry.tried_at + (table.under_half_full() ? kAloneWait : table.full() ? kIdleWait : kFullWait);
+  if (table.links() == 0) return entry.tried_at + backoff(kShortestWait, entry.failures, kAloneWait);
+  if (!entry.anchor) return entry.tried_at + backoff(kNonAnchorWait, entry.failures, kIdleWait);
+  const Duration longest = listens_ ? kPublicWait : kIdleWait;
+  const Duration wait = backoff(kShortestWait, entry.failures, longest);
+  if (!listens_ && !table.under_half_full()) return entry.tried_at + wait;
+  return entry.tried_at + std::min(wait, after_absence(entry.tried_at - entry.answered_at, longest));
+}
+
+std::optional<DialAttempt> LinkSchedule::next(DialSearch& search) {
+  using enum DialAttempt::Kind;
+  using enum TriedAddress::State;
+  const DialTable& table = search.table;
+  if (table.slots() == 0) return std::nullopt;
+  const std::size_t free = table.slots() - table.links();
+  const Rank bar = free > 0 ? kWorstRank : table.worst_standing();
+  const TriedAddress* up = nullptr;
+  const TriedAddress* full = nullptr;
+  const TriedAddress* doubtful = nullptr;  // it was down or full when last tried
+  for (const TriedAddress& entry : search.book.tried()) {
+    if (entry.rank >= std::max(bar, table.first_hop().value_or(0) + 1)) break;
+    if (table.standing(entry.rank) >= bar || table.is_linked(entry.rank) || table.is_dialling(entry.rank))
+      continue;
+    if (!search.has_come(retry_at(entry, table))) continue;
+    // A missing anchor is not expected to fill a slot, so the limit on dials at once does not count it.
+    if (entry.anchor && entry.state == kDown) return DialAttempt{kRedial, entry.rank, entry.address};
+    if (entry.state == kUp) {
+      if (up == nullptr || entry.rank == table.first_hop()) up = &entry;
+    } else if (entry.state == kFull && is_urgent(table)) {
+      if (full == nullptr) full = &entry;
+    } else if (doubtful == nullptr || entry.tried_at < doubtful->tried_at) {
+      doubtful = &entry;
+    }
+  }
+  const std::size_t extra = !struggling_ ? 0 : table.links() == 0 ? kExtraDialsAlone : kExtraDials;
+  if (table.count(kDial) >= (free > 0 ? free + extra : kUpgradeDials)) return std::nullopt;
+  // It answered seconds ago, and after a mass outage most that are thought to be up would time out.
+  if (full != nullptr) return dial_to(*full);
+  if (up != nullptr) return dial_to(*up);
+  if (auto attempt = search.best_new(kDial, bar, true)) return attempt;
+  // Doubtful addresses alternate with new ones, or a book of addresses that refuse at once would use every
+  // dial.
+  doubtful_goes_first_ = !doubtful_goes_first_;
+  if (doubtful != nullptr && doubtful_goes_first_) return dial_to(*doubtful);
+  // With a slot to fill and nothing better, even a liar's word is worth a dial.
+  if (auto attempt = free > 0 ? search.best_new(kDial, bar, false) : std::nullopt) return attempt;
+  if (auto attempt = next_fallback(search)) return attempt;
+  return doubtful != nullptr ? std::optional(dial_to(*doubtful)) : std::nullopt;
+}
+
+std::optional<DialAttempt> LinkSchedule::next_fallback(const DialSearch& search) {
+  if (!search.table.under_half_full() || search.table.links() >= kLinksToDoWithoutFallbacks)
+    return std::nullopt;
+  while (const auto fallback = search.book.next_fallback(search.now, fallbacks_tried_)) {
+    if (!search.table.is_dialling(fallback->rank))
+      return DialAttempt{DialAttempt::Kind::kDial, fallback->rank, fallback->address};
+  }
+  return std::nullopt;
+}
+
+}  // namespace larkspur

@@ -1,0 +1,53 @@
+#include "peers/pending_links.hpp"
+
+#include "peers/network_group.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr Duration kLongestPending = std::chrono::seconds(3);
+
+}  // namespace
+
+void PendingLinks::add_outbound(Time now, PeerId peer) {
+  due_ = std::min(due_, now + kLongestPending);
+  outbound_.push_back({peer, now});
+}
+
+std::optional<PeerId> PendingLinks::add_inbound(Time now, PeerId peer, const NetAddress& remote) {
+  const NetAddress machine = machine_of(remote);
+  std::size_t count = 0;
+  std::pair<Time, PeerId> oldest{kNever, {}};
+  for (const Entry& other : inbound_) {
+    if (other.machine != machine) continue;
+    ++count;
+    oldest = std::min(oldest, {other.since, other.peer});
+  }
+  due_ = std::min(due_, now + kLongestPending);
+  inbound_.push_back({peer, now, machine});
+  if (count >= most_for_a_machine_ && !may_be_gateway(remote)) return oldest.second;
+  return inbound_.size() > kMostInbound ? std::optional(inbound_.front().peer) : std::nullopt;
+}
+
+void PendingLinks::remove(PeerId peer) {
+  for (std::vector<Entry>* entries : {&inbound_, &outbound_})
+    std::erase_if(*entries, [&](const Entry& entry) { return entry.peer == peer; });
+}
+
+std::optional<PeerId> PendingLinks::poll_expired(Time now) {
+  if (now < due_) return std::nullopt;
+  Time next = kNever;
+  for (const std::vector<Entry>* entries : {&inbound_, &outbound_}) {
+    if (entries->empty()) continue;
+    const Entry oldest = entries->front();
+    if (now >= oldest.since + kLongestPending) {
+      remove(oldest.peer);
+      return oldest.peer;
+    }
+    next = std::min(next, oldest.since + kLongestPending);
+  }
+  due_ = next;
+  return std::nullopt;
+}
+
+}  // namespace larkspur

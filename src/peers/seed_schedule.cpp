@@ -1,0 +1,78 @@
+#include "peers/seed_schedule.hpp"
+
+#include "peers/retry.hpp"
+
+namespace larkspur {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Rate kSeedDials{100ms, 24};  // half of all dials, so that many missing seeds leave some for links
+// With a book, seeds hear of a restart only if the book has not helped by then.
+constexpr Duration kHeadStartOfABook = 1s;
+constexpr Duration kFirstSeedWait = 1s;
+constexpr Duration kSoonestSeedRevisit = 20s;
+constexpr Duration kPublicSeedRevisit = 2min;
+constexpr Duration kHomeSeedRevisit = 24h;
+
+}  // namespace
+
+SeedSchedule::SeedSchedule(Time now, Time born, std::size_t seeds, bool listens, bool has_book)
+    : seeds_(seeds, has_book ? Seed{.wanted = listens, .tried_at = now + kHeadStartOfABook} : Seed{}),
+      dials_(kSeedDials),
+      born_(born),
+      listens_(listens) {}
+
+Duration SeedSchedule::wait_for(const Seed& seed, const DialTable& table) const {
+  if (table.links() == 0 || (listens_ && (seed.wanted || seed.failures > 0))) {
+    // A whole network may be dialling a busy seed, and would keep it from answering anybody.
+    if (seed.busy || seed.failures == 0)
+      return retry::backoff(kFirstSeedWait, seed.failures, retry::kPublicWait);
+    return retry::after_absence(seed.tried_at - seed.missing_since, retry::kPublicWait);
+  }
+  if (seed.wanted) return retry::backoff(kFirstSeedWait, seed.failures, retry::kIdleWait);
+  // A seed may have lost its book, or be on another island. And a node whose first answers named only liars
+  // would never hear of anybody else.
+  const Duration at_home = table.under_half_full() ? retry::kIdleWait : kHomeSeedRevisit;
+  return std::clamp(3 * (seed.tried_at - born_), kSoonestSeedRevisit,
+                    listens_ ? kPublicSeedRevisit : at_home);
+}
+
+std::optional<DialAttempt> SeedSchedule::next(DialSearch& search) {
+  std::optional<DialAttempt> first;
+  Time first_at = kNever;
+  for (std::size_t index = 0; index < seeds_.size(); ++index) {
+    const Seed& seed = seeds_[index];
+    const Time at =
+        seed.tried_at + std::chrono::duration_cast<Duration>(wait_for(seed, search.table) * seed.jitter);
+    if (seed.dialling || at >= first_at) continue;
+    first = DialAttempt{.kind = DialAttempt::Kind::kSeed, .seed = index};
+    first_at = at;
+  }
+  if (!first || !search.has_come(std::max(first_at, dials_.ready_at()))) return std::nullopt;
+  seeds_[first->seed].dialling = true;
+  dials_.spend(search.now);
+  return first;
+}
+
+void SeedSchedule::finished(Time now, std::size_t seed, Random& random) {
+  seeds_[seed].dialling = false;
+  seeds_[seed].tried_at = now;
+  seeds_[seed].jitter = 0.5 + random.share();
+}
+
+void SeedSchedule::answered(std::size_t seed) {
+  seeds_[seed].wanted = false;
+  seeds_[seed].busy = false;
+  seeds_[seed].failures = 0;
+}
+
+void SeedSchedule::failed(Time now, std::size_t seed, DialFailure failure) {
+  Seed& state = seeds_[seed];
+  if (state.failures == 0) state.missing_since = now;
+  // A long absence says nothing of how busy it is now.
+  if (failure != DialFailure::kAbsent && !std::exchange(state.busy, true)) state.failures = 0;
+  retry::count_failure(state.failures);
+}
+
+}  // namespace larkspur
