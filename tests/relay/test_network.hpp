@@ -73,7 +73,7 @@ struct TestLink {
 
 class TestNetwork {
  public:
-  explicit TestNetwork(std::uint64_t seed = 0) : seed_(seed) {}
+  explicit TestNetwork(std::uint64_t seed = 0, const Chain* chain = nullptr) : seed_(seed), chain_(chain) {}
 
   Time time() const { return time_; }
   Now now(const TestNode& node) const {
@@ -84,6 +84,7 @@ class TestNetwork {
   TestNode& add(const Settings& settings, const std::vector<RawTx>& pool = {}) {
     TestNode& node = nodes_.emplace_back();
     node.settings = settings;
+    node.chain = chain_;
     node.address = AddressKey{nodes_.size()};
     node.seed = seed_ << 32 | nodes_.size() << 16;
     for (const RawTx& raw : pool) node.pool.append(Transaction::checked_earlier(raw), false);
@@ -166,10 +167,10 @@ class TestNetwork {
   }
 
  private:
-  static wire::Message through_codec(const wire::Message& message) {
+  wire::Message through_codec(const wire::Message& message) const {
     Bytes bytes;
     wire::encode(message, bytes);
-    return wire::decode(larkspur_chain(), bytes).value();
+    return wire::decode(chain_ != nullptr ? *chain_ : larkspur_chain(), bytes).value();
   }
 
   TestLink* link_of(const TestNode& node, PeerId id) {
@@ -245,6 +246,7 @@ class TestNetwork {
   }
 
   std::uint64_t seed_;
+  const Chain* chain_;  // if not Larkspur's
   Time time_{};
   std::deque<TestNode> nodes_;
   std::deque<TestLink> links_;

@@ -116,8 +116,8 @@ struct TestNode {
       }
     }
     unsynced.clear();
-    relay = std::make_unique<Relay>(now, settings, pool, signatures, seed_of(seed++), std::move(recovered),
-                                    ledger);
+    relay = std::make_unique<Relay>(now, settings, pool, chain != nullptr ? *chain : signatures,
+                                    seed_of(seed++), std::move(recovered), ledger);
   }
 
   void serve_disk(Now now) {
@@ -147,6 +147,7 @@ struct TestNode {
   NaivePool pool;
   NaiveLedger ledger;
   MarkChecker signatures;
+  const Chain* chain = nullptr;  // in place of that one
   std::unique_ptr<Relay> relay;
 
   int clock_error = 0;  // minutes
