@@ -20,68 +20,40 @@ Declined::Declined(Context context, const Policy& policy)
     : context_(context), policy_(policy), entries_(0, SaltedHasher{context.random.table_salt()}) {}
 
 void Declined::disconnected(PeerId peer) {
-  while (const auto key = peers_[peer].brought.pop()) {
-    const auto found = entries_.find(*key);
-    if (found == entries_.end() || found->second.peer != peer) continue;
-    if (!hand_over(*key, found->second)) forget(found);
-  }
+  while (!peers_[peer].brought.empty()) forget_oldest(peer);
   peers_.reset(peer);
-}
-
-void Declined::lose(const Entry& entry) {
-  if (entry.verdict != Verdict::kDefer) return;
-  peers_[entry.peer].lost_some = true;
-  lost_shared_ |= entry.shared;
-}
-
-void Declined::forget(Entries::iterator entry) {
-  lose(entry->second);
-  entries_.erase(entry);
 }
 
 void Declined::forget_oldest(PeerId peer) {
   const auto found = entries_.find(*peers_[peer].brought.pop());
-  if (found != entries_.end() && found->second.peer == peer) forget(found);
-}
-
-bool Declined::hand_over(Key key, Entry& entry) {
-  if (entry.other == entry.peer || !context_.links.is_open(entry.other)) return false;
-  entry.peer = entry.other;
-  peers_[entry.peer].brought.push(key);
-  return true;
-}
-
-Declined::Entry* Declined::find(const TxId& id) {
-  for (const Key key : {key_of(id.short_id()), spare_key(id)}) {
-    const auto found = entries_.find(key);
-    if (found != entries_.end() && found->second.header.id == id) return &found->second;
+  if (found == entries_.end() || found->second.peer != peer) return;
+  if (found->second.verdict == Verdict::kDefer) {
+    peers_[peer].lost_some = true;
+    lost_shared_ |= found->second.shared;
   }
-  return nullptr;
+  entries_.erase(found);
 }
 
-void Declined::erase(const TxId& id) {
+Declined::Entries::iterator Declined::find(const TxId& id) {
   const auto found = entries_.find(key_of(id.short_id()));
-  if (found != entries_.end() && found->second.header.id == id) entries_.erase(found);
-  entries_.erase(spare_key(id));
+  return found != entries_.end() && found->second.header.id == id ? found : entries_.find(spare_key(id));
 }
 
-bool Declined::forget_confirmed(const TxId& id) {
-  const Entry* entry = find(id);
-  if (entry == nullptr) return false;
-  peers_[entry->peer].spam.refund(cost_of(entry->header.size));
-  erase(id);
-  return true;
+std::optional<PeerId> Declined::withdraw(const TxId& id) {
+  const auto found = find(id);
+  if (found == entries_.end()) return std::nullopt;
+  const PeerId peer = found->second.peer;
+  peers_[peer].spam.refund(cost_of(found->second.header.size));
+  entries_.erase(found);
+  return peer;
 }
 
 void Declined::add(Time now, PeerId peer, const Header& header, Verdict verdict) {
   charge(now, peer, header);
-  const TxId& id = header.id;
-  const Entry entry{header, peer, peer, verdict};
-  Key key = key_of(id.short_id());
-  auto placed = entries_.emplace(key, entry);
-  if (placed.first->second.header.id != id) placed = entries_.emplace(key = spare_key(id), entry);
-  note_holder(peer, placed.first->second);
-  if (!placed.second) return;
+  if (const auto known = find(header.id); known != entries_.end()) return note_holder(peer, *known);
+  const Key usual = key_of(header.id.short_id());
+  const Key key = entries_.contains(usual) ? spare_key(header.id) : usual;
+  entries_.emplace(key, Entry{header, peer, verdict});
   peers_[peer].brought.push(key);
   if (entries_.size() <= kShared) return;
   const auto brought = [&](PeerId each) { return peers_[each].brought.size(); };
@@ -106,34 +78,34 @@ void Declined::charge(Time now, PeerId peer, std::size_t bytes) {
   context_.links.condemn(peer, context_.settings.listens ? Drop::Why::kUnwanted : Drop::Why::kMisbehaved);
 }
 
-void Declined::note_holder(PeerId peer, Entry& entry) const {
+void Declined::note_holder(PeerId peer, Entries::value_type& held) {
+  auto& [key, entry] = held;
   if (peer == entry.peer) return;
   entry.shared = true;
-  if (entry.other == entry.peer || is_outbound(peer)) entry.other = peer;
+  const auto is_outbound = [&](PeerId each) {
+    return context_.links[each].direction == Direction::kOutbound;
+  };
+  if (is_outbound(entry.peer) || !is_outbound(peer)) return;
+  entry.peer = peer;
+  peers_[peer].brought.push(key);
 }
 
-void Declined::note_offer(Time now, PeerId peer, Entry& entry) {
-  note_holder(peer, entry);
+bool Declined::note_offer(Time now, PeerId peer, Entries::iterator found) {
+  if (found == entries_.end()) return false;
+  note_holder(peer, *found);
   charge(now, peer, sizeof(ShortId));
+  return true;
 }
 
 std::optional<Fingerprint> Declined::covers(Time now, PeerId peer, ShortId id) {
   const auto found = entries_.find(key_of(id));
-  if (found == entries_.end()) return std::nullopt;
-  note_offer(now, peer, found->second);
-  return found->second.header.id.fingerprint();
-}
-
-bool Declined::covers(Time now, PeerId peer, const TxId& id) {
-  Entry* entry = find(id);
-  if (entry != nullptr) note_offer(now, peer, *entry);
-  return entry != nullptr;
+  return note_offer(now, peer, found) ? std::optional(found->second.header.id.fingerprint()) : std::nullopt;
 }
 
 bool Declined::resting(Time now, PeerId peer) const { return peers_[peer].spam.exceeds(now, kAtOnce); }
 
 // The lowest conflict keys go first, so that all nodes choose alike.
-std::vector<Declined::Entry> Declined::take_affordable(Time now, Minute expired_through) {
+std::vector<TxId> Declined::worth_fetching(Time now, Minute expired_through) {
   const bool second_look = second_look_due(now);
   if (second_look) second_look_at_ = kNever;
   std::map<Sender, std::vector<Header>> waiting;
@@ -143,14 +115,13 @@ std::vector<Declined::Entry> Declined::take_affordable(Time now, Minute expired_
         policy_.judge(header) == Verdict::kAccept)
       waiting[header.sender].push_back(header);
   }
-  std::vector<Entry> taken;
+  std::vector<TxId> taken;
   for (auto& [sender, headers] : waiting) {
     std::ranges::sort(headers, {}, [](const Header& each) { return std::tie(each.conflict_key, each.id); });
     const std::vector<bool> fits = policy_.fit_together(headers);
     for (std::size_t index = 0; index < headers.size(); ++index) {
       if (second_look || fits.at(index)) {
-        taken.push_back(*find(headers[index].id));
-        erase(headers[index].id);
+        taken.push_back(headers[index].id);
       } else {
         second_look_at_ = std::min(second_look_at_, now + kTimeToReturn);
       }
@@ -161,19 +132,16 @@ std::vector<Declined::Entry> Declined::take_affordable(Time now, Minute expired_
 
 std::vector<std::pair<PeerId, wire::Offer>> Declined::reconsider(Time now, Minute expired_through) {
   std::vector<std::pair<PeerId, wire::Offer>> offers;
-  std::vector<Entry> taken = take_affordable(now, expired_through);
-  for (Entry& entry : taken) {
-    peers_[entry.peer].spam.refund(cost_of(entry.header.size));
-    if (!is_outbound(entry.peer) && is_outbound(entry.other)) entry.peer = entry.other;
+  std::map<PeerId, std::vector<TxId>> by_peer;
+  for (const TxId& id : worth_fetching(now, expired_through)) {
+    by_peer[withdraw(id).value()].push_back(id);
+    await(now, id);
   }
-  std::ranges::stable_sort(taken, {}, &Entry::peer);
-  for (const Entry& entry : taken) {
-    if (offers.empty() || offers.back().first != entry.peer ||
-        offers.back().second.ids.size() == wire::kMaxFullIds) {
-      offers.emplace_back(entry.peer, wire::Offer{});
+  for (const auto& [peer, ids] : by_peer) {
+    for (std::size_t index = 0; index < ids.size(); ++index) {
+      if (index % wire::kMaxFullIds == 0) offers.emplace_back(peer, wire::Offer{});
+      offers.back().second.ids.push_back(ids[index]);
     }
-    offers.back().second.ids.push_back(entry.header.id);
-    await(now, entry.header.id);
   }
   boost::unordered::erase_if(entries_,
                              [&](const auto& each) { return each.second.header.expiry <= expired_through; });
@@ -205,9 +173,9 @@ std::vector<PeerId> Declined::poll_missed(Time now) {
   bool everyone = false;
   while (!awaited_.empty() && awaited_.front().first <= now) {
     const TxId id = awaited_.pop()->second;
-    Entry* again = find(id);
-    if (again != nullptr) again->shared = true;  // as it may have been before
-    everyone |= again == nullptr && !context_.pool.find(id);
+    const auto again = find(id);
+    if (again != entries_.end()) again->second.shared = true;  // as it may have been before
+    everyone |= again == entries_.end() && !context_.pool.find(id);
   }
   std::vector<PeerId> missed;
   for (const PeerId peer : context_.links.all()) {

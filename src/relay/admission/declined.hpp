@@ -5,14 +5,15 @@
 // fits is asked for again, from a peer that had it. Should that fail, or should we have had to forget one
 // that several peers offered, we catch up with everyone. So declining costs time, and never an open payment.
 //
-// Most entries are unchecked, so a forgery may be chosen over a real payment of the same sender. Whatever was
-// passed over therefore gets a second look two seconds later, and is all asked for if there is still room.
+// Where ids cover all bytes, most entries are unchecked. So a forgery may be chosen over a real payment of
+// the same sender. Whatever was passed over therefore gets a second look two seconds later, and is all asked
+// for if there is still room.
 //
 // No peer is blamed for any of this, since its ledger may merely differ. But we stop asking a peer that
 // brings more than 128 kB a second of it (4 MiB at once), and hang up if 4 MiB more come unasked. Not counted
 // is whatever a cheat could have got into an honest peer's pool, or it could have us slow down honest links.
 //
-// Peers can make it remember 131,072 between them, at about 100 bytes each, and 1,024 each beyond that.
+// Peers can make it remember 131,072 between them, at about 120 bytes each, and 1,024 each beyond that.
 // The one that has brought most loses its oldest.
 #pragma once
 
@@ -35,7 +36,7 @@ class Declined {
   void add(Time now, PeerId peer, const Header& header, Verdict verdict);
   // Whether this peer's offer of it is hereby dealt with, and if so what the id stands for.
   std::optional<Fingerprint> covers(Time now, PeerId peer, ShortId id);
-  bool covers(Time now, PeerId peer, const TxId& id);
+  bool covers(Time now, PeerId peer, const TxId& id) { return note_offer(now, peer, find(id)); }
   // Whether the peer is not to be asked for anything just now.
   bool resting(Time now, PeerId peer) const;
 
@@ -43,7 +44,7 @@ class Declined {
   // them.
   std::vector<std::pair<PeerId, wire::Offer>> reconsider(Time now, Minute expired_through);
   // A block has confirmed it, so `MissedPayments` takes over. Returns whether it had been declined.
-  bool forget_confirmed(const TxId& id);
+  bool forget_confirmed(const TxId& id) { return withdraw(id).has_value(); }
   // Call after a reorganisation, which may change any verdict. A catch-up then brings them again.
   void forget_all(Time now);
   // Whether to call `reconsider` again now, although nothing has happened.
@@ -59,8 +60,7 @@ class Declined {
   using Key = std::uint64_t;
   struct Entry {
     Header header;
-    PeerId peer{};
-    PeerId other{};  // another that offered it, an outbound one if possible; or else `peer`
+    PeerId peer{};  // the first that brought it, unless only a later one is outbound
     Verdict verdict{};
     bool shared = false;  // it has dealt with another peer's offer
   };
@@ -75,23 +75,18 @@ class Declined {
 
   static Key key_of(ShortId id) { return static_cast<Key>(id); }
   Key spare_key(const TxId& id) const { return entries_.hash_function()(id) | Key{1} << 63; }
-  void erase(const TxId& id);
-  Entry* find(const TxId& id);
-  void note_offer(Time now, PeerId peer, Entry& entry);
+  Entries::iterator find(const TxId& id);
+  // Forgets one that turned out not to be spam, and returns whose it was.
+  std::optional<PeerId> withdraw(const TxId& id);
+  // False if nothing was found.
+  bool note_offer(Time now, PeerId peer, Entries::iterator found);
+  void note_holder(PeerId peer, Entries::value_type& held);
   void charge(Time now, PeerId peer, const Header& header);
   void charge(Time now, PeerId peer, std::size_t bytes);
-  bool is_outbound(PeerId peer) const {
-    return context_.links.is_open(peer) && context_.links[peer].direction == Direction::kOutbound;
-  }
-  void note_holder(PeerId peer, Entry& entry) const;
-  // Makes it the other peer's, if that is still there.
-  bool hand_over(Key key, Entry& entry);
-  void forget(Entries::iterator entry);
   void forget_oldest(PeerId peer);
   // Unless it has come by then, we catch up with everyone in two seconds.
   void await(Time now, const TxId& id);
-  void lose(const Entry& entry);
-  std::vector<Entry> take_affordable(Time now, Minute expired_through);
+  std::vector<TxId> worth_fetching(Time now, Minute expired_through);
 
   Context context_;
   const Policy& policy_;
