@@ -166,3 +166,11 @@ The attacker had the source and the protocol page, and wrote a client of its own
 | A node stopped fetching from an honest peer | It replayed stems through that peer, and the node charged the peer for each one that it declined. | Declined stems are not charged. They cost no signature check. |
 | Wallets stayed refused at 2,300 tx/s | One busy second in three kept the overload cap on. | The cap ends by the mean of three seconds. |
 | 5.9 MB of catch-up requests drew 1,373 MB | The shared budget counts entries read, and not bytes sent. | Left. Charging bytes to that budget would make honest home nodes queue behind the strangers for 40 s, and a stranger can draw as much by asking for bodies. |
+
+## A second attacker
+
+A fresh attacker, with a client of its own, started from the fixes above.
+
+| finding | cause | what we did |
+| --- | --- | --- |
+| After a partition, rivals stayed `covered` on both sides, and an honest payment was lost | Catch-up skipped each minute whose count and sum of ids matched. The sum has no salt, and Wagner's algorithm finds 16 signed payments with any sum in 3 s. | Every minute is now compared by salted digests. Matching totals only make the buckets larger. A multiset hash such as LtHash would have saved that pass, at 2 KiB of work for each payment. |

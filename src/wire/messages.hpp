@@ -128,7 +128,7 @@ struct Summary {
   std::vector<Row> rows;
 };
 
-// The minutes in which the pools differ, each cut into buckets. Asks for offers of the buckets that differ.
+// The minutes of a `Summary`, each cut into buckets. Asks for offers of the buckets that differ.
 struct Digests {
   static constexpr Type kType = 12;
   struct Row {

@@ -209,5 +209,22 @@ TEST(CatchUp, CostsNoPusherItsSlicesForWhatItHadBeforeTheLink) {
   for (const PeerStatus& peer : node.relay->status(network.now(node)).peers) EXPECT_EQ(peer.slices_pushed, 4);
 }
 
+// Sixteen chosen payments give a minute any sum of ids. Changing the message stands in for that.
+TEST(ForgedTotals, PoolsThatDifferAreLevelledAlthoughTheirSummariesMatch) {
+  TestNetwork network;
+  const std::vector<RawTx> ours = payments(0, 100);
+  const std::vector<RawTx> theirs = payments(50, 100);
+  TestNode& node = network.add(home(), ours);
+  TestLink& link = network.dial(node, network.add(listening(), theirs));
+  link.back.tamper = [&](wire::Message& message) {
+    if (auto* summary = std::get_if<wire::Summary>(&message)) {
+      summary->rows.at(0) = {summary->rows.at(0).expiry, 100, 0};
+      for (const RawTx& raw : ours) summary->rows[0].sum += raw.id().fingerprint().high;
+    }
+    return true;
+  };
+  EXPECT_TRUE(network.run_until([&] { return node.has(theirs); }, 2s));
+}
+
 }  // namespace
 }  // namespace larkspur::testing

@@ -243,6 +243,9 @@ inline constexpr std::size_t kNewestFirst = 2048;
 // A bucket that differs is offered whole. At this size its digest and its ids cost about the same when a
 // minute differs only by what is in flight.
 inline constexpr std::size_t kEntriesPerDigest = 16;
+// A minute whose totals match gets this many times fewer digests. It still needs some, since totals have no
+// salt, and a stranger can sign a few payments that make any two pools' totals match.
+inline constexpr std::size_t kFewerDigestsIfAlike = 64;
 // A busy node still invites its peers to catch up with it this often, which a home upload can bear.
 inline constexpr Duration kNudgeWhileBusy = 6s;
 

@@ -38,19 +38,20 @@ wire::Summary PoolSummary::summary() const {
 }
 
 wire::Digests PoolSummary::blank_digests(const wire::Summary& theirs, ExpiryRange acceptable) const {
-  boost::container::flat_map<Minute, std::size_t> shared;  // at most, by minute
+  boost::container::flat_map<Minute, std::size_t> doubtful;  // entries that may differ, by minute
   std::size_t total = 0;
   for (const wire::Summary::Row& row : theirs.rows) {
     if (row.expiry < acceptable.earliest || row.expiry > acceptable.latest || row.count == 0) continue;
     const auto found = minutes_.find(row.expiry);
     const Totals ours = found == minutes_.end() ? Totals{} : found->second;
-    if (ours.count != row.count || ours.sum != row.sum)
-      total += shared[row.expiry] = std::min(ours.count, row.count);
+    const bool look_alike = ours.count == row.count && ours.sum == row.sum;
+    total += doubtful[row.expiry] =
+        std::min(ours.count, row.count) / (look_alike ? tuning::kFewerDigestsIfAlike : 1);
   }
   const std::size_t per_digest =
       std::max(tuning::kEntriesPerDigest, total / (wire::kMaxDigests - wire::kMaxMinutes) + 1);
   wire::Digests digests;
-  for (const auto& [expiry, count] : shared) {
+  for (const auto& [expiry, count] : doubtful) {
     digests.rows.push_back({expiry, std::vector<std::uint32_t>(count / per_digest + 1)});
   }
   return digests;

@@ -27,7 +27,7 @@ class PoolSummary {
   }
 
   wire::Summary summary() const;
-  // Empty digests of the acceptable minutes in which `theirs` holds something and differs from us.
+  // Empty digests of the acceptable minutes in which `theirs` holds something.
   wire::Digests blank_digests(const wire::Summary& theirs, ExpiryRange acceptable) const;
   // XORs our entries from `from` up to `to` into the digests, whose rows must be in order. Where both agree,
   // that leaves zero. Returns where to go on from.
