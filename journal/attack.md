@@ -174,3 +174,5 @@ A fresh attacker, with a client of its own, started from the fixes above.
 | finding | cause | what we did |
 | --- | --- | --- |
 | After a partition, rivals stayed `covered` on both sides, and an honest payment was lost | Catch-up skipped each minute whose count and sum of ids matched. The sum has no salt, and Wagner's algorithm finds 16 signed payments with any sum in 3 s. | Every minute is now compared by salted digests. Matching totals only make the buckets larger. A multiset hash such as LtHash would have saved that pass, at 2 KiB of work for each payment. |
+| A returning public node was dropped by all its outbound peers | The stranger replayed 16,000 old payments to it, and it passed them on unasked. Peers excused needless bodies only for entries newer than the link. | One is excused for each entry in the pool, however old. The cap on saved-up excuses is gone. |
+| A block's last gap came after 110 s, not 32 s | With 100,000 ids that nobody held, the stranger answered each request just inside the time that counts as prompt. | Left. It delays only the report, and any shorter limit would also cut off a slow honest peer that holds the payment. |

@@ -27,10 +27,11 @@ TEST(CatchUp, CostsBytesInProportionToWhatWasMissed) {
     EXPECT_TRUE(node.relay->status(network.now(node)).ready);
     std::size_t bytes = 0;
     for (const TestLink* link : links) bytes += link->out.bytes + link->back.bytes;
-    // Each link costs two summaries, and in each direction the ids of at most a bucket for each miss, and at
-    // most the minutes that have any. Naming the whole pool would take 160,000 bytes.
+    // Each link costs two summaries and two sets of coarse digests. It also costs in each direction the ids
+    // of at most a bucket for each miss, and at most the minutes that have any. Naming the whole pool would
+    // take 160,000 bytes.
     const std::size_t named = std::min(missed * 16, missed + 1000);
-    EXPECT_LT(bytes, missed * 300 * 103 / 100 + links.size() * (2000 + 2 * named * sizeof(ShortId)))
+    EXPECT_LT(bytes, missed * 300 * 103 / 100 + links.size() * (2600 + 2 * named * sizeof(ShortId)))
         << missed;
   }
 }

@@ -75,6 +75,21 @@ TEST(HostilePeer, CannotGetAnHonestDiffuserDroppedByRacingItsPushes) {
   EXPECT_TRUE(network.nobody_was_dropped());
 }
 
+TEST(HostilePeer, CannotGetAReturningNodeDroppedByReplayingWhatItsPeersHaveLongHeld) {
+  TestNetwork network;
+  const auto old = payments(0, 20'000);
+  TestNode& framed = network.add(listening());
+  TestLink& link = network.dial(framed, network.add(listening(), old));
+  link.back.frozen = true;  // so its catch-up has not begun
+  TestLink& attacker = network.script(framed, kInbound);
+  for (std::size_t first = 0; first < old.size(); first += 200, network.run(20ms))
+    network.say(attacker, wire::Stem{payments(first, 200)});
+  network.run(2s);
+  EXPECT_GT(link.out.all<wire::Bodies>().size(), 0);
+  EXPECT_GT(link.out.bytes, old.size() * 300);
+  EXPECT_TRUE(network.nobody_was_dropped());
+}
+
 TEST(HostilePeer, IsDroppedForRepeatingBodies) {
   for (const Settings& settings : {home(), listening()}) {
     TestNetwork network;

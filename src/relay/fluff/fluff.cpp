@@ -7,9 +7,6 @@ namespace {
 // that is how a peer that swallowed a stem would make its sender fluff it.
 constexpr Duration kUnsubscribedPatience = 4s;
 
-// How many excuses for a needless push a peer can save up: five seconds of the network's peak.
-constexpr Position kMostExcuses = 16'384;
-
 }  // namespace
 
 Fluff::Fluff(Context context, Admission& admission)
@@ -20,7 +17,6 @@ Fluff::Fluff(Context context, Admission& admission)
       subscriptions_(context) {}
 
 void Fluff::connected(Time now, PeerId peer) {
-  context_.links[peer].repeats_excused = context_.pool.end();
   feed_.connected(now, peer);
   fetcher_.connected(peer);
   subscriptions_.connected(now, peer);
@@ -62,9 +58,9 @@ void Fluff::offered(Time now, PeerId peer, wire::Offer&& offer, bool expected) {
 
 bool Fluff::excuse_repeat(PeerId peer) {
   Link& link = context_.links[peer];
-  const Position end = context_.pool.end();
-  if (link.direction != Direction::kInbound || link.repeats_excused >= end) return false;
-  link.repeats_excused = std::max(link.repeats_excused + 1, end - std::min(end, kMostExcuses));
+  const Position next = std::max(link.repeats_excused, context_.pool.begin());
+  if (link.direction != Direction::kInbound || next >= context_.pool.end()) return false;
+  link.repeats_excused = next + 1;
   return true;
 }
 

@@ -49,7 +49,7 @@ class Fluff {
   // How long an offer is left to other peers before we ask.
   Duration patience(Time now, PeerId peer, const wire::Offer& offer) const;
   // A node that starts a fluff pushes it to outbound peers, and can't know that another got there first. So
-  // an inbound peer may send one needless body for each that the pool takes.
+  // an inbound peer may send one needless body for each entry, however old: it may have been away.
   bool excuse_repeat(PeerId peer);
 
   Context context_;
