@@ -126,6 +126,7 @@ void Relay::Parts::take_stem(Now now, PeerId peer, const wire::Stem& stem) {
 }
 
 void Relay::Parts::take_bodies(Now now, PeerId peer, wire::Bodies&& bodies) {
+  const bool catching_up = fluff.fetcher().open_pages(peer) > 0;
   for (RawTx& raw : bodies.transactions) {
     if (links.any_condemned()) return;
     auto candidate = fluff.arrived(now.time, peer, std::move(raw));
@@ -134,7 +135,7 @@ void Relay::Parts::take_bodies(Now now, PeerId peer, wire::Bodies&& bodies) {
       candidate->backlog = sync.catch_up().is_backlog(now.time, peer);
     admit(now, std::move(*candidate));
   }
-  sync.catch_up().advance(now.time, peer);
+  if (catching_up) sync.catch_up().advance(now.time, peer);
 }
 
 void Relay::Parts::take_confirmed(Now now, PeerId peer, wire::Confirmed&& answer) {
@@ -209,11 +210,6 @@ Relay::~Relay() = default;
 
 tl::expected<Accepted, Refusal> Relay::submit(Now now, RawTx raw) {
   Parts& parts = *parts_;
-  // Only a body that is known to be signed may be answered for by its id.
-  if (!parts.chain.traits().id_covers_all_bytes) {
-    const auto genuine = validate(parts.chain, raw, {0, ~Minute{0}});
-    if (!genuine) return tl::unexpected(genuine.error());
-  }
   // A repeat gets the same answer even if the payment is by now too near its expiry, or the pool is full.
   const OwnPayments::Stage stage = parts.own.stage(raw.id());
   const auto position = parts.pool.find(raw.id());
@@ -312,7 +308,7 @@ void Relay::prefetch() const { prefetch_one(*parts_); }
 
 void Relay::prefetch(PeerId peer) const {
   parts_->links.prefetch(peer);
-  parts_->admission.summary().prefetch();
+  parts_->admission.prefetch();
   parts_->fluff.prefetch(peer);
 }
 

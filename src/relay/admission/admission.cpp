@@ -23,6 +23,11 @@ Admission::Admission(Now now, Context context, Pool& pool, const Chain& chain, c
   expire(now.time);
 }
 
+void Admission::prefetch() const {
+  summary_.prefetch();
+  prefetch_one(*policy_);
+}
+
 void Admission::connected(PeerId peer) {
   hearsay_.connected(peer);
   declined_.connected(peer);
@@ -40,8 +45,9 @@ std::optional<Outcome> Admission::poll(Now now) {
       next = Candidate::local(story->transaction, Candidate::Source::kHearsay);
       next->from = story->from;
       next->handed_to = story->handed_to;
-    } else {
-      next = queue_.pop();
+    } else if (!queue_.empty()) {
+      next = std::move(queue_.front());
+      queue_.erase(queue_.begin());
     }
     if (!next) return std::nullopt;
     const Position position = pool_.end();
@@ -69,7 +75,7 @@ std::optional<Outcome::Kind> Admission::process(Now now, Candidate& candidate) {
 
   if (hearsay_.believe(header.sender)) {
     candidate.may_wait = false;
-    queue_.push(std::move(candidate));
+    queue_.push_back(std::move(candidate));
     return std::nullopt;
   }
   const auto transaction = Transaction::checked_earlier(candidate.raw);

@@ -17,6 +17,8 @@
 // Blocks, rollbacks and expiry change the pool too, and come through here as well.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include "relay/admission/declined.hpp"
 #include "relay/admission/expiry_clock.hpp"
 #include "relay/admission/hearsay.hpp"
@@ -66,7 +68,7 @@ class Admission final : private FateSink {
   void connected(PeerId peer);
   void disconnected(PeerId peer);
 
-  void push(Candidate&& candidate) { queue_.push(std::move(candidate)); }
+  void push(Candidate&& candidate) { queue_.push_back(std::move(candidate)); }
   // Call until it returns nothing, after `push` and after anything that may have ended a wait in `Hearsay`.
   // Candidates that are repeats or invalid have no outcome.
   std::optional<Outcome> poll(Now now);
@@ -91,6 +93,7 @@ class Admission final : private FateSink {
   // Whether an entry that was set aside has become open since the last call.
   bool poll_revived() { return std::exchange(revived_, false); }
 
+  void prefetch() const;
   Policy& policy() { return *policy_; }
   const PoolSummary& summary() const { return summary_; }
   Declined& declined() { return declined_; }
@@ -111,7 +114,7 @@ class Admission final : private FateSink {
   Pool& pool_;
   const Chain& chain_;
   const Ledger& ledger_;
-  Fifo<Candidate> queue_;
+  boost::container::small_vector<Candidate, 1> queue_;  // it is drained after each push
   ExpiryClock clock_;
   bool revived_ = false;
   PoolSummary summary_;

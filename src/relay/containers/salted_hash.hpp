@@ -1,6 +1,6 @@
 // The hash behind offers' checksums, tallies and catch-up digests.
 //
-// Its inputs are BLAKE2b outputs, which nobody can choose, and its salt is unknown to whoever made the
+// Its inputs are cryptographic hashes, which nobody can choose, and its salt is unknown to whoever made the
 // transactions. So a fast hash will do: no set of transactions can be ground to cancel out under it.
 #pragma once
 
@@ -11,7 +11,8 @@
 
 namespace larkspur {
 
-inline std::uint64_t salted_hash(Fingerprint id, std::uint64_t salt) {
+// Flattened, since the hash of a fixed size is a few instructions and the general one is not.
+[[gnu::flatten]] inline std::uint64_t salted_hash(Fingerprint id, std::uint64_t salt) {
   return XXH3_64bits_withSeed(&id, sizeof id, salt);
 }
 
@@ -24,7 +25,7 @@ struct SaltedHasher {
   std::uint64_t salt = 0;
 
   template <typename Key>
-  std::size_t operator()(const Key& key) const {
+  [[gnu::flatten]] std::size_t operator()(const Key& key) const {
     static_assert(std::has_unique_object_representations_v<Key>);
     return XXH3_64bits_withSeed(&key, sizeof key, salt);
   }
