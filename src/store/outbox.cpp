@@ -1,5 +1,4 @@
 #include "store/outbox.hpp"
-#include "larkspur/chain.hpp"
 
 namespace larkspur::store {
 namespace {

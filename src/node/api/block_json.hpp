@@ -3,7 +3,6 @@
 
 #include <tl/expected.hpp>
 
-#include <tl/expected.hpp>
 #include "larkspur/node.hpp"
 
 namespace larkspur {
