@@ -5,6 +5,8 @@
 #include "lab/blocks/block_history.hpp"
 #include "lab/scenario/plan/dice.hpp"
 
+#include "lab/scenario/plan/payers.hpp"
+
 namespace larkspur::lab {
 namespace {
 
@@ -30,7 +32,7 @@ Plan three_payments(std::vector<Fault> faults = {}) {
 struct ChainRun {
   explicit ChainRun(Plan given) : plan(std::move(given)) {}
 
-  void show(TxIndex tx, double at) { chain.saw(tx, plan.sign(tx, 0).id(), from_seconds(at)); }
+  void show(TxIndex tx, double at) { chain.saw(tx, sign_planned(plan, tx, 0).id(), from_seconds(at)); }
   // Makes the blocks up to then, and gives all that has been confirmed.
   std::vector<TxIndex> confirmed_by(double seconds) {
     while (chain.next_block_at() <= from_seconds(seconds)) {
@@ -57,7 +59,7 @@ TEST(StandInChain, ItConfirmsAPaymentOnlyOnceItHasSeenItForLongEnough) {
   run.show(0, 1.5);
   EXPECT_THAT(run.confirmed_by(3), IsEmpty());
   EXPECT_THAT(run.confirmed_by(4), ElementsAre(0));
-  EXPECT_THAT(run.history[5].block.confirmed, ElementsAre(run.plan.sign(0, 0).id()));
+  EXPECT_THAT(run.history[5].block.confirmed, ElementsAre(sign_planned(run.plan, 0, 0).id()));
   EXPECT_EQ(run.account_of(0, 4).balance - run.account_of(0, 5).balance, Spend::kAmount + 300);
   EXPECT_EQ(run.account_of(0, 5).next_nonce, 1);
 }
@@ -149,7 +151,7 @@ TEST(StandInChain, ThroughReorganisationsItsBlocksAgreeWithItsRecordAndNobodyOve
   std::size_t confirmed_again = 0, lost_to_a_rival = 0;
   std::map<std::uint32_t, std::uint64_t> paid;
   for (TxIndex tx = 0; tx < run.plan.transactions(); ++tx) {
-    const TxId id = run.plan.sign(tx, 0).id();
+    const TxId id = sign_planned(run.plan, tx, 0).id();
     const Spend spend = spend_of(run.plan, tx);
     const PublicKey key = key_of(run.plan, spend.payer);
     for (BlockNumber block = 1; block <= run.chain.blocks(); ++block) {

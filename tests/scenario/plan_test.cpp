@@ -8,6 +8,8 @@
 #include "lab/scenario/random_scenario.hpp"
 #include "tx/validity.hpp"
 
+#include "lab/scenario/plan/payers.hpp"
+
 namespace larkspur::lab {
 namespace {
 
@@ -129,7 +131,7 @@ TEST(Plan, ASignedSubmissionIsValidUnlessItBreaksItsOneRule) {
   constexpr Minute kMinute = 30'000'000;
   std::set<Flaw> flaws;
   for (const Submission& submission : plan.submissions) {
-    const RawTx raw = plan.sign(submission.tx, kMinute);
+    const RawTx raw = sign_planned(plan, submission.tx, kMinute);
     const auto checked = validate(larkspur_chain(Network::kTest), raw, ExpiryRange::from_wallet(kMinute));
     ASSERT_EQ(raw.size(), submission.size);
     ASSERT_EQ(checked.has_value(), submission.valid());

@@ -107,6 +107,39 @@ def test_the_state_machines_reach_for_no_socket_clock_thread_or_entropy(folder):
     assert files and [file for file in files if re.search(IMPURE, file.read_text())] == []
 
 
+def files_by_class(sources):
+    """For each class of each module, the .cpp files that define its methods. A nested class counts as its outer one."""
+    found = {}
+    for file, text in sources.items():
+        module = "/".join(file.split("/")[:2])
+        # A definition starts in the first column, and its name is the last thing before the first parenthesis.
+        for name in re.findall(r"^(?![\s/#}])(?:[^(=;{\n]*[ *&])?([A-Z]\w*)(?:::\w+)*::(?:~?\w+|operator[^(\s]+)\(", text, re.M):
+            found.setdefault((module, name), set()).add(file)
+    return found
+
+
+def test_a_class_has_its_methods_in_one_file():
+    sample = {"src/m/a.cpp": "Pool::Pool(int size) {}", "src/m/b.cpp": "std::optional<Tx::Id> Pool::find() {\n  Tx::parse();\n}"}
+    assert files_by_class(sample) == {("src/m", "Pool"): set(sample)}
+    found = files_by_class({file.relative_to(ROOT).as_posix(): file.read_text() for file in CODE if file.suffix == ".cpp"})
+    assert found and {name: files for name, files in found.items() if len(files) > 1} == {}
+
+
+def test_no_file_hides_a_shared_constant_from_the_rest_of_its_unity_build():
+    """The compiler reports two private constants of one name, but not a private one that hides a header's."""
+    def constants(file):
+        return set(re.findall(r"^(?:inline )?const(?:expr)? [^=({\n]*\b(k[A-Z]\w*) ?[={]", file.read_text(), re.M))
+
+    def is_in_plain_namespace(header):
+        return re.search(r"^namespace larkspur(::lab|::store)? \{", header.read_text(), re.M)
+
+    headers = [file for file in CODE if file.suffix == ".hpp" and is_in_plain_namespace(file)]
+    shared = {name: header for header in headers for name in constants(header)}
+    assert shared and [(file, name, shared[name]) for file in CODE if file.suffix == ".cpp"
+                       for name in constants(file) & shared.keys()
+                       if shared[name].is_relative_to(ROOT / "src") or file.is_relative_to(ROOT / "lab")] == []
+
+
 def test_every_link_in_the_documents_leads_to_a_file():
     links = [(file, link) for file in DOCUMENTS for link in re.findall(r"\]\(([^)#:\s]+)[)#]", file.read_text())]
     assert links and [(file, link) for file, link in links if not (file.parent / link).exists()] == []

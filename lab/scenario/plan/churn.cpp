@@ -54,9 +54,4 @@ void draw_discovery(Plan& plan, std::vector<Fault>& faults) {
                        [](const Fault& batch) { return !batch.nodes.empty(); });
 }
 
-bool Plan::moves_when_wiped(NodeIndex node) const {
-  return scenario.discovery.churn > 0 && nodes[node].honest() && std::ranges::count(seeds, node) == 0 &&
-         std::ranges::count(later_seeds, node) == 0;
-}
-
 }  // namespace larkspur::lab

@@ -11,6 +11,9 @@ Spend spend_of(const Plan& plan, TxIndex tx);
 bool is_paid_for(const Plan& plan, TxIndex tx);
 // Costs about 20 us.
 PublicKey key_of(const Plan& plan, Payer payer);
+// The bytes of transaction `tx`, signed when its node's wall clock shows `minute`. Safe to call from many
+// threads; costs about 50 us.
+RawTx sign_planned(const Plan& plan, TxIndex tx, Minute minute);
 
 // Each half of a double spend pays one of two shops. Shop 0 is also paid by every overspender, and by the
 // scenario's share of `sales`.

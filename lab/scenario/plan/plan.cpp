@@ -130,6 +130,11 @@ std::optional<NodeIndex> add_extra(Plan& plan, Role role) {
 
 }  // namespace
 
+bool Plan::moves_when_wiped(NodeIndex node) const {
+  return scenario.discovery.churn > 0 && nodes[node].honest() && std::ranges::count(seeds, node) == 0 &&
+         std::ranges::count(later_seeds, node) == 0;
+}
+
 Duration Plan::latency(NodeIndex a, NodeIndex b) const {
   if (scenario.network.latency_ms) return from_seconds(*scenario.network.latency_ms / 1000);
   const int home_ends = (nodes[a].kind == NodeKind::kHome) + (nodes[b].kind == NodeKind::kHome);

@@ -105,10 +105,6 @@ struct Plan {
 
   // One way, without jitter, and the same in both directions.
   Duration latency(NodeIndex a, NodeIndex b) const;
-
-  // The bytes of transaction `tx`, signed when its node's wall clock shows `minute`. payers.hpp says whose
-  // key signs it. Safe to call from many threads; costs about 50 us.
-  RawTx sign(TxIndex tx, Minute minute) const;
 };
 
 // Takes a scenario that `parse_scenario` would accept.

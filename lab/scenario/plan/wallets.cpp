@@ -42,18 +42,18 @@ PublicKey key_of(const Plan& plan, Payer payer) { return SigningKey(seed_of(plan
 
 PublicKey shop_key(const Plan& plan, std::uint32_t shop) { return derive("shop", plan.scenario.seed, shop); }
 
-RawTx Plan::sign(TxIndex tx, Minute minute) const {
-  const Flaw flaw = submission(tx).flaw;
-  const Spend spend = spend_of(*this, tx);
-  const SigningKey::Seed seed = seed_of(*this, spend.payer);
+RawTx sign_planned(const Plan& plan, TxIndex tx, Minute minute) {
+  const Flaw flaw = plan.submission(tx).flaw;
+  const Spend spend = spend_of(plan, tx);
+  const SigningKey::Seed seed = seed_of(plan, spend.payer);
   const SigningKey key(seed);
   Payment payment{.network = flaw == Flaw::kNetwork ? Network::kLark : Network::kTest,
-                  .payee = payee_of(*this, tx, key),
+                  .payee = payee_of(plan, tx, key),
                   .amount = flaw == Flaw::kZeroAmount ? 0 : spend.amount,
                   .fee = spend.fee,
                   .nonce = spend.nonce,
                   .expiry = minute + kWalletExpiry,
-                  .memo = Bytes(submission(tx).size - layout::kMinSize)};
+                  .memo = Bytes(plan.submission(tx).size - layout::kMinSize)};
   if (flaw == Flaw::kOverflow) payment.amount = std::numeric_limits<std::uint64_t>::max();
   if (flaw == Flaw::kExpired) payment.expiry = minute - kWalletExpiry;
   if (flaw == Flaw::kExpiresTooLate) payment.expiry = minute + 6 * kWalletExpiry;

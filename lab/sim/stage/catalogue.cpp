@@ -17,7 +17,7 @@ Catalogue::Catalogue(const Plan& plan, Duration unix_time_at_start)
     if (submission.tx != tx) return;
     const Duration skew = plan.nodes[submission.node].clock_skew;
     const RawTx& raw =
-        bodies_[tx].emplace(plan.sign(tx, wall_minute(unix_time_at_start, skew, submission.at)));
+        bodies_[tx].emplace(sign_planned(plan, tx, wall_minute(unix_time_at_start, skew, submission.at)));
     Entry& entry = entries_[tx];
     entry.id = raw.id().fingerprint();
     entry.size = static_cast<std::uint16_t>(raw.size());

@@ -2,6 +2,8 @@
 
 #include "lab/testnet/machine/workers.hpp"
 
+#include "lab/scenario/plan/payers.hpp"
+
 namespace larkspur::lab {
 
 SpamStock::SpamStock(const Plan& plan)
@@ -16,7 +18,8 @@ void SpamStock::sign(SentTransactions& sent) {
   const Duration start = unix_time() + std::chrono::minutes(1);
   on_all_cores(plan_.spam.size(), [&](std::size_t index) {
     const Submission& spam = plan_.spam[index];
-    signed_[index] = plan_.sign(spam.tx, static_cast<Minute>((start + spam.at) / std::chrono::minutes(1)));
+    signed_[index] =
+        sign_planned(plan_, spam.tx, static_cast<Minute>((start + spam.at) / std::chrono::minutes(1)));
   });
   for (const Submission& spam : plan_.spam) sent.add(raw(spam.tx).id(), spam.tx);
 }

@@ -3,6 +3,8 @@
 #include <boost/asio/post.hpp>
 #include <boost/json.hpp>
 
+#include "lab/scenario/plan/payers.hpp"
+
 namespace larkspur::lab {
 
 std::string refusal_in(const ApiClient::Reply& reply, const TxId& id) {
@@ -69,7 +71,7 @@ RawTx Wallets::sign(TxIndex tx) const {
   // Signatures are deterministic, so signing by the original's planned time gives a duplicate the same bytes.
   const Submission& original = plan_.submissions[tx];
   const Duration wall = stopwatch_.unix_time_at_start() + original.at + plan_.nodes[original.node].clock_skew;
-  return plan_.sign(tx, static_cast<Minute>(wall / std::chrono::minutes(1)));
+  return sign_planned(plan_, tx, static_cast<Minute>(wall / std::chrono::minutes(1)));
 }
 
 void Wallets::submit(std::size_t index, std::uint16_t port) {
