@@ -2,8 +2,8 @@
 // relay.
 #include "chain/larkspur_node.hpp"
 #include "fuzz/scratch_folder.hpp"
+#include "larkspur/relay.hpp"
 #include "node/service/config.hpp"
-#include "relay/relay.hpp"
 #include "tests/relay/naive_pool.hpp"
 
 namespace larkspur::fuzz {

@@ -4,11 +4,11 @@
 // Whatever happens, the relay has only open links and no more than its slots, no ticket is out twice, nobody
 // is told an address that is not theirs to know, a home node never names itself, and time advances.
 #include "fuzz/input.hpp"
+#include "larkspur/protocol/codec.hpp"
+#include "larkspur/relay.hpp"
 #include "peers/discovery.hpp"
 #include "peers/network_group.hpp"
-#include "relay/relay.hpp"
 #include "tests/relay/naive_pool.hpp"
-#include "wire/codec.hpp"
 
 namespace larkspur::fuzz {
 namespace {

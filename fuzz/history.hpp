@@ -3,9 +3,9 @@
 
 #include "chain/larkspur_chain.hpp"
 #include "fuzz/peer_messages.hpp"
+#include "larkspur/protocol/codec.hpp"
 #include "tests/relay/test_node.hpp"
 #include "tx/validity.hpp"
-#include "wire/codec.hpp"
 
 namespace larkspur::fuzz {
 

@@ -1,7 +1,7 @@
 // The codec: whatever decodes has exactly one encoding, so nothing can be smuggled beside a message.
 #include "chain/larkspur_chain.hpp"
 #include "fuzz/input.hpp"
-#include "wire/codec.hpp"
+#include "larkspur/protocol/codec.hpp"
 
 namespace larkspur::fuzz {
 

@@ -5,9 +5,9 @@
 
 #include "chain/larkspur_chain.hpp"
 #include "fuzz/input.hpp"
+#include "larkspur/protocol/messages.hpp"
 #include "relay/containers/salted_hash.hpp"
 #include "tests/relay/naive_pool.hpp"
-#include "wire/messages.hpp"
 
 namespace larkspur::fuzz {
 

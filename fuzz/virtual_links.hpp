@@ -7,9 +7,9 @@
 #include <functional>
 
 #include "fuzz/input.hpp"
+#include "larkspur/protocol/codec.hpp"
 #include "relay/containers/timers.hpp"
 #include "relay/links/links.hpp"
-#include "wire/codec.hpp"
 
 namespace larkspur::fuzz {
 

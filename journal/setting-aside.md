@@ -8,7 +8,7 @@ stayed in every pool until it expired. That filled 512 MiB [for 23,000 coins in 
 ## What is set aside
 
 When a block names an account, the node applies [the admission rule](covered.md) to that payer's entries again, lowest nonce first. What fails for want of coins
-gets the fate `kUnaffordable`. Pools already treat a settled entry as we need: it takes no room, catch-up leaves it out, and it can't be delivered twice. The fate is
+gets the fate `kDeferred`. Pools already treat a settled entry as we need: it takes no room, catch-up leaves it out, and it can't be delivered twice. The fate is
 not kept on disk, since a start reviews every payer anyway.
 
 | option | why not |

@@ -16,10 +16,9 @@
 
 #include "larkspur/ledger.hpp"
 #include "larkspur/pool.hpp"
+#include "larkspur/settings.hpp"
 
 namespace larkspur {
-
-struct Settings;
 
 // No peer is blamed for a transaction that is deferred or rejected, since its ledger may differ from ours.
 enum class Verdict : std::uint8_t {

@@ -23,7 +23,7 @@ enum class Fate : std::uint8_t {
   kReplaced,
   // Not settled, but set aside by the chain's `Policy`. Like a settled entry it takes no room and stays in
   // the log. It may become open again. No disk keeps this fate.
-  kUnaffordable,
+  kDeferred,
 };
 
 inline bool is_settled(Fate fate) { return fate == Fate::kConfirmed || fate == Fate::kReplaced; }

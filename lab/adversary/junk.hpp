@@ -1,8 +1,8 @@
 // What a flooder sends: invalid transactions, repeats, and offers of transactions that don't exist.
 #pragma once
 
-#include "relay/boundary/random.hpp"
-#include "wire/messages.hpp"
+#include "larkspur/protocol/messages.hpp"
+#include "larkspur/protocol/random.hpp"
 
 namespace larkspur::lab {
 

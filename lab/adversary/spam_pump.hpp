@@ -10,8 +10,8 @@
 #include <functional>
 #include <map>
 
-#include "relay/boundary/endpoint.hpp"
-#include "relay/boundary/random.hpp"
+#include "larkspur/protocol/endpoint.hpp"
+#include "larkspur/protocol/random.hpp"
 
 namespace larkspur::lab {
 

@@ -8,7 +8,7 @@
 #include "lab/estimators/assessment.hpp"
 #include "lab/judge/record/record.hpp"
 #include "lab/scenario/plan/tx_directory.hpp"
-#include "wire/messages.hpp"
+#include "larkspur/protocol/messages.hpp"
 
 namespace larkspur::lab {
 

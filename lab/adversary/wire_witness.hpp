@@ -9,7 +9,7 @@
 
 #include "lab/judge/record/record.hpp"
 #include "lab/scenario/plan/tx_directory.hpp"
-#include "relay/boundary/endpoint.hpp"
+#include "larkspur/protocol/endpoint.hpp"
 
 namespace larkspur::lab {
 

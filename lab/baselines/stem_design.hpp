@@ -1,7 +1,7 @@
 // The ways of routing stems that the lab can plug into a relay. The default values are the node's own way.
 #pragma once
 
-#include "relay/boundary/settings.hpp"
+#include "larkspur/settings.hpp"
 
 namespace larkspur::lab {
 

@@ -7,7 +7,7 @@
 
 #include "chain/larkspur_chain.hpp"
 #include "lab/blocks/settlements.hpp"
-#include "relay/relay.hpp"
+#include "larkspur/relay.hpp"
 
 namespace larkspur::lab {
 

@@ -162,7 +162,7 @@ void AccountPolicy::appended(Position position, const Header& header) {
   payer.review_at = std::min(payer.review_at, header.expiry);
   if (settings().chain_ledger && payer.pending.verdict(terms) != SpendVerdict::kTake &&
       fate_of(position) == Fate::kOpen) {
-    change_fate(position, Fate::kUnaffordable);
+    change_fate(position, Fate::kDeferred);
     return payer.add_other(terms, position);
   }
   const std::uint64_t before = payer.pending.covered_end();
@@ -181,7 +181,7 @@ Fate AccountPolicy::fate_after_review(Fate fate, const Spend& spend, const Pendi
   if (found == SpendVerdict::kSpent) return Fate::kReplaced;
   if (found == SpendVerdict::kTake || !settings().chain_ledger) return Fate::kOpen;
   // The cap keeps a spend out, but evicts none.
-  return found == SpendVerdict::kOverCap ? fate : Fate::kUnaffordable;
+  return found == SpendVerdict::kOverCap ? fate : Fate::kDeferred;
 }
 
 void AccountPolicy::review(const PublicKey& key) {
@@ -208,7 +208,7 @@ void AccountPolicy::review(const PublicKey& key) {
     const Fate fate = fate_after_review(entry.fate, spend, payer.pending);
     change_fate(position, fate);
     if (fate == Fate::kReplaced || spend.nonce < next_nonce) continue;
-    if (fate == Fate::kUnaffordable) {
+    if (fate == Fate::kDeferred) {
       payer.add_other(spend, position);
       last_aside = std::max(last_aside, entry.expiry);
     } else {

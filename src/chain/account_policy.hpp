@@ -7,7 +7,7 @@
 //
 // When a payer's account changes, or one of its spends expires, the payer is *reviewed*: the same rule is
 // applied to its spends afresh, lowest nonce first. What the payer can no longer afford is set aside, with
-// the fate `kUnaffordable`. Such an entry takes no room and catch-up leaves it out. It stays in the log until
+// the fate `kDeferred`. Such an entry takes no room and catch-up leaves it out. It stays in the log until
 // it expires, so it is never delivered twice, and a later review may open it again. Setting aside by any
 // other rule than that of admission would let one node ignore a rival that blocks another.
 //

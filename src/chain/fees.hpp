@@ -7,7 +7,7 @@
 #include <algorithm>
 
 #include "chain/commitments.hpp"
-#include "relay/boundary/settings.hpp"
+#include "larkspur/settings.hpp"
 
 namespace larkspur {
 

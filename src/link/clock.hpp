@@ -7,7 +7,7 @@
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/steady_timer.hpp>
 
-#include "relay/boundary/time.hpp"
+#include "larkspur/protocol/time.hpp"
 
 namespace larkspur {
 

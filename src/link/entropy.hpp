@@ -3,7 +3,7 @@
 
 #include <sodium.h>
 
-#include "relay/boundary/random.hpp"
+#include "larkspur/protocol/random.hpp"
 
 namespace larkspur {
 

@@ -13,7 +13,7 @@
 #include <map>
 #include <optional>
 
-#include "relay/boundary/time.hpp"
+#include "larkspur/protocol/time.hpp"
 
 namespace larkspur {
 

@@ -18,7 +18,7 @@
 #include <tl/expected.hpp>
 
 #include "larkspur/chain.hpp"
-#include "wire/codec.hpp"
+#include "larkspur/protocol/codec.hpp"
 
 namespace larkspur {
 

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "relay/boundary/time.hpp"
+#include "larkspur/protocol/time.hpp"
 
 namespace larkspur {
 

@@ -19,9 +19,9 @@
 
 #include <span>
 
+#include "larkspur/protocol/random.hpp"
 #include "peers/ban_list.hpp"
 #include "peers/rate_limiter.hpp"
-#include "relay/boundary/random.hpp"
 
 namespace larkspur {
 

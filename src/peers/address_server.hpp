@@ -4,8 +4,8 @@
 // answers.
 #pragma once
 
+#include "larkspur/protocol/messages.hpp"
 #include "peers/address_book.hpp"
-#include "wire/messages.hpp"
 
 namespace larkspur {
 

@@ -3,8 +3,8 @@
 
 #include <map>
 
+#include "larkspur/protocol/time.hpp"
 #include "peers/network_group.hpp"
-#include "relay/boundary/time.hpp"
 
 namespace larkspur {
 

@@ -1,8 +1,8 @@
 // A discovering node's outbound connections: the dials under way, and the links that hold its slots.
 #pragma once
 
+#include "larkspur/protocol/endpoint.hpp"
 #include "peers/address_book.hpp"
-#include "relay/boundary/endpoint.hpp"
 
 namespace larkspur {
 

@@ -5,7 +5,7 @@
 // slot back. Otherwise the two sides of a long partition would refill their slots and never meet again.
 #pragma once
 
-#include "relay/boundary/time.hpp"
+#include "larkspur/protocol/time.hpp"
 
 namespace larkspur {
 

@@ -19,7 +19,7 @@
 
 #include <span>
 
-#include "relay/boundary/endpoint.hpp"
+#include "larkspur/protocol/endpoint.hpp"
 
 namespace larkspur {
 

@@ -5,9 +5,9 @@
 // has no such limit. When every slot is taken, peers/eviction.hpp decides.
 #pragma once
 
+#include "larkspur/protocol/random.hpp"
 #include "peers/eviction.hpp"
 #include "peers/rate_limiter.hpp"
-#include "relay/boundary/random.hpp"
 
 namespace larkspur {
 

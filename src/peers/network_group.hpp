@@ -1,7 +1,7 @@
 // Which addresses are cheap to have many of, and who may be told of which.
 #pragma once
 
-#include "wire/net_address.hpp"
+#include "larkspur/protocol/net_address.hpp"
 
 namespace larkspur {
 

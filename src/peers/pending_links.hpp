@@ -2,7 +2,7 @@
 // to keep it, and a visit is pending throughout. None may stay longer than 3 s.
 #pragma once
 
-#include "relay/boundary/endpoint.hpp"
+#include "larkspur/protocol/endpoint.hpp"
 
 namespace larkspur {
 

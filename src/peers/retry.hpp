@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "relay/boundary/time.hpp"
+#include "larkspur/protocol/time.hpp"
 
 namespace larkspur::retry {
 

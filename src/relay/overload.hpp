@@ -6,7 +6,7 @@
 // biting as soon as the wallets slow down, and a quiet wallet never feels it, whoever floods the network.
 #pragma once
 
-#include "relay/boundary/settings.hpp"
+#include "larkspur/settings.hpp"
 #include "relay/containers/pace.hpp"
 
 namespace larkspur {

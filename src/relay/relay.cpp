@@ -1,4 +1,4 @@
-#include "relay/relay.hpp"
+#include "larkspur/relay.hpp"
 
 #include "relay/catch_up/sync.hpp"
 #include "relay/overload.hpp"

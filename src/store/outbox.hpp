@@ -10,7 +10,7 @@
 #include <map>
 #include <thread>
 
-#include "relay/relay.hpp"
+#include "larkspur/relay.hpp"
 #include "store/disk/alarm.hpp"
 #include "store/disk/record_file.hpp"
 

@@ -14,7 +14,7 @@
 #include <functional>
 
 #include "larkspur/chain.hpp"
-#include "relay/relay.hpp"
+#include "larkspur/relay.hpp"
 #include "store/ledger/recent_blocks.hpp"
 #include "store/pool/pool_page.hpp"
 

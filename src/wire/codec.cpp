@@ -1,4 +1,4 @@
-#include "wire/codec.hpp"
+#include "larkspur/protocol/codec.hpp"
 
 #include <algorithm>
 #include <type_traits>

@@ -1,7 +1,7 @@
 // An endpoint that says what it is told to, and keeps what it hears.
 #pragma once
 
-#include "relay/boundary/endpoint.hpp"
+#include "larkspur/protocol/endpoint.hpp"
 #include "relay/containers/fifo.hpp"
 
 namespace larkspur::lab {

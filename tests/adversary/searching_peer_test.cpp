@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "larkspur/protocol/codec.hpp"
 #include "tests/relay/naive_pool.hpp"
-#include "wire/codec.hpp"
 
 namespace larkspur::lab {
 namespace {

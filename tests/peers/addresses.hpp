@@ -1,7 +1,7 @@
 // Addresses on the internet, for tests.
 #pragma once
 
-#include "wire/net_address.hpp"
+#include "larkspur/protocol/net_address.hpp"
 
 namespace larkspur {
 

@@ -37,10 +37,10 @@ def test_only_the_public_headers_one_archive_and_the_package_are_installed(prefi
 
 
 def test_each_public_header_compiles_alone_and_without_a_warning(prefix):
-    headers = sorted((prefix / "include/larkspur").iterdir())
+    headers = sorted((prefix / "include/larkspur").rglob("*.hpp"))
     sources = [prefix / f"{header.stem}.cpp" for header in headers]
     for header, source in zip(headers, sources):
-        source.write_text(f"#include <larkspur/{header.name}>\n")
+        source.write_text(f"#include <{header.relative_to(prefix / 'include')}>\n")
     run("c++", "-std=c++20", "-fsyntax-only", "-Wall", "-Wextra", "-Wpedantic", "-Werror", f"-I{prefix}/include", *sources)
 
 

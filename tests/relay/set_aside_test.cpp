@@ -24,7 +24,7 @@ class SetAside : public ::testing::Test {
 TEST_F(SetAside, TakesNoRoomAndIsNotDeliveredAgainEvenAfterARestart) {
   for (int start = 0; start < 2; ++start) {
     network.inject(node, spends(1, 0, 5));
-    EXPECT_EQ(fate(node, spend(1, 2)), Fate::kUnaffordable);
+    EXPECT_EQ(fate(node, spend(1, 2)), Fate::kDeferred);
     EXPECT_EQ(node.pool.bytes(), 600);
     EXPECT_EQ(node.pool.end(), 5);
     for (Position position = 2; position < 5; ++position)
@@ -45,7 +45,7 @@ TEST_F(SetAside, ComesBackWhenALowerNonceExpires) {
   network.settle(node, funding(2, 2000));
   network.inject(node, {make({.expiry = kToday + 1, .payer = 2, .amount = 700, .fee = 300}), spend(2, 1)});
   network.settle(node, funding(2, 1000));
-  ASSERT_EQ(fate(node, spend(2, 1)), Fate::kUnaffordable);
+  ASSERT_EQ(fate(node, spend(2, 1)), Fate::kDeferred);
   network.run(61s);
   EXPECT_EQ(fate(node, spend(2, 1)), Fate::kOpen);
 }
@@ -72,7 +72,7 @@ TEST_F(SetAside, IsSettledLikeAnyOtherEntry) {
   network.settle(node, confirming({spend(1, 3)}, funding(1, 0, 4)));
   EXPECT_EQ(fate(node, spend(1, 2)), Fate::kReplaced);
   EXPECT_EQ(fate(node, spend(1, 3)), Fate::kConfirmed);
-  EXPECT_EQ(fate(node, spend(1, 4)), Fate::kUnaffordable);
+  EXPECT_EQ(fate(node, spend(1, 4)), Fate::kDeferred);
 }
 
 TEST_F(SetAside, LeavesItsNonceFreeAndEvictsNoneOfItsRivalsWhenItCouldComeBack) {
@@ -82,7 +82,7 @@ TEST_F(SetAside, LeavesItsNonceFreeAndEvictsNoneOfItsRivalsWhenItCouldComeBack) 
   network.inject(node, cheaper);
   network.settle(node, funding(1, kRich));
   for (const RawTx& raw : cheaper) EXPECT_EQ(fate(node, raw), Fate::kOpen);
-  EXPECT_EQ(fate(node, spend(1, 0)), Fate::kUnaffordable) << "it would be a third spend";
+  EXPECT_EQ(fate(node, spend(1, 0)), Fate::kDeferred) << "it would be a third spend";
 }
 
 TEST_F(SetAside, WhatAPeerSentBeforeItHeardOfTheBlockIsNotHeldAgainstIt) {

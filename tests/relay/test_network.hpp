@@ -8,8 +8,8 @@
 #include <functional>
 
 #include "chain/larkspur_chain.hpp"
+#include "larkspur/protocol/codec.hpp"
 #include "tests/relay/test_node.hpp"
-#include "wire/codec.hpp"
 
 namespace larkspur::testing {
 

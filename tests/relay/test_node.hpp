@@ -7,7 +7,7 @@
 #include "chain/larkspur_chain.hpp"
 #include "lab/baselines/designs.hpp"
 #include "lab/baselines/stem_design.hpp"
-#include "relay/relay.hpp"
+#include "larkspur/relay.hpp"
 #include "tests/relay/naive_pool.hpp"
 
 namespace larkspur::testing {

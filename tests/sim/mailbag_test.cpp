@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "larkspur/protocol/codec.hpp"
 #include "tests/sim/small_network.hpp"
-#include "wire/codec.hpp"
 
 namespace larkspur::lab {
 namespace {

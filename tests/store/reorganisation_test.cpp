@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "relay/relay.hpp"
+#include "larkspur/relay.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/running_pool.hpp"
 

@@ -25,6 +25,11 @@ def includes(file):
     return [(tops.get(name.split("/")[0], ROOT / "src") / name).resolve() for name in names]
 
 
+def layer_of(file):
+    """The public headers are all one layer."""
+    return "include" if file.is_relative_to(ROOT / "include") else folder_of(file)
+
+
 def layers():
     """The folders of ARCHITECTURE.md's map from the bottom up, so each after its sub-folders."""
     done, unfinished = [], []
@@ -44,7 +49,7 @@ def test_the_map_has_every_folder_of_code_and_none_that_is_gone():
 def test_includes_run_one_way_in_the_order_of_the_map():
     height = layers().index
     assert [(file, header) for file in CODE for header in includes(file)
-            if not header.exists() or height(folder_of(header)) > height(folder_of(file))] == []
+            if not header.exists() or height(layer_of(header)) > height(layer_of(file))] == []
 
 
 def under(*folders):
@@ -101,7 +106,7 @@ def test_the_generic_node_names_none_of_larkspurs_fields_keys_or_networks(folder
     assert files and [(file, word) for file in files for word in re.findall(own, file.read_text())] == []
 
 
-@pytest.mark.parametrize("folder", ["src/relay", "src/peers"])
+@pytest.mark.parametrize("folder", ["include", "src/tx", "src/wire", "src/relay", "src/peers"])
 def test_the_state_machines_reach_for_no_socket_clock_thread_or_entropy(folder):
     files = [file for file in CODE if file.is_relative_to(ROOT / folder)]
     assert files and [file for file in files if re.search(IMPURE, file.read_text())] == []

@@ -1,4 +1,4 @@
-#include "wire/codec.hpp"
+#include "larkspur/protocol/codec.hpp"
 
 #include <gmock/gmock.h>
 

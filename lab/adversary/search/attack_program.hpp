@@ -8,8 +8,8 @@
 #include <boost/mp11/algorithm.hpp>
 #include <string>
 
-#include "relay/boundary/time.hpp"
-#include "wire/messages.hpp"
+#include "larkspur/protocol/messages.hpp"
+#include "larkspur/protocol/time.hpp"
 
 namespace larkspur::lab {
 

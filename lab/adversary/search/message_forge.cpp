@@ -3,7 +3,7 @@
 #include <boost/hana/functional/overload_linearly.hpp>
 #include <ranges>
 
-#include "wire/codec.hpp"
+#include "larkspur/protocol/codec.hpp"
 
 namespace larkspur::lab {
 namespace {

@@ -7,7 +7,7 @@
 #include <functional>
 
 #include "lab/adversary/search/attack_program.hpp"
-#include "relay/boundary/random.hpp"
+#include "larkspur/protocol/random.hpp"
 #include "relay/containers/salted_hash.hpp"
 
 namespace larkspur::lab {

@@ -1,6 +1,6 @@
 #include "lab/adversary/search/searching_peer.hpp"
 
-#include "wire/codec.hpp"
+#include "larkspur/protocol/codec.hpp"
 
 namespace larkspur::lab {
 namespace {

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <limits>
 
-#include "relay/boundary/time.hpp"
+#include "larkspur/protocol/time.hpp"
 
 namespace larkspur::lab {
 

@@ -8,7 +8,7 @@
 #include "lab/adversary/hostile_peer.hpp"
 #include "lab/adversary/wire_witness.hpp"
 #include "lab/sim/host/sim_discovery.hpp"
-#include "relay/relay.hpp"
+#include "larkspur/relay.hpp"
 
 namespace larkspur::lab {
 

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "lab/scenario/plan/dice.hpp"
-#include "wire/codec.hpp"
+#include "larkspur/protocol/codec.hpp"
 
 namespace larkspur::lab {
 namespace {

@@ -3,7 +3,7 @@
 
 #include "lab/sim/host/host_clock.hpp"
 #include "lab/sim/host/sim_pool.hpp"
-#include "relay/relay.hpp"
+#include "larkspur/relay.hpp"
 
 namespace larkspur::lab {
 

@@ -5,7 +5,7 @@
 #pragma once
 
 #include "lab/sim/host/sim_pool.hpp"
-#include "relay/relay.hpp"
+#include "larkspur/relay.hpp"
 
 namespace larkspur::lab {
 

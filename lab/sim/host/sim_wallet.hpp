@@ -7,7 +7,7 @@
 #include "lab/sim/host/chores.hpp"
 #include "lab/sim/host/host_clock.hpp"
 #include "lab/sim/host/sim_pool.hpp"
-#include "relay/relay.hpp"
+#include "larkspur/relay.hpp"
 
 namespace larkspur::lab {
 

@@ -1,7 +1,7 @@
 #include "lab/sim/stage/mailbag.hpp"
 
+#include "larkspur/protocol/codec.hpp"
 #include "relay/containers/prefetch.hpp"
-#include "wire/codec.hpp"
 
 namespace larkspur::lab {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "lab/scenario/format/units.hpp"
-#include "relay/boundary/endpoint.hpp"
+#include "larkspur/protocol/endpoint.hpp"
 
 namespace larkspur::lab {
 

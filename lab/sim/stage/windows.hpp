@@ -4,7 +4,7 @@
 #include <deque>
 #include <stdexcept>
 
-#include "relay/boundary/time.hpp"
+#include "larkspur/protocol/time.hpp"
 
 namespace larkspur::lab {
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <string>
 
-#include "relay/boundary/time.hpp"
+#include "larkspur/protocol/time.hpp"
 
 namespace larkspur {
 

@@ -10,10 +10,10 @@
 #include <map>
 
 #include "larkspur/node.hpp"
+#include "larkspur/relay.hpp"
 #include "link/clock.hpp"
 #include "node/api/exposition.hpp"
 #include "node/http/http.hpp"
-#include "relay/relay.hpp"
 #include "store/store.hpp"
 
 namespace larkspur {

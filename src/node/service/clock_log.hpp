@@ -1,8 +1,8 @@
 // Tells the operator when a wrong wall clock has closed the pool to good payments, and when that is over.
 #pragma once
 
+#include "larkspur/relay.hpp"
 #include "link/clock.hpp"
-#include "relay/relay.hpp"
 
 namespace larkspur {
 

@@ -138,7 +138,7 @@ void Admission::set_fate(Position position, Fate fate) {
   if (entry.fate == fate) return;
   if (entry.fate == Fate::kOpen) summary_.removed(entry);
   if (fate == Fate::kOpen) summary_.added(position, entry.id, entry.expiry);
-  revived_ |= entry.fate == Fate::kUnaffordable && fate == Fate::kOpen;
+  revived_ |= entry.fate == Fate::kDeferred && fate == Fate::kOpen;
   pool_.settle(position, fate);
 }
 

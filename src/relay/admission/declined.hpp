@@ -20,9 +20,9 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 
 #include "larkspur/policy.hpp"
+#include "larkspur/protocol/messages.hpp"
 #include "relay/containers/salted_hash.hpp"
 #include "relay/links/links.hpp"
-#include "wire/messages.hpp"
 
 namespace larkspur {
 

@@ -10,8 +10,8 @@
 
 #include <utility>
 
-#include "relay/boundary/time.hpp"
-#include "relay/boundary/tuning.hpp"
+#include "larkspur/protocol/time.hpp"
+#include "larkspur/protocol/tuning.hpp"
 
 namespace larkspur {
 

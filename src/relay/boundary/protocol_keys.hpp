@@ -9,7 +9,7 @@
 #include <string>
 #include <tl/expected.hpp>
 
-#include "relay/boundary/settings.hpp"
+#include "larkspur/settings.hpp"
 
 namespace larkspur {
 

@@ -1,4 +1,4 @@
-#include "relay/boundary/random.hpp"
+#include "larkspur/protocol/random.hpp"
 
 #include <sodium.h>
 

@@ -27,7 +27,7 @@
 #include <map>
 
 #include "larkspur/ledger.hpp"
-#include "relay/boundary/actions.hpp"
+#include "larkspur/protocol/actions.hpp"
 #include "relay/catch_up/catch_up.hpp"
 
 namespace larkspur {

@@ -2,7 +2,7 @@
 // so a limit for each link is not enough: thirty links would take the whole thread.
 #pragma once
 
-#include "relay/boundary/settings.hpp"
+#include "larkspur/settings.hpp"
 #include "relay/containers/pace.hpp"
 
 namespace larkspur {

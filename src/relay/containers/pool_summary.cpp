@@ -1,6 +1,6 @@
 #include "relay/containers/pool_summary.hpp"
 
-#include "relay/boundary/tuning.hpp"
+#include "larkspur/protocol/tuning.hpp"
 #include "relay/containers/salted_hash.hpp"
 
 namespace larkspur {

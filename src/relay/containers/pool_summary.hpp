@@ -8,8 +8,8 @@
 #include <boost/container/flat_map.hpp>
 
 #include "larkspur/pool.hpp"
+#include "larkspur/protocol/messages.hpp"
 #include "relay/containers/prefetch.hpp"
-#include "wire/messages.hpp"
 
 namespace larkspur {
 

@@ -7,7 +7,7 @@
 #include <boost/container/small_vector.hpp>
 
 #include "larkspur/pool.hpp"
-#include "relay/boundary/tuning.hpp"
+#include "larkspur/protocol/tuning.hpp"
 
 namespace larkspur {
 

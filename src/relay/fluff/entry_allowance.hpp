@@ -5,7 +5,7 @@
 #pragma once
 
 #include "larkspur/pool.hpp"
-#include "relay/boundary/settings.hpp"
+#include "larkspur/settings.hpp"
 
 namespace larkspur {
 

@@ -7,9 +7,9 @@
 
 #include <algorithm>
 
-#include "relay/boundary/time.hpp"
-#include "relay/boundary/tuning.hpp"
-#include "wire/messages.hpp"
+#include "larkspur/protocol/messages.hpp"
+#include "larkspur/protocol/time.hpp"
+#include "larkspur/protocol/tuning.hpp"
 
 namespace larkspur {
 

@@ -1,6 +1,6 @@
 #include "relay/links/links.hpp"
 
-#include "wire/codec.hpp"
+#include "larkspur/protocol/codec.hpp"
 
 namespace larkspur {
 namespace {

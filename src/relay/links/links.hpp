@@ -6,8 +6,8 @@
 #pragma once
 
 #include "larkspur/pool.hpp"
-#include "relay/boundary/endpoint.hpp"
-#include "relay/boundary/settings.hpp"
+#include "larkspur/protocol/endpoint.hpp"
+#include "larkspur/settings.hpp"
 #include "relay/containers/fifo.hpp"
 #include "relay/containers/pace.hpp"
 #include "relay/containers/prefetch.hpp"

@@ -1,7 +1,7 @@
 // The bytes that one link may send to no purpose: 16 kB a second, and 320 kB at once.
 #pragma once
 
-#include "relay/boundary/tuning.hpp"
+#include "larkspur/protocol/tuning.hpp"
 #include "relay/containers/pace.hpp"
 
 namespace larkspur {

@@ -24,8 +24,8 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
+#include "larkspur/protocol/actions.hpp"
 #include "relay/admission/admission.hpp"
-#include "relay/boundary/actions.hpp"
 #include "relay/containers/salted_hash.hpp"
 #include "relay/containers/timers.hpp"
 #include "relay/stem/stem_queues.hpp"

@@ -10,7 +10,7 @@
 // at most 48. The salt is drawn after the transactions were made, so grinding them does not help.
 #pragma once
 
-#include "relay/boundary/tuning.hpp"
+#include "larkspur/protocol/tuning.hpp"
 #include "relay/containers/salted_hash.hpp"
 
 namespace larkspur {

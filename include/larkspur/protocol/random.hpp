@@ -2,7 +2,7 @@
 // watched any number of timers and salts can predict none.
 #pragma once
 
-#include "relay/boundary/time.hpp"
+#include "larkspur/protocol/time.hpp"
 
 namespace larkspur {
 

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "larkspur/chain.hpp"
-#include "wire/messages.hpp"
+#include "larkspur/protocol/messages.hpp"
 
 namespace larkspur::wire {
 

@@ -1,7 +1,7 @@
 // What the relay asks of its shell, besides talking to peers.
 #pragma once
 
-#include "relay/boundary/endpoint.hpp"
+#include "larkspur/protocol/endpoint.hpp"
 
 namespace larkspur {
 namespace action {

@@ -6,8 +6,8 @@
 // slow peer slows its own feed and nothing piles up.
 #pragma once
 
-#include "relay/boundary/time.hpp"
-#include "wire/messages.hpp"
+#include "larkspur/protocol/messages.hpp"
+#include "larkspur/protocol/time.hpp"
 
 namespace larkspur {
 

@@ -7,9 +7,9 @@
 #include <tl/expected.hpp>
 
 #include "larkspur/chain.hpp"
-#include "relay/boundary/actions.hpp"
-#include "relay/boundary/endpoint.hpp"
-#include "relay/boundary/settings.hpp"
+#include "larkspur/protocol/actions.hpp"
+#include "larkspur/protocol/endpoint.hpp"
+#include "larkspur/settings.hpp"
 
 namespace larkspur {
 

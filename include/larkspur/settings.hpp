@@ -1,11 +1,11 @@
-// What may differ between two nodes. relay/boundary/tuning.hpp has the defaults, and the reason for each.
+// What may differ between two nodes. larkspur/protocol/tuning.hpp has the defaults, and the reason for each.
 #pragma once
 
 #include <memory>
 #include <optional>
 
-#include "relay/boundary/tuning.hpp"
-#include "wire/versions.hpp"
+#include "larkspur/protocol/tuning.hpp"
+#include "larkspur/protocol/versions.hpp"
 
 namespace larkspur {
 

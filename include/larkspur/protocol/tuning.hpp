@@ -3,12 +3,12 @@
 //
 // A constant marked (key) is only a default: `Settings` holds the value in use, and a key of [protocol] can
 // change it. Constants that are derived from such a default do not follow the key. Limits that the wire fixes
-// are in wire/messages.hpp, and a chain's own rules are with that chain.
+// are in larkspur/protocol/messages.hpp, and a chain's own rules are with that chain.
 #pragma once
 
 #include <bit>
 
-#include "relay/boundary/random.hpp"
+#include "larkspur/protocol/random.hpp"
 
 namespace larkspur::tuning {
 

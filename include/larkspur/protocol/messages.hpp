@@ -3,9 +3,9 @@
 
 #include <variant>
 
+#include "larkspur/protocol/net_address.hpp"
+#include "larkspur/protocol/versions.hpp"
 #include "larkspur/transaction.hpp"
-#include "wire/net_address.hpp"
-#include "wire/versions.hpp"
 
 namespace larkspur::wire {
 
