@@ -9,6 +9,8 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
 else()
   # clang reports libstdc++ 12's own use of get_temporary_buffer, in every stable_sort.
   add_compile_options(-Wno-deprecated-declarations)
+  # In a unity build clang takes one file's private type aliases for globals of the next. g++ checks shadowing for us.
+  add_compile_options(-Wno-shadow)
 endif()
 
 if(LARKSPUR_SANITIZE)
