@@ -8,14 +8,6 @@
 namespace larkspur {
 namespace {
 
-constexpr Duration kReviewInterval = 200ms;
-// Own payments that have not come back yet: twenty seconds of the whole network's peak.
-constexpr std::size_t kMaxOwnPayments = 65'536;
-
-constexpr int kHomeStemsAtOnce = 200;
-// A conflict with a stem may not be refused as one, but a sender needs no more than this of them.
-constexpr std::size_t kMostOwnSpends = 8;
-
 bool is_chatter(const wire::Message& message, Direction from) {
   return std::visit(
       [&]<typename M>(const M& said) {
@@ -49,7 +41,7 @@ struct Relay::Parts {
         own(stem_context(), admission, *routes, stem_queues, actions),
         overload(now.time, settings),
         last_minute(now.minute),
-        review_at(now.time + random.draw(Delay::between({}, kReviewInterval))) {}
+        review_at(now.time + random.draw(Delay::between({}, tuning::kReviewInterval))) {}
 
   Context context() { return {settings, pool, random, links}; }
   Context stem_context() { return {settings, pool, stem_random, links}; }
@@ -94,11 +86,11 @@ std::optional<Refusal> Relay::Parts::refusal_of(Time now, const Transaction& tra
   if (disk_failed) return Busy::kDiskFailed;
   const InFlight& in_flight = own.to_come(transaction.sender());
   if (const auto refusal = admission.policy().judge_own(transaction.header(), in_flight)) return refusal;
-  if (in_flight.count(transaction.conflict_key()) >= kMostOwnSpends) return Busy::kQueueFull;
+  if (in_flight.count(transaction.conflict_key()) >= tuning::kMostOwnRivals) return Busy::kQueueFull;
   const std::size_t kept_free = settings.headroom();
   if (full_for_wallets() || links.most_outbound_full()) return Busy::kPoolFull;
   if (pool.bytes() + own.bytes_to_come() >= settings.pool_bytes - kept_free / 2) return Busy::kQueueFull;
-  if (own.count() >= kMaxOwnPayments) return Busy::kQueueFull;
+  if (own.count() >= tuning::kMostOwnPayments) return Busy::kQueueFull;
   if (own.crowded_by_another(transaction.sender())) return std::nullopt;
   if (stem_queues.congested(now) || !overload.admit(now)) return Busy::kQueueFull;
   return std::nullopt;
@@ -108,7 +100,8 @@ void Relay::Parts::take_stem(Now now, PeerId peer, const wire::Stem& stem) {
   for (const RawTx& raw : stem.transactions) {
     if (links.any_condemned() || !admission.has_room()) return;
     if (admission.has(raw.id())) continue;
-    if (!settings.listens && !stem_paces[peer].take(now.time, settings.home_stem_interval, kHomeStemsAtOnce))
+    if (!settings.listens &&
+        !stem_paces[peer].take(now.time, settings.home_stem_interval, tuning::kHomeStemsAtOnce))
       continue;
     // Asked before the signature is checked, or one stem sent over and over would cost a check each time.
     if (!embargo.admits(peer, raw.id())) continue;
@@ -182,7 +175,7 @@ void Relay::Parts::drop_condemned(Time now) {
 }
 
 void Relay::Parts::review(Now now) {
-  review_at = now.time + kReviewInterval;
+  review_at = now.time + tuning::kReviewInterval;
   if (admission.follow_clock(now)) {
     fluff.reconsider(now.time);
     own.verdicts_changed(now.time);

@@ -153,7 +153,7 @@ TEST(StrandedOwnPayments, BeyondTheShelfAreSetAsideInSilenceAndStillComeBack) {
     network.run(1s);
   }
   network.run(kSettle);
-  EXPECT_EQ(node.outbox.size(), OwnPayments::kMostShelved);
+  EXPECT_EQ(node.outbox.size(), tuning::kMostShelved);
   EXPECT_EQ(node.outbox.size() + node.pool.end(), 20'000);
   EXPECT_EQ(node.pool.bytes(), 0);
   EXPECT_FALSE(link.out.fluffed(spend(20, 0)));

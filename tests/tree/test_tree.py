@@ -145,6 +145,35 @@ def test_no_file_hides_a_shared_constant_from_the_rest_of_its_unity_build():
                        if shared[name].is_relative_to(ROOT / "src") or file.is_relative_to(ROOT / "lab")] == []
 
 
+# Constants that nobody would tune, and so may stay beside their use.
+NOT_TUNING = {
+    "kNever", "kLongAgo", "kOffered", "kPushed",  # names for special values
+    "kCacheLine", "kChunk", "kLanes", "kUsualSize", "kBookkeeping",  # how memory is laid out
+    "kLargestSize", "kMostRivals",  # what the library promises a chain
+}
+WIRE = {"codec.hpp", "messages.hpp", "versions.hpp"}  # their limits are part of the format
+# Times that are units: of a conversion, of the lag on the wire, and the least step of a timer.
+UNITS = {("overload.cpp", "1s"), ("subscriptions.cpp", "10ms"), ("subscriptions.cpp", "40ms"), ("feed.cpp", "1ms")}
+
+
+def test_every_tuning_constant_of_the_relay_is_in_one_header():
+    files = [file for top in ("src/relay", "include") for file in (ROOT / top).rglob("*.[ch]pp")]
+    [header] = [file for file in files if file.name == "tuning.hpp"]
+    code = {file: re.sub(r"//.*", "", file.read_text()) for file in files if file != header and file.name not in WIRE}
+    numbers = [(file.name, name) for file, text in code.items()
+               for name in re.findall(r"const(?:expr)? [^(=;]* (k[A-Z]\w*) *[={][^;]*\b\d", text) if name not in NOT_TUNING]
+    times = [(file.name, time) for file, text in code.items()
+             for time in re.findall(r"\b\d[\d.']*(?:us|ms|s|min|h)\b", text) if (file.name, time) not in UNITS]
+    assert numbers + times == []
+
+    text = header.read_text()
+    constants = re.findall(r"(.*)\ninline constexpr \S+ (k\w+)", text)
+    assert len(constants) == text.count("inline constexpr")
+    assert [name for above, name in constants if not above.startswith("// ")] == [], "each needs its reason"
+    users = "".join(code.values()) + re.sub(r"//.*|constexpr \S+ k\w+", "", text)
+    assert [name for _, name in constants if not re.search(rf"\b{name}\b", users)] == [], "these are not used"
+
+
 def test_every_link_in_the_documents_leads_to_a_file():
     links = [(file, link) for file in DOCUMENTS for link in re.findall(r"\]\(([^)#:\s]+)[)#]", file.read_text())]
     assert links and [(file, link) for file, link in links if not (file.parent / link).exists()] == []

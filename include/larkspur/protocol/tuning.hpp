@@ -73,7 +73,7 @@ inline constexpr Duration kKeepAlive = kTallyPeriod + kReviewInterval;
 inline constexpr Duration kDeadAfter = 5s;
 // When most outbound peers fall silent at once, they get only this share of the time between those two.
 inline constexpr int kSlackInAnOutagePercent = 30;
-// A link counts as slow when what we send waits this long for it.
+// A link counts as slow when what we send, or what we have asked for, waits this long for it.
 inline constexpr Duration kSlowLink = 1s;
 // Timeouts assume this round trip, and grow by however much the outbound peers' median exceeds it.
 inline constexpr Duration kUsualRoundTrip = 220ms;
@@ -111,6 +111,8 @@ inline constexpr Duration kEpoch = 10min;
 inline constexpr double kFluffChance = 0.25;
 // (key) A home node takes a stem from each peer this often at most, to protect its upload.
 inline constexpr Duration kHomeStemInterval = 10ms;
+// It takes this many at once.
+inline constexpr int kHomeStemsAtOnce = 200;
 // Absent first hops keep their place, since they are usually back soon, but no more than this many.
 inline constexpr std::size_t kMostFirstHops = 32;
 // A first hop loses its place after swallowing this many payments in a row. One may be a mishap.
@@ -134,6 +136,42 @@ inline constexpr Delay kHomeEmbargo = Delay::exponential(3s, 1s);
 inline constexpr Delay kOriginEmbargo = Delay::between(1850ms, 1950ms);
 // (key) Further first hops to try before fluffing an own payment. Each is another chance of meeting a spy.
 inline constexpr unsigned kRestems = 1;
+// The origin's embargo grows with slow links: out along the stem, across the public nodes, and back.
+inline constexpr int kRoundTripsToReturn = 3;
+// The stems that all peers together can make a node hold.
+inline constexpr std::size_t kSharedStemBytes = 16 << 20;
+// Beyond that, each link still has an equal share, so that one peer can't shut out the others.
+inline constexpr std::size_t kAssuredStemBytes = kSharedStemBytes / kAllLinks;
+// Links that hang up leave their stems behind, so those shares have a limit in all.
+inline constexpr std::size_t kMostStemBytes = kSharedStemBytes + kAllLinks * kAssuredStemBytes;
+// A home node waits this long before it follows an offer that it did not subscribe to. Such an offer is how
+// a peer that swallowed a stem would make its sender fluff it.
+inline constexpr Duration kUnsubscribedWait = 4s;
+
+// ---- The node's own payments. journal/embargo.md, journal/trusting-peers.md, journal/setting-aside.md
+
+// Those that have not come back yet. It is enough for the whole network's peak, taking twice as long as
+// promised.
+inline constexpr std::size_t kMostOwnPayments = at_peak(2 * kPromisedSpread);
+// A conflict with a stem may not be refused as one, but a sender needs no more than this many.
+inline constexpr std::size_t kMostOwnRivals = 8;
+// Those that wait outside the pool because it would not take them now. They cost memory.
+inline constexpr std::size_t kMostShelved = 16'384;
+// A sender with this much on its way, and most of the total, is taken for the cause of a slow upload.
+inline constexpr std::size_t kCrowdingBytes = 64 << 10;
+// After having had no peers: time for the usual first hop to connect, rather than use whoever is quickest.
+inline constexpr Duration kWaitForFirstHop = 1s;
+// A payment that waits for peers or for the disk is looked at this often.
+inline constexpr Duration kLookAgain = 250ms;
+// After a block makes room for a shelved payment: time for peers to hear of the block too.
+inline constexpr Duration kAfterShelf = 1s;
+// A payment that has expired only by the wall clock is looked at this often, in case the clock goes back.
+inline constexpr Duration kLookAtTheClockAgain = 1s;
+// If a wrong clock has closed our pool to a payment, we can't see it return. It is stemmed again once the
+// promised time is well past.
+inline constexpr Duration kBetweenBlindRounds = 2 * kPromisedSpread;
+// The first hop is asked this many times whether it holds a payment that we fluffed. Then others take turns.
+inline constexpr unsigned kProbesOfFirstHop = 4;
 
 // ---- Waiting for witnesses, so that a stem's echo does not expose its sender. journal/embargo.md
 
@@ -206,10 +244,24 @@ inline constexpr std::size_t kFirstRequestWindow = 256;
 inline constexpr std::size_t kLeastRequestWindow = 16;
 // One peer's offers that we keep while their ids are missing. The rest are left to catch-up.
 inline constexpr std::size_t kMostOfferBytes = 256 << 10;
-// One outbound peer's announcements that may wait in a lane while other peers are asked.
+// One outbound peer's announcements that may wait in a lane while other peers are asked. An inbound peer has
+// only one full request's worth, since hanging up is free for it and costs us a pass over them.
 inline constexpr std::size_t kMostAnnouncements = at_peak(kRequestTimeout);
-// An inbound peer has fewer, since hanging up is free for it and costs us a pass over them.
-inline constexpr std::size_t kMostInboundAnnouncements = 1024;
+
+// ---- Transactions that the pool declines. journal/spam.md, journal/settlement.md
+
+// They are remembered so that they are not fetched again. This covers a chain that lags as long as a
+// catch-up may take.
+inline constexpr std::size_t kMostDeclined = at_peak(kPromisedCatchUp);
+// Beyond that, each link still has an equal share, so that one peer can't push out the others'.
+inline constexpr std::size_t kDeclinedForEachPeer = kMostDeclined / kAllLinks;
+// A declined byte costs this much of a peer's budget. That allows the whole network's usual traffic, so a
+// node whose chain has stalled still keeps up.
+inline constexpr Duration kDeclinedByteCost = 8us;
+// A peer can save up that budget for 4 MiB. Then it is rested, and at twice that it is dropped.
+inline constexpr Duration kDeclinedSavedUp = (4 << 20) * kDeclinedByteCost;
+// One declined body in this many has its signature checked anyway, which finds out a peer that forges them.
+inline constexpr std::size_t kSpotChecks = 16;
 
 // ---- Catching up. journal/fluff.md, journal/trusting-peers.md
 
@@ -269,9 +321,8 @@ inline constexpr std::size_t kMostMissedIds = std::size_t{1} << 21;
 inline constexpr std::size_t kMostGroupsConsidered = 256;
 // Seeking waits this long for an ordinary catch-up, because open payments go first.
 inline constexpr Duration kWaitForCatchUp = 5s;
-// After a request has been open this long, more peers are asked, and its peer uses up `kLongestStall`.
-inline constexpr Duration kPromptAnswer = 1s;
-// Each payment that the peer brings earns this much of that time back.
+// A request on a slow link uses up its peer's `kLongestStall`. Each payment that it brings earns this much
+// back.
 inline constexpr Duration kPatiencePerPayment = 100ms;
 // A gap is not held up for links that open this long into the last round. Strangers could redial for ever.
 inline constexpr Duration kAwaitNewLinks = 5s;

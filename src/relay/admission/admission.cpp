@@ -1,13 +1,6 @@
 #include "relay/admission/admission.hpp"
 
 namespace larkspur {
-namespace {
-
-// Of the bodies that are declined unchecked, one in so many is checked, which finds out a peer that forges
-// them.
-constexpr std::size_t kSpotChecks = 16;
-
-}  // namespace
 
 Admission::Admission(Now now, Context context, Pool& pool, const Chain& chain, const Ledger& ledger)
     : context_(context),
@@ -130,7 +123,7 @@ std::optional<Transaction> Admission::check_stem(Now now, PeerId peer, const Raw
 
 void Admission::decline(Now now, Candidate& candidate, Verdict verdict) {
   declined_.add(now.time, candidate.from.value(), candidate.raw.header(), verdict);
-  if (context_.random.below(kSpotChecks) == 0) passes_check(now, candidate);
+  if (context_.random.below(tuning::kSpotChecks) == 0) passes_check(now, candidate);
 }
 
 void Admission::set_fate(Position position, Fate fate) {

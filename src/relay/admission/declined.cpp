@@ -3,16 +3,7 @@
 namespace larkspur {
 namespace {
 
-constexpr std::size_t kShared = 131'072;
-constexpr std::size_t kForEachPeer = 1024;
-constexpr std::size_t kMostContested = 1024;
-
-// 128 kB a second is the whole network's usual traffic, so a node whose chain has stalled still keeps up.
-constexpr Duration kByteCosts = 8us;
-constexpr Duration kAtOnce = (4 << 20) * kByteCosts;
-constexpr Duration kTimeToReturn = 2s;
-
-Duration cost_of(std::size_t bytes) { return kByteCosts * static_cast<Duration::rep>(bytes); }
+Duration cost_of(std::size_t bytes) { return tuning::kDeclinedByteCost * static_cast<Duration::rep>(bytes); }
 
 }  // namespace
 
@@ -55,17 +46,17 @@ void Declined::add(Time now, PeerId peer, const Header& header, Verdict verdict)
   const Key key = entries_.contains(usual) ? spare_key(header.id) : usual;
   entries_.emplace(key, Entry{header, peer, verdict});
   peers_[peer].brought.push(key);
-  if (entries_.size() <= kShared) return;
+  if (entries_.size() <= tuning::kMostDeclined) return;
   const auto brought = [&](PeerId each) { return peers_[each].brought.size(); };
   const PeerId heaviest = std::ranges::max(context_.links.all(), {}, brought);
-  if (brought(heaviest) > kForEachPeer) forget_oldest(heaviest);
+  if (brought(heaviest) > tuning::kDeclinedForEachPeer) forget_oldest(heaviest);
 }
 
 void Declined::charge(Time now, PeerId peer, const Header& header) {
   const std::size_t excused = policy_.most_in_a_pool(header);
   if (excused == 0) return charge(now, peer, header.size);
   auto& contested = peers_[peer].contested;
-  if (contested.size() >= kMostContested) contested.clear();
+  if (contested.size() >= tuning::kDeclinedForEachPeer) contested.clear();
   const std::size_t bytes = contested[entries_.hash_function()(header.sender)] += header.size;
   if (bytes > excused) charge(now, peer, header.size);
 }
@@ -73,7 +64,7 @@ void Declined::charge(Time now, PeerId peer, const Header& header) {
 void Declined::charge(Time now, PeerId peer, std::size_t bytes) {
   Pace& spam = peers_[peer].spam;
   spam.spend(now, cost_of(bytes));
-  if (!spam.exceeds(now, 2 * kAtOnce)) return;
+  if (!spam.exceeds(now, 2 * tuning::kDeclinedSavedUp)) return;
   // A public node's peer may have that many launches from senders whom we don't know yet.
   context_.links.condemn(peer, context_.settings.listens ? Drop::Why::kUnwanted : Drop::Why::kMisbehaved);
 }
@@ -102,7 +93,9 @@ std::optional<Fingerprint> Declined::covers(Time now, PeerId peer, ShortId id) {
   return note_offer(now, peer, found) ? std::optional(found->second.header.id.fingerprint()) : std::nullopt;
 }
 
-bool Declined::resting(Time now, PeerId peer) const { return peers_[peer].spam.exceeds(now, kAtOnce); }
+bool Declined::resting(Time now, PeerId peer) const {
+  return peers_[peer].spam.exceeds(now, tuning::kDeclinedSavedUp);
+}
 
 // The lowest conflict keys go first, so that all nodes choose alike.
 std::vector<TxId> Declined::worth_fetching(Time now, Minute expired_through) {
@@ -123,7 +116,7 @@ std::vector<TxId> Declined::worth_fetching(Time now, Minute expired_through) {
       if (second_look || fits.at(index)) {
         taken.push_back(headers[index].id);
       } else {
-        second_look_at_ = std::min(second_look_at_, now + kTimeToReturn);
+        second_look_at_ = std::min(second_look_at_, now + tuning::kUsualSpread);
       }
     }
   }
@@ -159,7 +152,7 @@ std::vector<std::pair<PeerId, wire::Offer>> Declined::reconsider(Time now, Minut
 }
 
 void Declined::await(Time now, const TxId& id) {
-  if (awaited_.size() < kShared) awaited_.push({now + kTimeToReturn, id});
+  if (awaited_.size() < tuning::kMostDeclined) awaited_.push({now + tuning::kUsualSpread, id});
 }
 
 // The first catch-up misses a body that a peer handed us while it waited for witnesses, and that peer won't

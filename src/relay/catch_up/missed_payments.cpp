@@ -128,13 +128,13 @@ void MissedPayments::answered(Time now, PeerId peer, std::size_t gained, bool la
 }
 
 bool MissedPayments::overdue(Time now, const Peer& peer) {
-  return !peer.asked.empty() && now - peer.asked_at > tuning::kPromptAnswer;
+  return !peer.asked.empty() && now - peer.asked_at > tuning::kSlowLink;
 }
 
 // If payments are coming in and yet every outbound peer is slow, the delay is most likely on our own line.
 bool MissedPayments::congested(Time now) const {
   const std::vector<PeerId>& peers = context_.links.outbound();
-  return now - pool_grew_at_ < tuning::kPromptAnswer && !peers.empty() &&
+  return now - pool_grew_at_ < tuning::kSlowLink && !peers.empty() &&
          std::ranges::all_of(peers, [&](PeerId peer) { return overdue(now, peers_[peer]); });
 }
 
@@ -167,8 +167,8 @@ void MissedPayments::review(Time now, Minute minute, const CatchUp& catch_up) {
 }
 
 bool MissedPayments::may_ask(PeerId peer, GroupKey key, Group& group) {
-  if (group.in_flight == 0 && clock_ - group.answered_at > tuning::kPromptAnswer) group.busy_since = clock_;
-  const auto doublings = std::min<Duration::rep>((clock_ - group.busy_since) / tuning::kPromptAnswer, 16);
+  if (group.in_flight == 0 && clock_ - group.answered_at > tuning::kSlowLink) group.busy_since = clock_;
+  const auto doublings = std::min<Duration::rep>((clock_ - group.busy_since) / tuning::kSlowLink, 16);
   if (group.in_flight >= std::size_t{1} << doublings) return false;
   // Most inbound peers are home nodes, whose uploads are the last resort.
   return doublings > 0 || context_.links[peer].direction == Direction::kOutbound ||

@@ -153,7 +153,7 @@ bool Fetcher::drain(Time now, PeerId peer, bool backlog) {
   Peer& state = peers_[peer];
   Lane& lane = state.lanes[backlog];
   const bool outbound = context_.links[peer].direction == Direction::kOutbound;
-  const std::size_t most = outbound ? tuning::kMostAnnouncements : tuning::kMostInboundAnnouncements;
+  const std::size_t most = outbound ? tuning::kMostAnnouncements : wire::kMaxFullIds;
   while (lane.current || (lane.current = lane.queue.poll(now))) {
     const OfferRef offer = *lane.current;
     for (; !offer->queued.empty(); offer->queued.pop_back()) {

@@ -1,13 +1,6 @@
 #include "relay/fluff/fluff.hpp"
 
 namespace larkspur {
-namespace {
-
-// A home node has no reason to hurry after an offer that it never subscribed to, and one reason not to:
-// that is how a peer that swallowed a stem would make its sender fluff it.
-constexpr Duration kUnsubscribedPatience = 4s;
-
-}  // namespace
 
 Fluff::Fluff(Context context, Admission& admission)
     : context_(context),
@@ -48,7 +41,7 @@ Duration Fluff::patience(Time now, PeerId peer, const wire::Offer& offer) const 
   }
   const wire::Subscribe& subscription = subscriptions_.to(peer);
   slices &= ~(subscription.offer | subscriptions_.pushed_by(now, peer));
-  return slices == 0 ? Duration{} : kUnsubscribedPatience;
+  return slices == 0 ? Duration{} : tuning::kUnsubscribedWait;
 }
 
 void Fluff::offered(Time now, PeerId peer, wire::Offer&& offer, bool expected) {

@@ -1,14 +1,6 @@
 #include "relay/stem/embargo.hpp"
 
 namespace larkspur {
-namespace {
-
-constexpr std::size_t kSharedBytes = 16 << 20;
-constexpr std::size_t kAssuredBytes = 128 << 10;
-// Links that have hung up leave their stems behind, so the assured shares need a limit too.
-constexpr std::size_t kMaxBytes = 2 * kSharedBytes;
-
-}  // namespace
 
 Embargo::Embargo(Context context)
     : context_(context),
@@ -34,7 +26,8 @@ void Embargo::count_out(const Transaction& transaction) {
 }
 
 bool Embargo::admits(PeerId from, const TxId& id) const {
-  return bytes_ < (bytes_by_peer_[from] < kAssuredBytes ? kMaxBytes : kSharedBytes) &&
+  return bytes_ < (bytes_by_peer_[from] < tuning::kAssuredStemBytes ? tuning::kMostStemBytes
+                                                                    : tuning::kSharedStemBytes) &&
          !arrivals_.contains({id.fingerprint(), context_.links[from].our_salt});
 }
 

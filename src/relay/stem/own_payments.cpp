@@ -3,20 +3,6 @@
 namespace larkspur {
 namespace {
 
-// After having had no peers: time for the usual first hop to connect, rather than use whoever is quickest.
-constexpr Duration kSettling = 1s;
-constexpr Duration kLookAgain = 250ms;
-// Out along the stem, across the public nodes, and back.
-constexpr int kRoundTripsToReturn = 3;
-// Time for peers to hear of the block too, and for the sender's earlier payments to take the room that it
-// made.
-constexpr Duration kAfterShelf = 1s;
-constexpr std::size_t kCrowd = 64 << 10;
-constexpr Duration kLookAtTheClockAgain = 1s;
-constexpr Duration kBetweenBlindRounds = 20s;
-// The wait doubles after each of these, and from then on the other peers take turns.
-constexpr unsigned kProbesOfFirstHop = 4;
-
 // The least that is left, since the present minute may be nearly over.
 Time end_of_life(Now now, Minute expiry) { return now.time + std::chrono::minutes(expiry - now.minute - 1); }
 
@@ -86,7 +72,7 @@ const OwnPayments::Queued& OwnPayments::queued(const Sender& sender) const {
 
 bool OwnPayments::crowded_by_another(const Sender& sender) const {
   const std::size_t heaviest = queued(heaviest_).bytes;
-  return sender != heaviest_ && heaviest >= kCrowd && 2 * heaviest > bytes_to_come_;
+  return sender != heaviest_ && heaviest >= tuning::kCrowdingBytes && 2 * heaviest > bytes_to_come_;
 }
 
 void OwnPayments::save(Now now, const Transaction& transaction) {
@@ -114,7 +100,7 @@ void OwnPayments::outbox_synced(Time now, const TxId& id) {
 }
 
 void OwnPayments::links_changed(Time now) {
-  settled_at_ = context_.links.all().empty() ? kNever : std::min(settled_at_, now + kSettling);
+  settled_at_ = context_.links.all().empty() ? kNever : std::min(settled_at_, now + tuning::kWaitForFirstHop);
 }
 
 void OwnPayments::verdicts_changed(Time now) {
@@ -128,7 +114,7 @@ void OwnPayments::verdicts_changed(Time now) {
       if (admission_.judge(payment.transaction.header()) != Verdict::kAccept) return false;
       expect_in_pool(payment);
     }
-    timers_.set(now + kAfterShelf, id);
+    timers_.set(now + tuning::kAfterShelf, id);
     return true;
   });
 }
@@ -151,20 +137,20 @@ bool OwnPayments::advance(Time now, Payment& payment) {
   const TxId& id = payment.transaction.id();
   if (now < settled_at_) payment.tried.clear();
   // With our own line down, silence says nothing about the first hop.
-  if (now < settled_at_ || (!payment.tried.empty() && !heard_since(payment.sent_at + kLookAgain))) {
-    timers_.set(now + kLookAgain, id);
+  if (now < settled_at_ || (!payment.tried.empty() && !heard_since(payment.sent_at + tuning::kLookAgain))) {
+    timers_.set(now + tuning::kLookAgain, id);
     return false;
   }
   const auto hop = payment.tried.size() < routes_.attempts() ? untried_hop(payment) : std::nullopt;
   if (!hop && payment.transaction.expiry() <= context_.pool.expired_through()) {
     // A wrong clock has closed our pool to it for good, so we can neither fluff it nor see it return.
     payment.tried.clear();
-    timers_.set(now + kBetweenBlindRounds, id);
+    timers_.set(now + tuning::kBetweenBlindRounds, id);
     return false;
   }
   if (!hop) {
     payment.fluffed_here = payment.unshown = true;
-    timers_.set(now + kLookAgain, id);
+    timers_.set(now + tuning::kLookAgain, id);
     return true;
   }
   if (payment.tried.empty()) payment.first_hop = context_.links[*hop].address;
@@ -172,28 +158,28 @@ bool OwnPayments::advance(Time now, Payment& payment) {
   payment.sent_at = now;
   queues_.send(now, *hop, payment.transaction, StemQueues::Whose::kOwn);
   timers_.set(now + context_.random.draw(settings.origin_embargo) +
-                  kRoundTripsToReturn * context_.links.extra_round_trip(),
+                  tuning::kRoundTripsToReturn * context_.links.extra_round_trip(),
               id);
   return false;
 }
 
 void OwnPayments::probe(Time now, Payment& payment) {
   const TxId& id = payment.transaction.id();
-  const Time step = now - now.time_since_epoch() % kLookAgain;  // so that probes come due together
+  const Time step = now - now.time_since_epoch() % tuning::kLookAgain;  // so that probes come due together
   if (now < settled_at_ || step == probed_at_ || probes_.size() == wire::kMaxFullIds)
-    return timers_.set(step + kLookAgain, id);
+    return timers_.set(step + tuning::kLookAgain, id);
   const Links& links = context_.links;
   const std::vector<PeerId>& peers = links.outbound().empty() ? links.inbound() : links.outbound();
   PeerId peer = peers[payment.probes % peers.size()];
-  if (payment.probes < kProbesOfFirstHop) peer = routes_.first_hop(0).value_or(peer);
+  if (payment.probes < tuning::kProbesOfFirstHop) peer = routes_.first_hop(0).value_or(peer);
   payment.probed = peer;
   probes_.emplace_back(peer, id.short_id());
-  timers_.set(step + kLookAgain * (1 << std::min(payment.probes++, kProbesOfFirstHop)), id);
+  timers_.set(step + tuning::kLookAgain * (1 << std::min(payment.probes++, tuning::kProbesOfFirstHop)), id);
 }
 
 void OwnPayments::send_probes(Time now) {
   if (probes_.empty()) return;
-  probed_at_ = now - now.time_since_epoch() % kLookAgain;
+  probed_at_ = now - now.time_since_epoch() % tuning::kLookAgain;
   std::ranges::sort(probes_);
   std::map<PeerId, wire::Clarify> questions;
   for (const auto& [peer, id] : std::exchange(probes_, {})) questions[peer].short_ids.push_back(id);
@@ -203,19 +189,19 @@ void OwnPayments::send_probes(Time now) {
 void OwnPayments::lapse(Time now, Payment& payment) {
   payment.stage = Stage::kLapsed;
   payment.tried.clear();
-  timers_.set(now + kLookAtTheClockAgain, payment.transaction.id());
+  timers_.set(now + tuning::kLookAtTheClockAgain, payment.transaction.id());
 }
 
 bool OwnPayments::shelve(Time now, Payment& payment, Verdict verdict) {
   payment.tried.clear();  // no fault of its first hop
   const TxId& id = payment.transaction.id();
   stop_expecting(payment);
-  if (shelved_.size() < kMostShelved) {
+  if (shelved_.size() < tuning::kMostShelved) {
     shelved_.insert(id);
   } else if (verdict == Verdict::kReject) {
     finish(payment);
   } else {
-    timers_.set(now + kLookAgain, id);
+    timers_.set(now + tuning::kLookAgain, id);
     return true;
   }
   return false;
@@ -246,7 +232,7 @@ std::optional<Candidate> OwnPayments::poll_candidate(Time now) {
     } else if (unshown) {
       probe(now, payment);
     } else if (admission_.has(*id)) {
-      timers_.set(now + kLookAgain, *id);
+      timers_.set(now + tuning::kLookAgain, *id);
     } else if (const Verdict found = admission_.judge(payment.transaction.header());
                found != Verdict::kAccept) {
       if (shelve(now, payment, found))

@@ -8,9 +8,9 @@
 // durable, and whatever is in it is offered to every peer that turns out to lack it.
 //
 // A payment is shelved if the policy would no longer accept it. It stays in the outbox until it expires, and
-// goes on if that changes. It does not count as room taken. Beyond `kMostShelved`, rejected payments are
-// given up. Deferred ones go into the pool's log, set aside, which costs little memory. If one of those comes
-// back, its fluff starts here, without a stem.
+// goes on if that changes. It does not count as room taken. Beyond `tuning::kMostShelved`, rejected payments
+// are given up. Deferred ones go into the pool's log, set aside, which costs little memory. If one of those
+// comes back, its fluff starts here, without a stem.
 //
 // A payment that this node fluffed itself is in its pool on nobody's word, and peers that it gave the body to
 // will not offer it back. So we ask a peer whether it holds it, until one does. The first hop is asked first,
@@ -36,7 +36,6 @@ namespace larkspur {
 class OwnPayments {
  public:
   enum class Stage : std::uint8_t { kUnknown, kSaving, kDurable, kLapsed };
-  static constexpr std::size_t kMostShelved = 16'384;
 
   OwnPayments(Context context, const Admission& admission, StemRoutes& routes, StemQueues& queues,
               Fifo<Action>& actions);
