@@ -160,6 +160,32 @@ TEST(ForgedId, DoesNotStopTheRealStemOrStandInForAConfirmedTransaction) {
   EXPECT_TRUE(node.has(toy(0)));
 }
 
+// A node that skipped the signature of a stem that it holds would keep the forger's link only then.
+TEST(ForgedId, DoesNotRevealThatTheNodeHoldsTheRealStem) {
+  TestNetwork network(0, &kToy);
+  TestNode& node = network.add(listening());
+  TestLink& next_hop = network.script(node, kOutbound);
+  network.run(kSettle);
+  ASSERT_EQ(answer(network, node, toy(0)), "after-sync");
+  for (std::uint8_t key = 1; key < 10; ++key)
+    network.say(network.script(node, kInbound), wire::Stem{{toy(key)}});
+  network.run(50ms);
+
+  std::vector<std::uint8_t> held;  // the others ended their stems here
+  for (std::uint8_t key = 0; key < 10; ++key) {
+    if (next_hop.out.carried<wire::Stem>(toy(key)) && !node.has(toy(key))) held.push_back(key);
+  }
+  ASSERT_TRUE(held.size() > 1 && held[0] == 0) << "its own stem, and one that it relays";
+  for (const std::uint8_t key : held) {
+    for (const wire::Message& probe :
+         {wire::Message(wire::Stem{{forged(key)}}), wire::Message(wire::Bodies{{forged(key)}})}) {
+      TestLink& forger = network.script(node, kInbound);
+      network.say(forger, probe);
+      EXPECT_EQ(forger.dropped, Drop::Why::kMisbehaved);
+    }
+  }
+}
+
 TEST(ForgedId, IsNotAcknowledgedToAWalletEvenIfTheRealOneWas) {
   TestNetwork network(0, &kToy);
   TestNode& node = network.add(home(), {toy(0)});
