@@ -1,0 +1,33 @@
+# Build time
+
+**Problem.** A cold `make` took 20 CPU-minutes at 5504196, and a newcomer with two cores waited 11 minutes. Each of about 200 small files
+compiled Asio, Beast, Boost.JSON or the relay's headers again.
+
+**Decision.** Each module is compiled as one file, which is called a unity build. The figures are user plus system time with
+`CCACHE_DISABLE=1`. The machine's 32 cores had a load of 20 to 50, which inflates them.
+
+| | CPU-minutes |
+| --- | --- |
+| file by file (`-DLARKSPUR_UNITY=OFF`), just before c030c39 | 13.5 |
+| one file for each module, the same code | 5.0 |
+| `make JOBS=2` at 115c8a0, which took 2.6 minutes | 5.1 |
+| the unit tests and benchmarks on top, which are still compiled file by file | 9.9 |
+
+The 20 minutes were measured on another day, so 13.5 is the fair comparison. The largest compiler needs 1.3 GiB, within the 1.5 GiB that
+`scripts/count-jobs` allows for each.
+
+**What it costs.**
+
+- An edit compiles its whole module again: 20 s for `relay`, and 36 s for `testnet`, the slowest. So a machine with many cores gains little.
+- A module's files share their private names. About twenty had to be renamed.
+- One private name hid a header's function from the files after it. That happened to be an error, but a hidden constant would not be.
+  `tests/tree` now looks for those.
+- clang-tidy needs a command for each file. Each module has a second target for that, which nothing builds.
+
+| considered | why not |
+| --- | --- |
+| Unity builds of the tests | Four test programs did not compile, since their files use the same names for their helpers. Every new test would risk that. |
+| Tests at `-O1`, with a precompiled header | On three test files, 23 CPU-seconds became 17, and `-O1` alone gave 18. The header also needs ccache's checks loosened. |
+| Tests at `-O0` | 20 CPU-seconds on the same three, and the tests would run slower. |
+| One Beast client for the node's commands and the lab | Not tried. One blocks and has timeouts, and the other keeps many requests open and must not time out. |
+| Compiling Asio and Beast separately, or cold code at a lower level | Not tried, since the target of 8 was met. |
