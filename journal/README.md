@@ -22,6 +22,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [overload](overload.md) | Three times the peak |
 | [discovery](discovery.md) | Finding peers, and keeping out of an eclipse |
 | [changing-the-wire](changing-the-wire.md) | Versions, feature bits and unknown messages |
+| [tuning-constants](tuning-constants.md) | One header for all of them, and which follow from others |
 | [budgets](budgets.md) | What a stranger can make a node spend |
 
 | the node | |

@@ -121,9 +121,7 @@ inline constexpr unsigned kFailuresToDemote = 2;
 inline constexpr std::size_t kMostStemQueueBytes = 1 << 20;
 // The upload is strained if an own stem waits this long. Optional pushes are then left out.
 inline constexpr Duration kStrainedAfter = 100ms;
-// It counts as strained for this long afterwards.
-inline constexpr Duration kStrainLasts = 5s;
-// After a link has stood still, its queue gets this long to clear before wallets are refused.
+// A stem queue gets this long to clear. Until then a strain lasts, and a standstill excuses its delays.
 inline constexpr Duration kTimeToClear = 4s;
 
 // ---- The embargo: how long a stem may go unseen before its holder acts. journal/embargo.md
@@ -145,8 +143,9 @@ inline constexpr std::size_t kAssuredStemBytes = kSharedStemBytes / kAllLinks;
 // Links that hang up leave their stems behind, so those shares have a limit in all.
 inline constexpr std::size_t kMostStemBytes = kSharedStemBytes + kAllLinks * kAssuredStemBytes;
 // A home node waits this long before it follows an offer that it did not subscribe to. Such an offer is how
-// a peer that swallowed a stem would make its sender fluff it.
-inline constexpr Duration kUnsubscribedWait = 4s;
+// a peer that swallowed a stem would make its sender fluff it, so the wait covers all of the sender's
+// attempts.
+inline constexpr Duration kUnsubscribedWait = (1 + kRestems) * (kOriginEmbargo.least + kOriginEmbargo.spread);
 
 // ---- The node's own payments. journal/embargo.md, journal/trusting-peers.md, journal/setting-aside.md
 

@@ -20,7 +20,7 @@ class StemQueues {
   bool congested(Time now) const;
   // A weaker sign: own stems have lately had to wait. Anything optional should then be left out.
   Upload upload(Time now) const {
-    return now - strained_at_ < tuning::kStrainLasts ? Upload::kStrained : Upload::kFree;
+    return now - strained_at_ < tuning::kTimeToClear ? Upload::kStrained : Upload::kFree;
   }
 
  private:
