@@ -176,3 +176,5 @@ A fresh attacker, with a client of its own, started from the fixes above.
 | After a partition, rivals stayed `covered` on both sides, and an honest payment was lost | Catch-up skipped each minute whose count and sum of ids matched. The sum has no salt, and Wagner's algorithm finds 16 signed payments with any sum in 3 s. | Every minute is now compared by salted digests. Matching totals only make the buckets larger. A multiset hash such as LtHash would have saved that pass, at 2 KiB of work for each payment. |
 | A returning public node was dropped by all its outbound peers | The stranger replayed 16,000 old payments to it, and it passed them on unasked. Peers excused needless bodies only for entries newer than the link. | One is excused for each entry in the pool, however old. The cap on saved-up excuses is gone. |
 | A block's last gap came after 110 s, not 32 s | With 100,000 ids that nobody held, the stranger answered each request just inside the time that counts as prompt. | Left. It delays only the report, and any shorter limit would also cut off a slow honest peer that holds the payment. |
+| Honest payments reached a home node 26 s late | The node heard of a block 2 s before its peers. Spam from the accounts that the block emptied was valid there and declined here, so it stopped asking all of them. | Only a minority of outbound peers is ever slowed down. The same attack now delays nothing beyond 1 s. A node whose chain has stalled keeps downloading at the network's rate. |
+| One dump of 30 MB kept nodes fetching 250 MB in two minutes, and not `ready` | More third spends than a node can remember. It sought the forgotten ones after every block. | It seeks them only when a block names their payer or a minute ends: 46 MB in 70 s on three nodes, and `ready` throughout. A payer that pays one fee in each block still gets the old effect. Backing off would end that, but could leave a rival silent. |

@@ -88,7 +88,10 @@ class Admission final : private FateSink {
   bool follow_clock(Now now);
   Minute minute() const { return clock_.minute(); }
   Minute expired_through() const { return std::max(minute(), pool_.expired_through()); }
-  void block_added(const Block& block) { policy_->block_added(block); }
+  void block_added(const Block& block) {
+    policy_->block_added(block);
+    declined_.block_added(block);
+  }
   void rolled_back(Time now, const Rollback& rollback);
   // Whether an entry that was set aside has become open since the last call.
   bool poll_revived() { return std::exchange(revived_, false); }

@@ -21,6 +21,8 @@ void Declined::forget_oldest(PeerId peer) {
   if (found->second.verdict == Verdict::kDefer) {
     peers_[peer].lost_some = true;
     lost_shared_ |= found->second.shared;
+    if (lost_senders_.size() < tuning::kMostDeclined)
+      lost_senders_.insert(entries_.hash_function()(found->second.header.sender));
   }
   entries_.erase(found);
 }
@@ -63,6 +65,7 @@ void Declined::charge(Time now, PeerId peer, const Header& header) {
 
 void Declined::charge(Time now, PeerId peer, std::size_t bytes) {
   Pace& spam = peers_[peer].spam;
+  if (spam.exceeds(now, tuning::kDeclinedSavedUp) && !resting(now, peer)) return;
   spam.spend(now, cost_of(bytes));
   if (!spam.exceeds(now, 2 * tuning::kDeclinedSavedUp)) return;
   // A public node's peer may have that many launches from senders whom we don't know yet.
@@ -94,7 +97,21 @@ std::optional<Fingerprint> Declined::covers(Time now, PeerId peer, ShortId id) {
 }
 
 bool Declined::resting(Time now, PeerId peer) const {
-  return peers_[peer].spam.exceeds(now, tuning::kDeclinedSavedUp);
+  const auto over_budget = [&](PeerId each) {
+    return peers_[each].spam.exceeds(now, tuning::kDeclinedSavedUp);
+  };
+  if (!over_budget(peer)) return false;
+  const std::vector<PeerId>& outbound = context_.links.outbound();
+  return context_.links[peer].direction == Direction::kInbound ||
+         2 * std::ranges::count_if(outbound, over_budget) <= std::ssize(outbound);
+}
+
+void Declined::block_added(const Block& block) {
+  if (lost_senders_.empty()) return;
+  lost_may_fit_ |= lost_senders_.size() == tuning::kMostDeclined ||
+                   std::ranges::any_of(block.accounts, [&](const AccountUpdate& update) {
+                     return lost_senders_.contains(entries_.hash_function()(update.key));
+                   });
 }
 
 // The lowest conflict keys go first, so that all nodes choose alike.
@@ -125,6 +142,8 @@ std::vector<TxId> Declined::worth_fetching(Time now, Minute expired_through) {
 
 std::vector<std::pair<PeerId, wire::Offer>> Declined::reconsider(Time now, Minute expired_through) {
   std::vector<std::pair<PeerId, wire::Offer>> offers;
+  const bool new_minute = std::exchange(reconsidered_through_, expired_through) != expired_through;
+  const bool seek_lost = std::exchange(lost_may_fit_, false) || new_minute || second_look_due(now);
   std::map<PeerId, std::vector<TxId>> by_peer;
   for (const TxId& id : worth_fetching(now, expired_through)) {
     by_peer[withdraw(id).value()].push_back(id);
@@ -141,13 +160,16 @@ std::vector<std::pair<PeerId, wire::Offer>> Declined::reconsider(Time now, Minut
   entries_.rehash(0);
   for (const PeerId peer : context_.links.all()) {
     Peer& state = peers_[peer];
-    state.missed |= std::exchange(state.lost_some, false) || lost_shared_;
+    if (seek_lost) state.missed |= std::exchange(state.lost_some, false) || lost_shared_;
     state.contested = {};
     for (const Key key : std::exchange(state.brought, {})) {
       if (entries_.contains(key)) state.brought.push(key);
     }
   }
-  lost_shared_ = false;
+  if (seek_lost) {
+    lost_shared_ = false;
+    lost_senders_ = {};
+  }
   return offers;
 }
 

@@ -2,8 +2,9 @@
 //
 // Pools may rightly differ: over a cheat's spends, or because one node has heard of a block and another not
 // yet. An offer of what was declined counts as dealt with, so the two stop there. After each block, what now
-// fits is asked for again, from a peer that had it. Should that fail, or should we have had to forget one
-// that several peers offered, we catch up with everyone. So declining costs time, and never an open payment.
+// fits is asked for again, from a peer that had it. Should that fail, we catch up with everyone. We do so too
+// for one that we had to forget, once a block names its sender or a minute ends. So declining costs time, and
+// never an open payment.
 //
 // Where ids cover all bytes, most entries are unchecked. So a forgery may be chosen over a real payment of
 // the same sender. Whatever was passed over therefore gets a second look two seconds later, and is all asked
@@ -12,12 +13,14 @@
 // No peer is blamed for any of this, since its ledger may merely differ. But we stop asking a peer that
 // brings more than 128 kB a second of it (4 MiB at once), and hang up if 4 MiB more come unasked. Not counted
 // is whatever a cheat could have got into an honest peer's pool, or it could have us slow down honest links.
+// If most outbound peers bring too much, it is our ledger that differs, and none of them is slowed down.
 //
 // Peers can make it remember 131,072 between them, at about 120 bytes each, and 1,024 each beyond that.
 // The one that has brought most loses its oldest.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "larkspur/policy.hpp"
 #include "larkspur/protocol/messages.hpp"
@@ -43,6 +46,7 @@ class Declined {
   // Call after a block, or after expiry has made room. Gives offers to act on as if those peers had made
   // them.
   std::vector<std::pair<PeerId, wire::Offer>> reconsider(Time now, Minute expired_through);
+  void block_added(const Block& block);
   // A block has confirmed it, so `MissedPayments` takes over. Returns whether it had been declined.
   bool forget_confirmed(const TxId& id) { return withdraw(id).has_value(); }
   // Call after a reorganisation, which may change any verdict. A catch-up then brings them again.
@@ -93,6 +97,9 @@ class Declined {
   Entries entries_;
   PerPeer<Peer> peers_;
   bool lost_shared_ = false;
+  boost::unordered_flat_set<std::uint64_t> lost_senders_;  // hashed
+  bool lost_may_fit_ = false;
+  Minute reconsidered_through_ = 0;
   Time second_look_at_ = kNever;
   Fifo<std::pair<Time, TxId>> awaited_;  // asked for again, and due by then
 };
