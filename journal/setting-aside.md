@@ -23,7 +23,7 @@ and the least fee starts to rise only at half.
 ## The bound
 
 An entry stays in the log until it expires, at most 70 minutes after it came. Each costs its size and 20 bytes on disk, about 44 bytes in the pool's index, and 32
-in `Settlement`. At 2,500 payments of 1,024 bytes a second, that is 10.5 million entries, 11 GB of disk and 0.8 GB of memory. These are calculated, not measured.
+in `AccountPolicy`. At 2,500 payments of 1,024 bytes a second, that is 10.5 million entries, 11 GB of disk and 0.8 GB of memory. These are calculated, not measured.
 The bound follows the attacker's rate, not the pool's size, as it does for settled entries.
 
 ## Through a wallet

@@ -136,12 +136,12 @@ TEST_P(Declined, APeerCannotLoseUsAPaymentByBringingItEarlyAndThenWithholdingItO
 }
 
 TEST(DeclinedFromAStranger, IsAskedOfAnOutboundPeerThatOfferedItTooAndCostsNoCatchUp) {
-  for (const bool leaves : {false, true}) {
+  for (const auto& [direction, leaves] : {std::pair(kInbound, false), {kInbound, true}, {kOutbound, true}}) {
     TestNetwork network;
     TestNode& peer = network.add(chained());
     TestNode& node = network.add(chained());
     const TestLink& link = network.dial(node, peer);
-    TestLink& stranger = network.script(node, kInbound);
+    TestLink& stranger = network.script(node, direction);
     network.say(stranger, wire::Bodies{{spend(1, 0)}});
     network.settle(peer, funding(1, kRich));
     network.inject(peer, {spend(1, 0)});

@@ -11,20 +11,34 @@ Declined::Declined(Context context, const Policy& policy)
     : context_(context), policy_(policy), entries_(0, SaltedHasher{context.random.table_salt()}) {}
 
 void Declined::disconnected(PeerId peer) {
-  while (!peers_[peer].brought.empty()) forget_oldest(peer);
+  while (const auto key = peers_[peer].brought.pop()) {
+    const auto found = entries_.find(*key);
+    if (found == entries_.end() || found->second.peer != peer) continue;
+    Entry& entry = found->second;
+    if (!context_.links.is_open(entry.other)) {
+      forget(found);
+    } else {
+      entry.peer = entry.other;
+      peers_[entry.peer].brought.push(*key);
+    }
+  }
   peers_.reset(peer);
+}
+
+void Declined::forget(Entries::iterator found) {
+  const Entry& entry = found->second;
+  if (entry.verdict == Verdict::kDefer) {
+    peers_[entry.peer].lost_some = true;
+    lost_shared_ |= entry.shared;
+    if (lost_senders_.size() < tuning::kMostDeclined)
+      lost_senders_.insert(entries_.hash_function()(entry.header.sender));
+  }
+  entries_.erase(found);
 }
 
 void Declined::forget_oldest(PeerId peer) {
   const auto found = entries_.find(*peers_[peer].brought.pop());
-  if (found == entries_.end() || found->second.peer != peer) return;
-  if (found->second.verdict == Verdict::kDefer) {
-    peers_[peer].lost_some = true;
-    lost_shared_ |= found->second.shared;
-    if (lost_senders_.size() < tuning::kMostDeclined)
-      lost_senders_.insert(entries_.hash_function()(found->second.header.sender));
-  }
-  entries_.erase(found);
+  if (found != entries_.end() && found->second.peer == peer) forget(found);
 }
 
 Declined::Entries::iterator Declined::find(const TxId& id) {
@@ -35,18 +49,18 @@ Declined::Entries::iterator Declined::find(const TxId& id) {
 std::optional<PeerId> Declined::withdraw(const TxId& id) {
   const auto found = find(id);
   if (found == entries_.end()) return std::nullopt;
-  const PeerId peer = found->second.peer;
-  peers_[peer].spam.refund(cost_of(found->second.header.size));
+  const Entry entry = found->second;
   entries_.erase(found);
-  return peer;
+  peers_[entry.peer].spam.refund(cost_of(entry.header.size));
+  return !is_outbound(entry.peer) && is_outbound(entry.other) ? entry.other : entry.peer;
 }
 
 void Declined::add(Time now, PeerId peer, const Header& header, Verdict verdict) {
   charge(now, peer, header);
-  if (const auto known = find(header.id); known != entries_.end()) return note_holder(peer, *known);
+  if (const auto known = find(header.id); known != entries_.end()) return note_holder(peer, known->second);
   const Key usual = key_of(header.id.short_id());
   const Key key = entries_.contains(usual) ? spare_key(header.id) : usual;
-  entries_.emplace(key, Entry{header, peer, verdict});
+  entries_.emplace(key, Entry{header, peer, peer, verdict});
   peers_[peer].brought.push(key);
   if (entries_.size() <= tuning::kMostDeclined) return;
   const auto brought = [&](PeerId each) { return peers_[each].brought.size(); };
@@ -72,21 +86,15 @@ void Declined::charge(Time now, PeerId peer, std::size_t bytes) {
   context_.links.condemn(peer, context_.settings.listens ? Drop::Why::kUnwanted : Drop::Why::kMisbehaved);
 }
 
-void Declined::note_holder(PeerId peer, Entries::value_type& held) {
-  auto& [key, entry] = held;
+void Declined::note_holder(PeerId peer, Entry& entry) const {
   if (peer == entry.peer) return;
   entry.shared = true;
-  const auto is_outbound = [&](PeerId each) {
-    return context_.links[each].direction == Direction::kOutbound;
-  };
-  if (is_outbound(entry.peer) || !is_outbound(peer)) return;
-  entry.peer = peer;
-  peers_[peer].brought.push(key);
+  if (entry.other == entry.peer || is_outbound(peer)) entry.other = peer;
 }
 
 bool Declined::note_offer(Time now, PeerId peer, Entries::iterator found) {
   if (found == entries_.end()) return false;
-  note_holder(peer, *found);
+  note_holder(peer, found->second);
   charge(now, peer, sizeof(ShortId));
   return true;
 }

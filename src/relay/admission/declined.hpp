@@ -64,7 +64,8 @@ class Declined {
   using Key = std::uint64_t;
   struct Entry {
     Header header;
-    PeerId peer{};  // the first that brought it, unless only a later one is outbound
+    PeerId peer{};
+    PeerId other{};  // another that offered it, an outbound one if possible; or else `peer`
     Verdict verdict{};
     bool shared = false;  // it has dealt with another peer's offer
   };
@@ -80,13 +81,17 @@ class Declined {
   static Key key_of(ShortId id) { return static_cast<Key>(id); }
   Key spare_key(const TxId& id) const { return entries_.hash_function()(id) | Key{1} << 63; }
   Entries::iterator find(const TxId& id);
-  // Forgets one that turned out not to be spam, and returns whose it was.
+  // Forgets one that turned out not to be spam, and returns the best peer to ask for it.
   std::optional<PeerId> withdraw(const TxId& id);
   // False if nothing was found.
   bool note_offer(Time now, PeerId peer, Entries::iterator found);
-  void note_holder(PeerId peer, Entries::value_type& held);
+  void note_holder(PeerId peer, Entry& entry) const;
+  bool is_outbound(PeerId peer) const {
+    return context_.links.is_open(peer) && context_.links[peer].direction == Direction::kOutbound;
+  }
   void charge(Time now, PeerId peer, const Header& header);
   void charge(Time now, PeerId peer, std::size_t bytes);
+  void forget(Entries::iterator found);
   void forget_oldest(PeerId peer);
   // Unless it has come by then, we catch up with everyone in two seconds.
   void await(Time now, const TxId& id);
