@@ -37,7 +37,7 @@ void Embargo::hold(Time now, PeerId from, const Transaction& transaction) {
   bytes_ += transaction.size();
   bytes_by_peer_[from] += transaction.size();
   const Settings& settings = context_.settings;
-  if (settings.chain_ledger) count_in(transaction);
+  count_in(transaction);
   const Duration wait =
       context_.random.draw(settings.listens ? settings.relay_embargo : settings.home_embargo);
   timers_.set(now + wait, {transaction, from, link});
@@ -47,7 +47,7 @@ std::optional<Transaction> Embargo::poll_expired(Time now) {
   auto held = timers_.poll(now);
   if (!held) return std::nullopt;
   arrivals_.erase({held->transaction.id().fingerprint(), held->link});
-  if (context_.settings.chain_ledger) count_out(held->transaction);
+  count_out(held->transaction);
   bytes_ -= held->transaction.size();
   if (context_.links[held->from].our_salt == held->link)
     bytes_by_peer_[held->from] -= held->transaction.size();

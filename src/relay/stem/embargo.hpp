@@ -7,9 +7,9 @@
 //
 // Peers can make it hold 16 MiB between them, and 128 KiB each beyond that.
 //
-// A sender's limits are judged by the pool, which a stem reaches only a second later. So with the chain's
-// ledger its stems are counted too, or a few coins would buy a second of every link's bandwidth, and the next
-// hop would blame us. Copies count once, so nobody but a cheating sender itself can reach that limit.
+// A sender's limits are judged by the pool, which a stem reaches only a second later. So its
+// stems are counted too, or a little of its allowance would buy a second of every link's bandwidth, and the
+// next hop would blame us. Copies count once, so nobody but a cheating sender itself can reach that limit.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -28,7 +28,7 @@ class Embargo {
   void connected(PeerId peer) { bytes_by_peer_.reset(peer); }
   // False if this link has brought the stem before, or has too much held already.
   bool admits(PeerId from, const TxId& id) const;
-  // The bytes of this sender's stems that it holds. Zero on an open ledger.
+  // The bytes of this sender's stems that it holds.
   std::size_t bytes_of(const Sender& sender) const;
   // For a stem that it admits.
   void hold(Time now, PeerId from, const Transaction& transaction);
