@@ -33,6 +33,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [ledger-store](ledger-store.md) | Blocks, fates and alerts in the node |
 | [shop-stream](shop-stream.md) | Whose events to log, and finding them again after a crash |
 | [reorganisations](reorganisations.md) | Undoing blocks on disk and in the pool, through a crash |
+| [library](library.md) | What the core knows of a chain, and one door into the pool |
 | [node-for-any-chain](node-for-any-chain.md) | What a chain tells the node, and where Larkspur's own parts went |
 | [embedding](embedding.md) | The installed library, and what relaying Stellar asked of it |
 | [links](links.md) | Many peers on one thread |
