@@ -22,10 +22,10 @@ from load import Load, parse_options, quantile, started_network
 from nacl.signing import SigningKey
 from nodes import wait_for
 from payments import Wallet, tx_id
-from raw_peer import BODIES, DIGESTS, NEXT_PAGE, STEM, SUBSCRIBE, SUMMARY, SURVEY, RawPeer, listed, offer
+from raw_peer import BODIES, DIGESTS, NEXT_PAGE, STEM, SUBSCRIBE, SUMMARY, GET_SUMMARY, RawPeer, listed, offer
 from siege import diets, siege
 
-NUDGE, GET_CONFIRMED = b"\x0e", b"\x14"
+RESYNC_HINT, GET_CONFIRMED = b"\x0e", b"\x14"
 EVERYTHING = SUBSCRIBE + struct.pack("<IIBB", 2**32 - 1, 0, 1, 0)
 # Of unknown type. Ten a second are within the waste budget, and after each one the flooder reads what it was sent.
 FILLER = b"\xff" + bytes(1001)
@@ -80,11 +80,11 @@ def hostile_diets(load, held):
 
     def scan():
         while True:
-            yield from (SURVEY, digests)
+            yield from (GET_SUMMARY, digests)
             yield from steadily(lambda: [NEXT_PAGE], 1.05)
 
     def rescan():
-        yield from (SURVEY, digests)
+        yield from (GET_SUMMARY, digests)
         yield from steadily(lambda: [NEXT_PAGE, summary], 0.5)
 
     @functools.lru_cache(1)
@@ -105,14 +105,14 @@ def hostile_diets(load, held):
         "censor": censor,
         "scan": scan,
         "rescan": rescan,
-        "summary": lambda: steadily(lambda: [NUDGE, summary]),
+        "summary": lambda: steadily(lambda: [RESYNC_HINT, summary]),
         "restem": restem,
         "confirmed": lambda: steadily(lambda: [GET_CONFIRMED + listed(held_prefixes, 8)]),
         "subscribe": steadily,
         "unknown": lambda: itertools.repeat(b"\xff" + bytes(60_000)),
         "churn": tuple,
     }
-    # Bad signatures, expired and repeated transactions, and storms of offers, requests, Clarify and keep-alives.
+    # Bad signatures, expired and repeated transactions, and storms of offers, requests, GetFullIds and keep-alives.
     kinds |= {f"siege{number}": diet for number, diet in enumerate(diets(held))}
     return {name: lambda diet=diet: itertools.chain([EVERYTHING], diet()) for name, diet in kinds.items()}
 

@@ -78,7 +78,7 @@ class ChainHistory : History {
 
   bool within_limits(std::uint64_t payer, std::vector<RawTx> spends = {}) const {
     std::ranges::copy(honest_, std::back_inserter(spends));
-    Commitments owed;
+    SpendsByNonce owed;
     for (const RawTx& raw : spends) {
       if (Terms::of(raw).payer == key(payer) && open_on_chain(raw)) owed.add(Terms::of(raw), 0);
     }

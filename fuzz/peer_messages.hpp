@@ -59,7 +59,7 @@ class PeerMessages {
       case 4:
         return Request{input_.flag(), short_ids(), ids()};
       case 5:
-        return Clarify{short_ids()};
+        return GetFullIds{short_ids()};
       case 6:
         return tally();
       case 7:
@@ -71,13 +71,13 @@ class PeerMessages {
       case 10:
         return NextPage{};
       case 11:
-        return Survey{};
+        return GetSummary{};
       case 13:
         return input_.flag() ? Message(Full{input_.flag()}) : MoreConfirmed{};
       case 14:
         return input_.flag() ? Message(Confirmed{input_.flag(), bodies()}) : GetConfirmed{prefixes()};
       default:
-        return Nudge{};
+        return ResyncHint{};
     }
   }
 

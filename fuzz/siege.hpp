@@ -199,7 +199,7 @@ class Siege {
   VirtualLinks links_{testing::kToday};
   std::array<testing::TestNode, kNodes> nodes_;
   lab::SearchingPeer attacker_;
-  Pace own_pace_;
+  TokenBucket own_pace_;
   std::uint64_t own_nonce_ = 0;
   std::uint64_t own_count_ = 0;
   std::size_t payments_ = 0;

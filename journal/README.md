@@ -55,3 +55,6 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [searching-peer](searching-peer.md) | A hostile peer that finds attacks by itself |
 | [build-time](build-time.md) | Compiling each module as one file |
 | [bugs](bugs.md) | Every bug found, with its cause and its test |
+
+Older entries use names that have since changed: `Pace` is now `TokenBucket`, `Hearsay` is `Quarantine`, `Declined` is `RecentRejects`, `Survey` is
+`GetSummary`, `Nudge` is `ResyncHint`, `Clarify` is `GetFullIds`, `Scout` is `OutboundSelector`, and `Settlement` became `Policy` and `AccountPolicy`.

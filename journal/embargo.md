@@ -91,7 +91,7 @@ sender one time in six. Only the second row can be had, and every echo worked. O
 ### Witnesses
 
 The echo has to fail at nodes that hold no stem as well, or a probe would show who does. But some nodes must take one peer's word, or no fluff could
-start. So each public node is *wary* of a secret share of the payers ([hearsay.hpp](../src/relay/admission/hearsay.hpp)), and that share of the echoes fails.
+start. So each public node is *wary* of a secret share of the payers ([hearsay.hpp](../src/relay/admission/quarantine.hpp)), and that share of the echoes fails.
 The price is a flood that grows through fewer nodes. A prototype that drew for each transaction, on normal.toml with 1.5 s of load, seed 1:
 
 | wary of | witnesses | otherwise | to 99%: p50 / p99 | network overhead |

@@ -40,7 +40,7 @@ struct RelayStatus {
   std::vector<PeerStatus> peers;
   std::size_t missed = 0;  // confirmed payments that are still being fetched
   std::size_t declined =
-      0;  // peers' transactions that are known and were not taken: relay/admission/declined.hpp
+      0;  // peers' transactions that are known and were not taken: relay/admission/recent_rejects.hpp
 };
 
 class Relay final : public Endpoint {

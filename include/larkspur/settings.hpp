@@ -46,8 +46,8 @@ struct Settings {
   Delay push_delay = tuning::kPushDelay;
   Duration remote_margin = tuning::kRemoteMargin;
   unsigned launch_pushes = tuning::kLaunchPushes;
-  double wary_share = tuning::kWaryShare;
-  Duration hearsay_wait = tuning::kHearsayWait;
+  double quarantine_share = tuning::kWaryShare;
+  Duration quarantine_wait = tuning::kQuarantineWait;
   Duration tally_period = tuning::kTallyPeriod;
   Duration grace = tuning::kGrace;
   Duration request_timeout = tuning::kRequestTimeout;

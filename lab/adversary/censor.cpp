@@ -82,10 +82,10 @@ void Censor::receive(Now now, PeerId peer, wire::Message&& message) {
     spares_.push_back(peer);
   } else if (const auto* request = std::get_if<wire::Request>(&message)) {
     asked(now.time, peer, *request);
-  } else if (std::holds_alternative<wire::Survey>(message)) {
+  } else if (std::holds_alternative<wire::GetSummary>(message)) {
     links_.send(peer, wire::Summary{});
-  } else if (std::holds_alternative<wire::Summary>(message) && surveyed_at_) {
-    round_trip_ = now.time - *std::exchange(surveyed_at_, std::nullopt);
+  } else if (std::holds_alternative<wire::Summary>(message) && asked_for_summary_at_) {
+    round_trip_ = now.time - *std::exchange(asked_for_summary_at_, std::nullopt);
   }
 }
 
@@ -118,8 +118,8 @@ void Censor::assign_jobs(Time now) {
   if (!listener_ && !spares_.empty()) {
     listener_ = take_spare();
     links_.send(*listener_, wire::Subscribe{.offer = wire::kAllSlices});
-    links_.send(*listener_, wire::Survey{});  // only to measure the round trip
-    surveyed_at_ = now;
+    links_.send(*listener_, wire::GetSummary{});  // only to measure the round trip
+    asked_for_summary_at_ = now;
   }
   const std::size_t links = decoys_.size() + spares_.size();
   const std::size_t wanted = std::clamp<std::size_t>(links / kLinksPerDecoy, 1, kMostDecoys);
@@ -174,7 +174,7 @@ void Censor::tick(Now now) {
   if (time >= liveness_at_) {
     liveness_at_ = time + kLivenessEvery;
     links_.check_liveness(time);
-    while (const auto drop = links_.poll_condemned()) {
+    while (const auto drop = links_.poll_disconnect()) {
       if (!links_.is_open(drop->peer)) continue;
       forget(time, drop->peer);
       drops_.push(*drop);

@@ -80,7 +80,7 @@ class Censor final : public Caller {
   Fifo<HeldBack> held_back_;
   Time news_at_;
   Time liveness_at_;
-  std::optional<Time> surveyed_at_;
+  std::optional<Time> asked_for_summary_at_;
   Duration round_trip_{};
 };
 

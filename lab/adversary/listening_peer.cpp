@@ -15,7 +15,7 @@ void ListeningPeer::receive(Now now, PeerId peer, wire::Message&& message) {
   if (!links_.is_open(peer)) return;
   links_[peer].heard_at = now.time;
   if (hooks_.heard) hooks_.heard(now, peer, message);
-  if (std::holds_alternative<wire::Survey>(message)) links_.send(peer, wire::Summary{});
+  if (std::holds_alternative<wire::GetSummary>(message)) links_.send(peer, wire::Summary{});
 }
 
 void ListeningPeer::tick(Now now) {
@@ -31,7 +31,7 @@ std::optional<wire::Message> ListeningPeer::poll_transmit(Now now, PeerId peer) 
 }
 
 std::optional<Drop> ListeningPeer::poll_drop() {
-  const auto drop = links_.poll_condemned();
+  const auto drop = links_.poll_disconnect();
   if (drop) links_.close(drop->peer);
   return drop;
 }

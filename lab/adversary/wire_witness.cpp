@@ -88,7 +88,7 @@ void WireWitness::take_offer(Seen& link, const wire::Offer& offer) {
     if (offer.kind == wire::Offer::Kind::kFresh && ++link.shown[tx].offers > (shared ? 2 : 1) * kMostOffers)
       witness(Witnessed::What::kForwardedDuplicate, link, tx, "the same offer over and over");
   }
-  // Full ids also answer `Clarify`, as often as it is asked.
+  // Full ids also answer `GetFullIds`, as often as it is asked.
   for (const TxId& id : offer.ids) {
     if (const TxIndex tx = sent_.find(id); tx < link.shown.size()) link.shown[tx].in_pool = true;
   }

@@ -30,7 +30,7 @@ Design textbook() {
   settings.variant.slices = settings.variant.short_ids = false;
   settings.inbound_delay = Delay::exponential(5s);
   settings.launch_pushes = 0;
-  settings.wary_share = 0;
+  settings.quarantine_share = 0;
   return design;
 }
 

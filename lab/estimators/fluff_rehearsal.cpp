@@ -3,7 +3,7 @@
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <queue>
 
-#include "relay/admission/hearsay.hpp"
+#include "relay/admission/quarantine.hpp"
 
 namespace larkspur::lab {
 namespace {
@@ -35,13 +35,13 @@ Duration be_wary(const Knowledge& knowledge, const Arrival& arrival, Random& ran
   const Settings& settings = knowledge.settings;
   const KnownNode& node = knowledge.nodes[arrival.node];
   if (node.kind != NodeKind::kPublic || node.outbound < tuning::kLeastOutboundToWait ||
-      settings.wary_share == 0 || random.share() >= settings.wary_share) {
+      settings.quarantine_share == 0 || random.share() >= settings.quarantine_share) {
     return {};
   }
   const KnownLink& link = node.side(true)[random.below(node.outbound)];
-  const Duration handed = arrival.pushed ? Duration{} : settings.hearsay_wait / 3;
+  const Duration handed = arrival.pushed ? Duration{} : settings.quarantine_wait / 3;
   next.push({arrival.at + handed + from_seconds(link.latency), link.peer, arrival.node, true});
-  return settings.hearsay_wait;
+  return settings.quarantine_wait;
 }
 
 void pass_on(const Knowledge& knowledge, const Arrival& arrival, Random& random,

@@ -70,7 +70,7 @@ Charge charge_for(Witnessed::What what) {
 // or its payer reached a limit. That id was never in its pool, so it is no duplicate when it comes again.
 bool was_declined_in_between(const Evidence& evidence, const Witnessed& seen) {
   if (seen.first_at == kForever || !evidence.plan.settings.chain_ledger) return false;
-  const Duration wait_ended = seen.first_at + evidence.plan.settings.hearsay_wait + kAnswerLimit;
+  const Duration wait_ended = seen.first_at + evidence.plan.settings.quarantine_wait + kAnswerLimit;
   std::vector<Delivery> stream;
   evidence.record.deliveries(seen.node, stream);
   return std::ranges::none_of(stream, [&](const Delivery& each) {

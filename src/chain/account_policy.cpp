@@ -141,7 +141,7 @@ std::optional<Position> AccountPolicy::poll_coverage_change() {
     coverage_changes_.emplace();
     for (const auto& [key, payer] : payers_) {
       for (const auto& [nonce, entry] : payer.pending.spends().entries()) note_coverage_change(entry.handle);
-      for (const Commitments::Entry& entry : payer.others) note_coverage_change(entry.handle);
+      for (const SpendsByNonce::Entry& entry : payer.others) note_coverage_change(entry.handle);
     }
   }
   if (coverage_changes_->empty()) return std::nullopt;
@@ -169,7 +169,7 @@ void AccountPolicy::appended(Position position, const Header& header) {
   payer.pending.add(terms, position);
   if (!coverage_changes_) return;
   const std::uint64_t after = payer.pending.covered_end();
-  const Commitments::Entries& entries = payer.pending.spends().entries();
+  const SpendsByNonce::Entries& entries = payer.pending.spends().entries();
   const auto last = entries.lower_bound(std::max(before, after));
   for (auto each = entries.lower_bound(std::min(before, after)); each != last; ++each)
     note_coverage_change(each->second.handle);
@@ -189,15 +189,15 @@ void AccountPolicy::review(const PublicKey& key) {
   if (found == payers_.end()) return;
   Payer& payer = found->second;
   const std::uint64_t was_covered_end = payer.pending.covered_end();
-  std::vector<Commitments::Entry> all = std::move(payer.others);
+  std::vector<SpendsByNonce::Entry> all = std::move(payer.others);
   for (const auto& [nonce, entry] : payer.pending.spends().entries()) all.push_back(entry);
   // Within a nonce, what is open keeps its place.
   const auto rank = [&](Position position) { return std::pair(fate_of(position), position); };
-  std::ranges::sort(all, [&](const Commitments::Entry& one, const Commitments::Entry& other) {
+  std::ranges::sort(all, [&](const SpendsByNonce::Entry& one, const SpendsByNonce::Entry& other) {
     if (one.spend.nonce != other.spend.nonce) return one.spend.nonce < other.spend.nonce;
     return rank(one.handle) < rank(other.handle);
   });
-  all.erase(std::ranges::unique(all, {}, &Commitments::Entry::handle).begin(), all.end());
+  all.erase(std::ranges::unique(all, {}, &SpendsByNonce::Entry::handle).begin(), all.end());
 
   payer = Payer{nothing_pending(key)};
   const std::uint64_t next_nonce = payer.pending.covered_end();
@@ -218,7 +218,7 @@ void AccountPolicy::review(const PublicKey& key) {
   }
   if (!payer.others.empty()) payer.review_at = std::min(payer.review_at, last_aside);
   payer.others.shrink_to_fit();
-  const Commitments::Entries& kept = payer.pending.spends().entries();
+  const SpendsByNonce::Entries& kept = payer.pending.spends().entries();
   for (const auto& [nonce, entry] : kept) {
     if ((nonce < was_covered_end) != (nonce < payer.pending.covered_end()))
       note_coverage_change(entry.handle);

@@ -65,8 +65,8 @@ class AccountPolicy final : public Policy {
     // A block may come in pieces, its accounts last. So a confirmed spend stays here, and counts against the
     // balance, until the account has moved past it.
     PendingSpends pending;
-    std::vector<Commitments::Entry> others;  // set aside, or awaiting a review
-    Minute review_at = ~Minute{0};           // when a pending spend first expires, or all the others have
+    std::vector<SpendsByNonce::Entry> others;  // set aside, or awaiting a review
+    Minute review_at = ~Minute{0};             // when a pending spend first expires, or all the others have
 
     void add_other(const Spend& spend, Position position) { others.push_back({spend, position}); }
   };

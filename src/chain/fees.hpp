@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "chain/commitments.hpp"
+#include "chain/spends_by_nonce.hpp"
 #include "larkspur/settings.hpp"
 
 namespace larkspur {

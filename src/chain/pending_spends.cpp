@@ -58,7 +58,7 @@ void PendingSpends::add(const Spend& spend, std::uint64_t handle) {
 // Each turn takes one nonce out of `surplus_` for good, or ends the loop.
 void PendingSpends::shorten_reach() {
   const std::uint64_t first = account_.next_nonce;
-  const Commitments::Entries& entries = spends_.entries();
+  const SpendsByNonce::Entries& entries = spends_.entries();
   while (nonces_that_fit() < reach_) {
     const bool wraps = reach_ - 1 > UINT64_MAX - first;
     const std::uint64_t highest =

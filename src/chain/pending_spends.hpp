@@ -24,7 +24,7 @@
 // lookups, on average.
 #pragma once
 
-#include "chain/commitments.hpp"
+#include "chain/spends_by_nonce.hpp"
 
 namespace larkspur {
 
@@ -50,7 +50,7 @@ class PendingSpends {
   // Takes it, whatever the verdict. Its nonce is the account's next or higher.
   void add(const Spend& spend, std::uint64_t handle);
 
-  const Commitments& spends() const { return spends_; }
+  const SpendsByNonce& spends() const { return spends_; }
   // The lowest nonce that is not covered.
   std::uint64_t covered_end() const { return account_.next_nonce + covered_; }
 
@@ -65,7 +65,7 @@ class PendingSpends {
 
   Account account_;
   std::size_t cap_;
-  Commitments spends_;
+  SpendsByNonce spends_;
   Exposure surplus_;  // of all the nonces within reach but the last
   Exposure covered_exposure_;
   // Both count nonces from the account's next.

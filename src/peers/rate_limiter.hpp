@@ -2,7 +2,7 @@
 // full.
 #pragma once
 
-#include "relay/containers/pace.hpp"
+#include "relay/containers/token_bucket.hpp"
 
 namespace larkspur {
 
@@ -25,7 +25,7 @@ class RateLimiter {
 
  private:
   Rate rate_;
-  Pace pace_;
+  TokenBucket pace_;
 };
 
 }  // namespace larkspur

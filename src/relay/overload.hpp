@@ -7,7 +7,7 @@
 #pragma once
 
 #include "larkspur/settings.hpp"
-#include "relay/containers/pace.hpp"
+#include "relay/containers/token_bucket.hpp"
 
 namespace larkspur {
 
@@ -27,7 +27,7 @@ class Overload {
   std::uint64_t admitted_ = 0;  // since then
   std::vector<double> loads_;   // the latest measurements since the last cut
   std::optional<double> cap_;   // payments a second
-  Pace pace_;
+  TokenBucket pace_;
 };
 
 }  // namespace larkspur

@@ -56,7 +56,7 @@ struct Relay::Parts {
   void run_admission(Now now);
   void forget(Time now, PeerId peer);
   void review(Now now);
-  void drop_condemned(Time now);
+  void drop_scheduled(Time now);
 
   Settings settings;
   const Pool& pool;
@@ -73,7 +73,7 @@ struct Relay::Parts {
   Embargo embargo;
   std::unique_ptr<StemRoutes> routes;
   StemQueues stem_queues;
-  PerPeer<Pace> stem_paces;
+  PerPeer<TokenBucket> stem_paces;
   OwnPayments own;
   Overload overload;
   Minute last_minute;
@@ -98,7 +98,7 @@ std::optional<Refusal> Relay::Parts::refusal_of(Time now, const Transaction& tra
 
 void Relay::Parts::take_stem(Now now, PeerId peer, const wire::Stem& stem) {
   for (const RawTx& raw : stem.transactions) {
-    if (links.any_condemned() || !admission.has_room()) return;
+    if (links.any_to_disconnect() || !admission.has_room()) return;
     if (admission.has(raw.id())) continue;
     if (!settings.listens &&
         !stem_paces[peer].take(now.time, settings.home_stem_interval, tuning::kHomeStemsAtOnce))
@@ -121,7 +121,7 @@ void Relay::Parts::take_stem(Now now, PeerId peer, const wire::Stem& stem) {
 void Relay::Parts::take_bodies(Now now, PeerId peer, wire::Bodies&& bodies) {
   const bool catching_up = fluff.fetcher().open_pages(peer) > 0;
   for (RawTx& raw : bodies.transactions) {
-    if (links.any_condemned()) return;
+    if (links.any_to_disconnect()) return;
     auto candidate = fluff.arrived(now.time, peer, std::move(raw));
     if (!candidate) continue;
     if (candidate->source == Candidate::Source::kCatchUp)
@@ -133,12 +133,12 @@ void Relay::Parts::take_bodies(Now now, PeerId peer, wire::Bodies&& bodies) {
 
 void Relay::Parts::take_confirmed(Now now, PeerId peer, wire::Confirmed&& answer) {
   if (!sync.missed().expects(peer, answer.transactions.size()))
-    return links.condemn(peer, Drop::Why::kMisbehaved);
+    return links.schedule_disconnect(peer, Drop::Why::kMisbehaved);
   const Position before = pool.end();
   for (RawTx& raw : answer.transactions) {
     admit(now,
           {.raw = std::move(raw), .source = Candidate::Source::kConfirmed, .backlog = true, .from = peer});
-    if (links.any_condemned()) return;
+    if (links.any_to_disconnect()) return;
   }
   sync.confirmed_answered(now.time, peer, pool.end() - before, answer.last);
 }
@@ -166,8 +166,8 @@ void Relay::Parts::forget(Time now, PeerId peer) {
   own.links_changed(now);
 }
 
-void Relay::Parts::drop_condemned(Time now) {
-  while (const auto drop = links.poll_condemned()) {
+void Relay::Parts::drop_scheduled(Time now) {
+  while (const auto drop = links.poll_disconnect()) {
     if (!links.is_open(drop->peer)) continue;
     forget(now, drop->peer);
     drops.push(*drop);
@@ -256,14 +256,14 @@ void Relay::settle(Now now, const Block& block) {
   parts_->sync.block_added(now, block);
   parts_->fluff.reconsider(now.time);
   parts_->own.verdicts_changed(now.time);
-  parts_->drop_condemned(now.time);
+  parts_->drop_scheduled(now.time);
 }
 
 void Relay::unsettle(Now now, const Rollback& rollback) {
   parts_->admission.rolled_back(now.time, rollback);
   parts_->sync.rolled_back(now.time, rollback);
   parts_->own.verdicts_changed(now.time);
-  parts_->drop_condemned(now.time);
+  parts_->drop_scheduled(now.time);
 }
 
 Policy& Relay::policy() { return parts_->admission.policy(); }
@@ -286,7 +286,7 @@ RelayStatus Relay::status(Now now) const {
   const CatchUp& catch_up = parts_->sync.catch_up();
   RelayStatus status{.behind = fluff.fetcher().behind(now.time),
                      .missed = parts_->sync.missed().sought(),
-                     .declined = parts_->admission.declined().count()};
+                     .declined = parts_->admission.rejects().count()};
   status.ready = !status.behind && closed_minutes(now) == 0 && catch_up.caught_up(now.time);
   for (const PeerId peer : parts_->links.all()) {
     const Link& link = parts_->links[peer];
@@ -316,12 +316,12 @@ void Relay::connected(Now now, PeerId peer, LinkInfo link) {
   parts.fluff.connected(now.time, peer);
   parts.sync.connected(now.time, peer);
   parts.own.links_changed(now.time);
-  parts.drop_condemned(now.time);
+  parts.drop_scheduled(now.time);
 }
 
 void Relay::disconnected(Now now, PeerId peer) {
   if (parts_->links.is_open(peer)) parts_->forget(now.time, peer);
-  parts_->drop_condemned(now.time);
+  parts_->drop_scheduled(now.time);
 }
 
 void Relay::receive(Now now, PeerId peer, wire::Message&& message) {
@@ -336,7 +336,7 @@ void Relay::receive(Now now, PeerId peer, wire::Message&& message) {
   if (unknown != nullptr) {
     parts.links.wasted(now.time, peer, unknown->fields.size());
   } else if (link.greeted == (hello != nullptr)) {
-    parts.links.condemn(peer, Drop::Why::kMisbehaved);
+    parts.links.schedule_disconnect(peer, Drop::Why::kMisbehaved);
   } else if (hello != nullptr) {
     link.greeted = true;
     link.listens |= hello->listens;
@@ -358,13 +358,13 @@ void Relay::receive(Now now, PeerId peer, wire::Message&& message) {
   }
   parts.run_admission(now);
   parts.fluff.send_requests(now.time);
-  parts.drop_condemned(now.time);
+  parts.drop_scheduled(now.time);
 }
 
 void Relay::tick(Now now) {
   Parts& parts = *parts_;
   if (now.time >= parts.review_at) parts.review(now);
-  parts.drop_condemned(now.time);
+  parts.drop_scheduled(now.time);
   while (const auto transaction = parts.embargo.poll_expired(now.time)) {
     if (transaction->expiry() > now.minute)
       parts.admit(now, Candidate::local(*transaction, Candidate::Source::kStem));
@@ -374,17 +374,17 @@ void Relay::tick(Now now) {
     if (auto hops = parts.routes->poll_first_hops())
       parts.actions.push(action::RememberFirstHops{std::move(*hops)});
   }
-  parts.admission.hearsay().tick(now.time);
+  parts.admission.quarantine().tick(now.time);
   parts.fluff.tick(now.time);
   parts.run_admission(now);
   parts.fluff.send_requests(now.time);
   parts.sync.tick(now.time);
-  parts.drop_condemned(now.time);
+  parts.drop_scheduled(now.time);
 }
 
 Time Relay::deadline() const {
   return std::min({parts_->review_at, parts_->embargo.deadline(), parts_->own.deadline(),
-                   parts_->admission.hearsay().deadline(), parts_->fluff.deadline(),
+                   parts_->admission.quarantine().deadline(), parts_->fluff.deadline(),
                    parts_->sync.deadline()});
 }
 

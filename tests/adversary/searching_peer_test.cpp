@@ -110,13 +110,13 @@ TEST(SearchingPeer, CanOfferItsOwnTransactionsAndThenSupplyThem) {
 }
 
 TEST(SearchingPeer, AGreedyRuleKeepsToItsBudgetAndStarvesNoOther) {
-  Victim victim(
-      program_of({{.trigger = Trigger::kPeriod, .wait = 20ms, .steps = {offer_of(Source::kInvented, 4000)}},
-                  {.trigger = Trigger::kPeriod, .wait = 1s, .steps = {{.type = kTypeOf<wire::Nudge>}}}}));
+  Victim victim(program_of(
+      {{.trigger = Trigger::kPeriod, .wait = 20ms, .steps = {offer_of(Source::kInvented, 4000)}},
+       {.trigger = Trigger::kPeriod, .wait = 1s, .steps = {{.type = kTypeOf<wire::ResyncHint>}}}}));
   victim.run(10s);
   // Two offers a second, and eight seconds' worth saved up.
   EXPECT_NEAR(static_cast<double>(victim.all<wire::Offer>(0).size()), 36, 1);
-  EXPECT_EQ(victim.all<wire::Nudge>(0).size(), 10U);
+  EXPECT_EQ(victim.all<wire::ResyncHint>(0).size(), 10U);
 }
 
 TEST(MessageForge, AFloodOfIdsTakesBoundedMemory) {

@@ -95,9 +95,9 @@ TEST(PendingSpends, TheWorstOrderComesCloseToTheStatedBoundAndStaysWithinIt) {
   }
 }
 
-TEST(Commitments, AgreeWithASumOverAllSpendsUnderRandomOperations) {
+TEST(SpendsByNonce, AgreeWithASumOverAllSpendsUnderRandomOperations) {
   std::mt19937_64 dice(1);
-  Commitments commitments;
+  SpendsByNonce commitments;
   std::map<std::uint64_t, Spend> model;
   for (std::uint64_t handle = 0; handle < 1000; ++handle) {
     commitments.add(model[handle] = {dice() % 8, dice(), static_cast<std::uint32_t>(dice() % 1024)}, handle);

@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 
 from payments import Wallet, tx_id
-from raw_peer import DIGESTS, FULL, NEXT_PAGE, OFFER, REQUEST, SUBSCRIBE, SUMMARY, SURVEY
+from raw_peer import DIGESTS, FULL, NEXT_PAGE, OFFER, REQUEST, SUBSCRIBE, SUMMARY, GET_SUMMARY
 from raw_peer import RawPeer, named_in, offer
 from siege import stranger_host
 
@@ -141,7 +141,7 @@ class FalseBacklog:
 
     def step(self):
         for message in self.link.poll():
-            if message[:1] == SURVEY:
+            if message[:1] == GET_SUMMARY:
                 self.link.send(SUMMARY + b"\1" + struct.pack("<IIQ", int(time.time() // 60) + 20, 1, 1))
             elif message[:1] in (DIGESTS, NEXT_PAGE):
                 self.page_wanted = True
@@ -169,7 +169,7 @@ class HollowPeer:
     def claim_full(self, full):
         """Returns once the node has read the claim, which it has when it answers a later survey."""
         self.to_send.put(FULL + bytes([full]))
-        self.to_send.put(SURVEY)
+        self.to_send.put(GET_SUMMARY)
         assert self.summaries.acquire(timeout=30)
 
     def step(self):
@@ -180,7 +180,7 @@ class HollowPeer:
         while not self.to_send.empty():
             self.link.send(self.to_send.get())
         for message in self.link.poll():
-            if message[:1] == SURVEY:
+            if message[:1] == GET_SUMMARY:
                 self.link.send(SUMMARY + b"\0")
             elif message[:1] == SUMMARY:
                 self.summaries.release()

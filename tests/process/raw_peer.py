@@ -11,8 +11,8 @@ from nacl import bindings as sodium
 
 from nodes import connect
 
-HELLO, KEEP_ALIVE, STEM, SUBSCRIBE, OFFER, REQUEST, BODIES, CLARIFY = (bytes([number]) for number in range(8))
-SURVEY, SUMMARY, DIGESTS, NEXT_PAGE, FULL = (bytes([number]) for number in (10, 11, 12, 13, 19))
+HELLO, KEEP_ALIVE, STEM, SUBSCRIBE, OFFER, REQUEST, BODIES, GET_FULL_IDS = (bytes([number]) for number in range(8))
+GET_SUMMARY, SUMMARY, DIGESTS, NEXT_PAGE, FULL = (bytes([number]) for number in (10, 11, 12, 13, 19))
 PREAMBLE = b"LSP\1\1test"  # a greeting up to its key
 
 

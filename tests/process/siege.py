@@ -13,7 +13,7 @@ import time
 from contextlib import contextmanager, suppress
 
 from payments import Wallet, tx_id
-from raw_peer import BODIES, CLARIFY, DIGESTS, KEEP_ALIVE, OFFER, PREAMBLE, REQUEST, STEM, SURVEY, RawPeer, listed
+from raw_peer import BODIES, GET_FULL_IDS, DIGESTS, KEEP_ALIVE, OFFER, PREAMBLE, REQUEST, STEM, GET_SUMMARY, RawPeer, listed
 
 
 def stranger_host():
@@ -41,9 +41,9 @@ def diets(held):
         lambda: (OFFER + b"\0" + listed(os.urandom(4 * 4096)) + bytes(5) for _ in itertools.count()),
         lambda: forever(OFFER + b"\0" + held_ids + bytes(5)),
         lambda: forever(REQUEST + b"\0" + held_ids + b"\0"),
-        lambda: forever(CLARIFY + held_ids),
+        lambda: forever(GET_FULL_IDS + held_ids),
         lambda: forever(KEEP_ALIVE),
-        lambda: [SURVEY, DIGESTS + b"\1" + held[0][93:97] + b"\1" + struct.pack("<I", 1)],
+        lambda: [GET_SUMMARY, DIGESTS + b"\1" + held[0][93:97] + b"\1" + struct.pack("<I", 1)],
     ]
 
 

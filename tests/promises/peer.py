@@ -80,7 +80,7 @@ class Peer:
             self.link.writer.close()
 
     def _answer(self, kind, fields):
-        if kind == wire.SURVEY:
+        if kind == wire.GET_SUMMARY:
             self.send(wire.SUMMARY, [])
         elif kind in (wire.DIGESTS, wire.NEXT_PAGE):
             self.send(wire.OFFER, wire.LAST_PAGE, [], None, [])

@@ -107,14 +107,14 @@ async def test_wallets_are_refused_only_while_most_outbound_peers_are_full(bench
     await bench.pay(hub, earlier)
     for peer in claimants:
         peer.send(wire.FULL, True)
-        await peer.ask(wire.SUMMARY, wire.SURVEY)
+        await peer.ask(wire.SUMMARY, wire.GET_SUMMARY)
     raw = wallet.pay()
     if full == 3:
         answer = await hub.api.submit(raw)
         assert answer.outcome == (503, "pool-full") and "retry-after" in answer.headers
         await bench.pay(hub, earlier)
         claimants[0].send(wire.FULL, False)
-        await claimants[0].ask(wire.SUMMARY, wire.SURVEY)
+        await claimants[0].ask(wire.SUMMARY, wire.GET_SUMMARY)
     await bench.pay(hub, raw)
 
 

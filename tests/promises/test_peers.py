@@ -24,7 +24,7 @@ async def test_a_second_implementation_can_catch_up(bench, wallet):
     minutes = {}
     for raw in payments:
         minutes.setdefault(int.from_bytes(raw[93:97], "little"), []).append(id_of(raw))
-    (summary,) = await peer.ask(wire.SUMMARY, wire.SURVEY)
+    (summary,) = await peer.ask(wire.SUMMARY, wire.GET_SUMMARY)
     assert sorted(summary) == [
         [minute, len(ids), sum(int.from_bytes(bytes.fromhex(tx)[8:16], "little") for tx in ids) % 2**64]
         for minute, ids in sorted(minutes.items())]
@@ -37,14 +37,14 @@ async def test_a_second_implementation_can_catch_up(bench, wallet):
     assert (kind, sorted(shorts)) == (wire.LAST_PAGE, sorted(map(wire.short_id, differing)))
     assert checksum == wire.salted_xor(differing, peer.messages(wire.HELLO)[0][1]) % 2**32
     assert await peer.ask(wire.BODIES, wire.REQUEST, True, [wire.short_id(lacking)], []) == [payments[:1]]
-    assert (await peer.ask(wire.OFFER, wire.CLARIFY, [wire.short_id(lacking)]))[3] == [bytes.fromhex(lacking)]
+    assert (await peer.ask(wire.OFFER, wire.GET_FULL_IDS, [wire.short_id(lacking)]))[3] == [bytes.fromhex(lacking)]
 
 
 async def test_a_peer_hears_what_it_subscribed_to_once_and_tallies_add_up(bench, wallet):
     hub = await bench.node(public=True)
     source, silent, subscriber = [await bench.peer(hub, listens=listens) for listens in (True, False, False)]
     subscriber.subscribe(push=0xFFFF, offer=0xFF0000, tallies=True)
-    await subscriber.ask(wire.SUMMARY, wire.SURVEY)
+    await subscriber.ask(wire.SUMMARY, wire.GET_SUMMARY)
     payments = [wallet.pay() for _ in range(100)]
     ids = [id_of(raw) for raw in payments]
     source.offer(payments)
@@ -104,9 +104,9 @@ async def test_a_held_stem_cannot_be_probed_for(bench, wallet):
     await until(lambda: sender.ids_in(wire.STEM) or prober.ids_in(wire.STEM), 10)  # Inwards, it may go straight back.
 
     prober.send(wire.REQUEST, False, shorts, [bytes.fromhex(tx) for tx in ids])
-    prober.send(wire.CLARIFY, shorts)
+    prober.send(wire.GET_FULL_IDS, shorts)
     prober.send(wire.DIGESTS, [(int.from_bytes(held[93:97], "little"), [1])])
-    assert await prober.ask(wire.SUMMARY, wire.SURVEY) == [[]]
+    assert await prober.ask(wire.SUMMARY, wire.GET_SUMMARY) == [[]]
     answers = [await hub.api.transaction(tx) for tx in ids]
     assert [answer.status for answer in answers] == [404, 404] and answers[0].body == answers[1].body
     assert (await hub.api.status())["pool"] == {"transactions": 0, "bytes": 0} and await hub.api.page() == []
@@ -126,8 +126,8 @@ async def test_a_nodes_own_payment_cannot_be_probed_for(bench, wallet):
     await until(onward.stems, 10)
     (prober,) = onward.peers
     prober.send(wire.REQUEST, False, [wire.short_id(tx)], [bytes.fromhex(tx)])
-    prober.send(wire.CLARIFY, [wire.short_id(tx)])
-    assert await prober.ask(wire.SUMMARY, wire.SURVEY) == [[]]
+    prober.send(wire.GET_FULL_IDS, [wire.short_id(tx)])
+    assert await prober.ask(wire.SUMMARY, wire.GET_SUMMARY) == [[]]
     assert not prober.ids_in(wire.BODIES) and not any(full_ids for *_, full_ids in prober.messages(wire.OFFER))
 
 
@@ -175,7 +175,7 @@ async def test_links_end_for_silence_surveys_waste_and_nonsense_and_the_node_liv
     silent.keeping_alive.cancel()
     greeter.send(wire.HELLO, False, 1, 0)
     for _ in range(20):
-        surveyor.send(wire.SURVEY)
+        surveyor.send(wire.GET_SUMMARY)
         waster.send(wire.BODIES, pooled)
     draw = random.Random(1)
     for kind in range(max(wire.LAYOUTS) + 2):
@@ -207,7 +207,7 @@ async def test_catch_up_offers_the_newest_first_and_then_the_rest_from_the_oldes
     await hub.holds(map(id_of, payments))
     shorts = [wire.short_id(tx) for tx in await hub.api.ids()]
     peer, minutes = await bench.peer(hub), {int.from_bytes(raw[93:97], "little") for raw in payments}
-    await peer.ask(wire.SUMMARY, wire.SURVEY)
+    await peer.ask(wire.SUMMARY, wire.GET_SUMMARY)
     pages = [await peer.ask(wire.OFFER, wire.DIGESTS, [(minute, [1]) for minute in sorted(minutes)])]
     while pages[-1][0] != wire.LAST_PAGE:
         pages.append(await peer.ask(wire.OFFER, wire.NEXT_PAGE))

@@ -65,7 +65,7 @@ async def push(bench, node, payments):
         peer = await bench.peer(node)
         for i in range(start, min(start + 9900, len(payments)), 330):
             peer.send(wire.BODIES, payments[i : i + 330])
-        await peer.ask(wire.SUMMARY, wire.SURVEY)
+        await peer.ask(wire.SUMMARY, wire.GET_SUMMARY)
         peer.close()
 
 

@@ -125,7 +125,7 @@ async def test_repeats_of_a_held_payment_neither_prolong_the_wait_nor_are_forwar
     watched = await Watched.start(bench)
     reader = await bench.peer(watched.node)
     reader.subscribe(push=wire.ALL_SLICES)
-    await reader.ask(wire.SUMMARY, wire.SURVEY)
+    await reader.ask(wire.SUMMARY, wire.GET_SUMMARY)
     payments = [wallet.pay() for wallet in payers()]
     await watched.hold(payments)
     for kind in (wire.BODIES, wire.STEM) * 3:

@@ -8,8 +8,8 @@ import struct
 
 from nacl import bindings
 
-(HELLO, KEEP_ALIVE, STEM, SUBSCRIBE, OFFER, REQUEST, BODIES, CLARIFY, TALLY, ITEMIZE, SURVEY, SUMMARY, DIGESTS,
- NEXT_PAGE, NUDGE, INTRODUCE, ADDRESSES) = range(17)
+(HELLO, KEEP_ALIVE, STEM, SUBSCRIBE, OFFER, REQUEST, BODIES, GET_FULL_IDS, TALLY, ITEMIZE, GET_SUMMARY, SUMMARY, DIGESTS,
+ NEXT_PAGE, RESYNC_HINT, INTRODUCE, ADDRESSES) = range(17)
 FULL, GET_CONFIRMED, CONFIRMED, MORE_CONFIRMED = range(19, 23)
 FRESH, ITEMIZED, PAGE, LAST_PAGE = range(4)
 VISIT, GOODBYE, WELCOME = 0, 0, 1
@@ -31,14 +31,14 @@ LAYOUTS = {
     OFFER: ("B", ["I"], ("?", 1, "I"), ["32s"]),
     REQUEST: ("B", ["I"], ["32s"]),
     BODIES: (Transactions,),
-    CLARIFY: (["I"],),
+    GET_FULL_IDS: (["I"],),
     TALLY: ("B", ["Q"], ("?", 1, "I")),
     ITEMIZE: ("B", ["H"]),
-    SURVEY: (),
+    GET_SUMMARY: (),
     SUMMARY: ([("I", "I", "Q")],),
     DIGESTS: ([("I", ["I"])],),
     NEXT_PAGE: (),
-    NUDGE: (),
+    RESYNC_HINT: (),
     INTRODUCE: ("B", "H", ("16s", "H")),
     ADDRESSES: ("B", [("16s", "H")]),
     FULL: ("B",),

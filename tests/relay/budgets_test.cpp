@@ -43,7 +43,7 @@ TEST_F(Budgets, AskingForTheSameBodiesAgainAndAgainIsServedAFewTimesAndThenEndsT
 }
 
 TEST_F(Budgets, AskingForTheSameFullIdsAgainAndAgainIsServedAFewTimes) {
-  repeat(wire::Clarify{short_ids(held)}, 300);
+  repeat(wire::GetFullIds{short_ids(held)}, 300);
   EXPECT_LT(stranger.out.bytes, 21 * 1000 * 33);
 }
 
@@ -81,9 +81,10 @@ TEST_F(Budgets, ExpiredAndHeldTransactionsCostNoCheckNoAnswerAndNoLink) {
 
 TEST_F(Budgets, AStormOfMessagesThatNameNoTransactionEndsTheLink) {
   using namespace wire;
-  for (const Message& message : std::vector<Message>{
-           KeepAlive{}, Stem{}, Subscribe{}, Offer{}, Request{}, Bodies{}, Clarify{}, Tally{}, Summary{},
-           Digests{}, NextPage{}, Nudge{}, Full{}, GetConfirmed{}, Confirmed{}, MoreConfirmed{}, Unknown{}}) {
+  for (const Message& message :
+       std::vector<Message>{KeepAlive{}, Stem{}, Subscribe{}, Offer{}, Request{}, Bodies{}, GetFullIds{},
+                            Tally{}, Summary{}, Digests{}, NextPage{}, ResyncHint{}, Full{}, GetConfirmed{},
+                            Confirmed{}, MoreConfirmed{}, Unknown{}}) {
     TestLink& link = network.script(node, kInbound);
     for (int count = 0; count < 17'000; ++count) network.say(link, message);
     EXPECT_EQ(link.dropped, Drop::Why::kMisbehaved) << "type " << message.index();
@@ -102,7 +103,7 @@ TEST(Budget, HangingUpAndDiallingAgainBuysNoMorePassesOverThePool) {
     network.run(200ms);
     for (TestLink* link : links) {
       network.say(*link, wire::Summary{{{kToday + 30, 1, 1}}});
-      network.say(*link, wire::Survey{});
+      network.say(*link, wire::GetSummary{});
       network.say(*link, wire::Digests{{{kToday + 30, {1}}}});
       network.hang_up(*link);
     }
@@ -142,7 +143,7 @@ TEST(Counters, TalliesStillRepairAfterTheirNumberHasWrapped) {
   TestNode& reader = network.add(home(settings));
   TestLink& link = network.dial(reader, source);
   network.run(250 * settings.tally_period);
-  const std::size_t surveys = link.out.all<wire::Survey>().size();
+  const std::size_t summary_requests = link.out.all<wire::GetSummary>().size();
   for (std::uint64_t nonce = 0; nonce < 12; ++nonce) {
     // Each push is lost, and each answer to a request is not.
     link.back.tamper = [&, nonce](wire::Message& message) {
@@ -153,7 +154,7 @@ TEST(Counters, TalliesStillRepairAfterTheirNumberHasWrapped) {
     ASSERT_TRUE(network.run_until([&] { return reader.has(payment(nonce)); }, 1s)) << nonce;
   }
   EXPECT_GT(link.back.all<wire::Tally>().size(), 258);
-  EXPECT_EQ(link.out.all<wire::Survey>().size(), surveys) << "it was catch-up that repaired";
+  EXPECT_EQ(link.out.all<wire::GetSummary>().size(), summary_requests) << "it was catch-up that repaired";
 }
 
 TEST(EntryAllowance, ComesBackSlowlyWithTimeAndQuicklyWithThePool) {

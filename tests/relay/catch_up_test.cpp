@@ -116,8 +116,8 @@ TEST(CatchUp, ManyInboundLinksShareOneBudgetAndAnHonestOneStillGetsItsTurn) {
       const Minute expiry = Draft{}.expiry;
       for (TestLink* pest : pests) {
         for (const wire::Message& message : std::vector<wire::Message>{
-                 wire::Survey{}, wire::Digests{{{expiry, {0}}}}, wire::Summary{{{expiry, 1, 1}}},
-                 wire::Offer{.kind = wire::Offer::Kind::kLastPage}, wire::Nudge{}}) {
+                 wire::GetSummary{}, wire::Digests{{{expiry, {0}}}}, wire::Summary{{{expiry, 1, 1}}},
+                 wire::Offer{.kind = wire::Offer::Kind::kLastPage}, wire::ResyncHint{}}) {
           network.say(*pest, message);
         }
       }

@@ -1,8 +1,8 @@
 // Nodes on the chain's ledger, and the blocks and payments that go with them.
 #pragma once
 
-#include "chain/commitments.hpp"
 #include "chain/larkspur_chain.hpp"
+#include "chain/spends_by_nonce.hpp"
 #include "tests/relay/test_network.hpp"
 
 namespace larkspur::testing {

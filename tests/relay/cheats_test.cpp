@@ -147,12 +147,12 @@ TEST_F(Cheats, TwoDeclinedSpendsWithOneShortIdAreNotReconciledAfterEveryBlock) {
   network.inject(node, spends(1, 0, 5));
   network.inject(peer, {spend(1, nonce), spend(1, nonces.at(spend(1, nonce).id().short_id()))});
   network.run(kSettle);
-  const std::size_t surveys = link.out.all<wire::Survey>().size();
+  const std::size_t summary_requests = link.out.all<wire::GetSummary>().size();
   for (int block = 0; block < 5; ++block) {
     settle_both(funding(2, kRich));
     network.run(5s);
   }
-  EXPECT_EQ(link.out.all<wire::Survey>().size(), surveys);
+  EXPECT_EQ(link.out.all<wire::GetSummary>().size(), summary_requests);
 }
 
 TEST_F(Cheats, ASpammerCannotMakeUsForgetWhatWeDeclinedOfAnHonestPeer) {

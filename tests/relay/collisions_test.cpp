@@ -32,7 +32,7 @@ TEST(Collisions, AnOfferOfTheTwinOfWhatWeHoldIsClarified) {
   network.run(1s);
   network.inject(second, {twins()[1]});
   EXPECT_TRUE(network.run_until([&] { return first.has(twins()); }, 1s));
-  EXPECT_EQ(link.out.all<wire::Clarify>().size(), 1);
+  EXPECT_EQ(link.out.all<wire::GetFullIds>().size(), 1);
 }
 
 TEST(Collisions, TheOldestMatchIsNamedInFullHoweverManyDecoysShareItsShortId) {
@@ -42,7 +42,7 @@ TEST(Collisions, TheOldestMatchIsNamedInFullHoweverManyDecoysShareItsShortId) {
   for (Position position = 0; position < held.size(); ++position)
     node.pool.ground_matches.push_back(position);
   TestLink& link = network.script(node, Direction::kInbound);
-  network.say(link, wire::Clarify{{held[0].id().short_id()}});
+  network.say(link, wire::GetFullIds{{held[0].id().short_id()}});
   network.run(10ms);
   EXPECT_TRUE(link.out.carried<wire::Offer>(held[0]));
   EXPECT_FALSE(link.out.carried<wire::Offer>(held[99]));

@@ -26,10 +26,10 @@ TEST(Embargo, ARelayPassesAStemOnAtOnceAndFluffsItIfItIsSwallowed) {
 
 TEST(Embargo, AStemThatComesBackAsFluffIsNotLaunchedAgain) {
   for (const bool wary : {false, true}) {
-    // Just before the embargo ends, the timer runs out while a wary node is waiting for witnesses.
+    // Just before the embargo ends, the timer runs out while a wary node is waiting for announcers.
     for (const Duration after : {Duration(10ms), kSettings.relay_embargo.least - 10ms}) {
       Settings settings = stem_relay();
-      settings.wary_share = wary ? 1 : 0;
+      settings.quarantine_share = wary ? 1 : 0;
       Watched world(settings);
       world.network.say(*world.peers[0], wire::Stem{{kSecret}});
       world.network.run(after);

@@ -18,7 +18,7 @@ class FalseBacklog : public ::testing::Test {
     for (int round = 0; round < 100; ++round, network.run(100ms)) {
       for (; read < liar.out.log.size(); ++read) {
         const wire::Message message = liar.out.log[read].message;
-        if (std::holds_alternative<wire::Survey>(message))
+        if (std::holds_alternative<wire::GetSummary>(message))
           network.say(liar, wire::Summary{{{kToday + 30, 1, 1}}});
         if (std::holds_alternative<wire::Digests>(message) || std::holds_alternative<wire::NextPage>(message))
           page(liar, supplied.empty() ? first : each);

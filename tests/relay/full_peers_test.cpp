@@ -88,7 +88,7 @@ TEST_P(OwnFluff, IsAskedAboutOnlyAtItsFirstHopIfThatAnswers) {
   network.submit(node, own);
   network.run(kPromised);
   EXPECT_FALSE(node.relay->relaying(own.id()));
-  for (TestLink* link : links) EXPECT_EQ(link->out.all<wire::Clarify>().empty(), link != first_hop);
+  for (TestLink* link : links) EXPECT_EQ(link->out.all<wire::GetFullIds>().empty(), link != first_hop);
 }
 
 TEST_P(OwnFluff, IsSeenThroughAnotherPeerIfItsFirstHopNeverAnswers) {

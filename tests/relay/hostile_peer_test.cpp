@@ -178,7 +178,7 @@ TEST(HostilePeer, IsDroppedForASecondHelloForSilenceAndForEndlessSurveys) {
   const auto peers = network.scripts(node, kInbound, 4);
   network.say(*peers[0], wire::Hello{});
   peers[1]->keeps_alive = false;
-  for (int count = 0; count < 100; ++count) network.say(*peers[2], wire::Survey{});
+  for (int count = 0; count < 100; ++count) network.say(*peers[2], wire::GetSummary{});
   network.run(kSettings.dead_after - 1ms);
   EXPECT_TRUE(peers[1]->open);
   network.run(1s);
@@ -194,9 +194,9 @@ TEST(HostilePeer, IsDroppedForProvokingAnswersThatItDoesNotRead) {
   TestNode& node = network.add(listening(), held);
   TestLink& link = network.script(node, kInbound);
   link.out.frozen = true;
-  wire::Clarify clarify;
-  for (const RawTx& raw : held) clarify.short_ids.push_back(raw.id().short_id());
-  for (int count = 0; count < 20; ++count) network.say(link, clarify);
+  wire::GetFullIds question;
+  for (const RawTx& raw : held) question.short_ids.push_back(raw.id().short_id());
+  for (int count = 0; count < 20; ++count) network.say(link, question);
   EXPECT_TRUE(link.dropped);
 }
 

@@ -13,7 +13,7 @@ const Settings kSettings;
 TEST_P(HeldStem, DoesNotChangeTheAnswerToARequest) {
   const TxId id = kSecret.id();
   expect_no_difference(says({wire::Request{false, {id.short_id()}, {id}},
-                             wire::Request{true, {id.short_id()}, {id}}, wire::Clarify{{id.short_id()}}}));
+                             wire::Request{true, {id.short_id()}, {id}}, wire::GetFullIds{{id.short_id()}}}));
 }
 
 TEST_P(HeldStem, DoesNotChangeTheAnswerToAnOffer) {
@@ -23,10 +23,10 @@ TEST_P(HeldStem, DoesNotChangeTheAnswerToAnOffer) {
 
 TEST_P(HeldStem, DoesNotChangeACatchUpInEitherDirection) {
   const Minute expiry = Draft{}.expiry;
-  expect_no_difference(says({wire::Survey{}, wire::Digests{{{expiry, {0, 0, 0}}}}}));
+  expect_no_difference(says({wire::GetSummary{}, wire::Digests{{{expiry, {0, 0, 0}}}}}));
   wire::Offer page = offer_of({kSecret});
   page.kind = wire::Offer::Kind::kLastPage;
-  expect_no_difference(says({wire::Summary{{{expiry, 500, 1}}}, page, wire::Nudge{}}));
+  expect_no_difference(says({wire::Summary{{{expiry, 500, 1}}}, page, wire::ResyncHint{}}));
 }
 
 TEST_P(HeldStem, DoesNotChangeATallyInEitherDirection) {

@@ -304,7 +304,7 @@ TEST(Gaps, APeerThatGotThePaymentInABacklogIsAskedAgain) {
   confirm(network, {&shop}, {payment(1)});
   network.run(kReturn);
   const std::size_t asked = link.out.all<wire::GetConfirmed>().size();
-  network.say(link, wire::Nudge{});
+  network.say(link, wire::ResyncHint{});
   network.run(1s);
   EXPECT_EQ(link.out.all<wire::GetConfirmed>().size(), asked + 1);
 }

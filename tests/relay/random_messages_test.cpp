@@ -36,7 +36,7 @@ class Babbler {
       case 5:
         return Bodies{bodies()};
       case 6:
-        return Clarify{short_ids()};
+        return GetFullIds{short_ids()};
       case 7:
         return Tally{number(), word(), list(kMaxTallyBuckets, [&] { return std::uint64_t{word()}; })};
       case 8:
@@ -48,7 +48,7 @@ class Babbler {
       case 11:
         return NextPage{};
       case 12:
-        return Survey{};
+        return GetSummary{};
       case 13:
         return Full{below(2) == 0};
       case 14:
@@ -56,7 +56,7 @@ class Babbler {
       case 15:  // An answer that nobody asked for ends the link, so it is rare.
         return below(20) == 0 ? Message(Confirmed{below(2) == 0, bodies()}) : MoreConfirmed{};
       default:
-        return Nudge{};
+        return ResyncHint{};
     }
   }
 

@@ -15,7 +15,7 @@ wire::Offer short_offer(const RawTx& raw) { return {.short_ids = {raw.id().short
 
 Settings trusting() {
   Settings settings = listening();
-  settings.wary_share = 0;
+  settings.quarantine_share = 0;
   return settings;
 }
 

@@ -42,15 +42,15 @@ std::vector<Example> examples() {
       {Offer{}, joined("04 00 00 00")},
       {Request{true, {one, one}, {id}}, joined("05 01 02 01020304 01020304 01") + id.hex()},
       {Bodies{{body(0), body(861)}}, "06" + two_bodies},
-      {Clarify{{one}}, joined("07 01 01020304")},
+      {GetFullIds{{one}}, joined("07 01 01020304")},
       {Tally{5, 6, {7}}, joined("08 05 01 0700000000000000 06000000")},
       {Tally{5}, joined("08 05 00")},
       {Itemize{5, {1, 0x0302}}, joined("09 05 02 0100 0203")},
-      {Survey{}, "0a"},
+      {GetSummary{}, "0a"},
       {Summary{{{1, 2, 3}}}, joined("0b 01 01000000 02000000 0300000000000000")},
       {Digests{{{1, {2}}, {3, {}}}}, joined("0c 02 01000000 01 02000000 03000000 00")},
       {NextPage{}, "0d"},
-      {Nudge{}, "0e"},
+      {ResyncHint{}, "0e"},
       {Full{true}, "1301"},
       {Introduce{Introduce::Purpose::kLink, 512, {.port = 7400}},
        joined("0f 01 0002 00000000000000000000000000000000 e81c")},
@@ -123,7 +123,7 @@ TEST(Codec, ListsAreTakenUpToTheirLimitAndNoFurther) {
   expect_limit(kMaxFullIds, [](std::size_t count) { return Offer{.ids = vector<TxId>(count)}; });
   expect_limit(kMaxShortIds, [](std::size_t count) { return Request{.short_ids = vector<ShortId>(count)}; });
   expect_limit(kMaxFullIds, [](std::size_t count) { return Request{.ids = vector<TxId>(count)}; });
-  expect_limit(kMaxShortIds, [](std::size_t count) { return Clarify{vector<ShortId>(count)}; });
+  expect_limit(kMaxShortIds, [](std::size_t count) { return GetFullIds{vector<ShortId>(count)}; });
   expect_limit(kMaxTallyBuckets,
                [](std::size_t count) { return Tally{.buckets = vector<std::uint64_t>(count)}; });
   expect_limit(kMaxTallyBuckets,

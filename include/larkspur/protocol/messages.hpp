@@ -90,7 +90,7 @@ struct Bodies {
 };
 
 // An offer's checksum did not add up: asks for the full ids behind these.
-struct Clarify {
+struct GetFullIds {
   static constexpr Type kType = 7;
   std::vector<ShortId> short_ids;
 };
@@ -112,7 +112,7 @@ struct Itemize {
 };
 
 // Starts a catch-up: asks for a `Summary`.
-struct Survey {
+struct GetSummary {
   static constexpr Type kType = 10;
 };
 
@@ -144,7 +144,7 @@ struct NextPage {
 };
 
 // The sender holds more than it can name: suggests that the receiver start a catch-up.
-struct Nudge {
+struct ResyncHint {
   static constexpr Type kType = 14;
 };
 
@@ -204,8 +204,8 @@ struct Unknown {
 };
 
 // The order means nothing on the wire, but `Unknown` stays last.
-using Message = std::variant<Hello, KeepAlive, Stem, Subscribe, Offer, Request, Bodies, Clarify, Tally,
-                             Itemize, Survey, Summary, Digests, NextPage, Nudge, Full, Introduce, Addresses,
-                             GetConfirmed, Confirmed, MoreConfirmed, Unknown>;
+using Message = std::variant<Hello, KeepAlive, Stem, Subscribe, Offer, Request, Bodies, GetFullIds, Tally,
+                             Itemize, GetSummary, Summary, Digests, NextPage, ResyncHint, Full, Introduce,
+                             Addresses, GetConfirmed, Confirmed, MoreConfirmed, Unknown>;
 
 }  // namespace larkspur::wire

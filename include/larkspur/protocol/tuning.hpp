@@ -172,24 +172,24 @@ inline constexpr Duration kBetweenBlindRounds = 2 * kPromisedSpread;
 // The first hop is asked this many times whether it holds a payment that we fluffed. Then others take turns.
 inline constexpr unsigned kProbesOfFirstHop = 4;
 
-// ---- Waiting for witnesses, so that a stem's echo does not expose its sender. journal/embargo.md
+// ---- The quarantine, so that a stem's echo does not expose its sender. journal/embargo.md
 
 // (key) The share of senders whose transactions a public node waits with. The other nodes spread them.
 inline constexpr double kWaryShare = 0.5;
 // (key) It waits this long at most. A third of the way, it hands the body to one peer.
-inline constexpr Duration kHearsayWait = 750ms;
+inline constexpr Duration kQuarantineWait = 750ms;
 // The wait ends once half of the outbound peers have offered the transaction. Spies are seldom that many.
-inline constexpr std::size_t kEnoughWitnesses = kOutboundLinks / 2;
-// A node with fewer outbound peers than this would seldom find its witnesses, and does not wait.
-inline constexpr std::size_t kLeastOutboundToWait = kEnoughWitnesses + 2;
+inline constexpr std::size_t kEnoughAnnouncers = kOutboundLinks / 2;
+// A node with fewer outbound peers than this would seldom get enough offers, and quarantines nothing.
+inline constexpr std::size_t kLeastOutboundToWait = kEnoughAnnouncers + 2;
 // Nor does it wait unless enough of them have spoken this recently.
 inline constexpr Duration kWitnessHeardWithin = 1s;
 // The most transactions that wait at once.
-inline constexpr std::size_t kMostAwaitingWitnesses = at_peak(kHearsayWait);
+inline constexpr std::size_t kMostAwaitingAnnouncers = at_peak(kQuarantineWait);
 // The most that are queued to be handed to one peer. They go in one message.
 inline constexpr std::size_t kMostToHand = 32;
 // They are swept this often, in place of a timer for each.
-inline constexpr Duration kHearsaySweep = 100ms;
+inline constexpr Duration kQuarantineSweep = 100ms;
 
 // ---- Offers and pushes. journal/fluff.md
 
@@ -273,9 +273,9 @@ inline constexpr Duration kTimeToGetGoing = 1500ms;
 // The rest between two passes over one peer's pool, and between two invitations to make one.
 inline constexpr Duration kBetweenCatchUps = 2s;
 // A peer may begin catch-ups twice as often as an honest one does before it is dropped.
-inline constexpr Duration kSurveyCost = kBetweenCatchUps / 2;
+inline constexpr Duration kGetSummaryCost = kBetweenCatchUps / 2;
 // It may begin this many at once, since a stalled link delivers them together.
-inline constexpr int kSurveyBurst = 8;
+inline constexpr int kGetSummaryBurst = 8;
 // A peer that leaves a question about its pool unanswered for this long is not waited for.
 inline constexpr Duration kLongestStall = 10s;
 // Up to one transaction in this time is passed on like any other. More than that is a backlog.
@@ -298,7 +298,7 @@ inline constexpr std::size_t kEntriesPerDigest = 16;
 // salt, and a stranger can sign a few payments that make any two pools' totals match.
 inline constexpr std::size_t kFewerDigestsIfAlike = 64;
 // A busy node still invites its peers to catch up with it this often, which a home upload can bear.
-inline constexpr Duration kNudgeWhileBusy = 6s;
+inline constexpr Duration kResyncHintWhileBusy = 6s;
 
 // ---- Passes over the pool that strangers ask for. journal/budgets.md, journal/bugs.md
 

@@ -61,15 +61,15 @@ std::optional<MessageType> reply_to(MessageType type) {
       return kTypeOf<Bodies>;
     case kTypeOf<Tally>:
       return kTypeOf<Itemize>;
-    case kTypeOf<Nudge>:
-      return kTypeOf<Survey>;
-    case kTypeOf<Survey>:
+    case kTypeOf<ResyncHint>:
+      return kTypeOf<GetSummary>;
+    case kTypeOf<GetSummary>:
       return kTypeOf<Summary>;
     case kTypeOf<Summary>:
       return kTypeOf<Digests>;
     case kTypeOf<GetConfirmed>:
       return kTypeOf<Confirmed>;
-    case kTypeOf<Clarify>:
+    case kTypeOf<GetFullIds>:
     case kTypeOf<Itemize>:
     case kTypeOf<Digests>:
     case kTypeOf<NextPage>:
@@ -95,7 +95,7 @@ MessageForge::Cue MessageForge::overhear(const wire::Message& message) {
   std::visit(
       [&]<typename M>(const M& said) {
         // A request only repeats what we offered, which may be invented.
-        if constexpr (std::is_same_v<M, wire::Request> || std::is_same_v<M, wire::Clarify>) {
+        if constexpr (std::is_same_v<M, wire::Request> || std::is_same_v<M, wire::GetFullIds>) {
           cue.named = said.short_ids;
           if constexpr (requires { said.ids; }) {
             for (const TxId& id : said.ids) cue.named.push_back(id.short_id());

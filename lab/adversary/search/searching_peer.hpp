@@ -49,7 +49,7 @@ class SearchingPeer final : public Endpoint {
     MessageForge::Cue cue;
   };
   struct RuleState {
-    Pace budget;
+    TokenBucket budget;
     std::size_t turn = 0;
     std::size_t waiting = 0;
   };

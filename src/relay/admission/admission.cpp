@@ -10,8 +10,8 @@ Admission::Admission(Now now, Context context, Pool& pool, const Chain& chain, c
       clock_(now, pool.begin() < pool.end() ? context.settings.clock_probation : Duration{}),
       summary_(pool),
       policy_(chain.make_policy({context.settings, pool, ledger, *this, context.random.table_salt()})),
-      declined_(context, *policy_),
-      hearsay_(context) {
+      rejects_(context, *policy_),
+      quarantine_(context) {
   policy_->reload();
   expire(now.time);
 }
@@ -22,22 +22,22 @@ void Admission::prefetch() const {
 }
 
 void Admission::connected(PeerId peer) {
-  hearsay_.connected(peer);
-  declined_.connected(peer);
+  quarantine_.connected(peer);
+  rejects_.connected(peer);
 }
 
 void Admission::disconnected(PeerId peer) {
-  hearsay_.disconnected(peer);
-  declined_.disconnected(peer);
+  quarantine_.disconnected(peer);
+  rejects_.disconnected(peer);
 }
 
 std::optional<Outcome> Admission::poll(Now now) {
   while (true) {
     std::optional<Candidate> next;
-    if (const auto story = hearsay_.poll_believed()) {
-      next = Candidate::local(story->transaction, Candidate::Source::kHearsay);
-      next->from = story->from;
-      next->handed_to = story->handed_to;
+    if (const auto item = quarantine_.poll_released()) {
+      next = Candidate::local(item->transaction, Candidate::Source::kQuarantine);
+      next->from = item->from;
+      next->handed_to = item->handed_to;
     } else if (!queue_.empty()) {
       next = std::move(queue_.front());
       queue_.erase(queue_.begin());
@@ -66,14 +66,14 @@ std::optional<Outcome::Kind> Admission::process(Now now, Candidate& candidate) {
   }
   if (!passes_check(now, candidate) || header.expiry <= pool_.expired_through()) return std::nullopt;
 
-  if (hearsay_.believe(header.sender)) {
+  if (quarantine_.release(header.sender)) {
     candidate.may_wait = false;
     queue_.push_back(std::move(candidate));
     return std::nullopt;
   }
   const auto transaction = Transaction::checked_earlier(candidate.raw);
   if (candidate.may_wait && !candidate.backlog &&
-      hearsay_.hold(now.time, candidate.from, transaction, candidate.witnesses, candidate.pushed))
+      quarantine_.hold(now.time, candidate.from, transaction, candidate.announcers, candidate.pushed))
     return Outcome::Kind::kWaiting;
 
   const Position position = pool_.end();
@@ -96,7 +96,7 @@ Verdict Admission::verdict_on(const Candidate& candidate) const {
 }
 
 bool Admission::has_room() const {
-  return pool_.bytes() + hearsay_.bytes() + chain_.traits().max_size <= context_.settings.pool_bytes;
+  return pool_.bytes() + quarantine_.bytes() + chain_.traits().max_size <= context_.settings.pool_bytes;
 }
 
 ExpiryRange Admission::unexpired(ExpiryRange range) const {
@@ -106,7 +106,8 @@ ExpiryRange Admission::unexpired(ExpiryRange range) const {
 std::optional<Transaction> Admission::check(Now now, PeerId peer, const RawTx& raw) {
   auto checked = validate(chain_, raw, unexpired(ExpiryRange::from_peer(now.minute)));
   if (checked) return std::move(*checked);
-  if (checked.error() != Invalid::kBadExpiry) context_.links.condemn(peer, Drop::Why::kMisbehaved);
+  if (checked.error() != Invalid::kBadExpiry)
+    context_.links.schedule_disconnect(peer, Drop::Why::kMisbehaved);
   return std::nullopt;
 }
 
@@ -122,7 +123,7 @@ std::optional<Transaction> Admission::check_stem(Now now, PeerId peer, const Raw
 }
 
 void Admission::decline(Now now, Candidate& candidate, Verdict verdict) {
-  declined_.add(now.time, candidate.from.value(), candidate.raw.header(), verdict);
+  rejects_.add(now.time, candidate.from.value(), candidate.raw.header(), verdict);
   if (context_.random.below(tuning::kSpotChecks) == 0) passes_check(now, candidate);
 }
 
@@ -154,7 +155,7 @@ void Admission::expire(Time now) {
 
 void Admission::rolled_back(Time now, const Rollback& rollback) {
   policy_->rolled_back(rollback);
-  declined_.forget_all(now);
+  rejects_.forget_all(now);
 }
 
 }  // namespace larkspur

@@ -4,10 +4,11 @@
 // returns what became of each. So admission calls no other part of the relay, and they never run in the
 // middle of it. Every candidate takes the same steps:
 //
-//   1. It is ignored if the pool or `Hearsay` has it already.
-//   2. The chain's policy judges it. What a peer sent and the policy won't accept is left with `Declined`.
+//   1. It is ignored if the pool or `Quarantine` has it already.
+//   2. The chain's policy judges it. What a peer sent and the policy won't accept is left with
+//   `RecentRejects`.
 //   3. It is checked, unless it has been. A peer that sent an invalid one is disconnected.
-//   4. If another transaction of its sender is waiting in `Hearsay`, that one goes first.
+//   4. If another transaction of its sender is waiting in `Quarantine`, that one goes first.
 //   5. It may have to wait there itself, and then comes through the queue again.
 //   6. It is appended, and the policy is told.
 //
@@ -19,9 +20,9 @@
 
 #include <boost/container/small_vector.hpp>
 
-#include "relay/admission/declined.hpp"
 #include "relay/admission/expiry_clock.hpp"
-#include "relay/admission/hearsay.hpp"
+#include "relay/admission/quarantine.hpp"
+#include "relay/admission/recent_rejects.hpp"
 #include "relay/containers/pool_summary.hpp"
 #include "tx/validity.hpp"
 
@@ -29,12 +30,12 @@ namespace larkspur {
 
 struct Candidate {
   enum class Source : std::uint8_t {
-    kFluff,      // a peer has pushed it, or was asked for it
-    kCatchUp,    // the same, but it was asked for in a catch-up
-    kConfirmed,  // a peer was asked for it because a block named it; it joins the log already settled
-    kHearsay,    // it has ended its wait
-    kStem,       // its fluff starts here
-    kShelf,      // an own payment that the policy has deferred; it joins the log set aside
+    kFluff,       // a peer has pushed it, or was asked for it
+    kCatchUp,     // the same, but it was asked for in a catch-up
+    kConfirmed,   // a peer was asked for it because a block named it; it joins the log already settled
+    kQuarantine,  // it has ended its wait
+    kStem,        // its fluff starts here
+    kShelf,       // an own payment that the policy has deferred; it joins the log set aside
   };
   RawTx raw;
   Source source = Source::kFluff;
@@ -42,10 +43,10 @@ struct Candidate {
   bool backlog = false;        // not to be fed on to peers
   std::optional<PeerId> from;  // always known while it is unchecked
 
-  // For `Hearsay`.
+  // For `Quarantine`.
   bool may_wait = false;
   bool pushed = false;
-  Witnesses witnesses;
+  Announcers announcers;
   std::optional<PeerId> handed_to;
 
   // One that this node has checked and that no peer has shown as fluff.
@@ -69,12 +70,12 @@ class Admission final : private FateSink {
   void disconnected(PeerId peer);
 
   void push(Candidate&& candidate) { queue_.push_back(std::move(candidate)); }
-  // Call until it returns nothing, after `push` and after anything that may have ended a wait in `Hearsay`.
-  // Candidates that are repeats or invalid have no outcome.
+  // Call until it returns nothing, after `push` and after anything that may have ended a wait in
+  // `Quarantine`. Candidates that are repeats or invalid have no outcome.
   std::optional<Outcome> poll(Now now);
 
   // Whether the pool has it, or will have it as soon as its wait is over.
-  bool has(const TxId& id) const { return pool_.find(id) || hearsay_.holds(id); }
+  bool has(const TxId& id) const { return pool_.find(id) || quarantine_.holds(id); }
   // Whether the pool can take a transaction of any size.
   bool has_room() const;
   // The policy's verdict, except that what a block has confirmed is rejected.
@@ -90,7 +91,7 @@ class Admission final : private FateSink {
   Minute expired_through() const { return std::max(minute(), pool_.expired_through()); }
   void block_added(const Block& block) {
     policy_->block_added(block);
-    declined_.block_added(block);
+    rejects_.block_added(block);
   }
   void rolled_back(Time now, const Rollback& rollback);
   // Whether an entry that was set aside has become open since the last call.
@@ -99,9 +100,9 @@ class Admission final : private FateSink {
   void prefetch() const;
   Policy& policy() { return *policy_; }
   const PoolSummary& summary() const { return summary_; }
-  Declined& declined() { return declined_; }
-  Hearsay& hearsay() { return hearsay_; }
-  const Hearsay& hearsay() const { return hearsay_; }
+  RecentRejects& rejects() { return rejects_; }
+  Quarantine& quarantine() { return quarantine_; }
+  const Quarantine& quarantine() const { return quarantine_; }
 
  private:
   std::optional<Outcome::Kind> process(Now now, Candidate& candidate);
@@ -122,8 +123,8 @@ class Admission final : private FateSink {
   bool revived_ = false;
   PoolSummary summary_;
   std::unique_ptr<Policy> policy_;
-  Declined declined_;
-  Hearsay hearsay_;
+  RecentRejects rejects_;
+  Quarantine quarantine_;
 };
 
 }  // namespace larkspur

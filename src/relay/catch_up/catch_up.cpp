@@ -44,7 +44,7 @@ void CatchUp::page(Time now, PeerId peer, wire::Offer&& offer) {
 bool CatchUp::is_backlog(Time now, PeerId peer) const {
   const bool outbound = context_.links[peer].direction == Direction::kOutbound;
   return gaining(now) ||
-         (outbound && !Pace(trickle_).take(now, tuning::kTrickleInterval, tuning::kTrickleAtOnce));
+         (outbound && !TokenBucket(trickle_).take(now, tuning::kTrickleInterval, tuning::kTrickleAtOnce));
 }
 
 void CatchUp::gained(Time now, PeerId peer) {
@@ -83,17 +83,17 @@ void CatchUp::start_waiting(Time now) {
       if (budgeted && !budget_.allows(now)) continue;
       if (outbound && in_use++ == 0) active_at_ = now;
       state = {Stage::kAwaitingSummary, state.finished_once, kNever, now, now, budgeted, state.gained_at};
-      context_.links.send(peer, wire::Survey{});
+      context_.links.send(peer, wire::GetSummary{});
     }
   }
 }
 
 void CatchUp::review(Time now) {
-  const bool nudge = std::exchange(backlog_grew_, false);
+  const bool hint = std::exchange(backlog_grew_, false);
   bool wanted = false;
   for (const PeerId peer : context_.links.all()) {
     Peer& state = peers_[peer];
-    if (nudge) nudges_.owe(peer);
+    if (hint) resync_hints_.owe(peer);
     advance(now, peer);
     const bool awaiting = state.stage == Stage::kAwaitingSummary || state.stage == Stage::kAwaitingPage;
     const bool unanswered = awaiting && now - state.asked_at > tuning::kLongestStall;

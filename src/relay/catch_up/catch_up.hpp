@@ -4,22 +4,27 @@
 // wipe or a partition, and with a peer never seen before. While much is coming in, only a few outbound
 // peers are used, since each would name the same things, and a home node's upload is the last resort.
 //
-// A large backlog is not fed on to peers, most of which have it. They are nudged instead, once it is in.
-// Only outbound peers can start or prolong a backlog, and only by supplying more than a trickle. So nothing
-// that a stranger sends makes this node keep a transaction from its peers, or say that it is not ready.
+// A large backlog is not fed on to peers, most of which have it. They get a `ResyncHint` instead, once it is
+// in. Only outbound peers can start or prolong a backlog, and only by supplying more than a trickle. So
+// nothing that a stranger sends makes this node keep a transaction from its peers, or say that it is not
+// ready.
 #pragma once
 
 #include "relay/catch_up/scan_budget.hpp"
 #include "relay/containers/pool_summary.hpp"
 #include "relay/fluff/fetcher.hpp"
-#include "relay/links/nudges.hpp"
+#include "relay/links/resync_hints.hpp"
 
 namespace larkspur {
 
 class CatchUp {
  public:
-  CatchUp(Context context, const PoolSummary& summary, Fetcher& fetcher, Nudges& nudges)
-      : context_(context), summary_(summary), fetcher_(fetcher), nudges_(nudges), budget_(context.settings) {}
+  CatchUp(Context context, const PoolSummary& summary, Fetcher& fetcher, ResyncHints& resync_hints)
+      : context_(context),
+        summary_(summary),
+        fetcher_(fetcher),
+        resync_hints_(resync_hints),
+        budget_(context.settings) {}
 
   void connected(Time now, PeerId peer);
   void want(Time now, PeerId peer);
@@ -68,12 +73,12 @@ class CatchUp {
   Context context_;
   const PoolSummary& summary_;
   Fetcher& fetcher_;
-  Nudges& nudges_;
+  ResyncHints& resync_hints_;
   ScanBudget budget_;
   PerPeer<Peer> peers_;
   Time active_at_ = kLongAgo;  // when outbound catch-ups last began after a rest
   Time gained_at_ = kLongAgo;
-  Pace trickle_;
+  TokenBucket trickle_;
   bool backlog_grew_ = false;
 };
 

@@ -7,19 +7,19 @@ void CatchUpServer::reset(PeerId peer) {
   std::erase(queue_, peer);
 }
 
-void CatchUpServer::survey(Time now, PeerId peer) {
+void CatchUpServer::send_summary(Time now, PeerId peer) {
   Client& client = clients_[peer];
-  client.surveys.spend(now, tuning::kSurveyCost);
-  if (client.surveys.exceeds(now, tuning::kSurveyBurst * tuning::kSurveyCost))
-    return context_.links.condemn(peer, Drop::Why::kMisbehaved);
-  client.surveyed = true;
+  client.summary_requests.spend(now, tuning::kGetSummaryCost);
+  if (client.summary_requests.exceeds(now, tuning::kGetSummaryBurst * tuning::kGetSummaryCost))
+    return context_.links.schedule_disconnect(peer, Drop::Why::kMisbehaved);
+  client.summary_sent = true;
   client.waiting = client.paging = client.page_due = false;
   context_.links.send(peer, summary_.summary());
 }
 
 void CatchUpServer::digests(Time now, PeerId peer, wire::Digests&& digests) {
   Client& client = clients_[peer];
-  if (!std::exchange(client.surveyed, false)) return;
+  if (!std::exchange(client.summary_sent, false)) return;
   std::ranges::sort(digests.rows, {}, &wire::Digests::Row::expiry);
   client.differences = std::move(digests);
   const bool repeat = std::exchange(client.served_before, true);

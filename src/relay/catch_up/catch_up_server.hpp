@@ -20,7 +20,7 @@ class CatchUpServer {
       : context_(context), summary_(summary), budget_(context.settings) {}
 
   void reset(PeerId peer);
-  void survey(Time now, PeerId peer);
+  void send_summary(Time now, PeerId peer);
   void digests(Time now, PeerId peer, wire::Digests&& digests);
   void next_page(PeerId peer);
   std::optional<wire::Message> poll_page(PeerId peer);
@@ -29,8 +29,8 @@ class CatchUpServer {
 
  private:
   struct Client {
-    Pace surveys;
-    bool surveyed = false;
+    TokenBucket summary_requests;
+    bool summary_sent = false;
     bool served_before = false;
     bool waiting = false;  // for the budget, with its digests in `differences`
     bool paging = false;

@@ -8,7 +8,7 @@ void ConfirmedServer::request(PeerId peer, wire::GetConfirmed&& request) {
   Client& client = clients_[peer];
   const std::uint64_t most_served = 2 * (context_.pool.end() - client.first) + wire::kMaxConfirmedIds;
   if (client.request || client.served > most_served)
-    return context_.links.condemn(peer, Drop::Why::kMisbehaved);
+    return context_.links.schedule_disconnect(peer, Drop::Why::kMisbehaved);
   client.request = std::move(request);
   context_.links.wake(peer, Lane::kBacklog);
 }

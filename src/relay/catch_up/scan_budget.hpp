@@ -3,7 +3,7 @@
 #pragma once
 
 #include "larkspur/settings.hpp"
-#include "relay/containers/pace.hpp"
+#include "relay/containers/token_bucket.hpp"
 
 namespace larkspur {
 
@@ -23,8 +23,8 @@ class ScanBudget {
 
  private:
   const Settings& settings_;
-  Pace scans_;
-  Pace newcomers_;
+  TokenBucket scans_;
+  TokenBucket newcomers_;
 };
 
 }  // namespace larkspur

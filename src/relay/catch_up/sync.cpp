@@ -8,10 +8,10 @@ Sync::Sync(Time now, Context context, Admission& admission, Fluff& fluff)
     : context_(context),
       admission_(admission),
       fluff_(fluff),
-      nudges_(context),
-      tally_checker_(context, nudges_),
+      resync_hints_(context),
+      tally_checker_(context, resync_hints_),
       tally_sender_(now, context),
-      catch_up_(context, admission.summary(), fluff.fetcher(), nudges_),
+      catch_up_(context, admission.summary(), fluff.fetcher(), resync_hints_),
       catch_up_server_(context, admission.summary()),
       missed_(context),
       confirmed_server_(context) {}
@@ -47,7 +47,7 @@ void Sync::receive(Now now, PeerId peer, wire::Message&& message) {
                    if (!tally_checker_.received(time, peer, std::move(tally))) catch_up_.want(time, peer);
                  },
                  [&](wire::Itemize& itemize) { tally_sender_.itemize(peer, itemize); },
-                 [&](wire::Survey&) { catch_up_server_.survey(time, peer); },
+                 [&](wire::GetSummary&) { catch_up_server_.send_summary(time, peer); },
                  [&](wire::Summary& theirs) {
                    catch_up_.summary(time, peer, theirs,
                                      admission_.unexpired(ExpiryRange::from_peer(now.minute)));
@@ -57,7 +57,7 @@ void Sync::receive(Now now, PeerId peer, wire::Message&& message) {
                  [&](wire::NextPage&) { catch_up_server_.next_page(peer); },
                  [&](wire::GetConfirmed& request) { confirmed_server_.request(peer, std::move(request)); },
                  [&](wire::MoreConfirmed&) { missed_.ask_again(peer); },
-                 [&](wire::Nudge&) {
+                 [&](wire::ResyncHint&) {
                    catch_up_.want(time, peer);
                    missed_.ask_again(peer);
                  },
@@ -83,7 +83,7 @@ void Sync::block_added(Now now, const Block& block) {
   for (const TxId& id : block.confirmed) {
     if (block.history || context_.pool.find(id)) continue;
     missed_.add({block.height, id, ExpiryRange::from_peer(now.minute).latest});
-    if (admission_.declined().forget_confirmed(id)) missed_.hurry();
+    if (admission_.rejects().forget_confirmed(id)) missed_.hurry();
   }
 }
 
@@ -91,12 +91,12 @@ void Sync::block_added(Now now, const Block& block) {
 // other. Either end may hear of the reorganisation last, so each asks for a catch-up in both directions.
 void Sync::rolled_back(Time now, const Rollback& rollback) {
   missed_.forget_above(rollback.height);
-  nudge_everyone();
+  hint_everyone();
   catch_up_with_everyone(now);
 }
 
-void Sync::nudge_everyone() {
-  for (const PeerId peer : context_.links.all()) nudges_.owe(peer);
+void Sync::hint_everyone() {
+  for (const PeerId peer : context_.links.all()) resync_hints_.owe(peer);
 }
 
 void Sync::catch_up_with_everyone(Time now) {
@@ -116,13 +116,13 @@ void Sync::tick(Time now) {
 
 void Sync::review(Time now) {
   // Every feed is past an entry that is open again, and catch-up has been leaving it out.
-  if (admission_.poll_revived()) nudge_everyone();
-  for (const PeerId peer : admission_.declined().poll_missed(now)) catch_up_.want(now, peer);
+  if (admission_.poll_revived()) hint_everyone();
+  for (const PeerId peer : admission_.rejects().poll_missed(now)) catch_up_.want(now, peer);
   catch_up_.review(now);
   const Fetcher& fetcher = fluff_.fetcher();
   const bool behind = fetcher.behind(now);
   tally_checker_.set_behind(behind && !fetcher.paused());
-  nudges_.review(now, behind || catch_up_.gaining(now));
+  resync_hints_.review(now, behind || catch_up_.gaining(now));
   catch_up_server_.review(now);
   missed_.review(now, admission_.minute(), catch_up_);
   confirmed_server_.review(now);

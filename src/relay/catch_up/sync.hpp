@@ -42,12 +42,12 @@ class Sync {
 
  private:
   void offered(Time now, PeerId peer, wire::Offer&& offer);
-  void nudge_everyone();
+  void hint_everyone();
 
   Context context_;
   Admission& admission_;
   Fluff& fluff_;
-  Nudges nudges_;
+  ResyncHints resync_hints_;
   TallyChecker tally_checker_;
   TallySender tally_sender_;
   CatchUp catch_up_;

@@ -5,7 +5,7 @@
 namespace larkspur {
 namespace {
 
-// The first two audiences; outbound peers with timers of their own follow.
+// The first two timer groups; outbound peers with timers of their own follow.
 constexpr std::size_t kOffered = 0;
 constexpr std::size_t kPushed = 1;
 
@@ -14,7 +14,7 @@ wire::Slices wanted(const wire::Subscribe& subscription) { return subscription.p
 }  // namespace
 
 void Feed::connected(Time now, PeerId peer) {
-  if (audiences_.empty()) audiences_ = {{context_.settings.inbound_delay}, {context_.settings.push_delay}};
+  if (groups_.empty()) groups_ = {{context_.settings.inbound_delay}, {context_.settings.push_delay}};
   Reader& reader = readers_.reset(peer);
   reader.cursor = reader.limit = context_.pool.end();
   reader.known.forget_before(reader.cursor);
@@ -29,19 +29,19 @@ void Feed::disconnected(PeerId peer) {
 void Feed::seat(PeerId peer) {
   const Settings& settings = context_.settings;
   if (readers_[peer].subscription.offer == 0) {
-    audiences_[kPushed].peers.push_back(peer);
+    groups_[kPushed].peers.push_back(peer);
   } else if (!settings.variant.outbound_delay || context_.links[peer].direction == Direction::kInbound) {
-    audiences_[kOffered].peers.push_back(peer);
+    groups_[kOffered].peers.push_back(peer);
   } else {
-    audiences_.push_back({.delay = *settings.variant.outbound_delay, .peers = {peer}});
+    groups_.push_back({.delay = *settings.variant.outbound_delay, .peers = {peer}});
   }
 }
 
 void Feed::unseat(PeerId peer) {
-  for (Audience& audience : audiences_) std::erase(audience.peers, peer);
-  const auto unused = std::remove_if(audiences_.begin() + kPushed + 1, audiences_.end(),
-                                     [](const Audience& audience) { return audience.peers.empty(); });
-  audiences_.erase(unused, audiences_.end());
+  for (TimerGroup& group : groups_) std::erase(group.peers, peer);
+  const auto unused = std::remove_if(groups_.begin() + kPushed + 1, groups_.end(),
+                                     [](const TimerGroup& group) { return group.peers.empty(); });
+  groups_.erase(unused, groups_.end());
 }
 
 void Feed::subscribe(Time now, PeerId peer, const wire::Subscribe& subscription) {
@@ -78,10 +78,10 @@ void Feed::request(Time now, PeerId peer, const wire::Request& request) {
   context_.links.wake(peer, request.backlog ? Lane::kBacklog : Lane::kFresh);
 }
 
-void Feed::clarify(Time now, PeerId peer, const wire::Clarify& clarify) {
+void Feed::send_full_ids(Time now, PeerId peer, const wire::GetFullIds& question) {
   EntryAllowance& allowance = readers_[peer].allowance;
   wire::Offer offer;
-  for (const ShortId id : clarify.short_ids) {
+  for (const ShortId id : question.short_ids) {
     const std::vector<Position> matches = context_.pool.find_all(id);
     // A short id that was ground to match many entries is not answered with all of them. The oldest are
     // named, since the oldest alone is never offered by its full id.
@@ -119,14 +119,14 @@ void Feed::launch(Time now, Position position, Upload upload) {
 
 void Feed::start_timers(Time now) {
   running_ = true;
-  for (Audience& audience : audiences_) {
-    if (audience.armed || audience.peers.empty()) continue;
+  for (TimerGroup& group : groups_) {
+    if (group.armed || group.peers.empty()) continue;
     // After a long rest the phase is as good as random, and a few draws from before now restore that.
-    const Delay& delay = audience.delay;
-    audience.next = std::max(audience.next, now - 4 * (delay.least + delay.spread + delay.exponential_mean));
-    while (audience.next < now) audience.next += std::max(context_.random.draw(delay), Duration{1ms});
-    audience.armed = true;
-    deadline_ = std::min(deadline_, audience.next);
+    const Delay& delay = group.delay;
+    group.next = std::max(group.next, now - 4 * (delay.least + delay.spread + delay.exponential_mean));
+    while (group.next < now) group.next += std::max(context_.random.draw(delay), Duration{1ms});
+    group.armed = true;
+    deadline_ = std::min(deadline_, group.next);
   }
 }
 
@@ -134,19 +134,19 @@ void Feed::tick(Time now) {
   if (now < deadline_) return;
   deadline_ = kNever;
   const Position end = context_.pool.end();
-  for (Audience& audience : audiences_) {
-    if (!audience.armed) continue;
-    if (audience.next > now) {
-      deadline_ = std::min(deadline_, audience.next);
+  for (TimerGroup& group : groups_) {
+    if (!group.armed) continue;
+    if (group.next > now) {
+      deadline_ = std::min(deadline_, group.next);
       continue;
     }
-    audience.armed = running_ = false;
-    audience.next += std::max(context_.random.draw(audience.delay), Duration{1ms});
-    for (const PeerId peer : audience.peers) {
+    group.armed = running_ = false;
+    group.next += std::max(context_.random.draw(group.delay), Duration{1ms});
+    for (const PeerId peer : group.peers) {
       readers_.prefetch(peer);
       context_.links.prefetch(peer);
     }
-    for (const PeerId peer : audience.peers) {
+    for (const PeerId peer : group.peers) {
       Reader& reader = readers_[peer];
       if (reader.cursor == reader.limit) reader.level_at = now;
       reader.limit = end;

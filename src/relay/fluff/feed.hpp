@@ -11,8 +11,8 @@
 // So is what it asks beyond its allowance, or four bytes could buy a body without end.
 #pragma once
 
-#include "relay/containers/pace.hpp"
 #include "relay/containers/position_set.hpp"
+#include "relay/containers/token_bucket.hpp"
 #include "relay/fluff/entry_allowance.hpp"
 #include "relay/fluff/offer_draft.hpp"
 
@@ -26,7 +26,7 @@ class Feed {
   void disconnected(PeerId peer);
   void subscribe(Time now, PeerId peer, const wire::Subscribe& subscription);
   void request(Time now, PeerId peer, const wire::Request& request);
-  void clarify(Time now, PeerId peer, const wire::Clarify& clarify);
+  void send_full_ids(Time now, PeerId peer, const wire::GetFullIds& question);
 
   // The peer has shown that it holds this entry, so it needn't hear of it.
   void holds(PeerId peer, Position position) { readers_[peer].known.insert(position); }
@@ -58,7 +58,7 @@ class Feed {
   };
   // A timer and the peers that share it. It keeps its own time even while there is nothing to send, so
   // that the delay to a peer doesn't tell when the transaction arrived.
-  struct Audience {
+  struct TimerGroup {
     Delay delay;
     Time next{};
     bool armed = false;
@@ -73,10 +73,10 @@ class Feed {
 
   Context context_;
   Time deadline_ = kNever;
-  bool running_ = false;  // every audience's timer is armed
-  Pace launches_;
+  bool running_ = false;  // every group's timer is armed
+  TokenBucket launches_;
   PerPeer<Reader> readers_;
-  std::vector<Audience> audiences_;
+  std::vector<TimerGroup> groups_;
 };
 
 }  // namespace larkspur

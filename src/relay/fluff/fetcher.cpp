@@ -28,11 +28,11 @@ ShortId short_id(const wire::Offer& offer, std::size_t index) {
 
 }  // namespace
 
-Fetcher::Fetcher(Context context, Feed& feed, Declined& declined, Hearsay& hearsay)
+Fetcher::Fetcher(Context context, Feed& feed, RecentRejects& rejects, Quarantine& quarantine)
     : context_(context),
       feed_(feed),
-      declined_(declined),
-      hearsay_(hearsay),
+      rejects_(rejects),
+      quarantine_(quarantine),
       wanted_(0, SaltedHasher{context.random.bits()}) {}
 
 Fetcher::Key Fetcher::key_of(const OpenOffer& offer, Index index) const {
@@ -44,7 +44,7 @@ void Fetcher::offered(Time now, PeerId peer, wire::Offer&& offer, Time ask_from)
   Peer& state = peers_[peer];
   if (state.bytes >= tuning::kMostOfferBytes) {
     state.missed = true;
-    if (now - state.window.answered_at() > tuning::kGiveUpRequest && !declined_.resting(now, peer))
+    if (now - state.window.answered_at() > tuning::kGiveUpRequest && !rejects_.resting(now, peer))
       context_.links.wasted(now, peer, footprint(offer));
     return;
   }
@@ -79,15 +79,15 @@ bool Fetcher::try_cross_off(Time now, OpenOffer& offer, Index index) {
   if (const TxId* id = full_id(offer.offer, index)) {
     const auto position = context_.pool.find(*id);
     if (position) feed_.holds(peer, *position);
-    return position || declined_.covers(now, peer, *id);
+    return position || rejects_.covers(now, peer, *id);
   }
   const ShortId id = offer.offer.short_ids[index];
   std::optional<Fingerprint> match;
   if (const auto found = context_.pool.find(id)) {
     match = found->id;
     if (!offer.backlog) feed_.holds(peer, found->position);
-  } else if (!declined_.empty()) {
-    match = declined_.covers(now, peer, id);
+  } else if (!rejects_.empty()) {
+    match = rejects_.covers(now, peer, id);
   }
   if (match)
     offer.offer.checksum ^= static_cast<std::uint32_t>(salted_hash(*match, context_.links[peer].their_salt));
@@ -111,9 +111,9 @@ void Fetcher::verify(Time now, const OpenOffer& offer) {
   if (offer.backlog) {
     peers_[offer.peer].allowance.grant(ids.size());
   } else {
-    feed_.clarify(now, offer.peer, {ids});  // we took it to hold our matches, and so did not offer them
+    feed_.send_full_ids(now, offer.peer, {ids});  // we took it to hold our matches, and so did not offer them
   }
-  context_.links.send(offer.peer, wire::Clarify{ids});
+  context_.links.send(offer.peer, wire::GetFullIds{ids});
 }
 
 void Fetcher::release(OfferRef offer) {
@@ -135,7 +135,7 @@ void Fetcher::send_requests(Time now) {
 
 void Fetcher::serve(Time now, PeerId peer) {
   Peer& state = peers_[peer];
-  const bool resting = !declined_.empty() && declined_.resting(now, peer);
+  const bool resting = !rejects_.empty() && rejects_.resting(now, peer);
   bool throttled = false;
   Time wake_at = resting && !state.offers.empty() ? now + timeout() : kNever;
   for (const bool backlog : {false, true}) {
@@ -215,7 +215,7 @@ Time Fetcher::request_if_due(Time now, Announcement& announcement, const Wanted&
   const OpenOffer& offer = *announcement.offer;
   const PeerId peer = announcement.peer;
   const ShortId id = short_id(offer.offer, announcement.index);
-  if (hearsay_.vouch(peer, id)) return now + timeout();  // the body is here, and waits for witnesses
+  if (quarantine_.note_offer(peer, id)) return now + timeout();  // the body is here, in quarantine
   if (const Time turn = turn_of(announcement, wanted, asked); turn > now) return turn;
 
   announcement.state = Announcement::State::kRequested;
@@ -260,7 +260,7 @@ void Fetcher::review(Time now, Key key) {
     if (each.state == kRequested) due = std::min(due, time_out_if_due(now, each));
     if (each.state == kRequested) return false;
     if (each.crossed_off || paused_) return true;
-    if (each.state == kWaiting) return !declined_.empty() && declined_.resting(now, each.peer);
+    if (each.state == kWaiting) return !rejects_.empty() && rejects_.resting(now, each.peer);
     if (now < each.at + tuning::kGiveUpRequest) due = std::min(due, each.at + tuning::kGiveUpRequest);
     return now >= each.at + tuning::kGiveUpRequest;
   };
@@ -299,7 +299,7 @@ Fetcher::Answer Fetcher::arrived(Time now, PeerId peer, const TxId& id, bool pus
       prefetch_one(*each.offer);  // for `cross_off`, after the signature check
       feed_.prefetch(each.peer);
       peers_.prefetch(each.peer);
-      answer.witnesses.add(context_.links, each.peer);
+      answer.announcers.add(context_.links, each.peer);
       if (answer.asked || each.peer != peer || each.state != Announcement::State::kRequested) continue;
       each.state = Announcement::State::kAnswered;
       answer.asked = true;

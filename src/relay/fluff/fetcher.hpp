@@ -23,8 +23,8 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <list>
 
-#include "relay/admission/declined.hpp"
-#include "relay/admission/hearsay.hpp"
+#include "relay/admission/quarantine.hpp"
+#include "relay/admission/recent_rejects.hpp"
 #include "relay/containers/timers.hpp"
 #include "relay/fluff/feed.hpp"
 #include "relay/fluff/request_window.hpp"
@@ -33,7 +33,7 @@ namespace larkspur {
 
 class Fetcher {
  public:
-  Fetcher(Context context, Feed& feed, Declined& declined, Hearsay& hearsay);
+  Fetcher(Context context, Feed& feed, RecentRejects& rejects, Quarantine& quarantine);
 
   void connected(PeerId peer) { peers_.reset(peer); }
   void disconnected(Time now, PeerId peer);
@@ -45,7 +45,7 @@ class Fetcher {
   struct Answer {
     bool asked = false;  // of this peer, or at least it owes us a late answer
     bool backlog = false;
-    Witnesses witnesses;
+    Announcers announcers;
   };
   // A body has come from this peer, valid or not; `pushed` if it is in a slice that the peer pushes.
   Answer arrived(Time now, PeerId peer, const TxId& id, bool pushed);
@@ -156,8 +156,8 @@ class Fetcher {
 
   Context context_;
   Feed& feed_;
-  Declined& declined_;
-  Hearsay& hearsay_;
+  RecentRejects& rejects_;
+  Quarantine& quarantine_;
   bool paused_ = false;
   PerPeer<Peer> peers_;
   boost::unordered_flat_map<Key, Wanted, SaltedHasher> wanted_;

@@ -6,7 +6,7 @@ Fluff::Fluff(Context context, Admission& admission)
     : context_(context),
       admission_(admission),
       feed_(context),
-      fetcher_(context, feed_, admission.declined(), admission.hearsay()),
+      fetcher_(context, feed_, admission.rejects(), admission.quarantine()),
       subscriptions_(context) {}
 
 void Fluff::connected(Time now, PeerId peer) {
@@ -24,7 +24,8 @@ void Fluff::disconnected(Time now, PeerId peer) {
 
 void Fluff::receive(Time now, PeerId peer, const wire::Message& message) {
   if (const auto* request = std::get_if<wire::Request>(&message)) feed_.request(now, peer, *request);
-  if (const auto* clarify = std::get_if<wire::Clarify>(&message)) feed_.clarify(now, peer, *clarify);
+  if (const auto* question = std::get_if<wire::GetFullIds>(&message))
+    feed_.send_full_ids(now, peer, *question);
   if (const auto* subscription = std::get_if<wire::Subscribe>(&message)) {
     feed_.subscribe(now, peer, *subscription);
     subscriptions_.heard_lag(peer, subscription->lag_centiseconds);
@@ -63,7 +64,7 @@ std::optional<Candidate> Fluff::arrived(Time now, PeerId peer, RawTx&& raw) {
   const Fetcher::Answer answer = fetcher_.arrived(now, peer, id, in_its_slices);
   const auto held = context_.pool.find(id);
   const bool invited = in_its_slices || answer.asked;
-  if (held || admission_.hearsay().holds(id) || (subscriptions_.by_slices() && !invited)) {
+  if (held || admission_.quarantine().holds(id) || (subscriptions_.by_slices() && !invited)) {
     if (held) feed_.holds(peer, *held);
     if (!invited && !excuse_repeat(peer)) context_.links.wasted(now, peer, raw.size());
     if (in_its_slices && !answer.asked) subscriptions_.pushed_too_late(peer);
@@ -74,7 +75,7 @@ std::optional<Candidate> Fluff::arrived(Time now, PeerId peer, RawTx&& raw) {
                    .from = peer,
                    .may_wait = true,
                    .pushed = !answer.asked,
-                   .witnesses = answer.witnesses};
+                   .announcers = answer.announcers};
 }
 
 void Fluff::admitted(Time now, const Outcome& outcome, Upload upload) {
@@ -85,7 +86,7 @@ void Fluff::admitted(Time now, const Outcome& outcome, Upload upload) {
   if (kind == Outcome::Kind::kNoRoom) return;
   if (kind == Outcome::Kind::kDeclined) {
     fetcher_.cross_off(now, id);
-    if (from && admission_.declined().resting(now, *from)) subscriptions_.pushed_spam(*from);
+    if (from && admission_.rejects().resting(now, *from)) subscriptions_.pushed_spam(*from);
     return;
   }
   if (candidate.source == kFluff || candidate.source == kStem) ++fresh_deliveries_;
@@ -102,12 +103,12 @@ void Fluff::admitted(Time now, const Outcome& outcome, Upload upload) {
 }
 
 void Fluff::reconsider(Time now) {
-  for (auto& [peer, offer] : admission_.declined().reconsider(now, admission_.expired_through()))
+  for (auto& [peer, offer] : admission_.rejects().reconsider(now, admission_.expired_through()))
     fetcher_.ask_again(now, peer, std::move(offer));
 }
 
 std::optional<wire::Message> Fluff::poll_fresh(Time now, PeerId peer) {
-  if (auto bodies = admission_.hearsay().poll_handed(peer)) return bodies;
+  if (auto bodies = admission_.quarantine().poll_handed(peer)) return bodies;
   return feed_.poll_fresh(now, peer);
 }
 
@@ -127,7 +128,7 @@ void Fluff::prefetch(PeerId peer) const {
 void Fluff::review(Time now, bool caught_up) {
   fetcher_.set_paused(!admission_.has_room());
   subscriptions_.review(now, caught_up);
-  if (admission_.declined().second_look_due(now)) reconsider(now);
+  if (admission_.rejects().second_look_due(now)) reconsider(now);
 }
 
 }  // namespace larkspur

@@ -122,9 +122,9 @@ void Subscriptions::review(Time now, bool caught_up) {
     if (!by_slices()) break;
     Peer& state = peers_[peer];
     if (!caught_up && now - state.connected_at < tuning::kPromisedCatchUp) state.missed = 0;
-    const bool believed = state.corroborated || context_.links.outbound().size() <= 2;
+    const bool confirmed = state.corroborated || context_.links.outbound().size() <= 2;
     const bool failing =
-        std::exchange(state.spams, false) || (believed && state.missed >= tuning::kLeastMisses &&
+        std::exchange(state.spams, false) || (confirmed && state.missed >= tuning::kLeastMisses &&
                                               state.missed > tuning::kMissShare * state.delivered);
     if (state.demoted ? now >= state.demoted_until : failing) {
       state.demoted = !state.demoted;

@@ -55,7 +55,7 @@ bool Links::most_outbound_full() const {
 
 void Links::send(PeerId peer, wire::Message message) {
   Link& link = links_[peer];
-  if (link.control_bytes > tuning::kMostControlBytes) return condemn(peer, Drop::Why::kSilent);
+  if (link.control_bytes > tuning::kMostControlBytes) return schedule_disconnect(peer, Drop::Why::kSilent);
   link.control_bytes += footprint(message);
   link.control.push(std::move(message));
   wake(peer, Lane::kControl);
@@ -90,7 +90,7 @@ std::optional<wire::Message> Links::poll_control(PeerId peer) {
 }
 
 void Links::wasted(Time now, PeerId peer, std::size_t bytes) {
-  if (!links_[peer].waste.spend(now, bytes)) condemn(peer, Drop::Why::kMisbehaved);
+  if (!links_[peer].waste.spend(now, bytes)) schedule_disconnect(peer, Drop::Why::kMisbehaved);
 }
 
 Duration Links::longest_silence(Time now) const {
@@ -111,7 +111,7 @@ void Links::check_liveness(Time now) {
     const Link& link = links_[peer];
     if (now - link.heard_at >
         (link.direction == Direction::kOutbound ? for_outbound : settings_.dead_after)) {
-      condemn(peer, Drop::Why::kSilent);
+      schedule_disconnect(peer, Drop::Why::kSilent);
     } else if (now - link.sent_at >= settings_.keep_alive && link.control.empty()) {
       send(peer, wire::KeepAlive{});
     }

@@ -9,8 +9,8 @@
 #include "larkspur/protocol/endpoint.hpp"
 #include "larkspur/settings.hpp"
 #include "relay/containers/fifo.hpp"
-#include "relay/containers/pace.hpp"
 #include "relay/containers/prefetch.hpp"
+#include "relay/containers/token_bucket.hpp"
 #include "relay/links/waste_budget.hpp"
 
 namespace larkspur {
@@ -92,16 +92,16 @@ class Links {
   void rest(PeerId peer, Lane lane);
   std::optional<wire::Message> poll_control(PeerId peer);
 
-  // Sends keep-alives, and condemns the links that have been silent for too long. That is sooner when most
+  // Sends keep-alives, and disconnects the links that have been silent for too long. That is sooner when most
   // outbound peers are overdue at once and another peer shows that our own line works: those that are left
   // may all be hostile, and there is no time to wait.
   void check_liveness(Time now);
-  // Counts bytes that an honest peer rarely sends, and condemns a peer that keeps sending them.
+  // Counts bytes that an honest peer rarely sends, and disconnects a peer that keeps sending them.
   void wasted(Time now, PeerId peer, std::size_t bytes);
-  // The link stays open until the relay takes it from `poll_condemned`, so callers may go on using it.
-  void condemn(PeerId peer, Drop::Why why) { condemned_.push({peer, why}); }
-  bool any_condemned() const { return !condemned_.empty(); }
-  std::optional<Drop> poll_condemned() { return condemned_.pop(); }
+  // The link stays open until the relay takes it from `poll_disconnect`, so callers may go on using it.
+  void schedule_disconnect(PeerId peer, Drop::Why why) { to_disconnect_.push({peer, why}); }
+  bool any_to_disconnect() const { return !to_disconnect_.empty(); }
+  std::optional<Drop> poll_disconnect() { return to_disconnect_.pop(); }
 
  private:
   Duration longest_silence(Time now) const;  // of an outbound peer
@@ -109,7 +109,7 @@ class Links {
   const Settings& settings_;
   PerPeer<Link> links_;
   Fifo<PeerId> ready_;
-  Fifo<Drop> condemned_;
+  Fifo<Drop> to_disconnect_;
   Duration extra_round_trip_{};
   bool full_ = false;
   std::vector<PeerId> all_;

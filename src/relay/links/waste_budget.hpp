@@ -2,7 +2,7 @@
 #pragma once
 
 #include "larkspur/protocol/tuning.hpp"
-#include "relay/containers/pace.hpp"
+#include "relay/containers/token_bucket.hpp"
 
 namespace larkspur {
 
@@ -15,7 +15,7 @@ class WasteBudget {
   }
 
  private:
-  Pace pace_;
+  TokenBucket pace_;
 };
 
 }  // namespace larkspur

@@ -100,7 +100,8 @@ void OwnPayments::outbox_synced(Time now, const TxId& id) {
 }
 
 void OwnPayments::links_changed(Time now) {
-  settled_at_ = context_.links.all().empty() ? kNever : std::min(settled_at_, now + tuning::kWaitForFirstHop);
+  peers_ready_at_ =
+      context_.links.all().empty() ? kNever : std::min(peers_ready_at_, now + tuning::kWaitForFirstHop);
 }
 
 void OwnPayments::verdicts_changed(Time now) {
@@ -135,9 +136,10 @@ std::optional<PeerId> OwnPayments::untried_hop(const Payment& payment) {
 bool OwnPayments::advance(Time now, Payment& payment) {
   const Settings& settings = context_.settings;
   const TxId& id = payment.transaction.id();
-  if (now < settled_at_) payment.tried.clear();
+  if (now < peers_ready_at_) payment.tried.clear();
   // With our own line down, silence says nothing about the first hop.
-  if (now < settled_at_ || (!payment.tried.empty() && !heard_since(payment.sent_at + tuning::kLookAgain))) {
+  if (now < peers_ready_at_ ||
+      (!payment.tried.empty() && !heard_since(payment.sent_at + tuning::kLookAgain))) {
     timers_.set(now + tuning::kLookAgain, id);
     return false;
   }
@@ -166,7 +168,7 @@ bool OwnPayments::advance(Time now, Payment& payment) {
 void OwnPayments::probe(Time now, Payment& payment) {
   const TxId& id = payment.transaction.id();
   const Time step = now - now.time_since_epoch() % tuning::kLookAgain;  // so that probes come due together
-  if (now < settled_at_ || step == probed_at_ || probes_.size() == wire::kMaxFullIds)
+  if (now < peers_ready_at_ || step == probed_at_ || probes_.size() == wire::kMaxFullIds)
     return timers_.set(step + tuning::kLookAgain, id);
   const Links& links = context_.links;
   const std::vector<PeerId>& peers = links.outbound().empty() ? links.inbound() : links.outbound();
@@ -181,7 +183,7 @@ void OwnPayments::send_probes(Time now) {
   if (probes_.empty()) return;
   probed_at_ = now - now.time_since_epoch() % tuning::kLookAgain;
   std::ranges::sort(probes_);
-  std::map<PeerId, wire::Clarify> questions;
+  std::map<PeerId, wire::GetFullIds> questions;
   for (const auto& [peer, id] : std::exchange(probes_, {})) questions[peer].short_ids.push_back(id);
   for (auto& [peer, question] : questions) context_.links.send(peer, std::move(question));
 }

@@ -115,7 +115,7 @@ class OwnPayments {
   Position pool_synced_;
   std::vector<std::pair<PeerId, ShortId>> probes_;  // not sent yet; four batches a second at most
   Time probed_at_ = kLongAgo;
-  Time settled_at_ = kNever;  // from when the present peers may be used
+  Time peers_ready_at_ = kNever;  // from when the present peers may be used
 };
 
 }  // namespace larkspur

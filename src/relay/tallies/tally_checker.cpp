@@ -6,8 +6,8 @@ namespace larkspur {
 
 void TallyChecker::connected(PeerId peer) {
   Peer& state = peers_.reset(peer);
-  state.settled = state.settling = context_.pool.end();
-  state.accounted.forget_before(state.settled);
+  state.checked = state.checking = context_.pool.end();
+  state.accounted.forget_before(state.checked);
 }
 
 void TallyChecker::mark(Time now, Position end) {
@@ -24,7 +24,7 @@ Position TallyChecker::end_at(Time time) const {
 bool TallyChecker::received(Time now, PeerId peer, wire::Tally&& tally) {
   Peer& state = peers_[peer];
   if (state.waiting >= tuning::kTalliesKept) return false;
-  if (tally.buckets.empty() && state.settled == context_.pool.end()) return true;
+  if (tally.buckets.empty() && state.checked == context_.pool.end()) return true;
   ++state.waiting;
   waiting_.push({now, peer, context_.links[peer].our_salt, std::move(tally)});
   deadline_ = waiting_.front().arrived_at + context_.settings.grace;
@@ -45,7 +45,7 @@ std::vector<std::uint16_t> TallyChecker::explain(Peer& state, const wire::Tally&
     buckets[index].sum = tally.buckets[index];
     buckets[index].unknowns = 0;
   }
-  const Position base = state.settled;
+  const Position base = state.checked;
   scan(context_.pool, base, context_.pool.end(), [&](Position position, const PoolEntry& entry) {
     if (entry.backlog || state.accounted.contains(position)) return true;
     const auto offset = static_cast<std::uint32_t>(position - base);
@@ -83,13 +83,13 @@ void TallyChecker::check(Time now, const Waiting& waiting) {
   Peer& state = peers_[peer];
   --state.waiting;
   offer_unaccounted(peer);  // in case it never itemized its last tally
-  state.settling = std::max(state.settled, end_at(waiting.arrived_at - context_.settings.grace));
+  state.checking = std::max(state.checked, end_at(waiting.arrived_at - context_.settings.grace));
   std::vector<std::uint16_t> failed;
-  if (!waiting.tally.buckets.empty()) failed = explain(state, waiting.tally, state.settling);
+  if (!waiting.tally.buckets.empty()) failed = explain(state, waiting.tally, state.checking);
   if (failed.empty()) {
     if (waiting.tally.buckets.empty()) offer_unaccounted(peer);
-    state.settled = state.settling;
-    state.accounted.forget_before(state.settled);
+    state.checked = state.checking;
+    state.accounted.forget_before(state.checked);
     return;
   }
   state.asked_at = now;
@@ -114,17 +114,17 @@ bool TallyChecker::itemized(Time now, PeerId peer, const wire::Offer& offer) {
 void TallyChecker::offer_unaccounted(PeerId peer) {
   Peer& state = peers_[peer];
   OfferDraft draft;
-  const Position reached = behind_ ? state.settled
-                                   : scan(context_.pool, state.settled, state.settling,
+  const Position reached = behind_ ? state.checked
+                                   : scan(context_.pool, state.checked, state.checking,
                                           [&](Position position, const PoolEntry& entry) {
                                             if (!entry.backlog && !state.accounted.contains(position))
                                               draft.add(context_, peer, position, entry);
                                             return !draft.full();
                                           });
   if (!draft.empty()) context_.links.send(peer, draft.take(wire::Offer::Kind::kFresh));
-  if (reached < state.settling) nudges_.owe(peer);
-  state.settled = state.settling;
-  state.accounted.forget_before(state.settled);
+  if (reached < state.checking) resync_hints_.owe(peer);
+  state.checked = state.checking;
+  state.accounted.forget_before(state.checked);
 }
 
 void TallyChecker::tick(Time now) {

@@ -10,13 +10,13 @@
 
 #include "relay/containers/position_set.hpp"
 #include "relay/fluff/offer_draft.hpp"
-#include "relay/links/nudges.hpp"
+#include "relay/links/resync_hints.hpp"
 
 namespace larkspur {
 
 class TallyChecker {
  public:
-  TallyChecker(Context context, Nudges& nudges) : context_(context), nudges_(nudges) {}
+  TallyChecker(Context context, ResyncHints& resync_hints) : context_(context), resync_hints_(resync_hints) {}
 
   void connected(PeerId peer);
   void appended(Time now, Position position) {
@@ -28,7 +28,7 @@ class TallyChecker {
   bool itemized(Time now, PeerId peer, const wire::Offer& offer);
 
   // A node that is behind takes everything long after its peers tallied it, and offering all that back would
-  // fill its upload. So it nudges them instead.
+  // fill its upload. So it sends them a `ResyncHint` instead.
   void set_behind(bool behind) { behind_ = behind; }
 
   void tick(Time now);
@@ -36,8 +36,8 @@ class TallyChecker {
 
  private:
   struct Peer {
-    Position settled = 0;   // everything before this it holds, or has been offered
-    Position settling = 0;  // the same, once it has itemized
+    Position checked = 0;   // everything before this it holds, or has been offered
+    Position checking = 0;  // the same, once it has itemized
     Time asked_at = kLongAgo;
     unsigned waiting = 0;
     PositionSet accounted;  // by its tallies so far
@@ -65,7 +65,7 @@ class TallyChecker {
   Time deadline_ = kNever;
   Time next_mark_at_{};
   bool behind_ = false;
-  Nudges& nudges_;
+  ResyncHints& resync_hints_;
   PerPeer<Peer> peers_;
   Fifo<Waiting> waiting_;
   Fifo<Mark> marks_;

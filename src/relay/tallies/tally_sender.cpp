@@ -43,7 +43,7 @@ void TallySender::itemize(PeerId peer, const wire::Itemize& itemize) {
   const auto period = std::ranges::find_if(periods_, [&](const Period& kept) {
     return static_cast<std::uint8_t>(kept.number) == itemize.number && kept.number > peers_[peer].itemized;
   });
-  if (period == periods_.end()) return context_.links.send(peer, wire::Nudge{});
+  if (period == periods_.end()) return context_.links.send(peer, wire::ResyncHint{});
   peers_[peer].itemized = period->number;
 
   std::vector<bool> wanted(period->buckets);
@@ -60,7 +60,7 @@ void TallySender::itemize(PeerId peer, const wire::Itemize& itemize) {
     return ++items < tuning::kMostItemized;
   });
   context_.links.send(peer, draft.take(wire::Offer::Kind::kItemized));
-  if (items == tuning::kMostItemized) context_.links.send(peer, wire::Nudge{});
+  if (items == tuning::kMostItemized) context_.links.send(peer, wire::ResyncHint{});
 }
 
 }  // namespace larkspur

@@ -36,7 +36,7 @@ struct Exposure {
   bool operator==(const Exposure&) const = default;
 };
 
-class Commitments {
+class SpendsByNonce {
  public:
   struct Entry {
     Spend spend;

@@ -1,4 +1,4 @@
-#include "relay/admission/declined.hpp"
+#include "relay/admission/recent_rejects.hpp"
 
 namespace larkspur {
 namespace {
@@ -7,10 +7,10 @@ Duration cost_of(std::size_t bytes) { return tuning::kDeclinedByteCost * static_
 
 }  // namespace
 
-Declined::Declined(Context context, const Policy& policy)
+RecentRejects::RecentRejects(Context context, const Policy& policy)
     : context_(context), policy_(policy), entries_(0, SaltedHasher{context.random.table_salt()}) {}
 
-void Declined::disconnected(PeerId peer) {
+void RecentRejects::disconnected(PeerId peer) {
   while (const auto key = peers_[peer].brought.pop()) {
     const auto found = entries_.find(*key);
     if (found == entries_.end() || found->second.peer != peer) continue;
@@ -25,7 +25,7 @@ void Declined::disconnected(PeerId peer) {
   peers_.reset(peer);
 }
 
-void Declined::forget(Entries::iterator found) {
+void RecentRejects::forget(Entries::iterator found) {
   const Entry& entry = found->second;
   if (entry.verdict == Verdict::kDefer) {
     peers_[entry.peer].lost_some = true;
@@ -36,17 +36,17 @@ void Declined::forget(Entries::iterator found) {
   entries_.erase(found);
 }
 
-void Declined::forget_oldest(PeerId peer) {
+void RecentRejects::forget_oldest(PeerId peer) {
   const auto found = entries_.find(*peers_[peer].brought.pop());
   if (found != entries_.end() && found->second.peer == peer) forget(found);
 }
 
-Declined::Entries::iterator Declined::find(const TxId& id) {
+RecentRejects::Entries::iterator RecentRejects::find(const TxId& id) {
   const auto found = entries_.find(key_of(id.short_id()));
   return found != entries_.end() && found->second.header.id == id ? found : entries_.find(spare_key(id));
 }
 
-std::optional<PeerId> Declined::withdraw(const TxId& id) {
+std::optional<PeerId> RecentRejects::withdraw(const TxId& id) {
   const auto found = find(id);
   if (found == entries_.end()) return std::nullopt;
   const Entry entry = found->second;
@@ -55,7 +55,7 @@ std::optional<PeerId> Declined::withdraw(const TxId& id) {
   return !is_outbound(entry.peer) && is_outbound(entry.other) ? entry.other : entry.peer;
 }
 
-void Declined::add(Time now, PeerId peer, const Header& header, Verdict verdict) {
+void RecentRejects::add(Time now, PeerId peer, const Header& header, Verdict verdict) {
   charge(now, peer, header);
   if (const auto known = find(header.id); known != entries_.end()) return note_holder(peer, known->second);
   const Key usual = key_of(header.id.short_id());
@@ -68,7 +68,7 @@ void Declined::add(Time now, PeerId peer, const Header& header, Verdict verdict)
   if (brought(heaviest) > tuning::kDeclinedForEachPeer) forget_oldest(heaviest);
 }
 
-void Declined::charge(Time now, PeerId peer, const Header& header) {
+void RecentRejects::charge(Time now, PeerId peer, const Header& header) {
   const std::size_t excused = policy_.most_in_a_pool(header);
   if (excused == 0) return charge(now, peer, header.size);
   auto& contested = peers_[peer].contested;
@@ -77,34 +77,35 @@ void Declined::charge(Time now, PeerId peer, const Header& header) {
   if (bytes > excused) charge(now, peer, header.size);
 }
 
-void Declined::charge(Time now, PeerId peer, std::size_t bytes) {
-  Pace& spam = peers_[peer].spam;
+void RecentRejects::charge(Time now, PeerId peer, std::size_t bytes) {
+  TokenBucket& spam = peers_[peer].spam;
   if (spam.exceeds(now, tuning::kDeclinedSavedUp) && !resting(now, peer)) return;
   spam.spend(now, cost_of(bytes));
   if (!spam.exceeds(now, 2 * tuning::kDeclinedSavedUp)) return;
   // A public node's peer may have that many launches from senders whom we don't know yet.
-  context_.links.condemn(peer, context_.settings.listens ? Drop::Why::kUnwanted : Drop::Why::kMisbehaved);
+  context_.links.schedule_disconnect(
+      peer, context_.settings.listens ? Drop::Why::kUnwanted : Drop::Why::kMisbehaved);
 }
 
-void Declined::note_holder(PeerId peer, Entry& entry) const {
+void RecentRejects::note_holder(PeerId peer, Entry& entry) const {
   if (peer == entry.peer) return;
   entry.shared = true;
   if (entry.other == entry.peer || is_outbound(peer)) entry.other = peer;
 }
 
-bool Declined::note_offer(Time now, PeerId peer, Entries::iterator found) {
+bool RecentRejects::note_offer(Time now, PeerId peer, Entries::iterator found) {
   if (found == entries_.end()) return false;
   note_holder(peer, found->second);
   charge(now, peer, sizeof(ShortId));
   return true;
 }
 
-std::optional<Fingerprint> Declined::covers(Time now, PeerId peer, ShortId id) {
+std::optional<Fingerprint> RecentRejects::covers(Time now, PeerId peer, ShortId id) {
   const auto found = entries_.find(key_of(id));
   return note_offer(now, peer, found) ? std::optional(found->second.header.id.fingerprint()) : std::nullopt;
 }
 
-bool Declined::resting(Time now, PeerId peer) const {
+bool RecentRejects::resting(Time now, PeerId peer) const {
   const auto over_budget = [&](PeerId each) {
     return peers_[each].spam.exceeds(now, tuning::kDeclinedSavedUp);
   };
@@ -114,7 +115,7 @@ bool Declined::resting(Time now, PeerId peer) const {
          2 * std::ranges::count_if(outbound, over_budget) <= std::ssize(outbound);
 }
 
-void Declined::block_added(const Block& block) {
+void RecentRejects::block_added(const Block& block) {
   if (lost_senders_.empty()) return;
   lost_may_fit_ |= lost_senders_.size() == tuning::kMostDeclined ||
                    std::ranges::any_of(block.accounts, [&](const AccountUpdate& update) {
@@ -123,7 +124,7 @@ void Declined::block_added(const Block& block) {
 }
 
 // The lowest conflict keys go first, so that all nodes choose alike.
-std::vector<TxId> Declined::worth_fetching(Time now, Minute expired_through) {
+std::vector<TxId> RecentRejects::worth_fetching(Time now, Minute expired_through) {
   const bool second_look = second_look_due(now);
   if (second_look) second_look_at_ = kNever;
   std::map<Sender, std::vector<Header>> waiting;
@@ -148,7 +149,7 @@ std::vector<TxId> Declined::worth_fetching(Time now, Minute expired_through) {
   return taken;
 }
 
-std::vector<std::pair<PeerId, wire::Offer>> Declined::reconsider(Time now, Minute expired_through) {
+std::vector<std::pair<PeerId, wire::Offer>> RecentRejects::reconsider(Time now, Minute expired_through) {
   std::vector<std::pair<PeerId, wire::Offer>> offers;
   const bool new_minute = std::exchange(reconsidered_through_, expired_through) != expired_through;
   const bool seek_lost = std::exchange(lost_may_fit_, false) || new_minute || second_look_due(now);
@@ -181,18 +182,18 @@ std::vector<std::pair<PeerId, wire::Offer>> Declined::reconsider(Time now, Minut
   return offers;
 }
 
-void Declined::await(Time now, const TxId& id) {
+void RecentRejects::await(Time now, const TxId& id) {
   if (awaited_.size() < tuning::kMostDeclined) awaited_.push({now + tuning::kUsualSpread, id});
 }
 
-// The first catch-up misses a body that a peer handed us while it waited for witnesses, and that peer won't
+// The first catch-up misses a body that a peer handed us from its quarantine, and that peer won't
 // offer it later.
-void Declined::forget_all(Time now) {
+void RecentRejects::forget_all(Time now) {
   for (const auto& [key, entry] : entries_) await(now, entry.header.id);
   entries_.clear();
 }
 
-std::vector<PeerId> Declined::poll_missed(Time now) {
+std::vector<PeerId> RecentRejects::poll_missed(Time now) {
   bool everyone = false;
   while (!awaited_.empty() && awaited_.front().first <= now) {
     const TxId id = awaited_.pop()->second;

@@ -29,9 +29,9 @@
 
 namespace larkspur {
 
-class Declined {
+class RecentRejects {
  public:
-  Declined(Context context, const Policy& policy);
+  RecentRejects(Context context, const Policy& policy);
 
   void connected(PeerId peer) { peers_.reset(peer); }
   void disconnected(PeerId peer);
@@ -71,7 +71,7 @@ class Declined {
   };
   struct Peer {
     Fifo<Key> brought;  // the oldest first; some may be gone
-    Pace spam;
+    TokenBucket spam;
     bool lost_some = false;  // that a block might have let in
     bool missed = false;
     boost::unordered_flat_map<std::uint64_t, std::size_t> contested;  // bytes by sender, since the last block

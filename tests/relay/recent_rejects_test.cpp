@@ -12,9 +12,9 @@ std::size_t bodies_sent(const Pipe& pipe) {
 }
 
 // A public node, and a node of either kind that dials it.
-class Declined : public ::testing::TestWithParam<bool> {
+class RecentRejects : public ::testing::TestWithParam<bool> {
  protected:
-  Declined() { network.run(kSettle); }
+  RecentRejects() { network.run(kSettle); }
   void settle_both(const Block& block) {
     for (TestNode* each : {&peer, &node}) network.settle(*each, block);
   }
@@ -24,9 +24,9 @@ class Declined : public ::testing::TestWithParam<bool> {
   TestNode& node = network.add(chained(GetParam() ? listening() : home()));
   TestLink& link = network.dial(node, peer);
 };
-INSTANTIATE_TEST_SUITE_P(AtHomeAndInPublic, Declined, ::testing::Bool());
+INSTANTIATE_TEST_SUITE_P(AtHomeAndInPublic, RecentRejects, ::testing::Bool());
 
-TEST_P(Declined, BothSpendsOfANonceTravelAndAThirdDoesNot) {
+TEST_P(RecentRejects, BothSpendsOfANonceTravelAndAThirdDoesNot) {
   settle_both(funding(1, 1000));
   network.inject(peer, {spend(1, 0), spend(1, 0, 1), spend(1, 0, 2)});
   network.run(kPromised);
@@ -35,7 +35,7 @@ TEST_P(Declined, BothSpendsOfANonceTravelAndAThirdDoesNot) {
 }
 
 // Strangers can replay a stem through an honest peer whose ledger or pool differs from ours.
-TEST_P(Declined, StemsThatWeDeclineNeverCostAPeerItsLinkOrOurRequests) {
+TEST_P(RecentRejects, StemsThatWeDeclineNeverCostAPeerItsLinkOrOurRequests) {
   settle_both(funding(1, kRich));
   TestLink& relay = network.script(node, kOutbound);
   const wire::Stem unfunded{spends(2, 0, 100)};
@@ -46,7 +46,7 @@ TEST_P(Declined, StemsThatWeDeclineNeverCostAPeerItsLinkOrOurRequests) {
   EXPECT_TRUE(relay.open);
 }
 
-TEST_P(Declined, NodesThatKeptDifferentSpendsExchangeThemOnceAndThenFallQuiet) {
+TEST_P(RecentRejects, NodesThatKeptDifferentSpendsExchangeThemOnceAndThenFallQuiet) {
   settle_both(funding(1, kRich));
   TestNode& other = network.add(chained());
   network.settle(other, funding(1, kRich));
@@ -55,19 +55,21 @@ TEST_P(Declined, NodesThatKeptDifferentSpendsExchangeThemOnceAndThenFallQuiet) {
   network.run(kSettle);
   const TestLink& second = network.dial(node, other);
   network.run(kSettle);
-  const std::size_t surveys = second.out.all<wire::Survey>().size() + second.back.all<wire::Survey>().size();
+  const std::size_t summary_requests =
+      second.out.all<wire::GetSummary>().size() + second.back.all<wire::GetSummary>().size();
   for (int block = 0; block < 10; ++block) {
     for (TestNode* each : {&node, &other}) network.settle(*each, funding(1, kRich));
     network.run(5s);
   }
-  EXPECT_EQ(second.out.all<wire::Survey>().size() + second.back.all<wire::Survey>().size(), surveys);
+  EXPECT_EQ(second.out.all<wire::GetSummary>().size() + second.back.all<wire::GetSummary>().size(),
+            summary_requests);
   EXPECT_EQ(bodies_sent(second.out), 200);
   EXPECT_EQ(bodies_sent(second.back), 200);
   EXPECT_TRUE(node.relay->status(network.now(node)).ready);
   EXPECT_TRUE(network.nobody_was_dropped());
 }
 
-TEST_P(Declined, WhatCameBeforeTheBlockThatFundsItIsFetchedAsSoonAsThatBlockComes) {
+TEST_P(RecentRejects, WhatCameBeforeTheBlockThatFundsItIsFetchedAsSoonAsThatBlockComes) {
   network.settle(peer, funding(1, kRich));
   network.inject(peer, spends(1, 0, 1500));
   network.run(60s);
@@ -78,7 +80,7 @@ TEST_P(Declined, WhatCameBeforeTheBlockThatFundsItIsFetchedAsSoonAsThatBlockCome
   EXPECT_TRUE(network.nobody_was_dropped());
 }
 
-TEST_P(Declined, WhatOneBlockBothFundsAndConfirmsIsFetchedForTheShops) {
+TEST_P(RecentRejects, WhatOneBlockBothFundsAndConfirmsIsFetchedForTheShops) {
   network.settle(peer, funding(1, 1000));
   network.inject(peer, {spend(1, 0)});
   network.run(kSettle);
@@ -88,7 +90,7 @@ TEST_P(Declined, WhatOneBlockBothFundsAndConfirmsIsFetchedForTheShops) {
   EXPECT_EQ(fate(node, spend(1, 0)), Fate::kConfirmed);
 }
 
-TEST_P(Declined, APayerBeyondTheCapHereButNotWhereTheBlockHasComeLosesNothing) {
+TEST_P(RecentRejects, APayerBeyondTheCapHereButNotWhereTheBlockHasComeLosesNothing) {
   settle_both(funding(1, kRich));
   const std::size_t most = Settings().sender_cap / 300;
   network.inject(peer, spends(1, 0, most));
@@ -102,7 +104,7 @@ TEST_P(Declined, APayerBeyondTheCapHereButNotWhereTheBlockHasComeLosesNothing) {
   EXPECT_TRUE(network.run_until([&] { return node.has(spends(1, most, most)); }, 1s));
 }
 
-TEST_P(Declined, AChainThatLagsForMinutesCostsNoPaymentAndNoPeer) {
+TEST_P(RecentRejects, AChainThatLagsForMinutesCostsNoPaymentAndNoPeer) {
   Block block;
   std::vector<RawTx> all;
   for (std::uint64_t payer = 1; payer <= 40; ++payer) {
@@ -119,7 +121,7 @@ TEST_P(Declined, AChainThatLagsForMinutesCostsNoPaymentAndNoPeer) {
   EXPECT_TRUE(network.nobody_was_dropped());
 }
 
-TEST_P(Declined, APeerCannotLoseUsAPaymentByBringingItEarlyAndThenWithholdingItOrLeaving) {
+TEST_P(RecentRejects, APeerCannotLoseUsAPaymentByBringingItEarlyAndThenWithholdingItOrLeaving) {
   for (const std::uint64_t leaves : {0, 1}) {
     TestLink& hostile = network.script(node, kOutbound);
     const RawTx raw = spend(leaves, 0);
@@ -147,11 +149,11 @@ TEST(DeclinedFromAStranger, IsAskedOfAnOutboundPeerThatOfferedItTooAndCostsNoCat
     network.inject(peer, {spend(1, 0)});
     network.run(kSettle);
     if (leaves) network.hang_up(stranger);
-    const std::size_t surveys = link.out.all<wire::Survey>().size();
+    const std::size_t summary_requests = link.out.all<wire::GetSummary>().size();
     network.settle(node, funding(1, kRich));
     network.run(kPromised);
     EXPECT_TRUE(node.has(spend(1, 0)));
-    EXPECT_EQ(link.out.all<wire::Survey>().size(), surveys);
+    EXPECT_EQ(link.out.all<wire::GetSummary>().size(), summary_requests);
   }
 }
 
@@ -171,7 +173,7 @@ TEST(ThirdSpend, ThatWasForgottenWithTheStrangersWhoBroughtItIsFetchedOnceTheOth
   EXPECT_TRUE(network.run_until([&] { return node.has(spend(1, 0)); }, 60s));
 }
 
-TEST_P(Declined, APayerAtItsLimitCannotHideASecondSpend) {
+TEST_P(RecentRejects, APayerAtItsLimitCannotHideASecondSpend) {
   settle_both(funding(1, 2000));
   network.inject(peer, spends(1, 0, 5));
   network.run(kSettle);
@@ -233,13 +235,13 @@ TEST(Forgotten, IsSoughtAfterABlockThatNamesItsPayerAndNotAfterEveryBlock) {
   network.say(stranger, wire::Bodies{{spend(1, 0)}});
   network.say(other, offer_of({spend(1, 0)}));
   network.hang_up(stranger);
-  const std::size_t surveys = link.out.all<wire::Survey>().size();
+  const std::size_t summary_requests = link.out.all<wire::GetSummary>().size();
   network.settle(node, funding(2, kRich));
   network.run(5s);
-  EXPECT_EQ(link.out.all<wire::Survey>().size(), surveys);
+  EXPECT_EQ(link.out.all<wire::GetSummary>().size(), summary_requests);
   network.settle(node, funding(1, kRich));
   network.run(5s);
-  EXPECT_GT(link.out.all<wire::Survey>().size(), surveys);
+  EXPECT_GT(link.out.all<wire::GetSummary>().size(), summary_requests);
 }
 
 TEST(Spam, APeerThatForgesItIsFoundOut) {

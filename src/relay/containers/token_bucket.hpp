@@ -8,7 +8,7 @@
 
 namespace larkspur {
 
-class Pace {
+class TokenBucket {
  public:
   // Lets something happen once in each interval, and a number of times at once. A refusal costs nothing.
   bool take(Time now, Duration interval, int at_once) {

@@ -7,10 +7,10 @@
 namespace larkspur::testing {
 namespace {
 
-const Duration kWait = Settings{}.hearsay_wait;
+const Duration kWait = Settings{}.quarantine_wait;
 
 Settings wary(Settings settings = stem_relay()) {
-  settings.wary_share = 1;
+  settings.quarantine_share = 1;
   return settings;
 }
 
@@ -29,7 +29,7 @@ void offer(Watched& world, TestLink& peer, const RawTx& raw) {
   if (peer.out.all<wire::Request>().size() > asked) world.network.say(peer, wire::Bodies{{raw}});
 }
 
-TEST(Hearsay, AnEchoedSenderHandsItsPaymentToOnePeerAndAnnouncesItOnlyLater) {
+TEST(Quarantine, AnEchoedSenderHandsItsPaymentToOnePeerAndAnnouncesItOnlyLater) {
   for (const bool pushed : {false, true}) {
     Watched world(wary());
     world.network.submit(world.node, kSecret);
@@ -53,7 +53,7 @@ TEST(Hearsay, AnEchoedSenderHandsItsPaymentToOnePeerAndAnnouncesItOnlyLater) {
   }
 }
 
-TEST(Hearsay, FourOutboundPeersAreBelievedAndNeitherInboundOnesNorRepeatsCount) {
+TEST(Quarantine, FourOutboundPeersAreBelievedAndNeitherInboundOnesNorRepeatsCount) {
   Watched world(wary());
   for (TestLink* peer : std::span(world.peers).subspan(8)) offer(world, *peer, kSecret);
   for (const int peer : {0, 1, 2, 0, 1, 2}) offer(world, *world.peers[peer], kSecret);
@@ -65,21 +65,21 @@ TEST(Hearsay, FourOutboundPeersAreBelievedAndNeitherInboundOnesNorRepeatsCount) 
   EXPECT_EQ(requests, 1);
 }
 
-TEST(Hearsay, OffersThatComeWhileTheBodyIsOnItsWayCount) {
+TEST(Quarantine, OffersThatComeWhileTheBodyIsOnItsWayCount) {
   Watched world(wary());
   for (TestLink* peer : std::span(world.peers).first(4)) world.network.say(*peer, offer_of({kSecret}));
   world.network.say(*world.peers[0], wire::Bodies{{kSecret}});
   EXPECT_TRUE(world.fluffed(kSecret));
 }
 
-TEST(Hearsay, HangingUpNeitherHurriesNorLosesIt) {
+TEST(Quarantine, HangingUpNeitherHurriesNorLosesIt) {
   Watched world(wary());
   world.network.inject(world.node, {kSecret});
   const Duration waited = world.await_fluff(kSecret, kWait + 110ms);
   EXPECT_GE(waited, kWait);
 }
 
-TEST(Hearsay, ANodeIsWaryOfASecretHalfOfThePayersAndTreatsAllOfOnesPaymentsAlike) {
+TEST(Quarantine, ANodeIsWaryOfASecretHalfOfThePayersAndTreatsAllOfOnesPaymentsAlike) {
   constexpr std::uint64_t kPayers = 100;
   const auto handed_to = [](Watched& world, std::uint64_t nonce) {
     std::vector<int> peers;  // -1 for a payment that was believed at once
@@ -104,7 +104,7 @@ TEST(Hearsay, ANodeIsWaryOfASecretHalfOfThePayersAndTreatsAllOfOnesPaymentsAlike
   EXPECT_NE(first, handed_to(other, 0));
 }
 
-TEST(Hearsay, AnEchoGetsTheSameAnswerWhoeverHoldsTheStem) {
+TEST(Quarantine, AnEchoGetsTheSameAnswerWhoeverHoldsTheStem) {
   enum class Holds : std::uint8_t { kNothing, kRelayed, kOwn };
   const auto answer = [](std::uint64_t seed, Holds holds) {
     Watched world(stem_relay(), seed);
@@ -128,7 +128,7 @@ TEST(Hearsay, AnEchoGetsTheSameAnswerWhoeverHoldsTheStem) {
   }
 }
 
-TEST(Hearsay, ItsStemIsNotPassedOnAfterItsBody) {
+TEST(Quarantine, ItsStemIsNotPassedOnAfterItsBody) {
   Watched world(wary());
   world.network.inject(world.node, {kSecret});
   world.network.say(*world.peers[0], wire::Stem{{kSecret}});
@@ -137,7 +137,7 @@ TEST(Hearsay, ItsStemIsNotPassedOnAfterItsBody) {
   EXPECT_TRUE(world.fluffed(kSecret));
 }
 
-TEST(Hearsay, ARivalEndsTheWaitSoADoubleSpendShowsAtOnceAndAThirdSpendIsNotHandedOn) {
+TEST(Quarantine, ARivalEndsTheWaitSoADoubleSpendShowsAtOnceAndAThirdSpendIsNotHandedOn) {
   Watched world(wary());
   world.network.inject(world.node, {spend(1, 0, 0), spend(1, 0, 1), spend(1, 0, 2)});
   EXPECT_TRUE(world.fluffed(spend(1, 0, 0)));
@@ -147,7 +147,7 @@ TEST(Hearsay, ARivalEndsTheWaitSoADoubleSpendShowsAtOnceAndAThirdSpendIsNotHande
   EXPECT_TRUE(told<wire::Bodies>(world, spend(1, 0, 2)).empty());
 }
 
-TEST(Hearsay, AFloodIsBelievedBeyondTheLimitAndTheRestAfterTheWait) {
+TEST(Quarantine, AFloodIsBelievedBeyondTheLimitAndTheRestAfterTheWait) {
   Watched world(wary());
   const std::size_t before = world.node.pool.count();
   for (std::uint64_t payer = 1; payer <= 5000;) {
@@ -160,7 +160,7 @@ TEST(Hearsay, AFloodIsBelievedBeyondTheLimitAndTheRestAfterTheWait) {
   EXPECT_EQ(world.node.pool.count() - before, 5000);
 }
 
-TEST(Hearsay, FourSilentOutboundPeersDoNotEndTheWaitingButFiveDo) {
+TEST(Quarantine, FourSilentOutboundPeersDoNotEndTheWaitingButFiveDo) {
   for (const std::size_t silent : {4, 5}) {
     Watched world(wary());
     for (TestLink* peer : std::span(world.peers).first(silent)) peer->keeps_alive = false;
@@ -170,7 +170,7 @@ TEST(Hearsay, FourSilentOutboundPeersDoNotEndTheWaitingButFiveDo) {
   }
 }
 
-TEST(Hearsay, ANodeWithTooFewOutboundPeersForWitnessesDoesNotWait) {
+TEST(Quarantine, ANodeWithTooFewOutboundPeersForWitnessesDoesNotWait) {
   Watched world(wary());
   for (TestLink* peer : std::span(world.peers).first(3)) world.network.hang_up(*peer);
   world.network.inject(world.node, {kSecret});

@@ -1,4 +1,4 @@
-#include "chain/commitments.hpp"
+#include "chain/spends_by_nonce.hpp"
 
 #include <algorithm>
 
@@ -10,7 +10,7 @@ Terms Terms::of(const Header& header) {
       {header.conflict_key, amount + std::min(fee, UINT64_MAX - amount), header.size}, header.sender, fee};
 }
 
-Exposure Commitments::at(std::uint64_t nonce) const {
+Exposure SpendsByNonce::at(std::uint64_t nonce) const {
   Exposure exposure;
   for (auto [each, last] = entries_.equal_range(nonce); each != last; ++each) {
     const Spend& spend = each->second.spend;
@@ -19,11 +19,11 @@ Exposure Commitments::at(std::uint64_t nonce) const {
   return exposure;
 }
 
-Exposure Commitments::added_by(const Spend& spend) const {
+Exposure SpendsByNonce::added_by(const Spend& spend) const {
   return {spend.cost - std::min<Coins>(spend.cost, at(spend.nonce).cost), spend.size};
 }
 
-void Commitments::add(const Spend& spend, std::uint64_t handle) {
+void SpendsByNonce::add(const Spend& spend, std::uint64_t handle) {
   total_ = total_ + added_by(spend);
   entries_.emplace(spend.nonce, Entry{spend, handle});
 }
