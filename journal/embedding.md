@@ -37,3 +37,10 @@ Catch-up is organised by minute of expiry, and the promises were measured only f
 
 **The guide is tested.** `test_embedding.py` takes the code and the commands from docs/embedding.md itself, and builds them against a prefix
 that has been moved since it was installed.
+
+## An independent reader
+
+A reader with only the guide and the installed headers wrote a third chain: big-endian, with ECDSA signatures, ids that leave the signature out, and a policy of its own.
+It took 68 lines, compiled the first time, and relayed on five nodes through a conflict, a block and a crash. Nothing stopped it.
+
+It was misled in four places and had to guess in eight. The worst was that the quota example invites a balance check that looks at one transaction only. The guide now answers all twelve.

@@ -39,7 +39,7 @@ struct Header {
   // It has expired once this minute has begun. See `minute_of` and `ExpiryRange`.
   Minute expiry = 0;
   std::uint32_t size = 0;  // in bytes, with the signature
-  PolicyData terms{};      // optional
+  PolicyData terms{};      // whatever the chain's `Policy` needs, such as an amount
 };
 
 // The expiries that are acceptable now, both ends included.
