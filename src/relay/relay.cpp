@@ -128,7 +128,7 @@ void Relay::Parts::take_bodies(Now now, PeerId peer, wire::Bodies&& bodies) {
       candidate->backlog = sync.catch_up().is_backlog(now.time, peer);
     admit(now, std::move(*candidate));
   }
-  if (catching_up) sync.catch_up().advance(now.time, peer);
+  if (catching_up) sync.catch_up().advance(peer);
 }
 
 void Relay::Parts::take_confirmed(Now now, PeerId peer, wire::Confirmed&& answer) {
@@ -366,8 +366,7 @@ void Relay::tick(Now now) {
   if (now.time >= parts.review_at) parts.review(now);
   parts.drop_scheduled(now.time);
   while (const auto transaction = parts.embargo.poll_expired(now.time)) {
-    if (transaction->expiry() > now.minute)
-      parts.admit(now, Candidate::local(*transaction, Candidate::Source::kStem));
+    parts.admit(now, Candidate::local(*transaction, Candidate::Source::kStem));
   }
   if (now.time >= parts.own.deadline()) {
     while (auto candidate = parts.own.poll_candidate(now.time)) parts.admit(now, std::move(*candidate));
@@ -411,7 +410,7 @@ std::optional<wire::Message> Relay::poll_transmit(Now now, PeerId peer) {
       return message;
     }
     parts.links.rest(peer, *lane);
-    if (*lane == Lane::kBacklog && parts.sync.catch_up().fold(now.time, peer)) {
+    if (*lane == Lane::kBacklog && parts.sync.catch_up().fold(peer)) {
       parts.links.wake(peer, Lane::kBacklog);  // the shell comes back when it has time for this peer
       break;
     }

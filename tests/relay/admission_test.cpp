@@ -167,5 +167,62 @@ TEST(Admission, WalletsAreRefusedWhenTheUploadCannotCarryThemButNotForAFrozenPee
   }
 }
 
+TEST(Admission, AFullNodeStartsNoCatchUpAndLaterFetchesWhatWasPushedToIt) {
+  TestNetwork network;
+  Settings settings = listening();
+  settings.pool_bytes = 10 * 300;
+  std::vector<RawTx> brief;
+  while (brief.size() < 8) brief.push_back(make({.nonce = brief.size(), .expiry = kToday + 1}));
+  TestNode& node = network.add(settings);
+  TestLink& link = network.script(node, kInbound);
+  network.run(1s);
+  network.say(link, wire::Summary{});
+  network.inject(node, brief);
+  network.run(1s);
+  network.say(link, wire::Bodies{{payment(100)}});
+  network.run(kPromised);
+  ASSERT_FALSE(node.has(payment(100)));
+  EXPECT_EQ(link.out.all<wire::GetSummary>().size(), 1);
+  network.run(1min);
+  EXPECT_EQ(link.out.all<wire::GetSummary>().size(), 2);
+}
+
+TEST(Admission, OnlySoManyOwnPaymentsWaitAtOnceAndOnlyAFewOfThemForOneNonce) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  std::uint64_t taken = 0;
+  while (taken < 100 && network.submit(node, make({.memo = taken}))) ++taken;
+  EXPECT_EQ(taken, tuning::kMostOwnRivals);
+  while (taken < 100'000 && network.submit(node, make({.payer = taken}))) ++taken;
+  EXPECT_EQ(taken, tuning::kMostOwnPayments);
+}
+
+TEST(Admission, OneSlowPeerAmongSeveralGetsNoWalletRefused) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  TestLink& first_hop = network.script(node, kOutbound);
+  network.run(kSettle);
+  network.submit(node, payment(0));
+  network.run(10ms);
+  first_hop.out.bytes_per_second = 30'000;
+  network.scripts(node, kOutbound, 7);
+  for (std::uint64_t nonce = 1; nonce < 1750; ++nonce, network.run(2ms))
+    ASSERT_EQ(answer(network, node, payment(nonce)), "after-sync");
+}
+
+TEST(Admission, ASlowPeerThatThenFreezesGetsNoMoreWalletsRefused) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  TestLink& link = network.script(node, kOutbound);
+  network.run(kSettle);
+  link.out.bytes_per_second = 30'000;
+  std::uint64_t nonce = 0;
+  while (nonce < 2000 && network.submit(node, payment(nonce++))) network.run(2ms);
+  ASSERT_LT(nonce, 2000);
+  link.out.frozen = true;
+  network.run(2s);
+  EXPECT_EQ(answer(network, node, payment(nonce)), "after-sync");
+}
+
 }  // namespace
 }  // namespace larkspur::testing

@@ -169,5 +169,48 @@ TEST(EntryAllowance, ComesBackSlowlyWithTimeAndQuicklyWithThePool) {
   EXPECT_FALSE(allowance.spend(Time{24h}, pool, {}, 16'389)) << "it can't be saved up";
 }
 
+TEST(Budget, StrangersThatMakeANodeSubscribeOverAndOverCostItNoHomePeer) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  network.scripts(node, kInbound, tuning::kEnoughPublicPeers - 1);
+  const TestLink& link = network.dial(network.add(home()), node);
+  constexpr PeerId kStranger{50};
+  for (int turn = 0; turn < 20'000; ++turn) {
+    node.relay->connected(network.now(node), kStranger, {kInbound});
+    node.relay->receive(network.now(node), kStranger, wire::Hello{true, 0});
+    node.relay->disconnected(network.now(node), kStranger);
+    if (turn % 10 == 0) network.run(1ms);
+  }
+  EXPECT_GT(link.back.all<wire::Subscribe>().size(), 30'000);
+  EXPECT_TRUE(link.open);
+}
+
+TEST(Budget, ANewLinksFirstCatchUpDoesNotWaitForTheBudgetThatOthersHaveSpent) {
+  TestNetwork network;
+  Settings settings = listening();
+  settings.scanned_per_second = 10;
+  TestNode& node = network.add(settings, payments(0, 1000));
+  TestLink& pest = network.script(node, kInbound);
+  for (int turn = 0; turn < 2; ++turn) {
+    network.say(pest, wire::GetSummary{});
+    network.say(pest, wire::Digests{{{kToday + 30, {1}}}});
+  }
+  TestNode& newcomer = network.add(home());
+  network.dial(newcomer, node);
+  EXPECT_TRUE(network.run_until([&] { return newcomer.pool.count() == 1000; }, kPromised));
+}
+
+TEST(Budget, AHomeNodePassesOnOnlySoManyStemsOfOnePeer) {
+  TestNetwork network;
+  TestNode& node = network.add(home_relay());
+  const auto peers = network.scripts(node, kOutbound, 2);
+  for (std::uint64_t first = 0; first < 1000; first += 100)
+    network.say(*peers[0], wire::Stem{payments(first, 100)});
+  network.run(100ms);
+  std::size_t stems = 0;
+  for (const wire::Stem& batch : peers[1]->out.all<wire::Stem>()) stems += batch.transactions.size();
+  EXPECT_EQ(stems, 200);
+}
+
 }  // namespace
 }  // namespace larkspur::testing

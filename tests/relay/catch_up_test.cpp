@@ -227,5 +227,41 @@ TEST(ForgedTotals, PoolsThatDifferAreLevelledAlthoughTheirSummariesMatch) {
   EXPECT_TRUE(network.run_until([&] { return node.has(theirs); }, 2s));
 }
 
+TEST(CatchUp, ANodeIsNotReadyWhileSeveralPeersStillSupplyABacklog) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  for (int peer = 0; peer < 2; ++peer) network.dial(node, network.add(listening()));
+  network.run(kSettle);
+  for (int peer = 0; peer < 2; ++peer)
+    network.dial(node, network.add(listening(), payments(peer * 5000, 5000))).back.bytes_per_second = 200'000;
+  ASSERT_TRUE(network.run_until([&] { return node.pool.count() > 2000; }, kAllowed));
+  EXPECT_FALSE(node.relay->status(network.now(node)).ready);
+}
+
+// Each peer would name the same things, and an inbound one is likely to be a home node.
+TEST(CatchUp, BeginsWithHalfOfTheOutboundPeersAndTheOthersWaitAFewSecondsAtMost) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  const auto outbound = network.scripts(node, Direction::kOutbound, 8);
+  const auto inbound = network.scripts(node, Direction::kInbound, 2);
+  const auto asked = [](const TestLink* link) { return !link->out.all<wire::GetSummary>().empty(); };
+  network.run(3s);
+  EXPECT_EQ(std::ranges::count_if(outbound, asked), 4);
+  EXPECT_EQ(std::ranges::count_if(inbound, asked), 0);
+  network.run(2s);
+  EXPECT_TRUE(std::ranges::all_of(outbound, asked) && std::ranges::all_of(inbound, asked));
+}
+
+TEST(CatchUp, AHomeNodeInvitesItsPeersSeldomWhileALongBacklogComesIn) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  const TestLink& bystander = network.script(node, Direction::kOutbound);
+  TestLink& source = network.dial(node, network.add(listening(), history(20'000)));
+  source.back.bytes_per_second = 300'000;
+  network.run(15s);
+  ASSERT_LT(node.pool.count(), 20'000);
+  EXPECT_EQ(bystander.out.all<wire::ResyncHint>().size() + source.out.all<wire::ResyncHint>().size(), 2);
+}
+
 }  // namespace
 }  // namespace larkspur::testing

@@ -130,5 +130,34 @@ TEST(OwnPayments, AFirstHopThatSwallowsThemIsSoonPassedOver) {
   EXPECT_FALSE(black_hole.out.carried<wire::Stem>(payment(6)));
 }
 
+TEST(Embargo, AStemThatItsFluffOvertookInTheQueueIsNotSent) {
+  TestNetwork network;
+  TestNode& sender = network.add(home());
+  TestLink& link = network.script(sender, Direction::kOutbound);
+  network.run(kSettle);
+  link.out.frozen = true;
+  network.submit(sender, payment(1));
+  network.run(100ms);
+  network.say(link, wire::Bodies{{payment(1)}});
+  link.out.frozen = false;
+  network.run(100ms);
+  EXPECT_FALSE(link.out.carried<wire::Stem>(payment(1)));
+}
+
+TEST(OwnPayments, OneThatAWrongClockShutOutOfThePoolIsStemmedAgainAndAgain) {
+  TestNetwork network;
+  TestNode& sender = network.add(home());
+  network.submit(sender, payment(1));
+  sender.clock_error = 40;
+  network.run(3min);
+  sender.clock_error = 0;
+  const auto black_holes = network.scripts(sender, Direction::kOutbound, 2);
+  network.run(kPromised);
+  TestNode& honest = network.add(diffuser());
+  network.dial(sender, honest);
+  for (TestLink* link : black_holes) network.hang_up(*link);
+  EXPECT_TRUE(network.run_until([&] { return honest.has(payment(1)); }, 30s));
+}
+
 }  // namespace
 }  // namespace larkspur::testing

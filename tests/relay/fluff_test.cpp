@@ -221,5 +221,177 @@ TEST(Fluff, ANodeOnASlowLinkSaysThatItIsBehindAndRecovers) {
   EXPECT_TRUE(star.network.nobody_was_dropped());
 }
 
+TEST(Fluff, APusherThatFailsAgainIsLeftOutForLonger) {
+  Star star;
+  star.feeds[0]->back.tamper = withhold_bodies;
+  const auto seconds_out = [&] {
+    for (int second = 0; second < 20 && star.pushed_by(0) != 0; ++second) star.load(1s);
+    int seconds = 0;
+    for (; seconds < 200 && star.pushed_by(0) == 0; ++seconds) star.network.run(1s);
+    return seconds;
+  };
+  EXPECT_NEAR(seconds_out(), 30, 2);
+  EXPECT_NEAR(seconds_out(), 60, 2);
+}
+
+TEST(Fluff, OfOnlyTwoPushersOneIsWitnessEnoughAgainstTheOther) {
+  Star star;
+  for (TestLink* feed : std::span(star.feeds).subspan(2)) star.network.hang_up(*feed);
+  star.feeds[0]->back.tamper = withhold_bodies;
+  star.load(kPromised);
+  EXPECT_EQ(star.pushed_by(0), 0);
+}
+
+TEST(Fluff, AHomeNodeOffersWhatAPeerAsksItToPush) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  TestLink& source = network.script(node, kOutbound);
+  TestLink& greedy = network.script(node, kOutbound);
+  network.say(greedy, wire::Subscribe{.push = wire::kAllSlices});
+  network.say(source, wire::Bodies{payments(0, 100)});
+  network.run(1s);
+  EXPECT_FALSE(greedy.out.all<wire::Offer>().empty());
+  EXPECT_TRUE(greedy.out.all<wire::Bodies>().empty());
+}
+
+TEST(Fluff, TheFirstSubscriptionReachesBackToTheStartOfTheLink) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  TestLink& link = network.script(node, kInbound);
+  network.inject(node, {payment(1)});
+  network.say(link, wire::Subscribe{.offer = wire::kAllSlices});
+  network.run(1s);
+  EXPECT_TRUE(link.out.carried<wire::Offer>(payment(1)));
+}
+
+TEST(Fluff, APublicNodeWithFewPublicPeersHearsFromHomeNodesWithoutWaitingForATally) {
+  TestNetwork network;
+  TestNode& bridge = network.add(home());
+  TestNode& left = network.add(listening());
+  TestNode& right = network.add(listening());
+  for (TestNode* side : {&left, &right}) network.dial(bridge, *side);
+  network.run(kSettle);
+  for (const RawTx& raw : payments(0, 20)) network.inject(left, {raw});
+  network.run(500ms);
+  EXPECT_GT(bridge.pool.count(), 0);
+  EXPECT_EQ(right.pool.count(), bridge.pool.count());
+}
+
+TEST(Fluff, ANodeThatStartsManyFluffsAtOncePushesMostOfThemToOnePeer) {
+  TestNetwork network;
+  TestNode& node = network.add(diffuser());
+  const auto peers = network.scripts(node, kOutbound, 8);
+  network.say(*peers[0], wire::Stem{payments(0, 200)});
+  network.run(10ms);
+  std::size_t bodies = 0;
+  for (const TestLink* peer : peers) {
+    for (const wire::Bodies& batch : peer->out.all<wire::Bodies>()) bodies += batch.transactions.size();
+  }
+  EXPECT_EQ(bodies, 200 + 7 * tuning::kWalletBurst);
+}
+
+TEST(Tallies, APeerThatNeverItemizesIsStillOfferedWhatItDidNotAccountFor) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  TestLink& source = network.script(node, kOutbound);
+  TestLink& mute = network.script(node, kOutbound);
+  network.say(source, wire::Bodies{payments(0, 20)});
+  for (std::uint8_t number = 0; number < 4; ++number) {
+    network.run(kSettings.tally_period);
+    network.say(mute, wire::Tally{.number = number, .buckets = {1}});
+  }
+  ASSERT_GT(node.pool.count(), 0);
+  for (const RawTx& raw : payments(0, 20)) EXPECT_EQ(mute.out.fluffed(raw), node.has(raw));
+}
+
+TEST(Tallies, APeerThatAsksAboutAForgottenOneIsToldToCatchUp) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  TestLink& slow = network.script(node, kInbound);
+  network.say(slow, wire::Subscribe{.tallies = true});
+  network.inject(node, {payment(1)});
+  network.run(kSettle);
+  network.say(slow, wire::Itemize{slow.out.all<wire::Tally>().at(0).number, {0}});
+  network.run(1ms);
+  EXPECT_EQ(slow.out.all<wire::ResyncHint>().size(), 1);
+}
+
+TEST(Fluff, ANodeWhoseOwnStemsHadToWaitPushesAFluffToOnePeer) {
+  TestNetwork network;
+  TestNode& node = network.add(diffuser());
+  const auto peers = network.scripts(node, kOutbound, 8);
+  network.run(kSettle);
+  for (TestLink* peer : peers) peer->out.frozen = true;
+  network.submit(node, payment(1));
+  network.run(300ms);
+  for (TestLink* peer : peers) peer->out.frozen = false;
+  network.run(10ms);
+  network.say(*peers[0], wire::Stem{{payment(2)}});
+  network.run(10ms);
+  EXPECT_EQ(std::ranges::count_if(peers, [](const TestLink* peer) { return peer->out.fluffed(payment(2)); }),
+            1);
+}
+
+TEST(Fluff, APeerThatOffersMuchAndAnswersNothingDoesNotPutTheNodeBehind) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  TestLink& link = network.script(node, kOutbound);
+  for (std::uint64_t first = 0; first < 5000; first += 1000)
+    network.say(link, offer_of(payments(first, 1000)));
+  EXPECT_FALSE(network.run_until([&] { return node.relay->status(network.now(node)).behind; }, kPromised));
+}
+
+TEST(Tallies, ANodeThatIsBehindAsksItsPeersToCatchUpAndDoesNotOfferThemEachEntry) {
+  Star star;
+  for (TestLink* feed : star.feeds) feed->back.bytes_per_second = 6000;
+  star.load(20s);
+  TestLink& empty = star.network.script(star.leaf, kOutbound);
+  for (int turn = 0; turn < 5; ++turn) {
+    star.load(kSettings.tally_period);
+    ASSERT_TRUE(star.leaf.relay->status(star.network.now(star.leaf)).behind);
+    star.network.say(empty, wire::Tally{});
+  }
+  EXPECT_TRUE(empty.out.all<wire::Offer>().empty());
+}
+
+TEST(Tallies, APeerThatLacksMoreThanOneOfferCanNameIsToldToCatchUp) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  TestLink& source = network.script(node, kOutbound);
+  TestLink& empty = network.script(node, kOutbound);
+  for (std::uint64_t first = 0; first < 10'000; first += 100)
+    network.say(source, wire::Bodies{payments(first, 100)});
+  network.run(kSettings.tally_period);
+  network.say(empty, wire::Tally{});
+  network.run(kSettings.tally_period);
+  ASSERT_GT(node.pool.count(), wire::kMaxShortIds);
+  EXPECT_EQ(empty.out.all<wire::ResyncHint>().size(), 1);
+}
+
+TEST(Fluff, OutboundPeersThatGetNoPushAtTheStartGetAnOfferUnasked) {
+  TestNetwork network;
+  Settings settings = diffuser();
+  settings.launch_pushes = 3;
+  TestNode& node = network.add(settings);
+  const auto peers = network.scripts(node, kOutbound, 8);
+  network.say(*peers[0], wire::Stem{{payment(1)}});
+  network.run(10ms);
+  for (const TestLink* peer : peers) EXPECT_TRUE(peer->out.fluffed(payment(1)));
+}
+
+TEST(Fluff, APeerWhoseLinkIsFarBehindIsOfferedWhatItWouldBePushed) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  TestLink& link = network.script(node, kInbound);
+  network.say(link, wire::Subscribe{.push = wire::kAllSlices});
+  link.out.frozen = true;
+  network.inject(node, {payment(1)});
+  network.run(2s);
+  link.out.frozen = false;
+  network.run(10ms);
+  EXPECT_TRUE(link.out.carried<wire::Offer>(payment(1)));
+  EXPECT_FALSE(link.out.carried<wire::Bodies>(payment(1)));
+}
+
 }  // namespace
 }  // namespace larkspur::testing

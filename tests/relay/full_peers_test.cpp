@@ -112,5 +112,33 @@ TEST(OwnFluffs, AskingAboutTensOfThousandsAfterARestartCostsNoLink) {
 
 INSTANTIATE_TEST_SUITE_P(HomeOrPublic, OwnFluff, ::testing::Bool());
 
+TEST(OwnFluffs, AreNotTakenAsSeenOnTheWordOfAPeerThatWasNotAsked) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  network.script(node, kOutbound);
+  network.submit(node, payment(1));
+  network.run(kPromised);
+  network.say(network.script(node, kInbound), offer_of({payment(1)}));
+  EXPECT_TRUE(node.relay->relaying(payment(1).id()));
+}
+
+TEST(OwnFluffs, AreAskedAboutInFewMessagesAndLessAndLessOften) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  const TestLink& link = network.script(node, kOutbound);
+  network.run(kSettle);
+  for (const RawTx& raw : payments(0, 500)) {
+    network.submit(node, raw);
+    network.run(2ms);
+  }
+  network.run(20s);
+  const auto questions = link.out.all<wire::GetFullIds>();
+  std::size_t ids = 0;
+  for (const wire::GetFullIds& question : questions) ids += question.short_ids.size();
+  EXPECT_LT(questions.size(), 4 * 20);
+  EXPECT_GE(ids, 500);
+  EXPECT_LT(ids, 10 * 500);
+}
+
 }  // namespace
 }  // namespace larkspur::testing

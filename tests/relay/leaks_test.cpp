@@ -343,5 +343,94 @@ TEST(Leaks, AnEchoFromOnePeerDoesNotCancelTheEmbargo) {
   }
 }
 
+TEST(Leaks, BodiesAreNotHandedOnInOrderOfArrival) {
+  const auto handed = [](bool reversed) {
+    Settings settings = stem_relay();
+    settings.quarantine_share = 1;
+    Watched world(settings);
+    std::vector<RawTx> bodies;
+    for (std::uint64_t payer = 1; payer <= 40; ++payer) bodies.push_back(make({.payer = payer}));
+    if (reversed) std::ranges::reverse(bodies);
+    world.network.say(*world.peers[8], wire::Bodies{bodies});
+    world.network.run(1ms);
+    Bytes bytes;
+    for (const TestLink* peer : world.peers) {
+      for (const wire::Bodies& batch : peer->out.all<wire::Bodies>()) wire::encode(batch, bytes);
+    }
+    EXPECT_GT(bytes.size(), 40 * 300);
+    return bytes;
+  };
+  EXPECT_TRUE(handed(false) == handed(true));
+}
+
+TEST(Leaks, AnOwnTimerThatEndsDuringTheQuarantineChangesNothingThatPeersHear) {
+  const auto heard = [](bool own) {
+    Settings settings = stem_relay();
+    settings.quarantine_share = 1;
+    Watched world(settings);
+    if (own) world.network.submit(world.node, kSecret);
+    world.network.run(kSettings.origin_embargo.least - 100ms);
+    for (TestLink* peer : world.peers) peer->out.log.clear();
+    world.network.say(*world.peers[8], wire::Bodies{{kSecret}});
+    world.network.run(kPromised);
+    Bytes bytes;
+    for (const TestLink* peer : world.peers) {
+      for (const Pipe::Sent& sent : peer->out.log) wire::encode(sent.message, bytes);
+    }
+    return bytes;
+  };
+  EXPECT_TRUE(heard(true) == heard(false));
+}
+
+TEST(Leaks, ThePeerThatConnectsFirstAfterARestartDoesNotGetTheWaitingPayments) {
+  Watched world(home());
+  world.network.submit(world.node, kSecret);
+  world.network.run(10ms);
+  world.network.restart(world.node);
+  const TestLink& quickest = world.network.script(world.node, kOutbound);
+  world.network.run(600ms);
+  world.connect();
+  world.network.run(1s);
+  EXPECT_FALSE(quickest.out.carried<wire::Stem>(kSecret));
+  EXPECT_EQ(stemmed_to(world.peers, kSecret).size(), 1);
+}
+
+// Otherwise a black hole could offer a stem back, and its sender would be the first to spread it.
+TEST(Leaks, AHomeNodeStemsAgainBeforeItFetchesAnEchoThatItDidNotSubscribeTo) {
+  for (const auto kind : {wire::Offer::Kind::kFresh, wire::Offer::Kind::kItemized}) {
+    Watched world(home());
+    world.network.run(kSettle);
+    world.network.submit(world.node, kSecret);
+    world.network.run(10ms);
+    wire::Offer echo = offer_of({kSecret});
+    echo.kind = kind;
+    std::vector<TestLink*> others = world.peers;
+    std::erase_if(others, [](const TestLink* peer) {
+      return (peer->out.all<wire::Subscribe>().back().push & wire::slice_of(kSecret.id().short_id())) != 0;
+    });
+    for (TestLink* peer : others) world.network.say(*peer, echo);
+    world.network.run(3s);
+    EXPECT_EQ(stemmed_to(world.peers, kSecret).size(), 2);
+    for (const TestLink* peer : others) EXPECT_FALSE(peer->out.carried<wire::Request>(kSecret));
+  }
+}
+
+TEST(Leaks, PaymentsThatNoHopDeliveredDoNotChangeTheFirstHop) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  std::vector<TestLink*> links;
+  while (links.size() < 2) {
+    links.push_back(&network.dial(node, network.add(listening())));
+    links.back()->out.tamper = [](wire::Message& sent) { return !std::holds_alternative<wire::Stem>(sent); };
+  }
+  network.submit(node, payment(0));
+  network.run(kPromised);
+  const std::vector<AddressKey> first_hops = node.first_hops;
+  network.submit(node, payment(1));
+  network.run(kPromised);
+  ASSERT_TRUE(node.outbox.empty());
+  EXPECT_EQ(node.first_hops, first_hops);
+}
+
 }  // namespace
 }  // namespace larkspur::testing

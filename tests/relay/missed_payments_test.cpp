@@ -234,7 +234,7 @@ TEST(Gaps, ANodeWithoutPeersReportsNoneUntilThePaymentsMustHaveExpired) {
   TestNode& shop = network.add(home());
   TestLink& link = network.script(shop, Direction::kOutbound);
   confirm(network, {&shop}, {payment(1)});
-  network.run(15'500ms);  // into the last round
+  network.run(12'500ms);  // into the last round
   network.hang_up(link);
   network.run(69min);
   EXPECT_THAT(shop.gaps, IsEmpty());
@@ -455,6 +455,91 @@ TEST(ConfirmedMessages, APeerIsDroppedForTwoRequestsAtOnceOrForAskingTheSameOver
   }
   EXPECT_EQ(peers[1]->dropped, Drop::Why::kMisbehaved);
   EXPECT_EQ(bodies_in(peers[1]->out), 2 * wire::kMaxConfirmedIds);
+}
+
+// Runs the network, while these scripted peers deny having whatever they are asked for.
+void deny(TestNetwork& network, const std::vector<TestLink*>& links, Duration duration) {
+  for (const Time end = network.time() + duration; network.time() < end; network.run(50ms)) {
+    for (TestLink* link : links) {
+      if (!link->out.all<wire::GetConfirmed>().empty()) network.say(*link, wire::Confirmed{.last = true});
+      link->out.log.clear();
+    }
+  }
+}
+
+TEST(Gaps, AHundredQuickDenialsDelayAPaymentNoMoreThanSilenceWould) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  const auto liars = network.scripts(node, Direction::kInbound, 119);
+  TestNode& holder = network.add(home(), {payment(1)});
+  confirm(network, {&holder, &node}, {payment(1)});
+  network.dial(holder, node);
+  deny(network, liars, kPromised);
+  EXPECT_TRUE(node.has(payment(1)));
+}
+
+TEST(Gaps, APeerThatBringsNothingIsAskedOnlyAFewTimesASecond) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  TestLink& link = network.script(shop, Direction::kOutbound);
+  confirm(network, {&shop}, payments(0, 1000));
+  ASSERT_TRUE(network.run_until([&] { return !link.out.all<wire::GetConfirmed>().empty(); }, kPromised));
+  network.say(link, wire::Confirmed{.last = true});
+  network.run(100ms);
+  EXPECT_EQ(link.out.all<wire::GetConfirmed>().size(), 1U);
+}
+
+TEST(Gaps, APeerThatOnceStalledIsWaitedForAgainWhenItHasAnswered) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  TestLink& link = network.script(shop, Direction::kOutbound);
+  confirm(network, {&shop}, {payment(1)});
+  network.run(kReturn);
+  deny(network, {&link}, 5s);
+  confirm(network, {&shop}, {payment(2)});
+  deny(network, {&link}, 8s);
+  network.run(9s);  // the last round has begun, and the peer is slow again
+  EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
+}
+
+TEST(Gaps, ANodeThatLostAllItsPeersInTheLastRoundAsksItsNewOnesBeforeItReportsAny) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  TestLink& link = network.script(shop, Direction::kOutbound);
+  network.run(1s);
+  network.say(link, wire::Summary{});
+  confirm(network, {&shop}, {payment(1)});
+  deny(network, {&link}, 8s);
+  network.run(12s);
+  network.hang_up(link);
+  network.run(1s);
+  network.dial(shop, *holders(network, 1, {payment(1)})[0]);
+  EXPECT_TRUE(network.run_until([&] { return shop.has(payment(1)); }, kReturn));
+  EXPECT_THAT(shop.gaps, IsEmpty());
+}
+
+TEST(Gaps, NoneIsReportedWhenANewPeerTakesOverALongFetch) {
+  TestNetwork network;
+  const auto paid = payments(0, 3000);
+  TestNode& shop = network.add(home());
+  const auto peers = holders(network, 2, paid);
+  TestLink& slow = network.dial(shop, *peers[0]);
+  slow.back.bytes_per_second = 8000;
+  confirm(network, {&shop}, paid);
+  network.run(kReturn);
+  network.dial(shop, *peers[1]).back.bytes_per_second = 100'000;
+  network.hang_up(slow);
+  EXPECT_TRUE(network.run_until([&] { return shop.pool.end() == paid.size(); }, kReturn));
+  EXPECT_THAT(shop.gaps, IsEmpty());
+}
+
+TEST(MissedPayments, RequestsGrowSoThatADistantPeerIsNotSlow) {
+  TestNetwork network;
+  const auto paid = payments(0, 10'000);
+  TestNode& shop = network.add(home());
+  confirm(network, {&shop}, paid);
+  network.dial(shop, *holders(network, 1, paid)[0]).back.latency = 300ms;
+  EXPECT_TRUE(network.run_until([&] { return shop.pool.end() == paid.size(); }, kReturn / 2));
 }
 
 }  // namespace

@@ -253,5 +253,98 @@ TEST(Spam, APeerThatForgesItIsFoundOut) {
   EXPECT_EQ(forger.dropped, Drop::Why::kMisbehaved);
 }
 
+TEST(DeferredRivals, AreAskedForOnlyAsFarAsTheyFitAndTheRestIfThoseDoNotCome) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  TestLink& link = network.script(node, kOutbound);
+  std::vector<RawTx> rivals;
+  while (rivals.size() < 10) rivals.push_back(spend(1, 0, rivals.size()));
+  network.say(link, wire::Bodies{rivals});
+  network.settle(node, funding(1, kRich));
+  const auto asked = [&](const RawTx& raw) { return link.out.carried<wire::Request>(raw).has_value(); };
+  network.run(1s);
+  EXPECT_EQ(std::ranges::count_if(rivals, asked), 2);
+  network.run(3s);
+  EXPECT_EQ(std::ranges::count_if(rivals, asked), 10);
+}
+
+TEST(Spam, ThatABlockFundsAfterAllNoLongerCountsAgainstItsPeer) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  TestLink& link = network.script(node, kInbound);
+  Block block;
+  for (std::uint64_t payer = 1; payer <= 15; ++payer) {
+    for (const RawTx& raw : spends(payer, 0, 1500)) network.say(link, wire::Bodies{{raw}});
+    block.accounts.push_back(funding(payer, kRich).accounts[0]);
+  }
+  network.settle(node, block);
+  network.run(1s);
+  EXPECT_FALSE(link.out.all<wire::Request>().empty());
+}
+
+// Ends any catch-up with this scripted peer, and returns how many the node has begun.
+std::size_t catch_ups(TestNetwork& network, TestLink& link) {
+  for (int turn = 0; turn < 10; ++turn, network.run(500ms)) network.say(link, wire::Summary{});
+  return link.out.all<wire::GetSummary>().size();
+}
+
+TEST(Forgotten, ForLackOfMemoryIsSoughtAtThePeerThatBroughtIt) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  TestLink& link = network.script(node, kInbound);
+  network.say(link, wire::Bodies{{spend(1, 0)}});
+  const std::size_t before = catch_ups(network, link);
+  for (std::uint64_t nonce = 0; nonce < tuning::kMostDeclined; nonce += 100, network.run(240ms))
+    network.say(link, wire::Bodies{spends(2, nonce, 100)});
+  network.settle(node, funding(1, kRich));
+  EXPECT_GT(catch_ups(network, link), before);
+}
+
+TEST(Forgotten, AfterItWasDeclinedTwiceIsStillSoughtAtThePeerThatOfferedItFirstTime) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  TestLink& stranger = network.script(node, kInbound);
+  TestLink& holder = network.script(node, kInbound);
+  network.say(stranger, wire::Bodies{{spend(1, 0)}});
+  network.say(holder, offer_of({spend(1, 0)}));
+  network.settle(node, funding(1, kRich));
+  network.settle(node, funding(1, 0));
+  network.say(stranger, wire::Bodies{{spend(1, 0)}});
+  const std::size_t before = catch_ups(network, holder);
+  network.hang_up(stranger);
+  network.settle(node, funding(1, kRich));
+  EXPECT_GT(catch_ups(network, holder), before);
+}
+
+// The second is for a body that the peer handed on from its quarantine.
+TEST(Forgotten, InAReorganisationIsSoughtByASecondCatchUpAfterTheOneThatAlwaysFollows) {
+  for (const std::size_t declined : {0, 1}) {
+    TestNetwork network;
+    TestNode& node = network.add(chained());
+    TestLink& link = network.script(node, kOutbound);
+    network.settle(node, funding(1, kRich, 1));
+    network.say(link, wire::Bodies{spends(1, 0, declined)});
+    const std::size_t before = catch_ups(network, link);
+    network.drop_blocks(node, 1);
+    EXPECT_EQ(catch_ups(network, link), before + 1 + declined);
+  }
+}
+
+TEST(Shelved, AnOwnPaymentLeavesByAStemAgainWhenItsFundsComeBack) {
+  TestNetwork network;
+  TestNode& node = network.add(chained(home()));
+  const TestLink& link = network.script(node, kOutbound);
+  network.settle(node, funding(1, kRich));
+  network.run(kSettle);
+  network.submit(node, spend(1, 0));
+  network.run(1s);
+  network.settle(node, funding(1, 0));
+  network.run(kPromised);
+  network.settle(node, funding(1, kRich));
+  network.run(2s);
+  EXPECT_EQ(link.out.all<wire::Stem>().size(), 2);
+  EXPECT_FALSE(node.has(spend(1, 0)));
+}
+
 }  // namespace
 }  // namespace larkspur::testing

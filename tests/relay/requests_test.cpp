@@ -140,5 +140,67 @@ TEST_F(Requests, AStrangersTimeoutOrHangUpCostsNoLookUpForTheOthersThatOfferedTh
   EXPECT_LT(node.pool.lookups, 3 * kLinks * offer.short_ids.size());
 }
 
+TEST_F(Requests, AfterATimeoutThePeerThatLastBroughtABodyIsAskedFirst) {
+  const auto peers = network.scripts(node, kOutbound, 3);
+  network.say(*peers[2], wire::Bodies{{payment(2)}});
+  for (TestLink* link : peers) network.say(*link, short_offer(wanted));
+  network.run(kSettings.request_timeout + kSlack);
+  EXPECT_TRUE(asked(*peers[2]));
+  EXPECT_FALSE(asked(*peers[1]));
+}
+
+TEST_F(Requests, APeerThatIsStillAnsweringEarlierOnesDoesNotTimeOut) {
+  const auto peers = network.scripts(node, kOutbound, 2);
+  const auto earlier = payments(2, 4);
+  network.say(*peers[0], offer_of(earlier));
+  for (TestLink* link : peers) network.say(*link, short_offer(wanted));
+  for (const RawTx& raw : earlier) {
+    network.run(500ms);
+    network.say(*peers[0], wire::Bodies{{raw}});
+  }
+  EXPECT_FALSE(asked(*peers[1]));
+}
+
+// Each announcement is work to be done when its peer hangs up, which costs a stranger nothing.
+TEST_F(Requests, AStrangerHasFewerAnnouncementsWaitingThanAnOutboundPeer) {
+  wire::Offer all = short_offer(wanted);  // an offer is worked through from its end
+  for (TestLink* link : network.scripts(node, kOutbound, 6)) {
+    wire::Offer part;
+    while (part.short_ids.size() < 200)
+      part.short_ids.push_back(all.short_ids.emplace_back(static_cast<ShortId>(all.short_ids.size())));
+    network.say(*link, part);
+  }
+  for (const Direction direction : {kInbound, kOutbound}) {
+    TestLink& link = network.script(node, direction);
+    network.say(link, all);
+    network.run(10ms);
+    EXPECT_EQ(asked(link), direction == kOutbound);
+  }
+}
+
+TEST_F(Requests, APeerThatAnswersLateIsAskedForLessAtOnce) {
+  TestLink& link = network.script(node, kOutbound);
+  const auto all = payments(0, 1000);
+  network.say(link, offer_of(all));
+  network.run(500ms);
+  network.say(link, wire::Bodies{{all.back()}});
+  network.run(500ms);
+  link.out.log.clear();
+  network.say(link, wire::Bodies{payments(800, 199)});
+  network.run(10ms);
+  EXPECT_THAT(link.out.all<wire::Request>(), ::testing::IsEmpty());
+}
+
+TEST_F(Requests, APeerThatAnswersEverythingButOneDelaysItByOneTimeout) {
+  const auto peers = network.scripts(node, kOutbound, 2);
+  network.say(*peers[0], short_offer(wanted));
+  std::uint64_t nonce = 2;
+  const Duration waited = wait_of(*peers[1], [&] {
+    network.say(*peers[0], offer_of({payment(nonce)}));
+    network.say(*peers[0], wire::Bodies{{payment(nonce++)}});
+  });
+  EXPECT_LT(waited, kSettings.request_timeout + kSlack);
+}
+
 }  // namespace
 }  // namespace larkspur::testing

@@ -61,8 +61,6 @@ inline constexpr std::size_t kTalliesKept = 4;
 inline constexpr std::size_t kMostUnknowns = 48;
 // Buckets are sized for half of that, which leaves room for chance.
 inline constexpr std::size_t kUsualUnknowns = kMostUnknowns / 2;
-// The most ids in answer to one request to itemize. With more to say, a catch-up is cheaper.
-inline constexpr std::size_t kMostItemized = at_peak(kTalliesKept * kTallyPeriod);
 
 // ---- Links. journal/links.md, journal/outages.md
 
@@ -252,7 +250,7 @@ inline constexpr std::size_t kMostAnnouncements = at_peak(kRequestTimeout);
 // They are remembered so that they are not fetched again. This covers a chain that lags as long as a
 // catch-up may take.
 inline constexpr std::size_t kMostDeclined = at_peak(kPromisedCatchUp);
-// Beyond that, each link still has an equal share, so that one peer can't push out the others'.
+// For each peer, we keep count of what was declined from this many senders.
 inline constexpr std::size_t kDeclinedForEachPeer = kMostDeclined / kAllLinks;
 // A declined byte costs this much of a peer's budget. That allows the whole network's usual traffic, so a
 // node whose chain has stalled still keeps up.
@@ -268,16 +266,12 @@ inline constexpr std::size_t kSpotChecks = 16;
 inline constexpr std::size_t kCatchUpsAtOnce = kOutboundLinks / 2;
 // However busy others keep us, no peer waits longer than this for its turn.
 inline constexpr Duration kLongestWaitForTurn = 4s;
-// Those that wait start sooner if the ones in use have brought nothing in this time.
-inline constexpr Duration kTimeToGetGoing = 1500ms;
 // The rest between two passes over one peer's pool, and between two invitations to make one.
 inline constexpr Duration kBetweenCatchUps = 2s;
 // A peer may begin catch-ups twice as often as an honest one does before it is dropped.
 inline constexpr Duration kGetSummaryCost = kBetweenCatchUps / 2;
 // It may begin this many at once, since a stalled link delivers them together.
 inline constexpr int kGetSummaryBurst = 8;
-// A peer that leaves a question about its pool unanswered for this long is not waited for.
-inline constexpr Duration kLongestStall = 10s;
 // Up to one transaction in this time is passed on like any other. More than that is a backlog.
 inline constexpr Duration kTrickleInterval = 50ms;
 // So are this many at once.
@@ -318,8 +312,8 @@ inline constexpr Duration kNewcomerInterval = 500ms;
 inline constexpr std::size_t kMostMissedIds = std::size_t{1} << 21;
 // The groups of ids that are considered for one request, which bounds its work.
 inline constexpr std::size_t kMostGroupsConsidered = 256;
-// Seeking waits this long for an ordinary catch-up, because open payments go first.
-inline constexpr Duration kWaitForCatchUp = 5s;
+// A gap does not wait for a peer that has stalled for this long in all.
+inline constexpr Duration kLongestStall = 10s;
 // A request on a slow link uses up its peer's `kLongestStall`. Each payment that it brings earns this much
 // back.
 inline constexpr Duration kPatiencePerPayment = 100ms;

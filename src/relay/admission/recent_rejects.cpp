@@ -64,23 +64,18 @@ void RecentRejects::add(Time now, PeerId peer, const Header& header, Verdict ver
   peers_[peer].brought.push(key);
   if (entries_.size() <= tuning::kMostDeclined) return;
   const auto brought = [&](PeerId each) { return peers_[each].brought.size(); };
-  const PeerId heaviest = std::ranges::max(context_.links.all(), {}, brought);
-  if (brought(heaviest) > tuning::kDeclinedForEachPeer) forget_oldest(heaviest);
+  forget_oldest(std::ranges::max(context_.links.all(), {}, brought));
 }
 
 void RecentRejects::charge(Time now, PeerId peer, const Header& header) {
-  const std::size_t excused = policy_.most_in_a_pool(header);
-  if (excused == 0) return charge(now, peer, header.size);
-  auto& contested = peers_[peer].contested;
-  if (contested.size() >= tuning::kDeclinedForEachPeer) contested.clear();
-  const std::size_t bytes = contested[entries_.hash_function()(header.sender)] += header.size;
-  if (bytes > excused) charge(now, peer, header.size);
-}
-
-void RecentRejects::charge(Time now, PeerId peer, std::size_t bytes) {
+  if (const std::size_t excused = policy_.most_in_a_pool(header); excused > 0) {
+    auto& contested = peers_[peer].contested;
+    if (contested.size() >= tuning::kDeclinedForEachPeer) contested.clear();
+    if ((contested[entries_.hash_function()(header.sender)] += header.size) <= excused) return;
+  }
   TokenBucket& spam = peers_[peer].spam;
   if (spam.exceeds(now, tuning::kDeclinedSavedUp) && !resting(now, peer)) return;
-  spam.spend(now, cost_of(bytes));
+  spam.spend(now, cost_of(header.size));
   if (!spam.exceeds(now, 2 * tuning::kDeclinedSavedUp)) return;
   // A public node's peer may have that many launches from senders whom we don't know yet.
   context_.links.schedule_disconnect(
@@ -93,16 +88,15 @@ void RecentRejects::note_holder(PeerId peer, Entry& entry) const {
   if (entry.other == entry.peer || is_outbound(peer)) entry.other = peer;
 }
 
-bool RecentRejects::note_offer(Time now, PeerId peer, Entries::iterator found) {
+bool RecentRejects::note_offer(PeerId peer, Entries::iterator found) {
   if (found == entries_.end()) return false;
   note_holder(peer, found->second);
-  charge(now, peer, sizeof(ShortId));
   return true;
 }
 
-std::optional<Fingerprint> RecentRejects::covers(Time now, PeerId peer, ShortId id) {
+std::optional<Fingerprint> RecentRejects::covers(PeerId peer, ShortId id) {
   const auto found = entries_.find(key_of(id));
-  return note_offer(now, peer, found) ? std::optional(found->second.header.id.fingerprint()) : std::nullopt;
+  return note_offer(peer, found) ? std::optional(found->second.header.id.fingerprint()) : std::nullopt;
 }
 
 bool RecentRejects::resting(Time now, PeerId peer) const {

@@ -15,7 +15,7 @@
 // is whatever a cheat could have got into an honest peer's pool, or it could have us slow down honest links.
 // If most outbound peers bring too much, it is our ledger that differs, and none of them is slowed down.
 //
-// Peers can make it remember 131,072 between them, at about 120 bytes each, and 1,024 each beyond that.
+// Peers can make it remember 131,072 between them, at about 120 bytes each.
 // The one that has brought most loses its oldest.
 #pragma once
 
@@ -38,8 +38,8 @@ class RecentRejects {
 
   void add(Time now, PeerId peer, const Header& header, Verdict verdict);
   // Whether this peer's offer of it is hereby dealt with, and if so what the id stands for.
-  std::optional<Fingerprint> covers(Time now, PeerId peer, ShortId id);
-  bool covers(Time now, PeerId peer, const TxId& id) { return note_offer(now, peer, find(id)); }
+  std::optional<Fingerprint> covers(PeerId peer, ShortId id);
+  bool covers(PeerId peer, const TxId& id) { return note_offer(peer, find(id)); }
   // Whether the peer is not to be asked for anything just now.
   bool resting(Time now, PeerId peer) const;
 
@@ -84,13 +84,12 @@ class RecentRejects {
   // Forgets one that turned out not to be spam, and returns the best peer to ask for it.
   std::optional<PeerId> withdraw(const TxId& id);
   // False if nothing was found.
-  bool note_offer(Time now, PeerId peer, Entries::iterator found);
+  bool note_offer(PeerId peer, Entries::iterator found);
   void note_holder(PeerId peer, Entry& entry) const;
   bool is_outbound(PeerId peer) const {
     return context_.links.is_open(peer) && context_.links[peer].direction == Direction::kOutbound;
   }
   void charge(Time now, PeerId peer, const Header& header);
-  void charge(Time now, PeerId peer, std::size_t bytes);
   void forget(Entries::iterator found);
   void forget_oldest(PeerId peer);
   // Unless it has come by then, we catch up with everyone in two seconds.

@@ -11,23 +11,22 @@ void CatchUp::want(Time now, PeerId peer) {
 void CatchUp::summary(Time now, PeerId peer, const wire::Summary& theirs, ExpiryRange acceptable) {
   Peer& state = peers_[peer];
   if (state.stage != Stage::kAwaitingSummary) return;
-  context_.links.measured(peer, now - state.asked_at);
+  context_.links.measured(peer, now - state.started_at);
   state.digests = summary_.blank_digests(theirs, acceptable);
   state.folded = summary_.first_position(state.digests);
   if (state.budgeted) budget_.charge(now, context_.pool.end() - state.folded);
   state.stage = state.digests.rows.empty() ? Stage::kFinishing : Stage::kFolding;
-  if (fold(now, peer)) context_.links.wake(peer, Lane::kBacklog);
-  advance(now, peer);
+  if (fold(peer)) context_.links.wake(peer, Lane::kBacklog);
+  advance(peer);
 }
 
-bool CatchUp::fold(Time now, PeerId peer) {
+bool CatchUp::fold(PeerId peer) {
   Peer& state = peers_[peer];
   if (state.stage != Stage::kFolding) return false;
   const Position to = std::min(context_.pool.end(), state.folded + context_.settings.scanned_at_once);
   state.folded = summary_.fold_into(state.digests, context_.links[peer].our_salt, state.folded, to);
   if (state.folded < context_.pool.end()) return true;
   state.stage = Stage::kAwaitingPage;
-  state.asked_at = now;
   context_.links.send(peer, std::exchange(state.digests, {}));
   return false;
 }
@@ -38,7 +37,7 @@ void CatchUp::page(Time now, PeerId peer, wire::Offer&& offer) {
   state.stage = offer.kind == wire::Offer::Kind::kLastPage ? Stage::kFinishing : Stage::kBetweenPages;
   // What was merely in flight when the digests were taken gets the time to arrive by itself.
   fetcher_.offered(now, peer, std::move(offer), state.started_at + context_.settings.grace);
-  advance(now, peer);
+  advance(peer);
 }
 
 bool CatchUp::is_backlog(Time now, PeerId peer) const {
@@ -54,11 +53,10 @@ void CatchUp::gained(Time now, PeerId peer) {
   backlog_grew_ = true;
 }
 
-void CatchUp::advance(Time now, PeerId peer) {
+void CatchUp::advance(PeerId peer) {
   Peer& state = peers_[peer];
   if (state.stage == Stage::kBetweenPages && fetcher_.open_pages(peer) <= 1) {
     state.stage = Stage::kAwaitingPage;
-    state.asked_at = now;
     context_.links.send(peer, wire::NextPage{});
   } else if (state.stage == Stage::kFinishing && fetcher_.open_pages(peer) == 0) {
     state.stage = Stage::kIdle;
@@ -77,12 +75,11 @@ void CatchUp::start_waiting(Time now) {
         continue;
       const bool outbound = peers == &links.outbound();
       const bool has_turn = outbound ? in_use < tuning::kCatchUpsAtOnce : in_use == 0 && !gaining(now);
-      const bool stalled = now - active_at_ > tuning::kTimeToGetGoing && !gaining(now);
-      if (!has_turn && !stalled && now - state.wanted_since < tuning::kLongestWaitForTurn) continue;
+      if (!has_turn && now - state.wanted_since < tuning::kLongestWaitForTurn) continue;
       const bool budgeted = !outbound && (state.started_at != kLongAgo || !budget_.welcomes_newcomer(now));
       if (budgeted && !budget_.allows(now)) continue;
-      if (outbound && in_use++ == 0) active_at_ = now;
-      state = {Stage::kAwaitingSummary, state.finished_once, kNever, now, now, budgeted, state.gained_at};
+      if (outbound) ++in_use;
+      state = {Stage::kAwaitingSummary, state.finished_once, kNever, now, budgeted, state.gained_at};
       context_.links.send(peer, wire::GetSummary{});
     }
   }
@@ -94,11 +91,8 @@ void CatchUp::review(Time now) {
   for (const PeerId peer : context_.links.all()) {
     Peer& state = peers_[peer];
     if (hint) resync_hints_.owe(peer);
-    advance(now, peer);
-    const bool awaiting = state.stage == Stage::kAwaitingSummary || state.stage == Stage::kAwaitingPage;
-    const bool unanswered = awaiting && now - state.asked_at > tuning::kLongestStall;
-    if (unanswered) state.stage = Stage::kIdle;
-    if (unanswered || fetcher_.poll_missed(peer)) want(now, peer);
+    advance(peer);
+    if (fetcher_.poll_missed(peer)) want(now, peer);
     wanted |= state.wanted_since != kNever;
   }
   if (wanted && !fetcher_.paused()) start_waiting(now);

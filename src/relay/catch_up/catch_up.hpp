@@ -31,14 +31,14 @@ class CatchUp {
   void summary(Time now, PeerId peer, const wire::Summary& theirs, ExpiryRange acceptable);
   // Reads the next part of a large pool into the digests for this peer, if any are being made, and sends them
   // once they are whole. True if there is more to read.
-  bool fold(Time now, PeerId peer);
+  bool fold(PeerId peer);
   void page(Time now, PeerId peer, wire::Offer&& offer);
   // Whether a transaction that comes now by catch-up from this peer is part of a large backlog.
   bool is_backlog(Time now, PeerId peer) const;
   // One has come, and is good.
   void gained(Time now, PeerId peer);
   // Asks for the next page, or finishes, if the fetcher has got that far.
-  void advance(Time now, PeerId peer);
+  void advance(PeerId peer);
   // Starts the catch-ups whose turn has come. Call several times a second.
   void review(Time now);
 
@@ -61,7 +61,6 @@ class CatchUp {
     bool finished_once = false;
     Time wanted_since = kNever;
     Time started_at = kLongAgo;
-    Time asked_at{};
     bool budgeted = false;      // an inbound peer's, and not its first
     Time gained_at = kLongAgo;  // when it last supplied part of a backlog
     wire::Digests digests;      // while folding
@@ -76,7 +75,6 @@ class CatchUp {
   ResyncHints& resync_hints_;
   ScanBudget budget_;
   PerPeer<Peer> peers_;
-  Time active_at_ = kLongAgo;  // when outbound catch-ups last began after a rest
   Time gained_at_ = kLongAgo;
   TokenBucket trickle_;
   bool backlog_grew_ = false;

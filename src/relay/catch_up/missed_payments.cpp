@@ -143,7 +143,7 @@ void MissedPayments::review(Time now, Minute minute, const CatchUp& catch_up) {
   Duration elapsed = std::min(now - std::exchange(reviewed_at_, now), tuning::kLongestReviewGap);
   if (groups_.empty()) return;
   if (std::exchange(pool_end_, context_.pool.end()) != context_.pool.end()) pool_grew_at_ = now;
-  if (links.all().empty() || congested(now)) elapsed = {};
+  if (congested(now)) elapsed = {};
   clock_ += elapsed;
   for (const PeerId peer : links.all()) {
     Peer& state = peers_[peer];
@@ -151,11 +151,10 @@ void MissedPayments::review(Time now, Minute minute, const CatchUp& catch_up) {
     if (!state.unanswered.empty()) continue;
     state.patience = tuning::kLongestStall;
     // It finishes one pass before it begins the next, or the oldest groups would never have their turn.
-    if (state.has_more && clock_ - state.pass_began >= tuning::kBetweenCatchUps) begin_pass(state);
+    if (state.has_more) begin_pass(state);
   }
-  Duration wait = catch_up.caught_up(now) ? tuning::kUsualSpread : tuning::kWaitForCatchUp;
   // Open payments go first, but peers can't prolong that wait without end.
-  if (catch_up.gaining(now)) wait = tuning::kPromisedCatchUp;
+  const Duration wait = catch_up.gaining(now) ? tuning::kPromisedCatchUp : tuning::kUsualSpread;
   for (auto next = groups_.begin(); next != groups_.end();) {
     auto& [key, group] = *next;
     const bool expired = minute >= group.expired_by;

@@ -43,8 +43,8 @@ void Sync::receive(Now now, PeerId peer, wire::Message&& message) {
                  [&](wire::Subscribe& subscription) { tally_sender_.subscribe(peer, subscription.tallies); },
                  [&](wire::Offer& offer) { offered(time, peer, std::move(offer)); },
                  [&](wire::Tally& tally) {
-                   if (!fluff_.subscriptions().to(peer).tallies) return;
-                   if (!tally_checker_.received(time, peer, std::move(tally))) catch_up_.want(time, peer);
+                   if (fluff_.subscriptions().to(peer).tallies)
+                     tally_checker_.received(time, peer, std::move(tally));
                  },
                  [&](wire::Itemize& itemize) { tally_sender_.itemize(peer, itemize); },
                  [&](wire::GetSummary&) { catch_up_server_.send_summary(time, peer); },

@@ -19,8 +19,6 @@ class EntryAllowance {
     left_ = enough ? left_ - count : 0;
     return enough;
   }
-  // For entries that we have asked the peer to bring up again.
-  void grant(std::size_t count) { left_ += count; }
 
  private:
   void earn(Time now, const Pool& pool, std::size_t entries) {

@@ -44,14 +44,14 @@ void Fetcher::offered(Time now, PeerId peer, wire::Offer&& offer, Time ask_from)
   Peer& state = peers_[peer];
   if (state.bytes >= tuning::kMostOfferBytes) {
     state.missed = true;
-    if (now - state.window.answered_at() > tuning::kGiveUpRequest && !rejects_.resting(now, peer))
+    if (now - state.window.answered_at() > tuning::kGiveUpRequest)
       context_.links.wasted(now, peer, footprint(offer));
     return;
   }
   const bool backlog = offer.kind >= wire::Offer::Kind::kPage;
   OpenOffer open{std::move(offer), peer, backlog};
   for (Index index = 0; index < id_count(open.offer); ++index) {
-    if (!try_cross_off(now, open, index)) open.queued.push_back(index);
+    if (!try_cross_off(open, index)) open.queued.push_back(index);
   }
   const std::size_t known = id_count(open.offer) - open.queued.size();
   if (!backlog && !state.allowance.spend(now, context_.pool, context_.settings, known))
@@ -74,12 +74,12 @@ void Fetcher::ask_again(Time now, PeerId peer, wire::Offer&& offer) {
 }
 
 // True if the pool has the transaction, or has declined it.
-bool Fetcher::try_cross_off(Time now, OpenOffer& offer, Index index) {
+bool Fetcher::try_cross_off(OpenOffer& offer, Index index) {
   const PeerId peer = offer.peer;
   if (const TxId* id = full_id(offer.offer, index)) {
     const auto position = context_.pool.find(*id);
     if (position) feed_.holds(peer, *position);
-    return position || rejects_.covers(now, peer, *id);
+    return position || rejects_.covers(peer, *id);
   }
   const ShortId id = offer.offer.short_ids[index];
   std::optional<Fingerprint> match;
@@ -87,7 +87,7 @@ bool Fetcher::try_cross_off(Time now, OpenOffer& offer, Index index) {
     match = found->id;
     if (!offer.backlog) feed_.holds(peer, found->position);
   } else if (!rejects_.empty()) {
-    match = rejects_.covers(now, peer, id);
+    match = rejects_.covers(peer, id);
   }
   if (match)
     offer.offer.checksum ^= static_cast<std::uint32_t>(salted_hash(*match, context_.links[peer].their_salt));
@@ -108,11 +108,8 @@ void Fetcher::give_up(Time now, OpenOffer& offer) {
 void Fetcher::verify(Time now, const OpenOffer& offer) {
   const std::vector<ShortId>& ids = offer.offer.short_ids;
   if (ids.empty() || offer.offer.checksum == 0) return;
-  if (offer.backlog) {
-    peers_[offer.peer].allowance.grant(ids.size());
-  } else {
-    feed_.send_full_ids(now, offer.peer, {ids});  // we took it to hold our matches, and so did not offer them
-  }
+  // We took the peer to hold our matches, and so did not offer them.
+  if (!offer.backlog) feed_.send_full_ids(now, offer.peer, {ids});
   context_.links.send(offer.peer, wire::GetFullIds{ids});
 }
 
@@ -157,7 +154,7 @@ bool Fetcher::drain(Time now, PeerId peer, bool backlog) {
   while (lane.current || (lane.current = lane.queue.poll(now))) {
     const OfferRef offer = *lane.current;
     for (; !offer->queued.empty(); offer->queued.pop_back()) {
-      if (try_cross_off(now, *offer, offer->queued.back())) {
+      if (try_cross_off(*offer, offer->queued.back())) {
         count_off(now, *offer);
       } else if (paused_) {
         give_up(now, *offer);
@@ -260,7 +257,7 @@ void Fetcher::review(Time now, Key key) {
     if (each.state == kRequested) due = std::min(due, time_out_if_due(now, each));
     if (each.state == kRequested) return false;
     if (each.crossed_off || paused_) return true;
-    if (each.state == kWaiting) return !rejects_.empty() && rejects_.resting(now, each.peer);
+    if (each.state == kWaiting) return false;
     if (now < each.at + tuning::kGiveUpRequest) due = std::min(due, each.at + tuning::kGiveUpRequest);
     return now >= each.at + tuning::kGiveUpRequest;
   };
@@ -269,11 +266,9 @@ void Fetcher::review(Time now, Key key) {
   announcements.erase(kept, announcements.end());
   if (announcements.empty()) return void(wanted_.erase(found));
 
-  // Of peers that have never timed out, one that has just brought a body is neither frozen nor withholding.
+  // A peer that has just brought a body is neither frozen nor withholding.
   const auto best = std::ranges::min_element(announcements, {}, [&](const Announcement& each) {
-    const Peer& state = peers_[each.peer];
-    return std::tuple(each.state != kWaiting, !each.outbound, state.window.timed_out_at(),
-                      now - state.brought_at);
+    return std::tuple(each.state != kWaiting, !each.outbound, now - peers_[each.peer].brought_at);
   });
   std::rotate(announcements.begin(), best, best + 1);
   Asked asked = who_is_asked(wanted);
@@ -304,7 +299,7 @@ Fetcher::Answer Fetcher::arrived(Time now, PeerId peer, const TxId& id, bool pus
       each.state = Announcement::State::kAnswered;
       answer.asked = true;
       answer.backlog = each.offer->backlog;
-      state.window.answered(now, answer.backlog, each.at, pushed, timeout(),
+      state.window.answered(now, answer.backlog, each.at, timeout(),
                             context_.links[peer].round_trip.value_or(Duration{}));
       if (state.throttled_since != kNever) serve_soon(peer);
     }
@@ -319,7 +314,7 @@ void Fetcher::cross_off(Time now, const TxId& id) {
     const auto found = wanted_.find(full ? key_of(id) : static_cast<Key>(id.short_id()));
     if (found == wanted_.end()) continue;
     for (Announcement& each : found->second.announcements) {
-      if (!each.crossed_off && (each.crossed_off = try_cross_off(now, *each.offer, each.index)))
+      if (!each.crossed_off && (each.crossed_off = try_cross_off(*each.offer, each.index)))
         count_off(now, *each.offer);
     }
     review(now, found->first);
@@ -363,7 +358,7 @@ void Fetcher::tick(Time now) {
 
 bool Fetcher::poll_missed(PeerId peer) {
   Peer& state = peers_[peer];
-  return state.missed && !paused_ && state.throttled_since == kNever && std::exchange(state.missed, false);
+  return state.missed && !paused_ && std::exchange(state.missed, false);
 }
 
 bool Fetcher::behind(Time now) const {

@@ -7,7 +7,7 @@
 //   - Inbound links cost an attacker nothing, so they share one turn, which starts with the record. Their
 //     requests hold outbound peers back for a short head start, and each other for one timeout.
 //   - Nobody waits more than five timeouts.
-// Outbound peers are asked first, and of those the one whose last timeout is longest ago.
+// Outbound peers are asked first, and of those the one that last brought a body.
 //
 // An offer is kept until each id in it has reached the pool or been declined. Then its checksum must add up.
 // If it does not, a short id has collided, and we and the peer tell each other the full ids.
@@ -58,7 +58,7 @@ class Fetcher {
   bool paused() const { return paused_; }
 
   std::size_t open_pages(PeerId peer) const { return peers_[peer].pages; }
-  // Whether offers of this peer were lost since the last call. Waits until the rest have been dealt with.
+  // Whether offers of this peer were lost since the last call. Waits until the pool has room.
   bool poll_missed(PeerId peer);
   // Whether outbound peers have offered more than we can fetch, for seconds.
   bool behind(Time now) const;
@@ -130,7 +130,7 @@ class Fetcher {
   Key key_of(const OpenOffer& offer, Index index) const;
 
   // Offers
-  bool try_cross_off(Time now, OpenOffer& offer, Index index);
+  bool try_cross_off(OpenOffer& offer, Index index);
   void count_off(Time now, OpenOffer& offer);
   void give_up(Time now, OpenOffer& offer);
   void verify(Time now, const OpenOffer& offer);

@@ -67,7 +67,6 @@ std::optional<Candidate> Fluff::arrived(Time now, PeerId peer, RawTx&& raw) {
   if (held || admission_.quarantine().holds(id) || (subscriptions_.by_slices() && !invited)) {
     if (held) feed_.holds(peer, *held);
     if (!invited && !excuse_repeat(peer)) context_.links.wasted(now, peer, raw.size());
-    if (in_its_slices && !answer.asked) subscriptions_.pushed_too_late(peer);
     return std::nullopt;
   }
   return Candidate{.raw = std::move(raw),
@@ -98,7 +97,7 @@ void Fluff::admitted(Time now, const Outcome& outcome, Upload upload) {
   if (from && !subscriptions_.by_slices()) {
     feed_.holds(*from, position);
   } else if (from && candidate.source == kFluff) {
-    subscriptions_.delivered(now, *from, id.short_id());
+    subscriptions_.delivered(*from, id.short_id());
   }
 }
 

@@ -20,12 +20,11 @@ class RequestWindow {
   }
   void requested(bool backlog) { ++lanes_[backlog].outstanding; }
 
-  // The body has come. A `pushed` one may have overtaken other answers, so it says nothing about those.
-  void answered(Time now, bool backlog, Time requested_at, bool pushed, Duration timeout,
-                Duration round_trip) {
+  // The body has come.
+  void answered(Time now, bool backlog, Time requested_at, Duration timeout, Duration round_trip) {
     --lanes_[backlog].outstanding;
     answered_at_ = now;
-    if (!pushed) lanes_[backlog].answered_through = requested_at;
+    lanes_[backlog].answered_through = requested_at;
     const bool prompt = now - requested_at < timeout;
     size_ = std::clamp(prompt ? size_ + 1 : size_ - 1, tuning::kLeastRequestWindow, wire::kMaxFullIds);
     if (prompt) doubted_until_ = kLongAgo;
@@ -49,14 +48,12 @@ class RequestWindow {
     --lanes_[backlog].outstanding;
     size_ = std::max(size_ - 1, tuning::kLeastRequestWindow);
     overdue_ = std::min(overdue_ + 1, tuning::kMostQueuedRequests);
-    timed_out_at_ = now;
     doubted_until_ = now + tuning::kDistrust;
     return true;
   }
 
   // Whether a request has timed out lately, and none has been answered promptly since.
   bool doubted(Time now) const { return now < doubted_until_; }
-  Time timed_out_at() const { return timed_out_at_; }
   Time answered_at() const { return answered_at_; }
 
  private:
@@ -70,7 +67,6 @@ class RequestWindow {
   std::size_t backlog_size_ = tuning::kLeastBacklogRequest;  // a further limit, for that lane
   std::size_t overdue_ = 0;
   Time answered_at_ = kLongAgo;
-  Time timed_out_at_ = kLongAgo;
   Time doubted_until_ = kLongAgo;
 };
 

@@ -38,24 +38,20 @@ std::vector<PeerId> Subscriptions::choose_pushers() const {
   return pushers;
 }
 
-void Subscriptions::share_slices(Time now, const std::vector<PeerId>& pushers) {
+void Subscriptions::share_slices(const std::vector<PeerId>& pushers) {
   // Moves as few slices as it can, since each move leaves a gap to repair.
   const auto load = [&](PeerId peer) { return std::ranges::count(pushers_, peer); };
-  const auto assign = [&](std::size_t slice, PeerId peer) {
-    pushers_[slice] = peer;
-    assigned_at_[slice] = now;
-  };
   for (auto& pusher : pushers_) {
     if (pusher && std::ranges::find(pushers, *pusher) == pushers.end()) pusher.reset();
   }
   if (pushers.empty()) return;
   for (std::size_t slice = 0; slice < pushers_.size(); ++slice) {
-    if (!pushers_[slice]) assign(slice, std::ranges::min(pushers, {}, load));
+    if (!pushers_[slice]) pushers_[slice] = std::ranges::min(pushers, {}, load);
   }
   for (;;) {
     const auto [idlest, busiest] = std::ranges::minmax(pushers, {}, load);
     if (load(busiest) - load(idlest) <= 1) return;
-    assign(static_cast<std::size_t>(std::ranges::find(pushers_, busiest) - pushers_.begin()), idlest);
+    *std::ranges::find(pushers_, busiest) = idlest;
   }
 }
 
@@ -81,7 +77,7 @@ void Subscriptions::revise(Time now) {
   const Links& links = context_.links;
   if (by_slices()) {
     const std::vector<PeerId> pushers = choose_pushers();
-    share_slices(now, pushers);
+    share_slices(pushers);
     for (const PeerId peer : links.outbound()) update(now, peer, for_feeder(peer, !pushers.empty()));
     return;
   }
@@ -102,14 +98,13 @@ wire::Slices Subscriptions::pushed_by(Time now, PeerId peer) const {
   return state.sent.push | (now - state.changed_at < tuning::kDeadAfter ? state.pushed_before : 0);
 }
 
-void Subscriptions::delivered(Time now, PeerId peer, ShortId id) {
+void Subscriptions::delivered(PeerId peer, ShortId id) {
   if ((peers_[peer].sent.push & wire::slice_of(id)) != 0) {
     ++peers_[peer].delivered;
     return;
   }
   const unsigned slice = wire::slice_index(id);
-  // A slice that has just changed hands has gaps that are nobody's fault.
-  if (!pushers_[slice] || now - assigned_at_[slice] <= tuning::kUsualSpread) return;
+  if (!pushers_[slice]) return;
   Peer& pusher = peers_[*pushers_[slice]];
   ++pusher.missed;
   if (!pusher.filled_in_by) pusher.filled_in_by = peer;

@@ -32,9 +32,7 @@ class Subscriptions {
   void distances_changed() { stale_ = true; }
 
   // A new transaction has come from this peer.
-  void delivered(Time now, PeerId peer, ShortId id);
-  // It has pushed what we already had.
-  void pushed_too_late(PeerId peer) { peers_[peer].missed += 0.5F; }
+  void delivered(PeerId peer, ShortId id);
   // It pushes too much that the pool won't take, for which no other peer's word is needed.
   void pushed_spam(PeerId peer) { peers_[peer].spams = true; }
   // Demotes pushers that fail, and restores those whose time is up.
@@ -61,7 +59,7 @@ class Subscriptions {
 
   std::uint8_t own_lag() const;
   std::vector<PeerId> choose_pushers() const;
-  void share_slices(Time now, const std::vector<PeerId>& pushers);
+  void share_slices(const std::vector<PeerId>& pushers);
   wire::Subscribe for_feeder(PeerId peer, bool any_pushers) const;
   void update(Time now, PeerId peer, const wire::Subscribe& subscription);
 
@@ -69,7 +67,6 @@ class Subscriptions {
   bool stale_ = false;
   PerPeer<Peer> peers_;
   std::array<std::optional<PeerId>, wire::kSliceCount> pushers_{};
-  std::array<Time, wire::kSliceCount> assigned_at_{};
 };
 
 }  // namespace larkspur

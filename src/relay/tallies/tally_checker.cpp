@@ -21,14 +21,13 @@ Position TallyChecker::end_at(Time time) const {
   return mark == marks_.end() ? context_.pool.end() : mark->end;
 }
 
-bool TallyChecker::received(Time now, PeerId peer, wire::Tally&& tally) {
+void TallyChecker::received(Time now, PeerId peer, wire::Tally&& tally) {
   Peer& state = peers_[peer];
-  if (state.waiting >= tuning::kTalliesKept) return false;
-  if (tally.buckets.empty() && state.checked == context_.pool.end()) return true;
+  if (state.waiting >= tuning::kTalliesKept) return;
+  if (tally.buckets.empty() && state.checked == context_.pool.end()) return;
   ++state.waiting;
   waiting_.push({now, peer, context_.links[peer].our_salt, std::move(tally)});
   deadline_ = waiting_.front().arrived_at + context_.settings.grace;
-  return true;
 }
 
 std::vector<std::uint16_t> TallyChecker::explain(Peer& state, const wire::Tally& tally,

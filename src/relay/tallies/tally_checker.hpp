@@ -22,8 +22,7 @@ class TallyChecker {
   void appended(Time now, Position position) {
     if (now >= next_mark_at_) mark(now, position);
   }
-  // False if the tally was dropped unchecked.
-  bool received(Time now, PeerId peer, wire::Tally&& tally);
+  void received(Time now, PeerId peer, wire::Tally&& tally);
   // False if we did not ask this peer to itemize.
   bool itemized(Time now, PeerId peer, const wire::Offer& offer);
 

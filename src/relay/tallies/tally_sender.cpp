@@ -51,16 +51,14 @@ void TallySender::itemize(PeerId peer, const wire::Itemize& itemize) {
     if (bucket < wanted.size()) wanted[bucket] = true;
   }
   OfferDraft draft;
-  std::size_t items = 0;
   const Position to = wanted.empty() ? period->from : period->to;
   scan(context_.pool, period->from, to, [&](Position position, const PoolEntry& entry) {
     if (entry.backlog || !wanted[bucket_of(entry.id, wanted.size())]) return true;
     if (draft.full()) context_.links.send(peer, draft.take(wire::Offer::Kind::kItemized));
     draft.add(context_, peer, position, entry);
-    return ++items < tuning::kMostItemized;
+    return true;
   });
   context_.links.send(peer, draft.take(wire::Offer::Kind::kItemized));
-  if (items == tuning::kMostItemized) context_.links.send(peer, wire::ResyncHint{});
 }
 
 }  // namespace larkspur
