@@ -146,7 +146,8 @@ TEST(Embargo, AStemThatItsFluffOvertookInTheQueueIsNotSent) {
 
 TEST(OwnPayments, OneThatAWrongClockShutOutOfThePoolIsStemmedAgainAndAgain) {
   TestNetwork network;
-  TestNode& sender = network.add(home());
+  TestNode& sender = network.add(listening());
+  network.inject(sender, {payment(0)});  // once that expires, its minute is closed
   network.submit(sender, payment(1));
   sender.clock_error = 40;
   network.run(3min);

@@ -272,6 +272,7 @@ TEST(Spam, ThatABlockFundsAfterAllNoLongerCountsAgainstItsPeer) {
   TestNetwork network;
   TestNode& node = network.add(chained());
   TestLink& link = network.script(node, kInbound);
+  network.say(link, wire::Bodies{{spend(99, 0)}});  // this one stays declined
   Block block;
   for (std::uint64_t payer = 1; payer <= 15; ++payer) {
     for (const RawTx& raw : spends(payer, 0, 1500)) network.say(link, wire::Bodies{{raw}});
