@@ -178,3 +178,13 @@ A fresh attacker, with a client of its own, started from the fixes above.
 | A block's last gap came after 110 s, not 32 s | With 100,000 ids that nobody held, the stranger answered each request just inside the time that counts as prompt. | Left. It delays only the report, and any shorter limit would also cut off a slow honest peer that holds the payment. |
 | Honest payments reached a home node 26 s late | The node heard of a block 2 s before its peers. Spam from the accounts that the block emptied was valid there and declined here, so it stopped asking all of them. | Only a minority of outbound peers is ever slowed down. The same attack now delays nothing beyond 1 s. A node whose chain has stalled keeps downloading at the network's rate. |
 | One dump of 30 MB kept nodes fetching 250 MB in two minutes, and not `ready` | More third spends than a node can remember. It sought the forgotten ones after every block. | It seeks them only when a block names their payer or a minute ends: 46 MB in 70 s on three nodes, and `ready` throughout. A payer that pays one fee in each block still gets the old effect. Backing off would end that, but could leave a rival silent. |
+
+## A third attacker
+
+| finding | cause | what we did |
+| --- | --- | --- |
+| Honest payments were lost, with every node idle and `ready` | It gave each node thousands of payments that expired seconds later. Their offers stayed queued on honest links, each request timed out, and the window shrank to 16. Silence meant both "gone" and "slow". | A new message, `NotFound`, frees a request at once. Dropping old offers would have needed no message, but fails if live ids are mixed in, and for catch-up pages. Our first version let a flooder's false offers be requested at the speed of its link, so `NotFound` counts as waste. |
+| A rival stayed silent at a node whose clock was 15 s slow | The rival expired exactly 70 minutes ahead. The node refused it, and never looked again. | A node catches up again when its clock accepts that minute. The rival is still silent for as long as the clocks differ. |
+| A node dropped all its honest outbound peers | Their offers of what it had declined used up an allowance that only pool entries earn. | Only offers of pool entries count against it. |
+
+335,000 random and malformed messages crashed nothing.

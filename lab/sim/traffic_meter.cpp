@@ -11,7 +11,7 @@ namespace {
 constexpr std::array kNames{"link",     "link",     "stem",     "subscribe", "offer",     "request",
                             "bodies",   "request",  "tally",    "tally",     "catch-up",  "catch-up",
                             "catch-up", "catch-up", "catch-up", "link",      "discovery", "discovery",
-                            "catch-up", "catch-up", "catch-up", "link",      "link"};
+                            "catch-up", "catch-up", "catch-up", "request",   "link",      "link"};
 static_assert(kNames.size() == std::tuple_size_v<BytesByType>);
 
 }  // namespace

@@ -35,6 +35,9 @@ void fields(Io& io, M& message) {
     io.choice(message.backlog, true);
     io.list(message.short_ids, kMaxShortIds);
     io.list(message.ids, kMaxFullIds);
+  } else if constexpr (std::is_same_v<T, NotFound>) {
+    io.list(message.short_ids, kMaxShortIds);
+    io.list(message.ids, kMaxFullIds);
   } else if constexpr (std::is_same_v<T, GetFullIds>) {
     io.list(message.short_ids, kMaxShortIds);
   } else if constexpr (std::is_same_v<T, Tally>) {

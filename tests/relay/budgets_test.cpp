@@ -84,7 +84,7 @@ TEST_F(Budgets, AStormOfMessagesThatNameNoTransactionEndsTheLink) {
   for (const Message& message :
        std::vector<Message>{KeepAlive{}, Stem{}, Subscribe{}, Offer{}, Request{}, Bodies{}, GetFullIds{},
                             Tally{}, Summary{}, Digests{}, NextPage{}, ResyncHint{}, Full{}, GetConfirmed{},
-                            Confirmed{}, MoreConfirmed{}, Unknown{}}) {
+                            Confirmed{}, MoreConfirmed{}, NotFound{}, Unknown{}}) {
     TestLink& link = network.script(node, kInbound);
     for (int count = 0; count < 17'000; ++count) network.say(link, message);
     EXPECT_EQ(link.dropped, Drop::Why::kMisbehaved) << "type " << message.index();

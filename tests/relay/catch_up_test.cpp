@@ -210,6 +210,20 @@ TEST(CatchUp, CostsNoPusherItsSlicesForWhatItHadBeforeTheLink) {
   for (const PeerStatus& peer : node.relay->status(network.now(node)).peers) EXPECT_EQ(peer.slices_pushed, 4);
 }
 
+TEST(SlowClock, WhatExpiredTooFarAheadIsFetchedOnceTheMinuteTurns) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  TestNode& peer = network.add(listening());
+  peer.clock_error = 1;
+  network.dial(node, peer);
+  network.run(kSettle);
+  const RawTx distant = make({.expiry = kToday + 71});
+  network.inject(peer, {distant});
+  network.run(45s);
+  ASSERT_FALSE(node.has(distant));
+  EXPECT_TRUE(network.run_until([&] { return node.has(distant); }, kPromised));
+}
+
 // Sixteen chosen payments give a minute any sum of ids. Changing the message stands in for that.
 TEST(ForgedTotals, PoolsThatDifferAreLevelledAlthoughTheirSummariesMatch) {
   TestNetwork network;

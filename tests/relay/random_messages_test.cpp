@@ -36,7 +36,7 @@ class Babbler {
       case 5:
         return Bodies{bodies()};
       case 6:
-        return GetFullIds{short_ids()};
+        return below(2) == 0 ? Message(NotFound{short_ids(), ids()}) : GetFullIds{short_ids()};
       case 7:
         return Tally{number(), word(), list(kMaxTallyBuckets, [&] { return std::uint64_t{word()}; })};
       case 8:

@@ -244,6 +244,17 @@ TEST(Forgotten, IsSoughtAfterABlockThatNamesItsPayerAndNotAfterEveryBlock) {
   EXPECT_GT(link.out.all<wire::GetSummary>().size(), summary_requests);
 }
 
+TEST(Spam, ThatAStrangerShowedUsFirstCostsAnHonestPeerNothingToOffer) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  TestLink& honest = network.script(node, kOutbound);
+  const std::vector<RawTx> unfunded = spends(1, 0, 200);
+  network.say(network.script(node, kInbound), wire::Bodies{unfunded});
+  const wire::Offer offer = offer_of(unfunded);
+  for (int round = 0; round < 700; ++round) network.say(honest, offer);
+  EXPECT_TRUE(honest.open);
+}
+
 TEST(Spam, APeerThatForgesItIsFoundOut) {
   TestNetwork network;
   TestNode& node = network.add(chained());

@@ -99,6 +99,30 @@ TEST_F(Requests, APeerThatLeftARequestUnansweredLosesItsHeadStartEvenIfAnotherPe
   EXPECT_LT(wait_of(honest), 20ms);
 }
 
+TEST_F(Requests, OffersThatHaveExpiredAtThePeerDoNotHoldUpLaterOnes) {
+  TestNode& peer = network.add(trusting());
+  TestLink& link = network.dial(node, peer);
+  network.run(kSettle);
+  for (std::uint32_t next = 0; next < 60'000;) {
+    wire::Offer stale;
+    while (stale.short_ids.size() < 3000) stale.short_ids.push_back(ShortId{next++});
+    network.say(link, stale);
+  }
+  network.inject(peer, {wanted});
+  EXPECT_TRUE(network.run_until([&] { return node.has(wanted); }, 2s));
+  EXPECT_TRUE(network.nobody_was_dropped());
+}
+
+TEST_F(Requests, APeerThatKeepsOfferingWhatItThenCannotFindIsDropped) {
+  TestLink& link = network.dial(node, network.add(trusting()));
+  for (std::uint32_t next = 0; next < 400'000; network.run(100ms)) {
+    wire::Offer invented;
+    while (invented.short_ids.size() < 3000) invented.short_ids.push_back(ShortId{next++});
+    network.say(link, invented);
+  }
+  EXPECT_EQ(link.dropped, Drop::Why::kMisbehaved);
+}
+
 TEST_F(Requests, AnIdThatOneOfferRepeatsIsAskedForOnlyAFewTimes) {
   TestLink& link = network.script(node, kInbound);
   network.say(link, wire::Offer{.short_ids = std::vector(wire::kMaxShortIds, wanted.id().short_id())});

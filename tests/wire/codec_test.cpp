@@ -59,6 +59,7 @@ std::vector<Example> examples() {
       {GetConfirmed{{1, 2}}, joined("14 02 0100000000000000 0200000000000000")},
       {Confirmed{true, {body(0), body(861)}}, "1501" + two_bodies},
       {MoreConfirmed{}, "16"},
+      {NotFound{{ShortId{1}}}, "17010100000000"},
   };
 }
 

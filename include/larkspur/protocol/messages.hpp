@@ -83,6 +83,13 @@ struct Request {
   std::vector<TxId> ids;
 };
 
+// The part of a `Request` that the sender's pool lacks, for example because it has expired since the offer.
+struct NotFound {
+  static constexpr Type kType = 23;
+  std::vector<ShortId> short_ids;
+  std::vector<TxId> ids;
+};
+
 // Transactions in their fluff phase, pushed or requested.
 struct Bodies {
   static constexpr Type kType = 6;
@@ -206,6 +213,6 @@ struct Unknown {
 // The order means nothing on the wire, but `Unknown` stays last.
 using Message = std::variant<Hello, KeepAlive, Stem, Subscribe, Offer, Request, Bodies, GetFullIds, Tally,
                              Itemize, GetSummary, Summary, Digests, NextPage, ResyncHint, Full, Introduce,
-                             Addresses, GetConfirmed, Confirmed, MoreConfirmed, Unknown>;
+                             Addresses, GetConfirmed, Confirmed, MoreConfirmed, NotFound, Unknown>;
 
 }  // namespace larkspur::wire

@@ -12,6 +12,9 @@ void CatchUp::summary(Time now, PeerId peer, const wire::Summary& theirs, Expiry
   Peer& state = peers_[peer];
   if (state.stage != Stage::kAwaitingSummary) return;
   context_.links.measured(peer, now - state.started_at);
+  for (const wire::Summary::Row& row : theirs.rows) {
+    if (row.expiry > acceptable.latest) state.too_far_ahead = std::min(state.too_far_ahead, row.expiry);
+  }
   state.digests = summary_.blank_digests(theirs, acceptable);
   state.folded = summary_.first_position(state.digests);
   if (state.budgeted) budget_.charge(now, context_.pool.end() - state.folded);
@@ -47,6 +50,7 @@ bool CatchUp::is_backlog(Time now, PeerId peer) const {
 }
 
 void CatchUp::gained(Time now, PeerId peer) {
+  backlog_grew_ |= gaining(now);
   const bool outbound = context_.links[peer].direction == Direction::kOutbound;
   if (!outbound || trickle_.take(now, tuning::kTrickleInterval, tuning::kTrickleAtOnce)) return;
   gained_at_ = peers_[peer].gained_at = now;
@@ -85,14 +89,14 @@ void CatchUp::start_waiting(Time now) {
   }
 }
 
-void CatchUp::review(Time now) {
+void CatchUp::review(Time now, Minute latest_expiry) {
   const bool hint = std::exchange(backlog_grew_, false);
   bool wanted = false;
   for (const PeerId peer : context_.links.all()) {
     Peer& state = peers_[peer];
     if (hint) resync_hints_.owe(peer);
     advance(peer);
-    if (fetcher_.poll_missed(peer)) want(now, peer);
+    if (fetcher_.poll_missed(peer) || state.too_far_ahead <= latest_expiry) want(now, peer);
     wanted |= state.wanted_since != kNever;
   }
   if (wanted && !fetcher_.paused()) start_waiting(now);

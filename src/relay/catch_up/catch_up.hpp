@@ -40,7 +40,7 @@ class CatchUp {
   // Asks for the next page, or finishes, if the fetcher has got that far.
   void advance(PeerId peer);
   // Starts the catch-ups whose turn has come. Call several times a second.
-  void review(Time now);
+  void review(Time now, Minute latest_expiry);
 
   bool running(PeerId peer) const { return peers_[peer].stage != Stage::kIdle; }
   // Whether a large backlog is coming in.
@@ -63,8 +63,10 @@ class CatchUp {
     Time started_at = kLongAgo;
     bool budgeted = false;      // an inbound peer's, and not its first
     Time gained_at = kLongAgo;  // when it last supplied part of a backlog
-    wire::Digests digests;      // while folding
-    Position folded = 0;        // our entries before this are in them
+    // The earliest minute in its summary that our clock did not accept yet. We catch up again once it does.
+    Minute too_far_ahead = ~Minute{0};
+    wire::Digests digests;  // while folding
+    Position folded = 0;    // our entries before this are in them
   };
 
   void start_waiting(Time now);

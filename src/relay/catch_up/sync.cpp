@@ -118,7 +118,7 @@ void Sync::review(Time now) {
   // Every feed is past an entry that is open again, and catch-up has been leaving it out.
   if (admission_.poll_revived()) hint_everyone();
   for (const PeerId peer : admission_.rejects().poll_missed(now)) catch_up_.want(now, peer);
-  catch_up_.review(now);
+  catch_up_.review(now, ExpiryRange::from_peer(admission_.minute()).latest);
   const Fetcher& fetcher = fluff_.fetcher();
   const bool behind = fetcher.behind(now);
   tally_checker_.set_behind(behind && !fetcher.paused());

@@ -62,19 +62,22 @@ void Feed::subscribe(Time now, PeerId peer, const wire::Subscribe& subscription)
 void Feed::request(Time now, PeerId peer, const wire::Request& request) {
   Reader& reader = readers_[peer];
   Fifo<Position>& asked = request.backlog ? reader.asked_backlog : reader.asked;
-  const std::size_t count =
-      std::min(request.short_ids.size() + request.ids.size(), tuning::kMostQueuedRequests - asked.size());
-  if (count == 0) return;
-  if (!reader.allowance.spend(now, context_.pool, context_.settings, count))
-    return context_.links.wasted(now, peer, count * sizeof(ShortId));
+  if (asked.size() >= tuning::kMostQueuedRequests) return;
+  std::vector<Position> found;
+  wire::NotFound lacked;
   for (const ShortId id : request.short_ids) {
     const auto match = context_.pool.find(id);
-    if (match && asked.size() < tuning::kMostQueuedRequests) asked.push(match->position);
+    match ? found.push_back(match->position) : lacked.short_ids.push_back(id);
   }
   for (const TxId& id : request.ids) {
     const auto position = context_.pool.find(id);
-    if (position && asked.size() < tuning::kMostQueuedRequests) asked.push(*position);
+    position ? found.push_back(*position) : lacked.ids.push_back(id);
   }
+  if (!lacked.short_ids.empty() || !lacked.ids.empty()) context_.links.send(peer, std::move(lacked));
+  found.resize(std::min(found.size(), tuning::kMostQueuedRequests - asked.size()));
+  if (!reader.allowance.spend(now, context_.pool, context_.settings, found.size()))
+    return context_.links.wasted(now, peer, found.size() * sizeof(ShortId));
+  for (const Position position : found) asked.push(position);
   context_.links.wake(peer, request.backlog ? Lane::kBacklog : Lane::kFresh);
 }
 

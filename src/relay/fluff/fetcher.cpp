@@ -53,9 +53,8 @@ void Fetcher::offered(Time now, PeerId peer, wire::Offer&& offer, Time ask_from)
   for (Index index = 0; index < id_count(open.offer); ++index) {
     if (!try_cross_off(open, index)) open.queued.push_back(index);
   }
-  const std::size_t known = id_count(open.offer) - open.queued.size();
-  if (!backlog && !state.allowance.spend(now, context_.pool, context_.settings, known))
-    context_.links.wasted(now, peer, known * sizeof(ShortId));
+  if (!backlog && !state.allowance.spend(now, context_.pool, context_.settings, open.in_pool))
+    context_.links.wasted(now, peer, open.in_pool * sizeof(ShortId));
   if (open.queued.empty()) return verify(now, open);
 
   open.missing = static_cast<Index>(open.queued.size());
@@ -78,13 +77,16 @@ bool Fetcher::try_cross_off(OpenOffer& offer, Index index) {
   const PeerId peer = offer.peer;
   if (const TxId* id = full_id(offer.offer, index)) {
     const auto position = context_.pool.find(*id);
-    if (position) feed_.holds(peer, *position);
-    return position || rejects_.covers(peer, *id);
+    if (!position) return rejects_.covers(peer, *id);
+    feed_.holds(peer, *position);
+    ++offer.in_pool;
+    return true;
   }
   const ShortId id = offer.offer.short_ids[index];
   std::optional<Fingerprint> match;
   if (const auto found = context_.pool.find(id)) {
     match = found->id;
+    ++offer.in_pool;
     if (!offer.backlog) feed_.holds(peer, found->position);
   } else if (!rejects_.empty()) {
     match = rejects_.covers(peer, id);
@@ -256,7 +258,7 @@ void Fetcher::review(Time now, Key key) {
   const auto is_over = [&](Announcement& each) {
     if (each.state == kRequested) due = std::min(due, time_out_if_due(now, each));
     if (each.state == kRequested) return false;
-    if (each.crossed_off || paused_) return true;
+    if (each.crossed_off || paused_ || each.state == kNotFound) return true;
     if (each.state == kWaiting) return false;
     if (now < each.at + tuning::kGiveUpRequest) due = std::min(due, each.at + tuning::kGiveUpRequest);
     return now >= each.at + tuning::kGiveUpRequest;
@@ -306,6 +308,26 @@ Fetcher::Answer Fetcher::arrived(Time now, PeerId peer, const TxId& id, bool pus
   }
   if (!answer.asked && !pushed) answer.asked = state.window.answered_late(now);
   return answer;
+}
+
+void Fetcher::not_found(Time now, PeerId peer, const wire::NotFound& lacked) {
+  // At half price a whole queue of expired offers fits the budget, and an endless supply of false ones does
+  // not.
+  const std::size_t bytes = std::span(lacked.short_ids).size_bytes() + std::span(lacked.ids).size_bytes();
+  context_.links.wasted(now, peer, bytes / 2);
+  const auto end_request = [&](Key key) {
+    const auto found = wanted_.find(key);
+    if (found == wanted_.end()) return;
+    for (Announcement& each : found->second.announcements) {
+      if (each.peer != peer || each.state != Announcement::State::kRequested) continue;
+      each.state = Announcement::State::kNotFound;
+      peers_[peer].window.answered(now, each.offer->backlog, each.at, timeout(),
+                                   context_.links[peer].round_trip.value_or(Duration{}));
+      return review(now, key);
+    }
+  };
+  for (const ShortId id : lacked.short_ids) end_request(static_cast<Key>(id));
+  for (const TxId& id : lacked.ids) end_request(key_of(id));
 }
 
 void Fetcher::cross_off(Time now, const TxId& id) {

@@ -49,6 +49,8 @@ class Fetcher {
   };
   // A body has come from this peer, valid or not; `pushed` if it is in a slice that the peer pushes.
   Answer arrived(Time now, PeerId peer, const TxId& id, bool pushed);
+  // Frees those requests at once. If they had to time out, offers that have expired would block the lane.
+  void not_found(Time now, PeerId peer, const wire::NotFound& lacked);
   // Call when the pool has taken or declined this transaction.
   void cross_off(Time now, const TxId& id);
   // Call after `arrived` and `cross_off`, to use the room that they made in peers' windows.
@@ -81,13 +83,14 @@ class Fetcher {
     bool backlog = false;
     bool incomplete = false;                          // we gave up on one of its ids
     Index missing = 0;                                // ids that are not crossed off
+    Index in_pool = 0;                                // ids that were crossed off because the pool has them
     Index references = 0;                             // its announcements, and its place in the queue
     boost::container::small_vector<Index, 8> queued;  // missing ids that have no announcement yet
   };
   using OfferRef = std::list<OpenOffer>::iterator;
 
   struct Announcement {
-    enum class State : std::uint8_t { kWaiting, kRequested, kTimedOut, kAnswered };
+    enum class State : std::uint8_t { kWaiting, kRequested, kTimedOut, kAnswered, kNotFound };
     OfferRef offer;
     Time at;  // when it was made, and later when it was requested
     Index index = 0;

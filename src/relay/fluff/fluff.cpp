@@ -24,6 +24,7 @@ void Fluff::disconnected(Time now, PeerId peer) {
 
 void Fluff::receive(Time now, PeerId peer, const wire::Message& message) {
   if (const auto* request = std::get_if<wire::Request>(&message)) feed_.request(now, peer, *request);
+  if (const auto* lacked = std::get_if<wire::NotFound>(&message)) fetcher_.not_found(now, peer, *lacked);
   if (const auto* question = std::get_if<wire::GetFullIds>(&message))
     feed_.send_full_ids(now, peer, *question);
   if (const auto* subscription = std::get_if<wire::Subscribe>(&message)) {

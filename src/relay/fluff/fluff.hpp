@@ -20,7 +20,7 @@ class Fluff {
   void connected(Time now, PeerId peer);
   void greeted(Time now) { subscriptions_.revise(now); }
   void disconnected(Time now, PeerId peer);
-  // Acts on a `Subscribe`, `Request` or `GetFullIds`, and ignores other messages.
+  // Acts on a `Subscribe`, `Request`, `NotFound` or `GetFullIds`, and ignores other messages.
   void receive(Time now, PeerId peer, const wire::Message& message);
   // An offer that we did not subscribe to is left to other peers for a while, unless it is `expected`.
   void offered(Time now, PeerId peer, wire::Offer&& offer, bool expected);
