@@ -109,7 +109,7 @@ TEST_F(Requests, OffersThatHaveExpiredAtThePeerDoNotHoldUpLaterOnes) {
     network.say(link, stale);
   }
   network.inject(peer, {wanted});
-  EXPECT_TRUE(network.run_until([&] { return node.has(wanted); }, 2s));
+  EXPECT_TRUE(network.run_until([&] { return node.has(wanted); }, 1s));
   EXPECT_TRUE(network.nobody_was_dropped());
 }
 

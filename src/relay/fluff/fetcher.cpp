@@ -138,7 +138,7 @@ void Fetcher::serve(Time now, PeerId peer) {
   bool throttled = false;
   Time wake_at = resting && !state.offers.empty() ? now + timeout() : kNever;
   for (const bool backlog : {false, true}) {
-    const bool drained = !resting && drain(now, peer, backlog);
+    const bool drained = !resting && drain(now, peer, backlog, paused_);
     if (drained) wake_at = std::min(wake_at, state.lanes[backlog].queue.deadline());
     throttled |= !resting && !drained;
     flush(peer, backlog);
@@ -148,7 +148,7 @@ void Fetcher::serve(Time now, PeerId peer) {
     wake_ups_.set(state.wake_at = round_up(wake_at), peer);
 }
 
-bool Fetcher::drain(Time now, PeerId peer, bool backlog) {
+bool Fetcher::drain(Time now, PeerId peer, bool backlog, bool abandon) {
   Peer& state = peers_[peer];
   Lane& lane = state.lanes[backlog];
   const bool outbound = context_.links[peer].direction == Direction::kOutbound;
@@ -158,7 +158,7 @@ bool Fetcher::drain(Time now, PeerId peer, bool backlog) {
     for (; !offer->queued.empty(); offer->queued.pop_back()) {
       if (try_cross_off(*offer, offer->queued.back())) {
         count_off(now, *offer);
-      } else if (paused_) {
+      } else if (abandon) {
         give_up(now, *offer);
       } else if (state.window.has_room(backlog) && lane.announcements < most) {
         announce(now, offer, offer->queued.back());
@@ -311,10 +311,9 @@ Fetcher::Answer Fetcher::arrived(Time now, PeerId peer, const TxId& id, bool pus
 }
 
 void Fetcher::not_found(Time now, PeerId peer, const wire::NotFound& lacked) {
-  // At half price a whole queue of expired offers fits the budget, and an endless supply of false ones does
-  // not.
-  const std::size_t bytes = std::span(lacked.short_ids).size_bytes() + std::span(lacked.ids).size_bytes();
-  context_.links.wasted(now, peer, bytes / 2);
+  // An honest peer denies at most what has been announced, once a minute. That fits the budget.
+  context_.links.wasted(now, peer, (lacked.short_ids.size() + lacked.ids.size()) * tuning::kChatterBytes);
+  for (const bool backlog : {false, true}) drain(now, peer, backlog, /*abandon=*/true);
   const auto end_request = [&](Key key) {
     const auto found = wanted_.find(key);
     if (found == wanted_.end()) return;
@@ -328,6 +327,7 @@ void Fetcher::not_found(Time now, PeerId peer, const wire::NotFound& lacked) {
   };
   for (const ShortId id : lacked.short_ids) end_request(static_cast<Key>(id));
   for (const TxId& id : lacked.ids) end_request(key_of(id));
+  serve_soon(peer);
 }
 
 void Fetcher::cross_off(Time now, const TxId& id) {

@@ -49,7 +49,8 @@ class Fetcher {
   };
   // A body has come from this peer, valid or not; `pushed` if it is in a slice that the peer pushes.
   Answer arrived(Time now, PeerId peer, const TxId& id, bool pushed);
-  // Frees those requests at once. If they had to time out, offers that have expired would block the lane.
+  // Frees those requests at once, and leaves the peer's queued offers to catch-up. They may have expired too,
+  // and would hold up later ones.
   void not_found(Time now, PeerId peer, const wire::NotFound& lacked);
   // Call when the pool has taken or declined this transaction.
   void cross_off(Time now, const TxId& id);
@@ -143,7 +144,7 @@ class Fetcher {
   void serve_soon(PeerId peer);
   void serve(Time now, PeerId peer);
   // False if the peer's window filled first.
-  bool drain(Time now, PeerId peer, bool backlog);
+  bool drain(Time now, PeerId peer, bool backlog, bool abandon);
   void flush(PeerId peer, bool backlog);
 
   // Each missing id
