@@ -183,7 +183,7 @@ A fresh attacker, with a client of its own, started from the fixes above.
 
 | finding | cause | what we did |
 | --- | --- | --- |
-| Honest payments were lost, with every node idle and `ready` | It gave each node thousands of payments that expired seconds later. Their offers stayed queued on honest links, each request timed out, and the window shrank to 16. Silence meant both "gone" and "slow". | A new message, `NotFound`, frees a request at once, and the rest of that peer's queue is left to catch-up. Dropping old offers would have needed no message, but fails if live ids are mixed in, and for catch-up pages. Our first version asked for every queued id, and so let a flooder's false offers be requested at the speed of its link. Now each denied id counts as waste. |
+| Honest payments were lost, with every node idle and `ready` | It gave each node thousands of payments that expired seconds later. Their offers stayed queued on honest links, each request timed out, and the window shrank to 16. Silence meant both "gone" and "slow". | A new message, `NotFound`, frees a request at once, and the rest of that peer's queue is left to catch-up. Dropping old offers would have needed no message, but fails if live ids are mixed in, and for catch-up pages. Our first version asked for every queued id, and so let a flooder's false offers be requested at the speed of its link. Charging each denied id as waste only made the flooder redial sooner. Now a denial counts as a timeout. |
 | A rival stayed silent at a node whose clock was 15 s slow | The rival expired exactly 70 minutes ahead. The node refused it, and never looked again. | A node catches up again when its clock accepts that minute. The rival is still silent for as long as the clocks differ. |
 | A node dropped all its honest outbound peers | Their offers of what it had declined used up an allowance that only pool entries earn. | Only offers of pool entries count against it. |
 

@@ -109,18 +109,18 @@ TEST_F(Requests, OffersThatHaveExpiredAtThePeerDoNotHoldUpLaterOnes) {
     network.say(link, stale);
   }
   network.inject(peer, {wanted});
-  EXPECT_TRUE(network.run_until([&] { return node.has(wanted); }, 1s));
+  EXPECT_TRUE(network.run_until([&] { return node.has(wanted); }, 2s));
   EXPECT_TRUE(network.nobody_was_dropped());
 }
 
-TEST_F(Requests, APeerThatKeepsOfferingWhatItThenCannotFindIsDropped) {
+TEST_F(Requests, APeerThatKeepsOfferingWhatItThenCannotFindIsAskedForLittleOfIt) {
   TestLink& link = network.dial(node, network.add(trusting()));
   for (std::uint32_t next = 0; next < 400'000; network.run(100ms)) {
     wire::Offer invented;
     while (invented.short_ids.size() < 3000) invented.short_ids.push_back(ShortId{next++});
     network.say(link, invented);
   }
-  EXPECT_EQ(link.dropped, Drop::Why::kMisbehaved);
+  EXPECT_LT(link.out.bytes, 20'000) << "of 1,600,000 offered";
 }
 
 TEST_F(Requests, AnIdThatOneOfferRepeatsIsAskedForOnlyAFewTimes) {

@@ -311,8 +311,6 @@ Fetcher::Answer Fetcher::arrived(Time now, PeerId peer, const TxId& id, bool pus
 }
 
 void Fetcher::not_found(Time now, PeerId peer, const wire::NotFound& lacked) {
-  // An honest peer denies at most what has been announced, once a minute. That fits the budget.
-  context_.links.wasted(now, peer, (lacked.short_ids.size() + lacked.ids.size()) * tuning::kChatterBytes);
   for (const bool backlog : {false, true}) drain(now, peer, backlog, /*abandon=*/true);
   const auto end_request = [&](Key key) {
     const auto found = wanted_.find(key);
@@ -320,8 +318,8 @@ void Fetcher::not_found(Time now, PeerId peer, const wire::NotFound& lacked) {
     for (Announcement& each : found->second.announcements) {
       if (each.peer != peer || each.state != Announcement::State::kRequested) continue;
       each.state = Announcement::State::kNotFound;
-      peers_[peer].window.answered(now, each.offer->backlog, each.at, timeout(),
-                                   context_.links[peer].round_trip.value_or(Duration{}));
+      // It counts as a timeout, or false offers could have us send requests as fast as they come.
+      peers_[peer].window.time_out(now, each.offer->backlog, kLongAgo, timeout());
       return review(now, key);
     }
   };
