@@ -30,6 +30,7 @@ EVERYTHING = SUBSCRIBE + struct.pack("<IIBB", 2**32 - 1, 0, 1, 0)
 # Of unknown type. Ten a second are within the waste budget, and after each one the flooder reads what it was sent.
 FILLER = b"\xff" + bytes(1001)
 PAYMENT_SECONDS, ANSWER_SECONDS = 10, 0.1
+SPARE_SECONDS = 15  # for the attack to start and stop
 BATCH = 200
 
 
@@ -87,12 +88,18 @@ def hostile_diets(load, held):
         yield from (GET_SUMMARY, digests)
         yield from steadily(lambda: [NEXT_PAGE, summary], 0.5)
 
-    @functools.lru_cache(1)
+    @functools.cache
     def fresh_stems(period):
         wallet = Wallet()
         wallet.key, wallet.nonces = key, itertools.count(period * 400)
         minutes_left = this_minute + 50 - int(time.time() // 60)
         return STEM + b"".join(wallet.pay_many(400, size=163, minutes=minutes_left))
+
+    # Signed before the strangers start. Otherwise their threads would all sign the same stems at once, and
+    # take the cores from the nodes and wallets that are being timed.
+    now = time.time()
+    for period in range(int(now / 2), int((now + load.count / load.rate + PAYMENT_SECONDS + SPARE_SECONDS) / 2)):
+        fresh_stems(period)
 
     def restem():
         """All such links send the same 400 valid stems, the costliest message that there is, and the node checks each copy."""

@@ -22,6 +22,7 @@ HEAD = b"POST /v1/transactions HTTP/1.1\r\nContent-Type: application/octet-strea
 PAYERS = 256
 SAMPLES = 20_000  # payments whose way to a pool is timed
 MOST_UNANSWERED = 4096
+MOST_IN_A_BURST = 32  # payments sent before answers are read again
 DRAIN_SECONDS = 240  # the textbook's embargo is long
 
 
@@ -76,8 +77,10 @@ class Load:
         idle, waiting = {sender: [] for sender in self.senders}, selectors.DefaultSelector()
         started, wall_started, sent = time.monotonic(), time.time(), 0
         while sent < self.count or waiting.get_map():
+            # Unread answers count as waiting, and each one makes the next payment dial a new connection.
+            burst_end = sent + MOST_IN_A_BURST
             while (
-                sent < self.count
+                sent < min(self.count, burst_end)
                 and started + sent / self.rate <= time.monotonic()
                 and len(waiting.get_map()) < MOST_UNANSWERED
             ):
@@ -89,7 +92,7 @@ class Load:
                 self.send_delays[sent] = time.monotonic() - started - sent / self.rate
                 waiting.register(sock, selectors.EVENT_READ, (sent, sender, payment))
                 sent += 1
-            for key, _ in waiting.select(0.001):
+            for key, _ in waiting.select(0 if sent == burst_end else 0.001):
                 number, sender, payment = key.data
                 self.answer_delays[number] = time.monotonic() - started - number / self.rate
                 self.note_answer(key.fileobj.recv(4096), number, payment, wall_started + number / self.rate)

@@ -46,6 +46,27 @@ at all nine nodes, and the script itself was 0.8 s late. We did not find out why
 
 With the data folders on the disk, the whole mix gave 0.05 / 1.45 s and 27 ms. An early version on a busy disk missed, with 230 ms where the peers had 184.
 
+## The benchmark delayed its own wallets
+
+Three later runs of `--only restem --seconds 15` gave the wallets a p99 of 175, 457 and 153 ms. We suspected that thousands of embargo timers
+ran out in one `Relay::tick`. We found no sign of that. On 12 cores, a separate process waited at most 25 ms for a GET at the victim, and 40 ms for a payment.
+The misses came back on 6 cores, at the peers as much as at the victim, and showed two faults in the benchmark.
+
+- The strangers' threads shared a cache of signed stems, but all that missed it at once signed the same 400 stems. A run signed 1,139 to 1,428
+  batches where 20 are enough. Most stalls came with a new batch, every 2 s. The stems are now signed before the attack starts.
+- Once `Load` was behind, it read no answers until it had caught up. So each payment dialled a new connection, which put it further behind.
+  In one run it reported a p99 of 2,353 ms, while the separate process never waited more than 74 ms. It now reads after every 32 payments.
+
+Delays still count from when a payment was due. The strangers send the same messages as before, and no fewer bytes.
+
+| `--only restem --seconds 15`, on 12 cores and the disk | load average | its wallets, p99 | its peers' wallets, p99 |
+| --- | --- | --- | --- |
+| before, one run | 13 | 26 ms | 27 ms |
+| stems signed beforehand | 5 to 8 | 12, 11 and 11 ms | 4 ms each time |
+| both changes, beside other work | 36 to 40 | 18, 20 and 19 ms | 12, 15 and 13 ms |
+
+The first three misses were not confined to 12 cores, and we did not repeat them that way.
+
 ## What we tried
 
 | option | result |
