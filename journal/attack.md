@@ -188,3 +188,9 @@ A fresh attacker, with a client of its own, started from the fixes above.
 | A node dropped all its honest outbound peers | Their offers of what it had declined used up an allowance that only pool entries earn. | Only offers of pool entries count against it. |
 
 335,000 random and malformed messages crashed nothing.
+
+## A fourth attacker
+
+| finding | cause | what we did |
+| --- | --- | --- |
+| A rival stayed silent at a public node with no home peers | The rivals shared a short id, and the offer of one also named a payment that then expired. An offer that is given up on never has its checksum verified, so peers wrongly took the node to hold the other rival. | After giving up on an offer, a node now asks for a catch-up in both directions. |

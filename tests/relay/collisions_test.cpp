@@ -48,6 +48,24 @@ TEST(Collisions, TheOldestMatchIsNamedInFullHoweverManyDecoysShareItsShortId) {
   EXPECT_FALSE(link.out.carried<wire::Offer>(held[99]));
 }
 
+TEST(Collisions, APeerThatOffersOneTwinBesideAnIdThatIsGoneIsStillToldOfTheOther) {
+  TestNetwork network;
+  TestNode& first = network.add(listening());
+  TestNode& second = network.add(listening());
+  TestLink& link = network.dial(first, second);
+  network.run(kSettle);
+  link.back.frozen = true;
+  network.inject(second, {twins()[1]});
+  network.inject(first, {twins()[0]});
+  network.say(link, wire::Offer{.short_ids = {twins()[1].id().short_id(), ShortId{1}}});
+  link.back.tamper = [](wire::Message& message) {
+    const auto* offer = std::get_if<wire::Offer>(&message);
+    return offer == nullptr || offer->kind != wire::Offer::Kind::kFresh || offer->short_ids.empty();
+  };
+  link.back.frozen = false;
+  EXPECT_TRUE(network.run_until([&] { return second.has(twins()); }, kPromised));
+}
+
 TEST(Collisions, APeerThatOffersOneTwinIsStillToldOfTheOther) {
   for (std::uint64_t seed = 0; seed < 10; ++seed) {
     TestNetwork network(seed);

@@ -96,7 +96,11 @@ void CatchUp::review(Time now, Minute latest_expiry) {
     Peer& state = peers_[peer];
     if (hint) resync_hints_.owe(peer);
     advance(peer);
-    if (fetcher_.poll_missed(peer) || state.too_far_ahead <= latest_expiry) want(now, peer);
+    // An offer that we gave up on was never verified, so we may also have wrongly taken the peer to hold an
+    // entry.
+    const bool missed = fetcher_.poll_missed(peer);
+    if (missed) resync_hints_.owe(peer);
+    if (missed || state.too_far_ahead <= latest_expiry) want(now, peer);
     wanted |= state.wanted_since != kNever;
   }
   if (wanted && !fetcher_.paused()) start_waiting(now);
