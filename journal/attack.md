@@ -194,3 +194,6 @@ A fresh attacker, with a client of its own, started from the fixes above.
 | finding | cause | what we did |
 | --- | --- | --- |
 | A rival stayed silent at a public node with no home peers | The rivals shared a short id, and the offer of one also named a payment that then expired. An offer that is given up on never has its checksum verified, so peers wrongly took the node to hold the other rival. | After giving up on an offer, a node now asks for a catch-up in both directions. |
+| A joining home node waited 35 s for a pool of 3.1 million | 112 links each started a catch-up and never finished it. The shared budget charges two whole passes in advance, first come, first served. | **Not fixed.** Charging for what is really read stops only strangers that don't read. The better fix is probably to delete `ScanBudget`, since links now share the thread by time. |
+
+No round has yet come back empty, so the next change here should be followed by a fifth.
