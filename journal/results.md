@@ -4,23 +4,24 @@
 
 | target | measured |
 | --- | --- |
-| The independent check finds nothing | 1 run of 30 failed: a shop whose node had no peers for 5 s missed sales that the chain confirmed meanwhile. At the end of this page. |
+| An independent attack on the wire finds nothing serious | Four rounds each found something: 16 findings, of which 11 are fixed, 2 are bounded and 3 are left. [attack.md](attack.md) |
+| The core a quarter smaller | It grew, from 7,058 lines to 7,876, and to 8,807 with Larkspur's rules. Independent constants fell from 149 to 115. [library.md](library.md), [special-cases.md](special-cases.md) |
+| An honest payment covered within 3 s at p99 | Met without faults (1.8 s in bursts). 4.0 s on overspenders.toml, which has faults and cheats. |
 | The simulator within 20% of real runs | Met at 14,000 nodes and on small.toml. Not on the time to catch up, nor on the home overhead of the 3,920-node spike (23%), where real nodes were short of cores: [cluster.md](cluster.md). |
-| Every node learns of a cheat's conflict | Not behind some 16,000 lower nonces, or fewer if many accounts overspend, and only slowly behind 4,000: [conflicts.md](conflicts.md). |
-| Spies right at most 50% of the time on their surest 5% | 73% on spies.toml, 82% on black-holes.toml. No design met it together with the time limits: [embargo.md](embargo.md). |
-| dropping-spies: hit rate 13%, precision 12%, public senders 15% | 13.1%, 12.9% and 18.4%. Echoes: [embargo.md](embargo.md). |
+| Spies right at most 50% of the time on their surest 5% | 69% on spies.toml, 84% on black-holes.toml and 95% on censor.toml. No design met it together with the time limits: [embargo.md](embargo.md). |
+| dropping-spies: hit rate 13%, precision 12%, public senders 15% | 13.1%, 12.8% and 17.6%. Echoes: [embargo.md](embargo.md). |
 | No violations in 20 real runs with random faults | 16 of 20: all those at up to 3,000 tx/s. All four at 9,000 had late payments, where three had before, and none lost any: below, and [overload.md](overload.md). |
-| No violations in random simulated scenarios | 1 of 3,000 (seeds 80,001 to 83,000, at `ce2d85a`). In `swarm --seed 81192` a payment is 1.4 s late: its sender came back from a power loss, and three stems in a row went to withholders. The earlier failure, seed 52758, is mended, but its scenario, in which 60% of the public nodes lose power among withholders, has late payments on 43 of 300 other seeds: [outages.md](outages.md). |
+| No violations in random simulated scenarios | At `3634f6f`, seeds 20,001 to 30,002: none, where `5504196` had one; and one with `--shops` (seed 22919, a late payment). Earlier, at `ce2d85a`: in `swarm --seed 81192` a payment is 1.4 s late: its sender came back from a power loss, and three stems in a row went to withholders. The earlier failure, seed 52758, is mended, but its scenario, in which 60% of the public nodes lose power among withholders, has late payments on 43 of 300 other seeds: [outages.md](outages.md). |
 | Catching up over slow links | slow-links.toml with a fifth of the nodes without power for 15 s takes 34 s, where it took 32 before fresh payments were put first: [node-cost.md](node-cost.md). |
 | A node needs only one seed | A wiped node stays alone while its only seed is down, and payments are then late: 7 of 1,000 random scenarios. [discovery.md](discovery.md). |
 | Any side of a partition keeps the promises | Sides of 4% and 2% now do, and much smaller ones will fall apart. [discovery.md](discovery.md), [cluster.md](cluster.md). |
-| 700,000 deliveries a CPU-second | Met on 1 to 3 threads (750,000 to 960,000). On all 32, which share cores, 570,000 to 650,000. Waiting for witnesses has since cost about a tenth. |
+| 700,000 deliveries a CPU-second | Met on 1 to 3 threads (750,000 to 960,000). On all 32, which share cores, 570,000 to 650,000. The quarantine has since cost about a tenth. `ea7347d` is slower again: 560,000, 589,000 and 629,000 on 2,800 nodes and 4 threads, against 604,000, 779,000 and 899,000 for `5504196`, timed alternately. |
 | An idle home node under 20 MB a day | 13.8 in socket bytes, but 100 with TCP/IP headers: [node-cost.md](node-cost.md). |
 
 ## The simulator
 
 `make figures` rewrites both tables. The default's rows are the worst of seeds 11 to 15 for the three privacy scenarios, seed 11 for repeat-senders, and 11
-to 13 for the rest; none of those seeds was tuned on. They are at `87bc452`. The baselines' rows are seed 1, at `476eade` or `d3bdad4`. Their spike was
+to 13 for the rest; none of those seeds was tuned on. The README's eight scenarios are at `98897c0`, and the others at `87bc452`. The baselines' rows are seed 1, at `476eade` or `d3bdad4`. Their spike was
 stopped at full size, having passed 33 GiB. "Never" means not by the end of the run. With skewed load (spike, repeat-senders) a few busy senders decide the
 hit rates, and the promise is not judged.
 
@@ -28,28 +29,28 @@ hit rates, and the promise is not judged.
 
 | scenario | design | seconds to 99%: p50 / p99 / max | home overhead | network overhead | catch-up, s | violations |
 | --- | --- | --- | --- | --- | --- | --- |
-| normal | default | 1.06 / 1.92 / 2.12 | 2.1% | 6.4% |  | none |
+| normal | default | 1.06 / 1.91 / 2.15 | 2.1% | 7.0% |  | none |
 | normal | textbook | 5.77 / 7.12 / 16.73 | 105.8% | 98.7% |  | **13 late** |
 | normal | diffusion | 5.64 / 6.78 / 7.88 | 105.8% | 98.6% |  | none |
-| spike | default | 1.15 / 2.07 / 2.37 | 2.9% | 5.8% |  | none |
+| spike | default | 1.15 / 2.07 / 2.34 | 2.8% | 6.2% |  | none |
 | spike | textbook, 1,400 nodes | 15.29 / 34.58 / never | 166.5% | 159.3% |  | **44,451 lost**, **59,905 late**, **79 invalid** |
 | spike | diffusion, 1,400 nodes | 15.53 / 34.43 / 42.87 | 172.5% | 169.2% |  | **48,187 lost**, **62,137 late**, **82 invalid** |
-| hostile | default | 1.38 / 4.66 / 6.61 | 3.7% | 9.8% |  | none |
+| hostile | default | 1.37 / 4.65 / 6.50 | 3.8% | 10.4% |  | none |
 | hostile | textbook | 6.70 / never / never | 117.4% | 99.7% |  | **1,293 lost**, **3,335 late** |
 | hostile | diffusion | 6.29 / 7.70 / 10.00 | 108.4% | 99.4% |  | **1 late** |
-| partition | default | 1.17 / 5.60 / 8.10 | 19.8% | 23.2% | 6.34 | none |
+| partition | default | 1.22 / 5.56 / 8.59 | 21.4% | 25.7% | 5.96 | none |
 | partition | textbook | 5.55 / 58.35 / never | 231.2% | 218.9% | never | **310 lost**, **683 late** |
 | partition | diffusion | 5.41 / 9.01 / 12.40 | 223.8% | 211.9% | 11.69 | none |
-| spies | default | 1.12 / 2.03 / 2.26 | 4.1% | 10.0% |  | none |
+| spies | default | 1.12 / 2.02 / 2.26 | 4.1% | 10.4% |  | none |
 | spies | textbook | 5.81 / 7.17 / 8.32 | 105.7% | 98.3% |  | none |
 | spies | diffusion | 5.68 / 6.90 / 8.61 | 105.7% | 97.7% |  | **6 private** |
-| black-holes | default | 1.20 / 3.81 / 5.00 | 4.3% | 10.2% |  | none |
+| black-holes | default | 1.21 / 3.78 / 5.30 | 4.2% | 10.8% |  | none |
 | black-holes | textbook | 5.84 / never / never | 105.9% | 97.6% |  | **585 lost**, **1,493 late** |
 | black-holes | diffusion | 5.63 / 6.86 / 8.24 | 105.8% | 98.0% |  | **6 private** |
-| dropping-spies | default | 1.42 / 4.56 / 5.92 | 4.3% | 10.3% |  | none |
+| dropping-spies | default | 1.40 / 4.56 / 5.73 | 4.2% | 10.8% |  | none |
 | dropping-spies | textbook | 5.95 / never / never | 105.9% | 97.7% |  | **1,155 lost**, **2,680 late** |
 | dropping-spies | diffusion | 5.63 / 6.86 / 8.24 | 105.8% | 98.0% |  | **6 private** |
-| repeat-senders | default | 1.15 / 3.33 / 5.05 | 12.0% | 24.7% |  | none |
+| repeat-senders | default | 1.14 / 3.29 / 5.05 | 11.9% | 25.5% |  | none |
 | repeat-senders | textbook | 5.58 / 83.17 / never | 108.0% | 100.0% |  | **1,134 lost**, **2,842 late** |
 | repeat-senders | diffusion, 1,400 nodes | 4.83 / 6.27 / 7.90 | 107.5% | 100.1% |  | none |
 | small | default | 0.78 / 1.64 / 2.32 | 26.6% | 22.1% |  | none |
@@ -65,19 +66,19 @@ hit rates, and the promise is not judged.
 
 | scenario | design | hit rate | home | public | precision | home | public | surest 5% | unmasked |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| spike | default | 13.0% | 12.0% | 24.1% | 11.2% | 11.4% | 10.8% | 100.0% | 12.7% |
+| spike | default | 13.0% | 14.2% | 28.0% | 11.0% | 11.3% | 9.5% | 100.0% | 12.4% |
 | spike | textbook, 1,400 nodes | 19.5% | 17.7% | 36.2% | 23.9% | 27.6% | 3.0% | 100.0% | 16.7% |
 | spike | diffusion, 1,400 nodes | 99.9% | 100.0% | 100.0% | 99.9% | 99.9% | 100.0% | 100.0% | 99.9% |
-| spies | default | 11.2% | 11.4% | 14.2% | 10.1% | 10.3% | 11.6% | 72.5% |  |
+| spies | default | 11.2% | 11.3% | 15.4% | 10.1% | 10.2% | 12.5% | 69.2% |  |
 | spies | textbook | 10.5% | 10.7% | 11.7% | 9.6% | 10.6% | 4.1% | 100.0% |  |
 | spies | diffusion | 62.6% | 69.7% | 56.9% | 61.1% | 66.5% | 30.6% | 100.0% |  |
-| black-holes | default | 12.1% | 12.3% | 14.9% | 11.1% | 11.3% | 11.2% | 81.5% |  |
+| black-holes | default | 12.1% | 12.2% | 15.1% | 11.2% | 11.3% | 12.2% | 84.2% |  |
 | black-holes | textbook | 14.5% | 15.4% | 15.0% | 13.6% | 15.0% | 5.6% | 100.0% |  |
 | black-holes | diffusion | 63.5% | 70.3% | 58.2% | 62.0% | 66.9% | 34.4% | 100.0% |  |
-| dropping-spies | default | 13.1% | 13.2% | 18.4% | 12.9% | 13.0% | 15.4% | 100.0% |  |
+| dropping-spies | default | 13.1% | 13.2% | 17.6% | 12.8% | 13.0% | 14.2% | 100.0% |  |
 | dropping-spies | textbook | 16.3% | 17.3% | 16.7% | 15.5% | 16.8% | 7.6% | 100.0% |  |
 | dropping-spies | diffusion | 63.4% | 70.2% | 57.8% | 62.2% | 67.1% | 33.4% | 100.0% |  |
-| repeat-senders | default | 10.8% | 10.6% | 16.6% | 11.8% | 11.7% | 16.4% | 100.0% | 11.5% |
+| repeat-senders | default | 11.5% | 10.6% | 21.4% | 12.1% | 12.0% | 14.8% | 100.0% | 11.1% |
 | repeat-senders | textbook | 68.2% | 74.1% | 62.6% | 26.5% | 28.2% | 22.7% | 100.0% | 69.3% |
 | repeat-senders | diffusion, 1,400 nodes | 98.5% | 98.9% | 98.6% | 90.2% | 90.9% | 86.7% | 100.0% | 98.6% |
 | paper | default | 14.3% |  | 14.3% | 13.9% |  | 13.9% | 97.8% |  |
@@ -91,7 +92,7 @@ The baselines' `invalid` are honest peers that dropped each other as wasteful, o
 - `larkspur-lab sim scenarios/paper.toml --seeds 1..10`: first-spy has <!-- figures: paper -->recall 0.101 and precision 0.061<!-- end -->; the Dandelion++ authors' simulator gives 0.099 and 0.056.
 - `larkspur-lab swarm --seeds 1..10000`: no violations, at `452f9bf`. The first pass had three: [bugs.md](bugs.md).
   With chains, cheats and discovery in it, seeds 50,001 to 53,000 had two, at `59a6007`. 50660 was the judge's mistake, and is mended; so is 52758.
-- spike.toml does not drift: the worst second's p99 was <!-- figures: drift -->2.06 to 2.08 s in the spike's first five seconds, and 2.07 to 2.09 s in its last five<!-- end -->. Nothing was refused.
+- spike.toml does not drift: the worst second's p99 was <!-- figures: drift -->2.07 to 2.09 s in the spike's first five seconds, and 2.07 to 2.09 s in its last five<!-- end -->. Nothing was refused.
 - On a graph that discovery made (`--seed 11 --set discovery.seeds=3 --set discovery.forming=60`), spies, black-holes and dropping-spies give hit rates
   of <!-- figures: discovered -->10.4%, 11.7% and 12.5%, and p99s of 1.98, 3.74 and 4.52 s<!-- end -->. churn.toml forms in 30 s and breaks no promise.
 - Speed, three runs on a quiet 32-core machine at `476eade`: normal.toml's 168 million deliveries took 9.8, 10.6 and 12.2 s in 3.2 GiB, about three times faster than
@@ -141,7 +142,23 @@ Spam is offered at 30,000 a second through all wallets, and as much again by a t
 | `spam-small` | 1.00 / 1.95 / 3.71 | 129% | 512 | 0 | none |
 <!-- end -->
 
+## Strangers and shops
+
+At `3634f6f`, unless another commit is named.
+
+| what | command | result |
+| --- | --- | --- |
+| The censor, 14,000 nodes | `larkspur-lab sim scenarios/censor.toml --seed 11` | No violations. p99 2.34 s and 10.8% named, against 2.02 s and 11.2% for spies.toml. |
+| Every inbound slot hostile, at `ea7347d` | `bench/hostile_inbound.py`, three runs | Slowest payment 1.35 to 1.43 s. Wallets at p99: 46, 51 and 63 ms. |
+| A shop's promises, simulated | `larkspur-lab swarm --shops --seeds 20001..30002` | None broken. |
+| A shop's promises, on real nodes | `python3 -m tests.promises 'shops-*' alerts --seed 300 --runs 2 --home 4 --rate 150` | 14 runs, no violations. |
+| Covered, in bursts of 20 | `larkspur-lab sim scenarios/bursts.toml --seed 31` | 1.76 s at p99. |
+| Filling the pools for 30 minutes | `larkspur-lab sim scenarios/pool-filler.toml --seed 31` | None of 18,017 honest payments refused. |
+| Funded spam, 140 nodes, seeds 11 to 13 | `scenarios/spam-{small,large,conflicts}.toml` | Network overhead 38, 37 and 52%, against 71, 58 and 71% before `Excess`. Home overhead 154, 141 and 176%, against 174, 172 and 178%. |
+
 ## Real processes
+
+These runs predate the present wire format.
 
 **At full size**, on 200 machines, no run broke a promise: [cluster.md](cluster.md#at-full-size) has them beside the simulator, and the earlier ones that did.
 
