@@ -122,7 +122,7 @@ This is the first test that failed. A few fail by a side effect, and their names
 | Remote peers don't push | `Distance.RemotePeersPushNothingButFiveAlwaysDo` |
 | … nor those that hear late | `Distance.ANearPeerThatSaysItHearsLateIsPassedOver` |
 | Pushes for a former slice are taken | `Tallies.WhatOnlyAHomeNodeHoldsGetsOut` |
-| A pusher of spam is demoted | `RecentRejects.AChainThatLagsForMinutesCostsNoPaymentAndNoPeer` |
+| A pusher of spam is demoted | `Spam.OneOutboundPeerOfThreeThatBringsItLosesItsSlicesAndIsAskedForLittleOfIt` |
 | Otherwise a demotion takes two peers' word | `Fluff.OnePeerCannotOustTheOtherPushersWithTransactionsThatOnlyItHas` |
 | … unless there are only two | `Fluff.OfOnlyTwoPushersOneIsWitnessEnoughAgainstTheOther` † |
 | Misses don't count during the first catch-up | `CatchUp.CostsNoPusherItsSlicesForWhatItHadBeforeTheLink` |

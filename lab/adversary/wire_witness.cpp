@@ -2,15 +2,23 @@
 
 #include <fmt/format.h>
 
+#include "lab/adversary/search/attack_program.hpp"
 #include "lab/scenario/plan/payers.hpp"
 
 namespace larkspur::lab {
 namespace {
 
-// A relay passes on each link's copy of a stem, so that a replay tells a prober nothing. Only the searcher
-// sends one stem on many links, and then no count of copies shows a fault.
+// A relay passes on each link's copy of a stem, so that a replay tells a prober nothing. A searcher that
+// sends stems may send one on any number of links, and then no count of copies shows a fault.
 bool stems_are_replayed(const Plan& plan) {
-  return plan.censor && plan.nodes[*plan.censor].behaviour.role == Role::kSearcher;
+  for (const Scenario::Adversary& adversary : plan.scenario.adversaries) {
+    if (adversary.behaviour.role != Role::kSearcher) continue;
+    for (const AttackRule& rule :
+         AttackProgram::decode(from_hex(adversary.program).value_or(Bytes{})).rules) {
+      if (std::ranges::count(rule.steps, kTypeOf<wire::Stem>, &AttackStep::type) > 0) return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace

@@ -205,6 +205,29 @@ TEST(Spam, APeerThatSendsItUnaskedIsHungUpOnWithoutBlameAndCostsFewSignatureChec
   EXPECT_EQ(node.relay->status(network.now(node)).declined, 0);
 }
 
+TEST(Spam, OneOutboundPeerOfThreeThatBringsItLosesItsSlicesAndIsAskedForLittleOfIt) {
+  TestNetwork network;
+  TestNode& node = network.add(chained(home()));
+  TestNode& ahead = network.add(chained());
+  TestLink& link = network.dial(node, ahead);
+  for (int quiet = 0; quiet < 2; ++quiet) network.dial(node, network.add(chained()));
+  network.run(kSettle);
+  Block block;
+  std::vector<RawTx> all;
+  for (std::uint64_t payer = 1; payer <= 40; ++payer, network.run(1s)) {
+    block.accounts.push_back(funding(payer, kRich).accounts[0]);
+    network.settle(ahead, funding(payer, kRich));
+    std::ranges::copy(spends(payer, 0, 1500), std::back_inserter(all));
+    network.inject(ahead, spends(payer, 0, 1500));
+  }
+  EXPECT_LT(bodies_sent(link.back), all.size() * 2 / 3) << "it stopped asking";
+  EXPECT_EQ(link.out.all<wire::Subscribe>().back().push, 0);
+  network.settle(node, block);
+  network.run(kPromised);
+  EXPECT_TRUE(node.has(all));
+  EXPECT_TRUE(network.nobody_was_dropped());
+}
+
 // A block that peers have yet to hear of has emptied the spammer's accounts here.
 TEST(Spam, ThatMostOutboundPeersPassOnSlowsNoneOfThemAndDelaysNoHonestPayment) {
   TestNetwork network;
