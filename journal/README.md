@@ -45,6 +45,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | --- | --- |
 | [simulator](simulator.md), [testnet](testnet.md) | The two instruments |
 | [baselines-in-the-lab](baselines-in-the-lab.md) | Running other protocols for comparison, when the node has no way to turn its stem off |
+| [other-systems](other-systems.md) | Monero and gossipsub, on the same work |
 | [stand-in-chain](stand-in-chain.md) | Blocks, double spends and spam that can't hide a broken relay |
 | [judging-shops](judging-shops.md) | Overspenders, reorganisations, and checks of what a shop is promised |
 | [cluster](cluster.md) | The testnet across machines, and what it costs |

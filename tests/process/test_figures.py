@@ -43,7 +43,7 @@ def test_only_the_rows_asked_for_are_rewritten_and_with_the_worst_of_their_seeds
     assert speed.startswith("| spies | default |") and f" / {p99:.2f} / " in speed
     assert privacy.startswith(f"| spies | default | {named:.1%} |")
     (headline,) = changed_lines(copies, "README.md")
-    assert f"**{p99:.1f} / " in headline and f"**{named:.1%}** (" in headline
+    assert f"| {p99:.2f} |" in headline and headline.endswith(f"| {named:.1%} |")
     (threat,) = changed_lines(copies, "docs/threat-model.md")
     assert f"| {named:.1%} |" in threat
 

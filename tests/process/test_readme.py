@@ -31,9 +31,9 @@ def commands(program):
 
 
 def lab_commands():
-    """NAME stands for each scenario that begins a row of a table."""
-    rows = [name for name in re.findall(r"^\| `([\w-]+)`", README, re.M) if (ROOT / f"scenarios/{name}.toml").exists()]
-    return sorted({command.replace("NAME", name) for command in commands("larkspur-lab") for name in rows or [""]})
+    """NAME stands for each scenario that has a row in the table of figures."""
+    rows = re.findall(r"\| `([\w-]+)` \|", README)
+    return sorted({command.replace("NAME", name) for command in commands("larkspur-lab") for name in rows})
 
 
 @pytest.fixture
@@ -67,7 +67,7 @@ def test_make_knows_each_target():
 
 
 def test_the_first_payment_arrives(clone):
-    [block] = [block for block in blocks(README) if "larkspur node" in block]
+    [block] = [block for block in blocks((ROOT / "docs/node.md").read_text()) if "larkspur node" in block]
     with socket.create_server(("127.0.0.1", 0)) as free:
         block = block.replace(":7400", f":{free.getsockname()[1]}")
     printed = paste(block, clone)
@@ -76,8 +76,7 @@ def test_the_first_payment_arrives(clone):
 
 def test_no_block_is_left_untried():
     for block in blocks(README):
-        if "larkspur node" not in block:
-            assert all(re.match(r"make |(build/)?larkspur-lab |#|$", line) for line in block.splitlines()), block
+        assert all(re.match(r"make |(build/)?larkspur-lab |#|$", line) for line in block.splitlines()), block
 
 
 @pytest.mark.parametrize("command", lab_commands())
