@@ -1,5 +1,5 @@
 # `cmake --install build` installs what another chain needs: the public headers, liblarkspur.a, and the package that
-# `find_package(Larkspur)` reads. docs/embedding.md shows how it is used.
+# `find_package(Larkspur)` reads. docs/chains/embedding.md shows how it is used.
 include(GNUInstallDirs)
 include(CMakePackageConfigHelpers)
 

@@ -1,5 +1,5 @@
 #!/bin/bash
-# A scenario across the machines of a Slurm job, one lab on each. See docs/cluster.md.
+# A scenario across the machines of a Slurm job, one lab on each. See docs/research/cluster.md.
 #
 #   make all static
 #   sbatch --nodes=16 examples/cluster.sbatch scenarios/cluster-normal.toml --set network.public=146 --set network.home=878

@@ -1,7 +1,7 @@
 # The testnet across machines
 
 14,000 real nodes need some hundreds of machines, which must act as one experiment with nobody in charge.
-[docs/cluster.md](../docs/cluster.md) says how to use it. Numbers in brackets are single runs in [results/cluster/](../results/cluster/README.md).
+[docs/research/cluster.md](../docs/research/cluster.md) says how to use it. Numbers in brackets are single runs in [results/cluster/](../results/cluster/README.md).
 
 ## Decisions
 

@@ -35,7 +35,7 @@ a coin and a timer, so that test moved to the fake clock.
 minutes on every chain, and refuses the rest. It also has no notion of a transaction that is not valid yet. We left both as they are.
 Catch-up is organised by minute of expiry, and the promises were measured only for that range.
 
-**The guide is tested.** `test_embedding.py` takes the code and the commands from docs/embedding.md itself, and builds them against a prefix
+**The guide is tested.** `test_embedding.py` takes the code and the commands from docs/chains/embedding.md itself, and builds them against a prefix
 that has been moved since it was installed.
 
 ## An independent reader

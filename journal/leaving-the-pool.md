@@ -35,7 +35,7 @@ so do the entries, at their old positions; the summary and the settlement are re
 and the outbox's shelf wait likewise. Only what expired 70 minutes before the latest entry goes at once, or short runs would fill the disk.
 
 **A pool that is closed says so.** If `expired_through` is two minutes or more ahead of the clock, the node is not ready:
-[operating.md](../docs/operating.md#when-the-clock-jumps).
+[operating.md](../docs/operators/operating.md#when-the-clock-jumps).
 
 **`expired` is a courtesy.** The API can say it of the last 131,072 ids to expire (1 MiB; five and a half
 minutes at 400 tx/s), and after a restart of those still on disk. Older ones are unknown. A wallet knows its

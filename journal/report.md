@@ -1,7 +1,7 @@
 # The report
 
 `--html` must make a run understood in a minute, from the run's own data, without changing the run.
-[docs/simulator.md](../docs/simulator.md#the-report) says how to use it.
+[docs/research/simulator.md](../docs/research/simulator.md#the-report) says how to use it.
 
 ## Which payments to replay
 

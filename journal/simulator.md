@@ -2,7 +2,7 @@
 
 `normal.toml` is 168 million deliveries and `spike.toml` 1.2 billion, each made by the relay that ships, with no sampling.
 The targets: 700,000 deliveries a CPU-second, 8 GiB for the one and 24 for the other, and a 12-fold speed-up on 32 cores.
-[docs/simulator.md](../docs/simulator.md) lists what is modelled.
+[docs/research/simulator.md](../docs/research/simulator.md) lists what is modelled.
 
 ## Design
 

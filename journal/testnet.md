@@ -1,7 +1,7 @@
 # The testnet
 
 The simulator runs the relay, but not its sockets, disk or API. The testnet has to check those from outside, with no
-privileges, on one machine, and must not itself be the cause of what it measures. [docs/testnet.md](../docs/testnet.md)
+privileges, on one machine, and must not itself be the cause of what it measures. [docs/research/testnet.md](../docs/research/testnet.md)
 says how to use it. The figures are single runs on 32 cores that other work shared, with the `woven` design unless it says
 otherwise. Of the alternatives below only the one chosen was built.
 

@@ -3,9 +3,9 @@
 //
 //   int main(int argc, char** argv) { return larkspur::run_node(argc, argv, MyChain()); }
 //
-// That program takes the flags of `larkspur node`, such as `--data DIR --listen HOST:PORT`. docs/node.md
-// describes them, and the API. A chain with several networks, flags of its own or accounts fills in a
-// `NodeProgram` instead.
+// That program takes the flags of `larkspur node`, such as `--data DIR --listen HOST:PORT`.
+// docs/operators/node.md describes them. A chain with several networks, flags of its own or
+// accounts fills in a `NodeProgram` instead.
 #pragma once
 
 #include <functional>

@@ -1,4 +1,4 @@
-// Serves the live page, and takes its orders. docs/testnet.md lists the paths.
+// Serves the live page, and takes its orders. docs/demo.md lists the paths.
 //
 // It listens on loopback only. It refuses what the node's API refuses, except the requests of its own page,
 // and no other page may frame that one. A stream holds whole snapshots, so a slow reader just gets fewer.

@@ -1,4 +1,4 @@
-// All that the page shows, as one JSON object of a few kilobytes. docs/testnet.md lists its keys.
+// All that the page shows, as one JSON object of a few kilobytes. docs/demo.md lists its keys.
 #pragma once
 
 #include <boost/json/object.hpp>

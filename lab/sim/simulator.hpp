@@ -2,7 +2,8 @@
 //
 // No frame arrives sooner than the shortest link's latency after it was sent. So time advances in windows
 // of that length, within which every node can run by itself, and the result depends on the plan alone: not
-// on the number of threads, nor on which of them runs a node. docs/simulator.md says what is modelled.
+// on the number of threads, nor on which of them runs a node. docs/research/simulator.md says what is
+// modelled.
 #pragma once
 
 #include <filesystem>

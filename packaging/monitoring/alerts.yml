@@ -1,4 +1,4 @@
-# docs/operating.md says what to do about each. `critical` means that payments are not getting through.
+# docs/operators/operating.md says what to do about each. `critical` means that payments are not getting through.
 groups:
   - name: larkspur
     rules:

@@ -1,4 +1,4 @@
-"""What `cmake --install` installs, and the code in docs/embedding.md, taken from the page itself."""
+"""What `cmake --install` installs, and the code in docs/chains/embedding.md, taken from the page itself."""
 
 import subprocess
 import sys
@@ -10,7 +10,7 @@ from embedding import build, code_blocks, install, node_of, run, run_script
 from nodes import BUILD, ROOT, Network, wait_for
 from payments import tx_id
 
-GUIDE = ROOT / "docs/embedding.md"
+GUIDE = ROOT / "docs/chains/embedding.md"
 
 
 @pytest.fixture

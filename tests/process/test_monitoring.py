@@ -135,7 +135,7 @@ def test_promtool_accepts_the_configuration_and_each_alert_fires_when_it_should(
 
 
 def test_the_guide_says_what_to_do_about_each_alert():
-    described = re.findall(r"^\| `(Larkspur\w+)`", (ROOT / "docs/operating.md").read_text(), re.M)
+    described = re.findall(r"^\| `(Larkspur\w+)`", (ROOT / "docs/operators/operating.md").read_text(), re.M)
     assert described == [rule["alert"] for rule in ALERTS]
 
 

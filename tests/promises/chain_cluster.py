@@ -76,7 +76,7 @@ class ChainCluster(Cluster):
             self.latest_seq[reading.node] = entry["seq"]
 
     async def _pay(self, name, raw, junk):
-        """An honest wallet sends the same bytes again, to this node or another, as docs/node.md tells it to."""
+        """An honest wallet sends the same bytes again, to this node or another, as docs/shops-and-wallets/api.md tells it to."""
         payment = self.notes.payments.get(id_of(raw))
         persistent = payment and payment.role not in CHEATS
         self.recent += [id_of(raw)] if persistent else []

@@ -1,4 +1,4 @@
-"""What docs/interfaces.md and docs/node.md promise to wallets and shops."""
+"""What docs/interfaces.md and docs/shops-and-wallets/api.md promise to wallets and shops."""
 
 import asyncio
 import json

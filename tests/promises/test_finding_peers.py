@@ -1,4 +1,4 @@
-"""What docs/node.md and docs/hardening.md promise of `--seed-node` and `--proxy`. The run `orphaned` has the rest."""
+"""What docs/operators/node.md and docs/hardening.md promise of `--seed-node` and `--proxy`. The run `orphaned` has the rest."""
 
 import asyncio
 import socket

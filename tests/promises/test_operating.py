@@ -1,4 +1,4 @@
-"""What docs/node.md and `--help` promise to an operator, and to a user of the wallet commands."""
+"""What docs/operators/node.md and `--help` promise to an operator, and to a user of the wallet commands."""
 
 import asyncio
 import json

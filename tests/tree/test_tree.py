@@ -180,7 +180,7 @@ def test_every_link_in_the_documents_leads_to_a_file():
 
 
 def test_every_document_that_the_code_names_exists():
-    names = {name for file in CODE for name in re.findall(r"\b(?:docs|journal)/[\w-]+\.md", file.read_text())}
+    names = {name for file in CODE for name in re.findall(r"\b(?:docs|journal)/[\w/-]+\.md", file.read_text())}
     assert names and [name for name in names if not (ROOT / name).exists()] == []
 
 

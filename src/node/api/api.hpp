@@ -1,4 +1,5 @@
-// The routes of the HTTP API. docs/interfaces.md fixes them, and docs/node.md lists what we add.
+// The routes of the HTTP API. docs/interfaces.md fixes them, and docs/shops-and-wallets/api.md lists what we
+// add.
 #pragma once
 
 #include "node/api/block_intake.hpp"
