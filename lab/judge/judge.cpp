@@ -117,7 +117,7 @@ std::optional<Overhead> find_overhead(const Plan& plan, const Record& record,
 bool privacy_is_promised(const Plan& plan, const Privacy& privacy) {
   const auto few_spies = [&](NodeKind kind, double of_kind) {
     const auto is_spy = [&](const NodePlan& node) {
-      return node.kind == kind && node.behaviour.role == Role::kSpy;
+      return node.kind == kind && node.behaviour.spies() && !node.behaviour.is_extra();
     };
     return std::ranges::count_if(plan.nodes, is_spy) <= std::lround(kPromisedSpyShare * of_kind);
   };

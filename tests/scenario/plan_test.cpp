@@ -114,6 +114,46 @@ TEST(Plan, BurstsKeepTheRateAndOnceEachIsExactlyOnce) {
   for (NodeIndex node = 0; node < 200; ++node) EXPECT_EQ(senders.count(node), 1);
 }
 
+TEST(Plan, OnlySoManySendersPayAndFreshKeysPayOnce) {
+  for (const bool fresh : {false, true}) {
+    const Plan plan =
+        plan_with({"load.senders=50", "load.among=home", fresh ? "load.keys=fresh" : "load.keys=one"});
+    std::set<NodeIndex> senders;
+    std::set<Payer> keys;
+    for (const Submission& submission : plan.submissions) {
+      senders.insert(submission.node);
+      keys.insert(spend_of(plan, submission.tx).payer);
+    }
+    EXPECT_EQ(senders.size(), 50);
+    EXPECT_GE(*senders.begin(), 200);
+    EXPECT_EQ(keys.size(), fresh ? plan.submissions.size() : 50);
+  }
+}
+
+TEST(Plan, TraitorsArePublicNodesAndCountAsSpies) {
+  const Plan plan = plan_with({"adversary.0.role=traitor"});
+  const auto spies = [](const NodePlan& node) { return node.behaviour.spies(); };
+  EXPECT_EQ(std::ranges::count_if(std::span(plan.nodes).first(200), spies), 20);
+  EXPECT_EQ(std::ranges::count_if(plan.nodes, spies), 20);
+}
+
+TEST(Plan, AmountsFeesAndMemosVaryAsRealOnesDo) {
+  const Plan plan = plan_with({"load.seconds=2", "load.size=[300, 300]"});
+  std::set<std::uint64_t> fees, memos;
+  std::array<int, 9> by_digits{};
+  for (const Submission& submission : plan.submissions) {
+    const RawTx raw = sign_planned(plan, submission.tx, 30'000'000);
+    ++by_digits.at(std::to_string(load<std::uint64_t>(raw.bytes(), layout::kAmount)).size() - 1);
+    fees.insert(load<std::uint64_t>(raw.bytes(), layout::kFee));
+    memos.insert(load<std::uint64_t>(raw.bytes(), 200));
+  }
+  EXPECT_THAT(by_digits, testing::Each(testing::Gt(50)));
+  EXPECT_GT(fees.size(), 200);
+  EXPECT_GE(*fees.begin(), 300);
+  EXPECT_LT(*fees.rbegin(), 600);
+  EXPECT_EQ(memos.size(), plan.submissions.size());
+}
+
 TEST(Plan, AWalletWhoseNodeIsDownSkipsItsTurn) {
   const Plan plan = plan_with({"fault.share=1", "fault.seconds=30"});
   EXPECT_LT(plan.submissions.back().at, 10s);

@@ -73,6 +73,11 @@ TEST(Scenario, AnErrorNamesTheFileTheLineAndTheKey) {
        "x.toml:3: adversary.0.program: must be hexadecimal"},
       {"[[adversary]]\nshare = 0.6\n[[adversary]]\nshare = 0.6",
        "x.toml:4: adversary.1.share: a node has one"},
+      {"[[load]]\nkeys = 'two'", "x.toml:2: load.0.keys: must be one of one, fresh"},
+      {"[[adversary]]\nrole = 'black-hole'\ndelays = true",
+       "x.toml:3: adversary.0.delays: is only for a spy"},
+      {"[[adversary]]\nrole = 'traitor'\namong = 'home'",
+       "x.toml:3: adversary.0.among: a traitor is a public"},
       {"[protocol]\ndesign = [1]", "x.toml:2: protocol.design: "},
       {"seed = \n", "x.toml:1: "},
   };

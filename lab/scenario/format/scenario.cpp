@@ -57,6 +57,7 @@ class KeyPrinter {
 std::string_view name(Among among) { return spellings(among)[static_cast<std::size_t>(among)]; }
 std::string_view name(Role role) { return spellings(role)[static_cast<std::size_t>(role)]; }
 std::string_view name(FaultKind kind) { return spellings(kind)[static_cast<std::size_t>(kind)]; }
+std::string_view name(WalletKeys keys) { return spellings(keys)[static_cast<std::size_t>(keys)]; }
 std::string_view name(LedgerKind kind) { return spellings(kind)[static_cast<std::size_t>(kind)]; }
 std::string_view name(SpamKind kind) { return spellings(kind)[static_cast<std::size_t>(kind)]; }
 std::string_view name(SpamRoute route) { return spellings(route)[static_cast<std::size_t>(route)]; }

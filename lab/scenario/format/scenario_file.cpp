@@ -72,9 +72,12 @@ HonestShares read_adversaries(KeyReader& file, Scenario& scenario) {
       return;
     }
     if (behaviour.drops_stem && behaviour.role != Role::kSpy) keys.reject("drops_stem", "is only for a spy");
+    if (behaviour.delays && behaviour.role != Role::kSpy) keys.reject("delays", "is only for a spy");
+    if (behaviour.role == Role::kTraitor && adversary.among == Among::kHome)
+      keys.reject("among", "a traitor is a public node");
     if (behaviour.poisons && scenario.discovery.seeds == 0) keys.reject("poisons", "needs discovery.seeds");
     if (adversary.among != Among::kHome) honest.of_public -= adversary.share;
-    if (adversary.among != Among::kPublic) honest.of_home -= adversary.share;
+    if (adversary.drawn_among() != Among::kPublic) honest.of_home -= adversary.share;
     if (std::min(honest.of_public, honest.of_home) < -1e-9) {
       keys.reject("share", "a node has one role at most, and the adversaries' shares add up to more than 1");
     }
@@ -92,6 +95,9 @@ void read_load(KeyReader& file, Scenario& scenario, HonestShares honest) {
     if (load.among != Among::kHome) senders += honest.of_public * scenario.network.public_nodes;
     if (load.among != Among::kPublic) senders += honest.of_home * scenario.network.home_nodes;
     if (senders < 1e-3) keys.reject("among", "there are no such honest nodes to send");
+    if (load.senders > 0) senders = std::min<double>(senders, load.senders);
+    if (load.keys == WalletKeys::kFresh && load.burst_nodes > 1)
+      keys.reject("keys", "a burst through several nodes is signed with one key");
     submissions += (load.once_each ? senders : load.rate * load.seconds) *
                    (1 + load.invalid + load.duplicate + 2 * load.double_spend);
     if (submissions > kMostSubmissions) keys.reject("rate", "a run may have 50 million submissions at most");

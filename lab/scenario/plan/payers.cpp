@@ -1,6 +1,19 @@
 #include "lab/scenario/plan/payers.hpp"
 
 namespace larkspur::lab {
+namespace {
+
+// Each node's usual keys are numbered first, and fresh keys after them all.
+Payer wallet_key(const Plan& plan, TxIndex tx) {
+  const Submission& submission = plan.submissions[tx];
+  const auto nodes = static_cast<std::uint32_t>(plan.nodes.size());
+  if (submission.fresh_funds) return {Payer::Kind::kHandToMouth, submission.node};
+  if (submission.wallet != kNoNode) return {Payer::Kind::kWallet, submission.wallet};
+  if (submission.fresh_key) return {Payer::Kind::kWallet, plan.scenario.chain.keys * nodes + tx};
+  return {Payer::Kind::kWallet, tx % plan.scenario.chain.keys * nodes + submission.node};
+}
+
+}  // namespace
 
 Spend spend_of(const Plan& plan, TxIndex tx) {
   if (plan.is_spam(tx)) return plan.spam_spends[tx - plan.submissions.size()];
@@ -10,12 +23,7 @@ Spend spend_of(const Plan& plan, TxIndex tx) {
     return {{Payer::Kind::kDoubleSpender, first}, 0, submission.size, first};
   }
   const std::uint64_t nonce = submission.nonce.value_or(tx);
-  if (submission.fresh_funds) return {{Payer::Kind::kHandToMouth, submission.node}, nonce, submission.size};
-  if (submission.wallet != kNoNode)
-    return {{Payer::Kind::kWallet, submission.wallet}, nonce, submission.size};
-  const std::uint32_t key = tx % plan.scenario.chain.keys;
-  const auto number = static_cast<std::uint32_t>(key * plan.nodes.size() + submission.node);
-  return {{Payer::Kind::kWallet, number}, nonce, submission.size};
+  return {wallet_key(plan, tx), nonce, std::uint64_t{submission.size} + submission.tip};
 }
 
 std::optional<std::uint32_t> shop_paid_by(const Plan& plan, TxIndex tx) {

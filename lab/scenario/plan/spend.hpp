@@ -7,7 +7,7 @@ namespace larkspur::lab {
 
 struct Payer {
   enum class Kind : std::uint8_t {
-    kWallet,         // one of a node's usual keys, which the first block makes rich
+    kWallet,         // a key of a node's wallet, which the first block makes rich
     kHandToMouth,    // a node's key for fresh funds: it is paid each sum just before it spends it
     kDoubleSpender,  // owns enough for one of its two spends
     kSpammer,        // rich

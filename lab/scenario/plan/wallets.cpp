@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 #include <sodium.h>
 
+#include <cmath>
+
 #include "chain/signing_key.hpp"
 #include "lab/scenario/plan/payers.hpp"
 
@@ -36,6 +38,21 @@ PublicKey payee_of(const Plan& plan, TxIndex tx, const SigningKey& payer) {
   return shop ? shop_key(plan, *shop) : derive("payee", plan.scenario.seed, tx);
 }
 
+// On an open ledger nobody counts the money, so amounts can be as varied as real ones: log-uniform.
+std::uint64_t amount_of(const Plan& plan, TxIndex tx, const Spend& spend) {
+  constexpr double kLargestAmount = 1e9;
+  if (plan.settings.chain_ledger) return spend.amount;
+  const double uniform = load<std::uint32_t>(derive("amount", plan.scenario.seed, tx), 0) * 0x1p-32;
+  return static_cast<std::uint64_t>(std::pow(kLargestAmount, uniform));
+}
+
+Bytes memo_of(const Plan& plan, TxIndex tx) {
+  Bytes memo(plan.submission(tx).size - layout::kMinSize);
+  if (!memo.empty())
+    randombytes_buf_deterministic(memo.data(), memo.size(), derive("memo", plan.scenario.seed, tx).data());
+  return memo;
+}
+
 }  // namespace
 
 PublicKey key_of(const Plan& plan, Payer payer) { return SigningKey(seed_of(plan, payer)).public_key(); }
@@ -49,11 +66,11 @@ RawTx sign_planned(const Plan& plan, TxIndex tx, Minute minute) {
   const SigningKey key(seed);
   Payment payment{.network = flaw == Flaw::kNetwork ? Network::kLark : Network::kTest,
                   .payee = payee_of(plan, tx, key),
-                  .amount = flaw == Flaw::kZeroAmount ? 0 : spend.amount,
+                  .amount = flaw == Flaw::kZeroAmount ? 0 : amount_of(plan, tx, spend),
                   .fee = spend.fee,
                   .nonce = spend.nonce,
                   .expiry = minute + kWalletExpiry,
-                  .memo = Bytes(plan.submission(tx).size - layout::kMinSize)};
+                  .memo = memo_of(plan, tx)};
   if (flaw == Flaw::kOverflow) payment.amount = std::numeric_limits<std::uint64_t>::max();
   if (flaw == Flaw::kExpired) payment.expiry = minute - kWalletExpiry;
   if (flaw == Flaw::kExpiresTooLate) payment.expiry = minute + 6 * kWalletExpiry;
