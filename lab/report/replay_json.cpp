@@ -19,7 +19,8 @@ void add_nodes(const Plan& plan, json::object& out) {
     const json::value sort{{"kind", node.kind == NodeKind::kHome ? "home" : "public"},
                            {"region", plan.scenario.network.latency_ms ? "" : world().names[node.region]},
                            {"role", role_of(node)},
-                           {"swallows", node.behaviour.swallows_stems()}};
+                           {"swallows", node.behaviour.swallows_stems()},
+                           {"echoes", node.behaviour.echoes}};
     const auto place = std::ranges::find(sorts, sort) - sorts.begin();
     if (place == std::ssize(sorts)) sorts.push_back(sort);
     nodes.push_back(place);

@@ -138,6 +138,16 @@ def test_the_replay_steps_from_the_sender_through_a_black_hole_and_the_embargo_t
     assert len(set(pictures)) > len(pictures) / 2
 
 
+@pytest.mark.parametrize("role, echoes, told", [("black-hole", True, 1), ("black-hole", False, 0), ("honest", False, 0)])
+def test_the_replay_tells_of_an_echo_only_from_an_adversary_that_echoes(browser, hostile, role, echoes, told):
+    """Node 0 passes its stem to node 1, and gets it back before the pool of node 1 has it."""
+    browser.open(hostile.url)
+    replay = {"nodes": [0, 1], "sorts": [{"kind": "home", "role": "honest"}, {"kind": "public", "role": role, "echoes": echoes}]}
+    payment = {"sender": 0, "stem": [{"at": 10, "from": 0, "to": 1}], "starts": [], "arrived": [20, 30], "from": [1, 0]}
+    story = browser.evaluate(f"new Story({json.dumps(replay)}, {json.dumps(payment)}).steps")
+    assert sum("as if it were fluff" in step["text"] for step in story) == told
+
+
 def test_the_replay_plays_and_pauses(browser, hostile):
     browser.open(hostile.url)
     browser.find("#play").click()

@@ -61,11 +61,14 @@ class Story {
     });
   }
 
-  // An adversary hands over what it has not had as fluff.
+  // Once a node that echoes has swallowed the stem, adversaries hand it to whoever passed it there, before they have had
+  // it as fluff themselves. An honest node can also hand on what its own pool does not hold yet, and that is no echo.
   echoes() {
-    const { from, arrived } = this.payment;
+    const { from, arrived, stem } = this.payment;
+    const targets = stem.filter((hop) => this.nodes[hop.to].echoes).map((hop) => hop.from);
     return from.flatMap((peer, node) => {
-      if (peer < 0 || (arrived[peer] ?? Infinity) <= arrived[node]) return [];
+      if (!targets.includes(node) || peer < 0 || this.nodes[peer].role === "honest") return [];
+      if ((arrived[peer] ?? Infinity) <= arrived[node]) return [];
       const text = `${capital(this.name(peer))} shows it to ${this.name(node)} as if it were fluff, to stop its timer.`;
       return [{ at: arrived[node], tone: "bad", text }];
     });
