@@ -90,10 +90,11 @@ void judge_witnessed(const Evidence& evidence, const Witnessed& seen, Violations
 
 std::optional<Overhead> find_overhead(const Plan& plan, const Record& record,
                                       const std::vector<NodeFindings>& findings) {
-  double home_moved = 0, home_delivered = 0, sent = 0, delivered = 0;
+  double home_moved = 0, home_delivered = 0, sent = 0, received = 0, delivered = 0;
   for (NodeIndex node = 0; node < record.traffic.size(); ++node) {
     if (!plan.nodes[node].honest()) continue;
     sent += static_cast<double>(record.traffic[node].sent);
+    received += static_cast<double>(record.traffic[node].received);
     delivered += static_cast<double>(findings[node].bytes);
     if (plan.nodes[node].kind != NodeKind::kHome) continue;
     home_moved += static_cast<double>(record.traffic[node].sent + record.traffic[node].received);
@@ -107,6 +108,8 @@ std::optional<Overhead> find_overhead(const Plan& plan, const Record& record,
   if (delivered == 0) return std::nullopt;
   Overhead overhead{.network = sent / delivered - 1,
                     .network_by_message = over(record.message_bytes.network, delivered)};
+  if (!std::ranges::all_of(plan.nodes, &NodePlan::honest))
+    overhead.network_received = received / delivered - 1;
   if (home_delivered > 0) {
     overhead.home = home_moved / home_delivered - 1;
     overhead.home_by_message = over(record.message_bytes.home, home_delivered);

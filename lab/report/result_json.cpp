@@ -21,6 +21,7 @@ json::object to_json(const Overhead& overhead) {
   json::object out;
   if (overhead.home) out["home"] = *overhead.home;
   out["network"] = overhead.network;
+  if (overhead.network_received) out["network_received"] = *overhead.network_received;
   if (!overhead.home_by_message.empty()) out["home_by_message"] = json::value_from(overhead.home_by_message);
   if (!overhead.network_by_message.empty())
     out["network_by_message"] = json::value_from(overhead.network_by_message);

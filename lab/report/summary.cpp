@@ -110,6 +110,7 @@ void gather(const Result& result, std::vector<Figure>& figures) {
   if (result.overhead) {
     add("home overhead", percent, result.overhead->home);
     add("network overhead", percent, result.overhead->network);
+    add("  as received", percent, result.overhead->network_received);
   }
   if (result.privacy) {
     for (const NamedFigure& named : kPrivacyFigures)
@@ -124,6 +125,12 @@ void gather(const Result& result, std::vector<Figure>& figures) {
   for (const auto& [code, times] : result.refused) refused += times;
   add("refused", count, static_cast<double>(refused));
   add("violations", count, static_cast<double>(result.violations.total()));
+}
+
+std::string network_overhead(const Overhead& overhead) {
+  if (!overhead.network_received) return percent(overhead.network);
+  return fmt::format("{} received from anyone, {} sent by honest nodes alone",
+                     percent(*overhead.network_received), percent(overhead.network));
 }
 
 }  // namespace
@@ -148,7 +155,7 @@ std::string summary(const Result& result) {
   if (const auto& overhead = result.overhead) {
     text +=
         line("overhead", fmt::format("home {}   network {}", overhead->home ? percent(*overhead->home) : "-",
-                                     percent(overhead->network)));
+                                     network_overhead(*overhead)));
     text += by_message_line("  bytes at home", overhead->home_by_message);
   }
   if (const auto& discovery = result.discovery) {

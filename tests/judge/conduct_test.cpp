@@ -168,5 +168,16 @@ TEST(Overhead, CountsHonestNodesBytesOverWhatWasDeliveredToThem) {
   EXPECT_DOUBLE_EQ(overhead.home_by_message.at("offers"), 0.1);
 }
 
+TEST(Overhead, AlsoCountsWhatASpyHandedOver) {
+  MadeUpRun run;
+  run.deliver_to_all_but(run.acknowledge(2, 1, 1000), 2);
+  run.record.traffic = {{2000, 1100}, {2000, 1100}, {0, 1100}, {0, 1100}, {0, 1100}, {2600, 1100}};
+  EXPECT_FALSE(run.result().overhead.value().network_received);
+  run.plan.nodes[5].behaviour.role = Role::kSpy;
+  const Overhead overhead = run.result().overhead.value();
+  EXPECT_NEAR(overhead.network, -0.2, 1e-9);
+  EXPECT_NEAR(overhead.network_received.value(), 0.1, 1e-9);
+}
+
 }  // namespace
 }  // namespace larkspur::lab

@@ -71,6 +71,9 @@ class Violations {
 struct Overhead {
   std::optional<double> home;
   double network = 0;
+  // Only with adversaries. `network` leaves out the payments that they hand over, so it can be negative. This
+  // counts all that honest nodes received, whoever sent it.
+  std::optional<double> network_received;
   // Each kind of message's bytes over the transaction bytes delivered; these add up to the overhead plus 1.
   std::map<std::string, double> home_by_message;
   std::map<std::string, double> network_by_message;

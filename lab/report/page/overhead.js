@@ -38,7 +38,9 @@ function overheadSection(run) {
   return [
     lead("Overhead", whichRun(run), "Beyond one copy of each payment, ",
       overhead.home !== undefined && ["a home node moved ", el("b", figure(run, "overhead.home", percent)), " more bytes, and "],
-      "the whole network sent ", el("b", figure(run, "overhead.network", percent)), " more. ",
+      "all honest nodes together sent ", el("b", figure(run, "overhead.network", percent)), " more. ",
+      overhead.network_received !== undefined && ["That leaves out what adversaries sent them. Counting that too, they received ",
+        el("b", figure(run, "overhead.network_received", percent)), " more. "],
       overhead.network_by_message
         ? "“More bodies” are second copies, framing, and at home the payments that it passes on."
         : "Real links are encrypted, so the kinds of message can't be told apart."),
