@@ -122,7 +122,7 @@ class CommandLine {
     // One more than the node's least, since the minute may turn on the way.
     command.add_option("--expires-in", pay_.expires_in, "Minutes until it expires, 6 to 60 (default 20)")
         ->transform(whole_number(6, 60));
-    command.add_flag("--wait", pay_.wait, "Wait until it is in the node's pool");
+    command.add_flag("--wait", pay_.wait, "Then wait until it has reached a peer");
   }
 
   void add_status(CLI::App& wallet) {

@@ -20,7 +20,7 @@ struct PayRequest {
   std::optional<std::uint64_t> fee;  // the node's least, if not given
   std::string memo;
   Minute expires_in = 20;
-  bool wait = false;  // until it is in the node's pool
+  bool wait = false;  // until it has reached a peer
 };
 
 struct WatchRequest {

@@ -89,7 +89,7 @@ Outcome wait_until_seen(const ApiClient& node, const std::string& id) {
       return tl::unexpected(fmt::format("the chain has spent the nonce of payment {} otherwise", id));
   }
   return tl::unexpected(
-      fmt::format("the node has payment {} and keeps relaying it, but it is not in the pool yet", id));
+      fmt::format("payment {} has reached no peer yet. The node keeps relaying it, so don't pay again", id));
 }
 
 }  // namespace
@@ -113,10 +113,15 @@ Outcome pay(const CommandContext& context, const ApiClient& node, const PayReque
   const auto sent = sign_and_submit(context, node, *key, payment, !request.fee);
   if (!sent) return tl::unexpected(sent.error());
   const std::string id = sent->hex();
-  return (request.wait ? wait_until_seen(node, id) : Outcome()).map([&] {
-    show(context, {{"id", id}, {"amount", payment.amount}, {"fee", payment.fee}, {"nonce", payment.nonce}},
-         fmt::format("Paid {} with a fee of {} on network {}; {}. Its id is\n{}", payment.amount, payment.fee,
-                     name(payment.network), request.wait ? "it is in the pool" : "the node has it safe", id));
+  // Before any wait, since someone who sees no id may give up and pay again.
+  show(context, {{"id", id}, {"amount", payment.amount}, {"fee", payment.fee}, {"nonce", payment.nonce}},
+       fmt::format("Paid {} with a fee of {} on network {}; the node has it safe. Its id is\n{}",
+                   payment.amount, payment.fee, name(payment.network), id));
+  if (!request.wait) return {};
+  if (!context.json)
+    fmt::print(stderr, "Waiting until it reaches a peer. If you stop waiting, don't pay again.\n");
+  return wait_until_seen(node, id).map([&] {
+    if (!context.json) fmt::print(stderr, "It has reached a peer, and it is in the pool.\n");
   });
 }
 
