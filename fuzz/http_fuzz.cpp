@@ -68,11 +68,13 @@ struct Node {
   NodeConfig config;
   LinkLog link_log;
   AddressBook book{{}, 1};
+  Batches batches{io, submissions};
   BlockIntake blocks{io, larkspur_node(), *store};
   Api api{larkspur_node(),
           relay,
           *store,
           submissions,
+          batches,
           blocks,
           PoolFeed(*store),
           {larkspur_node(), settings, relay, store->pool(), store->ledger(), links, submissions, config,

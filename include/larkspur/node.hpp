@@ -52,6 +52,7 @@ struct NodeProgram {
   struct Answer {
     unsigned status = 422;
     std::string detail;                            // a sentence for people
+    std::string field;                             // of the transaction, if one is to blame
     std::map<std::string, std::uint64_t> numbers;  // further members of the problem document
   };
 
@@ -68,8 +69,10 @@ struct NodeProgram {
   // them the node keeps no accounts.
   std::optional<std::array<std::string, 2>> account_fields;
   std::vector<Gauge> gauges;
-  // May change the library's answer to a refusal. The policy is the one that the chain made.
-  std::function<void(const Refusal& refusal, const Policy& policy, Answer& answer)> explain;
+  // May change the library's answer to a refusal. The policy is the one that the chain made. `submitted` are
+  // the wallet's bytes, which may be anything at all, and are left out if they are not to blame.
+  std::function<void(const Refusal& refusal, ByteView submitted, const Policy& policy, Answer& answer)>
+      explain;
   // Served at /openapi.json, unless it is empty.
   std::string openapi;
 

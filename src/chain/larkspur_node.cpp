@@ -1,5 +1,7 @@
 #include "chain/larkspur_node.hpp"
 
+#include <fmt/format.h>
+
 #include "chain/account_policy.hpp"
 #include "chain/larkspur_chain.hpp"
 
@@ -28,8 +30,30 @@ NodeProgram::Setup set_up(std::string_view network_name, const NodeProgram::Opti
 
 std::uint64_t min_fee(const Policy& policy) { return AccountPolicy::of(policy).min_fee(); }
 
-void explain(const Refusal& refusal, const Policy& policy, NodeProgram::Answer& answer) {
-  if (refusal == Refusal(kFeeTooLow)) {
+// The field to blame, and a sentence about it.
+std::pair<const char*, std::string> why_malformed(ByteView bytes) {
+  if (bytes.size() < layout::kMinSize)
+    return {"", fmt::format("A transaction is at least {} bytes, and this is {}.", layout::kMinSize,
+                            bytes.size())};
+  if (bytes[0] != layout::kCurrentVersion)
+    return {"version", "The version, in the first byte, must be 1. Send the raw bytes, and not hex or JSON."};
+  if (const auto memo = load<std::uint16_t>(bytes, layout::kMemoLength);
+      layout::kMinSize + memo != bytes.size()) {
+    return {"memo_length",
+            fmt::format("The memo length says {}, but the transaction has room for a memo of {} bytes.", memo,
+                        bytes.size() - layout::kMinSize)};
+  }
+  if (load<std::uint64_t>(bytes, layout::kAmount) == 0) return {"amount", "The amount must be above 0."};
+  return {"fee", "The amount plus the fee must fit in 64 bits."};
+}
+
+void explain(const Refusal& refusal, ByteView submitted, const Policy& policy, NodeProgram::Answer& answer) {
+  if (refusal == Refusal(Invalid::kMalformed)) {
+    std::tie(answer.field, answer.detail) = why_malformed(submitted);
+  } else if (refusal == Refusal(kUnfunded)) {
+    answer.field = "payer";
+  } else if (refusal == Refusal(kFeeTooLow)) {
+    answer.field = "fee";
     answer.status = 402;
     answer.numbers["min_fee"] = min_fee(policy);
   } else if (refusal == Refusal(Invalid::kTooLarge)) {
@@ -37,6 +61,7 @@ void explain(const Refusal& refusal, const Policy& policy, NodeProgram::Answer& 
   } else if (refusal == Refusal(Invalid::kBadSignature)) {
     answer.detail = "The signature is not the payer's.";
   } else if (refusal == Refusal(Busy::kConflict)) {
+    answer.field = "nonce";
     answer.detail =
         "The pool holds another transaction with this payer and nonce, or the chain has spent it.";
   } else if (refusal == Refusal(Busy::kQueueFull)) {

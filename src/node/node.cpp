@@ -8,6 +8,7 @@
 #include <boost/asio/signal_set.hpp>
 
 #include "link/entropy.hpp"
+#include "node/advertiser.hpp"
 #include "node/api/api.hpp"
 #include "node/book_file.hpp"
 #include "node/contact_files.hpp"
@@ -59,11 +60,13 @@ class Node {
                    config.discovers() ? BookFile::load(config.data) : std::nullopt, fresh_seed()),
         links_(io, discovery_, link_options()),
         submissions_(io, program, relay_, store, [this] { relay_changed(); }),
+        batches_(io, submissions_),
         blocks_(io, program, store),
         api_{program,
              relay_,
              store,
              submissions_,
+             batches_,
              blocks_,
              PoolFeed(store),
              Health{program, config.settings, relay_, store.pool(), store.ledger(), links_, submissions_,
@@ -86,7 +89,7 @@ class Node {
       listening = *bound;
       // A node behind a proxy does not tell the peers that it dials where it is, unless asked to.
       if (config_.advertise || !config_.proxy)
-        discovery_.advertise(net_address(config_.advertise.value_or(*bound).literal().value()));
+        advertiser_.emplace(io_, discovery_, config_.advertise.value_or(*bound), bound->literal().value());
     }
     auto api = server_.listen(config_.api.value_or(kUsualApi));
     if (!api && !config_.api) api = server_.listen({kUsualApi.host, 0});
@@ -115,6 +118,7 @@ class Node {
     log_event(spdlog::level::err, "disk-failed", {}, *news.failure + "; refusing wallets, and stopping soon");
     outcome_ = tl::unexpected(*news.failure);
     relay_.disk_failed();
+    api_.health.disk_failed = true;
     submissions_.refuse_waiting(Busy::kDiskFailed);
     blocks_.disk_failed();
     stop_alarm_.ring_by(now.time + kStopAfterDiskFailure);
@@ -197,9 +201,11 @@ class Node {
   Relay relay_;
   Discovery discovery_;
   std::optional<BookFile> book_file_;
+  std::optional<Advertiser> advertiser_;
   LinkLog link_log_;
   PeerLinks links_;
   Submissions submissions_;
+  Batches batches_;
   BlockIntake blocks_;
   Api api_;
   HttpServer server_;
@@ -207,6 +213,15 @@ class Node {
   Alarm stop_alarm_;
   Outcome outcome_;
 };
+
+// Log rotators and closing terminals send it, and neither means that the node should stop.
+void shrug_off(asio::signal_set& hangups) {
+  hangups.async_wait([&](boost::system::error_code error, int) {
+    if (error) return;
+    spdlog::info("SIGHUP changes nothing; to apply a new configuration, restart the node");
+    shrug_off(hangups);
+  });
+}
 
 }  // namespace
 
@@ -222,6 +237,8 @@ Outcome serve(const NodeProgram& program, const NodeConfig& config) {
   // The store's threads post to it, but only this one touches its sockets.
   asio::io_context io(BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO);
   asio::signal_set signals(io, SIGTERM, SIGINT);
+  asio::signal_set hangups(io, SIGHUP);
+  shrug_off(hangups);
 
   Node* running = nullptr;  // by the time the loop runs
   // One poll waits at a time. Each takes a piece of a large block and asks for the next, so several would

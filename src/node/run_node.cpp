@@ -21,6 +21,12 @@ void add_flag(CLI::App& app, const NodeOption& option, NodeFlags& flags) {
   if (option.kind == NodeOption::Kind::kList) flag->take_all();
 }
 
+int report_valid(const NodeConfig& config) {
+  fmt::print("The configuration is valid: a {} node on network {}, with its data in {}.\n",
+             config.listen ? "public" : "home", config.network, config.data.string());
+  return kDone;
+}
+
 int serve_and_log(const NodeProgram& program, const NodeConfig& config) {
   start_logging(config.log);
   log_fatal_signals();
@@ -72,7 +78,7 @@ int run_node_with(int argc, const char* const* argv, const NodeProgram& program,
     app.parse(argc, argv);
     const auto config = make_config(program, file, flags, protocol);
     if (!config) return fail(kBadUsage, config.error());
-    return only_check ? kDone : serve_and_log(program, *config);
+    return only_check ? report_valid(*config) : serve_and_log(program, *config);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? kDone : kBadUsage;
   } catch (const std::exception& error) {

@@ -65,7 +65,7 @@ NodeProgram full_program() {
           .set_up = set_up,
           .account_fields = {{"sequence", "stamps"}},
           .gauges = {{"greeting_size", "Its letters.", [](const Policy&) { return greeting_size; }}},
-          .explain = [](const Refusal&, const Policy&,
+          .explain = [](const Refusal&, ByteView, const Policy&,
                         NodeProgram::Answer& answer) { answer.numbers["tries"] = 3; },
           .openapi = R"({"title": "notes"})"};
 }

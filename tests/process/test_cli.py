@@ -2,11 +2,12 @@
 
 import json
 import stat
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from nodes import larkspur
+from nodes import BUILD, larkspur
 
 KEY = "ab" * 32
 
@@ -32,6 +33,9 @@ def run(tmp_path):
         ("node --data d --listen 7400", "HOST:PORT"),
         ("node --data d --seed-node a:0", "port above 0"),
         ("node --data d --advertise 192.0.2.1:1", "--listen"),
+        ("node --data d --listen [::]:1 --advertise a.example:1 --proxy 127.0.0.1:1", "looks up no names"),
+        ("node --data d --allow-origin https://shop.example/", "no path"),
+        ("node --data d --allow-origin *", "--allow-origin"),
         ("node --data d --dial-from nowhere", "not an IP address"),
         ("node --data d --ledger closed", "--ledger"),
         ("node --data d --config missing.toml", "missing.toml"),
@@ -85,6 +89,16 @@ def test_a_shop_sees_the_payment_that_a_wallet_makes(run, pair):
     assert payer["key"] in run("wallet", "status", "--data", hub.data)
     assert hub.listen in run("peers", "--data", home.data)
     assert run("peers", "--data", hub.data, "--json")[0]["peers"][0]["direction"] == "inbound"
+
+
+def test_a_payment_that_waits_for_a_peer_has_shown_its_id_already(run, network, lone, tmp_path):
+    run("wallet", "new")
+    command = [BUILD / "larkspur", "wallet", "pay", KEY, "1", "--api", lone.api, "--wait", "--json"]
+    with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE) as paying:
+        paid = json.loads(paying.stdout.readline())
+        assert lone.get(f"/v1/transactions/{paid['id']}")["state"] == "relaying" and paying.poll() is None
+        network.home(lone)
+        assert paying.wait(60) == 0
 
 
 def test_no_nonce_is_reused_by_commands_at_once_or_after_a_torn_write(run, lone, tmp_path):

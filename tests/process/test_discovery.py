@@ -1,5 +1,6 @@
 """Real nodes that find each other, with only the documented flags."""
 
+import socket
 import time
 from contextlib import suppress
 
@@ -47,6 +48,19 @@ def test_a_seed_may_be_a_name_or_an_ipv6_address(network, host):
     flags = seeded("no-such-seed.invalid:1", f"{host}:{seed.listen.rsplit(':', 1)[1]}")
     other = network.public(listen=listen, flags=flags)
     wait_linked(network.home(flags=flags), [seed, other])
+
+
+def test_peers_dial_back_at_the_address_of_an_advertised_name(network):
+    seed = network.public()
+    with socket.create_server(("127.0.0.1", 0)) as router:
+        router.settimeout(30)
+        network.public(flags=[*seeded(seed.listen), "--advertise", f"localhost:{router.getsockname()[1]}"])
+        router.accept()[0].close()
+
+
+def test_an_advertised_name_that_cannot_be_looked_up_is_a_warning(network):
+    node = network.public(flags=[*seeded(network.public().listen), "--advertise", "no-such-node.invalid:7400"])
+    assert "cannot look up --advertise no-such-node.invalid" in node.wait_ready().log.read_text()
 
 
 def test_a_node_that_is_killed_returns_to_the_same_peers_with_its_seed_gone(network):

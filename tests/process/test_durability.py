@@ -95,7 +95,7 @@ def test_a_home_node_hands_over_what_only_it_has(network, pair, wallet):
     other.wait_holds(payments)
 
 
-@pytest.mark.parametrize("cause", [signal.SIGHUP, signal.SIGSEGV])
+@pytest.mark.parametrize("cause", [signal.SIGQUIT, signal.SIGSEGV])
 def test_a_node_that_a_signal_ends_says_so_in_its_log(lone, cause):
     if lone.is_sanitized() or signal.getsignal(cause) == signal.SIG_IGN:
         pytest.skip("the node leaves this signal as it found it")

@@ -5,7 +5,7 @@ import stat
 
 import pytest
 
-from nodes import OCTETS, connect, exchange
+from nodes import OCTETS, connect, exchange, wait_for
 from payments import tx_id
 from raw_peer import hangs_up
 
@@ -82,6 +82,36 @@ def test_a_web_page_can_neither_drive_nor_read_the_api(lone, wallet, headers, st
     assert "Access-Control-Allow-Origin" not in answer.headers
     assert (lone.state(payment) is not None) == (status == 202)
     assert lone.request("GET", "/v1/pool", headers=headers).status == (403 if status == 403 else 200)
+
+
+def test_only_an_allowed_origin_is_let_in_and_it_still_needs_the_token_and_cannot_post_blocks(network):
+    shop = "https://shop.example"
+    node = network.home(api="0.0.0.0:0", flags=["--allow-origin", shop])
+    token = {"Authorization": "Bearer " + (node.data / "api.token").read_text().strip()}
+
+    def ask(method, target, origin, headers):
+        answer = node.request(method, target, headers={"Origin": origin, "Sec-Fetch-Site": "cross-site"} | headers)
+        return answer.status, answer.headers["Access-Control-Allow-Origin"]
+
+    assert ask("OPTIONS", "/v1/transactions", shop, {}) == (204, shop)
+    assert ask("GET", "/v1/status", shop, {}) == (401, shop)
+    assert ask("GET", "/v1/status", shop, token) == (200, shop)
+    assert ask("POST", "/v1/chain/blocks", shop, node.chain_header()) == (403, None)
+    for other in shop + ".evil.example", shop + ":8443", "http://shop.example", "null":
+        assert ask("OPTIONS", "/v1/status", other, {}) == ask("GET", "/v1/status", other, token) == (403, None)
+
+
+def test_a_node_without_peers_is_alive_and_says_why_it_is_not_ready(network):
+    hub = network.public()
+    answer = hub.request("GET", "/readyz")
+    assert (answer.status, answer.body["code"], answer.body["detail"]) == (503, "not-ready", "The node has no peers.")
+    hub.get("/livez")
+    network.home(hub)
+    wait_for(lambda: hub.request("GET", "/readyz").status == 200, "the node to be ready")
+
+
+def test_an_unknown_parameter_is_named_in_valid_json_whatever_its_bytes(lone):
+    assert b'"field":"p?y"' in raw_answer(lone, b"GET /v1/pool?after=0&&p\xffy HTTP/1.0\r\n\r\n")
 
 
 def test_off_loopback_every_request_needs_the_token_which_survives_a_restart(network):

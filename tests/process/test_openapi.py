@@ -13,7 +13,7 @@ from raw_peer import plant
 
 DOCUMENT = json.loads((ROOT / "src/node/api/openapi.json").read_text())
 OPERATIONS = {(method.upper(), path): it for path, item in DOCUMENT["paths"].items() for method, it in item.items()}
-PAY, BLOCKS = "/v1/transactions", "/v1/chain/blocks"
+PAY, BATCH, BLOCKS = "/v1/transactions", "/v1/transactions/batch", "/v1/chain/blocks"
 ANY = "0" * 64
 
 
@@ -76,6 +76,8 @@ def pay_and_settle(witness, network):
     for payment in Wallet().pay(), payer.pay(network=b"lark"), payer.pay(minutes=1), won[:-64] + bytes(64):
         assert witness.ask(node, "POST", PAY, payment).status == 422
     witness.ask(node, "POST", PAY, won, {"Content-Type": "text/plain"})
+    for listed in [won.hex(), payer.pay(nonce=2, fee=1).hex(), "not hex"], [""] * 1001, None:
+        witness.ask(node, "POST", BATCH, json.dumps({"transactions": listed}))
     assert "conflicts" in witness.ask(node, "GET", "/v1/pool").body["entries"][1]
 
     witness.ask(node, "GET", "/v1/events", query=f"?payee={ANY}")
@@ -94,7 +96,8 @@ def pay_and_settle(witness, network):
     witness.ask(node, "GET", "/v1/events")
     assert witness.ask(node, "GET", "/v1/peers").body["peers"]
     assert witness.ask(node, "GET", "/openapi.json").body == DOCUMENT
-    for path in "/v1/status", "/metrics":
+    node.wait_ready()
+    for path in "/v1/status", "/metrics", "/readyz", "/livez":
         witness.ask(node, "GET", path)
 
 
@@ -112,6 +115,8 @@ def exhaust(witness, network):
     disk.with_suffix(".fails").touch()
     witness.ask(node, "POST", PAY, payer.pay())
     witness.post_block(node, {"height": 2})
+    for path in "/readyz", "/livez":
+        assert witness.ask(node, "GET", path).body["code"] == "disk-failed"
     node.process.terminate()
     node.wait_exit()
 
@@ -141,6 +146,20 @@ def test_every_answer_fits_the_document_and_every_response_in_it_happens(network
 def test_the_document_has_exactly_the_paths_that_the_code_routes():
     routed = set(re.findall(r'"(/[\w/.]+)"', (ROOT / "src/node/api/api.cpp").read_text()))
     assert routed == {path.partition("{")[0] for path in DOCUMENT["paths"]}
+
+
+def test_every_operation_has_an_id_of_its_own():
+    assert len({operation["operationId"] for operation in OPERATIONS.values()}) == len(OPERATIONS)
+
+
+@pytest.mark.parametrize("route", OPERATIONS, ids=" ".join)
+def test_a_parameter_that_the_document_leaves_out_is_refused_by_name(lone, route):
+    method, path = route
+    taken = {it["name"] for it in OPERATIONS[route].get("parameters", []) if it["in"] == "query"}
+    for name in {"payeee", "payee", "after", "limit", "hex", "terms", "settled"} - taken:
+        answer = lone.request(method, re.sub(r"\{\w+\}", ANY, path) + f"?{name}=1", headers=lone.chain_header())
+        assert (answer.status, answer.body["code"], answer.body["field"]) == (400, "bad-request", name)
+        assert name in answer.body["detail"]
 
 
 @pytest.mark.parametrize("path", DOCUMENT["paths"])

@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import signal
 import socket
 import subprocess
 import time
@@ -69,6 +70,14 @@ def test_systemd_hears_when_it_serves_and_stops_and_the_journal_gets_priorities(
 def test_checking_a_configuration_starts_and_makes_nothing(tmp_path):
     result = larkspur("node", "--config", ROOT / "packaging/node.toml", "--data", tmp_path / "data", "--check")
     assert (result.returncode, result.stderr) == (0, "") and not list(tmp_path.iterdir())
+    assert result.stdout.startswith("The configuration is valid")
+
+
+def test_a_node_goes_on_through_any_number_of_hangups(lone, wallet):
+    for count in 1, 2:
+        lone.process.send_signal(signal.SIGHUP)
+        wait_for(lambda: lone.log.read_text().count("SIGHUP") == count, "the node to log it")
+    lone.accept([wallet.pay()])
 
 
 def analyze(*arguments):

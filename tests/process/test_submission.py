@@ -159,3 +159,20 @@ def test_the_log_never_names_an_own_payment(network, wallet):
     before = home.log.read_text()
     home.wait_holds(home.accept([wallet.pay()]))
     assert home.log.read_text() == before
+
+
+@pytest.mark.parametrize(
+    "field, make",
+    [
+        ("version", lambda wallet: wallet.pay().hex().encode()),
+        ("network", lambda wallet: wallet.pay(network=b"lark")),
+        ("amount", lambda wallet: wallet.pay(amount=0)),
+        ("fee", lambda wallet: wallet.pay(amount=2**64 - 1)),
+        ("expiry", lambda wallet: wallet.pay(minutes=0)),
+        ("memo_length", lambda wallet: wallet.pay() + b"\n"),
+        ("signature", lambda wallet: wallet.pay()[:-64] + bytes(64)),
+    ],
+)
+def test_a_refusal_names_the_field_that_is_wrong(lone, wallet, field, make):
+    refusal = lone.submit(make(wallet)).body
+    assert refusal["field"] == field and field.replace("_", " ") in refusal["detail"]

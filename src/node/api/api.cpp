@@ -8,9 +8,26 @@
 namespace larkspur {
 namespace {
 
-constexpr std::string_view kOneTransaction = "/v1/transactions/";
-constexpr std::string_view kOneAccount = "/v1/accounts/";
+constexpr std::string_view kBatch = "/v1/transactions/batch";
 constexpr std::string_view kBlocks = "/v1/chain/blocks";
+
+struct Route {
+  std::string_view path;  // one that ends in a slash is followed by a name
+  std::vector<std::string_view> parameters;
+  // One of these two.
+  HttpResponse (*get)(Api&, const HttpRequest&) = nullptr;
+  void (*post)(Api&, const HttpRequest&, HttpReply) = nullptr;
+
+  bool matches(std::string_view asked) const {
+    return path.ends_with('/') ? asked.starts_with(path) : asked == path;
+  }
+};
+
+std::string_view last_segment(std::string_view path) { return path.substr(path.rfind('/') + 1); }
+
+HttpResponse nothing_here() {
+  return HttpResponse::problem(404, "not-found", "There is nothing at this path.");
+}
 
 HttpResponse only(std::string_view method) {
   auto refusal = HttpResponse::problem(405, "method-not-allowed", fmt::format("Use {} here.", method));
@@ -18,54 +35,101 @@ HttpResponse only(std::string_view method) {
   return refusal;
 }
 
-HttpResponse account_state(std::string_view text, const std::array<std::string, 2>& fields,
-                           const Ledger& ledger) {
-  const auto key = TxId::parse(text);
-  if (!key) return HttpResponse::problem(400, "bad-request", "A key is 64 hex digits.");
+HttpResponse account_state(Api& api, const HttpRequest& request) {
+  if (!api.program.account_fields) return nothing_here();
+  const auto key = TxId::parse(last_segment(request.path));
+  if (!key) return HttpResponse::bad_field("key", "must be 64 hex digits");
+  const auto& fields = *api.program.account_fields;
+  const Ledger& ledger = api.store.ledger();
   const PolicyData account = ledger.account(key->bytes);
   return HttpResponse::json(
       200,
       {{"key", key->hex()}, {fields[0], account[0]}, {fields[1], account[1]}, {"height", ledger.height()}});
 }
 
+HttpResponse one_transaction(Api& api, const HttpRequest& request) {
+  return transaction_state(last_segment(request.path), api.relay, api.store,
+                           api.health.settings.chain_ledger);
+}
+
+HttpResponse description(Api& api, const HttpRequest& /*request*/) {
+  if (api.program.openapi.empty()) return nothing_here();
+  return {.content_type = "application/json", .body = api.program.openapi};
+}
+
+template <auto kAnswer>
+HttpResponse from_health(Api& api, const HttpRequest& /*request*/) {
+  return (api.health.*kAnswer)();
+}
+
+// The first that matches is taken.
+const std::vector<Route>& routes() {
+  using Request = const HttpRequest&;
+  static const std::vector<Route> kRoutes{
+      {.path = "/v1/transactions",
+       .post = [](Api& api, Request request,
+                  HttpReply reply) { api.submissions.submit(request, std::move(reply)); }},
+      {.path = kBatch,
+       .post = [](Api& api, Request request,
+                  HttpReply reply) { api.batches.submit(request, std::move(reply)); }},
+      {.path = kBlocks,
+       .post = [](Api& api, Request request,
+                  HttpReply reply) { api.blocks.post(request, std::move(reply)); }},
+      {.path = "/v1/transactions/", .get = one_transaction},
+      {.path = "/v1/accounts/", .get = account_state},
+      {.path = "/v1/pool",
+       .parameters = {"after", "limit", "payee", "hex", "terms", "settled"},
+       .get = [](Api& api, Request request) { return api.feed.answer(request, api.readers); }},
+      {.path = "/v1/events",
+       .parameters = {"payee", "after", "limit"},
+       .get = [](Api& api, Request request) { return shop_events(request, api.store, api.readers); }},
+      {.path = "/v1/status", .get = from_health<&Health::status>},
+      {.path = "/v1/peers", .get = from_health<&Health::peers>},
+      {.path = "/readyz", .get = from_health<&Health::readiness>},
+      {.path = "/livez", .get = from_health<&Health::liveness>},
+      {.path = "/metrics", .get = from_health<&Health::metrics>},
+      {.path = "/openapi.json", .get = description},
+  };
+  return kRoutes;
+}
+
+void route(Api& api, const HttpRequest& request, HttpReply reply) {
+  const auto found =
+      std::ranges::find_if(routes(), [&](const Route& it) { return it.matches(request.path); });
+  if (found == routes().end()) return reply(nothing_here());
+  if (const std::string_view method = found->get ? "GET" : "POST"; request.method != method)
+    return reply(only(method));
+  // A misspelt filter that was ignored would show a shop everyone's payments.
+  if (const auto unknown = request.parameter_not_among(found->parameters)) {
+    const std::string known =
+        found->parameters.empty() ? "none" : fmt::format("`{}`", fmt::join(found->parameters, "`, `"));
+    return reply(
+        HttpResponse::bad_field(*unknown, "is not a parameter of this request, which takes " + known));
+  }
+  if (found->get) return reply(found->get(api, request));
+  found->post(api, request, std::move(reply));
+}
+
 }  // namespace
 
+std::optional<HttpResponse> Api::refusal(const HttpRequest& request) const {
+  if (request.path == kBlocks) return check_access(request, chain_token);
+  return check_access(request, token, health.config.allowed_origins);
+}
+
 BodyAllowance Api::allow_body(const HttpRequest& head) const {
-  if (head.path != kBlocks) return 0;
-  if (auto refusal = check_access(head, chain_token)) return tl::unexpected(std::move(*refusal));
-  return BlockIntake::kLargestBody;
+  if (head.path != kBlocks && head.path != kBatch) return 0;
+  if (auto refused = refusal(head)) return tl::unexpected(std::move(*refused));
+  return head.path == kBlocks ? BlockIntake::kLargestBody : Batches::largest_body(store.chain());
 }
 
 void Api::handle(const HttpRequest& request, HttpReply reply) {
-  const std::string_view path = request.path;
-  if (auto refusal = check_access(request, path == kBlocks ? chain_token : token))
-    return reply(std::move(*refusal));
-  if (path == kBlocks)
-    return request.method == "POST" ? blocks.post(request, std::move(reply)) : reply(only("POST"));
-  if (path == "/v1/transactions") {
-    return request.method == "POST" ? submissions.submit(request, std::move(reply)) : reply(only("POST"));
+  if (request.path != kBlocks && is_from(request, health.config.allowed_origins)) {
+    reply = readable_by(request.origin, std::move(reply));
+    if (request.method == "OPTIONS") return reply(preflight_answer());
   }
-  const auto get = [&](const auto& answer) { reply(request.method == "GET" ? answer() : only("GET")); };
-  if (path.starts_with(kOneTransaction)) {
-    return get([&] {
-      return transaction_state(path.substr(kOneTransaction.size()), relay, store,
-                               health.settings.chain_ledger);
-    });
-  }
-  if (path.starts_with(kOneAccount) && program.account_fields) {
-    return get([&] {
-      return account_state(path.substr(kOneAccount.size()), *program.account_fields, store.ledger());
-    });
-  }
-  if (path == "/v1/pool") return get([&] { return feed.answer(request, readers); });
-  if (path == "/v1/events") return get([&] { return shop_events(request, store, readers); });
-  if (path == "/v1/status") return get([&] { return health.status(); });
-  if (path == "/v1/peers") return get([&] { return health.peers(); });
-  if (path == "/metrics") return get([&] { return health.metrics(); });
-  if (path == "/openapi.json" && !program.openapi.empty()) {
-    return get([&] { return HttpResponse{.content_type = "application/json", .body = program.openapi}; });
-  }
-  reply(HttpResponse::problem(404, "not-found", "There is nothing at this path."));
+  if (auto refused = refusal(request)) return reply(std::move(*refused));
+  route(*this, request, std::move(reply));
 }
 
 }  // namespace larkspur

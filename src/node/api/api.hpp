@@ -2,6 +2,7 @@
 // add.
 #pragma once
 
+#include "node/api/batches.hpp"
 #include "node/api/block_intake.hpp"
 #include "node/api/health.hpp"
 #include "node/api/pool_feed.hpp"
@@ -14,6 +15,7 @@ struct Api {
   const Relay& relay;
   Store& store;
   Submissions& submissions;
+  Batches& batches;
   BlockIntake& blocks;
   PoolFeed feed;
   Health health;
@@ -23,6 +25,8 @@ struct Api {
 
   void handle(const HttpRequest& request, HttpReply reply);
   BodyAllowance allow_body(const HttpRequest& head) const;
+  // Of a caller who may not make this request.
+  std::optional<HttpResponse> refusal(const HttpRequest& request) const;
 };
 
 }  // namespace larkspur

@@ -95,11 +95,11 @@ class EventReader final : public FeedReader {
 
 HttpResponse shop_events(const HttpRequest& request, Store& store, FeedReaders& readers) {
   const auto query = FeedQuery::parse(request);
-  if (!query) return HttpResponse::problem(400, "bad-request", query.error());
-  if (!query->payee) return HttpResponse::problem(400, "bad-request", "`payee` is required.");
+  if (!query) return query.error().response();
+  if (!query->payee) return HttpResponse::bad_field("payee", "is required");
   const auto after = query->after ? parse_cursor(*query->after) : Cursor{};
   if (!after) {
-    return HttpResponse::problem(400, "bad-request", "`after` and Last-Event-ID must be an event's cursor.");
+    return HttpResponse::bad_field("after", "and Last-Event-ID must be an event's cursor");
   }
   if (auto refusal = readers.refusal()) return std::move(*refusal);
   const auto payee = store.events().follow(*query->payee);

@@ -18,17 +18,17 @@ constexpr Duration kHeartbeat = std::chrono::seconds(10);
 
 }  // namespace
 
-tl::expected<FeedQuery, const char*> FeedQuery::parse(const HttpRequest& request) {
+tl::expected<FeedQuery, BadField> FeedQuery::parse(const HttpRequest& request) {
   FeedQuery query{.live = accepts(request.accept, "text/event-stream"), .after = request.parameter("after")};
   if (query.live && !request.last_event_id.empty()) query.after = request.last_event_id;
   if (const auto text = request.parameter("limit")) {
     const auto limit = parse_decimal<std::size_t>(*text, 1);
-    if (!limit) return tl::make_unexpected("`limit` must be a whole number above 0.");
+    if (!limit) return wrong_field("limit", "must be a whole number above 0");
     query.limit = std::min(*limit, kLargestPage);
   }
   if (const auto text = request.parameter("payee")) {
     const auto key = TxId::parse(*text);
-    if (!key) return tl::make_unexpected("`payee` must be 64 hex digits.");
+    if (!key) return wrong_field("payee", "must be 64 hex digits");
     query.payee = key->bytes;
   }
   return query;

@@ -20,8 +20,7 @@ struct FeedQuery {
   std::size_t limit = 1000;
   std::optional<Recipient> payee;
 
-  // The error is a sentence for the client.
-  static tl::expected<FeedQuery, const char*> parse(const HttpRequest& request);
+  static tl::expected<FeedQuery, BadField> parse(const HttpRequest& request);
 };
 
 // Appends the chain's own members, and the expiry.

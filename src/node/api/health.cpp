@@ -63,6 +63,23 @@ HttpResponse Health::peers() const {
   return HttpResponse::json(200, json::object{{"peers", table}});
 }
 
+HttpResponse Health::readiness() const {
+  const Now clocks = read_clocks();
+  const RelayStatus now = relay.status(clocks);
+  if (now.ready || disk_failed) return liveness();
+  const auto not_ready = [](std::string_view why) { return HttpResponse::problem(503, "not-ready", why); };
+  if (now.peers.empty()) return not_ready("The node has no peers.");
+  if (relay.closed_minutes(clocks) > 0)
+    return not_ready("The node's clock is or was wrong, so its pool can't take every payment yet.");
+  return not_ready("The node has not caught up with its peers, or most of them are silent.");
+}
+
+HttpResponse Health::liveness() const {
+  if (disk_failed)
+    return HttpResponse::problem(503, "disk-failed", "The disk failed, and the node will stop.");
+  return HttpResponse::json(200, json::object{{"ok", true}});
+}
+
 HttpResponse Health::metrics() const {
   const RelayStatus now = relay.status(read_clocks());
   const Traffic traffic = links.traffic();

@@ -1,4 +1,5 @@
-// How a node is doing, for /v1/status, /v1/peers and /metrics. Nothing here counts or names a stem.
+// How a node is doing, for /v1/status, /v1/peers, /readyz, /livez and /metrics. Nothing here counts or names
+// a stem.
 #pragma once
 
 #include "link/peer_links.hpp"
@@ -19,10 +20,15 @@ struct Health {
   const NodeConfig& config;
   const LinkLog& link_log;
   const AddressBook& book;
+  bool disk_failed = false;
 
   HttpResponse status() const;
   HttpResponse peers() const;
   HttpResponse metrics() const;
+  // Whether wallets should be sent here.
+  HttpResponse readiness() const;
+  // Whether the process should be left running. A node with no peers should, since a restart finds it none.
+  HttpResponse liveness() const;
 };
 
 }  // namespace larkspur

@@ -20,18 +20,16 @@ bool parse_flag(std::optional<std::string_view> text, bool& flag) {
   return !text || flag || text == "false";
 }
 
-tl::expected<PoolQuery, const char*> parse_query(const HttpRequest& request) {
+tl::expected<PoolQuery, BadField> parse_query(const HttpRequest& request) {
   const auto feed = FeedQuery::parse(request);
   if (!feed) return tl::make_unexpected(feed.error());
   const auto after = parse_decimal<std::uint64_t>(feed->after.value_or("0"));
-  if (!after) return tl::make_unexpected("`after` and Last-Event-ID must be whole numbers.");
+  if (!after) return wrong_field("after", "and Last-Event-ID must be whole numbers");
   PoolQuery query{*feed, *after};
-  if (!parse_flag(request.parameter("hex"), query.hex))
-    return tl::make_unexpected("`hex` must be true or false.");
-  if (!parse_flag(request.parameter("terms"), query.terms))
-    return tl::make_unexpected("`terms` must be true or false.");
-  if (!parse_flag(request.parameter("settled"), query.settled))
-    return tl::make_unexpected("`settled` must be true or false.");
+  for (const auto& [name, flag] :
+       {std::pair("hex", &query.hex), {"terms", &query.terms}, {"settled", &query.settled}}) {
+    if (!parse_flag(request.parameter(name), *flag)) return wrong_field(name, "must be true or false");
+  }
   return query;
 }
 
@@ -85,7 +83,7 @@ class PoolFeed::Reader final : public FeedReader {
 
 HttpResponse PoolFeed::answer(const HttpRequest& request, FeedReaders& readers) {
   const auto query = parse_query(request);
-  if (!query) return HttpResponse::problem(400, "bad-request", query.error());
+  if (!query) return query.error().response();
   if (auto refusal = readers.refusal()) return std::move(*refusal);
   return FeedReader::respond(std::make_unique<Reader>(*this, readers, *query));
 }

@@ -48,7 +48,7 @@ class OnceSynced final : public BodySource {
 
 HttpResponse transaction_state(std::string_view text, const Relay& relay, Store& store, bool chain_ledger) {
   const auto id = TxId::parse(text);
-  if (!id) return HttpResponse::problem(400, "bad-request", "A transaction's id is 64 hex digits.");
+  if (!id) return HttpResponse::bad_field("id", "must be 64 hex digits");
   TxHistory history = store.history(*id);
   if (relay.relaying(*id)) {
     history.state = State::kOwn;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sodium.h>
 
+#include <algorithm>
 #include <boost/beast/core/string.hpp>
 
 #include "link/address.hpp"
@@ -26,9 +27,13 @@ bool safe_from_rebinding(std::string_view host) {
 
 }  // namespace
 
-std::optional<HttpResponse> check_access(const HttpRequest& request, const std::optional<Token>& token) {
-  if (!request.origin.empty() || (!request.fetch_site.empty() && request.fetch_site != "none")) {
-    return HttpResponse::problem(403, "forbidden", "Web pages may not use this API.");
+std::optional<HttpResponse> check_access(const HttpRequest& request, const std::optional<Token>& token,
+                                         Origins allowed) {
+  const bool from_page =
+      !request.origin.empty() || (!request.fetch_site.empty() && request.fetch_site != "none");
+  if (from_page && !is_from(request, allowed)) {
+    return HttpResponse::problem(403, "forbidden",
+                                 "A web page may use this API only if --allow-origin names its origin.");
   }
   if (token && !bears(request.authorization, token->secret)) {
     auto refusal = HttpResponse::problem(401, "unauthorized",
@@ -40,6 +45,27 @@ std::optional<HttpResponse> check_access(const HttpRequest& request, const std::
     return HttpResponse::problem(403, "forbidden", "The Host header must be localhost or an IP address.");
   }
   return std::nullopt;
+}
+
+bool is_from(const HttpRequest& request, Origins origins) {
+  return std::ranges::find(origins, request.origin) != origins.end();
+}
+
+HttpReply readable_by(std::string_view origin, HttpReply reply) {
+  return [origin = std::string(origin), reply = std::move(reply)](HttpResponse response) {
+    response.headers += fmt::format(
+        "Access-Control-Allow-Origin: {}\r\nAccess-Control-Expose-Headers: Retry-After\r\n", origin);
+    reply(std::move(response));
+  };
+}
+
+HttpResponse preflight_answer() {
+  return {.status = 204,
+          .headers =
+              "Access-Control-Allow-Methods: GET, POST\r\n"
+              "Access-Control-Allow-Headers: Authorization, Content-Type, Last-Event-ID\r\n"
+              "Access-Control-Allow-Private-Network: true\r\n"
+              "Access-Control-Max-Age: 600\r\n"};
 }
 
 }  // namespace larkspur

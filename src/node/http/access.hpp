@@ -1,7 +1,8 @@
 // Who may use the API. It can tell which payments are this node's own, so by default only programs on this
-// machine may, and never a web page in the operator's browser.
+// machine may, and no web page in the operator's browser.
 //
-// - A browser marks what a page sends with Origin or Sec-Fetch-Site. Such requests are refused.
+// - A browser marks what a page sends with Origin or Sec-Fetch-Site. Such requests are refused, unless
+//   the operator has allowed their origin. Those pages get the CORS headers that let them read the answers.
 // - A page can point its own name at 127.0.0.1 to look same-origin (DNS rebinding), so without a token the
 //   Host must be an IP address or `localhost`.
 // - Off loopback there is a token, and every request must bear it.
@@ -18,7 +19,16 @@ struct Token {
   std::string secret;
 };
 
+using Origins = std::span<const std::string>;
+
 // The refusal, if there is one.
-std::optional<HttpResponse> check_access(const HttpRequest& request, const std::optional<Token>& token);
+std::optional<HttpResponse> check_access(const HttpRequest& request, const std::optional<Token>& token,
+                                         Origins allowed = {});
+
+bool is_from(const HttpRequest& request, Origins origins);
+// A reply whose answers a page from that origin may read.
+HttpReply readable_by(std::string_view origin, HttpReply reply);
+// A browser asks what it may send with an OPTIONS request, which never bears a token.
+HttpResponse preflight_answer();
 
 }  // namespace larkspur

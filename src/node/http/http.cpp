@@ -1,5 +1,8 @@
 #include "node/http/http.hpp"
 
+#include <fmt/format.h>
+
+#include <algorithm>
 #include <boost/beast/http/status.hpp>
 #include <boost/json/serialize.hpp>
 
@@ -23,6 +26,18 @@ std::optional<std::string_view> HttpRequest::parameter(std::string_view name) co
   return std::nullopt;
 }
 
+std::optional<std::string> HttpRequest::parameter_not_among(std::span<const std::string_view> known) const {
+  for (std::string_view rest = query; !rest.empty();) {
+    std::string_view pair = split_off(rest, '&');
+    if (pair.empty()) continue;
+    std::string name(split_off(pair, '='));
+    if (std::ranges::find(known, name) != known.end()) continue;
+    std::ranges::replace_if(name, [](unsigned char byte) { return byte > '~'; }, '?');  // JSON must be UTF-8
+    return name;
+  }
+  return std::nullopt;
+}
+
 HttpResponse HttpResponse::json(unsigned status, const boost::json::value& value) {
   return {.status = status, .content_type = "application/json", .body = boost::json::serialize(value) + "\n"};
 }
@@ -39,6 +54,10 @@ HttpResponse HttpResponse::problem(unsigned status, std::string_view code, std::
   response.content_type = "application/problem+json";
   if (status == 503) response.headers = "Retry-After: 1\r\n";
   return response;
+}
+
+HttpResponse HttpResponse::bad_field(std::string_view field, std::string_view complaint) {
+  return problem(400, "bad-request", fmt::format("`{}` {}.", field, complaint), {{"field", field}});
 }
 
 bool is_media_type(std::string_view header, std::string_view type) {

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string>
 #include <tl/expected.hpp>
 #include <vector>
@@ -27,6 +28,8 @@ struct HttpRequest {
 
   // The first query parameter of that name, as it was sent.
   std::optional<std::string_view> parameter(std::string_view name) const;
+  // The name of the first query parameter that is none of these, fit to be shown.
+  std::optional<std::string> parameter_not_among(std::span<const std::string_view> known) const;
 };
 
 // A body that is made a piece at a time, and only when the reader has taken the last piece.
@@ -53,7 +56,21 @@ struct HttpResponse {
   // An RFC 9457 problem document. A 503 says when to retry.
   static HttpResponse problem(unsigned status, std::string_view code, std::string_view detail,
                               const boost::json::object& further = {});
+  // A 400 that names the parameter or member which is wrong. `complaint` continues a sentence about it.
+  static HttpResponse bad_field(std::string_view field, std::string_view complaint);
 };
+
+// What a parser gives for `HttpResponse::bad_field`.
+struct BadField {
+  std::string field;
+  std::string complaint;
+
+  HttpResponse response() const { return HttpResponse::bad_field(field, complaint); }
+};
+
+inline tl::unexpected<BadField> wrong_field(std::string field, std::string complaint) {
+  return tl::unexpected(BadField{std::move(field), std::move(complaint)});
+}
 
 // To be called once, now or later.
 using HttpReply = std::function<void(HttpResponse)>;

@@ -57,9 +57,22 @@ Outcome set_pool_mb(NodeConfig& config, Text text) {
 
 Outcome set_advertise(NodeConfig& config, Text text) {
   return set_address(config.advertise, text).and_then([&]() -> Outcome {
-    if (config.advertise->literal() && config.advertise->port != 0) return {};
-    return tl::unexpected(fmt::format("'{}' needs an IP address, and a port above 0", text));
+    if (config.advertise->port != 0) return {};
+    return tl::unexpected(fmt::format("'{}' needs a port above 0", text));
   });
+}
+
+// A browser's Origin header is compared with it byte for byte, so any other spelling would never match.
+Outcome add_origin(NodeConfig& config, Text text) {
+  const std::size_t host = text.find("://") + 3;
+  const bool well_formed =
+      host > 3 && host < text.size() && text.find('/', host) == std::string::npos &&
+      text.find_first_not_of("abcdefghijklmnopqrstuvwxyz0123456789+-_.:/[]") == std::string::npos;
+  if (!well_formed)
+    return tl::unexpected(
+        fmt::format("'{}' is not like https://shop.example:8443, in lower case and with no path", text));
+  config.allowed_origins.push_back(text);
+  return {};
 }
 
 Outcome set_dial_from(NodeConfig& config, Text text) {
@@ -123,7 +136,7 @@ std::vector<NodeOption> basic_options(const NodeProgram& program) {
       {"seed_node", Kind::kList, "HOST:PORT",
        "Discover the network from here; repeat it for more. Ignored with --connect",
        [](NodeConfig& config, Text text) { return add_peer(config.seeds, text); }},
-      {"advertise", Kind::kText, "IP:PORT", "Where others reach this public node, if not at --listen",
+      {"advertise", Kind::kText, "HOST:PORT", "Where others reach this public node, if not at --listen",
        set_advertise},
       {"dial_from", Kind::kText, "IP", "Make outbound links from this address of the machine", set_dial_from},
   };
@@ -133,6 +146,8 @@ std::vector<NodeOption> further_options() {
   return {
       {"proxy", Kind::kText, "HOST:PORT", "Dial only through this SOCKS5 proxy, such as Tor's 127.0.0.1:9050",
        set_proxy},
+      {"allow_origin", Kind::kList, "ORIGIN", "Let web pages from here use the API; repeat it for more",
+       add_origin},
       {"outbound", Kind::kNumber, "N", "Outbound links to keep (default 8)",
        [](NodeConfig& config, Text text) { return set_number(config.outbound, text, 0, 64); }},
       {"max_inbound", Kind::kNumber, "N", "Inbound links to accept (default 120)",
@@ -262,6 +277,9 @@ tl::expected<NodeConfig, std::string> make_config(const NodeProgram& program,
   if (config.data.empty()) return tl::make_unexpected("--data is required");
   if (auto allowed = check_dial_as_inbound(program, config); !allowed) return tl::unexpected(allowed.error());
   if (config.advertise && !config.listen) return tl::make_unexpected("--advertise needs --listen");
+  if (config.advertise && !config.advertise->literal() && config.proxy)
+    return tl::make_unexpected(
+        "--advertise needs an IP address with --proxy, since the node then looks up no names");
   config.settings.listens = config.listen.has_value();
   const NodeProgram::Setup setup = program.set_up(config.network, std::exchange(config.chain_options, {}));
   if (setup.chain == nullptr) return tl::make_unexpected("the program has no chain for these options");

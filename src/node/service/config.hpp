@@ -18,10 +18,11 @@ struct NodeConfig {
   const Chain* chain = nullptr;  // of that network
   std::filesystem::path data;
   std::optional<Address> api;  // if not given: the usual one, or any free port if that is taken
+  std::vector<std::string> allowed_origins;
   std::optional<Address> listen;
   std::vector<Address> connect;
   std::vector<Address> seeds;
-  std::optional<Address> advertise;  // an IP address and a port
+  std::optional<Address> advertise;
   std::optional<boost::asio::ip::address> dial_from;
   std::vector<Address> dial_as_inbound;
   std::optional<Tcp::endpoint> proxy;

@@ -1,0 +1,30 @@
+// Tells discovery the address at which others reach this public node.
+//
+// Peers pass on only IP addresses. So a host name is looked up at the start, and again every few minutes in
+// case the address is dynamic. While look-ups fail, the node keeps announcing the last address that it got.
+#pragma once
+
+#include "link/address.hpp"
+#include "link/clock.hpp"
+#include "peers/discovery.hpp"
+
+namespace larkspur {
+
+class Advertiser {
+ public:
+  // Of a name's addresses it prefers those of the family that the node has `bound`.
+  Advertiser(boost::asio::io_context& io, Discovery& discovery, Address address, const Tcp::endpoint& bound);
+
+ private:
+  void look_up_again();
+  void take(boost::system::error_code error, const Tcp::resolver::results_type& results);
+
+  Discovery& discovery_;
+  Address address_;
+  Tcp family_;
+  std::optional<Tcp::endpoint> announced_;
+  Tcp::resolver resolver_;
+  Alarm alarm_;
+};
+
+}  // namespace larkspur
