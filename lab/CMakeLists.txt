@@ -53,7 +53,8 @@ set_target_properties(larkspur-shim PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_
 add_dependencies(testnet larkspur-shim)
 target_compile_definitions(testnet_test PRIVATE LARKSPUR_SHIM="$<TARGET_FILE:larkspur-shim>")
 
-larkspur_module(demo testnet report cli)
+larkspur_module(dev testnet cli)
+larkspur_module(demo dev report)
 larkspur_embed(demo demo/page/demo.html)
 
 file(GLOB commands CONFIGURE_DEPENDS cli/*.cpp)

@@ -6,6 +6,7 @@
 namespace larkspur::lab {
 
 void add_cluster_command(CLI::App& app, ExitStatus& status);
+void add_dev_command(CLI::App& app, ExitStatus& status);
 void add_merge_command(CLI::App& app, ExitStatus& status);
 void add_sim_command(CLI::App& app, ExitStatus& status);
 void add_swarm_command(CLI::App& app, ExitStatus& status);

@@ -9,10 +9,12 @@ int main(int argc, char** argv) {
 
   ExitStatus status = kDone;
 #ifndef LARKSPUR_STATIC
+  add_dev_command(app, status);
   add_sim_command(app, status);
   add_swarm_command(app, status);
   add_testnet_command(app, status);
   app.footer(R"(Examples:
+  larkspur-lab dev
   larkspur-lab testnet
   larkspur-lab sim scenarios/small.toml --json result.json
   larkspur-lab swarm --seeds 1..100

@@ -59,12 +59,16 @@ tl::expected<void, std::string> add_line(const fs::path& file,
 }  // namespace
 
 tl::expected<SigningKey, std::string> create_wallet(const fs::path& file) {
+  SigningKey::Seed seed;
+  randombytes_buf(seed.data(), seed.size());
+  return create_wallet(file, seed);
+}
+
+tl::expected<SigningKey, std::string> create_wallet(const fs::path& file, const SigningKey::Seed& seed) {
   const Descriptor out(file, O_WRONLY | O_CREAT | O_EXCL);
   if (!out.is_open() && errno == EEXIST) {
     return tl::unexpected(file.string() + " exists, and is never overwritten; name another with --wallet");
   }
-  SigningKey::Seed seed;
-  randombytes_buf(seed.data(), seed.size());
   if (!out.is_open() || !out.append(fmt::format("{} {}\n", kFirstWord, to_hex(seed))) ||
       !Descriptor(fs::absolute(file).parent_path(), O_RDONLY).sync()) {
     return cannot("create", file);

@@ -15,6 +15,8 @@ namespace larkspur {
 
 // Errors are sentences for the user.
 tl::expected<SigningKey, std::string> create_wallet(const std::filesystem::path& file);
+tl::expected<SigningKey, std::string> create_wallet(const std::filesystem::path& file,
+                                                    const SigningKey::Seed& seed);
 tl::expected<SigningKey, std::string> read_wallet(const std::filesystem::path& file);
 tl::expected<std::uint64_t, std::string> take_nonce(const std::filesystem::path& file,
                                                     const NonceQuery& query, Minute expiry);

@@ -12,7 +12,7 @@ namespace json = boost::json;
 
 }  // namespace
 
-std::string to_json_text(const Block& block) {
+json::object block_to_json(const Block& block) {
   json::array confirmed, accounts;
   for (const TxId& id : block.confirmed) confirmed.emplace_back(id.hex());
   for (const auto& [key, account] : block.accounts) {
@@ -20,11 +20,11 @@ std::string to_json_text(const Block& block) {
                         {"balance", Account::of(account).balance},
                         {"next_nonce", Account::of(account).next_nonce}});
   }
-  return json::serialize(json::object{{"height", block.height},
-                                      {"hash", to_hex(block.hash.value())},
-                                      {"parent", to_hex(block.parent.value())},
-                                      {"confirmed", std::move(confirmed)},
-                                      {"accounts", std::move(accounts)}});
+  return {{"height", block.height},
+          {"hash", to_hex(block.hash.value())},
+          {"parent", to_hex(block.parent.value())},
+          {"confirmed", std::move(confirmed)},
+          {"accounts", std::move(accounts)}};
 }
 
 void BlockFeed::step() {

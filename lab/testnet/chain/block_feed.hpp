@@ -6,6 +6,8 @@
 // link between honest nodes that has not lasted.
 #pragma once
 
+#include <boost/json/object.hpp>
+
 #include "lab/blocks/stand_in_chain.hpp"
 #include "lab/testnet/nodes/local_network.hpp"
 
@@ -59,6 +61,6 @@ class BlockFeed {
   Settlements::Hearings heard_{1};
 };
 
-std::string to_json_text(const Block& block);
+boost::json::object block_to_json(const Block& block);
 
 }  // namespace larkspur::lab

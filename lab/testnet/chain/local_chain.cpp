@@ -25,7 +25,7 @@ void LocalChain::take_turn() {
   read_stream(now);
   while (chain_.next_block_at() <= now) {
     const Block block = chain_.make_block(now);
-    shared_.blocks.push_back({block.height, to_json_text(block)});
+    shared_.blocks.push_back({block.height, boost::json::serialize(block_to_json(block))});
     for (HostileNode* node : shared_.network.gang().members) node->hear(block);
   }
   for (BlockFeed& feed : feeds_) feed.step();

@@ -19,8 +19,6 @@ Request make_request(http::verb verb, const std::string& target) {
   return request;
 }
 
-Tcp::endpoint loopback(std::uint16_t port) { return {asio::ip::address_v4::loopback(), port}; }
-
 }  // namespace
 
 struct ApiClient::Exchange {
@@ -80,7 +78,7 @@ void ApiClient::send(std::shared_ptr<Exchange> exchange) {
     if (connection->port == exchange->port) return converse(connection, exchange);
   }
   const auto connection = std::make_shared<Connection>(loop_, exchange->port);
-  connection->socket.async_connect(loopback(exchange->port), [=, this](ErrorCode error) {
+  connection->socket.async_connect({host_, exchange->port}, [=, this](ErrorCode error) {
     if (error) return finish(connection, exchange, error);
     connection->socket.set_option(Tcp::no_delay(true), error);
     converse(connection, exchange);
@@ -154,7 +152,7 @@ void ApiClient::follow(std::uint16_t port, const std::string& target,
   stream->request.set(http::field::accept, "text/event-stream");
   stream->on_event = std::move(on_event);
   stream->on_end = std::move(on_end);
-  stream->connection.socket.async_connect(loopback(port), [stream](ErrorCode error) {
+  stream->connection.socket.async_connect({host_, port}, [stream](ErrorCode error) {
     if (error) return stream->on_end();
     http::async_write(stream->connection.socket, stream->request,
                       [stream](ErrorCode, std::size_t) { stream->read(); });

@@ -1,4 +1,4 @@
-// Speaks to one node's HTTP API on loopback, as a wallet or a shop would.
+// Speaks to one node's HTTP API on this machine, as a wallet or a shop would.
 //
 // A request never waits for another's answer unless kMostConnections are open at once, so a slow node gets
 // its load all the same. Use each client on its loop's thread only.
@@ -23,7 +23,8 @@ class ApiClient {
   // Gets nothing if the connection failed. There is no timeout: a paused node answers when it resumes.
   using Handler = std::function<void(std::optional<Reply>)>;
 
-  explicit ApiClient(asio::io_context& loop) : loop_(loop) {}
+  explicit ApiClient(asio::io_context& loop, asio::ip::address host = asio::ip::address_v4::loopback())
+      : loop_(loop), host_(std::move(host)) {}
 
   asio::io_context& loop() const { return loop_; }
   void get(std::uint16_t port, const std::string& target, Handler handler);
@@ -46,6 +47,7 @@ class ApiClient {
   void finish(std::shared_ptr<Connection> connection, std::shared_ptr<Exchange> exchange, ErrorCode error);
 
   asio::io_context& loop_;
+  asio::ip::address host_;
   std::vector<std::shared_ptr<Connection>> idle_;
   std::deque<std::shared_ptr<Exchange>> waiting_;  // at most the plan's submissions
   std::size_t busy_ = 0;

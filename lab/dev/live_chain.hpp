@@ -1,0 +1,54 @@
+// Runs a `BlockMaker` beside real nodes, through their HTTP APIs alone, as a chain's own software would.
+//
+// Every two seconds it makes a block of what the first running node has in its pool. Each node gets every
+// block in order, and one that was down catches up when it returns.
+#pragma once
+
+#include <filesystem>
+#include <span>
+
+#include "lab/dev/block_maker.hpp"
+#include "lab/testnet/clients/api_client.hpp"
+
+namespace larkspur::lab {
+
+// For its loop's thread only. The loop must not run again once this is destroyed.
+class LiveChain {
+ public:
+  static constexpr Duration kBlockEvery = std::chrono::seconds(2);
+
+  struct Node {
+    std::uint16_t api_port = 0;    // 0 while it is down or paused
+    std::filesystem::path folder;  // its data, with the chain's token
+    asio::ip::address api_host = asio::ip::address_v4::loopback();
+  };
+
+  LiveChain(asio::io_context& loop, const Balances& balances, Duration confirm_after = {})
+      : loop_(loop), maker_(balances, confirm_after) {}
+
+  // Call it every few milliseconds, with the same nodes in the same order. The first call makes block 1.
+  void step(std::span<const Node> nodes);
+  std::uint64_t height() const { return maker_.height(); }
+
+ private:
+  struct Follower {
+    ApiClient client;
+    std::uint64_t height = 0;      // that it has taken
+    std::uint64_t pool_after = 0;  // the last entry of its pool that the maker was shown
+    bool posting = false, reading = false;
+    Time post_at = kLongAgo;
+  };
+
+  void read_pool(Follower& follower, std::uint16_t port);
+  void post_next_block(Follower& follower, const Node& node);
+  // Of the whole chain, for a node that is further behind than the blocks that are kept.
+  Block snapshot() const;
+
+  asio::io_context& loop_;
+  BlockMaker maker_;
+  std::deque<Block> blocks_;  // the newest
+  std::deque<Follower> followers_;
+  Time block_at_ = kLongAgo, read_at_ = kLongAgo;
+};
+
+}  // namespace larkspur::lab
