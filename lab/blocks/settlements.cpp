@@ -22,6 +22,13 @@ bool Settlements::replaced(TxIndex tx) const {
   return !std::ranges::all_of(history(tx), &Settling::confirmed);
 }
 
+Duration Settlements::replaced_at(TxIndex tx) const {
+  for (const Settling& settling : history(tx)) {
+    if (!settling.confirmed) return made_at(settling.in);
+  }
+  return kForever;
+}
+
 Span Settlements::heard_of(NodeIndex node, std::size_t disk, BlockNumber block) const {
   if (block == 0 || disk >= heard[node].size() || block > heard[node][disk].size())
     return {kForever, kForever};

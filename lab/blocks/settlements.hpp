@@ -44,6 +44,8 @@ struct Settlements {
   // For the first time, and for good.
   Duration settled_at(TxIndex tx) const { return made_at(first_block(tx)); }
   Duration finally_settled_at(TxIndex tx) const { return made_at(last_block(tx)); }
+  // For the first time.
+  Duration replaced_at(TxIndex tx) const;
   // From when the node was sent the first block that settled it, until it had taken the one that did for
   // good.
   Span heard_settled(NodeIndex node, std::size_t disk, TxIndex tx) const {

@@ -63,12 +63,17 @@ ExitStatus run_one(const SwarmCommand& options, std::uint64_t seed) {
 struct Findings {
   std::mutex mutex;
   std::uint64_t seeds = 0;
-  std::uint64_t acknowledged = 0;
-  std::uint64_t excused = 0;
+  Result total;  // only the counts of acknowledgements and excuses
   ShopFigures shops;
   std::map<std::uint64_t, Result> failures;
   std::optional<std::string> error;
 };
+
+void add_counts(const Result& run, Result& total) {
+  for (const auto count : {&Result::acknowledged, &Result::payments, &Result::excused})
+    total.*count += run.*count;
+  for (const auto& [reason, times] : run.excused_by_reason) total.excused_by_reason[reason] += times;
+}
 
 void add_counts(const ShopFigures& run, ShopFigures& total) {
   for (const auto count :
@@ -87,8 +92,7 @@ ExitStatus run_many(const SwarmCommand& options, SeedRange range) {
       const std::scoped_lock lock(found.mutex);
       if (!result) found.error = fmt::format("seed {}: {}", seed, result.error());
       if (found.error) return;
-      found.acknowledged += result->acknowledged;
-      found.excused += result->excused;
+      add_counts(*result, found.total);
       if (result->shops) add_counts(*result->shops, found.shops);
       if (result->violations.total() > 0) {
         bar.clear();
@@ -103,17 +107,15 @@ ExitStatus run_many(const SwarmCommand& options, SeedRange range) {
   bar.clear();
   if (found.error) return fail(kBadUsage, *found.error);
 
-  print_text(options.run, fmt::format("{} of {} seeds broke a promise. {} transactions were acknowledged, "
-                                      "and {} of those had no deadline.\n",
-                                      found.failures.size(), found.seeds, found.acknowledged, found.excused));
+  print_text(options.run, fmt::format("{} of {} seeds broke a promise.\nNo deadline applied to {}.\n",
+                                      found.failures.size(), found.seeds, excuses(found.total)));
   print_text(options.run, fmt::format("Shops saw: {}.\n", summary(found.shops)));
   boost::json::array failures;
   for (const auto& [seed, result] : found.failures) failures.push_back(to_json(result));
-  const boost::json::object json{{"seeds", found.seeds},
-                                 {"acknowledged", found.acknowledged},
-                                 {"excused", found.excused},
-                                 {"shops", to_json(found.shops)},
-                                 {"failures", failures}};
+  boost::json::object json{{"seeds", found.seeds}, {"acknowledged", found.total.acknowledged}};
+  add_excuses(found.total, json);
+  json["shops"] = to_json(found.shops);
+  json["failures"] = failures;
   return finish(options.run, json, failures.empty());
 }
 

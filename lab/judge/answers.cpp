@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "lab/judge/deadlines/full_peers.hpp"
 #include "lab/judge/deadlines/ledger_refusals.hpp"
 #include "lab/judge/deadlines/overload.hpp"
 #include "lab/judge/record/limits.hpp"
@@ -39,44 +40,6 @@ bool expiry_suits(const Evidence& evidence, const Submission& submission, Durati
                         evidence.plan.nodes[submission.node].clock_skew;
   return left >= std::chrono::minutes(5) && left <= std::chrono::minutes(60);
 }
-
-// A node may refuse with `pool-full` when most of its outbound peers are full. The record does not say who
-// those were, so any other honest public nodes with pools over half full will do, if there are enough of
-// them. Streams are read only as needed.
-class FullPeers {
- public:
-  FullPeers(const Evidence& evidence, NodeIndex node) : evidence_(evidence), node_(node) {}
-
-  bool excuses(const Answer& answer) {
-    if (answer.refusal != "pool-full") return false;
-    const Plan& plan = evidence_.plan;
-    const auto is_full = [&](const std::vector<Span>& spans) {
-      return any_touches(spans, answer.sent - kAnswerLimit, answer.answered);
-    };
-    for (const auto least = needed(); std::ranges::count_if(spans_, is_full) < least; ++next_) {
-      if (next_ == plan.scenario.network.public_nodes) return false;
-      if (next_ == node_ || !plan.nodes[next_].honest()) continue;
-      Stream stream(evidence_);
-      Violations reported_elsewhere;
-      stream.read(next_, reported_elsewhere);
-      spans_.push_back(stream.occupancy().above(plan.scenario.pool_bytes() / 2));
-    }
-    return true;
-  }
-
- private:
-  // Most of its links. One will do if faults or adversaries may have left it with few honest peers.
-  std::ptrdiff_t needed() const {
-    const Plan& plan = evidence_.plan;
-    const bool undisturbed = evidence_.cohorts.faults().all().empty() && plan.scenario.adversaries.empty();
-    return undisturbed ? plan.nodes[node_].links / 2 + 1 : 1;
-  }
-
-  const Evidence& evidence_;
-  NodeIndex node_;
-  NodeIndex next_ = 0;
-  std::vector<std::vector<Span>> spans_;  // for each public node that has been read
-};
 
 }  // namespace
 
@@ -123,22 +86,29 @@ void judge_refusals(const Evidence& evidence, NodeIndex node, const Stream& stre
   const Occupancy occupancy = stream.occupancy();
   LedgerRefusals by_the_ledger(evidence, node, stream);
   FullPeers full_peers(evidence, node);
-  std::vector<Span> excused = above_peak(plan);
-  for (const Span span : above_upload(evidence, node)) excused.push_back(span);
-  if (const auto failed = evidence.record.failed_disks.find(node);
-      failed != evidence.record.failed_disks.end()) {
-    excused.push_back({failed->second, kForever});
-  }
+  std::vector<Span> overloaded = above_peak(plan);
+  for (const Span span : above_upload(evidence, node)) overloaded.push_back(span);
+  for (const Span span : evidence.cohorts.of(node).eclipsed) overloaded.push_back(span);
+  const auto failed_disk = evidence.record.failed_disks.find(node);
+  // Each excuse holds only for the refusals that it explains.
+  const auto is_excused = [&](TxIndex index, bool half_full) {
+    const Answer& answer = evidence.record.answers[index];
+    const std::string& code = answer.refusal;
+    if (code == "pool-full") return half_full || full_peers.are_most(answer);
+    if (code == "fee-too-low") return half_full;
+    if (code == "bad-expiry") return !expiry_suits(evidence, plan.submissions[index], answer.answered);
+    if (code == "disk-failed")
+      return failed_disk != evidence.record.failed_disks.end() && failed_disk->second <= answer.answered;
+    // What was sent up to a second earlier may still be waiting for its answer.
+    if (code == "queue-full" &&
+        (half_full || any_touches(overloaded, answer.sent - kAnswerLimit, answer.answered)))
+      return true;
+    return by_the_ledger.excuses(index);
+  };
   for (const TxIndex index : refused) {
     const Answer& answer = evidence.record.answers[index];
     const std::size_t bytes = occupancy.most(answer.sent, answer.answered);
-    // What was sent up to a second earlier may still be waiting for its answer.
-    if (any_touches(excused, answer.sent - kAnswerLimit, answer.answered) ||
-        2 * bytes >= plan.scenario.pool_bytes() ||
-        !expiry_suits(evidence, plan.submissions[index], answer.answered) || by_the_ledger.excuses(index) ||
-        full_peers.excuses(answer)) {
-      continue;
-    }
+    if (is_excused(index, 2 * bytes >= plan.scenario.pool_bytes())) continue;
     violations.add(
         {Broken::kRefusedNeedlessly, plan.submissions[index].tx, node,
          fmt::format("refused with {} at {:.3f} s, when the pool held {} of {} bytes", answer.refusal,

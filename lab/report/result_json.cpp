@@ -152,6 +152,14 @@ std::string indented(const json::value& value, const std::string& margin) {
 
 json::value json_seconds(double time) { return std::isfinite(time) ? json::value(time) : json::value(); }
 
+void add_excuses(const Result& result, json::object& out) {
+  out["payments"] = result.payments;
+  out["excused"] = result.excused;
+  if (result.excused == 0) return;
+  out["excused_share"] = static_cast<double>(result.excused) / static_cast<double>(result.payments);
+  out["excused_by_reason"] = json::value_from(result.excused_by_reason);
+}
+
 json::object to_json(const ShopFigures& shops) {
   json::object out{{"nodes", shops.nodes},
                    {"rivals_covered", shops.rivals_covered},
@@ -180,7 +188,7 @@ json::object to_json(const Result& result) {
       by_second.push_back({{"second", second}, {"p99", json_seconds(*p99)}});
   }
   if (result.catch_up_seconds) out["catch_up_seconds"] = json_seconds(*result.catch_up_seconds);
-  out["excused"] = result.excused;
+  add_excuses(result, out);
   add_violations(result.violations, out);
   if (result.overhead) out["overhead"] = to_json(*result.overhead);
   if (result.work) out["work_per_transaction"] = to_json(*result.work);

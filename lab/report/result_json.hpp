@@ -9,6 +9,8 @@
 namespace larkspur::lab {
 
 boost::json::object to_json(const Result& result);
+// How many payments had no deadline, and why.
+void add_excuses(const Result& result, boost::json::object& out);
 boost::json::object to_json(const ShopFigures& shops);
 boost::json::value json_seconds(double time);
 

@@ -135,6 +135,17 @@ std::string network_overhead(const Overhead& overhead) {
 
 }  // namespace
 
+std::string excuses(const Result& result) {
+  std::string text = fmt::format("{} of {} payments", result.excused, result.payments);
+  if (result.excused == 0) return text;
+  std::vector<std::string> reasons;
+  for (const auto& [reason, times] : result.excused_by_reason)
+    reasons.push_back(fmt::format("{} {}", times, reason));
+  return fmt::format("{}, or {} ({})", text,
+                     percent(static_cast<double>(result.excused) / static_cast<double>(result.payments)),
+                     fmt::join(reasons, ", "));
+}
+
 std::string summary(const ShopFigures& shops) {
   return fmt::format(
       "{} covered beside a rival; {} sales, {} shown after their block; {} gaps; {} unsettled again",
@@ -149,9 +160,7 @@ std::string summary(const Result& result) {
           times_line("at 99% of nodes", result.reach99_seconds) +
           times_line("at every node", result.reach100_seconds);
   if (result.catch_up_seconds) text += line("caught up in", seconds(*result.catch_up_seconds));
-  if (result.excused > 0)
-    text += line("had no deadline",
-                 fmt::format("{} (settled, wiped, cut off for good, or due after the run)", result.excused));
+  if (result.excused > 0) text += line("had no deadline", excuses(result));
   if (const auto& overhead = result.overhead) {
     text +=
         line("overhead", fmt::format("home {}   network {}", overhead->home ? percent(*overhead->home) : "-",

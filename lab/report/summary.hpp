@@ -8,6 +8,8 @@ namespace larkspur::lab {
 // The figures, then the verdict.
 std::string summary(const Result& result);
 // How often a shop's promises were put to the test, without a line break.
+// How many payments had no deadline, and why.
+std::string excuses(const Result& result);
 std::string summary(const ShopFigures& shops);
 // That every promise was kept; or which were not, with examples and the command that replays the run.
 std::string verdict(const Result& result);

@@ -9,6 +9,7 @@ namespace {
 
 // Each scenario makes about this many deliveries at most, which keeps a seed to tens of milliseconds.
 constexpr double kDeliveryBudget = 20'000;
+constexpr double kLongRunShare = 0.02;
 
 // In hundredths, so that a printed scenario is easy to read and to edit.
 double draw(Dice& dice, double low, double high) { return std::round(dice.uniform(low, high) * 100) / 100; }
@@ -182,9 +183,55 @@ void draw_searcher(Scenario& scenario) {
   scenario.adversaries.push_back({.behaviour = {.role = Role::kSearcher}, .program = to_hex(program)});
 }
 
+// Minutes of a chain with reorganisations, in which home nodes sleep for long and public nodes restart by
+// turns. A seed like this costs as much as ten others.
+Scenario draw_long_run(std::uint64_t seed, Cheats cheats) {
+  Dice dice(seed, "swarm long run");
+  const double seconds = draw(dice, 200, 600);
+  Scenario scenario{.name = "swarm", .seed = seed, .drain = 45};
+  scenario.network.public_nodes = dice.between(4, 10);
+  scenario.network.home_nodes = dice.between(4, 10);
+  if (dice.chance(0.5)) scenario.network.home_mbit = {12, 1};
+  scenario.load = {{.seconds = seconds,
+                    .rate = draw(dice, 600 / seconds, 2000 / seconds),
+                    .duplicate = 0.02,
+                    .double_spend = 0.01}};
+  scenario.chain = {.interval = draw(dice, 4, 15),
+                    .confirms_after = draw(dice, 5, 60),
+                    .fresh_funds = 0.2,
+                    .keys = 4,
+                    .reorg_chance = draw(dice, 0.05, 0.3),
+                    .reorg_wait = 35,
+                    .unrelayed = 0.1};
+  scenario.protocol["sender_cap"] = "65536";
+  scenario.faults = {{.at = draw(dice, 0, 60),
+                      .seconds = draw(dice, 60, 240),
+                      .kind = FaultKind::kPause,
+                      .among = Among::kHome,
+                      .share = 0.15,
+                      .every = draw(dice, 40, 120),
+                      .varies = true},
+                     {.at = draw(dice, 0, 60),
+                      .seconds = draw(dice, 2, 20),
+                      .kind = dice.pick<FaultKind>({FaultKind::kCrash, FaultKind::kPowerLoss}),
+                      .among = Among::kPublic,
+                      .share = 0.15,
+                      .every = draw(dice, 20, 60)}};
+  if (dice.chance(0.5)) {
+    scenario.spam = {.kind = SpamKind::kConflicts,
+                     .rate = 1000 / seconds,
+                     .seconds = seconds,
+                     .spends = dice.pick<std::uint32_t>({2, 3, 30})};
+  }
+  if (cheats == Cheats::kAlways) scenario.overspenders.push_back({.accounts = 12, .seconds = seconds});
+  return scenario;
+}
+
 }  // namespace
 
 Scenario random_scenario(std::uint64_t seed, Cheats cheats) {
+  if (cheats != Cheats::kNever && Dice(seed, "swarm length").chance(kLongRunShare))
+    return draw_long_run(seed, cheats);
   Dice dice(seed, "swarm");
   Scenario scenario{.name = "swarm", .seed = seed, .network = draw_network(dice), .load = {}};
   const Scenario::Network& network = scenario.network;

@@ -11,7 +11,8 @@ enum class Cheats : std::uint8_t {
   kAlways,  // with the chain's ledger and overspenders, and mostly with reorganisations
 };
 
-// The same seed gives the same scenario, which has that seed.
+// The same seed gives the same scenario, which has that seed. Unless cheats are `kNever`, one in fifty is
+// a run of several minutes instead.
 Scenario random_scenario(std::uint64_t seed, Cheats cheats = Cheats::kSometimes);
 
 }  // namespace larkspur::lab

@@ -70,6 +70,8 @@ void Simulation::run(const std::function<void(double)>& progress) {
   graph.finish();
   chain.finish();
   hear_witnesses();
+  for (NodeIndex node = 0; node < stage_.nodes(); ++node)
+    record.outbound.push_back(hosts_[node]->outbound_history());
   record.deliveries = [this](NodeIndex node, std::vector<Delivery>& out) {
     hosts_[node]->pool().deliveries(out);
   };

@@ -6,35 +6,66 @@
 namespace larkspur::lab {
 namespace {
 
-TEST(Settlement, ItEndsOnlyTheDeadlinesThatLieAfterIt) {
-  for (const auto& [settled, broken] :
+TEST(Settlement, BeingReplacedEndsOnlyTheDeadlinesThatLieAfterIt) {
+  for (const auto& [replaced, broken] :
        {std::pair(10.9, ""), {11.1, "late"}, {30.9, "late"}, {31.1, "lost late"}}) {
     ChainedRun run;
     const TxIndex tx = run.acknowledge(2, 1);
     run.deliver_to_all_but(tx, 2, {5});
-    run.block(settled, {tx});
-    EXPECT_EQ(run.broken(), broken) << settled;
+    run.block(replaced, {}, {tx});
+    EXPECT_EQ(run.broken(), broken) << replaced;
+    EXPECT_EQ(run.result().excused_by_reason["replaced"], replaced < 31 ? 1 : 0);
   }
 }
 
-TEST(Settlement, AQuickChainLeavesASlowRelayInTheFigures) {
+TEST(Settlement, AQuickChainDoesNotExcuseASlowRelay) {
   ChainedRun run;
   const TxIndex tx = run.acknowledge(2, 1);
   run.deliver_to_all_but(tx, 2, {5});
   run.deliver(tx, 21, {5});
   run.block(3, {tx});
   EXPECT_EQ(run.result().reach99_seconds->max, 20);
-  EXPECT_EQ(run.result().excused, 1);
+  EXPECT_EQ(run.result().excused, 0);
+  EXPECT_EQ(run.broken(), "late");
+  EXPECT_EQ(run.rules(), "though_confirmed 1");
 }
 
-TEST(Settlement, ANodeThatReturnsOwesOnlyWhatStaysUnsettled) {
+TEST(Settlement, ANodeThatReturnsOwesNothingThatIsReplaced) {
   for (const auto& [settled, broken] : {std::pair(40.0, ""), {79.0, ""}, {81.0, "lost"}}) {
     ChainedRun run;
     run.fault(FaultKind::kCrash, 0, 50, {5});
     const TxIndex tx = run.acknowledge(2, 1);
     run.deliver_to_all_but(tx, 2, {5});
-    run.block(settled, {tx});
+    run.block(settled, {}, {tx});
     EXPECT_EQ(run.broken(), broken) << settled;
+  }
+}
+
+TEST(Settlement, ANodeThatReturnsOwesWhatWasConfirmedMeanwhileUnlessItIsBrandNew) {
+  struct Case {
+    FaultKind kind;
+    double confirmed;
+    std::string broken;
+  };
+  for (const auto& [kind, confirmed, broken] :
+       {Case{FaultKind::kCrash, 49, "lost"}, {FaultKind::kWipe, 49, ""}, {FaultKind::kWipe, 51, "lost"}}) {
+    ChainedRun run;
+    run.fault(kind, 0, 50, {5});
+    const TxIndex tx = run.acknowledge(2, 1);
+    run.deliver_to_all_but(tx, 2, {5});
+    run.block(confirmed, {tx});
+    EXPECT_EQ(run.broken(), broken) << confirmed;
+  }
+}
+
+TEST(Settlement, TheSenderAloneMustBringBackWhatADroppedBlockHadReplaced) {
+  for (const auto& [arrives, broken] : {std::pair(51.9, ""), {52.1, "lost"}}) {
+    ChainedRun run;
+    const TxIndex tx = run.acknowledge(2, 1);
+    run.block(1.5, {}, {tx});
+    run.drop(20, {tx});
+    run.deliver_to_all_but(tx, arrives);
+    EXPECT_EQ(run.broken(), broken) << arrives;
   }
 }
 

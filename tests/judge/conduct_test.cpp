@@ -93,6 +93,17 @@ TEST(Explicit, OrWhenThatNodesPoolIsHalfFull) {
   EXPECT_EQ(run.broken(), "");
 }
 
+TEST(Explicit, AHalfFullPoolExcusesOnlyRefusalsForWantOfRoom) {
+  for (const std::string code :
+       {"pool-full", "queue-full", "fee-too-low", "conflict", "unfunded", "bad-expiry", "disk-failed"}) {
+    MadeUpRun run({"network.pool_mb=0.01"});
+    for (int held = 0; held < 6; ++held) run.deliver_to_all_but(run.acknowledge(3, 1, 1000), 2);
+    run.submit(2, 5, 5, code);
+    EXPECT_EQ(run.broken(), code.ends_with("-full") || code == "fee-too-low" ? "" : "refused_needlessly")
+        << code;
+  }
+}
+
 TEST(Explicit, OrAsPoolFullWhenPublicNodesPoolsAreHalfFull) {
   const auto verdict = [](const std::string& refusal, int held_elsewhere) {
     MadeUpRun run({"network.pool_mb=0.01"});
@@ -109,22 +120,38 @@ TEST(Explicit, OrAsPoolFullWhenPublicNodesPoolsAreHalfFull) {
   EXPECT_EQ(verdict("queue-full", 6), "refused_needlessly");
 }
 
-TEST(Explicit, ButOneFullPeerOfTwoIsNotMostUnlessAFaultMayHaveTakenTheOther) {
-  for (const bool fault : {false, true}) {
-    MadeUpRun run({"network.pool_mb=0.01"});
-    if (fault) run.fault(FaultKind::kPause, 4, 5.5, {1});
-    run.submit(2, 5, 5, "pool-full");
-    for (int held = 0; held < 6; ++held) {
-      const TxIndex tx = run.acknowledge(3, 1, 1000);
-      run.deliver_to_all_but(tx, 2, {1, 2});
-      run.deliver(tx, 6, {1, 2});
-    }
-    EXPECT_EQ(run.broken(), fault ? "" : "refused_needlessly");
+// Node 2 refuses at 5 s, when node 0 is half full and node 1 is not.
+MadeUpRun refusing_beside_one_full_peer() {
+  MadeUpRun run({"network.pool_mb=0.01"});
+  run.submit(2, 5, 5, "pool-full");
+  for (int held = 0; held < 6; ++held) {
+    const TxIndex tx = run.acknowledge(3, 1, 1000);
+    run.deliver_to_all_but(tx, 2, {1, 2});
+    run.deliver(tx, 6, {1, 2});
+  }
+  return run;
+}
+
+TEST(Explicit, ButOneFullPeerOfTwoIsNotMostUnlessAFaultHasTakenTheOther) {
+  for (const auto& [paused, broken] : {std::pair(1U, ""), {4U, "refused_needlessly"}}) {
+    MadeUpRun run = refusing_beside_one_full_peer();
+    run.fault(FaultKind::kPause, 4, 5.5, {paused});
+    EXPECT_EQ(run.broken(), broken);
+  }
+}
+
+TEST(Explicit, WhereTheLinksAreKnownOnlyTheNodesOwnPeersCount) {
+  for (const auto& [other_left, broken] : {std::pair(4900ms, ""), {5100ms, "refused_needlessly"}}) {
+    MadeUpRun run = refusing_beside_one_full_peer();
+    run.record.outbound.resize(run.plan.nodes.size());
+    run.record.outbound[2] = {{0, {0s, kForever}}, {1, {0s, other_left}}};
+    EXPECT_EQ(run.broken(), broken);
   }
 }
 
 TEST(Explicit, OrOnceThatNodesDiskHasFailed) {
-  MadeUpRun run = refusing();
+  MadeUpRun run;
+  run.submit(2, 5, 5, "disk-failed");
   run.record.failed_disks = {{2, from_seconds(6)}, {3, from_seconds(0)}};
   EXPECT_EQ(run.broken(), "refused_needlessly");
   run.record.failed_disks[2] = from_seconds(4);

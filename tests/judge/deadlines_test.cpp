@@ -165,7 +165,7 @@ TEST(Deadlines, WhatAWipedSenderAcknowledgedIsExcusedUnlessAnotherPoolGetsIt) {
   run.deliver(run.acknowledge(2, 1), 1.5, {2});
   run.fault(kWipe, 2, 5, {2});
   EXPECT_EQ(run.broken(), "");
-  EXPECT_EQ(run.result().excused, 1);
+  EXPECT_EQ(run.result().excused_by_reason["no_source"], 1);
   EXPECT_EQ(with(run, 3, {0}), "lost late");
   EXPECT_EQ(with(run, 50, {0}), "lost late");
 }
@@ -192,6 +192,30 @@ TEST(Deadlines, TheAcknowledgementOfARepeatIsAPromiseToo) {
   const TxIndex repeat = run.acknowledge(3, 8);
   run.plan.submissions[repeat].tx = 0;
   EXPECT_EQ(run.broken(), "lost late");
+}
+
+TEST(Deadlines, ButARepeatOfWhatHasGotOutStartsNoNewClock) {
+  MadeUpRun run = reaching_all_but({5});
+  run.fault(kCrash, 0, 20, {5});
+  run.plan.submissions[run.acknowledge(3, 21)].tx = 0;
+  EXPECT_EQ(with(run, 50, {5}), "");
+  EXPECT_EQ(with(run, 50.01, {5}), "lost");
+  EXPECT_EQ(run.result().payments, 1);
+  EXPECT_EQ(run.result().excused, 0);
+}
+
+TEST(Deadlines, HostilePeersExcuseANodeOnlyWhileTheyHoldAllItsOutboundSlots) {
+  const auto verdict = [](int hostile_links, double delivered) {
+    MadeUpRun run = reaching_all_but({5}, 1, {"network.public=3", "network.home=3", "network.outbound=2"});
+    run.plan.nodes[0].behaviour.role = run.plan.nodes[1].behaviour.role = Role::kWithholder;
+    run.record.outbound.resize(run.plan.nodes.size());
+    run.record.outbound[5] = {{0, {0s, kForever}}, {1, {0s, 40s}}};
+    run.record.outbound[5].resize(hostile_links);
+    return with(run, delivered, {5});
+  };
+  EXPECT_EQ(verdict(1, 70), "lost late");
+  EXPECT_EQ(verdict(2, 70), "");
+  EXPECT_EQ(verdict(2, 70.01), "lost");
 }
 
 TEST(Deadlines, ALinkIsExcusedOnlyIfThePayloadAloneIsTooMuchForIt) {

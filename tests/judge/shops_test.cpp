@@ -110,10 +110,10 @@ TEST(SilentRival, OnlyABlockThatChoosesBetweenThePayersSpendsEndsTheClock) {
 }
 
 TEST(MissedSale, AConfirmedPaymentMustShowWithinThirtySecondsOfItsBlock) {
-  for (const auto& [shown, broken] : {std::pair(34.9, ""), {35.1, "missed_sale"}}) {
+  for (const auto& [shown, missed] : {std::pair(34.9, 0), {35.1, 1}}) {
     ShopRun run;
     run.tell(5, shown, run.sale(), kConfirmed);
-    EXPECT_EQ(run.broken(), broken) << shown;
+    EXPECT_EQ(run.count(Broken::kMissedSale), missed) << shown;
     EXPECT_EQ(run.result().shops->sales_after_block, 1);
     EXPECT_NEAR(to_seconds(run.result().shops->longest_after_block), shown - 5, 0.001);
   }
@@ -121,11 +121,11 @@ TEST(MissedSale, AConfirmedPaymentMustShowWithinThirtySecondsOfItsBlock) {
 
 TEST(MissedSale, ANodeThatWasAwayHasThirtySecondsFromItsReturn) {
   for (const FaultKind kind : {FaultKind::kCrash, FaultKind::kPause, FaultKind::kPartition}) {
-    for (const auto& [shown, broken] : {std::pair(79.9, ""), {80.1, "missed_sale"}}) {
+    for (const auto& [shown, missed] : {std::pair(79.9, 0), {80.1, 1}}) {
       ShopRun run;
       run.fault(kind, 6, 50, {1, 5});
       run.tell(5, shown, run.sale(), kConfirmed);
-      EXPECT_EQ(run.broken(), broken) << shown;
+      EXPECT_EQ(run.count(Broken::kMissedSale), missed) << shown;
     }
   }
 }
@@ -160,14 +160,14 @@ TEST(MissedSale, APaymentThatNobodyHoldsMustBeReportedAsAGap) {
 }
 
 TEST(MissedSale, AGapIsWrongOnlyWhileAConnectedNodeHoldsThePayment) {
-  for (const auto& [back, rules] : {std::pair(9.9, "needless_gap 1"), {10.1, ""}}) {
+  for (const auto& [back, needless] : {std::pair(9.9, 1), {10.1, 0}}) {
     ShopRun run;
     run.fault(FaultKind::kCrash, 3, back, {0});
     const TxIndex tx = run.acknowledge(0, 1);
     run.deliver(tx, 2, {0});
     run.block(2.5, {tx});
     run.tell(5, 20, tx, kGap);
-    EXPECT_EQ(run.rules(), rules) << back;
+    EXPECT_EQ(run.result().violations.by_rule().count("needless_gap"), needless) << back;
   }
 }
 
@@ -175,7 +175,7 @@ TEST(MissedSale, ANodeThatHasJustReturnedMayNotGiveUpAtOnce) {
   ShopRun run;
   run.fault(FaultKind::kCrash, 6, 50, {5});
   run.tell(5, 50.1, run.sale(), kGap);
-  EXPECT_EQ(run.rules(), "needless_gap 1");
+  EXPECT_EQ(run.result().violations.by_rule().at("needless_gap"), 1);
 }
 
 TEST(StaleAnswer, WhatADroppedBlockSettledMustBeTakenBackWithinASecond) {
@@ -216,7 +216,9 @@ TEST(StaleAnswer, NothingMayShowAsConfirmedBeforeABlockSaysSo) {
 TEST(StaleAnswer, APaymentThatIsUnsettledAgainMustReachTheNodesThatLackIt) {
   for (const auto& [arrives, lost] : {std::pair(51.9, 0), {52.1, 1}}) {
     ShopRun run;
-    const TxIndex tx = run.sale();
+    const TxIndex tx = run.acknowledge(2, 1);
+    run.deliver_to_all_but(tx, 2, {5});
+    run.block(4, {}, {tx});
     run.drop(20, {tx});
     run.deliver(tx, arrives, {5});
     EXPECT_EQ(run.count(Broken::kLost), lost) << arrives;

@@ -183,6 +183,17 @@ TEST(Plan, ASignedSubmissionIsValidUnlessItBreaksItsOneRule) {
   EXPECT_EQ(flaws.size(), refusals.size() + 1);
 }
 
+TEST(Plan, ARecurringFaultStrikesAtItsTimeAndThenAtRandomUntilTheLoadEnds) {
+  const Plan plan =
+      plan_with({"load.seconds=1005", "load.rate=0", "fault.at=5", "fault.seconds=7", "fault.every=2"});
+  const std::vector<Fault>& strikes = plan.faults.all();
+  EXPECT_EQ(strikes.front().span.begin, 5s);
+  EXPECT_LT(strikes.back().span.begin, plan.load_end);
+  EXPECT_NEAR(static_cast<double>(strikes.size()), 500, 75);
+  EXPECT_NE(strikes.front().nodes, strikes.back().nodes);
+  for (const Fault& strike : strikes) EXPECT_NEAR(to_seconds(strike.span.end - strike.span.begin), 7, 1e-5);
+}
+
 TEST(FaultSchedule, AgreesWithSteppingThroughOverlappingFaults) {
   Dice dice(1, "test");
   for (int round = 0; round < 200; ++round) {

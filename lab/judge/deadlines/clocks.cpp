@@ -25,11 +25,15 @@ void lower_to(Tick& shared, Tick value) {
   }
 }
 
-std::vector<Holder> find_holders(const Evidence& evidence) {
+std::vector<Holder> find_holders(const Evidence& evidence, std::span<const Promise> promises) {
   std::vector<Holder> holders;
   const auto& cohorts = evidence.cohorts.all();
   const auto stays = [](const Cohort& cohort) { return cohort.away.empty(); };
-  if (std::ranges::all_of(cohorts, stays) && evidence.record.settlements.undone.empty()) return holders;
+  const auto is_repeat = [&](const Promise& promise) { return promise.submission != promise.tx; };
+  if (std::ranges::all_of(cohorts, stays) && evidence.record.settlements.undone.empty() &&
+      std::ranges::none_of(promises, is_repeat)) {
+    return holders;
+  }
   tbb::enumerable_thread_specific<Stream> streams([&] { return Stream(evidence); });
   for (const Cohort& cohort : cohorts) {
     const std::size_t first = holders.size();
@@ -52,20 +56,22 @@ std::vector<Holder> find_holders(const Evidence& evidence) {
 
 class Clockwork {
  public:
-  explicit Clockwork(const Evidence& evidence) : evidence_(evidence), holders_(find_holders(evidence)) {
+  Clockwork(const Evidence& evidence, std::span<const Promise> promises)
+      : evidence_(evidence), holders_(find_holders(evidence, promises)) {
     for (const Fault& fault : evidence.cohorts.faults().all()) {
       if (!fault.nodes.empty()) fault_ends_.insert(fault.span.end);
     }
     returns_ = fault_ends_;
     for (const Cohort& cohort : evidence.cohorts.all()) {
       for (const Span& span : cohort.too_slow) returns_.insert(span.end);
+      for (const Span& span : cohort.eclipsed) returns_.insert(span.end);
     }
     returns_.erase(kForever);
   }
 
   void wind(Promise& promise) const {
     const Cohort& sender = evidence_.cohorts.of(promise.sender);
-    const Duration ends = std::max(promise.acknowledged, std::min(settled(promise), first_expiry(promise)));
+    const Duration ends = std::max(promise.acknowledged, std::min(replaced(promise), first_expiry(promise)));
     std::set<Duration> starts(returns_.upper_bound(promise.acknowledged), returns_.upper_bound(ends));
     starts.insert(promise.acknowledged);
     // What a wiped sender left in somebody's stem is owed from whenever it shows in a pool.
@@ -78,23 +84,33 @@ class Clockwork {
     Duration earliest = promise.acknowledged;
     for (const Duration start : starts) {
       if (start < earliest) continue;
-      if ((promise.to_most = clock(promise, start, kReach99Limit))) break;
+      const auto to_most = clock(promise, start, kReach99Limit);
+      if (to_most) promise.to_most = *to_most;
+      if (to_most || to_most.error() == kGotOut) break;
       earliest = sender.present_from(wiped(promise, start) ? start : sender.away_from(start));
     }
     for (const Duration start : starts) {
-      if (const auto to_all = clock(promise, start, kReachAllLimit)) promise.to_all.push_back(*to_all);
+      const auto to_all = clock(promise, start, kReachAllLimit);
+      if (to_all) promise.to_all.push_back(*to_all);
+      promise.excuse = to_all ? kRunEnded : to_all.error();
     }
     const std::vector<Settling> history = evidence_.record.settlements.history(promise.tx);
-    for (std::size_t index = 0; index < history.size() && history[index].dropped_by != 0; ++index) {
-      const BlockNumber next = index + 1 < history.size() ? history[index + 1].in : 0;
-      if (const auto again = clock_after_reorganisation(promise, history[index].dropped_by, next))
+    for (auto undone = history.begin(); undone != history.end() && undone->dropped_by != 0; ++undone) {
+      const auto next = std::ranges::find(std::next(undone), history.end(), false, &Settling::confirmed);
+      if (const auto again =
+              clock_after_reorganisation(promise, undone->dropped_by, next == history.end() ? 0 : next->in))
         promise.to_all.push_back(*again);
     }
+    if (replaced(promise) != kForever) promise.excuse = kReplaced;
+    if (std::ranges::any_of(promise.to_all, &Clock::binding)) promise.excuse = {};
   }
 
  private:
-  Duration settled(const Promise& promise) const {
-    return evidence_.record.settlements.settled_at(promise.tx);
+  static constexpr std::string_view kReplaced = "replaced", kGotOut = "repeat", kNoSource = "no_source",
+                                    kOverCap = "over_cap", kExpired = "expired", kRunEnded = "run_ended";
+
+  Duration replaced(const Promise& promise) const {
+    return evidence_.record.settlements.replaced_at(promise.tx);
   }
   Duration first_expiry(const Promise& promise) const {
     return from_tick(evidence_.catalogue[promise.tx].expires) -
@@ -106,8 +122,10 @@ class Clockwork {
     return sender.disk_at(by) != sender.disk_at(promise.acknowledged);
   }
 
-  std::optional<Clock> clock(const Promise& promise, Duration start, Duration allowed) const {
-    if (start >= settled(promise)) return std::nullopt;
+  // Or why none runs.
+  tl::expected<Clock, std::string_view> clock(const Promise& promise, Duration start,
+                                              Duration allowed) const {
+    if (start >= replaced(promise)) return tl::unexpected(kReplaced);
     std::vector<Span> suspensions;
     for (const Fault& partition : evidence_.cohorts.partitions()) {
       if (std::chrono::abs(promise.acknowledged - partition.span.begin) <= kNearPartition)
@@ -118,34 +136,41 @@ class Clockwork {
     Duration counted_to = start;
     for (const Span& span : suspensions) {
       if (span.begin >= deadline || span.end <= counted_to) continue;
-      if (span.end == kForever) return std::nullopt;
+      if (span.end == kForever) return tl::unexpected(kRunEnded);
       deadline += span.end - std::max(span.begin, counted_to);
       counted_to = span.end;
     }
-    if (!has_source(promise, start, deadline) || over_cap_.during(promise.tx, start, deadline))
-      return std::nullopt;
-
-    if (deadline >= first_expiry(promise)) return std::nullopt;
-    const bool unsettled = deadline <= settled(promise);
-    return Clock{start, deadline, unsettled && deadline <= evidence_.record.end,
-                 unsettled && start > promise.acknowledged && fault_ends_.contains(start)};
+    if (is_needless_repeat(promise, start, deadline)) return tl::unexpected(kGotOut);
+    if (!has_source(promise, start, deadline)) return tl::unexpected(kNoSource);
+    if (over_cap_.during(promise.tx, start, deadline)) return tl::unexpected(kOverCap);
+    if (deadline >= first_expiry(promise)) return tl::unexpected(kExpired);
+    const bool stands = deadline <= replaced(promise);
+    return Clock{start, deadline, stands && deadline <= evidence_.record.end,
+                 stands && start > promise.acknowledged && fault_ends_.contains(start)};
   }
 
   std::optional<Clock> clock_after_reorganisation(const Promise& promise, BlockNumber dropped_by,
-                                                  BlockNumber settled_again) const {
+                                                  BlockNumber replaced_in) const {
     const Settlements& settlements = evidence_.record.settlements;
     const Duration made = settlements.made_at(dropped_by);
     const Duration start =
         std::max(promise.acknowledged, made + from_seconds(evidence_.plan.scenario.chain.spread));
     const Duration deadline = start + kReachAllLimit;
+    if (is_needless_repeat(promise, start, deadline)) return std::nullopt;
     const auto keeps_it_back = [&](const Fault& partition) { return partition.span.touches(made, deadline); };
     if (deadline >
-            std::min({settlements.made_at(settled_again), evidence_.record.end, first_expiry(promise)}) ||
+            std::min({settlements.made_at(replaced_in), evidence_.record.end, first_expiry(promise)}) ||
         std::ranges::any_of(evidence_.cohorts.partitions(), keeps_it_back) ||
-        over_cap_.during(promise.tx, start, deadline) || !has_holder(promise, start, start, deadline)) {
+        over_cap_.during(promise.tx, start, deadline) || !has_source(promise, start, deadline)) {
       return std::nullopt;
     }
     return Clock{start, deadline, true};
+  }
+
+  // Whether a repeat would start this clock, of a transaction that has got out.
+  bool is_needless_repeat(const Promise& promise, Duration start, Duration deadline) const {
+    return promise.submission != promise.tx && start == promise.acknowledged &&
+           has_holder(promise, start, start, deadline);
   }
 
   bool has_source(const Promise& promise, Duration start, Duration deadline) const {
@@ -167,7 +192,8 @@ class Clockwork {
   OverCap over_cap_{evidence_};
   std::vector<Holder> holders_;
   std::set<Duration> fault_ends_;
-  std::set<Duration> returns_;  // those, and the moments when a slow link has worked off its queue
+  std::set<Duration>
+      returns_;  // those, and the moments when a slow link has worked off its queue or an eclipse ends
 };
 
 }  // namespace
@@ -186,7 +212,7 @@ std::vector<Promise> find_promises(const Evidence& evidence) {
     const Duration disk_ends = disk < sender.wipes.size() ? sender.wipes[disk] - Duration{1} : kForever;
     promises.push_back({index, submission.tx, submission.node, std::min(answer.answered, disk_ends)});
   }
-  const Clockwork clockwork(evidence);
+  const Clockwork clockwork(evidence, promises);
   tbb::parallel_for_each(promises, [&](Promise& promise) { clockwork.wind(promise); });
   return promises;
 }

@@ -2,9 +2,12 @@
 //
 // A clock needs a source: the sender, present with its disk from start to deadline, or an honest node that
 // had the transaction by the time the sender left and that stays connected. No clock outlasts the
-// transaction, and none binds if the chain settles that first. None runs while its payer is over the cap.
+// transaction, and none binds if the chain replaces that first. None runs while its payer is over the cap.
 //
-// A reorganisation that leaves it unsettled again starts one more clock to all nodes, if some pool holds it.
+// A block that confirms the transaction ends no clock. That is more than promise 2 asks, but a shop is owed
+// the payment all the same, and otherwise a quick chain would excuse a slow relay.
+//
+// A reorganisation that leaves it unsettled again starts one more clock to all nodes.
 #pragma once
 
 #include "lab/judge/deadlines/streams.hpp"
@@ -15,11 +18,11 @@ namespace larkspur::lab {
 struct Clock {
   Duration start{};
   Duration deadline{};
-  bool binding = false;      // the run lasted, and the transaction was unsettled, until the deadline
+  bool binding = false;      // the run lasted, and the transaction was not replaced, until the deadline
   bool after_fault = false;  // a heal, restart or resume started it
 };
 
-// Every acknowledgement is a promise, that of a duplicate too.
+// Every acknowledgement is a promise. That of a repeat starts no clock if the transaction has got out.
 struct Promise {
   TxIndex submission = 0;
   TxIndex tx = 0;
@@ -27,9 +30,10 @@ struct Promise {
   Duration acknowledged{};
   std::optional<Clock> to_most;  // 99% within 10 s
   std::vector<Clock> to_all;     // within 30 s of the acknowledgement and of each later return, in order
+  std::string_view excuse;       // if none of those binds: why not
 };
 
-// In order of submission. Reads the streams, if any sender was ever away.
+// In order of submission. Reads the streams, if any sender was ever away or repeated a payment.
 std::vector<Promise> find_promises(const Evidence& evidence);
 
 }  // namespace larkspur::lab

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "lab/judge/deadlines/occupancy.hpp"
 #include "lab/judge/deadlines/overload.hpp"
 #include "lab/judge/record/limits.hpp"
 
@@ -30,6 +31,15 @@ void extend(std::vector<Span>& spans, Span next) {
   }
 }
 
+std::vector<Span> find_eclipses(const Plan& plan, const Record& record, NodeIndex node) {
+  if (record.outbound.empty()) return {};
+  std::vector<std::pair<Span, std::size_t>> hostile;
+  for (const auto& [peer, span] : record.outbound[node]) {
+    if (!plan.nodes[peer].honest()) hostile.emplace_back(span, 1);
+  }
+  return Occupancy(hostile).above(plan.scenario.network.outbound - 1);
+}
+
 }  // namespace
 
 std::size_t Cohort::disk_at(Duration at) const { return std::ranges::upper_bound(wipes, at) - wipes.begin(); }
@@ -51,12 +61,13 @@ Cohorts::Cohorts(const Plan& plan, const Record& record)
     if (fault.kind == FaultKind::kPartition && cuts) partitions_.push_back(fault);
   }
 
-  std::map<std::tuple<NodeKind, double, std::vector<std::uint32_t>>, std::uint32_t> places;
+  std::map<std::tuple<NodeKind, double, std::vector<std::uint32_t>, std::vector<Span>>, std::uint32_t> places;
   for (NodeIndex node = 0; node < plan.nodes.size(); ++node) {
     if (!plan.nodes[node].honest()) continue;
+    const std::vector<Span> eclipses = find_eclipses(plan, record, node);
     const auto [place, is_new] = places.try_emplace(
-        {plan.nodes[node].kind, plan.nodes[node].mbit.down_mbit, faults_.of(node)}, places.size());
-    if (is_new) cohorts_.emplace_back();
+        {plan.nodes[node].kind, plan.nodes[node].mbit.down_mbit, faults_.of(node), eclipses}, places.size());
+    if (is_new) cohorts_.push_back({.eclipsed = eclipses});
     cohorts_[index_[node] = place->second].nodes.push_back(node);
   }
   for (Cohort& cohort : cohorts_) {
@@ -82,6 +93,9 @@ bool Cohorts::connected(const Cohort& cohort, const Cohort& sender, Duration fir
 void Cohorts::find_absences(const Plan& plan) {
   std::set<Duration> edges{Duration::min(), kForever};
   for (const Fault& fault : faults_.all()) edges.insert({fault.span.begin, fault.span.end});
+  for (const Cohort& cohort : cohorts_) {
+    for (const Span& span : cohort.eclipsed) edges.insert({span.begin, span.end});
+  }
   for (auto edge = edges.begin(); *edge != kForever; ++edge) {
     const Span span{*edge, *std::next(edge)};
     for (Cohort& cohort : cohorts_) {
@@ -95,7 +109,9 @@ void Cohorts::find_absences(const Plan& plan) {
       };
       const bool stopped = !faults_.running(cohort.nodes[0], span.begin);
       if (stopped) extend(cohort.stopped, span);
-      if (stopped || std::ranges::none_of(cohorts_, serves)) extend(cohort.away, span);
+      if (stopped || any_touches(cohort.eclipsed, span.begin, span.begin) ||
+          std::ranges::none_of(cohorts_, serves))
+        extend(cohort.away, span);
     }
   }
 }
@@ -117,9 +133,14 @@ void Cohorts::find_slow_spans(const Plan& plan, const Record& record, Cohort& co
     if (submission.tx != tx || !answer.acknowledged()) continue;
     Duration at = reachable_from(submission.node, answer.answered);
     if (at == answer.answered) fresh.push_back({at, submission.size});
-    // Once, and again after each wipe, for as long as it lives.
+    // Once, and again after each wipe, for as long as it is owed.
     const Duration expires = answer.answered + std::chrono::minutes(kWalletExpiry);
-    while (at < std::min(expires, record.settlements.finally_settled_at(tx))) {
+    const Duration settled = record.settlements.finally_settled_at(tx);
+    const auto is_owed = [&] {
+      return at < settled || (settled != kForever && record.settlements.confirmed[tx] &&
+                              cohort.born(cohort.disk_at(at)) <= settled);
+    };
+    while (at < expires && is_owed()) {
       with_backlogs.push_back({at, submission.size});
       const std::size_t disk = cohort.disk_at(at);
       at = disk < cohort.wipes.size() ? reachable_from(submission.node, cohort.wipes[disk]) : kForever;

@@ -9,12 +9,17 @@ namespace larkspur::lab {
 struct Cohort {
   std::vector<NodeIndex> nodes;
   std::vector<Span> stopped;    // down or paused
-  std::vector<Span> away;       // stopped, or with no honest public node running on its side; in order, apart
+  std::vector<Span> eclipsed;   // hostile peers hold all of its outbound slots
+  std::vector<Span> away;       // either, or with no honest public node running on its side; in order, apart
   std::vector<Span> too_slow;   // its link can't carry the payload, or a backlog in the time allowed
   std::vector<Duration> wipes;  // when each began, in order
 
   std::size_t disks() const { return wipes.size() + 1; }
   std::size_t disk_at(Duration at) const;
+  // When a node first ran on this disk.
+  Duration born(std::size_t disk) const {
+    return disk == 0 ? Duration::min() : present_from(wipes[disk - 1]);
+  }
   // The first moment from `at` on at which it is away (kForever if none), and at which it is not.
   Duration away_from(Duration at) const;
   Duration present_from(Duration at) const;

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "lab/judge/deadlines/cohorts.hpp"
+#include "lab/judge/deadlines/occupancy.hpp"
 #include "lab/judge/record/result.hpp"
 
 namespace larkspur::lab {
@@ -50,20 +51,6 @@ struct Evidence {
 // payment. From then on it excuses no refusal, whether or not the node has set it aside.
 Duration unaffordable_from(const Evidence& evidence, NodeIndex node, std::size_t disk, TxIndex tx);
 
-// The bytes in a node's pool over time. Its own payments count from their acknowledgement, and all until it
-// has taken the block that settles them.
-class Occupancy {
- public:
-  // Each entry holds its bytes over a span.
-  explicit Occupancy(const std::vector<std::pair<Span, std::size_t>>& entries);
-
-  std::size_t most(Duration first, Duration last) const;
-  std::vector<Span> above(std::size_t bytes) const;
-
- private:
-  std::map<Duration, std::int64_t> from_;
-};
-
 // Reads streams one after another, in the same memory.
 class Stream {
  public:
@@ -76,6 +63,8 @@ class Stream {
   std::span<const Tick> arrivals(std::size_t disk) const { return arrivals_[disk]; }
   std::size_t deliveries() const { return deliveries_.size(); }
   std::uint64_t bytes() const { return bytes_; }
+  // The bytes in its pool. Its own payments count from their acknowledgement, and all until it has taken the
+  // block that settles them.
   Occupancy occupancy() const;
 
  private:

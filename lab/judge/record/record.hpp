@@ -68,6 +68,12 @@ struct MessageBytes {
   std::map<std::string, std::uint64_t> network;  // sent by all honest nodes
 };
 
+// A link that a node dialled, from when it was up until that node knew it to be gone.
+struct OutboundLink {
+  NodeIndex peer = 0;
+  Span span;
+};
+
 struct Record {
   Duration unix_time_at_start{};  // the true wall clock at time 0, which fixes when transactions expire
   Duration end{};                 // until when the pools were watched
@@ -80,6 +86,8 @@ struct Record {
   // back. Leave it empty if they kept to the plan.
   std::vector<Span> fault_spans;
   std::map<NodeIndex, Duration> failed_disks;  // disks that were made to fail, and from when
+
+  std::vector<std::vector<OutboundLink>> outbound;  // by node, or empty if the shell can't tell
 
   std::vector<Traffic> traffic;  // one for each node, or empty if it was not measured
   MessageBytes message_bytes;    // may be empty

@@ -143,8 +143,9 @@ struct Result {
   // The p99 of reach99 for each second of acknowledgement, which shows drift. Nothing for an idle second.
   std::vector<std::optional<double>> reach99_p99_by_second;
   std::optional<double> catch_up_seconds;
-  // Acknowledgements that no deadline applied to: wiped with their sender, expired, or due after the run.
-  std::size_t excused = 0;
+  std::size_t payments = 0;  // different transactions that were acknowledged
+  std::size_t excused = 0;   // of those, the ones that no 30 s deadline applied to
+  std::map<std::string_view, std::size_t> excused_by_reason;
 
   Violations violations;
   std::optional<Overhead> overhead;

@@ -54,7 +54,7 @@ void judge_shown(const Evidence& evidence, const ShopLog& shop, const std::vecto
                  ShopFigures& figures, Violations& violations) {
   const Settlements& settlements = evidence.record.settlements;
   for (std::size_t disk = 0; disk < shop.cohort.disks(); ++disk) {
-    const Duration born = disk == 0 ? Duration::min() : shop.cohort.present_from(shop.cohort.wipes[disk - 1]);
+    const Duration born = shop.cohort.born(disk);
     for (const Sale& sale : sales) {
       const Duration heard = settlements.heard_of(shop.node, disk, sale.settling.in).end;
       if (heard == kForever || settlements.made_at(sale.settling.in) < born) continue;

@@ -9,7 +9,7 @@ const PROMISES = [
   {
     name: "Durable",
     kinds: ["lost"],
-    judged: (run) => run.figures.acknowledged > run.figures.excused,
+    judged: (run) => (run.figures.payments ?? run.figures.acknowledged) > run.figures.excused,
     show: (run) => [
       [figure(run, "violations.lost", count), " lost"],
       ["of ", figure(run, "acknowledged", count), ` acknowledged. Each is due at every node within ${LIMITS.reach100} s`,

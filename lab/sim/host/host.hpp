@@ -39,6 +39,7 @@ class Host {
   const WireWitness::Testimony& testimony() const { return testimony_; }
   // The outbound peers that it has discovered.
   std::vector<NodeIndex> outbound() const;
+  const std::vector<OutboundLink>& outbound_history() const { return links_.outbound_history(); }
   const Settlements::Hearings& heard() const { return ledger_.heard(); }
   SimShop* shop() { return shop_.get(); }
   // Testifies against itself for each open entry that a block which it has taken has settled.
