@@ -1,7 +1,9 @@
 """The library as another project sees it: installed, moved, and found by CMake from outside the tree."""
 
+import fcntl
 import os
 import re
+import shutil
 import signal
 import subprocess
 from contextlib import suppress
@@ -13,6 +15,19 @@ def run(*command, **options):
     done = subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, timeout=600, **options)
     assert done.returncode == 0, done.stdout
     return done.stdout
+
+
+def made_once(tmp_path_factory, name, make):
+    """The folder that `make` creates. All of pytest's workers share it."""
+    base = tmp_path_factory.getbasetemp()
+    folder = (base.parent if "PYTEST_XDIST_WORKER" in os.environ else base) / name
+    with folder.with_suffix(".lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not folder.with_suffix(".done").exists():
+            shutil.rmtree(folder, ignore_errors=True)
+            make(folder)
+            folder.with_suffix(".done").touch()
+    return folder
 
 
 def install(folder):

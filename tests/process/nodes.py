@@ -78,6 +78,11 @@ class Node:
             self.listen = (self.data / "listen.address").read_text().strip()
         return self
 
+    def restart(self):
+        """With its API where it was, too."""
+        self.wanted_api = self.api
+        return self.start()
+
     def wait_exit(self):
         status = self.process.wait(30)
         self.process = None

@@ -1,6 +1,5 @@
 """examples/stellar, built outside the tree against the installed package. Stellar's own library signs and hashes each payment."""
 
-import fcntl
 import json
 import os
 import shutil
@@ -15,7 +14,7 @@ from pathlib import Path
 import pytest
 from nacl.signing import SigningKey
 
-from embedding import build, code_blocks, install, node_of, run, run_script
+from embedding import build, code_blocks, install, made_once, node_of, run, run_script
 from nodes import ROOT, Network, Node, wait_for
 from raw_peer import BODIES, PREAMBLE, REQUEST, STEM, RawPeer, offer
 
@@ -106,17 +105,14 @@ def as_answer(node, payment):
 
 @pytest.fixture(scope="session")
 def example(tmp_path_factory):
-    """A copy of the example, built, with its wallet installed. All of pytest's workers share it."""
-    base = tmp_path_factory.getbasetemp()
-    folder = (base.parent if "PYTEST_XDIST_WORKER" in os.environ else base) / "stellar"
-    folder.mkdir(exist_ok=True)
-    with (folder / "lock").open("w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        if not (folder / "example/build/stellar-relay").exists():
-            shutil.copytree(ROOT / "examples/stellar", folder / "example", ignore=shutil.ignore_patterns("build", "node_modules"))
-            run("npm", "ci", "--ignore-scripts", "--prefer-offline", "--no-audit", "--no-fund", cwd=folder / "example/wallet")
-            build(folder / "example", install(folder))
-    return folder / "example"
+    """A copy of the example, built, with its wallet installed."""
+
+    def make(folder):
+        shutil.copytree(ROOT / "examples/stellar", folder / "example", ignore=shutil.ignore_patterns("build", "node_modules"))
+        run("npm", "ci", "--ignore-scripts", "--prefer-offline", "--no-audit", "--no-fund", cwd=folder / "example/wallet")
+        build(folder / "example", install(folder))
+
+    return made_once(tmp_path_factory, "stellar", make) / "example"
 
 
 @pytest.fixture

@@ -8,7 +8,7 @@ import pytest
 
 ROOT = Path(__file__).resolve().parents[2]
 CODE = sorted(file for top in ("include", "src", "lab") for file in (ROOT / top).rglob("*.[ch]pp"))
-DOCUMENTS = sorted([*ROOT.glob("*.md"), *(file for top in ("docs", "journal", "examples", "tests", "tools")
+DOCUMENTS = sorted([*ROOT.glob("*.md"), *(file for top in ("docs", "journal", "clients", "examples", "tests", "tools")
                                           for file in (ROOT / top).rglob("*.md")
                                           if not {".pytest_cache", "node_modules"} & set(file.parts))])
 IMPURE = r"#include <(boost/asio.*|sys/.*|thread|mutex|random|ctime|unistd\.h|fstream|filesystem)>|_clock::now|randombytes_"

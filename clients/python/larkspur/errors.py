@@ -1,0 +1,28 @@
+"""What can go wrong in a call to a node."""
+
+
+class LarkspurError(Exception):
+    may_travel = False
+    """Whether the payment may be on its way all the same. If so, send only the same bytes again."""
+
+
+class Refused(LarkspurError):
+    """The node said no. `code` is for programs, and `field` names what is wrong, if one thing is."""
+
+    def __init__(self, problem: dict, may_travel: bool = False):
+        super().__init__(f"{problem['code']}: {problem['detail']}")
+        self.status: int = problem["status"]
+        self.code: str = problem["code"]
+        self.field: str | None = problem.get("field")
+        self.min_fee: int | None = problem.get("min_fee")
+        self.may_travel = may_travel
+
+
+class TimedOut(LarkspurError):
+    """The time ran out with no answer either way."""
+
+    may_travel = True
+
+
+class NotPaid(LarkspurError):
+    """The payment was replaced, has expired, or is not the one that the shop expects."""

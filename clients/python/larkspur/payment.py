@@ -1,0 +1,76 @@
+"""A payment's bytes, and the key that signs them. Keys and ids are hex, as in the node's API."""
+
+import hashlib
+import os
+import struct
+import time
+from dataclasses import dataclass, field
+
+from nacl.signing import SigningKey
+
+HEAD = struct.Struct("<B4s32s32sQQQIH")
+SIGNATURE_SIZE = 64
+SMALLEST, LARGEST = HEAD.size + SIGNATURE_SIZE, 1024
+USUAL_LIFE_MINUTES = 20
+
+
+@dataclass(frozen=True)
+class Payment:
+    hex: str = field(repr=False)
+    """All of it. Save this before you submit it."""
+    id: str
+    network: str
+    payer: str
+    payee: str
+    amount: int
+    fee: int
+    nonce: int
+    expiry: int
+    """In minutes since the Unix epoch."""
+    memo: bytes
+
+    @classmethod
+    def from_hex(cls, text: str) -> "Payment":
+        """Reads a saved payment, or an event's `hex`. It does not check the signature; the node does."""
+        raw = bytes.fromhex(text)
+        if len(raw) < SMALLEST:
+            raise ValueError("too short for a payment")
+        version, network, payer, payee, *numbers, memo_size = HEAD.unpack_from(raw)
+        if version != 1 or len(raw) != SMALLEST + memo_size:
+            raise ValueError("not a payment")
+        payment_id = hashlib.blake2b(raw, digest_size=32).hexdigest()
+        memo = raw[HEAD.size : -SIGNATURE_SIZE]
+        return cls(raw.hex(), payment_id, network.decode(), payer.hex(), payee.hex(), *numbers, memo)
+
+
+class Key:
+    def __init__(self, seed: str):
+        """`seed` is the secret: 32 bytes, in hex."""
+        self.seed = seed
+        self._key = SigningKey(bytes.fromhex(seed))
+        self.public = bytes(self._key.verify_key).hex()
+
+    @classmethod
+    def generate(cls) -> "Key":
+        return cls(os.urandom(32).hex())
+
+    def sign(self, *, network: str, payee: str, amount: int, nonce: int, memo: str | bytes = b"",
+             fee_per_byte: int = 1, fee: int | None = None, expiry: int | None = None) -> Payment:
+        """Without a `fee` it pays `fee_per_byte`, and at least 1. Without an `expiry` it lasts 20 minutes."""
+        memo = memo.encode() if isinstance(memo, str) else memo
+        fee = (SMALLEST + len(memo)) * max(1, fee_per_byte) if fee is None else fee
+        expiry = int(time.time() // 60) + USUAL_LIFE_MINUTES if expiry is None else expiry
+        for holds, rule in [
+            (len(network.encode()) == 4, "network must be 4 letters"),
+            (len(bytes.fromhex(payee)) == 32, "payee must be 64 hex digits"),
+            (0 < amount < 2**64, "amount must be above 0, and fit in 64 bits"),
+            (0 <= fee < 2**64 - amount, "fee plus amount must fit in 64 bits"),
+            (0 <= nonce < 2**64, "nonce must fit in 64 bits"),
+            (0 <= expiry < 2**32, "expiry must be in minutes since the Unix epoch"),
+            (SMALLEST + len(memo) <= LARGEST, f"memo must be at most {LARGEST - SMALLEST} bytes"),
+        ]:
+            if not holds:
+                raise ValueError(rule)
+        keys = bytes.fromhex(self.public), bytes.fromhex(payee)
+        body = HEAD.pack(1, network.encode(), *keys, amount, fee, nonce, expiry, len(memo)) + memo
+        return Payment.from_hex((body + self._key.sign(body).signature).hex())

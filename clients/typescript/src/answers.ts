@@ -1,0 +1,59 @@
+// What a node answers, under the API's own names. Its /openapi.json describes every field.
+
+export interface Status {
+  ready: boolean;
+  /** Whether the node would hear of a double spend. */
+  watching: boolean;
+  network: string;
+  /** For each byte. */
+  min_fee: number;
+  peers: { outbound: number; inbound: number };
+  pool: { transactions: number; bytes: number };
+  chain: { ledger: "open" | "chain"; height: number };
+}
+
+/** As of the newest block, so without the account's unsettled payments. */
+export interface Account {
+  key: string;
+  balance: bigint;
+  next_nonce: bigint;
+  height: number;
+}
+
+/** A payment's fields. The amount, fee and nonce are in decimal. */
+export interface Terms {
+  payer: string;
+  payee: string;
+  amount: string;
+  fee: string;
+  nonce: string;
+  expiry: number;
+  hex: string;
+}
+
+/** It has the payment's fields while the node has its bytes. */
+export interface Transaction extends Partial<Terms> {
+  id: string;
+  state: "relaying" | "seen" | "confirmed" | "replaced" | "expired";
+  conflicts: string[];
+  covered?: boolean;
+  covered_for_ms?: number;
+}
+
+/** A newer node may send other types too. Ignore those. */
+export type ShopEvent = { cursor: string; seq?: number; at_ms?: number } & (
+  | { type: "start" }
+  | ({ type: "seen"; id: string } & Terms)
+  | { type: "covered" | "uncovered" | "replaced" | "expired" | "unsettled"; id: string }
+  | { type: "conflict"; id: string; conflicts: string[] }
+  | { type: "confirmed"; id: string; height: number; hash?: string }
+  | { type: "gap"; reason: string; height?: number; count?: number; ids?: string[] }
+);
+
+export interface Problem {
+  status: number;
+  code: string;
+  detail: string;
+  field?: string;
+  min_fee?: number;
+}

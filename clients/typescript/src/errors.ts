@@ -1,0 +1,33 @@
+// What can go wrong in a call to a node.
+import type { Problem } from "./answers.js";
+
+export class LarkspurError extends Error {
+  /** Whether the payment may be on its way all the same. If so, send only the same bytes again. */
+  mayTravel = false;
+}
+
+/** The node said no. `code` is for programs, and `field` names what is wrong, if one thing is. */
+export class Refused extends LarkspurError {
+  override name = "Refused";
+  readonly status: number;
+  readonly code: string;
+  readonly field?: string;
+  readonly minFee?: number;
+
+  constructor(problem: Problem, mayTravel = false) {
+    super(`${problem.code}: ${problem.detail}`);
+    ({ status: this.status, code: this.code, field: this.field, min_fee: this.minFee } = problem);
+    this.mayTravel = mayTravel;
+  }
+}
+
+/** The time ran out with no answer either way. */
+export class TimedOut extends LarkspurError {
+  override name = "TimedOut";
+  override mayTravel = true;
+}
+
+/** The payment was replaced, has expired, or is not the one that the shop expects. */
+export class NotPaid extends LarkspurError {
+  override name = "NotPaid";
+}

@@ -1,0 +1,134 @@
+// HTTP to a node. Every request is safe to repeat, so each is retried while the node is down or busy.
+import { Refused, TimedOut } from "./errors.js";
+
+const ANSWER_MS = 5_000;
+const STREAM_MS = 30_000; // a quiet stream has a comment every 10 s
+const RETRY_MS = 1_000;
+
+export interface NodeOptions {
+  /** The API's bearer token, which it demands off loopback. */
+  token?: string;
+  /** For how long a request is retried; 30,000 by default. It may be Infinity. */
+  timeoutMs?: number;
+  onRetry?: (why: Error) => void;
+}
+
+/** When to stop trying. */
+export interface Patience {
+  deadline: number;
+  signal?: AbortSignal;
+}
+
+/** A failure that will pass. */
+export class Busy extends Error {
+  constructor(why: string, readonly pauseMs = RETRY_MS) {
+    super(why);
+  }
+}
+
+export function patience(timeoutMs: number, signal?: AbortSignal): Patience {
+  return { deadline: performance.now() + timeoutMs, signal };
+}
+
+export async function sleep(ms: number, signal?: AbortSignal): Promise<void> {
+  signal?.throwIfAborted();
+  await new Promise<void>((resolve) => {
+    const wake = () => {
+      clearTimeout(timer);
+      signal?.removeEventListener("abort", wake);
+      resolve();
+    };
+    const timer = setTimeout(wake, ms);
+    signal?.addEventListener("abort", wake);
+  });
+  signal?.throwIfAborted();
+}
+
+async function refusal(response: Response): Promise<Error> {
+  const { status, headers } = response;
+  const text = await response.text();
+  const fromNode = headers.get("Content-Type")?.includes("application/problem+json"); // and not from a proxy
+  const refused = new Refused(fromNode ? JSON.parse(text) : { status, code: `http-${status}`, detail: text.slice(0, 200) });
+  if (status < 500 && status !== 429) return refused;
+  return new Busy(refused.message, Number(headers.get("Retry-After")) * 1000 || RETRY_MS);
+}
+
+export class Transport {
+  readonly #url: string;
+  readonly #options: NodeOptions;
+
+  constructor(api: string, options: NodeOptions) {
+    this.#url = new URL(api.includes("://") ? api : `http://${api}`).href.replace(/\/$/, "");
+    this.#options = options;
+  }
+
+  usualPatience(): Patience {
+    return patience(this.#options.timeoutMs ?? 30_000);
+  }
+
+  /** One attempt at a GET, or at a POST if there is a JSON `body`. */
+  async text(target: string, body?: string, signal?: AbortSignal): Promise<string> {
+    const post = { method: "POST", body, headers: { "Content-Type": "application/json" } };
+    let text = "";
+    for await (const piece of this.#pieces(target, body === undefined ? {} : post, ANSWER_MS, signal)) text += piece;
+    return text;
+  }
+
+  /** The data of each server-sent event on one connection. It always ends by throwing. */
+  async *stream(target: string, signal?: AbortSignal): AsyncGenerator<string> {
+    let unfinished = "";
+    for await (const piece of this.#pieces(target, { headers: { Accept: "text/event-stream" } }, STREAM_MS, signal)) {
+      const lines = (unfinished + piece).split("\n");
+      unfinished = lines.pop() ?? "";
+      yield* lines.filter((line) => line.startsWith("data:")).map((line) => line.slice(5));
+    }
+    throw new Busy("the stream ended");
+  }
+
+  async retry<T>(attempt: () => Promise<T>, patience: Patience): Promise<T> {
+    for (let retried = false; ; retried = true) {
+      try {
+        return await attempt();
+      } catch (error) {
+        if (error instanceof Refused) error.mayTravel = retried;
+        await this.pauseOrThrow(error, patience);
+      }
+    }
+  }
+
+  async pauseOrThrow(error: unknown, { deadline, signal }: Patience): Promise<void> {
+    signal?.throwIfAborted();
+    if (!(error instanceof Busy)) throw error;
+    if (performance.now() + error.pauseMs > deadline) {
+      throw new TimedOut(`gave up on the node at ${this.#url}: ${error.message}`);
+    }
+    this.#options.onRetry?.(error);
+    await sleep(error.pauseMs, signal);
+  }
+
+  /** The body of a 200, as it comes. The node may be silent for `silenceMs` at a time. */
+  async *#pieces(target: string, request: RequestInit, silenceMs: number, signal?: AbortSignal): AsyncGenerator<string> {
+    const headers = new Headers(request.headers);
+    if (this.#options.token) headers.set("Authorization", `Bearer ${this.#options.token}`);
+    const connection = new AbortController();
+    const hangUp = () => connection.abort();
+    const inTime = <T>(step: Promise<T>) => {
+      const timer = setTimeout(hangUp, silenceMs);
+      return step.finally(() => clearTimeout(timer));
+    };
+    signal?.throwIfAborted();
+    signal?.addEventListener("abort", hangUp);
+    try {
+      const response = await inTime(fetch(this.#url + target, { ...request, headers, signal: connection.signal }));
+      if (response.status !== 200 || !response.body) throw await inTime(refusal(response));
+      const [reader, decoder] = [response.body.getReader(), new TextDecoder()];
+      for (let piece; !(piece = await inTime(reader.read())).done; ) yield decoder.decode(piece.value, { stream: true });
+    } catch (error) {
+      if (error instanceof Refused || error instanceof Busy) throw error;
+      throw new Busy(`no answer (${(error as Error).cause ?? error})`);
+    } finally {
+      signal?.removeEventListener("abort", hangUp);
+      hangUp();
+    }
+  }
+}

@@ -1,0 +1,44 @@
+// drive.mjs API CALL < ARGUMENTS: makes one call with the installed TypeScript client. test_clients.py says what it prints.
+import { Key, LarkspurError, LarkspurNode, Refused, readPayment } from "larkspur-client";
+
+declare const process: { argv: string[]; stdin: AsyncIterable<unknown> };
+
+const say = (value: unknown) => console.log(JSON.stringify(value));
+
+function described(result: unknown): unknown {
+  if (!(result instanceof Error)) return result;
+  const { code = null, field = null } = result instanceof Refused ? result : {};
+  return { error: result.name, code, field, may_travel: result instanceof LarkspurError && result.mayTravel };
+}
+
+let input = "";
+for await (const piece of process.stdin) input += piece;
+const [, , api, call] = process.argv;
+const given = JSON.parse(input);
+const node = new LarkspurNode(api, {
+  token: given.token,
+  timeoutMs: (given.retry_for ?? 60) * 1000,
+  onRetry: (why) => say({ retry: why.message }),
+});
+const calls: Record<string, () => Promise<unknown>> = {
+  async sign() {
+    const memo = Uint8Array.from(given.memo.match(/../g) ?? [], (digits: string) => parseInt(digits, 16));
+    const numbers = { amount: BigInt(given.amount), fee: BigInt(given.fee), nonce: BigInt(given.nonce) };
+    const { hex, id } = new Key(given.seed).sign({ ...given, ...numbers, memo });
+    return { hex, id };
+  },
+  balance: async () => String((await node.account(given.key)).balance),
+  submit: () => node.submit(readPayment(given.payment)),
+  batch: async () => (await node.submitBatch(given.payments.map(readPayment))).map(described),
+  async events() {
+    for await (const event of node.events(given.payee, { after: given.after })) say(event);
+  },
+  wait: () =>
+    node.waitUntilSafe(given.payment, {
+      payee: given.payee,
+      amount: BigInt(given.amount),
+      coveredForMs: given.covered_for_ms,
+      timeoutMs: given.timeout && given.timeout * 1000,
+    }),
+};
+say(await calls[call]().catch(described));

@@ -1,0 +1,225 @@
+"""Both clients, installed as a user would install them, held to the same tests against real nodes.
+
+A driver in each language makes one call. It prints a line of JSON for each retry and each event, and one for its result.
+"""
+
+import functools
+import json
+import os
+import re
+import shutil
+import struct
+import subprocess
+import sys
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from threading import Thread
+
+import pytest
+
+from dev_chain import dev_chain
+from embedding import made_once, run
+from nodes import ROOT, preloading, wait_for
+from payments import Wallet, tx_id
+from raw_peer import plant
+
+DRIVERS = Path(__file__).with_name("client_drivers")
+SHOP = bytes(range(32))
+NPM_QUIETLY = "--prefer-offline", "--no-audit", "--no-fund"
+
+
+def install(folder):
+    shutil.copytree(ROOT / "clients", folder, ignore=shutil.ignore_patterns("node_modules", "dist", "build"))
+    run(sys.executable, "-m", "pip", "install", "--no-index", "--no-build-isolation", "--no-deps",
+        "--target", folder / "site", folder / "python")
+    run("npm", "ci", "--ignore-scripts", *NPM_QUIETLY, cwd=folder / "typescript")
+    run("npm", "pack", cwd=folder / "typescript")
+    app = folder / "app"
+    app.mkdir()
+    (app / "package.json").write_text("{}")
+    run("npm", "install", *NPM_QUIETLY, *folder.glob("typescript/*.tgz"), cwd=app)
+    shutil.copy(DRIVERS / "drive.mts", app)
+    (app / "readme.mts").write_text("declare const process: any;\n" + readme_example("typescript"))
+    run(folder / "typescript/node_modules/.bin/tsc", "--strict", "--module", "nodenext", "--target", "es2022",
+        "drive.mts", "readme.mts", cwd=app)
+    (app / "try.mjs").write_text(readme_example("typescript"))
+
+
+def readme_example(language):
+    return re.search(r"```(?:ts|python)\n(.*?)```", (ROOT / f"clients/{language}/README.md").read_text(), re.S)[1]
+
+
+@pytest.fixture(scope="session")
+def installed(tmp_path_factory):
+    return made_once(tmp_path_factory, "clients", install)
+
+
+class Call:
+    def __init__(self, command, env, arguments):
+        self.process = subprocess.Popen(command, env=env, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        with self.process.stdin as pipe:
+            json.dump(arguments, pipe)
+        self.lines = []
+        self.reader = Thread(target=lambda: [self.lines.append(json.loads(line)) for line in self.process.stdout])
+        self.reader.start()
+
+    def having(self, member):
+        return [line for line in self.lines if isinstance(line, dict) and member in line]
+
+    def wait_retries(self, why=""):
+        before = len(self.having("retry"))
+        wait_for(lambda: any(why in line["retry"] for line in self.having("retry")[before:]), "a retry")
+
+    def result(self):
+        assert self.process.wait(90) == 0
+        self.reader.join()
+        return self.lines[-1]
+
+
+class Client:
+    def __init__(self, language, installed):
+        self.language, self.calls = language, []
+        self.env = os.environ | {"PYTHONPATH": str(installed / "site")}
+        self.driver = ["node", installed / "app/drive.mjs"]
+        self.readme = ["node", installed / "app/try.mjs"]
+        if language == "python":
+            self.driver = [sys.executable, DRIVERS / "drive.py"]
+            self.readme = [sys.executable, "-c", readme_example(language)]
+
+    def start(self, api, call, **arguments):
+        self.calls.append(Call([*self.driver, api, call], self.env, arguments))
+        return self.calls[-1]
+
+    def ask(self, api, call, **arguments):
+        return self.start(api, call, **arguments).result()
+
+    def wait(self, node, payment, **more):
+        return self.start(node.api, "wait", **{"payment": tx_id(payment), "payee": SHOP.hex(), "amount": 1} | more)
+
+
+@pytest.fixture(params=["python", "typescript"])
+def client(request, installed):
+    made = Client(request.param, installed)
+    yield made
+    for call in made.calls:
+        call.process.kill()
+        call.process.wait()
+
+
+def error(name, code=None, field=None, may_travel=False):
+    return {"error": name, "code": code, "field": field, "may_travel": may_travel}
+
+
+@pytest.fixture
+def funded(network, wallet):
+    """A public node and a home node that are both watching, on a chain on which `wallet` has money."""
+    flags = ["--ledger", "chain", "--block-timeout", 600]
+    hub = network.public(flags=flags)
+    home = network.home(hub, flags=flags)
+
+    def watching(node):
+        node.take_block(1, accounts=[wallet.account(2**64 - 1)])
+        return node.status()["watching"]
+
+    wait_for(lambda: all([watching(hub), watching(home)]), "the nodes to be watching")
+    return hub, home
+
+
+def test_the_readmes_example_pays_and_ships_on_the_dev_chain(client):
+    with dev_chain() as dev:
+        env = client.env | {"LARKSPUR_API": dev["api"], "SEED": dev["accounts"][0]["seed"]}
+        assert run(*client.readme, env=env) == "ship order-17\n"
+
+
+def test_it_signs_the_published_examples_byte_for_byte_and_refuses_numbers_that_would_wrap(client):
+    vectors = json.loads((ROOT / "tests/data/transaction-vectors.json").read_text())
+    for vector in vectors["valid"]:
+        raw = bytes.fromhex(vector["hex"])
+        amount, fee, nonce, expiry = struct.unpack_from("<QQQI", raw, 69)
+        order = {"seed": vectors["payer_seed"], "network": "test", "payee": raw[37:69].hex(), "amount": str(amount),
+                 "fee": str(fee), "nonce": str(nonce), "expiry": expiry, "memo": raw[99:-64].hex()}
+        assert client.ask("unused", "sign", **order) == {"hex": vector["hex"], "id": vector["id"]}
+    for wrong in {"amount": str(2**64 + 1)}, {"nonce": "-1"}, {"payee": "07"}, {"memo": "00" * 862}:
+        assert client.ask("unused", "sign", **order | wrong)["error"] in ("ValueError", "RangeError")
+
+
+def test_it_sends_the_same_payment_through_a_hung_disk_and_a_crash(client, network, wallet, tmp_path):
+    hub = network.public()
+    home = network.home(hub, env=preloading("tests/libtroubled_disk.so", TROUBLED_DISK=str(tmp_path / "disk")))
+    (tmp_path / "disk.hangs").touch()
+    payment = wallet.pay()
+    call = client.start(home.api, "submit", payment=payment.hex())
+    call.wait_retries("queue-full")
+    assert client.ask(home.api, "submit", payment=payment.hex(), retry_for=0) == error("TimedOut", may_travel=True)
+    home.kill()
+    (tmp_path / "disk.hangs").unlink()
+    call.wait_retries()
+    home.restart()
+    assert call.result() == tx_id(payment)
+    assert wait_for(hub.pool_ids, "the payment") == {tx_id(payment)}
+
+
+def test_a_refusal_says_whether_an_earlier_try_may_have_got_through(client, lone, wallet):
+    payment = wallet.pay(network=b"lark").hex()
+    assert client.ask(lone.api, "submit", payment=payment) == error("Refused", "wrong-network", "network")
+    lone.kill()
+    call = client.start(lone.api, "submit", payment=payment)
+    call.wait_retries()
+    lone.restart()
+    assert call.result() == error("Refused", "wrong-network", "network", may_travel=True)
+
+
+def test_it_splits_a_large_batch_and_keeps_the_results_in_order(client, lone, wallet):
+    payments = wallet.pay_many(1002, size=163)
+    payments[1000] = wallet.pay(minutes=1)
+    results = client.ask(lone.api, "batch", payments=[payment.hex() for payment in payments])
+    assert results.pop(1000)["code"] == "bad-expiry"
+    assert results == list(map(tx_id, payments[:1000] + payments[1001:]))
+
+
+def test_it_bears_the_token_and_does_not_retry_without_one(client, network):
+    node = network.home(api="0.0.0.0:0")
+    assert client.ask(node.api, "events", payee=SHOP.hex()) == error("Refused", "unauthorized")
+    token = (node.data / "api.token").read_text().strip()
+    assert client.ask(f"http://{node.api}/", "balance", key=SHOP.hex(), token=token) == "0"
+
+
+def test_it_yields_each_event_once_through_restarts_of_the_node_and_of_itself(client, pair):
+    def seen(call, count):
+        wait_for(lambda: len(call.having("payer")) >= count, "the events")
+        return [event["id"] for event in call.having("payer")]
+
+    hub, home = pair
+    first, second, third = (Wallet().pay(SHOP) for _ in range(3))
+    call = client.start(home.api, "events", payee=SHOP.hex())
+    plant(hub, [first])
+    seen(call, 1)
+    home.kill()
+    plant(hub, [second])
+    call.wait_retries()
+    home.restart()
+    assert seen(call, 2) == [tx_id(first), tx_id(second)]
+    assert [event["seq"] for event in call.having("cursor")] == [1, 2, 3]
+    call.process.kill()
+    plant(hub, [third])
+    resumed = client.start(home.api, "events", payee=SHOP.hex(), after=call.having("cursor")[-1]["cursor"])
+    assert seen(resumed, 1) == [tx_id(third)]
+
+
+def test_a_web_page_from_an_allowed_origin_runs_the_readmes_example(installed, browser):
+    noble = {f"@noble/{name}{ending}": f"/node_modules/@noble/{name.replace('/', '/esm/')}.js" for ending in ("", ".js")
+             for name in ("curves/ed25519", "hashes/blake2", "hashes/crypto", "hashes/sha2", "hashes/utils")}
+    imports = json.dumps({"imports": noble | {"larkspur-client": "/node_modules/larkspur-client/dist/index.js"}})
+    files = functools.partial(SimpleHTTPRequestHandler, directory=installed / "app")
+    with ThreadingHTTPServer(("127.0.0.1", 0), files) as site:
+        Thread(target=site.serve_forever, daemon=True).start()
+        origin = f"http://localhost:{site.server_port}"
+        with dev_chain("--allow-origin", origin) as dev:
+            env = json.dumps({"LARKSPUR_API": dev["api"], "SEED": dev["accounts"][0]["seed"]})
+            (installed / "app/index.html").write_text(f"""
+                <link rel="icon" href="data:,"><script type="importmap">{imports}</script>
+                <script>process = {{env: {env}}}; console.log = (...words) => document.title = words.join(" ")</script>
+                <script type="module" src="try.mjs"></script>""")
+            browser.open(origin)
+            browser.wait_for(lambda: browser.driver.title == "ship order-17")
+        site.shutdown()
