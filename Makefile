@@ -2,6 +2,7 @@
 # make demo     a network of real nodes on this machine, and its live page, until Ctrl-C; FLAGS=... go to the lab
 # make test     everything that CI runs
 # make deb      Debian packages of the node and of the library, in build-deb/
+# make dist     a static tarball and a container image of the node, in build-dist/
 # make bench    the benchmarks
 # make figures  the simulator's figures in the documents, again: nine CPU-hours; FLAGS=--help has less
 # make static   static programs for the machines of a cluster, in build-static/
@@ -24,7 +25,7 @@ THOROUGH ?= $(shell test $(JOBS) -ge 8 && echo yes)
 
 .NOTPARALLEL:
 .PHONY: all demo test test-unit test-process test-asan test-tsan bench figures fuzz format check-format tidy lint \
-        deb static test-static configure packages test-packages analysis-packages clean
+        deb dist test-dist static test-static configure packages test-packages analysis-packages clean
 
 all: configure
 	ninja -C build -j$(JOBS)
@@ -33,7 +34,7 @@ demo: configure
 	ninja -C build -j$(JOBS) larkspur larkspur-baseline larkspur-lab
 	build/larkspur-lab testnet $(FLAGS)
 
-test: test-packages test-unit test-process check-format $(if $(filter yes,$(THOROUGH)),test-static test-asan tidy)
+test: test-packages test-unit test-process check-format $(if $(filter yes,$(THOROUGH)),test-static test-dist test-asan tidy)
 	@test "$(THOROUGH)" = yes || echo "Left out the static build, the sanitizers and clang-tidy: 'make test THOROUGH=yes' runs them."
 
 test-unit: configure
@@ -47,6 +48,9 @@ test-static: all static
 	LARKSPUR_MACHINE_LAB=$(CURDIR)/build-static/larkspur-lab $(PYTHON) -m pytest --numprocesses=$(TEST_WORKERS) \
 	  tests/process/test_cluster.py
 
+test-dist: test-packages all dist
+	LARKSPUR_DIST=$(CURDIR)/build-dist $(PYTHON) -m pytest tests/process/test_dist.py
+
 test-asan test-tsan: test-%: packages
 	cmake --preset $* --log-level=WARNING
 	ninja -C build-$* -j$(JOBS) unit_tests
@@ -59,6 +63,12 @@ bench: configure
 static: packages
 	cmake --preset static --log-level=WARNING
 	ninja -C build-static -j$(JOBS) larkspur larkspur-shimmed larkspur-lab
+
+dist: packages
+	@scripts/install-packages Scripts
+	cmake --preset static --log-level=WARNING
+	ninja -C build-static -j$(JOBS) larkspur
+	scripts/build-dist
 
 deb: packages
 	@scripts/install-packages Packaging
@@ -96,4 +106,4 @@ analysis-packages:
 	@scripts/install-packages Building Libraries Analysis
 
 clean:
-	rm -rf build build-static build-asan build-tsan build-fuzz build-coverage build-deb
+	rm -rf build build-static build-asan build-tsan build-fuzz build-coverage build-deb build-dist
