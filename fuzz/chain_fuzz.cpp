@@ -205,10 +205,17 @@ class ChainHistory : History {
     });
   }
 
+  // One node may doubt a payment for a rival that no pool would take, so they need not agree on more.
   bool agree_on_cover() const {
     return std::ranges::all_of(made_, [&](const RawTx& raw) {
-      return AccountPolicy::of(node_.relay->policy()).covered(raw.id()) ==
-             AccountPolicy::of(neighbour_.relay->policy()).covered(raw.id());
+      const bool covered =
+          node_.relay->policy().covered(raw.id()) || neighbour_.relay->policy().covered(raw.id());
+      const auto is_only_open_spend = [&](const TestNode& node) {
+        const auto is_open = [&](Position rival) { return entry_at(node.pool, rival).fate == Fate::kOpen; };
+        return testing::fate(node, raw) == Fate::kOpen &&
+               std::ranges::none_of(node.pool.conflicts(raw.header()), is_open);
+      };
+      return !covered || (is_only_open_spend(node_) && is_only_open_spend(neighbour_));
     });
   }
 

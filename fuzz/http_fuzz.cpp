@@ -69,7 +69,8 @@ struct Node {
   LinkLog link_log;
   AddressBook book{{}, 1};
   Batches batches{io, submissions};
-  BlockIntake blocks{io, larkspur_node(), *store};
+  Watch watch{relay, settings};
+  BlockIntake blocks{io, larkspur_node(), *store, watch};
   Api api{larkspur_node(),
           relay,
           *store,
@@ -77,8 +78,8 @@ struct Node {
           batches,
           blocks,
           PoolFeed(*store),
-          {larkspur_node(), settings, relay, store->pool(), store->ledger(), links, submissions, config,
-           link_log, book},
+          {larkspur_node(), settings, relay, watch, store->pool(), store->ledger(), links, submissions,
+           config, link_log, book},
           {"chain.token", kChainToken}};
   HttpServer server{io, 64, std::bind_front(&Node::handle, this), std::bind_front(&Api::allow_body, &api)};
   Tcp::endpoint address = server.listen({"127.0.0.1", 0}).value().literal().value();

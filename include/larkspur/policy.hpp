@@ -16,6 +16,7 @@
 
 #include "larkspur/ledger.hpp"
 #include "larkspur/pool.hpp"
+#include "larkspur/protocol/time.hpp"
 #include "larkspur/settings.hpp"
 
 namespace larkspur {
@@ -94,12 +95,27 @@ class Policy {
   // The pool has dropped the entries that expire by this minute.
   virtual void expired(Minute /*minute*/) {}
 
-  // For shops: whether the sender's account can pay this unsettled entry, and nothing conflicts with it.
-  virtual bool covered(const TxId& /*id*/) const { return false; }
+  // The relay calls this before anything that may change the pool, and several times a second.
+  void set_time(Now now) {
+    if (std::exchange(now_, now).minute != now.minute) minute_changed();
+  }
+
+  // For shops: an unsettled entry is covered if its sender's account can pay it, and nothing is known to
+  // conflict with it. This says since when it has been so without a break, and nothing if it is not.
+  virtual std::optional<Time> covered_since(const TxId& /*id*/) const { return std::nullopt; }
+  bool covered(const TxId& id) const { return covered_since(id).has_value(); }
+  // A peer has sent this as fluff, and the pool has not taken it, for its verdict or for its expiry. It may
+  // still conflict with an entry. If the first call returns true, the relay checks the signature and makes
+  // the second.
+  virtual bool wants_to_hear(const Header& /*header*/) const { return false; }
+  virtual void heard(const Header& /*header*/) {}
   // An entry for which that may have changed, for any reason but its own settlement or expiry.
   virtual std::optional<Position> poll_coverage_change() { return std::nullopt; }
 
  protected:
+  Now now() const { return now_; }
+  // The wall clock shows another minute. It may have leapt, in either direction.
+  virtual void minute_changed() {}
   const Settings& settings() const { return context_.settings; }
   const Pool& pool() const { return context_.pool; }
   const Ledger& ledger() const { return context_.ledger; }
@@ -113,6 +129,7 @@ class Policy {
   void confirm(Position position);
 
   Context context_;
+  Now now_;
 };
 
 }  // namespace larkspur

@@ -35,7 +35,7 @@ struct PeerStatus {
 };
 
 struct RelayStatus {
-  bool ready = false;   // has peers, has caught up, is not behind, and has no `closed_minutes`
+  bool ready = false;   // as `Relay::ready` says
   bool behind = false;  // knows of transactions that it has not managed to fetch for seconds
   std::vector<PeerStatus> peers;
   std::size_t missed = 0;  // confirmed payments that are still being fetched
@@ -72,6 +72,11 @@ class Relay final : public Endpoint {
   // Normally 0. After a clock that was ahead, or with one that is behind, the pool may have dropped what has
   // yet to expire. It can't take anything that expires within this many minutes, lest that be a repeat.
   Minute closed_minutes(Now now) const;
+  // Whether it has peers, hears most of them, has caught up, is not behind, and has no `closed_minutes`. This
+  // and the next are cheap, and are right even as the first call after a freeze.
+  bool ready(Now now) const;
+  // Whether it is ready, has room in its pool, and is at most 5 s behind most of its outbound peers.
+  bool keeps_up(Now now) const;
   RelayStatus status(Now now) const;
 
   // For a shell that runs many relays by turns: this one runs soon, and then will hear from this peer.

@@ -4,8 +4,26 @@
 
 namespace larkspur {
 
+const SpendsByNonce::Entry& AccountPolicy::Payer::add_pending(const Spend& spend, Position position,
+                                                              Minute now) {
+  const bool too_soon = spend.expiry < now + kLeastMinutesAhead;
+  const bool too_late = spend.expiry > now + kMostMinutesAhead;
+  if (too_soon || too_late) first_in_doubt = std::min(first_in_doubt, spend.nonce);
+  const Minute lead = too_late ? kMostMinutesAhead : kLeastMinutesAhead - 1;
+  review_at = std::min(review_at, too_soon ? spend.expiry : spend.expiry - lead);
+  return pending.add(spend, position);
+}
+
+// The expiry of any but the lowest changes nothing, so those wait for its review.
+void AccountPolicy::Payer::add_other(const Spend& spend, Position position) {
+  if (others.empty() || spend.nonce <= first_in_doubt)
+    review_at = std::min(review_at, spend.expiry + HeardSpends::kMinutesAfterExpiry);
+  first_in_doubt = std::min(first_in_doubt, spend.nonce);
+  others.push_back({spend, position});
+}
+
 AccountPolicy::AccountPolicy(const Context& context)
-    : Policy(context), payers_(0, SaltedHasher{context.secret}) {}
+    : Policy(context), heard_(context.secret), payers_(0, SaltedHasher{context.secret}) {}
 
 void AccountPolicy::reload() {
   payers_.clear();
@@ -20,10 +38,11 @@ void AccountPolicy::start() {
     if (!raw) continue;
     Policy::appended(position, raw->header());
     const Terms terms = Terms::of(*raw);
+    heard_.remove(raw->header());
     enrol(terms.payer).add_other(terms, position);
     note_coverage_change(position);
   }
-  expired(~Minute{0});  // which reviews every payer
+  review_due(~Minute{0});
 }
 
 PendingSpends AccountPolicy::nothing_pending(const PublicKey& key) const {
@@ -122,13 +141,46 @@ std::size_t AccountPolicy::most_in_stems(const PublicKey& key) const {
          std::min<std::uint64_t>(settings().sender_cap, account(key).balance / kChainFeePerByte);
 }
 
-bool AccountPolicy::covered(const TxId& id) const {
+std::optional<Time> AccountPolicy::covered_since(const TxId& id) const {
   const auto position = settings().chain_ledger ? pool().find(id) : std::nullopt;
   const auto raw = position && fate_of(*position) == Fate::kOpen ? pool().body(*position) : std::nullopt;
-  if (!raw) return false;
-  const Terms terms = Terms::of(*raw);
-  const Payer* payer = find(terms.payer);
-  return payer != nullptr && terms.nonce < payer->pending.covered_end();
+  const Payer* payer = raw ? find(raw->header().sender) : nullptr;
+  if (payer == nullptr) return std::nullopt;
+  const SpendsByNonce::Entries& entries = payer->pending.spends().entries();
+  const auto found = entries.find(raw->header().conflict_key);
+  if (found == entries.end() || found->second.covered_since == kNever) return std::nullopt;
+  return found->second.covered_since;
+}
+
+bool AccountPolicy::wants_to_hear(const Header& header) const {
+  if (!settings().chain_ledger || header.expiry > now().minute + kFurthestRival ||
+      header.expiry + HeardSpends::kMinutesAfterExpiry <= now().minute)
+    return false;
+  const Account payer = account(header.sender);
+  return payer != Account{} && header.conflict_key >= payer.next_nonce &&
+         pays(Terms::of(header), kChainFeePerByte) && !heard_.has(header);
+}
+
+void AccountPolicy::heard(const Header& header) {
+  heard_.add(header);
+  if (const auto found = payers_.find(header.sender); found != payers_.end())
+    update_cover(header.sender, found->second);
+}
+
+void AccountPolicy::set_covered(const SpendsByNonce::Entry& entry, bool covered) {
+  if (covered == (entry.covered_since != kNever)) return;
+  entry.covered_since = covered ? now().time : kNever;
+  note_coverage_change(entry.handle);
+}
+
+void AccountPolicy::update_cover(const PublicKey& key, Payer& payer) {
+  const std::uint64_t end = std::min({payer.pending.covered_end(), payer.first_in_doubt,
+                                      heard_.first_in_doubt(key, payer.pending.next_nonce())});
+  const std::uint64_t before = std::exchange(payer.covered_end, end);
+  const SpendsByNonce::Entries& entries = payer.pending.spends().entries();
+  const auto last = entries.lower_bound(std::max(before, end));
+  for (auto each = entries.lower_bound(std::min(before, end)); each != last; ++each)
+    set_covered(each->second, each->first < end);
 }
 
 void AccountPolicy::note_coverage_change(Position position) {
@@ -158,21 +210,16 @@ void AccountPolicy::appended(Position position, const Header& header) {
   Policy::appended(position, header);
   const Terms terms = Terms::of(header);
   if (terms.nonce < account(terms.payer).next_nonce) return;
+  heard_.remove(header);
   Payer& payer = enrol(terms.payer);
-  payer.review_at = std::min(payer.review_at, header.expiry);
   if (settings().chain_ledger && payer.pending.verdict(terms) != SpendVerdict::kTake &&
       fate_of(position) == Fate::kOpen) {
     change_fate(position, Fate::kDeferred);
-    return payer.add_other(terms, position);
+    payer.add_other(terms, position);
+  } else {
+    payer.add_pending(terms, position, now().minute);
   }
-  const std::uint64_t before = payer.pending.covered_end();
-  payer.pending.add(terms, position);
-  if (!coverage_changes_) return;
-  const std::uint64_t after = payer.pending.covered_end();
-  const SpendsByNonce::Entries& entries = payer.pending.spends().entries();
-  const auto last = entries.lower_bound(std::max(before, after));
-  for (auto each = entries.lower_bound(std::min(before, after)); each != last; ++each)
-    note_coverage_change(each->second.handle);
+  update_cover(terms.payer, payer);
 }
 
 Fate AccountPolicy::fate_after_review(Fate fate, const Spend& spend, const PendingSpends& lower) const {
@@ -184,45 +231,50 @@ Fate AccountPolicy::fate_after_review(Fate fate, const Spend& spend, const Pendi
   return found == SpendVerdict::kOverCap ? fate : Fate::kDeferred;
 }
 
+std::vector<SpendsByNonce::Entry> AccountPolicy::take_in_review_order(Payer& payer) const {
+  std::vector<SpendsByNonce::Entry> all = std::move(payer.others);
+  for (const auto& [nonce, entry] : payer.pending.spends().entries()) all.push_back(entry);
+  // Within a nonce, what is open keeps its place. An entry that was reopened may be here twice, and has had a
+  // break in its cover.
+  const auto rank = [&](const SpendsByNonce::Entry& entry) {
+    return std::tuple(fate_of(entry.handle), entry.handle, entry.covered_since != kNever);
+  };
+  std::ranges::sort(all, [&](const SpendsByNonce::Entry& one, const SpendsByNonce::Entry& other) {
+    return one.spend.nonce != other.spend.nonce ? one.spend.nonce < other.spend.nonce
+                                                : rank(one) < rank(other);
+  });
+  all.erase(std::ranges::unique(all, {}, &SpendsByNonce::Entry::handle).begin(), all.end());
+  return all;
+}
+
 void AccountPolicy::review(const PublicKey& key) {
   const auto found = payers_.find(key);
   if (found == payers_.end()) return;
   Payer& payer = found->second;
-  const std::uint64_t was_covered_end = payer.pending.covered_end();
-  std::vector<SpendsByNonce::Entry> all = std::move(payer.others);
-  for (const auto& [nonce, entry] : payer.pending.spends().entries()) all.push_back(entry);
-  // Within a nonce, what is open keeps its place.
-  const auto rank = [&](Position position) { return std::pair(fate_of(position), position); };
-  std::ranges::sort(all, [&](const SpendsByNonce::Entry& one, const SpendsByNonce::Entry& other) {
-    if (one.spend.nonce != other.spend.nonce) return one.spend.nonce < other.spend.nonce;
-    return rank(one.handle) < rank(other.handle);
-  });
-  all.erase(std::ranges::unique(all, {}, &SpendsByNonce::Entry::handle).begin(), all.end());
-
+  const std::vector<SpendsByNonce::Entry> all = take_in_review_order(payer);
   payer = Payer{nothing_pending(key)};
-  const std::uint64_t next_nonce = payer.pending.covered_end();
-  Minute last_aside = 0;
-  for (const auto& [spend, position] : all) {
+  const std::uint64_t next_nonce = payer.pending.next_nonce();
+  for (const auto& [spend, position, covered_since] : all) {
     const PoolEntry entry = entry_at(pool(), position);
-    if (!entry.present) continue;
+    if (!entry.present) {
+      if (spend.nonce >= next_nonce && spend.expiry + HeardSpends::kMinutesAfterExpiry > expired_through_)
+        payer.add_other(spend, position);
+      continue;
+    }
     const Fate fate = fate_after_review(entry.fate, spend, payer.pending);
     change_fate(position, fate);
     if (fate == Fate::kReplaced || spend.nonce < next_nonce) continue;
     if (fate == Fate::kDeferred) {
       payer.add_other(spend, position);
-      last_aside = std::max(last_aside, entry.expiry);
     } else {
-      payer.pending.add(spend, position);
-      payer.review_at = std::min(payer.review_at, entry.expiry);
+      payer.add_pending(spend, position, now().minute).covered_since = covered_since;
     }
   }
-  if (!payer.others.empty()) payer.review_at = std::min(payer.review_at, last_aside);
   payer.others.shrink_to_fit();
+  update_cover(key, payer);
   const SpendsByNonce::Entries& kept = payer.pending.spends().entries();
-  for (const auto& [nonce, entry] : kept) {
-    if ((nonce < was_covered_end) != (nonce < payer.pending.covered_end()))
-      note_coverage_change(entry.handle);
-  }
+  for (auto each = kept.lower_bound(payer.covered_end); each != kept.end(); ++each)
+    set_covered(each->second, false);
   if (kept.empty() && payer.others.empty()) payers_.erase(found);
 }
 
@@ -270,12 +322,23 @@ void AccountPolicy::rolled_back(const Rollback& rollback) {
   for (const PublicKey& payer : payers) review(payer);
 }
 
-void AccountPolicy::expired(Minute minute) {
+void AccountPolicy::review_due(Minute minute) {
   std::vector<PublicKey> due;
   for (const auto& [key, payer] : payers_) {
     if (payer.review_at <= minute) due.push_back(key);
   }
   for (const PublicKey& key : due) review(key);
+}
+
+void AccountPolicy::minute_changed() {
+  const bool went_back = now().minute < std::exchange(latest_minute_, now().minute);
+  review_due(went_back ? ~Minute{0} : now().minute);
+}
+
+void AccountPolicy::expired(Minute minute) {
+  expired_through_ = minute;
+  for (const PublicKey& key : heard_.expire(minute)) review(key);
+  review_due(minute);
   if (coverage_changes_)
     coverage_changes_->erase(coverage_changes_->begin(), coverage_changes_->lower_bound(pool().begin()));
 }

@@ -11,12 +11,18 @@
 // it expires, so it is never delivered twice, and a later review may open it again. Setting aside by any
 // other rule than that of admission would let one node ignore a rival that blocks another.
 //
-// A review costs a pass over that payer's spends. An entry that is set aside costs 32 bytes here.
+// A payment is *covered* if `PendingSpends` says so, and no nonce up to its own is *in doubt*. A nonce is in
+// doubt if the chain might yet do anything with it but confirm the one spend that the pool holds open:
+//   - that spend expires so soon that no block may take it, or so late that other nodes may refuse it; or
+//   - there is another spend of it, which is set aside, has only just expired, or is in `HeardSpends`.
+//
+// A review costs a pass over that payer's spends. An entry that is set aside costs 40 bytes here.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
 
+#include "chain/heard_spends.hpp"
 #include "chain/pending_spends.hpp"
 #include "relay/containers/salted_hash.hpp"
 
@@ -28,15 +34,22 @@ inline constexpr PolicyRefusal kFeeTooLow{"fee-too-low", "The fee for each byte 
 
 class AccountPolicy final : public Policy {
  public:
+  // A covered spend has from 2 to 65 minutes left. The present minute has begun, so it doesn't count as one.
+  static constexpr Minute kLeastMinutesAhead = 3;
+  static constexpr Minute kMostMinutesAhead = 65;
+  // No node whose clock is nearly right takes a spend that is dated further ahead than this.
+  static constexpr Minute kFurthestRival = 75;
+
   explicit AccountPolicy(const Context& context);
   // For the policy of a relay that runs a `LarkspurChain`.
   static AccountPolicy& of(Policy& policy) { return dynamic_cast<AccountPolicy&>(policy); }
   static const AccountPolicy& of(const Policy& policy) { return dynamic_cast<const AccountPolicy&>(policy); }
 
-  // Whether the pool holds this unsettled payment, and exactly one spend of each of its payer's nonces from
-  // the account's next up to its own, and together they fit the balance and the cap. Entries that are set
-  // aside don't count. Always false on an open ledger.
-  bool covered(const TxId& id) const override;
+  // Nothing is covered on an open ledger.
+  std::optional<Time> covered_since(const TxId& id) const override;
+  // Only if the chain could confirm it, and has heard of its payer. So spam from new keys costs no check.
+  bool wants_to_hear(const Header& header) const override;
+  void heard(const Header& header) override;
   // A pool entry that may have become covered, or ceased to be, for any reason but its own settlement or
   // expiry. It may have expired since. Nothing is kept before the first call, which therefore begins by
   // naming every unsettled entry.
@@ -65,10 +78,13 @@ class AccountPolicy final : public Policy {
     // A block may come in pieces, its accounts last. So a confirmed spend stays here, and counts against the
     // balance, until the account has moved past it.
     PendingSpends pending;
-    std::vector<SpendsByNonce::Entry> others;  // set aside, or awaiting a review
-    Minute review_at = ~Minute{0};             // when a pending spend first expires, or all the others have
+    std::vector<SpendsByNonce::Entry> others;   // set aside, only just expired, or awaiting a review
+    std::uint64_t first_in_doubt = UINT64_MAX;  // by these two, and not by `HeardSpends`
+    std::uint64_t covered_end = 0;              // the lowest nonce that is not covered
+    Minute review_at = ~Minute{0};              // when time alone may first change any of this
 
-    void add_other(const Spend& spend, Position position) { others.push_back({spend, position}); }
+    const SpendsByNonce::Entry& add_pending(const Spend& spend, Position position, Minute now);
+    void add_other(const Spend& spend, Position position);
   };
 
   // A node on an open ledger pays nothing for all this until it hears of a block.
@@ -80,11 +96,20 @@ class AccountPolicy final : public Policy {
   SpendVerdict affords(const Terms& terms) const;
   SpendVerdict room_for(const Terms& terms, const InFlight& in_flight) const;
   void change_fate(Position position, Fate fate);
+  void minute_changed() override;
+  void review_due(Minute minute);
+  std::vector<SpendsByNonce::Entry> take_in_review_order(Payer& payer) const;
   void review(const PublicKey& key);
+  // Moves the payer's `covered_end` to where it now belongs, and notes each entry that it passes.
+  void update_cover(const PublicKey& key, Payer& payer);
+  void set_covered(const SpendsByNonce::Entry& entry, bool covered);
   Fate fate_after_review(Fate fate, const Spend& spend, const PendingSpends& lower) const;
   void note_coverage_change(Position position);
 
   bool started_ = false;
+  Minute latest_minute_ = 0;  // by the wall clock, as of the last review
+  Minute expired_through_ = 0;
+  HeardSpends heard_;
   boost::unordered_flat_map<PublicKey, Payer, SaltedHasher> payers_;
   std::optional<std::set<Position>> coverage_changes_;  // none are kept until somebody polls
 };

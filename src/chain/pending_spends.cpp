@@ -42,10 +42,10 @@ Exposure PendingSpends::surplus_at(std::uint64_t nonce) const {
   return held - Exposure{std::min<Coins>(held.cost, kLeastCost), std::min(held.bytes, layout::kMinSize)};
 }
 
-void PendingSpends::add(const Spend& spend, std::uint64_t handle) {
+const SpendsByNonce::Entry& PendingSpends::add(const Spend& spend, std::uint64_t handle) {
   const std::uint64_t offset = spend.nonce - account_.next_nonce;
   const Exposure before = surplus_at(spend.nonce);
-  spends_.add(spend, handle);
+  const SpendsByNonce::Entry& entry = spends_.add(spend, handle);
   if (reach_ > 0 && offset < reach_ - 1) {
     surplus_ = surplus_ + (surplus_at(spend.nonce) - before);
     shorten_reach();
@@ -53,6 +53,7 @@ void PendingSpends::add(const Spend& spend, std::uint64_t handle) {
   // A rival ends the cover at its nonce, and nothing extends it again.
   covered_ = std::min(covered_, offset);
   if (offset == covered_) extend_cover();
+  return entry;
 }
 
 // Each turn takes one nonce out of `surplus_` for good, or ends the loop.

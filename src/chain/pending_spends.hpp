@@ -2,7 +2,8 @@
 // covered. The account is fixed. A block or an expiry makes a new `PendingSpends`.
 //
 // A spend is *covered* if the pool holds exactly one spend of each nonce from the account's next up to its
-// own, and together they fit the payer's limits: its balance, and the cap on unsettled bytes.
+// own, and together they fit the payer's limits: its balance, and the cap on unsettled bytes. `AccountPolicy`
+// asks for more before it tells a shop so.
 //
 // A nonce is *within reach* if a spend of it could yet be covered here. That is, the lower nonces leave room
 // for the smallest payment there is, when each nonce that is missing counts as such a payment too.
@@ -48,9 +49,10 @@ class PendingSpends {
   // Whether the payer's limits allow this much more than it has here. Reach plays no part.
   SpendVerdict room_for(const Exposure& more) const { return limits_allow(spends_.total() + more); }
   // Takes it, whatever the verdict. Its nonce is the account's next or higher.
-  void add(const Spend& spend, std::uint64_t handle);
+  const SpendsByNonce::Entry& add(const Spend& spend, std::uint64_t handle);
 
   const SpendsByNonce& spends() const { return spends_; }
+  std::uint64_t next_nonce() const { return account_.next_nonce; }
   // The lowest nonce that is not covered.
   std::uint64_t covered_end() const { return account_.next_nonce + covered_; }
 

@@ -6,8 +6,9 @@ namespace larkspur {
 
 Terms Terms::of(const Header& header) {
   const auto [amount, fee] = header.terms;
-  return {
-      {header.conflict_key, amount + std::min(fee, UINT64_MAX - amount), header.size}, header.sender, fee};
+  return {{header.conflict_key, amount + std::min(fee, UINT64_MAX - amount), header.size, header.expiry},
+          header.sender,
+          fee};
 }
 
 Exposure SpendsByNonce::at(std::uint64_t nonce) const {
@@ -23,9 +24,9 @@ Exposure SpendsByNonce::added_by(const Spend& spend) const {
   return {spend.cost - std::min<Coins>(spend.cost, at(spend.nonce).cost), spend.size};
 }
 
-void SpendsByNonce::add(const Spend& spend, std::uint64_t handle) {
+const SpendsByNonce::Entry& SpendsByNonce::add(const Spend& spend, std::uint64_t handle) {
   total_ = total_ + added_by(spend);
-  entries_.emplace(spend.nonce, Entry{spend, handle});
+  return entries_.emplace(spend.nonce, Entry{spend, handle})->second;
 }
 
 }  // namespace larkspur

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "chain/larkspur_chain.hpp"
+#include "larkspur/protocol/time.hpp"
 
 namespace larkspur {
 
@@ -17,6 +18,7 @@ struct Spend {
   std::uint64_t nonce = 0;
   std::uint64_t cost = 0;  // amount plus fee
   std::uint32_t size = 0;
+  Minute expiry = 0;
 };
 
 struct Terms : Spend {
@@ -40,11 +42,12 @@ class SpendsByNonce {
  public:
   struct Entry {
     Spend spend;
-    std::uint64_t handle = 0;  // the owner's name for it
+    std::uint64_t handle = 0;             // the owner's name for it
+    mutable Time covered_since = kNever;  // the owner's note, which nothing here reads
   };
   using Entries = std::multimap<std::uint64_t, Entry>;  // by nonce
 
-  void add(const Spend& spend, std::uint64_t handle);
+  const Entry& add(const Spend& spend, std::uint64_t handle);
 
   const Entries& entries() const { return entries_; }
   Exposure total() const { return total_; }

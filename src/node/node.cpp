@@ -58,10 +58,11 @@ class Node {
                    {config.discovers(), config.seeds.size(), config.outbound, config.max_inbound,
                     config.listen.has_value()},
                    config.discovers() ? BookFile::load(config.data) : std::nullopt, fresh_seed()),
+        watch_(relay_, config.settings),
         links_(io, discovery_, link_options()),
         submissions_(io, program, relay_, store, [this] { relay_changed(); }),
         batches_(io, submissions_),
-        blocks_(io, program, store),
+        blocks_(io, program, store, watch_),
         api_{program,
              relay_,
              store,
@@ -69,8 +70,8 @@ class Node {
              batches_,
              blocks_,
              PoolFeed(store),
-             Health{program, config.settings, relay_, store.pool(), store.ledger(), links_, submissions_,
-                    config, link_log_, discovery_.book()},
+             Health{program, config.settings, relay_, watch_, store.pool(), store.ledger(), links_,
+                    submissions_, config, link_log_, discovery_.book()},
              std::move(chain_token)},
         server_(io, api_connection_limit(config), std::bind_front(&Api::handle, &api_),
                 std::bind_front(&Api::allow_body, &api_)),
@@ -142,7 +143,11 @@ class Node {
             .dial_from = config_.dial_from,
             .max_inbound = config_.max_inbound + 2 * Discovery::kMostPending,
             .proxy = config_.proxy,
-            .after_input = [this](Now) { carry_out_actions(); },
+            .after_input =
+                [this](Now now) {
+                  watch_.update(now);
+                  carry_out_actions();
+                },
             .opened = std::bind_front(&LinkLog::opened, &link_log_),
             .closed = std::bind_front(&LinkLog::closed, &link_log_)};
   }
@@ -170,6 +175,7 @@ class Node {
   }
 
   void relay_changed() {
+    watch_.update(read_clocks());
     carry_out_actions();
     links_.wake();
   }
@@ -200,6 +206,7 @@ class Node {
   Store& store_;
   Relay relay_;
   Discovery discovery_;
+  Watch watch_;
   std::optional<BookFile> book_file_;
   std::optional<Advertiser> advertiser_;
   LinkLog link_log_;

@@ -44,7 +44,7 @@ TEST(Covered, NeedsOneSpendOfEachNonceAndTheFundsForAllAndEachChangeIsNamed) {
   EXPECT_TRUE(covered(node, spend(1, 2)));
   EXPECT_FALSE(covered(node, spend(1, 3)));
   network.inject(node, {spend(1, 1, 1)});
-  EXPECT_EQ(changes(node), (std::set<Position>{0, 1, 4}));
+  EXPECT_EQ(changes(node), (std::set<Position>{0, 1}));
   EXPECT_TRUE(covered(node, spend(1, 0)));
   EXPECT_FALSE(covered(node, spend(1, 1)) || covered(node, spend(1, 2)));
   network.settle(node, confirming(spends(1, 0, 2), funding(1, 2000, 2)));
@@ -348,10 +348,10 @@ class RandomCheats : public Line {
     network.run(60s - network.time().time_since_epoch() % 60s + 30s);
     for (TestNode* node : all) {
       check(*node);
-      EXPECT_EQ(covered_by_definition(*node), covered_by_definition(*all.front()));
+      EXPECT_EQ(runs(*node, Doubts::kIgnored), runs(*all.front(), Doubts::kIgnored));
     }
     EXPECT_TRUE(std::ranges::none_of(links, [](const TestLink* link) { return link->dropped.has_value(); }));
-    return covered_by_definition(*all.front()).size();
+    return runs(*all.front(), Doubts::kOfAllThatWasMade).size();
   }
 
  private:
@@ -388,7 +388,25 @@ class RandomCheats : public Line {
 
   void restart(std::size_t at) { network.restart(*line[at]); }
 
-  std::set<TxId> covered_by_definition(const TestNode& node) const {
+  // The test can't tell which of the declined spends a node has heard of, so it bounds the answer both ways.
+  enum class Doubts : std::uint8_t { kIgnored, kOfItsPool, kOfAllThatWasMade };
+
+  bool in_doubt(const TestNode& node, const RawTx& raw, Doubts doubts) const {
+    const Header& spend = raw.header();
+    const Minute now = network.now(node).minute;
+    const auto is_rival = [&](const RawTx& other) {
+      return other.id() != spend.id && other.header().sender == spend.sender &&
+             other.header().conflict_key == spend.conflict_key &&
+             (doubts == Doubts::kOfItsPool ? node.has(other) : other.header().expiry + 3 > now);
+    };
+    // A node notices a new minute within a moment.
+    const Minute least_life = doubts == Doubts::kOfItsPool ? 2 : 3;
+    return doubts != Doubts::kIgnored &&
+           (spend.expiry < now + least_life || std::ranges::any_of(made_, is_rival));
+  }
+
+  // The payments that end a run: one open spend of each nonce, within the payer's limits.
+  std::set<TxId> runs(const TestNode& node, Doubts doubts) const {
     std::multimap<std::pair<PublicKey, std::uint64_t>, RawTx> open;
     for (const RawTx& raw : made_) {
       if (fate(node, raw) == Fate::kOpen)
@@ -402,6 +420,7 @@ class RandomCheats : public Line {
       for (std::pair at(key(payer), held.next_nonce); open.count(at) == 1; ++at.second) {
         const RawTx& raw = open.find(at)->second;
         if ((cost += Terms::of(raw).cost) > held.balance || (bytes += raw.size()) > kCap) break;
+        if (in_doubt(node, raw, doubts)) break;
         ids.insert(raw.id());
       }
     }
@@ -410,7 +429,7 @@ class RandomCheats : public Line {
 
   // A reader that looks only at the entries that are named must know what is covered.
   void check(TestNode& node) {
-    const std::set<TxId> expected = covered_by_definition(node);
+    std::set<TxId> actual;
     std::set<TxId>& told = told_[&node];
     for (const Position position : changes(node)) {
       if (const auto raw = node.pool.body(position))
@@ -418,9 +437,11 @@ class RandomCheats : public Line {
     }
     for (const RawTx& raw : made_) {
       if (is_settled(fate(node, raw).value_or(Fate::kReplaced))) told.erase(raw.id());
-      EXPECT_EQ(covered(node, raw), expected.contains(raw.id()));
+      if (covered(node, raw)) actual.insert(raw.id());
     }
-    EXPECT_EQ(told, expected);
+    EXPECT_EQ(told, actual);
+    EXPECT_TRUE(std::ranges::includes(runs(node, Doubts::kOfItsPool), actual));
+    EXPECT_TRUE(std::ranges::includes(actual, runs(node, Doubts::kOfAllThatWasMade)));
     std::size_t bound = 0;
     for (std::uint64_t payer = 1; payer <= kPayers; ++payer)
       bound += PendingSpends::most_bytes(Account::of(node.ledger.account(key(payer))).balance, kCap);
@@ -432,8 +453,8 @@ class RandomCheats : public Line {
   std::map<const TestNode*, std::set<TxId>> told_;
 };
 
-// If all nodes agree on what is covered, no two covered payments can be rivals.
-TEST(RandomCheats, LeaveAllNodesAgreeingOnWhatIsCoveredAsTheDefinitionHasIt) {
+// If all nodes agree on the runs, no two covered payments can be rivals.
+TEST(RandomCheats, LeaveAllNodesAgreeingOnTheRunsAndCoveringWhatTheDefinitionAllows) {
   std::size_t covered_in_all = 0;
   for (std::uint64_t seed = 1; seed <= 40 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);

@@ -165,7 +165,7 @@ TEST(MissedPayments, OfTwoWithOneShortIdTheRightOneComes) {
   EXPECT_EQ(bodies_in(link.back), 1U);
 }
 
-TEST(MissedPayments, AStemOrAnOwnPaymentIsAskedForAndDeniedLikeAnyOther) {
+TEST(MissedPayments, AStemIsAskedForAndDeniedLikeAnyOtherAndAnOpenOwnPaymentIsDeniedToo) {
   TestNetwork network;
   Settings patient = stem_relay();
   patient.relay_embargo = patient.origin_embargo = Delay::between(60s, 60s);
@@ -184,6 +184,7 @@ TEST(MissedPayments, AStemOrAnOwnPaymentIsAskedForAndDeniedLikeAnyOther) {
   EXPECT_EQ(bodies_in(spies[1]->out), 0U);
   confirm(network, {&node}, paid);
   network.run(10s);
+  prefixes.erase(prefixes.begin() + 1);  // the block has put the own payment in the log
   EXPECT_EQ(peers[0]->out.all<wire::GetConfirmed>().at(0).prefixes, prefixes);
 }
 

@@ -50,11 +50,11 @@ TEST_F(SetAside, ComesBackWhenALowerNonceExpires) {
   EXPECT_EQ(fate(node, spend(2, 1)), Fate::kOpen);
 }
 
-TEST_F(SetAside, IsForgottenOnceItHasExpired) {
+TEST_F(SetAside, IsForgottenTwoMinutesAfterItHasExpired) {
   network.settle(node, funding(2, 1000));
   network.inject(node, {make({.expiry = kToday + 1, .payer = 2, .fee = 300})});
   network.settle(node, funding(2, 0));
-  network.run(61s);
+  network.run(181s);
   std::size_t remembered = 0;  // the first poll names them all
   while (AccountPolicy::of(node.relay->policy()).poll_coverage_change()) ++remembered;
   EXPECT_EQ(remembered, 5);

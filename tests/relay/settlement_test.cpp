@@ -72,7 +72,6 @@ TEST(Settlement, APaymentThatArrivesAfterItsBlockJoinsTheLogSettledAndReplacesIt
   TestNetwork network;
   TestNode& node = network.add(listening(), {spend(1, 0), spend(1, 0, 1)});
   network.settle(node, confirming({spend(1, 0, 2)}));
-  EXPECT_EQ(answer(network, node, spend(1, 0, 2)), "durable");
   network.inject(node, {spend(1, 0, 2)});
   EXPECT_EQ(fate(node, spend(1, 0, 2)), Fate::kConfirmed);
   EXPECT_EQ(node.pool.count(), 0);
@@ -108,11 +107,13 @@ TEST(Settlement, AnOwnPaymentThatTheChainSettlesIsNeverFluffedHereAndIsRetiredWh
   ASSERT_EQ(node.outbox.size(), 2);
   network.settle(node, confirming({spend(1, 1)}, funding(1, 0, 2)));
   network.run(kPromised);
-  EXPECT_EQ(node.outbox.size(), 2) << "a reorganisation may yet free their nonces";
+  EXPECT_EQ(fate(node, spend(1, 1)), Fate::kConfirmed);
+  EXPECT_TRUE(node.outbox.contains(spend(1, 0).id())) << "a reorganisation may yet free its nonce";
+  for (TestLink* peer : peers) EXPECT_FALSE(peer->out.fluffed(spend(1, 0)) || peer->out.fluffed(spend(1, 1)));
   for (TestLink* peer : peers) network.hang_up(*peer);
   network.run(30min);
   EXPECT_TRUE(node.outbox.empty());
-  EXPECT_EQ(node.pool.end(), 0);
+  EXPECT_EQ(node.pool.end(), 1);
 }
 
 TEST(Settlement, BlocksHeardAtDifferentMomentsUpsetNoTally) {

@@ -49,7 +49,7 @@ HttpResponse account_state(Api& api, const HttpRequest& request) {
 
 HttpResponse one_transaction(Api& api, const HttpRequest& request) {
   return transaction_state(last_segment(request.path), api.relay, api.store,
-                           api.health.settings.chain_ledger);
+                           api.health.settings.chain_ledger ? &api.health.watch : nullptr);
 }
 
 HttpResponse description(Api& api, const HttpRequest& /*request*/) {

@@ -4,6 +4,7 @@
 
 #include <boost/asio/post.hpp>
 
+#include "link/clock.hpp"
 #include "node/service/logging.hpp"
 
 namespace larkspur {
@@ -54,12 +55,13 @@ void BlockIntake::post(const HttpRequest& request, HttpReply reply) {
   if (posts_.size() == kMostWaiting || waiting_bytes_ + request.body.size() > kMostWaitingBytes) {
     return reply(HttpResponse::problem(503, "queue-full", "Too many blocks are waiting for the disk."));
   }
-  posts_.push_back({std::string(request.body), std::move(reply)});
+  posts_.push_back({std::string(request.body), std::move(reply), monotonic_time()});
   waiting_bytes_ += request.body.size();
   if (posts_.size() == 1) start_next();
 }
 
 void BlockIntake::start_next() {
+  watch_.block_waiting_since(posts_.front().came_at);
   std::string body = std::move(posts_.front().body);
   waiting_bytes_ -= body.size();
   parser_ = std::jthread([this, body = std::move(body)]() mutable {
@@ -72,9 +74,14 @@ void BlockIntake::parsed(tl::expected<PostedBlock, std::string> posted) {
   if (disk_failed_) return;
   if (!posted) return finish(HttpResponse::problem(400, "bad-request", posted.error()));
   const store::Placement placement = store_.place_block(posted->block, posted->snapshot);
-  if (auto answer = immediate_answer(placement, store_)) return finish(std::move(*answer));
-  saving_ = Saving{};
   const std::uint64_t height = store_.ledger().height();
+  auto answer = immediate_answer(placement, store_);
+  const bool behind = posted->catching_up || (answer && answer->status == 409);
+  if (behind) watch_.ledger_behind();
+  posts_.front().is_newest =
+      !behind && (!answer || (answer->status == 204 && posted->block.height == height));
+  if (answer) return finish(std::move(*answer));
+  saving_ = Saving{};
   if (placement.after == height) return store_.save_block(std::move(posted->block));
   log_event(spdlog::level::info, "reorganisation", {{"from", height}, {"to", placement.after}},
             fmt::format("the chain has dropped blocks {} to {}", placement.after + 1, height));
@@ -91,6 +98,8 @@ void BlockIntake::store_changed() {
 
 void BlockIntake::finish(HttpResponse response) {
   const HttpReply reply = std::move(posts_.front().reply);
+  if (posts_.front().is_newest) watch_.block_taken(read_clocks(), posts_.front().came_at);
+  watch_.block_waiting_since(kNever);
   posts_.pop_front();
   if (!posts_.empty()) start_next();
   reply(std::move(response));
@@ -98,6 +107,7 @@ void BlockIntake::finish(HttpResponse response) {
 
 void BlockIntake::disk_failed() {
   disk_failed_ = true;
+  watch_.ledger_behind();
   saving_.reset();
   for (const Post& post : std::exchange(posts_, {})) post.reply(no_disk());
 }

@@ -5,7 +5,8 @@
 // too. If the block's parent is not the ledger's newest, the blocks after that parent are dropped first. A
 // crash between the two steps leaves the ledger at the parent, and the chain's retry finishes the work.
 //
-// store/ledger/recent_blocks.hpp decides which blocks are new, repeats, or to be refused.
+// store/ledger/recent_blocks.hpp decides which blocks are new, repeats, or to be refused. Each post also
+// tells the `Watch` whether the ledger is level with the chain.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
@@ -15,6 +16,7 @@
 #include "node/api/block_json.hpp"
 #include "node/http/http.hpp"
 #include "store/store.hpp"
+#include "watch/watch.hpp"
 
 namespace larkspur {
 
@@ -25,8 +27,8 @@ class BlockIntake {
   static constexpr std::size_t kMostWaitingBytes = 2 * kLargestBody;
   static constexpr std::size_t kMostWaiting = 256;
 
-  BlockIntake(boost::asio::io_context& io, const NodeProgram& program, Store& store)
-      : io_(io), program_(program), store_(store) {}
+  BlockIntake(boost::asio::io_context& io, const NodeProgram& program, Store& store, Watch& watch)
+      : io_(io), program_(program), store_(store), watch_(watch) {}
 
   // The caller has borne the chain's token.
   void post(const HttpRequest& request, HttpReply reply);
@@ -38,6 +40,8 @@ class BlockIntake {
   struct Post {
     std::string body;
     HttpReply reply;
+    Time came_at;
+    bool is_newest = false;  // of the chain, as far as its software knows
   };
   struct Saving {
     std::optional<std::uint64_t> last_write;  // known once the relay has seen all of it
@@ -50,6 +54,7 @@ class BlockIntake {
   boost::asio::io_context& io_;
   const NodeProgram& program_;
   Store& store_;
+  Watch& watch_;
   std::deque<Post> posts_;  // the first is having its turn
   std::size_t waiting_bytes_ = 0;
   std::optional<Saving> saving_;

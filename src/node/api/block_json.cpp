@@ -59,9 +59,12 @@ tl::expected<PostedBlock, std::string> parse_block(const NodeProgram& program, s
   PostedBlock posted;
   posted.block.height = whole_number(members.if_contains("height")).value_or(0);
   if (posted.block.height == 0) return tl::make_unexpected("`height` must be a whole number above 0.");
-  if (const json::value* snapshot = members.if_contains("snapshot")) {
-    if (!snapshot->is_bool()) return tl::make_unexpected("`snapshot` must be true or false.");
-    posted.snapshot = snapshot->get_bool();
+  for (const auto& [name, flag] :
+       {std::pair("snapshot", &posted.snapshot), {"catching_up", &posted.catching_up}}) {
+    const json::value* value = members.if_contains(name);
+    if (value == nullptr) continue;
+    if (!value->is_bool()) return tl::unexpected(fmt::format("`{}` must be true or false.", name));
+    *flag = value->get_bool();
   }
   for (const auto& [name, hash] : {std::pair("hash", &posted.block.hash), {"parent", &posted.block.parent}}) {
     const json::value* value = members.if_contains(name);

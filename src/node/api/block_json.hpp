@@ -9,7 +9,8 @@ namespace larkspur {
 
 struct PostedBlock {
   Block block;
-  bool snapshot = false;  // it stands for all the blocks up to its height
+  bool catching_up = false;  // the chain has newer blocks
+  bool snapshot = false;     // it stands for all the blocks up to its height
 };
 
 // The error is a sentence for the chain's operator. `accounts` is read only if the program names their

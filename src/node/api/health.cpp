@@ -33,6 +33,7 @@ HttpResponse Health::status() const {
   const RelayStatus now = relay.status(read_clocks());
   json::object document{
       {"ready", now.ready},
+      {"watching", watch.watching(read_clocks())},
       {"behind", now.behind},
       {"missed_payments", now.missed},
       {"closed_minutes", relay.closed_minutes(read_clocks())},

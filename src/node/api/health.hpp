@@ -6,6 +6,7 @@
 #include "node/api/submissions.hpp"
 #include "node/service/config.hpp"
 #include "node/service/link_log.hpp"
+#include "watch/watch.hpp"
 
 namespace larkspur {
 
@@ -13,6 +14,7 @@ struct Health {
   const NodeProgram& program;
   const Settings& settings;
   const Relay& relay;
+  Watch& watch;
   const Pool& pool;
   const Ledger& ledger;
   const PeerLinks& links;

@@ -9,14 +9,21 @@ namespace {
 
 using State = TxHistory::State;
 
-// `coverage` is null on an open ledger.
-HttpResponse describe(const Chain& chain, const TxId& id, const TxHistory& history, const Policy* coverage) {
+struct Coverage {
+  const Policy& policy;
+  Watch* watch;  // null on an open ledger
+};
+
+HttpResponse describe(const Chain& chain, const TxId& id, const TxHistory& history, Coverage coverage) {
   std::string_view state = state_name(history.fate);
   if (!is_settled(history.fate) && history.state == State::kOwn) state = "relaying";
   if (!is_settled(history.fate) && history.state == State::kExpired) state = "expired";
   std::string body = fmt::format(R"({{"id":"{}","state":"{}")", id.hex(), state);
   append_ids("conflicts", history.conflicts, body);
-  if (coverage != nullptr) body += fmt::format(R"(,"covered":{})", coverage->covered(id));
+  if (coverage.watch != nullptr) {
+    body += fmt::format(R"(,"covered":{},"covered_for_ms":{})", coverage.policy.covered(id),
+                        coverage.watch->covered_for(read_clocks(), id) / 1ms);
+  }
   if (history.raw) {
     append_terms(chain, *history.raw, body);
     body += fmt::format(R"(,"hex":"{}")", to_hex(history.raw->bytes()));
@@ -27,7 +34,7 @@ HttpResponse describe(const Chain& chain, const TxId& id, const TxHistory& histo
 // Holds `seen` back for the moment until the entry is synced, so that whoever hears it finds it on a page.
 class OnceSynced final : public BodySource {
  public:
-  OnceSynced(const TxId& id, const Store& store, const Policy* coverage)
+  OnceSynced(const TxId& id, const Store& store, Coverage coverage)
       : id_(id), store_(store), coverage_(coverage) {}
 
   Next produce(std::string& out) override {
@@ -40,13 +47,13 @@ class OnceSynced final : public BodySource {
  private:
   TxId id_;
   const Store& store_;
-  const Policy* coverage_;
+  Coverage coverage_;
   Time give_up_at_ = monotonic_time() + kLongestWaitForSync;
 };
 
 }  // namespace
 
-HttpResponse transaction_state(std::string_view text, const Relay& relay, Store& store, bool chain_ledger) {
+HttpResponse transaction_state(std::string_view text, const Relay& relay, Store& store, Watch* watch) {
   const auto id = TxId::parse(text);
   if (!id) return HttpResponse::bad_field("id", "must be 64 hex digits");
   TxHistory history = store.history(*id);
@@ -60,7 +67,7 @@ HttpResponse transaction_state(std::string_view text, const Relay& relay, Store&
   if (history.state == State::kUnknown && !is_settled(history.fate)) {
     return HttpResponse::problem(404, "not-found", "This node knows of no such transaction.");
   }
-  const Policy* coverage = chain_ledger ? &relay.policy() : nullptr;
+  const Coverage coverage{relay.policy(), watch};
   if (history.state == State::kSyncing) {
     store.hurry_pool();
     return {.content_type = "application/json", .source = std::make_unique<OnceSynced>(*id, store, coverage)};

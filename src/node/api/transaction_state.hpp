@@ -4,10 +4,11 @@
 
 #include "node/http/http.hpp"
 #include "store/store.hpp"
+#include "watch/watch.hpp"
 
 namespace larkspur {
 
-// The response must not outlive `relay` or `store`.
-HttpResponse transaction_state(std::string_view id, const Relay& relay, Store& store, bool chain_ledger);
+// `watch` is null on an open ledger. The response must not outlive it, `relay` or `store`.
+HttpResponse transaction_state(std::string_view id, const Relay& relay, Store& store, Watch* watch);
 
 }  // namespace larkspur

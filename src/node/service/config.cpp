@@ -48,6 +48,13 @@ Outcome set_data(NodeConfig& config, Text text) {
   return {};
 }
 
+Outcome set_block_timeout(NodeConfig& config, Text text) {
+  const auto seconds = parse_decimal<double>(text, 0.1, 86'400);
+  if (!seconds) return tl::unexpected(fmt::format("'{}' is not a number from 0.1 to 86400", text));
+  config.settings.block_timeout = std::chrono::round<Duration>(std::chrono::duration<double>(*seconds));
+  return {};
+}
+
 Outcome set_pool_mb(NodeConfig& config, Text text) {
   const auto mb = parse_decimal<double>(text, 0.01, 65'536);
   if (!mb) return tl::unexpected(fmt::format("'{}' is not a number from 0.01 to 65536", text));
@@ -129,6 +136,8 @@ std::vector<NodeOption> basic_options(const NodeProgram& program) {
        [](NodeConfig& config, Text text) { return set_address(config.api, text); }},
       {"pool_mb", Kind::kNumber, "N", "MiB of transactions that the pool may hold (default 512)",
        set_pool_mb},
+      {"block_timeout", Kind::kNumber, "SECONDS",
+       "Stop watching for shops once no block has come for this long (default 60)", set_block_timeout},
       {"listen", Kind::kText, "HOST:PORT", "Accept peers here; without it, a home node",
        [](NodeConfig& config, Text text) { return set_address(config.listen, text); }},
       {"connect", Kind::kList, "HOST:PORT", "A peer to dial; repeat it for more, and for backups",

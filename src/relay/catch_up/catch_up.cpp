@@ -8,6 +8,14 @@ void CatchUp::want(Time now, PeerId peer) {
   peers_[peer].wanted_since = std::min(peers_[peer].wanted_since, now);
 }
 
+void CatchUp::start_over(Time now) {
+  started_over_at_ = now;
+  for (const PeerId peer : context_.links.all()) {
+    peers_[peer].finished_once = false;
+    want(now, peer);
+  }
+}
+
 void CatchUp::summary(Time now, PeerId peer, const wire::Summary& theirs, ExpiryRange acceptable) {
   Peer& state = peers_[peer];
   if (state.stage != Stage::kAwaitingSummary) return;
@@ -64,7 +72,7 @@ void CatchUp::advance(PeerId peer) {
     context_.links.send(peer, wire::NextPage{});
   } else if (state.stage == Stage::kFinishing && fetcher_.open_pages(peer) == 0) {
     state.stage = Stage::kIdle;
-    state.finished_once = true;
+    state.finished_once = state.started_at >= started_over_at_;
   }
 }
 

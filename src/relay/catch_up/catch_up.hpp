@@ -28,6 +28,8 @@ class CatchUp {
 
   void connected(Time now, PeerId peer);
   void want(Time now, PeerId peer);
+  // After a freeze, no catch-up that began before it counts.
+  void start_over(Time now);
   void summary(Time now, PeerId peer, const wire::Summary& theirs, ExpiryRange acceptable);
   // Reads the next part of a large pool into the digests for this peer, if any are being made, and sends them
   // once they are whole. True if there is more to read.
@@ -78,6 +80,7 @@ class CatchUp {
   ScanBudget budget_;
   PerPeer<Peer> peers_;
   Time gained_at_ = kLongAgo;
+  Time started_over_at_ = kLongAgo;
   TokenBucket trickle_;
   bool backlog_grew_ = false;
 };

@@ -69,13 +69,13 @@ void Sync::admitted(Time now, const Outcome& outcome) {
   using enum Outcome::Kind;
   const Candidate& candidate = outcome.candidate;
   if (outcome.kind == kAppended) tally_checker_.appended(now, outcome.position);
+  if (candidate.source == Candidate::Source::kConfirmed) confirmed_server_.gained();
   if (!candidate.from || outcome.kind == kDeclined) return;
   if (outcome.kind == kNoRoom) return catch_up_.want(now, *candidate.from);
   if (candidate.source == Candidate::Source::kCatchUp) catch_up_.gained(now, *candidate.from);
 }
 
 void Sync::confirmed_answered(Time now, PeerId peer, std::size_t gained, bool last) {
-  if (gained > 0) confirmed_server_.gained();
   missed_.answered(now, peer, gained, last);
 }
 

@@ -1,0 +1,61 @@
+#include "chain/heard_spends.hpp"
+
+namespace larkspur {
+
+bool HeardSpends::has(const Header& spend) const {
+  const auto found = payers_.find(spend.sender);
+  if (found == payers_.end()) return false;
+  const auto& [expiries, merged] = found->second;
+  return expiries.contains(key_of(spend)) ||
+         (merged && merged->lowest <= spend.conflict_key && spend.conflict_key <= merged->highest &&
+          spend.expiry <= merged->expiry);
+}
+
+void HeardSpends::add(const Header& spend) {
+  if (has(spend)) return;
+  Payer& payer = payers_[spend.sender];
+  if (count_ < kMost && payer.expiries.size() < kMostOfOnePayer) {
+    payer.expiries.emplace(key_of(spend), spend.expiry);
+    ++count_;
+    return;
+  }
+  const std::uint64_t nonce = spend.conflict_key;
+  const Range before = payer.merged.value_or(Range{nonce, nonce, spend.expiry});
+  payer.merged = Range{std::min(before.lowest, nonce), std::max(before.highest, nonce),
+                       std::max(before.expiry, spend.expiry)};
+}
+
+bool HeardSpends::remove(const Header& spend) {
+  const auto found = payers_.empty() ? payers_.end() : payers_.find(spend.sender);
+  if (found == payers_.end() || found->second.expiries.erase(key_of(spend)) == 0) return false;
+  --count_;
+  return true;
+}
+
+std::vector<PublicKey> HeardSpends::expire(Minute minute) {
+  const auto is_over = [&](Minute expiry) { return expiry + kMinutesAfterExpiry <= minute; };
+  std::vector<PublicKey> changed;
+  for (auto& [key, payer] : payers_) {
+    const std::size_t gone =
+        std::erase_if(payer.expiries, [&](const auto& each) { return is_over(each.second); });
+    count_ -= gone;
+    const bool range_is_over = payer.merged && is_over(payer.merged->expiry);
+    if (range_is_over) payer.merged.reset();
+    if (gone > 0 || range_is_over) changed.push_back(key);
+  }
+  boost::unordered::erase_if(
+      payers_, [](const auto& each) { return each.second.expiries.empty() && !each.second.merged; });
+  return changed;
+}
+
+std::uint64_t HeardSpends::first_in_doubt(const PublicKey& payer, std::uint64_t next_nonce) const {
+  const auto found = payers_.empty() ? payers_.end() : payers_.find(payer);
+  if (found == payers_.end()) return UINT64_MAX;
+  const auto& [expiries, merged] = found->second;
+  const auto first = expiries.lower_bound({next_nonce, {}});
+  const std::uint64_t nonce = first == expiries.end() ? UINT64_MAX : first->first.first;
+  return merged && merged->highest >= next_nonce ? std::min(nonce, std::max(merged->lowest, next_nonce))
+                                                 : nonce;
+}
+
+}  // namespace larkspur

@@ -1,0 +1,40 @@
+#include "watch/watch.hpp"
+
+namespace larkspur {
+
+Watch::Watch(const Relay& relay, const Settings& settings)
+    : relay_(relay), needs_blocks_(settings.chain_ledger), block_timeout_(settings.block_timeout) {}
+
+bool Watch::ledger_is_current(Time now) const {
+  return newest_block_came_at_ && *newest_block_came_at_ >= ready_since_ &&
+         now - *newest_block_came_at_ < block_timeout_ && block_waiting_since_ > now - kLongestBlockWait;
+}
+
+void Watch::update(Now now) {
+  ready_since_ = relay_.ready(now) ? std::min(ready_since_, now.time) : kNever;
+  const bool watching = (!needs_blocks_ || ledger_is_current(now.time)) && relay_.keeps_up(now);
+  watching_since_ = watching ? std::min(watching_since_, now.time) : kNever;
+}
+
+void Watch::block_taken(Now now, Time came_at) {
+  update(now);  // the previous block may have timed out just now
+  newest_block_came_at_ = came_at;
+  update(now);
+}
+
+void Watch::ledger_behind() {
+  newest_block_came_at_.reset();
+  if (needs_blocks_) watching_since_ = kNever;
+}
+
+bool Watch::watching(Now now) {
+  update(now);
+  return watching_since_ != kNever;
+}
+
+Duration Watch::covered_for(Now now, const TxId& id) {
+  const auto covered_since = watching(now) ? relay_.policy().covered_since(id) : std::nullopt;
+  return covered_since ? now.time - std::max(*covered_since, watching_since_) : Duration{};
+}
+
+}  // namespace larkspur

@@ -1,0 +1,57 @@
+// Whether a node would hear of a rival to a payment, and for how long it has listened and heard none.
+//
+// Silence proves nothing unless the node could have heard. So a node is *watching* only while
+//   - its relay keeps up with its peers, which `Relay::keeps_up` decides; and
+//   - its ledger is current, since a block may have confirmed a rival that no pool offers any more.
+//
+// The ledger is current from the first block that came after the relay last became ready. An earlier block
+// may have waited in a socket through a freeze. The ledger stops being current when the chain says that it
+// has newer blocks, when no block has come for the timeout, and while a block waits too long for the disk.
+// An open ledger needs no blocks.
+//
+// This class is pure: the node and the simulator both tell it the time. docs/interfaces.md has the promise.
+#pragma once
+
+#include "larkspur/relay.hpp"
+
+namespace larkspur {
+
+class Watch {
+ public:
+  // A block that has waited this long to be taken leaves the ledger too far behind the chain.
+  static constexpr Duration kLongestBlockWait = 5s;
+
+  // The relay must outlive it.
+  Watch(const Relay& relay, const Settings& settings);
+
+  // Call after every input to the relay, its ticks included, so that no break goes unnoticed.
+  void update(Now now);
+
+  // The ledger has taken the chain's newest block, or had it already. The block was posted at `came_at`.
+  void block_taken(Now now, Time came_at);
+  // The chain has blocks that the ledger lacks: it says that it is catching up, or its block did not fit.
+  void ledger_behind();
+  // When the oldest block came that the ledger has yet to take, or `kNever`.
+  void block_waiting_since(Time came_at) { block_waiting_since_ = came_at; }
+
+  // These two call `update` first, so they are right even as the first call after a freeze.
+  bool watching(Now now);
+  // How long the payment has been covered, and the node watching, without a break.
+  Duration covered_for(Now now, const TxId& id);
+
+  // When the node began to watch, as of the last `update`. `kNever` if it was not watching.
+  Time since() const { return watching_since_; }
+
+ private:
+  bool ledger_is_current(Time now) const;
+
+  const Relay& relay_;
+  bool needs_blocks_;
+  Duration block_timeout_;
+  Time ready_since_ = kNever;
+  Time watching_since_ = kNever;
+  std::optional<Time> newest_block_came_at_;
+  Time block_waiting_since_ = kNever;
+};
+
+}  // namespace larkspur
