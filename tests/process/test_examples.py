@@ -118,7 +118,7 @@ def test_the_wallet_signs_again_when_the_fee_rises_under_it(example, network, wa
             if body and not statuses:
                 plant(hub, wallet.pay_many(1800))
             answer = hub.request(self.command, self.path, body, OCTETS)
-            statuses.extend([answer.status] if body else [])
+            statuses.extend(result.get("status", 202) for result in answer.body.get("results", []))
             self.send_response_only(answer.status)
             self.end_headers()
             self.wfile.write(json.dumps(answer.body).encode())
