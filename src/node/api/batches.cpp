@@ -8,7 +8,7 @@
 namespace larkspur {
 namespace {
 
-constexpr std::size_t kSubmissionsPerTurn = 64;
+constexpr Duration kBatchTurn = std::chrono::milliseconds(5);
 
 // One that is not hex becomes nothing.
 using Transactions = std::vector<std::optional<Bytes>>;
@@ -67,17 +67,17 @@ void Batches::submit(const HttpRequest& request, HttpReply reply) {
 }
 
 void Batches::take_turn() {
-  const std::shared_ptr<Batch> batch = queue_.front();
-  const std::size_t end = std::min(batch->submitted + kSubmissionsPerTurn, batch->transactions.size());
-  for (std::size_t index = std::exchange(batch->submitted, end); index < end; ++index) {
+  for (const Time end = monotonic_time() + kBatchTurn; !queue_.empty();) {
+    if (monotonic_time() > end) return boost::asio::post(io_, [this] { take_turn(); });
+    const std::shared_ptr<Batch> batch = queue_.front();
+    const std::size_t index = batch->submitted++;
+    if (batch->submitted == batch->transactions.size()) queue_.pop_front();
     if (auto& bytes = batch->transactions[index]) {
       submissions_.submit(std::move(*bytes), batch->arrived, std::bind_front(&Batch::answer, batch, index));
     } else {
       batch->answer(index, not_hex(index));
     }
   }
-  if (end == batch->transactions.size()) queue_.pop_front();
-  if (!queue_.empty()) boost::asio::post(io_, [this] { take_turn(); });
 }
 
 }  // namespace larkspur

@@ -1,8 +1,9 @@
 // POST /v1/transactions/batch: many submissions in one request. Each gets the answer that it would have got
 // alone, and the request is answered when the last one is.
 //
-// Checking a thousand signatures would hold up the event loop. So batches take turns in the order in which
-// they came, and only a few transactions are submitted in each turn of the loop.
+// Checking a thousand signatures would hold up the event loop. So batches queue in the order in which
+// they came, and get 5 ms of each turn of the loop. A transaction whose second runs out in that queue is told
+// `queue-full`.
 #pragma once
 
 #include <deque>
