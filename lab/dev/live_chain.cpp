@@ -13,8 +13,6 @@ namespace {
 
 constexpr Duration kReadPoolEvery = std::chrono::milliseconds(200);
 constexpr Duration kPostAgainAfter = std::chrono::milliseconds(200);
-// For as long as any payment lives.
-constexpr std::size_t kBlocksKept = std::chrono::minutes(70) / LiveChain::kBlockEvery;
 
 }  // namespace
 
@@ -23,9 +21,9 @@ void LiveChain::step(std::span<const Node> nodes) {
     followers_.push_back({ApiClient(loop_, nodes[followers_.size()].api_host)});
   const Now now = read_clocks();
   if (now.time >= block_at_) {
-    block_at_ = now.time + kBlockEvery;
+    block_at_ = now.time + pace_.every;
     blocks_.push_back(maker_.make_block(now));
-    if (blocks_.size() > kBlocksKept) blocks_.pop_front();
+    if (blocks_.size() > pace_.kept) blocks_.pop_front();
   }
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     const Node& node = nodes[index];

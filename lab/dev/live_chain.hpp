@@ -12,19 +12,23 @@
 
 namespace larkspur::lab {
 
+struct BlockPace {
+  Duration every = std::chrono::seconds(2);
+  std::size_t kept = 2100;  // 70 minutes' worth, which is as long as any payment lives
+};
+
 // For its loop's thread only. The loop must not run again once this is destroyed.
 class LiveChain {
  public:
-  static constexpr Duration kBlockEvery = std::chrono::seconds(2);
-
   struct Node {
     std::uint16_t api_port = 0;    // 0 while it is down or paused
     std::filesystem::path folder;  // its data, with the chain's token
     asio::ip::address api_host = asio::ip::address_v4::loopback();
   };
 
-  LiveChain(asio::io_context& loop, const Balances& balances, Duration confirm_after = {})
-      : loop_(loop), maker_(balances, confirm_after) {}
+  LiveChain(asio::io_context& loop, const Balances& balances, Duration confirm_after = {},
+            BlockPace pace = {})
+      : loop_(loop), pace_(pace), maker_(balances, confirm_after) {}
 
   // Call it every few milliseconds, with the same nodes in the same order. The first call makes block 1.
   void step(std::span<const Node> nodes);
@@ -45,6 +49,7 @@ class LiveChain {
   Block snapshot() const;
 
   asio::io_context& loop_;
+  BlockPace pace_;
   BlockMaker maker_;
   std::deque<Block> blocks_;  // the newest
   std::deque<Follower> followers_;
