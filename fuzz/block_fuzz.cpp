@@ -41,7 +41,7 @@ void run(Input input) {
   std::vector<Block> all;
   for (std::string line; std::getline(lines, line);) {
     const auto posted = parse_block(larkspur_node(), line);
-    require(posted || !posted.error().empty(), "a refusal says why");
+    require(posted || !posted.error().complaint.empty(), "a refusal says why");
     if (!posted) continue;
     const Block& block = all.emplace_back(posted->block);
     require(block.height > 0, "heights count from 1");

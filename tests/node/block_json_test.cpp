@@ -19,7 +19,7 @@ std::string with_balance(std::string_view balance) {
 
 std::string problem(std::string_view text) {
   const auto posted = parse_block(larkspur_node(), text);
-  return posted ? "it parsed" : posted.error();
+  return posted ? "it parsed" : posted.error().response().body;
 }
 
 TEST(BlockJson, ABalanceKeepsAllItsBitsAndIsNeverRounded) {

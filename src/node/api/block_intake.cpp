@@ -70,9 +70,9 @@ void BlockIntake::start_next() {
   });
 }
 
-void BlockIntake::parsed(tl::expected<PostedBlock, std::string> posted) {
+void BlockIntake::parsed(tl::expected<PostedBlock, BadField> posted) {
   if (disk_failed_) return;
-  if (!posted) return finish(HttpResponse::problem(400, "bad-request", posted.error()));
+  if (!posted) return finish(posted.error().response());
   const store::Placement placement = store_.place_block(posted->block, posted->snapshot);
   const std::uint64_t height = store_.ledger().height();
   auto answer = immediate_answer(placement, store_);

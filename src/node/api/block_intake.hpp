@@ -48,7 +48,7 @@ class BlockIntake {
   };
 
   void start_next();
-  void parsed(tl::expected<PostedBlock, std::string> posted);
+  void parsed(tl::expected<PostedBlock, BadField> posted);
   void finish(HttpResponse response);
 
   boost::asio::io_context& io_;

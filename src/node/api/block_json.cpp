@@ -34,14 +34,14 @@ std::optional<AccountUpdate> read_account(const std::array<std::string, 2>& fiel
 }
 
 template <typename Item>
-std::optional<std::string> read_list(const json::object& block, std::string_view name, const auto& read,
-                                     std::string_view form, std::vector<Item>& items) {
+std::optional<BadField> read_list(const json::object& block, std::string_view name, const auto& read,
+                                  std::string_view form, std::vector<Item>& items) {
   const json::value* list = block.if_contains(name);
   if (list == nullptr) return std::nullopt;
-  if (!list->is_array()) return fmt::format("`{}` must be a list.", name);
+  if (!list->is_array()) return BadField{std::string(name), "must be a list"};
   for (const json::value& value : list->get_array()) {
     const auto item = read(value);
-    if (!item) return fmt::format("`{}[{}]` must be {}.", name, items.size(), form);
+    if (!item) return BadField{fmt::format("{}[{}]", name, items.size()), fmt::format("must be {}", form)};
     items.push_back(*item);
   }
   return std::nullopt;
@@ -49,28 +49,28 @@ std::optional<std::string> read_list(const json::object& block, std::string_view
 
 }  // namespace
 
-tl::expected<PostedBlock, std::string> parse_block(const NodeProgram& program, std::string_view text) {
+tl::expected<PostedBlock, BadField> parse_block(const NodeProgram& program, std::string_view text) {
   json::monotonic_resource memory;
   boost::system::error_code error;
   const json::value document = json::parse(text, error, &memory);
-  if (error || !document.is_object()) return tl::make_unexpected("A block is a JSON object.");
+  if (error || !document.is_object()) return wrong_field("height", "must be a member of a JSON object");
   const json::object& members = document.get_object();
 
   PostedBlock posted;
   posted.block.height = whole_number(members.if_contains("height")).value_or(0);
-  if (posted.block.height == 0) return tl::make_unexpected("`height` must be a whole number above 0.");
+  if (posted.block.height == 0) return wrong_field("height", "must be a whole number above 0");
   for (const auto& [name, flag] :
        {std::pair("snapshot", &posted.snapshot), {"catching_up", &posted.catching_up}}) {
     const json::value* value = members.if_contains(name);
     if (value == nullptr) continue;
-    if (!value->is_bool()) return tl::unexpected(fmt::format("`{}` must be true or false.", name));
+    if (!value->is_bool()) return wrong_field(name, "must be true or false");
     *flag = value->get_bool();
   }
   for (const auto& [name, hash] : {std::pair("hash", &posted.block.hash), {"parent", &posted.block.parent}}) {
     const json::value* value = members.if_contains(name);
     if (value == nullptr || value->is_null()) continue;
     const auto read = read_id(*value);
-    if (!read) return tl::unexpected(fmt::format("`{}` must be 64 hex digits.", name));
+    if (!read) return wrong_field(name, "must be 64 hex digits");
     *hash = read->bytes;
   }
   if (auto problem = read_list(members, "confirmed", read_id, "64 hex digits", posted.block.confirmed))

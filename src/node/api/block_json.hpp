@@ -4,6 +4,7 @@
 #include <tl/expected.hpp>
 
 #include "larkspur/node.hpp"
+#include "node/http/http.hpp"
 
 namespace larkspur {
 
@@ -13,8 +14,7 @@ struct PostedBlock {
   bool snapshot = false;     // it stands for all the blocks up to its height
 };
 
-// The error is a sentence for the chain's operator. `accounts` is read only if the program names their
-// fields.
-tl::expected<PostedBlock, std::string> parse_block(const NodeProgram& program, std::string_view text);
+// `accounts` is read only if the program names their fields.
+tl::expected<PostedBlock, BadField> parse_block(const NodeProgram& program, std::string_view text);
 
 }  // namespace larkspur
