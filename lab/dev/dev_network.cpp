@@ -83,20 +83,20 @@ void DevNetwork::check_health() {
 void DevNetwork::step() {
   check_health();
   // A node counts its ledger as current only from a block that comes after it is ready.
-  if (chain_.height() > 0 || all_say("/ready")) chain_.step(nodes_);
+  if (chain_.height() > 0 || all_say("ready")) chain_.step(nodes_);
   const auto keep_running = asio::make_work_guard(loop_);
   loop_.restart();
   loop_.run_for(kDevStep);
 }
 
-bool DevNetwork::watching() const { return chain_.height() > 0 && all_say("/chain/height"); }
+bool DevNetwork::watching() const { return all_say("watching"); }
 
-bool DevNetwork::all_say(std::string_view json_pointer) const {
+bool DevNetwork::all_say(std::string_view status_field) const {
   return std::ranges::all_of(nodes_, [&](const LiveChain::Node& node) {
     const auto api = larkspur::ApiClient::locate({.data = node.folder});
     if (!api) return false;
     const auto status = api->get("/v1/status");
-    return status && status->at_pointer(json_pointer) != false && status->at_pointer(json_pointer) != 0;
+    return status && status->at(status_field) == true;
   });
 }
 

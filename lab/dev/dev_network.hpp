@@ -42,8 +42,7 @@ class DevNetwork {
  private:
   void start_node(const Options& options, std::vector<std::string> flags);
   void check_health();
-  // Whether this is true or above 0 in every node's status.
-  bool all_say(std::string_view json_pointer) const;
+  bool all_say(std::string_view status_field) const;
 
   ScratchFolder folder_;
   std::vector<FundedAccount> accounts_;

@@ -180,6 +180,11 @@ class Node:
         wait_for(lambda: self.status()["ready"], "the node to be ready")
         return self
 
+    def wait_watching(self, *block, **more):
+        """Posts the newest block again and again, since only one that comes after the node is ready counts."""
+        wait_for(lambda: self.take_block(*block, **more) or self.status()["watching"], "the node to be watching")
+        return self
+
     def wait_holds(self, transactions):
         wanted = ids(transactions)
         wait_for(lambda: wanted <= self.pool_ids(), f"{self.data.name} to hold {len(wanted)} payments")
@@ -198,6 +203,13 @@ class Network:
 
     def public(self, *peers, listen="127.0.0.1:0", **options):
         return self.home(*peers, listen=listen, **options)
+
+    def watching_pair(self, *accounts):
+        """A public node and a home node that are both watching, on a chain whose first block has these accounts."""
+        flags = ["--ledger", "chain", "--block-timeout", 600]
+        hub = self.public(flags=flags)
+        home = self.home(hub, flags=flags)
+        return hub.wait_watching(1, accounts=accounts), home.wait_watching(1, accounts=accounts)
 
     def close(self):
         try:

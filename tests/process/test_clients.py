@@ -110,21 +110,6 @@ def error(name, code=None, field=None, may_travel=False):
     return {"error": name, "code": code, "field": field, "may_travel": may_travel}
 
 
-@pytest.fixture
-def funded(network, wallet):
-    """A public node and a home node that are both watching, on a chain on which `wallet` has money."""
-    flags = ["--ledger", "chain", "--block-timeout", 600]
-    hub = network.public(flags=flags)
-    home = network.home(hub, flags=flags)
-
-    def watching(node):
-        node.take_block(1, accounts=[wallet.account(2**64 - 1)])
-        return node.status()["watching"]
-
-    wait_for(lambda: all([watching(hub), watching(home)]), "the nodes to be watching")
-    return hub, home
-
-
 def test_the_readmes_example_pays_and_ships_on_the_dev_chain(client):
     with dev_chain() as dev:
         env = client.env | {"LARKSPUR_API": dev["api"], "SEED": dev["accounts"][0]["seed"]}
@@ -204,6 +189,37 @@ def test_it_yields_each_event_once_through_restarts_of_the_node_and_of_itself(cl
     plant(hub, [third])
     resumed = client.start(home.api, "events", payee=SHOP.hex(), after=call.having("cursor")[-1]["cursor"])
     assert seen(resumed, 1) == [tx_id(third)]
+
+
+def test_a_payment_is_safe_once_it_has_been_covered_for_the_wait_if_it_is_what_the_shop_expects(client, network, wallet):
+    hub, home = network.watching_pair(wallet.account(2**64 - 1))
+    assert client.ask(home.api, "balance", key=wallet.account(0)["key"]) == str(2**64 - 1)
+    payment = wallet.pay(SHOP, amount=25)
+    waiting = client.wait(home, payment, amount=25, covered_for_ms=1500)  # before the node knows of it
+    hub.accept([payment])
+    safe = waiting.result()
+    assert safe["state"] == "seen" and safe["covered_for_ms"] >= 1500
+    for other in {"amount": 26}, {"payee": "0" * 64}:
+        assert client.wait(home, payment, covered_for_ms=1, **other).result() == error("NotPaid")
+
+
+def test_a_double_spend_is_not_safe_until_the_chain_has_chosen(client, network, wallet):
+    hub, _ = network.watching_pair(wallet.account(10**6))
+    loser, winner = plant(hub, [wallet.pay(SHOP, nonce=0), wallet.pay(SHOP, nonce=0, amount=2)])
+    lost, won = (client.wait(hub, payment, covered_for_ms=0) for payment in (loser, winner))
+    assert client.wait(hub, winner, covered_for_ms=0, timeout=0.5).result()["error"] == "TimedOut"
+    hub.take_block(2, [winner], [wallet.account(1000, next_nonce=1)])
+    assert (lost.result(), won.result()["state"]) == (error("NotPaid"), "confirmed")
+
+
+def test_a_covered_payment_is_not_safe_at_a_node_that_is_cut_off(client, network, wallet):
+    hub, home = network.watching_pair(wallet.account(2**64 - 1))
+    [payment] = plant(hub, [wallet.pay(SHOP)])
+    home.wait_holds([payment])
+    hub.stop()
+    wait_for(lambda: not home.status()["watching"], "the node to notice")
+    assert home.get(f"/v1/transactions/{tx_id(payment)}")["covered"]
+    assert client.wait(home, payment, covered_for_ms=1, timeout=0.5).result()["error"] == "TimedOut"
 
 
 def test_a_web_page_from_an_allowed_origin_runs_the_readmes_example(installed, browser):
