@@ -21,6 +21,7 @@ parser.add_argument("--memo", default="")
 parser.add_argument("--api", default="127.0.0.1:7401")
 parser.add_argument("--network", default="test", choices=["test", "lark"])
 parser.add_argument("--file", default="wallet.json", help="the key and the next nonce; made if missing")
+parser.add_argument("--seed", help="the secret for a new file, such as one that `larkspur-lab dev` prints")
 parser.add_argument("--most-fee", type=int, default=100_000, help="give up rather than pay more")
 parser.add_argument("--until", default="seen", choices=["seen", "confirmed"])
 args = parser.parse_args()
@@ -46,7 +47,8 @@ def sign(wallet):
 
 node = Node(args.api, timeout=None, on_retry=lambda why: print(f"trying again: {why}", file=sys.stderr))
 if not os.path.exists(args.file):
-    save({"seed": Key.generate().seed, "nonce": 0, "unsent": None})
+    key = Key(args.seed) if args.seed else Key.generate()
+    save({"seed": key.seed, "nonce": node.account(key.public)["next_nonce"], "unsent": None})
 with open(args.file) as saved:
     wallet = json.load(saved)
 

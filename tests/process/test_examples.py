@@ -12,6 +12,7 @@ from types import SimpleNamespace
 import pytest
 from nacl.signing import SigningKey
 
+from dev_chain import ApiOnly, dev_chain
 from nodes import OCTETS, ROOT, preloading, wait_for
 from payments import Wallet, tx_id
 from raw_peer import plant
@@ -56,19 +57,21 @@ def spends(node):
     return [struct.unpack_from("<QQQ", bytes.fromhex(entry["hex"]), 69) for entry in node.pool()]
 
 
-def restart(node):
-    node.wanted_api = node.api
-    node.start()
+def test_the_wallet_pays_the_shop_on_the_dev_chain(example):
+    with dev_chain() as dev:
+        shop = example("shop", ApiOnly(dev["api"]), "tea=25")
+        example("wallet", ApiOnly(dev["api"]), 25, "--memo", "tea", "--seed", dev["accounts"][0]["seed"]).finish()
+        assert "tea: SHIPPED" in shop.finish()[-1]
 
 
-def test_the_wallet_pays_the_shop_at_another_node(example, pair):
-    hub, home = pair
+def test_the_wallet_pays_the_shop_at_another_node(example, network, wallet):
+    hub, home = network.watching_pair(wallet.account(1000))
     shop = example("shop", hub, "tea=25", "cake=40", "--wait", 1)
     paid = [
-        example("wallet", home, amount, "--memo", memo).finish()[-1].removesuffix(" seen")
+        example("wallet", home, amount, "--memo", memo, "--seed", bytes(wallet.key).hex()).finish()[-1].removesuffix(" seen")
         for amount, memo in [(24, "tea"), (40, "nothing we sell"), (25, "tea"), (40, "cake")]
     ]
-    assert sorted(shop.finish()) == [
+    assert sorted(line for line in shop.finish() if "covered" not in line) == [
         f"cake: SHIPPED for {paid[3]}",
         f"cake: arrived in {paid[3]}",
         f"tea: SHIPPED for {paid[2]}",
@@ -92,7 +95,7 @@ def test_the_wallet_pays_once_through_a_hung_disk_and_crashes_of_the_node_and_of
 
     second = example("wallet", home, 99)
     second.wait_says("trying again")
-    restart(home)
+    home.restart()
     assert second.finish()[-1] == f"{tx_id(unsent)} seen"
     example("wallet", home, 30).finish()
     wait_for(lambda: len(hub.pool()) >= 2, "the payments")
@@ -157,8 +160,9 @@ def test_the_wallet_waits_for_the_chain_and_a_shop_that_was_away_still_sees_the_
 
 
 @pytest.mark.parametrize("other_comes", ["first", "second"])
-def test_the_shop_keeps_the_goods_when_the_nonce_also_pays_somebody_else(example, pair, wallet, other_comes):
-    hub, home = pair
+def test_the_shop_keeps_the_goods_when_the_nonce_also_pays_somebody_else(example, network, wallet, other_comes):
+    honest_payer = Wallet()
+    hub, home = network.watching_pair(wallet.account(1000), honest_payer.account(1000))
     shop = example("shop", home, "tea=1", "--wait", 3)
     cheat, other = wallet.pay(SHOP, nonce=0, memo=b"tea"), wallet.pay(nonce=0, memo=b"tea")
     if other_comes == "second":
@@ -166,38 +170,44 @@ def test_the_shop_keeps_the_goods_when_the_nonce_also_pays_somebody_else(example
         shop.wait_says("arrived")
     plant(hub, [other, cheat] if other_comes == "first" else [other])
     shop.wait_says(f"tea: DOUBLE SPEND: {tx_id(cheat)}")
-    [honest] = plant(hub, [Wallet().pay(SHOP, memo=b"tea")])
+    [honest] = plant(hub, [honest_payer.pay(SHOP, memo=b"tea")])
     assert [line for line in shop.finish() if "SHIPPED" in line] == [f"tea: SHIPPED for {tx_id(honest)}"]
     assert tx_id(other) not in shop.out.read_text()
 
 
-def test_the_shop_misses_nothing_and_repeats_nothing_when_its_node_restarts(example, pair):
-    hub, home = pair
+def test_the_shop_misses_nothing_and_repeats_nothing_when_its_node_restarts(example, network, wallet):
+    hub, home = network.watching_pair(wallet.account(1000))
     shop = example("shop", home, "a=1", "b=1", "--wait", 2)
-    first, second = (Wallet().pay(SHOP, memo=memo) for memo in (b"a", b"b"))
+    first, second = (wallet.pay(SHOP, memo=memo) for memo in (b"a", b"b"))
     plant(hub, [first])
-    shop.wait_says("a: arrived")
+    shop.wait_says("a: covered")
     home.kill()
     plant(hub, [second])
     shop.wait_says("lost the node", times=3)  # longer than its wait
-    assert len(shop.lines()) == 1
-    restart(home)
+    assert len(shop.lines()) == 2
+    home.restart().wait_holds([second])
+    home.wait_watching(2)
     assert shop.finish() == [
         f"a: arrived in {tx_id(first)}",
+        f"a: covered: {tx_id(first)}",
         f"b: arrived in {tx_id(second)}",
+        f"b: covered: {tx_id(second)}",
         f"a: SHIPPED for {tx_id(first)}",
         f"b: SHIPPED for {tx_id(second)}",
     ]
 
 
-def test_the_shop_does_not_trust_the_silence_of_a_node_that_is_cut_off(example, network, lone, wallet):
+def test_the_shop_does_not_trust_the_silence_of_a_node_that_is_cut_off(example, network, wallet):
+    lone = network.public(flags=["--ledger", "chain"])
+    lone.take_block(1, accounts=[wallet.account(1000)])
     plant(lone, [wallet.pay(SHOP, memo=b"tea")])
     wait_for(lambda: not lone.peers(), "the link to end")
     shop = example("shop", lone, "tea=1", "--wait", 0.2)
-    shop.wait_says("arrived")
+    shop.wait_says("covered")
     with pytest.raises(subprocess.TimeoutExpired):
         shop.process.wait(1.5)
     network.home(lone)
+    lone.wait_watching(2)
     assert "SHIPPED" in shop.finish()[-1]
 
 
@@ -211,6 +221,7 @@ def test_the_shop_ships_on_cover_and_keeps_its_books_through_kills_a_reorganisat
 
     hub = network.public(flags=["--ledger", "chain"])
     home = network.home(hub, flags=["--ledger", "chain"]).wait_ready()
+    home.wait_watching(1, [], [wallet.account(1000)], hash="1a".ljust(64, "0"), parent="0a".ljust(64, "0"))
     take_block("1a", "0a", [], [wallet.account(1000)])
     shop = start_shop()
     tea, cake = wallet.pay(SHOP, memo=b"tea"), wallet.pay(SHOP, memo=b"cake")
@@ -224,7 +235,7 @@ def test_the_shop_ships_on_cover_and_keeps_its_books_through_kills_a_reorganisat
     wait_for(lambda: "confirmed" in str(home.get(f"/v1/events?payee={SHOP.hex()}")), "the event")
     take_block("2b", "1a")
     home.kill()
-    restart(home)
+    home.restart()
     shop = start_shop()
     shop.wait_says("covered")
     assert shop.lines() == [f"tea: {news} {tx_id(tea)}" for news in ("confirmed:", "unsettled again:", "covered:")]
@@ -232,7 +243,7 @@ def test_the_shop_ships_on_cover_and_keeps_its_books_through_kills_a_reorganisat
     home.stop()
     for file in home.data.glob("events-*"):
         file.unlink()
-    restart(home)
+    home.restart()
     shop.wait_says("GAP (unknown-cursor)")
     plant(hub, [cake])
     take_block("3b", "2b", [tea, cake], [wallet.account(398, next_nonce=2)])
@@ -242,9 +253,7 @@ def test_the_shop_ships_on_cover_and_keeps_its_books_through_kills_a_reorganisat
 
 
 def test_the_shop_keeps_the_goods_while_a_payment_is_not_covered(example, network, wallet):
-    hub = network.public(flags=["--ledger", "chain"])
-    network.home(hub, flags=["--ledger", "chain"]).wait_ready()
-    hub.take_block(1, accounts=[wallet.account(1000)])
+    hub, _ = network.watching_pair(wallet.account(1000))
     earlier, tea = wallet.pay(nonce=0), wallet.pay(SHOP, nonce=1, memo=b"tea")
     plant(hub, [earlier, tea, wallet.pay(nonce=0, amount=2)])
     shop = example("shop", hub, "tea=1", "--wait", 0.2)
