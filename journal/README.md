@@ -49,6 +49,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [stand-in-chain](stand-in-chain.md) | Blocks, double spends and spam that can't hide a broken relay |
 | [judging-shops](judging-shops.md) | Overspenders, reorganisations, and checks of what a shop is promised |
 | [cluster](cluster.md) | The testnet across machines, and what it costs |
+| [building-on-the-node](building-on-the-node.md) | The dev chain, batches, the clients and the container image |
 | [demo](demo.md) | Judging a run that has no script and no end |
 | [judge](judge.md), [estimators](estimators.md) | How the promises are read, and the spies |
 | [report](report.md) | What `--html` records and draws, and what it costs |
