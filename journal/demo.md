@@ -17,9 +17,28 @@ test holds this against a logbook that forgets nothing, over six hours of random
 A payment on its way is infinitely slow to the judge, and its bytes are not yet matched by deliveries. So a stretch ends at the last
 whole second before the oldest payment that is still spreading, for both the payments and the bytes.
 
+## Showing what the stem is for
+
+The first demo showed speed and faults, and a visitor never saw why the project exists. So it got spies, and a comparison with the stem off.
+A running node has no way to turn its stem off, and that is on purpose.
+
+| way to compare | why not |
+| --- | --- |
+| Restart every node without the stem | The visitor waits, and the two scores are of different payments. |
+| Let the simulator answer | The page would mix real nodes with simulated ones. |
+| **Run a copy of the network without the stem, and send it the same bytes** | Chosen. It doubles the processes. On two cores, a minute of the demo took 20 CPU-seconds, where it had taken 10. |
+
+The spies are those of the privacy promise: a tenth of the nodes, and the supernode. A supernode alone would have been simpler, but it sits on no stem,
+so it would have made the relay look perfect. Their guess must be made at once, so it is the first node to show a payment, less the link's delay. That
+correction matters. In the simulator, with no stem on a network of this size, the uncorrected guess was right 77% of the time. In three real runs without faults
+the corrected one was right on 96 to 98% without the stem, and on 9 to 15% with it. The simulator's best estimator names 13 to 23% on so small a network, so the page says that its spies are simple.
+
+The judge is not told of the demo's blocks. It therefore still expects a confirmed payment at every node, as it does in scenarios.
+One flaw is left. If a node is killed in the millisecond before it answers a wallet, that wallet skips a nonce, and its later payments are relayed but never confirmed.
+
 ## What it costs
 
-Thirty nodes and the lab, held to two cores of a machine that was busy with other work, for 24 minutes, with one reader of the stream
+These figures are from before the spies and the copy. Thirty nodes and the lab, held to two cores of a machine that was busy with other work, for 24 minutes, with one reader of the stream
 and no browser. From the third minute on, two random nodes were struck for 15 s of each minute, and every sixth minute had a split.
 
 | payments a second | ready after | the lab's MB at minute 1, 21 and 24 | the lab's cores, at first and at last | the nodes' cores at first | violations |

@@ -12,6 +12,18 @@
 
 namespace larkspur::lab {
 
+// Calls `shown(tx, phase)` for each transaction that a message gives away. `tx` may be kUnknownTx.
+void for_each_shown(const TxDirectory& directory, const wire::Message& message, auto shown) {
+  if (const auto* stem = std::get_if<wire::Stem>(&message)) {
+    for (const RawTx& raw : stem->transactions) shown(directory.find(raw.id()), Phase::kStem);
+  } else if (const auto* offer = std::get_if<wire::Offer>(&message)) {
+    for (const ShortId id : offer->short_ids) shown(directory.first(id), Phase::kFluff);
+    for (const TxId& id : offer->ids) shown(directory.find(id), Phase::kFluff);
+  } else if (const auto* bodies = std::get_if<wire::Bodies>(&message)) {
+    for (const RawTx& raw : bodies->transactions) shown(directory.find(raw.id()), Phase::kFluff);
+  }
+}
+
 class SpyRing {
  public:
   SpyRing(const Plan& plan, const TxDirectory& directory);

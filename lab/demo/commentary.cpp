@@ -22,6 +22,7 @@ void Commentary::welcome() {
   pay_command_ = network_.pay_command();
   out_ << fmt::format(
               "Connected. Each node is a real process, with the delays of a worldwide network between them.\n"
+              "Some nodes are spies. A copy of the network runs with the stem off, to show what that hides.\n"
               "\n"
               "  Live page   {0}\n"
               "  Node's API  http://127.0.0.1:{1}  (node {2}; try /v1/status or /openapi.json)\n"
@@ -93,11 +94,12 @@ std::string Commentary::fate(const Trace& trace) const {
   if (!trace.answer.refusal.empty()) return fmt::format("{} was refused: {}", who, trace.answer.refusal);
   Duration last = trace.began();
   for (const Duration at : trace.arrivals) last = at == kForever ? last : std::max(last, at);
-  const std::size_t nodes = trace.arrivals.size();
-  return fmt::format("{} is in {} {} pools, {:.2f} s after it {}", who,
-                     trace.pools == nodes ? "all" : fmt::format("{} of", trace.pools), nodes,
-                     to_seconds(last - trace.began()),
-                     trace.origin == Origin::kOutside ? "left its stem" : "was sent");
+  const std::size_t pools = network_.logbook().pools();
+  return fmt::format(
+      "{} is in {} {} pools, {:.2f} s after it {}{}", who,
+      trace.pools == pools ? "all" : fmt::format("{} of", trace.pools), pools,
+      to_seconds(last - trace.began()), trace.origin == Origin::kOutside ? "left its stem" : "was sent",
+      trace.suspect == kNoNode ? "" : fmt::format("; the spies suspect node {}", trace.suspect));
 }
 
 std::string Commentary::standing() const {
@@ -109,7 +111,14 @@ std::string Commentary::standing() const {
                         recent.reach99_seconds->p50,
                         100 * recent.overhead->home.value_or(recent.overhead->network));
   }
-  return text;
+  return text + "\n" + spies_score();
+}
+
+std::string Commentary::spies_score() const {
+  const auto with = network_.with_stem().spies.score(), without = network_.without_stem().spies.score();
+  return fmt::format(
+      "The spies guessed the sender of {} of the last {} payments, and of {} of {} with the stem off.",
+      with.right, with.guesses, without.right, without.guesses);
 }
 
 void Commentary::line(std::string_view text) {

@@ -16,6 +16,7 @@ class Commentary {
   void welcome();
   // Tells what has changed since the last call.
   void step();
+  std::string spies_score() const;
 
  private:
   struct Told {

@@ -1,6 +1,7 @@
 #include "lab/demo/demo.hpp"
 
 #include <algorithm>
+#include <ostream>
 
 #include "lab/demo/commentary.hpp"
 #include "lab/demo/page_server.hpp"
@@ -20,6 +21,7 @@ Scenario demo_scenario(std::size_t cores, std::chrono::seconds lasts) {
   Scenario scenario{.name = "demo"};
   scenario.network.public_nodes = 10;
   scenario.network.home_nodes = std::clamp<std::uint32_t>(5 * cores, 20, 30);
+  scenario.adversaries = {{.behaviour = {.role = Role::kSpy}}, {.behaviour = {.role = Role::kSupernode}}};
   scenario.load = {{.seconds = static_cast<double>(lasts.count()), .rate = 1}};
   return scenario;
 }
@@ -29,6 +31,8 @@ bool suits_a_demo(const Scenario& scenario) {
   Scenario plain{.name = scenario.name, .seed = scenario.seed, .network = scenario.network};
   plain.network.clock_skew = 0;
   plain.protocol = scenario.protocol;
+  plain.adversaries = demo_scenario(0, {}).adversaries;
+  if (!scenario.adversaries.empty()) plain.adversaries[0].share = scenario.adversaries[0].share;
   plain.load = {{.seconds = std::min(scenario.load[0].seconds, kLongestSeconds),
                  .rate = std::min(scenario.load[0].rate, Payers::kMostRate)}};
   return scenario == plain;
@@ -38,9 +42,8 @@ tl::expected<Result, std::string> run_demo(const Scenario& scenario, const DemoO
                                            std::ostream& out, const std::atomic<bool>& stop) try {
   Scenario unscripted = scenario;
   unscripted.load.clear();
-  const Plan plan = make_plan(unscripted);
   asio::io_context loop(1);
-  LiveNetwork network(plan, options.network, loop);
+  LiveNetwork network(unscripted, options.network, loop);
   PageServer page(network, loop);
   const auto address = page.listen(options.page_port);
   if (!address) return tl::unexpected(address.error());
@@ -60,6 +63,7 @@ tl::expected<Result, std::string> run_demo(const Scenario& scenario, const DemoO
   for (const Duration latest = network.now() + kLongestDrain; !network.at_rest() && network.now() < latest;)
     step();
   commentary.step();
+  out << '\n' << commentary.spies_score() << '\n';
   return network.conclude();
 } catch (const std::runtime_error& error) {
   return tl::unexpected<std::string>(error.what());

@@ -9,10 +9,11 @@
 
 namespace larkspur::lab {
 
-// As many nodes as `cores` carry with ease and a phone's screen has room for, and one payment a second.
+// As many nodes as `cores` carry with ease and a phone's screen has room for, and one payment a second. A
+// tenth of the nodes are spies, and one more spy has a link to every node.
 Scenario demo_scenario(std::size_t cores, std::chrono::seconds lasts);
-// Whether it differs from that only in [network], [protocol], the seed, and the load's length and modest
-// rate.
+// Whether it differs from that only in [network], [protocol], the seed, the spies' share, and the load's
+// length and modest rate.
 bool suits_a_demo(const Scenario& scenario);
 
 struct DemoOptions {

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <boost/asio/post.hpp>
 #include <ranges>
 
 #include "cli/wallet_file.hpp"
@@ -17,6 +16,7 @@ using namespace std::chrono_literals;
 constexpr Duration kMarkEvery = 1s;
 constexpr Duration kLargestClockJump = 2s;
 constexpr const char* kWallet = "demo.wallet";
+constexpr std::uint64_t kOpeningBalance = 1'000'000'000'000;
 
 // Nodes stamp entries by the wall clock, so after a jump every one would look late or early.
 void check_wall_clock(const Stopwatch& stopwatch) {
@@ -28,32 +28,42 @@ void check_wall_clock(const Stopwatch& stopwatch) {
         "this machine has slept or its clock was set, so the demo can't go on; start it again");
 }
 
-}  // namespace
-
-LiveNetwork::LiveNetwork(const Plan& plan, LocalNetwork::Options options, asio::io_context& loop)
-    : plan_(plan),
-      loop_(loop),
-      programs_(options.programs),
-      logbook_(plan),
-      network_(plan, watching_every_pool(std::move(options)), stopwatch_),
-      switchboard_(plan, network_, stopwatch_, logbook_),
-      payers_(plan, loop, stopwatch_, switchboard_, logbook_),
-      scorekeeper_(logbook_) {
-  const auto wallet = create_wallet(network_.folder() / kWallet);
-  if (!wallet) throw std::runtime_error(wallet.error());
-  payee_ = to_hex(wallet->public_key());
+Plan plan_without_stem(Scenario scenario) {
+  scenario.protocol["design"] = "no-stem";
+  return make_plan(scenario);
 }
 
-LocalNetwork::Options LiveNetwork::watching_every_pool(LocalNetwork::Options options) {
-  options.watched_live = plan_.nodes.size();
-  options.on_delivery = [this](NodeIndex node, const TxId& id, Duration at) {
-    asio::post(loop_, [=, this] { logbook_.delivered(id, node, at); });
+PublicKey make_wallet(const std::filesystem::path& file) {
+  const auto wallet = create_wallet(file);
+  if (!wallet) throw std::runtime_error(wallet.error());
+  return wallet->public_key();
+}
+
+}  // namespace
+
+LiveNetwork::LiveNetwork(const Scenario& scenario, const LocalNetwork::Options& options,
+                         asio::io_context& loop)
+    : loop_(loop),
+      programs_(options.programs),
+      with_stem_(make_plan(scenario), options, stopwatch_, loop),
+      without_stem_(plan_without_stem(scenario), {.programs = programs_}, stopwatch_, loop),
+      payers_(with_stem_, without_stem_, loop, stopwatch_),
+      scorekeeper_(with_stem_.logbook),
+      wallet_key_(make_wallet(with_stem_.nodes.folder() / kWallet)),
+      chain_(loop, first_balances()) {
+  chain_.on_block = [this](const Block& block) {
+    for (const TxId& id : block.confirmed) with_stem_.logbook.confirmed(id, block.height);
   };
-  return options;
+}
+
+Balances LiveNetwork::first_balances() const {
+  Balances balances{{wallet_key_, kOpeningBalance}};
+  for (const PublicKey& key : payers_.keys()) balances[key] = kOpeningBalance;
+  return balances;
 }
 
 bool LiveNetwork::start(const std::atomic<bool>& give_up) {
-  if (!network_.settle(give_up)) return false;
+  if (!with_stem_.nodes.settle(give_up) || !without_stem_.nodes.settle(give_up)) return false;
   stopwatch_.start();
   cpu_.busy_since_last_call();
   mark(0s);
@@ -62,43 +72,55 @@ bool LiveNetwork::start(const std::atomic<bool>& give_up) {
 
 void LiveNetwork::step() {
   check_wall_clock(stopwatch_);
-  switchboard_.step();
+  with_stem_.switchboard.step();
+  without_stem_.switchboard.step();
+  without_stem_.switchboard.imitate(with_stem_.switchboard);
   payers_.step();
+  step_chain();
   const Duration now = stopwatch_.now();
   if (now >= next_mark_) {
     mark(now);
-    network_.check_health();
+    with_stem_.nodes.check_health();
+    without_stem_.nodes.check_health();
     machine_busy_ += (cpu_.busy_since_last_call() - machine_busy_) / 4;
-    for (const HonestNode* node : network_.honest())
-      node->reader().forget_before(now - Scorekeeper::kRemembers);
   }
   // An entry that takes longer to show is a violation in itself.
   const Duration watched_until = now - PoolHistory::kToleratedWithin;
   if (scorekeeper_.wants_more(watched_until)) judge(watched_until, std::min(now, oldest_on_its_way()));
 }
 
-void LiveNetwork::mark(Duration at) {
-  std::vector<Traffic> totals;
-  for (NodeIndex node = 0; node < plan_.nodes.size(); ++node) {
-    const auto [sent, received] = network_.links().traffic(node);
-    totals.push_back({sent, received});
+// The chain is on one side of a split, and a node that is cut off hears of no blocks.
+void LiveNetwork::step_chain() {
+  std::vector<LiveChain::Node> nodes;
+  for (const HonestNode* node : with_stem_.nodes.honest()) {
+    const bool in_touch = switchboard().side(node->index()) == 0;
+    nodes.push_back({.api_port = in_touch ? switchboard().api_port(node->index()) : std::uint16_t{0},
+                     .folder = node->folder()});
   }
-  logbook_.mark(at, std::move(totals));
+  chain_.step(nodes);
+}
+
+void LiveNetwork::mark(Duration at) {
+  const Duration oldest = at - Scorekeeper::kRemembers;
+  with_stem_.mark(at, oldest);
+  without_stem_.mark(at, oldest);
+  // The scorekeeper does this for the logbook that it judges.
+  without_stem_.logbook.forget_before(without_stem_.logbook.mark_at(oldest));
   next_mark_ = at + kMarkEvery;
 }
 
 Duration LiveNetwork::oldest_on_its_way() const {
   Duration oldest = kForever;
-  for (const Trace* trace : logbook_.all_sent() | std::views::reverse) {
+  for (const Trace* trace : logbook().all_sent() | std::views::reverse) {
     if (trace->began() < now() - kReach99Limit) break;
-    if (trace->answer.refusal.empty() && !switchboard_.has_spread(*trace)) oldest = trace->began();
+    if (trace->answer.refusal.empty() && !switchboard().has_spread(*trace)) oldest = trace->began();
   }
   return oldest;
 }
 
 void LiveNetwork::judge(Duration watched_until, Duration settled_until) {
   Scorekeeper::Progress progress{stopwatch_.unix_time_at_start(), watched_until, settled_until};
-  for (const HonestNode* node : network_.honest()) {
+  for (const HonestNode* node : with_stem_.nodes.honest()) {
     node->reader().inspect([&](const PoolHistory& pool) {
       std::ranges::copy(pool.witnessed(), std::back_inserter(progress.witnessed));
     });
@@ -109,11 +131,11 @@ void LiveNetwork::judge(Duration watched_until, Duration settled_until) {
 Result LiveNetwork::conclude() {
   const Duration stopped = now();
   mark(stopped);
-  network_.stop_observing();
+  with_stem_.nodes.stop_observing();
   loop_.poll();
   // With everything everywhere, each deadline that is still ahead has been met already.
-  const bool everywhere = std::ranges::all_of(logbook_.all_sent(), [&](const Trace* trace) {
-    return trace->pools == plan_.nodes.size() || !trace->answer.refusal.empty();
+  const bool everywhere = std::ranges::all_of(logbook().all_sent(), [&](const Trace* trace) {
+    return trace->pools == logbook().pools() || !trace->answer.refusal.empty();
   });
   judge(everywhere ? stopped + kReachAllLimit : stopped, stopped);
   scorekeeper_.finish();
@@ -121,8 +143,8 @@ Result LiveNetwork::conclude() {
 }
 
 std::optional<NodeIndex> LiveNetwork::wallet_node() const {
-  for (auto node = static_cast<NodeIndex>(plan_.nodes.size()); node-- > 0;) {
-    if (switchboard_.condition(node) == Condition::kRunning) return node;
+  for (auto node = static_cast<NodeIndex>(plan().nodes.size()); node-- > 0;) {
+    if (plan().nodes[node].honest() && switchboard().condition(node) == Condition::kRunning) return node;
   }
   return std::nullopt;
 }
@@ -131,8 +153,8 @@ std::string LiveNetwork::pay_command() const {
   const auto node = wallet_node();
   if (!node) return "";
   return fmt::format("{} wallet pay {} 25 --wallet {} --api 127.0.0.1:{} --wait",
-                     shell_word(programs_ / "larkspur"), payee_, shell_word(network_.folder() / kWallet),
-                     switchboard_.api_port(*node));
+                     shell_word(programs_ / "larkspur"), to_hex(wallet_key_),
+                     shell_word(with_stem_.nodes.folder() / kWallet), switchboard().api_port(*node));
 }
 
 }  // namespace larkspur::lab

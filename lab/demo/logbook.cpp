@@ -28,7 +28,7 @@ Trace& Logbook::add(const TxId& id, Origin origin) {
   return trace;
 }
 
-void Logbook::sent(const TxId& id, std::size_t size, Origin origin, NodeIndex sender, Duration now) {
+Trace& Logbook::sent(const TxId& id, std::size_t size, Origin origin, NodeIndex sender, Duration now) {
   Trace& trace = add(id, origin);
   trace.sender = sender;
   trace.size = static_cast<std::uint16_t>(size);
@@ -36,6 +36,7 @@ void Logbook::sent(const TxId& id, std::size_t size, Origin origin, NodeIndex se
   if (origin == Origin::kBackground &&
       (background_.empty() || now >= background_.back()->began() + kFeatureEvery))
     feature(background_, trace);
+  return trace;
 }
 
 void Logbook::answered(const TxId& id, std::string refusal, Duration now) {
@@ -55,6 +56,22 @@ void Logbook::delivered(const TxId& id, NodeIndex node, Duration at) {
   }
   trace.arrivals[node] = at;
   if (trace.pools++ == 0 || at < trace.arrivals[trace.first_pool]) trace.first_pool = node;
+}
+
+void Logbook::suspect(const TxId& id, NodeIndex node, Duration at) {
+  Trace& trace = traces_.at(id);
+  if (at < trace.suspected_at) std::tie(trace.suspect, trace.suspected_at) = std::pair(node, at);
+}
+
+void Logbook::confirmed(const TxId& id, std::uint64_t height) {
+  if (const auto found = traces_.find(id); found != traces_.end()) found->second.block = height;
+}
+
+std::size_t Logbook::pools() const { return std::ranges::count_if(plan_.nodes, &NodePlan::honest); }
+
+const Trace* Logbook::find(const TxId& id) const {
+  const auto found = traces_.find(id);
+  return found == traces_.end() ? nullptr : &found->second;
 }
 
 std::uint64_t Logbook::begin_fault(FaultKind kind, std::vector<NodeIndex> nodes, Duration now) {
@@ -114,12 +131,12 @@ void Logbook::forget(Traces& traces, Duration before) {
 
 std::vector<std::size_t> Logbook::missing(Span span) const {
   std::vector<std::size_t> counts(plan_.nodes.size());
+  const std::size_t everywhere = pools();
   for (const Trace* trace : sent_) {
-    if (trace->pools == 0 || trace->pools == counts.size() ||
-        !span.contains(trace->arrivals[trace->first_pool]))
+    if (trace->pools == 0 || trace->pools == everywhere || !span.contains(trace->arrivals[trace->first_pool]))
       continue;
     for (NodeIndex node = 0; node < counts.size(); ++node)
-      counts[node] += trace->arrivals[node] == kForever ? 1 : 0;
+      counts[node] += plan_.nodes[node].honest() && trace->arrivals[node] == kForever ? 1 : 0;
   }
   return counts;
 }

@@ -24,6 +24,10 @@ struct Trace {
   std::vector<std::pair<NodeIndex, Duration>> repeats;  // a few, since one breaks a promise
   std::size_t pools = 0;
   NodeIndex first_pool = kNoNode;
+  bool stranded = false;             // its sender could reach no other node when it paid
+  NodeIndex suspect = kNoNode;       // the first to show it to a spy
+  Duration suspected_at = kForever;  // when that node let go of it
+  std::uint64_t block = 0;           // the height that confirmed it
 
   Duration began() const { return origin == Origin::kOutside ? arrivals[first_pool] : answer.sent; }
 };
@@ -46,10 +50,13 @@ class Logbook {
 
   bool has_room_for_payment() const { return sent_.size() < kMostSent; }
   // In order of time, and before the node has the payment.
-  void sent(const TxId& id, std::size_t size, Origin origin, NodeIndex sender, Duration now);
+  Trace& sent(const TxId& id, std::size_t size, Origin origin, NodeIndex sender, Duration now);
   void answered(const TxId& id, std::string refusal, Duration now);
   // An id that was not `sent` is an outside wallet's.
   void delivered(const TxId& id, NodeIndex node, Duration at);
+  // The node showed it to a spy. Only the earliest counts.
+  void suspect(const TxId& id, NodeIndex node, Duration at);
+  void confirmed(const TxId& id, std::uint64_t height);
 
   bool has_room_for_fault() const { return faults_.size() < kMostFaults; }
   // Returns the number by which to end it.
@@ -67,6 +74,10 @@ class Logbook {
   // Forgets the lab's payments from before a mark, and whatever can't bear on later ones.
   void forget_before(Duration mark);
 
+  // How many it watches: those of the honest nodes.
+  std::size_t pools() const;
+  // Null if it has none.
+  const Trace* find(const TxId& id) const;
   const Traces& all_sent() const { return sent_; }
   // For showing, oldest first: the last payments from the page or from outside, and a few a second of the
   // others.

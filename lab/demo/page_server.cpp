@@ -109,7 +109,7 @@ HttpResponse PageServer::obey(const HttpRequest& request) {
   const std::size_t last_slash = path.rfind('/');
   if (!path.starts_with(kNodes) || last_slash < kNodes.size()) return not_found();
   const auto node = parse_decimal<std::uint32_t>(path.substr(kNodes.size(), last_slash - kNodes.size()));
-  if (!node || *node >= network_.plan().nodes.size()) return not_found();
+  if (!node || *node >= network_.plan().network_size()) return not_found();
   return obey_at_node(*node, path.substr(last_slash + 1));
 }
 

@@ -11,23 +11,27 @@ constexpr Duration kLongestArrears = std::chrono::seconds(1);
 
 }  // namespace
 
-Payers::Payers(const Plan& plan, asio::io_context& loop, const Stopwatch& stopwatch,
-               const Switchboard& switchboard, Logbook& logbook)
-    : stopwatch_(stopwatch),
-      switchboard_(switchboard),
-      logbook_(logbook),
-      dice_(plan.scenario.seed, "payers") {
-  while (wallets_.size() < plan.nodes.size()) {
+Payers::Payers(WatchedNetwork& network, WatchedNetwork& copy, asio::io_context& loop,
+               const Stopwatch& stopwatch)
+    : network_(network), copy_(copy), stopwatch_(stopwatch), dice_(network.plan.scenario.seed, "payers") {
+  while (wallets_.size() < network.plan.network_size()) {
     SigningKey::Seed seed;
     for (std::uint8_t& byte : seed) byte = static_cast<std::uint8_t>(dice_.bits());
-    wallets_.push_back({SigningKey(seed), ApiClient(loop)});
+    wallets_.push_back({SigningKey(seed), ApiClient(loop), ApiClient(loop)});
   }
+}
+
+std::vector<PublicKey> Payers::keys() const {
+  std::vector<PublicKey> keys;
+  for (const Wallet& wallet : wallets_) keys.push_back(wallet.key.public_key());
+  return keys;
 }
 
 std::optional<NodeIndex> Payers::draw_sender() {
   std::vector<NodeIndex> running;
   for (NodeIndex node = 0; node < wallets_.size(); ++node) {
-    if (switchboard_.condition(node) == Condition::kRunning) running.push_back(node);
+    if (network_.plan.nodes[node].honest() && network_.switchboard.condition(node) == Condition::kRunning)
+      running.push_back(node);
   }
   return running.empty() ? std::nullopt : std::optional(dice_.pick(running));
 }
@@ -35,10 +39,12 @@ std::optional<NodeIndex> Payers::draw_sender() {
 tl::expected<TxId, std::string> Payers::pay(std::optional<NodeIndex> sender, Origin origin) {
   if (!sender) sender = draw_sender();
   if (!sender) return tl::unexpected<std::string>("No node is running.");
-  const std::uint16_t port = switchboard_.api_port(*sender);
-  if (port == 0)
-    return tl::unexpected(fmt::format("Node {} is {}.", *sender, name(switchboard_.condition(*sender))));
-  if (!logbook_.has_room_for_payment())
+  if (!network_.plan.nodes[*sender].honest())
+    return tl::unexpected(fmt::format("Node {} is a spy, and only listens. Pay from another.", *sender));
+  if (network_.switchboard.api_port(*sender) == 0)
+    return tl::unexpected(
+        fmt::format("Node {} is {}.", *sender, name(network_.switchboard.condition(*sender))));
+  if (!network_.logbook.has_room_for_payment())
     return tl::unexpected<std::string>("The demo holds all the payments that it can, until some expire.");
 
   Wallet& wallet = wallets_[*sender];
@@ -49,12 +55,20 @@ tl::expected<TxId, std::string> Payers::pay(std::optional<NodeIndex> sender, Ori
                                      .nonce = wallet.nonce++,
                                      .expiry = minute + kWalletExpiry,
                                      .memo = Bytes(kPaymentSize - layout::kMinSize)});
-  logbook_.sent(raw.id(), raw.size(), origin, *sender, now);
-  wallet.client.post(port, "/v1/transactions", {raw.bytes().begin(), raw.bytes().end()},
-                     [this, id = raw.id()](std::optional<ApiClient::Reply> reply) {
-                       if (reply) logbook_.answered(id, refusal_in(*reply, id), stopwatch_.now());
-                     });
+  submit(raw, *sender, origin, network_, wallet.client);
+  if (copy_.switchboard.api_port(*sender) != 0) submit(raw, *sender, origin, copy_, wallet.copy_client);
   return raw.id();
+}
+
+void Payers::submit(const RawTx& raw, NodeIndex sender, Origin origin, WatchedNetwork& network,
+                    ApiClient& client) {
+  Trace& trace = network.logbook.sent(raw.id(), raw.size(), origin, sender, stopwatch_.now());
+  trace.stranded = network.switchboard.is_alone(sender);
+  client.post(network.switchboard.api_port(sender), "/v1/transactions",
+              {raw.bytes().begin(), raw.bytes().end()},
+              [this, &network, id = raw.id()](std::optional<ApiClient::Reply> reply) {
+                if (reply) network.logbook.answered(id, refusal_in(*reply, id), stopwatch_.now());
+              });
 }
 
 void Payers::set_rate(double each_second) {

@@ -1,8 +1,9 @@
 // The demo's wallets, one at each node. They pay when the page asks, and in the background at a steady rate.
+// Each payment goes to the same node of both networks.
 #pragma once
 
 #include "chain/signing_key.hpp"
-#include "lab/demo/switchboard.hpp"
+#include "lab/demo/watched_network.hpp"
 #include "lab/scenario/plan/dice.hpp"
 
 namespace larkspur::lab {
@@ -12,10 +13,10 @@ class Payers {
   // Each second. The logbook has room for this many.
   static constexpr double kMostRate = 100;
 
-  Payers(const Plan& plan, asio::io_context& loop, const Stopwatch& stopwatch, const Switchboard& switchboard,
-         Logbook& logbook);
+  Payers(WatchedNetwork& network, WatchedNetwork& copy, asio::io_context& loop, const Stopwatch& stopwatch);
 
-  // Without a sender, from any running node. The answer goes to the logbook.
+  std::vector<PublicKey> keys() const;
+  // Without a sender, from any running honest node. The answer goes to the logbook.
   tl::expected<TxId, std::string> pay(std::optional<NodeIndex> sender, Origin origin);
   double rate() const { return rate_; }
   void set_rate(double each_second);
@@ -25,14 +26,14 @@ class Payers {
  private:
   struct Wallet {
     SigningKey key;
-    ApiClient client;
+    ApiClient client, copy_client;
     std::uint64_t nonce = 0;
   };
   std::optional<NodeIndex> draw_sender();
+  void submit(const RawTx& raw, NodeIndex sender, Origin origin, WatchedNetwork& network, ApiClient& client);
 
+  WatchedNetwork &network_, &copy_;
   const Stopwatch& stopwatch_;
-  const Switchboard& switchboard_;
-  Logbook& logbook_;
   Dice dice_;
   std::deque<Wallet> wallets_;
   double rate_ = 0;

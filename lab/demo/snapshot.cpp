@@ -17,34 +17,53 @@ json::array nodes_of(const LiveNetwork& network) {
   const Switchboard& switchboard = network.switchboard();
   const std::vector<std::size_t>& behind = network.standing().behind;
   json::array nodes;
-  for (NodeIndex node = 0; const NodePlan& plan : network.plan().nodes) {
+  for (NodeIndex node = 0; node < network.plan().network_size(); ++node) {
+    const NodePlan& plan = network.plan().nodes[node];
     const std::uint16_t port = switchboard.api_port(node);
     nodes.push_back(
         {{"kind", plan.kind == NodeKind::kHome ? "home" : "public"},
+         {"spy", !plan.honest()},
          {"dials", json::array(plan.linked().begin(), plan.linked().end())},
          {"condition", name(switchboard.condition(node))},
          {"side", switchboard.side(node)},
          {"behind", behind.empty() ? 0 : behind[node]},
          {"api", port == 0 ? json::value() : json::value(fmt::format("http://127.0.0.1:{}", port))}});
-    ++node;
   }
   return nodes;
+}
+
+json::value node_or_null(NodeIndex node) { return node == kNoNode ? json::value() : json::value(node); }
+
+json::object journey_of(const WatchedNetwork& network, const Trace& trace) {
+  json::array arrivals;
+  for (NodeIndex node = 0; node < network.plan.network_size(); ++node)
+    arrivals.push_back(milliseconds(trace.arrivals[node]));
+  return {{"id", trace.id.hex()},
+          {"sender", node_or_null(trace.sender)},
+          {"began_ms", milliseconds(trace.began())},
+          {"answered_ms", milliseconds(trace.answer.answered)},
+          {"refusal", trace.answer.refusal},
+          {"stranded", trace.stranded},
+          {"arrivals_ms", std::move(arrivals)},
+          {"spread", network.switchboard.has_spread(trace)},
+          {"suspect", node_or_null(trace.suspect)}};
 }
 
 json::array payments_of(const LiveNetwork& network, const Logbook::Traces& traces) {
   json::array payments;
   for (const Trace* trace : traces) {
-    json::array arrivals;
-    for (const Duration at : trace->arrivals) arrivals.push_back(milliseconds(at));
-    payments.push_back({{"id", trace->id.hex()},
-                        {"sender", trace->sender == kNoNode ? json::value() : json::value(trace->sender)},
-                        {"began_ms", milliseconds(trace->began())},
-                        {"answered_ms", milliseconds(trace->answer.answered)},
-                        {"refusal", trace->answer.refusal},
-                        {"arrivals_ms", std::move(arrivals)},
-                        {"spread", network.switchboard().has_spread(*trace)}});
+    json::object payment = journey_of(network.with_stem(), *trace);
+    payment["block"] = trace->block == 0 ? json::value() : json::value(trace->block);
+    if (const Trace* copy = network.without_stem().logbook.find(trace->id))
+      payment["without_stem"] = journey_of(network.without_stem(), *copy);
+    payments.push_back(std::move(payment));
   }
   return payments;
+}
+
+json::object score_of(const WatchedNetwork& network) {
+  const auto [guesses, right] = network.spies.score();
+  return {{"guesses", guesses}, {"right", right}};
 }
 
 json::object figures_of(const Result& result) {
@@ -56,17 +75,21 @@ json::object figures_of(const Result& result) {
 }  // namespace
 
 json::object snapshot(const LiveNetwork& network) {
-  return {{"started_ms", milliseconds(network.unix_time_at_start())},
-          {"now_ms", milliseconds(network.now())},
-          {"rate", network.payers().rate()},
-          {"split", network.switchboard().is_split()},
-          {"machine_busy", network.machine_busy()},
-          {"pay_command", network.pay_command()},
-          {"nodes", nodes_of(network)},
-          {"yours", payments_of(network, network.logbook().yours())},
-          {"background", payments_of(network, network.logbook().background())},
-          {"whole", figures_of(network.standing().whole)},
-          {"last_minute", figures_of(network.standing().last_minute)}};
+  return {
+      {"started_ms", milliseconds(network.unix_time_at_start())},
+      {"now_ms", milliseconds(network.now())},
+      {"rate", network.payers().rate()},
+      {"split", network.switchboard().is_split()},
+      {"machine_busy", network.machine_busy()},
+      {"pay_command", network.pay_command()},
+      {"height", network.height()},
+      {"spies",
+       {{"with_stem", score_of(network.with_stem())}, {"without_stem", score_of(network.without_stem())}}},
+      {"nodes", nodes_of(network)},
+      {"yours", payments_of(network, network.logbook().yours())},
+      {"background", payments_of(network, network.logbook().background())},
+      {"whole", figures_of(network.standing().whole)},
+      {"last_minute", figures_of(network.standing().last_minute)}};
 }
 
 }  // namespace larkspur::lab

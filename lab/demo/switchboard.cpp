@@ -48,6 +48,18 @@ void Switchboard::restore(NodeIndex node) {
   }
 }
 
+void Switchboard::imitate(const Switchboard& other) {
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    const Condition wanted = other.condition(node);
+    if (condition(node) == wanted) continue;
+    restore(node);
+    // A node that is still starting is struck by a later call.
+    if (wanted != kRunning && wanted != kStarting) std::ignore = strike(node, wanted);
+  }
+  if (other.is_split()) std::ignore = split();
+  if (!other.is_split() && is_split()) heal();
+}
+
 void Switchboard::step() {
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
     if (nodes_[node].condition == kStarting && network_.members()[node]->poll_up()) end_fault(node);
@@ -93,14 +105,25 @@ void Switchboard::set_sides() {
   for (NodeIndex node = 0; node < nodes_.size(); ++node) network_.links().set_side(node, side(node));
 }
 
+bool Switchboard::is_alone(NodeIndex node) const {
+  const auto is_public = [&](NodeIndex index) { return plan_.nodes[index].kind == NodeKind::kPublic; };
+  for (NodeIndex other = 0; other < plan_.network_size(); ++other) {
+    if (other != node && (is_public(node) || is_public(other)) && condition(other) == kRunning &&
+        side(other) == side(node))
+      return false;
+  }
+  return true;
+}
+
 std::uint16_t Switchboard::api_port(NodeIndex node) const {
-  return condition(node) == kRunning || condition(node) == kCutOff ? network_.honest()[node]->api_port() : 0;
+  const bool answers = condition(node) == kRunning || condition(node) == kCutOff;
+  return answers && plan_.nodes[node].honest() ? network_.wallets().port(node) : 0;
 }
 
 bool Switchboard::has_spread(const Trace& trace) const {
   if (trace.pools == 0) return false;
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
-    if (trace.arrivals[node] == kForever && condition(node) == kRunning &&
+    if (plan_.nodes[node].honest() && trace.arrivals[node] == kForever && condition(node) == kRunning &&
         side(node) == side(trace.first_pool))
       return false;
   }

@@ -26,6 +26,8 @@ class Switchboard {
   // Parts the first half of each kind of node from the rest.
   Done split();
   void heal();
+  // Takes on the faults that the other has now. Both have the same nodes.
+  void imitate(const Switchboard& other);
   // Notices the nodes that have started. Call it every few milliseconds.
   void step();
 
@@ -33,9 +35,11 @@ class Switchboard {
   bool is_split() const { return split_.has_value(); }
   // Nodes can reach each other if their sides are equal.
   std::uint32_t side(NodeIndex node) const;
-  // 0 while it can't answer.
+  // Whether there is no running node that it could have a link to.
+  bool is_alone(NodeIndex node) const;
+  // 0 while it can't answer, and for a spy.
   std::uint16_t api_port(NodeIndex node) const;
-  // Whether the payment has left its stem, and reached every running node on the side where it did.
+  // Whether the payment has left its stem, and reached every running honest node on the side where it did.
   bool has_spread(const Trace& trace) const;
 
  private:

@@ -23,6 +23,7 @@ void LiveChain::step(std::span<const Node> nodes) {
   if (now.time >= block_at_) {
     block_at_ = now.time + pace_.every;
     blocks_.push_back(maker_.make_block(now));
+    if (on_block) on_block(blocks_.back());
     if (blocks_.size() > pace_.kept) blocks_.pop_front();
   }
   for (std::size_t index = 0; index < nodes.size(); ++index) {

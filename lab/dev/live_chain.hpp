@@ -34,6 +34,9 @@ class LiveChain {
   void step(std::span<const Node> nodes);
   std::uint64_t height() const { return maker_.height(); }
 
+  // If set, it is shown each block as that is made.
+  std::function<void(const Block&)> on_block;
+
  private:
   struct Follower {
     ApiClient client;

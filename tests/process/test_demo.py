@@ -19,9 +19,10 @@ NODES = 16
 
 
 class Demo(Lab):
-    def start(self, *flags):
+    def start(self, *flags, spies=0):
         self.screen = self.folder / "screen.txt"
-        size = ["--set", "network.public=6", "--set", f"network.home={NODES - 6}", "--set", "network.outbound=3"]
+        size = ["--set", "network.public=6", "--set", f"network.home={NODES - 6}", "--set", "network.outbound=3",
+                "--set", f"adversary.0.share={spies}"]
         command = [LAB, "testnet", "--page-port", "0", "--json", self.folder / "result.json", *size]
         with self.screen.open("w") as screen:
             self.process = subprocess.Popen([*command, "--set", "load.seconds=600", *flags], stdout=screen,
@@ -47,10 +48,10 @@ class Demo(Lab):
     def state(self):
         return json.load(self.ask("GET", "/state"))
 
-    def process_id(self, node):
+    def process_id(self, node, program="larkspur"):
         for process in self.processes():
             with open(f"/proc/{process}/cmdline") as arguments:
-                if f"/node-{node}\0" in arguments.read():
+                if re.search(f"/{program}\0.*/node-{node}\0", arguments.read()):
                     return process
         return None
 
@@ -97,7 +98,7 @@ def test_a_payment_sent_from_the_page_reaches_every_node_and_is_judged(demo, bro
     assert browser.text("#followed-id") == payment["id"][:8]
     for node in state["nodes"]:
         pool = http.client.HTTPConnection(node["api"].removeprefix("http://"), timeout=30)
-        pool.request("GET", "/v1/pool")
+        pool.request("GET", "/v1/pool?settled=true")
         assert [entry["id"] for entry in json.load(pool.getresponse())["entries"]] == [payment["id"]]
     took = (max(payment["arrivals_ms"]) - payment["answered_ms"]) / 1000
     assert float(browser.text("#reach").removesuffix(" s")) == pytest.approx(took, abs=0.01)
@@ -108,15 +109,70 @@ def test_a_payment_sent_from_the_page_reaches_every_node_and_is_judged(demo, bro
     browser.wait_for(lambda: browser.text("#dial-count") == "Stem" and not browser.find_all(".node.has"))
 
 
+def test_a_block_confirms_a_payment_from_the_page_and_one_from_the_printed_wallet_at_every_node(demo, browser):
+    open_page(demo.start("--set", "load.rate=0"), browser)
+    demo.run_printed("wallet pay")
+    browser.find("#pay").click()
+    browser.wait_for(lambda: re.search(r"Block \d+ confirmed it", browser.text("#story")))
+    wait_for(lambda: [payment["block"] is not None for payment in demo.state()["yours"]] == [True, True], "both to be in blocks")
+
+    def states(node):
+        api = http.client.HTTPConnection(node["api"].removeprefix("http://"), timeout=30)
+        api.request("GET", "/v1/pool?settled=true")
+        return [entry["state"] for entry in json.load(api.getresponse())["entries"]]
+
+    wait_for(lambda: all(states(node) == ["confirmed"] * 2 for node in demo.state()["nodes"]), "every node to hear of them")
+
+
+def test_the_spies_find_far_more_senders_with_the_stem_off_and_the_map_shows_either_network(demo, browser):
+    open_page(demo.start("--set", "load.rate=20", spies=0.1), browser)
+    wait_for(lambda: all(score["guesses"] >= 100 for score in demo.state()["spies"].values()), "100 guesses", 90)
+    demo.ask("POST", "/rate/0")
+    state = demo.state()
+    with_stem, without = (state["spies"][view]["right"] / state["spies"][view]["guesses"] for view in ("with_stem", "without_stem"))
+    assert without > 0.7 and without > with_stem + 0.25, state["spies"]
+
+    spies = [index for index, node in enumerate(state["nodes"]) if node["spy"]]
+    assert len(spies) == len(browser.find_all(".node.spy")) == 2
+    assert demo.ask("POST", f"/nodes/{spies[0]}/pay").status == 409
+    browser.find("#pay").click()
+    wait_until_yours_is_in(browser, NODES - 2)
+
+    def shows_the_suspect(view):
+        payment = demo.state()["yours"][-1]
+        suspect = payment.get(view, payment)["suspect"]
+        verdict = "The sender" if suspect == payment["sender"] else "Not the sender"
+        return browser.find_all(f"#node-{suspect}.suspect") and f"Node {suspect}\n{verdict}" in browser.text(f"#{view}")
+
+    browser.wait_for(lambda: shows_the_suspect("with_stem"))
+    browser.find("#without_stem").click()
+    browser.wait_for(lambda: shows_the_suspect("without_stem") and "told its peers at once" in browser.text("#story"))
+    assert verdicts(browser) == ["Kept"] * 4 + ["Not judged"]
+
+
+def test_with_every_public_node_killed_a_payment_is_said_to_wait_and_leaves_when_they_return(demo, browser):
+    open_page(demo.start("--set", "load.rate=0"), browser)
+    for node in range(6):
+        demo.ask("POST", f"/nodes/{node}/kill")
+    browser.find("#pay").click()
+    browser.wait_for(lambda: "can reach no other node" in browser.text("#story"))
+    assert "quietly" not in browser.text("#story") and browser.text("#dial-count") != "Stem"
+    assert "in stem" not in browser.text("#payment-list")
+    browser.find("#restore").click()
+    browser.wait_for(lambda: len(browser.find_all(".node.has")) == NODES, seconds=60)
+    assert "quietly" not in browser.text("#story")
+
+
 @pytest.mark.parametrize("tool, condition, node", [("kill", "killed", 2), ("pause", "paused", 9), ("cut", "cut-off", 12)])
 def test_a_node_struck_with_a_click_misses_a_payment_and_catches_up_after_another(demo, browser, tool, condition, node):
     open_page(demo.start(), browser)
-    process = demo.process_id(node)
+    processes = [demo.process_id(node), demo.process_id(node, "larkspur-baseline")]  # with the stem, and without
+    assert None not in processes
     browser.find(f"#tools [value={tool}]").click()
     browser.find(f"#node-{node}").click()
     browser.wait_for(lambda: browser.find_all(f"#node-{node}.{condition}"))
     expected = {"kill": [None], "pause": ["T"], "cut": ["R", "S", "D"]}[tool]
-    wait_for(lambda: demo.processes().get(process) in expected, f"the process to be {condition}")
+    wait_for(lambda: all(demo.processes().get(process) in expected for process in processes), f"both to be {condition}")
 
     browser.find("#pay").click()
     wait_until_yours_is_in(browser, NODES - 1)
@@ -166,6 +222,7 @@ def test_the_page_fits_a_phone_and_a_desk_and_can_be_worked_by_keyboard(demo, br
         browser.wait_for(lambda: "an outside wallet" in browser.text("#payment-list"))
         wait_until_yours_is_in(browser, NODES)
         assert not browser.overflows_sideways()
+        assert browser.evaluate("[...document.querySelectorAll('.who')].every((who) => who.scrollWidth <= who.clientWidth)")
     assert browser.text("#pay-command") == demo.printed("\n  (.*wallet pay.*)\n")
 
     # Past the button, to the tools and on to Kill; into the map, and on to node 1.

@@ -5,10 +5,11 @@ const NOTICE_MS = 4000;
 // How long a finished payment stays on the map before one of the others takes its place.
 const LINGER_MS = 1800;
 
-let state, map, playback, noticeTimer;
+let state, map, playback, followed, noticeTimer;
 let newestOfYours = null;
 let playedUntil = 0;
 const verdicts = new Verdicts();
+const spyPanel = new SpyPanel();
 const list = new PaymentList(pick);
 
 function notice(words, lasting = false) {
@@ -38,9 +39,14 @@ function clickNode(index) {
   order(`/nodes/${index}/${state.nodes[index].condition === "running" ? tool : "restore"}`);
 }
 
+const view = () => document.querySelector("#views :checked").value;
+const journey = () => journeyOf(followed, view()) ?? followed;
+
 function follow(payment) {
-  const yours = state.yours.some(({ id }) => id === payment.id);
-  playback.follow(payment, yours ? "Your payment" : "Someone's payment", state.now_ms);
+  followed = payment;
+  const whose = state.yours.some(({ id }) => id === payment.id) ? "Your payment" : "Someone's payment";
+  const stemless = journey() !== payment;
+  playback.follow(journey(), stemless ? `${whose}, stem off` : whose, stemless, state.now_ms);
 }
 
 function pick(payment) {
@@ -54,11 +60,14 @@ function chooseWhatToFollow() {
     newestOfYours = yours.id;
     return pick(yours);
   }
-  const followed = [...state.yours, ...state.background].find(({ id }) => id === playback.payment?.id);
-  if (followed) playback.update(followed, state.now_ms);
-  if (followed && (playback.playing || playback.held)) playedUntil = state.now_ms;
+  const news = [...state.yours, ...state.background].find(({ id }) => id === followed?.id);
+  if (news) {
+    followed = news;
+    playback.update(journey(), state.now_ms);
+  }
+  if (news && (playback.playing || playback.held)) playedUntil = state.now_ms;
   const latest = state.background.at(-1);
-  const due = !playback.payment || state.now_ms > playedUntil + LINGER_MS;
+  const due = !followed || state.now_ms > playedUntil + LINGER_MS;
   if (byId("follow-latest").checked && due && latest && latest !== followed) {
     playedUntil = state.now_ms;
     follow(latest);
@@ -73,10 +82,12 @@ function show(snapshot) {
   playback ??= new Playback(map);
   map.show(state);
   chooseWhatToFollow();
-  list.show(state, playback.payment);
+  list.show(state, followed);
+  spyPanel.show(state.spies, followed);
   verdicts.show(state);
 
   say(byId("node-count"), `${state.nodes.length}`);
+  say(byId("height"), `The chain is at block ${state.height}`);
   say(byId("pay-command"), state.pay_command || "No node is running.");
   say(byId("split"), state.split ? "Heal the split" : "Split in two");
   byId("restore").disabled = !state.split && state.nodes.every(({ condition }) => condition === "running");
@@ -86,6 +97,7 @@ function show(snapshot) {
 byId("pay").onclick = () => order("/pay");
 byId("split").onclick = () => order(state?.split ? "/heal" : "/split");
 byId("restore").onclick = () => order("/restore");
+byId("views").onchange = () => followed && follow(followed);
 byId("rates").onchange = ({ target }) => order(`/rate/${target.value}`);
 byId("copy").onclick = () => navigator.clipboard.writeText(byId("pay-command").textContent)
   .then(() => notice("Copied."), () => notice("The browser would not copy it. Select the text instead."));

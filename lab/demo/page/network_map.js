@@ -21,7 +21,7 @@ class NetworkMap {
 
   // The map is one stop for the Tab key, and the arrows move within it.
   addButton(index, onClick) {
-    const button = make("button", `node ${this.nodes[index].kind}`, byId("map"));
+    const button = make("button", `node ${this.nodes[index].kind}${this.nodes[index].spy ? " spy" : ""}`, byId("map"));
     Object.assign(button, { id: `node-${index}`, textContent: index, tabIndex: index === 0 ? 0 : -1 });
     button.onclick = () => onClick(index);
     button.onpointerenter = () => this.point(index);
@@ -78,10 +78,11 @@ class NetworkMap {
   }
 
   // `has` says for each node whether its pool has the payment that is being followed.
-  light(has, sender) {
+  light(has, sender, suspect) {
     this.buttons.forEach((button, index) => {
       button.classList.toggle("has", has[index]);
       button.classList.toggle("sender", index === sender);
+      button.classList.toggle("suspect", index === suspect);
     });
     for (const { from, to, line } of this.links) line.classList.toggle("has", has[from] && has[to]);
   }
@@ -93,16 +94,17 @@ class NetworkMap {
   }
 
   describe(index) {
-    const { kind, condition, behind } = this.nodes[index];
+    const { kind, condition, behind, spy } = this.nodes[index];
     const lacks = behind > 0 ? `, and ${counted(behind, "payment")} behind` : "";
-    return `${kind === "home" ? "Home" : "Public"} node ${index} is ${condition}${lacks}.`;
+    return `${kind === "home" ? "Home" : "Public"} node ${index}${spy ? ", a spy," : ""} is ${condition}${lacks}.`;
   }
 
   caption() {
     const node = this.nodes[this.pointed];
-    let words = "Home nodes dial public ones, and take no calls themselves.";
+    let words = "Public nodes accept connections. Home nodes only make them.";
     if (node) {
-      words = `${this.describe(this.pointed)} ${node.condition === "running" ? `Its API is ${node.api}` : "Click to bring it back."}`;
+      const running = node.spy ? "It relays like any node, and reports what it hears." : `Its API is ${node.api}`;
+      words = `${this.describe(this.pointed)} ${node.condition === "running" ? running : "Click to bring it back."}`;
     } else if (this.nodes.some(({ condition }) => condition !== "running")) {
       words = "Click a node again to bring it back, and watch it catch up.";
     }

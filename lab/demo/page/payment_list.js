@@ -10,17 +10,17 @@ class PaymentList {
     this.shown = [];
     this.rows = Array.from({ length: PaymentList.ROWS }, (_, place) => {
       const button = make("button", "", make("li", "", byId("payment-list")));
-      const [id, who, bar, pools, took] =
-        ["muted", "who", "bar", "pools", "took muted"].map((name, column) => make(column ? "span" : "code", name, button));
+      const [id, who, bar, pools, took, block] =
+        ["muted", "who", "bar", "pools", "took muted", "block muted"].map((name, column) => make(column ? "span" : "code", name, button));
       button.onclick = () => onPick(this.shown[place]);
-      return { button, id, who, bar, pools, took };
+      return { button, id, who, bar, pools, took, block };
     });
   }
 
-  show({ yours, background }, followed) {
+  show({ yours, background, nodes, now_ms: now }, followed) {
     const own = yours.slice(-PaymentList.MOST_YOURS).reverse();
     this.shown = [...own, ...background.slice().reverse()];
-    this.rows.forEach(({ button, id, who, bar, pools, took }, place) => {
+    this.rows.forEach(({ button, id, who, bar, pools, took, block }, place) => {
       const payment = this.shown[place];
       button.hidden = !payment;
       if (!payment) return;
@@ -30,9 +30,11 @@ class PaymentList {
       button.ariaPressed = payment.id === followed?.id;
       say(id, payment.id.slice(0, 8));
       say(who, place < own.length ? `Yours, from ${from}` : `From ${from}`);
-      bar.style.setProperty("--share", inPercent(delays.length / payment.arrivals_ms.length));
-      say(pools, payment.refusal ? "refused" : delays.length ? `${delays.length} of ${payment.arrivals_ms.length}` : "in stem");
+      bar.style.setProperty("--share", inPercent(delays.length / poolsOf(nodes)));
+      const hidden = isHeldUp(payment, now - payment.began_ms) ? "waiting" : "in stem";
+      say(pools, payment.refusal ? "refused" : delays.length ? `${delays.length} of ${poolsOf(nodes)}` : hidden);
       say(took, payment.spread ? inSeconds(delays.at(-1) / 1000) : "");
+      say(block, payment.block ? `block ${payment.block}` : "");
     });
   }
 }

@@ -15,7 +15,7 @@ const PROMISES = [
   { name: "Fast", brokenBy: ["late"], kept: () => "At 99% of connected nodes within 10 s." },
   { name: "Clean", brokenBy: ["duplicate", "invalid"], kept: () => "No pool got a payment twice." },
   { name: "Explicit", brokenBy: ["unanswered", "refused_needlessly"], kept: () => "Every wallet was answered within 1 s." },
-  { name: "Private", unjudged: "Needs spies and 1,000 senders: the simulator's job." },
+  { name: "Private", unjudged: "Too few senders here. The simulator judges it." },
 ];
 
 class Verdicts {
@@ -31,7 +31,7 @@ class Verdicts {
   }
 
   show({ whole, last_minute: recent, nodes, machine_busy: busy }) {
-    say(byId("judged"), `${counted(whole.submitted, "payment")}, ${whole.excused.toLocaleString("en")} not yet due`);
+    say(byId("judged"), `${counted(whole.submitted, "payment")}, ${whole.excused.toLocaleString("en")} still have time`);
     for (const { promise, words, badge } of this.rows) {
       const [tone, verdict, detail] = Verdicts.of(promise, whole);
       badge.className = `badge ${tone}`;

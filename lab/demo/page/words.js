@@ -22,3 +22,14 @@ function delaysOf(payment) {
   const arrived = payment.arrivals_ms.filter((at) => at !== null);
   return arrived.map((at) => Math.max(0, at - payment.began_ms)).sort((a, b) => a - b);
 }
+
+// What became of a payment "with_stem" or "without_stem". An outside wallet's is sent only with it.
+const journeyOf = (payment, view) => (view === "with_stem" ? payment : payment.without_stem);
+
+// Nobody can look into a spy's pool.
+const poolsOf = (nodes) => nodes.filter(({ spy }) => !spy).length;
+
+// A stem takes a fraction of a second, and a few seconds if a node swallows it. A payment that no pool has had for
+// longer, or whose sender can reach nobody, is waiting at its sender.
+const LONGEST_STEM_MS = 6000;
+const isHeldUp = (payment, hiddenFor) => payment.stranded || hiddenFor > LONGEST_STEM_MS;

@@ -177,6 +177,8 @@ Hooks HostileNode::hooks() {
   if (gang_.plan.nodes[node_].behaviour.spies()) {
     hooks.heard = [this](Now, PeerId peer, const wire::Message& message) {
       gang_.spies.heard(gang_.stopwatch.now(), node_, life_->peers.at(peer), message);
+      if (gang_.on_overheard)
+        gang_.on_overheard(gang_.stopwatch.now(), node_, life_->peers.at(peer), message);
     };
     hooks.sent = [this](Now, PeerId peer, const wire::Message& message) {
       gang_.spies.sent(node_, life_->peers.at(peer), message);

@@ -19,12 +19,16 @@ namespace larkspur::lab {
 
 class HostileNode final : public Member {
  public:
+  // Is given each message that a spy hears, on that spy's thread.
+  using OnOverheard = std::function<void(Duration at, NodeIndex spy, NodeIndex from, const wire::Message&)>;
+
   // What the adversaries share. Pause them all before destroying any.
   struct Gang {
     const Plan& plan;
     const Stopwatch& stopwatch;
     const SentTransactions& sent;
     LinkEmulator& links;
+    OnOverheard on_overheard;
     SpyRing spies{plan, sent};
     std::vector<HostileNode*> members;
     SpamStock spam{plan};

@@ -80,7 +80,7 @@ LocalNetwork::LocalNetwork(const Plan& plan, const Options& options, const Stopw
       status_client_(workers_.next()),
       reading_{plan, stopwatch, sent_, share_, live_lag_, options.on_delivery},
       site_{plan, options.programs, {}, links_, wallets_, share_.rejoins},
-      gang_{plan, stopwatch, sent_, links_} {
+      gang_{plan, stopwatch, sent_, links_, options.on_overheard} {
   const char* shim = fs::exists(options.programs / kShimmedNode) ? kShimmedNode : kShim;
   for (const fs::path& program : {node_program(plan, options.programs), options.programs / shim}) {
     if (!fs::exists(program)) throw std::runtime_error(program.string() + " is missing; run `make`");

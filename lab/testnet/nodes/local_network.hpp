@@ -21,6 +21,7 @@ class LocalNetwork {
     std::size_t watched_live = 8;               // pools, spread over the honest nodes
     PoolReader::OnDelivery on_delivery;
     Share share;
+    HostileNode::OnOverheard on_overheard;
   };
 
   LocalNetwork(const Plan& plan, const Options& options, const Stopwatch& stopwatch);
