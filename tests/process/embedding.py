@@ -4,11 +4,12 @@ import fcntl
 import os
 import re
 import shutil
-import signal
 import subprocess
-from contextlib import suppress
 
 from nodes import BUILD, Node
+
+# The examples and the public headers must compile without a warning.
+STRICT_COMPILER = {"CXXFLAGS": "-Wall -Wextra -Werror -Wno-missing-field-initializers"}
 
 
 def run(*command, **options):
@@ -37,8 +38,7 @@ def install(folder):
 
 
 def environment(prefix):
-    """The examples and the public headers must compile without a warning."""
-    return os.environ | {"CMAKE_PREFIX_PATH": str(prefix), "CXXFLAGS": "-Wall -Wextra -Werror -Wno-missing-field-initializers"}
+    return os.environ | STRICT_COMPILER | {"CMAKE_PREFIX_PATH": str(prefix)}
 
 
 def build(project, prefix):
@@ -49,20 +49,6 @@ def build(project, prefix):
 
 def code_blocks(document, language):
     return re.findall(rf"^```{language}\n(.*?)^```", document.read_text(), re.M | re.S)
-
-
-def run_script(script, folder, prefix):
-    """Runs a document's shell commands, and returns what they print. It leaves none of their processes behind."""
-    with (folder / "script.log").open("w") as log:
-        shell = subprocess.Popen(["sh", "-ec", script], cwd=folder, env=environment(prefix), stdout=log, stderr=log,
-                                 start_new_session=True)
-    with suppress(subprocess.TimeoutExpired):
-        shell.wait(300)
-    with suppress(ProcessLookupError):
-        os.killpg(shell.pid, signal.SIGKILL)
-    printed = (folder / "script.log").read_text()
-    assert shell.wait() == 0, printed
-    return printed
 
 
 def node_of(*command, base=Node):

@@ -6,8 +6,9 @@ from contextlib import closing
 
 import pytest
 
-from embedding import build, code_blocks, install, node_of, run, run_script
+from embedding import build, code_blocks, install, node_of, run
 from nodes import BUILD, ROOT, Network, wait_for
+from pages import files_of
 from payments import tx_id
 
 GUIDE = ROOT / "docs/chains/embedding.md"
@@ -20,10 +21,10 @@ def prefix(tmp_path):
 
 @pytest.fixture
 def project(tmp_path):
-    """The guide's three files."""
+    """The tutorial's three files."""
     (folder := tmp_path / "notes").mkdir()
-    for name, language in ("CMakeLists.txt", "cmake"), ("notes.cpp", "cpp"), ("sign.py", "python"):
-        (folder / name).write_text(code_blocks(GUIDE, language)[0])
+    for name, text in files_of(ROOT / "docs/chains/tutorial.md").items():
+        (folder / name).write_text(text)
     return folder
 
 
@@ -44,15 +45,8 @@ def test_each_public_header_compiles_alone_and_without_a_warning(prefix):
     run("c++", "-std=c++20", "-fsyntax-only", "-Wall", "-Wextra", "-Wpedantic", "-Werror", f"-I{prefix}/include", *sources)
 
 
-def test_the_guides_example_builds_and_relays_a_note(prefix, project):
-    [script] = [block for block in code_blocks(GUIDE, "sh") if "build/notes" in block]
-    printed = run_script(script, project, prefix)
-    note = (project / "note.bin").read_bytes()
-    assert f'{{"id":"{tx_id(note)}"}}' in printed and note.hex() in printed
-
-
 def test_the_guides_policy_holds_notes_back_until_a_block_gives_a_quota(prefix, project):
-    chain, policy = code_blocks(GUIDE, "cpp")
+    chain, [policy] = (project / "notes.cpp").read_text(), code_blocks(GUIDE, "cpp")
     (project / "notes.cpp").write_text(chain[: chain.index("int main")] + policy)
     note = subprocess.check_output([sys.executable, project / "sign.py", "hello"])
     author = {"key": note[:32].hex(), "quota": 100, "unused": 0}

@@ -1,17 +1,14 @@
 """The commands in the README, taken from its text. scripts/try-clean-root runs its `make` commands in full."""
 
 import json
-import os
 import re
 import shlex
-import signal
-import socket
 import subprocess
-from contextlib import suppress
 
 import pytest
 
 from nodes import BUILD, ROOT
+from pages import follow, make_clone, paste
 
 README = (ROOT / "README.md").read_text()
 SMALLER = {
@@ -38,26 +35,7 @@ def lab_commands():
 
 @pytest.fixture
 def clone(tmp_path):
-    """Looks like the repository after `make`, and takes whatever the commands write."""
-    for folder in BUILD, ROOT / "scenarios", ROOT / "examples":
-        (tmp_path / ("build" if folder == BUILD else folder.name)).symlink_to(folder)
-    return tmp_path
-
-
-def paste(block, folder):
-    """Runs it all at once, as pasting does, and returns what it printed."""
-    with (folder / "output").open("w+") as output:
-        environment = os.environ | {"TMPDIR": str(folder)}
-        options = {"cwd": folder, "env": environment, "stdout": output, "stderr": output, "start_new_session": True}
-        with subprocess.Popen(["bash", "-e", "-o", "pipefail", "-c", block], **options) as shell:
-            try:
-                status = shell.wait(120)
-            finally:
-                with suppress(ProcessLookupError):
-                    os.killpg(shell.pid, signal.SIGKILL)
-    printed = (folder / "output").read_text()
-    assert status == 0, printed
-    return printed
+    return make_clone(tmp_path)
 
 
 def test_make_knows_each_target():
@@ -66,11 +44,8 @@ def test_make_knows_each_target():
         subprocess.run([*shlex.split(command), "--dry-run"], cwd=ROOT, capture_output=True, check=True)
 
 
-def test_the_first_payment_arrives(clone):
-    [block] = [block for block in blocks((ROOT / "docs/shops-and-wallets/wallet.md").read_text()) if "larkspur node" in block]
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        block = block.replace(":7400", f":{free.getsockname()[1]}")
-    printed = paste(block, clone)
+def test_the_first_payment_arrives(tmp_path):
+    printed = follow(ROOT / "docs/shops-and-wallets/wallet.md", tmp_path)
     assert re.search(r"Its id is\n(\w{64})\n.* id \1\n", printed, re.S), printed
 
 

@@ -14,8 +14,9 @@ from pathlib import Path
 import pytest
 from nacl.signing import SigningKey
 
-from embedding import build, code_blocks, install, made_once, node_of, run, run_script
+from embedding import build, code_blocks, environment, install, made_once, node_of, run
 from nodes import ROOT, Network, Node, wait_for
+from pages import paste
 from raw_peer import BODIES, PREAMBLE, REQUEST, STEM, RawPeer, offer
 
 sys.path.append(str(ROOT / "tests"))
@@ -139,7 +140,7 @@ def network(example, tmp_path):
 def test_the_readmes_commands_relay_a_payment_under_stellars_hash(example, tmp_path):
     copy = shutil.copytree(ROOT / "examples/stellar", tmp_path / "copy", ignore=shutil.ignore_patterns("build", "node_modules"))
     [script] = code_blocks(copy / "README.md", "sh")
-    printed = run_script(script, copy, example.parent / "prefix")
+    printed = paste(script, copy, environment(example.parent / "prefix"))
     stellars_hash = printed.split("Stellar's hash: ")[1][:64]
     assert printed.count(f'"id":"{stellars_hash}"') == 2  # in the answer, and in the other node's pool
 
