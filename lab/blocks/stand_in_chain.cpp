@@ -178,7 +178,9 @@ std::optional<TxIndex> StandInChain::next_of_cheat(Payer payer, const Holder& ho
   for (const auto& [nonce, tx] : holder.waiting) {
     if (first && nonce > first->first) break;
     if (payer.kind == Payer::Kind::kOverspender && nonce > holder.account.next_nonce) break;
-    if (!ripe(tx, now) || spend_of(plan_, tx).cost() > holder.account.balance) continue;
+    const Spend spend = spend_of(plan_, tx);
+    const bool expired = now > plan_.submission(tx).at + std::chrono::minutes(spend.lives);
+    if (!ripe(tx, now) || expired || spend.cost() > holder.account.balance) continue;
     if (!first || seen_.at(tx).at < seen_.at(first->second).at) first = {nonce, tx};
   }
   return first ? std::optional(first->second) : std::nullopt;

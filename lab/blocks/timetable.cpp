@@ -29,12 +29,29 @@ Duration Timetable::told_at(NodeIndex node, BlockNumber block) const {
   return made_at(block) + from_seconds(to_seconds(spread_) * scatter(plan_.scenario.seed, node, block));
 }
 
+Span Timetable::starting_after(const Fault& fault) const {
+  if (fault.kind == FaultKind::kPartition || fault.kind == FaultKind::kWipe || fault.span.end == kForever)
+    return {};
+  return {fault.span.end, fault.span.end + from_seconds(plan_.scenario.chain.restart_lag)};
+}
+
+Duration Timetable::started_by(NodeIndex node, Duration at) const {
+  for (Duration before = kForever; before != at;) {
+    before = at;
+    for (const std::uint32_t index : plan_.faults.of(node)) {
+      if (const Span span = starting_after(plan_.faults.all()[index]); span.contains(at)) at = span.end;
+    }
+  }
+  return at;
+}
+
 BlockNumber Timetable::due(NodeIndex node, Duration at) const {
   BlockNumber block = made_by(at - spread_);
   while (told_at(node, block + 1) <= at) ++block;
   for (const std::uint32_t index : plan_.faults.of(node)) {
     const Fault& fault = plan_.faults.all()[index];
-    if (fault.kind == FaultKind::kPartition && fault.span.contains(at))
+    if ((fault.kind == FaultKind::kPartition && fault.span.contains(at)) ||
+        starting_after(fault).contains(at))
       block = std::min(block, made_by(fault.span.begin));
   }
   return block;

@@ -3,7 +3,8 @@
 //
 // Block 1 funds the wallets, and every node has it before time 0. In a partition the chain stays with the
 // rest, so the drawn nodes can still get the blocks that were made before it began, and no later ones. Two
-// nodes on one side are therefore never further apart than the scenario's `spread`.
+// nodes on one side are therefore never further apart than the scenario's `spread`, unless the chain's
+// software beside one of them is still starting.
 #pragma once
 
 #include "lab/scenario/plan/plan.hpp"
@@ -18,6 +19,10 @@ class Timetable {
   Duration made_at(BlockNumber block) const { return block == 1 ? kLongAgo : (block - 1) * interval_; }
   // Unless it is stopped, cut off or still without an earlier block.
   Duration told_at(NodeIndex node, BlockNumber block) const;
+  // While the chain's software beside a node is still starting after this fault, and posts nothing.
+  Span starting_after(const Fault& fault) const;
+  // The first moment from `at` on at which it is not.
+  Duration started_by(NodeIndex node, Duration at) const;
   // The last block that a running node should have been told of by then.
   BlockNumber due(NodeIndex node, Duration at) const;
   // A wallet skips its turn if its node has not taken this block, as it would wait to see its money. Fresh

@@ -7,10 +7,13 @@
 #include "lab/judge/answers.hpp"
 #include "lab/judge/double_spends.hpp"
 #include "lab/judge/record/limits.hpp"
+#include "lab/judge/shops/caution.hpp"
 #include "lab/judge/shops/cover_times.hpp"
+#include "lab/judge/shops/false_covers.hpp"
 #include "lab/judge/shops/missed_sales.hpp"
 #include "lab/judge/shops/silent_rivals.hpp"
 #include "lab/judge/shops/stale_answers.hpp"
+#include "lab/judge/shops/unpaid_sales.hpp"
 #include "lab/judge/spam_checks.hpp"
 #include "lab/judge/spread.hpp"
 
@@ -159,7 +162,13 @@ ShopFigures judge_shops(const Evidence& evidence, Violations& violations) {
   ShopFigures figures{.nodes = logs.size(), .covered_seconds = time_coverage(evidence, logs)};
   judge_rivals(evidence, logs, figures, violations);
   judge_sales(evidence, logs, figures, violations);
-  for (const ShopLog& shop : logs) judge_staleness(evidence, shop, figures, violations);
+  const SpendBook book(evidence);
+  for (const ShopLog& shop : logs) {
+    judge_covers(evidence, book, shop, violations);
+    judge_staleness(evidence, shop, figures, violations);
+  }
+  judge_waits(evidence, book, figures, violations);
+  time_watching(evidence, figures);
   return figures;
 }
 
@@ -182,6 +191,7 @@ Result judge(const Plan& plan, const Record& record) {
   if (!record.settlements.made.empty()) result.chain = find_chain_figures(plan, record);
   if (!record.shops.events.empty()) result.shops = judge_shops(evidence, result.violations);
   result.double_spends = time_double_spends(evidence);
+  if (result.double_spends) count_slips(evidence, *result.double_spends);
   if (!plan.spam.empty()) result.spam = judge_spam(evidence, result.violations);
   result.overhead = find_overhead(plan, record, findings);
   result.work = record.work;

@@ -108,10 +108,11 @@ void Holdings::take(const Delivery& delivery) {
 
   const std::vector<Duration>& wipes = evidence_.cohorts.of(node_).wipes;
   // To the node's advantage: its clock is read to a millisecond, and a block may act as soon as it is sent.
-  const Span held{at + 1ms, std::min({settlements.heard_settled(node_, disk, tx).begin,
-                                      disk < wipes.size() ? wipes[disk] : kForever,
-                                      plan.submission(tx).at + std::chrono::minutes(kWalletExpiry - 1),
-                                      unaffordable_from(evidence_, node_, disk, tx)})};
+  const Span held{at + 1ms,
+                  std::min({settlements.heard_settled(node_, disk, tx).begin,
+                            disk < wipes.size() ? wipes[disk] : kForever,
+                            plan.submission(tx).at + std::chrono::minutes(spend_of(plan, tx).lives - 1),
+                            unaffordable_from(evidence_, node_, disk, tx)})};
   const Spend spend = spend_of(plan, tx);
   const unsigned spends =
       spend.contest == kUnknownTx ? 1 : ++spends_[{disk, spend.contest, last_turn(spend.payer, delivery)}];

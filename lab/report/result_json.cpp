@@ -97,6 +97,15 @@ json::object to_json(const DoubleSpendFigures& pairs) {
   json::object out{{"sent", pairs.sent}, {"both_acknowledged", pairs.both_acknowledged}};
   if (pairs.alert_seconds) out["alert_seconds"] = to_json(*pairs.alert_seconds);
   if (pairs.shop_alert_seconds) out["shop_alert_seconds"] = to_json(*pairs.shop_alert_seconds);
+  if (pairs.lost_races == 0) return out;
+  out["lost_races"] = pairs.lost_races;
+  json::array& slipped = out["slipped"].emplace_array();
+  for (const auto& [wait, at_shops, at_any_shop] : pairs.slipped) {
+    slipped.push_back(
+        {{"wait_seconds", wait},
+         {"share", static_cast<double>(at_shops) / static_cast<double>(pairs.lost_races * pairs.shops)},
+         {"at_any_shop", at_any_shop}});
+  }
   return out;
 }
 
@@ -169,6 +178,11 @@ json::object to_json(const ShopFigures& shops) {
                    {"gaps", shops.gaps},
                    {"unsettled_again", shops.unsettled_again}};
   if (shops.covered_seconds) out["covered_seconds"] = to_json(*shops.covered_seconds);
+  if (shops.running == Duration{}) return out;
+  out["waited_out"] = shops.waited_out;
+  out["waited_out_beside_rival"] = shops.waited_out_beside_rival;
+  out["watching_share"] = to_seconds(shops.watching) / to_seconds(shops.running);
+  if (shops.watching_again_seconds) out["watching_again_seconds"] = to_json(*shops.watching_again_seconds);
   return out;
 }
 

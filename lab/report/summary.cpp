@@ -36,6 +36,18 @@ std::string by_message_line(std::string_view label, const std::map<std::string, 
   return parts.empty() ? "" : line(label, fmt::to_string(fmt::join(parts, ", ")));
 }
 
+std::string slip_lines(const DoubleSpendFigures& pairs) {
+  std::string text;
+  if (pairs.lost_races == 0) return text;
+  for (const auto& [wait, at_shops, at_any_shop] : pairs.slipped) {
+    const double share = static_cast<double>(at_shops) / static_cast<double>(pairs.lost_races * pairs.shops);
+    text += line(fmt::format("  past {} s", wait),
+                 fmt::format("{:.3f}% slip at one shop; {} of {} at any of {} shops", 100 * share,
+                             at_any_shop, pairs.lost_races, pairs.shops));
+  }
+  return text;
+}
+
 std::string chain_lines(const Result& result) {
   std::string text;
   if (const auto& chain = result.chain) {
@@ -45,13 +57,16 @@ std::string chain_lines(const Result& result) {
                     chain->blocks, chain->confirmed, chain->passed_over, chain->fresh_funds, chain->skipped));
     if (chain->reorganisations > 0) text += line("  reorganisations", fmt::to_string(chain->reorganisations));
   }
-  if (result.shops)
-    text += line("shops", summary(*result.shops)) + times_line("  covered in", result.shops->covered_seconds);
+  if (const auto& shops = result.shops) {
+    text += line("shops", summary(*shops)) + times_line("  covered in", shops->covered_seconds);
+    if (shops->running > Duration{}) text += line("  caution", caution(*shops));
+    text += times_line("  watching again", shops->watching_again_seconds);
+  }
   if (const auto& pairs = result.double_spends) {
     text += line("double spends",
                  fmt::format("{} sent, {} acknowledged twice", pairs->sent, pairs->both_acknowledged)) +
             times_line("  a node knew in", pairs->alert_seconds) +
-            times_line("  a shop knew in", pairs->shop_alert_seconds);
+            times_line("  a shop knew in", pairs->shop_alert_seconds) + slip_lines(*pairs);
   }
   if (const auto& spam = result.spam) {
     std::string answers = fmt::format("{} acknowledged", spam->acknowledged);
@@ -150,6 +165,13 @@ std::string summary(const ShopFigures& shops) {
   return fmt::format(
       "{} covered beside a rival; {} sales, {} shown after their block; {} gaps; {} unsettled again",
       shops.rivals_covered, shops.sales, shops.sales_after_block, shops.gaps, shops.unsettled_again);
+}
+
+std::string caution(const ShopFigures& shops) {
+  return fmt::format(
+      "{} payments reached 10,000 ms, {} of them with a rival signed; watching {:.2f}% of the time",
+      shops.waited_out, shops.waited_out_beside_rival,
+      100 * to_seconds(shops.watching) / to_seconds(shops.running));
 }
 
 std::string summary(const Result& result) {

@@ -136,6 +136,30 @@ void draw_overspenders(Dice& dice, Scenario& scenario, double load_seconds) {
   scenario.drain = 45;  // the last race may come 6 s after the load
 }
 
+// Spends with odd expiries, rivals that are set aside, and a chain that is slow to start beside its node.
+void draw_tricks(Scenario& scenario, double load_seconds) {
+  Dice dice(scenario.seed, "swarm tricks");
+  for (const Race race : {Race::kShortFuse, Race::kFarDated, Race::kSetAside, Race::kExpiring}) {
+    // One that waits for a slow chain would make the run much longer.
+    if (dice.chance(0.7) || (race == Race::kSetAside && scenario.chain.confirms_after > load_seconds))
+      continue;
+    scenario.overspenders.push_back(
+        {.race = race,
+         .through = race == Race::kSetAside ? SpamRoute::kWallets : SpamRoute::kBoth,
+         .accounts = dice.between(1, 4),
+         .seconds = load_seconds});
+  }
+  if (dice.chance(0.85)) return;
+  scenario.chain.restart_lag = draw(dice, 2, 14);
+  scenario.chain.fresh_funds = 0;  // no node could pass those on without its blocks
+}
+
+void add_spammers(Dice& dice, Scenario& scenario) {
+  const auto uses_nodes = [](const auto& cheat) { return cheat.through != SpamRoute::kWallets; };
+  if (uses_nodes(scenario.spam) || std::ranges::any_of(scenario.overspenders, uses_nodes))
+    scenario.adversaries.push_back({.behaviour = {.role = Role::kSpammer}, .share = draw(dice, 0.05, 0.12)});
+}
+
 void draw_chain_and_cheats(Scenario& scenario, double load_seconds, bool for_shops) {
   Dice dice(scenario.seed, "swarm chain");
   // A small pool's load is set to what it can just take.
@@ -162,10 +186,8 @@ void draw_chain_and_cheats(Scenario& scenario, double load_seconds, bool for_sho
 
   if (chain.reorg_chance > 0 && dice.chance(0.4))
     chain.reorg_wait = 35;  // long enough for a deadline to bind
-
-  const auto uses_nodes = [](const auto& cheat) { return cheat.through != SpamRoute::kWallets; };
-  if (uses_nodes(scenario.spam) || std::ranges::any_of(scenario.overspenders, uses_nodes))
-    scenario.adversaries.push_back({.behaviour = {.role = Role::kSpammer}, .share = draw(dice, 0.05, 0.12)});
+  if (for_shops) draw_tricks(scenario, load_seconds);
+  add_spammers(dice, scenario);
 }
 
 void draw_censor(Scenario& scenario) {
@@ -223,7 +245,10 @@ Scenario draw_long_run(std::uint64_t seed, Cheats cheats) {
                      .seconds = seconds,
                      .spends = dice.pick<std::uint32_t>({2, 3, 30})};
   }
-  if (cheats == Cheats::kAlways) scenario.overspenders.push_back({.accounts = 12, .seconds = seconds});
+  if (cheats != Cheats::kAlways) return scenario;
+  scenario.overspenders.push_back({.accounts = 12, .seconds = seconds});
+  draw_tricks(scenario, seconds);
+  add_spammers(dice, scenario);
   return scenario;
 }
 

@@ -29,8 +29,10 @@ void ChainDriver::finish() {
     Host& host = *hosts_[node];
     host.audit_pool();
     settlements.heard.push_back(host.heard());
-    if (host.shop() != nullptr) stage_.record.shops.events[node] = host.shop()->take_events();
+    if (host.shop() != nullptr) host.shop()->add_to(stage_.record.shops, node);
   }
+  for (const Submission& spam : stage_.plan.spam)
+    stage_.record.spam_expiries.push_back(stage_.catalogue.expiry(spam.tx));
 }
 
 }  // namespace larkspur::lab

@@ -200,6 +200,10 @@ Record Run::record() {
                 .discovery = discovery_,
                 .spam_answers = network_.gang().spam.answers()};
   if (chain_) chain_->add_to(record);
+  if (share_.placement.alone()) {
+    for (const Submission& spam : plan_.spam)
+      record.spam_expiries.push_back(network_.gang().spam.raw(spam.tx).header().expiry);
+  }
   if (shops_) shops_->add_to(record);
   const auto streams = std::make_shared<std::vector<std::vector<Delivery>>>(plan_.nodes.size());
   for (const HonestNode* node : network_.honest()) {

@@ -50,6 +50,7 @@ class ChainedRun : public MadeUpRun {
     if (kind == SpamKind::kPoolFiller)
       std::tie(spend.payer.kind, spend.funded_in) = std::pair(Payer::Kind::kPoolFiller, 1);
     plan.spam.push_back({from_seconds(at), node, tx, 1000});
+    record.spam_expiries.push_back(kWalletExpiry);
     record.spam_answers.push_back({from_seconds(at), from_seconds(at), std::move(refusal)});
     return tx;
   }

@@ -24,7 +24,8 @@ TEST(Report, TheJsonHasNullForNeverAndLeavesOutWhatDoesNotApply) {
   EXPECT_EQ(json.at("scenario"), "a \"name\"");
   EXPECT_EQ(json.at("reach99_seconds"), boost::json::parse(R"({"p50": 1.25, "p99": 2, "max": null})"));
   EXPECT_EQ(json.at("violations"), boost::json::parse(R"({"lost": 1, "late": 0, "invalid": 0, "duplicate": 0,
-      "unanswered": 0, "refused_needlessly": 0, "private": 0, "silent_rival": 0, "missed_sale": 0, "stale_answer": 0})"));
+      "unanswered": 0, "refused_needlessly": 0, "private": 0, "silent_rival": 0, "missed_sale": 0, "stale_answer": 0,
+      "unpaid_sale": 0})"));
   EXPECT_EQ(json.at("refused"), boost::json::parse("{}"));
   EXPECT_EQ(json.at("privacy").at("best"), boost::json::parse(R"({"hit_rate": 0.5})"));
   EXPECT_EQ(json.at("privacy").at("estimators").at("first-spy").at("hit_rate"), 0.25);

@@ -150,6 +150,11 @@ void Cohorts::find_slow_spans(const Plan& plan, const Record& record, Cohort& co
   cohort.too_slow = overloads(std::move(fresh), mbit, kToleratedQueue);
   for (const Span span : overloads(std::move(with_backlogs), mbit, kReachAllLimit))
     cohort.too_slow.push_back(span);
+  if (plan.scenario.chain.restart_lag == 0) return;
+  for (const std::uint32_t index : faults_.of(node)) {
+    const Span span = Timetable(plan).starting_after(faults_.all()[index]);
+    if (span.begin < span.end) cohort.too_slow.push_back(span);
+  }
 }
 
 }  // namespace larkspur::lab

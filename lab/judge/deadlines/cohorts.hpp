@@ -11,7 +11,7 @@ struct Cohort {
   std::vector<Span> stopped;    // down or paused
   std::vector<Span> eclipsed;   // hostile peers hold all of its outbound slots
   std::vector<Span> away;       // either, or with no honest public node running on its side; in order, apart
-  std::vector<Span> too_slow;   // its link can't carry the payload, or a backlog in the time allowed
+  std::vector<Span> too_slow;   // its link can't carry the payload or a backlog, or its chain is starting
   std::vector<Duration> wipes;  // when each began, in order
 
   std::size_t disks() const { return wipes.size() + 1; }

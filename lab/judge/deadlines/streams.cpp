@@ -25,6 +25,13 @@ Catalogue::Catalogue(const Plan& plan, const Record& record)
   }
 }
 
+Duration expiry_of(const Evidence& evidence, TxIndex tx) {
+  const Record& record = evidence.record;
+  if (!evidence.plan.is_spam(tx)) return from_tick(evidence.catalogue[tx].expires);
+  return std::chrono::minutes(record.spam_expiries.at(tx - evidence.plan.submissions.size())) -
+         record.unix_time_at_start;
+}
+
 Duration unaffordable_from(const Evidence& evidence, NodeIndex node, std::size_t disk, TxIndex tx) {
   const BlockNumber funded_in = spend_of(evidence.plan, tx).funded_in;
   return funded_in == 0 ? kForever : evidence.record.settlements.heard_of(node, disk, funded_in + 1).end;
@@ -80,9 +87,11 @@ Occupancy Stream::occupancy() const {
   for (const auto& [tx, disk, at] : deliveries_) {
     if (!evidence_.plan.is_spam(tx)) continue;
     const Submission& spam = evidence_.plan.submission(tx);
-    entries.emplace_back(Span{at, std::min({leaves(disk, tx), spam.at + std::chrono::minutes(kWalletExpiry),
-                                            unaffordable_from(evidence_, node_, disk, tx)})},
-                         spam.size);
+    entries.emplace_back(
+        Span{at,
+             std::min({leaves(disk, tx), spam.at + std::chrono::minutes(spend_of(evidence_.plan, tx).lives),
+                       unaffordable_from(evidence_, node_, disk, tx)})},
+        spam.size);
   }
   for (std::size_t disk = 0; disk < arrivals_.size(); ++disk) {
     std::vector<Tick> held_from = arrivals_[disk];

@@ -47,6 +47,9 @@ struct Evidence {
   Catalogue catalogue{plan, record};
 };
 
+// By a true clock, for a transaction that was sent.
+Duration expiry_of(const Evidence& evidence, TxIndex tx);
+
 // When the node took the block that left a pool filler's payment unaffordable; kForever for any other
 // payment. From then on it excuses no refusal, whether or not the node has set it aside.
 Duration unaffordable_from(const Evidence& evidence, NodeIndex node, std::size_t disk, TxIndex tx);

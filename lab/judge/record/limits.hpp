@@ -9,7 +9,15 @@ inline constexpr Duration kReach99Limit = std::chrono::seconds(10);
 inline constexpr Duration kReachAllLimit = std::chrono::seconds(30);
 inline constexpr Duration kNearPartition = std::chrono::seconds(10);
 inline constexpr Duration kAnswerLimit = std::chrono::seconds(1);
+inline constexpr Duration kFurthestExpiry = std::chrono::minutes(70);  // of a peer's transaction
 inline constexpr double kPeakRate = 3000;
+
+inline constexpr Duration kShopsWait = std::chrono::seconds(10);
+inline constexpr Duration kShopsClockError = std::chrono::minutes(1);
+inline constexpr Duration kChainsLag = std::chrono::seconds(5);
+// A covered spend expires within this stretch from now, and a rival counts for a while after its expiry.
+inline constexpr Span kCoveredExpiry{std::chrono::minutes(2), std::chrono::minutes(65)};
+inline constexpr Duration kRivalLingers = std::chrono::minutes(2);
 
 inline constexpr double kPrivacyLimit = 0.2;
 inline constexpr double kPromisedSpyShare = 0.1;

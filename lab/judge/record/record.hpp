@@ -100,6 +100,7 @@ struct Record {
   Shops shops;
   // One for each of the plan's spam. What a spammer's node made is `sent` once it has gone out on some link.
   std::vector<Answer> spam_answers;
+  std::vector<Minute> spam_expiries;  // as signed; one for each of the plan's spam
   // By node, where a shop watched it: when it first heard of each double spend, by the spend that pays it.
   std::map<NodeIndex, std::map<TxIndex, Duration>> shop_alerts;
 

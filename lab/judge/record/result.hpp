@@ -34,10 +34,11 @@ enum class Broken : std::uint8_t {
   kSilentRival,
   kMissedSale,
   kStaleAnswer,
+  kUnpaidSale,
 };
-inline constexpr std::array<std::string_view, 10> kBrokenNames = {
-    "lost",    "late",         "invalid",     "duplicate",   "unanswered", "refused_needlessly",
-    "private", "silent_rival", "missed_sale", "stale_answer"};
+inline constexpr std::array<std::string_view, 11> kBrokenNames = {
+    "lost",    "late",         "invalid",     "duplicate",    "unanswered", "refused_needlessly",
+    "private", "silent_rival", "missed_sale", "stale_answer", "unpaid_sale"};
 
 struct Violation {
   Broken promise = Broken::kLost;
@@ -107,7 +108,19 @@ struct ShopFigures {
   std::size_t sales_after_block = 0;  // of those, shown over a second after it had taken the block
   Duration longest_after_block{};     // the longest of those delays
   std::size_t gaps = 0;
-  std::size_t unsettled_again = 0;  // answers that were taken back after a reorganisation
+  std::size_t unsettled_again = 0;          // answers that were taken back after a reorganisation
+  std::size_t waited_out = 0;               // payments whose `covered_for_ms` reached 10,000
+  std::size_t waited_out_beside_rival = 0;  // of those, the ones to which their payer had signed a rival
+  Duration running{};                       // from when the first block of the run is due at every node
+  Duration watching{};                      // of that
+  std::optional<Percentiles> watching_again_seconds;  // after a restart
+};
+
+// Of the double spends in which the chain replaced a payment, those that a shop would have shipped for.
+struct Slips {
+  int wait_seconds = 0;
+  std::size_t at_shops = 0;  // summed over the shops
+  std::size_t at_any_shop = 0;
 };
 
 struct DoubleSpendFigures {
@@ -116,6 +129,9 @@ struct DoubleSpendFigures {
   // From the submissions of those, for each honest node that stayed connected to both senders.
   std::optional<Percentiles> alert_seconds;       // until its pool held both
   std::optional<Percentiles> shop_alert_seconds;  // until its stream of the shop's payments said so
+  std::size_t lost_races = 0;  // the chain confirmed one half, so the other's payee is not paid
+  std::size_t shops = 0;       // that were watched for each of those
+  std::vector<Slips> slipped;
 };
 
 struct SpamFigures {

@@ -19,8 +19,22 @@ struct ShopEvent {
   What what = What::kOpen;
 };
 
+// Throughout `shown`, a node gave a payment's `covered_for_ms` as the time from `since`.
+struct CoverReading {
+  TxIndex tx = 0;
+  Duration since{};
+  Span shown;
+};
+
+// What a node said about how long it had heard no rival. The testnet only asks now and then.
+struct Vigil {
+  std::vector<Span> watching;  // in order
+  std::vector<CoverReading> readings;
+};
+
 struct Shops {
   std::map<NodeIndex, std::vector<ShopEvent>> events;  // for each node that a shop watched, in order
+  std::map<NodeIndex, Vigil> vigils;                   // for the same nodes, with the chain's ledger
   Duration until = kForever;                           // if they stopped watching before the record's end
   bool sales_only = false;  // they were told only of payments to them; otherwise of all but a pool filler's
 };

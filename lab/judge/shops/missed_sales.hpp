@@ -6,7 +6,8 @@
 // blocks.
 //
 // A gap is wrong if another honest node held the payment and was connected for the last 10 s, or for as long
-// as the node had had the block if that is less.
+// as the node had had the block if that is less. The payment must also have been valid by the node's clock
+// for those 10 s, and not dated too far ahead.
 #pragma once
 
 #include "lab/judge/shops/shop_log.hpp"

@@ -39,9 +39,7 @@ Duration judged_until(const Evidence& evidence, TxIndex tx) {
   const Plan& plan = evidence.plan;
   const Duration watched = std::min(evidence.record.end, evidence.record.shops.until);
   if (tx >= plan.transactions()) return watched;
-  // Its wallet rounds down to a minute, and both that clock and a node's may be off.
-  return std::min(watched, plan.submission(tx).at + std::chrono::minutes(kWalletExpiry - 1) -
-                               2 * from_seconds(plan.scenario.network.clock_skew));
+  return std::min(watched, alive_until(plan, tx));
 }
 
 std::vector<Duration> clock_starts(const Evidence& evidence, Duration first) {

@@ -107,6 +107,8 @@ class Racer {
 
   // Gives the account as the first block has it.
   Account draw(const Scenario::Overspender& cheat) {
+    if (cheat.race != Race::kSameNonce && cheat.race != Race::kDifferentNonces)
+      return trick(cheat.race, cheat.at + dice_.uniform(0, cheat.seconds));
     const std::uint64_t cap = plan_.settings.sender_cap;
     // Some reach their balance first, and some the cap.
     const std::uint64_t balance = dice_.chance(0.5) ? 20'000 : 8 * cap;
@@ -143,12 +145,46 @@ class Racer {
   NodeIndex any_node() { return dice_.pick(routes_[dice_.below(routes_.size())]); }
   std::size_t any_size() { return dice_.between(layout::kMinSize, layout::kMaxSize); }
 
-  void send(double at, NodeIndex node, std::uint64_t nonce, std::uint64_t amount, std::size_t size) {
+  void send(double at, NodeIndex node, std::uint64_t nonce, std::uint64_t amount, std::size_t size,
+            Minute lives = kWalletExpiry) {
     if (!plan_.faults.running(node, from_seconds(at))) return;
     out_.push_back({from_seconds(at),
                     node,
                     static_cast<std::uint16_t>(size),
-                    {.payer = payer_, .nonce = nonce, .fee = size, .amount = amount}});
+                    {.payer = payer_, .nonce = nonce, .fee = size, .amount = amount, .lives = lives}});
+  }
+
+  // No honest node's API takes an expiry outside 5 to 60 minutes, so that needs the cheat's own node.
+  void send_dated(double at, std::uint64_t nonce, std::uint64_t amount, Minute lives) {
+    const NodeIndex node = dice_.pick(routes_.back());
+    send(at, node, nonce, amount, any_size(),
+         plan_.nodes[node].honest() ? std::clamp<Minute>(lives, 6, 59) : lives);
+  }
+
+  // A purchase that looks covered to a careless node, though the chain may never confirm it.
+  Account trick(Race race, double at) {
+    constexpr std::uint64_t kBalance = 20'000, kPrice = kBalance / 4;
+    std::uint64_t nonce = 0;
+    std::size_t first_to_race = out_.size();
+    if (race == Race::kShortFuse) {
+      send_dated(at, nonce++, 1, dice_.between(1, 3));
+    } else if (race == Race::kFarDated) {
+      send_dated(at + dice_.uniform(0, 5 * kLead), nonce, kPrice, dice_.between(66, 74));
+    } else if (race == Race::kExpiring) {
+      send_dated(at, nonce, kPrice, 1);
+    } else {
+      // The block that confirms the first spend leaves the second unaffordable. Then its nonce is spent
+      // again.
+      const Scenario::Chain& chain = plan_.scenario.chain;
+      send(at, any_node(), nonce++, kBalance / 2, any_size());
+      first_to_race = out_.size();
+      send(at, any_node(), nonce, kBalance * 9 / 10, any_size());
+      at += chain.confirms_after + chain.interval + chain.spread;
+      send(at + kLead, any_node(), nonce++, 1, any_size());
+    }
+    send(at + kLead, any_node(), nonce, kPrice, any_size());
+    for (Drawn& drawn : std::span(out_).subspan(first_to_race)) drawn.spend.races = true;
+    return {kBalance, 0};
   }
 
   // `unspent` is what the common run leaves. Gives the nonce after the longest branch.

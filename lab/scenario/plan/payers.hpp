@@ -9,6 +9,8 @@ namespace larkspur::lab {
 Spend spend_of(const Plan& plan, TxIndex tx);
 // Whether it has a funded payer and pays the chain's least fee.
 bool is_paid_for(const Plan& plan, TxIndex tx);
+// It has not expired before this, by any node's clock.
+Duration alive_until(const Plan& plan, TxIndex tx);
 // Costs about 20 us.
 PublicKey key_of(const Plan& plan, Payer payer);
 // The bytes of transaction `tx`, signed when its node's wall clock shows `minute`. Safe to call from many

@@ -5,6 +5,9 @@
 
 namespace larkspur::lab {
 
+// Wallets sign with an expiry this many minutes ahead of their node's clock.
+inline constexpr Minute kWalletExpiry = 20;
+
 struct Payer {
   enum class Kind : std::uint8_t {
     kWallet,         // a key of a node's wallet, which the first block makes rich
@@ -33,7 +36,8 @@ struct Spend {
   TxIndex contest = kUnknownTx;
   BlockNumber funded_in = 0;  // for a pool filler: the next block moves its money on
   std::uint64_t amount = kAmount;
-  bool races = false;  // an overspender sends it to one of several nodes that it tries to mislead
+  bool races = false;            // an overspender sends it to one of several nodes that it tries to mislead
+  Minute lives = kWalletExpiry;  // how far its expiry is ahead of its node's clock
 
   std::uint64_t cost() const { return amount + fee; }
 };

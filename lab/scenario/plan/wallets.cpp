@@ -69,7 +69,7 @@ RawTx sign_planned(const Plan& plan, TxIndex tx, Minute minute) {
                   .amount = flaw == Flaw::kZeroAmount ? 0 : amount_of(plan, tx, spend),
                   .fee = spend.fee,
                   .nonce = spend.nonce,
-                  .expiry = minute + kWalletExpiry,
+                  .expiry = minute + spend.lives,
                   .memo = memo_of(plan, tx)};
   if (flaw == Flaw::kOverflow) payment.amount = std::numeric_limits<std::uint64_t>::max();
   if (flaw == Flaw::kExpired) payment.expiry = minute - kWalletExpiry;

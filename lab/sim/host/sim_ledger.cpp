@@ -15,7 +15,8 @@ bool SimLedger::is_behind_for(TxIndex submission) const {
 std::optional<Duration> SimLedger::start_waiting() {
   if (!stage_.timetable || awaited_at_ != kForever) return std::nullopt;
   const auto next = view_.taken() + 1;
-  const Duration at = std::max(stage_.timetable->told_at(index_, next), clock_.time() + kBetweenBlocks);
+  const Duration at = stage_.timetable->started_by(
+      index_, std::max(stage_.timetable->told_at(index_, next), clock_.time() + kBetweenBlocks));
   // If a partition is in the way, the end of that fault has it ask again.
   if (stage_.timetable->due(index_, at) < next) return std::nullopt;
   return awaited_at_ = at;

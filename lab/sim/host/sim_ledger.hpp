@@ -23,6 +23,8 @@ class SimLedger {
   bool finish_waiting();
   void cancel_waiting() { awaited_at_ = kForever; }
   void take_block(Relay& relay);
+  // Whether the chain's software has more blocks for it.
+  bool is_catching_up() const { return view_.taken() < stage_.timetable->due(index_, clock_.time()); }
 
   // What a real ledger would recover from its disk.
   std::vector<MissedPayment> missed_payments(const SimPool& pool) const;

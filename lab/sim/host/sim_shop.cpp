@@ -7,12 +7,13 @@ namespace larkspur::lab {
 
 using enum ShopEvent::What;
 
-SimShop::SimShop(const Plan& plan, const Catalogue& catalogue, SimPool& pool)
-    : plan_(plan), catalogue_(catalogue), pool_(pool) {
+SimShop::SimShop(const Plan& plan, const Catalogue& catalogue, SimPool& pool, const HostClock& clock)
+    : plan_(plan), catalogue_(catalogue), pool_(pool), vigil_(plan, catalogue, clock) {
   pool.note_fate_changes();
 }
 
 void SimShop::restarted(Duration now, Relay& relay) {
+  vigil_.started(relay);
   // A real stream would not have shown what a power loss could take from the pool.
   for (const auto& [tx, what] : shown_) {
     if (!pool_.holds(tx) && catalogue_.expiry(tx) > pool_.expired_through()) show(now, tx, kOpen);
@@ -22,6 +23,7 @@ void SimShop::restarted(Duration now, Relay& relay) {
 }
 
 void SimShop::update(Duration now, Relay& relay) {
+  vigil_.update();
   for (; next_ < pool_.end(); ++next_) look_at(now, relay, next_);
   for (const Position position : pool_.take_fate_changes()) look_at(now, relay, position);
   while (const auto position = AccountPolicy::of(relay.policy()).poll_coverage_change())
@@ -39,6 +41,11 @@ void SimShop::wiped() {
   ++disk_;
 }
 
+void SimShop::add_to(Shops& shops, NodeIndex node) {
+  shops.events[node] = std::move(events_);
+  if (plan_.settings.chain_ledger) shops.vigils[node] = vigil_.take();
+}
+
 void SimShop::look_at(Duration now, const Relay& relay, Position position) {
   const TxIndex tx = pool_.tx_at(position);
   const PoolEntry entry = entry_at(pool_, position);
@@ -49,6 +56,7 @@ void SimShop::look_at(Duration now, const Relay& relay, Position position) {
 }
 
 void SimShop::show(Duration now, TxIndex tx, ShopEvent::What what) {
+  vigil_.look_at(tx, what == kCovered);
   if (std::exchange(shown_[tx], what) != what) events_.push_back({now, tx, disk_, what});
 }
 

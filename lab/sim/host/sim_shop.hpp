@@ -5,13 +5,14 @@
 #pragma once
 
 #include "lab/sim/host/sim_pool.hpp"
+#include "lab/sim/host/sim_vigil.hpp"
 #include "larkspur/relay.hpp"
 
 namespace larkspur::lab {
 
 class SimShop {
  public:
-  SimShop(const Plan& plan, const Catalogue& catalogue, SimPool& pool);
+  SimShop(const Plan& plan, const Catalogue& catalogue, SimPool& pool, const HostClock& clock);
 
   void restarted(Duration now, Relay& relay);
   // After any input to the relay.
@@ -19,7 +20,9 @@ class SimShop {
   void gap(Duration now, const TxId& id);
   void wiped();
 
-  std::vector<ShopEvent> take_events() { return std::move(events_); }
+  SimVigil& vigil() { return vigil_; }
+
+  void add_to(Shops& shops, NodeIndex node);
 
  private:
   void look_at(Duration now, const Relay& relay, Position position);
@@ -28,6 +31,7 @@ class SimShop {
   const Plan& plan_;
   const Catalogue& catalogue_;
   SimPool& pool_;
+  SimVigil vigil_;
   Position next_ = 0;
   std::uint16_t disk_ = 0;
   boost::unordered_flat_map<TxIndex, ShopEvent::What> shown_;

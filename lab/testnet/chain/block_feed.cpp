@@ -40,14 +40,17 @@ void BlockFeed::step() {
   }
   if (busy_ || port == 0) return;
   if (token_.empty()) return ask_height();
-  if (taken_ < std::min(shared_.chain.blocks(), shared_.timetable.due(node(), shared_.stopwatch.now())))
-    return post_block();
+  if (taken_ < blocks_due()) return post_block();
   if (std::exchange(pool_audited_, taken_) != taken_) return audit_pool();
   if (std::exchange(drops_audited_, taken_) == taken_) return;
   const Plan& plan = shared_.plan;
   if (!plan.spam.empty() && plan.faults.all().empty() && !plan.discovers() && taken_ > 1)
     return audit_links();
   if (plan.scenario.adversaries.empty()) audit_drops();
+}
+
+BlockNumber BlockFeed::blocks_due() const {
+  return std::min(shared_.chain.blocks(), shared_.timetable.due(node(), shared_.stopwatch.now()));
 }
 
 ApiClient::Handler BlockFeed::awaiting(std::function<void(const ApiClient::Reply&)> take) {
@@ -86,7 +89,9 @@ void BlockFeed::ask_height() {
 
 void BlockFeed::post_block() {
   if (heard_.back().size() == taken_) heard_.back().push_back({shared_.stopwatch.now(), kForever});
-  client_.post_json(port_, "/v1/chain/blocks", token_, shared_.blocks[taken_].json,
+  std::string body = shared_.blocks[taken_].json;
+  if (taken_ + 1 < blocks_due()) body.insert(1, R"("catching_up":true,)");
+  client_.post_json(port_, "/v1/chain/blocks", token_, std::move(body),
                     awaiting([this](const ApiClient::Reply& reply) {
                       if (reply.status != 204) throw std::runtime_error("it refused a block");
                       Duration& answered = heard_.back().at(taken_).end;

@@ -1,5 +1,6 @@
 // The chain's software beside one node. It posts each block once the timetable has it due, dropped ones too.
-// After a restart it posts again the block that got no answer, and after a wipe all of them.
+// After a restart it posts again the block that got no answer, and after a wipe all of them. It says
+// `catching_up` while later blocks are due.
 //
 // Whenever the node is up to date, it also looks for what should not be: a settled transaction among the
 // oldest in the pool, a peer dropped for misbehaviour when all are honest, and under spam with no faults, any
@@ -40,6 +41,7 @@ class BlockFeed {
   const Settlements::Hearings& heard() const { return heard_; }
 
  private:
+  BlockNumber blocks_due() const;
   // Runs `take` unless the disk has been wiped since, and then goes on to the next thing.
   ApiClient::Handler awaiting(std::function<void(const ApiClient::Reply&)> take);
   void ask_height();

@@ -35,6 +35,8 @@ ShopWatch::ShopWatch(const Plan& plan, const Stopwatch& stopwatch, LocalNetwork&
     for (std::uint32_t shop = 0; shop < kShops; ++shop) watches_.push_back({node, shop});
     shops_.events[node->index()] = {};
     alerts_[node->index()] = {};
+    if (plan.settings.chain_ledger)
+      pollers_.try_emplace(node->index(), plan, stopwatch, node->index(), client_.loop());
   }
   asio::post(client_.loop(), [this] { take_turn(); });
 }
@@ -47,6 +49,7 @@ void ShopWatch::stop() {
 void ShopWatch::add_to(Record& record) const {
   record.shop_alerts = alerts_;
   if (plan_.scenario.chain.exists()) record.shops = shops_;
+  for (const auto& [node, poller] : pollers_) record.shops.vigils[node] = poller.vigil();
 }
 
 void ShopWatch::take_turn() {
@@ -54,6 +57,7 @@ void ShopWatch::take_turn() {
     const std::uint16_t port = network_.wallets().port(watch.node->index());
     if (port != 0 && !watch.following) follow(watch, port);
   }
+  for (auto& [node, poller] : pollers_) poller.step(network_.wallets().port(node));
   timer_.expires_after(std::chrono::milliseconds(50));
   timer_.async_wait([this](ErrorCode) { take_turn(); });
 }
@@ -90,7 +94,11 @@ void ShopWatch::take_event(Watch& watch, std::string_view data) try {
   watch.cursor = event.at("cursor").as_string();
   const std::string_view type = event.at("type").as_string();
   if (const auto state = state_after(type)) {
-    note(find(event.at("id").as_string()), *state);
+    const std::string_view id = event.at("id").as_string();
+    const TxIndex tx = find(id);
+    note(tx, *state);
+    if (const auto poller = pollers_.find(node); poller != pollers_.end() && tx != kUnknownTx)
+      *state == kCovered ? poller->second.covered(tx, id) : poller->second.uncovered(tx);
   } else if (type == "conflict") {
     alerts_[node].try_emplace(find(event.at("id").as_string()), stopwatch_.now());
   } else if (type == "gap" && watch.shop == 0) {  // every shop is told of the same gaps

@@ -1,8 +1,9 @@
 // The plan's shops, watching their own payments at every honest node as a checkout would: by the live stream
-// of docs/shops.md, resumed from its cursor. It notes when each event arrives.
+// of docs/shops.md, resumed from its cursor. It notes when each event arrives, and has a `CoverPoller` ask
+// about the payments that are covered.
 #pragma once
 
-#include "lab/testnet/nodes/local_network.hpp"
+#include "lab/testnet/chain/cover_poller.hpp"
 
 namespace larkspur::lab {
 
@@ -37,6 +38,7 @@ class ShopWatch {
   ApiClient client_{worker_.next()};
   asio::steady_timer timer_{client_.loop()};
   std::vector<Watch> watches_;
+  std::map<NodeIndex, CoverPoller> pollers_;  // only with the chain's ledger
   Shops shops_{.sales_only = true};
   std::map<NodeIndex, std::map<TxIndex, Duration>> alerts_;
 };

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "lab/scenario/plan/payers.hpp"
+
 namespace larkspur::lab {
 
 PoolHistory::PoolHistory(const Plan& plan, NodeIndex node)
@@ -80,10 +82,7 @@ void PoolHistory::hidden_until(Known& known, Duration until) {
 }
 
 void PoolHistory::vanished(const Entry& entry, Duration now) {
-  // The expiry is rounded down to a minute, and both the sender's clock and this node's may be off.
-  const Duration lives =
-      std::chrono::minutes(kWalletExpiry - 1) - 2 * from_seconds(plan_.scenario.network.clock_skew);
-  if (entry.tx == kUnknownTx || now >= plan_.submission(entry.tx).at + lives) return;
+  if (entry.tx == kUnknownTx || now >= alive_until(plan_, entry.tx)) return;
   witness(Witnessed::What::kStreamChanged, entry, now, "was read once, and later missing");
 }
 

@@ -1,0 +1,47 @@
+// Writes down what a simulated node would answer for `watching` and `covered_for_ms`, at every moment.
+//
+// Both answers come from the node's own `Watch`. A payment's count only grows with the time, until its cover
+// or the watch changes, so it is read again only then, and as the first thing after a pause.
+#pragma once
+
+#include <map>
+
+#include "lab/sim/host/host_clock.hpp"
+#include "watch/watch.hpp"
+
+namespace larkspur::lab {
+
+class SimVigil {
+ public:
+  SimVigil(const Plan& plan, const Catalogue& catalogue, const HostClock& clock)
+      : plan_(plan), catalogue_(catalogue), clock_(clock) {}
+
+  void started(const Relay& relay);
+  // It was paused or killed, and answers nothing until the next `update`.
+  void stopped() { close_all(); }
+  // After any input to the relay.
+  void update();
+  void block_taken(bool catching_up);
+  // Its cover may have changed.
+  void look_at(TxIndex tx, bool covered);
+
+  // What is still open lasts for ever.
+  Vigil take() { return std::move(vigil_); }
+
+ private:
+  static constexpr std::size_t kNoReading = SIZE_MAX;
+
+  void read(TxIndex tx, std::size_t& reading);
+  void close(std::size_t& reading);
+  void close_all();
+
+  const Plan& plan_;
+  const Catalogue& catalogue_;
+  const HostClock& clock_;
+  std::optional<Watch> watch_;
+  Time watching_since_ = kNever;
+  std::map<TxIndex, std::size_t> covered_;  // each with the place of its open reading
+  Vigil vigil_;
+};
+
+}  // namespace larkspur::lab
