@@ -22,6 +22,7 @@ def test_status_and_peers_describe_the_links(network, wallet):
     hub = network.public()
     assert hub.status() == {
         "ready": False,
+        "watching": False,
         "behind": False,
         "closed_minutes": 0,
         "missed_payments": 0,
