@@ -7,6 +7,7 @@ import subprocess
 
 import pytest
 
+from dev_chain import dev_chain
 from nodes import BUILD, ROOT
 from pages import follow, make_clone, paste
 
@@ -67,6 +68,8 @@ def test_each_command_of_the_lab_gives_a_result_on_a_smaller_network(clone, comm
     assert all(run["acknowledged"] > 0 for run in (runs if isinstance(runs, list) else [runs]))
 
 
-def test_the_examples_work_as_their_readme_shows(clone, pair):
+def test_the_examples_work_as_their_readme_shows(clone):
     [block] = blocks((ROOT / "examples/README.md").read_text())
-    assert "order-17: SHIPPED" in paste(block.replace(".py ", f".py --api {pair[1].api} "), clone)
+    with dev_chain() as dev:
+        printed = paste(block.replace(".py ", f".py --api {dev['api']} "), clone, {"SEED": dev["accounts"][0]["seed"]})
+    assert "order-17: SHIPPED" in printed
