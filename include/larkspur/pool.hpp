@@ -28,6 +28,9 @@ enum class Fate : std::uint8_t {
 
 inline bool is_settled(Fate fate) { return fate == Fate::kConfirmed || fate == Fate::kReplaced; }
 
+// An expired transaction still counts as a rival for this long, since a block that took it may be late.
+inline constexpr Minute kMinutesRivalsLinger = 2;
+
 struct PoolEntry {
   Fingerprint id;
   Minute expiry = 0;
@@ -40,6 +43,24 @@ struct PoolEntry {
 struct PoolMatch {
   Position position = 0;
   Fingerprint id;
+};
+
+// All that a pool remembers of the entries of one sender that it has dropped to save disk.
+struct DroppedRange {
+  std::uint64_t lowest = UINT64_MAX;  // conflict key
+  std::uint64_t highest = 0;
+  std::uint64_t expiry = 0;  // the latest; a `Minute`, widened so that the struct has no padding
+
+  static DroppedRange of(const Header& header) {
+    return {header.conflict_key, header.conflict_key, header.expiry};
+  }
+  void add(const DroppedRange& other) {
+    *this = {std::min(lowest, other.lowest), std::max(highest, other.highest),
+             std::max(expiry, other.expiry)};
+  }
+  bool includes(const Header& header) const {
+    return lowest <= header.conflict_key && header.conflict_key <= highest && header.expiry <= expiry;
+  }
 };
 
 class Pool {
@@ -81,6 +102,16 @@ class Pool {
   // The latest expiry of any entry that is set aside or was ever removed, across restarts. Nothing at or
   // before it is delivered again, wherever the clock jumps to.
   virtual Minute expired_through() const = 0;
+
+  // A pool that holds too much with the fate `kDeferred` may drop some, but none of the node's own. They are
+  // then not present. It remembers their range, across restarts, until `kMinutesRivalsLinger` after they
+  // expire.
+  virtual const DroppedRange* dropped(const Sender& /*sender*/) const { return nullptr; }
+  // If so, it must not be appended, since that might deliver it twice.
+  bool may_have_dropped(const Header& header) const {
+    const DroppedRange* range = dropped(header.sender);
+    return range != nullptr && range->includes(header);
+  }
 };
 
 inline PoolEntry entry_at(const Pool& pool, Position position) {

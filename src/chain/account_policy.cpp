@@ -17,9 +17,14 @@ const SpendsByNonce::Entry& AccountPolicy::Payer::add_pending(const Spend& spend
 // The expiry of any but the lowest changes nothing, so those wait for its review.
 void AccountPolicy::Payer::add_other(const Spend& spend, Position position) {
   if (others.empty() || spend.nonce <= first_in_doubt)
-    review_at = std::min(review_at, spend.expiry + HeardSpends::kMinutesAfterExpiry);
+    review_at = std::min(review_at, spend.expiry + kMinutesRivalsLinger);
   first_in_doubt = std::min(first_in_doubt, spend.nonce);
   others.push_back({spend, position});
+}
+
+void AccountPolicy::Payer::add_aside(const Spend& spend, Position position) {
+  add_other(spend, position);
+  if (!lowest_aside || spend.nonce < lowest_aside->spend.nonce) lowest_aside = others.back();
 }
 
 AccountPolicy::AccountPolicy(const Context& context)
@@ -154,7 +159,7 @@ std::optional<Time> AccountPolicy::covered_since(const TxId& id) const {
 
 bool AccountPolicy::wants_to_hear(const Header& header) const {
   if (!settings().chain_ledger || header.expiry > now().minute + kFurthestRival ||
-      header.expiry + HeardSpends::kMinutesAfterExpiry <= now().minute)
+      header.expiry + kMinutesRivalsLinger <= now().minute)
     return false;
   const Account payer = account(header.sender);
   return payer != Account{} && header.conflict_key >= payer.next_nonce &&
@@ -173,9 +178,23 @@ void AccountPolicy::set_covered(const SpendsByNonce::Entry& entry, bool covered)
   note_coverage_change(entry.handle);
 }
 
+void AccountPolicy::show_or_set_aside(const Payer& payer) {
+  if (!payer.lowest_aside) return;
+  const auto& [spend, position, covered_since] = *payer.lowest_aside;
+  const PoolEntry entry = entry_at(pool(), position);
+  if (entry.present && !is_settled(entry.fate))
+    change_fate(position, spend.nonce < payer.pending.covered_end() ? Fate::kOpen : Fate::kDeferred);
+}
+
 void AccountPolicy::update_cover(const PublicKey& key, Payer& payer) {
-  const std::uint64_t end = std::min({payer.pending.covered_end(), payer.first_in_doubt,
-                                      heard_.first_in_doubt(key, payer.pending.next_nonce())});
+  const std::uint64_t next_nonce = payer.pending.next_nonce();
+  std::uint64_t end =
+      std::min({payer.pending.covered_end(), payer.first_in_doubt, heard_.first_in_doubt(key, next_nonce)});
+  if (const DroppedRange* dropped = pool().dropped(key);
+      dropped != nullptr && dropped->expiry + kMinutesRivalsLinger > expired_through_) {
+    end = std::min(end, first_nonce_in(*dropped, next_nonce));
+    payer.review_at = std::min(payer.review_at, static_cast<Minute>(dropped->expiry) + kMinutesRivalsLinger);
+  }
   const std::uint64_t before = std::exchange(payer.covered_end, end);
   const SpendsByNonce::Entries& entries = payer.pending.spends().entries();
   const auto last = entries.lower_bound(std::max(before, end));
@@ -215,10 +234,11 @@ void AccountPolicy::appended(Position position, const Header& header) {
   if (settings().chain_ledger && payer.pending.verdict(terms) != SpendVerdict::kTake &&
       fate_of(position) == Fate::kOpen) {
     change_fate(position, Fate::kDeferred);
-    payer.add_other(terms, position);
+    payer.add_aside(terms, position);
   } else {
     payer.add_pending(terms, position, now().minute);
   }
+  show_or_set_aside(payer);
   update_cover(terms.payer, payer);
 }
 
@@ -257,20 +277,21 @@ void AccountPolicy::review(const PublicKey& key) {
   for (const auto& [spend, position, covered_since] : all) {
     const PoolEntry entry = entry_at(pool(), position);
     if (!entry.present) {
-      if (spend.nonce >= next_nonce && spend.expiry + HeardSpends::kMinutesAfterExpiry > expired_through_)
+      if (spend.nonce >= next_nonce && spend.expiry + kMinutesRivalsLinger > expired_through_)
         payer.add_other(spend, position);
       continue;
     }
     const Fate fate = fate_after_review(entry.fate, spend, payer.pending);
-    change_fate(position, fate);
+    if (fate != Fate::kDeferred || payer.lowest_aside) change_fate(position, fate);
     if (fate == Fate::kReplaced || spend.nonce < next_nonce) continue;
     if (fate == Fate::kDeferred) {
-      payer.add_other(spend, position);
+      payer.add_aside(spend, position);
     } else {
       payer.add_pending(spend, position, now().minute).covered_since = covered_since;
     }
   }
   payer.others.shrink_to_fit();
+  show_or_set_aside(payer);
   update_cover(key, payer);
   const SpendsByNonce::Entries& kept = payer.pending.spends().entries();
   for (auto each = kept.lower_bound(payer.covered_end); each != kept.end(); ++each)

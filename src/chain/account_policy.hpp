@@ -14,7 +14,12 @@
 // A payment is *covered* if `PendingSpends` says so, and no nonce up to its own is *in doubt*. A nonce is in
 // doubt if the chain might yet do anything with it but confirm the one spend that the pool holds open:
 //   - that spend expires so soon that no block may take it, or so late that other nodes may refuse it; or
-//   - there is another spend of it, which is set aside, has only just expired, or is in `HeardSpends`.
+//   - there is another spend of it, which is set aside, has only just expired, or is in `HeardSpends`; or
+//   - the pool has dropped spends around it, which were set aside.
+//
+// A node that was away has not heard of what others have set aside. So when a payer's run of covered spends
+// would reach the lowest such entry, that one is open again, though it still counts against nothing. Every
+// catch-up then shows it. Peers decline it, and doubt its nonce.
 //
 // A review costs a pass over that payer's spends. An entry that is set aside costs 40 bytes here.
 #pragma once
@@ -80,11 +85,13 @@ class AccountPolicy final : public Policy {
     PendingSpends pending;
     std::vector<SpendsByNonce::Entry> others;   // set aside, only just expired, or awaiting a review
     std::uint64_t first_in_doubt = UINT64_MAX;  // by these two, and not by `HeardSpends`
-    std::uint64_t covered_end = 0;              // the lowest nonce that is not covered
-    Minute review_at = ~Minute{0};              // when time alone may first change any of this
+    std::optional<SpendsByNonce::Entry> lowest_aside;
+    std::uint64_t covered_end = 0;  // the lowest nonce that is not covered
+    Minute review_at = ~Minute{0};  // when time alone may first change any of this
 
     const SpendsByNonce::Entry& add_pending(const Spend& spend, Position position, Minute now);
     void add_other(const Spend& spend, Position position);
+    void add_aside(const Spend& spend, Position position);
   };
 
   // A node on an open ledger pays nothing for all this until it hears of a block.
@@ -102,6 +109,7 @@ class AccountPolicy final : public Policy {
   void review(const PublicKey& key);
   // Moves the payer's `covered_end` to where it now belongs, and notes each entry that it passes.
   void update_cover(const PublicKey& key, Payer& payer);
+  void show_or_set_aside(const Payer& payer);
   void set_covered(const SpendsByNonce::Entry& entry, bool covered);
   Fate fate_after_review(Fate fate, const Spend& spend, const PendingSpends& lower) const;
   void note_coverage_change(Position position);

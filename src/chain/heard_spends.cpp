@@ -6,9 +6,7 @@ bool HeardSpends::has(const Header& spend) const {
   const auto found = payers_.find(spend.sender);
   if (found == payers_.end()) return false;
   const auto& [expiries, merged] = found->second;
-  return expiries.contains(key_of(spend)) ||
-         (merged && merged->lowest <= spend.conflict_key && spend.conflict_key <= merged->highest &&
-          spend.expiry <= merged->expiry);
+  return expiries.contains(key_of(spend)) || (merged && merged->includes(spend));
 }
 
 void HeardSpends::add(const Header& spend) {
@@ -19,10 +17,8 @@ void HeardSpends::add(const Header& spend) {
     ++count_;
     return;
   }
-  const std::uint64_t nonce = spend.conflict_key;
-  const Range before = payer.merged.value_or(Range{nonce, nonce, spend.expiry});
-  payer.merged = Range{std::min(before.lowest, nonce), std::max(before.highest, nonce),
-                       std::max(before.expiry, spend.expiry)};
+  if (!payer.merged) payer.merged.emplace();
+  payer.merged->add(DroppedRange::of(spend));
 }
 
 bool HeardSpends::remove(const Header& spend) {
@@ -33,7 +29,7 @@ bool HeardSpends::remove(const Header& spend) {
 }
 
 std::vector<PublicKey> HeardSpends::expire(Minute minute) {
-  const auto is_over = [&](Minute expiry) { return expiry + kMinutesAfterExpiry <= minute; };
+  const auto is_over = [&](std::uint64_t expiry) { return expiry + kMinutesRivalsLinger <= minute; };
   std::vector<PublicKey> changed;
   for (auto& [key, payer] : payers_) {
     const std::size_t gone =
@@ -54,8 +50,7 @@ std::uint64_t HeardSpends::first_in_doubt(const PublicKey& payer, std::uint64_t 
   const auto& [expiries, merged] = found->second;
   const auto first = expiries.lower_bound({next_nonce, {}});
   const std::uint64_t nonce = first == expiries.end() ? UINT64_MAX : first->first.first;
-  return merged && merged->highest >= next_nonce ? std::min(nonce, std::max(merged->lowest, next_nonce))
-                                                 : nonce;
+  return merged ? std::min(nonce, first_nonce_in(*merged, next_nonce)) : nonce;
 }
 
 }  // namespace larkspur

@@ -2,7 +2,7 @@
 //
 // The pool turns away a spend that its payer can't afford, and one that our clock calls expired or too far
 // ahead. The chain may still confirm it: the payer may get the money, and our clock may be a little off. So
-// its nonce is in doubt until `kMinutesAfterExpiry` after its expiry, or until the pool takes that spend.
+// its nonce is in doubt until `kMinutesRivalsLinger` after its expiry, or until the pool takes that spend.
 //
 // A spend takes 80 bytes here. Beyond `kMostOfOnePayer` or `kMost`, a payer's further spends are merged into
 // one range of nonces, which lasts as long as the last of them. That casts more doubt, and never less.
@@ -12,13 +12,18 @@
 #include <map>
 
 #include "chain/larkspur_chain.hpp"
+#include "larkspur/pool.hpp"
 #include "relay/containers/salted_hash.hpp"
 
 namespace larkspur {
 
+// The lowest nonce of the range from `next_nonce` on, or `UINT64_MAX`.
+inline std::uint64_t first_nonce_in(const DroppedRange& range, std::uint64_t next_nonce) {
+  return range.highest >= next_nonce ? std::max(range.lowest, next_nonce) : UINT64_MAX;
+}
+
 class HeardSpends {
  public:
-  static constexpr Minute kMinutesAfterExpiry = 2;
   static constexpr std::size_t kMostOfOnePayer = 4096;
   static constexpr std::size_t kMost = 131'072;
 
@@ -37,14 +42,9 @@ class HeardSpends {
 
  private:
   using Key = std::pair<std::uint64_t, Fingerprint>;  // a nonce and an id
-  struct Range {
-    std::uint64_t lowest = 0;
-    std::uint64_t highest = 0;
-    Minute expiry = 0;
-  };
   struct Payer {
     std::map<Key, Minute> expiries;
-    std::optional<Range> merged;
+    std::optional<DroppedRange> merged;
   };
 
   static Key key_of(const Header& spend) { return {spend.conflict_key, spend.id.fingerprint()}; }

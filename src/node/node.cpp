@@ -28,6 +28,8 @@ constexpr std::size_t kMostApiConnections = 8192;
 constexpr std::size_t kFewestApiConnections = 64;
 constexpr std::size_t kDescriptorsForStoreAndDialling = 256;
 constexpr std::size_t kRecentBytesWhenPublic = std::size_t{16} << 20;
+// docs/hardening.md has the bound on the disk that follows from this.
+constexpr std::size_t kPoolsOfSetAside = 2;
 constexpr int kSpareHeap = 512 << 10;
 // Wallets are told why, and what was acknowledged gets out, before a node whose disk failed stops.
 constexpr Duration kStopAfterDiskFailure = std::chrono::seconds(10);
@@ -259,6 +261,7 @@ Outcome serve(const NodeProgram& program, const NodeConfig& config) {
                          });
                        }};
   if (config.listen) options.recent_bytes = kRecentBytesWhenPublic;
+  options.most_set_aside = kPoolsOfSetAside * config.settings.pool_bytes;
   const auto store = Store::open(*config.chain, options);
   if (!store) return tl::unexpected(store.error());
   const auto chain_token = load_or_make_token(config.data / kChainTokenFile);

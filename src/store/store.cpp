@@ -18,14 +18,19 @@ struct Store::Parts {
   Parts(const Chain& its_chain, std::unique_ptr<store::Folder> opened, const StoreOptions& options)
       : chain(its_chain),
         wall_ms(options.wall_ms),
+        wake(options.wake),
         folder(std::move(opened)),
         alarm(options.wake),
         events(chain, *folder, alarm, {.wake = options.wake}, options.wall_ms),
-        pool(chain, *folder, alarm, {.wake = options.wake, .recent_bytes = options.recent_bytes},
+        pool(chain, *folder, alarm,
+             {.wake = options.wake,
+              .recent_bytes = options.recent_bytes,
+              .most_set_aside = options.most_set_aside},
              options.wall_ms, &events),
         ledger(*folder, pool, alarm, options.wake),
         outbox(chain, *folder, alarm, options.wake) {
     events.ledger_recovered(ledger);
+    pool.recognise_own([this](const TxId& id) { return outbox.find(id) != nullptr; });
   }
 
   // Of an own payment that is not in the pool, and has not expired from it.
@@ -39,6 +44,7 @@ struct Store::Parts {
 
   const Chain& chain;
   std::function<std::int64_t()> wall_ms;
+  std::function<void()> wake;
   std::unique_ptr<store::Folder> folder;
   store::Alarm alarm;
   store::ShopEvents events;
@@ -98,7 +104,10 @@ std::optional<BlockHash> Store::tip() const { return parts_->ledger.tip(); }
 void Store::reorganise(std::uint64_t height, Block block) {
   parts_->ledger.reorganise(height, std::move(block));
 }
-void Store::save_block(Block block) { parts_->ledger.save(std::move(block)); }
+void Store::save_block(Block block) {
+  if (parts_->events.follows_any()) parts_->ledger.stop_being_new();
+  parts_->ledger.save(std::move(block));
+}
 std::uint64_t Store::ledger_writes_begun() const { return parts_->ledger.writes_begun(); }
 std::uint64_t Store::ledger_writes_done() const { return parts_->ledger.writes_done(); }
 
@@ -106,6 +115,7 @@ void Store::hurry_pool() { parts_->pool.hurry(); }
 void Store::set_pool_watched(bool watched) { parts_->pool.set_watched(watched); }
 
 StoreNews Store::poll() {
+  parts_->pool.limit_set_aside();
   StoreNews news{.undone = parts_->ledger.take_undone(),
                  .taken = parts_->ledger.take_piece(),
                  .saved = parts_->outbox.take_saved(),
@@ -115,10 +125,7 @@ StoreNews Store::poll() {
   if (news.undone) {
     for (const TxId& id : news.undone->unconfirmed) parts_->events.changed(id.fingerprint(), Fate::kOpen);
   }
-  if (news.taken) {
-    for (const TxId& id : news.taken->confirmed)
-      parts_->events.confirmed(id.fingerprint(), news.taken->height);
-  }
+  if (news.taken || news.undone) parts_->wake();  // to look at what the relay sets aside for it
   return news;
 }
 

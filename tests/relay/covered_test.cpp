@@ -409,7 +409,9 @@ class RandomCheats : public Line {
   std::set<TxId> runs(const TestNode& node, Doubts doubts) const {
     std::multimap<std::pair<PublicKey, std::uint64_t>, RawTx> open;
     for (const RawTx& raw : made_) {
-      if (fate(node, raw) == Fate::kOpen)
+      const bool affordable =
+          Terms::of(raw).cost <= Account::of(node.ledger.account(Terms::of(raw).payer)).balance;
+      if (fate(node, raw) == Fate::kOpen && affordable)
         open.emplace(std::pair(Terms::of(raw).payer, Terms::of(raw).nonce), raw);
     }
     std::set<TxId> ids;

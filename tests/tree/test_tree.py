@@ -149,7 +149,7 @@ def test_no_file_hides_a_shared_constant_from_the_rest_of_its_unity_build():
 NOT_TUNING = {
     "kNever", "kLongAgo", "kOffered", "kPushed",  # names for special values
     "kCacheLine", "kChunk", "kLanes", "kUsualSize", "kBookkeeping",  # how memory is laid out
-    "kLargestSize", "kMostRivals",  # what the library promises a chain
+    "kLargestSize", "kMostRivals", "kMinutesRivalsLinger",  # what the library promises a chain
 }
 WIRE = {"codec.hpp", "messages.hpp", "versions.hpp"}  # their limits are part of the format
 # Times that are units: of a conversion, of the lag on the wire, and the least step of a timer.

@@ -30,12 +30,18 @@ std::optional<Cursor> parse_cursor(std::string_view text) {
 }
 
 void append_details(const Chain& chain, const Event& event, std::string& out) {
+  if (event.type == EventType::kGap && event.count == 0) {
+    out += R"(,"reason":"ledger-reset")";
+    return;
+  }
   if (event.type == EventType::kGap) {
     out += fmt::format(R"(,"reason":"missed-payments","height":{},"count":{})", event.height, event.count);
     return append_ids("ids", event.others, out);
   }
   if (event.type != EventType::kStart) out += fmt::format(R"(,"id":"{}")", event.id.hex());
   if (event.type == EventType::kConflict) append_ids("conflicts", event.others, out);
+  if (event.type == EventType::kConfirmed) out += fmt::format(R"(,"height":{})", event.height);
+  if (event.hash) out += fmt::format(R"(,"hash":"{}")", to_hex(*event.hash));
   if (!event.payment) return;
   append_terms(chain, *event.payment, out);
   out += fmt::format(R"(,"hex":"{}")", to_hex(event.payment->bytes()));
@@ -97,7 +103,7 @@ HttpResponse shop_events(const HttpRequest& request, Store& store, FeedReaders& 
   const auto query = FeedQuery::parse(request);
   if (!query) return query.error().response();
   if (!query->payee) return HttpResponse::bad_field("payee", "is required");
-  const auto after = query->after ? parse_cursor(*query->after) : Cursor{};
+  const auto after = query->after && !query->after->empty() ? parse_cursor(*query->after) : Cursor{};
   if (!after) {
     return HttpResponse::bad_field("after", "and Last-Event-ID must be an event's cursor");
   }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "larkspur/chain.hpp"
+#include "larkspur/ledger.hpp"
 
 namespace larkspur {
 
@@ -24,12 +25,13 @@ using PayeeNumber = std::uint16_t;
 
 struct Event {
   EventType type = EventType::kStart;
-  PayeeNumber payee = 0;         // of no meaning in a gap, which every payee gets
-  TxId id;                       // the payment's; in `kStart`, the payee's key
-  std::optional<RawTx> payment;  // only in `kSeen`
-  std::vector<TxId> others;      // in `kConflict` the rivals, and in `kGap` some of the missed payments
-  std::uint64_t height = 0;      // the confirming block: in `kGap`, and in `kConfirmed` if it is known
-  std::uint64_t count = 0;       // in `kGap`, how many they are
+  PayeeNumber payee = 0;          // of no meaning in a gap, which every payee gets
+  TxId id;                        // the payment's; in `kStart`, the payee's key
+  std::optional<RawTx> payment;   // only in `kSeen`
+  std::vector<TxId> others;       // in `kConflict` the rivals, and in `kGap` some of the missed payments
+  std::uint64_t height = 0;       // the confirming block: in `kGap` and `kConfirmed`
+  std::uint64_t count = 0;        // in `kGap`, how many they are; 0 if the ledger was reset
+  std::optional<BlockHash> hash;  // in `kConfirmed`, if the block had one
 };
 
 // Names one event of one payee. As it stands, it is the place before the first.

@@ -21,7 +21,7 @@ struct SavedStream {
   std::uint64_t run = 0;
 };
 
-// An event is this, and then those of its payment, height, count and others that its type has.
+// An event is this, and then those of its payment, height, count, hash and others that its type has.
 struct EventHead {
   TxId id;
   std::int64_t at_ms = 0;
@@ -55,6 +55,7 @@ Bytes encode(const Event& event, std::uint32_t run, std::int64_t at_ms) {
   if (event.payment) std::ranges::copy(event.payment->bytes(), std::back_inserter(record));
   if (has_height(event.type)) put(record, event.height);
   if (event.type == EventType::kGap) put(record, event.count);
+  if (event.hash) put(record, *event.hash);
   for (const TxId& other : event.others) put(record, other);
   return record;
 }
@@ -72,6 +73,7 @@ LoggedEvent decode(const Chain& chain, ByteView record) {
   }
   if (has_height(event.type)) event.height = take<std::uint64_t>(record);
   if (event.type == EventType::kGap) event.count = take<std::uint64_t>(record);
+  if (event.type == EventType::kConfirmed && !record.empty()) event.hash = take<BlockHash>(record);
   while (!record.empty()) event.others.push_back(take<TxId>(record));
   if (event.type == EventType::kConflict && event.others.empty()) throw unreadable();
   return {{.run = head.run}, head.at_ms, std::move(event)};

@@ -39,21 +39,35 @@ void ShopEvents::confirmed(Fingerprint id, std::uint64_t height) {
 }
 
 void ShopEvents::ledger_recovered(const DurableLedger& ledger) {
+  ledger_ = &ledger;
   const auto oldest = ledger.oldest_kept();
-  if (!oldest) return;
   // A reorganisation may have moved a payment to a lower block, with no event. The margin keeps that block
   // among those that the ledger has.
   constexpr std::uint64_t kNewest = DurableLedger::kLeastDepth / 2;
+  bool was_reset = false;
   for (const auto& [id, payment] : log_.reported().all()) {
-    const bool is_recent = payment.height >= *oldest && payment.height + kNewest > ledger.height();
-    if (is_recent && !latest_.contains(id)) queued(id).fate = Fate::kOpen;
+    if (payment.stage != ReportedPayments::Stage::kConfirmed) continue;
+    was_reset = !oldest;
+    const bool in_doubt =
+        was_reset || (payment.height >= *oldest && payment.height + kNewest > ledger.height());
+    if (in_doubt && !latest_.contains(id)) queued(id).fate = Fate::kOpen;
   }
+  if (was_reset) add({.type = EventType::kGap});
 }
 
 void ShopEvents::missed(std::uint64_t height, const TxId& id) {
-  if (!follows_any()) return;
-  Event& gap = gaps_.try_emplace(height, Event{.type = EventType::kGap, .height = height}).first->second;
-  if (gap.count++ < kMostIdsInGap) gap.others.push_back(id);
+  if (follows_any() && log_.reported().find(id.fingerprint()) == nullptr) missed_.push_back({height, id});
+}
+
+void ShopEvents::report_gaps(const DurablePool& pool) {
+  pool.remove_delivered(missed_);
+  std::map<std::uint64_t, Event> gaps;
+  for (const MissedPayment& missed : std::exchange(missed_, {})) {
+    Event& gap = gaps.try_emplace(missed.height, Event{.type = EventType::kGap, .height = missed.height})
+                     .first->second;
+    if (gap.count++ < kMostIdsInGap) gap.others.push_back(missed.id);
+  }
+  for (const auto& [height, gap] : gaps) add(gap);
 }
 
 PaymentState& ShopEvents::queued(Fingerprint id) {
@@ -72,7 +86,7 @@ void ShopEvents::update(DurablePool& pool, const IsCovered& covered) {
     latest_.erase(id);
     queue_.pop_front();
   }
-  for (const auto& [height, gap] : std::exchange(gaps_, {})) add(gap);
+  if (!missed_.empty()) report_gaps(pool);
 
   if (log_.seal()) {
     pool_end_ = pool.end();
@@ -121,14 +135,16 @@ void ShopEvents::compare(const DurablePool& pool, const IsCovered& covered, Fing
   present.expired = reported->expiry <= expired_through_;
   if (const auto position = pool.find(id)) {
     present.fate = entry_at(pool, *position).fate;
+    if (present.fate == Fate::kConfirmed) present.height = pool.height_at(*position);
     present.covered = covered(reported->id);
     if (pool.contested(*position)) {
       if (const auto raw = pool.body(*position)) present.rivals = pool.conflicting_ids(*raw);
     }
   }
   for (; reported != nullptr; reported = log_.reported().find(id)) {
-    const auto event = ReportedPayments::next_event(*reported, present);
+    auto event = ReportedPayments::next_event(*reported, present);
     if (!event) return;
+    if (event->type == EventType::kConfirmed) event->hash = ledger_->hash_at(event->height);
     add(*event);
   }
 }

@@ -35,17 +35,19 @@ class ShopEvents final : public PoolListener {
     return log_.page(payee, after, limit);
   }
   // Whether every change that it has been told of can be read.
-  bool up_to_date() const { return queue_.empty() && scans_.empty() && gaps_.empty() && log_.all_synced(); }
+  bool up_to_date() const { return queue_.empty() && scans_.empty() && missed_.empty() && log_.all_synced(); }
 
   void appended(const Transaction& transaction) override;
   // Also for a payment that has left the pool, and for one whose coverage may have changed.
   void changed(Fingerprint id, Fate fate) override;
   // For each id of each block. The pool can't speak for a payment that has expired from it.
-  void confirmed(Fingerprint id, std::uint64_t height);
+  void confirmed(Fingerprint id, std::uint64_t height) override;
   // The ledger has just recovered its blocks. If one of the newest was reported to confirm a payment, and the
-  // ledger has not named that payment, then a rollback came just before a crash.
+  // ledger has not named that payment, then a rollback came just before a crash. If it has no blocks at
+  // all, it was reset, and can vouch for no confirmation. The ledger must outlive later calls to `update`.
   void ledger_recovered(const DurableLedger& ledger);
-  // The block at `height` confirmed a payment that the node can't get.
+  // The block at `height` confirmed a payment that the node can't get. That is a gap, unless the node
+  // had it before it expired, and so knew whom it paid.
   void missed(std::uint64_t height, const TxId& id);
 
   // Does a bounded amount of work, and wakes the shell if there is more. Call it after every change to the
@@ -65,6 +67,7 @@ class ShopEvents final : public PoolListener {
   PaymentState& queued(Fingerprint id);
   void follow_clock(const DurablePool& pool);
   bool scan(DurablePool& pool);
+  void report_gaps(const DurablePool& pool);
   void compare(const DurablePool& pool, const IsCovered& covered, Fingerprint id, PaymentState present);
 
   const Chain& chain_;
@@ -76,7 +79,8 @@ class ShopEvents final : public PoolListener {
   // pool.
   boost::unordered_flat_map<Fingerprint, PaymentState, SaltedHasher> latest_;
   std::deque<Scan> scans_;
-  std::map<std::uint64_t, Event> gaps_;  // by height
+  std::vector<MissedPayment> missed_;
+  const DurableLedger* ledger_ = nullptr;
   Minute expired_through_ = 0;
   Minute final_minute_ = 0;
   Position pool_end_ = 0;  // when the last batch was sealed

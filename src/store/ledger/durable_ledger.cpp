@@ -44,6 +44,11 @@ std::optional<BlockHash> DurableLedger::tip() const {
   return recent_.all().empty() ? std::nullopt : recent_.all().back().header.hash;
 }
 
+std::optional<BlockHash> DurableLedger::hash_at(std::uint64_t height) const {
+  const BlockHeader* header = recent_.at(height);
+  return header != nullptr ? header->hash : std::nullopt;
+}
+
 std::optional<std::uint64_t> DurableLedger::oldest_kept() const {
   if (generations_.empty()) return std::nullopt;
   return recent_.all().empty() ? height_ + 1 : recent_.all().front().header.height;
@@ -77,8 +82,9 @@ void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record)
   count_in_last_generation(record);
   for (const Confirmation& one : record.confirmed) {
     const Fingerprint id = one.id.fingerprint();
+    pool_.note_height(id, record.height);
     if (pool_.restore({id, one.expiry, Fate::kConfirmed})) continue;
-    generations_.back().strays.insert(id);
+    generations_.back().strays.emplace(id, record.height);
     if (record.history) continue;
     missed_.push_back({record.height, one.id, ExpiryRange::from_peer(record.written_at).latest});
     if (missed_.size() > kMostStrays) missed_.pop_front();
@@ -96,7 +102,8 @@ std::vector<MissedPayment> DurableLedger::take_missed() {
 }
 
 void DurableLedger::record(const FateRecord& settled) {
-  if (settled.fate == Fate::kConfirmed) erase_stray(settled.id);
+  const std::uint64_t height = settled.fate == Fate::kConfirmed ? erase_stray(settled.id) : 0;
+  if (height != 0) pool_.note_height(settled.id, height);
   // A confirmation is on disk already, with its block. But if the payment came later, that record does not
   // show that the pool had it. Once it has expired, a restart would take it for missed.
   const bool latecomer = settled.fate == Fate::kConfirmed && pool_.find(settled.id) >= end_at_last_block_;
@@ -104,10 +111,15 @@ void DurableLedger::record(const FateRecord& settled) {
   if ((latecomer || settled.fate == Fate::kReplaced) && !undoing_) write({.later = {settled}}, nullptr);
 }
 
-void DurableLedger::erase_stray(Fingerprint id) {
+std::uint64_t DurableLedger::erase_stray(Fingerprint id) {
+  std::uint64_t height = 0;
   for (Generation& generation : generations_) {
-    if (!generation.strays.empty()) generation.strays.erase(id);
+    const auto found = generation.strays.empty() ? generation.strays.end() : generation.strays.find(id);
+    if (found == generation.strays.end()) continue;
+    if (height == 0) height = found->second;
+    generation.strays.erase(found);
   }
+  return height;
 }
 
 // Only a block opens a new generation, so all that belongs to one height is in one file.
@@ -180,7 +192,9 @@ std::optional<Block> DurableLedger::take_piece() {
               .history = block.history};
   piece.accounts = take(block.accounts, incoming_->accounts_taken, kPieceSize - piece.confirmed.size());
   for (const TxId& id : piece.confirmed) {
-    if (!pool_.has_confirmed(id.fingerprint())) generations_.back().strays.insert(id.fingerprint());
+    if (pool_.has_confirmed(id.fingerprint())) continue;
+    generations_.back().strays.emplace(id.fingerprint(), block.height);
+    if (!pool_.find(id.fingerprint())) pool_.note_height(id.fingerprint(), block.height);
   }
   for (const AccountUpdate& update : piece.accounts) set_account(update, accounts_);
 

@@ -14,11 +14,12 @@
 // oldest go sooner, and those payments are then stopped by their senders' accounts alone.
 //
 // The strays that a restart finds are the missed payments, which the relay fetches. A node is brand-new for
-// `kNewMinutes` after it starts with no block and no pool entry ever on its disk. If its first block is a
+// `kNewMinutes` after it starts with no block and no pool entry ever on its disk, or until a shop
+// follows a key. If its first block is a
 // snapshot, that is history, and its payments do not count as missed.
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
 #include "larkspur/chain.hpp"
@@ -70,9 +71,13 @@ class DurableLedger final : public Ledger {
   bool busy() const { return incoming_ || after_rollback_; }
   Placement place(const Block& block, bool snapshot) const { return recent_.place(block, snapshot, height_); }
   std::optional<BlockHash> tip() const;
+  // Of the block at this height, if it is recent and had one.
+  std::optional<BlockHash> hash_at(std::uint64_t height) const;
   // It has every block from this height on. Nothing if it has never had a block.
   std::optional<std::uint64_t> oldest_kept() const;
 
+  // A shop follows a key, so no snapshot is history any more: it may list a sale.
+  void stop_being_new() { new_until_ = 0; }
   // Its height is above the ledger's.
   void save(Block block);
   // Once the block is synced, takes its next piece and returns that, for `Relay::settle`.
@@ -94,14 +99,15 @@ class DurableLedger final : public Ledger {
     Minute opened_at = 0;
     Minute kept_through = 0;
     std::size_t size = 0;
-    boost::unordered_flat_set<Fingerprint, SaltedHasher> strays;
+    boost::unordered_flat_map<Fingerprint, std::uint64_t, SaltedHasher> strays;  // with their heights
   };
   void add_generation(Minute now);
   void count_in_last_generation(const BlockRecord& record);
   void recover(std::uint64_t generation, const BlockRecord& record);
   void record(const FateRecord& settled);
   void write(BlockRecord record, const Block* block);
-  void erase_stray(Fingerprint id);
+  // Returns its height, or 0 if it was no stray.
+  std::uint64_t erase_stray(Fingerprint id);
   void drop_old_generations();
   void limit_strays();
 

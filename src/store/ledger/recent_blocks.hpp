@@ -48,13 +48,13 @@ class RecentBlocks {
   // `height` is the ledger's. A snapshot may skip heights.
   Placement place(const Block& block, bool snapshot, std::uint64_t height) const;
   const std::deque<Entry>& all() const { return blocks_; }
+  const BlockHeader* at(std::uint64_t height) const;
 
   void add(const Entry& entry);
   void drop_above(std::uint64_t height);
   void forget_generation(std::uint64_t generation);
 
  private:
-  const BlockHeader* at(std::uint64_t height) const;
   std::optional<std::uint64_t> height_of(const BlockHash& hash) const;
 
   std::deque<Entry> blocks_;  // the oldest first

@@ -11,12 +11,15 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
     : chain_(chain),
       wall_ms_(std::move(wall_ms)),
       listener_(listener),
+      most_set_aside_(options.most_set_aside),
       log_(chain, folder, alarm, options,
-           [this](Position position, const Transaction& transaction, std::size_t offset, bool expired) {
+           [this](Position position, const Transaction& transaction, std::size_t offset, bool expired,
+                  bool own) {
              if (expired) {
-               note_expired(transaction.id(), Fate::kOpen);
+               expired_.add(transaction.id().fingerprint(), Fate::kOpen);
              } else {
                add(position, transaction, offset, /*backlog=*/false);
+               if (own) index_.mark_newest_own();
                latest_recovered_ = std::max(latest_recovered_, transaction.expiry());
              }
            }) {}
@@ -152,7 +155,31 @@ void DurablePool::forget_fates_of_absent(std::span<const Fingerprint> ids) {
 
 void DurablePool::append(const Transaction& transaction, bool backlog) {
   const Position position = end();
-  add(position, transaction, log_.append(transaction.raw(), wall_ms_()), backlog);
+  const bool own = is_own_ && is_own_(transaction.id());
+  add(position, transaction, log_.append(transaction.raw(), wall_ms_(), own), backlog);
+  if (own) index_.mark_newest_own();
+}
+
+void DurablePool::note_height(Fingerprint id, std::uint64_t height) {
+  if (const auto position = find(id)) index_.set_height(*position, height);
+  if (listener_ != nullptr) listener_->confirmed(id, height);
+}
+
+void DurablePool::limit_set_aside() {
+  for (const auto& [position, offset] : log_.poll_moved()) index_.set_offset(position, offset);
+  if (index_.spare_bytes() <= most_set_aside_) return;
+  const auto segment = log_.rewritable(index_.among_most_spare());
+  if (!segment) return;
+  std::vector<Position> positions;
+  std::map<Sender, DroppedRange> ranges;
+  for (Position position = segment->first; position < segment->end; ++position) {
+    const auto raw = index_.is_spare(position) ? body(position) : std::nullopt;
+    if (!raw) continue;
+    ranges[raw->header().sender].add(DroppedRange::of(raw->header()));
+    positions.push_back(position);
+    index_.drop(position);
+  }
+  log_.rewrite(*segment, std::move(positions), ranges);
 }
 
 void DurablePool::hide_expired(Minute minute) {

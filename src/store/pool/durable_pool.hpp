@@ -4,6 +4,9 @@
 // an id that was ever shown is either still present or refused as expired, and is never delivered twice.
 // What is only set aside stays on disk as it was, so a restart brings that back too.
 // Fates are not in its log: `DurableLedger` keeps them, and restores them after a restart.
+//
+// Entries with the fate `kDeferred` cost their senders nothing, so their disk has a limit. Beyond it they are
+// dropped, a segment at a time, from where there are most of them. The node's own are never dropped.
 #pragma once
 
 #include "store/pool/expired_ids.hpp"
@@ -21,6 +24,8 @@ class PoolListener {
   virtual void appended(const Transaction& transaction) = 0;
   // It has been given this fate, or has a new rival.
   virtual void changed(Fingerprint id, Fate fate) = 0;
+  // A block names it. It may have left the pool.
+  virtual void confirmed(Fingerprint id, std::uint64_t height) = 0;
 };
 
 class DurablePool final : public Pool {
@@ -45,6 +50,18 @@ class DurablePool final : public Pool {
   void set_aside(Minute minute) override;
   bool bring_back(Minute minute) override { return index_.bring_back(minute); }
   Minute expired_through() const override { return std::max(log_.expired_through(), index_.aside_through()); }
+  const DroppedRange* dropped(const Sender& sender) const override { return log_.dropped(sender); }
+
+  // `is_own` says whether this node has acknowledged a transaction that is being appended.
+  void recognise_own(std::function<bool(const TxId&)> is_own) { is_own_ = std::move(is_own); }
+  // Takes a step towards `most_set_aside`. Call it after fates have changed, and after each `wake`.
+  void limit_set_aside();
+  // The block at this height names the transaction, which the pool need not hold.
+  void note_height(Fingerprint id, std::uint64_t height);
+  // Of the block that confirmed this entry.
+  std::uint64_t height_at(Position position) const { return index_.height_at(position); }
+  // Removes those that the pool delivered, and that have lately expired.
+  void remove_delivered(std::vector<MissedPayment>& missed) const { expired_.remove_delivered(missed); }
 
   Position synced() const { return log_.synced(); }
   void hurry() { log_.hurry(); }
@@ -57,7 +74,7 @@ class DurablePool final : public Pool {
   // The ids at `conflicts`.
   std::vector<TxId> conflicting_ids(const RawTx& raw) const;
   // For a transaction that expired before it could be delivered.
-  void note_expired(const TxId& id, Fate fate) { expired_.add(id.fingerprint(), fate); }
+  void note_expired(const TxId& id, Fate fate) { expired_.add(id.fingerprint(), fate, /*delivered=*/false); }
 
   // These two answer from memory.
   std::optional<Position> find(Fingerprint id) const;
@@ -92,6 +109,8 @@ class DurablePool final : public Pool {
   const Chain& chain_;
   std::function<std::int64_t()> wall_ms_;
   PoolListener* listener_;
+  std::size_t most_set_aside_;
+  std::function<bool(const TxId&)> is_own_;
   std::function<void(const FateRecord&)> settled_;
   Minute expiry_minute_ = 0;
   Minute final_minute_ = 0;

@@ -126,10 +126,7 @@ void PoolIndex::make_present(Position position) {
   chunk.earliest = std::min<Minute>(chunk.earliest, entry.expiry);
   earliest_ = std::min(earliest_, chunk.earliest);
   if (present_++ == 0 || position < begin_) begin_ = position;
-  if (entry.fate() == Fate::kOpen) {
-    ++count_;
-    bytes_ += size_at(position);
-  }
+  count_in(position, +1);
 
   by_short_id_.insert(hash(entry.id.short_id()), low_half(position),
                       [&](std::uint32_t low) { return hash(at(widen(low)).id.short_id()); });
@@ -161,17 +158,56 @@ void PoolIndex::mark_rivals(Position position, std::span<const Position> others)
   }
 }
 
+void PoolIndex::count_in(Position position, int sign) {
+  const auto one = static_cast<std::size_t>(sign);  // -1 wraps round, and so subtracts
+  const std::size_t size = one * size_at(position);
+  if (at(position).fate() == Fate::kOpen) {
+    count_ += one;
+    bytes_ += size;
+  } else if (is_spare(position)) {
+    chunk_of(position)->spare_bytes += size;
+    spare_bytes_ += size;
+  }
+}
+
 void PoolIndex::settle(Position position, Fate fate) {
-  Entry& entry = chunk_of(position)->entries[position % kChunkSize];
-  if (entry.fate() == Fate::kOpen) {
-    --count_;
-    bytes_ -= size_at(position);
-  }
-  if (fate == Fate::kOpen) {
-    ++count_;
-    bytes_ += size_at(position);
-  }
-  entry.fate_bits = static_cast<std::uint8_t>(fate);
+  count_in(position, -1);
+  chunk_of(position)->entries[position % kChunkSize].fate_bits = static_cast<std::uint8_t>(fate);
+  count_in(position, +1);
+}
+
+void PoolIndex::set_height(Position position, std::uint64_t height) {
+  std::vector<std::uint32_t>& heights = chunk_of(position)->low_heights;
+  heights.resize(kChunkSize);
+  heights[position % kChunkSize] = low_half(height);
+  greatest_height_ = std::max(greatest_height_, height);
+}
+
+std::uint64_t PoolIndex::height_at(Position position) const {
+  const std::vector<std::uint32_t>& heights = chunk_of(position)->low_heights;
+  return heights.empty() ? 0 : greatest_height_ - low_half(greatest_height_ - heights[position % kChunkSize]);
+}
+
+bool PoolIndex::is_spare(Position position) const {
+  const Entry& entry = at(position);
+  return entry.present && entry.fate() == Fate::kDeferred && !chunk_of(position)->own[position % kChunkSize];
+}
+
+Position PoolIndex::among_most_spare() const {
+  const auto most =
+      std::ranges::max_element(chunks_, {}, [](const auto& chunk) { return chunk ? chunk->spare_bytes : 0; });
+  Position position = (first_chunk_ + static_cast<std::size_t>(most - chunks_.begin())) * kChunkSize;
+  while (!is_spare(position)) ++position;
+  return position;
+}
+
+void PoolIndex::drop(Position position) {
+  remove(position);
+  if (position == begin_) begin_ = next_present(begin_, newest_ + 1);
+}
+
+void PoolIndex::set_offset(Position position, std::size_t offset) {
+  if (Chunk* chunk = chunk_of(position)) chunk->entries[position % kChunkSize].offset = offset;
 }
 
 void PoolIndex::remove(Position position) {
@@ -179,12 +215,10 @@ void PoolIndex::remove(Position position) {
   Entry& entry = chunk.entries[position % kChunkSize];
   by_short_id_.erase(hash(entry.id.short_id()), low_half(position));
   by_spend_.erase(spread(spend_tag_at(position)), low_half(position));
+  count_in(position, -1);
   entry.present = false;
   --chunk.present;
   --present_;
-  if (entry.fate() != Fate::kOpen) return;
-  --count_;
-  bytes_ -= size_at(position);
 }
 
 void PoolIndex::set_aside(Minute minute, const std::function<void(const Entry&)>& leaving) {

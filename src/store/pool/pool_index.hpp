@@ -76,6 +76,22 @@ class PoolIndex {
   // `position` is later than any before.
   void add(Position position, const Header& header, const std::optional<Recipient>& payee, std::size_t offset,
            bool backlog);
+  // The newest entry is one that this node acknowledged.
+  void mark_newest_own() { chunk_of(newest_)->own.set(newest_ % kChunkSize); }
+  // Of the block that confirmed the entry. It costs four more bytes a position.
+  void set_height(Position position, std::uint64_t height);
+  std::uint64_t height_at(Position position) const;
+
+  // An entry is *spare* if it is present, has the fate `kDeferred`, and is not the node's own.
+  bool is_spare(Position position) const;
+  std::size_t spare_bytes() const { return spare_bytes_; }
+  // A spare entry in the chunk that has most of their bytes. There must be one.
+  Position among_most_spare() const;
+  // The entry is present, and from now on is not.
+  void drop(Position position);
+  // Its record has moved. It need not be present.
+  void set_offset(Position position, std::size_t offset);
+
   // The entry is present.
   void settle(Position position, Fate fate);
   // Every entry whose expiry is `minute` or earlier is shown to `leaving`, and is then no longer present.
@@ -103,7 +119,10 @@ class PoolIndex {
     std::array<std::uint8_t, kChunkSize> rival_tags{};
     // A size less one is split between `Entry::low_size` and this, which stays empty while all fit there.
     std::vector<std::uint8_t> high_sizes;
+    std::vector<std::uint32_t> low_heights;  // empty until one is set
     std::size_t present = 0;
+    std::size_t spare_bytes = 0;
+    std::bitset<kChunkSize> own;
     std::bitset<kChunkSize> aside;
     Minute earliest = kNoExpiry;  // no present entry expires sooner
   };
@@ -126,6 +145,8 @@ class PoolIndex {
   void add_spend(Position position);
   void mark_rivals(Position position, std::span<const Position> others);
   void remove(Position position);
+  // Adds a present entry to the totals for its fate, or takes it out of them.
+  void count_in(Position position, int sign);
 
   std::array<std::uint8_t, 16> key_{};
   std::deque<std::unique_ptr<Chunk>> chunks_;
@@ -139,6 +160,8 @@ class PoolIndex {
   std::size_t present_ = 0;
   std::size_t count_ = 0;
   std::size_t bytes_ = 0;
+  std::size_t spare_bytes_ = 0;
+  std::uint64_t greatest_height_ = 0;
 };
 
 }  // namespace larkspur::store

@@ -7,7 +7,7 @@
 namespace larkspur::store {
 namespace {
 
-constexpr std::size_t kTimeSize = sizeof(Delivery::at_ms);
+constexpr std::size_t kTimeSize = sizeof(Stamp);
 constexpr std::size_t kMostReaders = 8;
 
 // The memory that a body takes, with its id, its count of references and the allocator's share.
@@ -42,9 +42,15 @@ RecordFile PoolLog::recover(Segment& segment, const Visitor& visit) {
   Position position = segment.first;
   auto file = RecordFile::recover(folder_, name, [&](std::size_t offset, ByteView record) {
     if (record.size() < kTimeSize) throw Damage(name, "it has a record that is too short");
+    if (const auto gap = SegmentGap::read(record)) {
+      position += gap->count;
+      for (const DroppedSpends& spends : gap->dropped) note_dropped(segment, spends);
+      return;
+    }
     const auto transaction = Transaction::checked_earlier(body_of(chain_, record));
     if (!transaction.raw().readable()) throw Damage(name, "it has a record that is no transaction");
-    visit(position++, transaction, offset, transaction.expiry() <= manifest_.expired_through);
+    visit(position++, transaction, offset, transaction.expiry() <= manifest_.expired_through,
+          (load<Stamp>(record, 0) & 1) != 0);
   });
   if (!file) throw Damage(name, "it is missing");
   if (&segment == &manifest_.segments.back()) segment.end = position;
@@ -55,14 +61,14 @@ RecordFile PoolLog::recover(Segment& segment, const Visitor& visit) {
   return std::move(*file);
 }
 
-std::size_t PoolLog::append(const RawTx& raw, std::int64_t at_ms) {
+std::size_t PoolLog::append(const RawTx& raw, std::int64_t at_ms, bool own) {
   if (open_segment_bytes_ >= options_.segment_bytes) {
     start_segment();
     writer_->enqueue(manifest_);
   }
   const std::size_t offset = open_segment_bytes_;
   open_segment_bytes_ += RecordFile::kRecordOverhead + kTimeSize + raw.size();
-  recent_.push_back({.seq = ++manifest_.segments.back().end, .at_ms = at_ms, .raw = raw});
+  recent_.push_back({.seq = ++manifest_.segments.back().end, .at_ms = at_ms, .raw = raw, .own = own});
   recent_bytes_ += footprint(raw);
   writer_->enqueue(recent_.back());
   forget_old_bodies();
@@ -90,18 +96,23 @@ void PoolLog::forget_old_bodies() {
 std::optional<Delivery> PoolLog::read(Position position, std::size_t offset, std::size_t size) const {
   if (end() - position <= recent_.size()) return recent_[recent_.size() - (end() - position)];
   if (position >= synced()) return std::nullopt;  // the disk failed before it was written
-  const Segment& segment = *std::ranges::upper_bound(manifest_.segments, position, {}, &Segment::end);
+  const Segment& segment = segment_of(position);
   try {
     const Bytes record = RecordFile::read(reader(segment), segment.file_name(), offset, kTimeSize + size);
     return Delivery{
-        .seq = position + 1, .at_ms = load<std::int64_t>(record, 0), .raw = body_of(chain_, record)};
+        .seq = position + 1, .at_ms = load<Stamp>(record, 0) >> 1, .raw = body_of(chain_, record)};
   } catch (const DiskError& error) {
     alarm_.raise(error.what());
     return std::nullopt;
   }
 }
 
+const Segment& PoolLog::segment_of(Position position) const {
+  return *std::ranges::upper_bound(manifest_.segments, position, {}, &Segment::end);
+}
+
 File& PoolLog::reader(const Segment& segment) const {
+  if (rewrite_ && rewrite_->segment.first == segment.first) return *before_rewrite_;
   if (const auto found = readers_.find(segment.first); found != readers_.end()) return *found->second;
   if (readers_.size() == kMostReaders) readers_.erase(readers_.begin());
   auto file = folder_.open(segment.file_name());
@@ -111,13 +122,62 @@ File& PoolLog::reader(const Segment& segment) const {
 
 void PoolLog::release(Minute expired_through, const std::function<bool(const Segment&)>& in_use) {
   manifest_.expired_through = expired_through;
+  const auto is_over = [&](std::uint64_t expiry) { return expiry + kMinutesRivalsLinger <= expired_through; };
+  std::erase_if(dropped_, [&](const auto& each) { return is_over(each.second.expiry); });
+  std::erase_if(dropped_through_, [&](const auto& each) { return is_over(each.second); });
   if (const Segment open = manifest_.segments.back(); open.first != open.end && !in_use(open))
     start_segment();
   const Position open_first = manifest_.segments.back().first;
-  std::erase_if(manifest_.segments,
-                [&](const Segment& segment) { return segment.first != open_first && !in_use(segment); });
+  std::erase_if(manifest_.segments, [&](const Segment& segment) {
+    return segment.first != open_first && !in_use(segment) && !dropped_through_.contains(segment.first);
+  });
   readers_.clear();  // a deleted file keeps its space for as long as it is open
   writer_->enqueue(manifest_);
+}
+
+std::optional<Segment> PoolLog::rewritable(Position position) {
+  if (rewrite_ || alarm_.raised()) return std::nullopt;
+  const Segment segment = segment_of(position);
+  if (segment.first == manifest_.segments.back().first) {
+    start_segment();
+    writer_->enqueue(manifest_);
+  }
+  if (synced() >= segment.end) return segment;
+  hurry();
+  return std::nullopt;
+}
+
+void PoolLog::note_dropped(const Segment& segment, const DroppedSpends& spends) {
+  dropped_[spends.sender].add(spends.range);
+  std::uint64_t& through = dropped_through_[segment.first];
+  through = std::max(through, spends.range.expiry);
+}
+
+void PoolLog::rewrite(const Segment& segment, std::vector<Position> positions,
+                      const std::map<Sender, DroppedRange>& ranges) {
+  auto rewrite = std::make_shared<SegmentRewrite>(segment, std::move(positions));
+  for (const auto& [sender, range] : ranges)
+    note_dropped(segment, rewrite->dropped.emplace_back(sender, range));
+  try {
+    reader(segment);
+  } catch (const DiskError& error) {
+    return alarm_.raise(error.what());
+  }
+  before_rewrite_ = std::move(readers_.extract(segment.first).mapped());
+  rewrite_ = rewrite;
+  writer_->enqueue(rewrite);
+  hurry();
+}
+
+std::vector<std::pair<Position, std::size_t>> PoolLog::poll_moved() {
+  if (!rewrite_ || !rewrite_->done) return {};
+  before_rewrite_.reset();
+  return std::move(std::exchange(rewrite_, nullptr)->offsets);
+}
+
+const DroppedRange* PoolLog::dropped(const Sender& sender) const {
+  const auto found = dropped_.find(sender);
+  return found == dropped_.end() ? nullptr : &found->second;
 }
 
 }  // namespace larkspur::store

@@ -1,5 +1,6 @@
 // The pool's bodies: a log of `at_ms` and transaction, cut into segment files that are named by their first
-// position. A segment is deleted once all its entries have left, and none is ever rewritten.
+// position. A segment is deleted once all its entries have left. It is rewritten only to drop entries
+// that are set aside: segment_rewrite.hpp.
 //
 // The newest deliveries are also kept in memory: all that are unsynced, and then as many as fit.
 #pragma once
@@ -17,11 +18,13 @@ struct PoolLogOptions {
   std::function<void()> wake;  // called from the writer's thread when `synced` has grown
   std::size_t recent_bytes = 0;
   std::size_t segment_bytes = kMostSegmentBytes;
+  std::size_t most_set_aside = SIZE_MAX;  // bytes of transactions, the node's own aside
 };
 
 class PoolLog {
  public:
-  using Visitor = std::function<void(Position, const Transaction&, std::size_t offset, bool expired)>;
+  using Visitor =
+      std::function<void(Position, const Transaction&, std::size_t offset, bool expired, bool own)>;
 
   // Recovers what the folder holds, and visits it in order.
   PoolLog(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLogOptions& options,
@@ -37,13 +40,25 @@ class PoolLog {
   std::optional<std::int64_t> unsynced_since_ms() const;
 
   // Gives the record's offset in its segment.
-  std::size_t append(const RawTx& raw, std::int64_t at_ms);
+  std::size_t append(const RawTx& raw, std::int64_t at_ms, bool own);
   // For an entry that has not left. Nothing, with the alarm raised, if its record is not as it was written.
   std::optional<Delivery> read(Position position, std::size_t offset, std::size_t size) const;
   // Records the new horizon, and after that deletes the segments that are no longer `in_use`.
   void release(Minute expired_through, const std::function<bool(const Segment&)>& in_use);
 
+  // The segment with this position, if it can be rewritten now. If not, asking makes it so, and `wake`
+  // follows.
+  std::optional<Segment> rewritable(Position position);
+  // Drops these entries of such a segment, which are in order.
+  void rewrite(const Segment& segment, std::vector<Position> positions,
+               const std::map<Sender, DroppedRange>& ranges);
+  // Once a rewrite is on disk, where its entries now lie. Until this call, `read` takes their old offsets.
+  std::vector<std::pair<Position, std::size_t>> poll_moved();
+  const DroppedRange* dropped(const Sender& sender) const;
+
  private:
+  const Segment& segment_of(Position position) const;
+  void note_dropped(const Segment& segment, const DroppedSpends& spends);
   RecordFile recover(Segment& segment, const Visitor& visit);
   void start_segment();
   void forget_old_bodies();
@@ -58,6 +73,10 @@ class PoolLog {
   std::deque<Delivery> recent_;  // the positions just before `end`
   std::size_t recent_bytes_ = 0;
   mutable std::map<Position, std::unique_ptr<File>> readers_;
+  std::map<Sender, DroppedRange> dropped_;
+  std::map<Position, std::uint64_t> dropped_through_;  // by segment, the latest expiry that its gaps note
+  std::shared_ptr<SegmentRewrite> rewrite_;
+  std::unique_ptr<File> before_rewrite_;  // its old file, which stays readable while it is open
   std::optional<PoolWriter> writer_;
 };
 

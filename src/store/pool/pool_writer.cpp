@@ -77,7 +77,8 @@ void PoolWriter::run() {
 }
 
 void PoolWriter::perform(const Delivery& delivery) {
-  file_.add(bytes_of(delivery.at_ms), delivery.raw.bytes());
+  const Stamp stamp = 2 * delivery.at_ms + (delivery.own ? 1 : 0);
+  file_.add(bytes_of(stamp), delivery.raw.bytes());
   added_bytes_ += delivery.raw.size();
   ++open_.end;
 }
@@ -91,6 +92,12 @@ void PoolWriter::perform(const PoolManifest& manifest) {
     file_.sync();
   }
   manifest.commit(folder_);
+}
+
+void PoolWriter::perform(const std::shared_ptr<SegmentRewrite>& rewrite) {
+  sync();  // readers needn't wait for this either
+  rewrite->perform(folder_);
+  wake_();
 }
 
 void PoolWriter::sync() {

@@ -16,6 +16,7 @@
 #include "store/disk/record_file.hpp"
 #include "store/pool/pool_manifest.hpp"
 #include "store/pool/pool_page.hpp"
+#include "store/pool/segment_rewrite.hpp"
 
 namespace larkspur::store {
 
@@ -27,12 +28,13 @@ class PoolWriter {
   static constexpr std::size_t kMostUnsyncedBytes = std::size_t{32} << 20;
   static constexpr std::chrono::seconds kPatience{20};
 
-  // `file` is that of the `open` segment, and is synced. `wake` is called whenever `synced` has grown.
+  // `file` is that of the `open` segment, and is synced. `wake` is called whenever `synced` has grown, or a
+  // rewrite is done.
   PoolWriter(Folder& folder, RecordFile file, Segment open, Alarm& alarm, std::function<void()> wake);
   ~PoolWriter();
 
   // A delivery goes to the open segment. A manifest whose open segment is a new one starts it.
-  using Job = std::variant<Delivery, PoolManifest>;
+  using Job = std::variant<Delivery, PoolManifest, std::shared_ptr<SegmentRewrite>>;
   void enqueue(Job job);
   // Somebody waits for what has been enqueued so far.
   void hurry();
@@ -46,6 +48,7 @@ class PoolWriter {
   void run();
   void perform(const Delivery& delivery);
   void perform(const PoolManifest& manifest);
+  void perform(const std::shared_ptr<SegmentRewrite>& rewrite);
   void sync();
 
   Folder& folder_;
