@@ -66,6 +66,50 @@ TEST(Covered, DoesNotFlickerWhileABlockComesInPieces) {
   }
 }
 
+TEST(Covered, NeedsEachSpendToExpireInTwoToSixtyFiveMinutes) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  for (const std::uint64_t payer : {1, 2}) network.settle(node, funding(payer, kRich));
+  network.inject(node, {sized(1, 0, 300, 1000, 0, kToday + 3), spend(1, 1),
+                        sized(2, 0, 300, 1000, 0, kToday + 66), spend(2, 1)});
+  EXPECT_TRUE(covered(node, spend(1, 1)));
+  EXPECT_FALSE(covered(node, spend(2, 1)));
+  changes(node);
+  network.run(61s);
+  EXPECT_FALSE(covered(node, spend(1, 1)));
+  EXPECT_TRUE(covered(node, spend(2, 1)));
+  EXPECT_EQ(changes(node), (std::set<Position>{0, 1, 2, 3}));
+}
+
+TEST(Covered, EndsForARivalThatThePoolTurnsAwayIfItIsGenuineAndCouldBeConfirmed) {
+  const auto survives = [](const Draft& rival) {
+    TestNetwork network;
+    TestNode& node = network.add(chained());
+    network.settle(node, funding(1, 1000));
+    network.inject(node, {make(rival)});
+    network.inject(node, {spend(1, 0)});
+    EXPECT_EQ(node.pool.end(), 1);
+    return covered(node, spend(1, 0));
+  };
+  EXPECT_FALSE(survives({.payer = 1, .amount = 5000, .fee = 300}));
+  EXPECT_TRUE(survives({.signed_well = false, .payer = 1, .amount = 5000, .fee = 300}));
+  EXPECT_TRUE(survives({.payer = 1, .fee = 299}));
+  EXPECT_FALSE(survives({.expiry = kToday + 75, .payer = 1, .fee = 300}));
+  EXPECT_TRUE(survives({.expiry = kToday + 76, .payer = 1, .fee = 300}));
+  EXPECT_FALSE(survives({.expiry = kToday - 1, .payer = 1, .fee = 300}));
+  EXPECT_TRUE(survives({.expiry = kToday - 2, .payer = 1, .fee = 300}));
+}
+
+TEST(Covered, IsAPaymentThatWasTurnedAwayUntilItsFundsCame) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  network.settle(node, funding(1, 500));
+  network.inject(node, {spend(1, 0)});
+  network.settle(node, funding(1, 1000));
+  network.inject(node, {spend(1, 0)});
+  EXPECT_TRUE(covered(node, spend(1, 0)));
+}
+
 TEST(Covered, NothingIsOnAnOpenLedger) {
   TestNetwork network;
   TestNode& node = network.add(listening());

@@ -1,0 +1,114 @@
+// The bound on the disk that set-aside entries take: store/pool/segment_rewrite.hpp.
+#include <gtest/gtest.h>
+
+#include "tests/store/fragile_folder.hpp"
+#include "tests/store/running_pool.hpp"
+
+namespace larkspur::store {
+namespace {
+
+constexpr std::uint64_t kSpends = 60;
+
+// Of every five, one stays open, one is the node's own, and three may be dropped.
+bool stays_open(std::uint64_t serial) { return serial % 5 == 0; }
+bool is_own(std::uint64_t serial) { return serial % 5 == 1; }
+Transaction numbered(std::uint64_t serial) {
+  return make({.serial = serial, .payer = static_cast<std::uint8_t>(serial % 3)});
+}
+
+struct DroppingPool : RunningPool {
+  explicit DroppingPool(Folder& folder) : RunningPool(folder, 2000, /*most_set_aside=*/900) {}
+
+  void fill() {
+    for (std::uint64_t serial = 0; serial < kSpends; ++serial) {
+      pool.recognise_own([=](const TxId&) { return is_own(serial); });
+      pool.append(numbered(serial), false);
+    }
+    settle();
+  }
+  void set_aside(const std::function<bool(std::uint64_t)>& chosen) {
+    for (std::uint64_t serial = 0; serial < kSpends; ++serial) {
+      if (!stays_open(serial) && chosen(serial)) pool.settle(serial, Fate::kDeferred);
+    }
+  }
+  // Every entry stays readable while the segments change under it.
+  void drop_until(std::size_t most_present) {
+    EXPECT_TRUE(eventually([&] {
+      pool.limit_set_aside();
+      return alarm.raised() || check() <= most_present;
+    }));
+  }
+  // Returns how many are present.
+  std::size_t check() const {
+    std::size_t present = 0;
+    for (std::uint64_t serial = 0; serial < kSpends; ++serial) {
+      const Transaction transaction = numbered(serial);
+      if (const auto raw = pool.body(serial)) {
+        ++present;
+        EXPECT_EQ(raw->id(), transaction.id());
+      } else if (!alarm.raised()) {
+        EXPECT_FALSE(stays_open(serial) || is_own(serial)) << serial;
+        EXPECT_TRUE(pool.may_have_dropped(transaction.header())) << serial;
+      }
+    }
+    return present;
+  }
+};
+
+TEST(Dropping, FreesTheDiskAndKeepsWhatIsOpenOrOwnInPlaceThroughASecondRewriteAndARestart) {
+  FragileFolder folder;
+  {
+    DroppingPool node(folder);
+    node.fill();
+    node.set_aside([](std::uint64_t serial) { return serial % 5 == 2; });
+    node.drop_until(48 + 3);
+  }
+  {
+    DroppingPool node(folder);
+    node.set_aside([](std::uint64_t) { return true; });
+    node.drop_until(24 + 3);
+  }
+  EXPECT_LT(folder.total_size(), 27 * 320 + 5000);
+  const DroppingPool node(folder);
+  EXPECT_LE(node.check(), 27);
+  EXPECT_EQ(node.pool.end(), kSpends);
+}
+
+TEST(Dropping, IsRememberedUntilWhatExpiresTwoMinutesLaterHasGone) {
+  FragileFolder folder;
+  {
+    DroppingPool node(folder);
+    node.fill();
+    node.set_aside([](std::uint64_t) { return true; });
+    node.drop_until(27);
+    node.pool.append(make({.serial = 100, .expiry = 102}), false);
+    node.pool.expire(101);
+  }
+  DroppingPool node(folder);
+  ASSERT_NE(node.pool.dropped(numbered(2).sender()), nullptr);
+  EXPECT_FALSE(node.pool.may_have_dropped(make({.serial = 2, .expiry = 101, .payer = 2}).header()));
+  node.pool.expire(102);
+  EXPECT_EQ(node.pool.dropped(numbered(2).sender()), nullptr);
+}
+
+TEST(Dropping, LeavesEachEntryOrANoteOfItWheneverThePowerFails) {
+  for (std::size_t operations = 0; operations < 18; ++operations) {
+    FragileFolder folder;
+    std::mt19937_64 random(operations);
+    {
+      DroppingPool node(folder);
+      node.fill();
+      folder.fail_after(operations);
+      node.set_aside([](std::uint64_t) { return true; });
+      node.drop_until(27);
+    }
+    folder.lose_power(random);
+    folder.repair();
+    const DroppingPool node(folder);
+    EXPECT_GE(node.check(), 24);
+    EXPECT_FALSE(node.alarm.raised());
+  }
+}
+
+}  // namespace
+}  // namespace larkspur::store

@@ -1,0 +1,120 @@
+#include "watch/watch.hpp"
+
+#include "tests/relay/chained.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+// A shop's node with three public peers, which is ready and has one covered payment.
+class Watching : public ::testing::Test {
+ protected:
+  Watching() {
+    for (TestNode* node : {hubs[0], hubs[1], hubs[2], &shop}) network.settle(*node, funding(1, kRich));
+    for (TestNode* hub : hubs) links.push_back(&network.dial(shop, *hub));
+    network.submit(shop, sale);
+    run(kSettle);
+  }
+
+  void run(Duration time) {
+    network.run_until([&] { return watch.update(now()), false; }, time);
+  }
+  Now now() const { return network.now(shop); }
+  void block() { watch.block_taken(now(), network.time()); }
+  Duration covered_for() { return watch.covered_for(now(), sale.id()); }
+
+  TestNetwork network;
+  std::array<TestNode*, 3> hubs{&network.add(chained()), &network.add(chained()), &network.add(chained())};
+  TestNode& shop = network.add(chained(home({.pool_bytes = 30'000})));
+  std::vector<TestLink*> links;
+  Watch watch{*shop.relay, shop.settings};
+  RawTx sale = spend(1, 0);
+};
+
+TEST_F(Watching, CountsFromTheLaterOfTheFirstBlockAndTheCover) {
+  ASSERT_TRUE(shop.relay->ready(now()) && shop.relay->policy().covered(sale.id()));
+  EXPECT_FALSE(watch.watching(now()));
+  block();
+  run(3s);
+  block();
+  run(4s);
+  EXPECT_EQ(covered_for(), 7s);
+  network.submit(shop, spend(1, 1));
+  ASSERT_TRUE(network.run_until([&] { return shop.has(spend(1, 1)); }, kPromised));
+  run(2s);
+  EXPECT_EQ(watch.covered_for(now(), spend(1, 1).id()), 2s);
+}
+
+TEST_F(Watching, GoesOnThroughABlockThatNamesThePayerAndStartsAgainAfterABreakInTheCover) {
+  block();
+  run(5s);
+  network.settle(shop, funding(1, kRich - 1));
+  EXPECT_EQ(covered_for(), 5s);
+  network.settle(shop, funding(1, 999));
+  network.settle(shop, funding(1, 1000));
+  run(1s);
+  EXPECT_EQ(covered_for(), 1s);
+}
+
+TEST_F(Watching, EndsAtTheBlockTimeoutEvenIfNobodyLookedUntilTheNextBlock) {
+  block();
+  run(59s);
+  EXPECT_EQ(covered_for(), 59s);
+  network.run(2s);
+  block();
+  EXPECT_TRUE(watch.watching(now()));
+  EXPECT_EQ(covered_for(), 0s);
+}
+
+TEST_F(Watching, EndsWhileTheChainHasNewerBlocksOrOneWaitsForTheDisk) {
+  block();
+  watch.ledger_behind();
+  EXPECT_FALSE(watch.watching(now()));
+  block();
+  watch.block_waiting_since(network.time());
+  run(4s);
+  EXPECT_TRUE(watch.watching(now()));
+  run(1s);
+  EXPECT_FALSE(watch.watching(now()));
+}
+
+TEST_F(Watching, OutlastsOneSilentPeerOfThreeAndEndsWithinThreeSecondsOfTheSecond) {
+  block();
+  links[0]->back.frozen = true;
+  run(1s);
+  links[1]->back.frozen = true;
+  EXPECT_TRUE(watch.watching(now()));
+  run(3s);
+  EXPECT_FALSE(watch.watching(now()));
+}
+
+TEST_F(Watching, NeedsABlockThatCameAfterTheNodeWasReadyAgain) {
+  block();
+  for (TestLink* link : links) network.hang_up(*link);
+  const Time came_at = network.time();
+  run(1s);
+  for (TestNode* hub : hubs) network.dial(shop, *hub);
+  run(kSettle);
+  ASSERT_TRUE(shop.relay->ready(now()));
+  watch.block_taken(now(), came_at);
+  EXPECT_FALSE(watch.watching(now()));
+  block();
+  EXPECT_TRUE(watch.watching(now()));
+}
+
+TEST_F(Watching, IsOverAtTheFirstQuestionAfterAFreeze) {
+  block();
+  EXPECT_FALSE(watch.watching({network.time() + 3s, now().minute}));
+}
+
+TEST_F(Watching, EndsWhenThePoolHasNoRoomForARival) {
+  block();
+  for (const RawTx& raw : spends(1, 1, 100)) network.submit(*hubs[0], raw);
+  network.dial(*hubs[0], *hubs[1]);
+  run(kSettle);
+  block();
+  EXPECT_TRUE(shop.relay->policy().covered(sale.id()));
+  EXPECT_FALSE(watch.watching(now()));
+}
+
+}  // namespace
+}  // namespace larkspur::testing
