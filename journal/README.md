@@ -14,6 +14,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [reconciliation](reconciliation.md) | Erlay's way: built, measured and removed |
 | [settlement](settlement.md) | Pools that rightly differ: late blocks, cheats and spam |
 | [covered](covered.md) | One admission rule, under which no rival of a covered payment stays silent |
+| [watching](watching.md) | A shop gets a yes only if its node would have heard of a reason to say no |
 | [setting-aside](setting-aside.md) | Pools that one moving balance can't fill |
 | [conflicts](conflicts.md) | The excess spends that this rule replaced, and what no design can promise |
 | [outages](outages.md) | Losing most peers at once |

@@ -14,7 +14,7 @@ not kept on disk, since a start reviews every payer anyway.
 | option | why not |
 | --- | --- |
 | Set aside exactly what the balance can't pay | It breaks the promise of no silent rival. One node takes two dear spends of a nonce after the block, and declines the real rivals as third spends. Its neighbours have set the same two aside, so their payments stay covered. A test fails with this rule. |
-| Delete the body and keep the id | It would bound the disk by the pool's size. But the log's segments are never rewritten, and a payment that came back would need a place in the stream without a second delivery. Not built. |
+| Delete the body and keep the id | It would bound the disk by the pool's size. But a payment that came back would need a place in the stream without a second delivery. Entries are now dropped only [beyond a bound](#the-bound). |
 | **Set aside what admission would refuse, and keep it in the log** | Chosen. |
 
 So a payer's open entries always take under 15 bytes for each coin that it owns. An attacker with one coin for every hundred bytes holds under 15% of the pool,
@@ -22,9 +22,26 @@ and the least fee starts to rise only at half.
 
 ## The bound
 
-An entry stays in the log until it expires, at most 70 minutes after it came. Each costs its size and 20 bytes on disk, about 44 bytes in the pool's index, and 32
-in `AccountPolicy`. At 2,500 payments of 1,024 bytes a second, that is 10.5 million entries, 11 GB of disk and 0.8 GB of memory. These are calculated, not measured.
-The bound follows the attacker's rate, not the pool's size, as it does for settled entries.
+At first an entry stayed in the log until it expired, at most 70 minutes after it came. At 2,500 payments of 1,024 bytes a second, that is 10.5 million entries
+and 11 GB of disk, whatever the pool's size. Those figures are calculated. Three ways to bound it were weighed on paper, and the last was built.
+
+| option | why not |
+| --- | --- |
+| Admit nothing while too much is set aside | Nobody knows beforehand what a block will set aside. So honest payments would be refused, and the attack would work again. |
+| Drop the body and keep each id | It still grows with the attacker's rate: 210 MB in the case above. And ids alone don't say which nonces are in doubt after a restart. |
+| **Drop the entries, and keep each payer's range of nonces and latest expiry** | Chosen. |
+
+Beyond twice the pool's size, the store rewrites the log file that has most set-aside bytes, without them. The range goes into the same file, so a crash can't part the two.
+Until it expires, the pool refuses whatever falls within it, which keeps a payment from being delivered twice. It also puts those nonces in doubt, which keeps any other spend of them from being covered.
+An attacker needs a confirmed payment for each new account, so the notes grow no faster than the ledger does.
+
+The price falls on a payer whose entries were dropped. They can't come back at this node. A different spend within the range is refused too, unless it expires later.
+If the chain confirms such a spend, shops get a gap.
+
+A node keeps what it acknowledged, because the promise says so. So its own wallets can still fill its disk. The pool's index is not compacted either, so memory still follows the attacker's rate.
+The simulator has no disk to bound, and drops nothing.
+
+In `test_set_aside_payments_take_a_bounded_disk_and_dropping_them_covers_nothing`, 1.6 MiB is set aside beside a pool of 0.25 MiB, and the log ends under 0.75 MiB.
 
 ## Through a wallet
 

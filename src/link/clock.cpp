@@ -1,11 +1,18 @@
 #include "link/clock.hpp"
 
+#include <ctime>
+
 namespace larkspur {
 
 using std::chrono::duration_cast;
 
+// `steady_clock` stands still while the machine is suspended, so a laptop would wake and not know that it
+// slept.
 Time monotonic_time() {
-  return Time{duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch())};
+  timespec now{};
+  clock_gettime(CLOCK_BOOTTIME, &now);
+  return Time{std::chrono::seconds(now.tv_sec) +
+              duration_cast<Duration>(std::chrono::nanoseconds(now.tv_nsec))};
 }
 
 Now read_clocks() {
@@ -19,7 +26,7 @@ Alarm::Alarm(boost::asio::io_context& io, std::function<void()> ring)
 void Alarm::ring_by(Time time) {
   if (time >= set_for_) return;
   set_for_ = time;
-  timer_.expires_at(std::chrono::steady_clock::time_point(std::max(time, Time{}).time_since_epoch()));
+  timer_.expires_after(time - monotonic_time());
   timer_.async_wait([this, weak = std::weak_ptr(ring_)](boost::system::error_code cancelled) {
     const auto ring = weak.lock();
     if (cancelled || !ring) return;

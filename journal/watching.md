@@ -1,0 +1,58 @@
+# A yes only on fresh and complete evidence
+
+## The problem
+
+An outside check made the example shop ship goods that were never paid for, in six ways. All had one cause. The node said `covered` and `ready`
+whenever it knew of no reason to say no, even if it could not have heard of one, or had heard and forgotten.
+
+| the cheat's trick | what the node got wrong | now |
+| --- | --- | --- |
+| An earlier nonce expires seconds after the sale | `covered` ignored expiry | Each spend must have 2 to 65 minutes left. |
+| The rival is set aside, and comes back with a refill | Only open entries were rivals | Any other spend of the nonce puts it in doubt. |
+| The rival expires, but a late block has it | Expiry erased the rival | It counts for 2 more minutes. |
+| The rival is dated too far ahead for a slow clock | It was thrown away unread | `HeardSpends` keeps what the pool turns away. |
+| The shop's node restarts before its chain does | `ready` said nothing of the ledger | `Watch` needs a block that came after `ready`. |
+| The shop's node is frozen, or its peers are | `ready` was a memory | It is worked out from the time, at each question. |
+
+## One number for doubt
+
+`PendingSpends` already kept the lowest nonce that is not covered. Each new rule only lowers that number, so cover is the least of four: the run, the pool's
+other entries, `HeardSpends`, and what the pool has dropped. No rule has to look up a rival. A second spend of a nonce ends the cover whether or not the first is there, since a missing nonce ends it too.
+
+A spend that was turned away is kept by id, because it is often honest. A node whose block is late declines a payment, and takes the same one a moment later.
+It must have a good signature, or anyone could uncover anyone's payments. That costs a check for each declined spend of a funded payer, where it used to be one in 16.
+
+## Where the wait is counted
+
+| option | why not |
+| --- | --- |
+| In the shop, from events | That was the old way. The shop can't see a break that falls between two of its questions. |
+| In a table beside the policy, fed by `poll_coverage_change` | Every node would read a body from disk for each change, shop or no shop. |
+| **A time on each pending spend, and one for the node** | Chosen. It costs 8 bytes a spend. `covered_for_ms` counts from the later of the two. |
+
+`Watch` goes beyond the fixed definition in three places, each towards saying no. A ledger that was current stops being so at a block that says `catching_up`, at a `409`,
+and while a block has waited 5 s for the disk. In each case the node knows that it lacks a block.
+
+## A rival that only others hold
+
+The first version counted every rival that the node had heard of. The judge of the fourth promise then failed 19 of 1,000 shop swarm seeds.
+A node that was away never heard of a rival that had been set aside meanwhile, because catch-up leaves those out.
+
+| option | why not |
+| --- | --- |
+| Catch-up lists all that is set aside | An attacker makes millions of those for nothing, and each new link would carry them. |
+| A node pushes the rival when the second spend arrives | The shop's node may be away for that too. |
+| **The rival is open again while it contradicts a covered run** | Chosen. It needs no message, and only a payer's lowest such entry matters. |
+
+## Wrong states in the stream
+
+- **An acknowledged payment was lost** if a block had listed it first. The node took the block for proof that it need keep nothing. Such a payment now goes through the outbox into the log, settled.
+  Peers can fetch it from there. A spy that asks for it may find that only its sender has it, but only if the wallet gave it to the block maker first.
+- **A stale `confirmed`.** A restart checks each confirmation against the ledger by its height, and a payment that came after its block had none. The pool now keeps the height of each confirmed entry.
+- **A false gap** named a payment that had expired here before its block came. The node had seen whom it paid, so it now reports nothing.
+- **A new node's first snapshot** counted as history even if a shop was already waiting for a sale.
+
+## Left open
+
+A node forgets a rival that has already expired if it restarts within those 2 minutes, or if a block had settled that rival and is then dropped.
+To do harm, the chain must also confirm the rival in a block that reaches the node over 10 s late, or the node's clock must be fast.
