@@ -1,7 +1,10 @@
 # Attack: what the estimators had missed
 
+This attack was on the stem of `75cfe4c`, and that commit has all the code named here. Today's estimators learn from a rehearsal
+instead, and an outsider needs only `--sightings` and `larkspur-lab score`.
+
 The [estimators](estimators.md) were written beside the protocol, and could share its blind spots. So this attack began blind,
-from docs/protocol.md and the exported sightings alone ([tools/attack](../tools/attack)), and only then read the lab. It found two
+from docs/protocol.md and the exported sightings alone (`tools/attack`), and only then read the lab. It found two
 things. Echoes were read badly, which the trained attack showed. And **payments that share a pinned route give each other
 away**, which is worth up to two points of hit rate. Both are now in the simulator.
 
@@ -53,7 +56,7 @@ No weights had to ship. `timing` now rehearses such fluffs too, and `bayes` and 
 Every estimator, the trained one too, worked out each payment's route alone. But pins are one to one, so two payments that surface
 at the same place in an epoch came the same way. Say a spy hands payment A to node *u*, or *u*'s timer launches it, and A surfaces on some
 link. If B surfaces there as well, *u*'s link was on its route or just behind its start, and B is often *u*'s own. The graph alone leaves 50
-to 500 suspects. That is [companions.hpp](../lab/estimators/companions.hpp). Its constants were chosen at half size on seed 101.
+to 500 suspects. That is `companions.hpp`. Its constants were chosen at half size on seed 101.
 Each cell is **the best with both changes / the best before**, with the protocol as it stood shortly before `3b9cd0e`:
 
 | run | hit rate | home | public | precision | home | public | surest 5% |

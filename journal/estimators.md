@@ -1,60 +1,76 @@
 # Estimators: spies worth beating
 
 A privacy figure is only as good as the attack behind it. First-spy alone says that nearly every stem design gives 10%, the spies'
-share of first hops. Stronger estimators barely move that average, but they find the payments and the senders that are exposed.
+share of first hops. Stronger estimators barely move that average on single payments, but they find the keys that pay again and again.
 
-They get `Sightings` (shuffled, with meaningless payer numbers) and `Knowledge` (the graph with its latencies, which nodes are spies,
-the protocol's settings, and the *share* of black holes). Only `assessment.cpp` and `scoring.cpp` see the truth.
+## The problem
+
+The estimators of `75cfe4c` had the protocol's rules written into them: where stems go, when timers fire, how a fluff spreads. A prototype of the
+two-hop stem showed what that costs. They named 10.5% of its public senders, barely above the floor of 9.9%, while a script that knew the new routes named 12.7%.
+Every change to the relay made them weaker without a word, and a weaker estimator makes the relay look better.
+
+## They learn the protocol from a rehearsal
+
+The attacker has our code, so it [simulates a small network of its own](../lab/sim/rehearsal.hpp) and watches every hop. From the real run it gets only
+the sightings, the graph with its latencies, which nodes are spies, and when each node was down. Only the scoring sees the truth.
 
 | estimator | what it does |
 | --- | --- |
 | `first-spy` | The paper's: blames the first honest node to show the payment to a spy. |
 | `first-stem` | The first to show its stem; otherwise the first to announce it, less latency. |
-| `timing` | Finds where the fluff started, from the order and times of up to 32 reports and the graph within two links of each. Its weights are fitted to fluffs that the attacker rehearses on the same graph with the same settings. |
-| `bayes` | Walks back from the first stem sighting, or from the likely launchers, along every route that the rules allow. |
-| `embargo` | The same, but each route must explain the silence between the stem and the fluff, and who then launched it. |
-| `key-link` | Multiplies that evidence over a key's payments, counting one pinned route about once. |
+| `timing` | Finds the *launcher*, where the fluff started, from up to 32 reports and the graph within two links of each. Its weights are fitted to the rehearsal. |
+| `routes` | Pools a key's payments into the places where they [surfaced](../lab/estimators/surfacings.hpp). The rehearsal says [which routes](../lab/estimators/route_odds.hpp) lead to such a place, and it [walks those back](../lab/estimators/origins.hpp) to the nodes that explain them all. It uses second stems, late launches and [outages](../lab/estimators/uptime.hpp). |
 | `rivals` | Lets keys compete for nodes, by belief propagation, and takes each key's likeliest. |
 | `matching` | Gives no node two keys and blames the leftovers on a scapegoat, which is what the papers' precision rewards. |
-| `companions-…` | The last three again, after each payment has learnt its route from others that surfaced at the same place ([attack.md](attack.md)). |
-| `…-home`, `…-public` | Blame only one kind of node. The promise is made for each kind, so an attacker may care for one alone. |
+| `…-home`, `…-public` | Blame only one kind of node. On that kind's figures, this is as good as being told the sender's kind. |
+
+We considered two other ways to calibrate, and built neither. Payments sent by the spies' own nodes would change the run that is being measured, and would
+show only where a payment surfaced, not its route. A new hand-written model would go stale as the last one did.
 
 ## Measured
 
-Seed 1, one payment from each honest node, with the timers and routes as they stood when the simulator was first run. "Woven" is
-what became the default design, and "quick-textbook" is [the baseline](baseline.md). The first row has 14,000 nodes. The rest have 3,500, so about 450 public senders and ±2 points on their figure.
+Each figure is a hit rate in percent, from one run. With 400 to 600 senders of a kind, a figure moves by about 1.5 points from seed to seed.
 
-| scenario and design | first-spy | timing | bayes | embargo | best | best, public senders | best precision | surest 5%: first-spy / best |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| spies, woven (full size) | 9.9% | 0.0% | 10.5% | 10.6% | 10.7% | 14.4% | 10.2% | 43% / 87% |
-| black-holes, woven | 10.4% | 0.0% | 11.0% | 11.0% | 11.5% | 17.4% | 10.4% | 50% / 92% |
-| dropping-spies, woven | 11.7% | 2.1% | | 11.8% | 12.4% | 19.8% | 12.1% | 50% / 100% |
-| spies, textbook | 10.3% | 0.7% | 10.4% | 10.5% | 10.5% | 11.8% | 9.9% | 100% / 100% |
-| spies, diffusion | 40.1% | 55.4% | 55.4% | 55.4% | 61.0% | 56.2% | 59.3% | 100% / 100% |
-| black-holes, fixed 4 s embargo, woven's fluff | 19.3% | 21.8% | 23.7% | 28.7% | 28.8% | 28.9% | 27.8% | 100% / 100% |
-| the same with quick-textbook's fluff | 15.3% | 22.1% | | 24.1% | 24.8% | 24.2% | 24.8% | 100% / 100% |
-| the same with textbook's fluff | 13.4% | 6.0% | | 15.4% | 15.6% | 14.6% | 15.0% | 100% / 100% |
+**Against the prototype**, on 2,100 nodes. The *genie* is a script that is told the shape of each route, every launch and the sender's kind. Its figure is an
+expectation, so it is free of the luck of guessing one in 64.
 
-- paper.toml over seeds 1 to 10: first-spy has recall 0.101 and precision 0.062; the authors' simulator gives 0.099 and 0.056.
-- repeat-senders.toml with 1,400 nodes at 10 tx/s: against quick-textbook, first-spy unmasks 34% of repeat senders and `key-link` 74%.
-  Against woven's lasting first hop the best is 13%.
-- All of them together take 3 to 7 CPU seconds on 3,500 nodes, much of it rehearsing.
+| run | floor | these estimators | the genie |
+| --- | --- | --- | --- |
+| black-holes, home / public senders | 10.4 / 11.0 | 11.8 / 12.5 | 11.7 / 14.3 |
+| dropping-spies, home / public | 9.8 / 11.4 | 12.8 / 18.8 | 13.2 / 18.1 |
+| 400 home keys, 20 payments each | 14.5 | 16.6 | 16.3 |
+| the same, while spies fill slots and withhold, and a tenth of the public nodes restart | 10.0 | 20.3 | 20.7 |
+| 595 public keys, 10 payments each | 9.7 | 11.6 | 12.6 |
+| the same, while home nodes come and go | 9.7 | 12.7 | 13.2 |
 
-## What they found
+**Against the designs that the old estimators were written for**, as new / old, on black-holes.toml with 3,500 nodes and seed 7.
 
-- **Early relay timers give the origin away, even to spies that only listen.** If a stem is seen and no node behind it has fired
-  within a second, no relay stands behind it. That takes woven's surest 5% from 43% (`bayes`) to 84% (`embargo`).
-- **Public senders are easier than the average says.** Of a diffuser's 55 or so inbound peers only 8 are public, so an attacker who
-  wants only public senders names one time in eight the sender of a stem that ended at its first hop.
-- **Echoes show.** In dropping-spies the fluff was first heard from the origin for 2.1% of payments, and for 0.0% without echoes.
+| design | hit rate | home | public | precision | surest 5% |
+| --- | --- | --- | --- | --- | --- |
+| the stem of `75cfe4c` | 11.9 / 11.7 | 12.1 / 11.9 | 15.3 / 15.3 | 10.6 / 10.5 | 58 / 81 |
+| textbook | 12.5 / 12.7 | 13.6 / 13.6 | 11.3 / 11.1 | 11.8 / 11.9 | 100 / 100 |
+| diffusion | 57.0 / 56.7 | 62.7 / 63.0 | 49.2 / 51.3 | 55.2 / 55.3 | 100 / 100 |
+| no-stem | 100 / 99.9 | 100 / 100 | 100 / 99.8 | 100 / 99.9 | 100 / 100 |
+| textbook routes with a fixed embargo of 4 s (1,400 nodes) | 96.1 / 94.6 | 97.4 / 95.0 | 95.3 / 92.4 | 94.8 / 92.3 | 100 / 100 |
+| textbook, keys reused over 30 epochs (750 nodes) | 52.6 / 60.4 | 64.1 / 64.6 | 45.1 / 68.1 | 51.0 / 60.0 | 100 / 100 |
 
-## What did not help
+So they tie, without knowing any rule, except in two places. They are less sure which of the old stem's guesses are right. And they are weaker
+on public senders whose first hop changes in every epoch.
 
-- Rehearsing fluffs with every timer along the stem firing, and not one launch: at most 0.5 points on `timing`'s hit rate in any
-  row. It was taken out again. So was a smaller learning rate (0.1 for 0.25), which changed nothing.
-- A fixed embargo behind the textbook's slow fluff reaches only 15.6%. Probably the first hop, which fires a few tens of
-  milliseconds after the origin, is heard seconds before it.
-- `bayes` at first held an origin's own launch to be impossible under woven, and lost to first-spy on dropping-spies (11.0% for the
-  `embargo` variant against 11.7%). Nothing has zero weight now.
+On paper.toml over seeds 1 to 10, first-spy has recall 0.101 and precision 0.062; the authors' simulator gives 0.099 and 0.056.
 
-Learning pins from many stems came later, in [attack.md](attack.md). Not tried: learning which nodes are diffusers, and spies that send probes of their own.
+## What went wrong on the way
+
+- A stem and a launch at the same node were first counted as two clues, and their product named that node with false certainty.
+  The surest 5% were right 10% of the time. With one surfacing for each node, 54% were.
+- Route odds were first counted over all likely launchers. That allowed for a wrong launcher twice, and cost 1.4 points on diffusion.
+- Taking every body from a home node for a launch cost 3.5 points on diffusion, since most were answers to requests.
+- Averaging `timing`'s weights over its steps gained 1.3 points on diffusion. Tracing all 32 reports two links deep, and not 12, gained nothing.
+- Counting a key's return to an earlier place as new evidence gained nothing on the textbook, and was taken out.
+- The chance that a surfacing came by the key's main first hop is fixed at 0.7. From 0.125 to 0.9, `routes` moved by 1.5 points at most.
+
+## What they don't use
+
+- Links made after the load starts. A launcher that has redialled is traced back along its old links.
+- What one key's route says about another's. That was worth up to 2 points against pinned routes ([attack.md](attack.md)), which the relay no longer has.
+- Which nodes are black holes, and payments that spies could send as probes.

@@ -15,12 +15,12 @@ larkspur_module(sim adversary estimators judge peers watch)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")  # or a prefetch for writing is compiled as one for reading
   target_compile_options(sim PRIVATE -mprfchw)
 endif()
-if(NOT LARKSPUR_SANITIZE)  # sanitizers bring their own allocator
+if(NOT LARKSPUR_SANITIZE AND NOT LARKSPUR_STATIC)  # sanitizers bring their own allocator
   target_link_libraries(sim PUBLIC mimalloc)
   target_compile_definitions(sim PRIVATE LARKSPUR_MIMALLOC)
 endif()
 
-larkspur_module(testnet adversary link store Boost::json)
+larkspur_module(testnet sim link store Boost::json)
 larkspur_module(cluster testnet)
 
 if(LARKSPUR_STATIC)

@@ -5,7 +5,7 @@
 #include <atomic>
 #include <mutex>
 
-#include "lab/estimators/assessment.hpp"
+#include "lab/estimators/blinding.hpp"
 #include "lab/judge/record/record.hpp"
 #include "lab/scenario/plan/tx_directory.hpp"
 #include "larkspur/protocol/messages.hpp"
@@ -40,7 +40,7 @@ class SpyRing {
  private:
   struct File {
     std::mutex mutex;
-    std::vector<Sighting> stem;
+    std::vector<Sighting> stem, launches;
     std::vector<Sighting> fluff;  // the earliest, in order
   };
 

@@ -26,7 +26,7 @@ ExitStatus run(ClusterCommand options) {
     return fail(kBadUsage, fmt::format("--index: the hosts are numbered from 0 to {}", hosts->size() - 1));
   }
   options.run.overrides.push_back(fmt::format("network.machines={}", hosts->size()));
-  const auto scenario = load_scenario(options.run);
+  const auto scenario = load_real_scenario(options.run);
   if (!scenario) return fail(kBadUsage, scenario.error());
   if (const auto objection = objection_to_spanning(*scenario)) return fail(kBadUsage, *objection);
 

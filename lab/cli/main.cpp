@@ -11,6 +11,7 @@ int main(int argc, char** argv) {
 #ifndef LARKSPUR_STATIC
   add_dev_command(app, status);
   add_sim_command(app, status);
+  add_score_command(app, status);
   add_swarm_command(app, status);
   add_testnet_command(app, status);
   app.footer(R"(Examples:

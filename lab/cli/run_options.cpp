@@ -38,10 +38,14 @@ CLI::Option* add_scenario_options(CLI::App& command, RunOptions& options) {
   return command.add_option("FILE", options.file, "A scenario; docs/scenario-format.md has the keys");
 }
 
-void add_result_options(CLI::App& command, RunOptions& options) {
+void add_json_option(CLI::App& command, RunOptions& options) {
   command.add_option("--json", options.json, "Write the result here; - is standard output")
       ->type_name("FILE")
       ->check(check_writable);
+}
+
+void add_result_options(CLI::App& command, RunOptions& options) {
+  add_json_option(command, options);
   command.add_option("--html", options.html, "Write a self-contained report, with charts and replays")
       ->type_name("FILE")
       ->check(check_writable);
@@ -69,6 +73,14 @@ tl::expected<Scenario, std::string> load_scenario(const RunOptions& options, std
     return tl::unexpected(
         std::string("traitors, and spies that delay, can't be run yet: their attacks are not built"));
   return scenario;
+}
+
+tl::expected<Scenario, std::string> load_real_scenario(const RunOptions& options,
+                                                       std::string_view default_toml) {
+  auto scenario = load_scenario(options, default_toml);
+  if (!scenario || scenario->size_limit() == layout::kMaxSize) return scenario;
+  return tl::unexpected(fmt::format("{}: load.size: real nodes take {} bytes at most; only `sim` takes more",
+                                    options.file, layout::kMaxSize));
 }
 
 std::string replay_command(std::string_view subcommand, const RunOptions& options, std::uint64_t seed) {

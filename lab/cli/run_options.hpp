@@ -27,6 +27,7 @@ CLI::Option* add_run_options(CLI::App& command, RunOptions& options);
 // Its two halves.
 CLI::Option* add_scenario_options(CLI::App& command, RunOptions& options);
 void add_result_options(CLI::App& command, RunOptions& options);
+void add_json_option(CLI::App& command, RunOptions& options);
 // For the commands that simulate.
 void add_threads_option(CLI::App& command, unsigned& threads);
 CLI::Option* add_trace_option(CLI::App& command, std::optional<TxIndex>& trace);
@@ -34,6 +35,10 @@ CLI::Option* add_trace_option(CLI::App& command, std::optional<TxIndex>& trace);
 // The scenario with its overrides and seed. Without a FILE it is `default_toml`.
 tl::expected<Scenario, std::string> load_scenario(const RunOptions& options,
                                                   std::string_view default_toml = "");
+
+// The same, for real processes. It refuses what only the simulator can do.
+tl::expected<Scenario, std::string> load_real_scenario(const RunOptions& options,
+                                                       std::string_view default_toml = "");
 
 // A shell command that runs `subcommand` again with these options and this seed.
 std::string replay_command(std::string_view subcommand, const RunOptions& options, std::uint64_t seed);

@@ -1,4 +1,4 @@
-// `larkspur-lab sim FILE`: one run, or a sweep over a key and over seeds.
+// `larkspur-lab sim FILE`: one run, or a sweep over keys and over seeds.
 #include <fmt/format.h>
 
 #include "lab/cli/commands.hpp"
@@ -13,7 +13,7 @@ namespace {
 struct SimCommand {
   RunOptions run;
   SimOptions sim;
-  std::string sweep;
+  std::vector<std::string> sweeps;
   std::string seeds;
 };
 
@@ -44,20 +44,28 @@ std::vector<std::string> assignments_of(const std::string& sweep) {
 }
 
 struct Setting {
-  std::string assignment;  // empty without --sweep
+  std::string assignment;  // one for each --sweep, with "; " between them
   RunOptions run;
   Scenario scenario;
 };
 
-// All are read before any is run, so that a slip in the last costs no time.
+// Every combination of the sweeps' values. All are read before any is run, so that a slip in the last costs
+// no time.
 tl::expected<std::vector<Setting>, std::string> settings_of(const SimCommand& options) {
-  std::vector<Setting> settings;
-  for (const std::string& assignment : assignments_of(options.sweep)) {
-    RunOptions run = options.run;
-    if (!options.sweep.empty()) run.overrides.push_back(assignment);
-    const auto scenario = load_scenario(run);
+  std::vector<Setting> settings{{.run = options.run}};
+  for (const std::string& sweep : options.sweeps) {
+    for (const Setting& so_far : std::exchange(settings, {})) {
+      for (const std::string& assignment : assignments_of(sweep)) {
+        Setting& setting = settings.emplace_back(so_far);
+        setting.assignment += (so_far.assignment.empty() ? "" : "; ") + assignment;
+        setting.run.overrides.push_back(assignment);
+      }
+    }
+  }
+  for (Setting& setting : settings) {
+    const auto scenario = load_scenario(setting.run);
     if (!scenario) return tl::unexpected(scenario.error());
-    settings.push_back({assignment, run, *scenario});
+    setting.scenario = *scenario;
   }
   return settings;
 }
@@ -95,7 +103,7 @@ ExitStatus run(const SimCommand& options) {
     const auto seeds = SeedRange::parse(options.seeds);
     return seeds ? sweep(options, *settings, *seeds) : fail(kBadUsage, seeds.error());
   }
-  if (!options.sweep.empty()) return sweep(options, *settings, std::nullopt);
+  if (!options.sweeps.empty()) return sweep(options, *settings, std::nullopt);
   const Plan plan = make_plan(settings->front().scenario);
   const auto result = run_once(options.run, plan, options.sim);
   if (!result) return fail(kFailed, result.error());
@@ -116,7 +124,10 @@ void add_sim_command(CLI::App& app, ExitStatus& status) {
       command.add_option("--sightings", options->sim.sightings, "Export what the spies saw, as CSV")
           ->type_name("DIR");
   command
-      .add_option("--sweep", options->sweep, "Run once for each value; --json then writes a list of results")
+      .add_option(
+          "--sweep", options->sweeps,
+          "Run once for each value, and if given again, for each combination; --json then writes a list")
+      ->allow_extra_args(false)
       ->type_name("KEY=A,B,C")
       ->excludes(trace, sightings);
   command.add_option("--seeds", options->seeds, "Run once for each seed, and print means and ranges")

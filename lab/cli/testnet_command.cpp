@@ -53,7 +53,7 @@ std::optional<Scenario> demo_asked_for(const RunOptions& options) {
   if (!options.file.empty() || !options.html.empty()) return std::nullopt;
   const bool watched = ::isatty(STDOUT_FILENO) != 0 || options.json.empty();
   const Scenario demo = demo_scenario(usable_cores(), watched ? kWatchedDemoLasts : kUnwatchedDemoLasts);
-  const auto scenario = load_scenario(options, to_toml(demo));
+  const auto scenario = load_real_scenario(options, to_toml(demo));
   return scenario && suits_a_demo(*scenario) ? std::optional(*scenario) : std::nullopt;
 }
 
@@ -73,7 +73,7 @@ ExitStatus run(const TestnetCommand& options) {
   if (const auto demo = demo_asked_for(options.run)) return demonstrate(options, *demo);
   const auto began = Clock::now();
   const auto scenario =
-      load_scenario(options.run, to_toml(demo_scenario(usable_cores(), kUnwatchedDemoLasts)));
+      load_real_scenario(options.run, to_toml(demo_scenario(usable_cores(), kUnwatchedDemoLasts)));
   if (!scenario) return fail(kBadUsage, scenario.error());
   const Plan plan = make_plan(*scenario);
 

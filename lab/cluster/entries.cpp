@@ -32,7 +32,9 @@ void serialize(auto& archive, ChildProcess::Usage& it) {
   archive(it.cpu_seconds, it.waited_seconds, it.private_mib);
 }
 void serialize(auto& archive, Witnessed& it) { archive(it.what, it.node, it.tx, it.at, it.detail); }
-void serialize(auto& archive, Sighting& it) { archive(it.at, it.spy, it.from, it.phase, it.passed_to); }
+void serialize(auto& archive, Sighting& it) {
+  archive(it.at, it.spy, it.from, it.phase, it.passed_to, it.launch);
+}
 void serialize(auto& archive, Conditions& it) {
   archive(it.home_nodes, it.public_nodes, it.link_lateness, it.wallet_lateness, it.live_lag, it.disk_sync,
           it.busy, it.watched_live, it.examined, it.lab_cpu_seconds, it.seconds);

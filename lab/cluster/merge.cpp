@@ -4,8 +4,10 @@
 #include <oneapi/tbb/parallel_for.h>
 
 #include "lab/adversary/spy_ring.hpp"
+#include "lab/estimators/assessment.hpp"
 #include "lab/judge/judge.hpp"
 #include "lab/judge/record/details.hpp"
+#include "lab/sim/rehearsal.hpp"
 #include "lab/testnet/clients/sent_transactions.hpp"
 #include "lab/testnet/machine/stopwatch.hpp"
 
@@ -52,7 +54,7 @@ class Merger {
     plan_.faults = FaultSchedule(std::move(faults), plan_.nodes.size());
     conditions.presumed_submitted = presume_submissions();
     take_pools();
-    if (spies_.exists()) record_.privacy = assess_privacy(plan_, spies_.log(record_));
+    if (spies_.exists()) record_.privacy = assess_privacy(plan_, spies_.log(record_), rehearse(plan_));
 
     Result result = judge(plan_, record_);
     if (details) result.details = find_details(plan_, record_);

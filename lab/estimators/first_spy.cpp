@@ -35,11 +35,12 @@ std::vector<Report> reports(const Knowledge& knowledge, std::span<const Sighting
     if (sighting.phase != phase || knowledge.nodes[sighting.from].spy) continue;
     all.push_back({sighting.from,
                    to_seconds(sighting.at) - knowledge.link(sighting.from, sighting.spy).latency,
-                   sighting.spy});
+                   sighting.spy, sighting.launch});
   }
   std::ranges::stable_sort(all, {}, &Report::at);
   for (const Report& report : all) {
-    if (std::ranges::count(earliest, report.from, &Report::from) == 0) earliest.push_back(report);
+    const auto known = std::ranges::find(earliest, report.from, &Report::from);
+    (known == earliest.end() ? earliest.emplace_back(report) : *known).launch |= report.launch;
   }
   return earliest;
 }

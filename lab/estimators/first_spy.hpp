@@ -17,6 +17,7 @@ struct Report {
   NodeIndex from = 0;
   double at = 0;
   NodeIndex spy = 0;
+  bool launch = false;  // some spy saw it start a fluff
 };
 
 // The earliest report of each suspect in one phase, earliest first.

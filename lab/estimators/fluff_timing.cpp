@@ -1,187 +1,188 @@
 #include "lab/estimators/fluff_timing.hpp"
 
+#include <oneapi/tbb/enumerable_thread_specific.h>
 #include <oneapi/tbb/parallel_for.h>
 
-#include <algorithm>
-
-#include "lab/estimators/fluff_rehearsal.hpp"
+#include <bit>
 
 namespace larkspur::lab {
 namespace {
 
 // A clue's class: the suspect's kind, its path to the reporter, the report's rank, and its time. The paths
-// are none, one link of either direction, and two links of any directions by a middle node of either kind.
-constexpr std::uint32_t kPaths = 1 + 2 + 8, kRanks = 6, kTimes = 16;
-constexpr std::uint32_t kFirstClueWeight = 2;  // after one bias for each kind
-constexpr std::size_t kWeights = kFirstClueWeight + 2 * kPaths * kRanks * kTimes + 2 * kPaths;
+// are none, none with a launch, one link of either direction, and two links of any directions by a middle
+// node of either kind.
+constexpr std::uint32_t kOneLink = 2, kTwoLinks = 4, kPaths = kTwoLinks + 8, kRanks = 6, kTimes = 16;
+// Suspects without any clue differ by their kind, and by whether they dial a spy. Each group has a weight.
+constexpr std::uint32_t kGroups = 4;
+constexpr std::uint32_t kClueClasses = 2 * kPaths * kRanks * kTimes;
+constexpr std::size_t kWeights = kGroups + kClueClasses + 2 * kPaths;
 constexpr std::size_t kReportsTracedTwice = 12;
-constexpr std::size_t kLikeliestOfEachKind = 12;
-constexpr std::size_t kMostRehearsals = 6000;
+constexpr std::size_t kLaunchersKept = 12;
+constexpr std::size_t kPasses = 2;
 constexpr float kLearningRate = 0.25F;
 
 // Each class also shares a weight with all of its kind and path, so that rare classes learn from common ones.
 std::uint32_t shared_weight(std::uint32_t weight) {
-  return kFirstClueWeight + 2 * kPaths * kRanks * kTimes + (weight - kFirstClueWeight) / (kRanks * kTimes);
+  return kGroups + kClueClasses + (weight - kGroups) / (kRanks * kTimes);
 }
 
-double mean_seconds(const Delay& delay) {
-  return to_seconds(delay.least + delay.spread / 2 + delay.exponential_mean);
+std::vector<Report> earliest_fluff(const Knowledge& knowledge, const SeenTransaction& seen) {
+  std::vector<Report> heard = reports(knowledge, seen.sightings, Phase::kFluff);
+  heard.resize(std::min(heard.size(), kFluffSightingsKept));
+  return heard;
 }
 
-// A peer that was offered the transaction has it after three trips over the link, and a pushed one after one.
-bool looks_echoed(const Knowledge& knowledge, NodeIndex node, std::span<const Report> reports) {
-  const auto own = std::ranges::find(reports, node, &Report::from);
-  return own != reports.end() &&
-         std::ranges::none_of(knowledge.nodes[node].side(true), [&](const KnownLink& link) {
-           const auto peers = std::ranges::find(reports, link.peer, &Report::from);
-           return peers != reports.end() && peers->at < own->at + 2.5 * link.latency;
-         });
-}
-
-}  // namespace
-
-double LauncherOdds::of(NodeIndex node, NodeKind kind) const {
-  const auto found = std::ranges::find(likeliest, node, &Entry::node);
-  return found == likeliest.end() ? others[kind] : found->likelihood;
-}
-
-FluffTiming::FluffTiming(const Knowledge& knowledge)
-    : knowledge_(knowledge),
-      time_step_(0.015 + mean_seconds(knowledge.settings.inbound_delay) / 40),
-      weights_(kWeights) {
-  for (const NodeIndex node : knowledge.suspects) suspects_[knowledge.nodes[node].kind].push_back(node);
-
-  std::vector<std::pair<NodeIndex, std::vector<Report>>> rehearsals(
-      std::min(kMostRehearsals, 4 * knowledge.suspects.size()));
-  tbb::parallel_for(std::size_t{0}, rehearsals.size(), [&](std::size_t index) {
-    Random random = rehearsal_random('f', index);
-    const auto& of_kind =
-        suspects_.values[index % 2].empty() ? knowledge.suspects : suspects_.values[index % 2];
-    const NodeIndex launcher = of_kind[random.below(of_kind.size())];
-    rehearsals[index] = {launcher,
-                         reports(knowledge, rehearse_fluff(knowledge, launcher, random), Phase::kFluff)};
-  });
-  std::vector<float> squared_gradients(kWeights, 0.05F);
-  for (const auto& [launcher, heard] : rehearsals) {
-    if (heard.empty()) continue;
-    lags_.push_back(heard[0].at);
-    learn(heard, launcher, squared_gradients);
+// The classes of times span about twice the usual time from the first report to the last.
+double time_step_of(const Lessons& lessons) {
+  constexpr double kLeastStep = 0.005;
+  std::vector<double> spans{0};
+  for (const SeenTransaction& seen : lessons.sightings) {
+    const std::vector<Report> heard = earliest_fluff(lessons.knowledge, seen);
+    if (!heard.empty()) spans.push_back(heard.back().at - heard.front().at);
   }
-  if (lags_.empty()) lags_.push_back(0);
+  std::ranges::sort(spans);
+  return std::max(kLeastStep, 2 * spans[spans.size() / 2] / kTimes);
 }
 
-void FluffTiming::find_clues(std::span<const Report> reports, std::vector<Clue>& clues) const {
-  clues.clear();
-  const auto per_step = static_cast<float>(1 / time_step_);
-  for (std::size_t rank = 0; rank < reports.size(); ++rank) {
-    const NodeIndex reporter = reports[rank].from;
-    const auto rank_class = std::min<std::uint32_t>(kRanks - 1, std::bit_width(rank));
-    const auto since_first = static_cast<float>(reports[rank].at - reports[0].at);
-    const auto add = [&](NodeIndex node, std::uint32_t path, float latency) {
-      if (knowledge_.nodes[node].spy) return;
-      const auto time =
-          static_cast<std::uint32_t>(std::clamp((since_first - latency) * per_step + 6.F, 0.F, kTimes - 1.F));
-      const auto kind = static_cast<std::uint32_t>(knowledge_.nodes[node].kind);
-      clues.push_back(
-          {node, kFirstClueWeight + ((kind * kPaths + path) * kRanks + rank_class) * kTimes + time});
-    };
-    add(reporter, 0, 0);
-    for (const KnownLink& near : knowledge_.nodes[reporter].links) {
-      const KnownNode& middle = knowledge_.nodes[near.peer];
-      add(near.peer, 1 + near.outbound, near.latency);
-      if (middle.spy || rank >= kReportsTracedTwice) continue;
-      const std::uint32_t first_leg = 3 + 4 * near.outbound + 2 * (middle.kind == NodeKind::kHome);
-      for (const KnownLink& far : middle.links) {
-        if (far.peer != reporter) add(far.peer, first_leg + far.outbound, near.latency + far.latency);
+// Weighs every suspect on one graph as the launcher of one fluff after another.
+class Scales {
+ public:
+  Scales(const Knowledge& knowledge, const std::vector<float>& weights, double time_step)
+      : knowledge_(knowledge),
+        weights_(weights),
+        per_step_(static_cast<float>(1 / time_step)),
+        group_(knowledge.nodes.size(), kGroups),
+        chance_(knowledge.nodes.size()) {
+    for (const NodeIndex node : knowledge.suspects) {
+      group_[node] = 2 * static_cast<int>(knowledge.nodes[node].kind) + dials_a_spy(knowledge, node);
+      ++members_[group_[node]];
+    }
+  }
+
+  void weigh(std::span<const Report> reports) {
+    for (const NodeIndex node : touched_) chance_[node] = 0;
+    touched_.clear();
+    find_clues(reports);
+    for (const Clue& clue : clues_) {
+      float& score = chance_[clue.node];
+      if (score == 0) touched_.push_back(clue.node);
+      score += weights_[clue.weight] + weights_[shared_weight(clue.weight)];
+      if (score == 0) score = std::numeric_limits<float>::min();  // still marks it as touched
+    }
+    std::array<double, kGroups> untouched = members_;
+    group_chance_ = {};
+    for (const NodeIndex node : touched_) {
+      chance_[node] = std::exp(std::clamp(chance_[node] + weights_[group_[node]], -40.F, 60.F));
+      group_chance_[group_[node]] += chance_[node];
+      --untouched[group_[node]];
+    }
+    double total = 0;
+    for (std::size_t group = 0; group < kGroups; ++group)
+      total += group_chance_[group] += untouched[group] * std::exp(weights_[group]);
+    for (double& chance : group_chance_) chance /= total;
+    for (const NodeIndex node : touched_) chance_[node] = static_cast<float>(chance_[node] / total);
+  }
+
+  Candidates likeliest() {
+    const auto kept = std::span(touched_).first(std::min(touched_.size(), kLaunchersKept));
+    std::ranges::partial_sort(touched_, touched_.begin() + std::ssize(kept), std::greater(),
+                              [&](NodeIndex node) { return std::pair(chance_[node], node); });
+    Candidates launchers;
+    for (const NodeIndex node : kept) launchers.push_back({node, chance_[node]});
+    return launchers;
+  }
+
+  // How each weight should move to make this the likelier launcher.
+  std::vector<float> gradients(NodeIndex launcher) const {
+    std::vector<float> gradients(kWeights);
+    for (std::size_t group = 0; group < kGroups; ++group)
+      gradients[group] = static_cast<float>((group_[launcher] == group) - group_chance_[group]);
+    for (const Clue& clue : clues_) {
+      const float error = static_cast<float>(clue.node == launcher) - chance_[clue.node];
+      gradients[clue.weight] += error;
+      gradients[shared_weight(clue.weight)] += error;
+    }
+    return gradients;
+  }
+
+ private:
+  struct Clue {
+    NodeIndex node = 0;
+    std::uint32_t weight = 0;  // its place among the weights
+  };
+
+  void find_clues(std::span<const Report> reports) {
+    constexpr float kTimesBeforeZero = 6;
+    clues_.clear();
+    for (std::size_t rank = 0; rank < reports.size(); ++rank) {
+      const NodeIndex reporter = reports[rank].from;
+      const auto rank_class = std::min<std::uint32_t>(kRanks - 1, std::bit_width(rank));
+      const auto since_first = static_cast<float>(reports[rank].at - reports[0].at);
+      const auto add = [&](NodeIndex node, std::uint32_t path, float latency) {
+        if (group_[node] == kGroups) return;
+        const auto time = static_cast<std::uint32_t>(
+            std::clamp((since_first - latency) * per_step_ + kTimesBeforeZero, 0.F, kTimes - 1.F));
+        const std::uint32_t kind = group_[node] / 2;
+        clues_.push_back({node, kGroups + ((kind * kPaths + path) * kRanks + rank_class) * kTimes + time});
+      };
+      add(reporter, reports[rank].launch, 0);
+      for (const KnownLink& near : knowledge_.nodes[reporter].links) {
+        add(near.peer, kOneLink + near.outbound, near.latency);
+        if (group_[near.peer] == kGroups || rank >= kReportsTracedTwice) continue;
+        const std::uint32_t first_leg = kTwoLinks + 4 * near.outbound + 2 * (group_[near.peer] / 2);
+        for (const KnownLink& far : knowledge_.nodes[near.peer].links) {
+          if (far.peer != reporter) add(far.peer, first_leg + far.outbound, near.latency + far.latency);
+        }
       }
     }
   }
+
+  const Knowledge& knowledge_;
+  const std::vector<float>& weights_;
+  float per_step_;
+  std::vector<std::uint8_t> group_;  // by node; kGroups for a spy
+  std::array<double, kGroups> members_{}, group_chance_{};
+  std::vector<Clue> clues_;
+  std::vector<NodeIndex> touched_;  // the nodes that have a clue
+  std::vector<float> chance_;       // by node, and 0 for the others
+};
+
+}  // namespace
+
+bool dials_a_spy(const Knowledge& knowledge, NodeIndex node) {
+  return std::ranges::any_of(knowledge.nodes[node].side(true),
+                             [&](const KnownLink& link) { return knowledge.nodes[link.peer].spy; });
 }
 
-FluffTiming::Scratch& FluffTiming::weigh(std::span<const Report> reports) const {
-  Scratch& scratch = scratch_.local();
-  scratch.likelihood.resize(knowledge_.nodes.size());
-  for (const NodeIndex node : scratch.touched) scratch.likelihood[node] = 0;
-  scratch.touched.clear();
-  find_clues(reports, scratch.clues);
-  for (const Clue& clue : scratch.clues) {
-    float& score = scratch.likelihood[clue.node];
-    if (score == 0) scratch.touched.push_back(clue.node);
-    score += weights_[clue.weight] + weights_[shared_weight(clue.weight)];
-    if (score == 0) score = std::numeric_limits<float>::min();  // still marks it as touched
-  }
-
-  for (const NodeKind kind : kNodeKinds) {
-    scratch.untouched[kind] = std::exp(weights_[static_cast<std::size_t>(kind)]);
-    scratch.total[kind] = scratch.untouched[kind] * static_cast<double>(suspects_[kind].size());
-  }
-  for (const NodeIndex node : scratch.touched) {
-    const NodeKind kind = knowledge_.nodes[node].kind;
-    float& score = scratch.likelihood[node];
-    score = static_cast<float>(scratch.untouched[kind]) * std::exp(std::clamp(score, -15.F, 50.F));
-    scratch.total[kind] += score - scratch.untouched[kind];
-  }
-  return scratch;
-}
-
-// One step of AdaGrad. Rehearsals start at each kind equally often, which the priors here allow for.
-void FluffTiming::learn(std::span<const Report> reports, NodeIndex launcher,
-                        std::vector<float>& squared_gradients) {
-  const Scratch& scratch = weigh(reports);
-  ByKind<double> prior;
-  double evidence = 0;
-  for (const NodeKind kind : kNodeKinds) {
-    prior[kind] = 1 / std::max(1.0, static_cast<double>(suspects_[kind].size()));
-    evidence += prior[kind] * scratch.total[kind];
-  }
-
-  std::vector<double> gradients(kWeights);
-  for (const NodeKind kind : kNodeKinds) {
-    gradients[static_cast<std::size_t>(kind)] =
-        (knowledge_.nodes[launcher].kind == kind) - prior[kind] * scratch.total[kind] / evidence;
-    prior[kind] /= evidence;
-  }
-  for (const Clue& clue : scratch.clues) {
-    const double error =
-        (clue.node == launcher) - prior[knowledge_.nodes[clue.node].kind] * scratch.likelihood[clue.node];
-    gradients[clue.weight] += error;
-    gradients[shared_weight(clue.weight)] += error;
-  }
-  for (std::size_t index = 0; index < kWeights; ++index) {
-    const auto gradient = static_cast<float>(gradients[index]);
-    squared_gradients[index] += gradient * gradient;
-    weights_[index] += kLearningRate * gradient / std::sqrt(squared_gradients[index]);
-  }
-}
-
-LauncherOdds FluffTiming::launcher(std::span<const Report> reports) const {
-  const Scratch& scratch = weigh(reports);
-  LauncherOdds odds{.total = 0};
-  for (const NodeKind kind : kNodeKinds) {
-    std::vector<LauncherOdds::Entry> entries;
-    for (const NodeIndex node : scratch.touched) {
-      if (knowledge_.nodes[node].kind == kind) entries.push_back({node, scratch.likelihood[node]});
+// AdaGrad. The weights that are kept are a mean over its steps, in which later steps count for more.
+FluffTiming::FluffTiming(const Lessons& lessons) : time_step_(time_step_of(lessons)), weights_(kWeights) {
+  std::vector<float> latest(kWeights), squared_gradients(kWeights, 0.05F);
+  Scales scales(lessons.knowledge, latest, time_step_);
+  float steps = 0;
+  for (std::size_t turn = 0; turn < kPasses * lessons.routes.size(); ++turn) {
+    const std::size_t tx = turn % lessons.routes.size();
+    const NodeIndex launcher = lessons.routes[tx].launcher;
+    const std::vector<Report> heard = earliest_fluff(lessons.knowledge, lessons.sightings[tx]);
+    if (launcher == kNoNode || lessons.knowledge.nodes[launcher].spy || heard.empty()) continue;
+    scales.weigh(heard);
+    const std::vector<float> gradients = scales.gradients(launcher);
+    const float share_of_mean = 2 / (++steps + 1);
+    for (std::size_t index = 0; index < kWeights; ++index) {
+      squared_gradients[index] += gradients[index] * gradients[index];
+      latest[index] += kLearningRate * gradients[index] / std::sqrt(squared_gradients[index]);
+      weights_[index] += share_of_mean * (latest[index] - weights_[index]);
     }
-    const std::size_t kept = std::min(entries.size(), kLikeliestOfEachKind);
-    std::ranges::partial_sort(entries, entries.begin() + std::ptrdiff_t(kept), std::greater(),
-                              &LauncherOdds::Entry::likelihood);
-    double rest = scratch.total[kind];
-    for (LauncherOdds::Entry entry : std::span(entries).first(kept)) {
-      entry.echoed = looks_echoed(knowledge_, entry.node, reports);
-      odds.likeliest.push_back(entry);
-      rest -= entry.likelihood;
-    }
-    odds.others[kind] =
-        std::max(0.0, rest) / std::max(1.0, static_cast<double>(suspects_[kind].size() - kept));
-    odds.total += scratch.total[kind];
   }
-  return odds;
 }
 
-Guess blame_launcher(const Knowledge& knowledge, const LauncherOdds& odds) {
-  if (odds.likeliest.empty()) return {knowledge.suspects.front()};
-  const LauncherOdds::Entry best = std::ranges::max(odds.likeliest, {}, &LauncherOdds::Entry::likelihood);
-  return {best.node, best.likelihood / odds.total};
+std::vector<Candidates> FluffTiming::launchers(const Knowledge& knowledge, const Sightings& sightings) const {
+  std::vector<Candidates> launchers(sightings.size());
+  tbb::enumerable_thread_specific<Scales> scales(Scales(knowledge, weights_, time_step_));
+  tbb::parallel_for(std::size_t{0}, sightings.size(), [&](std::size_t tx) {
+    scales.local().weigh(earliest_fluff(knowledge, sightings[tx]));
+    launchers[tx] = scales.local().likeliest();
+  });
+  return launchers;
 }
 
 }  // namespace larkspur::lab

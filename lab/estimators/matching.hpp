@@ -1,14 +1,17 @@
 // A node's wallet has one key, so keys compete for nodes: a maximum-weight matching, found approximately.
 #pragma once
 
-#include "lab/estimators/origins.hpp"
+#include <optional>
+
+#include "lab/estimators/knowledge.hpp"
 
 namespace larkspur::lab {
 
-// For each key, the chance of each node once the other keys' claims on it are allowed for (belief
-// propagation).
-using Beliefs = std::vector<std::vector<Origin>>;
-Beliefs weigh_claims(const Knowledge& knowledge, const std::vector<Origins>& keys);
+// For each key, the nodes that may own it.
+using Beliefs = std::vector<Candidates>;
+
+// The same, once the other keys' claims on each node are allowed for (belief propagation).
+Beliefs weigh_claims(const Knowledge& knowledge, const Beliefs& priors);
 
 // Each key's likeliest node, which is best for the hit rate. With `only`, the attacker cares for senders of
 // that kind alone, and blames no other.

@@ -6,9 +6,17 @@
 #include <string>
 #include <vector>
 
+#include "lab/estimators/knowledge.hpp"
 #include "lab/estimators/sightings.hpp"
 
 namespace larkspur::lab {
+
+// A 95% confidence interval. One sender's payments are mostly named together or not at all, so it treats each
+// sender as one trial. It covers the luck of which nodes sent on this network, and not that of the network.
+struct Interval {
+  double low = 0;
+  double high = 1;
+};
 
 // A figure is missing when the run has no such senders.
 struct PrivacyFigures {
@@ -22,20 +30,22 @@ struct PrivacyFigures {
     double right = 0;          // the share of those that name the source
   };
   std::vector<Point> curve;
+  std::map<std::string_view, Interval> intervals;  // by the figure's name
 };
 
 struct NamedFigure {
   std::string_view name;
   std::optional<double> PrivacyFigures::* figure;
-  bool promised;  // to stay under 20%
+  bool promised;                   // to stay under 20%
+  std::optional<NodeKind> only{};  // the kind of sender that it is about
 };
 inline constexpr NamedFigure kPrivacyFigures[] = {
     {"hit_rate", &PrivacyFigures::hit_rate, true},
-    {"hit_rate_home", &PrivacyFigures::hit_rate_home, true},
-    {"hit_rate_public", &PrivacyFigures::hit_rate_public, true},
+    {"hit_rate_home", &PrivacyFigures::hit_rate_home, true, NodeKind::kHome},
+    {"hit_rate_public", &PrivacyFigures::hit_rate_public, true, NodeKind::kPublic},
     {"precision", &PrivacyFigures::precision, true},
-    {"precision_home", &PrivacyFigures::precision_home, true},
-    {"precision_public", &PrivacyFigures::precision_public, true},
+    {"precision_home", &PrivacyFigures::precision_home, true, NodeKind::kHome},
+    {"precision_public", &PrivacyFigures::precision_public, true, NodeKind::kPublic},
     {"surest_5", &PrivacyFigures::surest_5, false},
     {"senders_unmasked", &PrivacyFigures::senders_unmasked, false},
 };
@@ -51,6 +61,16 @@ struct Privacy {
   std::size_t senders = 0;  // honest nodes that had a transaction acknowledged
   PrivacyFigures best;      // for each figure, the highest of any estimator
   std::map<std::string, PrivacyFigures> estimators;
+  ByKind<std::size_t> senders_of;
+  // If some senders' own nodes went down: `best` for the others, whom the promise covers, and for those.
+  struct ByUptime {
+    PrivacyFigures stayed_up, went_down;
+    std::size_t senders_down = 0;
+  };
+  std::optional<ByUptime> by_uptime;
+  // Its hit rates are the shares of senders whose first hop is a spy. No stem that spies can read does
+  // better.
+  PrivacyFigures floor;
   std::string accuser;                        // the estimator with the highest hit rate
   std::map<TxIndex, Accusation> accusations;  // and its guesses
 };

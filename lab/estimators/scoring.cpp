@@ -1,7 +1,6 @@
 #include "lab/estimators/scoring.hpp"
 
-#include <algorithm>
-#include <numeric>
+#include <set>
 
 namespace larkspur::lab {
 namespace {
@@ -9,80 +8,150 @@ namespace {
 constexpr std::size_t kCurvePercents[] = {1, 2, 5, 10, 15, 20, 30, 40, 50, 75, 100};
 constexpr std::size_t kRepeatSender = 5;
 
+// A mean of values from 0 to 1, each of which belongs to a sender.
 class Mean {
  public:
-  void add(double value) { sum_ += value, ++count_; }
-  std::optional<double> value() const { return count_ > 0 ? std::optional(sum_ / count_) : std::nullopt; }
+  void add(NodeIndex sender, double value) {
+    sum_ += value;
+    ++count_;
+    squared_counts_ += 2 * counts_[sender]++ + 1;
+  }
+  double value() const { return count_ > 0 ? sum_ / count_ : 0; }
+
+  void write(PrivacyFigures& figures, std::optional<double> PrivacyFigures::* figure) const {
+    if (count_ == 0) return;
+    figures.*figure = value();
+    figures.intervals[std::ranges::find(kPrivacyFigures, figure, &NamedFigure::figure)->name] = interval();
+  }
 
  private:
-  double sum_ = 0;
-  double count_ = 0;
+  // Wilson's, for Kish's effective number of senders.
+  Interval interval() const {
+    constexpr double kDeviations = 1.96;
+    const double senders = count_ * count_ / squared_counts_;
+    const double doubt = kDeviations * kDeviations / senders;
+    const double middle = value() + doubt / 2;
+    const double reach = std::sqrt(doubt * (value() * (1 - value()) + doubt / 4));
+    return {std::max(0.0, (middle - reach) / (1 + doubt)), std::min(1.0, (middle + reach) / (1 + doubt))};
+  }
+
+  double sum_ = 0, count_ = 0, squared_counts_ = 0;
+  std::map<NodeIndex, double> counts_;
 };
 
-struct Sender {
-  NodeKind kind = NodeKind::kPublic;
-  std::size_t sent = 0;
-  std::map<NodeIndex, std::pair<double, double>>
-      votes;  // for each node blamed: how often, and how confidently
+// One estimator's guesses, and the transactions that the figures are about.
+struct Exam {
+  std::span<const Guess> guesses;
+  std::span<const TrueSource> truth;
+  std::vector<std::size_t> counted;
+
+  bool right(std::size_t tx) const { return guesses[tx].source == truth[tx].node; }
 };
 
-void add_curve(std::span<const Guess> guesses, std::span<const Source> truth, PrivacyFigures& figures) {
-  std::vector<std::size_t> order(guesses.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::stable_sort(order, std::greater(), [&](std::size_t tx) { return guesses[tx].confidence; });
+void add_hit_rates(const Exam& exam, PrivacyFigures& figures) {
+  Mean all;
+  ByKind<Mean> of_kind;
+  for (const std::size_t tx : exam.counted) {
+    for (Mean* mean : {&all, &of_kind[exam.truth[tx].kind]}) mean->add(exam.truth[tx].node, exam.right(tx));
+  }
+  all.write(figures, &PrivacyFigures::hit_rate);
+  of_kind[NodeKind::kHome].write(figures, &PrivacyFigures::hit_rate_home);
+  of_kind[NodeKind::kPublic].write(figures, &PrivacyFigures::hit_rate_public);
+}
+
+void add_precisions(const Exam& exam, PrivacyFigures& figures) {
+  std::map<NodeIndex, double> blamed;
+  for (const Guess& guess : exam.guesses) ++blamed[guess.source];
+  std::map<std::pair<NodeIndex, NodeKind>, double> deserved;
+  for (const std::size_t tx : exam.counted)
+    deserved[{exam.truth[tx].node, exam.truth[tx].kind}] += exam.right(tx);
+  Mean all;
+  ByKind<Mean> of_kind;
+  for (const auto& [sender, hits] : deserved) {
+    for (Mean* mean : {&all, &of_kind[sender.second]})
+      mean->add(sender.first, hits / std::max(1.0, blamed[sender.first]));
+  }
+  all.write(figures, &PrivacyFigures::precision);
+  of_kind[NodeKind::kHome].write(figures, &PrivacyFigures::precision_home);
+  of_kind[NodeKind::kPublic].write(figures, &PrivacyFigures::precision_public);
+}
+
+void add_unmasked(const Exam& exam, PrivacyFigures& figures) {
+  std::map<std::pair<NodeIndex, std::uint32_t>, std::vector<Guess>> keys;
+  for (const std::size_t tx : exam.counted)
+    keys[{exam.truth[tx].node, exam.truth[tx].key}].push_back(exam.guesses[tx]);
+  Mean unmasked;
+  for (const auto& [key, guesses] : keys) {
+    if (guesses.size() < kRepeatSender) continue;
+    std::map<NodeIndex, std::pair<double, double>> votes;  // for each node: how often, and how confidently
+    for (const Guess& guess : guesses) {
+      ++votes[guess.source].first;
+      votes[guess.source].second += guess.confidence;
+    }
+    const auto winner = std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; });
+    unmasked.add(key.first, winner->first == key.first);
+  }
+  unmasked.write(figures, &PrivacyFigures::senders_unmasked);
+}
+
+void add_curve(const Exam& exam, PrivacyFigures& figures) {
+  std::vector<std::size_t> order = exam.counted;
+  std::ranges::stable_sort(order, std::greater(),
+                           [&](std::size_t tx) { return exam.guesses[tx].confidence; });
   Mean right;
   std::size_t taken = 0;
   for (const std::size_t percent : kCurvePercents) {
     for (; 100 * taken < percent * order.size(); ++taken)
-      right.add(guesses[order[taken]].source == truth[order[taken]].node);
-    figures.curve.push_back({static_cast<double>(percent) / 100, right.value().value_or(0)});
-    if (percent == 5) figures.surest_5 = right.value();
+      right.add(exam.truth[order[taken]].node, exam.right(order[taken]));
+    figures.curve.push_back({static_cast<double>(percent) / 100, right.value()});
+    if (percent == 5) right.write(figures, &PrivacyFigures::surest_5);
   }
 }
 
 }  // namespace
 
-PrivacyFigures score(std::span<const Guess> guesses, std::span<const Source> truth) {
-  std::map<NodeIndex, Sender> senders;
-  std::map<NodeIndex, double> blamed;
-  Mean hits, precision, unmasked;
-  ByKind<Mean> hits_of, precision_of;
-  for (std::size_t tx = 0; tx < guesses.size(); ++tx) {
-    Sender& sender = senders.try_emplace(truth[tx].node, Sender{truth[tx].kind}).first->second;
-    ++sender.sent;
-    auto& [votes, confidence] = sender.votes[guesses[tx].source];
-    ++votes;
-    confidence += guesses[tx].confidence;
-    ++blamed[guesses[tx].source];
-    for (Mean* mean : {&hits, &hits_of[sender.kind]}) mean->add(guesses[tx].source == truth[tx].node);
+PrivacyFigures score(std::span<const Guess> guesses, std::span<const TrueSource> truth,
+                     std::optional<bool> went_down) {
+  Exam exam{guesses, truth};
+  for (std::size_t tx = 0; tx < truth.size(); ++tx) {
+    if (!went_down || truth[tx].went_down == *went_down) exam.counted.push_back(tx);
   }
-  for (const auto& [node, sender] : senders) {
-    const auto own = sender.votes.find(node);
-    const double share = own == sender.votes.end() ? 0 : own->second.first / blamed[node];
-    for (Mean* mean : {&precision, &precision_of[sender.kind]}) mean->add(share);
-    if (sender.sent < kRepeatSender) continue;
-    unmasked.add(std::ranges::max_element(sender.votes, {}, [](const auto& vote) { return vote.second; }) ==
-                 own);
-  }
-
-  PrivacyFigures figures{.hit_rate = hits.value(),
-                         .hit_rate_home = hits_of[NodeKind::kHome].value(),
-                         .hit_rate_public = hits_of[NodeKind::kPublic].value(),
-                         .precision = precision.value(),
-                         .precision_home = precision_of[NodeKind::kHome].value(),
-                         .precision_public = precision_of[NodeKind::kPublic].value(),
-                         .senders_unmasked = unmasked.value()};
-  add_curve(guesses, truth, figures);
+  PrivacyFigures figures;
+  for (const auto add : {add_hit_rates, add_precisions, add_unmasked, add_curve}) add(exam, figures);
   return figures;
 }
 
 void keep_best(PrivacyFigures& best, const PrivacyFigures& other) {
-  for (const NamedFigure& named : kPrivacyFigures)
-    best.*named.figure = std::max(best.*named.figure, other.*named.figure);
+  for (const NamedFigure& named : kPrivacyFigures) {
+    if (other.*named.figure <= best.*named.figure) continue;
+    best.*named.figure = other.*named.figure;
+    if (other.intervals.contains(named.name)) best.intervals[named.name] = other.intervals.at(named.name);
+  }
   if (best.curve.empty()) best.curve = other.curve;
   for (std::size_t point = 0; point < other.curve.size(); ++point) {
     best.curve[point].right = std::max(best.curve[point].right, other.curve[point].right);
   }
+}
+
+Privacy score_all(const GuessesByEstimator& guesses, std::span<const TrueSource> truth) {
+  Privacy privacy;
+  std::set<NodeIndex> senders;
+  for (const TrueSource& source : truth) {
+    if (!senders.insert(source.node).second) continue;
+    ++privacy.senders;
+    ++privacy.senders_of[source.kind];
+    if (source.went_down && !privacy.by_uptime) privacy.by_uptime = Privacy::ByUptime{};
+    if (source.went_down) ++privacy.by_uptime->senders_down;
+  }
+  for (const auto& [estimator, guessed] : guesses) {
+    keep_best(privacy.best, privacy.estimators[estimator] = score(guessed, truth));
+    if (!privacy.by_uptime) continue;
+    keep_best(privacy.by_uptime->stayed_up, score(guessed, truth, false));
+    keep_best(privacy.by_uptime->went_down, score(guessed, truth, true));
+  }
+  const auto hit_rate = [](const auto& named) { return named.second.hit_rate; };
+  privacy.accuser = std::ranges::max_element(privacy.estimators, {}, hit_rate)->first;
+  return privacy;
 }
 
 }  // namespace larkspur::lab

@@ -16,18 +16,23 @@ struct Sighting {
   NodeIndex from = 0;
   Phase phase = Phase::kFluff;
   NodeIndex passed_to = kNoNode;  // for a stem that the spy passed on
+  bool launch = false;            // fluff that came unasked, in the way in which a node starts a fluff
 };
 
-// Of each transaction, every stem sighting is kept, and this many of the earliest fluff sightings. Stems that
-// one spy passes to another may be noted too; fluff between spies must not be.
+// Of each transaction, every stem and every launch is kept, and this many of the earliest fluff sightings.
+// A late launch matters, since it shows who lost patience. Stems that one spy passes to another may be noted
+// too; fluff between spies must not be.
 inline constexpr std::size_t kFluffSightingsKept = 32;
 
 struct SeenTransaction {
-  std::uint32_t payer = 0;          // equal for equal keys, and otherwise meaningless
+  std::uint32_t payer = 0;          // keys are numbered from 0, in an order that says nothing
   std::vector<Sighting> sightings;  // in order of time; empty if no spy ever saw it
 };
 
 // In random order.
 using Sightings = std::vector<SeenTransaction>;
+
+// A key's transactions that some spy saw, earliest first, as places in `Sightings`.
+using KeyHistory = std::vector<std::uint32_t>;
 
 }  // namespace larkspur::lab

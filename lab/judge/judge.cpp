@@ -6,7 +6,7 @@
 
 #include "lab/judge/answers.hpp"
 #include "lab/judge/double_spends.hpp"
-#include "lab/judge/record/limits.hpp"
+#include "lab/judge/privacy_verdict.hpp"
 #include "lab/judge/shops/caution.hpp"
 #include "lab/judge/shops/cover_times.hpp"
 #include "lab/judge/shops/false_covers.hpp"
@@ -120,28 +120,6 @@ std::optional<Overhead> find_overhead(const Plan& plan, const Record& record,
   return overhead;
 }
 
-bool privacy_is_promised(const Plan& plan, const Privacy& privacy) {
-  const auto few_spies = [&](NodeKind kind, double of_kind) {
-    const auto is_spy = [&](const NodePlan& node) {
-      return node.kind == kind && node.behaviour.spies() && !node.behaviour.is_extra();
-    };
-    return std::ranges::count_if(plan.nodes, is_spy) <= std::lround(kPromisedSpyShare * of_kind);
-  };
-  const auto skewed = [](const Scenario::Load& load) { return load.skew > 0 && !load.once_each; };
-  return privacy.senders >= kLeastSenders && std::ranges::none_of(plan.scenario.load, skewed) &&
-         few_spies(NodeKind::kPublic, plan.scenario.network.public_nodes) &&
-         few_spies(NodeKind::kHome, plan.scenario.network.home_nodes);
-}
-
-void judge_privacy(const PrivacyFigures& best, Violations& violations) {
-  for (const auto& [name, figure, promised] : kPrivacyFigures) {
-    if (!promised || (best.*figure).value_or(0) < kPrivacyLimit) continue;
-    violations.add(
-        {.promise = Broken::kPrivate,
-         .detail = fmt::format("the best estimator's {} is {:.1f}%", name, 100 * *(best.*figure))});
-  }
-}
-
 ChainFigures find_chain_figures(const Plan& plan, const Record& record) {
   const Settlements& settlements = record.settlements;
   ChainFigures figures{.blocks = settlements.made.size(), .reorganisations = settlements.reorganisations};
@@ -195,8 +173,7 @@ Result judge(const Plan& plan, const Record& record) {
   if (!plan.spam.empty()) result.spam = judge_spam(evidence, result.violations);
   result.overhead = find_overhead(plan, record, findings);
   result.work = record.work;
-  result.privacy_judged = record.privacy && privacy_is_promised(plan, *record.privacy);
-  if (result.privacy_judged) judge_privacy(record.privacy->best, result.violations);
+  judge_privacy(plan, result);
   return result;
 }
 

@@ -48,25 +48,14 @@ json::object to_json(const PrivacyFigures& figures) {
   return out;
 }
 
-json::object to_json(const Privacy& privacy) {
-  json::object estimators, curves;
-  const auto add_curve = [&](std::string_view name, const PrivacyFigures& figures) {
-    json::array shares, right;
-    for (const PrivacyFigures::Point& point : figures.curve) {
-      shares.push_back(point.share_guessed);
-      right.push_back(point.right);
-    }
-    curves[name] = {{"share_guessed", shares}, {"right", right}};
-  };
-  add_curve("best", privacy.best);
-  for (const auto& [name, figures] : privacy.estimators) {
-    estimators[name] = to_json(figures);
-    add_curve(name, figures);
-  }
-  return {{"best", to_json(privacy.best)},
-          {"estimators", estimators},
-          {"senders", privacy.senders},
-          {"curves", curves}};
+json::object intervals_of(const PrivacyFigures& figures) {
+  json::object out;
+  for (const auto& [name, interval] : figures.intervals) out[name] = json::array{interval.low, interval.high};
+  return out;
+}
+
+json::object group_of_senders(std::size_t senders, const PrivacyFigures& best) {
+  return {{"senders", senders}, {"best", to_json(best)}, {"intervals", intervals_of(best)}};
 }
 
 json::object to_json(const GraphFigures& graph) {
@@ -186,6 +175,32 @@ json::object to_json(const ShopFigures& shops) {
   return out;
 }
 
+json::object to_json(const Privacy& privacy) {
+  json::object estimators, curves;
+  const auto add_curve = [&](std::string_view name, const PrivacyFigures& figures) {
+    json::array shares, right;
+    for (const PrivacyFigures::Point& point : figures.curve) {
+      shares.push_back(point.share_guessed);
+      right.push_back(point.right);
+    }
+    curves[name] = {{"share_guessed", shares}, {"right", right}};
+  };
+  add_curve("best", privacy.best);
+  for (const auto& [name, figures] : privacy.estimators) {
+    estimators[name] = to_json(figures);
+    add_curve(name, figures);
+  }
+  json::object out = group_of_senders(privacy.senders, privacy.best);
+  if (privacy.floor.hit_rate) out["floor"] = to_json(privacy.floor);
+  if (const auto& split = privacy.by_uptime) {
+    out["stayed_up"] = group_of_senders(privacy.senders - split->senders_down, split->stayed_up);
+    out["went_down"] = group_of_senders(split->senders_down, split->went_down);
+  }
+  out["estimators"] = estimators;
+  out["curves"] = curves;
+  return out;
+}
+
 json::object to_json(const Result& result) {
   json::object out{{"scenario", result.scenario},
                    {"seed", result.seed},
@@ -206,7 +221,11 @@ json::object to_json(const Result& result) {
   add_violations(result.violations, out);
   if (result.overhead) out["overhead"] = to_json(*result.overhead);
   if (result.work) out["work_per_transaction"] = to_json(*result.work);
-  if (result.privacy) out["privacy"] = to_json(*result.privacy);
+  if (result.privacy) {
+    json::object& privacy = out["privacy"].emplace_object() = to_json(*result.privacy);
+    privacy["judged"] = result.privacy_judged;
+    privacy["notes"] = json::value_from(result.privacy_notes);
+  }
   if (result.discovery) out["discovery"] = to_json(*result.discovery);
   if (result.chain) out["chain"] = to_json(*result.chain);
   if (result.shops) out["shops"] = to_json(*result.shops);

@@ -8,6 +8,7 @@
 
 namespace larkspur::lab {
 
+boost::json::object to_json(const Privacy& privacy);
 boost::json::object to_json(const Result& result);
 // How many payments had no deadline, and why.
 void add_excuses(const Result& result, boost::json::object& out);

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "lab/report/privacy_table.hpp"
+
 namespace larkspur::lab {
 namespace {
 
@@ -81,23 +83,6 @@ std::string chain_lines(const Result& result) {
   return text;
 }
 
-std::string privacy_table(const Privacy& privacy) {
-  constexpr std::string_view kRow = "{:>9}{:>8}{:>8}{:>11}{:>8}{:>8}{:>11}{:>10}";
-  std::string table = line("estimator", fmt::format(kRow, "hit rate", "home", "public", "precision", "home",
-                                                    "public", "surest 5%", "unmasked"));
-  const auto add_row = [&](std::string_view name, const PrivacyFigures& figures) {
-    const auto cell = [&](int column) {
-      const std::optional<double> figure = figures.*kPrivacyFigures[column].figure;
-      return figure ? percent(*figure) : "-";
-    };
-    table += line(fmt::format("  {}", name),
-                  fmt::format(kRow, cell(0), cell(1), cell(2), cell(3), cell(4), cell(5), cell(6), cell(7)));
-  };
-  for (const auto& [name, figures] : privacy.estimators) add_row(name, figures);
-  add_row("best", privacy.best);
-  return table;
-}
-
 struct Figure {
   std::string name;
   std::string (*format)(double);
@@ -130,6 +115,11 @@ void gather(const Result& result, std::vector<Figure>& figures) {
   if (result.privacy) {
     for (const NamedFigure& named : kPrivacyFigures)
       add(named.name, percent, result.privacy->best.*named.figure);
+    if (const auto& split = result.privacy->by_uptime) {
+      add("hits, stayed up", percent, split->stayed_up.hit_rate);
+      add("hits, went down", percent, split->went_down.hit_rate);
+    }
+    add("first hop a spy", percent, result.privacy->floor.hit_rate);
     if (const auto first_spy = result.privacy->estimators.find("first-spy");
         first_spy != result.privacy->estimators.end()) {
       add("first-spy hits", percent, first_spy->second.hit_rate);
@@ -202,9 +192,10 @@ std::string summary(const Result& result) {
 }
 
 std::string verdict(const Result& result) {
-  if (result.violations.total() == 0) return "No promise was broken.\n";
   constexpr std::size_t kShownOfEach = 3;
   std::string text;
+  for (const std::string& note : result.privacy_notes) text += note + "\n";
+  if (result.violations.total() == 0) return text + "No promise was broken.\n";
   for (std::size_t kind = 0; kind < kBrokenNames.size(); ++kind) {
     const auto promise = static_cast<Broken>(kind);
     if (result.violations.count(promise) == 0) continue;

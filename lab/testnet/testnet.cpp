@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <ctime>
 
+#include "lab/estimators/assessment.hpp"
 #include "lab/judge/judge.hpp"
+#include "lab/sim/rehearsal.hpp"
 #include "lab/testnet/chain/local_chain.hpp"
 #include "lab/testnet/chain/shop_watch.hpp"
 #include "lab/testnet/chain/spam_wallets.hpp"
@@ -217,7 +219,7 @@ Record Run::record() {
     std::ranges::copy(node->testimony().wrongs, std::back_inserter(record.witnessed));
   }
   if (SpyRing& spies = network_.gang().spies; spies.exists())
-    record.privacy = assess_privacy(with_graph(plan_, graph_), spies.log(record));
+    record.privacy = assess_privacy(with_graph(plan_, graph_), spies.log(record), rehearse(plan_));
   record.deliveries = [streams](NodeIndex node, std::vector<Delivery>& out) {
     std::ranges::copy((*streams)[node], std::back_inserter(out));
   };

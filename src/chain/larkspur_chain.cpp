@@ -15,10 +15,10 @@ std::optional<Network> parse_network(std::string_view text) {
   return std::nullopt;
 }
 
-LarkspurChain::LarkspurChain(Network network)
+LarkspurChain::LarkspurChain(Network network, std::size_t max_size)
     : Chain({.network = {name(network)[0], name(network)[1], name(network)[2], name(network)[3]},
              .min_size = layout::kMinSize,
-             .max_size = layout::kMaxSize,
+             .max_size = max_size,
              .id_covers_all_bytes = true}) {}
 
 std::optional<Header> LarkspurChain::read(ByteView bytes) const {

@@ -37,7 +37,8 @@ struct Account {
 
 class LarkspurChain : public Chain {
  public:
-  explicit LarkspurChain(Network network = Network::kLark);
+  // The simulator raises `max_size`, to model other chains.
+  explicit LarkspurChain(Network network = Network::kLark, std::size_t max_size = layout::kMaxSize);
 
   std::optional<Header> read(ByteView bytes) const override;
   std::optional<Invalid> check(const RawTx& transaction) const override;

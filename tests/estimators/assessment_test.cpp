@@ -5,8 +5,10 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <set>
 
 #include "lab/estimators/matching.hpp"
+#include "lab/estimators/sightings_folder.hpp"
 #include "lab/scenario/plan/dice.hpp"
 
 namespace larkspur::lab {
@@ -34,8 +36,8 @@ TEST(Assessment, SightingsThatSayNothingLeaveEveryEstimatorAtChance) {
     return std::vector<Sighting>{{submission.at, *plan.supernode, dice.pick(plan.submissions).node}};
   });
   const SpyLog nothing = log_of(plan, [](const Submission&) { return std::vector<Sighting>(); });
-  EXPECT_LT(assess_privacy(plan, noise).best.hit_rate.value(), 0.03);
-  EXPECT_LT(assess_privacy(plan, nothing).best.hit_rate.value(), 0.03);
+  EXPECT_LT(assess_privacy(plan, noise, {}).best.hit_rate.value(), 0.03);
+  EXPECT_LT(assess_privacy(plan, nothing, {}).best.hit_rate.value(), 0.03);
 }
 
 TEST(Assessment, FirstSpyPassesOverSpiesAndFirstStemOverFluff) {
@@ -45,20 +47,43 @@ TEST(Assessment, FirstSpyPassesOverSpiesAndFirstStemOverFluff) {
       plan.nodes.begin());
   const NodeIndex decoy = plan.submissions[0].node;
   const Privacy privacy =
-      assess_privacy(plan, log_of(plan, [&](const Submission& submission) {
-                       return std::vector<Sighting>{{3s, spy, submission.node, Phase::kStem},
-                                                    {2s, spy, decoy},
-                                                    {1s, *plan.supernode, spy, Phase::kStem}};
-                     }));
+      assess_privacy(plan,
+                     log_of(plan,
+                            [&](const Submission& submission) {
+                              return std::vector<Sighting>{{3s, spy, submission.node, Phase::kStem},
+                                                           {2s, spy, decoy},
+                                                           {1s, *plan.supernode, spy, Phase::kStem}};
+                            }),
+                     {});
   EXPECT_EQ(privacy.senders, 252);
   EXPECT_EQ(privacy.estimators.at("first-stem").hit_rate, 1);
   EXPECT_EQ(privacy.estimators.at("first-spy").hit_rate, 1.0 / 252);
 }
 
+TEST(Assessment, TheFloorCountsFirstStemsToSpiesAndNotSecondOnes) {
+  const Plan plan = spied_on();
+  const SpyLog log = log_of(plan, [&](const Submission& submission) {
+    const Duration sent = submission.at + (submission.tx % 4 == 0 ? 0ms : 800ms);
+    return std::vector<Sighting>{
+        {sent + plan.latency(submission.node, 280), 280, submission.node, Phase::kStem}};
+  });
+  EXPECT_EQ(assess_privacy(plan, log, {}).floor.hit_rate, 0.25);
+}
+
+TEST(Assessment, PaymentsShareAPayerOnlyIfTheyShareAKey) {
+  for (const auto& [keys, payers] : {std::pair("load.keys=one", 10), std::pair("load.keys=fresh", 0)}) {
+    const Plan plan = make_plan(
+        parse_scenario("", "", {"network.public=10", "network.home=0", "load.seconds=1", keys}).value());
+    std::set<std::uint32_t> found;
+    const SpyLog log = log_of(plan, [](const Submission&) { return std::vector<Sighting>(); });
+    for (const SeenTransaction& seen : blind(plan, log).sightings) found.insert(seen.payer);
+    EXPECT_EQ(found.size(), payers > 0 ? payers : plan.submissions.size());
+  }
+}
+
 TEST(Assessment, AKeyThatMustHaveANodeTakesItFromOneThatHasAChoice) {
   const Knowledge knowledge{.nodes = std::vector<KnownNode>(2), .suspects = {0, 1}};
-  const std::vector<Origins> keys = {{{{.node = 0, .chance = 0.6F}, {.node = 1, .chance = 0.4F}}, 0},
-                                     {{{.node = 0, .chance = 1}}, 0}};
+  const Beliefs keys = {{{0, 0.6F}, {1, 0.4F}}, {{0, 1}}};
   const Beliefs beliefs = weigh_claims(knowledge, keys);
   for (const auto blame : {blame_likeliest, blame_once_each}) {
     const std::vector<Guess> guesses = blame(knowledge, beliefs, std::nullopt);
@@ -74,14 +99,15 @@ std::vector<std::string> lines_of(const std::filesystem::path& file) {
   return lines;
 }
 
-TEST(Assessment, TheExportKeepsEveryStemAndThirtyTwoFluffSightings) {
+TEST(Assessment, TheExportKeepsEveryStemAndLaunchAndThirtyTwoFluffSightings) {
   const Plan plan = spied_on();
   const NodeIndex from = plan.submissions[0].node;
   std::vector<Sighting> sightings(40, {1s, 280, from});
-  sightings.push_back({2s, 280, from, Phase::kStem});
+  sightings.push_back({2s, 280, from, Phase::kStem, 7});
+  sightings.push_back({.at = 3s, .spy = 280, .from = 9, .launch = true});
   const auto folder =
       std::filesystem::temp_directory_path() / ("larkspur-sightings-" + std::to_string(getpid()));
-  ASSERT_TRUE(export_sightings(plan, {{{0, sightings}}}, folder));
+  ASSERT_TRUE(export_sightings(blind(plan, {{{0, sightings}}}), {}, folder));
 
   const std::string source = std::to_string(from) + (from < 40 ? ",public" : ",home");
   const std::vector<std::string> seen = lines_of(folder / "sightings.csv");
@@ -90,7 +116,10 @@ TEST(Assessment, TheExportKeepsEveryStemAndThirtyTwoFluffSightings) {
   EXPECT_THAT(seen.back(), testing::EndsWith(",2.000000,280," + source + ",stem"));
   EXPECT_THAT(lines_of(folder / "truth.csv"), testing::ElementsAre("tx,source,source_kind", "0," + source));
   EXPECT_EQ(lines_of(folder / "links.csv").size(), 1 + 280 * 8 + 280);
-  EXPECT_FALSE(export_sightings(plan, {}, folder / "truth.csv" / "inside"));
+  EXPECT_EQ(lines_of(folder / "stems.csv").back(), "0,2.000000,280," + std::to_string(from) + ",7");
+  EXPECT_EQ(lines_of(folder / "launches.csv").back(), "0,3.000000,280,9");
+  EXPECT_EQ(lines_of(folder / "nodes.csv").back(), "280,public,dropping-spy");
+  EXPECT_FALSE(export_sightings({}, {}, folder / "truth.csv" / "inside"));
   std::filesystem::remove_all(folder);
 }
 

@@ -167,20 +167,48 @@ TEST(Explicit, OrWhenThatNodesUploadCannotCarryItsWallets) {
   EXPECT_EQ(run.broken(), "");
 }
 
+// The broken promises, and then the notes on what was not judged.
+std::string privacy_verdict(const Privacy& privacy, const Overrides& overrides = {}) {
+  Overrides all = {"network.public=10", "network.home=10", "adversary.share=0.1"};
+  all.insert(all.end(), overrides.begin(), overrides.end());
+  MadeUpRun run(all);
+  run.record.privacy = privacy;
+  std::string text = run.broken();
+  for (const std::string& note : run.result().privacy_notes) text += "|" + note;
+  return text;
+}
+
+Privacy of_senders(std::size_t at_home, std::size_t in_public, const PrivacyFigures& best) {
+  return {.senders = at_home + in_public, .best = best, .senders_of = {{in_public, at_home}}};
+}
+
 TEST(Private, TwentyPercentBreaksThePromiseOnlyWhereItIsMade) {
-  const auto verdict = [](double precision_home, std::size_t senders, const Overrides& overrides) {
-    Overrides all = {"network.public=10", "network.home=10", "adversary.share=0.1"};
-    all.insert(all.end(), overrides.begin(), overrides.end());
-    MadeUpRun run(all);
-    run.record.privacy = {.senders = senders,
-                          .best = {.hit_rate = 0.1, .precision_home = precision_home, .surest_5 = 1}};
-    return run.broken();
-  };
-  EXPECT_EQ(verdict(0.2, 1000, {}), "private");
-  EXPECT_EQ(verdict(0.199, 1000, {}), "");
-  EXPECT_EQ(verdict(0.9, 999, {}), "");
-  EXPECT_EQ(verdict(0.9, 1000, {"load.skew=1"}), "");
-  EXPECT_EQ(verdict(0.9, 1000, {"adversary.among=public", "adversary.share=0.2"}), "");
+  EXPECT_EQ(privacy_verdict(of_senders(1000, 0, {.hit_rate = 0.1, .precision_home = 0.2})), "private");
+  EXPECT_EQ(privacy_verdict(of_senders(1000, 0, {.precision_home = 0.199, .surest_5 = 1})), "");
+  EXPECT_EQ(privacy_verdict(of_senders(999, 0, {.hit_rate = 0.9})),
+            "|Privacy was not judged: 999 nodes sent, and it takes 1000.");
+  const Privacy exposed = of_senders(1000, 0, {.hit_rate = 0.9});
+  EXPECT_TRUE(privacy_verdict(exposed, {"load.skew=1"}).starts_with("|Privacy was not judged: with skew"));
+  EXPECT_EQ(privacy_verdict(exposed, {"adversary.among=public", "adversary.share=0.2"}),
+            "|Privacy was not judged: 20% of the public nodes spied, and the promise is for 10%.");
+  EXPECT_EQ(privacy_verdict(exposed, {"adversary.role=black-hole"}),
+            "|Privacy was not judged: no spies were listening.");
+}
+
+TEST(Private, AKindOfSenderIsJudgedByItselfOnlyWithAThousandOfThatKind) {
+  EXPECT_EQ(privacy_verdict(of_senders(1000, 1000, {.hit_rate_public = 0.3})), "private");
+  EXPECT_EQ(privacy_verdict(of_senders(1000, 999, {.hit_rate_public = 0.3})),
+            "|The privacy of public senders was not judged by itself: 999 sent, and it takes 1000.");
+  EXPECT_TRUE(privacy_verdict(of_senders(500, 500, {.hit_rate = 0.3})).starts_with("private|"));
+}
+
+TEST(Private, SendersWhoseOwnNodeWentDownAreLeftOut) {
+  Privacy privacy = of_senders(1000, 0, {.hit_rate = 0.22});
+  privacy.by_uptime = Privacy::ByUptime{{.hit_rate = 0.15}, {.hit_rate = 0.85}, 100};
+  EXPECT_EQ(privacy_verdict(privacy),
+            "|The privacy of 100 senders was not judged: their own nodes went down.");
+  privacy.by_uptime->stayed_up.hit_rate = 0.2;
+  EXPECT_TRUE(privacy_verdict(privacy).starts_with("private|"));
 }
 
 TEST(Overhead, CountsHonestNodesBytesOverWhatWasDeliveredToThem) {

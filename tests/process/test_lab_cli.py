@@ -1,5 +1,6 @@
 """`larkspur-lab sim` and `swarm` from outside: exit statuses, sweeps and replays."""
 
+import csv
 import json
 import shlex
 import subprocess
@@ -61,6 +62,46 @@ def test_a_sweep_runs_every_value_with_every_seed(tiny):
         (f"network.home_mbit={mbit}", seed) for mbit in ("[25,5]", "[50,10]") for seed in (3, 4)
     ]
     assert run.stderr.count("greatest") == 2
+
+
+def test_two_sweeps_run_every_combination(tiny):
+    run = lab("sim", tiny, "--sweep=network.jitter=0,0.5", "--sweep", "load.rate=10,20", "--json=-")
+    results = json.loads(run.stdout)
+    assert [result["sweep"] for result in results] == [
+        f"network.jitter={jitter}; load.rate={rate}" for jitter in ("0", "0.5") for rate in (10, 20)
+    ]
+    assert results[0]["submitted"] == results[2]["submitted"] != results[1]["submitted"]
+
+
+def test_only_the_simulator_carries_transactions_of_16000_bytes(tiny):
+    large = ["--set=load.size=[1000,16000]", "--set=load.rate=20", "--set=load.invalid=2"]
+    run = lab("sim", tiny, *large, "--json=-")
+    result = json.loads(run.stdout)
+    assert run.returncode == 0 and result["acknowledged"] > 0 and result["refused"]["too-large"] > 0
+    assert result["cost"]["deliveries"] == result["acknowledged"] * result["nodes"]
+    refused = lab("testnet", tiny, *large)
+    assert refused.returncode == 2 and "real nodes take 1024 bytes at most" in refused.stderr
+
+
+def test_an_outsiders_first_spy_scores_what_the_labs_does_and_its_graph_can_be_run_again(tiny, tmp_path):
+    seen, guesses = tmp_path / "seen", tmp_path / "mine.csv"
+    spies = ["--set=adversary.0.role=supernode", "--set=protocol.design=diffusion"]
+    run = lab("sim", tiny, *spies, f"--sightings={seen}", "--json=-")
+    assert "Privacy was not judged" in run.stderr
+    first = {}
+    for row in csv.DictReader((seen / "sightings.csv").open()):
+        first.setdefault(row["tx"], row["from"])
+    guesses.write_text("tx,source\n" + "".join(f"{tx},{source}\n" for tx, source in first.items()))
+    mine = json.loads(lab("score", seen, guesses, "--json=-").stdout)["privacy"]["estimators"]["mine"]
+    labs = json.loads(run.stdout)["privacy"]["estimators"]["first-spy"]
+    assert 0 < mine["hit_rate"] == labs["hit_rate"] < 1 and mine["precision"] == labs["precision"]
+
+    guesses.write_text("tx,source\n0,1\n0,2\n")
+    refused = lab("score", seen, guesses)
+    assert refused.returncode == 2 and "mine.csv:3: tx: has a guess already" in refused.stderr
+
+    lab("sim", tiny, *spies, "--seed=99", f"--set=network.graph={seen}/links.csv", f"--sightings={tmp_path}/again")
+    assert (tmp_path / "again/links.csv").read_text() == (seen / "links.csv").read_text()
 
 
 def test_a_swarm_seed_prints_the_very_scenario_that_it_runs(tmp_path):

@@ -1,7 +1,9 @@
 #include "lab/scenario/plan/plan.hpp"
 
 #include <gmock/gmock.h>
+#include <unistd.h>
 
+#include <fstream>
 #include <set>
 
 #include "lab/scenario/plan/dice.hpp"
@@ -152,6 +154,30 @@ TEST(Plan, AmountsFeesAndMemosVaryAsRealOnesDo) {
   EXPECT_GE(*fees.begin(), 300);
   EXPECT_LT(*fees.rbegin(), 600);
   EXPECT_EQ(memos.size(), plan.submissions.size());
+}
+
+TEST(Plan, AGraphFromAFileGivesEveryLinkAndMustBeOneThatTheNodesCouldMake) {
+  const auto folder = std::filesystem::temp_directory_path() / ("larkspur-graph-" + std::to_string(getpid()));
+  std::filesystem::create_directories(folder);
+  const auto read = [&](std::string_view rows) {
+    std::ofstream(folder / "links.csv") << "from,to\n" << rows;
+    return parse_scenario("[network]\npublic = 3\nhome = 1\ngraph = 'links.csv'",
+                          (folder / "x.toml").string());
+  };
+  const Scenario scenario = read("0,1\n2,1\r\n\n3,2\n3,0\n").value();
+  EXPECT_EQ(parse_scenario(to_toml(scenario), "elsewhere.toml").value(), scenario);
+  const Plan plan = make_plan(scenario);
+  EXPECT_THAT(inbound_of(plan), testing::ElementsAre(1, 2, 1));
+  EXPECT_EQ(plan.nodes[1].links, 0);
+  EXPECT_EQ(plan.nodes[3].links, 2);
+  for (const auto& [rows, problem] : {std::pair("0,1\n1,3", "links.csv:3: to: is a home node"),
+                                      std::pair("0,1\n0,1", "links.csv:3: to: this link is listed twice"),
+                                      std::pair("4,0", "links.csv:2: from: must be a whole number below 4"),
+                                      std::pair("0,1\n3,2", "no path joins node 2 to node 0")}) {
+    EXPECT_THAT(read(rows).error(),
+                testing::AllOf(testing::HasSubstr("x.toml:4: network.graph: "), testing::HasSubstr(problem)));
+  }
+  std::filesystem::remove_all(folder);
 }
 
 TEST(Plan, AWalletWhoseNodeIsDownSkipsItsTurn) {

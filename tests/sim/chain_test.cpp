@@ -18,7 +18,7 @@ Plan spam_plan(const std::string& kind) {
 }
 
 Result result_of(const Plan& plan, unsigned threads = 1) {
-  return simulate(plan, {.threads = threads}).value();
+  return simulate(plan, {.threads = threads, .estimators = false}).value();
 }
 
 TEST(SimulatedChain, EveryPaymentIsConfirmedAndEveryNodeHearsOfItThroughFaultsOfEachKind) {

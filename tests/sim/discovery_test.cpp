@@ -13,7 +13,9 @@ Plan discovered(Overrides overrides) {
   return small_plan(overrides);
 }
 
-Result run(const Plan& plan, unsigned threads = 1) { return simulate(plan, {.threads = threads}).value(); }
+Result run(const Plan& plan, unsigned threads = 1) {
+  return simulate(plan, {.threads = threads, .estimators = false}).value();
+}
 
 TEST(DiscoveredNetwork, KeepsThePromisesWhileNodesAreReplacedAndItsSeedIsDead) {
   const Plan plan = discovered({"discovery.churn=0.5", "discovery.kill_seeds=true", "load.seconds=60"});

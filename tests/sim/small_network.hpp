@@ -18,7 +18,7 @@ inline Plan small_plan(const Overrides& overrides = {}) {
 }
 
 inline Result run_small(const Overrides& overrides = {}) {
-  return simulate(small_plan(overrides), {.threads = 1}).value();
+  return simulate(small_plan(overrides), {.threads = 1, .estimators = false}).value();
 }
 
 // A finished run, with its record open to view.

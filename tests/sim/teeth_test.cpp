@@ -28,39 +28,23 @@ TEST(Teeth, TimingOverManyObserversBeatsFirstSpyOnDiffusion) {
             privacy.estimators.at("timing").precision.value() + 0.05);
 }
 
-TEST(Teeth, AFixedEmbargoGivesAwayTheSendersOfSwallowedStems) {
-  const Privacy privacy =
-      spy_on("black-holes.toml",
-             {"protocol.routes=textbook", "protocol.restems=0", "network.public=200", "network.home=1200",
-              "protocol.relay_embargo=4", "protocol.home_embargo=4", "protocol.origin_embargo=4"});
-  EXPECT_GT(hits(privacy, "embargo"), 0.2);
-  EXPECT_GT(hits(privacy, "embargo"), hits(privacy, "bayes"));
-  EXPECT_GT(hits(privacy, "embargo"), hits(privacy, "first-spy") + 0.05);
+TEST(Teeth, AKeyReusedOverManyFirstHopsIsUnmaskedAndFreshKeysAreNot) {
+  const auto named = [](const std::string& keys) {
+    return hits(spy_on("spies.toml", {"protocol.design=textbook", "network.public=30", "network.home=120",
+                                      "network.epoch=1", "load.once_each=false", "load.seconds=30",
+                                      "load.rate=80", "load.keys=" + keys}),
+                "routes");
+  };
+  EXPECT_GT(named("one"), named("fresh") + 0.25);
 }
 
-TEST(Teeth, SilenceAfterADroppedStemShowsThatItCameFromItsOrigin) {
-  const Privacy privacy =
-      spy_on("spies.toml", {"adversary.0.drops_stem=true", "protocol.relay_embargo=0.3..1",
-                            "protocol.home_embargo=0.3..1", "protocol.origin_embargo=2"});
-  EXPECT_GT(privacy.estimators.at("embargo").surest_5.value(), 0.9);
-  EXPECT_LT(privacy.estimators.at("bayes").surest_5.value(), 0.8);
-}
-
-TEST(Teeth, APaymentThatSharesAPinnedRouteGivesAwayTheOneThatJoinedIt) {
-  const Privacy privacy = spy_on("spies.toml", {"protocol.pinned_routes=true", "network.public=200",
-                                                "network.home=1200", "adversary.0.share=0.2"});
-  EXPECT_GT(hits(privacy, "companions-rivals"), hits(privacy, "rivals") + 0.01);
-}
-
-TEST(Teeth, AKeyReusedOverManyFirstHopsIsUnmasked) {
-  const Privacy privacy =
-      spy_on("spies.toml", {"protocol.design=textbook", "protocol.relay_embargo=3+exp(2)..6",
-                            "protocol.home_embargo=3+exp(2)..6", "protocol.origin_embargo=3+exp(2)..6",
-                            "protocol.outbound_delay=exp(0.1)", "protocol.inbound_delay=exp(0.25)",
-                            "network.public=30", "network.home=120", "network.epoch=1",
-                            "load.once_each=false", "load.seconds=30", "load.rate=80"});
-  EXPECT_GT(privacy.estimators.at("key-link").senders_unmasked.value(), 0.5);
-  EXPECT_GT(hits(privacy, "key-link"), hits(privacy, "embargo") + 0.3);
+TEST(Teeth, OnTheNodesOwnStemTheyReachTheFloorAndKnowWhichGuessesAreRight) {
+  const Privacy privacy = spy_on("dropping-spies.toml", {"network.public=100", "network.home=600"});
+  const double floor = privacy.floor.hit_rate.value();
+  EXPECT_NEAR(floor, 0.1, 0.04);
+  EXPECT_GT(hits(privacy, "rivals"), floor);
+  EXPECT_GT(privacy.estimators.at("matching").precision.value(), floor);
+  EXPECT_GT(privacy.estimators.at("rivals").surest_5.value(), 0.7);
 }
 
 TEST(Teeth, TheEstimatorsAgreeOnAnyNumberOfThreads) {

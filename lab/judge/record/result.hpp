@@ -168,6 +168,7 @@ struct Result {
   std::optional<Work> work;
   std::optional<Privacy> privacy;
   bool privacy_judged = false;  // the run had enough senders, and few enough spies, for the promise to apply
+  std::vector<std::string> privacy_notes;  // sentences on whose privacy was not judged, and why
   std::optional<DiscoveryFigures> discovery;
   std::optional<ChainFigures> chain;
   std::optional<ShopFigures> shops;

@@ -3,14 +3,18 @@
 
 const { limits: LIMITS, runs: RUNS } = JSON.parse(document.getElementById("data").textContent);
 
+// A run's `sweep` reads "KEY=VALUE", or "KEY=VALUE; KEY=VALUE" if --sweep was given twice.
+const sweptKeys = (sweep) => sweep?.split("; ").map((part) => part.split("=")[0]).join(", ");
+const sweptValues = (sweep) => sweep?.split("; ").map((part) => part.slice(part.indexOf("=") + 1)).join(", ");
+
 // One for each value of --sweep, with a run for each seed. Without a sweep there is one.
 const SERIES_COLOURS = ["accent", "warn", "fluff", "series-3", "series-4", "muted"];
 const SETTINGS = [...new Set(RUNS.map((run) => run.figures.sweep))].map((sweep, index) => ({
-  name: sweep?.slice(sweep.indexOf("=") + 1),
+  name: sweptValues(sweep),
   tone: SERIES_COLOURS[index % SERIES_COLOURS.length],
   runs: RUNS.filter((run) => run.figures.sweep === sweep),
 }));
-const SWEPT_KEY = RUNS[0].figures.sweep?.split("=")[0];
+const SWEPT_KEY = sweptKeys(RUNS[0].figures.sweep);
 const IS_SWEEP = SETTINGS.length > 1;
 
 const settingOf = (run) => SETTINGS.find((setting) => setting.runs.includes(run));

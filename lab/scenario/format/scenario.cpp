@@ -69,6 +69,12 @@ ProtocolKeys Scenario::protocol_keys() const {
   return keys;
 }
 
+std::size_t Scenario::size_limit() const {
+  std::size_t limit = layout::kMaxSize;
+  for (const Load& phase : load) limit = std::max<std::size_t>(limit, phase.max_size);
+  return limit;
+}
+
 std::string to_toml(const Scenario& scenario) {
   Scenario walked = scenario;
   KeyPrinter keys;

@@ -5,6 +5,7 @@
 
 #include "lab/scenario/format/key_reader.hpp"
 #include "lab/scenario/format/overrides.hpp"
+#include "lab/scenario/format/peer_graph.hpp"
 
 namespace larkspur::lab {
 namespace {
@@ -84,6 +85,20 @@ HonestShares read_adversaries(KeyReader& file, Scenario& scenario) {
   };
   scenario.adversaries = read_list<Scenario::Adversary>(file, "adversary", check);
   return honest;
+}
+
+// A relative path is looked for beside the scenario file, and then in the current folder.
+void read_graph(KeyReader& file, std::string_view file_name, Scenario& scenario) {
+  std::string& graph = scenario.network.graph;
+  if (graph.empty()) return;
+  KeyReader keys = file.table("network");
+  if (scenario.discovery.seeds > 0) return keys.reject("graph", "with discovery, nodes make their own links");
+  const std::filesystem::path beside = std::filesystem::path(file_name).parent_path() / graph;
+  std::error_code ignored;
+  graph =
+      std::filesystem::absolute(std::filesystem::exists(beside, ignored) ? beside.string() : graph, ignored);
+  auto links = read_peer_graph(scenario);
+  links ? void(scenario.network.links = std::move(*links)) : keys.reject("graph", links.error());
 }
 
 void read_load(KeyReader& file, Scenario& scenario, HonestShares honest) {
@@ -171,6 +186,7 @@ tl::expected<Scenario, std::string> parse_scenario(std::string_view toml, std::s
           keys.reject("every", "must be at least 1, or 0 to strike once");
       });
   read_chain_and_spam(file, scenario);
+  read_graph(file, file_name, scenario);
   file.finish();
   if (problem.message) return tl::unexpected(*problem.message);
   return scenario;

@@ -11,7 +11,10 @@ namespace larkspur::lab {
 class ChargingChain final : public LarkspurChain {
  public:
   ChargingChain(const Catalogue& catalogue, HostClock& clock, Line& line)
-      : LarkspurChain(Network::kTest), catalogue_(catalogue), clock_(clock), line_(line) {}
+      : LarkspurChain(Network::kTest, catalogue.chain().traits().max_size),
+        catalogue_(catalogue),
+        clock_(clock),
+        line_(line) {}
 
   bool verify(const RawTx& raw) const override {
     clock_.spend(kSignatureTime);

@@ -7,7 +7,8 @@
 namespace larkspur::lab {
 
 Catalogue::Catalogue(const Plan& plan, Duration unix_time_at_start)
-    : bodies_(plan.transactions()),
+    : chain_(Network::kTest, plan.scenario.size_limit()),
+      bodies_(plan.transactions()),
       entries_(plan.transactions()),
       slots_(std::bit_ceil(8 * plan.transactions() + 1)),
       mask_(slots_.size() - 1),
@@ -16,8 +17,8 @@ Catalogue::Catalogue(const Plan& plan, Duration unix_time_at_start)
     const Submission& submission = plan.submission(tx);
     if (submission.tx != tx) return;
     const Duration skew = plan.nodes[submission.node].clock_skew;
-    const RawTx& raw =
-        bodies_[tx].emplace(sign_planned(plan, tx, wall_minute(unix_time_at_start, skew, submission.at)));
+    const RawTx as_signed = sign_planned(plan, tx, wall_minute(unix_time_at_start, skew, submission.at));
+    const RawTx& raw = bodies_[tx].emplace(chain_, Bytes(as_signed.bytes().begin(), as_signed.bytes().end()));
     Entry& entry = entries_[tx];
     entry.id = raw.id().fingerprint();
     entry.size = static_cast<std::uint16_t>(raw.size());

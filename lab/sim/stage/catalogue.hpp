@@ -12,6 +12,8 @@ class Catalogue final : public TxDirectory {
  public:
   Catalogue(const Plan& plan, Duration unix_time_at_start);
 
+  // Larkspur's rules, with the scenario's limit on size.
+  const LarkspurChain& chain() const { return chain_; }
   std::size_t size() const { return entries_.size(); }
   // Those after these are spam.
   std::size_t ordinary() const { return ordinary_; }
@@ -54,6 +56,7 @@ class Catalogue final : public TxDirectory {
 
   void index(TxIndex tx);
 
+  LarkspurChain chain_;
   std::vector<std::optional<RawTx>> bodies_;  // nothing for a submission that repeats an earlier one
   std::vector<Entry> entries_;
   std::vector<Slot> slots_;

@@ -1,0 +1,67 @@
+#include "lab/judge/privacy_verdict.hpp"
+
+#include <fmt/format.h>
+
+#include "lab/judge/record/limits.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+std::string_view adjective(NodeKind kind) { return kind == NodeKind::kHome ? "home" : "public"; }
+
+// Why the promise does not apply to this run, if it does not.
+std::optional<std::string> outside_the_promise(const Plan& plan, const std::optional<Privacy>& privacy) {
+  if (std::ranges::none_of(plan.nodes, [](const NodePlan& node) { return node.behaviour.spies(); }))
+    return "no spies were listening";
+  if (!privacy) return "the estimators were not run";
+  for (const NodeKind kind : kNodeKinds) {
+    const auto network = std::span(plan.nodes).first(plan.network_size());
+    const auto nodes = static_cast<double>(std::ranges::count(network, kind, &NodePlan::kind));
+    const auto spies = std::ranges::count_if(
+        network, [&](const NodePlan& node) { return node.kind == kind && node.behaviour.spies(); });
+    if (spies > std::lround(kPromisedSpyShare * nodes)) {
+      return fmt::format("{:.0f}% of the {} nodes spied, and the promise is for {:.0f}%",
+                         100 * static_cast<double>(spies) / nodes, adjective(kind), 100 * kPromisedSpyShare);
+    }
+  }
+  if (privacy->senders < kLeastSenders)
+    return fmt::format("{} nodes sent, and it takes {}", privacy->senders, kLeastSenders);
+  if (std::ranges::any_of(plan.scenario.load,
+                          [](const auto& load) { return load.skew > 0 && !load.once_each; }))
+    return "with skew, a few busy senders make one run a lottery; take the mean over seeds";
+  if (privacy->by_uptime && privacy->by_uptime->senders_down == privacy->senders)
+    return "every sender's own node went down";
+  return std::nullopt;
+}
+
+}  // namespace
+
+void judge_privacy(const Plan& plan, Result& result) {
+  if (const auto reason = outside_the_promise(plan, result.privacy)) {
+    result.privacy_notes.push_back(fmt::format("Privacy was not judged: {}.", *reason));
+    return;
+  }
+  result.privacy_judged = true;
+  const Privacy& privacy = *result.privacy;
+  for (const NodeKind kind : kNodeKinds) {
+    if (privacy.senders_of[kind] == 0 || privacy.senders_of[kind] >= kLeastSenders) continue;
+    result.privacy_notes.push_back(
+        fmt::format("The privacy of {} senders was not judged by itself: {} sent, and it takes {}.",
+                    adjective(kind), privacy.senders_of[kind], kLeastSenders));
+  }
+  if (privacy.by_uptime) {
+    result.privacy_notes.push_back(
+        fmt::format("The privacy of {} senders was not judged: their own nodes went down.",
+                    privacy.by_uptime->senders_down));
+  }
+  const PrivacyFigures& best = privacy.by_uptime ? privacy.by_uptime->stayed_up : privacy.best;
+  for (const auto& [name, figure, promised, only] : kPrivacyFigures) {
+    if (!promised || (only && privacy.senders_of[*only] < kLeastSenders)) continue;
+    if (const double share = (best.*figure).value_or(0); share >= kPrivacyLimit) {
+      result.violations.add({.promise = Broken::kPrivate,
+                             .detail = fmt::format("the best estimator's {} is {:.1f}%", name, 100 * share)});
+    }
+  }
+}
+
+}  // namespace larkspur::lab
