@@ -86,15 +86,10 @@ json::object to_json(const DoubleSpendFigures& pairs) {
   json::object out{{"sent", pairs.sent}, {"both_acknowledged", pairs.both_acknowledged}};
   if (pairs.alert_seconds) out["alert_seconds"] = to_json(*pairs.alert_seconds);
   if (pairs.shop_alert_seconds) out["shop_alert_seconds"] = to_json(*pairs.shop_alert_seconds);
-  if (pairs.lost_races == 0) return out;
-  out["lost_races"] = pairs.lost_races;
+  if (pairs.slipped.empty()) return out;
   json::array& slipped = out["slipped"].emplace_array();
-  for (const auto& [wait, at_shops, at_any_shop] : pairs.slipped) {
-    slipped.push_back(
-        {{"wait_seconds", wait},
-         {"share", static_cast<double>(at_shops) / static_cast<double>(pairs.lost_races * pairs.shops)},
-         {"at_any_shop", at_any_shop}});
-  }
+  for (const Slips& slips : pairs.slipped)
+    slipped.push_back({{"wait_seconds", slips.wait_seconds}, {"share", pairs.share(slips)}, {"at_any_shop", slips.at_any_shop}});
   return out;
 }
 

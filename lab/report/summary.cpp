@@ -40,12 +40,8 @@ std::string by_message_line(std::string_view label, const std::map<std::string, 
 
 std::string slip_lines(const DoubleSpendFigures& pairs) {
   std::string text;
-  if (pairs.lost_races == 0) return text;
-  for (const auto& [wait, at_shops, at_any_shop] : pairs.slipped) {
-    const double share = static_cast<double>(at_shops) / static_cast<double>(pairs.lost_races * pairs.shops);
-    text += line(fmt::format("  past {} s", wait),
-                 fmt::format("{:.3f}% slip at one shop; {} of {} at any of {} shops", 100 * share,
-                             at_any_shop, pairs.lost_races, pairs.shops));
+  for (const Slips& slips : pairs.slipped) {
+    text += line(fmt::format("  past {} s", slips.wait_seconds), fmt::format("{:.3f}% of halves slip at one shop; {} of {} at any of {} shops", 100 * pairs.share(slips), slips.at_any_shop, 2 * pairs.both_acknowledged, pairs.shops));
   }
   return text;
 }

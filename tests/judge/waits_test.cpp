@@ -161,20 +161,17 @@ TEST(Caution, WatchingIsAShareOfTheRunningTimeAndARestartIsTimedUntilItResumes) 
   EXPECT_EQ(figures.watching_again_seconds->max, 4);
 }
 
-TEST(Caution, ADoubleSpendSlipsPastEachWaitThatItsLosingHalfOutlasts) {
+TEST(Caution, ADoubleSpendSlipsPastEachWaitThatEitherHalfOutlasts) {
   ShopRun run;
-  const TxIndex loser = run.acknowledge(2, 1), winner = run.acknowledge(3, 1);
-  run.make_rivals(loser, winner);
-  run.block(40, {winner}, {loser});
-  run.record.shops.vigils[3].readings = {{winner, 1s, {1s, 20s}}};
-  run.record.shops.vigils[4].readings = {{loser, 1s, {1s, 2500ms}}};
-  run.record.shops.vigils[5].readings = {{loser, 1s, {1s, 3500ms}}};
+  const TxIndex first = run.acknowledge(2, 1), second = run.acknowledge(3, 1), honest = run.acknowledge(3, 1);
+  run.make_rivals(first, second);
+  run.record.shops.vigils[3].readings = {{second, 1s, {1s, 2500ms}}, {honest, 1s, {1s, 20s}}};
+  run.record.shops.vigils[4].readings = {{first, 1s, {1s, 2500ms}}};
+  run.record.shops.vigils[5].readings = {{first, 1s, {1s, 3500ms}}};
   const DoubleSpendFigures figures = run.result().double_spends.value();
-  EXPECT_EQ(figures.lost_races, 1);
   using testing::FieldsAre;
-  EXPECT_THAT(figures.slipped,
-              testing::ElementsAre(FieldsAre(1, 2, 1), FieldsAre(2, 1, 1), FieldsAre(3, 0, 0),
-                                   FieldsAre(5, 0, 0), FieldsAre(10, 0, 0)));
+  EXPECT_THAT(figures.slipped, testing::ElementsAre(FieldsAre(1, 3, 2), FieldsAre(2, 1, 1), FieldsAre(3, 0, 0), FieldsAre(5, 0, 0), FieldsAre(10, 0, 0)));
+  EXPECT_EQ(figures.share(figures.slipped[0]), 0.5);
 }
 
 }  // namespace

@@ -116,7 +116,7 @@ struct ShopFigures {
   std::optional<Percentiles> watching_again_seconds;  // after a restart
 };
 
-// Of the double spends in which the chain replaced a payment, those that a shop would have shipped for.
+// The halves of double spends that a shop with this wait would have shipped for.
 struct Slips {
   int wait_seconds = 0;
   std::size_t at_shops = 0;  // summed over the shops
@@ -129,9 +129,12 @@ struct DoubleSpendFigures {
   // From the submissions of those, for each honest node that stayed connected to both senders.
   std::optional<Percentiles> alert_seconds;       // until its pool held both
   std::optional<Percentiles> shop_alert_seconds;  // until its stream of the shop's payments said so
-  std::size_t lost_races = 0;  // the chain confirmed one half, so the other's payee is not paid
-  std::size_t shops = 0;       // that were watched for each of those
+  std::size_t shops = 0;  // that were watched for each half
   std::vector<Slips> slipped;
+
+  double share(const Slips& slips) const {
+    return static_cast<double>(slips.at_shops) / static_cast<double>(2 * both_acknowledged * shops);
+  }
 };
 
 struct SpamFigures {

@@ -45,14 +45,12 @@ void time_watching(const Evidence& evidence, ShopFigures& figures) {
 
 void count_slips(const Evidence& evidence, DoubleSpendFigures& figures) {
   const Record& record = evidence.record;
-  if (record.shops.vigils.empty()) return;
-  std::set<TxIndex> losers;
+  if (record.shops.vigils.empty() || figures.both_acknowledged == 0) return;
+  std::set<TxIndex> halves;
   for (TxIndex tx = 0; tx < evidence.plan.submissions.size(); ++tx) {
     const TxIndex rival = evidence.plan.submissions[tx].rival;
-    if (rival != kUnknownTx && record.answers[tx].acknowledged() && record.settlements.confirmed[rival])
-      losers.insert(tx);
+    if (rival != kUnknownTx && record.answers[tx].acknowledged() && record.answers[rival].acknowledged()) halves.insert(tx);
   }
-  figures.lost_races = losers.size();
   figures.shops = record.shops.vigils.size();
   for (const int wait : {1, 2, 3, 5, 10}) {
     std::set<TxIndex> anywhere;
@@ -60,7 +58,7 @@ void count_slips(const Evidence& evidence, DoubleSpendFigures& figures) {
     for (const auto& [node, vigil] : record.shops.vigils) {
       std::set<TxIndex> here;
       for (const auto& [tx, since, shown] : vigil.readings) {
-        if (std::min(shown.end, record.end) > since + std::chrono::seconds(wait) && losers.contains(tx))
+        if (std::min(shown.end, record.end) > since + std::chrono::seconds(wait) && halves.contains(tx))
           here.insert(tx);
       }
       at_shops += here.size();

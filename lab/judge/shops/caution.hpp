@@ -11,7 +11,8 @@ namespace larkspur::lab {
 // it is watching.
 void time_watching(const Evidence& evidence, ShopFigures& figures);
 
-// A double spend slips past a wait if the half that the chain replaced was covered for that long at a shop.
+// A double spend slips past a wait if either half was covered for that long at a shop. Which of them the
+// stand-in chain then confirms does not matter, since a real chain may prefer the other.
 void count_slips(const Evidence& evidence, DoubleSpendFigures& figures);
 
 }  // namespace larkspur::lab
