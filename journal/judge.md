@@ -7,7 +7,7 @@ what no relay could do. `tests/judge` stands on both sides of each line below.
 
 | clause | reading |
 | --- | --- |
-| Which acknowledgements | All, a repeat's at another node too. Repeats stay out of the times to 99%, since they have a head start. |
+| Which acknowledgements | All, a repeat's at another node too, unless a connected pool already has the transaction. Repeats stay out of the times to 99%, since they have a head start. |
 | 99% | Rounded up, the sender included: with fewer than 100 nodes it means every one. |
 | Connected | Running, not paused and on the sender's side from a clock's start to its deadline. A node that came back a moment before the acknowledgement counts in full. |
 | No honest public node on its side | As if the node were down, whether it sends or receives. A public node counts for its own side if any other honest node is there to dial it. |
@@ -16,11 +16,13 @@ what no relay could do. `tests/judge` stands on both sides of each line below.
 | Within 10 s of a partition's start | Before or after it. The clock stops at the start and resumes at the heal with what it had left. It is the acknowledgement that must be near, not the sender's return. |
 | Across the cut | Those nodes have the 30 s after the heal, and no 10 s deadline. |
 | 30 s after a heal, restart or resume | Each starts a clock for everything acknowledged so far. It binds a wiped node again, on its new disk. It needs a source that stays connected: the sender with its disk, or a pool that has the transaction. |
+| The chain settles it | Only being replaced ends a clock. A confirmed payment keeps its deadlines, except at a node that was wiped and came back after that block. |
+| Hostile peers hold all its outbound slots | As if the node were down, for as long as all `network.outbound` links lead to adversaries. Only the simulator records links, so real runs have no such excuse. |
 | A wiped sender | Excused if no other honest pool ever gets it. If one does, the clock starts at the sender's return or at that delivery, whichever is later. |
 | A link too slow | The payload alone, with no overhead, would keep the node's download busy for over 5 s without a break. It is excused until that queue would be empty, and then has 30 s. A slow *upload* excuses no acknowledgement: the node should have refused. |
 | A backlog too big for the link | The same ideal queue, with what the node missed, is busy for over 30 s. |
 | A backlog too big for the pool | The pool came within one transaction of full, during a fault or an overload of its link, or in the 30 s after. At any other time, wallets should have been refused sooner. |
-| Expiry, and the run's end | A deadline after either binds nobody. `excused` counts the acknowledgements that are left with no 30 s deadline, so a short `drain` shows. |
+| Expiry, and the run's end | A deadline after either binds nobody. `excused` counts the payments that are left with no 30 s deadline, so a short `drain` shows. |
 
 The times to 99% and 100% run from the clock's start and include any suspension, so a partition shows in them even where it
 breaks no promise. `catch_up_seconds` is the longest that any node took, from its return, to get something that it was owed.
@@ -34,7 +36,8 @@ breaks no promise. `catch_up_seconds` is the longest that any node took, from it
 | Within a second | Excused only if that node went down or was paused in that second. A partition is no excuse. |
 | At up to 3,000 tx/s | The phase's own rate of valid submissions, then or in the second before. |
 | Under half full | That node's deliveries and its own acknowledged payments, less what has expired. |
-| Most outbound peers are full | The record has no links, so `pool-full` is excused while any other honest public node is over half full. Swarm seed 44 showed the need: a wiped node was refusing rightly while it caught up. |
+| Most outbound peers are full | More than half of the node's links at that moment lead to a pool that is over half full, or to an adversary. A real run's record has no links, so there it takes as many such pools within the node's reach. |
+| Which refusal | Each excuse holds only for the codes that it explains. A half-full pool excuses `pool-full`, `queue-full` and `fee-too-low`; too high a rate only `queue-full`; a failed disk only `disk-failed`. |
 | Its own upload | What its wallets send would keep the upload busy for over a second without a break. |
 | Private | Judged for every design, so the baselines fail where they should. Spies that fill slots are still within the share. |
 
@@ -81,6 +84,24 @@ These remain, and are more generous than the letter:
   counts towards the deadlines.
 
 Not judged: that holders keep a backlog which is excused. No run goes on until such a pool has room again.
+
+## A third look: half of the payments had no deadline
+
+In the shop swarm, 46% of the acknowledgements had no deadline (seeds 1 to 100). Half of its chains confirm within 10 s, and settlement ended every clock.
+
+| option | free of a deadline | verdict |
+| --- | --- | --- |
+| Draw only slow chains | not run | It would stop testing blocks that overtake payments, which is how sales get missed. |
+| Keep the clocks of confirmed payments | 7.4% of 287,812, on seeds 401 to 1400 | Chosen. A shop is owed such a payment anyway, and every node fetches what a block names. |
+
+Of that 7.4%, half are payers over the cap, which the swarm makes small on purpose. The rest were replaced, or wiped with their sender.
+This asks more than promise 2 does, so a miss is also counted as `though_confirmed`. We expected the stricter rule to show late payments. It showed none in those 1,000 seeds.
+
+Three other rules were wrong:
+
+- Any fault anywhere let one half-full public node excuse every `pool-full`. The simulator now records each node's outbound links.
+- A half-full pool excused any refusal, even `unfunded` or `bad-expiry`.
+- A repeat started a 10 s clock for nodes that had 30 s to catch up after a power cut (`thin-return.toml`, seed 1).
 
 ## Cost
 

@@ -19,7 +19,7 @@ broken relay: settle quickly, or call people cheats. [docs/stand-in-chain.md](..
 
 | clause | reading |
 | --- | --- |
-| The chain settles it | When the block is *made*. A deadline after that doesn't bind, and what is settled is no part of a backlog that could excuse a node. |
+| The chain settles it | When the block is *made*. A deadline after that doesn't bind if the payment was replaced. One that was confirmed now [keeps its deadlines](judge.md). |
 | Under half full | An entry counts until that node has *taken* the block. |
 | Two spends of a nonce | No cheat: each half has every deadline. `conflict` is a fair refusal only with the other half in that node's pool. |
 | Over the cap | The payer's bytes that some node took and no block has settled. No clock runs while they exceed it. |

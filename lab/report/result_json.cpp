@@ -89,7 +89,9 @@ json::object to_json(const DoubleSpendFigures& pairs) {
   if (pairs.slipped.empty()) return out;
   json::array& slipped = out["slipped"].emplace_array();
   for (const Slips& slips : pairs.slipped)
-    slipped.push_back({{"wait_seconds", slips.wait_seconds}, {"share", pairs.share(slips)}, {"at_any_shop", slips.at_any_shop}});
+    slipped.push_back({{"wait_seconds", slips.wait_seconds},
+                       {"share", pairs.share(slips)},
+                       {"at_any_shop", slips.at_any_shop}});
   return out;
 }
 

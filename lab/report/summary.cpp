@@ -41,7 +41,10 @@ std::string by_message_line(std::string_view label, const std::map<std::string, 
 std::string slip_lines(const DoubleSpendFigures& pairs) {
   std::string text;
   for (const Slips& slips : pairs.slipped) {
-    text += line(fmt::format("  past {} s", slips.wait_seconds), fmt::format("{:.3f}% of halves slip at one shop; {} of {} at any of {} shops", 100 * pairs.share(slips), slips.at_any_shop, 2 * pairs.both_acknowledged, pairs.shops));
+    text += line(
+        fmt::format("  past {} s", slips.wait_seconds),
+        fmt::format("{:.3f}% of halves slip at one shop; {} of {} at any of {} shops",
+                    100 * pairs.share(slips), slips.at_any_shop, 2 * pairs.both_acknowledged, pairs.shops));
   }
   return text;
 }

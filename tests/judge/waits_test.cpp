@@ -170,7 +170,9 @@ TEST(Caution, ADoubleSpendSlipsPastEachWaitThatEitherHalfOutlasts) {
   run.record.shops.vigils[5].readings = {{first, 1s, {1s, 3500ms}}};
   const DoubleSpendFigures figures = run.result().double_spends.value();
   using testing::FieldsAre;
-  EXPECT_THAT(figures.slipped, testing::ElementsAre(FieldsAre(1, 3, 2), FieldsAre(2, 1, 1), FieldsAre(3, 0, 0), FieldsAre(5, 0, 0), FieldsAre(10, 0, 0)));
+  EXPECT_THAT(figures.slipped,
+              testing::ElementsAre(FieldsAre(1, 3, 2), FieldsAre(2, 1, 1), FieldsAre(3, 0, 0),
+                                   FieldsAre(5, 0, 0), FieldsAre(10, 0, 0)));
   EXPECT_EQ(figures.share(figures.slipped[0]), 0.5);
 }
 

@@ -10,7 +10,7 @@ import pytest
 from nodes import BUILD
 
 ROOT = Path(__file__).resolve().parents[2]
-DOCUMENTS = ["README.md", "journal/results.md", "docs/threat-model.md"]
+DOCUMENTS = ["README.md", "journal/results.md", "docs/threat-model.md", "docs/shops.md"]
 TINY = ["--set=network.public=20", "--set=network.home=20", "--set=load.seconds=1"]
 
 
@@ -58,4 +58,4 @@ def test_a_second_pass_runs_only_what_is_missing_unless_told_to_run_again(copies
 @pytest.mark.parametrize("arguments", [["no-such-row"], ["normal", "--set=network.hom=1"]])
 def test_a_pass_that_fails_says_so_and_leaves_the_documents(copies, arguments):
     assert regenerate(copies, *arguments).returncode == 1
-    assert [changed_lines(copies, name) for name in DOCUMENTS] == [[], [], []]
+    assert [changed_lines(copies, name) for name in DOCUMENTS] == [[]] * len(DOCUMENTS)

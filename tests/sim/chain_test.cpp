@@ -73,6 +73,21 @@ TEST(SimulatedShops, EachOfTheirPromisesIsPutToTheTestAndKept) {
   EXPECT_GT(result.shops->unsettled_again, 0);
 }
 
+TEST(SimulatedShops, NoTrickGetsUnpaidGoodsThoughNodesFreezeAndBlocksAreLate) {
+  const Result result = shop_scenario("tricks.toml");
+  EXPECT_EQ(result.violations.total(), 0);
+  EXPECT_GT(result.shops->waited_out_beside_rival, 0);
+}
+
+TEST(SimulatedShops, TheirNodesWatchWithoutABreakAndAgainSoonAfterARestart) {
+  Overrides small{"network.public=10", "network.home=20", "load.rate=50", "load.seconds=5"};
+  const ShopFigures calm = shop_scenario("watching.toml", small).shops.value();
+  EXPECT_GT(calm.watching, calm.running * 99 / 100);
+  EXPECT_GT(calm.waited_out, 0);
+  small.insert(small.end(), {"fault.0.kind=crash", "fault.0.at=4", "fault.0.seconds=3"});
+  EXPECT_LT(shop_scenario("watching.toml", small).shops->watching_again_seconds->max, 5);
+}
+
 TEST(SimulatedShops, ABurstThroughTwoNodesIsCoveredEverywhereWithinThreeSeconds) {
   const Result result =
       shop_scenario("bursts.toml", {"network.public=20", "network.home=40", "load.seconds=4"});

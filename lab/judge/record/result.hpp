@@ -129,7 +129,7 @@ struct DoubleSpendFigures {
   // From the submissions of those, for each honest node that stayed connected to both senders.
   std::optional<Percentiles> alert_seconds;       // until its pool held both
   std::optional<Percentiles> shop_alert_seconds;  // until its stream of the shop's payments said so
-  std::size_t shops = 0;  // that were watched for each half
+  std::size_t shops = 0;                          // that were watched for each half
   std::vector<Slips> slipped;
 
   double share(const Slips& slips) const {

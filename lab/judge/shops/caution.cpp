@@ -49,7 +49,8 @@ void count_slips(const Evidence& evidence, DoubleSpendFigures& figures) {
   std::set<TxIndex> halves;
   for (TxIndex tx = 0; tx < evidence.plan.submissions.size(); ++tx) {
     const TxIndex rival = evidence.plan.submissions[tx].rival;
-    if (rival != kUnknownTx && record.answers[tx].acknowledged() && record.answers[rival].acknowledged()) halves.insert(tx);
+    if (rival != kUnknownTx && record.answers[tx].acknowledged() && record.answers[rival].acknowledged())
+      halves.insert(tx);
   }
   figures.shops = record.shops.vigils.size();
   for (const int wait : {1, 2, 3, 5, 10}) {

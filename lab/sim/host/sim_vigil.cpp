@@ -23,7 +23,10 @@ void SimVigil::block_taken(bool catching_up) {
 
 void SimVigil::look_at(TxIndex tx, bool covered) {
   if (covered) return read(tx, covered_.try_emplace(tx, kNoReading).first->second);
-  if (auto known = covered_.extract(tx)) close(known.mapped());
+  const auto known = covered_.find(tx);
+  if (known == covered_.end()) return;
+  close(known->second);
+  covered_.erase(known);
 }
 
 void SimVigil::read(TxIndex tx, std::size_t& reading) {

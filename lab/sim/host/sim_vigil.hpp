@@ -4,7 +4,7 @@
 // or the watch changes, so it is read again only then, and as the first thing after a pause.
 #pragma once
 
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 
 #include "lab/sim/host/host_clock.hpp"
 #include "watch/watch.hpp"
@@ -40,7 +40,7 @@ class SimVigil {
   const HostClock& clock_;
   std::optional<Watch> watch_;
   Time watching_since_ = kNever;
-  std::map<TxIndex, std::size_t> covered_;  // each with the place of its open reading
+  boost::unordered_flat_map<TxIndex, std::size_t> covered_;  // each with the place of its open reading
   Vigil vigil_;
 };
 
