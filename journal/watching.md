@@ -44,6 +44,9 @@ A node that was away never heard of a rival that had been set aside meanwhile, b
 | A node pushes the rival when the second spend arrives | The shop's node may be away for that too. |
 | **The rival is open again while it contradicts a covered run** | Chosen. It needs no message, and only a payer's lowest such entry matters. |
 
+That left one of those seeds, 274. A node with a fast clock did not ask for the minute that it thought was over, and so missed a rival that most nodes still held.
+Catch-up now asks for two minutes more at each end.
+
 ## Wrong states in the stream
 
 - **An acknowledged payment was lost** if a block had listed it first. The node took the block for proof that it need keep nothing. Such a payment now goes through the outbox into the log, settled.

@@ -42,11 +42,17 @@ def fund(nodes, *accounts):
         node.take_block(1, accounts=accounts)
 
 
-def test_nothing_is_covered_behind_a_spend_that_is_about_to_expire(network, wallet, clocks):
-    clock = clocks(3)
+def shop_and_slow_cheat(network, wallet, clocks, minutes):
+    """The cheat's node takes payments that have little time left by the shop's clock, which is returned too."""
+    clock = clocks(minutes)
     shop = network.public(flags=CHAIN, env=clock.env)
     cheat = network.home(shop, flags=CHAIN, env=clocks().env)
     fund([shop, cheat], wallet.account(10_000))
+    return clock, shop, cheat
+
+
+def test_nothing_is_covered_behind_a_spend_that_is_about_to_expire(network, wallet, clocks):
+    clock, shop, cheat = shop_and_slow_cheat(network, wallet, clocks, 3)
     fuse, sale = clocks.pay(wallet, 6, nonce=0), clocks.pay(wallet, 55, nonce=1, payee=SHOP)
     cheat.accept([fuse, sale])
     wait_for(lambda: covered(shop, sale), "cover, with three minutes to go")
@@ -59,10 +65,7 @@ def test_nothing_is_covered_behind_a_spend_that_is_about_to_expire(network, wall
 
 
 def test_a_rival_counts_for_two_minutes_after_it_has_expired(network, wallet, clocks):
-    clock = clocks(4)
-    shop = network.public(flags=CHAIN, env=clock.env)
-    cheat = network.home(shop, flags=CHAIN, env=clocks().env)
-    fund([shop, cheat], wallet.account(10_000))
+    clock, shop, cheat = shop_and_slow_cheat(network, wallet, clocks, 4)
     rival, sale = clocks.pay(wallet, 5, nonce=0), clocks.pay(wallet, 30, nonce=0, payee=SHOP)
     shop.pause()  # or the second would be refused as a conflict
     cheat.accept([rival, sale])
@@ -95,6 +98,21 @@ def test_a_rival_counts_though_the_shops_clock_calls_it_too_far_ahead(network, w
     hub.wait_holds([rival])
     wait_for(lambda: not covered(shop, sale), "the cover to end", seconds=10)
     assert shop.state(rival) is None
+
+
+@pytest.mark.parametrize("error, minutes", [(1, 1), (-1, 70)], ids=["fast", "slow"])
+def test_a_returning_node_fetches_a_rival_that_its_clock_puts_out_of_range(network, wallet, clocks, error, minutes):
+    hub = network.public(flags=CHAIN, env=clocks().env)
+    cheat = network.home(hub, flags=CHAIN, env=clocks(minutes - 30).env)
+    shop = network.home(flags=CHAIN, env=clocks(error).env)
+    fund([hub, shop, cheat], wallet.account(10_000))
+    hub.wait_holds(cheat.accept([clocks.pay(wallet, minutes, nonce=0)]))
+    time.sleep(3)  # so that the rival is old news, which only catch-up brings
+    shop.kill()
+    shop.flags = [*CHAIN, "--connect", hub.listen]
+    (sale,) = shop.start().wait_ready().accept([clocks.pay(wallet, 30, nonce=0, payee=SHOP)])
+    shop.wait_holds([sale])
+    assert covered(shop, sale) is False
 
 
 @pytest.mark.parametrize("shops_node", ["saw the rival", "was away"])

@@ -23,6 +23,9 @@ void CatchUp::summary(Time now, PeerId peer, const wire::Summary& theirs, Expiry
   for (const wire::Summary::Row& row : theirs.rows) {
     if (row.expiry > acceptable.latest) state.too_far_ahead = std::min(state.too_far_ahead, row.expiry);
   }
+  // What our clock puts just out of range may still be a rival to a shop's payment.
+  if (context_.settings.chain_ledger)
+    acceptable = {acceptable.earliest - kMinutesRivalsLinger, acceptable.latest + kMinutesRivalsLinger};
   state.digests = summary_.blank_digests(theirs, acceptable);
   state.folded = summary_.first_position(state.digests);
   if (state.budgeted) budget_.charge(now, context_.pool.end() - state.folded);

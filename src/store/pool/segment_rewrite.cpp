@@ -1,5 +1,7 @@
 #include "store/pool/segment_rewrite.hpp"
 
+#include <utility>
+
 namespace larkspur::store {
 namespace {
 
