@@ -7,6 +7,7 @@
 #include "lab/judge/answers.hpp"
 #include "lab/judge/double_spends.hpp"
 #include "lab/judge/privacy_verdict.hpp"
+#include "lab/judge/record/limits.hpp"
 #include "lab/judge/shops/caution.hpp"
 #include "lab/judge/shops/cover_times.hpp"
 #include "lab/judge/shops/false_covers.hpp"
