@@ -139,6 +139,19 @@ TEST(MissedSale, AGapIsWrongOnlyWhileAConnectedNodeHoldsThePayment) {
   }
 }
 
+TEST(MissedSale, AGapIsRightWhileSomeClocksCallThePaymentTooFarAhead) {
+  for (const auto& [reported, rules] : {std::pair(99.9, ""), {100.1, "needless_gap 1"}}) {
+    ShopRun run;
+    run.plan.scenario.network.clock_skew = 30;
+    const TxIndex tx = run.overspend(0, 2000);
+    run.record.spam_expiries[0] = 71;
+    run.deliver(tx, 2, {0});
+    run.block(80, {tx});
+    run.tell(5, reported, tx, kGap);
+    EXPECT_EQ(run.rules(), rules) << reported;
+  }
+}
+
 TEST(MissedSale, ANodeThatHasJustReturnedMayNotGiveUpAtOnce) {
   ShopRun run;
   run.fault(FaultKind::kCrash, 6, 50, {5});

@@ -110,7 +110,7 @@ void judge_gap(const Evidence& evidence, const ShopLog& shop, const ShopLog::Sho
   const Duration at = gap.span.begin;
   if (at > judged_until(evidence, gap.tx)) return;
   const Duration valid_from =
-      expiry_of(evidence, gap.tx) - evidence.plan.nodes[shop.node].clock_skew - kFurthestExpiry;
+      expiry_of(evidence, gap.tx) + from_seconds(evidence.plan.scenario.network.clock_skew) - kFurthestExpiry;
   if (at < valid_from + kReach99Limit) return;
   Duration since = at - kReach99Limit;
   for (const Settling& settling : settlements.history(gap.tx)) {

@@ -6,8 +6,8 @@
 // blocks.
 //
 // A gap is wrong if another honest node held the payment and was connected for the last 10 s, or for as long
-// as the node had had the block if that is less. The payment must also have been valid by the node's clock
-// for those 10 s, and not dated too far ahead.
+// as the node had had the block if that is less. For those 10 s, no node's clock may have called the payment
+// too far ahead, or the nodes in between could not have passed it on.
 #pragma once
 
 #include "lab/judge/shops/shop_log.hpp"
