@@ -31,9 +31,22 @@ up to 16 s after the payment. And the chain's `catching_up` ended the watch with
 ## What it found
 
 - **A node that had been away never heard of a rival that was set aside meanwhile**, because catch-up lists only open entries. It then called
-  a second spend of that nonce covered, while most nodes held the first. That was 19 of the first 1,000 shop seeds, and real nodes did the same.
-  [covered.md](covered.md) has the cure.
+  a second spend of that nonce covered, while most nodes held the first. That was 18 of the first 1,000 shop seeds, and real nodes did the same.
+  Such a rival is now opened again when it matters, so that catch-up lists it.
+- **Catch-up asks only for what is valid by the node's own clock.** So a returning node misses a rival that has just expired by its clock, or is dated
+  71 minutes ahead, while most nodes hold it. That is seed 274, and 7 of seeds 1001 to 3000. The cure is to compare pools over all the expiries at which a rival counts.
 - **A node forgets a rival that has expired**, if it restarts in the next 2 minutes, or if a block had settled the rival and is then dropped (5 of 200 seeds).
   The pool no longer has the entry. This is still so, and the judge takes the node not to *know* such a rival. It could do harm only where the shop's clock is fast,
   so that other nodes still hold the rival. The fourth promise is judged without that exception.
-- **A mistake of the judge's.** The chain confirmed a payment that was dated over 70 minutes ahead by one node's slow clock. That node may not take it, so its gap was right.
+- **A mistake of the judge's.** The chain confirmed a payment that was dated over 70 minutes ahead by some nodes' clocks. They may not pass it on, so a gap was right.
+
+## Figures
+
+These are from before the fluff was rebuilt.
+
+| run | result |
+| --- | --- |
+| `swarm --shops --seeds 1001..3000` | 6.8% of 561,709 payments had no deadline. 7.6 million reached 10,000 ms at some shop, counted at each, and 124,118 of those had a rival signed. The 7 seeds above failed. |
+| `testnet`: `tricks.toml` seeds 1 and 3, `shops.toml` seed 2 | No violation. 88, 194 and 444 payments reached 10,000 ms. |
+| `sim scenarios/watching.toml` | Covered in 0.86 / 1.56 / 3.54 s (p50 / p99 / max). Watching 100.00% of the time, the spike included. |
+| the same at 400 tx/s, and a tenth of the nodes crash | Watching again in 2.3 s at the median, and 4.4 s at worst. |

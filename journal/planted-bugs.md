@@ -17,7 +17,7 @@ and every check was run on each. The patches and their testnet scenarios are in 
 | `trust-echoes`: an echo ends the relaying | 31 | `echoes`: 74 lost | 10, as `Leaks.AnEchoFromOnePeer…` | 1 | 3 |
 
 Each figure is from one run, on an overloaded machine. The testnet's counts vary: an earlier run lost 966 to `no-sync`.
-Three more, for the chain, are in [stand-in-chain.md](stand-in-chain.md).
+Three more, for the chain, are in [stand-in-chain.md](stand-in-chain.md), and two for `covered_for_ms` in [judging-unpaid-sales.md](judging-unpaid-sales.md).
 
 ## What this showed
 
