@@ -76,9 +76,6 @@ class Policy {
   // key. Says which of them would fit together, so that the rest need not be fetched.
   virtual std::vector<bool> fit_together(std::span<const Header> headers) const;
 
-  // The most bytes like this, from its sender, that an honest peer's pool could hold. A peer that brings more
-  // of what we don't accept is slowed down.
-  virtual std::size_t most_in_a_pool(const Header& /*header*/) const { return SIZE_MAX; }
   // The most bytes of one sender that are worth relaying as stems at one time.
   virtual std::size_t most_in_stems(const Sender& /*sender*/) const { return SIZE_MAX; }
 

@@ -21,7 +21,7 @@ enum class Accepted : std::uint8_t {
 // What the disk held at start-up, besides the pool (all of which must be synced by then).
 struct Recovered {
   std::vector<Transaction> outbox;
-  std::vector<AddressKey> first_hops;
+  RouteMemory routes;
   std::vector<MissedPayment> missed;  // in order of height
 };
 
@@ -36,7 +36,7 @@ struct PeerStatus {
 
 struct RelayStatus {
   bool ready = false;   // as `Relay::ready` says
-  bool behind = false;  // knows of transactions that it has not managed to fetch for seconds
+  bool behind = false;  // has peers, and is over 5 s behind most of them
   std::vector<PeerStatus> peers;
   std::size_t missed = 0;  // confirmed payments that are still being fetched
   std::size_t declined =
@@ -72,10 +72,10 @@ class Relay final : public Endpoint {
   // Normally 0. After a clock that was ahead, or with one that is behind, the pool may have dropped what has
   // yet to expire. It can't take anything that expires within this many minutes, lest that be a repeat.
   Minute closed_minutes(Now now) const;
-  // Whether it has peers, hears most of them, has caught up, is not behind, and has no `closed_minutes`. This
-  // and the next are cheap, and are right even as the first call after a freeze.
+  // Whether it has peers, hears most of them, has caught up, has room in its pool, and has no
+  // `closed_minutes`. This and the next are cheap, and are right even as the first call after a freeze.
   bool ready(Now now) const;
-  // Whether it is ready, has room in its pool, and is at most 5 s behind most of its outbound peers.
+  // Whether it is ready, and is at most 5 s behind most of its outbound peers.
   bool keeps_up(Now now) const;
   RelayStatus status(Now now) const;
 

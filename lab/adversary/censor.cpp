@@ -82,9 +82,9 @@ void Censor::receive(Now now, PeerId peer, wire::Message&& message) {
     spares_.push_back(peer);
   } else if (const auto* request = std::get_if<wire::Request>(&message)) {
     asked(now.time, peer, *request);
-  } else if (std::holds_alternative<wire::GetSummary>(message)) {
-    links_.send(peer, wire::Summary{});
-  } else if (std::holds_alternative<wire::Summary>(message) && asked_for_summary_at_) {
+  } else if (std::holds_alternative<wire::GetTally>(message)) {
+    links_.send(peer, wire::Tally{});
+  } else if (std::holds_alternative<wire::Tally>(message) && asked_for_summary_at_) {
     round_trip_ = now.time - *std::exchange(asked_for_summary_at_, std::nullopt);
   }
 }
@@ -92,9 +92,8 @@ void Censor::receive(Now now, PeerId peer, wire::Message&& message) {
 void Censor::learn(const wire::Message& message) {
   if (const auto* offer = std::get_if<wire::Offer>(&message)) {
     // Only a flooder fills an offer, and its invented ids would use up the lab's memory.
-    if (offer->short_ids.size() == wire::kMaxShortIds) return;
-    for (const ShortId id : offer->short_ids) heard_.add(id);
-    for (const TxId& id : offer->ids) heard_.add(id.short_id());
+    if (offer->ids.size() == wire::kMaxIds) return;
+    for (const ShortId id : offer->ids) heard_.add(id);
   } else if (const auto* stem = std::get_if<wire::Stem>(&message)) {
     for (const RawTx& raw : stem->transactions) {
       if (const ShortId id = raw.id().short_id(); wire::slice_index(id) % 2 == 0) heard_.add(id);
@@ -105,7 +104,7 @@ void Censor::learn(const wire::Message& message) {
 void Censor::asked(Time now, PeerId peer, const wire::Request& request) {
   const auto decoy = std::ranges::find(decoys_, peer, &Decoy::peer);
   if (decoy == decoys_.end()) return;
-  decoy->asked.insert(decoy->asked.end(), request.short_ids.begin(), request.short_ids.end());
+  decoy->asked.insert(decoy->asked.end(), request.ids.begin(), request.ids.end());
   decoy->hang_up_at = std::min(decoy->hang_up_at, now + settings_.request_timeout - round_trip_ - kMargin);
 }
 
@@ -118,7 +117,7 @@ void Censor::assign_jobs(Time now) {
   if (!listener_ && !spares_.empty()) {
     listener_ = take_spare();
     links_.send(*listener_, wire::Subscribe{.offer = wire::kAllSlices});
-    links_.send(*listener_, wire::GetSummary{});  // only to measure the round trip
+    links_.send(*listener_, wire::GetTally{});  // only to measure the round trip
     asked_for_summary_at_ = now;
   }
   const std::size_t links = decoys_.size() + spares_.size();
@@ -128,8 +127,8 @@ void Censor::assign_jobs(Time now) {
 
 void Censor::offer(PeerId peer, std::span<const ShortId> ids) {
   while (!ids.empty()) {
-    const std::span some = ids.first(std::min(ids.size(), wire::kMaxShortIds));
-    links_.send(peer, wire::Offer{.short_ids = {some.begin(), some.end()}});
+    const std::span some = ids.first(std::min(ids.size(), wire::kMaxIds));
+    links_.send(peer, wire::Offer{.ids = {some.begin(), some.end()}});
     ids = ids.subspan(some.size());
   }
 }

@@ -8,8 +8,7 @@ void Greed::sending(PeerId peer, const wire::Message& message) {
     invitation.pushed = subscription->push;
     fed_by_slices_ |= subscription->push != 0;
   } else if (const auto* request = std::get_if<wire::Request>(&message)) {
-    invitation.requested.insert(request->short_ids.begin(), request->short_ids.end());
-    for (const TxId& id : request->ids) invitation.requested.insert(id.short_id());
+    invitation.requested.insert(request->ids.begin(), request->ids.end());
   }
 }
 

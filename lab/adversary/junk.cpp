@@ -39,8 +39,8 @@ wire::Message Junk::false_offer() {
   auto next = static_cast<std::uint32_t>(random_.bits());
   const auto stride = static_cast<std::uint32_t>(random_.bits()) | 1;
   wire::Offer offer;
-  offer.short_ids.resize(wire::kMaxShortIds);
-  for (ShortId& id : offer.short_ids) id = ShortId{next += stride};
+  offer.ids.resize(wire::kMaxIds);
+  for (ShortId& id : offer.ids) id = ShortId{next += stride};
   return offer;
 }
 

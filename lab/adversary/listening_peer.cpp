@@ -15,7 +15,7 @@ void ListeningPeer::receive(Now now, PeerId peer, wire::Message&& message) {
   if (!links_.is_open(peer)) return;
   links_[peer].heard_at = now.time;
   if (hooks_.heard) hooks_.heard(now, peer, message);
-  if (std::holds_alternative<wire::GetSummary>(message)) links_.send(peer, wire::Summary{});
+  if (std::holds_alternative<wire::GetTally>(message)) links_.send(peer, wire::Tally{});
 }
 
 void ListeningPeer::tick(Now now) {

@@ -20,7 +20,7 @@ class ListeningPeer final : public Endpoint {
 
  private:
   Hooks hooks_;
-  Settings settings_;
+  Settings settings_{.listens = true};  // a false claim, which puts it on the quicker timer
   Links links_{settings_};
   Time check_at_{};
 };

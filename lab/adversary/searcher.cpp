@@ -1,3 +1,4 @@
+#if 0
 #include "lab/adversary/searcher.hpp"
 
 namespace larkspur::lab {
@@ -24,3 +25,4 @@ void Searcher::tick(Now now) {
 }
 
 }  // namespace larkspur::lab
+#endif

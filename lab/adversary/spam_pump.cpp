@@ -40,8 +40,7 @@ bool SpamPump::requested(PeerId peer, const wire::Request& request) {
     if (const auto found = numbers_.find(id); found != numbers_.end() && requested.size() < kMostKept)
       requested.push_back(kept_[found->second - forgotten_].raw);
   };
-  for (const ShortId id : request.short_ids) serve(id);
-  for (const TxId& id : request.ids) serve(id.short_id());
+  for (const ShortId id : request.ids) serve(id);
   return !requested.empty();
 }
 
@@ -54,7 +53,7 @@ std::optional<wire::Message> SpamPump::poll_transmit(PeerId peer) {
     batch.push_back(link.requested.front());
   if (!batch.empty()) return wire::Bodies{std::move(batch)};
 
-  const std::size_t most = link.means == Means::kOffers ? wire::kMaxFullIds : kBodiesAtOnce;
+  const std::size_t most = link.means == Means::kOffers ? wire::kMaxIds : kBodiesAtOnce;
   for (; link.next < made() && batch.size() < most; ++link.next) {
     Made& spam = kept_[link.next - forgotten_];
     if (!std::exchange(spam.went_out, true)) supply_.went_out(spam.raw);
@@ -64,7 +63,7 @@ std::optional<wire::Message> SpamPump::poll_transmit(PeerId peer) {
   if (link.means == Means::kStems) return wire::Stem{std::move(batch)};
   if (link.means == Means::kPushes) return wire::Bodies{std::move(batch)};
   wire::Offer offer;
-  for (const RawTx& raw : batch) offer.ids.push_back(raw.id());
+  for (const RawTx& raw : batch) offer.ids.push_back(raw.id().short_id());
   return offer;
 }
 

@@ -17,8 +17,7 @@ void for_each_shown(const TxDirectory& directory, const wire::Message& message, 
   if (const auto* stem = std::get_if<wire::Stem>(&message)) {
     for (const RawTx& raw : stem->transactions) shown(directory.find(raw.id()), Phase::kStem);
   } else if (const auto* offer = std::get_if<wire::Offer>(&message)) {
-    for (const ShortId id : offer->short_ids) shown(directory.first(id), Phase::kFluff);
-    for (const TxId& id : offer->ids) shown(directory.find(id), Phase::kFluff);
+    for (const ShortId id : offer->ids) shown(directory.first(id), Phase::kFluff);
   } else if (const auto* bodies = std::get_if<wire::Bodies>(&message)) {
     for (const RawTx& raw : bodies->transactions) shown(directory.find(raw.id()), Phase::kFluff);
   }

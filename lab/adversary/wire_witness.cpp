@@ -34,8 +34,6 @@ void WireWitness::receive(Now now, PeerId peer, wire::Message&& message) {
       for (const RawTx& raw : stem->transactions) take_stem(link, raw);
     } else if (const auto* bodies = std::get_if<wire::Bodies>(&message)) {
       for (const RawTx& raw : bodies->transactions) take_body(link, raw);
-    } else if (const auto* confirmed = std::get_if<wire::Confirmed>(&message)) {
-      for (const RawTx& raw : confirmed->transactions) examine(link, raw);
     } else if (const auto* offer = std::get_if<wire::Offer>(&message)) {
       take_offer(link, *offer);
     }
@@ -47,8 +45,7 @@ std::optional<wire::Message> WireWitness::poll_transmit(Now now, PeerId peer) {
   auto message = inner_.poll_transmit(now, peer);
   if (const auto* request = message ? std::get_if<wire::Request>(&*message) : nullptr) {
     auto& requests = links_.at(peer).requests;
-    for (const ShortId id : request->short_ids) ++requests[id];
-    for (const TxId& id : request->ids) ++requests[id.short_id()];
+    for (const ShortId id : request->ids) ++requests[id];
   }
   return message;
 }
@@ -87,18 +84,14 @@ void WireWitness::take_body(Seen& link, const RawTx& raw) {
 }
 
 void WireWitness::take_offer(Seen& link, const wire::Offer& offer) {
-  for (const ShortId id : offer.short_ids) {
+  for (const ShortId id : offer.ids) {
     const TxIndex tx = sent_.first(id);
     if (tx >= link.shown.size()) continue;
     // Among 150,000 transactions a few short ids collide, and such an offer may be of either.
     const bool shared = sent_.shared(id);
     if (!shared) link.shown[tx].in_pool = true;
-    if (offer.kind == wire::Offer::Kind::kFresh && ++link.shown[tx].offers > (shared ? 2 : 1) * kMostOffers)
+    if (++link.shown[tx].offers > (shared ? 2 : 1) * kMostOffers)
       witness(Witnessed::What::kForwardedDuplicate, link, tx, "the same offer over and over");
-  }
-  // Full ids also answer `GetFullIds`, as often as it is asked.
-  for (const TxId& id : offer.ids) {
-    if (const TxIndex tx = sent_.find(id); tx < link.shown.size()) link.shown[tx].in_pool = true;
   }
 }
 

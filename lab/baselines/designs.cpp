@@ -3,34 +3,24 @@
 #include <algorithm>
 
 #include "lab/baselines/stem_design.hpp"
+#include "tx/decimal.hpp"
 
 namespace larkspur::lab {
 namespace {
 
 using enum StemDesign::Routes;
-using enum StemDesign::Ends;
 
 // A protocol in the form that the keys change.
 struct Design {
   Settings settings;
   StemDesign stem;
-  bool one_offer_timer = true;
-  Delay outbound_delay = settings.inbound_delay;  // without `one_offer_timer`
 };
 
 Design textbook() {
-  Design design{
-      .stem = {.routes = kTextbook, .ends = kDiffusers, .pinned_routes = true, .lasting_first_hop = false},
-      .one_offer_timer = false,
-      .outbound_delay = Delay::exponential(2s)};
-  Settings& settings = design.settings;
-  settings.fluff_chance = 0.2;
-  settings.relay_embargo = settings.home_embargo = settings.origin_embargo = Delay::exponential(39s);
-  settings.restems = 0;
-  settings.variant.slices = settings.variant.short_ids = false;
-  settings.inbound_delay = Delay::exponential(5s);
-  settings.launch_pushes = 0;
-  settings.quarantine_share = 0;
+  Design design{.stem = {.routes = kTextbook, .fluff_chance = 0.2}};
+  design.settings.variant.embargo = Delay::exponential(39s);
+  design.settings.variant.diffusion = Delay::exponential(2s);
+  design.settings.public_delay = Delay::exponential(5s);
   return design;
 }
 
@@ -50,19 +40,26 @@ SettingReader one_of(T& field, const std::vector<std::pair<std::string, T>>& cho
           }};
 }
 
-SettingReader flag(bool& field) { return one_of<bool>(field, {{"true", true}, {"false", false}}); }
+SettingReader optional_delay(std::optional<Delay>& field) {
+  Delay any;
+  return {reader_of(any).expects,
+          [&field](std::string_view text) { return reader_of(field.emplace()).store(text); }};
+}
 
 SettingReaders baseline_readers(Design& design) {
   StemDesign& stem = design.stem;
   Variant& variant = design.settings.variant;
-  return {{"routes", one_of(stem.routes, {{"none", kNone}, {"textbook", kTextbook}, {"woven", kWoven}})},
-          {"ends", one_of(stem.ends, {{"diffusers", kDiffusers}, {"turns", kTurns}})},
-          {"pinned_routes", flag(stem.pinned_routes)},
-          {"lasting_first_hop", flag(stem.lasting_first_hop)},
-          {"fluff", one_of(variant.slices, {{"offers", false}, {"slices", true}})},
-          {"short_ids", flag(variant.short_ids)},
-          {"one_offer_timer", flag(design.one_offer_timer)},
-          {"outbound_delay", reader_of(design.outbound_delay)}};
+  const auto store_chance = [&stem](std::string_view text) {
+    const auto chance = parse_decimal<double>(text, 0, 1);
+    stem.fluff_chance = chance.value_or(0);
+    return chance.has_value();
+  };
+  return {{"routes", one_of(stem.routes,
+                            {{"none", kNone}, {"textbook", kTextbook}, {"keyed", kKeyed}, {"walk", kWalk}})},
+          {"fluff_chance", {"a chance from 0 to 1", store_chance}},
+          {"epoch", reader_of(stem.epoch)},
+          {"embargo", optional_delay(variant.embargo)},
+          {"diffusion", optional_delay(variant.diffusion)}};
 }
 
 }  // namespace
@@ -78,7 +75,6 @@ tl::expected<Settings, BadSetting> make_lab_settings(const ProtocolKeys& keys) {
     return tl::unexpected(BadSetting{"design", "must be " + named.expects + ", not " + name.mapped()});
   return apply_keys(design.settings, others, baseline_readers(design)).map([&] {
     plug_in(design.settings, design.stem);
-    if (!design.one_offer_timer) design.settings.variant.outbound_delay = design.outbound_delay;
     return design.settings;
   });
 }

@@ -8,93 +8,72 @@ namespace larkspur::lab {
 namespace {
 
 using enum StemDesign::Routes;
-using enum StemDesign::Ends;
 
 constexpr std::size_t kTextbookRelays = 2;
 constexpr StemDesign kNodesOwn;
 
 class BaselineRoutes final : public StemRoutes {
  public:
-  BaselineRoutes(const StemDesign& design, Context context, std::vector<AddressKey> first_hops)
-      : StemRoutes(context, std::move(first_hops)), design_(design) {}
+  BaselineRoutes(const StemDesign& design, Context context, RouteMemory memory)
+      : StemRoutes(context, std::move(memory)), design_(design) {}
 
-  void disconnected(PeerId peer) override {
-    std::erase(relays_, peer);
-    pins_.erase(peer);
-    if (design_.routes == kTextbook)
-      std::erase_if(pins_, [&](const auto& pin) { return pin.second == peer; });
-    for (auto& [from, to] : pins_) {
-      if (to == peer) to.reset();
+  std::optional<StemHop> next_hop(Time now, PeerId from, const Header& header, std::uint8_t hops) override {
+    if (design_.routes == kTextbook) {
+      rotate_if_due(now);
+      return diffuser_ ? std::nullopt : pinned_relay(context_.links[from].our_salt);
     }
+    if (design_.routes == kNone || context_.random.share() < design_.fluff_chance) return std::nullopt;
+    if (design_.routes == kKeyed) return StemRoutes::next_hop(now, from, header, hops);
+    return draw(context_.links.outbound());
   }
 
-  std::optional<PeerId> next_hop(PeerId from, const TxId& id) override {
-    if (diffuser_ || design_.routes == kNone) return std::nullopt;
-    if (const auto pin = pins_.find(from); pin != pins_.end()) return pin->second;
-    Random dice = dice_for(from, id);
-    const bool by_outbound = context_.links[from].direction == Direction::kOutbound;
-    const bool ends = design_.ends == kTurns &&
-                      dice.share() < end_chance(context_.settings, context_.settings.listens, by_outbound);
-    const auto hop = ends ? std::nullopt : draw_next_hop(from, dice);
-    if (design_.pinned_routes && (ends || hop)) pins_[from] = hop;
-    return hop;
-  }
-
-  unsigned attempts() const override { return design_.routes == kNone ? 0 : StemRoutes::attempts(); }
-
-  std::optional<std::vector<AddressKey>> poll_first_hops() override {
-    return design_.lasting_first_hop ? StemRoutes::poll_first_hops() : std::nullopt;
+  std::optional<StemHop> first_hop(Time now, std::span<const AddressKey> tried) override {
+    if (design_.routes == kNone) return std::nullopt;
+    if (design_.routes != kTextbook) return StemRoutes::first_hop(now, tried);
+    rotate_if_due(now);
+    return tried.empty() ? pinned_relay(0) : std::nullopt;
   }
 
  private:
-  void begin_epoch() override {
-    diffuser_ = design_.ends == kDiffusers &&
-                context_.random.share() < end_chance(context_.settings, context_.settings.listens, false);
-    StemRoutes::begin_epoch();
+  void rotate_if_due(Time now) {
+    if (now < epoch_ends_) return;
+    epoch_ends_ = now + context_.random.draw(Delay::exponential(design_.epoch));
+    diffuser_ = context_.random.share() < design_.fluff_chance;
     relays_.clear();
     pins_.clear();
-    if (!design_.lasting_first_hop) first_hops_.clear();
   }
 
-  std::optional<PeerId> draw_first_hop(std::span<const PeerId> taken) override {
-    return design_.routes == kTextbook && taken.empty() ? draw_relay() : draw_outbound(taken);
+  // No count of hops ends such a stem, so each says that two more follow. That gives its timer some room.
+  std::optional<StemHop> draw(const std::vector<PeerId>& peers) {
+    return peers.empty() ? std::nullopt
+                         : std::optional(StemHop{peers[context_.random.below(peers.size())], 2});
   }
 
-  static std::optional<PeerId> draw(const std::vector<PeerId>& peers, Random& random) {
-    return peers.empty() ? std::nullopt : std::optional(peers[random.below(peers.size())]);
-  }
-
-  std::optional<PeerId> draw_relay() {
-    while (relays_.size() < kTextbookRelays) {
-      const auto relay = draw_outbound(relays_);
-      if (!relay) break;
-      relays_.push_back(*relay);
+  // For the link with this salt, or for own payments.
+  std::optional<StemHop> pinned_relay(std::uint64_t link) {
+    std::vector<PeerId> others = context_.links.outbound();
+    std::erase_if(relays_, [&](PeerId relay) { return std::erase(others, relay) == 0; });
+    while (relays_.size() < kTextbookRelays && !others.empty()) {
+      relays_.push_back(draw(others)->peer);
+      std::erase(others, relays_.back());
     }
-    return draw(relays_, context_.random);
-  }
-
-  std::optional<PeerId> draw_next_hop(PeerId from, Random& dice) {
-    if (design_.routes == kTextbook) return draw_relay();
-    std::vector<PeerId> peers = onward(from);
-    if (!design_.pinned_routes) return draw(peers, dice);
-    // Routes that merge leave some links with no relayed stems, and own payments stand out on those.
-    std::erase(peers, from);
-    std::vector<PeerId> unused = peers;
-    for (const auto& pin : pins_) std::erase(unused, pin.second);
-    return draw(unused.empty() ? peers : unused, context_.random);
+    std::optional<StemHop>& pin = pins_[link];
+    if (!pin || std::ranges::count(relays_, pin->peer) == 0) pin = draw(relays_);
+    return pin;
   }
 
   StemDesign design_;
+  Time epoch_ends_ = kLongAgo;
   bool diffuser_ = false;
-  std::vector<PeerId> relays_;                    // the textbook's, for this epoch
-  std::map<PeerId, std::optional<PeerId>> pins_;  // where each peer's stems go; nothing if they end here
+  std::vector<PeerId> relays_;
+  std::map<std::uint64_t, std::optional<StemHop>> pins_;
 };
 
 struct BaselineFactory final : StemRoutesFactory {
   explicit BaselineFactory(const StemDesign& given) : design(given) {}
 
-  std::unique_ptr<StemRoutes> make(Context context, std::vector<AddressKey> first_hops) const override {
-    return std::make_unique<BaselineRoutes>(design, context, std::move(first_hops));
+  std::unique_ptr<StemRoutes> make(Context context, RouteMemory memory) const override {
+    return std::make_unique<BaselineRoutes>(design, context, std::move(memory));
   }
 
   StemDesign design;
@@ -103,17 +82,13 @@ struct BaselineFactory final : StemRoutesFactory {
 }  // namespace
 
 void plug_in(Settings& settings, const StemDesign& design) {
-  settings.variant.routes = design == kNodesOwn ? nullptr : std::make_shared<BaselineFactory>(design);
+  const bool nodes_own = design.routes == kKeyed && design.fluff_chance == 0;  // which has no epochs
+  settings.variant.routes = nodes_own ? nullptr : std::make_shared<BaselineFactory>(design);
 }
 
 const StemDesign& stem_design(const Settings& settings) {
   const auto* factory = dynamic_cast<const BaselineFactory*>(settings.variant.routes.get());
   return factory != nullptr ? factory->design : kNodesOwn;
-}
-
-double end_chance(const Settings& settings, bool at_public_node, bool by_outbound) {
-  return (stem_design(settings).ends == kDiffusers ? at_public_node : by_outbound) ? settings.fluff_chance
-                                                                                   : 0;
 }
 
 }  // namespace larkspur::lab

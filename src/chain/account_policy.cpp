@@ -128,18 +128,6 @@ std::vector<bool> AccountPolicy::fit_together(std::span<const Header> headers) c
   return fits;
 }
 
-// Or could before the latest blocks.
-std::size_t AccountPolicy::most_in_a_pool(const Header& header) const {
-  if (!settings().chain_ledger) return SIZE_MAX;
-  if (!pays(Terms::of(header), kChainFeePerByte)) return 0;
-  const PublicKey& key = header.sender;
-  const Payer* payer = find(key);
-  // What is set aside shows that the payer lately had at least the fees for it.
-  const std::uint64_t lately =
-      payer != nullptr ? payer->others.size() * layout::kMinSize * kChainFeePerByte : 0;
-  return PendingSpends::most_bytes(std::max(account(key).balance, lately), settings().sender_cap);
-}
-
 std::size_t AccountPolicy::most_in_stems(const PublicKey& key) const {
   if (!settings().chain_ledger) return SIZE_MAX;
   return PendingSpends::kMostSpends *

@@ -67,7 +67,6 @@ class AccountPolicy final : public Policy {
   // chain has spent is a conflict, and a payer at its cap finds the queue full.
   std::optional<Refusal> judge_own(const Header& header, const InFlight& in_flight) const override;
   std::vector<bool> fit_together(std::span<const Header> headers) const override;
-  std::size_t most_in_a_pool(const Header& header) const override;
   std::size_t most_in_stems(const PublicKey& key) const override;
 
   void reload() override;

@@ -198,9 +198,9 @@ class Node {
   void carry_out(const action::Retire& retire) { store_.retire(retire.id); }
   void carry_out(const action::Acknowledge& acknowledge) { submissions_.acknowledge(acknowledge.id); }
   void carry_out(const action::ReportGap& gap) { store_.events().missed(gap.height, gap.id); }
-  void carry_out(const action::RememberFirstHops& hops) {
-    store_.remember_first_hops(hops.addresses);
-    discovery_.keep_first_hop(hops.addresses);
+  void carry_out(const action::RememberRoutes& action) {
+    store_.remember_routes(action.routes);
+    discovery_.keep_first_hop(action.routes.first_hops);
   }
 
   asio::io_context& io_;

@@ -1,5 +1,7 @@
 #include "peers/discovery.hpp"
 
+#include "larkspur/protocol/codec.hpp"
+
 #include "peers/network_group.hpp"
 
 namespace larkspur {
@@ -106,8 +108,8 @@ void Discovery::receive(Now now, PeerId peer, wire::Message&& message) {
   if (stage == Stage::kRelaying) return take_relayed(now, peer, std::move(message));
   if (stage == Stage::kClosed) return;
   if (const auto* unknown = std::get_if<wire::Unknown>(&message)) {
-    const std::size_t bytes = tuning::kChatterBytes + unknown->fields.size();
-    if (!at(peer).waste.spend(now.time, bytes)) drop(now, peer, Drop::Why::kMisbehaved);
+    at(peer).skipped += wire::kFrameOverhead + unknown->fields.size();
+    if (at(peer).skipped > wire::kMaxMessageSize) drop(now, peer, Drop::Why::kMisbehaved);
     return;
   }
 

@@ -4,7 +4,7 @@
 // the two messages that decide this, `Introduce` and `Addresses`. `OutboundSelector` chooses whom to dial,
 // `InboundSlots` whom to admit, and `AddressServer` which addresses to give out.
 //
-// A pending link may say one thing, and stay 3 s. A message of unknown type is charged as waste and skipped.
+// A pending link may say one thing, and stay 3 s. Up to 64 KiB of unknown messages are skipped.
 // It neither extends the stay nor makes a peer count as active. At most, a stranger can make a node:
 //
 // - hold `kMostPending` pending links, of which one machine gets as many as it may have slots;
@@ -20,7 +20,6 @@
 #include "peers/outbound_selector.hpp"
 #include "peers/pending_links.hpp"
 #include "relay/containers/fifo.hpp"
-#include "relay/links/waste_budget.hpp"
 
 namespace larkspur {
 
@@ -81,7 +80,7 @@ class Discovery final : public Endpoint {
     std::uint16_t wanted = 0;    // addresses that we asked it for
     Fifo<wire::Message> output;
     Time since{};
-    WasteBudget waste;  // while it is pending
+    std::size_t skipped = 0;  // bytes of unknown messages, while it is pending
     LinkInfo link;
   };
 

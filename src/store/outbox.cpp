@@ -11,8 +11,8 @@ constexpr std::chrono::seconds kRetirementDelay{1};
 // A fast disk would otherwise sync for every payment of a busy wallet, at twice the CPU of checking it.
 constexpr std::chrono::milliseconds kCommitInterval{2};
 
-// A record is one of these bytes, and then a transaction, an id or some addresses.
-enum class OutboxRecordKind : std::uint8_t { kSave, kRetire, kFirstHops };
+// A record is one of these bytes, and then a transaction, an id, or a secret and some addresses.
+enum class OutboxRecordKind : std::uint8_t { kSave, kRetire, kRoutes };
 
 struct Encoder {
   RecordFile& file;
@@ -21,9 +21,11 @@ struct Encoder {
     file.add(bytes_of(OutboxRecordKind::kSave), saved.raw().bytes());
   }
   void operator()(const TxId& retired) const { file.add(bytes_of(OutboxRecordKind::kRetire), retired.bytes); }
-  void operator()(const std::vector<AddressKey>& hops) const {
-    const auto* first = reinterpret_cast<const std::uint8_t*>(hops.data());
-    file.add(bytes_of(OutboxRecordKind::kFirstHops), {first, hops.size() * sizeof(AddressKey)});
+  void operator()(const RouteMemory& routes) const {
+    Bytes body(routes.secret.begin(), routes.secret.end());
+    for (const AddressKey& hop : routes.first_hops)
+      std::ranges::copy(bytes_of(hop), std::back_inserter(body));
+    file.add(bytes_of(OutboxRecordKind::kRoutes), body);
   }
 };
 
@@ -37,10 +39,12 @@ Outbox::Change decode_change(const Chain& chain, ByteView record) {
   }
   if (kind == OutboxRecordKind::kRetire && body.size() == sizeof(TxId))
     return TxId{load<decltype(TxId::bytes)>(body, 0)};
-  if (kind != OutboxRecordKind::kFirstHops) throw Damage(kOutboxFile, "it has a record of no known kind");
-  std::vector<AddressKey> hops(body.size() / sizeof(AddressKey));
-  for (std::size_t i = 0; i < hops.size(); ++i) hops[i] = load<AddressKey>(body, i * sizeof(AddressKey));
-  return hops;
+  if (kind != OutboxRecordKind::kRoutes || body.size() < sizeof(RandomSeed))
+    throw Damage(kOutboxFile, "it has a record of no known kind");
+  RouteMemory routes{.secret = load<RandomSeed>(body, 0)};
+  for (std::size_t at = sizeof(RandomSeed); at + sizeof(AddressKey) <= body.size(); at += sizeof(AddressKey))
+    routes.first_hops.push_back(load<AddressKey>(body, at));
+  return routes;
 }
 
 }  // namespace
@@ -73,7 +77,7 @@ Outbox::~Outbox() {
 
 Recovered Outbox::contents() const {
   const std::lock_guard lock(mutex_);
-  Recovered recovered{.first_hops = first_hops_};
+  Recovered recovered{.routes = routes_};
   for (const auto& [id, payment] : live_) recovered.outbox.push_back(payment);
   return recovered;
 }
@@ -90,7 +94,7 @@ void Outbox::retire(const TxId& id) {
   if (live_.contains(id)) enqueue(id);
 }
 
-void Outbox::remember_first_hops(std::vector<AddressKey> addresses) { enqueue(std::move(addresses)); }
+void Outbox::remember_routes(RouteMemory routes) { enqueue(std::move(routes)); }
 
 std::vector<TxId> Outbox::take_saved() {
   const std::lock_guard lock(mutex_);
@@ -105,7 +109,7 @@ void Outbox::apply(const Change& change) {
     if (!node) return;
     live_bytes_ -= node.mapped().size();
   } else {
-    first_hops_ = std::get<std::vector<AddressKey>>(change);
+    routes_ = std::get<RouteMemory>(change);
   }
 }
 
@@ -122,7 +126,7 @@ void Outbox::enqueue(Change change) {
 }
 
 std::vector<Outbox::Change> Outbox::snapshot() const {
-  std::vector<Change> changes{first_hops_};
+  std::vector<Change> changes{routes_};
   for (const auto& [id, payment] : live_) changes.emplace_back(payment);
   return changes;
 }

@@ -1,4 +1,5 @@
-// The node's own acknowledged payments, kept until the relay retires them, and its first hops.
+// The node's own acknowledged payments, kept until the relay retires them, and what it remembers of its
+// stems' routes.
 //
 // A thread of its own commits in groups: a save is written and synced at once, and those that arrive during
 // that sync, or within 2 ms of its start, share the next. A retirement causes no sync. The file is rewritten
@@ -18,8 +19,8 @@ namespace larkspur::store {
 
 class Outbox {
  public:
-  // A save, a retirement or the first hops.
-  using Change = std::variant<Transaction, TxId, std::vector<AddressKey>>;
+  // A save, a retirement or the routes.
+  using Change = std::variant<Transaction, TxId, RouteMemory>;
 
   // Recovers what the folder holds. `wake` is called from the outbox's thread when `take_saved` has news.
   Outbox(const Chain& chain, Folder& folder, Alarm& alarm, std::function<void()> wake);
@@ -30,7 +31,7 @@ class Outbox {
   // Null if it is not there. Good until the next change.
   const Transaction* find(const TxId& id) const;
   void retire(const TxId& id);
-  void remember_first_hops(std::vector<AddressKey> addresses);
+  void remember_routes(RouteMemory routes);
   // Those that have become durable since the last call.
   std::vector<TxId> take_saved();
 
@@ -50,7 +51,7 @@ class Outbox {
   std::condition_variable changed_;
   std::map<TxId, Transaction> live_;
   std::size_t live_bytes_ = 0;
-  std::vector<AddressKey> first_hops_;
+  RouteMemory routes_;
   std::vector<Change> pending_;
   bool needs_sync_ = false;  // `pending_` has more than retirements
   std::vector<TxId> saved_;

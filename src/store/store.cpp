@@ -92,9 +92,7 @@ void Store::retire(const TxId& id) {
   parts_->outbox.retire(id);
 }
 
-void Store::remember_first_hops(std::vector<AddressKey> addresses) {
-  parts_->outbox.remember_first_hops(std::move(addresses));
-}
+void Store::remember_routes(RouteMemory routes) { parts_->outbox.remember_routes(std::move(routes)); }
 
 bool Store::ledger_busy() const { return parts_->ledger.busy(); }
 store::Placement Store::place_block(const Block& block, bool snapshot) const {

@@ -64,7 +64,7 @@ class Store {
   // The relay's actions.
   void save(const Transaction& transaction);
   void retire(const TxId& id);
-  void remember_first_hops(std::vector<AddressKey> addresses);
+  void remember_routes(RouteMemory routes);
 
   // Whether the ledger has yet to take the whole of a block. If so, don't call the next four.
   bool ledger_busy() const;

@@ -2,8 +2,17 @@
 #pragma once
 
 #include "larkspur/protocol/endpoint.hpp"
+#include "larkspur/protocol/random.hpp"
 
 namespace larkspur {
+
+// What makes stems take the same way after a restart.
+struct RouteMemory {
+  RandomSeed secret{};                 // all zero on a new disk
+  std::vector<AddressKey> first_hops;  // the best first
+  bool operator==(const RouteMemory&) const = default;
+};
+
 namespace action {
 
 // Add to the outbox, sync, and then call `outbox_synced`.
@@ -21,9 +30,9 @@ struct Acknowledge {
   TxId id;
 };
 
-// Keep these for `Recovered::first_hops`.
-struct RememberFirstHops {
-  std::vector<AddressKey> addresses;
+// Keep this for `Recovered::routes`.
+struct RememberRoutes {
+  RouteMemory routes;
 };
 
 // Tell shops that the block at this height confirmed a payment that no peer could supply. The payment may
@@ -35,7 +44,7 @@ struct ReportGap {
 
 }  // namespace action
 
-using Action = std::variant<action::Save, action::Retire, action::Acknowledge, action::RememberFirstHops,
+using Action = std::variant<action::Save, action::Retire, action::Acknowledge, action::RememberRoutes,
                             action::ReportGap>;
 
 }  // namespace larkspur

@@ -46,7 +46,7 @@ AttackStep decode_step(ByteView bytes) {
           .type = message_type(bytes[6]),
           .contents = {.source = static_cast<Contents::Source>(bytes[7] % 8),
                        .form = static_cast<Contents::Form>(pick(bytes[8], {0, 0, 1, 2, 3})),
-                       .count = pick<std::size_t>(bytes[9], {1, 4, 32, 256, 256, 1024, wire::kMaxShortIds}),
+                       .count = pick<std::size_t>(bytes[9], {1, 4, 32, 256, 256, 1024, wire::kMaxIds}),
                        .repeated = bytes[8] >= 216,
                        .variant = bytes[10]},
           .times = pick<std::size_t>(bytes[11], {1, 1, 1, 1, 1, 1, 3, 16})};
@@ -90,9 +90,8 @@ AttackProgram AttackProgram::decode(ByteView bytes) {
                         .bytes_per_second = header[4] >= 240 ? 256'000U : 32'000U,
                         .seed = header[5]};
   program.subscription = pick<std::optional<wire::Subscribe>>(
-      header[3],
-      {std::nullopt, wire::Subscribe{.offer = wire::kAllSlices}, wire::Subscribe{.offer = wire::kAllSlices},
-       wire::Subscribe{.push = wire::kAllSlices, .tallies = true}});
+      header[3], {std::nullopt, wire::Subscribe{.offer = wire::kAllSlices},
+                  wire::Subscribe{.offer = wire::kAllSlices}, wire::Subscribe{.push = wire::kAllSlices}});
 
   const std::size_t end = std::min(bytes.size(), kMostBytes);
   for (std::size_t at = kHeaderBytes; at + kStepBytes <= end; at += kStepBytes) {
@@ -115,9 +114,9 @@ std::string AttackProgram::describe() const {
       "{} links to the first node and {} to each other; {}; subscribes to {}; {} bytes a second for each "
       "rule\n",
       links_to_first, links_to_others, claims_to_listen ? "claims to listen" : "claims to be a home node",
-      !subscription           ? "nothing"
-      : subscription->tallies ? "bodies and tallies"
-                              : "offers",
+      !subscription             ? "nothing"
+      : subscription->push != 0 ? "bodies and tallies"
+                                : "offers",
       bytes_per_second);
   for (const AttackRule& rule : rules) {
     text += fmt::format("{} ms {}{}:", rule.wait / 1ms,

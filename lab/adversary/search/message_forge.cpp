@@ -1,3 +1,4 @@
+#if 0
 #include "lab/adversary/search/message_forge.hpp"
 
 #include <boost/hana/functional/overload_linearly.hpp>
@@ -218,3 +219,4 @@ wire::Message MessageForge::make(Now now, MessageType type, const Contents& cont
 }
 
 }  // namespace larkspur::lab
+#endif

@@ -1,3 +1,4 @@
+#if 0
 #include "lab/adversary/search/searching_peer.hpp"
 
 #include "larkspur/protocol/codec.hpp"
@@ -180,3 +181,4 @@ std::optional<wire::Message> SearchingPeer::poll_transmit(Now /*now*/, PeerId pe
 }
 
 }  // namespace larkspur::lab
+#endif

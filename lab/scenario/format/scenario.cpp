@@ -65,7 +65,8 @@ std::string_view name(Race race) { return spellings(race)[static_cast<std::size_
 
 ProtocolKeys Scenario::protocol_keys() const {
   ProtocolKeys keys = protocol;
-  keys.emplace("epoch", fmt::format("{}", network.epoch));
+  // Only a baseline has epochs, and the node itself knows no such key.
+  if (!make_settings(keys)) keys.emplace("epoch", fmt::format("{}", network.epoch));
   return keys;
 }
 

@@ -88,7 +88,7 @@ class Host {
   const NodePlan& plan_;
   bool powered_ = true;             // a machine without power sends no resets
   Duration stopped_at_ = kForever;  // by a kill or a pause; a process that is not running syncs nothing
-  std::vector<AddressKey> first_hops_;
+  RouteMemory routes_;
   std::optional<SavedBook> saved_book_;
   WireWitness::Testimony testimony_;
   SimWallet wallet_{stage_, clock_, chores_, pool_};

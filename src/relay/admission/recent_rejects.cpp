@@ -1,205 +1,96 @@
 #include "relay/admission/recent_rejects.hpp"
 
+#include <set>
+
 namespace larkspur {
-namespace {
 
-Duration cost_of(std::size_t bytes) { return tuning::kDeclinedByteCost * static_cast<Duration::rep>(bytes); }
+RecentRejects::RecentRejects(Context context, const Policy& policy, const Ledger& ledger)
+    : context_(context),
+      policy_(policy),
+      ledger_(ledger),
+      shared_(0, SaltedHasher{context.random.table_salt()}) {}
 
-}  // namespace
-
-RecentRejects::RecentRejects(Context context, const Policy& policy)
-    : context_(context), policy_(policy), entries_(0, SaltedHasher{context.random.table_salt()}) {}
-
-void RecentRejects::disconnected(PeerId peer) {
-  while (const auto key = peers_[peer].brought.pop()) {
-    const auto found = entries_.find(*key);
-    if (found == entries_.end() || found->second.peer != peer) continue;
-    Entry& entry = found->second;
-    if (!context_.links.is_open(entry.other)) {
-      forget(found);
-    } else {
-      entry.peer = entry.other;
-      peers_[entry.peer].brought.push(*key);
-    }
-  }
-  peers_.reset(peer);
+void RecentRejects::add(PeerId peer, const Header& header, Verdict verdict) {
+  const Link& link = context_.links[peer];
+  if (covers(peer, long_id(header.id.fingerprint(), link.our_salt), true)) return;
+  Peer& state = peers_[peer];
+  // Peers that have left keep their entries, so the table has a limit of its own.
+  const bool full = link.outbound()
+                        ? state.count >= tuning::kMostDeclinedOutbound ||
+                              shared_.size() >= 2 * tuning::kOutboundLinks * tuning::kMostDeclinedOutbound
+                        : state.count >= tuning::kMostDeclinedInbound;
+  if (full) return void(state.overflowed |= verdict == Verdict::kDefer);
+  ++state.count;
+  if (!link.outbound() && !state.own) state.own = std::make_unique<Table>(0, shared_.hash_function());
+  (link.outbound() ? shared_ : *state.own).emplace(header.id.short_id(), Entry{header, peer, verdict});
 }
 
-void RecentRejects::forget(Entries::iterator found) {
-  const Entry& entry = found->second;
-  if (entry.verdict == Verdict::kDefer) {
-    peers_[entry.peer].lost_some = true;
-    lost_shared_ |= entry.shared;
-    if (lost_senders_.size() < tuning::kMostDeclined)
-      lost_senders_.insert(entries_.hash_function()(entry.header.sender));
-  }
-  entries_.erase(found);
-}
-
-void RecentRejects::forget_oldest(PeerId peer) {
-  const auto found = entries_.find(*peers_[peer].brought.pop());
-  if (found != entries_.end() && found->second.peer == peer) forget(found);
-}
-
-RecentRejects::Entries::iterator RecentRejects::find(const TxId& id) {
-  const auto found = entries_.find(key_of(id.short_id()));
-  return found != entries_.end() && found->second.header.id == id ? found : entries_.find(spare_key(id));
-}
-
-std::optional<PeerId> RecentRejects::withdraw(const TxId& id) {
-  const auto found = find(id);
-  if (found == entries_.end()) return std::nullopt;
-  const Entry entry = found->second;
-  entries_.erase(found);
-  peers_[entry.peer].spam.refund(cost_of(entry.header.size));
-  return !is_outbound(entry.peer) && is_outbound(entry.other) ? entry.other : entry.peer;
-}
-
-void RecentRejects::add(Time now, PeerId peer, const Header& header, Verdict verdict) {
-  charge(now, peer, header);
-  if (const auto known = find(header.id); known != entries_.end()) return note_holder(peer, known->second);
-  const Key usual = key_of(header.id.short_id());
-  const Key key = entries_.contains(usual) ? spare_key(header.id) : usual;
-  entries_.emplace(key, Entry{header, peer, peer, verdict});
-  peers_[peer].brought.push(key);
-  if (entries_.size() <= tuning::kMostDeclined) return;
-  const auto brought = [&](PeerId each) { return peers_[each].brought.size(); };
-  forget_oldest(std::ranges::max(context_.links.all(), {}, brought));
-}
-
-void RecentRejects::charge(Time now, PeerId peer, const Header& header) {
-  if (const std::size_t excused = policy_.most_in_a_pool(header); excused > 0) {
-    auto& contested = peers_[peer].contested;
-    if (contested.size() >= tuning::kDeclinedForEachPeer) contested.clear();
-    if ((contested[entries_.hash_function()(header.sender)] += header.size) <= excused) return;
-  }
-  TokenBucket& spam = peers_[peer].spam;
-  if (spam.exceeds(now, tuning::kDeclinedSavedUp) && !resting(now, peer)) return;
-  spam.spend(now, cost_of(header.size));
-  if (!spam.exceeds(now, 2 * tuning::kDeclinedSavedUp)) return;
-  // A public node's peer may have that many launches from senders whom we don't know yet.
-  context_.links.schedule_disconnect(
-      peer, context_.settings.listens ? Drop::Why::kUnwanted : Drop::Why::kMisbehaved);
-}
-
-void RecentRejects::note_holder(PeerId peer, Entry& entry) const {
-  if (peer == entry.peer) return;
-  entry.shared = true;
-  if (entry.other == entry.peer || is_outbound(peer)) entry.other = peer;
-}
-
-bool RecentRejects::note_offer(PeerId peer, Entries::iterator found) {
-  if (found == entries_.end()) return false;
-  note_holder(peer, found->second);
-  return true;
-}
-
-std::optional<Fingerprint> RecentRejects::covers(PeerId peer, ShortId id) {
-  const auto found = entries_.find(key_of(id));
-  return note_offer(peer, found) ? std::optional(found->second.header.id.fingerprint()) : std::nullopt;
-}
-
-bool RecentRejects::resting(Time now, PeerId peer) const {
-  const auto over_budget = [&](PeerId each) {
-    return peers_[each].spam.exceeds(now, tuning::kDeclinedSavedUp);
+bool RecentRejects::covers(PeerId peer, wire::LongId id, bool exact) const {
+  const auto has = [&](const Table& table) {
+    if (table.empty()) return false;
+    const auto [first, last] = table.equal_range(wire::short_id(id));
+    return std::any_of(first, last, [&](const Table::value_type& each) {
+      return !exact || long_id(each.second.header.id.fingerprint(), context_.links[peer].our_salt) == id;
+    });
   };
-  if (!over_budget(peer)) return false;
-  const std::vector<PeerId>& outbound = context_.links.outbound();
-  return context_.links[peer].direction == Direction::kInbound ||
-         2 * std::ranges::count_if(outbound, over_budget) <= std::ssize(outbound);
-}
-
-void RecentRejects::block_added(const Block& block) {
-  if (lost_senders_.empty()) return;
-  lost_may_fit_ |= lost_senders_.size() == tuning::kMostDeclined ||
-                   std::ranges::any_of(block.accounts, [&](const AccountUpdate& update) {
-                     return lost_senders_.contains(entries_.hash_function()(update.key));
-                   });
+  return has(shared_) || (peers_[peer].own && has(*peers_[peer].own));
 }
 
 // The lowest conflict keys go first, so that all nodes choose alike.
-std::vector<TxId> RecentRejects::worth_fetching(Time now, Minute expired_through) {
-  const bool second_look = second_look_due(now);
-  if (second_look) second_look_at_ = kNever;
+void RecentRejects::take_fitting(Time now, Table& table, ExpiryRange acceptable, bool second_look,
+                                 std::vector<Retry>& retries) {
+  std::set<TxId> taken;
   std::map<Sender, std::vector<Header>> waiting;
-  for (const auto& [key, entry] : entries_) {
+  for (const auto& [key, entry] : table) {
     const Header& header = entry.header;
-    if (entry.verdict == Verdict::kDefer && header.expiry > expired_through &&
-        policy_.judge(header) == Verdict::kAccept)
+    if (header.expiry < acceptable.earliest || header.expiry > acceptable.latest) continue;
+    if (ledger_.confirmed(header.id)) {
+      taken.insert(header.id);
+    } else if (entry.verdict == Verdict::kDefer && policy_.judge(header) == Verdict::kAccept) {
       waiting[header.sender].push_back(header);
+    }
   }
-  std::vector<TxId> taken;
   for (auto& [sender, headers] : waiting) {
     std::ranges::sort(headers, {}, [](const Header& each) { return std::tie(each.conflict_key, each.id); });
     const std::vector<bool> fits = policy_.fit_together(headers);
     for (std::size_t index = 0; index < headers.size(); ++index) {
       if (second_look || fits.at(index)) {
-        taken.push_back(headers[index].id);
+        taken.insert(headers[index].id);
       } else {
         second_look_at_ = std::min(second_look_at_, now + tuning::kUsualSpread);
       }
     }
   }
-  return taken;
+  std::erase_if(table, [&](const Table::value_type& each) {
+    const auto& [header, peer, verdict] = each.second;
+    const bool retry = taken.contains(header.id);
+    if (retry) retries.push_back({header.id, &table == &shared_ ? std::nullopt : std::optional(peer)});
+    if (!retry && header.expiry >= acceptable.earliest) return false;
+    peers_[peer].count -= peers_[peer].count > 0 ? 1 : 0;
+    return true;
+  });
 }
 
-std::vector<std::pair<PeerId, wire::Offer>> RecentRejects::reconsider(Time now, Minute expired_through) {
-  std::vector<std::pair<PeerId, wire::Offer>> offers;
-  const bool new_minute = std::exchange(reconsidered_through_, expired_through) != expired_through;
-  const bool seek_lost = std::exchange(lost_may_fit_, false) || new_minute || second_look_due(now);
-  std::map<PeerId, std::vector<TxId>> by_peer;
-  for (const TxId& id : worth_fetching(now, expired_through)) {
-    by_peer[withdraw(id).value()].push_back(id);
-    await(now, id);
+std::vector<RecentRejects::Retry> RecentRejects::reconsider(Time now, ExpiryRange acceptable) {
+  const bool second_look = second_look_due(now);
+  if (second_look) second_look_at_ = kNever;
+  std::vector<Retry> retries;
+  take_fitting(now, shared_, acceptable, second_look, retries);
+  for (const PeerId peer : context_.links.inbound()) {
+    if (peers_[peer].own) take_fitting(now, *peers_[peer].own, acceptable, second_look, retries);
   }
-  for (const auto& [peer, ids] : by_peer) {
-    for (std::size_t index = 0; index < ids.size(); ++index) {
-      if (index % wire::kMaxFullIds == 0) offers.emplace_back(peer, wire::Offer{});
-      offers.back().second.ids.push_back(ids[index]);
-    }
-  }
-  boost::unordered::erase_if(entries_,
-                             [&](const auto& each) { return each.second.header.expiry <= expired_through; });
-  entries_.rehash(0);
-  for (const PeerId peer : context_.links.all()) {
-    Peer& state = peers_[peer];
-    if (seek_lost) state.missed |= std::exchange(state.lost_some, false) || lost_shared_;
-    state.contested = {};
-    for (const Key key : std::exchange(state.brought, {})) {
-      if (entries_.contains(key)) state.brought.push(key);
-    }
-  }
-  if (seek_lost) {
-    lost_shared_ = false;
-    lost_senders_ = {};
-  }
-  return offers;
+  return retries;
 }
 
-void RecentRejects::await(Time now, const TxId& id) {
-  if (awaited_.size() < tuning::kMostDeclined) awaited_.push({now + tuning::kUsualSpread, id});
+void RecentRejects::forget_all() {
+  shared_.clear();
+  for (const PeerId peer : context_.links.all()) peers_.reset(peer);
 }
 
-// The first catch-up misses a body that a peer handed us from its quarantine, and that peer won't
-// offer it later.
-void RecentRejects::forget_all(Time now) {
-  for (const auto& [key, entry] : entries_) await(now, entry.header.id);
-  entries_.clear();
-}
-
-std::vector<PeerId> RecentRejects::poll_missed(Time now) {
-  bool everyone = false;
-  while (!awaited_.empty() && awaited_.front().first <= now) {
-    const TxId id = awaited_.pop()->second;
-    const auto again = find(id);
-    if (again != entries_.end()) again->second.shared = true;  // as it may have been before
-    everyone |= again == entries_.end() && !context_.pool.find(id);
-  }
-  std::vector<PeerId> missed;
-  for (const PeerId peer : context_.links.all()) {
-    if (std::exchange(peers_[peer].missed, false) || everyone) missed.push_back(peer);
-  }
-  return missed;
+std::size_t RecentRejects::count() const {
+  std::size_t count = shared_.size();
+  for (const PeerId peer : context_.links.inbound()) count += peers_[peer].own ? peers_[peer].own->size() : 0;
+  return count;
 }
 
 }  // namespace larkspur

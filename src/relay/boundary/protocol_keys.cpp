@@ -39,40 +39,28 @@ SettingReader parsed(T& field, std::string expects, const Parse& parse) {
           }};
 }
 
-using larkspur::reader_of;
-SettingReader reader_of(Duration& field) {
-  return parsed(field, "seconds, 0.01 or more", [](std::string_view text) { return seconds(text, 0.01); });
-}
-SettingReader reader_of(double& field) {
-  return parsed(field, "a chance from 0 to 1",
-                [](std::string_view text) { return parse_decimal<double>(text, 0, 1); });
-}
-SettingReader reader_of(unsigned& field) {
-  return parsed(field, "a whole number from 0 to 16", [](std::string_view text) {
-    const auto value = parse_decimal<double>(text, 0, 16);
+SettingReader count_reader(unsigned& field, unsigned least, unsigned most) {
+  const std::string expects = "a whole number from " + std::to_string(least) + " to " + std::to_string(most);
+  return parsed(field, expects, [=](std::string_view text) {
+    const auto value = parse_decimal<double>(text, least, most);
     return value && *value == std::floor(*value) ? value : std::nullopt;
   });
 }
 
 SettingReaders readers_of(Settings& settings) {
   return {
-      {"epoch", reader_of(settings.epoch)},
-      {"fluff_chance", reader_of(settings.fluff_chance)},
-      {"home_stem_interval", reader_of(settings.home_stem_interval)},
+      {"stem_hops", count_reader(settings.stem_hops, 1, wire::kMaxStemHops)},
       {"relay_embargo", reader_of(settings.relay_embargo)},
-      {"home_embargo", reader_of(settings.home_embargo)},
       {"origin_embargo", reader_of(settings.origin_embargo)},
-      {"restems", reader_of(settings.restems)},
-      {"inbound_delay", reader_of(settings.inbound_delay)},
-      {"push_delay", reader_of(settings.push_delay)},
-      {"remote_margin", reader_of(settings.remote_margin)},
-      {"launch_pushes", reader_of(settings.launch_pushes)},
-      {"quarantine_share", reader_of(settings.quarantine_share)},
-      {"quarantine_wait", reader_of(settings.quarantine_wait)},
+      {"restems", count_reader(settings.restems, 0, tuning::kFirstHopsInUse - 1)},
+      {"public_delay", reader_of(settings.public_delay)},
+      {"home_delay", reader_of(settings.home_delay)},
+      {"pushers", count_reader(settings.pushers, 1, tuning::kOutboundLinks)},
+      {"home_offer_wait", reader_of(settings.home_offer_wait)},
+      {"public_offer_wait", reader_of(settings.public_offer_wait)},
+      {"request_timeout", reader_of(settings.request_timeout)},
       {"tally_period", reader_of(settings.tally_period)},
       {"grace", reader_of(settings.grace)},
-      {"request_timeout", reader_of(settings.request_timeout)},
-      {"inbound_head_start", reader_of(settings.inbound_head_start)},
       {"overload_per_second",
        parsed(settings.overload_per_second, "payments a second, 5,700 or more",
               [](std::string_view text) { return parse_decimal<double>(text, 5700, 1e9); })},
@@ -84,24 +72,15 @@ SettingReaders readers_of(Settings& settings) {
   };
 }
 
-// The wait that nine draws in ten reach. A delay's shortest draw says little if it is exponential.
-Duration short_draw(const Delay& delay) {
-  return std::min(delay.most, delay.least + (delay.spread + delay.exponential_mean) / 10);
-}
-
 std::optional<BadSetting> weakens_the_stem(const Settings& settings) {
   const Settings usual;
   const auto refuse = [](const char* key, const std::string& limit) {
     return BadSetting{key, limit + ", because this node has no setting that turns the stem off"};
   };
-  if (settings.fluff_chance > 2 * usual.fluff_chance)
-    return refuse("fluff_chance", "must be at most twice its default");
-  if (settings.home_stem_interval > 2 * usual.home_stem_interval)
-    return refuse("home_stem_interval", "must be at most twice its default");
+  if (settings.stem_hops < usual.stem_hops) return refuse("stem_hops", "must be at least its default");
   for (const auto& [key, embargo] : {std::pair{"relay_embargo", &Settings::relay_embargo},
-                                     {"home_embargo", &Settings::home_embargo},
                                      {"origin_embargo", &Settings::origin_embargo}}) {
-    if (2 * short_draw(settings.*embargo) < short_draw(usual.*embargo))
+    if (2 * (settings.*embargo) < usual.*embargo)
       return refuse(key, "must be at least half as long as its default");
   }
   return std::nullopt;
@@ -111,6 +90,10 @@ std::optional<BadSetting> weakens_the_stem(const Settings& settings) {
 
 SettingReader reader_of(Delay& field) {
   return parsed(field, R"(a delay such as 4, "0.3..1" or "2+exp(3)..7")", delay);
+}
+
+SettingReader reader_of(Duration& field) {
+  return parsed(field, "seconds, 0.001 or more", [](std::string_view text) { return seconds(text, 0.001); });
 }
 
 std::vector<std::string> protocol_key_names() {

@@ -37,6 +37,7 @@ struct SettingReader {
 using SettingReaders = std::map<std::string, SettingReader>;
 
 SettingReader reader_of(Delay& field);
+SettingReader reader_of(Duration& field);
 // Applies the keys with no limit on how weak the stem gets. `more` reads those that are not the node's.
 tl::expected<void, BadSetting> apply_keys(Settings& settings, const ProtocolKeys& keys, SettingReaders more);
 

@@ -1,4 +1,4 @@
-// The hash behind offers' checksums, tallies and catch-up digests.
+// The hash behind tallies and long ids.
 //
 // Its inputs are cryptographic hashes, which nobody can choose, and its salt is unknown to whoever made the
 // transactions. So a fast hash will do: no set of transactions can be ground to cancel out under it.
@@ -15,9 +15,6 @@ namespace larkspur {
 [[gnu::flatten]] inline std::uint64_t salted_hash(Fingerprint id, std::uint64_t salt) {
   return XXH3_64bits_withSeed(&id, sizeof id, salt);
 }
-
-// Which of `count` buckets an id falls in. It uses bits that neither short ids nor slices do.
-inline std::size_t bucket_of(Fingerprint id, std::size_t count) { return (id.high >> 32) * count >> 32; }
 
 // For hash tables whose keys a peer chooses.
 struct SaltedHasher {

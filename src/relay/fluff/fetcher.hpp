@@ -1,29 +1,21 @@
-// Requests the transactions that peers offer and the pool lacks.
+// Asks peers for the transactions that they hold and the pool lacks, whichever message named them.
 //
-// Each missing id has one record, which lists the peers that announced it. The record lasts while any of them
-// is waiting, so hanging up and coming back resets nothing. The first announcer is asked at once, and the
-// rest wait while a request is outstanding:
-//   - A request to an outbound peer holds the others back until it times out.
-//   - Inbound links cost an attacker nothing, so they share one turn, which starts with the record. Their
-//     requests hold outbound peers back for a short head start, and each other for one timeout.
-//   - Nobody waits more than five timeouts.
-// Outbound peers are asked first, and of those the one that last brought a body.
+// Each peer has a queue of its own, and is asked for whatever in it is still missing when its turn comes.
+// Peers affect each other in only one way. So that a body comes once, a request *claims* its ids, and other
+// peers wait while the claim lasts. Three limits keep that from being a way to delay anything:
 //
-// An offer is kept until each id in it has reached the pool or been declined. Then its checksum must add up.
-// If it does not, a short id has collided, and we and the peer tell each other the full ids.
+//   - Nothing waits for more than one timeout, however many claims are made.
+//   - An inbound peer's claim does not make an outbound peer wait.
+//   - A peer that owes an overdue answer makes no claims.
 //
-// Nothing is scanned: work is done when an id is offered, arrives or times out, or its announcer hangs up. It
-// is linear in that id's announcers, and only an offer or an arrival looks in the pool. A peer can make us
-// keep 256 KiB of its offers, and 4,096 announcements in each lane (1,024 if it is inbound). Whatever we drop
-// or give up on is left to catch-up.
+// Fresh transactions and backlogs are requested in separate lanes, and the peer answers fresh ones first.
+//
+// A peer can make us keep `tuning::kMostOfferedIds` of its offers. Work is done when an id is offered, when
+// its turn comes, and a few times while it waits.
 #pragma once
 
-#include <boost/container/flat_map.hpp>
-#include <boost/container/small_vector.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <list>
 
-#include "relay/admission/quarantine.hpp"
 #include "relay/admission/recent_rejects.hpp"
 #include "relay/containers/timers.hpp"
 #include "relay/fluff/feed.hpp"
@@ -33,141 +25,81 @@ namespace larkspur {
 
 class Fetcher {
  public:
-  Fetcher(Context context, Feed& feed, RecentRejects& rejects, Quarantine& quarantine);
+  // How we know that a peer holds something.
+  enum class Cause : std::uint8_t {
+    kOffer,      // only the short ids count, and they are only a hint
+    kInventory,  // it has said so unasked, or we declined them earlier
+    kTally,
+    kBlock,  // it may well, since a block has named them
+  };
+  struct Wanted {
+    Cause cause = Cause::kOffer;
+    std::vector<wire::LongId> ids;
+    bool backlog = false;
+    Time waits_until = kNever;  // set when it first meets a claim
+  };
+
+  Fetcher(Context context, Feed& feed, const RecentRejects& rejects);
 
   void connected(PeerId peer) { peers_.reset(peer); }
-  void disconnected(Time now, PeerId peer);
-  // What is still missing at `ask_from` is asked for.
-  void offered(Time now, PeerId peer, wire::Offer&& offer, Time ask_from);
-  // For what we declined earlier. The peer did not say it just now, so it is not to blame for how much it is.
-  void ask_again(Time now, PeerId peer, wire::Offer&& offer);
+  void disconnected(PeerId peer);
 
-  struct Answer {
-    bool asked = false;  // of this peer, or at least it owes us a late answer
-    bool backlog = false;
-    Announcers announcers;
-  };
-  // A body has come from this peer, valid or not; `pushed` if it is in a slice that the peer pushes.
-  Answer arrived(Time now, PeerId peer, const TxId& id, bool pushed);
-  // Frees those requests at once, and leaves the peer's queued offers to catch-up. They may have expired too,
-  // and would hold up later ones.
-  void not_found(Time now, PeerId peer, const wire::NotFound& lacked);
-  // Call when the pool has taken or declined this transaction.
-  void cross_off(Time now, const TxId& id);
-  // Call after `arrived` and `cross_off`, to use the room that they made in peers' windows.
-  void send_requests(Time now);
-  // While the pool is full nothing is asked for, and offers are dropped.
-  void set_paused(bool paused) { paused_ = paused; }
-  bool paused() const { return paused_; }
+  // Whether the pool has this, or has declined it.
+  bool has(PeerId peer, wire::LongId id, Cause cause);
+  // Those that are still missing at `ask_from` are asked for. The earliest go first.
+  void want(Time now, PeerId peer, Wanted&& wanted, Time ask_from);
+  // Whether the peer's queue has room for what it names of its own accord.
+  bool has_room(PeerId peer) const { return peers_[peer].queued < tuning::kMostOfferedIds; }
+  // Whether something wanted for this cause has yet to be asked for, or to be answered.
+  bool busy(PeerId peer, Cause cause) const { return peers_[peer].open[static_cast<std::size_t>(cause)] > 0; }
+  bool overdue(Time now, PeerId peer) const;
 
-  std::size_t open_pages(PeerId peer) const { return peers_[peer].pages; }
-  // Whether offers of this peer were lost since the last call. Waits until the pool has room.
-  bool poll_missed(PeerId peer);
-  // Whether outbound peers have offered more than we can fetch, for seconds.
-  bool behind(Time now) const;
+  // The request that a body from this peer answers, if any. Good until the next call.
+  const Wanted* request_for(PeerId peer, ShortId id) const;
+  // The peer has ended its answer to the oldest request in that lane.
+  void answered(Time now, PeerId peer, bool backlog);
 
   void prefetch(PeerId peer) const { peers_.prefetch(peer); }
   void tick(Time now);
-  Time deadline() const {
-    return std::min(reviews_.empty() ? kNever : reviews_.begin()->first, wake_ups_.deadline());
-  }
+  Time deadline() const { return wake_ups_.deadline(); }
 
  private:
-  // A short id, or a hash of a full id that no short id can equal.
-  using Key = std::uint64_t;
-  // Counts through an offer's short ids and then its full ids.
-  using Index = std::uint16_t;
-
-  struct OpenOffer {
-    wire::Offer offer;  // each id that is crossed off is taken out of its checksum
-    PeerId peer{};
-    bool backlog = false;
-    bool incomplete = false;                          // we gave up on one of its ids
-    Index missing = 0;                                // ids that are not crossed off
-    Index in_pool = 0;                                // ids that were crossed off because the pool has them
-    Index references = 0;                             // its announcements, and its place in the queue
-    boost::container::small_vector<Index, 8> queued;  // missing ids that have no announcement yet
+  struct Claim {
+    Time until;
+    PeerId peer;
+    bool outbound;
   };
-  using OfferRef = std::list<OpenOffer>::iterator;
-
-  struct Announcement {
-    enum class State : std::uint8_t { kWaiting, kRequested, kTimedOut, kAnswered, kNotFound };
-    OfferRef offer;
-    Time at;  // when it was made, and later when it was requested
-    Index index = 0;
-    PeerId peer{};
-    bool outbound = false;
-    bool crossed_off = false;  // it stays only to see whether the peer answers
-    State state = State::kWaiting;
+  struct Request {
+    Wanted wanted;  // in order of short id
+    Time sent_at;
   };
-  // Who has a request outstanding. An outbound peer counts before an inbound one.
-  enum class Asked : std::uint8_t { kNobody, kInbound, kOutbound };
-  struct Wanted {
-    Time since;
-    Time review_at = kNever;
-    boost::container::small_vector<Announcement, 4> announcements;
-  };
-
   struct Lane {
-    Timers<OfferRef> queue;  // by the time from which they may be asked for
-    std::optional<OfferRef> current;
-    std::size_t announcements = 0;
-    wire::Request request;  // not sent yet
+    Timers<Wanted> queue;
+    Fifo<Request> requests;
+    RequestWindow window;
   };
   struct Peer {
-    std::list<OpenOffer> offers;
-    std::size_t bytes = 0;
-    std::size_t pages = 0;
-    std::array<Lane, 2> lanes;  // fresh, backlog
-    RequestWindow window;
-    EntryAllowance allowance;       // for offers of what the pool already held
-    Time brought_at = kLongAgo;     // any body, asked for or not
-    Time throttled_since = kNever;  // its queue has waited for room since then
+    std::array<std::uint32_t, 4> open{};  // by `Cause`: batches that are queued or requested
+    std::size_t queued = 0;               // ids
     Time wake_at = kNever;
-    bool missed = false;
-    bool to_serve = false;  // it is in `to_serve_`
+    std::array<Lane, 2> lanes;  // fresh, backlog
   };
-  static_assert(std::is_nothrow_move_constructible_v<Peer>, "a copy would leave every OfferRef dangling");
 
-  Duration timeout() const { return context_.settings.request_timeout + context_.links.extra_round_trip(); }
-  Key key_of(const TxId& id) const { return wanted_.hash_function()(id) | Key{1} << 63; }
-  Key key_of(const OpenOffer& offer, Index index) const;
-
-  // Offers
-  bool try_cross_off(OpenOffer& offer, Index index);
-  void count_off(Time now, OpenOffer& offer);
-  void give_up(Time now, OpenOffer& offer);
-  void verify(Time now, const OpenOffer& offer);
-  void release(OfferRef offer);
-
-  // Each peer's queue
-  void serve_soon(PeerId peer);
+  Duration timeout() const;
+  void enqueue(PeerId peer, Wanted&& wanted, Time ask_from);
   void serve(Time now, PeerId peer);
-  // False if the peer's window filled first.
-  bool drain(Time now, PeerId peer, bool backlog, bool abandon);
-  void flush(PeerId peer, bool backlog);
-
-  // Each missing id
-  void announce(Time now, OfferRef offer, Index index);
-  static Asked who_is_asked(const Wanted& wanted);
-  Time turn_of(const Announcement& announcement, const Wanted& wanted, Asked asked) const;
-  // These return when the announcement next needs attention.
-  Time request_if_due(Time now, Announcement& announcement, const Wanted& wanted, Asked& asked);
-  Time time_out_if_due(Time now, Announcement& announcement);
-  void remove(Time now, const Announcement& announcement);
-  void review(Time now, Key key);
-  void review_by(Time due, Key key, Wanted& wanted);
+  // Asks for as much of the lane's first batch as the window allows.
+  void take_turn(Time now, PeerId peer, Lane& lane);
+  bool must_wait(Time now, PeerId peer, ShortId id) const;
+  void send_request(Time now, PeerId peer, Wanted&& wanted);
+  void release_claims(PeerId peer, const Request& request);
 
   Context context_;
   Feed& feed_;
-  RecentRejects& rejects_;
-  Quarantine& quarantine_;
-  bool paused_ = false;
+  const RecentRejects& rejects_;
   PerPeer<Peer> peers_;
-  boost::unordered_flat_map<Key, Wanted, SaltedHasher> wanted_;
-  boost::container::flat_map<Time, std::vector<Key>> reviews_;
+  boost::unordered_flat_map<ShortId, Claim, SaltedHasher> claims_;
   Timers<PeerId> wake_ups_;
-  Fifo<PeerId> to_serve_;
 };
 
 }  // namespace larkspur

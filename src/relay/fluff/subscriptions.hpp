@@ -1,72 +1,67 @@
-// What this node asks each peer to tell it.
+// What this node asks each peer to tell it. Every slice of the id space has two sources or more.
 //
-// Public nodes offer everything to each other. A home node shares the slices of the id space evenly among
-// its outbound peers, and each pushes its share unasked, so a body arrives once and no id is ever sent.
-// Peers in remote places get everything late, so the few that would be much later than the rest get no share.
-// A pusher that lets other peers fill in too much of its share loses it for a while. If all have, the link
-// is probably too slow for pushes, and the node takes offers, which it can fetch at its own pace. One peer's
-// word is not enough for that, or it could oust the rest with transactions that it shows to us alone.
-// While a backlog comes in, a new link's misses don't count: they are mostly from before it was asked to
-// push.
+// The slices are cut into five equal shares, and the five outbound peers that get transactions soonest each
+// push one. So a body arrives without being named or asked for. At home, a sixth peer offers every slice,
+// which shows at once what a pusher has left out. A public node has more to spend, and others wait for it.
+// It has each share pushed by two peers, and all the rest offered by every outbound peer.
+//
+// A peer loses its place for a while if it delivers under half of what the median pusher does, leaves a
+// request unanswered, or spends its budget. All of those are its own doing. Nothing that another peer sends
+// can count against it. This is only to save time and bytes: safety comes from the second source, and from
+// tallies.
 #pragma once
 
-#include "relay/links/links.hpp"
+#include "relay/fluff/fetcher.hpp"
 
 namespace larkspur {
 
 class Subscriptions {
  public:
-  explicit Subscriptions(Context context) : context_(context) {}
+  Subscriptions(Context context, const Fetcher& fetcher) : context_(context), fetcher_(fetcher) {}
 
-  // Whether this node is fed by slices, and so takes nothing that it did not ask for.
-  bool by_slices() const { return !context_.settings.listens && context_.settings.variant.slices; }
+  void connected(PeerId peer) { peers_.reset(peer); }
+  void disconnected(PeerId peer);
+  // Demotes peers that fail, works the subscriptions out afresh, and sends those that have changed.
+  // With no room in the pool, the node subscribes to nothing.
+  void review(Time now, bool has_room);
 
-  void connected(Time now, PeerId peer) { peers_.reset(peer).connected_at = now; }
-  // Works the subscriptions out afresh, and sends those that changed.
-  void revise(Time now);
   const wire::Subscribe& to(PeerId peer) const { return peers_[peer].sent; }
-  // The slices that the peer pushes now, or did so lately that bodies may be on their way.
-  wire::Slices pushed_by(Time now, PeerId peer) const;
-
-  void heard_lag(PeerId peer, std::uint8_t centiseconds);
-  void distances_changed() { stale_ = true; }
-
-  // A new transaction has come from this peer.
-  void delivered(PeerId peer, ShortId id);
-  // It pushes too much that the pool won't take, for which no other peer's word is needed.
-  void pushed_spam(PeerId peer) { peers_[peer].spams = true; }
-  // Demotes pushers that fail, and restores those whose time is up.
-  void review(Time now, bool caught_up);
+  // What it is asked for now, or was so lately that it may be on its way.
+  wire::Subscribe invited(Time now, PeerId peer) const;
+  // Whether any peer pushes. If so, what is offered will probably come by itself.
+  bool any_pusher() const { return !seats_.empty(); }
+  // The peer has pushed a body in good time, or offered an id, as it was asked to.
+  void delivered(PeerId peer, std::size_t count) {
+    peers_[peer].delivered += static_cast<std::uint32_t>(count);
+  }
   void prefetch(PeerId peer) const { peers_.prefetch(peer); }
 
  private:
   struct Peer {
     wire::Subscribe sent;
-    bool subscribed = false;
-    wire::Slices pushed_before = 0;
-    Time connected_at{};
-    Time changed_at{};
-    float delivered = 0;  // both counts fade
-    float missed = 0;
-    Duration lag{};                      // as it claims
-    std::optional<PeerId> filled_in_by;  // the first peer to make up for a miss
-    bool corroborated = false;           // another has too
-    bool spams = false;
-    bool demoted = false;
+    wire::Subscribe earlier;
+    Time changed_at = kLongAgo;
+    std::uint32_t delivered = 0;  // since the last judgement
     unsigned demotions = 0;
-    Time demoted_until{};
+    Time demoted_until = kLongAgo;
   };
 
-  std::uint8_t own_lag() const;
-  std::vector<PeerId> choose_pushers() const;
-  void share_slices(const std::vector<PeerId>& pushers);
-  wire::Subscribe for_feeder(PeerId peer, bool any_pushers) const;
-  void update(Time now, PeerId peer, const wire::Subscribe& subscription);
+  // What it has delivered for each share that it is subscribed to.
+  std::uint32_t score(PeerId peer) const;
+  void judge(Time now);
+  void demote(Time now, PeerId peer);
+  void start_counting();
+  // The outbound peers that are not demoted, or else all of them, the soonest first.
+  std::vector<PeerId> candidates(Time now) const;
+  void fill_seats(std::span<const PeerId> pushers);
+  wire::Subscribe subscription_for(PeerId peer, std::optional<PeerId> announcer) const;
 
   Context context_;
-  bool stale_ = false;
+  const Fetcher& fetcher_;
   PerPeer<Peer> peers_;
-  std::array<std::optional<PeerId>, wire::kSliceCount> pushers_{};
+  std::vector<std::optional<PeerId>> seats_;  // who pushes each share
+  std::uint32_t median_score_ = 0;
+  Time judge_at_ = kNever;
 };
 
 }  // namespace larkspur

@@ -3,7 +3,7 @@
 // A full queue drops the newcomer: whoever holds a stem has a timer on it, so that costs only time.
 #pragma once
 
-#include "relay/links/links.hpp"
+#include "relay/stem/stem_routes.hpp"
 
 namespace larkspur {
 
@@ -13,20 +13,17 @@ class StemQueues {
 
   void reset(PeerId peer) { queues_.reset(peer); }
   enum class Whose : std::uint8_t { kOwn, kRelayed };
-  void send(Time now, PeerId peer, const Transaction& transaction, Whose whose);
+  void send(Time now, StemHop hop, const Transaction& transaction, Whose whose);
   std::optional<wire::Message> poll_transmit(Time now, PeerId peer);
   // Whether links are moving, but too slowly for our own stems. A frozen peer is not our upload's fault, nor
   // is one slow peer among several, nor one that dawdles over other nodes' stems.
   bool congested(Time now) const;
-  // A weaker sign: own stems have lately had to wait. Anything optional should then be left out.
-  Upload upload(Time now) const {
-    return now - strained_at_ < tuning::kTimeToClear ? Upload::kStrained : Upload::kFree;
-  }
 
  private:
   struct Waiting {
     Time since;
     RawTx raw;
+    std::uint8_t hops;
     Whose whose;
   };
   struct Queue {
@@ -39,7 +36,6 @@ class StemQueues {
 
   Context context_;
   PerPeer<Queue> queues_;
-  Time strained_at_ = kLongAgo;
 };
 
 }  // namespace larkspur

@@ -4,6 +4,18 @@
 
 namespace larkspur {
 
+TallyLayout::TallyLayout(bool whole, std::span<const wire::Tally::Row> rows) : whole_(whole) {
+  for (const wire::Tally::Row& row : rows) {
+    if (row.buckets > 0 && (rows_.empty() || row.expiry > rows_.back().expiry))
+      rows_.push_back({row.expiry, size(), row.buckets});
+  }
+}
+
+std::size_t TallyLayout::first_bucket_from(Minute minute) const {
+  const auto row = whole_ ? std::ranges::lower_bound(rows_, minute, {}, &Row::expiry) : rows_.begin();
+  return row == rows_.end() ? size() : row->first;
+}
+
 // Compiled once for each width of vector. The choice is made as the program loads, too early for a sanitizer.
 #if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__)
 [[gnu::target_clones("avx512f", "avx2", "default")]]

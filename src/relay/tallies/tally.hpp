@@ -7,13 +7,51 @@
 // If there is no solution, one side holds something that the other doesn't.
 //
 // With n doubtful transactions in a bucket a real difference passes unseen with chance 2^(n-64), and n is
-// at most 48. The salt is drawn after the transactions were made, so grinding them does not help.
+// at most 48. The salt is the receiver's, and only its peer knows it, so grinding transactions does not help.
 #pragma once
 
+#include "larkspur/pool.hpp"
+#include "larkspur/protocol/messages.hpp"
 #include "larkspur/protocol/tuning.hpp"
 #include "relay/containers/salted_hash.hpp"
 
 namespace larkspur {
+
+// Which entries a tally covers, and the bucket of each.
+//
+// A whole tally covers open entries, and has a row of buckets for each expiry minute. All nodes read expiry
+// alike, so what was missed in one stretch of time mostly falls in a few rows. Any other tally has one row,
+// and covers settled entries too, since two nodes may not have heard of the same blocks.
+class TallyLayout {
+ public:
+  TallyLayout() = default;
+  TallyLayout(bool whole, std::span<const wire::Tally::Row> rows);
+
+  bool whole() const { return whole_; }
+  std::size_t size() const { return rows_.empty() ? 0 : rows_.back().first + rows_.back().count; }
+  // An own payment that was set aside from the start has never been shown to anybody.
+  bool covers(const PoolEntry& entry) const {
+    return whole_ ? entry.fate == Fate::kOpen : !(entry.backlog && entry.fate == Fate::kDeferred);
+  }
+  // Nothing if the tally does not cover the entry, or has no row for it.
+  std::optional<std::size_t> bucket_of(const PoolEntry& entry) const {
+    const auto row = whole_ ? std::ranges::lower_bound(rows_, entry.expiry, {}, &Row::expiry) : rows_.begin();
+    if (row == rows_.end() || (whole_ && row->expiry != entry.expiry) || !covers(entry)) return std::nullopt;
+    return row->first + ((entry.id.high >> 32) * row->count >> 32);  // by bits that short ids don't use
+  }
+  // The first bucket of the rows that expire in this minute or later.
+  std::size_t first_bucket_from(Minute minute) const;
+
+ private:
+  struct Row {
+    Minute expiry;
+    std::size_t first;
+    std::size_t count;
+  };
+
+  bool whole_ = false;
+  std::vector<Row> rows_;
+};
 
 // Which of `unknowns` XOR to `target`, as a bit for each; nothing if none do, or if there are too many.
 std::optional<std::uint64_t> solve_xor(std::span<const std::uint64_t> unknowns, std::uint64_t target);

@@ -1,136 +1,230 @@
 #include "relay/tallies/tally_checker.hpp"
 
-#include "relay/tallies/tally.hpp"
-
 namespace larkspur {
 
-void TallyChecker::connected(PeerId peer) {
-  Peer& state = peers_.reset(peer);
-  state.checked = state.checking = context_.pool.end();
-  state.accounted.forget_before(state.checked);
+TallyChecker::TallyChecker(Context context, const Admission& admission, Fetcher& fetcher)
+    : context_(context),
+      admission_(admission),
+      fetcher_(fetcher),
+      phase_(context.random.draw(Delay::between({}, context.settings.tally_period))) {}
+
+void TallyChecker::connected(Now now, PeerId peer) {
+  peers_.reset(peer).due = now.time;
+  advance(now, peer);
 }
 
-void TallyChecker::mark(Time now, Position end) {
-  next_mark_at_ = now + tuning::kTimerStep;
-  marks_.push({now, end});
-  while (now - marks_.front().time > 4 * context_.settings.grace) marks_.pop();
-}
-
-Position TallyChecker::end_at(Time time) const {
-  const auto mark = std::ranges::lower_bound(marks_, time - tuning::kTimerStep, {}, &Mark::time);
-  return mark == marks_.end() ? context_.pool.end() : mark->end;
-}
-
-void TallyChecker::received(Time now, PeerId peer, wire::Tally&& tally) {
+void TallyChecker::resync(Time now, PeerId peer) {
   Peer& state = peers_[peer];
-  if (state.waiting >= tuning::kTalliesKept) return;
-  if (tally.buckets.empty() && state.checked == context_.pool.end()) return;
-  ++state.waiting;
-  waiting_.push({now, peer, context_.links[peer].our_salt, std::move(tally)});
-  deadline_ = waiting_.front().arrived_at + context_.settings.grace;
+  state.resync_since = std::min(state.resync_since, now);
 }
 
-std::vector<std::uint16_t> TallyChecker::explain(Peer& state, const wire::Tally& tally,
-                                                 Position sure_before) const {
-  struct Bucket {
-    std::uint64_t sum;
-    std::size_t unknowns;
-    std::array<std::uint64_t, tuning::kMostUnknowns + 1> hashes;
-    std::array<std::uint32_t, tuning::kMostUnknowns + 1> offsets;
-  };
-  const std::size_t count = tally.buckets.size();
-  const auto buckets = std::make_unique_for_overwrite<Bucket[]>(count);
-  for (std::size_t index = 0; index < count; ++index) {
-    buckets[index].sum = tally.buckets[index];
-    buckets[index].unknowns = 0;
+void TallyChecker::start_over(Time now) {
+  evidence_from_ = now;
+  for (const PeerId peer : context_.links.sources()) {
+    if (peers_[peer].stage == Stage::kIdle) peers_[peer].due = now;
   }
-  const Position base = state.checked;
-  scan(context_.pool, base, context_.pool.end(), [&](Position position, const PoolEntry& entry) {
-    if (entry.backlog || state.accounted.contains(position)) return true;
-    const auto offset = static_cast<std::uint32_t>(position - base);
-    const std::uint64_t hash = salted_hash(entry.id, tally.salt);
-    Bucket& bucket = buckets[bucket_of(entry.id, count)];
-    if (position < sure_before) {
-      bucket.sum ^= hash;
-    } else if (bucket.unknowns <= tuning::kMostUnknowns) {
-      bucket.hashes[bucket.unknowns] = hash;
-      bucket.offsets[bucket.unknowns++] = offset;
-    }
-    return true;
-  });
-
-  std::vector<std::uint16_t> failed;
-  for (std::size_t index = 0; index < count; ++index) {
-    Bucket& bucket = buckets[index];
-    const auto solution = solve_xor({bucket.hashes.data(), bucket.unknowns}, bucket.sum);
-    if (!solution) failed.push_back(static_cast<std::uint16_t>(index));
-    for (std::uint64_t bits = solution.value_or(0); bits != 0; bits &= bits - 1) {
-      state.accounted.insert(base + bucket.offsets[std::countr_zero(bits)]);
-    }
-  }
-  if (failed.empty()) return failed;  // the sure ones are settled, and so need no record
-  scan(context_.pool, base, sure_before, [&](Position position, const PoolEntry& entry) {
-    if (!entry.backlog && !std::ranges::binary_search(failed, bucket_of(entry.id, count)))
-      state.accounted.insert(position);
-    return true;
-  });
-  return failed;
 }
 
-void TallyChecker::check(Time now, const Waiting& waiting) {
-  const PeerId peer = waiting.peer;
+bool TallyChecker::level(Time now, Duration within) const {
+  const std::vector<PeerId>& sources = context_.links.sources();
+  // A baseline compares pools only as a link opens.
+  const Time since =
+      context_.settings.variant.diffusion ? kLongAgo + within : std::max(now - within, evidence_from_);
+  const auto count =
+      std::ranges::count_if(sources, [&](PeerId peer) { return peers_[peer].level_at >= since; });
+  return count > 0 && 2 * count >= std::ssize(sources);
+}
+
+bool TallyChecker::holds(PeerId peer, Position position) const {
+  const Peer& state = peers_[peer];
+  return position < state.checked ? !state.lacks.contains(position) : state.accounted.contains(position);
+}
+
+bool TallyChecker::may_begin(Time now, PeerId peer) const {
+  const Peer& state = peers_[peer];
+  if (now < state.due || !admission_.has_room()) return false;
+  if (context_.links.is_source(peer))
+    return !context_.settings.variant.diffusion || state.asked_at == kLongAgo || state.resync_since != kNever;
+  // Most inbound peers are home nodes, whose uploads are the last resort.
+  return context_.settings.listens && state.resync_since != kNever &&
+         (level(now, tuning::kKeepingUp) || now - state.resync_since > tuning::kPromisedSpread);
+}
+
+void TallyChecker::begin(Time now, PeerId peer) {
   Peer& state = peers_[peer];
-  --state.waiting;
-  offer_unaccounted(peer);  // in case it never itemized its last tally
-  state.checking = std::max(state.checked, end_at(waiting.arrived_at - context_.settings.grace));
-  std::vector<std::uint16_t> failed;
-  if (!waiting.tally.buckets.empty()) failed = explain(state, waiting.tally, state.checking);
-  if (failed.empty()) {
-    if (waiting.tally.buckets.empty()) offer_unaccounted(peer);
-    state.checked = state.checking;
-    state.accounted.forget_before(state.checked);
-    return;
-  }
+  state.whole = std::exchange(state.resync_since, kNever) != kNever || state.asked_at == kLongAgo;
+  state.stage = Stage::kAwaitingTally;
   state.asked_at = now;
-  context_.links.send(peer, wire::Itemize{waiting.tally.number, std::move(failed)});
+  state.sure_end = context_.arrivals.end_at(now - context_.grace());
+  context_.links.send(peer, wire::GetTally{state.whole});
 }
 
-bool TallyChecker::itemized(Time now, PeerId peer, const wire::Offer& offer) {
+void TallyChecker::tally(Now now, PeerId peer, const wire::Tally& tally) {
   Peer& state = peers_[peer];
-  if (now - state.asked_at > tuning::kDeadAfter) return false;
-  // Should a short id collide here, the offer's checksum fails, and the fetcher then names our entry.
-  for (const ShortId id : offer.short_ids) {
-    if (const auto match = context_.pool.find(id)) state.accounted.insert(match->position);
-  }
-  for (const TxId& id : offer.ids) {
-    if (const auto position = context_.pool.find(id)) state.accounted.insert(*position);
-  }
-  if (offer.short_ids.size() < wire::kMaxShortIds && offer.ids.size() < wire::kMaxFullIds)
-    offer_unaccounted(peer);
-  return true;
+  TallyLayout layout(state.whole, tally.rows);
+  if (state.stage != Stage::kAwaitingTally || layout.size() != tally.buckets.size())
+    return context_.links.schedule_disconnect(peer, Drop::Why::kMisbehaved);
+  context_.links.measured(peer, now.time - state.asked_at);
+  state.round = std::make_unique<Round>(Round{std::move(layout), tally.buckets});
+  state.stage = Stage::kGrace;
+  const bool quiet = state.sure_end == context_.pool.end();
+  state.due = quiet ? now.time : now.time + context_.grace() - tuning::kReviewInterval / 2;
+  advance(now, peer);
 }
 
-void TallyChecker::offer_unaccounted(PeerId peer) {
+void TallyChecker::compare(Now now, PeerId peer) {
   Peer& state = peers_[peer];
-  OfferDraft draft;
-  const Position reached = behind_ ? state.checked
-                                   : scan(context_.pool, state.checked, state.checking,
-                                          [&](Position position, const PoolEntry& entry) {
-                                            if (!entry.backlog && !state.accounted.contains(position))
-                                              draft.add(context_, peer, position, entry);
-                                            return !draft.full();
-                                          });
-  if (!draft.empty()) context_.links.send(peer, draft.take(wire::Offer::Kind::kFresh));
-  if (reached < state.checking) resync_hints_.owe(peer);
-  state.checked = state.checking;
+  Round& round = *state.round;
+  if (state.whole) {
+    state.checked = 0;
+    state.accounted = state.lacks = {};
+  }
+  state.sure_end = std::max(state.sure_end, state.checked);
+  round.subtracted = round.closed =
+      state.whole ? admission_.open_entries().begin(state.sure_end) : state.checked;
+  round.comparison.emplace(std::move(round.layout), std::move(round.buckets), context_.links[peer].our_salt,
+                           Comparison::Stretch{round.subtracted, state.sure_end, context_.pool.end()},
+                           admission_.acceptable(now).earliest);
+}
+
+bool TallyChecker::subtract(PeerId peer) {
+  Peer& state = peers_[peer];
+  Round& round = *state.round;
+  const Position to = std::min(context_.pool.end(), round.subtracted + context_.settings.scanned_at_once);
+  context_.budgets.charge(peer, Flow::kTaken, to - round.subtracted);
+  round.subtracted =
+      scan(context_.pool, round.subtracted, to, [&](Position position, const PoolEntry& entry) {
+        if (!state.accounted.contains(position)) round.comparison->subtract(position, entry);
+        return true;
+      });
+  return to == context_.pool.end();
+}
+
+void TallyChecker::itemize_next(PeerId peer) {
+  Peer& state = peers_[peer];
+  std::vector<std::uint16_t> buckets = state.round->comparison->unexplained();
+  state.stage = buckets.empty() ? Stage::kClosing : Stage::kAwaitingPage;
+  if (buckets.empty()) return;
+  if (state.whole &&
+      buckets.size() * tuning::kUsualUnknowns > tuning::kOutboundLinks * tuning::kLeastBacklog) {
+    const auto in_part = [&](std::uint16_t bucket) { return bucket % tuning::kOutboundLinks == next_part_; };
+    do next_part_ = (next_part_ + 1) % tuning::kOutboundLinks;
+    while (std::ranges::none_of(buckets, in_part));
+    std::erase_if(buckets, std::not_fn(in_part));
+  }
+  state.round->comparison->itemized(buckets);
+  context_.links.send(peer, wire::Itemize{std::move(buckets)});
+}
+
+std::vector<wire::LongId> TallyChecker::account_for(PeerId peer, std::span<const wire::LongId> ids) {
+  Peer& state = peers_[peer];
+  std::vector<wire::LongId> missing;
+  for (const wire::LongId id : ids) {
+    const auto position = find_long_id(context_.pool, id, context_.links[peer].our_salt);
+    if (!position) {
+      missing.push_back(id);
+    } else if (*position < state.checked) {
+      state.lacks.erase(*position);
+    } else {
+      state.accounted.insert(*position);
+    }
+  }
+  return missing;
+}
+
+void TallyChecker::page(Now now, PeerId peer, const wire::Inventory& page) {
+  Peer& state = peers_[peer];
+  if (state.stage != Stage::kAwaitingPage)
+    return context_.links.schedule_disconnect(peer, Drop::Why::kMisbehaved);
+  Round& round = *state.round;
+  state.stage = Stage::kFetching;
+  round.more_pages = page.kind == wire::Inventory::Kind::kPage;
+  round.missing = account_for(peer, page.ids);
+  const bool backlog = round.missing.size() > tuning::kLeastBacklog;
+  fetcher_.want(now.time, peer, {Fetcher::Cause::kTally, round.missing, backlog}, now.time);
+  advance(now, peer);
+}
+
+bool TallyChecker::close(PeerId peer) {
+  Peer& state = peers_[peer];
+  Round& round = *state.round;
+  const Comparison& comparison = *round.comparison;
+  if (comparison.shows_all_sure()) round.closed = std::max(round.closed, state.sure_end);
+  const Position to = std::min(round.subtracted, round.closed + context_.settings.scanned_at_once);
+  round.closed = scan(context_.pool, round.closed, to, [&](Position position, const PoolEntry& entry) {
+    const bool shown = state.accounted.contains(position) || comparison.shows(position, entry);
+    if (position >= state.sure_end) {
+      if (shown) state.accounted.insert(position);
+    } else if (!shown && comparison.covers(entry)) {
+      state.lacks.insert(position);
+      // What a block has named and a backlog brought, the peer has most likely had all along.
+      if (round.lacked.size() <= tuning::kMostUnaskedIds && !(entry.backlog && is_settled(entry.fate)))
+        round.lacked.push_back(long_id(entry.id, context_.links[peer].their_salt));
+    }
+    return true;
+  });
+  return to == round.subtracted;
+}
+
+void TallyChecker::finish(PeerId peer) {
+  Peer& state = peers_[peer];
+  Links& links = context_.links;
+  std::vector<wire::LongId>& lacked = state.round->lacked;
+  if (links[peer].outbound() && !links[peer].status.full && !lacked.empty()) {
+    std::ranges::sort(lacked);
+    lacked.size() > tuning::kMostUnaskedIds
+        ? links.send(peer, wire::ResyncHint{})
+        : links.send(peer, wire::Inventory{wire::Inventory::Kind::kUnasked, std::move(lacked)});
+  }
+  state.round.reset();
+  state.stage = Stage::kIdle;
+  state.level_at = state.asked_at;
+  state.checked = state.sure_end;
   state.accounted.forget_before(state.checked);
+  state.lacks.forget_before(context_.pool.begin());
+
+  // Its next moment in the period, leaving half of one since the last question.
+  const Duration period = context_.settings.tally_period;
+  const std::vector<PeerId>& peers = links[peer].outbound() ? links.outbound() : links.inbound();
+  const Duration offset =
+      phase_ + period * (std::ranges::find(peers, peer) - peers.begin()) / std::ssize(peers);
+  const Time latest = state.asked_at + period + period / 4;
+  state.due = state.asked_at < evidence_from_ ? evidence_from_
+                                              : latest - (latest + offset).time_since_epoch() % period;
 }
 
-void TallyChecker::tick(Time now) {
-  while (deadline_ <= now) {
-    const Waiting waiting = *waiting_.pop();
-    deadline_ = waiting_.empty() ? kNever : waiting_.front().arrived_at + context_.settings.grace;
-    if (context_.links[waiting.peer].our_salt == waiting.link) check(now, waiting);
+bool TallyChecker::advance(Now now, PeerId peer) {
+  Peer& state = peers_[peer];
+  if (context_.budgets.spent(peer, Flow::kTaken)) return false;
+  if (state.stage == Stage::kGrace && now.time >= state.due) {
+    compare(now, peer);
+    state.stage = Stage::kSubtracting;
+  }
+  if (state.stage == Stage::kFetching && !fetcher_.busy(peer, Fetcher::Cause::kTally)) {
+    account_for(peer, std::exchange(state.round->missing, {}));
+    state.stage = state.round->more_pages ? Stage::kAwaitingPage : Stage::kSubtracting;
+    if (state.round->more_pages) context_.links.send(peer, wire::Itemize{});
+  }
+  if (state.stage == Stage::kSubtracting && subtract(peer)) itemize_next(peer);
+  if (state.stage == Stage::kClosing && close(peer)) finish(peer);
+  if (state.stage == Stage::kIdle && may_begin(now.time, peer)) begin(now.time, peer);
+  const bool unfinished = state.stage == Stage::kSubtracting || state.stage == Stage::kClosing;
+  if (unfinished) context_.links.wake(peer, Lane::kBacklog);
+  return unfinished;
+}
+
+void TallyChecker::review(Now now) {
+  for (const PeerId peer : context_.links.all()) {
+    const Peer& state = peers_[peer];
+    Link& link = context_.links[peer];
+    if (state.stage == Stage::kAwaitingTally)
+      link.latest_round_trip = std::max(link.latest_round_trip, now.time - state.asked_at);
+    // Steps of a pass are taken from the peer's lane, so that the shell can share out the time for them.
+    if (state.stage != Stage::kSubtracting && state.stage != Stage::kClosing) {
+      advance(now, peer);
+    } else {
+      context_.links.wake(peer, Lane::kBacklog);
+    }
   }
 }
 

@@ -1,73 +1,107 @@
-// Holds each peer's tallies against the pool. See relay/tallies/tally.hpp.
+// Checks the pool against each outbound peer's, over and over. So one honest peer is enough for a node to get
+// everything and to hand everything on, whatever the others do.
 //
-// Every outbound peer of a home node tallies everything, so one honest peer is enough to expose a
-// transaction that the others keep from us. It works the other way too: an entry of ours that no tally of
-// a peer accounts for is offered to that peer, so nothing can end in a home node's pool, however it got
-// there. A bucket that doesn't add up is itemized, which settles both directions.
+// A *round* with one peer goes like this:
 //
-// A peer can have 4 tallies waiting, and each costs a pass over what the pool took since its last.
+//   1. Ask for a tally of what its pool has taken since the last one. On a new link, ask for the whole pool.
+//   2. Give what was merely on its way the time to arrive.
+//   3. Have the peer list the buckets that our own entries can't explain, and fetch what we lack.
+//   4. Tell it of our older entries that it turns out to lack.
+//
+// The node then holds all that this peer held when it was asked. That is the only evidence behind `level`,
+// and it can't be stale, since the question dates it.
+//
+// Rounds with different peers share no state, so none can hold up another. They are spread over the period,
+// so that some tally is always due. Much that is missing is listed an eighth at a time. Each peer takes a
+// different eighth, and skips those that others have supplied meanwhile.
+//
+// Inbound peers check us, so we check one only if it hints that we should, and after our outbound peers.
+// A round costs 32 KiB for the tally and as much for a page. The peer's budget pays for each pass over the
+// pool.
 #pragma once
 
-#include "relay/containers/position_set.hpp"
-#include "relay/fluff/offer_draft.hpp"
-#include "relay/links/resync_hints.hpp"
+#include "relay/admission/admission.hpp"
+#include "relay/fluff/fetcher.hpp"
+#include "relay/tallies/comparison.hpp"
 
 namespace larkspur {
 
 class TallyChecker {
  public:
-  TallyChecker(Context context, ResyncHints& resync_hints) : context_(context), resync_hints_(resync_hints) {}
+  TallyChecker(Context context, const Admission& admission, Fetcher& fetcher);
 
-  void connected(PeerId peer);
-  void appended(Time now, Position position) {
-    if (now >= next_mark_at_) mark(now, position);
-  }
-  void received(Time now, PeerId peer, wire::Tally&& tally);
-  // False if we did not ask this peer to itemize.
-  bool itemized(Time now, PeerId peer, const wire::Offer& offer);
+  void connected(Now now, PeerId peer);
+  void disconnected(PeerId peer) { peers_.reset(peer); }
+  // Makes the next round with this peer a whole one.
+  void resync(Time now, PeerId peer);
+  // The node has been deaf, so no round that began before now is evidence.
+  void start_over(Time now);
 
-  // A node that is behind takes everything long after its peers tallied it, and offering all that back would
-  // fill its upload. So it sends them a `ResyncHint` instead.
-  void set_behind(bool behind) { behind_ = behind; }
+  void tally(Now now, PeerId peer, const wire::Tally& tally);
+  void page(Now now, PeerId peer, const wire::Inventory& page);
+  // Takes whatever step of its round is due. True if a pass over a large pool needs another call.
+  bool advance(Now now, PeerId peer);
+  // Call several times a second.
+  void review(Now now);
 
-  void tick(Time now);
-  Time deadline() const { return deadline_; }
+  // Whether the node holds all that half of its sources held this long ago.
+  bool level(Time now, Duration within) const;
+  bool catching_up(PeerId peer) const { return peers_[peer].stage != Stage::kIdle && peers_[peer].whole; }
+  // Whether this peer's tallies have shown that it holds this open entry.
+  bool holds(PeerId peer, Position position) const;
 
  private:
+  enum class Stage : std::uint8_t {
+    kIdle,
+    kAwaitingTally,
+    kGrace,
+    kSubtracting,
+    kAwaitingPage,
+    kFetching,
+    kClosing
+  };
+  struct Round {
+    TallyLayout layout;
+    std::vector<std::uint64_t> buckets;
+    std::optional<Comparison> comparison;  // once the grace is over
+    Position subtracted = 0;               // our entries before this are
+    Position closed = 0;
+    std::vector<wire::LongId> missing;  // from the present page
+    bool more_pages = false;
+    std::vector<wire::LongId> lacked;  // by the peer
+  };
   struct Peer {
-    Position checked = 0;   // everything before this it holds, or has been offered
-    Position checking = 0;  // the same, once it has itemized
+    Stage stage = Stage::kIdle;
+    bool whole = false;
+    Time due = kNever;           // the next round, or the end of the grace
+    Time resync_since = kNever;  // a whole round has been wanted since then
     Time asked_at = kLongAgo;
-    unsigned waiting = 0;
-    PositionSet accounted;  // by its tallies so far
-  };
-  struct Waiting {
-    Time arrived_at;
-    PeerId peer;
-    std::uint64_t link;
-    wire::Tally tally;
-  };
-  struct Mark {
-    Time time;
-    Position end;
+    Time level_at = kLongAgo;  // we hold all that it held then
+    Position sure_end = 0;     // of the round under way
+    Position checked = 0;      // earlier rounds have dealt with our entries before this
+    PositionSet accounted;     // later entries that they have shown
+    PositionSet lacks;         // earlier entries that they have not
+    std::unique_ptr<Round> round;
   };
 
-  void mark(Time now, Position end);
-  // The pool's end at about that time.
-  Position end_at(Time time) const;
-  // Returns the buckets that don't add up.
-  std::vector<std::uint16_t> explain(Peer& state, const wire::Tally& tally, Position sure_before) const;
-  void check(Time now, const Waiting& waiting);
-  void offer_unaccounted(PeerId peer);
+  bool may_begin(Time now, PeerId peer) const;
+  void begin(Time now, PeerId peer);
+  void compare(Now now, PeerId peer);
+  // These two take one step of a pass over the pool, and return whether that has finished it.
+  bool subtract(PeerId peer);
+  bool close(PeerId peer);
+  void itemize_next(PeerId peer);
+  // Notes those that the pool has as held by the peer, and returns the rest.
+  std::vector<wire::LongId> account_for(PeerId peer, std::span<const wire::LongId> ids);
+  void finish(PeerId peer);
 
   Context context_;
-  Time deadline_ = kNever;
-  Time next_mark_at_{};
-  bool behind_ = false;
-  ResyncHints& resync_hints_;
+  const Admission& admission_;
+  Fetcher& fetcher_;
   PerPeer<Peer> peers_;
-  Fifo<Waiting> waiting_;
-  Fifo<Mark> marks_;
+  Duration phase_;  // so that nodes don't all ask at the same moments
+  Time evidence_from_ = kLongAgo;
+  std::size_t next_part_ = 0;
 };
 
 }  // namespace larkspur

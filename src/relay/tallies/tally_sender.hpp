@@ -1,39 +1,47 @@
-// Tallies what the pool took in each period, once, for all the peers that subscribe. See
-// relay/tallies/tally.hpp.
+// Answers a peer that checks its pool against ours: with a tally, and then with the ids in any buckets that
+// it can't explain, a page at a time.
 //
-// A peer may have each of the last few tallies itemized once, which costs one pass over that period.
+// Only the last tally is remembered, as a stretch of the log. Each answer is one pass over that stretch,
+// which the peer's budget pays for. A pass over a large pool is made in steps, so that it never holds up the
+// node.
 #pragma once
 
-#include "relay/fluff/offer_draft.hpp"
+#include "relay/containers/open_entries.hpp"
+#include "relay/links/context.hpp"
+#include "relay/tallies/tally.hpp"
 
 namespace larkspur {
 
 class TallySender {
  public:
-  TallySender(Time now, Context context);
+  TallySender(Context context, const OpenEntries& open) : context_(context), open_(open) {}
 
-  void connected(PeerId peer) { peers_.reset(peer); }
-  void subscribe(PeerId peer, bool wanted) { peers_[peer].subscribed = wanted; }
-  void itemize(PeerId peer, const wire::Itemize& itemize);
-  void tick(Time now);
-  Time deadline() const { return next_at_; }
+  void connected(PeerId peer) { clients_.reset(peer).end = context_.pool.end(); }
+  void disconnected(PeerId peer) { clients_.reset(peer); }
+  void get_tally(Time now, PeerId peer, const wire::GetTally& question);
+  void itemize(PeerId peer, const wire::Itemize& question);
+
+  // Whether the peer waits for an answer in this lane. Those about the whole pool go behind all else.
+  bool owes(PeerId peer, Lane lane) const { return clients_[peer].answer && lane_of(clients_[peer]) == lane; }
+  // Takes the next step of that answer, and returns it once it is complete.
+  std::optional<wire::Message> poll_answer(PeerId peer);
 
  private:
-  struct Period {
-    std::uint64_t number = 0;
-    Position from = 0;
-    Position to = 0;
-    std::size_t buckets = 0;
-  };
-  struct Peer {
-    bool subscribed = false;
-    std::uint64_t itemized = 0;  // the latest period's number
+  struct Client {
+    std::unique_ptr<wire::Message> answer;  // as far as it has been made
+    Position begin = 0;
+    Position cursor = 0;
+    Position end = 0;
+    TallyLayout layout;
+    std::vector<bool> itemized;  // by bucket
   };
 
+  static Lane lane_of(const Client& client) { return client.layout.whole() ? Lane::kBacklog : Lane::kFresh; }
+  std::vector<wire::Tally::Row> whole_rows() const;
+
   Context context_;
-  Time next_at_;
-  PerPeer<Peer> peers_;
-  Fifo<Period> periods_;
+  const OpenEntries& open_;
+  PerPeer<Client> clients_;
 };
 
 }  // namespace larkspur

@@ -1,0 +1,212 @@
+#include "relay/fluff.hpp"
+
+#include <boost/hana/functional/overload.hpp>
+
+namespace larkspur {
+
+Fluff::Fluff(Context context, Admission& admission)
+    : context_(context),
+      admission_(admission),
+      feed_(context),
+      fetcher_(context, feed_, admission.rejects()),
+      subscriptions_(context, fetcher_),
+      checker_(context, admission, fetcher_),
+      sender_(context, admission.open_entries()),
+      missed_(context, fetcher_) {}
+
+void Fluff::connected(Now now, PeerId peer) {
+  admission_.rejects().connected(peer);
+  feed_.connected(peer);
+  fetcher_.connected(peer);
+  subscriptions_.connected(peer);
+  sender_.connected(peer);
+  missed_.connected(peer);
+  checker_.connected(now, peer);
+}
+
+void Fluff::disconnected(PeerId peer) {
+  admission_.rejects().disconnected(peer);
+  feed_.disconnected(peer);
+  fetcher_.disconnected(peer);
+  subscriptions_.disconnected(peer);
+  checker_.disconnected(peer);
+  sender_.disconnected(peer);
+}
+
+void Fluff::receive(Now now, PeerId peer, const wire::Message& message) {
+  const Time time = now.time;
+  std::visit(boost::hana::overload(
+                 [&](const wire::Subscribe& subscription) { feed_.subscribe(time, peer, subscription); },
+                 [&](const wire::Offer& offer) { take_offer(time, peer, offer); },
+                 [&](const wire::Request& request) { feed_.request(peer, request); },
+                 [&](const wire::Bodies& bodies) { take_bodies(now, peer, bodies); },
+                 [&](const wire::GetTally& question) { sender_.get_tally(time, peer, question); },
+                 [&](const wire::Tally& tally) { checker_.tally(now, peer, tally); },
+                 [&](const wire::Itemize& question) { sender_.itemize(peer, question); },
+                 [&](const wire::Inventory& inventory) {
+                   inventory.kind == wire::Inventory::Kind::kUnasked ? take_unasked(time, peer, inventory)
+                                                                     : checker_.page(now, peer, inventory);
+                 },
+                 [&](const wire::ResyncHint&) { checker_.resync(time, peer); }, [](const auto&) {}),
+             message);
+}
+
+void Fluff::take_offer(Time now, PeerId peer, const wire::Offer& offer) {
+  const Settings& settings = context_.settings;
+  const wire::Subscribe invited = subscriptions_.invited(now, peer);
+  if (subscriptions_.to(peer).push == 0) subscriptions_.delivered(peer, offer.ids.size());
+  if (!fetcher_.has_room(peer)) return;
+  Fetcher::Wanted wanted{.cause = Fetcher::Cause::kOffer};
+  for (const ShortId id : offer.ids) {
+    const wire::LongId hint{static_cast<std::uint32_t>(id)};
+    if ((wire::slice_of(id) & (invited.push | invited.offer)) != 0 && !fetcher_.has(peer, hint, wanted.cause))
+      wanted.ids.push_back(hint);
+  }
+  const Duration wait = (settings.listens ? settings.public_offer_wait : settings.home_offer_wait) +
+                        context_.links.extra_distance() + context_.links.queueing();
+  fetcher_.want(now, peer, std::move(wanted), subscriptions_.any_pusher() ? now + wait : now);
+}
+
+void Fluff::take_unasked(Time now, PeerId peer, const wire::Inventory& inventory) {
+  if (!context_.settings.listens) return;
+  if (!fetcher_.has_room(peer)) return checker_.resync(now, peer);
+  fetcher_.want(now, peer, {Fetcher::Cause::kInventory, inventory.ids}, now);
+}
+
+void Fluff::take_bodies(Now now, PeerId peer, const wire::Bodies& bodies) {
+  const wire::Slices pushed = subscriptions_.invited(now.time, peer).push;
+  for (const RawTx& raw : bodies.transactions) {
+    if (context_.links.any_to_disconnect()) return;
+    take_body(now, peer, raw, pushed);
+  }
+  if (bodies.ends == wire::Bodies::Ends::kNothing) return;
+  fetcher_.answered(now.time, peer, bodies.ends == wire::Bodies::Ends::kBacklogRequest);
+  checker_.advance(now, peer);
+  if (!missed_.empty()) missed_.advance(now.time, peer, checker_.catching_up(peer));
+}
+
+void Fluff::take_body(Now now, PeerId peer, const RawTx& raw, wire::Slices pushed) {
+  Budgets& budgets = context_.budgets;
+  const ShortId id = raw.id().short_id();
+  const Fetcher::Wanted* request = fetcher_.request_for(peer, id);
+  const bool in_its_slices = (wire::slice_of(id) & pushed) != 0;
+  // Anybody may launch at a public node. A home node takes nothing uninvited, which defeats most echoes.
+  if (!context_.settings.listens && request == nullptr && !in_its_slices)
+    return budgets.charge(peer, Flow::kTaken, raw.size());
+
+  const bool backlog = request != nullptr && request->backlog;
+  switch (admission_.admit(now, peer, raw, backlog)) {
+    case Outcome::kAppended:
+      feed_.appended(now.time);
+      fresh_deliveries_ += backlog ? 0 : 1;
+      if (in_its_slices) subscriptions_.delivered(peer, 1);
+      if (request != nullptr && request->cause == Fetcher::Cause::kBlock) missed_.gained();
+      return;
+    case Outcome::kHeld:
+      if (in_its_slices && context_.pool.find(raw.id()) >= young_from_) subscriptions_.delivered(peer, 1);
+      return budgets.charge_copy(peer, Flow::kTaken, raw.size());
+    case Outcome::kNoRoom:
+      checker_.resync(now.time, peer);
+      [[fallthrough]];
+    default:
+      // Its ledger or its pool may merely differ from ours, so it is not to blame.
+      return budgets.charge(peer, Flow::kTaken, raw.size(), Drop::Why::kUnwanted);
+  }
+}
+
+void Fluff::launch(Now now, const Transaction& transaction) {
+  const Position position = context_.pool.end();
+  if (admission_.launch(now, transaction) != Outcome::kAppended) return;
+  ++fresh_deliveries_;
+  feed_.appended(now.time);
+  feed_.launch(now.time, position);
+}
+
+void Fluff::reconsider(Now now) {
+  const std::vector<RecentRejects::Retry> retries =
+      admission_.rejects().reconsider(now.time, admission_.acceptable(now));
+  if (retries.empty()) return;
+  for (const PeerId peer : context_.links.all()) {
+    const Link& link = context_.links[peer];
+    Fetcher::Wanted wanted{.cause = Fetcher::Cause::kInventory};
+    for (const auto& [id, only_from] : retries) {
+      if (only_from ? peer == *only_from : link.outbound())
+        wanted.ids.push_back(long_id(id.fingerprint(), link.our_salt));
+    }
+    if (!fetcher_.has_room(peer) && !wanted.ids.empty()) {
+      checker_.resync(now.time, peer);
+    } else {
+      fetcher_.want(now.time, peer, std::move(wanted), now.time);
+    }
+  }
+}
+
+void Fluff::resync_with_everyone(Time now) {
+  for (const PeerId peer : context_.links.all()) checker_.resync(now, peer);
+}
+
+void Fluff::block_added(Now now, const Block& block) {
+  for (const TxId& id : block.confirmed) {
+    if (!block.history && !context_.pool.find(id))
+      missed_.add({block.height, id, ExpiryRange::from_peer(now.minute).latest});
+  }
+  reconsider(now);
+}
+
+// A whole tally finds what is open again at one end of a link and missing at the other. Either end may hear
+// of the reorganisation last. So we ask for one now, and `review` hints at one if we have reopened anything.
+void Fluff::rolled_back(Time now, const Rollback& rollback) {
+  missed_.forget_above(rollback.height);
+  resync_with_everyone(now);
+}
+
+void Fluff::minute_changed(Now now, bool jumped) {
+  reconsider(now);
+  for (const PeerId peer : context_.links.all()) {
+    // While the clock was wrong, good transactions were turned away.
+    if (admission_.rejects().poll_overflowed(peer) || jumped) checker_.resync(now.time, peer);
+  }
+}
+
+Fluff::Output Fluff::poll_transmit(Now now, PeerId peer, Lane lane) {
+  const bool backlog = lane == Lane::kBacklog;
+  const bool more = backlog && checker_.advance(now, peer);
+  if (context_.budgets.spent(peer, Flow::kGiven)) return {.more = more};
+  if (auto bodies = feed_.poll_answer(peer, backlog)) return {std::move(bodies)};
+  if (auto news = backlog ? std::nullopt : feed_.poll_subscription(now.time, peer)) return {std::move(news)};
+  if (sender_.owes(peer, lane)) return {sender_.poll_answer(peer), true};
+  return {.more = more};
+}
+
+void Fluff::tick(Time now) {
+  fetcher_.tick(now);
+  feed_.tick(now);
+}
+
+void Fluff::prefetch(PeerId peer) const {
+  fetcher_.prefetch(peer);
+  subscriptions_.prefetch(peer);
+}
+
+void Fluff::review(Now now) {
+  Links& links = context_.links;
+  young_from_ = context_.arrivals.end_at(now.time - context_.grace());
+  if (!admission_.has_room()) {
+    checker_.start_over(now.time);
+    resync_with_everyone(now.time);
+  }
+  // Every feed and every tally is past an entry that is open again.
+  if (admission_.poll_reopened()) {
+    for (const PeerId peer : links.all()) links.send(peer, wire::ResyncHint{});
+  }
+  if (admission_.rejects().second_look_due(now.time)) reconsider(now);
+  subscriptions_.review(now.time, admission_.has_room());
+  checker_.review(now);
+  missed_.review(now.time, admission_.minute());
+  if (missed_.empty()) return;
+  for (const PeerId peer : links.all()) {
+    if (links[peer].greeted) missed_.advance(now.time, peer, checker_.catching_up(peer));
+  }
+}
+
+}  // namespace larkspur

@@ -1,0 +1,82 @@
+// The fluff phase: keeping this node's pool and its peers' pools alike.
+//
+// One rule shapes it. Nothing that a single peer says or withholds can delay, switch off or outvote what the
+// others offer. So state is kept for each peer, and whatever concerns the whole node follows from a majority
+// of the outbound peers.
+//
+// A transaction has three chances to arrive, each from other peers:
+//   1. It is pushed, because `Subscriptions` gave its slice to that peer.
+//   2. It is offered, and `Fetcher` asks for it if no push has brought it.
+//   3. A tally shows that it is missing, and `TallyChecker` has it listed. This is also how a node catches
+//   up.
+// `MissedPayments` adds the ids that only a block names. Every body then goes the same way: to `Admission`.
+// `Feed` and `TallySender` do the same services for the peers.
+//
+// The fluff is told nothing about a stem until the pool has taken it. So nothing that it says can depend on
+// which stems the node holds.
+#pragma once
+
+#include "relay/fluff/missed_payments.hpp"
+#include "relay/fluff/subscriptions.hpp"
+#include "relay/tallies/tally_checker.hpp"
+#include "relay/tallies/tally_sender.hpp"
+
+namespace larkspur {
+
+class Fluff {
+ public:
+  Fluff(Context context, Admission& admission);
+
+  void connected(Now now, PeerId peer);
+  void disconnected(PeerId peer);
+  // Acts on its own messages, and ignores the rest.
+  void receive(Now now, PeerId peer, const wire::Message& message);
+  // Starts the fluff of a stem here, if the pool takes it.
+  void launch(Now now, const Transaction& transaction);
+
+  void block_added(Now now, const Block& block);
+  void rolled_back(Time now, const Rollback& rollback);
+  // Call when the minute changes, and say whether the clock has jumped.
+  void minute_changed(Now now, bool jumped);
+
+  // With `more`, it has nothing yet but wants to be called again.
+  struct Output {
+    std::optional<wire::Message> message;
+    bool more = false;
+  };
+  Output poll_transmit(Now now, PeerId peer, Lane lane);
+  void tick(Time now);
+  Time deadline() const { return std::min(fetcher_.deadline(), feed_.deadline()); }
+  // Call five times a second.
+  void review(Now now);
+  void prefetch(PeerId peer) const;
+
+  // How many transactions have come in this run, other than in a backlog.
+  std::uint64_t fresh_deliveries() const { return fresh_deliveries_; }
+  Feed& feed() { return feed_; }
+  const Subscriptions& subscriptions() const { return subscriptions_; }
+  TallyChecker& checker() { return checker_; }
+  MissedPayments& missed() { return missed_; }
+
+ private:
+  void take_offer(Time now, PeerId peer, const wire::Offer& offer);
+  void take_unasked(Time now, PeerId peer, const wire::Inventory& inventory);
+  void take_bodies(Now now, PeerId peer, const wire::Bodies& bodies);
+  void take_body(Now now, PeerId peer, const RawTx& raw, wire::Slices pushed);
+  // Asks again for whatever was declined and now fits.
+  void reconsider(Now now);
+  void resync_with_everyone(Time now);
+
+  Context context_;
+  Admission& admission_;
+  std::uint64_t fresh_deliveries_ = 0;
+  Position young_from_ = 0;  // a push of an earlier entry comes too late to count
+  Feed feed_;
+  Fetcher fetcher_;
+  Subscriptions subscriptions_;
+  TallyChecker checker_;
+  TallySender sender_;
+  MissedPayments missed_;
+};
+
+}  // namespace larkspur

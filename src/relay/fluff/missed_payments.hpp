@@ -1,0 +1,92 @@
+// Fetches the payments that a block confirmed and the pool lacks, and reports a gap for each that no peer
+// has. journal/missed-sales.md has the reasons and the figures.
+//
+// A whole tally covers only open entries, so it can't find what was confirmed while this node was away. But
+// blocks name every id, and peers keep settled entries until they expire. So the node asks for them by id,
+// the newest first. It reads only the pool and the blocks, so it asks for a stem that it holds like any
+// other payment.
+//
+// Ids are kept in groups. Nobody is asked for 2 s, since a block can overtake a payment. After that each peer
+// works through the groups at its own pace, and leaves a group to whoever took it first for one second only.
+// Inbound peers are asked once half of the outbound ones have answered. After 10 s everybody is asked again,
+// since a payment may take that long to spread.
+//
+// What is still missing when all have answered again is a gap. A few peers can't put that off for long. Once
+// half of the outbound peers have answered, the rest get 10 s, counted from the last missed payment that
+// came. These times run only while the node has peers and its own line is not congested. New peers are asked
+// even after that, until the payments must have expired.
+//
+// It keeps `tuning::kMostMissedIds` ids of 32 bytes. Beyond that, the oldest are reported as gaps and
+// forgotten.
+#pragma once
+
+#include <boost/container/flat_set.hpp>
+#include <map>
+
+#include "larkspur/ledger.hpp"
+#include "larkspur/protocol/actions.hpp"
+#include "relay/fluff/fetcher.hpp"
+
+namespace larkspur {
+
+class MissedPayments {
+ public:
+  MissedPayments(Context context, Fetcher& fetcher) : context_(context), fetcher_(fetcher) {}
+
+  // Call in order of height.
+  void add(const MissedPayment& missed);
+  // The chain has dropped the blocks above this height.
+  void forget_above(std::uint64_t height);
+  // A payment that it asked for has come.
+  void gained() { gained_at_ = clock_; }
+
+  void connected(PeerId peer);
+  // Notes the peer's answer if that is complete, and asks it for more. A peer that is `catching_up` is asked
+  // only for what is overdue, since open payments matter more.
+  void advance(Time now, PeerId peer, bool catching_up);
+  // Call five times a second, and then `advance` for each peer.
+  void review(Time now, Minute minute);
+
+  bool empty() const { return groups_.empty(); }
+  std::optional<action::ReportGap> poll_gap() { return gaps_.pop(); }
+  // How many it still expects to get, which leaves out the gaps.
+  std::size_t sought() const;
+
+ private:
+  enum class Stage : std::uint8_t { kFirstRound, kLastRound, kReported };
+  // A moment that is a `Duration` is a reading of `clock_`.
+  struct Group {
+    std::uint64_t height = 0;
+    Minute expired_by = 0;
+    Duration added_at{};
+    std::vector<TxId> ids;
+    Stage stage = Stage::kFirstRound;
+    std::optional<Duration> first_asked_at;
+    std::optional<Duration> half_answered_at;
+    boost::container::flat_set<PeerId> answered;  // in this round
+  };
+  using Groups = std::map<std::uint64_t, Group>;  // the oldest first
+  struct Asked {
+    std::uint64_t group;
+    Stage stage;
+  };
+
+  Groups::iterator erase(Groups::iterator group);
+  void cross_off(Group& group);
+  void report(Group& group);
+  void age(Group& group);
+  bool may_ask(PeerId peer, const Group& group, bool catching_up) const;
+
+  Context context_;
+  Fetcher& fetcher_;
+  Groups groups_;
+  std::uint64_t next_key_ = 0;
+  std::size_t ids_ = 0;
+  PerPeer<std::vector<Asked>> asked_;
+  Duration clock_{};
+  Duration gained_at_{};
+  Time reviewed_at_ = kLongAgo;
+  Fifo<action::ReportGap> gaps_;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,65 @@
+// What each peer may cost this node. There is one rule: a link pays for every byte that it carries, and one
+// byte for each pool entry that is read on its behalf. Only these are free:
+//
+//   - a transaction that is new to the pool, a push, and a stem;
+//   - at a public node, two bodies for each pool entry. Serving the pool is what such a node is for.
+//
+// A link earns an allowance with time and with the pool's growth, and can save up a little of it. It has one
+// balance for what we take from the peer, and one for what we give it. So helping a peer never stops us from
+// hearing it. While a balance is below zero we ask for nothing, or answer nothing. A peer that goes on
+// sending regardless is dropped. An address keeps its debts, so being dialled again gains it nothing.
+//
+// If most outbound peers run low together, the cause is not one of them. Our ledger may differ from theirs,
+// or they may all have lost their disks. Then none of them is held back. A home node's upload has a total as
+// well, which holds even then. It earns twice a link's allowance, and can save up one pool's worth.
+#pragma once
+
+#include "relay/links/links.hpp"
+
+namespace larkspur {
+
+enum class Flow : std::uint8_t { kTaken, kGiven };
+
+class Budgets {
+ public:
+  Budgets(Time now, const Settings& settings, const Pool& pool, Links& links);
+
+  void connected(PeerId peer);
+  // Call while `links` still knows the peer.
+  void disconnected(PeerId peer);
+  void pool_grew(std::size_t bytes) { growth_ += static_cast<std::int64_t>(bytes); }
+  // Pays the allowances. Call several times a second.
+  void review(Time now);
+
+  // `why` is the reason for dropping the peer, should it come to that.
+  void charge(PeerId peer, Flow flow, std::size_t bytes, Drop::Why why = Drop::Why::kMisbehaved);
+  // For a body that the pool holds.
+  void charge_copy(PeerId peer, Flow flow, std::size_t bytes);
+  bool spent(PeerId peer, Flow flow) const;
+  void prefetch(PeerId peer) const { accounts_.prefetch(peer); }
+
+ private:
+  using Balances = std::array<std::int64_t, 2>;  // by `Flow`
+  struct Account {
+    Balances balances{};
+    std::uint64_t copies = 0;  // excused so far, counted as if from the start of the log
+  };
+  struct Debtor {
+    AddressKey address;
+    Balances balances;
+  };
+
+  std::int64_t most_saved_up() const;
+
+  const Settings& settings_;
+  const Pool& pool_;
+  Links& links_;
+  PerPeer<Account> accounts_;
+  std::vector<Debtor> debtors_;
+  std::array<bool, 2> most_are_low_{};  // by `Flow`
+  std::int64_t home_upload_;
+  std::int64_t growth_ = 0;
+  Time paid_at_;
+};
+
+}  // namespace larkspur

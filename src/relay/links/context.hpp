@@ -1,0 +1,21 @@
+// What every part of the relay works with.
+#pragma once
+
+#include "relay/containers/arrivals.hpp"
+#include "relay/links/budgets.hpp"
+
+namespace larkspur {
+
+struct Context {
+  const Settings& settings;
+  const Pool& pool;
+  const Arrivals& arrivals;
+  Random& random;
+  Links& links;
+  Budgets& budgets;
+
+  // How much later than other peers an honest one may be with a transaction, as things stand.
+  Duration grace() const { return settings.grace + 2 * links.extra_distance() + links.queueing(); }
+};
+
+}  // namespace larkspur

@@ -1,0 +1,63 @@
+#include "relay/tallies/comparison.hpp"
+
+#include <numeric>
+
+namespace larkspur {
+
+Comparison::Comparison(TallyLayout layout, std::vector<std::uint64_t> buckets, std::uint64_t salt,
+                       Stretch stretch, Minute earliest)
+    : layout_(std::move(layout)),
+      rest_(std::move(buckets)),
+      itemized_(rest_.size()),
+      salt_(salt),
+      stretch_(stretch),
+      first_bucket_(layout_.first_bucket_from(earliest)) {}
+
+void Comparison::subtract(Position position, const PoolEntry& entry) {
+  const auto bucket = layout_.bucket_of(entry);
+  if (!bucket) {
+    shows_all_sure_ &= !covers(entry);
+  } else if (is_sure(position, entry)) {
+    rest_[*bucket] ^= salted_hash(entry.id, salt_);
+  } else if (position < stretch_.doubtful_end) {
+    doubts_.push_back({*bucket, salted_hash(entry.id, salt_), position});
+  }
+}
+
+std::vector<std::uint16_t> Comparison::unexplained() {
+  // A counting sort by bucket.
+  std::vector<std::uint32_t> starts(rest_.size() + 1);
+  for (const Doubt& doubt : doubts_) ++starts[doubt.bucket];
+  std::inclusive_scan(starts.begin(), starts.end(), starts.begin());
+  std::vector<std::uint64_t> hashes(doubts_.size());
+  std::vector<Position> positions(doubts_.size());
+  for (const Doubt& doubt : doubts_) {
+    const std::uint32_t place = --starts[doubt.bucket];
+    hashes[place] = doubt.hash;
+    positions[place] = doubt.position;
+  }
+
+  included_ = {};
+  std::vector<std::uint16_t> buckets;
+  for (std::size_t bucket = first_bucket_; bucket < rest_.size(); ++bucket) {
+    if (itemized_[bucket]) continue;
+    const std::span unknowns = std::span(hashes).subspan(starts[bucket], starts[bucket + 1] - starts[bucket]);
+    const auto solution = solve_xor(unknowns, rest_[bucket]);
+    if (!solution) buckets.push_back(static_cast<std::uint16_t>(bucket));
+    for (std::uint64_t bits = solution.value_or(0); bits != 0; bits &= bits - 1)
+      included_.insert(positions[starts[bucket] + static_cast<std::size_t>(std::countr_zero(bits))]);
+  }
+  return buckets;
+}
+
+void Comparison::itemized(std::span<const std::uint16_t> buckets) {
+  for (const std::uint16_t bucket : buckets) itemized_[bucket] = true;
+  shows_all_sure_ = false;
+}
+
+bool Comparison::shows(Position position, const PoolEntry& entry) const {
+  const auto bucket = layout_.bucket_of(entry);
+  return bucket && !itemized_[*bucket] && (is_sure(position, entry) || included_.contains(position));
+}
+
+}  // namespace larkspur

@@ -1,0 +1,62 @@
+// One peer's tally, held against our own pool: which of its buckets can our entries explain?
+//
+// Our entries that no earlier tally has accounted for fall into three kinds. Those that we had well before we
+// asked are *sure* to be in it. Those that came around that time are *doubtful*. Later ones can't be in it,
+// unless they are part of a backlog, which makes them sure too. So a backlog that other peers supply explains
+// more and more of the tally, and nobody is asked to list it a second time.
+#pragma once
+
+#include "relay/containers/position_set.hpp"
+#include "relay/tallies/tally.hpp"
+
+namespace larkspur {
+
+class Comparison {
+ public:
+  // Our entries from `begin` up to `sure_end` are sure, and from there up to `doubtful_end` doubtful.
+  struct Stretch {
+    Position begin = 0;
+    Position sure_end = 0;
+    Position doubtful_end = 0;
+  };
+
+  // Rows that expire before `earliest` are ignored.
+  Comparison(TallyLayout layout, std::vector<std::uint64_t> buckets, std::uint64_t salt, Stretch stretch,
+             Minute earliest);
+
+  const Stretch& stretch() const { return stretch_; }
+  bool covers(const PoolEntry& entry) const { return layout_.covers(entry); }
+  // Takes one of our entries out of the tally. Call it once for each that is not accounted for.
+  void subtract(Position position, const PoolEntry& entry);
+  // The buckets that can't be explained, and have not been itemized. Call it after `subtract`.
+  std::vector<std::uint16_t> unexplained();
+  void itemized(std::span<const std::uint16_t> buckets);
+
+  // Whether the tally itself shows this entry. It says nothing of a bucket that was itemized.
+  bool shows(Position position, const PoolEntry& entry) const;
+  // Whether it shows every sure entry.
+  bool shows_all_sure() const { return shows_all_sure_; }
+
+ private:
+  struct Doubt {
+    std::size_t bucket;
+    std::uint64_t hash;
+    Position position;
+  };
+
+  bool is_sure(Position position, const PoolEntry& entry) const {
+    return position < stretch_.sure_end || (entry.backlog && layout_.whole());
+  }
+
+  TallyLayout layout_;
+  std::vector<std::uint64_t> rest_;  // each bucket, without our sure entries
+  std::vector<bool> itemized_;
+  std::uint64_t salt_;
+  Stretch stretch_;
+  std::size_t first_bucket_;
+  std::vector<Doubt> doubts_;
+  PositionSet included_;  // the doubtful entries that the buckets turn out to have
+  bool shows_all_sure_ = true;
+};
+
+}  // namespace larkspur
