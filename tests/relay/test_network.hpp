@@ -9,9 +9,13 @@
 
 #include "chain/larkspur_chain.hpp"
 #include "larkspur/protocol/codec.hpp"
+#include "relay/links/long_id.hpp"
 #include "tests/relay/test_node.hpp"
 
 namespace larkspur::testing {
+
+// The short id in an id of either length.
+inline constexpr auto short_id_of = [](auto id) { return ShortId{static_cast<std::uint32_t>(id)}; };
 
 // One direction of a link.
 struct Pipe {
@@ -28,7 +32,7 @@ struct Pipe {
     }
     return found;
   }
-  // When it first carried this transaction in a message of this kind, by its body or by either id.
+  // When it first carried this transaction in a message of this kind, by its body or by its short id.
   template <typename M>
   std::optional<Time> carried(const RawTx& raw) const {
     for (const Sent& sent : log) {
@@ -36,8 +40,7 @@ struct Pipe {
       if (message == nullptr) continue;
       if constexpr (requires { message->transactions; }) {
         if (std::ranges::count(message->transactions, raw.id(), &RawTx::id) > 0) return sent.at;
-      } else if (std::ranges::count(message->short_ids, raw.id().short_id()) > 0 ||
-                 std::ranges::count(message->ids, raw.id()) > 0) {
+      } else if (std::ranges::count(message->ids, raw.id().short_id(), short_id_of) > 0) {
         return sent.at;
       }
     }
@@ -68,6 +71,8 @@ struct TestLink {
   Pipe back;
   bool open = true;
   bool keeps_alive = true;
+  // Without a node at the far end: is handed each message as it arrives there, and may `say` something back.
+  std::function<void(const wire::Message&)> hears;
   std::optional<Drop::Why> dropped;
 };
 
@@ -217,6 +222,7 @@ class TestNetwork {
   void drain(const TestLink& link, Pipe& pipe, TestNode* to, PeerId from) {
     for (; link.open && !pipe.in_flight.empty() && pipe.in_flight.front().at <= time_;
          pipe.in_flight.pop_front()) {
+      if (to == nullptr && link.hears) link.hears(pipe.in_flight.front().message);
       if (to == nullptr) continue;
       to->relay->receive(now(*to), from, std::move(pipe.in_flight.front().message));
       take_output(*to);
@@ -259,11 +265,19 @@ inline std::string answer(TestNetwork& network, TestNode& node, const RawTx& raw
   return *result == Accepted::kDurable ? "durable" : "after-sync";
 }
 
-// An honest offer from a scripted peer, whose salt is zero, needs no checksum if it names ids in full.
 inline wire::Offer offer_of(const std::vector<RawTx>& transactions) {
   wire::Offer offer;
-  for (const RawTx& raw : transactions) offer.ids.push_back(raw.id());
+  for (const RawTx& raw : transactions) offer.ids.push_back(raw.id().short_id());
   return offer;
+}
+
+// The long ids by which the far end of this link names transactions to `near`, which must have said hello.
+inline std::vector<wire::LongId> long_ids(const TestLink& link, const std::vector<RawTx>& transactions) {
+  const std::uint64_t salt = link.out.all<wire::Hello>().at(0).salt;
+  std::vector<wire::LongId> ids;
+  ids.reserve(transactions.size());
+  for (const RawTx& raw : transactions) ids.push_back(long_id(raw.id().fingerprint(), salt));
+  return ids;
 }
 
 // Which of these links carried the transaction as a stem, the earliest first.

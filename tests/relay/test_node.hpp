@@ -22,33 +22,14 @@ inline Settings listening(Settings settings = {}) {
   return settings;
 }
 
-// A public node that is, or is never, a diffuser.
-inline Settings diffuser(Settings settings = {}, double chance = 1) {
-  settings.fluff_chance = chance;
-  return listening(settings);
-}
-inline Settings stem_relay(Settings settings = {}) { return diffuser(settings, 0); }
-
-inline Settings home_relay(Settings settings = {}) {
-  settings.fluff_chance = 0;
-  return home(settings);
-}
-
-inline Settings pinned(Settings settings) {
-  lab::StemDesign design = lab::stem_design(settings);
-  design.pinned_routes = true;
-  lab::plug_in(settings, design);
-  return settings;
-}
-
 // One of the lab's designs, or "quick-textbook": the textbook with timers short enough for a test's
 // deadlines.
 inline Settings design(const std::string& name) {
   if (name != "quick-textbook") return lab::make_lab_settings({{"design", name}}).value();
   Settings settings = design("textbook");
-  settings.relay_embargo = settings.home_embargo = settings.origin_embargo = {3s, {}, 2s, 6s};
-  settings.variant.outbound_delay = Delay::exponential(100ms);
-  settings.inbound_delay = Delay::exponential(250ms);
+  settings.variant.embargo = Delay{3s, {}, 2s, 6s};
+  settings.variant.diffusion = Delay::exponential(100ms);
+  settings.public_delay = Delay::exponential(250ms);
   return settings;
 }
 
@@ -108,7 +89,7 @@ struct TestNode {
 
   // From what is on its disk.
   void start(Now now) {
-    Recovered recovered{.first_hops = first_hops};
+    Recovered recovered{.routes = routes};
     for (const auto& [id, transaction] : outbox) recovered.outbox.push_back(transaction);
     for (const Rollback& block : ledger.undos) {
       for (const TxId& id : block.unconfirmed) {
@@ -136,7 +117,7 @@ struct TestNode {
       if (const auto* save = std::get_if<action::Save>(&*action)) unsynced.push_back(save->transaction);
       if (const auto* retire = std::get_if<action::Retire>(&*action)) outbox.erase(retire->id);
       if (const auto* done = std::get_if<action::Acknowledge>(&*action)) acknowledged.insert(done->id);
-      if (const auto* hops = std::get_if<action::RememberFirstHops>(&*action)) first_hops = hops->addresses;
+      if (const auto* memory = std::get_if<action::RememberRoutes>(&*action)) routes = memory->routes;
       if (const auto* gap = std::get_if<action::ReportGap>(&*action)) gaps.push_back(*gap);
     }
   }
@@ -154,7 +135,7 @@ struct TestNode {
   bool disk_works = true;
   std::vector<Transaction> unsynced;
   std::map<TxId, Transaction> outbox;
-  std::vector<AddressKey> first_hops;
+  RouteMemory routes;
   std::multiset<TxId> acknowledged;
   std::vector<action::ReportGap> gaps;
 };

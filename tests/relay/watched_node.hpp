@@ -15,7 +15,9 @@ struct Watched {
     network.run(kSettle);
   }
   static Settings lasting(Settings settings) {
-    settings.epoch = 1000h;
+    lab::StemDesign design = lab::stem_design(settings);
+    design.epoch = 1000h;
+    lab::plug_in(settings, design);
     return settings;
   }
   void connect() {
@@ -23,7 +25,7 @@ struct Watched {
     for (std::uint64_t number = 1; number <= (node.settings.listens ? 16 : 8); ++number) {
       peers.push_back(
           &network.script(node, number <= 8 ? Direction::kOutbound : Direction::kInbound, number));
-      network.say(*peers.back(), wire::Subscribe{.offer = wire::kAllSlices, .tallies = true});
+      network.say(*peers.back(), wire::Subscribe{.offer = wire::kAllSlices});
     }
   }
   bool fluffed(const RawTx& raw) const { return node.has(raw); }
@@ -63,11 +65,13 @@ class HeldStem : public ::testing::TestWithParam<std::tuple<std::string, bool, b
 
   static void expect_no_difference(const Probe& probe) {
     const auto& [name, listens, own] = GetParam();
-    Settings settings = listens ? stem_relay(design(name)) : home_relay(design(name));
+    Settings settings = listens ? listening(design(name)) : home(design(name));
+    lab::StemDesign never_ends_a_stem = lab::stem_design(settings);
+    never_ends_a_stem.fluff_chance = 0;
+    lab::plug_in(settings, never_ends_a_stem);
     // Long enough for tallies, timeouts and catch-ups to run their course.
     const Duration embargo = 5 * settings.tally_period;
-    settings.relay_embargo = settings.home_embargo = settings.origin_embargo =
-        Delay::between(embargo, embargo + 1s);
+    settings.variant.embargo = Delay::between(embargo, embargo + 1s);
     settings.restems = 0;
     Watched holding(settings);
     Watched ignorant(settings);
@@ -88,14 +92,14 @@ class HeldStem : public ::testing::TestWithParam<std::tuple<std::string, bool, b
     TestNetwork& network = world.network;
     // Routes are drawn when first used. Either world is as likely to draw any, so both draw theirs now.
     std::uint64_t nonce = 2000;
-    for (TestLink* peer : world.peers) network.say(*peer, wire::Stem{{payment(nonce++)}});
+    for (TestLink* peer : world.peers) network.say(*peer, wire::Stem{{payment(nonce++)}, 1});
     network.run(embargo + 2s);
 
     const Time ends = network.time() + embargo - 200ms;
     if (holds && std::get<2>(GetParam())) {
       EXPECT_TRUE(network.submit(world.node, kSecret));
     } else if (holds) {
-      network.say(*world.peers[0], wire::Stem{{kSecret}});
+      network.say(*world.peers[0], wire::Stem{{kSecret}, 1});
     }
     std::string answers;
     for (int round = 0; network.time() < ends; ++round) {
