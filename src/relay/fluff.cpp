@@ -114,12 +114,13 @@ void Fluff::take_body(Now now, PeerId peer, const RawTx& raw, wire::Slices pushe
   }
 }
 
-void Fluff::launch(Now now, const Transaction& transaction) {
+bool Fluff::launch(Now now, const Transaction& transaction) {
   const Position position = context_.pool.end();
-  if (admission_.launch(now, transaction) != Outcome::kAppended) return;
+  if (admission_.launch(now, transaction) != Outcome::kAppended) return false;
   ++fresh_deliveries_;
   feed_.appended(now.time);
   feed_.launch(now.time, position);
+  return true;
 }
 
 void Fluff::reconsider(Now now) {

@@ -31,8 +31,8 @@ class Fluff {
   void disconnected(PeerId peer);
   // Acts on its own messages, and ignores the rest.
   void receive(Now now, PeerId peer, const wire::Message& message);
-  // Starts the fluff of a stem here, if the pool takes it.
-  void launch(Now now, const Transaction& transaction);
+  // Starts the fluff of a stem here, if the pool takes it. Returns whether it did.
+  bool launch(Now now, const Transaction& transaction);
 
   void block_added(Now now, const Block& block);
   void rolled_back(Time now, const Rollback& rollback);
