@@ -13,27 +13,26 @@ Settings design(const char* name) { return make_lab_settings({{"design", name}})
 
 TEST(Designs, TheDefaultIsTheReleasedNodeWithNothingPluggedIn) {
   EXPECT_EQ(design("default"), make_settings({}).value());
-  EXPECT_EQ(make_lab_settings({{"routes", "woven"}}).value(), Settings{});
+  EXPECT_EQ(make_lab_settings({{"routes", "keyed"}}).value(), Settings{});
 }
 
 TEST(Designs, KeysApplyOnTopOfTheDesign) {
   const Settings settings =
-      make_lab_settings({{"design", "textbook"}, {"restems", "3"}, {"short_ids", "true"}, {"epoch", "1.5"}})
+      make_lab_settings({{"design", "textbook"}, {"restems", "2"}, {"embargo", "4"}, {"epoch", "1.5"}})
           .value();
   EXPECT_EQ(stem_design(settings).routes, kTextbook);
-  EXPECT_EQ(settings.restems, 3);
-  EXPECT_TRUE(settings.variant.short_ids);
-  EXPECT_EQ(settings.epoch, 1500ms);
+  EXPECT_EQ(settings.restems, 2);
+  EXPECT_EQ(settings.variant.embargo, Delay{4s});
+  EXPECT_EQ(stem_design(settings).epoch, 1500ms);
 }
 
 TEST(Designs, TheBaselinesAreThePapers) {
   const Settings textbook = design("textbook");
-  EXPECT_EQ(textbook.fluff_chance, 0.2);
-  EXPECT_EQ(textbook.origin_embargo, Delay::exponential(39s));
-  EXPECT_EQ(textbook.variant.outbound_delay, Delay::exponential(2s));
-  EXPECT_EQ(textbook.inbound_delay, Delay::exponential(5s));
-  EXPECT_FALSE(textbook.variant.slices || textbook.variant.short_ids ||
-               stem_design(textbook).lasting_first_hop);
+  EXPECT_EQ(stem_design(textbook).fluff_chance, 0.2);
+  EXPECT_EQ(textbook.variant.embargo, Delay::exponential(39s));
+  EXPECT_EQ(textbook.variant.diffusion, Delay::exponential(2s));
+  EXPECT_EQ(textbook.public_delay, Delay::exponential(5s));
+  EXPECT_EQ(stem_design(textbook).routes, kTextbook);
   EXPECT_EQ(stem_design(design("diffusion")).routes, kNone);
 }
 

@@ -19,9 +19,9 @@ struct Counter : Endpoint {
   void disconnected(Now, PeerId peer) override { links.erase(peer); }
   void receive(Now, PeerId peer, wire::Message&& message) override {
     if (!std::holds_alternative<wire::Offer>(message)) return others_received.push_back(std::move(message));
-    EXPECT_EQ(std::get<wire::Offer>(message).checksum, received[peer]++);
+    EXPECT_EQ(std::get<wire::Offer>(message).ids.at(0), ShortId{received[peer]++});
     const Time start = monotonic_time();
-    std::this_thread::sleep_for(work_per_id * (std::get<wire::Offer>(message).short_ids.size() - 1));
+    std::this_thread::sleep_for(work_per_id * (std::get<wire::Offer>(message).ids.size() - 1));
     worked[links.at(peer).direction] += monotonic_time() - start;
   }
   void tick(Now) override {
@@ -40,8 +40,7 @@ struct Counter : Endpoint {
     if (sent[peer] >= to_send) return std::nullopt;
     std::this_thread::sleep_for(work_per_message_sent);
     const std::uint32_t number = sent[peer]++;
-    return wire::Offer{.short_ids = std::vector<ShortId>(ids_in_each.value_or(1 + number * 37 % 4096)),
-                       .checksum = number};
+    return wire::Offer{std::vector(ids_in_each.value_or(1 + number * 37 % 4096), ShortId{number})};
   }
   std::optional<Drop> poll_drop() override { return std::exchange(drop, std::nullopt); }
 
@@ -263,13 +262,19 @@ TEST(PeerLinks, HandOverAnInboundLinksLongBatchOfTransactionsInPartsAndInOrder) 
     ASSERT_TRUE(run_until({&server, &client}, [&] { return server.endpoint.received[PeerId{}] == 1; }));
     std::size_t next = 0;
     for (const wire::Message& part : server.endpoint.others_received) {
+      if constexpr (std::is_same_v<Kind, wire::Stem>) {
+        EXPECT_EQ(std::get<Kind>(part).hops, whole.hops);
+      } else {
+        const bool last = &part == &server.endpoint.others_received.back();
+        EXPECT_EQ(std::get<Kind>(part).ends, last ? whole.ends : wire::Bodies::Ends::kNothing);
+      }
       EXPECT_LE(std::get<Kind>(part).transactions.size(), 32U);
       for (const RawTx& raw : std::get<Kind>(part).transactions) EXPECT_EQ(raw.id(), batch.at(next++).id());
     }
     EXPECT_EQ(next, batch.size());
   };
-  check(wire::Stem{batch});
-  check(wire::Bodies{batch});
+  check(wire::Stem{batch, 2});
+  check(wire::Bodies{batch, wire::Bodies::Ends::kFreshRequest});
 }
 
 TEST(PeerLinks, ServeLinksThatAreUpDuringAStormOfConnections) {

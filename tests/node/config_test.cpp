@@ -57,8 +57,8 @@ TEST(Config, ReadsEveryKeyFromTheFile) {
     max_inbound = 7
     [protocol]
     design = "default"
-    epoch = 30
-    fluff_chance = 0.3
+    tally_period = 0.5
+    stem_hops = 3
   )",
                                       {})
                                 .value();
@@ -71,8 +71,8 @@ TEST(Config, ReadsEveryKeyFromTheFile) {
   EXPECT_TRUE(config.settings.listens);
   EXPECT_EQ(config.network, "test");
   EXPECT_EQ(config.settings.pool_bytes, std::size_t{3} << 19);
-  EXPECT_EQ(config.settings.epoch, std::chrono::seconds(30));
-  EXPECT_EQ(config.settings.fluff_chance, 0.3);
+  EXPECT_EQ(config.settings.tally_period, 500ms);
+  EXPECT_EQ(config.settings.stem_hops, 3);
 }
 
 TEST(Config, AFlagReplacesTheFilesValueListsIncluded) {
@@ -96,9 +96,9 @@ TEST(Config, AnErrorInTheFileNamesFileLineAndKey) {
       {"connect = [1]", "node.toml:1: connect: must be a list"},
       {"connect = ['a:0']", "node.toml:1: connect: 'a:0' needs a port above 0"},
       {"protocol = 1", "node.toml:1: protocol: must be a table"},
-      {"[protocol]\n\nepoc = 1", "node.toml:3: protocol.epoc: "},
-      {"[protocol]\nfluff_chance = 2", "node.toml:2: protocol.fluff_chance: "},
-      {"[protocol]\nepoch = [1]", "node.toml:2: protocol.epoch: "},
+      {"[protocol]\n\ngrac = 1", "node.toml:3: protocol.grac: "},
+      {"[protocol]\nstem_hops = 8", "node.toml:2: protocol.stem_hops: "},
+      {"[protocol]\ngrace = [1]", "node.toml:2: protocol.grace: "},
       {"\n\nnot toml", "node.toml:3: "},
   };
   for (const auto& [toml, message] : cases) EXPECT_THAT(error_of(configure(toml)), HasSubstr(message));

@@ -60,7 +60,7 @@ struct Node {
   PeerId settle_in(const NetAddress& from) {
     const PeerId peer = accept(from);
     EXPECT_EQ(introduce(peer, Purpose::kLink).kind, Kind::kWelcome);
-    discovery.receive(now, peer, wire::GetSummary{});
+    discovery.receive(now, peer, wire::GetTally{});
     return peer;
   }
   // Completes its next dial, and returns what it said.
@@ -238,7 +238,7 @@ TEST(Discovery, StrangersThatTakeEveryTokenByRediallingKeepNewcomersOutOnlyByThe
   for (unsigned honest = 0; honest < 20; ++honest) {
     const PeerId peer = node.accept(in_group(200 + honest));
     node.discovery.receive(node.now, peer, wire::Hello{});
-    node.discovery.receive(node.now, peer, wire::GetSummary{});
+    node.discovery.receive(node.now, peer, wire::GetTally{});
     siege(2);
     kept += node.discovery.is_relaying(peer) ? 1 : 0;
     node.discovery.disconnected(node.now, peer);
@@ -300,7 +300,7 @@ wire::Message random_message(Random& dice) {
     case 0:
       return wire::Hello{};
     case 1:
-      return wire::GetSummary{};
+      return wire::GetTally{};
     case 2:
     case 3:
       return wire::Introduce{static_cast<Purpose>(dice.below(3)), static_cast<std::uint16_t>(dice.bits()),

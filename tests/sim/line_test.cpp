@@ -30,7 +30,7 @@ class HomeLine {
   }
   // A frame of 1,000 bytes on the wire, and so 8 ms of the upload.
   void send(Duration now, PeerId socket) {
-    line.send(now, socket, wire::Bodies{{larkspur_tx(Bytes(1000 - wire::kFrameOverhead - 1))}});
+    line.send(now, socket, wire::Bodies{{larkspur_tx(Bytes(1000 - wire::kFrameOverhead - 2))}});
   }
   // When what has been sent since the last call arrives.
   std::vector<Duration> arrivals() {

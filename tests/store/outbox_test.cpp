@@ -61,13 +61,14 @@ TEST(Outbox, ItAgreesWithASetThroughRestartsAndItsFileStaysSmall) {
   std::mt19937_64 random(1);
   FragileFolder folder;
   std::set<TxId> model;
-  std::vector<AddressKey> hops;
+  RouteMemory routes;
   for (int life = 0; life < 10; ++life) {
     RunningOutbox node(folder);
     ASSERT_EQ(node.ids(), model);
-    ASSERT_EQ(node.outbox.contents().first_hops, hops);
-    hops.assign(random() % 3, AddressKey{random()});
-    node.outbox.remember_first_hops(hops);
+    ASSERT_EQ(node.outbox.contents().routes, routes);
+    std::ranges::generate(routes.secret, std::ref(random));
+    routes.first_hops.assign(random() % 3, AddressKey{random()});
+    node.outbox.remember_routes(routes);
     for (std::size_t step = 0, saves = 0; step < 5000; ++step) {
       const Transaction transaction = make({random() % 100});
       if (model.insert(transaction.id()).second) {

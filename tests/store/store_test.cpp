@@ -38,9 +38,10 @@ class StoreOnDisk : public testing::Test {
 TEST_F(StoreOnDisk, WhatIsSyncedIsAnnouncedAndIsThereAfterARestart) {
   const Transaction own = make({1});
   const Transaction delivered = make({2});
+  const RouteMemory routes{{1, 2, 3}, {AddressKey{7}}};
   {
     const auto store = Store::open(*chain, options).value();
-    store->remember_first_hops({AddressKey{7}});
+    store->remember_routes(routes);
     store->save(own);
     ASSERT_TRUE(eventually([&] { return wakes == 1; }));
     EXPECT_THAT(store->poll().saved, testing::ElementsAre(own.id()));
@@ -51,7 +52,7 @@ TEST_F(StoreOnDisk, WhatIsSyncedIsAnnouncedAndIsThereAfterARestart) {
   }
   const auto store = Store::open(*chain, options).value();
   EXPECT_EQ(store->recovered().outbox.at(0).id(), own.id());
-  EXPECT_THAT(store->recovered().first_hops, testing::ElementsAre(AddressKey{7}));
+  EXPECT_EQ(store->recovered().routes, routes);
   const Delivery entry = store->page({}).entries.at(0);
   EXPECT_EQ(entry.seq, 1U);
   EXPECT_EQ(entry.at_ms, 100 * 60'000);

@@ -29,37 +29,29 @@ struct Example {
 
 // Written out by hand: a round trip alone would pass with a field left out on both sides.
 std::vector<Example> examples() {
-  const TxId id = TxId::of(Bytes{1});
   const ShortId one{0x04030201};
   const std::string two_bodies = to_hex(body(0).bytes()) + to_hex(body(861).bytes());
   const auto joined = [](std::string spaced) { return std::erase(spaced, ' '), spaced; };
   return {
       {Hello{true, 0x0807060504030201, 9}, joined("00 01 0102030405060708 09000000")},
       {KeepAlive{}, "01"},
-      {Stem{{body(0), body(861)}}, "02" + two_bodies},
-      {Subscribe{1, 2, true, 9}, joined("03 01000000 02000000 01 09")},
-      {Offer{Offer::Kind::kLastPage, {one}, 9, {id}}, joined("04 03 01 01020304 09000000 01") + id.hex()},
-      {Offer{}, joined("04 00 00 00")},
-      {Request{true, {one, one}, {id}}, joined("05 01 02 01020304 01020304 01") + id.hex()},
-      {Bodies{{body(0), body(861)}}, "06" + two_bodies},
-      {GetFullIds{{one}}, joined("07 01 01020304")},
-      {Tally{5, 6, {7}}, joined("08 05 01 0700000000000000 06000000")},
-      {Tally{5}, joined("08 05 00")},
-      {Itemize{5, {1, 0x0302}}, joined("09 05 02 0100 0203")},
-      {GetSummary{}, "0a"},
-      {Summary{{{1, 2, 3}}}, joined("0b 01 01000000 02000000 0300000000000000")},
-      {Digests{{{1, {2}}, {3, {}}}}, joined("0c 02 01000000 01 02000000 03000000 00")},
-      {NextPage{}, "0d"},
-      {ResyncHint{}, "0e"},
-      {Full{true}, "1301"},
+      {Status{true, 9}, joined("02 01 09")},
+      {Stem{{body(0), body(861)}, 7}, "0307" + two_bodies},
+      {Subscribe{1, 2}, joined("04 0100000000000000 0200000000000000")},
+      {Offer{{one}}, joined("05 01 01020304")},
+      {Offer{}, joined("05 00")},
+      {Request{true, {one, one}}, joined("06 01 02 01020304 01020304")},
+      {Bodies{{body(0), body(861)}, Bodies::Ends::kBacklogRequest}, "0702" + two_bodies},
+      {GetTally{true}, joined("08 01")},
+      {Tally{{{5, 1}}, {7}}, joined("09 01 05000000 0100 01 0700000000000000")},
+      {Tally{}, joined("09 00 00")},
+      {Itemize{{1, 0x0302}}, joined("0a 02 0100 0203")},
+      {Inventory{Inventory::Kind::kUnasked, {LongId{0x0807060504030201}}}, joined("0b 02 01 0102030405060708")},
+      {ResyncHint{}, "0c"},
       {Introduce{Introduce::Purpose::kLink, 512, {.port = 7400}},
-       joined("0f 01 0002 00000000000000000000000000000000 e81c")},
+       joined("0d 01 0002 00000000000000000000000000000000 e81c")},
       {Addresses{Addresses::Kind::kNews, {NetAddress::v4({192, 0, 2, 1}, 7400)}},
-       joined("10 02 01 00000000000000000000ffffc0000201 e81c")},
-      {GetConfirmed{{1, 2}}, joined("14 02 0100000000000000 0200000000000000")},
-      {Confirmed{true, {body(0), body(861)}}, "1501" + two_bodies},
-      {MoreConfirmed{}, "16"},
-      {NotFound{{ShortId{1}}}, "17010100000000"},
+       joined("0e 02 01 00000000000000000000ffffc0000201 e81c")},
   };
 }
 
@@ -98,7 +90,7 @@ TEST(Codec, AMessageCutShortOrPaddedIsRefused) {
     Bytes bytes = encoded(message);
     const bool has_bodies =
         std::visit([](const auto& said) { return requires { said.transactions; }; }, message);
-    const std::size_t head = std::holds_alternative<Confirmed>(message) ? 2 : 1;
+    const std::size_t head = 2;  // the type, and one byte of fields
     for (std::size_t size = 0; size < bytes.size(); ++size) {
       const bool between_bodies = has_bodies && (size == head || size == head + layout::kMinSize);
       EXPECT_EQ(decode(larkspur_chain(), Bytes(bytes.data(), bytes.data() + size)).has_value(),
@@ -120,24 +112,19 @@ TEST(Codec, ListsAreTakenUpToTheirLimitAndNoFurther) {
     }
   };
   using std::vector;
-  expect_limit(kMaxShortIds, [](std::size_t count) { return Offer{.short_ids = vector<ShortId>(count)}; });
-  expect_limit(kMaxFullIds, [](std::size_t count) { return Offer{.ids = vector<TxId>(count)}; });
-  expect_limit(kMaxShortIds, [](std::size_t count) { return Request{.short_ids = vector<ShortId>(count)}; });
-  expect_limit(kMaxFullIds, [](std::size_t count) { return Request{.ids = vector<TxId>(count)}; });
-  expect_limit(kMaxShortIds, [](std::size_t count) { return GetFullIds{vector<ShortId>(count)}; });
-  expect_limit(kMaxTallyBuckets,
-               [](std::size_t count) { return Tally{.buckets = vector<std::uint64_t>(count)}; });
-  expect_limit(kMaxTallyBuckets,
-               [](std::size_t count) { return Itemize{.buckets = vector<std::uint16_t>(count)}; });
-  expect_limit(kMaxMinutes, [](std::size_t count) { return Summary{vector<Summary::Row>(count)}; });
-  expect_limit(kMaxMinutes, [](std::size_t count) { return Digests{vector<Digests::Row>(count)}; });
-  expect_limit(kMaxDigests, [](std::size_t count) { return Digests{{{1, vector<std::uint32_t>(count)}}}; });
+  expect_limit(kMaxIds, [](std::size_t count) { return Offer{vector<ShortId>(count)}; });
+  expect_limit(kMaxIds, [](std::size_t count) { return Request{.ids = vector<ShortId>(count)}; });
+  expect_limit(kMaxIds, [](std::size_t count) { return Inventory{.ids = vector<LongId>(count)}; });
+  expect_limit(kMaxMinutes, [](std::size_t count) { return Tally{.rows = vector<Tally::Row>(count)}; });
+  expect_limit(kMaxBuckets, [](std::size_t count) { return Tally{.buckets = vector<std::uint64_t>(count)}; });
+  expect_limit(kMaxBuckets, [](std::size_t count) { return Itemize{vector<std::uint16_t>(count)}; });
+  expect_limit(kMaxAddresses, [](std::size_t count) { return Addresses{.addresses = vector<NetAddress>(count)}; });
   expect_limit(kMaxMessageSize / layout::kMinSize,
                [](std::size_t count) { return Bodies{vector(count, body(0))}; });
 }
 
 TEST(Codec, OddFlagsPaddedLengthsAndOversizedBodiesAreRefused) {
-  for (const char* hex : {"0002000000000000000000000000", "04050000", "078000"}) {
+  for (const char* hex : {"0002000000000000000000000000", "020200", "0308", "060200", "0703", "0802", "0b0300", "058000"}) {
     EXPECT_FALSE(decode(larkspur_chain(), from_hex(hex).value()).has_value()) << hex;
   }
   EXPECT_FALSE(decode(larkspur_chain(), encoded(Stem{{body(862)}})).has_value());
