@@ -34,9 +34,8 @@ inline constexpr Minute kMinutesRivalsLinger = 2;
 struct PoolEntry {
   Fingerprint id;
   Minute expiry = 0;
-  bool present = false;    // false once it has expired; the other fields then mean nothing
-  bool ambiguous = false;  // when it was added, another entry had the same short id
-  bool backlog = false;    // it came in a large catch-up; need not survive a restart
+  bool present = false;  // false once it has expired; the other fields then mean nothing
+  bool backlog = false;  // it came in a large catch-up; need not survive a restart
   Fate fate = Fate::kOpen;
 };
 

@@ -106,10 +106,9 @@ class NaivePool final : public Pool {
     EXPECT_GT(transaction.expiry(), expired_through());
     EXPECT_TRUE(MarkChecker().verify(transaction.raw())) << "delivered an invalid transaction";
     const TxId& id = transaction.id();
-    const bool ambiguous = present_.contains(id.short_id());
     present_.emplace(id.short_id(), end());
     spends_.emplace(std::pair(transaction.sender(), transaction.conflict_key()), end());
-    log_.push_back({transaction, {id.fingerprint(), transaction.expiry(), true, ambiguous, backlog}});
+    log_.push_back({transaction, {id.fingerprint(), transaction.expiry(), true, backlog}});
     bytes_ += transaction.size();
   }
   void settle(Position position, Fate fate) override {

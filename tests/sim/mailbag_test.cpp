@@ -27,9 +27,9 @@ TEST_F(Mail, APacketComesOutAsItWentInWhetherOrNotTheCatalogueHasItsTransactions
   forged.back() ^= 1;
   std::vector<Packet> packets;
   for (const wire::Message& message : std::vector<wire::Message>{
-           wire::KeepAlive{}, wire::Stem{{known}, 2}, wire::Bodies{{known, catalogue.raw(3)}}, wire::Bodies{.ends = wire::Bodies::Ends::kBacklogRequest},
-           wire::Stem{{known, larkspur_tx(forged)}},
-           wire::Offer{{ShortId{9}}}}) {
+           wire::KeepAlive{}, wire::Stem{{known}, 2}, wire::Bodies{{known, catalogue.raw(3)}},
+           wire::Bodies{.ends = wire::Bodies::Ends::kBacklogRequest},
+           wire::Stem{{known, larkspur_tx(forged)}}, wire::Offer{{ShortId{9}}}}) {
     packets.push_back({25ms, 3, 4, 5, 6, 7, PeerId{8}, PeerId{9}, Packet::Kind::kEcho, message});
   }
   mailbag.turn();

@@ -148,8 +148,8 @@ TEST(Simulator, BlackHolesMakeTheTextbookEmbargoLateAndNotTheDefault) {
       return run_small(overrides).violations.count(Broken::kLate);
     };
     // With quick offers, only the embargo can make the textbook late.
-    Overrides textbook{"protocol.design=textbook", "protocol.diffusion=0.1",
-                       "protocol.public_delay=0.1", "protocol.fluff_chance=0.5"};
+    Overrides textbook{"protocol.design=textbook", "protocol.diffusion=0.1", "protocol.public_delay=0.1",
+                       "protocol.fluff_chance=0.5"};
     const std::size_t unhindered = late(textbook);
     textbook.insert(textbook.end(), {"adversary.0.role=black-hole", "adversary.0.share=0.2"});
     EXPECT_GT(late(textbook), unhindered + 10) << "seed " << seed;

@@ -234,8 +234,8 @@ TEST_F(SmallPool, TransactionsThatShareAShortIdAreToldApart) {
   EXPECT_THAT(pool.find_all(shared), testing::ElementsAre(0, 1));
   std::array<PoolEntry, 2> entries;
   pool.read(0, entries);
-  EXPECT_TRUE(!entries[0].ambiguous && !entries[0].backlog);
-  EXPECT_TRUE(entries[1].ambiguous && entries[1].backlog);
+  EXPECT_FALSE(entries[0].backlog);
+  EXPECT_TRUE(entries[1].backlog);
 }
 
 TEST_F(SmallPool, AnIdThatOnlySharesAFingerprintIsNotFound) {

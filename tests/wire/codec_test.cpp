@@ -46,7 +46,8 @@ std::vector<Example> examples() {
       {Tally{{{5, 1}}, {7}}, joined("09 01 05000000 0100 01 0700000000000000")},
       {Tally{}, joined("09 00 00")},
       {Itemize{{1, 0x0302}}, joined("0a 02 0100 0203")},
-      {Inventory{Inventory::Kind::kUnasked, {LongId{0x0807060504030201}}}, joined("0b 02 01 0102030405060708")},
+      {Inventory{Inventory::Kind::kUnasked, {LongId{0x0807060504030201}}},
+       joined("0b 02 01 0102030405060708")},
       {ResyncHint{}, "0c"},
       {Introduce{Introduce::Purpose::kLink, 512, {.port = 7400}},
        joined("0d 01 0002 00000000000000000000000000000000 e81c")},
@@ -118,13 +119,15 @@ TEST(Codec, ListsAreTakenUpToTheirLimitAndNoFurther) {
   expect_limit(kMaxMinutes, [](std::size_t count) { return Tally{.rows = vector<Tally::Row>(count)}; });
   expect_limit(kMaxBuckets, [](std::size_t count) { return Tally{.buckets = vector<std::uint64_t>(count)}; });
   expect_limit(kMaxBuckets, [](std::size_t count) { return Itemize{vector<std::uint16_t>(count)}; });
-  expect_limit(kMaxAddresses, [](std::size_t count) { return Addresses{.addresses = vector<NetAddress>(count)}; });
+  expect_limit(kMaxAddresses,
+               [](std::size_t count) { return Addresses{.addresses = vector<NetAddress>(count)}; });
   expect_limit(kMaxMessageSize / layout::kMinSize,
                [](std::size_t count) { return Bodies{vector(count, body(0))}; });
 }
 
 TEST(Codec, OddFlagsPaddedLengthsAndOversizedBodiesAreRefused) {
-  for (const char* hex : {"0002000000000000000000000000", "020200", "0308", "060200", "0703", "0802", "0b0300", "058000"}) {
+  for (const char* hex :
+       {"0002000000000000000000000000", "020200", "0308", "060200", "0703", "0802", "0b0300", "058000"}) {
     EXPECT_FALSE(decode(larkspur_chain(), from_hex(hex).value()).has_value()) << hex;
   }
   EXPECT_FALSE(decode(larkspur_chain(), encoded(Stem{{body(862)}})).has_value());

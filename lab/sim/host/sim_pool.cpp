@@ -127,7 +127,6 @@ void SimPool::read(Position from, std::span<PoolEntry> out) const {
     entry.id = catalogue_.id(logged.tx);
     entry.expiry = catalogue_.expiry(logged.tx);
     entry.present = logged.present;
-    entry.ambiguous = logged.ambiguous;
     entry.backlog = logged.backlog;
     entry.fate = static_cast<Fate>(logged.fate);
   }
@@ -176,7 +175,7 @@ void SimPool::append(const Transaction& transaction, bool backlog) {
   const TxIndex tx = catalogue_.find(transaction.id());
   if (tx == kUnknownTx)
     throw std::logic_error("a simulated node accepted a transaction that no wallet signed");
-  log_.push_back({tx, true, find(transaction.id().short_id()).has_value(), backlog});
+  log_.push_back({tx, true, backlog});
   set_place(tx, static_cast<std::uint32_t>(log_.size()));
   ++count_;
   bytes_ += transaction.size();

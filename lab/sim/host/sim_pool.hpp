@@ -71,7 +71,6 @@ class SimPool final : public Pool {
   struct Logged {
     std::uint32_t tx : 27;
     std::uint32_t present : 1;
-    std::uint32_t ambiguous : 1;
     std::uint32_t backlog : 1;
     std::uint32_t fate : 2 = 0;
 

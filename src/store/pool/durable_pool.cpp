@@ -39,7 +39,6 @@ void DurablePool::read(Position from, std::span<PoolEntry> out) const {
     copy = {.id = entry.id,
             .expiry = static_cast<Minute>(entry.expiry),
             .present = entry.present != 0,
-            .ambiguous = entry.ambiguous != 0,
             .backlog = entry.backlog != 0,
             .fate = entry.fate()};
   }

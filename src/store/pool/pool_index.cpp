@@ -117,10 +117,6 @@ void PoolIndex::add(Position position, const Header& header, const std::optional
 void PoolIndex::make_present(Position position) {
   Chunk& chunk = *chunk_of(position);
   Entry& entry = chunk.entries[position % kChunkSize];
-  each_with(entry.id.short_id(), [&](Position other) {
-    const Position later = std::max(position, other);
-    chunk_of(later)->entries[later % kChunkSize].ambiguous = true;
-  });
   entry.present = true;
   ++chunk.present;
   chunk.earliest = std::min<Minute>(chunk.earliest, entry.expiry);

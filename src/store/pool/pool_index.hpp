@@ -30,7 +30,6 @@ class PoolIndex {
     std::uint64_t expiry : 27 = 0;              // enough until the year 2225
     std::uint64_t fate_bits : 2 = 0;
     std::uint64_t present : 1 = 0;
-    std::uint64_t ambiguous : 1 = 0;
     std::uint64_t backlog : 1 = 0;
 
     Fate fate() const { return static_cast<Fate>(fate_bits); }
