@@ -174,17 +174,22 @@ TEST(Admission, AFullNodeStartsNoCatchUpAndLaterFetchesWhatWasPushedToIt) {
   std::vector<RawTx> brief;
   while (brief.size() < 8) brief.push_back(make({.nonce = brief.size(), .expiry = kToday + 1}));
   TestNode& node = network.add(settings);
-  TestLink& link = network.script(node, kInbound);
+  TestLink& link = network.script(node, kOutbound);
+  link.hears = [&](const wire::Message& message) {
+    if (std::holds_alternative<wire::GetTally>(message)) network.say(link, wire::Tally{});
+  };
+  const auto catch_ups = [&] {
+    return std::ranges::count_if(link.out.all<wire::GetTally>(), &wire::GetTally::whole);
+  };
   network.run(1s);
-  network.say(link, wire::Summary{});
   network.inject(node, brief);
   network.run(1s);
   network.say(link, wire::Bodies{{payment(100)}});
   network.run(kPromised);
   ASSERT_FALSE(node.has(payment(100)));
-  EXPECT_EQ(link.out.all<wire::GetSummary>().size(), 1);
+  EXPECT_EQ(catch_ups(), 1);
   network.run(1min);
-  EXPECT_EQ(link.out.all<wire::GetSummary>().size(), 2);
+  EXPECT_EQ(catch_ups(), 2);
 }
 
 TEST(Admission, OnlySoManyOwnPaymentsWaitAtOnceAndOnlyAFewOfThemForOneNonce) {

@@ -105,7 +105,7 @@ TEST_F(Cheats, StemsOfPoorPayersGetNoHonestNodeDroppedForPassingThemOn) {
   TestLink& cheat = network.script(peer, kInbound);
   for (std::uint64_t payer = 1; payer <= 20; ++payer) {
     for (std::uint64_t nonce = 0; nonce < 1500; ++nonce)
-      network.say(cheat, wire::Stem{{large(payer, nonce)}});
+      network.say(cheat, wire::Stem{{large(payer, nonce)}, 1});
     network.run(200ms);
   }
   EXPECT_TRUE(link.open);
@@ -147,12 +147,16 @@ TEST_F(Cheats, TwoDeclinedSpendsWithOneShortIdAreNotReconciledAfterEveryBlock) {
   network.inject(node, spends(1, 0, 5));
   network.inject(peer, {spend(1, nonce), spend(1, nonces.at(spend(1, nonce).id().short_id()))});
   network.run(kSettle);
-  const std::size_t summary_requests = link.out.all<wire::GetSummary>().size();
+  const auto questions = [&] {
+    return std::tuple(std::ranges::count_if(link.out.all<wire::GetTally>(), &wire::GetTally::whole),
+                      link.out.all<wire::Itemize>().size(), link.out.all<wire::Request>().size());
+  };
+  const auto before = questions();
   for (int block = 0; block < 5; ++block) {
     settle_both(funding(2, kRich));
     network.run(5s);
   }
-  EXPECT_EQ(link.out.all<wire::GetSummary>().size(), summary_requests);
+  EXPECT_EQ(questions(), before);
 }
 
 TEST_F(Cheats, ASpammerCannotMakeUsForgetWhatWeDeclinedOfAnHonestPeer) {

@@ -1,136 +1,161 @@
+// What a relay does with other nodes' stems: relay/stem/embargo.hpp and stem_queues.hpp.
 #include "tests/relay/watched_node.hpp"
 
 namespace larkspur::testing {
 namespace {
 
-const Settings kSettings;
+// How long the node holds a stem that its next hop swallows.
+Duration embargo_on(Watched& world, const RawTx& raw, std::uint8_t hops = 1) {
+  world.network.say(*world.peers[8], wire::Stem{{raw}, hops});
+  return world.await_fluff(raw);
+}
 
-TEST(Embargo, ARelayPassesAStemOnAtOnceAndFluffsItIfItIsSwallowed) {
-  for (const Settings& settings : {home_relay(), stem_relay()}) {
-    const Delay& embargo = settings.listens ? settings.relay_embargo : settings.home_embargo;
-    Watched world(settings);
-    for (const RawTx& raw : payments(1, 20)) {
-      world.network.say(*world.peers[0], wire::Stem{{raw}});
-      const Time start = world.network.time();
-      const Duration held = world.await_fluff(raw);
-      EXPECT_GE(held, embargo.least);
-      EXPECT_LE(held, longest(embargo));
-      EXPECT_EQ(stemmed_to(world.peers, raw).at(0)->out.carried<wire::Stem>(raw), start + 1ms);
-      const auto pushed = [&](const TestLink* peer) {
-        return peer->out.carried<wire::Bodies>(raw).has_value();
-      };
-      EXPECT_EQ(std::ranges::count_if(world.peers, pushed), settings.launch_pushes);
-    }
+void expect_about(Duration measured, Duration expected) {
+  EXPECT_GE(measured, expected);
+  EXPECT_LE(measured, expected + kSlack);
+}
+
+TEST(Embargo, ARelayPassesAStemOnAtOnceAndIfItIsSwallowedLaunchesItAStepLaterForEachHopToCome) {
+  Watched world(listening());
+  for (std::uint8_t hops = 1; hops <= wire::kMaxStemHops; ++hops) {
+    const RawTx raw = payment(hops);
+    const Time start = world.network.time();
+    expect_about(embargo_on(world, raw, hops), tuning::kRelayEmbargo + (hops - 1) * tuning::kEmbargoPerHop);
+    const TestLink& next = *stemmed_to(world.peers, raw).at(0);
+    EXPECT_EQ(next.out.carried<wire::Stem>(raw), start + 1ms);
+    EXPECT_EQ(hops_after(next, raw), hops - 1);
+    for (const TestLink* peer : world.peers)
+      EXPECT_EQ(peer->out.carried<wire::Bodies>(raw), world.network.time());
+  }
+}
+
+TEST(Embargo, TheLastHopLaunchesAtOnceToEveryPublicPeerAndNoHomeNode) {
+  Watched world(listening());
+  const TestLink& at_home = world.network.script(world.node, Direction::kInbound, 0, false);
+  EXPECT_EQ(embargo_on(world, kSecret, 0), 0s);
+  world.network.run(1ms);
+  EXPECT_TRUE(stemmed_to(world.peers, kSecret).empty());
+  EXPECT_EQ(world.given(kSecret), world.peers);
+  EXPECT_FALSE(at_home.out.fluffed(kSecret));
+}
+
+TEST(Embargo, AHomeNodeTakesNoStems) {
+  Watched world(home());
+  for (const std::uint8_t hops : {0, 1}) world.network.say(*world.peers[0], wire::Stem{{kSecret}, hops});
+  world.network.run(kPromised);
+  EXPECT_TRUE(world.given(kSecret).empty());
+  EXPECT_FALSE(world.fluffed(kSecret));
+}
+
+TEST(Embargo, ANextHopWhoseLastStemCameBackGetsLongerUntilItSwallowsOne) {
+  Watched world(listening());
+  world.network.say(*world.peers[8], wire::Stem{{payment(1)}, 1});
+  world.bring_back(payment(1));
+  world.network.run(1s);
+  expect_about(embargo_on(world, payment(2)), tuning::kRelayEmbargo + tuning::kRelayPatience);
+  expect_about(embargo_on(world, payment(3)), tuning::kRelayEmbargo);
+}
+
+TEST(Embargo, GrowsWithTheRoundTripButANextHopCannotStretchItWithoutEnd) {
+  for (const bool all_are_slow : {true, false}) {
+    Watched world(listening());
+    embargo_on(world, payment(1));
+    const std::size_t next = world.index_of(stemmed_to(world.peers, payment(1)).at(0));
+    world.restart();
+    for (TestLink* peer : world.peers)
+      peer->out.latency = all_are_slow || peer == world.peers[next] ? 1500ms : 10ms;
+    world.network.run(kSettle);
+    const Duration held = embargo_on(world, payment(2));
+    EXPECT_GT(held, tuning::kRelayEmbargo + (all_are_slow ? 1500ms : tuning::kRequestTimeout));
+    EXPECT_TRUE(all_are_slow || held < tuning::kRelayEmbargo + 2 * tuning::kRequestTimeout);
   }
 }
 
 TEST(Embargo, AStemThatComesBackAsFluffIsNotLaunchedAgain) {
-  for (const bool wary : {false, true}) {
-    // Just before the embargo ends, the timer runs out while a wary node is waiting for announcers.
-    for (const Duration after : {Duration(10ms), kSettings.relay_embargo.least - 10ms}) {
-      Settings settings = stem_relay();
-      settings.quarantine_share = wary ? 1 : 0;
-      Watched world(settings);
-      world.network.say(*world.peers[0], wire::Stem{{kSecret}});
-      world.network.run(after);
-      world.network.inject(world.node, {kSecret});
-      world.network.run(kPromised);
-      std::size_t handed = 0;
-      for (const TestLink* peer : world.peers) {
-        const std::size_t bodies = peer->out.all<wire::Bodies>().size();
-        EXPECT_EQ(bodies + peer->out.all<wire::Offer>().size(), 1);
-        handed += bodies;
-      }
-      EXPECT_EQ(handed, wary ? 1 : 0);
+  for (const Duration after : {Duration(10ms), tuning::kRelayEmbargo}) {
+    Watched world(listening());
+    world.network.say(*world.peers[0], wire::Stem{{kSecret}, 1});
+    world.network.run(after);
+    world.network.inject(world.node, {kSecret});
+    world.network.run(kPromised);
+    for (const TestLink* peer : world.peers) {
+      EXPECT_TRUE(peer->out.all<wire::Bodies>().empty());
+      EXPECT_EQ(peer->out.all<wire::Offer>().size(), 1);
     }
   }
 }
 
 TEST(Embargo, AStemIsNotPassedOnWhenItRepeatsOnALinkOrIsAlreadyFluff) {
-  Watched world(stem_relay());
+  Watched world(listening());
   for (int repeat = 0; repeat < 3; ++repeat, world.network.run(10ms)) {
-    world.network.say(*world.peers[0], wire::Stem{{kSecret, payment(1000)}});
+    world.network.say(*world.peers[0], wire::Stem{{kSecret, payment(1000)}, 1});
   }
   EXPECT_EQ(stemmed_to(world.peers, kSecret).at(0)->out.all<wire::Stem>().size(), 1);
   EXPECT_TRUE(stemmed_to(world.peers, payment(1000)).empty());
 }
 
 TEST(Embargo, AStemOutlivesTheLinkThatBroughtIt) {
-  Watched world(stem_relay());
-  world.network.say(*world.peers[8], wire::Stem{{kSecret}});
+  Watched world(listening());
+  world.network.say(*world.peers[8], wire::Stem{{kSecret}, 1});
   world.network.hang_up(*world.peers[8]);
   world.network.script(world.node, Direction::kInbound);
-  world.await_fluff(kSecret, longest(kSettings.relay_embargo));
+  world.await_fluff(kSecret, tuning::kRelayEmbargo + kSlack);
 }
 
 TEST(Embargo, OnePeersFloodOfStemsIsBoundedAndLeavesRoomForAnothers) {
-  Watched world(stem_relay());
-  for (std::uint64_t nonce = 10'000; nonce < 30'000; ++nonce) {
-    world.network.say(*world.peers[8], wire::Stem{{make({.nonce = nonce, .size = layout::kMaxSize})}});
-  }
-  world.network.say(*world.peers[0], wire::Stem{{kSecret}});
-  world.network.run(longest(kSettings.relay_embargo));
-  EXPECT_EQ(stemmed_to(world.peers, kSecret).size(), 1);
-  EXPECT_EQ(world.node.pool.count(), 100 + 1 + (16 << 20) / layout::kMaxSize);
-}
-
-TEST(OwnPayments, ASwallowedOneIsStemmedByOtherHopsInTurnAndOnlyThenFluffed) {
-  for (const Settings& settings : {home(), listening()}) {
-    Watched world(settings);
-    world.network.submit(world.node, kSecret);
-    world.await_fluff(kSecret, kPromised);
-    std::vector<Time> attempts;
-    for (const TestLink* hop : stemmed_to(world.peers, kSecret))
-      attempts.push_back(*hop->out.carried<wire::Stem>(kSecret));
-    ASSERT_EQ(attempts.size(), settings.restems + 1);
-    attempts.push_back(world.network.time());
-    for (std::size_t index = 1; index < attempts.size(); ++index) {
-      EXPECT_GE(attempts[index] - attempts[index - 1], settings.origin_embargo.least);
-      EXPECT_LE(attempts[index] - attempts[index - 1], longest(settings.origin_embargo));
-    }
-  }
-}
-
-TEST(OwnPayments, TheTextbookStemsOnceAndThenFluffs) {
-  Watched world(home(design("textbook")));
-  world.network.submit(world.node, kSecret);
-  world.await_fluff(kSecret);
-  EXPECT_EQ(stemmed_to(world.peers, kSecret).size(), 1);
-}
-
-TEST(OwnPayments, OneStaysInTheOutboxUntilThePoolHasItOnDisk) {
   Watched world(listening());
-  world.network.submit(world.node, kSecret);
-  world.network.run(10ms);
-  world.node.disk_works = false;
-  world.network.inject(world.node, {kSecret});
-  world.network.run(kPromised);
-  EXPECT_EQ(world.node.outbox.size(), 1);
-  EXPECT_EQ(stemmed_to(world.peers, kSecret).size(), 1);
-  world.node.disk_works = true;
-  world.network.run(longest(kSettings.origin_embargo));
-  EXPECT_TRUE(world.node.outbox.empty());
-}
-
-TEST(OwnPayments, AFirstHopThatSwallowsThemIsSoonPassedOver) {
-  TestNetwork network;
-  TestNode& sender = network.add(home());
-  TestLink& black_hole = network.script(sender, Direction::kOutbound);
-  network.run(kSettle);
-  network.submit(sender, payment(0));
-  network.run(10ms);
-  TestNode& honest = network.add(diffuser());
-  network.dial(sender, honest);
-  for (const RawTx& raw : payments(1, 6)) {
-    network.run(kPromised);
-    network.submit(sender, raw);
+  for (std::uint64_t nonce = 10'000; nonce < 30'000; ++nonce) {
+    world.network.say(*world.peers[8], wire::Stem{{make({.nonce = nonce, .size = layout::kMaxSize})}, 1});
   }
-  EXPECT_TRUE(network.run_until([&] { return honest.has(payments(0, 7)); }, 100ms));
-  EXPECT_TRUE(black_hole.out.carried<wire::Stem>(payment(0)));
-  EXPECT_FALSE(black_hole.out.carried<wire::Stem>(payment(6)));
+  const RawTx another = make({.payer = 1});
+  world.network.say(*world.peers[0], wire::Stem{{another}, 1});
+  world.network.run(tuning::kRelayEmbargo + kSlack);
+  EXPECT_EQ(stemmed_to(world.peers, another).size(), 1);
+  EXPECT_EQ(world.node.pool.count(), 100 + 1 + tuning::kSharedStemBytes / layout::kMaxSize);
 }
 
-TEST(Embargo, AStemThatItsFluffOvertookInTheQueueIsNotSent) {
+TEST(Embargo, LinksThatFloodAndHangUpCannotMakeItHoldMoreThanItsLimit) {
+  Watched world(listening());
+  std::uint64_t nonce = 10'000;
+  while (nonce < 10'000 + 2 * tuning::kMostStemBytes / layout::kMaxSize) {
+    TestLink& flooder = world.network.script(world.node, Direction::kInbound);
+    for (std::size_t bytes = 0; bytes < tuning::kAssuredStemBytes; bytes += layout::kMaxSize)
+      world.network.say(flooder, wire::Stem{{make({.nonce = ++nonce, .size = layout::kMaxSize})}, 1});
+    world.network.hang_up(flooder);
+  }
+  world.network.run(tuning::kRelayEmbargo + kSlack);
+  EXPECT_EQ(world.node.pool.count(), 100 + tuning::kMostStemBytes / layout::kMaxSize);
+}
+
+TEST(StemQueue, ThatIsFullDropsNewcomersWhoseTimersStillLaunchThem) {
+  Settings settings = listening();
+  settings.relay_embargo = 2s;
+  Watched world(settings);
+  for (TestLink* peer : world.peers) peer->out.frozen = true;
+  constexpr std::size_t kFit = tuning::kMostStemQueueBytes / layout::kMaxSize;
+  std::vector<RawTx> flood;
+  while (flood.size() < 2 * kFit) {
+    flood.push_back(make({.nonce = 10'000 + flood.size(), .size = layout::kMaxSize}));
+    world.network.say(*world.peers[8], wire::Stem{{flood.back()}, 1});
+  }
+  for (TestLink* peer : world.peers) peer->out.frozen = false;
+  world.network.run(1s);
+  EXPECT_EQ(stemmed_to(world.peers, flood[kFit - 1]).size(), 1);
+  EXPECT_TRUE(stemmed_to(world.peers, flood[kFit]).empty());
+  world.network.run(2s);
+  EXPECT_TRUE(world.node.has(flood));
+}
+
+TEST(StemQueue, StemsThatLeaveTogetherKeepTheirOwnCountsOfHops) {
+  Watched world(listening());
+  for (std::uint8_t hops = 1; hops <= 4; ++hops)
+    world.network.say(*world.peers[8], wire::Stem{{payment(hops)}, hops});
+  world.network.run(1ms);
+  for (int hops = 1; hops <= 4; ++hops)
+    EXPECT_EQ(hops_after(*stemmed_to(world.peers, payment(hops)).at(0), payment(hops)), hops - 1);
+}
+
+TEST(StemQueue, AStemThatItsFluffOvertookInTheQueueIsNotSent) {
   TestNetwork network;
   TestNode& sender = network.add(home());
   TestLink& link = network.script(sender, Direction::kOutbound);
@@ -142,22 +167,6 @@ TEST(Embargo, AStemThatItsFluffOvertookInTheQueueIsNotSent) {
   link.out.frozen = false;
   network.run(100ms);
   EXPECT_FALSE(link.out.carried<wire::Stem>(payment(1)));
-}
-
-TEST(OwnPayments, OneThatAWrongClockShutOutOfThePoolIsStemmedAgainAndAgain) {
-  TestNetwork network;
-  TestNode& sender = network.add(listening());
-  network.inject(sender, {payment(0)});  // once that expires, its minute is closed
-  network.submit(sender, payment(1));
-  sender.clock_error = 40;
-  network.run(3min);
-  sender.clock_error = 0;
-  const auto black_holes = network.scripts(sender, Direction::kOutbound, 2);
-  network.run(kPromised);
-  TestNode& honest = network.add(diffuser());
-  network.dial(sender, honest);
-  for (TestLink* link : black_holes) network.hang_up(*link);
-  EXPECT_TRUE(network.run_until([&] { return honest.has(payment(1)); }, 30s));
 }
 
 }  // namespace

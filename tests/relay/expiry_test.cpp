@@ -72,7 +72,7 @@ TEST(Expiry, AnOwnPaymentGetsOutAfterALeapThatWasBelievedAndClosedThePoolToIt) {
   Settings settings = home();
   settings.clock_probation = {};
   TestNode& node = network.add(settings, {make({.expiry = kToday + 30})});
-  TestNode& peer = network.add(diffuser());
+  TestNode& peer = network.add(listening());
   const RawTx own = make({.nonce = 1, .expiry = kToday + 20});
   ASSERT_TRUE(network.submit(node, own));
   node.clock_error = 100'000;
@@ -91,7 +91,7 @@ TEST(Expiry, ABriefLeapOfTheClockLosesNothingAndWhatWasTurnedAwayIsFetchedAfterI
     for (const Settings& settings : {home(), listening()}) {
       TestNetwork network;
       TestNode& node = network.add(settings, {payment(1)});
-      TestNode& peer = network.add(diffuser());
+      TestNode& peer = network.add(listening());
       network.dial(node, peer);
       network.run(kSettle);
       network.submit(node, payment(2));
@@ -123,7 +123,7 @@ TEST(Expiry, AClockThatStartsAheadAndIsPutRightWithinTheProbationCostsNothing) {
     const RawTx only_here = make({.nonce = 1, .expiry = kToday + 25});
     const RawTx meanwhile = make({.nonce = 2, .expiry = kToday + 20});
     TestNode& node = network.add(settings, {only_here});
-    TestNode& peer = network.add(diffuser(), {meanwhile});
+    TestNode& peer = network.add(listening(), {meanwhile});
     node.clock_error = 30;
     network.restart(node);
     EXPECT_EQ(node.pool.bytes(), 0);
@@ -163,7 +163,7 @@ TEST(Expiry, AfterAClockThatStayedAheadANodeIsNotReadyUntilItsPoolIsOpenAgain) {
   TestNode& node = network.add(home(), {make({.expiry = kToday + 20})});
   node.clock_error = 30;
   network.restart(node);
-  network.dial(node, network.add(diffuser()));
+  network.dial(node, network.add(listening()));
   network.run(11min + 1s);
   EXPECT_TRUE(node.relay->status(network.now(node)).ready);
 

@@ -8,74 +8,9 @@ namespace {
 
 using enum Direction;
 
-const Settings kSettings;
-
-TEST_P(HeldStem, DoesNotChangeTheAnswerToARequest) {
-  const TxId id = kSecret.id();
-  expect_no_difference(says({wire::Request{false, {id.short_id()}, {id}},
-                             wire::Request{true, {id.short_id()}, {id}}, wire::GetFullIds{{id.short_id()}}}));
-}
-
-TEST_P(HeldStem, DoesNotChangeTheAnswerToAnOffer) {
-  expect_no_difference(says({offer_of({kSecret})}));
-  expect_no_difference(says({wire::Offer{.short_ids = {kSecret.id().short_id()}}}));
-}
-
-TEST_P(HeldStem, DoesNotChangeACatchUpInEitherDirection) {
-  const Minute expiry = Draft{}.expiry;
-  expect_no_difference(says({wire::GetSummary{}, wire::Digests{{{expiry, {0, 0, 0}}}}}));
-  wire::Offer page = offer_of({kSecret});
-  page.kind = wire::Offer::Kind::kLastPage;
-  expect_no_difference(says({wire::Summary{{{expiry, 500, 1}}}, page, wire::ResyncHint{}}));
-}
-
-TEST_P(HeldStem, DoesNotChangeATallyInEitherDirection) {
-  expect_no_difference([](Watched& world, TestLink& prober) {
-    for (const auto& tally : prober.out.all<wire::Tally>())
-      world.network.say(prober, wire::Itemize{tally.number, {0}});
-    world.network.say(prober, wire::Tally{.buckets = {1}});
-    return "";
-  });
-}
-
-TEST_P(HeldStem, DoesNotChangeWhatBecomesOfAConflictingTransaction) {
-  const RawTx rival = make({.nonce = 1, .memo = 1});
-  expect_no_difference(says({wire::Stem{{rival}}}));
-  expect_no_difference(says({wire::Bodies{{rival}}}));
-  expect_no_difference([&](Watched& world, TestLink&) {
-    world.node.disk_works = false;  // the answer is what matters here, so the rival goes no further
-    const auto answer = world.network.submit(world.node, rival);
-    return std::string(answer ? "accepted" : code(answer.error()));
-  });
-}
-
-TEST_P(HeldStem, DoesNotChangeWhatBecomesOfAReplayOfIt) {
-  expect_no_difference(says({wire::Stem{{kSecret}}}));
-}
-
-TEST_P(HeldStem, DoesNotChangeTheStatusOrThePoolThatMetricsAreMadeOf) {
-  expect_no_difference([](Watched& world, TestLink&) {
-    const RelayStatus status = world.node.relay->status(world.network.now(world.node));
-    std::ostringstream text;
-    text << status.ready << status.behind << world.node.pool.count() << ' ' << world.node.pool.bytes();
-    for (const PeerStatus& peer : status.peers) text << ' ' << peer.slices_pushed << peer.catching_up;
-    return text.str();
-  });
-}
-
-std::string case_name(const ::testing::TestParamInfo<HeldStem::ParamType>& test) {
-  const auto& [name, listens, own] = test.param;
-  return name + (listens ? "_public" : "_home") + (own ? "_own" : "_relayed");
-}
-
-INSTANTIATE_TEST_SUITE_P(Leaks, HeldStem,
-                         ::testing::Combine(::testing::Values("default", "textbook"), ::testing::Bool(),
-                                            ::testing::Bool()),
-                         case_name);
-
 TEST(Leaks, TheApiTreatsAnotherNodesStemAsUnknown) {
-  Watched world(stem_relay());
-  world.network.say(*world.peers[0], wire::Stem{{kSecret}});
+  Watched world(listening());
+  world.network.say(*world.peers[0], wire::Stem{{kSecret}, 1});
   EXPECT_FALSE(world.node.relay->relaying(kSecret.id()));
   EXPECT_FALSE(world.node.has(kSecret));
   world.node.disk_works = false;
@@ -85,16 +20,16 @@ TEST(Leaks, TheApiTreatsAnotherNodesStemAsUnknown) {
 }
 
 TEST(Leaks, ARepeatedStemIsNotFluffed) {
-  Watched world(stem_relay());
-  for (const int peer : {8, 8, 9, 0}) world.network.say(*world.peers[peer], wire::Stem{{kSecret}});
-  EXPECT_GE(world.await_fluff(kSecret), kSettings.relay_embargo.least);
+  Watched world(listening());
+  for (const int peer : {8, 8, 9, 0}) world.network.say(*world.peers[peer], wire::Stem{{kSecret}, 1});
+  EXPECT_GE(world.await_fluff(kSecret), tuning::kRelayEmbargo);
 }
 
 TEST(Leaks, TheSenderOfAStemIsOfferedItLikeAnyoneElse) {
-  for (const Settings& settings : {stem_relay(), diffuser(), diffuser(design("textbook"))}) {
-    Watched world(settings);
-    world.network.say(*world.peers[8], wire::Stem{{kSecret}});
-    world.await_fluff(kSecret);
+  for (const char* name : {"default", "textbook"}) {
+    Watched world(listening(design(name)));
+    world.network.say(*world.peers[8], wire::Stem{{kSecret}, 1});
+    world.bring_back(kSecret);
     world.network.run(60s);
     const auto offered = world.peers[8]->out.carried<wire::Offer>(kSecret);
     ASSERT_TRUE(offered);
@@ -103,23 +38,13 @@ TEST(Leaks, TheSenderOfAStemIsOfferedItLikeAnyoneElse) {
 }
 
 TEST(Leaks, TheSenderOfAStemThatEndsHereIsHandedItLikeAnyoneElse) {
-  Watched world(diffuser());
-  world.network.say(*world.peers[0], wire::Stem{{kSecret}});
-  world.network.run(100ms);
-  const auto handed = world.peers[0]->out.carried<wire::Bodies>(kSecret);
-  ASSERT_TRUE(handed);
-  EXPECT_EQ(handed, world.peers[1]->out.carried<wire::Bodies>(kSecret));
-}
-
-TEST(Leaks, ADiffuserStemsItsOwnPayments) {
-  for (const char* name : {"default", "textbook"}) {
-    Watched world(diffuser(design(name)));
-    world.network.say(*world.peers[0], wire::Stem{{payment(2)}});
-    world.network.submit(world.node, kSecret);
-    world.network.run(100ms);
-    EXPECT_TRUE(world.fluffed(payment(2)));
-    EXPECT_FALSE(world.fluffed(kSecret));
-    EXPECT_EQ(stemmed_to(world.peers, kSecret).size(), 1);
+  for (const std::uint8_t hops : {0, 1}) {
+    Watched world(listening());
+    world.network.say(*world.peers[0], wire::Stem{{kSecret}, hops});
+    world.network.run(1s);
+    const auto handed = world.peers[0]->out.carried<wire::Bodies>(kSecret);
+    ASSERT_TRUE(handed);
+    EXPECT_EQ(handed, world.peers[1]->out.carried<wire::Bodies>(kSecret));
   }
 }
 
@@ -128,7 +53,7 @@ TEST(Leaks, AnOwnPaymentWaitsForPeersAndThenLeavesAsAStem) {
     Watched world(home());
     if (had_left) {
       world.network.submit(world.node, kSecret);
-      world.network.run(kSettings.restems * longest(kSettings.origin_embargo) + 100ms);
+      world.network.run(tuning::kRestems * tuning::kOriginEmbargo + 100ms);
     }
     for (TestLink* peer : world.peers) world.network.hang_up(*peer);
     world.network.submit(world.node, kSecret);
@@ -154,31 +79,16 @@ TEST(Leaks, AnOwnPaymentIsNotFluffedBecauseTheLineHasGoneQuiet) {
 TEST(Leaks, AfterARestartAnOwnPaymentLeavesAsAStemByTheSameHop) {
   for (std::uint64_t seed = 0; seed < 5; ++seed) {
     Watched world(home(), seed);
-    const auto hop = [&] {
-      return std::ranges::find(world.peers, stemmed_to(world.peers, kSecret).at(0)) - world.peers.begin();
-    };
+    const auto hop = [&] { return world.index_of(stemmed_to(world.peers, kSecret).at(0)); };
     world.network.submit(world.node, kSecret);
     world.network.run(100ms);
     const auto before = hop();
-    world.network.restart(world.node);
-    world.connect();
+    world.restart();
     ASSERT_TRUE(
         world.network.run_until([&] { return !stemmed_to(world.peers, kSecret).empty(); }, kPromised));
     EXPECT_EQ(hop(), before);
     EXPECT_FALSE(world.fluffed(kSecret));
   }
-}
-
-TEST(Leaks, APinnedRelayThatHangsUpDoesNotGetARouteDrawnAgain) {
-  Watched world(pinned(stem_relay()));
-  world.network.say(*world.peers[8], wire::Stem{{payment(2)}});
-  world.network.run(10ms);
-  world.network.hang_up(*stemmed_to(world.peers, payment(2)).at(0));
-  world.peers.push_back(&world.network.script(world.node, kInbound));
-  world.network.say(*world.peers[8], wire::Stem{{kSecret}});
-  world.network.run(10ms);
-  EXPECT_TRUE(stemmed_to(world.peers, kSecret).empty());
-  EXPECT_TRUE(world.fluffed(kSecret));
 }
 
 TEST(Leaks, NoPeerBecomesTheFirstHopByHangingUp) {
@@ -199,24 +109,27 @@ TEST(Leaks, NoPeerBecomesTheFirstHopByHangingUp) {
 TEST(Leaks, RoutesDoNotDependOnWhatPeersClaim) {
   const auto routes = [](const Settings& settings, std::uint64_t seed, bool half_boast) {
     TestNetwork network(seed);
-    TestNode& node = network.add(settings);
+    TestNode& node = network.add(Watched::lasting(settings));
     std::vector<TestLink*> peers;
     for (int number = 0; number < 16; ++number) {
       const bool boasts = half_boast && number % 2 == 0;
       peers.push_back(&network.script(node, number < 8 ? kOutbound : kInbound, 0, boasts));
-      if (boasts) network.say(*peers.back(), wire::Subscribe{.push = wire::kAllSlices, .tallies = true});
+      if (boasts) network.say(*peers.back(), wire::Subscribe{.push = wire::kAllSlices});
+      network.say(*peers.back(),
+                  wire::Status{.distance_centiseconds = boasts ? std::uint8_t{0} : std::uint8_t{9}});
     }
     network.run(kSettle);
     for (std::uint64_t nonce = 0; nonce < 16; ++nonce)
-      network.say(*peers[nonce], wire::Stem{{payment(nonce)}});
-    network.submit(node, payment(16));
+      network.say(*peers[nonce], wire::Stem{{make({.payer = nonce + 1})}, 1});
+    network.submit(node, payment(0));
     network.run(10ms);
     std::vector<PeerId> hops;
-    for (const RawTx& raw : payments(0, 17)) hops.push_back(stemmed_to(peers, raw).at(0)->near_id);
+    for (std::uint64_t payer = 0; payer <= 16; ++payer)
+      hops.push_back(stemmed_to(peers, make({.payer = payer})).at(0)->near_id);
     return hops;
   };
   for (std::uint64_t seed = 0; seed < 3; ++seed) {
-    for (const Settings& settings : {stem_relay(), stem_relay(design("textbook"))}) {
+    for (const Settings& settings : {listening(), listening(design("textbook"))}) {
       EXPECT_EQ(routes(settings, seed, false), routes(settings, seed, true));
     }
   }
@@ -225,7 +138,7 @@ TEST(Leaks, RoutesDoNotDependOnWhatPeersClaim) {
 TEST(Leaks, BatchesAreNotInOrderOfArrival) {
   // What is sent must be the same whichever way round the transactions came.
   const auto sent = [](const Settings& settings, bool reversed) {
-    Watched world(stem_relay(settings));
+    Watched world(listening(settings));
     world.network.say(*world.peers[9], wire::Subscribe{.push = wire::kAllSlices});
     auto stems = payments(1, 20);
     auto bodies = payments(21, 20);
@@ -233,7 +146,7 @@ TEST(Leaks, BatchesAreNotInOrderOfArrival) {
       std::ranges::reverse(stems);
       std::ranges::reverse(bodies);
     }
-    world.network.say(*world.peers[8], wire::Stem{stems});
+    world.network.say(*world.peers[8], wire::Stem{stems, wire::kMaxStemHops});
     world.network.say(*world.peers[8], wire::Bodies{bodies});
     world.network.run(1ms);
     Bytes bytes;
@@ -252,7 +165,7 @@ TEST(Leaks, BatchesAreNotInOrderOfArrival) {
     wire::encode(world.peers[9]->out.all<wire::Bodies>().at(0), bytes);
     return bytes;
   };
-  for (const Settings& settings : {kSettings, pinned(kSettings), design("quick-textbook")}) {
+  for (const Settings& settings : {Settings{}, design("quick-textbook")}) {
     EXPECT_TRUE(sent(settings, false) == sent(settings, true));
   }
 }
@@ -272,11 +185,11 @@ TEST(Leaks, AllInboundLinksShareOneTimer) {
 
 // The embargoes, in seconds and sorted, that a relay puts on stems that arrive together.
 std::vector<double> embargoes(const Settings& settings, const std::function<void(Watched&)>& meanwhile = {}) {
-  Watched world(stem_relay(settings));
+  Watched world(listening(settings));
   const Time start = world.network.time();
   const std::size_t before = world.node.pool.count();
   for (std::uint64_t batch = 0; batch < 10; ++batch) {
-    world.network.say(*world.peers[8], wire::Stem{payments(10'000 + batch * 200, 200)});
+    world.network.say(*world.peers[8], wire::Stem{payments(10'000 + batch * 200, 200), 2});
   }
   std::vector<double> seconds;
   while (seconds.size() < 2000 && world.network.time() < start + 100s) {
@@ -290,8 +203,8 @@ std::vector<double> embargoes(const Settings& settings, const std::function<void
 
 TEST(Leaks, AnExponentialEmbargoIsNotPoisson) {
   Settings settings = design("textbook");
-  EXPECT_EQ(settings.relay_embargo, Delay::exponential(39s));
-  settings.relay_embargo = Delay::exponential(3900ms);
+  EXPECT_EQ(settings.variant.embargo, Delay::exponential(39s));
+  settings.variant.embargo = Delay::exponential(3900ms);
   const auto seconds = embargoes(settings);
   ASSERT_EQ(seconds.size(), 2000);
   // A Poisson count with this mean would have all of these near the mean.
@@ -301,85 +214,38 @@ TEST(Leaks, AnExponentialEmbargoIsNotPoisson) {
   }
 }
 
-TEST(Leaks, AnEmbargoIsDrawnOnceAndNotAtEachSweep) {
-  // Drawing anew at each look would crowd them towards the least.
-  const auto seconds = embargoes(kSettings);
-  ASSERT_EQ(seconds.size(), 2000);
-  const Delay& delay = kSettings.relay_embargo;
-  Random random(seed_of(1));
-  std::vector<double> drawn;
-  while (drawn.size() < 2000) drawn.push_back(std::chrono::duration<double>(random.draw(delay)).count());
-  std::ranges::sort(drawn);
-  // Kolmogorov and Smirnov's test, which holds for a delay of any shape: 0.062 is its bound at one in 1,000.
-  const auto share_by = [](const std::vector<double>& sorted, double limit) {
-    return static_cast<double>(std::ranges::upper_bound(sorted, limit) - sorted.begin()) / 2000;
-  };
-  // At every millisecond, since an embargo that was always late would agree at its own values.
-  for (int step = 0; step <= 1000 * std::max(seconds.back(), drawn.back()) + 1; ++step) {
-    const double limit = step / 1000.0 + 1e-7;
-    EXPECT_NEAR(share_by(seconds, limit), share_by(drawn, limit), 0.062) << limit;
-  }
-  EXPECT_EQ(seconds, embargoes(kSettings, [](Watched& world) {
-              world.node.relay->tick(world.network.now(world.node));
-            }));
-}
-
-TEST(Leaks, AnEchoFromOnePeerDoesNotCancelTheEmbargo) {
-  for (const bool own : {false, true}) {
-    for (const Settings& settings : {home(), stem_relay()}) {
-      Watched world(settings);
-      if (own) world.network.submit(world.node, kSecret);
-      if (!own) world.network.say(*world.peers[0], wire::Stem{{kSecret}});
-      world.network.run(10ms);
-      TestLink& hop = *stemmed_to(world.peers, kSecret).at(0);
-      world.network.say(hop, offer_of({kSecret}));
-      world.network.say(hop, wire::Offer{.short_ids = {kSecret.id().short_id()}});
-      // With the body too, the pool may take it, and must then pass it on.
-      world.network.run(100ms);
-      world.network.say(hop, wire::Bodies{{kSecret}});
-      world.network.run(kPromised);
-      for (const TestLink* peer : world.peers) EXPECT_TRUE(peer == &hop || peer->out.fluffed(kSecret));
-    }
+TEST(Leaks, NothingThatAPeerSendsMovesAnEmbargo) {
+  Settings settings = design("textbook");
+  settings.variant.embargo = Delay::between(1s, 2s);
+  for (const Settings& each : {Settings{}, settings}) {
+    EXPECT_EQ(embargoes(each), embargoes(each, [](Watched& world) {
+                world.node.relay->tick(world.network.now(world.node));
+                if (world.network.time().time_since_epoch() % 50ms != 0ms) return;
+                world.network.say(*world.peers[8], wire::Stem{payments(10'000, 200), wire::kMaxStemHops});
+                for (TestLink* peer : world.outbound())
+                  world.network.say(*peer, offer_of(payments(10'000, 20)));
+              }));
   }
 }
 
-TEST(Leaks, BodiesAreNotHandedOnInOrderOfArrival) {
-  const auto handed = [](bool reversed) {
-    Settings settings = stem_relay();
-    settings.quarantine_share = 1;
-    Watched world(settings);
-    std::vector<RawTx> bodies;
-    for (std::uint64_t payer = 1; payer <= 40; ++payer) bodies.push_back(make({.payer = payer}));
-    if (reversed) std::ranges::reverse(bodies);
-    world.network.say(*world.peers[8], wire::Bodies{bodies});
+TEST(Leaks, NeitherLaunchesNorListingsAreInOrderOfArrival) {
+  const auto sent = [](bool reversed) {
+    Watched world(listening());
+    std::vector<RawTx> stems = payments(1, 20);
+    if (reversed) std::ranges::reverse(stems);
+    TestLink& peer = *world.peers[9];
+    world.network.say(peer, wire::GetTally{});
+    world.network.say(*world.peers[8], wire::Stem{stems, 0});
+    world.network.run(5s);
+    world.network.say(peer, wire::GetTally{});
     world.network.run(1ms);
-    Bytes bytes;
-    for (const TestLink* peer : world.peers) {
-      for (const wire::Bodies& batch : peer->out.all<wire::Bodies>()) wire::encode(batch, bytes);
-    }
-    EXPECT_GT(bytes.size(), 40 * 300);
-    return bytes;
+    world.network.say(peer, wire::Itemize{{0}});
+    world.network.run(1ms);
+    EXPECT_EQ(peer.out.all<wire::Bodies>().at(0).transactions.size(), stems.size());
+    EXPECT_EQ(peer.out.all<wire::Inventory>().at(0).ids.size(), stems.size());
+    return std::pair(transcript(peer), transcript(*world.peers[0]));
   };
-  EXPECT_TRUE(handed(false) == handed(true));
-}
-
-TEST(Leaks, AnOwnTimerThatEndsDuringTheQuarantineChangesNothingThatPeersHear) {
-  const auto heard = [](bool own) {
-    Settings settings = stem_relay();
-    settings.quarantine_share = 1;
-    Watched world(settings);
-    if (own) world.network.submit(world.node, kSecret);
-    world.network.run(kSettings.origin_embargo.least - 100ms);
-    for (TestLink* peer : world.peers) peer->out.log.clear();
-    world.network.say(*world.peers[8], wire::Bodies{{kSecret}});
-    world.network.run(kPromised);
-    Bytes bytes;
-    for (const TestLink* peer : world.peers) {
-      for (const Pipe::Sent& sent : peer->out.log) wire::encode(sent.message, bytes);
-    }
-    return bytes;
-  };
-  EXPECT_TRUE(heard(true) == heard(false));
+  EXPECT_TRUE(sent(false) == sent(true));
 }
 
 TEST(Leaks, ThePeerThatConnectsFirstAfterARestartDoesNotGetTheWaitingPayments) {
@@ -395,26 +261,6 @@ TEST(Leaks, ThePeerThatConnectsFirstAfterARestartDoesNotGetTheWaitingPayments) {
   EXPECT_EQ(stemmed_to(world.peers, kSecret).size(), 1);
 }
 
-// Otherwise a black hole could offer a stem back, and its sender would be the first to spread it.
-TEST(Leaks, AHomeNodeStemsAgainBeforeItFetchesAnEchoThatItDidNotSubscribeTo) {
-  for (const auto kind : {wire::Offer::Kind::kFresh, wire::Offer::Kind::kItemized}) {
-    Watched world(home());
-    world.network.run(kSettle);
-    world.network.submit(world.node, kSecret);
-    world.network.run(10ms);
-    wire::Offer echo = offer_of({kSecret});
-    echo.kind = kind;
-    std::vector<TestLink*> others = world.peers;
-    std::erase_if(others, [](const TestLink* peer) {
-      return (peer->out.all<wire::Subscribe>().back().push & wire::slice_of(kSecret.id().short_id())) != 0;
-    });
-    for (TestLink* peer : others) world.network.say(*peer, echo);
-    world.network.run(3s);
-    EXPECT_EQ(stemmed_to(world.peers, kSecret).size(), 2);
-    for (const TestLink* peer : others) EXPECT_FALSE(peer->out.carried<wire::Request>(kSecret));
-  }
-}
-
 TEST(Leaks, PaymentsThatNoHopDeliveredDoNotChangeTheFirstHop) {
   TestNetwork network;
   TestNode& node = network.add(home());
@@ -425,11 +271,11 @@ TEST(Leaks, PaymentsThatNoHopDeliveredDoNotChangeTheFirstHop) {
   }
   network.submit(node, payment(0));
   network.run(kPromised);
-  const std::vector<AddressKey> first_hops = node.first_hops;
+  const std::vector<AddressKey> first_hops = node.routes.first_hops;
   network.submit(node, payment(1));
   network.run(kPromised);
   ASSERT_TRUE(node.outbox.empty());
-  EXPECT_EQ(node.first_hops, first_hops);
+  EXPECT_EQ(node.routes.first_hops, first_hops);
 }
 
 }  // namespace

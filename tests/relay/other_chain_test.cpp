@@ -72,7 +72,7 @@ TEST(OtherChain, ASizeThatTheChainMisreadsIsRefusedByTheCodec) {
     Bytes bytes;
     wire::encode(wire::Bodies{{toy(0)}}, bytes);
     ASSERT_TRUE(wire::decode(kToy, bytes));
-    bytes[1 + ToyChain::kSigned] = claimed;
+    bytes[2 + ToyChain::kSigned] = claimed;
     EXPECT_FALSE(wire::decode(kToy, bytes)) << int{claimed};
   }
 }
@@ -121,12 +121,14 @@ TEST(ForgedId, DoesNotKeepTheRealTransactionFromBeingFetched) {
   TestNode& node = network.add(listening());
   TestLink& forger = network.script(node, kOutbound);
   TestLink& honest = network.script(node, kOutbound);
+  network.run(1s);
   network.say(forger, offer_of({toy(0)}));
   network.say(honest, offer_of({toy(0)}));
+  ASSERT_TRUE(network.run_until([&] { return forger.out.carried<wire::Request>(toy(0)).has_value(); }, 1s));
   network.run(50ms);
   ASSERT_FALSE(honest.out.carried<wire::Request>(toy(0)));
   network.say(forger, wire::Bodies{{forged(0)}});
-  network.run(50ms);
+  network.run(tuning::kTimerStep * 2);
   EXPECT_EQ(forger.dropped, Drop::Why::kMisbehaved);
   EXPECT_TRUE(honest.out.carried<wire::Request>(toy(0)));
 }
@@ -168,17 +170,13 @@ TEST(ForgedId, DoesNotRevealThatTheNodeHoldsTheRealStem) {
   network.run(kSettle);
   ASSERT_EQ(answer(network, node, toy(0)), "after-sync");
   for (std::uint8_t key = 1; key < 10; ++key)
-    network.say(network.script(node, kInbound), wire::Stem{{toy(key)}});
+    network.say(network.script(node, kInbound), wire::Stem{{toy(key)}, 1});
   network.run(50ms);
 
-  std::vector<std::uint8_t> held;  // the others ended their stems here
-  for (std::uint8_t key = 0; key < 10; ++key) {
-    if (next_hop.out.carried<wire::Stem>(toy(key)) && !node.has(toy(key))) held.push_back(key);
-  }
-  ASSERT_TRUE(held.size() > 1 && held[0] == 0) << "its own stem, and one that it relays";
-  for (const std::uint8_t key : held) {
+  for (std::uint8_t key = 0; key < 10; ++key) {  // its own stem, and those that it relays
+    ASSERT_TRUE(next_hop.out.carried<wire::Stem>(toy(key)) && !node.has(toy(key)));
     for (const wire::Message& probe :
-         {wire::Message(wire::Stem{{forged(key)}}), wire::Message(wire::Bodies{{forged(key)}})}) {
+         {wire::Message(wire::Stem{{forged(key)}, 1}), wire::Message(wire::Bodies{{forged(key)}})}) {
       TestLink& forger = network.script(node, kInbound);
       network.say(forger, probe);
       EXPECT_EQ(forger.dropped, Drop::Why::kMisbehaved);

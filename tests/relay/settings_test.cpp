@@ -11,21 +11,23 @@ TEST(Settings, EveryFormOfDelayIsRead) {
                                            {"2+exp(3)", {2s, {}, 3s}},
                                            {"2+exp(3)..7", {2s, {}, 3s, 7s}}};
   for (const auto& [text, delay] : forms) {
-    EXPECT_EQ(lab::make_lab_settings({{"relay_embargo", text}}).value().relay_embargo, delay) << text;
+    EXPECT_EQ(lab::make_lab_settings({{"home_delay", text}}).value().home_delay, delay) << text;
   }
 }
 
 TEST(Settings, ABadValueIsRefusedByTheNameOfItsKey) {
   const std::map<std::string, std::vector<std::string>> bad{
-      {"relay_embargo",
+      {"relay_embargo", {"0", "1..2"}},
+      {"stem_hops", {"0", "2.5", "8"}},
+      {"pushers", {"0", "9"}},
+      {"home_delay",
        {"", "-1", "nan", "inf", "1e99", "2..1", "..", "1..", "exp(", "exp()", "exp(0)", "2exp(3)", "+exp(3)",
         "8+exp(3)..7", "4s"}},
       {"design", {"", "fastest"}},
-      {"routes", {"Woven"}},
+      {"routes", {"Keyed"}},
       {"fluff_chance", {"-0.1", "1.1", "nan"}},
       {"restems", {"-1", "1.5", "1000"}},
       {"tally_period", {"0", "soon"}},
-      {"short_ids", {"1", "yes"}},
       {"dead_after", {"0.01"}},
       {"no_such_key", {"1"}}};
   for (const auto& [key, values] : bad) {
@@ -42,11 +44,9 @@ TEST(Settings, ABadValueIsRefusedByTheNameOfItsKey) {
 TEST(Settings, NoKeyOfTheReleasedNodeTurnsTheStemOff) {
   const std::map<std::string, std::vector<std::string>> refused{
       {"design", {"no-stem", "diffusion", "textbook"}},
-      {"fluff_chance", {"1", "0.51"}},
-      {"home_stem_interval", {"1000"}},
-      {"relay_embargo", {"0", "0.5", "0..2", "exp(1)", "exp(100)..0.01"}},
-      {"home_embargo", {"0", "0.1", "exp(0.5)"}},
-      {"origin_embargo", {"0", "0.9", "exp(2)"}}};
+      {"stem_hops", {"1"}},
+      {"relay_embargo", {"0.001", std::to_string(tuning::kRelayEmbargo / 2.1s)}},
+      {"origin_embargo", {"0.001", std::to_string(tuning::kOriginEmbargo / 2.1s)}}};
   for (const auto& [key, values] : refused) {
     for (const std::string& value : values) {
       const auto settings = make_settings({{key, value}});
@@ -57,16 +57,20 @@ TEST(Settings, NoKeyOfTheReleasedNodeTurnsTheStemOff) {
     }
   }
   EXPECT_FALSE(make_settings({{"routes", "none"}}));
-  EXPECT_FALSE(make_settings({{"ends", "diffusers"}}));
+  EXPECT_FALSE(make_settings({{"fluff_chance", "0.5"}}));
+  EXPECT_FALSE(make_settings({{"embargo", "0"}}));
 }
 
 // Whatever keys are added later: each is tried at values from tiny to huge, on top of the weakest stem
 // allowed.
 TEST(Settings, WithAnyValueThatTheReleasedNodeAcceptsStemsAreSentAndHeld) {
+  const auto half_of = [](Duration embargo) { return std::to_string(embargo / 2.0s); };
   int accepted = 0;
   for (const std::string& key : protocol_key_names()) {
     for (const char* value : {"0", "0.01", "0.5", "1", "16", "100000", "true", "false", "none"}) {
-      ProtocolKeys keys{{"restems", "0"}, {"origin_embargo", "1"}, {"relay_embargo", "0.6"}};
+      ProtocolKeys keys{{"restems", "0"},
+                        {"origin_embargo", half_of(tuning::kOriginEmbargo)},
+                        {"relay_embargo", half_of(tuning::kRelayEmbargo)}};
       keys[key] = value;
       const auto settings = make_settings(keys);
       if (!settings) continue;
@@ -75,8 +79,8 @@ TEST(Settings, WithAnyValueThatTheReleasedNodeAcceptsStemsAreSentAndHeld) {
       Watched world(listening(*settings));
       const RawTx relayed = payment(2);
       world.network.submit(world.node, kSecret);
-      world.network.say(*world.peers[8], wire::Stem{{relayed}});
-      world.network.run(500ms);
+      world.network.say(*world.peers[8], wire::Stem{{relayed}, 1});
+      world.network.run(tuning::kRelayEmbargo / 2);
       for (const RawTx& raw : {kSecret, relayed}) {
         EXPECT_EQ(stemmed_to(world.peers, raw).size(), 1);
         EXPECT_FALSE(world.node.has(raw));
@@ -86,11 +90,16 @@ TEST(Settings, WithAnyValueThatTheReleasedNodeAcceptsStemsAreSentAndHeld) {
   EXPECT_GT(accepted, 50);
 }
 
-TEST(Settings, EveryRelayFiresBeforeTheOriginAndTheOriginWithinThePromise) {
-  const Settings settings;
-  EXPECT_LT(longest(settings.relay_embargo), settings.origin_embargo.least);
-  EXPECT_LT(longest(settings.home_embargo), settings.origin_embargo.least);
-  EXPECT_LT((settings.restems + 1) * longest(settings.origin_embargo), 10s);
+TEST(Settings, TheFirstHopsTimerFiresBeforeTheSendersAndTheSendersWithinThePromise) {
+  for (const Settings& settings : {home(), listening()}) {
+    Watched sender(settings);
+    const auto hops = static_cast<std::uint8_t>(hops_after(sender.pay(kSecret), kSecret));
+    Watched relay(listening());
+    relay.network.say(*relay.peers[8], wire::Stem{{kSecret}, hops});
+    sender.network.run(relay.await_fluff(kSecret) + kSlack);
+    EXPECT_EQ(sender.given(kSecret).size(), 1);
+  }
+  EXPECT_LE((tuning::kRestems + 1) * tuning::kLongestEmbargo + tuning::kUsualSpread, kPromised);
 }
 
 }  // namespace

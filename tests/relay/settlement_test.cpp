@@ -37,11 +37,11 @@ TEST(Settlement, APayerAtItsCapWaitsForABlockAndOthersDoNot) {
 
 TEST(Settlement, WhatIsUnfundedOrUnderpaidIsNeitherTakenNorPassedOnAsAStem) {
   TestNetwork network;
-  TestNode& node = network.add(chained(stem_relay()));
+  TestNode& node = network.add(chained(listening()));
   network.settle(node, funding(1, kRich));
   const auto peers = network.scripts(node, kOutbound, 3);
   const std::vector<RawTx> spam{spend(2, 0), make({.payer = 1, .fee = 299})};
-  network.say(*peers[0], wire::Stem{{spam[0], spam[1], spend(1, 5)}});
+  network.say(*peers[0], wire::Stem{{spam[0], spam[1], spend(1, 5)}, 1});
   network.say(*peers[0], wire::Bodies{spam});
   network.run(kPromised);
   EXPECT_EQ(stemmed_to(peers, spend(1, 5)).size(), 1);

@@ -1,4 +1,4 @@
-// A node whose every peer is scripted, and a fixture that holds two such worlds against each other.
+// A node whose every peer is scripted, for tests of what it gives away.
 #pragma once
 
 #include "tests/relay/test_network.hpp"
@@ -7,27 +7,83 @@ namespace larkspur::testing {
 
 inline const RawTx kSecret = payment(1);
 
-// A node among scripted peers that subscribe to everything: 8 outbound and, if it listens, 8 inbound.
+// A node among scripted peers that subscribe to everything: 8 outbound and, if it listens, 8 inbound. Their
+// addresses count from 1. They answer every question, and have empty pools.
 struct Watched {
+  static constexpr std::size_t kOutbound = 8;
+
   explicit Watched(const Settings& settings, std::uint64_t seed = 0)
       : network(seed), node(network.add(lasting(settings), payments(1000, 100))) {
     connect();
     network.run(kSettle);
   }
+  // A baseline then keeps its routes, and no coin ends its stems.
   static Settings lasting(Settings settings) {
     lab::StemDesign design = lab::stem_design(settings);
     design.epoch = 1000h;
+    design.fluff_chance = 0;
     lab::plug_in(settings, design);
     return settings;
   }
+
   void connect() {
     peers.clear();
-    for (std::uint64_t number = 1; number <= (node.settings.listens ? 16 : 8); ++number) {
-      peers.push_back(
-          &network.script(node, number <= 8 ? Direction::kOutbound : Direction::kInbound, number));
-      network.say(*peers.back(), wire::Subscribe{.offer = wire::kAllSlices});
-    }
+    for (std::uint64_t address = 1; address <= (node.settings.listens ? 2 : 1) * kOutbound; ++address)
+      add(address <= kOutbound ? Direction::kOutbound : Direction::kInbound, address);
   }
+  TestLink& add(Direction direction, std::uint64_t address) {
+    TestLink& peer = network.script(node, direction, address);
+    peers.push_back(&peer);
+    give(peer, {});
+    network.say(peer, wire::Subscribe{.offer = wire::kAllSlices});
+    return peer;
+  }
+  void restart() {
+    network.restart(node);
+    connect();
+  }
+  // From now on the peer's tallies list these, and it answers any request with them.
+  void give(TestLink& peer, const std::vector<RawTx>& pool) {
+    peer.hears = [this, &peer, pool](const wire::Message& message) {
+      using enum wire::Bodies::Ends;
+      if (const auto* question = std::get_if<wire::GetTally>(&message)) {
+        const wire::Tally unexplained{{{question->whole ? Draft{}.expiry : 0, 1}}, {1}};
+        network.say(peer, pool.empty() ? wire::Tally{} : unexplained);
+      } else if (std::holds_alternative<wire::Itemize>(message)) {
+        network.say(peer, wire::Inventory{.ids = long_ids(peer, pool)});
+      } else if (const auto* request = std::get_if<wire::Request>(&message)) {
+        network.say(peer, wire::Bodies{pool, request->backlog ? kBacklogRequest : kFreshRequest});
+      }
+    };
+  }
+
+  std::span<TestLink* const> outbound() const { return std::span(peers).first(kOutbound); }
+  std::size_t index_of(const TestLink* peer) const { return std::ranges::find(peers, peer) - peers.begin(); }
+  // Whether the node has asked this peer to push the transaction's slice.
+  static bool pushes(const TestLink& peer, const RawTx& raw) {
+    const auto asked = peer.out.all<wire::Subscribe>();
+    return !asked.empty() && (asked.back().push & wire::slice_of(raw.id().short_id())) != 0;
+  }
+  // The peers that have been sent the whole transaction, as a stem or as fluff.
+  std::vector<TestLink*> given(const RawTx& raw) const {
+    std::vector<TestLink*> found = peers;
+    std::erase_if(found, [&](const TestLink* peer) {
+      return !peer->out.carried<wire::Stem>(raw) && !peer->out.carried<wire::Bodies>(raw);
+    });
+    return found;
+  }
+  // Submits a payment, and returns its first hop.
+  TestLink& pay(const RawTx& raw) {
+    EXPECT_TRUE(network.submit(node, raw));
+    network.run_until([&] { return !stemmed_to(peers, raw).empty(); }, kPromised);
+    return *stemmed_to(peers, raw).at(0);
+  }
+  // Its fluff arrives as it would from a network: every outbound peer pushes it or offers it.
+  void bring_back(const RawTx& raw) {
+    for (TestLink* peer : outbound())
+      network.say(*peer, pushes(*peer, raw) ? wire::Message(wire::Bodies{{raw}}) : offer_of({raw}));
+  }
+
   bool fluffed(const RawTx& raw) const { return node.has(raw); }
   // How long the node sat on it.
   Duration await_fluff(const RawTx& raw, Duration most = 1h) {
@@ -41,77 +97,23 @@ struct Watched {
   std::vector<TestLink*> peers;
 };
 
-// Answering differently for a held stem. Two worlds differ only in whether the node holds `kSecret`. In both,
-// its peers probe it, and all but the stem's next hop must hear the same bytes at the same moments.
-class HeldStem : public ::testing::TestWithParam<std::tuple<std::string, bool, bool>> {
- protected:
-  // What it returns is an answer that did not come over a link.
-  using Probe = std::function<std::string(Watched&, TestLink&)>;
-  using Transcript = std::vector<std::pair<Time, Bytes>>;
+// All that a peer has heard, byte for byte, and when.
+inline std::vector<std::pair<Time, Bytes>> transcript(const TestLink& link) {
+  std::vector<std::pair<Time, Bytes>> heard;
+  for (const auto& [at, message] : link.out.log)
+    wire::encode(message, heard.emplace_back(at, Bytes{}).second);
+  return heard;
+}
 
-  static Probe says(const std::vector<wire::Message>& messages) {
-    return [messages](Watched& world, TestLink& prober) {
-      for (const wire::Message& message : messages) world.network.say(prober, message);
-      return "";
-    };
+// The number of further hops in the stem that carried this transaction.
+inline int hops_after(const TestLink& link, const RawTx& raw) {
+  for (const wire::Stem& stem : link.out.all<wire::Stem>()) {
+    if (std::ranges::count(stem.transactions, raw.id(), &RawTx::id) > 0) return stem.hops;
   }
+  return -1;
+}
 
-  static Transcript transcript(const TestLink& link) {
-    Transcript heard;
-    for (const auto& [at, message] : link.out.log)
-      wire::encode(message, heard.emplace_back(at, Bytes{}).second);
-    return heard;
-  }
-
-  static void expect_no_difference(const Probe& probe) {
-    const auto& [name, listens, own] = GetParam();
-    Settings settings = listens ? listening(design(name)) : home(design(name));
-    lab::StemDesign never_ends_a_stem = lab::stem_design(settings);
-    never_ends_a_stem.fluff_chance = 0;
-    lab::plug_in(settings, never_ends_a_stem);
-    // Long enough for tallies, timeouts and catch-ups to run their course.
-    const Duration embargo = 5 * settings.tally_period;
-    settings.variant.embargo = Delay::between(embargo, embargo + 1s);
-    settings.restems = 0;
-    Watched holding(settings);
-    Watched ignorant(settings);
-    const std::string answers = play(holding, true, probe, embargo);
-    EXPECT_EQ(answers, play(ignorant, false, probe, embargo));
-
-    const TestLink* hop = stemmed_to(holding.peers, kSecret).at(0);
-    for (std::size_t index = 0; index < holding.peers.size(); ++index) {
-      if (holding.peers[index] == hop) continue;
-      EXPECT_TRUE(holding.peers[index]->open);
-      EXPECT_TRUE(transcript(*holding.peers[index]) == transcript(*ignorant.peers[index]))
-          << "peer " << index;
-    }
-    holding.await_fluff(kSecret, 3s);  // so it really was held
-  }
-
-  static std::string play(Watched& world, bool holds, const Probe& probe, Duration embargo) {
-    TestNetwork& network = world.network;
-    // Routes are drawn when first used. Either world is as likely to draw any, so both draw theirs now.
-    std::uint64_t nonce = 2000;
-    for (TestLink* peer : world.peers) network.say(*peer, wire::Stem{{payment(nonce++)}, 1});
-    network.run(embargo + 2s);
-
-    const Time ends = network.time() + embargo - 200ms;
-    if (holds && std::get<2>(GetParam())) {
-      EXPECT_TRUE(network.submit(world.node, kSecret));
-    } else if (holds) {
-      network.say(*world.peers[0], wire::Stem{{kSecret}, 1});
-    }
-    std::string answers;
-    for (int round = 0; network.time() < ends; ++round) {
-      network.run(100ms);
-      // Other traffic keeps the timers drawing.
-      const wire::Bodies other{{payment(nonce++)}};
-      for (TestLink* peer : world.peers) network.say(*peer, other);
-      if (round % 20 != 0) continue;
-      for (TestLink* peer : std::span(world.peers).subspan(1)) answers += probe(world, *peer);
-    }
-    return answers;
-  }
-};
+// What a timer may take beyond its constant in such a world: a round trip, and the steps of the clock.
+inline constexpr Duration kSlack = 30ms;
 
 }  // namespace larkspur::testing

@@ -1,0 +1,152 @@
+// What a sender does until its payment is back: relay/stem/own_payments.hpp.
+#include "tests/relay/watched_node.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+using enum Direction;
+
+// How long after its first attempt the node sends the payment to a second peer.
+Duration wait_for_second_attempt(Watched& world, const RawTx& raw) {
+  world.network.run_until([&] { return world.given(raw).size() > 1; }, kPromised);
+  return world.network.time() - stemmed_to(world.peers, raw).at(0)->out.carried<wire::Stem>(raw).value();
+}
+
+TEST(OwnPayments, ASwallowedOneIsStemmedByOtherHopsInTurnAndOnlyThenFluffed) {
+  for (Settings settings : {home(), listening()}) {
+    for (settings.restems = 0; settings.restems < tuning::kFirstHopsInUse; ++settings.restems) {
+      Watched world(settings);
+      world.network.submit(world.node, kSecret);
+      world.await_fluff(kSecret, kPromised);
+      std::vector<Time> attempts;
+      for (const TestLink* hop : stemmed_to(world.peers, kSecret))
+        attempts.push_back(*hop->out.carried<wire::Stem>(kSecret));
+      ASSERT_EQ(attempts.size(), settings.restems + 1);
+      attempts.push_back(world.network.time());
+      const Duration longer_stem = settings.listens ? tuning::kEmbargoPerHop : 0s;
+      for (std::size_t index = 1; index < attempts.size(); ++index) {
+        EXPECT_GE(attempts[index] - attempts[index - 1], settings.origin_embargo + longer_stem / 2);
+        EXPECT_LE(attempts[index] - attempts[index - 1], settings.origin_embargo + longer_stem + kSlack);
+      }
+      EXPECT_EQ(world.given(kSecret), world.peers);
+    }
+  }
+}
+
+TEST(OwnPayments, TheWaitOutlastsTheTalliesOnceTheHopHasDeliveredOrAnotherPeerHasAnnouncedThePayment) {
+  enum class Sign : std::uint8_t { kDelivered, kAnnounced, kOwnWord, kInboundPeer };
+  for (const Sign sign : {Sign::kDelivered, Sign::kAnnounced, Sign::kOwnWord, Sign::kInboundPeer}) {
+    Watched world(listening());
+    if (sign == Sign::kDelivered) {
+      world.pay(payment(2));
+      world.bring_back(payment(2));
+      world.network.run(1s);
+    }
+    TestLink& hop = world.pay(kSecret);
+    TestLink& other = *world.peers[(world.index_of(&hop) + 1) % Watched::kOutbound];
+    if (sign == Sign::kAnnounced) world.network.say(other, offer_of({kSecret}));
+    if (sign == Sign::kOwnWord) world.network.say(hop, offer_of({kSecret}));
+    if (sign == Sign::kInboundPeer) world.network.say(*world.peers[8], offer_of({kSecret}));
+    const Duration waited = wait_for_second_attempt(world, kSecret);
+    EXPECT_EQ(waited > tuning::kTallyPeriod + tuning::kGrace, sign <= Sign::kAnnounced) << int(sign);
+    EXPECT_LE(waited, tuning::kLongestEmbargo);
+  }
+}
+
+TEST(OwnPayments, TheWaitGrowsWhenMostPeersAreFarApartButStaysWithinThePromise) {
+  for (const std::size_t far : {4, 5}) {
+    Watched world(home());
+    for (TestLink* peer : world.outbound().first(far))
+      world.network.say(*peer, wire::Status{false, UINT8_MAX});
+    world.network.run(1s);
+    world.pay(kSecret);
+    const Duration waited = wait_for_second_attempt(world, kSecret);
+    EXPECT_EQ(waited == tuning::kLongestEmbargo, far == 5);
+    EXPECT_EQ(waited <= tuning::kOriginEmbargo + kSlack, far == 4);
+    EXPECT_LT(waited + world.await_fluff(kSecret), kPromised - tuning::kUsualSpread);
+  }
+}
+
+TEST(OwnPayments, OneIsBackWhenAnotherPeersTallyShowsItThoughItsFirstHopBroughtIt) {
+  Watched world(listening());
+  world.pay(payment(2));
+  world.bring_back(payment(2));
+  TestLink& hop = world.pay(kSecret);
+  world.network.say(hop, wire::Bodies{{kSecret}});
+  world.network.run(500ms);
+  EXPECT_TRUE(world.node.relay->relaying(kSecret.id()));
+  for (TestLink* peer : world.outbound()) world.give(*peer, {kSecret});
+  world.network.run(kPromised);
+  EXPECT_TRUE(world.node.outbox.empty());
+  EXPECT_EQ(world.given(kSecret), std::vector{&hop});
+}
+
+TEST(OwnPayments, ANodeWithOnePeerTakesThatPeersWord) {
+  TestNetwork network;
+  TestNode& sender = network.add(home());
+  const TestLink& link = network.dial(sender, network.add(listening()));
+  network.run(kSettle);
+  network.submit(sender, kSecret);
+  EXPECT_TRUE(network.run_until([&] { return sender.has(kSecret) && sender.outbox.empty(); }, 1s));
+  EXPECT_FALSE(link.out.carried<wire::Bodies>(kSecret));
+}
+
+TEST(OwnPayments, TheSecondAttemptGoesToAnotherHopEvenIfTheirOrderHasChangedMeanwhile) {
+  Watched world(listening());
+  // Every first attempt is swallowed and every second comes back, while later payments still wait.
+  const std::vector<RawTx> sent = payments(0, 60);
+  for (const RawTx& next : sent) {
+    ASSERT_TRUE(world.network.submit(world.node, next));
+    world.network.run(100ms);
+    for (const RawTx& raw : sent) {
+      if (!world.fluffed(raw) && stemmed_to(world.peers, raw).size() == 2) world.bring_back(raw);
+    }
+  }
+  ASSERT_TRUE(world.fluffed(sent[10]));
+  for (const TestLink* peer : world.peers) {
+    std::set<TxId> stemmed;
+    for (const wire::Stem& stem : peer->out.all<wire::Stem>()) {
+      for (const RawTx& raw : stem.transactions) EXPECT_TRUE(stemmed.insert(raw.id()).second);
+    }
+  }
+}
+
+TEST(OwnPayments, TheTextbookStemsOnceAndThenFluffs) {
+  Watched world(home(design("textbook")));
+  world.network.submit(world.node, kSecret);
+  world.await_fluff(kSecret);
+  EXPECT_EQ(stemmed_to(world.peers, kSecret).size(), 1);
+}
+
+TEST(OwnPayments, OneStaysInTheOutboxUntilThePoolHasItOnDisk) {
+  Watched world(listening());
+  world.network.submit(world.node, kSecret);
+  world.network.run(10ms);
+  world.node.disk_works = false;
+  world.bring_back(kSecret);
+  world.network.run(kPromised);
+  EXPECT_EQ(world.node.outbox.size(), 1);
+  EXPECT_EQ(stemmed_to(world.peers, kSecret).size(), 1);
+  world.node.disk_works = true;
+  world.network.run(tuning::kLookAgain + kSlack);
+  EXPECT_TRUE(world.node.outbox.empty());
+}
+
+TEST(OwnPayments, OneThatAWrongClockShutOutOfThePoolIsStemmedAgainAndAgain) {
+  TestNetwork network;
+  TestNode& sender = network.add(listening());
+  network.inject(sender, {payment(0)});  // once that expires, its minute is closed
+  network.submit(sender, payment(1));
+  sender.clock_error = 40;
+  network.run(3min);
+  sender.clock_error = 0;
+  const auto black_holes = network.scripts(sender, kOutbound, 2);
+  network.run(kPromised);
+  TestNode& honest = network.add(listening());
+  network.dial(sender, honest);
+  for (TestLink* link : black_holes) network.hang_up(*link);
+  EXPECT_TRUE(network.run_until([&] { return honest.has(payment(1)); }, 30s));
+}
+
+}  // namespace
+}  // namespace larkspur::testing
