@@ -25,14 +25,16 @@ void TallyChecker::start_over(Time now) {
   }
 }
 
+std::size_t TallyChecker::sources_level_since(Time time) const {
+  const auto is_level = [&](PeerId peer) { return peers_[peer].level_at >= time; };
+  return static_cast<std::size_t>(std::ranges::count_if(context_.links.sources(), is_level));
+}
+
 bool TallyChecker::level(Time now, Duration within) const {
-  const std::vector<PeerId>& sources = context_.links.sources();
   // A baseline compares pools only as a link opens.
-  const Time since =
-      context_.settings.variant.diffusion ? kLongAgo + within : std::max(now - within, evidence_from_);
-  const auto count =
-      std::ranges::count_if(sources, [&](PeerId peer) { return peers_[peer].level_at >= since; });
-  return count > 0 && 2 * count >= std::ssize(sources);
+  const std::size_t count = sources_level_since(
+      context_.settings.variant.diffusion ? Time{} : std::max(now - within, evidence_from_));
+  return count > 0 && 2 * count >= context_.links.sources().size();
 }
 
 bool TallyChecker::holds(PeerId peer, Position position) const {
@@ -67,8 +69,10 @@ void TallyChecker::tally(Now now, PeerId peer, const wire::Tally& tally) {
   context_.links.measured(peer, now.time - state.asked_at);
   state.round = std::make_unique<Round>(Round{std::move(layout), tally.buckets});
   state.stage = Stage::kGrace;
-  const bool quiet = state.sure_end == context_.pool.end();
-  state.due = quiet ? now.time : now.time + context_.grace() - tuning::kReviewInterval / 2;
+  // There is no point in waiting if nothing is on its way, or if much is missing anyway.
+  const bool at_once =
+      state.sure_end == context_.pool.end() || (state.whole && !level(now.time, tuning::kPromisedSpread));
+  state.due = at_once ? now.time : now.time + context_.grace() - tuning::kReviewInterval / 2;
   advance(now, peer);
 }
 

@@ -44,6 +44,8 @@ class TallyChecker {
   // Call several times a second.
   void review(Now now);
 
+  // The sources of which the node holds all that they held at this time, or at a later one.
+  std::size_t sources_level_since(Time time) const;
   // Whether the node holds all that half of its sources held this long ago.
   bool level(Time now, Duration within) const;
   bool catching_up(PeerId peer) const { return peers_[peer].stage != Stage::kIdle && peers_[peer].whole; }
