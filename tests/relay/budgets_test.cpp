@@ -1,21 +1,19 @@
 // What a peer can make a relay spend by repeating itself, and that an honest one never meets those limits.
-#include "relay/fluff/entry_allowance.hpp"
-#include "tests/relay/test_network.hpp"
+#include "relay/links/budgets.hpp"
+
+#include "tests/relay/scripted_peer.hpp"
 
 namespace larkspur::testing {
 namespace {
 
 using enum Direction;
 
-std::vector<ShortId> short_ids(const std::vector<RawTx>& transactions) {
-  std::vector<ShortId> ids;
-  ids.reserve(transactions.size());
-  for (const RawTx& raw : transactions) ids.push_back(raw.id().short_id());
-  return ids;
+constexpr std::size_t saved_up(std::size_t entries) {
+  return tuning::kMostSavedUp + tuning::kSavedUpPerEntry * entries;
 }
 
 // A public node that holds a thousand transactions, with a stranger and a bystander.
-class Budgets : public ::testing::Test {
+class Repeats : public ::testing::Test {
  protected:
   // A thousand times a second, until the stranger is dropped.
   void repeat(const wire::Message& message, int times) {
@@ -25,91 +23,104 @@ class Budgets : public ::testing::Test {
     }
   }
 
+  static constexpr std::size_t kMostDrawn =
+      (tuning::kCopiesExcused * 1000 * 300 + saved_up(1000)) * 105 / 100;
+  static constexpr std::size_t kMostSent = (saved_up(1000) + tuning::kMostOverdrawn) * 105 / 100;
+
   TestNetwork network;
   std::vector<RawTx> held = payments(0, 1000);
-  TestNode& node = network.add(stem_relay(), held);
+  TestNode& node = network.add(listening(), held);
   TestLink& stranger = network.script(node, kInbound);
   TestLink& bystander = network.script(node, kInbound);
 };
 
-TEST_F(Budgets, AskingForTheSameBodiesAgainAndAgainIsServedAFewTimesAndThenEndsTheLink) {
-  repeat(wire::Request{.short_ids = short_ids(held)}, 300);
+TEST_F(Repeats, AskingForTheSameBodiesAgainAndAgainIsServedAFewTimesAndThenEndsTheLink) {
+  repeat(request_for(held), 300);
   EXPECT_EQ(stranger.dropped, Drop::Why::kMisbehaved);
-  EXPECT_LT(stranger.out.bytes, 21 * 1000 * 302);
+  EXPECT_LT(stranger.out.bytes, kMostDrawn);
 
-  network.say(bystander, wire::Request{.short_ids = short_ids(held)});
+  network.say(bystander, request_for(held));
   network.run(10ms);
   EXPECT_GT(bystander.out.bytes, 1000 * 300);
 }
 
-TEST_F(Budgets, AskingForTheSameFullIdsAgainAndAgainIsServedAFewTimes) {
-  repeat(wire::GetFullIds{short_ids(held)}, 300);
-  EXPECT_LT(stranger.out.bytes, 21 * 1000 * 33);
+TEST_F(Repeats, APatientPeerThatHasSpentItsBudgetIsServedAtTheRateOfItsAllowance) {
+  stranger.hears = [&](const wire::Message& message) {
+    const auto* bodies = std::get_if<wire::Bodies>(&message);
+    if (bodies != nullptr && bodies->ends != wire::Bodies::Ends::kNothing)
+      network.say(stranger, request_for(held));
+  };
+  network.say(stranger, request_for(held));
+  network.run(1s);
+  const std::size_t before = stranger.out.bytes;
+  EXPECT_NEAR(before, kMostDrawn, kMostDrawn / 10);
+  network.run(20s);
+  EXPECT_NEAR(stranger.out.bytes - before, 20 * tuning::kPublicAllowance, 2 * tuning::kBodyBatchBytes);
+  EXPECT_TRUE(stranger.open);
 }
 
-TEST_F(Budgets, OfferingWhatWeHoldAgainAndAgainEndsTheLink) {
-  repeat(offer_of(held), 300);
+TEST_F(Repeats, EachEntryThatIsReadForAPeerCostsItAByte) {
+  const std::size_t before = node.pool.entries_read;
+  repeat(wire::GetTally{true}, 3000);
+  EXPECT_LT(node.pool.entries_read - before, saved_up(1000) + 3 * tuning::kPublicAllowance);
+  network.say(bystander, wire::GetTally{true});
+  network.run(10ms);
+  EXPECT_EQ(bystander.out.all<wire::Tally>().size(), 1);
+}
+
+TEST_F(Repeats, OfferingWhatWeHoldAgainAndAgainEndsTheLink) {
+  repeat(offer_of(held), kMostSent / (1000 * sizeof(ShortId)));
   EXPECT_EQ(stranger.dropped, Drop::Why::kMisbehaved);
 }
 
-TEST_F(Budgets, OffersWithAFalseChecksumAreAnsweredWithFullIdsOnlyAFewTimes) {
-  repeat(wire::Offer{.short_ids = short_ids(held), .checksum = 1}, 300);
-  EXPECT_EQ(stranger.dropped, Drop::Why::kMisbehaved);
-  std::size_t named = 0;
-  for (const wire::Offer& offer : stranger.out.all<wire::Offer>()) named += offer.ids.size();
-  EXPECT_LT(named, 21 * 1000);
-}
-
-TEST_F(Budgets, AStemThatOneLinkRepeatsIsCheckedOnce) {
-  repeat(wire::Stem{std::vector(100, payment(5000))}, 3000);
+TEST_F(Repeats, AStemThatOneLinkRepeatsIsCheckedOnce) {
+  network.script(node, kOutbound);
+  repeat(wire::Stem{std::vector(100, payment(5000)), 1}, 3000);
   EXPECT_EQ(node.signatures.checks, 1);
   EXPECT_TRUE(node.has(payment(5000)));
 }
 
 // An honest peer sends these too, if its clock differs or strangers replay stems through it.
-TEST_F(Budgets, ExpiredAndHeldTransactionsCostNoCheckNoAnswerAndNoLink) {
+TEST_F(Repeats, ExpiredAndHeldStemsCostNoCheckNoAnswerAndNoLink) {
   network.run(kSettle);
   const std::size_t before = stranger.out.bytes + bystander.out.bytes;
   const std::vector expired(100, make({.expiry = kToday}));
   repeat(wire::Stem{expired}, 300);
-  repeat(wire::Bodies{expired}, 300);
   repeat(wire::Stem{payments(0, 100)}, 300);
   EXPECT_EQ(node.signatures.checks, 0);
   EXPECT_LT(stranger.out.bytes + bystander.out.bytes - before, 100);
   EXPECT_TRUE(stranger.open);
 }
 
-TEST_F(Budgets, AStormOfMessagesThatNameNoTransactionEndsTheLink) {
+TEST_F(Repeats, ExpiredBodiesCostFewChecksAndEndTheLinkWithoutBlame) {
+  repeat(wire::Bodies{std::vector(100, make({.expiry = kToday}))}, kMostSent / (100 * 300));
+  EXPECT_EQ(stranger.dropped, Drop::Why::kUnwanted);
+  EXPECT_LT(node.signatures.checks, kMostSent / 300 / 12);
+}
+
+TEST_F(Repeats, AStormOfMessagesThatNameNoTransactionEndsTheLink) {
   using namespace wire;
   for (const Message& message :
-       std::vector<Message>{KeepAlive{}, Stem{}, Subscribe{}, Offer{}, Request{}, Bodies{}, GetFullIds{},
-                            Tally{}, Summary{}, Digests{}, NextPage{}, ResyncHint{}, Full{}, GetConfirmed{},
-                            Confirmed{}, MoreConfirmed{}, NotFound{}, Unknown{}}) {
+       std::vector<Message>{KeepAlive{}, Status{}, Stem{}, Subscribe{}, Offer{}, Request{}, Bodies{},
+                            GetTally{}, Tally{}, Itemize{}, Inventory{}, Inventory{Inventory::Kind::kUnasked},
+                            ResyncHint{}, Introduce{}, Addresses{}, Unknown{}}) {
     TestLink& link = network.script(node, kInbound);
-    for (int count = 0; count < 17'000; ++count) network.say(link, message);
+    while (link.open && link.back.bytes < kMostSent) network.say(link, message);
     EXPECT_EQ(link.dropped, Drop::Why::kMisbehaved) << "type " << message.index();
   }
   EXPECT_TRUE(bystander.open);
 }
 
-TEST(Budget, HangingUpAndDiallingAgainBuysNoMorePassesOverThePool) {
+TEST(Budget, HangingUpAndDiallingAgainBuysAStrangerNoMorePassesOverThePool) {
   TestNetwork network;
-  Settings settings = listening();
-  settings.scanned_per_second = 1000;
-  TestNode& node = network.add(settings, payments(0, 1000));
+  TestNode& node = network.add(listening(), payments(0, 1000));
   const std::size_t before = node.pool.entries_read;
-  for (int round = 0; round < 100; ++round) {
-    const auto links = network.scripts(node, kInbound, 20);
-    network.run(200ms);
-    for (TestLink* link : links) {
-      network.say(*link, wire::Summary{{{kToday + 30, 1, 1}}});
-      network.say(*link, wire::GetSummary{});
-      network.say(*link, wire::Digests{{{kToday + 30, {1}}}});
-      network.hang_up(*link);
-    }
+  for (int round = 0; round < 20; ++round) {
+    TestLink& link = network.script(node, kInbound, 77);
+    for (int pass = 0; pass < 500; ++pass, network.run(1ms)) network.say(link, wire::GetTally{true});
+    network.hang_up(link);
   }
-  // In each direction: 128 newcomers at once and 40 more in these 20 s, and 30 s of the budget. Not 2,000.
-  EXPECT_LT(node.pool.entries_read - before, 2 * (128 + 40 + 32) * 1000);
+  EXPECT_LT(node.pool.entries_read - before, saved_up(1000) + 10 * tuning::kPublicAllowance);
 }
 
 TEST(Budget, HonestPeersKeepTheirLinksAtThreeTimesThePeakWithWrongClocksAndSlowLinks) {
@@ -134,82 +145,99 @@ TEST(Budget, HonestPeersKeepTheirLinksAtThreeTimesThePeakWithWrongClocksAndSlowL
   for (const TestNode* node : level) EXPECT_EQ(node->pool.count(), 90'000);
 }
 
-TEST(Counters, TalliesStillRepairAfterTheirNumberHasWrapped) {
-  TestNetwork network;
+// A node's accounts with eight outbound peers, without the rest of the relay.
+struct Accounts {
+  explicit Accounts(const Settings& given) : settings(given) {
+    for (std::uint16_t peer = 0; peer < 8; ++peer) connect(PeerId{peer}, peer);
+  }
+  void connect(PeerId peer, std::uint64_t address) {
+    links.open(now, peer, {kOutbound, AddressKey{address}}, 0);
+    budgets.connected(peer);
+  }
+  void redial(PeerId peer, std::uint64_t address) {
+    budgets.disconnected(peer);
+    links.close(peer);
+    connect(peer, address);
+  }
+  // Spends the balance, and says what it was.
+  std::size_t drain(PeerId peer, Flow flow) {
+    std::size_t bytes = 0;
+    for (; !budgets.spent(peer, flow) && bytes < 10 * saved_up(0); ++bytes) budgets.charge(peer, flow, 1);
+    return bytes;
+  }
+  void wait(Duration duration) { budgets.review(now += duration); }
+
   Settings settings;
-  settings.tally_period = 200ms;
-  settings.grace = 80ms;
-  TestNode& source = network.add(listening(settings));
-  TestNode& reader = network.add(home(settings));
-  TestLink& link = network.dial(reader, source);
-  network.run(250 * settings.tally_period);
-  const std::size_t summary_requests = link.out.all<wire::GetSummary>().size();
-  for (std::uint64_t nonce = 0; nonce < 12; ++nonce) {
-    // Each push is lost, and each answer to a request is not.
-    link.back.tamper = [&, nonce](wire::Message& message) {
-      return !std::holds_alternative<wire::Bodies>(message) ||
-             link.out.carried<wire::Request>(payment(nonce));
-    };
-    network.inject(source, {payment(nonce)});
-    ASSERT_TRUE(network.run_until([&] { return reader.has(payment(nonce)); }, 1s)) << nonce;
-  }
-  EXPECT_GT(link.back.all<wire::Tally>().size(), 258);
-  EXPECT_EQ(link.out.all<wire::GetSummary>().size(), summary_requests) << "it was catch-up that repaired";
-}
-
-TEST(EntryAllowance, ComesBackSlowlyWithTimeAndQuicklyWithThePool) {
+  Time now{};
   NaivePool pool;
-  EntryAllowance allowance;
-  EXPECT_TRUE(allowance.spend(Time{}, pool, {}, 16'384));
-  EXPECT_FALSE(allowance.spend(Time{}, pool, {}, 1));
-  EXPECT_TRUE(allowance.spend(Time{1s}, pool, {}, 100));
-  pool.append(Transaction::checked_earlier(payment(0)), false);
-  EXPECT_TRUE(allowance.spend(Time{1s}, pool, {}, 4));
-  EXPECT_FALSE(allowance.spend(Time{1s}, pool, {}, 1));
-  EXPECT_FALSE(allowance.spend(Time{24h}, pool, {}, 16'389)) << "it can't be saved up";
-}
+  Links links{settings};
+  Budgets budgets{now, settings, pool, links};
+};
 
-TEST(Budget, StrangersThatMakeANodeSubscribeOverAndOverCostItNoHomePeer) {
-  TestNetwork network;
-  TestNode& node = network.add(listening());
-  network.scripts(node, kInbound, tuning::kEnoughPublicPeers - 1);
-  const TestLink& link = network.dial(network.add(home()), node);
-  constexpr PeerId kStranger{50};
-  for (int turn = 0; turn < 20'000; ++turn) {
-    node.relay->connected(network.now(node), kStranger, {kInbound});
-    node.relay->receive(network.now(node), kStranger, wire::Hello{true, 0});
-    node.relay->disconnected(network.now(node), kStranger);
-    if (turn % 10 == 0) network.run(1ms);
+constexpr PeerId kPeer{0};
+
+TEST(Budget, GrowsWithTimeAndWithThePoolAndCanBeSavedUpOnlyALittle) {
+  for (const Settings& settings : {home(), listening()}) {
+    Accounts node(settings);
+    node.wait(24h);
+    EXPECT_EQ(node.drain(kPeer, Flow::kTaken), saved_up(0) + 1);
+    node.wait(1s);
+    EXPECT_EQ(node.drain(kPeer, Flow::kTaken),
+              settings.listens ? tuning::kPublicAllowance : tuning::kHomeAllowance);
+    node.budgets.pool_grew(100 * tuning::kBytesPerAllowedByte);
+    node.wait(0s);
+    EXPECT_EQ(node.drain(kPeer, Flow::kTaken), 100);
   }
-  EXPECT_GT(link.back.all<wire::Subscribe>().size(), 30'000);
-  EXPECT_TRUE(link.open);
 }
 
-TEST(Budget, ANewLinksFirstCatchUpDoesNotWaitForTheBudgetThatOthersHaveSpent) {
-  TestNetwork network;
-  Settings settings = listening();
-  settings.scanned_per_second = 10;
-  TestNode& node = network.add(settings, payments(0, 1000));
-  TestLink& pest = network.script(node, kInbound);
-  for (int turn = 0; turn < 2; ++turn) {
-    network.say(pest, wire::GetSummary{});
-    network.say(pest, wire::Digests{{{kToday + 30, {1}}}});
+TEST(Budget, OfAHomeNodesLinkIsUnderTwoGigabytesADayAtTheUsualLoad) {
+  Accounts node(home());
+  for (const Flow flow : {Flow::kTaken, Flow::kGiven}) node.drain(kPeer, flow);
+  node.budgets.pool_grew(std::size_t{400} * 300);
+  node.wait(1s);
+  EXPECT_LT((node.drain(kPeer, Flow::kTaken) + node.drain(kPeer, Flow::kGiven)) * 86'400, 2'000'000'000);
+}
+
+TEST(Budget, HelpingAPeerNeverStopsUsFromHearingIt) {
+  Accounts node(home());
+  node.budgets.charge(kPeer, Flow::kGiven, 10 * tuning::kMostOverdrawn);
+  EXPECT_TRUE(node.budgets.spent(kPeer, Flow::kGiven));
+  EXPECT_FALSE(node.budgets.spent(kPeer, Flow::kTaken));
+  EXPECT_FALSE(node.links.any_to_disconnect());
+}
+
+TEST(Budget, AnAddressKeepsItsDebtHoweverManyOthersComeAndGo) {
+  Accounts node(home());
+  node.drain(kPeer, Flow::kTaken);
+  for (std::uint64_t other = 100; other < 100 + 2 * tuning::kMostDebtors; ++other) {
+    node.redial(kPeer, other);
+    EXPECT_FALSE(node.budgets.spent(kPeer, Flow::kTaken));
   }
-  TestNode& newcomer = network.add(home());
-  network.dial(newcomer, node);
-  EXPECT_TRUE(network.run_until([&] { return newcomer.pool.count() == 1000; }, kPromised));
+  node.redial(kPeer, 0);
+  EXPECT_TRUE(node.budgets.spent(kPeer, Flow::kTaken));
 }
 
-TEST(Budget, AHomeNodePassesOnOnlySoManyStemsOfOnePeer) {
-  TestNetwork network;
-  TestNode& node = network.add(home_relay());
-  const auto peers = network.scripts(node, kOutbound, 2);
-  for (std::uint64_t first = 0; first < 1000; first += 100)
-    network.say(*peers[0], wire::Stem{payments(first, 100)});
-  network.run(100ms);
-  std::size_t stems = 0;
-  for (const wire::Stem& batch : peers[1]->out.all<wire::Stem>()) stems += batch.transactions.size();
-  EXPECT_EQ(stems, 200);
+TEST(Budget, NoOutboundPeerIsHeldBackWhenMostRunLowTogether) {
+  for (const std::uint16_t low : {4, 5}) {
+    Accounts node(home());
+    for (std::uint16_t peer = 0; peer < low; ++peer)
+      node.budgets.charge(PeerId{peer}, Flow::kTaken, saved_up(0));
+    node.wait(0s);
+    node.budgets.charge(kPeer, Flow::kTaken, 2 * tuning::kMostOverdrawn);
+    EXPECT_EQ(node.budgets.spent(kPeer, Flow::kTaken), low == 4);
+    EXPECT_EQ(node.links.any_to_disconnect(), low == 4);
+  }
+}
+
+TEST(Budget, AHomeNodesUploadHasATotalThatHoldsEvenThen) {
+  Settings settings = home();
+  settings.pool_bytes = 9 * saved_up(0);
+  Accounts node(settings);
+  for (const PeerId peer : node.links.all()) node.budgets.charge(peer, Flow::kGiven, saved_up(0));
+  node.wait(0s);
+  EXPECT_EQ(node.drain(kPeer, Flow::kGiven), saved_up(0) + 1);
+  node.wait(1s);
+  EXPECT_EQ(node.drain(kPeer, Flow::kGiven), 2 * tuning::kHomeAllowance);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "tests/relay/test_network.hpp"
+#include "tests/relay/scripted_peer.hpp"
 
 namespace larkspur::testing {
 namespace {
@@ -15,7 +15,7 @@ std::vector<RawTx> history(std::size_t count) {
   return made;
 }
 
-TEST(CatchUp, CostsBytesInProportionToWhatWasMissed) {
+TEST(CatchUp, CostsAFewBitsForEachEntryAndOtherwiseBytesInProportionToWhatWasMissed) {
   const auto all = history(40'000);
   for (const std::size_t missed : {0, 50, 500, 5000}) {
     TestNetwork network;
@@ -24,14 +24,15 @@ TEST(CatchUp, CostsBytesInProportionToWhatWasMissed) {
     while (links.size() < 4) links.push_back(&network.dial(node, network.add(listening(), all)));
     network.run(5s);
     EXPECT_EQ(node.pool.count(), all.size());
-    EXPECT_TRUE(node.relay->status(network.now(node)).ready);
+    EXPECT_TRUE(network.status(node).ready);
     std::size_t bytes = 0;
     for (const TestLink* link : links) bytes += link->out.bytes + link->back.bytes;
-    // Each link costs two summaries and two sets of coarse digests. It also costs in each direction the ids
-    // of at most a bucket for each miss, and at most the minutes that have any. Naming the whole pool would
-    // take 160,000 bytes.
-    const std::size_t named = std::min(missed * 16, missed + 1000);
-    EXPECT_LT(bytes, missed * 300 * 103 / 100 + links.size() * (2600 + 2 * named * sizeof(ShortId)))
+    // Each link costs a whole tally, and the long ids of a bucket for each miss. Those are in one or two
+    // minutes, whose other entries are listed too. Naming the whole pool would take 320,000 bytes on each
+    // link.
+    const std::size_t tally = all.size() / tuning::kUsualUnknowns * sizeof(std::uint64_t) + 1500;
+    const std::size_t named = std::min(missed * tuning::kUsualUnknowns, missed + 1000);
+    EXPECT_LT(bytes, missed * 300 * 103 / 100 + links.size() * (tally + named * sizeof(wire::LongId)))
         << missed;
   }
 }
@@ -77,7 +78,7 @@ TEST(CatchUp, IsNotHeldUpByPeersThatNeverAnswerOrLeaveHalfway) {
   TestLink& leaver = network.dial(node, network.add(listening(), history(5000)));
   leaver.back.bytes_per_second = 200'000;
   ASSERT_TRUE(network.run_until([&] { return node.pool.count() > 1000; }, kAllowed));
-  EXPECT_FALSE(node.relay->status(network.now(node)).ready);
+  EXPECT_FALSE(network.status(node).ready);
   network.hang_up(leaver);
   network.dial(node, network.add(listening(), history(5000)));
   EXPECT_TRUE(network.run_until([&] { return node.pool.count() == 5000; }, kPromised));
@@ -96,80 +97,77 @@ TEST(CatchUp, ReadsALargePoolInPartsAndStillFindsExactlyWhatIsMissing) {
   for (int step = 0; step < 5000; ++step) {
     behind.pool.entries_read = ahead.pool.entries_read = 0;
     network.run(1ms);
-    // Each node asks and answers at once, and the first page also has the newest 2,048.
     ASSERT_LT(std::max(behind.pool.entries_read, ahead.pool.entries_read), 6000U);
   }
   EXPECT_EQ(behind.pool.count(), all.size());
   EXPECT_LT(link.out.bytes + link.back.bytes, 20'000U);  // naming everything would take 160,000
 }
 
-TEST(CatchUp, ManyInboundLinksShareOneBudgetAndAnHonestOneStillGetsItsTurn) {
-  TestNetwork network;
-  Settings settings = listening();
-  settings.scanned_per_second = 10'000;
-  TestNode& node = network.add(settings, payments(0, 1000));
-  TestNode& honest = network.add(home(), payments(0, 1000));
-  network.dial(honest, node);
-  const auto pests = network.scripts(node, Direction::kInbound, 40);
-  const auto pester = [&](int seconds) {
-    for (int second = 0; second < seconds; ++second, network.run(1s)) {
-      const Minute expiry = Draft{}.expiry;
-      for (TestLink* pest : pests) {
-        for (const wire::Message& message : std::vector<wire::Message>{
-                 wire::GetSummary{}, wire::Digests{{{expiry, {0}}}}, wire::Summary{{{expiry, 1, 1}}},
-                 wire::Offer{.kind = wire::Offer::Kind::kLastPage}, wire::ResyncHint{}}) {
-          network.say(*pest, message);
-        }
-      }
-    }
-  };
-  pester(30);
-  const std::size_t before = node.pool.entries_read;
-  pester(40);
-  // A budget for each direction. Unchecked, these links would have 100,000 entries read each second.
-  EXPECT_LT(node.pool.entries_read - before, 2 * settings.scanned_per_second * 40 * 11 / 10);
-
-  // So large a gain is fed to nobody, so only catch-up can pass it on.
-  const auto backlog = payments(1000, 400);
-  network.dial(network.add(home(), backlog), node);
-  pester(30);
-  EXPECT_TRUE(honest.has(backlog));
-  EXPECT_TRUE(network.nobody_was_dropped());
-}
-
-TEST(CatchUp, NeverKeepsAStemOrAFreshTransactionWaiting) {
+TEST(CatchUp, NeverKeepsAFreshTransactionWaiting) {
   for (const Settings& settings : {home(), listening()}) {
     TestNetwork network;
-    TestNode& server = network.add(pinned(stem_relay()), history(20'000));
+    TestNode& server = network.add(listening(), history(20'000));
     TestNode& client = network.add(settings);
-    TestLink& link = network.dial(client, server);
-    TestLink& stemmer = network.script(server, Direction::kInbound);  // its stems can only go to the client
-    link.back.bytes_per_second = 500'000;                             // the backlog takes 12 s
-    for (std::uint64_t nonce = 100'000; nonce < 100'010; nonce += 2) {
+    network.dial(client, server).back.bytes_per_second = 500'000;  // the backlog takes 12 s
+    for (const RawTx& fresh : payments(100'000, 5)) {
       network.run(1500ms);
-      network.say(stemmer, wire::Stem{{payment(nonce)}});
-      network.inject(server, {payment(nonce + 1)});
-      // One message of the backlog, 35 ms, may be in the way of each step.
-      network.run(40ms);
-      EXPECT_TRUE(link.back.carried<wire::Stem>(payment(nonce)));
-      network.run(std::max(longest(settings.push_delay), longest(settings.inbound_delay)) + 100ms);
-      EXPECT_TRUE(client.has(payment(nonce + 1)));
-      EXPECT_TRUE(client.relay->status(network.now(client)).peers.at(0).catching_up);
+      network.inject(server, {fresh});
+      // One message of the backlog, 35 ms, may be in the way.
+      network.run(longest(settings.home_delay) + 100ms);
+      EXPECT_TRUE(client.has(fresh));
+      EXPECT_TRUE(network.status(client).peers.at(0).catching_up);
     }
-    EXPECT_TRUE(network.run_until([&] { return client.pool.count() == 20'010; }, kAllowed));
+    EXPECT_TRUE(network.run_until([&] { return client.pool.count() == 20'005; }, kAllowed));
   }
 }
 
-TEST(CatchUp, BringsTheNewestFirstAndThenTheOldest) {
+TEST(CatchUp, NeverKeepsAStemWaiting) {
+  TestNetwork network;
+  TestNode& server = network.add(listening(), history(20'000));
+  TestNode& client = network.add(listening());
+  TestLink& link = network.dial(server, client);
+  link.out.bytes_per_second = 500'000;
+  TestLink& stemmer = network.script(server, Direction::kInbound);
+  for (const RawTx& raw : payments(100'000, 5)) {
+    network.run(1500ms);
+    network.say(stemmer, wire::Stem{{raw}, 1});
+    network.run(40ms);
+    EXPECT_TRUE(link.out.carried<wire::Stem>(raw));
+    EXPECT_TRUE(network.status(client).peers.at(0).catching_up);
+  }
+}
+
+TEST(CatchUp, BringsWhatArrivedJustBeforeTheLinksOpenedAheadOfTheBacklog) {
+  const auto newest = payments(100'000, 500);
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  for (int count = 0; count < 4; ++count) {
+    TestNode& peer = network.add(listening(), history(20'000));
+    network.inject(peer, newest);
+    network.dial(node, peer).back.bytes_per_second = 75'000;  // 1,000 a second in all
+  }
+  EXPECT_TRUE(network.run_until([&] { return node.has(newest); }, 4s));
+  EXPECT_TRUE(network.run_until([&] { return node.pool.count() == 20'500; }, kAllowed - 4s));
+}
+
+TEST(CatchUp, HasEachPeerListAndSupplyItsOwnPartOfALargeBacklog) {
   const auto all = history(20'000);
   TestNetwork network;
   TestNode& node = network.add(home());
-  for (int peer = 0; peer < 4; ++peer)
-    network.dial(node, network.add(listening(), all)).back.bytes_per_second =
-        75'000;  // 1,000 a second in all
-  EXPECT_TRUE(network.run_until([&] { return node.has({all.end() - 2000, all.end()}); }, 4s));
-  EXPECT_TRUE(network.run_until([&] { return node.has({all.begin(), all.begin() + 1000}); }, 6s));
-  EXPECT_TRUE(network.run_until([&] { return node.pool.count() == all.size(); }, kAllowed));
+  std::vector<TestLink*> links;
+  while (links.size() < 8) links.push_back(&network.dial(node, network.add(listening(), all)));
+  for (TestLink* link : links) link->back.bytes_per_second = 200'000;
+  ASSERT_TRUE(network.run_until([&] { return network.status(node).ready; }, kAllowed));
+  std::size_t listed = 0;
+  std::size_t bodies = 0;
+  for (const TestLink* link : links) {
+    listed += ids_in<wire::Inventory>(link->back);
+    bodies += bodies_in(link->back);
+    EXPECT_GT(bodies_in(link->back), all.size() / 16);
+  }
+  EXPECT_EQ(node.pool.count(), all.size());
+  EXPECT_LT(listed, 2 * all.size());
+  EXPECT_LT(bodies, all.size() * 103 / 100);
 }
 
 TEST(CatchUp, AsksForLessWhenItsAnswersQueueButNotWhenTheyComeFromAfar) {
@@ -204,10 +202,16 @@ TEST(CatchUp, CostsNoPusherItsSlicesForWhatItHadBeforeTheLink) {
   }
   network.run(2500ms);
   for (int peer = 0; peer < 8; ++peer) network.inject(*links[peer]->far, {late_at(peer), late_at(peer + 1)});
-  // The tallies show them long before the pages get there.
+  const auto subscriptions = [&] {
+    std::size_t count = 0;
+    for (const TestLink* link : links) count += link->out.all<wire::Subscribe>().size();
+    return count;
+  };
+  const std::size_t before = subscriptions();
+  // They are pushed or offered long before the pages get there.
   ASSERT_TRUE(network.run_until([&] { return node.has({late_at(0), late_at(8)}); }, 6s));
   ASSERT_TRUE(network.run_until([&] { return node.pool.count() == all.size(); }, kAllowed));
-  for (const PeerStatus& peer : node.relay->status(network.now(node)).peers) EXPECT_EQ(peer.slices_pushed, 4);
+  EXPECT_EQ(subscriptions(), before);
 }
 
 TEST(SlowClock, WhatExpiredTooFarAheadIsFetchedOnceTheMinuteTurns) {
@@ -224,57 +228,21 @@ TEST(SlowClock, WhatExpiredTooFarAheadIsFetchedOnceTheMinuteTurns) {
   EXPECT_TRUE(network.run_until([&] { return node.has(distant); }, kPromised));
 }
 
-// Sixteen chosen payments give a minute any sum of ids. Changing the message stands in for that.
-TEST(ForgedTotals, PoolsThatDifferAreLevelledAlthoughTheirSummariesMatch) {
-  TestNetwork network;
-  const std::vector<RawTx> ours = payments(0, 100);
-  const std::vector<RawTx> theirs = payments(50, 100);
-  TestNode& node = network.add(home(), ours);
-  TestLink& link = network.dial(node, network.add(listening(), theirs));
-  link.back.tamper = [&](wire::Message& message) {
-    if (auto* summary = std::get_if<wire::Summary>(&message)) {
-      summary->rows.at(0) = {summary->rows.at(0).expiry, 100, 0};
-      for (const RawTx& raw : ours) summary->rows[0].sum += raw.id().fingerprint().high;
-    }
-    return true;
-  };
-  EXPECT_TRUE(network.run_until([&] { return node.has(theirs); }, 2s));
-}
-
-TEST(CatchUp, ANodeIsNotReadyWhileSeveralPeersStillSupplyABacklog) {
-  TestNetwork network;
-  TestNode& node = network.add(home());
-  for (int peer = 0; peer < 2; ++peer) network.dial(node, network.add(listening()));
-  network.run(kSettle);
-  for (int peer = 0; peer < 2; ++peer)
-    network.dial(node, network.add(listening(), payments(peer * 5000, 5000))).back.bytes_per_second = 200'000;
-  ASSERT_TRUE(network.run_until([&] { return node.pool.count() > 2000; }, kAllowed));
-  EXPECT_FALSE(node.relay->status(network.now(node)).ready);
-}
-
-// Each peer would name the same things, and an inbound one is likely to be a home node.
-TEST(CatchUp, BeginsWithHalfOfTheOutboundPeersAndTheOthersWaitAFewSecondsAtMost) {
-  TestNetwork network;
-  TestNode& node = network.add(listening());
-  const auto outbound = network.scripts(node, Direction::kOutbound, 8);
-  const auto inbound = network.scripts(node, Direction::kInbound, 2);
-  const auto asked = [](const TestLink* link) { return !link->out.all<wire::GetSummary>().empty(); };
-  network.run(3s);
-  EXPECT_EQ(std::ranges::count_if(outbound, asked), 4);
-  EXPECT_EQ(std::ranges::count_if(inbound, asked), 0);
-  network.run(2s);
-  EXPECT_TRUE(std::ranges::all_of(outbound, asked) && std::ranges::all_of(inbound, asked));
-}
-
-TEST(CatchUp, AHomeNodeInvitesItsPeersSeldomWhileALongBacklogComesIn) {
-  TestNetwork network;
-  TestNode& node = network.add(home());
-  const TestLink& bystander = network.script(node, Direction::kOutbound);
-  TestLink& source = network.dial(node, network.add(listening(), history(20'000)));
-  source.back.bytes_per_second = 300'000;
-  network.run(15s);
-  ASSERT_LT(node.pool.count(), 20'000);
-  EXPECT_EQ(bystander.out.all<wire::ResyncHint>().size() + source.out.all<wire::ResyncHint>().size(), 2);
+// An inbound peer is likely to be a home node, whose upload is the last resort.
+TEST(CatchUp, WithAnInboundPeerBeginsOnlyAtItsHintAndAfterTheOutboundPeersOrAWait) {
+  for (const bool outbound_answers : {true, false}) {
+    TestNetwork network;
+    TestNode& node = network.add(listening());
+    TestLink& outbound = network.script(node, Direction::kOutbound);
+    if (outbound_answers) answer_from(network, outbound);
+    const auto inbound = network.scripts(node, Direction::kInbound, 2);
+    network.say(*inbound[0], wire::ResyncHint{});
+    network.run(1s);
+    EXPECT_EQ(whole_tallies_asked(inbound[0]->out), outbound_answers ? 1 : 0);
+    network.run(tuning::kPromisedSpread);
+    EXPECT_EQ(whole_tallies_asked(inbound[0]->out), 1);
+    EXPECT_TRUE(inbound[1]->out.all<wire::GetTally>().empty());
+  }
 }
 
 }  // namespace

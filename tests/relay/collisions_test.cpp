@@ -1,51 +1,37 @@
-#include "tests/relay/test_network.hpp"
+#include "tests/relay/star.hpp"
 
 namespace larkspur::testing {
 namespace {
-
-// Two transactions with one short id, found by a birthday search over their memos.
-const std::vector<RawTx>& twins() {
-  static const std::vector<RawTx> found = [] {
-    std::map<ShortId, std::uint64_t> seen;
-    const auto candidate = [](std::uint64_t memo) { return make({.nonce = ~memo, .memo = memo}); };
-    for (std::uint64_t memo = 0;; ++memo) {
-      const auto [earlier, fresh] = seen.emplace(candidate(memo).id().short_id(), memo);
-      if (!fresh) return std::vector{candidate(earlier->second), candidate(memo)};
-    }
-  }();
-  return found;
-}
 
 TEST(Collisions, TheTwinsDifferAndShareAShortId) {
   EXPECT_NE(twins()[0].id(), twins()[1].id());
   EXPECT_EQ(twins()[0].id().short_id(), twins()[1].id().short_id());
 }
 
-TEST(Collisions, AnOfferOfTheTwinOfWhatWeHoldIsClarified) {
-  TestNetwork network;
-  TestNode& first = network.add(listening());
-  TestNode& second = network.add(listening());
-  TestLink& link = network.dial(first, second);
-  network.run(kSettle);
-  link.out.tamper = [](wire::Message& message) { return !std::holds_alternative<wire::Offer>(message); };
-  network.inject(first, {twins()[0]});
-  network.run(1s);
-  network.inject(second, {twins()[1]});
-  EXPECT_TRUE(network.run_until([&] { return first.has(twins()); }, 1s));
-  EXPECT_EQ(link.out.all<wire::GetFullIds>().size(), 1);
+TEST(Collisions, TheTwinOfWhatWeHoldComesByATallyWhenItIsOfferedAndNotPushed) {
+  for (const Settings& settings : {home(), listening()}) {
+    Star star(settings, 8, {twins()[0]});
+    for (TestLink* feed : star.feeds) {
+      feed->back.tamper = [](wire::Message& message) {
+        const auto* bodies = std::get_if<wire::Bodies>(&message);
+        return bodies == nullptr || bodies->ends != wire::Bodies::Ends::kNothing;
+      };
+    }
+    star.spread({twins()[1]});
+    EXPECT_TRUE(star.reaches_leaf(twins(), 1s));
+  }
 }
 
-TEST(Collisions, TheOldestMatchIsNamedInFullHoweverManyDecoysShareItsShortId) {
+TEST(Collisions, ARequestIsAnsweredWithEveryMatchHoweverManyDecoysShareItsShortId) {
   TestNetwork network;
   const std::vector<RawTx> held = payments(0, 100);
   TestNode& node = network.add(listening(), held);
   for (Position position = 0; position < held.size(); ++position)
     node.pool.ground_matches.push_back(position);
   TestLink& link = network.script(node, Direction::kInbound);
-  network.say(link, wire::GetFullIds{{held[0].id().short_id()}});
+  network.say(link, request_for({held[0]}));
   network.run(10ms);
-  EXPECT_TRUE(link.out.carried<wire::Offer>(held[0]));
-  EXPECT_FALSE(link.out.carried<wire::Offer>(held[99]));
+  for (const RawTx& raw : held) EXPECT_TRUE(link.out.carried<wire::Bodies>(raw));
 }
 
 TEST(Collisions, APeerThatOffersOneTwinBesideAnIdThatIsGoneIsStillToldOfTheOther) {
@@ -57,11 +43,8 @@ TEST(Collisions, APeerThatOffersOneTwinBesideAnIdThatIsGoneIsStillToldOfTheOther
   link.back.frozen = true;
   network.inject(second, {twins()[1]});
   network.inject(first, {twins()[0]});
-  network.say(link, wire::Offer{.short_ids = {twins()[1].id().short_id(), ShortId{1}}});
-  link.back.tamper = [](wire::Message& message) {
-    const auto* offer = std::get_if<wire::Offer>(&message);
-    return offer == nullptr || offer->kind != wire::Offer::Kind::kFresh || offer->short_ids.empty();
-  };
+  network.say(link, wire::Offer{{twins()[1].id().short_id(), ShortId{1}}});
+  link.back.tamper = lose<wire::Offer>;
   link.back.frozen = false;
   EXPECT_TRUE(network.run_until([&] { return second.has(twins()); }, kPromised));
 }
@@ -101,7 +84,8 @@ TEST(Collisions, ATallyExposesTheTwinOfWhatAHomeNodeHoldsInBothDirections) {
     TestNode& left = network.add(listening());
     TestNode& right = network.add(listening());
     for (TestNode* peer : {&left, &right}) {
-      network.scripts(*peer, Direction::kInbound, 8);  // so that it does not subscribe to home nodes
+      network.scripts(*peer, Direction::kOutbound,
+                      tuning::kEnoughOutbound);  // so that it does not subscribe to home nodes
       network.dial(bridge, *peer);
     }
     network.run(kSettle);

@@ -1,6 +1,7 @@
 #include <deque>
 #include <random>
 
+#include "relay/containers/arrivals.hpp"
 #include "relay/containers/fifo.hpp"
 #include "relay/containers/position_set.hpp"
 #include "relay/containers/timers.hpp"
@@ -51,29 +52,36 @@ TEST(Timers, AgreeWithAnOrderedMapAndKeepTheOrderOfTies) {
   }
 }
 
-TEST(PositionSet, AgreesWithASetInsideItsWindowAndHoldsNothingOutside) {
-  constexpr Position kWindow = 16 << 13;  // the bits in 16 KiB
+TEST(PositionSet, AgreesWithASetFromWhereItLastForgot) {
   std::mt19937_64 dice(1);
   PositionSet set;
   std::set<Position> model;
   Position start = 0;
-  const auto somewhere = [&] {
-    const Position anchor = start + (dice() % 4 == 0 ? kWindow : 0) + dice() % 600;
-    return anchor - std::min<Position>(anchor, 300);
-  };
+  const auto somewhere = [&] { return start + (dice() % 4 == 0 ? 100'000 : 0) + dice() % 600; };
   for (int step = 0; step < 100'000; ++step) {
     const Position position = somewhere();
     if (dice() % 200 == 0) {
-      set.forget_before(position);
-      start = std::max(start, position - position % 64);
-      model.erase(model.begin(), model.lower_bound(start));
+      set.forget_before(start = position);
+      ASSERT_FALSE(set.contains(position - 64));
+    } else if (dice() % 4 == 0) {
+      set.erase(position);
+      model.erase(position);
     } else {
       set.insert(position);
-      if (position >= start && position < start + kWindow) model.insert(position);
+      model.insert(position);
     }
     const Position asked = somewhere();
     ASSERT_EQ(set.contains(asked), model.contains(asked));
   }
+}
+
+TEST(Arrivals, NeverSayThatAnEntryCameEarlierThanItDidWhileTheyRememberThatTime) {
+  Arrivals arrivals(Time{}, 0);
+  for (Position end = 1; end <= 100; ++end) arrivals.note(Time(end * 1s), end);
+  EXPECT_EQ(arrivals.end_at(Time(99s)), 99);
+  EXPECT_EQ(arrivals.end_at(Time(99s - 1ms)), 98);
+  EXPECT_EQ(arrivals.end_at(Time(1h)), 100);
+  EXPECT_GT(arrivals.end_at(Time{}), 0) << "its memory is bounded";
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
 // What a node does with the round trips that it measures.
-#include "tests/relay/test_network.hpp"
+#include "tests/relay/scripted_peer.hpp"
 
 namespace larkspur::testing {
 namespace {
@@ -18,8 +18,7 @@ struct Feeders {
     std::vector<bool> pushing;
     wire::Slices covered = 0;
     for (const TestLink* link : links) {
-      const wire::Subscribe subscription = link->out.all<wire::Subscribe>().back();
-      EXPECT_TRUE(subscription.tallies);
+      const wire::Subscribe subscription = subscription_on(*link);
       pushing.push_back(subscription.push != 0);
       covered ^= subscription.push;
     }
@@ -32,21 +31,21 @@ struct Feeders {
   std::vector<TestLink*> links;
 };
 
-TEST(Distance, RemotePeersPushNothingButFiveAlwaysDo) {
-  EXPECT_EQ(Feeders({20ms, 150ms, 20ms, 60ms, 20ms, 20ms, 20ms, 20ms}).pushers(),
-            std::vector({true, false, true, true, true, true, true, true}));
-  EXPECT_EQ(Feeders({20ms, 20ms, 20ms, 20ms, 150ms, 160ms, 170ms, 180ms}).pushers(),
-            std::vector({true, true, true, true, true, false, false, false}));
+TEST(Distance, TheFiveNearestPeersPushAndTheSixthOffers) {
+  const Feeders feeders({20ms, 150ms, 20ms, 60ms, 170ms, 20ms, 180ms, 20ms});
+  EXPECT_EQ(feeders.pushers(), std::vector({true, false, true, true, false, true, false, true}));
+  for (const TestLink* link : feeders.links)
+    EXPECT_EQ(subscription_on(*link).offer, link == feeders.links[1] ? wire::kAllSlices : 0);
 }
 
 TEST(Distance, ANearPeerThatSaysItHearsLateIsPassedOver) {
-  Feeders feeders(std::vector<Duration>(8, 20ms));
-  feeders.network.say(*feeders.links[2], wire::Subscribe{.lag_centiseconds = 28});
+  Feeders feeders({20ms, 20ms, 20ms, 20ms, 20ms, 40ms, 50ms, 60ms});
+  feeders.network.say(*feeders.links[2], wire::Status{.distance_centiseconds = 28});
   feeders.network.run(1s);
-  EXPECT_EQ(feeders.pushers(), std::vector({true, true, false, true, true, true, true, true}));
+  EXPECT_EQ(feeders.pushers(), std::vector({true, true, false, true, true, true, false, false}));
 }
 
-TEST(Distance, InboundPeersCannotChangeTheLagThatAPublicNodeStates) {
+TEST(Distance, InboundPeersCannotChangeTheDistanceThatAPublicNodeStates) {
   TestNetwork network;
   TestNode& hub = network.add(listening());
   TestLink& upstream = network.dial(hub, network.add(listening()));
@@ -58,7 +57,7 @@ TEST(Distance, InboundPeersCannotChangeTheLagThatAPublicNodeStates) {
     near.out.latency = near.back.latency = 1ms;
     network.run(1s);
   }
-  EXPECT_EQ(leaf.back.all<wire::Subscribe>().back().lag_centiseconds, 28);
+  EXPECT_EQ(leaf.back.all<wire::Status>().back().distance_centiseconds, 20);
 }
 
 // From an own payment's first stem to its second, when every first hop swallows it.
@@ -81,7 +80,7 @@ Duration patience(const std::vector<Duration>& distances) {
 }
 
 TEST(Distance, ASenderWaitsLongerOnSlowLinksButAFewPeersCannotMakeIt) {
-  const Duration usual = longest(Settings{}.origin_embargo) + 300ms;
+  const Duration usual = tuning::kOriginEmbargo + 300ms;
   EXPECT_LT(patience({20ms, 20ms, 20ms, 20ms, 20ms, 900ms, 900ms, 900ms}), usual);
   EXPECT_GT(patience(std::vector<Duration>(8, 300ms)), usual + 500ms);
   EXPECT_LT(patience(std::vector<Duration>(8, 900ms)), usual + 1200ms);

@@ -1,5 +1,5 @@
 // What a wallet is told when its node has room and the node's peers have none.
-#include "tests/relay/test_network.hpp"
+#include "tests/relay/scripted_peer.hpp"
 
 namespace larkspur::testing {
 namespace {
@@ -16,12 +16,13 @@ TEST(FullPeers, AWalletIsRefusedOnceMoreThanHalfOfTheOutboundPeersReportNoRoom) 
   TestNetwork network;
   TestNode& node = network.add(listening());
   const auto peers = network.scripts(node, kOutbound, 8);
-  for (TestLink* stranger : network.scripts(node, kInbound, 50)) network.say(*stranger, wire::Full{true});
-  for (TestLink* peer : std::span(peers).first(4)) network.say(*peer, wire::Full{true});
+  for (TestLink* stranger : network.scripts(node, kInbound, 50))
+    network.say(*stranger, wire::Status{.full = true});
+  for (TestLink* peer : std::span(peers).first(4)) network.say(*peer, wire::Status{.full = true});
   EXPECT_EQ(answer(network, node, payment(1)), "after-sync");
-  network.say(*peers[4], wire::Full{true});
+  network.say(*peers[4], wire::Status{.full = true});
   EXPECT_EQ(answer(network, node, payment(2)), "pool-full");
-  network.say(*peers[0], wire::Full{false});
+  network.say(*peers[0], wire::Status{.full = false});
   EXPECT_EQ(answer(network, node, payment(2)), "after-sync");
 }
 
@@ -71,24 +72,15 @@ TEST_P(OwnFluff, IsRelayingUntilAPeerHoldsItEvenAcrossARestart) {
   EXPECT_TRUE(node.outbox.empty());
 }
 
-TEST_P(OwnFluff, IsAskedAboutOnlyAtItsFirstHopIfThatAnswers) {
+TEST_P(OwnFluff, IsSeenWithoutAnyQuestionThatNamesIt) {
   std::vector<TestLink*> links;
-  for (int count = 0; count < 4; ++count) {
-    links.push_back(&network.dial(node, network.add(listening())));
-  }
+  while (links.size() < 4) links.push_back(&network.dial(node, network.add(listening())));
   network.run(kSettle);
-  TestLink* first_hop = nullptr;
-  for (TestLink* link : links) {
-    link->out.tamper = [&, link](wire::Message& message) {
-      if (!std::holds_alternative<wire::Stem>(message)) return true;
-      if (first_hop == nullptr) first_hop = link;
-      return false;
-    };
-  }
+  for (TestLink* link : links) link->out.tamper = lose<wire::Stem>;
   network.submit(node, own);
   network.run(kPromised);
   EXPECT_FALSE(node.relay->relaying(own.id()));
-  for (TestLink* link : links) EXPECT_EQ(link->out.all<wire::GetFullIds>().empty(), link != first_hop);
+  for (TestLink* link : links) EXPECT_FALSE(link->out.carried<wire::Request>(own));
 }
 
 TEST_P(OwnFluff, IsSeenThroughAnotherPeerIfItsFirstHopNeverAnswers) {
@@ -99,7 +91,7 @@ TEST_P(OwnFluff, IsSeenThroughAnotherPeerIfItsFirstHopNeverAnswers) {
   EXPECT_TRUE(network.run_until([&] { return !node.relay->relaying(own.id()); }, 15s));
 }
 
-TEST(OwnFluffs, AskingAboutTensOfThousandsAfterARestartCostsNoLink) {
+TEST(OwnFluffs, TensOfThousandsAreSeenAfterARestartAndCostNoLink) {
   TestNetwork network;
   const std::vector<RawTx> own = payments(0, 30'000);
   TestNode& node = network.add(home(), own);
@@ -112,7 +104,7 @@ TEST(OwnFluffs, AskingAboutTensOfThousandsAfterARestartCostsNoLink) {
 
 INSTANTIATE_TEST_SUITE_P(HomeOrPublic, OwnFluff, ::testing::Bool());
 
-TEST(OwnFluffs, AreNotTakenAsSeenOnTheWordOfAPeerThatWasNotAsked) {
+TEST(OwnFluffs, AreNotTakenAsSeenOnTheWordOfAStranger) {
   TestNetwork network;
   TestNode& node = network.add(listening());
   network.script(node, kOutbound);
@@ -120,24 +112,6 @@ TEST(OwnFluffs, AreNotTakenAsSeenOnTheWordOfAPeerThatWasNotAsked) {
   network.run(kPromised);
   network.say(network.script(node, kInbound), offer_of({payment(1)}));
   EXPECT_TRUE(node.relay->relaying(payment(1).id()));
-}
-
-TEST(OwnFluffs, AreAskedAboutInFewMessagesAndLessAndLessOften) {
-  TestNetwork network;
-  TestNode& node = network.add(home());
-  const TestLink& link = network.script(node, kOutbound);
-  network.run(kSettle);
-  for (const RawTx& raw : payments(0, 500)) {
-    network.submit(node, raw);
-    network.run(2ms);
-  }
-  network.run(20s);
-  const auto questions = link.out.all<wire::GetFullIds>();
-  std::size_t ids = 0;
-  for (const wire::GetFullIds& question : questions) ids += question.short_ids.size();
-  EXPECT_LT(questions.size(), 4 * 20);
-  EXPECT_GE(ids, 500);
-  EXPECT_LT(ids, 10 * 500);
 }
 
 }  // namespace

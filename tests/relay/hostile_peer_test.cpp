@@ -1,4 +1,4 @@
-#include "tests/relay/test_network.hpp"
+#include "tests/relay/scripted_peer.hpp"
 
 namespace larkspur::testing {
 namespace {
@@ -7,60 +7,32 @@ using enum Direction;
 
 const Settings kSettings;
 
-wire::Offer invented_ids(std::uint32_t first, std::size_t count) {
-  wire::Offer offer;
-  while (offer.short_ids.size() < count) offer.short_ids.push_back(ShortId{first++});
-  return offer;
-}
+// The blockers either sit on each request, or deny at once that they have it.
+TEST(HostilePeer, InboundLinksThatOfferAndWithholdAgainAndAgainDelayATransactionByOneTimeoutAtMost) {
+  for (const bool denies : {false, true}) {
+    TestNetwork network;
+    TestNode& victim = network.add(listening());
+    TestNode& honest = network.add(listening());
+    const auto blockers = network.scripts(victim, kInbound, 16);
+    network.dial(honest, victim);
+    network.run(kSettle);
 
-// Keeps a peer in good standing: it offers something worthless, and hands it over when asked.
-void answer_a_decoy(TestNetwork& network, TestLink& link, std::uint64_t nonce) {
-  const RawTx decoy = make({.nonce = nonce, .expiry = kToday});
-  network.say(link, offer_of({decoy}));
-  network.say(link, wire::Bodies{{decoy}});
-}
-
-TEST(HostilePeer, ManyInboundLinksThatOfferAndWithholdDelayATransactionByOneTimeout) {
-  TestNetwork network;
-  TestNode& victim = network.add(listening());
-  TestNode& honest = network.add(listening());
-  network.dial(victim, honest);
-  const auto blockers = network.scripts(victim, kInbound, 16);
-  network.run(kSettle);
-
-  const RawTx wanted = payment(1);
-  for (TestLink* blocker : blockers) network.say(*blocker, offer_of({wanted}));
-  network.inject(honest, {wanted});
-  const Time start = network.time();
-  for (std::uint64_t nonce = 100; !victim.has(wanted) && network.time() < start + 60s; network.run(50ms)) {
-    for (TestLink* blocker : blockers) answer_a_decoy(network, *blocker, nonce++);
-  }
-  EXPECT_LT(network.time() - start, kSettings.request_timeout + 400ms);
-}
-
-TEST(HostilePeer, OfferingAgainAndAgainDoesNotKeepAnHonestInboundPeerFromBeingAsked) {
-  TestNetwork network;
-  TestNode& victim = network.add(listening());
-  TestNode& honest = network.add(listening());
-  const auto blockers = network.scripts(victim, kInbound, 2);
-  network.dial(honest, victim);
-  network.run(kSettle);
-
-  const RawTx wanted = payment(1);
-  network.inject(honest, {wanted});
-  const Time start = network.time();
-  for (std::uint64_t nonce = 100; !victim.has(wanted) && network.time() < start + 60s; network.run(50ms)) {
-    for (TestLink* blocker : blockers) {
-      answer_a_decoy(network, *blocker, nonce++);
-      network.say(*blocker, offer_of({wanted}));
+    const RawTx wanted = payment(1);
+    const Time start = network.time();
+    for (; !victim.has(wanted) && network.time() < start + 60s; network.run(5ms)) {
+      for (TestLink* blocker : blockers) {
+        if (denies) answer_from(network, *blocker);
+        network.say(*blocker, unasked(*blocker, {wanted}));
+      }
+      if (!honest.has(wanted)) network.inject(honest, {wanted});
     }
+    EXPECT_LT(network.time() - start, kSettings.request_timeout + 400ms);
   }
-  EXPECT_LT(network.time() - start, 2 * kSettings.request_timeout + 600ms);
 }
 
-TEST(HostilePeer, CannotGetAnHonestDiffuserDroppedByRacingItsPushes) {
+TEST(HostilePeer, CannotGetAnHonestNodeDroppedByRacingItsLaunches) {
   TestNetwork network;
-  TestNode& framed = network.add(diffuser());
+  TestNode& framed = network.add(listening());
   TestNode& judge = network.add(listening());
   network.dial(framed, judge);
   TestLink& attacker = network.script(framed, kInbound);
@@ -97,7 +69,8 @@ TEST(HostilePeer, IsDroppedForRepeatingBodies) {
     TestNode& node = network.add(settings, held);
     network.scripts(node, kOutbound, 7);
     TestLink& link = network.script(node, settings.listens ? kInbound : kOutbound);
-    for (int round = 0; round < 20; ++round) network.say(link, wire::Bodies{held});
+    while (link.open && link.back.bytes < (tuning::kMostSavedUp + tuning::kMostOverdrawn) * 105 / 100)
+      network.say(link, wire::Bodies{held});
     EXPECT_EQ(link.dropped, Drop::Why::kMisbehaved);
   }
 }
@@ -108,11 +81,11 @@ TEST(HostilePeer, AnInboundOneCannotMakeANodeSayThatItIsBehind) {
   network.dial(node, network.add(listening()));
   TestLink& liar = network.script(node, kInbound);
   network.run(kSettle);
-  network.say(liar, invented_ids(0, wire::kMaxShortIds));
+  network.say(liar, invented_ids(0, wire::kMaxIds));
   for (int second = 0; second < 10; ++second) {
     network.say(liar, wire::Bodies{{payment(1)}});
     network.run(1s);
-    ASSERT_TRUE(node.relay->status(network.now(node)).ready) << second;
+    ASSERT_TRUE(network.status(node).ready) << second;
   }
 }
 
@@ -120,7 +93,9 @@ TEST(HostilePeer, MessagesThatAnswerNothingDoNotMakeUsLookThroughItsOffers) {
   TestNetwork network;
   TestNode& node = network.add(listening());
   TestLink& link = network.script(node, kInbound);
-  network.say(link, invented_ids(0, wire::kMaxShortIds));
+  network.run(1s);
+  network.say(link, invented_ids(0, wire::kMaxIds));
+  ASSERT_GT(node.pool.lookups, 0);
   const std::size_t before = node.pool.lookups;
   for (int count = 0; count < 100; ++count) network.say(link, wire::Bodies{});
   EXPECT_EQ(node.pool.lookups, before);
@@ -130,7 +105,8 @@ TEST(HostilePeer, AnOfferThatRepeatsOneIdIsNotWorkedOnForEver) {
   TestNetwork network;
   TestNode& node = network.add(listening());
   TestLink& link = network.script(node, kInbound);
-  network.say(link, wire::Offer{.short_ids = std::vector(wire::kMaxShortIds, ShortId{7})});
+  network.run(1s);
+  network.say(link, wire::Offer{std::vector(wire::kMaxIds, ShortId{7})});
   network.run(30s);
   const std::size_t before = node.pool.lookups;
   network.run(1s);
@@ -139,46 +115,48 @@ TEST(HostilePeer, AnOfferThatRepeatsOneIdIsNotWorkedOnForEver) {
 
 TEST(HostilePeer, OneThatReadsRelayedStemsSlowlyDoesNotGetOurWalletsRefused) {
   TestNetwork network;
-  Settings settings = home();
-  settings.home_embargo = Delay::between(1min, 1min);  // or the stems would be overtaken by their fluff
+  Settings settings = listening();
+  settings.variant.embargo = Delay::between(1min, 1min);  // or the stems would be overtaken by their fluff
   TestNode& node = network.add(settings);
-  const auto peers = network.scripts(node, kOutbound, 2);
+  TestLink& slow = network.script(node, kOutbound);
+  TestLink& stemmer = network.script(node, kInbound);
   network.run(kSettle);
-  // Two peers, so the stems of the one go to the other.
-  peers[1]->out.bytes_per_second = 20'000;
+  slow.out.bytes_per_second = 20'000;
   node.disk_works = false;  // so no stem of our own is sent
   for (std::uint64_t round = 0; round < 10; ++round)
-    network.say(*peers[0], wire::Stem{payments(round * 200, 200)});
+    network.say(stemmer, wire::Stem{payments(round * 200, 200), 1});
   for (std::uint64_t nonce = 10'000; nonce < 10'040; ++nonce) {
     network.run(100ms);
     ASSERT_TRUE(network.submit(node, payment(nonce))) << nonce;
   }
+  EXPECT_FALSE(slow.out.all<wire::Stem>().empty());
 }
 
 TEST(HostilePeer, IsDroppedForWhatIsInvalidByAnyClockAndNothingOfItIsPassedOn) {
   const std::vector<RawTx> invalid{make({.signed_well = false}), make({.network = Network::kTest})};
   for (const RawTx& raw : invalid) {
-    for (const wire::Message& message : std::vector<wire::Message>{wire::Stem{{raw}}, wire::Bodies{{raw}}}) {
+    for (const wire::Message& message :
+         std::vector<wire::Message>{wire::Stem{{raw}}, wire::Stem{{raw}, 1}, wire::Bodies{{raw}}}) {
       TestNetwork network;
-      TestNode& node = network.add(stem_relay());
-      const auto peers = network.scripts(node, kInbound, 2);
+      TestNode& node = network.add(listening());
+      const std::array peers{&network.script(node, kInbound), &network.script(node, kOutbound)};
       network.say(*peers[0], message);
       network.run(kPromised);
       EXPECT_EQ(peers[0]->dropped, Drop::Why::kMisbehaved);
       EXPECT_TRUE(peers[1]->open);
-      EXPECT_FALSE(peers[1]->out.carried<wire::Stem>(raw));
+      EXPECT_FALSE(peers[1]->out.carried<wire::Stem>(raw) || peers[1]->out.fluffed(raw));
       EXPECT_EQ(node.pool.end(), 0);
     }
   }
 }
 
-TEST(HostilePeer, IsDroppedForASecondHelloForSilenceAndForEndlessSurveys) {
+TEST(HostilePeer, IsDroppedForASecondHelloForSilenceAndForAnAnswerToNoRequest) {
   TestNetwork network;
   TestNode& node = network.add(listening());
   const auto peers = network.scripts(node, kInbound, 4);
   network.say(*peers[0], wire::Hello{});
   peers[1]->keeps_alive = false;
-  for (int count = 0; count < 100; ++count) network.say(*peers[2], wire::GetSummary{});
+  network.say(*peers[2], answer_to({}));
   network.run(kSettings.dead_after - 1ms);
   EXPECT_TRUE(peers[1]->open);
   network.run(1s);
@@ -194,33 +172,33 @@ TEST(HostilePeer, IsDroppedForProvokingAnswersThatItDoesNotRead) {
   TestNode& node = network.add(listening(), held);
   TestLink& link = network.script(node, kInbound);
   link.out.frozen = true;
-  wire::GetFullIds question;
-  for (const RawTx& raw : held) question.short_ids.push_back(raw.id().short_id());
-  for (int count = 0; count < 20; ++count) network.say(link, question);
+  for (std::size_t asked = 0; asked <= 4 * tuning::kMostRequestWindow; asked += held.size())
+    network.say(link, request_for(held));
   EXPECT_TRUE(link.dropped);
 }
 
-TEST(HostilePeer, AFrozenOneHasABoundedAmountWaitingHoweverMuchItAsksOrIsSent) {
+TEST(HostilePeer, AFrozenOneHasABoundedAmountWaitingHoweverMuchItIsSent) {
   TestNetwork network;
-  Settings settings = stem_relay();
-  settings.relay_embargo = Delay::between(1h, 1h);
+  Settings settings = listening();
+  settings.variant.embargo = Delay::between(1h, 1h);
   const auto held = payments(0, 4000);
   TestNode& node = network.add(settings, held);
-  const auto peers = network.scripts(node, kInbound, 2);
-  TestLink& frozen = *peers[0];
+  TestLink& frozen = network.script(node, kOutbound);
+  TestLink& stemmer = network.script(node, kInbound);
   frozen.out.frozen = true;
-  wire::Request request;
-  for (const RawTx& raw : held) request.short_ids.push_back(raw.id().short_id());
+  network.say(frozen, wire::Subscribe{.push = wire::kAllSlices});
+  network.say(frozen, request_for(held));
   for (std::uint64_t round = 1; round <= 100; ++round) {
-    network.say(frozen, request);
-    network.say(*peers[1], wire::Stem{payments(round * 10'000, 200)});
-    network.run(10ms);
+    network.say(stemmer, wire::Stem{payments(round * 10'000, 200), 1});
+    network.inject(node, payments(round * 10'000 + 200, 200));
+    network.run(20ms);
   }
   frozen.out.frozen = false;
   network.run(1s);
-  // 8,192 positions and 1 MiB of stems, out of 120 MB asked for and 6 MB sent its way.
-  EXPECT_LT(frozen.out.bytes, 8192 * 302 + (1 << 20) + 20'000);
-  EXPECT_GT(frozen.out.bytes, 1 << 20);
+  // What it asked for, 1 MiB out of 6 MB of stems, and the ids of another 6 MB.
+  EXPECT_LT(frozen.out.bytes,
+            held.size() * 302 + tuning::kMostStemQueueBytes + 20'000 * sizeof(ShortId) + 20'000);
+  EXPECT_GT(frozen.out.bytes, tuning::kMostStemQueueBytes);
 }
 
 TEST(HostilePeer, CannotCancelARequestThatWasMadeOfAnotherPeer) {
@@ -236,9 +214,7 @@ TEST(HostilePeer, CannotCancelARequestThatWasMadeOfAnotherPeer) {
   ASSERT_TRUE(network.run_until([&] { return honest.out.carried<wire::Request>(wanted).has_value(); }, 5s));
 
   network.say(meddler, offer_of({wanted}));
-  network.say(meddler, wire::Offer{.short_ids = {wanted.id().short_id()}, .checksum = 1});
-  for (int count = 0; count < 100; ++count)
-    network.say(meddler, invented_ids(count << 12, wire::kMaxShortIds));
+  network.say(meddler, answer_to({}));
   EXPECT_TRUE(meddler.dropped);
   // The request stands, since nobody else is asked until it lapses; and then the next in line still is.
   network.say(next, offer_of({wanted}));
@@ -262,14 +238,14 @@ TEST_P(Echo, NeverEndsTheRelayingOfAnOwnPayment) {
   network.submit(sender, own);
   ASSERT_TRUE(network.run_until([&] { return echo.out.carried<wire::Stem>(own).has_value(); }, 1s));
   network.dial(sender, honest);
-  network.run(kSettings.origin_embargo.least - 100ms);  // its catch-up is over
+  network.run(kSettings.origin_embargo - 100ms);  // its catch-up is over
   network.say(echo, wire::Bodies{{own}});
   ASSERT_TRUE(sender.has(own));
   if (crashes) {
     network.restart(sender);
     network.dial(sender, honest);
   }
-  EXPECT_TRUE(network.run_until([&] { return honest.has(own); }, kPromised - kSettings.origin_embargo.least));
+  EXPECT_TRUE(network.run_until([&] { return honest.has(own); }, kPromised - kSettings.origin_embargo));
 }
 
 INSTANTIATE_TEST_SUITE_P(HomeOrPublicWithOrWithoutACrash, Echo,

@@ -1,9 +1,8 @@
 // Confirmed payments that a node missed: fetching them, and the gaps where that fails.
-#include "relay/catch_up/missed_payments.hpp"
-
 #include <gmock/gmock.h>
 
 #include "tests/relay/chained.hpp"
+#include "tests/relay/scripted_peer.hpp"
 
 namespace larkspur::testing {
 namespace {
@@ -24,22 +23,10 @@ std::vector<TestNode*> holders(TestNetwork& network, std::size_t count, const st
   return made;
 }
 
-std::size_t bodies_in(const Pipe& pipe) {
-  std::size_t count = 0;
-  for (const auto& answer : pipe.all<wire::Confirmed>()) count += answer.transactions.size();
-  for (const auto& bodies : pipe.all<wire::Bodies>()) count += bodies.transactions.size();
-  return count;
-}
-
 std::vector<TxId> gaps_of(const TestNode& node) {
   std::vector<TxId> ids;
   for (const action::ReportGap& gap : node.gaps) ids.push_back(gap.id);
   return ids;
-}
-
-// The far end of this link gets each request, but its answers are lost.
-void withhold(Pipe& pipe) {
-  pipe.tamper = [](wire::Message& message) { return !std::holds_alternative<wire::Confirmed>(message); };
 }
 
 TEST(MissedPayments, ANodeThatWasAwayGetsEachOnceAndAsConfirmed) {
@@ -84,7 +71,8 @@ TEST(MissedPayments, ComeAfterTheOpenOnes) {
   confirm(network, {&shop}, paid);
   TestLink& link = network.dial(shop, peer);
   link.back.bytes_per_second = 150'000;
-  ASSERT_TRUE(network.run_until([&] { return !link.out.all<wire::GetConfirmed>().empty(); }, kReturn));
+  ASSERT_TRUE(
+      network.run_until([&] { return link.out.carried<wire::Request>(paid[0]).has_value(); }, kReturn));
   EXPECT_TRUE(shop.has(open));
   EXPECT_TRUE(network.run_until([&] { return shop.has(paid); }, 2s));
 }
@@ -114,8 +102,7 @@ TEST(MissedPayments, NothingIsAskedWhenABlockMerelyOvertakesAPayment) {
   network.inject(peer, {payment(1)});
   network.run(kReturn);
   EXPECT_EQ(fate(shop, payment(1)), Fate::kConfirmed);
-  EXPECT_THAT(link.out.all<wire::GetConfirmed>(), IsEmpty());
-  EXPECT_THAT(link.out.all<wire::MoreConfirmed>(), IsEmpty());
+  EXPECT_THAT(link.out.all<wire::Request>(), IsEmpty());
 }
 
 TEST(MissedPayments, AreNotFedOnToPeersNorCountedAsOverload) {
@@ -151,41 +138,37 @@ TEST(MissedPayments, ReachAHomeNodeWhosePeerWasCutOffToo) {
 }
 
 TEST(MissedPayments, OfTwoWithOneShortIdTheRightOneComes) {
-  std::map<ShortId, std::uint64_t> seen;
-  std::vector<RawTx> twins;
-  for (std::uint64_t nonce = 0; twins.empty(); ++nonce) {
-    const auto [earlier, fresh] = seen.emplace(payment(nonce).id().short_id(), nonce);
-    if (!fresh) twins = {payment(earlier->second), payment(nonce)};
-  }
+  const std::vector<RawTx>& twins = testing::twins();
   TestNetwork network;
   TestNode& shop = network.add(home(), {twins[0]});
   confirm(network, {&shop}, twins);
   TestLink& link = network.dial(shop, *holders(network, 1, twins)[0]);
   EXPECT_TRUE(network.run_until([&] { return shop.has(twins[1]); }, kReturn));
-  EXPECT_EQ(bodies_in(link.back), 1U);
+  network.run(kReturn);
+  EXPECT_EQ(link.out.all<wire::Request>().size(), 1U);
 }
 
 TEST(MissedPayments, AStemIsAskedForAndDeniedLikeAnyOtherAndAnOpenOwnPaymentIsDeniedToo) {
   TestNetwork network;
-  Settings patient = stem_relay();
-  patient.relay_embargo = patient.origin_embargo = Delay::between(60s, 60s);
+  Settings patient = listening();
+  patient.variant.embargo = Delay::between(60s, 60s);
   TestNode& node = network.add(patient);
   const auto peers = network.scripts(node, Direction::kOutbound, 2);
   const auto spies = network.scripts(node, Direction::kInbound, 2);
   const auto paid = payments(0, 3);
-  network.say(*spies[0], wire::Stem{{paid[0]}});
+  network.say(*spies[0], wire::Stem{{paid[0]}, 1});
   network.submit(node, paid[1]);
   network.run(100ms);
-  std::vector<std::uint64_t> prefixes;
-  for (const RawTx& raw : paid) prefixes.push_back(raw.id().fingerprint().low);
-  network.say(*spies[1], wire::GetConfirmed{prefixes});
+  for (TestLink* peer : peers) answer_from(network, *peer);
+  network.say(*spies[1], request_for(paid));
   network.run(100ms);
-  EXPECT_EQ(spies[1]->out.all<wire::Confirmed>().size(), 1U);
+  EXPECT_EQ(spies[1]->out.all<wire::Bodies>().size(), 1U);
   EXPECT_EQ(bodies_in(spies[1]->out), 0U);
   confirm(network, {&node}, paid);
   network.run(10s);
-  prefixes.erase(prefixes.begin() + 1);  // the block has put the own payment in the log
-  EXPECT_EQ(peers[0]->out.all<wire::GetConfirmed>().at(0).prefixes, prefixes);
+  // The block has put the own payment in the log.
+  for (const RawTx& raw : paid)
+    EXPECT_EQ(peers[0]->out.carried<wire::Request>(raw).has_value(), raw.id() != paid[1].id());
 }
 
 TEST(MissedPayments, ThoseOfHistoryOrOfADroppedBlockAreNeitherAskedForNorGaps) {
@@ -197,7 +180,7 @@ TEST(MissedPayments, ThoseOfHistoryOrOfADroppedBlockAreNeitherAskedForNorGaps) {
   confirm(network, {&shop}, {payment(3)});
   network.drop_blocks(shop, 1);
   network.run(kReturn);
-  EXPECT_EQ(link.out.all<wire::GetConfirmed>().at(0).prefixes.size(), 1U);
+  EXPECT_EQ(link.out.all<wire::Request>().at(0).ids.size(), 1U);
   EXPECT_EQ(gaps_of(shop), std::vector{payment(2).id()});
 }
 
@@ -207,14 +190,14 @@ TEST(Gaps, OneIsReportedOnceForEachPaymentThatNoPeerHoldsAndThenPeersAreLeftAlon
   TestLink& link = network.dial(shop, *holders(network, 1, {payment(1)})[0]);
   confirm(network, {&shop}, {});
   confirm(network, {&shop}, {payment(1), payment(2)});
-  EXPECT_EQ(shop.relay->status(network.now(shop)).missed, 2U);
+  EXPECT_EQ(network.status(shop).missed, 2U);
   network.run(15s);
   ASSERT_EQ(gaps_of(shop), std::vector{payment(2).id()});
   EXPECT_EQ(shop.gaps[0].height, 2U);
-  EXPECT_EQ(shop.relay->status(network.now(shop)).missed, 0U);
+  EXPECT_EQ(network.status(shop).missed, 0U);
   network.run(2min);
   EXPECT_EQ(shop.gaps.size(), 1U);
-  EXPECT_EQ(link.out.all<wire::GetConfirmed>().size(), 2U);
+  EXPECT_EQ(link.out.all<wire::Request>().size(), 2U);
 }
 
 TEST(Gaps, NoneIsReportedForAPaymentThatAPeerGetsWithinTenSecondsAndDoesNotMention) {
@@ -304,10 +287,10 @@ TEST(Gaps, APeerThatGotThePaymentInABacklogIsAskedAgain) {
   TestLink& link = network.dial(shop, peer);
   confirm(network, {&shop}, {payment(1)});
   network.run(kReturn);
-  const std::size_t asked = link.out.all<wire::GetConfirmed>().size();
+  const std::size_t asked = link.out.all<wire::Request>().size();
   network.say(link, wire::ResyncHint{});
   network.run(1s);
-  EXPECT_EQ(link.out.all<wire::GetConfirmed>().size(), asked + 1);
+  EXPECT_EQ(link.out.all<wire::Request>().size(), asked + 1);
 }
 
 TEST(Gaps, AreExactlyWhatTheHonestPeerLacksWhateverOthersSayAndWhateverTheChainDoes) {
@@ -335,8 +318,9 @@ TEST(Gaps, AreExactlyWhatTheHonestPeerLacksWhateverOthersSayAndWhateverTheChainD
         if (random.below(4) == 0) network.hang_up(*hostile[which]);
         if (!hostile[which]->open) hostile[which] = &network.script(node, direction);
         network.run(Duration(1ms) * static_cast<int>(random.below(300)));
-        network.say(*hostile[which], random.below(3) == 0 ? wire::Message{wire::MoreConfirmed{}}
-                                                          : wire::Confirmed{.last = random.below(2) == 0});
+        if (random.below(2) == 0) answer_from(network, *hostile[which]);
+        network.say(*hostile[which],
+                    random.below(3) == 0 ? wire::Message{wire::ResyncHint{}} : offer_of(paid));
       }
       if (random.below(5) == 0) network.drop_blocks(node, 1);
     }
@@ -359,7 +343,7 @@ TEST(Gaps, SevenWithholdersOrLiarsOfEightCauseNoFalseOneAndHoldUpNoTrueOne) {
     TestNode& shop = network.add(home());
     for (int hostile = 0; hostile < 7; ++hostile) {
       TestLink& link = network.dial(shop, network.add(listening()));
-      if (!lying) withhold(link.back);
+      if (!lying) link.back.tamper = lose<wire::Bodies>;
     }
     network.dial(shop, *holders(network, 1, paid)[0]);
     confirm(network, {&shop}, paid);
@@ -383,7 +367,7 @@ TEST(Gaps, StrangersThatComeAndGoHideNoInboundHolderAndHoldUpNoGap) {
     TestLink*& leaving = strangers[turn % 60];
     network.hang_up(*leaving);
     leaving = &network.script(node, Direction::kInbound);
-    network.say(*strangers[60 + turn % 59], wire::MoreConfirmed{});
+    network.say(*strangers[60 + turn % 59], wire::ResyncHint{});
     network.run(kReturn / 300);
   }
   EXPECT_TRUE(node.has(payment(1)));
@@ -396,12 +380,9 @@ TEST(Gaps, APeerThatAnswersEachRequestAtTheLastMomentHoldsThemUpOnlyOnce) {
   network.dial(shop, network.add(listening()));
   TestLink& slow = network.script(shop, Direction::kOutbound);
   confirm(network, {&shop}, payments(0, 5000));
-  for (std::size_t answered = 0; network.time() < Time(kReturn); network.run(5s)) {
-    network.say(slow, wire::MoreConfirmed{});
-    if (answered == slow.out.all<wire::GetConfirmed>().size()) continue;
-    network.say(slow, wire::Confirmed{.last = true});
-    ++answered;
-  }
+  answer_from(network, slow);
+  slow.out.latency = 5s;
+  network.run(kReturn);
   EXPECT_EQ(shop.gaps.size(), 5000U);
 }
 
@@ -413,59 +394,41 @@ TEST(Gaps, BeyondTheLimitOnMemoryTheOldestAreReportedAtOnce) {
   shop.relay->settle(network.now(shop), large);
   shop.take_actions();
   EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
-  EXPECT_EQ(shop.relay->status(network.now(shop)).missed, tuning::kMostMissedIds);
+  EXPECT_EQ(network.status(shop).missed, tuning::kMostMissedIds);
 }
 
-TEST(ConfirmedMessages, AnAnswerBringsNothingThatNoBlockConfirmed) {
+TEST(MissedPayments, AnAnswerBringsNothingTwiceAndAForgedOneEndsTheLink) {
+  const RawTx forged = make({.signed_well = false});
   TestNetwork network;
   TestNode& shop = network.add(home());
   TestLink& link = network.script(shop, Direction::kOutbound);
+  answer_from(network, link, {payment(1), payment(1), forged});
   confirm(network, {&shop}, {payment(1)});
   network.run(6s);
-  network.say(link, wire::Confirmed{true, {payment(2), payment(1), payment(1)}});
+  EXPECT_TRUE(link.open);
+  confirm(network, {&shop}, {forged});
+  network.run(6s);
+  EXPECT_EQ(link.dropped, Drop::Why::kMisbehaved);
   EXPECT_TRUE(shop.has(payment(1)));
   EXPECT_EQ(shop.pool.end(), 1U);
 }
 
-TEST(ConfirmedMessages, APeerIsDroppedForAnAnswerThatIsUnaskedTooLongOrForged) {
-  const RawTx forged = make({.signed_well = false});
-  for (const auto& [wait, bodies] :
-       {std::pair{0s, std::vector<RawTx>{}}, {6s, payments(1, 17)}, {6s, {forged}}}) {
-    TestNetwork network;
-    TestNode& shop = network.add(home());
-    TestLink& link = network.script(shop, Direction::kOutbound);
-    confirm(network, {&shop}, {forged});
-    network.run(wait);
-    network.say(link, wire::Confirmed{false, bodies});
-    EXPECT_EQ(link.dropped, Drop::Why::kMisbehaved);
-    EXPECT_EQ(shop.pool.end(), 0U);
-  }
-}
-
-TEST(ConfirmedMessages, APeerIsDroppedForTwoRequestsAtOnceOrForAskingTheSameOverAndOver) {
+TEST(MissedPayments, TheNewestAreAskedForFirst) {
   TestNetwork network;
-  TestNode& node = *holders(network, 1, {payment(1)})[0];
-  const wire::GetConfirmed request{std::vector(wire::kMaxConfirmedIds, payment(1).id().fingerprint().low)};
-  const auto peers = network.scripts(node, Direction::kInbound, 2);
-  network.say(*peers[0], request);
-  network.say(*peers[0], request);
-  EXPECT_EQ(peers[0]->dropped, Drop::Why::kMisbehaved);
-  for (int turn = 0; turn < 10; ++turn) {
-    network.say(*peers[1], request);
-    network.run(100ms);
-  }
-  EXPECT_EQ(peers[1]->dropped, Drop::Why::kMisbehaved);
-  EXPECT_EQ(bodies_in(peers[1]->out), 2 * wire::kMaxConfirmedIds);
+  const auto paid = payments(0, 4000);
+  TestNode& shop = network.add(home());
+  for (std::uint64_t first = 0; first < paid.size(); first += 500)
+    confirm(network, {&shop}, payments(first, 500));
+  network.dial(shop, *holders(network, 1, paid)[0]).back.bytes_per_second = 150'000;
+  ASSERT_TRUE(network.run_until([&] { return shop.has(payments(3500, 500)); }, kPromised));
+  EXPECT_LT(shop.pool.end(), 1500U);
 }
 
 // Runs the network, while these scripted peers deny having whatever they are asked for.
 void deny(TestNetwork& network, const std::vector<TestLink*>& links, Duration duration) {
-  for (const Time end = network.time() + duration; network.time() < end; network.run(50ms)) {
-    for (TestLink* link : links) {
-      if (!link->out.all<wire::GetConfirmed>().empty()) network.say(*link, wire::Confirmed{.last = true});
-      link->out.log.clear();
-    }
-  }
+  for (TestLink* link : links) answer_from(network, *link);
+  network.run(duration);
+  for (TestLink* link : links) link->hears = nullptr;
 }
 
 TEST(Gaps, AHundredQuickDenialsDelayAPaymentNoMoreThanSilenceWould) {
@@ -483,11 +446,10 @@ TEST(Gaps, APeerThatBringsNothingIsAskedOnlyAFewTimesASecond) {
   TestNetwork network;
   TestNode& shop = network.add(home());
   TestLink& link = network.script(shop, Direction::kOutbound);
-  confirm(network, {&shop}, payments(0, 1000));
-  ASSERT_TRUE(network.run_until([&] { return !link.out.all<wire::GetConfirmed>().empty(); }, kPromised));
-  network.say(link, wire::Confirmed{.last = true});
-  network.run(100ms);
-  EXPECT_EQ(link.out.all<wire::GetConfirmed>().size(), 1U);
+  confirm(network, {&shop}, payments(0, 20'000));
+  deny(network, {&link}, tuning::kUsualSpread + 1s);
+  EXPECT_GT(ids_in<wire::Request>(link.out), 0U);
+  EXPECT_LE(ids_in<wire::Request>(link.out), (1s / tuning::kReviewInterval + 1) * tuning::kMissedIdsAtOnce);
 }
 
 TEST(Gaps, APeerThatOnceStalledIsWaitedForAgainWhenItHasAnswered) {
@@ -496,6 +458,8 @@ TEST(Gaps, APeerThatOnceStalledIsWaitedForAgainWhenItHasAnswered) {
   TestLink& link = network.script(shop, Direction::kOutbound);
   confirm(network, {&shop}, {payment(1)});
   network.run(kReturn);
+  network.say(link, wire::Tally{});
+  for (const wire::Request& request : link.out.all<wire::Request>()) network.say(link, answer_to(request));
   deny(network, {&link}, 5s);
   confirm(network, {&shop}, {payment(2)});
   deny(network, {&link}, 8s);
@@ -507,8 +471,6 @@ TEST(Gaps, ANodeThatLostAllItsPeersInTheLastRoundAsksItsNewOnesBeforeItReportsAn
   TestNetwork network;
   TestNode& shop = network.add(home());
   TestLink& link = network.script(shop, Direction::kOutbound);
-  network.run(1s);
-  network.say(link, wire::Summary{});
   confirm(network, {&shop}, {payment(1)});
   deny(network, {&link}, 8s);
   network.run(12s);

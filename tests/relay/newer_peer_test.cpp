@@ -20,7 +20,7 @@ TEST(NewerPeer, ALinkHasTheFeaturesThatBothEndsState) {
   }
 }
 
-TEST(NewerPeer, UnknownMessagesAreSkippedAndKeepTheLinkAliveWithinTheWasteBudget) {
+TEST(NewerPeer, UnknownMessagesAreSkippedAndKeepTheLinkAliveWithinItsBudget) {
   TestNetwork network;
   TestNode& node = network.add(listening());
   TestLink& link = network.script(node, kOutbound);
@@ -30,7 +30,8 @@ TEST(NewerPeer, UnknownMessagesAreSkippedAndKeepTheLinkAliveWithinTheWasteBudget
     network.run(1s);
   }
   EXPECT_TRUE(link.open);
-  for (int count = 0; count < 6; ++count) network.say(link, wire::Unknown{.fields = Bytes(60'000)});
+  for (std::int64_t sent = 0; sent <= tuning::kMostSavedUp + tuning::kMostOverdrawn; sent += 60'000)
+    network.say(link, wire::Unknown{.fields = Bytes(60'000)});
   EXPECT_EQ(link.dropped, Drop::Why::kMisbehaved);
 }
 

@@ -13,9 +13,9 @@ std::ptrdiff_t dropped(std::size_t silent, Duration after) {
   return std::ranges::count_if(peers, [](const TestLink* peer) { return peer->dropped.has_value(); });
 }
 
-TEST(Outage, MostPeersThatFallSilentTogetherAreReplacedAfterThreeSeconds) {
+TEST(Outage, MostPeersThatFallSilentTogetherAreReplacedInAboutThreeSeconds) {
   for (const std::size_t silent : {5, 7}) {
-    EXPECT_EQ(dropped(silent, 3s), 0);
+    EXPECT_EQ(dropped(silent, tuning::kKeepAlive + tuning::kLateKeepAlive - 1ms), 0);
     EXPECT_EQ(dropped(silent, 3300ms), silent);
   }
 }

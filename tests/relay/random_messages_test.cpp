@@ -1,7 +1,7 @@
 // Whatever some peers say, a relay stays within the wire's limits and goes on serving an honest one.
 #include <random>
 
-#include "tests/relay/test_network.hpp"
+#include "tests/relay/scripted_peer.hpp"
 
 namespace larkspur::testing {
 namespace {
@@ -13,54 +13,68 @@ class Babbler {
 
   std::size_t below(std::size_t bound) { return dice_() % bound; }
 
-  wire::Message message() {
+  // `salt` is the relay's, on the link that this is for.
+  wire::Message message(std::uint64_t salt) {
     using namespace wire;
     const auto short_ids = [&] {
-      return list(kMaxShortIds, [&] { return below(4) == 0 ? ShortId{word()} : known().id().short_id(); });
+      return list(kMaxIds, [&] { return below(4) == 0 ? ShortId{word()} : known().id().short_id(); });
     };
-    const auto ids = [&] { return list(kMaxFullIds, [&] { return known().id(); }); };
+    const auto long_ids = [&] {
+      return list(kMaxIds,
+                  [&] { return long_id(known().id().fingerprint(), below(4) == 0 ? word() : salt); });
+    };
     const auto bodies = [&] {
       return list(200, [&] { return below(5000) == 0 ? make({.signed_well = false}) : known(); });
     };
-    const auto words = [&] { return list(100, [&] { return word(); }); };
-    switch (below(18)) {
+    // An answer that nobody asked for ends the link, so those are rare.
+    switch (below(12)) {
       case 0:
-        return Stem{bodies()};
+        return Stem{bodies(), static_cast<std::uint8_t>(below(3))};
       case 1:
-        return Subscribe{word(), word(), below(2) == 0};
+        return Subscribe{word(), std::uint64_t{word()} << 32};
       case 2:
       case 3:
-        return Offer{static_cast<Offer::Kind>(below(4)), short_ids(), word(), ids()};
+        return Offer{short_ids()};
       case 4:
-        return Request{below(2) == 0, short_ids(), ids()};
+        return Request{below(2) == 0, short_ids()};
       case 5:
-        return Bodies{bodies()};
+        return Bodies{bodies(), static_cast<Bodies::Ends>(below(10) == 0 ? below(3) : 0)};
       case 6:
-        return below(2) == 0 ? Message(NotFound{short_ids(), ids()}) : GetFullIds{short_ids()};
+        return GetTally{below(2) == 0};
       case 7:
-        return Tally{number(), word(), list(kMaxTallyBuckets, [&] { return std::uint64_t{word()}; })};
+        return below(5) == 0 ? Message(tally()) : KeepAlive{};
       case 8:
-        return Itemize{number(), list(kMaxTallyBuckets, [&] { return static_cast<std::uint16_t>(word()); })};
+        return Itemize{
+            list(below(5) == 0 ? kMaxBuckets : 0, [&] { return static_cast<std::uint16_t>(below(2)); })};
       case 9:
-        return Summary{list(kMaxMinutes, [&] { return Summary::Row{minute(), word(), word()}; })};
+        return Inventory{below(10) == 0 ? static_cast<Inventory::Kind>(below(2)) : Inventory::Kind::kUnasked,
+                         long_ids()};
       case 10:
-        return Digests{list(kMaxMinutes, [&] { return Digests::Row{minute(), words()}; })};
-      case 11:
-        return NextPage{};
-      case 12:
-        return GetSummary{};
-      case 13:
-        return Full{below(2) == 0};
-      case 14:
-        return GetConfirmed{list(kMaxConfirmedIds, [&] { return known().id().fingerprint().low; })};
-      case 15:  // An answer that nobody asked for ends the link, so it is rare.
-        return below(20) == 0 ? Message(Confirmed{below(2) == 0, bodies()}) : MoreConfirmed{};
+        return Status{below(2) == 0, static_cast<std::uint8_t>(word())};
       default:
         return ResyncHint{};
     }
   }
 
+  // Nonsense, but of the kind that the question calls for.
+  std::optional<wire::Message> reply(const wire::Message& question, std::uint64_t salt) {
+    if (std::holds_alternative<wire::GetTally>(question)) return tally();
+    if (const auto* request = std::get_if<wire::Request>(&question))
+      return answer_to(*request, list(200, [&] { return known(); }));
+    if (!std::holds_alternative<wire::Itemize>(question)) return std::nullopt;
+    return wire::Inventory{static_cast<wire::Inventory::Kind>(below(2)),
+                           list(wire::kMaxIds, [&] { return long_id(known().id().fingerprint(), salt); })};
+  }
+
  private:
+  wire::Tally tally() {
+    wire::Tally made;
+    for (Minute expiry = minute(); made.rows.size() < wire::kMaxMinutes && below(3) > 0; expiry += 10) {
+      made.rows.push_back({expiry, static_cast<std::uint16_t>(below(32))});
+      made.buckets.resize(made.buckets.size() + made.rows.back().buckets, word());
+    }
+    return made;
+  }
   template <typename Make>
   std::vector<std::invoke_result_t<Make>> list(std::size_t most, Make make_one) {
     std::vector<std::invoke_result_t<Make>> items;
@@ -71,7 +85,6 @@ class Babbler {
   std::uint32_t word() {
     return std::array{0U, 1U, UINT32_MAX, static_cast<std::uint32_t>(dice_())}.at(below(4));
   }
-  std::uint8_t number() { return static_cast<std::uint8_t>(below(16)); }
   Minute minute() { return below(8) == 0 ? word() : static_cast<Minute>(kToday + below(4) * 10); }
   RawTx known() { return stock_[below(stock_.size())]; }
 
@@ -87,8 +100,7 @@ class RandomMessages : public ::testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(RandomMessages, NeverCrashARelayOrCostAnHonestPeerItsLinkOrATransaction) {
   const std::uint64_t seed = GetParam();
-  const std::array designs{Settings(), pinned({}), lab::make_lab_settings({{"fluff", "offers"}}).value(),
-                           design("quick-textbook")};
+  const std::array designs{Settings(), design("quick-textbook")};
   const Settings& settings = designs.at(seed / 2 % designs.size());
   const bool listens = seed % 2 == 0;
   TestNetwork network(seed);
@@ -108,12 +120,17 @@ TEST_P(RandomMessages, NeverCrashARelayOrCostAnHonestPeerItsLinkOrATransaction) 
       peer = &network.script(node, inbound ? Direction::kInbound : Direction::kOutbound, 0,
                              babbler.below(2) == 0);
     }
-    network.say(*peer, babbler.message());
+    const auto hellos = peer->out.all<wire::Hello>();
+    const std::uint64_t salt = hellos.empty() ? 0 : hellos[0].salt;
+    peer->hears = [&, from = peer, salt](const wire::Message& question) {
+      if (const auto reply = babbler.reply(question, salt)) network.say(*from, *reply);
+    };
+    network.say(*peer, babbler.message(salt));
     network.run(Duration(1ms) * static_cast<int>(babbler.below(15)));
     if (step % 50 != 0) continue;
     // They may be most of the outbound peers, and then their word that they are full would refuse the wallet.
     for (TestLink* each : hostile) {
-      if (each->open) network.say(*each, wire::Full{false});
+      if (each->open) network.say(*each, wire::Status{});
     }
     sent.push_back(payment(1'000'000 + sent.size()));
     ASSERT_TRUE(network.submit(step % 100 == 0 ? node : honest, sent.back()));

@@ -1,15 +1,10 @@
 #include "tests/relay/chained.hpp"
+#include "tests/relay/scripted_peer.hpp"
 
 namespace larkspur::testing {
 namespace {
 
 using enum Direction;
-
-std::size_t bodies_sent(const Pipe& pipe) {
-  std::size_t count = 0;
-  for (const wire::Bodies& bodies : pipe.all<wire::Bodies>()) count += bodies.transactions.size();
-  return count;
-}
 
 // A public node, and a node of either kind that dials it.
 class RecentRejects : public ::testing::TestWithParam<bool> {
@@ -35,15 +30,20 @@ TEST_P(RecentRejects, BothSpendsOfANonceTravelAndAThirdDoesNot) {
 }
 
 // Strangers can replay a stem through an honest peer whose ledger or pool differs from ours.
-TEST_P(RecentRejects, StemsThatWeDeclineNeverCostAPeerItsLinkOrOurRequests) {
-  settle_both(funding(1, kRich));
-  TestLink& relay = network.script(node, kOutbound);
-  const wire::Stem unfunded{spends(2, 0, 100)};
-  for (int round = 0; round < 400; ++round, network.run(10ms)) network.say(relay, unfunded);
-  network.say(relay, offer_of({spend(1, 0)}));
-  network.run(5s);
-  EXPECT_TRUE(relay.out.carried<wire::Request>(spend(1, 0)));
-  EXPECT_TRUE(relay.open);
+TEST(DeclinedStems, NeverCostAPeerItsLinkOrOurRequests) {
+  for (const Direction direction : {kInbound, kOutbound}) {
+    TestNetwork network;
+    TestNode& node = network.add(chained());
+    network.settle(node, funding(1, kRich));
+    network.scripts(node, kOutbound, 2);
+    TestLink& relay = network.script(node, direction);
+    const wire::Stem unfunded{spends(2, 0, 100)};
+    for (int round = 0; round < 400; ++round, network.run(10ms)) network.say(relay, unfunded);
+    network.say(relay, offer_of({spend(1, 0)}));
+    network.run(5s);
+    EXPECT_TRUE(relay.out.carried<wire::Request>(spend(1, 0)));
+    EXPECT_TRUE(relay.open);
+  }
 }
 
 TEST_P(RecentRejects, NodesThatKeptDifferentSpendsExchangeThemOnceAndThenFallQuiet) {
@@ -55,17 +55,15 @@ TEST_P(RecentRejects, NodesThatKeptDifferentSpendsExchangeThemOnceAndThenFallQui
   network.run(kSettle);
   const TestLink& second = network.dial(node, other);
   network.run(kSettle);
-  const std::size_t summary_requests =
-      second.out.all<wire::GetSummary>().size() + second.back.all<wire::GetSummary>().size();
+  const auto catch_ups = whole_tallies_asked(second.out) + whole_tallies_asked(second.back);
   for (int block = 0; block < 10; ++block) {
     for (TestNode* each : {&node, &other}) network.settle(*each, funding(1, kRich));
     network.run(5s);
   }
-  EXPECT_EQ(second.out.all<wire::GetSummary>().size() + second.back.all<wire::GetSummary>().size(),
-            summary_requests);
-  EXPECT_EQ(bodies_sent(second.out), 200);
-  EXPECT_EQ(bodies_sent(second.back), 200);
-  EXPECT_TRUE(node.relay->status(network.now(node)).ready);
+  EXPECT_EQ(whole_tallies_asked(second.out) + whole_tallies_asked(second.back), catch_ups);
+  EXPECT_EQ(bodies_in(second.out), 200);
+  EXPECT_EQ(bodies_in(second.back), 200);
+  EXPECT_TRUE(network.status(node).ready);
   EXPECT_TRUE(network.nobody_was_dropped());
 }
 
@@ -76,7 +74,7 @@ TEST_P(RecentRejects, WhatCameBeforeTheBlockThatFundsItIsFetchedAsSoonAsThatBloc
   EXPECT_EQ(node.pool.count(), 0);
   network.settle(node, funding(1, kRich));
   EXPECT_TRUE(network.run_until([&] { return node.has(spends(1, 0, 1500)); }, 500ms));
-  EXPECT_EQ(bodies_sent(link.back), 3000);
+  EXPECT_EQ(bodies_in(link.back), 3000);
   EXPECT_TRUE(network.nobody_was_dropped());
 }
 
@@ -114,7 +112,7 @@ TEST_P(RecentRejects, AChainThatLagsForMinutesCostsNoPaymentAndNoPeer) {
     network.inject(peer, spends(payer, 0, 1500));
     network.run(1s);
   }
-  EXPECT_LE(bodies_sent(link.back), all.size()) << "it fetched nothing twice";
+  EXPECT_LE(bodies_in(link.back), all.size()) << "it fetched nothing twice";
   network.settle(node, block);
   network.run(kPromised);
   EXPECT_TRUE(node.has(all));
@@ -125,6 +123,7 @@ TEST_P(RecentRejects, APeerCannotLoseUsAPaymentByBringingItEarlyAndThenWithholdi
   for (const std::uint64_t leaves : {0, 1}) {
     TestLink& hostile = network.script(node, kOutbound);
     const RawTx raw = spend(leaves, 0);
+    network.run(1s);
     network.say(hostile, offer_of({raw}));
     ASSERT_TRUE(network.run_until([&] { return hostile.out.carried<wire::Request>(raw).has_value(); }, 5s));
     network.say(hostile, wire::Bodies{{raw}});
@@ -149,11 +148,11 @@ TEST(DeclinedFromAStranger, IsAskedOfAnOutboundPeerThatOfferedItTooAndCostsNoCat
     network.inject(peer, {spend(1, 0)});
     network.run(kSettle);
     if (leaves) network.hang_up(stranger);
-    const std::size_t summary_requests = link.out.all<wire::GetSummary>().size();
+    const auto catch_ups = whole_tallies_asked(link.out);
     network.settle(node, funding(1, kRich));
     network.run(kPromised);
     EXPECT_TRUE(node.has(spend(1, 0)));
-    EXPECT_EQ(link.out.all<wire::GetSummary>().size(), summary_requests);
+    EXPECT_EQ(whole_tallies_asked(link.out), catch_ups);
   }
 }
 
@@ -200,9 +199,10 @@ TEST(Spam, APeerThatSendsItUnaskedIsHungUpOnWithoutBlameAndCostsFewSignatureChec
   std::uint64_t sent = 0;
   while (spammer.open && sent < 100'000) network.say(spammer, wire::Bodies{{spend(1, ++sent)}});
   EXPECT_EQ(spammer.dropped, Drop::Why::kUnwanted);
-  EXPECT_NEAR(static_cast<double>(sent), (8 << 20) / 300.0, 2);
+  EXPECT_NEAR(static_cast<double>(sent),
+              (tuning::kMostSavedUp + tuning::kMostOverdrawn) / (300.0 + wire::kFrameOverhead + 2), 2);
   EXPECT_LT(node.signatures.checks, sent / 12);
-  EXPECT_EQ(node.relay->status(network.now(node)).declined, 0);
+  EXPECT_EQ(network.status(node).declined, 0);
 }
 
 TEST(Spam, OneOutboundPeerOfThreeThatBringsItLosesItsSlicesAndIsAskedForLittleOfIt) {
@@ -220,8 +220,8 @@ TEST(Spam, OneOutboundPeerOfThreeThatBringsItLosesItsSlicesAndIsAskedForLittleOf
     std::ranges::copy(spends(payer, 0, 1500), std::back_inserter(all));
     network.inject(ahead, spends(payer, 0, 1500));
   }
-  EXPECT_LT(bodies_sent(link.back), all.size() * 2 / 3) << "it stopped asking";
-  EXPECT_EQ(link.out.all<wire::Subscribe>().back().push, 0);
+  EXPECT_LT(bodies_in(link.back), all.size() * 2 / 3) << "it stopped asking";
+  EXPECT_EQ(subscription_on(link).push, 0);
   network.settle(node, block);
   network.run(kPromised);
   EXPECT_TRUE(node.has(all));
@@ -246,36 +246,35 @@ TEST(Spam, ThatMostOutboundPeersPassOnSlowsNoneOfThemAndDelaysNoHonestPayment) {
   EXPECT_TRUE(network.nobody_was_dropped());
 }
 
-TEST(Forgotten, IsSoughtAfterABlockThatNamesItsPayerAndNotAfterEveryBlock) {
+TEST(DeclinedFromAStranger, DealsWithItsOwnOffersAloneAndIsForgottenWithItsLink) {
   TestNetwork network;
   TestNode& node = network.add(chained());
-  TestLink& link = network.dial(node, network.add(chained()));
-  network.settle(node, funding(3, kRich));
-  network.run(kSettle);
-  // It is noted under the stranger, and so is forgotten when the stranger leaves.
-  TestLink& stranger = network.script(node, kInbound);
-  TestLink& other = network.script(node, kInbound);
-  network.say(stranger, wire::Bodies{{spend(1, 0)}});
-  network.say(other, offer_of({spend(1, 0)}));
-  network.hang_up(stranger);
-  const std::size_t summary_requests = link.out.all<wire::GetSummary>().size();
-  network.settle(node, funding(2, kRich));
-  network.run(5s);
-  EXPECT_EQ(link.out.all<wire::GetSummary>().size(), summary_requests);
-  network.settle(node, funding(1, kRich));
-  network.run(5s);
-  EXPECT_GT(link.out.all<wire::GetSummary>().size(), summary_requests);
+  const auto strangers = network.scripts(node, kInbound, 2);
+  network.run(1s);
+  network.say(*strangers[0], wire::Bodies{{spend(1, 0)}});
+  for (TestLink* link : strangers) network.say(*link, offer_of({spend(1, 0)}));
+  network.run(1s);
+  EXPECT_FALSE(strangers[0]->out.carried<wire::Request>(spend(1, 0)));
+  EXPECT_TRUE(strangers[1]->out.carried<wire::Request>(spend(1, 0)));
+  EXPECT_EQ(network.status(node).declined, 1);
+  network.hang_up(*strangers[0]);
+  EXPECT_EQ(network.status(node).declined, 0);
 }
 
-TEST(Spam, ThatAStrangerShowedUsFirstCostsAnHonestPeerNothingToOffer) {
+TEST(Spam, ThatOneOutboundPeerBroughtIsFetchedFromNoOtherPeer) {
   TestNetwork network;
   TestNode& node = network.add(chained());
-  TestLink& honest = network.script(node, kOutbound);
+  const std::array others{&network.script(node, kOutbound), &network.script(node, kInbound)};
   const std::vector<RawTx> unfunded = spends(1, 0, 200);
-  network.say(network.script(node, kInbound), wire::Bodies{unfunded});
-  const wire::Offer offer = offer_of(unfunded);
-  for (int round = 0; round < 700; ++round) network.say(honest, offer);
-  EXPECT_TRUE(honest.open);
+  network.say(network.script(node, kOutbound), wire::Bodies{unfunded});
+  network.run(1s);
+  for (TestLink* link : others) {
+    for (int round = 0; round < 700; ++round) network.say(*link, offer_of(unfunded));
+    network.say(*link, unasked(*link, unfunded));
+    network.run(1s);
+    EXPECT_EQ(ids_in<wire::Request>(link->out), 0);
+    EXPECT_TRUE(link->open);
+  }
 }
 
 TEST(Spam, APeerThatForgesItIsFoundOut) {
@@ -302,67 +301,57 @@ TEST(DeferredRivals, AreAskedForOnlyAsFarAsTheyFitAndTheRestIfThoseDoNotCome) {
   EXPECT_EQ(std::ranges::count_if(rivals, asked), 10);
 }
 
-TEST(Spam, ThatABlockFundsAfterAllNoLongerCountsAgainstItsPeer) {
+TEST(Spam, ThatABlockFundsAfterAllIsAskedForAgainAtOnce) {
   TestNetwork network;
   TestNode& node = network.add(chained());
   TestLink& link = network.script(node, kInbound);
-  network.say(link, wire::Bodies{{spend(99, 0)}});  // this one stays declined
-  Block block;
-  for (std::uint64_t payer = 1; payer <= 15; ++payer) {
-    for (const RawTx& raw : spends(payer, 0, 1500)) network.say(link, wire::Bodies{{raw}});
-    block.accounts.push_back(funding(payer, kRich).accounts[0]);
-  }
-  network.settle(node, block);
-  network.run(1s);
-  EXPECT_FALSE(link.out.all<wire::Request>().empty());
-}
-
-// Ends any catch-up with this scripted peer, and returns how many the node has begun.
-std::size_t catch_ups(TestNetwork& network, TestLink& link) {
-  for (int turn = 0; turn < 10; ++turn, network.run(500ms)) network.say(link, wire::Summary{});
-  return link.out.all<wire::GetSummary>().size();
-}
-
-TEST(Forgotten, ForLackOfMemoryIsSoughtAtThePeerThatBroughtIt) {
-  TestNetwork network;
-  TestNode& node = network.add(chained());
-  TestLink& link = network.script(node, kInbound);
-  network.say(link, wire::Bodies{{spend(1, 0)}});
-  const std::size_t before = catch_ups(network, link);
-  for (std::uint64_t nonce = 0; nonce < tuning::kMostDeclined; nonce += 100, network.run(240ms))
-    network.say(link, wire::Bodies{spends(2, nonce, 100)});
+  network.say(link, wire::Bodies{{spend(99, 0), spend(1, 0)}});
   network.settle(node, funding(1, kRich));
-  EXPECT_GT(catch_ups(network, link), before);
+  network.run(100ms);
+  EXPECT_TRUE(link.out.carried<wire::Request>(spend(1, 0)));
+  EXPECT_FALSE(link.out.carried<wire::Request>(spend(99, 0)));
 }
 
-TEST(Forgotten, AfterItWasDeclinedTwiceIsStillSoughtAtThePeerThatOfferedItFirstTime) {
+TEST(Forgotten, BeyondAPeersQuotaIsFoundByAWholeTallyWhenItFits) {
   TestNetwork network;
   TestNode& node = network.add(chained());
+  network.dial(node, network.add(chained()));
+  const auto all = spends(1, 0, tuning::kMostDeclinedInbound + 200);
+  TestNode& holder = network.add(chained(home()), all);
+  network.settle(holder, funding(1, kRich));
+  network.dial(holder, node);
+  network.run(kSettle);
+  EXPECT_EQ(network.status(node).declined, tuning::kMostDeclinedInbound);
+  network.settle(node, funding(1, kRich));
+  EXPECT_TRUE(network.run_until([&] { return node.has(all); }, kPromised));
+}
+
+TEST(Forgotten, AfterItWasDeclinedTwiceIsStillSoughtAtAPeerThatHoldsIt) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  TestNode& holder = network.add(chained(home()), {spend(1, 0)});
+  network.settle(holder, funding(1, kRich));
   TestLink& stranger = network.script(node, kInbound);
-  TestLink& holder = network.script(node, kInbound);
   network.say(stranger, wire::Bodies{{spend(1, 0)}});
-  network.say(holder, offer_of({spend(1, 0)}));
+  network.dial(holder, node);
+  network.run(kSettle);
   network.settle(node, funding(1, kRich));
   network.settle(node, funding(1, 0));
   network.say(stranger, wire::Bodies{{spend(1, 0)}});
-  const std::size_t before = catch_ups(network, holder);
+  network.run(kSettle);
   network.hang_up(stranger);
   network.settle(node, funding(1, kRich));
-  EXPECT_GT(catch_ups(network, holder), before);
+  EXPECT_TRUE(network.run_until([&] { return node.has(spend(1, 0)); }, 1s));
 }
 
-// The second is for a body that the peer handed on from its quarantine.
-TEST(Forgotten, InAReorganisationIsSoughtByASecondCatchUpAfterTheOneThatAlwaysFollows) {
-  for (const std::size_t declined : {0, 1}) {
-    TestNetwork network;
-    TestNode& node = network.add(chained());
-    TestLink& link = network.script(node, kOutbound);
-    network.settle(node, funding(1, kRich, 1));
-    network.say(link, wire::Bodies{spends(1, 0, declined)});
-    const std::size_t before = catch_ups(network, link);
-    network.drop_blocks(node, 1);
-    EXPECT_EQ(catch_ups(network, link), before + 1 + declined);
-  }
+TEST_P(RecentRejects, WhatWasRejectedIsFetchedIfAReorganisationMakesItGoodAgain) {
+  settle_both(funding(1, kRich));
+  network.settle(node, funding(1, kRich, 1));
+  network.inject(peer, {spend(1, 0)});
+  network.run(kSettle);
+  ASSERT_FALSE(node.has(spend(1, 0)));
+  network.drop_blocks(node, 1);
+  EXPECT_TRUE(network.run_until([&] { return node.has(spend(1, 0)); }, 5s));
 }
 
 TEST(Shelved, AnOwnPaymentLeavesByAStemAgainWhenItsFundsComeBack) {

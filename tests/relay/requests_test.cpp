@@ -1,7 +1,7 @@
 // Whom the relay asks for a missing transaction, and what hostile announcers can do about it.
 #include <gmock/gmock.h>
 
-#include "tests/relay/test_network.hpp"
+#include "tests/relay/scripted_peer.hpp"
 
 namespace larkspur::testing {
 namespace {
@@ -11,136 +11,163 @@ using enum Direction;
 const Settings kSettings;
 constexpr Duration kSlack = 150ms;  // timers are rounded, and links have latency
 
-wire::Offer short_offer(const RawTx& raw) { return {.short_ids = {raw.id().short_id()}}; }
-
-Settings trusting() {
-  Settings settings = listening();
-  settings.quarantine_share = 0;
-  return settings;
-}
-
 class Requests : public ::testing::Test {
  protected:
   bool asked(const TestLink& link) const { return link.out.carried<wire::Request>(wanted).has_value(); }
-  // Offers `wanted` on that link, and returns how long it was until the node asked for it there.
+  // Links that the node has said hello on, and asked for offers.
+  std::vector<TestLink*> peers(Direction direction, std::size_t count) {
+    auto made = network.scripts(node, direction, count);
+    network.run(tuning::kReviewInterval + 1ms);
+    return made;
+  }
+  TestLink& peer(Direction direction) { return *peers(direction, 1)[0]; }
+  // Names `wanted` in the way that is acted on at once.
+  void announce(TestLink& link) { network.say(link, unasked(link, {wanted})); }
+  // Replaces the censor with a new link, which announces `wanted` before the old one goes.
+  void take_turns(TestLink*& censor, Direction direction) {
+    TestLink& next = network.script(node, direction);
+    network.run(1ms);
+    announce(next);
+    network.hang_up(*std::exchange(censor, &next));
+  }
+  // Announces `wanted` on that link, and returns how long it was until the node asked for it there.
   Duration wait_of(TestLink& honest, const std::function<void()>& meddle = [] {}) {
-    network.say(honest, short_offer(wanted));
+    announce(honest);
     const Time start = network.time();
     for (; !asked(honest) && network.time() < start + 30s; network.run(10ms)) meddle();
     return network.time() - start;
   }
 
   TestNetwork network;
-  TestNode& node = network.add(trusting());
+  TestNode& node = network.add(listening());
   const RawTx wanted = payment(1);
 };
 
-TEST_F(Requests, AStrangerThatHangsUpAndOffersAgainDelaysNobodyBeyondOneTimeout) {
-  for (const Direction direction : {kOutbound, kInbound}) {
-    TestLink& honest = network.script(node, direction);
-    TestLink* censor = &network.script(node, kInbound);
-    network.say(*censor, short_offer(wanted));
-    const Duration waited = wait_of(honest, [&] {
-      TestLink* next = &network.script(node, kInbound);
-      network.say(*next, short_offer(wanted));
-      network.hang_up(*std::exchange(censor, next));
-    });
-    EXPECT_LT(waited, kSettings.request_timeout + kSlack);
-    network.hang_up(*censor);
-    network.hang_up(honest);
+TEST_F(Requests, AnOfferIsLeftToThePushersForAMoment) {
+  for (const Settings& settings : {home(), listening()}) {
+    const Duration wait = settings.listens ? settings.public_offer_wait : settings.home_offer_wait;
+    TestLink& link = network.script(network.add(settings), kOutbound);
+    network.run(1s);
+    network.say(link, offer_of({wanted, payment(2)}));
+    network.run(wait - 1ms);
+    EXPECT_FALSE(asked(link));
+    network.say(link, wire::Bodies{{payment(2)}});
+    network.run(tuning::kTimerStep + 2ms);
+    EXPECT_TRUE(asked(link));
+    EXPECT_EQ(ids_in<wire::Request>(link.out), 1);
   }
 }
 
-TEST_F(Requests, AHundredStrangersShareOneHeadStartOverAnOutboundPeer) {
-  TestLink& honest = network.script(node, kOutbound);
-  for (TestLink* censor : network.scripts(node, kInbound, 100)) network.say(*censor, short_offer(wanted));
-  const Duration waited = wait_of(honest);
-  EXPECT_GE(waited, kSettings.inbound_head_start);
-  EXPECT_LT(waited, kSettings.inbound_head_start + kSlack);
+TEST_F(Requests, OneGoesToOnePeerAtATimeAndOthersAreAskedWhenItLapses) {
+  const auto links = peers(kOutbound, 2);
+  announce(*links[0]);
+  const Duration waited = wait_of(*links[1]);
+  EXPECT_GE(waited, kSettings.request_timeout);
+  EXPECT_LT(waited, kSettings.request_timeout + kSlack);
+  network.say(*links[1], answer_to({.ids = {wanted.id().short_id()}}, {wanted}));
+  EXPECT_TRUE(node.has(wanted));
 }
 
-TEST_F(Requests, AHundredStrangersShareOneTimeoutOverAnInboundPeer) {
-  for (TestLink* censor : network.scripts(node, kInbound, 100)) network.say(*censor, short_offer(wanted));
-  EXPECT_LT(wait_of(network.script(node, kInbound)), kSettings.request_timeout + kSlack);
+TEST_F(Requests, PeersThatTakeTurnsToOfferAndHangUpDelayNobodyBeyondOneTimeout) {
+  for (const Direction of_censors : {kOutbound, kInbound}) {
+    for (const Direction direction : {kOutbound, kInbound}) {
+      TestLink& honest = peer(direction);
+      TestLink* censor = &peer(of_censors);
+      announce(*censor);
+      EXPECT_LT(wait_of(honest, [&] { take_turns(censor, of_censors); }), kSettings.request_timeout + kSlack);
+      network.hang_up(*censor);
+      network.hang_up(honest);
+    }
+  }
 }
 
-TEST_F(Requests, WhenTheAskedPeerHangsUpAnOutboundAnnouncerIsAskedOnTheNextTimerStepAndInboundOnesAreNot) {
-  TestLink& first = network.script(node, kOutbound);
-  TestLink& inbound = network.script(node, kInbound);
-  TestLink& outbound = network.script(node, kOutbound);
-  for (TestLink* link : {&first, &inbound, &outbound}) network.say(*link, short_offer(wanted));
-  network.run(100ms);
-  EXPECT_FALSE(asked(outbound));
-  network.hang_up(first);
-  network.run(52ms);
-  EXPECT_TRUE(asked(outbound));
-  EXPECT_FALSE(asked(inbound));
-}
-
-TEST_F(Requests, OutboundPeersThatTakeTurnsToHangUpDelayNobodyBeyondFiveTimeouts) {
-  TestLink* censor = &network.script(node, kOutbound);
-  network.say(*censor, short_offer(wanted));
-  const Duration waited = wait_of(network.script(node, kInbound), [&] {
-    TestLink* next = &network.script(node, kOutbound);
-    network.say(*next, short_offer(wanted));
-    network.hang_up(*std::exchange(censor, next));
-  });
-  EXPECT_LT(waited, 5 * kSettings.request_timeout + kSlack);
-}
-
-TEST_F(Requests, APeerThatLeftARequestUnansweredLosesItsHeadStartEvenIfAnotherPeerDelivered) {
-  TestLink& honest = network.script(node, kOutbound);
-  TestLink& withholder = network.script(node, kInbound);
-  const RawTx earlier = payment(2);
-  network.say(withholder, offer_of({earlier}));
-  network.say(honest, wire::Bodies{{earlier}});
-  network.run(kSettings.request_timeout + kSlack);
-  network.say(withholder, short_offer(wanted));
+TEST_F(Requests, AHundredStrangersDoNotMakeAnOutboundPeerWait) {
+  TestLink& honest = peer(kOutbound);
+  for (TestLink* censor : peers(kInbound, 100)) announce(*censor);
   EXPECT_LT(wait_of(honest), 20ms);
 }
 
-TEST_F(Requests, OffersThatHaveExpiredAtThePeerDoNotHoldUpLaterOnes) {
-  TestNode& peer = network.add(trusting());
-  TestLink& link = network.dial(node, peer);
-  network.run(kSettle);
-  for (std::uint32_t next = 0; next < 60'000;) {
-    wire::Offer stale;
-    while (stale.short_ids.size() < 3000) stale.short_ids.push_back(ShortId{next++});
-    network.say(link, stale);
+TEST_F(Requests, AHundredStrangersShareOneTimeoutOverAnInboundPeer) {
+  TestLink& honest = peer(kInbound);
+  for (TestLink* censor : peers(kInbound, 100)) announce(*censor);
+  EXPECT_LT(wait_of(honest), kSettings.request_timeout + kSlack);
+}
+
+TEST_F(Requests, WhenTheAskedPeerHangsUpOrDeniesHavingItAnotherIsAskedWithinTwoTimerSteps) {
+  for (const bool hangs_up : {true, false}) {
+    const auto links = peers(kOutbound, 2);
+    for (TestLink* link : links) announce(*link);
+    network.run(100ms);
+    EXPECT_FALSE(asked(*links[1]));
+    hangs_up ? network.hang_up(*links[0]) : network.say(*links[0], answer_to({}));
+    network.run(2 * tuning::kTimerStep + 2ms);
+    EXPECT_TRUE(asked(*links[1]));
+    network.hang_up(*links[1]);
   }
-  network.inject(peer, {wanted});
-  EXPECT_TRUE(network.run_until([&] { return node.has(wanted); }, 2s));
+}
+
+TEST_F(Requests, APeerThatLeftOneUnansweredMakesNobodyWaitEvenIfAnotherPeerDelivered) {
+  const auto links = peers(kOutbound, 2);
+  network.say(*links[0], unasked(*links[0], {payment(2)}));
+  network.say(*links[1], wire::Bodies{{payment(2)}});
+  network.run(2 * kSettings.request_timeout + kSlack);
+  announce(*links[0]);
+  EXPECT_LT(wait_of(*links[1]), 20ms);
+  EXPECT_TRUE(asked(*links[0]));
+}
+
+TEST_F(Requests, APeerThatAnswersEverythingButOneDelaysItByOneTimeout) {
+  const auto links = peers(kOutbound, 2);
+  std::uint64_t nonce = 2;
+  announce(*links[0]);
+  const Duration waited = wait_of(*links[1], [&] {
+    network.say(*links[0], answer_to({}));
+    network.say(*links[0], unasked(*links[0], {wanted, payment(nonce)}));
+    network.say(*links[0], wire::Bodies{{payment(nonce++)}});
+  });
+  EXPECT_LT(waited, kSettings.request_timeout + kSlack);
+  EXPECT_TRUE(links[0]->open);
+}
+
+TEST_F(Requests, OffersThatHaveExpiredAtThePeerDoNotHoldUpLaterOnes) {
+  TestNode& other = network.add(listening());
+  TestLink& link = network.dial(node, other);
+  network.run(kSettle);
+  for (std::uint32_t next = 0; next < 60'000; next += 3000) network.say(link, invented_ids(next, 3000));
+  other.pool.append(Transaction::checked_earlier(wanted), true);  // so it is not pushed
+  network.run(1s);
+  network.say(link, offer_of({wanted}));
+  EXPECT_TRUE(network.run_until([&] { return node.has(wanted); }, kSettings.public_offer_wait + kSlack));
   EXPECT_TRUE(network.nobody_was_dropped());
 }
 
-TEST_F(Requests, APeerThatKeepsOfferingWhatItThenCannotFindIsAskedForLittleOfIt) {
-  TestLink& link = network.dial(node, network.add(trusting()));
-  for (std::uint32_t next = 0; next < 400'000; network.run(100ms)) {
-    wire::Offer invented;
-    while (invented.short_ids.size() < 3000) invented.short_ids.push_back(ShortId{next++});
-    network.say(link, invented);
-  }
-  EXPECT_LT(link.out.bytes, 20'000) << "of 1,600,000 offered";
+TEST_F(Requests, WhatAPeerKeepsOfferingAndThenCannotFindIsAskedForOutOfItsBudget) {
+  TestLink& link = peer(kInbound);
+  answer_from(network, link);
+  for (std::uint32_t next = 0; next < 400'000; next += 3000, network.run(100ms))
+    network.say(link, invented_ids(next, 3000));
+  EXPECT_LT(link.out.bytes, (tuning::kMostSavedUp + 14 * tuning::kPublicAllowance) / 2)
+      << "of 1,600,000 offered";
 }
 
-TEST_F(Requests, AnIdThatOneOfferRepeatsIsAskedForOnlyAFewTimes) {
-  TestLink& link = network.script(node, kInbound);
-  network.say(link, wire::Offer{.short_ids = std::vector(wire::kMaxShortIds, wanted.id().short_id())});
+TEST_F(Requests, APeerThatDoesNotAnswerIsAskedForOneWindowAndNoMore) {
+  TestLink& link = peer(kInbound);
+  network.say(link, wire::Offer{std::vector(wire::kMaxIds, wanted.id().short_id())});
+  network.say(link, invented_ids(0, wire::kMaxIds));
   network.run(kPromised);
-  std::size_t ids = 0;
-  for (const wire::Request& request : link.out.all<wire::Request>()) ids += request.short_ids.size();
-  EXPECT_THAT(ids, ::testing::AllOf(::testing::Ge(1), ::testing::Le(3)));
+  EXPECT_THAT(ids_in<wire::Request>(link.out),
+              ::testing::AllOf(::testing::Ge(1), ::testing::Le(tuning::kFirstRequestWindow)));
 }
 
 TEST_F(Requests, OffersThatAreNeverHonouredCostAFewLookUpsForEachIdHoweverLongTheyStay) {
   constexpr std::size_t kLinks = 20;
   constexpr std::size_t kOffers = 4;
   std::uint32_t next = 0;
-  for (TestLink* link : network.scripts(node, kInbound, kLinks)) {
+  for (TestLink* link : peers(kInbound, kLinks)) {
     network.say(*link, wire::Subscribe{.offer = 1});
-    for (std::size_t count = 0; count < kOffers; ++count) {
-      wire::Offer offer{.short_ids = std::vector(wire::kMaxShortIds / 2, ShortId{7})};
-      while (offer.short_ids.size() < wire::kMaxShortIds) offer.short_ids.push_back(ShortId{next++});
+    for (std::size_t count = 0; count < kOffers; ++count, next += wire::kMaxIds) {
+      wire::Offer offer = invented_ids(next, wire::kMaxIds / 2);
+      offer.ids.resize(wire::kMaxIds, ShortId{7});
       network.say(*link, offer);
     }
   }
@@ -148,82 +175,54 @@ TEST_F(Requests, OffersThatAreNeverHonouredCostAFewLookUpsForEachIdHoweverLongTh
     network.inject(node, payments(1000 + round * 10, 10));
     network.run(100ms);
   }
-  EXPECT_LT(node.pool.lookups, 3 * kLinks * kOffers * wire::kMaxShortIds);
+  EXPECT_LT(node.pool.lookups, 3 * kLinks * kOffers * wire::kMaxIds);
 }
 
-TEST_F(Requests, AStrangersTimeoutOrHangUpCostsNoLookUpForTheOthersThatOfferedTheSameIds) {
+TEST_F(Requests, AnIdThatManyStrangersOfferCostsAFewLookUpsForEachWhateverTheOthersDo) {
   constexpr std::size_t kLinks = 100;
-  wire::Offer offer;
-  for (std::uint32_t id = 0; id < 64; ++id) offer.short_ids.push_back(ShortId{id});
-  const std::vector<TestLink*> links = network.scripts(node, kInbound, kLinks);
+  const wire::Offer offer = invented_ids(0, 64);
+  const std::vector<TestLink*> links = peers(kInbound, kLinks);
   for (TestLink* link : links) {
     network.say(*link, offer);
     network.run(20ms);
   }
   for (TestLink* link : links) network.hang_up(*link);
-  EXPECT_LT(node.pool.lookups, 3 * kLinks * offer.short_ids.size());
+  // One when it is offered, and one at each timer step for as long as it waits.
+  const std::size_t each = 2 + kSettings.request_timeout / tuning::kTimerStep;
+  EXPECT_LT(node.pool.lookups, each * kLinks * offer.ids.size());
 }
 
-TEST_F(Requests, AfterATimeoutThePeerThatLastBroughtABodyIsAskedFirst) {
-  const auto peers = network.scripts(node, kOutbound, 3);
-  network.say(*peers[2], wire::Bodies{{payment(2)}});
-  for (TestLink* link : peers) network.say(*link, short_offer(wanted));
-  network.run(kSettings.request_timeout + kSlack);
-  EXPECT_TRUE(asked(*peers[2]));
-  EXPECT_FALSE(asked(*peers[1]));
+TEST_F(Requests, APeerCanMakeUsKeepOnlySoManyOfItsOffers) {
+  TestLink& link = peer(kInbound);
+  for (std::uint32_t next = 0; next < 10 * tuning::kMostOfferedIds; next += wire::kMaxIds)
+    network.say(link, invented_ids(next, wire::kMaxIds));
+  answer_from(network, link);
+  network.run(kPromised);
+  EXPECT_NEAR(ids_in<wire::Request>(link.out), tuning::kMostOfferedIds, wire::kMaxIds);
 }
 
-TEST_F(Requests, APeerThatIsStillAnsweringEarlierOnesDoesNotTimeOut) {
-  const auto peers = network.scripts(node, kOutbound, 2);
-  const auto earlier = payments(2, 4);
-  network.say(*peers[0], offer_of(earlier));
-  for (TestLink* link : peers) network.say(*link, short_offer(wanted));
-  for (const RawTx& raw : earlier) {
-    network.run(500ms);
-    network.say(*peers[0], wire::Bodies{{raw}});
-  }
-  EXPECT_FALSE(asked(*peers[1]));
+TEST_F(Requests, OffersThatWereNotInvitedAreIgnored) {
+  peers(kOutbound, tuning::kEnoughOutbound);
+  TestLink& stranger = peer(kInbound);
+  network.say(stranger, offer_of({wanted}));
+  network.run(kPromised);
+  EXPECT_FALSE(asked(stranger));
 }
 
-// Each announcement is work to be done when its peer hangs up, which costs a stranger nothing.
-TEST_F(Requests, AStrangerHasFewerAnnouncementsWaitingThanAnOutboundPeer) {
-  wire::Offer all = short_offer(wanted);  // an offer is worked through from its end
-  for (TestLink* link : network.scripts(node, kOutbound, 6)) {
-    wire::Offer part;
-    while (part.short_ids.size() < 200)
-      part.short_ids.push_back(all.short_ids.emplace_back(static_cast<ShortId>(all.short_ids.size())));
-    network.say(*link, part);
-  }
-  for (const Direction direction : {kInbound, kOutbound}) {
-    TestLink& link = network.script(node, direction);
-    network.say(link, all);
-    network.run(10ms);
-    EXPECT_EQ(asked(link), direction == kOutbound);
-  }
-}
-
-TEST_F(Requests, APeerThatAnswersLateIsAskedForLessAtOnce) {
-  TestLink& link = network.script(node, kOutbound);
-  const auto all = payments(0, 1000);
-  network.say(link, offer_of(all));
-  network.run(500ms);
-  network.say(link, wire::Bodies{{all.back()}});
-  network.run(500ms);
-  link.out.log.clear();
-  network.say(link, wire::Bodies{payments(800, 199)});
-  network.run(10ms);
-  EXPECT_THAT(link.out.all<wire::Request>(), ::testing::IsEmpty());
-}
-
-TEST_F(Requests, APeerThatAnswersEverythingButOneDelaysItByOneTimeout) {
-  const auto peers = network.scripts(node, kOutbound, 2);
-  network.say(*peers[0], short_offer(wanted));
-  std::uint64_t nonce = 2;
-  const Duration waited = wait_of(*peers[1], [&] {
-    network.say(*peers[0], offer_of({payment(nonce)}));
-    network.say(*peers[0], wire::Bodies{{payment(nonce++)}});
-  });
-  EXPECT_LT(waited, kSettings.request_timeout + kSlack);
+TEST_F(Requests, APeerThatAnswersLateIsAskedForLessAtOnceAndAPromptOneForMore) {
+  const auto size_after_a_while = [&](Duration queue) {
+    TestLink& link = peer(kInbound);
+    answer_from(network, link);
+    network.say(link, invented_ids(0, 1));
+    network.run(1s);  // the round trip has been measured
+    link.out.latency += queue;
+    network.say(link, invented_ids(0, wire::kMaxIds));
+    network.run(5s);
+    network.hang_up(link);
+    return link.out.all<wire::Request>().at(8).ids.size();
+  };
+  EXPECT_LT(size_after_a_while(2 * tuning::kLongestQueue), tuning::kFirstRequestWindow / 4);
+  EXPECT_GT(size_after_a_while(0ms), tuning::kFirstRequestWindow);
 }
 
 }  // namespace

@@ -17,6 +17,12 @@ namespace larkspur::testing {
 // The short id in an id of either length.
 inline constexpr auto short_id_of = [](auto id) { return ShortId{static_cast<std::uint32_t>(id)}; };
 
+// A bottleneck that several pipes share. They take turns, a message at a time.
+struct Line {
+  std::size_t bytes_per_second = 0;
+  Time free_at{};
+};
+
 // One direction of a link.
 struct Pipe {
   struct Sent {
@@ -50,7 +56,8 @@ struct Pipe {
 
   Duration latency = 10ms;
   std::size_t bytes_per_second = 0;  // no limit
-  bool frozen = false;               // it takes nothing
+  Line* line = nullptr;
+  bool frozen = false;  // it takes nothing
   // Sees each message first, and may change it or, by returning false, lose it.
   std::function<bool(wire::Message&)> tamper;
 
@@ -121,6 +128,7 @@ class TestNetwork {
   // Hands `near` a message from the far end, at once.
   void say(TestLink& link, wire::Message message) {
     if (!link.open) return;
+    link.back.bytes += wire::encoded_size(message) + wire::kFrameOverhead;
     link.near->relay->receive(now(*link.near), link.near_id, through_codec(message));
     take_output(*link.near);
   }
@@ -141,6 +149,8 @@ class TestNetwork {
   tl::expected<Accepted, Refusal> submit(TestNode& node, const RawTx& raw) {
     return node.relay->submit(now(node), raw);
   }
+
+  RelayStatus status(const TestNode& node) const { return node.relay->status(now(node)); }
 
   void settle(TestNode& node, const Block& block) {
     node.ledger.take(block);
@@ -214,6 +224,10 @@ class TestNetwork {
       pipe.bytes += size;
       pipe.free_at = std::max(pipe.free_at, time_ - 1ms);
       if (pipe.bytes_per_second != 0) pipe.free_at += Duration(size * 1'000'000 / pipe.bytes_per_second);
+      if (Line* line = pipe.line) {
+        pipe.free_at = line->free_at =
+            std::max(line->free_at, pipe.free_at) + Duration(size * 1'000'000 / line->bytes_per_second);
+      }
       pipe.in_flight.push_back({std::max(pipe.free_at, time_) + pipe.latency, through_codec(*message)});
       pipe.log.push_back({time_, std::move(*message)});
     }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
+#include <utility>
 
 #include "larkspur/pool.hpp"
 

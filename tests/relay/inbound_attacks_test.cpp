@@ -1,0 +1,106 @@
+// Strangers who take all but one of a public node's inbound slots.
+#include "tests/relay/chained.hpp"
+#include "tests/relay/star.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+using enum Direction;
+
+// The stranger meddles with the request for a missed payment, and is dropped while that is on its way.
+TEST(Stranger, CannotCauseAFalseGap) {
+  TestNetwork network;
+  const auto sales = payments(1, 2);
+  TestNode& holder = network.add(listening(), sales);
+  network.settle(holder, confirming(sales, {.height = 1}));
+  TestNode& shop = network.add(listening());
+  const TestLink& honest = network.dial(shop, holder);
+  network.run(kSettle);
+  for (std::uint64_t height = 1; height <= sales.size(); ++height) {
+    const RawTx& sale = sales[height - 1];
+    TestLink& stranger = network.script(shop, kInbound);
+    answer_from(network, stranger);
+    network.settle(shop, confirming({sale}, {.height = height}));
+    ASSERT_TRUE(
+        network.run_until([&] { return honest.out.carried<wire::Request>(sale).has_value(); }, kPromised));
+    network.say(stranger, offer_of({sale}));
+    network.say(stranger, unasked(stranger, {sale}));
+    for (int count = 0; count < 3; ++count) network.say(stranger, answer_to({.backlog = true}));
+    EXPECT_TRUE(stranger.dropped);
+    network.run(30s);
+    EXPECT_TRUE(shop.has(sale));
+  }
+  EXPECT_TRUE(shop.gaps.empty());
+}
+
+// A public node with 5,000 payments and 200 Mbit/s. Its 119 strangers ask for all that they can, suggest
+// catch-ups that never end, and start afresh every second.
+class Crowd : public ::testing::Test {
+ protected:
+  Crowd() {
+    network.dial(node, upstream).out.line = &upload;
+    pester(2s);
+  }
+
+  void pester(Duration duration) {
+    for (const Time end = network.time() + duration; network.time() < end; network.run(100ms)) {
+      if (network.time().time_since_epoch() % 1s == Duration{}) replace_strangers();
+      for (TestLink* stranger : strangers) network.say(*stranger, wire::GetTally{true});
+    }
+  }
+  void replace_strangers() {
+    for (TestLink* stranger : strangers) {
+      network.hang_up(*stranger);
+      stranger->out.log.clear();
+    }
+    strangers = network.scripts(node, kInbound, 119);
+    for (TestLink* stranger : strangers) {
+      stranger->out.line = &upload;
+      list_for_ever(network, *stranger, [] { return std::vector{wire::LongId{1}}; }, [](const auto&) {});
+      for (const wire::Message& message :
+           std::vector<wire::Message>{wire::Subscribe{.push = wire::kAllSlices}, wire::ResyncHint{}, request})
+        network.say(*stranger, message);
+    }
+  }
+
+  TestNetwork network;
+  Line upload{.bytes_per_second = 25'000'000};
+  std::vector<RawTx> held = payments(0, 5000);
+  wire::Request request = request_for(payments(0, 1000));
+  TestNode& node = network.add(listening(), held);
+  TestNode& upstream = network.add(listening(), held);
+  std::vector<TestLink*> strangers;
+};
+
+TEST_F(Crowd, CannotQueueAheadOfAnHonestPeersCatchUp) {
+  TestNode& newcomer = network.add(home());
+  network.dial(newcomer, node).back.line = &upload;
+  pester(kPromised);
+  EXPECT_TRUE(newcomer.has(held));
+  EXPECT_TRUE(network.status(newcomer).ready);
+}
+
+TEST_F(Crowd, CannotQueueAheadOfOurCatchUpWithAnHonestPeerOfEitherDirection) {
+  const auto outbound = payments(10'000, 2000);
+  const auto inbound = payments(20'000, 2000);
+  network.dial(node, network.add(listening(), outbound)).out.line = &upload;
+  network.dial(network.add(home(), inbound), node).back.line = &upload;
+  pester(5s);
+  EXPECT_TRUE(node.has(outbound));
+  EXPECT_TRUE(node.has(inbound));
+}
+
+TEST_F(Crowd, CannotDelayAFreshPaymentByDrawingTheUpload) {
+  TestNode& shop = network.add(home(), held);
+  network.dial(shop, node).back.line = &upload;
+  pester(1s);
+  for (const RawTx& raw : payments(10'000, 5)) {
+    network.inject(upstream, {raw});
+    pester(500ms);
+    EXPECT_TRUE(shop.has(raw));
+    EXPECT_TRUE(node.relay->keeps_up(network.now(node)));
+  }
+}
+
+}  // namespace
+}  // namespace larkspur::testing

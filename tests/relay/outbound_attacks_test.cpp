@@ -1,0 +1,248 @@
+// One traitor among a node's eight outbound peers: journal/one-fluff.md. Nothing that it says or withholds
+// may delay, switch off or outvote what the others offer.
+#include "tests/relay/chained.hpp"
+#include "tests/relay/star.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+using enum Direction;
+
+constexpr Duration kMostDelay = 1500ms;
+constexpr std::uint64_t kTraitorsAddress = 666;
+
+using OneTraitor = OfEitherKind;
+INSTANTIATE_TEST_SUITE_P(AtHomeAndInPublic, OneTraitor, ::testing::Bool());
+
+// The nearest peer, so that it is given a share of the slices.
+TestLink& dial_traitor(TestNetwork& network, TestNode& node) {
+  TestLink& link = network.script(node, kOutbound, kTraitorsAddress);
+  link.out.latency = 1ms;
+  return link;
+}
+
+// An endless list of invented ids, and a denial of each.
+void invent_for_ever(TestNetwork& network, TestLink& link, bool answers = true) {
+  const auto page = [next = std::uint64_t{0}]() mutable {
+    std::vector<wire::LongId> ids(wire::kMaxIds);
+    for (wire::LongId& id : ids) id = wire::LongId{++next};
+    return ids;
+  };
+  list_for_ever(network, link, page, [&network, &link, answers](const wire::Request& request) {
+    if (answers) network.say(link, answer_to(request));
+  });
+}
+
+// The traitor behaves well otherwise, and is tried in each seat. It names the rival early and often, and
+// never sends it. It may send a decoy with the same short id, which the pool either takes or declines.
+TEST_P(OneTraitor, CannotHideARival) {
+  static const std::vector<RawTx> declined = twins_of({.expiry = kToday + 200}, {.nonce = 1ULL << 51});
+  for (const auto& pair : {std::vector{payment(1ULL << 50), payment(1ULL << 51)}, twins(), declined}) {
+    for (std::size_t seat = 0; seat < 16; ++seat) {
+      Star star(kind());
+      const RawTx& rival = pair[1];
+      TestLink& traitor = *star.feeds[seat / 2];
+      traitor.back.tamper = [&, sits = seat % 2 == 0](wire::Message& message) {
+        auto* bodies = std::get_if<wire::Bodies>(&message);
+        if (bodies == nullptr) return true;
+        std::erase_if(bodies->transactions, [&](const RawTx& raw) { return raw.id() == rival.id(); });
+        if (bodies->ends != wire::Bodies::Ends::kNothing) bodies->transactions.push_back(pair[0]);
+        if (sits) bodies->ends = wire::Bodies::Ends::kNothing;
+        return true;
+      };
+      const auto meddle = [&](Duration duration) {
+        for (const Time end = star.network.time() + duration; star.network.time() < end; star.load(20ms)) {
+          star.network.say(traitor, offer_of({rival}));
+          star.network.say(traitor, unasked(traitor, {rival}));
+          star.network.say(traitor, wire::Bodies{{pair[0]}});
+        }
+      };
+      meddle(400ms);
+      star.spread({rival});
+      meddle(kMostDelay);
+      EXPECT_TRUE(star.leaf.has(rival)) << "seat " << seat / 2;
+    }
+  }
+}
+
+// The first hop swallows the stem, and shows it back in every way: by a push, by offers and in its tallies.
+TEST_P(OneTraitor, CannotKeepAnOwnPaymentFromTheNetworkOrHaveItCalledSeenByEchoingIt) {
+  Star star(kind());
+  const RawTx own = payment(1);
+  TestLink* traitor = nullptr;
+  for (TestLink* feed : star.feeds) {
+    feed->out.tamper = [&, feed](wire::Message& message) {
+      if (traitor == nullptr && std::holds_alternative<wire::Stem>(message)) traitor = feed;
+      return feed != traitor || lose<wire::Stem>(message);
+    };
+  }
+  star.network.submit(star.leaf, own);
+  ASSERT_TRUE(star.network.run_until([&] { return traitor != nullptr; }, 1s));
+  star.isolate(*traitor->far);
+  star.network.inject(*traitor->far, {own});
+  std::erase(star.hubs, traitor->far);
+  const auto holders = [&] {
+    return std::ranges::count_if(star.hubs, [&](auto* hub) { return hub->has(own); });
+  };
+  for (const Time end = star.network.time() + tuning::kOriginEmbargo + kMostDelay;
+       star.network.time() < end;) {
+    for (const wire::Message& echo :
+         std::vector<wire::Message>{wire::Bodies{{own}}, offer_of({own}), wire::ResyncHint{}})
+      star.network.say(*traitor, echo);
+    star.network.run(20ms);
+    ASSERT_TRUE(star.leaf.relay->relaying(own.id()) || holders() > 0);
+  }
+  EXPECT_EQ(holders(), 7);
+}
+
+TEST_P(OneTraitor, CannotKeepTheNodeFromBeingReadyOrDelayItsPayments) {
+  enum Style : std::uint8_t { kSilent, kSits, kDenies, kSupplies, kStyles };
+  for (int style = 0; style < kStyles; ++style) {
+    Star star(kind(), 7);
+    TestLink& traitor = dial_traitor(star.network, star.leaf);
+    if (style == kSits || style == kDenies) invent_for_ever(star.network, traitor, style == kDenies);
+    if (style == kSupplies) {
+      traitor.out.latency = 100ms;
+      supply_for_ever(star.network, traitor, 200);
+    }
+    std::deque<std::vector<RawTx>> recent;
+    for (std::uint32_t round = 0; round < 150; ++round) {
+      star.network.say(traitor, invented_ids(round * 100, 100));
+      star.network.say(traitor, wire::Status{true, static_cast<std::uint8_t>(round / 20 % 2 * 255)});
+      star.network.say(traitor, wire::ResyncHint{});
+      recent.push_front(star.load(100ms));
+      recent.resize(kMostDelay / 100ms);
+      ASSERT_TRUE(star.keeps_up() && star.leaf.has(recent.back()))
+          << "style " << style << ", round " << round;
+    }
+  }
+}
+
+// It hears of every payment first, and has others that it shows to the node a second before anybody else.
+TEST_P(OneTraitor, CannotGetHonestPushersDemotedOrTakeTheirSlices) {
+  Star star(kind());
+  TestLink& traitor = *star.feeds[0];
+  star.isolate(*traitor.far);
+  std::vector<std::size_t> subscriptions;
+  for (const TestLink* feed : star.feeds) subscriptions.push_back(feed->out.all<wire::Subscribe>().size());
+  const auto bait = [](std::uint64_t round) { return payments(1'000'000 + round * 40, 40); };
+  for (std::uint64_t round = 10; round < 110; ++round) {
+    for (const auto& early : {payments(star.nonce + 40, 40), bait(round)}) {
+      star.network.inject(*traitor.far, early);
+      star.network.say(traitor, wire::Bodies{early});
+      star.network.say(traitor, offer_of(early));
+    }
+    star.spread(bait(round - 10));
+    star.load(100ms);
+  }
+  for (std::size_t feed = 1; feed < star.feeds.size(); ++feed)
+    EXPECT_EQ(star.feeds[feed]->out.all<wire::Subscribe>().size(), subscriptions[feed]) << feed;
+}
+
+// It is asked first, supplies a backlog that never ends, and sits on the request for the sales or denies
+// them.
+TEST_P(OneTraitor, CannotKeepAReturningShopFromItsMissedSales) {
+  for (const bool sits : {true, false}) {
+    TestNetwork network;
+    const auto sales = payments(0, 2000);
+    TestNode& shop = network.add(kind());
+    network.settle(shop, confirming(sales, {.height = 1}));
+    TestLink& traitor = dial_traitor(network, shop);
+    sits ? answer_from(network, traitor) : supply_for_ever(network, traitor, 200);
+    if (sits) traitor.out.tamper = lose<wire::Request>;
+    traitor.out.latency = 50ms;
+    for (int honest = 0; honest < 7; ++honest) {
+      TestNode& peer = network.add(listening(), sales);
+      network.settle(peer, confirming(sales, {.height = 1}));
+      network.dial(shop, peer);
+    }
+    network.run(tuning::kUsualSpread + 500ms + kMostDelay);
+    EXPECT_TRUE(shop.has(sales));
+    EXPECT_TRUE(shop.gaps.empty());
+  }
+}
+
+// Only the traitor's denial gets through at once. One honest peer has the sale, behind a minute's queue.
+TEST_P(OneTraitor, CannotCauseAFalseGapOnASaturatedLine) {
+  Star star(kind(), 7);
+  answer_from(star.network, dial_traitor(star.network, star.leaf));
+  Line download{.bytes_per_second = 90'000};
+  for (TestLink* feed : star.feeds) feed->back.line = &download;
+  const RawTx sale = payment(1ULL << 50);
+  const Block block = confirming({sale}, {.height = 1});
+  star.load(kPromised);
+  star.isolate(*star.hubs[6]);
+  star.hubs[6]->pool.append(Transaction::checked_earlier(sale), true);
+  star.hubs[6]->pool.settle(star.hubs[6]->pool.end() - 1, Fate::kDeferred);  // so that no tally shows it
+  star.network.settle(star.leaf, block);
+  star.load(40s);
+  EXPECT_TRUE(star.network.run_until([&] { return star.leaf.has(sale); }, 2min));
+  EXPECT_TRUE(star.leaf.gaps.empty());
+}
+
+// It keeps showing spends of nonces that have two already, and has itself dialled again and again.
+TEST_P(OneTraitor, CannotHaveThirdSpendsFetchedAgain) {
+  TestNetwork network;
+  TestNode& node = network.add(chained(kind()), spends(1, 0, 100));
+  network.settle(node, funding(1, kRich));
+  for (int honest = 0; honest < 7; ++honest) {
+    TestNode& peer = network.add(chained(), spends(1, 0, 100, 1));
+    network.settle(peer, funding(1, kRich));
+    network.dial(node, peer);
+  }
+  network.run(kSettle);
+  const auto thirds = spends(1, 0, 100, 2);
+  std::size_t asked = 0;
+  for (int visit = 0; visit < 15; ++visit) {
+    TestLink& traitor = dial_traitor(network, node);
+    const auto page = [&] { return long_ids(traitor, thirds); };
+    list_for_ever(network, traitor, page,
+                  [&](const auto& request) { network.say(traitor, answer_to(request, thirds)); });
+    traitor.out.latency = 50ms;
+    for (int second = 0; second < 5; ++second, network.run(1s)) {
+      network.say(traitor, offer_of(thirds));
+      network.settle(node, funding(1, kRich));
+    }
+    network.hang_up(traitor);
+    asked += ids_in<wire::Request>(traitor.out);
+  }
+  EXPECT_EQ(asked, thirds.size());
+  EXPECT_EQ(node.pool.count(), 200);
+}
+
+// Whenever it is dropped, it is dialled again within ten seconds.
+TEST(OneTraitorAtHome, CostsUnderTwoGigabytesADayWhateverItRepeats) {
+  using namespace wire;
+  constexpr std::size_t kMostInAMinute = 2'000'000'000 / 24 / 60;
+  const auto held = payments(0, 4000);
+  const std::vector<std::vector<Message>> tricks{{Bodies{payments(0, 100)}},
+                                                 {Bodies{std::vector(100, make({.expiry = kToday}))}},
+                                                 {Stem{payments(5000, 100)}},
+                                                 {Unknown{.fields = Bytes(30'000)}},
+                                                 {offer_of(held)},
+                                                 {invented_ids(0, kMaxIds)},
+                                                 {request_for(payments(0, 100))},
+                                                 {GetTally{true}},
+                                                 {Subscribe{}, Subscribe{.push = kAllSlices}},
+                                                 {ResyncHint{}}};
+  for (std::size_t trick = 0; trick < tricks.size(); ++trick) {
+    Star star(home(), 7, held);
+    std::array<std::size_t, 2> by_minute{};
+    TestLink* traitor = nullptr;
+    for (std::size_t step = 0; step < 2400; ++step) {
+      if (step % 200 == 0 && (traitor == nullptr || !traitor->open))
+        invent_for_ever(star.network, *(traitor = &dial_traitor(star.network, star.leaf)));
+      for (const Message& message : tricks[trick]) star.network.say(*traitor, message);
+      star.network.run(50ms);
+      by_minute.at(step / 1200) +=
+          std::exchange(traitor->out.bytes, 0) + std::exchange(traitor->back.bytes, 0);
+    }
+    const std::size_t saved_up = tuning::kMostSavedUp + tuning::kSavedUpPerEntry * held.size();
+    EXPECT_LT(by_minute[0], 2 * saved_up + tuning::kMostOverdrawn + kMostInAMinute) << "trick " << trick;
+    EXPECT_LT(by_minute[1], kMostInAMinute) << "trick " << trick;
+    EXPECT_TRUE(star.keeps_up());
+  }
+}
+
+}  // namespace
+}  // namespace larkspur::testing

@@ -1,0 +1,136 @@
+// What a node asks each peer to tell it, and who loses their place: relay/fluff/subscriptions.hpp.
+#include "tests/relay/star.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+using enum Direction;
+
+// It still ends each answer, so that it is never overdue.
+bool withhold_bodies(wire::Message& message) {
+  if (auto* bodies = std::get_if<wire::Bodies>(&message)) bodies->transactions.clear();
+  return true;
+}
+
+// How many open links push this slice, and how many offer it.
+std::pair<int, int> sources_of(const Star& star, unsigned slice) {
+  std::pair<int, int> count;
+  for (const TestLink* feed : star.feeds) {
+    const wire::Subscribe subscription = feed->open ? subscription_on(*feed) : wire::Subscribe{};
+    count.first += static_cast<int>(subscription.push >> slice & 1);
+    count.second += static_cast<int>((subscription.offer & ~subscription.push) >> slice & 1);
+  }
+  return count;
+}
+
+TEST(Subscriptions, AtHomeEachSliceHasAPusherAndAnotherPeerThatOffersIt) {
+  for (const std::size_t peers : {2, 3, 8}) {
+    const Star star(home(), peers);
+    for (unsigned slice = 0; slice < wire::kSliceCount; ++slice)
+      EXPECT_EQ(sources_of(star, slice), std::pair(1, 1));
+  }
+}
+
+TEST(Subscriptions, InPublicEachSliceHasTwoPushersAndEveryOtherOutboundPeerOffersIt) {
+  const Star star(listening());
+  for (unsigned slice = 0; slice < wire::kSliceCount; ++slice)
+    EXPECT_EQ(sources_of(star, slice), std::pair(2, 6));
+}
+
+TEST(Subscriptions, ANodeWithNoRoomHasNone) {
+  Settings small = home();
+  small.pool_bytes = 100 * 300 + larkspur_chain().traits().max_size;
+  TestNetwork network;
+  TestLink& link = network.dial(network.add(small), network.add(listening()));
+  network.run(kSettle);
+  EXPECT_EQ(subscription_on(link).push, wire::kAllSlices);
+  network.inject(*link.far, payments(0, 200));
+  network.run(1s);
+  EXPECT_EQ(subscription_on(link), wire::Subscribe{});
+}
+
+TEST(Subscriptions, WhatAPusherLeavesOutComesFromTheSecondSourceWithoutATally) {
+  Star star;
+  star.feeds[0]->back.tamper = withhold_bodies;
+  for (TestLink* feed : star.feeds) feed->out.tamper = lose<wire::GetTally>;
+  star.network.run(tuning::kTallyPeriod);
+  star.spread(payments(0, 20));
+  EXPECT_FALSE(star.reaches_leaf(payments(0, 20), 200ms));
+  EXPECT_TRUE(star.reaches_leaf(payments(0, 20), tuning::kHomeOfferWait + 100ms));
+}
+
+TEST(Subscriptions, ASilentOrSlowPusherLosesItsSlicesAndNothingIsLate) {
+  for (const bool silent : {true, false}) {
+    Star star;
+    ASSERT_NE(star.pushed_by(0), 0);
+    if (silent) star.feeds[0]->back.tamper = withhold_bodies;
+    if (!silent) star.feeds[0]->back.latency = kRepair;
+    const auto early = star.load(2s);
+    star.load(kPromised - 2s);
+    EXPECT_TRUE(star.leaf.has(early));
+    EXPECT_EQ(star.pushed_by(0), 0);
+    EXPECT_TRUE(star.reaches_leaf(star.load(2s), 500ms));
+  }
+}
+
+TEST(Subscriptions, APeerThatLeavesARequestUnansweredOrSpendsItsBudgetLosesItsSlices) {
+  for (const bool spends : {false, true}) {
+    Star star;
+    TestLink& feed = *star.feeds[0];
+    feed.back.tamper = lose<wire::Bodies>;
+    star.network.say(feed, invented_ids(0, spends ? 0 : wire::kSliceCount));
+    while (spends && feed.back.bytes < 2 * tuning::kMostSavedUp)
+      star.network.say(feed, wire::Unknown{.fields = Bytes(60'000)});
+    star.network.run(2s);
+    EXPECT_EQ(star.pushed_by(0), 0);
+    EXPECT_TRUE(feed.open);
+  }
+}
+
+TEST(Subscriptions, AnAnnouncerThatOffersNothingIsReplaced) {
+  Star star;
+  TestLink* announcer =
+      *std::ranges::find_if(star.feeds, [](auto* feed) { return subscription_on(*feed).offer != 0; });
+  announcer->back.tamper = lose<wire::Offer>;
+  star.load(3s);
+  EXPECT_EQ(subscription_on(*announcer), wire::Subscribe{});
+  EXPECT_EQ(sources_of(star, 0), std::pair(1, 1));
+}
+
+TEST(Subscriptions, ADeadPusherIsDroppedAndOnlyItsSlicesMove) {
+  Star star;
+  std::vector<wire::Slices> before;
+  while (before.size() < star.feeds.size()) before.push_back(star.pushed_by(before.size()));
+  star.feeds[0]->back.frozen = true;
+  const auto all = star.load(tuning::kDeadAfter + 500ms);
+  EXPECT_EQ(star.feeds[0]->dropped, Drop::Why::kSilent);
+  for (unsigned slice = 0; slice < wire::kSliceCount; ++slice)
+    EXPECT_EQ(sources_of(star, slice), std::pair(1, 1));
+  for (std::size_t feed = 1; feed < star.feeds.size(); ++feed)
+    EXPECT_EQ(star.pushed_by(feed) & before[feed], before[feed]);
+  EXPECT_TRUE(star.reaches_leaf(all, kRepair));
+}
+
+TEST(Subscriptions, APusherThatFailsAgainIsLeftOutForLonger) {
+  Star star;
+  star.feeds[0]->back.tamper = withhold_bodies;
+  const auto seconds_out = [&] {
+    for (int second = 0; second < 20 && star.pushed_by(0) != 0; ++second) star.load(1s);
+    int seconds = 0;
+    for (; seconds < 200 && star.pushed_by(0) == 0; ++seconds) star.network.run(1s);
+    return seconds;
+  };
+  EXPECT_NEAR(seconds_out(), tuning::kDistrust / 1s, 2);
+  EXPECT_NEAR(seconds_out(), 2 * tuning::kDistrust / 1s, 2);
+}
+
+TEST(Subscriptions, OfOnlyTwoPeersOneIsWitnessEnoughAgainstTheOther) {
+  Star star(home(), 2);
+  ASSERT_NE(star.pushed_by(0), 0);
+  star.feeds[0]->back.tamper = withhold_bodies;
+  star.load(kPromised);
+  EXPECT_EQ(star.pushed_by(0), 0);
+}
+
+}  // namespace
+}  // namespace larkspur::testing

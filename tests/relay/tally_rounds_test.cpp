@@ -1,0 +1,185 @@
+// Rounds of tallies between relays: relay/tallies/tally_checker.hpp and tally_sender.hpp.
+#include <numeric>
+
+#include "tests/relay/star.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+using enum Direction;
+
+TEST(Tallies, OneHonestPeerExposesWhatAllTheOthersHide) {
+  for (std::size_t honest = 0; honest < 8; ++honest) {
+    Star star;
+    for (TestLink* link : star.mesh) star.network.hang_up(*link);
+    const auto hidden = payments(0, 3);
+    star.network.inject(*star.hubs[honest], hidden);
+    star.spread(payments(10, 1000));
+    EXPECT_TRUE(star.reaches_leaf(hidden, kRepair)) << honest;
+  }
+}
+
+TEST(Tallies, WhatOnlyAHomeNodeHoldsGetsOut) {
+  Star star;
+  for (TestNode* hub : star.hubs) star.network.scripts(*hub, kOutbound, tuning::kEnoughOutbound);
+  star.load(3s);
+  const auto rare = payments(1'000'000, 200);
+  star.network.say(*star.feeds[0], wire::Bodies{rare});
+  ASSERT_TRUE(std::ranges::any_of(rare, [&](const RawTx& raw) { return star.leaf.has(raw); }));
+  star.load(kRepair + 1s);
+  for (const RawTx& raw : rare) EXPECT_EQ(star.hubs[0]->has(raw), star.leaf.has(raw));
+}
+
+TEST(Tallies, AHomeNodeCanBeTheOnlyBridgeBetweenPublicNodes) {
+  for (const char* name : {"default", "quick-textbook"}) {
+    for (const std::size_t other_public_peers : {0, 8}) {
+      TestNetwork network;
+      TestNode& bridge = network.add(home(design(name)));
+      const std::array sides{&network.add(listening(design(name))), &network.add(listening(design(name)))};
+      for (TestNode* side : sides) {
+        network.scripts(*side, kOutbound, other_public_peers);
+        network.dial(bridge, *side);
+      }
+      network.run(kSettle);
+      for (std::uint64_t round = 0; round < 200; ++round, network.run(100ms)) {
+        network.inject(*sides[round % 2], payments(round * 20, 20));
+        if (round < 100) continue;
+        const auto due = payments((round - 100) * 20, 20);
+        ASSERT_TRUE(sides[0]->has(due) && sides[1]->has(due)) << name << ' ' << round;
+      }
+      EXPECT_TRUE(network.nobody_was_dropped());
+    }
+  }
+}
+
+TEST(Tallies, AreSpreadOverThePeriodAndNoPeerHoldsUpAnothers) {
+  Star star;
+  star.feeds[0]->back.tamper = lose<wire::Tally>;
+  for (TestLink* feed : star.feeds) feed->out.log.clear();
+  star.load(2 * tuning::kTallyPeriod);
+  std::vector<Time> asked;
+  for (const TestLink* feed : std::span(star.feeds).subspan(1)) {
+    for (const auto& [at, message] : feed->out.log) {
+      if (std::holds_alternative<wire::GetTally>(message)) asked.push_back(at);
+    }
+  }
+  std::ranges::sort(asked);
+  EXPECT_NEAR(asked.size(), 14, 1);
+  for (std::size_t next = 1; next < asked.size(); ++next)
+    EXPECT_LT(asked[next] - asked[next - 1], tuning::kTallyPeriod / 3);
+}
+
+TEST(Tallies, WhatIsMerelyOnItsWayIsNotListed) {
+  Star star;
+  for (TestLink* feed : std::span(star.feeds).first(7)) feed->back.latency = tuning::kGrace / 3;
+  star.load(kSettle);
+  for (TestLink* feed : star.feeds) feed->out.log.clear();
+  star.load(3 * tuning::kTallyPeriod);
+  for (const TestLink* feed : star.feeds) EXPECT_TRUE(feed->out.all<wire::Itemize>().empty());
+}
+
+// A home node that has come by `count` payments, beside a peer whose tallies show none of them.
+class Lacking : public ::testing::Test {
+ protected:
+  void gain(std::size_t count) {
+    answer_from(network, empty);
+    network.dial(node, network.add(listening(), payments(0, count)));
+    network.run(3 * kRepair);
+    ASSERT_EQ(node.pool.count(), count);
+  }
+
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  TestLink& empty = network.script(node, kOutbound);
+};
+
+TEST_F(Lacking, APeerIsToldOnceOfEachEntryThatItsTalliesLeaveOut) {
+  gain(20);
+  EXPECT_EQ(ids_in<wire::Inventory>(empty.out), 20);
+  for (const RawTx& raw : payments(0, 20)) EXPECT_TRUE(empty.out.carried<wire::Inventory>(raw));
+  EXPECT_TRUE(empty.out.all<wire::ResyncHint>().empty());
+}
+
+TEST_F(Lacking, APeerThatLacksMuchIsToldToCatchUpAndIsNotSentTheIds) {
+  gain(tuning::kMostUnaskedIds + 1);
+  EXPECT_EQ(empty.out.all<wire::ResyncHint>().size(), 1);
+  EXPECT_EQ(ids_in<wire::Inventory>(empty.out), 0);
+}
+
+TEST_F(Lacking, APeerWithNoRoomIsToldNothing) {
+  network.say(empty, wire::Status{.full = true});
+  gain(20);
+  EXPECT_EQ(ids_in<wire::Inventory>(empty.out), 0);
+}
+
+TEST(Tallies, APeerIsDroppedForAnAnswerThatIsUnaskedOrMisshapenAndForAskingAboutNoBucket) {
+  using namespace wire;
+  for (const auto& messages : std::vector<std::vector<Message>>{{Tally{}, Tally{}},
+                                                                {Tally{{{kToday, 2}}, {1}}},
+                                                                {Inventory{}},
+                                                                {Itemize{{0}}},
+                                                                {GetTally{}, Itemize{}}}) {
+    TestNetwork network;
+    TestLink& link = network.script(network.add(home()), kOutbound);
+    for (const Message& message : messages) {
+      EXPECT_TRUE(link.open);
+      network.say(link, message);
+    }
+    EXPECT_EQ(link.dropped, Drop::Why::kMisbehaved);
+  }
+}
+
+// A public node with 10,000 payments, and a scripted peer that questions it.
+class Questioned : public ::testing::Test {
+ protected:
+  template <typename M>
+  M ask(const wire::Message& question) {
+    link.out.log.clear();
+    network.say(link, question);
+    network.run(10ms);
+    return link.out.all<M>().at(0);
+  }
+
+  TestNetwork network;
+  TestNode& node = network.add(listening(), payments(0, 10'000));
+  TestLink& link = network.script(node, kInbound);
+};
+
+TEST_F(Questioned, ATallyCoversWhatHasComeSinceTheLastOne) {
+  EXPECT_TRUE(ask<wire::Tally>(wire::GetTally{}).buckets.empty());
+  network.inject(node, {payment(10'000)});
+  EXPECT_EQ(ask<wire::Tally>(wire::GetTally{}).buckets,
+            std::vector{salted_hash(payment(10'000).id().fingerprint(), 0)});
+  EXPECT_EQ(ask<wire::Inventory>(wire::Itemize{{0}}).ids,
+            std::vector{long_id(payment(10'000).id().fingerprint(), 0)});
+  EXPECT_TRUE(ask<wire::Tally>(wire::GetTally{}).buckets.empty());
+}
+
+TEST_F(Questioned, AWholeTallyIsListedInSortedPagesAndLeavesOutWhatIsSettled) {
+  network.settle(node, {.confirmed = {payment(0).id()}});
+  wire::Itemize all{std::vector<std::uint16_t>(ask<wire::Tally>(wire::GetTally{true}).buckets.size())};
+  std::iota(all.buckets.begin(), all.buckets.end(), 0);
+  std::set<wire::LongId> listed;
+  for (bool more = true; more;) {
+    const auto page = ask<wire::Inventory>(std::exchange(all, {}));
+    EXPECT_TRUE(std::ranges::is_sorted(page.ids));
+    listed.insert(page.ids.begin(), page.ids.end());
+    more = page.kind == wire::Inventory::Kind::kPage;
+  }
+  EXPECT_EQ(listed.size(), 9999);
+  EXPECT_FALSE(listed.contains(long_id(payment(0).id().fingerprint(), 0)));
+}
+
+// Or chosen payments could cancel out in a bucket, and hide a difference.
+TEST_F(Questioned, EachLinkHasItsOwnSalt) {
+  std::vector<wire::Tally> tallies;
+  while (tallies.size() < 2) {
+    const TestLink& asker = network.dial(network.add(home()), node);
+    network.run(100ms);
+    tallies.push_back(asker.back.all<wire::Tally>().at(0));
+  }
+  EXPECT_NE(tallies[0].buckets.at(0), tallies[1].buckets.at(0));
+}
+
+}  // namespace
+}  // namespace larkspur::testing
