@@ -34,7 +34,7 @@ Censor::Censor(Time now, const Settings& settings, Role role, HeardIds& heard, H
       probe_at_(now + kFirstDial),
       news_at_(probe_at_),
       liveness_at_(probe_at_) {
-  settings_.listens = true;  // a false claim, which makes the node subscribe to its offers
+  settings_.listens = true;  // a false claim, which gets it the quick timer and every launch
 }
 
 bool Censor::poll_dial(Time now) {
@@ -82,10 +82,12 @@ void Censor::receive(Now now, PeerId peer, wire::Message&& message) {
     spares_.push_back(peer);
   } else if (const auto* request = std::get_if<wire::Request>(&message)) {
     asked(now.time, peer, *request);
+  } else if (const auto* subscription = std::get_if<wire::Subscribe>(&message)) {
+    takes_offers_ = subscription->offer != 0;
   } else if (std::holds_alternative<wire::GetTally>(message)) {
     links_.send(peer, wire::Tally{});
-  } else if (std::holds_alternative<wire::Tally>(message) && asked_for_summary_at_) {
-    round_trip_ = now.time - *std::exchange(asked_for_summary_at_, std::nullopt);
+  } else if (std::holds_alternative<wire::Tally>(message) && asked_for_tally_at_) {
+    round_trip_ = now.time - *std::exchange(asked_for_tally_at_, std::nullopt);
   }
 }
 
@@ -94,6 +96,8 @@ void Censor::learn(const wire::Message& message) {
     // Only a flooder fills an offer, and its invented ids would use up the lab's memory.
     if (offer->ids.size() == wire::kMaxIds) return;
     for (const ShortId id : offer->ids) heard_.add(id);
+  } else if (const auto* launch = std::get_if<wire::Bodies>(&message)) {
+    for (const RawTx& raw : launch->transactions) heard_.add(raw.id().short_id());
   } else if (const auto* stem = std::get_if<wire::Stem>(&message)) {
     for (const RawTx& raw : stem->transactions) {
       if (const ShortId id = raw.id().short_id(); wire::slice_index(id) % 2 == 0) heard_.add(id);
@@ -118,7 +122,7 @@ void Censor::assign_jobs(Time now) {
     listener_ = take_spare();
     links_.send(*listener_, wire::Subscribe{.offer = wire::kAllSlices});
     links_.send(*listener_, wire::GetTally{});  // only to measure the round trip
-    asked_for_summary_at_ = now;
+    asked_for_tally_at_ = now;
   }
   const std::size_t links = decoys_.size() + spares_.size();
   const std::size_t wanted = std::clamp<std::size_t>(links / kLinksPerDecoy, 1, kMostDecoys);
@@ -128,7 +132,10 @@ void Censor::assign_jobs(Time now) {
 void Censor::offer(PeerId peer, std::span<const ShortId> ids) {
   while (!ids.empty()) {
     const std::span some = ids.first(std::min(ids.size(), wire::kMaxIds));
-    links_.send(peer, wire::Offer{.ids = {some.begin(), some.end()}});
+    if (takes_offers_) links_.send(peer, wire::Offer{.ids = {some.begin(), some.end()}});
+    wire::Inventory inventory{wire::Inventory::Kind::kUnasked};
+    for (const ShortId id : some) inventory.ids.push_back(wire::LongId{static_cast<std::uint32_t>(id)});
+    links_.send(peer, std::move(inventory));
     ids = ids.subspan(some.size());
   }
 }

@@ -8,6 +8,9 @@
 //   - The rest are *spares*, which keep a clean record. When a decoy hangs up, a spare takes its place and
 //     offers the same ids again. The censor then dials a new link.
 //
+// Most nodes take no offers from strangers. So a decoy names the ids in an unasked inventory, which any
+// public node acts on at once. The hashes in its long ids are false, so the node asks even for what it holds.
+//
 // Every link swallows the stems that the node routes to it, and reports what it hears.
 //
 // A node that gives a stranger one timeout for each id loses most when that timeout starts just before an
@@ -61,6 +64,7 @@ class Censor final : public Caller {
 
   Settings settings_;
   bool believes_node_;  // a flooder offers ids that don't exist, without end
+  bool takes_offers_ = false;
   HeardIds& heard_;
   Hooks hooks_;
   Random random_;
@@ -80,7 +84,7 @@ class Censor final : public Caller {
   Fifo<HeldBack> held_back_;
   Time news_at_;
   Time liveness_at_;
-  std::optional<Time> asked_for_summary_at_;
+  std::optional<Time> asked_for_tally_at_;
   Duration round_trip_{};
 };
 

@@ -41,7 +41,11 @@ wire::Message Junk::false_offer() {
   wire::Offer offer;
   offer.ids.resize(wire::kMaxIds);
   for (ShortId& id : offer.ids) id = ShortId{next += stride};
-  return offer;
+  if (random_.below(2) == 0) return offer;
+  // A public node ignores a stranger's offers, but not its inventories.
+  wire::Inventory inventory{wire::Inventory::Kind::kUnasked};
+  for (const ShortId id : offer.ids) inventory.ids.push_back(wire::LongId{static_cast<std::uint32_t>(id)});
+  return inventory;
 }
 
 wire::Message Junk::make(Now now, Diet diet) {

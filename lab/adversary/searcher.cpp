@@ -1,4 +1,3 @@
-#if 0
 #include "lab/adversary/searcher.hpp"
 
 namespace larkspur::lab {
@@ -25,4 +24,3 @@ void Searcher::tick(Now now) {
 }
 
 }  // namespace larkspur::lab
-#endif

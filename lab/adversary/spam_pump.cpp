@@ -1,5 +1,7 @@
 #include "lab/adversary/spam_pump.hpp"
 
+#include "relay/links/long_id.hpp"
+
 namespace larkspur::lab {
 namespace {
 
@@ -10,7 +12,7 @@ constexpr std::size_t kBodiesAtOnce = 48;
 
 }  // namespace
 
-void SpamPump::connected(PeerId peer) { links_[peer] = {static_cast<Means>(random_.below(3)), stale_, {}}; }
+void SpamPump::connected(PeerId peer) { links_[peer] = {static_cast<Means>(random_.below(3)), stale_}; }
 
 std::vector<PeerId> SpamPump::tick(Time now) {
   if (now < burst_at_) return {};
@@ -32,27 +34,17 @@ std::vector<PeerId> SpamPump::tick(Time now) {
   return peers;
 }
 
-bool SpamPump::requested(PeerId peer, const wire::Request& request) {
-  const auto link = links_.find(peer);
-  if (link == links_.end()) return false;
-  std::deque<RawTx>& requested = link->second.requested;
-  const auto serve = [&](ShortId id) {
-    if (const auto found = numbers_.find(id); found != numbers_.end() && requested.size() < kMostKept)
-      requested.push_back(kept_[found->second - forgotten_].raw);
-  };
-  for (const ShortId id : request.ids) serve(id);
-  return !requested.empty();
+const RawTx* SpamPump::find(ShortId id) const {
+  const auto found = numbers_.find(id);
+  return found == numbers_.end() ? nullptr : &kept_[found->second - forgotten_].raw;
 }
 
 std::optional<wire::Message> SpamPump::poll_transmit(PeerId peer) {
   const auto found = links_.find(peer);
   if (found == links_.end()) return std::nullopt;
   Link& link = found->second;
+  if (link.inventory) return *std::exchange(link.inventory, std::nullopt);
   std::vector<RawTx> batch;
-  for (; !link.requested.empty() && batch.size() < kBodiesAtOnce; link.requested.pop_front())
-    batch.push_back(link.requested.front());
-  if (!batch.empty()) return wire::Bodies{std::move(batch)};
-
   const std::size_t most = link.means == Means::kOffers ? wire::kMaxIds : kBodiesAtOnce;
   for (; link.next < made() && batch.size() < most; ++link.next) {
     Made& spam = kept_[link.next - forgotten_];
@@ -64,6 +56,10 @@ std::optional<wire::Message> SpamPump::poll_transmit(PeerId peer) {
   if (link.means == Means::kPushes) return wire::Bodies{std::move(batch)};
   wire::Offer offer;
   for (const RawTx& raw : batch) offer.ids.push_back(raw.id().short_id());
+  if (!link.hello.listens) return offer;
+  link.inventory = {wire::Inventory::Kind::kUnasked};
+  for (const RawTx& raw : batch)
+    link.inventory->ids.push_back(long_id(raw.id().fingerprint(), link.hello.salt));
   return offer;
 }
 

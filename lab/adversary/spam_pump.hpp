@@ -1,8 +1,9 @@
 // What a spammer does with the spam that it makes: it gives all of it to every peer, as fast as each link
 // takes it.
 //
-// Each link is drawn one means: stems, unasked bodies, or offers that it serves on request. A link that falls
-// a second behind skips ahead, so different peers get different spam.
+// Each link is drawn one means: stems, unasked bodies, or offers. A public node takes no offers from a
+// stranger, so it is also sent an inventory. A link that falls a second behind skips ahead, so different
+// peers get different spam.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -25,12 +26,13 @@ class SpamPump {
   SpamPump(Supply supply, const RandomSeed& seed) : supply_(std::move(supply)), random_(seed) {}
 
   void connected(PeerId peer);
+  void greeted(PeerId peer, const wire::Hello& hello) { links_.at(peer).hello = hello; }
   void disconnected(PeerId peer) { links_.erase(peer); }
   Time deadline() const { return burst_at_; }
   // Gives the peers that now have more to be sent.
   std::vector<PeerId> tick(Time now);
-  // Whether it has any of those to hand over.
-  bool requested(PeerId peer, const wire::Request& request);
+  // For answering requests. Good until the next tick.
+  const RawTx* find(ShortId id) const;
   std::optional<wire::Message> poll_transmit(PeerId peer);
 
  private:
@@ -43,7 +45,8 @@ class SpamPump {
   struct Link {
     Means means = Means::kStems;
     std::uint64_t next = 0;
-    std::deque<RawTx> requested;  // at most as many as are kept
+    wire::Hello hello;
+    std::optional<wire::Inventory> inventory;  // follows an offer
   };
 
   std::uint64_t made() const { return forgotten_ + kept_.size(); }

@@ -8,10 +8,11 @@
 namespace larkspur::lab {
 namespace {
 
-// A relay passes on each link's copy of a stem, so that a replay tells a prober nothing. A searcher that
-// sends stems may send one on any number of links, and then no count of copies shows a fault.
+// A relay passes on each link's copy of a stem, so that a replay tells a prober nothing. A traitor, or a
+// searcher that sends stems, may send one on any number of links, and then no count of copies shows a fault.
 bool stems_are_replayed(const Plan& plan) {
   for (const Scenario::Adversary& adversary : plan.scenario.adversaries) {
+    if (adversary.behaviour.role == Role::kTraitor) return true;
     if (adversary.behaviour.role != Role::kSearcher) continue;
     for (const AttackRule& rule :
          AttackProgram::decode(from_hex(adversary.program).value_or(Bytes{})).rules) {
@@ -36,6 +37,8 @@ void WireWitness::receive(Now now, PeerId peer, wire::Message&& message) {
       for (const RawTx& raw : bodies->transactions) take_body(link, raw);
     } else if (const auto* offer = std::get_if<wire::Offer>(&message)) {
       take_offer(link, *offer);
+    } else if (const auto* inventory = std::get_if<wire::Inventory>(&message)) {
+      for (const wire::LongId id : inventory->ids) show(link, wire::short_id(id));
     }
   }
   inner_.receive(now, peer, std::move(message));
@@ -45,7 +48,7 @@ std::optional<wire::Message> WireWitness::poll_transmit(Now now, PeerId peer) {
   auto message = inner_.poll_transmit(now, peer);
   if (const auto* request = message ? std::get_if<wire::Request>(&*message) : nullptr) {
     auto& requests = links_.at(peer).requests;
-    for (const ShortId id : request->ids) ++requests[id];
+    for (const ShortId id : request->ids) requests[id] += sent_.shared(id) ? 2 : 1;
   }
   return message;
 }
@@ -83,14 +86,18 @@ void WireWitness::take_body(Seen& link, const RawTx& raw) {
   }
 }
 
+// Among 150,000 transactions a few short ids collide, and such an id may stand for either.
+TxIndex WireWitness::show(Seen& link, ShortId id) const {
+  const TxIndex tx = sent_.first(id);
+  if (tx >= link.shown.size()) return kUnknownTx;
+  link.shown[tx].in_pool |= !sent_.shared(id);
+  return tx;
+}
+
 void WireWitness::take_offer(Seen& link, const wire::Offer& offer) {
   for (const ShortId id : offer.ids) {
-    const TxIndex tx = sent_.first(id);
-    if (tx >= link.shown.size()) continue;
-    // Among 150,000 transactions a few short ids collide, and such an offer may be of either.
-    const bool shared = sent_.shared(id);
-    if (!shared) link.shown[tx].in_pool = true;
-    if (++link.shown[tx].offers > (shared ? 2 : 1) * kMostOffers)
+    const TxIndex tx = show(link, id);
+    if (tx != kUnknownTx && ++link.shown[tx].offers > (sent_.shared(id) ? 2 : 1) * kMostOffers)
       witness(Witnessed::What::kForwardedDuplicate, link, tx, "the same offer over and over");
   }
 }

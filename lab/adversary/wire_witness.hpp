@@ -64,6 +64,8 @@ class WireWitness final : public Endpoint {
   TxIndex examine(const Seen& link, const RawTx& raw);
   void take_stem(Seen& link, const RawTx& raw);
   void take_body(Seen& link, const RawTx& raw);
+  // Notes that the node's pool holds this. kUnknownTx if it is no payment of the plan.
+  TxIndex show(Seen& link, ShortId id) const;
   void take_offer(Seen& link, const wire::Offer& offer);
   void witness(Witnessed::What what, const Seen& link, TxIndex tx, std::string detail,
                Duration first_at = kForever);

@@ -64,15 +64,8 @@ CLI::Option* add_trace_option(CLI::App& command, std::optional<TxIndex>& trace) 
 tl::expected<Scenario, std::string> load_scenario(const RunOptions& options, std::string_view default_toml) {
   Overrides overrides = options.overrides;
   if (options.seed) overrides.push_back(fmt::format("seed={}", *options.seed));
-  auto scenario = options.file.empty() ? parse_scenario(default_toml, "the default scenario", overrides)
-                                       : read_scenario(options.file, overrides);
-  const auto unbuilt = [](const Scenario::Adversary& adversary) {
-    return adversary.behaviour.delays || adversary.behaviour.role == Role::kTraitor;
-  };
-  if (scenario && std::ranges::any_of(scenario->adversaries, unbuilt))
-    return tl::unexpected(
-        std::string("traitors, and spies that delay, can't be run yet: their attacks are not built"));
-  return scenario;
+  return options.file.empty() ? parse_scenario(default_toml, "the default scenario", overrides)
+                              : read_scenario(options.file, overrides);
 }
 
 tl::expected<Scenario, std::string> load_real_scenario(const RunOptions& options,

@@ -196,11 +196,25 @@ void draw_censor(Scenario& scenario) {
     scenario.adversaries.push_back({.behaviour = {.role = Role::kCensor}});
 }
 
+// They take the place of other adversaries, so that all together remain a minority.
+void draw_traitors_and_delays(Scenario& scenario) {
+  Dice dice(scenario.seed, "swarm traitors");
+  for (Scenario::Adversary& adversary : scenario.adversaries) {
+    if (adversary.behaviour.is_extra()) continue;
+    if (dice.chance(0.25)) {
+      adversary.behaviour = {.role = Role::kTraitor};
+      adversary.among = Among::kPublic;
+    } else if (adversary.behaviour.role == Role::kSpy) {
+      adversary.behaviour.delays = dice.chance(0.5);
+    }
+  }
+}
+
 // Any bytes are a program. These make up to ten steps.
 void draw_searcher(Scenario& scenario) {
   Dice dice(scenario.seed, "swarm searcher");
   if (dice.chance(0.8)) return;
-  Bytes program(dice.between(20, 128));
+  Bytes program(dice.between(28, 136));
   std::ranges::generate(program, [&] { return static_cast<std::uint8_t>(dice.bits()); });
   scenario.adversaries.push_back({.behaviour = {.role = Role::kSearcher}, .program = to_hex(program)});
 }
@@ -275,6 +289,7 @@ Scenario random_scenario(std::uint64_t seed, Cheats cheats) {
   double load_seconds = 0;
   for (const Scenario::Load& load : scenario.load) load_seconds += load.seconds;
   scenario.adversaries = draw_adversaries(dice);
+  draw_traitors_and_delays(scenario);
   for (std::uint32_t left = dice.between(0, 5); left > 0; --left)
     scenario.faults.push_back(draw_fault(dice, load_seconds));
   scenario.discovery = draw_discovery(scenario);

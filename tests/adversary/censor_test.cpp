@@ -43,8 +43,9 @@ struct Siege {
     EXPECT_FALSE(std::holds_alternative<wire::Bodies>(message));
     if (const auto* subscription = std::get_if<wire::Subscribe>(&message))
       link.subscribed = subscription->offer == wire::kAllSlices;
-    if (const auto* offer = std::get_if<wire::Offer>(&message))
-      link.offered.insert(offer->short_ids.begin(), offer->short_ids.end());
+    if (const auto* inventory = std::get_if<wire::Inventory>(&message)) {
+      for (const wire::LongId id : inventory->ids) link.offered.insert(wire::short_id(id));
+    }
   }
 
   std::vector<PeerId> where(auto suits) const {
@@ -86,7 +87,7 @@ TEST(Censor, OffersWhatOneNodeToldItToAnotherAndKeepsItsListenerAndSparesClean) 
   Censor elsewhere(siege.now.time, siege.settings, Role::kHonest, siege.heard, {}, {});
   elsewhere.connected(siege.now, {}, {});
   wire::Offer offer;
-  for (std::uint32_t id = 0; id < 100; ++id) offer.short_ids.push_back(ShortId{id});
+  for (std::uint32_t id = 0; id < 100; ++id) offer.ids.push_back(ShortId{id});
   elsewhere.receive(siege.now, {}, offer);
 
   siege.run_for(25ms);
@@ -105,7 +106,7 @@ TEST(Censor, LearnsNothingFromAFlooder) {
   HeardIds heard;
   Censor censor({}, {}, Role::kFlooder, heard, {}, {});
   censor.connected({}, {}, {});
-  censor.receive({}, {}, wire::Offer{.short_ids = {kId}});
+  censor.receive({}, {}, wire::Offer{.ids = {kId}});
   heard.publish();
   EXPECT_TRUE(heard.read().empty());
 }
@@ -119,7 +120,7 @@ TEST(Censor, HangsUpJustBeforeEachRequestTimesOutAndOffersTheIdOnACleanLink) {
     ASSERT_EQ(siege.offering().size(), 1);
     const PeerId decoy = siege.offering().front();
     EXPECT_EQ(siege.links.at(decoy).offered, std::set{kId});
-    siege.censor.receive(siege.now, decoy, wire::Request{.short_ids = {kId}});
+    siege.censor.receive(siege.now, decoy, wire::Request{.ids = {kId}});
     siege.run_for(timeout - 100ms);
     EXPECT_TRUE(siege.links.at(decoy).open);
     siege.run_for(90ms);

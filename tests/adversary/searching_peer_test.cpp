@@ -9,7 +9,7 @@ namespace larkspur::lab {
 namespace {
 
 using Action = AttackStep::Action;
-using Source = Contents::Source;
+using Source = AttackContents::Source;
 using Trigger = AttackRule::Trigger;
 using ::testing::ElementsAre;
 
@@ -88,14 +88,14 @@ TEST(SearchingPeer, CarriesWhatItOverheardToTheLinkThatReplacesAnother) {
   Victim victim(program_of({{.trigger = Trigger::kNewId,
                              .wait = 300ms,
                              .steps = {{.action = Action::kReconnect}, offer_of(Source::kNewestHeard, 8)}}}));
-  victim.say(0, wire::Offer{.short_ids = {ShortId{7}}});
-  victim.say(0, wire::Offer{.short_ids = {ShortId{7}}});
+  victim.say(0, wire::Offer{.ids = {ShortId{7}}});
+  victim.say(0, wire::Offer{.ids = {ShortId{7}}});
   victim.run(299ms);
   EXPECT_TRUE(victim.closed.empty());
   victim.run(2s);
   EXPECT_THAT(victim.closed, ElementsAre(PeerId{0}));
   ASSERT_EQ(victim.all<wire::Offer>(1).size(), 1U);
-  EXPECT_THAT(victim.all<wire::Offer>(1).front().short_ids, ElementsAre(ShortId{7}));
+  EXPECT_THAT(victim.all<wire::Offer>(1).front().ids, ElementsAre(ShortId{7}));
 }
 
 TEST(SearchingPeer, CanOfferItsOwnTransactionsAndThenSupplyThem) {
@@ -103,8 +103,8 @@ TEST(SearchingPeer, CanOfferItsOwnTransactionsAndThenSupplyThem) {
                             {.trigger = Trigger::kMessage,
                              .type = kTypeOf<wire::Request>,
                              .steps = {{.action = Action::kReply, .contents = {.count = 8}}}}}));
-  const ShortId second = victim.all<wire::Offer>(0).at(0).short_ids.at(1);
-  victim.say(0, wire::Request{.short_ids = {second}});
+  const ShortId second = victim.all<wire::Offer>(0).at(0).ids.at(1);
+  victim.say(0, wire::Request{.ids = {second}});
   ASSERT_EQ(victim.all<wire::Bodies>(0).at(0).transactions.size(), 1U);
   EXPECT_EQ(victim.all<wire::Bodies>(0).at(0).transactions.front().id().short_id(), second);
 }
@@ -119,11 +119,23 @@ TEST(SearchingPeer, AGreedyRuleKeepsToItsBudgetAndStarvesNoOther) {
   EXPECT_EQ(victim.all<wire::ResyncHint>(0).size(), 10U);
 }
 
+TEST(SearchingPeer, ADiscreetOneNeitherHangsUpNorAnswersWhatWasNotAsked) {
+  const std::vector<AttackStep> steps{{.type = kTypeOf<wire::Tally>},
+                                      {.type = kTypeOf<wire::GetTally>, .times = 3},
+                                      {.action = Action::kReconnect}};
+  AttackProgram program = program_of({{.trigger = Trigger::kConnected, .steps = steps}});
+  program.discreet = true;
+  const Victim victim(program);
+  EXPECT_TRUE(victim.closed.empty());
+  EXPECT_TRUE(victim.all<wire::Tally>(0).empty());
+  EXPECT_EQ(victim.all<wire::GetTally>(0).size(), 1U);
+}
+
 TEST(MessageForge, AFloodOfIdsTakesBoundedMemory) {
   MessageForge forge(0, {});
   for (std::uint32_t next = 0; next < 200'000;) {
     wire::Offer offer;
-    while (offer.short_ids.size() < wire::kMaxShortIds) offer.short_ids.push_back(ShortId{next++});
+    while (offer.ids.size() < wire::kMaxIds) offer.ids.push_back(ShortId{next++});
     forge.overhear(offer);
   }
   EXPECT_EQ(forge.overheard().size(), 65'536U);

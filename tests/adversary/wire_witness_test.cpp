@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "lab/testnet/clients/sent_transactions.hpp"
+#include "relay/links/long_id.hpp"
 #include "tests/adversary/puppet.hpp"
 
 namespace larkspur::lab {
@@ -30,6 +31,7 @@ class Witness : public testing::Test {
 
   static constexpr PeerId kHonest{0}, kHostile{1};
   const RawTx valid = larkspur_tx({1}), flawed = larkspur_tx({2}), unknown = larkspur_tx({3});
+  const wire::Inventory listing{.ids = {long_id(valid.id().fingerprint(), 0)}};
   Plan plan{.nodes = std::vector<NodePlan>(3), .submissions = {{}, {.tx = 1, .flaw = Flaw::kSignature}}};
   SentTransactions sent;
   Puppet puppet;
@@ -55,8 +57,8 @@ TEST_F(Witness, AStemMayCrossItsOwnPathButNotGoRoundAndRound) {
 }
 
 TEST_F(Witness, AStemOfWhatTheNodeHasShownAsFluffIsADuplicate) {
-  const std::vector<wire::Message> fluffs{wire::Bodies{{valid}}, wire::Offer{.ids = {valid.id()}},
-                                          wire::Offer{.short_ids = {valid.id().short_id()}}};
+  const std::vector<wire::Message> fluffs{wire::Bodies{{valid}}, wire::Offer{{valid.id().short_id()}},
+                                          listing};
   for (const wire::Message& fluff : fluffs) {
     witness.introduce(kHonest, 0);
     hear(fluff);
@@ -68,17 +70,17 @@ TEST_F(Witness, AStemOfWhatTheNodeHasShownAsFluffIsADuplicate) {
 TEST_F(Witness, CatchUpMayNameATransactionAgainButItIsNotNewsOverAndOver) {
   const std::vector<ShortId> ids{valid.id().short_id()};
   for (unsigned round = 0; round < WireWitness::kMostOffers; ++round) {
-    hear(wire::Offer{.short_ids = ids});
-    hear(wire::Offer{.kind = wire::Offer::Kind::kLastPage, .short_ids = ids});
+    hear(wire::Offer{.ids = ids});
+    hear(listing);
   }
   EXPECT_THAT(wrongs(), IsEmpty());
-  hear(wire::Offer{.short_ids = ids});
+  hear(wire::Offer{.ids = ids});
   EXPECT_THAT(wrongs(), ElementsAre(What::kForwardedDuplicate));
 }
 
 TEST_F(Witness, EachRequestAccountsForOneMoreBody) {
   hear(wire::Bodies{{valid}});
-  puppet.says.push(wire::Request{.short_ids = {valid.id().short_id()}, .ids = {valid.id()}});
+  puppet.says.push(wire::Request{.ids = {valid.id().short_id(), valid.id().short_id()}});
   witness.poll_transmit({}, kHonest);
   hear(wire::Bodies{{valid, valid}});
   EXPECT_THAT(wrongs(), IsEmpty());

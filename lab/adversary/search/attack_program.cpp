@@ -22,8 +22,8 @@ T pick(std::uint8_t byte, std::initializer_list<T> choices) {
 MessageType message_type(std::uint8_t byte) {
   using namespace wire;
   if (byte >= 128) return byte % std::variant_size_v<Message>;
-  return pick(byte, {kTypeOf<Offer>, kTypeOf<Offer>, kTypeOf<Offer>, kTypeOf<Request>, kTypeOf<Bodies>,
-                     kTypeOf<Stem>});
+  return pick(byte, {kTypeOf<Offer>, kTypeOf<Offer>, kTypeOf<Inventory>, kTypeOf<Inventory>, kTypeOf<Request>,
+                     kTypeOf<Bodies>, kTypeOf<Stem>});
 }
 
 AttackRule decode_trigger(ByteView bytes) {
@@ -44,10 +44,10 @@ AttackStep decode_step(ByteView bytes) {
                          {Action::kSend, Action::kSend, Action::kSend, Action::kReply, Action::kReconnect}),
           .links = static_cast<Links>(bytes[5] % 5),
           .type = message_type(bytes[6]),
-          .contents = {.source = static_cast<Contents::Source>(bytes[7] % 8),
-                       .form = static_cast<Contents::Form>(pick(bytes[8], {0, 0, 1, 2, 3})),
+          .contents = {.source = static_cast<AttackContents::Source>(bytes[7] % 8),
                        .count = pick<std::size_t>(bytes[9], {1, 4, 32, 256, 256, 1024, wire::kMaxIds}),
                        .repeated = bytes[8] >= 216,
+                       .colliding = bytes[8] % 4 == 3,
                        .variant = bytes[10]},
           .times = pick<std::size_t>(bytes[11], {1, 1, 1, 1, 1, 1, 3, 16})};
 }
@@ -70,13 +70,13 @@ std::string describe_step(const AttackStep& step) {
       word(step.links, {"the same link", "the node's next link", "each node's next link",
                         "all the node's links", "all links"});
   if (step.action == Action::kReconnect) return fmt::format("reconnect {}", links);
-  const Contents& contents = step.contents;
-  return fmt::format("send {} x {} on {} ({} {}{}, {}, variant {})", step.times,
+  const AttackContents& contents = step.contents;
+  return fmt::format("send {} x {} on {} ({} {}{}{}, variant {})", step.times,
                      step.action == Action::kReply ? "the reply" : name_of(step.type), links, contents.count,
                      word(contents.source, {"named", "newest heard", "oldest heard", "random heard",
                                             "invented", "same invented", "new own", "earlier own"}),
-                     contents.repeated ? ", repeated" : "",
-                     word(contents.form, {"short", "full", "both", "colliding"}), contents.variant);
+                     contents.repeated ? ", repeated" : "", contents.colliding ? ", colliding" : "",
+                     contents.variant);
 }
 
 }  // namespace
@@ -84,7 +84,10 @@ std::string describe_step(const AttackStep& step) {
 AttackProgram AttackProgram::decode(ByteView bytes) {
   std::array<std::uint8_t, kHeaderBytes> header{};
   std::ranges::copy(bytes.first(std::min(bytes.size(), kHeaderBytes)), header.begin());
-  AttackProgram program{.links_to_first = pick<std::size_t>(header[0], {1, 1, 2, 2, 4, 8, 24, 100}),
+  AttackProgram program{.traitor = header[8] % 2 == 1,
+                        .sabotage = Sabotage::decode(std::span(header).last<Sabotage::kBytes>()),
+                        .discreet = header[8] % 2 == 1 && header[9] % 4 != 0,
+                        .links_to_first = pick<std::size_t>(header[0], {1, 1, 2, 2, 4, 8, 24, 100}),
                         .links_to_others = pick<std::size_t>(header[1], {0, 1, 1, 2, 3}),
                         .claims_to_listen = header[2] % 2 == 1,
                         .bytes_per_second = header[4] >= 240 ? 256'000U : 32'000U,
@@ -110,14 +113,16 @@ AttackProgram AttackProgram::decode(ByteView bytes) {
 }
 
 std::string AttackProgram::describe() const {
-  std::string text = fmt::format(
-      "{} links to the first node and {} to each other; {}; subscribes to {}; {} bytes a second for each "
-      "rule\n",
-      links_to_first, links_to_others, claims_to_listen ? "claims to listen" : "claims to be a home node",
-      !subscription             ? "nothing"
-      : subscription->push != 0 ? "bodies and tallies"
-                                : "offers",
-      bytes_per_second);
+  const std::string seat =
+      traitor
+          ? fmt::format("a{} traitor: {}", discreet ? " discreet" : "n open", sabotage.describe())
+          : fmt::format(
+                "a stranger: {} links to the first node and {} to each other; claims to {}; subscribes to {}",
+                links_to_first, links_to_others, claims_to_listen ? "listen" : "be a home node",
+                !subscription             ? "nothing"
+                : subscription->push != 0 ? "bodies"
+                                          : "offers");
+  std::string text = fmt::format("  {}; {} bytes a second for each rule\n", seat, bytes_per_second);
   for (const AttackRule& rule : rules) {
     text += fmt::format("{} ms {}{}:", rule.wait / 1ms,
                         word(rule.trigger, {"after the start", "apart", "after connecting", "after a new id",

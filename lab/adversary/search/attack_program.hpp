@@ -3,11 +3,15 @@
 // Every string of bytes is a program, so a fuzzer or a seed can make one. The vocabulary is the wire's own,
 // and names no particular attack. Each field comes from one byte, so a small change to the bytes is a small
 // change to the program.
+//
+// The peer has one of two seats. As a stranger it dials its victims, and does nothing but what the rules say.
+// As a traitor it is dialled, and an honest relay serves the victims as far as the program's sabotage allows.
 #pragma once
 
 #include <boost/mp11/algorithm.hpp>
 #include <string>
 
+#include "lab/adversary/sabotage.hpp"
 #include "larkspur/protocol/messages.hpp"
 #include "larkspur/protocol/time.hpp"
 
@@ -19,7 +23,7 @@ template <typename M>
 inline constexpr MessageType kTypeOf = boost::mp11::mp_find<wire::Message, M>::value;
 
 // What goes into one message.
-struct Contents {
+struct AttackContents {
   enum class Source : std::uint8_t {
     kNamed,  // in the message that fired the rule
     kNewestHeard,
@@ -30,18 +34,12 @@ struct Contents {
     kNewOwn,        // transactions that the peer signs now
     kEarlierOwn,
   };
-  enum class Form : std::uint8_t {
-    kShort,
-    kFull,
-    kBoth,
-    kColliding,  // short ids, and a few false full ids that begin with them
-  };
 
   Source source = Source::kNamed;
-  Form form = Form::kShort;
   std::size_t count = 1;
   bool repeated = false;     // the first id, `count` times over
-  std::uint8_t variant = 0;  // sets the other fields, such as an offer's kind
+  bool colliding = false;    // long ids and tallies are made under a wrong salt
+  std::uint8_t variant = 0;  // sets the other fields, such as a stem's hops
 };
 
 struct AttackStep {
@@ -61,7 +59,7 @@ struct AttackStep {
   Action action = Action::kSend;
   Links links = Links::kSame;
   MessageType type = 0;
-  Contents contents;
+  AttackContents contents;
   std::size_t times = 1;
 };
 
@@ -82,7 +80,7 @@ struct AttackRule {
 };
 
 struct AttackProgram {
-  static constexpr std::size_t kHeaderBytes = 8, kStepBytes = 12, kMostSteps = 10;
+  static constexpr std::size_t kHeaderBytes = 16, kStepBytes = 12, kMostSteps = 10;
   static constexpr std::size_t kMostBytes = kHeaderBytes + kMostSteps * kStepBytes;
 
   // Missing bytes of the header count as zeros. An incomplete step is ignored.
@@ -90,11 +88,17 @@ struct AttackProgram {
   // A line for each rule, for whoever must understand a finding.
   std::string describe() const;
 
+  bool traitor = false;
+  Sabotage sabotage;
+  bool discreet = false;  // it never hangs up, and leaves out whatever would prove it false
+
+  // These four are a stranger's.
   std::size_t links_to_first = 1;  // the first node is the main victim
   std::size_t links_to_others = 0;
   bool claims_to_listen = false;
   std::optional<wire::Subscribe> subscription;  // sent on each new link
-  std::size_t bytes_per_second = 0;             // for each rule
+
+  std::size_t bytes_per_second = 0;  // for each rule
   std::uint8_t seed = 0;
   std::vector<AttackRule> rules;
 };

@@ -1,32 +1,30 @@
-#if 0
 #include "lab/adversary/search/message_forge.hpp"
 
 #include <boost/hana/functional/overload_linearly.hpp>
 #include <ranges>
 
 #include "larkspur/protocol/codec.hpp"
+#include "relay/links/long_id.hpp"
+#include "relay/tallies/tally.hpp"
 
 namespace larkspur::lab {
 namespace {
 
-using Form = Contents::Form;
-using Source = Contents::Source;
+using Source = AttackContents::Source;
 
 constexpr std::size_t kMostHeard = 65'536;
-constexpr std::size_t kCollidingIds = 4;
+constexpr std::array kNamingTypes{kTypeOf<wire::Stem>,   kTypeOf<wire::Offer>, kTypeOf<wire::Request>,
+                                  kTypeOf<wire::Bodies>, kTypeOf<wire::Tally>, kTypeOf<wire::Inventory>};
 constexpr std::size_t kMostBodyBytes = wire::kMaxMessageSize - 8;
 
-TxId padded(ShortId id) {
-  TxId full;
-  std::memcpy(full.bytes.data(), &id, sizeof id);
-  return full;
+MessageForge::Known invent(std::uint32_t number) {
+  constexpr std::uint32_t kScatter = 2'654'435'761;
+  return {ShortId{(number + 1) * kScatter}};
 }
 
-std::uint64_t hash_of(const TxId& id) { return salted_hash(id.fingerprint(), MessageForge::kSalt); }
-
-// Fills whichever lists of transactions the message has.
+// Fills whichever list of transactions the message has. A long id is true only if the body is known.
 template <typename M>
-void name_transactions(M& message, const auto& chosen, Form form, Random& random) {
+void name_transactions(M& message, const MessageForge::Chosen& chosen, std::uint64_t salt) {
   if constexpr (requires { message.transactions; }) {
     std::size_t bytes = 0;
     for (const auto& known : chosen) {
@@ -35,20 +33,29 @@ void name_transactions(M& message, const auto& chosen, Form form, Random& random
       if (bytes > kMostBodyBytes || message.transactions.size() == wire::kMaxBodies) break;
       message.transactions.push_back(*known.body);
     }
+  } else if constexpr (std::is_same_v<M, wire::Inventory>) {
+    for (const auto& [id, body] : chosen)
+      message.ids.push_back(body ? long_id(body->id().fingerprint(), salt)
+                                 : wire::LongId{static_cast<std::uint32_t>(id)});
+  } else if constexpr (requires { message.ids; }) {
+    for (const auto& known : chosen) message.ids.push_back(known.id);
   }
-  if constexpr (requires { message.short_ids; }) {
-    if (form != Form::kFull) {
-      for (const auto& known : chosen) message.short_ids.push_back(known.id.short_id());
+}
+
+// A true tally of the chosen transactions. Those that are known only by a short id make it inexplicable.
+wire::Tally tally_of(const MessageForge::Chosen& chosen, std::vector<wire::Tally::Row> rows, bool whole,
+                     std::uint64_t salt) {
+  const TallyLayout layout(whole, rows);
+  wire::Tally tally{std::move(rows), std::vector<std::uint64_t>(layout.size())};
+  for (const auto& [id, body] : chosen) {
+    const auto number = static_cast<std::uint32_t>(id);
+    if (!body) {
+      tally.buckets[number % layout.size()] ^= number;
+    } else if (const auto bucket = layout.bucket_of({body->id().fingerprint(), body->header().expiry})) {
+      tally.buckets[*bucket] ^= salted_hash(body->id().fingerprint(), salt);
     }
   }
-  if constexpr (requires { message.ids; }) {
-    if (form == Form::kShort) return;
-    for (const auto& known :
-         chosen | std::views::take(form == Form::kColliding ? kCollidingIds : wire::kMaxFullIds)) {
-      TxId& id = message.ids.emplace_back(known.id);
-      if (form == Form::kColliding) id.bytes[8] = id.bytes[31] = static_cast<std::uint8_t>(random.bits());
-    }
-  }
+  return tally;
 }
 
 }  // namespace
@@ -57,24 +64,18 @@ std::optional<MessageType> reply_to(MessageType type) {
   using namespace wire;
   switch (type) {
     case kTypeOf<Offer>:
+    case kTypeOf<Inventory>:
       return kTypeOf<Request>;
     case kTypeOf<Request>:
       return kTypeOf<Bodies>;
+    case kTypeOf<ResyncHint>:
+      return kTypeOf<GetTally>;
+    case kTypeOf<GetTally>:
+      return kTypeOf<Tally>;
     case kTypeOf<Tally>:
       return kTypeOf<Itemize>;
-    case kTypeOf<ResyncHint>:
-      return kTypeOf<GetSummary>;
-    case kTypeOf<GetSummary>:
-      return kTypeOf<Summary>;
-    case kTypeOf<Summary>:
-      return kTypeOf<Digests>;
-    case kTypeOf<GetConfirmed>:
-      return kTypeOf<Confirmed>;
-    case kTypeOf<GetFullIds>:
     case kTypeOf<Itemize>:
-    case kTypeOf<Digests>:
-    case kTypeOf<NextPage>:
-      return kTypeOf<Offer>;
+      return kTypeOf<Inventory>;
     default:
       return std::nullopt;
   }
@@ -85,49 +86,52 @@ MessageForge::MessageForge(std::uint8_t seed, OwnSupply supply)
 
 MessageForge::Cue MessageForge::overhear(const wire::Message& message) {
   Cue cue{.type = message.index()};
-  if (heard_.size() >= kMostHeard) return cue;
-  const auto note = [&](const TxId& id) -> Known& {
-    cue.named.push_back(id.short_id());
-    const auto [entry, added] = known_.try_emplace(id.short_id(), Known{id});
-    if (added) heard_.push_back(id.short_id());
+  const auto note = [&](ShortId id, const RawTx* body) {
+    if (heard_.size() >= kMostHeard) return;
+    cue.named.push_back(id);
+    const auto [entry, added] = known_.try_emplace(id);
+    if (added) heard_.push_back(id);
+    if (body != nullptr && !entry->second) entry->second = *body;
     cue.news |= added;
-    return entry->second;
   };
-  std::visit(
-      [&]<typename M>(const M& said) {
-        // A request only repeats what we offered, which may be invented.
-        if constexpr (std::is_same_v<M, wire::Request> || std::is_same_v<M, wire::GetFullIds>) {
-          cue.named = said.short_ids;
-          if constexpr (requires { said.ids; }) {
-            for (const TxId& id : said.ids) cue.named.push_back(id.short_id());
-          }
-        } else if constexpr (requires { said.transactions; }) {
-          for (const RawTx& raw : said.transactions) {
-            if (Known& known = note(raw.id()); !known.body) known = {raw.id(), raw};
-          }
-        } else if constexpr (requires { said.ids; }) {
-          for (const ShortId id : said.short_ids) note(padded(id));
-          for (const TxId& id : said.ids) note(id).id = id;
-        }
+  const auto read = boost::hana::overload_linearly(
+      // A request only repeats what we offered, which may be invented.
+      [&](const wire::Request& request) {
+        cue.named = request.ids;
+        cue.wide = request.backlog;
       },
-      message);
+      [&](const wire::GetTally& question) { cue.wide = question.whole; },
+      [&](const wire::Tally& tally) { cue.buckets = tally.buckets.size(); },
+      [&](const wire::Offer& offer) {
+        for (const ShortId id : offer.ids) note(id, nullptr);
+      },
+      [&](const wire::Inventory& inventory) {
+        for (const wire::LongId id : inventory.ids) note(wire::short_id(id), nullptr);
+      },
+      [&](const auto& said) {
+        if constexpr (requires { said.transactions; }) {
+          for (const RawTx& raw : said.transactions) note(raw.id().short_id(), &raw);
+        }
+      });
+  std::visit(read, message);
   return cue;
+}
+
+std::optional<RawTx> MessageForge::own(ShortId id) const {
+  const auto found = signed_.find(id);
+  return found == signed_.end() ? std::nullopt : std::optional(found->second);
 }
 
 MessageForge::Known MessageForge::recall(ShortId id) const {
   const auto found = known_.find(id);
-  return found == known_.end() ? Known{padded(id)} : found->second;
+  return {id, found == known_.end() || !found->second ? own(id) : found->second};
 }
 
-MessageForge::Known MessageForge::invent(std::uint32_t number) const {
-  constexpr std::uint32_t kScatter = 2'654'435'761;
-  return {padded(ShortId{(number + 1) * kScatter})};
-}
-
-MessageForge::Chosen MessageForge::choose(Now now, MessageType type, const Contents& contents,
+MessageForge::Chosen MessageForge::choose(Now now, MessageType type, const AttackContents& contents,
                                           const Cue& cue) {
   const std::size_t count = contents.repeated ? 1 : contents.count;
   Chosen chosen;
+  if (std::ranges::count(kNamingTypes, type) == 0) return chosen;
   const auto recall_first = [&](auto&& ids) {
     for (const ShortId id : ids | std::views::take(count)) chosen.push_back(recall(id));
   };
@@ -159,7 +163,8 @@ MessageForge::Chosen MessageForge::choose(Now now, MessageType type, const Conte
         const auto raw = supply_(now, contents.variant);
         if (!raw) break;
         own_.push_back(raw->id().short_id());
-        chosen.push_back(known_[own_.back()] = {raw->id(), raw});
+        signed_.emplace(own_.back(), *raw);
+        chosen.push_back({own_.back(), raw});
       }
       break;
     case Source::kEarlierOwn:
@@ -170,48 +175,47 @@ MessageForge::Chosen MessageForge::choose(Now now, MessageType type, const Conte
   return chosen;
 }
 
-wire::Message MessageForge::make(Now now, MessageType type, const Contents& contents, const Cue& cue) {
+wire::Message MessageForge::make(Now now, MessageType type, const AttackContents& contents, const Cue& cue,
+                                 const Chosen& chosen, std::uint64_t salt) {
   using namespace wire;
   Message message = boost::mp11::mp_with_index<std::variant_size_v<Message>>(
       type, [](auto index) { return Message(std::in_place_index<index>); });
-  const Chosen chosen = choose(now, type, contents, cue);
-  std::visit([&](auto& said) { name_transactions(said, chosen, contents.form, random_); }, message);
+  if (contents.colliding) salt = random_.bits();
+  std::visit([&](auto& said) { name_transactions(said, chosen, salt); }, message);
 
+  // A reply nearly always has the form that its question calls for, and any other message seldom has.
   const unsigned variant = contents.variant;
   const auto bit = [&](unsigned place) { return (variant >> place & 1) == 1; };
-  // One minute, or every minute that a node accepts.
-  const auto minutes = std::views::iota(now.minute + (bit(0) ? 30 : 1), now.minute + (bit(0) ? 31 : 71));
+  const bool as_a_reply = (reply_to(cue.type) == type) != (variant % 32 == 31);
   const auto other_fields = boost::hana::overload_linearly(
-      [&](Offer& offer) {
-        offer.kind = static_cast<Offer::Kind>(bit(2) ? variant % 4 : 0);
-        if (cue.type == kTypeOf<Digests> || cue.type == kTypeOf<NextPage>)
-          offer.kind = bit(0) ? Offer::Kind::kPage : Offer::Kind::kLastPage;
-        if (offer.short_ids.empty()) return;
-        offer.checksum = bit(3) && bit(4) ? 1 : 0;
-        for (const Known& known : chosen) offer.checksum ^= static_cast<std::uint32_t>(hash_of(known.id));
+      [&](Status& status) { status = {bit(0), bit(1) ? contents.variant : std::uint8_t{0}}; },
+      [&](Stem& stem) { stem.hops = static_cast<std::uint8_t>(variant % (kMaxStemHops + 1)); },
+      [&](Subscribe& subscription) { subscription = {bit(0) ? kAllSlices : 0, bit(1) ? kAllSlices : 0}; },
+      [&](Request& request) { request.backlog = bit(0); },
+      [&](Bodies& bodies) {
+        if (as_a_reply) bodies.ends = cue.wide ? Bodies::Ends::kBacklogRequest : Bodies::Ends::kFreshRequest;
       },
-      [&](Full& report) { report.full = bit(0); }, [&](Request& request) { request.backlog = bit(0); },
-      [&](Subscribe& subscription) {
-        subscription = {bit(0) ? kAllSlices : 0, bit(1) ? kAllSlices : 0, bit(2), contents.variant};
-      },
+      [&](GetTally& question) { question.whole = bit(0); },
       [&](Tally& tally) {
-        tally = {++tallies_, kSalt, std::vector<std::uint64_t>(bit(0) ? 1 : contents.count)};
-        for (const Known& known : chosen)
-          tally.buckets[bucket_of(known.id.fingerprint(), tally.buckets.size())] ^= hash_of(known.id);
+        // A whole one has a row for each minute that a node accepts.
+        const std::size_t minutes = cue.wide ? 70 : 1;
+        const auto buckets =
+            static_cast<std::uint16_t>(bit(0) ? 1 : std::max<std::size_t>(contents.count / minutes, 1));
+        std::vector<Tally::Row> rows;
+        while (rows.size() < minutes)
+          rows.push_back({cue.wide ? now.minute + 1 + static_cast<Minute>(rows.size()) : 0, buckets});
+        tally = tally_of(chosen, std::move(rows), cue.wide, salt);
       },
       [&](Itemize& itemize) {
-        itemize.number = static_cast<std::uint8_t>(variant % 8);
-        for (std::size_t bucket = 0; bucket < contents.count; ++bucket)
+        const std::size_t count = as_a_reply ? std::min(contents.count, cue.buckets)
+                                  : bit(0)   ? contents.count
+                                             : 0;
+        for (std::size_t bucket = 0; bucket < count; ++bucket)
           itemize.buckets.push_back(static_cast<std::uint16_t>(contents.repeated ? 0 : bucket));
       },
-      [&](Summary& summary) {
-        const auto count = static_cast<std::uint32_t>(bit(1) ? contents.count : UINT32_MAX);
-        for (const Minute minute : minutes) summary.rows.push_back({minute, count, random_.bits()});
-      },
-      [&](Digests& digests) {
-        const std::size_t buckets = std::min(contents.count, kMaxDigests / minutes.size());
-        for (const Minute minute : minutes)
-          digests.rows.push_back({minute, std::vector<std::uint32_t>(buckets)});
+      [&](Inventory& inventory) {
+        using enum Inventory::Kind;
+        inventory.kind = !as_a_reply ? kUnasked : bit(0) ? kPage : kLastPage;
       },
       [&](Unknown& unknown) { unknown.fields.resize(contents.count); }, [](auto&) {});
   std::visit(other_fields, message);
@@ -219,4 +223,3 @@ wire::Message MessageForge::make(Now now, MessageType type, const Contents& cont
 }
 
 }  // namespace larkspur::lab
-#endif

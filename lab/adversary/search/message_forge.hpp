@@ -18,9 +18,6 @@ using OwnSupply = std::function<std::optional<RawTx>(Now, std::uint8_t variant)>
 
 class MessageForge {
  public:
-  // The salt that the peer's `Hello` must carry, for its checksums to be right.
-  static constexpr std::uint64_t kSalt = 0;
-
   // Without a `supply`, the peer has no transactions of its own.
   MessageForge(std::uint8_t seed, OwnSupply supply);
 
@@ -28,32 +25,38 @@ class MessageForge {
   struct Cue {
     MessageType type = kTypeOf<wire::KeepAlive>;
     std::vector<ShortId> named;
-    bool news = false;  // some of them had never been named before
+    bool news = false;        // some of them had never been named before
+    bool wide = false;        // it asks for a backlog, or for a whole tally
+    std::size_t buckets = 0;  // of a tally
   };
-  // It stops learning at about 65,536 ids, which bounds its memory.
-  Cue overhear(const wire::Message& message);
-  std::span<const ShortId> overheard() const { return heard_; }  // oldest first
-  wire::Message make(Now now, MessageType type, const Contents& contents, const Cue& cue);
-
- private:
-  // A transaction as far as it is known. The rest of an unknown id is zeros.
+  // A transaction as far as it is known.
   struct Known {
-    TxId id;
+    ShortId id{};
     std::optional<RawTx> body;
   };
   using Chosen = std::vector<Known>;
 
+  // It stops learning at about 65,536 ids, which bounds its memory.
+  Cue overhear(const wire::Message& message);
+  std::span<const ShortId> overheard() const { return heard_; }  // oldest first
+  // A transaction that it has signed.
+  std::optional<RawTx> own(ShortId id) const;
+
+  Chosen choose(Now now, MessageType type, const AttackContents& contents, const Cue& cue);
+  // `salt` is the receiver's.
+  wire::Message make(Now now, MessageType type, const AttackContents& contents, const Cue& cue,
+                     const Chosen& chosen, std::uint64_t salt);
+
+ private:
   Known recall(ShortId id) const;
-  Known invent(std::uint32_t number) const;
-  Chosen choose(Now now, MessageType type, const Contents& contents, const Cue& cue);
 
   Random random_;
   OwnSupply supply_;
-  boost::unordered_flat_map<ShortId, Known, SaltedHasher> known_;
+  boost::unordered_flat_map<ShortId, std::optional<RawTx>, SaltedHasher> known_;
   std::vector<ShortId> heard_;
   std::vector<ShortId> own_;
-  std::uint32_t invented_ = wire::kMaxShortIds;  // the numbers below this are for `kSameInvented`
-  std::uint8_t tallies_ = 0;
+  boost::unordered_flat_map<ShortId, RawTx, SaltedHasher> signed_;
+  std::uint32_t invented_ = wire::kMaxIds;  // the numbers below this are for `kSameInvented`
 };
 
 // The type with which an honest peer answers this one, if it has an answer.

@@ -1,5 +1,7 @@
-#if 0
 #include "lab/adversary/search/searching_peer.hpp"
+
+#include <boost/hana/functional/overload_linearly.hpp>
+#include <numeric>
 
 #include "larkspur/protocol/codec.hpp"
 
@@ -38,6 +40,7 @@ SearchingPeer::SearchingPeer(Time now, AttackProgram program, std::size_t victim
 }
 
 void SearchingPeer::dial(Time now, Slot& slot) {
+  if (!slot.dials) return;
   slot.dialled_at = now;
   dials_.push(slot.victim);
 }
@@ -68,11 +71,28 @@ void SearchingPeer::connected(Now now, PeerId peer, LinkInfo link) {
   Slot& slot = slots_[*chosen];
   slot.peer = peer;
   Fifo<wire::Message> waited = std::exchange(slot.output, {});
-  send(slot, wire::Hello{.listens = program_.claims_to_listen, .salt = MessageForge::kSalt});
+  send(slot, wire::Hello{.listens = program_.claims_to_listen});
   if (program_.subscription) send(slot, *program_.subscription);
   while (auto message = waited.pop()) send(slot, std::move(*message));
+  opened(now.time, *chosen);
+}
+
+void SearchingPeer::dialled_by(Now now, PeerId peer) {
+  disconnected(now, peer);
+  const auto index = static_cast<std::size_t>(
+      std::ranges::find_if(slots_, [](const Slot& slot) { return !slot.peer; }) - slots_.begin());
+  if (index == slots_.size()) {
+    slots_.emplace_back();
+    slots_of_victim_.push_back({index});
+  }
+  slots_[index] = {.victim = index, .peer = peer, .dials = false};
+  slot_of_peer_.reset(peer) = index;
+  opened(now.time, index);
+}
+
+void SearchingPeer::opened(Time now, std::size_t slot) {
   for (std::size_t rule = 0; rule < rules_.size(); ++rule) {
-    if (program_.rules[rule].trigger == Trigger::kConnected) schedule(now.time, {rule, chosen});
+    if (program_.rules[rule].trigger == Trigger::kConnected) schedule(now, {rule, slot});
   }
 }
 
@@ -83,23 +103,40 @@ void SearchingPeer::disconnected(Now /*now*/, PeerId peer) {
   slot.output = {};
 }
 
-void SearchingPeer::receive(Now now, PeerId peer, wire::Message&& message) {
-  if (!slot_of_peer_.covers(peer) || !slot_of_peer_[peer]) return;
+void SearchingPeer::overhear(Time now, PeerId peer, const wire::Message& message) {
   const MessageForge::Cue cue = forge_.overhear(message);
+  if (!slot_of_peer_.covers(peer) || !slot_of_peer_[peer]) return spread_news(now, cue);
+  Slot& slot = slots_[*slot_of_peer_[peer]];
+  const auto note = boost::hana::overload_linearly(
+      [&](const wire::Hello& hello) { slot.their_salt = hello.salt; },
+      [&](const wire::Bodies& bodies) {
+        if (bodies.ends != wire::Bodies::Ends::kNothing) slot.requests.pop();
+      },
+      [&](const wire::Tally& tally) {
+        slot.awaits_tally = false;
+        slot.buckets = tally.buckets.size();
+      },
+      [&](const wire::Inventory& page) { slot.awaits_tally &= page.kind == wire::Inventory::Kind::kUnasked; },
+      [](const auto&) {});
+  std::visit(note, message);
   for (std::size_t index = 0; index < rules_.size(); ++index) {
     const AttackRule& rule = program_.rules[index];
     if (rule.trigger == Trigger::kAnyMessage || (rule.trigger == Trigger::kNewId && cue.news) ||
         (rule.trigger == Trigger::kMessage && rule.type == cue.type)) {
-      if (affordable(now.time, index)) schedule(now.time, {index, slot_of_peer_[peer], cue});
+      if (affordable(now, index)) schedule(now, {index, slot_of_peer_[peer], cue});
     }
   }
 }
 
 void SearchingPeer::heard_elsewhere(Time now, std::span<const ShortId> ids) {
-  const MessageForge::Cue cue = forge_.overhear(wire::Offer{.short_ids = {ids.begin(), ids.end()}});
+  spread_news(now, forge_.overhear(wire::Offer{{ids.begin(), ids.end()}}));
+}
+
+void SearchingPeer::spread_news(Time now, const MessageForge::Cue& cue) {
   if (!cue.news) return;
   for (std::size_t rule = 0; rule < rules_.size(); ++rule) {
-    if (program_.rules[rule].trigger == Trigger::kNewId) schedule(now, {rule, std::nullopt, cue});
+    if (program_.rules[rule].trigger == Trigger::kNewId && affordable(now, rule))
+      schedule(now, {rule, std::nullopt, cue});
   }
 }
 
@@ -134,26 +171,55 @@ std::vector<std::size_t> SearchingPeer::slots_for(AttackStep::Links links, const
       chosen.push_back(own[links == Links::kSame ? 0 : rules_[firing.rule].turn % own.size()]);
     }
   }
+  // The budget may run out before the last victim, so they take turns to be first.
+  std::ranges::rotate(chosen,
+                      chosen.begin() + static_cast<std::ptrdiff_t>(rules_[firing.rule].turn % chosen.size()));
   return chosen;
+}
+
+bool SearchingPeer::passes_for_honest(Slot& slot, const wire::Message& message) {
+  using namespace wire;
+  const auto check = boost::hana::overload_linearly(
+      [&](const Request& request) {
+        // Each request counts as one id more.
+        const std::size_t size = request.ids.size() + 1;
+        const bool fits =
+            std::reduce(slot.requests.begin(), slot.requests.end(), size) <= 3 * tuning::kMostRequestWindow;
+        if (fits) slot.requests.push(size);
+        return fits;
+      },
+      [&](const GetTally&) { return !std::exchange(slot.awaits_tally, true); },
+      [&](const Itemize& itemize) {
+        const bool exists = itemize.buckets.size() <= slot.buckets;
+        return exists && !std::exchange(slot.awaits_tally, true);
+      },
+      [](const Bodies& bodies) { return bodies.ends == Bodies::Ends::kNothing; },
+      [](const Inventory& inventory) { return inventory.kind == Inventory::Kind::kUnasked; },
+      []<typename M>(const M&) {
+        return !boost::mp11::mp_contains<boost::mp11::mp_list<Hello, Tally, Introduce, Addresses>, M>::value;
+      });
+  return std::visit(check, message);
 }
 
 void SearchingPeer::fire(Now now, const Firing& firing) {
   for (const AttackStep& step : program_.rules[firing.rule].steps) {
     const auto type = step.action == AttackStep::Action::kReply ? reply_to(firing.cue.type) : step.type;
     if (!type) continue;
-    std::optional<wire::Message> message;
+    std::optional<MessageForge::Chosen> chosen;
     for (const std::size_t slot : slots_for(step.links, firing)) {
       if (!affordable(now.time, firing.rule)) break;
       if (step.action == AttackStep::Action::kReconnect) {
         charge(now.time, firing.rule, 0);
-        reconnect(now.time, slots_[slot]);
+        if (!program_.discreet) reconnect(now.time, slots_[slot]);
         continue;
       }
-      // Every link gets the same message, so that what the step invents or signs meets itself.
-      if (!message) message = forge_.make(now, *type, step.contents, firing.cue);
+      // Every link gets the same transactions, so that what the step invents or signs meets itself.
+      if (!chosen) chosen = forge_.choose(now, *type, step.contents, firing.cue);
+      const wire::Message message =
+          forge_.make(now, *type, step.contents, firing.cue, *chosen, slots_[slot].their_salt);
       for (std::size_t sent = 0; sent < step.times && affordable(now.time, firing.rule); ++sent) {
-        charge(now.time, firing.rule, wire::encoded_size(*message));
-        send(slots_[slot], *message);
+        charge(now.time, firing.rule, wire::encoded_size(message));
+        if (!program_.discreet || passes_for_honest(slots_[slot], message)) send(slots_[slot], message);
       }
     }
   }
@@ -164,7 +230,7 @@ void SearchingPeer::tick(Now now) {
   if (now.time >= upkeep_at_) {
     upkeep_at_ = now.time + kUpkeepInterval;
     for (Slot& slot : slots_) {
-      if (slot.peer) send(slot, wire::KeepAlive{});
+      if (slot.peer && slot.dials) send(slot, wire::KeepAlive{});
       if (!slot.peer && now.time - slot.dialled_at >= kUpkeepInterval) dial(now.time, slot);
     }
   }
@@ -181,4 +247,3 @@ std::optional<wire::Message> SearchingPeer::poll_transmit(Now /*now*/, PeerId pe
 }
 
 }  // namespace larkspur::lab
-#endif

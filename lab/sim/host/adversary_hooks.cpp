@@ -14,6 +14,7 @@ Hooks AdversaryHooks::make() {
       stage_.spies.sent(node, far_node(peer), message);
     };
   }
+  hooks.is_accomplice = [this](PeerId peer) { return stage_.plan.nodes[far_node(peer)].behaviour.spies(); };
   hooks.wants_echo = [this](Now, PeerId peer, const RawTx& raw) { ask_for_echo(peer, raw); };
   if (behaviour.role == Role::kSpammer) hooks.spam = spam_supply();
   return hooks;

@@ -169,7 +169,9 @@ std::unique_ptr<Endpoint> HostileNode::make_adversary() {
   settings.listens = own.kind == NodeKind::kPublic;
   life_->relay.emplace(read_clocks(), settings, life_->store->pool(), larkspur_chain(Network::kTest),
                        fresh_seed(), Recovered{}, ledger_);
-  return std::make_unique<HostilePeer>(own.behaviour, *life_->relay, hooks(), fresh_seed());
+  return std::make_unique<HostilePeer>(monotonic_time(), own.behaviour,
+                                       HostilePeer::Inside{*life_->relay, life_->store->pool(), settings},
+                                       hooks(), fresh_seed());
 }
 
 Hooks HostileNode::hooks() {
@@ -184,6 +186,9 @@ Hooks HostileNode::hooks() {
       gang_.spies.sent(node_, life_->peers.at(peer), message);
     };
   }
+  hooks.is_accomplice = [this](PeerId peer) {
+    return gang_.plan.nodes[life_->peers.at(peer)].behaviour.spies();
+  };
   hooks.wants_echo = [this](Now, PeerId peer, const RawTx& raw) {
     for (HostileNode* accomplice : gang_.members) accomplice->echo(life_->peers.at(peer), raw);
   };
