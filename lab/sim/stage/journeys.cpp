@@ -21,16 +21,10 @@ void Journeys::stemmed(TxIndex tx, Journey::StemHop hop) {
   by_tx_[tx]->stem.push_back(hop);
 }
 
-void Journeys::shown(TxIndex tx, NodeIndex node, NodeIndex from) {
-  if (tx >= by_tx_.size() || by_tx_[tx] == nullptr) return;
-  Journey::Arrival& first = by_tx_[tx]->arrivals[node];
-  if (first.from == kNoNode) first.from = from;
-}
-
 void Journeys::delivered(TxIndex tx, NodeIndex node, Journey::Arrival arrival) {
   if (tx >= by_tx_.size() || by_tx_[tx] == nullptr) return;
   Journey::Arrival& first = by_tx_[tx]->arrivals[node];
-  if (first.at == kForever) first = {arrival.at, first.from == kNoNode ? arrival.from : first.from};
+  if (first.at == kForever) first = arrival;
 }
 
 std::vector<Journey> Journeys::finish() {

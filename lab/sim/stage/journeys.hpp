@@ -13,8 +13,6 @@ class Journeys {
   Journeys(const Plan& plan, std::span<const TxIndex> followed);
 
   void stemmed(TxIndex tx, Journey::StemHop hop);
-  // A public node has read its body, and may wait a while before its pool takes it.
-  void shown(TxIndex tx, NodeIndex node, NodeIndex from);
   void delivered(TxIndex tx, NodeIndex node, Journey::Arrival arrival);
   // Once, after the run.
   std::vector<Journey> finish();
