@@ -12,7 +12,6 @@ import multiprocessing
 import os
 import shutil
 import statistics
-import struct
 import sys
 import threading
 import time
@@ -22,12 +21,12 @@ from load import Load, parse_options, quantile, started_network
 from nacl.signing import SigningKey
 from nodes import wait_for
 from payments import Wallet, tx_id
-from raw_peer import BODIES, DIGESTS, NEXT_PAGE, STEM, SUBSCRIBE, SUMMARY, GET_SUMMARY, RawPeer, listed, offer
+from raw_peer import ALL_SLICES, GET_WHOLE_TALLY, ITEMIZE, LAST_PAGE, REQUEST, RESYNC_HINT, RawPeer, bodies
+from raw_peer import false_tally, inventory, listed, offer, stem, subscribe
 from siege import diets, siege
 
-RESYNC_HINT, GET_CONFIRMED = b"\x0e", b"\x14"
-EVERYTHING = SUBSCRIBE + struct.pack("<IIBB", 2**32 - 1, 0, 1, 0)
-# Of unknown type. Ten a second are within the waste budget, and after each one the flooder reads what it was sent.
+EVERYTHING = subscribe(ALL_SLICES)
+# Of unknown type. Ten a second are within a link's allowance, and after each one the flooder reads what it was sent.
 FILLER = b"\xff" + bytes(1001)
 PAYMENT_SECONDS, ANSWER_SECONDS = 10, 0.1
 SPARE_SECONDS = 15  # for the attack to start and stop
@@ -61,39 +60,51 @@ def hostile_diets(load, held):
     """By name. Each gives the messages of one link, which starts by asking to be pushed everything."""
     key, this_minute = SigningKey.generate(), int(time.time() // 60)
     minutes = range(this_minute + 1, this_minute + 61)
-    summary = SUMMARY + b"\x3c" + b"".join(struct.pack("<IIQ", minute, 2**31, 0) for minute in minutes)
-    digests = DIGESTS + b"\x3c" + b"".join(struct.pack("<IBI", minute, 1, 1) for minute in minutes)
-    held_prefixes = b"".join(bytes.fromhex(tx_id(payment))[:8] for payment in held)
+    tally = false_tally(minutes, buckets=68)
+    held_ids = listed(b"".join(bytes.fromhex(tx_id(payment))[:4] for payment in held) * 10)
 
     def park():
         one = os.urandom(4)
-        yield from (offer([one] * 4096, [one + os.urandom(28) for _ in range(4)]) for _ in range(16))
+        yield from (inventory([one + os.urandom(4)] * 4096) for _ in range(16))
         yield from steadily()
 
     def censor():
-        """Offers the newest ids, never delivers, and hangs up before a request times out."""
+        """Names the newest ids, never delivers, and hangs up before a request times out."""
 
         def newest():
             end = load.leaked.value
-            return [offer([load.short_ids[4 * max(0, end - min(4096, load.rate // 5)) : 4 * end]] if end else [])]
+            shorts = [load.short_ids[4 * at : 4 * at + 4] for at in range(max(0, end - min(4096, load.rate // 5)), end)]
+            return [offer(shorts), inventory([short + bytes(4) for short in shorts])]
 
-        return steadily(newest, 0.6)
+        return steadily(newest, 0.3)
 
     def scan():
-        while True:
-            yield from (GET_SUMMARY, digests)
-            yield from steadily(lambda: [NEXT_PAGE], 1.05)
+        """Asks for passes over the whole pool for as long as a new link's budget lasts."""
+        return steadily(lambda: [GET_WHOLE_TALLY], 3)
 
-    def rescan():
-        yield from (GET_SUMMARY, digests)
-        yield from steadily(lambda: [NEXT_PAGE, summary], 0.5)
+    def itemize():
+        """Has one bucket listed again and again, which takes a whole pass each time."""
+        yield GET_WHOLE_TALLY
+        yield from steadily(seconds=1)
+        for _ in range(4):
+            yield ITEMIZE + listed(bytes(2), 2)
+            yield from steadily(seconds=0.5)
+
+    def hint():
+        """Has the node compare its whole pool with a tally that explains nothing."""
+        yield RESYNC_HINT
+        yield from steadily(seconds=0.6)
+        yield tally
+        yield from steadily(seconds=2)
+        yield inventory([os.urandom(8 * 4096)], LAST_PAGE)
+        yield from steadily(seconds=1)
 
     @functools.cache
     def fresh_stems(period):
         wallet = Wallet()
         wallet.key, wallet.nonces = key, itertools.count(period * 400)
         minutes_left = this_minute + 50 - int(time.time() // 60)
-        return STEM + b"".join(wallet.pay_many(400, size=163, minutes=minutes_left))
+        return stem(wallet.pay_many(400, size=163, minutes=minutes_left), hops=7)
 
     # Signed before the strangers start. Otherwise their threads would all sign the same stems at once, and
     # take the cores from the nodes and wallets that are being timed.
@@ -111,15 +122,15 @@ def hostile_diets(load, held):
         "park": park,
         "censor": censor,
         "scan": scan,
-        "rescan": rescan,
-        "summary": lambda: steadily(lambda: [RESYNC_HINT, summary]),
+        "itemize": itemize,
+        "hint": hint,
         "restem": restem,
-        "confirmed": lambda: steadily(lambda: [GET_CONFIRMED + listed(held_prefixes, 8)]),
+        "draw": lambda: steadily(lambda: [REQUEST + b"\1" + held_ids]),
         "subscribe": steadily,
         "unknown": lambda: itertools.repeat(b"\xff" + bytes(60_000)),
         "churn": tuple,
     }
-    # Bad signatures, expired and repeated transactions, and storms of offers, requests, GetFullIds and keep-alives.
+    # Bad signatures, expired and repeated transactions, and storms of offers, requests, tallies and keep-alives.
     kinds |= {f"siege{number}": diet for number, diet in enumerate(diets(held))}
     return {name: lambda diet=diet: itertools.chain([EVERYTHING], diet()) for name, diet in kinds.items()}
 
@@ -134,7 +145,7 @@ def fill(network, flags, count):
     peer, batches = RawPeer(node), max(1, math.ceil(count / BATCH))
     with multiprocessing.Pool(3) as signers, peer.socket:
         for batch in signers.imap(sign_batch, range(batches)):
-            peer.send(BODIES + batch)
+            peer.send(bodies([batch]))
             peer.discard_input()
         wait_for(lambda: node.status()["pool"]["transactions"] == batches * BATCH, "the pool to fill")
     node.stop()

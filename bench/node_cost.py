@@ -5,8 +5,7 @@
   memory, holding 480,000:                    ... --home 4 --senders 2 --stand-ins 109 --seconds 160
   ten minutes:                                ... --public 3 --home 4 --senders 3 --seconds 600 --pool-mb 1024
 
-Here 8 public nodes relay the stems that 2,000 would share, and check each again when it returns as fluff. With
---set ends=diffusers --set fluff_chance=1 every stem ends at its first hop, which is nearer to what a node of the full network does.
+Here 8 public nodes relay the stems that 2,000 would share, and check each again when it returns as fluff.
 
 A stand-in subscribes as a home node does and throws away what it gets. It costs a public node nearly what a real
 peer does, and the machine next to nothing. It speaks only this commit's protocol.
@@ -18,7 +17,6 @@ import os
 import resource
 import selectors
 import statistics
-import struct
 import sys
 import time
 from contextlib import contextmanager
@@ -26,9 +24,9 @@ from pathlib import Path
 
 from load import Load, parse_options, quantile, started_network
 from payments import Wallet
-from raw_peer import RawPeer
+from raw_peer import GET_TALLY, RawPeer, subscribe
 
-KEEP_ALIVE, SUBSCRIBE, SLICES = b"\1", b"\3", 32
+SLICES = 60
 
 
 def cpu_seconds(node):
@@ -72,7 +70,7 @@ def stand_in(publics, count):
         for place, public in enumerate(publics):
             pushed = sum(1 << index for index in range(SLICES) if (index + number) % len(publics) == place)
             peer = RawPeer(public)
-            peer.send(SUBSCRIBE + struct.pack("<II?B", pushed, 0, True, 0))
+            peer.send(subscribe(pushed))
             links.register(peer.socket, selectors.EVENT_READ, peer)
     spoke_at = 0
     while True:
@@ -81,7 +79,7 @@ def stand_in(publics, count):
         if time.monotonic() - spoke_at > 2:
             spoke_at = time.monotonic()
             for key in links.get_map().values():
-                key.data.send(KEEP_ALIVE)
+                key.data.send(GET_TALLY + b"\0")
         time.sleep(0.05)
 
 

@@ -4,8 +4,6 @@
 
 The node has a network namespace to itself, and reaches its 8 public peers over a veth with an MTU of 1,500 and no
 offloads. Wallets submit to other home nodes. With --rate 0 it measures an idle node.
-
-Every stem ends at its first hop. A few home nodes would otherwise relay the stems that 12,000 share.
 """
 
 import ctypes
@@ -95,7 +93,6 @@ def measure(network, flags, options):
 
 def main():
     options = parse_options(__doc__, rate=(400, "payments a second"), seconds=(60, "of load"))
-    options.set += ["ends=diffusers", "fluff_chance=1"]
     with started_network(options) as (network, flags):
         return 0 if measure(network, flags, options) else 1
 

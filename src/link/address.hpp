@@ -24,6 +24,7 @@ struct Address {
   static Address of(const NetAddress& address);
 
   std::string text() const;
+  // A hash of `text`, so it is the same in every run. Saved first hops and stem routes depend on that.
   AddressKey key() const;
   // Nothing if the host is a name.
   std::optional<Tcp::endpoint> literal() const;

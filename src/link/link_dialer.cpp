@@ -15,22 +15,28 @@ std::vector<Address> without_repeats(const std::vector<Address>& listed) {
   return addresses;
 }
 
+std::vector<Address> without(std::vector<Address> addresses, const std::optional<Address>& unwanted) {
+  std::erase(addresses, unwanted);
+  return addresses;
+}
+
 }  // namespace
 
 LinkDialer::List::List(const std::vector<Address>& listed, std::size_t slots)
     : addresses(without_repeats(listed)), attempts(addresses.size()), dialer(addresses.size(), slots) {}
 
-LinkDialer::LinkDialer(const std::vector<Address>& connect, std::size_t outbound,
-                       const std::vector<Address>& dial_as_inbound, Discovery* discovery,
-                       std::vector<Address> seeds)
-    : connect_(connect, outbound),
-      as_inbound_(dial_as_inbound, dial_as_inbound.size()),
+LinkDialer::LinkDialer(const std::optional<Address>& first_hop, std::vector<Address> connect,
+                       std::size_t outbound, const std::vector<Address>& dial_as_inbound,
+                       Discovery* discovery, std::vector<Address> seeds)
+    : lists_{List(first_hop ? std::vector{*first_hop} : std::vector<Address>(), 1),
+             List(without(std::move(connect), first_hop), outbound),
+             List(dial_as_inbound, dial_as_inbound.size())},
       discovery_(discovery),
       seeds_(std::move(seeds)) {}
 
 std::optional<DialRequest> LinkDialer::poll(Time now) {
   using enum DialRequest::Origin;
-  for (const auto origin : {kConnectList, kInboundList}) {
+  for (const auto origin : {kFirstHop, kConnectList, kInboundList}) {
     List& from = list(origin);
     if (const auto candidate = from.dialer.poll_dial(now))
       return DialRequest{origin, *candidate, from.addresses[*candidate], from.attempts[*candidate]++};
@@ -47,7 +53,9 @@ std::optional<DialRequest> LinkDialer::poll(Time now) {
 }
 
 Time LinkDialer::deadline() const {
-  return std::min(connect_.dialer.deadline(), as_inbound_.dialer.deadline());
+  Time earliest = kNever;
+  for (const List& each : lists_) earliest = std::min(earliest, each.dialer.deadline());
+  return earliest;
 }
 
 bool LinkDialer::connected(Time now, const DialRequest& dial) {

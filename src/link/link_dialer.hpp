@@ -12,7 +12,7 @@ namespace larkspur {
 enum class DialPurpose : std::uint8_t { kNone, kSeed, kVisit, kFound };
 
 struct DialRequest {
-  enum class Origin : std::uint8_t { kConnectList, kInboundList, kDiscovery };
+  enum class Origin : std::uint8_t { kFirstHop, kConnectList, kInboundList, kDiscovery };
 
   Origin origin = Origin::kConnectList;
   std::size_t candidate = 0;  // a place in the list, or discovery's ticket
@@ -27,7 +27,7 @@ struct DialRequest {
 class LinkDialer {
  public:
   // `LinkOptions` explains these. `discovery` may be null.
-  LinkDialer(const std::vector<Address>& connect, std::size_t outbound,
+  LinkDialer(const std::optional<Address>& first_hop, std::vector<Address> connect, std::size_t outbound,
              const std::vector<Address>& dial_as_inbound, Discovery* discovery, std::vector<Address> seeds);
 
   std::optional<DialRequest> poll(Time now);
@@ -50,12 +50,9 @@ class LinkDialer {
     Dialer dialer;
   };
 
-  List& list(DialRequest::Origin origin) {
-    return origin == DialRequest::Origin::kConnectList ? connect_ : as_inbound_;
-  }
+  List& list(DialRequest::Origin origin) { return lists_.at(static_cast<std::size_t>(origin)); }
 
-  List connect_;
-  List as_inbound_;
+  std::array<List, 3> lists_;  // by `Origin`
   Discovery* discovery_;
   std::vector<Address> seeds_;
 };

@@ -33,6 +33,8 @@ struct LinkStatus {
 struct LinkOptions {
   const Chain* chain = nullptr;  // required; it must outlive the links
   wire::VersionRange versions = wire::kVersions;
+  // Always dialled, in no slot, whether or not it is among `connect` or is discovered too.
+  std::optional<Address> first_hop;
   // Dialled in this order until `outbound` are up. The rest are backups, and repeats are ignored.
   std::vector<Address> connect;
   std::size_t outbound = 8;

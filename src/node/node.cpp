@@ -137,6 +137,7 @@ class Node {
  private:
   LinkOptions link_options() {
     return {.chain = config_.chain,
+            .first_hop = config_.first_hop,
             .connect = config_.connect,
             .outbound = config_.outbound,
             .dial_as_inbound = config_.dial_as_inbound,
@@ -161,7 +162,8 @@ class Node {
               fmt::format("{} on network {}, with {} transactions in its pool; API at http://{}",
                           listening ? "public node at " + listening->text() : "home node", network,
                           store_.pool().count(), api.text()));
-    if (config_.discovers() && config_.seeds.empty() && !listening && discovery_.book().tried().empty())
+    if (config_.discovers() && config_.seeds.empty() && !config_.first_hop && !listening &&
+        discovery_.book().tried().empty())
       spdlog::warn("without --seed-node, --connect or --listen it will have no peers");
     if (!config_.discovers() && !config_.seeds.empty()) spdlog::warn("--connect turns --seed-node off");
     const Outcome written =

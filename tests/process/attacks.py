@@ -7,18 +7,16 @@ an address of its own, so a limit on the links from one address stops none of th
 import os
 import queue
 import socket
-import struct
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager, suppress
 
 from payments import Wallet, tx_id
-from raw_peer import DIGESTS, FULL, NEXT_PAGE, OFFER, REQUEST, SUBSCRIBE, SUMMARY, GET_SUMMARY
-from raw_peer import RawPeer, named_in, offer
+from raw_peer import ALL_SLICES, BODIES, EMPTY_TALLY, GET_TALLY, GET_WHOLE_TALLY, ITEMIZE, PAGE, REQUEST, RESYNC_HINT
+from raw_peer import STATUS, SUBSCRIBE, TALLY, RawPeer, bodies, carried_in, false_tally, inventory, named_in, offer
+from raw_peer import subscribe
 from siege import stranger_host
-
-ALL_SLICES = 2**32 - 1
 
 
 def full_id(transaction):
@@ -29,10 +27,10 @@ def short_id(transaction):
     return full_id(transaction)[:4]
 
 
-def stranger(node, offered_slices=0):
+def stranger(node, pushed=0):
     """A new link that claims to be a public node."""
     peer = RawPeer(node, stranger_host(), listens=True)
-    peer.send(SUBSCRIBE + struct.pack("<IIBB", 0, offered_slices, 0, 0))
+    peer.send(subscribe(pushed))
     return peer
 
 
@@ -55,42 +53,43 @@ def running(attack):
 
 
 class Censor:
-    """Offers ids and never delivers. Before a request times out, it hangs up and offers the ids on a new link.
+    """Names ids and never delivers. Before a request times out, it hangs up and names the ids on a new link.
 
-    It starts with the ids of `known`, and adds any that a node offers it.
+    It starts with the ids of `known`, and adds any that a node pushes to it. It names them in inventories,
+    which a node acts on at once, and from any peer.
     """
 
-    HANG_UP_AFTER = 0.45
+    HANG_UP_AFTER = 0.25
 
     def __init__(self, nodes, known=()):
-        self.targets = set(map(short_id, known))
+        self.targets = set(map(full_id, known))
         self.listeners = [stranger(node, ALL_SLICES) for node in nodes]
-        self.decoys, self.hang_up_at = {}, dict.fromkeys(nodes, 0)
+        self.decoys, self.named, self.hang_up_at = {}, {}, dict.fromkeys(nodes, 0)
         self.asked = {node: frozenset() for node in nodes}
 
     def was_asked_for(self, transaction):
         return any(short_id(transaction) in asked for asked in self.asked.values())
 
     def step(self):
-        offers = [message for link in self.listeners for message in link.poll() if message[:1] == OFFER]
-        news = {short for message in offers for short in named_in(message)[0]} - self.targets
-        self.targets |= news
+        pushes = [message for link in self.listeners for message in link.poll() if message[:1] == BODIES]
+        self.targets |= {full_id(payment) for message in pushes for payment in carried_in(message)}
         for node, due in self.hang_up_at.items():
             if time.monotonic() >= due:
                 self.replace_decoy(node)
-            elif news:
-                self.decoys[node].send(offer(news))
-            for message in self.decoys[node].poll():
+            decoy = self.decoys[node]
+            for message in decoy.poll():
                 if message[:1] == REQUEST:
-                    self.asked[node] |= set(named_in(message)[0])
+                    self.asked[node] |= set(named_in(message))
+            if decoy.nodes_salt is not None and (news := self.targets - self.named[node]):
+                decoy.send(inventory(map(decoy.long_id, news)))
+                self.named[node] |= news
 
     def replace_decoy(self, node):
         successor = stranger(node)
         if node in self.decoys:
             self.decoys[node].socket.close()
-        if self.targets:
-            successor.send(offer(self.targets))
-        self.decoys[node], self.hang_up_at[node] = successor, time.monotonic() + self.HANG_UP_AFTER
+        self.decoys[node], self.named[node] = successor, set()
+        self.hang_up_at[node] = time.monotonic() + self.HANG_UP_AFTER
 
     def close(self):
         for link in [*self.listeners, *self.decoys.values()]:
@@ -98,27 +97,28 @@ class Censor:
 
 
 class ParkedOffers:
-    """Sends 256 KiB of offers on each of 110 links, all of one missing short id. Then it only keeps them open."""
+    """Sends 768 KiB of offers and inventories on each of 110 links, all of one missing short id. Then it only keeps
+    them open."""
 
     def __init__(self, node):
-        self.node, self.links, self.parked = node, [], 0
-        self.missing = os.urandom(4)
+        self.missing, self.parked = os.urandom(4), 0
+        self.links = [stranger(node) for _ in range(110)]
 
     def done(self):
-        return self.parked == 110
+        return self.parked == len(self.links)
 
     def step(self):
-        # A node may hang up on this.
-        if not self.done():
-            self.links.append(link := stranger(self.node, offered_slices=1))
-            with suppress(ConnectionError):
-                for _ in range(16):
-                    link.send(offer([self.missing] * 4096, [self.missing + os.urandom(28) for _ in range(4)]))
-            self.parked += 1
         for link in self.links:
-            with suppress(ConnectionError):
-                link.poll()
+            with suppress(ConnectionError):  # a node may hang up on this
+                if any(message[:1] == SUBSCRIBE for message in link.poll()):  # until then, offers are ignored
+                    self.park(link)
         time.sleep(0.1 if self.done() else 0)
+
+    def park(self, link):
+        self.parked += not self.done()
+        for _ in range(16):
+            link.send(offer([self.missing] * 4096))
+            link.send(inventory([self.missing + os.urandom(4)] * 4096))
 
     def close(self):
         for link in self.links:
@@ -126,10 +126,12 @@ class ParkedOffers:
 
 
 class FalseBacklog:
-    """Claims that the node is behind. It serves 300 valid payments as catch-up, then one more in each page."""
+    """Claims that the node is behind. It serves 300 valid payments as catch-up, then one more in each page.
 
-    PAGE_EVERY = 0.2
-    PAGE_WITH_MORE = 2
+    It pads each page with ids of nothing, so that the node takes all that it lists for a backlog.
+    """
+
+    PAGE_EVERY, PADDING = 0.2, 200
 
     def __init__(self, node):
         self.wallet, self.bodies = Wallet(), {}
@@ -138,19 +140,22 @@ class FalseBacklog:
         self.pages.put(self.backlog)
         self.page_wanted, self.page_at = False, 0
         self.link = stranger(node)
+        self.link.send(RESYNC_HINT)
 
     def step(self):
         for message in self.link.poll():
-            if message[:1] == GET_SUMMARY:
-                self.link.send(SUMMARY + b"\1" + struct.pack("<IIQ", int(time.time() // 60) + 20, 1, 1))
-            elif message[:1] in (DIGESTS, NEXT_PAGE):
+            if message[:1] == GET_TALLY:
+                self.link.send(false_tally([int(time.time() // 60) + 20]))
+            elif message[:1] == ITEMIZE:
                 self.page_wanted = True
             elif message[:1] == REQUEST:
-                self.link.fluff([self.bodies[wanted] for wanted in named_in(message)[1]])
+                self.link.fluff([self.bodies[wanted] for wanted in named_in(message) if wanted in self.bodies])
+                self.link.send(bodies([], answering=message))
         if self.page_wanted and time.monotonic() >= self.page_at:
             page = [self.wallet.pay()] if self.pages.empty() else self.pages.get()
-            self.bodies |= {full_id(payment): payment for payment in page}
-            self.link.send(offer(ids=list(map(full_id, page)), kind=self.PAGE_WITH_MORE))
+            self.bodies |= {short_id(payment): payment for payment in page}
+            padding = [os.urandom(8) for _ in range(self.PADDING)]
+            self.link.send(inventory([*map(self.link.long_id, map(full_id, page)), *padding], PAGE))
             self.page_wanted, self.page_at = False, time.monotonic() + self.PAGE_EVERY
 
     def close(self):
@@ -164,13 +169,13 @@ class HollowPeer:
         self.listener = socket.create_server((stranger_host(), 0))
         self.listener.setblocking(False)
         self.listen = "%s:%d" % self.listener.getsockname()
-        self.link, self.to_send, self.summaries = None, queue.SimpleQueue(), threading.Semaphore(0)
+        self.link, self.to_send, self.tallies = None, queue.SimpleQueue(), threading.Semaphore(0)
 
     def claim_full(self, full):
-        """Returns once the node has read the claim, which it has when it answers a later survey."""
-        self.to_send.put(FULL + bytes([full]))
-        self.to_send.put(GET_SUMMARY)
-        assert self.summaries.acquire(timeout=30)
+        """Returns once the node has read the claim, which it has when it answers a later question."""
+        self.to_send.put(STATUS + bytes([full, 0]))
+        self.to_send.put(GET_WHOLE_TALLY)
+        assert self.tallies.acquire(timeout=30)
 
     def step(self):
         with suppress(BlockingIOError):
@@ -180,10 +185,10 @@ class HollowPeer:
         while not self.to_send.empty():
             self.link.send(self.to_send.get())
         for message in self.link.poll():
-            if message[:1] == GET_SUMMARY:
-                self.link.send(SUMMARY + b"\0")
-            elif message[:1] == SUMMARY:
-                self.summaries.release()
+            if message[:1] == GET_TALLY:
+                self.link.send(EMPTY_TALLY)
+            elif message[:1] == TALLY:
+                self.tallies.release()
 
     def close(self):
         self.listener.close()

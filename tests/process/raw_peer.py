@@ -1,5 +1,6 @@
 """Just enough of the peer protocol to say something to a node by hand."""
 
+import ctypes
 import hashlib
 import os
 import socket
@@ -11,9 +12,15 @@ from nacl import bindings as sodium
 
 from nodes import connect
 
-HELLO, KEEP_ALIVE, STEM, SUBSCRIBE, OFFER, REQUEST, BODIES, GET_FULL_IDS = (bytes([number]) for number in range(8))
-GET_SUMMARY, SUMMARY, DIGESTS, NEXT_PAGE, FULL = (bytes([number]) for number in (10, 11, 12, 13, 19))
+(HELLO, KEEP_ALIVE, STATUS, STEM, SUBSCRIBE, OFFER, REQUEST, BODIES, GET_TALLY, TALLY, ITEMIZE, INVENTORY,
+ RESYNC_HINT) = (bytes([number]) for number in range(13))
+PAGE, LAST_PAGE, UNASKED = range(3)  # the kinds of inventory
+ALL_SLICES = 2**60 - 1
+GET_WHOLE_TALLY, EMPTY_TALLY = GET_TALLY + b"\1", TALLY + b"\0\0"
 PREAMBLE = b"LSP\1\1test"  # a greeting up to its key
+
+xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
+xxh3.argtypes, xxh3.restype = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64], ctypes.c_uint64
 
 
 def hangs_up(sock):
@@ -32,22 +39,46 @@ def listed(items, size=4):
     return bytes([count] if count < 128 else [count & 0x7F | 0x80, count >> 7]) + items
 
 
-def offer(short_ids=(), ids=(), kind=0):
-    """Its checksum is zero, which is wrong if there are short ids."""
-    checksum = bytes(4 if short_ids else 0)
-    return OFFER + bytes([kind]) + listed(b"".join(short_ids)) + checksum + listed(b"".join(ids), 32)
+def stem(transactions, hops=1):
+    return STEM + bytes([hops]) + b"".join(transactions)
+
+
+def bodies(transactions, answering=None):
+    """They end the answer to the request `answering`, if there is one."""
+    return BODIES + bytes([1 + answering[1] if answering else 0]) + b"".join(transactions)
+
+
+def subscribe(pushed=0, offered=0):
+    return SUBSCRIBE + struct.pack("<QQ", pushed, offered)
+
+
+def offer(short_ids):
+    return OFFER + listed(b"".join(short_ids))
+
+
+def inventory(long_ids, kind=UNASKED):
+    return INVENTORY + bytes([kind]) + listed(b"".join(long_ids), 8)
+
+
+def false_tally(minutes, buckets=1):
+    """A whole tally that nobody can explain, with a row for each of these expiry minutes."""
+    rows = b"".join(struct.pack("<IH", minute, buckets) for minute in minutes)
+    return TALLY + listed(rows, 6) + listed(os.urandom(8 * buckets * len(minutes)), 8)
 
 
 def named_in(message):
-    """The short ids and the full ids of an offer or a request."""
+    """The short ids of an offer or a request."""
+    rest = message[1 if message[:1] == OFFER else 2 :]
+    return [rest[first : first + 4] for first in range(1 if rest[0] < 128 else 2, len(rest), 4)]
 
-    def take(rest, size):
-        count, start = (rest[0], 1) if rest[0] < 128 else (rest[0] & 0x7F | rest[1] << 7, 2)
-        end = start + count * size
-        return [rest[first : first + size] for first in range(start, end, size)], rest[end:]
 
-    short_ids, rest = take(message[2:], 4)
-    return short_ids, take(rest[4:] if short_ids and message[:1] == OFFER else rest, 32)[0]
+def carried_in(message):
+    """The transactions of a stem, or of a message of bodies."""
+    transactions, first = [], 2
+    while first < len(message):
+        transactions.append(message[first : first + 163 + struct.unpack_from("<H", message, first + 97)[0]])
+        first += len(transactions[-1])
+    return transactions
 
 
 class RawPeer:
@@ -64,7 +95,7 @@ class RawPeer:
         return peer
 
     def greet(self, sock, dialled, preamble, features, listens):
-        self.socket, self.unread, self.opener = sock, b"", None
+        self.socket, self.unread, self.opener, self.nodes_salt = sock, b"", None, None
         sock.settimeout(30)
         sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         public, secret = sodium.crypto_kx_keypair()
@@ -103,7 +134,13 @@ class RawPeer:
         while self.opener and len(self.unread) >= (end := 2 + int.from_bytes(self.unread[:2], "little")):
             messages.append(sodium.crypto_secretstream_xchacha20poly1305_pull(self.opener, self.unread[2:end])[0])
             self.unread = self.unread[end:]
+        if messages and self.nodes_salt is None:
+            self.nodes_salt = int.from_bytes(messages[0][2:10], "little")
         return messages
+
+    def long_id(self, full_id):
+        """As the node reads it. Its hello must have been polled."""
+        return full_id[:4] + struct.pack("<I", xxh3(full_id, 16, self.nodes_salt) % 2**32)
 
     def discard_input(self):
         with suppress(BlockingIOError):
@@ -111,7 +148,7 @@ class RawPeer:
 
     def fluff(self, transactions):
         for first in range(0, len(transactions), 50):
-            self.send(BODIES + b"".join(transactions[first : first + 50]))
+            self.send(bodies(transactions[first : first + 50]))
         return transactions
 
 

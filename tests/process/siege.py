@@ -7,13 +7,13 @@ import random
 import resource
 import select
 import socket
-import struct
 import threading
 import time
 from contextlib import contextmanager, suppress
 
 from payments import Wallet, tx_id
-from raw_peer import BODIES, GET_FULL_IDS, DIGESTS, KEEP_ALIVE, OFFER, PREAMBLE, REQUEST, STEM, GET_SUMMARY, RawPeer, listed
+from raw_peer import ALL_SLICES, GET_WHOLE_TALLY, ITEMIZE, KEEP_ALIVE, OFFER, PREAMBLE, REQUEST, RawPeer, bodies
+from raw_peer import inventory, listed, offer, stem, subscribe
 
 
 def stranger_host():
@@ -25,25 +25,27 @@ def diets(held):
     """Each gives the messages of one link. `held` is at least 200 of the node's transactions."""
     wallet, forever = Wallet(), itertools.repeat
     held_ids = listed((b"".join(bytes.fromhex(tx_id(transaction))[:4] for transaction in held) * 21)[: 4 * 4096])
-    expired = b"".join(wallet.pay_many(200, minutes=-5))
-    forged = b"".join(transaction[:-64] + held[0][-64:] for transaction in wallet.pay_many(200))
+    expired = wallet.pay_many(200, minutes=-5)
+    forged = [transaction[:-64] + held[0][-64:] for transaction in wallet.pay_many(200)]
 
     def repeated_stems():
         while True:
-            yield from forever(STEM + wallet.pay() * 200, 20)
+            yield from forever(stem([wallet.pay()] * 200), 20)
 
     return [
-        lambda: forever(STEM + forged),
-        lambda: forever(BODIES + expired),
-        lambda: forever(STEM + b"".join(held[:200])),
-        lambda: forever(BODIES + b"".join(held[:200])),
+        lambda: forever(stem(forged)),
+        lambda: forever(bodies(expired)),
+        lambda: forever(stem(held[:200])),
+        lambda: forever(bodies(held[:200])),
         repeated_stems,
-        lambda: (OFFER + b"\0" + listed(os.urandom(4 * 4096)) + bytes(5) for _ in itertools.count()),
-        lambda: forever(OFFER + b"\0" + held_ids + bytes(5)),
-        lambda: forever(REQUEST + b"\0" + held_ids + b"\0"),
-        lambda: forever(GET_FULL_IDS + held_ids),
+        lambda: (offer([os.urandom(4 * 4096)]) for _ in itertools.count()),
+        lambda: (inventory([os.urandom(8 * 4096)]) for _ in itertools.count()),
+        lambda: forever(OFFER + held_ids),
+        lambda: forever(REQUEST + b"\0" + held_ids),
         lambda: forever(KEEP_ALIVE),
-        lambda: [GET_SUMMARY, DIGESTS + b"\1" + held[0][93:97] + b"\1" + struct.pack("<I", 1)],
+        lambda: forever(GET_WHOLE_TALLY),
+        lambda: itertools.cycle([subscribe(offered=ALL_SLICES), subscribe()]),
+        lambda: [GET_WHOLE_TALLY, ITEMIZE + listed(bytes(2), 2)],
     ]
 
 

@@ -150,7 +150,7 @@ def test_what_is_settled_leaves_the_pool_and_never_comes_back_though_no_account_
     assert conflicts(lone, replaced) == [tx_id(confirmed)]
 
 
-def test_a_payment_that_is_settled_in_its_stem_never_becomes_unknown_and_never_travels(network, lone, wallet):
+def test_a_payment_that_is_settled_in_its_stem_never_becomes_unknown_and_if_replaced_never_travels(network, lone, wallet):
     confirmed, outbid, outrun = lone.accept([wallet.pay(), wallet.pay(), Wallet().pay()])
     lone.take_block(1, [confirmed], [wallet.account(0, 2)])
     assert list(map(lone.state, (confirmed, outbid, outrun))) == ["confirmed", "replaced", "relaying"]
@@ -161,7 +161,7 @@ def test_a_payment_that_is_settled_in_its_stem_never_becomes_unknown_and_never_t
         lone.start()
         assert list(map(lone.state, (confirmed, outbid))) == ["confirmed", "replaced"]
     other.wait_holds(lone.accept([Wallet().pay()]))
-    assert not other.pool_ids() & ids([confirmed, outbid])
+    assert tx_id(outbid) not in other.pool_ids()  # the confirmed one may, since the chain may drop its block
 
 
 def test_a_damaged_ledger_stops_the_node_and_says_what_to_do(lone, wallet):

@@ -10,7 +10,7 @@ import pytest
 from nodes import BUILD
 
 TINY = "[network]\npublic = 10\nhome = 10\n[[load]]\nseconds = 2\nrate = 20\n"
-NEVER_OFFERS = ["--set=protocol.design=diffusion", "--set=protocol.inbound_delay=1000"]
+NEVER_OFFERS = ["--set=protocol.design=diffusion", "--set=protocol.public_delay=1000"]
 
 
 def lab(*arguments):

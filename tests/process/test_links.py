@@ -9,7 +9,7 @@ from contextlib import suppress
 import pytest
 
 from nodes import connect, wait_for
-from raw_peer import BODIES, PREAMBLE, RawPeer, hangs_up, plant
+from raw_peer import PREAMBLE, RawPeer, bodies, hangs_up, plant
 
 
 def has_ipv6():
@@ -64,7 +64,7 @@ def test_garbage_on_the_peer_port_costs_only_its_own_link(network, wallet):
         with connect(hub.listen) as sock:
             sock.sendall(garbage)
             assert hangs_up(sock)
-    for message in b"", BODIES + b"short", BODIES + wallet.pay()[:-64] + bytes(64):
+    for message in b"", bodies([b"short"]), bodies([wallet.pay()[:-64] + bytes(64)]):
         peer = RawPeer(hub)
         peer.send(message)
         assert hangs_up(peer.socket)
@@ -93,7 +93,7 @@ def test_a_peer_with_no_version_in_common_or_a_flood_of_unknown_messages_is_drop
         assert hangs_up(sock)
     peer = RawPeer(hub)
     with suppress(ConnectionError):
-        for _ in range(7):
+        for _ in range(100):  # a megabyte is allowed, and four more may be overdrawn
             peer.send(b"\xff" + bytes(60_000))
     assert hangs_up(peer.socket)
     wait_for(lambda: all(why in hub.log.read_text() for why in ("shares no version", "broke the")), "both reasons")

@@ -14,7 +14,7 @@ import pytest
 import yaml
 
 from nodes import ROOT, wait_for
-from raw_peer import STEM, RawPeer
+from raw_peer import RawPeer, stem
 
 MONITORING = ROOT / "packaging/monitoring"
 ALERTS = yaml.safe_load((MONITORING / "alerts.yml").read_text())["groups"][0]["rules"]
@@ -109,7 +109,7 @@ def test_the_metrics_count_what_happened(pair, wallet):
 
 def test_stems_that_pass_through_change_no_metric(network, wallet, tmp_path):
     config = tmp_path / "hold.toml"
-    config.write_text('[protocol]\nfluff_chance = 0\nrelay_embargo = 600\ndead_after = 600\n')
+    config.write_text('[protocol]\nrelay_embargo = 600\ndead_after = 600\n')
     next_hop = network.public(flags=["--config", config])
     node = network.public(next_hop, flags=["--config", config]).wait_ready()
     peer = RawPeer(node)
@@ -120,8 +120,8 @@ def test_stems_that_pass_through_change_no_metric(network, wallet, tmp_path):
         return {series: value for series, value in samples(node).items() if not re.match("process|.*_disk_", series)}
 
     before, sent_before = of_the_protocol(), node.status()["traffic"]["sent"]
-    for stem in wallet.pay_many(20):
-        peer.send(STEM + stem)
+    for payment in wallet.pay_many(20):
+        peer.send(stem([payment]))
     wait_for(lambda: node.status()["traffic"]["sent"] >= sent_before + 20 * 300, "the stems to be passed on")
     assert of_the_protocol() == before
 

@@ -14,7 +14,7 @@ from nodes import BUILD
 
 QUIET = "drain = 32\nnetwork = {public = 20, home = 80}\nload = [{seconds = 4, rate = 50}]\n"
 HOSTILE = QUIET + 'adversary = [{role = "spy"}, {role = "supernode"}, {role = "black-hole"}]\n'
-NEVER_OFFERS = ["--set=protocol.design=diffusion", "--set=protocol.inbound_delay=1000"]
+NEVER_OFFERS = ["--set=protocol.design=diffusion", "--set=protocol.public_delay=1000"]
 
 
 def run_lab(folder, scenario, *arguments, command="sim"):

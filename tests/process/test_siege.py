@@ -23,7 +23,7 @@ def sizes():
         return 100, 5000, 8, 400, 30
     cores = int(subprocess.check_output(ROOT / "scripts" / "count-jobs"))
     descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    return min(100, 11 * cores), min(5000, 500 * cores, descriptors // 2), min(4, cores // 4 + 1), 100, 12
+    return min(100, 13 * cores), min(5000, 500 * cores, descriptors // 2), min(4, cores // 4 + 1), 100, 12
 
 
 def links(node):

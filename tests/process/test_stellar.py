@@ -17,7 +17,7 @@ from nacl.signing import SigningKey
 from embedding import build, code_blocks, environment, install, made_once, node_of, run
 from nodes import ROOT, Network, Node, wait_for
 from pages import paste
-from raw_peer import BODIES, PREAMBLE, REQUEST, STEM, RawPeer, offer
+from raw_peer import PREAMBLE, REQUEST, RawPeer, bodies, inventory, stem
 
 sys.path.append(str(ROOT / "tests"))
 from promises import proxy  # noqa: E402
@@ -78,7 +78,7 @@ class Stranger(RawPeer):
 
     def wait_request(self):
         self.socket.setblocking(False)
-        wait_for(lambda: any(message[:1] == REQUEST for message in self.poll()), "the node to ask for the offered id")
+        return wait_for(lambda: [message for message in self.poll() if message[:1] == REQUEST], "a request")[0]
 
     def wait_disconnected(self):
         """It keeps the link alive meanwhile, so silence is not the reason."""
@@ -88,19 +88,18 @@ class Stranger(RawPeer):
 
 
 def as_stem(node, payment):
-    (peer := Stranger(node)).send(STEM + payment.raw)
+    (peer := Stranger(node)).send(stem([payment.raw]))
     return peer
 
 
 def as_fluff(node, payment):
-    (peer := Stranger(node)).send(BODIES + payment.raw)
+    (peer := Stranger(node)).send(bodies([payment.raw]))
     return peer
 
 
 def as_answer(node, payment):
-    (peer := Stranger(node)).send(offer(ids=[bytes.fromhex(payment.id)]))
-    peer.wait_request()
-    peer.send(BODIES + payment.raw)
+    (peer := Stranger(node)).send(inventory([bytes.fromhex(payment.id)[:8]]))
+    peer.send(bodies([payment.raw], answering=peer.wait_request()))
     return peer
 
 

@@ -8,7 +8,7 @@ import pytest
 
 from nodes import connect, preloading, wait_for
 from payments import tx_id
-from raw_peer import STEM, RawPeer, plant
+from raw_peer import RawPeer, plant, stem
 
 REFUSALS = {
     "empty": (lambda wallet: b"", 422, "malformed"),
@@ -78,23 +78,23 @@ def test_payments_expire_from_the_pool_and_the_outbox_and_no_seq_is_used_again(l
 
 def test_a_stem_never_shows_in_the_api(network, wallet, tmp_path):
     config = tmp_path / "hold.toml"
-    config.write_text('[protocol]\nfluff_chance = 0\nrelay_embargo = 4\ndead_after = 60\n')
+    config.write_text('[protocol]\nrelay_embargo = 4\ndead_after = 60\n')
     next_hop = network.public()
     node = network.public(next_hop, flags=["--config", config]).wait_ready()
     next_hop.pause()
     peer = RawPeer(node)
-    stem, marker = wallet.pay(nonce=1), wallet.pay(nonce=2)
-    peer.send(STEM + stem)
+    hidden, marker = wallet.pay(nonce=1), wallet.pay(nonce=2)
+    peer.send(stem([hidden]))
     node.wait_holds(peer.fluff([marker]))  # so the stem has been read too
 
-    held, unknown = (node.request("GET", f"/v1/transactions/{tx_id(tx)}") for tx in (stem, wallet.pay()))
+    held, unknown = (node.request("GET", f"/v1/transactions/{tx_id(tx)}") for tx in (hidden, wallet.pay()))
     assert (held.status, held.body) == (404, unknown.body)
     assert node.pool_ids() == {tx_id(marker)}
     assert node.status()["pool"] == {"transactions": 1, "bytes": len(marker)}
     assert "larkspur_pool_transactions 1\n" in node.get("/metrics")
     assert node.submit(wallet.pay(nonce=1, amount=2)).status == 202  # no conflict with a stem
 
-    node.wait_holds([stem])  # it was held all along
+    node.wait_holds([hidden])  # it was held all along
 
 
 def test_thousands_of_wallets_at_once_are_all_acknowledged(lone, wallet):

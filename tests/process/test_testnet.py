@@ -109,7 +109,7 @@ def test_every_payment_reaches_every_pool_and_the_run_ends_once_it_has(lab):
 
 @pytest.mark.parametrize("design", ["textbook", "diffusion", "no-stem"])
 def test_a_baseline_runs_as_real_processes_though_the_released_node_refuses_it(lab, design):
-    quick = "inbound_delay = 0.1\noutbound_delay = 0.1\nrelay_embargo = 2\nhome_embargo = 2\norigin_embargo = 2\n"
+    quick = "public_delay = 0.1\ndiffusion = 0.1\nembargo = 2\n" if design != "no-stem" else ""
     result = lab.run_without_violations(f'{TINY}[protocol]\ndesign = "{design}"\n{quick}{load(2, 20)}')
     assert result["acknowledged"] > 10
 

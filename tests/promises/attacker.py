@@ -7,6 +7,7 @@ import contextlib
 
 from . import wire
 from .api import BROKEN
+from .node import until
 from .peer import Listener, Peer, visit
 from .record import Forwarded
 from .wallet import JUNK, Wallet, id_of
@@ -35,6 +36,7 @@ class Attacker:
         def echo(peer, bodies):
             self.echoed += len(bodies)
             peer.offer(bodies)
+            peer.push(bodies)
 
         listener = Listener(echo, lambda peer: self._adopt(DISCOVERERS, peer), discoverable=True)
         self.listeners.append(await listener.start())
@@ -64,19 +66,20 @@ class Attacker:
         peer.subscribe(**{self.random.choice(["push", "offer"]): wire.ALL_SLICES})
 
     def _open_links(self, node):
-        return [peer for peer in self.links[node] if not peer.dropped]
+        return [peer for peer in self.links[node] if peer.heard and not peer.dropped]
 
     def _echo(self, node, bodies):
         self.echoed += len(bodies)
         for peer in self._open_links(node):
             peer.offer(bodies)
+            peer.push(bodies)
 
     def _repeat_something(self):
         for node in self.links:
             for peer in self._open_links(node):
-                bodies = [fields[0][0] for _, kind, fields in peer.heard[-20:] if kind == wire.BODIES]
+                bodies = [raw for _, kind, fields in peer.heard[-20:] if kind == wire.BODIES for raw in fields[1][:1]]
                 if bodies:
-                    peer.send(self.random.choice([wire.STEM, wire.BODIES]), [self.random.choice(bodies)])
+                    self.random.choice([peer.stem, peer.push])([self.random.choice(bodies)])
 
     async def _visit(self, node, address):
         if len(self._open_links(node)) < 3:
@@ -84,7 +87,8 @@ class Attacker:
         raw = self.wallet.junk(self.random.choice(sorted(JUNK)))
         peer = await Peer.dial(address, listens=True)
         try:
-            self.random.choice([lambda: peer.send(wire.STEM, [raw]), lambda: peer.offer([raw])])()
+            await until(lambda: peer.heard)
+            self.random.choice([peer.stem, peer.push, peer.offer])([raw])
             self.junk_sent += 1
             await asyncio.sleep(0.2)
         finally:
@@ -95,7 +99,7 @@ class Attacker:
         notes = Forwarded(node, garbled=peer.garbled)
         for time, kind, fields in peer.heard:
             if kind in CARRIERS:
-                notes.sightings += [(time, CARRIERS[kind], id_of(raw)) for raw in fields[0]]
-            elif kind == wire.OFFER and fields[0] == wire.FRESH:
-                notes.sightings += [(time, "offer", short) for short in fields[1]]
+                notes.sightings += [(time, CARRIERS[kind], id_of(raw)) for raw in fields[1]]
+            elif kind == wire.OFFER:
+                notes.sightings += [(time, "offer", short) for short in fields[0]]
         return notes

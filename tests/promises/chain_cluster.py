@@ -8,7 +8,7 @@ import itertools
 import json
 import time
 
-from . import shop_checker, wire
+from . import shop_checker
 from .api import BROKEN
 from .chain import Chain, hash_of
 from .chain_checker import alert_seconds
@@ -205,7 +205,7 @@ class ChainCluster(Cluster):
                         peer = await asyncio.wait_for(Peer.dial(self.nodes[name].address), 1)
                     except (*BROKEN, asyncio.TimeoutError):
                         await asyncio.sleep(0.2)
-                peer.send(wire.BODIES, bodies)
+                peer.push(bodies)
             await asyncio.sleep(5)
         finally:
             if peer:
@@ -227,7 +227,7 @@ class ChainCluster(Cluster):
                             dial = Peer.dial(self.nodes[name].address, listens=True)
                             peers[name, kind] = await asyncio.wait_for(dial, 1)
                         peer = peers[name, kind]
-                        peer.offer(bodies) if self.random.random() < 0.5 else peer.send(wire.STEM, bodies)
+                        peer.offer(bodies) if self.random.random() < 0.5 else peer.stem(bodies)
             await asyncio.sleep(1)
         finally:
             for peer in peers.values():

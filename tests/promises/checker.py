@@ -15,7 +15,6 @@ BUSY = {"pool-full", "queue-full", "disk-failed"}
 TURNED_DOWN = {"pool-full", "conflict", "fee-too-low", "unfunded"}
 # The promise is "about 100 ms", which test_api.py holds a quiet node to. This bound is for a node under load.
 SLOWEST_SHOWING = 1
-WITNESS_WAIT = 0.75
 
 
 def check(record):
@@ -154,15 +153,6 @@ def conflicts(record):
                 yield Violation("unflagged", last.node, tx, last.opened, f"conflicts: {sorted(flagged)}")
 
 
-def _declined_between(record, node, tx, first, second):
-    """A body that is handed on while it waits for witnesses is in no pool yet. If the pool then declines it, and a
-    later block makes it welcome again, it is no duplicate."""
-    if not record.chain or not any(first < post.sent < second for post in History(record).blocks_posted(node, first)):
-        return False
-    readings = (one for one in record.readings if (one.node, one.disk) == (node, record.disk_at(node, first)))
-    return not any(entry.tx == tx and entry.at <= first + WITNESS_WAIT for one in readings for entry in one.entries)
-
-
 def forwarding(record):
     """A link that asks for nothing carries only relayable transactions, each as fluff once and as no stem after."""
     relayable = _relayable(record)
@@ -175,8 +165,7 @@ def forwarding(record):
             if name not in (shorts if how == "offer" else relayable):
                 yield Violation("forwarded-invalid", link.node, str(name), time, how)
             if (how, name) in fluffed and (how != "offer" or shorts[name] == 1):
-                if how != "body" or not _declined_between(record, link.node, name, fluffed[how, name], time):
-                    yield Violation("forwarded-twice", link.node, str(name), time, how)
+                yield Violation("forwarded-twice", link.node, str(name), time, how)
             if how != "stem":
                 fluffed[how, name] = time
             elif ("body", name) in fluffed:

@@ -12,7 +12,8 @@ from .wallet import id_of
 class Peer:
     salt = 0x1122334455667788
     keep_alive_seconds = 1
-    denies = True  # Asked for confirmed payments, it says that it has none. Otherwise it says nothing.
+    silent = False
+    denies = True  # It ends each answer, which denies that it has any more. Otherwise it leaves the node waiting.
 
     def __init__(self, link, listens=False, on_stem=None):
         self.link, self.on_stem = link, on_stem
@@ -21,7 +22,7 @@ class Peer:
         self.shown = {}  # What it has offered and will hand over, by short id.
         self.send(wire.HELLO, listens, self.salt, 0)
         self._listening = asyncio.create_task(self._listen())
-        self.keeping_alive = asyncio.create_task(self._keep_alive())
+        self._keeping_alive = asyncio.create_task(self._keep_alive())
 
     @classmethod
     async def dial(cls, address, **options):
@@ -34,31 +35,51 @@ class Peer:
     def close(self):
         self._listening.cancel()
 
-    def send(self, kind, *fields):
-        self.link.send_bytes(wire.encode(kind, *fields))
+    def fall_silent(self):
+        self.send(wire.KEEP_ALIVE)
+        self.silent = True
 
-    def subscribe(self, push=0, offer=0, tallies=False):
-        self.send(wire.SUBSCRIBE, push, offer, tallies, 0)
+    def send(self, kind, *fields):
+        if not self.silent:
+            self.link.send_bytes(wire.encode(kind, *fields))
+
+    @property
+    def nodes_salt(self):
+        return self.messages(wire.HELLO)[0][1]
+
+    def subscribe(self, push=0, offer=0):
+        self.send(wire.SUBSCRIBE, push, offer)
+
+    def stem(self, bodies, hops=1):
+        self.send(wire.STEM, hops, bodies)
+
+    def push(self, bodies):
+        self.send(wire.BODIES, wire.ENDS_NOTHING, bodies)
 
     def offer(self, bodies):
+        """Names them in both ways. A node heeds offers if it has subscribed, and inventories if it is public."""
         ids = sorted(map(id_of, bodies))
         self.shown |= {wire.short_id(id_of(raw)): raw for raw in bodies}
-        checksum = wire.salted_xor(ids, self.salt) % 2**32
-        self.send(wire.OFFER, wire.FRESH, [wire.short_id(tx) for tx in ids], checksum, [])
+        self.send(wire.OFFER, [wire.short_id(tx) for tx in ids])
+        self.send(wire.INVENTORY, wire.UNASKED, [wire.long_id(tx, self.nodes_salt) for tx in ids])
 
     def messages(self, wanted):
         return [fields for _, kind, fields in self.heard if kind == wanted]
 
     def ids_in(self, kind):
-        return [id_of(raw) for (bodies,) in self.messages(kind) for raw in bodies]
+        return [id_of(raw) for _, bodies in self.messages(kind) for raw in bodies]
 
     def offered(self):
-        return [short for _, shorts, _, _ in self.messages(wire.OFFER) for short in shorts]
+        return [short for (shorts,) in self.messages(wire.OFFER) for short in shorts]
 
     async def ask(self, answer_kind, kind, *fields):
         before = len(self.messages(answer_kind))
         self.send(kind, *fields)
         return (await until(lambda: self.messages(answer_kind)[before:], 10, f"message {answer_kind}"))[0]
+
+    async def whole_tally(self):
+        """Its answer also shows that the node has read all that was sent before."""
+        return await self.ask(wire.TALLY, wire.GET_TALLY, True)
 
     async def _keep_alive(self):
         while True:
@@ -76,22 +97,20 @@ class Peer:
         except Exception as error:  # Whatever else goes wrong, the node sent what the page does not describe.
             self.garbled = repr(error)
         finally:
-            self.keeping_alive.cancel()
+            self._keeping_alive.cancel()
             self.link.writer.close()
 
     def _answer(self, kind, fields):
-        if kind == wire.GET_SUMMARY:
-            self.send(wire.SUMMARY, [])
-        elif kind in (wire.DIGESTS, wire.NEXT_PAGE):
-            self.send(wire.OFFER, wire.LAST_PAGE, [], None, [])
-        elif kind == wire.GET_CONFIRMED and self.denies:
-            self.send(wire.CONFIRMED, True, [])
+        if kind == wire.GET_TALLY:
+            self.send(wire.TALLY, [], [])
         elif kind == wire.STEM and self.on_stem:
-            self.on_stem(self, fields[0])
+            self.on_stem(self, fields[1])
         elif kind == wire.REQUEST:
-            for short in fields[1] + [wire.short_id(tx.hex()) for tx in fields[2]]:
-                if short in self.shown:
-                    self.send(wire.BODIES, [self.shown[short]])
+            backlog, shorts = fields
+            for short in set(shorts) & self.shown.keys():
+                self.push([self.shown[short]])
+            if self.denies:
+                self.send(wire.BODIES, wire.ENDS_BACKLOG_REQUEST if backlog else wire.ENDS_FRESH_REQUEST, [])
 
 
 async def visit(address, wanted, listening_at=None):
@@ -108,8 +127,9 @@ async def visit(address, wanted, listening_at=None):
 class Listener:
     """A public address at which each dialler meets a `Peer`. One that is `discoverable` expects an introduction."""
 
-    def __init__(self, on_stem=None, on_peer=None, discoverable=False):
+    def __init__(self, on_stem=None, on_peer=None, discoverable=False, make_peer=None):
         self.on_stem, self.on_peer, self.discoverable = on_stem, on_peer, discoverable
+        self.make_peer = make_peer or (lambda link: Peer(link, listens=True, on_stem=self.on_stem))
         self.peers = []
         self.address = self._server = None
 
@@ -139,6 +159,6 @@ class Listener:
         except BROKEN:
             writer.close()
             return
-        self.peers.append(Peer(link, listens=True, on_stem=self.on_stem))
+        self.peers.append(self.make_peer(link))
         if self.on_peer:
             self.on_peer(self.peers[-1])

@@ -33,7 +33,7 @@ class Plan:
     rival_rate: float = 0  # Further overspenders a second, whose rivals go to both sides of a cut.
     swamp_at: float | None = None  # When a payer with 100,000 other nonces spends twice.
     syndicate_at: float | None = None  # When a payer with 1,000 accounts spends twice from each.
-    crowd: bool = False  # Many payers, so that waits for witnesses run their course, and repeats that land in them.
+    crowd: bool = False  # Many payers, and repeats that land just behind their originals.
     replay: str = ""
 
 
@@ -191,11 +191,11 @@ def with_crowd(kind):
 KINDS = {kind.__name__: kind for kind in (mayhem, blackouts, split, full, spike, orphaned)}
 CHAIN_KINDS = {kind.__name__: kind for kind in (chain, fees, spam, alerts)}
 CHAIN_KINDS |= {f"chain-{kind.__name__}": with_chain(kind) for kind in (mayhem, blackouts, split)}
-WARY_KINDS = {f"wary-{kind.__name__}": with_crowd(kind) for kind in (flicker, blackouts, split, full, peak, fees)}
-WARY_KINDS |= {f"races-{kind.__name__}": with_crowd(with_chain(kind)) for kind in (flicker, blackouts, split)}
+CROWD_KINDS = {f"crowd-{kind.__name__}": with_crowd(kind) for kind in (flicker, blackouts, split, full, peak, fees)}
+CROWD_KINDS |= {f"races-{kind.__name__}": with_crowd(with_chain(kind)) for kind in (flicker, blackouts, split)}
 SHOP_KINDS = {f"shops-{kind.__name__}": with_shops(kind)
               for kind in (mayhem, blackouts, split, flicker, swamp, syndicate)}
-ALL_KINDS = KINDS | CHAIN_KINDS | WARY_KINDS | SHOP_KINDS
+ALL_KINDS = KINDS | CHAIN_KINDS | CROWD_KINDS | SHOP_KINDS
 
 
 def default_size():

@@ -106,15 +106,15 @@ async def test_wallets_are_refused_only_while_most_outbound_peers_are_full(bench
     earlier = wallet.pay()
     await bench.pay(hub, earlier)
     for peer in claimants:
-        peer.send(wire.FULL, True)
-        await peer.ask(wire.SUMMARY, wire.GET_SUMMARY)
+        peer.send(wire.STATUS, True, 0)
+        await peer.whole_tally()
     raw = wallet.pay()
     if full == 3:
         answer = await hub.api.submit(raw)
         assert answer.outcome == (503, "pool-full") and "retry-after" in answer.headers
         await bench.pay(hub, earlier)
-        claimants[0].send(wire.FULL, False)
-        await claimants[0].ask(wire.SUMMARY, wire.GET_SUMMARY)
+        claimants[0].send(wire.STATUS, False, 0)
+        await claimants[0].whole_tally()
     await bench.pay(hub, raw)
 
 
@@ -140,11 +140,11 @@ async def test_above_6000_a_second_a_busy_wallet_is_refused_and_its_retry_is_del
     batches = [[flood.pay(size=163) for _ in range(180)] for _ in range(300)]
     home = await bench.node("--connect", network.address)
     await home.ready()
-    network.peers[0].on_stem = lambda peer, bodies: peer.send(wire.BODIES, bodies)
+    network.peers[0].on_stem = lambda peer, bodies: peer.push(bodies)
     start, own, waiting = time.monotonic(), [], []
     for tick, batch in enumerate(batches):
         await asyncio.sleep(start + tick / 50 - time.monotonic())
-        network.peers[0].send(wire.BODIES, batch)
+        network.peers[0].push(batch)
         own += [wallet.pay(), wallet.pay()]
         waiting += [asyncio.create_task(home.api.submit(raw)) for raw in own[-2:]]
     if (await home.api.status())["pool"]["transactions"] < 7000 * (time.monotonic() - start):
@@ -178,7 +178,7 @@ async def test_of_many_spends_of_one_nonce_every_node_flags_two(bench, wallet):
     hub, home = await bench.pair()
     first = wallet.pay()
     spends = [wallet.spend_again(first, amount) for amount in range(2, 40)]
-    (await bench.peer(hub, listens=True)).send(wire.STEM, spends)
+    (await bench.peer(hub, listens=True)).stem(spends)
 
     async def flagged(node):
         return any([(await node.api.transaction(tx)).json["conflicts"] for tx in await node.api.ids()])

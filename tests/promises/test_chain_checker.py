@@ -72,11 +72,10 @@ def drop_block_2(record):
     return record
 
 
-def hand_on(record, time, block=None):
+def hand_on(record, time, block):
     """The hub, which pools A at 102 s, also sent its body at that earlier time, and then took a block."""
     record.forwarded[0].sightings[0] = (time, "body", A)
-    if block:
-        record.chain.posts["hub"].insert(1, Post("hub", "next", 1, block, block, 204))
+    record.chain.posts["hub"].insert(1, Post("hub", "next", 1, block, block, 204))
 
 
 def settle_a(record, time):
@@ -169,9 +168,7 @@ CASES = {
     "it names a rival that is in no pool": (name_a_stem, {"unflagged"}),
     "which a power loss may have taken": (lambda r: fault(name_a_stem(r), "power-loss", "hub", 104.5, 105), set()),
     "the alert is slow": (lambda r: shop(r).append(shop(r).pop()._replace(shown=105.1)), {"slow-alert"}),
-    "a body is declined, and sent again after a block": (lambda r: hand_on(r, 101, block=101.9), set()),
-    "with no block between": (lambda r: hand_on(r, 101), {"forwarded-twice"}),
-    "though its wait ended in the pool": (lambda r: hand_on(r, 101.5, block=101.9), {"forwarded-twice"}),
+    "a body is sent again after a block": (lambda r: hand_on(r, 101, block=101.9), {"forwarded-twice"}),
     "a third spend": (lambda r: cheat(r, (1, 1, 1)), {"third-spend"}),
     "at the cap": (lambda r: cheat(r, (1, 2), size=CAP // 2), set()),
     "over the cap": (lambda r: cheat(r, (1, 2, 3), size=CAP // 2), {"over-limit"}),

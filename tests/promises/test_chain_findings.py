@@ -4,7 +4,6 @@ import asyncio
 
 import pytest
 
-from . import wire
 from .chain import tell
 from .node import until
 from .wallet import id_of
@@ -49,7 +48,7 @@ async def test_honest_payments_that_look_like_overspending_until_a_block_arrive_
     await tell(sender, 2, wallet, 30 * 2001)
     payments = [wallet.pay() for _ in range(30)]
     if spends_twice:
-        (await bench.peer(hub, listens=True)).send(wire.BODIES, [payments[0], wallet.pay(nonce=1, payee=SHOP)])
+        (await bench.peer(hub, listens=True)).push([payments[0], wallet.pay(nonce=1, payee=SHOP)])
     ids = await bench.pay(sender, *payments)
     await sender.holds(ids)
     await asyncio.sleep(5)

@@ -82,7 +82,7 @@ async def test_hostile_echoes_and_a_power_loss_do_not_end_the_relaying(bench, wa
     def echo(_, bodies):
         for peer in (peer for listener in league for peer in listener.peers):
             peer.subscribe(push=wire.ALL_SLICES)
-            peer.send(wire.BODIES, bodies)
+            peer.push(bodies)
             peer.offer(bodies)
 
     league = [await bench.listener(on_stem=echo) for _ in range(7)]
@@ -106,7 +106,7 @@ async def test_one_honest_peer_is_enough_against_seven_that_swallow_and_echo(ben
     def echo(peer, bodies):
         swallowed.update(bodies)
         if due := [raw for raw in bodies if swallowed[raw] == stem_to_echo]:
-            asyncio.get_running_loop().call_later(delay, lambda: (peer.send(wire.BODIES, due), peer.offer(due)))
+            asyncio.get_running_loop().call_later(delay, lambda: (peer.push(due), peer.offer(due)))
 
     league = [await bench.listener(on_stem=echo) for _ in range(7)]
     hub = await bench.node(public=True)

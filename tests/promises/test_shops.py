@@ -4,7 +4,6 @@ import asyncio
 
 import pytest
 
-from . import wire
 from .chain import hash_of, tell
 from .chain_record import CAP
 from .node import until
@@ -64,8 +63,8 @@ async def push(bench, node, payments):
     for start in range(0, len(payments), 9900):
         peer = await bench.peer(node)
         for i in range(start, min(start + 9900, len(payments)), 330):
-            peer.send(wire.BODIES, payments[i : i + 330])
-        await peer.ask(wire.SUMMARY, wire.GET_SUMMARY)
+            peer.push(payments[i : i + 330])
+        await peer.whole_tally()
         peer.close()
 
 

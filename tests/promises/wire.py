@@ -8,12 +8,13 @@ import struct
 
 from nacl import bindings
 
-(HELLO, KEEP_ALIVE, STEM, SUBSCRIBE, OFFER, REQUEST, BODIES, GET_FULL_IDS, TALLY, ITEMIZE, GET_SUMMARY, SUMMARY, DIGESTS,
- NEXT_PAGE, RESYNC_HINT, INTRODUCE, ADDRESSES) = range(17)
-FULL, GET_CONFIRMED, CONFIRMED, MORE_CONFIRMED, NOT_FOUND = range(19, 24)
-FRESH, ITEMIZED, PAGE, LAST_PAGE = range(4)
+(HELLO, KEEP_ALIVE, STATUS, STEM, SUBSCRIBE, OFFER, REQUEST, BODIES, GET_TALLY, TALLY, ITEMIZE, INVENTORY, RESYNC_HINT,
+ INTRODUCE, ADDRESSES) = range(15)
+ENDS_NOTHING, ENDS_FRESH_REQUEST, ENDS_BACKLOG_REQUEST = range(3)
+PAGE, LAST_PAGE, UNASKED = range(3)
 VISIT, GOODBYE, WELCOME = 0, 0, 1
-ALL_SLICES = 2**32 - 1
+SLICES = 60
+ALL_SLICES = 2**SLICES - 1
 NOWHERE = (bytes(16), 0)
 
 
@@ -21,31 +22,23 @@ class Transactions:
     """The field `tx…`."""
 
 
-# A field is a struct format, a list of one layout, a tuple of fields, or ("?", index, field): there only if the list
-# at that index is not empty.
+# A field is a struct format, a list of one layout, or a tuple of fields.
 LAYOUTS = {
     HELLO: ("B", "Q", "I"),
     KEEP_ALIVE: (),
-    STEM: (Transactions,),
-    SUBSCRIBE: ("I", "I", "B", "B"),
-    OFFER: ("B", ["I"], ("?", 1, "I"), ["32s"]),
-    REQUEST: ("B", ["I"], ["32s"]),
-    BODIES: (Transactions,),
-    GET_FULL_IDS: (["I"],),
-    TALLY: ("B", ["Q"], ("?", 1, "I")),
-    ITEMIZE: ("B", ["H"]),
-    GET_SUMMARY: (),
-    SUMMARY: ([("I", "I", "Q")],),
-    DIGESTS: ([("I", ["I"])],),
-    NEXT_PAGE: (),
+    STATUS: ("B", "B"),
+    STEM: ("B", Transactions),
+    SUBSCRIBE: ("Q", "Q"),
+    OFFER: (["I"],),
+    REQUEST: ("B", ["I"]),
+    BODIES: ("B", Transactions),
+    GET_TALLY: ("B",),
+    TALLY: ([("I", "H")], ["Q"]),
+    ITEMIZE: (["H"],),
+    INVENTORY: ("B", ["Q"]),
     RESYNC_HINT: (),
     INTRODUCE: ("B", "H", ("16s", "H")),
     ADDRESSES: ("B", [("16s", "H")]),
-    FULL: ("B",),
-    GET_CONFIRMED: (["Q"],),
-    CONFIRMED: ("B", Transactions),
-    MORE_CONFIRMED: (),
-    NOT_FOUND: (["I"], ["32s"]),
 }
 
 _xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
@@ -68,6 +61,10 @@ def salted_xor(ids, salt):
     return total
 
 
+def long_id(tx, salt):
+    return salted_xor([tx], salt) % 2**32 << 32 | short_id(tx)
+
+
 def buckets(ids, count):
     groups = [[] for _ in range(count)]
     for tx in ids:
@@ -83,17 +80,7 @@ def _encode(field, value):
     if isinstance(field, list):
         count = [len(value)] if len(value) < 128 else [len(value) & 127 | 128, len(value) >> 7]
         return bytes(count) + b"".join(_encode(field[0], item) for item in value)
-    parts = []
-    for part, item in zip(field, value, strict=True):
-        if not _is_optional(part):
-            parts.append(_encode(part, item))
-        elif value[part[1]]:
-            parts.append(_encode(part[2], item))
-    return b"".join(parts)
-
-
-def _is_optional(field):
-    return isinstance(field, tuple) and field[0] == "?"
+    return b"".join(_encode(part, item) for part, item in zip(field, value, strict=True))
 
 
 def _decode(field, data, at):
@@ -110,10 +97,7 @@ def _decode(field, data, at):
         count, at = (data[at], at + 1) if data[at] < 128 else (data[at] & 127 | data[at + 1] << 7, at + 2)
         field = field * count
     for part in field:
-        if _is_optional(part):
-            value, at = _decode(part[2], data, at) if values[part[1]] else (None, at)
-        else:
-            value, at = _decode(part, data, at)
+        value, at = _decode(part, data, at)
         values.append(value)
     return values, at
 

@@ -25,12 +25,17 @@ Outcome set_address(std::optional<Address>& address, Text text) {
   return Address::parse(text).map([&](const Address& parsed) { address = parsed; });
 }
 
-Outcome add_peer(std::vector<Address>& peers, Text text) {
-  return Address::parse(text).and_then([&](const Address& address) -> Outcome {
-    if (address.port == 0) return tl::unexpected(fmt::format("'{}' needs a port above 0", text));
-    peers.push_back(address);
-    return {};
+// For an address that somebody will dial.
+Outcome set_peer(std::optional<Address>& address, Text text) {
+  return set_address(address, text).and_then([&]() -> Outcome {
+    if (address->port != 0) return {};
+    return tl::unexpected(fmt::format("'{}' needs a port above 0", text));
   });
+}
+
+Outcome add_peer(std::vector<Address>& peers, Text text) {
+  std::optional<Address> peer;
+  return set_peer(peer, text).map([&] { peers.push_back(*peer); });
 }
 
 // Looking up its name would be a look-up, which is what a proxy's user is promised never happens.
@@ -60,13 +65,6 @@ Outcome set_pool_mb(NodeConfig& config, Text text) {
   if (!mb) return tl::unexpected(fmt::format("'{}' is not a number from 0.01 to 65536", text));
   config.settings.pool_bytes = static_cast<std::size_t>(*mb * (1 << 20));
   return {};
-}
-
-Outcome set_advertise(NodeConfig& config, Text text) {
-  return set_address(config.advertise, text).and_then([&]() -> Outcome {
-    if (config.advertise->port != 0) return {};
-    return tl::unexpected(fmt::format("'{}' needs a port above 0", text));
-  });
 }
 
 // A browser's Origin header is compared with it byte for byte, so any other spelling would never match.
@@ -145,8 +143,10 @@ std::vector<NodeOption> basic_options(const NodeProgram& program) {
       {"seed_node", Kind::kList, "HOST:PORT",
        "Discover the network from here; repeat it for more. Ignored with --connect",
        [](NodeConfig& config, Text text) { return add_peer(config.seeds, text); }},
+      {"first_hop", Kind::kText, "HOST:PORT", "A public node that you trust; own payments leave by it first",
+       [](NodeConfig& config, Text text) { return set_peer(config.first_hop, text); }},
       {"advertise", Kind::kText, "HOST:PORT", "Where others reach this public node, if not at --listen",
-       set_advertise},
+       [](NodeConfig& config, Text text) { return set_peer(config.advertise, text); }},
       {"dial_from", Kind::kText, "IP", "Make outbound links from this address of the machine", set_dial_from},
   };
 }
@@ -290,6 +290,7 @@ tl::expected<NodeConfig, std::string> make_config(const NodeProgram& program,
     return tl::make_unexpected(
         "--advertise needs an IP address with --proxy, since the node then looks up no names");
   config.settings.listens = config.listen.has_value();
+  if (config.first_hop) config.settings.trusted_hop = config.first_hop->key();
   const NodeProgram::Setup setup = program.set_up(config.network, std::exchange(config.chain_options, {}));
   if (setup.chain == nullptr) return tl::make_unexpected("the program has no chain for these options");
   config.chain = setup.chain;

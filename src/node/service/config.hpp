@@ -22,6 +22,7 @@ struct NodeConfig {
   std::optional<Address> listen;
   std::vector<Address> connect;
   std::vector<Address> seeds;
+  std::optional<Address> first_hop;
   std::optional<Address> advertise;
   std::optional<boost::asio::ip::address> dial_from;
   std::vector<Address> dial_as_inbound;

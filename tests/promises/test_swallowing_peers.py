@@ -1,4 +1,4 @@
-"""The promises at a public node that is holding payments back until witnesses have offered them."""
+"""The promises at a public node whose outbound peers swallow everything, and for what a stranger has just pushed to it."""
 
 import asyncio
 import itertools
@@ -11,11 +11,8 @@ from . import wire
 from .node import until
 from .wallet import Wallet, id_of
 
-WAIT = 0.75
-
 
 def payers(count=40):
-    """Enough that a node is wary of some and not of others, but for a chance of one in 500 billion."""
     return [Wallet(f"payer {number}") for number in range(count)]
 
 
@@ -40,7 +37,7 @@ def collision(first_payer, second_payer):
 
 
 class Watched:
-    """A public node whose outbound peers swallow everything, and talk often enough to count as witnesses."""
+    """A public node whose outbound peers swallow everything, and talk often."""
 
     @classmethod
     async def start(cls, bench, *flags, outbound=8):
@@ -54,111 +51,73 @@ class Watched:
         self.stranger = await bench.peer(self.node, listens=True)
         return self
 
-    def handed(self):
-        return [tx for peer in self.peers for tx in peer.ids_in(wire.BODIES)]
-
-    async def hold(self, payments):
-        """Pushes them, and returns those that the node is now holding back."""
-        self.stranger.send(wire.BODIES, payments)
-        await until(self.handed, 5, "a body to be handed on")
-        return [raw for raw in payments if id_of(raw) in self.handed()]
-
-    async def delays(self, payments, show):
-        """From showing them until each was in the pool, by the node's own clock."""
-        start = time.time()
-        show(payments)
-        await self.node.holds(map(id_of, payments))
-        at = {entry["id"]: entry["at_ms"] / 1000 for entry in await self.node.api.page()}
-        return [at[id_of(raw)] - start for raw in payments]
-
-
-async def test_a_wary_node_holds_back_the_same_half_of_the_payers_and_hands_each_to_one_peer(bench):
-    watched, wallets = await Watched.start(bench), payers(100)
-    takers = []
-    for _ in range(2):
-        payments = [wallet.pay() for wallet in wallets]
-        delays = await watched.delays(payments, lambda bodies: watched.stranger.send(wire.BODIES, bodies))
-        takers.append([[peer for peer in watched.peers if id_of(raw) in peer.ids_in(wire.BODIES)] for raw in payments])
-        assert [len(peers) for peers in takers[-1]] == [int(delay > WAIT - 0.02) for delay in delays]
-    assert 25 <= sum(map(len, takers[0])) <= 75 and takers[0] == takers[1]
-    assert len(set(watched.handed())) == len(watched.handed())
-
-
-@pytest.mark.parametrize("outbound, witnesses, waits", [(5, 1, False), (6, 3, True), (8, 3, True), (8, 4, False)])
-async def test_a_wait_takes_six_outbound_peers_and_four_of_them_end_it(bench, outbound, witnesses, waits):
-    watched = await Watched.start(bench, outbound=outbound)
-
-    def offer(bodies):
-        for peer in watched.peers[:witnesses] * 2 + [watched.stranger]:
-            peer.offer(bodies)
-
-    delays = await watched.delays([wallet.pay() for wallet in payers()], offer)
-    assert (max(delays) > WAIT - 0.02) == waits
-    asked = [short for peer in [*watched.peers, watched.stranger] for _, shorts, _ in peer.messages(wire.REQUEST)
-             for short in shorts]
-    assert len(asked) == len(set(asked)) == len(delays)
+    async def push(self, payments):
+        """Returns once the node has read them, which is before it has synced them."""
+        self.stranger.push(payments)
+        await self.stranger.whole_tally()
+        return payments
 
 
 @pytest.mark.parametrize("stop", ["crash", "power-loss"])
-async def test_a_held_payment_that_a_wallet_repeats_is_durable_once_acknowledged(bench, stop):
+async def test_a_pushed_payment_that_a_wallet_repeats_is_durable_once_acknowledged(bench, stop):
     watched = await Watched.start(bench)
-    node, held = watched.node, await watched.hold([wallet.pay() for wallet in payers()])
-    await asyncio.gather(*(bench.pay(node, raw) for raw in held))
+    node, pushed = watched.node, await watched.push([wallet.pay() for wallet in payers()])
+    await asyncio.gather(*(bench.pay(node, raw) for raw in pushed))
     node.kill()
     node.disk.lose_power() if stop == "power-loss" else node.disk.after_kill()
     await node.start()
     other = await bench.node("--connect", node.address)
     for one in (node, other):
-        await one.holds(map(id_of, held))
+        await one.holds(map(id_of, pushed))
         assert len(ids := await one.api.ids()) == len(set(ids))
 
 
-async def test_a_held_payment_is_not_acknowledged_while_the_disk_is_stalled(bench):
+async def test_a_pushed_payment_is_not_acknowledged_while_the_disk_is_stalled(bench):
     watched = await Watched.start(bench)
     watched.node.disk.set_trouble("stall")
-    held = await watched.hold([wallet.pay() for wallet in payers()])
-    answers = await asyncio.gather(*map(watched.node.api.submit, held))
+    pushed = await watched.push([wallet.pay() for wallet in payers()])
+    answers = await asyncio.gather(*map(watched.node.api.submit, pushed))
     assert {answer.outcome for answer in answers} == {(503, "queue-full")}
 
 
-async def test_repeats_of_a_held_payment_neither_prolong_the_wait_nor_are_forwarded(bench):
+async def test_repeats_of_a_pushed_payment_are_not_forwarded(bench):
     watched = await Watched.start(bench)
     reader = await bench.peer(watched.node)
     reader.subscribe(push=wire.ALL_SLICES)
-    await reader.ask(wire.SUMMARY, wire.GET_SUMMARY)
+    await reader.whole_tally()
     payments = [wallet.pay() for wallet in payers()]
-    await watched.hold(payments)
-    for kind in (wire.BODIES, wire.STEM) * 3:
-        watched.stranger.send(kind, payments)
+    await watched.push(payments)
+    for repeat in (watched.stranger.push, watched.stranger.stem) * 3:
+        repeat(payments)
         await asyncio.gather(*(bench.pay(watched.node, raw) for raw in payments))
         await asyncio.sleep(0.2)
     assert sorted(await watched.node.api.ids()) == sorted(map(id_of, payments))
     await asyncio.sleep(4)  # Past the timers of own payments and of stems.
     assert sorted(reader.ids_in(wire.BODIES)) == sorted(map(id_of, payments))
-    assert len(set(watched.handed())) == len(watched.handed())
+    assert not any(peer.ids_in(wire.BODIES) for peer in watched.peers)
     assert not any(peer.ids_in(wire.STEM) for peer in [*watched.peers, watched.stranger, reader])
 
 
-async def test_a_rival_of_a_held_payment_is_relayed_and_both_are_flagged(bench):
+async def test_a_rival_of_a_pushed_payment_is_relayed_and_both_are_flagged(bench):
     watched, wallets = await Watched.start(bench), payers()
     pairs = {raw: wallet.spend_again(raw) for wallet in wallets for raw in [wallet.pay()]}
-    held = await watched.hold(list(pairs))
-    answers = await asyncio.gather(*(watched.node.api.submit(pairs[raw]) for raw in held))
+    pushed = await watched.push(list(pairs))
+    answers = await asyncio.gather(*(watched.node.api.submit(pairs[raw]) for raw in pushed))
     answered = time.time()
-    await watched.node.holds(map(id_of, held))
+    await watched.node.holds(map(id_of, pushed))
     pooled = {entry["id"]: entry["at_ms"] / 1000 for entry in await watched.node.api.page()}
-    for raw, answer in zip(held, answers):
+    for raw, answer in zip(pushed, answers):
         assert answer.status == 202 or (answer.status == 409 and pooled[id_of(raw)] <= answered)
         if answer.status == 202:
             await watched.node.holds([id_of(pairs[raw])])
             assert (await watched.node.api.transaction(id_of(raw))).json["conflicts"] == [id_of(pairs[raw])]
 
 
-async def test_a_payment_that_is_confirmed_while_it_is_held_still_reaches_the_shop(bench):
+async def test_a_payment_that_is_confirmed_as_it_arrives_still_reaches_the_shop(bench):
     watched, wallets = await Watched.start(bench, "--ledger", "chain"), payers()
     await fund(watched.node, wallets, 2001)
     payments = [wallet.pay() for wallet in wallets]
-    await watched.hold(payments)
+    await watched.push(payments)
     await fund(watched.node, wallets, 0, 2, 2, list(map(id_of, payments)))
 
     async def all_sales():
@@ -169,25 +128,23 @@ async def test_a_payment_that_is_confirmed_while_it_is_held_still_reaches_the_sh
     assert await watched.node.api.page() == []
 
 
-async def test_a_held_payment_hides_no_other_with_its_short_id(bench, wallet):
-    watched, payments = await Watched.start(bench), {wallet.pay(): wallet for wallet in payers()}
-    distrusted = payments[(await watched.hold(list(payments)))[0]]
+async def test_a_pushed_payment_hides_no_other_with_its_short_id(bench, wallet):
+    watched = await Watched.start(bench)
     other = await bench.node("--connect", watched.node.address, public=True)
     await asyncio.sleep(3)  # Past the catch-up of a new link.
-    pair = await asyncio.to_thread(collision, distrusted, wallet)
+    pair = await asyncio.to_thread(collision, Wallet("other"), wallet)
     source = await bench.peer(other, listens=True)
-    watched.stranger.send(wire.BODIES, pair[:1])
-    source.send(wire.BODIES, pair[1:])
+    watched.stranger.push(pair[:1])
+    source.push(pair[1:])
     await asyncio.gather(*(node.holds(map(id_of, pair)) for node in (watched.node, other)))
-    assert id_of(pair[0]) in watched.handed()
 
 
 @pytest.mark.parametrize("echo, trouble", [
     (wire.BODIES, None), (wire.OFFER, None),
     (wire.BODIES, "power-loss"), (wire.BODIES, "late block")])
-async def test_one_honest_peer_is_enough_for_a_wary_sender_against_seven_that_echo(bench, echo, trouble):
+async def test_one_honest_peer_is_enough_for_a_public_sender_against_seven_that_echo(bench, echo, trouble):
     def swallow(peer, bodies):
-        peer.offer(bodies) if echo == wire.OFFER else peer.send(echo, bodies)
+        peer.offer(bodies) if echo == wire.OFFER else peer.push(bodies)
 
     league = [await bench.listener(on_stem=swallow, on_peer=chatter) for _ in range(7)]
     hub, wallets = await bench.node("--ledger", "chain", public=True), payers(200)
@@ -199,7 +156,7 @@ async def test_one_honest_peer_is_enough_for_a_wary_sender_against_seven_that_ec
     payments = [wallet.pay() for wallet in wallets]
     await asyncio.gather(*(bench.pay(sender, raw) for raw in payments))
     if trouble == "power-loss":
-        await asyncio.sleep(WAIT / 2)
+        await asyncio.sleep(0.4)
         sender.kill()
         sender.disk.lose_power()
         await sender.start()
@@ -210,9 +167,9 @@ async def test_one_honest_peer_is_enough_for_a_wary_sender_against_seven_that_ec
     await asyncio.gather(*(node.holds(map(id_of, payments)) for node in (hub, sender)))
 
 
-async def test_what_is_held_through_a_pause_is_delivered_once(bench):
+async def test_what_comes_just_before_a_pause_is_delivered_once(bench):
     watched, payments = await Watched.start(bench), [wallet.pay() for wallet in payers()]
-    await watched.hold(payments)
+    await watched.push(payments)
     watched.node.process.send_signal(signal.SIGSTOP)
     await asyncio.sleep(3.5)
     watched.node.process.send_signal(signal.SIGCONT)
@@ -222,13 +179,12 @@ async def test_what_is_held_through_a_pause_is_delivered_once(bench):
     assert not any(peer.dropped for peer in watched.peers), "its own stall is not its peers' silence"
 
 
-@pytest.mark.parametrize("silent, seconds", [(4, 5), (5, 3), (8, 5)])
+@pytest.mark.parametrize("silent, seconds", [(4, 5), (5, 2.8), (8, 5)])
 async def test_silent_peers_are_dropped_early_only_if_they_are_most_but_not_all(bench, silent, seconds):
     watched = await Watched.start(bench)
     watched.stranger.close()
     for peer in watched.peers[:silent]:
-        peer.keeping_alive.cancel()
-        peer.send(wire.KEEP_ALIVE)
+        peer.fall_silent()
     start = time.monotonic()
     await until(lambda: any(peer.dropped for peer in watched.peers), seconds + 1.5, "a link to end")
     assert time.monotonic() - start > seconds - 0.1
