@@ -86,9 +86,11 @@ void TallyChecker::compare(Now now, PeerId peer) {
   state.sure_end = std::max(state.sure_end, state.checked);
   round.subtracted = round.closed =
       state.whole ? admission_.open_entries().begin(state.sure_end) : state.checked;
+  // What has only just expired by our clock may still be a rival to a shop's payment.
+  const Minute linger = context_.settings.chain_ledger ? kMinutesRivalsLinger : 0;
   round.comparison.emplace(std::move(round.layout), std::move(round.buckets), context_.links[peer].our_salt,
                            Comparison::Stretch{round.subtracted, state.sure_end, context_.pool.end()},
-                           admission_.acceptable(now).earliest);
+                           admission_.acceptable(now).earliest - linger);
 }
 
 bool TallyChecker::subtract(PeerId peer) {
