@@ -71,6 +71,6 @@ On paper.toml over seeds 1 to 10, first-spy has recall 0.101 and precision 0.062
 
 ## What they don't use
 
-- Links made after the load starts. A launcher that has redialled is traced back along its old links.
+- On real processes, links made after the load starts. The simulator gives them every link of the run.
 - What one key's route says about another's. That was worth up to 2 points against pinned routes ([attack.md](attack.md)), which the relay no longer has.
 - Which nodes are black holes, and payments that spies could send as probes.

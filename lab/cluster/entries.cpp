@@ -33,7 +33,7 @@ void serialize(auto& archive, ChildProcess::Usage& it) {
 }
 void serialize(auto& archive, Witnessed& it) { archive(it.what, it.node, it.tx, it.at, it.detail); }
 void serialize(auto& archive, Sighting& it) {
-  archive(it.at, it.spy, it.from, it.phase, it.passed_to, it.launch);
+  archive(it.at, it.spy, it.from, it.phase, it.passed_to, it.launch, it.hops);
 }
 void serialize(auto& archive, Conditions& it) {
   archive(it.home_nodes, it.public_nodes, it.link_lateness, it.wallet_lateness, it.live_lag, it.disk_sync,

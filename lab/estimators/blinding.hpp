@@ -15,6 +15,14 @@ struct SpyLog {
   };
   // One for each transaction that its own wallet's node acknowledged, seen or not.
   std::vector<Entry> transactions;
+
+  struct Link {
+    NodeIndex from = 0;
+    NodeIndex to = 0;
+    Span open;
+  };
+  // Every link of the run, if the shell can tell. The attacker is taken to have mapped them all.
+  std::vector<Link> links;
 };
 
 // The three lists are in the same order, which says nothing. Nor do the payers' numbers.

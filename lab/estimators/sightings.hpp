@@ -17,6 +17,7 @@ struct Sighting {
   Phase phase = Phase::kFluff;
   NodeIndex passed_to = kNoNode;  // for a stem that the spy passed on
   bool launch = false;            // fluff that came unasked, in the way in which a node starts a fluff
+  std::uint8_t hops = 0;          // how many more a stem asked for
 };
 
 // Of each transaction, every stem and every launch is kept, and this many of the earliest fluff sightings.

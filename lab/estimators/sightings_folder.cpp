@@ -41,6 +41,14 @@ void write_knowledge(const Knowledge& knowledge, const fs::path& folder) {
   by_node("latencies.csv", "from,to,seconds", [](fmt::ostream& out, NodeIndex node, const KnownNode& known) {
     for (const KnownLink& link : known.side(true)) out.print("{},{},{:.6f}\n", node, link.peer, link.latency);
   });
+  by_node("passing_links.csv", "from,to,seconds,begin,end",
+          [](fmt::ostream& out, NodeIndex node, const KnownNode& known) {
+            for (const auto& [link, open] : known.passing) {
+              if (!link.outbound) continue;
+              out.print("{},{},{:.6f},{:.6f},{:.6f}\n", node, link.peer, link.latency, to_seconds(open.begin),
+                        to_seconds(open.end));
+            }
+          });
   by_node("outages.csv", "node,begin,end", [](fmt::ostream& out, NodeIndex node, const KnownNode& known) {
     for (const Span& outage : known.down)
       out.print("{},{:.6f},{:.6f}\n", node, to_seconds(outage.begin), to_seconds(outage.end));
@@ -65,11 +73,11 @@ void write_sightings(const Knowledge& knowledge, const Sightings& sightings, con
                           seen.spy, seen.from, name(from.kind),
                           seen.phase == Phase::kStem ? "stem" : "fluff");
               });
-  by_sighting("stems.csv", "tx,seconds,spy,from,passed_to",
+  by_sighting("stems.csv", "tx,seconds,spy,from,passed_to,hops",
               [](fmt::ostream& out, std::size_t tx, const Sighting& seen, bool) {
                 if (seen.phase != Phase::kStem) return;
-                out.print("{},{:.6f},{},{},{}\n", tx, to_seconds(seen.at), seen.spy, seen.from,
-                          number_or_nothing(seen.passed_to));
+                out.print("{},{:.6f},{},{},{},{}\n", tx, to_seconds(seen.at), seen.spy, seen.from,
+                          number_or_nothing(seen.passed_to), seen.hops);
               });
   by_sighting("launches.csv", "tx,seconds,spy,from",
               [](fmt::ostream& out, std::size_t tx, const Sighting& seen, bool) {

@@ -81,7 +81,11 @@ class SurfacingFinder {
       if (next->phase != Phase::kStem) continue;
       if (suspect) {
         const Manner manner{knowledge_.link(next->from, next->spy).outbound ? kStemOutward : kStemInward,
-                            kind_of(next->from), after, false, class_of_silence(fluff_at - next->at)};
+                            kind_of(next->from),
+                            after,
+                            false,
+                            class_of_silence(fluff_at - next->at),
+                            next->hops};
         note(next->from, payment, {{next->from, 1, manner}});
       }
       after = knowledge_.nodes[next->spy].swallows && after != kPassedOn ? kSwallowed : kPassedOn;

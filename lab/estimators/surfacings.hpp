@@ -24,6 +24,7 @@ struct Manner {
   // A class of the time between the stem and the fluff. Where no stem was seen: whether spies saw the launch,
   // should have seen it, or could not have.
   std::uint8_t detail = 0;
+  std::uint8_t hops = 0;  // that a stem asked for
 
   auto operator<=>(const Manner&) const = default;
 };

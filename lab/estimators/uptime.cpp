@@ -3,9 +3,7 @@
 namespace larkspur::lab {
 namespace {
 
-// A payment is nearly always seen this soon after it has left its sender or a relay...
-constexpr Duration kLongestUnseen = std::chrono::seconds(2);
-// ...and this is the weight of the exceptions.
+// The weight of a payment that stayed unseen for longer than `kLongestUnseen`.
 constexpr double kSeenLater = 0.02;
 
 // How many of the times lie in the node's outages, `margin` or more after their starts.

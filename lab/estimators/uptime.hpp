@@ -6,6 +6,9 @@
 
 namespace larkspur::lab {
 
+// A payment is nearly always seen this soon after it has left its sender or a relay.
+inline constexpr Duration kLongestUnseen = std::chrono::seconds(2);
+
 // In all of this, `times` are when each of a key's payments was first seen, ascending.
 class Uptime {
  public:
