@@ -70,21 +70,8 @@ Charge charge_for(Witnessed::What what) {
   return {Broken::kDuplicate, "its pool stream had changed"};
 }
 
-// A node may hand a body on while it waits for witnesses, and then decline it after all, because a block came
-// or its payer reached a limit. That id was never in its pool, so it is no duplicate when it comes again.
-bool was_declined_in_between(const Evidence& evidence, const Witnessed& seen) {
-  if (seen.first_at == kForever || !evidence.plan.settings.chain_ledger) return false;
-  const Duration wait_ended = seen.first_at + evidence.plan.settings.quarantine_wait + kAnswerLimit;
-  std::vector<Delivery> stream;
-  evidence.record.deliveries(seen.node, stream);
-  return std::ranges::none_of(stream, [&](const Delivery& each) {
-    return each.tx == seen.tx && each.at <= std::min(wait_ended, seen.at) &&
-           each.disk == evidence.cohorts.of(seen.node).disk_at(seen.first_at);
-  });
-}
-
 void judge_witnessed(const Evidence& evidence, const Witnessed& seen, Violations& violations) {
-  if (!evidence.plan.nodes.at(seen.node).honest() || was_declined_in_between(evidence, seen)) return;
+  if (!evidence.plan.nodes.at(seen.node).honest()) return;
   const auto [promise, what, rule] = charge_for(seen.what);
   violations.add({promise, seen.tx, seen.node,
                   fmt::format("{} at {:.3f} s{}{}", what, to_seconds(seen.at),

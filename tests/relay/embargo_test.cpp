@@ -47,13 +47,12 @@ TEST(Embargo, AHomeNodeTakesNoStems) {
   EXPECT_FALSE(world.fluffed(kSecret));
 }
 
-TEST(Embargo, ANextHopWhoseLastStemCameBackGetsLongerUntilItSwallowsOne) {
+TEST(Embargo, ANextHopThatHasDoneWellGetsNoLongerThanAnyOther) {
   Watched world(listening());
   world.network.say(*world.peers[8], wire::Stem{{payment(1)}, 1});
   world.bring_back(payment(1));
   world.network.run(1s);
-  expect_about(embargo_on(world, payment(2)), tuning::kRelayEmbargo + tuning::kRelayPatience);
-  expect_about(embargo_on(world, payment(3)), tuning::kRelayEmbargo);
+  expect_about(embargo_on(world, payment(2)), tuning::kRelayEmbargo);
 }
 
 TEST(Embargo, GrowsWithTheRoundTripButANextHopCannotStretchItWithoutEnd) {
