@@ -134,7 +134,7 @@ void Fluff::reconsider(Now now) {
       if (only_from ? peer == *only_from : link.outbound())
         wanted.ids.push_back(long_id(id.fingerprint(), link.our_salt));
     }
-    if (!fetcher_.has_room(peer) && !wanted.ids.empty()) {
+    if (admission_.rejects().poll_overflowed(peer) || (!fetcher_.has_room(peer) && !wanted.ids.empty())) {
       checker_.resync(now.time, peer);
     } else {
       fetcher_.want(now.time, peer, std::move(wanted), now.time);

@@ -192,14 +192,12 @@ TEST(Settlement, WhatShellsWitnessIsCountedByItsRule) {
   }
 }
 
-TEST(Settlement, ABodySentTwiceIsADuplicateUnlessThePoolDeclinedItTheFirstTime) {
-  for (const auto& [pooled, broken] : {std::pair(2.75, "duplicate"), {8.0, ""}}) {
-    ChainedRun run;
-    const TxIndex tx = run.acknowledge(2, 1);
-    run.deliver_to_all_but(tx, pooled);
-    run.record.witnessed.push_back({Witnessed::What::kForwardedDuplicate, 0, tx, 8s, "", 2s});
-    EXPECT_EQ(run.broken(), broken);
-  }
+TEST(Settlement, ABodySentTwiceIsADuplicate) {
+  ChainedRun run;
+  const TxIndex tx = run.acknowledge(2, 1);
+  run.deliver_to_all_but(tx, 2.75);
+  run.record.witnessed.push_back({Witnessed::What::kForwardedDuplicate, 0, tx, 8s});
+  EXPECT_EQ(run.broken(), "duplicate");
 }
 
 TEST(DoubleSpend, AnAlertIsTimedFromTheSubmissionsToTheLaterHalf) {

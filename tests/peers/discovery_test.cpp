@@ -142,8 +142,10 @@ TEST(Discovery, UnknownMessagesAreSkippedWhilePendingAndDoNotExtendAStay) {
 TEST(Discovery, UnknownMessagesWhilePendingAreChargedByTheirSize) {
   Node node;
   const PeerId peer = node.accept(in_group(1));
-  const auto say = [&] { node.discovery.receive(node.now, peer, wire::Unknown{.fields = Bytes(60'000)}); };
-  for (int count = 0; count < 5; ++count) say();
+  const auto say = [&] {
+    node.discovery.receive(node.now, peer, wire::Unknown{.fields = Bytes(wire::kMaxMessageSize / 2)});
+  };
+  say();
   EXPECT_THAT(node.dropped(), IsEmpty());
   say();
   EXPECT_THAT(node.dropped(), ElementsAre(peer));

@@ -8,6 +8,7 @@ using enum Direction;
 TEST(Admission, EachInvalidTransactionIsRefusedWithItsCodeAndLeavesNoTrace) {
   TestNetwork network;
   TestNode& node = network.add(home());
+  node.take_actions();
   EXPECT_EQ(answer(network, node, larkspur_tx(Bytes{})), "malformed");
   EXPECT_EQ(answer(network, node, make({.size = layout::kMaxSize + 1})), "too-large");
   EXPECT_EQ(answer(network, node, make({.network = Network::kTest})), "wrong-network");
@@ -99,7 +100,8 @@ TEST(Admission, WalletsAreRefusedWhilePeersStillFitAndNothingIsEvicted) {
   network.inject(node, payments(532, 1000));
   EXPECT_TRUE(node.has(payments(0, 990)));
   EXPECT_LE(node.pool.bytes(), settings.pool_bytes);
-  network.run(1s);
+  network.dial(node, network.add(listening(), payments(0, 1532)));
+  network.run(kPromised);
   EXPECT_TRUE(node.relay->status(network.now(node)).behind);
 }
 

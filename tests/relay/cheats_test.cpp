@@ -54,6 +54,7 @@ TEST_F(Cheats, WhatALaggingNodeKeptOutOfACatchUpIsHandedOnOnceItsPayerCanPay) {
   network.inject(peer, spends(1, 0, 5));
   network.settle(peer, funding(1, 2000));
   network.settle(node, funding(1, 5000));
+  network.run(kSettle);
   network.dial(node, peer);
   network.run(kSettle);
   ASSERT_FALSE(node.has(spend(1, 4)));
@@ -73,10 +74,14 @@ TEST(LaggingPeer, MayOfferOnceEachEntryThatWeHaveSettledAlready) {
 }
 
 TEST_F(Cheats, AForgeryInAPayersNameCannotHoldItsPaymentBackUntilAnotherBlock) {
-  TestLink& forger = network.script(node, kInbound);
-  for (const std::uint64_t nonce : {0, 1, 2, 3})
+  // Only an outbound peer's are remembered beside an honest one's. It comes back if a spot check finds it
+  // out.
+  for (std::uint64_t nonce = 0, tries = 0; nonce < 4; ++tries) {
+    ASSERT_LT(tries, 20);
+    TestLink& forger = network.script(node, kOutbound);
     network.say(forger, wire::Bodies{{make({.nonce = nonce, .signed_well = false, .payer = 1, .fee = 999})}});
-  ASSERT_TRUE(forger.open) << "no spot check fell on it";
+    nonce += forger.open ? 1 : 0;
+  }
   network.settle(peer, funding(1, 1000));
   network.inject(peer, {spend(1, 4)});
   network.run(1s);

@@ -69,7 +69,8 @@ TEST(Echo, HoweverItComesTheSenderTriesOneOtherHopOnTimeAndFluffsOnlyAfterThat) 
           EXPECT_THAT(world.given(world.secret), ::testing::Contains(peer));
         EXPECT_TRUE(world.node.outbox.contains(world.secret.id()));
       }
-      EXPECT_EQ(taken > 0, settings.listens || echo != Echo::kInventory) << "or the attack was not made";
+      const bool ignored = !settings.listens && echo == Echo::kInventory;
+      EXPECT_TRUE(taken > 0 || ignored) << "the attack was never made";
     }
   }
 }

@@ -106,6 +106,7 @@ TEST(Embargo, OnePeersFloodOfStemsIsBoundedAndLeavesRoomForAnothers) {
   for (std::uint64_t nonce = 10'000; nonce < 30'000; ++nonce) {
     world.network.say(*world.peers[8], wire::Stem{{make({.nonce = nonce, .size = layout::kMaxSize})}, 1});
   }
+  world.network.run(10ms);
   const RawTx another = make({.payer = 1});
   world.network.say(*world.peers[0], wire::Stem{{another}, 1});
   world.network.run(tuning::kRelayEmbargo + kSlack);

@@ -107,31 +107,20 @@ TEST(FirstHop, NeitherCrashesNorPeersThatSwallowEverythingAndRedialShowStemsToMo
   }
 }
 
-TEST(FirstHop, ThatSwallowsPaymentsCostsOnlyTheFirstOfThemATimer) {
-  TestNetwork network;
-  TestNode& sender = network.add(home());
-  TestLink& black_hole = network.script(sender, kOutbound);
-  network.run(kSettle);
-  network.submit(sender, payment(0));
-  network.run(10ms);
-  TestNode& honest = network.add(listening());
-  network.dial(sender, honest);
-  network.run(kPromised);
-  for (const bool restarts : {false, true}) {
-    TestLink* hole = &black_hole;
-    if (restarts) {
-      const auto address = static_cast<std::uint64_t>(sender.routes.first_hops.back());
-      network.restart(sender);
-      hole = &network.script(sender, kOutbound, address);
-      network.dial(sender, honest);
-    }
-    const RawTx next = payment(restarts ? 2 : 1);
-    network.submit(sender, next);
-    EXPECT_TRUE(network.run_until([&] { return honest.has({payment(0), next}); }, 100ms));
-    EXPECT_FALSE(hole->out.carried<wire::Stem>(next));
-    network.run(kPromised);
+TEST(FirstHop, ThatSwallowsPaymentsCostsOnlyTheFirstOfThemATimerEvenAcrossARestart) {
+  Watched world(home());
+  const std::size_t black_hole = world.index_of(&world.pay(payment(0)));
+  ASSERT_TRUE(world.network.run_until([&] { return world.given(payment(0)).size() == 2; }, kPromised));
+  const std::size_t second = world.index_of(stemmed_to(world.peers, payment(0)).at(1));
+  ASSERT_NE(second, black_hole);
+  world.bring_back(payment(0));
+  for (std::uint64_t nonce = 1; nonce <= 6; ++nonce) {
+    if (nonce == 4) world.restart();
+    world.network.run(1s);
+    EXPECT_EQ(world.index_of(&world.pay(payment(nonce))), second);
+    world.bring_back(payment(nonce));
+    world.network.run(1s);
   }
-  EXPECT_TRUE(black_hole.out.carried<wire::Stem>(payment(0)));
 }
 
 Settings trusting(std::uint64_t address) {

@@ -69,7 +69,10 @@ TEST(Leaks, AnOwnPaymentIsNotFluffedBecauseTheLineHasGoneQuiet) {
   Settings settings = home();
   settings.dead_after = 60s;
   Watched world(settings);
-  for (TestLink* peer : world.peers) peer->keeps_alive = false;
+  for (TestLink* peer : world.peers) {
+    peer->keeps_alive = false;
+    peer->hears = nullptr;
+  }
   world.network.submit(world.node, kSecret);
   world.network.run(50s);
   EXPECT_EQ(stemmed_to(world.peers, kSecret).size(), 1);

@@ -53,6 +53,20 @@ TEST(OwnPayments, TheWaitOutlastsTheTalliesOnceTheHopHasDeliveredOrAnotherPeerHa
   }
 }
 
+TEST(OwnPayments, AFirstHopIsNotBlamedForTheTimeThatTheStemSpentInOurOwnQueue) {
+  for (const bool thaws : {true, false}) {
+    Watched world(home());
+    for (TestLink* peer : world.peers) peer->out.frozen = true;
+    world.network.submit(world.node, kSecret);
+    world.network.run(tuning::kOriginEmbargo + tuning::kLookAgain);
+    for (TestLink* peer : world.peers) peer->out.frozen = !thaws;
+    world.network.run(tuning::kOriginEmbargo);
+    EXPECT_EQ(world.given(kSecret).size(), thaws ? 1 : 0);
+    EXPECT_FALSE(world.fluffed(kSecret));
+    world.await_fluff(kSecret, (tuning::kRestems + 1) * tuning::kLongestEmbargo);
+  }
+}
+
 TEST(OwnPayments, TheWaitGrowsWhenMostPeersAreFarApartButStaysWithinThePromise) {
   for (const std::size_t far : {4, 5}) {
     Watched world(home());

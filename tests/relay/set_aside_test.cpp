@@ -86,15 +86,18 @@ TEST_F(SetAside, LeavesItsNonceFreeAndEvictsNoneOfItsRivalsWhenItCouldComeBack) 
 }
 
 TEST_F(SetAside, WhatAPeerSentBeforeItHeardOfTheBlockIsNotHeldAgainstIt) {
-  network.settle(node, funding(2, kRich));
-  network.inject(node, spends(2, 0, 1700));
-  network.settle(node, funding(2, 0));
-  TestLink& lagging = network.script(node, kOutbound);
-  // Strangers' spam has used up all but a little of what this link may bring.
-  for (std::uint64_t nonce = 0; nonce < 27'000; ++nonce)
-    network.say(lagging, wire::Bodies{{spend(3, nonce)}});
-  for (const RawTx& raw : spends(2, 2000, 1700)) network.say(lagging, wire::Bodies{{raw}});
-  EXPECT_TRUE(lagging.open);
+  TestNode& lagging = network.add(chained());
+  const TestLink& link = network.dial(node, lagging);
+  network.run(kSettle);
+  // Together these are more than a link may ever overdraw.
+  for (std::uint64_t payer = 2; payer < 19; ++payer) {
+    for (TestNode* each : {&node, &lagging}) network.settle(*each, funding(payer, kRich));
+    network.settle(node, funding(payer, 0));
+    network.inject(lagging, spends(payer, 0, 1700));
+    network.run(1s);
+  }
+  EXPECT_TRUE(link.open);
+  EXPECT_GT(link.back.bytes, tuning::kMostSavedUp + tuning::kMostOverdrawn);
 }
 
 TEST(MovedBalance, FillsNoPoolAndRaisesNoFee) {

@@ -44,9 +44,10 @@ TEST(Journeys, AFluffStartsOnlyWhereTheStemHasBeenAndATimerOnlyAfterAWait) {
         EXPECT_TRUE(std::ranges::any_of(journey.stem, [&](const Journey::StemHop& last) {
           return last.to == node && last.at <= arrival.at && arrival.at < last.at + 2ms;
         }));
-      } else if (plan.nodes[node].kind == NodeKind::kPublic) {
-        // Only there: a home node's timer may be as short as it likes.
-        EXPECT_GE(arrival.at - (node == submission.node ? submission.at : hop->at), 1s);
+      } else if (hop != journey.stem.end()) {
+        EXPECT_GE(arrival.at - hop->at, tuning::kRelayEmbargo);
+      } else {
+        EXPECT_GE(arrival.at - submission.at, (tuning::kRestems + 1) * tuning::kOriginEmbargo);
       }
     }
   }

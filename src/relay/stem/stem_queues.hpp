@@ -15,6 +15,10 @@ class StemQueues {
   enum class Whose : std::uint8_t { kOwn, kRelayed };
   void send(Time now, StemHop hop, const Transaction& transaction, Whose whose);
   std::optional<wire::Message> poll_transmit(Time now, PeerId peer);
+  // Whether a stem that was queued for this peer by then has yet to leave.
+  bool still_waiting(PeerId peer, Time by) const {
+    return !queues_[peer].waiting.empty() && queues_[peer].waiting.front().since <= by;
+  }
   // Whether links are moving, but too slowly for our own stems. A frozen peer is not our upload's fault, nor
   // is one slow peer among several, nor one that dawdles over other nodes' stems.
   bool congested(Time now) const;
