@@ -9,12 +9,6 @@ constexpr std::uint64_t kLeastCost = layout::kMinSize * kChainFeePerByte;
 
 }  // namespace
 
-std::size_t PendingSpends::most_bytes(std::uint64_t balance, std::size_t cap) {
-  const std::size_t paid_for = std::min<std::uint64_t>(cap, balance / kChainFeePerByte);
-  const std::size_t within_reach = paid_for / layout::kMinSize * kMostSpends * layout::kMaxSize;
-  return within_reach + std::min(cap, kMostSpends * paid_for);
-}
-
 PendingSpends::PendingSpends(const Account& account, std::size_t cap)
     : account_(account), cap_(cap), reach_(nonces_that_fit()) {}
 

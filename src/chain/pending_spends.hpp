@@ -40,8 +40,6 @@ enum class SpendVerdict : std::uint8_t {
 class PendingSpends {
  public:
   static constexpr std::size_t kMostSpends = Policy::kMostRivals;
-  // The most bytes that the rule lets in for a payer with this balance.
-  static std::size_t most_bytes(std::uint64_t balance, std::size_t cap);
 
   PendingSpends(const Account& account, std::size_t cap);
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <random>
 
+#include "tests/chain/most_pending_bytes.hpp"
+
 namespace larkspur {
 namespace {
 
@@ -88,7 +90,7 @@ TEST(PendingSpends, TheWorstOrderComesCloseToTheStatedBoundAndStaysWithinIt) {
       const Spend largest{nonce, layout::kMaxSize, layout::kMaxSize};
       while (pending.verdict(largest) == SpendVerdict::kTake) pending.add(largest, 0);
     }
-    const std::size_t bound = PendingSpends::most_bytes(balance, kCap);
+    const std::size_t bound = most_pending_bytes(balance, kCap);
     EXPECT_LE(pending.spends().total().bytes, bound);
     EXPECT_GT(pending.spends().total().bytes, bound / 100 * 99);
     EXPECT_LT(bound, std::min<Coins>(7'200'000, Coins{15} * balance));

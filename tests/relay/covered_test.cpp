@@ -3,6 +3,7 @@
 
 #include "chain/account_policy.hpp"
 #include "chain/pending_spends.hpp"
+#include "tests/chain/most_pending_bytes.hpp"
 #include "tests/relay/chained.hpp"
 
 namespace larkspur::testing {
@@ -320,7 +321,7 @@ TEST_F(Overspender, GetsNoMoreOverALinkThanOnePoolMayHoldHoweverItOrdersItsNonce
     network.inject(*line.front(), lower);
     network.run(1s);
   }
-  const std::size_t most = PendingSpends::most_bytes(1000, Settings().sender_cap);
+  const std::size_t most = most_pending_bytes(1000, Settings().sender_cap);
   EXPECT_TRUE(shops.back()->has(spend(1, 0)));
   EXPECT_LT(links[3]->back.bytes - before, most + 60 * 100) << "100 bytes a second keep the link alive";
   for (TestNode* node : all) EXPECT_LE(node->pool.bytes(), most);
@@ -490,7 +491,7 @@ class RandomCheats : public Line {
     EXPECT_TRUE(std::ranges::includes(actual, runs(node, Doubts::kOfAllThatWasMade)));
     std::size_t bound = 0;
     for (std::uint64_t payer = 1; payer <= kPayers; ++payer)
-      bound += PendingSpends::most_bytes(Account::of(node.ledger.account(key(payer))).balance, kCap);
+      bound += most_pending_bytes(Account::of(node.ledger.account(key(payer))).balance, kCap);
     EXPECT_LE(node.pool.bytes(), bound);
   }
 

@@ -67,6 +67,18 @@ TEST(OwnPayments, AFirstHopIsNotBlamedForTheTimeThatTheStemSpentInOurOwnQueue) {
   }
 }
 
+TEST(OwnPayments, OneThatAPeerHasAnnouncedIsNotSentAgainUntilSomeTallyHasBeenCheckedSince) {
+  Watched world(listening());
+  for (TestLink* peer : world.peers) peer->hears = nullptr;
+  TestLink& other = *world.peers[(world.index_of(&world.pay(kSecret)) + 1) % Watched::kOutbound];
+  world.network.say(other, offer_of({kSecret}));
+  world.network.run(kPromised);
+  EXPECT_EQ(world.given(kSecret).size(), 1);
+  world.give(other, {});
+  world.network.say(other, wire::Tally{});
+  world.await_fluff(kSecret, kPromised);
+}
+
 TEST(OwnPayments, TheWaitGrowsWhenMostPeersAreFarApartButStaysWithinThePromise) {
   for (const std::size_t far : {4, 5}) {
     Watched world(home());

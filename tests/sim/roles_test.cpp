@@ -88,8 +88,11 @@ TEST(Roles, AGreedySpyGetsEveryBodyManyTimesAndKeepsItsLinks) {
   const WatchedRun run(small_plan({"adversary.0.greedy=true", "load.rate=400"}));
   for (const NodeKind kind : {NodeKind::kPublic, NodeKind::kHome})
     EXPECT_GT(mean_traffic(run, Role::kSpy, kind).received,
-              3 * mean_traffic(run, Role::kHonest, kind).received);
-  EXPECT_FALSE(run.stage.record.message_bytes.network.contains("subscribe"));  // as a new link would need
+              3 * mean_traffic(run, Role::kHonest, NodeKind::kHome).received);  // which gets each body once
+  ASSERT_FALSE(run.stage.record.outbound.empty());
+  for (const auto& links : run.stage.record.outbound) {
+    for (const OutboundLink& link : links) EXPECT_EQ(link.span.end, kForever);
+  }
   EXPECT_EQ(judge(run.plan, run.stage.record).violations.total(), 0);
 }
 

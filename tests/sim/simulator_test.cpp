@@ -89,7 +89,8 @@ TEST(Simulator, BytesBeforeTheFirstSubmissionAndAfterTheLastDeliveryAreNoOverhea
   const WatchedRun brief(small_plan({"drain=15"}));
   const WatchedRun lengthy(small_plan({"drain=60"}));
   EXPECT_EQ(brief.stage.record.message_bytes.network, lengthy.stage.record.message_bytes.network);
-  EXPECT_FALSE(brief.stage.record.message_bytes.network.contains("subscribe"));
+  const std::size_t links = brief.plan.nodes.size() * brief.plan.scenario.network.outbound;
+  EXPECT_LT(brief.stage.record.message_bytes.network.at("link"), links * wire::kHandshakeSize);
 }
 
 TEST(Simulator, NoNodeTakesMoreThanItsDownloadCarries) {
