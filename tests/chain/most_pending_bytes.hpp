@@ -1,7 +1,7 @@
 // The bound that chain/pending_spends.hpp states, for tests to hold pools to.
 #pragma once
 
-#include "chain/larkspur_chain.hpp"
+#include "chain/fees.hpp"
 #include "chain/pending_spends.hpp"
 
 namespace larkspur {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <set>
+#include "larkspur/protocol/codec.hpp"
 
 #include "tests/peers/addresses.hpp"
 

@@ -57,7 +57,9 @@ TEST(Echo, HoweverItComesTheSenderTriesOneOtherHopOnTimeAndFluffsOnlyAfterThat) 
       for (std::uint64_t seed = 0; seed < 6; ++seed) {
         SCOPED_TRACE(::testing::Message() << settings.listens << int(echo) << seed);
         Echoed world(settings, echo, seed);
-        const Duration timer = settings.origin_embargo + (settings.listens ? tuning::kEmbargoPerHop : 0s);
+        // A public node leaves its subscribers the time to spread it.
+        const Duration timer = settings.origin_embargo +
+                               (settings.listens ? tuning::kOriginPatience + tuning::kEmbargoPerHop : 0s);
         world.network.run(settings.origin_embargo - kSlack);
         EXPECT_EQ(world.given(world.secret).size(), 1);
         taken += world.node.has(world.secret) ? 1 : 0;

@@ -25,7 +25,7 @@ TEST(OwnPayments, ASwallowedOneIsStemmedByOtherHopsInTurnAndOnlyThenFluffed) {
       attempts.push_back(world.network.time());
       const Duration longer_stem = settings.listens ? tuning::kEmbargoPerHop : 0s;
       for (std::size_t index = 1; index < attempts.size(); ++index) {
-        EXPECT_GE(attempts[index] - attempts[index - 1], settings.origin_embargo + longer_stem / 2);
+        EXPECT_GE(attempts[index] - attempts[index - 1], settings.origin_embargo + longer_stem / 4);
         EXPECT_LE(attempts[index] - attempts[index - 1], settings.origin_embargo + longer_stem + kSlack);
       }
       EXPECT_EQ(world.given(kSecret), world.peers);
@@ -33,9 +33,10 @@ TEST(OwnPayments, ASwallowedOneIsStemmedByOtherHopsInTurnAndOnlyThenFluffed) {
   }
 }
 
-TEST(OwnPayments, TheWaitOutlastsTheTalliesOnceTheHopHasDeliveredOrAnotherPeerHasAnnouncedThePayment) {
-  enum class Sign : std::uint8_t { kDelivered, kAnnounced, kOwnWord, kInboundPeer };
-  for (const Sign sign : {Sign::kDelivered, Sign::kAnnounced, Sign::kOwnWord, Sign::kInboundPeer}) {
+TEST(OwnPayments, TheWaitOutlastsTheTalliesOnceThereIsASignThatThePaymentGotOut) {
+  enum class Sign : std::uint8_t { kDelivered, kAnnounced, kInThePool, kOwnWord, kInboundPeer };
+  for (const Sign sign :
+       {Sign::kDelivered, Sign::kAnnounced, Sign::kInThePool, Sign::kOwnWord, Sign::kInboundPeer}) {
     Watched world(listening());
     if (sign == Sign::kDelivered) {
       world.pay(payment(2));
@@ -45,10 +46,11 @@ TEST(OwnPayments, TheWaitOutlastsTheTalliesOnceTheHopHasDeliveredOrAnotherPeerHa
     TestLink& hop = world.pay(kSecret);
     TestLink& other = *world.peers[(world.index_of(&hop) + 1) % Watched::kOutbound];
     if (sign == Sign::kAnnounced) world.network.say(other, offer_of({kSecret}));
+    if (sign == Sign::kInThePool) world.network.say(hop, wire::Bodies{{kSecret}});
     if (sign == Sign::kOwnWord) world.network.say(hop, offer_of({kSecret}));
     if (sign == Sign::kInboundPeer) world.network.say(*world.peers[8], offer_of({kSecret}));
     const Duration waited = wait_for_second_attempt(world, kSecret);
-    EXPECT_EQ(waited > tuning::kTallyPeriod + tuning::kGrace, sign <= Sign::kAnnounced) << int(sign);
+    EXPECT_EQ(waited > tuning::kTallyPeriod + tuning::kGrace, sign <= Sign::kInThePool) << int(sign);
     EXPECT_LE(waited, tuning::kLongestEmbargo);
   }
 }

@@ -139,7 +139,7 @@ TEST(StrandedOwnPayments, AreKeptAndGoOnWithTheFundsAndMeanwhileKeepNoWalletOut)
   EXPECT_EQ(node.outbox.size(), 10'000);
   EXPECT_TRUE(stemmed_to(peers, spend(4, 0)).empty());
   network.settle(node, funding(4, 1000));
-  network.run(2s);
+  network.run(tuning::kAfterShelf + tuning::kOriginEmbargo / 2);
   EXPECT_EQ(stemmed_to(peers, spend(4, 0)).size(), 1);
 }
 
