@@ -33,6 +33,9 @@ It must have a good signature, or anyone could uncover anyone's payments. That c
 `Watch` goes beyond the fixed definition in three places, each towards saying no. A ledger that was current stops being so at a block that says `catching_up`, at a `409`,
 and while a block has waited 5 s for the disk. In each case the node knows that it lacks a block.
 
+The first `ready` took a majority of the peers that were linked. But silent peers are soon dropped, and the few that were left then made the node ready again.
+Silent peers now count for 10 s more, or until others have taken their places.
+
 ## A rival that only others hold
 
 The first version counted every rival that the node had heard of. The judge of the fourth promise then failed 19 of 1,000 shop swarm seeds.

@@ -191,6 +191,8 @@ def test_a_node_is_not_ready_three_seconds_after_most_of_its_peers_fell_silent(n
         hub.pause()
     time.sleep(3)
     assert not shop.status()["ready"]
+    wait_for(lambda: len(shop.peers()) == 1, "the silent peers to be dropped")
+    assert not shop.status()["ready"], "the one that is left is no majority"
 
 
 def test_set_aside_payments_take_a_bounded_disk_and_dropping_them_covers_nothing(network):
