@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <mutex>
 
 #include "lab/estimators/blinding.hpp"
@@ -43,10 +44,19 @@ class SpyRing {
     std::vector<Sighting> fluff;  // the earliest, in order
   };
 
+  // What a spy has asked of one peer.
+  struct Asked {
+    wire::Slices pushes = 0;     // ever
+    std::uint32_t requests = 0;  // that are still open
+  };
+
+  wire::Slices unasked_slices(NodeIndex spy, NodeIndex from, const wire::Message& message);
+
   const Plan& plan_;
   const TxDirectory& directory_;
   std::vector<File> files_;
   std::vector<std::atomic<Duration::rep>> too_late_;  // a fluff sighting after this is not among the earliest
+  std::vector<boost::unordered_flat_map<NodeIndex, Asked>> asked_;  // by spy, whose own thread alone uses it
 };
 
 }  // namespace larkspur::lab
