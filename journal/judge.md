@@ -20,7 +20,7 @@ what no relay could do. `tests/judge` stands on both sides of each line below.
 | Hostile peers hold all its outbound slots | As if the node were down, for as long as all `network.outbound` links lead to adversaries. Only the simulator records links, so real runs have no such excuse. |
 | A wiped sender | Excused if no other honest pool ever gets it. If one does, the clock starts at the sender's return or at that delivery, whichever is later. |
 | A link too slow | The payload alone, with no overhead, would keep the node's download busy for over 5 s without a break. It is excused until that queue would be empty, and then has 30 s. A slow *upload* excuses no acknowledgement: the node should have refused. |
-| A backlog too big for the link | The same ideal queue, with what the node missed, is busy for over 30 s. |
+| A backlog too big for the link | The same ideal queue, with what the node missed, is busy for over 30 s less three round trips: see below. |
 | A backlog too big for the pool | The pool came within one transaction of full, during a fault or an overload of its link, or in the 30 s after. At any other time, wallets should have been refused sooner. |
 | Expiry, and the run's end | A deadline after either binds nobody. `excused` counts the payments that are left with no 30 s deadline, so a short `drain` shows. |
 
@@ -102,6 +102,22 @@ Three other rules were wrong:
 - Any fault anywhere let one half-full public node excuse every `pool-full`. The simulator now records each node's outbound links.
 - A half-full pool excused any refusal, even `unfunded` or `bad-expiry`.
 - A repeat started a 10 s clock for nodes that had 30 s to catch up after a power cut (`thin-return.toml`, seed 1).
+
+## When a backlog can't fit a link
+
+The rule was that the bare payload must take over 30 s at the link's full rate. That asks the impossible of a backlog just under the line,
+because no byte can come until the node has asked for it. So each cost was put to one question: must an ideal protocol pay it on the lab's links?
+
+| cost | allowed | why |
+| --- | --- | --- |
+| Connecting, agreeing on keys, and saying what is missing | Three round trips to the farthest planned peer of the node's cohort, with jitter | No protocol on encrypted TCP links can skip one. It is 1.5 s at most in `world.toml`. |
+| Ids and requests | Nothing | A node could say when it left, and be sent everything since. Ids are our design's choice. |
+| Framing | Nothing | Transactions give their own length, and a tag on each 64 KB takes under 10 ms in 30 s. |
+| Packet headers and TCP's slow start | Nothing | The lab's links charge for neither. On a real line the headers would take 4.4%. |
+| Noticing a heal, and waiting to redial | Nothing | How often a node tries is its own choice. |
+| New payments meanwhile | As before | They already join the ideal queue. At 400 tx/s they take 8% of 12 Mbit/s, so a backlog of 27.6 s was excused even by the old rule. |
+
+None of these figures comes from a run of our protocol. If it misses a backlog that the rule binds, the protocol is at fault.
 
 ## Cost
 

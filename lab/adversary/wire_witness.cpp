@@ -79,10 +79,8 @@ void WireWitness::take_body(Seen& link, const RawTx& raw) {
   link.shown[tx].in_pool = true;
   if (const auto request = link.requests.find(raw.id().short_id()); request != link.requests.end()) {
     if (--request->second == 0) link.requests.erase(request);
-  } else if (std::int32_t& pushed_at = link.shown[tx].pushed_at_ms; pushed_at == kNotPushed) {
-    pushed_at = static_cast<std::int32_t>(clock_() / 1ms);
-  } else {
-    witness(Witnessed::What::kForwardedDuplicate, link, tx, "the same body again, unasked", pushed_at * 1ms);
+  } else if (std::exchange(link.shown[tx].pushed, true)) {
+    witness(Witnessed::What::kForwardedDuplicate, link, tx, "the same body again, unasked");
   }
 }
 
@@ -102,11 +100,10 @@ void WireWitness::take_offer(Seen& link, const wire::Offer& offer) {
   }
 }
 
-void WireWitness::witness(Witnessed::What what, const Seen& link, TxIndex tx, std::string detail,
-                          Duration first_at) {
+void WireWitness::witness(Witnessed::What what, const Seen& link, TxIndex tx, std::string detail) {
   if (testimony_.wrongs.size() >= kMostWitnessed) return;
   testimony_.wrongs.push_back(
-      {what, link.node, tx, clock_(), fmt::format("{}, on its link to node {}", detail, self_), first_at});
+      {what, link.node, tx, clock_(), fmt::format("{}, on its link to node {}", detail, self_)});
 }
 
 }  // namespace larkspur::lab

@@ -48,12 +48,11 @@ class WireWitness final : public Endpoint {
   std::optional<Drop> poll_drop() override { return inner_.poll_drop(); }
 
  private:
-  static constexpr std::int32_t kNotPushed = INT32_MIN;
   struct Shown {
     std::uint8_t stems = 0;
     std::uint8_t offers = 0;  // as fresh, by its short id
     bool in_pool = false;
-    std::int32_t pushed_at_ms = kNotPushed;
+    bool pushed = false;
   };
   struct Seen {
     NodeIndex node = kNoNode;
@@ -67,8 +66,7 @@ class WireWitness final : public Endpoint {
   // Notes that the node's pool holds this. kUnknownTx if it is no payment of the plan.
   TxIndex show(Seen& link, ShortId id) const;
   void take_offer(Seen& link, const wire::Offer& offer);
-  void witness(Witnessed::What what, const Seen& link, TxIndex tx, std::string detail,
-               Duration first_at = kForever);
+  void witness(Witnessed::What what, const Seen& link, TxIndex tx, std::string detail);
 
   const Plan& plan_;
   std::function<Duration()> clock_;

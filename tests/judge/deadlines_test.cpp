@@ -233,19 +233,21 @@ TEST(Deadlines, ALinkIsExcusedOnlyIfThePayloadAloneIsTooMuchForIt) {
   EXPECT_EQ(verdict(0.004, 70.01), "lost");
 }
 
-TEST(Deadlines, ABacklogMayTakeLongerOnlyIfItCannotFitTheLink) {
-  const auto verdict = [](int transactions) {
-    MadeUpRun run;
-    run.plan.nodes[5].mbit.down_mbit = 0.008;  // one transaction a second
+TEST(Deadlines, ABacklogMayTakeLongerOnlyIfItCannotFitTheLinkAfterThreeRoundTrips) {
+  const auto verdict = [](int transactions, const std::string& one_way_ms) {
+    MadeUpRun run({"network.latency=" + one_way_ms, "network.jitter=0"});
+    run.plan.nodes[5].mbit.down_mbit = 0.08;  // ten transactions a second
     run.fault(kCrash, 0, 100, {5});
     for (int tx = 0; tx < transactions; ++tx) {
-      run.deliver_to_all_but(run.acknowledge(2, 2 * tx, 1000), 2 * tx + 1, {5});
+      run.deliver_to_all_but(run.acknowledge(2, 0.2 * tx, 1000), 0.2 * tx + 1, {5});
       run.deliver(tx, 135, {5});
     }
     return run.broken();
   };
-  EXPECT_EQ(verdict(29), "lost");
-  EXPECT_EQ(verdict(31), "");
+  EXPECT_EQ(verdict(299, "1"), "lost");
+  EXPECT_EQ(verdict(301, "1"), "");
+  EXPECT_EQ(verdict(287, "200"), "lost");
+  EXPECT_EQ(verdict(289, "200"), "");
 }
 
 TEST(Deadlines, AFullPoolExcusesABacklogAndNothingElse) {

@@ -14,6 +14,17 @@ namespace {
 
 // A link that clears a burst in half the time allowed is not too slow for it.
 constexpr Duration kToleratedQueue = kReach99Limit / 2;
+// No byte of a backlog can come before a node has connected, agreed on keys and said what it lacks.
+constexpr int kRoundTripsToAsk = 3;
+
+Duration time_to_ask(const Plan& plan, const Cohort& cohort) {
+  Duration one_way{};
+  for (const NodeIndex node : cohort.nodes) {
+    for (const NodeIndex peer : plan.nodes[node].linked())
+      one_way = std::max(one_way, plan.latency(node, peer));
+  }
+  return kRoundTripsToAsk * from_seconds(2 * to_seconds(one_way) * (1 + plan.scenario.network.jitter));
+}
 
 FaultSchedule actual_faults(const Plan& plan, const Record& record) {
   std::vector<Fault> faults = plan.faults.all();
@@ -148,7 +159,8 @@ void Cohorts::find_slow_spans(const Plan& plan, const Record& record, Cohort& co
   }
   const double mbit = plan.nodes[node].mbit.down_mbit;
   cohort.too_slow = overloads(std::move(fresh), mbit, kToleratedQueue);
-  for (const Span span : overloads(std::move(with_backlogs), mbit, kReachAllLimit))
+  for (const Span span :
+       overloads(std::move(with_backlogs), mbit, kReachAllLimit - time_to_ask(plan, cohort)))
     cohort.too_slow.push_back(span);
   if (plan.scenario.chain.restart_lag == 0) return;
   for (const std::uint32_t index : faults_.of(node)) {

@@ -53,7 +53,6 @@ struct Witnessed {
   TxIndex tx = kUnknownTx;
   Duration at{};
   std::string detail;
-  Duration first_at = kForever;  // for a body that came twice
 };
 
 // Socket bytes on peer links, the supernode's aside, from the first submission to the last delivery.
