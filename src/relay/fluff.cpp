@@ -68,7 +68,7 @@ void Fluff::take_offer(Time now, PeerId peer, const wire::Offer& offer) {
 }
 
 void Fluff::take_unasked(Time now, PeerId peer, const wire::Inventory& inventory) {
-  if (!context_.settings.listens) return;
+  if (!context_.settings.listens || !admission_.has_room()) return;
   if (!fetcher_.has_room(peer)) return checker_.resync(now, peer);
   fetcher_.want(now, peer, {Fetcher::Cause::kInventory, inventory.ids}, now);
 }

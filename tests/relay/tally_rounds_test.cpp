@@ -106,10 +106,10 @@ TEST_F(Lacking, APeerThatLacksMuchIsToldToCatchUpAndIsNotSentTheIds) {
   EXPECT_EQ(ids_in<wire::Inventory>(empty.out), 0);
 }
 
-TEST_F(Lacking, APeerWithNoRoomIsToldNothing) {
+TEST_F(Lacking, APeerThatRefusesWalletsIsToldTooSinceItKeepsRoomForWhatOthersAcknowledged) {
   network.say(empty, wire::Status{.full = true});
   gain(20);
-  EXPECT_EQ(ids_in<wire::Inventory>(empty.out), 0);
+  EXPECT_EQ(ids_in<wire::Inventory>(empty.out), 20);
 }
 
 TEST(Tallies, APeerIsDroppedForAnAnswerThatIsUnaskedOrMisshapenAndForAskingAboutNoBucket) {

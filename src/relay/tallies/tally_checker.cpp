@@ -176,7 +176,7 @@ void TallyChecker::finish(PeerId peer) {
   Peer& state = peers_[peer];
   Links& links = context_.links;
   std::vector<wire::LongId>& lacked = state.round->lacked;
-  if (links[peer].outbound() && !links[peer].status.full && !lacked.empty()) {
+  if (links[peer].outbound() && !lacked.empty()) {
     std::ranges::sort(lacked);
     lacked.size() > tuning::kMostUnaskedIds
         ? links.send(peer, wire::ResyncHint{})
