@@ -3,7 +3,7 @@
 A sender that waits too long sends its payment again, and at last fluffs it to all of its outbound peers. Nobody else
 sends the prober that body. The prober has every advantage that one peer can have. Every node has dialled it, it hears
 each launch at once, it claims to be the nearest peer so that it is asked to push, and it knows which keys to watch.
-It serves all other payments well, so that it keeps its slices and relays learn to wait longer for it.
+It serves all other payments well, so that it keeps its slices.
 
 It swallows the stems of the watched keys and never pushes their payments. Every round trip takes 100 ms.
 """

@@ -16,7 +16,7 @@ class Sender:
     @classmethod
     async def start(cls, bench, flag, trusted=None):
         self = cls()
-        self.bench = bench
+        self.bench, self.spread = bench, []
         self.listeners = [await bench.listener(discoverable=flag == "--seed-node") for _ in range(8)]
         flags = [word for listener in self.listeners for word in (flag, listener.address)]
         if trusted:
@@ -28,6 +28,7 @@ class Sender:
 
     async def linked(self):
         await until(lambda: all(one.peers and one.peers[-1].heard and not one.peers[-1].dropped for one in self.listeners))
+        await until(lambda: any(one.peers[-1].messages(wire.SUBSCRIBE) for one in self.listeners))
 
     def hops(self, raw):
         return [listener for listener in self.listeners if id_of(raw) in listener.stems()]
@@ -36,8 +37,10 @@ class Sender:
         """Pays, and then has the payment come back as if it had spread."""
         await self.bench.pay(self.node, raw)
         (hop,) = await until(lambda: self.hops(raw), 10)
+        await self.linked()
+        self.spread.append(raw)
         for listener in self.listeners:
-            listener.peers[-1].offer([raw])
+            listener.peers[-1].offer(self.spread)  # A power loss may have undone the return of the earlier ones.
         await self.node.holds([id_of(raw)])
         return hop
 
@@ -97,7 +100,7 @@ async def test_a_trusted_hop_that_is_also_listed_is_dialled_once(bench, wallet):
     assert await until(trusted.stems, 10) == ids and len(trusted.peers) == 1
 
 
-async def test_a_peer_that_delays_a_payments_return_cannot_name_a_sender_whose_first_hop_is_honest_and_proven(bench):
+async def test_a_peer_that_delays_a_payments_return_cannot_name_a_sender_whose_first_hop_is_honest(bench):
     trials = await (await ProbedNetwork(bench).start()).trials(homes=6, publics=3, payments=2)
-    judged = [trial for trial in trials if not trial.first_hop_is_prober and not trial.fresh]
+    judged = [trial for trial in trials if not trial.first_hop_is_prober]
     assert judged and [trial for trial in judged if trial.named] == []

@@ -109,6 +109,7 @@ async def test_a_held_stem_cannot_be_probed_for(bench, wallet):
     assert (await hub.api.status())["pool"] == {"transactions": 0, "bytes": 0} and await hub.api.page() == []
     await bench.pay(hub, wallet.spend_again(held))
     prober.offer([held, unknown])
+    prober.shown.clear()
     await until(lambda: prober.messages(wire.REQUEST), 10)
     assert sorted(prober.messages(wire.REQUEST)[0][1]) == shorts
     assert not set(ids) & set(prober.ids_in(wire.BODIES)) and not set(shorts) & set(prober.offered())
@@ -177,9 +178,11 @@ async def test_a_peer_that_asks_for_the_pool_over_and_over_gets_little_more_than
 
 
 async def test_a_peer_that_sent_junk_is_not_redialled_at_once(bench):
-    liar = await bench.listener(on_peer=lambda peer: peer.stem([Wallet("liar").junk("forged")]))
+    liar = await bench.listener()
     await bench.node("--connect", liar.address)
-    await until(lambda: liar.peers and liar.peers[0].dropped, 10)
+    await until(lambda: liar.peers and liar.peers[0].messages(wire.SUBSCRIBE), 10)
+    liar.peers[0].push([Wallet("liar").junk("forged")])
+    await until(lambda: liar.peers[0].dropped, 10)
     await asyncio.sleep(5)
     assert len(liar.peers) == 1
 
