@@ -28,4 +28,10 @@ endforeach()
 
 target_link_libraries(attack_fuzz PRIVATE adversary)
 
+add_executable(betrayal_report EXCLUDE_FROM_ALL betrayal_report.cpp)
+target_include_directories(betrayal_report PRIVATE ${PROJECT_SOURCE_DIR})
+target_link_libraries(betrayal_report PRIVATE adversary peers GTest::gtest)
+set_target_properties(betrayal_report PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})
+add_dependencies(unit_tests betrayal_report)
+
 add_library(replay OBJECT EXCLUDE_FROM_ALL replay.cpp)

@@ -118,8 +118,9 @@ class ChainHistory : History {
     TestNode& wallets = way == 0 ? node_ : neighbour_;
     if (way < 2) std::ignore = wallets.relay->submit(now(wallets), raw);
     if (way == 2 || way > 5) say(stranger(), wire::Bodies{{raw}});
-    if (way == 3) say(stranger(), wire::Stem{{raw}});
-    if (way == 4) say(stranger(), wire::Offer{.ids = {raw.id()}});
+    if (way == 3) say(stranger(), wire::Stem{{raw}, static_cast<std::uint8_t>(input_.below(3))});
+    if (way == 4)
+      say(stranger(), wire::Inventory{wire::Inventory::Kind::kUnasked, {long_id(raw.id().fingerprint(), 0)}});
     if (way != 5) return;
     constexpr PeerId kVisitor{1};
     neighbour_.relay->connected(now(neighbour_), kVisitor, {Direction::kInbound});
@@ -131,12 +132,13 @@ class ChainHistory : History {
   }
 
   void answer_request(PeerId peer) {
-    const std::optional<wire::Message> heard = strangers_[peer].heard;
+    const std::optional<wire::Message> heard = strangers_[peer].question;
     const auto* request = heard ? std::get_if<wire::Request>(&*heard) : nullptr;
     if (request == nullptr) return;
     for (const RawTx& raw : made_) {
-      if (std::ranges::count(request->ids, raw.id()) > 0) say(peer, wire::Bodies{{raw}});
+      if (std::ranges::count(request->ids, raw.id().short_id()) > 0) say(peer, wire::Bodies{{raw}});
     }
+    end_answer(peer, *request);
   }
 
   // For one payer: it may confirm a payment, which spends all lower nonces too, and may bring it coins.

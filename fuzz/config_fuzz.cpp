@@ -31,7 +31,7 @@ void run(Input input) {
   Relay relay(now, config->settings, pool, signatures, {}, {});
   relay.connected(now, PeerId{0}, {});
   relay.receive(now, PeerId{0}, wire::Hello{});
-  relay.receive(now, PeerId{0}, wire::Subscribe{.offer = wire::kAllSlices, .tallies = true});
+  relay.receive(now, PeerId{0}, wire::Subscribe{.offer = wire::kAllSlices});
   relay.receive(now, PeerId{0}, wire::Stem{testing::payments(0, 1)});
   for (int ticks = 0; ticks < 20; ++ticks) {
     now.time = std::max(now.time, relay.deadline());

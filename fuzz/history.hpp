@@ -25,9 +25,7 @@ inline wire::Message through_codec(const wire::Message& message) {
 }
 
 inline Settings choose_settings(Input& input) {
-  static const std::array kDesigns{Settings(), testing::pinned({}),
-                                   lab::make_lab_settings({{"fluff", "offers"}}).value(),
-                                   testing::design("quick-textbook")};
+  static const std::array kDesigns{Settings(), testing::design("no-stem"), testing::design("quick-textbook")};
   return input.one_of(kDesigns);
 }
 
@@ -57,7 +55,7 @@ class History {
     const std::size_t choice = input_.below(16);
     const PeerId peer{static_cast<std::uint16_t>(1 + input_.below(kStrangers))};
     if (!strangers_.contains(peer)) connect(peer);
-    if (choice < 7) say(peer, messages_.message());
+    if (choice < 7) say(peer, messages_.message(strangers_[peer].salt));
     if (choice == 7) say_raw(peer, input_.piece());
     if (choice == 8) reply(peer);
     if (choice == 9) strangers_[peer].frozen ^= true;
@@ -81,7 +79,9 @@ class History {
   struct Stranger {
     bool frozen = false;
     bool keeps_alive = true;
-    std::optional<wire::Message> heard;  // last
+    std::uint64_t salt = 0;                 // the node's, on this link
+    std::optional<wire::Message> heard;     // last
+    std::optional<wire::Message> question;  // the last that calls for an answer
   };
 
   Now now(const TestNode& node) const {
@@ -141,22 +141,30 @@ class History {
     if (const auto message = wire::decode(larkspur_chain(), bytes)) say(peer, *message);
   }
 
-  // Answers a request truly, and says anything else back.
+  void end_answer(PeerId peer, const wire::Request& request) {
+    using enum wire::Bodies::Ends;
+    say(peer, wire::Bodies{{}, request.backlog ? kBacklogRequest : kFreshRequest});
+    strangers_[peer].question.reset();
+  }
+
+  // Answers a question in due form, and a request truly. Without one, it says the last message back.
   void reply(PeerId peer) {
-    const std::optional<wire::Message> heard = strangers_[peer].heard;
-    if (!heard) return;
-    const auto* request = std::get_if<wire::Request>(&*heard);
-    if (request == nullptr) return say(peer, *heard);
+    Stranger& stranger = strangers_[peer];
+    const std::optional<wire::Message> question = std::exchange(stranger.question, std::nullopt);
+    if (!question) return stranger.heard ? say(peer, *stranger.heard) : void();
+    if (const auto* asked = std::get_if<wire::GetTally>(&*question))
+      return say(peer, messages_.tally(asked->whole, stranger.salt));
+    const auto* request = std::get_if<wire::Request>(&*question);
+    if (request == nullptr) return say(peer, messages_.inventory(input_.below(2), stranger.salt));
     static const auto kByShortId = [] {
       std::map<ShortId, RawTx> index;
       for (const RawTx& raw : stock()) index.emplace(raw.id().short_id(), raw);
       return index;
     }();
-    std::vector<ShortId> asked = request->short_ids;
-    for (const TxId& id : request->ids) asked.push_back(id.short_id());
-    for (const ShortId id : asked) {
+    for (const ShortId id : request->ids) {
       if (kByShortId.contains(id)) say(peer, wire::Bodies{{kByShortId.at(id)}});
     }
+    end_answer(peer, *request);
   }
 
   void submit(TestNode& node) {
@@ -188,8 +196,14 @@ class History {
       require(rounds < 10'000, "the neighbours fall quiet, and their deadlines advance");
     for (auto& [peer, stranger] : strangers_) {
       while (const auto message =
-                 stranger.frozen ? std::nullopt : node_.relay->poll_transmit(now(node_), peer))
+                 stranger.frozen ? std::nullopt : node_.relay->poll_transmit(now(node_), peer)) {
         stranger.heard = through_codec(*message);
+        if (const auto* hello = std::get_if<wire::Hello>(&*message)) stranger.salt = hello->salt;
+        if (std::holds_alternative<wire::Request>(*message) ||
+            std::holds_alternative<wire::GetTally>(*message) ||
+            std::holds_alternative<wire::Itemize>(*message))
+          stranger.question = stranger.heard;
+      }
     }
   }
 

@@ -1,10 +1,9 @@
-// What every fuzz target is made of: bytes read as a series of choices, and a way to state what must hold.
+// What every fuzz target is made of: bytes read as a series of choices.
 #pragma once
 
 #include <algorithm>
-#include <cstdio>
-#include <cstdlib>
 
+#include "fuzz/require.hpp"
 #include "larkspur/tx_id.hpp"
 
 namespace larkspur::fuzz {
@@ -44,12 +43,6 @@ class Input {
 
 inline std::string_view text_of(ByteView bytes) {
   return {reinterpret_cast<const char*>(bytes.data()), bytes.size()};
-}
-
-inline void require(bool holds, const char* claim) {
-  if (holds) return;
-  std::fprintf(stderr, "Not true: %s\n", claim);
-  std::abort();
 }
 
 // Each target defines this.

@@ -6,7 +6,8 @@
 #include "chain/larkspur_chain.hpp"
 #include "fuzz/input.hpp"
 #include "larkspur/protocol/messages.hpp"
-#include "relay/containers/salted_hash.hpp"
+#include "relay/links/long_id.hpp"
+#include "relay/tallies/tally.hpp"
 #include "tests/relay/naive_pool.hpp"
 
 namespace larkspur::fuzz {
@@ -44,41 +45,58 @@ class PeerMessages {
     return all.subspan(input_.below(4096), input_.below(most + 1));
   }
 
-  // The peer's salt is zero.
-  wire::Message message() {
+  // `salt` is the receiver's.
+  wire::Message message(std::uint64_t salt) {
     using namespace wire;
-    switch (input_.below(15)) {
+    switch (input_.below(12)) {
       case 0:
-        return Stem{bodies()};
+        return Stem{bodies(), static_cast<std::uint8_t>(input_.below(kMaxStemHops + 1))};
       case 1:
         return Bodies{bodies()};
       case 2:
-        return Subscribe{word(), word(), input_.flag(), byte()};
+        return Bodies{bodies(), static_cast<Bodies::Ends>(input_.below(3))};
       case 3:
-        return offer();
+        return Subscribe{slices(), slices()};
       case 4:
-        return Request{input_.flag(), short_ids(), ids()};
+        return Offer{short_ids()};
       case 5:
-        return GetFullIds{short_ids()};
+        return Request{input_.flag(), short_ids()};
       case 6:
-        return tally();
+        return GetTally{input_.flag()};
       case 7:
-        return Itemize{byte(), list([&] { return static_cast<std::uint16_t>(word()); })};
+        return tally(input_.flag(), salt);
       case 8:
-        return Summary{list([&] { return Summary::Row{minute(), word(), word()}; })};
+        return Itemize{list([&] { return static_cast<std::uint16_t>(word()); })};
       case 9:
-        return Digests{list([&] { return Digests::Row{minute(), list([&] { return word(); })}; })};
+        return inventory(input_.below(3), salt);
       case 10:
-        return NextPage{};
-      case 11:
-        return GetSummary{};
-      case 13:
-        return input_.flag() ? Message(Full{input_.flag()}) : MoreConfirmed{};
-      case 14:
-        return input_.flag() ? Message(Confirmed{input_.flag(), bodies()}) : GetConfirmed{prefixes()};
+        return Status{input_.flag(), byte()};
       default:
         return ResyncHint{};
     }
+  }
+
+  wire::Inventory inventory(std::size_t kind, std::uint64_t salt) {
+    wire::Inventory made{static_cast<wire::Inventory::Kind>(kind)};
+    if (input_.below(8) == 1) ++salt;
+    for (const RawTx& raw : transactions(wire::kMaxIds))
+      made.ids.push_back(long_id(raw.id().fingerprint(), salt));
+    return made;
+  }
+
+  wire::Tally tally(bool whole, std::uint64_t salt) {
+    const auto buckets = [&] { return static_cast<std::uint16_t>(input_.below(input_.flag() ? 512 : 4)); };
+    wire::Tally made{whole ? list([&] { return wire::Tally::Row{minute(), buckets()}; })
+                           : std::vector{wire::Tally::Row{0, buckets()}}};
+    if (input_.below(8) != 1) std::ranges::sort(made.rows, {}, &wire::Tally::Row::expiry);
+    const TallyLayout layout(whole, made.rows);
+    made.buckets.resize(layout.size());
+    for (const RawTx& raw : transactions(4096)) {
+      const Fingerprint id = raw.id().fingerprint();
+      if (const auto bucket = layout.bucket_of({id, raw.header().expiry}))
+        made.buckets[*bucket] ^= salted_hash(id, salt);
+    }
+    return made;
   }
 
  private:
@@ -99,44 +117,12 @@ class PeerMessages {
     const auto chosen = transactions(200);
     return {chosen.begin(), chosen.end()};
   }
-  std::vector<ShortId> short_ids() { return offer_of(transactions(wire::kMaxShortIds)).short_ids; }
-  std::vector<std::uint64_t> prefixes() {
-    std::vector<std::uint64_t> made;
-    for (const TxId& id : ids()) made.push_back(id.fingerprint().low);
+  std::vector<ShortId> short_ids() {
+    std::vector<ShortId> made;
+    for (const RawTx& raw : transactions(wire::kMaxIds)) made.push_back(raw.id().short_id());
     return made;
   }
-  std::vector<TxId> ids() {
-    std::vector<TxId> made;
-    for (const RawTx& raw : transactions(wire::kMaxFullIds)) made.push_back(raw.id());
-    return made;
-  }
-
-  static wire::Offer offer_of(std::span<const RawTx> chosen) {
-    wire::Offer made;
-    for (const RawTx& raw : chosen) {
-      made.short_ids.push_back(raw.id().short_id());
-      made.checksum ^= static_cast<std::uint32_t>(salted_hash(raw.id().fingerprint(), 0));
-    }
-    return made;
-  }
-  wire::Offer offer() {
-    wire::Offer made = offer_of(transactions(wire::kMaxShortIds));
-    made.kind = static_cast<wire::Offer::Kind>(input_.below(4));
-    made.checksum ^= input_.below(8) == 1 ? 1 : 0;
-    made.ids = ids();
-    return made;
-  }
-
-  wire::Tally tally() {
-    wire::Tally made{byte(), word()};
-    made.buckets.resize(input_.flag() ? input_.below(4) : input_.below(wire::kMaxTallyBuckets + 1));
-    for (const RawTx& raw : transactions(made.buckets.empty() ? 0 : 4096)) {
-      const Fingerprint id = raw.id().fingerprint();
-      if (!made.buckets.empty())
-        made.buckets[bucket_of(id, made.buckets.size())] ^= salted_hash(id, made.salt);
-    }
-    return made;
-  }
+  wire::Slices slices() { return input_.flag() ? wire::kAllSlices : word(); }
 
   Input& input_;
 };

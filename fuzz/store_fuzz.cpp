@@ -44,7 +44,7 @@ std::map<std::string, Bytes> sound_files() {
                         .hash = BlockHash{1},
                         .parent = BlockHash{}});
     opened.pool.settle(2, Fate::kReplaced);
-    opened.outbox.remember_first_hops({AddressKey{1}});
+    opened.outbox.remember_routes({.secret = {1}, .first_hops = {AddressKey{1}}});
   }
   std::map<std::string, Bytes> files;
   for (const std::string& name : folder.list()) files[name] = folder.open(name)->read(0, 1 << 20);

@@ -6,7 +6,7 @@
 #include <deque>
 #include <functional>
 
-#include "fuzz/input.hpp"
+#include "fuzz/require.hpp"
 #include "larkspur/protocol/codec.hpp"
 #include "relay/containers/timers.hpp"
 #include "relay/links/links.hpp"
@@ -19,6 +19,8 @@ class VirtualLinks {
   struct Traffic {
     std::size_t bytes = 0;
     std::size_t hang_ups = 0;  // by the sender
+    bool blamed = false;       // the sender ended the last link, for misbehaviour
+    std::size_t links = 0;     // that the sender has dialled, and has not seen close
   };
 
   explicit VirtualLinks(Minute minute) : now_{Time{}, minute} {}
@@ -26,15 +28,20 @@ class VirtualLinks {
   Now now() const { return now_; }
   const Traffic& traffic(std::size_t from, std::size_t to) { return stations_[from].sent[to]; }
 
-  // Endpoints are numbered in the order that they are added. `after_input` does the rest of a shell's work.
-  void add(Endpoint& endpoint, std::function<void()> after_input) {
+  // Does the rest of a shell's work. It is told the sender, if the input was a message.
+  using AfterInput = std::function<void(std::optional<std::size_t> from)>;
+  // Endpoints are numbered in the order that they are added.
+  void add(Endpoint& endpoint, AfterInput after_input) {
     stations_.push_back({&endpoint, std::move(after_input)});
     for (Station& station : stations_) station.sent.resize(stations_.size());
   }
 
   // The link is up after one latency. Its `address` is the number of the endpoint that was dialled.
   void dial(std::size_t from, std::size_t to, Duration latency) {
-    stations_[from].sent[to].bytes += wire::kHandshakeSize;
+    Traffic& traffic = stations_[from].sent[to];
+    traffic.bytes += wire::kHandshakeSize;
+    traffic.blamed = false;
+    ++traffic.links;
     links_.push_back({{End{from}, End{to}}, latency});
     events_.set(now_.time + latency, {Event::Kind::kConnect, links_.size() - 1});
   }
@@ -75,7 +82,7 @@ class VirtualLinks {
   };
   struct Station {
     Endpoint* endpoint = nullptr;
-    std::function<void()> after_input;
+    AfterInput after_input;
     Time deadline{};
     Time ticked_at = kLongAgo;
     std::size_t ticks = 0;
@@ -102,7 +109,10 @@ class VirtualLinks {
     station.endpoint->connected(now_, *end.peer, port.side == 0 ? outbound : LinkInfo{Direction::kInbound});
   }
 
-  void close(End& end) {
+  void close(Port port) {
+    auto& ends = links_[port.link].ends;
+    End& end = ends[port.side];
+    if (port.side == 0) --stations_[end.station].sent[ends[1].station].links;
     const PeerId peer = *std::exchange(end.peer, std::nullopt);
     stations_[end.station].ports[static_cast<std::size_t>(peer)].reset();
     stations_[end.station].endpoint->disconnected(now_, peer);
@@ -118,11 +128,11 @@ class VirtualLinks {
     End& end = ends[event.side];
     if (!end.peer) return;
     if (event.kind == Event::Kind::kHangUp) {
-      close(end);
+      close({event.link, event.side});
     } else {
       stations_[end.station].endpoint->receive(now_, *end.peer, std::move(event.message));
     }
-    take_output(end.station);
+    take_output(end.station, ends[1 - event.side].station);
   }
 
   // Sends an event to the far end, and returns the count of what has gone that way.
@@ -132,15 +142,17 @@ class VirtualLinks {
     return stations_[link.ends[from.side].station].sent[link.ends[1 - from.side].station];
   }
 
-  void take_output(std::size_t index) {
+  void take_output(std::size_t index, std::optional<std::size_t> from = std::nullopt) {
     Station& station = stations_[index];
     while (const auto drop = station.endpoint->poll_drop()) {
       const std::optional<Port> port = station.ports[static_cast<std::size_t>(drop->peer)];
       if (!port) continue;
-      ++post(*port, Event::Kind::kHangUp).hang_ups;
-      close(links_[port->link].ends[port->side]);
+      Traffic& traffic = post(*port, Event::Kind::kHangUp);
+      ++traffic.hang_ups;
+      traffic.blamed = drop->why == Drop::Why::kMisbehaved;
+      close(*port);
     }
-    station.after_input();
+    station.after_input(from);
     while (const auto peer = station.endpoint->poll_ready()) {
       const std::optional<Port> port = station.ports[static_cast<std::size_t>(*peer)];
       while (auto message = port ? station.endpoint->poll_transmit(now_, *peer) : std::nullopt) {

@@ -84,9 +84,9 @@ std::string describe_step(const AttackStep& step) {
 AttackProgram AttackProgram::decode(ByteView bytes) {
   std::array<std::uint8_t, kHeaderBytes> header{};
   std::ranges::copy(bytes.first(std::min(bytes.size(), kHeaderBytes)), header.begin());
-  AttackProgram program{.traitor = header[8] % 2 == 1,
+  AttackProgram program{.traitor = header[kSeatByte] % 2 == 1,
                         .sabotage = Sabotage::decode(std::span(header).last<Sabotage::kBytes>()),
-                        .discreet = header[8] % 2 == 1 && header[9] % 4 != 0,
+                        .discreet = header[kSeatByte] % 2 == 1 && header[9] % 4 != 0,
                         .links_to_first = pick<std::size_t>(header[0], {1, 1, 2, 2, 4, 8, 24, 100}),
                         .links_to_others = pick<std::size_t>(header[1], {0, 1, 1, 2, 3}),
                         .claims_to_listen = header[2] % 2 == 1,

@@ -81,6 +81,7 @@ struct AttackRule {
 
 struct AttackProgram {
   static constexpr std::size_t kHeaderBytes = 16, kStepBytes = 12, kMostSteps = 10;
+  static constexpr std::size_t kSeatByte = 8;  // odd for a traitor
   static constexpr std::size_t kMostBytes = kHeaderBytes + kMostSteps * kStepBytes;
 
   // Missing bytes of the header count as zeros. An incomplete step is ignored.
