@@ -26,11 +26,10 @@ class Arena {
   // Far less than between honest nodes. An attacker can rent a machine next door.
   static constexpr Duration kAttackerLatency = 500us;
 
-  // Bytes 6 and 7 of the program's header, which it does not use, choose the honest network.
-  Arena(ByteView bytes, std::size_t nodes, std::size_t payments)
-      : program_(lab::AttackProgram::decode(bytes)),
-        shape_(bytes.size() > 6 ? bytes[6] : 0),
-        seed_(bytes.size() > 7 ? bytes[7] : 0),
+  Arena(const lab::AttackProgram& program, std::size_t nodes, std::size_t payments)
+      : program_(program),
+        shape_(program.network[0]),
+        seed_(program.network[1]),
         random_({seed_}),
         payments_(honest_payments(kEarlierPayments + payments)),
         nodes_(nodes),

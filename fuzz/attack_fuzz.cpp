@@ -24,7 +24,7 @@ void run(Input input) {
   const auto program = lab::AttackProgram::decode(bytes);
   // Most traitors get a quarter of the usual traffic, which is quicker to run.
   const std::size_t rate = program.seed % 8 == 0 ? 400 : 100;
-  const Strains strains = program.traitor ? Betrayal(bytes, 14s, rate).run() : Siege(bytes).run();
+  const Strains strains = program.traitor ? Betrayal(program, 14s, rate).run() : Siege(program).run();
   bool kept = true;
   std::size_t limit = program.traitor ? kMostLimits / 2 : 0;
   for (const auto& [what, strain] : strains) {

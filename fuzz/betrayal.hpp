@@ -17,8 +17,8 @@ namespace larkspur::fuzz {
 
 class Betrayal : Arena {
  public:
-  Betrayal(ByteView bytes, std::chrono::seconds length, std::size_t payments_a_second)
-      : Arena(bytes, kTraitor + 1, payments_a_second * static_cast<std::size_t>(length.count())),
+  Betrayal(const lab::AttackProgram& program, std::chrono::seconds length, std::size_t payments_a_second)
+      : Arena(program, kTraitor + 1, payments_a_second * static_cast<std::size_t>(length.count())),
         length_(length),
         rate_(payments_a_second) {
     for (std::size_t index = 0; index < kTraitor; ++index) {
@@ -63,7 +63,13 @@ class Betrayal : Arena {
     return strains_;
   }
 
-  // Whether the home node still has the traitor, and never dropped it.
+  // Whether the home node has the traitor push to it now.
+  bool traitor_pushes() const {
+    const auto peers = nodes_[kHomeVictim].relay->status(links_.now()).peers;
+    // It was dialled after the others.
+    return peers.size() == kRing && peers.back().slices_pushed > 0;
+  }
+  // Whether the home node has never dropped it.
   bool traitor_was_kept() { return links_.traffic(kHomeVictim, kTraitor).hang_ups == 0; }
 
  private:

@@ -19,17 +19,20 @@ int main(int count, char** arguments) {
   };
   std::map<std::string_view, std::vector<Finding>> findings;
   std::size_t kept = 0;
+  std::size_t pushing = 0;
   for (std::size_t seed = number(1, 0); seed <= number(2, 0); ++seed) {
     std::mt19937_64 random(seed);
     Bytes bytes(lab::AttackProgram::kMostBytes -
                 random() % lab::AttackProgram::kMostSteps * lab::AttackProgram::kStepBytes);
     std::ranges::generate(bytes, [&] { return static_cast<std::uint8_t>(random()); });
-    bytes[lab::AttackProgram::kSeatByte] = 1;
-    fuzz::Betrayal betrayal(bytes, std::chrono::seconds(number(3, 20)), number(4, 400));
+    auto program = lab::AttackProgram::decode(bytes);
+    program.traitor = true;
+    program.discreet = seed % 4 != 0;
+    fuzz::Betrayal betrayal(program, std::chrono::seconds(number(3, 20)), number(4, 400));
     for (const auto& [what, strain] : betrayal.run()) findings[what].push_back({strain, seed});
     kept += betrayal.traitor_was_kept() ? 1 : 0;
-    if (number(1, 0) == number(2, 0))
-      fmt::print("{}\n{}", to_hex(bytes), lab::AttackProgram::decode(bytes).describe());
+    pushing += betrayal.traitor_pushes() ? 1 : 0;
+    if (number(1, 0) == number(2, 0)) fmt::print("{}", program.describe());
   }
 
   bool broken = false;
@@ -44,6 +47,7 @@ int main(int count, char** arguments) {
     worst.amount > 0 ? fmt::print("   seed {}, node {}\n", seed, worst.node) : fmt::print("\n");
     broken |= over > 0;
   }
-  fmt::print("The home node never dropped {} of {} traitors.\n", kept, number(2, 0) - number(1, 0) + 1);
+  fmt::print("The home node never dropped {} of {} traitors, and {} were pushing to it at the end.\n", kept,
+             number(2, 0) - number(1, 0) + 1, pushing);
   return broken ? 1 : 0;
 }

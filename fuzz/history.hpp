@@ -71,6 +71,11 @@ class History {
     while (!strangers_.empty()) hang_up(strangers_.begin()->first);
     node_.disk_works = true;
     if (!comparable_) return;
+    // A baseline compares pools only as a link opens, so until then two colliding short ids can hide one.
+    if (node_.settings.variant.diffusion) {
+      wait(tuning::kPromisedSpread);
+      restart();
+    }
     for (const Time end = time_ + kCatchUpPromise; time_ < end && !agree();) wait(1s);
     require(agree(), "the neighbours come to hold the same, and all that they acknowledged");
   }

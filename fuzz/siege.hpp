@@ -16,8 +16,8 @@ namespace larkspur::fuzz {
 
 class Siege : Arena {
  public:
-  explicit Siege(ByteView bytes)
-      : Arena(bytes, kNodes, kLength / kPaymentInterval),
+  explicit Siege(const lab::AttackProgram& program)
+      : Arena(program, kNodes, kLength / kPaymentInterval),
         attacker_(Time{}, program_, kPublicNodes, own_supply()) {
     for (std::size_t index = 0; index < kNodes; ++index) {
       start_node(index, index < kPublicNodes, index == empty_node());

@@ -84,14 +84,16 @@ std::string describe_step(const AttackStep& step) {
 AttackProgram AttackProgram::decode(ByteView bytes) {
   std::array<std::uint8_t, kHeaderBytes> header{};
   std::ranges::copy(bytes.first(std::min(bytes.size(), kHeaderBytes)), header.begin());
-  AttackProgram program{.traitor = header[kSeatByte] % 2 == 1,
+  AttackProgram program{.traitor = header[8] % 2 == 1,
                         .sabotage = Sabotage::decode(std::span(header).last<Sabotage::kBytes>()),
-                        .discreet = header[kSeatByte] % 2 == 1 && header[9] % 4 != 0,
+                        .discreet = header[9] % 4 != 0,
                         .links_to_first = pick<std::size_t>(header[0], {1, 1, 2, 2, 4, 8, 24, 100}),
                         .links_to_others = pick<std::size_t>(header[1], {0, 1, 1, 2, 3}),
                         .claims_to_listen = header[2] % 2 == 1,
                         .bytes_per_second = header[4] >= 240 ? 256'000U : 32'000U,
-                        .seed = header[5]};
+                        .seed = header[5],
+                        .network = {header[6], header[7]}};
+  program.discreet &= program.traitor;
   program.subscription = pick<std::optional<wire::Subscribe>>(
       header[3], {std::nullopt, wire::Subscribe{.offer = wire::kAllSlices},
                   wire::Subscribe{.offer = wire::kAllSlices}, wire::Subscribe{.push = wire::kAllSlices}});

@@ -81,7 +81,6 @@ struct AttackRule {
 
 struct AttackProgram {
   static constexpr std::size_t kHeaderBytes = 16, kStepBytes = 12, kMostSteps = 10;
-  static constexpr std::size_t kSeatByte = 8;  // odd for a traitor
   static constexpr std::size_t kMostBytes = kHeaderBytes + kMostSteps * kStepBytes;
 
   // Missing bytes of the header count as zeros. An incomplete step is ignored.
@@ -102,6 +101,7 @@ struct AttackProgram {
   std::size_t bytes_per_second = 0;  // for each rule
   std::uint8_t seed = 0;
   std::vector<AttackRule> rules;
+  std::array<std::uint8_t, 2> network{};  // a fuzz target chooses its honest network by these
 };
 
 }  // namespace larkspur::lab
