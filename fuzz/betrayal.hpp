@@ -66,8 +66,9 @@ class Betrayal : Arena {
   // Whether the home node has the traitor push to it now.
   bool traitor_pushes() const {
     const auto peers = nodes_[kHomeVictim].relay->status(links_.now()).peers;
-    // It was dialled after the others.
-    return peers.size() == kRing && peers.back().slices_pushed > 0;
+    // Its link is the quickest, so it opened first.
+    return std::ranges::any_of(
+        peers, [](const PeerStatus& peer) { return peer.id == PeerId{0} && peer.slices_pushed > 0; });
   }
   // Whether the home node has never dropped it.
   bool traitor_was_kept() { return links_.traffic(kHomeVictim, kTraitor).hang_ups == 0; }

@@ -4,7 +4,7 @@ namespace larkspur::lab {
 
 void ListeningPeer::connected(Now now, PeerId peer, LinkInfo link) {
   links_.open(now.time, peer, link, 0);
-  links_.send(peer, wire::Subscribe{.offer = wire::kAllSlices});
+  links_.send(peer, wire::Subscribe{greedy_ ? wire::kAllSlices : 0, wire::kAllSlices});
 }
 
 void ListeningPeer::disconnected(Now /*now*/, PeerId peer) {

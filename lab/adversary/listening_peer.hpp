@@ -7,7 +7,8 @@ namespace larkspur::lab {
 
 class ListeningPeer final : public Endpoint {
  public:
-  explicit ListeningPeer(Hooks hooks) : hooks_(std::move(hooks)) {}
+  // If `greedy`, it asks for bodies in place of offers.
+  explicit ListeningPeer(Hooks hooks, bool greedy = false) : hooks_(std::move(hooks)), greedy_(greedy) {}
 
   void connected(Now now, PeerId peer, LinkInfo link) override;
   void disconnected(Now now, PeerId peer) override;
@@ -20,7 +21,8 @@ class ListeningPeer final : public Endpoint {
 
  private:
   Hooks hooks_;
-  Settings settings_{.listens = true};  // a false claim, which puts it on the quicker timer
+  bool greedy_;
+  Settings settings_{.listens = true};  // a false claim, which gets it the quick timer and launches
   Links links_{settings_};
   Time check_at_{};
 };

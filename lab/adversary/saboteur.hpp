@@ -7,7 +7,7 @@
 
 #include <functional>
 
-#include "lab/adversary/sabotage.hpp"
+#include "lab/adversary/search/sabotage.hpp"
 #include "larkspur/pool.hpp"
 #include "relay/containers/fifo.hpp"
 

@@ -11,7 +11,7 @@
 #include <boost/mp11/algorithm.hpp>
 #include <string>
 
-#include "lab/adversary/sabotage.hpp"
+#include "lab/adversary/search/sabotage.hpp"
 #include "larkspur/protocol/messages.hpp"
 #include "larkspur/protocol/time.hpp"
 

@@ -156,7 +156,8 @@ std::vector<NodeIndex> HostileNode::outbound() const {
 }
 
 std::unique_ptr<Endpoint> HostileNode::make_adversary() {
-  if (node_ == gang_.plan.supernode) return std::make_unique<ListeningPeer>(hooks());
+  const NodePlan& own = gang_.plan.nodes[node_];
+  if (node_ == gang_.plan.supernode) return std::make_unique<ListeningPeer>(hooks(), own.behaviour.greedy);
   const auto poll_store = [this] {
     if (const auto synced = life_->store->poll().pool_synced) life_->relay->pool_synced(*synced);
   };
@@ -164,7 +165,6 @@ std::unique_ptr<Endpoint> HostileNode::make_adversary() {
       value_of(Store::open(larkspur_chain(Network::kTest),
                            {.folder = folder_, .wake = [=, this] { asio::post(loop_, poll_store); }}),
                node_);
-  const NodePlan& own = gang_.plan.nodes[node_];
   Settings settings = gang_.plan.settings;
   settings.listens = own.kind == NodeKind::kPublic;
   life_->relay.emplace(read_clocks(), settings, life_->store->pool(), larkspur_chain(Network::kTest),

@@ -1,4 +1,4 @@
-#include "lab/adversary/sabotage.hpp"
+#include "lab/adversary/search/sabotage.hpp"
 
 #include <fmt/format.h>
 
