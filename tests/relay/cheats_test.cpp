@@ -107,14 +107,14 @@ TEST_F(Cheats, APaymentThatIsDeclinedASecondTimeIsNotLostWithThePeerThatBroughtI
 
 TEST_F(Cheats, StemsOfPoorPayersGetNoHonestNodeDroppedForPassingThemOn) {
   settle_both(funding_each(20, 1025));
-  TestLink& cheat = network.script(peer, kInbound);
+  TestLink& cheat = network.script(node, kInbound);
   for (std::uint64_t payer = 1; payer <= 20; ++payer) {
     for (std::uint64_t nonce = 0; nonce < 1500; ++nonce)
       network.say(cheat, wire::Stem{{large(payer, nonce)}, 1});
     network.run(200ms);
   }
   EXPECT_TRUE(link.open);
-  EXPECT_LT(link.back.bytes, 20 * 8 * 1024);
+  EXPECT_LT(link.out.bytes, 20 * 8 * 1024);
 }
 
 TEST_F(Cheats, DoubleSpendsOfWhichOneHalfExpiresDoNotPileUp) {

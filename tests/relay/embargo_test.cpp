@@ -1,4 +1,5 @@
 // What a relay does with other nodes' stems: relay/stem/embargo.hpp and stem_queues.hpp.
+#include "tests/relay/chained.hpp"
 #include "tests/relay/watched_node.hpp"
 
 namespace larkspur::testing {
@@ -125,6 +126,16 @@ TEST(Embargo, LinksThatFloodAndHangUpCannotMakeItHoldMoreThanItsLimit) {
   }
   world.network.run(tuning::kRelayEmbargo + kSlack);
   EXPECT_EQ(world.node.pool.count(), 100 + tuning::kMostStemBytes / layout::kMaxSize);
+}
+
+TEST(Embargo, APayersStemsCountAgainstItsLimitsAndReplaysOfOneCountOnce) {
+  Watched world(chained());
+  world.network.settle(world.node, funding(1, 1000));
+  for (TestLink* peer : world.peers) world.network.say(*peer, wire::Stem{{spend(1, 0)}, 1});
+  world.network.say(*world.peers[8], wire::Stem{spends(1, 1, 100), 1});
+  world.network.run(1ms);
+  EXPECT_EQ(stemmed_to(world.peers, spend(1, 1)).size(), 1);
+  EXPECT_TRUE(stemmed_to(world.peers, spend(1, 10)).empty());
 }
 
 TEST(StemQueue, ThatIsFullDropsNewcomersWhoseTimersStillLaunchThem) {

@@ -95,16 +95,26 @@ TEST(OwnPayments, TheWaitGrowsWhenMostPeersAreFarApartButStaysWithinThePromise) 
   }
 }
 
-TEST(OwnPayments, OneIsBackWhenAnotherPeersTallyShowsItThoughItsFirstHopBroughtIt) {
+TEST(OwnPayments, OneThatItsFirstHopBroughtIsBackOnceAnotherPeersTallyShowsIt) {
   Watched world(listening());
   world.pay(payment(2));
   world.bring_back(payment(2));
+  TestNode& quiet = world.network.add(listening());
+  quiet.address = AddressKey{99};
+  TestLink& link = world.network.dial(world.node, quiet);
+  link.back.tamper = [](wire::Message& sent) {
+    const auto* bodies = std::get_if<wire::Bodies>(&sent);
+    return bodies != nullptr ? bodies->ends != wire::Bodies::Ends::kNothing
+                             : !std::holds_alternative<wire::Offer>(sent);
+  };
+  world.network.run(kSettle);
+
   TestLink& hop = world.pay(kSecret);
   world.network.say(hop, wire::Bodies{{kSecret}});
-  world.network.run(500ms);
   EXPECT_TRUE(world.node.relay->relaying(kSecret.id()));
-  for (TestLink* peer : world.outbound()) world.give(*peer, {kSecret});
+  world.network.inject(quiet, {kSecret});
   world.network.run(kPromised);
+  ASSERT_FALSE(link.back.carried<wire::Inventory>(kSecret));
   EXPECT_TRUE(world.node.outbox.empty());
   EXPECT_EQ(world.given(kSecret), std::vector{&hop});
 }
