@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <tbb/task_arena.h>
 
+#include "larkspur/protocol/codec.hpp"
 #include "tests/sim/small_network.hpp"
 
 namespace larkspur::lab {
