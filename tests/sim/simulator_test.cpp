@@ -91,7 +91,9 @@ TEST(Simulator, BytesBeforeTheFirstSubmissionAndAfterTheLastDeliveryAreNoOverhea
   const WatchedRun lengthy(small_plan({"drain=60"}));
   EXPECT_EQ(brief.stage.record.message_bytes.network, lengthy.stage.record.message_bytes.network);
   const std::size_t links = brief.plan.nodes.size() * brief.plan.scenario.network.outbound;
-  EXPECT_LT(brief.stage.record.message_bytes.network.at("link"), links * wire::kHandshakeSize);
+  auto bytes = brief.stage.record.message_bytes.network;
+  EXPECT_GT(bytes["bodies"], 0);
+  EXPECT_LT(bytes["link"], links * wire::kHandshakeSize);
 }
 
 TEST(Simulator, NoNodeTakesMoreThanItsDownloadCarries) {
