@@ -58,22 +58,39 @@ TEST(Echo, HoweverItComesTheSenderTriesOneOtherHopOnTimeAndFluffsOnlyAfterThat) 
         SCOPED_TRACE(::testing::Message() << settings.listens << int(echo) << seed);
         Echoed world(settings, echo, seed);
         // A public node leaves its subscribers the time to spread it.
-        const Duration timer = settings.origin_embargo +
-                               (settings.listens ? tuning::kOriginPatience + tuning::kEmbargoPerHop : 0s);
+        const Duration timer =
+            settings.origin_embargo +
+            (settings.listens ? tuning::kOriginPatience + tuning::kEmbargoPerHop : tuning::kWaitForWitness);
         world.network.run(settings.origin_embargo - kSlack);
         EXPECT_EQ(world.given(world.secret).size(), 1);
         taken += world.node.has(world.secret) ? 1 : 0;
-        world.network.run(world.sent_at + timer + kSlack - world.network.time());
+        EXPECT_TRUE(world.network.run_until([&] { return world.given(world.secret).size() > 1; },
+                                            world.sent_at + timer + kSlack - world.network.time()));
+        world.network.run(settings.origin_embargo - kSlack);
         EXPECT_EQ(world.given(world.secret).size(), 2);
         EXPECT_TRUE(world.node.relay->relaying(world.secret.id()));
         world.network.run(kPromised);
         for (TestLink* peer : world.outbound())
           EXPECT_THAT(world.given(world.secret), ::testing::Contains(peer));
-        EXPECT_TRUE(world.node.outbox.contains(world.secret.id()));
+        EXPECT_TRUE(world.node.has(world.secret));
       }
       const bool ignored = !settings.listens && echo == Echo::kInventory;
       EXPECT_TRUE(taken > 0 || ignored) << "the attack was never made";
     }
+  }
+}
+
+TEST(Echo, FromOneAccompliceOfTheFirstHopDoesNotStopTheSecondAttempt) {
+  for (const Settings& settings : {home(), listening()}) {
+    Watched world(settings);
+    const TestLink* hop = &world.pay(kSecret);
+    const auto accomplice = std::ranges::find_if(
+        world.peers, [&](const TestLink* peer) { return peer != hop && Watched::pushes(*peer, kSecret); });
+    ASSERT_NE(accomplice, world.peers.end());
+    world.network.say(**accomplice, wire::Bodies{{kSecret}});
+    ASSERT_TRUE(world.fluffed(kSecret));
+    EXPECT_TRUE(world.node.relay->relaying(kSecret.id()));
+    EXPECT_TRUE(world.network.run_until([&] { return world.given(kSecret).size() > 1; }, kPromised / 2));
   }
 }
 

@@ -33,26 +33,31 @@ TEST(OwnPayments, ASwallowedOneIsStemmedByOtherHopsInTurnAndOnlyThenFluffed) {
   }
 }
 
-TEST(OwnPayments, TheWaitOutlastsTheTalliesOnceThereIsASignThatThePaymentGotOut) {
-  enum class Sign : std::uint8_t { kDelivered, kAnnounced, kInThePool, kOwnWord, kInboundPeer };
-  for (const Sign sign :
-       {Sign::kDelivered, Sign::kAnnounced, Sign::kInThePool, Sign::kOwnWord, Sign::kInboundPeer}) {
+TEST(OwnPayments, OnePeersWordAddsALittleToTheWaitAndBetterSignsMakeItOutlastTheTallies) {
+  enum class Sign : std::uint8_t { kDelivered, kTwoWords, kInThePool, kOneWord, kInboundPeer };
+  using enum Sign;
+  for (const Sign sign : {kDelivered, kTwoWords, kInThePool, kOneWord, kInboundPeer}) {
+    SCOPED_TRACE(int(sign));
     Watched world(listening());
-    if (sign == Sign::kDelivered) {
+    if (sign == kDelivered) {
       world.pay(payment(2));
       world.bring_back(payment(2));
       world.network.run(1s);
     }
     TestLink& hop = world.pay(kSecret);
     TestLink& other = *world.peers[(world.index_of(&hop) + 1) % Watched::kOutbound];
-    if (sign == Sign::kAnnounced) world.network.say(other, offer_of({kSecret}));
-    if (sign == Sign::kInThePool) world.network.say(hop, wire::Bodies{{kSecret}});
-    if (sign == Sign::kOwnWord) world.network.say(hop, offer_of({kSecret}));
-    if (sign == Sign::kInboundPeer) world.network.say(*world.peers[8], offer_of({kSecret}));
+    if (sign == kTwoWords) world.network.say(other, offer_of({kSecret}));
+    if (sign == kTwoWords || sign == kOneWord) world.network.say(hop, offer_of({kSecret}));
+    if (sign == kInThePool) world.network.say(hop, wire::Bodies{{kSecret}});
+    if (sign == kInboundPeer) world.network.say(*world.peers[8], offer_of({kSecret}));
+    const Duration added = sign <= kInThePool ? tuning::kOriginPatience
+                           : sign == kOneWord ? tuning::kWaitForWitness
+                                              : 0s;
     const Duration waited = wait_for_second_attempt(world, kSecret);
-    EXPECT_EQ(waited > tuning::kTallyPeriod + tuning::kGrace, sign <= Sign::kInThePool) << int(sign);
-    EXPECT_LE(waited, tuning::kLongestEmbargo);
+    EXPECT_GE(waited, tuning::kOriginEmbargo + added);
+    EXPECT_LE(waited, tuning::kOriginEmbargo + added + tuning::kEmbargoPerHop / 2);
   }
+  EXPECT_GE(tuning::kOriginEmbargo + tuning::kOriginPatience, tuning::kTallyPeriod + tuning::kGrace);
 }
 
 TEST(OwnPayments, AFirstHopIsNotBlamedForTheTimeThatTheStemSpentInOurOwnQueue) {
