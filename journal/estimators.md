@@ -31,8 +31,27 @@ show only where a payment surfaced, not its route. A new hand-written model woul
 
 Each figure is a hit rate in percent, from one run. With 400 to 600 senders of a kind, a figure moves by about 1.5 points from seed to seed.
 
-**Against the prototype**, on 2,100 nodes. The *genie* is a script that is told the shape of each route, every launch and the sender's kind. Its figure is an
-expectation, so it is free of the luck of guessing one in 64.
+The *genie* is a script that is told the shape of each route, where each fluff started, and the sender's kind. It intersects the nodes that fit all of a key's
+routes. Its figure is an expectation, so it is free of the luck of guessing one in 64.
+
+**Against the relay's outward stem**, on 2,100 nodes. The genie needs every hop, so these runs are themselves rehearsals. The estimators were
+fitted to another seed's, except in the last row, which flatters them.
+
+| run | these estimators | the genie |
+| --- | --- | --- |
+| black-holes with fresh keys, home / public senders | 14.3 / 13.0 | 13.6 / 11.9 |
+| the same, on another seed | 12.5 / 12.9 | 12.0 / 13.0 |
+| home keys that pay 8 times; spies drop stems, and a tenth of the public nodes restart | 17.1 | 14.3 |
+| the same for public keys, on two seeds | 15.3 and 14.1 | 12.4 and 12.6 |
+| the same while spies fill slots and delay, home / public | 13.6 / 18.8 | 11.3 / 14.8 |
+
+The genie ignores outages and rival keys. In two other runs like the last row's, knowing the outages was worth about one point.
+The spies saw the launch itself for 99.9% of the fluffs that a suspect started, and took nothing else for one.
+
+At full size, busy-home.toml with seed 401 and `drain=8` gave 12.4%, with a 95% interval from 10.5 to 14.6%, over a floor of 10.2%.
+The run took 1,800 CPU seconds and 11 GiB. Run alone on its export, the estimators took 36 seconds and 150 MiB, without the rehearsal's simulation.
+
+**Against the prototype**, whose second hop went to an inbound peer, on 2,100 nodes.
 
 | run | floor | these estimators | the genie |
 | --- | --- | --- | --- |
@@ -54,6 +73,8 @@ expectation, so it is free of the luck of guessing one in 64.
 | textbook routes with a fixed embargo of 4 s (1,400 nodes) | 96.1 / 94.6 | 97.4 / 95.0 | 95.3 / 92.4 | 94.8 / 92.3 | 100 / 100 |
 | textbook, keys reused over 30 epochs (750 nodes) | 52.6 / 60.4 | 64.1 / 64.6 | 45.1 / 68.1 | 51.0 / 60.0 | 100 / 100 |
 
+The relay's fluff has been rewritten since, and the baselines with it. Textbook now gives 12.8 and diffusion 54.7; the old estimators can't be run on those.
+
 So they tie, without knowing any rule, except in two places. They are less sure which of the old stem's guesses are right. And they are weaker
 on public senders whose first hop changes in every epoch.
 
@@ -73,4 +94,5 @@ On paper.toml over seeds 1 to 10, first-spy has recall 0.101 and precision 0.062
 
 - On real processes, links made after the load starts. The simulator gives them every link of the run.
 - What one key's route says about another's. That was worth up to 2 points against pinned routes ([attack.md](attack.md)), which the relay no longer has.
+- Which fresh keys share a wallet, and what tallies and requests show.
 - Which nodes are black holes, and payments that spies could send as probes.
