@@ -58,6 +58,8 @@ void Discovery::connected(Now now, PeerId peer, LinkInfo link) {
     return introduce(peer);
   }
   at(peer).stage = Stage::kAnswering;
+  if (const auto machine = machine_of(link.remote).ip; !may_be_gateway(link.remote))
+    at(peer).link.address = AddressKey{load<std::uint64_t>(machine, 0) ^ load<std::uint64_t>(machine, 8)};
   const auto pushed_out = pending_.add_inbound(now.time, peer, link.remote);
   if (banned_.has(now.time, machine_of(link.remote))) return drop(now, peer, Drop::Why::kUnwanted);
   if (pushed_out) drop(now, *pushed_out, Drop::Why::kUnwanted);

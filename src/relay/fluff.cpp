@@ -95,15 +95,16 @@ void Fluff::take_body(Now now, PeerId peer, const RawTx& raw, wire::Slices pushe
     return budgets.charge(peer, Flow::kTaken, raw.size());
 
   const bool backlog = request != nullptr && request->backlog;
+  const bool as_a_push = in_its_slices && !backlog;
   switch (admission_.admit(now, peer, raw, backlog)) {
     case Outcome::kAppended:
       feed_.appended(now.time);
       fresh_deliveries_ += backlog ? 0 : 1;
-      if (in_its_slices) subscriptions_.delivered(peer, 1);
+      if (as_a_push) subscriptions_.delivered(peer, 1);
       if (request != nullptr && request->cause == Fetcher::Cause::kBlock) missed_.gained();
       return;
     case Outcome::kHeld:
-      if (in_its_slices && context_.pool.find(raw.id()) >= young_from_) subscriptions_.delivered(peer, 1);
+      if (as_a_push && context_.pool.find(raw.id()) >= young_from_) subscriptions_.delivered(peer, 1);
       return budgets.charge_copy(peer, Flow::kTaken, raw.size());
     case Outcome::kNoRoom:
       checker_.resync(now.time, peer);

@@ -18,7 +18,8 @@ using testing::IsEmpty;
 
 // Notes which peers it has been shown.
 struct FakeRelay final : Endpoint {
-  void connected(Now /*now*/, PeerId peer, LinkInfo /*link*/) override {
+  void connected(Now /*now*/, PeerId peer, LinkInfo link) override {
+    addresses.push_back(link.address);
     EXPECT_TRUE(peers.insert(peer).second);
   }
   void disconnected(Now /*now*/, PeerId peer) override { peers.erase(peer); }
@@ -32,6 +33,7 @@ struct FakeRelay final : Endpoint {
   std::optional<Drop> poll_drop() override { return std::exchange(drop, std::nullopt); }
 
   std::set<PeerId> peers;
+  std::vector<AddressKey> addresses;
   std::optional<Drop> drop;
 };
 
@@ -346,6 +348,18 @@ TEST(Discovery, UnderRandomEventsTheRelayHasOnlyOpenLinksAndNoMoreThanTheLimits)
     most = std::max(most, node.relay.peers.size());
   }
   EXPECT_EQ(most, 3 + 4);
+}
+
+TEST(Discovery, TellsTheRelayWhichInboundLinksComeFromOneMachineUnlessThatMayBeAGateway) {
+  Node node;
+  for (const NetAddress& from : {NetAddress::v4({8, 8, 8, 8}, 1), NetAddress::v4({8, 8, 8, 8}, 2),
+                                 NetAddress::v4({8, 8, 8, 9}, 1), NetAddress::v4({127, 0, 0, 1}, 1)})
+    node.settle_in(from);
+  const std::vector<AddressKey>& keys = node.relay.addresses;
+  ASSERT_EQ(keys.size(), 4);
+  EXPECT_EQ(keys[0], keys[1]);
+  EXPECT_NE(keys[0], keys[2]);
+  EXPECT_EQ(keys[3], AddressKey{});
 }
 
 }  // namespace

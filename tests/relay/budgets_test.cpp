@@ -123,6 +123,20 @@ TEST(Budget, HangingUpAndDiallingAgainBuysAStrangerNoMorePassesOverThePool) {
   EXPECT_LT(node.pool.entries_read - before, saved_up(1000) + 10 * tuning::kPublicAllowance);
 }
 
+TEST(Budget, HangingUpAndDiallingAgainDrawsNoMoreCopiesOfThePool) {
+  TestNetwork network;
+  TestNode& node = network.add(listening(), payments(0, 1000));
+  std::size_t drawn = 0;
+  for (int round = 0; round < 100; ++round) {
+    TestLink& link = network.script(node, kInbound, 77);
+    network.say(link, request_for(payments(0, 1000)));
+    network.run(10ms);
+    network.hang_up(link);
+    drawn += link.out.bytes;
+  }
+  EXPECT_LT(drawn, (tuning::kCopiesExcused * 1000 * 300 + saved_up(1000)) * 110 / 100);
+}
+
 TEST(Budget, HonestPeersKeepTheirLinksAtThreeTimesThePeakWithWrongClocksAndSlowLinks) {
   TestNetwork network;
   TestNode& source = network.add(listening());

@@ -27,37 +27,33 @@ TEST(CatchUp, CostsAFewBitsForEachEntryAndOtherwiseBytesInProportionToWhatWasMis
     EXPECT_TRUE(network.status(node).ready);
     std::size_t bytes = 0;
     for (const TestLink* link : links) bytes += link->out.bytes + link->back.bytes;
-    // Each link costs a whole tally, and the long ids of a bucket for each miss. Those are in one or two
-    // minutes, whose other entries are listed too. Naming the whole pool would take 320,000 bytes on each
-    // link.
+    // Each link costs in each direction a whole tally, and the long ids of a bucket for each miss. Those are
+    // in one or two minutes, whose other entries are listed too. Naming the whole pool would take 320,000
+    // bytes on each link.
     const std::size_t tally = all.size() / tuning::kUsualUnknowns * sizeof(std::uint64_t) + 1500;
     const std::size_t named = std::min(missed * tuning::kUsualUnknowns, missed + 1000);
-    EXPECT_LT(bytes, missed * 300 * 103 / 100 + links.size() * (tally + named * sizeof(wire::LongId)))
+    EXPECT_LT(bytes, missed * 300 * 103 / 100 + 2 * links.size() * (tally + named * sizeof(wire::LongId)))
         << missed;
   }
 }
 
 TEST(CatchUp, JoinsTwoSidesAndTheirNeighboursWithoutNewTraffic) {
-  for (const char* name : {"default", "quick-textbook"}) {
-    for (const std::size_t each : {10, 6000}) {
-      TestNetwork network;
-      const Settings settings = design(name);
-      std::vector<TestNode*> nodes;
-      for (const std::size_t first : {std::size_t{0}, each}) {
-        TestNode& inner = network.add(listening(settings), payments(first, each));
-        TestNode& outer = network.add(listening(settings), payments(first, each));
-        TestNode& leaf = network.add(home(settings), payments(first, each));
-        network.dial(inner, outer);
-        network.dial(leaf, outer);
-        nodes.insert(nodes.end(), {&inner, &outer, &leaf});
-      }
-      network.run(kSettle);
-      network.dial(*nodes[0], *nodes[3]);
-      const auto whole = [&](const TestNode* node) { return node->pool.count() == 2 * each; };
-      EXPECT_TRUE(network.run_until([&] { return std::ranges::all_of(nodes, whole); }, kAllowed))
-          << name << each;
-      EXPECT_TRUE(network.nobody_was_dropped());
+  for (const std::size_t each : {10, 6000}) {
+    TestNetwork network;
+    std::vector<TestNode*> nodes;
+    for (const std::size_t first : {std::size_t{0}, each}) {
+      TestNode& inner = network.add(listening(), payments(first, each));
+      TestNode& outer = network.add(listening(), payments(first, each));
+      TestNode& leaf = network.add(home(), payments(first, each));
+      network.dial(inner, outer);
+      network.dial(leaf, outer);
+      nodes.insert(nodes.end(), {&inner, &outer, &leaf});
     }
+    network.run(kSettle);
+    network.dial(*nodes[0], *nodes[3]);
+    const auto whole = [&](const TestNode* node) { return node->pool.count() == 2 * each; };
+    EXPECT_TRUE(network.run_until([&] { return std::ranges::all_of(nodes, whole); }, kAllowed)) << each;
+    EXPECT_TRUE(network.nobody_was_dropped());
   }
 }
 
@@ -176,14 +172,14 @@ TEST(CatchUp, AsksForLessWhenItsAnswersQueueButNotWhenTheyComeFromAfar) {
     TestNode& node = network.add(home());
     TestLink& link = network.dial(node, network.add(listening(), history(20'000)));
     link.back.latency = distance;
-    network.run(800ms);  // the round trip has been measured
+    network.run_until([&] { return !link.out.all<wire::Itemize>().empty(); }, 1s);  // the round trip is known
     link.back.latency += queue;
-    network.run(8s);
+    network.run(8800ms - network.time().time_since_epoch());
     return node.pool.count();
   };
   EXPECT_GT(gained_in_8_seconds(400ms, 0ms), 10'000);
   const std::size_t queued = gained_in_8_seconds(10ms, 390ms);
-  EXPECT_GT(queued, 1000);
+  EXPECT_GT(queued, tuning::kLeastRequestWindow * (8s / 410ms));
   EXPECT_LT(queued, 2000);
 }
 
@@ -198,20 +194,15 @@ TEST(CatchUp, CostsNoPusherItsSlicesForWhatItHadBeforeTheLink) {
     std::vector<RawTx> held(all.begin(), late_at(peer));
     held.insert(held.end(), late_at(peer + 1), all.end());
     links.push_back(&network.dial(node, network.add(listening(), held)));
+    links.back()->back.latency += peer * 5ms;
     links.back()->back.bytes_per_second = 40'000;  // the backlog takes 20 s
   }
   network.run(2500ms);
   for (int peer = 0; peer < 8; ++peer) network.inject(*links[peer]->far, {late_at(peer), late_at(peer + 1)});
-  const auto subscriptions = [&] {
-    std::size_t count = 0;
-    for (const TestLink* link : links) count += link->out.all<wire::Subscribe>().size();
-    return count;
-  };
-  const std::size_t before = subscriptions();
-  // They are pushed or offered long before the pages get there.
-  ASSERT_TRUE(network.run_until([&] { return node.has({late_at(0), late_at(8)}); }, 6s));
   ASSERT_TRUE(network.run_until([&] { return node.pool.count() == all.size(); }, kAllowed));
-  EXPECT_EQ(subscriptions(), before);
+  network.run(2 * tuning::kTallyPeriod);  // to measure the links while they are idle
+  for (unsigned peer = 0; peer < 8; ++peer)
+    EXPECT_EQ(subscription_on(*links[peer]).push != 0, peer < tuning::kPushers) << peer;
 }
 
 TEST(SlowClock, WhatExpiredTooFarAheadIsFetchedOnceTheMinuteTurns) {

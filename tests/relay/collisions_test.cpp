@@ -58,23 +58,22 @@ TEST(Collisions, APeerThatOffersOneTwinIsStillToldOfTheOther) {
     network.run(kSettle);
     network.inject(first, {twins()[0]});
     network.inject(second, {twins()[1]});
-    EXPECT_TRUE(network.run_until([&] { return first.has(twins()) && second.has(twins()); }, 1s)) << seed;
+    EXPECT_TRUE(network.run_until([&] { return first.has(twins()) && second.has(twins()); }, kRepair))
+        << seed;
   }
 }
 
 TEST(Collisions, TwinsOfferedAtOnceByTwoPeersBothArrive) {
-  for (const char* name : {"default", "quick-textbook"}) {
-    TestNetwork network;
-    TestNode& middle = network.add(listening(design(name)));
-    TestNode& left = network.add(listening(design(name)));
-    TestNode& right = network.add(listening(design(name)));
-    network.dial(middle, left).back.latency = 100ms;
-    network.dial(middle, right).back.latency = 100ms;
-    network.run(kSettle);
-    network.inject(left, {twins()[0]});
-    network.inject(right, {twins()[1]});
-    EXPECT_TRUE(network.run_until([&] { return left.has(twins()) && right.has(twins()); }, 5s)) << name;
-  }
+  TestNetwork network;
+  TestNode& middle = network.add(listening());
+  TestNode& left = network.add(listening());
+  TestNode& right = network.add(listening());
+  network.dial(middle, left).back.latency = 100ms;
+  network.dial(middle, right).back.latency = 100ms;
+  network.run(kSettle);
+  network.inject(left, {twins()[0]});
+  network.inject(right, {twins()[1]});
+  EXPECT_TRUE(network.run_until([&] { return left.has(twins()) && right.has(twins()); }, 5s));
 }
 
 TEST(Collisions, ATallyExposesTheTwinOfWhatAHomeNodeHoldsInBothDirections) {

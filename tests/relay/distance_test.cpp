@@ -82,8 +82,8 @@ Duration patience(const std::vector<Duration>& distances) {
 TEST(Distance, ASenderWaitsLongerOnSlowLinksButAFewPeersCannotMakeIt) {
   const Duration usual = tuning::kOriginEmbargo + 300ms;
   EXPECT_LT(patience({20ms, 20ms, 20ms, 20ms, 20ms, 900ms, 900ms, 900ms}), usual);
-  EXPECT_GT(patience(std::vector<Duration>(8, 300ms)), usual + 500ms);
-  EXPECT_LT(patience(std::vector<Duration>(8, 900ms)), usual + 1200ms);
+  EXPECT_GE(patience(std::vector<Duration>(8, 300ms)), tuning::kOriginEmbargo + 2 * 300ms);
+  EXPECT_LT(patience(std::vector<Duration>(8, 900ms)), usual + 2 * 900ms);
 }
 
 }  // namespace

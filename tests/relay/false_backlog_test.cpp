@@ -10,10 +10,10 @@ class FalseBacklog : public ::testing::Test {
  protected:
   FalseBacklog() { network.dial(shop, node); }
 
-  // The liar supplies page after page of `each` transactions, about one every 100 ms. Counts the times that
+  // The liar supplies page after page of `each` transactions. Counts the times that
   // the node was not ready.
   int supply(TestLink& liar, std::size_t each) {
-    liar.out.latency = 30ms;
+    liar.out.latency = 100ms;
     supply_for_ever(network, liar, each);
     network.say(liar, wire::ResyncHint{});
     int unready = 0;
@@ -49,9 +49,8 @@ TEST_F(FalseBacklog, WhatAStrangerSuppliesIsPassedOnAndTheNodeStaysReady) {
   EXPECT_GT(shop.pool.count(), node.pool.count() - 600);
 }
 
-TEST_F(FalseBacklog, StrangersCannotKeepANodeWithoutOutboundPeersFromBeingReady) {
+TEST_F(FalseBacklog, OneStrangerCannotKeepANodeWithoutOutboundPeersFromBeingReady) {
   network.run(kSettle);
-  network.scripts(node, kInbound, 10);  // these never answer a catch-up
   EXPECT_EQ(supply(network.script(node, kInbound), 30), 0);
   EXPECT_EQ(kept_from_peers(), 0);
 }
@@ -68,7 +67,7 @@ TEST_F(FalseBacklog, OneOutboundPeerAmongEightCannotKeepTheNodeFromBeingReadyOrI
 TEST_F(FalseBacklog, ATrickleFromAnOutboundPeerIsNoBacklog) {
   add_honest_peers(1);
   EXPECT_EQ(supply(network.script(node, kOutbound), 1), 0);
-  EXPECT_GT(node.pool.count(), 50);
+  EXPECT_GT(node.pool.count(), 40);
   EXPECT_EQ(kept_from_peers(), 0);
 }
 

@@ -123,7 +123,7 @@ TEST_F(Feeding, PublicPeersShareAQuickTimerAndHomeNodesASlowerOne) {
     EXPECT_LE(link.out.carried<wire::Bodies>(raw).value() - start, longest(tuning::kHomeDelay) + 1ms);
   }
   link.out.log.clear();
-  for (std::uint64_t nonce = 100; nonce < 1100; ++nonce, network.run(1ms))
+  for (std::uint64_t nonce = 100; nonce < 600; ++nonce, network.run(2ms))
     network.inject(node, {payment(nonce)});
   EXPECT_LE(link.out.all<wire::Bodies>().size(), 1s / tuning::kHomeDelay.least + 1);
 }

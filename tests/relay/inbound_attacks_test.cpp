@@ -87,6 +87,7 @@ TEST_F(Crowd, CannotQueueAheadOfOurCatchUpWithAnHonestPeerOfEitherDirection) {
   network.dial(network.add(home(), inbound), node).back.line = &upload;
   pester(5s);
   EXPECT_TRUE(node.has(outbound));
+  pester(kPromised - 5s);
   EXPECT_TRUE(node.has(inbound));
 }
 

@@ -118,25 +118,27 @@ TEST_P(OneTraitor, CannotKeepTheNodeFromBeingReadyOrDelayItsPayments) {
   }
 }
 
-// It hears of every payment first, and has others that it shows to the node a second before anybody else.
+// It hears of every payment first, and has others that it shows to the node a second before anybody else. At
+// home it is tried as a pusher and as the peer that offers everything.
 TEST_P(OneTraitor, CannotGetHonestPushersDemotedOrTakeTheirSlices) {
-  Star star(kind());
-  TestLink& traitor = *star.feeds[0];
-  star.isolate(*traitor.far);
-  std::vector<std::size_t> subscriptions;
-  for (const TestLink* feed : star.feeds) subscriptions.push_back(feed->out.all<wire::Subscribe>().size());
-  const auto bait = [](std::uint64_t round) { return payments(1'000'000 + round * 40, 40); };
-  for (std::uint64_t round = 10; round < 110; ++round) {
-    for (const auto& early : {payments(star.nonce + 40, 40), bait(round)}) {
-      star.network.inject(*traitor.far, early);
-      star.network.say(traitor, wire::Bodies{early});
-      star.network.say(traitor, offer_of(early));
+  for (const std::size_t seat : {std::size_t{0}, std::size_t{tuning::kPushers}}) {
+    Star star(kind());
+    TestLink& traitor = *star.feeds[seat];
+    ASSERT_NE(subscription_on(traitor), wire::Subscribe{});
+    star.isolate(*traitor.far);
+    traitor.back.tamper = lose<wire::Status>;  // a claim to be nearer would rightly change its seat
+    for (TestLink* feed : star.feeds) feed->out.log.clear();
+    const auto bait = [](std::uint64_t round) { return payments(1'000'000 + round * 40, 40); };
+    for (std::uint64_t round = 10; round < 110; ++round) {
+      for (const auto& early : {payments(star.nonce + 40, 40), bait(round)}) {
+        star.network.inject(*traitor.far, early);
+        if (star.leaf.settings.listens) star.network.say(traitor, wire::Bodies{early});
+      }
+      star.spread(bait(round - 10));
+      star.load(100ms);
     }
-    star.spread(bait(round - 10));
-    star.load(100ms);
+    for (const TestLink* feed : star.feeds) EXPECT_TRUE(feed->out.all<wire::Subscribe>().empty()) << seat;
   }
-  for (std::size_t feed = 1; feed < star.feeds.size(); ++feed)
-    EXPECT_EQ(star.feeds[feed]->out.all<wire::Subscribe>().size(), subscriptions[feed]) << feed;
 }
 
 // It is asked first, supplies a backlog that never ends, and sits on the request for the sales or denies
@@ -171,9 +173,7 @@ TEST_P(OneTraitor, CannotCauseAFalseGapOnASaturatedLine) {
   const RawTx sale = payment(1ULL << 50);
   const Block block = confirming({sale}, {.height = 1});
   star.load(kPromised);
-  star.isolate(*star.hubs[6]);
-  star.hubs[6]->pool.append(Transaction::checked_earlier(sale), true);
-  star.hubs[6]->pool.settle(star.hubs[6]->pool.end() - 1, Fate::kDeferred);  // so that no tally shows it
+  slip_in(*star.hubs[6], sale);
   star.network.settle(star.leaf, block);
   star.load(40s);
   EXPECT_TRUE(star.network.run_until([&] { return star.leaf.has(sale); }, 2min));

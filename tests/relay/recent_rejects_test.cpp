@@ -361,11 +361,11 @@ TEST(Shelved, AnOwnPaymentLeavesByAStemAgainWhenItsFundsComeBack) {
   network.settle(node, funding(1, kRich));
   network.run(kSettle);
   network.submit(node, spend(1, 0));
-  network.run(1s);
+  network.run(tuning::kOriginEmbargo / 2);
   network.settle(node, funding(1, 0));
   network.run(kPromised);
   network.settle(node, funding(1, kRich));
-  network.run(2s);
+  network.run(tuning::kAfterShelf + tuning::kOriginEmbargo / 2);
   EXPECT_EQ(link.out.all<wire::Stem>().size(), 2);
   EXPECT_FALSE(node.has(spend(1, 0)));
 }

@@ -134,7 +134,7 @@ TEST_F(Requests, OffersThatHaveExpiredAtThePeerDoNotHoldUpLaterOnes) {
   TestLink& link = network.dial(node, other);
   network.run(kSettle);
   for (std::uint32_t next = 0; next < 60'000; next += 3000) network.say(link, invented_ids(next, 3000));
-  other.pool.append(Transaction::checked_earlier(wanted), true);  // so it is not pushed
+  slip_in(other, wanted);
   network.run(1s);
   network.say(link, offer_of({wanted}));
   EXPECT_TRUE(network.run_until([&] { return node.has(wanted); }, kSettings.public_offer_wait + kSlack));

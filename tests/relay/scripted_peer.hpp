@@ -56,12 +56,18 @@ inline wire::Bodies answer_to(const wire::Request& request, std::vector<RawTx> h
   return {std::move(held), request.backlog ? kBacklogRequest : kFreshRequest};
 }
 
+// Says that answer, in as many messages as it takes.
+inline void say_answer(TestNetwork& network, TestLink& link, const wire::Request& request,
+                       const std::vector<RawTx>& held) {
+  for (const RawTx& raw : answer_to(request, held).transactions) network.say(link, wire::Bodies{{raw}});
+  network.say(link, answer_to(request));
+}
+
 // From now on the scripted peer's tallies are empty, and it answers requests from these.
 inline void answer_from(TestNetwork& network, TestLink& link, const std::vector<RawTx>& held = {}) {
   link.hears = [&network, &link, held](const wire::Message& message) {
     if (std::holds_alternative<wire::GetTally>(message)) network.say(link, wire::Tally{});
-    if (const auto* request = std::get_if<wire::Request>(&message))
-      network.say(link, answer_to(*request, held));
+    if (const auto* request = std::get_if<wire::Request>(&message)) say_answer(network, link, *request, held);
   };
 }
 
@@ -86,8 +92,15 @@ inline void supply_for_ever(TestNetwork& network, TestLink& link, std::size_t co
     return long_ids(link, *page = payments(nonce += count, count));
   };
   list_for_ever(network, link, next_page, [&network, &link, page](const wire::Request& request) {
-    network.say(link, answer_to(request, *page));
+    say_answer(network, link, request, *page);
   });
+}
+
+// Puts it in the node's pool behind its relay's back. No push, offer or tally shows it, but a request finds
+// it.
+inline void slip_in(TestNode& node, const RawTx& raw) {
+  node.pool.append(Transaction::checked_earlier(raw), true);
+  node.pool.settle(node.pool.end() - 1, Fate::kDeferred);
 }
 
 // For `Pipe::tamper`.

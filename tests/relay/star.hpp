@@ -5,16 +5,16 @@
 
 namespace larkspur::testing {
 
-// The hubs all know each other, and the leaf has dialled them all. It is settled once it has been made.
+// Each hub has dialled the next four, and the leaf has dialled them all. It is settled once it has been made.
 struct Star {
   explicit Star(const Settings& of_leaf = home(), std::size_t size = tuning::kOutboundLinks,
                 const std::vector<RawTx>& pool = {})
       : leaf(network.add(of_leaf, pool)) {
-    while (hubs.size() < size) {
-      TestNode& hub = network.add(listening(of_leaf), pool);
-      for (TestNode* other : hubs) mesh.push_back(&network.dial(hub, *other));
-      hubs.push_back(&hub);
-      feeds.push_back(&network.dial(leaf, hub));
+    while (hubs.size() < size)
+      feeds.push_back(&network.dial(leaf, *hubs.emplace_back(&network.add(listening(of_leaf), pool))));
+    for (std::size_t hub = 0; hub < size; ++hub) {
+      for (std::size_t step = 1; step < size && step <= tuning::kEnoughOutbound; ++step)
+        mesh.push_back(&network.dial(*hubs[hub], *hubs[(hub + step) % size]));
     }
     network.run(kSettle);
   }

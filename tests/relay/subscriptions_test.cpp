@@ -52,11 +52,10 @@ TEST(Subscriptions, ANodeWithNoRoomHasNone) {
 TEST(Subscriptions, WhatAPusherLeavesOutComesFromTheSecondSourceWithoutATally) {
   Star star;
   star.feeds[0]->back.tamper = withhold_bodies;
-  for (TestLink* feed : star.feeds) feed->out.tamper = lose<wire::GetTally>;
-  star.network.run(tuning::kTallyPeriod);
   star.spread(payments(0, 20));
   EXPECT_FALSE(star.reaches_leaf(payments(0, 20), 200ms));
-  EXPECT_TRUE(star.reaches_leaf(payments(0, 20), tuning::kHomeOfferWait + 100ms));
+  EXPECT_TRUE(star.reaches_leaf(payments(0, 20), tuning::kHomeOfferWait));
+  for (const TestLink* feed : star.feeds) EXPECT_FALSE(ids_in<wire::Inventory>(feed->back) > 0);
 }
 
 TEST(Subscriptions, ASilentOrSlowPusherLosesItsSlicesAndNothingIsLate) {
@@ -124,12 +123,13 @@ TEST(Subscriptions, APusherThatFailsAgainIsLeftOutForLonger) {
   EXPECT_NEAR(seconds_out(), 2 * tuning::kDistrust / 1s, 2);
 }
 
-TEST(Subscriptions, OfOnlyTwoPeersOneIsWitnessEnoughAgainstTheOther) {
-  Star star(home(), 2);
-  ASSERT_NE(star.pushed_by(0), 0);
-  star.feeds[0]->back.tamper = withhold_bodies;
-  star.load(kPromised);
-  EXPECT_EQ(star.pushed_by(0), 0);
+TEST(Subscriptions, OfOnlyTwoPeersOneThatWithholdsDelaysNothingByHalfASecond) {
+  for (const std::size_t withholder : {0, 1}) {
+    Star star(home(), 2);
+    star.feeds[withholder]->back.tamper = withhold_bodies;
+    star.load(kPromised);
+    EXPECT_TRUE(star.reaches_leaf(star.load(2s), 500ms));
+  }
 }
 
 }  // namespace

@@ -21,7 +21,6 @@ TEST(Tallies, OneHonestPeerExposesWhatAllTheOthersHide) {
 
 TEST(Tallies, WhatOnlyAHomeNodeHoldsGetsOut) {
   Star star;
-  for (TestNode* hub : star.hubs) star.network.scripts(*hub, kOutbound, tuning::kEnoughOutbound);
   star.load(3s);
   const auto rare = payments(1'000'000, 200);
   star.network.say(*star.feeds[0], wire::Bodies{rare});

@@ -163,7 +163,7 @@ class TestNetwork {
 
   // Puts transactions in a public node's pool, as a peer that then hangs up.
   void inject(TestNode& node, const std::vector<RawTx>& transactions) {
-    TestLink& link = script(node, Direction::kInbound, 0, false);
+    TestLink& link = script(node, Direction::kInbound, ++injector_, false);
     for (const RawTx& raw : transactions) say(link, wire::Bodies{{raw}});
     hang_up(link);
     links_.pop_back();
@@ -268,6 +268,7 @@ class TestNetwork {
   std::uint64_t seed_;
   const Chain* chain_;  // if not Larkspur's
   Time time_{};
+  std::uint64_t injector_ = 1ULL << 32;  // each has its own address, so that none inherits a debt
   std::deque<TestNode> nodes_;
   std::deque<TestLink> links_;
 };

@@ -24,7 +24,7 @@ enum class DialTicket : std::uint16_t {};
 
 struct LinkInfo {
   Direction direction = Direction::kOutbound;
-  AddressKey address{};  // outbound links only
+  AddressKey address{};  // of an inbound link, it stands for the machine, and is zero if that is unknown
 
   // For peers/discovery.hpp.
   NetAddress remote;

@@ -15,10 +15,10 @@ void RecentRejects::add(PeerId peer, const Header& header, Verdict verdict) {
   if (covers(peer, long_id(header.id.fingerprint(), link.our_salt), true)) return;
   Peer& state = peers_[peer];
   // Peers that have left keep their entries, so the table has a limit of its own.
-  const bool full = link.outbound()
-                        ? state.count >= tuning::kMostDeclinedOutbound ||
-                              shared_.size() >= 2 * tuning::kOutboundLinks * tuning::kMostDeclinedOutbound
-                        : state.count >= tuning::kMostDeclinedInbound;
+  constexpr std::size_t kShared = tuning::kOutboundLinks * tuning::kMostDeclinedOutbound;
+  const bool full = link.outbound() ? state.count * context_.links.outbound().size() >= kShared ||
+                                          shared_.size() >= 2 * kShared
+                                    : state.count >= tuning::kMostDeclinedInbound;
   if (full) return void(state.overflowed |= verdict == Verdict::kDefer);
   ++state.count;
   if (!link.outbound() && !state.own) state.own = std::make_unique<Table>(0, shared_.hash_function());
@@ -65,6 +65,8 @@ void RecentRejects::take_fitting(Time now, Table& table, ExpiryRange acceptable,
     const auto& [header, peer, verdict] = each.second;
     const bool retry = taken.contains(header.id);
     if (retry) retries.push_back({header.id, &table == &shared_ ? std::nullopt : std::optional(peer)});
+    // What was passed over may never fit, so its peer still pays for it.
+    if (retry && !second_look) context_.budgets.refund(peer, header.size);
     if (!retry && header.expiry >= acceptable.earliest) return false;
     peers_[peer].count -= peers_[peer].count > 0 ? 1 : 0;
     return true;

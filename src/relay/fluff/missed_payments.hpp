@@ -13,7 +13,8 @@
 //
 // What is still missing when all have answered again is a gap. A few peers can't put that off for long. Once
 // half of the outbound peers have answered, the rest get 10 s, counted from the last missed payment that
-// came. These times run only while the node has peers and its own line is not congested. New peers are asked
+// came. These times run only while the node has peers and its own line is not congested. Slow peers can fake
+// congestion, so one prompt peer is enough for the asking to go on. New peers are asked
 // even after that, until the payments must have expired.
 //
 // It keeps `tuning::kMostMissedIds` ids of 32 bytes. Beyond that, the oldest are reported as gaps and
@@ -85,6 +86,7 @@ class MissedPayments {
   PerPeer<std::vector<Asked>> asked_;
   Duration clock_{};
   Duration gained_at_{};
+  Duration congested_at_{};
   Time reviewed_at_ = kLongAgo;
   Fifo<action::ReportGap> gaps_;
 };

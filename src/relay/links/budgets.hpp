@@ -7,7 +7,7 @@
 // A link earns an allowance with time and with the pool's growth, and can save up a little of it. It has one
 // balance for what we take from the peer, and one for what we give it. So helping a peer never stops us from
 // hearing it. While a balance is below zero we ask for nothing, or answer nothing. A peer that goes on
-// sending regardless is dropped. An address keeps its debts, so being dialled again gains it nothing.
+// sending regardless is dropped. An address keeps its debts, so a new link gains it nothing.
 //
 // If most outbound peers run low together, the cause is not one of them. Our ledger may differ from theirs,
 // or they may all have lost their disks. Then none of them is held back. A home node's upload has a total as
@@ -35,6 +35,8 @@ class Budgets {
   void charge(PeerId peer, Flow flow, std::size_t bytes, Drop::Why why = Drop::Why::kMisbehaved);
   // For a body that the pool holds.
   void charge_copy(PeerId peer, Flow flow, std::size_t bytes);
+  // For a body that was declined, and that a block has since made welcome.
+  void refund(PeerId peer, std::size_t bytes);
   bool spent(PeerId peer, Flow flow) const;
   void prefetch(PeerId peer) const { accounts_.prefetch(peer); }
 
@@ -46,7 +48,7 @@ class Budgets {
   };
   struct Debtor {
     AddressKey address;
-    Balances balances;
+    Account account;
   };
 
   std::int64_t most_saved_up() const;
@@ -55,7 +57,8 @@ class Budgets {
   const Pool& pool_;
   Links& links_;
   PerPeer<Account> accounts_;
-  std::vector<Debtor> debtors_;
+  std::array<std::vector<Debtor>, 2>
+      debtors_;                         // inbound and outbound, so that strangers clear no other debts
   std::array<bool, 2> most_are_low_{};  // by `Flow`
   std::int64_t home_upload_;
   std::int64_t growth_ = 0;

@@ -146,7 +146,8 @@ void TallyChecker::page(Now now, PeerId peer, const wire::Inventory& page) {
   state.stage = Stage::kFetching;
   round.more_pages = page.kind == wire::Inventory::Kind::kPage;
   round.missing = account_for(peer, page.ids);
-  const bool backlog = round.missing.size() > tuning::kLeastBacklog;
+  // What only a stranger has is news to our other peers, however much there is of it.
+  const bool backlog = round.missing.size() > tuning::kLeastBacklog && context_.links.is_source(peer);
   fetcher_.want(now.time, peer, {Fetcher::Cause::kTally, round.missing, backlog}, now.time);
   advance(now, peer);
 }

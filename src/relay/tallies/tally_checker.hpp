@@ -16,8 +16,8 @@
 // different eighth, and skips those that others have supplied meanwhile.
 //
 // Inbound peers check us, so we check one only if it hints that we should, and after our outbound peers.
-// A round costs 32 KiB for the tally and as much for a page. The peer's budget pays for each pass over the
-// pool.
+// A round costs 32 KiB for the tally and half as much for a page. The peer's budget pays for each pass over
+// the pool.
 #pragma once
 
 #include "relay/admission/admission.hpp"

@@ -1,0 +1,299 @@
+// When a node tells shops that no peer could supply a confirmed payment.
+#include <gmock/gmock.h>
+
+#include "tests/relay/confirmed.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+using ::testing::IsEmpty;
+
+TEST(Gaps, OneIsReportedOnceForEachPaymentThatNoPeerHoldsAndThenPeersAreLeftAlone) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  TestLink& link = network.dial(shop, *holders(network, 1, {payment(1)})[0]);
+  confirm(network, {&shop}, {});
+  confirm(network, {&shop}, {payment(1), payment(2)});
+  EXPECT_EQ(network.status(shop).missed, 2U);
+  network.run(15s);
+  ASSERT_EQ(gaps_of(shop), std::vector{payment(2).id()});
+  EXPECT_EQ(shop.gaps[0].height, 2U);
+  EXPECT_EQ(network.status(shop).missed, 0U);
+  network.run(2min);
+  EXPECT_EQ(shop.gaps.size(), 1U);
+  EXPECT_EQ(link.out.all<wire::Request>().size(), 2U);
+}
+
+TEST(Gaps, NoneIsReportedForAPaymentThatAPeerGetsWithinTenSecondsAndDoesNotMention) {
+  TestNetwork network;
+  TestNode& peer = network.add(listening());
+  TestNode& shop = network.add(home());
+  network.dial(shop, peer);
+  confirm(network, {&peer, &shop}, {payment(1)});
+  network.run(kPromised);
+  slip_in(peer, payment(1));
+  network.run(kReturn);
+  EXPECT_TRUE(shop.has(payment(1)));
+  EXPECT_THAT(shop.gaps, IsEmpty());
+}
+
+TEST(Gaps, ANodeWithoutPeersReportsNoneUntilThePaymentsMustHaveExpired) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  TestLink& link = network.script(shop, Direction::kOutbound);
+  confirm(network, {&shop}, {payment(1)});
+  network.run(12'500ms);  // into the last round
+  network.hang_up(link);
+  network.run(69min);
+  EXPECT_THAT(shop.gaps, IsEmpty());
+  network.run(1min);
+  EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
+}
+
+TEST(Gaps, APauseOfTheNodeDoesNotCountAgainstItsPeers) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  TestLink& link = network.script(shop, Direction::kOutbound);
+  confirm(network, {&shop}, {payment(1)});
+  network.run(6s);
+  Now resumed = network.now(shop);
+  resumed.time += 1min;
+  for (int review = 0; review < 5; ++review, resumed.time += 200ms) {
+    shop.relay->receive(resumed, link.near_id, wire::KeepAlive{});
+    shop.relay->tick(resumed);
+  }
+  shop.take_actions();
+  EXPECT_THAT(shop.gaps, IsEmpty());
+}
+
+TEST(Gaps, NoneIsReportedWhileFreshPaymentsLeaveNoRoomOnTheLineForTheAnswers) {
+  TestNetwork network;
+  TestNode& peer = *holders(network, 1, {payment(0)})[0];
+  TestNode& shop = network.add(home());
+  TestLink& link = network.dial(shop, peer);
+  network.run(kSettle);
+  link.back.bytes_per_second = 20'000;
+  for (std::uint64_t second = 0; second < 60; ++second) {
+    network.inject(peer, payments(1 + 100 * second, 100));
+    network.run(1s);
+    if (second == 10) confirm(network, {&shop}, {payment(0)});
+  }
+  EXPECT_TRUE(network.run_until([&] { return shop.has(payment(0)); }, 2min));
+  EXPECT_THAT(shop.gaps, IsEmpty());
+}
+
+TEST(Gaps, NoneIsReportedWhileTheOnlyHolderIsSlowAndKeepsDelivering) {
+  TestNetwork network;
+  const auto paid = payments(0, 2000);
+  TestNode& shop = network.add(home());
+  network.dial(shop, network.add(listening()));
+  network.dial(shop, *holders(network, 1, paid)[0]).back.bytes_per_second = 8000;
+  confirm(network, {&shop}, paid);
+  EXPECT_TRUE(network.run_until([&] { return shop.pool.end() == paid.size(); }, 2min));
+  EXPECT_THAT(shop.gaps, IsEmpty());
+}
+
+TEST(Gaps, APeerThatNeverAnswersHoldsUpNoneOnAQuietLine) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  network.dial(shop, network.add(listening()));
+  network.script(shop, Direction::kOutbound);
+  confirm(network, {&shop}, {payment(1)});
+  network.run(kReturn);
+  EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
+}
+
+// Such a peer has not had the block yet, so it does not know that the payment is confirmed.
+TEST(Gaps, AreFilledByAPeerThatGetsThePaymentInABacklogLater) {
+  TestNetwork network;
+  TestNode& peer = network.add(listening());
+  TestNode& shop = network.add(home());
+  network.dial(shop, peer);
+  confirm(network, {&shop}, {payment(1)});
+  network.run(kReturn);
+  ASSERT_EQ(shop.gaps.size(), 1U);
+  network.dial(peer, network.add(listening(), payments(0, 1000)));
+  EXPECT_TRUE(network.run_until([&] { return shop.has(payment(1)); }, 5s));
+}
+
+TEST(Gaps, AreExactlyWhatTheHonestPeerLacksWhateverOthersSayAndWhateverTheChainDoes) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed_of(seed));
+    TestNetwork network(seed);
+    constexpr std::size_t kBlocks = 20;
+    constexpr std::size_t kMostInBlock = 200;
+    TestNode& holder = network.add(listening());
+    TestNode& node = network.add(listening());
+    const bool dialled = random.below(2) == 0;
+    dialled ? network.dial(node, holder) : network.dial(holder, node);
+    std::vector<TestLink*> hostile = network.scripts(node, Direction::kOutbound, 3);
+    for (TestLink* link : network.scripts(node, Direction::kInbound, 10)) hostile.push_back(link);
+    network.run(kSettle);
+    for (std::size_t block = 0; block < kBlocks; ++block) {
+      const auto paid = payments(block * kMostInBlock, random.below(kMostInBlock));
+      confirm(network, {&holder, &node}, paid);
+      for (const RawTx& raw : paid) {
+        if (random.below(10) > 0) slip_in(holder, raw);
+      }
+      for (int turn = 0; turn < 20; ++turn) {
+        const std::size_t which = random.below(hostile.size());
+        const auto direction = which < 3 ? Direction::kOutbound : Direction::kInbound;
+        if (random.below(4) == 0) network.hang_up(*hostile[which]);
+        if (!hostile[which]->open) hostile[which] = &network.script(node, direction);
+        network.run(Duration(1ms) * static_cast<int>(random.below(300)));
+        if (random.below(2) == 0) answer_from(network, *hostile[which]);
+        network.say(*hostile[which],
+                    random.below(3) == 0 ? wire::Message{wire::ResyncHint{}} : offer_of(paid));
+      }
+      if (random.below(5) == 0) network.drop_blocks(node, 1);
+    }
+    // A gap needs the word of half of the outbound peers, and so does asking an inbound one.
+    const auto replace_with_deniers = [&] {
+      for (TestLink* link : std::span(hostile).first(2)) {
+        network.hang_up(*link);
+        answer_from(network, network.script(node, Direction::kOutbound));
+      }
+      network.run(kReturn);
+    };
+    dialled ? network.run(kReturn) : replace_with_deniers();
+    std::vector<TxId> lacking;
+    for (const TxId& id : node.ledger.ids) {
+      ASSERT_EQ(node.pool.find(id).has_value(), holder.pool.find(id).has_value());
+      if (!holder.pool.find(id)) lacking.push_back(id);
+    }
+    if (dialled) replace_with_deniers();
+    std::vector<TxId> gaps = gaps_of(node);
+    std::ranges::sort(gaps);
+    EXPECT_EQ(gaps, lacking);
+  }
+}
+
+TEST(Gaps, SevenWithholdersOrLiarsOfEightCauseNoFalseOneAndOnlyMostWithholdingHoldsUpATrueOne) {
+  for (const int withholders : {0, 4, 7}) {
+    TestNetwork network;
+    const auto paid = payments(0, 2000);
+    TestNode& shop = network.add(home());
+    for (int hostile = 0; hostile < 7; ++hostile) {
+      TestLink& link = network.dial(shop, network.add(listening()));
+      if (hostile < withholders) link.back.tamper = lose<wire::Bodies>;
+    }
+    network.dial(shop, *holders(network, 1, paid)[0]);
+    confirm(network, {&shop}, paid);
+    confirm(network, {&shop}, {payment(9000)});
+    EXPECT_TRUE(network.run_until([&] { return shop.pool.end() == paid.size(); }, kPromised));
+    network.run(kReturn - network.time().time_since_epoch());
+    EXPECT_EQ(gaps_of(shop), std::vector(withholders <= 4 ? 1 : 0, payment(9000).id()));
+  }
+}
+
+TEST(Gaps, StrangersThatComeAndGoHideNoInboundHolderAndHoldUpNoGap) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  network.dial(node, network.add(listening()));
+  auto strangers = network.scripts(node, Direction::kInbound, 119);
+  TestNode& holder = network.add(home(), {payment(1)});
+  confirm(network, {&holder, &node}, {payment(1), payment(2)});
+  network.dial(holder, node);
+  for (std::size_t turn = 0; turn < 300; ++turn) {
+    // Half of them stay, and keep saying that they have more.
+    TestLink*& leaving = strangers[turn % 60];
+    network.hang_up(*leaving);
+    leaving = &network.script(node, Direction::kInbound);
+    network.say(*strangers[60 + turn % 59], wire::ResyncHint{});
+    network.run(kReturn / 300);
+  }
+  EXPECT_TRUE(node.has(payment(1)));
+  EXPECT_EQ(gaps_of(node), std::vector{payment(2).id()});
+}
+
+TEST(Gaps, APeerThatAnswersEachRequestAtTheLastMomentHoldsThemUpOnlyOnce) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  network.dial(shop, network.add(listening()));
+  TestLink& slow = network.script(shop, Direction::kOutbound);
+  confirm(network, {&shop}, payments(0, 5000));
+  answer_from(network, slow);
+  slow.out.latency = 5s;
+  network.run(kReturn);
+  EXPECT_EQ(shop.gaps.size(), 5000U);
+}
+
+TEST(Gaps, BeyondTheLimitOnMemoryTheOldestAreReportedAtOnce) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  confirm(network, {&shop}, {payment(1)});
+  Block large{.height = 2, .confirmed = std::vector<TxId>(tuning::kMostMissedIds)};
+  shop.relay->settle(network.now(shop), large);
+  shop.take_actions();
+  EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
+  EXPECT_EQ(network.status(shop).missed, tuning::kMostMissedIds);
+}
+
+TEST(Gaps, AHundredQuickDenialsDelayAPaymentNoMoreThanSilenceWould) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  const auto liars = network.scripts(node, Direction::kInbound, 119);
+  TestNode& holder = network.add(home(), {payment(1)});
+  confirm(network, {&holder, &node}, {payment(1)});
+  network.dial(holder, node);
+  deny(network, liars, kPromised);
+  EXPECT_TRUE(node.has(payment(1)));
+}
+
+TEST(Gaps, APeerThatBringsNothingIsAskedOnlyAFewTimesASecond) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  TestLink& link = network.script(shop, Direction::kOutbound);
+  confirm(network, {&shop}, payments(0, 20'000));
+  deny(network, {&link}, tuning::kUsualSpread + 1s);
+  EXPECT_GT(ids_in<wire::Request>(link.out), 0U);
+  EXPECT_LE(ids_in<wire::Request>(link.out), (1s / tuning::kReviewInterval + 3) * tuning::kMissedIdsAtOnce);
+}
+
+TEST(Gaps, APeerThatOnceStalledIsWaitedForAgainWhenItHasAnswered) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  TestLink& link = network.script(shop, Direction::kOutbound);
+  confirm(network, {&shop}, {payment(1)});
+  network.run(kReturn);
+  network.say(link, wire::Tally{});
+  for (const wire::Request& request : link.out.all<wire::Request>()) network.say(link, answer_to(request));
+  deny(network, {&link}, 5s);
+  confirm(network, {&shop}, {payment(2)});
+  deny(network, {&link}, 8s);
+  network.run(9s);  // the last round has begun, and the peer is slow again
+  EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
+}
+
+TEST(Gaps, ANodeThatLostAllItsPeersInTheLastRoundAsksItsNewOnesBeforeItReportsAny) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  TestLink& link = network.script(shop, Direction::kOutbound);
+  confirm(network, {&shop}, {payment(1)});
+  deny(network, {&link}, 8s);
+  network.run(12s);
+  network.hang_up(link);
+  network.run(1s);
+  network.dial(shop, *holders(network, 1, {payment(1)})[0]);
+  EXPECT_TRUE(network.run_until([&] { return shop.has(payment(1)); }, kReturn));
+  EXPECT_THAT(shop.gaps, IsEmpty());
+}
+
+TEST(Gaps, NoneIsReportedWhenANewPeerTakesOverALongFetch) {
+  TestNetwork network;
+  const auto paid = payments(0, 3000);
+  TestNode& shop = network.add(home());
+  const auto peers = holders(network, 2, paid);
+  TestLink& slow = network.dial(shop, *peers[0]);
+  slow.back.bytes_per_second = 8000;
+  confirm(network, {&shop}, paid);
+  network.run(kReturn);
+  network.dial(shop, *peers[1]).back.bytes_per_second = 100'000;
+  network.hang_up(slow);
+  EXPECT_TRUE(network.run_until([&] { return shop.pool.end() == paid.size(); }, kReturn));
+  EXPECT_THAT(shop.gaps, IsEmpty());
+}
+
+}  // namespace
+}  // namespace larkspur::testing
