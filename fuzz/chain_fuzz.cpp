@@ -44,6 +44,7 @@ class ChainHistory : History {
     node_.disk_works = true;
     while (int{hear_block(node_)} + int{hear_block(neighbour_)} > 0) settle();
     if (!comparable_) return;
+    let_a_baseline_compare();
     for (const Time end = time_ + kCatchUpPromise; time_ < end && !(all_held() && agree_on_cover());)
       wait(1s);
     require(all_held(), "the neighbours come to hold the same open payments of honest payers");

@@ -71,11 +71,7 @@ class History {
     while (!strangers_.empty()) hang_up(strangers_.begin()->first);
     node_.disk_works = true;
     if (!comparable_) return;
-    // A baseline compares pools only as a link opens, so until then two colliding short ids can hide one.
-    if (node_.settings.variant.diffusion) {
-      wait(tuning::kPromisedSpread);
-      restart();
-    }
+    let_a_baseline_compare();
     for (const Time end = time_ + kCatchUpPromise; time_ < end && !agree();) wait(1s);
     require(agree(), "the neighbours come to hold the same, and all that they acknowledged");
   }
@@ -113,6 +109,13 @@ class History {
     node_.start(now(node_));
     node_.relay->connected(now(node_), kNeighbour, {node_dials_ ? kOutbound : kInbound});
     neighbour_.relay->connected(now(neighbour_), kNeighbour, {node_dials_ ? kInbound : kOutbound});
+  }
+
+  // A baseline compares pools only as a link opens. Until then it can't mend what its offers have missed.
+  void let_a_baseline_compare() {
+    if (!node_.settings.variant.diffusion) return;
+    wait(kCatchUpPromise);
+    restart();
   }
 
   void fault() {

@@ -36,7 +36,7 @@ class VirtualLinks {
     for (Station& station : stations_) station.sent.resize(stations_.size());
   }
 
-  // The link is up after one latency. Its `address` is the number of the endpoint that was dialled.
+  // The link is up after one latency. For the dialler, its `address` is the number of the other endpoint.
   void dial(std::size_t from, std::size_t to, Duration latency) {
     Traffic& traffic = stations_[from].sent[to];
     traffic.bytes += wire::kHandshakeSize;
@@ -106,7 +106,8 @@ class VirtualLinks {
     *free = port;
     end.peer = static_cast<PeerId>(free - station.ports.begin());
     const LinkInfo outbound{Direction::kOutbound, AddressKey{ends[1].station}};
-    station.endpoint->connected(now_, *end.peer, port.side == 0 ? outbound : LinkInfo{Direction::kInbound});
+    const LinkInfo inbound{Direction::kInbound, AddressKey{stations_.size() + ends[0].station}};
+    station.endpoint->connected(now_, *end.peer, port.side == 0 ? outbound : inbound);
   }
 
   void close(Port port) {
