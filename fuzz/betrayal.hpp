@@ -4,8 +4,8 @@
 // dialled again as soon as a real node would dial it. `run` measures how near it came to these limits:
 // - It adds at most 1.5 s to any payment's way into a victim, compared with the twin.
 // - A victim stays ready, and keeps up.
-// - The home node spends at most 2 GB a day on it, beyond the payments that it was first to bring. That
-//   leaves out one burst: what `Budgets` lets a new link start with, and overdraw.
+// - The home node spends at most 2 GB a day on it, beyond its own payments and those that the traitor was
+//   first to bring. That leaves out one burst: what `Budgets` lets a new link start with, and overdraw.
 // - A payment is in every pool within 10 s, no wallet is refused, and no honest peer is dropped.
 #pragma once
 
@@ -137,7 +137,9 @@ class Betrayal : Arena {
     };
     const std::int64_t saved_up =
         tuning::kMostSavedUp + tuning::kSavedUpPerEntry * std::int64_t{kEarlierPayments};
-    const std::int64_t up = bytes(kHomeVictim, kTraitor) - saved_up;
+    const std::int64_t up = bytes(kHomeVictim, kTraitor) -
+                            static_cast<std::int64_t>(links_.traffic(kHomeVictim, kTraitor).stem_bytes) -
+                            saved_up;
     const std::int64_t down =
         bytes(kTraitor, kHomeVictim) - static_cast<std::int64_t>(needed_) - saved_up - tuning::kMostOverdrawn;
     // What one direction leaves of its burst is not lent to the other.

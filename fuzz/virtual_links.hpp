@@ -18,9 +18,10 @@ class VirtualLinks {
   // What passed between two endpoints in one direction, over all their links.
   struct Traffic {
     std::size_t bytes = 0;
-    std::size_t hang_ups = 0;  // by the sender
-    bool blamed = false;       // the sender ended the last link, for misbehaviour
-    std::size_t links = 0;     // that the sender has dialled, and has not seen close
+    std::size_t stem_bytes = 0;  // of those
+    std::size_t hang_ups = 0;    // by the sender
+    bool blamed = false;         // the sender ended the last link, for misbehaviour
+    std::size_t links = 0;       // that the sender has dialled, and has not seen close
   };
 
   explicit VirtualLinks(Minute minute) : now_{Time{}, minute} {}
@@ -159,7 +160,10 @@ class VirtualLinks {
       while (auto message = port ? station.endpoint->poll_transmit(now_, *peer) : std::nullopt) {
         const std::size_t size = wire::encoded_size(*message);
         require(size <= wire::kMaxMessageSize, "every message fits a frame");
-        post(*port, Event::Kind::kMessage, std::move(*message)).bytes += size + wire::kFrameOverhead;
+        const bool stem = std::holds_alternative<wire::Stem>(*message);
+        Traffic& traffic = post(*port, Event::Kind::kMessage, std::move(*message));
+        traffic.bytes += size + wire::kFrameOverhead;
+        traffic.stem_bytes += stem ? size : 0;
       }
     }
     station.deadline = station.endpoint->deadline();
