@@ -103,6 +103,23 @@ Three other rules were wrong:
 - A half-full pool excused any refusal, even `unfunded` or `bad-expiry`.
 - A repeat started a 10 s clock for nodes that had 30 s to catch up after a power cut (`thin-return.toml`, seed 1).
 
+## A fourth look: the stricter judge had new excuses
+
+Each rule of the third look, and of [judging-unpaid-sales.md](judging-unpaid-sales.md), was held against the promises. Each mend has a made-up run in `tests/judge`.
+
+| it excused too much | now |
+| --- | --- |
+| Confirmed payments counted towards a backlog, which then excused unsettled and new ones too | They excuse only each other. |
+| A node whose chain started late had no deadline meanwhile | The excuse is gone. |
+| A retry started no clock if only its own node's pool had the payment. If the first try was never answered, nothing bound it at all. | It must be in another node's pool. |
+| A node that was away when a block was dropped never owed what that block had replaced | Each later return starts a clock. |
+| In a real run, a few adversaries anywhere excused every `pool-full` | Only those that the plan has the node dial count. |
+| A gap was right while the slowest *possible* clock called the payment too far ahead | The real clocks count. If the shop's own accepts it, a peer that holds it makes the gap wrong. |
+| A restart let a node forget a rival that had just expired | The rival counts for its 2 minutes. The node does forget it, so `swarm --shops` now fails on seeds 54 and 89. |
+
+One excuse remains that the promises don't give. A rival that expires while a block has settled it is not counted if that block is dropped.
+The node really forgets it: without the excuse, `swarm --shops` also fails on seeds 22 and 180 of the first 200. The excuse should go when the node is mended.
+
 ## When a backlog can't fit a link
 
 The rule was that the bare payload must take over 30 s at the link's full rate. That asks the impossible of a backlog just under the line,

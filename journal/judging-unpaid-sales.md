@@ -13,7 +13,7 @@ both covered, and the lab's cheats all signed with the usual expiry. So the lab 
 | "Most honest nodes" | Those that were running 10 s earlier, the shop's own included. If exactly half held a rival, it is not true that most held none, so that is a violation. |
 | A rival to an earlier spend | Any spend of that nonce but the one in the shop's pool. Once the shop's chain has settled the nonce, it has no rivals. |
 | A rival that expires is soon in no pool, so the fourth promise says little about it | The definition of `covered` is judged too, against the node's own pool. That counts as `silent_rival`. |
-| The chain's software starts later than its node | `restart_lag`. Such a node has no deadline meanwhile, since it can't judge payments without blocks. |
+| The chain's software starts later than its node | `restart_lag`. Such a node keeps its deadlines, since the promises give it no excuse. |
 | Which double spends slip past a wait | At first, those whose *losing* half was covered that long. That gave none of 1,124 even at 1 s, since the stand-in chain favours the half that spreads first. A real chain may favour the higher fee, so now either half counts. |
 
 ## Can the checks fail?
@@ -36,7 +36,7 @@ up to 16 s after the payment. And the chain's `catching_up` ended the watch with
 - **Catch-up asks only for what is valid by the node's own clock.** So a returning node misses a rival that has just expired by its clock, or is dated
   71 minutes ahead, while most nodes hold it. That is seed 274, and 7 of seeds 1001 to 3000. The cure is to compare pools over all the expiries at which a rival counts.
 - **A node forgets a rival that has expired**, if it restarts in the next 2 minutes, or if a block had settled the rival and is then dropped (5 of 200 seeds).
-  The pool no longer has the entry. This is still so, and the judge takes the node not to *know* such a rival. It could do harm only where the shop's clock is fast,
+  The pool no longer has the entry. This is still so. The judge lets the second case pass, and not the first: see [judge.md](judge.md). It could do harm only where the shop's clock is fast,
   so that other nodes still hold the rival. The fourth promise is judged without that exception.
 - **A mistake of the judge's.** The chain confirmed a payment that was dated over 70 minutes ahead by some nodes' clocks. They may not pass it on, so a gap was right.
 

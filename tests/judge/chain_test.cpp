@@ -58,6 +58,35 @@ TEST(Settlement, ANodeThatReturnsOwesWhatWasConfirmedMeanwhileUnlessItIsBrandNew
   }
 }
 
+TEST(Settlement, ABacklogOfConfirmedPaymentsExcusesNoUnsettledOne) {
+  for (const auto& [arrives, broken] : {std::pair(129.9, ""), {130.1, "lost"}}) {
+    ChainedRun run;
+    run.plan.nodes[5].mbit.down_mbit = 0.008;  // one transaction a second
+    run.fault(FaultKind::kCrash, 0, 100, {5});
+    std::vector<TxIndex> confirmed;
+    for (TxIndex tx = 0; tx < 40; ++tx) {
+      run.deliver_to_all_but(run.acknowledge(2, 2 * tx, 1000), 2 * tx + 1, {5});
+      run.deliver(tx, tx == 39 ? arrives : 145, {5});
+      if (tx < 39) confirmed.push_back(tx);
+    }
+    run.block(90, confirmed);
+    EXPECT_EQ(run.broken(), broken) << arrives;
+  }
+}
+
+TEST(Settlement, ANodeThatWasAwayWhenABlockWasDroppedOwesWhatItHadReplaced) {
+  for (const auto& [arrives, broken] : {std::pair(89.9, ""), {90.1, "lost"}}) {
+    ChainedRun run;
+    run.fault(FaultKind::kCrash, 0, 60, {5});
+    const TxIndex tx = run.acknowledge(2, 1);
+    run.deliver_to_all_but(tx, 2, {5});
+    run.block(4, {}, {tx});
+    run.drop(20, {tx});
+    run.deliver(tx, arrives, {5});
+    EXPECT_EQ(run.broken(), broken) << arrives;
+  }
+}
+
 TEST(Settlement, TheSenderAloneMustBringBackWhatADroppedBlockHadReplaced) {
   for (const auto& [arrives, broken] : {std::pair(51.9, ""), {52.1, "lost"}}) {
     ChainedRun run;

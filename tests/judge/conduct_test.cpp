@@ -149,6 +149,17 @@ TEST(Explicit, WhereTheLinksAreKnownOnlyTheNodesOwnPeersCount) {
   }
 }
 
+TEST(Explicit, AdversariesExcuseAFullPoolOnlyAtANodeThatDialsThem) {
+  for (const auto& [dialled, broken] : {std::pair(0U, ""), {1U, "refused_needlessly"}}) {
+    MadeUpRun run;
+    run.plan.nodes[0].behaviour.role = Role::kSpy;
+    run.plan.nodes[2].connect = {dialled};
+    run.plan.nodes[2].links = 1;
+    run.submit(2, 5, 5, "pool-full");
+    EXPECT_EQ(run.broken(), broken);
+  }
+}
+
 TEST(Explicit, OrOnceThatNodesDiskHasFailed) {
   MadeUpRun run;
   run.submit(2, 5, 5, "disk-failed");

@@ -204,6 +204,22 @@ TEST(Deadlines, ButARepeatOfWhatHasGotOutStartsNoNewClock) {
   EXPECT_EQ(run.result().excused, 0);
 }
 
+TEST(Deadlines, ARetryOfWhatOnlyItsOwnNodeHoldsHasNotGotOut) {
+  MadeUpRun run;
+  run.fault(kCrash, 1.5, 5, {2});
+  run.deliver(run.submit(2, 1, std::nullopt), 1.2, {2});
+  run.plan.submissions[run.acknowledge(2, 8)].tx = 0;
+  EXPECT_EQ(run.broken(), "lost late");
+  EXPECT_EQ(with(run, 18, {0, 1, 3, 4, 5}), "");
+}
+
+TEST(Deadlines, AChainThatStartsLateExcusesNoNode) {
+  MadeUpRun run = reaching_all_but({5});
+  run.plan.scenario.chain.restart_lag = 12;
+  run.fault(kCrash, 0, 40, {5});
+  EXPECT_EQ(with(run, 70.01, {5}), "lost");
+}
+
 TEST(Deadlines, HostilePeersExcuseANodeOnlyWhileTheyHoldAllItsOutboundSlots) {
   const auto verdict = [](int hostile_links, double delivered) {
     MadeUpRun run = reaching_all_but({5}, 1, {"network.public=3", "network.home=3", "network.outbound=2"});

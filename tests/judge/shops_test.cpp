@@ -139,17 +139,25 @@ TEST(MissedSale, AGapIsWrongOnlyWhileAConnectedNodeHoldsThePayment) {
   }
 }
 
-TEST(MissedSale, AGapIsRightWhileSomeClocksCallThePaymentTooFarAhead) {
-  for (const auto& [reported, rules] : {std::pair(99.9, ""), {100.1, "needless_gap 1"}}) {
+TEST(MissedSale, AGapIsRightOnlyWhileASlowClockKeepsThePaymentFromTheShop) {
+  const auto rules = [](double reported, NodeIndex slow, NodeIndex shops_peer) {
     ShopRun run;
-    run.plan.scenario.network.clock_skew = 30;
+    run.plan.scenario.network.clock_skew = 60;
+    run.plan.nodes[slow].clock_skew = -30s;
+    run.record.outbound.resize(run.plan.nodes.size());
+    run.record.outbound[5] = {{shops_peer, {0s, kForever}}};
     const TxIndex tx = run.overspend(0, 2000);
     run.record.spam_expiries[0] = 71;
     run.deliver(tx, 2, {0});
     run.block(80, {tx});
     run.tell(5, reported, tx, kGap);
-    EXPECT_EQ(run.rules(), rules) << reported;
-  }
+    return run.rules();
+  };
+  EXPECT_EQ(rules(99.9, 5, 0), "");
+  EXPECT_EQ(rules(100.1, 5, 0), "needless_gap 1");
+  EXPECT_EQ(rules(99.9, 1, 1), "");
+  EXPECT_EQ(rules(100.1, 1, 1), "needless_gap 1");
+  EXPECT_EQ(rules(99.9, 1, 0), "needless_gap 1");
 }
 
 TEST(MissedSale, ANodeThatHasJustReturnedMayNotGiveUpAtOnce) {

@@ -120,7 +120,7 @@ TEST(FalseCover, ANodeThatHasTakenARivalHasASecondToSaySo) {
   }
 }
 
-TEST(FalseCover, ARivalCountsUntilTwoMinutesAfterItsExpiryUnlessARestartLosesItThen) {
+TEST(FalseCover, ARivalCountsUntilTwoMinutesAfterItsExpiryEvenAcrossARestart) {
   const auto breaks_a_rule = [](double covered, double back) {
     Purchase run;
     run.record.spam_expiries[0] = 1;
@@ -131,7 +131,7 @@ TEST(FalseCover, ARivalCountsUntilTwoMinutesAfterItsExpiryUnlessARestartLosesItT
   };
   EXPECT_TRUE(breaks_a_rule(178.9, 59));
   EXPECT_FALSE(breaks_a_rule(179.1, 59));
-  EXPECT_FALSE(breaks_a_rule(178.9, 61));
+  EXPECT_TRUE(breaks_a_rule(178.9, 61));
 }
 
 TEST(FalseCover, EachSpendMustExpireInTwoToSixtyFiveMinutes) {

@@ -17,6 +17,7 @@ struct Holder {
   const Cohort* cohort = nullptr;
   std::size_t disk = 0;
   std::vector<Tick> since;
+  std::vector<Tick> got_out;  // the same, without the node that it was first submitted to
 };
 
 void lower_to(Tick& shared, Tick value) {
@@ -38,7 +39,8 @@ std::vector<Holder> find_holders(const Evidence& evidence, std::span<const Promi
   for (const Cohort& cohort : cohorts) {
     const std::size_t first = holders.size();
     for (std::size_t disk = 0; disk < cohort.disks(); ++disk) {
-      holders.push_back({&cohort, disk, std::vector<Tick>(evidence.catalogue.size(), kNeverTick)});
+      const std::vector<Tick> never(evidence.catalogue.size(), kNeverTick);
+      holders.push_back({&cohort, disk, never, never});
     }
     tbb::parallel_for_each(cohort.nodes, [&](NodeIndex node) {
       Stream& stream = streams.local();
@@ -46,8 +48,11 @@ std::vector<Holder> find_holders(const Evidence& evidence, std::span<const Promi
       stream.read(node, found_again_later);
       for (std::size_t disk = 0; disk < cohort.disks(); ++disk) {
         const std::span<const Tick> arrivals = stream.arrivals(disk);
-        for (TxIndex tx = 0; tx < arrivals.size(); ++tx)
+        for (TxIndex tx = 0; tx < arrivals.size(); ++tx) {
           lower_to(holders[first + disk].since[tx], arrivals[tx]);
+          if (evidence.plan.submission(tx).node != node)
+            lower_to(holders[first + disk].got_out[tx], arrivals[tx]);
+        }
       }
     });
   }
@@ -64,6 +69,7 @@ class Clockwork {
     returns_ = fault_ends_;
     for (const Cohort& cohort : evidence.cohorts.all()) {
       for (const Span& span : cohort.too_slow) returns_.insert(span.end);
+      for (const Span& span : cohort.too_slow_for_confirmed) returns_.insert(span.end);
       for (const Span& span : cohort.eclipsed) returns_.insert(span.end);
     }
     returns_.erase(kForever);
@@ -97,10 +103,9 @@ class Clockwork {
     const std::vector<Settling> history = evidence_.record.settlements.history(promise.tx);
     for (auto undone = history.begin(); undone != history.end() && undone->dropped_by != 0; ++undone) {
       const auto next = std::ranges::find(std::next(undone), history.end(), false, &Settling::confirmed);
-      if (const auto again =
-              clock_after_reorganisation(promise, undone->dropped_by, next == history.end() ? 0 : next->in))
-        promise.to_all.push_back(*again);
+      wind_again(promise, undone->dropped_by, next == history.end() ? 0 : next->in);
     }
+    std::ranges::stable_sort(promise.to_all, {}, &Clock::deadline);
     if (replaced(promise) != kForever) promise.excuse = kReplaced;
     if (std::ranges::any_of(promise.to_all, &Clock::binding)) promise.excuse = {};
   }
@@ -149,28 +154,33 @@ class Clockwork {
                  stands && start > promise.acknowledged && fault_ends_.contains(start)};
   }
 
-  std::optional<Clock> clock_after_reorganisation(const Promise& promise, BlockNumber dropped_by,
-                                                  BlockNumber replaced_in) const {
+  // From when every node has the block that unsettled it, and from each later return.
+  void wind_again(Promise& promise, BlockNumber dropped_by, BlockNumber replaced_in) const {
     const Settlements& settlements = evidence_.record.settlements;
     const Duration made = settlements.made_at(dropped_by);
-    const Duration start =
+    const Duration first =
         std::max(promise.acknowledged, made + from_seconds(evidence_.plan.scenario.chain.spread));
-    const Duration deadline = start + kReachAllLimit;
-    if (is_needless_repeat(promise, start, deadline)) return std::nullopt;
-    const auto keeps_it_back = [&](const Fault& partition) { return partition.span.touches(made, deadline); };
-    if (deadline >
-            std::min({settlements.made_at(replaced_in), evidence_.record.end, first_expiry(promise)}) ||
-        std::ranges::any_of(evidence_.cohorts.partitions(), keeps_it_back) ||
-        over_cap_.during(promise.tx, start, deadline) || !has_source(promise, start, deadline)) {
-      return std::nullopt;
+    const Duration last =
+        std::min({settlements.made_at(replaced_in), evidence_.record.end, first_expiry(promise)});
+    std::set<Duration> starts(returns_.upper_bound(first), returns_.end());
+    starts.insert(first);
+    for (const Duration start : starts) {
+      const Duration deadline = start + kReachAllLimit;
+      if (deadline > last) break;
+      const auto keeps_it_back = [&](const Fault& partition) {
+        return partition.span.touches(start == first ? made : start, deadline);
+      };
+      if (!is_needless_repeat(promise, start, deadline) &&
+          std::ranges::none_of(evidence_.cohorts.partitions(), keeps_it_back) &&
+          !over_cap_.during(promise.tx, start, deadline) && has_source(promise, start, deadline))
+        promise.to_all.push_back({start, deadline, true});
     }
-    return Clock{start, deadline, true};
   }
 
   // Whether a repeat would start this clock, of a transaction that has got out.
   bool is_needless_repeat(const Promise& promise, Duration start, Duration deadline) const {
     return promise.submission != promise.tx && start == promise.acknowledged &&
-           has_holder(promise, start, start, deadline);
+           has_holder(promise, start, start, deadline, &Holder::got_out);
   }
 
   bool has_source(const Promise& promise, Duration start, Duration deadline) const {
@@ -179,10 +189,11 @@ class Clockwork {
     return leaves > deadline || has_holder(promise, leaves, start, deadline);
   }
 
-  bool has_holder(const Promise& promise, Duration by, Duration start, Duration deadline) const {
+  bool has_holder(const Promise& promise, Duration by, Duration start, Duration deadline,
+                  std::vector<Tick> Holder::* times = &Holder::since) const {
     const Cohort& sender = evidence_.cohorts.of(promise.sender);
     return std::ranges::any_of(holders_, [&](const Holder& holder) {
-      const Duration since = from_tick(holder.since[promise.tx]);
+      const Duration since = from_tick((holder.*times)[promise.tx]);
       return since <= by && holder.cohort->disk_at(deadline) == holder.disk &&
              evidence_.cohorts.connected(*holder.cohort, sender, std::max(start, since), deadline);
     });

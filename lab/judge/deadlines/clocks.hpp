@@ -7,7 +7,8 @@
 // A block that confirms the transaction ends no clock. That is more than promise 2 asks, but a shop is owed
 // the payment all the same, and otherwise a quick chain would excuse a slow relay.
 //
-// A reorganisation that leaves it unsettled again starts one more clock to all nodes.
+// A reorganisation that leaves it unsettled again starts a new clock to all nodes, and so does each later
+// return.
 #pragma once
 
 #include "lab/judge/deadlines/streams.hpp"

@@ -137,7 +137,7 @@ void Cohorts::find_slow_spans(const Plan& plan, const Record& record, Cohort& co
     return at;
   };
 
-  std::vector<Payload> fresh, with_backlogs;
+  std::vector<Payload> fresh, unsettled, owed;
   for (TxIndex tx = 0; tx < plan.submissions.size(); ++tx) {
     const Submission& submission = plan.submissions[tx];
     const Answer& answer = record.answers[tx];
@@ -152,21 +152,17 @@ void Cohorts::find_slow_spans(const Plan& plan, const Record& record, Cohort& co
                               cohort.born(cohort.disk_at(at)) <= settled);
     };
     while (at < expires && is_owed()) {
-      with_backlogs.push_back({at, submission.size});
+      owed.push_back({at, submission.size});
+      if (at < settled) unsettled.push_back(owed.back());
       const std::size_t disk = cohort.disk_at(at);
       at = disk < cohort.wipes.size() ? reachable_from(submission.node, cohort.wipes[disk]) : kForever;
     }
   }
   const double mbit = plan.nodes[node].mbit.down_mbit;
   cohort.too_slow = overloads(std::move(fresh), mbit, kToleratedQueue);
-  for (const Span span :
-       overloads(std::move(with_backlogs), mbit, kReachAllLimit - time_to_ask(plan, cohort)))
-    cohort.too_slow.push_back(span);
-  if (plan.scenario.chain.restart_lag == 0) return;
-  for (const std::uint32_t index : faults_.of(node)) {
-    const Span span = Timetable(plan).starting_after(faults_.all()[index]);
-    if (span.begin < span.end) cohort.too_slow.push_back(span);
-  }
+  const Duration allowed = kReachAllLimit - time_to_ask(plan, cohort);
+  for (const Span span : overloads(std::move(unsettled), mbit, allowed)) cohort.too_slow.push_back(span);
+  cohort.too_slow_for_confirmed = overloads(std::move(owed), mbit, allowed);
 }
 
 }  // namespace larkspur::lab

@@ -11,8 +11,10 @@ struct Cohort {
   std::vector<Span> stopped;    // down or paused
   std::vector<Span> eclipsed;   // hostile peers hold all of its outbound slots
   std::vector<Span> away;       // either, or with no honest public node running on its side; in order, apart
-  std::vector<Span> too_slow;   // its link can't carry the payload or a backlog, or its chain is starting
+  std::vector<Span> too_slow;   // its link can't carry the payload, or a backlog of unsettled payments
   std::vector<Duration> wipes;  // when each began, in order
+  // The same with the confirmed payments that it missed. They excuse no unsettled one, which can go first.
+  std::vector<Span> too_slow_for_confirmed;
 
   std::size_t disks() const { return wipes.size() + 1; }
   std::size_t disk_at(Duration at) const;

@@ -22,7 +22,8 @@ bool FullPeers::are_most(const Answer& answer) {
     const bool is_there = in_reach(peer, answer.sent);
     if (peer == node_ || !(is_there || in_reach(peer, answer.sent - plan.settings.dead_after))) continue;
     peers += is_there ? 1 : 0;
-    full += may_report_full(peer, answer) ? 1 : 0;
+    const bool counts = plan.nodes[peer].honest() || std::ranges::count(plan.nodes[node_].linked(), peer) > 0;
+    full += counts && may_report_full(peer, answer) ? 1 : 0;
     if (2 * full > plan.nodes[node_].links) return true;
   }
   return 2 * full > peers;

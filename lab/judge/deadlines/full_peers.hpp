@@ -4,7 +4,8 @@
 // stands until the next one, so a peer that has stopped or is cut off counts as it last was.
 //
 // If the record has no links, any public nodes within reach may have been the peers. It still takes more than
-// half of as many as the node could have had.
+// half of as many as the node could have had. A hostile one counts only if the plan has the node dial it, or
+// a few adversaries anywhere would excuse every refusal.
 #pragma once
 
 #include "lab/judge/deadlines/streams.hpp"

@@ -103,6 +103,15 @@ struct Record {
   // By node, where a shop watched it: when it first heard of each double spend, by the spend that pays it.
   std::map<NodeIndex, std::map<TxIndex, Duration>> shop_alerts;
 
+  // As recorded, or else as planned.
+  std::vector<OutboundLink> links_of(const Plan& plan, NodeIndex node) const {
+    if (!outbound.empty()) return outbound[node];
+    std::vector<OutboundLink> links;
+    for (const NodeIndex peer : plan.nodes[node].linked())
+      links.push_back({peer, {Duration::min(), kForever}});
+    return links;
+  }
+
   Answer& answer(TxIndex index) {
     return index < answers.size() ? answers[index] : spam_answers[index - answers.size()];
   }

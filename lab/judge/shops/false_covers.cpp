@@ -18,14 +18,8 @@ std::optional<Violation> find_flaw(const Evidence& evidence, const SpendBook& bo
       return settling.in <= book.last_sent(node, at) &&
              (settling.dropped_by == 0 || settling.dropped_by > book.last_taken(node, known_from));
     };
-    const auto restarted_it = [&](std::uint32_t index) {
-      const Fault& fault = evidence.cohorts.faults().all()[index];
-      return fault.kind != FaultKind::kPause && fault.kind != FaultKind::kPartition &&
-             fault.span.touches(known_from, at);
-    };
     return book.arrival(node, tx, at) <= first && at < expires + kRivalLingers &&
-           std::ranges::none_of(evidence.record.settlements.history(tx), settled_it) &&
-           std::ranges::none_of(evidence.cohorts.faults().of(node), restarted_it);
+           std::ranges::none_of(evidence.record.settlements.history(tx), settled_it);
   };
   const auto flaw = [&](std::string_view rule, const std::string& why) {
     return Violation{Broken::kSilentRival, payment, node,

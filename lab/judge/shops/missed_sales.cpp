@@ -43,6 +43,7 @@ std::optional<Duration> missed_deadline(const Evidence& evidence, const ShopLog&
     };
     if (shop.shows(sale.tx, kConfirmed, deadline) || shop.shows(sale.tx, kGap, deadline)) continue;
     if (shop.cohort.away_from(start) > deadline && !any_touches(shop.cohort.too_slow, start, deadline) &&
+        !any_touches(shop.cohort.too_slow_for_confirmed, start, deadline) &&
         std::ranges::none_of(evidence.cohorts.partitions(), cuts_off)) {
       return deadline;
     }
@@ -109,9 +110,12 @@ void judge_gap(const Evidence& evidence, const ShopLog& shop, const ShopLog::Sho
   const Settlements& settlements = evidence.record.settlements;
   const Duration at = gap.span.begin;
   if (at > judged_until(evidence, gap.tx)) return;
-  const Duration valid_from =
-      expiry_of(evidence, gap.tx) + from_seconds(evidence.plan.scenario.network.clock_skew) - kFurthestExpiry;
-  if (at < valid_from + kReach99Limit) return;
+  const auto is_too_far_ahead = [&](const NodePlan& node) {
+    return node.honest() &&
+           at < expiry_of(evidence, gap.tx) - node.clock_skew - kFurthestExpiry + kReach99Limit;
+  };
+  if (is_too_far_ahead(evidence.plan.nodes[shop.node])) return;
+  const bool travels = std::ranges::none_of(evidence.plan.nodes, is_too_far_ahead);
   Duration since = at - kReach99Limit;
   for (const Settling& settling : settlements.history(gap.tx)) {
     const Duration heard = settlements.heard_of(shop.node, gap.disk, settling.in).begin;
@@ -121,7 +125,13 @@ void judge_gap(const Evidence& evidence, const ShopLog& shop, const ShopLog::Sho
   for (const Span& span : shop.cohort.stopped) {
     if (span.end <= at) since = std::max(since, span.end);
   }
+  const auto dials = [&](NodeIndex from, NodeIndex to) {
+    return std::ranges::any_of(evidence.record.links_of(evidence.plan, from), [&](const OutboundLink& link) {
+      return link.peer == to && link.span.contains(at);
+    });
+  };
   for (const auto& [node, delivery] : holdings) {
+    if (!travels && !dials(shop.node, node) && !dials(node, shop.node)) continue;
     const Cohort& holder = evidence.cohorts.of(node);
     if (delivery.at > since || holder.disk_at(at) != delivery.disk ||
         !evidence.cohorts.connected(holder, shop.cohort, since, at)) {

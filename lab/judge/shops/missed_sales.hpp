@@ -6,8 +6,9 @@
 // blocks.
 //
 // A gap is wrong if another honest node held the payment and was connected for the last 10 s, or for as long
-// as the node had had the block if that is less. For those 10 s, no node's clock may have called the payment
-// too far ahead, or the nodes in between could not have passed it on.
+// as the node had had the block if that is less. If another honest node's clock called the payment too far
+// ahead in those 10 s, it may not have passed it on, so only the shop's own peers count. If the shop's own
+// clock did, the payment was not valid there, and a gap is right.
 #pragma once
 
 #include "lab/judge/shops/shop_log.hpp"

@@ -73,13 +73,7 @@ bool Shipment::is_on_its_side(NodeIndex node) const {
 
 bool Shipment::has_hostile_peers() const {
   const Plan& plan = evidence_.plan;
-  std::vector<OutboundLink> links;
-  if (!evidence_.record.outbound.empty()) {
-    links = evidence_.record.outbound[shop_];
-  } else {
-    for (const NodeIndex peer : plan.nodes[shop_].linked())
-      links.push_back({peer, {Duration::min(), kForever}});
-  }
+  const std::vector<OutboundLink> links = evidence_.record.links_of(plan, shop_);
   // The balance changes only when a link comes or goes.
   std::vector<Duration> moments{then_};
   for (const OutboundLink& link : links) moments.insert(moments.end(), {link.span.begin, link.span.end});
