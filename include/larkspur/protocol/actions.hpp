@@ -10,6 +10,7 @@ namespace larkspur {
 struct RouteMemory {
   RandomSeed secret{};                 // all zero on a new disk
   std::vector<AddressKey> first_hops;  // the best first
+  bool first_is_proven = false;
   bool operator==(const RouteMemory&) const = default;
 };
 
