@@ -106,8 +106,8 @@ class Pool {
   // then not present. It remembers their range, across restarts, until `kMinutesRivalsLinger` after they
   // expire.
   virtual const DroppedRange* dropped(const Sender& /*sender*/) const { return nullptr; }
-  // If so, it must not be appended, since that might deliver it twice.
-  bool may_have_dropped(const Header& header) const {
+  // If so, it must not be appended, since that might deliver it twice. A pool may know more than the range.
+  virtual bool may_have_dropped(const Header& header) const {
     const DroppedRange* range = dropped(header.sender);
     return range != nullptr && range->includes(header);
   }

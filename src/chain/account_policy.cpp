@@ -24,7 +24,9 @@ void AccountPolicy::Payer::add_other(const Spend& spend, Position position) {
 
 void AccountPolicy::Payer::add_aside(const Spend& spend, Position position) {
   add_other(spend, position);
-  if (!lowest_aside || spend.nonce < lowest_aside->spend.nonce) lowest_aside = others.back();
+  if (lowest_aside && spend.nonce >= lowest_aside->spend.nonce) return;
+  lowest_aside = others.back();
+  review_at = std::min(review_at, spend.expiry);  // it can't be shown after that, so another must be
 }
 
 AccountPolicy::AccountPolicy(const Context& context)
@@ -226,6 +228,8 @@ void AccountPolicy::appended(Position position, const Header& header) {
   } else {
     payer.add_pending(terms, position, now().minute);
   }
+  // The pool may have dropped the entry that is to be shown.
+  if (payer.lowest_aside && !entry_at(pool(), payer.lowest_aside->handle).present) return review(terms.payer);
   show_or_set_aside(payer);
   update_cover(terms.payer, payer);
 }

@@ -19,7 +19,8 @@
 //
 // A node that was away has not heard of what others have set aside. So when a payer's run of covered spends
 // would reach the lowest such entry, that one is open again, though it still counts against nothing. Every
-// catch-up then shows it. Peers decline it, and doubt its nonce.
+// catch-up then shows it. Peers decline it, and doubt its nonce. When it expires or is dropped, the next
+// takes its place.
 //
 // A review costs a pass over that payer's spends. An entry that is set aside costs 40 bytes here.
 #pragma once

@@ -348,6 +348,13 @@ TEST(PoolSyncs, WithNobodyWaitingNewsLiesForASecondAndPagesSayThatTheyAreStale) 
   EXPECT_FALSE(node.pool.page({}).stale);
 }
 
+TEST(ExpiredIds, AnIdThatWasGroundToResembleAConfirmedOneDoesNotPassForIt) {
+  ExpiredIds ids;
+  ids.add({.low = 7, .high = 1}, Fate::kConfirmed);
+  ids.add({.low = 7, .high = 2}, Fate::kOpen);
+  EXPECT_EQ(ids.find({.low = 7, .high = 2}), Fate::kOpen);
+}
+
 TEST(ExpiredIds, OnlyTheLatestAreRemembered) {
   ExpiredIds ids;
   for (std::uint64_t id = 0; id <= ExpiredIds::kCapacity; ++id) ids.add({id}, Fate::kOpen);

@@ -22,7 +22,9 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
                if (own) index_.mark_newest_own();
                latest_recovered_ = std::max(latest_recovered_, transaction.expiry());
              }
-           }) {}
+           }) {
+  dropped_ids_.add_unknown(log_.latest_dropped());
+}
 
 void DurablePool::add(Position position, const Transaction& transaction, std::size_t offset, bool backlog) {
   index_.add(position, transaction.header(), chain_.recipient(transaction.raw()), offset, backlog);
@@ -175,6 +177,7 @@ void DurablePool::limit_set_aside() {
     const auto raw = index_.is_spare(position) ? body(position) : std::nullopt;
     if (!raw) continue;
     ranges[raw->header().sender].add(DroppedRange::of(raw->header()));
+    dropped_ids_.add(raw->header());
     positions.push_back(position);
     index_.drop(position);
   }
@@ -198,6 +201,7 @@ void DurablePool::set_aside(Minute minute) {
 void DurablePool::expire(Minute minute) {
   final_minute_ = minute;
   hide_expired(minute);
+  dropped_ids_.expire(log_.expired_through());
   if (index_.aside_through() == 0) return;
   const Minute through = expired_through();
   index_.discard();

@@ -9,6 +9,7 @@
 // dropped, a segment at a time, from where there are most of them. The node's own are never dropped.
 #pragma once
 
+#include "store/pool/dropped_ids.hpp"
 #include "store/pool/expired_ids.hpp"
 #include "store/pool/fate_record.hpp"
 #include "store/pool/pool_index.hpp"
@@ -51,6 +52,9 @@ class DurablePool final : public Pool {
   bool bring_back(Minute minute) override { return index_.bring_back(minute); }
   Minute expired_through() const override { return std::max(log_.expired_through(), index_.aside_through()); }
   const DroppedRange* dropped(const Sender& sender) const override { return log_.dropped(sender); }
+  bool may_have_dropped(const Header& header) const override {
+    return Pool::may_have_dropped(header) && dropped_ids_.may_have(header);
+  }
 
   // `is_own` says whether this node has acknowledged a transaction that is being appended.
   void recognise_own(std::function<bool(const TxId&)> is_own) { is_own_ = std::move(is_own); }
@@ -117,6 +121,7 @@ class DurablePool final : public Pool {
   Minute latest_recovered_ = 0;  // expiry
   PoolIndex index_;
   ExpiredIds expired_;
+  DroppedIds dropped_ids_;
   PoolLog log_;
 };
 

@@ -1,14 +1,18 @@
 // The ids that expired most recently, with their fates, so that the API can say what became of them.
 //
 // A ring of eight bytes each, 1 MiB when full, searched from end to end: only a wallet's question or a gap
-// reads it.
+// reads it. The bytes are a salted hash. A payer could grind two ids to agree in that many bits of their own,
+// and the one that expired would then pass for the one that was confirmed.
 #pragma once
+
+#include <sodium.h>
 
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 
 #include "larkspur/ledger.hpp"
 #include "larkspur/pool.hpp"
+#include "relay/containers/salted_hash.hpp"
 
 namespace larkspur::store {
 
@@ -16,16 +20,19 @@ class ExpiredIds {
  public:
   static constexpr std::size_t kCapacity = 131'072;
 
+  ExpiredIds() { randombytes_buf(&salt_, sizeof salt_); }
+
   void add(Fingerprint id, Fate fate, bool delivered = true) {
     if (ids_.size() == kCapacity) ids_.pop_front();
-    ids_.push_back(id.low << kFateBits | (delivered ? kDelivered : 0) | static_cast<std::uint64_t>(fate));
+    ids_.push_back(key_of(id) | (delivered ? kDelivered : 0) | static_cast<std::uint64_t>(fate));
   }
 
   // An id may have been added more than once. A confirmation outranks all else, and any fate outranks none.
   std::optional<Fate> find(Fingerprint id) const {
+    const std::uint64_t key = key_of(id);
     std::optional<Fate> found;
     for (const std::uint64_t entry : ids_) {
-      const std::uint64_t rest = entry ^ id.low << kFateBits;
+      const std::uint64_t rest = entry ^ key;
       if (rest >> kFateBits != 0) continue;
       const auto fate = static_cast<Fate>(rest & ~kDelivered);
       if (fate == Fate::kConfirmed) return fate;
@@ -36,7 +43,7 @@ class ExpiredIds {
 
   void forget_fates(std::span<const Fingerprint> ids) {
     boost::unordered_flat_set<std::uint64_t> forgotten;
-    for (const Fingerprint id : ids) forgotten.insert(id.low << kFateBits);
+    for (const Fingerprint id : ids) forgotten.insert(key_of(id));
     for (std::uint64_t& entry : ids_) {
       const std::uint64_t open = entry >> kFateBits << kFateBits;
       if (forgotten.contains(open)) entry = open | (entry & kDelivered);
@@ -44,19 +51,22 @@ class ExpiredIds {
   }
 
   void remove_delivered(std::vector<MissedPayment>& missed) const {
-    const auto key_of = [](const MissedPayment& each) { return each.id.fingerprint().low << kFateBits; };
     boost::unordered_flat_set<std::uint64_t> unknown;
-    for (const MissedPayment& each : missed) unknown.insert(key_of(each));
+    for (const MissedPayment& each : missed) unknown.insert(key_of(each.id.fingerprint()));
     for (const std::uint64_t entry : ids_) {
       if ((entry & kDelivered) != 0) unknown.erase(entry >> kFateBits << kFateBits);
     }
-    std::erase_if(missed, [&](const MissedPayment& each) { return !unknown.contains(key_of(each)); });
+    std::erase_if(
+        missed, [&](const MissedPayment& each) { return !unknown.contains(key_of(each.id.fingerprint())); });
   }
 
  private:
   static constexpr unsigned kFateBits = 3;  // a fate, and `kDelivered`
   static constexpr std::uint64_t kDelivered = 4;
 
+  std::uint64_t key_of(Fingerprint id) const { return salted_hash(id, salt_) << kFateBits; }
+
+  std::uint64_t salt_ = 0;
   std::deque<std::uint64_t> ids_;
 };
 

@@ -180,4 +180,10 @@ const DroppedRange* PoolLog::dropped(const Sender& sender) const {
   return found == dropped_.end() ? nullptr : &found->second;
 }
 
+Minute PoolLog::latest_dropped() const {
+  std::uint64_t latest = 0;
+  for (const auto& [first, expiry] : dropped_through_) latest = std::max(latest, expiry);
+  return static_cast<Minute>(latest);
+}
+
 }  // namespace larkspur::store

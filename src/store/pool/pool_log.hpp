@@ -55,6 +55,8 @@ class PoolLog {
   // Once a rewrite is on disk, where its entries now lie. Until this call, `read` takes their old offsets.
   std::vector<std::pair<Position, std::size_t>> poll_moved();
   const DroppedRange* dropped(const Sender& sender) const;
+  // The latest expiry in any of those ranges, or 0.
+  Minute latest_dropped() const;
 
  private:
   const Segment& segment_of(Position position) const;

@@ -1,0 +1,76 @@
+"""Ways to turn what nodes have set aside, or dropped, against a shop."""
+
+import time
+
+from nodes import wait_for
+from payments import Wallet
+from test_events import CHAIN, SHOP, Shop
+from test_unpaid_sales import about, clocks, covered, fund  # noqa: F401, `clocks` is a fixture
+
+
+def set_aside(network, hub, wallet, rivals, **options):
+    """Leaves the hub with rivals for nonce 1 that their payer can no longer afford. Returns the newest block."""
+    fund([hub], wallet.account(20_000))
+    for rival in rivals:  # a node of its own for each, which has seen no other
+        cheat = network.home(flags=["--ledger", "open"], **options)
+        cheat.accept([rival])
+        cheat.kill()
+        cheat.flags += ["--connect", hub.listen]
+        cheat.start()
+        hub.wait_holds([rival])
+        cheat.stop()
+    accounts = [wallet.account(10_000, next_nonce=1)]
+    hub.take_block(2, accounts=accounts)
+    assert hub.pool() == []
+    time.sleep(3)  # so that they are old news, which only catch-up brings
+    return accounts
+
+
+def must_hear_in_time(shop, sale):
+    shop.wait_holds([sale])
+    wait_for(lambda: not covered(shop, sale) or about(shop, sale)["covered_for_ms"] >= 10_000, "a rival, or a sale")
+    assert not covered(shop, sale), "the shop would ship"
+
+
+def test_a_decoy_that_has_expired_does_not_hide_a_rival(network, wallet, clocks):
+    clock = clocks(4)
+    hub = network.public(flags=CHAIN, env=clock.env)
+    decoy, rival = (clocks.pay(wallet, minutes, nonce=1, amount=18_000) for minutes in (5, 40))
+    accounts = set_aside(network, hub, wallet, [decoy, rival], env=clocks().env)
+    clock.set(clocks.minute + 5)
+    wait_for(lambda: hub.state(decoy) == "expired", "the decoy to expire")
+    shop = network.home(hub, flags=CHAIN, env=clock.env).wait_watching(2, accounts=accounts, snapshot=True)
+    (sale,) = hub.accept([clocks.pay(wallet, 30, nonce=1, amount=9000, payee=SHOP)])
+    must_hear_in_time(shop, sale)
+
+
+def drop_spends_around_nonce_1(network, node):
+    """Makes the node drop a payer's spends of nonces 0 and 2 to 99. Returns that payer, and the node's height."""
+    source = network.home(node, flags=["--ledger", "open"]).wait_ready()
+    payers, spam = [Wallet() for _ in range(14)], []
+    for height, payer in enumerate(payers, 1):
+        node.take_block(height, accounts=[*(each.account(900) for each in payers[: height - 1]), payer.account(10**6)])
+        spam.append(source.accept([payer.pay(nonce=nonce, size=1024, minutes=40) for nonce in (0, *range(2, 100))]))
+        node.wait_holds(spam[-1])
+    source.stop()
+
+    def all_dropped():
+        return [payer for payer, spends in zip(payers, spam) if not any(map(node.state, spends))]
+
+    return wait_for(all_dropped, "spends to be dropped")[0], len(payers)
+
+
+def test_a_node_takes_a_sale_whose_nonce_lies_among_spends_that_it_has_dropped(network):
+    """Otherwise a shop that was away would ship for a payment that can't reach the chain."""
+    hub = network.public(flags=[*CHAIN, "--pool-mb", 0.25])
+    stream = Shop(hub)
+    stream.hears("start")
+    payer, height = drop_spends_around_nonce_1(network, hub)
+    accounts = [payer.account(900, next_nonce=1)]
+    hub.take_block(height + 1, accounts=accounts)
+    shop = network.public(hub, flags=CHAIN).wait_watching(height + 1, accounts=accounts, snapshot=True)
+    (sale,) = network.home(shop, flags=["--ledger", "open"]).accept([payer.pay(SHOP, nonce=1)])
+    wait_for(lambda: covered(shop, sale), "cover")
+    hub.wait_holds([sale])
+    hub.take_block(height + 2, [sale], [payer.account(599, next_nonce=2)])
+    stream.hears(("seen", sale), ("confirmed", sale))
