@@ -7,6 +7,7 @@ A payment is for the order that its memo names. docs/shops.md explains the event
 """
 
 import argparse
+import fcntl
 import json
 import os
 import queue
@@ -38,6 +39,7 @@ NEWS = {
     "expired": "NOT PAID, expired:",
     "unsettled": "unsettled again:",
 }
+WORTH_ASKING = "covered", "confirmed", "gap"  # after any other event, a payment is not safe
 
 
 def follow(cursor):
@@ -57,6 +59,9 @@ def save():
         file.flush()
         os.fsync(file.fileno())
     draft.replace(args.books)
+    folder = os.open(args.books.parent, os.O_RDONLY)
+    os.fsync(folder)  # or a power cut could bring back books in which an order is not yet shipped
+    os.close(folder)
 
 
 def say(order, news, payment_id):
@@ -67,6 +72,9 @@ def take(event):
     kind, payment_id = event["type"], event.get("id")
     if kind == "gap":
         print(f"GAP ({event['reason']}): look up the open orders on the chain", flush=True)
+        for payment in payments.values() if event["reason"] in ("too-old", "unknown-cursor") else ():
+            if payment["order"] not in books["shipped"]:
+                payment["last"] = "gap"  # its later events may be lost, so only the node can speak for it
     elif kind == "seen" and payment_id not in payments:  # after a gap it may come again
         order = Payment.from_hex(event["hex"]).memo.decode(errors="replace")
         if order in prices and int(event["amount"]) < prices[order]:
@@ -84,8 +92,8 @@ def take(event):
 def safe_to_ship(payment_id, order):
     """The last event may be old, so this asks the node again."""
     with suppress(LarkspurError):
-        if payments[payment_id]["last"] == "confirmed" and node.transaction(payment_id) is None:
-            return True  # a node forgets old payments
+        if payments[payment_id]["last"] == "confirmed" and "payee" not in (node.transaction(payment_id) or {}):
+            return node.is_up_to_date(args.key.hex(), books["cursor"])  # it has expired, and only events remain
         return node.wait_until_safe(payment_id, payee=args.key.hex(), amount=prices[order],
                                     covered_for_ms=int(args.wait * 1000), timeout=0)
 
@@ -96,6 +104,11 @@ def is_done(order):
 
 
 prices = {order: int(price) for order, price in (text.rsplit("=", 1) for text in args.orders)}
+lock = args.books.with_suffix(".lock").open("w")
+try:
+    fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+except BlockingIOError:
+    sys.exit(f"{args.books} is in use by another shop, and both would ship")
 books = json.loads(args.books.read_text()) if args.books.exists() else {"cursor": "", "payments": {}, "shipped": []}
 payments = books["payments"]  # by id: its order and its last event
 node = Node(args.api, timeout=0, on_retry=lambda why: print("lost the node; trying again", file=sys.stderr))
@@ -104,11 +117,13 @@ threading.Thread(target=follow, args=[books["cursor"]], daemon=True).start()
 while not all(map(is_done, prices)):
     with suppress(queue.Empty):
         take(events.get(timeout=0.2))
+        for _ in range(events.qsize()):  # one sync for all, since anybody can flood a shop with tiny payments
+            take(events.get())
         save()
     for payment_id, payment in payments.items():
         order = payment["order"]
-        may_ship = order in prices and order not in books["shipped"] and payment["last"] in ("covered", "confirmed")
-        if may_ship and events.empty() and safe_to_ship(payment_id, order):
+        may_ship = order in prices and order not in books["shipped"] and payment["last"] in WORTH_ASKING
+        if may_ship and safe_to_ship(payment_id, order):
             books["shipped"].append(order)
             save()
             say(order, "SHIPPED for", payment_id)

@@ -118,6 +118,11 @@ class Node:
             except _PASSING as why:
                 self._pause(why, math.inf)
 
+    def is_up_to_date(self, payee: str, cursor: str) -> bool:
+        """Whether this is the cursor of the key's newest event, so that no later one takes back what it said."""
+        query = urlencode({"payee": payee, "after": cursor, "limit": 1})
+        return not self._get(f"/v1/events?{query}", _deadline(self._timeout))["events"]
+
     def wait_until_safe(self, payment_id: str, *, payee: str, amount: int, covered_for_ms: int = 10_000,
                         timeout: float | None = None) -> dict:
         """Waits until a payment of at least `amount` to `payee` is confirmed, or has been covered for that long.
