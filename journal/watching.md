@@ -58,7 +58,36 @@ Catch-up now asks for two minutes more at each end.
 - **A false gap** named a payment that had expired here before its block came. The node had seen whom it paid, so it now reports nothing.
 - **A new node's first snapshot** counted as history even if a shop was already waiting for a sale.
 
+## A second round of attacks
+
+These were played on real processes, through the HTTP API alone. The tests are `test_hidden_rivals.py` and `test_example_shop_attacks.py` in tests/process.
+
+| the trick | harm | promise to shops | cause, and what changed |
+| --- | --- | --- | --- |
+| Two rivals are set aside while the shop is away, and the first expires | `covered_for_ms` reached 10,000 while peers held the second | Breaks 4 | Peers went on "showing" the expired one for 2 minutes. Its expiry or its dropping now causes a review. |
+| A new node catches up before its first snapshot | The same | Breaks 4 | A spend of an unknown payer is declined unheard, and is then never fetched again. See below. |
+| Nodes drop spends of nonces 0 and 2, and the sale has nonce 1 | The network refused the sale for good, while a shop that was away covered it | Outside: there is no rival | A dropped range refused payments that it never held. `DroppedIds` now tells them apart. |
+| The same, at the shop's own node | A gap, though a peer held the confirmed sale | Breaks 2 | The same. |
+| A sale is confirmed and the block dropped, while shop.py is down | It shipped on the old event, before its stream had resumed | Outside: the node told the truth | It now asks whether its cursor is the newest, and a gap voids what it knew. |
+| shop.py is away until a confirmed sale has expired | It did not ship | Outside | The node said `confirmed` without an amount, and the shop waited for one. It now goes by its events. |
+| 500 tiny payments a second | An honest sale waited for the whole 15 s of the flood | Outside | shop.py synced each event, and shipped only from an empty queue. It does neither now. |
+| Two copies of shop.py share their books | Both shipped | Outside | It locks them. |
+
+Two more were found by reading, and were not played. shop.py did not sync its folder, so a power cut could have made it ship twice.
+And expired ids were remembered by 61 unsalted bits. With about 2^31 tries, a payer could have made an expired payment read `confirmed`. They are salted now.
+
+These attacks failed:
+
+- Memos that nearly name an order, a large fee in place of the amount, a price paid in parts, the right memo to another key, and three payments for one order.
+- An earlier nonce that empties the account and comes last, sums that pass 64 bits, and the very last nonce.
+- A reorganisation that revives a rival which only the shop's peers hold.
+- A restart that forgets an expired rival, at a shop whose clock is a minute fast. Catch-up fetches it again from the peers that still hold it.
+
 ## Left open
 
+A node does not count a rival that it declined before it knew the payer, unless the pool would now take it. `RecentRejects` should fetch such a spend again.
+
+After a restart, or beyond 4 million ids, a node goes by its dropped ranges alone. It may then refuse a cheat's sale, and report a gap if the chain confirms it.
+
 A node forgets a rival that has already expired if it restarts within those 2 minutes, or if a block had settled that rival and is then dropped.
-To do harm, the chain must also confirm the rival in a block that reaches the node over 10 s late, or the node's clock must be fast.
+It then says `covered` up to 2 minutes early. To do harm, the chain must also confirm the rival in a block that reaches the node over 10 s late, which no promise allows for.
