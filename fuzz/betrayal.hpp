@@ -137,13 +137,9 @@ class Betrayal : Arena {
     };
     const std::int64_t saved_up =
         tuning::kMostSavedUp + tuning::kSavedUpPerEntry * std::int64_t{kEarlierPayments};
-    const std::int64_t up = bytes(kHomeVictim, kTraitor) -
-                            static_cast<std::int64_t>(links_.traffic(kHomeVictim, kTraitor).stem_bytes) -
-                            saved_up;
-    const std::int64_t down =
-        bytes(kTraitor, kHomeVictim) - static_cast<std::int64_t>(needed_) - saved_up - tuning::kMostOverdrawn;
-    // What one direction leaves of its burst is not lent to the other.
-    const std::int64_t beyond = std::max<std::int64_t>(up, 0) + std::max<std::int64_t>(down, 0);
+    const auto needed = static_cast<std::int64_t>(needed_ + links_.traffic(kHomeVictim, kTraitor).stem_bytes);
+    const std::int64_t spent = bytes(kHomeVictim, kTraitor) + bytes(kTraitor, kHomeVictim) - needed;
+    const std::int64_t beyond = std::max<std::int64_t>(spent - 2 * saved_up - tuning::kMostOverdrawn, 0);
     measure("MB a day spent at home", kHomeVictim, beyond * (24h / length_) / 1'000'000, kMostMegabytesADay);
   }
 
