@@ -43,4 +43,4 @@ Three more, for the chain, are in [stand-in-chain.md](stand-in-chain.md), and tw
 
 At `59a6007`, `scripts/plant-bug unsigned-stems` gives no verdict: the patched nodes pass on the flooders' junk and drop each other, so the network never settles. The run fails, but not as `invalid`.
 
-Two more, `link-owns-request` and `scan-parked-offers`, are for [the searching peer](searching-peer.md) to find.
+Three more are for the searching peer to find: [traitors.md](traitors.md). They replace `link-owns-request` and `scan-parked-offers`.

@@ -5,11 +5,13 @@ so they only try what we had thought of. The searching peer is a client of its o
 [a small program](../lab/adversary/search/attack_program.hpp) that is decoded from bytes, and a search tries many programs.
 
 ```sh
-ninja -C build attack_fuzz && build/fuzz/attack_fuzz --random 1 15000 128   # random programs, about 20 ms each
+ninja -C build attack_fuzz && build/fuzz/attack_fuzz --random 1 15000 136   # random programs, about 100 ms each
 scripts/fuzz run attack                                                     # guided by coverage; needs clang
 build/larkspur-lab swarm --seeds 1..1000                                    # a fifth of these have a searcher
-scripts/plant-bug link-owns-request scan-parked-offers                      # shows that the search can find a bug
+scripts/plant-bug renew-claims unbudgeted-upload                             # shows that the search can find a bug
 ```
+
+The figures below are from the old wire. [traitors.md](traitors.md) has the new one, and the outbound seat.
 
 ## Programs
 
@@ -82,7 +84,7 @@ In the first two searches of that table, the longest wait for a payment was 3.0 
 
 ## What it cannot see
 
-- It has only inbound links, always reads, and never falls silent. It does not try to unmask anyone.
+- It always reads, and never falls silent. It does not try to unmask anyone.
 - Work is counted at the pool, the signature checker and the links. Work inside the relay's own tables does not show.
 - The fuzz target's pools hold hundreds of entries, its links have no limit on bandwidth, and no block comes. The swarm has those, but it
   does not count work, and its searcher signs nothing.
