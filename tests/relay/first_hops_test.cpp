@@ -64,7 +64,7 @@ TEST(FirstHop, ThatDeliversMovesToTheFrontAndIsRemembered) {
   const PeerId second = router.first_hop().value();
   EXPECT_FALSE(router.routes->first_hops().proven(Router::address_of(second)));
   router.routes->poll_memory();
-  router.routes->first_hops().delivered(Router::address_of(second));
+  router.routes->first_hops().delivered(Time{}, Router::address_of(second));
   EXPECT_TRUE(router.routes->first_hops().proven(Router::address_of(second)));
   EXPECT_EQ(Router(home(), 1, router.routes->poll_memory().value()).first_hop(), second);
 }
