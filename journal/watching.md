@@ -65,7 +65,7 @@ These were played on real processes, through the HTTP API alone. The tests are `
 | the trick | harm | promise to shops | cause, and what changed |
 | --- | --- | --- | --- |
 | Two rivals are set aside while the shop is away, and the first expires | `covered_for_ms` reached 10,000 while peers held the second | Breaks 4 | Peers went on "showing" the expired one for 2 minutes. Its expiry or its dropping now causes a review. |
-| A new node catches up before its first snapshot | The same | Breaks 4 | A spend of an unknown payer is declined unheard, and is then never fetched again. See below. |
+| A new node catches up before its first snapshot | The same | Breaks 4 | A spend of an unknown payer was declined unheard, and never fetched again. It is now, once a block names the payer. |
 | Nodes drop spends of nonces 0 and 2, and the sale has nonce 1 | The network refused the sale for good, while a shop that was away covered it | Outside: there is no rival | A dropped range refused payments that it never held. `DroppedIds` now tells them apart. |
 | The same, at the shop's own node | A gap, though a peer held the confirmed sale | Breaks 2 | The same. |
 | A sale is confirmed and the block dropped, while shop.py is down | It shipped on the old event, before its stream had resumed | Outside: the node told the truth | It now asks whether its cursor is the newest, and a gap voids what it knew. |
@@ -84,8 +84,6 @@ These attacks failed:
 - A restart that forgets an expired rival, at a shop whose clock is a minute fast. Catch-up fetches it again from the peers that still hold it.
 
 ## Left open
-
-A node does not count a rival that it declined before it knew the payer, unless the pool would now take it. `RecentRejects` should fetch such a spend again.
 
 After a restart, or beyond 4 million ids, a node goes by its dropped ranges alone. It may then refuse a cheat's sale, and report a gap if the chain confirms it.
 

@@ -44,6 +44,16 @@ def test_a_decoy_that_has_expired_does_not_hide_a_rival(network, wallet, clocks)
     must_hear_in_time(shop, sale)
 
 
+def test_a_rival_counts_though_it_came_before_the_node_knew_its_payer(network, wallet):
+    hub = network.public(flags=CHAIN)
+    accounts = set_aside(network, hub, wallet, [wallet.pay(nonce=1, amount=18_000)])
+    (sale,) = network.home(hub, flags=["--ledger", "open"]).accept([wallet.pay(SHOP, 9000, nonce=1)])
+    wait_for(lambda: len(hub.pool()) == 2, "the hub to show the rival")
+    shop = network.home(hub, flags=CHAIN).wait_ready()  # it has caught up before its chain has
+    shop.wait_watching(2, accounts=accounts, snapshot=True)
+    must_hear_in_time(shop, sale)
+
+
 def drop_spends_around_nonce_1(network, node):
     """Makes the node drop a payer's spends of nonces 0 and 2 to 99. Returns that payer, and the node's height."""
     source = network.home(node, flags=["--ledger", "open"]).wait_ready()
