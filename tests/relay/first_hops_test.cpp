@@ -69,6 +69,36 @@ TEST(FirstHop, ThatDeliversMovesToTheFrontAndIsRemembered) {
   EXPECT_EQ(Router(home(), 1, router.routes->poll_memory().value()).first_hop(), second);
 }
 
+TEST(FirstHop, ThatStandsInForAProvenOneHasALongerStemUntilItHasDoneSoForAnHour) {
+  Router router(home());
+  FirstHops& hops = router.routes->first_hops();
+  const StemHop usual = router.routes->first_hop({}, {}).value();
+  hops.delivered({}, Router::address_of(usual.peer));
+  router.links.close(usual.peer);
+  const StemHop stand_in = router.routes->first_hop({}, {}).value();
+  EXPECT_EQ(stand_in.hops, usual.hops + tuning::kStandInHops);
+
+  hops.delivered(Time{1s}, Router::address_of(stand_in.peer));
+  Router restarted(home(), 1, router.routes->poll_memory().value());
+  EXPECT_EQ(restarted.first_hop(), usual.peer);
+  EXPECT_TRUE(restarted.routes->first_hops().proven(Router::address_of(usual.peer)));
+
+  hops.delivered(Time{1s + tuning::kUsualHopKept}, Router::address_of(stand_in.peer));
+  router.open(static_cast<std::uint16_t>(usual.peer));
+  EXPECT_EQ(router.first_hop(), stand_in.peer);
+  EXPECT_EQ(router.routes->first_hop({}, {})->hops, usual.hops);
+}
+
+TEST(FirstHop, TheUsualOneGetsAnotherChanceWhenItIsDialledAgain) {
+  Router router(home());
+  const PeerId usual = router.first_hop().value();
+  router.routes->first_hops().delivered({}, Router::address_of(usual));
+  swallow(router);
+  EXPECT_NE(router.first_hop(), usual);
+  router.routes->first_hops().connected(Router::address_of(usual));
+  EXPECT_EQ(router.first_hop(), usual);
+}
+
 TEST(FirstHop, KeepsItsPlaceWhileItIsAwayAndItsStandInIsJudgedLikeAnyOther) {
   Router router(home());
   const PeerId first = router.first_hop().value();

@@ -98,7 +98,7 @@ TEST(Settlement, ExpiryGivesAPayerItsFundsBack) {
   EXPECT_EQ(answer(network, node, spend(1, 1)), "after-sync");
 }
 
-TEST(Settlement, AnOwnPaymentThatTheChainSettlesIsNeverFluffedHereAndIsRetiredWhenItExpires) {
+TEST(Settlement, AnOwnPaymentThatTheChainSettlesIsShownOnlyToTheFirstHopAndIsRetiredWhenItExpires) {
   TestNetwork network;
   TestNode& node = network.add(home());
   const auto peers = network.scripts(node, kOutbound, 3);
@@ -109,7 +109,12 @@ TEST(Settlement, AnOwnPaymentThatTheChainSettlesIsNeverFluffedHereAndIsRetiredWh
   network.run(kPromised);
   EXPECT_EQ(fate(node, spend(1, 1)), Fate::kConfirmed);
   EXPECT_TRUE(node.outbox.contains(spend(1, 0).id())) << "a reorganisation may yet free its nonce";
-  for (TestLink* peer : peers) EXPECT_FALSE(peer->out.fluffed(spend(1, 0)) || peer->out.fluffed(spend(1, 1)));
+  const auto given_confirmed = [&](const TestLink* peer) { return peer->out.fluffed(spend(1, 1)); };
+  EXPECT_EQ(std::ranges::count_if(peers, given_confirmed), 1);
+  for (TestLink* peer : peers) {
+    EXPECT_FALSE(peer->out.fluffed(spend(1, 0)));
+    EXPECT_FALSE(given_confirmed(peer) && peer->out.all<wire::Stem>().empty());
+  }
   for (TestLink* peer : peers) network.hang_up(*peer);
   network.run(30min);
   EXPECT_TRUE(node.outbox.empty());
