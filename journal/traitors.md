@@ -33,8 +33,8 @@ build/fuzz/betrayal_report 179 179 600                                   # one p
 | spent at home, beyond the burst | 0 | 1.8 GB a day | 2 GB a day |
 
 The home node never dropped 273 of them. The last row is from a stricter count than today's, which did not lend one direction's burst to the other.
-Short runs are mostly burst. Over 600 s, program 7 drew 1.6 GB a day, and **program 179 drew 2.5 GB a day**. It sends false tallies and
-repeats one request.
+Short runs are mostly burst. Over 600 s, program 7 drew 1.6 GB a day, and so did program 179, which sends false tallies and repeats one request.
+On a slightly earlier relay, **program 179 drew 2.5 GB a day**. We did not trace which change cured that.
 
 ## Planted bugs
 
