@@ -31,6 +31,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | --- | --- |
 | [state-machine](state-machine.md) | The boundary that lets the simulator run the code that ships |
 | [store](store.md), [leaving-the-pool](leaving-the-pool.md) | The pool and the outbox on disk |
+| [source-probe](source-probe.md) | A peer that delays a payment's return, to see who sends it again |
 | [operations](operations.md) | Metrics that show no stem, the package, and a new user's first run |
 | [ledger-store](ledger-store.md) | Blocks, fates and alerts in the node |
 | [shop-stream](shop-stream.md) | Whose events to log, and finding them again after a crash |

@@ -22,7 +22,7 @@ from .wallet import Wallet, id_of
 DELAY = 0.05
 # It offers nothing; or it offers first and answers just before it would lose its slices; or it never answers.
 TACTICS = {"keep quiet": None, "stall": 0.4, "sit": 4}
-FIRST_STEM_WITHIN = 0.6  # of the acknowledgement. A second one takes over 0.8 s.
+FIRST_STEM_WITHIN = 0.5  # of the acknowledgement. A second one takes longer, by the sender's embargo.
 SECONDS_TO_SHOW = 4.5  # after which a sender has tried both hops and fluffed the payment, even if the first was proven
 
 # `fresh` is for a node's first payment, whose first hop is not proven yet.
