@@ -140,6 +140,7 @@ async def test_above_6000_a_second_a_busy_wallet_is_refused_and_its_retry_is_del
     batches = [[flood.pay(size=163) for _ in range(180)] for _ in range(300)]
     home = await bench.node("--connect", network.address)
     await home.ready()
+    await until(lambda: network.peers[0].messages(wire.SUBSCRIBE))  # Until then, a home node ignores pushes.
     network.peers[0].on_stem = lambda peer, bodies: peer.push(bodies)
     start, own, waiting = time.monotonic(), [], []
     for tick, batch in enumerate(batches):
