@@ -54,18 +54,12 @@ SettingReaders baseline_readers(Design& design) {
     stem.fluff_chance = chance.value_or(0);
     return chance.has_value();
   };
-  return {
-      {"routes", one_of(stem.routes, {{"none", kNone},
-                                      {"textbook", kTextbook},
-                                      {"keyed", kKeyed},
-                                      {"inward", kInward},
-                                      {"walk", kWalk}})},
-      {"fluff_chance", {"a chance from 0 to 1", store_chance}},
-      {"public_copies", one_of<unsigned>(variant.public_copies, {{"0", 0}, {"1", 1}, {"2", 2}, {"3", 3}})},
-      {"young_hops", one_of<unsigned>(variant.young_hops, {{"0", 0}, {"1", 1}, {"2", 2}})},
-      {"epoch", reader_of(stem.epoch)},
-      {"embargo", optional_delay(variant.embargo)},
-      {"diffusion", optional_delay(variant.diffusion)}};
+  return {{"routes", one_of(stem.routes,
+                            {{"none", kNone}, {"textbook", kTextbook}, {"keyed", kKeyed}, {"walk", kWalk}})},
+          {"fluff_chance", {"a chance from 0 to 1", store_chance}},
+          {"epoch", reader_of(stem.epoch)},
+          {"embargo", optional_delay(variant.embargo)},
+          {"diffusion", optional_delay(variant.diffusion)}};
 }
 
 }  // namespace

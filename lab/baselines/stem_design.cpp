@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "relay/containers/salted_hash.hpp"
 #include "relay/stem/stem_routes.hpp"
 
 namespace larkspur::lab {
@@ -24,13 +23,7 @@ class BaselineRoutes final : public StemRoutes {
       return diffuser_ ? std::nullopt : pinned_relay(context_.links[from].our_salt);
     }
     if (design_.routes == kNone || context_.random.share() < design_.fluff_chance) return std::nullopt;
-    if (design_.routes == kInward && hops == 1 && context_.links.inbound().size() > 1) {
-      const auto rank = [&](PeerId peer) {
-        return peer == from ? 0 : SaltedHasher{context_.links[peer].our_salt}(header.sender);
-      };
-      return StemHop{std::ranges::max(context_.links.inbound(), {}, rank), 0};
-    }
-    if (design_.routes != kWalk) return StemRoutes::next_hop(now, from, header, hops);
+    if (design_.routes == kKeyed) return StemRoutes::next_hop(now, from, header, hops);
     return draw(context_.links.outbound());
   }
 
@@ -89,7 +82,6 @@ struct BaselineFactory final : StemRoutesFactory {
 }  // namespace
 
 void plug_in(Settings& settings, const StemDesign& design) {
-  settings.variant.home_stems = design.routes == kInward;
   const bool nodes_own = design.routes == kKeyed && design.fluff_chance == 0;  // which has no epochs
   settings.variant.routes = nodes_own ? nullptr : std::make_shared<BaselineFactory>(design);
 }

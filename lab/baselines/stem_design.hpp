@@ -10,7 +10,6 @@ struct StemDesign {
     kNone,      // no stem: own payments fluff at once
     kTextbook,  // two outbound relays an epoch, and all of a peer's stems go to the same one
     kKeyed,     // a counted number of hops, each picked by the payer's key
-    kInward,    // as that, but the last hop is to an inbound peer, which is usually a home node
     kWalk,      // each stem takes a random outbound peer at each hop, and only `fluff_chance` ends it
   };
 

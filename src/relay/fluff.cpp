@@ -64,10 +64,7 @@ void Fluff::take_offer(Time now, PeerId peer, const wire::Offer& offer) {
   }
   const Duration wait = (settings.listens ? settings.public_offer_wait : settings.home_offer_wait) +
                         context_.links.extra_distance() + context_.links.queueing();
-  fetcher_.want(now, peer, std::move(wanted),
-                subscriptions_.any_pusher() && (!settings.listens || settings.variant.public_copies > 0)
-                    ? now + wait
-                    : now);
+  fetcher_.want(now, peer, std::move(wanted), subscriptions_.any_pusher() ? now + wait : now);
 }
 
 void Fluff::take_unasked(Time now, PeerId peer, const wire::Inventory& inventory) {
@@ -80,10 +77,7 @@ void Fluff::take_bodies(Now now, PeerId peer, const wire::Bodies& bodies) {
   const wire::Slices pushed = subscriptions_.invited(now.time, peer).push;
   for (const RawTx& raw : bodies.transactions) {
     if (context_.links.any_to_disconnect()) return;
-    const Position position = context_.pool.end();
     take_body(now, peer, raw, pushed);
-    if (bodies.young_hops > 0 && position < context_.pool.end())
-      feed_.launch(now.time, position, bodies.young_hops - 1);
   }
   if (bodies.ends == wire::Bodies::Ends::kNothing) return;
   fetcher_.answered(now.time, peer, bodies.ends == wire::Bodies::Ends::kBacklogRequest);
@@ -126,7 +120,7 @@ bool Fluff::launch(Now now, const Transaction& transaction) {
   if (admission_.launch(now, transaction) != Outcome::kAppended) return false;
   ++fresh_deliveries_;
   feed_.appended(now.time);
-  feed_.launch(now.time, position, context_.settings.variant.young_hops);
+  feed_.launch(now.time, position);
   return true;
 }
 
