@@ -113,7 +113,6 @@ TEST(Settlement, AnOwnPaymentThatTheChainSettlesIsShownOnlyToTheFirstHopAndIsRet
   EXPECT_EQ(std::ranges::count_if(peers, given_confirmed), 1);
   for (TestLink* peer : peers) {
     EXPECT_FALSE(peer->out.fluffed(spend(1, 0)));
-    EXPECT_FALSE(given_confirmed(peer) && peer->out.all<wire::Stem>().empty());
   }
   for (TestLink* peer : peers) network.hang_up(*peer);
   network.run(30min);

@@ -90,6 +90,9 @@ class Clockwork {
     Duration earliest = promise.acknowledged;
     for (const Duration start : starts) {
       if (start < earliest) continue;
+      // Promise 2 has ended by then, and nodes can't tell this payment from the rest of a confirmed backlog.
+      if (start > promise.acknowledged && start > evidence_.record.settlements.finally_settled_at(promise.tx))
+        break;
       const auto to_most = clock(promise, start, kReach99Limit);
       if (to_most) promise.to_most = *to_most;
       if (to_most || to_most.error() == kGotOut) break;

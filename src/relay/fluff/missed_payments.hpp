@@ -43,7 +43,7 @@ class MissedPayments {
 
   void connected(PeerId peer);
   // Notes the peer's answer if that is complete, and asks it for more. A peer that is `catching_up` is asked
-  // only for what is overdue, since open payments matter more.
+  // only for what half of the peers lack, since open payments matter more.
   void advance(Time now, PeerId peer, bool catching_up);
   // Call five times a second, and then `advance` for each peer.
   void review(Time now, Minute minute);
