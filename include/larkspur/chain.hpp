@@ -86,7 +86,8 @@ class Chain {
   // and any `recipient`.
   virtual void describe(const RawTx& transaction, JsonFields& fields) const;
   // Whether the sender's account shows that the chain has used this conflict key. A wallet's transaction
-  // that is not confirmed is then reported as replaced, even if the node never saw its rival.
+  // that has not reached the pool is then reported as replaced, even if the node never saw its rival. This
+  // does nothing to the pool's entries: only the `Policy` can replace those.
   virtual bool is_spent(const Header& /*header*/, const PolicyData& /*account*/) const { return false; }
 
  private:

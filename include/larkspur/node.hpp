@@ -37,7 +37,8 @@ struct NodeProgram {
   struct Setup {
     const Chain* chain = nullptr;  // it must outlive `run_node`
     // Whether the chain's `Policy` holds senders to the accounts that blocks state. The API then reports the
-    // ledger as "chain", not "open", and says whether each transaction is `covered`.
+    // ledger as "chain", not "open", and says whether each transaction is `covered`. None is, unless the
+    // policy overrides `covered_since`.
     bool checks_accounts = false;
   };
 
