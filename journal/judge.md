@@ -115,10 +115,10 @@ Each rule of the third look, and of [judging-unpaid-sales.md](judging-unpaid-sal
 | A node that was away when a block was dropped never owed what that block had replaced | Each later return starts a clock. |
 | In a real run, a few adversaries anywhere excused every `pool-full` | Only those that the plan has the node dial count. |
 | A gap was right while the slowest *possible* clock called the payment too far ahead | The real clocks count. If the shop's own accepts it, a peer that holds it makes the gap wrong. |
-| A restart let a node forget a rival that had just expired | The rival counts for its 2 minutes. The node does forget it, so `swarm --shops` now fails on seeds 54 and 89. |
+| A restart let a node forget a rival that had just expired | The rival counts for its 2 minutes. The node did forget it (`swarm --shops`, seeds 54 and 89). |
+| A rival that expired while a block had settled it did not count once that block was dropped | It counts. The node forgot it too (seeds 22 and 180). |
 
-One excuse remains that the promises don't give. A rival that expires while a block has settled it is not counted if that block is dropped.
-The node really forgets it: without the excuse, `swarm --shops` also fails on seeds 22 and 180 of the first 200. The excuse should go when the node is mended.
+[watching.md](watching.md) says how the node was mended.
 
 ## When a backlog can't fit a link
 

@@ -83,9 +83,22 @@ These attacks failed:
 - A reorganisation that revives a rival which only the shop's peers hold.
 - A restart that forgets an expired rival, at a shop whose clock is a minute fast. Catch-up fetches it again from the peers that still hold it.
 
+## A rival that has expired
+
+The judge found two ways in which a node forgot an expired rival before its 2 minutes were over. One was a restart (`swarm --shops`, seeds 54 and 89).
+In the other, the rival expired while a block had settled it, and that block was then dropped (22 and 180). Both had one cause.
+The policy was the only one to remember, and it remembered only what had been unsettled, and only in memory.
+
+| option | why not |
+| --- | --- |
+| Cover nothing for 2 minutes after a restart or a dropped block | It stops honest trade. |
+| Keep entries in the pool for 2 more minutes | Every reader of the pool would have to skip them. |
+| Read the expired headers from disk at each dropped block | That is 48,000 reads at 400 tx/s, in the relay's thread. |
+| **The pool says when a spend of a nonce last expired, whatever its fate** | Chosen. The policy asks for each pending spend, and its own memory is deleted. |
+
+A segment now stays on disk for those 2 minutes, so a restart reads the same facts again. In memory the pool keeps the 32-bit tag that its index already had.
+By arithmetic, one honest payment in 90,000 shares a tag with an expired one at 400 tx/s, and one in 12,000 after a spike. It then waits for its block, or for 2 minutes at most.
+
 ## Left open
 
 After a restart, or beyond 4 million ids, a node goes by its dropped ranges alone. It may then refuse a cheat's sale, and report a gap if the chain confirms it.
-
-A node forgets a rival that has already expired if it restarts within those 2 minutes, or if a block had settled that rival and is then dropped.
-It then says `covered` up to 2 minutes early. To do harm, the chain must also confirm the rival in a block that reaches the node over 10 s late, which no promise allows for.

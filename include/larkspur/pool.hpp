@@ -30,6 +30,7 @@ inline bool is_settled(Fate fate) { return fate == Fate::kConfirmed || fate == F
 
 // An expired transaction still counts as a rival for this long, since a block that took it may be late.
 inline constexpr Minute kMinutesRivalsLinger = 2;
+inline bool counts_as_rival(std::uint64_t expiry, Minute now) { return expiry + kMinutesRivalsLinger > now; }
 
 struct PoolEntry {
   Fingerprint id;
@@ -101,6 +102,9 @@ class Pool {
   // The latest expiry of any entry that is set aside or was ever removed, across restarts. Nothing at or
   // before it is delivered again, wherever the clock jumps to.
   virtual Minute expired_through() const = 0;
+  // The latest expiry of an entry with this sender and conflict key that has expired, whatever its fate was,
+  // or 0. It is remembered, across restarts, at least while it `counts_as_rival`.
+  virtual Minute last_expired(const Sender& sender, std::uint64_t conflict_key) const = 0;
 
   // A pool that holds too much with the fate `kDeferred` may drop some, but none of the node's own. They are
   // then not present. It remembers their range, across restarts, until `kMinutesRivalsLinger` after they

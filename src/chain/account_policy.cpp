@@ -66,6 +66,13 @@ AccountPolicy::Payer& AccountPolicy::enrol(const PublicKey& key) {
   return (found != payers_.end() ? found : payers_.emplace(key, Payer{nothing_pending(key)}).first)->second;
 }
 
+void AccountPolicy::doubt_if_rival_expired(const PublicKey& key, Payer& payer, std::uint64_t nonce) const {
+  const Minute expiry = settings().chain_ledger ? pool().last_expired(key, nonce) : 0;
+  if (expiry == 0 || !counts_as_rival(expiry, expired_through_)) return;
+  payer.first_in_doubt = std::min(payer.first_in_doubt, nonce);
+  payer.review_at = std::min(payer.review_at, expiry + kMinutesRivalsLinger);
+}
+
 SpendVerdict AccountPolicy::affords(const Terms& terms) const {
   const Payer* payer = find(terms.payer);
   return payer != nullptr ? payer->pending.verdict(terms) : nothing_pending(terms.payer).verdict(terms);
@@ -149,7 +156,7 @@ std::optional<Time> AccountPolicy::covered_since(const TxId& id) const {
 
 bool AccountPolicy::wants_to_hear(const Header& header) const {
   if (!settings().chain_ledger || header.expiry > now().minute + kFurthestRival ||
-      header.expiry + kMinutesRivalsLinger <= now().minute)
+      !counts_as_rival(header.expiry, now().minute))
     return false;
   const Account payer = account(header.sender);
   return payer != Account{} && header.conflict_key >= payer.next_nonce &&
@@ -181,7 +188,7 @@ void AccountPolicy::update_cover(const PublicKey& key, Payer& payer) {
   std::uint64_t end =
       std::min({payer.pending.covered_end(), payer.first_in_doubt, heard_.first_in_doubt(key, next_nonce)});
   if (const DroppedRange* dropped = pool().dropped(key);
-      dropped != nullptr && dropped->expiry + kMinutesRivalsLinger > expired_through_) {
+      dropped != nullptr && counts_as_rival(dropped->expiry, expired_through_)) {
     end = std::min(end, first_nonce_in(*dropped, next_nonce));
     payer.review_at = std::min(payer.review_at, static_cast<Minute>(dropped->expiry) + kMinutesRivalsLinger);
   }
@@ -227,6 +234,7 @@ void AccountPolicy::appended(Position position, const Header& header) {
     payer.add_aside(terms, position);
   } else {
     payer.add_pending(terms, position, now().minute);
+    doubt_if_rival_expired(terms.payer, payer, terms.nonce);
   }
   // The pool may have dropped the entry that is to be shown.
   if (payer.lowest_aside && !entry_at(pool(), payer.lowest_aside->handle).present) return review(terms.payer);
@@ -268,11 +276,7 @@ void AccountPolicy::review(const PublicKey& key) {
   const std::uint64_t next_nonce = payer.pending.next_nonce();
   for (const auto& [spend, position, covered_since] : all) {
     const PoolEntry entry = entry_at(pool(), position);
-    if (!entry.present) {
-      if (spend.nonce >= next_nonce && spend.expiry + kMinutesRivalsLinger > expired_through_)
-        payer.add_other(spend, position);
-      continue;
-    }
+    if (!entry.present) continue;
     const Fate fate = fate_after_review(entry.fate, spend, payer.pending);
     if (fate != Fate::kDeferred || payer.lowest_aside) change_fate(position, fate);
     if (fate == Fate::kReplaced || spend.nonce < next_nonce) continue;
@@ -280,6 +284,7 @@ void AccountPolicy::review(const PublicKey& key) {
       payer.add_aside(spend, position);
     } else {
       payer.add_pending(spend, position, now().minute).covered_since = covered_since;
+      doubt_if_rival_expired(key, payer, spend.nonce);
     }
   }
   payer.others.shrink_to_fit();

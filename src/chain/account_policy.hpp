@@ -83,8 +83,8 @@ class AccountPolicy final : public Policy {
     // A block may come in pieces, its accounts last. So a confirmed spend stays here, and counts against the
     // balance, until the account has moved past it.
     PendingSpends pending;
-    std::vector<SpendsByNonce::Entry> others;   // set aside, only just expired, or awaiting a review
-    std::uint64_t first_in_doubt = UINT64_MAX;  // by these two, and not by `HeardSpends`
+    std::vector<SpendsByNonce::Entry> others;   // set aside, or awaiting a review
+    std::uint64_t first_in_doubt = UINT64_MAX;  // by the pool, and not by `HeardSpends`
     std::optional<SpendsByNonce::Entry> lowest_aside;
     std::uint64_t covered_end = 0;  // the lowest nonce that is not covered
     Minute review_at = ~Minute{0};  // when time alone may first change any of this
@@ -99,6 +99,7 @@ class AccountPolicy final : public Policy {
   PendingSpends nothing_pending(const PublicKey& key) const;
   const Payer* find(const PublicKey& key) const;
   Payer& enrol(const PublicKey& key);
+  void doubt_if_rival_expired(const PublicKey& key, Payer& payer, std::uint64_t nonce) const;
   Account account(const PublicKey& key) const { return Account::of(ledger().account(key)); }
   SpendVerdict affords(const Terms& terms) const;
   SpendVerdict room_for(const Terms& terms, const InFlight& in_flight) const;

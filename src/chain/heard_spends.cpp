@@ -29,7 +29,7 @@ bool HeardSpends::remove(const Header& spend) {
 }
 
 std::vector<PublicKey> HeardSpends::expire(Minute minute) {
-  const auto is_over = [&](std::uint64_t expiry) { return expiry + kMinutesRivalsLinger <= minute; };
+  const auto is_over = [&](std::uint64_t expiry) { return !counts_as_rival(expiry, minute); };
   std::vector<PublicKey> changed;
   for (auto& [key, payer] : payers_) {
     const std::size_t gone =

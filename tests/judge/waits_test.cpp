@@ -134,6 +134,18 @@ TEST(FalseCover, ARivalCountsUntilTwoMinutesAfterItsExpiryEvenAcrossARestart) {
   EXPECT_TRUE(breaks_a_rule(178.9, 61));
 }
 
+TEST(FalseCover, ARivalThatExpiredWhileSettledCountsOnceItsBlockIsDropped) {
+  for (const double covered : {178.9, 179.1}) {
+    Purchase run;
+    run.record.spam_expiries[0] = 1;
+    run.deliver(run.rival, 1, {5});
+    run.block(50, {run.rival});
+    run.drop(70, {run.rival});
+    run.tell(5, covered, run.payment, Purchase::kCovered);
+    EXPECT_EQ(run.rules().empty(), covered > 179) << run.rules();
+  }
+}
+
 TEST(FalseCover, EachSpendMustExpireInTwoToSixtyFiveMinutes) {
   const auto rules = [](Minute expiry, double from, double until) {
     ShopRun run;

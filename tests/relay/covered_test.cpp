@@ -82,6 +82,40 @@ TEST(Covered, NeedsEachSpendToExpireInTwoToSixtyFiveMinutes) {
   EXPECT_EQ(changes(node), (std::set<Position>{0, 1, 2, 3}));
 }
 
+// The rival expires a minute from the start, and so counts until three minutes from the start.
+struct ExpiringRival : ::testing::Test {
+  ExpiringRival() {
+    network.settle(node, funding(1, kRich));
+    network.inject(node, {rival, sale});
+  }
+  void expect_it_to_count_for_its_two_minutes() {
+    ASSERT_FALSE(node.pool.find(rival.id()));
+    ASSERT_EQ(fate(node, sale), Fate::kOpen);
+    network.run(110s);
+    EXPECT_FALSE(covered(node, sale));
+    network.run(11s);
+    EXPECT_TRUE(covered(node, sale));
+  }
+
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  const RawTx rival = sized(1, 0, 300, 1000, 1, kToday + 1);
+  const RawTx sale = spend(1, 0);
+};
+
+TEST_F(ExpiringRival, StillCountsAfterARestart) {
+  network.run(61s);
+  network.restart(node);
+  expect_it_to_count_for_its_two_minutes();
+}
+
+TEST_F(ExpiringRival, CountsAgainWhenTheBlockThatHadConfirmedItIsDropped) {
+  network.settle(node, confirming({rival}, funding(1, kRich, 1)));
+  network.run(61s);
+  network.drop_blocks(node, 1);
+  expect_it_to_count_for_its_two_minutes();
+}
+
 TEST(Covered, EndsForARivalThatThePoolTurnsAwayIfItIsGenuineAndCouldBeConfirmed) {
   const auto survives = [](const Draft& rival) {
     TestNetwork network;

@@ -101,6 +101,15 @@ class NaivePool final : public Pool {
     return others;
   }
 
+  Minute last_expired(const Sender& sender, std::uint64_t conflict_key) const override {
+    Minute last = 0;
+    for (auto [at, end] = spends_.equal_range({sender, conflict_key}); at != end; ++at) {
+      const PoolEntry& entry = log_[at->second].entry;
+      if (!entry.present && entry.expiry <= expired_through()) last = std::max(last, entry.expiry);
+    }
+    return last;
+  }
+
   void append(const Transaction& transaction, bool backlog) override {
     EXPECT_FALSE(find(transaction.id())) << "delivered twice";
     EXPECT_GT(transaction.expiry(), expired_through());

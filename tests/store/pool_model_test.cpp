@@ -275,16 +275,45 @@ TEST_F(SmallPool, AnEntryShowsOnlyOnceItIsSynced) {
   EXPECT_EQ(pool.history(transaction.id()).state, State::kExpired);
 }
 
+TEST(LastExpired, IsKeptThroughRestartsWhileItCountsAsARivalAndThenLeavesTheDisk) {
+  FragileFolder folder;
+  const Transaction rival = make({.serial = 1, .expiry = 100, .nonce = 7});
+  {
+    RunningPool node(folder);
+    node.pool.append(rival, false);
+    node.pool.settle(0, Fate::kConfirmed);
+    EXPECT_EQ(node.pool.last_expired(rival.sender(), 7), 0U);
+    node.pool.expire(100);
+    EXPECT_EQ(node.pool.last_expired(rival.sender(), 7), 100U);
+    EXPECT_EQ(node.pool.last_expired(rival.sender(), 8), 0U);
+  }
+  for (const Minute now : {100, 101, 101, 102}) {
+    RunningPool node(folder);
+    node.pool.expire(now);
+    EXPECT_EQ(node.pool.last_expired(rival.sender(), 7), now < 102 ? 100U : 0U) << now;
+  }
+  EXPECT_FALSE(folder.open(Segment{0}.file_name()));
+}
+
+TEST_F(SmallPool, AnEntryThatIsBroughtBackIsNotItsOwnExpiredRival) {
+  const Transaction spend = make({.serial = 1, .expiry = 100, .nonce = 7});
+  pool.append(spend, false);
+  pool.set_aside(500);
+  EXPECT_EQ(pool.last_expired(spend.sender(), 7), 100U);
+  ASSERT_TRUE(pool.bring_back(90));
+  EXPECT_EQ(pool.last_expired(spend.sender(), 7), 0U);
+}
+
 TEST(PoolSpace, ExpiryGivesTheDiskBackAndPositionsCarryOn) {
   FragileFolder folder;
   {
     RunningPool node(folder);
     node.pool.append(make({.serial = 1000, .expiry = 200}), false);
     for (std::uint64_t serial = 1; serial < 100; ++serial) node.pool.append(make({serial}), false);
-    node.pool.expire(100);
+    node.pool.expire(100 + kMinutesRivalsLinger);
   }
   EXPECT_LT(folder.total_size(), 3000U) << "one lasting entry holds its own segment, and no other";
-  RunningPool(folder).pool.expire(200);
+  RunningPool(folder).pool.expire(200 + kMinutesRivalsLinger);
   EXPECT_LT(folder.total_size(), 200U);
 
   RunningPool node(folder);

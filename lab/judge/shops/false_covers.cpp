@@ -13,10 +13,10 @@ std::optional<Violation> find_flaw(const Evidence& evidence, const SpendBook& bo
                                    TxIndex payment, Duration at) {
   const Duration first = at - kAnswerLimit, skew = evidence.plan.nodes[node].clock_skew;
   const auto counts = [&](TxIndex tx) {
-    const Duration expires = expiry_of(evidence, tx) - skew, known_from = std::min(first, expires);
+    const Duration expires = expiry_of(evidence, tx) - skew;
     const auto settled_it = [&](const Settling& settling) {
       return settling.in <= book.last_sent(node, at) &&
-             (settling.dropped_by == 0 || settling.dropped_by > book.last_taken(node, known_from));
+             (settling.dropped_by == 0 || settling.dropped_by > book.last_taken(node, first));
     };
     return book.arrival(node, tx, at) <= first && at < expires + kRivalLingers &&
            std::ranges::none_of(evidence.record.settlements.history(tx), settled_it);

@@ -11,6 +11,7 @@ void SimPool::format() {
   stamps_.clear();
   spam_places_.clear();
   contests_.clear();
+  last_expired_.clear();
   were_open_.clear();
   begin_ = stamped_ = count_ = bytes_ = audited_ = expired_through_ = 0;
 }
@@ -185,9 +186,19 @@ void SimPool::expire(Minute minute) {
   for (Logged& logged : log_) {
     if (!logged.present || catalogue_.expiry(logged.tx) > minute) continue;
     expired_through_ = std::max(expired_through_, catalogue_.expiry(logged.tx));
+    if (catalogue_.contest(logged.tx) != kUnknownTx) {
+      const Header header = catalogue_.raw(logged.tx).header();
+      Minute& last = last_expired_[{header.sender, header.conflict_key}];
+      last = std::max(last, header.expiry);
+    }
     remove(logged);
   }
   while (begin_ < log_.size() && !log_[begin_].present) ++begin_;
+}
+
+Minute SimPool::last_expired(const Sender& sender, std::uint64_t conflict_key) const {
+  const auto found = last_expired_.find({sender, conflict_key});
+  return found == last_expired_.end() ? 0 : found->second;
 }
 
 }  // namespace larkspur::lab

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
 
 #include "lab/judge/record/record.hpp"
 #include "lab/sim/stage/catalogue.hpp"
@@ -66,6 +67,7 @@ class SimPool final : public Pool {
   void append(const Transaction& transaction, bool backlog) override;
   void expire(Minute minute) override;
   Minute expired_through() const override { return expired_through_; }
+  Minute last_expired(const Sender& sender, std::uint64_t conflict_key) const override;
 
  private:
   struct Logged {
@@ -101,6 +103,7 @@ class SimPool final : public Pool {
   std::vector<Delivery> on_earlier_disks_;
   boost::unordered_flat_map<TxIndex, std::uint32_t> spam_places_;
   boost::unordered_flat_map<TxIndex, std::vector<TxIndex>> contests_;  // the spends that are present
+  std::map<std::pair<Sender, std::uint64_t>, Minute> last_expired_;    // only of spends that have a rival
   Position begin_ = 0;
   std::vector<std::uint32_t> were_open_;  // of the positions before `audited_`
   std::uint32_t audited_ = 0;

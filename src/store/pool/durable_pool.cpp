@@ -17,6 +17,7 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
                   bool own) {
              if (expired) {
                expired_.add(transaction.id().fingerprint(), Fate::kOpen);
+               index_.add_expired(transaction.header());
              } else {
                add(position, transaction, offset, /*backlog=*/false);
                if (own) index_.mark_newest_own();
@@ -202,12 +203,9 @@ void DurablePool::expire(Minute minute) {
   final_minute_ = minute;
   hide_expired(minute);
   dropped_ids_.expire(log_.expired_through());
-  if (index_.aside_through() == 0) return;
-  const Minute through = expired_through();
-  index_.discard();
-  log_.release(through, [&](const Segment& segment) {
-    return index_.next_present(segment.first, segment.end) != segment.end;
-  });
+  index_.forget_expired(minute);
+  log_.release(expired_through(), minute);
+  if (index_.aside_through() != 0) index_.discard();
 }
 
 Minute DurablePool::minute() const {

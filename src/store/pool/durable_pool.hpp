@@ -51,6 +51,9 @@ class DurablePool final : public Pool {
   void set_aside(Minute minute) override;
   bool bring_back(Minute minute) override { return index_.bring_back(minute); }
   Minute expired_through() const override { return std::max(log_.expired_through(), index_.aside_through()); }
+  Minute last_expired(const Sender& sender, std::uint64_t conflict_key) const override {
+    return index_.last_expired(sender, conflict_key);
+  }
   const DroppedRange* dropped(const Sender& sender) const override { return log_.dropped(sender); }
   bool may_have_dropped(const Header& header) const override {
     return Pool::may_have_dropped(header) && dropped_ids_.may_have(header);

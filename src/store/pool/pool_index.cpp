@@ -28,10 +28,10 @@ std::uint64_t PoolIndex::spread(std::uint32_t value) const {
   return XXH3_64bits_withSeed(&value, sizeof value, load<std::uint64_t>(key_, 0));
 }
 
-std::uint32_t PoolIndex::spend_tag(const Header& header) const {
+std::uint32_t PoolIndex::spend_tag(const Sender& sender, std::uint64_t conflict_key) const {
   std::array<std::uint8_t, sizeof(Sender) + sizeof(std::uint64_t)> spend{};
-  std::memcpy(spend.data(), header.sender.data(), sizeof(Sender));
-  std::memcpy(&spend[sizeof(Sender)], &header.conflict_key, sizeof(std::uint64_t));
+  std::memcpy(spend.data(), sender.data(), sizeof(Sender));
+  std::memcpy(&spend[sizeof(Sender)], &conflict_key, sizeof(std::uint64_t));
   return static_cast<std::uint32_t>(siphash(spend, key_));
 }
 
@@ -233,6 +233,7 @@ void PoolIndex::set_aside(Minute minute, const std::function<void(const Entry&)>
           continue;
         }
         leaving(entry);
+        expired_.add(chunk->spend_tags[slot], entry.expiry);
         chunk->aside.set(slot);
         aside_through_ = std::max<Minute>(aside_through_, entry.expiry);
         remove((first_chunk_ + number) * kChunkSize + slot);
@@ -253,6 +254,7 @@ bool PoolIndex::bring_back(Minute minute) {
       aside_through_ = std::max(aside_through_, expiry);
     } else {
       chunk->aside.reset(position % kChunkSize);
+      expired_.bring_back(expiry);
       make_present(position);
     }
   }

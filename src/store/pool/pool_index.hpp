@@ -12,6 +12,7 @@
 
 #include "larkspur/chain.hpp"
 #include "larkspur/pool.hpp"
+#include "store/pool/expired_spends.hpp"
 #include "store/pool/pool_page.hpp"
 #include "store/pool/position_table.hpp"
 
@@ -99,10 +100,17 @@ class PoolIndex {
   bool bring_back(Minute minute);
   // Those of these that are set aside will be open if they are brought back.
   void reopen_aside(std::span<const Fingerprint> ids);
-  // Forgets all that are set aside.
+  // Forgets all that are set aside, but for `last_expired`.
   void discard();
   // Their latest expiry, or 0.
   Minute aside_through() const { return aside_through_; }
+
+  // As `Pool::last_expired`, of what was set aside and what had expired before a restart.
+  Minute last_expired(const Sender& sender, std::uint64_t conflict_key) const {
+    return expired_.latest(spend_tag(sender, conflict_key));
+  }
+  void add_expired(const Header& header) { expired_.add(spend_tag(header), header.expiry); }
+  void forget_expired(Minute minute) { expired_.expire(minute); }
 
  private:
   static constexpr std::size_t kChunkSize = 1024;
@@ -134,7 +142,10 @@ class PoolIndex {
 
   std::uint64_t hash(ShortId id) const { return spread(static_cast<std::uint32_t>(id)); }
   std::uint64_t spread(std::uint32_t value) const;
-  std::uint32_t spend_tag(const Header& header) const;
+  std::uint32_t spend_tag(const Sender& sender, std::uint64_t conflict_key) const;
+  std::uint32_t spend_tag(const Header& header) const {
+    return spend_tag(header.sender, header.conflict_key);
+  }
   std::uint32_t spend_tag_at(Position position) const;
   std::uint8_t payee_tag(const Recipient& payee) const;
   std::vector<Position> spends(std::uint32_t tag) const;
@@ -152,6 +163,7 @@ class PoolIndex {
   std::uint64_t first_chunk_ = 0;
   PositionTable by_short_id_;
   PositionTable by_spend_;
+  ExpiredSpends expired_;
   Position begin_ = 0;  // of no meaning while it is empty
   Position newest_ = 0;
   Minute earliest_ = kNoExpiry;

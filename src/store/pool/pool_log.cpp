@@ -49,6 +49,7 @@ RecordFile PoolLog::recover(Segment& segment, const Visitor& visit) {
     }
     const auto transaction = Transaction::checked_earlier(body_of(chain_, record));
     if (!transaction.raw().readable()) throw Damage(name, "it has a record that is no transaction");
+    note_expiry(segment, transaction.expiry());
     visit(position++, transaction, offset, transaction.expiry() <= manifest_.expired_through,
           (load<Stamp>(record, 0) & 1) != 0);
   });
@@ -66,6 +67,7 @@ std::size_t PoolLog::append(const RawTx& raw, std::int64_t at_ms, bool own) {
     start_segment();
     writer_->enqueue(manifest_);
   }
+  note_expiry(manifest_.segments.back(), raw.header().expiry);
   const std::size_t offset = open_segment_bytes_;
   open_segment_bytes_ += RecordFile::kRecordOverhead + kTimeSize + raw.size();
   recent_.push_back({.seq = ++manifest_.segments.back().end, .at_ms = at_ms, .raw = raw, .own = own});
@@ -120,9 +122,17 @@ File& PoolLog::reader(const Segment& segment) const {
   return *(readers_[segment.first] = std::move(file));
 }
 
-void PoolLog::release(Minute expired_through, const std::function<bool(const Segment&)>& in_use) {
-  manifest_.expired_through = expired_through;
-  const auto is_over = [&](std::uint64_t expiry) { return expiry + kMinutesRivalsLinger <= expired_through; };
+void PoolLog::note_expiry(const Segment& segment, Minute expiry) {
+  Minute& latest = latest_expiry_[segment.first];
+  latest = std::max(latest, expiry);
+}
+
+void PoolLog::release(Minute expired_through, Minute minute) {
+  const std::size_t unused =
+      std::erase_if(latest_expiry_, [&](const auto& each) { return !counts_as_rival(each.second, minute); });
+  if (std::exchange(manifest_.expired_through, expired_through) == expired_through && unused == 0) return;
+  const auto in_use = [&](const Segment& segment) { return latest_expiry_.contains(segment.first); };
+  const auto is_over = [&](std::uint64_t expiry) { return !counts_as_rival(expiry, expired_through); };
   std::erase_if(dropped_, [&](const auto& each) { return is_over(each.second.expiry); });
   std::erase_if(dropped_through_, [&](const auto& each) { return is_over(each.second); });
   if (const Segment open = manifest_.segments.back(); open.first != open.end && !in_use(open))

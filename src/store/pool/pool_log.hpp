@@ -1,6 +1,6 @@
 // The pool's bodies: a log of `at_ms` and transaction, cut into segment files that are named by their first
-// position. A segment is deleted once all its entries have left. It is rewritten only to drop entries
-// that are set aside: segment_rewrite.hpp.
+// position. A segment is deleted once all its entries have expired and no longer count as rivals. It is
+// rewritten only to drop entries that are set aside: segment_rewrite.hpp.
 //
 // The newest deliveries are also kept in memory: all that are unsynced, and then as many as fit.
 #pragma once
@@ -43,8 +43,8 @@ class PoolLog {
   std::size_t append(const RawTx& raw, std::int64_t at_ms, bool own);
   // For an entry that has not left. Nothing, with the alarm raised, if its record is not as it was written.
   std::optional<Delivery> read(Position position, std::size_t offset, std::size_t size) const;
-  // Records the new horizon, and after that deletes the segments that are no longer `in_use`.
-  void release(Minute expired_through, const std::function<bool(const Segment&)>& in_use);
+  // Records the new horizon, and after that deletes the segments that `minute` has no use for.
+  void release(Minute expired_through, Minute minute);
 
   // The segment with this position, if it can be rewritten now. If not, asking makes it so, and `wake`
   // follows.
@@ -60,6 +60,7 @@ class PoolLog {
 
  private:
   const Segment& segment_of(Position position) const;
+  void note_expiry(const Segment& segment, Minute expiry);
   void note_dropped(const Segment& segment, const DroppedSpends& spends);
   RecordFile recover(Segment& segment, const Visitor& visit);
   void start_segment();
@@ -75,6 +76,7 @@ class PoolLog {
   std::deque<Delivery> recent_;  // the positions just before `end`
   std::size_t recent_bytes_ = 0;
   mutable std::map<Position, std::unique_ptr<File>> readers_;
+  std::map<Position, Minute> latest_expiry_;  // by segment, while any of its entries counts as a rival
   std::map<Sender, DroppedRange> dropped_;
   std::map<Position, std::uint64_t> dropped_through_;  // by segment, the latest expiry that its gaps note
   std::shared_ptr<SegmentRewrite> rewrite_;

@@ -1,0 +1,38 @@
+// Which conflict keys of which senders had an entry that has lately expired: see `Pool::last_expired`.
+//
+// Each is known by its spend tag, the 32 keyed bits that `PoolIndex` already holds, so expiry reads no disk.
+// At 400 transactions a second, one key in 90,000 is therefore taken for another. That only adds doubt.
+#pragma once
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <map>
+#include <ranges>
+
+#include "larkspur/pool.hpp"
+
+namespace larkspur::store {
+
+class ExpiredSpends {
+ public:
+  void add(std::uint32_t tag, Minute expiry) { tags_[expiry].insert(tag); }
+
+  // The latest expiry with this tag, or 0.
+  Minute latest(std::uint32_t tag) const {
+    for (const auto& [expiry, tags] : std::views::reverse(tags_)) {
+      if (tags.contains(tag)) return expiry;
+    }
+    return 0;
+  }
+
+  // Forgets those that no longer count as rivals in this minute.
+  void expire(Minute minute) {
+    std::erase_if(tags_, [&](const auto& each) { return !counts_as_rival(each.first, minute); });
+  }
+  // Those with this expiry have not expired after all.
+  void bring_back(Minute expiry) { tags_.erase(expiry); }
+
+ private:
+  std::map<Minute, boost::unordered_flat_set<std::uint32_t>> tags_;  // by expiry
+};
+
+}  // namespace larkspur::store
