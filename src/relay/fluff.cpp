@@ -52,7 +52,6 @@ void Fluff::receive(Now now, PeerId peer, const wire::Message& message) {
 }
 
 void Fluff::take_offer(Time now, PeerId peer, const wire::Offer& offer) {
-  const Settings& settings = context_.settings;
   const wire::Subscribe invited = subscriptions_.invited(now, peer);
   if (subscriptions_.to(peer).push == 0) subscriptions_.delivered(peer, offer.ids.size());
   if (!fetcher_.has_room(peer)) return;
@@ -62,9 +61,8 @@ void Fluff::take_offer(Time now, PeerId peer, const wire::Offer& offer) {
     if ((wire::slice_of(id) & (invited.push | invited.offer)) != 0 && !fetcher_.has(peer, hint, wanted.cause))
       wanted.ids.push_back(hint);
   }
-  const Duration wait = (settings.listens ? settings.public_offer_wait : settings.home_offer_wait) +
-                        context_.links.extra_distance() + context_.links.queueing();
-  fetcher_.want(now, peer, std::move(wanted), subscriptions_.any_pusher() ? now + wait : now);
+  fetcher_.want(now, peer, std::move(wanted),
+                subscriptions_.any_pusher() ? now + context_.offer_wait() : now);
 }
 
 void Fluff::take_unasked(Time now, PeerId peer, const wire::Inventory& inventory) {
@@ -101,6 +99,10 @@ void Fluff::take_body(Now now, PeerId peer, const RawTx& raw, wire::Slices pushe
       feed_.appended(now.time);
       fresh_deliveries_ += backlog ? 0 : 1;
       if (as_a_push) subscriptions_.delivered(peer, 1);
+      // The slice's new pusher will pay for its copy, so the old one pays too.
+      if (!context_.settings.listens && request == nullptr &&
+          (wire::slice_of(id) & subscriptions_.to(peer).push) == 0)
+        budgets.charge(peer, Flow::kTaken, raw.size());
       if (request != nullptr && request->cause == Fetcher::Cause::kBlock) missed_.gained();
       return;
     case Outcome::kHeld:

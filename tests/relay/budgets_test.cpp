@@ -237,10 +237,21 @@ TEST(Budget, NoOutboundPeerIsHeldBackWhenMostRunLowTogether) {
     for (std::uint16_t peer = 0; peer < low; ++peer)
       node.budgets.charge(PeerId{peer}, Flow::kTaken, saved_up(0));
     node.wait(0s);
-    node.budgets.charge(kPeer, Flow::kTaken, 2 * tuning::kMostOverdrawn);
+    for (int step = 0; step < 8; ++step, node.wait(0s)) {
+      for (std::uint16_t peer = 0; peer < low; ++peer)
+        node.budgets.charge(PeerId{peer}, Flow::kTaken, tuning::kMostOverdrawn / 4);
+    }
     EXPECT_EQ(node.budgets.spent(kPeer, Flow::kTaken), low == 4);
     EXPECT_EQ(node.links.any_to_disconnect(), low == 4);
   }
+}
+
+TEST(Budget, APeerThatCostsFarMoreThanTheRestIsDroppedEvenThen) {
+  Accounts node(home());
+  for (const PeerId peer : node.links.all()) node.budgets.charge(peer, Flow::kTaken, saved_up(0));
+  node.wait(0s);
+  node.budgets.charge(kPeer, Flow::kTaken, 2 * tuning::kMostOverdrawn);
+  EXPECT_TRUE(node.links.any_to_disconnect());
 }
 
 TEST(Budget, AHomeNodesUploadHasATotalThatHoldsEvenThen) {

@@ -1,5 +1,6 @@
 // What a relay does with other nodes' stems: relay/stem/embargo.hpp and stem_queues.hpp.
 #include "tests/relay/chained.hpp"
+#include "tests/relay/scripted_peer.hpp"
 #include "tests/relay/watched_node.hpp"
 
 namespace larkspur::testing {
@@ -38,6 +39,14 @@ TEST(Embargo, TheLastHopLaunchesAtOnceToEveryPublicPeerAndNoHomeNode) {
   EXPECT_TRUE(stemmed_to(world.peers, kSecret).empty());
   EXPECT_EQ(world.given(kSecret), world.peers);
   EXPECT_FALSE(at_home.out.fluffed(kSecret));
+}
+
+TEST(Embargo, AStemThatTheNextHopHandsBackInABacklogIsStillLaunchedAndOnlyOnce) {
+  Watched world(listening());
+  for (const std::size_t from : {8, 9}) world.network.say(*world.peers[from], wire::Stem{{kSecret}, 1});
+  world.node.pool.append(Transaction::checked_earlier(kSecret), true);
+  world.network.run(tuning::kRelayEmbargo + kSlack);
+  for (const TestLink* peer : world.peers) EXPECT_EQ(bodies_in(peer->out), 1);
 }
 
 TEST(Embargo, AHomeNodeTakesNoStems) {

@@ -210,6 +210,67 @@ TEST_P(OneTraitor, CannotHaveThirdSpendsFetchedAgain) {
   EXPECT_EQ(node.pool.count(), 200);
 }
 
+// It hears of each payment a little before the pushers send it. Their copies would count against them.
+TEST(OneTraitorAtHome, CannotOvertakeThePushersWithAListThatNeverEnds) {
+  Star star(home(), 7);
+  TestLink& traitor = dial_traitor(star.network, star.leaf);
+  star.network.say(traitor, wire::Status{false, 255});
+  std::size_t asked = 0;
+  list_for_ever(
+      star.network, traitor, [&] { return long_ids(traitor, payments(star.nonce, 8)); },
+      [&](const wire::Request& request) {
+        asked += request.ids.size();
+        say_answer(star.network, traitor, request, payments(star.nonce - 16, 24));
+      });
+  star.load(100ms);
+  EXPECT_LT(asked, star.load(5s).size() / 20);
+}
+
+// It gives up its share by claiming to be far away, and takes it back before its last pushes are unwelcome.
+TEST(OneTraitorAtHome, CannotGoOnPushingAShareThatAnotherPeerHasBeenGiven) {
+  Star star(home(), 7);
+  TestLink& traitor = dial_traitor(star.network, star.leaf);
+  answer_from(star.network, traitor);
+  wire::Slices share = 0;
+  int invitations = 0;
+  for (int round = 0; round < 800; ++round) {
+    star.network.say(traitor, wire::Status{false, static_cast<std::uint8_t>(round % 40 < 3 ? 0 : 255)});
+    if (round % 40 == 3 && subscription_on(traitor).push != 0) ++invitations;
+    if (subscription_on(traitor).push != 0) share = subscription_on(traitor).push;
+    std::vector<RawTx> early = payments(star.nonce, 40);
+    std::erase_if(early,
+                  [&](const RawTx& raw) { return (wire::slice_of(raw.id().short_id()) & share) == 0; });
+    star.network.say(traitor, wire::Bodies{early});
+    star.load(100ms);
+  }
+  ASSERT_NE(share, 0);
+  EXPECT_LT(invitations, 14);
+}
+
+// They are dated a minute too far ahead, so they are asked for again when the minute turns. They never come.
+TEST(OneTraitorAtHome, GetsNoRefundForBodiesThatWereDatedTooFarAhead) {
+  Star star(chained(home()), 7);
+  star.network.settle(star.leaf, funding(1, kRich));
+  TestLink& traitor = dial_traitor(star.network, star.leaf);
+  answer_from(star.network, traitor);
+  star.network.run(1s);
+  const wire::Slices share = subscription_on(traitor).push;
+  ASSERT_NE(share, 0);
+  std::uint64_t memo = 0;
+  for (const bool second_time : {false, true}) {
+    const Minute expiry = ExpiryRange::from_peer(star.network.now(star.leaf).minute).latest + 1;
+    for (std::uint64_t nonce = 0; nonce < tuning::kMostSavedUp * 9 / 10 / 321;) {
+      const RawTx raw = make({.nonce = nonce, .expiry = expiry, .memo = ++memo, .payer = 1, .fee = 2000});
+      if ((wire::slice_of(raw.id().short_id()) & share) == 0) continue;
+      star.network.say(traitor, wire::Bodies{{raw}});
+      ++nonce;
+    }
+    star.network.run(400ms);
+    EXPECT_EQ(subscription_on(traitor) == wire::Subscribe{}, second_time);
+    if (!second_time) star.network.run(1min);
+  }
+}
+
 // Whenever it is dropped, it is dialled again within ten seconds.
 TEST(OneTraitorAtHome, CostsUnderTwoGigabytesADayWhateverItRepeats) {
   using namespace wire;

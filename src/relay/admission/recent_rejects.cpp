@@ -67,8 +67,10 @@ void RecentRejects::take_fitting(Time now, Table& table, ExpiryRange acceptable,
     const auto& [header, peer, verdict] = each.second;
     const bool retry = taken.contains(header.id);
     if (retry) retries.push_back({header.id, &table == &shared_ ? std::nullopt : std::optional(peer)});
-    // What was passed over may never fit, so its peer still pays for it.
-    if (retry && !second_look) context_.budgets.refund(peer, header.size);
+    // What was passed over may never fit, so its peer still pays for it. So it does for what was only dated
+    // too far ahead, or it could send its savings' worth of those every minute.
+    if (retry && !second_look && header.expiry < acceptable.latest)
+      context_.budgets.refund(peer, header.size);
     if (!retry && header.expiry >= acceptable.earliest) return false;
     peers_[peer].count -= peers_[peer].count > 0 ? 1 : 0;
     return true;

@@ -1,7 +1,8 @@
 // What each peer may cost this node. There is one rule: a link pays for every byte that it carries, and one
 // byte for each pool entry that is read on its behalf. Only these are free:
 //
-//   - a transaction that is new to the pool, a push, and a stem;
+//   - a transaction that is new to the pool, a push, and a stem. At home, a peer pays for a new one that it
+//     pushes after its share has been taken away;
 //   - at a public node, two bodies for each pool entry. Serving the pool is what such a node is for.
 //
 // A link earns an allowance with time and with the pool's growth, and can save up a little of it. It has one
@@ -10,8 +11,9 @@
 // sending regardless is dropped. An address keeps its debts, so a new link gains it nothing.
 //
 // If most outbound peers run low together, the cause is not one of them. Our ledger may differ from theirs,
-// or they may all have lost their disks. Then none of them is held back. A home node's upload has a total as
-// well, which holds even then. It earns twice a link's allowance, and can save up one pool's worth.
+// or they may all have lost their disks. Then none of them is held back, unless we take over twice as much
+// from it as from the median one: a cheating sender can bring that state about. A home node's upload has a
+// total as well, which holds even then. It earns twice a link's allowance, and can save up one pool's worth.
 #pragma once
 
 #include "relay/links/links.hpp"
@@ -44,7 +46,8 @@ class Budgets {
   using Balances = std::array<std::int64_t, 2>;  // by `Flow`
   struct Account {
     Balances balances{};
-    std::uint64_t copies = 0;  // excused so far, counted as if from the start of the log
+    std::int64_t taken_lately = 0;  // older bytes fade over about ten seconds
+    std::uint64_t copies = 0;       // excused so far, counted as if from the start of the log
   };
   struct Debtor {
     AddressKey address;
@@ -60,6 +63,7 @@ class Budgets {
   std::array<std::vector<Debtor>, 2>
       debtors_;                         // inbound and outbound, so that strangers clear no other debts
   std::array<bool, 2> most_are_low_{};  // by `Flow`
+  std::int64_t usually_taken_ = 0;      // the median of the outbound peers
   std::int64_t home_upload_;
   std::int64_t growth_ = 0;
   Time paid_at_;

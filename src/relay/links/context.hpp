@@ -16,6 +16,11 @@ struct Context {
 
   // How much later than other peers an honest one may be with a transaction, as things stand.
   Duration grace() const { return settings.grace + 2 * links.extra_distance() + links.queueing(); }
+  // How long what is offered is left to its pusher.
+  Duration offer_wait() const {
+    return (settings.listens ? settings.public_offer_wait : settings.home_offer_wait) +
+           links.extra_distance() + links.queueing();
+  }
 };
 
 }  // namespace larkspur

@@ -148,7 +148,10 @@ void TallyChecker::page(Now now, PeerId peer, const wire::Inventory& page) {
   round.missing = account_for(peer, page.ids);
   // What only a stranger has is news to our other peers, however much there is of it.
   const bool backlog = round.missing.size() > tuning::kLeastBacklog && context_.links.is_source(peer);
-  fetcher_.want(now.time, peer, {Fetcher::Cause::kTally, round.missing, backlog}, now.time);
+  // Or a list that never ends would be a way to overtake the pushers, whose copies then count against them.
+  const bool waits = round.trickles && !context_.settings.listens && level(now.time, tuning::kKeepingUp);
+  fetcher_.want(now.time, peer, {Fetcher::Cause::kTally, round.missing, backlog},
+                waits ? now.time + context_.offer_wait() : now.time);
   advance(now, peer);
 }
 
@@ -208,7 +211,8 @@ bool TallyChecker::advance(Now now, PeerId peer) {
     state.stage = Stage::kSubtracting;
   }
   if (state.stage == Stage::kFetching && !fetcher_.busy(peer, Fetcher::Cause::kTally)) {
-    account_for(peer, std::exchange(state.round->missing, {}));
+    const std::vector<wire::LongId> sought = std::exchange(state.round->missing, {});
+    state.round->trickles = sought.size() - account_for(peer, sought).size() <= tuning::kLeastBacklog;
     state.stage = state.round->more_pages ? Stage::kAwaitingPage : Stage::kSubtracting;
     if (state.round->more_pages) context_.links.send(peer, wire::Itemize{});
   }
