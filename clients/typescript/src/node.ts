@@ -51,6 +51,7 @@ export class LarkspurNode {
 
   /** For each payment, in order: its id, or the error that `submit` would have thrown. */
   async submitBatch(payments: readonly Payment[]): Promise<(string | LarkspurError)[]> {
+    if (!payments.every((payment) => payment.hex)) throw new TypeError("not a Payment; readPayment(hex) makes one from saved hex");
     const items = payments.map(({ hex }) => ({ hex, tries: 0, result: undefined as string | Refused | undefined }));
     const sendTheRest = async () => {
       for (const rest = items.filter((item) => !item.result); rest.length > 0; ) {
@@ -97,6 +98,12 @@ export class LarkspurNode {
         await this.#http.pauseOrThrow(error, patience(Infinity, signal));
       }
     }
+  }
+
+  /** Whether this is the cursor of the key's newest event, so that no later one takes back what it said. */
+  async isUpToDate(payee: string, cursor: string): Promise<boolean> {
+    const query = new URLSearchParams({ payee, after: cursor, limit: "1" });
+    return JSON.parse(await this.#get(`/v1/events?${query}`)).events.length === 0;
   }
 
   /**

@@ -62,13 +62,18 @@ function demand(holds: boolean, rule: string): void {
   if (!holds) throw new RangeError(rule);
 }
 
+function keyBytes(name: string, hex: string): Uint8Array {
+  demand(/^[0-9a-f]{64}$/i.test(hex), `${name} must be 64 hex digits`);
+  return hexToBytes(hex);
+}
+
 export class Key {
   readonly public: string;
   readonly #seed: Uint8Array;
 
   /** `seed` is the secret: 32 bytes, in hex. */
   constructor(seed: string) {
-    this.#seed = hexToBytes(seed);
+    this.#seed = keyBytes("seed", seed);
     this.public = bytesToHex(ed25519.getPublicKey(this.#seed));
   }
 
@@ -82,13 +87,12 @@ export class Key {
 
   sign(order: Order): Payment {
     const [amount, nonce] = [BigInt(order.amount), BigInt(order.nonce)];
-    const [network, payee] = [utf8ToBytes(order.network), hexToBytes(order.payee)];
+    const [network, payee] = [utf8ToBytes(order.network), keyBytes("payee", order.payee)];
     const memo = typeof order.memo === "string" ? utf8ToBytes(order.memo) : (order.memo ?? new Uint8Array());
     const fee = BigInt(order.fee ?? (SMALLEST + memo.length) * Math.max(1, order.feePerByte ?? 1));
     const expiry = order.expiry ?? Math.floor(Date.now() / 60_000) + USUAL_LIFE_MINUTES;
     // A DataView would silently wrap a number that is out of range.
     demand(network.length === 4, "network must be 4 letters");
-    demand(payee.length === 32, "payee must be 64 hex digits");
     demand(amount > 0n && amount < 2n ** 64n, "amount must be above 0, and fit in 64 bits");
     demand(fee >= 0n && fee + amount < 2n ** 64n, "fee plus amount must fit in 64 bits");
     demand(nonce >= 0n && nonce < 2n ** 64n, "nonce must fit in 64 bits");

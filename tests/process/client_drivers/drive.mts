@@ -33,6 +33,7 @@ const calls: Record<string, () => Promise<unknown>> = {
   async events() {
     for await (const event of node.events(given.payee, { after: given.after })) say(event);
   },
+  up_to_date: () => node.isUpToDate(given.payee, given.cursor),
   wait: () =>
     node.waitUntilSafe(given.payment, {
       payee: given.payee,

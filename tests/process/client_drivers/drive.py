@@ -37,6 +37,7 @@ calls = {
     "submit": lambda payment: node.submit(Payment.from_hex(payment)),
     "batch": lambda payments: list(map(described, node.submit_batch(list(map(Payment.from_hex, payments))))),
     "events": events,
+    "up_to_date": node.is_up_to_date,
     "wait": lambda payment, **expected: node.wait_until_safe(payment, **expected),
 }
 try:
