@@ -29,6 +29,8 @@ The guess that a refusal costs next to nothing was wrong while slices were count
 - **`wait_until_safe` demands the payee and the amount.** With the id alone, a customer could name somebody else's payment.
 - **They don't choose nonces.** That needs storage that survives a crash, which belongs to the application.
 - **The shop example lost its own timer.** The node's `covered_for_ms` replaces it, so the shop no longer ships an unconfirmed payment on an open ledger.
+- **Saving the cursor is not enough to survive a restart.** A shop that did only that, and waited from each `seen`, lost the sale that it was waiting on when it was killed.
+  So docs/shops.md lists the rules, and JavaScript has a whole shop of its own.
 
 ## The image
 

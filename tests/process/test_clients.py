@@ -39,6 +39,7 @@ def install(folder):
     (app / "package.json").write_text("{}")
     run("npm", "install", *NPM_QUIETLY, *folder.glob("typescript/*.tgz"), cwd=app)
     shutil.copy(DRIVERS / "drive.mts", app)
+    shutil.copy(ROOT / "examples/shop.mjs", app)
     (app / "readme.mts").write_text("declare const process: any;\n" + readme_example("typescript"))
     run(folder / "typescript/node_modules/.bin/tsc", "--strict", "--module", "nodenext", "--target", "es2022",
         "drive.mts", "readme.mts", cwd=app)
@@ -124,7 +125,7 @@ def test_it_signs_the_published_examples_byte_for_byte_and_refuses_numbers_that_
         order = {"seed": vectors["payer_seed"], "network": "test", "payee": raw[37:69].hex(), "amount": str(amount),
                  "fee": str(fee), "nonce": str(nonce), "expiry": expiry, "memo": raw[99:-64].hex()}
         assert client.ask("unused", "sign", **order) == {"hex": vector["hex"], "id": vector["id"]}
-    for wrong in {"amount": str(2**64 + 1)}, {"nonce": "-1"}, {"payee": "07"}, {"memo": "00" * 862}:
+    for wrong in {"amount": str(2**64 + 1)}, {"nonce": "-1"}, {"payee": "07"}, {"seed": ""}, {"memo": "00" * 862}:
         assert client.ask("unused", "sign", **order | wrong)["error"] in ("ValueError", "RangeError")
 
 
@@ -189,6 +190,9 @@ def test_it_yields_each_event_once_through_restarts_of_the_node_and_of_itself(cl
     plant(hub, [third])
     resumed = client.start(home.api, "events", payee=SHOP.hex(), after=call.having("cursor")[-1]["cursor"])
     assert seen(resumed, 1) == [tx_id(third)]
+    for reader, is_newest in (call, False), (resumed, True):
+        cursor = reader.having("cursor")[-1]["cursor"]
+        assert client.ask(home.api, "up_to_date", payee=SHOP.hex(), cursor=cursor) is is_newest
 
 
 def test_a_payment_is_safe_once_it_has_been_covered_for_the_wait_if_it_is_what_the_shop_expects(client, network, wallet):
@@ -220,6 +224,35 @@ def test_a_covered_payment_is_not_safe_at_a_node_that_is_cut_off(client, network
     wait_for(lambda: not home.status()["watching"], "the node to notice")
     assert home.get(f"/v1/transactions/{tx_id(payment)}")["covered"]
     assert client.wait(home, payment, covered_for_ms=1, timeout=0.5).result()["error"] == "TimedOut"
+
+
+def test_the_javascript_shop_ships_each_paid_order_once_through_its_own_crashes(installed, network, tmp_path):
+    books, out = tmp_path / "books.json", tmp_path / "shipped.txt"
+
+    def shipped():
+        return sorted(line.split(":")[0] for line in out.read_text().splitlines())
+
+    def run_shop_until(condition):
+        orders = [f"{order}=5" for order in ("waiting", "away", "cheated", "short", "last")]
+        with out.open("a") as file:
+            shop = subprocess.Popen(["node", installed / "app/shop.mjs", SHOP.hex(), *orders], cwd=tmp_path, stdout=file,
+                                    env=os.environ | {"LARKSPUR_API": hub.api})
+        try:
+            wait_for(condition, "the shop")
+        finally:
+            shop.kill()
+            shop.wait()
+
+    honest, cheat = Wallet(), Wallet()
+    hub, _ = network.watching_pair(honest.account(10**6), cheat.account(10**6))
+    plant(hub, [cheat.pay(SHOP, amount=5, nonce=0, memo=b"cheated"), cheat.pay(nonce=0),
+                honest.pay(SHOP, amount=4, memo=b"short"), honest.pay(SHOP, amount=5, memo=b"waiting")])
+    run_shop_until(lambda: books.exists() and "waiting" in books.read_text())
+    plant(hub, [honest.pay(SHOP, amount=5, memo=memo) for memo in (b"waiting", b"away")])
+    run_shop_until(lambda: {"away", "waiting"} <= set(shipped()))
+    hub.take_block(2, plant(hub, [honest.pay(SHOP, amount=5, memo=b"last")]))
+    run_shop_until(lambda: "last" in shipped())
+    assert shipped() == ["away", "last", "waiting"]
 
 
 def test_a_web_page_from_an_allowed_origin_runs_the_readmes_example(installed, browser):
