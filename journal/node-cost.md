@@ -136,6 +136,8 @@ times out requests whose answers lie unread in its own sockets, and gets some 20
 | --- | --- | --- |
 | 25.4 MiB | 28.3 MiB | 42.8 MiB |
 
+With five pushers, the same run gave 26.2, 29.3 and 45.9 MiB.
+
 Stand-ins never ask for a catch-up, so this is the steady state. With 120 real and starved peers, and 45,000 transactions, a public node had 27.0 MiB.
 
 ## Ten minutes
@@ -182,3 +184,23 @@ acknowledgement. That is the price of noticing a dead peer in 5 s; 20 MB on the 
 **A wrong measurement:** the first runs gave 41% at 100 tx/s and 29% at 400. The measured node was one of 17 homes that
 relayed the whole network's stems, which 12,000 would share. The script now ends every stem at its first hop. A testnet of 420
 nodes at 400 tx/s, stems included, gave 4.4%.
+
+## A public node's upload
+
+The figures above are from when eight peers each pushed an eighth. Now five push a fifth each, and a public node has each fifth pushed twice.
+`unshare -rn /usr/bin/python3 bench/node_upload.py build/larkspur --rate N --seconds 60` reads the kernel's counts for each link of 4 home and 4 public peers,
+and adds 66 bytes of headers for each packet. One run each, at a load of about 50; the last was 15 s, with 2 peers of each kind. All are kbit/s, as the public node sees them.
+
+| tx/s | to a home peer: mean; most | from it | to a public peer: mean; most | from it |
+| --- | --- | --- | --- | --- |
+| 0 | 0.4; 0.5 | 0.6 | 0.4; 0.4 | 0.6 |
+| 10 | 5.3; 7.1 | 2.0 | 14.5; 18.8 | 5.9 |
+| 100 | 36.7; 57.8 | 4.9 | 108; 149 | 14.9 |
+| 400 | 133; 212 | 5.8 | 311; 516 | 17.1 |
+| 3,000 | 982; 1,540 | 19.2 | 2,542; 3,741 | 43.7 |
+
+A home node has eight such links. The average public node has 48 home and 8 public peers inbound, which makes 8.9 Mbit/s at 400 tx/s. The simulator agrees: `normal.toml` with 200
+public and 1,200 home nodes has a network overhead of 26.9%, which is 8.5 Mbit/s for each public node, without headers.
+
+**A wrong measurement:** at first a home peer sent 23 kbit/s at 400 tx/s. The script started each public node with only the earlier ones as its outbound peers.
+Four therefore had fewer than four, and such a node asks its inbound peers for offers. The script now leaves those four out.
