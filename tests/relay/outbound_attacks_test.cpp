@@ -226,6 +226,25 @@ TEST(OneTraitorAtHome, CannotOvertakeThePushersWithAListThatNeverEnds) {
   EXPECT_LT(asked, star.load(5s).size() / 20);
 }
 
+// The same, with enough invented ids on each page to make it a backlog.
+TEST(OneTraitorInPublic, CannotKeepTheNodeFromPushingOnWhatOthersBringIt) {
+  Star star(listening(), 7);
+  TestLink& subscriber = star.network.script(star.leaf, kInbound);
+  star.network.say(subscriber, wire::Subscribe{.push = wire::kAllSlices});
+  TestLink& traitor = dial_traitor(star.network, star.leaf);
+  const auto page = [&] {
+    std::vector<wire::LongId> ids(tuning::kLeastBacklog, wire::LongId{1});
+    std::ranges::copy(long_ids(traitor, payments(star.nonce, 8)), std::back_inserter(ids));
+    return ids;
+  };
+  list_for_ever(star.network, traitor, page, [&](const wire::Request& request) {
+    say_answer(star.network, traitor, request, payments(star.nonce, 8));
+  });
+  const std::size_t sent = star.load(3s).size();
+  star.network.run(1s);
+  EXPECT_GT(bodies_in(subscriber.out), sent * 19 / 20);
+}
+
 // It gives up its share by claiming to be far away, and takes it back before its last pushes are unwelcome.
 TEST(OneTraitorAtHome, CannotGoOnPushingAShareThatAnotherPeerHasBeenGiven) {
   Star star(home(), 7);

@@ -148,10 +148,13 @@ void TallyChecker::page(Now now, PeerId peer, const wire::Inventory& page) {
   round.missing = account_for(peer, page.ids);
   // What only a stranger has is news to our other peers, however much there is of it.
   const bool backlog = round.missing.size() > tuning::kLeastBacklog && context_.links.is_source(peer);
-  // Or a list that never ends would be a way to overtake the pushers, whose copies then count against them.
-  const bool waits = round.trickles && !context_.settings.listens && level(now.time, tuning::kKeepingUp);
+  // Or a list that never ends would be a way to overtake the pushers. At home, their copies would count
+  // against them. A public node would not push on what had come as a backlog.
+  const bool waits =
+      round.trickles && (backlog || !context_.settings.listens) && level(now.time, tuning::kKeepingUp);
+  const Duration wait = context_.settings.listens ? context_.grace() / 2 : context_.offer_wait();
   fetcher_.want(now.time, peer, {Fetcher::Cause::kTally, round.missing, backlog},
-                waits ? now.time + context_.offer_wait() : now.time);
+                waits ? now.time + wait : now.time);
   advance(now, peer);
 }
 

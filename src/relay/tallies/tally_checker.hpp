@@ -70,7 +70,7 @@ class TallyChecker {
     Position closed = 0;
     std::vector<wire::LongId> missing;  // from the present page
     bool more_pages = false;
-    bool trickles = false;  // the last page brought no backlog, so the next counts only as an offer
+    bool trickles = false;  // the last page brought no backlog, so the next is left to the pushers at first
     std::vector<wire::LongId> lacked;  // by the peer
   };
   struct Peer {
