@@ -7,6 +7,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [embargo](embargo.md) | Which timers, and why speed and the spies' surest guesses can't both be had |
 | [stem-routes](stem-routes.md) | Weaving through home nodes, routes drawn for each stem, and a lasting first hop |
 | [attack](attack.md) | An independent attack on the stem, and the two leaks that it found; and one on the seam to the chain |
+| [attack-outbound](attack-outbound.md) | An independent attack by a peer that the node has dialled: six ways in, and what is left |
 | [fluff](fluff.md) | Slices, and why geography mattered more than timers |
 | [requests](requests.md) | Whom to ask for a missing transaction, so that no stranger can censor it |
 | [trusting-peers](trusting-peers.md) | False backlogs, full peers, and when a payment counts as seen |
