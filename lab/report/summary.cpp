@@ -215,8 +215,8 @@ std::string summary_of_runs(std::span<const Result> results) {
   constexpr std::string_view kRow = "{:>10}{:>12}{:>12}";
   std::vector<Figure> figures;
   for (const Result& result : results) gather(result, figures);
-  std::string text =
-      line(fmt::format("{} runs", results.size()), fmt::format(kRow, "mean", "least", "greatest"));
+  std::string text = line(fmt::format("{} run{}", results.size(), results.size() == 1 ? "" : "s"),
+                          fmt::format(kRow, "mean", "least", "greatest"));
   for (const auto& [name, format, values] : figures) {
     const auto [least, greatest] = std::ranges::minmax(values);
     const double mean = std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());

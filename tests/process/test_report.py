@@ -138,6 +138,16 @@ def test_the_replay_steps_from_the_sender_through_a_black_hole_and_the_embargo_t
     assert len(set(pictures)) > len(pictures) / 2
 
 
+@pytest.mark.parametrize("by_timer, phases", [(True, ["stem", "embargo", "fluff"]), (False, ["stem", "fluff"])])
+def test_the_timeline_shows_even_a_short_wait_for_a_timer_as_the_embargo(browser, hostile, by_timer, phases):
+    browser.open(hostile.url)
+    replay = {"nodes": [0, 0], "sorts": [{"kind": "public", "role": "honest"}]}
+    payment = {"sender": 0, "stem": [{"left": 0, "at": 10, "from": 0, "to": 1}], "starts": [{"node": 1, "by_timer": by_timer}],
+               "arrived": [150, 120], "from": [1, -1]}
+    spans = browser.evaluate(f"new Story({json.dumps(replay)}, {json.dumps(payment)}).phases()")
+    assert [span["name"] for span in spans] == phases
+
+
 @pytest.mark.parametrize("role, echoes, told", [("black-hole", True, 1), ("black-hole", False, 0), ("honest", False, 0)])
 def test_the_replay_tells_of_an_echo_only_from_an_adversary_that_echoes(browser, hostile, role, echoes, told):
     """Node 0 passes its stem to node 1, and gets it back before the pool of node 1 has it."""

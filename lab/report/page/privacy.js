@@ -74,6 +74,8 @@ function privacySection(run) {
     el("div.grid", confidenceChart(run), bySenderChart(run)),
     sweepChart(),
     el("details.card", el("summary", "Every estimator"),
+      el("p.small.muted", "Surest 5%: the hit rate on the guesses that it is surest of. ",
+        "Keys unmasked: those that paid five times or more, and were tied to the right node."),
       table(["Estimator", ...names.map((name) => PRIVACY_FIGURES[name])], estimators.map((estimator) =>
         [estimator, ...names.map((name) => figure(run, `privacy.estimators.${estimator}.${name}`, percent))]))),
   ];

@@ -1,7 +1,7 @@
 // A payment's journey, from replay_json.cpp, told as steps: {at, tone, text}. Times are in milliseconds.
 "use strict";
 
-// A longer gap in a stem is a wait for a timer.
+// A longer gap between two hops is a wait for a timer.
 const LONGEST_QUEUEING = 300;
 
 class Story {
@@ -62,7 +62,7 @@ class Story {
   }
 
   // Once a node that echoes has swallowed the stem, adversaries hand it to whoever passed it there, before they have had
-  // it as fluff themselves. An honest node can also hand on what its own pool does not hold yet, and that is no echo.
+  // it as fluff themselves.
   echoes() {
     const { from, arrived, stem } = this.payment;
     const targets = stem.filter((hop) => this.nodes[hop.to].echoes).map((hop) => hop.from);
@@ -110,7 +110,7 @@ class Story {
       pause(hop.left);
       extend("stem", "accent", hop.at);
     }
-    if (stem.length > 0) pause(fluff);
+    if (stem.length > 0 && this.firstStart?.by_timer) extend("embargo", "faint", fluff);
     extend("stem", "accent", fluff);
     extend("fluff", "fluff", this.end);
     return phases;
