@@ -69,8 +69,9 @@ class Siege : Arena {
     const std::size_t entries = payments_.size() + own_count_;
     const std::size_t served = entries * (2 * kPublicNodes + hostile_links);
     measure("pool look-ups", index, node.pool.lookups, 8 * served + 2 * sent);
-    // A link's budget pays a byte for each entry that is read for it.
+    // A link's budget pays for the entries that are read for it.
     const auto budget =
+        tuning::kEntriesReadPerByte *
         static_cast<std::size_t>(tuning::kMostSavedUp + tuning::kPublicAllowance * (kLength / 1s));
     measure("entries read", index, node.pool.entries_read, 8 * served + 8 * sent + budget * hostile_links);
     measure("signature checks", index, node.signatures.checks, 4 * entries + sent / layout::kMinSize);

@@ -110,11 +110,15 @@ void Fluff::take_body(Now now, PeerId peer, const RawTx& raw, wire::Slices pushe
       return budgets.charge_copy(peer, Flow::kTaken, raw.size());
     case Outcome::kNoRoom:
       checker_.resync(now.time, peer);
-      [[fallthrough]];
+      break;
     default:
-      // Its ledger or its pool may merely differ from ours, so it is not to blame.
-      return budgets.charge(peer, Flow::kTaken, raw.size(), Drop::Why::kUnwanted);
+      const bool launch = request == nullptr && !in_its_slices;
+      if (context_.settings.listens && admission_.others_may_hold(now, raw.header()) &&
+          (launch || budgets.spent(peer, Flow::kTaken)))
+        return;
   }
+  // Its ledger or its pool may merely differ from ours, so it is not to blame.
+  budgets.charge(peer, Flow::kTaken, raw.size(), Drop::Why::kUnwanted);
 }
 
 bool Fluff::launch(Now now, const Transaction& transaction) {

@@ -59,10 +59,11 @@ TEST_F(Repeats, APatientPeerThatHasSpentItsBudgetIsServedAtTheRateOfItsAllowance
   EXPECT_TRUE(stranger.open);
 }
 
-TEST_F(Repeats, EachEntryThatIsReadForAPeerCostsItAByte) {
+TEST_F(Repeats, APeerPaysForTheEntriesThatAreReadForIt) {
   const std::size_t before = node.pool.entries_read;
   repeat(wire::GetTally{true}, 3000);
-  EXPECT_LT(node.pool.entries_read - before, saved_up(1000) + 3 * tuning::kPublicAllowance);
+  EXPECT_LT((node.pool.entries_read - before) / tuning::kEntriesReadPerByte + stranger.out.bytes,
+            saved_up(1000) + 3 * tuning::kPublicAllowance);
   network.say(bystander, wire::GetTally{true});
   network.run(10ms);
   EXPECT_EQ(bystander.out.all<wire::Tally>().size(), 1);
@@ -115,12 +116,16 @@ TEST(Budget, HangingUpAndDiallingAgainBuysAStrangerNoMorePassesOverThePool) {
   TestNetwork network;
   TestNode& node = network.add(listening(), payments(0, 1000));
   const std::size_t before = node.pool.entries_read;
+  std::size_t drawn = 0;
   for (int round = 0; round < 20; ++round) {
     TestLink& link = network.script(node, kInbound, 77);
     for (int pass = 0; pass < 500; ++pass, network.run(1ms)) network.say(link, wire::GetTally{true});
     network.hang_up(link);
+    for (const wire::Tally& tally : link.out.all<wire::Tally>())
+      drawn += wire::encoded_size(tally) + wire::kFrameOverhead;
   }
-  EXPECT_LT(node.pool.entries_read - before, saved_up(1000) + 10 * tuning::kPublicAllowance);
+  EXPECT_LT((node.pool.entries_read - before) / tuning::kEntriesReadPerByte + drawn,
+            saved_up(1000) + 10 * tuning::kPublicAllowance);
 }
 
 TEST(Budget, HangingUpAndDiallingAgainDrawsNoMoreCopiesOfThePool) {

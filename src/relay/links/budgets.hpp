@@ -1,9 +1,11 @@
-// What each peer may cost this node. There is one rule: a link pays for every byte that it carries, and one
-// byte for each pool entry that is read on its behalf. Only these are free:
+// What each peer may cost this node. There is one rule: a link pays for every byte that it carries, and a
+// little for each pool entry that is read on its behalf. Only these are free:
 //
 //   - a transaction that is new to the pool, a push, and a stem. At home, a peer pays for a new one that it
 //     pushes after its share has been taken away;
-//   - at a public node, two bodies for each pool entry. Serving the pool is what such a node is for.
+//   - at a public node, two bodies for each pool entry. Serving the pool is what such a node is for;
+//   - at a public node, a funded sender's body that the pool declines, if it is a launch or its budget is
+//     spent. A cheat can make any two pools differ, and must not be able to part their nodes.
 //
 // A link earns an allowance with time and with the pool's growth, and can save up a little of it. It has one
 // balance for what we take from the peer, and one for what we give it. So helping a peer never stops us from
@@ -35,11 +37,15 @@ class Budgets {
 
   // `why` is the reason for dropping the peer, should it come to that.
   void charge(PeerId peer, Flow flow, std::size_t bytes, Drop::Why why = Drop::Why::kMisbehaved);
+  void charge_reading(PeerId peer, Flow flow, std::size_t entries) {
+    charge(peer, flow, (entries + tuning::kEntriesReadPerByte - 1) / tuning::kEntriesReadPerByte);
+  }
   // For a body that the pool holds.
   void charge_copy(PeerId peer, Flow flow, std::size_t bytes);
   // For a body that was declined, and that a block has since made welcome.
   void refund(PeerId peer, std::size_t bytes);
   bool spent(PeerId peer, Flow flow) const;
+  std::int64_t most_saved_up() const;
   void prefetch(PeerId peer) const { accounts_.prefetch(peer); }
 
  private:
@@ -53,8 +59,6 @@ class Budgets {
     AddressKey address;
     Account account;
   };
-
-  std::int64_t most_saved_up() const;
 
   const Settings& settings_;
   const Pool& pool_;

@@ -1,6 +1,7 @@
 // Stems that wait for room on their link. Own and relayed ones share a queue, and leave it alike.
 //
-// A full queue drops the newcomer: whoever holds a stem has a timer on it, so that costs only time.
+// A full queue drops a relayed newcomer: whoever holds a stem has a timer on it, so that costs only time. An
+// own one is kept, or strangers could make the node launch its payments itself.
 #pragma once
 
 #include "relay/stem/stem_routes.hpp"

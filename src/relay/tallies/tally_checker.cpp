@@ -1,6 +1,18 @@
 #include "relay/tallies/tally_checker.hpp"
 
 namespace larkspur {
+namespace {
+
+Duration time_to_earn(std::int64_t bytes) {
+  return Duration(std::chrono::seconds(bytes)) / tuning::kPublicAllowance;
+}
+
+// What a peer charges for one pass over its pool, if that is like ours.
+std::size_t price_of_pass(const Pool& pool) {
+  return (pool.end() - pool.begin()) / tuning::kEntriesReadPerByte;
+}
+
+}  // namespace
 
 TallyChecker::TallyChecker(Context context, const Admission& admission, Fetcher& fetcher)
     : context_(context),
@@ -42,19 +54,30 @@ bool TallyChecker::holds(PeerId peer, Position position) const {
   return position < state.checked ? !state.lacks.contains(position) : state.accounted.contains(position);
 }
 
+void TallyChecker::draw_on(Time now, PeerId peer, std::size_t bytes) {
+  if (peers_[peer].whole) peers_[peer].drawn.spend(now, time_to_earn(static_cast<std::int64_t>(bytes)));
+}
+
+bool TallyChecker::may_resync(Time now, PeerId peer) const {
+  const Peer& state = peers_[peer];
+  return state.resync_since != kNever &&
+         !state.drawn.exceeds(now, time_to_earn(context_.budgets.most_saved_up() / 2));
+}
+
 bool TallyChecker::may_begin(Time now, PeerId peer) const {
   const Peer& state = peers_[peer];
   if (now < state.due || !admission_.has_room()) return false;
   if (context_.links.is_source(peer))
     return !context_.settings.variant.diffusion || state.asked_at == kLongAgo || state.resync_since != kNever;
   // Most inbound peers are home nodes, whose uploads are the last resort.
-  return context_.settings.listens && state.resync_since != kNever &&
+  return context_.settings.listens && may_resync(now, peer) &&
          (level(now, tuning::kKeepingUp) || now - state.resync_since > tuning::kPromisedSpread);
 }
 
 void TallyChecker::begin(Time now, PeerId peer) {
   Peer& state = peers_[peer];
-  state.whole = std::exchange(state.resync_since, kNever) != kNever || state.asked_at == kLongAgo;
+  state.whole = may_resync(now, peer) || state.asked_at == kLongAgo;
+  if (state.whole) state.resync_since = kNever;
   state.stage = Stage::kAwaitingTally;
   state.asked_at = now;
   state.sure_end = context_.arrivals.end_at(now - context_.grace());
@@ -67,6 +90,7 @@ void TallyChecker::tally(Now now, PeerId peer, const wire::Tally& tally) {
   if (state.stage != Stage::kAwaitingTally || layout.size() != tally.buckets.size())
     return context_.links.schedule_disconnect(peer, Drop::Why::kMisbehaved);
   context_.links.measured(peer, now.time - state.asked_at);
+  draw_on(now.time, peer, price_of_pass(context_.pool) + std::span(tally.buckets).size_bytes());
   state.round = std::make_unique<Round>(Round{std::move(layout), tally.buckets});
   state.stage = Stage::kGrace;
   // There is no point in waiting if nothing is on its way, or if much is missing anyway.
@@ -97,7 +121,7 @@ bool TallyChecker::subtract(PeerId peer) {
   Peer& state = peers_[peer];
   Round& round = *state.round;
   const Position to = std::min(context_.pool.end(), round.subtracted + context_.settings.scanned_at_once);
-  context_.budgets.charge(peer, Flow::kTaken, to - round.subtracted);
+  context_.budgets.charge_reading(peer, Flow::kTaken, to - round.subtracted);
   round.subtracted =
       scan(context_.pool, round.subtracted, to, [&](Position position, const PoolEntry& entry) {
         if (!state.accounted.contains(position)) round.comparison->subtract(position, entry);
@@ -145,6 +169,8 @@ void TallyChecker::page(Now now, PeerId peer, const wire::Inventory& page) {
   Round& round = *state.round;
   state.stage = Stage::kFetching;
   round.more_pages = page.kind == wire::Inventory::Kind::kPage;
+  draw_on(now.time, peer,
+          (round.more_pages ? 0 : price_of_pass(context_.pool)) + std::span(page.ids).size_bytes());
   round.missing = account_for(peer, page.ids);
   // What only a stranger has is news to our other peers, however much there is of it.
   const bool backlog = round.missing.size() > tuning::kLeastBacklog && context_.links.is_source(peer);

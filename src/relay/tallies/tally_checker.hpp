@@ -18,6 +18,10 @@
 // Inbound peers check us, so we check one only if it hints that we should, and after our outbound peers.
 // A round costs 32 KiB for the tally and half as much for a page. The peer's budget pays for each pass over
 // the pool.
+//
+// Our budget at the peer pays for its passes, and if that ran out it would push us nothing. A sender with
+// coins can cause a hint after every block. So a whole round waits while earlier ones have used half of that
+// budget, and the ordinary rounds go on meanwhile.
 #pragma once
 
 #include "relay/admission/admission.hpp"
@@ -32,7 +36,7 @@ class TallyChecker {
 
   void connected(Now now, PeerId peer);
   void disconnected(PeerId peer) { peers_.reset(peer); }
-  // Makes the next round with this peer a whole one.
+  // Makes the next round with this peer a whole one, as soon as we can afford that.
   void resync(Time now, PeerId peer);
   // The node has been deaf, so no round that began before now is evidence.
   void start_over(Time now);
@@ -84,9 +88,12 @@ class TallyChecker {
     Position checked = 0;      // earlier rounds have dealt with our entries before this
     PositionSet accounted;     // later entries that they have shown
     PositionSet lacks;         // earlier entries that they have not
+    TokenBucket drawn;         // by whole rounds, from our budget at the peer
     std::unique_ptr<Round> round;
   };
 
+  void draw_on(Time now, PeerId peer, std::size_t bytes);
+  bool may_resync(Time now, PeerId peer) const;
   bool may_begin(Time now, PeerId peer) const;
   void begin(Time now, PeerId peer);
   void compare(Now now, PeerId peer);
