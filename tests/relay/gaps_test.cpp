@@ -103,6 +103,23 @@ TEST(Gaps, APeerThatNeverAnswersHoldsUpNoneOnAQuietLine) {
   EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
 }
 
+TEST(Gaps, WhatOnePeerBringsGivesASilentOneNoMoreTime) {
+  TestNetwork network;
+  const auto later = payments(2, 3);
+  TestNode& shop = network.add(home());
+  network.dial(shop, *holders(network, 1, later)[0]);
+  network.script(shop, Direction::kOutbound);
+  confirm(network, {&shop}, {payment(1)});
+  for (const RawTx& sale : later) {
+    network.run(kReturn / 4);
+    ASSERT_FALSE(shop.has(sale));
+    confirm(network, {&shop}, {sale});
+  }
+  network.run(kReturn / 4);
+  EXPECT_TRUE(shop.has(later.back()));
+  EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
+}
+
 // Such a peer has not had the block yet, so it does not know that the payment is confirmed.
 TEST(Gaps, AreFilledByAPeerThatGetsThePaymentInABacklogLater) {
   TestNetwork network;

@@ -12,10 +12,10 @@
 // since a payment may take that long to spread.
 //
 // What is still missing when all have answered again is a gap. A few peers can't put that off for long. Once
-// half of the outbound peers have answered, the rest get 10 s, counted from the last missed payment that
-// came. These times run only while the node has peers and its own line is not congested. Slow peers can fake
-// congestion, so one prompt peer is enough for the asking to go on. New peers are asked
-// even after that, until the payments must have expired.
+// half of the outbound peers have answered, the rest get 10 s, counted from the last missed payment that one
+// of them brought. These times run only while the node has peers and its own line is not congested. Slow
+// peers can fake congestion, so one prompt peer is enough for the asking to go on. New peers are asked even
+// after that, until the payments must have expired.
 //
 // It keeps `tuning::kMostMissedIds` ids of 32 bytes. Beyond that, the oldest are reported as gaps and
 // forgotten.
@@ -38,8 +38,8 @@ class MissedPayments {
   void add(const MissedPayment& missed);
   // The chain has dropped the blocks above this height.
   void forget_above(std::uint64_t height);
-  // A payment that it asked for has come.
-  void gained() { gained_at_ = clock_; }
+  // The peer has brought a payment that it was asked for.
+  void gained(PeerId peer) { gained_at_ = brought_at_[peer] = clock_; }
 
   void connected(PeerId peer);
   // Notes the peer's answer if that is complete, and asks it for more. A peer that is `catching_up` is asked
@@ -84,6 +84,7 @@ class MissedPayments {
   std::uint64_t next_key_ = 0;
   std::size_t ids_ = 0;
   PerPeer<std::vector<Asked>> asked_;
+  PerPeer<Duration> brought_at_;
   Duration clock_{};
   Duration gained_at_{};
   Duration congested_at_{};
