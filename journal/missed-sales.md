@@ -52,9 +52,13 @@ Comparing is a second faster, and it takes four lines away where asking by id ad
   there, and 12,000 at 1.3 Mbit/s. The clock now stops while payments arrive and every outbound peer is late, and those runs report none.
 - **Smaller requests would help a nearly full link.** At 2 Mbit/s, where fresh payments and stems take most of the link, 30 s away take 60 s to make up, and fresh payments are up to 18 s late meanwhile.
   Resting a slow peer gave 59.6 s, and limiting the requests that are open at once gave 58.5 s. Neither was kept. At 5 Mbit/s it takes 9 s.
+- **Any missed payment that comes shows that the silent peers are only slow.** It shows that of the peer that brought it, and of no other.
+  In `swarm --shops --seed 115`, a payment from another block gave 13 inbound peers that never answered 10 s more, and the gap was late. Each peer now has a wait of its own.
 
 ## What is left
 
+- `swarm --shops --seed 1222` has a late gap. For 11 s of a partition the node's only outbound peer is a traitor, whose slowness passes for a full line and stops the clock.
+  The promises to shops need most outbound peers to be honest, but the judge of missed sales does not give that excuse.
 - The judge calls that run at 2 Mbit/s a violation, and likewise at 1.05, 1.3 and 1.5 Mbit/s, since the payload alone would have fitted.
 - If every outbound peer withholds its answers and still relays fresh payments, a gap waits until the payment has expired, 70 minutes after its block.
 - A snapshot that skips blocks hides the ids that it does not list. No gap is reported for those.
