@@ -29,13 +29,17 @@ TEST(Teeth, TimingOverManyObserversBeatsFirstSpyOnDiffusion) {
 }
 
 TEST(Teeth, AKeyReusedOverManyFirstHopsIsUnmaskedAndFreshKeysAreNot) {
-  const auto named = [](const std::string& keys) {
-    return hits(spy_on("spies.toml", {"protocol.design=textbook", "network.public=30", "network.home=120",
-                                      "network.epoch=1", "load.once_each=false", "load.seconds=30",
-                                      "load.rate=80", "load.keys=" + keys}),
-                "routes");
+  const auto with_keys = [](const std::string& keys) {
+    return spy_on(
+        "spies.toml",
+        {"protocol.design=textbook", "protocol.embargo=3+exp(2)..6", "protocol.diffusion=exp(0.1)",
+         "protocol.public_delay=exp(0.25)", "network.public=80", "network.home=320", "network.epoch=1",
+         "load.once_each=false", "load.seconds=30", "load.rate=210", "load.keys=" + keys});
   };
-  EXPECT_GT(named("one"), named("fresh") + 0.25);
+  const Privacy reused = with_keys("one");
+  EXPECT_GT(reused.estimators.at("routes").senders_unmasked.value(), 0.5);
+  EXPECT_GT(hits(reused, "routes"), hits(with_keys("fresh"), "routes") + 0.3);
+  EXPECT_GT(reused.estimators.at("rivals-public").hit_rate_public.value(), 0.6);
 }
 
 TEST(Teeth, OnTheNodesOwnStemTheyReachTheFloorAndKnowWhichGuessesAreRight) {
