@@ -19,9 +19,10 @@ the sightings, the graph with its latencies, which nodes are spies, and when eac
 | `first-spy` | The paper's: blames the first honest node to show the payment to a spy. |
 | `first-stem` | The first to show its stem; otherwise the first to announce it, less latency. |
 | `timing` | Finds the *launcher*, where the fluff started, from up to 32 reports and the graph within two links of each. Its weights are fitted to the rehearsal. |
-| `routes` | Pools a key's payments into the places where they [surfaced](../lab/estimators/surfacings.hpp). The rehearsal says [which routes](../lab/estimators/route_odds.hpp) lead to such a place, and it [walks those back](../lab/estimators/origins.hpp) to the nodes that explain them all. It uses second stems, late launches and [outages](../lab/estimators/uptime.hpp). |
+| `routes` | Pools a key's payments into the places where they [surfaced](../lab/estimators/surfacings.hpp). The rehearsal says [which routes](../lab/estimators/route_odds.hpp) lead to such a place, and it [walks those back](../lab/estimators/origins.hpp) to the nodes that explain them all. It uses second stems, late launches and [outages](../lab/estimators/uptime.hpp). If routes don't last, it takes each payment for a new [random walk](../lab/estimators/random_walks.hpp). |
 | `rivals` | Lets keys compete for nodes, by belief propagation, and takes each key's likeliest. |
 | `matching` | Gives no node two keys and blames the leftovers on a scapegoat, which is what the papers' precision rewards. |
+| `restarts` | [Tries routes forward](../lab/estimators/route_trials.hpp) from every suspect, over the links that were open at each moment, and then does as `rivals`. It runs only if a public node went down. It came from [the independent attempt](#an-independent-attempt). |
 | `…-home`, `…-public` | Blame only one kind of node. On that kind's figures, this is as good as being told the sender's kind. |
 
 We considered two other ways to calibrate, and built neither. Payments sent by the spies' own nodes would change the run that is being measured, and would
@@ -75,10 +76,51 @@ The run took 1,800 CPU seconds and 11 GiB. Run alone on its export, the estimato
 
 The relay's fluff has been rewritten since, and the baselines with it. Textbook now gives 12.8 and diffusion 54.7; the old estimators can't be run on those.
 
-So they tie, without knowing any rule, except in two places. They are less sure which of the old stem's guesses are right. And they are weaker
-on public senders whose first hop changes in every epoch.
+So they tie, without knowing any rule, except in two places. They are less sure which of the old stem's guesses are right. And they were weaker
+on public senders whose first hop changes in every epoch, which [random walks](#keys-whose-routes-dont-last) have since mostly made up.
 
 On paper.toml over seeds 1 to 10, first-spy has recall 0.101 and precision 0.062; the authors' simulator gives 0.099 and 0.056.
+
+## An independent attempt
+
+This attack was written from the relay's code and the exported sightings, before reading the estimators above. It is a particle filter over what a key's route
+depends on: the sender, its first hops, and how each relay ranks its peers. It was developed on seed 1. It is the one hand-written model here, so it can go stale.
+
+The runs have 400 public and 2,400 home nodes, and 20 s of load from 350 public or 1,000 home keys. In the active ones, a tenth of the public nodes
+are down from 8 to 13 s. Each cell has the hit rate for seeds 1, 2 and so on.
+
+| run | floor | the best estimator before | the attack | as `restarts` |
+| --- | --- | --- | --- | --- |
+| active-public | 9.1, 12.6, 11.1, 10.9 | 17.2, 20.9, 22.5, 17.3 | 17.4, 27.6, 22.4, 20.3 | 19.5, 26.1, 23.5, 22.1 |
+| the same, senders that stayed up | | 17.1, 20.8, 21.6, 16.0 | 16.7, 25.6, 20.6, 18.3 | 19.0, 24.2, 21.9, 19.7 |
+| active-home | 9.2, 9.8, 9.0 | 14.4, 13.4, 12.9 | 14.5, 13.6, – | –, 13.1, 13.0 |
+| busy-public | 9.7, 13.5 | 13.1, 17.6 | 12.8, 18.3 | |
+| busy-public-churn | 9.7, 13.5 | 13.0, 17.2 | 12.1, 17.5 | |
+| dropping-spies | 9.5, 10.1 | 14.2, 14.7 | 11.2, 11.5 | |
+
+It wins only on public keys while public nodes restart. There `restarts` gains 3.3 points on average, with a standard error of 1.0, and it gains on every seed.
+It was written after the attack's scores on those seeds were known, but not tuned on them. It takes about 30 CPU seconds for such a run.
+
+**These figures are over 20%, but may not carry over to full size.** Here nearly every honest public node has a key, which favours matching, and a route
+of three hops can start at most of them. This attempt did not measure 14,000 nodes.
+
+- Most of the attack's gain came with matching keys to nodes. Taking each key alone, it was about 1 point ahead of `routes` on average.
+- The export did not say when a lasting link came back after a restart, so both columns had to guess. `link_times.csv` says so now, and `restarts` is given it.
+- The first version was far too sure of itself: it expected 30% and got 18%. `restarts` expects about what it gets.
+- Taking nodes that never launched anything for black holes gained nothing that we could see.
+- It uses no time but that of the links, and lost by 3 points on dropping-spies.
+
+### Keys whose routes don't last
+
+`routes` counted each place once. But when routes change in every epoch, how often a place is seen tells a sender from a relay, and so does never seeing it.
+The table has the best hit rate for all, home and public senders. The design is textbook, with 750 nodes, seed 1 and 30 epochs.
+
+| broadcast | the estimators of `75cfe4c`, on its relay | each place once | random walks |
+| --- | --- | --- | --- |
+| quick, as in the test | 74 / 77 / 83 | 61 / 69 / 62 | 74 / 78 / 79 |
+| the textbook's own, which hides the launcher | | 58 / 63 / 51 | 57 / 62 / 57 |
+
+With only 30 public nodes and the slow broadcast, walks lose: 50 and 46% on two seeds, against 55 and 49%.
 
 ## What went wrong on the way
 

@@ -30,7 +30,8 @@ class TwoSenders : public testing::Test {
   }
 
   void close_from_10_to_20_seconds(Node from, Node to) {
-    std::erase_if(knowledge_.nodes[from].dialled, [&](const PassingLink& each) { return each.link.peer == to; });
+    std::erase_if(knowledge_.nodes[from].dialled,
+                  [&](const PassingLink& each) { return each.link.peer == to; });
     dial(from, to, {0s, 10s});
     dial(from, to, {20s, 100s});
   }
