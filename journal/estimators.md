@@ -104,7 +104,7 @@ It was written after the attack's scores on those seeds were known, but not tune
 **These figures are over 20%, but may not carry over to full size.** Here nearly every honest public node has a key, which favours matching, and a route
 of three hops can start at most of them. This attempt did not measure 14,000 nodes.
 
-- Most of the attack's gain came with matching keys to nodes. Taking each key alone, it was about 1 point ahead of `routes` on average.
+- Taking each key alone, the attack was 1.8 points ahead of `routes` on active-public. Matching keys to nodes added 2.8 points to it, and 2.1 to `routes`.
 - The export did not say when a lasting link came back after a restart, so both columns had to guess. `link_times.csv` says so now, and `restarts` is given it.
 - The first version was far too sure of itself: it expected 30% and got 18%. `restarts` expects about what it gets.
 - Taking nodes that never launched anything for black holes gained nothing that we could see.
