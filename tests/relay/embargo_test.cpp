@@ -49,6 +49,15 @@ TEST(Embargo, AStemThatTheNextHopHandsBackInABacklogIsStillLaunchedAndOnlyOnce) 
   for (const TestLink* peer : world.peers) EXPECT_EQ(bodies_in(peer->out), 1);
 }
 
+TEST(Embargo, ALaunchSkipsTheFirstHopThatWasHandedAConfirmedOwnPayment) {
+  Watched world(listening());
+  world.network.say(*world.peers[8], wire::Stem{{kSecret}, 1});
+  world.network.settle(world.node, Block{.confirmed = {kSecret.id()}});
+  ASSERT_TRUE(world.network.submit(world.node, kSecret));
+  world.network.run(tuning::kRelayEmbargo + kSlack);
+  for (const TestLink* peer : world.peers) EXPECT_EQ(bodies_in(peer->out), 1);
+}
+
 TEST(Embargo, AHomeNodeTakesNoStems) {
   Watched world(home());
   for (const std::uint8_t hops : {0, 1}) world.network.say(*world.peers[0], wire::Stem{{kSecret}, hops});
