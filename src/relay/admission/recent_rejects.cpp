@@ -49,7 +49,7 @@ void RecentRejects::take_fitting(Time now, Table& table, ExpiryRange acceptable,
     } else if (entry.verdict == Verdict::kDefer && policy_.judge(header) == Verdict::kAccept) {
       waiting[header.sender].push_back(header);
     } else if (policy_.wants_to_hear(header) && !context_.pool.find(header.id)) {
-      taken.insert(header.id);  // its payer was unknown when it came, and it may be a rival
+      taken.insert(header.id);  // its sender was unknown when it came, and it may be a rival
     }
   }
   for (auto& [sender, headers] : waiting) {

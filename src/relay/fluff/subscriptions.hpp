@@ -1,9 +1,10 @@
 // What this node asks each peer to tell it. Every slice of the id space has two sources or more.
 //
-// The slices are cut into five equal shares, and the five outbound peers that get transactions soonest each
-// push one. So a body arrives without being named or asked for. At home, a sixth peer offers every slice,
-// which shows at once what a pusher has left out. A public node has more to spend, and others wait for it.
-// It has each share pushed by two peers, and all the rest offered by every outbound peer.
+// At home the slices are cut into four equal shares, and the four outbound peers that get transactions
+// soonest each push one. So a body arrives without being named or asked for. A fifth peer, the *announcer*,
+// offers every slice, which shows at once what a pusher has left out. A public node has more to spend, and
+// others wait for it. Its three soonest peers each push two thirds and offer the rest, and two more offer
+// everything.
 //
 // A peer loses its place for a while if it delivers under half of what the median pusher does, leaves a
 // request unanswered, or spends its budget. All of those are its own doing. Nothing that another peer sends
@@ -54,7 +55,7 @@ class Subscriptions {
   // The outbound peers that are not demoted, or else all of them, the soonest first.
   std::vector<PeerId> candidates(Time now) const;
   void fill_seats(std::span<const PeerId> pushers);
-  wire::Subscribe subscription_for(PeerId peer, std::optional<PeerId> announcer) const;
+  wire::Subscribe subscription_for(PeerId peer, bool offers) const;
 
   Context context_;
   const Fetcher& fetcher_;
