@@ -194,7 +194,7 @@ TEST(CatchUp, CostsNoPusherItsSlicesForWhatItHadBeforeTheLink) {
     std::vector<RawTx> held(all.begin(), late_at(peer));
     held.insert(held.end(), late_at(peer + 1), all.end());
     links.push_back(&network.dial(node, network.add(listening(), held)));
-    links.back()->back.latency += peer * 5ms;
+    links.back()->back.latency += peer < int{tuning::kPushers} ? 0ms : 60ms;
     links.back()->back.bytes_per_second = 40'000;  // the backlog takes 20 s
   }
   network.run(2500ms);

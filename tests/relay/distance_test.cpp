@@ -31,18 +31,27 @@ struct Feeders {
   std::vector<TestLink*> links;
 };
 
-TEST(Distance, TheFiveNearestPeersPushAndTheSixthOffers) {
+TEST(Distance, TheFourNearestPeersPushAndTheFifthOffers) {
   const Feeders feeders({20ms, 150ms, 20ms, 60ms, 170ms, 20ms, 180ms, 20ms});
-  EXPECT_EQ(feeders.pushers(), std::vector({true, false, true, true, false, true, false, true}));
+  EXPECT_EQ(feeders.pushers(), std::vector({true, false, true, false, false, true, false, true}));
   for (const TestLink* link : feeders.links)
-    EXPECT_EQ(subscription_on(*link).offer, link == feeders.links[1] ? wire::kAllSlices : 0);
+    EXPECT_EQ(subscription_on(*link).offer, link == feeders.links[3] ? wire::kAllSlices : 0);
 }
 
 TEST(Distance, ANearPeerThatSaysItHearsLateIsPassedOver) {
   Feeders feeders({20ms, 20ms, 20ms, 20ms, 20ms, 40ms, 50ms, 60ms});
   feeders.network.say(*feeders.links[2], wire::Status{.distance_centiseconds = 28});
   feeders.network.run(1s);
-  EXPECT_EQ(feeders.pushers(), std::vector({true, true, false, true, true, true, false, false}));
+  EXPECT_EQ(feeders.pushers(), std::vector({true, true, false, true, true, false, false, false}));
+}
+
+TEST(Distance, APeerThatIsOnlyALittleSoonerTakesNobodysSeat) {
+  Feeders feeders({20ms, 20ms, 20ms, 20ms, 25ms, 25ms, 25ms, 25ms});
+  const std::vector<bool> before = feeders.pushers();
+  const auto pusher = static_cast<std::size_t>(std::ranges::find(before, true) - before.begin());
+  feeders.network.say(*feeders.links[pusher], wire::Status{.distance_centiseconds = 1});
+  feeders.network.run(1s);
+  EXPECT_EQ(feeders.pushers(), before);
 }
 
 TEST(Distance, InboundPeersCannotChangeTheDistanceThatAPublicNodeStates) {

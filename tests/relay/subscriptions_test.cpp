@@ -31,10 +31,10 @@ TEST(Subscriptions, AtHomeEachSliceHasAPusherAndAnotherPeerThatOffersIt) {
   }
 }
 
-TEST(Subscriptions, InPublicEachSliceHasTwoPushersAndEveryOtherOutboundPeerOffersIt) {
+TEST(Subscriptions, InPublicEachSliceHasTwoPushersAndThreeOtherPeersOfferIt) {
   const Star star(listening());
   for (unsigned slice = 0; slice < wire::kSliceCount; ++slice)
-    EXPECT_EQ(sources_of(star, slice), std::pair(2, 6));
+    EXPECT_EQ(sources_of(star, slice), std::pair(2, 3));
 }
 
 TEST(Subscriptions, ANodeWithNoRoomHasNone) {
@@ -113,6 +113,10 @@ TEST(Subscriptions, ADeadPusherIsDroppedAndOnlyItsSlicesMove) {
 TEST(Subscriptions, APusherThatFailsAgainIsLeftOutForLonger) {
   Star star;
   star.feeds[0]->back.tamper = withhold_bodies;
+  // The others are far enough away for it to be worth its seat again.
+  for (std::size_t feed = 1; feed < star.feeds.size(); ++feed) {
+    star.network.say(*star.feeds[feed], wire::Status{.distance_centiseconds = 10});
+  }
   const auto seconds_out = [&] {
     for (int second = 0; second < 20 && star.pushed_by(0) != 0; ++second) star.load(1s);
     int seconds = 0;

@@ -147,13 +147,13 @@ def test_no_file_hides_a_shared_constant_from_the_rest_of_its_unity_build():
 
 # Constants that nobody would tune, and so may stay beside their use.
 NOT_TUNING = {
-    "kNever", "kLongAgo", "kOffered", "kPushed",  # names for special values
-    "kCacheLine", "kChunk", "kLanes", "kUsualSize", "kBookkeeping",  # how memory is laid out
+    "kNever", "kLongAgo",  # names for special values
+    "kCacheLine", "kChunk", "kLanes", "kUsualSize",  # how memory is laid out
     "kLargestSize", "kMostRivals", "kMinutesRivalsLinger",  # what the library promises a chain
 }
 WIRE = {"codec.hpp", "messages.hpp", "versions.hpp"}  # their limits are part of the format
-# Times that are units: of a conversion, of the lag on the wire, and the least step of a timer.
-UNITS = {("overload.cpp", "1s"), ("subscriptions.cpp", "10ms"), ("subscriptions.cpp", "40ms"), ("feed.cpp", "1ms")}
+# Times that are units: of a conversion, of the distance on the wire, and the least step of a timer.
+UNITS = {("overload.cpp", "1s"), ("links.hpp", "10ms"), ("links.cpp", "20ms"), ("feed.cpp", "1ms")}
 
 
 def test_every_tuning_constant_of_the_relay_is_in_one_header():

@@ -44,12 +44,12 @@ void RecentRejects::take_fitting(Time now, Table& table, ExpiryRange acceptable,
   for (const auto& [key, entry] : table) {
     const Header& header = entry.header;
     if (header.expiry < acceptable.earliest || header.expiry > acceptable.latest) continue;
-    if (ledger_.confirmed(header.id)) {
-      taken.insert(header.id);
-    } else if (entry.verdict == Verdict::kDefer && policy_.judge(header) == Verdict::kAccept) {
+    const bool confirmed = ledger_.confirmed(header.id);
+    if (!confirmed && entry.verdict == Verdict::kDefer && policy_.judge(header) == Verdict::kAccept) {
       waiting[header.sender].push_back(header);
-    } else if (policy_.wants_to_hear(header) && !context_.pool.find(header.id)) {
-      taken.insert(header.id);  // its sender was unknown when it came, and it may be a rival
+    } else if (confirmed || (policy_.wants_to_hear(header) && !context_.pool.find(header.id))) {
+      taken.insert(
+          header.id);  // in the second case its sender was unknown when it came, and it may be a rival
     }
   }
   for (auto& [sender, headers] : waiting) {

@@ -8,8 +8,8 @@
 //     spent. A cheat can make any two pools differ, and must not be able to part their nodes.
 //
 // A link earns an allowance with time and with the pool's growth, and can save up a little of it. It has one
-// balance for what we take from the peer, and one for what we give it. So helping a peer never stops us from
-// hearing it. While a balance is below zero we ask for nothing, or answer nothing. A peer that goes on
+// credit for what we take from the peer, and one for what we give it. So helping a peer never stops us from
+// hearing it. While a credit is below zero we ask for nothing, or answer nothing. A peer that goes on
 // sending regardless is dropped. An address keeps its debts, so a new link gains it nothing.
 //
 // If most outbound peers run low together, the cause is not one of them. Our ledger may differ from theirs,
@@ -49,9 +49,9 @@ class Budgets {
   void prefetch(PeerId peer) const { accounts_.prefetch(peer); }
 
  private:
-  using Balances = std::array<std::int64_t, 2>;  // by `Flow`
+  using Credits = std::array<std::int64_t, 2>;  // by `Flow`
   struct Account {
-    Balances balances{};
+    Credits credits{};
     std::int64_t taken_lately = 0;  // older bytes fade over about ten seconds
     std::uint64_t copies = 0;       // excused so far, counted as if from the start of the log
   };
@@ -59,6 +59,8 @@ class Budgets {
     AddressKey address;
     Account account;
   };
+
+  std::int64_t most_upload_saved_up() const;
 
   const Settings& settings_;
   const Pool& pool_;
