@@ -11,7 +11,7 @@ constexpr std::chrono::seconds kRetirementDelay{1};
 // A fast disk would otherwise sync for every payment of a busy wallet, at twice the CPU of checking it.
 constexpr std::chrono::milliseconds kCommitInterval{2};
 
-// A record is one of these bytes, and then a transaction, an id, or a secret, a flag and some addresses.
+// A record is one of these bytes, and then a transaction, an id, or a `RouteMemory`.
 enum class OutboxRecordKind : std::uint8_t { kSave, kRetire, kRoutes };
 
 struct Encoder {
@@ -24,8 +24,10 @@ struct Encoder {
   void operator()(const RouteMemory& routes) const {
     Bytes body(routes.secret.begin(), routes.secret.end());
     body.push_back(routes.first_is_proven ? 1 : 0);
-    for (const AddressKey& hop : routes.first_hops)
-      std::ranges::copy(bytes_of(hop), std::back_inserter(body));
+    body.push_back(static_cast<std::uint8_t>(routes.next_hops.size()));
+    for (const auto* hops : {&routes.next_hops, &routes.first_hops}) {
+      for (const AddressKey& hop : *hops) std::ranges::copy(bytes_of(hop), std::back_inserter(body));
+    }
     file.add(bytes_of(OutboxRecordKind::kRoutes), body);
   }
 };
@@ -40,12 +42,13 @@ Outbox::Change decode_change(const Chain& chain, ByteView record) {
   }
   if (kind == OutboxRecordKind::kRetire && body.size() == sizeof(TxId))
     return TxId{load<decltype(TxId::bytes)>(body, 0)};
-  if (kind != OutboxRecordKind::kRoutes || body.size() <= sizeof(RandomSeed))
+  if (kind != OutboxRecordKind::kRoutes || body.size() < sizeof(RandomSeed) + 2)
     throw Damage(kOutboxFile, "it has a record of no known kind");
   RouteMemory routes{.secret = load<RandomSeed>(body, 0), .first_is_proven = body[sizeof(RandomSeed)] != 0};
-  for (std::size_t at = sizeof(RandomSeed) + 1; at + sizeof(AddressKey) <= body.size();
+  for (std::size_t at = sizeof(RandomSeed) + 2; at + sizeof(AddressKey) <= body.size();
        at += sizeof(AddressKey))
-    routes.first_hops.push_back(load<AddressKey>(body, at));
+    (routes.next_hops.size() < body[sizeof(RandomSeed) + 1] ? routes.next_hops : routes.first_hops)
+        .push_back(load<AddressKey>(body, at));
   return routes;
 }
 

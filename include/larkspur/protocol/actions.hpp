@@ -11,6 +11,7 @@ struct RouteMemory {
   RandomSeed secret{};                 // all zero on a new disk
   std::vector<AddressKey> first_hops;  // the best first
   bool first_is_proven = false;
+  std::vector<AddressKey> next_hops;  // for other nodes' stems
   bool operator==(const RouteMemory&) const = default;
 };
 

@@ -170,6 +170,7 @@ class Clockwork {
     for (const Duration start : starts) {
       const Duration deadline = start + kReachAllLimit;
       if (deadline > last) break;
+      // One that takes in every node cuts no link, but still keeps blocks from them.
       const auto keeps_it_back = [&](const Fault& partition) {
         return partition.span.touches(start == first ? made : start, deadline);
       };
