@@ -6,8 +6,8 @@
 #include "chain/larkspur_chain.hpp"
 #include "fuzz/input.hpp"
 #include "larkspur/protocol/messages.hpp"
+#include "relay/fluff/tallies/tally.hpp"
 #include "relay/links/long_id.hpp"
-#include "relay/tallies/tally.hpp"
 #include "tests/relay/naive_pool.hpp"
 
 namespace larkspur::fuzz {

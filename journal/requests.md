@@ -14,7 +14,7 @@ Both have one cause: the state of a request belonged to a link, and was found by
 
 ## The design
 
-There is now one record for each missing id, listing the peers that announced it ([fetcher.hpp](../src/relay/fluff/fetcher.hpp)).
+There is now one record for each missing id, listing the peers that announced it ([fetcher.hpp](../src/relay/fluff/exchange/fetcher.hpp)).
 Work is done when an id is offered, arrives or times out, and never in between.
 
 The record need not outlive its announcers. Our first plan was to remember ids for a while after a stranger hung up, which would have let

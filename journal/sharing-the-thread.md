@@ -46,7 +46,7 @@ at all nine nodes, and the script itself was 0.8 s late. We did not find out why
 
 With the data folders on the disk, the whole mix gave 0.05 / 1.45 s and 27 ms. An early version on a busy disk missed, with 230 ms where the peers had 184.
 
-With [one tally for each peer](../src/relay/fluff.hpp), and strangers of 23 kinds for that wire, one run on the disk gave 0.02 / 0.19 s and 34 ms, where the peers'
+With [one tally for each peer](../src/relay/fluff/fluff.hpp), and strangers of 23 kinds for that wire, one run on the disk gave 0.02 / 0.19 s and 34 ms, where the peers'
 wallets had 31 ms. The victim used 91% of a core, and the load average was 45. The nearest kinds to `rescan` are now `scan`, `itemize` and `hint`.
 
 ## The benchmark delayed its own wallets

@@ -2,9 +2,9 @@
 
 #include <numeric>
 
+#include "relay/fluff/tallies/tally.hpp"
 #include "relay/links/body_batch.hpp"
 #include "relay/links/long_id.hpp"
-#include "relay/tallies/tally.hpp"
 
 namespace larkspur::lab {
 namespace {

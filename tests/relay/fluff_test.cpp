@@ -1,4 +1,4 @@
-// The fluff as a whole, and its sending side: relay/fluff.hpp and relay/fluff/feed.hpp.
+// The fluff as a whole, and its sending side: relay/fluff/fluff.hpp and relay/fluff/exchange/feed.hpp.
 #include "tests/relay/star.hpp"
 
 namespace larkspur::testing {

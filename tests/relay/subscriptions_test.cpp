@@ -1,4 +1,4 @@
-// What a node asks each peer to tell it, and who loses their place: relay/fluff/subscriptions.hpp.
+// What a node asks each peer to tell it, and who loses their place: relay/fluff/exchange/subscriptions.hpp.
 #include "tests/relay/star.hpp"
 
 namespace larkspur::testing {

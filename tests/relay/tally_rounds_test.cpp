@@ -1,4 +1,4 @@
-// Rounds of tallies between relays: relay/tallies/tally_checker.hpp and tally_sender.hpp.
+// Rounds of tallies between relays: relay/fluff/tallies/tally_checker.hpp and tally_sender.hpp.
 #include <numeric>
 
 #include "tests/relay/star.hpp"

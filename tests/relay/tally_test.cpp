@@ -1,4 +1,4 @@
-#include "relay/tallies/tally.hpp"
+#include "relay/fluff/tallies/tally.hpp"
 
 #include <random>
 

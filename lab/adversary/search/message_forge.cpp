@@ -4,8 +4,8 @@
 #include <ranges>
 
 #include "larkspur/protocol/codec.hpp"
+#include "relay/fluff/tallies/tally.hpp"
 #include "relay/links/long_id.hpp"
-#include "relay/tallies/tally.hpp"
 
 namespace larkspur::lab {
 namespace {

@@ -26,7 +26,7 @@
 
 #include "larkspur/ledger.hpp"
 #include "larkspur/protocol/actions.hpp"
-#include "relay/fluff/fetcher.hpp"
+#include "relay/fluff/exchange/fetcher.hpp"
 
 namespace larkspur {
 

@@ -25,8 +25,8 @@
 #pragma once
 
 #include "relay/admission/admission.hpp"
-#include "relay/fluff/fetcher.hpp"
-#include "relay/tallies/comparison.hpp"
+#include "relay/fluff/exchange/fetcher.hpp"
+#include "relay/fluff/tallies/comparison.hpp"
 
 namespace larkspur {
 

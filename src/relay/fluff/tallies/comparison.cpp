@@ -1,4 +1,4 @@
-#include "relay/tallies/comparison.hpp"
+#include "relay/fluff/tallies/comparison.hpp"
 
 #include <numeric>
 

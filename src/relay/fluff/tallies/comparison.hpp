@@ -7,7 +7,7 @@
 #pragma once
 
 #include "relay/containers/position_set.hpp"
-#include "relay/tallies/tally.hpp"
+#include "relay/fluff/tallies/tally.hpp"
 
 namespace larkspur {
 
