@@ -120,6 +120,18 @@ Each rule of the third look, and of [judging-unpaid-sales.md](judging-unpaid-sal
 
 [watching.md](watching.md) says how the node was mended.
 
+## A fifth look: four swarm failures that were the judge's
+
+Each was decided by someone who had not written the relay. Each rule has a made-up run on both sides of its line.
+
+| failure | rule | why |
+| --- | --- | --- |
+| A sender's return started a 10 s clock for a payment that was confirmed by then | No such clock starts again. The 30 s clock still does. | Promise 2 ends when the chain settles a payment. |
+| `swarm --shops --seed 1091`: the same, but the block was dropped while every node was off, and the chain's software started 13 s late | The block counts until the sender's chain could tell it of the drop. | A settled payment may leave the pool, and only that software can say that it is open again. |
+| `swarm --seed 3792`: a partition of every node kept a drop from them all, and they had 2 s left | The 30 s begin at the heal. A partition that began after the drop changes nothing. | The judge had meant to allow this, but looked only at partitions that cut a link. |
+| `swarm --shops --seed 1222`: a late gap, while the shop's only outbound peer was a traitor | The 30 s begin again once most outbound peers are honest. | The promises to shops say so. |
+| `swarm --shops --seed 488`: a wiped node had no block for 13 s | It is not bound by a deadline that comes before its first block. Every later deadline stands, even one a moment later. | It knows of no funded payer, so promise 3 forbids it to take anything. A node that kept its disk still has no excuse. |
+
 ## When a backlog can't fit a link
 
 The rule was that the bare payload must take over 30 s at the link's full rate. That asks the impossible of a backlog just under the line,

@@ -13,7 +13,7 @@ both covered, and the lab's cheats all signed with the usual expiry. So the lab 
 | "Most honest nodes" | Those that were running 10 s earlier, the shop's own included. If exactly half held a rival, it is not true that most held none, so that is a violation. |
 | A rival to an earlier spend | Any spend of that nonce but the one in the shop's pool. Once the shop's chain has settled the nonce, it has no rivals. |
 | A rival that expires is soon in no pool, so the fourth promise says little about it | The definition of `covered` is judged too, against the node's own pool. That counts as `silent_rival`. |
-| The chain's software starts later than its node | `restart_lag`. Such a node keeps its deadlines, since the promises give it no excuse. |
+| The chain's software starts later than its node | `restart_lag`. Such a node keeps its deadlines, [unless its disk is empty](judge.md#a-fifth-look-four-swarm-failures-that-were-the-judges). |
 | Which double spends slip past a wait | At first, those whose *losing* half was covered that long. That gave none of 1,124 even at 1 s, since the stand-in chain favours the half that spreads first. A real chain may favour the higher fee, so now either half counts. |
 
 ## Can the checks fail?

@@ -101,8 +101,7 @@ By arithmetic, one honest payment in 90,000 shares a tag with an expired one at 
 
 ## Left open
 
-Seeds 488 and 1091 of `swarm --shops` are late, because the chain's software starts 13 s after its node and a 10 s clock runs meanwhile. The promises give no excuse for that.
-In 488 a wiped node has no ledger yet, so it declines every payer. In 1091 a block is dropped while every node is off, and the holders still take its payments for confirmed.
-Both nodes have everything within 2 s of their first block. A cure would have to take unfunded payments, or compare settled entries.
+A wiped node declines every payer until its first block, and has everything within 2 s of that. So a payment is late if its deadline falls in those 2 s.
+A cure would hold unfunded payments until the block comes. [judge.md](judge.md) says how a chain that starts late is judged.
 
 After a restart, or beyond 4 million ids, a node goes by its dropped ranges alone. It may then refuse a cheat's sale, and report a gap if the chain confirms it.

@@ -98,6 +98,86 @@ TEST(Settlement, TheSenderAloneMustBringBackWhatADroppedBlockHadReplaced) {
   }
 }
 
+// Node 2 acknowledges it, goes down before it gets out, and is back at 20 s. Node 5 gets it 15 s after that.
+TxIndex slow_after_a_return(ChainedRun& run) {
+  run.fault(FaultKind::kCrash, 1.5, 20, {2});
+  const TxIndex tx = run.acknowledge(2, 1);
+  run.deliver_to_all_but(tx, 21, {5});
+  run.deliver(tx, 35, {5});
+  return tx;
+}
+
+TEST(Settlement, NoTenSecondClockStartsAgainForWhatIsConfirmedByThen) {
+  for (const auto& [confirmed, broken] : {std::pair(19.9, ""), {20.1, "late"}}) {
+    ChainedRun run;
+    run.block(confirmed, {slow_after_a_return(run)});
+    EXPECT_EQ(run.broken(), broken) << confirmed;
+    run.streams[5][0].at = 50'100ms;
+    EXPECT_EQ(run.result().violations.count(Broken::kLost), 1) << confirmed;
+  }
+}
+
+TEST(Settlement, ADroppedBlockStillCountsOnlyUntilTheSendersChainCanTellIt) {
+  struct Case {
+    double dropped, lag;
+    Duration told;
+    std::string broken;
+  };
+  for (const auto& [dropped, lag, told, broken] :
+       {Case{20.1, 0, 21s, ""}, {19.9, 0, 21s, "late"}, {10, 13, 33s, ""}, {1.3, 13, 1400ms, "late"}}) {
+    ChainedRun run;
+    run.plan.scenario.chain.restart_lag = lag;
+    const TxIndex tx = slow_after_a_return(run);
+    run.block(1.2, {tx});
+    run.drop(dropped, {tx});
+    run.record.settlements.heard[2][0][1] = {told, told};
+    run.record.end = 36s;
+    EXPECT_EQ(run.broken(), broken) << dropped;
+  }
+}
+
+TEST(Settlement, APartitionOfEveryNodePutsOffOnlyTheDropsThatItKeepsFromThem) {
+  struct Case {
+    double begins, arrives;
+    std::string broken;
+  };
+  for (const auto& [begins, arrives, broken] :
+       {Case{19.9, 89.9, ""}, {19.9, 90.1, "lost"}, {20.1, 51.9, ""}, {20.1, 52.1, "lost"}}) {
+    ChainedRun run;
+    run.fault(FaultKind::kPartition, begins, 60, {0, 1, 2, 3, 4, 5});
+    const TxIndex tx = run.acknowledge(2, 1);
+    run.block(1.5, {}, {tx});
+    run.drop(20, {tx});
+    run.deliver_to_all_but(tx, arrives);
+    EXPECT_EQ(run.broken(), broken) << begins << " " << arrives;
+  }
+}
+
+TEST(Settlement, AnEmptyDiskExcusesOnlyTheDeadlinesBeforeItsFirstBlock) {
+  struct Case {
+    FaultKind kind;
+    double lag, arrives;
+    std::string broken;
+  };
+  using enum FaultKind;
+  for (const auto& [kind, lag, arrives, broken] : {Case{kWipe, 11.1, 25, ""},
+                                                   {kWipe, 10.9, 25, "late"},
+                                                   {kCrash, 11.1, 25, "late"},
+                                                   {kWipe, 11.1, 41.1, "lost"},
+                                                   {kWipe, 40, 79.9, ""},
+                                                   {kWipe, 40, 80.1, "lost"}}) {
+    ChainedRun run;
+    run.plan.settings.chain_ledger = true;
+    run.plan.scenario.chain.restart_lag = lag;
+    run.fault(kind, 1, 5, {5});
+    run.fault(kCrash, 2, 10, {5});
+    const TxIndex tx = run.acknowledge(2, 11);
+    run.deliver_to_all_but(tx, 12, {5});
+    run.deliver(tx, arrives, {5}, kind == kWipe ? 1 : 0);
+    EXPECT_EQ(run.broken(), broken) << lag << " " << arrives;
+  }
+}
+
 TEST(Settlement, WhatIsSettledExcusesNoRefusalOverFeesOrRoom) {
   for (const auto& [refused_at, rules] : {std::pair(40.0, ""), {42.0, "honest_payment_refused 1"}}) {
     ChainedRun run;

@@ -98,6 +98,23 @@ TEST(MissedSale, ANodeThatWasAwayHasThirtySecondsFromItsReturn) {
   }
 }
 
+TEST(MissedSale, TheClockStartsAgainOnceMostOutboundPeersAreHonest) {
+  struct Case {
+    Duration second_honest_link;
+    double shown;
+    std::size_t missed;
+  };
+  for (const auto& [second_honest_link, shown, missed] :
+       {Case{4s, 35.1, 1}, {20s, 49.9, 0}, {20s, 50.1, 1}}) {
+    ShopRun run;
+    run.plan.nodes[0].behaviour.role = Role::kTraitor;
+    run.record.outbound.resize(run.plan.nodes.size());
+    run.record.outbound[5] = {{0, {0s, kForever}}, {1, {0s, kForever}}, {3, {second_honest_link, kForever}}};
+    run.tell(5, shown, run.sale(), kConfirmed);
+    EXPECT_EQ(run.count(Broken::kMissedSale), missed) << shown;
+  }
+}
+
 TEST(MissedSale, AWipedNodeOwesOnlyTheBlocksThatAreMadeAfterItsReturn) {
   for (const auto& [back, violations] : {std::pair(3.9, 1), {4.1, 0}}) {
     ShopRun run;

@@ -70,6 +70,7 @@ class Clockwork {
     for (const Cohort& cohort : evidence.cohorts.all()) {
       for (const Span& span : cohort.too_slow) returns_.insert(span.end);
       for (const Span& span : cohort.too_slow_for_confirmed) returns_.insert(span.end);
+      for (const Span& span : cohort.without_ledger) returns_.insert(span.end);
       for (const Span& span : cohort.eclipsed) returns_.insert(span.end);
     }
     returns_.erase(kForever);
@@ -91,8 +92,7 @@ class Clockwork {
     for (const Duration start : starts) {
       if (start < earliest) continue;
       // Promise 2 has ended by then, and nodes can't tell this payment from the rest of a confirmed backlog.
-      if (start > promise.acknowledged && start > evidence_.record.settlements.finally_settled_at(promise.tx))
-        break;
+      if (start > promise.acknowledged && counts_as_settled(promise, start)) break;
       const auto to_most = clock(promise, start, kReach99Limit);
       if (to_most) promise.to_most = *to_most;
       if (to_most || to_most.error() == kGotOut) break;
@@ -130,6 +130,18 @@ class Clockwork {
     return sender.disk_at(by) != sender.disk_at(promise.acknowledged);
   }
 
+  // A block that the chain has dropped still counts while the software beside the sender has yet to start.
+  bool counts_as_settled(const Promise& promise, Duration at) const {
+    const Settlements& settlements = evidence_.record.settlements;
+    const std::size_t disk = evidence_.cohorts.of(promise.sender).disk_at(at);
+    return std::ranges::any_of(settlements.history(promise.tx), [&](const Settling& settling) {
+      const Duration undone = Timetable(evidence_.plan).started_by(promise.sender, at) > at
+                                  ? settlements.heard_of(promise.sender, disk, settling.dropped_by).begin
+                                  : settlements.made_at(settling.dropped_by);
+      return settlements.made_at(settling.in) < at && at < undone;
+    });
+  }
+
   // Or why none runs.
   tl::expected<Clock, std::string_view> clock(const Promise& promise, Duration start,
                                               Duration allowed) const {
@@ -161,8 +173,15 @@ class Clockwork {
   void wind_again(Promise& promise, BlockNumber dropped_by, BlockNumber replaced_in) const {
     const Settlements& settlements = evidence_.record.settlements;
     const Duration made = settlements.made_at(dropped_by);
-    const Duration first =
+    Duration first =
         std::max(promise.acknowledged, made + from_seconds(evidence_.plan.scenario.chain.spread));
+    // A partition that takes in every node cuts no link, but keeps new blocks from them all until it heals.
+    for (const Fault& fault : evidence_.cohorts.faults().all()) {
+      if (fault.kind == FaultKind::kPartition && fault.nodes.size() >= evidence_.plan.network_size() &&
+          fault.span.begin < made)
+        first = std::max(first, fault.span.end);
+    }
+    if (first == kForever) return;
     const Duration last =
         std::min({settlements.made_at(replaced_in), evidence_.record.end, first_expiry(promise)});
     std::set<Duration> starts(returns_.upper_bound(first), returns_.end());
@@ -170,7 +189,6 @@ class Clockwork {
     for (const Duration start : starts) {
       const Duration deadline = start + kReachAllLimit;
       if (deadline > last) break;
-      // One that takes in every node cuts no link, but still keeps blocks from them.
       const auto keeps_it_back = [&](const Fault& partition) {
         return partition.span.touches(start == first ? made : start, deadline);
       };
@@ -207,8 +225,8 @@ class Clockwork {
   OverCap over_cap_{evidence_};
   std::vector<Holder> holders_;
   std::set<Duration> fault_ends_;
-  std::set<Duration>
-      returns_;  // those, and the moments when a slow link has worked off its queue or an eclipse ends
+  // Those, and the moments when a slow link has worked off its queue, an eclipse ends or a first block comes.
+  std::set<Duration> returns_;
 };
 
 }  // namespace

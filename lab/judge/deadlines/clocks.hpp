@@ -5,7 +5,8 @@
 // transaction, and none binds if the chain replaces that first. None runs while its payer is over the cap.
 //
 // A block that confirms the transaction ends no clock. That is more than promise 2 asks, but a shop is owed
-// the payment all the same, and otherwise a quick chain would excuse a slow relay.
+// the payment all the same, and otherwise a quick chain would excuse a slow relay. But no ten-second
+// clock starts again, on a sender's return, for a transaction that is settled by then.
 //
 // A reorganisation that leaves it unsettled again starts a new clock to all nodes, and so does each later
 // return.

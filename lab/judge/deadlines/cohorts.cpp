@@ -51,6 +51,15 @@ std::vector<Span> find_eclipses(const Plan& plan, const Record& record, NodeInde
   return Occupancy(hostile).above(plan.scenario.network.outbound - 1);
 }
 
+std::vector<Span> find_waits_for_ledger(const Plan& plan, const Cohort& cohort) {
+  std::vector<Span> waits;
+  for (std::size_t disk = 1; plan.settings.chain_ledger && disk < cohort.disks(); ++disk) {
+    const Span wait{cohort.born(disk), Timetable(plan).started_by(cohort.nodes[0], cohort.born(disk))};
+    if (wait.begin < wait.end) waits.push_back(wait);
+  }
+  return waits;
+}
+
 }  // namespace
 
 std::size_t Cohort::disk_at(Duration at) const { return std::ranges::upper_bound(wipes, at) - wipes.begin(); }
@@ -89,6 +98,7 @@ Cohorts::Cohorts(const Plan& plan, const Record& record)
     std::ranges::sort(cohort.wipes);
   }
   find_absences(plan);
+  for (Cohort& cohort : cohorts_) cohort.without_ledger = find_waits_for_ledger(plan, cohort);
   tbb::parallel_for_each(cohorts_, [&](Cohort& cohort) { find_slow_spans(plan, record, cohort); });
 }
 

@@ -15,6 +15,9 @@ struct Cohort {
   std::vector<Duration> wipes;  // when each began, in order
   // The same with the confirmed payments that it missed. They excuse no unsettled one, which can go first.
   std::vector<Span> too_slow_for_confirmed;
+  // On an empty disk before the chain's software has started. It knows of no funded payer, so may take
+  // nothing.
+  std::vector<Span> without_ledger;
 
   std::size_t disks() const { return wipes.size() + 1; }
   std::size_t disk_at(Duration at) const;

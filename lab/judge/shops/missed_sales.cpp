@@ -4,6 +4,7 @@
 
 #include "lab/judge/deadlines/overload.hpp"
 #include "lab/judge/record/limits.hpp"
+#include "lab/judge/shops/hostile_majority.hpp"
 
 namespace larkspur::lab {
 namespace {
@@ -31,10 +32,15 @@ std::vector<Sale> find_sales(const Evidence& evidence) {
 
 // The deadline by which the shop had been told nothing of this sale, if there is one.
 std::optional<Duration> missed_deadline(const Evidence& evidence, const ShopLog& shop, const Sale& sale,
-                                        Duration heard) {
+                                        Duration heard, const std::vector<Span>& hostile) {
   const Duration ends = std::min(judged_until(evidence, sale.tx),
                                  evidence.record.settlements.made_at(sale.settling.dropped_by));
-  for (const Duration start : clock_starts(evidence, heard)) {
+  std::vector<Duration> starts = clock_starts(evidence, heard);
+  for (const Span& span : hostile) {
+    if (span.end > heard && span.end != kForever) starts.push_back(span.end);
+  }
+  std::ranges::sort(starts);
+  for (const Duration start : starts) {
     const Duration deadline = start + kReachAllLimit;
     if (deadline > ends || shop.cohort.disk_at(deadline) != shop.cohort.disk_at(heard)) break;
     const auto cuts_off = [&](const Fault& partition) {
@@ -44,6 +50,7 @@ std::optional<Duration> missed_deadline(const Evidence& evidence, const ShopLog&
     if (shop.shows(sale.tx, kConfirmed, deadline) || shop.shows(sale.tx, kGap, deadline)) continue;
     if (shop.cohort.away_from(start) > deadline && !any_touches(shop.cohort.too_slow, start, deadline) &&
         !any_touches(shop.cohort.too_slow_for_confirmed, start, deadline) &&
+        !any_touches(hostile, start, deadline) &&
         std::ranges::none_of(evidence.cohorts.partitions(), cuts_off)) {
       return deadline;
     }
@@ -54,6 +61,7 @@ std::optional<Duration> missed_deadline(const Evidence& evidence, const ShopLog&
 void judge_shown(const Evidence& evidence, const ShopLog& shop, const std::vector<Sale>& sales,
                  ShopFigures& figures, Violations& violations) {
   const Settlements& settlements = evidence.record.settlements;
+  const std::vector<Span> hostile = hostile_majorities(evidence, shop.node);
   for (std::size_t disk = 0; disk < shop.cohort.disks(); ++disk) {
     const Duration born = shop.cohort.born(disk);
     for (const Sale& sale : sales) {
@@ -69,7 +77,7 @@ void judge_shown(const Evidence& evidence, const ShopLog& shop, const std::vecto
         ++figures.sales_after_block;
         figures.longest_after_block = std::max(figures.longest_after_block, later->span.begin - heard);
       }
-      if (const auto deadline = missed_deadline(evidence, shop, sale, heard)) {
+      if (const auto deadline = missed_deadline(evidence, shop, sale, heard, hostile)) {
         violations.add(
             {Broken::kMissedSale, sale.tx, shop.node,
              fmt::format(

@@ -4,7 +4,9 @@
 
 #include <set>
 
+#include "lab/judge/deadlines/overload.hpp"
 #include "lab/judge/record/limits.hpp"
+#include "lab/judge/shops/hostile_majority.hpp"
 
 namespace larkspur::lab {
 namespace {
@@ -32,7 +34,6 @@ class Shipment {
   bool is_rival(TxIndex spend) const;
   bool holds(NodeIndex node, TxIndex rival) const;
   bool is_on_its_side(NodeIndex node) const;
-  bool has_hostile_peers() const;
 
   const Evidence& evidence_;
   const SpendBook& book_;
@@ -71,22 +72,6 @@ bool Shipment::is_on_its_side(NodeIndex node) const {
          std::ranges::none_of(evidence_.cohorts.partitions(), parts_them);
 }
 
-bool Shipment::has_hostile_peers() const {
-  const Plan& plan = evidence_.plan;
-  const std::vector<OutboundLink> links = evidence_.record.links_of(plan, shop_);
-  // The balance changes only when a link comes or goes.
-  std::vector<Duration> moments{then_};
-  for (const OutboundLink& link : links) moments.insert(moments.end(), {link.span.begin, link.span.end});
-  return std::ranges::any_of(moments, [&](Duration moment) {
-    std::size_t up = 0, hostile = 0;
-    for (const auto& [peer, span] : links) {
-      up += span.contains(moment) ? 1 : 0;
-      hostile += span.contains(moment) && !plan.nodes[peer].honest() ? 1 : 0;
-    }
-    return then_ <= moment && moment <= at_ && hostile > 0 && 2 * hostile >= up;
-  });
-}
-
 std::optional<Violation> Shipment::judge() const {
   std::vector<TxIndex> rivals;
   std::ranges::copy_if(book_.up_to(payment_), std::back_inserter(rivals),
@@ -101,7 +86,8 @@ std::optional<Violation> Shipment::judge() const {
     ++holders;
     example = *held;
   }
-  if (holders == 0 || 2 * holders < side || has_hostile_peers()) return std::nullopt;
+  if (holders == 0 || 2 * holders < side || any_touches(hostile_majorities(evidence_, shop_), then_, at_))
+    return std::nullopt;
   return Violation{Broken::kUnpaidSale, payment_, shop_,
                    fmt::format("covered for 10 s or more at {:.3f} s, though 10 s earlier {} of {} honest "
                                "nodes held a rival, such as {}",
