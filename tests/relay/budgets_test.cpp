@@ -261,13 +261,21 @@ TEST(Budget, APeerThatCostsFarMoreThanTheRestIsDroppedEvenThen) {
 
 TEST(Budget, AHomeNodesUploadHasATotalThatHoldsEvenThen) {
   Settings settings = home();
-  settings.pool_bytes = 9 * saved_up(0);
+  settings.pool_bytes = saved_up(0);
   Accounts node(settings);
   for (const PeerId peer : node.links.all()) node.budgets.charge(peer, Flow::kGiven, saved_up(0));
   node.wait(0s);
-  EXPECT_EQ(node.drain(kPeer, Flow::kGiven), saved_up(0) + 1);
+  EXPECT_EQ(node.drain(kPeer, Flow::kGiven), settings.pool_bytes + 1);
   node.wait(1s);
   EXPECT_EQ(node.drain(kPeer, Flow::kGiven), 2 * tuning::kHomeAllowance);
+}
+
+TEST(Budget, ASmallPoolDoesNotLetOnePeerUseUpAHomeNodesUpload) {
+  Settings settings = home();
+  settings.pool_bytes = saved_up(0) / 10;
+  Accounts node(settings);
+  node.wait(1s);
+  for (const PeerId peer : node.links.all()) EXPECT_EQ(node.drain(peer, Flow::kGiven), saved_up(0) + 1);
 }
 
 }  // namespace

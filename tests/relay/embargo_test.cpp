@@ -66,12 +66,39 @@ TEST(Embargo, AHomeNodeTakesNoStems) {
   EXPECT_FALSE(world.fluffed(kSecret));
 }
 
-TEST(Embargo, ANextHopThatHasDoneWellGetsNoLongerThanAnyOther) {
+// Gives the node a stem that comes back in time, and returns its next hop.
+const TestLink* prove_way(Watched& world, const RawTx& raw) {
+  world.network.say(*world.peers[8], wire::Stem{{raw}, 1});
+  world.network.run(1ms);
+  world.bring_back(raw);
+  world.network.run(tuning::kRelayEmbargo + tuning::kRelayPatience + kSlack);
+  return stemmed_to(world.peers, raw).at(0);
+}
+
+TEST(Embargo, AWayThatHasDoneWellGetsPatienceUntilItFails) {
   Watched world(listening());
-  world.network.say(*world.peers[8], wire::Stem{{payment(1)}, 1});
-  world.bring_back(payment(1));
-  world.network.run(1s);
-  expect_about(embargo_on(world, payment(2)), tuning::kRelayEmbargo);
+  prove_way(world, payment(1));
+  expect_about(embargo_on(world, payment(2)), tuning::kRelayEmbargo + tuning::kRelayPatience);
+  expect_about(embargo_on(world, payment(3)), tuning::kRelayEmbargo);
+}
+
+TEST(Embargo, ANextHopThatHasDoneWellForOneSenderGetsNoLongerForAnother) {
+  Watched world(listening());
+  const TestLink* proven = prove_way(world, payment(1));
+  int by_the_same_hop = 0;
+  for (std::uint64_t payer = 1; payer <= 40; ++payer) {
+    const RawTx raw = make({.payer = payer});
+    expect_about(embargo_on(world, raw), tuning::kRelayEmbargo);
+    by_the_same_hop += stemmed_to(world.peers, raw).at(0) == proven ? 1 : 0;
+  }
+  EXPECT_GT(by_the_same_hop, 0);
+}
+
+TEST(Embargo, ADetourGetsNoPatienceForWhatTheUsualWayProved) {
+  Watched world(listening());
+  world.network.hang_up(*world.peers[world.index_of(prove_way(world, payment(1)))]);
+  expect_about(embargo_on(world, payment(2)),
+               tuning::kRelayEmbargo + tuning::kStandInHops * tuning::kEmbargoPerHop);
 }
 
 TEST(Embargo, GrowsWithTheRoundTripButANextHopCannotStretchItWithoutEnd) {

@@ -144,6 +144,8 @@ TEST(FirstHop, ThatSwallowsPaymentsCostsOnlyTheFirstOfThemATimerEvenAcrossAResta
   const std::size_t second = world.index_of(stemmed_to(world.peers, payment(0)).at(1));
   ASSERT_NE(second, black_hole);
   world.bring_back(payment(0));
+  // Those two hops are no witnesses. If one of them is a source of this slice, it takes another's tally.
+  for (TestLink* peer : world.peers) world.give(*peer, {payment(0)});
   for (std::uint64_t nonce = 1; nonce <= 6; ++nonce) {
     if (nonce == 4) world.restart();
     world.network.run(1s);

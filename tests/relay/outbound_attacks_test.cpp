@@ -121,10 +121,13 @@ TEST_P(OneTraitor, CannotKeepTheNodeFromBeingReadyOrDelayItsPayments) {
 // It hears of every payment first, and has others that it shows to the node a second before anybody else. At
 // home it is tried as a pusher and as the peer that offers everything.
 TEST_P(OneTraitor, CannotGetHonestPushersDemotedOrTakeTheirSlices) {
-  for (const std::size_t seat : {std::size_t{0}, std::size_t{tuning::kPushers}}) {
+  for (const bool pushes : {true, false}) {
     Star star(kind());
-    TestLink& traitor = *star.feeds[seat];
-    ASSERT_NE(subscription_on(traitor), wire::Subscribe{});
+    const auto seat = std::ranges::find_if(star.feeds, [&](const TestLink* feed) {
+      return subscription_on(*feed) != wire::Subscribe{} && (subscription_on(*feed).push != 0) == pushes;
+    });
+    ASSERT_NE(seat, star.feeds.end());
+    TestLink& traitor = **seat;
     star.isolate(*traitor.far);
     traitor.back.tamper = lose<wire::Status>;  // a claim to be nearer would rightly change its seat
     for (TestLink* feed : star.feeds) feed->out.log.clear();
@@ -137,7 +140,7 @@ TEST_P(OneTraitor, CannotGetHonestPushersDemotedOrTakeTheirSlices) {
       star.spread(bait(round - 10));
       star.load(100ms);
     }
-    for (const TestLink* feed : star.feeds) EXPECT_TRUE(feed->out.all<wire::Subscribe>().empty()) << seat;
+    for (const TestLink* feed : star.feeds) EXPECT_TRUE(feed->out.all<wire::Subscribe>().empty()) << pushes;
   }
 }
 

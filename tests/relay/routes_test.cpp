@@ -38,18 +38,73 @@ TEST(Routes, AKeysWayDependsOnTheRelaysSecretAndNotOnThePaymentTheLinkOrTheTime)
   EXPECT_NE(ways_of_keys(other), ways);
 }
 
-TEST(Routes, PeersThatComeAndGoMoveOnlyTheKeysWhoseWayTheyAreOn) {
+// Only the keys of the peer that left have moved.
+void expect_moved_only_from(PeerId left, const std::vector<PeerId>& before,
+                            const std::vector<PeerId>& after) {
+  ASSERT_GT(std::ranges::count(before, left), 0);
+  for (std::size_t payer = 0; payer < before.size(); ++payer)
+    EXPECT_EQ(after[payer] != before[payer], before[payer] == left) << "payer " << payer;
+}
+
+TEST(Routes, AnAbsentNextHopKeepsItsKeysAndANewcomerDrawsNoOthers) {
   Router router(listening());
   const std::vector<PeerId> before = ways_of_keys(router);
+  for (int absence = 0; absence < 3; ++absence) {
+    router.links.close(PeerId{3});
+    router.open(50);
+    expect_moved_only_from(PeerId{3}, before, ways_of_keys(router));
+    router.time += tuning::kNextHopKept - 1ms;
+    expect_moved_only_from(PeerId{3}, before, ways_of_keys(router));
+    router.open(3);
+    EXPECT_EQ(ways_of_keys(router), before);
+    router.links.close(PeerId{50});
+  }
+}
+
+TEST(Routes, ANextHopThatStaysAwayIsReplacedForGood) {
+  Router router(listening());
+  const std::vector<PeerId> before = ways_of_keys(router);
+  router.routes->poll_memory();
   router.links.close(PeerId{3});
   router.open(50);
-  const std::vector<PeerId> meanwhile = ways_of_keys(router);
+  ways_of_keys(router);
+  EXPECT_FALSE(router.routes->poll_memory());
+
+  router.time += tuning::kNextHopKept;
+  const std::vector<PeerId> after = ways_of_keys(router);
+  EXPECT_NEAR(std::ranges::count(after, PeerId{50}), 100, 40);
   for (std::size_t payer = 0; payer < before.size(); ++payer)
-    EXPECT_TRUE(meanwhile[payer] == before[payer] || before[payer] == PeerId{3} ||
-                meanwhile[payer] == PeerId{50});
-  router.links.close(PeerId{50});
+    EXPECT_TRUE(after[payer] == before[payer] || before[payer] == PeerId{3} || after[payer] == PeerId{50});
+  const std::vector<AddressKey> saved = router.routes->poll_memory().value().next_hops;
+  EXPECT_EQ(std::ranges::count(saved, Router::address_of(PeerId{3})), 0);
+  EXPECT_EQ(std::ranges::count(saved, Router::address_of(PeerId{50})), 1);
   router.open(3);
-  EXPECT_EQ(ways_of_keys(router), before);
+  EXPECT_EQ(ways_of_keys(router), after);
+}
+
+TEST(Routes, NextHopsLastThroughARestartAfterWhichANewcomerIsInOnesPlace) {
+  Router router(listening());
+  const std::vector<PeerId> before = ways_of_keys(router);
+  Router restarted(listening(), 1, router.routes->poll_memory().value());
+  restarted.links.close(PeerId{3});
+  restarted.open(50);
+  expect_moved_only_from(PeerId{3}, before, ways_of_keys(restarted));
+  restarted.open(3);
+  EXPECT_EQ(ways_of_keys(restarted), before);
+}
+
+TEST(Routes, AStemThatGoesRoundAnAbsentNextHopNearItsEndIsLonger) {
+  Router router(listening());
+  const Header header = kSecret.header();
+  const PeerId usual = router.routes->next_hop({}, kInboundPeer, header, 1).value().peer;
+  EXPECT_EQ(router.routes->next_hop({}, usual, header, 1).value().hops, 0);  // it only must not turn back
+  router.links.close(usual);
+  for (std::uint8_t hops = 1; hops <= wire::kMaxStemHops; ++hops) {
+    const StemHop detour = router.routes->next_hop({}, kInboundPeer, header, hops).value();
+    EXPECT_NE(detour.peer, usual);
+    EXPECT_EQ(detour.hops, hops - 1 + (hops <= tuning::kStemHops ? tuning::kStandInHops : 0));
+    EXPECT_LE(detour.hops, wire::kMaxStemHops);
+  }
 }
 
 TEST(Routes, AKeysWaySurvivesARestartAfterWhichPeersConnectInAnotherOrder) {

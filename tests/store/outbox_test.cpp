@@ -67,7 +67,11 @@ TEST(Outbox, ItAgreesWithASetThroughRestartsAndItsFileStaysSmall) {
     ASSERT_EQ(node.ids(), model);
     ASSERT_EQ(node.outbox.contents().routes, routes);
     std::ranges::generate(routes.secret, std::ref(random));
-    routes.first_hops.assign(random() % 3, AddressKey{random()});
+    routes.first_is_proven = life % 2 == 0;
+    routes.first_hops.resize(life % 3);
+    routes.next_hops.resize(life % (tuning::kOutboundLinks + 1));
+    for (auto* hops : {&routes.first_hops, &routes.next_hops})
+      std::ranges::generate(*hops, [&] { return AddressKey{random()}; });
     node.outbox.remember_routes(routes);
     for (std::size_t step = 0, saves = 0; step < 5000; ++step) {
       const Transaction transaction = make({random() % 100});
