@@ -40,12 +40,10 @@ Done Switchboard::strike(NodeIndex node, Condition condition) {
 void Switchboard::restore(NodeIndex node) {
   Condition& condition = nodes_[node].condition;
   if (condition == kRunning || condition == kStarting) return;
-  if (condition != kCutOff) network_.members()[node]->run();
-  if (condition == kKilled) {
-    condition = kStarting;
-  } else {
-    end_fault(node);
-  }
+  const Condition was = std::exchange(condition, kStarting);
+  // A pause ends first, or the node might catch up before the logbook says that it is back.
+  if (was != kKilled) end_fault(node);
+  if (was != kCutOff) network_.members()[node]->run();
 }
 
 void Switchboard::imitate(const Switchboard& other) {

@@ -8,7 +8,7 @@ const PROMISES = [
     name: "Durable",
     brokenBy: ["lost"],
     kept: ({ catch_up_seconds: seconds }) => {
-      if (seconds === undefined || seconds === 0) return "No acknowledged payment was lost.";
+      if (seconds === undefined) return "No acknowledged payment was lost.";
       return `None lost. ${seconds === null ? "A node is catching up." : `Slowest catch-up: ${inSeconds(seconds)}.`}`;
     },
   },
