@@ -1,8 +1,8 @@
 // The ids that expired most recently, with their fates, so that the API can say what became of them.
 //
 // A ring of eight bytes each, 1 MiB when full, searched from end to end: only a wallet's question or a gap
-// reads it. The bytes are a salted hash. A sender could grind two ids to agree in that many bits of their own,
-// and the one that expired would then pass for the one that was confirmed.
+// reads it. The bytes are a salted hash. A sender could grind two ids to agree in that many bits of their
+// own, and the one that expired would then pass for the one that was confirmed.
 #pragma once
 
 #include <sodium.h>
