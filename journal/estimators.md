@@ -110,6 +110,20 @@ of three hops can start at most of them. This attempt did not measure 14,000 nod
 - Taking nodes that never launched anything for black holes gained nothing that we could see.
 - It uses no time but that of the links, and lost by 3 points on dropping-spies.
 
+### When the relay's rules changed
+
+Relays now rank a lasting set of next hops, and a stem that goes round an absent one grows. `restarts` was taught both rules. Longer stems have far more
+ways to each clue, so it now [works out](../lab/estimators/ways_to_clue.hpp) how much each way promises and follows only a sample of the unlikely ones.
+The runs are active-public on seed 21, with 7,000 nodes, 500 keys and 14 s of load. The first hop was a spy for 11.8% of the payments.
+
+| `restarts` | hit rate | senders that stayed up | the whole run's memory |
+| --- | --- | --- | --- |
+| with the old rules | 22.8 | 20.5 | 13 GB with `stem_hops=3` |
+| with the new rules | 23.4 | 21.0 | 4.2 GB |
+| the same, with `stem_hops=3` | 23.0 | 21.0 | 4.0 GB |
+
+The gain is well within the noise of one seed. `rivals` gets 19.3% with either length of stem.
+
 ### Keys whose routes don't last
 
 `routes` counted each place once. But when routes change in every epoch, how often a place is seen tells a sender from a relay, and so does never seeing it.

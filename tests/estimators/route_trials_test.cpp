@@ -10,7 +10,19 @@ using namespace std::chrono_literals;
 
 class TwoSenders : public testing::Test {
  protected:
-  enum Node : NodeIndex { kHopOfA, kHopOfB, kLauncher, kOtherLauncher, kSenderA, kSenderB, kNodes };
+  enum Node : NodeIndex {
+    kHopOfA,
+    kHopOfB,
+    kLauncher,
+    kOtherLauncher,
+    kBetween,
+    kFarLauncher,
+    kFirstIdle,
+    kLastIdle = kFirstIdle + 5,
+    kSenderA,
+    kSenderB,
+    kNodes
+  };
 
   TwoSenders() {
     for (NodeIndex node = 0; node < kNodes; ++node) {
@@ -23,6 +35,8 @@ class TwoSenders : public testing::Test {
       dial(hop, kLauncher);
       dial(hop, kOtherLauncher);
     }
+    dial(kOtherLauncher, kBetween);
+    dial(kBetween, kFarLauncher);
   }
 
   void dial(Node from, Node to, Span open = {0s, 100s}) {
@@ -40,8 +54,9 @@ class TwoSenders : public testing::Test {
   double chance_of_a(Node middle_launcher) const {
     const Lessons lessons{knowledge_, {}, {{kSenderA, {{kSenderA, kHopOfA}, {kHopOfA, kLauncher}}}}};
     const std::vector<StemEnd> ends{{5s, kLauncher}, {15s, middle_launcher}, {25s, kLauncher}};
-    const std::vector<double> priors{0, 0, 0, 0, 0.5, 0.5};
-    return RouteTrials(lessons, knowledge_).senders(ends, priors)[kSenderA];
+    std::vector<double> priors(kNodes);
+    priors[kSenderA] = priors[kSenderB] = 0.5;
+    return RouteTrials(lessons, knowledge_, 0s).senders(ends, priors)[kSenderA];
   }
 
  private:
@@ -52,9 +67,18 @@ TEST_F(TwoSenders, ARouteThatLastsOverLinksThatLastTellsThemApartNoBetterThanCha
   EXPECT_NEAR(chance_of_a(kLauncher), 0.5, 0.01);
 }
 
-TEST_F(TwoSenders, ARouteThatMovesWhileOneLinkIsClosedWentByThatLink) {
+TEST_F(TwoSenders, ARouteThatGrowsByTwoHopsWhileOneLinkIsClosedWentByThatLink) {
   close_from_10_to_20_seconds(kHopOfA, kLauncher);
-  EXPECT_GT(chance_of_a(kOtherLauncher), 0.95);
+  EXPECT_GT(chance_of_a(kFarLauncher), 0.95);
+}
+
+TEST_F(TwoSenders, ANewcomerDrawsNoKeysFromARelayWhoseSetIsFull) {
+  for (NodeIndex idle = kFirstIdle; idle <= kLastIdle; ++idle) {
+    dial(kHopOfA, static_cast<Node>(idle));
+    dial(kHopOfB, static_cast<Node>(idle));
+  }
+  dial(kHopOfA, kFarLauncher, {10s, 20s});
+  EXPECT_NEAR(chance_of_a(kFarLauncher), 0.5, 0.05);
 }
 
 TEST_F(TwoSenders, ARouteThatStaysWhileOneLinkIsClosedDidNotGoByThatLink) {
