@@ -121,6 +121,7 @@ The runs are active-public on seed 21, with 7,000 nodes, 500 keys and 14 s of lo
 | with the old rules | 22.8 | 20.5 | 13 GB with `stem_hops=3` |
 | with the new rules | 23.4 | 21.0 | 4.2 GB |
 | the same, with `stem_hops=3` | 23.0 | 21.0 | 4.0 GB |
+| the new rules with three times the trials, which we did not keep | 23.4 | 21.1 | 14.9 GB |
 
 The gain is well within the noise of one seed. `rivals` gets 19.3% with either length of stem.
 
