@@ -141,6 +141,13 @@ class Betrayal : Arena {
     const std::int64_t spent = bytes(kHomeVictim, kTraitor) + bytes(kTraitor, kHomeVictim) - needed;
     const std::int64_t beyond = std::max<std::int64_t>(spent - 2 * saved_up - tuning::kMostOverdrawn, 0);
     measure("MB a day spent at home", kHomeVictim, beyond * (24h / length_) / 1'000'000, kMostMegabytesADay);
+
+    // The burst that a node may take in is no excuse for what it gives. Its questions are paid from the
+    // former.
+    const VirtualLinks::Traffic& up = links_.traffic(kHomeVictim, kTraitor);
+    const auto given = static_cast<std::int64_t>(up.bytes - up.stem_bytes - up.question_bytes);
+    measure("MB a day given at home", kHomeVictim,
+            std::max<std::int64_t>(given - saved_up, 0) * (24h / length_) / 1'000'000, kMostMegabytesADay);
   }
 
   Duration length_;

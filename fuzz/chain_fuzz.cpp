@@ -208,17 +208,28 @@ class ChainHistory : History {
     });
   }
 
-  // One node may doubt a payment for a rival that no pool would take, so they need not agree on more.
+  // Whether anybody made a rival to this payment, or to one of its payer's earlier open nonces.
+  bool is_contested(const RawTx& raw) const {
+    std::map<std::uint64_t, TxId> spends;
+    return std::ranges::any_of(made_, [&](const RawTx& other) {
+      const Terms terms = Terms::of(other);
+      return terms.payer == Terms::of(raw).payer && terms.nonce <= Terms::of(raw).nonce &&
+             open_on_chain(other) && spends.try_emplace(terms.nonce, other.id()).first->second != other.id();
+    });
+  }
+
+  // One node may doubt a contested payment for a rival that no pool would take. On any other they must agree.
   bool agree_on_cover() const {
     return std::ranges::all_of(made_, [&](const RawTx& raw) {
-      const bool covered =
-          node_.relay->policy().covered(raw.id()) || neighbour_.relay->policy().covered(raw.id());
+      const bool here = node_.relay->policy().covered(raw.id());
+      const bool there = neighbour_.relay->policy().covered(raw.id());
+      if (here != there && !is_contested(raw)) return false;
       const auto is_only_open_spend = [&](const TestNode& node) {
         const auto is_open = [&](Position rival) { return entry_at(node.pool, rival).fate == Fate::kOpen; };
         return testing::fate(node, raw) == Fate::kOpen &&
                std::ranges::none_of(node.pool.conflicts(raw.header()), is_open);
       };
-      return !covered || (is_only_open_spend(node_) && is_only_open_spend(neighbour_));
+      return !(here || there) || (is_only_open_spend(node_) && is_only_open_spend(neighbour_));
     });
   }
 

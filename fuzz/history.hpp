@@ -3,6 +3,7 @@
 
 #include "chain/larkspur_chain.hpp"
 #include "fuzz/peer_messages.hpp"
+#include "fuzz/question.hpp"
 #include "larkspur/protocol/codec.hpp"
 #include "tests/relay/test_node.hpp"
 #include "tx/validity.hpp"
@@ -207,10 +208,7 @@ class History {
                  stranger.frozen ? std::nullopt : node_.relay->poll_transmit(now(node_), peer)) {
         stranger.heard = through_codec(*message);
         if (const auto* hello = std::get_if<wire::Hello>(&*message)) stranger.salt = hello->salt;
-        if (std::holds_alternative<wire::Request>(*message) ||
-            std::holds_alternative<wire::GetTally>(*message) ||
-            std::holds_alternative<wire::Itemize>(*message))
-          stranger.question = stranger.heard;
+        if (is_question(*message)) stranger.question = stranger.heard;
       }
     }
   }

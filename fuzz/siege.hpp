@@ -69,11 +69,13 @@ class Siege : Arena {
     const std::size_t entries = payments_.size() + own_count_;
     const std::size_t served = entries * (2 * kPublicNodes + hostile_links);
     measure("pool look-ups", index, node.pool.lookups, 8 * served + 2 * sent);
-    // A link's budget pays for the entries that are read for it.
+    // A message buys one pass over the pool at most, and only while its link's budget lasts.
+    const std::size_t passes = sent / (wire::kFrameOverhead + 1);
     const auto budget =
         tuning::kEntriesReadPerByte *
         static_cast<std::size_t>(tuning::kMostSavedUp + tuning::kPublicAllowance * (kLength / 1s));
-    measure("entries read", index, node.pool.entries_read, 8 * served + 8 * sent + budget * hostile_links);
+    measure("entries read", index, node.pool.entries_read,
+            8 * served + std::min(passes * entries, 8 * sent + budget * hostile_links));
     measure("signature checks", index, node.signatures.checks, 4 * entries + sent / layout::kMinSize);
     // A short id buys a body.
     measure("bytes sent back", index, links_.traffic(index, kAttacker).bytes,

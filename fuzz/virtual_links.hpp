@@ -6,6 +6,7 @@
 #include <deque>
 #include <functional>
 
+#include "fuzz/question.hpp"
 #include "fuzz/require.hpp"
 #include "larkspur/protocol/codec.hpp"
 #include "relay/containers/timers.hpp"
@@ -18,10 +19,11 @@ class VirtualLinks {
   // What passed between two endpoints in one direction, over all their links.
   struct Traffic {
     std::size_t bytes = 0;
-    std::size_t stem_bytes = 0;  // of those
-    std::size_t hang_ups = 0;    // by the sender
-    bool blamed = false;         // the sender ended the last link, for misbehaviour
-    std::size_t links = 0;       // that the sender has dialled, and has not seen close
+    std::size_t stem_bytes = 0;      // of those
+    std::size_t question_bytes = 0;  // of those
+    std::size_t hang_ups = 0;        // by the sender
+    bool blamed = false;             // the sender ended the last link, for misbehaviour
+    std::size_t links = 0;           // that the sender has dialled, and has not seen close
   };
 
   explicit VirtualLinks(Minute minute) : now_{Time{}, minute} {}
@@ -161,9 +163,11 @@ class VirtualLinks {
         const std::size_t size = wire::encoded_size(*message);
         require(size <= wire::kMaxMessageSize, "every message fits a frame");
         const bool stem = std::holds_alternative<wire::Stem>(*message);
+        const bool question = is_question(*message);
         Traffic& traffic = post(*port, Event::Kind::kMessage, std::move(*message));
         traffic.bytes += size + wire::kFrameOverhead;
         traffic.stem_bytes += stem ? size : 0;
+        traffic.question_bytes += question ? size : 0;
       }
     }
     station.deadline = station.endpoint->deadline();

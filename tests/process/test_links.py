@@ -93,7 +93,7 @@ def test_a_peer_with_no_version_in_common_or_a_flood_of_unknown_messages_is_drop
         assert hangs_up(sock)
     peer = RawPeer(hub)
     with suppress(ConnectionError):
-        for _ in range(100):  # a megabyte is allowed, and four more may be overdrawn
+        for _ in range(28):  # half a megabyte is allowed, and one more may be overdrawn
             peer.send(b"\xff" + bytes(60_000))
     assert hangs_up(peer.socket)
     wait_for(lambda: all(why in hub.log.read_text() for why in ("shares no version", "broke the")), "both reasons")

@@ -148,7 +148,7 @@ async def test_links_end_for_silence_waste_and_nonsense_and_the_node_lives(bench
     silent.fall_silent()
     greeter.send(wire.HELLO, False, 1, 0)
     answerer.send(wire.BODIES, wire.ENDS_FRESH_REQUEST, [])
-    for _ in range(120):  # A megabyte is allowed, and four more may be overdrawn.
+    for _ in range(40):  # Half a megabyte is allowed, and one more may be overdrawn.
         waster.push(pooled)
     draw = random.Random(1)
     for kind in range(max(wire.LAYOUTS) + 2):

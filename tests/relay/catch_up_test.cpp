@@ -201,6 +201,7 @@ TEST(CatchUp, CostsNoPusherItsSlicesForWhatItHadBeforeTheLink) {
   for (int peer = 0; peer < 8; ++peer) network.inject(*links[peer]->far, {late_at(peer), late_at(peer + 1)});
   ASSERT_TRUE(network.run_until([&] { return node.pool.count() == all.size(); }, kAllowed));
   network.run(2 * tuning::kTallyPeriod);  // to measure the links while they are idle
+  ASSERT_LT(network.time(), Time{tuning::kDistrust}) << "a demotion would have ended by now";
   for (unsigned peer = 0; peer < 8; ++peer)
     EXPECT_EQ(subscription_on(*links[peer]).push != 0, peer < tuning::kPushers) << peer;
 }

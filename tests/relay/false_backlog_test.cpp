@@ -55,6 +55,18 @@ TEST_F(FalseBacklog, OneStrangerCannotKeepANodeWithoutOutboundPeersFromBeingRead
   EXPECT_EQ(kept_from_peers(), 0);
 }
 
+// They can keep it from being ready: see docs/hardening.md.
+TEST_F(FalseBacklog, ManySilentStrangersCannotKeepANodeWithoutOutboundPeersFromRelaying) {
+  network.run(kSettle);
+  network.scripts(node, kInbound, 10);  // these never answer a catch-up
+  supply(network.script(node, kInbound), 30);
+  EXPECT_EQ(kept_from_peers(), 0);
+  const RawTx from_shop = payment(1'000'000), from_node = payment(1'000'001);
+  network.submit(shop, from_shop);
+  network.submit(node, from_node);
+  EXPECT_TRUE(network.run_until([&] { return node.has(from_shop) && shop.has(from_node); }, kPromised));
+}
+
 TEST_F(FalseBacklog, OneOutboundPeerAmongEightCannotKeepTheNodeFromBeingReadyOrItsSupplyFromAShop) {
   add_honest_peers(7);
   TestLink& liar = network.script(node, kOutbound);

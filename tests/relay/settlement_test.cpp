@@ -111,9 +111,12 @@ TEST(Settlement, AnOwnPaymentThatTheChainSettlesIsShownOnlyToTheFirstHopAndIsRet
   EXPECT_TRUE(node.outbox.contains(spend(1, 0).id())) << "a reorganisation may yet free its nonce";
   const auto given_confirmed = [&](const TestLink* peer) { return peer->out.fluffed(spend(1, 1)); };
   EXPECT_EQ(std::ranges::count_if(peers, given_confirmed), 1);
-  for (TestLink* peer : peers) {
-    EXPECT_FALSE(peer->out.fluffed(spend(1, 0)));
-  }
+  for (TestLink* peer : peers) EXPECT_FALSE(peer->out.fluffed(spend(1, 0)));
+
+  // The first hop is whichever peer the next payment goes to.
+  network.submit(node, spend(2, 0));
+  ASSERT_TRUE(network.run_until([&] { return !stemmed_to(peers, spend(2, 0)).empty(); }, kPromised));
+  EXPECT_TRUE(given_confirmed(stemmed_to(peers, spend(2, 0)).front()));
   for (TestLink* peer : peers) network.hang_up(*peer);
   network.run(30min);
   EXPECT_TRUE(node.outbox.empty());
