@@ -132,6 +132,20 @@ Each was decided by someone who had not written the relay. Each rule has a made-
 | `swarm --shops --seed 1222`: a late gap, while the shop's only outbound peer was a traitor | The 30 s begin again once most outbound peers are honest. | The promises to shops say so. |
 | `swarm --shops --seed 488`: a wiped node had no block for 13 s | It is not bound by a deadline that comes before its first block. Every later deadline stands, even one a moment later. | It knows of no funded payer, so promise 3 forbids it to take anything. A node that kept its disk still has no excuse. |
 
+## Tests that changed with the new fluff
+
+These too were read by someone who had not changed them.
+
+| test | what it had lost | now |
+| --- | --- | --- |
+| Entries read, in `fuzz/siege.hpp` | The limit was about 100 times what the corpus reads. | One pass over the pool for each message. |
+| `agree_on_cover`, in `fuzz/chain_fuzz.cpp` | One node could fail to cover any payment. | They must agree, unless somebody made a rival. |
+| A traitor's cost at home | The download's burst hid over 9 GB a day of upload in a short run. | The upload has a limit of its own. |
+| A confirmed own payment | Any one peer could be given it. | It must be the first hop. |
+| Floods on real links | They sent 6 MB, where the budget is 1.5 MB. | 1.7 and 2 MB. |
+| Silent strangers at a node with no outbound peer | The case was gone. | It must still relay. **It is no longer `ready`.** |
+| A payment that one peer gets during a catch-up | It had to come within 6 s, ahead of a 20 s backlog. | **Not restored.** It takes 18 s, since that peer's next tally waits for its first round. |
+
 ## When a backlog can't fit a link
 
 The rule was that the bare payload must take over 30 s at the link's full rate. That asks the impossible of a backlog just under the line,
