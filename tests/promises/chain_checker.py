@@ -140,15 +140,23 @@ def shops(record, _):
 
 
 def sales(record, history):
-    """A confirmed payment reaches each node that stayed connected to its first pool, even after its block."""
+    """A confirmed payment reaches each node that stayed connected to its first pool, even after its block.
+
+    A node may rightly decline a cheat's payment, so for that the clock starts when the node has the block.
+    """
     clocks = Deadlines(record)
+
+    def misses(node, tx, source, born, start):
+        if history.cheats(tx):
+            start = max(start, history.heard(node, lambda block: tx in history.confirmed_by[block], start))
+        due = start + FAST
+        return clocks.shown(tx, node, due) > due and {node, source} <= clocks.connected(source, born - FAST, due)
+
     for one in record.acknowledged():
         if one.tx in history.confirmed and (shown := clocks.first_shown.get(one.tx)):
             (source, _), born = min(shown.items(), key=lambda item: item[1])
             start = max(born, clocks.clock_start(one))
-            nodes = clocks.connected(source, born - FAST, start + FAST)
-            missing = [node for node in sorted(nodes) if clocks.shown(one.tx, node, start + FAST) > start + FAST]
-            if missing and source in nodes:
+            if missing := [node for node in sorted(record.nodes) if misses(node, one.tx, source, born, start)]:
                 kind = "sale-missed" if record.chain.payments[one.tx].funded == 1 else "sale-of-new-money-missed"
                 yield Violation(kind, ",".join(missing), one.tx, start, f"first at {source}")
 

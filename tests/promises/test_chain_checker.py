@@ -121,6 +121,9 @@ CASES = {
         lambda r: amend(settle_a(late_at_relay(r, None), 105), A, funded=2), {"sale-of-new-money-missed"}),
     "nor one that was down": (lambda r: fault(settle_a(late_at_relay(r, None), 105), "crash", "relay", 95, 99), set()),
     "settled too late to excuse it": (lambda r: settle_a(late_at_relay(r, 115), 111), {"late", "sale-missed"}),
+    "a cheat's sale waits for its block": (lambda r: amend(settle_a(late_at_relay(r, 150), 111), A, role="overspender"), set()),
+    "but only for 10 s more": (
+        lambda r: amend(settle_a(late_at_relay(r, 152), 111), A, role="overspender"), {"sale-missed"}),
     "new money waits for its block": (lambda r: amend(late_at_relay(r, 150), A, funded=2), set()),
     "but no longer": (lambda r: amend(late_at_relay(r, 152), A, funded=2), {"late"}),
     "a block is refused": (lambda r: post(r, "repeat", 2, 409), {"wrong-block-answer"}),

@@ -137,7 +137,7 @@ async def test_a_swallowed_stem_is_fluffed_after_its_embargo_and_a_second_copy_i
     peer.stem([raw], hops=4)
     peer.stem([raw], hops=4)
     await hub.holds([id_of(raw)])
-    assert (await hub.api.page())[0]["at_ms"] / 1000 - start > 1
+    assert (await hub.api.page())[0]["at_ms"] - int(start * 1000) >= 1000  # Both in whole milliseconds.
     assert onward.peers[0].messages(wire.STEM) == [[3, [raw]]]
 
 
