@@ -1,5 +1,7 @@
 # Budgets: what repeating itself gets a peer
 
+*These meters have been replaced by [one budget](one-budget.md).*
+
 Queues were bounded from the start, so memory was safe. Work was not. Reading each handler with the question "what if this
 comes again?" found six things that were free without end. Each got a test, which was run before the fix too
 (`tests/relay/budgets_test.cpp`; a pool of 1,000, and 300 repeats unless it says otherwise):

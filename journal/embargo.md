@@ -1,5 +1,7 @@
 # The embargo, and how long a stem lives
 
+*These timers and the quarantine have been replaced: [stem-timers.md](stem-timers.md).*
+
 ## The problem
 
 The textbook waits 39 s on average before it fluffs a stem that has vanished. With 5% black holes it was late for 1,493 of 11,900 payments.
@@ -91,7 +93,7 @@ sender one time in six. Only the second row can be had, and every echo worked. O
 ### Witnesses
 
 The echo has to fail at nodes that hold no stem as well, or a probe would show who does. But some nodes must take one peer's word, or no fluff could
-start. So each public node is *wary* of a secret share of the payers ([hearsay.hpp](../src/relay/admission/quarantine.hpp)), and that share of the echoes fails.
+start. So each public node is *wary* of a secret share of the payers (the *quarantine*), and that share of the echoes fails.
 The price is a flood that grows through fewer nodes. A prototype that drew for each transaction, on normal.toml with 1.5 s of load, seed 1:
 
 | wary of | witnesses | otherwise | to 99%: p50 / p99 | network overhead |

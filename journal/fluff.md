@@ -1,5 +1,7 @@
 # The fluff
 
+*This is the first design. [one-fluff.md](one-fluff.md) replaced it, and kept its slices.*
+
 ## The problem
 
 The baseline offers 32-byte ids on every link, and a home node moves 2.1 times the payload. The targets are 5% and a p99 of 2.5 s.

@@ -1,5 +1,7 @@
 # Requests: whom to ask for a missing transaction
 
+*The fetcher has since been rewritten: [one-fluff.md](one-fluff.md).*
+
 ## The problem
 
 An audit with a client of its own broke two promises at `5504196`, from one address and with no coins.

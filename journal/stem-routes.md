@@ -1,5 +1,7 @@
 # Where a stem goes, and where it ends
 
+*These routes have been replaced: [outward-stems.md](outward-stems.md).*
+
 ## The problem
 
 Under the paper's rules stems travel on outbound links, so a home node relays none, and any stem from one is its own.

@@ -1,5 +1,7 @@
 # Tallies: every peer a witness, at a few bits a payment
 
+*The arithmetic still holds. Who asks for a tally, and what it covers, changed in [one-fluff.md](one-fluff.md).*
+
 ## The problem
 
 A home node that has each slice pushed by one peer needs to learn what that peer left out. The published answer is

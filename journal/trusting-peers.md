@@ -1,5 +1,7 @@
 # False backlogs, full peers, and when a payment counts as seen
 
+*The rules for a backlog and for *seen* have since changed: [one-fluff.md](one-fluff.md), [stem-timers.md](stem-timers.md).*
+
 Two more findings of the audit of `5504196`. In both, the node drew a conclusion about the network from too little evidence.
 
 ## A false backlog
