@@ -28,7 +28,12 @@ peers that had never let one lapse were asked in the order of their ids. The las
 Probing silent peers was not tried. It would help in the simulator, where a machine that is back answers with a reset, but real TCP queues the probe behind its own
 retransmissions. Dialling replacements while keeping the silent links would gain no more time, and needs spare slots in both diallers.
 
+## A late answer is evidence too
+
+With the new fluff and stem, 17 of those 300 runs broke a promise, and seed 52758 was one of them again, by 0.3 s. A node now asks each peer for a tally every 2 s, so it need not wait for
+a keep-alive. A peer also counts as silent when its answer is 0.6 s late and it has said nothing for 2 s. Tallies are staggered, so most peers are never in that state by chance. OUTAGE300
+
 ## What is left
 
-One run in eight of that scenario is still late. In the four that were traced, both stems were swallowed, which takes about 4.4 s, and the power cut came before
+Some runs of that scenario are still late. In the four that were traced on the earlier protocol, both stems were swallowed, which takes about 4.4 s, and the power cut came before
 the payment had reached the home node by a tally. Then 3 s of silence, a new link and a catch-up don't fit. No timer of the fluff is long enough to give that back.

@@ -117,6 +117,23 @@ TEST(CatchUp, NeverKeepsAFreshTransactionWaiting) {
   }
 }
 
+TEST(CatchUp, KeepsNoFreshTransactionWaitingThatOnlyTheFurthestPeerHas) {
+  const auto all = history(20'000);
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  std::vector<TestLink*> links;
+  for (int peer = 0; peer < 8; ++peer) {
+    links.push_back(&network.dial(node, network.add(listening(), all)));
+    links.back()->back.latency += peer * 20ms;
+    links.back()->back.bytes_per_second = 40'000;  // the backlog takes 20 s
+  }
+  network.run(2500ms);
+  const auto fresh = payments(1'000'000, 40);
+  network.inject(*links.back()->far, fresh);
+  EXPECT_TRUE(network.run_until([&] { return node.has(fresh); }, 3s));
+  EXPECT_LT(node.pool.count(), all.size());
+}
+
 TEST(CatchUp, NeverKeepsAStemWaiting) {
   TestNetwork network;
   TestNode& server = network.add(listening(), history(20'000));

@@ -103,6 +103,20 @@ TEST(Gaps, APeerThatNeverAnswersHoldsUpNoneOnAQuietLine) {
   EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
 }
 
+TEST(Gaps, NoneIsReportedOnAnswersThatGrewOldWhileASilentPeerWasAwaited) {
+  TestNetwork network;
+  TestNode& peer = network.add(listening());
+  TestNode& shop = network.add(home());
+  network.dial(shop, peer);
+  network.script(shop, Direction::kOutbound);
+  confirm(network, {&peer, &shop}, {payment(1)});
+  network.run(19'900ms);  // the honest peer has denied it twice, and the wait for the other is nearly over
+  slip_in(peer, payment(1));
+  network.run(kReturn);
+  EXPECT_TRUE(shop.has(payment(1)));
+  EXPECT_THAT(shop.gaps, IsEmpty());
+}
+
 TEST(Gaps, WhatOnePeerBringsGivesASilentOneNoMoreTime) {
   TestNetwork network;
   const auto later = payments(2, 3);

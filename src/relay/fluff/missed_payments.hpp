@@ -13,9 +13,10 @@
 //
 // What is still missing when all have answered again is a gap. A few peers can't put that off for long. Once
 // half of the outbound peers have answered, the rest get 10 s, counted from the last missed payment that one
-// of them brought. These times run only while the node has peers and its own line is not congested. Slow
-// peers can fake congestion, so one prompt peer is enough for the asking to go on. New peers are asked even
-// after that, until the payments must have expired.
+// of them brought. If they were slow, the others are asked once more, so that no gap rests on old answers.
+// These times run only while the node has peers and its own line is not congested. Slow peers can fake
+// congestion, so one prompt peer is enough for the asking to go on. New peers are asked even after that,
+// until the payments must have expired.
 //
 // It keeps `tuning::kMostMissedIds` ids of 32 bytes. Beyond that, the oldest are reported as gaps and
 // forgotten.
@@ -54,7 +55,7 @@ class MissedPayments {
   std::size_t sought() const;
 
  private:
-  enum class Stage : std::uint8_t { kFirstRound, kLastRound, kReported };
+  enum class Stage : std::uint8_t { kFirstRound, kLastRound, kRecheck, kReported };
   // A moment that is a `Duration` is a reading of `clock_`.
   struct Group {
     std::uint64_t height = 0;
@@ -75,6 +76,7 @@ class MissedPayments {
   Groups::iterator erase(Groups::iterator group);
   void cross_off(Group& group);
   void report(Group& group);
+  void ask_again(Group& group, Stage stage);
   void age(Group& group);
   bool may_ask(PeerId peer, const Group& group, bool catching_up) const;
 

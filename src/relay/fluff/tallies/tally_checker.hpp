@@ -53,6 +53,10 @@ class TallyChecker {
   // Whether the node holds all that half of its sources held this long ago.
   bool level(Time now, Duration within) const;
   bool catching_up(PeerId peer) const { return peers_[peer].stage != Stage::kIdle && peers_[peer].whole; }
+  // Whether a whole round has kept ordinary tallies with this peer waiting for over a period.
+  bool held_up(Time now, PeerId peer) const {
+    return catching_up(peer) && now - peers_[peer].asked_at > context_.settings.tally_period;
+  }
   // Whether this peer's tallies have shown that it holds this open entry.
   bool holds(PeerId peer, Position position) const;
 
