@@ -4,11 +4,16 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 
 | the protocol | |
 | --- | --- |
-| [embargo](embargo.md) | Which timers, and why speed and the spies' surest guesses can't both be had |
-| [stem-routes](stem-routes.md) | Weaving through home nodes, routes drawn for each stem, and a lasting first hop |
+| [one-fluff](one-fluff.md) | The fluff as it is: no state that one peer can set, and slices against young pushes |
+| [one-budget](one-budget.md) | A link pays for every byte |
+| [outward-stems](outward-stems.md) | The stem's route as it is: three designs, and what a restart gives away |
+| [stem-timers](stem-timers.md) | What a sender may conclude from silence |
+| [readable-first-hop](readable-first-hop.md) | Why the first hop is not encrypted |
+| [embargo](embargo.md) | The earlier timers, and why speed and the spies' surest guesses can't both be had |
+| [stem-routes](stem-routes.md) | The earlier routes: weaving through home nodes, routes drawn for each stem, and a lasting first hop |
 | [attack](attack.md) | An independent attack on the stem, and the two leaks that it found; and one on the seam to the chain |
 | [attack-outbound](attack-outbound.md) | An independent attack by a peer that the node has dialled: six ways in, and what is left |
-| [fluff](fluff.md) | Slices, and why geography mattered more than timers |
+| [fluff](fluff.md) | The first fluff: slices, and why geography mattered more than timers |
 | [requests](requests.md) | Whom to ask for a missing transaction, so that no stranger can censor it |
 | [trusting-peers](trusting-peers.md) | False backlogs, full peers, and when a payment counts as seen |
 | [tallies](tallies.md) | Every peer a witness, at 2.4 bits a payment |
@@ -26,7 +31,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [changing-the-wire](changing-the-wire.md) | Versions, feature bits and unknown messages |
 | [tuning-constants](tuning-constants.md) | One header for all of them, and which follow from others |
 | [special-cases](special-cases.md) | Each rule switched off in turn: the test that holds it, or why it went |
-| [budgets](budgets.md) | What a stranger can make a node spend |
+| [budgets](budgets.md) | The earlier meters of what a stranger can make a node spend |
 
 | the node | |
 | --- | --- |
@@ -67,3 +72,4 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 
 Older entries use names that have since changed: `Pace` is now `TokenBucket`, `Hearsay` is `Quarantine`, `Declined` is `RecentRejects`, `Survey` is
 `GetSummary`, `Nudge` is `ResyncHint`, `Clarify` is `GetFullIds`, `Scout` is `OutboundSelector`, and `Settlement` became `Policy` and `AccountPolicy`.
+The quarantine, summaries, checksums and `GetFullIds` have since been removed.
