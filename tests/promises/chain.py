@@ -27,7 +27,7 @@ class Chain:
         """It takes the payments of half of the overspenders, and of no other cheat."""
         if payment := self.record.payments.get(tx):
             lucky = payment.role == "overspender" and payment.payer < "8"
-            if lucky or payment.role not in {*CHEATS, "ignored", "burst"}:
+            if lucky or payment.role not in {*CHEATS, "ignored", "burst", "listed"}:
                 self.waiting[payment.payer].setdefault(payment.nonce, {}).setdefault(tx, time.time())
 
     def reorganise(self, depth):
@@ -42,7 +42,8 @@ class Chain:
         parent = self.branch[-1] if self.branch else 0
         accounts, funds = self.accounts[parent], self.economy.funds[len(self.branch) + 1]
         changed = {key: (balance, self.economy.first_nonces.get(key, 1)) for key, balance in funds.items()}
-        confirmed = []
+        confirmed = self.economy.listed.pop(len(self.branch) + 1, [])
+        changed |= {self.record.payments[tx].payer: (0, 2) for tx in confirmed}
         for payer, nonces in self.waiting.items():
             if payer in accounts and self.random.random() < share:
                 balance, nonce = accounts[payer]

@@ -153,7 +153,8 @@ def sales(record, history):
         return clocks.shown(tx, node, due) > due and {node, source} <= clocks.connected(source, born - FAST, due)
 
     for one in record.acknowledged():
-        if one.tx in history.confirmed and (shown := clocks.first_shown.get(one.tx)):
+        relayed_first = record.chain.payments[one.tx].role != "listed"  # Otherwise it was settled from the start.
+        if relayed_first and one.tx in history.confirmed and (shown := clocks.first_shown.get(one.tx)):
             (source, _), born = min(shown.items(), key=lambda item: item[1])
             start = max(born, clocks.clock_start(one))
             if missing := [node for node in sorted(record.nodes) if misses(node, one.tx, source, born, start)]:

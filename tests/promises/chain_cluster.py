@@ -8,7 +8,7 @@ import itertools
 import json
 import time
 
-from . import shop_checker
+from . import shipping_checker, shop_checker
 from .api import BROKEN
 from .chain import Chain, hash_of
 from .chain_checker import alert_seconds
@@ -18,7 +18,11 @@ from .deadlines import EVERYWHERE
 from .economy import BLOCK_SECONDS, OTHER_SHOP, SHOP, Economy
 from .node import until
 from .peer import Peer
+from .till import Till
 from .wallet import id_of
+
+BEHIND = 4  # Seconds behind the chain from which its software says `catching_up`.
+HEARTBEAT = 2  # Seconds without a block after which it repeats the newest.
 
 
 class ChainCluster(Cluster):
@@ -31,6 +35,8 @@ class ChainCluster(Cluster):
         self.notes = self.record.chain = self.economy.record
         self.chain = Chain(self.notes, self.economy, self.random)
         self.chain.make_block()
+        self.notes.hostile, self.notes.block_lag = plan.hostile, plan.block_lag
+        self.tills = {}
         self.tokens, self.cursors, self.latest_seq = {}, {}, collections.Counter()
         self.taken = {}  # The blocks that each node has acknowledged and not dropped, as (number, document).
         self.unanswered = {}  # The post that each node must get again.
@@ -51,12 +57,13 @@ class ChainCluster(Cluster):
         if (name, self.wipes[name]) not in self.tokens:  # Read once for each disk, since it must outlast a power loss.
             self.tokens[name, self.wipes[name]] = self.nodes[name].chain_token()
             self.taken[name], self.unanswered[name], self.notes.shops[name, "stream"] = [], None, []
+            self.tills[name] = Till(name, self.notes)
         life, followers = self.nodes[name].api, []
         for payee in (SHOP.hex(), OTHER_SHOP.hex()):
             await life.get(f"/v1/events?payee={payee}&limit=1")  # A shop asks once before it takes payments.
             followers.append(functools.partial(self._follow_events, payee))
         self.readers[name] += [asyncio.create_task(self._while_up(task, name, life))
-                               for task in (self._feed, self._question, self._keep_shop, *followers)]
+                               for task in (self._feed, self._question, self._keep_shop, self._ask_to_ship, *followers)]
 
     async def _kill(self, name):
         await super()._kill(name)
@@ -95,23 +102,28 @@ class ChainCluster(Cluster):
 
     async def _feed(self, name, api):
         """Each node's feed is mostly prompt and now and then stalls. It also sends what must change nothing."""
-        self.unanswered[name] = self.unanswered[name] or await self._next_post(name)
+        self.unanswered[name] = self.unanswered[name] or await self._next_post(name, api)
         how, number, parent, block = self.unanswered[name]
         if await self._post(name, api, how, block, number, parent) != 204:
             await asyncio.sleep(0.5)
             return
         self.taken[name] = [one for one in self.taken[name] if one[0] <= parent] + [(number, block)]
         self.unanswered[name] = None
+        for node, raw in filter(None, map(self.economy.paid_late.get, block["confirmed"])):
+            if node == name:
+                await super()._pay(name, raw, None)
         await self._ask_states(name, api, self.random.sample(block["confirmed"], min(3, len(block["confirmed"]))))
         await self._ask_page(name, api, "open")
-        if self.random.random() < 0.4:
+        if self.random.random() < self.plan.mistakes:
             await self._post(name, api, *self._mistake(name))
 
-    async def _next_post(self, name):
+    async def _next_post(self, name, api):
         """What follows the newest block that the node shares with the best branch."""
         taken, branch = self.taken[name], self.chain.branch
         while taken and taken[-1][0] == branch[-1]:
             await asyncio.sleep(0.02)
+            if time.time() > self.notes.posts[name][-1].sent + HEARTBEAT:
+                await self._post(name, api, "repeat", taken[-1][1])
         if taken:
             due = next(number for number in branch if number > taken[-1][0])
             lag = self.plan.block_lag * self.random.random() ** 4
@@ -136,7 +148,10 @@ class ChainCluster(Cluster):
         ])
 
     async def _post(self, name, api, how, block, number=0, parent=0):
-        post = Post(name, how, number, time.time(), parent=parent)
+        newest = number or self.taken[name][-1][0]
+        behind = any(later.made < time.time() - BEHIND for later in self.notes.blocks[newest:])
+        block = block | ({"catching_up": True} if behind else {})
+        post = Post(name, how, number, time.time(), parent=parent, catching_up=behind)
         self.notes.posts[name].append(post)
         answer = await api.post_block("0" * 64 if how == "no-token" else self.tokens[name, self.wipes[name]], **block)
         post.answered, post.status = time.time(), answer.status
@@ -163,12 +178,17 @@ class ChainCluster(Cluster):
 
     async def _question(self, name, api):
         """Begins as soon as a node is back, before its feed can have mended anything."""
-        await self._look(name, api, "status", "/v1/status")
         await self._look(name, api, "account", f"/v1/accounts/{self.random.choice(self.keys)}")
         await self._ask_page(name, api, "open")
         await self._ask_page(name, api, "states")
         await self._ask_states(name, api, self.random.choices(self.recent, k=4) if self.recent else ())
         await asyncio.sleep(0.5)
+
+    async def _ask_to_ship(self, name, api):
+        """Asks all at once, so that the questions which wait for a frozen node are the first that it answers."""
+        questions = self.tills[name].questions(api, 40 if name in self.stopped else 3)
+        await asyncio.gather(self._look(name, api, "status", "/v1/status"), *questions)
+        await asyncio.sleep(0.3)
 
     async def _keep_shop(self, name, api):
         """Hangs up after a few events, and resumes."""
@@ -191,6 +211,7 @@ class ChainCluster(Cluster):
         async with contextlib.aclosing(api.follow(f"/v1/events?payee={payee}", self.cursors.get(place))) as events:
             async for self.cursors[place], data in events:
                 self.notes.events.setdefault(place, []).append(self._event(name, data))
+                self.tills[name].note(self.notes.events[place][-1])
                 if not (left := left - 1):
                     return
 
@@ -290,4 +311,5 @@ class ChainCluster(Cluster):
             f"p99 {alerts[len(alerts) * 99 // 100]:.2f} s; "
             f"honest links ended: {dict(collections.Counter(reason for *_, reason in notes.broken_links))}",
             shop_checker.summary(self.record),
+            shipping_checker.summary(self.record),
         ])

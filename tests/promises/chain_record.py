@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 CAP = 512 << 10
-CHEATS = {"many-spends", "overspender", "flooder", "swamper", "syndicate"}
+CHEATS = {"many-spends", "overspender", "flooder", "swamper", "syndicate", "trickster"}
 
 
 class Payment(NamedTuple):
@@ -39,6 +39,7 @@ class Post:
     status: int | None = None
     said_height: int | None = None
     parent: int = 0  # The block that it was posted on top of.
+    catching_up: bool = False
 
 
 class Look(NamedTuple):
@@ -51,6 +52,17 @@ class Look(NamedTuple):
     answered: float
     value: object
     last: bool = False  # The run was over, and a page is the whole pool.
+
+
+class Quote(NamedTuple):
+    """What a node answered to a shop that asked whether to ship."""
+
+    node: str
+    tx: str
+    sent: float
+    answered: float
+    covered: bool
+    seconds: float  # Its `covered_for_ms`.
 
 
 class Sale(NamedTuple):
@@ -79,10 +91,13 @@ class ChainRecord:
     blocks: list[Block] = field(default_factory=list)  # The last is the chain's tip.
     posts: dict[str, list[Post]] = field(default_factory=dict)
     looks: list[Look] = field(default_factory=list)
+    quotes: list[Quote] = field(default_factory=list)
     shops: dict[tuple[str, str], list[Sale]] = field(default_factory=dict)  # By node and "stream" or "pages".
     events: dict[tuple[str, int, str], list[Event]] = field(default_factory=dict)  # By node, disk and payee.
     reread: dict[tuple[str, int, str], list[Event]] = field(default_factory=dict)  # The same, paged at the end.
     outbound: dict[str, list[str]] = field(default_factory=dict)  # The honest peers that each node dials first.
+    hostile: int = 0  # How many of each node's outbound peers are.
+    block_lag: float = 0  # The longest that the chain's software holds a block back.
     injected: set[str] = field(default_factory=set)  # Valid transactions that hostile peers brought.
     broken_links: list[tuple] = field(default_factory=list)  # (node, honest peer, reason)
     alert_seconds: float | None = None  # The bound on the 99th percentile of alerts and cover, where one is promised.

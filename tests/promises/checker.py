@@ -4,7 +4,7 @@ import collections
 import itertools
 import math
 
-from . import chain_checker, shop_checker
+from . import chain_checker, shipping_checker, shop_checker
 from .chain_record import History
 from .deadlines import Deadlines
 from .record import Violation
@@ -20,7 +20,9 @@ SLOWEST_SHOWING = 1
 def check(record):
     checks = (deadlines, answers, refusals, provenance, streams, showing, conflicts, forwarding, survival)
     violations = [violation for one in checks for violation in one(record)]
-    return violations + (chain_checker.check(record) + shop_checker.check(record) if record.chain else [])
+    for more in (chain_checker, shop_checker, shipping_checker) if record.chain else ():
+        violations += more.check(record)
+    return violations
 
 
 def deadlines(record):

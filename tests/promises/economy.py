@@ -21,6 +21,8 @@ class Economy:
         self.first_nonces, self.private_rivals = {}, {}
         self.load, self.peer_spam = [], []
         self.pushes = []  # (time, public node, transactions that a stranger sends it unasked)
+        self.listed = {}  # By height, the payments that the first block there lists before any node has them.
+        self.paid_late = {}  # For the id of each, the node that gets it once it has that block, and its bytes.
         self._names = itertools.count()
         ((self.seconds, rate),) = plan.phases
         regulars = [self._wallet() for _ in range(REGULARS)]
@@ -41,6 +43,10 @@ class Economy:
         if plan.syndicate_at:
             self._syndicate(plan.syndicate_at)
         self._spam()
+        for time in self._times(plan.trick_rate):
+            self.draw.choice([self._spend_again_later, self._set_aside, self._date_far_ahead])(time, self._wallet())
+        for height in range(2, int(self.seconds / BLOCK_SECONDS)):
+            self.listed[height] = [self._list_first(self._wallet()) for _ in range(plan.listed_rate)]
         self.pushes.sort(key=lambda push: push[0])
         self.load.sort(key=lambda submission: submission[0])
 
@@ -159,6 +165,40 @@ class Economy:
         for raw in halves[0]:
             self._fund(raw)
         self._send_apart(time, *halves)
+
+    def _spend_again_later(self, time, wallet):
+        """Pays the shop with two nonces. Up to 15 s later, a stranger brings a rival of one of them."""
+        sales = [self._sign(wallet, "trickster", SHOP) for _ in range(2)]
+        for raw in sales:
+            self._fund(raw)
+        self._send(time, *sales)
+        rival = self._sign(wallet, "trickster", nonce=self.draw.randint(1, 2))
+        self._push(min(time + self.draw.uniform(1, 15), self.seconds), self.draw.choice(self.plan.public), [rival])
+
+    def _set_aside(self, time, wallet):
+        """A block leaves its first spend unaffordable. It spends that nonce again, and pays the shop with the next."""
+        time *= max(0, 1 - 8 / self.seconds)
+        large = self._sign(wallet, "trickster", amount=10**6)
+        self._fund(large)
+        self._send(time, large)
+        sales = [self._sign(wallet, "trickster", SHOP, nonce=nonce) for nonce in (1, 2)]
+        for raw in sales:
+            self._fund(raw, 4 + int(time / BLOCK_SECONDS))
+        self._push(time + 8, self.draw.choice(self.plan.public), sales)
+
+    def _date_far_ahead(self, time, wallet):
+        """Its rival expires so late that only nodes with fast clocks take it."""
+        sale = self._sign(wallet, "trickster", SHOP)
+        self._fund(sale)
+        self._send(time, sale)
+        rival = self._sign(wallet, "trickster", nonce=1, minutes=self.draw.randint(67, 71))
+        self._push(time, self.draw.choice(self.plan.public), [rival])
+
+    def _list_first(self, wallet):
+        raw = self._sign(wallet, "listed")
+        self._fund(raw)
+        self.paid_late[id_of(raw)] = self.draw.choice(self.nodes), raw
+        return id_of(raw)
 
     def _swamp(self, time, wallet):
         """Hides two rivals among 100,000 other nonces, half higher and half lower, which go to every public node.

@@ -31,6 +31,9 @@ class Plan:
     reorganisations: float = 0  # The chance that a block comes on a new branch, up to five blocks deep.
     burst_rate: float = 0  # Honest payers a second who send 20 payments at once.
     rival_rate: float = 0  # Further overspenders a second, whose rivals go to both sides of a cut.
+    trick_rate: float = 0  # Payers a second whose rival comes late, is set aside or is dated far ahead.
+    listed_rate: int = 0  # Payments in each block that their wallets submit only afterwards.
+    mistakes: float = 0.4  # The chance that a post which must change nothing follows a block. A 409 stops `watching`.
     swamp_at: float | None = None  # When a payer with 100,000 other nonces spends twice.
     syndicate_at: float | None = None  # When a payer with 1,000 accounts spends twice from each.
     crowd: bool = False  # Many payers, and repeats that land just behind their originals.
@@ -105,7 +108,7 @@ def orphaned(plan, draw, rate):
 def chain(plan, draw, rate):
     """A short run with a chain, reorganisations, cheats, some spam, and one fault of each kind."""
     plan.phases, plan.block_lag, plan.spam_rate = [(16, rate)], 3, rate // 2
-    plan.reorganisations, plan.rival_rate = 0.25, 5
+    plan.reorganisations, plan.rival_rate, plan.trick_rate, plan.listed_rate = 0.25, 5, 3, 3
     for kind in STOPS:
         victim, start = draw.choice(plan.public + plan.home), draw.uniform(3, 13)
         _add_stop(plan, Fault(kind, [victim], start, start + draw.uniform(0.5, 3)))
@@ -144,6 +147,7 @@ def with_shops(kind):
         kind(plan, draw, rate)
         plan.block_lag, plan.spam_rate = draw.choice([1, 4]), rate // 4
         plan.reorganisations, plan.rival_rate, plan.burst_rate = 0.25, 5, 0.3
+        plan.trick_rate, plan.listed_rate, plan.mistakes = 5, 5, 0.03
 
     return both
 
@@ -158,6 +162,15 @@ def syndicate(plan, draw, rate):
     """While a cut keeps them apart, both sides cover the rivals of 1,000 accounts."""
     split(plan, draw, rate)
     plan.faults[0].end, plan.syndicate_at = 18, 4
+
+
+def freezes(plan, draw, rate):
+    """Shops' nodes are away with payments covered, for long enough that rivals spread or are confirmed meanwhile."""
+    plan.phases = [(36, rate)]
+    victims = [draw.choice(plan.public), *draw.sample(plan.home, min(3, len(plan.home)))]
+    for kind, victim in zip(("pause", "pause", "power-loss", "wipe"), victims):
+        start = draw.uniform(6, 12)
+        _add_stop(plan, Fault(kind, [victim], start, start + draw.uniform(12, 23)))
 
 
 def flicker(plan, draw, rate):
@@ -194,7 +207,7 @@ CHAIN_KINDS |= {f"chain-{kind.__name__}": with_chain(kind) for kind in (mayhem, 
 CROWD_KINDS = {f"crowd-{kind.__name__}": with_crowd(kind) for kind in (flicker, blackouts, split, full, peak, fees)}
 CROWD_KINDS |= {f"races-{kind.__name__}": with_crowd(with_chain(kind)) for kind in (flicker, blackouts, split)}
 SHOP_KINDS = {f"shops-{kind.__name__}": with_shops(kind)
-              for kind in (mayhem, blackouts, split, flicker, swamp, syndicate)}
+              for kind in (mayhem, blackouts, split, flicker, swamp, syndicate, freezes)}
 ALL_KINDS = KINDS | CHAIN_KINDS | CROWD_KINDS | SHOP_KINDS
 
 

@@ -267,7 +267,10 @@ def _covered_in(shops, pool):
 
 
 def cover(shops):
-    """Once all is quiet, the stream and the answer by id call just those payments covered that the definition does."""
+    """Once all is quiet, the stream and the answer by id call just those payments covered that the definition does.
+
+    A trickster's rival may be known and not open, so only its cover is judged here, and not the lack of it.
+    """
     last = {(look.node, look.what): look.value for look in shops.chain.looks if look.last}
     for node in (node for node, what in last if what == "open"):
         place = shops.last_place(node)
@@ -275,7 +278,8 @@ def cover(shops):
         answers = [(tx, shops.state(place, tx) == "covered", "the stream") for tx in shops.told[place]]
         answers += [(tx, said, "by id") for tx, said in last.get((node, "covered"), {}).items()]
         for tx, said, how in answers:
-            if said != (tx in covered):
+            hidden_rival = tx in shops.chain.payments and shops.chain.payments[tx].role == "trickster"
+            if said != (tx in covered) and (said or not hidden_rival):
                 yield Violation("wrong-cover", node, tx, shops.record.end, f"{how}: {said}")
 
 

@@ -33,7 +33,8 @@ def look(record, what, value, time=150):
 
 def status(record, height=2, share=0.0, min_fee=1):
     pool = {"bytes": share * record.pool_bytes}
-    look(record, "status", {"chain": {"height": height}, "pool": pool, "min_fee": min_fee})
+    watching = {"ready": True, "watching": True, "peers": {"outbound": 1}}
+    look(record, "status", {"chain": {"height": height}, "pool": pool, "min_fee": min_fee} | watching)
 
 
 def post(record, how, height, answer, said_height=None):

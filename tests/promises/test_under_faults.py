@@ -2,7 +2,7 @@
 
 import pytest
 
-from . import checker, cluster, plans, shop_checker
+from . import checker, cluster, plans, shipping_checker, shop_checker
 from .attacker import DISCOVERERS
 from .chain_cluster import ChainCluster
 
@@ -58,6 +58,7 @@ def test_the_promises_hold_with_a_chain():
     told = {event.type for events in chain.events.values() for event in events}
     assert {*shop_checker.STEPS, "conflict", "gap"} <= told
     assert shop_checker.contested(shop_checker.Shops(record))["overspender"]
+    assert shipping_checker.shipments(shop_checker.Shops(record))
 
 
 def test_blocks_on_disks_that_only_pretend_to_sync_are_caught():

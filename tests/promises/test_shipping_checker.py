@@ -1,0 +1,126 @@
+"""Each check of when a shop may ship can fail: a clean record is doctored in one way, and exactly that must be found."""
+
+import pytest
+
+from . import shipping_checker
+from .chain_record import Block, Look, Payment, Post, Quote
+from .test_chain_checker import X, Y, Z
+from .test_checker import NODES, change, fault
+from .test_shop_checker import followed, pool, tell
+
+
+def selling():
+    """Every pool has X from 120 s on. It pays the shop with the second nonce, after Z. Y is signed, and is nowhere."""
+    record = followed()
+    record.chain.blocks[0].accounts["c"] = 900, 1
+    for tx, nonce in ((Z, 1), (X, 2), (Y, 2)):
+        record.chain.payments[tx] = Payment("c", nonce, "shop", 300, "trickster")
+    for node in NODES:
+        pool(record, node, Z, 120)
+        pool(record, node, X, 120)
+    return record
+
+
+def quote(record, seconds=10, sent=160, answered=None, covered=True):
+    record.chain.quotes.append(Quote("home", X, sent, answered or sent + 0.1, covered, seconds))
+    return record
+
+
+def rival(record, time, nodes=("hub", "relay"), nonce=2):
+    record.chain.payments[Y] = record.chain.payments[Y]._replace(nonce=nonce)
+    for node in nodes:
+        pool(record, node, Y, time)
+    return record
+
+
+def confirm_the_rival(record, dropped=False):
+    """The other nodes hear at 146 s that Y is confirmed, though no pool had it."""
+    record.chain.blocks.append(Block(145, [Y], {"c": (0, 3)}, 2))
+    record.chain.blocks += [Block(148, [], {}, 2)] if dropped else []
+    for node in ("hub", "relay"):
+        record.chain.posts[node].append(Post(node, "next", 3, 145.5, 146, 204, parent=2))
+    return record
+
+
+def status(record, sent=160, answered=None, ready=True, watching=True, node="home", outbound=2):
+    value = {"ready": ready, "watching": watching, "peers": {"outbound": outbound}, "pool": {"bytes": 0}}
+    record.chain.looks.append(Look(node, "status", sent, answered or sent + 0.1, value))
+    return record
+
+
+def unready(record, sent=160, answered=None):
+    return status(record, sent, answered, ready=False, watching=False)
+
+
+def watching_in_the_end(record):
+    record.chain.posts["home"].append(Post("home", "repeat", 0, 195, 195.1, 204))
+    return status(record, 199)
+
+
+def repeat_the_block(record, time, catching_up=False):
+    record.chain.posts["home"].append(Post("home", "repeat", 0, time, time + 0.1, 204, catching_up=catching_up))
+    return record
+
+
+def lagging(record, since, nodes=("hub", "relay")):
+    """The home node never gets an honest payment that those nodes have had since that time."""
+    record.chain.payments[Y] = Payment("d", 1, "shop", 300, "ignored")
+    for node in nodes:
+        pool(record, node, Y, since)
+    return record
+
+
+def cut_off(record):
+    record.chain.outbound["home"] = ["hub", "relay"]
+    return fault(record, "partition", "home", 150, 180)
+
+
+def frozen(record):
+    return fault(record, "pause", "home", 145, 165)
+
+
+CASES = {
+    "a sale with no rival": (quote, set()),
+    "most nodes had a rival 10 s earlier": (lambda r: quote(rival(r, 149)), {"unpaid-sale"}),
+    "or a rival to an earlier spend": (lambda r: quote(rival(r, 149, nonce=1)), {"unpaid-sale"}),
+    "or had heard it confirmed": (lambda r: quote(confirm_the_rival(r)), {"unpaid-sale"}),
+    "by a block that the chain had dropped": (lambda r: quote(confirm_the_rival(r, dropped=True)), set()),
+    "a rival to a later spend": (lambda r: quote(rival(r, 149, nonce=3)), set()),
+    "the rival came since": (lambda r: quote(rival(r, 151)), set()),
+    "few nodes had it": (lambda r: quote(rival(r, 149, ["hub"])), set()),
+    "the shop was not yet told to ship": (lambda r: quote(rival(r, 149), 9.9), set()),
+    "they were beyond a cut that healed lately": (
+        lambda r: quote(fault(rival(r, 115), "partition", "home", 110, 121)), set()),
+    "or long ago": (lambda r: quote(fault(rival(r, 115), "partition", "home", 110, 119)), {"unpaid-sale"}),
+    "the chain's software is too slow": (lambda r: change(r.chain, block_lag=12) or quote(rival(r, 149)), set()),
+    "a frozen node says to ship": (
+        lambda r: quote(frozen(rival(r, 150)), 45, 146, 165.1), {"unpaid-sale", "overstated-cover"}),
+    "the count starts again after a freeze": (lambda r: quote(frozen(r), 4, 170), set()),
+    "or goes on": (lambda r: quote(frozen(r), 6, 170), {"overstated-cover"}),
+    "through a loss of cover": (lambda r: quote(tell(r, "home", X, ("uncovered", 155))), {"overstated-cover"}),
+    "through an answer of 0": (lambda r: quote(quote(r, 0, 155)), {"overstated-cover"}),
+    "while the node was not watching": (
+        lambda r: quote(watching_in_the_end(status(r, 155, watching=False))), {"overstated-cover"}),
+    "without cover": (lambda r: quote(r, 1, covered=False), {"overstated-cover"}),
+    "the first answer after a freeze": (lambda r: unready(frozen(r), 146, 165.1), set()),
+    "says ready": (lambda r: status(frozen(r), 146, 165.1, watching=False), {"ready-after-freeze"}),
+    "a node that is cut off": (lambda r: status(cut_off(r), 152.9), set()),
+    "stays ready": (lambda r: status(cut_off(r), 153.5), {"ready-in-silence"}),
+    "watching but not ready": (lambda r: status(r, ready=False), {"watching-unduly"}),
+    "watching on a block from before": (lambda r: status(unready(r, 150)), {"watching-unduly"}),
+    "on a repeat since": (lambda r: status(repeat_the_block(unready(r, 150), 155)), set()),
+    "that says catching_up": (lambda r: status(repeat_the_block(unready(r, 150), 155, True)), {"watching-unduly"}),
+    "a node is a little behind its peers": (lambda r: status(lagging(r, 156)), set()),
+    "too far behind": (lambda r: status(lagging(r, 154)), {"watching-behind"}),
+    "behind only half of them": (lambda r: status(lagging(r, 154, ["hub"])), set()),
+    "ready before it has caught up": (lambda r: status(frozen(lagging(r, 150)), 166, watching=False), {"ready-behind"}),
+    "a node never watches": (lambda r: status(r, 199, watching=False), {"not-watching"}),
+}
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_the_checker_finds_what_was_planted_in_the_answers_on_shipping_and_nothing_else(case):
+    doctor, expected = CASES[case]
+    record = selling()
+    doctor(record)
+    assert {violation.kind for violation in shipping_checker.check(record)} == expected
