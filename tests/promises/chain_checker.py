@@ -4,7 +4,7 @@ import collections
 import math
 
 from .chain_record import CAP, History
-from .deadlines import FAST, Deadlines
+from .deadlines import EVERYWHERE, FAST, Deadlines
 from .record import Violation
 from .wallet import SMALLEST
 
@@ -139,17 +139,28 @@ def shops(record, _):
                     yield Violation("unflagged", last.node, sale.tx, sale.shown, f"{how}: {sale.conflicts}")
 
 
+def _last_revived(history, node, tx, start):
+    """When the node last took a block that dropped the payment's replacement, or else `start`."""
+    posts = [post for post in history.blocks_posted(node, start) if post.status == 204]
+    revivals = (post for before, post in zip(posts, posts[1:]) if history.fate(tx, before.block) == "replaced")
+    return max((post.answered for post in revivals), default=start)
+
+
 def sales(record, history):
     """A confirmed payment reaches each node that stayed connected to its first pool, even after its block.
 
     A node may rightly decline a cheat's payment, so for that the clock starts when the node has the block.
+    The promise to shops allows 30 s. The protocol goes on pushing what is settled, so with no fault near it has 10 s.
+    While a node's blocks say that the payment is replaced, it is owed nothing, and its time starts again afterwards.
     """
     clocks = Deadlines(record)
 
     def misses(node, tx, source, born, start):
         if history.cheats(tx):
             start = max(start, history.heard(node, lambda block: tx in history.confirmed_by[block], start))
-        due = start + FAST
+        start = max(start, _last_revived(history, node, tx, start))
+        troubled = any(fault.start < start + FAST and start - FAST < fault.end for fault in record.faults)
+        due = start + (EVERYWHERE if troubled else FAST)
         return clocks.shown(tx, node, due) > due and {node, source} <= clocks.connected(source, born - FAST, due)
 
     for one in record.acknowledged():

@@ -186,6 +186,8 @@ class ChainCluster(Cluster):
 
     async def _ask_to_ship(self, name, api):
         """Asks all at once, so that the questions which wait for a frozen node are the first that it answers."""
+        if name in self.stopped:
+            await asyncio.sleep(shipping_checker.SLACK)  # Until it is surely frozen.
         questions = self.tills[name].questions(api, 40 if name in self.stopped else 3)
         await asyncio.gather(self._look(name, api, "status", "/v1/status"), *questions)
         await asyncio.sleep(0.3)

@@ -121,6 +121,9 @@ CASES = {
     "nor one of new money": (
         lambda r: amend(settle_a(late_at_relay(r, None), 105), A, funded=2), {"sale-of-new-money-missed"}),
     "nor one that was down": (lambda r: fault(settle_a(late_at_relay(r, None), 105), "crash", "relay", 95, 99), set()),
+    "a fault elsewhere gives it 30 s": (
+        lambda r: fault(settle_a(late_at_relay(r, 125), 105), "crash", "home", 91, 93), set()),
+    "and no more": (lambda r: fault(settle_a(late_at_relay(r, 135), 105), "crash", "home", 91, 93), {"sale-missed"}),
     "settled too late to excuse it": (lambda r: settle_a(late_at_relay(r, 115), 111), {"late", "sale-missed"}),
     "a cheat's sale waits for its block": (lambda r: amend(settle_a(late_at_relay(r, 150), 111), A, role="overspender"), set()),
     "but only for 10 s more": (
