@@ -184,13 +184,19 @@ class ChainCluster(Cluster):
         await self._ask_states(name, api, self.random.choices(self.recent, k=4) if self.recent else ())
         await asyncio.sleep(0.5)
 
-    async def _ask_to_ship(self, name, api):
-        """Asks all at once, so that the questions which wait for a frozen node are the first that it answers."""
-        if name in self.stopped:
-            await asyncio.sleep(shipping_checker.SLACK)  # Until it is surely frozen.
-        questions = self.tills[name].questions(api, 40 if name in self.stopped else 3)
-        await asyncio.gather(self._look(name, api, "status", "/v1/status"), *questions)
+    async def _ask_to_ship(self, name, api, count=3):
+        await asyncio.gather(self._look(name, api, "status", "/v1/status"), *self.tills[name].questions(api, count))
         await asyncio.sleep(0.3)
+
+    async def _while_frozen(self, name, seconds):
+        """Leaves many questions waiting, so that they are the first that the node answers."""
+        await asyncio.sleep(seconds / 2)
+        self.readers[name].append(asyncio.create_task(self._ask_many(name, self.nodes[name].api)))
+        await asyncio.sleep(seconds / 2)
+
+    async def _ask_many(self, name, api):
+        with contextlib.suppress(*BROKEN):
+            await self._ask_to_ship(name, api, 40)
 
     async def _keep_shop(self, name, api):
         """Hangs up after a few events, and resumes."""

@@ -153,7 +153,7 @@ class Cluster:
         self.stopped.add(name)
         if planned.kind == "pause":
             node.process.send_signal(signal.SIGSTOP)
-            await asyncio.sleep(planned.end - planned.start)
+            await self._while_frozen(name, planned.end - planned.start)
             node.process.send_signal(signal.SIGCONT)
         else:
             if planned.kind == "power-loss":
@@ -166,6 +166,9 @@ class Cluster:
             await self._start(name)
         self.stopped.remove(name)
         self.record.faults.append(Fault(planned.kind, [name], start, time.time()))
+
+    async def _while_frozen(self, name, seconds):
+        await asyncio.sleep(seconds)
 
     def _damage_disk(self, name, kind):
         disk = self.nodes[name].disk
