@@ -69,7 +69,7 @@ def _contested_nonces(shops):
 
 
 def unpaid_sales(shops):
-    """Ten seconds before an answer that says to ship, most nodes on that side held no rival to a spend that it needs."""
+    """Ten seconds before an answer that says to ship, most nodes on that side held no rival to it or before it."""
     contested, reported = _contested_nonces(shops), set()
     for quote in shipments(shops):
         node, sale = quote.node, shops.chain.payments[quote.tx]
@@ -134,14 +134,16 @@ def silences(shops):
             linked = shops.clocks.connected(node, fault.start - SHIP, fault.start - SLACK)
             up = [peer for peer in peers if peer in linked and not record.disturbed(peer, fault.start, due + 2)]
             silent = sum((peer in fault.nodes) != inside for peer in up) + hostile * inside
-            if node in linked and len(peers) == len(set(record.public) - {node}) and silent > (len(peers) + hostile) / 2:
+            has_spares = len(peers) < len(set(record.public) - {node})
+            if node in linked and not has_spares and silent > (len(peers) + hostile) / 2:
                 yield from (look for look in _statuses(shops, node)
                             if due < look.sent and look.answered < min(due + 2, fault.end))
 
 
 def ready_in_silence(shops):
+    """A node that has dropped all of its outbound peers goes by its inbound ones, and may be ready again."""
     for look in silences(shops):
-        if look.value["ready"]:
+        if look.value["ready"] and look.value["peers"]["outbound"]:
             yield Violation("ready-in-silence", look.node, "", look.sent)
 
 
@@ -162,7 +164,7 @@ def current_ledgers(shops):
 def keeping_up(shops):
     """A node that watches has what most of its outbound peers had 5 s ago. So has one that is ready after an absence.
 
-    Only the number of its outbound peers is known, so all that are hostile or lack a payment are taken to be among them.
+    Only the number of its outbound peers is known, so all that are hostile or lack a payment count as among them.
     """
     record, clocks = shops.record, shops.clocks
     plain = [tx for tx, one in shops.chain.payments.items()

@@ -1,4 +1,4 @@
-"""Each check of when a shop may ship can fail: a clean record is doctored in one way, and exactly that must be found."""
+"""Each check of when to ship can fail: a clean record is doctored in one way, and exactly that must be found."""
 
 import pytest
 
@@ -106,6 +106,7 @@ CASES = {
     "says ready": (lambda r: status(frozen(r), 146, 165.1, watching=False), {"ready-after-freeze"}),
     "a node that is cut off": (lambda r: status(cut_off(r), 152.9), set()),
     "stays ready": (lambda r: status(cut_off(r), 153.5), {"ready-in-silence"}),
+    "unless only inbound peers are left": (lambda r: status(cut_off(r), 154.5, outbound=0), set()),
     "watching but not ready": (lambda r: status(r, ready=False), {"watching-unduly"}),
     "watching on a block from before": (lambda r: status(unready(r, 150)), {"watching-unduly"}),
     "on a repeat since": (lambda r: status(repeat_the_block(unready(r, 150), 155)), set()),
