@@ -113,7 +113,14 @@ def repeats(record, history):
                 yield Violation(kind, one.node, one.tx, one.sent, one.code)
 
 
-def shops(record, _):
+def _latecomers(record, history, last):
+    """Cheats' payments that a pool took after its last reading, such as one whose far expiry has come nearer."""
+    readings = (reading for reading in record.readings if (reading.node, reading.disk) == (last.node, last.disk))
+    return {entry.tx for reading in readings for entry in reading.entries[len(last.entries) :]
+            if entry.shown > last.opened and history.cheats(entry.tx)}
+
+
+def shops(record, history):
     """A shop reads just the payments to it and later spends of their nonces, once each, naming the earlier spends."""
     chain = record.chain
     for last in _last_readings(record):
@@ -123,8 +130,10 @@ def shops(record, _):
             if any(chain.payments[tx].payee == chain.shop for tx in [*spends, entry.tx]):
                 expected[entry.seq, entry.tx] = set(spends)
             spends.append(entry.tx)
+        late = _latecomers(record, history, last)
         for how in ("stream", "pages"):
-            read = chain.shops[last.node, how]
+            read = [sale._replace(conflicts=[tx for tx in sale.conflicts if tx not in late])
+                    for sale in chain.shops[last.node, how] if sale.tx not in late]
             for _, tx in expected.keys() - {sale[:2] for sale in read}:
                 yield Violation("shop-gap", last.node, tx, last.opened, how)
             for previous, sale in zip([None, *read], read):
