@@ -29,8 +29,8 @@ def _last_readings(record):
 
 def block_answers(record, history):
     for post in (post for posts in record.chain.posts.values() for post in posts):
-        if post.status is None:
-            wrong = not record.disturbed(post.node, post.sent, post.sent + FAST)
+        if post.status is None:  # One that was sent after the run's end may have been cut off with it.
+            wrong = post.sent < record.end and not record.disturbed(post.node, post.sent, post.sent + FAST)
         else:
             wrong = post.status != BLOCK_ANSWERS[post.how] or (
                 post.status == 409 and post.said_height not in history.heights(post.node, post.sent, post.answered))
