@@ -187,7 +187,7 @@ nodes at 400 tx/s, stems included, gave 4.4%.
 
 ## A public node's upload
 
-The figures above are from when eight peers each pushed an eighth. Now five push a fifth each, and a public node has each fifth pushed twice.
+The figures above are from when eight peers each pushed an eighth. Those below are from when five pushed a fifth each, and a public node had each fifth pushed twice. Today's shares are larger, which leaves the means alone and raises the most.
 `unshare -rn /usr/bin/python3 bench/node_upload.py build/larkspur --rate N --seconds 60` reads the kernel's counts for each link of 4 home and 4 public peers,
 and adds 66 bytes of headers for each packet. One run each, at a load of about 50; the last was 15 s, with 2 peers of each kind. All are kbit/s, as the public node sees them.
 
