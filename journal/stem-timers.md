@@ -46,5 +46,7 @@ The probe on real processes used that at once: a spy earned the patience with ot
 
 ## The aim of 1.5 s
 
-It is out of reach with this design. With 5% black holes, one payment in 400 meets two in a row. Each costs a timer of about 0.75 s, and the fluff itself takes 0.6 s. The timers can't be shorter than the fluff's return without naming senders.
-Sending every stem by two first hops at once would reach the aim, and would double the floor to 19%. We did not build that.
+The default misses it. With 5% black holes, one payment in 400 meets two in a row. Each costs a timer of about 0.75 s, and the fluff itself takes 0.6 s. The timers can't be shorter than the fluff's return without naming senders.
+A sender that launches after one failed stem, in place of trying a second (`protocol.restems=0`), does reach it on 4,200 nodes. The slowest payment takes 1.43 s in place of 1.99 s. But spies then name 16.0% in place of 12.1%,
+and 19.2% of public senders (black-holes.toml, seed 32). We kept the privacy.
+Sending every stem by two first hops at once might reach the aim too, and would double the floor to 19%. We did not build that.

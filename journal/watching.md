@@ -50,6 +50,9 @@ A node that was away never heard of a rival that had been set aside meanwhile, b
 That left one of those seeds, 274. A node with a fast clock did not ask for the minute that it thought was over, and so missed a rival that most nodes still held.
 Catch-up now asks for two minutes more at each end.
 
+Two of about 6,000 further seeds still failed (`swarm --shops`, 210742 and 212119). Only home nodes held the rival, because the public nodes had lost their disks. They heard of it, and declined it as unaffordable,
+so it went no further. A pool now takes the lowest rival to a covered run even then. That is at most one unaffordable spend for each funded one.
+
 ## Wrong states in the stream
 
 - **An acknowledged payment was lost** if a block had listed it first. The node took the block for proof that it need keep nothing. Such a payment now goes through the outbox into the log, settled.

@@ -78,6 +78,12 @@ SpendVerdict AccountPolicy::affords(const Terms& terms) const {
   return payer != nullptr ? payer->pending.verdict(terms) : nothing_pending(terms.payer).verdict(terms);
 }
 
+bool AccountPolicy::would_be_shown(const Terms& terms) const {
+  const Payer* payer = find(terms.payer);
+  return payer != nullptr && terms.nonce < payer->pending.covered_end() &&
+         (!payer->lowest_aside || terms.nonce < payer->lowest_aside->spend.nonce);
+}
+
 Verdict AccountPolicy::judge(const Header& header) const {
   if (!settings().chain_ledger) {
     const bool spent = started_ && header.conflict_key < account(header.sender).next_nonce;
@@ -87,7 +93,7 @@ Verdict AccountPolicy::judge(const Header& header) const {
   const SpendVerdict found = affords(terms);
   if (!pays(terms, kChainFeePerByte) || found == SpendVerdict::kSpent) return Verdict::kReject;
   // A third spend too: it may be a covered payment's rival, behind two decoys that expire sooner.
-  if (found != SpendVerdict::kTake) return Verdict::kDefer;
+  if (found != SpendVerdict::kTake && !would_be_shown(terms)) return Verdict::kDefer;
   return any_settled(pool().conflicts(header)) ? Verdict::kReject : Verdict::kAccept;
 }
 

@@ -102,6 +102,9 @@ class AccountPolicy final : public Policy {
   void doubt_if_rival_expired(const PublicKey& key, Payer& payer, std::uint64_t nonce) const;
   Account account(const PublicKey& key) const { return Account::of(ledger().account(key)); }
   SpendVerdict affords(const Terms& terms) const;
+  // Whether it is the lowest rival to a covered run. The pool takes that even if the payer can't afford it,
+  // so that it reaches shops whose own peers never had it.
+  bool would_be_shown(const Terms& terms) const;
   SpendVerdict room_for(const Terms& terms, const InFlight& in_flight) const;
   void change_fate(Position position, Fate fate);
   void minute_changed() override;

@@ -135,6 +135,29 @@ TEST(Covered, EndsForARivalThatThePoolTurnsAwayIfItIsGenuineAndCouldBeConfirmed)
   EXPECT_TRUE(survives({.expiry = kToday - 2, .payer = 1, .fee = 300}));
 }
 
+TEST(Covered, EndsTwoLinksAwayFromARivalThatThePayerCanNoLongerAfford) {
+  for (const bool rival_first : {false, true}) {
+    TestNetwork network;
+    TestNode& hub = network.add(chained());
+    TestNode& shop = network.add(chained());
+    network.dial(shop, hub);
+    for (TestNode* node : {&hub, &shop}) network.settle(*node, funding(1, 1000));
+    TestNode& holder = network.add(chained());
+    network.settle(holder, funding(1, kRich));
+    const auto rival = [](std::uint64_t amount) { return make({.payer = 1, .amount = amount, .fee = 300}); };
+    network.inject(holder, {rival(5000), rival(6000)});
+    if (!rival_first) network.inject(hub, {spend(1, 0)});
+    network.dial(hub, holder);
+    network.run(kSettle);
+    if (rival_first) network.inject(hub, {spend(1, 0)});
+    network.settle(hub, funding(2, 1000));
+    network.run(kPromised);
+    EXPECT_TRUE(shop.has(spend(1, 0)));
+    EXPECT_FALSE(covered(shop, spend(1, 0)));
+    EXPECT_EQ(shop.pool.end(), 2) << "one such rival is enough";
+  }
+}
+
 TEST(Covered, IsAPaymentThatWasTurnedAwayUntilItsFundsCame) {
   TestNetwork network;
   TestNode& node = network.add(chained());
