@@ -125,6 +125,7 @@ def ready_after_freezes(shops):
 def silences(shops):
     """Yields the answers given in the two seconds after most of a node's outbound peers had been silent for three.
 
+    Each comes with its cut.
     Hostile peers are outside every cut. A node that has spare peers may have replaced the silent, so it is left out.
     """
     record, hostile = shops.record, shops.chain.hostile
@@ -136,14 +137,17 @@ def silences(shops):
             silent = sum((peer in fault.nodes) != inside for peer in up) + hostile * inside
             has_spares = len(peers) < len(set(record.public) - {node})
             if node in linked and not has_spares and silent > (len(peers) + hostile) / 2:
-                yield from (look for look in _statuses(shops, node)
+                yield from ((fault, look) for look in _statuses(shops, node)
                             if due < look.sent and look.answered < min(due + 2, fault.end))
 
 
 def ready_in_silence(shops):
     """A node that has dropped all of its outbound peers goes by its inbound ones, and may be ready again."""
-    for look in silences(shops):
-        if look.value["ready"] and look.value["peers"]["outbound"]:
+    for fault, look in silences(shops):
+        peers = look.value["peers"]
+        lapsed = any(fault.start <= earlier.answered and earlier.sent < look.sent and not earlier.value["ready"]
+                     for earlier in _statuses(shops, look.node))
+        if look.value["ready"] and not (peers["outbound"] == 0 and peers["inbound"] > 0 and lapsed):
             yield Violation("ready-in-silence", look.node, "", look.sent)
 
 

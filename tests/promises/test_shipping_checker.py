@@ -42,8 +42,9 @@ def confirm_the_rival(record, dropped=False):
     return record
 
 
-def status(record, sent=160, answered=None, ready=True, watching=True, node="home", outbound=2):
-    value = {"ready": ready, "watching": watching, "peers": {"outbound": outbound}, "pool": {"bytes": 0}}
+def status(record, sent=160, answered=None, ready=True, watching=True, node="home", outbound=2, inbound=0):
+    peers = {"outbound": outbound, "inbound": inbound}
+    value = {"ready": ready, "watching": watching, "peers": peers, "pool": {"bytes": 0}}
     record.chain.looks.append(Look(node, "status", sent, answered or sent + 0.1, value))
     return record
 
@@ -73,6 +74,10 @@ def lagging(record, since, nodes=("hub", "relay")):
 def cut_off(record):
     record.chain.outbound["home"] = ["hub", "relay"]
     return fault(record, "partition", "home", 150, 180)
+
+
+def ready_without_outbound(record, inbound):
+    return status(cut_off(record), 154.5, watching=False, outbound=0, inbound=inbound)
 
 
 def frozen(record):
@@ -106,7 +111,10 @@ CASES = {
     "says ready": (lambda r: status(frozen(r), 146, 165.1, watching=False), {"ready-after-freeze"}),
     "a node that is cut off": (lambda r: status(cut_off(r), 152.9), set()),
     "stays ready": (lambda r: status(cut_off(r), 153.5), {"ready-in-silence"}),
-    "unless only inbound peers are left": (lambda r: status(cut_off(r), 154.5, outbound=0), set()),
+    "with no peers left": (lambda r: status(cut_off(r), 154.5, outbound=0), {"ready-in-silence"}),
+    "is ready again by its inbound peers": (lambda r: ready_without_outbound(unready(r, 153), 1), set()),
+    "though it has none": (lambda r: ready_without_outbound(unready(r, 153), 0), {"ready-in-silence"}),
+    "or was unready only before the cut": (lambda r: ready_without_outbound(unready(r, 149), 1), {"ready-in-silence"}),
     "watching but not ready": (lambda r: status(r, ready=False), {"watching-unduly"}),
     "watching on a block from before": (lambda r: status(unready(r, 150)), {"watching-unduly"}),
     "on a repeat since": (lambda r: status(repeat_the_block(unready(r, 150), 155)), set()),
