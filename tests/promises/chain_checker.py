@@ -116,8 +116,10 @@ def repeats(record, history):
 def _latecomers(record, history, last):
     """Cheats' payments that a pool took after its last reading, such as one whose far expiry has come nearer."""
     readings = (reading for reading in record.readings if (reading.node, reading.disk) == (last.node, last.disk))
-    return {entry.tx for reading in readings for entry in reading.entries[len(last.entries) :]
-            if entry.shown > last.opened and history.cheats(entry.tx)}
+    held = {entry.tx for entry in last.entries}
+    late = {entry.tx: entry for reading in readings for entry in reading.entries[len(last.entries) :]
+            if entry.shown > last.opened and history.cheats(entry.tx) and entry.tx not in held}
+    return sorted(late.values())
 
 
 def shops(record, history):
@@ -125,16 +127,15 @@ def shops(record, history):
     chain = record.chain
     for last in _last_readings(record):
         earlier, expected = collections.defaultdict(list), {}
-        for entry in (entry for entry in last.entries if entry.tx in chain.payments):
+        late = _latecomers(record, history, last)
+        for entry in (entry for entry in [*last.entries, *late] if entry.tx in chain.payments):
             spends = earlier[chain.payments[entry.tx].spend]
             if any(chain.payments[tx].payee == chain.shop for tx in [*spends, entry.tx]):
                 expected[entry.seq, entry.tx] = set(spends)
             spends.append(entry.tx)
-        late = _latecomers(record, history, last)
         for how in ("stream", "pages"):
-            read = [sale._replace(conflicts=[tx for tx in sale.conflicts if tx not in late])
-                    for sale in chain.shops[last.node, how] if sale.tx not in late]
-            for _, tx in expected.keys() - {sale[:2] for sale in read}:
+            read = chain.shops[last.node, how]
+            for _, tx in expected.keys() - {one[:2] for one in [*read, *late]}:  # It may have read before they came.
                 yield Violation("shop-gap", last.node, tx, last.opened, how)
             for previous, sale in zip([None, *read], read):
                 if sale[:2] not in expected or (previous and previous.seq >= sale.seq):

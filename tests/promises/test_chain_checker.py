@@ -2,9 +2,10 @@
 
 import pytest
 
-from .chain_record import CAP, Block, ChainRecord, Look, Payment, Post, Sale
+from .chain_checker import shops
+from .chain_record import CAP, Block, ChainRecord, History, Look, Payment, Post, Sale
 from .checker import check
-from .record import Submission
+from .record import Entry, Reading, Submission
 from .test_checker import A, B, NODES, REFUSED, RIVAL, change, clean, deliver, fault, refuse
 from .wallet import id_of
 
@@ -114,6 +115,25 @@ def name_a_stem(record):
     return record
 
 
+def latecomer(record, *sales, payee="shop"):
+    """Two readers see the hub take X and its rival Y after its last reading. The shop's pages end with those sales."""
+    last = next(one for one in record.readings if (one.node, one.how) == ("hub", "last"))
+    late = [Entry(seq, tx, last.opened + 1, last.opened + 1) for seq, tx in ((4, X), (5, Y))]
+    record.readings += [Reading("hub", last.disk, "live", last.opened, last.entries + late) for _ in range(2)]
+    record.chain.payments |= dict.fromkeys((X, Y), Payment("c", 1, payee, 300, "flooder"))
+    record.chain.shops["hub", "pages"] += [Sale(*sale, last.opened + 2) for sale in sales]
+    return record
+
+
+LATECOMERS = {
+    "are not read": (lambda r: latecomer(r), set()),
+    "are read": (lambda r: latecomer(r, (4, X, [Y]), (5, Y, [X])), set()),
+    "twice": (lambda r: latecomer(r, (4, X, []), (4, X, [])), {"shop-surplus"}),
+    "out of order": (lambda r: latecomer(r, (5, Y, [X]), (4, X, [])), {"shop-surplus"}),
+    "though they pay another": (lambda r: latecomer(r, (4, X, []), payee="other"), {"shop-surplus"}),
+    "with no alert": (lambda r: latecomer(r, (4, X, []), (5, Y, [])), {"unflagged"}),
+}
+
 CASES = {
     "nothing": (lambda r: None, set()),
     "an open payment is late": (lambda r: late_at_relay(r, 111), {"late"}),
@@ -205,3 +225,10 @@ def test_the_checker_finds_what_was_planted_in_a_run_with_a_chain_and_nothing_el
     record = chained()
     doctor(record)
     assert {violation.kind for violation in check(record)} == expected
+
+
+@pytest.mark.parametrize("case", LATECOMERS)
+def test_a_shop_need_not_read_what_came_after_the_last_reading_but_must_read_it_rightly(case):
+    doctor, expected = LATECOMERS[case]
+    record = doctor(chained())
+    assert {violation.kind for violation in shops(record, History(record))} == expected
