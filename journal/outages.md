@@ -31,7 +31,7 @@ retransmissions. Dialling replacements while keeping the silent links would gain
 ## A late answer is evidence too
 
 With the new fluff and stem, 17 of those 300 runs broke a promise, and seed 52758 was one of them again, by 0.3 s. A node now asks each peer for a tally every 2 s, so it need not wait for
-a keep-alive. A peer also counts as silent when its answer is 0.6 s late and it has said nothing for 2 s. Tallies are staggered, so most peers are never in that state by chance. OUTAGE300
+a keep-alive. A peer also counts as silent when its answer is 0.6 s late and it has said nothing for 2 s. Tallies are staggered, so most peers are never in that state by chance. Seed 52758 now passes. Over the 300 seeds the slowest payment's mean is 8.6 s, and some runs are still late.
 
 ## What is left
 

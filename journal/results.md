@@ -1,64 +1,79 @@
 # Where things stand
 
+Times are seconds until 99% of the nodes have a payment, as p50 / p99 / max. *Named* is the best estimator's hit rate. Runs have 14,000 nodes unless they say otherwise.
+The timed runs are at `f8a4074`. Four fixes came after it, for outages, long catch-ups, gaps and unaffordable rivals; the swarms are from after those.
+
 ## Misses
 
 | target | measured |
 | --- | --- |
-| An independent attack on the wire finds nothing serious | Four rounds each found something: 16 findings, of which 11 are fixed, 2 are bounded and 3 are left. [attack.md](attack.md) |
-| The core a quarter smaller | It grew, from 7,058 lines to 7,876, and to 8,807 with Larkspur's rules. Independent constants fell from 149 to 115. [library.md](library.md), [special-cases.md](special-cases.md) |
+| Spies name under 20% on active-public.toml | **23.4%, or 21.0% of senders that stayed up** (7,000 nodes, 14 s, seed 21). ACTIVEPUB That breaks the fifth promise: [outward-stems.md](outward-stems.md#when-a-hop-restarts). |
+| A shop's promises hold in 10,000 swarm seeds | Four broke one: [below](#random-scenarios). One is an unpaid sale. |
+| No violations in 20,000 swarm seeds | Eleven had one, and none lost a payment: [below](#random-scenarios). |
+| No violations in 20 seeds of long-sleep.toml | Only three were run. In seed 9002 a node took 31.3 s of its 30 to fetch confirmed payments, which counts as 5,629 `lost`. The other two took 25.7 and 27.2 s. |
+| dropping-spies.toml: the slowest payment within 4.8 s | 4.84 and 5.31 s on two seeds of five. |
+| The aim of 1.5 s for the slowest payment with black holes | 2.3 to 2.5 s. It can be had for four points of privacy: [stem-timers.md](stem-timers.md#the-aim-of-15-s). |
+| Three or five seeds of each privacy scenario | Only black-holes, dropping-spies and spike have five. The others have one, active-home and active-public ran shortened, and repeat-senders was not run. |
+| Spies right at most half the time on their surest 5% | 100%, where it was 69%. A stem now shows its hop count. |
+
+These older misses were not measured again:
+
+| target | measured |
+| --- | --- |
 | An honest payment covered within 3 s at p99 | Met without faults (1.8 s in bursts). 4.0 s on overspenders.toml, which has faults and cheats. |
 | The simulator within 20% of real runs | Met at 14,000 nodes and on small.toml. Not on the time to catch up, nor on the home overhead of the 3,920-node spike (23%), where real nodes were short of cores: [cluster.md](cluster.md). |
-| Spies right at most 50% of the time on their surest 5% | 69% on spies.toml, 84% on black-holes.toml and 95% on censor.toml. No design met it together with the time limits: [embargo.md](embargo.md). |
-| dropping-spies: hit rate 13%, precision 12%, public senders 15% | 13.1%, 12.8% and 17.6%. Echoes: [embargo.md](embargo.md). |
 | No violations in 20 real runs with random faults | 16 of 20: all those at up to 3,000 tx/s. All four at 9,000 had late payments, where three had before, and none lost any: below, and [overload.md](overload.md). |
-| No violations in random simulated scenarios | At `3634f6f`, seeds 20,001 to 30,002: none, where `5504196` had one; and one with `--shops` (seed 22919, a late payment). Earlier, at `ce2d85a`: in `swarm --seed 81192` a payment is 1.4 s late: its sender came back from a power loss, and three stems in a row went to withholders. The earlier failure, seed 52758, is mended, but its scenario, in which 60% of the public nodes lose power among withholders, has late payments on 43 of 300 other seeds: [outages.md](outages.md). |
-| Catching up over slow links | slow-links.toml with a fifth of the nodes without power for 15 s takes 34 s, where it took 32 before fresh payments were put first: [node-cost.md](node-cost.md). |
 | A node needs only one seed | A wiped node stays alone while its only seed is down, and payments are then late: 7 of 1,000 random scenarios. [discovery.md](discovery.md). |
 | Any side of a partition keeps the promises | Sides of 4% and 2% now do, and much smaller ones will fall apart. [discovery.md](discovery.md), [cluster.md](cluster.md). |
-| 700,000 deliveries a CPU-second | Met on 1 to 3 threads (750,000 to 960,000). On all 32, which share cores, 570,000 to 650,000. The quarantine has since cost about a tenth. `ea7347d` is slower again: 560,000, 589,000 and 629,000 on 2,800 nodes and 4 threads, against 604,000, 779,000 and 899,000 for `5504196`, timed alternately. |
 | An idle home node under 20 MB a day | 13.8 in socket bytes, but 100 with TCP/IP headers: [node-cost.md](node-cost.md). |
 
-## The simulator
+## Against the earlier protocol
 
-`make figures` rewrites both tables. The default's rows are the worst of seeds 11 to 15 for the three privacy scenarios, seed 11 for repeat-senders, and 11
-to 13 for the rest; none of those seeds was tuned on. The README's eight scenarios are at `98897c0`, and the others at `87bc452`. The baselines' rows are seed 1, at `476eade` or `d3bdad4`. Their spike was
-stopped at full size, having passed 33 GiB. "Never" means not by the end of the run. With skewed load (spike, repeat-senders) a few busy senders decide the
-hit rates, and the promise is not judged.
+`larkspur-lab sim scenarios/NAME.toml --seed N`, on a quiet machine with 32 cores. Each figure is the worst of seeds 9001 to 9005, or to 9003 for the fluff alone and the old spike. None was tuned on. No run broke a promise.
+
+| scenario | `75cfe4c` | now | target |
+| --- | --- | --- | --- |
+| normal | 1.07 / 1.91 / 2.14 | 0.59 / 0.85 / 1.02 | 0.65 / 1.0 / - |
+| spike | 1.15 / 2.06 / 2.33 | 0.67 / 0.91 / 1.10 | - / 1.2 / - |
+| black-holes | 1.20 / 3.80 / 5.31 | 0.59 / 1.49 / 2.55 | - / 1.8 / 2.6 |
+| dropping-spies | 1.42 / 4.55 / 6.98 | 0.63 / 2.64 / **5.31** | - / 2.7 / 4.8 |
+| hostile | 1.39 / 4.64 / 6.84 | 0.65 / 2.20 / 5.03 | - / 2.6 / - |
+| normal, the fluff alone (`protocol.design=no-stem`) | 0.71 / 0.86 / 1.17 | 0.50 / 0.62 / 0.73 | 0.50 / 0.65 / - |
+| hostile, the fluff alone | 0.85 / 2.42 / 2.60 | 0.53 / 1.52 / 1.79 | - / 1.8 / - |
+
+The speed was bought with bytes, and a little privacy:
+
+| | `75cfe4c` | now | limit |
+| --- | --- | --- | --- |
+| home overhead, normal | 2.1% | 3.7% | 4% |
+| network overhead, normal | 7.0% | 22.9% | 30% |
+| network overhead, small.toml (seeds 9001 to 9003) | 22% | 44.0% | 60% |
+| network overhead, spies that fill slots (seed 9001) | | 43.2% | 45% |
+| named on black-holes: all / public senders | 12.4 / 15.9% | 12.1 / 14.9% | 20% |
+| named on dropping-spies: all / public senders | 12.9 / 18.3% | 14.7 / 19.3% | 20% |
+
+REALRUNS
+## Every scenario
+
+Rows with five seeds show the worst of them, and the others seed 9001. `make figures` rewrites both tables, with seeds of its own. With skewed load (spike) a few busy senders decide the hit rates, and the promise is not judged.
+The spike's means are 10.4% of all senders, and 15.3% of public ones.
 
 <!-- figures: speed -->
 
 | scenario | design | seconds to 99%: p50 / p99 / max | home overhead | network overhead | catch-up, s | violations |
 | --- | --- | --- | --- | --- | --- | --- |
-| normal | default | 1.06 / 1.91 / 2.15 | 2.1% | 7.0% |  | none |
-| normal | textbook | 5.77 / 7.12 / 16.73 | 105.8% | 98.7% |  | **13 late** |
-| normal | diffusion | 5.64 / 6.78 / 7.88 | 105.8% | 98.6% |  | none |
-| spike | default | 1.15 / 2.07 / 2.34 | 2.8% | 6.2% |  | none |
-| spike | textbook, 1,400 nodes | 15.29 / 34.58 / never | 166.5% | 159.3% |  | **44,451 lost**, **59,905 late**, **79 invalid** |
-| spike | diffusion, 1,400 nodes | 15.53 / 34.43 / 42.87 | 172.5% | 169.2% |  | **48,187 lost**, **62,137 late**, **82 invalid** |
-| hostile | default | 1.37 / 4.65 / 6.50 | 3.8% | 10.4% |  | none |
-| hostile | textbook | 6.70 / never / never | 117.4% | 99.7% |  | **1,293 lost**, **3,335 late** |
-| hostile | diffusion | 6.29 / 7.70 / 10.00 | 108.4% | 99.4% |  | **1 late** |
-| partition | default | 1.22 / 5.56 / 8.59 | 21.4% | 25.7% | 5.96 | none |
-| partition | textbook | 5.55 / 58.35 / never | 231.2% | 218.9% | never | **310 lost**, **683 late** |
-| partition | diffusion | 5.41 / 9.01 / 12.40 | 223.8% | 211.9% | 11.69 | none |
-| spies | default | 1.12 / 2.02 / 2.26 | 4.1% | 10.4% |  | none |
-| spies | textbook | 5.81 / 7.17 / 8.32 | 105.7% | 98.3% |  | none |
-| spies | diffusion | 5.68 / 6.90 / 8.61 | 105.7% | 97.7% |  | **6 private** |
-| black-holes | default | 1.21 / 3.78 / 5.30 | 4.2% | 10.8% |  | none |
-| black-holes | textbook | 5.84 / never / never | 105.9% | 97.6% |  | **585 lost**, **1,493 late** |
-| black-holes | diffusion | 5.63 / 6.86 / 8.24 | 105.8% | 98.0% |  | **6 private** |
-| dropping-spies | default | 1.40 / 4.56 / 5.73 | 4.2% | 10.8% |  | none |
-| dropping-spies | textbook | 5.95 / never / never | 105.9% | 97.7% |  | **1,155 lost**, **2,680 late** |
-| dropping-spies | diffusion | 5.63 / 6.86 / 8.24 | 105.8% | 98.0% |  | **6 private** |
-| repeat-senders | default | 1.14 / 3.29 / 5.05 | 11.9% | 25.5% |  | none |
-| repeat-senders | textbook | 5.58 / 83.17 / never | 108.0% | 100.0% |  | **1,134 lost**, **2,842 late** |
-| repeat-senders | diffusion, 1,400 nodes | 4.83 / 6.27 / 7.90 | 107.5% | 100.1% |  | none |
-| small | default | 0.78 / 1.64 / 2.32 | 26.6% | 22.1% |  | none |
-| small | textbook | 2.87 / 5.91 / 7.98 | 100.4% | 102.1% |  | none |
-| small | diffusion | 2.74 / 5.36 / 6.36 | 101.9% | 96.6% |  | none |
-| paper | default | 1.39 / 1.43 / 1.45 |  | 73.1% |  | none |
-| paper | textbook | 3.43 / 5.84 / 8.28 |  | 106.2% |  | none |
-| paper | diffusion | 2.67 / 3.67 / 4.18 |  | 96.1% |  | none |
+| normal | default | 0.59 / 0.85 / 1.02 | 3.7% | 22.9% |  | none |
+| spike | default | 0.67 / 0.91 / 1.10 | 3.8% | 24.5% |  | none |
+| hostile | default | 0.65 / 2.20 / 5.03 | 5.5% | 26.1% |  | none |
+| spies | default | 0.57 / 0.81 / 0.96 | 5.0% | 25.6% |  | none |
+| black-holes | default | 0.59 / 1.49 / 2.55 | 5.2% | 26.3% |  | none |
+| dropping-spies | default | 0.63 / 2.64 / 5.31 | 5.3% | 26.4% |  | none |
+| censor | default | 0.57 / 0.81 / 0.96 | 5.0% | 27.0% |  | none |
+| traitors | default | 0.73 / 1.74 / 5.81 | 10.8% | 39.9% |  | none |
+| busy-home | default | 0.57 / 0.81 / 1.84 | 5.1% | 25.9% |  | none |
+| busy-public | default | 0.61 / 1.08 / 2.11 | 5.1% | 25.9% |  | none |
+| busy-public-churn | default | 0.61 / 1.07 / 2.11 | 7.2% | 27.7% | 5.1 | none |
+| small | default | 0.43 / 0.71 / 1.01 | 5.3% | 44.0% |  | none |
 
 <!-- end -->
 
@@ -66,28 +81,54 @@ hit rates, and the promise is not judged.
 
 | scenario | design | hit rate | home | public | precision | home | public | surest 5% | unmasked |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| spike | default | 13.0% | 14.2% | 28.0% | 11.0% | 11.3% | 9.5% | 100.0% | 12.4% |
-| spike | textbook, 1,400 nodes | 19.5% | 17.7% | 36.2% | 23.9% | 27.6% | 3.0% | 100.0% | 16.7% |
-| spike | diffusion, 1,400 nodes | 99.9% | 100.0% | 100.0% | 99.9% | 99.9% | 100.0% | 100.0% | 99.9% |
-| spies | default | 11.2% | 11.3% | 15.4% | 10.1% | 10.2% | 12.5% | 69.2% |  |
-| spies | textbook | 10.5% | 10.7% | 11.7% | 9.6% | 10.6% | 4.1% | 100.0% |  |
-| spies | diffusion | 62.6% | 69.7% | 56.9% | 61.1% | 66.5% | 30.6% | 100.0% |  |
-| black-holes | default | 12.1% | 12.2% | 15.1% | 11.2% | 11.3% | 12.2% | 84.2% |  |
-| black-holes | textbook | 14.5% | 15.4% | 15.0% | 13.6% | 15.0% | 5.6% | 100.0% |  |
-| black-holes | diffusion | 63.5% | 70.3% | 58.2% | 62.0% | 66.9% | 34.4% | 100.0% |  |
-| dropping-spies | default | 13.1% | 13.2% | 17.6% | 12.8% | 13.0% | 14.2% | 100.0% |  |
-| dropping-spies | textbook | 16.3% | 17.3% | 16.7% | 15.5% | 16.8% | 7.6% | 100.0% |  |
-| dropping-spies | diffusion | 63.4% | 70.2% | 57.8% | 62.2% | 67.1% | 33.4% | 100.0% |  |
-| repeat-senders | default | 11.5% | 10.6% | 21.4% | 12.1% | 12.0% | 14.8% | 100.0% | 11.1% |
-| repeat-senders | textbook | 68.2% | 74.1% | 62.6% | 26.5% | 28.2% | 22.7% | 100.0% | 69.3% |
-| repeat-senders | diffusion, 1,400 nodes | 98.5% | 98.9% | 98.6% | 90.2% | 90.9% | 86.7% | 100.0% | 98.6% |
-| paper | default | 14.3% |  | 14.3% | 13.9% |  | 13.9% | 97.8% |  |
-| paper | textbook | 11.0% |  | 11.0% | 7.9% |  | 7.9% | 80.0% |  |
-| paper | diffusion | 32.7% |  | 32.7% | 29.4% |  | 29.4% | 71.1% |  |
+| spike | default | 12.4% | 11.0% | 31.1% | 11.2% |  | 12.2% |  |  |
+| spies | default | 10.8% | 10.7% | 11.9% | 10.6% |  | 11.4% | 100.0% |  |
+| black-holes | default | 12.1% | 11.8% | 14.9% | 12.0% |  | 13.9% |  |  |
+| dropping-spies | default | 14.7% | 14.4% | 19.3% | 14.3% |  | 17.4% |  |  |
+| censor | default | 10.8% | 10.7% | 12.6% | 10.6% |  | 11.2% | 100.0% |  |
+| traitors | default | 12.1% | 12.2% | 12.6% | 11.9% | 11.9% | 12.1% | 100.0% | 12.2% |
+| busy-home | default | 11.8% | 11.8% |  | 11.5% | 11.5% |  | 100.0% |  |
+| busy-public | default | 13.9% |  | 13.9% | 13.6% |  | 13.6% | 100.0% |  |
+| busy-public-churn | default | 13.8% |  | 13.8% | 13.6% |  | 13.6% | 100.0% |  |
 
 <!-- end -->
 
-The baselines' `invalid` are honest peers that dropped each other as wasteful, once the offers alone had swamped home links.
+- **Paying again.** With 150 keys on 1,400 nodes (busy-home.toml, seed 34), spies named 10.7% after 10 payments a key, and 11.3% after 1,000.
+- **Slow networks.** On black-holes.toml, seed 9001, 11.4% are named. With `network.latency=250` it is 12.8%, and payments take 3.4 / 6.8 / 9.8 s. SLOWHOMES
+- **Active spies and home senders.** ACTIVEHOME
+- **Returning nodes.** busy-return.toml and thin-return.toml broke no promise on seeds 9001 to 9020.
+- **One hostile outbound peer** adds at most 0.98 s, and costs at most 1.8 GB a day: [traitors.md](traitors.md).
+
+## Random scenarios
+
+These are small networks with overlapping faults and several kinds of hostile node. Replay one with `larkspur-lab swarm --seed N`, and add `--shops` for the second group. Those that were not traced are only listed.
+
+**Seeds 120001 to 140000**, at `a220609`: 11 broke a promise. No deadline applied to 2.8% of the payments.
+
+| seeds | what broke |
+| --- | --- |
+| 120915, 121399, 124328, 132256, 133943, 139139 | Payments were late. The first of each was 0.3 to 3.6 s over. |
+| 129680, 137532, 139720 | A shop had neither its sale nor a gap within 30 s. |
+| 125873 | A node refused a payment as `pool-full` with an almost empty pool, just after every node had lost power. A traitor that claims to be full is the likely cause. |
+| 134245 | Two bodies were sent twice on one link. Probably the peer had unsubscribed between a push and the sender's own launch. |
+
+Seed 102832, from an earlier pass, is 1.6 s late. There a flooder fills a home node's line of 1 Mbit/s.
+
+**`--shops`, seeds 220001 to 230000**, at `0a1f743`: 21 broke a promise. No deadline applied to 6.6% of the payments. 38 million readings of a payment at a node reached 10,000 ms, and 870,380 of those had a rival signed.
+
+| seeds | what broke |
+| --- | --- |
+| 222119 | **An unpaid sale.** After a partition, a rival reached the shop's side 0.2 s before it expired. The shop's node had the payment by then, but nobody serves an expired transaction, so it never heard of the rival. |
+| 225304, 228451, 229596 | A shop had neither its sale nor a gap within 30 s. |
+| 220600 | A needless refusal. |
+| 221304, 221627, 222414, 222933, 223767, 223870, 224776, 225643, 226978, 227201, 227364, 228001, 228801, 229126, 229131, 229553 | Payments were late. Of five such seeds in an earlier pass, four passed once the chain's software started with its node, and not 12 s after it. |
+
+**On real processes**, `python3 -m tests.promises 'shops-*' --seed N --home 4 --rate 150` found false gaps in five runs at `f8a4074`. The node had waited 10 s for a stalling peer, and then reported on the others' old answers. It now asks them again.
+After that fix, 21 shop runs and 16 other fault runs on fresh seeds kept every promise; two of them only once a mistake in the checker was mended. 9,758 payments reached 10,000 ms, with no unpaid sale.
+
+## Measurements of the earlier protocol
+
+Everything below is from `75cfe4c` or before.
 
 - `larkspur-lab sim scenarios/paper.toml --seeds 1..10`: first-spy has <!-- figures: paper -->recall 0.101 and precision 0.061<!-- end -->; the Dandelion++ authors' simulator gives 0.099 and 0.056.
 - `larkspur-lab swarm --seeds 1..10000`: no violations, at `452f9bf`. The first pass had three: [bugs.md](bugs.md).
