@@ -52,7 +52,7 @@ Spies see who is down. If a key's launcher changes for exactly as long as node X
 
 The floor of the active-public rows is 11.8%. The 25.8% and the 22.6% are from before the estimator learned the new rules, which added 0.6 points.
 
-**So active-public is still over 20%**, and the fifth promise is broken there. Leaving out senders whose own node restarted, it is 21.0%. A longer stem does not help, since the clue is who was down and not who launched.
+**So active-public is still over 20%**, and the fifth promise is broken there. Leaving out senders whose own node restarted, it is 21.0%. One short run at full size gave 16.7%, on a floor of 8.7%. So the spies gain eight or nine points, and the seed decides the rest. A longer stem does not help, since the clue is who was down and not who launched.
 We did not try holding a key's payments until its hop is back, because that would break the promise of ten seconds.
 
 ## Two defects of the old first hops

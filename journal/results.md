@@ -7,7 +7,8 @@ The timed runs are at `f8a4074`. Four fixes came after it, for outages, long cat
 
 | target | measured |
 | --- | --- |
-| Spies name under 20% on active-public.toml | **23.4%, or 21.0% of senders that stayed up** (7,000 nodes, 14 s, seed 21). ACTIVEPUB That breaks the fifth promise: [outward-stems.md](outward-stems.md#when-a-hop-restarts). |
+| Spies name under 20% on active-public.toml | **23.4%, or 21.0% of senders that stayed up** (7,000 nodes, 14 s, seed 21). That breaks the fifth promise. At full size for 20 s, seed 9001 gave 18.6% and 16.7%, but its floor was a lucky 8.7%. The full 120 s were not run. [outward-stems.md](outward-stems.md#when-a-hop-restarts). |
+| A mean of at most 15% on active-home.toml | 16.5% on one seed, shortened to 20 s, with a floor of 11.2%. |
 | A shop's promises hold in 10,000 swarm seeds | Four broke one: [below](#random-scenarios). One is an unpaid sale. |
 | No violations in 20,000 swarm seeds | Eleven had one, and none lost a payment: [below](#random-scenarios). |
 | No violations in 20 seeds of long-sleep.toml | Only three were run. In seed 9002 a node took 31.3 s of its 30 to fetch confirmed payments, which counts as 5,629 `lost`. The other two took 25.7 and 27.2 s. |
@@ -29,7 +30,7 @@ These older misses were not measured again:
 
 ## Against the earlier protocol
 
-`larkspur-lab sim scenarios/NAME.toml --seed N`, on a quiet machine with 32 cores. Each figure is the worst of seeds 9001 to 9005, or to 9003 for the fluff alone and the old spike. None was tuned on. No run broke a promise.
+`larkspur-lab sim scenarios/NAME.toml --seed N`, old and new in turn, on a quiet machine with 32 cores. Each figure is the worst of seeds 9001 to 9005, or to 9003 for the fluff alone and the old spike. None was tuned on. No run broke a promise.
 
 | scenario | `75cfe4c` | now | target |
 | --- | --- | --- | --- |
@@ -52,10 +53,19 @@ The speed was bought with bytes, and a little privacy:
 | named on black-holes: all / public senders | 12.4 / 15.9% | 12.1 / 14.9% | 20% |
 | named on dropping-spies: all / public senders | 12.9 / 18.3% | 14.7 / 19.3% | 20% |
 
-REALRUNS
+On 70 real processes (`larkspur-lab testnet scenarios/small.toml --seed N --set drain=12`), old and new in turn. No run broke a promise, but the short drain left 60% of the payments without their 30 s deadline.
+
+| seed | `75cfe4c` | now | with 10% black holes: `75cfe4c` | now |
+| --- | --- | --- | --- | --- |
+| 9001 | 0.73 / 1.58 / 2.28 | 0.49 / 0.58 / 1.01 | 0.86 / 1.97 / 3.68 | 0.38 / 0.83 / 1.38 |
+| 9002 | 0.68 / 1.54 / 2.28 | 0.32 / 0.51 / 0.64 | 0.84 / 2.21 / 3.59 | 0.35 / 0.78 / 1.17 |
+| 9003 | 0.85 / 1.71 / 2.25 | 0.49 / 0.70 / 0.72 | 1.03 / 1.97 / 3.78 | 0.53 / 0.94 / 1.69 |
+
+There a home node's overhead fell from 27% to 5%, since it no longer carries stems.
+
 ## Every scenario
 
-Rows with five seeds show the worst of them, and the others seed 9001. `make figures` rewrites both tables, with seeds of its own. With skewed load (spike) a few busy senders decide the hit rates, and the promise is not judged.
+Rows with five seeds show the worst of them, and the others seed 9001, or seed 1 for the two baselines. Those now share our 4-byte ids, which flatters their overhead: with 32-byte ids it was 106%. `make figures` rewrites both tables, with seeds of its own. With skewed load (spike) a few busy senders decide the hit rates, and the promise is not judged.
 The spike's means are 10.4% of all senders, and 15.3% of public ones.
 
 <!-- figures: speed -->
@@ -66,6 +76,8 @@ The spike's means are 10.4% of all senders, and 15.3% of public ones.
 | spike | default | 0.67 / 0.91 / 1.10 | 3.8% | 24.5% |  | none |
 | hostile | default | 0.65 / 2.20 / 5.03 | 5.5% | 26.1% |  | none |
 | spies | default | 0.57 / 0.81 / 0.96 | 5.0% | 25.6% |  | none |
+| spies | textbook | 5.67 / 7.09 / 8.57 | 21.0% | 14.6% |  | none |
+| spies | diffusion | 5.57 / 6.75 / 7.96 | 21.0% | 14.7% |  | **6 private** |
 | black-holes | default | 0.59 / 1.49 / 2.55 | 5.2% | 26.3% |  | none |
 | dropping-spies | default | 0.63 / 2.64 / 5.31 | 5.3% | 26.4% |  | none |
 | censor | default | 0.57 / 0.81 / 0.96 | 5.0% | 27.0% |  | none |
@@ -83,6 +95,8 @@ The spike's means are 10.4% of all senders, and 15.3% of public ones.
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | spike | default | 12.4% | 11.0% | 31.1% | 11.2% |  | 12.2% |  |  |
 | spies | default | 10.8% | 10.7% | 11.9% | 10.6% |  | 11.4% | 100.0% |  |
+| spies | textbook | 13.5% | 13.1% | 19.4% | 12.6% |  | 11.2% | 100.0% |  |
+| spies | diffusion | 57.9% | 65.7% | 51.2% | 56.8% |  | 23.7% | 100.0% |  |
 | black-holes | default | 12.1% | 11.8% | 14.9% | 12.0% |  | 13.9% |  |  |
 | dropping-spies | default | 14.7% | 14.4% | 19.3% | 14.3% |  | 17.4% |  |  |
 | censor | default | 10.8% | 10.7% | 12.6% | 10.6% |  | 11.2% | 100.0% |  |
@@ -94,8 +108,8 @@ The spike's means are 10.4% of all senders, and 15.3% of public ones.
 <!-- end -->
 
 - **Paying again.** With 150 keys on 1,400 nodes (busy-home.toml, seed 34), spies named 10.7% after 10 payments a key, and 11.3% after 1,000.
-- **Slow networks.** On black-holes.toml, seed 9001, 11.4% are named. With `network.latency=250` it is 12.8%, and payments take 3.4 / 6.8 / 9.8 s. SLOWHOMES
-- **Active spies and home senders.** ACTIVEHOME
+- **Slow networks.** On black-holes.toml, seed 9001, 11.4% are named. With `network.latency=250` it is 12.8%, and payments take 3.4 / 6.8 / 9.8 s. With a fifth of the home nodes on 3 Mbit/s down and 1 up, it stays at 11.4%.
+- **Active spies** also slow everybody down. On active-home.toml and active-public.toml payments take 1.2 / 2.4 / 5.0 s, and home overhead is 16%.
 - **Returning nodes.** busy-return.toml and thin-return.toml broke no promise on seeds 9001 to 9020.
 - **One hostile outbound peer** adds at most 0.98 s, and costs at most 1.8 GB a day: [traitors.md](traitors.md).
 
