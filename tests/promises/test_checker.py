@@ -2,7 +2,7 @@
 
 import pytest
 
-from .checker import check
+from .checker import check, refusals
 from .record import Entry, Fault, Forwarded, Reading, Record, Submission
 from .wallet import id_of
 from .wire import short_id
@@ -127,3 +127,17 @@ def test_the_checker_finds_what_was_planted_and_nothing_else(case):
     record = clean()
     doctor(record)
     assert {violation.kind for violation in check(record)} == expected
+
+
+@pytest.mark.parametrize("kind, node, start, rival_sent, excused", [
+    ("power-loss", "hub", 150.2, 149, True),
+    ("power-loss", "hub", 152, 149, False),
+    ("power-loss", "hub", 148, 147, False),
+    ("power-loss", "home", 150.2, 149, False),
+    ("power-loss", "hub", 150.2, 151, False),
+    ("pause", "hub", 150.2, 149, False),
+])
+def test_a_conflict_with_no_entry_is_excused_only_if_a_stop_may_have_erased_one(kind, node, start, rival_sent, excused):
+    record = fault(refuse(clean(), 409, "conflict"), kind, node, start, start + 0.5)
+    record.submissions.append(Submission("home", b"rival", 300, rival_sent, b"r", None, rival_sent + 0.1, 202, None, b"rival"))
+    assert any(refusals(record)) != excused
