@@ -68,13 +68,12 @@ def _rivals(record):
     return {tx: ids - {tx} for ids in spends.values() if len(ids) > 1 for tx in ids}
 
 
-def _rival_may_have_been_unsynced(record, refusal, rivals):
+def _rival_may_have_been_unsynced(record, refusal, rivals, pooled):
     """A pool shows an entry only once it is synced, so a stop just after a `409` can erase the reason for it."""
-    stopped = any(fault.kind in ("crash", "power-loss", "wipe") and refusal.node in fault.nodes
-                  and fault.start <= refusal.answered + SLOWEST_SHOWING and refusal.sent <= fault.end
-                  for fault in record.faults)
-    return stopped and any(one.tx in rivals and one.sent < refusal.answered and one.code not in TURNED_DOWN
-                           for one in record.submissions)
+    stops = [fault.start for fault in record.faults if fault.killed and refusal.node in fault.nodes
+             and fault.start <= refusal.answered + SLOWEST_SHOWING and refusal.sent <= fault.killed]
+    return any(one.tx in rivals and one.sent < refusal.answered and one.code not in TURNED_DOWN
+               and pooled.get((refusal.node, one.tx), math.inf) >= stop for stop in stops for one in record.submissions)
 
 
 def refusals(record):
@@ -95,7 +94,7 @@ def refusals(record):
             continue
         if one.status == 409:
             excused = any(pooled.get((one.node, tx), math.inf) <= one.answered for tx in rivals.get(one.tx, ()))
-            excused = excused or _rival_may_have_been_unsynced(record, one, rivals.get(one.tx, ()))
+            excused = excused or _rival_may_have_been_unsynced(record, one, rivals.get(one.tx, ()), pooled)
         elif one.status in (402, 422):
             excused = one.status == 402 and one.answered >= half_full
         else:

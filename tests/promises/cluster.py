@@ -151,6 +151,7 @@ class Cluster:
             await asyncio.sleep(0.05)
         node, start = self.nodes[name], time.time()
         self.stopped.add(name)
+        killed = None
         if planned.kind == "pause":
             node.process.send_signal(signal.SIGSTOP)
             await self._while_frozen(name, planned.end - planned.start)
@@ -160,12 +161,13 @@ class Cluster:
                 self.network.dark.append(name)
                 self.network.apply()
             await self._kill(name)
+            killed = time.time()
             self.network.apply()
             await asyncio.sleep(planned.end - planned.start)
             self._damage_disk(name, planned.kind)
             await self._start(name)
         self.stopped.remove(name)
-        self.record.faults.append(Fault(planned.kind, [name], start, time.time()))
+        self.record.faults.append(Fault(planned.kind, [name], start, time.time(), killed))
 
     async def _while_frozen(self, name, seconds):
         await asyncio.sleep(seconds)

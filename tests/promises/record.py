@@ -57,6 +57,7 @@ class Fault:
     nodes: list[str]
     start: float
     end: float
+    killed: float | None = None  # When the old process was gone, if the fault ended one.
 
 
 @dataclass

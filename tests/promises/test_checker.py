@@ -129,15 +129,20 @@ def test_the_checker_finds_what_was_planted_and_nothing_else(case):
     assert {violation.kind for violation in check(record)} == expected
 
 
-@pytest.mark.parametrize("kind, node, start, rival_sent, excused", [
-    ("power-loss", "hub", 150.2, 149, True),
-    ("power-loss", "hub", 152, 149, False),
-    ("power-loss", "hub", 148, 147, False),
-    ("power-loss", "home", 150.2, 149, False),
-    ("power-loss", "hub", 150.2, 151, False),
-    ("pause", "hub", 150.2, 149, False),
+def conflict_before_a_stop(node="hub", start=150.2, killed=True, rival_sent=149, code=None, spend=b"r", shown=None):
+    record = refuse(clean(), 409, "conflict")
+    record.faults.append(Fault("power-loss" if killed else "pause", [node], start, start + 3, start + 0.01 if killed else None))
+    record.submissions.append(Submission("home", b"rival", 300, rival_sent, spend, None, rival_sent + 0.1, 409 if code else 202, code))
+    if shown:
+        reading(record, "hub", "last").entries.append(Entry(4, b"rival", shown, 199))
+    return record
+
+
+@pytest.mark.parametrize("how, excused", [
+    ({}, True), ({"shown": 154}, True), ({"shown": 150.15}, False), ({"start": 152}, False), ({"start": 148}, False),
+    ({"node": "home"}, False), ({"killed": False}, False), ({"rival_sent": 151}, False), ({"code": "conflict"}, False),
+    ({"spend": b"other"}, False),
 ])
-def test_a_conflict_with_no_entry_is_excused_only_if_a_stop_may_have_erased_one(kind, node, start, rival_sent, excused):
-    record = fault(refuse(clean(), 409, "conflict"), kind, node, start, start + 0.5)
-    record.submissions.append(Submission("home", b"rival", 300, rival_sent, b"r", None, rival_sent + 0.1, 202, None, b"rival"))
-    assert any(refusals(record)) != excused
+def test_a_conflict_with_no_entry_is_excused_only_if_a_stop_may_have_erased_one(how, excused):
+    blamed = {violation.tx for violation in refusals(conflict_before_a_stop(**how))}
+    assert (REFUSED not in blamed) == excused
