@@ -5,6 +5,7 @@ block is what the `sh` block before it must print, where "…" stands for anythi
 """
 
 import os
+import random
 import re
 import signal
 import socket
@@ -21,10 +22,18 @@ def files_of(page):
     return {name: text for name, language, text in BLOCK.findall(page.read_text()) if name and language not in ("sh", "text")}
 
 
+def hold_a_port(held):
+    """A page may compile for minutes before it listens, so its ports are below those that the kernel hands out."""
+    for port in random.SystemRandom().sample(range(20_000, 32_000), 100):
+        with suppress(OSError):
+            held.enter_context(socket.create_server(("127.0.0.1", port)))
+            return port
+    raise OSError("no free port")
+
+
 def with_free_ports(text):
     with ExitStack() as held:
-        free = {address: held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
-                for address in set(re.findall(r"127\.0\.0\.1:[1-9]\d+", text))}
+        free = {address: hold_a_port(held) for address in set(re.findall(r"127\.0\.0\.1:[1-9]\d+", text))}
     return re.sub(r"127\.0\.0\.1:[1-9]\d+", lambda address: f"127.0.0.1:{free[address[0]]}", text)
 
 
