@@ -17,8 +17,8 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests" / "process"
 import nodes
 from payments import Wallet
 
-SIZE = 300
-HEAD = b"POST /v1/transactions HTTP/1.1\r\nContent-Type: application/octet-stream\r\nContent-Length: %d\r\n\r\n" % SIZE
+SIZE = 300  # on average
+HEAD = b"POST /v1/transactions HTTP/1.1\r\nContent-Type: application/octet-stream\r\nContent-Length: %d\r\n\r\n"
 PAYERS = 256
 SAMPLES = 20_000  # payments whose way to a pool is timed
 MOST_UNANSWERED = 4096
@@ -56,6 +56,13 @@ def quantile(values, share):
     return sorted(values)[int(share * (len(values) - 1))]
 
 
+def real_payment(wallet, payee=None, largest_amount=10**9):
+    """One that flatters no compression. It is drawn as docs/scenario-format.md says."""
+    size = random.randint(SIZE - 50, SIZE + 50)
+    amount, fee = int(largest_amount ** random.random()), size + random.randrange(size)
+    return wallet.pay(payee or random.randbytes(32), amount, minutes=30, memo=random.randbytes(size - 163), fee=fee)
+
+
 class Load:
     """Payments at a steady rate, each to a random sender. Delays count from when a payment was due."""
 
@@ -67,11 +74,11 @@ class Load:
         self.sent_to = []
         self.sample_every = self.count // samples + 1
         self.refusals = Counter()
-        self.acknowledged = self.id_sum = 0
+        self.acknowledged = self.acknowledged_bytes = self.id_sum = 0
         self.sampled = {}  # id: the payment's number, and the wall clock when it was due
 
     def payment(self, number):
-        return self.wallets[number % PAYERS].pay(minutes=30, size=SIZE)
+        return real_payment(self.wallets[number % PAYERS])
 
     def run(self):
         idle, waiting = {sender: [] for sender in self.senders}, selectors.DefaultSelector()
@@ -88,7 +95,7 @@ class Load:
                 payment = self.payment(sent)
                 self.sent_to.append(sender)
                 sock = idle[sender].pop(0) if idle[sender] else nodes.connect(sender.api)
-                sock.sendall(HEAD + payment)
+                sock.sendall(HEAD % len(payment) + payment)
                 self.send_delays[sent] = time.monotonic() - started - sent / self.rate
                 waiting.register(sock, selectors.EVENT_READ, (sent, sender, payment))
                 sent += 1
@@ -105,6 +112,7 @@ class Load:
             return
         name = hashlib.blake2b(payment, digest_size=32).hexdigest()
         self.acknowledged += 1
+        self.acknowledged_bytes += len(payment)
         self.id_sum += hash(name)
         if number % self.sample_every == 0:
             self.sampled[name] = number, due

@@ -1,23 +1,29 @@
-"""A home node's traffic, in socket bytes and as an Ethernet interface counts it. It builds nothing.
+"""A home node's traffic, in socket bytes and in a capture of its packets. It builds nothing.
 
-  unshare --map-root-user --net /usr/bin/python3 bench/node_traffic.py build/larkspur --rate 10
+  unshare --map-root-user --net /usr/bin/python3 bench/node_traffic.py build/larkspur
 
 The node has a network namespace to itself, and reaches its 8 public peers over a veth with an MTU of 1,500 and no
-offloads. Wallets submit to other home nodes. With --rate 0 it measures an idle node.
+offloads. Wallets submit to other home nodes. With --rate 0 it measures an idle node. Every payment has a fresh payer and
+payee, unless --keys says how many there are of each. Then the nth of them is drawn in proportion to 1/n.
 """
 
 import ctypes
+import itertools
 import os
+import random
 import socket
 import subprocess
 import sys
+import threading
 import time
-from contextlib import contextmanager
+from collections import Counter
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from load import SIZE, Load, parse_options, started_network
+from load import Load, Wallet, parse_options, real_payment, started_network
 
 CLONE_NEWNET = 0x40000000
+ALL_PROTOCOLS, PACKET_OPTIONS, PACKET_STATISTICS = 3, 263, 6
 OUTSIDE, INSIDE = "10.0.0.1", "10.0.0.2"
 SENDERS = 8
 LIBC = ctypes.CDLL(None)
@@ -56,12 +62,51 @@ class Home:
         finally:
             assert LIBC.setns(self.outside, CLONE_NEWNET) == 0
 
-    def counters(self, node):
-        """The time, and then socket bytes, interface bytes and packets, each both ways together."""
+    def socket_bytes(self, node):
         with self.entered():
-            fields = [int(field) for field in Path("/proc/self/net/dev").read_text().split("home:")[1].split()[:16]]
-            traffic = node.status()["traffic"]
-        return time.monotonic(), sum(traffic.values()), fields[0] + fields[8], fields[1] + fields[9]
+            return sum(node.status()["traffic"].values())
+
+
+class Capture:
+    """Every Ethernet frame on the veth, in both directions, while this is entered."""
+
+    def __enter__(self):
+        self.packets, self.bytes, self.running = Counter(), 0, True
+        self.socket = socket.socket(socket.AF_PACKET, socket.SOCK_RAW)
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 24)
+        self.socket.bind(("street", ALL_PROTOCOLS))
+        self.socket.settimeout(0.01)
+        self.thread = threading.Thread(target=self.read)
+        self.thread.start()
+        return self
+
+    def read(self):
+        while self.running:
+            with suppress(TimeoutError):
+                frame = self.socket.recv(1 << 16)
+                headers = 34 + 4 * (frame[46] >> 4) if frame[12:14] == b"\x08\0" else len(frame)
+                self.packets["too long" if len(frame) > 1514 else "data" if len(frame) > headers else "bare"] += 1
+                self.bytes += len(frame)
+
+    def __exit__(self, *_):
+        self.running = False
+        self.thread.join()
+        with self.socket:
+            assert self.socket.getsockopt(PACKET_OPTIONS, PACKET_STATISTICS, 8)[4:] == bytes(4), "frames were missed"
+        assert self.packets["too long"] == 0, "an offload is on"
+
+
+class KeyedLoad(Load):
+    def __init__(self, senders, options):
+        super().__init__(senders, options.rate, options.seconds)
+        self.wallets = [Wallet() for _ in range(options.keys)]
+        self.payees = [random.randbytes(32) for _ in range(options.keys)]
+        self.weights = list(itertools.accumulate(1 / rank for rank in range(1, options.keys + 1)))
+
+    def payment(self, _):
+        if not self.wallets:
+            return real_payment(Wallet())
+        return real_payment(*(random.choices(keys, cum_weights=self.weights)[0] for keys in (self.wallets, self.payees)))
 
 
 def measure(network, flags, options):
@@ -73,26 +118,28 @@ def measure(network, flags, options):
         node = network.home(*publics, flags=flags).wait_ready()
     time.sleep(5)  # past the first catch-up
 
-    load = Load(senders, options.rate, options.seconds)
-    before = home.counters(node)
-    load.run()
-    time.sleep(max(0, before[0] + options.seconds - time.monotonic()))
-    with home.entered():
-        load.wait_delivered([node])
-    seconds, in_sockets, on_wire, packets = (now - then for now, then in zip(home.counters(node), before))
+    load = KeyedLoad(senders, options)
+    started, before = time.monotonic(), home.socket_bytes(node)
+    with Capture() as capture:
+        load.run()
+        time.sleep(max(0, started + options.seconds - time.monotonic()))
+        with home.entered():
+            load.wait_delivered([node])
+    seconds, in_sockets = time.monotonic() - started, home.socket_bytes(node) - before
 
     with home.entered():
         passed, verdict = load.verdict([node])
-    print(f"{options.rate} tx/s for {seconds:.0f} s: {packets / seconds:.1f} packets a second")
-    for name, count in ("socket bytes", in_sockets), ("with Ethernet, IP and TCP headers", on_wire):
-        overhead = f", overhead {count / (SIZE * load.acknowledged) - 1:.1%}" if load.acknowledged else ""
-        print(f"{name}: {count / seconds * 86400 / 1e6:.1f} MB a day{overhead}")
     print(verdict)
+    data, bare = (capture.packets[kind] / seconds for kind in ("data", "bare"))
+    print(f"{options.rate} tx/s for {seconds:.0f} s: {data:.1f} data packets and {bare:.1f} bare acknowledgements a second")
+    for name, count in ("socket bytes", in_sockets), ("with Ethernet, IP and TCP headers", capture.bytes):
+        overhead = f", overhead {count / load.acknowledged_bytes - 1:.1%}" if load.acknowledged else ""
+        print(f"{name}: {count / seconds * 86400 / 1e6:.1f} MB a day{overhead}")
     return passed
 
 
 def main():
-    options = parse_options(__doc__, rate=(400, "payments a second"), seconds=(60, "of load"))
+    options = parse_options(__doc__, rate=(400, "payments a second"), seconds=(60, "of load"), keys=(0, "of each kind"))
     with started_network(options) as (network, flags):
         return 0 if measure(network, flags, options) else 1
 

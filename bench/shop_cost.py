@@ -15,7 +15,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from load import SIZE, Load, parse_options, quantile, started_network
+from load import Load, parse_options, quantile, real_payment, started_network
 from node_cost import in_background
 from payments import tx_id
 
@@ -30,7 +30,7 @@ class ShopLoad(Load):
 
     def payment(self, number):
         wallet = self.wallets[number % len(self.wallets)]
-        self.made.append(wallet.pay(SHOP if number % 100 == 0 else OTHERS, minutes=30, size=SIZE))
+        self.made.append(real_payment(wallet, SHOP if number % 100 == 0 else OTHERS, largest_amount=1000))
         return self.made[-1]
 
 

@@ -50,11 +50,14 @@ tl::expected<TxId, std::string> Payers::pay(std::optional<NodeIndex> sender, Ori
   Wallet& wallet = wallets_[*sender];
   const Duration now = stopwatch_.now();
   const auto minute = static_cast<Minute>((stopwatch_.unix_time_at_start() + now) / std::chrono::minutes(1));
+  Bytes memo(kPaymentSize - layout::kMinSize);
+  for (std::uint8_t& byte : memo) byte = static_cast<std::uint8_t>(dice_.bits());
   const RawTx raw = wallet.key.sign({.payee = wallets_[dice_.below(wallets_.size())].key.public_key(),
-                                     .fee = kPaymentSize,
+                                     .amount = static_cast<std::uint64_t>(std::pow(1e9, dice_.uniform())),
+                                     .fee = kPaymentSize + dice_.below(kPaymentSize),
                                      .nonce = wallet.nonce++,
                                      .expiry = minute + kWalletExpiry,
-                                     .memo = Bytes(kPaymentSize - layout::kMinSize)});
+                                     .memo = std::move(memo)});
   submit(raw, *sender, origin, network_, wallet.client);
   if (copy_.switchboard.api_port(*sender) != 0) submit(raw, *sender, origin, copy_, wallet.copy_client);
   return raw.id();
