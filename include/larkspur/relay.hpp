@@ -51,6 +51,10 @@ class Relay final : public Endpoint {
   ~Relay() override;
 
   tl::expected<Accepted, Refusal> submit(Now now, RawTx raw);
+  // The checks that `submit` makes of a new payment, for a node whose own payments leave by another way.
+  // `in_flight` are its sender's that are on their way, and `bytes_to_come` is the size of everybody's.
+  tl::expected<Transaction, Refusal> vet(Now now, RawTx raw, const InFlight& in_flight,
+                                         std::size_t bytes_to_come) const;
   void outbox_synced(Now now, const TxId& id);
   // Every pool entry before `end` is on disk.
   void pool_synced(Position end);

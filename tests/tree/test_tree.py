@@ -106,7 +106,7 @@ def test_the_generic_node_names_none_of_larkspurs_fields_keys_or_networks(folder
     assert files and [(file, word) for file in files for word in re.findall(own, file.read_text())] == []
 
 
-@pytest.mark.parametrize("folder", ["include", "src/tx", "src/wire", "src/relay", "src/peers", "src/watch"])
+@pytest.mark.parametrize("folder", ["include", "src/tx", "src/wire", "src/relay", "src/peers", "src/proxied", "src/watch"])
 def test_the_state_machines_reach_for_no_socket_clock_thread_or_entropy(folder):
     files = [file for file in CODE if file.is_relative_to(ROOT / folder)]
     assert files and [file for file in files if re.search(IMPURE, file.read_text())] == []
