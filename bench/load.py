@@ -44,7 +44,7 @@ def started_network(options):
         program = Path(folder, "larkspur")
         chosen = options.larkspur or nodes.BUILD / ("larkspur-baseline" if options.set else "larkspur")
         program.symlink_to(chosen.resolve(strict=True))
-        nodes.BUILD = program.parent
+        nodes.Node.program = (program, *nodes.Node.program[1:])
         config = Path(folder, "node.toml")
         keys = (setting.split("=", 1) for setting in options.set)
         config.write_text("[protocol]\n" + "".join(f'{key} = "{value}"\n' for key, value in keys))
