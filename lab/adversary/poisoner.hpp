@@ -25,6 +25,7 @@ class Poisoner final : public Endpoint {
   std::optional<wire::Message> poll_transmit(Now now, PeerId peer) override;
 
   void disconnected(Now now, PeerId peer) override { inner_.disconnected(now, peer); }
+  bool receive_visit(Now now, const wire::Stem& stem) override { return inner_.receive_visit(now, stem); }
   void tick(Now now) override { inner_.tick(now); }
   Time deadline() const override { return inner_.deadline(); }
   std::optional<PeerId> poll_ready() override { return inner_.poll_ready(); }

@@ -46,8 +46,8 @@ struct LinkOptions {
   std::vector<Address> seeds;
   std::optional<boost::asio::ip::address> dial_from;
   std::size_t max_inbound = 120;
-  // Of inbound connections. One more pushes out the oldest, from its own host if there is one, so idle
-  // sockets can't keep honest peers out.
+  // Of inbound connections. One more pushes one out (peers/crowding.hpp), so idle sockets can't keep honest
+  // peers out.
   std::size_t max_handshakes = 256;
   Duration handshake_timeout = std::chrono::seconds(5);
   // A SOCKS5 proxy for every dial. Nothing is then dialled directly, and no name is looked up.

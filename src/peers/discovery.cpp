@@ -17,7 +17,6 @@ Discovery::Discovery(Time now, Endpoint& relay, Options options, const std::opti
     : relay_(relay),
       options_(options),
       now_{now},
-      pending_(InboundSlots::for_one_machine(options.max_inbound)),
       random_(seed),
       selector_(now, {options.outbound, options.seeds, options.listens}, saved, random_),
       slots_(options.max_inbound, random_),
@@ -60,9 +59,8 @@ void Discovery::connected(Now now, PeerId peer, LinkInfo link) {
   at(peer).stage = Stage::kAnswering;
   if (const auto machine = machine_of(link.remote).ip; !may_be_gateway(link.remote))
     at(peer).link.address = AddressKey{load<std::uint64_t>(machine, 0) ^ load<std::uint64_t>(machine, 8)};
-  const auto pushed_out = pending_.add_inbound(now.time, peer, link.remote);
-  if (banned_.has(now.time, machine_of(link.remote))) return drop(now, peer, Drop::Why::kUnwanted);
-  if (pushed_out) drop(now, *pushed_out, Drop::Why::kUnwanted);
+  if (const auto pushed_out = pending_.add_inbound(now.time, peer, link.remote))
+    drop(now, *pushed_out, Drop::Why::kUnwanted);
 }
 
 void Discovery::introduce(PeerId peer) {
@@ -86,12 +84,13 @@ void Discovery::answer(Now now, PeerId peer, const wire::Introduce& introduction
   }
   send(peer, wire::Addresses{admitted ? kWelcome : kGoodbye,
                              server_.answer(now.time, asker, introduction.wanted, wants_link && !admitted)});
-  if (options_.discovers && introduction.listens_at.port != 0) {
+  if (options_.discovers && introduction.listens_at.port != 0 && !banned_.has(now.time, machine_of(asker))) {
     selector_.hear_caller(now.time, asker, introduction.listens_at);
   }
 }
 
 bool Discovery::admit(Now now, PeerId peer, bool urgent) {
+  if (banned_.has(now.time, machine_of(at(peer).link.remote))) return false;
   const auto [admitted, evicted] = slots_.admit(now.time, peer, at(peer).link.remote, at(peer).since, urgent);
   if (evicted) drop(now, *evicted, Drop::Why::kUnwanted);
   if (admitted) start_relaying(now, peer);
@@ -117,6 +116,8 @@ void Discovery::receive(Now now, PeerId peer, wire::Message&& message) {
 
   const auto* introduction = std::get_if<wire::Introduce>(&message);
   const auto* addresses = std::get_if<wire::Addresses>(&message);
+  const auto* stem = std::get_if<wire::Stem>(&message);
+  if (stage == Stage::kAnswering && stem != nullptr) return take_visitors_stem(now, peer, *stem);
   if (stage == Stage::kAnswering && introduction != nullptr) return answer(now, peer, *introduction);
   if (stage == Stage::kCalling && addresses != nullptr) return take_answer(now, peer, *addresses);
   if (stage != Stage::kAnswering || !std::holds_alternative<wire::Hello>(message)) {
@@ -125,6 +126,12 @@ void Discovery::receive(Now now, PeerId peer, wire::Message&& message) {
   // A node that was told whom to dial can't be pointed elsewhere.
   if (!admit(now, peer, true)) return drop(now, peer, Drop::Why::kUnwanted);
   relay_.receive(now, peer, std::move(message));
+}
+
+void Discovery::take_visitors_stem(Now now, PeerId peer, const wire::Stem& stem) {
+  at(peer).brought += std::max<std::size_t>(stem.transactions.size(), 1);
+  if (at(peer).brought > kMostInAVisit || !relay_.receive_visit(now, stem))
+    drop(now, peer, Drop::Why::kMisbehaved);
 }
 
 void Discovery::take_answer(Now now, PeerId peer, const wire::Addresses& answer) {
@@ -225,7 +232,8 @@ void Discovery::forget(Now now, PeerId peer, bool misbehaved) {
     if (link.ticket)
       selector_.failed(now.time, *link.ticket, misbehaved ? DialFailure::kLasting : DialFailure::kBusy);
   }
-  if (misbehaved && !is_localhost(link.remote)) {
+  const bool may_be_visitor = link.direction == Direction::kInbound && gone.stage != Stage::kRelaying;
+  if (misbehaved && !may_be_visitor && !is_localhost(link.remote)) {
     banned_.ban(machine_of(link.remote), now.time + ban_for(link.remote));
   }
 }

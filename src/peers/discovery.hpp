@@ -4,15 +4,20 @@
 // the two messages that decide this, `Introduce` and `Addresses`. `OutboundSelector` chooses whom to dial,
 // `InboundSlots` whom to admit, and `AddressServer` which addresses to give out.
 //
-// A pending link may say one thing, and stay 3 s. Up to 64 KiB of unknown messages are skipped.
-// It neither extends the stay nor makes a peer count as active. At most, a stranger can make a node:
+// A *visit* is a link that stays pending until it ends, so it takes no slot. A visitor may bring stems before
+// it introduces itself. That is how payments come from senders who hide behind Tor.
 //
-// - hold `kMostPending` pending links, of which one machine gets as many as it may have slots;
+// A pending link may introduce itself once, and stay 3 s. Up to 64 KiB of unknown messages are skipped.
+// They neither extend the stay nor make a peer count as active. At most, a stranger can make a node:
+//
+// - hold `kMostPending` pending links, and push out others' only while their machine has more than its own;
+// - take `kMostInAVisit` transactions on each, or check one forged one;
 // - send about 9 kB of addresses a second to the stranger's network group;
 // - dial that group once a minute in vain.
 //
 // A peer that misbehaves is banned by its machine's address, for 10 minutes, or for 30 s off the internet.
 // 127.0.0.1 and ::1 are never banned, since a whole test network dials from there.
+// Many visitors share a Tor exit's address. So a ban refuses slots but no visits, and no visit causes one.
 #pragma once
 
 #include "peers/address_server.hpp"
@@ -25,8 +30,9 @@ namespace larkspur {
 
 class Discovery final : public Endpoint {
  public:
-  // One more inbound link pushes out the oldest. The shell must accept more than `max_inbound` plus this.
+  // One more inbound link pushes one out. The shell must accept more than `max_inbound` plus this.
   static constexpr std::size_t kMostPending = PendingLinks::kMostInbound;
+  static constexpr std::size_t kMostInAVisit = wire::kMaxBodies;  // transactions
 
   struct Options {
     bool discovers = true;  // false: it dials nobody and keeps no addresses, but still answers and evicts
@@ -65,6 +71,7 @@ class Discovery final : public Endpoint {
   void connected(Now now, PeerId peer, LinkInfo link) override;
   void disconnected(Now now, PeerId peer) override { forget(now, peer, false); }
   void receive(Now now, PeerId peer, wire::Message&& message) override;
+  bool receive_visit(Now now, const wire::Stem& stem) override { return relay_.receive_visit(now, stem); }
   void tick(Now now) override;
   Time deadline() const override;
   std::optional<PeerId> poll_ready() override { return ready_.empty() ? relay_.poll_ready() : ready_.pop(); }
@@ -81,6 +88,7 @@ class Discovery final : public Endpoint {
     Fifo<wire::Message> output;
     Time since{};
     std::size_t skipped = 0;  // bytes of unknown messages, while it is pending
+    std::size_t brought = 0;  // transactions, as a visitor
     LinkInfo link;
   };
 
@@ -91,6 +99,7 @@ class Discovery final : public Endpoint {
   void answer(Now now, PeerId peer, const wire::Introduce& introduction);
   bool admit(Now now, PeerId peer, bool urgent);
   void start_relaying(Now now, PeerId peer);
+  void take_visitors_stem(Now now, PeerId peer, const wire::Stem& stem);
   void take_answer(Now now, PeerId peer, const wire::Addresses& answer);
   void take_relayed(Now now, PeerId peer, wire::Message&& message);
   void take_news(Now now, PeerId peer, const wire::Addresses& news);

@@ -1,5 +1,6 @@
 #include "peers/pending_links.hpp"
 
+#include "peers/crowding.hpp"
 #include "peers/network_group.hpp"
 
 namespace larkspur {
@@ -15,18 +16,12 @@ void PendingLinks::add_outbound(Time now, PeerId peer) {
 }
 
 std::optional<PeerId> PendingLinks::add_inbound(Time now, PeerId peer, const NetAddress& remote) {
-  const NetAddress machine = machine_of(remote);
-  std::size_t count = 0;
-  std::pair<Time, PeerId> oldest{kNever, {}};
-  for (const Entry& other : inbound_) {
-    if (other.machine != machine) continue;
-    ++count;
-    oldest = std::min(oldest, {other.since, other.peer});
-  }
   due_ = std::min(due_, now + kLongestPending);
-  inbound_.push_back({peer, now, machine});
-  if (count >= most_for_a_machine_ && !may_be_gateway(remote)) return oldest.second;
-  return inbound_.size() > kMostInbound ? std::optional(inbound_.front().peer) : std::nullopt;
+  inbound_.push_back({peer, now, machine_of(remote)});
+  if (inbound_.size() <= kMostInbound) return std::nullopt;
+  std::vector<NetAddress> machines(inbound_.size());
+  std::ranges::transform(inbound_, machines.begin(), &Entry::machine);
+  return inbound_[oldest_of_most_crowded(machines)].peer;
 }
 
 void PendingLinks::remove(PeerId peer) {

@@ -10,11 +10,8 @@ class PendingLinks {
  public:
   static constexpr std::size_t kMostInbound = 256;
 
-  explicit PendingLinks(std::size_t most_for_a_machine) : most_for_a_machine_(most_for_a_machine) {}
-
   void add_outbound(Time now, PeerId peer);
-  // Returns a link that must be closed to make room, if a limit is passed. That is the oldest from the same
-  // machine if the machine is over its limit, and otherwise the oldest of all.
+  // Returns a link that must be closed to make room, if there are too many: peers/crowding.hpp.
   std::optional<PeerId> add_inbound(Time now, PeerId peer, const NetAddress& remote);
   void remove(PeerId peer);
 
@@ -29,7 +26,6 @@ class PendingLinks {
     NetAddress machine;
   };
 
-  std::size_t most_for_a_machine_;
   std::vector<Entry> inbound_;   // oldest first
   std::vector<Entry> outbound_;  // oldest first
   Time due_ = kNever;

@@ -176,6 +176,23 @@ TEST(PeerLinks, LetOneHostsIdleSocketsPushOutOnlyEachOther) {
   EXPECT_EQ(client.endings[CloseReason::kHungUp], 0);
 }
 
+TEST(PeerLinks, LetSeveralHandshakesFromOneHostPastAnotherHostsIdleSockets) {
+  Host server({.max_handshakes = 8, .handshake_timeout = 1min});
+  std::vector<Tcp::socket> idle;
+  for (int count = 0; count < 9; ++count) idle.emplace_back(server.io).connect(*server.address.literal());
+  ASSERT_TRUE(run_until({&server}, [&] { return server.endings[CloseReason::kNoRoom] == 1; }));
+  const auto exit = boost::asio::ip::make_address("127.0.0.2");
+  Host first({.connect = {server.address}, .dial_from = exit});
+  Host second({.connect = {server.address}, .dial_from = exit});
+  for (Host* slow : {&first, &second}) {
+    ASSERT_TRUE(run_until({slow}, [&] { return slow->links.traffic().sent > 0; }));
+    const auto ended = server.endings[CloseReason::kNoRoom];
+    ASSERT_TRUE(run_until({&server}, [&] { return server.endings[CloseReason::kNoRoom] > ended; }));
+  }
+  ASSERT_TRUE(run_until({&server, &first, &second}, [&] { return server.endpoint.links.size() == 2; }));
+  EXPECT_EQ(first.endings[CloseReason::kHungUp], 0);
+}
+
 // Links `client` to `server`, and leaves messages in the server's socket that will each cost it `cost`.
 void queue_work(Host& server, Host& client, std::uint32_t messages, std::chrono::milliseconds cost) {
   const std::size_t links = server.endpoint.links.size() + 1;

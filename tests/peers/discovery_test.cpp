@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <set>
+#include "chain/larkspur_chain.hpp"
 #include "larkspur/protocol/codec.hpp"
 
 #include "tests/peers/addresses.hpp"
@@ -26,6 +27,10 @@ struct FakeRelay final : Endpoint {
   void receive(Now /*now*/, PeerId peer, wire::Message&& /*message*/) override {
     EXPECT_TRUE(peers.contains(peer));
   }
+  bool receive_visit(Now /*now*/, const wire::Stem& stem) override {
+    visitors_transactions += stem.transactions.size();
+    return !finds_forgery;
+  }
   void tick(Now /*now*/) override {}
   Time deadline() const override { return kNever; }
   std::optional<PeerId> poll_ready() override { return std::nullopt; }
@@ -35,6 +40,8 @@ struct FakeRelay final : Endpoint {
   std::set<PeerId> peers;
   std::vector<AddressKey> addresses;
   std::optional<Drop> drop;
+  std::size_t visitors_transactions = 0;
+  bool finds_forgery = false;
 };
 
 SavedBook book_of(unsigned tried) {
@@ -66,6 +73,13 @@ struct Node {
     discovery.receive(now, peer, wire::GetTally{});
     return peer;
   }
+  // Whether a whole visit with this many transactions is heard out.
+  bool visit(PeerId peer, std::size_t transactions = 1) {
+    for (std::size_t count = 0; count < transactions; ++count)
+      discovery.receive(now, peer, wire::Stem{{RawTx(larkspur_chain(), Bytes(1))}});
+    discovery.receive(now, peer, wire::Introduce{Purpose::kVisit});
+    return discovery.poll_transmit(now, peer).has_value();
+  }
   // Completes its next dial, and returns what it said.
   std::pair<PeerId, wire::Introduce> dial() {
     const Dial dial = discovery.poll_dial(now.time).value();
@@ -96,6 +110,42 @@ TEST(Discovery, AVisitorGetsAddressesNeverReachesTheRelayAndCannotStay) {
   EXPECT_THAT(node.relay.peers, IsEmpty());
   node.wait(3s);
   EXPECT_THAT(node.dropped(), ElementsAre(visitor));
+}
+
+TEST(Discovery, AFullNodeTakesAVisitorsStemsAndNoPeerLosesItsSlot) {
+  Node node;
+  for (unsigned group = 0; group < 4; ++group) node.settle_in(in_group(group));
+  EXPECT_TRUE(node.visit(node.accept(in_group(9)), 3));
+  EXPECT_EQ(node.relay.visitors_transactions, 3);
+  EXPECT_EQ(node.relay.peers.size(), 4);
+  EXPECT_THAT(node.dropped(), IsEmpty());
+}
+
+TEST(Discovery, AVisitEndsAtItsLimitOfTransactions) {
+  Node node;
+  EXPECT_TRUE(node.visit(node.accept(in_group(1)), Discovery::kMostInAVisit));
+  EXPECT_FALSE(node.visit(node.accept(in_group(1)), 2 * Discovery::kMostInAVisit));
+  EXPECT_EQ(node.relay.visitors_transactions, 2 * Discovery::kMostInAVisit);
+}
+
+TEST(Discovery, AForgeryEndsAVisitAndCostsOthersAtItsAddressNothing) {
+  Node node;
+  node.relay.finds_forgery = true;
+  EXPECT_FALSE(node.visit(node.accept(in_group(1)), 5));
+  EXPECT_EQ(node.relay.visitors_transactions, 1);
+  node.discovery.misbehaved(node.now, node.accept(in_group(1)));
+  node.relay.finds_forgery = false;
+  EXPECT_TRUE(node.visit(node.accept(in_group(1))));
+  node.settle_in(in_group(1));
+}
+
+TEST(Discovery, NeitherABannedPeerNorACrowdAtAVisitorsAddressKeepsItOut) {
+  Node node({.listens = true});
+  for (int count = 0; count < 14; ++count) node.settle_in(in_group(1));
+  node.discovery.misbehaved(node.now, node.settle_in(in_group(1)));
+  const PeerId visitor = node.accept(in_group(1));
+  for (std::size_t count = 1; count < Discovery::kMostPending; ++count) node.accept(in_group(1));
+  EXPECT_TRUE(node.visit(visitor));
 }
 
 TEST(Discovery, AHomeNodeSaysNothingOfItselfAndAPublicOneNoPrivateAddress) {
@@ -172,7 +222,7 @@ TEST(Discovery, OneMachineThatOpensManyPendingLinksPushesOutOnlyItself) {
   Node node({.listens = true});
   const PeerId honest = node.accept(in_group(2));
   for (int count = 0; count < 1000; ++count) node.accept(in_group(1));
-  EXPECT_EQ(node.dropped().size(), 1000 - 15);
+  EXPECT_EQ(node.dropped().size(), 1000 + 1 - Discovery::kMostPending);
   EXPECT_EQ(node.introduce(honest, Purpose::kLink).kind, Kind::kWelcome);
 }
 
@@ -263,13 +313,15 @@ TEST(Discovery, AnUrgentNewcomerAtOnceUnseatsAPeerThatHadAChoiceButNotOneThatHad
 
 TEST(Discovery, AMachineThatMisbehavedIsKeptOutForAWhileButNotLocalhost) {
   for (const NetAddress& address : {in_group(1), NetAddress::v4({127, 0, 0, 1}, 1)}) {
-    Node node;
+    Node node({.listens = true});
     const PeerId peer = node.settle_in(address);
     node.relay.drop = Drop{peer, Drop::Why::kMisbehaved};
     EXPECT_THAT(node.dropped(), ElementsAre(peer));
     node.settle_in(in_group(1, 2));
     node.wait(599s);
-    node.accept({address.ip, 2});
+    EXPECT_EQ(node.ask_in({address.ip, 2}, Purpose::kLinkUrgently),
+              is_localhost(address) ? Kind::kWelcome : Kind::kGoodbye);
+    node.discovery.receive(node.now, node.accept({address.ip, 3}), wire::Hello{});
     EXPECT_EQ(node.dropped().size(), is_localhost(address) ? 0 : 1);
     node.wait(1s);
     node.settle_in(address);

@@ -53,6 +53,8 @@ class Endpoint {
   virtual void connected(Now now, PeerId peer, LinkInfo link) = 0;
   virtual void disconnected(Now now, PeerId peer) = 0;
   virtual void receive(Now now, PeerId peer, wire::Message&& message) = 0;
+  // A stem from a visitor, which is no peer and has no link here. False if no honest visitor would send it.
+  virtual bool receive_visit(Now /*now*/, const wire::Stem& /*stem*/) { return true; }
   // Call at `deadline`; earlier is harmless.
   virtual void tick(Now now) = 0;
   virtual Time deadline() const = 0;
