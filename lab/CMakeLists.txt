@@ -42,6 +42,7 @@ endif()
 
 add_executable(larkspur-baseline baselines/main.cpp)
 target_link_libraries(larkspur-baseline PRIVATE baselines cli)
+target_link_libraries(proxied_test PRIVATE baselines)
 target_link_libraries(watch_test PRIVATE baselines)
 target_link_libraries(adversary_test PRIVATE peers)  # a traitor's victims dial it again
 target_link_libraries(relay_test PRIVATE baselines)  # the fluff is tested under the textbook's settings too

@@ -4,6 +4,18 @@
 // It can only read the relay and the pool. So the relay first hears of such a payment when a peer brings it,
 // and nothing on the direct links can depend on whose it is.
 //
+// A payment is acknowledged once the outbox has synced it. It then goes by each of its key's routes
+// (key_routes.hpp) to a recipient, which starts its fluff. It is *back* when the pool has it. That is enough,
+// since the pool is durable and spreads whatever it holds. It is never fluffed here, and has no other way
+// out.
+//
+// Spies would like to keep it from some nodes for a while, and see whether it is sent again. So what is sent
+// within the promised 10 s depends on a return only once in a key's life: the first payment that is not back
+// after `KeyRoutes::kPatience` widens the key. A thousand payments show spies no more than which one that
+// was. After those 10 s, a payment is sent again every 20 s until it is back or has expired.
+//
+// While the proxy is down (proxy_health.hpp), new payments are refused, and the others wait.
+//
 // After any input the shell drains `poll_action` and `poll_visit`, and sets a timer to `deadline`.
 #pragma once
 

@@ -1,0 +1,103 @@
+// The ways by which each key's payments go through the proxy, and what waits to go by each.
+//
+// A *route* is a recipient and a circuit. It serves one key only, so no circuit carries two keys. Each route
+// has a circuit of its own, so one bad exit spoils one route. A busy key keeps its circuits, and its payments
+// share visits.
+//
+// A key has four routes, and every payment goes by all of them. If that is not enough, the key is *widened*:
+// it gains twelve more routes, and routes to the seeds in case a liar has filled the list with spies. It then
+// stays wide. A recipient that fails to answer is replaced by the next in the key's order.
+//
+// This class is never told whether a payment has come back. What was queued is sent, however soon it does.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "proxied/recipients.hpp"
+#include "relay/containers/fifo.hpp"
+#include "relay/containers/timers.hpp"
+
+namespace larkspur {
+
+class KeyRoutes {
+ public:
+  static constexpr std::size_t kUsualRoutes = 4;
+  static constexpr std::size_t kWideRoutes = 16;
+  static constexpr std::size_t kMostSeedRoutes = 4;
+  // A payment that is not back after this long widens its key.
+  static constexpr Duration kPatience = std::chrono::milliseconds(4500);
+  // Between the visits of one route.
+  static constexpr Duration kPace = std::chrono::milliseconds(500);
+  // A key that is idle for this long gives up its circuits.
+  static constexpr Duration kIdleKept = std::chrono::minutes(2);
+
+  struct Parcel {
+    RawTx raw;
+    unsigned failures = 0;
+  };
+  // What one visit carries.
+  struct Delivery {
+    Sender key{};
+    std::size_t route = 0;
+    Destination to;
+    CircuitTag circuit{};
+    std::vector<Parcel> parcels;
+  };
+
+  // Both must outlive it.
+  KeyRoutes(const Recipients& recipients, Random& random) : recipients_(recipients), random_(random) {}
+
+  void send(Time now, const RawTx& raw);
+  bool is_wide(const Sender& key) const { return wide_.contains(key); }
+  // The new routes get all of the key's recent payments. Choosing among them would show which are back.
+  void widen(Time now, const Sender& key);
+  // Replaces a few of the key's routes, unless that has just been done. For when none of them has worked.
+  void renew(Time now, const Sender& key);
+
+  // The caller must report each one's end.
+  std::optional<Delivery> poll(Time now);
+  void delivered(const Delivery& delivery);
+  void failed(Time now, const Delivery& delivery);
+  // When `poll` has something, or has had since.
+  Time next_due() const { return due_.deadline(); }
+  // Drops whatever waits, and every circuit.
+  void clear();
+  CircuitTag new_circuit();
+  std::uint64_t circuits() const { return circuits_; }
+
+ private:
+  struct Route {
+    Destination to;
+    CircuitTag circuit{};
+    bool keeps_recipient = false;
+    std::map<TxId, Parcel> waiting;  // it has a timer unless this is empty
+    Time free_at = kLongAgo;
+    unsigned failures = 0;  // in a row
+  };
+  struct Key {
+    std::vector<Route> routes;
+    std::uint64_t last_rank = 0;  // of the recipient that was chosen last
+    Fifo<std::pair<Time, RawTx>> recent;
+    Time used_at{};
+    Time renewed_at = kLongAgo;
+    std::size_t renewed = 0;
+  };
+
+  std::optional<Destination> next_recipient(const Sender& sender, Key& key) const;
+  void add_routes(const Sender& sender, Key& key);
+  void replace(const Sender& sender, Key& key, Route& route);
+  void enqueue(Time now, Key& key, std::size_t index, const Parcel& parcel);
+  void forget_idle_keys(Time now);
+
+  const Recipients& recipients_;
+  Random& random_;
+  std::map<Sender, Key> keys_;
+  Timers<std::pair<Sender, std::size_t>> due_;
+  std::set<Sender> wide_;
+  Fifo<Sender> wide_in_order_;
+  Time swept_at_ = kLongAgo;
+  std::uint64_t circuits_ = 0;
+};
+
+}  // namespace larkspur

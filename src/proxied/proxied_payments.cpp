@@ -1,0 +1,268 @@
+#include "proxied/proxied_payments.hpp"
+
+#include "proxied/visitor.hpp"
+#include "tx/validity.hpp"
+
+namespace larkspur {
+namespace {
+
+// The keys that may have payments on their way. Each needs circuits of its own.
+constexpr std::size_t kMostKeysInFlight = 1024;
+// The waits between a payment's later attempts double up to this. It is longer for one that the pool would
+// not take, since recipients are unlikely to take it either.
+constexpr Duration kLongestWait = 2 * tuning::kPromisedSpread;
+constexpr Duration kLongestWaitIfUnfit = std::chrono::minutes(10);
+// After a block has made a payment fit again. Its spread hides when this node heard of the block.
+constexpr Delay kAfterBlock = Delay::between(tuning::kAfterShelf, 2 * tuning::kAfterShelf);
+
+}  // namespace
+
+struct ProxiedPayments::Parts {
+  enum class Stage : std::uint8_t { kSaving, kDurable, kLapsed };
+  struct Payment {
+    Transaction transaction;
+    Time kept_until{};  // a wall clock may be wrong, so it must have expired by the monotonic one too
+    Stage stage = Stage::kSaving;
+    bool fits = true;  // the pool would take it
+    bool in_flight = false;
+    Time widen_at = kNever;
+    Time send_at = kLongAgo;
+    Duration wait{};  // since its last attempt; zero if the next counts as its first
+  };
+
+  Parts(Now now, Options options, const Relay& given_relay, const Pool& given_pool, const Chain& given_chain,
+        const RandomSeed& seed, ByteView saved)
+      : relay(given_relay),
+        pool(given_pool),
+        chain(given_chain),
+        random(Random(seed).fork()),
+        visitor(now.time, options.seeds, options.local_addresses, saved, seed),
+        pool_synced(pool.end()) {}
+
+  Payment& add(Now now, const Transaction& transaction, Minute latest_expiry);
+  void set_in_flight(Payment& payment, bool wanted);
+  tl::expected<Transaction, Refusal> vet(Now now, const RawTx& raw);
+  void send(Time now, Payment& payment);
+  void retry_if_due(Time now, Payment& payment);
+  // Returns when to look again, or nothing if the payment is done with.
+  std::optional<Time> look_at(Now now, Payment& payment);
+
+  const Relay& relay;
+  const Pool& pool;
+  const Chain& chain;
+  Random random;
+  Visitor visitor;
+  std::map<TxId, Payment> payments;
+  Timers<TxId> timers;                   // one for each durable payment
+  std::map<Sender, InFlight> in_flight;  // those that the pool has yet to take
+  std::size_t bytes_in_flight = 0;
+  Fifo<Action> actions;
+  Position pool_synced;
+  std::map<Position, TxId> awaiting_pool_sync;  // submitted here, but the pool had them first
+  bool disk_failed = false;
+};
+
+ProxiedPayments::Parts::Payment& ProxiedPayments::Parts::add(Now now, const Transaction& transaction,
+                                                             Minute latest_expiry) {
+  const Time kept_until = now.time + std::chrono::minutes(latest_expiry - now.minute - 1);
+  Payment& payment = payments.emplace(transaction.id(), Payment{transaction, kept_until}).first->second;
+  set_in_flight(payment, true);
+  return payment;
+}
+
+void ProxiedPayments::Parts::set_in_flight(Payment& payment, bool wanted) {
+  if (std::exchange(payment.in_flight, wanted) == wanted) return;
+  const Header& header = payment.transaction.header();
+  InFlight& same_key = in_flight[header.sender];
+  if (wanted) {
+    same_key.emplace(header.conflict_key, header);
+    bytes_in_flight += header.size;
+    return;
+  }
+  same_key.erase(std::find_if(same_key.lower_bound(header.conflict_key), same_key.end(),
+                              [&](const auto& each) { return each.second.id == header.id; }));
+  bytes_in_flight -= header.size;
+  if (same_key.empty()) in_flight.erase(header.sender);
+}
+
+tl::expected<Transaction, Refusal> ProxiedPayments::Parts::vet(Now now, const RawTx& raw) {
+  const auto found = in_flight.find(raw.header().sender);
+  if (found == in_flight.end()) return relay.vet(now, raw, {}, bytes_in_flight);
+  auto verdict = relay.vet(now, raw, found->second, bytes_in_flight);
+  if (verdict || std::holds_alternative<Invalid>(verdict.error())) return verdict;
+  // Some may have come back, or been settled, since they were last looked at. They must not count twice.
+  InFlight still = found->second;
+  const std::size_t gone = std::erase_if(still, [&](const auto& each) {
+    return pool.find(each.second.id) || relay.policy().judge(each.second) == Verdict::kReject;
+  });
+  return gone == 0 ? verdict : relay.vet(now, raw, still, bytes_in_flight);
+}
+
+void ProxiedPayments::Parts::send(Time now, Payment& payment) {
+  const bool first = payment.wait == Duration{};
+  if (!first) visitor.routes().renew(now, payment.transaction.sender());
+  visitor.routes().send(now, payment.transaction.raw());
+  payment.wait = first ? tuning::kPromisedSpread
+                       : std::min(2 * payment.wait, payment.fits ? kLongestWait : kLongestWaitIfUnfit);
+  payment.send_at = now + payment.wait;
+  payment.widen_at = first ? now + KeyRoutes::kPatience : kNever;
+}
+
+void ProxiedPayments::Parts::retry_if_due(Time now, Payment& payment) {
+  const bool fits = relay.policy().judge(payment.transaction.header()) == Verdict::kAccept;
+  if (!std::exchange(payment.fits, fits) && fits) {
+    payment.wait = {};
+    payment.widen_at = kNever;
+    payment.send_at = now + random.draw(kAfterBlock);
+  }
+  if (visitor.proxy_down()) return;
+  if (now >= payment.widen_at) {
+    payment.widen_at = kNever;
+    if (fits) visitor.routes().widen(now, payment.transaction.sender());
+  }
+  if (now >= payment.send_at) send(now, payment);
+}
+
+std::optional<Time> ProxiedPayments::Parts::look_at(Now now, Payment& payment) {
+  const auto position = pool.find(payment.transaction.id());
+  const bool expired = payment.transaction.expiry() <= now.minute;
+  payment.stage = expired ? Stage::kLapsed : Stage::kDurable;
+  if (!position && !expired) retry_if_due(now.time, payment);
+  set_in_flight(payment, !position && !expired && payment.fits);
+  // A pool may drop what it has set aside.
+  if (position && *position < pool_synced && entry_at(pool, *position).fate != Fate::kDeferred)
+    return std::nullopt;
+  if (expired && now.time >= payment.kept_until) return std::nullopt;
+  return now.time + (expired ? tuning::kLookAtTheClockAgain : tuning::kLookAgain);
+}
+
+ProxiedPayments::ProxiedPayments(Now now, Options options, const Relay& relay, const Pool& pool,
+                                 const Chain& chain, const RandomSeed& seed, const Saved& saved)
+    : parts_(std::make_unique<Parts>(now, options, relay, pool, chain, seed, saved.recipients)) {
+  for (const Transaction& transaction : saved.outbox) {
+    if (parts_->payments.contains(transaction.id())) continue;
+    parts_->add(now, transaction, ExpiryRange::from_wallet(now.minute).latest).stage = Parts::Stage::kDurable;
+    parts_->timers.set(now.time, transaction.id());
+  }
+}
+
+ProxiedPayments::~ProxiedPayments() = default;
+
+tl::expected<Accepted, Refusal> ProxiedPayments::submit(Now now, RawTx raw) {
+  Parts& parts = *parts_;
+  const auto own = parts.payments.find(raw.id());
+  const auto position = parts.pool.find(raw.id());
+  // A repeat gets the same answer as before, even while the proxy is down.
+  if (position || own != parts.payments.end()) {
+    const auto genuine = validate(parts.chain, raw, {.earliest = 0, .latest = UINT32_MAX});
+    if (!genuine) return tl::unexpected(genuine.error());
+    const auto stage = own != parts.payments.end() ? own->second.stage : Parts::Stage::kSaving;
+    if (stage == Parts::Stage::kDurable || (position && *position < parts.pool_synced))
+      return Accepted::kDurable;
+    if (stage == Parts::Stage::kLapsed && !position) return tl::unexpected(Invalid::kBadExpiry);
+    if (parts.disk_failed) return tl::unexpected(Busy::kDiskFailed);
+    if (position) parts.awaiting_pool_sync.emplace(*position, raw.id());
+    return Accepted::kAfterSync;
+  }
+
+  const auto transaction = parts.vet(now, raw);
+  if (!transaction) return tl::unexpected(transaction.error());
+  if (parts.disk_failed) return tl::unexpected(Busy::kDiskFailed);
+  if (parts.visitor.proxy_down()) return tl::unexpected(Busy::kProxyDown);
+  const bool too_many_keys =
+      parts.in_flight.size() >= kMostKeysInFlight && !parts.in_flight.contains(transaction->sender());
+  if (too_many_keys || parts.payments.size() >= tuning::kMostOwnPayments || parts.visitor.congested(now.time))
+    return tl::unexpected(Busy::kQueueFull);
+  parts.add(now, *transaction, transaction->expiry());
+  parts.actions.push(action::Save{*transaction});
+  return Accepted::kAfterSync;
+}
+
+void ProxiedPayments::outbox_synced(Now now, const TxId& id) {
+  Parts& parts = *parts_;
+  const auto found = parts.payments.find(id);
+  if (found == parts.payments.end() || found->second.stage != Parts::Stage::kSaving) return;
+  found->second.stage = Parts::Stage::kDurable;
+  parts.actions.push(action::Acknowledge{id});
+  parts.timers.set(now.time + tuning::kLookAgain, id);
+  if (!parts.visitor.proxy_down()) parts.send(now.time, found->second);
+}
+
+void ProxiedPayments::pool_synced(Position end) {
+  parts_->pool_synced = end;
+  auto& awaiting = parts_->awaiting_pool_sync;
+  while (!awaiting.empty() && awaiting.begin()->first < end)
+    parts_->actions.push(action::Acknowledge{awaiting.extract(awaiting.begin()).mapped()});
+}
+
+void ProxiedPayments::disk_failed() { parts_->disk_failed = true; }
+
+std::optional<Action> ProxiedPayments::poll_action() { return parts_->actions.pop(); }
+
+bool ProxiedPayments::relaying(const TxId& id) const {
+  const auto found = parts_->payments.find(id);
+  return found != parts_->payments.end() && found->second.stage == Parts::Stage::kDurable &&
+         !parts_->pool.find(id);
+}
+
+bool ProxiedPayments::lapsed(const TxId& id) const {
+  const auto found = parts_->payments.find(id);
+  return found != parts_->payments.end() && found->second.stage == Parts::Stage::kLapsed;
+}
+
+std::optional<ProxyVisit> ProxiedPayments::poll_visit() { return parts_->visitor.poll(); }
+
+void ProxiedPayments::visit_ended(Now now, VisitId id, const VisitResult& result) {
+  Parts& parts = *parts_;
+  const bool was_down = parts.visitor.proxy_down();
+  parts.visitor.ended(now.time, id, result);
+  if (was_down && !parts.visitor.proxy_down()) {
+    for (auto& [unused, payment] : parts.payments) {
+      payment.wait = {};
+      payment.widen_at = kNever;
+      payment.send_at = now.time;
+    }
+  }
+  parts.visitor.tick(now.time);
+}
+
+void ProxiedPayments::proxy_tested(Now now, bool answers) {
+  parts_->visitor.proxy_tested(answers);
+  parts_->visitor.tick(now.time);
+}
+
+void ProxiedPayments::advertise(const NetAddress& address) { parts_->visitor.recipients().exclude(address); }
+
+std::optional<Bytes> ProxiedPayments::poll_save() { return parts_->visitor.recipients().poll_save(); }
+
+void ProxiedPayments::tick(Now now) {
+  Parts& parts = *parts_;
+  while (const auto id = parts.timers.poll(now.time)) {
+    Parts::Payment& payment = parts.payments.at(*id);
+    if (const auto again = parts.look_at(now, payment)) {
+      parts.timers.set(*again, *id);
+    } else {
+      parts.payments.erase(*id);
+      parts.actions.push(action::Retire{*id});
+    }
+  }
+  parts.visitor.tick(now.time);
+}
+
+Time ProxiedPayments::deadline() const {
+  return std::min(parts_->timers.deadline(), parts_->visitor.deadline());
+}
+
+ProxiedPayments::Status ProxiedPayments::status() const {
+  Visitor& visitor = parts_->visitor;
+  const auto waiting =
+      std::ranges::count_if(parts_->payments, [&](const auto& each) { return relaying(each.first); });
+  return {.proxy_down = visitor.proxy_down(),
+          .recipients = visitor.recipients().size(),
+          .waiting = static_cast<std::size_t>(waiting),
+          .visits_answered = visitor.answered(),
+          .visits_failed = visitor.failed(),
+          .circuits = visitor.routes().circuits()};
+}
+
+}  // namespace larkspur

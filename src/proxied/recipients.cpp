@@ -1,0 +1,154 @@
+#include "proxied/recipients.hpp"
+
+#include <bit>
+
+#include "peers/network_group.hpp"
+#include "relay/containers/salted_hash.hpp"
+
+namespace larkspur {
+namespace {
+
+// Two answers agree if they have this share of the longer one in common.
+constexpr double kAgreement = 0.75;
+// While a seed has named too few, or its answers disagree, it is asked again after a wait that doubles.
+constexpr Duration kFirstRetry = std::chrono::milliseconds(250);
+constexpr Duration kLongestRetryWithNoList = std::chrono::seconds(30);
+// A seed can guess who is asking when a node first starts. So the first list is replaced soon.
+constexpr Duration kMeanFirstRefresh = std::chrono::minutes(2);
+
+template <typename Value>
+void put(Bytes& out, const Value& value) {
+  std::ranges::copy(std::bit_cast<std::array<std::uint8_t, sizeof value>>(value), std::back_inserter(out));
+}
+
+}  // namespace
+
+Recipients::Recipients(Time now, std::size_t seeds, bool local_addresses, ByteView saved, Random& random)
+    : random_(random), local_addresses_(local_addresses), seeds_(seeds) {
+  if (!restore(saved)) {
+    secret_ =
+        std::bit_cast<RandomSeed>(std::array{random.bits(), random.bits(), random.bits(), random.bits()});
+    seeds_.assign(seeds, {});
+    unsaved_ = true;
+  }
+  for (Seed& seed : seeds_) {
+    seed.last_answer = seed.named;
+    seed.ask_at = seed.named.size() >= kEnough ? now + random.draw(Delay::exponential(kMeanRefresh)) : now;
+  }
+  count_votes();
+}
+
+// The secret; for each seed a count and that many addresses; and the BLAKE2b-256 of all that.
+std::optional<Bytes> Recipients::poll_save() {
+  if (!std::exchange(unsaved_, false)) return std::nullopt;
+  Bytes bytes(secret_.begin(), secret_.end());
+  for (const Seed& seed : seeds_) {
+    put(bytes, static_cast<std::uint16_t>(seed.named.size()));
+    for (const NetAddress& address : seed.named) put(bytes, address);
+  }
+  put(bytes, TxId::of(bytes));
+  return bytes;
+}
+
+bool Recipients::restore(ByteView saved) {
+  if (saved.size() < sizeof secret_ + sizeof(TxId)) return false;
+  const ByteView body = saved.first(saved.size() - sizeof(TxId));
+  if (load<TxId>(saved, body.size()) != TxId::of(body)) return false;
+  secret_ = load<RandomSeed>(body, 0);
+  std::size_t at = sizeof secret_;
+  for (Seed& seed : seeds_) {
+    if (body.size() - at < sizeof(std::uint16_t)) return false;
+    const std::size_t count = load<std::uint16_t>(body, at);
+    at += sizeof(std::uint16_t);
+    if (body.size() - at < count * sizeof(NetAddress)) return false;
+    for (; seed.named.size() < count; at += sizeof(NetAddress))
+      seed.named.push_back(load<NetAddress>(body, at));
+  }
+  return at == body.size();
+}
+
+std::optional<SeedIndex> Recipients::poll_seed(Time now) {
+  const auto due = std::ranges::find_if(seeds_, [&](const Seed& seed) { return seed.ask_at <= now; });
+  if (due == seeds_.end()) return std::nullopt;
+  due->ask_at = kNever;
+  return static_cast<SeedIndex>(due - seeds_.begin());
+}
+
+Time Recipients::deadline() const {
+  return seeds_.empty() ? kNever : std::ranges::min_element(seeds_, {}, &Seed::ask_at)->ask_at;
+}
+
+void Recipients::ask_again_soon(Time now, Seed& seed) {
+  const Duration longest = seed.named.empty() ? kLongestRetryWithNoList : kMeanRefresh;
+  const Duration wait = std::min(kFirstRetry * (1 << std::min(seed.retries++, 16U)), longest);
+  seed.ask_at = now + random_.draw(seed.named.size() >= kEnough ? Delay::exponential(kMeanFirstRefresh)
+                                                                : Delay::between(wait, 2 * wait));
+}
+
+void Recipients::failed(Time now, SeedIndex seed) {
+  ask_again_soon(now, seeds_.at(static_cast<std::size_t>(seed)));
+}
+
+void Recipients::answered(Time now, SeedIndex index, std::vector<NetAddress> addresses) {
+  Seed& seed = seeds_.at(static_cast<std::size_t>(index));
+  std::erase_if(addresses, [&](const NetAddress& address) {
+    const Scope scope = scope_of(address);
+    return local_addresses_ ? scope == Scope::kNowhere : scope != Scope::kGlobal;
+  });
+  std::ranges::sort(addresses);
+  addresses.erase(std::ranges::unique(addresses).begin(), addresses.end());
+  std::vector<NetAddress> common;
+  std::ranges::set_intersection(addresses, seed.last_answer, std::back_inserter(common));
+  const auto longer = static_cast<double>(std::max(addresses.size(), seed.last_answer.size()));
+  seed.last_answer = std::move(addresses);
+  if (static_cast<double>(common.size()) < kAgreement * longer) return ask_again_soon(now, seed);
+
+  const bool had_enough = seed.named.size() >= kEnough;
+  unsaved_ |= seed.named != common;
+  seed.named = std::move(common);
+  count_votes();
+  if (!had_enough || seed.named.size() < kEnough) return ask_again_soon(now, seed);
+  seed.retries = 0;
+  seed.ask_at = now + random_.draw(Delay::exponential(kMeanRefresh));
+}
+
+void Recipients::exclude(const NetAddress& address) {
+  own_ = address;
+  count_votes();
+}
+
+void Recipients::count_votes() {
+  std::vector<NetAddress> votes;
+  for (const Seed& seed : seeds_) votes.insert(votes.end(), seed.named.begin(), seed.named.end());
+  std::ranges::sort(votes);
+  const std::ptrdiff_t needed = seeds_.size() > 1 ? 2 : 1;
+  all_.clear();
+  for (auto first = votes.begin(); first != votes.end();) {
+    const auto last = std::upper_bound(first, votes.end(), *first);
+    if (last - first >= needed && *first != own_) all_.emplace_back(*first);
+    first = last;
+  }
+  if (all_.size() >= kEnough) return;
+  for (std::size_t seed = 0; seed < seeds_.size(); ++seed) all_.emplace_back(static_cast<SeedIndex>(seed));
+}
+
+std::optional<Recipients::Choice> Recipients::next(const Sender& key, std::uint64_t after,
+                                                   std::span<const Destination> in_use) const {
+  const SaltedHasher rank_of{Random(secret_).about(load<Fingerprint>(key, 0), SaltedHasher{}(key)).bits()};
+  std::optional<Choice> best;
+  for (const Destination& to : all_) {
+    const std::uint64_t rank = std::visit(rank_of, to);
+    // Unsigned differences go round the circle.
+    if (best && rank - after - 1 >= best->rank - after - 1) continue;
+    if (std::ranges::find(in_use, to) == in_use.end()) best = Choice{to, rank};
+  }
+  return best;
+}
+
+std::optional<Destination> Recipients::any() {
+  if (seeds_.empty()) return std::nullopt;
+  if (random_.below(2) == 0) return static_cast<SeedIndex>(random_.below(seeds_.size()));
+  return all_[random_.below(all_.size())];
+}
+
+}  // namespace larkspur

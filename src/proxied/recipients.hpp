@@ -1,0 +1,77 @@
+// The public nodes that may be handed a proxied payment, and the order in which each key turns to them.
+//
+// They are learned from the seeds, through the proxy, and from nobody else. Spies know a good part of the
+// node's own address book, so visits to those addresses would show whose payment it is.
+//
+// A seed could give each asker addresses of its own, and recognise that asker's payments by where they go. So
+// an address counts only if two seeds name it. One liar can then add no address that an honest seed has not
+// named, and remove none that two have. That takes three seeds. A lone seed has to be believed.
+//
+// Nobody is authenticated, so a bad exit can answer in a seed's place. An answer is therefore believed only
+// if the one before it, which came by another circuit, was much the same.
+//
+// Honest seeds give everybody the same answer, so all nodes have much the same list. Each seed is asked again
+// at random times, which have nothing to do with the node's payments or restarts.
+//
+// While too few addresses count, the seeds themselves are recipients as well.
+#pragma once
+
+#include "larkspur/protocol/random.hpp"
+#include "proxied/visit.hpp"
+
+namespace larkspur {
+
+class Recipients {
+ public:
+  // With fewer addresses than this, the seeds are added.
+  static constexpr std::size_t kEnough = 16;
+  static constexpr Duration kMeanRefresh = std::chrono::minutes(30);
+
+  struct Choice {
+    Destination to;
+    std::uint64_t rank = 0;
+  };
+
+  // `saved` is what `poll_save` last gave. `random` must outlive it.
+  Recipients(Time now, std::size_t seeds, bool local_addresses, ByteView saved, Random& random);
+
+  // A seed that is due to be asked for addresses. The caller must report `answered` or `failed`.
+  std::optional<SeedIndex> poll_seed(Time now);
+  Time deadline() const;
+  void answered(Time now, SeedIndex seed, std::vector<NetAddress> addresses);
+  void failed(Time now, SeedIndex seed);
+  // The node's own address is no recipient.
+  void exclude(const NetAddress& address);
+
+  // The recipient that follows rank `after` in this key's order, and is not `in_use`. The order is a circle.
+  // It is drawn from a lasting secret, so spies that are not among a key's first recipients never will be.
+  std::optional<Choice> next(const Sender& key, std::uint64_t after,
+                             std::span<const Destination> in_use) const;
+  // Any seed or recipient, a seed as often as not.
+  std::optional<Destination> any();
+  std::size_t seeds() const { return seeds_.size(); }
+  std::size_t size() const { return all_.size(); }
+  std::optional<Bytes> poll_save();
+
+ private:
+  struct Seed {
+    std::vector<NetAddress> named;  // by the last two answers that agreed; both lists are sorted
+    std::vector<NetAddress> last_answer;
+    Time ask_at = kNever;  // never, while it is being asked
+    unsigned retries = 0;
+  };
+
+  bool restore(ByteView saved);
+  void ask_again_soon(Time now, Seed& seed);
+  void count_votes();
+
+  Random& random_;
+  bool local_addresses_;
+  RandomSeed secret_{};
+  std::vector<Seed> seeds_;
+  std::vector<Destination> all_;
+  std::optional<NetAddress> own_;
+  bool unsaved_ = false;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,53 @@
+// Makes the visits through the proxy: those that carry payments, those that ask a seed for addresses, and
+// those that test a proxy that is down. A visit of the last two kinds has a circuit to itself.
+//
+// While the proxy is down, nothing waits here. The caller sends its payments again once it is up.
+#pragma once
+
+#include "proxied/key_routes.hpp"
+#include "proxied/proxy_health.hpp"
+
+namespace larkspur {
+
+class Visitor {
+ public:
+  // Visits that are open at once. Each takes one of the shell's sockets.
+  static constexpr std::size_t kMostOpen = 256;
+
+  Visitor(Time now, std::size_t seeds, bool local_addresses, ByteView saved, const RandomSeed& seed);
+  Visitor(const Visitor&) = delete;
+
+  Recipients& recipients() { return recipients_; }
+  KeyRoutes& routes() { return routes_; }
+  bool proxy_down() const { return health_.down(); }
+  // Whether payments have been waiting a while for a visit of their own to begin.
+  bool congested(Time now) const;
+  std::uint64_t answered() const { return answered_; }
+  std::uint64_t failed() const { return failed_; }
+
+  // Begins the visits that are due. Call it after any change.
+  void tick(Time now);
+  Time deadline() const;
+  std::optional<ProxyVisit> poll() { return begun_.pop(); }
+  void ended(Time now, VisitId id, const VisitResult& result);
+  void proxy_tested(bool answers) { health_.reached(answers); }
+
+ private:
+  struct Probe {};
+  using Errand = std::variant<KeyRoutes::Delivery, SeedIndex, Probe>;
+
+  void begin(Time now, Errand errand, ProxyVisit visit);
+
+  Random random_;
+  Recipients recipients_;
+  KeyRoutes routes_{recipients_, random_};
+  ProxyHealth health_;
+  std::map<VisitId, Errand> open_;
+  Fifo<ProxyVisit> begun_;
+  Time probe_at_ = kLongAgo;
+  std::uint64_t next_id_ = 0;
+  std::uint64_t answered_ = 0;
+  std::uint64_t failed_ = 0;
+};
+
+}  // namespace larkspur

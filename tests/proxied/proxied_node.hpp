@@ -1,0 +1,126 @@
+// A node among scripted peers, whose own payments leave through a scripted proxy.
+#pragma once
+
+#include "proxied/proxied_payments.hpp"
+#include "tests/relay/watched_node.hpp"
+
+namespace larkspur::testing {
+
+// Public node number `number`, in a network group of its own.
+inline NetAddress public_address(unsigned number) {
+  return NetAddress::v4(
+      {static_cast<std::uint8_t>(20 + number / 256), static_cast<std::uint8_t>(number), 0, 1}, 7400);
+}
+
+inline std::vector<NetAddress> public_addresses(unsigned first, unsigned count) {
+  std::vector<NetAddress> made;
+  while (made.size() < count) made.push_back(public_address(first + made.size()));
+  return made;
+}
+
+struct Visited {
+  Time at;
+  Destination to;
+  CircuitTag circuit{};
+  std::vector<TxId> ids;
+  std::set<Sender> keys;
+  std::uint16_t wanted = 0;
+  bool operator==(const Visited&) const = default;
+};
+
+struct ProxiedNode : Watched {
+  static constexpr std::size_t kSeeds = 3;
+
+  explicit ProxiedNode(const Settings& settings = home()) : Watched(settings) {
+    start();
+    run(2s);
+  }
+
+  Now now() const { return network.now(node); }
+  void start() {
+    open.clear();
+    ProxiedPayments::Saved saved{.recipients = recipients};
+    for (const auto& [id, transaction] : outbox) saved.outbox.push_back(transaction);
+    own = std::make_unique<ProxiedPayments>(now(), ProxiedPayments::Options{.seeds = kSeeds}, *node.relay,
+                                            node.pool, node.signatures, seed_of(++starts), saved);
+  }
+  void restart_all() {
+    own.reset();
+    restart();
+    start();
+  }
+  // What a wallet is told.
+  std::string submit(const RawTx& raw) const {
+    const auto result = own->submit(now(), raw);
+    if (!result) return std::string(code(result.error()));
+    return *result == Accepted::kDurable ? "durable" : "after-sync";
+  }
+
+  void run(Duration duration) {
+    for (const Time end = network.time() + duration; network.time() < end;) {
+      network.run(10ms);
+      serve_disk();
+      for (; !open.empty() && open.begin()->first <= network.time(); open.erase(open.begin()))
+        own->visit_ended(now(), open.begin()->second.first, open.begin()->second.second);
+      if (own->deadline() <= network.time()) own->tick(now());
+      if (own->deadline() <= network.time()) throw std::logic_error("the deadline does not advance");
+      while (const auto visit = own->poll_visit()) begin(*visit);
+    }
+  }
+
+  std::vector<Visited> carrying(const RawTx& raw) const {
+    std::vector<Visited> found = visits;
+    std::erase_if(found, [&](const Visited& visit) { return std::ranges::count(visit.ids, raw.id()) == 0; });
+    return found;
+  }
+
+  // How the far end answers. By default every node does, and a seed names 200 others.
+  std::function<std::optional<VisitFailure>(const Destination&)> fails = [](auto) { return std::nullopt; };
+  Duration visit_takes = 500ms;
+
+  std::unique_ptr<ProxiedPayments> own;
+  std::vector<Visited> visits;
+  std::multimap<Time, std::pair<VisitId, VisitResult>> open;
+  std::map<TxId, Transaction> outbox;
+  std::vector<Transaction> unsynced;
+  std::set<TxId> acknowledged;
+  Bytes recipients;
+  bool outbox_syncs = true;
+  bool pool_syncs = true;
+  std::uint64_t starts = 0;
+
+ private:
+  void serve_disk() {
+    while (const auto action = own->poll_action()) {
+      if (const auto* save = std::get_if<action::Save>(&*action)) unsynced.push_back(save->transaction);
+      if (const auto* retire = std::get_if<action::Retire>(&*action)) outbox.erase(retire->id);
+      if (const auto* done = std::get_if<action::Acknowledge>(&*action)) acknowledged.insert(done->id);
+    }
+    for (const Transaction& transaction : outbox_syncs ? std::exchange(unsynced, {}) : decltype(unsynced){}) {
+      outbox.emplace(transaction.id(), transaction);
+      own->outbox_synced(now(), transaction.id());
+    }
+    if (pool_syncs) own->pool_synced(node.pool.end());
+    if (auto bytes = own->poll_save()) recipients = std::move(*bytes);
+  }
+
+  void begin(const ProxyVisit& visit) {
+    Visited& seen = visits.emplace_back(Visited{network.time(), visit.to, visit.circuit});
+    for (const wire::Message& message : visit.messages) {
+      EXPECT_LE(wire::encoded_size(message), wire::kMaxMessageSize);
+      const auto* stem = std::get_if<wire::Stem>(&message);
+      for (const RawTx& raw : stem != nullptr ? stem->transactions : std::vector<RawTx>{}) {
+        seen.ids.push_back(raw.id());
+        seen.keys.insert(raw.header().sender);
+      }
+    }
+    const auto& introduction = std::get<wire::Introduce>(visit.messages.back());
+    EXPECT_EQ(introduction.listens_at, NetAddress{});
+    seen.wanted = introduction.wanted;
+    VisitResult result = wire::Addresses{.addresses = public_addresses(0, seen.wanted > 0 ? 200 : 0)};
+    if (const auto failure = fails(visit.to)) result = tl::unexpected(*failure);
+    open.emplace(network.time() + visit_takes, std::pair(visit.id, result));
+  }
+};
+
+}  // namespace larkspur::testing

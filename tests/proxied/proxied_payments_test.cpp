@@ -1,0 +1,222 @@
+#include "proxied/visitor.hpp"
+#include "tests/proxied/proxied_node.hpp"
+#include "tests/relay/chained.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+template <typename Field>
+auto all_of(const std::vector<Visited>& visits, Field Visited::* field) {
+  std::set<Field> found;
+  for (const Visited& visit : visits) found.insert(visit.*field);
+  return found;
+}
+
+TEST(ProxiedPayments, APaymentIsAcknowledgedAndSentOnlyOnceItIsSynced) {
+  ProxiedNode world;
+  world.outbox_syncs = false;
+  EXPECT_EQ(world.submit(kSecret), "after-sync");
+  world.run(1s);
+  EXPECT_EQ(world.submit(kSecret), "after-sync");
+  EXPECT_TRUE(world.acknowledged.empty() && world.carrying(kSecret).empty());
+  world.outbox_syncs = true;
+  world.run(100ms);
+  EXPECT_TRUE(world.acknowledged.contains(kSecret.id()));
+  EXPECT_EQ(all_of(world.carrying(kSecret), &Visited::to).size(), KeyRoutes::kUsualRoutes);
+  EXPECT_EQ(all_of(world.carrying(kSecret), &Visited::circuit).size(), KeyRoutes::kUsualRoutes);
+  EXPECT_EQ(world.submit(kSecret), "durable");
+}
+
+TEST(ProxiedPayments, APaymentIsKeptUntilThePoolHasItOnDisk) {
+  ProxiedNode world;
+  world.submit(kSecret);
+  world.run(1s);
+  EXPECT_TRUE(world.own->relaying(kSecret.id()));
+  EXPECT_EQ(world.own->status().waiting, 1);
+  world.pool_syncs = false;
+  world.bring_back(kSecret);
+  world.run(1s);
+  EXPECT_FALSE(world.own->relaying(kSecret.id()));
+  EXPECT_EQ(world.outbox.size(), 1);
+  world.pool_syncs = true;
+  world.run(1s);
+  EXPECT_TRUE(world.outbox.empty());
+}
+
+TEST(ProxiedPayments, ASwallowedPaymentGoesToEverMoreRecipientsAndNeverToAPeer) {
+  ProxiedNode world;
+  world.submit(kSecret);
+  world.run(KeyRoutes::kPatience + 500ms);
+  const auto recipients = all_of(world.carrying(kSecret), &Visited::to);
+  EXPECT_EQ(recipients.size(), KeyRoutes::kWideRoutes + ProxiedNode::kSeeds);
+  EXPECT_TRUE(recipients.contains(SeedIndex{0}) && recipients.contains(SeedIndex{2}));
+  world.run(50s);
+  EXPECT_GE(all_of(world.carrying(kSecret), &Visited::to).size(),
+            recipients.size() + 2 * KeyRoutes::kUsualRoutes);
+  EXPECT_TRUE(world.given(kSecret).empty());
+  EXPECT_FALSE(world.fluffed(kSecret));
+}
+
+TEST(ProxiedPayments, AKeyStaysWideAndKeepsItsRecipientsWhileIdle) {
+  ProxiedNode world;
+  world.submit(payment(1));
+  world.run(6s);
+  world.bring_back(payment(1));
+  world.run(KeyRoutes::kIdleKept);
+  world.submit(payment(2));
+  world.run(1s);
+  EXPECT_EQ(all_of(world.carrying(payment(2)), &Visited::to),
+            all_of(world.carrying(payment(1)), &Visited::to));
+  EXPECT_FALSE(all_of(world.carrying(payment(1)), &Visited::circuit).contains(world.visits.back().circuit));
+}
+
+TEST(ProxiedPayments, ARestartSendsWhatIsNotBackToTheSameRecipientsAndAsksNoSeed) {
+  ProxiedNode world;
+  world.submit(payment(1));
+  world.submit(payment(2));
+  world.run(1s);
+  world.bring_back(payment(2));
+  const auto before = all_of(world.carrying(payment(1)), &Visited::to);
+  world.visits.clear();
+  world.restart_all();
+  world.run(1s);
+  EXPECT_EQ(all_of(world.visits, &Visited::to), before);
+  EXPECT_EQ(all_of(world.visits, &Visited::ids), (std::set{std::vector{payment(1).id()}}));
+}
+
+TEST(ProxiedPayments, NoCircuitServesTwoKeysOrAKeyAndAQuestionForAddresses) {
+  ProxiedNode world;
+  Random chance(seed_of(9));
+  world.fails = [&](auto) {
+    return chance.below(4) == 0 ? std::optional(VisitFailure::kNoAnswer) : std::nullopt;
+  };
+  for (std::uint64_t nonce = 0; nonce < 200; ++nonce) {
+    world.submit(make({.nonce = nonce, .payer = chance.below(10)}));
+    if (nonce == 100) world.own->proxy_tested(world.now(), false);
+    world.run(100ms);
+  }
+  std::map<CircuitTag, std::set<Sender>> served;
+  for (const Visited& visit : world.visits) {
+    EXPECT_TRUE(visit.keys.empty() || (visit.keys.size() == 1 && visit.wanted == 0));
+    EXPECT_EQ(served.try_emplace(visit.circuit, visit.keys).first->second, visit.keys);
+  }
+  EXPECT_EQ(all_of(world.visits, &Visited::keys).size(), 11);
+}
+
+TEST(ProxiedPayments, AKeyThatSendsFiftyASecondKeepsItsCircuitsAndSharesVisits) {
+  ProxiedNode world;
+  world.visits.clear();
+  for (std::uint64_t nonce = 0; nonce < 550; ++nonce) {
+    if (nonce < 500) world.submit(payment(nonce));
+    if (nonce >= 50) world.bring_back(payment(nonce - 50));
+    world.run(20ms);
+  }
+  std::erase_if(world.visits, [](const Visited& visit) { return visit.wanted > 0; });
+  EXPECT_EQ(all_of(world.visits, &Visited::circuit).size(), KeyRoutes::kUsualRoutes);
+  EXPECT_LE(world.visits.size(), 21 * KeyRoutes::kUsualRoutes);
+  for (const RawTx& raw : payments(0, 500)) ASSERT_EQ(world.carrying(raw).size(), KeyRoutes::kUsualRoutes);
+}
+
+TEST(ProxiedPayments, ABurstIsSplitIntoVisitsThatLeaveAtOnce) {
+  ProxiedNode world;
+  for (const RawTx& raw : payments(0, 600)) world.submit(raw);
+  world.run(20ms);
+  for (const RawTx& raw : payments(0, 600)) ASSERT_EQ(world.carrying(raw).size(), KeyRoutes::kUsualRoutes);
+}
+
+TEST(ProxiedPayments, ARecipientThatDoesNotAnswerIsReplacedOnANewCircuit) {
+  ProxiedNode world;
+  int failures = 1;
+  world.fails = [&](auto) { return failures-- > 0 ? std::optional(VisitFailure::kNoAnswer) : std::nullopt; };
+  world.submit(kSecret);
+  world.run(2s);
+  EXPECT_EQ(all_of(world.carrying(kSecret), &Visited::to).size(), KeyRoutes::kUsualRoutes + 1);
+  EXPECT_EQ(all_of(world.carrying(kSecret), &Visited::circuit).size(), KeyRoutes::kUsualRoutes + 1);
+}
+
+TEST(ProxiedPayments, WhileTheProxyIsDownNewPaymentsAreRefusedAndOldOnesWait) {
+  for (const VisitFailure failure : {VisitFailure::kNoProxy, VisitFailure::kNoAnswer}) {
+    ProxiedNode world;
+    world.fails = [&](auto) { return failure; };
+    world.submit(kSecret);
+    world.run(failure == VisitFailure::kNoProxy ? 1s : ProxyHealth::kLongestSilence + 1s);
+    EXPECT_EQ(world.submit(payment(2)), "proxy-down");
+    EXPECT_EQ(world.submit(kSecret), "durable");
+    world.own->proxy_tested(world.now(), true);  // as Tor does before it has any circuit
+    world.visits.clear();
+    world.run(30s);
+    EXPECT_TRUE(world.own->status().proxy_down);
+    EXPECT_TRUE(world.carrying(kSecret).empty() && world.given(kSecret).empty());
+
+    world.fails = [](auto) { return std::nullopt; };
+    world.own->proxy_tested(world.now(), true);
+    world.run(2s);
+    EXPECT_GE(world.carrying(kSecret).size(), KeyRoutes::kUsualRoutes);
+    EXPECT_EQ(world.submit(payment(2)), "after-sync");
+  }
+}
+
+TEST(ProxiedPayments, AnIdleNodeLearnsFromItsShellThatTheProxyIsDown) {
+  ProxiedNode world;
+  world.own->proxy_tested(world.now(), false);
+  EXPECT_EQ(world.submit(kSecret), "proxy-down");
+}
+
+TEST(ProxiedPayments, WalletsAreRefusedWhenVisitsCannotKeepUp) {
+  ProxiedNode world;
+  world.visit_takes = 3s;
+  for (std::uint64_t payer = 0; payer < 200; ++payer)
+    EXPECT_EQ(world.submit(make({.payer = payer + 1})), "after-sync");
+  world.run(1500ms);
+  EXPECT_EQ(world.open.size(), Visitor::kMostOpen);
+  EXPECT_EQ(world.submit(kSecret), "queue-full");
+}
+
+TEST(ProxiedPayments, WhatIsOnItsWayCountsAgainstTheBalanceExactlyOnce) {
+  ProxiedNode world(chained(home()));
+  world.network.settle(world.node, funding(1, 2000));
+  EXPECT_EQ(world.submit(spend(1, 0)), "after-sync");
+  world.run(100ms);
+  world.bring_back(spend(1, 0));
+  EXPECT_EQ(world.submit(spend(1, 1)), "after-sync");
+  EXPECT_EQ(world.submit(spend(1, 2)), "unfunded");
+  EXPECT_EQ(world.submit(spend(1, 0, 1)), "conflict");
+}
+
+TEST(ProxiedPayments, AReplacedPaymentIsSentAgainSoonAfterItsRivalsBlockIsDropped) {
+  ProxiedNode world(chained(home()));
+  world.network.settle(world.node, funding(1, 2000));
+  world.submit(spend(1, 0));
+  world.network.settle(world.node, confirming({spend(1, 0, 1)}, funding(1, 1000, 1)));
+  world.run(35s);
+  world.visits.clear();
+  world.run(25s);
+  EXPECT_TRUE(world.carrying(spend(1, 0)).empty());
+  world.network.drop_blocks(world.node, 1);
+  world.run(2500ms);
+  EXPECT_EQ(world.carrying(spend(1, 0)).size(), KeyRoutes::kUsualRoutes);
+}
+
+TEST(ProxiedPayments, AClockThatLeapsAheadAndBackLosesNoPayment) {
+  ProxiedNode world;
+  world.submit(kSecret);
+  world.run(1s);
+  world.node.clock_error = 100;
+  world.visits.clear();
+  world.run(15s);
+  EXPECT_TRUE(world.own->lapsed(kSecret.id()) && world.carrying(kSecret).empty());
+  world.node.clock_error = 0;
+  world.run(2s);
+  EXPECT_FALSE(world.carrying(kSecret).empty());
+}
+
+TEST(ProxiedPayments, AnExpiredPaymentIsGivenUp) {
+  ProxiedNode world;
+  world.submit(make({.expiry = kToday + 5}));
+  for (TestLink* peer : world.peers) world.network.hang_up(*peer);
+  world.run(5min);
+  EXPECT_TRUE(world.outbox.empty() && !world.acknowledged.empty());
+}
+
+}  // namespace
+}  // namespace larkspur::testing

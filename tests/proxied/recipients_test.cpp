@@ -1,0 +1,114 @@
+#include "proxied/recipients.hpp"
+
+#include "tests/proxied/proxied_node.hpp"
+#include "tests/relay/chained.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+struct List {
+  explicit List(std::size_t seeds, ByteView saved = {}, std::uint64_t seed = 1)
+      : random(seed_of(seed)), recipients({}, seeds, false, saved, random) {}
+
+  void hear(std::uint16_t seed, const std::vector<NetAddress>& addresses, int times = 2) {
+    while (times-- > 0) recipients.answered({}, SeedIndex{seed}, addresses);
+  }
+  // Once round the key's circle.
+  std::vector<Destination> order(const Sender& sender = {}) const {
+    std::vector<Destination> found;
+    for (auto next = recipients.next(sender, 0, found); next;
+         next = recipients.next(sender, next->rank, found))
+      found.push_back(next->to);
+    return found;
+  }
+  std::set<Destination> all() const {
+    const auto found = order();
+    return {found.begin(), found.end()};
+  }
+
+  Random random;
+  Recipients recipients;
+};
+
+std::set<Destination> as_set(const std::vector<NetAddress>& addresses) {
+  return {addresses.begin(), addresses.end()};
+}
+
+TEST(Recipients, OneLyingSeedCanAddNoAddressOfItsOwnAndRemoveNoneThatTwoOthersName) {
+  List list(3);
+  auto tags = public_addresses(1000, 200);
+  tags.insert(tags.end(), 5, tags.front());
+  list.hear(0, tags);
+  EXPECT_EQ(list.all(), (std::set<Destination>{SeedIndex{0}, SeedIndex{1}, SeedIndex{2}}));
+  list.hear(1, public_addresses(0, 100));
+  list.hear(2, public_addresses(50, 100));
+  EXPECT_EQ(list.all(), as_set(public_addresses(50, 50)));
+}
+
+TEST(Recipients, ALoneSeedIsBelievedButNotAboutPrivateAddressesOrThisNode) {
+  List list(1);
+  auto named = public_addresses(0, 50);
+  named.push_back(NetAddress::v4({192, 168, 0, 1}, 80));
+  list.hear(0, named);
+  list.recipients.exclude(public_address(0));
+  EXPECT_EQ(list.all(), as_set(public_addresses(1, 49)));
+}
+
+TEST(Recipients, OneBadExitCannotAnswerInASeedsPlace) {
+  List list(1);
+  list.hear(0, public_addresses(1000, 100), 1);
+  list.hear(0, public_addresses(0, 100), 1);
+  EXPECT_EQ(list.all(), std::set<Destination>{SeedIndex{0}});
+  list.hear(0, public_addresses(0, 100), 1);
+  list.hear(0, public_addresses(0, 110), 1);
+  list.hear(0, public_addresses(0, 32), 1);
+  EXPECT_EQ(list.all(), as_set(public_addresses(0, 100)));
+}
+
+TEST(Recipients, AKeysOrderLastsAcrossRestartsAndIsItsOwn) {
+  List list(1);
+  list.hear(0, public_addresses(0, 100));
+  const Bytes saved = list.recipients.poll_save().value();
+  EXPECT_FALSE(list.recipients.poll_save());
+  EXPECT_EQ(List(1, saved, 2).order(key(1)), list.order(key(1)));
+  EXPECT_NE(list.order(key(2)), list.order(key(1)));
+  List other(1, {}, 3);
+  other.hear(0, public_addresses(0, 100));
+  EXPECT_NE(other.order(key(1)), list.order(key(1)));
+}
+
+TEST(Recipients, KeysSpreadEvenlyOverTheList) {
+  List list(1);
+  list.hear(0, public_addresses(0, 40));
+  std::map<Destination, int> firsts;
+  for (std::uint64_t payer = 0; payer < 8000; ++payer) ++firsts[list.recipients.next(key(payer), 0, {})->to];
+  ASSERT_EQ(firsts.size(), 40);
+  for (const auto& [to, count] : firsts) EXPECT_NEAR(count, 200, 60);
+}
+
+TEST(Recipients, ADamagedListOrOneForOtherSeedsCountsAsNone) {
+  List list(1);
+  list.hear(0, public_addresses(0, 100));
+  Bytes saved = list.recipients.poll_save().value();
+  EXPECT_EQ(List(2, saved).recipients.size(), 2);
+  EXPECT_EQ(List(1, ByteView(saved).first(20)).recipients.size(), 1);
+  saved[40] ^= 1;
+  EXPECT_EQ(List(1, saved).recipients.poll_seed({}), SeedIndex{0});
+}
+
+TEST(Recipients, TheFirstListIsReplacedSoonAndLaterOnesAtTimesThatSayNothing) {
+  int first_within_10_minutes = 0;
+  int later_within_the_mean = 0;
+  for (std::uint64_t seed = 0; seed < 1000; ++seed) {
+    List list(1, {}, seed);
+    list.hear(0, public_addresses(0, 40));
+    first_within_10_minutes += list.recipients.deadline() < Time{} + 10min ? 1 : 0;
+    list.hear(0, public_addresses(0, 40), 1);
+    later_within_the_mean += list.recipients.deadline() < Time{} + Recipients::kMeanRefresh ? 1 : 0;
+  }
+  EXPECT_GT(first_within_10_minutes, 980);
+  EXPECT_NEAR(later_within_the_mean, 632, 50);  // as for an exponential wait
+}
+
+}  // namespace
+}  // namespace larkspur::testing
