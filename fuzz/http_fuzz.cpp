@@ -64,11 +64,12 @@ struct Node {
   testing::NaivePool no_pool;
   Relay unheard{{Time{}, 0}, settings, no_pool, signatures, {}, {}};
   PeerLinks links{io, unheard, {.chain = &larkspur_chain()}};
-  Submissions submissions{io, larkspur_node(), relay, *store, [this] { acknowledge(); }};
+  SignatureWorkers workers{io, signatures, 0};
+  Submissions submissions{io, larkspur_node(), relay, *store, workers, [this] { acknowledge(); }};
   NodeConfig config;
   LinkLog link_log;
   AddressBook book{{}, 1};
-  Batches batches{io, submissions};
+  Batches batches{io, store->chain(), submissions, workers};
   Watch watch{relay, settings};
   BlockIntake blocks{io, larkspur_node(), *store, watch};
   Api api{larkspur_node(),

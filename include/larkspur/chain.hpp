@@ -13,7 +13,9 @@
 // the bytes alone, and give the same answer on every node. Rules that depend on the chain's state belong in a
 // `Policy`, which a chain may do without.
 //
-// A `Chain` is called from several threads, so it should not change after it is made.
+// A `Chain` is called from several threads, so it should not change after it is made. In particular a node
+// runs `check` and `verify` on all its cores at once. They must be thread-safe, and so must any library that
+// they call. A `Policy` is only ever called from one thread.
 #pragma once
 
 #include "larkspur/policy.hpp"

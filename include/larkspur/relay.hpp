@@ -83,6 +83,10 @@ class Relay final : public Endpoint {
   bool keeps_up(Now now) const;
   RelayStatus status(Now now) const;
 
+  // For a shell that calls `RawTx::verify_ahead` on other threads: whether `receive` would now check this
+  // transaction in order to take it. It is only advice, since the relay checks whatever has no verdict.
+  bool would_check(Now now, PeerId from, const RawTx& raw, bool as_stem) const;
+
   // For a shell that runs many relays by turns: this one runs soon, and then will hear from this peer.
   void prefetch() const;
   void prefetch(PeerId peer) const;

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <algorithm>
+#include <atomic>
 #include <memory>
 
 #include "larkspur/tx_id.hpp"
@@ -54,7 +55,7 @@ struct ExpiryRange {
 enum class Invalid : std::uint8_t { kMalformed, kTooLarge, kWrongNetwork, kBadSignature, kBadExpiry };
 std::string_view code(Invalid why);  // as the HTTP API spells it
 
-// Bytes that claim to be a transaction. Immutable, and cheap to copy.
+// Bytes that claim to be a transaction. They never change, and are cheap to copy.
 class RawTx {
  public:
   // Any bytes will do. Unless they are exactly one transaction of this chain, they are not `readable`.
@@ -72,10 +73,19 @@ class RawTx {
   // A copy that counts no references, so threads can pass it around for free. It must not outlive this one.
   RawTx borrow() const { return RawTx(std::shared_ptr<const Body>(std::shared_ptr<void>(), body_.get())); }
 
+  // Lets a shell check signatures on other threads, before the relay is given the transaction. This calls
+  // `Chain::verify`, unless a thread has done so already for this object or a copy of it. Returns false if
+  // the transaction is known to be invalid.
+  bool verify_ahead(const Chain& chain) const;
+  // What `Chain::verify` said, if `verify_ahead` has called it. Waits for a call that is under way.
+  std::optional<bool> verdict() const;
+
  private:
+  enum class Signature : int { kUnchecked, kBeingChecked, kGood, kBad };
   struct Body {
     Bytes bytes;
     Header header;
+    mutable std::atomic<Signature> signature = Signature::kUnchecked;
   };
   explicit RawTx(std::shared_ptr<const Body> body) : body_(std::move(body)) {}
 

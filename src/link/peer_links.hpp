@@ -7,11 +7,15 @@
 // In each turn it reads from links, ticks the endpoint if that is due, and writes to links. `LinkScheduler`
 // decides which links get the time. The endpoint must keep each call short, since what it does for a peer in
 // `tick` is charged to nobody.
+//
+// What is read waits in the link's `Inbox` while its signatures are checked. A link that fails is closed only
+// once the endpoint has had all that came before the failure.
 #pragma once
 
 #include <map>
 
 #include "larkspur/chain.hpp"
+#include "link/inbox.hpp"
 #include "link/link_dialer.hpp"
 #include "link/link_scheduler.hpp"
 #include "link/listener.hpp"
@@ -52,6 +56,9 @@ struct LinkOptions {
   Duration handshake_timeout = std::chrono::seconds(5);
   // A SOCKS5 proxy for every dial. Nothing is then dialled directly, and no name is looked up.
   std::optional<Tcp::endpoint> proxy;
+  // Given both, signatures are checked before the endpoint gets them. The workers must outlive the links.
+  SignatureWorkers* workers = nullptr;
+  Inbox::WouldCheck would_check = [](auto&&...) { return false; };
 
   // All optional. `after_input` runs in each turn once the endpoint has had its input, before any output.
   std::function<void(Now)> after_input;
@@ -80,8 +87,13 @@ class PeerLinks final : private PeerSocket::Owner {
     std::optional<DialRequest> dialled;  // none if it dialled us
     std::optional<PeerId> id;
     Time since{};
-    bool answered = false;  // it dialled us, and has had its first step
+    bool answered = false;               // it dialled us, and has had its first step
+    bool has_input = false;              // a `take` is due
+    std::optional<Inbox> inbox;          // while it has an id
+    std::optional<CloseReason> failure;  // which comes after all that is in the inbox
 
+    bool may_take() const { return has_input && !failure && (!inbox || inbox->has_room()); }
+    bool has_mail() const { return inbox && !inbox->empty(); }
     bool came_from(DialRequest::Origin origin) const { return dialled && dialled->origin == origin; }
   };
   using PeerPtr = std::shared_ptr<Peer>;
@@ -106,7 +118,9 @@ class PeerLinks final : private PeerSocket::Owner {
 
   void turn();
   void serve(LinkWork work, void (PeerLinks::*step)(Peer&, Now));
+  void schedule_read(Peer& peer);
   void read_step(Peer& peer, Now now);
+  void take_input(Peer& peer, Now now);
   void write_step(Peer& peer, Now now);
   void poll_endpoint();
 
@@ -114,6 +128,8 @@ class PeerLinks final : private PeerSocket::Owner {
   Endpoint& endpoint_;
   LinkOptions options_;
   PeerSocket::Context context_;
+  SignatureWorkers no_workers_;
+  Inbox::Shared inboxes_;
   LinkDialer dialer_;
   std::vector<std::unique_ptr<Listener>> listeners_;
 

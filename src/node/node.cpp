@@ -61,9 +61,10 @@ class Node {
                     config.listen.has_value()},
                    config.discovers() ? BookFile::load(config.data) : std::nullopt, fresh_seed()),
         watch_(relay_, config.settings),
+        workers_(io, *config.chain, config.signature_threads.value_or(SignatureWorkers::usual_threads())),
         links_(io, discovery_, link_options()),
-        submissions_(io, program, relay_, store, [this] { relay_changed(); }),
-        batches_(io, submissions_),
+        submissions_(io, program, relay_, store, workers_, [this] { relay_changed(); }),
+        batches_(io, *config.chain, submissions_, workers_),
         blocks_(io, program, store, watch_),
         api_{program,
              relay_,
@@ -146,6 +147,8 @@ class Node {
             .dial_from = config_.dial_from,
             .max_inbound = config_.max_inbound + 2 * Discovery::kMostPending,
             .proxy = config_.proxy,
+            .workers = &workers_,
+            .would_check = std::bind_front(&Relay::would_check, &relay_),
             .after_input =
                 [this](Now now) {
                   watch_.update(now);
@@ -214,6 +217,7 @@ class Node {
   std::optional<BookFile> book_file_;
   std::optional<Advertiser> advertiser_;
   LinkLog link_log_;
+  SignatureWorkers workers_;
   PeerLinks links_;
   Submissions submissions_;
   Batches batches_;
@@ -245,7 +249,7 @@ Outcome serve(const NodeProgram& program, const NodeConfig& config) {
   mallopt(M_TRIM_THRESHOLD, kSpareHeap);
   mallopt(M_MMAP_THRESHOLD, kSpareHeap);
 
-  // The store's threads post to it, but only this one touches its sockets.
+  // The store's threads and the signature workers post to it, but only this one touches its sockets.
   asio::io_context io(BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO);
   asio::signal_set signals(io, SIGTERM, SIGINT);
   asio::signal_set hangups(io, SIGHUP);

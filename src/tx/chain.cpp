@@ -52,6 +52,23 @@ RawTx::RawTx(const Chain& chain, Bytes bytes) {
 }
 
 RawTx::RawTx(const Header& header, Bytes bytes)
-    : body_(std::make_shared<const Body>(Body{std::move(bytes), header})) {}
+    : body_(std::make_shared<const Body>(std::move(bytes), header)) {}
+
+bool RawTx::verify_ahead(const Chain& chain) const {
+  if (!readable() || chain.check(*this)) return false;
+  Signature found = Signature::kUnchecked;
+  if (!body_->signature.compare_exchange_strong(found, Signature::kBeingChecked))
+    return found != Signature::kBad;
+  const bool good = chain.verify(*this);
+  body_->signature = good ? Signature::kGood : Signature::kBad;
+  body_->signature.notify_all();
+  return good;
+}
+
+std::optional<bool> RawTx::verdict() const {
+  if (body_->signature == Signature::kUnchecked) return std::nullopt;
+  body_->signature.wait(Signature::kBeingChecked);
+  return body_->signature == Signature::kGood;
+}
 
 }  // namespace larkspur

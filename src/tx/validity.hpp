@@ -7,7 +7,7 @@
 
 namespace larkspur {
 
-// Checks the cheap rules first and the signature last.
+// Checks the cheap rules first and the signature last, unless `RawTx::verify_ahead` has checked that.
 tl::expected<Transaction, Invalid> validate(const Chain& chain, RawTx raw, ExpiryRange expiry);
 
 }  // namespace larkspur

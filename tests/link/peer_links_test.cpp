@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "chain/larkspur_chain.hpp"
+#include "gated_chain.hpp"
 
 #include <deque>
 #include <thread>
@@ -292,6 +293,55 @@ TEST(PeerLinks, HandOverAnInboundLinksLongBatchOfTransactionsInPartsAndInOrder) 
   };
   check(wire::Stem{batch, 2});
   check(wire::Bodies{batch, wire::Bodies::Ends::kFreshRequest});
+}
+
+// A server whose one worker is stuck, and a client that sends it a body and then `later` more messages.
+struct StuckCheck {
+  explicit StuckCheck(std::uint32_t later) {
+    chain.hold(0);
+    blocker.push(0, 0, std::vector(SignatureWorkers::kJobSize + 1, chain.make(0)));
+    client->endpoint.other_to_send = wire::Bodies{{chain.make(1)}};
+    client->endpoint.to_send = later;
+  }
+  ~StuckCheck() { chain.release(); }
+
+  bool run_server_until(const std::function<bool()>& done, Duration limit = 20s) {
+    const auto polling = [&] {
+      workers_io.restart();
+      workers_io.poll();
+      return done();
+    };
+    return client ? run_until({&server, &*client}, polling, limit) : run_until({&server}, polling, limit);
+  }
+
+  GatedChain chain;
+  boost::asio::io_context workers_io;
+  SignatureWorkers workers{workers_io, chain, 1};
+  CheckQueue<int> blocker{workers, SignatureWorkers::Party::kWallets, 1, [] {}};
+  Host server{{.chain = &chain, .workers = &workers, .would_check = [](auto&&...) { return true; }}};
+  std::optional<Host> client{LinkOptions{.chain = &chain, .connect = {server.address}}};
+};
+
+TEST(PeerLinks, HandOverWhatAPeerSentBeforeHangingUpThoughItsChecksEndLater) {
+  StuckCheck world(3);
+  ASSERT_TRUE(world.run_server_until([&] { return world.client->endpoint.sent[PeerId{}] == 3; }));
+  world.run_server_until([] { return false; }, 100ms);
+  world.client.reset();
+  EXPECT_FALSE(world.run_server_until([&] { return !world.server.endings.empty(); }, 100ms));
+  world.chain.release();
+  ASSERT_TRUE(world.run_server_until([&] { return world.server.endings[CloseReason::kHungUp] == 1; }));
+  EXPECT_EQ(world.server.endpoint.others_received.size(), 1U);
+  EXPECT_EQ(world.server.endpoint.received[PeerId{}], 3U);
+}
+
+TEST(PeerLinks, StopReadingALinkWhoseChecksAreBehind) {
+  StuckCheck world(1000);
+  ASSERT_TRUE(world.run_server_until(
+      [&] { return world.server.links.traffic().received > Inbox::kMostInboundBytes; }));
+  EXPECT_FALSE(world.run_server_until(
+      [&] { return world.server.links.traffic().received > 2 * Inbox::kMostInboundBytes; }, 200ms));
+  world.chain.release();
+  EXPECT_TRUE(world.run_server_until([&] { return world.server.endpoint.received[PeerId{}] == 1000; }));
 }
 
 TEST(PeerLinks, ServeLinksThatAreUpDuringAStormOfConnections) {

@@ -9,6 +9,8 @@ namespace larkspur {
 namespace {
 
 constexpr Duration kBatchTurn = std::chrono::milliseconds(5);
+// Enough to keep the workers busy while the event loop does other things.
+constexpr std::size_t kMostBytesBeingChecked = 512 << 10;
 
 // One that is not hex becomes nothing.
 using Transactions = std::vector<std::optional<Bytes>>;
@@ -49,7 +51,7 @@ struct Batches::Batch {
   HttpReply reply;
   Time arrived = monotonic_time();
   std::vector<std::string> results = std::vector<std::string>(transactions.size());  // as JSON
-  std::size_t submitted = 0;
+  std::size_t begun = 0;
   std::size_t answered = 0;
 
   void answer(std::size_t index, HttpResponse response) {
@@ -58,25 +60,61 @@ struct Batches::Batch {
   }
 };
 
+Batches::Batches(boost::asio::io_context& io, const Chain& chain, Submissions& submissions,
+                 SignatureWorkers& workers)
+    : io_(io),
+      chain_(chain),
+      submissions_(submissions),
+      parts_(workers, SignatureWorkers::Party::kWallets, kMostBytesBeingChecked, [this] { wake(); }) {}
+
 void Batches::submit(const HttpRequest& request, HttpReply reply) {
   auto transactions = parse_batch(request.body);
   if (!transactions) return reply(std::move(transactions.error()));
   if (transactions->empty()) return reply(batch_results({}));
   queue_.push_back(std::make_shared<Batch>(Batch{std::move(*transactions), std::move(reply)}));
-  if (queue_.size() == 1) take_turn();
+  wake();
+}
+
+void Batches::wake() {
+  if (!std::exchange(turn_posted_, true)) boost::asio::post(io_, [this] { take_turn(); });
 }
 
 void Batches::take_turn() {
-  for (const Time end = monotonic_time() + kBatchTurn; !queue_.empty();) {
-    if (monotonic_time() > end) return boost::asio::post(io_, [this] { take_turn(); });
-    const std::shared_ptr<Batch> batch = queue_.front();
-    const std::size_t index = batch->submitted++;
-    if (batch->submitted == batch->transactions.size()) queue_.pop_front();
-    if (auto& bytes = batch->transactions[index]) {
-      submissions_.submit(std::move(*bytes), batch->arrived, std::bind_front(&Batch::answer, batch, index));
+  turn_posted_ = false;
+  for (const Time end = monotonic_time() + kBatchTurn; monotonic_time() < end;) {
+    const bool begins = !queue_.empty() && parts_.has_room();
+    if (begins) check_next_part();
+    const auto part = parts_.pop();
+    if (part) submit(*part);
+    if (!begins && !part) return;
+  }
+  wake();
+}
+
+void Batches::check_next_part() {
+  const std::shared_ptr<Batch> batch = queue_.front();
+  Part part{batch, batch->begun};
+  batch->begun = std::min(batch->begun + SignatureWorkers::kJobSize, batch->transactions.size());
+  if (batch->begun == batch->transactions.size()) queue_.pop_front();
+  std::size_t bytes = 0;
+  std::vector<RawTx> to_check;
+  for (std::size_t index = part.first; index < batch->begun; ++index) {
+    std::optional<RawTx>& raw = part.transactions.emplace_back();
+    if (auto& given = batch->transactions[index]) raw.emplace(chain_, std::move(*given));
+    bytes += CheckQueue<Part>::kBytesPerTransaction + (raw ? raw->size() : 0);
+    if (raw && submissions_.worth_checking(*raw, batch->arrived)) to_check.push_back(*raw);
+  }
+  parts_.push(std::move(part), bytes, std::move(to_check));
+}
+
+void Batches::submit(const Part& part) {
+  for (std::size_t index = part.first; const std::optional<RawTx>& raw : part.transactions) {
+    if (raw) {
+      submissions_.submit(*raw, part.batch->arrived, std::bind_front(&Batch::answer, part.batch, index));
     } else {
-      batch->answer(index, not_hex(index));
+      part.batch->answer(index, not_hex(index));
     }
+    ++index;
   }
 }
 

@@ -1,9 +1,9 @@
 // POST /v1/transactions/batch: many submissions in one request. Each gets the answer that it would have got
 // alone, and the request is answered when the last one is.
 //
-// Checking a thousand signatures would hold up the event loop. So batches queue in the order in which
-// they came, and get 5 ms of each turn of the loop. A transaction whose second runs out in that queue is told
-// `queue-full`.
+// A thousand transactions would hold up the event loop. So batches queue in the order in which they came, and
+// get 5 ms of each turn of the loop. They go a part at a time to `SignatureWorkers`, and then to the relay. A
+// transaction whose second runs out on that way is told `queue-full`.
 #pragma once
 
 #include <deque>
@@ -20,18 +20,30 @@ class Batches {
     return kMostTransactions * (2 * chain.traits().max_size + 64);
   }
 
-  Batches(boost::asio::io_context& io, Submissions& submissions) : io_(io), submissions_(submissions) {}
+  Batches(boost::asio::io_context& io, const Chain& chain, Submissions& submissions,
+          SignatureWorkers& workers);
 
   void submit(const HttpRequest& request, HttpReply reply);
 
  private:
   struct Batch;
+  struct Part {
+    std::shared_ptr<Batch> batch;
+    std::size_t first = 0;
+    std::vector<std::optional<RawTx>> transactions;  // one that is not hex becomes nothing
+  };
 
+  void wake();
   void take_turn();
+  void check_next_part();
+  void submit(const Part& part);
 
   boost::asio::io_context& io_;
+  const Chain& chain_;
   Submissions& submissions_;
   std::deque<std::shared_ptr<Batch>> queue_;  // at most one for each connection
+  CheckQueue<Part> parts_;
+  bool turn_posted_ = false;
 };
 
 }  // namespace larkspur

@@ -161,6 +161,11 @@ std::vector<NodeOption> further_options() {
        [](NodeConfig& config, Text text) { return set_number(config.outbound, text, 0, 64); }},
       {"max_inbound", Kind::kNumber, "N", "Inbound links to accept (default 120)",
        [](NodeConfig& config, Text text) { return set_number(config.max_inbound, text, 0, 20'000); }},
+      {"signature_threads", Kind::kNumber, "N",
+       "Threads that check signatures under load (default: one a core, up to 8)",
+       [](NodeConfig& config, Text text) {
+         return set_number(config.signature_threads.emplace(), text, 0, 64);
+       }},
       {"log_format", Kind::kText, "text|json", "Lines for people (the default), or a JSON object a line",
        set_log_format},
       {"log_level", Kind::kText, "LEVEL", "debug, info (the default), warning or error", set_log_level},

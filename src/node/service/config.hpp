@@ -29,6 +29,7 @@ struct NodeConfig {
   std::optional<Tcp::endpoint> proxy;
   std::size_t outbound = 8;
   std::size_t max_inbound = 120;
+  std::optional<std::size_t> signature_threads;  // if not given, it follows from the cores
   LogOptions log;
   Settings settings;
   NodeProgram::OptionValues chain_options;  // only until `NodeProgram::set_up` has had them

@@ -1,0 +1,68 @@
+#include "link/inbox.hpp"
+
+#include "larkspur/protocol/codec.hpp"
+#include "link/entropy.hpp"
+
+namespace larkspur {
+namespace {
+
+std::span<RawTx> transactions_in(wire::Message& message) {
+  if (auto* stem = std::get_if<wire::Stem>(&message)) return stem->transactions;
+  if (auto* bodies = std::get_if<wire::Bodies>(&message)) return bodies->transactions;
+  return {};
+}
+
+}  // namespace
+
+Inbox::Shared::Shared(SignatureWorkers& given_workers, WouldCheck given_would_check)
+    : workers(given_workers),
+      would_check(std::move(given_would_check)),
+      first_copies(0, SaltedHasher{Random(fresh_seed()).bits()}) {}
+
+Inbox::Inbox(Shared& shared, PeerId peer, Direction direction, std::function<void()> progress)
+    : shared_(shared),
+      peer_(peer),
+      queue_(shared.workers,
+             direction == Direction::kOutbound ? SignatureWorkers::Party::kOutbound
+                                               : SignatureWorkers::Party::kInbound,
+             direction == Direction::kOutbound ? kMostOutboundBytes : kMostInboundBytes,
+             std::move(progress)) {}
+
+Inbox::~Inbox() {
+  queue_.for_each([this](const Letter& letter) { withdraw(letter); });
+}
+
+void Inbox::push(Now now, wire::Message message) {
+  Letter letter{std::move(message)};
+  const bool stem = std::holds_alternative<wire::Stem>(letter.message);
+  const std::span<RawTx> transactions = transactions_in(letter.message);
+  std::size_t bytes = transactions.empty() ? wire::encoded_size(letter.message) : 0;
+  std::vector<RawTx> to_check;
+  for (RawTx& raw : transactions) {
+    bytes += raw.size() + CheckQueue<Letter>::kBytesPerTransaction;
+    if (!shared_.would_check(now, peer_, raw, stem)) continue;
+    if (!stem) share_check(raw, letter);
+    to_check.push_back(raw);
+  }
+  queue_.push(std::move(letter), bytes, std::move(to_check));
+}
+
+// On some chains a forgery can have a real transaction's id, so the bytes are compared.
+void Inbox::share_check(RawTx& raw, Letter& letter) {
+  const auto [first, is_new] = shared_.first_copies.try_emplace(raw.id(), raw);
+  if (is_new) return letter.first_copies.push_back(raw.id());
+  if (std::ranges::equal(first->second.bytes(), raw.bytes())) raw = first->second;
+}
+
+std::optional<wire::Message> Inbox::pop() {
+  auto letter = queue_.pop();
+  if (!letter) return std::nullopt;
+  withdraw(*letter);
+  return std::move(letter->message);
+}
+
+void Inbox::withdraw(const Letter& letter) {
+  for (const TxId& id : letter.first_copies) shared_.first_copies.erase(id);
+}
+
+}  // namespace larkspur

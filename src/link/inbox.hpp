@@ -1,0 +1,67 @@
+// One link's messages, from the socket until their signatures have been checked and the endpoint takes them.
+//
+// Only those transactions are checked that the endpoint says it would check. So a body that the pool holds
+// costs no check, and nor does spam that the policy turns away.
+//
+// A public node is pushed each body twice, and both copies are often here at once. They then share one check,
+// which is made in the turn of whichever link comes first. So a stranger's copy can't delay an honest peer's.
+//
+// A stem shares nothing, and no verdict outlasts its message. So a body takes just as long whether or not the
+// node holds it as a stem, and timing tells a spy nothing about that.
+//
+// A peer can make it hold `kMostInboundBytes` or `kMostOutboundBytes`, and one message more.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "larkspur/protocol/endpoint.hpp"
+#include "link/check_queue.hpp"
+#include "relay/containers/salted_hash.hpp"
+
+namespace larkspur {
+
+class Inbox {
+ public:
+  // Enough for one outbound link to keep all the workers busy, and for one inbound link to keep four.
+  static constexpr std::size_t kMostOutboundBytes = 512 << 10;
+  static constexpr std::size_t kMostInboundBytes = 128 << 10;
+
+  // Whether the endpoint would check this transaction's signature, if it came now.
+  using WouldCheck = std::function<bool(Now, PeerId, const RawTx&, bool as_stem)>;
+
+  // What all of a node's inboxes have in common. It must outlive them.
+  struct Shared {
+    Shared(SignatureWorkers& given_workers, WouldCheck given_would_check);
+
+    SignatureWorkers& workers;
+    WouldCheck would_check;
+    boost::unordered_flat_map<TxId, RawTx, SaltedHasher> first_copies;  // of the fluff that is waiting
+  };
+
+  // `progress` is called from the event loop when it may have become `ready`.
+  Inbox(Shared& shared, PeerId peer, Direction direction, std::function<void()> progress);
+  ~Inbox();
+
+  bool empty() const { return queue_.empty(); }
+  bool has_room() const { return queue_.has_room(); }
+  bool ready() const { return queue_.ready(); }
+
+  void push(Now now, wire::Message message);
+  // The oldest message, if it is `ready`.
+  std::optional<wire::Message> pop();
+
+ private:
+  struct Letter {
+    wire::Message message;
+    std::vector<TxId> first_copies;  // those of `Shared` that came in it
+  };
+
+  void share_check(RawTx& raw, Letter& letter);
+  void withdraw(const Letter& letter);
+
+  Shared& shared_;
+  PeerId peer_;
+  CheckQueue<Letter> queue_;
+};
+
+}  // namespace larkspur

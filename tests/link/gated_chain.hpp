@@ -1,0 +1,67 @@
+// A chain whose checks a test can watch and hold up.
+#pragma once
+
+#include <condition_variable>
+#include <set>
+#include <thread>
+
+#include "larkspur/chain.hpp"
+#include "link/clock.hpp"
+
+namespace larkspur {
+
+// A transaction is two bytes: its id, and whether it is well signed. So a forgery can have a real one's id.
+class GatedChain final : public Chain {
+ public:
+  GatedChain() : Chain({.network = {'g', 'a', 't', 'e'}, .min_size = 2, .max_size = 2}) {}
+
+  RawTx make(int number, bool well_signed = true) const {
+    return {*this, {static_cast<std::uint8_t>(number), well_signed}};
+  }
+  std::vector<RawTx> make_range(int first, int end) const {
+    std::vector<RawTx> all;
+    for (int number = first; number < end; ++number) all.push_back(make(number));
+    return all;
+  }
+
+  std::optional<Header> read(ByteView bytes) const override {
+    return Header{.id = TxId::of(bytes.first(1)), .size = 2};
+  }
+  bool verify(const RawTx& raw) const override {
+    std::unique_lock lock(mutex_);
+    begun_.push_back(raw.bytes()[0]);
+    if (std::this_thread::get_id() == test_thread_) ++on_the_loop;
+    opened_.wait(lock, [&] { return !held_.contains(raw.bytes()[0]); });
+    lock.unlock();
+    std::this_thread::sleep_for(cost);
+    return raw.bytes()[1] != 0;
+  }
+
+  // A check of this transaction does not end until `release`.
+  void hold(int number) {
+    const std::scoped_lock lock(mutex_);
+    held_.insert(number);
+  }
+  void release() {
+    const std::scoped_lock lock(mutex_);
+    held_.clear();
+    opened_.notify_all();
+  }
+  // The checks so far, in the order in which they began.
+  std::vector<int> begun() const {
+    const std::scoped_lock lock(mutex_);
+    return begun_;
+  }
+
+  Duration cost{};
+  mutable int on_the_loop = 0;
+
+ private:
+  const std::thread::id test_thread_ = std::this_thread::get_id();
+  mutable std::mutex mutex_;
+  mutable std::condition_variable opened_;
+  mutable std::vector<int> begun_;
+  std::set<int> held_;
+};
+
+}  // namespace larkspur
