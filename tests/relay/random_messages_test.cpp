@@ -136,11 +136,18 @@ TEST_P(RandomMessages, NeverCrashARelayOrCostAnHonestPeerItsLinkOrATransaction) 
     ASSERT_TRUE(network.submit(step % 100 == 0 ? node : honest, sent.back()));
   }
   network.run(30s);
-  EXPECT_TRUE(link.open);
   EXPECT_TRUE(node.has(sent));
   EXPECT_TRUE(honest.has(sent));
+  // The hostile peers still answer, so they may have brought the node something a moment ago.
+  std::vector<RawTx> held;
+  for (const TestNode* each : {&node, &honest}) {
+    for (Position at = each->pool.begin(); at < each->pool.end(); ++at)
+      held.push_back(each->pool.body(at).value());
+  }
+  network.run(kPromised);
+  EXPECT_TRUE(link.open);
   // A baseline has no tallies to find what a hostile peer brought as a backlog, or under a false name.
-  EXPECT_TRUE(settings.variant.diffusion || node.pool.count() == honest.pool.count());
+  EXPECT_TRUE(settings.variant.diffusion || (node.has(held) && honest.has(held)));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomMessages, ::testing::Range<std::uint64_t>(0, 16));

@@ -37,6 +37,34 @@ TEST(Subscriptions, InPublicEachSliceHasTwoPushersAndThreeOtherPeersOfferIt) {
     EXPECT_EQ(sources_of(star, slice), std::pair(2, 3));
 }
 
+TEST(Subscriptions, APublicNodeTakesOffersFromHomeNodesOnlyWhileItHasFewPublicPeers) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  const TestLink& at_home = network.script(node, kInbound, 0, false);
+  const auto offers = [](const TestLink& link) { return link.out.all<wire::Subscribe>().back().offer; };
+  for (std::size_t public_peers = 1; public_peers <= tuning::kEnoughOutbound; ++public_peers) {
+    const TestLink& listens = network.script(node, kInbound);
+    network.run(1s);
+    EXPECT_EQ(offers(listens), wire::kAllSlices);
+    EXPECT_EQ(offers(at_home), public_peers < tuning::kEnoughOutbound ? wire::kAllSlices : 0);
+  }
+}
+
+TEST(Subscriptions, AHomeNodeIsSentOffersHalfAsOftenAsPushes) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  TestLink& pushed = network.script(node, kInbound, 0, false);
+  TestLink& offered = network.script(node, kInbound, 0, false);
+  network.say(pushed, wire::Subscribe{.push = wire::kAllSlices});
+  network.say(offered, wire::Subscribe{.offer = wire::kAllSlices});
+  for (const RawTx& raw : payments(0, 300)) {
+    network.inject(node, {raw});
+    network.run(10ms);
+  }
+  EXPECT_NEAR(pushed.out.all<wire::Bodies>().size(), 50, 3);
+  EXPECT_NEAR(offered.out.all<wire::Offer>().size(), 25, 3);
+}
+
 TEST(Subscriptions, ANodeWithNoRoomHasNone) {
   Settings small = home();
   small.pool_bytes = 100 * 300 + larkspur_chain().traits().max_size;

@@ -2,7 +2,7 @@
 //
 // A peer has a cursor into the pool's log and a subscription, and no queue of announcements, so a frozen
 // peer costs nothing. A timer moves the point up to which the cursors may run. Public peers share a quick
-// timer, and home nodes a slower one.
+// timer, and home nodes a slower one. Home nodes that are only offered ids share the slowest.
 //
 // A slice that is new in a subscription reaches back: its entries of the last two seconds are offered. So a
 // peer loses nothing by moving a slice here, or by the failure that made it do so.
