@@ -80,12 +80,15 @@ class Conversation final : PeerSocket::Owner {
       if (!*message) continue;
       Bytes bytes;
       wire::encode(**message, bytes);
-      require(!sealed_.empty() && sealed_.front() == bytes, "only what was sealed arrives, and in order");
+      const auto expected = sealed_.empty() ? std::nullopt : codec_.decode(sealed_.front());
+      Bytes expected_bytes;
+      if (expected) wire::encode(*expected, expected_bytes);
+      require(expected_bytes == bytes, "only what was sealed arrives, and in order");
       sealed_.pop_front();
     }
   }
   void failed(PeerSocket& link, CloseReason why) override {
-    const bool malformed = !sealed_.empty() && !wire::decode(larkspur_chain(), sealed_.front());
+    const bool malformed = !sealed_.empty() && !codec_.decode(sealed_.front());
     require(!untouched_ || malformed, "a link fails only for a reason");
     require(!describe(why).empty(), "every ending has a description");
     link.close();
@@ -98,6 +101,7 @@ class Conversation final : PeerSocket::Owner {
   Bytes unsent_;
   SecureChannel far_{SecureChannel::Role::kDialler, larkspur_chain(Network::kTest).traits().network, unsent_};
   std::deque<Bytes> sealed_;  // and not yet arrived
+  wire::LinkCodec codec_{context_.chain};
   bool untouched_ = true;
 };
 

@@ -29,6 +29,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [overload](overload.md) | Three times the peak |
 | [discovery](discovery.md) | Finding peers, and keeping out of an eclipse |
 | [changing-the-wire](changing-the-wire.md) | Versions, feature bits and unknown messages |
+| [compact-encoding](compact-encoding.md) | Fewer bytes and packets on a real wire, and which keys a link may refer to |
 | [tuning-constants](tuning-constants.md) | One header for all of them, and which follow from others |
 | [special-cases](special-cases.md) | Each rule switched off in turn: the test that holds it, or why it went |
 | [budgets](budgets.md) | The earlier meters of what a stranger can make a node spend |

@@ -10,13 +10,31 @@ namespace {
 // Stellar's least fee for one operation, in stroops.
 constexpr std::uint32_t kBaseFee = 100;
 
+// The usual envelope, with plain accounts and no memo. Any other is still carried, and merely saves less.
+larkspur::Layout usual_layout() {
+  using enum larkspur::Field::Kind;
+  return {.fields = {{kSteady, 8},   // the types of the envelope and of the source
+                     {kKey, 32},     // source
+                     {kSmall, 4},    // fee
+                     {kSmall, 8},    // sequence number
+                     {kSteady, 12},  // the type of precondition, and the lower time bound
+                     {kClose, 8},    // the upper time bound
+                     {kSteady, 20},  // no memo, and one payment
+                     {kKey, 32},     // destination
+                     {kSteady, 4},   // asset
+                     {kSmall, 8},    // amount
+                     {kSteady, 8}},  // no extension, and one signature
+          .big_endian = true};
+}
+
 }  // namespace
 
 StellarChain::StellarChain(larkspur::NetworkName network, std::string_view passphrase)
     : Chain({.network = network,
              .min_size = Envelope::kMinSize,
              .max_size = Envelope::kMaxSize,
-             .id_covers_all_bytes = false}) {
+             .id_covers_all_bytes = false,
+             .layout = usual_layout()}) {
   const larkspur::Bytes text(passphrase.begin(), passphrase.end());
   crypto_hash_sha256(network_id_.data(), text.data(), text.size());
 }

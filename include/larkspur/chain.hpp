@@ -18,6 +18,7 @@
 // they call. A `Policy` is only ever called from one thread.
 #pragma once
 
+#include "larkspur/layout.hpp"
 #include "larkspur/policy.hpp"
 
 namespace larkspur {
@@ -55,9 +56,12 @@ class Chain {
     // spam without checking its signature. If the id leaves the signature out, a forgery can have the id of a
     // real transaction, so the relay checks each body before it remembers anything about that id.
     bool id_covers_all_bytes = false;
+    // Optional. With it, links send transactions in fewer bytes.
+    Layout layout{};
   };
 
-  // Throws std::invalid_argument unless 0 < min_size <= max_size <= kLargestSize.
+  // Throws std::invalid_argument unless 0 < min_size <= max_size <= kLargestSize, and the layout is within
+  // its limits.
   explicit Chain(const Traits& traits);
   virtual ~Chain() = default;
 

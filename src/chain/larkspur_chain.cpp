@@ -5,6 +5,21 @@
 #include "chain/account_policy.hpp"
 
 namespace larkspur {
+namespace {
+
+Layout larkspur_layout() {
+  using enum Field::Kind;
+  return {{{kSteady, 5},   // version and network
+           {kKey, 32},     // payer
+           {kKey, 32},     // payee
+           {kSmall, 8},    // amount
+           {kSmall, 8},    // fee
+           {kSmall, 8},    // nonce
+           {kClose, 4},    // expiry
+           {kSmall, 2}}};  // memo length
+}
+
+}  // namespace
 
 std::string_view name(Network network) { return network == Network::kLark ? "lark" : "test"; }
 
@@ -19,7 +34,8 @@ LarkspurChain::LarkspurChain(Network network, std::size_t max_size)
     : Chain({.network = {name(network)[0], name(network)[1], name(network)[2], name(network)[3]},
              .min_size = layout::kMinSize,
              .max_size = max_size,
-             .id_covers_all_bytes = true}) {}
+             .id_covers_all_bytes = true,
+             .layout = larkspur_layout()}) {}
 
 std::optional<Header> LarkspurChain::read(ByteView bytes) const {
   const std::size_t size = layout::kMinSize + load<std::uint16_t>(bytes, layout::kMemoLength);

@@ -2,10 +2,11 @@
 //
 // It reads no further while a whole frame waits to be taken. It takes no more output until the kernel has
 // accepted the last. So a peer can make it hold one frame in, its decoded form, and one write out, which come
-// to under 250 KiB. An idle link holds 2 KiB.
+// to under 300 KiB. Its `LinkCodec` also remembers keys. An idle link holds 2 KiB.
 #pragma once
 
 #include "larkspur/chain.hpp"
+#include "larkspur/protocol/link_codec.hpp"
 #include "link/address.hpp"
 #include "link/clock.hpp"
 #include "link/secure_channel.hpp"
@@ -121,6 +122,7 @@ class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
   std::optional<Tcp::resolver> resolver_;
   std::unique_ptr<SocksRequest> socks_;  // until the proxy has granted it
   std::optional<SecureChannel> channel_;
+  wire::LinkCodec codec_;
   Tcp::endpoint remote_;
   Tcp::endpoint local_;
   Traffic traffic_;

@@ -26,6 +26,17 @@ void JsonFields::number(std::string_view name, std::uint64_t value) { text(name,
 Chain::Chain(const Traits& traits) : traits_(traits) {
   if (traits.min_size == 0 || traits.min_size > traits.max_size || traits.max_size > kLargestSize)
     throw std::invalid_argument("a chain's sizes must satisfy 0 < min_size <= max_size <= 16,384");
+  const Layout& layout = traits.layout;
+  if (layout.fields.size() > Layout::kMostFields ||
+      layout.size() > std::min(Layout::kMostBytes, traits.min_size))
+    throw std::invalid_argument(
+        "a chain's layout may have 16 fields, and 256 bytes or min_size if that is less");
+  for (const auto [kind, size] : layout.fields) {
+    const bool integer = kind == Field::Kind::kSmall || kind == Field::Kind::kClose;
+    if (size < (kind == Field::Kind::kKey ? 3 : 1) || (integer && size > sizeof(std::uint64_t)))
+      throw std::invalid_argument(
+          "a field needs a byte at least, a key 3, and an integer may have 8 at most");
+  }
 }
 
 std::optional<Header> Chain::read_within_limits(ByteView bytes) const {

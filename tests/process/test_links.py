@@ -9,7 +9,7 @@ from contextlib import suppress
 import pytest
 
 from nodes import connect, wait_for
-from raw_peer import PREAMBLE, RawPeer, bodies, hangs_up, plant
+from raw_peer import ALL_SLICES, BODIES, EMPTY_TALLY, GET_WHOLE_TALLY, PREAMBLE, RawPeer, bodies, hangs_up, plant, subscribe
 
 
 def has_ipv6():
@@ -84,6 +84,18 @@ def test_a_newer_peer_is_served_despite_its_versions_features_and_messages(lone,
     peer = RawPeer(lone, preamble=b"LSP\1\7test", features=2**32 - 1)
     peer.send(b"\xff" + os.urandom(1000))
     lone.wait_holds(peer.fluff([wallet.pay()]))
+
+
+@pytest.mark.parametrize("compact", [False, True])
+def test_bodies_are_compact_only_for_a_peer_that_states_that_feature(lone, wallet, compact):
+    peer, heard = RawPeer(lone, features=compact), []
+    peer.send(subscribe(pushed=ALL_SLICES))
+    peer.send(GET_WHOLE_TALLY)
+    wait_for(lambda: EMPTY_TALLY in peer.poll(), "the subscription to be read")
+    (payment,) = plant(lone, [wallet.pay(payee=os.urandom(32), amount=5, nonce=9, size=200)])
+    wait_for(lambda: heard.extend(it for it in peer.poll() if payment[99:] in it) or heard, "the push")
+    packed = b"\x0f\0\xb8" + payment[:69] + bytes([5, 200, 1, 9]) + payment[93:97] + bytes([37]) + payment[99:]
+    assert heard == [packed if compact else BODIES + b"\0" + payment]
 
 
 def test_a_peer_with_no_version_in_common_or_a_flood_of_unknown_messages_is_dropped(network):

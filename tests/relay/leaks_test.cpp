@@ -251,6 +251,34 @@ TEST(Leaks, NeitherLaunchesNorListingsAreInOrderOfArrival) {
   EXPECT_TRUE(sent(false) == sent(true));
 }
 
+// The next hop has the stem anyway. But somebody who watches that link sees sizes, and could send payments
+// with a guessed key to see whether they shrink.
+TEST(Leaks, NoBodyShrinksForSharingAKeyWithAStemOnAnyLink) {
+  const RawTx secret = make({.nonce = 1, .payer = 77});
+  const auto bodies_heard = [&](bool own, bool holds) {
+    Settings settings = listening();
+    settings.relay_embargo = settings.origin_embargo = tuning::kLongestEmbargo;
+    Watched world(settings);
+    for (TestLink* peer : world.peers) world.network.say(*peer, wire::Subscribe{.push = wire::kAllSlices});
+    if (holds && own) world.pay(secret);
+    if (holds && !own) world.network.say(*world.peers[8], wire::Stem{{secret}, 1});
+    world.network.run(100ms);
+    EXPECT_EQ(stemmed_to(world.peers, secret).size(), holds ? 1 : 0);
+    world.network.inject(world.node, {make({.nonce = 2, .payer = 77})});
+    world.network.run(200ms);
+    EXPECT_FALSE(world.fluffed(secret));
+    std::vector<Bytes> heard;
+    for (const TestLink* peer : world.peers) {
+      for (const auto& [at, bytes] : transcript(*peer)) {
+        if (bytes[0] == wire::kCompactBodiesType && bytes.size() > 2) heard.push_back(bytes);
+      }
+    }
+    EXPECT_EQ(heard.size(), world.peers.size());
+    return heard;
+  };
+  for (const bool own : {false, true}) EXPECT_TRUE(bodies_heard(own, true) == bodies_heard(own, false));
+}
+
 TEST(Leaks, ThePeerThatConnectsFirstAfterARestartDoesNotGetTheWaitingPayments) {
   Watched world(home());
   world.network.submit(world.node, kSecret);

@@ -1,6 +1,7 @@
 // A node whose every peer is scripted, for tests of what it gives away.
 #pragma once
 
+#include "larkspur/protocol/link_codec.hpp"
 #include "tests/relay/test_network.hpp"
 
 namespace larkspur::testing {
@@ -97,11 +98,15 @@ struct Watched {
   std::vector<TestLink*> peers;
 };
 
-// All that a peer has heard, byte for byte, and when.
+// All that a peer has heard, byte for byte in the compact encoding, and when.
 inline std::vector<std::pair<Time, Bytes>> transcript(const TestLink& link) {
   std::vector<std::pair<Time, Bytes>> heard;
+  wire::LinkCodec codec(larkspur_chain());
+  Bytes hello;
+  wire::encode(wire::Hello{.features = wire::kCompactBodies}, hello);
+  codec.decode(hello);
   for (const auto& [at, message] : link.out.log)
-    wire::encode(message, heard.emplace_back(at, Bytes{}).second);
+    codec.encode(message, heard.emplace_back(at, Bytes{}).second);
   return heard;
 }
 

@@ -151,7 +151,7 @@ NOT_TUNING = {
     "kCacheLine", "kChunk", "kLanes", "kUsualSize",  # how memory is laid out
     "kLargestSize", "kMostRivals", "kMinutesRivalsLinger",  # what the library promises a chain
 }
-WIRE = {"codec.hpp", "messages.hpp", "versions.hpp"}  # their limits are part of the format
+WIRE = {"codec.hpp", "layout.hpp", "link_codec.hpp", "messages.hpp", "versions.hpp"}  # their limits are part of the format
 # Times that are units: of a conversion, of the distance on the wire, and the least step of a timer.
 UNITS = {("overload.cpp", "1s"), ("links.hpp", "10ms"), ("links.cpp", "20ms"), ("feed.cpp", "1ms")}
 

@@ -1,0 +1,204 @@
+#include "larkspur/protocol/link_codec.hpp"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace larkspur::wire {
+namespace {
+
+constexpr std::size_t kSlotSize = sizeof(std::uint16_t);
+
+std::size_t mask_size(const Layout& layout) { return (layout.fields.size() + 7) / 8; }
+
+std::uint64_t integer_in(ByteView field, bool big_endian) {
+  std::uint64_t value = 0;
+  for (std::size_t at = 0; at < field.size(); ++at)
+    value = value << 8 | field[big_endian ? at : field.size() - 1 - at];
+  return value;
+}
+
+void append_integer(std::uint64_t value, std::size_t size, bool big_endian, Bytes& out) {
+  for (std::size_t at = 0; at < size; ++at)
+    out.push_back(static_cast<std::uint8_t>(value >> 8 * (big_endian ? size - 1 - at : at)));
+}
+
+// Differences of 0, -1, 1, -2 and so on become 0, 1, 2, 3.
+std::uint64_t zigzag(std::uint64_t difference) { return difference << 1 ^ (0 - (difference >> 63)); }
+std::uint64_t unzigzag(std::uint64_t value) { return value >> 1 ^ (0 - (value & 1)); }
+
+// Seven bits a byte, the lowest first. False, and nothing is appended, unless that takes under `limit` bytes.
+bool append_varint(std::uint64_t value, std::size_t limit, Bytes& out) {
+  if (limit == 1 || value >> 7 * (limit - 1) != 0) return false;
+  for (; value >= 0x80; value >>= 7) out.push_back(static_cast<std::uint8_t>(value | 0x80));
+  out.push_back(static_cast<std::uint8_t>(value));
+  return true;
+}
+
+// Empty if there are fewer.
+ByteView take_bytes(ByteView& bytes, std::size_t count) {
+  if (count > bytes.size()) return {};
+  return std::exchange(bytes, bytes.subspan(count)).first(count);
+}
+
+std::optional<std::uint64_t> take_varint(ByteView& bytes) {
+  std::uint64_t value = 0;
+  for (unsigned shift = 0; shift < 64 && !bytes.empty(); shift += 7) {
+    const std::uint8_t byte = take_bytes(bytes, 1).front();
+    value |= std::uint64_t{byte & 0x7fU} << shift;
+    if (byte < 0x80) return value;
+  }
+  return std::nullopt;
+}
+
+void append_bytes(ByteView bytes, Bytes& out) { out.insert(out.end(), bytes.begin(), bytes.end()); }
+
+}  // namespace
+
+std::uint16_t key_slot(ByteView key) {
+  return static_cast<std::uint16_t>(XXH3_64bits(key.data(), key.size()) % kKeySlots);
+}
+
+void pack_head(const Layout& layout, ByteView transaction, ByteView previous, FieldSet known, Bytes& out) {
+  const std::size_t mask_at = out.size();
+  out.resize(mask_at + mask_size(layout));
+  for (std::size_t index = 0; index < layout.fields.size(); ++index) {
+    const auto [kind, size] = layout.fields[index];
+    const ByteView field = take_bytes(transaction, size);
+    const ByteView before = take_bytes(previous, size);
+    bool shortened = false;
+    if (kind == Field::Kind::kSteady) {
+      shortened = std::ranges::equal(field, before);
+    } else if (kind == Field::Kind::kKey) {
+      shortened = (known >> index & 1U) != 0;
+      if (shortened) append_integer(key_slot(field), kSlotSize, false, out);
+    } else {
+      std::uint64_t value = integer_in(field, layout.big_endian);
+      if (kind == Field::Kind::kClose) value = zigzag(value - integer_in(before, layout.big_endian));
+      shortened = append_varint(value, size, out);
+    }
+    if (shortened) out[mask_at + index / 8] |= 1U << index % 8;
+    if (!shortened) append_bytes(field, out);
+  }
+}
+
+bool History::KeyTable::put(ByteView key) {
+  const std::uint16_t slot = key_slot(key);
+  if (std::ranges::equal(key, at(slot, key.size()))) return true;
+  places.resize(kKeySlots);
+  if (places[slot] == 0) {
+    append_bytes(key, keys);
+    places[slot] = static_cast<std::uint16_t>(keys.size() / key.size());
+  } else {
+    std::ranges::copy(key, &keys[(places[slot] - 1) * key.size()]);
+  }
+  return false;
+}
+
+ByteView History::KeyTable::at(std::size_t slot, std::size_t size) const {
+  if (slot >= places.size() || places[slot] == 0) return {};
+  return ByteView(keys).subspan((places[slot] - 1) * size, size);
+}
+
+void History::start() {
+  if (!previous_.empty()) return;
+  previous_.resize(chain_.traits().layout.size());
+  tables_.resize(chain_.traits().layout.fields.size());
+}
+
+void History::advance(ByteView transaction, Bytes& out) {
+  const Layout& layout = chain_.traits().layout;
+  FieldSet known = 0;
+  ByteView rest = transaction;
+  for (std::size_t index = 0; index < layout.fields.size(); ++index) {
+    const ByteView field = take_bytes(rest, layout.fields[index].size);
+    if (layout.fields[index].kind == Field::Kind::kKey && tables_[index].put(field)) known |= 1U << index;
+  }
+  pack_head(layout, transaction, previous_, known, out);
+  std::ranges::copy(transaction.first(previous_.size()), previous_.begin());
+}
+
+void History::pack(ByteView transaction, Bytes& out) {
+  start();
+  advance(transaction, out);
+  append_bytes(transaction.subspan(previous_.size()), out);
+}
+
+bool History::unpack_head(ByteView& bytes, Bytes& head) const {
+  const Layout& layout = chain_.traits().layout;
+  const std::uint64_t shortened = integer_in(take_bytes(bytes, mask_size(layout)), false);
+  ByteView previous = previous_;
+  head.clear();
+  for (std::size_t index = 0; index < layout.fields.size(); ++index) {
+    const auto [kind, size] = layout.fields[index];
+    const ByteView before = take_bytes(previous, size);
+    if ((shortened >> index & 1) == 0) {
+      append_bytes(take_bytes(bytes, size), head);
+    } else if (kind == Field::Kind::kSteady) {
+      append_bytes(before, head);
+    } else if (kind == Field::Kind::kKey) {
+      append_bytes(tables_[index].at(integer_in(take_bytes(bytes, kSlotSize), false), size), head);
+    } else if (auto value = take_varint(bytes)) {
+      if (kind == Field::Kind::kClose) value = integer_in(before, layout.big_endian) + unzigzag(*value);
+      append_integer(*value, size, layout.big_endian, head);
+    }
+  }
+  return head.size() == previous_.size();
+}
+
+// The chain finds a transaction's end, and needs it in one piece for that. So each head is written over the
+// bytes just before its tail, which have been dealt with. The first has room made for it.
+std::optional<std::vector<RawTx>> History::unpack(ByteView bytes) {
+  start();
+  Bytes buffer(previous_.size());
+  append_bytes(bytes, buffer);
+  Bytes head;
+  Bytes repacked;
+  std::vector<RawTx> transactions;
+  for (ByteView rest = ByteView(buffer).last(bytes.size()); !rest.empty();) {
+    const ByteView packed = rest;
+    if (transactions.size() == kMaxBodies || !unpack_head(rest, head)) return std::nullopt;
+    // This one comparison turns away padded numbers, stray bits, and whatever else `pack` would not make.
+    repacked.clear();
+    advance(head, repacked);
+    if (!std::ranges::equal(repacked, packed.first(packed.size() - rest.size()))) return std::nullopt;
+
+    const std::span<std::uint8_t> whole = std::span(buffer).last(head.size() + rest.size());
+    std::ranges::copy(head, whole.begin());
+    const auto header = chain_.read_within_limits(whole);
+    if (!header) return std::nullopt;
+    transactions.emplace_back(*header, Bytes(whole.data(), whole.data() + header->size));
+    rest = whole.subspan(header->size);
+  }
+  return transactions;
+}
+
+void LinkCodec::encode(const Message& message, Bytes& out) {
+  const auto* hello = std::get_if<Hello>(&message);
+  if (hello != nullptr && has_layout())
+    return wire::encode(Hello{hello->listens, hello->salt, hello->features | kCompactBodies}, out);
+
+  const auto* bodies = std::get_if<Bodies>(&message);
+  if (bodies == nullptr || !peer_understands_ || !std::ranges::all_of(bodies->transactions, &RawTx::readable))
+    return wire::encode(message, out);
+  out.insert(out.end(), {kCompactBodiesType, static_cast<std::uint8_t>(bodies->ends)});
+  for (const RawTx& raw : bodies->transactions) sent_.pack(raw.bytes(), out);
+}
+
+std::optional<Message> LinkCodec::decode(ByteView bytes) {
+  if (bytes.empty() || bytes[0] != kCompactBodiesType || !has_layout()) {
+    auto message = wire::decode(chain_, bytes);
+    if (const auto* hello = message ? std::get_if<Hello>(&*message) : nullptr)
+      peer_understands_ = has_layout() && (hello->features & kCompactBodies) != 0;
+    return message;
+  }
+  if (bytes.size() < 2 || bytes.size() > kMaxMessageSize) return std::nullopt;
+  const auto ends = static_cast<Bodies::Ends>(bytes[1]);
+  auto transactions = received_.unpack(bytes.subspan(2));
+  if (!transactions || ends > Bodies::Ends::kBacklogRequest) return std::nullopt;
+  return Bodies{std::move(*transactions), ends};
+}
+
+}  // namespace larkspur::wire
