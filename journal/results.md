@@ -70,7 +70,7 @@ The spike's means are 10.4% of all senders, and 15.3% of public ones.
 
 <!-- figures: speed -->
 
-| scenario | design | seconds to 99%: p50 / p99 / max | home overhead | network overhead | catch-up, s | violations |
+| scenario | design | seconds to 99%: p50 / p99 / max | home overhead: socket / wire | network overhead | catch-up, s | violations |
 | --- | --- | --- | --- | --- | --- | --- |
 | normal | default | 0.59 / 0.85 / 1.02 | 3.7% | 22.9% |  | none |
 | spike | default | 0.67 / 0.91 / 1.10 | 3.8% | 24.5% |  | none |

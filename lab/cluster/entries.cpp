@@ -26,7 +26,7 @@ void serialize(auto& archive, Answer& it) { archive(it.sent, it.answered, it.ref
 void serialize(auto& archive, Answered& it) { archive(it.submission, it.answer); }
 void serialize(auto& archive, Failure& it) { archive(it.why); }
 void serialize(auto& archive, Span& it) { archive(it.begin, it.end); }
-void serialize(auto& archive, Traffic& it) { archive(it.sent, it.received); }
+void serialize(auto& archive, Traffic& it) { archive(it.sent, it.received, it.packets); }
 void serialize(auto& archive, Percentiles& it) { archive(it.p50, it.p99, it.max); }
 void serialize(auto& archive, ChildProcess::Usage& it) {
   archive(it.cpu_seconds, it.waited_seconds, it.private_mib);

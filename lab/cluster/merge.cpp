@@ -79,9 +79,9 @@ class Merger {
     for (const auto& [submission, answer] : machine.answers) record_.answers.at(submission) = answer;
     for (const MachineRecord::Life& life : machine.lives) {
       if (!life.report) continue;
-      for (std::size_t slot = 0; const auto [sent, received] : life.report->traffic) {
+      for (std::size_t slot = 0; const Traffic& more : life.report->traffic) {
         Traffic& traffic = record_.traffic.at(placement.node_in(slot++));
-        traffic = {traffic.sent + sent, traffic.received + received};
+        traffic = traffic + more;
       }
       // A fault lasts until its last node is back, unless an outage is what kept that machine.
       for (std::size_t index = 0; const Span held : life.report->fault_spans) {

@@ -109,8 +109,7 @@ Excerpt Logbook::excerpt(Span marks) const {
 
   const auto &first = marks_.at(marks.begin), &last = marks_.at(marks.end);
   for (NodeIndex node = 0; node < plan.nodes.size(); ++node)
-    record.traffic.push_back(
-        {last[node].sent - first[node].sent, last[node].received - first[node].received});
+    record.traffic.push_back(last[node] - first[node]);
   return excerpt;
 }
 

@@ -27,10 +27,7 @@ WatchedNetwork::WatchedNetwork(Plan planned, LocalNetwork::Options options, cons
 
 void WatchedNetwork::mark(Duration at, Duration oldest) {
   std::vector<Traffic> totals;
-  for (NodeIndex node = 0; node < plan.nodes.size(); ++node) {
-    const auto [sent, received] = nodes.links().traffic(node);
-    totals.push_back({sent, received});
-  }
+  for (NodeIndex node = 0; node < plan.nodes.size(); ++node) totals.push_back(nodes.links().traffic(node));
   logbook.mark(at, std::move(totals));
   for (const HonestNode* node : nodes.honest()) node->reader().forget_before(oldest);
 }

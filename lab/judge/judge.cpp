@@ -81,7 +81,7 @@ void judge_witnessed(const Evidence& evidence, const Witnessed& seen, Violations
 
 std::optional<Overhead> find_overhead(const Plan& plan, const Record& record,
                                       const std::vector<NodeFindings>& findings) {
-  double home_moved = 0, home_delivered = 0, sent = 0, received = 0, delivered = 0;
+  double home_moved = 0, home_on_wire = 0, home_delivered = 0, sent = 0, received = 0, delivered = 0;
   for (NodeIndex node = 0; node < record.traffic.size(); ++node) {
     if (!plan.nodes[node].honest()) continue;
     sent += static_cast<double>(record.traffic[node].sent);
@@ -89,6 +89,7 @@ std::optional<Overhead> find_overhead(const Plan& plan, const Record& record,
     delivered += static_cast<double>(findings[node].bytes);
     if (plan.nodes[node].kind != NodeKind::kHome) continue;
     home_moved += static_cast<double>(record.traffic[node].sent + record.traffic[node].received);
+    home_on_wire += static_cast<double>(record.traffic[node].on_wire());
     home_delivered += static_cast<double>(findings[node].bytes);
   }
   const auto over = [](const std::map<std::string, std::uint64_t>& by_message, double payload) {
@@ -103,6 +104,7 @@ std::optional<Overhead> find_overhead(const Plan& plan, const Record& record,
     overhead.network_received = received / delivered - 1;
   if (home_delivered > 0) {
     overhead.home = home_moved / home_delivered - 1;
+    overhead.home_wire = home_on_wire / home_delivered - 1;
     overhead.home_by_message = over(record.message_bytes.home, home_delivered);
   }
   return overhead;

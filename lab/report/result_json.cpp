@@ -20,6 +20,7 @@ json::object to_json(const Percentiles& times) {
 json::object to_json(const Overhead& overhead) {
   json::object out;
   if (overhead.home) out["home"] = *overhead.home;
+  if (overhead.home_wire) out["home_wire"] = *overhead.home_wire;
   out["network"] = overhead.network;
   if (overhead.network_received) out["network_received"] = *overhead.network_received;
   if (!overhead.home_by_message.empty()) out["home_by_message"] = json::value_from(overhead.home_by_message);

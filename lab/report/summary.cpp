@@ -108,6 +108,7 @@ void gather(const Result& result, std::vector<Figure>& figures) {
     add("covered, p99", seconds, result.shops->covered_seconds->p99);
   if (result.overhead) {
     add("home overhead", percent, result.overhead->home);
+    add("  on the wire", percent, result.overhead->home_wire);
     add("network overhead", percent, result.overhead->network);
     add("  as received", percent, result.overhead->network_received);
   }
@@ -129,6 +130,11 @@ void gather(const Result& result, std::vector<Figure>& figures) {
   for (const auto& [code, times] : result.refused) refused += times;
   add("refused", count, static_cast<double>(refused));
   add("violations", count, static_cast<double>(result.violations.total()));
+}
+
+std::string home_overhead(const Overhead& overhead) {
+  if (!overhead.home || !overhead.home_wire) return "-";
+  return fmt::format("{} ({} on the wire)", percent(*overhead.home), percent(*overhead.home_wire));
 }
 
 std::string network_overhead(const Overhead& overhead) {
@@ -173,9 +179,8 @@ std::string summary(const Result& result) {
   if (result.catch_up_seconds) text += line("caught up in", seconds(*result.catch_up_seconds));
   if (result.excused > 0) text += line("had no deadline", excuses(result));
   if (const auto& overhead = result.overhead) {
-    text +=
-        line("overhead", fmt::format("home {}   network {}", overhead->home ? percent(*overhead->home) : "-",
-                                     network_overhead(*overhead)));
+    text += line("overhead",
+                 fmt::format("home {}   network {}", home_overhead(*overhead), network_overhead(*overhead)));
     text += by_message_line("  bytes at home", overhead->home_by_message);
   }
   if (const auto& discovery = result.discovery) {

@@ -63,6 +63,7 @@ void TrafficMeter::finish(Record& record) {
   record.traffic.resize(stage_.plan.nodes.size());
   for (NodeIndex node = 0; node < readings_.size(); ++node) {
     const NodePlan& plan = stage_.plan.nodes[node];
+    record.traffic[node].packets = readings_[node].packets;
     for (std::size_t type = 0; type < kNames.size(); ++type) {
       const std::uint64_t sent = readings_[node].sent[type];
       const std::uint64_t received = readings_[node].received[type];

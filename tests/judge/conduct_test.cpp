@@ -234,6 +234,18 @@ TEST(Overhead, CountsHonestNodesBytesOverWhatWasDeliveredToThem) {
   EXPECT_DOUBLE_EQ(overhead.home_by_message.at("offers"), 0.1);
 }
 
+TEST(Overhead, OnTheWireEachPacketOfAHomeNodeAdds66Bytes) {
+  MadeUpRun run;
+  run.deliver_to_all_but(run.acknowledge(2, 1, 1000), 2);
+  run.record.traffic = {{9, 9, 9}, {9, 9, 9}, {1300, 0, 2}, {0, 900, 4}, {0, 900, 2}, {0, 900, 2}};
+  EXPECT_NEAR(run.result().overhead.value().home_wire.value(), 0.165, 1e-9);
+}
+
+TEST(Overhead, AWriteTakesAPacketForEach1448BytesAndAnAcknowledgementForEachTwo) {
+  for (const auto& [bytes, packets] : std::map<int, int>{{0, 0}, {1, 2}, {1448, 2}, {1449, 3}, {2897, 5}})
+    EXPECT_EQ(packets_for_write(bytes), packets);
+}
+
 TEST(Overhead, AlsoCountsWhatASpyHandedOver) {
   MadeUpRun run;
   run.deliver_to_all_but(run.acknowledge(2, 1, 1000), 2);

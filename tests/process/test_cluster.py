@@ -125,7 +125,8 @@ def test_machines_with_wrong_clocks_make_one_network_with_the_planned_latency_an
     assert kept_every_promise(result) and result["acknowledged"] > 200
     assert result["cost"]["deliveries"] > 200 * 16
     assert 0.2 < result["reach99_seconds"]["p50"] < 2, "at least two hops, and neither clock's error"
-    assert result["overhead"]["home"] > 0 and result["privacy"]["best"]["hit_rate"] > 0
+    assert result["overhead"]["home_wire"] > result["overhead"]["home"] > -0.3  # the most that compaction saves
+    assert result["privacy"]["best"]["hit_rate"] > 0
     assert result["testnet"]["examined_on_the_wire"] > 0
     for machine, ahead in zip(result["cluster"]["machines"], [0, 2.5, -2], strict=True):
         assert abs(machine["clock_ahead"] - ahead) <= machine["clock_uncertainty"] + 0.001

@@ -99,7 +99,8 @@ def test_every_payment_reaches_every_pool_and_the_run_ends_once_it_has(lab):
     assert result["refused"]["bad-signature"] > 0
     assert result["cost"]["deliveries"] > 4 * RATE * (PUBLIC + HOME)
     assert result["reach99_seconds"]["p50"] > 0.1, "the links have the world's latencies"
-    assert result["overhead"]["network"] > 0
+    assert result["overhead"]["network"] > -0.3  # the most that compaction saves
+    assert result["overhead"]["home_wire"] > result["overhead"]["home"]
     testnet = result["testnet"]
     assert testnet["seconds"] < 5 + 35
     assert testnet["live_lag_seconds"]["max"] > 0

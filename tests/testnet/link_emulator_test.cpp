@@ -93,6 +93,8 @@ TEST_F(Emulated, BytesArriveWholeAndInOrderNoFasterThanTheCapAndAreCounted) {
   EXPECT_EQ(links.traffic(1).sent, sent.size());
   EXPECT_EQ(links.traffic(0).received, sent.size());
   EXPECT_EQ(links.traffic(0).sent, 0);
+  EXPECT_GE(links.traffic(0).packets, packets_for_write(sent.size()));
+  EXPECT_EQ(links.traffic(1).packets, links.traffic(0).packets);
 }
 
 TEST_F(Emulated, EachEndCanTellWhoTheOtherIs) {

@@ -10,6 +10,7 @@
 #include "lab/judge/record/graph.hpp"
 #include "lab/judge/record/journey.hpp"
 #include "lab/judge/record/shops.hpp"
+#include "lab/judge/record/traffic.hpp"
 #include "lab/judge/record/work.hpp"
 
 namespace larkspur::lab {
@@ -55,12 +56,6 @@ struct Witnessed {
   std::string detail;
 };
 
-// Socket bytes on peer links, the supernode's aside, from the first submission to the last delivery.
-struct Traffic {
-  std::uint64_t sent = 0;
-  std::uint64_t received = 0;
-};
-
 // Shares of the bytes that `Traffic` counts, by the name of a kind of message.
 struct MessageBytes {
   std::map<std::string, std::uint64_t> home;     // sent plus received by honest home nodes
@@ -88,8 +83,10 @@ struct Record {
 
   std::vector<std::vector<OutboundLink>> outbound;  // by node, or empty if the shell can't tell
 
-  std::vector<Traffic> traffic;  // one for each node, or empty if it was not measured
-  MessageBytes message_bytes;    // may be empty
+  // One for each node, or empty if it was not measured. It runs from the first submission to the last
+  // delivery, and leaves out the supernode's links.
+  std::vector<Traffic> traffic;
+  MessageBytes message_bytes;  // may be empty
   std::optional<Work> work;
   std::optional<Privacy> privacy;  // from `assess_privacy`, if spies were listening
   std::optional<DiscoveryFigures> discovery;

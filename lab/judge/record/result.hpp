@@ -71,6 +71,7 @@ class Violations {
 
 struct Overhead {
   std::optional<double> home;
+  std::optional<double> home_wire;  // with packet headers and acknowledgements
   double network = 0;
   // Only with adversaries. `network` leaves out the payments that they hand over, so it can be negative. This
   // counts all that honest nodes received, whoever sent it.

@@ -5,6 +5,7 @@ const COMPARED = [
   ["To 99% of nodes, p99", "reach99_seconds.p99", seconds],
   ["The slowest", "reach99_seconds.max", seconds],
   ["Overhead at home", "overhead.home", percent],
+  ["At home, on the wire", "overhead.home_wire", percent],
   ["Overhead in all", "overhead.network", percent],
   ["Senders named", "privacy.best.hit_rate", percent],
 ];

@@ -41,8 +41,10 @@ function overheadSection(run) {
       "all honest nodes together sent ", el("b", figure(run, "overhead.network", percent)), " more. ",
       overhead.network_received !== undefined && ["That leaves out what adversaries sent them. Counting that too, they received ",
         el("b", figure(run, "overhead.network_received", percent)), " more. "],
+      overhead.home_wire !== undefined && ["With packet headers and acknowledgements, a home node moved about ",
+        el("b", figure(run, "overhead.home_wire", percent)), " more. "],
       overhead.network_by_message
-        ? "“More bodies” are second copies, framing, and at home the payments that it passes on."
+        ? "“More bodies” are second copies, framing, and at home the payments that it sends, less what the compact encoding saves."
         : "Real links are encrypted, so the kinds of message can't be told apart."),
     overhead.network_by_message && el("div.grid",
       overheadChart(run, "home", "At a home node", "Bytes sent and received, over the bytes of the payments."),

@@ -49,6 +49,8 @@ PeerId Line::open_socket(HostIndex far_host, std::uint32_t connection, Socket::S
       sockets_, [](const Socket& s) { return s.state == Socket::State::kFree && s.waiting == 0; });
   if (socket == sockets_.end()) socket = sockets_.emplace(socket);
   inboxes_.resize(sockets_.size());
+  compact_.resize(sockets_.size());
+  compact_[static_cast<std::size_t>(socket - sockets_.begin())] = {};
   *socket = {.state = state,
              .metered = !stage_.is_supernode(host_) && !stage_.is_supernode(far_host),
              .far_host = far_host,
@@ -147,7 +149,8 @@ Duration Line::room_at(Duration now, PeerId id) {
 
 void Line::send(Duration now, PeerId id, wire::Message&& message) {
   Socket& socket = (*this)[id];
-  const std::size_t encoded = wire::encoded_size(message);
+  const std::size_t encoded =
+      stage_.compact_sizes.encoded_size(message, compact_[static_cast<std::size_t>(id)]);
   if (encoded > wire::kMaxMessageSize)
     throw std::logic_error("a simulated node made a message too large for a frame");
   const auto size = static_cast<std::uint32_t>(encoded + wire::kFrameOverhead);
@@ -156,6 +159,7 @@ void Line::send(Duration now, PeerId id, wire::Message&& message) {
   socket.unread += size;
   if (socket.metered) {
     traffic_.sent[message.index()] += size;
+    traffic_.packets += packets_for_write(size);
     ++traffic_.messages;
   }
   post(upload_free_, id, {.size = size, .kind = Packet::Kind::kFrame, .message = std::move(message)});
@@ -200,6 +204,7 @@ void Line::consumed(Duration now, const Packet& frame) {
   Socket& socket = (*this)[frame.to_socket];
   if (socket.metered) {
     traffic_.received[frame.message.index()] += frame.size;
+    traffic_.packets += packets_for_write(frame.size);
     ++traffic_.messages;
   }
   socket.uncredited += frame.size;

@@ -22,6 +22,7 @@ struct LineTraffic {
   BytesByType sent{};
   BytesByType received{};
   std::uint64_t messages = 0;
+  std::uint64_t packets = 0;  // as if each frame were one write
   std::uint64_t signature_checks = 0;
 };
 
@@ -112,6 +113,7 @@ class Line {
   std::vector<Socket> sockets_;
   Fifo<PeerId> rotation_;  // the sockets with a packet waiting
   std::vector<Fifo<Packet>> inboxes_;
+  std::vector<CompactSizes::Link> compact_;  // by socket
   LineTraffic traffic_;
 };
 

@@ -7,6 +7,7 @@
 #include "lab/blocks/stand_in_chain.hpp"
 #include "lab/judge/record/record.hpp"
 #include "lab/sim/stage/catalogue.hpp"
+#include "lab/sim/stage/compact_sizes.hpp"
 #include "lab/sim/stage/journeys.hpp"
 #include "lab/sim/stage/packet.hpp"
 
@@ -44,6 +45,7 @@ struct Stage {
   const Plan& plan;
   Record record;  // each answer is written by the one host that gives it
   Catalogue catalogue;
+  CompactSizes compact_sizes{catalogue};
   Duration window = kForever;
   std::vector<std::vector<NodeIndex>> hostile_neighbours;  // by node, when the load starts
   Graph graph;  // as discovery has made it halfway through the load

@@ -143,12 +143,19 @@ class Connection : public std::enable_shared_from_this<Connection> {
     return true;
   }
 
+  // What comes in one read was nearly always one write.
+  void count_packets(std::size_t read) {
+    if (!dialler_.host.counted || !dialled_.host.counted) return;
+    for (End* end : {&dialler_, &dialled_}) end->host.packets += packets_for_write(read);
+  }
+
   // Whether there was anything.
-  static bool read_channel(End& end) {
+  bool read_channel(End& end) {
     bool any = false;
     while (const auto piece = end.channel ? end.channel->read(end.bytes, end.flow.room()) : std::nullopt) {
       end.closed = piece->size == 0;
       end.closed ? end.flow.accept_end(piece->left) : end.flow.accept(piece->left, piece->size);
+      count_packets(piece->size);
       any = true;
     }
     return any;
@@ -165,6 +172,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
                                                                     asio::buffer(end.incoming.get(), size)));
                                  end.flow.accept(Clock::now(), size);
                                  if (end.closed) end.flow.accept_end(Clock::now());
+                                 self->count_packets(size);
                                  self->step();
                                });
   }

@@ -18,7 +18,7 @@ struct EmulatedNetwork {
     std::atomic<std::uint16_t> port = 0;
     std::atomic<std::uint32_t> side = 0, power_losses = 0, block = 0;
     std::atomic<bool> powered = true;
-    std::atomic<std::uint64_t> sent = 0, received = 0;
+    std::atomic<std::uint64_t> sent = 0, received = 0, packets = 0;
   };
 
   LinkEmulator::Shape shape;

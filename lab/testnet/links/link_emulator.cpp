@@ -120,8 +120,8 @@ void LinkEmulator::set_power(HostIndex host, bool on) {
   if (network_->hosts[host].powered.exchange(on) && !on) ++network_->hosts[host].power_losses;
 }
 
-LinkEmulator::Traffic LinkEmulator::traffic(HostIndex host) const {
-  return {network_->hosts[host].sent, network_->hosts[host].received};
+Traffic LinkEmulator::traffic(HostIndex host) const {
+  return {network_->hosts[host].sent, network_->hosts[host].received, network_->hosts[host].packets};
 }
 
 const Lateness& LinkEmulator::lateness() const { return network_->lateness; }

@@ -14,6 +14,7 @@
 #include <functional>
 #include <memory>
 
+#include "lab/judge/record/traffic.hpp"
 #include "lab/testnet/links/placement.hpp"
 #include "lab/testnet/machine/lateness.hpp"
 #include "lab/testnet/machine/workers.hpp"
@@ -41,10 +42,6 @@ class LinkEmulator {
     std::uint64_t seed = 0;
     Placement placement;
     Clock::time_point zero;  // the same moment on every machine
-  };
-  struct Traffic {
-    std::uint64_t sent = 0;
-    std::uint64_t received = 0;
   };
 
   LinkEmulator(Shape shape, std::size_t threads);

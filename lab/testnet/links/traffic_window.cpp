@@ -4,10 +4,8 @@ namespace larkspur::lab {
 
 void TrafficWindow::sample(Duration now, Duration last_delivery_so_far) {
   Sample& sample = trail_.emplace_back(Sample{now, {}});
-  for (std::size_t slot = 0; slot < slots_; ++slot) {
-    const auto [sent, received] = links_.traffic(placement_.node_in(slot));
-    sample.totals.push_back({sent, received});
-  }
+  for (std::size_t slot = 0; slot < slots_; ++slot)
+    sample.totals.push_back(links_.traffic(placement_.node_in(slot)));
   if (now <= opens_ || first_.totals.empty()) first_ = sample;
   while (trail_.size() > 1 && trail_.front().at < std::max(last_delivery_so_far, first_.at))
     trail_.pop_front();
@@ -16,10 +14,8 @@ void TrafficWindow::sample(Duration now, Duration last_delivery_so_far) {
 
 std::vector<Traffic> TrafficWindow::traffic() const {
   std::vector<Traffic> traffic;
-  for (NodeIndex node = 0; node < first_.totals.size(); ++node) {
-    const Traffic &first = first_.totals[node], &last = trail_.front().totals[node];
-    traffic.push_back({last.sent - first.sent, last.received - first.received});
-  }
+  for (NodeIndex node = 0; node < first_.totals.size(); ++node)
+    traffic.push_back(trail_.front().totals[node] - first_.totals[node]);
   return traffic;
 }
 
