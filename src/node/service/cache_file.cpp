@@ -1,0 +1,64 @@
+#include "node/service/cache_file.hpp"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <utility>
+
+namespace larkspur {
+namespace {
+
+// Returns an errno, or 0.
+int write_and_sync(const std::filesystem::path& path, int flags, ByteView bytes) {
+  const int file = ::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  if (file < 0) return errno;
+  errno = ENOSPC;  // what a short write means
+  const bool written = bytes.empty() || ::write(file, bytes.data(), bytes.size()) == std::ssize(bytes);
+  const int error = written && ::fsync(file) == 0 ? 0 : errno;
+  ::close(file);
+  return error;
+}
+
+int replace_file(const std::filesystem::path& path, const Bytes& bytes) {
+  const std::filesystem::path draft = path.string() + ".new";
+  if (const int error = write_and_sync(draft, O_WRONLY | O_CREAT | O_TRUNC, bytes)) return error;
+  if (::rename(draft.c_str(), path.c_str()) != 0) return errno;
+  return write_and_sync(path.parent_path(), O_RDONLY | O_DIRECTORY, {});
+}
+
+}  // namespace
+
+std::optional<Bytes> CacheFile::read(const std::filesystem::path& path, std::size_t most) {
+  std::ifstream file(path, std::ios::binary);
+  if (!file) return std::nullopt;
+  std::string text(most, '\0');
+  text.resize(file.read(text.data(), std::ssize(text)).gcount());
+  return Bytes(text.begin(), text.end());
+}
+
+CacheFile::~CacheFile() {
+  if (writing_.valid()) writing_.wait();
+  retry();
+}
+
+void CacheFile::replace(Bytes bytes) {
+  latest_ = std::move(bytes);
+  unwritten_ = true;
+  retry();
+}
+
+void CacheFile::retry() {
+  if (writing_.valid()) {
+    if (writing_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;
+    const int error = writing_.get();
+    if (error != std::exchange(last_error_, error) && error != 0)
+      spdlog::warn("cannot save {}: {}", path_.string(), std::generic_category().message(error));
+    unwritten_ |= error != 0;
+  }
+  if (std::exchange(unwritten_, false))
+    writing_ = std::async(std::launch::async, replace_file, path_, latest_);
+}
+
+}  // namespace larkspur

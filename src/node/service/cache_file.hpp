@@ -1,0 +1,36 @@
+// A small file in the data folder that no promise rests on, and that only its owner may read.
+//
+// A thread of its own writes and syncs a new file and renames it, so no crash leaves half of one. A failure
+// costs a warning, and is tried again.
+#pragma once
+
+#include <filesystem>
+#include <future>
+#include <optional>
+
+#include "larkspur/tx_id.hpp"
+
+namespace larkspur {
+
+class CacheFile {
+ public:
+  // Nothing if there is no such file. It reads no more than `most` bytes.
+  static std::optional<Bytes> read(const std::filesystem::path& path, std::size_t most);
+
+  explicit CacheFile(std::filesystem::path path) : path_(std::move(path)) {}
+  // Waits until the latest bytes are written.
+  ~CacheFile();
+
+  void replace(Bytes bytes);
+  // Starts the write that had to wait for another, or repeats one that failed. Call it every second or so.
+  void retry();
+
+ private:
+  std::filesystem::path path_;
+  Bytes latest_;
+  bool unwritten_ = false;
+  std::future<int> writing_;  // gives an errno, or 0
+  int last_error_ = 0;
+};
+
+}  // namespace larkspur
