@@ -65,7 +65,8 @@ struct Node {
   Relay unheard{{Time{}, 0}, settings, no_pool, signatures, {}, {}};
   PeerLinks links{io, unheard, {.chain = &larkspur_chain()}};
   SignatureWorkers workers{io, signatures, 0};
-  Submissions submissions{io, larkspur_node(), relay, *store, workers, [this] { acknowledge(); }};
+  PaymentKeeper keeper{relay, nullptr};
+  Submissions submissions{io, larkspur_node(), keeper, *store, workers, [this] { acknowledge(); }};
   NodeConfig config;
   LinkLog link_log;
   AddressBook book{{}, 1};
@@ -73,7 +74,7 @@ struct Node {
   Watch watch{relay, settings};
   BlockIntake blocks{io, larkspur_node(), *store, watch};
   Api api{larkspur_node(),
-          relay,
+          keeper,
           *store,
           submissions,
           batches,

@@ -56,6 +56,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} keeps refusing wallets with {{ $labels.answer }}."}
 
+      - alert: LarkspurProxyDown
+        expr: larkspur_send_proxy_down == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} refuses payments, since its send proxy is down."}
+
       - alert: LarkspurPoolFilling
         expr: larkspur_pool_bytes / larkspur_pool_limit_bytes > 0.5
         for: 5m

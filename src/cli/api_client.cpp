@@ -94,6 +94,7 @@ class ApiClient::Exchange {
     ApiError refusal{status, fmt::format("{}: {}", document.at("code").as_string().c_str(),
                                          document.at("detail").as_string().c_str())};
     if (status == 402) refusal.min_fee = document.at("min_fee").to_number<std::uint64_t>();
+    refusal.proxy_down = document.at("code") == "proxy-down";
     return tl::unexpected(std::move(refusal));
   }
 

@@ -19,6 +19,7 @@ struct ApiError {
   unsigned status = 0;  // 0 if the node gave no answer
   std::string message;
   std::optional<std::uint64_t> min_fee;  // for each byte, if that was the trouble
+  bool proxy_down = false;               // the one 503 after which a payment surely does not travel
 };
 
 class ApiClient {

@@ -61,6 +61,15 @@ std::string text(const json::value& value) {
   return value.is_string() ? std::string(value.get_string()) : json::serialize(value);
 }
 
+std::string send_proxy_line(const json::value& status) {
+  const json::value* proxy = status.as_object().if_contains("send_proxy");
+  if (proxy == nullptr) return "";
+  const json::value* problem = proxy->as_object().if_contains("problem");
+  return fmt::format("\nproxy {} Payments waiting: {}. Recipients known: {}.",
+                     problem != nullptr ? text(*problem) : "The send proxy is up.",
+                     text(proxy->at("waiting")), text(proxy->at("recipients")));
+}
+
 void show(const CommandContext& context, const json::value& document, std::string_view for_people) {
   fmt::print("{}\n", context.json ? json::serialize(document) : for_people);
   std::fflush(stdout);
@@ -92,10 +101,11 @@ Outcome show_status(const CommandContext& context, const ApiClient& node, const 
                                               text(account->at("height")));
   show(context, {{"key", hex}, {"node", *status}, {"account", *account}},
        fmt::format("key   {}\nnode  {} on network {}, with {} outbound and {} inbound peers\npool  {} "
-                   "transactions; least fee {} for each byte{}",
+                   "transactions; least fee {} for each byte{}{}",
                    hex, status->at("ready") == true ? "ready" : "not ready", text(status->at("network")),
                    text(status->at_pointer("/peers/outbound")), text(status->at_pointer("/peers/inbound")),
-                   text(status->at_pointer("/pool/transactions")), text(status->at("min_fee")), funds));
+                   text(status->at_pointer("/pool/transactions")), text(status->at("min_fee")),
+                   send_proxy_line(*status), funds));
   return {};
 }
 

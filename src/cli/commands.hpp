@@ -34,6 +34,8 @@ inline constexpr std::chrono::seconds kRetryPause{1};
 
 // A string as it is, and anything else as JSON.
 std::string text(const boost::json::value& value);
+// What the node's status says of its send proxy, after a line break. Empty if it has none.
+std::string send_proxy_line(const boost::json::value& status);
 void show(const CommandContext& context, const boost::json::value& document, std::string_view for_people);
 
 Outcome new_wallet(const CommandContext& context);

@@ -45,11 +45,13 @@ struct Unsent {
 
 // The same bytes every time, so that a retry can never pay twice.
 std::optional<Unsent> submit(const ApiClient& node, const RawTx& transaction) {
+  bool may_travel = false;
   for (int attempt = 1;; ++attempt) {
     const auto answer = node.submit(transaction);
     if (answer) return std::nullopt;
     const bool refused = answer.error().status != 0 && answer.error().status != 503;
-    if (refused || attempt == kSubmitAttempts) return Unsent{answer.error(), !refused || attempt > 1};
+    may_travel |= !refused && !answer.error().proxy_down;
+    if (refused || attempt == kSubmitAttempts) return Unsent{answer.error(), may_travel};
     std::this_thread::sleep_for(kRetryPause);
   }
 }
@@ -74,7 +76,8 @@ tl::expected<TxId, std::string> sign_and_submit(const CommandContext& context, c
     const Outcome freed = error.status == 409 ? Outcome() : free_nonce(context.wallet, payment.nonce);
     const std::string advice =
         error.min_fee ? fmt::format(" This payment needs a fee of {}.", *error.min_fee * transaction.size())
-                      : "";
+        : error.proxy_down ? " Nothing was paid. Start the proxy, and pay again."
+                           : "";
     return tl::unexpected(error.message + advice + (freed ? "" : "\n" + freed.error()));
   }
 }
@@ -88,8 +91,10 @@ Outcome wait_until_seen(const ApiClient& node, const std::string& id) {
     if (state == "replaced")
       return tl::unexpected(fmt::format("the chain has spent the nonce of payment {} otherwise", id));
   }
+  const auto status = node.get("/v1/status");
   return tl::unexpected(
-      fmt::format("payment {} has reached no peer yet. The node keeps relaying it, so don't pay again", id));
+      fmt::format("payment {} has reached no peer yet. The node keeps relaying it, so don't pay again{}", id,
+                  status ? send_proxy_line(*status) : ""));
 }
 
 }  // namespace

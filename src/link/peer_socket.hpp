@@ -75,6 +75,7 @@ class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
 
   // One of these starts it. `attempt` rotates through a name's addresses, as one may swallow packets.
   void dial(const Address& address, unsigned attempt, Duration timeout);
+  void dial_through_proxy(const Address& address, const CircuitTag& circuit);
   void answer(Duration timeout);
   void close();
   bool closed() const { return closed_; }

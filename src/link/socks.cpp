@@ -19,12 +19,10 @@ void add_with_length(Bytes& out, const std::string& text) {
   add(out, text);
 }
 
-Bytes fresh_login() {
-  std::array<std::uint8_t, 16> secret{};
-  randombytes_buf(secret.data(), secret.size());
+Bytes login_for(const CircuitTag& circuit) {
   Bytes login{kLoginVersion};
-  add_with_length(login, to_hex(secret));
-  add_with_length(login, to_hex(secret));
+  add_with_length(login, to_hex(circuit));
+  add_with_length(login, to_hex(circuit));
   return login;
 }
 
@@ -41,6 +39,12 @@ Bytes connect_to(const Address& target) {
 
 }  // namespace
 
+CircuitTag SocksRequest::fresh_circuit() {
+  CircuitTag circuit{};
+  randombytes_buf(circuit.data(), circuit.size());
+  return circuit;
+}
+
 void SocksRequest::await(Stage stage, std::size_t size, Bytes to_say) {
   stage_ = stage;
   wanted_ = size;
@@ -54,7 +58,8 @@ tl::expected<void, SocksRequest::Error> SocksRequest::hear(ByteView answer) {
   } else if (stage_ == Stage::kBoundName) {
     await(Stage::kBoundRest, answer[0] + kPortSize);
   } else if (stage_ == Stage::kMethod && answer[0] == kVersion && answer[1] == kLogin) {
-    await(Stage::kLogin, 2, fresh_login());
+    logged_in_ = true;
+    await(Stage::kLogin, 2, login_for(circuit_));
   } else if (stage_ == Stage::kMethod ? answer[0] == kVersion && answer[1] == kNoLogin
                                       : answer[1] == kSuccess) {
     await(Stage::kVerdict, 4, connect_to(target_));

@@ -16,6 +16,7 @@
 #include "node/service/clock_log.hpp"
 #include "node/service/link_log.hpp"
 #include "node/service/systemd.hpp"
+#include "proxied/visitor.hpp"
 #include "store/events/shop_events.hpp"
 
 namespace larkspur {
@@ -41,7 +42,8 @@ std::size_t api_connection_limit(const NodeConfig& config) {
   if (const rlimit raised{limit.rlim_max, limit.rlim_max}; setrlimit(RLIMIT_NOFILE, &raised) == 0)
     limit = raised;
   const std::size_t reserved = kDescriptorsForStoreAndDialling + config.max_inbound +
-                               Discovery::kMostPending + LinkOptions().max_handshakes;
+                               Discovery::kMostPending + LinkOptions().max_handshakes +
+                               (config.send_proxy ? Visitor::kMostOpen : 0);
   return std::clamp<std::size_t>(limit.rlim_cur, reserved + kFewestApiConnections,
                                  reserved + kMostApiConnections) -
          reserved;
@@ -56,6 +58,10 @@ class Node {
         store_(store),
         relay_(read_clocks(), config.settings, store.pool(), *config.chain, fresh_seed(), store.recovered(),
                store.ledger()),
+        send_proxy_(config.send_proxy ? std::make_unique<SendProxy>(io, program, config, relay_, store,
+                                                                    [this] { carry_out_actions(); })
+                                      : nullptr),
+        keeper_(relay_, send_proxy_.get()),
         discovery_(monotonic_time(), relay_,
                    {config.discovers(), config.seeds.size(), config.outbound, config.max_inbound,
                     config.listen.has_value()},
@@ -63,18 +69,18 @@ class Node {
         watch_(relay_, config.settings),
         workers_(io, *config.chain, config.signature_threads.value_or(SignatureWorkers::usual_threads())),
         links_(io, discovery_, link_options()),
-        submissions_(io, program, relay_, store, workers_, [this] { relay_changed(); }),
+        submissions_(io, program, keeper_, store, workers_, [this] { relay_changed(); }),
         batches_(io, *config.chain, submissions_, workers_),
         blocks_(io, program, store, watch_),
         api_{program,
-             relay_,
+             keeper_,
              store,
              submissions_,
              batches_,
              blocks_,
              PoolFeed(store),
              Health{program, config.settings, relay_, watch_, store.pool(), store.ledger(), links_,
-                    submissions_, config, link_log_, discovery_.book()},
+                    submissions_, config, link_log_, discovery_.book(), send_proxy_.get()},
              std::move(chain_token)},
         server_(io, api_connection_limit(config), std::bind_front(&Api::handle, &api_),
                 std::bind_front(&Api::allow_body, &api_)),
@@ -113,15 +119,15 @@ class Node {
     const Now now = read_clocks();
     if (news.undone) relay_.unsettle(now, *news.undone);
     if (news.taken) relay_.settle(now, *news.taken);
-    for (const TxId& id : news.saved) relay_.outbox_synced(now, id);
-    if (news.pool_synced) relay_.pool_synced(*news.pool_synced);
+    for (const TxId& id : news.saved) keeper_.outbox_synced(now, id);
+    if (news.pool_synced) keeper_.pool_synced(*news.pool_synced);
     relay_changed();
     if (news.pool_synced || store_.events().follows_any()) server_.resume_bodies();
     blocks_.store_changed();
     if (!news.failure) return;
     log_event(spdlog::level::err, "disk-failed", {}, *news.failure + "; refusing wallets, and stopping soon");
     outcome_ = tl::unexpected(*news.failure);
-    relay_.disk_failed();
+    keeper_.disk_failed();
     api_.health.disk_failed = true;
     submissions_.refuse_waiting(Busy::kDiskFailed);
     blocks_.disk_failed();
@@ -168,7 +174,9 @@ class Node {
     if (config_.discovers() && config_.seeds.empty() && !config_.first_hop && !listening &&
         discovery_.book().tried().empty())
       spdlog::warn("without --seed-node, --connect or --listen it will have no peers");
-    if (!config_.discovers() && !config_.seeds.empty()) spdlog::warn("--connect turns --seed-node off");
+    if (!config_.discovers() && !config_.seeds.empty() && !config_.send_proxy)
+      spdlog::warn("--connect turns --seed-node off");
+    for (const std::string& warning : send_proxy_warnings(config_)) spdlog::warn(warning);
     const Outcome written =
         listening ? write_line(config_.data / kListenAddressFile, listening->text()) : Outcome();
     return written.and_then([&] { return write_line(config_.data / kApiAddressFile, api.text()); });
@@ -185,10 +193,12 @@ class Node {
     watch_.update(read_clocks());
     carry_out_actions();
     links_.wake();
+    if (send_proxy_) send_proxy_->wake();
   }
 
   void carry_out_actions() {
-    while (auto action = relay_.poll_action()) std::visit([this](auto& asked) { carry_out(asked); }, *action);
+    while (auto action = keeper_.poll_action())
+      std::visit([this](auto& asked) { carry_out(asked); }, *action);
     update_events();
   }
   void update_events() {
@@ -212,6 +222,8 @@ class Node {
   const NodeConfig& config_;
   Store& store_;
   Relay relay_;
+  std::unique_ptr<SendProxy> send_proxy_;  // if there is one
+  PaymentKeeper keeper_;
   Discovery discovery_;
   Watch watch_;
   std::optional<BookFile> book_file_;
@@ -270,6 +282,7 @@ Outcome serve(const NodeProgram& program, const NodeConfig& config) {
   options.most_set_aside = kPoolsOfSetAside * config.settings.pool_bytes;
   const auto store = Store::open(*config.chain, options);
   if (!store) return tl::unexpected(store.error());
+  if (Outcome claimed = claim_outbox(config, **store); !claimed) return claimed;
   const auto chain_token = load_or_make_token(config.data / kChainTokenFile);
   if (!chain_token) return tl::unexpected(chain_token.error());
 

@@ -24,6 +24,11 @@ void add_flag(CLI::App& app, const NodeOption& option, NodeFlags& flags) {
 int report_valid(const NodeConfig& config) {
   fmt::print("The configuration is valid: a {} node on network {}, with its data in {}.\n",
              config.listen ? "public" : "home", config.network, config.data.string());
+  if (config.send_proxy)
+    fmt::print("Its own payments leave only through {}, which was not tested.\n",
+               Address::of(*config.send_proxy).text());
+  for (const std::string& warning : send_proxy_warnings(config))
+    fmt::print(stderr, "Warning: {}.\n", warning);
   return kDone;
 }
 

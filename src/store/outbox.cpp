@@ -11,8 +11,8 @@ constexpr std::chrono::seconds kRetirementDelay{1};
 // A fast disk would otherwise sync for every payment of a busy wallet, at twice the CPU of checking it.
 constexpr std::chrono::milliseconds kCommitInterval{2};
 
-// A record is one of these bytes, and then a transaction, an id, or a `RouteMemory`.
-enum class OutboxRecordKind : std::uint8_t { kSave, kRetire, kRoutes };
+// A record is one of these bytes, and then a transaction, an id, a `RouteMemory`, or a flag.
+enum class OutboxRecordKind : std::uint8_t { kSave, kRetire, kRoutes, kProxied };
 
 struct Encoder {
   RecordFile& file;
@@ -21,6 +21,9 @@ struct Encoder {
     file.add(bytes_of(OutboxRecordKind::kSave), saved.raw().bytes());
   }
   void operator()(const TxId& retired) const { file.add(bytes_of(OutboxRecordKind::kRetire), retired.bytes); }
+  void operator()(Outbox::Proxied proxied) const {
+    file.add(bytes_of(OutboxRecordKind::kProxied), bytes_of(proxied));
+  }
   void operator()(const RouteMemory& routes) const {
     Bytes body(routes.secret.begin(), routes.secret.end());
     body.push_back(routes.first_is_proven ? 1 : 0);
@@ -42,6 +45,7 @@ Outbox::Change decode_change(const Chain& chain, ByteView record) {
   }
   if (kind == OutboxRecordKind::kRetire && body.size() == sizeof(TxId))
     return TxId{load<decltype(TxId::bytes)>(body, 0)};
+  if (kind == OutboxRecordKind::kProxied && body.size() == 1) return Outbox::Proxied{body[0] != 0};
   if (kind != OutboxRecordKind::kRoutes || body.size() < sizeof(RandomSeed) + 2)
     throw Damage(kOutboxFile, "it has a record of no known kind");
   RouteMemory routes{.secret = load<RandomSeed>(body, 0), .first_is_proven = body[sizeof(RandomSeed)] != 0};
@@ -101,6 +105,10 @@ void Outbox::retire(const TxId& id) {
 
 void Outbox::remember_routes(RouteMemory routes) { enqueue(std::move(routes)); }
 
+void Outbox::set_proxied(bool proxied) {
+  if (Proxied{proxied} != proxied_) enqueue(Proxied{proxied});
+}
+
 std::vector<TxId> Outbox::take_saved() {
   const std::lock_guard lock(mutex_);
   return std::exchange(saved_, {});
@@ -113,6 +121,8 @@ void Outbox::apply(const Change& change) {
     const auto node = live_.extract(*retired);
     if (!node) return;
     live_bytes_ -= node.mapped().size();
+  } else if (const auto* proxied = std::get_if<Proxied>(&change)) {
+    proxied_ = *proxied;
   } else {
     routes_ = std::get<RouteMemory>(change);
   }
@@ -131,7 +141,7 @@ void Outbox::enqueue(Change change) {
 }
 
 std::vector<Outbox::Change> Outbox::snapshot() const {
-  std::vector<Change> changes{routes_};
+  std::vector<Change> changes{routes_, proxied_};
   for (const auto& [id, payment] : live_) changes.emplace_back(payment);
   return changes;
 }

@@ -19,8 +19,10 @@ namespace larkspur::store {
 
 class Outbox {
  public:
-  // A save, a retirement or the routes.
-  using Change = std::variant<Transaction, TxId, RouteMemory>;
+  // Whether all that it holds may leave only through a send proxy. It is on disk before any later save.
+  enum class Proxied : bool {};
+  // A save, a retirement, the routes or that.
+  using Change = std::variant<Transaction, TxId, RouteMemory, Proxied>;
 
   // Recovers what the folder holds. `wake` is called from the outbox's thread when `take_saved` has news.
   Outbox(const Chain& chain, Folder& folder, Alarm& alarm, std::function<void()> wake);
@@ -32,6 +34,8 @@ class Outbox {
   const Transaction* find(const TxId& id) const;
   void retire(const TxId& id);
   void remember_routes(RouteMemory routes);
+  bool proxied() const { return static_cast<bool>(proxied_); }
+  void set_proxied(bool proxied);
   // Those that have become durable since the last call.
   std::vector<TxId> take_saved();
 
@@ -52,6 +56,7 @@ class Outbox {
   std::map<TxId, Transaction> live_;
   std::size_t live_bytes_ = 0;
   RouteMemory routes_;
+  Proxied proxied_{};
   std::vector<Change> pending_;
   bool needs_sync_ = false;  // `pending_` has more than retirements
   std::vector<TxId> saved_;

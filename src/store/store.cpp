@@ -30,7 +30,7 @@ struct Store::Parts {
         ledger(*folder, pool, alarm, options.wake),
         outbox(chain, *folder, alarm, options.wake) {
     events.ledger_recovered(ledger);
-    pool.recognise_own([this](const TxId& id) { return outbox.find(id) != nullptr; });
+    pool.recognise_own([this](const TxId& id) { return !outbox.proxied() && outbox.find(id) != nullptr; });
   }
 
   // Of an own payment that is not in the pool, and has not expired from it.
@@ -77,9 +77,13 @@ Pool& Store::pool() { return parts_->pool; }
 const Ledger& Store::ledger() const { return parts_->ledger; }
 Recovered Store::recovered() {
   Recovered recovered = parts_->outbox.contents();
+  if (outbox_is_proxied()) recovered.outbox.clear();
   recovered.missed = parts_->ledger.take_missed();
   return recovered;
 }
+std::vector<Transaction> Store::outbox() const { return parts_->outbox.contents().outbox; }
+bool Store::outbox_is_proxied() const { return parts_->outbox.proxied(); }
+void Store::set_outbox_proxied(bool proxied) { parts_->outbox.set_proxied(proxied); }
 
 void Store::save(const Transaction& transaction) { parts_->outbox.save(transaction); }
 

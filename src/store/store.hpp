@@ -60,6 +60,11 @@ class Store {
   // The outbox and first hops as they are now, for the relay's constructor. Only the first call has the
   // missed payments.
   Recovered recovered();
+  std::vector<Transaction> outbox() const;
+  // Whether the outbox's payments may leave only through a send proxy. If so, `recovered` leaves them out,
+  // and the pool treats them as anybody's.
+  bool outbox_is_proxied() const;
+  void set_outbox_proxied(bool proxied);
 
   // The relay's actions.
   void save(const Transaction& transaction);

@@ -156,3 +156,15 @@ tests:
         exp_alerts:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: a keeps wallets waiting for its disk.}
+
+  - name: a send proxy that stays down alerts, and one that restarts does not
+    interval: 1m
+    input_series:
+      - {series: 'larkspur_send_proxy_down{instance="a"}', values: 0 1 1}
+      - {series: 'larkspur_send_proxy_down{instance="b"}', values: 1 0 1}
+    alert_rule_test:
+      - alertname: LarkspurProxyDown
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: critical}
+            exp_annotations: {summary: "a refuses payments, since its send proxy is down."}

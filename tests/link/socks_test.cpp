@@ -45,6 +45,16 @@ TEST(Socks, NoTwoRequestsHaveTheSameCredentials) {
   EXPECT_NE(first.said.at(1), talk({"a.b", 1}, answers).said.at(1));
 }
 
+TEST(Socks, RequestsThatAreMeantToShareACircuitHaveTheSameCredentials) {
+  const auto login = [](const CircuitTag& circuit) {
+    SocksRequest request({"a.b", 1}, circuit);
+    EXPECT_TRUE(request.hear(Bytes{5, 2}));
+    return request.to_say();
+  };
+  EXPECT_EQ(login({1}), login({1}));
+  EXPECT_NE(login({1}), login({2}));
+}
+
 TEST(Socks, ReadsABoundAddressOfAnyLengthAndNothingOfThePeers) {
   for (const std::uint8_t length : {0, 127, 128, 255}) {
     Bytes answers{5, 0, 5, 0, 0, 3, length};

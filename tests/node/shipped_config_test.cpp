@@ -21,12 +21,13 @@ std::vector<std::string> shipped_lines() {
   return lines;
 }
 
-tl::expected<NodeConfig, std::string> uncommented(bool examples_too, const NodeFlags& flags = {}) {
+tl::expected<NodeConfig, std::string> uncommented(bool examples_too, const NodeFlags& flags = {},
+                                                  std::string_view except = "none") {
   const std::string path = testing::TempDir() + std::to_string(getpid()) + "-shipped.toml";
   std::ofstream file(path);
   for (const std::string& line : shipped_lines()) {
     const bool wanted = line.starts_with('#') && std::regex_match(line, kKeyLine) &&
-                        (examples_too || !line.ends_with("# example"));
+                        (examples_too || !line.ends_with("# example")) && !line.starts_with(except);
     file << line.substr(wanted ? 1 : 0) << '\n';
   }
   file.close();
@@ -54,9 +55,12 @@ TEST(ShippedConfig, ShowsTheRealDefaults) {
 }
 
 TEST(ShippedConfig, ItsExamplesAreAccepted) {
-  const auto config = uncommented(true, {{"network", {"test"}}});
-  ASSERT_TRUE(config) << config.error();
-  EXPECT_TRUE(config->listen && config->proxy && !config->seeds.empty());
+  for (const char* alternative : {"#first_hop", "#send_proxy"}) {
+    const auto config = uncommented(true, {{"network", {"test"}}}, alternative);
+    ASSERT_TRUE(config) << config.error();
+    EXPECT_TRUE(config->listen && config->proxy && !config->seeds.empty());
+    EXPECT_TRUE(config->first_hop || config->send_proxy);
+  }
 }
 
 }  // namespace

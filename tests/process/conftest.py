@@ -5,6 +5,7 @@ import pytest
 from browser import Browser
 from nodes import Network
 from payments import Wallet
+from socks_proxies import Microsocks
 
 
 @pytest.fixture
@@ -31,6 +32,14 @@ def pair(network):
     """A public node, and a home node that is linked to it."""
     hub = network.public()
     return hub, network.home(hub).wait_ready()
+
+
+@pytest.fixture
+def proxy(tmp_path):
+    """A SOCKS5 proxy that has yet to be started."""
+    server = Microsocks(tmp_path / "proxy.log")
+    yield server
+    server.stop()
 
 
 @pytest.fixture

@@ -34,6 +34,8 @@ def run(tmp_path):
         ("node --data d --seed-node a:0", "port above 0"),
         ("node --data d --advertise 192.0.2.1:1", "--listen"),
         ("node --data d --listen [::]:1 --advertise a.example:1 --proxy 127.0.0.1:1", "looks up no names"),
+        ("node --data d --send-proxy tor.example:9050", "needs an IP address"),
+        ("node --data d --check --send-proxy 127.0.0.1:9050 --first-hop a.example:1", "give only one"),
         ("node --data d --allow-origin https://shop.example/", "no path"),
         ("node --data d --allow-origin *", "--allow-origin"),
         ("node --data d --dial-from nowhere", "not an IP address"),

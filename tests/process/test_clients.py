@@ -136,13 +136,22 @@ def test_it_sends_the_same_payment_through_a_hung_disk_and_a_crash(client, netwo
     payment = wallet.pay()
     call = client.start(home.api, "submit", payment=payment.hex())
     call.wait_retries("queue-full")
-    assert client.ask(home.api, "submit", payment=payment.hex(), retry_for=0) == error("TimedOut", may_travel=True)
+    assert client.ask(home.api, "submit", payment=payment.hex(), retry_for=0) == error("TimedOut", "queue-full", may_travel=True)
     home.kill()
     (tmp_path / "disk.hangs").unlink()
     call.wait_retries()
     home.restart()
     assert call.result() == tx_id(payment)
     assert wait_for(hub.pool_ids, "the payment") == {tx_id(payment)}
+
+
+def test_it_waits_for_the_nodes_send_proxy_and_names_it_if_it_gives_up(client, network, wallet, proxy):
+    home, payment = network.home(network.public(), flags=["--send-proxy", proxy.address]), wallet.pay()
+    assert client.ask(home.api, "submit", payment=payment.hex(), retry_for=0)["code"] == "proxy-down"
+    call = client.start(home.api, "submit", payment=payment.hex())
+    call.wait_retries(f"{proxy.address} is down")
+    proxy.start()
+    assert call.result() == tx_id(payment)
 
 
 def test_a_refusal_says_whether_an_earlier_try_may_have_got_through(client, lone, wallet):

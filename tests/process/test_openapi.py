@@ -121,6 +121,13 @@ def exhaust(witness, network):
     node.wait_exit()
 
 
+def lose_the_proxy(witness, network):
+    node = network.home(flags=["--send-proxy", "127.0.0.1:1"])
+    assert "problem" in witness.ask(node, "GET", "/v1/status").body["send_proxy"]
+    assert witness.ask(node, "POST", PAY, Wallet().pay()).body["code"] == "proxy-down"
+    assert witness.ask(node, "GET", "/readyz").body["code"] == "proxy-down"
+
+
 def follow_too_many(witness, network):
     node = network.home()
     for key in range(1024):
@@ -138,7 +145,7 @@ def intrude(witness, network):
 
 def test_every_answer_fits_the_document_and_every_response_in_it_happens(network):
     witness = Witness()
-    for provoke in pay_and_settle, exhaust, follow_too_many, intrude:
+    for provoke in pay_and_settle, exhaust, lose_the_proxy, follow_too_many, intrude:
         provoke(witness, network)
     assert witness.seen == {(*route, status) for route, it in OPERATIONS.items() for status in it["responses"]}
 

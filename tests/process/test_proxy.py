@@ -1,38 +1,13 @@
 """Outbound links through a SOCKS5 proxy: Debian's microsocks, and a scripted one for what Tor does."""
 
 import socket
-import subprocess
 import time
 from contextlib import ExitStack
 
 import pytest
 
 from nodes import larkspur, wait_for
-
-
-class Microsocks:
-    def __init__(self, log):
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            self.port = free.getsockname()[1]
-        self.flags, self.log, self.process = ["--proxy", f"127.0.0.1:{self.port}"], log, None
-
-    def start(self, *options):
-        """It dials from 127.0.0.77, which tells its links from direct ones."""
-        command = ["microsocks", "-i", "127.0.0.1", "-p", str(self.port), "-b", "127.0.0.77", *options]
-        with self.log.open("a") as log:
-            self.process = subprocess.Popen(command, stderr=log)
-
-    def stop(self):
-        if self.process:
-            self.process.kill()
-            self.process.wait()
-
-
-@pytest.fixture
-def proxy(tmp_path):
-    server = Microsocks(tmp_path / "proxy.log")
-    yield server
-    server.stop()
+from socks_proxies import take_request
 
 
 def hosts(node):
@@ -72,23 +47,6 @@ def test_a_proxy_that_is_down_or_refuses_is_never_bypassed(network, proxy, troub
         peer.settimeout(3)
         with pytest.raises(TimeoutError):
             peer.accept()
-
-
-def take_request(sock):
-    """Answers as Tor does, up to the verdict. Returns the credentials and the name asked for."""
-
-    def counted():
-        return sock.recv(sock.recv(1)[0], socket.MSG_WAITALL)
-
-    assert sock.recv(1) == b"\5" and 2 in counted()
-    sock.sendall(b"\5\2")
-    assert sock.recv(1) == b"\1"
-    credentials = counted(), counted()
-    sock.sendall(b"\1\0")
-    assert sock.recv(4) == b"\5\1\0\3"
-    name = counted()
-    sock.recv(2)
-    return credentials, name
 
 
 def test_names_go_to_the_proxy_unresolved_with_fresh_credentials_and_it_may_take_its_time(network):

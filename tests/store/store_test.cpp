@@ -59,6 +59,27 @@ TEST_F(StoreOnDisk, WhatIsSyncedIsAnnouncedAndIsThereAfterARestart) {
   EXPECT_EQ(entry.raw.id(), delivered.id());
 }
 
+TEST_F(StoreOnDisk, AProxiedOutboxStaysSoThroughARewriteAndARestartAndIsNotGivenToTheRelay) {
+  const Transaction own = make({0});
+  {
+    const auto store = Store::open(*chain, options).value();
+    store->set_outbox_proxied(true);
+    for (std::uint64_t serial = 1; serial <= 10'000; ++serial) {
+      store->save(make({serial}));
+      store->retire(make({serial}).id());
+    }
+    ASSERT_TRUE(eventually([&] {
+      store->save(own);
+      const auto saved = store->poll().saved;
+      return std::ranges::count(saved, own.id()) > 0 && fs::file_size(options.folder / "outbox") < 1 << 20;
+    }));
+  }
+  const auto store = Store::open(*chain, options).value();
+  EXPECT_TRUE(store->outbox_is_proxied());
+  EXPECT_TRUE(store->recovered().outbox.empty());
+  EXPECT_EQ(store->outbox().at(0).id(), own.id());
+}
+
 TEST_F(StoreOnDisk, APaymentThatExpiresInTheOutboxIsKnownAsExpired) {
   const auto store = Store::open(*chain, options).value();
   for (const Minute expiry : {100, 101}) {

@@ -19,9 +19,13 @@ class Refused(LarkspurError):
 
 
 class TimedOut(LarkspurError):
-    """The time ran out with no answer either way."""
+    """The time ran out with no answer either way. `code` says why the node was last busy, such as `proxy-down`."""
 
     may_travel = True
+
+    def __init__(self, message: str, code: str | None = None):
+        super().__init__(message)
+        self.code = code
 
 
 class NotPaid(LarkspurError):

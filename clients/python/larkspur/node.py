@@ -21,9 +21,9 @@ LARGEST_BATCH = 1000
 class _Busy(Exception):
     """A refusal that will pass."""
 
-    def __init__(self, why: str, seconds: float = RETRY_SECONDS):
-        super().__init__(why)
-        self.seconds = seconds
+    def __init__(self, why: str | Refused, seconds: float = RETRY_SECONDS):
+        super().__init__(str(why))
+        self.code, self.seconds = getattr(why, "code", None), seconds
 
 
 _PASSING = _Busy, OSError, http.client.HTTPException
@@ -42,7 +42,7 @@ def _refusal(response: http.client.HTTPResponse) -> Exception:
     if response.status < 500 and response.status != 429:
         return refused
     pause = response.headers.get("Retry-After", "")
-    return _Busy(str(refused), int(pause) if pause.isdigit() else RETRY_SECONDS)
+    return _Busy(refused, int(pause) if pause.isdigit() else RETRY_SECONDS)
 
 
 class Node:
@@ -88,7 +88,7 @@ class Node:
                     if answer.get("status") != 503:
                         results[index] = answer.get("id") or Refused(answer, index in sent_before)
                 if busy := [answer for index, answer in answers.items() if index not in results]:
-                    raise _Busy(str(Refused(busy[0])))
+                    raise _Busy(Refused(busy[0]))
 
         try:
             self._retry(send_the_rest, _deadline(self._timeout))
@@ -174,7 +174,7 @@ class Node:
     def _pause(self, why, deadline):
         seconds = why.seconds if isinstance(why, _Busy) else RETRY_SECONDS
         if time.monotonic() + seconds > deadline:
-            raise TimedOut(f"gave up on the node at {self._url.netloc}: {why}") from why
+            raise TimedOut(f"gave up on the node at {self._url.netloc}: {why}", getattr(why, "code", None)) from why
         self._on_retry(why)
         time.sleep(seconds)
 

@@ -10,6 +10,8 @@ export interface Status {
   peers: { outbound: number; inbound: number };
   pool: { transactions: number; bytes: number };
   chain: { ledger: "open" | "chain"; height: number };
+  /** Only on a node that sends its payments through a proxy. It refuses them while that is not `up`. */
+  send_proxy?: { up: boolean; problem?: string; waiting: number; recipients: number };
 }
 
 /** As of the newest block, so without the account's unsettled payments. */

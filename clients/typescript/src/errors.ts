@@ -21,10 +21,14 @@ export class Refused extends LarkspurError {
   }
 }
 
-/** The time ran out with no answer either way. */
+/** The time ran out with no answer either way. `code` says why the node was last busy, such as `proxy-down`. */
 export class TimedOut extends LarkspurError {
   override name = "TimedOut";
   override mayTravel = true;
+
+  constructor(message: string, readonly code?: string) {
+    super(message);
+  }
 }
 
 /** The payment was replaced, has expired, or is not the one that the shop expects. */

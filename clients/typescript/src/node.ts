@@ -66,7 +66,7 @@ export class LarkspurNode {
           if (result instanceof Refused && result.status === 503) busy = result;
           else item.result = result;
         }
-        if (busy) throw new Busy(busy.message);
+        if (busy) throw new Busy(busy);
       }
     };
     const failure = await this.#http.retry(sendTheRest, this.#http.usualPatience()).catch((error: unknown) => {

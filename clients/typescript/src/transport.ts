@@ -21,8 +21,11 @@ export interface Patience {
 
 /** A failure that will pass. */
 export class Busy extends Error {
-  constructor(why: string, readonly pauseMs = RETRY_MS) {
-    super(why);
+  readonly code?: string;
+
+  constructor(why: string | Refused, readonly pauseMs = RETRY_MS) {
+    super(typeof why === "string" ? why : why.message);
+    if (why instanceof Refused) this.code = why.code;
   }
 }
 
@@ -50,7 +53,7 @@ async function refusal(response: Response): Promise<Error> {
   const fromNode = headers.get("Content-Type")?.includes("application/problem+json"); // and not from a proxy
   const refused = new Refused(fromNode ? JSON.parse(text) : { status, code: `http-${status}`, detail: text.slice(0, 200) });
   if (status < 500 && status !== 429) return refused;
-  return new Busy(refused.message, Number(headers.get("Retry-After")) * 1000 || RETRY_MS);
+  return new Busy(refused, Number(headers.get("Retry-After")) * 1000 || RETRY_MS);
 }
 
 export class Transport {
@@ -100,7 +103,7 @@ export class Transport {
     signal?.throwIfAborted();
     if (!(error instanceof Busy)) throw error;
     if (performance.now() + error.pauseMs > deadline) {
-      throw new TimedOut(`gave up on the node at ${this.#url}: ${error.message}`);
+      throw new TimedOut(`gave up on the node at ${this.#url}: ${error.message}`, error.code);
     }
     this.#options.onRetry?.(error);
     await sleep(error.pauseMs, signal);

@@ -48,7 +48,7 @@ HttpResponse account_state(Api& api, const HttpRequest& request) {
 }
 
 HttpResponse one_transaction(Api& api, const HttpRequest& request) {
-  return transaction_state(last_segment(request.path), api.relay, api.store,
+  return transaction_state(last_segment(request.path), api.keeper, api.store,
                            api.health.settings.chain_ledger ? &api.health.watch : nullptr);
 }
 

@@ -12,7 +12,7 @@ namespace larkspur {
 
 struct Api {
   const NodeProgram& program;
-  const Relay& relay;
+  const PaymentKeeper& keeper;
   Store& store;
   Submissions& submissions;
   Batches& batches;

@@ -27,6 +27,26 @@ std::uint64_t available_bytes(const std::filesystem::path& folder) {
   return error ? 0 : space.available;
 }
 
+json::object to_json(const SendProxy& proxy) {
+  const ProxiedPayments::Status status = proxy.status();
+  json::object document{
+      {"up", !status.proxy_down}, {"waiting", status.waiting}, {"recipients", status.recipients}};
+  if (const auto problem = proxy.problem()) document["problem"] = *problem;
+  return document;
+}
+
+// All are zero without a send proxy.
+void add_send_proxy(Exposition& out, const ProxiedPayments::Status& status) {
+  out.add("send_proxy_down", "1 if wallets are refused because the send proxy does not work.",
+          status.proxy_down);
+  out.add("send_proxy_waiting_payments", "Own payments for the send proxy that have not come back.",
+          status.waiting);
+  out.add("send_proxy_recipients", "Public nodes that own payments may be taken to.", status.recipients);
+  out.add("send_proxy_visits_total", "Connections through the send proxy, by result.", "result",
+          {{"answered", status.visits_answered}, {"failed", status.visits_failed}});
+  out.add("send_proxy_circuits_total", "Circuits that the send proxy was asked for.", status.circuits);
+}
+
 }  // namespace
 
 HttpResponse Health::status() const {
@@ -43,6 +63,7 @@ HttpResponse Health::status() const {
       {"pool", {{"transactions", pool.count()}, {"bytes", pool.bytes()}}}};
   for (const NodeProgram::Gauge& gauge : program.gauges) document[gauge.name] = gauge.read(relay.policy());
   document["chain"] = {{"ledger", settings.chain_ledger ? "chain" : "open"}, {"height", ledger.height()}};
+  if (send_proxy != nullptr) document["send_proxy"] = to_json(*send_proxy);
   document["traffic"] = to_json(links.traffic());
   return HttpResponse::json(200, document);
 }
@@ -67,6 +88,8 @@ HttpResponse Health::peers() const {
 HttpResponse Health::readiness() const {
   const Now clocks = read_clocks();
   const RelayStatus now = relay.status(clocks);
+  if (send_proxy != nullptr && send_proxy->status().proxy_down && !disk_failed)
+    return HttpResponse::problem(503, code(Refusal(Busy::kProxyDown)), send_proxy->problem().value_or(""));
   if (now.ready || disk_failed) return liveness();
   const auto not_ready = [](std::string_view why) { return HttpResponse::problem(503, "not-ready", why); };
   if (now.peers.empty()) return not_ready("The node has no peers.");
@@ -114,6 +137,7 @@ HttpResponse Health::metrics() const {
   out.add("submissions_total", "Wallets' submissions, by answer.", "answer", submissions.answers());
   out.add("acknowledgement_seconds", "How long new payments waited for the disk.", submissions.waits());
   out.add("disk_available_bytes", "Room left where the data folder is.", available_bytes(config.data));
+  add_send_proxy(out, send_proxy != nullptr ? send_proxy->status() : ProxiedPayments::Status{});
   out.add_process();
   return {.content_type = "text/plain; version=0.0.4", .body = out.text()};
 }

@@ -22,6 +22,7 @@ struct Health {
   const NodeConfig& config;
   const LinkLog& link_log;
   const AddressBook& book;
+  const SendProxy* send_proxy = nullptr;
   bool disk_failed = false;
 
   HttpResponse status() const;

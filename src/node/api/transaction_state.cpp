@@ -53,13 +53,14 @@ class OnceSynced final : public BodySource {
 
 }  // namespace
 
-HttpResponse transaction_state(std::string_view text, const Relay& relay, Store& store, Watch* watch) {
+HttpResponse transaction_state(std::string_view text, const PaymentKeeper& keeper, Store& store,
+                               Watch* watch) {
   const auto id = TxId::parse(text);
   if (!id) return HttpResponse::bad_field("id", "must be 64 hex digits");
   TxHistory history = store.history(*id);
-  if (relay.relaying(*id)) {
+  if (keeper.relaying(*id)) {
     history.state = State::kOwn;
-  } else if (relay.lapsed(*id)) {
+  } else if (keeper.lapsed(*id)) {
     history.state = State::kExpired;
   } else if (history.state == State::kOwn) {
     history.state = State::kUnknown;  // not acknowledged yet
@@ -67,7 +68,7 @@ HttpResponse transaction_state(std::string_view text, const Relay& relay, Store&
   if (history.state == State::kUnknown && !is_settled(history.fate)) {
     return HttpResponse::problem(404, "not-found", "This node knows of no such transaction.");
   }
-  const Coverage coverage{relay.policy(), watch};
+  const Coverage coverage{keeper.policy(), watch};
   if (history.state == State::kSyncing) {
     store.hurry_pool();
     return {.content_type = "application/json", .source = std::make_unique<OnceSynced>(*id, store, coverage)};

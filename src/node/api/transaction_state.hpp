@@ -3,12 +3,13 @@
 #pragma once
 
 #include "node/http/http.hpp"
+#include "node/proxy/payment_keeper.hpp"
 #include "store/store.hpp"
 #include "watch/watch.hpp"
 
 namespace larkspur {
 
-// `watch` is null on an open ledger. The response must not outlive it, `relay` or `store`.
-HttpResponse transaction_state(std::string_view id, const Relay& relay, Store& store, Watch* watch);
+// `watch` is null on an open ledger. The response must not outlive it, `keeper` or `store`.
+HttpResponse transaction_state(std::string_view id, const PaymentKeeper& keeper, Store& store, Watch* watch);
 
 }  // namespace larkspur

@@ -13,6 +13,8 @@ using Outcome = tl::expected<void, std::string>;
 using Kind = NodeOption::Kind;
 using Text = const std::string&;
 
+constexpr std::size_t kSeedsToOutvoteALiar = 3;  // proxied/recipients.hpp
+
 Outcome set_number(std::size_t& number, Text text, std::size_t least, std::size_t most) {
   const auto parsed = parse_decimal(text, least, most);
   if (!parsed)
@@ -39,11 +41,11 @@ Outcome add_peer(std::vector<Address>& peers, Text text) {
 }
 
 // Looking up its name would be a look-up, which is what a proxy's user is promised never happens.
-Outcome set_proxy(NodeConfig& config, Text text) {
+Outcome set_proxy(std::optional<Tcp::endpoint>& proxy, Text text) {
   return Address::parse(text).and_then([&](Address address) -> Outcome {
     if (address.host == "localhost") address.host = "127.0.0.1";
-    config.proxy = address.literal();
-    if (config.proxy && address.port != 0) return {};
+    proxy = address.literal();
+    if (proxy && address.port != 0) return {};
     return tl::unexpected(fmt::format("'{}' needs an IP address or localhost, and a port above 0", text));
   });
 }
@@ -145,6 +147,9 @@ std::vector<NodeOption> basic_options(const NodeProgram& program) {
        [](NodeConfig& config, Text text) { return add_peer(config.seeds, text); }},
       {"first_hop", Kind::kText, "HOST:PORT", "A public node that you trust; own payments leave by it first",
        [](NodeConfig& config, Text text) { return set_peer(config.first_hop, text); }},
+      {"send_proxy", Kind::kText, "HOST:PORT",
+       "Own payments leave only through this SOCKS5 proxy, such as Tor",
+       [](NodeConfig& config, Text text) { return set_proxy(config.send_proxy, text); }},
       {"advertise", Kind::kText, "HOST:PORT", "Where others reach this public node, if not at --listen",
        [](NodeConfig& config, Text text) { return set_peer(config.advertise, text); }},
       {"dial_from", Kind::kText, "IP", "Make outbound links from this address of the machine", set_dial_from},
@@ -154,7 +159,7 @@ std::vector<NodeOption> basic_options(const NodeProgram& program) {
 std::vector<NodeOption> further_options() {
   return {
       {"proxy", Kind::kText, "HOST:PORT", "Dial only through this SOCKS5 proxy, such as Tor's 127.0.0.1:9050",
-       set_proxy},
+       [](NodeConfig& config, Text text) { return set_proxy(config.proxy, text); }},
       {"allow_origin", Kind::kList, "ORIGIN", "Let web pages from here use the API; repeat it for more",
        add_origin},
       {"outbound", Kind::kNumber, "N", "Outbound links to keep (default 8)",
@@ -294,6 +299,8 @@ tl::expected<NodeConfig, std::string> make_config(const NodeProgram& program,
   if (config.advertise && !config.advertise->literal() && config.proxy)
     return tl::make_unexpected(
         "--advertise needs an IP address with --proxy, since the node then looks up no names");
+  if (config.first_hop && config.send_proxy)
+    return tl::make_unexpected("--first-hop and --send-proxy each say how own payments leave; give only one");
   config.settings.listens = config.listen.has_value();
   if (config.first_hop) config.settings.trusted_hop = config.first_hop->key();
   const NodeProgram::Setup setup = program.set_up(config.network, std::exchange(config.chain_options, {}));
@@ -301,6 +308,24 @@ tl::expected<NodeConfig, std::string> make_config(const NodeProgram& program,
   config.chain = setup.chain;
   config.settings.chain_ledger = setup.checks_accounts;
   return config;
+}
+
+std::vector<std::string> send_proxy_warnings(const NodeConfig& config) {
+  std::vector<std::string> warnings;
+  if (!config.send_proxy) return warnings;
+  if (!config.send_proxy->address().is_loopback())
+    warnings.emplace_back(
+        "--send-proxy is not on this machine, and whoever is on the way can see when the node pays");
+  if (config.seeds.empty() && config.connect.empty()) {
+    warnings.emplace_back("without --seed-node, --send-proxy can find nobody to send payments to");
+  } else if (config.seeds.empty()) {
+    warnings.emplace_back(
+        "without --seed-node, --send-proxy starts from the --connect peers, who may guess that the visitor "
+        "is this node");
+  } else if (config.seeds.size() < kSeedsToOutvoteALiar) {
+    warnings.emplace_back("--send-proxy needs --seed-node three times or more to outvote a seed that lies");
+  }
+  return warnings;
 }
 
 }  // namespace larkspur

@@ -27,6 +27,7 @@ struct NodeConfig {
   std::optional<boost::asio::ip::address> dial_from;
   std::vector<Address> dial_as_inbound;
   std::optional<Tcp::endpoint> proxy;
+  std::optional<Tcp::endpoint> send_proxy;
   std::size_t outbound = 8;
   std::size_t max_inbound = 120;
   std::optional<std::size_t> signature_threads;  // if not given, it follows from the cores
@@ -62,5 +63,7 @@ tl::expected<NodeConfig, std::string> make_config(const NodeProgram& program,
                                                   const std::optional<std::filesystem::path>& file,
                                                   const NodeFlags& flags,
                                                   SettingsMaker protocol = make_settings);
+// What is allowed, but is unlikely to be what the operator wants of a send proxy.
+std::vector<std::string> send_proxy_warnings(const NodeConfig& config);
 
 }  // namespace larkspur

@@ -1,5 +1,5 @@
 // drive.mjs API CALL < ARGUMENTS: makes one call with the installed TypeScript client. test_clients.py says what it prints.
-import { Key, LarkspurError, LarkspurNode, Refused, readPayment } from "larkspur-client";
+import { Key, LarkspurError, LarkspurNode, Refused, TimedOut, readPayment } from "larkspur-client";
 
 declare const process: { argv: string[]; stdin: AsyncIterable<unknown> };
 
@@ -7,7 +7,8 @@ const say = (value: unknown) => console.log(JSON.stringify(value));
 
 function described(result: unknown): unknown {
   if (!(result instanceof Error)) return result;
-  const { code = null, field = null } = result instanceof Refused ? result : {};
+  const code = result instanceof Refused || result instanceof TimedOut ? (result.code ?? null) : null;
+  const field = result instanceof Refused ? (result.field ?? null) : null;
   return { error: result.name, code, field, may_travel: result instanceof LarkspurError && result.mayTravel };
 }
 

@@ -1,0 +1,70 @@
+#include "link/proxy_visits.hpp"
+
+namespace larkspur {
+
+ProxyVisits::ProxyVisits(boost::asio::io_context& io, const Chain& chain, const Tcp::endpoint& proxy,
+                         std::vector<Address> seeds, Ended ended)
+    : io_(io),
+      context_{.owner = *this, .chain = chain, .proxy = proxy},
+      seeds_(std::move(seeds)),
+      ended_(std::move(ended)),
+      alarm_(io, [this] { end_overdue(); }) {}
+
+ProxyVisits::~ProxyVisits() {
+  for (const auto& [id, visit] : visits_) visit->close();
+}
+
+void ProxyVisits::start(ProxyVisit visit) {
+  const auto* seed = std::get_if<SeedIndex>(&visit.to);
+  const Address address = seed != nullptr ? seeds_.at(static_cast<std::size_t>(*seed))
+                                          : Address::of(std::get<NetAddress>(visit.to));
+  const auto link = std::make_shared<Visit>(context_, Tcp::socket(io_));
+  link->plan = std::move(visit);
+  link->ends_at = monotonic_time() + ProxyVisit::kTimeout;
+  visits_.emplace(link->plan.id, link);
+  alarm_.ring_by(link->ends_at);
+  link->dial_through_proxy(address, link->plan.circuit);
+}
+
+void ProxyVisits::writable(PeerSocket& link) {
+  auto& visit = static_cast<Visit&>(link);
+  const auto next = [&]() -> std::optional<wire::Message> {
+    if (visit.sent == visit.plan.messages.size()) return std::nullopt;
+    return std::move(visit.plan.messages[visit.sent++]);
+  };
+  while (visit.has_room() && visit.sent < visit.plan.messages.size()) {
+    if (const auto sent = visit.send(next); !sent) return failed(link, sent.error());
+  }
+}
+
+void ProxyVisits::readable(PeerSocket& link) {
+  do {
+    const auto message = link.take();
+    if (link.closed()) return;
+    if (!message) return failed(link, message.error());
+    if (!*message || std::holds_alternative<wire::Unknown>(**message)) continue;
+    const auto* answer = std::get_if<wire::Addresses>(&**message);
+    return answer != nullptr ? end(link, *answer) : failed(link, CloseReason::kMisbehaved);
+  } while (link.has_message());
+}
+
+// Tor also refuses when an exit's policy forbids the address, so a refusal does not show that it is down.
+void ProxyVisits::failed(PeerSocket& link, CloseReason why) {
+  end(link, tl::unexpected(why == CloseReason::kNoProxy ? VisitFailure::kNoProxy : VisitFailure::kNoAnswer));
+}
+
+void ProxyVisits::end(PeerSocket& link, const VisitResult& result) {
+  const auto ended = visits_.extract(static_cast<Visit&>(link).plan.id);
+  link.close();
+  ended_(ended.key(), result);
+}
+
+void ProxyVisits::end_overdue() {
+  const Time now = monotonic_time();
+  std::vector<std::shared_ptr<Visit>> overdue;
+  for (const auto& [id, visit] : visits_)
+    visit->ends_at <= now ? overdue.push_back(visit) : alarm_.ring_by(visit->ends_at);
+  for (const auto& visit : overdue) failed(*visit, CloseReason::kTimedOut);
+}
+
+}  // namespace larkspur

@@ -1,0 +1,49 @@
+// Makes visits through a SOCKS5 proxy, each on a connection of its own.
+//
+// It shares nothing with a node's peer links, and has no way to dial anything but the proxy. Neither the
+// proxy nor the far end is trusted: a visit reads one message, and is over within `ProxyVisit::kTimeout`.
+#pragma once
+
+#include <map>
+
+#include "link/peer_socket.hpp"
+#include "proxied/visit.hpp"
+
+namespace larkspur {
+
+class ProxyVisits final : private PeerSocket::Owner {
+ public:
+  using Ended = std::function<void(VisitId, const VisitResult&)>;
+
+  // `chain` must outlive it. `ended` is called from the event loop, once for each visit.
+  ProxyVisits(boost::asio::io_context& io, const Chain& chain, const Tcp::endpoint& proxy,
+              std::vector<Address> seeds, Ended ended);
+  ~ProxyVisits() override;
+
+  void start(ProxyVisit visit);
+
+ private:
+  struct Visit : PeerSocket {
+    using PeerSocket::PeerSocket;
+    ProxyVisit plan;
+    std::size_t sent = 0;  // of its messages
+    Time ends_at{};
+  };
+
+  void established(PeerSocket& link) override { writable(link); }
+  void readable(PeerSocket& link) override;
+  void writable(PeerSocket& link) override;
+  void failed(PeerSocket& link, CloseReason why) override;
+
+  void end(PeerSocket& link, const VisitResult& result);
+  void end_overdue();
+
+  boost::asio::io_context& io_;
+  PeerSocket::Context context_;
+  std::vector<Address> seeds_;
+  Ended ended_;
+  std::map<VisitId, std::shared_ptr<Visit>> visits_;
+  Alarm alarm_;
+};
+
+}  // namespace larkspur

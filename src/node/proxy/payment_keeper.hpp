@@ -1,0 +1,48 @@
+// Whoever keeps the node's own payments: the relay, or else `SendProxy`. With a send proxy, this is what
+// keeps wallets and the outbox away from the relay.
+#pragma once
+
+#include "node/proxy/send_proxy.hpp"
+
+namespace larkspur {
+
+class PaymentKeeper {
+ public:
+  // `proxy` is null if there is none. Both must outlive it.
+  PaymentKeeper(Relay& relay, SendProxy* proxy) : relay_(relay), proxy_(proxy) {}
+
+  const SendProxy* proxy() const { return proxy_; }
+  const Policy& policy() const { return relay_.policy(); }
+
+  // larkspur/relay.hpp says what these mean.
+  tl::expected<Accepted, Refusal> submit(Now now, RawTx raw) {
+    return proxy_ ? proxy_->payments().submit(now, std::move(raw)) : relay_.submit(now, std::move(raw));
+  }
+  void outbox_synced(Now now, const TxId& id) {
+    proxy_ ? proxy_->payments().outbox_synced(now, id) : relay_.outbox_synced(now, id);
+  }
+  bool relaying(const TxId& id) const {
+    return proxy_ ? proxy_->payments().relaying(id) : relay_.relaying(id);
+  }
+  bool lapsed(const TxId& id) const { return proxy_ ? proxy_->payments().lapsed(id) : relay_.lapsed(id); }
+
+  // These concern both.
+  void pool_synced(Position end) {
+    relay_.pool_synced(end);
+    if (proxy_) proxy_->payments().pool_synced(end);
+  }
+  void disk_failed() {
+    relay_.disk_failed();
+    if (proxy_) proxy_->payments().disk_failed();
+  }
+  std::optional<Action> poll_action() {
+    auto action = relay_.poll_action();
+    return action || !proxy_ ? std::move(action) : proxy_->payments().poll_action();
+  }
+
+ private:
+  Relay& relay_;
+  SendProxy* proxy_;
+};
+
+}  // namespace larkspur

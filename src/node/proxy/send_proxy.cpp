@@ -1,0 +1,116 @@
+#include "node/proxy/send_proxy.hpp"
+
+#include <fmt/format.h>
+
+#include "link/entropy.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr const char* kRecipientsFile = "recipients";
+constexpr std::size_t kLargestRecipientsFile = 1 << 20;
+constexpr Duration kTestProxyEvery = std::chrono::seconds(1);
+
+const std::vector<Address>& seeds_of(const NodeConfig& config) {
+  return config.seeds.empty() ? config.connect : config.seeds;
+}
+
+bool is_for_tests(const NodeProgram& program, const NodeConfig& config) {
+  return std::ranges::find(program.networks, config.network, &NodeProgram::Network::name)->for_tests;
+}
+
+}  // namespace
+
+SendProxy::SendProxy(boost::asio::io_context& io, const NodeProgram& program, const NodeConfig& config,
+                     const Relay& relay, Store& store, std::function<void()> acted)
+    : io_(io),
+      proxy_(config.send_proxy.value()),
+      acted_(std::move(acted)),
+      payments_(read_clocks(),
+                {.seeds = seeds_of(config).size(), .local_addresses = is_for_tests(program, config)}, relay,
+                store.pool(), store.chain(), fresh_seed(),
+                {store.outbox(),
+                 CacheFile::read(config.data / kRecipientsFile, kLargestRecipientsFile).value_or(Bytes())}),
+      visits_(io, store.chain(), proxy_, seeds_of(config),
+              [this](VisitId id, const VisitResult& result) {
+                payments_.visit_ended(read_clocks(), id, result);
+                changed();
+              }),
+      recipients_(config.data / kRecipientsFile),
+      alarm_(io,
+             [this] {
+               payments_.tick(read_clocks());
+               changed();
+             }),
+      test_alarm_(io, [this] { test(); }) {
+  if (const auto own = config.advertise ? config.advertise : config.listen; own && own->literal())
+    payments_.advertise(net_address(*own->literal()));
+  boost::asio::io_context first_test;
+  probe_proxy(first_test, proxy_, [this](ProxyState state) { tested(state); });
+  first_test.run();
+}
+
+void SendProxy::wake() {
+  while (auto visit = payments_.poll_visit()) visits_.start(std::move(*visit));
+  if (auto list = payments_.poll_save()) recipients_.replace(std::move(*list));
+  alarm_.ring_by(payments_.deadline());
+}
+
+void SendProxy::changed() {
+  acted_();
+  wake();
+}
+
+void SendProxy::test() {
+  recipients_.retry();
+  probe_proxy(io_, proxy_, [this](ProxyState state) { tested(state); });
+}
+
+void SendProxy::tested(ProxyState state) {
+  const Now now = read_clocks();
+  payments_.proxy_tested(now, works(state));
+  wake();
+  test_alarm_.ring_by(now.time + kTestProxyEvery);
+  state_ = state;
+  std::optional<std::string> found = problem();
+  if (std::exchange(logged_, found) == found) return;
+  const std::string address = Address::of(proxy_).text();
+  log_event(found ? spdlog::level::warn : spdlog::level::info,
+            status().proxy_down ? "proxy-down" : "proxy-up", {{"proxy", address}},
+            found.value_or(fmt::format("The send proxy at {} is up.", address)));
+}
+
+std::optional<std::string> SendProxy::problem() const {
+  const bool down = status().proxy_down;
+  if (!down && state_ == ProxyState::kWorks) return std::nullopt;
+  return fmt::format(
+      "The send proxy at {} is {}: {}.", Address::of(proxy_).text(), down ? "down" : "up",
+      down && works(state_) ? "nothing has got through it since it last failed" : describe(state_));
+}
+
+tl::expected<void, std::string> claim_outbox(const NodeConfig& config, Store& store) {
+  if (store.outbox_is_proxied() && !config.send_proxy) {
+    const Minute now = read_clocks().minute;
+    const std::vector<Transaction> outbox = store.outbox();
+    std::size_t unsent = 0;
+    Minute last_expiry = now;
+    for (const Transaction& payment : outbox) {
+      if (payment.expiry() <= now || store.pool().find(payment.id())) continue;
+      ++unsent;
+      last_expiry = std::max(last_expiry, payment.expiry());
+    }
+    if (unsent > 0) {
+      return tl::unexpected(fmt::format(
+          "payments that were acknowledged under --send-proxy have not been seen yet ({} of them), and must "
+          "not "
+          "leave by a direct link. Start with --send-proxy again, or wait {} minutes until they have expired",
+          unsent, last_expiry - now));
+    }
+    // The relay would send these again, as its own.
+    for (const Transaction& payment : outbox) store.retire(payment.id());
+  }
+  store.set_outbox_proxied(config.send_proxy.has_value());
+  return {};
+}
+
+}  // namespace larkspur

@@ -1,0 +1,53 @@
+// `--send-proxy`: the shell around `ProxiedPayments`.
+//
+// It makes the visits, tests the proxy every second, and keeps the list of recipients in the data folder. It
+// does not know the node's peer links, so it has nothing to fall back on.
+#pragma once
+
+#include "link/proxy_probe.hpp"
+#include "link/proxy_visits.hpp"
+#include "node/service/cache_file.hpp"
+#include "node/service/config.hpp"
+#include "proxied/proxied_payments.hpp"
+#include "store/store.hpp"
+
+namespace larkspur {
+
+class SendProxy {
+ public:
+  // It waits for a first test of the proxy, so that the first wallet gets a true answer. `acted` is called
+  // when `payments` may have actions of its own accord. The references must outlive it.
+  SendProxy(boost::asio::io_context& io, const NodeProgram& program, const NodeConfig& config,
+            const Relay& relay, Store& store, std::function<void()> acted);
+
+  ProxiedPayments& payments() { return payments_; }
+  // Call after giving `payments` any input.
+  void wake();
+
+  ProxiedPayments::Status status() const { return payments_.status(); }
+  // What is wrong with the proxy, as a sentence for the operator, if anything is.
+  std::optional<std::string> problem() const;
+
+ private:
+  void test();
+  void tested(ProxyState state);
+  void changed();
+
+  boost::asio::io_context& io_;
+  Tcp::endpoint proxy_;
+  std::function<void()> acted_;
+  ProxiedPayments payments_;
+  ProxyVisits visits_;
+  CacheFile recipients_;
+  ProxyState state_ = ProxyState::kWorks;
+  std::optional<std::string> logged_;  // the problem
+  Alarm alarm_;
+  Alarm test_alarm_;
+};
+
+// Call it before anything is sent. It notes in the outbox whether its payments may leave only through a
+// proxy. Without `--send-proxy`, it fails while such a payment is still to be sent. The error is a sentence
+// for the operator.
+tl::expected<void, std::string> claim_outbox(const NodeConfig& config, Store& store);
+
+}  // namespace larkspur

@@ -1,0 +1,158 @@
+"""`--send-proxy` with an ordinary SOCKS5 proxy: what wallets and operators are told. test_tor.py has real Tor."""
+
+import json
+import signal
+import socket
+import stat
+
+import pytest
+
+from nodes import larkspur, wait_for
+from payments import tx_id
+from socks_proxies import take_request
+
+KEY = "ab" * 32
+STILL_SECRET = "not been seen yet (3 of them), and must not leave by a direct link"
+
+
+@pytest.fixture
+def hub(network):
+    return network.public()
+
+
+@pytest.fixture
+def sender(network, hub, proxy):
+    proxy.start()
+    return network.home(hub, flags=["--send-proxy", proxy.address]).wait_ready()
+
+
+def wait_proxy(node, up):
+    return wait_for(lambda: (it := node.status()["send_proxy"])["up"] == up and it, f"the proxy to be up: {up}")
+
+
+def acknowledge_unsent(sender, proxy, payments):
+    """The node takes a while to give up on a proxy that has frozen."""
+    proxy.process.send_signal(signal.SIGSTOP)
+    sender.accept(payments)
+    proxy.stop()
+    return payments
+
+
+def test_while_the_proxy_is_down_everything_says_so_and_old_payments_wait_for_it(hub, sender, proxy, wallet):
+    waiting = acknowledge_unsent(sender, proxy, wallet.pay_many(3))
+    wait_for(lambda: "cannot be reached" in wait_proxy(sender, False)["problem"], "the reason")
+    refused = wallet.pay()
+    for answer in sender.submit(refused), sender.request("GET", "/readyz"):
+        assert (answer.status, answer.body["code"]) == (503, "proxy-down") and "Retry-After" in answer.headers
+        assert f"{proxy.address} is down: it cannot be reached" in answer.body["detail"]
+    assert sender.submit(waiting[0]).status == 202 and sender.state(waiting[0]) == "relaying"
+    assert sender.status()["send_proxy"]["waiting"] == 3 and sender.status()["ready"]
+    for line in "send_proxy_down 1", "send_proxy_waiting_payments 3", 'submissions_total{answer="proxy-down"} 1':
+        assert f"\nlarkspur_{line}\n" in sender.get("/metrics")
+    assert "cannot be reached" in sender.log.read_text() and not hub.pool()
+
+    proxy.start()
+    wait_for(lambda: {sender.state(payment) for payment in waiting} == {"seen"}, "the payments to come back")
+    assert wait_proxy(sender, True) and sender.get("/readyz")
+    assert tx_id(refused) not in hub.pool_ids()
+
+
+@pytest.mark.parametrize("trouble", ["cannot be reached", "refuses us", "does not answer"])
+def test_the_very_first_wallet_hears_what_is_wrong_with_the_proxy(network, wallet, proxy, trouble):
+    if trouble != "cannot be reached":
+        proxy.start("-u", "somebody", "-P", "else")
+    if trouble == "does not answer":
+        proxy.process.send_signal(signal.SIGSTOP)
+    assert trouble in network.home(flags=["--send-proxy", proxy.address]).submit(wallet.pay()).body["detail"]
+
+
+def test_a_proxy_that_takes_no_credentials_is_used_with_a_warning(hub, sender, wallet):
+    hub.wait_holds(sender.accept(wallet.pay_many(3)))
+    assert "may let payments of different keys share a circuit" in wait_proxy(sender, True)["problem"]
+    assert "takes no credentials" in sender.log.read_text()
+
+
+def test_wallet_pay_says_that_nothing_was_paid_and_uses_the_nonce_next_time(sender, proxy, tmp_path):
+    def wallet(*arguments):
+        return larkspur("wallet", *arguments, "--api", sender.api, cwd=tmp_path)
+
+    assert larkspur("wallet", "new", cwd=tmp_path).returncode == 0
+    proxy.stop()
+    wait_proxy(sender, False)
+    refused = wallet("pay", KEY, 5)
+    assert refused.returncode == 1 and "proxy-down" in refused.stderr and "Nothing was paid" in refused.stderr
+    assert f"{proxy.address} is down" in wallet("status").stdout
+    proxy.start()
+    wait_proxy(sender, True)
+    assert json.loads(wallet("pay", KEY, 5, "--json", "--wait").stdout)["nonce"] == 0
+
+
+def test_without_the_option_a_node_will_not_start_until_its_proxied_payments_have_been_seen(hub, sender, proxy, wallet):
+    waiting = acknowledge_unsent(sender, proxy, wallet.pay_many(3))
+    sender.kill()
+    direct = ["--connect", hub.listen]
+    for flags in direct, [*direct, *proxy.flags]:
+        result = larkspur("node", "--data", sender.data, "--network", "test", "--api", "127.0.0.1:0", *flags)
+        assert result.returncode == 1 and STILL_SECRET in result.stderr
+    assert not hub.pool()
+
+    proxy.start()
+    sender.start().wait_holds(waiting)
+    sender.kill()
+    sender.flags = direct
+    hub.wait_holds(sender.start().accept(wallet.pay_many(3)))
+
+
+def test_payments_that_were_waiting_for_peers_go_by_the_proxy_once_there_is_one(network, hub, proxy, wallet):
+    sender = network.home()
+    waiting = sender.accept(wallet.pay_many(3))
+    sender.stop()
+    proxy.start()
+    sender.flags = ["--send-proxy", proxy.address, "--seed-node", hub.listen, "--outbound", 0]
+    sender.start()
+    hub.wait_holds(waiting)
+
+
+def test_the_recipients_are_kept_in_private_and_outlive_the_seed(network, hub, proxy, wallet):
+    others = [network.public(flags=["--seed-node", hub.listen]) for _ in range(3)]
+    wait_for(lambda: all(node.status()["peers"]["outbound"] == 3 for node in [hub, *others]), "the nodes to meet")
+    proxy.start()
+    sender = network.home(others[0], flags=["--send-proxy", proxy.address, "--seed-node", hub.listen])
+    wait_for(lambda: sender.status()["send_proxy"]["recipients"] >= 3, "a list of recipients")
+    sender.stop()
+    assert stat.S_IMODE((sender.data / "recipients").stat().st_mode) == 0o600
+    hub.stop()
+    others[1].wait_holds(sender.start().accept(wallet.pay_many(3)))
+
+
+def test_a_seeds_name_goes_to_the_proxy_and_a_visit_that_hangs_is_given_up(network, hub, wallet):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(30)
+        flags = ["--send-proxy", f"localhost:{server.getsockname()[1]}", "--seed-node", "nowhere.invalid:7400"]
+        sender, request = network.home(hub, flags=flags), None
+        while not request:
+            link = server.accept()[0]
+            request = take_request(link)
+            if not request:
+                link.close()
+        with link:
+            assert request[1] == b"nowhere.invalid"
+            link.settimeout(30)
+            assert link.recv(1) == b""
+        assert 'visits_total{result="failed"} 0' not in sender.get("/metrics")
+
+
+@pytest.mark.parametrize(
+    "flags, warning",
+    [
+        ("--send-proxy 127.0.0.1:9050 --seed-node a:1 --seed-node b:1 --seed-node c:1 --connect d:1 --proxy [::1]:1", ""),
+        ("--send-proxy 127.0.0.1:9050 --seed-node a:1 --seed-node b:1", "three times or more"),
+        ("--send-proxy 127.0.0.1:9050", "nobody to send payments to"),
+        ("--send-proxy 127.0.0.1:9050 --connect b.example:1", "starts from the --connect peers"),
+        ("--send-proxy 192.0.2.1:9050 --seed-node a.example:1", "not on this machine"),
+    ],
+)
+def test_a_check_names_the_proxy_and_warns_of_what_weakens_it(tmp_path, flags, warning):
+    result = larkspur("node", "--data", tmp_path, "--check", *flags.split())
+    assert result.returncode == 0 and f"leave only through {flags.split()[1]}" in result.stdout
+    assert warning in result.stderr and bool(warning) == bool(result.stderr)
