@@ -46,6 +46,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [library](library.md) | What the core knows of a chain, and one door into the pool |
 | [node-for-any-chain](node-for-any-chain.md) | What a chain tells the node, and where Larkspur's own parts went |
 | [embedding](embedding.md) | The installed library, and what relaying Stellar asked of it |
+| [real-tor](real-tor.md) | Visitors that share an exit, a restart without the proxy, and what a capture can prove |
 | [links](links.md) | Many peers on one thread |
 | [sharing-the-thread](sharing-the-thread.md) | Measured time for inbound links, and a node whose every slot is hostile |
 | [baseline](baseline.md), [node-cost](node-cost.md) | What real nodes cost, at first and now |

@@ -3,6 +3,7 @@
 import http.client
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -24,6 +25,12 @@ Answer = namedtuple("Answer", "status headers body")
 def larkspur(*arguments, cwd=None):
     command = [BUILD / "larkspur", *map(str, arguments)]
     return subprocess.run(command, capture_output=True, text=True, timeout=60, cwd=cwd, check=False)
+
+
+def tool(name):
+    found = shutil.which(name, path=f"{os.environ['PATH']}:{ROOT}/build/tools/usr/bin")
+    assert found, f"`make test` provides {name}"
+    return found
 
 
 def wait_for(condition, what, seconds=30):

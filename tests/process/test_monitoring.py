@@ -1,7 +1,6 @@
 """/metrics, the alert rules and the dashboard, against Prometheus itself and real nodes."""
 
 import json
-import os
 import re
 import shutil
 import socket
@@ -13,7 +12,7 @@ from urllib.request import ProxyHandler, build_opener
 import pytest
 import yaml
 
-from nodes import ROOT, wait_for
+from nodes import ROOT, tool, wait_for
 from raw_peer import RawPeer, stem
 
 MONITORING = ROOT / "packaging/monitoring"
@@ -21,12 +20,6 @@ ALERTS = yaml.safe_load((MONITORING / "alerts.yml").read_text())["groups"][0]["r
 ALERT_TESTS = ROOT / "tests/data/alerts_test.yml"
 DASHBOARD = json.loads((MONITORING / "dashboard.json").read_text())
 QUERIES = [target["expr"] for panel in DASHBOARD["panels"] for target in panel["targets"]]
-
-
-def tool(name):
-    found = shutil.which(name, path=f"{os.environ['PATH']}:{ROOT}/build/tools/usr/bin")
-    assert found, f"`make test` provides {name}"
-    return found
 
 
 def promtool(*arguments, text=None):
