@@ -19,12 +19,16 @@ PYTEST_FOLDERS = tests/tree tests/process tests/promises
 # A test of real processes runs several nodes, and some hold them to the clock.
 TEST_WORKERS = $(shell expr $(JOBS) / 4)
 CTEST = ctest --parallel $(JOBS) --timeout 600 --output-on-failure --no-tests=error
+TEST_TIMES = Testing/Temporary/CTestCostData.txt
 
 # The sanitizer build and clang-tidy each compile everything again, which is too slow for a small machine.
 THOROUGH ?= $(shell test $(JOBS) -ge 8 && echo yes)
+# The tests of real processes mostly wait, and none is sized for more than 16 cores. Any others can compile meanwhile.
+SPARE_JOBS = $(shell expr $(JOBS) - 16)
+SIDE_BY_SIDE = $(shell test $(SPARE_JOBS) -ge 8 && echo yes)
 
 .NOTPARALLEL:
-.PHONY: all demo test test-unit test-process test-asan test-tsan bench figures fuzz format check-format tidy lint \
+.PHONY: all demo test test-unit test-process test-side-by-side test-asan test-tsan asan tsan bench figures fuzz format check-format tidy lint \
         deb dist test-dist static test-static configure packages test-packages analysis-packages clean
 
 all: configure
@@ -34,8 +38,19 @@ demo: configure
 	ninja -C build -j$(JOBS) larkspur larkspur-baseline larkspur-lab
 	build/larkspur-lab testnet $(FLAGS)
 
-test: test-packages test-unit test-process check-format $(if $(filter yes,$(THOROUGH)),test-static test-dist test-asan tidy)
-	@test "$(THOROUGH)" = yes || echo "Left out the static build, the sanitizers and clang-tidy: 'make test THOROUGH=yes' runs them."
+ifneq ($(THOROUGH),yes)
+test: test-packages test-unit test-process check-format
+	@echo "Left out the static build, the sanitizers and clang-tidy: 'make test THOROUGH=yes' runs them."
+else ifneq ($(SIDE_BY_SIDE),yes)
+test: test-packages test-unit test-process check-format test-static test-dist test-asan tidy
+else
+test: test-packages test-unit check-format test-side-by-side test-asan
+endif
+
+# Each line is a `make` of its own. Neither configures build/ again, since the other is reading it.
+test-side-by-side: test-packages all
+	printf '%s\n' '$(MAKE) -o configure JOBS=$(JOBS) test-process test-static test-dist' \
+	              'nice -n 19 $(MAKE) -o configure JOBS=$(SPARE_JOBS) asan tidy' | xargs -P2 -L1 env
 
 test-unit: configure
 	ninja -C build -j$(JOBS) all unit_tests benchmarks
@@ -51,9 +66,13 @@ test-static: all static
 test-dist: test-packages all dist
 	LARKSPUR_DIST=$(CURDIR)/build-dist $(PYTHON) -m pytest tests/process/test_dist.py
 
-test-asan test-tsan: test-%: packages
-	cmake --preset $* --log-level=WARNING
-	ninja -C build-$* -j$(JOBS) unit_tests
+asan tsan: packages
+	cmake --preset $@ --log-level=WARNING
+	ninja -C build-$@ -j$(JOBS) unit_tests
+
+# Given the times of the plain build's tests, CTest starts the longest first.
+test-asan test-tsan: test-%: %
+	test ! -f build/$(TEST_TIMES) || install -D -m 644 build/$(TEST_TIMES) build-$*/$(TEST_TIMES)
 	$(CTEST) --test-dir build-$*
 
 bench: configure
