@@ -127,10 +127,14 @@ inline PoolEntry entry_at(const Pool& pool, Position position) {
 // Returns the position after the last one visited.
 template <typename Visit>
 Position scan(const Pool& pool, Position from, Position to, Visit&& visit) {
-  constexpr std::size_t kChunk = 16;
-  std::array<PoolEntry, kChunk> entries;
+  constexpr std::size_t kChunk = 32;
+  // Most scans are short, and clearing the entries first would take longer than reading them.
+  union Uncleared {
+    Uncleared() {}  // NOLINT(modernize-use-equals-default)
+    std::array<PoolEntry, kChunk> entries;
+  } room;
   while (from < to) {
-    const std::span chunk(entries.data(), std::min<Position>(kChunk, to - from));
+    const std::span chunk(room.entries.data(), std::min<Position>(kChunk, to - from));
     pool.read(from, chunk);
     for (const PoolEntry& entry : chunk) {
       const Position position = from++;

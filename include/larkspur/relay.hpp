@@ -87,9 +87,9 @@ class Relay final : public Endpoint {
   // transaction in order to take it. It is only advice, since the relay checks whatever has no verdict.
   bool would_check(Now now, PeerId from, const RawTx& raw, bool as_stem) const;
 
-  // For a shell that runs many relays by turns: this one runs soon, and then will hear from this peer.
+  // For a shell that runs many relays by turns: this one runs soon, and then will get this message.
   void prefetch() const;
-  void prefetch(PeerId peer) const;
+  void prefetch(PeerId peer, const wire::Message& message) const;
 
   void connected(Now now, PeerId peer, LinkInfo link) override;
   void disconnected(Now now, PeerId peer) override;

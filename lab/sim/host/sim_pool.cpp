@@ -123,6 +123,7 @@ void SimPool::deliveries(std::vector<Delivery>& out) const {
 }
 
 void SimPool::read(Position from, std::span<PoolEntry> out) const {
+  prefetch_bytes(log_.data() + from + out.size(), out.size() * sizeof(Logged));  // a scan goes on there
   for (PoolEntry& entry : out) {
     const Logged logged = log_[from++];
     entry.id = catalogue_.id(logged.tx);

@@ -33,7 +33,7 @@ bool RecentRejects::covers(PeerId peer, wire::LongId id, bool exact) const {
       return !exact || long_id(each.second.header.id.fingerprint(), context_.links[peer].our_salt) == id;
     });
   };
-  return has(shared_) || (peers_[peer].own && has(*peers_[peer].own));
+  return has(shared_) || (!context_.links[peer].outbound() && peers_[peer].own && has(*peers_[peer].own));
 }
 
 // The lowest conflict keys go first, so that all nodes choose alike.

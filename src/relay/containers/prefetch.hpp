@@ -3,7 +3,6 @@
 
 #include <bit>
 #include <cstdint>
-#include <span>
 
 namespace larkspur {
 
@@ -18,11 +17,5 @@ inline constexpr std::size_t kCacheLine = 64;
 }
 
 void prefetch_one(const auto& object) { prefetch_bytes(&object, sizeof object); }
-
-// The elements of an array, or the first 1 KiB of them: the processor takes over from there.
-void prefetch_all(const auto& array) {
-  const std::span elements(array);
-  prefetch_bytes(elements.data(), elements.size_bytes() < 1024 ? elements.size_bytes() : 1024);
-}
 
 }  // namespace larkspur

@@ -39,7 +39,7 @@ class Feed {
   // Sends it to this peer at once, whatever its budget, unless it has been pushed there already.
   void hand_over(PeerId peer, Position position);
 
-  void prefetch(PeerId peer) const { readers_.prefetch(peer); }
+  void prefetch(PeerId peer) const { readers_.prefetch(peer, kCacheLine); }
   void tick(Time now);
   Time deadline() const { return deadline_; }
   std::optional<wire::Message> poll_handed_over(PeerId peer);
@@ -55,9 +55,9 @@ class Feed {
     Position dropped_at = 0;  // its cursor when it last gave up a slice; nothing reaches back beyond that
     std::vector<ShortId> to_offer;
     PositionSet known;
-    Fifo<Position> handed_over;
-    PositionSet handed;                       // lately, so that none is twice
     std::array<Fifo<Position>, 2> requested;  // fresh and backlog; `kEndOfRequest` follows each request
+    Fifo<Position> handed_over;
+    PositionSet handed;  // lately, so that none is twice
   };
   // A timer and the peers that share it. It keeps its own time even while there is nothing to send, so
   // that the delay to a peer doesn't tell when the transaction arrived.

@@ -11,7 +11,9 @@ Comparison::Comparison(TallyLayout layout, std::vector<std::uint64_t> buckets, s
       itemized_(rest_.size()),
       salt_(salt),
       stretch_(stretch),
-      first_bucket_(layout_.first_bucket_from(earliest)) {}
+      first_bucket_(layout_.first_bucket_from(earliest)) {
+  doubts_.reserve(stretch.doubtful_end - stretch.sure_end);
+}
 
 void Comparison::subtract(Position position, const PoolEntry& entry) {
   const auto bucket = layout_.bucket_of(entry);

@@ -47,6 +47,7 @@ class TallyChecker {
   bool advance(Now now, PeerId peer);
   // Call several times a second.
   void review(Now now);
+  void prefetch(PeerId peer) const { peers_.prefetch(peer); }
 
   // The sources of which the node holds all that they held at this time, or at a later one.
   std::size_t sources_level_since(Time time) const;
