@@ -40,7 +40,7 @@ std::vector<Saboteur::Output> Saboteur::hear(const wire::Message& message, const
     whole_ = question->whole;
     own_tally_ = sabotage_.tallies.edit >= kEmpty;
     if (own_tally_) return {edit_tally({}, random)};
-  } else if (own_tally_ && std::holds_alternative<wire::Itemize>(message)) {
+  } else if (std::holds_alternative<wire::Itemize>(message) && own_tally_) {
     return {edit_page({}, random)};
   }
   return {};

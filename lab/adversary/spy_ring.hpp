@@ -54,6 +54,7 @@ class SpyRing {
 
   const Plan& plan_;
   const TxDirectory& directory_;
+  std::vector<bool> in_ring_;  // by node; the plan knows too, but does not fit in a cache
   std::vector<File> files_;
   std::vector<std::atomic<Duration::rep>> too_late_;  // a fluff sighting after this is not among the earliest
   std::vector<boost::unordered_flat_map<NodeIndex, Asked>> asked_;  // by spy, whose own thread alone uses it

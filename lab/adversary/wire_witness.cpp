@@ -25,12 +25,12 @@ bool stems_are_replayed(const Plan& plan) {
 }  // namespace
 
 void WireWitness::introduce(PeerId peer, NodeIndex node) {
-  links_[peer] = {node, std::vector<Shown>(plan_.submissions.size())};
+  links_.reset(peer) = {node, plan_.nodes[node].honest(), std::vector<Shown>(plan_.submissions.size())};
 }
 
 void WireWitness::receive(Now now, PeerId peer, wire::Message&& message) {
-  Seen& link = links_.at(peer);
-  if (plan_.nodes[link.node].honest()) {
+  Seen& link = links_[peer];
+  if (link.honest) {
     if (const auto* stem = std::get_if<wire::Stem>(&message)) {
       for (const RawTx& raw : stem->transactions) take_stem(link, raw);
     } else if (const auto* bodies = std::get_if<wire::Bodies>(&message)) {
@@ -47,7 +47,7 @@ void WireWitness::receive(Now now, PeerId peer, wire::Message&& message) {
 std::optional<wire::Message> WireWitness::poll_transmit(Now now, PeerId peer) {
   auto message = inner_.poll_transmit(now, peer);
   if (const auto* request = message ? std::get_if<wire::Request>(&*message) : nullptr) {
-    auto& requests = links_.at(peer).requests;
+    auto& requests = links_[peer].requests;
     for (const ShortId id : request->ids) requests[id] += sent_.shared(id) ? 2 : 1;
   }
   return message;

@@ -10,6 +10,7 @@
 #include "lab/judge/record/record.hpp"
 #include "lab/scenario/plan/tx_directory.hpp"
 #include "larkspur/protocol/endpoint.hpp"
+#include "relay/links/links.hpp"
 
 namespace larkspur::lab {
 
@@ -57,6 +58,7 @@ class WireWitness final : public Endpoint {
   };
   struct Seen {
     NodeIndex node = kNoNode;
+    bool honest = false;
     std::vector<Shown> shown;                                    // by TxIndex
     boost::unordered_flat_map<ShortId, std::uint32_t> requests;  // not answered yet
   };
@@ -75,7 +77,7 @@ class WireWitness final : public Endpoint {
   NodeIndex self_;
   Endpoint& inner_;
   Testimony& testimony_;
-  std::map<PeerId, Seen> links_;
+  PerPeer<Seen> links_;
 };
 
 }  // namespace larkspur::lab

@@ -4,8 +4,8 @@
 
 namespace larkspur::lab {
 
-std::vector<Settling> Settlements::history(TxIndex tx) const {
-  std::vector<Settling> all;
+Settlements::History Settlements::history(TxIndex tx) const {
+  History all;
   for (auto [each, end] = undone.equal_range(tx); each != end; ++each) all.push_back(each->second);
   if (last_block(tx) != 0) all.push_back({.in = settled_in[tx], .confirmed = confirmed[tx]});
   return all;

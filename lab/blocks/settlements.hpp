@@ -1,6 +1,7 @@
 // What the stand-in chain did in a run, and when each node heard of it.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <map>
 
 #include "lab/blocks/timetable.hpp"
@@ -32,7 +33,8 @@ struct Settlements {
   std::vector<Hearings> heard;
 
   // In order.
-  std::vector<Settling> history(TxIndex tx) const;
+  using History = boost::container::small_vector<Settling, 4>;
+  History history(TxIndex tx) const;
   // For a node that has taken the blocks up to this one.
   std::optional<Settling> as_of(TxIndex tx, BlockNumber block) const;
   // Whether any block replaced it, even one that was dropped.

@@ -139,6 +139,13 @@ TEST(Plan, TraitorsArePublicNodesAndCountAsSpies) {
   EXPECT_EQ(std::ranges::count_if(plan.nodes, spies), 20);
 }
 
+TEST(Plan, APaymentWithoutAFlawIsWellSigned) {
+  const Plan plan = plan_with({"load.seconds=1"});
+  ASSERT_FALSE(plan.submissions.empty());
+  for (const Submission& submission : plan.submissions)
+    EXPECT_TRUE(larkspur_chain().verify(sign_planned(plan, submission.tx, 30'000'000)));
+}
+
 TEST(Plan, AmountsFeesAndMemosVaryAsRealOnesDo) {
   const Plan plan = plan_with({"load.seconds=2", "load.size=[300, 300]"});
   std::set<std::uint64_t> fees, memos;

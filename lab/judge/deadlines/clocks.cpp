@@ -103,7 +103,7 @@ class Clockwork {
       if (to_all) promise.to_all.push_back(*to_all);
       promise.excuse = to_all ? kRunEnded : to_all.error();
     }
-    const std::vector<Settling> history = evidence_.record.settlements.history(promise.tx);
+    const Settlements::History history = evidence_.record.settlements.history(promise.tx);
     for (auto undone = history.begin(); undone != history.end() && undone->dropped_by != 0; ++undone) {
       const auto next = std::ranges::find(std::next(undone), history.end(), false, &Settling::confirmed);
       wind_again(promise, undone->dropped_by, next == history.end() ? 0 : next->in);

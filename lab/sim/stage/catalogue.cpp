@@ -25,7 +25,7 @@ Catalogue::Catalogue(const Plan& plan, Duration unix_time_at_start)
     if (raw.size() < layout::kMinSize) return;
     entry.expiry = load<Minute>(raw.bytes(), layout::kExpiry);
     entry.contest = spend_of(plan, tx).contest;
-    entry.well_signed = plan.is_spam(tx) || larkspur_chain().verify(raw);
+    entry.well_signed = plan.is_spam(tx) || submission.valid() || larkspur_chain().verify(raw);
   });
   for (TxIndex tx = 0; tx < size(); ++tx) {
     if (bodies_[tx]) index(tx);

@@ -1,4 +1,4 @@
-// Every transaction of a run, signed once and checked once. Nodes share these bodies and verdicts, which is
+// Every transaction of a run, signed once. Nodes share these bodies and verdicts, which is
 // how a simulated pool can be a list of small numbers.
 #pragma once
 
