@@ -28,16 +28,17 @@ import raw_peer
 PROMISED_SECONDS = 10
 NUMBER = re.compile(MARK + b"(....)", re.DOTALL)
 STAND_INS_IN_A_PROCESS = 5
+OLD_WIRE = not hasattr(raw_peer, "subscribe")  # that of 75cfe4c
 
 
 def subscribe_to_all():
-    if hasattr(raw_peer, "subscribe"):
+    if not OLD_WIRE:
         return raw_peer.subscribe(raw_peer.ALL_SLICES)
-    return raw_peer.SUBSCRIBE + struct.pack("<II?B", 2**32 - 1, 0, True, 0)  # as at 75cfe4c
+    return raw_peer.SUBSCRIBE + struct.pack("<II?B", 2**32 - 1, 0, True, 0)
 
 
 def listen(node, links, count, stop, results):
-    """Stand-ins that note the number of each payment that they are pushed."""
+    """Stand-ins that note the number of each payment that they get. One that falls behind is offered ids, and asks."""
     heard = {RawPeer(node): array("I") for _ in range(links)}
     sockets = selectors.DefaultSelector()
     for peer in heard:
@@ -49,6 +50,8 @@ def listen(node, links, count, stop, results):
             for peer, numbers in heard.items():
                 for message in peer.poll():
                     numbers.frombytes(b"".join(NUMBER.findall(message)))
+                    if message[:1] == raw_peer.OFFER and not OLD_WIRE:
+                        peer.send(raw_peer.REQUEST + b"\0" + raw_peer.listed(b"".join(raw_peer.named_in(message))))
     results.put(sum(sorted(numbers) == list(range(count)) for numbers in heard.values()))
 
 
