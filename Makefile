@@ -1,6 +1,7 @@
 # make          the node and the lab, in build/
 # make demo     a network of real nodes on this machine, and its live page, until Ctrl-C; FLAGS=... go to the lab
 # make test     everything that CI runs
+# make test-races   real nodes under load, with the thread sanitizer
 # make deb      Debian packages of the node and of the library, in build-deb/
 # make dist     a static tarball and a container image of the node, in build-dist/
 # make bench    the benchmarks
@@ -28,7 +29,7 @@ SPARE_JOBS = $(shell expr $(JOBS) - 16)
 SIDE_BY_SIDE = $(shell test $(SPARE_JOBS) -ge 8 && echo yes)
 
 .NOTPARALLEL:
-.PHONY: all demo test test-unit test-process test-side-by-side test-asan test-tsan asan tsan bench figures fuzz format check-format tidy lint \
+.PHONY: all demo test test-unit test-process test-side-by-side test-asan test-tsan test-races asan tsan bench figures fuzz format check-format tidy lint \
         deb dist test-dist static test-static configure packages test-packages analysis-packages clean
 
 all: configure
@@ -74,6 +75,15 @@ asan tsan: packages
 test-asan test-tsan: test-%: %
 	test ! -f build/$(TEST_TIMES) || install -D -m 644 build/$(TEST_TIMES) build-$*/$(TEST_TIMES)
 	$(CTEST) --test-dir build-$*
+
+# Real nodes under load. A report ends the node, and so fails the test.
+test-races: test-packages
+	cmake --preset tsan --log-level=WARNING
+	ninja -C build-tsan -j$(JOBS) larkspur link_test
+	build-tsan/tests/link_test --gtest_brief=1
+	TSAN_OPTIONS=halt_on_error=1 LARKSPUR_BUILD=$(CURDIR)/build-tsan $(PYTHON) -m pytest tests/process/test_cores.py
+	TSAN_OPTIONS=halt_on_error=1 $(PYTHON) bench/node_catch_up.py build-tsan/larkspur --payments 100000 --peers 3 --runs 1
+	TSAN_OPTIONS=halt_on_error=1 $(PYTHON) bench/node_throughput.py build-tsan/larkspur --rate 6000 --seconds 10 --stand-ins 2
 
 bench: configure
 	ninja -C build -j$(JOBS) benchmarks

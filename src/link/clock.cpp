@@ -6,14 +6,21 @@ namespace larkspur {
 
 using std::chrono::duration_cast;
 
+namespace {
+
+Duration read_clock(clockid_t clock) {
+  timespec now{};
+  clock_gettime(clock, &now);
+  return std::chrono::seconds(now.tv_sec) + duration_cast<Duration>(std::chrono::nanoseconds(now.tv_nsec));
+}
+
+}  // namespace
+
 // `steady_clock` stands still while the machine is suspended, so a laptop would wake and not know that it
 // slept.
-Time monotonic_time() {
-  timespec now{};
-  clock_gettime(CLOCK_BOOTTIME, &now);
-  return Time{std::chrono::seconds(now.tv_sec) +
-              duration_cast<Duration>(std::chrono::nanoseconds(now.tv_nsec))};
-}
+Time monotonic_time() { return Time{read_clock(CLOCK_BOOTTIME)}; }
+
+Duration thread_cpu_time() { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
 
 Now read_clocks() {
   const auto wall = std::chrono::system_clock::now().time_since_epoch();

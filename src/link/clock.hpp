@@ -13,6 +13,8 @@ namespace larkspur {
 
 Time monotonic_time();
 Now read_clocks();
+// What the calling thread has used so far.
+Duration thread_cpu_time();
 
 // Rings at the earliest time asked for since it last rang. A later time costs no system call, so the owner
 // may set it after every event, and must expect it to ring early.

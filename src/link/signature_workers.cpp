@@ -35,12 +35,15 @@ SignatureWorkers::~SignatureWorkers() {
 }
 
 // Two jobs may share a transaction. Whichever comes to it first checks it, and the other waits at its end.
-void SignatureWorkers::check(Party party, const std::vector<RawTx>& transactions) const {
+Duration SignatureWorkers::check(Party party, const std::vector<RawTx>& transactions) const {
+  // Not the wall clock, or a busy machine would make a light load look heavy.
+  const Duration before = thread_cpu_time();
   const bool ends_at_forgery = party != Party::kWallets;
   for (const RawTx& raw : transactions) {
-    if (!raw.verify_ahead(chain_) && ends_at_forgery) return;
+    if (!raw.verify_ahead(chain_) && ends_at_forgery) break;
   }
   for (const RawTx& raw : transactions) raw.verdict();
+  return thread_cpu_time() - before;
 }
 
 bool SignatureWorkers::loop_has_time(Time now, std::size_t transactions) const {
@@ -50,9 +53,11 @@ bool SignatureWorkers::loop_has_time(Time now, std::size_t transactions) const {
 std::shared_ptr<const SignatureWorkers::Job> SignatureWorkers::start(const ClientPtr& client,
                                                                      std::vector<RawTx> transactions) {
   if (transactions.empty()) return nullptr;
-  if (const Time now = monotonic_time(); most_threads_ == 0 || loop_has_time(now, transactions.size())) {
-    check(client->party, transactions);
-    loop_time_.spend(now, kLoopPartsPerCheck * (monotonic_time() - now));
+  const Time now = monotonic_time();
+  const bool hand_over = !loop_has_time(now, transactions.size());
+  if (hand_over && unfinished_ >= threads_.size()) add_thread();
+  if (!hand_over || threads_.empty()) {
+    loop_time_.spend(now, kLoopPartsPerCheck * check(client->party, transactions));
     return nullptr;
   }
   auto job = std::make_shared<Job>(Job{std::move(transactions)});
@@ -63,9 +68,16 @@ std::shared_ptr<const SignatureWorkers::Job> SignatureWorkers::start(const Clien
     parties_.push(client->party);
   }
   has_work_.notify_one();
-  if (++unfinished_ > threads_.size() && threads_.size() < most_threads_)
-    threads_.emplace_back([this] { work(); });
+  ++unfinished_;
   return job;
+}
+
+void SignatureWorkers::add_thread() {
+  try {
+    if (threads_.size() < most_threads_) threads_.emplace_back([this] { work(); });
+  } catch (const std::system_error&) {
+    most_threads_ = threads_.size();  // the system allows no more
+  }
 }
 
 void SignatureWorkers::dismiss(const ClientPtr& client) {
@@ -78,9 +90,8 @@ void SignatureWorkers::dismiss(const ClientPtr& client) {
 void SignatureWorkers::work() {
   pthread_setname_np(pthread_self(), "signatures");
   while (auto taken = take()) {
-    const Time began = monotonic_time();
-    check(taken->client->party, taken->job->transactions);
-    finish(std::move(*taken), monotonic_time() - began);
+    const Duration cost = check(taken->client->party, taken->job->transactions);
+    finish(std::move(*taken), cost);
   }
 }
 

@@ -62,8 +62,10 @@ class SignatureWorkers {
     std::shared_ptr<Job> job;
   };
 
-  void check(Party party, const std::vector<RawTx>& transactions) const;
+  // Returns the CPU time that it took.
+  Duration check(Party party, const std::vector<RawTx>& transactions) const;
   bool loop_has_time(Time now, std::size_t transactions) const;
+  void add_thread();
   FairQueue<ClientPtr>& clients_of(Party party) { return clients_[static_cast<std::size_t>(party)]; }
   // These three run on the workers.
   void work();
@@ -73,7 +75,7 @@ class SignatureWorkers {
 
   boost::asio::io_context& io_;
   const Chain& chain_;
-  const std::size_t most_threads_;
+  std::size_t most_threads_;
   std::size_t unfinished_ = 0;  // jobs
   TokenBucket loop_time_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // for reports that are posted and have not run

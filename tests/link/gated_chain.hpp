@@ -33,7 +33,7 @@ class GatedChain final : public Chain {
     if (std::this_thread::get_id() == test_thread_) ++on_the_loop;
     opened_.wait(lock, [&] { return !held_.contains(raw.bytes()[0]); });
     lock.unlock();
-    std::this_thread::sleep_for(cost);
+    for (const Duration start = thread_cpu_time(); thread_cpu_time() - start < cost;) continue;
     return raw.bytes()[1] != 0;
   }
 
