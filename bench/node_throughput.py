@@ -30,6 +30,7 @@ PROMISED_SECONDS = 10
 NUMBER = re.compile(MARK + b"(....)", re.DOTALL)
 STAND_INS_IN_A_PROCESS = 5
 REQUEST_SIZE = 1024
+COMPACT_BODIES, END_OF_ANSWER = 1, b"\x0f\1"
 OLD_WIRE = not hasattr(raw_peer, "subscribe")  # that of 75cfe4c
 
 
@@ -37,7 +38,8 @@ class StandIn:
     """Notes the number of each payment that it gets. If it falls behind it is offered ids, and asks for them."""
 
     def __init__(self, node):
-        self.peer, self.numbers, self.offered, self.unanswered = RawPeer(node), array("I"), deque(), 0
+        self.peer = RawPeer(node, features=COMPACT_BODIES)  # which cost the node what a real peer's do
+        self.numbers, self.offered, self.unanswered = array("I"), deque(), 0
         if OLD_WIRE:
             self.peer.send(raw_peer.SUBSCRIBE + struct.pack("<II?B", 2**32 - 1, 0, True, 0))
         else:
@@ -48,7 +50,7 @@ class StandIn:
             self.numbers.frombytes(b"".join(NUMBER.findall(message)))
             if message[:1] == raw_peer.OFFER and not OLD_WIRE:
                 self.offered.extend(raw_peer.named_in(message))
-            self.unanswered -= message[:2] == raw_peer.BODIES + b"\1"  # the end of an answer
+            self.unanswered -= message.startswith(END_OF_ANSWER)
         while self.offered and self.unanswered < 2:
             asked = [self.offered.popleft() for _ in range(min(len(self.offered), REQUEST_SIZE))]
             self.peer.send(raw_peer.REQUEST + b"\0" + raw_peer.listed(b"".join(asked)))
