@@ -85,3 +85,14 @@ falling order.
 - That a spend within reach should also have to fit by itself. A rival that does not fit would then be declined while its nonce is empty, and wanted once the
   nonce is filled. That brings back the dependence on order.
 - That a confirmed spend could be forgotten at once. A large block comes in pieces, its accounts last, and every later payment would have lost its cover in between.
+
+## A rival in its last instant
+
+`swarm --shops --seed 222119` found an unpaid sale. A rival reached most of the shop's side 0.2 s before it expired. Nobody serves an expired transaction, so the shop's node never heard of it.
+
+| cure | result |
+| --- | --- |
+| Throw each minute's entries away 10 s late, so that they are still served | The seed passed, but seven tests rightly failed. A payer's funds came back 10 s late, and so did whatever an expiry reopens. |
+| **Take nothing in its last 10 s.** It is still heard as a rival. | The seed passed, and nothing else changed. |
+
+With the second, whatever most pools hold is served for ten seconds more, which is the shop's wait. A wallet's payment has five minutes at least, so the rule meets only cheats and very late catch-ups.

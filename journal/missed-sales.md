@@ -63,3 +63,11 @@ Comparing is a second faster, and it takes four lines away where asking by id ad
 - A snapshot that skips blocks hides the ids that it does not list. No gap is reported for those.
 - A payment that a power loss took from the pool after its block is missed, and is sought after the restart. If it expires unfetched and unreported, and the node
   restarts again, it is no longer known to be missed.
+
+## Waits that added up
+
+Six of 30,000 swarm seeds had a shop with neither its sale nor a gap after 30 s. In each, a partition or a silent peer stopped one wait, and the next then ran in full.
+The ten seconds for a stalling peer now count from the start of the round, with at least five after half of the outbound peers have answered. Two false signals went as well:
+
+- A source that has fallen silent passed for a congested line (`swarm --shops --seed 229596`). Congestion now needs peers that are still heard.
+- At a node with no outbound peers, stalling strangers were "half of the sources" (`swarm --seed 139720`). One answer is now enough there.

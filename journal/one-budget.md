@@ -38,3 +38,16 @@ were answered in 34 ms at p99 (`bench/hostile_inbound.py`).
 - While most budgets are low, one peer can cost over 2 GB a day. It needs a funded cheat to bring that about.
 - A peer may overdraw by 1 MiB before it is dropped, since an honest peer's socket can hold that much. On a line of 1 Mbit/s that is eight seconds.
 - 110 inbound links that all ask for whole tallies slow an honest catch-up of 100,000 entries to 40 s.
+
+## Savings on a slow line
+
+Nine of 25 late swarm seeds had a flooder and a home line of 1 Mbit/s. A link may waste 1.5 MB before it is dropped, which is twelve seconds of that line.
+
+| idea | why not, or what came of it |
+| --- | --- |
+| A smaller overdraft | A cheat can make an honest peer push that much of what we decline. |
+| Stop reading a peer whose budget is spent | At 3 kB a second it would soon be dropped as silent, which is the same thing. |
+| Drop the worst waster while answers queue for 0.2 s | Cured four seeds. Links that open during a flood never show a short round trip, so no queue was seen. |
+| **The same, judged by the whole round trip** | Cured six. In the other three, over a tenth of the public nodes flood (121399; `--shops` 221304 and 222414). |
+
+Public nodes don't use the rule, since a newcomer's requests would look like waste.

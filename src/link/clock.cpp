@@ -24,7 +24,7 @@ Duration thread_cpu_time() { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
 
 Now read_clocks() {
   const auto wall = std::chrono::system_clock::now().time_since_epoch();
-  return {monotonic_time(), static_cast<Minute>(duration_cast<std::chrono::minutes>(wall).count())};
+  return Now::at(monotonic_time(), duration_cast<Duration>(wall));
 }
 
 Alarm::Alarm(boost::asio::io_context& io, std::function<void()> ring)

@@ -259,6 +259,22 @@ TEST(Budget, APeerThatCostsFarMoreThanTheRestIsDroppedEvenThen) {
   EXPECT_TRUE(node.links.any_to_disconnect());
 }
 
+TEST(Budget, APeerThatFloodsACongestedHomeLineIsDroppedBeforeItsSavingsAreSpent) {
+  const auto dropped = [](const Settings& settings, Duration round_trip, std::size_t pool_growth) {
+    Accounts node(settings);
+    for (const PeerId peer : node.links.all()) node.links.measured(peer, round_trip);
+    node.links.review(false);
+    node.budgets.pool_grew(pool_growth);
+    node.wait(0s);
+    node.budgets.charge_waste(kPeer, saved_up(0) / 2);
+    return node.links.any_to_disconnect();
+  };
+  EXPECT_TRUE(dropped(home(), 500ms, 0));
+  EXPECT_FALSE(dropped(home(), 100ms, 0));
+  EXPECT_FALSE(dropped(home(), 500ms, saved_up(0) / 2));
+  EXPECT_FALSE(dropped(listening(), 500ms, 0));
+}
+
 TEST(Budget, AHomeNodesUploadHasATotalThatHoldsEvenThen) {
   Settings settings = home();
   settings.pool_bytes = saved_up(0);

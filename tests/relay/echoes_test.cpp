@@ -133,6 +133,21 @@ TEST(Echo, ThatFoolsTheSenderOrARelayStillGetsThePaymentToTheOneHonestPeer) {
   }
 }
 
+TEST(Echo, ThatWasPushedOnIsNotSentAgainAtTheLaunchThoughThePeerHasGivenUpItsSlice) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  network.script(node, Direction::kOutbound);
+  TestLink& reader = network.script(node, Direction::kInbound);
+  network.say(reader, wire::Subscribe{.push = wire::kAllSlices});
+  network.say(network.script(node, Direction::kInbound), wire::Stem{{payment(1)}, 1});
+  network.inject(node, {payment(1)});
+  network.run(60ms);
+  ASSERT_EQ(reader.out.all<wire::Bodies>().size(), 1U);
+  network.say(reader, wire::Subscribe{.offer = wire::kAllSlices});
+  network.run(kPromised);
+  EXPECT_EQ(reader.out.all<wire::Bodies>().size(), 1U);
+}
+
 TEST(Echo, ThatPeersThenConfirmGetsTheSameAnswerWhoeverHoldsTheStem) {
   enum class Holds : std::uint8_t { kNothing, kRelayed, kOwn };
   const auto heard = [](std::uint64_t seed, Holds holds) {

@@ -103,6 +103,36 @@ TEST(Gaps, APeerThatNeverAnswersHoldsUpNoneOnAQuietLine) {
   EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
 }
 
+TEST(Gaps, TheWaitsForALateHonestPeerAndForASilentStrangerDoNotAddUp) {
+  TestNetwork network;
+  TestNode& shop = network.add(listening());
+  TestLink& honest = network.dial(shop, network.add(listening()));
+  network.script(shop, Direction::kInbound);
+  confirm(network, {&shop}, {payment(1)});
+  bool late = true;
+  std::vector<wire::Message> held_back;
+  honest.back.tamper = [&](wire::Message& message) {
+    if (!late || !std::holds_alternative<wire::Bodies>(message)) return true;
+    held_back.push_back(message);
+    return false;
+  };
+  network.run(21s);
+  late = false;
+  for (wire::Message& message : held_back) network.say(honest, std::move(message));
+  network.run(kReturn - 21s);
+  EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
+}
+
+TEST(Gaps, SilentStrangersHoldUpNoneAtANodeWithoutOutboundPeers) {
+  TestNetwork network;
+  TestNode& shop = network.add(listening());
+  network.dial(network.add(home()), shop);
+  network.scripts(shop, Direction::kInbound, 5);
+  confirm(network, {&shop}, {payment(1)});
+  network.run(kReturn);
+  EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
+}
+
 TEST(Gaps, NoneIsReportedOnAnswersThatGrewOldWhileASilentPeerWasAwaited) {
   TestNetwork network;
   TestNode& peer = network.add(listening());

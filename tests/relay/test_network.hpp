@@ -89,8 +89,7 @@ class TestNetwork {
 
   Time time() const { return time_; }
   Now now(const TestNode& node) const {
-    const auto minutes = std::chrono::duration_cast<std::chrono::minutes>(time_.time_since_epoch()).count();
-    return {time_, static_cast<Minute>(kToday + minutes + node.clock_error)};
+    return Now::at(time_, time_.time_since_epoch() + 1min * (std::int64_t{kToday} + node.clock_error));
   }
 
   TestNode& add(const Settings& settings, const std::vector<RawTx>& pool = {}) {

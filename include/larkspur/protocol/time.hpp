@@ -18,8 +18,16 @@ inline constexpr Time kNever = Time::max();
 inline constexpr Time kLongAgo = Time{} - std::chrono::hours(24);
 
 struct Now {
-  Time time;          // for every timer
-  Minute minute = 0;  // the wall clock, which may jump; only expiry depends on it
+  Time time;                // for every timer
+  Minute minute = 0;        // the wall clock, which may jump; only expiry depends on it
+  std::uint8_t second = 0;  // of that minute
+
+  static Now at(Time time, Duration unix_time) {
+    const auto minutes = std::chrono::floor<std::chrono::minutes>(unix_time);
+    const auto seconds = std::chrono::floor<std::chrono::seconds>(unix_time - minutes);
+    return {time, static_cast<Minute>(minutes.count()), static_cast<std::uint8_t>(seconds.count())};
+  }
+  Duration rest_of_minute() const { return std::chrono::minutes(1) - std::chrono::seconds(second); }
 };
 
 }  // namespace larkspur

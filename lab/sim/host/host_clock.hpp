@@ -17,7 +17,7 @@ class HostClock {
   // The run's time, which is zero when the load starts.
   Duration time() const { return time_; }
   // The same moment as the node's own clocks show it.
-  Now now() const { return {Time(time_ + kOffset), wall_minute(wall_offset_, {}, time_)}; }
+  Now now() const { return Now::at(Time(time_ + kOffset), wall_offset_ + time_); }
   // Turns one of the node's deadlines into the run's time.
   static Duration run_time(Time time) {
     return time == kNever ? kForever : time.time_since_epoch() - kOffset;

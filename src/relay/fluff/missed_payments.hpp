@@ -11,11 +11,11 @@
 // Inbound peers are asked once half of the outbound ones have answered. After 10 s everybody is asked again,
 // since a payment may take that long to spread.
 //
-// What is still missing when all have answered again is a gap. A few peers can't put that off for long. Once
-// half of the outbound peers have answered, the rest get 10 s, counted from the last missed payment that one
-// of them brought. If they were slow, the others are asked once more, so that no gap rests on old answers.
-// These times run only while the node has peers and its own line is not congested. Slow peers can fake
-// congestion, so one prompt peer is enough for the asking to go on. New peers are asked even after that,
+// What is still missing when all have answered again is a gap. A few peers can't put that off for long. Each
+// gets 10 s, counted from the last missed payment that it brought, and at least 5 s once half of the outbound
+// peers have answered. If they were slow, the others are asked once more, so that no gap rests on old
+// answers. These times run only while the node has peers and its own line is not congested. Slow peers can
+// fake congestion, so one prompt peer is enough for the asking to go on. New peers are asked even after that,
 // until the payments must have expired.
 //
 // It keeps `tuning::kMostMissedIds` ids of 32 bytes. Beyond that, the oldest are reported as gaps and
@@ -63,6 +63,7 @@ class MissedPayments {
     Duration added_at{};
     std::vector<TxId> ids;
     Stage stage = Stage::kFirstRound;
+    Duration round_began_at{};
     std::optional<Duration> first_asked_at;
     std::optional<Duration> half_answered_at;
     boost::container::flat_set<PeerId> answered;  // in this round

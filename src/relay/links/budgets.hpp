@@ -12,6 +12,10 @@
 // hearing it. While a credit is below zero we ask for nothing, or answer nothing. A peer that goes on
 // sending regardless is dropped. An address keeps its debts, so a new link gains it nothing.
 //
+// Savings that are nothing to a fast line can fill a slow one for many seconds. So while a home node's line
+// is congested, a peer is dropped at once if it wastes far more than the others, and more than the pool
+// grows.
+//
 // If most outbound peers run low together, the cause is not one of them. Our ledger may differ from theirs,
 // or they may all have lost their disks. Then none of them is held back, unless we take over twice as much
 // from it as from the median one: a cheating sender can bring that state about. A home node's upload has a
@@ -40,6 +44,8 @@ class Budgets {
   void charge_reading(PeerId peer, Flow flow, std::size_t entries) {
     charge(peer, flow, (entries + tuning::kEntriesReadPerByte - 1) / tuning::kEntriesReadPerByte);
   }
+  // For what the peer sends at its own pace, which is all but its tallies and their pages.
+  void charge_waste(PeerId peer, std::size_t bytes, Drop::Why why = Drop::Why::kMisbehaved);
   // For a body that the pool holds.
   void charge_copy(PeerId peer, Flow flow, std::size_t bytes);
   // For a body that was declined, and that a block has since made welcome.
@@ -53,7 +59,8 @@ class Budgets {
   struct Account {
     Credits credits{};
     std::int64_t taken_lately = 0;  // older bytes fade over about ten seconds
-    std::uint64_t copies = 0;       // excused so far, counted as if from the start of the log
+    std::int64_t wasted_lately = 0;
+    std::uint64_t copies = 0;  // excused so far, counted as if from the start of the log
   };
   struct Debtor {
     AddressKey address;
@@ -72,6 +79,7 @@ class Budgets {
   std::int64_t usually_taken_ = 0;      // the median of the outbound peers
   std::int64_t home_upload_;
   std::int64_t growth_ = 0;
+  std::int64_t grown_lately_ = 0;
   Time paid_at_;
 };
 

@@ -36,7 +36,7 @@ class Feed {
   }
   // The fluff of this entry starts here, so no peer can have it yet. Every public peer is sent it at once.
   void launch(Time now, Position position);
-  // Sends it to this peer at once, whatever its budget, unless it has been pushed there already.
+  // Sends it to this peer at once, whatever its budget, unless it may have been pushed there already.
   void hand_over(PeerId peer, Position position);
 
   void prefetch(PeerId peer) const { readers_.prefetch(peer, kCacheLine); }
@@ -49,6 +49,7 @@ class Feed {
  private:
   struct Reader {
     wire::Subscribe subscription;
+    wire::Slices ever_pushed = 0;
     Position cursor = 0;
     Position limit = 0;       // how far the cursor may run
     Time level_at{};          // when it last reached its limit
