@@ -1,8 +1,8 @@
 // Follows one key's payments forward from every suspect, over the links that were open at each moment.
 //
 // It knows the relay's own rules. A relay ranks a lasting set of peers and uses the best, so a route changes
-// only while that one is absent. A sender goes back to its usual first hop. A stem by a stand-in, the
-// sender's or a relay's, is longer.
+// only while that one is absent. A sender keeps to a stand-in first hop for a while. A stem by a stand-in,
+// the sender's or a relay's, is longer.
 //
 // Each *trial* is one sender, with the ranks that would explain all the clues so
 // far. A clue splits a trial by the ways to it, and light trials are thinned out: this is a particle filter.

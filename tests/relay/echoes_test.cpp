@@ -94,6 +94,25 @@ TEST(Echo, FromOneAccompliceOfTheFirstHopDoesNotStopTheSecondAttempt) {
   }
 }
 
+TEST(Echo, AfterASecondAttemptItTakesThreeWitnessesBesideTheHopsAndTheyGetTheLongestWait) {
+  for (const std::size_t witnesses : {2, 3}) {
+    Watched world(listening());
+    world.pay(kSecret);
+    const Time sent_at = world.network.time();
+    ASSERT_TRUE(world.network.run_until([&] { return world.given(kSecret).size() == 2; }, kPromised));
+    const std::vector<TestLink*> hops = world.given(kSecret);
+    for (std::size_t others = 0; TestLink * peer : world.outbound()) {
+      if (std::ranges::count(hops, peer) > 0 || ++others <= witnesses)
+        world.network.say(*peer, wire::Bodies{{kSecret}});
+    }
+    EXPECT_EQ(world.node.relay->relaying(kSecret.id()), witnesses == 2);
+    world.network.run(sent_at + tuning::kLongestEmbargo - kSlack - world.network.time());
+    EXPECT_EQ(world.given(kSecret).size(), 2);
+    world.network.run(2 * kSlack);
+    EXPECT_EQ(world.given(kSecret).size() > 2, witnesses == 2);
+  }
+}
+
 TEST(Echo, AHomeNodeNeitherTakesNorAsksForWhatItDidNotSubscribeTo) {
   Watched world(home());
   world.pay(kSecret);

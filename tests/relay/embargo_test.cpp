@@ -17,12 +17,19 @@ void expect_about(Duration measured, Duration expected) {
   EXPECT_LE(measured, expected + kSlack);
 }
 
+// For a stem that came with this many hops to follow, on a way that is not proven, among near peers.
+Duration usual_embargo(unsigned hops) {
+  if (hops == 1) return tuning::kRelayEmbargo;
+  return tuning::kRelayEmbargo + tuning::kLongestRelayTrip + (hops - 1) * tuning::kEmbargoPerHop +
+         (hops > 2 ? tuning::kFarLaunch : 0s);
+}
+
 TEST(Embargo, ARelayPassesAStemOnAtOnceAndIfItIsSwallowedLaunchesItAStepLaterForEachHopToCome) {
   Watched world(listening());
   for (std::uint8_t hops = 1; hops <= wire::kMaxStemHops; ++hops) {
     const RawTx raw = payment(hops);
     const Time start = world.network.time();
-    expect_about(embargo_on(world, raw, hops), tuning::kRelayEmbargo + (hops - 1) * tuning::kEmbargoPerHop);
+    expect_about(embargo_on(world, raw, hops), usual_embargo(hops));
     const TestLink& next = *stemmed_to(world.peers, raw).at(0);
     EXPECT_EQ(next.out.carried<wire::Stem>(raw), start + 1ms);
     EXPECT_EQ(hops_after(next, raw), hops - 1);
@@ -67,11 +74,11 @@ TEST(Embargo, AHomeNodeTakesNoStems) {
 }
 
 // Gives the node a stem that comes back in time, and returns its next hop.
-const TestLink* prove_way(Watched& world, const RawTx& raw) {
-  world.network.say(*world.peers[8], wire::Stem{{raw}, 1});
+const TestLink* prove_way(Watched& world, const RawTx& raw, std::uint8_t hops = 1) {
+  world.network.say(*world.peers[8], wire::Stem{{raw}, hops});
   world.network.run(1ms);
   world.bring_back(raw);
-  world.network.run(tuning::kRelayEmbargo + tuning::kRelayPatience + kSlack);
+  world.network.run(tuning::kLongestEmbargo);
   return stemmed_to(world.peers, raw).at(0);
 }
 
@@ -97,8 +104,40 @@ TEST(Embargo, ANextHopThatHasDoneWellForOneSenderGetsNoLongerForAnother) {
 TEST(Embargo, ADetourGetsNoPatienceForWhatTheUsualWayProved) {
   Watched world(listening());
   world.network.hang_up(*world.peers[world.index_of(prove_way(world, payment(1)))]);
-  expect_about(embargo_on(world, payment(2)),
-               tuning::kRelayEmbargo + tuning::kStandInHops * tuning::kEmbargoPerHop);
+  expect_about(embargo_on(world, payment(2)), usual_embargo(1 + tuning::kStandInHops));
+}
+
+TEST(Embargo, AWayStaysProvenWhenItsNextHopRestarts) {
+  Watched world(listening());
+  const std::size_t next = world.index_of(prove_way(world, payment(1)));
+  world.network.hang_up(*world.peers[next]);
+  world.add(Direction::kOutbound, next + 1);
+  world.network.run(kSettle);
+  expect_about(embargo_on(world, payment(2)), tuning::kRelayEmbargo + tuning::kRelayPatience);
+}
+
+// Otherwise a swallowed stem would make the sender try another first hop, although a relay was about to
+// launch it.
+TEST(Embargo, ARelaysLongestWaitIsShorterThanAPatientSenders) {
+  for (const Settings& settings : {home(), listening()}) {
+    for (const bool stands_in : {false, true}) {
+      Watched sender(settings);
+      TestLink& usual = sender.pay(payment(1));
+      sender.bring_back(payment(1));
+      sender.network.run(1s);
+      if (stands_in) sender.network.hang_up(usual);
+      const int hops = hops_after(sender.pay(payment(2)), payment(2));
+
+      // The relay's own next hop is away, and the detour has done well before.
+      Watched relay(listening());
+      relay.network.hang_up(*relay.peers[relay.index_of(prove_way(relay, payment(1)))]);
+      prove_way(relay, payment(3), hops);
+      const Duration held = embargo_on(relay, payment(2), hops);
+      ASSERT_GT(held, tuning::kRelayPatience + 2 * tuning::kEmbargoPerHop);
+      sender.network.run(held + tuning::kLongestRelayTrip);
+      EXPECT_EQ(sender.given(payment(2)).size(), 1) << settings.listens << stands_in;
+    }
+  }
 }
 
 TEST(Embargo, GrowsWithTheRoundTripButANextHopCannotStretchItWithoutEnd) {
@@ -111,8 +150,8 @@ TEST(Embargo, GrowsWithTheRoundTripButANextHopCannotStretchItWithoutEnd) {
       peer->out.latency = all_are_slow || peer == world.peers[next] ? 1500ms : 10ms;
     world.network.run(kSettle);
     const Duration held = embargo_on(world, payment(2));
-    EXPECT_GT(held, tuning::kRelayEmbargo + (all_are_slow ? 1500ms : tuning::kRequestTimeout));
-    EXPECT_TRUE(all_are_slow || held < tuning::kRelayEmbargo + 2 * tuning::kRequestTimeout);
+    EXPECT_GE(held, tuning::kRelayEmbargo + (all_are_slow ? 1500ms : tuning::kLongestRelayTrip));
+    EXPECT_TRUE(all_are_slow || held < tuning::kRelayEmbargo + tuning::kLongestRelayTrip + kSlack);
   }
 }
 

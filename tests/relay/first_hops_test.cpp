@@ -62,10 +62,10 @@ TEST(FirstHop, ThatDeliversMovesToTheFrontAndIsRemembered) {
   Router router(home());
   swallow(router);
   const PeerId second = router.first_hop().value();
-  EXPECT_FALSE(router.routes->first_hops().proven(Router::address_of(second)));
+  EXPECT_FALSE(router.routes->first_hops().deserves_patience(Router::address_of(second)));
   router.routes->poll_memory();
   router.routes->first_hops().delivered(Time{}, Router::address_of(second));
-  EXPECT_TRUE(router.routes->first_hops().proven(Router::address_of(second)));
+  EXPECT_TRUE(router.routes->first_hops().deserves_patience(Router::address_of(second)));
   EXPECT_EQ(Router(home(), 1, router.routes->poll_memory().value()).first_hop(), second);
 }
 
@@ -81,12 +81,50 @@ TEST(FirstHop, ThatStandsInForAProvenOneHasALongerStemUntilItHasDoneSoForAnHour)
   hops.delivered(Time{1s}, Router::address_of(stand_in.peer));
   Router restarted(home(), 1, router.routes->poll_memory().value());
   EXPECT_EQ(restarted.first_hop(), usual.peer);
-  EXPECT_TRUE(restarted.routes->first_hops().proven(Router::address_of(usual.peer)));
+  EXPECT_TRUE(restarted.routes->first_hops().deserves_patience(Router::address_of(usual.peer)));
 
   hops.delivered(Time{1s + tuning::kUsualHopKept}, Router::address_of(stand_in.peer));
   router.open(static_cast<std::uint16_t>(usual.peer));
+  router.time += 1s + tuning::kUsualHopKept;
   EXPECT_EQ(router.first_hop(), stand_in.peer);
-  EXPECT_EQ(router.routes->first_hop({}, {})->hops, usual.hops);
+  EXPECT_EQ(router.routes->first_hop(router.time, {})->hops, usual.hops);
+}
+
+// A home node whose usual hop was away for one payment.
+struct StoodIn : Router {
+  StoodIn() : Router(home()), usual(first_hop().value()) {
+    routes->first_hops().delivered(time, address_of(usual));
+    links.close(usual);
+    stand_in = first_hop().value();
+    routes->first_hops().delivered(time, address_of(stand_in));
+    open(static_cast<std::uint16_t>(usual));
+  }
+  PeerId usual, stand_in{};
+};
+
+TEST(FirstHop, ThatStoodInIsKeptUntilTheUsualOneHasHadTimeToSettle) {
+  StoodIn router;
+  router.time += tuning::kStandInKept - 1ms;
+  router.routes->first_hops().delivered(router.time, Router::address_of(router.stand_in));
+  EXPECT_EQ(router.first_hop(), router.stand_in);
+  EXPECT_EQ(router.first_hop({router.stand_in}), router.usual);
+  router.time += 1ms;
+  EXPECT_EQ(router.first_hop(), router.usual);
+}
+
+TEST(FirstHop, ThatStoodInGivesWayToTheUsualOneAndNoNewOneIfItFailsOrLeaves) {
+  for (const bool fails : {true, false}) {
+    StoodIn router;
+    fails ? void(swallow(router)) : router.links.close(router.stand_in);
+    EXPECT_EQ(router.first_hop(), router.usual);
+  }
+}
+
+TEST(FirstHop, IsNotAPeerThatWasDialledDuringTheOutage) {
+  Router router(home());
+  router.links.close(router.first_hop().value());
+  for (std::uint16_t number = 200; number < 300; ++number) router.open(number);
+  EXPECT_LT(router.first_hop().value(), PeerId{200});
 }
 
 TEST(FirstHop, TheUsualOneGetsAnotherChanceWhenItIsDialledAgain) {

@@ -1,5 +1,5 @@
 // When a node gives up on silent peers: journal/outages.md.
-#include "tests/relay/test_network.hpp"
+#include "tests/relay/watched_node.hpp"
 
 namespace larkspur::testing {
 namespace {
@@ -18,6 +18,25 @@ TEST(Outage, MostPeersThatFallSilentTogetherAreReplacedInAboutThreeSeconds) {
     EXPECT_EQ(dropped(silent, tuning::kKeepAlive + tuning::kLateKeepAlive - 1ms), 0);
     EXPECT_EQ(dropped(silent, 3300ms), silent);
   }
+}
+
+TEST(Outage, PeersThatAlsoOweATallyAreReplacedAfterTwoSecondsOfSilenceAndNoSooner) {
+  Watched world(home());
+  const auto silent = world.outbound().first(7);
+  for (TestLink* peer : silent) {
+    world.network.say(*peer, wire::KeepAlive{});
+    peer->keeps_alive = false;
+    peer->hears = nullptr;
+  }
+  const auto gone = [&] {
+    return std::ranges::count_if(silent, [](const TestLink* peer) { return !peer->open; });
+  };
+  for (Duration waited{}; waited < tuning::kKeepAlive + tuning::kLateKeepAlive - kSlack; waited += 10ms) {
+    ASSERT_TRUE(waited > tuning::kTallyPeriod || gone() == 0);
+    world.network.say(*world.peers[7], wire::KeepAlive{});
+    world.network.run(10ms);
+  }
+  EXPECT_GT(gone(), 4);
 }
 
 TEST(Outage, HalfOfThemOrAllOfThemGetTheUsualTimeSinceThatMayBeOurOwnLine) {

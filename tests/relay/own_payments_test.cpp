@@ -60,6 +60,67 @@ TEST(OwnPayments, OnePeersWordAddsALittleToTheWaitAndBetterSignsMakeItOutlastThe
   EXPECT_GE(tuning::kOriginEmbargo + tuning::kOriginPatience, tuning::kTallyPeriod + tuning::kGrace);
 }
 
+// Brings a home node a hundred payments of others. For one in four, the pusher is silent if it `withholds`.
+void feed(Watched& world, std::uint64_t first_nonce, bool withholds) {
+  for (TestLink* peer : world.peers) {
+    peer->hears = [&world, peer, first_nonce, answer = peer->hears](const wire::Message& message) {
+      const auto* request = std::get_if<wire::Request>(&message);
+      if (request == nullptr) return answer(message);
+      std::vector<RawTx> asked = payments(first_nonce, 100);
+      std::erase_if(asked, [&](const RawTx& raw) {
+        return std::ranges::count(request->ids, raw.id().short_id()) == 0;
+      });
+      world.network.say(*peer, wire::Bodies{asked, wire::Bodies::Ends::kFreshRequest});
+    };
+  }
+  for (std::size_t count = 0; const RawTx& raw : payments(first_nonce, 100)) {
+    if (!withholds || ++count % 4 != 0) world.bring_back(raw);
+    for (TestLink* peer : world.peers) {
+      if (!Watched::pushes(*peer, raw)) world.network.say(*peer, offer_of({raw}));
+    }
+    world.network.run(5ms);
+  }
+  world.network.run(2 * tuning::kHomeOfferWait);
+  ASSERT_TRUE(world.node.has(payments(first_nonce, 100)));
+}
+
+TEST(OwnPayments, AHomeNodeWaitsLongerWhileItsPushersHoldBackOtherPayments) {
+  for (const auto& [withheld, recovered] : {std::pair{false, false}, {true, false}, {true, true}}) {
+    Watched world(home());
+    feed(world, 2000, withheld);
+    if (recovered) feed(world, 3000, false);
+    world.pay(kSecret);
+    const Duration expected =
+        tuning::kOriginEmbargo + (withheld && !recovered ? tuning::kWaitForWitness : 0s);
+    const Duration waited = wait_for_second_attempt(world, kSecret);
+    EXPECT_GE(waited, expected);
+    EXPECT_LE(waited, expected + kSlack);
+  }
+}
+
+TEST(OwnPayments, AProvenHopThatGoesDownWithAPaymentIsNotWaitedForPatiently) {
+  Watched world(home());
+  world.pay(payment(2));
+  world.bring_back(payment(2));
+  world.network.run(1s);
+  world.network.hang_up(world.pay(kSecret));
+  EXPECT_LT(wait_for_second_attempt(world, kSecret), tuning::kOriginEmbargo + tuning::kWaitForWitness);
+}
+
+TEST(OwnPayments, APublicNodeWaitsAWholeRoundTripForAFarFirstHopsOwnLaunch) {
+  constexpr Duration kFar = 300ms;
+  Watched world(listening());
+  const std::size_t hop = world.index_of(&world.pay(payment(2)));
+  world.network.settle(world.node, {.confirmed = {payment(2).id()}});
+  world.network.run(kSettle);
+  world.restart();
+  world.peers[hop]->out.latency = kFar;
+  world.network.run(kSettle);
+  ASSERT_EQ(&world.pay(kSecret), world.peers[hop]);
+  EXPECT_GT(wait_for_second_attempt(world, kSecret),
+            kFar + tuning::kRelayEmbargo + tuning::kLongestRelayTrip + tuning::kEmbargoPerHop);
+}
+
 TEST(OwnPayments, AFirstHopIsNotBlamedForTheTimeThatTheStemSpentInOurOwnQueue) {
   for (const bool thaws : {true, false}) {
     Watched world(home());

@@ -61,6 +61,18 @@ TEST(Routes, AnAbsentNextHopKeepsItsKeysAndANewcomerDrawsNoOthers) {
   }
 }
 
+TEST(Routes, ADetourIsNotMovedByThePeerThatReplacesTheAbsentOne) {
+  Router router(listening());
+  ways_of_keys(router);
+  router.links.close(PeerId{3});
+  const std::vector<PeerId> detours = ways_of_keys(router);
+  router.open(50);
+  EXPECT_EQ(ways_of_keys(router), detours);
+  for (std::uint16_t number = 0; number < tuning::kOutboundLinks; ++number)
+    router.links.close(PeerId{number});
+  EXPECT_EQ(router.next_hop(kInboundPeer), PeerId{50});
+}
+
 TEST(Routes, ANextHopThatStaysAwayIsReplacedForGood) {
   Router router(listening());
   const std::vector<PeerId> before = ways_of_keys(router);
