@@ -17,6 +17,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [requests](requests.md) | Whom to ask for a missing transaction, so that no stranger can censor it |
 | [trusting-peers](trusting-peers.md) | False backlogs, full peers, and when a payment counts as seen |
 | [tallies](tallies.md) | Every peer a witness, at 2.4 bits a payment |
+| [digests](digests.md) | A cheap catch-up between pools that hardly differ |
 | [reconciliation](reconciliation.md) | Erlay's way: built, measured and removed |
 | [settlement](settlement.md) | Pools that rightly differ: late blocks, cheats and spam |
 | [covered](covered.md) | One admission rule, under which no rival of a covered payment stays silent |
@@ -41,6 +42,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [source-probe](source-probe.md) | A peer that delays a payment's return, to see who sends it again |
 | [operations](operations.md) | Metrics that show no stem, the package, and a new user's first run |
 | [ledger-store](ledger-store.md) | Blocks, fates and alerts in the node |
+| [pauses](pauses.md) | No long pause for a block or an expiry |
 | [shop-stream](shop-stream.md) | Whose events to log, and finding them again after a crash |
 | [reorganisations](reorganisations.md) | Undoing blocks on disk and in the pool, through a crash |
 | [library](library.md) | What the core knows of a chain, and one door into the pool |

@@ -46,7 +46,7 @@ can make the node buffer more than 16 KiB.
 
 One run each, on a shared 32-core machine at a load average of about 65, so the times are upper bounds.
 
-`bench/big_block.py`: a real node with 180,000 unsettled payments gets one block of 23 MB that confirms them all and lists 101,800 accounts.
+`bench/big_block.py` (since replaced by [full_pool.py](../bench/full_pool.py)): a real node with 180,000 unsettled payments gets one block of 23 MB that confirms them all and lists 101,800 accounts.
 
 | | |
 | --- | --- |

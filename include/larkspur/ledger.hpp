@@ -19,6 +19,7 @@ struct Block {
   std::vector<TxId> confirmed;
   std::vector<AccountUpdate> accounts;
   bool history = false;  // the snapshot that a brand-new node starts from, whose payments are not fetched
+  bool partial = false;  // this is a piece of a large block, and more pieces follow
   // The shell uses these to find where the chain has branched. The relay does not read them.
   std::optional<BlockHash> hash;
   std::optional<BlockHash> parent;
@@ -29,6 +30,7 @@ struct Rollback {
   std::uint64_t height = 0;
   std::vector<TxId> unconfirmed;        // only the dropped blocks confirmed these
   std::vector<AccountUpdate> accounts;  // those that they changed, as they were before
+  bool partial = false;                 // as in `Block`
 };
 
 // A payment that a block confirmed and that has not reached the pool.

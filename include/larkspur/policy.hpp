@@ -92,6 +92,12 @@ class Policy {
   // The pool has dropped the entries that expire by this minute.
   virtual void expired(Minute /*minute*/) {}
 
+  // The node answers nobody during a call. So a policy may put off what a block, a rollback or the clock
+  // leaves it to do, and say so here. The relay then calls `work`, which should take a few milliseconds,
+  // until none is left. Meanwhile each sender must be judged as it was before the change, or as after it.
+  virtual bool has_work() const { return false; }
+  virtual void work() {}
+
   // The relay calls this before anything that may change the pool, and several times a second.
   void set_time(Now now) {
     if (std::exchange(now_, now).minute != now.minute) minute_changed();

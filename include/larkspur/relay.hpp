@@ -65,6 +65,9 @@ class Relay final : public Endpoint {
   void settle(Now now, const Block& block);
   // The ledger has just gone back. A large rollback may come in pieces, its accounts before its ids.
   void unsettle(Now now, const Rollback& rollback);
+  // Whether the policy is still working through a block, a rollback or an expiry. `tick` takes the steps. Let
+  // one block's work end before the next block comes.
+  bool reviewing() const;
   // What the chain's `make_policy` gave.
   Policy& policy();
   const Policy& policy() const;

@@ -3,12 +3,25 @@
 #include "chain/fees.hpp"
 
 namespace larkspur {
+namespace {
+
+// What other work costs, in reviews of one spend.
+constexpr std::size_t kCostOfPayer = 4;
+constexpr std::size_t kCostOfBody = 16;
+constexpr std::size_t kLooksForOne = 16;  // at an entry or a payer, in passing
+
+bool in_time_for_cover(const Spend& spend, Minute now) {
+  return spend.expiry >= now + AccountPolicy::kLeastMinutesAhead &&
+         spend.expiry <= now + AccountPolicy::kMostMinutesAhead;
+}
+
+}  // namespace
 
 const SpendsByNonce::Entry& AccountPolicy::Payer::add_pending(const Spend& spend, Position position,
                                                               Minute now) {
   const bool too_soon = spend.expiry < now + kLeastMinutesAhead;
   const bool too_late = spend.expiry > now + kMostMinutesAhead;
-  if (too_soon || too_late) first_in_doubt = std::min(first_in_doubt, spend.nonce);
+  if (!in_time_for_cover(spend, now)) first_in_doubt = std::min(first_in_doubt, spend.nonce);
   const Minute lead = too_late ? kMostMinutesAhead : kLeastMinutesAhead - 1;
   review_at = std::min(review_at, too_soon ? spend.expiry : spend.expiry - lead);
   return pending.add(spend, position);
@@ -30,40 +43,43 @@ void AccountPolicy::Payer::add_aside(const Spend& spend, Position position) {
 }
 
 AccountPolicy::AccountPolicy(const Context& context)
-    : Policy(context), heard_(context.secret), payers_(0, SaltedHasher{context.secret}) {}
+    : Policy(context),
+      heard_(context.secret),
+      payers_(SaltedHasher{context.secret}),
+      rolled_back_(SaltedHasher{context.secret}) {}
 
 void AccountPolicy::reload() {
   payers_.clear();
   if (started_ || settings().chain_ledger || ledger().height() > 0) start();
+  while (has_work()) work();
 }
 
 void AccountPolicy::start() {
   started_ = true;
-  for (Position position = pool().begin(); position < pool().end(); ++position) {
-    const PoolEntry entry = entry_at(pool(), position);
-    const auto raw = entry.present && !is_settled(entry.fate) ? pool().body(position) : std::nullopt;
-    if (!raw) continue;
-    Policy::appended(position, raw->header());
-    const Terms terms = Terms::of(*raw);
-    heard_.remove(raw->header());
-    enrol(terms.payer).add_other(terms, position);
-    note_coverage_change(position);
-  }
-  review_due(~Minute{0});
+  loading_ = whole_pool();
+}
+
+std::size_t AccountPolicy::load_next() {
+  const Position position = loading_.next++;
+  const PoolEntry entry = entry_at(pool(), position);
+  const auto raw = entry.present && !is_settled(entry.fate) ? pool().body(position) : std::nullopt;
+  if (!raw) return 1;
+  Policy::appended(position, raw->header());
+  heard_.remove(raw->header());
+  const Terms terms = Terms::of(*raw);
+  enrol(terms.payer).add_other(terms, position);
+  review_later(terms.payer);
+  note_coverage_change(position);
+  return kCostOfBody;
 }
 
 PendingSpends AccountPolicy::nothing_pending(const PublicKey& key) const {
   return {account(key), settings().sender_cap};
 }
 
-const AccountPolicy::Payer* AccountPolicy::find(const PublicKey& key) const {
-  const auto found = payers_.find(key);
-  return found == payers_.end() ? nullptr : &found->second;
-}
-
 AccountPolicy::Payer& AccountPolicy::enrol(const PublicKey& key) {
-  const auto found = payers_.find(key);
-  return (found != payers_.end() ? found : payers_.emplace(key, Payer{nothing_pending(key)}).first)->second;
+  Payer* payer = payers_.find(key);
+  return payer != nullptr ? *payer : payers_.insert(key, Payer{nothing_pending(key)});
 }
 
 void AccountPolicy::doubt_if_rival_expired(const PublicKey& key, Payer& payer, std::uint64_t nonce) const {
@@ -75,6 +91,8 @@ void AccountPolicy::doubt_if_rival_expired(const PublicKey& key, Payer& payer, s
 
 SpendVerdict AccountPolicy::affords(const Terms& terms) const {
   const Payer* payer = find(terms.payer);
+  if (payer != nullptr && payer->queued && terms.nonce < account(terms.payer).next_nonce)
+    return SpendVerdict::kSpent;
   return payer != nullptr ? payer->pending.verdict(terms) : nothing_pending(terms.payer).verdict(terms);
 }
 
@@ -157,6 +175,8 @@ std::optional<Time> AccountPolicy::covered_since(const TxId& id) const {
   const SpendsByNonce::Entries& entries = payer->pending.spends().entries();
   const auto found = entries.find(raw->header().conflict_key);
   if (found == entries.end() || found->second.covered_since == kNever) return std::nullopt;
+  const auto in_time = [&](const auto& each) { return in_time_for_cover(each.second.spend, now().minute); };
+  if (has_work() && !std::all_of(entries.begin(), std::next(found), in_time)) return std::nullopt;
   return found->second.covered_since;
 }
 
@@ -171,8 +191,7 @@ bool AccountPolicy::wants_to_hear(const Header& header) const {
 
 void AccountPolicy::heard(const Header& header) {
   heard_.add(header);
-  if (const auto found = payers_.find(header.sender); found != payers_.end())
-    update_cover(header.sender, found->second);
+  if (Payer* payer = payers_.find(header.sender)) update_cover(header.sender, *payer);
 }
 
 void AccountPolicy::set_covered(const SpendsByNonce::Entry& entry, bool covered) {
@@ -213,13 +232,15 @@ std::optional<Position> AccountPolicy::poll_coverage_change() {
   if (!settings().chain_ledger) return std::nullopt;
   if (!coverage_changes_) {
     coverage_changes_.emplace();
-    for (const auto& [key, payer] : payers_) {
-      for (const auto& [nonce, entry] : payer.pending.spends().entries()) note_coverage_change(entry.handle);
-      for (const SpendsByNonce::Entry& entry : payer.others) note_coverage_change(entry.handle);
-    }
+    naming_ = whole_pool();
   }
-  if (coverage_changes_->empty()) return std::nullopt;
-  return coverage_changes_->extract(coverage_changes_->begin()).value();
+  if (!coverage_changes_->empty()) return coverage_changes_->extract(coverage_changes_->begin()).value();
+  std::optional<Position> unsettled;
+  naming_.next = scan(pool(), naming_.next, naming_.end, [&](Position position, const PoolEntry& entry) {
+    if (!is_settled(entry.fate)) unsettled = position;
+    return !unsettled;
+  });
+  return unsettled;
 }
 
 void AccountPolicy::change_fate(Position position, Fate fate) {
@@ -233,6 +254,9 @@ void AccountPolicy::appended(Position position, const Header& header) {
   const Terms terms = Terms::of(header);
   if (terms.nonce < account(terms.payer).next_nonce) return;
   heard_.remove(header);
+  if (const Payer* waiting = queue_.empty() ? nullptr : find(terms.payer);
+      waiting != nullptr && waiting->queued)
+    review(terms.payer);
   Payer& payer = enrol(terms.payer);
   if (settings().chain_ledger && payer.pending.verdict(terms) != SpendVerdict::kTake &&
       fate_of(position) == Fate::kOpen) {
@@ -274,9 +298,7 @@ std::vector<SpendsByNonce::Entry> AccountPolicy::take_in_review_order(Payer& pay
 }
 
 void AccountPolicy::review(const PublicKey& key) {
-  const auto found = payers_.find(key);
-  if (found == payers_.end()) return;
-  Payer& payer = found->second;
+  Payer& payer = *payers_.find(key);
   const std::vector<SpendsByNonce::Entry> all = take_in_review_order(payer);
   payer = Payer{nothing_pending(key)};
   const std::uint64_t next_nonce = payer.pending.next_nonce();
@@ -299,59 +321,113 @@ void AccountPolicy::review(const PublicKey& key) {
   const SpendsByNonce::Entries& kept = payer.pending.spends().entries();
   for (auto each = kept.lower_bound(payer.covered_end); each != kept.end(); ++each)
     set_covered(each->second, false);
-  if (kept.empty() && payer.others.empty()) payers_.erase(found);
+  if (kept.empty() && payer.others.empty()) payers_.erase(key);
 }
 
 void AccountPolicy::block_added(const Block& block) {
   if (!started_) start();
   Policy::block_added(block);
-  for (const AccountUpdate& update : block.accounts) review(update.key);
+  for (const AccountUpdate& update : block.accounts) review_later(update.key);
+  work();
 }
 
 void AccountPolicy::rolled_back(const Rollback& rollback) {
   if (!started_) start();
-  const auto has_fate = [&](Position position, Fate fate) { return fate_of(position) == fate; };
-  const auto reopen = [&](Position position, const Terms& terms) {
-    change_fate(position, Fate::kOpen);
-    enrol(terms.payer).add_other(terms, position);
-  };
-  std::set<PublicKey> payers;
-  std::vector<Position> in_doubt;
-  for (const AccountUpdate& update : rollback.accounts) payers.insert(update.key);
-  // No index leads from a payer to its replaced entries, and reorganisations are too rare to keep one.
-  if (!payers.empty()) {
-    scan(pool(), pool().begin(), pool().end(), [&](Position position, const PoolEntry& entry) {
-      if (entry.fate == Fate::kReplaced) in_doubt.push_back(position);
-      return true;
-    });
+  for (const AccountUpdate& update : rollback.accounts) {
+    rolled_back_.insert(update.key, true);
+    review_later(update.key);
   }
+  // No index leads from a payer to its replaced entries, and reorganisations are too rare to keep one.
+  if (!rollback.accounts.empty()) reopening_ = whole_pool();
+  std::vector<Position> rivals;
   for (const TxId& id : rollback.unconfirmed) {
     const auto position = pool().find(id);
     const auto raw =
-        position && has_fate(*position, Fate::kConfirmed) ? pool().body(*position) : std::nullopt;
+        position && fate_of(*position) == Fate::kConfirmed ? pool().body(*position) : std::nullopt;
     if (!raw) continue;
+    rolled_back_.insert(raw->header().sender, true);
     reopen(*position, Terms::of(*raw));
-    payers.insert(Terms::of(*raw).payer);
-    std::ranges::copy(pool().conflicts(raw->header()), std::back_inserter(in_doubt));
+    std::ranges::copy(pool().conflicts(raw->header()), std::back_inserter(rivals));
   }
-  const auto is_confirmed = [&](Position rival) { return has_fate(rival, Fate::kConfirmed); };
-  for (const Position position : in_doubt) {
-    const auto raw = has_fate(position, Fate::kReplaced) ? pool().body(position) : std::nullopt;
-    if (!raw) continue;
-    const Terms terms = Terms::of(*raw);
-    if (payers.contains(terms.payer) && terms.nonce >= account(terms.payer).next_nonce &&
-        std::ranges::none_of(pool().conflicts(raw->header()), is_confirmed))
-      reopen(position, terms);
-  }
-  for (const PublicKey& payer : payers) review(payer);
+  for (const Position rival : rivals) reopen_if_replaced_by_dropped(rival);
+  work();
+}
+
+void AccountPolicy::reopen(Position position, const Terms& terms) {
+  change_fate(position, Fate::kOpen);
+  enrol(terms.payer).add_other(terms, position);
+  review_later(terms.payer);
+}
+
+void AccountPolicy::reopen_if_replaced_by_dropped(Position position) {
+  const auto raw = fate_of(position) == Fate::kReplaced ? pool().body(position) : std::nullopt;
+  if (!raw) return;
+  const Terms terms = Terms::of(*raw);
+  const auto is_confirmed = [&](Position rival) { return fate_of(rival) == Fate::kConfirmed; };
+  if (rolled_back_.find(terms.payer) != nullptr && terms.nonce >= account(terms.payer).next_nonce &&
+      std::ranges::none_of(pool().conflicts(raw->header()), is_confirmed))
+    reopen(position, terms);
+}
+
+std::size_t AccountPolicy::reopen_next() {
+  std::size_t cost = 1;
+  const Position to = std::min<Position>(reopening_.end, reopening_.next + kLooksForOne);
+  reopening_.next = scan(pool(), reopening_.next, to, [&](Position position, const PoolEntry& entry) {
+    if (entry.fate != Fate::kReplaced) return true;
+    reopen_if_replaced_by_dropped(position);
+    cost += kCostOfBody;
+    return true;
+  });
+  return cost;
+}
+
+void AccountPolicy::review_later(const PublicKey& key) {
+  Payer* payer = payers_.find(key);
+  if (payer != nullptr && !std::exchange(payer->queued, true)) queue_.push_back(key);
+}
+
+std::size_t AccountPolicy::review_next() {
+  const PublicKey key = queue_.front();
+  queue_.pop_front();
+  const Payer* payer = find(key);
+  if (payer == nullptr || !payer->queued) return 1;
+  const std::size_t spends = payer->pending.spends().entries().size() + payer->others.size();
+  review(key);
+  return kCostOfPayer + spends;
 }
 
 void AccountPolicy::review_due(Minute minute) {
-  std::vector<PublicKey> due;
-  for (const auto& [key, payer] : payers_) {
-    if (payer.review_at <= minute) due.push_back(key);
+  if (payers_.empty()) return;
+  sweep_ = Sweep{std::max(minute, sweep_ ? sweep_->minute : 0)};
+  work();
+}
+
+std::size_t AccountPolicy::sweep_next() {
+  if (sweep_->next_shard >= payers_.shards().size()) {
+    sweep_.reset();
+    return 0;
   }
-  for (const PublicKey& key : due) review(key);
+  const auto& shard = payers_.shards()[sweep_->next_shard++];
+  const std::size_t queued_before = queue_.size();
+  for (const auto& [key, payer] : shard) {
+    if (payer.review_at <= sweep_->minute) review_later(key);
+  }
+  return shard.size() / kLooksForOne + queue_.size() - queued_before;
+}
+
+bool AccountPolicy::has_work() const {
+  return !loading_.done() || !reopening_.done() || sweep_ || !queue_.empty();
+}
+
+// Reviews come after the passes over the pool, which may give one payer more to review again and again.
+void AccountPolicy::work() {
+  for (std::size_t cost = 0; cost < settings().reviewed_at_once && has_work();) {
+    cost += !loading_.done()     ? load_next()
+            : !reopening_.done() ? reopen_next()
+            : !queue_.empty()    ? review_next()
+                                 : sweep_next();
+  }
+  if (reopening_.done() && !rolled_back_.empty()) rolled_back_.clear();
 }
 
 void AccountPolicy::minute_changed() {
@@ -361,7 +437,7 @@ void AccountPolicy::minute_changed() {
 
 void AccountPolicy::expired(Minute minute) {
   expired_through_ = minute;
-  for (const PublicKey& key : heard_.expire(minute)) review(key);
+  for (const PublicKey& key : heard_.expire(minute)) review_later(key);
   review_due(minute);
   if (coverage_changes_)
     coverage_changes_->erase(coverage_changes_->begin(), coverage_changes_->lower_bound(pool().begin()));

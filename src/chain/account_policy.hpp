@@ -23,14 +23,20 @@
 // takes its place.
 //
 // A review costs a pass over that payer's spends. An entry that is set aside costs 40 bytes here.
+//
+// One block or one minute may call for a million reviews, so they wait in a queue, and `work` takes a few
+// milliseconds' worth at a time. A payer that waits is judged as it was before, with three exceptions. A
+// nonce that the chain has spent is refused. A new spend has its payer reviewed first. And cover that the
+// clock has ended is never shown.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <set>
 
 #include "chain/heard_spends.hpp"
 #include "chain/pending_spends.hpp"
 #include "relay/containers/salted_hash.hpp"
+#include "tx/sharded_map.hpp"
 
 namespace larkspur {
 
@@ -57,8 +63,8 @@ class AccountPolicy final : public Policy {
   bool wants_to_hear(const Header& header) const override;
   void heard(const Header& header) override;
   // A pool entry that may have become covered, or ceased to be, for any reason but its own settlement or
-  // expiry. It may have expired since. Nothing is kept before the first call, which therefore begins by
-  // naming every unsettled entry.
+  // expiry. It may have expired since. Nothing is kept before the first call, so the calls also name
+  // every entry that was unsettled by then.
   std::optional<Position> poll_coverage_change() override;
   // The least fee, for each byte, that a wallet must pay here now.
   std::uint64_t min_fee() const;
@@ -76,6 +82,8 @@ class AccountPolicy final : public Policy {
   // Reopens the entries that only the dropped blocks had confirmed or replaced.
   void rolled_back(const Rollback& rollback) override;
   void expired(Minute minute) override;
+  bool has_work() const override;
+  void work() override;
 
  private:
   // Handles are positions.
@@ -88,16 +96,31 @@ class AccountPolicy final : public Policy {
     std::optional<SpendsByNonce::Entry> lowest_aside;
     std::uint64_t covered_end = 0;  // the lowest nonce that is not covered
     Minute review_at = ~Minute{0};  // when time alone may first change any of this
+    bool queued = false;            // for a review
 
     const SpendsByNonce::Entry& add_pending(const Spend& spend, Position position, Minute now);
     void add_other(const Spend& spend, Position position);
     void add_aside(const Spend& spend, Position position);
   };
 
+  // What is left of a pass over the pool's log.
+  struct Pass {
+    Position next = 0;
+    Position end = 0;
+
+    bool done() const { return next >= end; }
+  };
+  // What is left of a pass over the payers, which queues those that are due by this minute.
+  struct Sweep {
+    Minute minute = 0;
+    std::size_t next_shard = 0;
+  };
+
+  Pass whole_pool() const { return {pool().begin(), pool().end()}; }
   // A node on an open ledger pays nothing for all this until it hears of a block.
   void start();
   PendingSpends nothing_pending(const PublicKey& key) const;
-  const Payer* find(const PublicKey& key) const;
+  const Payer* find(const PublicKey& key) const { return payers_.find(key); }
   Payer& enrol(const PublicKey& key);
   void doubt_if_rival_expired(const PublicKey& key, Payer& payer, std::uint64_t nonce) const;
   Account account(const PublicKey& key) const { return Account::of(ledger().account(key)); }
@@ -109,6 +132,14 @@ class AccountPolicy final : public Policy {
   void change_fate(Position position, Fate fate);
   void minute_changed() override;
   void review_due(Minute minute);
+  void review_later(const PublicKey& key);
+  // Each takes one small step, and returns its cost, counted in reviews of a spend.
+  std::size_t load_next();
+  std::size_t reopen_next();
+  std::size_t sweep_next();
+  std::size_t review_next();
+  void reopen(Position position, const Terms& terms);
+  void reopen_if_replaced_by_dropped(Position position);
   std::vector<SpendsByNonce::Entry> take_in_review_order(Payer& payer) const;
   void review(const PublicKey& key);
   // Moves the payer's `covered_end` to where it now belongs, and notes each entry that it passes.
@@ -122,7 +153,13 @@ class AccountPolicy final : public Policy {
   Minute latest_minute_ = 0;  // by the wall clock, as of the last review
   Minute expired_through_ = 0;
   HeardSpends heard_;
-  boost::unordered_flat_map<PublicKey, Payer, SaltedHasher> payers_;
+  ShardedMap<PublicKey, Payer, SaltedHasher> payers_;
+  Pass loading_;                                           // entries that `payers_` has yet to hear of
+  Pass reopening_;                                         // entries that a dropped block may have replaced
+  ShardedMap<PublicKey, bool, SaltedHasher> rolled_back_;  // the payers that such blocks named
+  std::optional<Sweep> sweep_;
+  std::deque<PublicKey> queue_;
+  Pass naming_;                                         // entries that `poll_coverage_change` has yet to name
   std::optional<std::set<Position>> coverage_changes_;  // none are kept until somebody polls
 };
 

@@ -31,6 +31,7 @@ constexpr std::size_t kDescriptorsForStoreAndDialling = 256;
 constexpr std::size_t kRecentBytesWhenPublic = std::size_t{16} << 20;
 // docs/hardening.md has the bound on the disk that follows from this.
 constexpr std::size_t kPoolsOfSetAside = 2;
+constexpr std::size_t kCoverageChangesAtOnce = 16'384;
 constexpr int kSpareHeap = 512 << 10;
 // Wallets are told why, and what was acknowledged gets out, before a node whose disk failed stops.
 constexpr Duration kStopAfterDiskFailure = std::chrono::seconds(10);
@@ -115,15 +116,16 @@ class Node {
   }
 
   void poll_store() {
-    const StoreNews news = store_.poll();
+    const StoreNews news = store_.poll(relay_.reviewing());
     const Now now = read_clocks();
+    if (news.undone || news.taken) watch_.block_begun(now.time);
     if (news.undone) relay_.unsettle(now, *news.undone);
     if (news.taken) relay_.settle(now, *news.taken);
     for (const TxId& id : news.saved) keeper_.outbox_synced(now, id);
     if (news.pool_synced) keeper_.pool_synced(*news.pool_synced);
+    if (!relay_.reviewing()) blocks_.store_changed();
     relay_changed();
     if (news.pool_synced || store_.events().follows_any()) server_.resume_bodies();
-    blocks_.store_changed();
     if (!news.failure) return;
     log_event(spdlog::level::err, "disk-failed", {}, *news.failure + "; refusing wallets, and stopping soon");
     outcome_ = tl::unexpected(*news.failure);
@@ -199,15 +201,20 @@ class Node {
   void carry_out_actions() {
     while (auto action = keeper_.poll_action())
       std::visit([this](auto& asked) { carry_out(asked); }, *action);
+    if (std::exchange(was_reviewing_, relay_.reviewing()) && !was_reviewing_) store_.wake();
     update_events();
   }
   void update_events() {
     if (!store_.events().follows_any()) return;
-    while (const auto position = relay_.policy().poll_coverage_change()) {
+    for (std::size_t count = 0; const auto position = relay_.policy().poll_coverage_change();) {
       const PoolEntry entry = entry_at(store_.pool(), *position);
       if (entry.present) store_.events().changed(entry.id, entry.fate);
+      if (++count < kCoverageChangesAtOnce) continue;
+      store_.wake();
+      break;
     }
-    store_.update_events([this](const TxId& id) { return relay_.policy().covered(id); });
+    if (!watch_.half_applied())
+      store_.update_events([this](const TxId& id) { return relay_.policy().covered(id); });
   }
   void carry_out(const action::Save& save) { store_.save(save.transaction); }
   void carry_out(const action::Retire& retire) { store_.retire(retire.id); }
@@ -239,6 +246,7 @@ class Node {
   ClockLog clock_log_;
   Alarm stop_alarm_;
   Outcome outcome_;
+  bool was_reviewing_ = false;
 };
 
 // Log rotators and closing terminals send it, and neither means that the node should stop.

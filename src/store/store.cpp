@@ -116,9 +116,12 @@ std::uint64_t Store::ledger_writes_done() const { return parts_->ledger.writes_d
 void Store::hurry_pool() { parts_->pool.hurry(); }
 void Store::set_pool_watched(bool watched) { parts_->pool.set_watched(watched); }
 
-StoreNews Store::poll() {
+void Store::wake() { parts_->wake(); }
+
+StoreNews Store::poll(bool reviewing) {
+  const bool sweeping = parts_->pool.sweep();
   parts_->pool.limit_set_aside();
-  StoreNews news{.undone = parts_->ledger.take_undone(),
+  StoreNews news{.undone = parts_->ledger.take_undone(!reviewing && !sweeping),
                  .taken = parts_->ledger.take_piece(),
                  .saved = parts_->outbox.take_saved(),
                  .failure = parts_->alarm.take()};
@@ -127,14 +130,14 @@ StoreNews Store::poll() {
   if (news.undone) {
     for (const TxId& id : news.undone->unconfirmed) parts_->events.changed(id.fingerprint(), Fate::kOpen);
   }
-  if (news.taken || news.undone) parts_->wake();  // to look at what the relay sets aside for it
+  // After a piece, to look at what the relay sets aside for it.
+  if (sweeping || news.taken || news.undone) wake();
   return news;
 }
 
 store::ShopEvents& Store::events() { return parts_->events; }
 
 void Store::update_events(const std::function<bool(const TxId&)>& covered) {
-  // Half of a block, or of a reorganisation, would show states that the chain never had.
   if (!parts_->ledger.busy()) parts_->events.update(parts_->pool, covered);
 }
 

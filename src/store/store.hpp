@@ -89,10 +89,15 @@ class Store {
   void hurry_pool();
   void set_pool_watched(bool watched);
 
-  StoreNews poll();
+  // While the relay is `reviewing`, the block that follows a rollback waits. Call `wake` when that ends.
+  StoreNews poll(bool reviewing = false);
+  // Has the shell call `poll` soon.
+  void wake();
 
   store::ShopEvents& events();
   // Call after anything that may have changed the pool, and once the relay has been told what `poll` said.
+  // Half of a block would show states that the chain never had. So this does nothing while the ledger is
+  // busy, and must not be called while the relay is still reviewing a block.
   void update_events(const std::function<bool(const TxId&)>& covered);
 
   Page page(const PageQuery& query) const;

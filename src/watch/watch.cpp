@@ -32,9 +32,14 @@ bool Watch::watching(Now now) {
   return watching_since_ != kNever;
 }
 
+std::optional<Time> Watch::covered_since(const TxId& id) const {
+  const auto since = relay_.policy().covered_since(id);
+  return since < half_applied_since_ ? since : std::nullopt;
+}
+
 Duration Watch::covered_for(Now now, const TxId& id) {
-  const auto covered_since = watching(now) ? relay_.policy().covered_since(id) : std::nullopt;
-  return covered_since ? now.time - std::max(*covered_since, watching_since_) : Duration{};
+  const auto since = watching(now) ? covered_since(id) : std::nullopt;
+  return since ? now.time - std::max(*since, watching_since_) : Duration{};
 }
 
 }  // namespace larkspur

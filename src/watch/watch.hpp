@@ -9,6 +9,9 @@
 // has newer blocks, when no block has come for the timeout, and while a block waits too long for the disk.
 // An open ledger needs no blocks.
 //
+// A large block is applied in steps, and so is a reorganisation. Halfway, a payment may look covered that is
+// not covered before or after. So until the last step, only cover that began before the first is shown.
+//
 // This class is pure: the node and the simulator both tell it the time. docs/interfaces.md has the promise.
 #pragma once
 
@@ -33,7 +36,14 @@ class Watch {
   void ledger_behind();
   // When the oldest block came that the ledger has yet to take, or `kNever`.
   void block_waiting_since(Time came_at) { block_waiting_since_ = came_at; }
+  // The relay has been given part of a block or of a reorganisation, at this time or earlier.
+  void block_begun(Time now) { half_applied_since_ = std::min(half_applied_since_, now); }
+  // It has been given the rest, and has worked through it.
+  void block_ended() { half_applied_since_ = kNever; }
+  bool half_applied() const { return half_applied_since_ != kNever; }
 
+  // As `Policy::covered_since`, but never because of half a block.
+  std::optional<Time> covered_since(const TxId& id) const;
   // These two call `update` first, so they are right even as the first call after a freeze.
   bool watching(Now now);
   // How long the payment has been covered, and the node watching, without a break.
@@ -52,6 +62,7 @@ class Watch {
   Time watching_since_ = kNever;
   std::optional<Time> newest_block_came_at_;
   Time block_waiting_since_ = kNever;
+  Time half_applied_since_ = kNever;
 };
 
 }  // namespace larkspur

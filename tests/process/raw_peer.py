@@ -16,7 +16,7 @@ from nodes import connect
  RESYNC_HINT) = (bytes([number]) for number in range(13))
 PAGE, LAST_PAGE, UNASKED = range(3)  # the kinds of inventory
 ALL_SLICES = 2**60 - 1
-GET_WHOLE_TALLY, EMPTY_TALLY = GET_TALLY + b"\1", TALLY + b"\0\0"
+GET_WHOLE_TALLY, EMPTY_TALLY = GET_TALLY + b"\1\0", TALLY + b"\0\0"
 PREAMBLE = b"LSP\1\1test"  # a greeting up to its key
 
 xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed

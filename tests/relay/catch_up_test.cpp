@@ -37,6 +37,42 @@ TEST(CatchUp, CostsAFewBitsForEachEntryAndOtherwiseBytesInProportionToWhatWasMis
   }
 }
 
+TEST(CatchUp, BetweenLargePoolsReadsOnlyTheMinutesInWhichTheyDiffer) {
+  const auto all = history(40'000);
+  auto ours = all;
+  auto theirs = all;
+  ours.erase(ours.begin() + 12'345);
+  theirs.erase(theirs.begin() + 12'346);  // so that the minute has as many entries at both ends
+  theirs.erase(theirs.begin() + 33'333);
+  TestNetwork network;
+  const Settings settings = listening({.scanned_at_once = 10'000});
+  TestNode& node = network.add(settings, ours);
+  TestNode& peer = network.add(settings, theirs);
+  node.pool.entries_read = peer.pool.entries_read = 0;
+  const TestLink& link = network.dial(node, peer);
+  network.run(5s);
+  EXPECT_TRUE(node.has(all) && peer.has(all));
+  EXPECT_LT(node.pool.entries_read + peer.pool.entries_read, all.size() / 2);
+  EXPECT_LT(link.out.bytes + link.back.bytes, 6000U);  // a tally of it all would take 13,000
+}
+
+TEST(CatchUp, ReadsNothingThatIsSettled) {
+  const auto all = payments(0, 10'000);
+  TestNetwork network;
+  const std::array nodes{&network.add(listening(), all), &network.add(listening(), all)};
+  Block block;
+  for (std::size_t index = 0; index < all.size(); ++index) {
+    if (index % 100 != 0) block.confirmed.push_back(all[index].id());
+  }
+  for (TestNode* node : nodes) network.settle(*node, block);
+  network.run(1s);
+  for (TestNode* node : nodes) node->pool.entries_read = 0;
+  network.dial(*nodes[0], *nodes[1]);
+  network.run(5s);
+  EXPECT_TRUE(network.status(*nodes[0]).ready);
+  for (const TestNode* node : nodes) EXPECT_LT(node->pool.entries_read, 500U);
+}
+
 TEST(CatchUp, JoinsTwoSidesAndTheirNeighboursWithoutNewTraffic) {
   for (const std::size_t each : {10, 6000}) {
     TestNetwork network;

@@ -171,6 +171,44 @@ TEST_P(PoolModel, ThePoolAgreesWithANaiveOneThroughSettlementExpiryAndRestarts) 
 }
 INSTANTIATE_TEST_SUITE_P(Seeds, PoolModel, testing::Range(0, 6));
 
+TEST(PoolExpiry, OfAHugeMinuteIsCompleteToReadersAtOnceAndIsSweptInSteps) {
+  for (const bool for_good : {true, false}) {
+    std::mt19937_64 random(1);
+    FragileFolder folder;
+    RunningPool node(folder, PoolLogOptions::kMostSegmentBytes);
+    NaivePool model;
+    const auto append = [&](Minute expiry) {
+      model.log.push_back({make({.serial = model.log.size(), .expiry = expiry, .nonce = random() % 50'000})});
+      node.pool.append(model.log.back().transaction, false);
+    };
+    while (model.log.size() < 4 * PoolIndex::kSweptAtOnce) append(random() % 10 == 0 ? 101 : 100);
+    append(100);
+    const Transaction last = model.log.back().transaction;
+    node.pool.settle(node.pool.end() - 1, model.log.back().fate = Fate::kReplaced);
+    ASSERT_TRUE(node.settle());
+    for_good ? node.pool.expire(100) : node.pool.set_aside(100);
+    model.expire(100);
+    int steps = 0;
+    do {
+      append(102);
+      ASSERT_TRUE(node.settle());
+      expect_same_totals(node.pool, model);
+      expect_same_pages(node.pool, model, {.after = model.log.size() - 100, .limit = 7});
+      for (int probe = 0; probe < 20; ++probe)
+        expect_same_entry(node.pool, model, random() % model.log.size());
+      EXPECT_EQ(node.pool.last_expired(last.sender(), last.conflict_key()), 100U);
+      EXPECT_EQ(node.pool.history(last.id()).state, TxHistory::State::kExpired);
+      EXPECT_EQ(node.pool.history(last.id()).fate, Fate::kReplaced);
+      std::vector<MissedPayment> missed{{.id = last.id()}};
+      node.pool.remove_delivered(missed);
+      EXPECT_TRUE(missed.empty());
+      ++steps;
+    } while (node.pool.sweep());
+    EXPECT_GE(steps, 3);
+    expect_same_totals(node.pool, model);
+  }
+}
+
 TEST_P(PoolModel, WhatIsSetAsideLooksExpiredAndComesBackWithTheClockOrARestart) {
   std::mt19937_64 random(GetParam());
   FragileFolder folder;
@@ -393,7 +431,7 @@ TEST(ExpiredIds, OnlyTheLatestAreRemembered) {
 }
 
 TEST(PoolIndex, EntriesAreFoundOnBothSidesOfFourBillion) {
-  PoolIndex index;
+  PoolIndex index([](const PoolIndex::Entry&) {});
   const Position first = (Position{1} << 32) - 2000;
   for (std::uint64_t serial = 0; serial < 4000; ++serial)
     index.add(first + serial, make({serial}).header(), std::nullopt, 0, false);

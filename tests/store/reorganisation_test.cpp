@@ -259,7 +259,7 @@ TEST_F(Branches, DroppedBlocksTakeNoDisk) {
 
 TEST_F(Branches, ALargeRollbackComesInPiecesWithItsAccountsFirst) {
   Block large = block(1);
-  for (std::uint64_t number = 1; number <= 2 * DurableLedger::kRestoredPieceSize; ++number) {
+  for (std::uint64_t number = 1; number <= 2 * DurableLedger::kLookupsAtOnce; ++number) {
     large.accounts.push_back({hash_of(number), {number, 1}});
     if (number <= 3 * DurableLedger::kPieceSize) large.confirmed.push_back({hash_of(number)});
   }
@@ -268,7 +268,7 @@ TEST_F(Branches, ALargeRollbackComesInPiecesWithItsAccountsFirst) {
   ledger.reorganise(0, block(1, 1));
   ASSERT_TRUE(eventually([&] {
     if (const auto piece = ledger.take_undone()) {
-      EXPECT_LE(piece->accounts.size(), DurableLedger::kRestoredPieceSize);
+      EXPECT_LE(piece->accounts.size(), DurableLedger::kPieceSize);
       EXPECT_LE(piece->unconfirmed.size(), DurableLedger::kPieceSize);
       EXPECT_TRUE(ledger.confirmed(large.confirmed.front()) ||
                   ledger.account(large.accounts.back().key) == PolicyData{});

@@ -30,6 +30,22 @@ class Watching : public ::testing::Test {
   RawTx sale = spend(1, 0);
 };
 
+TEST_F(Watching, ShowsNoCoverThatBeganWithHalfABlockAndKeepsWhatWasThereBefore) {
+  block();
+  const RawTx later = spend(1, 2);
+  network.submit(shop, later);
+  run(kSettle);
+  watch.block_begun(network.time());
+  network.submit(shop, spend(1, 1));
+  run(2s);
+  ASSERT_TRUE(shop.relay->policy().covered(later.id()));
+  EXPECT_FALSE(watch.covered_since(later.id()));
+  EXPECT_EQ(watch.covered_for(now(), later.id()), 0s);
+  EXPECT_EQ(covered_for(), kSettle + 2s);
+  watch.block_ended();
+  EXPECT_TRUE(watch.covered_since(later.id()));
+}
+
 TEST_F(Watching, CountsFromTheLaterOfTheFirstBlockAndTheCover) {
   ASSERT_TRUE(shop.relay->ready(now()) && shop.relay->policy().covered(sale.id()));
   EXPECT_FALSE(watch.watching(now()));

@@ -90,6 +90,7 @@ void BlockIntake::parsed(tl::expected<PostedBlock, BadField> posted) {
 
 void BlockIntake::store_changed() {
   if (!saving_ || store_.ledger_busy()) return;
+  watch_.block_ended();
   if (!saving_->last_write) saving_->last_write = store_.ledger_writes_begun();
   if (store_.ledger_writes_done() < saving_->last_write) return;
   saving_.reset();

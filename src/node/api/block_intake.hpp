@@ -32,7 +32,7 @@ class BlockIntake {
 
   // The caller has borne the chain's token.
   void post(const HttpRequest& request, HttpReply reply);
-  // Call once the relay has been told all that `Store::poll` said.
+  // Call once the relay has been told all that `Store::poll` said, and is not `reviewing`.
   void store_changed();
   void disk_failed();
 

@@ -9,20 +9,16 @@ namespace {
 
 using State = TxHistory::State;
 
-struct Coverage {
-  const Policy& policy;
-  Watch* watch;  // null on an open ledger
-};
-
-HttpResponse describe(const Chain& chain, const TxId& id, const TxHistory& history, Coverage coverage) {
+// `watch` is null on an open ledger.
+HttpResponse describe(const Chain& chain, const TxId& id, const TxHistory& history, Watch* watch) {
   std::string_view state = state_name(history.fate);
   if (!is_settled(history.fate) && history.state == State::kOwn) state = "relaying";
   if (!is_settled(history.fate) && history.state == State::kExpired) state = "expired";
   std::string body = fmt::format(R"({{"id":"{}","state":"{}")", id.hex(), state);
   append_ids("conflicts", history.conflicts, body);
-  if (coverage.watch != nullptr) {
-    body += fmt::format(R"(,"covered":{},"covered_for_ms":{})", coverage.policy.covered(id),
-                        coverage.watch->covered_for(read_clocks(), id) / 1ms);
+  if (watch != nullptr) {
+    body += fmt::format(R"(,"covered":{},"covered_for_ms":{})", watch->covered_since(id).has_value(),
+                        watch->covered_for(read_clocks(), id) / 1ms);
   }
   if (history.raw) {
     append_terms(chain, *history.raw, body);
@@ -34,20 +30,19 @@ HttpResponse describe(const Chain& chain, const TxId& id, const TxHistory& histo
 // Holds `seen` back for the moment until the entry is synced, so that whoever hears it finds it on a page.
 class OnceSynced final : public BodySource {
  public:
-  OnceSynced(const TxId& id, const Store& store, Coverage coverage)
-      : id_(id), store_(store), coverage_(coverage) {}
+  OnceSynced(const TxId& id, const Store& store, Watch* watch) : id_(id), store_(store), watch_(watch) {}
 
   Next produce(std::string& out) override {
     const TxHistory history = store_.history(id_);
     if (history.state == State::kSyncing && monotonic_time() < give_up_at_) return Next::kLater;
-    out += describe(store_.chain(), id_, history, coverage_).body;
+    out += describe(store_.chain(), id_, history, watch_).body;
     return Next::kDone;
   }
 
  private:
   TxId id_;
   const Store& store_;
-  Coverage coverage_;
+  Watch* watch_;
   Time give_up_at_ = monotonic_time() + kLongestWaitForSync;
 };
 
@@ -68,12 +63,11 @@ HttpResponse transaction_state(std::string_view text, const PaymentKeeper& keepe
   if (history.state == State::kUnknown && !is_settled(history.fate)) {
     return HttpResponse::problem(404, "not-found", "This node knows of no such transaction.");
   }
-  const Coverage coverage{keeper.policy(), watch};
   if (history.state == State::kSyncing) {
     store.hurry_pool();
-    return {.content_type = "application/json", .source = std::make_unique<OnceSynced>(*id, store, coverage)};
+    return {.content_type = "application/json", .source = std::make_unique<OnceSynced>(*id, store, watch)};
   }
-  return describe(store.chain(), *id, history, coverage);
+  return describe(store.chain(), *id, history, watch);
 }
 
 }  // namespace larkspur

@@ -1,11 +1,18 @@
-// How many open entries the pool has for each expiry minute, and where in its log they begin. A whole tally
-// is laid out by this, and reads nothing before that place.
+// The pool's open entries by expiry minute, which is how a whole tally sees them.
+//
+// It knows where in the log each minute's entries are, and which entries are not open. So a pass over a few
+// minutes reads little else, and no pass reads what is settled. That takes about a bit for each entry.
+//
+// A large pool also keeps a digest of each minute, so that two nodes can tell without a pass that they agree.
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <limits>
 
-#include "larkspur/pool.hpp"
+#include "larkspur/protocol/messages.hpp"
+#include "relay/containers/position_set.hpp"
 #include "relay/containers/prefetch.hpp"
+#include "tx/set_digest.hpp"
 
 namespace larkspur {
 
@@ -13,37 +20,93 @@ class OpenEntries {
  public:
   struct InMinute {
     std::size_t count = 0;
-    Position first = 0;  // none lies before this
+    PositionSet runs;  // of 64 positions, that have had one of them
+    SetDigest digest;  // of those before `digested_`
   };
 
-  explicit OpenEntries(const Pool& pool) {
-    scan(pool, pool.begin(), pool.end(), [&](Position position, const PoolEntry& entry) {
-      if (entry.fate == Fate::kOpen) add(position, entry.expiry);
+  // It keeps digests while this many entries are open.
+  OpenEntries(const Pool& pool, std::size_t large) : pool_(&pool), large_(large) {
+    larkspur::scan(pool, pool.begin(), pool.end(), [&](Position position, const PoolEntry& entry) {
+      entry.fate == Fate::kOpen ? add(position, entry) : closed_.insert(position);
       return true;
     });
+    digest(pool.end(), SIZE_MAX);
   }
 
-  void add(Position position, Minute expiry) {
-    InMinute& minute = minutes_[expiry];
-    if (minute.count++ == 0 || position < minute.first) minute.first = position;
+  void add(Position position, const PoolEntry& entry) {
+    InMinute& minute = minutes_[entry.expiry];
+    ++minute.count;
+    minute.runs.insert(position / kRun);
+    closed_.erase(position);
+    if (position < digested_) minute.digest.change(entry.id, +1);
   }
-  void remove(Minute expiry) {
-    if (--minutes_[expiry].count == 0) minutes_.erase(expiry);
+  void remove(Position position, const PoolEntry& entry) {
+    InMinute& minute = minutes_[entry.expiry];
+    if (position < digested_) minute.digest.change(entry.id, -1);
+    if (--minute.count == 0) minutes_.erase(entry.expiry);
+    closed_.insert(position);
   }
-  void expire(Minute minute) { minutes_.erase(minutes_.begin(), minutes_.upper_bound(minute)); }
+  void expire(Minute minute) {
+    minutes_.erase(minutes_.begin(), minutes_.upper_bound(minute));
+    closed_.forget_before(pool_->begin());
+  }
+  // Adds up to `most` entries to the digests, of those before `end`.
+  void digest(Position end, std::size_t most) {
+    if (pool_->count() < large_ || end <= digested_) return;
+    scan([](Minute) { return true; }, digested_, end, most,
+         [&](Position, const PoolEntry& entry) {
+           minutes_[entry.expiry].digest.change(entry.id, +1);
+           return true;
+         });
+  }
 
+  // Of the minutes whose entries have all been added, in order.
+  std::vector<wire::GetTally::Digest> digests(std::uint64_t salt) const {
+    std::vector<wire::GetTally::Digest> all;
+    for (const auto& [expiry, minute] : minutes_) {
+      if (minute.digest.count() == minute.count && all.size() < wire::kMaxMinutes)
+        all.push_back({expiry, minute.digest.hash(salt)});
+    }
+    return all;
+  }
   const boost::container::flat_map<Minute, InMinute>& minutes() const { return minutes_; }
-  // No open entry lies before this, and it is no later than `end`.
-  Position begin(Position end) const {
-    for (const auto& [expiry, minute] : minutes_) end = std::min(end, minute.first);
-    return end;
+  // Moves `cursor` towards `end`, and calls `visit(position, entry)` for each open entry of the `wanted`
+  // minutes, and for some others, while that returns true. Returns how many it has read: `most` at most.
+  template <typename Wanted, typename Visit>
+  std::size_t scan(const Wanted& wanted, Position& cursor, Position end, std::size_t most,
+                   const Visit& visit) const {
+    PositionSet runs;
+    for (const auto& [expiry, minute] : minutes_) {
+      if (wanted(expiry)) runs.insert(minute.runs);
+    }
+    std::size_t read = 0;
+    for (cursor = std::max(cursor, pool_->begin()); cursor < end; cursor += kRun - cursor % kRun) {
+      std::uint64_t open = runs.contains(cursor / kRun) ? ~closed_.word(cursor / kRun) >> cursor % kRun : 0;
+      for (; open != 0; open &= open - 1) {
+        const Position position = cursor + static_cast<Position>(std::countr_zero(open));
+        if (position >= end) break;
+        const PoolEntry entry = entry_at(*pool_, position);
+        const bool goes_on = !entry.present || visit(position, entry);
+        if (++read < most && goes_on) continue;
+        cursor = position + 1;
+        return read;
+      }
+    }
+    cursor = end;
+    return read;
   }
   void prefetch() const {
     if (!minutes_.empty()) prefetch_one(*minutes_.rbegin());
   }
 
  private:
+  static constexpr Position kRun = std::numeric_limits<std::uint64_t>::digits;  // a word of a `PositionSet`
+
+  const Pool* pool_;
+  std::size_t large_;
   boost::container::flat_map<Minute, InMinute> minutes_;
+  PositionSet closed_;
+  Position digested_ = 0;
 };
 
 }  // namespace larkspur

@@ -10,21 +10,21 @@ namespace larkspur {
 
 class PositionSet {
  public:
-  void insert(Position position) {
-    const Position word = position / 64;
-    if (words_.empty()) first_word_ = word;
-    if (word < first_word_) words_.insert(words_.begin(), std::exchange(first_word_, word) - word, 0);
-    if (word - first_word_ >= words_.size()) words_.resize(word - first_word_ + 1);
-    words_[word - first_word_] |= bit(position);
+  void insert(Position position) { make_word(position / 64) |= bit(position); }
+  void insert(const PositionSet& others) {
+    for (std::size_t index = 0; index < others.words_.size(); ++index)
+      make_word(others.first_word_ + index) |= others.words_[index];
   }
 
   void erase(Position position) {
     if (contains(position)) words_[position / 64 - first_word_] &= ~bit(position);
   }
 
-  bool contains(Position position) const {
-    const Position word = position / 64 - first_word_;  // wraps to a huge number before the first
-    return word < words_.size() && (words_[word] & bit(position)) != 0;
+  bool contains(Position position) const { return (word(position / 64) & bit(position)) != 0; }
+  // A bit for each of the 64 positions from 64 times `number` on.
+  std::uint64_t word(Position number) const {
+    const Position index = number - first_word_;  // wraps to a huge number before the first
+    return index < words_.size() ? words_[index] : 0;
   }
 
   // Frees the room of those before `position`. Up to 63 of them may stay.
@@ -37,6 +37,12 @@ class PositionSet {
 
  private:
   static std::uint64_t bit(Position position) { return std::uint64_t{1} << position % 64; }
+  std::uint64_t& make_word(Position number) {
+    if (words_.empty()) first_word_ = number;
+    if (number < first_word_) words_.insert(words_.begin(), std::exchange(first_word_, number) - number, 0);
+    if (number - first_word_ >= words_.size()) words_.resize(number - first_word_ + 1);
+    return words_[number - first_word_];
+  }
 
   Position first_word_ = 0;
   boost::container::small_vector<std::uint64_t, 2> words_;

@@ -30,13 +30,13 @@ DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, st
 DurableLedger::~DurableLedger() { pool_.on_settled({}); }
 
 PolicyData DurableLedger::account(const Sender& key) const {
-  const auto found = accounts_.find(key);
-  return found == accounts_.end() ? PolicyData{} : found->second;
+  const PolicyData* found = accounts_.find(key);
+  return found != nullptr ? *found : PolicyData{};
 }
 
 bool DurableLedger::confirmed(const TxId& id) const {
   return std::ranges::any_of(generations_, [&](const Generation& generation) {
-    return !generation.strays.empty() && generation.strays.contains(id.fingerprint());
+    return generation.strays.find(id.fingerprint()) != nullptr;
   });
 }
 
@@ -61,10 +61,10 @@ std::size_t DurableLedger::strays() const {
 }
 
 void DurableLedger::add_generation(Minute now) {
-  if (!generations_.empty()) generations_.back().strays.rehash(0);
+  if (!generations_.empty()) generations_.back().strays.shrink_to_fit();
   limit_strays();
   generations_.push_back(
-      {.opened_at = now, .strays = decltype(Generation::strays)(0, SaltedHasher{AccountHasher().seed})});
+      {.opened_at = now, .strays = decltype(Generation::strays)(SaltedHasher{AccountHasher().seed})});
 }
 
 void DurableLedger::count_in_last_generation(const BlockRecord& record) {
@@ -84,7 +84,7 @@ void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record)
     const Fingerprint id = one.id.fingerprint();
     pool_.note_height(id, record.height);
     if (pool_.restore({id, one.expiry, Fate::kConfirmed})) continue;
-    generations_.back().strays.emplace(id, record.height);
+    generations_.back().strays.insert(id, record.height);
     if (record.history) continue;
     missed_.push_back({record.height, one.id, ExpiryRange::from_peer(record.written_at).latest});
     if (missed_.size() > kMostStrays) missed_.pop_front();
@@ -114,10 +114,10 @@ void DurableLedger::record(const FateRecord& settled) {
 std::uint64_t DurableLedger::erase_stray(Fingerprint id) {
   std::uint64_t height = 0;
   for (Generation& generation : generations_) {
-    const auto found = generation.strays.empty() ? generation.strays.end() : generation.strays.find(id);
-    if (found == generation.strays.end()) continue;
-    if (height == 0) height = found->second;
-    generation.strays.erase(found);
+    const std::uint64_t* found = generation.strays.find(id);
+    if (found == nullptr) continue;
+    if (height == 0) height = *found;
+    generation.strays.erase(id);
   }
   return height;
 }
@@ -153,7 +153,6 @@ void DurableLedger::drop_old_generations() {
   for (Generation& generation : generations_) {
     if (!is_old(generation)) break;
     generation.strays.clear();
-    generation.strays.rehash(0);
   }
 }
 
@@ -161,30 +160,37 @@ void DurableLedger::limit_strays() {
   for (Generation& generation : generations_) {
     if (strays() <= kMostStrays) return;
     generation.strays.clear();
-    generation.strays.rehash(0);
   }
 }
 
 void DurableLedger::save(Block block) {
   block.history = height_ == 0 && block.height > 1 && pool_.minute() < new_until_;
   end_at_last_block_ = pool_.end();
-  BlockRecord record{.header = BlockHeader::of(block, height_), .history = block.history};
-  record.confirmed.reserve(block.confirmed.size());
-  for (const TxId& id : block.confirmed) {
+  record_ = {.header = BlockHeader::of(block, height_), .history = block.history};
+  record_->confirmed.reserve(block.confirmed.size());
+  ids_looked_up_ = 0;
+  incoming_.emplace(Pending<Block>{std::move(block)});
+  prepare_record();
+}
+
+void DurableLedger::prepare_record() {
+  const Block& block = incoming_->change;
+  for (const TxId& id : take(block.confirmed, ids_looked_up_, kLookupsAtOnce)) {
     // A snapshot may list an id again, and dropping the snapshot must leave that one confirmed.
     const auto position = pool_.find(id.fingerprint());
     const PoolEntry entry = position ? entry_at(pool_, *position) : PoolEntry{};
     if (position ? entry.fate == Fate::kConfirmed : confirmed(id)) continue;
-    record.confirmed.push_back({id, position ? entry.expiry : FateRecord::kUnknownExpiry});
+    record_->confirmed.push_back({id, position ? entry.expiry : FateRecord::kUnknownExpiry});
   }
+  if (ids_looked_up_ < block.confirmed.size()) return wake_();
   drop_old_generations();
   head_.height = block.height;
-  Pending<Block>& incoming = incoming_.emplace(Pending<Block>{std::move(block)});
-  write(std::move(record), &incoming.change);
-  incoming.write = writes_begun();
+  write(*std::exchange(record_, std::nullopt), &block);
+  incoming_->write = writes_begun();
 }
 
 std::optional<Block> DurableLedger::take_piece() {
+  if (record_) prepare_record();
   if (!incoming_ || writes_done() < incoming_->write) return std::nullopt;
   const Block& block = incoming_->change;
   Block piece{.height = block.height,
@@ -193,12 +199,14 @@ std::optional<Block> DurableLedger::take_piece() {
   piece.accounts = take(block.accounts, incoming_->accounts_taken, kPieceSize - piece.confirmed.size());
   for (const TxId& id : piece.confirmed) {
     if (pool_.has_confirmed(id.fingerprint())) continue;
-    generations_.back().strays.emplace(id.fingerprint(), block.height);
+    generations_.back().strays.insert(id.fingerprint(), block.height);
     if (!pool_.find(id.fingerprint())) pool_.note_height(id.fingerprint(), block.height);
   }
   for (const AccountUpdate& update : piece.accounts) set_account(update, accounts_);
 
-  if (incoming_->ids_taken < block.confirmed.size() || incoming_->accounts_taken < block.accounts.size()) {
+  piece.partial =
+      incoming_->ids_taken < block.confirmed.size() || incoming_->accounts_taken < block.accounts.size();
+  if (piece.partial) {
     wake_();
   } else {
     height_ = block.height;
@@ -218,23 +226,31 @@ void DurableLedger::reorganise(std::uint64_t height, Block block) {
   undoing.write = writes_begun();
 }
 
-std::optional<Rollback> DurableLedger::take_undone() {
-  if (!undoing_ && after_rollback_) {
-    save(std::move(*after_rollback_));
-    after_rollback_.reset();
-  }
+void DurableLedger::forget_undone_fates() {
+  const std::size_t left = undone_fates_.size() - std::min(undone_fates_.size(), kLookupsAtOnce);
+  pool_.forget_fates_of_absent(std::span(undone_fates_).subspan(left));
+  undone_fates_.resize(left);
+  if (left > 0) return wake_();
+  undone_fates_.shrink_to_fit();
+  save(*std::exchange(after_rollback_, std::nullopt));
+}
+
+std::optional<Rollback> DurableLedger::take_undone(bool fates_are_right) {
+  if (!undoing_ && after_rollback_ && fates_are_right) forget_undone_fates();
   if (!undoing_ || writes_done() < undoing_->write) return std::nullopt;
   const Rollback& whole = undoing_->change.rollback;
   Rollback piece{.height = whole.height,
-                 .accounts = take(whole.accounts, undoing_->accounts_taken, kRestoredPieceSize)};
+                 .accounts = take(whole.accounts, undoing_->accounts_taken, kPieceSize)};
   if (undoing_->accounts_taken == whole.accounts.size())
     piece.unconfirmed = take(whole.unconfirmed, undoing_->ids_taken, kPieceSize);
   for (const AccountUpdate& update : piece.accounts) set_account(update, accounts_);
   for (const TxId& id : piece.unconfirmed) erase_stray(id.fingerprint());
 
   wake_();
-  if (undoing_->ids_taken == whole.unconfirmed.size() && undoing_->accounts_taken == whole.accounts.size()) {
-    pool_.forget_fates_of_absent(undoing_->change.settled);
+  piece.partial =
+      undoing_->ids_taken < whole.unconfirmed.size() || undoing_->accounts_taken < whole.accounts.size();
+  if (!piece.partial) {
+    undone_fates_ = std::move(undoing_->change.settled);
     generations_.resize(head_.end_generation - head_.first_generation);
     height_ = whole.height;
     undoing_.reset();

@@ -19,7 +19,6 @@
 // snapshot, that is history, and its payments do not count as missed.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 
 #include "larkspur/chain.hpp"
@@ -34,16 +33,16 @@ namespace larkspur::store {
 template <typename Change>
 struct Pending {
   Change change;
-  std::uint64_t write = 0;
+  std::uint64_t write = UINT64_MAX;
   std::size_t ids_taken = 0;
   std::size_t accounts_taken = 0;
 };
 
 class DurableLedger final : public Ledger {
  public:
-  static constexpr std::size_t kPieceSize = 1024;  // ids and accounts
-  // Each piece of a rollback that has accounts costs the relay a pass over the pool's index.
-  static constexpr std::size_t kRestoredPieceSize = 32'768;
+  static constexpr std::size_t kPieceSize = 256;  // ids and accounts
+  // Ids that need only a lookup in memory: before a block is written, and after a rollback.
+  static constexpr std::size_t kLookupsAtOnce = 16'384;
   static constexpr std::size_t kLeastDepth = 100;
   static constexpr Minute kGenerationMinutes = 5;
   static constexpr std::size_t kGenerationSize = std::size_t{1} << 20;  // ids and accounts: about 48 MiB
@@ -80,14 +79,15 @@ class DurableLedger final : public Ledger {
   void stop_being_new() { new_until_ = 0; }
   // Its height is above the ledger's.
   void save(Block block);
-  // Once the block is synced, takes its next piece and returns that, for `Relay::settle`.
+  // Takes a step towards writing the block. Once it is synced, takes its next piece and returns that, for
+  // `Relay::settle`.
   std::optional<Block> take_piece();
   // Drops the blocks above `height`, and then saves this one. `place` gave the height, which is below the
   // ledger's.
   void reorganise(std::uint64_t height, Block block);
-  // Once the rollback is synced, takes its next piece and returns that, for `Relay::unsettle`. The call after
-  // the last piece saves the block, since the pool's fates are right again by then.
-  std::optional<Rollback> take_undone();
+  // Once the rollback is synced, takes its next piece and returns that, for `Relay::unsettle`. After the last
+  // piece it saves the block, but only once `fates_are_right`: the relay and the pool have no work left.
+  std::optional<Rollback> take_undone(bool fates_are_right = true);
 
   // All that it has been told by some moment is on disk once `writes_done` reaches `writes_begun` of then.
   std::uint64_t writes_begun() const { return writer_.enqueued(); }
@@ -99,12 +99,14 @@ class DurableLedger final : public Ledger {
     Minute opened_at = 0;
     Minute kept_through = 0;
     std::size_t size = 0;
-    boost::unordered_flat_map<Fingerprint, std::uint64_t, SaltedHasher> strays;  // with their heights
+    ShardedMap<Fingerprint, std::uint64_t, SaltedHasher> strays;  // with their heights
   };
   void add_generation(Minute now);
   void count_in_last_generation(const BlockRecord& record);
   void recover(std::uint64_t generation, const BlockRecord& record);
   void record(const FateRecord& settled);
+  void prepare_record();
+  void forget_undone_fates();
   void write(BlockRecord record, const Block* block);
   // Returns its height, or 0 if it was no stray.
   std::uint64_t erase_stray(Fingerprint id);
@@ -123,7 +125,10 @@ class DurableLedger final : public Ledger {
   Position end_at_last_block_ = pool_.end();
   Minute new_until_ = height_ == 0 && pool_.end() == 0 ? pool_.minute() + kNewMinutes : 0;
   std::optional<Pending<Block>> incoming_;
+  std::optional<BlockRecord> record_;  // of the incoming block, until it is written
+  std::size_t ids_looked_up_ = 0;      // for that record
   std::optional<Pending<DroppedBlocks>> undoing_;
+  std::vector<Fingerprint> undone_fates_;  // that the pool's absent entries may still have
   std::optional<Block> after_rollback_;
   LedgerWriter writer_;
 };

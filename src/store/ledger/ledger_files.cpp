@@ -5,6 +5,7 @@
 #include <xxhash.h>
 
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <ranges>
 #include <set>
 
 namespace larkspur::store {
@@ -44,7 +45,7 @@ void set_account(const AccountUpdate& update, Accounts& accounts) {
   if (update.account == PolicyData{}) {
     accounts.erase(update.key);
   } else {
-    accounts[update.key] = update.account;
+    accounts.insert(update.key, {}) = update.account;
   }
 }
 
@@ -135,7 +136,7 @@ void LedgerFiles::commit(const LedgerHead& head, std::span<const AccountUpdate> 
   if (earlier != nullptr && file.size() > kDeadAllowance + 2 * earlier->size() * sizeof(AccountUpdate)) {
     file = RecordFile::draft(folder_, kAccountsFile);
     std::vector<AccountUpdate> batch;
-    for (const auto& [key, account] : *earlier) {
+    for (const auto& [key, account] : earlier->shards() | std::views::join) {
       batch.push_back({key, account});
       if (batch.size() == kAccountsPerRewrittenRecord) add_accounts(file, head_, std::exchange(batch, {}));
     }

@@ -13,11 +13,10 @@
 // The head names the generations, so one that is missing is damage. No file exists before the first block.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
-
 #include "larkspur/chain.hpp"
 #include "store/disk/record_file.hpp"
 #include "store/ledger/block_record.hpp"
+#include "tx/sharded_map.hpp"
 
 namespace larkspur::store {
 
@@ -28,7 +27,7 @@ struct AccountHasher {
 
   std::uint64_t seed = 0;
 };
-using Accounts = boost::unordered_flat_map<Sender, PolicyData, AccountHasher>;
+using Accounts = ShardedMap<Sender, PolicyData, AccountHasher>;
 
 // An account of zeros takes no room.
 void set_account(const AccountUpdate& update, Accounts& accounts);

@@ -58,8 +58,8 @@ void LedgerWriter::perform(Job& job) {
   }
   if (job.block != nullptr) {
     for (const AccountUpdate& update : job.block->accounts) {
-      const auto found = accounts_.find(update.key);
-      job.record.earlier.push_back({update.key, found == accounts_.end() ? PolicyData{} : found->second});
+      const PolicyData* found = accounts_.find(update.key);
+      job.record.earlier.push_back({update.key, found != nullptr ? *found : PolicyData{}});
     }
   }
   files_.add(job.head.end_generation - 1, job.record);

@@ -10,6 +10,7 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
                          std::function<std::int64_t()> wall_ms, PoolListener* listener)
     : chain_(chain),
       wall_ms_(std::move(wall_ms)),
+      wake_(options.wake),
       listener_(listener),
       most_set_aside_(options.most_set_aside),
       log_(chain, folder, alarm, options,
@@ -169,7 +170,7 @@ void DurablePool::note_height(Fingerprint id, std::uint64_t height) {
 
 void DurablePool::limit_set_aside() {
   for (const auto& [position, offset] : log_.poll_moved()) index_.set_offset(position, offset);
-  if (index_.spare_bytes() <= most_set_aside_) return;
+  if (index_.spare_bytes() <= most_set_aside_ || index_.any_leaving()) return;
   const auto segment = log_.rewritable(index_.among_most_spare());
   if (!segment) return;
   std::vector<Position> positions;
@@ -187,7 +188,7 @@ void DurablePool::limit_set_aside() {
 
 void DurablePool::hide_expired(Minute minute) {
   expiry_minute_ = minute;
-  index_.set_aside(minute, [&](const PoolIndex::Entry& entry) { expired_.add(entry.id, entry.fate()); });
+  index_.set_aside(minute);
 }
 
 void DurablePool::set_aside(Minute minute) {
@@ -197,6 +198,7 @@ void DurablePool::set_aside(Minute minute) {
   if (index_.aside_through() == 0 && latest_recovered_ > longest_life)
     expire(std::min(minute, latest_recovered_ - longest_life));
   hide_expired(minute);
+  if (sweep()) wake_();
 }
 
 void DurablePool::expire(Minute minute) {
@@ -206,6 +208,13 @@ void DurablePool::expire(Minute minute) {
   index_.forget_expired(minute);
   log_.release(expired_through(), minute);
   if (index_.aside_through() != 0) index_.discard();
+  if (sweep()) wake_();
+}
+
+void DurablePool::remove_delivered(std::vector<MissedPayment>& missed) const {
+  expired_.remove_delivered(missed);
+  std::erase_if(missed,
+                [&](const MissedPayment& each) { return index_.fate_if_leaving(each.id.fingerprint()); });
 }
 
 Minute DurablePool::minute() const {
@@ -257,7 +266,8 @@ TxHistory DurablePool::history(const TxId& id) const {
   using State = TxHistory::State;
   const auto position = find(id);
   if (!position) {
-    const auto fate = expired_.find(id.fingerprint());
+    auto fate = index_.fate_if_leaving(id.fingerprint());
+    if (!fate) fate = expired_.find(id.fingerprint());
     return fate ? TxHistory{.state = State::kExpired, .fate = *fate} : TxHistory{};
   }
   TxHistory history{.state = *position < synced() ? State::kSeen : State::kSyncing,

@@ -61,6 +61,9 @@ class DurablePool final : public Pool {
 
   // `is_own` says whether this node has acknowledged a transaction that is being appended.
   void recognise_own(std::function<bool(const TxId&)> is_own) { is_own_ = std::move(is_own); }
+  // Takes a step in freeing the memory of what has expired, and returns whether there is more to do. Call it
+  // after each `wake`.
+  bool sweep() { return index_.sweep(); }
   // Takes a step towards `most_set_aside`. Call it after fates have changed, and after each `wake`.
   void limit_set_aside();
   // The block at this height names the transaction, which the pool need not hold.
@@ -68,7 +71,7 @@ class DurablePool final : public Pool {
   // Of the block that confirmed this entry.
   std::uint64_t height_at(Position position) const { return index_.height_at(position); }
   // Removes those that the pool delivered, and that have lately expired.
-  void remove_delivered(std::vector<MissedPayment>& missed) const { expired_.remove_delivered(missed); }
+  void remove_delivered(std::vector<MissedPayment>& missed) const;
 
   Position synced() const { return log_.synced(); }
   void hurry() { log_.hurry(); }
@@ -115,6 +118,7 @@ class DurablePool final : public Pool {
 
   const Chain& chain_;
   std::function<std::int64_t()> wall_ms_;
+  std::function<void()> wake_;
   PoolListener* listener_;
   std::size_t most_set_aside_;
   std::function<bool(const TxId&)> is_own_;
@@ -122,8 +126,8 @@ class DurablePool final : public Pool {
   Minute expiry_minute_ = 0;
   Minute final_minute_ = 0;
   Minute latest_recovered_ = 0;  // expiry
-  PoolIndex index_;
   ExpiredIds expired_;
+  PoolIndex index_{[this](const PoolIndex::Entry& entry) { expired_.add(entry.id, entry.fate()); }};
   DroppedIds dropped_ids_;
   PoolLog log_;
 };

@@ -21,7 +21,9 @@ std::uint32_t low_half(Position position) { return static_cast<std::uint32_t>(po
 
 const PoolIndex::Entry PoolIndex::kAbsent{};
 
-PoolIndex::PoolIndex() { randombytes_buf(key_.data(), key_.size()); }
+PoolIndex::PoolIndex(std::function<void(const Entry&)> swept) : swept_(std::move(swept)) {
+  randombytes_buf(key_.data(), key_.size());
+}
 
 // On four bytes XXH3 is a permutation, so no two values collide under every key.
 std::uint64_t PoolIndex::spread(std::uint32_t value) const {
@@ -44,11 +46,12 @@ std::uint8_t PoolIndex::payee_tag(const Recipient& payee) const {
   return std::max<std::uint8_t>(static_cast<std::uint8_t>(siphash(payee, key_)), kLeastPayeeTag);
 }
 
-std::vector<Position> PoolIndex::spends(std::uint32_t tag) const {
+std::vector<Position> PoolIndex::spends(std::uint32_t tag, bool leaving) const {
   std::vector<Position> positions;
   by_spend_.candidates(spread(tag), [&](std::uint32_t low) {
     const Position position = widen(low);
-    if (spend_tag_at(position) == tag) positions.push_back(position);
+    if (spend_tag_at(position) == tag && is_leaving(stored_at(position)) == leaving)
+      positions.push_back(position);
   });
   return positions;
 }
@@ -57,6 +60,24 @@ std::vector<Position> PoolIndex::likely_spends(const Header& header) const {
   std::vector<Position> positions = spends(spend_tag(header));
   std::ranges::sort(positions);
   return positions;
+}
+
+Minute PoolIndex::last_expired(const Sender& sender, std::uint64_t conflict_key) const {
+  const std::uint32_t tag = spend_tag(sender, conflict_key);
+  Minute latest = expired_.latest(tag);
+  if (!any_leaving()) return latest;
+  for (const Position position : spends(tag, /*leaving=*/true))
+    latest = std::max<Minute>(latest, stored_at(position).expiry);
+  return latest;
+}
+
+std::optional<Fate> PoolIndex::fate_if_leaving(Fingerprint id) const {
+  std::optional<Fate> fate;
+  by_short_id_.candidates(hash(id.short_id()), [&](std::uint32_t low) {
+    const Entry& entry = stored_at(widen(low));
+    if (is_leaving(entry) && entry.id == id) fate = entry.fate();
+  });
+  return fate;
 }
 
 std::size_t PoolIndex::size_at(Position position) const {
@@ -81,7 +102,8 @@ Position PoolIndex::next_match(Position from, Position to, const PoolFilter& fil
       const std::uint8_t rival = chunk->rival_tags[slot];
       if (filter.payee && chunk->payee_tags[slot] != tag && rival != tag && rival != kEarlierRivals) continue;
       const Entry& entry = chunk->entries[slot];
-      if (entry.present && (filter.settled || entry.fate() == Fate::kOpen)) return position;
+      if (entry.present && !is_leaving(entry) && (filter.settled || entry.fate() == Fate::kOpen))
+        return position;
     }
     position = chunk_end;
   }
@@ -120,12 +142,11 @@ void PoolIndex::make_present(Position position) {
   entry.present = true;
   ++chunk.present;
   chunk.earliest = std::min<Minute>(chunk.earliest, entry.expiry);
-  earliest_ = std::min(earliest_, chunk.earliest);
-  if (present_++ == 0 || position < begin_) begin_ = position;
+  if (empty() || position < begin_) begin_ = position;
   count_in(position, +1);
 
   by_short_id_.insert(hash(entry.id.short_id()), low_half(position),
-                      [&](std::uint32_t low) { return hash(at(widen(low)).id.short_id()); });
+                      std::bind_front(&PoolIndex::id_hash_of, this));
   add_spend(position);
 }
 
@@ -139,8 +160,7 @@ void PoolIndex::add_spend(Position position) {
     if (at(soonest).expiry >= at(position).expiry) return;
     by_spend_.erase(spread(tag), low_half(soonest));
   }
-  by_spend_.insert(spread(tag), low_half(position),
-                   [&](std::uint32_t low) { return spread(spend_tag_at(widen(low))); });
+  by_spend_.insert(spread(tag), low_half(position), std::bind_front(&PoolIndex::spend_hash_of, this));
 }
 
 void PoolIndex::mark_rivals(Position position, std::span<const Position> others) {
@@ -154,16 +174,21 @@ void PoolIndex::mark_rivals(Position position, std::span<const Position> others)
   }
 }
 
-void PoolIndex::count_in(Position position, int sign) {
+void PoolIndex::Totals::add(const Totals& other, int sign) {
   const auto one = static_cast<std::size_t>(sign);  // -1 wraps round, and so subtracts
-  const std::size_t size = one * size_at(position);
-  if (at(position).fate() == Fate::kOpen) {
-    count_ += one;
-    bytes_ += size;
-  } else if (is_spare(position)) {
-    chunk_of(position)->spare_bytes += size;
-    spare_bytes_ += size;
-  }
+  present += one * other.present;
+  open += one * other.open;
+  open_bytes += one * other.open_bytes;
+  spare_bytes += one * other.spare_bytes;
+}
+
+void PoolIndex::count_in(Position position, int sign) {
+  const Entry& entry = at(position);
+  const std::size_t open = entry.fate() == Fate::kOpen ? 1 : 0;
+  const Totals own{1, open, open * size_at(position), is_spare(position) ? size_at(position) : 0};
+  chunk_of(position)->spare_bytes += static_cast<std::size_t>(sign) * own.spare_bytes;
+  totals_.add(own, sign);
+  by_expiry_[entry.expiry].add(own, sign);
 }
 
 void PoolIndex::settle(Position position, Fate fate) {
@@ -198,6 +223,7 @@ Position PoolIndex::among_most_spare() const {
 }
 
 void PoolIndex::drop(Position position) {
+  count_in(position, -1);
   remove(position);
   if (position == begin_) begin_ = next_present(begin_, newest_ + 1);
 }
@@ -211,41 +237,76 @@ void PoolIndex::remove(Position position) {
   Entry& entry = chunk.entries[position % kChunkSize];
   by_short_id_.erase(hash(entry.id.short_id()), low_half(position));
   by_spend_.erase(spread(spend_tag_at(position)), low_half(position));
-  count_in(position, -1);
   entry.present = false;
   --chunk.present;
-  --present_;
 }
 
-void PoolIndex::set_aside(Minute minute, const std::function<void(const Entry&)>& leaving) {
-  if (minute < earliest_) return;
-  earliest_ = kNoExpiry;
-  for (std::size_t number = 0; number < chunks_.size(); ++number) {
-    Chunk* chunk = chunks_[number].get();
-    if (chunk == nullptr) continue;
-    if (chunk->earliest <= minute) {
-      chunk->earliest = kNoExpiry;
-      for (std::size_t slot = 0; slot < kChunkSize; ++slot) {
-        const Entry& entry = chunk->entries[slot];
-        if (!entry.present) continue;
-        if (entry.expiry > minute) {
-          chunk->earliest = std::min<Minute>(chunk->earliest, entry.expiry);
-          continue;
-        }
-        leaving(entry);
-        expired_.add(chunk->spend_tags[slot], entry.expiry);
-        chunk->aside.set(slot);
-        aside_through_ = std::max<Minute>(aside_through_, entry.expiry);
-        remove((first_chunk_ + number) * kChunkSize + slot);
-      }
-    }
-    earliest_ = std::min(earliest_, chunk->earliest);
+void PoolIndex::set_aside(Minute minute) {
+  if (by_expiry_.empty() || minute < by_expiry_.begin()->first) return;
+  if (discarding_) finish_sweep();  // long since done, unless the clock races
+  for (; !by_expiry_.empty() && by_expiry_.begin()->first <= minute; by_expiry_.erase(by_expiry_.begin())) {
+    const auto& [expiry, totals] = *by_expiry_.begin();
+    if (totals.present == 0) continue;
+    totals_.add(totals, -1);
+    leaving_through_ = std::max(leaving_through_, expiry);
+    aside_through_ = std::max(aside_through_, expiry);
   }
+  next_to_sweep_ = first_chunk_;
   begin_ = next_present(begin_, newest_ + 1);
+}
+
+std::size_t PoolIndex::sweep_chunk(std::uint64_t number) {
+  std::unique_ptr<Chunk>& chunk = chunks_[number - first_chunk_];
+  if (!chunk) return 0;
+  const std::size_t before = chunk->present;
+  if (chunk->earliest <= leaving_through_) {
+    chunk->earliest = kNoExpiry;
+    for (std::size_t slot = 0; slot < kChunkSize; ++slot) {
+      const Entry& entry = chunk->entries[slot];
+      if (!is_leaving(entry)) {
+        if (entry.present) chunk->earliest = std::min<Minute>(chunk->earliest, entry.expiry);
+        continue;
+      }
+      const Position position = number * kChunkSize + slot;
+      swept_(entry);
+      expired_.add(chunk->spend_tags[slot], entry.expiry);
+      chunk->aside.set(slot);
+      if (entry.fate() == Fate::kDeferred && !chunk->own[slot]) chunk->spare_bytes -= size_at(position);
+      remove(position);
+    }
+  }
+  const std::size_t removed = before - chunk->present;
+  if (discarding_) chunk->aside.reset();
+  if (discarding_ && chunk->present == 0) chunk.reset();
+  return removed;
+}
+
+bool PoolIndex::sweep() {
+  std::size_t cost = 0;
+  if (any_leaving() || discarding_) {
+    for (; next_to_sweep_ < first_chunk_ + chunks_.size(); cost += sweep_chunk(next_to_sweep_++)) {
+      if (cost >= kSweptAtOnce) return true;
+    }
+    leaving_through_ = 0;
+    if (std::exchange(discarding_, false)) shards_to_shrink_ = PositionTable::kShards;
+    for (; !chunks_.empty() && !chunks_.front(); ++first_chunk_) chunks_.pop_front();
+  }
+  while (shards_to_shrink_ > 0 && cost < kSweptAtOnce) {
+    const std::size_t shard = --shards_to_shrink_;
+    cost += by_short_id_.shrink(shard, std::bind_front(&PoolIndex::id_hash_of, this));
+    cost += by_spend_.shrink(shard, std::bind_front(&PoolIndex::spend_hash_of, this));
+  }
+  return shards_to_shrink_ > 0;
+}
+
+void PoolIndex::finish_sweep() {
+  while (sweep()) {
+  }
 }
 
 bool PoolIndex::bring_back(Minute minute) {
   if (aside_through_ <= minute) return false;
+  finish_sweep();
   aside_through_ = 0;
   for (Position position = first_chunk_ * kChunkSize; position <= newest_; ++position) {
     Chunk* chunk = chunk_of(position);
@@ -266,7 +327,8 @@ void PoolIndex::reopen_aside(std::span<const Fingerprint> ids) {
   std::vector<Fingerprint> sorted(ids.begin(), ids.end());
   std::ranges::sort(sorted);
   for (const auto& chunk : chunks_) {
-    for (std::size_t slot = 0; chunk && slot < kChunkSize; ++slot) {
+    if (!chunk || chunk->aside.none()) continue;
+    for (std::size_t slot = 0; slot < kChunkSize; ++slot) {
       Entry& entry = chunk->entries[slot];
       if (chunk->aside[slot] && std::ranges::binary_search(sorted, entry.id))
         entry.fate_bits = static_cast<std::uint8_t>(Fate::kOpen);
@@ -276,13 +338,8 @@ void PoolIndex::reopen_aside(std::span<const Fingerprint> ids) {
 
 void PoolIndex::discard() {
   aside_through_ = 0;
-  for (auto& chunk : chunks_) {
-    if (chunk) chunk->aside.reset();
-    if (chunk && chunk->present == 0) chunk.reset();
-  }
-  for (; !chunks_.empty() && !chunks_.front(); ++first_chunk_) chunks_.pop_front();
-  by_short_id_.shrink([&](std::uint32_t low) { return hash(at(widen(low)).id.short_id()); });
-  by_spend_.shrink([&](std::uint32_t low) { return spread(spend_tag_at(widen(low))); });
+  discarding_ = true;
+  next_to_sweep_ = first_chunk_;
 }
 
 }  // namespace larkspur::store

@@ -4,11 +4,16 @@
 // Every hash is keyed afresh at each start. A sender can still make any number of spends of one key, so
 // only the `kMostSpends` that expire last are found by it: enough to know of a conflict while there is one.
 // The tables hold the low half of a position, so they lose sight of an entry 2^32 deliveries after it.
+//
+// A million entries may expire in one minute. To every reader they are gone at once, since presence is judged
+// by the expiry, and totals are kept for each minute. They are *leaving* until `sweep`, which works in steps,
+// has taken them out of the tables.
 #pragma once
 
 #include <bitset>
 #include <deque>
 #include <functional>
+#include <map>
 
 #include "larkspur/chain.hpp"
 #include "larkspur/pool.hpp"
@@ -23,6 +28,7 @@ class PoolIndex {
   static constexpr std::size_t kMostSpends = 17;
   static constexpr unsigned kOffsetBits = 22;
   static constexpr unsigned kLowSizeBits = 10;
+  static constexpr std::size_t kSweptAtOnce = 8192;  // entries, which takes a few milliseconds
 
   struct Entry {
     Fingerprint id;
@@ -30,25 +36,26 @@ class PoolIndex {
     std::uint64_t low_size : kLowSizeBits = 0;  // see `size_at`
     std::uint64_t expiry : 27 = 0;              // enough until the year 2225
     std::uint64_t fate_bits : 2 = 0;
-    std::uint64_t present : 1 = 0;
+    std::uint64_t present : 1 = 0;  // or leaving, which `at` never shows
     std::uint64_t backlog : 1 = 0;
 
     Fate fate() const { return static_cast<Fate>(fate_bits); }
   };
   static_assert(sizeof(Entry) == 24);
 
-  PoolIndex();
+  // `sweep` shows `swept` each entry that has expired.
+  explicit PoolIndex(std::function<void(const Entry&)> swept);
 
-  bool empty() const { return present_ == 0; }
+  bool empty() const { return totals_.present == 0; }
   Position begin() const { return begin_; }
   // Of the open entries.
-  std::size_t count() const { return count_; }
-  std::size_t bytes() const { return bytes_; }
+  std::size_t count() const { return totals_.open; }
+  std::size_t bytes() const { return totals_.open_bytes; }
 
   // For any position at all; one that holds nothing gives an entry that is not present.
   const Entry& at(Position position) const {
-    const Chunk* chunk = chunk_of(position);
-    return chunk != nullptr ? chunk->entries[position % kChunkSize] : kAbsent;
+    const Entry& entry = stored_at(position);
+    return is_leaving(entry) ? kAbsent : entry;
   }
 
   // The bytes of a present entry's transaction.
@@ -63,6 +70,9 @@ class PoolIndex {
       if (entry.present && entry.id.short_id() == id) visit(position);
     });
   }
+
+  // The fate of this entry, if it is leaving.
+  std::optional<Fate> fate_if_leaving(Fingerprint id) const;
 
   // Entries that very probably have this transaction's sender and conflict key, itself included.
   std::vector<Position> likely_spends(const Header& header) const;
@@ -84,9 +94,10 @@ class PoolIndex {
 
   // An entry is *spare* if it is present, has the fate `kDeferred`, and is not the node's own.
   bool is_spare(Position position) const;
-  std::size_t spare_bytes() const { return spare_bytes_; }
-  // A spare entry in the chunk that has most of their bytes. There must be one.
+  std::size_t spare_bytes() const { return totals_.spare_bytes; }
+  // A spare entry in the chunk that has most of their bytes. There must be one, and none may be leaving.
   Position among_most_spare() const;
+  bool any_leaving() const { return leaving_through_ != 0; }
   // The entry is present, and from now on is not.
   void drop(Position position);
   // Its record has moved. It need not be present.
@@ -94,11 +105,13 @@ class PoolIndex {
 
   // The entry is present.
   void settle(Position position, Fate fate);
-  // Every entry whose expiry is `minute` or earlier is shown to `leaving`, and is then no longer present.
-  void set_aside(Minute minute, const std::function<void(const Entry&)>& leaving);
+  // Every entry whose expiry is `minute` or earlier is no longer present.
+  void set_aside(Minute minute);
+  // Takes a step of the work that `set_aside` and `discard` leave. Returns whether there is more.
+  bool sweep();
   // Undoes that for those that expire after `minute`, and returns whether there were any.
   bool bring_back(Minute minute);
-  // Those of these that are set aside will be open if they are brought back.
+  // Those of these that are set aside, and swept, will be open if they are brought back.
   void reopen_aside(std::span<const Fingerprint> ids);
   // Forgets all that are set aside, but for `last_expired`.
   void discard();
@@ -106,9 +119,7 @@ class PoolIndex {
   Minute aside_through() const { return aside_through_; }
 
   // As `Pool::last_expired`, of what was set aside and what had expired before a restart.
-  Minute last_expired(const Sender& sender, std::uint64_t conflict_key) const {
-    return expired_.latest(spend_tag(sender, conflict_key));
-  }
+  Minute last_expired(const Sender& sender, std::uint64_t conflict_key) const;
   void add_expired(const Header& header) { expired_.add(spend_tag(header), header.expiry); }
   void forget_expired(Minute minute) { expired_.expire(minute); }
 
@@ -127,13 +138,28 @@ class PoolIndex {
     // A size less one is split between `Entry::low_size` and this, which stays empty while all fit there.
     std::vector<std::uint8_t> high_sizes;
     std::vector<std::uint32_t> low_heights;  // empty until one is set
-    std::size_t present = 0;
+    std::size_t present = 0;                 // these two count those that are leaving, too
     std::size_t spare_bytes = 0;
     std::bitset<kChunkSize> own;
     std::bitset<kChunkSize> aside;
     Minute earliest = kNoExpiry;  // no present entry expires sooner
   };
 
+  // Of present entries.
+  struct Totals {
+    std::size_t present = 0;
+    std::size_t open = 0;
+    std::size_t open_bytes = 0;
+    std::size_t spare_bytes = 0;
+
+    void add(const Totals& other, int sign);
+  };
+
+  const Entry& stored_at(Position position) const {
+    const Chunk* chunk = chunk_of(position);
+    return chunk != nullptr ? chunk->entries[position % kChunkSize] : kAbsent;
+  }
+  bool is_leaving(const Entry& entry) const { return entry.expiry <= leaving_through_ && entry.present; }
   Chunk* chunk_of(Position position) const {
     const std::uint64_t number = position / kChunkSize - first_chunk_;
     return number < chunks_.size() ? chunks_[number].get() : nullptr;
@@ -148,16 +174,25 @@ class PoolIndex {
   }
   std::uint32_t spend_tag_at(Position position) const;
   std::uint8_t payee_tag(const Recipient& payee) const;
-  std::vector<Position> spends(std::uint32_t tag) const;
+  // Those that are present, or else those that are leaving.
+  std::vector<Position> spends(std::uint32_t tag, bool leaving = false) const;
+  // For rebuilding the tables.
+  std::uint64_t id_hash_of(std::uint32_t low) const { return hash(stored_at(widen(low)).id.short_id()); }
+  std::uint64_t spend_hash_of(std::uint32_t low) const { return spread(spend_tag_at(widen(low))); }
 
   Chunk& make_chunk(Position position);
   void make_present(Position position);
   void add_spend(Position position);
   void mark_rivals(Position position, std::span<const Position> others);
+  // Takes it out of the tables, and not out of the totals.
   void remove(Position position);
+  // Returns the entries that it has removed.
+  std::size_t sweep_chunk(std::uint64_t number);
+  void finish_sweep();
   // Adds a present entry to the totals for its fate, or takes it out of them.
   void count_in(Position position, int sign);
 
+  std::function<void(const Entry&)> swept_;
   std::array<std::uint8_t, 16> key_{};
   std::deque<std::unique_ptr<Chunk>> chunks_;
   std::uint64_t first_chunk_ = 0;
@@ -166,12 +201,13 @@ class PoolIndex {
   ExpiredSpends expired_;
   Position begin_ = 0;  // of no meaning while it is empty
   Position newest_ = 0;
-  Minute earliest_ = kNoExpiry;
   Minute aside_through_ = 0;
-  std::size_t present_ = 0;
-  std::size_t count_ = 0;
-  std::size_t bytes_ = 0;
-  std::size_t spare_bytes_ = 0;
+  Totals totals_;
+  std::map<Minute, Totals> by_expiry_;
+  Minute leaving_through_ = 0;       // 0 if none is leaving
+  std::uint64_t next_to_sweep_ = 0;  // a chunk's number
+  bool discarding_ = false;          // what is swept is not kept for `bring_back`
+  std::size_t shards_to_shrink_ = 0;
   std::uint64_t greatest_height_ = 0;
 };
 

@@ -16,6 +16,8 @@ namespace larkspur::store {
 
 class PositionTable {
  public:
+  static constexpr std::size_t kShards = 64;
+
   // `hash_of` gives the hash of any value in the table.
   template <typename HashOf>
   void insert(std::uint64_t hash, std::uint32_t value, const HashOf& hash_of) {
@@ -40,16 +42,16 @@ class PositionTable {
     shard.probe(hash, [&](std::size_t slot) { visit(shard.values[slot]); });
   }
 
-  // Gives back the memory of shards that have mostly emptied.
+  // Gives back the memory of this shard, if it has mostly emptied. Returns how many values that has moved.
   template <typename HashOf>
-  void shrink(const HashOf& hash_of) {
-    for (Shard& shard : shards_) {
-      if (capacity_for(shard.live) * 2 < shard.tags.size()) shard.rebuild(hash_of);
-    }
+  std::size_t shrink(std::size_t number, const HashOf& hash_of) {
+    Shard& shard = shards_[number];
+    if (capacity_for(shard.live) * 2 >= shard.tags.size()) return 0;
+    shard.rebuild(hash_of);
+    return shard.live;
   }
 
  private:
-  static constexpr std::size_t kShards = 64;
   static constexpr std::size_t kMostPercent = 86;
   static constexpr std::size_t kRebuiltPercent = 66;
   static constexpr std::uint8_t kEmpty = 0;

@@ -18,7 +18,7 @@ Comparison::Comparison(TallyLayout layout, std::vector<std::uint64_t> buckets, s
 void Comparison::subtract(Position position, const PoolEntry& entry) {
   const auto bucket = layout_.bucket_of(entry);
   if (!bucket) {
-    shows_all_sure_ &= !covers(entry);
+    shows_all_sure_ &= !layout_.covers(entry);
   } else if (is_sure(position, entry)) {
     rest_[*bucket] ^= salted_hash(entry.id, salt_);
   } else if (position < stretch_.doubtful_end) {

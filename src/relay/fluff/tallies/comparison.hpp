@@ -13,9 +13,8 @@ namespace larkspur {
 
 class Comparison {
  public:
-  // Our entries from `begin` up to `sure_end` are sure, and from there up to `doubtful_end` doubtful.
+  // Our entries before `sure_end` are sure, and from there up to `doubtful_end` doubtful.
   struct Stretch {
-    Position begin = 0;
     Position sure_end = 0;
     Position doubtful_end = 0;
   };
@@ -24,8 +23,7 @@ class Comparison {
   Comparison(TallyLayout layout, std::vector<std::uint64_t> buckets, std::uint64_t salt, Stretch stretch,
              Minute earliest);
 
-  const Stretch& stretch() const { return stretch_; }
-  bool covers(const PoolEntry& entry) const { return layout_.covers(entry); }
+  const TallyLayout& layout() const { return layout_; }
   // Takes one of our entries out of the tally. Call it once for each that is not accounted for.
   void subtract(Position position, const PoolEntry& entry);
   // The buckets that can't be explained, and have not been itemized. Call it after `subtract`.

@@ -6,7 +6,7 @@ namespace larkspur {
 
 TallyLayout::TallyLayout(bool whole, std::span<const wire::Tally::Row> rows) : whole_(whole) {
   for (const wire::Tally::Row& row : rows) {
-    if (row.buckets > 0 && (rows_.empty() || row.expiry > rows_.back().expiry))
+    if ((whole || row.buckets > 0) && (rows_.empty() || row.expiry > rows_.back().expiry))
       rows_.push_back({row.expiry, size(), row.buckets});
   }
 }

@@ -13,14 +13,17 @@
 #include "larkspur/pool.hpp"
 #include "larkspur/protocol/messages.hpp"
 #include "larkspur/protocol/tuning.hpp"
+#include "relay/containers/open_entries.hpp"
 #include "relay/containers/salted_hash.hpp"
+#include "relay/links/context.hpp"
 
 namespace larkspur {
 
 // Which entries a tally covers, and the bucket of each.
 //
 // A whole tally covers open entries, and has a row of buckets for each expiry minute. All nodes read expiry
-// alike, so what was missed in one stretch of time mostly falls in a few rows. Any other tally has one row,
+// alike, so what was missed in one stretch of time mostly falls in a few rows. A row has no buckets if the
+// two nodes' digests of that minute agree, and its entries are then not covered. Any other tally has one row,
 // and covers settled entries too, since two nodes may not have heard of the same blocks.
 class TallyLayout {
  public:
@@ -31,16 +34,27 @@ class TallyLayout {
   std::size_t size() const { return rows_.empty() ? 0 : rows_.back().first + rows_.back().count; }
   // An own payment that was set aside from the start has never been shown to anybody.
   bool covers(const PoolEntry& entry) const {
-    return whole_ ? entry.fate == Fate::kOpen : !(entry.backlog && entry.fate == Fate::kDeferred);
+    return whole_ ? entry.fate == Fate::kOpen && !agreed(entry.expiry)
+                  : !(entry.backlog && entry.fate == Fate::kDeferred);
   }
   // Nothing if the tally does not cover the entry, or has no row for it.
   std::optional<std::size_t> bucket_of(const PoolEntry& entry) const {
-    const auto row = whole_ ? std::ranges::lower_bound(rows_, entry.expiry, {}, &Row::expiry) : rows_.begin();
-    if (row == rows_.end() || (whole_ && row->expiry != entry.expiry) || !covers(entry)) return std::nullopt;
+    const Row* row = row_of(entry.expiry);
+    if (row == nullptr || !covers(entry)) return std::nullopt;
     return row->first + ((entry.id.high >> 32) * row->count >> 32);  // by bits that short ids don't use
   }
   // The first bucket of the rows that expire in this minute or later.
   std::size_t first_bucket_from(Minute minute) const;
+  // One step of a pass from `cursor` to `end`, which visits all that the tally covers, and maybe more, while
+  // `visit` returns true. Returns how many entries it has read.
+  std::size_t step(const Context& context, const OpenEntries& open, Position& cursor, Position end,
+                   auto&& visit) const {
+    const std::uint64_t most = context.settings.scanned_at_once;
+    if (whole_) return open.scan([this](Minute expiry) { return !agreed(expiry); }, cursor, end, most, visit);
+    const Position from =
+        std::exchange(cursor, scan(context.pool, cursor, std::min(end, cursor + most), visit));
+    return cursor - from;
+  }
 
  private:
   struct Row {
@@ -48,6 +62,15 @@ class TallyLayout {
     std::size_t first;
     std::size_t count;
   };
+
+  const Row* row_of(Minute expiry) const {
+    const auto row = whole_ ? std::ranges::lower_bound(rows_, expiry, {}, &Row::expiry) : rows_.begin();
+    return row == rows_.end() || (whole_ && row->expiry != expiry) ? nullptr : &*row;
+  }
+  bool agreed(Minute expiry) const {
+    const Row* row = row_of(expiry);
+    return row != nullptr && row->count == 0;
+  }
 
   bool whole_ = false;
   std::vector<Row> rows_;

@@ -3,7 +3,8 @@
 //
 // A *round* with one peer goes like this:
 //
-//   1. Ask for a tally of what its pool has taken since the last one. On a new link, ask for the whole pool.
+//   1. Ask for a tally of what its pool has taken since the last one. On a new link, ask for the whole pool,
+//      less the expiry minutes of which it has the same digest as we do.
 //   2. Give what was merely on its way the time to arrive.
 //   3. Have the peer list the buckets that our own entries can't explain, and fetch what we lack.
 //   4. Tell it of our older entries that it turns out to lack.
