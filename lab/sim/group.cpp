@@ -20,7 +20,7 @@ Group::Group(std::span<const std::unique_ptr<Host>> all, std::size_t number, std
     members_.push_back({all[index].get(), start});
 }
 
-void Group::plan_turns(Duration end, bool backwards, std::span<const Mailbag> mailbags) {
+void Group::plan_turns(Duration end, std::span<const Mailbag> mailbags) {
   for (const Mailbag& mailbag : mailbags) prefetch_all(mailbag.notices(number_));
   for (const Mailbag& mailbag : mailbags) {
     for (const Notice& notice : mailbag.notices(number_)) expected_.at(notice.at).push_back(notice);
@@ -43,11 +43,10 @@ void Group::plan_turns(Duration end, bool backwards, std::span<const Mailbag> ma
   for (const Turn& turn : turns_) {
     if (turn.mail.size() > 1) std::sort(turn.mail.begin(), turn.mail.end());
   }
-  if (backwards) std::ranges::reverse(turns_);
 }
 
-void Group::run(Duration end, bool backwards, std::span<const Mailbag> mailbags, Mailbag& own) {
-  plan_turns(end, backwards, mailbags);
+void Group::run(Duration end, std::span<const Mailbag> mailbags, Mailbag& own) {
+  plan_turns(end, mailbags);
   std::vector<Packet> mail;
   std::vector<Packet> next_mail;
   for (std::size_t step = 0; step < turns_.size() + 3; ++step) {

@@ -15,8 +15,7 @@ class alignas(64) Group {
         Duration window);
 
   // Runs the next window, which lasts until `end`. The hosts send by `own`, one of the `mailbags`.
-  // The order of their turns changes no result.
-  void run(Duration end, bool backwards, std::span<const Mailbag> mailbags, Mailbag& own);
+  void run(Duration end, std::span<const Mailbag> mailbags, Mailbag& own);
   // Whether an honest pool has grown since the last call.
   bool poll_delivered() { return std::exchange(delivered_, false); }
 
@@ -31,7 +30,7 @@ class alignas(64) Group {
     std::span<Notice> mail;
   };
 
-  void plan_turns(Duration end, bool backwards, std::span<const Mailbag> mailbags);
+  void plan_turns(Duration end, std::span<const Mailbag> mailbags);
 
   std::size_t number_;
   HostIndex groups_;

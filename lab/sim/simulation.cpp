@@ -32,28 +32,18 @@ Simulation::Simulation(Stage& stage)
       std::clamp<std::size_t>(hosts_.size() / kLeastHostsPerGroup, 1, threads * kGroupsPerThread);
   for (std::size_t group = 0; group < count; ++group)
     groups_.emplace_back(hosts_, group, count, start_, stage.window);
-  taken_ = std::vector<std::atomic<bool>>(count);
   for (std::uint32_t thread = 0; thread < threads; ++thread)
     mailbags_.emplace_back(stage.catalogue, thread, count, start_, stage.window);
 }
 
 void Simulation::run_window(Duration end) {
   for (Mailbag& mailbag : mailbags_) mailbag.turn();
-  // Each thread runs its own groups, and then whichever are left. Every other window goes backwards, so that
-  // it begins with the hosts that are still in the cache.
-  backwards_ = !backwards_;
-  const std::size_t count = groups_.size(), threads = mailbags_.size();
-  const auto run_groups = [&](std::size_t /*task*/) {
+  const auto run_group = [&](std::size_t group) {
     const auto thread = static_cast<std::size_t>(tbb::this_task_arena::current_thread_index());
-    const std::size_t first = thread * count / threads, last = (thread + 1) * count / threads + count - 1;
-    for (std::size_t step = 0; step < count; ++step) {
-      const std::size_t group = (backwards_ ? last - step : first + step) % count;
-      if (taken_[group] != backwards_ && taken_[group].exchange(backwards_) != backwards_)
-        groups_[group].run(end, backwards_, mailbags_, mailbags_[thread]);
-    }
+    groups_[group].run(end, mailbags_, mailbags_[thread]);
   };
-  if (count == 1) return run_groups(0);
-  tbb::parallel_for(std::size_t{0}, std::min(count, threads), run_groups);
+  if (groups_.size() == 1) return run_group(0);
+  tbb::parallel_for(std::size_t{0}, groups_.size(), run_group, same_threads_);
 }
 
 void Simulation::run(const std::function<void(double)>& progress) {

@@ -1,7 +1,7 @@
 // One run of a plan's hosts, window by window. It fills in the stage's record, and judges nothing.
 #pragma once
 
-#include <atomic>
+#include <tbb/partitioner.h>
 
 #include "lab/sim/group.hpp"
 
@@ -28,9 +28,7 @@ class Simulation {
   std::vector<std::unique_ptr<Host>> hosts_;
   std::vector<Group> groups_;
   std::vector<Mailbag> mailbags_;  // one for each thread
-  bool backwards_ = false;         // the present window
-  std::vector<std::atomic<bool>>
-      taken_;  // by group: equal to that, once a thread has taken it in this window
+  tbb::affinity_partitioner same_threads_;
   std::uint64_t examined_ = 0;
 };
 
