@@ -262,6 +262,8 @@ void AccountPolicy::appended(Position position, const Header& header) {
       fate_of(position) == Fate::kOpen) {
     change_fate(position, Fate::kDeferred);
     payer.add_aside(terms, position);
+  } else if (!settings().chain_ledger && payer.pending.spends().entries().size() >= kMostSortedOnArrival) {
+    payer.add_other(terms, position);
   } else {
     payer.add_pending(terms, position, now().minute);
     doubt_if_rival_expired(terms.payer, payer, terms.nonce);

@@ -86,6 +86,10 @@ class AccountPolicy final : public Policy {
   void work() override;
 
  private:
+  // An open ledger sets a payer no limit, and a spend that comes out of order moves all the higher ones. So
+  // past this many, new ones wait for a review to sort them.
+  static constexpr std::size_t kMostSortedOnArrival = 10'000;
+
   // Handles are positions.
   struct Payer {
     // A block may come in pieces, its accounts last. So a confirmed spend stays here, and counts against the

@@ -20,7 +20,7 @@ SpendVerdict PendingSpends::limits_allow(const Exposure& exposure) const {
 SpendVerdict PendingSpends::verdict(const Spend& spend) const {
   if (spend.nonce < account_.next_nonce) return SpendVerdict::kSpent;
   if (spend.cost > account_.balance) return SpendVerdict::kUnfunded;
-  if (spends_.entries().count(spend.nonce) >= kMostSpends) return SpendVerdict::kThirdSpend;
+  if (spends_.of(spend.nonce).size() >= kMostSpends) return SpendVerdict::kThirdSpend;
   if (spend.nonce - account_.next_nonce < reach_) return SpendVerdict::kTake;
   return room_for(spends_.added_by(spend));
 }
@@ -66,7 +66,7 @@ void PendingSpends::shorten_reach() {
 
 void PendingSpends::extend_cover() {
   // The very last nonce is left out, since no account could move past it.
-  while (covered_end() < UINT64_MAX && spends_.entries().count(covered_end()) == 1) {
+  while (covered_end() < UINT64_MAX && spends_.of(covered_end()).size() == 1) {
     const Exposure with_next = covered_exposure_ + spends_.at(covered_end());
     if (limits_allow(with_next) != SpendVerdict::kTake) return;
     covered_exposure_ = with_next;

@@ -11,10 +11,17 @@ Terms Terms::of(const Header& header) {
           fee};
 }
 
+// Spends mostly come in order, so it looks at the last two first.
+std::span<const SpendsByNonce::Entries::value_type> SpendsByNonce::of(std::uint64_t nonce) const {
+  std::span all(entries_.sequence().data(), entries_.size());
+  if (all.size() > 1 && all[all.size() - 2].first < nonce) all = all.last(1);
+  return std::ranges::equal_range(all, nonce, {}, &Entries::value_type::first);
+}
+
 Exposure SpendsByNonce::at(std::uint64_t nonce) const {
   Exposure exposure;
-  for (auto [each, last] = entries_.equal_range(nonce); each != last; ++each) {
-    const Spend& spend = each->second.spend;
+  for (const auto& each : of(nonce)) {
+    const Spend& spend = each.second.spend;
     exposure = {std::max<Coins>(exposure.cost, spend.cost), exposure.bytes + spend.size};
   }
   return exposure;
@@ -26,7 +33,8 @@ Exposure SpendsByNonce::added_by(const Spend& spend) const {
 
 const SpendsByNonce::Entry& SpendsByNonce::add(const Spend& spend, std::uint64_t handle) {
   total_ = total_ + added_by(spend);
-  return entries_.emplace(spend.nonce, Entry{spend, handle})->second;
+  // After any others of its nonce.
+  return entries_.emplace_hint(entries_.end(), spend.nonce, Entry{spend, handle})->second;
 }
 
 }  // namespace larkspur

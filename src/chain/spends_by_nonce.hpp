@@ -3,7 +3,7 @@
 // The chain takes one spend of a nonce at most, so a nonce costs its dearest spend, while all take up bytes.
 #pragma once
 
-#include <map>
+#include <boost/container/flat_map.hpp>
 
 #include "chain/larkspur_chain.hpp"
 #include "larkspur/protocol/time.hpp"
@@ -45,13 +45,15 @@ class SpendsByNonce {
     std::uint64_t handle = 0;             // the owner's name for it
     mutable Time covered_since = kNever;  // the owner's note, which nothing here reads
   };
-  using Entries = std::multimap<std::uint64_t, Entry>;  // by nonce
+  using Entries = boost::container::flat_multimap<std::uint64_t, Entry>;  // by nonce
 
+  // It moves the entries with higher nonces. The reference lasts until the next call.
   const Entry& add(const Spend& spend, std::uint64_t handle);
 
   const Entries& entries() const { return entries_; }
   Exposure total() const { return total_; }
   // Of one nonce.
+  std::span<const Entries::value_type> of(std::uint64_t nonce) const;
   Exposure at(std::uint64_t nonce) const;
   // What this spend would add to the total.
   Exposure added_by(const Spend& spend) const;

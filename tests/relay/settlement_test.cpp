@@ -77,6 +77,16 @@ TEST(Settlement, APaymentThatArrivesAfterItsBlockJoinsTheLogSettledAndReplacesIt
   EXPECT_EQ(node.pool.count(), 0);
 }
 
+TEST(Settlement, ABlockReplacesSpendsThatWereLeftUnsortedOnAnOpenLedger) {
+  TestNetwork network;
+  TestNode& node = network.add(listening(), spends(1, 2, 10'000));
+  network.settle(node, funding(1, kRich));
+  network.inject(node, {spend(1, 1), spend(1, 0)});
+  network.settle(node, funding(1, kRich, 1));
+  EXPECT_EQ(fate(node, spend(1, 0)), Fate::kReplaced);
+  EXPECT_EQ(fate(node, spend(1, 1)), Fate::kOpen);
+}
+
 TEST(Settlement, ARestartSettlesWhatTheLedgerHasAndThePoolForgot) {
   TestNetwork network;
   TestNode& node = network.add(listening(), {spend(1, 0), spend(2, 0), spend(2, 0, 1), spend(3, 0)});
