@@ -33,12 +33,12 @@ void SimLedger::take_block(Relay& relay) {
 
 std::vector<MissedPayment> SimLedger::missed_payments(const SimPool& pool) const {
   if (view_.height() == 0) return {};
-  std::vector<TxIndex> delivered = pool.logged(0, pool.end());
-  std::ranges::sort(delivered);
+  std::vector<bool> delivered(stage_.catalogue.size());
+  for (const TxIndex tx : pool.logged(0, pool.end())) delivered[tx] = true;
   std::vector<MissedPayment> missed;
   for (const Block* block : view_.blocks()) {
     for (const TxId& id : block->confirmed) {
-      if (!std::ranges::binary_search(delivered, stage_.catalogue.find(id)))
+      if (const TxIndex tx = stage_.catalogue.find(id); tx == kUnknownTx || !delivered[tx])
         missed.push_back({block->height, id, ExpiryRange::from_peer(clock_.now().minute).latest});
     }
   }

@@ -184,7 +184,7 @@ void SimPool::append(const Transaction& transaction, bool backlog) {
 }
 
 void SimPool::expire(Minute minute) {
-  for (Logged& logged : log_) {
+  for (Logged& logged : std::span(log_).subspan(begin_)) {
     if (!logged.present || catalogue_.expiry(logged.tx) > minute) continue;
     expired_through_ = std::max(expired_through_, catalogue_.expiry(logged.tx));
     if (catalogue_.contest(logged.tx) != kUnknownTx) {
