@@ -28,8 +28,7 @@ def run_lab(folder, scenario, *arguments, command="sim"):
 
 @pytest.fixture(scope="module")
 def hostile(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("hostile")
-    return run_lab(folder, HOSTILE, f"--sightings={folder}")
+    return run_lab(tmp_path_factory.mktemp("hostile"), HOSTILE)
 
 
 @pytest.fixture(scope="module")
@@ -168,16 +167,20 @@ def test_the_replay_plays_and_pauses(browser, hostile):
     assert (browser.text("#clock"), browser.text("#play")) == (paused_at, "Play")
 
 
-def test_the_spies_guess_stands_beside_the_true_sender(browser, hostile):
-    browser.open(hostile.url)
-    senders = {f"{row['source_kind']} node {row['source']}" for row in csv.DictReader((hostile.folder / "truth.csv").open())}
-    outcomes = {}
-    for button in browser.find_all(".payments button"):
-        button.click()
-        assert browser.text("#sender") in senders and browser.text("#sender") in steps(browser)[0]
-        right = outcomes[button.get_attribute("data-why")] = browser.text("#accused") == browser.text("#sender")
-        assert browser.text(".guess .badge") == ("They are right" if right else "They are wrong")
-    assert outcomes["named"] and not all(outcomes.values())
+def test_the_spies_guess_stands_beside_the_true_sender(browser, tmp_path):
+    for seed in range(1, 6):  # in a run now and then, the spies are right about every payment that is shown
+        browser.open(run_lab(tmp_path, HOSTILE, f"--sightings={tmp_path}", f"--seed={seed}").url)
+        senders = {f"{row['source_kind']} node {row['source']}" for row in csv.DictReader((tmp_path / "truth.csv").open())}
+        outcomes = {}
+        for button in browser.find_all(".payments button"):
+            button.click()
+            assert browser.text("#sender") in senders and browser.text("#sender") in steps(browser)[0]
+            right = outcomes[button.get_attribute("data-why")] = browser.text("#accused") == browser.text("#sender")
+            assert browser.text(".guess .badge") == ("They are right" if right else "They are wrong")
+        assert outcomes["named"]
+        if not all(outcomes.values()):
+            return
+    pytest.fail("no wrong guess was shown")
 
 
 def test_a_traced_payment_is_replayed_with_the_hops_that_the_terminal_shows(browser, tmp_path):

@@ -92,8 +92,9 @@ function lineChart({ series, x, y, limit, limitOn = "y", bands, ...card }) {
 function barChart({ rows, series, limit, ...card }) {
   const datasets = series.map(({ label, tone, data }) =>
     ({ label, data, backgroundColor: colour(tone), borderColor: colour(tone), borderRadius: 3, maxBarThickness: 18 }));
-  const most = greatest([limit?.value ?? 0, ...series.flatMap(({ data }) => data.map((value) => value ?? 0))]);
-  const scales = { x: valueAxis({ format: wholePercent, min: 0, max: 1.05 * most }), y: { grid: { display: false } } };
+  const values = series.flatMap(({ data }) => data.map((value) => value ?? 0));
+  const most = greatest([limit?.value ?? 0, ...values]), least = Math.min(0, ...values);
+  const scales = { x: valueAxis({ format: wholePercent, min: 1.05 * least, max: 1.05 * most }), y: { grid: { display: false } } };
   const config = {
     type: "bar",
     data: { labels: rows, datasets },

@@ -43,6 +43,7 @@ function overheadSection(run) {
         el("b", figure(run, "overhead.network_received", percent)), " more. "],
       overhead.home_wire !== undefined && ["With packet headers and acknowledgements, a home node moved about ",
         el("b", figure(run, "overhead.home_wire", percent)), " more. "],
+      overhead.home < 0 && "A negative figure means fewer bytes than the payments have. ",
       overhead.network_by_message
         ? "“More bodies” are second copies, framing, and at home the payments that it sends, less what the compact encoding saves."
         : "Real links are encrypted, so the kinds of message can't be told apart."),
