@@ -3,8 +3,9 @@
   /usr/bin/python3 bench/node_throughput.py build/larkspur      (about 12 cores in all)
 
 The node dials two real public nodes, which are both given every payment. So it is pushed each one twice, and compares
-tallies with both. A real home node has it as its only peer. Thirteen stand-ins are each pushed everything, which is four
-times what a home node asks of a peer. Every payment must reach both real pools and every stand-in within 10 s.
+tallies with both. A real home node has it as its only peer. Thirteen stand-ins each subscribe to a third of the slices.
+Of an average peer, a real public node asks a quarter, and a home node an eighth. Every payment must reach both real pools
+within 10 s, and every stand-in that has its slice.
 
 To time an older commit, copy this file, four_cores.py and load.py into its bench/.
 """
@@ -28,22 +29,26 @@ import raw_peer
 
 PROMISED_SECONDS = 10
 NUMBER = re.compile(MARK + b"(....)", re.DOTALL)
-STAND_INS_IN_A_PROCESS = 5
+LISTENERS = 3  # processes that run the stand-ins
 REQUEST_SIZE = 1024
 COMPACT_BODIES, END_OF_ANSWER = 1, b"\x0f\1"
 OLD_WIRE = not hasattr(raw_peer, "subscribe")  # that of 75cfe4c
+SLICES = 32 if OLD_WIRE else 60
 
 
 class StandIn:
     """Notes the number of each payment that it gets. If it falls behind it is offered ids, and asks for them."""
 
-    def __init__(self, node):
+    def __init__(self, node, slices):
         self.peer = RawPeer(node, features=COMPACT_BODIES)  # which cost the node what a real peer's do
         self.numbers, self.offered, self.unanswered = array("I"), deque(), 0
-        if OLD_WIRE:
-            self.peer.send(raw_peer.SUBSCRIBE + struct.pack("<II?B", 2**32 - 1, 0, True, 0))
-        else:
-            self.peer.send(raw_peer.subscribe(raw_peer.ALL_SLICES))
+        self.slices, mask = slices, sum(1 << index for index in slices)
+        self.peer.send(
+            raw_peer.SUBSCRIBE + struct.pack("<II?B", mask, 0, True, 0) if OLD_WIRE else raw_peer.subscribe(mask)
+        )
+
+    def got_its_share(self, slice_of):
+        return set(self.numbers) >= {number for number, index in enumerate(slice_of) if index in self.slices}
 
     def poll(self):
         for message in self.peer.poll():
@@ -57,8 +62,8 @@ class StandIn:
             self.unanswered += 1
 
 
-def listen(node, links, count, stop, results):
-    stand_ins = [StandIn(node) for _ in range(links)]
+def listen(node, shares, slice_of, stop, results):
+    stand_ins = [StandIn(node, slices) for slices in shares]
     sockets = selectors.DefaultSelector()
     for stand_in in stand_ins:
         sockets.register(stand_in.peer.socket, selectors.EVENT_READ)
@@ -67,8 +72,7 @@ def listen(node, links, count, stop, results):
             sockets.select(0.1)
             for stand_in in stand_ins:
                 stand_in.poll()
-    # A request may bring a second copy of a payment whose short id is the same as the one asked for.
-    results.put(sum(set(stand_in.numbers) == set(range(count)) for stand_in in stand_ins))
+    results.put(sum(stand_in.got_its_share(slice_of) for stand_in in stand_ins))
 
 
 def feed(node, payments, rate, start):
@@ -81,7 +85,40 @@ def feed(node, payments, rate, start):
         time.sleep(0.005)
 
 
+def start_helpers(node, sources, payments, names, options):
+    """Returns when the load starts, and a function that ends it and counts the stand-ins that got their share."""
+    slice_of = bytes(int.from_bytes(bytes.fromhex(name[:8]), "little") % SLICES for name in names)
+    each = SLICES * options.percent // 100
+    shares = [{(first * each + index) % SLICES for index in range(each)} for first in range(options.stand_ins)]
+    stop, results, start = multiprocessing.Event(), multiprocessing.Queue(), time.time() + 3
+    jobs = [(listen, (node, shares[first::LISTENERS], slice_of, stop, results)) for first in range(LISTENERS)]
+    jobs += [(feed, (source, payments, options.rate, start)) for source in sources]
+    helpers = [multiprocessing.Process(target=work, args=arguments, daemon=True) for work, arguments in jobs]
+    for helper in helpers:
+        helper.start()
+
+    def finish():
+        stop.set()
+        complete = sum(results.get() for _ in range(LISTENERS))
+        for helper in helpers:
+            helper.kill()
+        return complete
+
+    return start, finish
+
+
+def check_pools(node, home, names, start, options):
+    """Returns how many of the two hold exactly the payments, and the longest that one took to the home node."""
+    expected = Load([], options.rate, options.seconds)
+    expected.acknowledged, expected.id_sum = len(names), sum(map(hash, names))
+    expected.sampled = {name: (number, start + number / options.rate) for number, name in enumerate(names)}
+    delays = [delay for _, delay in expected.delivery_delays(home)]
+    print(f"to the home node: p50 {quantile(delays, 0.5):.2f}, p99 {quantile(delays, 0.99):.2f}, max {max(delays):.2f} s")
+    return sum(map(expected.is_held_by, (node, home))), max(delays)
+
+
 def measure(network, flags, payments, options):
+    names = list(map(tx_id, payments))
     cores = reserve_cores(options.cores)
     sources = [network.public(flags=flags) for _ in range(2)]
     with pinned_to(cores):
@@ -90,40 +127,21 @@ def measure(network, flags, payments, options):
     node.wait_ready()
     home.wait_ready()
 
-    stop, results, start = multiprocessing.Event(), multiprocessing.Queue(), time.time() + 3
-    shares = [min(STAND_INS_IN_A_PROCESS, left) for left in range(options.stand_ins, 0, -STAND_INS_IN_A_PROCESS)]
-    jobs = [(listen, (node, links, len(payments), stop, results)) for links in shares]
-    jobs += [(feed, (source, payments, options.rate, start)) for source in sources]
-    helpers = [multiprocessing.Process(target=work, args=arguments, daemon=True) for work, arguments in jobs]
-    for helper in helpers:
-        helper.start()
-    end = start + options.seconds + PROMISED_SECONDS
-    while time.time() < end and pool_size(home) < len(payments):
+    start, finish = start_helpers(node, sources, payments, names, options)
+    while time.time() < start + options.seconds + PROMISED_SECONDS and pool_size(home) < len(payments):
         time.sleep(0.1)
     relayed, seconds = pool_size(home), time.time() - start
     loop, others = cpu_by_thread(node)
     peers = sum(node.status()["peers"].values())
     print(f"with {peers} peers: event loop {loop / seconds:.2f} cores, other threads {others / seconds:.2f},", end=" ")
     print(f"{node.private_mib():.0f} MiB")
-    time.sleep(1)
-    stop.set()
-    complete = sum(results.get() for _ in shares)
-    for helper in helpers:
-        helper.kill()
+    time.sleep(2)  # for the stand-ins to read the last
+    complete = finish()
 
-    expected = Load([], options.rate, options.seconds)
-    expected.acknowledged = len(payments)
-    for number, name in enumerate(map(tx_id, payments)):
-        expected.id_sum += hash(name)
-        expected.sampled[name] = number, start + number / options.rate
-    arrivals = list(expected.delivery_delays(home))
-    delays, slowest = [delay for _, delay in arrivals], max(arrivals, key=lambda arrival: arrival[1])[0]
-    pools = sum(map(expected.is_held_by, (node, home)))
-    print(f"to the home node: p50 {quantile(delays, 0.5):.2f}, p99 {quantile(delays, 0.99):.2f}, max {max(delays):.2f} s,", end=" ")
-    print(f"which was in second {slowest // options.rate + 1}")
-    passed = pools == 2 and complete == options.stand_ins and max(delays) <= PROMISED_SECONDS
-    print(f"{'' if passed else 'FAILED: '}{pools} of 2 pools and {complete} of {options.stand_ins} stand-ins", end=" ")
-    print(f"got all {len(payments)} payments")
+    pools, slowest = check_pools(node, home, names, start, options)
+    passed = pools == 2 and complete == options.stand_ins and slowest <= PROMISED_SECONDS
+    print(f"{'' if passed else 'FAILED: '}{pools} of 2 pools hold exactly the {len(payments)} payments,", end=" ")
+    print(f"and {complete} of {options.stand_ins} stand-ins got their whole share")
     print(f"relayed {relayed / seconds:.0f} tx/s")
     return passed
 
@@ -134,6 +152,7 @@ def main():
         rate=(30_000, "payments a second"),
         seconds=(60, "of load"),
         stand_ins=(13, "peers that only listen"),
+        percent=(34, "of the slices, for each of them"),
         cores=(4, "for the node"),
         pool_mb=(2048, "each pool's limit"),
     )

@@ -9,7 +9,8 @@
 //   most while anything else has work, and all that is left otherwise.
 // - Their share has three equal parts: newcomers (handshakes, and links that discovery has yet to admit),
 //   reading, and writing. So a storm of connections can't starve the links that are up, or the other way
-//   round.
+//   round. Writing also gets what the other two leave unused. Otherwise a busy node would take in payments
+//   faster than it could pass them on.
 // - A long step that overruns a share is paid for out of the same share in the next turns.
 // - Within each share, the link that has taken least time goes next: link/fair_queue.hpp.
 #pragma once
@@ -48,6 +49,7 @@ class LinkScheduler {
   void begin_turn() {
     const Time start = monotonic_time();
     length_ = std::clamp(start - cut_short_at_.value_or(start), kShortestShare, kLongestShare);
+    inbound_unused_ = {};
   }
 
   // Calls `step(link, now)` for waiting links until this work has had its share.
@@ -55,6 +57,7 @@ class LinkScheduler {
     Share& share = share_of(work);
     const bool outbound = work == LinkWork::kOutboundReads || work == LinkWork::kOutboundWrites;
     share.overrun -= outbound ? length_ : length_ / 3;
+    if (work == LinkWork::kInboundWrites) share.overrun -= inbound_unused_;
     Now now = read_clocks();
     while (!share.queue.empty() && share.overrun < Duration{}) {
       const Link link = share.queue.pop();
@@ -64,6 +67,7 @@ class LinkScheduler {
       share.queue.charge(link, cost);
       share.overrun += cost;
     }
+    if (!outbound) inbound_unused_ -= std::min(share.overrun, Duration{});
     share.overrun = std::max(share.overrun, Duration{});
   }
 
@@ -92,6 +96,7 @@ class LinkScheduler {
 
   std::array<Share, 5> shares_;
   Duration length_{};
+  Duration inbound_unused_{};         // so far in this turn
   std::optional<Time> cut_short_at_;  // the last turn left work undone
 };
 

@@ -7,10 +7,12 @@
 namespace larkspur {
 namespace {
 
-// The event loop gives at most one part in this many of its time to checks. That covers the designed peak.
-constexpr int kLoopPartsPerCheck = 4;
-// It may give this much at a stretch.
-constexpr Duration kLoopBurst = std::chrono::milliseconds(5);
+// The load is light while all checks together take one part in this many of a core. The designed peak is.
+constexpr int kLightLoadParts = 4;
+// They may take this much at a stretch.
+constexpr Duration kLightBurst = std::chrono::milliseconds(5);
+// A heavy load counts as over this long after its last job.
+constexpr Duration kHeavyLoadLingers = std::chrono::milliseconds(250);
 
 }  // namespace
 
@@ -47,7 +49,11 @@ Duration SignatureWorkers::check(Party party, const std::vector<RawTx>& transact
 }
 
 bool SignatureWorkers::loop_has_time(Time now, std::size_t transactions) const {
-  return idle() && transactions <= kJobSize && !loop_time_.exceeds(now, kLoopPartsPerCheck * kLoopBurst);
+  return idle() && transactions <= kJobSize && !load_.exceeds(now, kLightLoadParts * kLightBurst);
+}
+
+void SignatureWorkers::add_load(Time now, Duration cost) {
+  if (!load_.exceeds(now, kHeavyLoadLingers)) load_.spend(now, kLightLoadParts * cost);
 }
 
 std::shared_ptr<const SignatureWorkers::Job> SignatureWorkers::start(const ClientPtr& client,
@@ -57,7 +63,7 @@ std::shared_ptr<const SignatureWorkers::Job> SignatureWorkers::start(const Clien
   const bool hand_over = !loop_has_time(now, transactions.size());
   if (hand_over && unfinished_ >= threads_.size()) add_thread();
   if (!hand_over || threads_.empty()) {
-    loop_time_.spend(now, kLoopPartsPerCheck * check(client->party, transactions));
+    add_load(now, check(client->party, transactions));
     return nullptr;
   }
   auto job = std::make_shared<Job>(Job{std::move(transactions)});
@@ -90,8 +96,8 @@ void SignatureWorkers::dismiss(const ClientPtr& client) {
 void SignatureWorkers::work() {
   pthread_setname_np(pthread_self(), "signatures");
   while (auto taken = take()) {
-    const Duration cost = check(taken->client->party, taken->job->transactions);
-    finish(std::move(*taken), cost);
+    taken->cost = check(taken->client->party, taken->job->transactions);
+    finish(std::move(*taken));
   }
 }
 
@@ -111,10 +117,10 @@ std::optional<SignatureWorkers::Taken> SignatureWorkers::take() {
   }
 }
 
-void SignatureWorkers::finish(Taken taken, Duration cost) {
+void SignatureWorkers::finish(Taken taken) {
   std::unique_lock lock(mutex_);
-  parties_.charge(taken.client->party, cost);
-  clients_of(taken.client->party).charge(taken.client, cost);
+  parties_.charge(taken.client->party, taken.cost);
+  clients_of(taken.client->party).charge(taken.client, taken.cost);
   finished_.push_back(std::move(taken));
   if (finished_.size() > 1) return;  // a report is on its way
   lock.unlock();
@@ -130,7 +136,10 @@ void SignatureWorkers::report_finished() {
     finished.swap(finished_);
   }
   unfinished_ -= finished.size();
-  for (const Taken& taken : finished) taken.job->done = true;
+  for (const Taken& taken : finished) {
+    taken.job->done = true;
+    add_load(monotonic_time(), taken.cost);
+  }
   for (const Taken& taken : finished) {
     // A copy, since the call may dismiss the client.
     if (const auto job_done = taken.client->job_done) job_done();

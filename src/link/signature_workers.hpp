@@ -7,8 +7,8 @@
 // inbound links are three *parties*, which get equal time from the workers while all have work. So do the
 // clients of one party. However many strangers there are, together they get no more than the outbound links.
 //
-// Handing a job to a thread costs two context switches. So a small job is done at once by the event loop,
-// while checks take only a small part of its time. Threads start when they are first needed.
+// Handing a job to a thread costs two context switches. So under a light load the event loop does each job
+// at once. Under a heavy one it does none. Threads start when they are first needed.
 //
 // Everything here is called from the event loop's thread, and so are the callbacks.
 #pragma once
@@ -60,24 +60,26 @@ class SignatureWorkers {
   struct Taken {
     ClientPtr client;
     std::shared_ptr<Job> job;
+    Duration cost{};
   };
 
   // Returns the CPU time that it took.
   Duration check(Party party, const std::vector<RawTx>& transactions) const;
   bool loop_has_time(Time now, std::size_t transactions) const;
+  void add_load(Time now, Duration cost);
   void add_thread();
   FairQueue<ClientPtr>& clients_of(Party party) { return clients_[static_cast<std::size_t>(party)]; }
   // These three run on the workers.
   void work();
   std::optional<Taken> take();
-  void finish(Taken taken, Duration cost);
+  void finish(Taken taken);
   void report_finished();
 
   boost::asio::io_context& io_;
   const Chain& chain_;
   std::size_t most_threads_;
   std::size_t unfinished_ = 0;  // jobs
-  TokenBucket loop_time_;
+  TokenBucket load_;
   std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // for reports that are posted and have not run
   std::vector<std::thread> threads_;
 

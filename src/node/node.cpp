@@ -28,7 +28,11 @@ using Outcome = tl::expected<void, std::string>;
 constexpr std::size_t kMostApiConnections = 8192;
 constexpr std::size_t kFewestApiConnections = 64;
 constexpr std::size_t kDescriptorsForStoreAndDialling = 256;
+// A public node keeps its newest bodies in memory: this much, or this part of a larger pool. A chain that
+// needs a larger pool is a faster one, and a peer that lags by a second or two should not cost a read for
+// each body.
 constexpr std::size_t kRecentBytesWhenPublic = std::size_t{16} << 20;
+constexpr std::size_t kPoolBytesPerRecentByte = 32;
 // docs/hardening.md has the bound on the disk that follows from this.
 constexpr std::size_t kPoolsOfSetAside = 2;
 constexpr std::size_t kCoverageChangesAtOnce = 16'384;
@@ -286,7 +290,9 @@ Outcome serve(const NodeProgram& program, const NodeConfig& config) {
                            running->poll_store();
                          });
                        }};
-  if (config.listen) options.recent_bytes = kRecentBytesWhenPublic;
+  if (config.listen)
+    options.recent_bytes =
+        std::max(kRecentBytesWhenPublic, config.settings.pool_bytes / kPoolBytesPerRecentByte);
   options.most_set_aside = kPoolsOfSetAside * config.settings.pool_bytes;
   const auto store = Store::open(*config.chain, options);
   if (!store) return tl::unexpected(store.error());

@@ -214,5 +214,16 @@ TEST(SignatureWorkers, TheEventLoopChecksALightLoadItselfAndHandsOverAHeavyOne) 
   EXPECT_LT(node.chain.on_the_loop, 10);
 }
 
+TEST(SignatureWorkers, TheEventLoopStaysOutOfAHeavyLoadThoughTheWorkersRunDryBetweenJobs) {
+  Checking node(1);
+  node.chain.cost = 50ms;
+  Inbox& inbox = node.link();
+  for (int number = 0; number < 12; ++number) {
+    inbox.push({}, wire::Bodies{{node.chain.make(number)}});
+    node.finish();
+  }
+  EXPECT_LE(node.chain.on_the_loop, 2);  // 3 or more if only its own checks counted
+}
+
 }  // namespace
 }  // namespace larkspur

@@ -265,6 +265,32 @@ TEST(PeerLinks, KeepWritingToInboundLinksWhileOthersAreCostlyToRead) {
   EXPECT_LT(total(server.endpoint.received), 16U);  // 24 if each turn had one step of each kind
 }
 
+TEST(LinkScheduler, LetsInboundWritesUseWhatNewcomersAndInboundReadsLeave) {
+  const auto steps_in_a_turn = [](bool others_are_busy) {
+    using enum LinkWork;
+    LinkScheduler<int> scheduler;
+    int steps = 0;
+    scheduler.begin_turn();
+    for (const LinkWork work : {kNewcomers, kInboundReads, kInboundWrites}) {
+      if (others_are_busy || work == kInboundWrites) scheduler.push(work, 0);
+      steps = 0;
+      scheduler.serve(work, [&](int link, Now now) {
+        while (monotonic_time() < now.time + 50us) continue;
+        scheduler.push(work, link);
+        ++steps;
+      });
+    }
+    return steps;
+  };
+  int most_beside_others = 0;
+  for (int turn = 0; turn < 20; ++turn)
+    most_beside_others = std::max(most_beside_others, steps_in_a_turn(true));
+  EXPECT_LE(most_beside_others, 14);  // a third of 2 ms
+  int most_alone = 0;                 // a turn that is interrupted has fewer
+  EXPECT_TRUE(
+      run_until({}, [&] { return (most_alone = std::max(most_alone, steps_in_a_turn(false))) > 28; }));
+}
+
 TEST(PeerLinks, HandOverAnInboundLinksLongBatchOfTransactionsInPartsAndInOrder) {
   std::vector<RawTx> batch;
   for (std::uint8_t number = 0; number < 70; ++number) {
