@@ -5,7 +5,7 @@
 // share visits.
 //
 // A key has four routes, and every payment goes by all of them. If that is not enough, the key is *widened*:
-// it gains twelve more routes, and routes to the seeds in case a liar has filled the list with spies. It then
+// it gains eight more routes, and routes to the seeds in case a liar has filled the list with spies. It then
 // stays wide. A recipient that fails to answer is replaced by the next in the key's order.
 //
 // This class is never told whether a payment has come back. What was queued is sent, however soon it does.
@@ -23,7 +23,7 @@ namespace larkspur {
 class KeyRoutes {
  public:
   static constexpr std::size_t kUsualRoutes = 4;
-  static constexpr std::size_t kWideRoutes = 16;
+  static constexpr std::size_t kWideRoutes = 12;
   static constexpr std::size_t kMostSeedRoutes = 4;
   // A payment that is not back after this long widens its key.
   static constexpr Duration kPatience = std::chrono::milliseconds(4500);

@@ -1,8 +1,8 @@
 // Whether the send proxy works.
 //
 // It is down if it can't be reached, or if several visits have gone unanswered for a long time and none was
-// answered meanwhile. Tor takes connections long before it can carry them, so only an answered visit shows
-// that it is up again. At the start it has the benefit of the doubt.
+// answered meanwhile, though others were made to test it. Tor takes connections long before it can carry
+// them, so only an answered visit shows that it is up again. At the start it has the benefit of the doubt.
 #pragma once
 
 #include "larkspur/protocol/time.hpp"
@@ -12,12 +12,16 @@ namespace larkspur {
 class ProxyHealth {
  public:
   static constexpr unsigned kSeveralVisits = 4;
-  // A key has turned to many more recipients by then, and they have had time to answer.
-  static constexpr Duration kLongestSilence = std::chrono::seconds(9);
+  static constexpr Duration kSilenceBeforeProbing = std::chrono::seconds(3);
+  static constexpr Duration kLongestSilence = 3 * kSilenceBeforeProbing;
 
   bool down() const { return down_; }
-  // Whether it is worth making visits that only test it.
-  bool worth_probing() const { return down_ && reachable_; }
+  // From when it is worth making visits that only test it.
+  Time probe_from() const {
+    if (!reachable_) return kNever;
+    if (down_) return kLongAgo;
+    return down_at_ == kNever ? kNever : down_at_ - kLongestSilence + kSilenceBeforeProbing;
+  }
 
   void reached(bool reachable) {
     reachable_ = reachable;

@@ -8,17 +8,34 @@
 namespace larkspur {
 namespace {
 
-// Two answers agree if they have this share of the longer one in common.
+// A round fails unless its answers have this share of a typical one in common.
 constexpr double kAgreement = 0.75;
-// While a seed has named too few, or its answers disagree, it is asked again after a wait that doubles.
-constexpr Duration kFirstRetry = std::chrono::milliseconds(250);
-constexpr Duration kLongestRetryWithNoList = std::chrono::seconds(30);
+// While a seed has named too few, it is asked again after a wait that quadruples.
+constexpr Duration kFirstRetry = std::chrono::seconds(2);
+constexpr Duration kLongestRetryWithNoList = std::chrono::minutes(1);
 // A seed can guess who is asking when a node first starts. So the first list is replaced soon.
 constexpr Duration kMeanFirstRefresh = std::chrono::minutes(2);
+
+// Or a liar could make its first list last, by never answering again. The other seeds do without it.
+constexpr unsigned kMostFailedRounds = 5;
 
 template <typename Value>
 void put(Bytes& out, const Value& value) {
   std::ranges::copy(std::bit_cast<std::array<std::uint8_t, sizeof value>>(value), std::back_inserter(out));
+}
+
+// The addresses that are in at least this many of the lists, sorted. No list may have one twice.
+std::vector<NetAddress> in_at_least(std::ptrdiff_t needed, std::span<const std::vector<NetAddress>> lists) {
+  std::vector<NetAddress> votes;
+  for (const auto& list : lists) votes.insert(votes.end(), list.begin(), list.end());
+  std::ranges::sort(votes);
+  std::vector<NetAddress> chosen;
+  for (auto first = votes.begin(); first != votes.end();) {
+    const auto last = std::upper_bound(first, votes.end(), *first);
+    if (last - first >= needed) chosen.push_back(*first);
+    first = last;
+  }
+  return chosen;
 }
 
 }  // namespace
@@ -32,7 +49,6 @@ Recipients::Recipients(Time now, std::size_t seeds, bool local_addresses, ByteVi
     unsaved_ = true;
   }
   for (Seed& seed : seeds_) {
-    seed.last_answer = seed.named;
     seed.ask_at = seed.named.size() >= kEnough ? now + random.draw(Delay::exponential(kMeanRefresh)) : now;
   }
   count_votes();
@@ -70,7 +86,8 @@ bool Recipients::restore(ByteView saved) {
 std::optional<SeedIndex> Recipients::poll_seed(Time now) {
   const auto due = std::ranges::find_if(seeds_, [&](const Seed& seed) { return seed.ask_at <= now; });
   if (due == seeds_.end()) return std::nullopt;
-  due->ask_at = kNever;
+  if (due->to_ask == 0) due->to_ask = due->awaited = kAsksInARound;
+  if (--due->to_ask == 0) due->ask_at = kNever;
   return static_cast<SeedIndex>(due - seeds_.begin());
 }
 
@@ -78,15 +95,42 @@ Time Recipients::deadline() const {
   return seeds_.empty() ? kNever : std::ranges::min_element(seeds_, {}, &Seed::ask_at)->ask_at;
 }
 
-void Recipients::ask_again_soon(Time now, Seed& seed) {
+void Recipients::believe_if_agreed(Seed& seed) {
+  if (seed.believed || seed.answers.size() < kAsksInARound - 1) return;
+  std::vector<NetAddress> common = in_at_least(kAsksInARound - 1, seed.answers);
+  std::ranges::sort(seed.answers, {}, [](const auto& answer) { return answer.size(); });
+  const auto typical = static_cast<double>(seed.answers[kAsksInARound / 2].size());
+  if (static_cast<double>(common.size()) < kAgreement * typical) return;
+  seed.believed = true;
+  seed.settled = seed.named.size() >= kEnough;
+  unsaved_ |= seed.named != common;
+  seed.named = std::move(common);
+  count_votes();
+}
+
+void Recipients::finish_ask(Time now, Seed& seed) {
+  if (--seed.awaited > 0) return;
+  seed.answers = {};
+  const bool believed = std::exchange(seed.believed, false);
+  const bool settled = believed && seed.settled;
+  seed.failed_rounds = believed ? 0 : seed.failed_rounds + 1;
+  if (seed.failed_rounds == kMostFailedRounds && seeds_.size() > 2) {
+    seed.named.clear();
+    unsaved_ = true;
+    count_votes();
+  }
+  if (seed.named.size() >= kEnough) {
+    seed.retries = 0;
+    seed.ask_at = now + random_.draw(Delay::exponential(settled ? kMeanRefresh : kMeanFirstRefresh));
+    return;
+  }
   const Duration longest = seed.named.empty() ? kLongestRetryWithNoList : kMeanRefresh;
-  const Duration wait = std::min(kFirstRetry * (1 << std::min(seed.retries++, 16U)), longest);
-  seed.ask_at = now + random_.draw(seed.named.size() >= kEnough ? Delay::exponential(kMeanFirstRefresh)
-                                                                : Delay::between(wait, 2 * wait));
+  const Duration wait = std::min(kFirstRetry * (1 << 2 * std::min(seed.retries++, 8U)), longest);
+  seed.ask_at = now + random_.draw(Delay::between(wait, 2 * wait));
 }
 
 void Recipients::failed(Time now, SeedIndex seed) {
-  ask_again_soon(now, seeds_.at(static_cast<std::size_t>(seed)));
+  finish_ask(now, seeds_.at(static_cast<std::size_t>(seed)));
 }
 
 void Recipients::answered(Time now, SeedIndex index, std::vector<NetAddress> addresses) {
@@ -97,19 +141,9 @@ void Recipients::answered(Time now, SeedIndex index, std::vector<NetAddress> add
   });
   std::ranges::sort(addresses);
   addresses.erase(std::ranges::unique(addresses).begin(), addresses.end());
-  std::vector<NetAddress> common;
-  std::ranges::set_intersection(addresses, seed.last_answer, std::back_inserter(common));
-  const auto longer = static_cast<double>(std::max(addresses.size(), seed.last_answer.size()));
-  seed.last_answer = std::move(addresses);
-  if (static_cast<double>(common.size()) < kAgreement * longer) return ask_again_soon(now, seed);
-
-  const bool had_enough = seed.named.size() >= kEnough;
-  unsaved_ |= seed.named != common;
-  seed.named = std::move(common);
-  count_votes();
-  if (!had_enough || seed.named.size() < kEnough) return ask_again_soon(now, seed);
-  seed.retries = 0;
-  seed.ask_at = now + random_.draw(Delay::exponential(kMeanRefresh));
+  seed.answers.push_back(std::move(addresses));
+  believe_if_agreed(seed);
+  finish_ask(now, seed);
 }
 
 void Recipients::exclude(const NetAddress& address) {
@@ -118,15 +152,11 @@ void Recipients::exclude(const NetAddress& address) {
 }
 
 void Recipients::count_votes() {
-  std::vector<NetAddress> votes;
-  for (const Seed& seed : seeds_) votes.insert(votes.end(), seed.named.begin(), seed.named.end());
-  std::ranges::sort(votes);
-  const std::ptrdiff_t needed = seeds_.size() > 1 ? 2 : 1;
+  std::vector<std::vector<NetAddress>> lists;
+  std::ranges::transform(seeds_, std::back_inserter(lists), &Seed::named);
   all_.clear();
-  for (auto first = votes.begin(); first != votes.end();) {
-    const auto last = std::upper_bound(first, votes.end(), *first);
-    if (last - first >= needed && *first != own_) all_.emplace_back(*first);
-    first = last;
+  for (const NetAddress& address : in_at_least(seeds_.size() > 1 ? 2 : 1, lists)) {
+    if (address != own_) all_.emplace_back(address);
   }
   if (all_.size() >= kEnough) return;
   for (std::size_t seed = 0; seed < seeds_.size(); ++seed) all_.emplace_back(static_cast<SeedIndex>(seed));

@@ -5,10 +5,11 @@
 //
 // A seed could give each asker addresses of its own, and recognise that asker's payments by where they go. So
 // an address counts only if two seeds name it. One liar can then add no address that an honest seed has not
-// named, and remove none that two have. That takes three seeds. A lone seed has to be believed.
+// named, and remove none that two have. It can still choose among those that one honest seed names, which
+// matters less the more seeds there are. Six are enough. A lone seed has to be believed.
 //
-// Nobody is authenticated, so a bad exit can answer in a seed's place. An answer is therefore believed only
-// if the one before it, which came by another circuit, was much the same.
+// Nobody is authenticated, so a bad exit can answer in a seed's place. A seed is therefore asked in *rounds*,
+// by five circuits at once, and is taken to have named what four of them bring.
 //
 // Honest seeds give everybody the same answer, so all nodes have much the same list. Each seed is asked again
 // at random times, which have nothing to do with the node's payments or restarts.
@@ -25,7 +26,8 @@ class Recipients {
  public:
   // With fewer addresses than this, the seeds are added.
   static constexpr std::size_t kEnough = 16;
-  static constexpr Duration kMeanRefresh = std::chrono::minutes(30);
+  static constexpr Duration kMeanRefresh = std::chrono::hours(2);
+  static constexpr unsigned kAsksInARound = 5;
 
   struct Choice {
     Destination to;
@@ -55,14 +57,21 @@ class Recipients {
 
  private:
   struct Seed {
-    std::vector<NetAddress> named;  // by the last two answers that agreed; both lists are sorted
-    std::vector<NetAddress> last_answer;
-    Time ask_at = kNever;  // never, while it is being asked
+    std::vector<NetAddress> named;  // sorted
+    Time ask_at{};
+    bool settled = false;  // `named` is not its first list
     unsigned retries = 0;
+    unsigned failed_rounds = 0;  // in a row
+    // The present round.
+    unsigned to_ask = 0;
+    unsigned awaited = 0;
+    bool believed = false;
+    std::vector<std::vector<NetAddress>> answers;
   };
 
   bool restore(ByteView saved);
-  void ask_again_soon(Time now, Seed& seed);
+  void believe_if_agreed(Seed& seed);
+  void finish_ask(Time now, Seed& seed);
   void count_votes();
 
   Random& random_;

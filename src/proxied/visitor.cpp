@@ -32,7 +32,7 @@ void Visitor::tick(Time now) {
   health_.tick(now);
   if (health_.down()) routes_.clear();
   while (open_.size() < kMostOpen) {
-    if (const auto seed = recipients_.poll_seed(now)) {
+    if (const auto seed = health_.down() ? std::nullopt : recipients_.poll_seed(now)) {
       begin(now, *seed, {.to = *seed, .circuit = routes_.new_circuit()});
     } else if (auto delivery = routes_.poll(now)) {
       wire::Stem stem{.hops = 0};
@@ -40,7 +40,7 @@ void Visitor::tick(Time now) {
                              &KeyRoutes::Parcel::raw);
       ProxyVisit visit{.to = delivery->to, .circuit = delivery->circuit, .messages = {std::move(stem)}};
       begin(now, std::move(*delivery), std::move(visit));
-    } else if (health_.worth_probing() && now >= probe_at_) {
+    } else if (now >= std::max(probe_at_, health_.probe_from())) {
       probe_at_ = now + kBetweenProbes;
       if (const auto to = recipients_.any())
         begin(now, Probe{}, {.to = *to, .circuit = routes_.new_circuit()});
@@ -52,8 +52,8 @@ void Visitor::tick(Time now) {
 
 Time Visitor::deadline() const {
   if (open_.size() >= kMostOpen) return health_.deadline();
-  return std::min({health_.deadline(), recipients_.deadline(), routes_.next_due(),
-                   health_.worth_probing() ? probe_at_ : kNever});
+  return std::min({health_.deadline(), health_.down() ? kNever : recipients_.deadline(), routes_.next_due(),
+                   std::max(probe_at_, health_.probe_from())});
 }
 
 void Visitor::ended(Time now, VisitId id, const VisitResult& result) {

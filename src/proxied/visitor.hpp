@@ -1,5 +1,5 @@
 // Makes the visits through the proxy: those that carry payments, those that ask a seed for addresses, and
-// those that test a proxy that is down. A visit of the last two kinds has a circuit to itself.
+// those that test a proxy that seems down. A visit of the last two kinds has a circuit to itself.
 //
 // While the proxy is down, nothing waits here. The caller sends its payments again once it is up.
 #pragma once

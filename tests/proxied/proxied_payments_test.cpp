@@ -156,6 +156,20 @@ TEST(ProxiedPayments, WhileTheProxyIsDownNewPaymentsAreRefusedAndOldOnesWait) {
   }
 }
 
+TEST(ProxiedPayments, ASeedThatIsGoneDoesNotMakeTheProxySeemDown) {
+  ProxiedNode world;
+  world.fails = [](const Destination& to) {
+    return to == Destination(SeedIndex{0}) ? std::optional(VisitFailure::kNoAnswer) : std::nullopt;
+  };
+  world.recipients.clear();
+  world.restart_all();
+  for (int steps = 0; steps < 600; ++steps) {
+    world.run(100ms);
+    ASSERT_FALSE(world.own->status().proxy_down);
+  }
+  EXPECT_GE(world.own->status().visits_failed, 2 * Recipients::kAsksInARound);
+}
+
 TEST(ProxiedPayments, AnIdleNodeLearnsFromItsShellThatTheProxyIsDown) {
   ProxiedNode world;
   world.own->proxy_tested(world.now(), false);

@@ -10,8 +10,19 @@ struct List {
   explicit List(std::size_t seeds, ByteView saved = {}, std::uint64_t seed = 1)
       : random(seed_of(seed)), recipients({}, seeds, false, saved, random) {}
 
-  void hear(std::uint16_t seed, const std::vector<NetAddress>& addresses, int times = 2) {
-    while (times-- > 0) recipients.answered({}, SeedIndex{seed}, addresses);
+  // Runs everybody's next round. `answers` are what this seed's circuits bring, by turns; other seeds fail.
+  void hear_by_turns(std::uint16_t seed, const std::vector<std::vector<NetAddress>>& answers) {
+    now += 1000h;
+    std::vector<SeedIndex> asked;
+    while (const auto next = recipients.poll_seed(now)) asked.push_back(*next);
+    std::size_t turn = 0;
+    for (const SeedIndex each : asked) {
+      each == SeedIndex{seed} ? recipients.answered(now, each, answers[turn++ % answers.size()])
+                              : recipients.failed(now, each);
+    }
+  }
+  void hear(std::uint16_t seed, const std::vector<NetAddress>& addresses) {
+    hear_by_turns(seed, {addresses});
   }
   // Once round the key's circle.
   std::vector<Destination> order(const Sender& sender = {}) const {
@@ -26,6 +37,7 @@ struct List {
     return {found.begin(), found.end()};
   }
 
+  Time now{};
   Random random;
   Recipients recipients;
 };
@@ -54,15 +66,26 @@ TEST(Recipients, ALoneSeedIsBelievedButNotAboutPrivateAddressesOrThisNode) {
   EXPECT_EQ(list.all(), as_set(public_addresses(1, 49)));
 }
 
-TEST(Recipients, OneBadExitCannotAnswerInASeedsPlace) {
+TEST(Recipients, BadExitsCanNeitherAddToASeedsAnswerNorCutItDown) {
+  const auto honest = public_addresses(0, 100);
+  const auto forged = public_addresses(70, 300);
   List list(1);
-  list.hear(0, public_addresses(1000, 100), 1);
-  list.hear(0, public_addresses(0, 100), 1);
+  list.hear_by_turns(0, {forged, forged, forged, honest, honest});
   EXPECT_EQ(list.all(), std::set<Destination>{SeedIndex{0}});
-  list.hear(0, public_addresses(0, 100), 1);
-  list.hear(0, public_addresses(0, 110), 1);
-  list.hear(0, public_addresses(0, 32), 1);
-  EXPECT_EQ(list.all(), as_set(public_addresses(0, 100)));
+  list.hear_by_turns(0, {forged, honest, honest, honest, honest});
+  EXPECT_EQ(list.all(), as_set(honest));
+  list.hear_by_turns(0, {honest, forged, honest, forged, honest});
+  EXPECT_EQ(list.all(), as_set(honest));
+}
+
+TEST(Recipients, ASeedCannotMakeItsListLastByFallingSilent) {
+  List list(3);
+  list.hear(0, public_addresses(0, 100));
+  for (int rounds = 0; rounds < 3; ++rounds) {
+    list.hear(1, public_addresses(0, 200));
+    list.hear(2, public_addresses(100, 100));
+    EXPECT_EQ(list.recipients.size(), rounds < 2 ? 200 : 100);
+  }
 }
 
 TEST(Recipients, AKeysOrderLastsAcrossRestartsAndIsItsOwn) {
@@ -102,9 +125,9 @@ TEST(Recipients, TheFirstListIsReplacedSoonAndLaterOnesAtTimesThatSayNothing) {
   for (std::uint64_t seed = 0; seed < 1000; ++seed) {
     List list(1, {}, seed);
     list.hear(0, public_addresses(0, 40));
-    first_within_10_minutes += list.recipients.deadline() < Time{} + 10min ? 1 : 0;
-    list.hear(0, public_addresses(0, 40), 1);
-    later_within_the_mean += list.recipients.deadline() < Time{} + Recipients::kMeanRefresh ? 1 : 0;
+    first_within_10_minutes += list.recipients.deadline() < list.now + 10min ? 1 : 0;
+    list.hear(0, public_addresses(0, 40));
+    later_within_the_mean += list.recipients.deadline() < list.now + Recipients::kMeanRefresh ? 1 : 0;
   }
   EXPECT_GT(first_within_10_minutes, 980);
   EXPECT_NEAR(later_within_the_mean, 632, 50);  // as for an exponential wait
