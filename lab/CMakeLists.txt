@@ -11,7 +11,7 @@ larkspur_module(judge blocks TBB::tbb)
 larkspur_module(report judge Boost::json)
 larkspur_embed(report report/page/report.html)
 larkspur_module(adversary estimators judge)
-larkspur_module(sim adversary estimators judge peers watch)
+larkspur_module(sim adversary estimators judge peers proxied watch)
 if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")  # or a prefetch for writing is compiled as one for reading
   target_compile_options(sim PRIVATE -mprfchw)
 endif()

@@ -50,6 +50,7 @@ class HostilePeer final : public Endpoint {
   void connected(Now now, PeerId peer, LinkInfo link) override;
   void disconnected(Now now, PeerId peer) override;
   void receive(Now now, PeerId peer, wire::Message&& message) override;
+  bool receive_visit(Now now, const wire::Stem& stem) override;
   void tick(Now now) override;
   Time deadline() const override;
   std::optional<PeerId> poll_ready() override;

@@ -7,6 +7,7 @@
 #include <mutex>
 
 #include "lab/estimators/blinding.hpp"
+#include "lab/estimators/proxy_estimators.hpp"
 #include "lab/judge/record/record.hpp"
 #include "lab/scenario/plan/tx_directory.hpp"
 #include "larkspur/protocol/messages.hpp"
@@ -31,6 +32,8 @@ class SpyRing {
   bool exists() const { return !files_.empty(); }
   void heard(Duration at, NodeIndex spy, NodeIndex from, const wire::Message& message);
   void sent(NodeIndex spy, NodeIndex to, const wire::Message& message);
+  void saw_visit(const SeenVisit& visit);
+  std::vector<SeenVisit> take_visits() { return std::move(visits_); }
   SpyLog log(const Record& record);
 
   // To pool the rings of several machines: all that this one has kept, and a way to tell another of it.
@@ -56,6 +59,8 @@ class SpyRing {
   const TxDirectory& directory_;
   std::vector<bool> in_ring_;  // by node; the plan knows too, but does not fit in a cache
   std::vector<File> files_;
+  std::mutex visits_mutex_;
+  std::vector<SeenVisit> visits_;
   std::vector<std::atomic<Duration::rep>> too_late_;  // a fluff sighting after this is not among the earliest
   std::vector<boost::unordered_flat_map<NodeIndex, Asked>> asked_;  // by spy, whose own thread alone uses it
 };

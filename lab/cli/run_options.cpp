@@ -71,6 +71,8 @@ tl::expected<Scenario, std::string> load_scenario(const RunOptions& options, std
 tl::expected<Scenario, std::string> load_real_scenario(const RunOptions& options,
                                                        std::string_view default_toml) {
   auto scenario = load_scenario(options, default_toml);
+  if (scenario && scenario->network.send_proxy > 0)
+    return tl::unexpected(fmt::format("{}: network.send_proxy: only `sim` has a model of Tor", options.file));
   if (!scenario || scenario->size_limit() == layout::kMaxSize) return scenario;
   return tl::unexpected(fmt::format("{}: load.size: real nodes take {} bytes at most; only `sim` takes more",
                                     options.file, layout::kMaxSize));

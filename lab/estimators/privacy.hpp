@@ -24,6 +24,7 @@ struct PrivacyFigures {
   std::optional<double> precision, precision_home, precision_public;
   std::optional<double> surest_5;
   std::optional<double> senders_unmasked;
+  std::optional<double> hit_rate_proxied;  // of senders with a send proxy, whom the other figures leave out
 
   struct Point {
     double share_guessed = 0;  // the estimator's surest guesses, as a share of all transactions
@@ -48,6 +49,7 @@ inline constexpr NamedFigure kPrivacyFigures[] = {
     {"precision_public", &PrivacyFigures::precision_public, true, NodeKind::kPublic},
     {"surest_5", &PrivacyFigures::surest_5, false},
     {"senders_unmasked", &PrivacyFigures::senders_unmasked, false},
+    {"hit_rate_proxied", &PrivacyFigures::hit_rate_proxied, false},
 };
 
 // Whom an estimator blames for one transaction.

@@ -61,7 +61,9 @@ void add_hit_rates(const Exam& exam, PrivacyFigures& figures) {
 
 void add_precisions(const Exam& exam, PrivacyFigures& figures) {
   std::map<NodeIndex, double> blamed;
-  for (const Guess& guess : exam.guesses) ++blamed[guess.source];
+  for (std::size_t tx = 0; tx < exam.guesses.size(); ++tx) {
+    if (!exam.truth[tx].proxied) ++blamed[exam.guesses[tx].source];
+  }
   std::map<std::pair<NodeIndex, NodeKind>, double> deserved;
   for (const std::size_t tx : exam.counted)
     deserved[{exam.truth[tx].node, exam.truth[tx].kind}] += exam.right(tx);
@@ -113,10 +115,13 @@ void add_curve(const Exam& exam, PrivacyFigures& figures) {
 PrivacyFigures score(std::span<const Guess> guesses, std::span<const TrueSource> truth,
                      std::optional<bool> went_down) {
   Exam exam{guesses, truth};
+  Mean proxied;
   for (std::size_t tx = 0; tx < truth.size(); ++tx) {
-    if (!went_down || truth[tx].went_down == *went_down) exam.counted.push_back(tx);
+    if (went_down && truth[tx].went_down != *went_down) continue;
+    truth[tx].proxied ? proxied.add(truth[tx].node, exam.right(tx)) : exam.counted.push_back(tx);
   }
   PrivacyFigures figures;
+  proxied.write(figures, &PrivacyFigures::hit_rate_proxied);
   for (const auto add : {add_hit_rates, add_precisions, add_unmasked, add_curve}) add(exam, figures);
   return figures;
 }
@@ -137,7 +142,7 @@ Privacy score_all(const GuessesByEstimator& guesses, std::span<const TrueSource>
   Privacy privacy;
   std::set<NodeIndex> senders;
   for (const TrueSource& source : truth) {
-    if (!senders.insert(source.node).second) continue;
+    if (source.proxied || !senders.insert(source.node).second) continue;
     ++privacy.senders;
     ++privacy.senders_of[source.kind];
     if (source.went_down && !privacy.by_uptime) privacy.by_uptime = Privacy::ByUptime{};

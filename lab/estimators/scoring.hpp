@@ -10,6 +10,7 @@ struct TrueSource {
   NodeKind kind = NodeKind::kPublic;
   std::uint32_t key = 0;
   bool went_down = false;  // the node was crashed or frozen at some time in the run
+  bool proxied = false;
 };
 
 // Equal confidences keep their order, so the transactions must be in random order. A key is tied to the node

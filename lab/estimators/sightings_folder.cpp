@@ -129,6 +129,8 @@ std::vector<TrueSource> read_truth(const fs::path& folder) {
   }
   for (CsvReader rows(folder / "payers.csv"); rows.next();)
     truth[rows.whole("tx", truth.size())].key = rows.whole("payer");
+  for (CsvReader rows(folder / "proxied.csv"); rows.next();)
+    truth[rows.whole("tx", truth.size())].proxied = true;
   std::set<NodeIndex> went_down;
   for (CsvReader rows(folder / "outages.csv"); rows.next();) went_down.insert(rows.whole("node"));
   for (TrueSource& source : truth) source.went_down = went_down.contains(source.node);
@@ -151,6 +153,11 @@ tl::expected<void, std::string> export_sightings(const Blinded& run, const Lesso
                                                  const fs::path& folder) {
   try {
     write_run(run.knowledge, run.sightings, run.truth, &TrueSource::node, folder);
+    write_csv(folder / "proxied.csv", "tx", [&](fmt::ostream& out) {
+      for (std::size_t tx = 0; tx < run.truth.size(); ++tx) {
+        if (run.truth[tx].proxied) out.print("{}\n", tx);
+      }
+    });
     write_lessons(lessons, folder / "rehearsal");
   } catch (const std::system_error& error) {
     return tl::unexpected(

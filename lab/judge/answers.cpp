@@ -6,6 +6,7 @@
 #include "lab/judge/deadlines/ledger_refusals.hpp"
 #include "lab/judge/deadlines/overload.hpp"
 #include "lab/judge/record/limits.hpp"
+#include "lab/scenario/plan/tor_world.hpp"
 
 namespace larkspur::lab {
 namespace {
@@ -89,12 +90,14 @@ void judge_refusals(const Evidence& evidence, NodeIndex node, const Stream& stre
   std::vector<Span> overloaded = above_peak(plan);
   for (const Span span : above_upload(evidence, node)) overloaded.push_back(span);
   for (const Span span : evidence.cohorts.of(node).eclipsed) overloaded.push_back(span);
+  const std::vector<Span> without_proxy = plan.nodes[node].proxied ? tor_outages(plan) : std::vector<Span>{};
   const auto failed_disk = evidence.record.failed_disks.find(node);
   // Each excuse holds only for the refusals that it explains.
   const auto is_excused = [&](TxIndex index, bool half_full) {
     const Answer& answer = evidence.record.answers[index];
     const std::string& code = answer.refusal;
     if (code == "pool-full") return half_full || full_peers.are_most(answer);
+    if (code == "proxy-down") return any_touches(without_proxy, answer.sent, answer.answered);
     if (code == "fee-too-low") return half_full;
     if (code == "bad-expiry") return !expiry_suits(evidence, plan.submissions[index], answer.answered);
     if (code == "disk-failed")

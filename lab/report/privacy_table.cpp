@@ -8,8 +8,8 @@ namespace {
 using Cells = std::vector<std::string>;  // one for each of `kPrivacyFigures`
 
 std::string row(std::string_view label, const Cells& cells) {
-  return fmt::format("  {:<18}{:>9}{:>8}{:>8}{:>11}{:>8}{:>8}{:>11}{:>10}\n", label, cells[0], cells[1],
-                     cells[2], cells[3], cells[4], cells[5], cells[6], cells[7]);
+  return fmt::format("  {:<18}{:>9}{:>8}{:>8}{:>11}{:>8}{:>8}{:>11}{:>10}{:>9}\n", label, cells[0], cells[1],
+                     cells[2], cells[3], cells[4], cells[5], cells[6], cells[7], cells[8]);
 }
 
 // Of the figures, or of one end of their intervals.
@@ -33,7 +33,7 @@ std::string with_interval(std::string_view label, const PrivacyFigures& figures)
 
 std::string privacy_table(const Privacy& privacy) {
   std::string table = row("estimator", Cells{"hit rate", "home", "public", "precision", "home", "public",
-                                             "surest 5%", "unmasked"});
+                                             "surest 5%", "unmasked", "proxied"});
   for (const auto& [name, figures] : privacy.estimators) table += row(name, figures);
   table += with_interval("best", privacy.best);
   if (const auto& split = privacy.by_uptime)

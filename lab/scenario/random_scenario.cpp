@@ -219,6 +219,15 @@ void draw_searcher(Scenario& scenario) {
   scenario.adversaries.push_back({.behaviour = {.role = Role::kSearcher}, .program = to_hex(program)});
 }
 
+void draw_send_proxy(Scenario& scenario) {
+  Dice dice(scenario.seed, "swarm send proxy");
+  if (dice.chance(0.85)) return;
+  scenario.network.send_proxy = draw(dice, 0.1, 1);
+  if (dice.chance(0.7)) return;
+  scenario.tor.down_at = draw(dice, 0, scenario.load.front().seconds);
+  scenario.tor.down_for = draw(dice, 0.5, 20);
+}
+
 // Minutes of a chain with reorganisations, in which home nodes sleep for long and public nodes restart by
 // turns. A seed like this costs as much as ten others.
 Scenario draw_long_run(std::uint64_t seed, Cheats cheats) {
@@ -295,6 +304,7 @@ Scenario random_scenario(std::uint64_t seed, Cheats cheats) {
   scenario.discovery = draw_discovery(scenario);
   if (cheats != Cheats::kNever) draw_chain_and_cheats(scenario, load_seconds, cheats == Cheats::kAlways);
   draw_searcher(scenario);
+  if (cheats != Cheats::kNever) draw_send_proxy(scenario);
   if (cheats != Cheats::kNever) draw_censor(scenario);
   return scenario;
 }

@@ -57,6 +57,7 @@ Scenario rehearsed_scenario(const Plan& real) {
                     .slow = given.slow,
                     .adversaries = given.adversaries};
   shrink(scenario.network);
+  scenario.network.send_proxy = 0;
   scenario.network.pool_mb = Scenario::Network().pool_mb;
   scenario.load = {rehearsed_load(real, scenario.network.public_nodes + scenario.network.home_nodes)};
   for (Scenario::Adversary& adversary : scenario.adversaries) adversary.behaviour.poisons = false;

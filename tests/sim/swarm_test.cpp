@@ -14,8 +14,9 @@ void expect_promises_kept(const Scenario& scenario) {
   EXPECT_EQ(result.violations.total(), 0) << "larkspur-lab swarm --seed " << scenario.seed;
 }
 
-// For findings that are older than the searcher.
+// For findings that are older than the searcher, and than send proxies.
 Scenario without_searcher(Scenario scenario) {
+  scenario.network.send_proxy = 0;
   std::erase_if(scenario.adversaries,
                 [](const auto& each) { return each.behaviour.role == Role::kSearcher; });
   return scenario;

@@ -8,6 +8,7 @@
 
 #include "lab/judge/deadlines/over_cap.hpp"
 #include "lab/judge/record/limits.hpp"
+#include "lab/scenario/plan/tor_world.hpp"
 
 namespace larkspur::lab {
 namespace {
@@ -32,7 +33,7 @@ std::vector<Holder> find_holders(const Evidence& evidence, std::span<const Promi
   const auto stays = [](const Cohort& cohort) { return cohort.away.empty(); };
   const auto is_repeat = [&](const Promise& promise) { return promise.submission != promise.tx; };
   if (std::ranges::all_of(cohorts, stays) && evidence.record.settlements.undone.empty() &&
-      std::ranges::none_of(promises, is_repeat)) {
+      std::ranges::none_of(promises, is_repeat) && tor_outages(evidence.plan).empty()) {
     return holders;
   }
   tbb::enumerable_thread_specific<Stream> streams([&] { return Stream(evidence); });
@@ -81,6 +82,9 @@ class Clockwork {
     const Duration ends = std::max(promise.acknowledged, std::min(replaced(promise), first_expiry(promise)));
     std::set<Duration> starts(returns_.upper_bound(promise.acknowledged), returns_.upper_bound(ends));
     starts.insert(promise.acknowledged);
+    for (const Span& outage : proxy_outages(promise)) {
+      if (outage.end > promise.acknowledged && outage.end <= ends) starts.insert(outage.end);
+    }
     // What a wiped sender left in somebody's stem is owed from whenever it shows in a pool.
     if (wiped(promise, ends)) {
       for (const Holder& holder : holders_)
@@ -96,7 +100,7 @@ class Clockwork {
       const auto to_most = clock(promise, start, kReach99Limit);
       if (to_most) promise.to_most = *to_most;
       if (to_most || to_most.error() == kGotOut) break;
-      earliest = sender.present_from(wiped(promise, start) ? start : sender.away_from(start));
+      earliest = sender.present_from(leaves(promise, start));
     }
     for (const Duration start : starts) {
       const auto to_all = clock(promise, start, kReachAllLimit);
@@ -206,9 +210,21 @@ class Clockwork {
   }
 
   bool has_source(const Promise& promise, Duration start, Duration deadline) const {
-    const Cohort& sender = evidence_.cohorts.of(promise.sender);
-    const Duration leaves = wiped(promise, start) ? start : sender.away_from(start);
-    return leaves > deadline || has_holder(promise, leaves, start, deadline);
+    const Duration left = leaves(promise, start);
+    return left > deadline || has_holder(promise, left, start, deadline);
+  }
+
+  std::span<const Span> proxy_outages(const Promise& promise) const {
+    return evidence_.plan.nodes[promise.sender].proxied ? tor_outages_ : std::span<const Span>{};
+  }
+
+  // The first moment from `start` on at which the sender can't send the transaction.
+  Duration leaves(const Promise& promise, Duration start) const {
+    Duration at = wiped(promise, start) ? start : evidence_.cohorts.of(promise.sender).away_from(start);
+    for (const Span& outage : proxy_outages(promise)) {
+      if (outage.end > start) at = std::min(at, std::max(start, outage.begin));
+    }
+    return at;
   }
 
   bool has_holder(const Promise& promise, Duration by, Duration start, Duration deadline,
@@ -223,6 +239,7 @@ class Clockwork {
 
   const Evidence& evidence_;
   OverCap over_cap_{evidence_};
+  std::vector<Span> tor_outages_ = tor_outages(evidence_.plan);
   std::vector<Holder> holders_;
   std::set<Duration> fault_ends_;
   // Those, and the moments when a slow link has worked off its queue, an eclipse ends or a first block comes.

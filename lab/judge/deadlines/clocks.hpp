@@ -4,6 +4,9 @@
 // had the transaction by the time the sender left and that stays connected. No clock outlasts the
 // transaction, and none binds if the chain replaces that first. None runs while its payer is over the cap.
 //
+// A sender with a send proxy is a source only while Tor works (`tor_outages`), and its clocks start again
+// after.
+//
 // A block that confirms the transaction ends no clock. That is more than promise 2 asks, but a shop is owed
 // the payment all the same, and otherwise a quick chain would excuse a slow relay. But no ten-second
 // clock starts again, on a sender's return, for a transaction that is settled by then.

@@ -9,7 +9,12 @@ const PROMISED_FIGURES = {
   precision_home: "precision, home",
   precision_public: "precision, public",
 };
-const PRIVACY_FIGURES = { ...PROMISED_FIGURES, surest_5: "surest 5%", senders_unmasked: "keys unmasked" };
+const PRIVACY_FIGURES = {
+  ...PROMISED_FIGURES,
+  surest_5: "surest 5%",
+  senders_unmasked: "keys unmasked",
+  hit_rate_proxied: "hit rate, through Tor",
+};
 const PRIVACY_LIMIT = { value: LIMITS.privacy, label: `promised: under ${wholePercent(LIMITS.privacy)}` };
 
 const measured = (run, figures) => Object.keys(figures).filter((name) => name in run.figures.privacy.best);

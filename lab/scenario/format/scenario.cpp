@@ -55,6 +55,9 @@ class KeyPrinter {
 }  // namespace
 
 std::string_view name(Among among) { return spellings(among)[static_cast<std::size_t>(among)]; }
+std::string_view name(Protection protection) {
+  return spellings(protection)[static_cast<std::size_t>(protection)];
+}
 std::string_view name(Role role) { return spellings(role)[static_cast<std::size_t>(role)]; }
 std::string_view name(FaultKind kind) { return spellings(kind)[static_cast<std::size_t>(kind)]; }
 std::string_view name(WalletKeys keys) { return spellings(keys)[static_cast<std::size_t>(keys)]; }
@@ -83,6 +86,7 @@ std::string to_toml(const Scenario& scenario) {
   keys.heading("[network]");
   walk_keys(keys, walked.network);
   keys.table_if_changed("discovery", walked.discovery);
+  keys.table_if_changed("tor", walked.tor);
   keys.table_if_changed("chain", walked.chain);
   keys.table_if_changed("spam", walked.spam);
   if (!walked.protocol.empty()) keys.heading("[protocol]");

@@ -52,6 +52,12 @@ void read_discovery(KeyReader& file, Scenario& scenario) {
   if (discovery.seeds == 0 && discovery.kill_seeds) keys.reject("kill_seeds", "needs seeds");
 }
 
+void read_tor(KeyReader& file, Scenario& scenario) {
+  KeyReader keys = file.table("tor");
+  walk_keys(keys, scenario.tor);
+  keys.finish();
+}
+
 // The shares of each kind of node that no adversary has taken.
 struct HonestShares {
   double of_public = 1;
@@ -176,6 +182,7 @@ tl::expected<Scenario, std::string> parse_scenario(std::string_view toml, std::s
   walk_keys(file, scenario);
   read_network_and_protocol(file, scenario);
   read_discovery(file, scenario);
+  read_tor(file, scenario);
   scenario.slow = read_list<Scenario::Slow>(file, "slow", no_check);
   read_load(file, scenario, read_adversaries(file, scenario));
   scenario.faults =

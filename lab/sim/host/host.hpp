@@ -10,6 +10,7 @@
 #include "lab/sim/host/self_audit.hpp"
 #include "lab/sim/host/sim_ledger.hpp"
 #include "lab/sim/host/sim_shop.hpp"
+#include "lab/sim/host/sim_tor.hpp"
 #include "lab/sim/host/sim_wallet.hpp"
 
 namespace larkspur::lab {
@@ -50,6 +51,8 @@ class Host {
   void step(Duration at);
   void run(const Chore& chore);
   void read(Packet&& packet);
+  void take_visit(const Packet& packet);
+  OwnSide own_side();
   void submit(TxIndex submission);
   void await_block();
   void take_block();
@@ -77,6 +80,7 @@ class Host {
   HostProcess process_;
   Chores chores_;
   std::unique_ptr<SimShop> shop_;
+  std::unique_ptr<SimTor> tor_;  // if it has a send proxy
   SimPool pool_;
   Line line_;
   ChargingChain chain_{stage_.catalogue, clock_, line_};

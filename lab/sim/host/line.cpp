@@ -114,6 +114,19 @@ void Line::tell(Duration now, HostIndex to, Packet packet) {
   mailbag_->post(packet);
 }
 
+void Line::visit(Duration at, HostIndex to, wire::Stem stem) {
+  Packet packet{.at = at,
+                .to = to,
+                .from = host_,
+                .sequence = sequence_++,
+                .kind = Packet::Kind::kVisit,
+                .message = std::move(stem)};
+  packet.size = static_cast<std::uint32_t>(wire::encoded_size(packet.message) + wire::kFrameOverhead);
+  traffic_.sent[packet.message.index()] += packet.size;
+  traffic_.sent.back() += 2 * wire::kHandshakeSize;
+  if (at < stage_.plan.end) mailbag_->post(packet);
+}
+
 Duration Line::across_partitions(HostIndex far_host, Duration departure, Duration latency) const {
   if (!partitions_) return departure + latency;
   for (Duration wait = kFirstRetransmission;; departure += wait, wait *= 2) {

@@ -73,6 +73,8 @@ class Line {
   void close(Duration now, PeerId socket, bool tell_far_end);
   // Between adversaries, over a network of their own.
   void tell(Duration now, HostIndex to, Packet packet);
+  // Through Tor, which takes until `at`.
+  void visit(Duration at, HostIndex to, wire::Stem stem);
 
   // `now` if the socket can take a frame, else when it may; kForever if that is up to the far end.
   Duration room_at(Duration now, PeerId socket);

@@ -7,12 +7,16 @@ constexpr Duration kOutboxSyncTime = 2ms;
 
 }  // namespace
 
-void SimWallet::submit(TxIndex submission, Relay& relay, std::uint32_t process) {
+void SimWallet::submit(TxIndex submission, OwnSide node, std::uint32_t process) {
   const Submission& planned = stage_.plan.submission(submission);
   Answer& answer = stage_.record.answer(submission);
   answer.sent = planned.at;
-  relay.pool_synced(pool_.synced_by(clock_.time()));
-  const auto verdict = relay.submit(clock_.now(), stage_.catalogue.raw(planned.tx));
+  const auto verdict = std::visit(
+      [&](auto* side) {
+        side->pool_synced(pool_.synced_by(clock_.time()));
+        return side->submit(clock_.now(), stage_.catalogue.raw(planned.tx));
+      },
+      node);
   const Duration at = clock_.time();
   if (verdict && *verdict == Accepted::kAfterSync) {
     unanswered_.emplace(planned.tx, submission);

@@ -7,9 +7,12 @@
 #include "lab/sim/host/chores.hpp"
 #include "lab/sim/host/host_clock.hpp"
 #include "lab/sim/host/sim_pool.hpp"
-#include "larkspur/relay.hpp"
+#include "proxied/proxied_payments.hpp"
 
 namespace larkspur::lab {
+
+// The part of a node that deals with its wallet.
+using OwnSide = std::variant<Relay*, ProxiedPayments*>;
 
 class SimWallet {
  public:
@@ -17,7 +20,7 @@ class SimWallet {
       : stage_(stage), clock_(clock), chores_(chores), pool_(pool) {}
 
   // `process` tags the chores that say when something has reached the disk.
-  void submit(TxIndex submission, Relay& relay, std::uint32_t process);
+  void submit(TxIndex submission, OwnSide node, std::uint32_t process);
   void save(const TxId& id, std::uint32_t process);
   void retire(const TxId& id) { outbox_.erase(stage_.catalogue.find(id)); }
   void acknowledge(const TxId& id);

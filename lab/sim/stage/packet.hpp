@@ -18,7 +18,8 @@ struct Packet {
     kFrame,
     kCredit,  // the receiver has read `size` more bytes
     kClose,
-    kEcho,  // between adversaries: show `message`'s transaction to node `size`
+    kEcho,   // between adversaries: show `message`'s transaction to node `size`
+    kVisit,  // a stem that comes out of Tor
   };
 
   Duration at{};

@@ -50,6 +50,7 @@ struct Stage {
   std::vector<std::vector<NodeIndex>> hostile_neighbours;  // by node, when the load starts
   Graph graph;  // as discovery has made it halfway through the load
   SpyRing spies;
+  TorWorld tor{plan};
   HeardIds censor_heard;             // published between windows
   std::optional<Journeys> journeys;  // only if some are to be followed
   // If there is a chain. Blocks are added between windows.

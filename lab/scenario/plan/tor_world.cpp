@@ -1,0 +1,111 @@
+#include "lab/scenario/plan/tor_world.hpp"
+
+#include <numeric>
+
+#include "lab/scenario/plan/dice.hpp"
+#include "larkspur/protocol/messages.hpp"
+#include "relay/containers/salted_hash.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+constexpr std::uint64_t kFingerprintShare = 16;
+// A probe goes out every second, and then needs a new circuit.
+constexpr Duration kTimeToNoticeTor = std::chrono::seconds(5);
+
+}  // namespace
+
+TorWorld::TorWorld(const Plan& plan) : plan_(plan), votes_(plan.scenario.network.public_nodes) {
+  if (plan.scenario.network.send_proxy == 0) return;
+  const Scenario::Tor& tor = plan.scenario.tor;
+  Dice dice(plan.scenario.seed, "tor seeds");
+  std::vector<NodeIndex> nodes(votes_.size());
+  std::iota(nodes.begin(), nodes.end(), 0);
+  dice.shuffle(nodes);
+  std::ranges::copy_if(nodes, std::back_inserter(spies_),
+                       [&](NodeIndex node) { return plan.nodes[node].behaviour.spies(); });
+  has_liar_ = has_spies();
+  if (has_liar_) seeds_.push_back(spies_.front());
+  const std::size_t wanted = has_liar_ && tor.without == Protection::kSecondSeed ? 1 : tor.seeds;
+  for (const NodeIndex node : nodes) {
+    if (seeds_.size() < wanted && plan.nodes[node].honest()) seeds_.push_back(node);
+  }
+  if (seeds_.empty()) seeds_.push_back(0);
+
+  named_.resize(seeds_.size());
+  for (std::size_t seed = has_liar_ ? 1 : 0; seed < seeds_.size(); ++seed) {
+    dice.shuffle(nodes);
+    for (const NodeIndex node : nodes) {
+      if (node == seeds_[seed] || named_[seed].size() == tor.seed_names) continue;
+      named_[seed].push_back(node);
+      ++votes_[node];
+    }
+  }
+}
+
+bool TorWorld::has_spy_guard(NodeIndex node) const {
+  return has_spies() && Dice(plan_.scenario.seed, "tor guard", node).chance(plan_.scenario.tor.spy_guards);
+}
+
+bool TorWorld::needs_the_liar(NodeIndex node) const {
+  return has_liar_ && plan_.scenario.tor.without != Protection::kSeparateList && node < votes_.size() &&
+         votes_[node] == (seeds_.size() > 1 ? 1 : 0) && std::ranges::count(seeds_, node) == 0;
+}
+
+bool TorWorld::liar_names(NodeIndex node, NodeIndex asker) const {
+  return (plan_.scenario.tor.seed_captures && plan_.nodes[node].behaviour.spies()) ||
+         salted_hash({node, asker}, plan_.scenario.seed) % kFingerprintShare == 0;
+}
+
+std::vector<NetAddress> TorWorld::lie(NodeIndex asker) const {
+  std::vector<NetAddress> addresses;
+  for (NodeIndex node = 0; node < votes_.size(); ++node) {
+    // Where it needs no other seed's word, tags do better.
+    if (seeds_.size() > 1 && needs_the_liar(node) && liar_names(node, asker))
+      addresses.push_back(TorAddress{.node = node}.on_the_wire());
+  }
+  addresses.resize(std::min(addresses.size(), wire::kMaxAddresses));
+  for (std::uint32_t serial = 0; addresses.size() < wire::kMaxAddresses; ++serial)
+    addresses.push_back(
+        TorAddress{.serial = serial, .tag_of = asker, .node = spies_[serial % spies_.size()]}.on_the_wire());
+  return addresses;
+}
+
+std::vector<NetAddress> TorWorld::answer(std::size_t seed, NodeIndex asker, bool forged) const {
+  const bool own_contacts = plan_.scenario.tor.without == Protection::kSeparateList;
+  if (!own_contacts && (forged || (has_liar_ && seed == 0))) return lie(asker);
+  std::vector<NetAddress> addresses;
+  for (const NodeIndex node : own_contacts ? plan_.nodes[asker].linked() : named_[seed])
+    addresses.push_back(TorAddress{.node = node}.on_the_wire());
+  return addresses;
+}
+
+std::vector<Span> tor_outages(const Plan& plan) {
+  if (plan.scenario.network.send_proxy == 0) return {};
+  const Scenario::Tor& tor = plan.scenario.tor;
+  std::vector<Span> spans;
+  if (tor.down_for > 0)
+    spans.push_back({from_seconds(tor.down_at), from_seconds(tor.down_at + tor.down_for)});
+  std::vector<Duration> changes;
+  for (const Fault& fault : plan.faults.all()) {
+    if (fault.kind == FaultKind::kPartition) spans.push_back(fault.span);
+    changes.insert(changes.end(), {fault.span.begin, fault.span.end});
+  }
+  std::ranges::sort(changes);
+  for (std::size_t change = 0; change + 1 < changes.size(); ++change) {
+    int lead = 0;  // of those that run over those that don't
+    for (NodeIndex node = 0; node < plan.scenario.network.public_nodes; ++node) {
+      if (plan.nodes[node].honest()) lead += plan.faults.running(node, changes[change]) ? 1 : -1;
+    }
+    if (lead < 0) spans.push_back({changes[change], changes[change + 1]});
+  }
+  std::ranges::sort(spans);
+  std::vector<Span> joined;
+  for (const Span& span : spans) {
+    if (joined.empty() || span.begin > joined.back().end) joined.push_back(span);
+    joined.back().end = std::max(joined.back().end, span.end + kTimeToNoticeTor);
+  }
+  return joined;
+}
+
+}  // namespace larkspur::lab

@@ -1,0 +1,50 @@
+// What the promises ask of a sender with a send proxy.
+#include <gtest/gtest.h>
+
+#include "tests/judge/made_up_run.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+// Tor is down from 10 to 40 s, which a sender may take until 45 s to notice. Only node 2 uses it.
+MadeUpRun with_tor_down() {
+  MadeUpRun run({"network.send_proxy=0.01", "tor.down_at=10", "tor.down_for=30"});
+  run.plan.nodes[2].proxied = true;
+  return run;
+}
+
+TEST(SendProxy, ARefusalIsExcusedOnlyForItsUsersAndOnlyWhileItIsDown) {
+  const auto verdict = [](NodeIndex node, double at) {
+    MadeUpRun run = with_tor_down();
+    run.submit(node, at, at, "proxy-down");
+    return run.broken();
+  };
+  EXPECT_EQ(verdict(2, 11), "");
+  EXPECT_EQ(verdict(2, 44), "");
+  EXPECT_EQ(verdict(2, 9), "refused_needlessly");
+  EXPECT_EQ(verdict(2, 46), "refused_needlessly");
+  EXPECT_EQ(verdict(3, 11), "refused_needlessly");
+}
+
+TEST(SendProxy, TheClocksStartAgainWhenItWorksAgain) {
+  const auto verdict = [](NodeIndex sender, double reaches_all) {
+    MadeUpRun run = with_tor_down();
+    run.deliver_to_all_but(run.acknowledge(sender, 9), reaches_all);
+    return run.broken();
+  };
+  EXPECT_EQ(verdict(2, 55), "");
+  EXPECT_EQ(verdict(2, 55.01), "late");
+  EXPECT_EQ(verdict(2, 75.01), "lost late");
+  EXPECT_EQ(verdict(3, 55), "lost late");
+}
+
+TEST(SendProxy, WhatGotOutBeforeItWentDownKeepsItsClock) {
+  MadeUpRun run = with_tor_down();
+  const TxIndex tx = run.acknowledge(2, 9);
+  run.deliver(tx, 9.5, {0});
+  run.deliver_to_all_but(tx, 20, {0});
+  EXPECT_EQ(run.broken(), "late");
+}
+
+}  // namespace
+}  // namespace larkspur::lab
