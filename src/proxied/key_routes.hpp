@@ -26,7 +26,7 @@ class KeyRoutes {
   static constexpr std::size_t kWideRoutes = 12;
   static constexpr std::size_t kMostSeedRoutes = 4;
   // A payment that is not back after this long widens its key.
-  static constexpr Duration kPatience = std::chrono::milliseconds(4500);
+  static constexpr Duration kPatience = std::chrono::seconds(4);
   // Between the visits of one route.
   static constexpr Duration kPace = std::chrono::milliseconds(500);
   // A key that is idle for this long gives up its circuits.

@@ -145,13 +145,13 @@ std::vector<Visited> through_the_proxy(const std::function<Duration(std::uint64_
 TEST(TwoWorlds, NoVisitDependsOnHowSoonPaymentsComeBackWhileTheyAreInTime) {
   const auto prompt = through_the_proxy([](auto) { return 100ms; });
   EXPECT_TRUE(through_the_proxy([](auto) { return KeyRoutes::kPatience - 100ms; }) == prompt);
-  EXPECT_TRUE(through_the_proxy([](auto number) { return (1 + number % 4) * 1s; }) == prompt);
+  EXPECT_TRUE(through_the_proxy([](auto number) { return (1 + number % 4) * 900ms; }) == prompt);
 }
 
 TEST(TwoWorlds, OnlyTheFirstOverduePaymentOfAKeyShows) {
   const auto only_the_third = through_the_proxy([](auto number) { return number == 2 ? 5s : 1s; });
   EXPECT_FALSE(through_the_proxy([](auto) { return 1s; }) == only_the_third);
-  EXPECT_TRUE(through_the_proxy([](auto number) { return number >= 2 ? 9s : 4s; }) == only_the_third);
+  EXPECT_TRUE(through_the_proxy([](auto number) { return number >= 2 ? 9s : 3s; }) == only_the_third);
   EXPECT_TRUE(through_the_proxy([](auto number) { return number % 3 == 2 ? 7s : 2s; }) == only_the_third);
 }
 
