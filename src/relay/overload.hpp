@@ -1,9 +1,15 @@
-// Holds back busy wallets while the whole network runs far above its designed peak.
+// Holds back busy wallets while the whole network runs above its designed peak.
 //
-// At three times the peak, payments alone fill 86% of a home link, and a node that restarts can never catch
-// up. Every node sees the network's rate in its own pool, so each cuts its wallets by the same share and
-// together they bring the rate down, with no message. The cut is a cap and not a chance, so that it stops
-// biting as soon as the wallets slow down, and a quiet wallet never feels it, whoever floods the network.
+// A node that was away must fetch what it missed while new payments keep coming. Home links leave time for
+// that at the peak, and not much above it. Every node sees the network's rate in its own pool, so each cuts
+// its wallets by the same share, and together they bring the rate down with no message.
+//
+// The rate is seen late, and payments that a fault held back look like an overload when they come. Neither
+// may get a wallet refused while the true rate is within the peak. So a node also looks at its own wallets:
+//
+//   - Those that go on as before the rate rose are not the cause. They are spared for ten seconds.
+//   - Those that have slowed down since the cut are spared at once.
+//   - Quiet ones are always spared, whoever floods the network.
 #pragma once
 
 #include "larkspur/settings.hpp"
@@ -13,20 +19,40 @@ namespace larkspur {
 
 class Overload {
  public:
-  Overload(Time now, const Settings& settings) : settings_(settings), measured_at_(now) {}
+  Overload(Time now, const Settings& settings) : settings_(settings), measured_at_(now), calm_at_(now) {}
 
-  // Call several times a second, with a running count of deliveries that leaves out catch-up.
-  void review(Time now, std::uint64_t deliveries);
-  // Whether a wallet's payment may be taken now. If so, it is counted.
+  // Call several times a second, with a running count of deliveries that leaves out catch-up. `heard` counts
+  // the sources that have just spoken. If that has halved since the cut, a low rate means only that we are
+  // cut off.
+  void review(Time now, std::uint64_t deliveries, std::ptrdiff_t heard);
+  // Whether a wallet's payment may be taken now.
   bool admit(Time now);
 
  private:
+  struct Period {
+    double load;    // the network's rate, as a share of the overload rate
+    double demand;  // what our wallets submitted, a second
+  };
+  struct Cap {
+    double rate;
+    double demand;  // when it was set
+    std::ptrdiff_t heard;
+    Time set_at;
+  };
+
+  void adjust(Time now, std::ptrdiff_t heard);
+
   const Settings& settings_;
   Time measured_at_;
   std::uint64_t deliveries_ = 0;
-  std::uint64_t admitted_ = 0;  // since then
-  std::vector<double> loads_;   // the latest measurements since the last cut
-  std::optional<double> cap_;   // payments a second
+  std::uint64_t submitted_ = 0;  // since then
+  std::vector<Period> periods_;  // the latest few
+  double excess_ = 0;            // by how many seconds' traffic the network is ahead of the overload rate
+  Time calm_at_;                 // when that was last none
+  double calm_demand_ = 0;       // a usual spread before then
+  std::optional<Cap> cap_;
+  Time busy_at_ = kLongAgo;
+  Time refused_at_ = kLongAgo;
   TokenBucket pace_;
 };
 

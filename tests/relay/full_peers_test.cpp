@@ -26,6 +26,20 @@ TEST(FullPeers, AWalletIsRefusedOnceMoreThanHalfOfTheOutboundPeersReportNoRoom) 
   EXPECT_EQ(answer(network, node, payment(2)), "after-sync");
 }
 
+TEST(FullPeers, OnePeersWordCountsOnlyIfNoOtherCanBeHad) {
+  for (const bool dials_one_peer : {false, true}) {
+    Settings settings = home();
+    settings.dials_one_peer = dials_one_peer;
+    TestNetwork network;
+    TestNode& node = network.add(settings);
+    network.say(network.script(node, kOutbound), wire::Status{.full = true});
+    network.run(1s);
+    EXPECT_EQ(answer(network, node, payment(1)), dials_one_peer ? "pool-full" : "after-sync");
+    network.run(tuning::kDeadAfter);
+    EXPECT_EQ(answer(network, node, payment(2)), "pool-full");
+  }
+}
+
 TEST(FullPeers, APeerReportsNoRoomWhileItCanStillTakeWhatWasAcknowledgedAndAgainWhenRoomReturns) {
   TestNetwork network;
   TestNode& peer = network.add(small_pool());

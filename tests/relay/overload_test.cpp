@@ -18,12 +18,13 @@ struct Steady {
         refused += admitted ? 0 : 1;
       }
       deliveries += extra_deliveries / 1000;
-      overload.review(now, deliveries);
+      overload.review(now, deliveries, heard);
     }
     return deliveries - second_ago;
   }
 
   std::uint64_t nodes = 10;
+  std::ptrdiff_t heard = 5;
   Settings settings;
   Time now{};
   Overload overload{now, settings};
@@ -32,26 +33,61 @@ struct Steady {
   std::uint64_t refused = 0;
 };
 
-TEST(Overload, NothingIsRefusedUpToTwiceThePeakNorInARushOfTwoSeconds) {
+TEST(Overload, NothingIsRefusedJustAboveThePeakNorInARushOfHeldBackPayments) {
   Steady network;
-  network.run(5900, 60s);
+  network.run(3500, 60s);
   network.run(3000, 10s);
-  network.run(3000, 2s, 15'000);
+  network.run(3000, 8s, 15'000);
   network.run(3000, 10s);
   EXPECT_EQ(network.refused, 0);
 }
 
-TEST(Overload, FarAboveThePeakTheNetworkSettlesJustAboveItAndRefusesNothingOnceItIsOver) {
-  for (const std::uint64_t offered : {9000, 30'000}) {
+TEST(Overload, ANodeThatStartsDuringARushRefusesNothing) {
+  Steady network;
+  network.run(3000, 8s, 15'000);
+  EXPECT_EQ(network.refused, 0);
+}
+
+TEST(Overload, FarAboveThePeakTheNetworkSoonSettlesJustAboveItAndRefusesNothingOnceItIsOver) {
+  for (const std::uint64_t offered : {5000, 9000, 30'000}) {
     Steady network;
-    EXPECT_NEAR(network.run(offered, 10s), 3600, 200);
-    EXPECT_NEAR(network.run(offered, 60s), 3600, 200);
-    network.run(3000, 100ms);
+    network.run(400, 5s);
+    EXPECT_NEAR(network.run(offered, offered == 5000 ? 5s : 3s), 3200, 150);
+    EXPECT_NEAR(network.run(offered, 60s), 3200, 150);
+    network.run(3000, 1s);
     const std::uint64_t refused = network.refused;
     network.run(3000, 5s);
-    EXPECT_NEAR(network.run(5500, 10s), 5500, 20);
+    EXPECT_NEAR(network.run(3500, 10s), 3500, 20);
     EXPECT_EQ(network.refused, refused);
   }
+}
+
+TEST(Overload, WalletsThatSlowDownAreSparedEvenIfTheCutWasTooDeep) {
+  Steady network;
+  network.run(400, 5s);
+  ASSERT_LT(network.run(9000, 3s, 5000) - 5000, 2500);
+  network.run(3000, 1s);
+  const std::uint64_t refused = network.refused;
+  network.run(3000, 5s);
+  EXPECT_EQ(network.refused, refused);
+}
+
+TEST(Overload, ACutOutlastsAFaultThatHidesTheLoadButNotTheEndOfOthersFlood) {
+  for (const bool cut_off : {true, false}) {
+    Steady network;
+    network.run(400, 5s);
+    network.run(9000, 5s);
+    network.nodes = 1;
+    network.heard = cut_off ? 0 : network.heard;
+    EXPECT_NEAR(network.run(900, 4s), cut_off ? 320 : 900, 30);
+  }
+}
+
+TEST(Overload, AChainOnFastLinksCanRaiseThePoint) {
+  Steady network{.settings = {.overload_per_second = 36'000}};
+  network.run(400, 5s);
+  EXPECT_NEAR(network.run(30'000, 20s), 30'000, 20);
+  EXPECT_NEAR(network.run(90'000, 20s), 32'000, 1500);
 }
 
 TEST(Overload, BurstsThatAverageUnderThePeakDoNotKeepTheCapOn) {
