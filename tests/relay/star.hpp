@@ -19,11 +19,11 @@ struct Star {
     network.run(kSettle);
   }
 
-  // 400 transactions a second, which reach all hubs at once. Returns them.
-  std::vector<RawTx> load(Duration duration) {
+  // Transactions that reach all hubs at once. Returns them.
+  std::vector<RawTx> load(Duration duration, std::size_t per_second = 400) {
     const std::uint64_t first = nonce;
-    for (const Time end = network.time() + duration; network.time() < end; nonce += 8) {
-      spread(payments(nonce, 8));
+    for (const Time end = network.time() + duration; network.time() < end; nonce += per_second / 50) {
+      spread(payments(nonce, per_second / 50));
       network.run(20ms);
     }
     return payments(first, nonce - first);

@@ -52,7 +52,7 @@ class Feed {
     wire::Slices ever_pushed = 0;
     Position cursor = 0;
     Position limit = 0;       // how far the cursor may run
-    Time level_at{};          // when it last reached its limit
+    Position offered_to = 0;  // earlier entries are not pushed
     Position dropped_at = 0;  // its cursor when it last gave up a slice; nothing reaches back beyond that
     std::vector<ShortId> to_offer;
     PositionSet known;

@@ -14,7 +14,9 @@ namespace larkspur {
 class RequestWindow {
  public:
   // How many ids the next request may have. It leaves room for a second, so that the link is never idle.
-  std::size_t room() const { return outstanding_ >= size_ ? 0 : size_ / 2; }
+  std::size_t room() const {
+    return outstanding_ >= size_ ? 0 : std::min(size_ / 2, tuning::kMostInARequest);
+  }
   void requested(std::size_t ids) { outstanding_ += ids; }
 
   // `queued` is by how much the answer took longer than a round trip.

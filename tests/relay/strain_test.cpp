@@ -1,0 +1,65 @@
+// A home node whose connections each carry little, as on a lossy line:
+// relay/fluff/exchange/subscriptions.hpp.
+#include "tests/relay/star.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+constexpr std::size_t kHeavy = 2000;
+
+// The feeds have round trips of 30 to 135 ms, and the hubs know nothing of each other.
+struct FarStar : Star {
+  FarStar() : Star(home(), 0) {
+    for (int hub = 0; hub < 8; ++hub) {
+      TestLink* feed = feeds.emplace_back(&network.dial(leaf, *hubs.emplace_back(&network.add(listening()))));
+      feed->out.latency = 15ms;
+      feed->back.latency = 15ms + hub * 15ms;
+    }
+    network.run(kSettle);
+  }
+  // Each carries a fixed amount in a round trip, as TCP does at a given loss. Together that is 780 kB/s.
+  void lose_packets() {
+    for (TestLink* feed : feeds)
+      feed->back.bytes_per_second = 6500 * 1s / (feed->out.latency + feed->back.latency);
+  }
+  std::vector<int> shares() const {
+    std::vector<int> slices;
+    while (slices.size() < feeds.size()) slices.push_back(std::popcount(pushed_by(slices.size())));
+    return slices;
+  }
+};
+
+const std::vector<int> kUsualShares{15, 15, 15, 15, 0, 0, 0, 0};
+
+TEST(Strain, EveryLinkTakesAShareByItsRoundTripUntilTheSpikeIsOver) {
+  FarStar star;
+  star.lose_packets();
+  star.load(5s, kHeavy);
+  const std::vector<int> shares = star.shares();
+  EXPECT_TRUE(std::ranges::is_sorted(shares, std::greater()));
+  EXPECT_LE(shares.front(), 15);
+  EXPECT_GT(shares.front(), 2 * shares.back());
+  EXPECT_GT(shares.back(), 0);
+  EXPECT_TRUE(star.reaches_leaf(star.load(3s, kHeavy), 1s));
+  EXPECT_TRUE(star.network.nobody_was_dropped());
+
+  star.network.run(tuning::kStrainLasts + 1s);
+  EXPECT_EQ(star.shares(), kUsualShares);
+}
+
+TEST(Strain, NeitherHeavyTrafficNorOneLatePeerBringsItAbout) {
+  FarStar star;
+  star.feeds[7]->back.latency = 1s;
+  star.load(3s, kHeavy);
+  EXPECT_EQ(star.shares(), kUsualShares);
+}
+
+TEST(Strain, NorDoLatePeersWhileTrafficIsLight) {
+  FarStar star;
+  star.feeds[6]->back.latency = star.feeds[7]->back.latency = 1s;
+  star.load(4s);
+  EXPECT_EQ(star.shares(), kUsualShares);
+}
+
+}  // namespace
+}  // namespace larkspur::testing
