@@ -9,6 +9,7 @@ Comparison::Comparison(TallyLayout layout, std::vector<std::uint64_t> buckets, s
     : layout_(std::move(layout)),
       rest_(std::move(buckets)),
       itemized_(rest_.size()),
+      older_(rest_.size()),
       salt_(salt),
       stretch_(stretch),
       first_bucket_(layout_.first_bucket_from(earliest)) {
@@ -21,6 +22,7 @@ void Comparison::subtract(Position position, const PoolEntry& entry) {
     shows_all_sure_ &= !layout_.covers(entry);
   } else if (is_sure(position, entry)) {
     rest_[*bucket] ^= salted_hash(entry.id, salt_);
+    older_[*bucket] += position < stretch_.sure_end ? 1 : 0;
   } else if (position < stretch_.doubtful_end) {
     doubts_.push_back({*bucket, salted_hash(entry.id, salt_), position});
   }
@@ -52,9 +54,14 @@ std::vector<std::uint16_t> Comparison::unexplained() {
   return buckets;
 }
 
-void Comparison::itemized(std::span<const std::uint16_t> buckets) {
-  for (const std::uint16_t bucket : buckets) itemized_[bucket] = true;
+std::ptrdiff_t Comparison::itemized(std::span<const std::uint16_t> buckets) {
+  std::ptrdiff_t older = 0;
+  for (const std::uint16_t bucket : buckets) {
+    itemized_[bucket] = true;
+    older += older_[bucket];
+  }
   shows_all_sure_ = false;
+  return older;
 }
 
 bool Comparison::shows(Position position, const PoolEntry& entry) const {

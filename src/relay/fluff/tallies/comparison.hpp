@@ -28,7 +28,8 @@ class Comparison {
   void subtract(Position position, const PoolEntry& entry);
   // The buckets that can't be explained, and have not been itemized. Call it after `subtract`.
   std::vector<std::uint16_t> unexplained();
-  void itemized(std::span<const std::uint16_t> buckets);
+  // Returns how many of our entries before `sure_end` they have.
+  std::ptrdiff_t itemized(std::span<const std::uint16_t> buckets);
 
   // Whether the tally itself shows this entry. It says nothing of a bucket that was itemized.
   bool shows(Position position, const PoolEntry& entry) const;
@@ -49,6 +50,7 @@ class Comparison {
   TallyLayout layout_;
   std::vector<std::uint64_t> rest_;  // each bucket, without our sure entries
   std::vector<bool> itemized_;
+  std::vector<std::uint32_t> older_;
   std::uint64_t salt_;
   Stretch stretch_;
   std::size_t first_bucket_;

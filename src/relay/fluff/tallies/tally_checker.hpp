@@ -78,9 +78,12 @@ class TallyChecker {
     std::optional<Comparison> comparison;  // once the grace is over
     Position subtracted = 0;               // our entries before this are
     Position closed = 0;
-    std::vector<wire::LongId> missing;  // from the present page
+    std::vector<wire::LongId> missing;  // from the latest pages
+    bool listed = false;                // every bucket that had to be
     bool more_pages = false;
     bool trickles = false;  // the last page brought no backlog, so the next is left to the pushers at first
+    std::ptrdiff_t unlisted =
+        0;  // our older entries in itemized buckets, less those that the peer has listed
     std::vector<wire::LongId> lacked;  // by the peer
   };
   struct Peer {
@@ -106,6 +109,8 @@ class TallyChecker {
   // These two take one step of a pass over the pool, and return whether that has finished it.
   bool subtract(PeerId peer);
   bool close(PeerId peer);
+  // Moves on from a page whose missing entries have been fetched.
+  void turn_page(Time now, PeerId peer);
   void itemize_next(PeerId peer);
   // Notes those that the pool has as held by the peer, and returns the rest.
   std::vector<wire::LongId> account_for(PeerId peer, std::span<const wire::LongId> ids);
@@ -117,6 +122,7 @@ class TallyChecker {
   PerPeer<Peer> peers_;
   Duration phase_;  // so that nodes don't all ask at the same moments
   Time evidence_from_ = kLongAgo;
+  Time hinted_at_ = kLongAgo;  // before a round was over
   std::size_t next_part_ = 0;
 };
 
