@@ -35,7 +35,7 @@ void Overload::adjust(Time now, std::ptrdiff_t heard) {
 
   const double demand = (last.demand + before.demand) / 2;
   const double rate =
-      std::min(cap_ ? cap_->rate : demand, demand) * tuning::kOverloadAim / std::max(last.load, 0.01);
+      std::min(cap_ ? cap_->rate : demand, demand) * tuning::kOverloadAim / std::max(last.load, tuning::kOverloadGone / 16);
   const double steady = now - calm_at_ < tuning::kPromisedSpread ? tuning::kSteadyWallets * calm_demand_ : 0;
   busy_at_ = now;
   excess_ = 0;
