@@ -34,8 +34,8 @@ void Overload::adjust(Time now, std::ptrdiff_t heard) {
   if (!over && !(cap_ && eased && 2 * heard > cap_->heard)) return;
 
   const double demand = (last.demand + before.demand) / 2;
-  const double rate =
-      std::min(cap_ ? cap_->rate : demand, demand) * tuning::kOverloadAim / std::max(last.load, tuning::kOverloadGone / 16);
+  const double rate = std::min(cap_ ? cap_->rate : demand, demand) * tuning::kOverloadAim /
+                      std::max(last.load, tuning::kOverloadGone / 16);
   const double steady = now - calm_at_ < tuning::kPromisedSpread ? tuning::kSteadyWallets * calm_demand_ : 0;
   busy_at_ = now;
   excess_ = 0;

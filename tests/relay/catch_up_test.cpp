@@ -219,6 +219,29 @@ TEST(CatchUp, HasEachPeerListAndSupplyItsOwnPartOfALargeBacklog) {
   EXPECT_LT(bodies, all.size() * 103 / 100);
 }
 
+TEST(CatchUp, HandsOverItsOwnSideOfAPartitionWhileItIsStillFetchingTheOther) {
+  const auto ours = payments(100'000, 4000);
+  const auto theirs = payments(0, 20'000);
+  TestNetwork network;
+  TestNode& node = network.add(home(), ours);
+  TestNode& peer = network.add(listening(), theirs);
+  network.dial(peer, network.add(listening(), theirs));
+  network.run(kSettle);
+  network.dial(node, peer).back.bytes_per_second = 500'000;
+  ASSERT_TRUE(network.run_until([&] { return peer.pool.count() == ours.size() + theirs.size(); }, kAllowed));
+  EXPECT_LT(node.pool.count(), ours.size() + theirs.size() / 2);
+}
+
+TEST(CatchUp, FromOneFarPeerTakesAboutARoundTripForEachPage) {
+  const auto all = history(32'000);
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  TestLink& link = network.dial(node, network.add(listening(), all));
+  link.out.latency = link.back.latency = 150ms;
+  // Sixteen pages, and a few round trips for the tally and for the window to open.
+  EXPECT_TRUE(network.run_until([&] { return node.pool.count() == all.size(); }, 30 * 300ms));
+}
+
 TEST(CatchUp, AsksForLessWhenItsAnswersQueueButNotWhenTheyComeFromAfar) {
   const auto gained_in_8_seconds = [](Duration distance, Duration queue) {
     TestNetwork network;
