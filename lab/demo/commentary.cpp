@@ -34,7 +34,7 @@ void Commentary::welcome() {
               "  curl -X POST {0}/nodes/0/kill\n"
               "\n"
               "Ctrl-C ends the demo, and sums it up.\n\n",
-              page_, network_.switchboard().api_port(node), node, pay_command_)
+              page_, network_.fault_panel().api_port(node), node, pay_command_)
        << std::flush;
 }
 
@@ -55,12 +55,12 @@ void Commentary::step() {
 }
 
 void Commentary::tell_nodes() {
-  if (const bool split = network_.switchboard().is_split(); std::exchange(split_, split) != split)
+  if (const bool split = network_.fault_panel().is_split(); std::exchange(split_, split) != split)
     line(split ? "the network is split in two" : "the split has healed");
   const std::vector<std::size_t>& behind = network_.standing().behind;
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
     Told& told = nodes_[node];
-    const Condition condition = network_.switchboard().condition(node);
+    const Condition condition = network_.fault_panel().condition(node);
     if (std::exchange(told.condition, condition) != condition)
       line(fmt::format("node {} is {}", node, name(condition)));
     const bool lacks = !behind.empty() && behind[node] > 0;
@@ -77,7 +77,7 @@ void Commentary::tell_payments() {
   for (const Logbook::Traces* traces : {&network_.logbook().background(), &network_.logbook().yours()}) {
     for (const Trace* trace : *traces) {
       if (!payments_.contains(trace->id)) {
-        if (trace->answer.refusal.empty() && !network_.switchboard().has_spread(*trace)) continue;
+        if (trace->answer.refusal.empty() && !network_.fault_panel().has_spread(*trace)) continue;
         line(fmt::format("{:.8}  {}", trace->id.hex(), fate(*trace)));
       }
       told.insert(trace->id);

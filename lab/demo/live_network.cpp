@@ -72,9 +72,9 @@ bool LiveNetwork::start(const std::atomic<bool>& give_up) {
 
 void LiveNetwork::step() {
   check_wall_clock(stopwatch_);
-  with_stem_.switchboard.step();
-  without_stem_.switchboard.step();
-  without_stem_.switchboard.imitate(with_stem_.switchboard);
+  with_stem_.fault_panel.step();
+  without_stem_.fault_panel.step();
+  without_stem_.fault_panel.imitate(with_stem_.fault_panel);
   payers_.step();
   step_chain();
   const Duration now = stopwatch_.now();
@@ -93,8 +93,8 @@ void LiveNetwork::step() {
 void LiveNetwork::step_chain() {
   std::vector<LiveChain::Node> nodes;
   for (const HonestNode* node : with_stem_.nodes.honest()) {
-    const bool in_touch = switchboard().side(node->index()) == 0;
-    nodes.push_back({.api_port = in_touch ? switchboard().api_port(node->index()) : std::uint16_t{0},
+    const bool in_touch = fault_panel().side(node->index()) == 0;
+    nodes.push_back({.api_port = in_touch ? fault_panel().api_port(node->index()) : std::uint16_t{0},
                      .folder = node->folder()});
   }
   chain_.step(nodes);
@@ -113,7 +113,7 @@ Duration LiveNetwork::oldest_on_its_way() const {
   Duration oldest = kForever;
   for (const Trace* trace : logbook().all_sent() | std::views::reverse) {
     if (trace->began() < now() - kReach99Limit) break;
-    if (trace->answer.refusal.empty() && !switchboard().has_spread(*trace)) oldest = trace->began();
+    if (trace->answer.refusal.empty() && !fault_panel().has_spread(*trace)) oldest = trace->began();
   }
   return oldest;
 }
@@ -144,7 +144,7 @@ Result LiveNetwork::conclude() {
 
 std::optional<NodeIndex> LiveNetwork::wallet_node() const {
   for (auto node = static_cast<NodeIndex>(plan().nodes.size()); node-- > 0;) {
-    if (plan().nodes[node].honest() && switchboard().condition(node) == Condition::kRunning) return node;
+    if (plan().nodes[node].honest() && fault_panel().condition(node) == Condition::kRunning) return node;
   }
   return std::nullopt;
 }
@@ -154,7 +154,7 @@ std::string LiveNetwork::pay_command() const {
   if (!node) return "";
   return fmt::format("{} wallet pay {} 25 --wallet {} --api 127.0.0.1:{} --wait",
                      shell_word(programs_ / "larkspur"), to_hex(wallet_key_),
-                     shell_word(with_stem_.nodes.folder() / kWallet), switchboard().api_port(*node));
+                     shell_word(with_stem_.nodes.folder() / kWallet), fault_panel().api_port(*node));
 }
 
 }  // namespace larkspur::lab

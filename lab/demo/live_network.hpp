@@ -35,8 +35,8 @@ class LiveNetwork {
   Duration now() const { return stopwatch_.now(); }
   Duration unix_time_at_start() const { return stopwatch_.unix_time_at_start(); }
   const Logbook& logbook() const { return with_stem_.logbook; }
-  Switchboard& switchboard() { return with_stem_.switchboard; }
-  const Switchboard& switchboard() const { return with_stem_.switchboard; }
+  FaultPanel& fault_panel() { return with_stem_.fault_panel; }
+  const FaultPanel& fault_panel() const { return with_stem_.fault_panel; }
   Payers& payers() { return payers_; }
   const Payers& payers() const { return payers_; }
   std::uint64_t height() const { return chain_.height(); }

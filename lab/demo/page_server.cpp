@@ -88,13 +88,13 @@ HttpResponse PageServer::show(const HttpRequest& request) {
 
 HttpResponse PageServer::obey(const HttpRequest& request) {
   const std::string_view path = request.path;
-  Switchboard& switchboard = network_.switchboard();
+  FaultPanel& fault_panel = network_.fault_panel();
   if (path == "/pay") return outcome(network_.payers().pay(std::nullopt, Origin::kPage));
-  if (path == "/split") return outcome(switchboard.split());
+  if (path == "/split") return outcome(fault_panel.split());
   if (path == "/heal" || path == "/restore") {
-    switchboard.heal();
+    fault_panel.heal();
     for (NodeIndex node = 0; path == "/restore" && node < network_.plan().nodes.size(); ++node)
-      switchboard.restore(node);
+      fault_panel.restore(node);
     return outcome();
   }
   if (path.starts_with(kRate)) {
@@ -114,13 +114,13 @@ HttpResponse PageServer::obey(const HttpRequest& request) {
 }
 
 HttpResponse PageServer::obey_at_node(NodeIndex node, std::string_view order) {
-  Switchboard& switchboard = network_.switchboard();
+  FaultPanel& fault_panel = network_.fault_panel();
   if (order == "pay") return outcome(network_.payers().pay(node, Origin::kPage));
-  if (order == "kill") return outcome(switchboard.strike(node, Condition::kKilled));
-  if (order == "pause") return outcome(switchboard.strike(node, Condition::kPaused));
-  if (order == "cut") return outcome(switchboard.strike(node, Condition::kCutOff));
+  if (order == "kill") return outcome(fault_panel.strike(node, Condition::kKilled));
+  if (order == "pause") return outcome(fault_panel.strike(node, Condition::kPaused));
+  if (order == "cut") return outcome(fault_panel.strike(node, Condition::kCutOff));
   if (order != "restore") return not_found();
-  switchboard.restore(node);
+  fault_panel.restore(node);
   return outcome();
 }
 

@@ -30,7 +30,7 @@ std::vector<PublicKey> Payers::keys() const {
 std::optional<NodeIndex> Payers::draw_sender() {
   std::vector<NodeIndex> running;
   for (NodeIndex node = 0; node < wallets_.size(); ++node) {
-    if (network_.plan.nodes[node].honest() && network_.switchboard.condition(node) == Condition::kRunning)
+    if (network_.plan.nodes[node].honest() && network_.fault_panel.condition(node) == Condition::kRunning)
       running.push_back(node);
   }
   return running.empty() ? std::nullopt : std::optional(dice_.pick(running));
@@ -41,9 +41,9 @@ tl::expected<TxId, std::string> Payers::pay(std::optional<NodeIndex> sender, Ori
   if (!sender) return tl::unexpected<std::string>("No node is running.");
   if (!network_.plan.nodes[*sender].honest())
     return tl::unexpected(fmt::format("Node {} is a spy, and only listens. Pay from another.", *sender));
-  if (network_.switchboard.api_port(*sender) == 0)
+  if (network_.fault_panel.api_port(*sender) == 0)
     return tl::unexpected(
-        fmt::format("Node {} is {}.", *sender, name(network_.switchboard.condition(*sender))));
+        fmt::format("Node {} is {}.", *sender, name(network_.fault_panel.condition(*sender))));
   if (!network_.logbook.has_room_for_payment())
     return tl::unexpected<std::string>("The demo holds all the payments that it can, until some expire.");
 
@@ -59,15 +59,15 @@ tl::expected<TxId, std::string> Payers::pay(std::optional<NodeIndex> sender, Ori
                                      .expiry = minute + kWalletExpiry,
                                      .memo = std::move(memo)});
   submit(raw, *sender, origin, network_, wallet.client);
-  if (copy_.switchboard.api_port(*sender) != 0) submit(raw, *sender, origin, copy_, wallet.copy_client);
+  if (copy_.fault_panel.api_port(*sender) != 0) submit(raw, *sender, origin, copy_, wallet.copy_client);
   return raw.id();
 }
 
 void Payers::submit(const RawTx& raw, NodeIndex sender, Origin origin, WatchedNetwork& network,
                     ApiClient& client) {
   Trace& trace = network.logbook.sent(raw.id(), raw.size(), origin, sender, stopwatch_.now());
-  trace.stranded = network.switchboard.is_alone(sender);
-  client.post(network.switchboard.api_port(sender), "/v1/transactions",
+  trace.stranded = network.fault_panel.is_alone(sender);
+  client.post(network.fault_panel.api_port(sender), "/v1/transactions",
               {raw.bytes().begin(), raw.bytes().end()},
               [this, &network, id = raw.id()](std::optional<ApiClient::Reply> reply) {
                 if (reply) network.logbook.answered(id, refusal_in(*reply, id), stopwatch_.now());

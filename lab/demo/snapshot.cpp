@@ -14,18 +14,18 @@ json::value milliseconds(Duration at) {
 }
 
 json::array nodes_of(const LiveNetwork& network) {
-  const Switchboard& switchboard = network.switchboard();
+  const FaultPanel& fault_panel = network.fault_panel();
   const std::vector<std::size_t>& behind = network.standing().behind;
   json::array nodes;
   for (NodeIndex node = 0; node < network.plan().network_size(); ++node) {
     const NodePlan& plan = network.plan().nodes[node];
-    const std::uint16_t port = switchboard.api_port(node);
+    const std::uint16_t port = fault_panel.api_port(node);
     nodes.push_back(
         {{"kind", plan.kind == NodeKind::kHome ? "home" : "public"},
          {"spy", !plan.honest()},
          {"dials", json::array(plan.linked().begin(), plan.linked().end())},
-         {"condition", name(switchboard.condition(node))},
-         {"side", switchboard.side(node)},
+         {"condition", name(fault_panel.condition(node))},
+         {"side", fault_panel.side(node)},
          {"behind", behind.empty() ? 0 : behind[node]},
          {"api", port == 0 ? json::value() : json::value(fmt::format("http://127.0.0.1:{}", port))}});
   }
@@ -45,7 +45,7 @@ json::object journey_of(const WatchedNetwork& network, const Trace& trace) {
           {"refusal", trace.answer.refusal},
           {"stranded", trace.stranded},
           {"arrivals_ms", std::move(arrivals)},
-          {"spread", network.switchboard.has_spread(trace)},
+          {"spread", network.fault_panel.has_spread(trace)},
           {"suspect", node_or_null(trace.suspect)}};
 }
 
@@ -79,7 +79,7 @@ json::object snapshot(const LiveNetwork& network) {
       {"started_ms", milliseconds(network.unix_time_at_start())},
       {"now_ms", milliseconds(network.now())},
       {"rate", network.payers().rate()},
-      {"split", network.switchboard().is_split()},
+      {"split", network.fault_panel().is_split()},
       {"machine_busy", network.machine_busy()},
       {"pay_command", network.pay_command()},
       {"height", network.height()},

@@ -23,7 +23,7 @@ WatchedNetwork::WatchedNetwork(Plan planned, LocalNetwork::Options options, cons
                                asio::io_context& loop)
     : plan(std::move(planned)),
       nodes(plan, reporting_to(*this, loop, std::move(options)), stopwatch),
-      switchboard(plan, nodes, stopwatch, logbook) {}
+      fault_panel(plan, nodes, stopwatch, logbook) {}
 
 void WatchedNetwork::mark(Duration at, Duration oldest) {
   std::vector<Traffic> totals;

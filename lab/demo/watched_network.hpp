@@ -1,9 +1,9 @@
-// Real nodes, with the logbook of all that their pools and their spies show, and the switchboard for their
+// Real nodes, with the logbook of all that their pools and their spies show, and the fault panel for their
 // faults. The demo has two: the one that it is about, and a copy that runs without the stem.
 #pragma once
 
+#include "lab/demo/fault_panel.hpp"
 #include "lab/demo/spies.hpp"
-#include "lab/demo/switchboard.hpp"
 
 namespace larkspur::lab {
 
@@ -19,7 +19,7 @@ struct WatchedNetwork {
   Logbook logbook{plan};
   Spies spies{plan, logbook};
   LocalNetwork nodes;
-  Switchboard switchboard;
+  FaultPanel fault_panel;
 };
 
 }  // namespace larkspur::lab

@@ -26,7 +26,7 @@ std::vector<double> bytes_each_second(std::deque<Flow>& flows, Clock::duration s
 }
 
 TEST(Flow, APacketTakesTheLatencyAndUpToItsJitterMore) {
-  Line up(kUncapped), down(kUncapped);
+  SharedLine up(kUncapped), down(kUncapped);
   Flow flow({up, down, 100ms, 0.1}, 1);
   Clock::duration least = 1h, most = 0s;
   for (auto sent = kStart; sent < kStart + 500s; sent += 1s) {
@@ -46,7 +46,7 @@ TEST(Flow, APacketTakesTheLatencyAndUpToItsJitterMore) {
 }
 
 TEST(Flow, FlowsShareAnUplinkEquallyAndFillIt) {
-  Line up(625'000), down(kUncapped);
+  SharedLine up(625'000), down(kUncapped);
   std::deque<Flow> flows;
   for (const auto latency : {5ms, 20ms, 80ms, 150ms})
     flows.emplace_back(Flow::Path{up, down, latency, 0.1}, 1);
@@ -54,14 +54,14 @@ TEST(Flow, FlowsShareAnUplinkEquallyAndFillIt) {
 }
 
 TEST(Flow, FlowsShareADownlinkEquallyAndFillIt) {
-  Line up(kUncapped), down(3'000'000);
+  SharedLine up(kUncapped), down(3'000'000);
   std::deque<Flow> flows;
   for (const auto latency : {5ms, 50ms, 150ms}) flows.emplace_back(Flow::Path{up, down, latency, 0.1}, 1);
   for (const double rate : bytes_each_second(flows, 250us)) EXPECT_NEAR(rate, 1'000'000, 30'000);
 }
 
 TEST(Flow, WhatASlowFlowLeavesOfAnUplinkGoesToTheOthers) {
-  Line up(1'000'000), slow(100'000), fast(kUncapped);
+  SharedLine up(1'000'000), slow(100'000), fast(kUncapped);
   std::deque<Flow> flows;
   flows.emplace_back(Flow::Path{up, slow, 20ms}, 1);
   flows.emplace_back(Flow::Path{up, fast, 20ms}, 2);
@@ -71,14 +71,14 @@ TEST(Flow, WhatASlowFlowLeavesOfAnUplinkGoesToTheOthers) {
 }
 
 TEST(Flow, ThreadsThatWakeMillisecondsLateLoseNoCapacity) {
-  Line up(625'000), down(3'000'000);
+  SharedLine up(625'000), down(3'000'000);
   std::deque<Flow> flows;
   flows.emplace_back(Flow::Path{up, down, 50ms, 0.1}, 1);
   EXPECT_NEAR(bytes_each_second(flows, 3ms)[0], 625'000, 5000);
 }
 
 TEST(Flow, AReceiverThatTakesNothingStopsTheSenderWithinAWindow) {
-  Line up(1'000'000), down(1'000'000);
+  SharedLine up(1'000'000), down(1'000'000);
   Flow flow({up, down, 50ms}, 1);
   std::size_t accepted = 0;
   for (auto now = kStart; now < kStart + 10s; now += 1ms) {
@@ -95,7 +95,7 @@ TEST(Flow, AReceiverThatTakesNothingStopsTheSenderWithinAWindow) {
 }
 
 TEST(Flow, TheEndArrivesBehindTheLastByte) {
-  Line up(kUncapped), down(kUncapped);
+  SharedLine up(kUncapped), down(kUncapped);
   Flow flow({up, down, 10ms, 1.0}, 1);
   flow.accept(kStart, 10);
   flow.accept_end(kStart);
@@ -105,8 +105,8 @@ TEST(Flow, TheEndArrivesBehindTheLastByte) {
   EXPECT_TRUE(flow.ended());
 }
 
-TEST(Line, WithoutACapAPacketDoesNotWaitForOneThatWasBookedForLater) {
-  Line line(kUncapped);
+TEST(SharedLine, WithoutACapAPacketDoesNotWaitForOneThatWasBookedForLater) {
+  SharedLine line(kUncapped);
   const Clock::time_point now = Clock::now();
   line.book(now + 1s, 1000);
   EXPECT_EQ(line.book(now, 1000), now);

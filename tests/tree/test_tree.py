@@ -145,6 +145,19 @@ def test_no_file_hides_a_shared_constant_from_the_rest_of_its_unity_build():
                        if shared[name].is_relative_to(ROOT / "src") or file.is_relative_to(ROOT / "lab")] == []
 
 
+def test_no_two_headers_define_a_class_of_one_name():
+    """The linker would quietly give both the same inline methods."""
+    homes = {}
+    for header in (file for file in CODE if file.suffix == ".hpp"):
+        namespace = ""
+        for opened, name in re.findall(r"^namespace (\S+) \{|^(?:class|struct) (?:alignas\S* )?(\w+)(?: final)?(?: :.*)? \{",
+                                       header.read_text(), re.M):
+            namespace = opened or namespace
+            if name:
+                homes.setdefault(f"{namespace}::{name}", []).append(header)
+    assert homes and {name: headers for name, headers in homes.items() if len(headers) > 1} == {}
+
+
 # Constants that nobody would tune, and so may stay beside their use.
 NOT_TUNING = {
     "kNever", "kLongAgo",  # names for special values

@@ -16,7 +16,7 @@ OverCap::OverCap(const Evidence& evidence) : plan_(evidence.plan) {
   std::map<Payer, std::vector<std::pair<Span, std::size_t>>> unsettled;
   for (TxIndex tx = 0; tx < taken.size(); ++tx) {
     if (taken[tx] == kForever) continue;
-    const Catalogue::Entry entry = evidence.catalogue[tx];
+    const TxFacts::Entry entry = evidence.catalogue[tx];
     const Duration leaves =
         std::min(evidence.record.settlements.finally_settled_at(tx), from_tick(entry.expires));
     unsettled[spend_of(plan_, tx).payer].emplace_back(Span{taken[tx], leaves}, entry.size);

@@ -7,7 +7,7 @@
 
 namespace larkspur::lab {
 
-Catalogue::Catalogue(const Plan& plan, const Record& record)
+TxFacts::TxFacts(const Plan& plan, const Record& record)
     : entries_(plan.submissions.size()), by_node_(plan.nodes.size()) {
   for (TxIndex index = 0; index < plan.submissions.size(); ++index) {
     const Submission& submission = plan.submissions[index];
@@ -38,7 +38,7 @@ Duration unaffordable_from(const Evidence& evidence, NodeIndex node, std::size_t
 }
 
 void Stream::read(NodeIndex node, Violations& violations) {
-  const Catalogue& catalogue = evidence_.catalogue;
+  const TxFacts& catalogue = evidence_.catalogue;
   node_ = node;
   deliveries_.clear();
   evidence_.record.deliveries(node, deliveries_);

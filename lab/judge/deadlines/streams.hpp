@@ -20,14 +20,14 @@ inline Tick to_tick(Duration at) {
 inline Duration from_tick(Tick tick) { return tick == kNeverTick ? kForever : tick * kTick; }
 
 // What is known of each transaction before any stream is read.
-class Catalogue {
+class TxFacts {
  public:
   struct Entry {
     Tick expires = 0;        // by a true clock
     std::uint16_t size = 0;  // 0 unless a wallet sent it and it was valid
   };
 
-  Catalogue(const Plan& plan, const Record& record);
+  TxFacts(const Plan& plan, const Record& record);
 
   std::size_t size() const { return entries_.size(); }
   const Entry& operator[](TxIndex tx) const { return entries_[tx]; }
@@ -44,7 +44,7 @@ struct Evidence {
   const Plan& plan;
   const Record& record;
   Cohorts cohorts{plan, record};
-  Catalogue catalogue{plan, record};
+  TxFacts catalogue{plan, record};
 };
 
 // By a true clock, for a transaction that was sent.

@@ -13,7 +13,7 @@ struct EmulatedNetwork {
   struct State {
     explicit State(const LinkEmulator::Host& host)
         : downlink(host.down_bytes_per_second), uplink(host.up_bytes_per_second), counted(host.counted) {}
-    Line downlink, uplink;
+    SharedLine downlink, uplink;
     bool counted;
     std::atomic<std::uint16_t> port = 0;
     std::atomic<std::uint32_t> side = 0, power_losses = 0, block = 0;

@@ -19,7 +19,7 @@ constexpr Clock::duration kSlack = 500us;
 
 }  // namespace
 
-Clock::time_point Line::book(Clock::time_point ready, std::size_t size) {
+Clock::time_point SharedLine::book(Clock::time_point ready, std::size_t size) {
   // Packets from another machine come in no order, and must not wait for each other here.
   if (std::isinf(bytes_per_second_)) return ready;
   const auto takes =

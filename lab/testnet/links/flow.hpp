@@ -15,10 +15,10 @@
 namespace larkspur::lab {
 
 // A node's uplink or downlink. Flows on any thread share it.
-class Line {
+class SharedLine {
  public:
   // Infinity for no cap.
-  explicit Line(double bytes_per_second) : bytes_per_second_(bytes_per_second) {}
+  explicit SharedLine(double bytes_per_second) : bytes_per_second_(bytes_per_second) {}
 
   double bytes_per_second() const { return bytes_per_second_; }
   // When a packet that is ready at `ready` will have passed, after all that were booked before it.
@@ -32,8 +32,8 @@ class Line {
 class Flow {
  public:
   struct Path {
-    Line& uplink;
-    Line& downlink;
+    SharedLine& uplink;
+    SharedLine& downlink;
     Clock::duration latency;
     double jitter = 0;  // each packet takes up to this share longer
   };

@@ -15,9 +15,9 @@ std::string_view name(Condition condition);
 // The error is a sentence for the user.
 using Done = tl::expected<void, std::string>;
 
-class Switchboard {
+class FaultPanel {
  public:
-  Switchboard(const Plan& plan, LocalNetwork& network, const Stopwatch& stopwatch, Logbook& logbook);
+  FaultPanel(const Plan& plan, LocalNetwork& network, const Stopwatch& stopwatch, Logbook& logbook);
 
   // Kills, pauses or cuts off a running node.
   Done strike(NodeIndex node, Condition condition);
@@ -27,7 +27,7 @@ class Switchboard {
   Done split();
   void heal();
   // Takes on the faults that the other has now. Both have the same nodes.
-  void imitate(const Switchboard& other);
+  void imitate(const FaultPanel& other);
   // Notices the nodes that have started. Call it every few milliseconds.
   void step();
 

@@ -1,4 +1,4 @@
-#include "lab/demo/switchboard.hpp"
+#include "lab/demo/fault_panel.hpp"
 
 #include <fmt/format.h>
 
@@ -19,11 +19,10 @@ std::string_view name(Condition condition) {
   return kNames.at(static_cast<std::size_t>(condition));
 }
 
-Switchboard::Switchboard(const Plan& plan, LocalNetwork& network, const Stopwatch& stopwatch,
-                         Logbook& logbook)
+FaultPanel::FaultPanel(const Plan& plan, LocalNetwork& network, const Stopwatch& stopwatch, Logbook& logbook)
     : plan_(plan), network_(network), stopwatch_(stopwatch), logbook_(logbook), nodes_(plan.nodes.size()) {}
 
-Done Switchboard::strike(NodeIndex node, Condition condition) {
+Done FaultPanel::strike(NodeIndex node, Condition condition) {
   if (nodes_[node].condition != kRunning)
     return tl::unexpected(fmt::format("Node {} is {}.", node, name(nodes_[node].condition)));
   if (!logbook_.has_room_for_fault()) return too_many_faults();
@@ -37,7 +36,7 @@ Done Switchboard::strike(NodeIndex node, Condition condition) {
   return {};
 }
 
-void Switchboard::restore(NodeIndex node) {
+void FaultPanel::restore(NodeIndex node) {
   Condition& condition = nodes_[node].condition;
   if (condition == kRunning || condition == kStarting) return;
   const Condition was = std::exchange(condition, kStarting);
@@ -46,7 +45,7 @@ void Switchboard::restore(NodeIndex node) {
   if (was != kCutOff) network_.members()[node]->run();
 }
 
-void Switchboard::imitate(const Switchboard& other) {
+void FaultPanel::imitate(const FaultPanel& other) {
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
     const Condition wanted = other.condition(node);
     if (condition(node) == wanted) continue;
@@ -58,19 +57,19 @@ void Switchboard::imitate(const Switchboard& other) {
   if (!other.is_split() && is_split()) heal();
 }
 
-void Switchboard::step() {
+void FaultPanel::step() {
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
     if (nodes_[node].condition == kStarting && network_.members()[node]->poll_up()) end_fault(node);
   }
 }
 
-void Switchboard::end_fault(NodeIndex node) {
+void FaultPanel::end_fault(NodeIndex node) {
   nodes_[node].condition = kRunning;
   set_sides();
   logbook_.end_fault(nodes_[node].fault, stopwatch_.now());
 }
 
-Done Switchboard::split() {
+Done FaultPanel::split() {
   if (split_) return {};
   if (!logbook_.has_room_for_fault()) return too_many_faults();
   std::vector<NodeIndex> half;
@@ -82,28 +81,28 @@ Done Switchboard::split() {
   return {};
 }
 
-void Switchboard::heal() {
+void FaultPanel::heal() {
   const auto fault = std::exchange(split_, std::nullopt);
   set_sides();
   if (fault) logbook_.end_fault(*fault, stopwatch_.now());
 }
 
-bool Switchboard::in_first_half(NodeIndex node) const {
+bool FaultPanel::in_first_half(NodeIndex node) const {
   const Scenario::Network& network = plan_.scenario.network;
   return node < network.public_nodes ? 2 * node < network.public_nodes
                                      : 2 * (node - network.public_nodes) < network.home_nodes;
 }
 
-std::uint32_t Switchboard::side(NodeIndex node) const {
+std::uint32_t FaultPanel::side(NodeIndex node) const {
   if (nodes_[node].condition == kCutOff) return 2 + node;
   return split_ && in_first_half(node) ? 1 : 0;
 }
 
-void Switchboard::set_sides() {
+void FaultPanel::set_sides() {
   for (NodeIndex node = 0; node < nodes_.size(); ++node) network_.links().set_side(node, side(node));
 }
 
-bool Switchboard::is_alone(NodeIndex node) const {
+bool FaultPanel::is_alone(NodeIndex node) const {
   const auto is_public = [&](NodeIndex index) { return plan_.nodes[index].kind == NodeKind::kPublic; };
   for (NodeIndex other = 0; other < plan_.network_size(); ++other) {
     if (other != node && (is_public(node) || is_public(other)) && condition(other) == kRunning &&
@@ -113,12 +112,12 @@ bool Switchboard::is_alone(NodeIndex node) const {
   return true;
 }
 
-std::uint16_t Switchboard::api_port(NodeIndex node) const {
+std::uint16_t FaultPanel::api_port(NodeIndex node) const {
   const bool answers = condition(node) == kRunning || condition(node) == kCutOff;
   return answers && plan_.nodes[node].honest() ? network_.wallets().port(node) : 0;
 }
 
-bool Switchboard::has_spread(const Trace& trace) const {
+bool FaultPanel::has_spread(const Trace& trace) const {
   if (trace.pools == 0) return false;
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
     if (plan_.nodes[node].honest() && trace.arrivals[node] == kForever && condition(node) == kRunning &&
