@@ -2,8 +2,11 @@
 
 It must run in a network namespace of its own, where `enclose` makes every address local. So no packet can leave,
 whatever Tor or a node tries, and a capture on `lo` sees each attempt. Every port is free there, too.
+
+Each link to a relay is delayed by $LARKSPUR_TOR_HOP_MS each way, 50 unless it is set. A circuit has three such links.
 """
 
+import asyncio
 import os
 import re
 import signal
@@ -19,8 +22,9 @@ from nodes import tool, wait_for
 HOME = "198.18.0.1"
 AUTHORITIES = [f"198.18.1.{number}" for number in (1, 2, 3)]
 EXITS = [f"198.18.1.{number}" for number in (4, 5, 6)]
-OR_PORT, DIR_PORT, SOCKS_PORT, CONTROL_PORT = 9001, 9030, 9050, 9051
+OR_PORT, INNER_PORT, DIR_PORT, SOCKS_PORT, CONTROL_PORT = 9001, 9002, 9030, 9050, 9051
 PROXY = f"127.0.0.1:{SOCKS_PORT}"
+HOP_SECONDS = int(os.environ.get("LARKSPUR_TOR_HOP_MS", 50)) / 1000
 PATIENCE = 120  # seconds; the longest wait on a quiet machine is about 15
 
 # With authorities of its own, Tor forgets the real network's.
@@ -35,7 +39,8 @@ PathsNeededToBuildCircuits 0.67
 RELAY = """
 SocksPort 0
 Address {address}
-ORPort {address}:{or_port}
+ORPort {address}:{or_port} NoListen
+ORPort {address}:{inner_port} NoAdvertise
 OutboundBindAddress {address}
 AssumeReachable 1
 ServerDNSDetectHijacking 0
@@ -74,6 +79,27 @@ def enclose():
     ip("link set lo up")
     ip(f"address add {HOME}/32 dev lo")
     ip(f"route add local default dev lo src {HOME}")
+
+
+async def delay_links():
+    """Passes each connection to a relay's public port on to its inner one, late."""
+
+    async def copy(reader, writer):
+        later = asyncio.get_running_loop().call_later
+        with suppress(ConnectionError):
+            while data := await reader.read(1 << 16):
+                later(HOP_SECONDS, lambda data=data: writer.is_closing() or writer.write(data))
+        later(HOP_SECONDS, writer.close)
+
+    async def join(reader, writer):
+        relay = writer.get_extra_info("sockname")[0]
+        try:
+            inner_reader, inner_writer = await asyncio.open_connection(relay, INNER_PORT, local_addr=(relay, 0))
+        except OSError:
+            return writer.close()
+        await asyncio.gather(copy(reader, inner_writer), copy(inner_reader, writer))
+
+    await (await asyncio.start_server(join, AUTHORITIES + EXITS, OR_PORT)).serve_forever()
 
 
 class Tor:
@@ -118,7 +144,8 @@ class Tor:
 class TorNetwork:
     def __init__(self, folder, names):
         """The client resolves each of `names` to its address. Nothing else can."""
-        facts = {"or_port": OR_PORT, "dir_port": DIR_PORT, "authorities": ",".join(AUTHORITIES), "exits": ",".join(EXITS)}
+        facts = {"or_port": OR_PORT, "inner_port": INNER_PORT, "dir_port": DIR_PORT}
+        facts |= {"authorities": ",".join(AUTHORITIES), "exits": ",".join(EXITS)}
         self.relays = [
             Tor(folder / f"relay{number}", (RELAY + (EXIT if at in EXITS else AUTHORITY)).format(address=at, **facts))
             for number, at in enumerate(AUTHORITIES + EXITS)
@@ -130,6 +157,7 @@ class TorNetwork:
         self.starts = 0
 
     def start(self):
+        threading.Thread(target=asyncio.run, args=(delay_links(),), daemon=True).start()
         with ThreadPoolExecutor() as threads:
             self.directory = "".join(threads.map(Tor.become_authority, self.relays, AUTHORITIES))
         for relay in self.relays:
