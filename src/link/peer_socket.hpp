@@ -88,6 +88,8 @@ class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
       std::size_t most_transactions = wire::kMaxBodies);
 
   bool has_room() const { return unsent_.empty(); }
+  // Whether `send` may be called already, for a message that can't wait until the link is established.
+  bool can_seal() const { return channel_ && channel_->can_seal(); }
   // Pulls messages until there are no more, or enough for one write, and writes them. True if the source
   // may have more.
   tl::expected<bool, CloseReason> send(const std::function<std::optional<wire::Message>()>& source);

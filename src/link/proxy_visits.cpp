@@ -46,6 +46,7 @@ void ProxyVisits::readable(PeerSocket& link) {
     const auto* answer = std::get_if<wire::Addresses>(&**message);
     return answer != nullptr ? end(link, *answer) : failed(link, CloseReason::kMisbehaved);
   } while (link.has_message());
+  if (link.can_seal()) writable(link);
 }
 
 // Tor also refuses when an exit's policy forbids the address, so a refusal does not show that it is down.

@@ -2,6 +2,8 @@
 //
 // It shares nothing with a node's peer links, and has no way to dial anything but the proxy. Neither the
 // proxy nor the far end is trusted: a visit reads one message, and is over within `ProxyVisit::kTimeout`.
+//
+// A visit speaks as soon as the far end's greeting has come. That saves one round trip through Tor.
 #pragma once
 
 #include <map>

@@ -37,6 +37,8 @@ class SecureChannel {
   // Takes what it can use from the front of `in`, says how much that was, and appends any answer to `out`.
   tl::expected<std::size_t, Error> shake(ByteView in, Bytes& out);
   bool established() const { return stage_ == Stage::kEstablished; }
+  // That is a round trip before the dialler is `established`.
+  bool can_seal() const { return stage_ != Stage::kAwaitingGreeting; }
   wire::Version version() const { return version_; }  // once established
   // Whether `other` is this channel's far end: the node has dialled itself.
   bool faces(const SecureChannel& other) const { return established() && theirs_.key == other.ours_.key; }

@@ -1,6 +1,7 @@
 """`--send-proxy` with an ordinary SOCKS5 proxy: what wallets and operators are told. test_tor.py has real Tor."""
 
 import json
+import os
 import signal
 import socket
 import stat
@@ -9,6 +10,7 @@ import pytest
 
 from nodes import larkspur, wait_for
 from payments import tx_id
+from raw_peer import PREAMBLE
 from socks_proxies import take_request
 
 KEY = "ab" * 32
@@ -140,6 +142,18 @@ def test_a_seeds_name_goes_to_the_proxy_and_a_visit_that_hangs_is_given_up(netwo
             link.settimeout(30)
             assert link.recv(1) == b""
         assert 'visits_total{result="failed"} 0' not in sender.get("/metrics")
+
+
+def test_a_visit_speaks_without_waiting_for_the_end_of_the_handshake(network, proxy):
+    proxy.start()
+    with socket.create_server(("127.0.0.1", 0)) as seed:
+        seed.settimeout(30)
+        flags = ["--seed-node", f"127.0.0.1:{seed.getsockname()[1]}", "--outbound", 0, "--connect", "127.0.0.1:1"]
+        network.home(flags=["--send-proxy", proxy.address, *flags])
+        with seed.accept()[0] as link:
+            link.sendall(PREAMBLE + os.urandom(32))
+            handshake_and_more = 41 + 24 + 1
+            assert len(link.recv(handshake_and_more, socket.MSG_WAITALL)) == handshake_and_more
 
 
 @pytest.mark.parametrize(
