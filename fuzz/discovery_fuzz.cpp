@@ -104,7 +104,10 @@ class History {
     using namespace wire;
     const std::size_t kind = input_.below(8);
     std::optional<Message> message = Hello{};
-    if (kind == 1) message = Bodies{{testing::make({.signed_well = input_.flag()})}};
+    if (kind == 1) {
+      const std::vector payment{testing::make({.signed_well = input_.flag()})};
+      message = discovery_->is_relaying(peer) ? Message(Bodies{payment}) : Message(Stem{payment});
+    }
     if (kind == 2) message = addresses();
     if (kind == 3) message = decode(larkspur_chain(), input_.take(input_.below(64)));
     if (kind > 3) {

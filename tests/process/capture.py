@@ -40,13 +40,18 @@ class Stream:
         self.source, self.destination, self.start = syn.source, syn.destination, syn.sequence + 1
         self.packets = []
 
-    def messages(self, keys, sent=True):
-        """Raises unless all that the node `sent` opens. Only a SOCKS exchange may come before one."""
+    def reassembled(self):
+        """Its bytes, and for each packet how many had come by then."""
         data, arrivals = b"", []
         for packet in sorted(self.packets, key=self.offset_of):
             assert self.offset_of(packet) <= len(data), "the capture has a gap"
             data += packet.payload[len(data) - self.offset_of(packet) :]
             arrivals.append((len(data), packet.number))
+        return data, arrivals
+
+    def messages(self, keys, sent=True):
+        """Raises unless all that the node `sent` opens. Only a SOCKS exchange may come before one."""
+        data, arrivals = self.reassembled()
         at = data.find(b"LSP") + GREETING_SIZE + HEADER_SIZE
         assert 0 <= data.find(b"LSP") < 400 or len(data) < 400, f"{self.source} does not speak the protocol"
         if b"LSP" not in data or len(data) <= at:

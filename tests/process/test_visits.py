@@ -110,7 +110,7 @@ def flood_of_visits(node, wallet):
 def test_slow_visitors_peers_and_wallets_are_all_served_during_a_flood_of_visits(network, wallet):
     hub = network.public()
     home = network.home(hub).wait_ready()
-    peers, waits, started = hub.peers(), [], time.monotonic()
+    peers, waits, acknowledgements, started = hub.peers(), [], [], time.monotonic()
     with flood_of_visits(hub, wallet) as count:
         for _ in range(5):
             visitor, payment = Visitor(hub), wallet.pay()
@@ -120,7 +120,13 @@ def test_slow_visitors_peers_and_wallets_are_all_served_during_a_flood_of_visits
             wait_for(lambda: home.state(payment) == "seen", f"{tx_id(payment)} to reach the home node")
             waits.append(time.monotonic() - sent)
             hub.wait_holds(home.accept(wallet.pay_many(20)))
-            home.wait_holds(hub.accept(wallet.pay_many(20)))
-        print(f"\n{count.value / (time.monotonic() - started):,.0f} bad visits a second; slowest good one {max(waits):.2f} s")
+            own, sent = wallet.pay_many(20), time.monotonic()
+            hub.accept(own)
+            acknowledgements.append(time.monotonic() - sent)
+            home.wait_holds(own)
+        print(
+            f"\n{count.value / (time.monotonic() - started):,.0f} bad visits a second. At worst a good one's payment took",
+            f"{max(waits):.2f} s to reach a peer, and 20 wallets {max(acknowledgements):.2f} s to be answered.",
+        )
     assert hub.peers() == peers
     assert len(hub.log.read_text().splitlines()) < 10

@@ -114,7 +114,8 @@ def payers_by_circuit(tor, capture, payments):
     payers = defaultdict(set)
     for stream in capture.streams:
         if stream.destination[1] == SOCKS_PORT and (messages := list(stream.messages(capture.keys))):
-            circuit = wait_for(lambda: tor.circuits.get(stream.source[1]), "Tor to name a connection's circuit")
+            caller = stream.source[1], stream.reassembled()[0][6:38]  # the user name follows the list of methods
+            circuit = wait_for(lambda: tor.circuits.get(caller), "Tor to name a connection's circuit")
             payers[circuit] |= {payment[5:37] for payment in payments if carrying(messages, payment)}
     return {circuit: keys for circuit, keys in payers.items() if keys}
 
@@ -183,12 +184,13 @@ def test_payments_outlast_a_restart_of_tor_and_of_the_node_and_leave_by_no_other
 
 def test_no_two_keys_share_a_circuit_and_a_busy_shop_builds_few(tor, network, others, capture):
     sender, shop = start_sender(network, capture, "--send-proxy"), Wallet()
-    payments = sender.accept(new_payers(8))
-    started = time.monotonic()
-    for number, payment in enumerate(shop.pay_many(250)):
+    payments, launched, started = shop.pay_many(250), tor.launched, time.monotonic()
+    for number, payment in enumerate(payments):
         time.sleep(max(0, started + number / 50 - time.monotonic()))
         assert sender.submit(payment).status == 202
-        payments.append(payment)
+    wait_everywhere(others, payments)
+    launched = tor.launched - launched
+    payments += sender.accept(new_payers(8) + shop.pay_many(8))
     wait_everywhere([sender, *others], payments)
     sender.stop()
     capture.stop()
@@ -196,6 +198,6 @@ def test_no_two_keys_share_a_circuit_and_a_busy_shop_builds_few(tor, network, ot
     payers = payers_by_circuit(tor, capture, payments).values()
     assert set(map(len, payers)) == {1} and len(set().union(*payers)) == 9
     shops = sum(bytes(shop.key.verify_key) in keys for keys in payers)
-    print(f"\n250 payments of one key, 50 a second, took {shops} circuits")
-    assert shops <= 25
+    print(f"\n250 payments of one key, 50 a second, took {shops} circuits. Tor began {launched} meanwhile, spares included")
+    assert shops <= 25 and launched <= 75
     assert leaks(capture, payments) == []

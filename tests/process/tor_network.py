@@ -151,10 +151,11 @@ class TorNetwork:
             for number, at in enumerate(AUTHORITIES + EXITS)
         ]
         mapped = "".join(f"MapAddress {name} {address}\n" for name, address in names.items())
-        self.client = Tor(folder / "client", f"SocksPort {PROXY}\nControlPort {CONTROL_PORT}\n{mapped}")
+        # It takes no connection until we are listening to its control port.
+        self.client = Tor(folder / "client", f"DisableNetwork 1\nSocksPort {PROXY}\nControlPort {CONTROL_PORT}\n{mapped}")
         self.directory = ""
-        self.circuits = {}  # by the port that a SOCKS connection came from, the circuit that carried it
-        self.starts = 0
+        self.circuits = {}  # by a SOCKS connection's source port and user name, the circuit that carried it
+        self.starts = self.launched = 0  # of the client, and of its circuits
 
     def start(self):
         threading.Thread(target=asyncio.run, args=(delay_links(),), daemon=True).start()
@@ -176,22 +177,20 @@ class TorNetwork:
         self.client.start(self.directory)
         wait_for(lambda: self.client.has_logged("Opened Control listener"), "Tor's control port", PATIENCE)
         control = socket.create_connection(("127.0.0.1", CONTROL_PORT)).makefile("rw")
-        for command in "AUTHENTICATE", "SETEVENTS STREAM":
-            print(command, end="\r\n", file=control, flush=True)
-            assert control.readline() == "250 OK\n"
+        print("AUTHENTICATE\r\nSETEVENTS STREAM CIRC\r\nSETCONF DisableNetwork=0\r", file=control, flush=True)
         self.starts += 1
         threading.Thread(target=self.follow_streams, args=(control, self.starts), daemon=True).start()
         wait_for(lambda: self.client.has_logged("Bootstrapped 100%"), "Tor to build a circuit", PATIENCE)
 
     def follow_streams(self, control, start):
-        ports = {}
+        callers = {}
         with control, suppress(ConnectionError):
             for line in control:
-                _, _, stream, status, circuit, *_ = line.split()
-                if source := re.search(r"SOURCE_ADDR=127\.0\.0\.1:(\d+)", line):
-                    ports[stream] = int(source[1])
-                if status == "SUCCEEDED" and stream in ports:
-                    self.circuits[ports[stream]] = start, circuit
+                self.launched += bool(re.match(r"650 CIRC \d+ LAUNCHED", line))
+                if new := re.match(r'650 STREAM (\d+) NEW .*SOURCE_ADDR=\S+:(\d+) .*SOCKS_USERNAME="(\w+)"', line):
+                    callers[new[1]] = int(new[2]), new[3].encode()
+                if (sent := re.match(r"650 STREAM (\d+) SENTCONNECT (\d+)", line)) and sent[1] in callers:
+                    self.circuits[callers[sent[1]]] = start, sent[2]
 
     def freeze_exits(self, frozen=True):
         for relay in self.relays[len(AUTHORITIES) :]:
