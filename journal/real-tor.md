@@ -46,7 +46,30 @@ bind its own address when it dials 127.0.0.0/8.
 
 ## Figures
 
-`pytest -s tests/process/test_tor.py` prints the time that Tor adds, and the circuits that a busy key takes.
+`pytest -s tests/process/test_tor.py` prints these. The network has three authorities, three exits and seven other nodes. Each of a circuit's three links is delayed, by `LARKSPUR_TOR_HOP_MS`
+each way. The times are from the submission until every pool has the payment, as the median of five payments with a new key each.
+
+| a round trip through Tor | no proxy | `--send-proxy` | `--proxy` |
+| --- | --- | --- | --- |
+| 0.3 s, the test's default; range of six runs | 0.03 to 0.06 s | 0.50 to 0.56 s | 0.19 to 0.20 s |
+| 1.2 s; one run | 0.03 s | 1.86 s | 0.65 s |
+
+So `--send-proxy` adds one and a half round trips, and `--proxy`, whose links are up already, adds half of one. Tor had spare circuits ready for these payments. The real network also has
+queues and failing circuits, which this one lacks.
+
+At first a visit waited for the end of its handshake, and took 0.80 s. With no delay on the links that had not shown: 0.12 s. It now speaks as soon as it has the node's greeting.
+
+One key that paid 250 times in 5 s used 4 to 8 circuits. Tor began about 30 in that time, with its spares and those for asking the seed.
+
+Three faults were planted by hand, and the test caught each.
+
+| fault | what failed |
+| --- | --- |
+| The relay is given the outbox after a restart | The capture showed the three payments on a direct link. |
+| Every visit has the same credentials | Nine keys were on one circuit. |
+| Every visit has new credentials | The busy key used 43 circuits. |
+
+In `test_visits.py`, one node took about 3,000 bad connections a second, from the visitors' own address and another. A slow visitor's payment still reached a peer within 0.07 s of its arrival.
 
 **A surprise.** `--proxy` with a seed known only by name never found a peer on the private network. Such a seed may be anywhere, so it is not believed about private addresses. That is as designed, and
 hardening.md now says so.

@@ -20,7 +20,7 @@ namespace larkspur::store {
 class Outbox {
  public:
   // Whether all that it holds may leave only through a send proxy. It is on disk before any later save.
-  enum class Proxied : bool {};
+  enum class Proxied : bool { kNo, kYes };
   // A save, a retirement, the routes or that.
   using Change = std::variant<Transaction, TxId, RouteMemory, Proxied>;
 
@@ -34,7 +34,7 @@ class Outbox {
   const Transaction* find(const TxId& id) const;
   void retire(const TxId& id);
   void remember_routes(RouteMemory routes);
-  bool proxied() const { return static_cast<bool>(proxied_); }
+  bool proxied() const { return proxied_ == Proxied::kYes; }
   void set_proxied(bool proxied);
   // Those that have become durable since the last call.
   std::vector<TxId> take_saved();

@@ -94,6 +94,20 @@ def run_idlers(node, count, counts):
 
 
 @contextmanager
+def attacking(attackers):
+    """Runs these processes, and demands that none of them dies."""
+    try:
+        for attacker in attackers:
+            attacker.start()
+        yield
+        assert all(attacker.is_alive() for attacker in attackers)
+    finally:
+        for attacker in attackers:
+            attacker.kill()
+            attacker.join()
+
+
+@contextmanager
 def siege(node, menu, flooders, idlers, processes):
     """The flooders share out the diets of `menu`. Gives rough counts of the flooders' links and bytes, and of the idlers' connections."""
     fork = multiprocessing.get_context("fork")
@@ -101,12 +115,5 @@ def siege(node, menu, flooders, idlers, processes):
     attackers = [fork.Process(target=run_idlers, args=(node, idlers, counts))]
     for first in range(processes):
         attackers.append(fork.Process(target=run_flooders, args=(node, menu, range(first, flooders, processes), counts)))
-    try:
-        for attacker in attackers:
-            attacker.start()
+    with attacking(attackers):
         yield counts
-        assert all(attacker.is_alive() for attacker in attackers)
-    finally:
-        for attacker in attackers:
-            attacker.kill()
-            attacker.join()

@@ -11,6 +11,7 @@ from contextlib import contextmanager, suppress
 from nodes import connect, wait_for
 from payments import tx_id
 from raw_peer import HELLO, RawPeer, hangs_up, plant, stem
+from siege import attacking
 
 EXIT, ELSEWHERE = "127.0.0.9", "127.0.0.10"
 JUST_VISITING, GOODBYE = bytes([13]) + bytes(21), bytes([14, 0, 0])
@@ -94,17 +95,9 @@ def flood_of_visits(node, wallet):
     fork = multiprocessing.get_context("fork")
     count = fork.RawValue("q")
     work = [(visit_badly, speeches), (loiter, EXIT, 150), (loiter, ELSEWHERE, 900)]
-    attackers = [fork.Process(target=target, args=(node, *more, count)) for target, *more in work]
-    try:
-        for attacker in attackers:
-            attacker.start()
+    with attacking([fork.Process(target=target, args=(node, *more, count)) for target, *more in work]):
         wait_for(lambda: count.value > 2000, "the flood")
         yield count
-        assert all(attacker.is_alive() for attacker in attackers)
-    finally:
-        for attacker in attackers:
-            attacker.kill()
-            attacker.join()
 
 
 def test_slow_visitors_peers_and_wallets_are_all_served_during_a_flood_of_visits(network, wallet):
@@ -125,7 +118,7 @@ def test_slow_visitors_peers_and_wallets_are_all_served_during_a_flood_of_visits
             acknowledgements.append(time.monotonic() - sent)
             home.wait_holds(own)
         print(
-            f"\n{count.value / (time.monotonic() - started):,.0f} bad visits a second. At worst a good one's payment took",
+            f"\n{count.value / (time.monotonic() - started):,.0f} bad connections a second. At worst a good one's payment took",
             f"{max(waits):.2f} s to reach a peer, and 20 wallets {max(acknowledgements):.2f} s to be answered.",
         )
     assert hub.peers() == peers
