@@ -5,10 +5,11 @@ import os
 import signal
 import socket
 import stat
+import subprocess
 
 import pytest
 
-from nodes import larkspur, wait_for
+from nodes import BUILD, ROOT, larkspur, wait_for
 from payments import tx_id
 from raw_peer import PREAMBLE
 from socks_proxies import take_request
@@ -170,3 +171,9 @@ def test_a_check_names_the_proxy_and_warns_of_what_weakens_it(tmp_path, flags, w
     result = larkspur("node", "--data", tmp_path, "--check", *flags.split())
     assert result.returncode == 0 and f"leave only through {flags.split()[1]}" in result.stdout
     assert warning in result.stderr and bool(warning) == bool(result.stderr)
+
+
+def test_the_testnet_refuses_a_scenario_with_a_send_proxy_and_says_what_runs_it():
+    command = [BUILD / "larkspur-lab", "testnet", ROOT / "scenarios/small.toml", "--set", "network.send_proxy=0.5"]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
+    assert result.returncode == 2 and "network.send_proxy: only `sim`" in result.stderr
