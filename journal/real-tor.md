@@ -51,15 +51,15 @@ each way. The times are from the submission until every pool has the payment, as
 
 | a round trip through Tor | no proxy | `--send-proxy` | `--proxy` |
 | --- | --- | --- | --- |
-| 0.3 s, the test's default; range of six runs | 0.03 to 0.06 s | 0.50 to 0.56 s | 0.19 to 0.20 s |
+| 0.3 s, the test's default; range of ten runs | 0.03 to 0.06 s | 0.50 to 0.75 s | 0.19 to 0.23 s |
 | 1.2 s; one run | 0.03 s | 1.86 s | 0.65 s |
 
-So `--send-proxy` adds one and a half round trips, and `--proxy`, whose links are up already, adds half of one. Tor had spare circuits ready for these payments. The real network also has
+So `--send-proxy` adds one and a half round trips, and `--proxy`, whose links are up already, adds half of one. The slower runs came after a new node began to ask its seed by five circuits, which probably uses up Tor's spare ones. The real network also has
 queues and failing circuits, which this one lacks.
 
 At first a visit waited for the end of its handshake, and took 0.80 s. With no delay on the links that had not shown: 0.12 s. It now speaks as soon as it has the node's greeting.
 
-One key that paid 250 times in 5 s used 4 to 8 circuits. Tor began about 30 in that time, with its spares and those for asking the seed.
+One key that paid 250 times in 5 s used 4 to 8 circuits. Tor began 27 to 49 in that time, with its spares and those for asking the seed.
 
 Three faults were planted by hand, and the test caught each.
 

@@ -199,5 +199,6 @@ def test_no_two_keys_share_a_circuit_and_a_busy_shop_builds_few(tor, network, ot
     assert set(map(len, payers)) == {1} and len(set().union(*payers)) == 9
     shops = sum(bytes(shop.key.verify_key) in keys for keys in payers)
     print(f"\n250 payments of one key, 50 a second, took {shops} circuits. Tor began {launched} meanwhile, spares included")
-    assert shops <= 25 and launched <= 75
+    # A new node in so small a network also keeps asking its seed, by five circuits each time.
+    assert shops <= 25 and launched < 125
     assert leaks(capture, payments) == []
