@@ -60,6 +60,10 @@ class Line {
   void prefetch(PeerId socket) {
     if (static_cast<std::size_t>(socket) < sockets_.size()) prefetch_one((*this)[socket]);
   }
+  void prefetch_output(PeerId socket) {
+    prefetch_one((*this)[socket]);
+    prefetch_one(compact_[static_cast<std::size_t>(socket)]);
+  }
   // Whether the packet belongs to the connection that its socket now has.
   bool expects(const Packet& packet) const;
 

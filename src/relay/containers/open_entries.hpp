@@ -34,7 +34,7 @@ class OpenEntries {
   }
 
   void add(Position position, const PoolEntry& entry) {
-    InMinute& minute = minutes_[entry.expiry];
+    InMinute& minute = minutes_.try_emplace(minutes_.end(), entry.expiry)->second;  // mostly the last
     ++minute.count;
     minute.runs.insert(position / kRun);
     closed_.erase(position);
@@ -96,7 +96,7 @@ class OpenEntries {
     return read;
   }
   void prefetch() const {
-    if (!minutes_.empty()) prefetch_one(*minutes_.rbegin());
+    if (!minutes_.empty()) prefetch_bytes(&*minutes_.rbegin(), kCacheLine);
   }
 
  private:

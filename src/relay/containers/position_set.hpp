@@ -38,6 +38,7 @@ class PositionSet {
  private:
   static std::uint64_t bit(Position position) { return std::uint64_t{1} << position % 64; }
   std::uint64_t& make_word(Position number) {
+    if (number - first_word_ < words_.size()) return words_[number - first_word_];
     if (words_.empty()) first_word_ = number;
     if (number < first_word_) words_.insert(words_.begin(), std::exchange(first_word_, number) - number, 0);
     if (number - first_word_ >= words_.size()) words_.resize(number - first_word_ + 1);

@@ -39,7 +39,7 @@ class Feed {
   // Sends it to this peer at once, whatever its budget, unless it may have been pushed there already.
   void hand_over(PeerId peer, Position position);
 
-  void prefetch(PeerId peer) const { readers_.prefetch(peer, kCacheLine); }
+  void prefetch(PeerId peer) const { readers_.prefetch(peer, 5 * kCacheLine / 2); }
   void tick(Time now);
   Time deadline() const { return deadline_; }
   std::optional<wire::Message> poll_handed_over(PeerId peer);

@@ -12,9 +12,7 @@ Comparison::Comparison(TallyLayout layout, std::vector<std::uint64_t> buckets, s
       older_(rest_.size()),
       salt_(salt),
       stretch_(stretch),
-      first_bucket_(layout_.first_bucket_from(earliest)) {
-  doubts_.reserve(stretch.doubtful_end - stretch.sure_end);
-}
+      first_bucket_(layout_.first_bucket_from(earliest)) {}
 
 void Comparison::subtract(Position position, const PoolEntry& entry) {
   const auto bucket = layout_.bucket_of(entry);

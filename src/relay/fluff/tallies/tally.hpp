@@ -37,8 +37,8 @@ class TallyLayout {
     return whole_ ? entry.fate == Fate::kOpen && !agreed(entry.expiry)
                   : !(entry.backlog && entry.fate == Fate::kDeferred);
   }
-  // Nothing if the tally does not cover the entry, or has no row for it.
-  std::optional<std::size_t> bucket_of(const PoolEntry& entry) const {
+  // Nothing if the tally does not cover the entry, or has no row for it. Inlined, since a call costs more.
+  [[gnu::always_inline]] std::optional<std::size_t> bucket_of(const PoolEntry& entry) const {
     const Row* row = row_of(entry.expiry);
     if (row == nullptr || !covers(entry)) return std::nullopt;
     return row->first + ((entry.id.high >> 32) * row->count >> 32);  // by bits that short ids don't use
