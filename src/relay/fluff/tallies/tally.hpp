@@ -47,8 +47,8 @@ class TallyLayout {
   std::size_t first_bucket_from(Minute minute) const;
   // One step of a pass from `cursor` to `end`, which visits all that the tally covers, and maybe more, while
   // `visit` returns true. Returns how many entries it has read.
-  std::size_t step(const Context& context, const OpenEntries& open, Position& cursor, Position end,
-                   auto&& visit) const {
+  [[gnu::flatten]] std::size_t step(const Context& context, const OpenEntries& open, Position& cursor,
+                                    Position end, auto&& visit) const {
     const std::uint64_t most = context.settings.scanned_at_once;
     if (whole_) return open.scan([this](Minute expiry) { return !agreed(expiry); }, cursor, end, most, visit);
     const Position from =
