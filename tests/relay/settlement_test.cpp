@@ -81,6 +81,7 @@ TEST(Settlement, ABlockReplacesSpendsThatWereLeftUnsortedOnAnOpenLedger) {
   TestNetwork network;
   TestNode& node = network.add(listening(), spends(1, 2, 10'000));
   network.settle(node, funding(1, kRich));
+  network.run(1s);  // so large a pool is taken in steps
   network.inject(node, {spend(1, 1), spend(1, 0)});
   network.settle(node, funding(1, kRich, 1));
   EXPECT_EQ(fate(node, spend(1, 0)), Fate::kReplaced);
