@@ -1,3 +1,4 @@
+#include "tests/relay/chained.hpp"
 #include "tests/relay/scripted_peer.hpp"
 
 namespace larkspur::testing {
@@ -60,17 +61,33 @@ TEST(CatchUp, ReadsNothingThatIsSettled) {
   const auto all = payments(0, 10'000);
   TestNetwork network;
   const std::array nodes{&network.add(listening(), all), &network.add(listening(), all)};
-  Block block;
+  std::vector<RawTx> most;
   for (std::size_t index = 0; index < all.size(); ++index) {
-    if (index % 100 != 0) block.confirmed.push_back(all[index].id());
+    if (index % 100 != 0) most.push_back(all[index]);
   }
-  for (TestNode* node : nodes) network.settle(*node, block);
+  for (TestNode* node : nodes) network.settle(*node, confirming(most));
   network.run(1s);
   for (TestNode* node : nodes) node->pool.entries_read = 0;
   network.dial(*nodes[0], *nodes[1]);
   network.run(5s);
   EXPECT_TRUE(network.status(*nodes[0]).ready);
   for (const TestNode* node : nodes) EXPECT_LT(node->pool.entries_read, 500U);
+}
+
+TEST(CatchUp, AfterAReorganisationListsNothingToAPeerThatHearsOfItALittleLater) {
+  const auto all = payments(0, 5000);
+  TestNetwork network;
+  const std::array nodes{&network.add(listening(), all), &network.add(listening(), all)};
+  const TestLink& link = network.dial(*nodes[0], *nodes[1]);
+  for (TestNode* node : nodes) network.settle(*node, confirming(all));
+  network.run(5s);
+  const std::size_t before = link.out.bytes + link.back.bytes;
+  for (TestNode* node : nodes) {
+    network.drop_blocks(*node, 1);
+    network.run(1800ms);
+  }
+  network.run(10s);
+  EXPECT_LT(link.out.bytes + link.back.bytes - before, all.size() * sizeof(wire::LongId) / 3);
 }
 
 TEST(CatchUp, JoinsTwoSidesAndTheirNeighboursWithoutNewTraffic) {

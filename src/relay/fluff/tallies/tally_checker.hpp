@@ -39,6 +39,12 @@ class TallyChecker {
   void disconnected(PeerId peer) { peers_.reset(peer); }
   // Makes the next round with this peer a whole one, as soon as we can afford that.
   void resync(Time now, PeerId peer);
+  // After a reorganisation, a peer that has yet to hear of it would differ from us by whole blocks, and list
+  // them all. So such rounds wait for a moment.
+  void await_peers_ledgers(Time now) {
+    if (!awaits_peers_ledgers(now)) resync_from_ = now + tuning::kUsualSpread;
+  }
+  bool awaits_peers_ledgers(Time now) const { return now < resync_from_; }
   // The node has been deaf, so no round that began before now is evidence.
   void start_over(Time now);
 
@@ -123,6 +129,7 @@ class TallyChecker {
   Duration phase_;  // so that nodes don't all ask at the same moments
   Time evidence_from_ = kLongAgo;
   Time hinted_at_ = kLongAgo;  // before a round was over
+  Time resync_from_ = kLongAgo;
   std::size_t next_part_ = 0;
 };
 
