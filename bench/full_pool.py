@@ -100,8 +100,8 @@ class Wallets(Load):
     def payment(self, number):
         return self.wallets[number % PAYERS].pay(minutes=minutes_until(self.clock.minute + 50), fee=HIGH_FEE)
 
-    def during(self, name, node, action):
-        """`action` may return a remark."""
+    def during(self, name, node, action, excused=None):
+        """`action` may return a remark. `excused` is a refusal that it causes by itself."""
 
         def act():
             try:
@@ -117,6 +117,7 @@ class Wallets(Load):
             acting = helper.submit(act)
             self.run()
         (remark, seconds), waits = acting.result(), self.answer_delays[: self.count]
+        del self.refusals[excused]
         p99, worst = quantile(waits, 0.99), max(waits)
         self.missed |= p99 > P99_SECONDS or worst > WORST_SECONDS or bool(self.refusals)
         remarks = [remark, self.refusals and f"refused: {dict(self.refusals)}"]
@@ -152,7 +153,7 @@ def ask_for_passes():
 
 def catch_ups(network, flags, wallets, node, twin):
     def relink():
-        """The twin sleeps until its link is dropped, so it misses about 500 payments."""
+        """The twin sleeps until its link is dropped, so it misses up to 500 payments."""
         twin.pause()
         time.sleep(DROPPED_AFTER)
         held, began, cpu, sent = count(node), time.monotonic(), node.cpu_seconds(), peer_bytes(node)
@@ -219,7 +220,7 @@ def expiries(wallets, node, clock):
     wallets.during("a spike's minute expires", node, pass_minutes)
     assert count(node) < max(before - SPIKE, 0) + len(wallets.sent_to) + 1
     leapt_at = time.monotonic()
-    wallets.during("the clock leaps", node, leap)
+    wallets.during("the clock leaps", node, leap, excused="bad-expiry")  # of a payment that was signed just before
     time.sleep(leapt_at + LEAP_SECONDS - time.monotonic() - 1)
     wallets.during("the whole pool expires", node, lambda: time.sleep(6))
     assert count(node) <= 20 * RATE

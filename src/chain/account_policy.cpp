@@ -50,6 +50,7 @@ AccountPolicy::AccountPolicy(const Context& context)
 
 void AccountPolicy::reload() {
   payers_.clear();
+  next_shard_.reset();
   if (started_ || settings().chain_ledger || ledger().height() > 0) start();
   while (has_work()) work();
 }
@@ -176,7 +177,8 @@ std::optional<Time> AccountPolicy::covered_since(const TxId& id) const {
   const auto found = entries.find(raw->header().conflict_key);
   if (found == entries.end() || found->second.covered_since == kNever) return std::nullopt;
   const auto in_time = [&](const auto& each) { return in_time_for_cover(each.second.spend, now().minute); };
-  if (has_work() && !std::all_of(entries.begin(), std::next(found), in_time)) return std::nullopt;
+  const bool overdue = has_work() && payer->review_at <= due_by_;
+  if (overdue && !std::all_of(entries.begin(), std::next(found), in_time)) return std::nullopt;
   return found->second.covered_since;
 }
 
@@ -330,7 +332,7 @@ void AccountPolicy::block_added(const Block& block) {
   if (!started_) start();
   Policy::block_added(block);
   for (const AccountUpdate& update : block.accounts) review_later(update.key);
-  work();
+  if (!block.partial) work();
 }
 
 void AccountPolicy::rolled_back(const Rollback& rollback) {
@@ -352,7 +354,7 @@ void AccountPolicy::rolled_back(const Rollback& rollback) {
     std::ranges::copy(pool().conflicts(raw->header()), std::back_inserter(rivals));
   }
   for (const Position rival : rivals) reopen_if_replaced_by_dropped(rival);
-  work();
+  if (!rollback.partial) work();  // or each piece would have the same payers reviewed again
 }
 
 void AccountPolicy::reopen(Position position, const Terms& terms) {
@@ -400,25 +402,24 @@ std::size_t AccountPolicy::review_next() {
 
 void AccountPolicy::review_due(Minute minute) {
   if (payers_.empty()) return;
-  sweep_ = Sweep{std::max(minute, sweep_ ? sweep_->minute : 0)};
+  due_by_ = has_work() ? std::max(due_by_, minute) : minute;
+  next_shard_ = 0;
   work();
 }
 
 std::size_t AccountPolicy::sweep_next() {
-  if (sweep_->next_shard >= payers_.shards().size()) {
-    sweep_.reset();
-    return 0;
-  }
-  const auto& shard = payers_.shards()[sweep_->next_shard++];
+  const std::size_t number = next_shard_.value();
+  next_shard_ = number + 1 < payers_.shards().size() ? std::optional(number + 1) : std::nullopt;
+  const auto& shard = payers_.shards()[number];
   const std::size_t queued_before = queue_.size();
   for (const auto& [key, payer] : shard) {
-    if (payer.review_at <= sweep_->minute) review_later(key);
+    if (payer.review_at <= due_by_) review_later(key);
   }
   return shard.size() / kLooksForOne + queue_.size() - queued_before;
 }
 
 bool AccountPolicy::has_work() const {
-  return !loading_.done() || !reopening_.done() || sweep_ || !queue_.empty();
+  return !loading_.done() || !reopening_.done() || next_shard_ || !queue_.empty();
 }
 
 // Reviews come after the passes over the pool, which may give one payer more to review again and again.

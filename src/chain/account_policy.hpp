@@ -114,11 +114,6 @@ class AccountPolicy final : public Policy {
 
     bool done() const { return next >= end; }
   };
-  // What is left of a pass over the payers, which queues those that are due by this minute.
-  struct Sweep {
-    Minute minute = 0;
-    std::size_t next_shard = 0;
-  };
 
   Pass whole_pool() const { return {pool().begin(), pool().end()}; }
   // A node on an open ledger pays nothing for all this until it hears of a block.
@@ -161,7 +156,9 @@ class AccountPolicy final : public Policy {
   Pass loading_;                                           // entries that `payers_` has yet to hear of
   Pass reopening_;                                         // entries that a dropped block may have replaced
   ShardedMap<PublicKey, bool, SaltedHasher> rolled_back_;  // the payers that such blocks named
-  std::optional<Sweep> sweep_;
+  // A pass over the payers queues those that are due by this minute.
+  Minute due_by_ = 0;
+  std::optional<std::size_t> next_shard_;
   std::deque<PublicKey> queue_;
   Pass naming_;                                         // entries that `poll_coverage_change` has yet to name
   std::optional<std::set<Position>> coverage_changes_;  // none are kept until somebody polls
