@@ -9,6 +9,8 @@ void Overload::review(Time now, std::uint64_t deliveries, std::ptrdiff_t heard) 
                       static_cast<double>(settings_.overload_per_second);
   periods_.push_back({load, static_cast<double>(std::exchange(submitted_, 0)) / seconds});
   excess_ = std::clamp(excess_ + (load - 1) * seconds, 0.0, tuning::kOverloadBurst);
+  if (!cap_ || 2 * heard > cap_->heard) in_touch_at_ = now;
+  cut_off_ = in_touch_at_ < now && now - in_touch_at_ < tuning::kPromisedCatchUp;
   if (periods_.size() < 2) return;
   const bool just_started = std::ssize(periods_) <= tuning::kUsualSpread / tuning::kOverloadPeriod + 1;
   if (just_started || (excess_ == 0 && !cap_)) {
@@ -24,18 +26,17 @@ void Overload::adjust(Time now, std::ptrdiff_t heard) {
   const Period& last = periods_.back();
   const Period& before = periods_[periods_.size() - 2];
   const auto [least, most] = std::minmax(last.load, before.load);
-  const bool lasting =
-      std::ranges::all_of(periods_, [](const Period& period) { return period.load > tuning::kOverloadGone; });
-  const bool over = least > 1 && ((cap_ && lasting) || excess_ >= tuning::kOverloadBurst);
+  const bool lasting = cap_ && std::ranges::min(periods_, {}, &Period::load).load > tuning::kOverloadGone;
+  const bool over = least > 1 && (lasting || excess_ >= tuning::kOverloadBurst);
   if (!over && now - refused_at_ > tuning::kUsualSpread) cap_.reset();
   // A fault lowers the rate too, and its nodes will have to fetch whatever is let in meanwhile.
   if (most >= tuning::kOverloadRelief) busy_at_ = now;
   const bool eased = most < tuning::kOverloadGone || now - busy_at_ > tuning::kPromisedSpread;
-  if (!over && !(cap_ && eased && 2 * heard > cap_->heard)) return;
+  if (!over && (!cap_ || !eased || cut_off_)) return;
 
   const double demand = (last.demand + before.demand) / 2;
-  const double rate = std::min(cap_ ? cap_->rate : demand, demand) * tuning::kOverloadAim /
-                      std::max(last.load, tuning::kOverloadGone / 16);
+  const double share = tuning::kOverloadAim / std::max(last.load, tuning::kOverloadGone / 16);
+  const double rate = std::min(cap_ ? cap_->rate : demand, demand) * share;
   const double steady = now - calm_at_ < tuning::kPromisedSpread ? tuning::kSteadyWallets * calm_demand_ : 0;
   busy_at_ = now;
   excess_ = 0;
@@ -45,8 +46,8 @@ void Overload::adjust(Time now, std::ptrdiff_t heard) {
 bool Overload::admit(Time now) {
   ++submitted_;
   if (!cap_ || periods_.back().demand < (cap_->rate + cap_->demand) / 2) return true;
-  if (pace_.take(now, std::chrono::duration_cast<Duration>(1s / cap_->rate), tuning::kWalletBurst))
-    return true;
+  const double rate = cut_off_ && cap_->rate < cap_->demand ? tuning::kLeastWalletRate : cap_->rate;
+  if (pace_.take(now, std::chrono::duration_cast<Duration>(1s / rate), tuning::kWalletBurst)) return true;
   refused_at_ = now;
   return false;
 }

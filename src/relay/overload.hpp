@@ -10,6 +10,9 @@
 //   - Those that go on as before the rate rose are not the cause. They are spared for ten seconds.
 //   - Those that have slowed down since the cut are spared at once.
 //   - Quiet ones are always spared, whoever floods the network.
+//
+// A node that loses half of its peers during an overload takes next to nothing from the other wallets. It
+// would have to send all that after the heal, on top of the overload.
 #pragma once
 
 #include "larkspur/settings.hpp"
@@ -51,7 +54,9 @@ class Overload {
   Time calm_at_;                 // when that was last none
   double calm_demand_ = 0;       // a usual spread before then
   std::optional<Cap> cap_;
-  Time busy_at_ = kLongAgo;
+  Time in_touch_at_{};  // with over half as many sources as at the cut
+  bool cut_off_ = false;
+  Time busy_at_ = kLongAgo;  // the rate was last near the peak
   Time refused_at_ = kLongAgo;
   TokenBucket pace_;
 };

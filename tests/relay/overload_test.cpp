@@ -72,15 +72,25 @@ TEST(Overload, WalletsThatSlowDownAreSparedEvenIfTheCutWasTooDeep) {
   EXPECT_EQ(network.refused, refused);
 }
 
-TEST(Overload, ACutOutlastsAFaultThatHidesTheLoadButNotTheEndOfOthersFlood) {
-  for (const bool cut_off : {true, false}) {
+TEST(Overload, ACutEndsSoonAfterOthersFloodButOutlastsAFaultThatStopsSomeNodes) {
+  for (const std::uint64_t nodes_left : {1, 7}) {
     Steady network;
     network.run(400, 5s);
     network.run(9000, 5s);
-    network.nodes = 1;
-    network.heard = cut_off ? 0 : network.heard;
-    EXPECT_NEAR(network.run(900, 4s), cut_off ? 320 : 900, 30);
+    network.nodes = nodes_left;
+    EXPECT_NEAR(network.run(900 * nodes_left, 4s) / nodes_left, nodes_left == 1 ? 900 : 320, 30);
+    EXPECT_NEAR(network.run(900 * nodes_left, 10s), nodes_left == 1 ? 900 : 3200, 150);
   }
+}
+
+TEST(Overload, ANodeThatIsCutOffDuringOneTakesNextToNothingButNotForEver) {
+  Steady network;
+  network.run(400, 5s);
+  network.run(9000, 5s);
+  network.nodes = 1;
+  network.heard = 2;
+  EXPECT_NEAR(network.run(900, 12s), tuning::kLeastWalletRate, 2);
+  EXPECT_NEAR(network.run(900, tuning::kPromisedCatchUp), 900, 2);
 }
 
 TEST(Overload, AChainOnFastLinksCanRaiseThePoint) {
