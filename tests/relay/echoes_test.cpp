@@ -91,6 +91,7 @@ TEST(Echo, FromOneAccompliceOfTheFirstHopDoesNotStopTheSecondAttempt) {
     ASSERT_TRUE(world.fluffed(kSecret));
     EXPECT_TRUE(world.node.relay->relaying(kSecret.id()));
     EXPECT_TRUE(world.network.run_until([&] { return world.given(kSecret).size() > 1; }, kPromised / 2));
+    EXPECT_EQ(stemmed_to(world.peers, kSecret).size(), 1) << "what the pool has goes as a body";
   }
 }
 

@@ -155,6 +155,16 @@ TEST(Embargo, GrowsWithTheRoundTripButANextHopCannotStretchItWithoutEnd) {
   }
 }
 
+TEST(Embargo, GrowsWhenMostPeersAreFarApartOrTheirLinksQueue) {
+  constexpr Duration kMore = 400ms;
+  for (const bool queues : {true, false}) {
+    Watched world(listening());
+    queues ? world.queue_up(kMore) : world.spread_out(kMore);
+    expect_about(embargo_on(world, kSecret, 2),
+                 usual_embargo(2) + (queues ? 1 : tuning::kRoundTripsToReturn - 1) * kMore);
+  }
+}
+
 TEST(Embargo, AStemThatComesBackAsFluffIsNotLaunchedAgain) {
   for (const Duration after : {Duration(10ms), tuning::kRelayEmbargo}) {
     Watched world(listening());
@@ -188,15 +198,20 @@ TEST(Embargo, AStemOutlivesTheLinkThatBroughtIt) {
 
 TEST(Embargo, OnePeersFloodOfStemsIsBoundedAndLeavesRoomForAnothers) {
   Watched world(listening());
+  // That peer's link has the number of an earlier one, whose stem ran out after it had gone.
+  world.network.say(*world.peers[9], wire::Stem{{kSecret}, 1});
+  world.network.hang_up(*world.peers[9]);
+  TestLink& honest = world.add(Direction::kInbound, 99);
+  world.await_fluff(kSecret);
   for (std::uint64_t nonce = 10'000; nonce < 30'000; ++nonce) {
     world.network.say(*world.peers[8], wire::Stem{{make({.nonce = nonce, .size = layout::kMaxSize})}, 1});
   }
   world.network.run(10ms);
   const RawTx another = make({.payer = 1});
-  world.network.say(*world.peers[0], wire::Stem{{another}, 1});
+  world.network.say(honest, wire::Stem{{another}, 1});
   world.network.run(tuning::kRelayEmbargo + kSlack);
   EXPECT_EQ(stemmed_to(world.peers, another).size(), 1);
-  EXPECT_EQ(world.node.pool.count(), 100 + 1 + tuning::kSharedStemBytes / layout::kMaxSize);
+  EXPECT_EQ(world.node.pool.count(), 100 + 2 + tuning::kSharedStemBytes / layout::kMaxSize);
 }
 
 TEST(Embargo, LinksThatFloodAndHangUpCannotMakeItHoldMoreThanItsLimit) {

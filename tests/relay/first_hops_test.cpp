@@ -132,7 +132,10 @@ TEST(FirstHop, TheUsualOneGetsAnotherChanceWhenItIsDialledAgain) {
   const PeerId usual = router.first_hop().value();
   router.routes->first_hops().delivered({}, Router::address_of(usual));
   swallow(router);
-  EXPECT_NE(router.first_hop(), usual);
+  const PeerId stand_in = router.first_hop().value();
+  EXPECT_NE(stand_in, usual);
+  router.routes->first_hops().connected(Router::address_of(stand_in));
+  EXPECT_EQ(router.first_hop(), stand_in);
   router.routes->first_hops().connected(Router::address_of(usual));
   EXPECT_EQ(router.first_hop(), usual);
 }
@@ -211,6 +214,16 @@ TEST(TrustedHop, TakesEveryPaymentFirstWithAPublicSendersStemBeyondItAndIsWaited
       world.await_fluff(raw, kPromised);
       EXPECT_EQ(hops_after(*stemmed_to(world.peers, raw).at(1), raw), tuning::kStemHops - 1);
     }
+  }
+}
+
+TEST(TrustedHop, IsNeitherOneOfTheOrdinaryHopsNorAStandInForThem) {
+  constexpr PeerId kTrusted{3};
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    Router router(trusting(3), seed);
+    router.routes->first_hops().delivered({}, Router::address_of(router.first_hop({kTrusted}).value()));
+    EXPECT_EQ(std::ranges::count(router.routes->poll_memory().value().first_hops, AddressKey{3}), 0);
+    EXPECT_EQ(router.routes->first_hop({}, {}).value().hops, tuning::kStemHops + 1);
   }
 }
 

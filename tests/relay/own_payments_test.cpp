@@ -161,6 +161,43 @@ TEST(OwnPayments, TheWaitGrowsWhenMostPeersAreFarApartButStaysWithinThePromise) 
   }
 }
 
+TEST(OwnPayments, TheWaitGrowsByTheQueueOnMostLinks) {
+  constexpr Duration kQueue = 400ms;
+  Watched world(home());
+  world.queue_up(kQueue);
+  world.pay(kSecret);
+  EXPECT_GE(wait_for_second_attempt(world, kSecret), tuning::kOriginEmbargo + kQueue);
+}
+
+TEST(OwnPayments, OneThatTheSenderHasLaunchedIsBackOnOnePeersWord) {
+  Watched world(listening());
+  const TestLink& hop = world.pay(kSecret);
+  world.await_fluff(kSecret, kPromised);
+  EXPECT_TRUE(world.node.relay->relaying(kSecret.id()));
+  world.network.say(*world.peers[world.index_of(&hop)], offer_of({kSecret}));
+  EXPECT_FALSE(world.node.relay->relaying(kSecret.id()));
+}
+
+TEST(OwnPayments, ANodeWithFourPeersTakesTheWordOfTheTwoThatWereNotItsHops) {
+  Watched world(listening());
+  for (TestLink* peer : world.outbound().last(4)) world.network.hang_up(*peer);
+  world.pay(kSecret);
+  wait_for_second_attempt(world, kSecret);
+  for (TestLink* peer : world.outbound()) world.network.say(*peer, wire::Bodies{{kSecret}});
+  EXPECT_FALSE(world.node.relay->relaying(kSecret.id()));
+}
+
+TEST(OwnPayments, OneThatAFullPoolCannotTakeIsSoonStemmedAgain) {
+  Settings settings = listening();
+  settings.pool_bytes = 1 << 17;
+  Watched world(settings);
+  const TestLink& hop = world.pay(kSecret);
+  world.network.inject(world.node, payments(2000, 1000));
+  world.network.run(kPromised / 2);
+  ASSERT_FALSE(world.fluffed(kSecret));
+  EXPECT_GT(hop.out.all<wire::Stem>().size() + stemmed_to(world.peers, kSecret).size(), 3);
+}
+
 TEST(OwnPayments, OneThatItsFirstHopBroughtIsBackOnceAnotherPeersTallyShowsIt) {
   Watched world(listening());
   world.pay(payment(2));

@@ -200,5 +200,32 @@ TEST(Settlement, APayerThatChokesTheUploadGetsNoOtherPayerRefused) {
   EXPECT_EQ(answer(network, node, spend(2, 0)), "after-sync");
 }
 
+TEST(Settlement, PayersThatChokeTheUploadTogetherGetOthersRefusedToo) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  for (TestLink* peer : network.scripts(node, kOutbound, 8)) peer->out.bytes_per_second = 30'000;
+  std::uint64_t count = 0;
+  const auto flood = [&] {
+    ++count;
+    return answer(network, node, spend(1 + count % 3, count / 3)) == "queue-full";
+  };
+  ASSERT_TRUE(network.run_until(flood, 20s));
+  EXPECT_EQ(answer(network, node, spend(9, 0)), "queue-full");
+}
+
+TEST(Settlement, APayerWithLittleOnItsWayLetsNoOtherPastTheOverloadCap) {
+  Settings settings = listening();
+  settings.overload_per_second = 100;
+  TestNetwork network;
+  TestNode& node = network.add(settings);
+  TestLink& peer = network.script(node, kOutbound);
+  for (std::uint64_t step = 0; answer(network, node, spend(1, step)) != "queue-full"; ++step) {
+    ASSERT_LT(step, 3000);
+    network.run(10ms);
+    network.say(peer, wire::Bodies{spends(100 + step, 0, 5)});
+  }
+  EXPECT_EQ(answer(network, node, spend(2, 0)), "queue-full");
+}
+
 }  // namespace
 }  // namespace larkspur::testing

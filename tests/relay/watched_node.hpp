@@ -58,6 +58,18 @@ struct Watched {
     };
   }
 
+  // From now on every outbound link's round trip is this much longer than its best.
+  void queue_up(Duration queue) {
+    for (TestLink* peer : outbound()) peer->out.latency += queue;
+    network.run(2 * tuning::kTallyPeriod);
+  }
+  // Every outbound peer says that it is this much farther from its own peers than is usual.
+  void spread_out(Duration extra) {
+    const auto distance = static_cast<std::uint8_t>((tuning::kUsualDistance + extra) / 10ms);
+    for (TestLink* peer : outbound()) network.say(*peer, wire::Status{false, distance});
+    network.run(1s);
+  }
+
   std::span<TestLink* const> outbound() const { return std::span(peers).first(kOutbound); }
   std::size_t index_of(const TestLink* peer) const { return std::ranges::find(peers, peer) - peers.begin(); }
   // Whether the node has asked this peer to push the transaction's slice.
