@@ -114,6 +114,21 @@ TEST(Echo, AfterASecondAttemptItTakesThreeWitnessesBesideTheHopsAndTheyGetTheLon
   }
 }
 
+TEST(Echo, AfterALateSecondAttemptTwoWitnessesWillDoSinceNoTallyCouldComeInTime) {
+  Watched world(listening());
+  world.pay(payment(2));
+  world.bring_back(payment(2));
+  world.network.run(1s);
+  world.pay(kSecret);
+  ASSERT_TRUE(world.network.run_until([&] { return world.given(kSecret).size() == 2; }, kPromised));
+  const std::vector<TestLink*> hops = world.given(kSecret);
+  for (std::size_t others = 0; TestLink * peer : world.outbound()) {
+    if (std::ranges::count(hops, peer) == 0 && ++others <= 2)
+      world.network.say(*peer, wire::Bodies{{kSecret}});
+  }
+  EXPECT_FALSE(world.node.relay->relaying(kSecret.id()));
+}
+
 TEST(Echo, AHomeNodeNeitherTakesNorAsksForWhatItDidNotSubscribeTo) {
   Watched world(home());
   world.pay(kSecret);
