@@ -51,11 +51,12 @@ class TwoSenders : public testing::Test {
   }
 
   // With launches after 5, 15 and 25 seconds.
-  double chance_of_a(Node middle_launcher) const {
+  double chance_of_a(Node middle_launcher, double prior = 0.5) const {
     const Lessons lessons{knowledge_, {}, {{kSenderA, {{kSenderA, kHopOfA}, {kHopOfA, kLauncher}}}}};
     const std::vector<StemEnd> ends{{5s, kLauncher}, {15s, middle_launcher}, {25s, kLauncher}};
     std::vector<double> priors(kNodes);
-    priors[kSenderA] = priors[kSenderB] = 0.5;
+    priors[kSenderA] = prior;
+    priors[kSenderB] = 1 - prior;
     return RouteTrials(lessons, knowledge_, 0s).senders(ends, priors)[kSenderA];
   }
 
@@ -65,6 +66,11 @@ class TwoSenders : public testing::Test {
 
 TEST_F(TwoSenders, ARouteThatLastsOverLinksThatLastTellsThemApartNoBetterThanChance) {
   EXPECT_NEAR(chance_of_a(kLauncher), 0.5, 0.01);
+}
+
+TEST_F(TwoSenders, ASenderIsGivenUpBeforeItsWeightsAreTooSmallToSampleBy) {
+  EXPECT_GT(chance_of_a(kOtherLauncher, 1e-100), 0);
+  EXPECT_EQ(chance_of_a(kOtherLauncher, 1e-250), 0);
 }
 
 TEST_F(TwoSenders, ARouteThatGrowsByTwoHopsWhileOneLinkIsClosedWentByThatLink) {
