@@ -90,7 +90,7 @@ void judge_refusals(const Evidence& evidence, NodeIndex node, const Stream& stre
   std::vector<Span> overloaded = above_peak(plan);
   for (const Span span : above_upload(evidence, node)) overloaded.push_back(span);
   for (const Span span : evidence.cohorts.of(node).eclipsed) overloaded.push_back(span);
-  const std::vector<Span> without_proxy = plan.nodes[node].proxied ? tor_outages(plan) : std::vector<Span>{};
+  const std::vector<Span> without_proxy = as_noticed_by(plan, node, tor_outages(plan));
   const auto failed_disk = evidence.record.failed_disks.find(node);
   // Each excuse holds only for the refusals that it explains.
   const auto is_excused = [&](TxIndex index, bool half_full) {

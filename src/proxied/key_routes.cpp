@@ -67,26 +67,29 @@ void KeyRoutes::forget_idle_keys(Time now) {
   });
 }
 
+KeyRoutes::Key& KeyRoutes::enqueue_by_all_routes(Time now, const RawTx& raw) {
+  Key& key = keys_[raw.header().sender];
+  add_routes(raw.header().sender, key);
+  for (std::size_t route = 0; route < key.routes.size(); ++route) enqueue(now, key, route, {raw});
+  return key;
+}
+
 void KeyRoutes::send(Time now, const RawTx& raw) {
   forget_idle_keys(now);
-  const Sender& sender = raw.header().sender;
-  Key& key = keys_[sender];
-  add_routes(sender, key);
-  for (std::size_t route = 0; route < key.routes.size(); ++route) enqueue(now, key, route, {raw});
+  Key& key = enqueue_by_all_routes(now, raw);
   while (!key.recent.empty() && key.recent.front().first < now - kPatience - kPace) key.recent.pop();
-  if (!is_wide(sender)) key.recent.push({now, raw});
+  if (!is_wide(raw.header().sender)) {
+    key.recent.push({now, raw});
+  } else if (key.routes.size() < kWideRoutes) {
+    repeats_.set(now + kPatience, raw);
+  }
 }
 
 void KeyRoutes::widen(Time now, const Sender& sender) {
   if (!wide_.insert(sender).second) return;
   wide_in_order_.push(sender);
   if (wide_.size() > kMostWideKeys) wide_.erase(wide_in_order_.pop().value());
-  Key& key = keys_[sender];
-  const std::size_t first_new = key.routes.size();
-  add_routes(sender, key);
-  for (const auto& [sent_at, raw] : std::exchange(key.recent, {})) {
-    for (std::size_t route = first_new; route < key.routes.size(); ++route) enqueue(now, key, route, {raw});
-  }
+  for (const auto& [sent_at, raw] : std::exchange(keys_[sender].recent, {})) enqueue_by_all_routes(now, raw);
 }
 
 void KeyRoutes::renew(Time now, const Sender& sender) {
@@ -99,6 +102,7 @@ void KeyRoutes::renew(Time now, const Sender& sender) {
 }
 
 std::optional<KeyRoutes::Delivery> KeyRoutes::poll(Time now) {
+  while (const auto raw = repeats_.poll(now)) enqueue_by_all_routes(now, *raw);
   const auto due = due_.poll(now);
   if (!due) return std::nullopt;
   Route& route = keys_.at(due->first).routes[due->second];
@@ -135,6 +139,7 @@ void KeyRoutes::failed(Time now, const Delivery& delivery) {
 void KeyRoutes::clear() {
   keys_.clear();
   due_ = {};
+  repeats_ = {};
 }
 
 }  // namespace larkspur

@@ -8,6 +8,9 @@
 // it gains eight more routes, and routes to the seeds in case a liar has filled the list with spies. It then
 // stays wide. A recipient that fails to answer is replaced by the next in the key's order.
 //
+// A recipient may decline a payment because it has yet to hear of a block. If there are too few recipients to
+// outweigh that, a wide key sends every payment twice.
+//
 // This class is never told whether a payment has come back. What was queued is sent, however soon it does.
 #pragma once
 
@@ -50,7 +53,7 @@ class KeyRoutes {
 
   void send(Time now, const RawTx& raw);
   bool is_wide(const Sender& key) const { return wide_.contains(key); }
-  // The new routes get all of the key's recent payments. Choosing among them would show which are back.
+  // All of the key's recent payments are sent again. Choosing among them would show which are back.
   void widen(Time now, const Sender& key);
   // Replaces a few of the key's routes, unless that has just been done. For when none of them has worked.
   void renew(Time now, const Sender& key);
@@ -60,7 +63,7 @@ class KeyRoutes {
   void delivered(const Delivery& delivery);
   void failed(Time now, const Delivery& delivery);
   // When `poll` has something, or has had since.
-  Time next_due() const { return due_.deadline(); }
+  Time next_due() const { return std::min(due_.deadline(), repeats_.deadline()); }
   // Drops whatever waits, and every circuit.
   void clear();
   CircuitTag new_circuit();
@@ -88,12 +91,14 @@ class KeyRoutes {
   void add_routes(const Sender& sender, Key& key);
   void replace(const Sender& sender, Key& key, Route& route);
   void enqueue(Time now, Key& key, std::size_t index, const Parcel& parcel);
+  Key& enqueue_by_all_routes(Time now, const RawTx& raw);
   void forget_idle_keys(Time now);
 
   const Recipients& recipients_;
   Random& random_;
   std::map<Sender, Key> keys_;
   Timers<std::pair<Sender, std::size_t>> due_;
+  Timers<RawTx> repeats_;
   std::set<Sender> wide_;
   Fifo<Sender> wide_in_order_;
   Time swept_at_ = kLongAgo;

@@ -1,8 +1,9 @@
 // Whether the send proxy works.
 //
-// It is down if it can't be reached, or if several visits have gone unanswered for a long time and none was
-// answered meanwhile, though others were made to test it. Tor takes connections long before it can carry
-// them, so only an answered visit shows that it is up again. At the start it has the benefit of the doubt.
+// It is down if it can't be reached. It is in doubt if several visits have gone unanswered for a while, and
+// is then tested with *probes*, which are visits that carry nothing. It is down if those go unanswered too.
+// Tor takes connections long before it can carry them, so only an answered visit shows that it is up again.
+// At the start it has the benefit of the doubt.
 #pragma once
 
 #include "larkspur/protocol/time.hpp"
@@ -11,26 +12,35 @@ namespace larkspur {
 
 class ProxyHealth {
  public:
+  // So many unanswered visits raise a doubt. As many probes begin together, since any one may be slow.
   static constexpr unsigned kSeveralVisits = 4;
   static constexpr Duration kSilenceBeforeProbing = std::chrono::seconds(3);
   static constexpr Duration kLongestSilence = 3 * kSilenceBeforeProbing;
+  static constexpr Duration kBetweenProbes = std::chrono::seconds(1);
 
   bool down() const { return down_; }
-  // From when it is worth making visits that only test it.
-  Time probe_from() const {
-    if (!reachable_) return kNever;
-    if (down_) return kLongAgo;
-    return down_at_ == kNever ? kNever : down_at_ - kLongestSilence + kSilenceBeforeProbing;
-  }
 
   void reached(bool reachable) {
     reachable_ = reachable;
-    down_ |= !reachable;
+    if (reachable) return;
+    down_ = true;
+    probe_at_ = kLongAgo;
+    probes_ = 0;
   }
   void visit_began(Time now) {
-    if (++unanswered_ == kSeveralVisits) down_at_ = now + kLongestSilence;
+    if (++unanswered_ == kSeveralVisits && !down_) probe_at_ = now + kSilenceBeforeProbing;
   }
   void visit_answered() { *this = {}; }
+
+  // Whether to begin a probe.
+  bool poll_probe(Time now) {
+    if (!reachable_ || now < probe_at_) return false;
+    // Counted from here, so that a node that was frozen does not blame the proxy.
+    if (++probes_ == 1) down_at_ = now + kLongestSilence - kSilenceBeforeProbing;
+    probe_at_ = probes_ < kSeveralVisits ? now : now + kBetweenProbes;
+    return true;
+  }
+  Time next_probe() const { return reachable_ ? probe_at_ : kNever; }
 
   void tick(Time now) { down_ |= now >= down_at_; }
   Time deadline() const { return down_ ? kNever : down_at_; }
@@ -39,6 +49,8 @@ class ProxyHealth {
   bool down_ = false;
   bool reachable_ = true;
   std::uint64_t unanswered_ = 0;  // visits that began after the last answer
+  std::uint64_t probes_ = 0;
+  Time probe_at_ = kNever;
   Time down_at_ = kNever;
 };
 

@@ -3,11 +3,6 @@
 #include "larkspur/protocol/tuning.hpp"
 
 namespace larkspur {
-namespace {
-
-constexpr Duration kBetweenProbes = std::chrono::seconds(1);
-
-}  // namespace
 
 Visitor::Visitor(Time now, std::size_t seeds, bool local_addresses, ByteView saved, const RandomSeed& seed)
     : random_(seed), recipients_(now, seeds, local_addresses, saved, random_) {
@@ -40,8 +35,7 @@ void Visitor::tick(Time now) {
                              &KeyRoutes::Parcel::raw);
       ProxyVisit visit{.to = delivery->to, .circuit = delivery->circuit, .messages = {std::move(stem)}};
       begin(now, std::move(*delivery), std::move(visit));
-    } else if (now >= std::max(probe_at_, health_.probe_from())) {
-      probe_at_ = now + kBetweenProbes;
+    } else if (health_.poll_probe(now)) {
       if (const auto to = recipients_.any())
         begin(now, Probe{}, {.to = *to, .circuit = routes_.new_circuit()});
     } else {
@@ -53,7 +47,7 @@ void Visitor::tick(Time now) {
 Time Visitor::deadline() const {
   if (open_.size() >= kMostOpen) return health_.deadline();
   return std::min({health_.deadline(), health_.down() ? kNever : recipients_.deadline(), routes_.next_due(),
-                   std::max(probe_at_, health_.probe_from())});
+                   health_.next_probe()});
 }
 
 void Visitor::ended(Time now, VisitId id, const VisitResult& result) {

@@ -44,7 +44,6 @@ class Visitor {
   ProxyHealth health_;
   std::map<VisitId, Errand> open_;
   Fifo<ProxyVisit> begun_;
-  Time probe_at_ = kLongAgo;
   std::uint64_t next_id_ = 0;
   std::uint64_t answered_ = 0;
   std::uint64_t failed_ = 0;

@@ -26,6 +26,15 @@ TEST(SendProxy, ARefusalIsExcusedOnlyForItsUsersAndOnlyWhileItIsDown) {
   EXPECT_EQ(verdict(3, 11), "refused_needlessly");
 }
 
+TEST(SendProxy, AFrozenNodeCannotNoticeThatItIsBack) {
+  for (const double at : {54, 56}) {
+    MadeUpRun run = with_tor_down();
+    run.fault(FaultKind::kPause, 42, 50, {2});
+    run.submit(2, at, at, "proxy-down");
+    EXPECT_EQ(run.broken(), at < 55 ? "" : "refused_needlessly");
+  }
+}
+
 TEST(SendProxy, TheClocksStartAgainWhenItWorksAgain) {
   const auto verdict = [](NodeIndex sender, double reaches_all) {
     MadeUpRun run = with_tor_down();

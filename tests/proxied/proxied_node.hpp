@@ -74,8 +74,9 @@ struct ProxiedNode : Watched {
     return found;
   }
 
-  // How the far end answers. By default every node does, and a seed names 200 others.
+  // How the far end answers. By default every node does.
   std::function<std::optional<VisitFailure>(const Destination&)> fails = [](auto) { return std::nullopt; };
+  unsigned seeds_name = 200;
   Duration visit_takes = 500ms;
 
   std::unique_ptr<ProxiedPayments> own;
@@ -117,7 +118,7 @@ struct ProxiedNode : Watched {
     const auto& introduction = std::get<wire::Introduce>(visit.messages.back());
     EXPECT_EQ(introduction.listens_at, NetAddress{});
     seen.wanted = introduction.wanted;
-    VisitResult result = wire::Addresses{.addresses = public_addresses(0, seen.wanted > 0 ? 200 : 0)};
+    VisitResult result = wire::Addresses{.addresses = public_addresses(0, seen.wanted > 0 ? seeds_name : 0)};
     if (const auto failure = fails(visit.to)) result = tl::unexpected(*failure);
     open.emplace(network.time() + visit_takes, std::pair(visit.id, result));
   }

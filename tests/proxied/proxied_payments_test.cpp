@@ -70,6 +70,21 @@ TEST(ProxiedPayments, AKeyStaysWideAndKeepsItsRecipientsWhileIdle) {
   EXPECT_FALSE(all_of(world.carrying(payment(1)), &Visited::circuit).contains(world.visits.back().circuit));
 }
 
+TEST(ProxiedPayments, WithFewRecipientsTheSameOnesGetASecondChanceWhateverComesBack) {
+  ProxiedNode world;
+  world.seeds_name = 0;
+  world.recipients.clear();
+  world.restart_all();
+  world.submit(payment(1));
+  world.run(6s);
+  EXPECT_EQ(world.carrying(payment(1)).size(), 2 * ProxiedNode::kSeeds);
+  world.submit(payment(2));
+  world.run(1s);
+  world.bring_back(payment(2));
+  world.run(5s);
+  EXPECT_EQ(world.carrying(payment(2)).size(), 2 * ProxiedNode::kSeeds);
+}
+
 TEST(ProxiedPayments, ARestartSendsWhatIsNotBackToTheSameRecipientsAndAsksNoSeed) {
   ProxiedNode world;
   world.submit(payment(1));
@@ -168,6 +183,19 @@ TEST(ProxiedPayments, ASeedThatIsGoneDoesNotMakeTheProxySeemDown) {
     ASSERT_FALSE(world.own->status().proxy_down);
   }
   EXPECT_GE(world.own->status().visits_failed, 2 * Recipients::kAsksInARound);
+}
+
+TEST(ProxyHealth, AFreezeIsNotHeldAgainstTheProxyAndSeveralProbesBeginTogether) {
+  ProxyHealth health;
+  for (unsigned visits = 0; visits < ProxyHealth::kSeveralVisits; ++visits) health.visit_began({});
+  const Time resumed = Time{} + 1min;
+  health.tick(resumed);
+  EXPECT_FALSE(health.down());
+  unsigned probes = 0;
+  while (health.poll_probe(resumed)) ++probes;
+  EXPECT_EQ(probes, ProxyHealth::kSeveralVisits);
+  health.tick(resumed + ProxyHealth::kLongestSilence);
+  EXPECT_TRUE(health.down());
 }
 
 TEST(ProxiedPayments, AnIdleNodeLearnsFromItsShellThatTheProxyIsDown) {

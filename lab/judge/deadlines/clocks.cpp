@@ -214,8 +214,8 @@ class Clockwork {
     return left > deadline || has_holder(promise, left, start, deadline);
   }
 
-  std::span<const Span> proxy_outages(const Promise& promise) const {
-    return evidence_.plan.nodes[promise.sender].proxied ? tor_outages_ : std::span<const Span>{};
+  std::vector<Span> proxy_outages(const Promise& promise) const {
+    return as_noticed_by(evidence_.plan, promise.sender, tor_outages_);
   }
 
   // The first moment from `start` on at which the sender can't send the transaction.

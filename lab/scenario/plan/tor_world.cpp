@@ -100,10 +100,24 @@ std::vector<Span> tor_outages(const Plan& plan) {
     if (lead < 0) spans.push_back({changes[change], changes[change + 1]});
   }
   std::ranges::sort(spans);
+  return spans;
+}
+
+std::vector<Span> as_noticed_by(const Plan& plan, NodeIndex node, std::span<const Span> outages) {
   std::vector<Span> joined;
-  for (const Span& span : spans) {
-    if (joined.empty() || span.begin > joined.back().end) joined.push_back(span);
-    joined.back().end = std::max(joined.back().end, span.end + kTimeToNoticeTor);
+  if (!plan.nodes[node].proxied) return joined;
+  for (const Span& outage : outages) {
+    Duration runs_from = outage.end;
+    for (bool moved = true; std::exchange(moved, false);) {
+      for (const std::uint32_t index : plan.faults.of(node)) {
+        const Span away = plan.faults.all()[index].span;
+        if (!away.touches(runs_from, runs_from + kTimeToNoticeTor)) continue;
+        runs_from = away.end;
+        moved = true;
+      }
+    }
+    if (joined.empty() || outage.begin > joined.back().end) joined.push_back(outage);
+    joined.back().end = std::max(joined.back().end, runs_from + kTimeToNoticeTor);
   }
   return joined;
 }

@@ -49,8 +49,11 @@ class TorWorld {
   std::vector<std::uint8_t> votes_;            // of honest seeds, by public node
 };
 
-// When Tor can't be expected to carry payments, in order and apart: while it is down, during a partition, and
-// while most honest public nodes are away. Each span includes the time that a sender needs to notice its end.
+// When Tor can't be expected to carry payments, in order: while it is down, during a partition, and while
+// most honest public nodes are away.
 std::vector<Span> tor_outages(const Plan& plan);
+// The same for one node, in order and apart. Each lasts until the node has run for long enough to notice its
+// end. A node without a send proxy has none.
+std::vector<Span> as_noticed_by(const Plan& plan, NodeIndex node, std::span<const Span> outages);
 
 }  // namespace larkspur::lab
