@@ -12,6 +12,9 @@ constexpr std::size_t kVisitBytes = 32 << 10;
 // A route gives a payment up after this many failed visits, and slows down after as many in a row.
 constexpr unsigned kMostFailures = 3;
 constexpr Duration kPaceWhenFailing = 8 * KeyRoutes::kPace;
+// A route that has had no answer for this long is replaced before its next visit, and slows down. Further
+// visits would only hang too, and use up the sockets.
+constexpr Duration kStuckAfter = std::chrono::seconds(3);
 constexpr std::size_t kMostWideKeys = 65'536;
 
 }  // namespace
@@ -49,6 +52,7 @@ void KeyRoutes::add_routes(const Sender& sender, Key& key) {
 void KeyRoutes::replace(const Sender& sender, Key& key, Route& route) {
   if (!route.keeps_recipient) route.to = next_recipient(sender, key).value_or(route.to);
   route.circuit = new_circuit();
+  route.stuck_at = kNever;
 }
 
 void KeyRoutes::enqueue(Time now, Key& key, std::size_t index, const Parcel& parcel) {
@@ -105,7 +109,13 @@ std::optional<KeyRoutes::Delivery> KeyRoutes::poll(Time now) {
   while (const auto raw = repeats_.poll(now)) enqueue_by_all_routes(now, *raw);
   const auto due = due_.poll(now);
   if (!due) return std::nullopt;
-  Route& route = keys_.at(due->first).routes[due->second];
+  Key& key = keys_.at(due->first);
+  Route& route = key.routes[due->second];
+  if (now >= route.stuck_at) {
+    route.failures = kMostFailures;
+    replace(due->first, key, route);
+  }
+  route.stuck_at = std::min(route.stuck_at, now + kStuckAfter);
   Delivery delivery{due->first, due->second, route.to, route.circuit};
   for (std::size_t bytes = 0;
        !route.waiting.empty() && bytes < kVisitBytes && delivery.parcels.size() < wire::kMaxBodies;) {
@@ -119,8 +129,10 @@ std::optional<KeyRoutes::Delivery> KeyRoutes::poll(Time now) {
 
 void KeyRoutes::delivered(const Delivery& delivery) {
   const auto found = keys_.find(delivery.key);
-  if (found != keys_.end() && delivery.route < found->second.routes.size())
-    found->second.routes[delivery.route].failures = 0;
+  if (found == keys_.end() || delivery.route >= found->second.routes.size()) return;
+  Route& route = found->second.routes[delivery.route];
+  route.failures = 0;
+  route.stuck_at = kNever;
 }
 
 void KeyRoutes::failed(Time now, const Delivery& delivery) {

@@ -76,7 +76,8 @@ class KeyRoutes {
     bool keeps_recipient = false;
     std::map<TxId, Parcel> waiting;  // it has a timer unless this is empty
     Time free_at = kLongAgo;
-    unsigned failures = 0;  // in a row
+    Time stuck_at = kNever;  // unless a visit is answered first
+    unsigned failures = 0;   // in a row
   };
   struct Key {
     std::vector<Route> routes;

@@ -35,6 +35,16 @@ TEST(SendProxy, AFrozenNodeCannotNoticeThatItIsBack) {
   }
 }
 
+TEST(SendProxy, ItMayBeFullOnlyIfWalletsUseManyKeys) {
+  for (const int keys : {32, 33}) {
+    MadeUpRun run = with_tor_down();
+    for (int key = 1; key < keys; ++key) run.deliver_to_all_but(run.acknowledge(2, 1), 2);
+    run.submit(2, 3, 3, "queue-full");
+    for (Submission& submission : run.plan.submissions) submission.fresh_key = true;
+    EXPECT_EQ(run.broken(), keys > 32 ? "" : "refused_needlessly");
+  }
+}
+
 TEST(SendProxy, TheClocksStartAgainWhenItWorksAgain) {
   const auto verdict = [](NodeIndex sender, double reaches_all) {
     MadeUpRun run = with_tor_down();

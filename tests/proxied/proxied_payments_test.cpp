@@ -149,6 +149,19 @@ TEST(ProxiedPayments, ARecipientThatDoesNotAnswerIsReplacedOnANewCircuit) {
   EXPECT_EQ(all_of(world.carrying(kSecret), &Visited::circuit).size(), KeyRoutes::kUsualRoutes + 1);
 }
 
+TEST(ProxiedPayments, ABusyKeyDoesNotPileUpVisitsToRecipientsThatHang) {
+  ProxiedNode world;
+  world.visit_takes = ProxyVisit::kTimeout;
+  for (std::uint64_t nonce = 0; nonce < 80; ++nonce) {
+    world.submit(payment(nonce));
+    world.bring_back(payment(nonce));
+    world.run(100ms);
+  }
+  std::erase_if(world.visits, [](const Visited& visit) { return visit.ids.empty(); });
+  EXPECT_EQ(world.visits.size(), 8 * KeyRoutes::kUsualRoutes);
+  EXPECT_EQ(all_of(world.visits, &Visited::circuit).size(), 3 * KeyRoutes::kUsualRoutes);
+}
+
 TEST(ProxiedPayments, WhileTheProxyIsDownNewPaymentsAreRefusedAndOldOnesWait) {
   for (const VisitFailure failure : {VisitFailure::kNoProxy, VisitFailure::kNoAnswer}) {
     ProxiedNode world;

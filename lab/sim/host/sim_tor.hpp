@@ -10,6 +10,7 @@
 #include "lab/sim/host/host_clock.hpp"
 #include "lab/sim/host/line.hpp"
 #include "proxied/proxied_payments.hpp"
+#include "relay/containers/timers.hpp"
 
 namespace larkspur::lab {
 
