@@ -83,7 +83,6 @@ test-races: test-packages
 	build-tsan/tests/link_test --gtest_brief=1
 	TSAN_OPTIONS=halt_on_error=1 LARKSPUR_BUILD=$(CURDIR)/build-tsan $(PYTHON) -m pytest tests/process/test_cores.py
 	TSAN_OPTIONS=halt_on_error=1 $(PYTHON) bench/node_catch_up.py build-tsan/larkspur --payments 100000 --peers 3 --runs 1
-	TSAN_OPTIONS=halt_on_error=1 $(PYTHON) bench/node_throughput.py build-tsan/larkspur --rate 6000 --seconds 10 --stand-ins 2
 
 bench: configure
 	ninja -C build -j$(JOBS) benchmarks

@@ -52,6 +52,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [real-tor](real-tor.md) | Visitors that share an exit, a restart without the proxy, and what a capture can prove |
 | [links](links.md) | Many peers on one thread |
 | [sharing-the-thread](sharing-the-thread.md) | Measured time for inbound links, and a node whose every slot is hostile |
+| [several-cores](several-cores.md) | Checking signatures on other threads, and what then limits a node |
 | [baseline](baseline.md), [node-cost](node-cost.md) | What real nodes cost, at first and now |
 
 | the checks | |

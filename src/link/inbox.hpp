@@ -23,7 +23,7 @@ namespace larkspur {
 class Inbox {
  public:
   // Enough for one outbound link to keep all the workers busy, and for one inbound link to keep four.
-  static constexpr std::size_t kMostOutboundBytes = 512 << 10;
+  static constexpr std::size_t kMostOutboundBytes = 256 << 10;
   static constexpr std::size_t kMostInboundBytes = 128 << 10;
 
   // Whether the endpoint would check this transaction's signature, if it came now.

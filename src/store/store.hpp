@@ -31,7 +31,7 @@ struct StoreOptions {
   std::function<void()> wake = [] {};
   std::function<std::int64_t()> wall_ms = system_wall_ms;  // stamps `at_ms`
   // Memory for the newest bodies, which peers ask for many times over. A public node wants about 16 MiB.
-  std::size_t recent_bytes = std::size_t{2} << 20;
+  std::size_t recent_bytes = std::size_t{1} << 20;
   // Beyond this many bytes of other nodes' transactions that are set aside, the pool drops some.
   std::size_t most_set_aside = SIZE_MAX;
 };
