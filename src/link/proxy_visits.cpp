@@ -1,6 +1,14 @@
 #include "link/proxy_visits.hpp"
 
 namespace larkspur {
+namespace {
+
+// The longest answer is 9 KiB. A far end that could send more could load the node's line or its thread, and
+// watch from a direct link whose answers slow down.
+constexpr std::uint64_t kMostReceived = 12 << 10;
+static_assert(kMostReceived > wire::kMaxAddresses * sizeof(NetAddress) + 1024);
+
+}  // namespace
 
 ProxyVisits::ProxyVisits(boost::asio::io_context& io, const Chain& chain, const Tcp::endpoint& proxy,
                          std::vector<Address> seeds, Ended ended)
@@ -38,6 +46,7 @@ void ProxyVisits::writable(PeerSocket& link) {
 }
 
 void ProxyVisits::readable(PeerSocket& link) {
+  if (link.traffic().received > kMostReceived) return failed(link, CloseReason::kMisbehaved);
   do {
     const auto message = link.take();
     if (link.closed()) return;

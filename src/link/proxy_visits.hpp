@@ -1,7 +1,8 @@
 // Makes visits through a SOCKS5 proxy, each on a connection of its own.
 //
 // It shares nothing with a node's peer links, and has no way to dial anything but the proxy. Neither the
-// proxy nor the far end is trusted: a visit reads one message, and is over within `ProxyVisit::kTimeout`.
+// proxy nor the far end is trusted: a visit reads little more than one answer, and is over within
+// `ProxyVisit::kTimeout`.
 //
 // A visit speaks as soon as the far end's greeting has come. That saves one round trip through Tor.
 #pragma once

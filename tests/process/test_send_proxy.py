@@ -11,7 +11,7 @@ import pytest
 
 from nodes import BUILD, ROOT, larkspur, wait_for
 from payments import tx_id
-from raw_peer import PREAMBLE
+from raw_peer import PREAMBLE, RawPeer
 from socks_proxies import take_request
 
 KEY = "ab" * 32
@@ -155,6 +155,22 @@ def test_a_visit_speaks_without_waiting_for_the_end_of_the_handshake(network, pr
             link.sendall(PREAMBLE + os.urandom(32))
             handshake_and_more = 41 + 24 + 1
             assert len(link.recv(handshake_and_more, socket.MSG_WAITALL)) == handshake_and_more
+
+
+def test_a_visit_hangs_up_on_a_far_end_that_floods_it(network, proxy):
+    class Flooder(RawPeer):
+        def send(self, _):
+            """In place of its hello, 200 MB of a type that is skipped. That is far more than the sockets hold."""
+            for _ in range(4000):
+                super().send(b"\x63" + bytes(50_000))
+
+    proxy.start()
+    with socket.create_server(("127.0.0.1", 0)) as seed:
+        seed.settimeout(30)
+        flags = ["--seed-node", f"127.0.0.1:{seed.getsockname()[1]}", "--outbound", 0, "--connect", "127.0.0.1:1"]
+        network.home(flags=["--send-proxy", proxy.address, *flags])
+        with pytest.raises(ConnectionError):
+            Flooder.accept(seed)
 
 
 @pytest.mark.parametrize(
