@@ -61,5 +61,27 @@ TEST(Strain, NorDoLatePeersWhileTrafficIsLight) {
   EXPECT_EQ(star.shares(), kUsualShares);
 }
 
+// The nearest peer leaves a payment of its own share out, offers it, and sits on the request.
+TEST(Strain, APusherThatLeavesAPaymentOutCannotAlsoKeepOthersFromBeingAskedForIt) {
+  FarStar star;
+  star.feeds[6]->back.latency = star.feeds[7]->back.latency = 400ms;
+  star.load(3s, kHeavy);
+  ASSERT_NE(star.shares(), kUsualShares);
+  std::uint64_t nonce = 1ULL << 50;
+  while ((wire::slice_of(payment(nonce).id().short_id()) & star.pushed_by(0)) == 0) ++nonce;
+  const RawTx hidden = payment(nonce);
+  star.feeds[0]->back.tamper = [&](wire::Message& message) {
+    if (auto* bodies = std::get_if<wire::Bodies>(&message)) {
+      std::erase_if(bodies->transactions, [&](const RawTx& raw) { return raw.id() == hidden.id(); });
+      bodies->ends = wire::Bodies::Ends::kNothing;
+    }
+    return true;
+  };
+  star.network.say(*star.feeds[0], offer_of({hidden}));
+  star.spread({hidden});
+  star.load(tuning::kHomeOfferWait + tuning::kStrainedQueueing + 300ms, kHeavy);
+  EXPECT_TRUE(star.leaf.has(hidden));
+}
+
 }  // namespace
 }  // namespace larkspur::testing
