@@ -79,7 +79,7 @@ class Peer:
 
     async def whole_tally(self):
         """Its answer also shows that the node has read all that was sent before."""
-        return await self.ask(wire.TALLY, wire.GET_TALLY, True)
+        return await self.ask(wire.TALLY, wire.GET_TALLY, True, [])
 
     async def _keep_alive(self):
         while True:

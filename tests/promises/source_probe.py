@@ -116,6 +116,7 @@ class ProbedNetwork:
         kinds = ["home"] * homes + ["public"] * publics
         results = await asyncio.gather(*(self._sender(kind, number, payments) for number, kind in enumerate(kinds)))
         assert not self.background.done(), self.background.exception()
+        assert not any(link.garbled for link in self.prober.links), "a prober that hangs up proves nothing"
         return sum(results, [])
 
     async def _sender(self, kind, number, payments):

@@ -102,12 +102,17 @@ def _decode(field, data, at):
     return values, at
 
 
+def _layout(kind, first_field):
+    """A request for a whole tally goes on with its digests."""
+    return ("B", [("I", "Q")]) if kind == GET_TALLY and any(first_field) else LAYOUTS[kind]
+
+
 def encode(kind, *fields):
-    return bytes([kind]) + _encode(LAYOUTS[kind], fields)
+    return bytes([kind]) + _encode(_layout(kind, fields[:1]), fields)
 
 
 def decode(data):
-    fields, end = _decode(LAYOUTS[data[0]], data, 1)
+    fields, end = _decode(_layout(data[0], data[1:2]), data, 1)
     if end != len(data):
         raise ValueError(f"message {data[0]} has {len(data)} bytes, but its fields have {end}")
     return data[0], fields
