@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "proxied/key_routes.hpp"
 #include "relay/containers/salted_hash.hpp"
 
 namespace larkspur::lab {
@@ -27,7 +28,8 @@ struct KeyClues {
   std::vector<NodeIndex> fingerprint;  // those of them that need the liar's word
   NodeIndex tag_of = kNoNode;
   NodeIndex by_guard = kNoNode;
-  Duration first_retry = kForever;
+  std::set<Duration> deadlines;
+  Duration first_retry = kForever;  // or the last deadline that might have caused one
 };
 
 struct PaymentClues {
@@ -49,6 +51,7 @@ Dossier compile_dossier(const ProxyClues& clues, const Sightings& sightings) {
     dossier.keys.resize(std::max<std::size_t>(dossier.keys.size(), key + 1));
     dossier.payments.resize(std::max<std::size_t>(dossier.payments.size(), tx + 1));
     dossier.payments[tx] = {key, submitted + clues.patience};
+    dossier.keys[key].deadlines.insert(submitted + clues.patience);
     // An honest recipient shows itself by starting the fluff.
     for (const Sighting& seen : sightings[place].sightings) {
       if (seen.launch) dossier.keys[key].recipients.insert(seen.from);
@@ -66,6 +69,9 @@ Dossier compile_dossier(const ProxyClues& clues, const Sightings& sightings) {
     key.first_retry = std::min(key.first_retry, payment.deadline);
   }
   for (KeyClues& key : dossier.keys) {
+    if (key.deadlines.size() > KeyRoutes::kPaymentsThatMayWiden)
+      key.first_retry =
+          std::min(key.first_retry, *std::next(key.deadlines.begin(), KeyRoutes::kPaymentsThatMayWiden - 1));
     std::ranges::copy_if(key.recipients, std::back_inserter(key.fingerprint),
                          [&](NodeIndex node) { return clues.world.needs_the_liar(node); });
   }

@@ -3,7 +3,7 @@
 //   visit-logs      compares a key's recipients with the nodes that each user dials on its direct links
 //   lying-seed      compares them with what the lying seed told each user
 //   delayed-return  compares which payments were sent again with when each user's pool had them
-//   first-delay     does so only up to a key's first retry, since later ones may follow from that
+//   first-delay     does so only for the payments that may widen a key, up to the one that does
 //   both-ends       names a user whose guard is a spy's, if spies saw the far end of one of its circuits
 //   all-clues       adds up the four that suit the shipped design
 //

@@ -108,6 +108,7 @@ void judge_refusals(const Evidence& evidence, NodeIndex node, const Stream& stre
   for (const Span span : above_upload(evidence, node)) overloaded.push_back(span);
   for (const Span span : evidence.cohorts.of(node).eclipsed) overloaded.push_back(span);
   const std::vector<Span> without_proxy = as_noticed_by(plan, node, tor_outages(plan));
+  overloaded.insert(overloaded.end(), without_proxy.begin(), without_proxy.end());
   const auto failed_disk = evidence.record.failed_disks.find(node);
   // Each excuse holds only for the refusals that it explains.
   const auto is_excused = [&](TxIndex index, bool half_full) {

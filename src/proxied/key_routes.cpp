@@ -15,13 +15,21 @@ constexpr Duration kPaceWhenFailing = 8 * KeyRoutes::kPace;
 // A route that has had no answer for this long is replaced before its next visit, and slows down. Further
 // visits would only hang too, and use up the sockets.
 constexpr Duration kStuckAfter = std::chrono::seconds(3);
-constexpr std::size_t kMostWideKeys = 65'536;
+constexpr std::size_t kMostHistories = 65'536;
 
 }  // namespace
 
 CircuitTag KeyRoutes::new_circuit() {
   ++circuits_;
   return std::bit_cast<CircuitTag>(std::array{random_.bits(), random_.bits()});
+}
+
+KeyRoutes::History& KeyRoutes::history_of(const Sender& sender) {
+  if (!histories_.contains(sender)) {
+    if (histories_.size() == kMostHistories) histories_.erase(oldest_histories_.pop().value());
+    oldest_histories_.push(sender);
+  }
+  return histories_[sender];
 }
 
 std::optional<Destination> KeyRoutes::next_recipient(const Sender& sender, Key& key) const {
@@ -34,15 +42,15 @@ std::optional<Destination> KeyRoutes::next_recipient(const Sender& sender, Key& 
 }
 
 void KeyRoutes::add_routes(const Sender& sender, Key& key) {
-  const bool wide = is_wide(sender);
-  const std::size_t seeds = wide ? std::min(recipients_.seeds(), kMostSeedRoutes) : 0;
+  const History history = history_of(sender);
+  const std::size_t seeds = history.may_widen() ? 0 : std::min(recipients_.seeds(), kMostSeedRoutes);
   for (std::size_t seed = 0; seed < seeds; ++seed) {
     const Destination to = static_cast<SeedIndex>((sender[0] + seed) % recipients_.seeds());
     auto route = std::ranges::find(key.routes, to, &Route::to);
     if (route == key.routes.end()) route = key.routes.insert(route, {to, new_circuit()});
     route->keeps_recipient = true;
   }
-  while (key.routes.size() < (wide ? kWideRoutes + seeds : kUsualRoutes)) {
+  while (key.routes.size() < (history.wide ? kWideRoutes : kUsualRoutes) + seeds) {
     const auto to = next_recipient(sender, key);
     if (!to) return;
     key.routes.push_back({*to, new_circuit()});
@@ -78,21 +86,19 @@ KeyRoutes::Key& KeyRoutes::enqueue_by_all_routes(Time now, const RawTx& raw) {
   return key;
 }
 
-void KeyRoutes::send(Time now, const RawTx& raw) {
+bool KeyRoutes::send(Time now, const RawTx& raw) {
   forget_idle_keys(now);
+  History& history = history_of(raw.header().sender);
+  ++history.sent;
   Key& key = enqueue_by_all_routes(now, raw);
   while (!key.recent.empty() && key.recent.front().first < now - kPatience - kPace) key.recent.pop();
-  if (!is_wide(raw.header().sender)) {
-    key.recent.push({now, raw});
-  } else if (key.routes.size() < kWideRoutes) {
-    repeats_.set(now + kPatience, raw);
-  }
+  if (!history.wide) key.recent.push({now, raw});
+  if (!history.may_widen() && key.routes.size() < kWideRoutes) repeats_.set(now + kPatience, raw);
+  return history.may_widen();
 }
 
 void KeyRoutes::widen(Time now, const Sender& sender) {
-  if (!wide_.insert(sender).second) return;
-  wide_in_order_.push(sender);
-  if (wide_.size() > kMostWideKeys) wide_.erase(wide_in_order_.pop().value());
+  if (std::exchange(history_of(sender).wide, true)) return;
   for (const auto& [sent_at, raw] : std::exchange(keys_[sender].recent, {})) enqueue_by_all_routes(now, raw);
 }
 

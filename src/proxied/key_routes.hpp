@@ -8,14 +8,15 @@
 // it gains eight more routes, and routes to the seeds in case a liar has filled the list with spies. It then
 // stays wide. A recipient that fails to answer is replaced by the next in the key's order.
 //
-// A recipient may decline a payment because it has yet to hear of a block. If there are too few recipients to
-// outweigh that, a wide key sends every payment twice.
+// Spies can see which payment widened a key, and which nodes lacked that one. The more payments could have
+// done so, the fewer nodes fit. So only a key's first eight may. After those it gains the routes to the
+// seeds, and sends every payment twice, needed or not. The second time also suits a recipient that had yet to
+// hear of the block that funds it. A wide key with all its routes can do without that.
 //
 // This class is never told whether a payment has come back. What was queued is sent, however soon it does.
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "proxied/recipients.hpp"
 #include "relay/containers/fifo.hpp"
@@ -28,6 +29,7 @@ class KeyRoutes {
   static constexpr std::size_t kUsualRoutes = 4;
   static constexpr std::size_t kWideRoutes = 12;
   static constexpr std::size_t kMostSeedRoutes = 4;
+  static constexpr std::size_t kPaymentsThatMayWiden = 8;
   // A payment that is not back after this long widens its key.
   static constexpr Duration kPatience = std::chrono::seconds(4);
   // Between the visits of one route.
@@ -51,8 +53,8 @@ class KeyRoutes {
   // Both must outlive it.
   KeyRoutes(const Recipients& recipients, Random& random) : recipients_(recipients), random_(random) {}
 
-  void send(Time now, const RawTx& raw);
-  bool is_wide(const Sender& key) const { return wide_.contains(key); }
+  // Returns whether the payment may widen its key.
+  bool send(Time now, const RawTx& raw);
   // All of the key's recent payments are sent again. Choosing among them would show which are back.
   void widen(Time now, const Sender& key);
   // Replaces a few of the key's routes, unless that has just been done. For when none of them has worked.
@@ -88,6 +90,14 @@ class KeyRoutes {
     std::size_t renewed = 0;
   };
 
+  // What outlasts a key's circuits.
+  struct History {
+    std::size_t sent = 0;
+    bool wide = false;
+    bool may_widen() const { return !wide && sent <= kPaymentsThatMayWiden; }
+  };
+
+  History& history_of(const Sender& sender);
   std::optional<Destination> next_recipient(const Sender& sender, Key& key) const;
   void add_routes(const Sender& sender, Key& key);
   void replace(const Sender& sender, Key& key, Route& route);
@@ -100,8 +110,8 @@ class KeyRoutes {
   std::map<Sender, Key> keys_;
   Timers<std::pair<Sender, std::size_t>> due_;
   Timers<RawTx> repeats_;
-  std::set<Sender> wide_;
-  Fifo<Sender> wide_in_order_;
+  std::map<Sender, History> histories_;
+  Fifo<Sender> oldest_histories_;
   Time swept_at_ = kLongAgo;
   std::uint64_t circuits_ = 0;
 };

@@ -100,12 +100,16 @@ tl::expected<Transaction, Refusal> ProxiedPayments::Parts::vet(Now now, const Ra
 
 void ProxiedPayments::Parts::send(Time now, Payment& payment) {
   const bool first = payment.wait == Duration{};
-  if (!first) visitor.routes().renew(now, payment.transaction.sender());
-  visitor.routes().send(now, payment.transaction.raw());
+  KeyRoutes& routes = visitor.routes();
+  if (!first) {
+    routes.renew(now, payment.transaction.sender());
+    if (payment.fits) routes.widen(now, payment.transaction.sender());
+  }
+  const bool may_widen = routes.send(now, payment.transaction.raw());
   payment.wait = first ? tuning::kPromisedSpread
                        : std::min(2 * payment.wait, payment.fits ? kLongestWait : kLongestWaitIfUnfit);
   payment.send_at = now + payment.wait;
-  payment.widen_at = first ? now + KeyRoutes::kPatience : kNever;
+  payment.widen_at = first && may_widen ? now + KeyRoutes::kPatience : kNever;
 }
 
 void ProxiedPayments::Parts::retry_if_due(Time now, Payment& payment) {

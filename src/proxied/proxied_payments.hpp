@@ -10,9 +10,9 @@
 // out.
 //
 // Spies would like to keep it from some nodes for a while, and see whether it is sent again. So what is sent
-// within the promised 10 s depends on a return only once in a key's life: the first payment that is not back
-// after `KeyRoutes::kPatience` widens the key. A thousand payments show spies no more than which one that
-// was. After those 10 s, a payment is sent again every 20 s until it is back or has expired.
+// within the promised 10 s depends on a return at most once for each key: if one of its first eight payments
+// is not back after 4 s, the key is widened. That has nine outcomes, however many payments follow. After
+// those 10 s, a payment is sent again every 20 s until it is back or has expired.
 //
 // While the proxy is down (proxy_health.hpp), new payments are refused, and the others wait.
 //

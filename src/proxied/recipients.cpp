@@ -154,6 +154,10 @@ void Recipients::exclude(const NetAddress& address) {
 void Recipients::count_votes() {
   std::vector<std::vector<NetAddress>> lists;
   std::ranges::transform(seeds_, std::back_inserter(lists), &Seed::named);
+  // Of the first two lists to come, one may be the liar's, and then it would have chosen every address.
+  const std::size_t quorum = std::min(seeds_.size(), std::max<std::size_t>(3, seeds_.size() / 2 + 1));
+  std::erase(lists, std::vector<NetAddress>{});
+  if (lists.size() < quorum) lists.clear();
   all_.clear();
   for (const NetAddress& address : in_at_least(seeds_.size() > 1 ? 2 : 1, lists)) {
     if (address != own_) all_.emplace_back(address);

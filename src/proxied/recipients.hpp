@@ -14,7 +14,8 @@
 // Honest seeds give everybody the same answer, so all nodes have much the same list. Each seed is asked again
 // at random times, which have nothing to do with the node's payments or restarts.
 //
-// While too few addresses count, the seeds themselves are recipients as well.
+// None counts until most seeds have answered, and three at least if there are so many. While too few count,
+// the seeds themselves are recipients as well.
 #pragma once
 
 #include "larkspur/protocol/random.hpp"

@@ -51,10 +51,20 @@ TEST(Recipients, OneLyingSeedCanAddNoAddressOfItsOwnAndRemoveNoneThatTwoOthersNa
   auto tags = public_addresses(1000, 200);
   tags.insert(tags.end(), 5, tags.front());
   list.hear(0, tags);
-  EXPECT_EQ(list.all(), (std::set<Destination>{SeedIndex{0}, SeedIndex{1}, SeedIndex{2}}));
   list.hear(1, public_addresses(0, 100));
   list.hear(2, public_addresses(50, 100));
   EXPECT_EQ(list.all(), as_set(public_addresses(50, 50)));
+}
+
+TEST(Recipients, OnlyTheSeedsAreUsedUntilMostOfThemHaveAnswered) {
+  for (const auto& [seeds, quorum] : {std::pair(3, 3), std::pair(6, 4)}) {
+    List list(seeds);
+    for (int answered = 0; answered < quorum; ++answered) {
+      EXPECT_EQ(list.recipients.size(), seeds);
+      list.hear(answered, public_addresses(0, 100));
+    }
+    EXPECT_EQ(list.recipients.size(), 100);
+  }
 }
 
 TEST(Recipients, ALoneSeedIsBelievedButNotAboutPrivateAddressesOrThisNode) {
@@ -79,12 +89,12 @@ TEST(Recipients, BadExitsCanNeitherAddToASeedsAnswerNorCutItDown) {
 }
 
 TEST(Recipients, ASeedCannotMakeItsListLastByFallingSilent) {
-  List list(3);
+  List list(4);
   list.hear(0, public_addresses(0, 100));
-  for (int rounds = 0; rounds < 3; ++rounds) {
+  for (int rounds = 0; rounds < 2; ++rounds) {
     list.hear(1, public_addresses(0, 200));
-    list.hear(2, public_addresses(100, 100));
-    EXPECT_EQ(list.recipients.size(), rounds < 2 ? 200 : 100);
+    for (const int seed : {2, 3}) list.hear(seed, public_addresses(100, 100));
+    EXPECT_EQ(list.recipients.size(), rounds == 0 ? 200 : 100);
   }
 }
 

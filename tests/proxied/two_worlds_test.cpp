@@ -148,6 +148,13 @@ TEST(TwoWorlds, NoVisitDependsOnHowSoonPaymentsComeBackWhileTheyAreInTime) {
   EXPECT_TRUE(through_the_proxy([](auto number) { return (1 + number % 4) * 900ms; }) == prompt);
 }
 
+TEST(TwoWorlds, AfterAKeysFirstFewPaymentsNoDelayShowsAtAll) {
+  const auto later_ones_slow = [](auto number) {
+    return number >= KeyRoutes::kPaymentsThatMayWiden ? 9s : 1s;
+  };
+  EXPECT_TRUE(through_the_proxy(later_ones_slow) == through_the_proxy([](auto) { return 1s; }));
+}
+
 TEST(TwoWorlds, OnlyTheFirstOverduePaymentOfAKeyShows) {
   const auto only_the_third = through_the_proxy([](auto number) { return number == 2 ? 5s : 1s; });
   EXPECT_FALSE(through_the_proxy([](auto) { return 1s; }) == only_the_third);
