@@ -73,7 +73,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [searching-peer](searching-peer.md) | A hostile peer that finds attacks by itself |
 | [traitors](traitors.md) | What one outbound peer can do, and the adversaries of the new fluff |
 | [attack-inbound](attack-inbound.md) | What strangers at a public node did to the new fluff and stem |
-| [build-time](build-time.md) | Compiling each module as one file |
+| [build-time](build-time.md) | Compiling each module as one file, and running the tests' stages side by side |
 | [bugs](bugs.md) | Every bug found, with its cause and its test |
 
 Older entries use names that have since changed: `Pace` is now `TokenBucket`, `Hearsay` is `Quarantine`, `Declined` is `RecentRejects`, `Survey` is

@@ -31,3 +31,13 @@ The 20 minutes were measured on another day, so 13.5 is the fair comparison. The
 | Tests at `-O0` | 20 CPU-seconds on the same three, and the tests would run slower. |
 | One Beast client for the node's commands and the lab | Not tried. One blocks and has timeouts, and the other keeps many requests open and must not time out. |
 | Compiling Asio and Beast separately, or cold code at a lower level | Not tried, since the target of 8 was met. |
+
+## The time of `make test`
+
+**Problem.** It took 16.5 minutes on 32 cores, with a limit of 20. Its stages ran one after another. For six and a half minutes real processes mostly waited, and the cores were idle.
+
+**Decision.** With 24 cores or more, the sanitizers' build and clang-tidy run during those tests, at the lowest priority. They leave 16 cores free, which is what the largest test of real
+processes asks for. And the sanitized tests start longest first, by the times that the plain ones have just taken. The longest takes three to four minutes, and used to start late.
+From the stages' times this should save about four minutes. With fewer cores the order is as it was.
+
+Starting the long fault tests first was considered, and left. They now run almost alone, and they are held to the clock.

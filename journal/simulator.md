@@ -61,6 +61,42 @@ Whole runs, with slices, the judge included, on 32 shared cores under a load ave
 The run on 32 threads got 3.5 cores on average, so it says nothing about the speed-up. That needs `bench/simulator.sh` on an
 idle machine.
 
+## Speed, again
+
+**Problem.** The simulator had become slower than at `5504196`, and a long run with a chain cost about five times as much for each delivery as one without.
+The aims were that commit's speed, or better twice the speed at `a1d45d3`, and a factor of two for the chain. The first was just met. The others were not.
+
+**Method.** The machine had a load of 40 to 80, and one program's CPU time moved by a fifth from core to core. So each pair below shared one core at the same
+time, which repeats to about 3%. It had no hardware counters, so a cache miss was known by the samples that fell just after a load. Every change left the
+JSON of a seed as it was, but for `cost`. The short run is `normal.toml` on 2,800 nodes, with 6 s of load and 6 of drain.
+
+| change | run | CPU-seconds before | after | |
+| --- | --- | ---: | ---: | --- |
+| Fetch ahead what each message, review and write will read; don't clear a scan's buffer (`148795f`, `63551ed`) | short | 10.7 | 9.2 | kept |
+| The same, with no signature check of what the lab has just signed, and no allocation for a payment's history | 30 seeds of the swarm | 19.0 | 16.0 | kept |
+| The same, and route trials that change in place | `active-public.toml`, 450 nodes, on different cores | 14.8 | 11.5 | kept |
+| A payer's spends in a sorted array, not a tree | `half-hour.toml`, 350 nodes and 200 s, at different times | 122 | 90 | kept |
+| Inline a tally's choice of bucket (`bba5ad2`) | short | 10.4 | 9.7 | kept |
+| Each pass of a tally as one loop (`52fd1a8`) | short | 9.4 | 9.2 | kept |
+| Every other window backwards, to begin with what is still in the cache | short | 9.3 | 9.3 | removed in `77cb12e`; never tried on an idle machine |
+| Shelves for blocks of up to 32 KiB, and room reserved for a tally's doubts | short | 11.2 | 11.1 | not kept |
+| Profile-guided optimisation | short, and the swarm | 9.5 and 7.3 | 9.2 and 6.9 | not worth a second build |
+
+All of `normal.toml`, one pair of runs each: 189 CPU-seconds at `5504196` against 185 at `52fd1a8`, and 221 at `a1d45d3` against 201. The gain is less than
+the rows suggest, partly because the simulator learned meanwhile to count compact sizes, which takes 4%.
+
+`bench/long_run.py build/larkspur-lab --set load.rate=100 --threads 1` gave 2.04 µs a delivery without the chain and the restarts, and 5.85 with them: a factor of 2.9.
+It was not run at the scenario's own 400 payments a second. Most of the rest is `AccountPolicy`, whose state for a payer has left the cache by that payer's next spend.
+Halving that would mean that nodes share it, and then they would no longer run the code that ships.
+
+- **The profile is flat.** No function has over 5%. Tallies take a fifth, since each entry is hashed for each link at both ends. Waiting for hosts' state takes an eighth.
+- **A sorted array can be made to move all its entries for each new one.** With the chain's ledger, a payer has under 10,000. On an open ledger it has no limit, so past that
+  many, its spends wait unsorted for the next review.
+- **Link-time optimisation found a bug.** That build crashed in the judge. The lab had two classes each named `Catalogue`, `Line` and `Switchboard`, in one namespace, and the
+  linker is free to mix up their inline methods. They were renamed in `a9f990b`, and `tests/tree` now looks for such pairs. That build was not timed again.
+- **Left alone:** `active-public.toml` with 200 public nodes and its 1,000 senders was stopped at 34 GB, most of its time having gone to `RouteTrials`. Ways through relays that a trial
+  already knows are never sampled, which is the likely cause. Sampling them would change the estimates.
+
 ## Mistakes in the model
 
 Found by reading it against the scenario format, except the last, which showed as 141 false `invalid` violations.
