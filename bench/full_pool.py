@@ -171,6 +171,24 @@ def catch_ups(network, flags, wallets, node, twin):
     wallets.during("a newcomer fetches", node, lambda: time.sleep(8))
     newcomer.stop()
     twin.stop()
+    rewrites(wallets, twin)
+
+
+def rewrites(wallets, node):
+    """With no funds for its payers it sets the whole pool aside, which is more than it may now keep on disk."""
+
+    def log_mib():
+        return sum(file.stat().st_size for file in os.scandir(node.data) if re.fullmatch(r"pool-segment-\d+", file.name)) >> 20
+
+    def wait():
+        before = log_mib()
+        time.sleep(8)
+        return f"the log went from {before} to {log_mib()} MiB"
+
+    node.flags += ["--ledger", "chain", "--pool-mb", 16]
+    node.start().take_block(1, accounts=[wallet.account(PLENTY) for wallet in wallets.wallets])
+    wallets.during("the log is rewritten", node, wait)
+    node.stop()
 
 
 def blocks(wallets, node, payers):

@@ -55,6 +55,31 @@ struct DroppingPool : RunningPool {
   }
 };
 
+TEST(Dropping, ALargeSegmentGoesInStepsAndMayExpireBetweenThem) {
+  for (const bool expires : {false, true}) {
+    FragileFolder folder;
+    std::optional<RunningPool> node(std::in_place, folder, PoolLogOptions::kMostSegmentBytes, 0);
+    constexpr Position kCount = 3 * DurablePool::kDroppedAtOnce;
+    for (Position position = 0; position < kCount; ++position) {
+      node->pool.append(make({.serial = position, .expiry = 100}), false);
+      node->pool.settle(position, Fate::kDeferred);
+    }
+    ASSERT_TRUE(node->settle());
+    node->pool.limit_set_aside();
+    EXPECT_EQ(node->pool.begin(), DurablePool::kDroppedAtOnce);
+    EXPECT_TRUE(node->pool.may_have_dropped(make({.serial = 0, .expiry = 100}).header()));
+    if (expires) {
+      node->pool.append(make({.serial = kCount, .expiry = 110}), false);
+      node->pool.expire(110);
+    }
+    for (int step = 0; step < 2; ++step) node->pool.limit_set_aside();
+    ASSERT_TRUE(node->settle());
+    EXPECT_FALSE(node->alarm.raised());
+    node.emplace(folder);
+    EXPECT_EQ(node->pool.begin(), node->pool.end());
+  }
+}
+
 TEST(Dropping, FreesTheDiskAndKeepsWhatIsOpenOrOwnInPlaceThroughASecondRewriteAndARestart) {
   FragileFolder folder;
   {

@@ -170,20 +170,27 @@ void DurablePool::note_height(Fingerprint id, std::uint64_t height) {
 
 void DurablePool::limit_set_aside() {
   for (const auto& [position, offset] : log_.poll_moved()) index_.set_offset(position, offset);
-  if (index_.spare_bytes() <= most_set_aside_ || index_.any_leaving()) return;
-  const auto segment = log_.rewritable(index_.among_most_spare());
-  if (!segment) return;
-  std::vector<Position> positions;
-  std::map<Sender, DroppedRange> ranges;
-  for (Position position = segment->first; position < segment->end; ++position) {
+  if (!dropping_) {
+    if (index_.spare_bytes() <= most_set_aside_ || index_.any_leaving()) return;
+    const auto segment = log_.rewritable(index_.among_most_spare());
+    if (!segment) return;
+    dropping_ = Dropping{*segment, segment->first};
+  }
+  auto& [segment, next, positions, ranges] = *dropping_;
+  const Position from = std::exchange(next, std::min(segment.end, next + kDroppedAtOnce));
+  for (Position position = from; position < next; ++position) {
     const auto raw = index_.is_spare(position) ? body(position) : std::nullopt;
     if (!raw) continue;
-    ranges[raw->header().sender].add(DroppedRange::of(raw->header()));
-    dropped_ids_.add(raw->header());
+    const Header& header = raw->header();
+    ranges[header.sender].add(DroppedRange::of(header));
+    log_.note_dropped(segment, {header.sender, DroppedRange::of(header)});
+    dropped_ids_.add(header);
     positions.push_back(position);
     index_.drop(position);
   }
-  log_.rewrite(*segment, std::move(positions), ranges);
+  if (next < segment.end) return wake_();
+  log_.rewrite(segment, std::move(positions), ranges);
+  dropping_.reset();
 }
 
 void DurablePool::hide_expired(Minute minute) {

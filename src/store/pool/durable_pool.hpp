@@ -31,6 +31,9 @@ class PoolListener {
 
 class DurablePool final : public Pool {
  public:
+  // Each has to be read, so this many take a few milliseconds.
+  static constexpr Position kDroppedAtOnce = 512;
+
   // Recovers what the folder holds.
   DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLogOptions& options,
               std::function<std::int64_t()> wall_ms, PoolListener* listener = nullptr);
@@ -107,6 +110,13 @@ class DurablePool final : public Pool {
     Position position = 0;
     Transaction transaction;
   };
+  // A segment whose spare entries are being dropped. It is rewritten once they all are.
+  struct Dropping {
+    Segment segment;
+    Position next = 0;
+    std::vector<Position> positions;
+    std::map<Sender, DroppedRange> ranges;
+  };
 
   void add(Position position, const Transaction& transaction, std::size_t offset, bool backlog);
   std::optional<Delivery> delivery(Position position) const;
@@ -129,6 +139,7 @@ class DurablePool final : public Pool {
   ExpiredIds expired_;
   PoolIndex index_{[this](const PoolIndex::Entry& entry) { expired_.add(entry.id, entry.fate()); }};
   DroppedIds dropped_ids_;
+  std::optional<Dropping> dropping_;
   PoolLog log_;
 };
 

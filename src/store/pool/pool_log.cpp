@@ -165,9 +165,9 @@ void PoolLog::note_dropped(const Segment& segment, const DroppedSpends& spends) 
 
 void PoolLog::rewrite(const Segment& segment, std::vector<Position> positions,
                       const std::map<Sender, DroppedRange>& ranges) {
+  if (std::ranges::count(manifest_.segments, segment.first, &Segment::first) == 0) return;  // it has expired
   auto rewrite = std::make_shared<SegmentRewrite>(segment, std::move(positions));
-  for (const auto& [sender, range] : ranges)
-    note_dropped(segment, rewrite->dropped.emplace_back(sender, range));
+  for (const auto& [sender, range] : ranges) rewrite->dropped.emplace_back(sender, range);
   try {
     reader(segment);
   } catch (const DiskError& error) {

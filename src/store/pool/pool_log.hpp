@@ -49,6 +49,8 @@ class PoolLog {
   // The segment with this position, if it can be rewritten now. If not, asking makes it so, and `wake`
   // follows.
   std::optional<Segment> rewritable(Position position);
+  // From now on `dropped` includes these. Call it for all that a `rewrite` is to leave out.
+  void note_dropped(const Segment& segment, const DroppedSpends& spends);
   // Drops these entries of such a segment, which are in order.
   void rewrite(const Segment& segment, std::vector<Position> positions,
                const std::map<Sender, DroppedRange>& ranges);
@@ -61,7 +63,6 @@ class PoolLog {
  private:
   const Segment& segment_of(Position position) const;
   void note_expiry(const Segment& segment, Minute expiry);
-  void note_dropped(const Segment& segment, const DroppedSpends& spends);
   RecordFile recover(Segment& segment, const Visitor& visit);
   void start_segment();
   void forget_old_bodies();
