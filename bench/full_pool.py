@@ -2,7 +2,7 @@
 """How long a real node with a full pool keeps wallets waiting: through catch-ups, blocks and expiry.
 
 The pool is as full as wallets may make it at the default size. They must be answered within 100 ms at p99, and 300 ms at worst.
-It takes about six minutes, and 2 GB of disk. The node's wall clock is moved by build/tests/libjumping_clock.so.
+It takes about seven minutes, and 2 GB of disk. The node's wall clock is moved by build/tests/libjumping_clock.so.
 Run: /usr/bin/python3 bench/full_pool.py [LARKSPUR]
 """
 
@@ -30,7 +30,7 @@ RATE, PLENTY, HIGH_FEE = 100, 10**12, 10**8
 SPIKE = 180_000  # the oldest payments, which all expire in one minute
 SPIKE_LIVES, USUAL_MINUTE = 10, 24_000  # minutes; and the payments that expire in each later one
 MOST_ACCOUNTS = 350_000  # in a block that has as many ids
-STRANGERS, DROPPED_AFTER = 110, 5.5
+STRANGERS, DROPPED_AFTER = 110, 7
 SHARES = 65  # in which the payments are signed
 LEAP_SECONDS = 120  # until a node believes a clock that has leapt
 
@@ -151,9 +151,11 @@ def ask_for_passes():
         time.sleep(1)
 
 
-def catch_ups(network, flags, wallets, node, twin):
+def catch_ups(network, flags, wallets, node, twin, witness):
+    """The witness stays linked throughout. Without a peer, the wallets' payments would wait outside the pool."""
+
     def relink():
-        """The twin sleeps until its link is dropped, so it misses up to 500 payments."""
+        """The twin sleeps until its link is dropped, so it misses 200 payments or more."""
         twin.pause()
         time.sleep(DROPPED_AFTER)
         held, began, cpu, sent = count(node), time.monotonic(), node.cpu_seconds(), peer_bytes(node)
@@ -163,14 +165,15 @@ def catch_ups(network, flags, wallets, node, twin):
         return f"caught up in {time.monotonic() - began:.2f} s, for {cost} at the node"
 
     twin.wait_ready()
+    witness.wait_ready()
     os.sync()  # or the copies would be written out while wallets wait for the disk
     wallets.during("a peer returns", node, relink)
     with siege(node, [ask_for_passes], STRANGERS, idlers=1, processes=2):
         wallets.during(f"the same, by {STRANGERS} strangers", node, relink)
     newcomer = network.home(node, flags=flags, env=node.env)
     wallets.during("a newcomer fetches", node, lambda: time.sleep(8))
-    newcomer.stop()
-    twin.stop()
+    for peer in newcomer, twin, witness:
+        peer.stop()
     rewrites(wallets, twin)
 
 
@@ -267,7 +270,7 @@ def main():
 
         node = full_node(listen="127.0.0.1:0")
         gc.freeze()  # or a collection would hold up the wallets
-        catch_ups(network, flags, wallets, node, full_node(node))
+        catch_ups(network, flags, wallets, node, full_node(node), full_node(node))
         if options.only != "catch-ups":
             blocks(wallets, node, listing["payers"])
         if not options.only:
