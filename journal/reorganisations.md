@@ -42,7 +42,7 @@ it until it expires. That also works in the simulator, and the outbox's shelf is
 
 ## Figures
 
-`bench/big_block.py` confirms 180,000 payments of 1,800 payers in one block, with 101,800 accounts, restarts the node, and then drops that
+`bench/big_block.py` (since replaced: [pauses.md](pauses.md)) confirms 180,000 payments of 1,800 payers in one block, with 101,800 accounts, restarts the node, and then drops that
 block. Three runs on a shared 32-core machine, at a load average of about 23:
 
 | | answered in | a wallet's longest wait meanwhile | private memory |
