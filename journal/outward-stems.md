@@ -52,8 +52,67 @@ Spies see who is down. If a key's launcher changes for exactly as long as node X
 
 The floor of the active-public rows is 11.8%. The 25.8% and the 22.6% are from before the estimator learned the new rules, which added 0.6 points.
 
-**So active-public is still over 20%**, and the fifth promise is broken there. Leaving out senders whose own node restarted, it is 21.0%. One short run at full size gave 16.7%, on a floor of 8.7%. So the spies gain eight or nine points, and the seed decides the rest. A longer stem does not help, since the clue is who was down and not who launched.
-We did not try holding a key's payments until its hop is back, because that would break the promise of ten seconds.
+That left active-public over 20%, and broke the fifth promise. We guessed that the clue was simply who was down. It was under half of the story.
+
+## What gave senders away
+
+We logged every hop and launch of every payment, and sorted the keys by the worst thing that had happened to them. Each figure is the points of hit rate that a cause adds, among senders that stayed up.
+
+| cause | public, before | after | home, before | after |
+| --- | --- | --- | --- | --- |
+| The first hop restarted, and a stand-in was a spy | 0.8 | 0.7 | 1.0 | 1.1 |
+| It restarted, and the routes gave the sender away | 2.2 | 1.3 | 1.1 | 0.9 |
+| The second hop restarted | 1.0 | 0.6 | 0.1 | 0.1 |
+| Nothing restarted, but the sender's timer ran out | 1.0 | 0.3 | 2.0 | 0.9 |
+| Nothing restarted, but the first hop's did | 0.3 | 0.2 | 0 | 0 |
+| The second hop is a spy | 1.3 | 1.5 | 0.3 | 0.3 |
+| The launchers alone | 0.7 | 0.5 | 0.8 | 0.8 |
+| **All, over the floor** | **7.2** | **4.9** | **5.2** | **3.9** |
+
+The public runs are seeds 1 to 3 of this command. Most home nodes are left out, which saves time and keeps the public senders' crowd.
+
+```sh
+larkspur-lab sim scenarios/active-public.toml --seed 1 --set network.public=1400 --set network.home=1400 \
+  --set network.max_inbound=32 --set load.senders=700 --set load.rate=200 --set load.seconds=30 --set fault.0.at=10 --set drain=8
+```
+
+The home runs are seeds 1 and 2 of active-home.toml, with 500 and 3,000 nodes, 80 slots and 1,000 senders. The rules were tuned on these seeds. [Fresh ones](#on-fresh-seeds) are below.
+
+The logs showed three things.
+
+- **The return leaked more than the outage.** A node that restarts loses its slots to the spies, and wins its old peers back one by one, if at all. Each moved the route of whoever had gone back to it, until spies knew that node.
+  So a sender now keeps to its stand-in for ten minutes.
+- **Stand-ins and detours went to peers that had just been dialled.** Those are dropped when the absent one returns, which moved the route once more. Both now go to lasting peers.
+- **The timers fired out of order**, with or without restarts. [stem-timers.md](stem-timers.md#keeping-the-timers-in-order) has that part.
+
+`restarts` was taught the new rules for stand-ins and detours.
+
+| tried, on public seeds 1 and 2 | points over the floor | |
+| --- | --- | --- |
+| Before | 8.1 | |
+| **Now** | 5.2 | |
+| Detours of four hops more, not two | 5.3 | And 0.6 s slower at p99. What is left comes from spies on a detour's first hops, which no length helps. |
+| The ten minutes cut to 20 s, in a run of 50 s | 6.2 | This is no design, but a look past the ten minutes. By then senders have gone back and relays have replaced lost peers, which costs a point. No scenario is long enough to show that. |
+
+We did not build these:
+
+- **Waiting for the hop.** The promise of ten seconds leaves about a second for it, and restarts take longer.
+- **Dialling the second hop** while the first is away. The sender does not know that node, and it is as likely to be a spy as any stand-in.
+- **Hiding the hop count.** A spy would guess that it is the first or second hop, and be right as often as now.
+- **Keeping a public sender's own payment out of its pool when it is echoed.** That would win 4.6 points on dropping-spies.toml. But any spy on the stem could then hand the payment to each suspect, and see which one does not pass it on.
+
+## On fresh seeds
+
+| run | floor | named, of senders that stayed up | with those that restarted |
+| --- | --- | --- | --- |
+| active-public, 14,000 nodes and all 120 s, seed 41 | 9.4% | **14.3%** | 17.7% |
+| active-public, 2,000 public and 2,000 home nodes, 40 s, seed 43 | 9.0% | 16.8% | 18.7% |
+| the same, seed 44 | 11.7% | 17.3% | 19.8% |
+| active-home, 14,000 nodes, 30 s, seed 42 | | 13.7% | |
+
+So the promise holds, by a margin that an unlucky floor could use up. It does not cover senders whose own node restarted, and spies name nearly half of those.
+
+The first run at full length never ended. After many changes of place, a suspect's weight in `restarts` rounded to nothing, and it then followed every way from there. It now rules such a suspect out.
 
 ## Two defects of the old first hops
 

@@ -44,6 +44,33 @@ At first one witness earned the full 2 s. Dropping spies then always echoed, and
 A relay's short timer is a leak of its own. Spies delay the fluff's return to it, it launches, and a key then has two launchers, whose routes cross near the sender. We first gave a relay more patience with a *next hop* that had done well.
 The probe on real processes used that at once: a spy earned the patience with other people's stems, and then swallowed one ([source-probe.md](source-probe.md)). Patience is now earned for one *key* on one route. A spy that earns it has already seen that key.
 
+## Keeping the timers in order
+
+The last relay should give up first, then the one before it, and the sender last. [Logs of the active spies' runs](outward-stems.md#what-gave-senders-away) showed four ways in which that failed.
+
+| what happened | the rule now |
+| --- | --- |
+| A spy answered slowly, which stretched the wait of the relay before it. The sender then gave up first. | Only the last relay counts its round trip to the next hop, and for 250 ms at most. A public sender waits a whole round trip longer than its first hop. |
+| A first hop with a near next hop and a far launcher gave up too soon, and showed itself. | The same fixed wait. |
+| On a detour the launch is far away, and comes back by the fluff. Relays near the sender launched needlessly. | They wait 0.5 s more. The sender is as patient with a stand-in as with a proven hop. |
+| At home, spies among the pushers made a true payment late. The sender blamed one hop after another. | A node that must request much of what it gets counts that as one sign that its payment is out. |
+
+Making every home sender wait longer would have missed the targets for black holes. But black holes don't withhold, so the last rule is free there. It costs hostile.toml 0.2 s at p99 (2.06 to 2.24 s, on 3,500 nodes).
+Under the active spies, p99 went from 2.3 to 2.8 s.
+
+## Senders that echoes fool
+
+The slowest payments on dropping-spies.toml all come from home nodes with several hostile peers, two of which bear false witness. The payment is then safe in the pool, but it takes a tally and a repair up to 4 s to get it out.
+After a swallowed first attempt that is too late for the target of 4.8 s. So a second attempt needs three witnesses, if it is early enough for a tally to bring the third. Without that condition, senders on a slow network launched needlessly, and 1.2 points more were named.
+On seeds 9001 to 9005 the slowest payments now take 4.50, 4.41, 4.35, **5.26** and 4.80 s, where two were over.
+**The one that is left** is from a node with six hostile peers of eight. We found no rule for it that would not make many honest senders show themselves.
+
+We also tried to take a node's wait for its first hop after an outage out of its last attempt's time. That did not mend swarm seed 124328, for which it was meant, and was not kept.
+
+## Each rule has a test
+
+We switched off 85 conditions of the stem and of the outage rule, one at a time. No unit test noticed 14 of them. Thirteen now have a test. The other launched a stem only once for all of its copies, which the feed sees to anyway, and it is deleted.
+
 ## The aim of 1.5 s
 
 The default misses it. With 5% black holes, one payment in 400 meets two in a row. Each costs a timer of about 0.75 s, and the fluff itself takes 0.6 s. The timers can't be shorter than the fluff's return without naming senders.
