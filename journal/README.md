@@ -27,7 +27,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [outages](outages.md) | Losing most peers at once |
 | [spam](spam.md) | One payer's share, and slowing a peer without blaming it |
 | [missed-sales](missed-sales.md) | Fetching what the chain confirmed while a node was away, and when to report a gap |
-| [overload](overload.md) | Three times the peak |
+| [overload](overload.md) | Three times the peak, and telling that from a rush |
 | [lossy-links](lossy-links.md) | A spike over TCP connections that lose packets |
 | [discovery](discovery.md) | Finding peers, and keeping out of an eclipse |
 | [changing-the-wire](changing-the-wire.md) | Versions, feature bits and unknown messages |

@@ -4,6 +4,7 @@ namespace larkspur {
 
 void Overload::review(Time now, std::uint64_t deliveries, std::ptrdiff_t heard) {
   if (now - measured_at_ < tuning::kOverloadPeriod) return;
+  if (now - measured_at_ > tuning::kFreeze) periods_.clear();  // the wallets may have changed meanwhile
   const double seconds = std::chrono::duration<double>(now - std::exchange(measured_at_, now)).count();
   const double load = static_cast<double>(deliveries - std::exchange(deliveries_, deliveries)) / seconds /
                       static_cast<double>(settings_.overload_per_second);
@@ -13,7 +14,7 @@ void Overload::review(Time now, std::uint64_t deliveries, std::ptrdiff_t heard) 
   cut_off_ = in_touch_at_ < now && now - in_touch_at_ < tuning::kPromisedCatchUp;
   if (periods_.size() < 2) return;
   const bool just_started = std::ssize(periods_) <= tuning::kUsualSpread / tuning::kOverloadPeriod + 1;
-  if (just_started || (excess_ == 0 && !cap_)) {
+  if (!cap_ && (just_started || excess_ == 0)) {
     calm_at_ = now;
     calm_demand_ = std::max(periods_[0].demand, periods_[1].demand);
   }
@@ -46,7 +47,8 @@ void Overload::adjust(Time now, std::ptrdiff_t heard) {
 bool Overload::admit(Time now) {
   ++submitted_;
   if (!cap_ || periods_.back().demand < (cap_->rate + cap_->demand) / 2) return true;
-  const double rate = cut_off_ && cap_->rate < cap_->demand ? tuning::kLeastWalletRate : cap_->rate;
+  const double rate =
+      cut_off_ && now - refused_at_ < tuning::kUsualSpread ? tuning::kLeastWalletRate : cap_->rate;
   if (pace_.take(now, std::chrono::duration_cast<Duration>(1s / rate), tuning::kWalletBurst)) return true;
   refused_at_ = now;
   return false;

@@ -48,6 +48,14 @@ TEST(Overload, ANodeThatStartsDuringARushRefusesNothing) {
   EXPECT_EQ(network.refused, 0);
 }
 
+TEST(Overload, NorDoesOneThatWasFrozenAsASpikeBegan) {
+  Steady network;
+  network.run(400, 5s);
+  network.now += 3s;
+  network.run(3000, 4s, 9000);
+  EXPECT_EQ(network.refused, 0);
+}
+
 TEST(Overload, FarAboveThePeakTheNetworkSoonSettlesJustAboveItAndRefusesNothingOnceItIsOver) {
   for (const std::uint64_t offered : {5000, 9000, 30'000}) {
     Steady network;
