@@ -108,6 +108,7 @@ We did not build these:
 | active-public, 14,000 nodes and all 120 s, seed 41 | 9.4% | **14.3%** | 17.7% |
 | active-public, 2,000 public and 2,000 home nodes, 40 s, seed 43 | 9.0% | 16.8% | 18.7% |
 | the same, seed 44 | 11.7% | 17.3% | 19.8% |
+| active-home, 14,000 nodes and all 120 s, seed 45 | 9.4% | **13.0%** | |
 | active-home, 14,000 nodes, 30 s, seed 42 | | 13.7% | |
 
 So the promise holds, by a margin that an unlucky floor could use up. It does not cover senders whose own node restarted, and spies name nearly half of those.
