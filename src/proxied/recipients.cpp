@@ -17,6 +17,8 @@ constexpr Duration kLongestRetryWithNoList = std::chrono::minutes(1);
 constexpr Duration kMeanFirstRefresh = std::chrono::minutes(2);
 
 // Or a liar could make its first list last, by never answering again. The other seeds do without it.
+// That holds only while most of them work. A stranger can make rounds fail at every seed, by asking for so
+// many addresses that answers are cut short.
 constexpr unsigned kMostFailedRounds = 5;
 
 template <typename Value>
@@ -114,7 +116,9 @@ void Recipients::finish_ask(Time now, Seed& seed) {
   const bool believed = std::exchange(seed.believed, false);
   const bool settled = believed && seed.settled;
   seed.failed_rounds = believed ? 0 : seed.failed_rounds + 1;
-  if (seed.failed_rounds == kMostFailedRounds && seeds_.size() > 2) {
+  const auto working = std::ranges::count_if(
+      seeds_, [](const Seed& each) { return each.failed_rounds <= kMostFailedRounds / 2; });
+  if (seed.failed_rounds >= kMostFailedRounds && !seed.named.empty() && 2 * working > std::ssize(seeds_)) {
     seed.named.clear();
     unsaved_ = true;
     count_votes();

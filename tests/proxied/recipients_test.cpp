@@ -98,6 +98,18 @@ TEST(Recipients, ASeedCannotMakeItsListLastByFallingSilent) {
   }
 }
 
+TEST(Recipients, AStrangerWhoHasEverySeedsAnswersCutShortErasesNoList) {
+  List list(3);
+  for (const std::uint16_t seed : {0, 1, 2}) list.hear(seed, public_addresses(0, 200));
+  std::vector<std::vector<NetAddress>> samples;
+  while (samples.size() < Recipients::kAsksInARound)
+    samples.push_back(public_addresses(32 * samples.size(), 32));
+  for (int rounds = 0; rounds < 10; ++rounds) {
+    for (const std::uint16_t seed : {0, 1, 2}) list.hear_by_turns(seed, samples);
+  }
+  EXPECT_EQ(list.all(), as_set(public_addresses(0, 200)));
+}
+
 TEST(Recipients, AKeysOrderLastsAcrossRestartsAndIsItsOwn) {
   List list(1);
   list.hear(0, public_addresses(0, 100));
