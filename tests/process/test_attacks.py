@@ -1,4 +1,4 @@
-"""Four attacks that once broke the promises, on real nodes. attacks.py has the attackers."""
+"""Attacks that once broke the promises, on real nodes. attacks.py has the attackers."""
 
 import time
 from contextlib import ExitStack
@@ -189,3 +189,16 @@ def test_an_own_payment_is_not_seen_until_a_peer_holds_it(network, wallet):
         assert node.state(payment) == "relaying"
         honest.start().wait_holds([payment])
         wait_for(lambda: node.state(payment) == "seen", "the payment to be seen")
+
+
+def test_a_replay_of_what_the_chain_has_confirmed_gets_no_wallet_refused(network, wallet):
+    node = network.public(network.public()).wait_ready()
+    old = Wallet().pay_many(36_000, size=163)
+    node.take_block(1, old)
+    stranger = RawPeer(node)
+    with stranger.socket:
+        for first in range(0, len(old), 900):
+            stranger.fluff(old[first : first + 900])
+            if first >= 24_000:
+                node.accept(wallet.pay_many(20))
+            time.sleep(0.1)

@@ -33,6 +33,40 @@ TEST(Stranger, CannotCauseAFalseGap) {
   EXPECT_TRUE(shop.gaps.empty());
 }
 
+// A public node that has just joined, and the network's old payments, which a stranger replays to it.
+class Replay : public ::testing::Test {
+ protected:
+  static Settings touchy() {
+    Settings settings = listening();
+    settings.overload_per_second = 300;
+    return settings;
+  }
+  int wallets_refused() {
+    TestLink& stranger = network.script(node, kInbound);
+    int refused = 0;
+    for (std::size_t first = 0; first < 6000; first += 10, network.run(10ms)) {
+      network.say(stranger, wire::Bodies{{&old[first], &old[first + 10]}});
+      if (first >= 3000 && !network.submit(node, payment(10'000 + first))) ++refused;
+    }
+    return refused;
+  }
+
+  TestNetwork network;
+  const std::vector<RawTx> old = payments(0, 8000);
+  TestNode& node = network.add(touchy());
+};
+
+TEST_F(Replay, GetsNoWalletRefusedWhileTheNodeIsCatchingUp) {
+  network.dial(node, network.add(listening(), old)).back.bytes_per_second = 30'000;
+  EXPECT_EQ(wallets_refused(), 0);
+}
+
+TEST_F(Replay, OfWhatTheChainHasConfirmedGetsNoWalletRefused) {
+  network.dial(node, network.add(listening()));
+  network.settle(node, confirming(old, {.height = 1}));
+  EXPECT_EQ(wallets_refused(), 0);
+}
+
 // A public node with 5,000 payments and 200 Mbit/s. Its 119 strangers ask for all that they can, suggest
 // catch-ups that never end, and start afresh every second.
 class Crowd : public ::testing::Test {

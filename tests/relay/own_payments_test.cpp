@@ -222,6 +222,21 @@ TEST(OwnPayments, OneThatItsFirstHopBroughtIsBackOnceAnotherPeersTallyShowsIt) {
   EXPECT_EQ(world.given(kSecret), std::vector{&hop});
 }
 
+// Or a peer could name one id thousands of times, and tell from the time taken whether it is ours.
+TEST(OwnPayments, AreNotLookedForInAnOfferThatIsOutOfOrder) {
+  Watched world(listening());
+  world.pay(kSecret);
+  const auto offer_from_all = [&](const wire::Offer& offer) {
+    for (TestLink* peer : world.outbound()) world.network.say(*peer, offer);
+  };
+  world.network.inject(world.node, {kSecret});
+  const ShortId id = kSecret.id().short_id();
+  offer_from_all({{id, ShortId{}, id}});
+  EXPECT_TRUE(world.node.relay->relaying(kSecret.id()));
+  offer_from_all({{ShortId{}, id, id}});
+  EXPECT_FALSE(world.node.relay->relaying(kSecret.id()));
+}
+
 TEST(OwnPayments, ANodeWithOnePeerTakesThatPeersWord) {
   TestNetwork network;
   TestNode& sender = network.add(home());

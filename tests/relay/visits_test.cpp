@@ -39,6 +39,14 @@ TEST_F(Visited, WhatThePoolHoldsOrWouldNotTakeCostsNoCheckAndDoesNotEndTheVisit)
   EXPECT_EQ(node.pool.end(), 1);
 }
 
+TEST_F(Visited, APaymentInItsLastSecondsCostsNoCheckHoweverOftenItIsBrought) {
+  network.run(55s - network.time().time_since_epoch() % 1min);
+  const auto checked = node.signatures.checks;
+  const RawTx last = make({.expiry = network.now(node).minute + 1, .payer = 1, .amount = 700, .fee = 300});
+  EXPECT_TRUE(visit({last, last}));
+  EXPECT_EQ(node.signatures.checks, checked);
+}
+
 TEST_F(Visited, AForgeryEndsTheVisitAndCostsNoPeerItsLink) {
   EXPECT_FALSE(visit({make({.signed_well = false, .payer = 1, .amount = 700, .fee = 300}), spend(1, 1)}));
   network.run(1s);
