@@ -11,7 +11,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [readable-first-hop](readable-first-hop.md) | Why the first hop is not encrypted |
 | [embargo](embargo.md) | The earlier timers, and why speed and the spies' surest guesses can't both be had |
 | [stem-routes](stem-routes.md) | The earlier routes: weaving through home nodes, routes drawn for each stem, and a lasting first hop |
-| [attack](attack.md) | An independent attack on the stem, and the two leaks that it found; and one on the seam to the chain |
+| [attack](attack.md) | An independent attack on the stem, and the two leaks that it found; one on the seam to the chain; and one on visits, the workers and the compact encoding |
 | [attack-outbound](attack-outbound.md) | An independent attack by a peer that the node has dialled: six ways in, and what is left |
 | [fluff](fluff.md) | The first fluff: slices, and why geography mattered more than timers |
 | [requests](requests.md) | Whom to ask for a missing transaction, so that no stranger can censor it |

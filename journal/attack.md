@@ -200,3 +200,30 @@ A fresh attacker, with a client of its own, started from the fixes above.
 | A joining home node waited 35 s for a pool of 3.1 million | 112 links each started a catch-up and never finished it. The shared budget charges two whole passes in advance, first come, first served. | **Not fixed.** Charging for what is really read stops only strangers that don't read. The better fix is probably to delete `ScanBudget`, since links now share the thread by time. |
 
 No round has yet come back empty, so the next change here should be followed by a fifth.
+
+# Attack: strangers and visitors, after the workers, the compact encoding and the digests
+
+One round from the inbound seat. Weak points were found by reading, and then tried on real processes on loopback, on a loaded machine.
+
+| finding | cause | what we did |
+| --- | --- | --- |
+| **A stranger could tell that a public node was a payment's sender.** It offered one short id 245,760 times. That took 8.1 ms for the node's own payment, 4.1 ms for another, and 2.1 ms while it had none. | Each offered id was looked up among the own payments, and a hit takes longer. With none, the search was skipped. | A stranger's offers are not searched, since they never counted. A source's are searched once for each id, and only if they are in order. The search is never skipped. `bench/timing_probe.py` now gives 2.95, 2.95 and 2.93 ms. |
+| **A stranger without coins had wallets refused**: 1,230 of 1,663, at a node that was catching up. | It replayed the network's old payments. They were new to that pool, so they looked like an overload. | While most sources are in a whole round, only what sources bring is counted. None of 1,694 was refused. |
+| **The same at a node that had caught up**: 1,021 of 1,307. This came from attacking the fix above. | A node that has just joined lacks what the chain confirmed earlier, and takes it from anybody. | A payment that is settled as it arrives is not counted. None of 1,233 was refused. Our first try asked the ledger, and passed its unit test. But a real ledger forgets an id once the pool has it, so there is a test on real processes too. |
+| A payer with a few coins held up every newcomer. With 200 visits open at a time, an honest visit took 0.7 to 1.0 s. | A payment in its last 10 s passed a visit's test, was checked, and was then declined. So one payment bought 512 checks on each visit. | A visit uses the pool's own test, in place of its copy of that. A bad visit now costs 0.6 ms, for its bytes alone. The same flood ran four times as fast, and an honest visit took 0.3 to 1.3 s on a busier machine. So the flood needs that much more bandwidth, and is not gone. |
+| A stranger could erase proxied senders' lists of recipients. Five answers from a seed agreed on 60 addresses of 60, and on 12 to 14 once a stranger at the same address had spent its budget. | Short answers are random samples, so rounds fail. After five such rounds a seed lost its list. | A seed loses its list only while most seeds work. A sender with no list yet still has only the seeds. |
+
+We first tried to make no first cut at all during a catch-up. That also stops a hostile outbound peer's replay. But restarted nodes then took more in a real overload.
+On twelve fault runs at 9,000 tx/s in the simulator, late payments rose from 547 to 603. With the rule above there were 508, on a slightly later commit.
+
+Two other cures for short answers were weighed, and not built. Without the budget, each visit would draw 9 kB for a few hundred bytes. And if all seeds gave the same few addresses,
+a spy could choose addresses that are among them.
+
+Nothing was found in the compact encoding, the inboxes or the digests. Three processes sent 854,000 random and damaged messages, plain and compact, on 17,000 links and visits,
+while blocks and reorganisations came. The node ran under ASan and UBSan. It did not crash, and honest payments took 1.3 s at most. Its pool was too small to keep digests, so those were only read.
+
+Left as they are:
+
+- A stem that is beyond its payer's limit is checked and then ignored, as often as it comes. Testing the limit first would let a forged stem ask how many of that payer's stems a node holds.
+- A source's `Bodies` can still repeat one transaction, and have it looked up each time. By our estimate a hit adds 3% to the work on that body.
+- A replay should still look like an overload if the node's chain lags, or if an outbound peer makes it during a catch-up. Neither was tried. Taking the rate from a majority of the sources would end both.

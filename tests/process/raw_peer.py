@@ -113,9 +113,12 @@ class RawPeer:
         sock.sendall(sodium.crypto_secretstream_xchacha20poly1305_init_push(self.state, key))
         self.send(HELLO + bytes([listens]) + os.urandom(8) + struct.pack("<I", features))
 
-    def send(self, message):
+    def seal(self, message):
         sealed = sodium.crypto_secretstream_xchacha20poly1305_push(self.state, message)
-        self.socket.sendall(struct.pack("<H", len(sealed)) + sealed)
+        return struct.pack("<H", len(sealed)) + sealed
+
+    def send(self, message):
+        self.socket.sendall(self.seal(message))
         self.sent_at = time.monotonic()
 
     def poll(self):
