@@ -42,9 +42,10 @@ TEST(Overload, NothingIsRefusedJustAboveThePeakNorInARushOfHeldBackPayments) {
   EXPECT_EQ(network.refused, 0);
 }
 
-TEST(Overload, ANodeThatStartsDuringARushRefusesNothing) {
+TEST(Overload, ANodeThatStartsDuringAShortRushRefusesNothing) {
   Steady network;
-  network.run(3000, 8s, 15'000);
+  network.run(3000, 2500ms, 15'000);
+  network.run(3000, 5s, 2000);
   EXPECT_EQ(network.refused, 0);
 }
 
@@ -52,8 +53,14 @@ TEST(Overload, NorDoesOneThatWasFrozenAsASpikeBegan) {
   Steady network;
   network.run(400, 5s);
   network.now += 3s;
-  network.run(3000, 4s, 9000);
+  network.run(3000, 2500ms, 9000);
+  network.run(3000, 5s);
   EXPECT_EQ(network.refused, 0);
+}
+
+TEST(Overload, ButOneThatStartsIntoTwiceThePeakCutsWithinFiveSeconds) {
+  Steady network;
+  EXPECT_NEAR(network.run(9000, 5s), 3200, 150);
 }
 
 TEST(Overload, FarAboveThePeakTheNetworkSoonSettlesJustAboveItAndRefusesNothingOnceItIsOver) {
