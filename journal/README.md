@@ -9,6 +9,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [outward-stems](outward-stems.md) | The stem's route as it is: three designs, and what a restart gives away |
 | [stem-timers](stem-timers.md) | What a sender may conclude from silence |
 | [readable-first-hop](readable-first-hop.md) | Why the first hop is not encrypted |
+| [send-proxy](send-proxy.md) | Own payments through Tor: recipients that a seed can't choose, and retries that say little |
 | [embargo](embargo.md) | The earlier timers, and why speed and the spies' surest guesses can't both be had |
 | [stem-routes](stem-routes.md) | The earlier routes: weaving through home nodes, routes drawn for each stem, and a lasting first hop |
 | [attack](attack.md) | An independent attack on the stem, and the two leaks that it found; one on the seam to the chain; and one on visits, the workers and the compact encoding |
