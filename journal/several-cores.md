@@ -37,15 +37,21 @@ Of the node's CPU, 85% is the check, so a ratio under 1.18 is noise in the yards
 
 **30,000 payments a second.** `bench/node_throughput.py`: a public node on four cores with 16 peers, which is pushed each payment twice.
 
-The whole benchmark needs about 12 free cores, which we never had. So in these runs a shim skipped the signature check in some of the four nodes.
+The whole benchmark needs about 12 free cores, which we seldom had. So in some runs a shim skipped the signature check in the nodes that are not measured.
 
-| nodes that checked | seconds | relayed a second | the node's loop; other threads | to the home node, p50 / p99 / max | stand-ins that got their share |
+| nodes that checked | load average | relayed a second | the node's loop; other threads, in cores | to the home node, p50 / p99 / max, s | stand-ins that got their share |
 | --- | --- | --- | --- | --- | --- |
-| the measured one | 60 | 29,938 | 0.56; 1.90 cores | 0.16 / 1.35 / 25 s | 0 of 13 |
-| the same, on a busier machine | 60 | 27,634 | 0.45; 1.69 | 0.42 / 42 / 43 s | 0 of 13 |
-| none | 30 | 29,879 | 0.41; 0.04 | 0.06 / 0.11 / 0.14 s | 13 of 13 |
+| **all four** | 22 to 16 | **29,939** | 0.58; 1.91 | 0.09 / 0.25 / 0.34 | 13 of 13 |
+| all four | 25 to 53 | 13,942 | 0.26; 0.90 | 19 / 58 / 59 | 0 |
+| the measured one | 24 to 22 | 29,926 | 0.57; 1.92 | 0.08 / 0.33 / 0.42 | 13 |
+| the measured one | 31 | 29,938 | 0.56; 1.90 | 0.16 / 1.35 / 25 | 0 |
+| the measured one | 32 | 29,931 | 0.54; 1.88 | 0.10 / 6.9 / 13 | 0 |
+| the measured one | 32 | 27,858 | 0.56; 1.84 | 0.20 / 20 / 21 | 0 |
+| the measured one | 39 | 27,634 | 0.45; 1.69 | 0.42 / 42 / 43 | 0 |
+| none, for 25 s, with the node frozen for 0.7 s | 26 | 29,835 | 0.45; 0.05 | 0.07 / 0.68 / 0.81 | 13 |
 
-Both real pools got every payment in each. The node needs 2.5 of its 4 cores. But **the first two runs failed**, because other work took its cores for over a second. See below.
+The rate counts the time until the last payment arrived, so a run that keeps up shows a little under 30,000. The node needs 2.5 of its 4 cores, and 172 MiB.
+It passed whenever the machine had cores to spare. **It failed every time that other work filled the machine**: see below.
 
 **Batches.** `bench/node_batches.py` got 12,400 acknowledgements a second without workers (a1d45d3), and 39,000 and 45,000 with them.
 
