@@ -81,6 +81,8 @@ class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
   bool closed() const { return closed_; }
 
   bool has_message() const;
+  // The bytes that have come and have not been decoded.
+  std::size_t unread_size() const { return unread().size(); }
   // Works on what has come: the handshake, or one message if it is whole. Call it once after `readable`, and
   // again while `has_message`. So the owner decides when a peer's bytes get any time.
   // A `Stem` or `Bodies` with more than `most_transactions` comes as several messages, which mean the same.
