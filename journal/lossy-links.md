@@ -15,7 +15,7 @@ A home node is *strained* while traffic is heavy and two peers answer late. [sub
 
 - **Every peer pushes, in inverse proportion to its round trip.** All of a home node's links share its loss, so the round trip alone tells what each can carry. A peer can't feign a shorter one,
   and gets no more than the usual quarter anyway.
-- **Timers allow 1.2 s for queues.** That ends the second copies and the lists.
+- **Timers allow 1 s for queues.** That ends the second copies and the lists. The runs below had 1.2 s, which [gave a traitor too much](traitors.md#a-second-attack-on-real-processes).
 - **What a link can't carry goes by another.** A pusher that is a second behind offers what it has queued, and the two nearest peers offer everything.
 - **Links ask for BBR**, which the kernel may refuse. The target does not depend on it.
 

@@ -47,6 +47,36 @@ On a slightly earlier relay, **program 179 drew 2.5 GB a day**. We did not trace
 We expected a traitor to find `renew-claims` as a delay. The worst of 400 programs added 1.46 s, which is just inside the limit.
 A fourth bug, which did not charge for tallies, was not found in 3,000 programs, and is not kept.
 
+## A second attack on real processes
+
+This one went for strain, send proxies, the compact encoding, signature workers and digests. The attacker was a script, as one outbound peer of eight or as a seed behind a SOCKS proxy.
+Each figure is from one run on loopback. Each fix has a test that fails without it.
+
+| attack | before | after |
+| --- | --- | --- |
+| 1. At 2,000 tx/s, while one honest peer is 200 ms late, it answers late too. That strains a home node. It leaves a payment out of its pushes, offers it, and sits on the request. | It added 3.1 s. | 1.3 s |
+| 2. As a seed or a recipient, it answers a visit with endless messages of an unknown type. That would also let it load a sender's line, and watch from a direct link who slows down. | 4.5 GB in 9 s, and 5 s of the node's CPU | The visit ends after 12 KiB. |
+| 3. It hangs up in the middle of a large frame, and waits to be dialled again. | 6 GB a day, as a `--connect` peer | The frame is charged, so the peer is soon dropped. |
+
+In 1, the allowance for queues counted twice: in the wait for the pusher, and again in the wait for the same peer's answer. Under strain there is now no second wait.
+Dropping it at all times was tried first. It caused a false gap on a saturated line, where honest pushers offer too. The first wait alone still added 1.5 s, so the allowance went from 1.2 s to 1 s.
+`bench/lossy_links.py` showed no harm from either change, on a busy machine with Reno and 1,800 payments of 560 bytes a second:
+
+| | p99 to the last node, s | bytes for a payment at home |
+| --- | --- | --- |
+| before | 2.25 | 603 |
+| no second wait | 3.29, 2.48 | 620, 614 |
+| and 1 s for queues | 1.86, 2.62, 2.37 | 604, 612, 607 |
+
+The random traitors missed 1, since they run at 400 a second. Programs 1001 to 1300 added 0.94 s at worst, and drew 1.1 GB a day.
+
+[The source probe](source-probe.md) had been passing for no reason. It could not parse the new digests, so it hung up on every link. It now fails if that happens. Repaired, it named none of 285 senders.
+
+Found by reading, and left:
+
+- A peer can probably strain a node alone in a spike, by spending its budget on a short flood that makes the other peers late. It gains no more than in 1.
+- One peer can use up the early hint of every 5 s. Honest peers then get theirs when their rounds end.
+
 ## Wrong guesses
 
 - The first count of bytes included the home node's own stems, whenever the traitor was its first hop.
