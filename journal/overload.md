@@ -47,6 +47,12 @@ Wrong guesses:
 - *A node's wallets of two seconds ago show what is usual.* After a freeze that record was older than the spike, and a run at the peak refused 231 payments. A freeze now clears it.
 - An older one: that stems filled the home uploads. Limiting them changed nothing.
 
+## On real processes
+
+One run each, on 32 cores that other work was using too. On 11 nodes, seeds 10 and 15 kept every promise; the others were not run.
+On 26 nodes, at `6921fda`, seeds 5 and 20 did. In 10 and 15 the machine was overloaded before the first cut: 154 and 2,144 answers took over a second, and 202 and 100 payments were late.
+At least two of seed 10's are of the first kind below, and were late by 0.4 s. On a much busier machine, earlier, seeds 10, 15 and 20 all failed, and 15 and 20 lost payments.
+
 ## One peer's word
 
 A node refuses when most of its outbound peers report no room. Just after a restart it may have only one, and a traitor used that (swarm seed 125873).
