@@ -68,6 +68,8 @@ Dropping it at all times was tried first. It caused a false gap on a saturated l
 | no second wait | 3.29, 2.48 | 620, 614 |
 | and 1 s for queues | 1.86, 2.62, 2.37 | 604, 612, 607 |
 
+The test for 3 also showed that a peer escaped its ban if it hung up right after its offence. The node now acts on the offence first.
+
 The random traitors missed 1, since they run at 400 a second. Programs 1001 to 1300 added 0.94 s at worst, and drew 1.1 GB a day.
 
 [The source probe](source-probe.md) had been passing for no reason. It could not parse the new digests, so it hung up on every link. It now fails if that happens. Repaired, it named none of 285 senders.

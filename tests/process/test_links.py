@@ -56,25 +56,18 @@ def test_a_node_that_was_frozen_does_not_blame_peers_that_kept_talking(network, 
     assert "closed" not in home.log.read_text()
 
 
-def test_a_dialled_peer_pays_for_the_unfinished_frames_that_it_hangs_up_on(network):
+def test_a_dialled_peer_pays_for_the_unfinished_frame_that_it_hangs_up_on_and_is_blamed_for_it(network):
     with socket.create_server(("127.0.0.1", 0)) as listener:
         listener.settimeout(30)
         home = network.home(flags=["--connect", f"127.0.0.1:{listener.getsockname()[1]}"])
-
-        def waste(whole_messages):
-            """Returns whether the node has had enough."""
-            peer = RawPeer.accept(listener)
-            with peer.socket, suppress(ConnectionError):
-                for _ in range(whole_messages):
-                    peer.send(b"\x63" + bytes(60_000))
-                peer.socket.sendall(b"\xff\xff" + bytes(65_000))
-                peer.socket.shutdown(socket.SHUT_WR)
-                hangs_up(peer.socket)
-            home.status()  # by now it has logged the end
-            return "broke the protocol" in home.log.read_text()
-
-        assert not waste(24), "that leaves a little of the budget"
-        assert any(waste(0) for _ in range(8))
+        with (peer := RawPeer.accept(listener)).socket:
+            for _ in range(26):  # all but 12 kB of what it may waste
+                peer.send(b"\x63" + bytes(60_000))
+            peer.socket.sendall(b"\xff\xff" + bytes(65_000))
+            peer.socket.shutdown(socket.SHUT_WR)
+            assert hangs_up(peer.socket)
+        wait_for(lambda: "closed" in home.log.read_text(), "the link's end to be logged")
+        assert "broke the protocol" in home.log.read_text()
 
 
 def test_garbage_on_the_peer_port_costs_only_its_own_link(network, wallet):
