@@ -86,6 +86,24 @@ These attacks failed:
 - A reorganisation that revives a rival which only the shop's peers hold.
 - A restart that forgets an expired rival, at a shop whose clock is a minute fast. Catch-up fetches it again from the peers that still hold it.
 
+## A third round of attacks
+
+Four more tricks broke promise 4. In each, peers held a rival that only a whole round could show, and that round came late or never.
+The tests are [hidden_rivals_test.cpp](../tests/relay/hidden_rivals_test.cpp) and `test_hidden_rivals.py`.
+
+| the trick | played on | cause, and what changed |
+| --- | --- | --- |
+| Fill the shop's memory of declined spends. Then send the rival from a new account, before the shop has the block that funds it. | Real processes | It was neither heard nor remembered, and a block led to a whole round only if something remembered now fitted. So it stayed hidden until the next minute. Forgetting an unfunded spend now calls for that round too. |
+| The shop's peer has dropped spends around the sale's nonce, holds a rival set aside, and restarts. | Real processes | It took the sale for a dropped spend, so it never showed the rival. A spend that is turned away from such a payer now has the rival shown. |
+| Make pools differ, and cause hints until whole rounds must wait for their budget. | Relays in a test | Ordinary rounds kept the node watching meanwhile. They no longer count while a whole one is wanted. |
+| Pay just after a reorganisation, of which the shop's peer hears 5 s later. | Relays in a test | The peer waited 2 s to hint, and the shop then waited for its next round: up to 10.6 s in all, with a round trip of 300 ms. That round now begins at once. |
+
+The third cure has a price. A payer who keeps large pools different, and keeps causing hints, can keep a shop's node from watching. The shop then waits for blocks.
+Telling peers the few ids that are open again, in the ordinary tally, would avoid that. It has not been built.
+
+Reading found nothing in blocks that are applied in pieces, in the digests, or in the waits before a gap. A rival that a visit brings and the pool declines is not heard, like one in a stem.
+No pool holds it then, so no promise is broken. Nor is one by a restart that forgets `HeardSpends`: the first round fetches again whatever peers still show.
+
 ## A rival that has expired
 
 The judge found two ways in which a node forgot an expired rival before its 2 minutes were over. One was a restart (`swarm --shops`, seeds 54 and 89).
@@ -108,3 +126,9 @@ A wiped node declines every payer until its first block, and has everything with
 A cure would hold unfunded payments until the block comes. [judge.md](judge.md) says how a chain that starts late is judged.
 
 After a restart, or beyond 4 million ids, a node goes by its dropped ranges alone. It may then refuse a cheat's sale, and report a gap if the chain confirms it.
+
+Peers show a rival that they have set aside only once they have the sale. A cheat can hand the sale to a public shop alone, after using up the shop's budget at its peers with spends that they decline.
+With one peer, in a test, the sale took 15 s to get out, and the shop's node said yes for 19 s. That breaks promise 4, for a shop that was away when the rival was set aside.
+A cure would count the wait from when most peers hold the sale, which changes what `covered_for_ms` means.
+
+A pool that only hears a rival in its [last 10 s](covered.md#a-rival-in-its-last-instant) does not pass it on. So a shop misses it if most nodes took it just in time, and all of the shop's peers just too late. This was not played.

@@ -193,7 +193,10 @@ bool AccountPolicy::wants_to_hear(const Header& header) const {
 
 void AccountPolicy::heard(const Header& header) {
   heard_.add(header);
-  if (Payer* payer = payers_.find(header.sender)) update_cover(header.sender, *payer);
+  Payer* payer = payers_.find(header.sender);
+  if (payer == nullptr) return;
+  if (!payer->queued) show_or_set_aside(header.sender, *payer);
+  update_cover(header.sender, *payer);
 }
 
 void AccountPolicy::set_covered(const SpendsByNonce::Entry& entry, bool covered) {
@@ -202,12 +205,14 @@ void AccountPolicy::set_covered(const SpendsByNonce::Entry& entry, bool covered)
   note_coverage_change(entry.handle);
 }
 
-void AccountPolicy::show_or_set_aside(const Payer& payer) {
+void AccountPolicy::show_or_set_aside(const PublicKey& key, const Payer& payer) {
   if (!payer.lowest_aside) return;
   const auto& [spend, position, covered_since] = *payer.lowest_aside;
   const PoolEntry entry = entry_at(pool(), position);
-  if (entry.present && !is_settled(entry.fate))
-    change_fate(position, spend.nonce < payer.pending.covered_end() ? Fate::kOpen : Fate::kDeferred);
+  const bool may_be_covered_elsewhere =
+      pool().dropped(key) != nullptr && heard_.first_in_doubt(key, payer.pending.next_nonce()) <= spend.nonce;
+  const bool shown = spend.nonce < payer.pending.covered_end() || may_be_covered_elsewhere;
+  if (entry.present && !is_settled(entry.fate)) change_fate(position, shown ? Fate::kOpen : Fate::kDeferred);
 }
 
 void AccountPolicy::update_cover(const PublicKey& key, Payer& payer) {
@@ -272,7 +277,7 @@ void AccountPolicy::appended(Position position, const Header& header) {
   }
   // The pool may have dropped the entry that is to be shown.
   if (payer.lowest_aside && !entry_at(pool(), payer.lowest_aside->handle).present) return review(terms.payer);
-  show_or_set_aside(payer);
+  show_or_set_aside(terms.payer, payer);
   update_cover(terms.payer, payer);
 }
 
@@ -320,7 +325,7 @@ void AccountPolicy::review(const PublicKey& key) {
     }
   }
   payer.others.shrink_to_fit();
-  show_or_set_aside(payer);
+  show_or_set_aside(key, payer);
   update_cover(key, payer);
   const SpendsByNonce::Entries& kept = payer.pending.spends().entries();
   for (auto each = kept.lower_bound(payer.covered_end); each != kept.end(); ++each)

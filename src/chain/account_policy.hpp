@@ -20,7 +20,8 @@
 // A node that was away has not heard of what others have set aside. So when a payer's run of covered spends
 // would reach the lowest such entry, that one is open again, though it still counts against nothing. Every
 // catch-up then shows it. Peers decline it, and doubt its nonce. When it expires or is dropped, the next
-// takes its place.
+// takes its place. A pool that has dropped some of a payer's spends may refuse the very run that a shop
+// covers. So there, any spend that was turned away has that entry shown too.
 //
 // A review costs a pass over that payer's spends. An entry that is set aside costs 40 bytes here.
 //
@@ -143,7 +144,7 @@ class AccountPolicy final : public Policy {
   void review(const PublicKey& key);
   // Moves the payer's `covered_end` to where it now belongs, and notes each entry that it passes.
   void update_cover(const PublicKey& key, Payer& payer);
-  void show_or_set_aside(const Payer& payer);
+  void show_or_set_aside(const PublicKey& key, const Payer& payer);
   void set_covered(const SpendsByNonce::Entry& entry, bool covered);
   Fate fate_after_review(Fate fate, const Spend& spend, const PendingSpends& lower) const;
   void note_coverage_change(Position position);

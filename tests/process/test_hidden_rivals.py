@@ -4,6 +4,7 @@ import time
 
 from nodes import wait_for
 from payments import Wallet
+from raw_peer import plant
 from test_events import CHAIN, SHOP, Shop
 from test_unpaid_sales import about, clocks, covered, fund  # noqa: F401, `clocks` is a fixture
 
@@ -84,3 +85,37 @@ def test_a_node_takes_a_sale_whose_nonce_lies_among_spends_that_it_has_dropped(n
     hub.wait_holds([sale])
     hub.take_block(height + 2, [sale], [payer.account(599, next_nonce=2)])
     stream.hears(("seen", sale), ("confirmed", sale))
+
+
+def test_a_rival_counts_though_its_payer_was_unknown_and_the_node_could_remember_no_more(network, wallet, clocks):
+    """The clocks stand still, since a new minute would have the node look again."""
+    filler, options = Wallet(), {"flags": CHAIN, "env": clocks().env}
+    shop, hub = network.public(**options), network.public(**options)
+    fund([shop, hub], filler.account(10**6))
+    for node, first in (shop, 10_000), (hub, 20_000):  # each fills the payer's cap, and so declines the other's
+        plant(node, [filler.pay(nonce=first + more) for more in range(1747)])
+    hub.stop()
+    hub.flags += ["--connect", shop.listen]
+    hub.start().wait_ready()
+    shop.wait_watching(1, accounts=[filler.account(10**6)])
+    time.sleep(5)
+    accounts = [wallet.account(10_000)]
+    hub.take_block(2, accounts=accounts)
+    plant(hub, [wallet.pay(nonce=0)])
+    time.sleep(4)  # the shop's chain software is late, by less than it may be
+    shop.take_block(2, accounts=accounts)
+    must_hear_in_time(shop, *plant(shop, [wallet.pay(SHOP, nonce=0)]))
+
+
+def test_a_restarted_node_shows_a_rival_though_it_takes_the_sale_for_a_spend_that_it_has_dropped(network):
+    hub = network.public(flags=[*CHAIN, "--pool-mb", 0.25])
+    payer, height = drop_spends_around_nonce_1(network, hub)
+    hub.take_block(height + 1, accounts=[payer.account(5000, next_nonce=1)])
+    (rival,) = plant(hub, [payer.pay(nonce=1, amount=4000)])
+    accounts = [payer.account(900, next_nonce=1)]
+    hub.take_block(height + 2, accounts=accounts)
+    hub.stop()
+    assert hub.start().state(rival) == "seen"
+    time.sleep(3)  # so that it is old news, which only catch-up brings
+    shop = network.public(hub, flags=CHAIN).wait_watching(height + 2, accounts=accounts, snapshot=True)
+    must_hear_in_time(shop, *plant(shop, [payer.pay(SHOP, nonce=1)]))

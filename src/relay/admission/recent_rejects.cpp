@@ -19,7 +19,9 @@ void RecentRejects::add(PeerId peer, const Header& header, Verdict verdict) {
   const bool full = link.outbound() ? state.count * context_.links.outbound().size() >= kShared ||
                                           shared_.size() >= 2 * kShared
                                     : state.count >= tuning::kMostDeclinedInbound;
-  if (full) return void(state.overflowed |= verdict == Verdict::kDefer);
+  if (full && verdict == Verdict::kDefer)
+    state.overflow = {true, state.overflow.unfunded || policy_.most_in_stems(header.sender) < header.size};
+  if (full) return;
   ++state.count;
   if (!link.outbound() && !state.own) state.own = std::make_unique<Table>(0, shared_.hash_function());
   (link.outbound() ? shared_ : *state.own).emplace(header.id.short_id(), Entry{header, peer, verdict});

@@ -39,7 +39,10 @@ class RecentRejects {
   // Whether to call `reconsider` again now, although nothing has happened.
   bool second_look_due(Time now) const { return now >= second_look_at_; }
   // Whether this peer has gone beyond its quota, with what might fit later, since the last call.
-  bool poll_overflowed(PeerId peer) { return std::exchange(peers_[peer].overflowed, false); }
+  bool poll_overflowed(PeerId peer) { return std::exchange(peers_[peer].overflow, {}).any; }
+  // Whether some of that was by a sender who had no funds here. It may be a rival that the policy never
+  // heard.
+  bool forgot_unfunded(PeerId peer) const { return peers_[peer].overflow.unfunded; }
   // Call after a reorganisation, which may change any verdict.
   void forget_all();
 
@@ -56,7 +59,10 @@ class RecentRejects {
   struct Peer {
     std::unique_ptr<Table> own;  // an inbound peer's
     std::size_t count = 0;
-    bool overflowed = false;
+    struct {
+      bool any = false;
+      bool unfunded = false;
+    } overflow;
   };
 
   void take_fitting(Time now, Table& table, ExpiryRange acceptable, bool second_look,

@@ -22,7 +22,7 @@
 //
 // Our budget at the peer pays for its passes, and if that ran out it would push us nothing. A sender with
 // coins can cause a hint after every block. So a whole round waits while earlier ones have used half of that
-// budget, and the ordinary rounds go on meanwhile.
+// budget, and the ordinary rounds go on meanwhile. They keep the node `level`, but not `complete`.
 #pragma once
 
 #include "relay/admission/admission.hpp"
@@ -60,6 +60,9 @@ class TallyChecker {
   std::size_t sources_level_since(Time time) const;
   // Whether the node holds all that half of its sources held this long ago.
   bool level(Time now, Duration within) const;
+  // As `level`, but with what they have opened again, and what we have declined and forgotten. Ordinary
+  // rounds show neither, so they are no evidence from the moment that a whole one is wanted.
+  bool complete(Time now, Duration within) const;
   bool catching_up(PeerId peer) const { return peers_[peer].stage != Stage::kIdle && peers_[peer].whole; }
   // Whether a whole round has kept ordinary tallies with this peer waiting for over a period.
   bool held_up(Time now, PeerId peer) const {
@@ -98,12 +101,13 @@ class TallyChecker {
     Time due = kNever;           // the next round, or the end of the grace
     Time resync_since = kNever;  // a whole round has been wanted since then
     Time asked_at = kLongAgo;
-    Time level_at = kLongAgo;  // we hold all that it held then
-    Position sure_end = 0;     // of the round under way
-    Position checked = 0;      // earlier rounds have dealt with our entries before this
-    PositionSet accounted;     // later entries that they have shown
-    PositionSet lacks;         // earlier entries that they have not
-    TokenBucket drawn;         // by whole rounds, from our budget at the peer
+    Time level_at = kLongAgo;     // we hold all that it held then
+    Time complete_at = kLongAgo;  // and no whole round was wanted before then
+    Position sure_end = 0;        // of the round under way
+    Position checked = 0;         // earlier rounds have dealt with our entries before this
+    PositionSet accounted;        // later entries that they have shown
+    PositionSet lacks;            // earlier entries that they have not
+    TokenBucket drawn;            // by whole rounds, from our budget at the peer
     std::unique_ptr<Round> round;
   };
 
