@@ -85,6 +85,12 @@ The spike's means are 10.4% of all senders, and 15.3% of public ones.
 | busy-home | default | 0.57 / 0.81 / 1.84 | 5.1% | 25.9% |  | none |
 | busy-public | default | 0.61 / 1.08 / 2.11 | 5.1% | 25.9% |  | none |
 | busy-public-churn | default | 0.61 / 1.07 / 2.11 | 7.2% | 27.7% | 5.1 | none |
+| active-home | default |  |  |  |  |  |
+| active-public | default |  |  |  |  |  |
+| repeat-senders | default |  |  |  |  |  |
+| tor | default |  |  |  |  |  |
+| normal | no-stem |  |  |  |  |  |
+| hostile | no-stem |  |  |  |  |  |
 | small | default | 0.43 / 0.71 / 1.01 | 5.3% | 44.0% |  | none |
 
 <!-- end -->
@@ -104,6 +110,9 @@ The spike's means are 10.4% of all senders, and 15.3% of public ones.
 | busy-home | default | 11.8% | 11.8% |  | 11.5% | 11.5% |  | 100.0% |  |
 | busy-public | default | 13.9% |  | 13.9% | 13.6% |  | 13.6% | 100.0% |  |
 | busy-public-churn | default | 13.8% |  | 13.8% | 13.6% |  | 13.6% | 100.0% |  |
+| active-home | default |  |  |  |  |  |  |  |  |
+| active-public | default |  |  |  |  |  |  |  |  |
+| repeat-senders | default |  |  |  |  |  |  |  |  |
 
 <!-- end -->
 

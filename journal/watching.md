@@ -128,7 +128,7 @@ A cure would hold unfunded payments until the block comes. [judge.md](judge.md) 
 After a restart, or beyond 4 million ids, a node goes by its dropped ranges alone. It may then refuse a cheat's sale, and report a gap if the chain confirms it.
 
 Peers show a rival that they have set aside only once they have the sale. A cheat can hand the sale to a public shop alone, after using up the shop's budget at its peers with spends that they decline.
-With one peer, in a test, the sale took 15 s to get out, and the shop's node said yes for 19 s. That breaks promise 4, for a shop that was away when the rival was set aside.
-A cure would count the wait from when most peers hold the sale, which changes what `covered_for_ms` means.
+With one peer, in a test, the sale took 15 s to get out, and the shop's node said yes for 19 s. That broke promise 4, for a shop that was away when the rival was set aside.
+So `covered_for_ms` now stops at 9,999 while most peers have lately lacked the payment. That is the least departure from its definition that keeps the promise. A shop that chooses a shorter wait is still open to this trick.
 
 A pool that only hears a rival in its [last 10 s](covered.md#a-rival-in-its-last-instant) does not pass it on. So a shop misses it if most nodes took it just in time, and all of the shop's peers just too late. This was not played.

@@ -84,6 +84,9 @@ class Relay final : public Endpoint {
   bool ready(Now now) const;
   // Whether it is ready, and is at most 5 s behind most of its outbound peers.
   bool keeps_up(Now now) const;
+  // Whether most of those peers have lacked this entry of the pool, at some moment from `since` on. It looks
+  // back ten seconds, and only with the chain's ledger.
+  bool most_peers_lacked(const TxId& id, Time since) const;
   RelayStatus status(Now now) const;
 
   // For a shell that calls `RawTx::verify_ahead` on other threads: whether `receive` would now check this

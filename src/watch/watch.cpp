@@ -39,7 +39,12 @@ std::optional<Time> Watch::covered_since(const TxId& id) const {
 
 Duration Watch::covered_for(Now now, const TxId& id) {
   const auto since = watching(now) ? covered_since(id) : std::nullopt;
-  return since ? now.time - std::max(*since, watching_since_) : Duration{};
+  if (!since) return {};
+  const Duration waited = now.time - std::max(*since, watching_since_);
+  const bool unheard =
+      waited >= kShopsWait &&
+      relay_.most_peers_lacked(id, std::max(*since + tuning::kUsualSpread, now.time - kShopsWait));
+  return unheard ? kShopsWait - 1ms : waited;
 }
 
 }  // namespace larkspur

@@ -23,6 +23,8 @@ class Watch {
  public:
   // A block that has waited this long to be taken leaves the ledger too far behind the chain.
   static constexpr Duration kLongestBlockWait = 5s;
+  // After this long, a shop is promised that most nodes knew of no rival.
+  static constexpr Duration kShopsWait = 10s;
 
   // The relay must outlive it.
   Watch(const Relay& relay, const Settings& settings);
@@ -46,7 +48,9 @@ class Watch {
   std::optional<Time> covered_since(const TxId& id) const;
   // These two call `update` first, so they are right even as the first call after a freeze.
   bool watching(Now now);
-  // How long the payment has been covered, and the node watching, without a break.
+  // How long the payment has been covered, and the node watching, without a break. A peer shows a rival that
+  // it has set aside only once it holds the payment. So this stops just short of `kShopsWait` while most
+  // peers have lately lacked the payment, beyond the time that it usually takes to spread.
   Duration covered_for(Now now, const TxId& id);
 
   // When the node began to watch, as of the last `update`. `kNever` if it was not watching.

@@ -30,6 +30,41 @@ class Watching : public ::testing::Test {
   RawTx sale = spend(1, 0);
 };
 
+TEST_F(Watching, APaymentThatPeersGetLateIsNotCoveredForTenSecondsBeforeTheyCouldShowItsRival) {
+  const RawTx rival = make({.payer = 2, .amount = 4700, .fee = 300});
+  const RawTx late_sale = spend(2, 0, 1);
+  for (TestLink* link : links) network.hang_up(*link);
+  for (TestNode* hub : hubs) {
+    network.settle(*hub, funding(2, 5000));
+    network.inject(*hub, {rival});
+    network.settle(*hub, funding(2, 1000));
+    ASSERT_EQ(fate(*hub, rival), Fate::kDeferred);
+  }
+  network.settle(shop, funding(2, 1000));
+  run(kSettle);
+  bool held_up = true;
+  for (TestNode* hub : hubs) {
+    network.dial(shop, *hub).out.tamper = [&](wire::Message& message) {
+      if (auto* bodies = std::get_if<wire::Bodies>(&message); bodies != nullptr && held_up)
+        bodies->transactions.clear();
+      return !held_up || !std::holds_alternative<wire::Stem>(message);
+    };
+  }
+  run(kSettle);
+  block();
+  network.submit(shop, late_sale);
+  run(30s);
+  ASSERT_TRUE(watch.watching(now()));
+  EXPECT_GE(covered_for(), Watch::kShopsWait);
+  EXPECT_EQ(watch.covered_for(now(), late_sale.id()), Watch::kShopsWait - 1ms);
+
+  held_up = false;
+  for (TestNode* hub : hubs) network.inject(*hub, {late_sale});
+  const auto says_yes = [&] { return watch.covered_for(now(), late_sale.id()) >= Watch::kShopsWait; };
+  EXPECT_FALSE(network.run_until(says_yes, 20s));
+  EXPECT_TRUE(shop.has(rival));
+}
+
 TEST_F(Watching, ShowsNoCoverThatBeganWithHalfABlockAndKeepsWhatWasThereBefore) {
   block();
   const RawTx later = spend(1, 2);

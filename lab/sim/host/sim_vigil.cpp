@@ -31,7 +31,9 @@ void SimVigil::look_at(TxIndex tx, bool covered) {
 
 void SimVigil::read(TxIndex tx, std::size_t& reading) {
   if (watching_since_ == kNever) return;
-  const Duration since = clock_.time() - watch_->covered_for(clock_.now(), catalogue_.raw(tx).id());
+  // `Watch::covered_for` may say less than this, so the judge holds the node to more than it says.
+  const Time covered = watch_->covered_since(catalogue_.raw(tx).id()).value_or(clock_.now().time);
+  const Duration since = HostClock::run_time(std::max(covered, watching_since_));
   if (reading != kNoReading && vigil_.readings[reading].since == since) return;
   close(reading);
   reading = vigil_.readings.size();

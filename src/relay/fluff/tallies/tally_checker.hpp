@@ -70,6 +70,8 @@ class TallyChecker {
   }
   // Whether this peer's tallies have shown that it holds this open entry.
   bool holds(PeerId peer, Position position) const;
+  // Whether most sources have lacked it at this time or a later one, as far as the last ten seconds show.
+  bool most_lacked(Position position, Time since) const;
 
  private:
   enum class Stage : std::uint8_t {
@@ -101,13 +103,14 @@ class TallyChecker {
     Time due = kNever;           // the next round, or the end of the grace
     Time resync_since = kNever;  // a whole round has been wanted since then
     Time asked_at = kLongAgo;
-    Time level_at = kLongAgo;     // we hold all that it held then
-    Time complete_at = kLongAgo;  // and no whole round was wanted before then
-    Position sure_end = 0;        // of the round under way
-    Position checked = 0;         // earlier rounds have dealt with our entries before this
-    PositionSet accounted;        // later entries that they have shown
-    PositionSet lacks;            // earlier entries that they have not
-    TokenBucket drawn;            // by whole rounds, from our budget at the peer
+    Time level_at = kLongAgo;                   // we hold all that it held then
+    Time complete_at = kLongAgo;                // and no whole round was wanted before then
+    Position sure_end = 0;                      // of the round under way
+    Position checked = 0;                       // earlier rounds have dealt with our entries before this
+    PositionSet accounted;                      // later entries that they have shown
+    PositionSet lacks;                          // earlier entries that they have not
+    Fifo<std::pair<Time, PositionSet>> lacked;  // `lacks`, as of each recent round
+    TokenBucket drawn;                          // by whole rounds, from our budget at the peer
     std::unique_ptr<Round> round;
   };
 
