@@ -17,6 +17,7 @@ from pathlib import Path
 from . import checker, cluster, plans
 from .chain_cluster import ChainCluster
 from .disk import recorder_library
+from .proxied_cluster import ProxiedCluster
 
 KINDS = plans.ALL_KINDS
 
@@ -25,7 +26,8 @@ def run_one(options, seed, name):
     """Returns the run's report, and whether a promise was broken."""
     plan = plans.make(name, seed, options.public, options.home, options.rate, options.hostile)
     folder = options.keep and Path(options.keep, f"{name}-{seed}")
-    run = cluster.run(plan, folder, ChainCluster if plan.block_lag else cluster.Cluster)
+    kind = ChainCluster if plan.block_lag else ProxiedCluster if plan.proxy_faults else cluster.Cluster
+    run = cluster.run(plan, folder, kind)
     if folder:
         (folder / "record.pickle").write_bytes(pickle.dumps((run.origin, run.record)))
     violations = checker.check(run.record)

@@ -22,13 +22,28 @@ class Attacker:
         self.wallet = Wallet("attacker")
         self.listeners = []
         self.links = collections.defaultdict(list)  # By the honest node at the other end.
-        self.junk_sent = self.echoed = 0
+        self.junk_sent = self.echoed = self.brought = 0
 
     async def listen_for(self, node):
         """Returns an address for that node alone, which is how the league knows whom each link leads to."""
         listener = Listener(lambda _, bodies: self._echo(node, bodies), lambda peer: self._adopt(node, peer))
         self.listeners.append(await listener.start())
         return listener.address
+
+    async def receive_for(self, node):
+        """Returns the address of a recipient that answers the node's visits, and swallows and echoes their stems."""
+
+        async def receive(reader, writer):
+            with contextlib.suppress(*BROKEN), contextlib.closing(writer):
+                link = await wire.Link(reader, writer).shake_hands(dialled=False)
+                while (message := await link.receive())[0] == wire.STEM:
+                    _, (_, bodies) = message
+                    self.brought += len(bodies)
+                    self._echo(node, bodies)
+                link.send_bytes(wire.encode(wire.ADDRESSES, wire.GOODBYE, []))
+
+        self.listeners.append(await asyncio.start_server(receive, "127.0.0.1"))
+        return f"127.0.0.1:{self.listeners[-1].sockets[0].getsockname()[1]}"
 
     async def join(self, seed):
         """Becomes a public node that the seed tells others of. It can't tell them apart, so it echoes link by link."""
@@ -97,6 +112,8 @@ class Attacker:
     @staticmethod
     def _notes(node, peer):
         notes = Forwarded(node, garbled=peer.garbled)
+        if peer.listens and peer.heard:
+            notes.heard = peer.heard[0][0], peer.heard[-1][0]
         for time, kind, fields in peer.heard:
             if kind in CARRIERS:
                 notes.sightings += [(time, CARRIERS[kind], id_of(raw)) for raw in fields[1]]

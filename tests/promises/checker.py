@@ -15,10 +15,12 @@ BUSY = {"pool-full", "queue-full", "disk-failed"}
 TURNED_DOWN = {"pool-full", "conflict", "fee-too-low", "unfunded"}
 # The promise is "about 100 ms", which test_api.py holds a quiet node to. This bound is for a node under load.
 SLOWEST_SHOWING = 1
+# The documents give no time for a node to notice that its send proxy has died, or works again.
+SLOWEST_PROXY_NEWS = 5
 
 
 def check(record):
-    checks = (deadlines, answers, refusals, provenance, streams, showing, conflicts, forwarding, survival)
+    checks = (deadlines, answers, refusals, provenance, streams, showing, conflicts, forwarding, proxies, survival)
     violations = [violation for one in checks for violation in one(record)]
     for more in (chain_checker, shop_checker, shipping_checker) if record.chain else ():
         violations += more.check(record)
@@ -43,7 +45,7 @@ def answers(record):
         if one.answered is None:
             continue
         if one.status == 503:
-            right = one.code in BUSY and one.retry_after
+            right = one.retry_after and (one.code in BUSY or (one.code == "proxy-down" and one.node in record.proxied))
         elif one.status == 402 and one.junk in (None, "underpaid"):
             right = one.code == "fee-too-low" and one.fee < (one.min_fee or 0) * one.size
         elif one.junk:
@@ -77,7 +79,7 @@ def _rival_may_have_been_unsynced(record, refusal, rivals, pooled):
 
 
 def refusals(record):
-    """A valid submission is refused only for a rival in that pool, a pool half full, or overload."""
+    """A valid submission is refused only for a rival in that pool, a pool half full, overload, or a proxy that is down."""
     rivals = _rivals(record)
     pooled = {(r.node, e.tx): e.at for r in reversed(record.readings) for e in r.entries if e.tx in rivals}
     sizes, half_full = {}, math.inf
@@ -95,6 +97,9 @@ def refusals(record):
         if one.status == 409:
             excused = any(pooled.get((one.node, tx), math.inf) <= one.answered for tx in rivals.get(one.tx, ()))
             excused = excused or _rival_may_have_been_unsynced(record, one, rivals.get(one.tx, ()), pooled)
+        elif one.code == "proxy-down":
+            excused = any(fault.start <= one.answered and one.sent <= fault.end + SLOWEST_PROXY_NEWS
+                          for fault in record.proxy_outages(one.node))
         elif one.status in (402, 422):
             excused = one.status == 402 and one.answered >= half_full
         else:
@@ -181,6 +186,21 @@ def forwarding(record):
                 fluffed[how, name] = time
             elif ("body", name) in fluffed:
                 yield Violation("forwarded-twice", link.node, name, time, "a stem after its fluff")
+
+
+def proxies(record):
+    """A node with a send proxy puts no own stem on a direct link, and takes nothing new while the proxy is dead."""
+    own = {(one.node, one.tx) for one in record.submissions if one.node in record.proxied}
+    for link in record.forwarded:
+        for time, how, tx in link.sightings:
+            if how == "stem" and (link.node, tx) in own:
+                yield Violation("sent-directly", link.node, tx, time)
+    times_sent = collections.Counter(one.tx for one in record.submissions)
+    for one in record.acknowledged():
+        dead = any(fault.kind == "crash" and fault.start + SLOWEST_PROXY_NEWS < one.sent and one.answered < fault.end
+                   for fault in record.proxy_outages(one.node))
+        if dead and times_sent[one.tx] == 1:
+            yield Violation("taken-without-proxy", one.node, one.tx, one.sent)
 
 
 def survival(record):

@@ -67,6 +67,9 @@ class Cluster:
     async def _beside_the_load(self, public):
         return [self.attacker.harass(public)]
 
+    async def _own_flags(self, name):
+        return []
+
     async def _build(self):
         """Every node is told of every public node in an order of its own, the hostile ones among the first eight."""
         targets = {}
@@ -80,6 +83,7 @@ class Cluster:
         self.network = Network([(a, b, self.random.uniform(0.005, 0.05)) for a in targets for b in targets[a]])
         for name in targets:
             flags = self.flags + (["--pool-mb", self.plan.pool_mb] if self.plan.pool_mb else [])
+            flags += await self._own_flags(name)
             for target in targets[name]:
                 flags += ["--connect", f"127.0.0.1:{self.network.ports[name, target]}"]
                 if target not in self.plan.public:
@@ -285,16 +289,22 @@ class Cluster:
                 for tx in contested.intersection(entry.tx for entry in last.entries):
                     self.record.flags[name, tx] = (await node.api.transaction(tx)).json.get("conflicts", [])
 
+    def hostile_company(self):
+        return self.record.hostile_company(self.origin, self.origin + sum(seconds for seconds, _ in self.plan.phases))
+
     def summary(self):
         record = self.record
         outcomes = collections.Counter(one.code or one.status or "cut off" for one in record.submissions)
         by_second = collections.Counter(int(one.sent - self.origin) for one in record.submissions)
-        reach = sorted(Deadlines(record).reach_seconds()) or [0]
+        deadlines = Deadlines(record)
+        reach = sorted(deadlines.reach_seconds()) or [0]
         lines = [f"{f.start - self.origin:6.2f} to {f.end - self.origin:6.2f} s  {f.kind}: {' '.join(f.nodes)}"
                  for f in sorted(record.faults, key=lambda fault: fault.start)]
         return "\n".join(lines + [
             f"answers: {dict(outcomes)}; {max(by_second.values(), default=0)} sent in the busiest second",
             f"to the last connected node: median {reach[len(reach) // 2]:.2f} s, longest {reach[-1]:.2f} s",
+            f"acknowledgements with no deadline: {dict(collections.Counter(deadlines.exemptions()))}",
+            f"a node had {self.hostile_company():.2f} hostile outbound peers on average, of {self.plan.hostile}",
             f"{self.writes_lost} unsynced writes lost, {self.attacker.echoed} stems swallowed and echoed, "
             f"{self.attacker.junk_sent} invalid sent by peers, "
             f"{sum(len(link.sightings) for link in record.forwarded)} forwards examined, "

@@ -60,6 +60,7 @@ class Deadlines:
             got_out = min([self.shown(submission.tx, node, start + FAST) for node in others] + [start + FAST])
             later = [cut.end for cut in self.partitions if abs(start - cut.start) <= FAST]
             later += [last for first, last, (_, able) in self.periods if sender not in able and first < got_out]
+            later += [fault.end for fault in self.record.proxy_outages(sender) if fault.start < got_out]
             later += self._funding(submission.tx, others, start)
             if max(later, default=start) <= start:
                 return start
@@ -97,6 +98,18 @@ class Deadlines:
             for end in returns:
                 if start <= end and (behind := self.missing(tx, self.record.nodes, end + EVERYWHERE)):
                     yield "not-caught-up", tx, behind, end
+
+    def exemptions(self):
+        """The reason for each acknowledgement that is not held to the 10 s."""
+        for submission in self.record.acknowledged():
+            if self.is_wiped_out(submission):
+                yield "sender wiped"
+            elif self.history and self.history.cheats(submission.tx):
+                yield "payer cheats"
+            elif (deadline := self.clock_start(submission) + FAST) > self.record.end:
+                yield "run over"
+            elif self.history and self.history.settled_time(submission.tx) < deadline:
+                yield "settled first"
 
     def reach_seconds(self):
         """For each acknowledgement, from the start of its clock until the last connected node showed it."""

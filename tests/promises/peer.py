@@ -16,7 +16,7 @@ class Peer:
     denies = True  # It ends each answer, which denies that it has any more. Otherwise it leaves the node waiting.
 
     def __init__(self, link, listens=False, on_stem=None):
-        self.link, self.on_stem = link, on_stem
+        self.link, self.listens, self.on_stem = link, listens, on_stem
         self.heard = []  # (time, kind, fields)
         self.garbled = None
         self.shown = {}  # What it has offered and will hand over, by short id.

@@ -37,6 +37,7 @@ class Plan:
     swamp_at: float | None = None  # When a payer with 100,000 other nonces spends twice.
     syndicate_at: float | None = None  # When a payer with 1,000 accounts spends twice from each.
     crowd: bool = False  # Many payers, and repeats that land just behind their originals.
+    proxy_faults: list[Fault] = dataclasses.field(default_factory=list)  # If any, each home node has a send proxy.
     replay: str = ""
 
 
@@ -103,6 +104,21 @@ def orphaned(plan, draw, rate):
     plan.faults.append(Fault("power-loss", plan.public + plan.home, start, start + 0.5))
     for kind in ("crash", "power-loss", "pause"):
         _add_stop(plan, _random_fault(draw, plan, kind, draw.uniform(5, 8), draw.uniform(0.5, 3)))
+
+
+def proxied(plan, draw, rate):
+    """Home nodes pay through send proxies. Each proxy stops twice, and its node crashes with payments waiting."""
+    plan.phases = [(36, rate)]
+    for sender in plan.home:
+        for earliest, kind in zip((2, 22), draw.sample(["crash", "pause"], 2)):
+            start = earliest + draw.uniform(0, 5)
+            plan.proxy_faults.append(Fault(kind, [sender], start, start + draw.choice([0.3, 5, 12])))
+        start = draw.choice(plan.proxy_faults[-2:]).start + draw.uniform(0.1, 2)
+        _add_stop(plan, Fault(draw.choice(["crash", "power-loss"]), [sender], start, start + draw.uniform(0.5, 3)))
+    for kind in ("crash", "power-loss", "pause") * 2:
+        start = draw.uniform(1, 33)
+        recipients = draw.sample(plan.public, len(plan.public) // 2)
+        _add_stop(plan, Fault(kind, recipients, start, start + draw.uniform(0.5, 4)))
 
 
 def chain(plan, draw, rate):
@@ -208,7 +224,7 @@ CROWD_KINDS = {f"crowd-{kind.__name__}": with_crowd(kind) for kind in (flicker, 
 CROWD_KINDS |= {f"races-{kind.__name__}": with_crowd(with_chain(kind)) for kind in (flicker, blackouts, split)}
 SHOP_KINDS = {f"shops-{kind.__name__}": with_shops(kind)
               for kind in (mayhem, blackouts, split, flicker, swamp, syndicate, freezes)}
-ALL_KINDS = KINDS | CHAIN_KINDS | CROWD_KINDS | SHOP_KINDS
+ALL_KINDS = KINDS | CHAIN_KINDS | CROWD_KINDS | SHOP_KINDS | {"proxied": proxied}
 
 
 def default_size():

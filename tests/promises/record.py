@@ -67,6 +67,7 @@ class Forwarded:
     node: str
     sightings: list[tuple] = field(default_factory=list)
     garbled: str | None = None
+    heard: tuple[float, float] | None = None  # The first and last message, if the node dialled this link.
 
 
 @dataclass
@@ -84,6 +85,8 @@ class Record:
     stalls: list[tuple[float, float]] = field(default_factory=list)  # When the checker itself could not look.
     deaths: list[tuple[str, str]] = field(default_factory=list)  # Nodes that exited unasked, and their logs.
     chain: ChainRecord | None = None
+    proxied: list[str] = field(default_factory=list)  # The nodes that have a send proxy.
+    proxy_faults: list[Fault] = field(default_factory=list)  # Crashes and pauses of those proxies, by their nodes.
 
     @property
     def nodes(self):
@@ -102,6 +105,15 @@ class Record:
 
     def disturbed(self, node, start, end):
         return self.next_stop(node, start) <= end
+
+    def proxy_outages(self, node):
+        return [fault for fault in self.proxy_faults if node in fault.nodes]
+
+    def hostile_company(self, start, end):
+        """The mean number of hostile outbound peers that a node had. Without any, many checks would pass untested."""
+        spans = [link.heard for link in self.forwarded if link.heard]
+        seconds = sum(max(0, min(end, last) - max(start, first)) for first, last in spans)
+        return seconds / (end - start) / len(self.nodes)
 
     def watched_seconds(self, start, end):
         """The time between the two for which a node can be blamed."""

@@ -135,9 +135,12 @@ async def test_a_node_with_a_larger_pool_than_its_full_peer_acknowledges_nothing
 
 
 @pytest.mark.skipif(CORES < 8, reason="checking 9,000 signatures a second needs cores to spare")
-async def test_above_6000_a_second_a_busy_wallet_is_refused_and_its_retry_is_delivered(bench, wallet):
+@pytest.mark.parametrize("rate, least, seconds", [(9000, 7000, 6), (4500, 4000, 20)])
+async def test_above_3600_a_second_a_busy_wallet_is_refused_and_its_retry_is_delivered(
+        bench, wallet, rate, least, seconds):
+    """A mild overload must last, since a new node takes its first 15 s for the rush after a fault."""
     network, flood = await bench.listener(), Wallet("flood")
-    batches = [[flood.pay(size=163) for _ in range(180)] for _ in range(300)]
+    batches = [[flood.pay(size=163) for _ in range(rate // 50)] for _ in range(50 * seconds)]
     home = await bench.node("--connect", network.address)
     await home.ready()
     await until(lambda: network.peers[0].messages(wire.SUBSCRIBE))  # Until then, a home node ignores pushes.
@@ -148,8 +151,8 @@ async def test_above_6000_a_second_a_busy_wallet_is_refused_and_its_retry_is_del
         network.peers[0].push(batch)
         own += [wallet.pay(), wallet.pay()]
         waiting += [asyncio.create_task(home.api.submit(raw)) for raw in own[-2:]]
-    if (await home.api.status())["pool"]["transactions"] < 7000 * (time.monotonic() - start):
-        pytest.skip("this machine could not take 7,000 a second")
+    if (await home.api.status())["pool"]["transactions"] < least * (time.monotonic() - start):
+        pytest.skip(f"this machine could not take {least} a second")
     refused = [(raw, answer) for raw, answer in zip(own, await asyncio.gather(*waiting)) if answer.status != 202]
     assert refused and all(answer.outcome == (503, "queue-full") for _, answer in refused)
     raw, last = refused[-1]
@@ -159,7 +162,7 @@ async def test_above_6000_a_second_a_busy_wallet_is_refused_and_its_retry_is_del
         return (await home.api.submit(raw)).status == 202
 
     await until(retry, 10, "the refusals to end")
-    delivered = home.api.stream(f"after={180 * len(batches)}&hex=false")
+    delivered = home.api.stream(f"after={rate * seconds}&hex=false")
     while (await anext(delivered))[1]["id"] != id_of(raw):
         pass
 

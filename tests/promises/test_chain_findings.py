@@ -4,8 +4,9 @@ import asyncio
 
 import pytest
 
-from .chain import tell
+from .chain import hash_of, tell
 from .node import until
+from .test_shops import link
 from .wallet import id_of
 
 SHOP = bytes([1] * 32)
@@ -67,3 +68,18 @@ async def test_a_node_whose_clock_has_been_put_right_takes_new_payments(bench, w
     await home.ready()
     await home.holds(await bench.pay(hub, wallet.pay(minutes=10)))
     await bench.pay(home, wallet.pay(minutes=10))
+
+
+@pytest.mark.xfail(strict=True, reason="a block that is applied in steps shows its accounts before its height")
+async def test_an_account_is_as_of_the_height_that_comes_with_it(bench):
+    """Each block gives 20,000 accounts a balance equal to its height. The last one drops two blocks."""
+    node, keys, answers = await bench.node("--ledger", "chain"), [hash_of(i) for i in range(20_000)], set()
+    for height, block, parent in (1, 1, 0), (2, 2, 1), (3, 3, 2), (2, 4, 1):
+        accounts = [{"key": key, "balance": height, "next_nonce": 1} for key in keys]
+        post = asyncio.create_task(node.api.post_block(
+            node.chain_token(), height=height, confirmed=[], accounts=accounts, **link(block, parent)))
+        while not post.done():
+            account = (await node.api.get(f"/v1/accounts/{keys[0]}")).json
+            answers.add((account["height"], account["balance"]))
+        assert post.result().status == 204
+    assert answers and all(height == balance for height, balance in answers), answers

@@ -68,6 +68,11 @@ def forward(record, how, name):
     record.forwarded[0].sightings.append((150, how, name))
 
 
+def with_proxy(record, node, start=0, end=1, kind="crash"):
+    record.proxied, record.proxy_faults = [node], [Fault(kind, [node], start, end)]
+    return record
+
+
 CASES = {
     "nothing": (lambda r: None, set()),
     "in time, just": (lambda r: deliver(r, 109.9, "relay"), set()),
@@ -117,6 +122,17 @@ CASES = {
     "offered twice": (lambda r: forward(r, "offer", short_id(A)), {"forwarded-twice"}),
     "stemmed after its fluff": (lambda r: forward(r, "stem", A), {"forwarded-twice"}),
     "an undocumented message": (lambda r: change(r.forwarded[0], garbled="KeyError(99)"), {"garbled"}),
+    "a proxy's return starts the clock again": (
+        lambda r: with_proxy(deliver(r, 124, *NODES), "home", 100.5, 115), set()),
+    "but only once": (lambda r: with_proxy(deliver(r, 126, *NODES), "home", 100.5, 115), {"late"}),
+    "nor for what has got out": (lambda r: with_proxy(deliver(r, 116, "relay"), "home", 103, 115), {"late"}),
+    "refused while the proxy is down": (lambda r: with_proxy(refuse(r, code="proxy-down"), "hub", 140, 149), set()),
+    "refused long after its return": (
+        lambda r: with_proxy(refuse(r, code="proxy-down"), "hub", 140, 144), {"refused-needlessly"}),
+    "refused for a proxy that it lacks": (
+        lambda r: refuse(r, code="proxy-down"), {"wrong-answer", "refused-needlessly"}),
+    "taken while the proxy is long dead": (lambda r: with_proxy(r, "home", 90, 103), {"taken-without-proxy"}),
+    "a stem around the proxy": (lambda r: change(with_proxy(r, "home").forwarded[0], node="home"), {"sent-directly"}),
     "a node dies": (lambda r: r.deaths.append(("hub", "")), {"died"}),
 }
 

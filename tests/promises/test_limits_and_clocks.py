@@ -1,10 +1,15 @@
 """The payer's cap, the balance, and nodes whose clocks are wrong."""
 
 import asyncio
+import math
+import time
+
+import pytest
 
 from .chain import tell
 from .chain_record import CAP
-from .wallet import LARGEST, id_of
+from .test_shops import chained, push
+from .wallet import HEAD, LARGEST, id_of
 
 
 async def test_a_payer_at_its_cap_waits_until_a_block_makes_room(bench, wallet):
@@ -29,6 +34,17 @@ async def test_unfunded_counts_the_payers_other_unsettled_payments(bench, wallet
     await bench.pay(node, wallet.pay(fee=300))
     assert (await node.api.submit(wallet.pay(fee=300))).outcome == (422, "unfunded")
     await bench.pay(node, wallet.pay(299, fee=299))
+
+
+@pytest.mark.parametrize("seconds_left, is_taken", [(20, True), (9, False)])
+async def test_with_a_chain_a_pool_takes_nothing_in_its_last_10_seconds(bench, wallet, seconds_left, is_taken):
+    node, raw, later = await chained(bench, wallet, 10**6, public=True), wallet.pay(minutes=2), wallet.pay()
+    expiry = 60 * HEAD.unpack_from(raw)[7]
+    await node.restart(math.ceil(expiry - seconds_left - time.time()))
+    await push(bench, node, [raw, later])
+    await node.holds([id_of(later)])
+    assert time.time() + node.clock_shift < expiry
+    assert (id_of(raw) in await node.api.ids()) is is_taken
 
 
 async def test_a_node_that_is_hours_off_refuses_good_payments_but_keeps_its_links(bench, wallet):

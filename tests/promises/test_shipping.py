@@ -66,6 +66,19 @@ async def test_a_node_stops_watching_once_blocks_have_stopped_for_the_block_time
     assert (await covered(shop, raw), await watching(shop), await covered_for_ms(shop, raw)) == (True, False, 0)
 
 
+async def test_the_count_stops_at_9999_while_most_peers_lack_the_payment(bench, wallet):
+    """These peers keep up, in that they answer every round. Their pools are empty."""
+    listeners, raw = [await bench.listener() for _ in range(3)], wallet.pay(payee=SHOP)
+    shop = await chained(bench, wallet, 10**6, *listeners, public=True)
+    await shop.ready()
+    await repeat_until_watching(shop, wallet)
+    await push(bench, shop, [raw])
+    await shop.holds([id_of(raw)])
+    await until(lambda: covered_for_ms(shop, raw), what="the count to start")
+    await asyncio.sleep(10.5)
+    assert await covered_for_ms(shop, raw) == 9999
+
+
 @pytest.mark.parametrize("minutes, is_covered", [(2, False), (4, True), (64, True), (68, False)])
 async def test_cover_needs_an_expiry_2_to_65_minutes_ahead_of_every_earlier_spend(bench, wallet, minutes, is_covered):
     node = await chained(bench, wallet, 10**6, public=True)

@@ -25,6 +25,7 @@ def test_the_promises_hold(name):
     assert sum(reading.how == "last" for reading in record.readings) == len(record.nodes)
     assert run.attacker.echoed and run.attacker.junk_sent and any(record.flags.values())
     assert {how for link in record.forwarded for _, how, _ in link.sightings} == {"stem", "body", "offer"}
+    assert run.hostile_company() > 0.25
     assert name != "blackouts" or run.writes_lost
     assert name != "orphaned" or any(link.node == DISCOVERERS and link.sightings for link in record.forwarded)
     assert name != "full" or any(one.code == "pool-full" for one in record.submissions)
