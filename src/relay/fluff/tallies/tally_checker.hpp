@@ -87,15 +87,15 @@ class TallyChecker {
     TallyLayout layout;
     std::vector<std::uint64_t> buckets;
     std::optional<Comparison> comparison;  // once the grace is over
-    Position subtracted = 0;               // our entries before this are
-    Position closed = 0;
-    std::vector<wire::LongId> missing;  // from the latest pages
-    bool listed = false;                // every bucket that had to be
+    Position subtracted = 0;               // our entries before this have been taken from the buckets
+    Position closed = 0;                   // those before this are known to be held by the peer, or not
+    std::vector<wire::LongId> missing;     // from the latest pages
+    bool listed = false;                   // every bucket that had to be
     bool more_pages = false;
     bool trickles = false;  // the last page brought no backlog, so the next is left to the pushers at first
-    std::ptrdiff_t unlisted =
-        0;  // our older entries in itemized buckets, less those that the peer has listed
-    std::vector<wire::LongId> lacked;  // by the peer
+    // Our older entries in itemized buckets, less those that the peer has listed.
+    std::ptrdiff_t unlisted = 0;
+    std::vector<wire::LongId> to_tell;  // ours that the peer turns out to lack
   };
   struct Peer {
     Stage stage = Stage::kIdle;
@@ -103,14 +103,14 @@ class TallyChecker {
     Time due = kNever;           // the next round, or the end of the grace
     Time resync_since = kNever;  // a whole round has been wanted since then
     Time asked_at = kLongAgo;
-    Time level_at = kLongAgo;                   // we hold all that it held then
-    Time complete_at = kLongAgo;                // and no whole round was wanted before then
-    Position sure_end = 0;                      // of the round under way
-    Position checked = 0;                       // earlier rounds have dealt with our entries before this
-    PositionSet accounted;                      // later entries that they have shown
-    PositionSet lacks;                          // earlier entries that they have not
-    Fifo<std::pair<Time, PositionSet>> lacked;  // `lacks`, as of each recent round
-    TokenBucket drawn;                          // by whole rounds, from our budget at the peer
+    Time level_at = kLongAgo;     // we hold all that it held then
+    Time complete_at = kLongAgo;  // and no whole round was wanted before then
+    Position sure_end = 0;        // of the round under way
+    Position checked = 0;         // earlier rounds have dealt with our entries before this
+    PositionSet accounted;        // later entries that they have shown
+    PositionSet lacks;            // earlier entries that they have not
+    Fifo<std::pair<Time, PositionSet>> recent_lacks;  // `lacks`, as of each recent round
+    TokenBucket drawn;                                // by whole rounds, from our budget at the peer
     std::unique_ptr<Round> round;
   };
 
