@@ -1,6 +1,7 @@
 #include "proxied/proxied_payments.hpp"
 
 #include "proxied/visitor.hpp"
+#include "relay/admission/repeats.hpp"
 #include "tx/validity.hpp"
 
 namespace larkspur {
@@ -18,11 +19,10 @@ constexpr Delay kAfterBlock = Delay::between(tuning::kAfterShelf, 2 * tuning::kA
 }  // namespace
 
 struct ProxiedPayments::Parts {
-  enum class Stage : std::uint8_t { kSaving, kDurable, kLapsed };
   struct Payment {
     Transaction transaction;
     Time kept_until{};  // a wall clock may be wrong, so it must have expired by the monotonic one too
-    Stage stage = Stage::kSaving;
+    OwnStage stage = OwnStage::kSaving;
     bool fits = true;  // the pool would take it
     bool in_flight = false;
     Time widen_at = kNever;
@@ -37,7 +37,7 @@ struct ProxiedPayments::Parts {
         chain(given_chain),
         random(Random(seed).fork()),
         visitor(now.time, options.seeds, options.local_addresses, saved, seed),
-        pool_synced(pool.end()) {}
+        repeats(pool.end()) {}
 
   Payment& add(Now now, const Transaction& transaction, Minute latest_expiry);
   void set_in_flight(Payment& payment, bool wanted);
@@ -57,8 +57,7 @@ struct ProxiedPayments::Parts {
   std::map<Sender, InFlight> in_flight;  // those that the pool has yet to take
   std::size_t bytes_in_flight = 0;
   Fifo<Action> actions;
-  Position pool_synced;
-  std::map<Position, TxId> awaiting_pool_sync;  // submitted here, but the pool had them first
+  Repeats repeats;
   bool disk_failed = false;
 };
 
@@ -130,11 +129,11 @@ void ProxiedPayments::Parts::retry_if_due(Time now, Payment& payment) {
 std::optional<Time> ProxiedPayments::Parts::look_at(Now now, Payment& payment) {
   const auto position = pool.find(payment.transaction.id());
   const bool expired = payment.transaction.expiry() <= now.minute;
-  payment.stage = expired ? Stage::kLapsed : Stage::kDurable;
+  payment.stage = expired ? OwnStage::kLapsed : OwnStage::kDurable;
   if (!position && !expired) retry_if_due(now.time, payment);
   set_in_flight(payment, !position && !expired && payment.fits);
   // A pool may drop what it has set aside.
-  if (position && *position < pool_synced && entry_at(pool, *position).fate != Fate::kDeferred)
+  if (position && repeats.on_disk(*position) && entry_at(pool, *position).fate != Fate::kDeferred)
     return std::nullopt;
   if (expired && now.time >= payment.kept_until) return std::nullopt;
   return now.time + (expired ? tuning::kLookAtTheClockAgain : tuning::kLookAgain);
@@ -145,7 +144,7 @@ ProxiedPayments::ProxiedPayments(Now now, Options options, const Relay& relay, c
     : parts_(std::make_unique<Parts>(now, options, relay, pool, chain, seed, saved.recipients)) {
   for (const Transaction& transaction : saved.outbox) {
     if (parts_->payments.contains(transaction.id())) continue;
-    parts_->add(now, transaction, ExpiryRange::from_wallet(now.minute).latest).stage = Parts::Stage::kDurable;
+    parts_->add(now, transaction, ExpiryRange::from_wallet(now.minute).latest).stage = OwnStage::kDurable;
     parts_->timers.set(now.time, transaction.id());
   }
 }
@@ -160,13 +159,8 @@ tl::expected<Accepted, Refusal> ProxiedPayments::submit(Now now, RawTx raw) {
   if (position || own != parts.payments.end()) {
     const auto genuine = validate(parts.chain, raw, {.earliest = 0, .latest = UINT32_MAX});
     if (!genuine) return tl::unexpected(genuine.error());
-    const auto stage = own != parts.payments.end() ? own->second.stage : Parts::Stage::kSaving;
-    if (stage == Parts::Stage::kDurable || (position && *position < parts.pool_synced))
-      return Accepted::kDurable;
-    if (stage == Parts::Stage::kLapsed && !position) return tl::unexpected(Invalid::kBadExpiry);
-    if (parts.disk_failed) return tl::unexpected(Busy::kDiskFailed);
-    if (position) parts.awaiting_pool_sync.emplace(*position, raw.id());
-    return Accepted::kAfterSync;
+    const OwnStage stage = own != parts.payments.end() ? own->second.stage : OwnStage::kUnknown;
+    return parts.repeats.answer(raw.id(), stage, position, parts.disk_failed);
   }
 
   const auto transaction = parts.vet(now, raw);
@@ -185,19 +179,14 @@ tl::expected<Accepted, Refusal> ProxiedPayments::submit(Now now, RawTx raw) {
 void ProxiedPayments::outbox_synced(Now now, const TxId& id) {
   Parts& parts = *parts_;
   const auto found = parts.payments.find(id);
-  if (found == parts.payments.end() || found->second.stage != Parts::Stage::kSaving) return;
-  found->second.stage = Parts::Stage::kDurable;
+  if (found == parts.payments.end() || found->second.stage != OwnStage::kSaving) return;
+  found->second.stage = OwnStage::kDurable;
   parts.actions.push(action::Acknowledge{id});
   parts.timers.set(now.time + tuning::kLookAgain, id);
   if (!parts.visitor.proxy_down()) parts.send(now.time, found->second);
 }
 
-void ProxiedPayments::pool_synced(Position end) {
-  parts_->pool_synced = end;
-  auto& awaiting = parts_->awaiting_pool_sync;
-  while (!awaiting.empty() && awaiting.begin()->first < end)
-    parts_->actions.push(action::Acknowledge{awaiting.extract(awaiting.begin()).mapped()});
-}
+void ProxiedPayments::pool_synced(Position end) { parts_->repeats.pool_synced(end, parts_->actions); }
 
 void ProxiedPayments::disk_failed() { parts_->disk_failed = true; }
 
@@ -205,13 +194,13 @@ std::optional<Action> ProxiedPayments::poll_action() { return parts_->actions.po
 
 bool ProxiedPayments::relaying(const TxId& id) const {
   const auto found = parts_->payments.find(id);
-  return found != parts_->payments.end() && found->second.stage == Parts::Stage::kDurable &&
+  return found != parts_->payments.end() && found->second.stage == OwnStage::kDurable &&
          !parts_->pool.find(id);
 }
 
 bool ProxiedPayments::lapsed(const TxId& id) const {
   const auto found = parts_->payments.find(id);
-  return found != parts_->payments.end() && found->second.stage == Parts::Stage::kLapsed;
+  return found != parts_->payments.end() && found->second.stage == OwnStage::kLapsed;
 }
 
 std::optional<ProxyVisit> ProxiedPayments::poll_visit() { return parts_->visitor.poll(); }
