@@ -2,6 +2,7 @@
 
 #include "proxied/visitor.hpp"
 #include "relay/admission/repeats.hpp"
+#include "relay/containers/payments_in_flight.hpp"
 #include "tx/validity.hpp"
 
 namespace larkspur {
@@ -53,9 +54,8 @@ struct ProxiedPayments::Parts {
   Random random;
   Visitor visitor;
   std::map<TxId, Payment> payments;
-  Timers<TxId> timers;                   // one for each durable payment
-  std::map<Sender, InFlight> in_flight;  // those that the pool has yet to take
-  std::size_t bytes_in_flight = 0;
+  Timers<TxId> timers;  // one for each durable payment
+  PaymentsInFlight in_flight{random.table_salt()};
   Fifo<Action> actions;
   Repeats repeats;
   bool disk_failed = false;
@@ -72,29 +72,19 @@ ProxiedPayments::Parts::Payment& ProxiedPayments::Parts::add(Now now, const Tran
 void ProxiedPayments::Parts::set_in_flight(Payment& payment, bool wanted) {
   if (std::exchange(payment.in_flight, wanted) == wanted) return;
   const Header& header = payment.transaction.header();
-  InFlight& same_key = in_flight[header.sender];
-  if (wanted) {
-    same_key.emplace(header.conflict_key, header);
-    bytes_in_flight += header.size;
-    return;
-  }
-  same_key.erase(std::find_if(same_key.lower_bound(header.conflict_key), same_key.end(),
-                              [&](const auto& each) { return each.second.id == header.id; }));
-  bytes_in_flight -= header.size;
-  if (same_key.empty()) in_flight.erase(header.sender);
+  wanted ? in_flight.add(header) : in_flight.remove(header);
 }
 
 tl::expected<Transaction, Refusal> ProxiedPayments::Parts::vet(Now now, const RawTx& raw) {
-  const auto found = in_flight.find(raw.header().sender);
-  if (found == in_flight.end()) return relay.vet(now, raw, {}, bytes_in_flight);
-  auto verdict = relay.vet(now, raw, found->second, bytes_in_flight);
+  const InFlight& same_key = in_flight.of(raw.header().sender).headers;
+  auto verdict = relay.vet(now, raw, same_key, in_flight.bytes());
   if (verdict || std::holds_alternative<Invalid>(verdict.error())) return verdict;
   // Some may have come back, or been settled, since they were last looked at. They must not count twice.
-  InFlight still = found->second;
+  InFlight still = same_key;
   const std::size_t gone = std::erase_if(still, [&](const auto& each) {
     return pool.find(each.second.id) || relay.policy().judge(each.second) == Verdict::kReject;
   });
-  return gone == 0 ? verdict : relay.vet(now, raw, still, bytes_in_flight);
+  return gone == 0 ? verdict : relay.vet(now, raw, still, in_flight.bytes());
 }
 
 void ProxiedPayments::Parts::send(Time now, Payment& payment) {
@@ -167,8 +157,8 @@ tl::expected<Accepted, Refusal> ProxiedPayments::submit(Now now, RawTx raw) {
   if (!transaction) return tl::unexpected(transaction.error());
   if (parts.disk_failed) return tl::unexpected(Busy::kDiskFailed);
   if (parts.visitor.proxy_down()) return tl::unexpected(Busy::kProxyDown);
-  const bool too_many_keys =
-      parts.in_flight.size() >= kMostKeysInFlight && !parts.in_flight.contains(transaction->sender());
+  const bool too_many_keys = parts.in_flight.senders() >= kMostKeysInFlight &&
+                             parts.in_flight.of(transaction->sender()).headers.empty();
   if (too_many_keys || parts.payments.size() >= tuning::kMostOwnPayments || parts.visitor.congested(now.time))
     return tl::unexpected(Busy::kQueueFull);
   parts.add(now, *transaction, transaction->expiry());
