@@ -10,37 +10,7 @@ constexpr std::size_t kCostOfPayer = 4;
 constexpr std::size_t kCostOfBody = 16;
 constexpr std::size_t kLooksForOne = 16;  // at an entry or a payer, in passing
 
-bool in_time_for_cover(const Spend& spend, Minute now) {
-  return spend.expiry >= now + AccountPolicy::kLeastMinutesAhead &&
-         spend.expiry <= now + AccountPolicy::kMostMinutesAhead;
-}
-
 }  // namespace
-
-const SpendsByNonce::Entry& AccountPolicy::Payer::add_pending(const Spend& spend, Position position,
-                                                              Minute now) {
-  const bool too_soon = spend.expiry < now + kLeastMinutesAhead;
-  const bool too_late = spend.expiry > now + kMostMinutesAhead;
-  if (!in_time_for_cover(spend, now)) first_in_doubt = std::min(first_in_doubt, spend.nonce);
-  const Minute lead = too_late ? kMostMinutesAhead : kLeastMinutesAhead - 1;
-  review_at = std::min(review_at, too_soon ? spend.expiry : spend.expiry - lead);
-  return pending.add(spend, position);
-}
-
-// The expiry of any but the lowest changes nothing, so those wait for its review.
-void AccountPolicy::Payer::add_other(const Spend& spend, Position position) {
-  if (others.empty() || spend.nonce <= first_in_doubt)
-    review_at = std::min(review_at, spend.expiry + kMinutesRivalsLinger);
-  first_in_doubt = std::min(first_in_doubt, spend.nonce);
-  others.push_back({spend, position});
-}
-
-void AccountPolicy::Payer::add_aside(const Spend& spend, Position position) {
-  add_other(spend, position);
-  if (lowest_aside && spend.nonce >= lowest_aside->spend.nonce) return;
-  lowest_aside = others.back();
-  review_at = std::min(review_at, spend.expiry);  // it can't be shown after that, so another must be
-}
 
 AccountPolicy::AccountPolicy(const Context& context)
     : Policy(context),
@@ -176,7 +146,9 @@ std::optional<Time> AccountPolicy::covered_since(const TxId& id) const {
   const SpendsByNonce::Entries& entries = payer->pending.spends().entries();
   const auto found = entries.find(raw->header().conflict_key);
   if (found == entries.end() || found->second.covered_since == kNever) return std::nullopt;
-  const auto in_time = [&](const auto& each) { return in_time_for_cover(each.second.spend, now().minute); };
+  const auto in_time = [&](const auto& each) {
+    return Payer::in_time_for_cover(each.second.spend, now().minute);
+  };
   const bool overdue = has_work() && payer->review_at <= due_by_;
   if (overdue && !std::all_of(entries.begin(), std::next(found), in_time)) return std::nullopt;
   return found->second.covered_since;

@@ -35,7 +35,7 @@
 #include <set>
 
 #include "chain/heard_spends.hpp"
-#include "chain/pending_spends.hpp"
+#include "chain/payer_spends.hpp"
 #include "relay/containers/salted_hash.hpp"
 #include "tx/sharded_map.hpp"
 
@@ -47,9 +47,6 @@ inline constexpr PolicyRefusal kFeeTooLow{"fee-too-low", "The fee for each byte 
 
 class AccountPolicy final : public Policy {
  public:
-  // A covered spend has from 2 to 65 minutes left. The present minute has begun, so it doesn't count as one.
-  static constexpr Minute kLeastMinutesAhead = 3;
-  static constexpr Minute kMostMinutesAhead = 65;
   // No node whose clock is nearly right takes a spend that is dated further ahead than this.
   static constexpr Minute kFurthestRival = 75;
 
@@ -87,26 +84,11 @@ class AccountPolicy final : public Policy {
   void work() override;
 
  private:
+  using Payer = PayerSpends;
+
   // An open ledger sets a payer no limit, and a spend that comes out of order moves all the higher ones. So
   // past this many, new ones wait for a review to sort them.
   static constexpr std::size_t kMostSortedOnArrival = 10'000;
-
-  // Handles are positions.
-  struct Payer {
-    // A block may come in pieces, its accounts last. So a confirmed spend stays here, and counts against the
-    // balance, until the account has moved past it.
-    PendingSpends pending;
-    std::vector<SpendsByNonce::Entry> others;   // set aside, or awaiting a review
-    std::uint64_t first_in_doubt = UINT64_MAX;  // by the pool, and not by `HeardSpends`
-    std::optional<SpendsByNonce::Entry> lowest_aside;
-    std::uint64_t covered_end = 0;  // the lowest nonce that is not covered
-    Minute review_at = ~Minute{0};  // when time alone may first change any of this
-    bool queued = false;            // for a review
-
-    const SpendsByNonce::Entry& add_pending(const Spend& spend, Position position, Minute now);
-    void add_other(const Spend& spend, Position position);
-    void add_aside(const Spend& spend, Position position);
-  };
 
   // What is left of a pass over the pool's log.
   struct Pass {
