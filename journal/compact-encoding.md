@@ -31,7 +31,7 @@ A general compressor would find little here. Nine tenths of a payment are keys, 
 
 ## Which keys a link may refer to
 
-Without keys, the encoding saves 25 of a head's 35 other bytes. That just meets the target, and can never get below zero. We weighed two ways to save the keys too.
+A payment's first 99 bytes are two keys and 35 other bytes. The encoding saves 25 of those 35. That just meets the target, and can never get below zero. We weighed two ways to save the keys too.
 
 **A table for each link.** Both ends keep the keys that the link has carried, in 2,048 slots for payers and as many for payees. A known key takes 2 bytes.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 A whole tally read most of the pool's log, settled entries included. It did so at both ends of every new link, after every reorganisation, and once more for each list of ids.
-Links share the thread equally, so 110 strangers who asked for whole tallies stretched an honest catch-up from half a second to 27 s. The only cure is to make the honest one need little.
+Links share the thread equally, so 110 strangers who asked for whole tallies stretched an honest catch-up from half a second to 27 s. The only cure is to make the honest catch-up need little.
 
 ## Two designs
 

@@ -2,6 +2,7 @@
 
 A node has one thread for its sockets, its protocol and its API. Nearly all of its work is checking signatures, which
 peers hand it in bulk. So the questions were how to share that thread, and how little the shell around the relay can cost.
+Under load, those checks have since moved to [other threads](several-cores.md).
 
 All figures are single runs on loopback, on 32 shared cores that other work kept busy (load averages are given).
 

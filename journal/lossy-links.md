@@ -35,7 +35,7 @@ The machine was busy, so these only showed the way.
 | 1.2 s for queues, no such demotion, and a strain noticed sooner | 1.7 / 4.3 | 336 |
 | the same, with half as many payments of twice the size, which left enough CPU | 0.4 / 1.7 | |
 
-With equal shares the farthest link falls behind for good. A demotion took away a twelfth of the capacity for 30 s, of a fifth that was spare.
+With equal shares the farthest link falls behind for good. Only a fifth of the capacity is spare, and each demotion took away a twelfth for 30 s.
 A wrong guess: that the dips which hit all links at once were TCP's. The machine was short of CPU, which is why the benchmark now prints a public node's times too.
 
 Moving slices as queues come and go was not built. Each move brings bodies twice, and the overflow already finds the links with room. Nor did the kernel's send queue need shortening: it was already held to 16 KiB unsent.

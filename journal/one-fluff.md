@@ -58,6 +58,7 @@ too late to matter. That and longer batches cost about 0.04 s at p99, and left a
 
 A home node has four pushers, and a fifth peer that offers everything. What is offered and still missing after 250 ms is requested. So a pusher that withholds costs a quarter of a second
 and a round trip, where a tally took two to four seconds. This takes home overhead from 2.1% to 3.9%. The stem's short timers depend on it.
+The wait [later became 220 ms](compact-encoding.md#fewer-packets).
 
 A pusher that delivers under half of what the median one does loses its slices. The comparison is of what peers delivered, and never of what one says about another. So nobody can get an honest pusher demoted.
 

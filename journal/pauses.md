@@ -47,7 +47,7 @@ So does the block's `204`, and `watching` begins only with that.
 | option | why not |
 | --- | --- |
 | Apply a block on another thread | The policy and the pool are pure and have one writer. It would need a copy of both, or a lock that wallets would wait for. |
-| Only make the pieces smaller | One account can stand for 3,216 spends, and expiry has no pieces. Pieces are now 256 items, but for the bodies that they read. |
+| Only make the pieces smaller | One account can stand for 3,216 spends, and expiry has no pieces. Pieces did shrink to 256 items, but only because an item may need a body read from disk. |
 | Expire a few entries at a time | Tallies, `count` and shops would see a minute that is half gone. |
 | Stop `watching` during a block | At 400 tx/s every block has several pieces, so no payment would stay covered for 10 s. |
 

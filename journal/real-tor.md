@@ -22,7 +22,7 @@ Now every visitor's payment is launched at once, and nothing is held that could 
 
 The outbox may then hold payments that were promised never to leave directly.
 
-| choice | |
+| choice | why, or why not |
 | --- | --- |
 | Send them | Breaks the promise for a forgotten flag. |
 | Start, and hold them until they expire | The next payment of the same key goes out directly, and so does a wallet's retry. Nobody would notice. |

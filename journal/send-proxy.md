@@ -6,7 +6,7 @@ Tor hides the connection. What is left is everything else that could tie a key t
 ## The relay never hears of the payment
 
 `ProxiedPayments` stands beside the relay, and holds only `const` references to it and to the pool. So nothing on the direct links can depend on whose a payment is, and the compiler checks that.
-The relay gained one `const` method, `vet`, which is the checks that `submit` already made. A payment is done with once the pool has it on disk. An echo is harmless, since the pool spreads whatever it holds.
+The relay gained one `const` method, `vet`, which makes the checks that `submit` already made. A payment is done with once the pool has it on disk. An echo is harmless, since the pool spreads whatever it holds.
 
 `tests/proxied/two_worlds_test.cpp` tells 14 stories, among them rivals, a full pool, a restart and reorganisations. It compares every byte and moment on every link, with and without the payment.
 As a control, it sees a difference in every story when the payment is sent the ordinary way.
@@ -19,9 +19,9 @@ As a control, it sees a difference in every story when the payment is sent the o
 | Whatever one seed names | 100% | It gives each asker addresses of its own. It also keeps the payments. |
 | **What two of six seeds name** | 0.0 to 0.3% | On 14,000 nodes. |
 
-We did not build a crawl beyond the seeds. A liar names only spies, who name only spies, so each further step can only raise their share.
+We did not build a crawl beyond the seeds. A seed that lies names only spies, who name only spies, so each further step can only raise their share.
 
-The liar can still pick among the addresses that just one honest seed names. It can take all the spies among them, or a different sixteenth for each asker. How much that gives depends on how many seeds there are.
+A seed that lies can still pick among the addresses that just one honest seed names. It can take all the spies among them, or a different sixteenth for each asker. How much that gives depends on how many seeds there are.
 These figures are calculated, for 2,000 public nodes of which 30% spy, and the liar's best tactic:
 
 | seeds | named | keys whose first four routes all fail |
@@ -45,7 +45,7 @@ A liar has to know who is asking. It can guess that only when a node first start
 With 30% of public nodes and 10% of exits hostile, it takes a dozen recipients or more to be sure of an honest one. Sending everything to so many is dear. But a retry shows that the sender lacked the payment at that moment,
 and spies know which nodes did. No choice of timer avoids that, since spies who hold a payment can release it just before any deadline.
 
-So we limited how much the sender can say. What has been queued is sent even if the payment comes back meanwhile, and a key can be *widened* only once.
+So we limited how much the sender can say. What has been queued is sent even if the payment comes back meanwhile, and a key can be *widened*, or given more recipients, only once.
 
 | rule | outcomes that spies can tell apart | named by delays, on 2,100 nodes with 50 payments a key |
 | --- | --- | --- |

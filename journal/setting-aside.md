@@ -65,4 +65,4 @@ pool-filler.toml in the simulator, seed 1, with pools of 512 MiB.
 The second is `--set spam.through=wallets --set spam.size=[163,163]`. This attacker does not use the worst order, which
 `MovedBalance.FillsNoPoolAndRaisesNoFee` does.
 
-The attacker's 2,500 a second is well under the 6,000 at which nodes slow their wallets.
+The attacker's 2,500 a second is well under the rate at which nodes slow their wallets, which was then 6,000 and is now 3,600.

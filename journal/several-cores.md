@@ -3,7 +3,7 @@
 ## The problem
 
 A node did everything on one thread, and 85% of a catch-up is libsodium's signature check, at 50 to 65 µs each. So a node could take about 15,000 payments
-a second, however many cores it had. At 75cfe4c a new node on four cores took 32.0 s to fetch 480,000 payments, where those cores could check them in 8.1 s.
+a second, however many cores it had. At `75cfe4c` a new node on four cores took 32.0 s to fetch 480,000 payments, where those cores could check them in 8.1 s.
 
 The relay had to stay pure, and every verdict had to stay libsodium's.
 

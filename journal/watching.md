@@ -131,4 +131,4 @@ Peers show a rival that they have set aside only once they have the sale. A chea
 With one peer, in a test, the sale took 15 s to get out, and the shop's node said yes for 19 s. That broke promise 4, for a shop that was away when the rival was set aside.
 So `covered_for_ms` now stops at 9,999 while most peers have lately lacked the payment. That is the least departure from its definition that keeps the promise. A shop that chooses a shorter wait is still open to this trick.
 
-A pool that only hears a rival in its [last 10 s](covered.md#a-rival-in-its-last-instant) does not pass it on. So a shop misses it if most nodes took it just in time, and all of the shop's peers just too late. This was not played.
+A pool that only hears a rival in its [last 10 s](covered.md#a-rival-in-its-last-instant) does not pass it on. So a shop misses it if most nodes took it just in time, and all of the shop's peers just too late. This was not tried.
