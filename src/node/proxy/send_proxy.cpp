@@ -102,8 +102,8 @@ tl::expected<void, std::string> claim_outbox(const NodeConfig& config, Store& st
     if (unsent > 0) {
       return tl::unexpected(fmt::format(
           "payments that were acknowledged under --send-proxy have not been seen yet ({} of them), and must "
-          "not "
-          "leave by a direct link. Start with --send-proxy again, or wait {} minutes until they have expired",
+          "not leave by a direct link. Start with --send-proxy again, or wait {} minutes until they have "
+          "expired",
           unsent, last_expiry - now));
     }
     // The relay would send these again, as its own.
