@@ -70,7 +70,6 @@ async def test_a_node_whose_clock_has_been_put_right_takes_new_payments(bench, w
     await bench.pay(home, wallet.pay(minutes=10))
 
 
-@pytest.mark.xfail(strict=True, reason="a block that is applied in steps shows its accounts before its height")
 async def test_an_account_is_as_of_the_height_that_comes_with_it(bench):
     """Each block gives 20,000 accounts a balance equal to its height. The last one drops two blocks."""
     node, keys, answers = await bench.node("--ledger", "chain"), [hash_of(i) for i in range(20_000)], set()

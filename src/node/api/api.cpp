@@ -17,6 +17,7 @@ struct Route {
   // One of these two.
   HttpResponse (*get)(Api&, const HttpRequest&) = nullptr;
   void (*post)(Api&, const HttpRequest&, HttpReply) = nullptr;
+  void (*get_later)(Api&, const HttpRequest&, HttpReply) = nullptr;
 
   bool matches(std::string_view asked) const {
     return path.ends_with('/') ? asked.starts_with(path) : asked == path;
@@ -35,16 +36,20 @@ HttpResponse only(std::string_view method) {
   return refusal;
 }
 
-HttpResponse account_state(Api& api, const HttpRequest& request) {
-  if (!api.program.account_fields) return nothing_here();
+void account_state(Api& api, const HttpRequest& request, HttpReply reply) {
+  if (!api.program.account_fields) return reply(nothing_here());
   const auto key = TxId::parse(last_segment(request.path));
-  if (!key) return HttpResponse::bad_field("key", "must be 64 hex digits");
-  const auto& fields = *api.program.account_fields;
-  const Ledger& ledger = api.store.ledger();
-  const PolicyData account = ledger.account(key->bytes);
-  return HttpResponse::json(
-      200,
-      {{"key", key->hex()}, {fields[0], account[0]}, {fields[1], account[1]}, {"height", ledger.height()}});
+  if (!key) return reply(HttpResponse::bad_field("key", "must be 64 hex digits"));
+  api.blocks.between_blocks([&api, key = *key, reply = std::move(reply)] {
+    if (api.health.watch.half_applied())
+      return reply(HttpResponse::problem(503, "disk-failed", "The disk failed."));
+    const auto& fields = *api.program.account_fields;
+    const Ledger& ledger = api.store.ledger();
+    const PolicyData account = ledger.account(key.bytes);
+    reply(HttpResponse::json(
+        200,
+        {{"key", key.hex()}, {fields[0], account[0]}, {fields[1], account[1]}, {"height", ledger.height()}}));
+  });
 }
 
 HttpResponse one_transaction(Api& api, const HttpRequest& request) {
@@ -76,7 +81,7 @@ const std::vector<Route>& routes() {
        .post = [](Api& api, Request request,
                   HttpReply reply) { api.blocks.post(request, std::move(reply)); }},
       {.path = "/v1/transactions/", .get = one_transaction},
-      {.path = "/v1/accounts/", .get = account_state},
+      {.path = "/v1/accounts/", .get_later = account_state},
       {.path = "/v1/pool",
        .parameters = {"after", "limit", "payee", "hex", "terms", "settled"},
        .get = [](Api& api, Request request) { return api.feed.answer(request, api.readers); }},
@@ -97,7 +102,7 @@ void route(Api& api, const HttpRequest& request, HttpReply reply) {
   const auto found =
       std::ranges::find_if(routes(), [&](const Route& it) { return it.matches(request.path); });
   if (found == routes().end()) return reply(nothing_here());
-  if (const std::string_view method = found->get ? "GET" : "POST"; request.method != method)
+  if (const std::string_view method = found->post ? "POST" : "GET"; request.method != method)
     return reply(only(method));
   // A misspelt filter that was ignored would show a shop everyone's payments.
   if (const auto unknown = request.parameter_not_among(found->parameters)) {
@@ -107,7 +112,7 @@ void route(Api& api, const HttpRequest& request, HttpReply reply) {
         HttpResponse::bad_field(*unknown, "is not a parameter of this request, which takes " + known));
   }
   if (found->get) return reply(found->get(api, request));
-  found->post(api, request, std::move(reply));
+  (found->post ? found->post : found->get_later)(api, request, std::move(reply));
 }
 
 }  // namespace

@@ -91,10 +91,15 @@ void BlockIntake::parsed(tl::expected<PostedBlock, BadField> posted) {
 void BlockIntake::store_changed() {
   if (!saving_ || store_.ledger_busy()) return;
   watch_.block_ended();
+  for (const auto& read : std::exchange(readers_, {})) read();
   if (!saving_->last_write) saving_->last_write = store_.ledger_writes_begun();
   if (store_.ledger_writes_done() < saving_->last_write) return;
   saving_.reset();
   finish({.status = 204});
+}
+
+void BlockIntake::between_blocks(std::function<void()> read) {
+  watch_.half_applied() && !disk_failed_ ? readers_.push_back(std::move(read)) : read();
 }
 
 void BlockIntake::finish(HttpResponse response) {
@@ -110,6 +115,7 @@ void BlockIntake::disk_failed() {
   disk_failed_ = true;
   watch_.ledger_behind();
   saving_.reset();
+  for (const auto& read : std::exchange(readers_, {})) read();
   for (const Post& post : std::exchange(posts_, {})) post.reply(no_disk());
 }
 

@@ -35,6 +35,8 @@ class BlockIntake {
   // Call once the relay has been told all that `Store::poll` said, and is not `reviewing`.
   void store_changed();
   void disk_failed();
+  // Calls `read` at once, or else as soon as the ledger no longer holds part of a block.
+  void between_blocks(std::function<void()> read);
 
  private:
   struct Post {
@@ -58,6 +60,7 @@ class BlockIntake {
   std::deque<Post> posts_;  // the first is having its turn
   std::size_t waiting_bytes_ = 0;
   std::optional<Saving> saving_;
+  std::vector<std::function<void()>> readers_;  // one for each connection at most
   bool disk_failed_ = false;
   std::jthread parser_;
 };
