@@ -40,13 +40,14 @@ std::vector<Span> above_upload(const Evidence& evidence, NodeIndex node) {
 
 // Tor is a proxied node's upload. What limits it is the number of keys, since each needs circuits of its own.
 bool too_many_keys_for_tor(const Evidence& evidence, NodeIndex node, Duration at) {
-  constexpr std::size_t kKeysThatTorCarries = 32;
+  constexpr std::size_t kKeysThatTorCarries = 64;  // a node opens 256 visits at once, and a key takes four
   const Plan& plan = evidence.plan;
   if (!plan.nodes[node].proxied) return false;
   std::set<Payer> keys;
   for (TxIndex index = 0; index < plan.transactions(); ++index) {
     const Submission& submission = plan.submission(index);
-    if (submission.node == node && submission.at <= at && submission.at > at - kReach99Limit)
+    if (submission.node == node && submission.valid() && submission.at <= at &&
+        submission.at > at - kReach99Limit)
       keys.insert(spend_of(plan, submission.tx).payer);
   }
   return keys.size() > kKeysThatTorCarries;
@@ -107,7 +108,7 @@ void judge_refusals(const Evidence& evidence, NodeIndex node, const Stream& stre
   std::vector<Span> overloaded = above_peak(plan);
   for (const Span span : above_upload(evidence, node)) overloaded.push_back(span);
   for (const Span span : evidence.cohorts.of(node).eclipsed) overloaded.push_back(span);
-  const std::vector<Span> without_proxy = as_noticed_by(plan, node, tor_outages(plan));
+  const std::vector<Span> without_proxy = as_noticed_by(plan, node, tor_outages(plan, node));
   overloaded.insert(overloaded.end(), without_proxy.begin(), without_proxy.end());
   const auto failed_disk = evidence.record.failed_disks.find(node);
   // Each excuse holds only for the refusals that it explains.

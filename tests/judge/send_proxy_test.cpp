@@ -35,13 +35,24 @@ TEST(SendProxy, AFrozenNodeCannotNoticeThatItIsBack) {
   }
 }
 
+TEST(SendProxy, APartitionExcusesOnlyASenderThatIsCutOffFromMostPublicNodes) {
+  for (const NodeIndex cut_off : {2, 3}) {
+    for (const char* code : {"proxy-down", "queue-full"}) {
+      MadeUpRun run = with_tor_down();
+      run.fault(FaultKind::kPartition, 2, 8, {cut_off});
+      run.submit(2, 5, 5, code);
+      EXPECT_EQ(run.broken(), cut_off == 2 ? "" : "refused_needlessly") << code;
+    }
+  }
+}
+
 TEST(SendProxy, ItMayBeFullOnlyIfWalletsUseManyKeys) {
-  for (const int keys : {32, 33}) {
+  for (const int keys : {64, 65}) {
     MadeUpRun run = with_tor_down();
     for (int key = 1; key < keys; ++key) run.deliver_to_all_but(run.acknowledge(2, 1), 2);
     run.submit(2, 3, 3, "queue-full");
     for (Submission& submission : run.plan.submissions) submission.fresh_key = true;
-    EXPECT_EQ(run.broken(), keys > 32 ? "" : "refused_needlessly");
+    EXPECT_EQ(run.broken(), keys > 64 ? "" : "refused_needlessly");
   }
 }
 
@@ -51,10 +62,10 @@ TEST(SendProxy, TheClocksStartAgainWhenItWorksAgain) {
     run.deliver_to_all_but(run.acknowledge(sender, 9), reaches_all);
     return run.broken();
   };
-  EXPECT_EQ(verdict(2, 55), "");
-  EXPECT_EQ(verdict(2, 55.01), "late");
-  EXPECT_EQ(verdict(2, 75.01), "lost late");
-  EXPECT_EQ(verdict(3, 55), "lost late");
+  EXPECT_EQ(verdict(2, 50), "");
+  EXPECT_EQ(verdict(2, 50.01), "late");
+  EXPECT_EQ(verdict(2, 70.01), "lost late");
+  EXPECT_EQ(verdict(3, 50), "lost late");
 }
 
 TEST(SendProxy, WhatGotOutBeforeItWentDownKeepsItsClock) {

@@ -4,6 +4,7 @@
 #include <oneapi/tbb/parallel_for_each.h>
 
 #include <atomic>
+#include <map>
 #include <set>
 
 #include "lab/judge/deadlines/over_cap.hpp"
@@ -32,8 +33,11 @@ std::vector<Holder> find_holders(const Evidence& evidence, std::span<const Promi
   const auto& cohorts = evidence.cohorts.all();
   const auto stays = [](const Cohort& cohort) { return cohort.away.empty(); };
   const auto is_repeat = [&](const Promise& promise) { return promise.submission != promise.tx; };
+  const Scenario& scenario = evidence.plan.scenario;
+  const bool tor_may_fail =
+      scenario.network.send_proxy > 0 && (scenario.tor.down_for > 0 || !evidence.plan.faults.all().empty());
   if (std::ranges::all_of(cohorts, stays) && evidence.record.settlements.undone.empty() &&
-      std::ranges::none_of(promises, is_repeat) && tor_outages(evidence.plan).empty()) {
+      std::ranges::none_of(promises, is_repeat) && !tor_may_fail) {
     return holders;
   }
   tbb::enumerable_thread_specific<Stream> streams([&] { return Stream(evidence); });
@@ -75,6 +79,11 @@ class Clockwork {
       for (const Span& span : cohort.eclipsed) returns_.insert(span.end);
     }
     returns_.erase(kForever);
+    for (NodeIndex node = 0; node < evidence.plan.nodes.size(); ++node) {
+      if (!evidence.plan.nodes[node].proxied) continue;
+      const auto [outages, is_new] = tor_outages_.try_emplace(&evidence.cohorts.of(node));
+      if (is_new) outages->second = tor_outages(evidence.plan, node);
+    }
   }
 
   void wind(Promise& promise) const {
@@ -214,8 +223,9 @@ class Clockwork {
     return left > deadline || has_holder(promise, left, start, deadline);
   }
 
-  std::vector<Span> proxy_outages(const Promise& promise) const {
-    return as_noticed_by(evidence_.plan, promise.sender, tor_outages_);
+  std::span<const Span> proxy_outages(const Promise& promise) const {
+    if (!evidence_.plan.nodes[promise.sender].proxied) return {};
+    return tor_outages_.at(&evidence_.cohorts.of(promise.sender));
   }
 
   // The first moment from `start` on at which the sender can't send the transaction.
@@ -239,7 +249,7 @@ class Clockwork {
 
   const Evidence& evidence_;
   OverCap over_cap_{evidence_};
-  std::vector<Span> tor_outages_ = tor_outages(evidence_.plan);
+  std::map<const Cohort*, std::vector<Span>> tor_outages_;
   std::vector<Holder> holders_;
   std::set<Duration> fault_ends_;
   // Those, and the moments when a slow link has worked off its queue, an eclipse ends or a first block comes.

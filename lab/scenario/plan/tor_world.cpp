@@ -80,46 +80,43 @@ std::vector<NetAddress> TorWorld::answer(std::size_t seed, NodeIndex asker, bool
   return addresses;
 }
 
-std::vector<Span> tor_outages(const Plan& plan) {
-  if (plan.scenario.network.send_proxy == 0) return {};
+std::vector<Span> tor_outages(const Plan& plan, NodeIndex sender) {
+  if (!plan.nodes[sender].proxied) return {};
   const Scenario::Tor& tor = plan.scenario.tor;
   std::vector<Span> spans;
   if (tor.down_for > 0)
     spans.push_back({from_seconds(tor.down_at), from_seconds(tor.down_at + tor.down_for)});
   std::vector<Duration> changes;
-  for (const Fault& fault : plan.faults.all()) {
-    if (fault.kind == FaultKind::kPartition) spans.push_back(fault.span);
+  for (const Fault& fault : plan.faults.all())
     changes.insert(changes.end(), {fault.span.begin, fault.span.end});
-  }
   std::ranges::sort(changes);
   for (std::size_t change = 0; change + 1 < changes.size(); ++change) {
-    int lead = 0;  // of those that run over those that don't
+    const Duration at = changes[change];
+    int lead = 0;  // of those within reach over the others
     for (NodeIndex node = 0; node < plan.scenario.network.public_nodes; ++node) {
-      if (plan.nodes[node].honest()) lead += plan.faults.running(node, changes[change]) ? 1 : -1;
+      if (plan.nodes[node].honest())
+        lead += plan.faults.running(node, at) && !plan.faults.cut(sender, node, at) ? 1 : -1;
     }
-    if (lead < 0) spans.push_back({changes[change], changes[change + 1]});
+    if (lead < 0 && at < changes[change + 1]) spans.push_back({at, changes[change + 1]});
   }
-  std::ranges::sort(spans);
   return spans;
 }
 
-std::vector<Span> as_noticed_by(const Plan& plan, NodeIndex node, std::span<const Span> outages) {
-  std::vector<Span> joined;
-  if (!plan.nodes[node].proxied) return joined;
-  for (const Span& outage : outages) {
-    Duration runs_from = outage.end;
+std::vector<Span> as_noticed_by(const Plan& plan, NodeIndex sender, std::vector<Span> outages) {
+  for (Span& outage : outages) {
     for (bool moved = true; std::exchange(moved, false);) {
-      for (const std::uint32_t index : plan.faults.of(node)) {
-        const Span away = plan.faults.all()[index].span;
-        if (!away.touches(runs_from, runs_from + kTimeToNoticeTor)) continue;
-        runs_from = away.end;
+      for (const std::uint32_t index : plan.faults.of(sender)) {
+        const Fault& fault = plan.faults.all()[index];
+        if (fault.kind == FaultKind::kPartition ||
+            !fault.span.touches(outage.end, outage.end + kTimeToNoticeTor))
+          continue;
+        outage.end = fault.span.end;
         moved = true;
       }
     }
-    if (joined.empty() || outage.begin > joined.back().end) joined.push_back(outage);
-    joined.back().end = std::max(joined.back().end, runs_from + kTimeToNoticeTor);
+    outage.end += kTimeToNoticeTor;
   }
-  return joined;
+  return outages;
 }
 
 }  // namespace larkspur::lab
