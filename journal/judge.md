@@ -146,6 +146,26 @@ These too were read by someone who had not changed them.
 | Silent strangers at a node with no outbound peer | The case was gone. | It must still relay. **It is no longer `ready`.** |
 | A payment that one peer gets during a catch-up | It had to come within 6 s, ahead of a 20 s backlog. | **Not restored.** It takes 18 s, since that peer's next tally waits for its first round. |
 
+## A sixth look: Tor, the compact encoding and the new timers
+
+Every expectation that changed after `a1d45d3` was read by someone who had not changed it.
+
+| change | verdict | now |
+| --- | --- | --- |
+| Any partition counted as an outage of Tor, for every sender | **Too generous.** One home node that was cut off excused everybody's refusals, and stopped their clocks. | It counts only for a sender that can't reach most honest public nodes. |
+| The 5 s in which to notice that Tor is back also delayed the clocks | **Too generous.** They "start again when that proxy works again". | They do. `swarm --seed 298` is now 1 s `late`, alone among 410 scenarios with a send proxy. That is still open. |
+| `queue-full` beyond 32 keys in 10 s | **Too generous.** A node's 256 visits carry 64 keys at once, and junk counted too. | Beyond 64 keys of valid payments. With 100, seed 25576 would fail. |
+| The end of an overload; random messages; three tests of a busy key's visits; the shipped examples | **Weaker than need be.** 100 ms had become 1 s, 30 s had become 40, and exact counts had become bounds. | As strict as before, and they pass. |
+| The tests of hidden rivals | A node that never said yes would have passed. | A control with no rival. |
+| Tor may begin 124 circuits for a busy shop, not 75 | **Weaker, and left so.** It also counts the circuits that ask a seed. The shop's own are still held to 25. | |
+| The simulator trusts the signatures that it has just made | As strict. Flawed payments are still verified, `invalid` goes by the plan, and a test verifies the signer. | |
+| The simulator reads a shop's wait from `covered_since` | Stricter. But it no longer sees the rule that holds `covered_for_ms` at 9,999. | |
+| The relays' waits, stand-ins, pending links, bans, pieces of a rollback, the hung disk, the spies' guess, the link's fuzzer, and an overhead above -0.3 | As strict. Each follows a change of design. Compaction moved the floor of the overhead. | |
+| `restarts` rules out a sender below 1e-200 | No weaker in practice. No printed figure can show such a share, and it would take dozens of contrary clues to win it back. | |
+
+Three excuses remain that the text does not give: the sender that can't reach most public nodes, the 5 s for refusals, and the 64 keys.
+Without the first and the last, 5 of 199 scenarios with a send proxy fail (seeds 298, 482, 949, 991 and 1478). `hit_rate_proxied` is reported, but never counts as `private`.
+
 ## When a backlog can't fit a link
 
 The rule was that the bare payload must take over 30 s at the link's full rate. That asks the impossible of a backlog just under the line,

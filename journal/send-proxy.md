@@ -68,7 +68,7 @@ The wait was 4.5 s at first, and the slowest payment then took 8.8 s of the prom
 | 3742 | A frozen node blamed its proxy. | Silence is counted from the first probe. |
 | 4462 | Both recipients declined a payment, since they had yet to hear of the block that funded it. | Old routes get the second attempt too. |
 | 20370, 21144 | Visits to recipients that hung used up all 256 sockets, or held the second attempt. | A route is replaced after 3 s of silence. |
-| 3591, 25576; 30374 with `--shops` | The judge was wrong. A frozen node can't notice that Tor is back, and Tor can't carry a hundred new keys a second, or much during a partition. | It excuses those. |
+| 3591, 25576; 30374 with `--shops` | The judge was wrong. A frozen node can't notice that Tor is back, and Tor can't carry a hundred new keys a second, or much during a partition. | It excuses those, [within limits](judge.md). |
 
 ## tor.toml
 

@@ -55,11 +55,12 @@ TEST(ShippedConfig, ShowsTheRealDefaults) {
 }
 
 TEST(ShippedConfig, ItsExamplesAreAccepted) {
-  for (const char* alternative : {"#first_hop", "#send_proxy"}) {
-    const auto config = uncommented(true, {{"network", {"test"}}}, alternative);
+  for (const std::string_view left_out : {"#first_hop", "#send_proxy"}) {
+    const auto config = uncommented(true, {{"network", {"test"}}}, left_out);
     ASSERT_TRUE(config) << config.error();
     EXPECT_TRUE(config->listen && config->proxy && !config->seeds.empty());
-    EXPECT_TRUE(config->first_hop || config->send_proxy);
+    EXPECT_EQ(!config->first_hop, left_out == "#first_hop");
+    EXPECT_EQ(!config->send_proxy, left_out == "#send_proxy");
   }
 }
 

@@ -130,14 +130,21 @@ TEST(ProxiedPayments, AKeyThatSendsFiftyASecondKeepsItsCircuitsAndSharesVisits) 
   constexpr std::size_t kRoutes = KeyRoutes::kUsualRoutes + ProxiedNode::kSeeds;
   EXPECT_EQ(all_of(world.visits, &Visited::circuit).size(), kRoutes);
   EXPECT_LE(world.visits.size(), 23 * kRoutes);
-  for (const RawTx& raw : payments(10, 300)) ASSERT_EQ(world.carrying(raw).size(), 2 * kRoutes);
+  constexpr std::size_t kFirst = KeyRoutes::kPaymentsThatMayWiden;
+  for (const RawTx& raw : payments(0, kFirst)) ASSERT_EQ(world.carrying(raw).size(), KeyRoutes::kUsualRoutes);
+  for (const RawTx& raw : payments(kFirst, 300)) ASSERT_EQ(world.carrying(raw).size(), 2 * kRoutes);
+  // The run ends before the last of them are sent for the second time.
+  for (const RawTx& raw : payments(300, 200)) ASSERT_GE(world.carrying(raw).size(), kRoutes);
 }
 
 TEST(ProxiedPayments, ABurstIsSplitIntoVisitsThatLeaveAtOnce) {
   ProxiedNode world;
   for (const RawTx& raw : payments(0, 600)) world.submit(raw);
   world.run(20ms);
-  for (const RawTx& raw : payments(0, 600)) ASSERT_GE(world.carrying(raw).size(), KeyRoutes::kUsualRoutes);
+  for (std::uint64_t nonce = 0; nonce < 600; ++nonce) {
+    const std::size_t seeds = nonce < KeyRoutes::kPaymentsThatMayWiden ? 0 : ProxiedNode::kSeeds;
+    ASSERT_EQ(world.carrying(payment(nonce)).size(), KeyRoutes::kUsualRoutes + seeds);
+  }
 }
 
 TEST(ProxiedPayments, ARecipientThatDoesNotAnswerIsReplacedOnANewCircuit) {
@@ -160,8 +167,8 @@ TEST(ProxiedPayments, ABusyKeyDoesNotPileUpVisitsToRecipientsThatHang) {
   }
   std::erase_if(world.visits, [](const Visited& visit) { return visit.ids.empty(); });
   constexpr std::size_t kRoutes = KeyRoutes::kUsualRoutes + ProxiedNode::kSeeds;
-  EXPECT_LE(world.visits.size(), 8 * kRoutes);
-  EXPECT_GT(all_of(world.visits, &Visited::circuit).size(), 2 * kRoutes);
+  EXPECT_EQ(world.visits.size(), 8 * kRoutes);
+  EXPECT_EQ(all_of(world.visits, &Visited::circuit).size(), 3 * kRoutes);
 }
 
 TEST(ProxiedPayments, WhileTheProxyIsDownNewPaymentsAreRefusedAndOldOnesWait) {

@@ -38,6 +38,16 @@ class HiddenRival : public ::testing::Test {
   const RawTx sale = spend(kCheat, 0, 1);
 };
 
+// Without this, a node that never said yes would pass the others.
+TEST_F(HiddenRival, ThatDoesNotExistLeavesTheSaleStandingThoughThePoolsDiffer) {
+  make_pools_differ(2);
+  network.dial(hub, shop);
+  network.run(10s);
+  settle_both(funding(kCheat, 5000));
+  network.inject(shop, {sale});
+  EXPECT_GE(longest_yes(20s), 10'000);
+}
+
 TEST_F(HiddenRival, IsFoundThoughItCameBeforeItsPayersBlockAndBeyondThePeersQuota) {
   make_pools_differ(2);
   network.dial(hub, shop);

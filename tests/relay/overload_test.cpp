@@ -69,7 +69,7 @@ TEST(Overload, FarAboveThePeakTheNetworkSoonSettlesJustAboveItAndRefusesNothingO
     network.run(400, 5s);
     EXPECT_NEAR(network.run(offered, offered == 5000 ? 5s : 3s), 3200, 150);
     EXPECT_NEAR(network.run(offered, 60s), 3200, 150);
-    network.run(3000, 1s);
+    network.run(3000, 100ms);
     const std::uint64_t refused = network.refused;
     network.run(3000, 5s);
     EXPECT_NEAR(network.run(3500, 10s), 3500, 20);

@@ -135,19 +135,22 @@ TEST_P(RandomMessages, NeverCrashARelayOrCostAnHonestPeerItsLinkOrATransaction) 
     sent.push_back(payment(1'000'000 + sent.size()));
     ASSERT_TRUE(network.submit(step % 100 == 0 ? node : honest, sent.back()));
   }
-  network.run(30s);
+  // The hostile peers still answer, so they may bring the node something at any moment.
+  const auto both_come_to_hold_all_within = [&](Duration limit) {
+    std::vector<RawTx> held;
+    for (const TestNode* each : {&node, &honest}) {
+      for (Position at = each->pool.begin(); at < each->pool.end(); ++at)
+        held.push_back(each->pool.body(at).value());
+    }
+    network.run(limit);
+    // A baseline has no tallies to find what a hostile peer brought as a backlog, or under a false name.
+    return settings.variant.diffusion || (node.has(held) && honest.has(held));
+  };
+  EXPECT_TRUE(both_come_to_hold_all_within(30s));
   EXPECT_TRUE(node.has(sent));
   EXPECT_TRUE(honest.has(sent));
-  // The hostile peers still answer, so they may have brought the node something a moment ago.
-  std::vector<RawTx> held;
-  for (const TestNode* each : {&node, &honest}) {
-    for (Position at = each->pool.begin(); at < each->pool.end(); ++at)
-      held.push_back(each->pool.body(at).value());
-  }
-  network.run(kPromised);
+  EXPECT_TRUE(both_come_to_hold_all_within(kPromised));
   EXPECT_TRUE(link.open);
-  // A baseline has no tallies to find what a hostile peer brought as a backlog, or under a false name.
-  EXPECT_TRUE(settings.variant.diffusion || (node.has(held) && honest.has(held)));
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomMessages, ::testing::Range<std::uint64_t>(0, 16));
