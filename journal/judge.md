@@ -161,7 +161,7 @@ Every expectation that changed after `a1d45d3` was read by someone who had not c
 | The simulator trusts the signatures that it has just made | As strict. Flawed payments are still verified, `invalid` goes by the plan, and a test verifies the signer. | |
 | The simulator reads a shop's wait from `covered_since` | Stricter. But it no longer sees the rule that holds `covered_for_ms` at 9,999. | |
 | The relays' waits, stand-ins, pending links, bans, pieces of a rollback, the hung disk, the spies' guess, the link's fuzzer, and an overhead above -0.3 | As strict. Each follows a change of design. Compaction moved the floor of the overhead. | |
-| `restarts` rules out a sender below 1e-200 | No weaker in practice. No printed figure can show such a share, and it would take dozens of contrary clues to win it back. | |
+| `restarts` rules out a sender below 1e-200 | No weaker in practice. No printed figure can show such a share, and it would take dozens of contrary clues to win it back. On three small runs of `active-public` (20 senders) it named 13.7, 3.4 and 10.2%, and the one of `a1d45d3` 7.4, 3.4 and 10.2%. | |
 
 Three excuses remain that the text does not give: the sender that can't reach most public nodes, the 5 s for refusals, and the 64 keys.
 Without the first and the last, 5 of 199 scenarios with a send proxy fail (seeds 298, 482, 949, 991 and 1478). `hit_rate_proxied` is reported, but never counts as `private`.
