@@ -71,3 +71,10 @@ The ten seconds for a stalling peer now count from the start of the round, with 
 
 - A source that has fallen silent passed for a congested line (`swarm --shops --seed 229596`). Congestion now needs peers that are still heard.
 - At a node with no outbound peers, stalling strangers were "half of the sources" (`swarm --seed 139720`). One answer is now enough there.
+
+## A sleeper's own upload
+
+On long-sleep.toml, a home node with 1 Mbit/s of upload took up to 60 s to catch up, in 5 of 11 seeds (7001 to 7011). The first guess was that its download was too small. A trace showed the download idle for 20 s.
+The node had woken to a reorganisation, and hinted to all eight peers. Its pool was minutes old, so each of them had it list everything, and its own requests waited behind those lists.
+
+A home node now holds that hint back until it has caught up. Of the four worst seeds, three then caught up within 30 s, and 7009 took 46 s in place of 60. That one is not traced.

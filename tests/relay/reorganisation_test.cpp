@@ -121,5 +121,27 @@ TEST_F(Reorganisation, AnOwnPaymentWhoseNonceWasSpentGoesOutOnceTheBlockIsDroppe
   EXPECT_TRUE(network.run_until([&] { return peer.has(own) && sender.outbox.empty(); }, kPromised));
 }
 
+TEST(ReorganisationAtHome, ANodeThatIsBehindInvitesNoListingOfItsPoolUntilItHasCaughtUp) {
+  TestNetwork network;
+  TestNode& hub = network.add(chained());
+  TestNode& node = network.add(chained(home()), {spend(1, 0)});
+  for (TestNode* each : {&hub, &node}) network.settle(*each, funding(1, kRich));
+  network.settle(node, confirming({spend(1, 0)}, funding(1, kRich, 1)));
+  TestLink& link = network.dial(node, hub);
+  std::optional<wire::Message> first_tally;
+  link.back.tamper = [&](wire::Message& message) {
+    if (first_tally || !std::holds_alternative<wire::Tally>(message)) return true;
+    first_tally = message;
+    return false;
+  };
+  network.drop_blocks(node, 1);
+  network.run(4s);
+  EXPECT_TRUE(link.out.all<wire::ResyncHint>().empty());
+  network.say(link, first_tally.value());
+  network.run(kPromised);
+  EXPECT_EQ(link.out.all<wire::ResyncHint>().size(), 1U);
+  EXPECT_TRUE(hub.has(spend(1, 0)));
+}
+
 }  // namespace
 }  // namespace larkspur::testing
