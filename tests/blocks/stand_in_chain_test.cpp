@@ -162,7 +162,7 @@ TEST(StandInChain, ThroughReorganisationsItsBlocksAgreeWithItsRecordAndNobodyOve
     EXPECT_TRUE(settlements.confirmed[tx] || !spend.payer.honest());
     if (spend.payer.kind == Payer::Kind::kOverspender && settlements.confirmed[tx])
       paid[spend.payer.number] += spend.cost();
-    const std::vector<Settling> history = settlements.history(tx);
+    const Settlements::History history = settlements.history(tx);
     if (history.size() > 1 && history.front().confirmed)
       ++(history.back().confirmed ? confirmed_again : lost_to_a_rival);
   }
