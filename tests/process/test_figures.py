@@ -35,7 +35,7 @@ def changed_lines(copies, name):
 def test_only_the_rows_asked_for_are_rewritten_and_with_the_worst_of_their_seeds(copies):
     assert regenerate(copies, "spies.default").returncode == 0
     runs = [json.loads(file.read_text()) for file in (copies / "cache").glob("*.json")]
-    assert sorted(run["seed"] for run in runs) == [11, 12, 13, 14, 15]
+    assert sorted(run["seed"] for run in runs) == [7001, 7002, 7003, 7004, 7005]
     p99 = max(run["reach99_seconds"]["p99"] for run in runs)
     named = max(run["privacy"]["best"]["hit_rate"] for run in runs)
 
@@ -49,10 +49,10 @@ def test_only_the_rows_asked_for_are_rewritten_and_with_the_worst_of_their_seeds
 
 
 def test_a_second_pass_runs_only_what_is_missing_unless_told_to_run_again(copies):
-    assert "3 of 3 runs to do" in regenerate(copies, "normal.default").stdout
+    assert "5 of 5 runs to do" in regenerate(copies, "normal.default").stdout
     next((copies / "cache").glob("*.json")).unlink()
-    assert "1 of 3 runs to do" in regenerate(copies, "normal.default").stdout
-    assert "3 of 3 runs to do" in regenerate(copies, "normal.default", "--again").stdout
+    assert "1 of 5 runs to do" in regenerate(copies, "normal.default").stdout
+    assert "5 of 5 runs to do" in regenerate(copies, "normal.default", "--again").stdout
 
 
 @pytest.mark.parametrize("arguments", [["no-such-row"], ["normal", "--set=network.hom=1"]])
