@@ -50,6 +50,7 @@ Traffic between the machines went through tunnels, and their speed varied.
 | --- | --- | --- |
 | `75cfe4c`, CUBIC | 2.99 / 5.45 / 7.3, 2.44 / 4.86 / 8.4 and 2.78 / 5.16 / 8.0 | 392 |
 | `813307b`, CUBIC | 0.80 / **1.98** / 3.4, 0.86 / **2.36** / 4.4 and 0.82 / **2.55** / 5.1 | 331 |
+| `b13c516`, CUBIC, on other machines, where `75cfe4c` had 5.29, 6.39 and 5.11 | 0.81 / **1.90** / 2.6, 0.77 / **1.93** / 3.3 and 0.83 / **1.80** / 2.8 | 331 |
 | `813307b`, BBR allowed | 0.36 / 1.65 / 2.5 | 312 |
 
 Nothing was refused or lost. The new program also has [the compact encoding](compact-encoding.md).

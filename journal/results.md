@@ -1,20 +1,22 @@
 # Where things stand
 
 Times are seconds until 99% of the nodes have a payment, as p50 / p99 / max. *Named* is the best estimator's hit rate. Runs have 14,000 nodes unless they say otherwise.
-The timed runs are at `f8a4074`. Four fixes came after it, for outages, long catch-ups, gaps and unaffordable rivals; the swarms are from after those.
+The full-size runs are at `94011b0`. What came after it changes only nodes that follow a chain, the judge's rules for outages of Tor, and the layout of the code.
 
 ## Misses
 
 | target | measured |
 | --- | --- |
-| Spies name under 20% on active-public.toml | **23.4%, or 21.0% of senders that stayed up** (7,000 nodes, 14 s, seed 21). That breaks the fifth promise. At full size for 20 s, seed 9001 gave 18.6% and 16.7%, but its floor was a lucky 8.7%. The full 120 s were not run. [outward-stems.md](outward-stems.md#when-a-hop-restarts). |
-| A mean of at most 15% on active-home.toml | 16.5% on one seed, shortened to 20 s, with a floor of 11.2%. |
-| A shop's promises hold in 10,000 swarm seeds | Four broke one: [below](#random-scenarios). One is an unpaid sale. |
-| No violations in 20,000 swarm seeds | Eleven had one, and none lost a payment: [below](#random-scenarios). |
-| No violations in 20 seeds of long-sleep.toml | Only three were run. In seed 9002 a node took 31.3 s of its 30 to fetch confirmed payments, which counts as 5,629 `lost`. The other two took 25.7 and 27.2 s. |
-| dropping-spies.toml: the slowest payment within 4.8 s | 4.84 and 5.31 s on two seeds of five. |
-| The aim of 1.5 s for the slowest payment with black holes | 2.3 to 2.5 s. It can be had for four points of privacy: [stem-timers.md](stem-timers.md#the-aim-of-15-s). |
-| Three or five seeds of each privacy scenario | Only black-holes, dropping-spies and spike have five. The others have one, active-home and active-public ran shortened, and repeat-senders was not run. |
+| A shop's promises hold in 10,000 swarm seeds | One had an unpaid sale: [below](#random-scenarios). |
+| No violations in 20 real runs with random faults | **16 of 20**: [below](#bytes-cores-and-pauses). Three of the four failures were at 3,000 tx/s, where `75cfe4c` had none. |
+| No violations in 20 seeds of long-sleep.toml | Eight of eleven seeds had some, before [a fix](missed-sales.md#a-sleepers-own-upload). Of the four slowest, one then passed, two had a few late payments, and 7009 still took 46 s to catch up. |
+| No violations in 20,000 swarm seeds | Nine had one, and none lost a payment: [below](#random-scenarios). |
+| src/relay has at most 5,400 lines | 5,647. It was 5,041 before the work on bytes, lossy links, pauses and overload. |
+| black-holes.toml: the slowest payment within 2.6 s | 2.77 s on one seed of five, and at most 2.41 s on the others. The aim of 1.5 s [costs four points of privacy](stem-timers.md#the-aim-of-15-s). |
+| dropping-spies.toml: the slowest payment within 4.8 s | Met on seeds 7001 to 7005, but 5.26 s on seed 9004. |
+| The fluff alone: p99 within 0.65 s | 0.651 s on one seed of three. |
+| tor.toml: spies name at most 1% of those who use Tor | 1.13% on one seed of five: [send-proxy.md](send-proxy.md#tortoml). |
+| Three or five seeds of each privacy scenario | spies, censor and traitors have three of five, and spike and active-home one. The busy scenarios were not run again, and repeat-senders was not run. |
 | Spies right at most half the time on their surest 5% | 100%, where it was 69%. A stem now shows its hop count. |
 
 These older misses were not measured again:
@@ -23,12 +25,39 @@ These older misses were not measured again:
 | --- | --- |
 | An honest payment covered within 3 s at p99 | Met without faults (1.8 s in bursts). 4.0 s on overspenders.toml, which has faults and cheats. |
 | The simulator within 20% of real runs | Met at 14,000 nodes and on small.toml. Not on the time to catch up, nor on the home overhead of the 3,920-node spike (23%), where real nodes were short of cores: [cluster.md](cluster.md). |
-| No violations in 20 real runs with random faults | 16 of 20: all those at up to 3,000 tx/s. All four at 9,000 had late payments, where three had before, and none lost any: below, and [overload.md](overload.md). |
 | A node needs only one seed | A wiped node stays alone while its only seed is down, and payments are then late: 7 of 1,000 random scenarios. [discovery.md](discovery.md). |
 | Any side of a partition keeps the promises | Sides of 4% and 2% now do, and much smaller ones will fall apart. [discovery.md](discovery.md), [cluster.md](cluster.md). |
 | An idle home node under 20 MB a day | 13.8 in socket bytes, but 100 with TCP/IP headers: [node-cost.md](node-cost.md). |
 
+## Bytes, cores and pauses
+
+`75cfe4c` and `94011b0` took turns on a quiet machine with 32 cores, three times each. Several benchmarks ran side by side, each on cores of its own.
+
+| | command, in bench/ | `75cfe4c` | now | target |
+| --- | --- | --- | --- | --- |
+| A home node's overhead in a capture, fresh keys | `node_traffic.py` | 14.4, 14.3, 14.4% | 6.3% each time | 7.5% |
+| The same, when keys repeat | `node_traffic.py --keys 14000` | 14.4, 14.4, 14.3% | −5.8% each time | under 0 |
+| Fetching 850,000 payments, over the bare checks | `node_catch_up.py` | 4.58, 4.20, 4.49 | 1.11 to 1.17, or 14.7 to 18.8 s | 1.4 |
+| Relayed a second, of 30,000 | `node_throughput.py` | 13,675, 12,742, 13,453 | 28,219, 29,927, 29,913 | all |
+| A home node's CPU, µs a payment | `node_cost.py --home 8 --senders 2 --rate 400 --seconds 40` | 163, 168, 159 | 120, 112, 113 | no more |
+| Its memory, MiB | the same | 4.3, 4.3, 4.4 | 3.4 each time | no more |
+| Wallets' wait with a full pool: worst p99, ms | `full_pool.py` | 5,519, 6,173, 5,331 | 100, 89, 81 | 100 |
+| The longest such wait, ms | the same | 5,621, 6,282, 5,411 | 165, 147, 130 | 300 |
+
+The first run at 30,000 a second ended 4 s behind, though every payment arrived. [The lossy links](lossy-links.md) were timed on 16 machines.
+
+`scripts/fault-runs 20` failed four seeds. The lab found the machine overloaded in those, and in five that passed. The causes are not traced. The needless refusals may come from the lower overload rate.
+
+| seed | load | what broke |
+| --- | --- | --- |
+| 3 | 3,000 tx/s, skewed | 3 late, by at most 0.5 s |
+| 7 | 3,000 tx/s | 6 needless refusals |
+| 8 | 3,000 tx/s, skewed | 14 late, by at most 1 s, and 4 needless refusals |
+| 10 | 9,000 tx/s | 249 late, and 401 not answered within a second |
+
 ## Against the earlier protocol
+
+In this section "now" is `f8a4074`, before the compact encoding.
 
 `larkspur-lab sim scenarios/NAME.toml --seed N`, old and new in turn, on a quiet machine with 32 cores. Each figure is the worst of seeds 9001 to 9005, or to 9003 for the fluff alone and the old spike. None was tuned on. No run broke a promise.
 
@@ -65,33 +94,34 @@ There a home node's overhead fell from 27% to 5%, since it no longer carries ste
 
 ## Every scenario
 
-Rows with five seeds show the worst of them, and the others seed 9001, or seed 1 for the two baselines. Those now share our 4-byte ids, which flatters their overhead: with 32-byte ids it was 106%. `make figures` rewrites both tables, with seeds of its own. With skewed load (spike) a few busy senders decide the hit rates, and the promise is not judged.
-The spike's means are 10.4% of all senders, and 15.3% of public ones.
+Each row is the worst of its seeds, from 7001 on. There are five for normal, hostile, black-holes, dropping-spies and tor, four for small, one for spike and active-home, and three for the rest.
+The busy rows and the two baselines are one seed each at `f8a4074`, and their overhead is at the socket. `make figures` rewrites both tables.
+With skewed load (spike) a few busy senders decide the hit rates, and the promise is not judged.
 
 <!-- figures: speed -->
 
 | scenario | design | seconds to 99%: p50 / p99 / max | home overhead: socket / wire | network overhead | catch-up, s | violations |
 | --- | --- | --- | --- | --- | --- | --- |
-| normal | default | 0.59 / 0.85 / 1.02 | 3.7% | 22.9% |  | none |
-| spike | default | 0.67 / 0.91 / 1.10 | 3.8% | 24.5% |  | none |
-| hostile | default | 0.65 / 2.20 / 5.03 | 5.5% | 26.1% |  | none |
-| spies | default | 0.57 / 0.81 / 0.96 | 5.0% | 25.6% |  | none |
+| normal | default | 0.59 / 0.84 / 1.02 | -10.1% / 1.5% | 6.5% |  | none |
+| spike | default | 0.63 / 0.87 / 1.10 | -8.5% / -0.8% | 8.0% |  | none |
+| hostile | default | 0.65 / 2.25 / 6.71 | -3.7% / 8.9% | 15.2% |  | none |
+| spies | default | 0.58 / 0.82 / 1.03 | -3.3% / 10.6% | 16.1% |  | none |
 | spies | textbook | 5.67 / 7.09 / 8.57 | 21.0% | 14.6% |  | none |
 | spies | diffusion | 5.57 / 6.75 / 7.96 | 21.0% | 14.7% |  | **6 private** |
-| black-holes | default | 0.59 / 1.49 / 2.55 | 5.2% | 26.3% |  | none |
-| dropping-spies | default | 0.63 / 2.64 / 5.31 | 5.3% | 26.4% |  | none |
-| censor | default | 0.57 / 0.81 / 0.96 | 5.0% | 27.0% |  | none |
-| traitors | default | 0.73 / 1.74 / 5.81 | 10.8% | 39.9% |  | none |
+| black-holes | default | 0.59 / 1.50 / 2.77 | -3.2% / 11.3% | 16.3% |  | none |
+| dropping-spies | default | 0.63 / 2.54 / 4.44 | -3.1% / 11.6% | 16.4% |  | none |
+| censor | default | 0.58 / 0.82 / 1.03 | -3.3% / 10.6% | 17.5% |  | none |
+| traitors | default | 0.76 / 2.21 / 7.93 | 1.6% / 16.7% | 28.4% |  | none |
 | busy-home | default | 0.57 / 0.81 / 1.84 | 5.1% | 25.9% |  | none |
 | busy-public | default | 0.61 / 1.08 / 2.11 | 5.1% | 25.9% |  | none |
 | busy-public-churn | default | 0.61 / 1.07 / 2.11 | 7.2% | 27.7% | 5.1 | none |
-| active-home | default |  |  |  |  |  |
-| active-public | default |  |  |  |  |  |
+| active-home | default | 1.15 / 2.42 / 4.89 | -1.2% / 14.3% | 34.3% | 2.23 | none |
+| active-public | default | 1.23 / 2.76 / 6.27 | -1.2% / 14.3% | 34.3% | 6.28 | none |
 | repeat-senders | default |  |  |  |  |  |
-| tor | default |  |  |  |  |  |
-| normal | no-stem |  |  |  |  |  |
-| hostile | no-stem |  |  |  |  |  |
-| small | default | 0.43 / 0.71 / 1.01 | 5.3% | 44.0% |  | none |
+| tor | default | 2.27 / 4.62 / 8.38 | 13.2% / 35.1% | 1.3% |  | none |
+| normal | no-stem | 0.50 / 0.65 / 0.70 | -10.0% / 1.6% | 6.5% |  | none |
+| hostile | no-stem | 0.55 / 1.53 / 1.74 | -3.6% / 8.9% | 15.2% |  | none |
+| small | default | 0.43 / 0.62 / 0.98 | -12.8% / -0.9% | 20.3% |  | none |
 
 <!-- end -->
 
@@ -99,54 +129,53 @@ The spike's means are 10.4% of all senders, and 15.3% of public ones.
 
 | scenario | design | hit rate | home | public | precision | home | public | surest 5% | unmasked |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| spike | default | 12.4% | 11.0% | 31.1% | 11.2% |  | 12.2% |  |  |
-| spies | default | 10.8% | 10.7% | 11.9% | 10.6% |  | 11.4% | 100.0% |  |
+| spike | default | 12.2% | 12.3% | 11.5% | 11.0% | 11.0% | 11.4% | 100.0% | 11.5% |
+| spies | default | 11.0% | 10.9% | 13.0% | 10.8% | 10.7% | 12.9% | 100.0% |  |
 | spies | textbook | 13.5% | 13.1% | 19.4% | 12.6% |  | 11.2% | 100.0% |  |
 | spies | diffusion | 57.9% | 65.7% | 51.2% | 56.8% |  | 23.7% | 100.0% |  |
-| black-holes | default | 12.1% | 11.8% | 14.9% | 12.0% |  | 13.9% |  |  |
-| dropping-spies | default | 14.7% | 14.4% | 19.3% | 14.3% |  | 17.4% |  |  |
-| censor | default | 10.8% | 10.7% | 12.6% | 10.6% |  | 11.2% | 100.0% |  |
-| traitors | default | 12.1% | 12.2% | 12.6% | 11.9% | 11.9% | 12.1% | 100.0% | 12.2% |
+| black-holes | default | 11.8% | 11.8% | 13.4% | 11.6% | 11.5% | 12.8% | 100.0% |  |
+| dropping-spies | default | 14.6% | 14.3% | 18.6% | 14.1% | 13.9% | 16.9% | 100.0% |  |
+| censor | default | 11.0% | 10.9% | 12.9% | 10.8% | 10.7% | 12.6% | 100.0% |  |
+| traitors | default | 12.0% | 12.1% | 12.6% | 11.5% | 11.5% | 13.0% | 100.0% | 15.4% |
 | busy-home | default | 11.8% | 11.8% |  | 11.5% | 11.5% |  | 100.0% |  |
 | busy-public | default | 13.9% |  | 13.9% | 13.6% |  | 13.6% | 100.0% |  |
 | busy-public-churn | default | 13.8% |  | 13.8% | 13.6% |  | 13.6% | 100.0% |  |
-| active-home | default |  |  |  |  |  |  |  |  |
-| active-public | default |  |  |  |  |  |  |  |  |
+| active-home | default | 13.6% | 13.6% |  | 13.5% | 13.5% |  | 100.0% | 13.6% |
+| active-public | default | 19.9% |  | 19.9% | 19.8% |  | 19.8% | 100.0% | 20.3% |
 | repeat-senders | default |  |  |  |  |  |  |  |  |
 
 <!-- end -->
 
-- **Paying again.** With 150 keys on 1,400 nodes (busy-home.toml, seed 34), spies named 10.7% after 10 payments a key, and 11.3% after 1,000.
-- **Slow networks.** On black-holes.toml, seed 9001, 11.4% are named. With `network.latency=250` it is 12.8%, and payments take 3.4 / 6.8 / 9.8 s. With a fifth of the home nodes on 3 Mbit/s down and 1 up, it stays at 11.4%.
-- **Active spies** also slow everybody down. On active-home.toml and active-public.toml payments take 1.2 / 2.4 / 5.0 s, and home overhead is 16%.
-- **Returning nodes.** busy-return.toml and thin-return.toml broke no promise on seeds 9001 to 9020.
-- **One hostile outbound peer** adds at most 0.98 s, and costs at most 1.8 GB a day: [traitors.md](traitors.md).
+- **Paying again**, at `f8a4074`. With 150 keys on 1,400 nodes (busy-home.toml, seed 34), spies named 10.7% after 10 payments a key, and 11.3% after 1,000.
+- **Slow networks**, at `f8a4074`. On black-holes.toml, seed 9001, 11.4% are named. With `network.latency=250` it is 12.8%, and payments take 3.4 / 6.8 / 9.8 s. With a fifth of the home nodes on 3 Mbit/s down and 1 up, it stays at 11.4%.
+- **Active spies.** On active-public.toml they name 15.6 to 17.4% of the senders that stayed up, and 43 to 47% of those that went down.
+- **Spies that fill slots** raise the network's overhead to 33.7%, and name 11.0%.
+- **Returning nodes.** busy-return.toml and thin-return.toml broke no promise on seeds 7001 to 7020.
+- **One hostile outbound peer** adds at most 0.94 s, or 1.3 s in a spike, and costs at most 1.1 GB a day: [traitors.md](traitors.md).
 
 ## Random scenarios
 
 These are small networks with overlapping faults and several kinds of hostile node. Replay one with `larkspur-lab swarm --seed N`, and add `--shops` for the second group. Those that were not traced are only listed.
 
-**Seeds 120001 to 140000**, at `a220609`: 11 broke a promise. No deadline applied to 2.8% of the payments.
+**Seeds 600001 to 620000**, at `3ec17c1`: 9 broke a promise. No deadline applied to 3.1% of the payments.
 
 | seeds | what broke |
 | --- | --- |
-| 120915, 121399, 124328, 132256, 133943, 139139 | Payments were late. The first of each was 0.3 to 3.6 s over. |
-| 129680, 137532, 139720 | A shop had neither its sale nor a gap within 30 s. |
-| 125873 | A node refused a payment as `pool-full` with an almost empty pool, just after every node had lost power. A traitor that claims to be full is the likely cause. |
-| 134245 | Two bodies were sent twice on one link. Probably the peer had unsubscribed between a push and the sender's own launch. |
+| 605731, 607928, 612980, 615671, 616270, 619811 | Payments were late. |
+| 600702, 611154, 619676 | A node with a send proxy refused payments as `proxy-down` when the judge held Tor to be working. |
 
-Seed 102832, from an earlier pass, is 1.6 s late. There a flooder fills a home node's line of 1 Mbit/s.
+These earlier failures remain: 298, 121399, 124328, 133943, 141787, 142678 and 142712 have late payments. In most, a sender's waits and an outage add up to over 10 s.
 
-**`--shops`, seeds 220001 to 230000**, at `0a1f743`: 21 broke a promise. No deadline applied to 6.6% of the payments. 38 million readings of a payment at a node reached 10,000 ms, and 870,380 of those had a rival signed.
+**`--shops`, seeds 700001 to 710000**, at `3ec17c1`: 14 broke a promise. No deadline applied to 6.9% of the payments. 37 million readings of a payment at a node reached 10,000 ms, and 793,704 of those had a rival signed.
 
 | seeds | what broke |
 | --- | --- |
-| 222119 | **An unpaid sale.** After a partition, a rival reached the shop's side 0.2 s before it expired. The shop's node had the payment by then, but nobody serves an expired transaction, so it never heard of the rival. |
-| 225304, 228451, 229596 | A shop had neither its sale nor a gap within 30 s. |
-| 220600 | A needless refusal. |
-| 221304, 221627, 222414, 222933, 223767, 223870, 224776, 225643, 226978, 227201, 227364, 228001, 228801, 229126, 229131, 229553 | Payments were late. Of five such seeds in an earlier pass, four passed once the chain's software started with its node, and not 12 s after it. |
+| 706440 | **An unpaid sale.** Clocks are up to 144 s wrong, and the rival is dated about 70 minutes ahead. Half of the nodes take it. For the shop's honest peers it is invalid, so they hear it but may not pass it on. |
+| 701053, 702167, 702584, 703949, 704427, 705451, 706944, 707743, 707890, 708652, 708930, 708995, 709151 | Payments were late. In an earlier pass, ten of sixteen such seeds passed once the chain's software started with its node, and not 10 s after it. |
 
-**On real processes**, `python3 -m tests.promises 'shops-*' --seed N --home 4 --rate 150` found false gaps in five runs at `f8a4074`. The node had waited 10 s for a stalling peer, and then reported on the others' old answers. It now asks them again.
+The 59 runs of [the outside check](checking-from-outside.md) that followed the last attacks kept every promise.
+
+**Earlier, on real processes**, `python3 -m tests.promises 'shops-*' --seed N --home 4 --rate 150` found false gaps in five runs at `f8a4074`. The node had waited 10 s for a stalling peer, and then reported on the others' old answers. It now asks them again.
 After that fix, 21 shop runs and 16 other fault runs on fresh seeds kept every promise; two of them only once a mistake in the checker was mended. 9,758 payments reached 10,000 ms, with no unpaid sale.
 
 One later run of `blackouts` had a `409 conflict` in the same 10 ms as its node lost power, and the checker found no rival in that pool. We infer that the rival was there and not yet synced, but the run's record was not kept.
@@ -159,7 +188,7 @@ Everything below is from `75cfe4c` or before.
 - `larkspur-lab sim scenarios/paper.toml --seeds 1..10`: first-spy has <!-- figures: paper -->recall 0.101 and precision 0.061<!-- end -->; the Dandelion++ authors' simulator gives 0.099 and 0.056.
 - `larkspur-lab swarm --seeds 1..10000`: no violations, at `452f9bf`. The first pass had three: [bugs.md](bugs.md).
   With chains, cheats and discovery in it, seeds 50,001 to 53,000 had two, at `59a6007`. 50660 was the judge's mistake, and is mended; so is 52758.
-- spike.toml does not drift: the worst second's p99 was <!-- figures: drift -->2.07 to 2.09 s in the spike's first five seconds, and 2.07 to 2.09 s in its last five<!-- end -->. Nothing was refused.
+- spike.toml does not drift: the worst second's p99 was <!-- figures: drift -->0.88 to 0.88 s in the spike's first five seconds, and 0.86 to 0.86 s in its last five<!-- end -->. Nothing was refused.
 - On a graph that discovery made (`--seed 11 --set discovery.seeds=3 --set discovery.forming=60`), spies, black-holes and dropping-spies give hit rates
   of <!-- figures: discovered -->10.4%, 11.7% and 12.5%, and p99s of 1.98, 3.74 and 4.52 s<!-- end -->. churn.toml forms in 30 s and breaks no promise.
 - Speed, three runs on a quiet 32-core machine at `476eade`: normal.toml's 168 million deliveries took 9.8, 10.6 and 12.2 s in 3.2 GiB, about three times faster than

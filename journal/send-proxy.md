@@ -76,6 +76,9 @@ The wait was 4.5 s at first, and the slowest payment then took 8.8 s of the prom
 | --- | --- | --- | --- | --- |
 | 11 | while any payment could widen a key | 0.6% | 2.3 / 4.6 / 8.1 | none |
 | 12 | `a090bed` | 0.2% | 2.2 / 4.5 / 8.3 | none |
+| 7001 to 7005 | `94011b0` | 0.70, 0.68, 0.21, 0.17 and **1.13%** | 2.3 / 4.6 / 8.4 at worst | none |
+
+The last seed misses the target of 1%. One key is 0.2 points, and the lying seed alone names four keys there.
 
 A run takes 2,100 CPU-seconds and 13 GiB. On 2,100 nodes the best estimator named 2.2%, which is two keys of about a hundred, since there are fewer users to hide among.
 With `tor.without`, on 14,000 nodes but fewer payments, `visit-logs` named 59% and `delayed-return` 42%.
