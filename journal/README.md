@@ -81,3 +81,8 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 Older entries use names that have since changed: `Pace` is now `TokenBucket`, `Hearsay` is `Quarantine`, `Declined` is `RecentRejects`, `Survey` is
 `GetSummary`, `Nudge` is `ResyncHint`, `Clarify` is `GetFullIds`, `Scout` is `OutboundSelector`, and `Settlement` became `Policy` and `AccountPolicy`.
 The quarantine, summaries, checksums and `GetFullIds` have since been removed.
+
+## Bugs of the last round
+
+One file for each: how it showed, its cause, its fix with what that cost, and the test that shows it.
+
