@@ -5,7 +5,14 @@ import pytest
 from browser import Browser
 from nodes import Network
 from payments import Wallet
+from ports import release_ports
 from socks_proxies import Microsocks
+
+
+@pytest.fixture(autouse=True)
+def claimed_ports():
+    yield
+    release_ports()
 
 
 @pytest.fixture

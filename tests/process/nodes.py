@@ -14,6 +14,7 @@ from contextlib import closing
 from pathlib import Path
 
 from payments import ids, tx_id
+from ports import lasting
 
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("LARKSPUR_BUILD", ROOT / "build")).resolve()
@@ -62,8 +63,8 @@ class Node:
     program = (BUILD / "larkspur", "node", "--network", "test")
 
     def __init__(self, data, flags, listen, api, env, descriptors):
-        self.data, self.flags, self.listen, self.env = data, list(flags), listen, env or {}
-        self.wanted_api, self.descriptors = api, descriptors
+        self.data, self.flags, self.listen, self.env = data, list(flags), lasting(listen), env or {}
+        self.wanted_api, self.descriptors = lasting(api), descriptors
         self.log = data.with_suffix(".log")
         self.api = self.process = None
 

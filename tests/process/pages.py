@@ -5,14 +5,13 @@ block is what the `sh` block before it must print, where "…" stands for anythi
 """
 
 import os
-import random
 import re
 import signal
-import socket
 import subprocess
-from contextlib import ExitStack, suppress
+from contextlib import suppress
 
 from nodes import BUILD, ROOT
+from ports import claim_port
 
 BLOCK = re.compile(r"(?:`([\w.]+)`:\n\n)?^```(\w+)\n(.*?)^```", re.M | re.S)
 NEXT_STEP = "-- the next step --"
@@ -22,18 +21,8 @@ def files_of(page):
     return {name: text for name, language, text in BLOCK.findall(page.read_text()) if name and language not in ("sh", "text")}
 
 
-def hold_a_port(held):
-    """A page may compile for minutes before it listens, so its ports are below those that the kernel hands out."""
-    for port in random.SystemRandom().sample(range(20_000, 32_000), 100):
-        with suppress(OSError):
-            held.enter_context(socket.create_server(("127.0.0.1", port)))
-            return port
-    raise OSError("no free port")
-
-
 def with_free_ports(text):
-    with ExitStack() as held:
-        free = {address: hold_a_port(held) for address in set(re.findall(r"127\.0\.0\.1:[1-9]\d+", text))}
+    free = {address: claim_port() for address in set(re.findall(r"127\.0\.0\.1:[1-9]\d+", text))}
     return re.sub(r"127\.0\.0\.1:[1-9]\d+", lambda address: f"127.0.0.1:{free[address[0]]}", text)
 
 

@@ -4,12 +4,12 @@ import socket
 import subprocess
 
 from nodes import wait_for
+from ports import claim_port
 
 
 class Microsocks:
     def __init__(self, log):
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            self.port = free.getsockname()[1]
+        self.port = claim_port()
         self.address, self.log, self.process = f"127.0.0.1:{self.port}", log, None
         self.flags = ["--proxy", self.address]
 

@@ -5,7 +5,6 @@ import os
 import re
 import shutil
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -15,6 +14,7 @@ import pytest
 
 from kernel_partition import ACROSS, CUT
 from nodes import BUILD
+from ports import claim_port
 
 LAB = BUILD / "larkspur-lab"
 # `make static` leaves others to try as the machines' programs.
@@ -27,15 +27,10 @@ def scenario(seconds, drain, network="", more=""):
     return f"drain = {drain}\n[network]\npublic = 9\nhome = 9\n{network}\n{load}{more}"
 
 
-def free_address(host):
-    with socket.create_server((host, 0)) as listener:
-        return f"{host}:{listener.getsockname()[1]}"
-
-
 class Cluster:
     def __init__(self, folder):
         self.folder = folder
-        self.hosts = [free_address(f"127.0.0.{10 + index}") for index in range(3)]
+        self.hosts = [f"127.0.0.{10 + index}:{claim_port()}" for index in range(3)]
         self.labs = {}
         self.enter = []  # what a command needs before it to run on the machines' network
 

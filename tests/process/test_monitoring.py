@@ -3,7 +3,6 @@
 import json
 import re
 import shutil
-import socket
 import subprocess
 from contextlib import suppress
 from urllib.parse import urlencode
@@ -13,6 +12,7 @@ import pytest
 import yaml
 
 from nodes import ROOT, tool, wait_for
+from ports import claim_port
 from raw_peer import RawPeer, stem
 
 MONITORING = ROOT / "packaging/monitoring"
@@ -46,8 +46,7 @@ def scrape(tmp_path):
         config = (MONITORING / "prometheus.yml").read_text().replace("15s", "200ms")
         config = config.replace("127.0.0.1:7401", node.api).replace("alerts.yml", str(MONITORING / "alerts.yml"))
         (tmp_path / "prometheus.yml").write_text(config)
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            address = f"127.0.0.1:{free.getsockname()[1]}"
+        address = f"127.0.0.1:{claim_port()}"
         flags = ["--config.file=prometheus.yml", "--storage.tsdb.path=tsdb", f"--web.listen-address={address}"]
         running.append(subprocess.Popen([tool("prometheus"), "--log.level=warn", *flags], cwd=tmp_path))
 

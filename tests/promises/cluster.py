@@ -8,7 +8,6 @@ import os
 import random
 import resource
 import signal
-import socket
 import time
 from pathlib import Path
 
@@ -17,7 +16,7 @@ from .api import BROKEN
 from .attacker import Attacker
 from .deadlines import EVERYWHERE, Deadlines
 from .disk import scratch_folder
-from .node import Node
+from .node import Node, reserve_port
 from .proxy import Network
 from .record import Entry, Fault, Reading, Record, Submission
 from .wallet import fee_of, id_of, spend_of
@@ -33,7 +32,7 @@ class Cluster:
         self.record = Record(plan.public, plan.home, (plan.pool_mb or 512) << 20)
         self.attacker = Attacker(random.Random(f"attacker {plan.seed}"))
         self.nodes, self.network, self.seed = {}, None, None
-        self.stopped = set()
+        self.stopped, self.reserved = set(), []
         self.wipes = collections.Counter()
         self.readers, self.dialled = {}, {}
         self.origin = self.writes_lost = 0
@@ -57,6 +56,8 @@ class Cluster:
             self.attacker.close()
             for node in filter(None, [self.seed, *self.nodes.values()]):
                 node.kill()
+            for reservation in self.reserved:
+                reservation.close()
             if self.network:
                 self.network.close()
         self.record.forwarded = self.attacker.evidence()
@@ -95,7 +96,7 @@ class Cluster:
         await asyncio.gather(*(node.ready() for node in self.nodes.values()))
 
     async def _discover(self):
-        """No proxy lies between these nodes. Each public one has an IP address of its own, so its port stays free."""
+        """No proxy lies between these nodes. Each public one has an IP address of its own."""
         self.network = Network([])
         self.seed = await Node(self.folder / "seed", public=True).start()
         for _ in range(self.plan.hostile):
@@ -104,8 +105,8 @@ class Cluster:
             flags, public = ["--seed-node", self.seed.address], name in self.plan.public
             if public:
                 host = f"127.{1 + os.getpid() % 250}.{os.getpid() // 250 % 250}.{1 + number}"
-                with socket.create_server((host, 0)) as free:
-                    flags += ["--listen", f"{host}:{free.getsockname()[1]}", "--dial-from", host]
+                self.reserved.append(reserve_port(host))
+                flags += ["--listen", f"{host}:{self.reserved[-1].getsockname()[1]}", "--dial-from", host]
             self.nodes[name] = Node(self.folder / name, public, flags, self.random.randint(-60, 60))
         await asyncio.gather(*map(self._start, self.nodes))
         await asyncio.gather(*(node.ready() for node in self.nodes.values()))

@@ -3,6 +3,7 @@
 import asyncio
 import inspect
 import os
+import socket
 import subprocess
 import time
 from pathlib import Path
@@ -23,6 +24,14 @@ async def until(condition, seconds=30, what="a condition"):
             return value
         assert time.monotonic() < deadline, f"waited {seconds} s for {what}"
         await asyncio.sleep(0.02)
+
+
+def reserve_port(host):
+    """A socket that is bound but not listening. A server can share its port, but the kernel gives that to nobody else."""
+    reservation = socket.socket()
+    reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    reservation.bind((host, 0))
+    return reservation
 
 
 class Node:

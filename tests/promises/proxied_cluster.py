@@ -6,20 +6,17 @@ The seeds, and so the recipients, are the honest public nodes and one hostile no
 import asyncio
 import contextlib
 import signal
-import socket
 import subprocess
 import time
 
 from .cluster import Cluster
-from .node import until
+from .node import reserve_port, until
 from .record import Fault
 
 
 class SendProxy:
     def __init__(self):
-        self._reserved = socket.socket()  # Bound but not listening, so no dial takes the port while the proxy is dead.
-        self._reserved.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        self._reserved.bind(("127.0.0.1", 0))
+        self._reserved = reserve_port("127.0.0.1")
         self.port, self.process = self._reserved.getsockname()[1], None
 
     async def start(self):

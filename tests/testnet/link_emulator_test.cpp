@@ -7,6 +7,8 @@
 #include <boost/asio/write.hpp>
 #include <random>
 
+#include "tests/testnet/reserved_ports.hpp"
+
 namespace larkspur::lab {
 namespace {
 
@@ -168,9 +170,6 @@ class TwoMachines : public testing::Test {
  protected:
   TwoMachines() { far.set_port(0, listener.local_endpoint().port()); }
 
-  Tcp::endpoint free_endpoint(const char* host) {
-    return Tcp::acceptor(loop, {asio::ip::make_address(host), 0}).local_endpoint();
-  }
   LinkEmulator::Shape shape(std::size_t index, std::uint64_t run = 1) const {
     return {.hosts = {{1e8, 1e8}, {4e6, 2e6}},
             .latency = [](auto, auto) { return kLatency; },
@@ -188,7 +187,8 @@ class TwoMachines : public testing::Test {
 
   asio::io_context loop;
   Tcp::acceptor listener{loop, {asio::ip::address_v4::loopback(), 0}};
-  std::vector<Tcp::endpoint> machines{free_endpoint("127.0.0.10"), free_endpoint("127.0.0.11")};
+  ReservedPorts ports;
+  std::vector<Tcp::endpoint> machines{ports.reserve("127.0.0.10"), ports.reserve("127.0.0.11")};
   LinkEmulator far{shape(0), 1};
   std::optional<LinkEmulator> near{std::in_place, shape(1), 1};
 };
@@ -244,7 +244,7 @@ TEST_F(TwoMachines, NewLinksTakeTheNewestTrunkAndOldOnesKeepTheirs) {
   Socket old_dialler = dial(), old_dialled = answer();
   // To machine 0, a second lab with the same index is a second trunk.
   LinkEmulator::Shape twin_shape = shape(1);
-  twin_shape.placement.machines[1] = free_endpoint("127.0.0.11");
+  twin_shape.placement.machines[1] = ports.reserve("127.0.0.11");
   LinkEmulator twin(twin_shape, 1);
   Tcp::acceptor at_twin(loop, {asio::ip::address_v4::loopback(), 0});
   twin.set_port(1, at_twin.local_endpoint().port());

@@ -8,6 +8,8 @@
 #include <fstream>
 #include <future>
 
+#include "tests/testnet/reserved_ports.hpp"
+
 namespace larkspur::lab {
 namespace {
 
@@ -47,8 +49,8 @@ TEST(Switchboard, AMachineThatDoesNotAnswerIsDialledAgainWhileEarlierDialsStillW
 TEST(Switchboard, TheCallsThatPiledUpDuringAPauseAreAnsweredInAFewTurnsOfTheThread) {
   constexpr std::size_t kCalls = 100, kMostTurns = 20;
   asio::io_context loop;
-  const Tcp::endpoint address =
-      Tcp::acceptor(loop, {asio::ip::make_address("127.0.0.10"), 0}).local_endpoint();
+  ReservedPorts ports;
+  const Tcp::endpoint address = ports.reserve("127.0.0.10");
   const Placement placement{{address, address}, 0, 7};
   Lateness lateness;
   Workers workers(1);
