@@ -87,3 +87,4 @@ The quarantine, summaries, checksums and `GetFullIds` have since been removed.
 One file for each: how it showed, its cause, its fix with what that cost, and the test that shows it.
 
 - [The tests lost their ports to other sockets](bug-ports-taken-in-tests.md)
+- [A declined payment was never asked of the only peer that held it](bug-declined-and-never-asked-again.md)

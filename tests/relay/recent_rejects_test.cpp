@@ -370,5 +370,26 @@ TEST(Shelved, AnOwnPaymentLeavesByAStemAgainWhenItsFundsComeBack) {
   EXPECT_FALSE(node.has(spend(1, 0)));
 }
 
+TEST(DeclinedFromAnOutboundPeer, IsAskedOfTheInboundPeersThatShowedItAndOfNoOther) {
+  for (const bool sends_the_body : {false, true}) {
+    TestNetwork network;
+    TestNode& node = network.add(chained());
+    TestLink& first = network.script(node, kOutbound);
+    TestLink& holder = network.script(node, kInbound);
+    const TestLink& bystander = network.script(node, kInbound);
+    answer_from(network, holder, {spend(1, 0)});
+    network.run(1s);
+    network.say(first, wire::Bodies{{spend(1, 0)}});
+    sends_the_body ? network.say(holder, wire::Bodies{{spend(1, 0)}})
+                   : network.say(holder, unasked(holder, {spend(1, 0)}));
+    network.run(1s);
+    network.hang_up(first);
+    network.settle(node, funding(1, kRich));
+    network.run(1s);
+    EXPECT_TRUE(node.has(spend(1, 0)));
+    EXPECT_FALSE(bystander.out.carried<wire::Request>(spend(1, 0)));
+  }
+}
+
 }  // namespace
 }  // namespace larkspur::testing

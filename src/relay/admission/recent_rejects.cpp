@@ -27,13 +27,17 @@ void RecentRejects::add(PeerId peer, const Header& header, Verdict verdict) {
   (link.outbound() ? shared_ : *state.own).emplace(header.id.short_id(), Entry{header, peer, verdict});
 }
 
-bool RecentRejects::covers(PeerId peer, wire::LongId id, bool exact) const {
-  const auto has = [&](const Table& table) {
+bool RecentRejects::covers(PeerId peer, wire::LongId id, bool exact) {
+  const auto has = [&](Table& table) {
     if (table.empty()) return false;
-    const auto [first, last] = table.equal_range(wire::short_id(id));
-    return std::any_of(first, last, [&](const Table::value_type& each) {
-      return !exact || long_id(each.second.header.id.fingerprint(), context_.links[peer].our_salt) == id;
-    });
+    bool found = false;
+    for (auto [each, last] = table.equal_range(wire::short_id(id)); each != last; ++each) {
+      Entry& entry = each->second;
+      if (exact && long_id(entry.header.id.fingerprint(), context_.links[peer].our_salt) != id) continue;
+      entry.holders.set(bit_of(peer));
+      found = true;
+    }
+    return found;
   };
   return has(shared_) || (!context_.links[peer].outbound() && peers_[peer].own && has(*peers_[peer].own));
 }
@@ -66,9 +70,10 @@ void RecentRejects::take_fitting(Time now, Table& table, ExpiryRange acceptable,
     }
   }
   std::erase_if(table, [&](const Table::value_type& each) {
-    const auto& [header, peer, verdict] = each.second;
+    const auto& [header, peer, verdict, holders] = each.second;
     const bool retry = taken.contains(header.id);
-    if (retry) retries.push_back({header.id, &table == &shared_ ? std::nullopt : std::optional(peer)});
+    if (retry)
+      retries.push_back({header.id, &table == &shared_ ? std::nullopt : std::optional(peer), holders});
     // What was passed over may never fit, so its peer still pays for it. So it does for what was only dated
     // too far ahead, or it could send its savings' worth of those every minute.
     if (retry && !second_look && header.expiry < acceptable.latest)

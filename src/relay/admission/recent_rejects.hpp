@@ -11,8 +11,12 @@
 // What an inbound peer brought deals with its own offers alone, and is forgotten with its link. So strangers
 // can't change what we fetch from anybody else. Each peer has a quota, at about 150 bytes an entry. What it
 // brings beyond that is not remembered, and is found again by a whole tally.
+//
+// A peer names a transaction only once, and may be the last that holds it. So what an outbound peer brought
+// is asked for again of every outbound peer, and of every inbound one whose offer it has dealt with.
 #pragma once
 
+#include <bitset>
 #include <unordered_map>
 
 #include "larkspur/policy.hpp"
@@ -28,11 +32,19 @@ class RecentRejects {
   void connected(PeerId peer) { peers_.reset(peer); }
   void add(PeerId peer, const Header& header, Verdict verdict);
   // Whether this peer's offer is hereby dealt with. Unless it is `exact`, only the short id counts.
-  bool covers(PeerId peer, wire::LongId id, bool exact) const;
+  // If so, the peer is noted as one to ask.
+  bool covers(PeerId peer, wire::LongId id, bool exact);
 
+  // Peers may share a bit, or inherit one. That costs only a needless request.
+  using Holders = std::bitset<tuning::kAllLinks>;
   struct Retry {
     TxId id;
     std::optional<PeerId> only_from;  // an inbound peer; otherwise any outbound peer may have it
+    Holders holders;
+
+    bool is_for(PeerId peer, bool outbound) const {
+      return only_from ? peer == *only_from : outbound || holders[bit_of(peer)];
+    }
   };
   // Forgets and returns those that are now worth fetching. Call after a block, or when the minute changes.
   std::vector<Retry> reconsider(Time now, ExpiryRange acceptable);
@@ -54,6 +66,7 @@ class RecentRejects {
     Header header;
     PeerId peer{};
     Verdict verdict{};
+    Holders holders;
   };
   using Table = std::unordered_multimap<ShortId, Entry, SaltedHasher>;
   struct Peer {
@@ -65,6 +78,7 @@ class RecentRejects {
     } overflow;
   };
 
+  static std::size_t bit_of(PeerId peer) { return static_cast<std::size_t>(peer) % tuning::kAllLinks; }
   void take_fitting(Time now, Table& table, ExpiryRange acceptable, bool second_look,
                     std::vector<Retry>& retries);
 
