@@ -42,8 +42,9 @@ InboundSlots::Admission InboundSlots::admit(Time now, PeerId peer, const NetAddr
   }
   const auto index = static_cast<std::size_t>(peer);
   holders_.resize(std::max(holders_.size(), index + 1));
-  holders_[index] = {{.peer = peer, .group = group, .since = since, .rank = rank, .used_a_token = has_token},
-                     machine_of(remote)};
+  holders_[index] = {
+      {.peer = peer, .group = group, .since = since, .rank = rank, .used_a_token = has_token && evicted},
+      machine_of(remote)};
   ++taken_;
   return {true, evicted};
 }

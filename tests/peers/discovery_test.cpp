@@ -301,6 +301,17 @@ TEST(Discovery, StrangersThatTakeEveryTokenByRediallingKeepNewcomersOutOnlyByThe
   EXPECT_GE(kept, 7) << "about 55 of the 90 groups that compete for the younger half hold a slot";
 }
 
+TEST(Discovery, StrangersThatTakeFreeSlotsUrgentlyAreNotSafeFromEviction) {
+  Node node({.max_inbound = 8, .listens = true});
+  for (unsigned group = 0; group < 8; ++group) {
+    const PeerId stranger = node.accept(in_group(group));
+    ASSERT_EQ(node.introduce(stranger, Purpose::kLinkUrgently).kind, Kind::kWelcome);
+    node.discovery.receive(node.now, stranger, wire::GetTally{});
+    node.wait(10ms);
+  }
+  EXPECT_EQ(node.ask_in(in_group(100), Purpose::kLinkUrgently), Kind::kWelcome);
+}
+
 TEST(Discovery, AnUrgentNewcomerAtOnceUnseatsAPeerThatHadAChoiceButNotOneThatHadNone) {
   Node node({.max_inbound = 2, .listens = true});
   node.settle_in(in_group(0));
