@@ -109,6 +109,7 @@ void run(Input input) {
   }
   require(answer.empty() || answer.starts_with("HTTP/1.1 "), "the answer is HTTP");
   require(answer.find("\r\nAccess-Control-") == std::string::npos, "no web page is let in");
+  require(node.server.exceptions() == 0, "nothing throws");
   client.close();
   node.io.poll();
   node.server.resume_bodies();

@@ -64,6 +64,8 @@ struct LinkOptions {
   std::function<void(Now)> after_input;
   std::function<void(const LinkStatus&)> opened;               // just before `Endpoint::connected`
   std::function<void(const LinkStatus&, CloseReason)> closed;  // failed attempts too
+  // With this, an exception in a link's turn to read or write closes that link alone, and is reported here.
+  std::function<void(const std::exception&)> threw;
 };
 
 class PeerLinks final : private PeerSocket::Owner {

@@ -33,6 +33,7 @@ enum class CloseReason : std::uint8_t {
   kBadFrame,
   kBadMessage,
   kOversizedOutput,
+  kException,
   kSilent,
   kMisbehaved,
   kSelf,

@@ -140,9 +140,9 @@ class Node {
     stop_alarm_.ring_by(now.time + kStopAfterDiskFailure);
   }
 
-  // Wallets that wait for the disk get their answers first.
+  // Wallets that wait for the disk get their answers first. So do batches, whose rest is refused.
   void stop() {
-    submissions_.stop([this] { io_.stop(); });
+    submissions_.stop([this] { server_.stop([this] { io_.stop(); }); });
   }
 
   const Outcome& outcome() const { return outcome_; }
@@ -167,7 +167,8 @@ class Node {
                   carry_out_actions();
                 },
             .opened = std::bind_front(&LinkLog::opened, &link_log_),
-            .closed = std::bind_front(&LinkLog::closed, &link_log_)};
+            .closed = std::bind_front(&LinkLog::closed, &link_log_),
+            .threw = [](const std::exception& error) { log_exception("a peer's link", error); }};
   }
 
   Outcome announce(const Address& api, const std::optional<Address>& listening) {

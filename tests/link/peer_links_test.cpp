@@ -19,6 +19,7 @@ struct Counter : Endpoint {
   void connected(Now, PeerId peer, LinkInfo link) override { links[peer] = link; }
   void disconnected(Now, PeerId peer) override { links.erase(peer); }
   void receive(Now, PeerId peer, wire::Message&& message) override {
+    if (peer == throws_at) throw std::length_error("a bug");
     if (!std::holds_alternative<wire::Offer>(message)) return others_received.push_back(std::move(message));
     EXPECT_EQ(std::get<wire::Offer>(message).ids.at(0), ShortId{received[peer]++});
     const Time start = monotonic_time();
@@ -56,6 +57,7 @@ struct Counter : Endpoint {
   std::map<PeerId, std::uint32_t> sent, received;
   std::vector<PeerId> ready;
   std::optional<Drop> drop;
+  std::optional<PeerId> throws_at;
   Time next_tick = kNever;
   std::optional<std::size_t> peers_heard_at_tick;
 };
@@ -110,6 +112,29 @@ TEST(PeerLinks, PullNoMoreForAFrozenPeerUntilItReadsAgain) {
   server.links.wake();
   EXPECT_FALSE(run_until({&server}, [&] { return server.endpoint.sent[PeerId{}] > 500; }, 300ms));
   EXPECT_TRUE(run_until({&server, &client}, [&] { return client.endpoint.received[PeerId{}] == 2000; }));
+}
+
+TEST(PeerLinks, AnExceptionOverOnePeersMessageClosesThatLinkAlone) {
+  int reported = 0;
+  Host server({.threw = [&](const std::exception&) { ++reported; }});
+  Host unlucky({.connect = {server.address}});
+  ASSERT_TRUE(run_until({&server, &unlucky}, [&] {
+    return unlucky.endpoint.links.size() == 1 && server.endpoint.links.size() == 1;
+  }));
+  Host other({.connect = {server.address}});
+  ASSERT_TRUE(run_until({&server, &other}, [&] {
+    return other.endpoint.links.size() == 1 && server.endpoint.links.size() == 2;
+  }));
+  server.endpoint.throws_at = PeerId{0};
+  for (Host* host : {&unlucky, &other}) {
+    host->endpoint.to_send = 10;
+    host->endpoint.ready = {PeerId{}};
+    host->links.wake();
+  }
+  ASSERT_TRUE(run_until({&server, &unlucky}, [&] { return reported > 0; }));
+  EXPECT_EQ(server.endings[CloseReason::kException], 1);
+  EXPECT_FALSE(server.endpoint.links.contains(PeerId{0}));
+  EXPECT_TRUE(run_until({&server, &other}, [&] { return server.endpoint.received[PeerId{1}] == 10; }));
 }
 
 TEST(PeerLinks, NeverKeepALinkToThemselves) {

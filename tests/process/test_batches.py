@@ -71,3 +71,22 @@ def test_nothing_in_a_batch_is_acknowledged_unless_it_was_synced(network, wallet
 def test_a_body_of_the_wrong_shape_is_refused_whole(lone, body, status):
     answer = lone.request("POST", BATCH, body)
     assert (answer.status, answer.body["field"]) == (status, "transactions")
+
+
+def test_a_batch_that_is_under_way_when_the_node_is_told_to_stop_gets_its_whole_answer(network, wallet):
+    """Its first payment waits for the disk, so the batch is surely unanswered. The answer takes several writes."""
+    disk = network.folder / "disk"
+    node = network.public(env=preloading("tests/libtroubled_disk.so", TROUBLED_DISK=str(disk)))
+    listed = [wallet.pay().hex(), *["not hex"] * 999]
+    disk.with_suffix(".hangs").touch()
+    with node.connection() as connection:
+        connection.request("POST", BATCH, json.dumps({"transactions": listed}))
+        node.get("/livez")  # so the node has read the batch, which came first
+        node.get("/livez")
+        node.process.terminate()
+        try:
+            results = json.load(connection.getresponse())["results"]
+        finally:
+            disk.with_suffix(".hangs").unlink()
+    assert [result["code"] for result in results] == ["queue-full", *["malformed"] * 999]
+    assert node.wait_exit() == 0

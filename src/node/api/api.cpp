@@ -123,9 +123,10 @@ std::optional<HttpResponse> Api::refusal(const HttpRequest& request) const {
 }
 
 BodyAllowance Api::allow_body(const HttpRequest& head) const {
-  if (head.path != kBlocks && head.path != kBatch) return 0;
+  if (head.path != kBlocks && head.path != kBatch) return BodyLimits{};
   if (auto refused = refusal(head)) return tl::unexpected(std::move(*refused));
-  return head.path == kBlocks ? BlockIntake::kLargestBody : Batches::largest_body(store.chain());
+  if (head.path == kBlocks) return BodyLimits{BlockIntake::kLargestBody, BlockIntake::kAllBodies};
+  return BodyLimits{Batches::largest_body(store.chain()), Batches::kAllBodies};
 }
 
 void Api::handle(const HttpRequest& request, HttpReply reply) {

@@ -71,7 +71,15 @@ void Batches::submit(const HttpRequest& request, HttpReply reply) {
   auto transactions = parse_batch(request.body);
   if (!transactions) return reply(std::move(transactions.error()));
   if (transactions->empty()) return reply(batch_results({}));
-  queue_.push_back(std::make_shared<Batch>(Batch{std::move(*transactions), std::move(reply)}));
+  const std::size_t count = transactions->size();
+  if (unanswered_ + count > kMostUnanswered)
+    return reply(HttpResponse::problem(503, "queue-full", "Too many batches are waiting. Send it again."));
+  unanswered_ += count;
+  auto answer = [this, count, reply = std::move(reply)](HttpResponse response) {
+    unanswered_ -= count;
+    reply(std::move(response));
+  };
+  queue_.push_back(std::make_shared<Batch>(Batch{std::move(*transactions), std::move(answer)}));
   wake();
 }
 

@@ -15,6 +15,10 @@ namespace larkspur {
 class Batches {
  public:
   static constexpr std::size_t kMostTransactions = 1000;
+  // Of all unanswered batches, which is more than any node gets through in their second. A small body can
+  // list many, and each has an answer to hold. A batch beyond either limit is told `queue-full` as a whole.
+  static constexpr std::size_t kMostUnanswered = 200 * kMostTransactions;
+  static constexpr std::size_t kAllBodies = std::size_t{128} << 20;
   // In hex, with room for the layout that a JSON printer adds.
   static std::size_t largest_body(const Chain& chain) {
     return kMostTransactions * (2 * chain.traits().max_size + 64);
@@ -43,6 +47,7 @@ class Batches {
   Submissions& submissions_;
   std::deque<std::shared_ptr<Batch>> queue_;  // at most one for each connection
   CheckQueue<Part> parts_;
+  std::size_t unanswered_ = 0;  // transactions in batches that have yet to be answered
   bool turn_posted_ = false;
 };
 

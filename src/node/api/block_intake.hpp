@@ -26,6 +26,8 @@ class BlockIntake {
   static constexpr std::size_t kLargestBody = std::size_t{64} << 20;
   static constexpr std::size_t kMostWaitingBytes = 2 * kLargestBody;
   static constexpr std::size_t kMostWaiting = 256;
+  // With the one that has its turn, and one that is still arriving.
+  static constexpr std::size_t kAllBodies = kMostWaitingBytes + 2 * kLargestBody;
 
   BlockIntake(boost::asio::io_context& io, const NodeProgram& program, Store& store, Watch& watch)
       : io_(io), program_(program), store_(store), watch_(watch) {}

@@ -18,11 +18,13 @@ bool bears(std::string_view authorization, std::string_view token) {
          sodium_memcmp(&authorization[kScheme.size()], token.data(), token.size()) == 0;
 }
 
-bool safe_from_rebinding(std::string_view host) {
+// Only the spellings for which a browser marks its requests. 0.0.0.0 and [::ffff:127.0.0.1] reach the same
+// port, unmarked.
+bool names_loopback(std::string_view host) {
   if (host.empty()) return true;  // browsers always send one
   const bool has_port = host.find(':') != std::string_view::npos && !host.ends_with(']');
   const auto address = Address::parse(has_port ? std::string(host) : std::string(host) + ":80");
-  return address && (address->host == "localhost" || address->literal());
+  return address && address->is_loopback() && host.starts_with('[') == (address->host == "::1");
 }
 
 }  // namespace
@@ -41,8 +43,8 @@ std::optional<HttpResponse> check_access(const HttpRequest& request, const std::
     refusal.headers = "WWW-Authenticate: Bearer\r\n";
     return refusal;
   }
-  if (!token && !safe_from_rebinding(request.host)) {
-    return HttpResponse::problem(403, "forbidden", "The Host header must be localhost or an IP address.");
+  if (!token && !names_loopback(request.host)) {
+    return HttpResponse::problem(403, "forbidden", "The Host header must be localhost, 127.0.0.1 or [::1].");
   }
   return std::nullopt;
 }

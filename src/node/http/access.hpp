@@ -3,8 +3,9 @@
 //
 // - A browser marks what a page sends with Origin or Sec-Fetch-Site. Such requests are refused, unless
 //   the operator has allowed their origin. Those pages get the CORS headers that let them read the answers.
-// - A page can point its own name at 127.0.0.1 to look same-origin (DNS rebinding), so without a token the
-//   Host must be an IP address or `localhost`.
+// - A page can point its own name at 127.0.0.1 to look same-origin (DNS rebinding). And a browser leaves a
+//   plain GET unmarked unless it knows the address for loopback. So without a token the Host must be
+//   `localhost`, an address in 127.0.0.0/8, or [::1].
 // - Off loopback there is a token, and every request must bear it.
 // - Blocks are the exception. They bear the chain's token instead, on loopback too, and neither token does
 //   the other's work: a shop can't settle payments, and the chain can't ask which are this node's own.

@@ -38,6 +38,8 @@ std::optional<std::string> HttpRequest::parameter_not_among(std::span<const std:
   return std::nullopt;
 }
 
+HttpResponse BodySource::refusal() const { return HttpResponse::problem(503, "queue-full", "Ask again."); }
+
 HttpResponse HttpResponse::json(unsigned status, const boost::json::value& value) {
   return {.status = status, .content_type = "application/json", .body = boost::json::serialize(value) + "\n"};
 }

@@ -32,6 +32,8 @@ struct HttpRequest {
   std::optional<std::string> parameter_not_among(std::span<const std::string_view> known) const;
 };
 
+struct HttpResponse;
+
 // A body that is made a piece at a time, and only when the reader has taken the last piece.
 class BodySource {
  public:
@@ -39,10 +41,12 @@ class BodySource {
     kMore,   // ask again
     kLater,  // ask again after `HttpServer::resume_bodies`, or in a second
     kDone,
+    kRefused,  // answer with `refusal` after all; only if no piece has had anything in it
   };
   virtual ~BodySource() = default;
   // Appends a piece, which may be empty, in well under a millisecond.
   virtual Next produce(std::string& out) = 0;
+  virtual HttpResponse refusal() const;
 };
 
 struct HttpResponse {
@@ -75,9 +79,14 @@ inline tl::unexpected<BadField> wrong_field(std::string field, std::string compl
 // To be called once, now or later.
 using HttpReply = std::function<void(HttpResponse)>;
 
+struct BodyLimits {
+  std::size_t each = 0;      // 0 for the usual limit
+  std::size_t together = 0;  // of all unanswered requests to the same path; well above `each`
+};
+
 // Asked about a request, before its body is read, if that may be larger than usual. The answer is how large
-// it may be (0 for the usual limit), or a refusal.
-using BodyAllowance = tl::expected<std::size_t, HttpResponse>;
+// it may be, or a refusal.
+using BodyAllowance = tl::expected<BodyLimits, HttpResponse>;
 
 // For a Content-Type header, and for the list in an Accept header.
 bool is_media_type(std::string_view header, std::string_view type);

@@ -1,12 +1,15 @@
 #include "node/http/http_server.hpp"
 
 #include <fmt/format.h>
+#include <netinet/tcp.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
+
+#include "node/service/logging.hpp"
 
 namespace larkspur {
 namespace {
@@ -17,10 +20,16 @@ using namespace std::chrono_literals;
 using boost::system::error_code;
 
 constexpr std::size_t kMaxHeaders = 8 << 10;
+// Each takes about 100 bytes of memory, however short it is.
+constexpr std::ptrdiff_t kMostFields = 100;
 constexpr std::size_t kMaxBody = 16 << 10;
 constexpr std::size_t kMaxBuffered = 16 << 10;
 constexpr std::size_t kReadSize = 1536;
 constexpr std::size_t kLargeReadSize = 64 << 10;
+// The buffer that a large body passes through.
+constexpr std::size_t kLargeInput = 2 * kLargeReadSize;
+// What the kernel is asked to hold unsent. It would take megabytes for each reader that has stalled.
+constexpr int kUnsentInKernel = 128 << 10;
 constexpr Duration kIdleTimeout = 120s;
 constexpr Duration kRequestTimeout = 10s;
 constexpr Duration kLargeRequestTimeout = 60s;
@@ -28,6 +37,8 @@ constexpr Duration kWriteTimeout = 60s;
 // Closing a socket with unread input resets it, and the client may then lose our answer.
 constexpr Duration kLinger = 2s;
 constexpr Duration kSweepEvery = 1s;
+constexpr Duration kSweepWhileStopping = 5ms;
+constexpr Duration kLongestStop = 2s;
 constexpr Duration kProducingShare = 2ms;
 
 HttpRequest view_of(const http::request<http::string_body>& message) {
@@ -59,12 +70,16 @@ HttpResponse problem_for(error_code error) {
 
 class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
  public:
+  using Step = void (Connection::*)();
+
   Connection(HttpServer& server, Tcp::socket socket) : server_(server), socket_(std::move(socket)) {}
 
   void start() {
     error_code ignored;
     socket_.set_option(Tcp::no_delay(true), ignored);
-    list_ = &server_.reading_;
+    ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentInKernel,
+                 sizeof kUnsentInKernel);
+    list_ = &server_.waiting_;
     place_ = list_->insert(list_->end(), shared_from_this());
     await_request();
   }
@@ -74,15 +89,35 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     error_code ignored;
     socket_.close(ignored);
     response_ = {};
+    refund();
     std::exchange(list_, nullptr)->erase(place_);
   }
 
   bool overdue(Time now) const { return now > deadline_; }
 
+  bool draws_on(const Budget& budget) const { return budget_ == &budget; }
+  // A page or a stream is not owed, since its reader can ask again from where it was.
+  bool is_owed_an_answer() const { return owed_ && !response_.source; }
+
+  // Every way into a connection from the event loop is through this.
+  void guarded(Step step) {
+    try {
+      if (list_) (this->*step)();
+    } catch (const std::exception& error) {
+      ++server_.exceptions_;
+      log_exception("a request to the API", error);
+      close();  // with no answer, since nobody knows how much of the request was carried out
+    }
+  }
+
   void send_piece() {
-    if (!list_) return;
     std::string piece;
     const BodySource::Next next = response_.source->produce(piece);
+    if (next == BodySource::Next::kRefused) {
+      HttpResponse refusal = response_.source->refusal();
+      refusal.headers += response_.headers;
+      return respond(std::move(refusal));
+    }
     if (next == BodySource::Next::kDone) response_.source.reset();
     if (!response_.source && !head_sent_) return send_whole(piece);
 
@@ -95,25 +130,37 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     if (!piece.empty())
       output_ += chunks_allowed_ ? fmt::format("{:x}\r\n{}\r\n", piece.size(), piece) : piece;
     if (!response_.source && chunks_allowed_) output_ += "0\r\n\r\n";
-    write(carry_on);
+    response_.source ? write(carry_on) : write_last();
   }
 
  private:
-  using Step = void (Connection::*)();
-
   void move_to(Connections& list) {
     list.splice(list.end(), *list_, place_);
     list_ = &list;
   }
 
+  // False if there is no room, even without the others that wait for their clients.
+  bool charge(Budget& budget, std::size_t bytes) {
+    refund();
+    if (!server_.make_room(budget, bytes)) return false;
+    budget_ = &budget;
+    charged_ = bytes;
+    budget.used += bytes;
+    return true;
+  }
+
+  void refund() {
+    if (budget_) std::exchange(budget_, nullptr)->used -= charged_;
+  }
+
   void await_request() {
-    move_to(server_.reading_);
+    move_to(server_.waiting_);
     deadline_ = monotonic_time() + kIdleTimeout;
     parser_.emplace();
     parser_->header_limit(kMaxHeaders);
     parser_->body_limit(UINT64_MAX);  // until the head has been seen
     head_sent_ = head_only_ = keep_alive_ = continued_ = false;
-    if (std::exchange(large_, false)) input_.shrink_to_fit();
+    head_size_ = 0;
     parse();
   }
 
@@ -122,7 +169,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
                             [self = shared_from_this(), then](error_code error, std::size_t size) {
                               if (error || !self->list_) return self->close();
                               self->input_.commit(size);
-                              (*self.*then)();
+                              self->guarded(then);
                             });
   }
 
@@ -133,17 +180,41 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
                         if (error || !self->list_) return self->close();
                         std::string().swap(self->output_);
                         self->deadline_ = before;
-                        (*self.*then)();
+                        self->guarded(then);
                       });
+  }
+
+  // From here on it is the client that we wait for, so the connection may be pushed out.
+  void write_last() {
+    move_to(server_.waiting_);
+    if (!charge(server_.answers_, output_.capacity())) return close();
+    write(&Connection::finish);
+  }
+
+  // The parser's own limit on headers counts only what it is shown at once, and trailers have none. So it is
+  // shown little at a time, and the head is counted here.
+  error_code parse_some() {
+    const bool in_head = !parser_->is_header_done();
+    const bool shown_all = input_.size() <= kMaxBuffered;
+    error_code error;
+    const std::size_t taken = parser_->put(asio::buffer(input_.data(), kMaxBuffered), error);
+    input_.consume(taken);
+    if (in_head) {
+      head_size_ += taken;
+      const auto& fields = parser_->get();
+      if (head_size_ > kMaxHeaders || std::distance(fields.begin(), fields.end()) > kMostFields)
+        return http::error::header_limit;
+    }
+    if (error != http::error::need_more || shown_all) return error;
+    return taken > 0 ? error_code() : http::error::buffer_overflow;
   }
 
   void parse() {
     if (input_.size() > 0 && !large_) deadline_ = std::min(deadline_, monotonic_time() + kRequestTimeout);
     while (input_.size() > 0 && !parser_->is_done()) {
-      error_code error;
       const bool in_head = !parser_->is_header_done();
-      input_.consume(parser_->put(input_.data(), error));
-      if (error == http::error::need_more && input_.size() <= kMaxBuffered) break;
+      const error_code error = parse_some();
+      if (error == http::error::need_more) break;
       if (error) return respond(problem_for(error));
       if (!in_head || !parser_->is_header_done()) continue;
       if (auto refusal = limit_body()) return respond(std::move(*refusal));
@@ -159,16 +230,20 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   std::optional<HttpResponse> limit_body() {
     const std::uint64_t announced = parser_->content_length().value_or(0);
-    std::size_t limit = kMaxBody;
-    if (server_.gate_ && (announced > kMaxBody || parser_->chunked())) {
-      BodyAllowance allowed = server_.gate_(view_of(parser_->get()));
-      if (!allowed) return std::move(allowed.error());
-      limit = std::max(limit, *allowed);
-    }
+    const HttpRequest head = view_of(parser_->get());
+    BodyAllowance allowed = BodyLimits{};
+    if (server_.gate_ && (announced > kMaxBody || parser_->chunked())) allowed = server_.gate_(head);
+    if (!allowed) return std::move(allowed.error());
+    const std::size_t limit = std::max(kMaxBody, allowed->each);
     if (announced > limit) return problem_for(http::error::body_limit);
     parser_->body_limit(limit);
     large_ = limit > kMaxBody;
-    if (large_) deadline_ = monotonic_time() + kLargeRequestTimeout;
+    if (!large_) return std::nullopt;
+    Budget& budget = server_.bodies_.try_emplace(std::string(head.path), allowed->together).first->second;
+    move_to(server_.waiting_);
+    if (!charge(budget, kLargeInput + (parser_->chunked() ? limit : announced)))
+      return HttpResponse::problem(503, "queue-full", "Too many large requests are waiting. Send it again.");
+    deadline_ = monotonic_time() + kLargeRequestTimeout;
     return std::nullopt;
   }
 
@@ -177,6 +252,8 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     keep_alive_ = message.keep_alive();
     chunks_allowed_ = message.version() >= 11;
     head_only_ = message.method() == http::verb::head;
+    if (budget_) charge(*budget_, kLargeInput + message.body().size());  // no more than it had
+    owed_ = true;
     move_to(server_.answering_);
     deadline_ = kNever;
     server_.handler_(view_of(message), [self = shared_from_this()](HttpResponse response) {
@@ -186,6 +263,10 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   void respond(HttpResponse response) {
     if (!list_) return;
+    parser_.reset();
+    if (std::exchange(large_, false)) input_.shrink_to_fit();
+    // A caller who may not use the API gets one answer for each connection, so it can't pile them up.
+    keep_alive_ &= response.status != 401 && response.status != 403 && !server_.stopped_;
     response_ = std::move(response);
     if (response_.source) return want_piece();
     send_whole(std::exchange(response_.body, {}));
@@ -204,17 +285,19 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   void send_whole(std::string_view body) {
     add_head(response_.status == 204 ? "" : fmt::format("Content-Length: {}\r\n", body.size()));
     if (!head_only_) output_ += body;
-    write(&Connection::finish);
+    write_last();
   }
 
   void want_piece() { server_.want_piece(shared_from_this()); }
   void wait_for_news() { server_.waiting_for_news_.push_back(shared_from_this()); }
 
   void finish() {
+    refund();
+    owed_ = false;
     if (keep_alive_) return await_request();
     error_code ignored;
     socket_.shutdown(Tcp::socket::shutdown_send, ignored);
-    move_to(server_.reading_);
+    move_to(server_.waiting_);
     deadline_ = monotonic_time() + kLinger;
     discard_input();
   }
@@ -233,6 +316,10 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   std::optional<http::request_parser<http::string_body>> parser_;
   HttpResponse response_;
   std::string output_;
+  std::size_t head_size_ = 0;
+  Budget* budget_ = nullptr;  // that its large body, or the end of its answer, is charged to
+  std::size_t charged_ = 0;
+  bool owed_ = false;  // the handler has had its request, and the answer has yet to be written
   bool keep_alive_ = false;
   bool chunks_allowed_ = false;
   bool head_only_ = false;
@@ -249,7 +336,7 @@ HttpServer::HttpServer(asio::io_context& io, std::size_t max_connections, Handle
       sweep_alarm_(io, [this] { sweep(); }) {}
 
 HttpServer::~HttpServer() {
-  for (Connections* list : {&reading_, &answering_}) {
+  for (Connections* list : {&waiting_, &answering_}) {
     while (!list->empty()) ConnectionPtr(list->front())->close();
   }
 }
@@ -262,23 +349,45 @@ tl::expected<Address, std::string> HttpServer::listen(const Address& address) {
 }
 
 void HttpServer::accept(Tcp::socket socket) {
-  if (reading_.size() + answering_.size() >= max_connections_) {
-    if (reading_.empty()) return;
-    ConnectionPtr(reading_.front())->close();
+  if (waiting_.size() + answering_.size() >= max_connections_) {
+    if (waiting_.empty()) return;
+    ConnectionPtr(waiting_.front())->close();
   }
   std::make_shared<Connection>(*this, std::move(socket))->start();
   sweep_alarm_.ring_by(monotonic_time() + kSweepEvery);
 }
 
+bool HttpServer::make_room(const Budget& budget, std::size_t bytes) {
+  const auto fits = [&] { return budget.used + bytes <= budget.most; };
+  for (auto next = waiting_.begin(); !fits() && next != waiting_.end();) {
+    if (const ConnectionPtr connection = *next++; connection->draws_on(budget)) connection->close();
+  }
+  return fits();
+}
+
+void HttpServer::stop(std::function<void()> stopped) {
+  if (stopped_) return;
+  stopped_ = std::move(stopped);
+  stop_by_ = monotonic_time() + kLongestStop;
+  sweep_alarm_.ring_by(Time{});
+}
+
 void HttpServer::sweep() {
   const Time now = monotonic_time();
-  for (Connections* list : {&reading_, &answering_}) {
+  if (stopped_) listener_.reset();
+  for (Connections* list : {&waiting_, &answering_}) {
     for (auto next = list->begin(); next != list->end();) {
-      if (const ConnectionPtr connection = *next++; connection->overdue(now)) connection->close();
+      const ConnectionPtr connection = *next++;
+      const bool in_the_way = stopped_ && (now > stop_by_ || !connection->is_owed_an_answer());
+      if (in_the_way || connection->overdue(now)) connection->close();
     }
   }
   resume_bodies();
-  if (!reading_.empty() || !answering_.empty()) sweep_alarm_.ring_by(now + kSweepEvery);
+  if (!waiting_.empty() || !answering_.empty()) {
+    sweep_alarm_.ring_by(now + (stopped_ ? kSweepWhileStopping : kSweepEvery));
+  } else if (stopped_) {
+    stopped_();
+  }
 }
 
 void HttpServer::resume_bodies() {
@@ -296,7 +405,7 @@ void HttpServer::produce_pieces() {
     if (monotonic_time() > limit) return asio::post(io_, [this] { produce_pieces(); });
     const ConnectionPtr connection = std::move(wanting_piece_.front());
     wanting_piece_.pop_front();
-    connection->send_piece();
+    connection->guarded(&Connection::send_piece);
   }
   producing_ = false;
 }

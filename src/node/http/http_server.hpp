@@ -1,14 +1,21 @@
 // HTTP/1.1 with keep-alive, on the node's one event loop, with a limit on everything that a client controls.
 //
-// A request has at most 8 KiB of headers and 16 KiB of body, and 10 s from its first byte to its last,
-// unless the `Gate` allows it a larger body, which may take a minute. A connection may idle for 2 minutes,
-// and a reader may leave a piece of an answer untaken for 1. At the limit of connections a newcomer pushes
-// out the one that has waited longest for a request. Long bodies are pulled, in rotation and for 2 ms a turn,
-// so a slow reader costs one piece and a fast one can't hog the loop.
+// A request has at most 8 KiB of headers in 100 fields, 16 KiB of body, and 10 s from its first byte to its
+// last. The `Gate` may allow it a larger body, which may take a minute. A connection may idle for 2 minutes,
+// and a reader may leave a piece of an answer untaken for 1. Long bodies are pulled, in rotation and for 2 ms
+// a turn, so a slow reader costs one piece and a fast one can't hog the loop.
+//
+// Three things are limited for all connections together: their number, the large bodies of each path from
+// their head to their answer, and the answers that clients have yet to take. At each limit, a newcomer pushes
+// out whichever has kept us waiting longest, for its request or to take its answer. So clients that stall
+// keep nobody out. A request that is being worked on, and a body that has a source, are never pushed out.
+//
+// An exception from the parser, the handler or a source closes that one connection.
 #pragma once
 
 #include <deque>
 #include <list>
+#include <map>
 
 #include "link/listener.hpp"
 #include "node/http/http.hpp"
@@ -17,6 +24,8 @@ namespace larkspur {
 
 class HttpServer {
  public:
+  static constexpr std::size_t kMostUntakenBytes = std::size_t{64} << 20;
+
   using Handler = std::function<void(const HttpRequest&, HttpReply)>;
   using Gate = std::function<BodyAllowance(const HttpRequest& head)>;
 
@@ -28,12 +37,23 @@ class HttpServer {
   tl::expected<Address, std::string> listen(const Address& address);
   // There may be more for the bodies that said `kLater`.
   void resume_bodies();
+  // Takes no more requests, and calls `stopped` once those that the handler has had are answered and the
+  // answers are written, or after 2 s. Later calls do nothing.
+  void stop(std::function<void()> stopped);
+  // How many connections an exception has closed. Each is a bug of ours.
+  std::uint64_t exceptions() const { return exceptions_; }
 
  private:
   class Connection;
   using ConnectionPtr = std::shared_ptr<Connection>;
   using Connections = std::list<ConnectionPtr>;
+  struct Budget {
+    explicit Budget(std::size_t bytes) : most(bytes) {}
+    std::size_t most;
+    std::size_t used = 0;
+  };
 
+  bool make_room(const Budget& budget, std::size_t bytes);
   void accept(Tcp::socket socket);
   void sweep();
   void want_piece(ConnectionPtr connection);
@@ -45,12 +65,17 @@ class HttpServer {
   Gate gate_;
   std::unique_ptr<Listener> listener_;
   // Every open connection is in one of these.
-  Connections reading_;  // longest waiting first
+  Connections waiting_;  // for their clients, the longest first
   Connections answering_;
   // And, while its body has a source, in at most one of these.
   std::deque<ConnectionPtr> wanting_piece_;
   std::vector<ConnectionPtr> waiting_for_news_;
   bool producing_ = false;
+  std::map<std::string, Budget> bodies_;  // by the paths that the gate allows large ones
+  Budget answers_{kMostUntakenBytes};
+  std::function<void()> stopped_;
+  Time stop_by_ = kNever;
+  std::uint64_t exceptions_ = 0;
   Alarm sweep_alarm_;  // one timer for all, so that a request costs no timer calls
 };
 

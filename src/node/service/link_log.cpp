@@ -31,6 +31,7 @@ std::string_view kind_of(CloseReason why) {
     case CloseReason::kOtherVersion:
     case CloseReason::kOtherNetwork:
     case CloseReason::kOversizedOutput:
+    case CloseReason::kException:
       return "incompatible";
     case CloseReason::kBadFrame:
     case CloseReason::kBadMessage:

@@ -8,6 +8,7 @@
 
 #include <boost/json/serialize.hpp>
 
+#include "link/clock.hpp"
 #include "node/service/systemd.hpp"
 
 namespace larkspur {
@@ -66,6 +67,15 @@ void log_event(spdlog::level::level_enum level, std::string_view event, boost::j
   event_fields["event"] = event;
   spdlog::log(level, message);
   event_fields.clear();
+}
+
+void log_exception(std::string_view during, const std::exception& error) {
+  static Time quiet_until = kLongAgo;
+  const Time now = monotonic_time();
+  if (now < quiet_until) return;
+  quiet_until = now + std::chrono::seconds(10);
+  log_event(spdlog::level::err, "exception", {},
+            fmt::format("gave up on {}: {}; please report this", during, error.what()));
 }
 
 }  // namespace larkspur

@@ -24,4 +24,8 @@ void start_logging(const LogOptions& options);
 void log_event(spdlog::level::level_enum level, std::string_view event, boost::json::object fields,
                std::string_view message);
 
+// An exception has ended the work for one connection, and the node goes on. At most 6 lines a minute, since a
+// stranger may be able to repeat it.
+void log_exception(std::string_view during, const std::exception& error);
+
 }  // namespace larkspur
