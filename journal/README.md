@@ -88,3 +88,10 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 
 - [The tests lost their ports to other sockets](bug-ports-taken-in-tests.md)
 - [A declined payment was never asked of the only peer that held it](bug-declined-and-never-asked-again.md)
+- [One request could take gigabytes, and large bodies had no limit together](bug-endless-headers.md)
+- [One request could end the process](bug-exception-from-one-connection.md)
+- [A stranger could keep wallets out of the API](bug-unread-answers-lock-the-api.md)
+- [A web page could use the API](bug-web-page-uses-the-api.md)
+- [Stopping a node left batches half taken and unanswered](bug-stop-drops-batches.md)
+- [A slow disk told a shop that it was up to date](bug-empty-page-on-a-slow-disk.md)
+- [121 addresses could lock everybody out of public nodes](bug-free-tokens-lock-the-slots.md)

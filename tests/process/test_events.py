@@ -144,11 +144,29 @@ def test_an_event_does_not_show_before_it_is_on_disk(network, wallet):
     node = network.public(env=preloading("tests/libtroubled_disk.so", TROUBLED_DISK=str(disk)))
     shop = following(node)
     disk.with_suffix(".hangs").touch()
-    [payment] = RawPeer(node).fluff([wallet.pay(SHOP)])
+    peer = RawPeer(node)  # kept, since closing it could lose what the node has not read
+    [payment] = peer.fluff([wallet.pay(SHOP)])
     wait_for(lambda: node.status()["pool"]["transactions"], "the delivery")
-    shop.hears()
+    answer = node.request("GET", f"/v1/events?payee={SHOP.hex()}&after={shop.cursor}")
     disk.with_suffix(".hangs").unlink()
+    assert (answer.status, answer.body.get("code")) == (503, "events-pending"), "nor is the shop called up to date"
     shop.hears(("seen", payment))
+
+
+def test_a_shop_is_up_to_date_though_another_shops_events_wait_for_the_disk(network, wallet):
+    disk = network.folder / "disk"
+    node = network.public(env=preloading("tests/libtroubled_disk.so", TROUBLED_DISK=str(disk), TROUBLED_FILES="events-"))
+    quiet = Shop(node, bytes([8]) * 32)
+    quiet.hears("start")
+    following(node)
+    disk.with_suffix(".hangs").touch()
+    try:
+        peer = RawPeer(node)
+        peer.fluff([wallet.pay(SHOP)])
+        wait_for(lambda: node.status()["pool"]["transactions"], "the delivery")
+        quiet.hears()
+    finally:
+        disk.with_suffix(".hangs").unlink()
 
 
 @pytest.mark.parametrize("disk", ["wiped", "restored"])

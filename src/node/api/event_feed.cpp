@@ -47,6 +47,8 @@ void append_details(const Chain& chain, const Event& event, std::string& out) {
   out += fmt::format(R"(,"hex":"{}")", to_hex(event.payment->bytes()));
 }
 
+constexpr Duration kLongestWaitForEvents = std::chrono::seconds(2);
+
 class EventReader final : public FeedReader {
  public:
   EventReader(FeedReaders& readers, const FeedQuery& query, Store& store, PayeeNumber payee, Cursor after)
@@ -74,7 +76,15 @@ class EventReader final : public FeedReader {
       });
     }
     if (page.more) return Next::kMore;
-    return empty_ && !events_.up_to_date() ? Next::kLater : Next::kDone;
+    if (!empty_ || events_.up_to_date(payee_, after_)) return Next::kDone;
+    return monotonic_time() < refuse_at_ ? Next::kLater : Next::kRefused;
+  }
+
+  // A shop takes an empty page to mean that it is up to date, and ships.
+  bool may_end_early() const override { return false; }
+  HttpResponse refusal() const override {
+    return HttpResponse::problem(503, "events-pending",
+                                 "There may be newer events that are not on disk yet.");
   }
 
   std::string next_after() const override { return fmt::format(R"("{}")", cursor_text(after_)); }
@@ -95,6 +105,7 @@ class EventReader final : public FeedReader {
   PayeeNumber payee_;
   Cursor after_;
   bool empty_ = true;
+  Time refuse_at_ = monotonic_time() + kLongestWaitForEvents;
 };
 
 }  // namespace

@@ -81,7 +81,8 @@ BodySource::Next FeedReader::produce(std::string& out) {
 
 BodySource::Next FeedReader::finish_page(Next next, std::string& out) {
   if (next == Next::kMore) return next;
-  if (next == Next::kLater && monotonic_time() < give_up_at_) {
+  if (next == Next::kRefused) return next;
+  if (next == Next::kLater && (monotonic_time() < give_up_at_ || !may_end_early())) {
     held_.swap(out);  // half a page is of no use to its reader, and would cost both ends a wake-up
     return next;
   }

@@ -52,8 +52,10 @@ class FeedReader : public BodySource {
   FeedReader(FeedReaders& readers, const FeedQuery& query, std::string_view list);
 
   // Adds up to `most` items, which is at least 1. Returns `kMore` if there are more, `kLater` if a page
-  // should wait for the disk, and otherwise `kDone`.
+  // should wait for the disk, `kRefused` if it has no items and can't wait any more, and otherwise `kDone`.
   virtual Next step(std::size_t most, std::string& out) = 0;
+  // Whether a page that has waited for `kLongestWaitForSync` may end with what it has.
+  virtual bool may_end_early() const { return true; }
   // As JSON.
   virtual std::string next_after() const = 0;
 

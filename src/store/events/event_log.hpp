@@ -35,6 +35,10 @@ class EventLog {
   bool seal() { return files_.seal(); }
   void write() { files_.write(); }
   bool all_synced() const { return files_.all_synced(); }
+  // Of the payee's last event, synced or not.
+  Cursor newest(PayeeNumber payee) const {
+    return streams_[payee].cursor_after(streams_[payee].entries.size());
+  }
 
   // It stops short of a damaged record, and never steps over it.
   EventPage page(PayeeNumber payee, Cursor after, std::size_t limit) const;

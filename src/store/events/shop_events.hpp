@@ -36,6 +36,11 @@ class ShopEvents final : public PoolListener {
   }
   // Whether every change that it has been told of can be read.
   bool up_to_date() const { return queue_.empty() && scans_.empty() && missed_.empty() && log_.all_synced(); }
+  // Whether nothing that it has been told of comes after this cursor. Other payees' syncs don't matter, or a
+  // flood of payments to one shop would leave all the others in doubt.
+  bool up_to_date(PayeeNumber payee, Cursor after) const {
+    return queue_.empty() && scans_.empty() && missed_.empty() && log_.newest(payee) == after;
+  }
 
   void appended(const Transaction& transaction) override;
   // Also for a payment that has left the pool, and for one whose coverage may have changed.
