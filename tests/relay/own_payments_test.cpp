@@ -135,16 +135,23 @@ TEST(OwnPayments, AFirstHopIsNotBlamedForTheTimeThatTheStemSpentInOurOwnQueue) {
   }
 }
 
-TEST(OwnPayments, OneThatAPeerHasAnnouncedIsNotSentAgainUntilSomeTallyHasBeenCheckedSince) {
-  Watched world(listening());
-  for (TestLink* peer : world.peers) peer->hears = nullptr;
-  TestLink& other = *world.peers[(world.index_of(&world.pay(kSecret)) + 1) % Watched::kOutbound];
-  world.network.say(other, offer_of({kSecret}));
-  world.network.run(kPromised);
-  EXPECT_EQ(world.given(kSecret).size(), 1);
-  world.give(other, {});
-  world.network.say(other, wire::Tally{});
-  world.await_fluff(kSecret, kPromised);
+TEST(OwnPayments, OneThatAPeerHasAnnouncedWaitsForSomeTallyToBeCheckedButNotBeyondThePromise) {
+  for (const bool tallied : {true, false}) {
+    Watched world(listening());
+    for (TestLink* peer : world.peers) peer->hears = nullptr;
+    TestLink& other = *world.peers[(world.index_of(&world.pay(kSecret)) + 1) % Watched::kOutbound];
+    const Time sent_at = world.network.time();
+    world.network.say(other, offer_of({kSecret}));
+    world.network.run(tuning::kLongestEmbargo);
+    if (tallied) {
+      world.give(other, {});
+      world.network.say(other, wire::Tally{});
+    } else {
+      world.network.run(1s);
+    }
+    EXPECT_EQ(world.given(kSecret).size(), 1);
+    world.await_fluff(kSecret, sent_at + kPromised - tuning::kUsualSpread - world.network.time());
+  }
 }
 
 TEST(OwnPayments, TheWaitGrowsWhenMostPeersAreFarApartButStaysWithinThePromise) {
