@@ -95,3 +95,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [Stopping a node left batches half taken and unanswered](bug-stop-drops-batches.md)
 - [A slow disk told a shop that it was up to date](bug-empty-page-on-a-slow-disk.md)
 - [121 addresses could lock everybody out of public nodes](bug-free-tokens-lock-the-slots.md)
+- [endless-hold](bug-endless-hold.md): one hostile peer could make a sender wait for ever
+- [expired-stem](bug-expired-stem.md): an expired payment was delivered and forwarded
+- [replay-after-launch](bug-replay-after-launch.md): a replayed stem showed which links it had crossed
+- [stem-flood](bug-stem-flood.md): a flood of stems drove senders to other first hops

@@ -188,6 +188,40 @@ TEST(Embargo, AStemIsNotPassedOnWhenItRepeatsOnALinkOrIsAlreadyFluff) {
   EXPECT_TRUE(stemmed_to(world.peers, payment(1000)).empty());
 }
 
+// Or whoever has heard the launch could tell, from a replay's fate, which links the stem had crossed.
+TEST(Embargo, AReplayThatIsNearerItsEndIsHandledAlikeWhetherOrNotItsLinkHasCarriedTheStem) {
+  for (const std::uint8_t hops : {0, 1}) {
+    const auto heard = [&](std::size_t replayed_by) {
+      Watched world(listening());
+      world.network.say(*world.peers[8], wire::Stem{{kSecret}, 2});
+      world.network.run(10ms);
+      world.network.say(*world.peers[replayed_by], wire::Stem{{kSecret}, hops});
+      world.network.run(kPromised);
+      std::vector<std::vector<std::pair<Time, Bytes>>> all;
+      for (const TestLink* peer : world.peers) all.push_back(transcript(*peer));
+      return all;
+    };
+    EXPECT_TRUE(heard(8) == heard(9)) << int{hops};
+  }
+}
+
+TEST(Embargo, AStemThatExpiresWhileItIsHeldGoesNoFurther) {
+  for (const bool in_a_backlog : {false, true}) {
+    Watched world(listening());
+    const RawTx brief = make({.expiry = kToday + 1});
+    world.network.run(Time{1min} - tuning::kRelayEmbargo - world.network.time());
+    for (TestLink* peer : world.peers) peer->out.frozen = true;
+    world.network.say(*world.peers[8], wire::Stem{{brief}, 1});
+    if (in_a_backlog) world.node.pool.append(Transaction::checked_earlier(brief), true);
+    const Position end = world.node.pool.end();
+    world.network.run(tuning::kRelayEmbargo - 1ms);
+    for (TestLink* peer : world.peers) peer->out.frozen = false;
+    world.network.run(1s);
+    EXPECT_EQ(world.node.pool.end(), end);
+    EXPECT_TRUE(world.given(brief).empty());
+  }
+}
+
 TEST(Embargo, AStemOutlivesTheLinkThatBroughtIt) {
   Watched world(listening());
   world.network.say(*world.peers[8], wire::Stem{{kSecret}, 1});
@@ -207,24 +241,35 @@ TEST(Embargo, OnePeersFloodOfStemsIsBoundedAndLeavesRoomForAnothers) {
     world.network.say(*world.peers[8], wire::Stem{{make({.nonce = nonce, .size = layout::kMaxSize})}, 1});
   }
   world.network.run(10ms);
+  // What there was no room to hold has been launched.
+  EXPECT_EQ(world.node.pool.count(), 100 + 1 + 20'000 - tuning::kSharedStemBytes / layout::kMaxSize);
   const RawTx another = make({.payer = 1});
   world.network.say(honest, wire::Stem{{another}, 1});
+  EXPECT_FALSE(world.fluffed(another));
   world.network.run(tuning::kRelayEmbargo + kSlack);
   EXPECT_EQ(stemmed_to(world.peers, another).size(), 1);
-  EXPECT_EQ(world.node.pool.count(), 100 + 2 + tuning::kSharedStemBytes / layout::kMaxSize);
+  EXPECT_EQ(world.node.pool.count(), 100 + 2 + 20'000);
 }
 
-TEST(Embargo, LinksThatFloodAndHangUpCannotMakeItHoldMoreThanItsLimit) {
-  Watched world(listening());
-  std::uint64_t nonce = 10'000;
-  while (nonce < 10'000 + 2 * tuning::kMostStemBytes / layout::kMaxSize) {
+TEST(Embargo, LinksThatFloodAndHangUpNeitherMakeItHoldMoreThanItsLimitNorShutOutAnothersStem) {
+  Settings settings = listening();
+  settings.relay_embargo = 2s;
+  Watched world(settings);
+  std::uint64_t sent = 0;
+  while (sent < 3 * tuning::kSharedStemBytes / layout::kMaxSize) {
     TestLink& flooder = world.network.script(world.node, Direction::kInbound);
     for (std::size_t bytes = 0; bytes < tuning::kAssuredStemBytes; bytes += layout::kMaxSize)
-      world.network.say(flooder, wire::Stem{{make({.nonce = ++nonce, .size = layout::kMaxSize})}, 1});
+      world.network.say(flooder, wire::Stem{{make({.nonce = 10'000 + ++sent, .size = layout::kMaxSize})}, 1});
     world.network.hang_up(flooder);
+    world.network.run(1ms);
   }
-  world.network.run(tuning::kRelayEmbargo + kSlack);
-  EXPECT_EQ(world.node.pool.count(), 100 + tuning::kMostStemBytes / layout::kMaxSize);
+  const std::size_t held = 100 + sent - world.node.pool.count();
+  EXPECT_LE(held * layout::kMaxSize, tuning::kSharedStemBytes);
+  const RawTx another = make({.payer = 1});
+  world.network.say(*world.peers[8], wire::Stem{{another}, 1});
+  world.network.run(10ms);
+  EXPECT_EQ(stemmed_to(world.peers, another).size(), 1);
+  EXPECT_FALSE(world.fluffed(another));
 }
 
 TEST(Embargo, APayersStemsCountAgainstItsLimitsAndReplaysOfOneCountOnce) {

@@ -15,7 +15,7 @@ class StemQueues {
   void reset(PeerId peer) { queues_.reset(peer); }
   enum class Whose : std::uint8_t { kOwn, kRelayed };
   void send(Time now, StemHop hop, const Transaction& transaction, Whose whose);
-  std::optional<wire::Message> poll_transmit(Time now, PeerId peer);
+  std::optional<wire::Message> poll_transmit(Now moment, PeerId peer);
   // Whether a stem that was queued for this peer by then has yet to leave.
   bool still_waiting(PeerId peer, Time by) const {
     return !queues_[peer].waiting.empty() && queues_[peer].waiting.front().since <= by;
