@@ -99,3 +99,5 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [expired-stem](bug-expired-stem.md): an expired payment was delivered and forwarded
 - [replay-after-launch](bug-replay-after-launch.md): a replayed stem showed which links it had crossed
 - [stem-flood](bug-stem-flood.md): a flood of stems drove senders to other first hops
+- [One failed dial erased an address for good](bug-forgotten-addresses.md)
+- [A tiny side of a partition fell apart](bug-tiny-side-falls-apart.md)

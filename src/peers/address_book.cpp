@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "peers/network_group.hpp"
+#include "peers/retry.hpp"
 
 namespace larkspur {
 namespace {
@@ -71,22 +72,27 @@ void AddressBook::hear(Time now, const NetAddress& source, std::span<const NetAd
   }
   Bucket& bucket = buckets_.back();
   add(now, bucket, heard, capacity_ / 2);
-  if (heard.size() <= std::max(capacity_ / 2, kFallbacks)) return;
-  bucket.fallbacks.resize(kFallbacks);  // an answer is in random order
-  std::ranges::transform(std::span(heard).first(kFallbacks), bucket.fallbacks.begin(), &NewAddress::address);
+  // An answer is in random order.
+  for (const NewAddress& each : std::span(heard).first(std::min(heard.size(), kFallbacks))) {
+    if (std::ranges::count(bucket.fallbacks, each.address, &Fallback::address) > 0) continue;
+    if (bucket.fallbacks.size() == kFallbacks) bucket.fallbacks.erase(bucket.fallbacks.begin());
+    bucket.fallbacks.push_back({each});
+  }
 }
 
-std::optional<NewAddress> AddressBook::next_fallback(Time now, std::size_t& place) const {
-  for (; place < kMostSources * kFallbacks; ++place) {
-    const std::size_t source = 1 + place % kMostSources;
-    if (source >= buckets_.size() || buckets_[source].fallbacks.empty()) continue;
-    const NetAddress& address = buckets_[source].fallbacks[place / kMostSources];
-    if (const NewAddress fallback{rank_of(address), address}; is_news(now, fallback)) {
-      ++place;
-      return fallback;
-    }
+template <typename Change>
+void AddressBook::change_fallbacks(const NetAddress& address, Change change) {
+  for (Bucket& bucket : buckets_) {
+    const auto fallback = std::ranges::find(bucket.fallbacks, address, &Fallback::address);
+    if (fallback != bucket.fallbacks.end()) change(*fallback);
   }
-  return std::nullopt;
+}
+
+void AddressBook::note_dial(Time now, const NetAddress& address) {
+  change_fallbacks(address, [&](Fallback& fallback) {
+    fallback.tried_at = now;
+    retry::count_failure(fallback.dials);
+  });
 }
 
 void AddressBook::hear_caller(Time now, const NetAddress& caller, NetAddress claimed) {
@@ -121,6 +127,7 @@ void AddressBook::disprove(Time now, const NetAddress& address, std::optional<Ra
 
 TriedAddress* AddressBook::prove(Time now, const NetAddress& address, std::optional<Rank> source) {
   if (Bucket* bucket = source ? bucket_of(*source) : nullptr) bucket->credit.refund(2);
+  change_fallbacks(address, [](Fallback& fallback) { fallback.dials = 0; });
   const Rank rank = rank_of(address);
   for (Bucket& bucket : buckets_) {
     if (const auto candidate = at_rank(bucket.addresses, rank); candidate != bucket.addresses.end()) {

@@ -14,7 +14,8 @@
 // only itself.
 //
 // All sources name the same best ranks, which come to about a hundred addresses. That is too few on the small
-// side of a partition. So a bucket also keeps *fallbacks* of any rank, from its source's last long answer.
+// side of a partition. So a bucket also keeps *fallbacks* of any rank, the latest that its source has named.
+// A new address is erased when a dial fails, but a fallback stays: its node may only have been restarting.
 #pragma once
 
 #include <span>
@@ -45,6 +46,11 @@ struct NewAddress {
   NetAddress address;
 };
 
+struct Fallback : NewAddress {
+  std::uint8_t dials = 0;  // since it last answered
+  Time tried_at = kLongAgo;
+};
+
 class AddressBook {
  public:
   using Key = std::array<std::uint8_t, 16>;
@@ -52,7 +58,7 @@ class AddressBook {
     Rank source = 0;
     RateLimiter credit;
     std::vector<NewAddress> addresses;  // by rank, one for each
-    std::vector<NetAddress> fallbacks;
+    std::vector<Fallback> fallbacks;    // the oldest first
   };
   static constexpr Rank kCallers = 0;  // the source of nodes that named themselves
   static constexpr std::size_t kMostSources = 16;
@@ -68,9 +74,10 @@ class AddressBook {
   // A node that dialled us from `caller` says where it listens.
   void hear_caller(Time now, const NetAddress& caller, NetAddress claimed);
   std::span<const Bucket> buckets() const { return buckets_; }
-  // The next fallback that is not a tried address, from each source in turn. `place` starts at 0, and is
-  // moved past it.
-  std::optional<NewAddress> next_fallback(Time now, std::size_t& place) const;
+  // Whether the book would take this address as a tried one.
+  bool is_news(Time now, const NewAddress& candidate) const;
+  // Call for every dial, so that no fallback repeats it.
+  void note_dial(Time now, const NetAddress& address);
   // The three steps of dialling a new address. An address that answers has proved it, whoever told of it.
   void charge(Time now, Rank source);
   void disprove(Time now, const NetAddress& address, std::optional<Rank> source);
@@ -92,7 +99,8 @@ class AddressBook {
  private:
   Bucket* bucket_of(Rank source);
   void add(Time now, Bucket& bucket, const std::vector<NewAddress>& heard, std::size_t most);
-  bool is_news(Time now, const NewAddress& candidate) const;
+  template <typename Change>
+  void change_fallbacks(const NetAddress& address, Change change);
 
   Key key_;
   std::size_t capacity_;

@@ -7,11 +7,11 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Dials at once: beyond the free slots while some fail, the same with no link at all, and with full slots.
+// Dials at once: beyond the free slots while some fail, the same with most slots free, and with full slots.
 constexpr std::size_t kExtraDials = 8;
-constexpr std::size_t kExtraDialsAlone = 32;
+constexpr std::size_t kExtraDialsInNeed = 56;
 constexpr std::size_t kUpgradeDials = 2;
-constexpr std::size_t kLinksToDoWithoutFallbacks = 2;
+constexpr unsigned kTurnsForEachDoubtful = 8;
 
 constexpr Duration kNonAnchorWait = 10s;
 constexpr Duration kFullWait = 15s;
@@ -32,9 +32,7 @@ bool LinkSchedule::is_urgent(const DialTable& table) const {
 
 void LinkSchedule::linked(const DialTable& table) {
   refusals_ = 0;
-  if (!table.full()) return;
-  struggling_ = false;
-  fallbacks_tried_ = 0;
+  if (table.full()) struggling_ = false;
 }
 
 Time LinkSchedule::retry_at(const TriedAddress& entry, const DialTable& table) const {
@@ -75,30 +73,40 @@ std::optional<DialAttempt> LinkSchedule::next(DialSearch& search) {
       doubtful = &entry;
     }
   }
-  const std::size_t extra = !struggling_ ? 0 : table.links() == 0 ? kExtraDialsAlone : kExtraDials;
+  const std::size_t extra = !struggling_ ? 0 : table.under_half_full() ? kExtraDialsInNeed : kExtraDials;
   if (table.count(kDial) >= (free > 0 ? free + extra : kUpgradeDials)) return std::nullopt;
   // It answered seconds ago, and after a mass outage most that are thought to be up would time out.
   if (full != nullptr) return dial_to(*full);
   if (up != nullptr) return dial_to(*up);
   if (auto attempt = search.best_new(kDial, bar, true)) return attempt;
-  // Doubtful addresses alternate with new ones, or a book of addresses that refuse at once would use every
-  // dial.
-  doubtful_goes_first_ = !doubtful_goes_first_;
-  if (doubtful != nullptr && doubtful_goes_first_) return dial_to(*doubtful);
+  // Doubtful addresses take turns with untried ones, so that neither kind can use every dial.
+  if (doubtful != nullptr && ++turns_ % kTurnsForEachDoubtful == 0) return dial_to(*doubtful);
   // With a slot to fill and nothing better, even a liar's word is worth a dial.
   if (auto attempt = free > 0 ? search.best_new(kDial, bar, false) : std::nullopt) return attempt;
   if (auto attempt = next_fallback(search)) return attempt;
   return doubtful != nullptr ? std::optional(dial_to(*doubtful)) : std::nullopt;
 }
 
-std::optional<DialAttempt> LinkSchedule::next_fallback(const DialSearch& search) {
-  if (!search.table.under_half_full() || search.table.links() >= kLinksToDoWithoutFallbacks)
-    return std::nullopt;
-  while (const auto fallback = search.book.next_fallback(search.now, fallbacks_tried_)) {
-    if (!search.table.is_dialling(fallback->rank))
-      return DialAttempt{DialAttempt::Kind::kDial, fallback->rank, fallback->address};
+// The one that has waited longest. Sources take turns among those that were never dialled.
+std::optional<DialAttempt> LinkSchedule::next_fallback(DialSearch& search) {
+  using namespace retry;
+  if (!search.table.under_half_full()) return std::nullopt;
+  const Duration longest = search.table.links() == 0 ? kAloneWait : kIdleWait;
+  std::optional<DialAttempt> best;
+  Time best_at = kNever;
+  for (std::size_t place = 0; place < AddressBook::kFallbacks; ++place) {
+    for (const AddressBook::Bucket& bucket : search.book.buckets()) {
+      if (place >= bucket.fallbacks.size()) continue;
+      const Fallback& fallback = bucket.fallbacks[place];
+      const Time at = fallback.tried_at + backoff(kAloneWait, fallback.dials, longest);
+      if (at >= best_at || !search.book.is_news(search.now, fallback) ||
+          search.table.is_dialling(fallback.rank))
+        continue;
+      best = DialAttempt{DialAttempt::Kind::kDial, fallback.rank, fallback.address};
+      best_at = at;
+    }
   }
-  return std::nullopt;
+  return search.has_come(best_at) ? best : std::nullopt;
 }
 
 }  // namespace larkspur

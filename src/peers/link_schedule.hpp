@@ -22,14 +22,13 @@ class LinkSchedule {
   void failed(const DialTable& table) { struggling_ = !table.full(); }
 
  private:
-  std::optional<DialAttempt> next_fallback(const DialSearch& search);
+  static std::optional<DialAttempt> next_fallback(DialSearch& search);
   Time retry_at(const TriedAddress& entry, const DialTable& table) const;
 
   bool listens_;
-  unsigned refusals_ = 0;            // since the last new link
-  std::size_t fallbacks_tried_ = 0;  // since the slots were last full
-  bool struggling_ = false;          // a dial has failed since the slots were last full
-  bool doubtful_goes_first_ = false;
+  unsigned refusals_ = 0;    // since the last new link
+  bool struggling_ = false;  // a dial has failed since the slots were last full
+  unsigned turns_ = 0;
 };
 
 }  // namespace larkspur

@@ -12,7 +12,7 @@ using namespace std::chrono_literals;
 // journal/discovery.md has the reasons for these.
 constexpr std::size_t kPublicTried = wire::kMaxAddresses;
 constexpr std::size_t kHomeTried = 64;
-constexpr Rate kDials{50ms, 40};
+constexpr Rate kDials{30ms, 64};        // about what `kMostDials` allows if all time out
 constexpr std::size_t kMostDials = 64;  // at once, of all kinds together
 constexpr Duration kAgeWithABook = 10min;
 
@@ -78,6 +78,7 @@ std::optional<Dial> OutboundSelector::poll_dial(Time now) {
   if (!attempt) return std::nullopt;
 
   dials_.spend(now);
+  book_.note_dial(now, attempt->address);
   if (attempt->source) book_.charge(now, *attempt->source);
   return Dial{.ticket = table_.add(*attempt),
               .seed = attempt->kind == DialAttempt::Kind::kSeed ? std::optional(attempt->seed) : std::nullopt,

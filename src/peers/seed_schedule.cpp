@@ -7,7 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Rate kSeedDials{100ms, 24};  // half of all dials, so that many missing seeds leave some for links
+constexpr Rate kSeedDials{100ms,
+                          24};  // a third of all dials, so that many missing seeds leave some for links
 // With a book, seeds hear of a restart only if the book has not helped by then.
 constexpr Duration kHeadStartOfABook = 1s;
 constexpr Duration kFirstSeedWait = 1s;

@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "peers/dialer.hpp"
+#include "relay/containers/timers.hpp"
 #include "tests/peers/addresses.hpp"
 
 namespace larkspur {
@@ -21,17 +23,21 @@ struct World {
 
   void run(Duration duration) {
     const Time end = now + duration;
-    for (; selector->deadline() <= end; now = std::max(now, std::min(selector->deadline(), end))) {
+    for (; deadline() <= end; now = std::max(now, std::min(deadline(), end))) {
+      while (const auto ticket = unanswered.poll(now)) selector->failed(now, *ticket, failure);
       while (const auto dial = selector->poll_dial(now)) carry_out(*dial);
     }
     now = end;
   }
+
+  Time deadline() const { return std::min(selector->deadline(), unanswered.deadline()); }
 
   void carry_out(const Dial& dial) {
     const NetAddress address = dial.seed ? in_group(0) : dial.address;
     ++dials;
     if (!up.contains(address)) {
       ++failures;
+      if (cut) return unanswered.set(now + Dialer::kDialTimeout, DialTicket{dial.ticket});
       return selector->failed(now, dial.ticket, failure);
     }
     const wire::Introduce introduction = selector->reached(dial.ticket, address);
@@ -85,6 +91,8 @@ struct World {
   int dials = 0, failures = 0;
   DialFailure failure = DialFailure::kAbsent;
   bool urgent = false;
+  bool cut = false;  // dials that fail then take their whole timeout
+  Timers<DialTicket> unanswered;
 };
 
 TEST(OutboundSelector, UnderRandomComingsAndGoingsItsPeersAreTheBestRankedThatAreUp) {
@@ -157,6 +165,38 @@ TEST(OutboundSelector, AHomeNodeFindsItsSideOfAPartitionThoughNoneOfItsBestRanke
   ASSERT_TRUE(world.links.empty());
   world.run(15s);
   EXPECT_FALSE(world.links.empty());
+}
+
+TEST(OutboundSelector, AnAddressThatFailedItsOnlyDialIsTriedAgainWhileTheNodeIsShortOfLinks) {
+  for (const unsigned others : {0U, 1U}) {
+    World world(1 + others);
+    world.run(1min);
+    const NetAddress restarting = in_group(7);
+    world.selector->hear(world.now, in_group(0), std::array{restarting});
+    world.run(400ms);
+    world.take_down(in_group(0));
+    world.up.insert(restarting);
+    world.gang = {in_group(1)};  // it names nobody else
+    world.run(3s);
+    EXPECT_TRUE(world.links.contains(restarting)) << others;
+  }
+}
+
+// Silence takes 3 s to notice, and payments are due on the side 20 s after the cut.
+TEST(OutboundSelector, OnASideWithOneNodeInAHundredItFindsTwoOfThemInTime) {
+  for (const bool listens : {false, true}) {
+    for (unsigned side = 1; side <= 20; ++side) {
+      World world(400, listens);
+      world.random = Random({static_cast<std::uint8_t>(side)});
+      world.run(10min);
+      world.cut = true;
+      for (unsigned group = 0; group < 400; ++group) {
+        if (group % 100 != side) world.take_down(in_group(group));
+      }
+      world.run(14s);
+      EXPECT_GE(world.links.size(), 2) << listens << " " << side;
+    }
+  }
 }
 
 TEST(OutboundSelector, WithNoBookItFindsItsSeedSoonAfterAnOutageAndSparesOneThatStaysAway) {
