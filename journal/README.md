@@ -101,3 +101,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [stem-flood](bug-stem-flood.md): a flood of stems drove senders to other first hops
 - [One failed dial erased an address for good](bug-forgotten-addresses.md)
 - [A tiny side of a partition fell apart](bug-tiny-side-falls-apart.md)
+- [A home node stopped answering its only peer](bug-lane-never-woken.md)

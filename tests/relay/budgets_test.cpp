@@ -294,5 +294,20 @@ TEST(Budget, ASmallPoolDoesNotLetOnePeerUseUpAHomeNodesUpload) {
   for (const PeerId peer : node.links.all()) EXPECT_EQ(node.drain(peer, Flow::kGiven), saved_up(0) + 1);
 }
 
+TEST(Budget, LanesThatRestedForADebtAreWokenWhenItIsForgiven) {
+  Accounts node(home());
+  for (const PeerId peer : node.links.all()) node.drain(peer, Flow::kGiven);
+  node.wait(0s);
+  ASSERT_TRUE(node.budgets.spent(kPeer, Flow::kGiven));
+  while (const auto lane = node.links.first_lane(kPeer)) node.links.rest(kPeer, *lane);
+  node.budgets.charge(kPeer, Flow::kGiven, 0);  // as a stem does
+  node.wait(0s);
+  ASSERT_FALSE(node.budgets.spent(kPeer, Flow::kGiven));
+  for (const Lane lane : {Lane::kFresh, Lane::kBacklog}) {
+    EXPECT_EQ(node.links.first_lane(kPeer), lane);
+    node.links.rest(kPeer, lane);
+  }
+}
+
 }  // namespace
 }  // namespace larkspur::testing

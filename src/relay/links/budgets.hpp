@@ -68,6 +68,8 @@ class Budgets {
   };
 
   std::int64_t most_upload_saved_up() const;
+  // Lanes rest while what we give is spent. Call before anything that raises that credit.
+  void wake_if_spent(PeerId peer);
 
   const Settings& settings_;
   const Pool& pool_;
