@@ -102,3 +102,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [One failed dial erased an address for good](bug-forgotten-addresses.md)
 - [A tiny side of a partition fell apart](bug-tiny-side-falls-apart.md)
 - [A home node stopped answering its only peer](bug-lane-never-woken.md)
+- [A home node dropped honest peers for bringing back its own backlog](bug-dropped-for-its-own-backlog.md)

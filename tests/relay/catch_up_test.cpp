@@ -330,5 +330,27 @@ TEST(CatchUp, WithAnInboundPeerBeginsOnlyAtItsHintAndAfterTheOutboundPeersOrAWai
   }
 }
 
+TEST(CatchUp, FromAHomeNodeCostsNoPeerItsLinkForPushingTheBacklogBack) {
+  for (const auto& [hubs, upload] : {std::pair<std::size_t, std::size_t>(1, 0), {8, 0}, {8, 400'000}}) {
+    std::vector<RawTx> backlog;
+    while (backlog.size() < 8000) backlog.push_back(make({.nonce = backlog.size(), .size = 1000}));
+    TestNetwork network;
+    std::vector<TestNode*> others{&network.add(listening())};
+    while (others.size() < 8) {
+      TestNode& next = network.add(listening());
+      for (TestNode* other : others) network.dial(next, *other);
+      others.push_back(&next);
+    }
+    network.run(kSettle);
+    TestNode& node = network.add(home(), backlog);
+    Line line{upload};
+    for (std::size_t hub = 0; hub < hubs; ++hub)
+      network.dial(node, *others[7 - hub]).out.line = upload != 0 ? &line : nullptr;
+    network.run(upload != 0 ? 2 * kAllowed : kPromised);
+    EXPECT_EQ(others[0]->pool.count(), backlog.size()) << hubs << ' ' << upload;
+    EXPECT_TRUE(network.nobody_was_dropped()) << hubs << ' ' << upload;
+  }
+}
+
 }  // namespace
 }  // namespace larkspur::testing

@@ -3,6 +3,8 @@
 //
 //   - a transaction that is new to the pool, a push, and a stem. At home, a peer pays for a new one that it
 //     pushes after its share has been taken away;
+//   - at home, pushes of what the pool holds, up to the bytes that other peers have lately fetched from us.
+//     Those were news to the network, so our pushers bring them back;
 //   - at a public node, two bodies for each pool entry. Serving the pool is what such a node is for;
 //   - at a public node, a funded sender's body that the pool declines, if it is a launch or its budget is
 //     spent. A cheat can make any two pools differ, and must not be able to part their nodes.
@@ -48,6 +50,8 @@ class Budgets {
   void charge_waste(PeerId peer, std::size_t bytes, Drop::Why why = Drop::Why::kMisbehaved);
   // For a body that the pool holds.
   void charge_copy(PeerId peer, Flow flow, std::size_t bytes);
+  // The same, if it came as a push that we had subscribed to.
+  void charge_pushed_copy(PeerId peer, std::size_t bytes);
   // For a body that was declined, and that a block has since made welcome.
   void refund(PeerId peer, std::size_t bytes);
   bool spent(PeerId peer, Flow flow) const;
@@ -60,7 +64,8 @@ class Budgets {
     Credits credits{};
     std::int64_t taken_lately = 0;  // older bytes fade over about ten seconds
     std::int64_t wasted_lately = 0;
-    std::uint64_t copies = 0;  // excused so far, counted as if from the start of the log
+    std::int64_t echoes_due = 0;  // what other peers have fetched, less what this one has pushed back
+    std::uint64_t copies = 0;     // excused so far, counted as if from the start of the log
   };
   struct Debtor {
     AddressKey address;
