@@ -103,3 +103,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A tiny side of a partition fell apart](bug-tiny-side-falls-apart.md)
 - [A home node stopped answering its only peer](bug-lane-never-woken.md)
 - [A home node dropped honest peers for bringing back its own backlog](bug-dropped-for-its-own-backlog.md)
+- [A stranger wedged a public node's honest links](bug-one-drop-lost-anothers-answer.md)

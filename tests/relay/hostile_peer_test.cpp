@@ -251,5 +251,21 @@ TEST_P(Echo, NeverEndsTheRelayingOfAnOwnPayment) {
 INSTANTIATE_TEST_SUITE_P(HomeOrPublicWithOrWithoutACrash, Echo,
                          ::testing::Combine(::testing::Bool(), ::testing::Bool()));
 
+TEST(HostilePeer, ThatIsAboutToBeDroppedCostsNoOtherPeerItsMessage) {
+  for (const wire::Message& message :
+       std::vector<wire::Message>{wire::Bodies{{payment(1)}}, wire::Stem{{payment(1)}}}) {
+    TestNetwork network;
+    TestNode& node = network.add(listening());
+    TestLink& honest = network.script(node, Direction::kOutbound);
+    TestLink& stranger = network.script(node, Direction::kInbound, 77);
+    while (stranger.open) network.say(stranger, wire::Bodies{std::vector(100, make({.expiry = kToday}))});
+    // It comes back, and our own hello is charged to its old debt.
+    node.relay->connected(network.now(node), stranger.near_id, {Direction::kInbound, AddressKey{77}});
+    ASSERT_TRUE(node.relay->poll_transmit(network.now(node), stranger.near_id));
+    network.say(honest, message);
+    EXPECT_TRUE(node.has(payment(1)));
+  }
+}
+
 }  // namespace
 }  // namespace larkspur::testing
