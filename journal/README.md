@@ -104,3 +104,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A home node stopped answering its only peer](bug-lane-never-woken.md)
 - [A home node dropped honest peers for bringing back its own backlog](bug-dropped-for-its-own-backlog.md)
 - [A stranger wedged a public node's honest links](bug-one-drop-lost-anothers-answer.md)
+- [A request or a round could stay open for the life of its link](bug-answers-without-a-deadline.md)

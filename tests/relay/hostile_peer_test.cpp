@@ -267,5 +267,40 @@ TEST(HostilePeer, ThatIsAboutToBeDroppedCostsNoOtherPeerItsMessage) {
   }
 }
 
+TEST(HostilePeer, ThatStaysAliveAndNeverAnswersLosesItsLinkWithoutBlame) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  const auto links = network.scripts(node, Direction::kOutbound, 3);  // owing a tally, a page and bodies
+  links[1]->hears = [&](const wire::Message& message) {
+    if (std::holds_alternative<wire::GetTally>(message))
+      network.say(*links[1], wire::Tally{{{Draft{}.expiry, 1}}, {1}});
+  };
+  links[2]->hears = [&](const wire::Message& message) {
+    if (std::holds_alternative<wire::GetTally>(message)) network.say(*links[2], wire::Tally{});
+  };
+  network.run(1s);
+  network.say(*links[2], unasked(*links[2], {payment(1)}));
+  network.run(110s);
+  EXPECT_TRUE(network.nobody_was_dropped());
+  network.run(15s);
+  for (const TestLink* link : links) EXPECT_EQ(link->dropped, Drop::Why::kSilent);
+}
+
+TEST(SlowPeer, KeepsItsLinkForAsLongAsItsAnswerKeepsComing) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  TestLink& link = network.script(node, Direction::kInbound);
+  link.hears = [&](const wire::Message& message) {
+    if (std::holds_alternative<wire::GetTally>(message)) network.say(link, wire::Tally{});
+  };
+  network.run(1s);
+  network.say(link, unasked(link, payments(0, 3)));
+  for (const RawTx& raw : payments(0, 3)) {
+    network.run(100s);
+    network.say(link, wire::Bodies{{raw}});
+  }
+  EXPECT_TRUE(link.open);
+}
+
 }  // namespace
 }  // namespace larkspur::testing

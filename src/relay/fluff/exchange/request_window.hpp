@@ -2,7 +2,7 @@
 //
 // The window doubles with each round of prompt answers and halves with each round of late ones, so a fast
 // link is used and a slow one is not buried. Only an answer makes room in it. So a peer that does not answer
-// is soon asked for nothing more, and no request ever needs to be given up.
+// is soon asked for nothing more, and no request is given up but with its link.
 #pragma once
 
 #include <algorithm>

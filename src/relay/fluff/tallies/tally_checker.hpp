@@ -68,6 +68,8 @@ class TallyChecker {
   bool held_up(Time now, PeerId peer) const {
     return catching_up(peer) && now - peers_[peer].asked_at > context_.settings.tally_period;
   }
+  // Whether it has owed a tally or a page for `tuning::kLongestAnswer`.
+  bool stalled(Time now, PeerId peer) const;
   // Whether this peer's tallies have shown that it holds this open entry.
   bool holds(PeerId peer, Position position) const;
   // Whether most sources have lacked it at this time or a later one, as far as the last ten seconds show.
@@ -105,6 +107,7 @@ class TallyChecker {
     Time asked_at = kLongAgo;
     Time level_at = kLongAgo;     // we hold all that it held then
     Time complete_at = kLongAgo;  // and no whole round was wanted before then
+    Time owes_since = kNever;     // a tally or a page, as first seen by a review
     Position sure_end = 0;        // of the round under way
     Position checked = 0;         // earlier rounds have dealt with our entries before this
     PositionSet accounted;        // later entries that they have shown
