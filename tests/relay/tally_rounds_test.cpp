@@ -1,4 +1,6 @@
 // Rounds of tallies between relays: relay/fluff/tallies/tally_checker.hpp and tally_sender.hpp.
+#include <malloc.h>
+
 #include <numeric>
 
 #include "tests/relay/star.hpp"
@@ -178,6 +180,47 @@ TEST_F(Questioned, EachLinkHasItsOwnSalt) {
     tallies.push_back(asker.back.all<wire::Tally>().at(0));
   }
   EXPECT_NE(tallies[0].buckets.at(0), tallies[1].buckets.at(0));
+}
+
+// A public node that is level with its one source. Strangers have hinted, and each owes it a whole tally.
+class Hinted : public ::testing::Test {
+ protected:
+  Hinted() {
+    network.dial(node, network.add(listening()));
+    network.run(kSettle);
+    for (TestLink* stranger : strangers) network.say(*stranger, wire::ResyncHint{});
+    network.run(1s);
+  }
+  static Settings in_small_steps() {
+    Settings settings = listening();
+    settings.scanned_at_once = 5000;
+    return settings;
+  }
+  // Each answers with a tally that nothing explains.
+  void answer(std::uint16_t buckets) {
+    for (TestLink* stranger : strangers)
+      network.say(*stranger,
+                  wire::Tally{{{Draft{}.expiry, buckets}}, std::vector<std::uint64_t>(buckets, 1)});
+  }
+  bool all_were_asked_for_a_list() const {
+    return std::ranges::none_of(strangers,
+                                [](TestLink* link) { return link->out.all<wire::Itemize>().empty(); });
+  }
+
+  TestNetwork network;
+  TestNode& node = network.add(in_small_steps());
+  std::vector<TestLink*> strangers = network.scripts(node, kInbound, 20);
+};
+
+TEST_F(Hinted, ATallyThatComesLateCostsLittleMemoryHoweverMuchThePoolHasGrown) {
+  const auto heap = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  network.inject(node, payments(0, 50'000));
+  network.run(kSettle);
+  const std::size_t before = heap();
+  answer(wire::kMaxBuckets);
+  network.run(2s);
+  EXPECT_TRUE(all_were_asked_for_a_list());
+  EXPECT_LE(heap(), before + strangers.size() * (512 << 10));
 }
 
 }  // namespace

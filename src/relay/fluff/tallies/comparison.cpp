@@ -21,7 +21,7 @@ void Comparison::subtract(Position position, const PoolEntry& entry) {
   } else if (is_sure(position, entry)) {
     rest_[*bucket] ^= salted_hash(entry.id, salt_);
     older_[*bucket] += position < stretch_.sure_end ? 1 : 0;
-  } else if (position < stretch_.doubtful_end) {
+  } else if (position < stretch_.doubtful_end && doubts_.size() < stretch_.most_doubts) {
     doubts_.push_back({*bucket, salted_hash(entry.id, salt_), position});
   }
 }

@@ -4,6 +4,9 @@
 // asked are *sure* to be in it. Those that came around that time are *doubtful*. Later ones can't be in it,
 // unless they are part of a backlog, which makes them sure too. So a backlog that other peers supply explains
 // more and more of the tally, and nobody is asked to list it a second time.
+//
+// A peer can answer as late as it likes, so only the earliest doubtful entries are kept. If the tally has one
+// of the others, that bucket is unexplained, and gets listed.
 #pragma once
 
 #include "relay/containers/position_set.hpp"
@@ -17,6 +20,7 @@ class Comparison {
   struct Stretch {
     Position sure_end = 0;
     Position doubtful_end = 0;
+    std::size_t most_doubts = 0;
   };
 
   // Rows that expire before `earliest` are ignored.

@@ -17,8 +17,8 @@
 // different eighth, and skips those that others have supplied meanwhile.
 //
 // Inbound peers check us, so we check one only if it hints that we should, and after our outbound peers.
-// A round costs 32 KiB for the tally and half as much for a page. The peer's budget pays for each pass over
-// the pool.
+// A round costs 48 KiB for the tally, 16 KiB for a page, and 192 KiB for an inbound peer's doubtful entries.
+// The peer's budget pays for each pass over the pool.
 //
 // Our budget at the peer pays for its passes, and if that ran out it would push us nothing. A sender with
 // coins can cause a hint after every block. So a whole round waits while earlier ones have used half of that
