@@ -106,3 +106,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A stranger wedged a public node's honest links](bug-one-drop-lost-anothers-answer.md)
 - [A request or a round could stay open for the life of its link](bug-answers-without-a-deadline.md)
 - [Late tallies ate a public node's memory](bug-late-tally-memory.md)
+- [Strangers froze a public node by answering all at once](bug-tallies-at-once.md)

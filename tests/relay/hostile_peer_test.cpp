@@ -302,5 +302,29 @@ TEST(SlowPeer, KeepsItsLinkForAsLongAsItsAnswerKeepsComing) {
   EXPECT_TRUE(link.open);
 }
 
+TEST(HostilePeer, OffersThatAllComeDueAtOnceAreNotAllLookedUpInOneTick) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  network.script(node, Direction::kOutbound);  // a pusher, so that offers wait
+  const auto strangers = network.scripts(node, Direction::kInbound, 40);
+  network.run(1s);
+  const auto offered = payments(0, 4000);
+  for (std::size_t index = 0; index < strangers.size(); ++index) {
+    network.say(*strangers[index], offer_of(offered));
+    network.say(*strangers[index], offer_of({payment(10'000 + index)}));
+    strangers[index]->out.frozen = true;  // so only ticks do any work
+  }
+  network.inject(node, offered);
+  for (int step = 0; step < 200; ++step) {
+    node.pool.lookups = 0;
+    network.run(1ms);
+    ASSERT_LT(node.pool.lookups, 25'000);
+  }
+  for (TestLink* stranger : strangers) stranger->out.frozen = false;
+  network.run(1ms);
+  for (std::size_t index = 0; index < strangers.size(); ++index)
+    EXPECT_TRUE(strangers[index]->out.carried<wire::Request>(payment(10'000 + index)));
+}
+
 }  // namespace
 }  // namespace larkspur::testing

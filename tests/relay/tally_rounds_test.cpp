@@ -223,5 +223,20 @@ TEST_F(Hinted, ATallyThatComesLateCostsLittleMemoryHoweverMuchThePoolHasGrown) {
   EXPECT_LE(heap(), before + strangers.size() * (512 << 10));
 }
 
+TEST_F(Hinted, TalliesThatAllComeAtOnceAreNotAllComparedInOneTick) {
+  network.inject(node, payments(0, 4000));
+  network.run(kSettle);
+  for (TestLink* stranger : strangers) stranger->out.frozen = true;  // so only ticks do any work
+  answer(1);
+  for (int step = 0; step < 700; ++step) {
+    node.pool.entries_read = 0;
+    network.run(1ms);
+    ASSERT_LT(node.pool.entries_read, 3 * node.settings.scanned_at_once);
+  }
+  for (TestLink* stranger : strangers) stranger->out.frozen = false;
+  network.run(tuning::kReviewInterval);
+  EXPECT_TRUE(all_were_asked_for_a_list());
+}
+
 }  // namespace
 }  // namespace larkspur::testing

@@ -52,7 +52,7 @@ class TallyChecker {
   void page(Now now, PeerId peer, const wire::Inventory& page);
   // Takes whatever step of its round is due. True if a pass over a large pool needs another call.
   bool advance(Now now, PeerId peer);
-  // Call several times a second.
+  // Call several times a second. Once it has done one step's work, it leaves inbound peers to their lanes.
   void review(Now now);
   void prefetch(PeerId peer) const { peers_.prefetch(peer); }
 
@@ -141,6 +141,7 @@ class TallyChecker {
   Time hinted_at_ = kLongAgo;  // before a round was over
   Time resync_from_ = kLongAgo;
   std::size_t next_part_ = 0;
+  std::size_t work_ = 0;  // since the last review began, in pool entries read
 };
 
 }  // namespace larkspur
