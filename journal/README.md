@@ -107,3 +107,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A request or a round could stay open for the life of its link](bug-answers-without-a-deadline.md)
 - [Late tallies ate a public node's memory](bug-late-tally-memory.md)
 - [Strangers froze a public node by answering all at once](bug-tallies-at-once.md)
+- [Payments with colliding short ids got honest nodes banned](bug-ground-ids.md)

@@ -116,5 +116,31 @@ TEST(Collisions, CatchUpBringsBothTwinsToAnEmptyPool) {
   EXPECT_TRUE(network.run_until([&] { return empty.has(twins()); }, kPromised));
 }
 
+TEST(Collisions, AnAskerIsNotBlamedForHowManyEntriesMatch) {
+  TestNetwork network;
+  TestNode& node = network.add(listening(), payments(0, 2000));
+  for (Position position = 0; position < 14; ++position) node.pool.ground_matches.push_back(position);
+  TestLink& link = network.script(node, Direction::kInbound);
+  network.say(link, request_for(payments(0, 2000)));
+  network.run(1s);
+  EXPECT_TRUE(link.open);
+}
+
+TEST(Collisions, ANodeThatHoldsOneTwinIsNotSentItAgainWhenItAsksForTheOther) {
+  TestNetwork network;
+  TestNode& node = network.add(home(), {twins()[0]});
+  const TestLink& link = network.dial(node, network.add(listening(), twins()));
+  network.run(kSettle);
+  EXPECT_TRUE(node.has(twins()));
+  EXPECT_EQ(bodies_in(link.back), 1);
+}
+
+TEST(Collisions, ANodeThatLacksBothTwinsIsSentEachOnce) {
+  TestNetwork network;
+  const TestLink& link = network.dial(network.add(home()), network.add(listening(), twins()));
+  network.run(kSettle);
+  EXPECT_EQ(bodies_in(link.back), 2);
+}
+
 }  // namespace
 }  // namespace larkspur::testing

@@ -116,6 +116,7 @@ TEST(Codec, ListsAreTakenUpToTheirLimitAndNoFurther) {
   using std::vector;
   expect_limit(kMaxIds, [](std::size_t count) { return Offer{vector<ShortId>(count)}; });
   expect_limit(kMaxIds, [](std::size_t count) { return Request{.ids = vector<ShortId>(count)}; });
+  expect_limit(kMaxIds, [](std::size_t count) { return Request{.only = vector<LongId>(count)}; });
   expect_limit(kMaxIds, [](std::size_t count) { return Inventory{.ids = vector<LongId>(count)}; });
   expect_limit(kMaxMinutes, [](std::size_t count) { return Tally{.rows = vector<Tally::Row>(count)}; });
   expect_limit(kMaxBuckets, [](std::size_t count) { return Tally{.buckets = vector<std::uint64_t>(count)}; });

@@ -10,11 +10,12 @@
 // The feed reads only the pool, which holds no stems, so it cannot give one away. In particular it offers
 // a transaction to the peer that sent its stem like to any other.
 //
-// A peer that has more requests waiting than any honest one is dropped. `Budgets` limits what it is sent.
+// A peer that has more ids waiting than any honest one is dropped. `Budgets` limits what it is sent.
 #pragma once
 
 #include "relay/containers/position_set.hpp"
 #include "relay/containers/token_bucket.hpp"
+#include "relay/links/body_batch.hpp"
 #include "relay/links/context.hpp"
 
 namespace larkspur {
@@ -47,6 +48,16 @@ class Feed {
   std::optional<wire::Message> poll_subscription(Time now, PeerId peer);
 
  private:
+  struct Asked {
+    enum class Kind : std::uint8_t { kEveryMatch, kExact, kEndOfRequest };
+    wire::LongId id{};
+    Kind kind = Kind::kEndOfRequest;
+  };
+  // An id is looked up when its turn comes, since anybody can make many entries match it.
+  struct Requested {
+    Fifo<Asked> ids;
+    Fifo<Position> matches;  // of the last id that was taken
+  };
   struct Reader {
     wire::Subscribe subscription;
     wire::Slices ever_pushed = 0;
@@ -56,7 +67,7 @@ class Feed {
     Position dropped_at = 0;  // its cursor when it last gave up a slice; nothing reaches back beyond that
     std::vector<ShortId> to_offer;
     PositionSet known;
-    std::array<Fifo<Position>, 2> requested;  // fresh and backlog; `kEndOfRequest` follows each request
+    std::array<Requested, 2> requested;  // fresh and backlog
     Fifo<Position> handed_over;
     PositionSet handed;  // lately, so that none is twice
   };
@@ -73,8 +84,8 @@ class Feed {
   void unseat(PeerId peer);
   void start_timers(Time now);
   void reach_back(Time now, PeerId peer, wire::Slices slices);
-  // Takes a message's worth of bodies from the front, and stops at `kEndOfRequest`.
-  wire::Bodies take_bodies(Fifo<Position>& positions) const;
+  // Moves bodies from the front into the batch, until that is a message's worth.
+  void take_bodies(Fifo<Position>& positions, BodyBatch& batch) const;
 
   Context context_;
   Time deadline_ = kNever;
