@@ -352,5 +352,20 @@ TEST(CatchUp, FromAHomeNodeCostsNoPeerItsLinkForPushingTheBacklogBack) {
   }
 }
 
+TEST(CatchUp, LeavesOutNoMinuteOfAPoolThatHasMoreThanATallyHasRows) {
+  std::vector<RawTx> all;  // as after a long pause, or a clock that was put right
+  for (Minute ahead = 5; ahead < 205; ++ahead)
+    all.push_back(make({.nonce = ahead, .expiry = kToday + ahead}));
+  for (const int clock_error : {0, 80, 140}) {
+    TestNetwork network;
+    TestNode& node = network.add(home());
+    node.clock_error = clock_error;
+    network.restart(node);
+    network.dial(node, network.add(listening(), all));
+    network.run(kPromised);
+    EXPECT_TRUE(node.has({all.begin() + clock_error, all.begin() + clock_error + 60})) << clock_error;
+  }
+}
+
 }  // namespace
 }  // namespace larkspur::testing

@@ -12,7 +12,8 @@ TallyLayout::TallyLayout(bool whole, std::span<const wire::Tally::Row> rows) : w
 }
 
 std::size_t TallyLayout::first_bucket_from(Minute minute) const {
-  const auto row = whole_ ? std::ranges::lower_bound(rows_, minute, {}, &Row::expiry) : rows_.begin();
+  const auto row =
+      whole_ ? std::ranges::lower_bound(rows_, row_minute(minute), {}, &Row::expiry) : rows_.begin();
   return row == rows_.end() ? size() : row->first;
 }
 

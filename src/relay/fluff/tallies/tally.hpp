@@ -25,6 +25,9 @@ namespace larkspur {
 // alike, so what was missed in one stretch of time mostly falls in a few rows. A row has no buckets if the
 // two nodes' digests of that minute agree, and its entries are then not covered. Any other tally has one row,
 // and covers settled entries too, since two nodes may not have heard of the same blocks.
+//
+// A pool can have more minutes than a tally has rows, as after a long pause. So the last row that there is
+// room for also covers all later minutes.
 class TallyLayout {
  public:
   TallyLayout() = default;
@@ -63,7 +66,11 @@ class TallyLayout {
     std::size_t count;
   };
 
+  Minute row_minute(Minute expiry) const {
+    return rows_.size() == wire::kMaxMinutes ? std::min(expiry, rows_.back().expiry) : expiry;
+  }
   const Row* row_of(Minute expiry) const {
+    expiry = row_minute(expiry);
     const auto row = whole_ ? std::ranges::lower_bound(rows_, expiry, {}, &Row::expiry) : rows_.begin();
     return row == rows_.end() || (whole_ && row->expiry != expiry) ? nullptr : &*row;
   }
