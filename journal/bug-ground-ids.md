@@ -6,7 +6,7 @@
 The asker also named a short id once for each payment that it lacked, and got the whole group each time. It charged its peer for those copies, so the ban could go either way.
 
 **Fix.** The peer queues ids, and looks each up when its turn comes. The asker names a short id once in a request.
-If it has had or asked for another payment with that short id, it adds the long id, and is sent only that one. This is a new, optional list at the end of `Request`.
-It costs a look-up for each requested id, and eight bytes for each collision or second request.
+If it has had, or may have asked for, another payment with that short id, it adds the long id, and is sent only that one. This is a new, optional list at the end of `Request`.
+It costs a look-up for each requested id, and eight bytes for each collision.
 
 **Test.** `Collisions.AnAskerIsNotBlamedForHowManyEntriesMatch`, `Collisions.ANodeThatHoldsOneTwinIsNotSentItAgainWhenItAsksForTheOther` and `Collisions.ANodeThatLacksBothTwinsIsSentEachOnce`.

@@ -113,6 +113,8 @@ def encode(kind, *fields):
 
 def decode(data):
     fields, end = _decode(_layout(data[0], data[1:2]), data, 1)
+    if data[0] == REQUEST and end < len(data):  # a list of long ids may follow, which these peers don't heed
+        _, end = _decode(["Q"], data, end)
     if end != len(data):
         raise ValueError(f"message {data[0]} has {len(data)} bytes, but its fields have {end}")
     return data[0], fields
