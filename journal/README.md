@@ -109,3 +109,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [Strangers froze a public node by answering all at once](bug-tallies-at-once.md)
 - [Payments with colliding short ids got honest nodes banned](bug-ground-ids.md)
 - [A whole tally left out all but the oldest 128 minutes](bug-more-minutes-than-rows.md)
+- [Tor's return was noticed slowly](bug-tor-return-noticed-slowly.md)

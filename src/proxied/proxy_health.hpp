@@ -16,7 +16,10 @@ class ProxyHealth {
   static constexpr unsigned kSeveralVisits = 4;
   static constexpr Duration kSilenceBeforeProbing = std::chrono::seconds(3);
   static constexpr Duration kLongestSilence = 3 * kSilenceBeforeProbing;
-  static constexpr Duration kBetweenProbes = std::chrono::seconds(1);
+  // Payments and wallets wait for the first answer, and many probes go to nodes that are away or by slow
+  // circuits. So this many begin together when the proxy takes connections again.
+  static constexpr unsigned kProbesAtAReturn = 24;
+  static constexpr Duration kBetweenProbes = std::chrono::milliseconds(250);
 
   bool down() const { return down_; }
 
@@ -37,7 +40,7 @@ class ProxyHealth {
     if (!reachable_ || now < probe_at_) return false;
     // Counted from here, so that a node that was frozen does not blame the proxy.
     if (++probes_ == 1) down_at_ = now + kLongestSilence - kSilenceBeforeProbing;
-    probe_at_ = probes_ < kSeveralVisits ? now : now + kBetweenProbes;
+    probe_at_ = probes_ < (down_ ? kProbesAtAReturn : kSeveralVisits) ? now : now + kBetweenProbes;
     return true;
   }
   Time next_probe() const { return reachable_ ? probe_at_ : kNever; }

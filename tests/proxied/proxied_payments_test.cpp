@@ -193,6 +193,18 @@ TEST(ProxiedPayments, WhileTheProxyIsDownNewPaymentsAreRefusedAndOldOnesWait) {
   }
 }
 
+TEST(ProxiedPayments, TheProxysReturnIsNoticedAtOnceThoughMostVisitsFail) {
+  ProxiedNode world;
+  world.own->proxy_tested(world.now(), false);
+  world.run(5s);
+  world.fails = [visits = 0](auto) mutable {
+    return ++visits % 10 == 0 ? std::nullopt : std::optional(VisitFailure::kNoAnswer);
+  };
+  world.own->proxy_tested(world.now(), true);
+  world.run(world.visit_takes + 100ms);
+  EXPECT_EQ(world.submit(kSecret), "after-sync");
+}
+
 TEST(ProxiedPayments, ASeedThatIsGoneDoesNotMakeTheProxySeemDown) {
   ProxiedNode world;
   world.fails = [](const Destination& to) {
