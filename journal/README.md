@@ -110,3 +110,6 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [Payments with colliding short ids got honest nodes banned](bug-ground-ids.md)
 - [A whole tally left out all but the oldest 128 minutes](bug-more-minutes-than-rows.md)
 - [Tor's return was noticed slowly](bug-tor-return-noticed-slowly.md)
+- [An acknowledged payment was dropped with the spam](bug-repeat-then-dropped.md)
+- [A reset of the ledger dropped open payments](bug-ledger-reset-dropped-payments.md)
+- [One start with a fast clock deleted proxied payments](bug-fast-clock-wiped-proxied-outbox.md)

@@ -50,12 +50,15 @@ class Relay final : public Endpoint {
         Recovered recovered, const Ledger& ledger = Ledger::none());
   ~Relay() override;
 
+  // A pool that drops entries must keep this one from now on, even if a peer brought it first.
   tl::expected<Accepted, Refusal> submit(Now now, RawTx raw);
   // The checks that `submit` makes of a new payment, for a node whose own payments leave by another way.
   // `in_flight` are its sender's that are on their way, and `bytes_to_come` is the size of everybody's.
   tl::expected<Transaction, Refusal> vet(Now now, RawTx raw, const InFlight& in_flight,
                                          std::size_t bytes_to_come) const;
   void outbox_synced(Now now, const TxId& id);
+  // An acknowledged payment that the pool has lost is in the outbox again, and synced.
+  void restore(Now now, const Transaction& payment);
   // Every pool entry before `end` is on disk.
   void pool_synced(Position end);
   // From now on wallets are refused, and the shell refuses those that still wait.

@@ -126,6 +126,8 @@ class Node {
     if (news.undone) relay_.unsettle(now, *news.undone);
     if (news.taken) relay_.settle(now, *news.taken);
     for (const TxId& id : news.saved) keeper_.outbox_synced(now, id);
+    for (const TxId& id : news.claimed) submissions_.acknowledge(id);
+    for (const Transaction& payment : news.returned) keeper_.restore(now, payment);
     if (news.pool_synced) keeper_.pool_synced(*news.pool_synced);
     if (!relay_.reviewing()) blocks_.store_changed();
     relay_changed();

@@ -132,11 +132,13 @@ std::optional<Time> ProxiedPayments::Parts::look_at(Now now, Payment& payment) {
 ProxiedPayments::ProxiedPayments(Now now, Options options, const Relay& relay, const Pool& pool,
                                  const Chain& chain, const RandomSeed& seed, const Saved& saved)
     : parts_(std::make_unique<Parts>(now, options, relay, pool, chain, seed, saved.recipients)) {
-  for (const Transaction& transaction : saved.outbox) {
-    if (parts_->payments.contains(transaction.id())) continue;
-    parts_->add(now, transaction, ExpiryRange::from_wallet(now.minute).latest).stage = OwnStage::kDurable;
-    parts_->timers.set(now.time, transaction.id());
-  }
+  for (const Transaction& transaction : saved.outbox) restore(now, transaction);
+}
+
+void ProxiedPayments::restore(Now now, const Transaction& payment) {
+  if (parts_->payments.contains(payment.id())) return;
+  parts_->add(now, payment, ExpiryRange::from_wallet(now.minute).latest).stage = OwnStage::kDurable;
+  parts_->timers.set(now.time, payment.id());
 }
 
 ProxiedPayments::~ProxiedPayments() = default;

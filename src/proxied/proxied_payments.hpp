@@ -52,6 +52,7 @@ class ProxiedPayments {
   // These stand in for `Relay`'s calls of the same names. The relay still needs `pool_synced` too.
   tl::expected<Accepted, Refusal> submit(Now now, RawTx raw);
   void outbox_synced(Now now, const TxId& id);
+  void restore(Now now, const Transaction& payment);
   void pool_synced(Position end);
   void disk_failed();
   std::optional<Action> poll_action();  // only `Save`, `Retire` and `Acknowledge`

@@ -1,5 +1,7 @@
 #include "store/outbox.hpp"
 
+#include <sodium.h>
+
 namespace larkspur::store {
 namespace {
 
@@ -11,14 +13,37 @@ constexpr std::chrono::seconds kRetirementDelay{1};
 // A fast disk would otherwise sync for every payment of a busy wallet, at twice the CPU of checking it.
 constexpr std::chrono::milliseconds kCommitInterval{2};
 
-// A record is one of these bytes, and then a transaction, an id, a `RouteMemory`, or a flag.
-enum class OutboxRecordKind : std::uint8_t { kSave, kRetire, kRoutes, kProxied };
+// A record is one of these bytes, and then a transaction, an id, a `RouteMemory`, a flag, a `ClaimBody` or a
+// position.
+enum class OutboxRecordKind : std::uint8_t {
+  kSave,
+  kRetire,
+  kRoutes,
+  kProxied,
+  kSaveProxied,
+  kClaim,
+  kSpared
+};
+
+struct ClaimBody {
+  Fingerprint id;
+  Minute expiry = 0;
+  std::uint32_t secret = 0;
+};
 
 struct Encoder {
   RecordFile& file;
 
-  void operator()(const Transaction& saved) const {
-    file.add(bytes_of(OutboxRecordKind::kSave), saved.raw().bytes());
+  void operator()(const Outbox::Saved& saved) const {
+    file.add(bytes_of(saved.proxied ? OutboxRecordKind::kSaveProxied : OutboxRecordKind::kSave),
+             saved.transaction.raw().bytes());
+  }
+  void operator()(const std::vector<Outbox::Claim>& claims) const {
+    for (const auto& [id, expiry, secret] : claims)
+      file.add(bytes_of(OutboxRecordKind::kClaim), bytes_of(ClaimBody{id, expiry, secret ? 1U : 0U}));
+  }
+  void operator()(Outbox::Spared before) const {
+    file.add(bytes_of(OutboxRecordKind::kSpared), bytes_of(before));
   }
   void operator()(const TxId& retired) const { file.add(bytes_of(OutboxRecordKind::kRetire), retired.bytes); }
   void operator()(Outbox::Proxied proxied) const {
@@ -39,10 +64,18 @@ Outbox::Change decode_change(const Chain& chain, ByteView record) {
   if (record.empty()) throw Damage(kOutboxFile, "it has an empty record");
   const OutboxRecordKind kind{record[0]};
   const ByteView body = record.subspan(1);
-  if (kind == OutboxRecordKind::kSave) {
+  if (kind == OutboxRecordKind::kSave || kind == OutboxRecordKind::kSaveProxied) {
     RawTx raw(chain, Bytes(body.begin(), body.end()));
-    if (raw.readable()) return Transaction::checked_earlier(std::move(raw));
+    if (raw.readable())
+      return Outbox::Saved{Transaction::checked_earlier(std::move(raw)),
+                           kind == OutboxRecordKind::kSaveProxied};
   }
+  if (kind == OutboxRecordKind::kClaim && body.size() == sizeof(ClaimBody)) {
+    const auto claim = load<ClaimBody>(body, 0);
+    return std::vector<Outbox::Claim>{{claim.id, claim.expiry, claim.secret != 0}};
+  }
+  if (kind == OutboxRecordKind::kSpared && body.size() == sizeof(Position))
+    return load<Outbox::Spared>(body, 0);
   if (kind == OutboxRecordKind::kRetire && body.size() == sizeof(TxId))
     return TxId{load<decltype(TxId::bytes)>(body, 0)};
   if (kind == OutboxRecordKind::kProxied && body.size() == 1) return Outbox::Proxied{body[0] != 0};
@@ -60,6 +93,7 @@ Outbox::Change decode_change(const Chain& chain, ByteView record) {
 
 Outbox::Outbox(const Chain& chain, Folder& folder, Alarm& alarm, std::function<void()> wake)
     : folder_(folder), alarm_(alarm), wake_(std::move(wake)) {
+  randombytes_buf(&hasher_.salt, sizeof hasher_.salt);
   try {
     file_ = RecordFile::recover(folder, kOutboxFile,
                                 [&](std::size_t, ByteView record) { apply(decode_change(chain, record)); });
@@ -87,20 +121,55 @@ Outbox::~Outbox() {
 Recovered Outbox::contents() const {
   const std::lock_guard lock(mutex_);
   Recovered recovered{.routes = routes_};
-  for (const auto& [id, payment] : live_) recovered.outbox.push_back(payment);
+  for (const auto& [id, saved] : live_) {
+    if (!saved.proxied) recovered.outbox.push_back(saved.transaction);
+  }
   return recovered;
 }
 
-void Outbox::save(const Transaction& transaction) { enqueue(transaction); }
+std::vector<Outbox::Saved> Outbox::all() const {
+  std::vector<Saved> all;
+  for (const auto& [id, saved] : live_) all.push_back(saved);
+  return all;
+}
+
+void Outbox::save(Saved saved) { enqueue(std::move(saved)); }
 
 // Only the calling thread changes `live_`, so it may read it without the lock.
-const Transaction* Outbox::find(const TxId& id) const {
+const Outbox::Saved* Outbox::saved(const TxId& id) const {
   const auto found = live_.find(id);
   return found == live_.end() ? nullptr : &found->second;
 }
 
+const Transaction* Outbox::find(const TxId& id) const {
+  const Saved* found = saved(id);
+  return found == nullptr ? nullptr : &found->transaction;
+}
+
 void Outbox::retire(const TxId& id) {
-  if (live_.contains(id)) enqueue(id);
+  if (live_.contains(id)) enqueue(id, /*urgent=*/false);
+}
+
+void Outbox::claim(const Claim& claim, bool urgent) { enqueue(std::vector{claim}, urgent); }
+
+bool Outbox::has_claim(Fingerprint id, Minute expiry) const {
+  const auto found = claims_.find(expiry);
+  return found != claims_.end() && found->second.contains(id);
+}
+
+void Outbox::filter_claims(const std::function<bool(const Claim&)>& keep) {
+  const std::lock_guard lock(mutex_);
+  for (auto& [expiry, claims] : claims_)
+    erase_if(claims, [&](const auto& each) { return !keep({each.first, expiry, each.second}); });
+}
+
+void Outbox::forget_claims(Minute through) {
+  const std::lock_guard lock(mutex_);
+  claims_.erase(claims_.begin(), claims_.upper_bound(through));
+}
+
+void Outbox::set_spared(Position before) {
+  if (Spared{before} != spared_) enqueue(Spared{before});
 }
 
 void Outbox::remember_routes(RouteMemory routes) { enqueue(std::move(routes)); }
@@ -111,39 +180,58 @@ void Outbox::set_proxied(bool proxied) {
 
 std::vector<TxId> Outbox::take_saved() {
   const std::lock_guard lock(mutex_);
-  return std::exchange(saved_, {});
+  return std::exchange(newly_saved_, {});
 }
 
 void Outbox::apply(const Change& change) {
-  if (const auto* saved = std::get_if<Transaction>(&change)) {
-    if (live_.insert_or_assign(saved->id(), *saved).second) live_bytes_ += saved->size();
+  if (const auto* saved = std::get_if<Saved>(&change)) {
+    const auto [place, is_new] = live_.insert_or_assign(saved->transaction.id(), *saved);
+    place->second.proxied |= proxied();
+    if (is_new) saved_bytes_ += saved->transaction.size();
   } else if (const auto* retired = std::get_if<TxId>(&change)) {
     const auto node = live_.extract(*retired);
     if (!node) return;
-    live_bytes_ -= node.mapped().size();
+    saved_bytes_ -= node.mapped().transaction.size();
   } else if (const auto* proxied = std::get_if<Proxied>(&change)) {
     proxied_ = *proxied;
+    for (auto& [id, held] : live_) held.proxied |= proxied_ == Proxied::kYes;
+  } else if (const auto* claims = std::get_if<std::vector<Claim>>(&change)) {
+    for (const auto& [id, expiry, secret] : *claims)
+      claims_.try_emplace(expiry, 0, hasher_).first->second[id] = secret;
+  } else if (const auto* before = std::get_if<Spared>(&change)) {
+    spared_ = *before;
   } else {
     routes_ = std::get<RouteMemory>(change);
   }
 }
 
-void Outbox::enqueue(Change change) {
+void Outbox::enqueue(Change change, bool urgent) {
   if (alarm_.raised()) return;
   std::unique_lock lock(mutex_);
-  const bool urgent = !std::holds_alternative<TxId>(change);
   const bool is_news = pending_.empty() || (urgent && !needs_sync_);
   apply(change);
   pending_.push_back(std::move(change));
+  ++begun_;
   needs_sync_ |= urgent;
   lock.unlock();
   if (is_news) changed_.notify_one();
 }
 
 std::vector<Outbox::Change> Outbox::snapshot() const {
-  std::vector<Change> changes{routes_, proxied_};
-  for (const auto& [id, payment] : live_) changes.emplace_back(payment);
+  std::vector<Change> changes{routes_, proxied_, spared_};
+  for (const auto& [id, saved] : live_) changes.emplace_back(saved);
+  std::vector<Claim> all_claims;
+  for (const auto& [expiry, claims] : claims_) {
+    for (const auto& [id, secret] : claims) all_claims.push_back({id, expiry, secret});
+  }
+  changes.emplace_back(std::move(all_claims));
   return changes;
+}
+
+std::size_t Outbox::live_bytes() const {
+  std::size_t bytes = saved_bytes_;
+  for (const auto& [expiry, claims] : claims_) bytes += claims.size() * sizeof(ClaimBody);
+  return bytes;
 }
 
 void Outbox::run() {
@@ -166,7 +254,8 @@ void Outbox::run() {
 
 void Outbox::commit(std::unique_lock<std::mutex>& lock) {
   const std::vector<Change> changes = std::exchange(pending_, {});
-  const bool rewrite = file_->size() > kOutboxDeadAllowance + kMostBytesPerLiveByte * live_bytes_;
+  const bool rewrite = file_->size() > kOutboxDeadAllowance + kMostBytesPerLiveByte * live_bytes();
+  const std::uint64_t begun = begun_;
   const bool needs_sync = std::exchange(needs_sync_, false) || rewrite;
   const std::vector<Change> everything = rewrite ? snapshot() : std::vector<Change>();
   lock.unlock();
@@ -177,10 +266,15 @@ void Outbox::commit(std::unique_lock<std::mutex>& lock) {
   if (needs_sync) file_->sync();
 
   lock.lock();
+  if (!needs_sync) return;
+  synced_ = begun;
+  bool awaited = false;
   for (const Change& change : changes) {
-    if (const auto* saved = std::get_if<Transaction>(&change)) saved_.push_back(saved->id());
+    const auto* saved = std::get_if<Saved>(&change);
+    if (saved != nullptr) newly_saved_.push_back(saved->transaction.id());
+    awaited |= saved != nullptr || std::holds_alternative<std::vector<Claim>>(change);
   }
-  if (saved_.empty()) return;
+  if (!awaited) return;
   lock.unlock();
   wake_();
   lock.lock();

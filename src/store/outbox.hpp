@@ -1,5 +1,5 @@
 // The node's own acknowledged payments, kept until the relay retires them, and what it remembers of its
-// stems' routes.
+// stems' routes. It also notes which entries the pool must not lose: safekeeping.hpp.
 //
 // A thread of its own commits in groups: a save is written and synced at once, and those that arrive during
 // that sync, or within 2 ms of its start, share the next. A retirement causes no sync. The file is rewritten
@@ -7,11 +7,13 @@
 // much is live.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <condition_variable>
 #include <map>
 #include <thread>
 
 #include "larkspur/relay.hpp"
+#include "relay/containers/salted_hash.hpp"
 #include "store/disk/alarm.hpp"
 #include "store/disk/record_file.hpp"
 
@@ -19,18 +21,35 @@ namespace larkspur::store {
 
 class Outbox {
  public:
-  // Whether all that it holds may leave only through a send proxy. It is on disk before any later save.
+  // Whether the node has a send proxy. If so, all that the outbox holds or is given is meant for it.
   enum class Proxied : bool { kNo, kYes };
-  // A save, a retirement, the routes or that.
-  using Change = std::variant<Transaction, TxId, RouteMemory, Proxied>;
+  struct Saved {
+    Transaction transaction;
+    bool proxied = false;  // it may leave only through a send proxy
+  };
+  // The node has acknowledged this entry of the pool.
+  struct Claim {
+    Fingerprint id;
+    Minute expiry = 0;
+    bool secret = false;  // the pool must treat it as anybody's
+  };
+  // The pool must drop nothing before this position.
+  enum class Spared : Position {};
+  // A `TxId` is a retirement.
+  using Change = std::variant<Saved, TxId, RouteMemory, Proxied, std::vector<Claim>, Spared>;
 
-  // Recovers what the folder holds. `wake` is called from the outbox's thread when `take_saved` has news.
+  // Recovers what the folder holds. `wake` is called from the outbox's thread after each sync
+  // that somebody may wait for.
   Outbox(const Chain& chain, Folder& folder, Alarm& alarm, std::function<void()> wake);
   ~Outbox();
 
+  // It leaves out what is meant for a send proxy.
   Recovered contents() const;
-  void save(const Transaction& transaction);
+  std::vector<Saved> all() const;
+  void save(const Transaction& transaction) { save({transaction, proxied()}); }
+  void save(Saved saved);
   // Null if it is not there. Good until the next change.
+  const Saved* saved(const TxId& id) const;
   const Transaction* find(const TxId& id) const;
   void retire(const TxId& id);
   void remember_routes(RouteMemory routes);
@@ -39,9 +58,22 @@ class Outbox {
   // Those that have become durable since the last call.
   std::vector<TxId> take_saved();
 
+  // Only an urgent one causes a sync.
+  void claim(const Claim& claim, bool urgent);
+  bool has_claim(Fingerprint id, Minute expiry) const;
+  // These two write nothing, so a restart may undo them.
+  void filter_claims(const std::function<bool(const Claim&)>& keep);
+  void forget_claims(Minute through);
+  Position spared() const { return static_cast<Position>(spared_); }
+  void set_spared(Position before);
+  // The changes of some moment are on disk once `changes_synced` reaches the `begun` of then.
+  std::uint64_t changes_begun() const { return begun_; }
+  std::uint64_t changes_synced() const { return synced_; }
+
  private:
   void apply(const Change& change);
-  void enqueue(Change change);
+  void enqueue(Change change, bool urgent = true);
+  std::size_t live_bytes() const;
   std::vector<Change> snapshot() const;
   void run();
   void commit(std::unique_lock<std::mutex>& lock);
@@ -51,15 +83,21 @@ class Outbox {
   std::function<void()> wake_;
   std::optional<RecordFile> file_;  // the thread's alone
 
+  std::atomic<std::uint64_t> synced_ = 0;
+
   mutable std::mutex mutex_;  // for all that follows
   std::condition_variable changed_;
-  std::map<TxId, Transaction> live_;
-  std::size_t live_bytes_ = 0;
+  std::map<TxId, Saved> live_;
+  std::size_t saved_bytes_ = 0;
+  SaltedHasher hasher_;
+  std::map<Minute, boost::unordered_flat_map<Fingerprint, bool, SaltedHasher>> claims_;  // whether secret
+  Spared spared_{};
+  std::uint64_t begun_ = 0;
   RouteMemory routes_;
   Proxied proxied_{};
   std::vector<Change> pending_;
-  bool needs_sync_ = false;  // `pending_` has more than retirements
-  std::vector<TxId> saved_;
+  bool needs_sync_ = false;  // `pending_` has something urgent
+  std::vector<TxId> newly_saved_;
   bool stopping_ = false;
 
   std::thread thread_;

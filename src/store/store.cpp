@@ -5,13 +5,17 @@
 #include "store/disk/data_folder.hpp"
 #include "store/events/shop_events.hpp"
 #include "store/ledger/durable_ledger.hpp"
-#include "store/outbox.hpp"
+#include "store/safekeeping.hpp"
 
 namespace larkspur {
 
 std::int64_t system_wall_ms() {
   using namespace std::chrono;
   return duration_cast<milliseconds>(system_clock::now().time_since_epoch()).count();
+}
+
+Time system_monotonic_time() {
+  return Time{std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch())};
 }
 
 struct Store::Parts {
@@ -28,9 +32,9 @@ struct Store::Parts {
               .most_set_aside = options.most_set_aside},
              options.wall_ms, &events),
         ledger(*folder, pool, alarm, options.wake),
-        outbox(chain, *folder, alarm, options.wake) {
+        outbox(chain, *folder, alarm, options.wake),
+        safekeeping(pool, outbox, alarm, ledger.height() > 0, options.monotonic) {
     events.ledger_recovered(ledger);
-    pool.recognise_own([this](const TxId& id) { return !outbox.proxied() && outbox.find(id) != nullptr; });
   }
 
   // Of an own payment that is not in the pool, and has not expired from it.
@@ -51,6 +55,7 @@ struct Store::Parts {
   store::DurablePool pool;
   store::DurableLedger ledger;
   store::Outbox outbox;
+  store::Safekeeping safekeeping;
   Position reported_synced = pool.synced();
 };
 
@@ -77,15 +82,20 @@ Pool& Store::pool() { return parts_->pool; }
 const Ledger& Store::ledger() const { return parts_->ledger; }
 Recovered Store::recovered() {
   Recovered recovered = parts_->outbox.contents();
-  if (outbox_is_proxied()) recovered.outbox.clear();
   recovered.missed = parts_->ledger.take_missed();
   return recovered;
 }
-std::vector<Transaction> Store::outbox() const { return parts_->outbox.contents().outbox; }
+std::vector<Transaction> Store::proxied_outbox() const {
+  std::vector<Transaction> payments;
+  for (const store::Outbox::Saved& saved : parts_->outbox.all()) {
+    if (saved.proxied) payments.push_back(saved.transaction);
+  }
+  return payments;
+}
 bool Store::outbox_is_proxied() const { return parts_->outbox.proxied(); }
 void Store::set_outbox_proxied(bool proxied) { parts_->outbox.set_proxied(proxied); }
 
-void Store::save(const Transaction& transaction) { parts_->outbox.save(transaction); }
+void Store::save(const Transaction& transaction) { parts_->safekeeping.save(transaction); }
 
 void Store::retire(const TxId& id) {
   const auto* payment = parts_->outbox.find(id);
@@ -93,8 +103,11 @@ void Store::retire(const TxId& id) {
   store::DurablePool& pool = parts_->pool;
   const bool expired = payment->expiry() <= std::max(pool.minute(), pool.expired_through());
   if (expired && !pool.find(id.fingerprint())) pool.note_expired(id, parts_->fate_of(*payment));
-  parts_->outbox.retire(id);
+  parts_->safekeeping.retire(id);
 }
+
+tl::expected<Accepted, Refusal> Store::claim(const TxId& id) { return parts_->safekeeping.claim(id); }
+bool Store::claiming(const TxId& id) const { return parts_->safekeeping.claiming(id); }
 
 void Store::remember_routes(RouteMemory routes) { parts_->outbox.remember_routes(std::move(routes)); }
 
@@ -120,12 +133,15 @@ void Store::wake() { parts_->wake(); }
 
 StoreNews Store::poll(bool reviewing) {
   const bool sweeping = parts_->pool.sweep();
+  const Position synced = parts_->pool.synced();
+  store::Safekeeping::News kept = parts_->safekeeping.poll(synced);
   parts_->pool.limit_set_aside();
   StoreNews news{.undone = parts_->ledger.take_undone(!reviewing && !sweeping),
                  .taken = parts_->ledger.take_piece(),
-                 .saved = parts_->outbox.take_saved(),
+                 .saved = std::move(kept.saved),
+                 .claimed = std::move(kept.claimed),
+                 .returned = std::move(kept.returned),
                  .failure = parts_->alarm.take()};
-  const Position synced = parts_->pool.synced();
   if (std::exchange(parts_->reported_synced, synced) != synced) news.pool_synced = synced;
   if (news.undone) {
     for (const TxId& id : news.undone->unconfirmed) parts_->events.changed(id.fingerprint(), Fate::kOpen);

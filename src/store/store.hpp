@@ -24,12 +24,14 @@ class ShopEvents;
 }  // namespace store
 
 std::int64_t system_wall_ms();
+Time system_monotonic_time();
 
 struct StoreOptions {
   std::filesystem::path folder;  // made, for its owner only, if it is missing
   // Called from any thread, from the end of `open` until the destructor returns. It must not call the store.
   std::function<void()> wake = [] {};
   std::function<std::int64_t()> wall_ms = system_wall_ms;  // stamps `at_ms`
+  std::function<Time()> monotonic = system_monotonic_time;
   // Memory for the newest bodies, which peers ask for many times over. A public node wants about 16 MiB.
   std::size_t recent_bytes = std::size_t{1} << 20;
   // Beyond this many bytes of other nodes' transactions that are set aside, the pool drops some.
@@ -41,6 +43,8 @@ struct StoreNews {
       undone;                  // by the ledger just now: a rollback or a piece of one, for `Relay::unsettle`
   std::optional<Block> taken;  // by the ledger just now: a block or a piece of one, for `Relay::settle`
   std::vector<TxId> saved;     // for `Relay::outbox_synced`
+  std::vector<TxId> claimed;   // for the wallets that `claim` told to wait
+  std::vector<Transaction> returned;    // to the outbox, by the pool; they are own payments once more
   std::optional<Position> pool_synced;  // for `Relay::pool_synced`; pages have grown
   std::optional<std::string> failure;   // for `Relay::disk_failed`; a sentence for the operator
 };
@@ -60,9 +64,10 @@ class Store {
   // The outbox and first hops as they are now, for the relay's constructor. Only the first call has the
   // missed payments.
   Recovered recovered();
-  std::vector<Transaction> outbox() const;
-  // Whether the outbox's payments may leave only through a send proxy. If so, `recovered` leaves them out,
-  // and the pool treats them as anybody's.
+  // The payments that may leave only through a send proxy. `recovered` leaves them out, and the pool treats
+  // them as anybody's.
+  std::vector<Transaction> proxied_outbox() const;
+  // While this is set, that holds for all that are in the outbox or join it.
   bool outbox_is_proxied() const;
   void set_outbox_proxied(bool proxied);
 
@@ -70,6 +75,10 @@ class Store {
   void save(const Transaction& transaction);
   void retire(const TxId& id);
   void remember_routes(RouteMemory routes);
+  // Call before a wallet is acknowledged, so that the pool can't lose a payment that a peer brought first.
+  // After `kAfterSync` the wallet must wait, for as long as `claiming`, whatever the relay says.
+  tl::expected<Accepted, Refusal> claim(const TxId& id);
+  bool claiming(const TxId& id) const;
 
   // Whether the ledger has yet to take the whole of a block. If so, don't call the next four.
   bool ledger_busy() const;

@@ -16,14 +16,22 @@ Transaction numbered(std::uint64_t serial) {
   return make({.serial = serial, .payer = static_cast<std::uint8_t>(serial % 3)});
 }
 
+struct EveryFifth final : PoolOwner {
+  bool is_own(const TxId& id) const override {
+    for (std::uint64_t serial = 0; serial < kSpends; ++serial) {
+      if (numbered(serial).id() == id) return store::is_own(serial);
+    }
+    return false;
+  }
+};
+
 struct DroppingPool : RunningPool {
-  explicit DroppingPool(Folder& folder) : RunningPool(folder, 2000, /*most_set_aside=*/900) {}
+  explicit DroppingPool(Folder& folder) : RunningPool(folder, 2000, /*most_set_aside=*/900) {
+    pool.set_owner(&owner);
+  }
 
   void fill() {
-    for (std::uint64_t serial = 0; serial < kSpends; ++serial) {
-      pool.recognise_own([=](const TxId&) { return is_own(serial); });
-      pool.append(numbered(serial), false);
-    }
+    for (std::uint64_t serial = 0; serial < kSpends; ++serial) pool.append(numbered(serial), false);
     settle();
   }
   void set_aside(const std::function<bool(std::uint64_t)>& chosen) {
@@ -53,6 +61,8 @@ struct DroppingPool : RunningPool {
     }
     return present;
   }
+
+  EveryFifth owner;
 };
 
 TEST(Dropping, ALargeSegmentGoesInStepsAndMayExpireBetweenThem) {

@@ -77,7 +77,7 @@ TEST_F(StoreOnDisk, AProxiedOutboxStaysSoThroughARewriteAndARestartAndIsNotGiven
   const auto store = Store::open(*chain, options).value();
   EXPECT_TRUE(store->outbox_is_proxied());
   EXPECT_TRUE(store->recovered().outbox.empty());
-  EXPECT_EQ(store->outbox().at(0).id(), own.id());
+  EXPECT_EQ(store->proxied_outbox().at(0).id(), own.id());
 }
 
 TEST_F(StoreOnDisk, APaymentThatExpiresInTheOutboxIsKnownAsExpired) {

@@ -21,6 +21,9 @@ class PaymentKeeper {
   void outbox_synced(Now now, const TxId& id) {
     proxy_ ? proxy_->payments().outbox_synced(now, id) : relay_.outbox_synced(now, id);
   }
+  void restore(Now now, const Transaction& payment) {
+    proxy_ ? proxy_->payments().restore(now, payment) : relay_.restore(now, payment);
+  }
   bool relaying(const TxId& id) const {
     return proxy_ ? proxy_->payments().relaying(id) : relay_.relaying(id);
   }

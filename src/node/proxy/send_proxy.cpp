@@ -1,6 +1,7 @@
 #include "node/proxy/send_proxy.hpp"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "link/entropy.hpp"
 
@@ -29,7 +30,7 @@ SendProxy::SendProxy(boost::asio::io_context& io, const NodeProgram& program, co
       payments_(read_clocks(),
                 {.seeds = seeds_of(config).size(), .local_addresses = is_for_tests(program, config)}, relay,
                 store.pool(), store.chain(), fresh_seed(),
-                {store.outbox(),
+                {store.proxied_outbox(),
                  CacheFile::read(config.data / kRecipientsFile, kLargestRecipientsFile).value_or(Bytes())}),
       visits_(io, store.chain(), proxy_, seeds_of(config),
               [this](VisitId id, const VisitResult& result) {
@@ -89,14 +90,14 @@ std::optional<std::string> SendProxy::problem() const {
 }
 
 tl::expected<void, std::string> claim_outbox(const NodeConfig& config, Store& store) {
-  if (store.outbox_is_proxied() && !config.send_proxy) {
+  if (!config.send_proxy) {
     const Minute now = read_clocks().minute;
-    const std::vector<Transaction> outbox = store.outbox();
+    std::size_t lapsed = 0;
     std::size_t unsent = 0;
     Minute last_expiry = now;
-    for (const Transaction& payment : outbox) {
-      if (payment.expiry() <= now || store.pool().find(payment.id())) continue;
-      ++unsent;
+    for (const Transaction& payment : store.proxied_outbox()) {
+      if (store.pool().find(payment.id())) continue;
+      ++(payment.expiry() <= now ? lapsed : unsent);
       last_expiry = std::max(last_expiry, payment.expiry());
     }
     if (unsent > 0) {
@@ -106,8 +107,12 @@ tl::expected<void, std::string> claim_outbox(const NodeConfig& config, Store& st
           "expired",
           unsent, last_expiry - now));
     }
-    // The relay would send these again, as its own.
-    for (const Transaction& payment : outbox) store.retire(payment.id());
+    if (lapsed > 0) {
+      spdlog::warn(
+          "payments that were acknowledged under --send-proxy have expired unseen ({} of them). If the "
+          "clock is wrong, put it right and start with --send-proxy again",
+          lapsed);
+    }
   }
   store.set_outbox_proxied(config.send_proxy.has_value());
   return {};

@@ -46,8 +46,8 @@ class SendProxy {
 };
 
 // Call it before anything is sent. It notes in the outbox whether its payments may leave only through a
-// proxy. Without `--send-proxy`, it fails while such a payment is still to be sent. The error is a sentence
-// for the operator.
+// proxy. Without `--send-proxy`, it fails while such a payment is still to be sent. Those that seem expired
+// are kept and not sent, since the clock may be wrong. The error is a sentence for the operator.
 tl::expected<void, std::string> claim_outbox(const NodeConfig& config, Store& store);
 
 }  // namespace larkspur

@@ -21,7 +21,7 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
                index_.add_expired(transaction.header());
              } else {
                add(position, transaction, offset, /*backlog=*/false);
-               if (own) index_.mark_newest_own();
+               if (own) index_.mark_own(position);
                latest_recovered_ = std::max(latest_recovered_, transaction.expiry());
              }
            }) {
@@ -158,9 +158,9 @@ void DurablePool::forget_fates_of_absent(std::span<const Fingerprint> ids) {
 
 void DurablePool::append(const Transaction& transaction, bool backlog) {
   const Position position = end();
-  const bool own = is_own_ && is_own_(transaction.id());
+  const bool own = owner_ != nullptr && owner_->is_own(transaction.id());
   add(position, transaction, log_.append(transaction.raw(), wall_ms_(), own), backlog);
-  if (own) index_.mark_newest_own();
+  if (own) index_.mark_own(position);
 }
 
 void DurablePool::note_height(Fingerprint id, std::uint64_t height) {
@@ -181,6 +181,7 @@ void DurablePool::limit_set_aside() {
   for (Position position = from; position < next; ++position) {
     const auto raw = index_.is_spare(position) ? body(position) : std::nullopt;
     if (!raw) continue;
+    if (owner_ != nullptr) owner_->dropping(*raw);
     const Header& header = raw->header();
     ranges[header.sender].add(DroppedRange::of(header));
     log_.note_dropped(segment, {header.sender, DroppedRange::of(header)});
@@ -189,11 +190,13 @@ void DurablePool::limit_set_aside() {
     index_.drop(position);
   }
   if (next < segment.end) return wake_();
+  if (owner_ != nullptr && !owner_->holds_all_dropped()) return;
   log_.rewrite(segment, std::move(positions), ranges);
   dropping_.reset();
 }
 
 void DurablePool::hide_expired(Minute minute) {
+  if (owner_ != nullptr) owner_->expiring(minute);
   expiry_minute_ = minute;
   index_.set_aside(minute);
 }

@@ -29,6 +29,20 @@ class PoolListener {
   virtual void confirmed(Fingerprint id, std::uint64_t height) = 0;
 };
 
+// Looks after the payments that the node has acknowledged. It may read the pool.
+class PoolOwner {
+ public:
+  virtual ~PoolOwner() = default;
+
+  // Whether the transaction that is being appended must never be dropped.
+  virtual bool is_own(const TxId& id) const = 0;
+  // This entry is about to be dropped. Its record stays on disk until `holds_all_dropped`.
+  virtual void dropping(const RawTx& /*raw*/) {}
+  virtual bool holds_all_dropped() const { return true; }
+  // What expires by this minute is about to be removed or set aside.
+  virtual void expiring(Minute /*minute*/) {}
+};
+
 class DurablePool final : public Pool {
  public:
   // Each has to be read, so this many take a few milliseconds.
@@ -62,8 +76,12 @@ class DurablePool final : public Pool {
     return Pool::may_have_dropped(header) && dropped_ids_.may_have(header);
   }
 
-  // `is_own` says whether this node has acknowledged a transaction that is being appended.
-  void recognise_own(std::function<bool(const TxId&)> is_own) { is_own_ = std::move(is_own); }
+  void set_owner(PoolOwner* owner) { owner_ = owner; }
+  // Of a present entry. The log remembers only what the owner said when it was appended.
+  bool is_own(Position position) const { return index_.is_own(position); }
+  void mark_own(Position position) { index_.mark_own(position); }
+  // Call it before anything is given the fate `kDeferred`.
+  void drop_nothing_before(Position position) { index_.drop_nothing_before(position); }
   // Takes a step in freeing the memory of what has expired, and returns whether there is more to do. Call it
   // after each `wake`.
   bool sweep() { return index_.sweep(); }
@@ -131,7 +149,7 @@ class DurablePool final : public Pool {
   std::function<void()> wake_;
   PoolListener* listener_;
   std::size_t most_set_aside_;
-  std::function<bool(const TxId&)> is_own_;
+  PoolOwner* owner_ = nullptr;
   std::function<void(const FateRecord&)> settled_;
   Minute expiry_minute_ = 0;
   Minute final_minute_ = 0;

@@ -197,6 +197,12 @@ void PoolIndex::settle(Position position, Fate fate) {
   count_in(position, +1);
 }
 
+void PoolIndex::mark_own(Position position) {
+  count_in(position, -1);
+  chunk_of(position)->own.set(position % kChunkSize);
+  count_in(position, +1);
+}
+
 void PoolIndex::set_height(Position position, std::uint64_t height) {
   std::vector<std::uint32_t>& heights = chunk_of(position)->low_heights;
   heights.resize(kChunkSize);
@@ -211,7 +217,7 @@ std::uint64_t PoolIndex::height_at(Position position) const {
 
 bool PoolIndex::is_spare(Position position) const {
   const Entry& entry = at(position);
-  return entry.present && entry.fate() == Fate::kDeferred && !chunk_of(position)->own[position % kChunkSize];
+  return entry.present && entry.fate() == Fate::kDeferred && may_drop(position);
 }
 
 Position PoolIndex::among_most_spare() const {
@@ -271,7 +277,7 @@ std::size_t PoolIndex::sweep_chunk(std::uint64_t number) {
       swept_(entry);
       expired_.add(chunk->spend_tags[slot], entry.expiry);
       chunk->aside.set(slot);
-      if (entry.fate() == Fate::kDeferred && !chunk->own[slot]) chunk->spare_bytes -= size_at(position);
+      if (entry.fate() == Fate::kDeferred && may_drop(position)) chunk->spare_bytes -= size_at(position);
       remove(position);
     }
   }

@@ -86,13 +86,16 @@ class PoolIndex {
   // `position` is later than any before.
   void add(Position position, const Header& header, const std::optional<Recipient>& payee, std::size_t offset,
            bool backlog);
-  // The newest entry is one that this node acknowledged.
-  void mark_newest_own() { chunk_of(newest_)->own.set(newest_ % kChunkSize); }
+  // This present entry is one that the node acknowledged.
+  void mark_own(Position position);
+  bool is_own(Position position) const { return chunk_of(position)->own[position % kChunkSize]; }
+  // Call it while no entry has the fate `kDeferred`.
+  void drop_nothing_before(Position position) { droppable_from_ = position; }
   // Of the block that confirmed the entry. It costs four more bytes a position.
   void set_height(Position position, std::uint64_t height);
   std::uint64_t height_at(Position position) const;
 
-  // An entry is *spare* if it is present, has the fate `kDeferred`, and is not the node's own.
+  // An entry is *spare* if it is present, has the fate `kDeferred`, and neither of those protects it.
   bool is_spare(Position position) const;
   std::size_t spare_bytes() const { return totals_.spare_bytes; }
   // A spare entry in the chunk that has most of their bytes. There must be one, and none may be leaving.
@@ -180,6 +183,7 @@ class PoolIndex {
   std::uint64_t id_hash_of(std::uint32_t low) const { return hash(stored_at(widen(low)).id.short_id()); }
   std::uint64_t spend_hash_of(std::uint32_t low) const { return spread(spend_tag_at(widen(low))); }
 
+  bool may_drop(Position position) const { return position >= droppable_from_ && !is_own(position); }
   Chunk& make_chunk(Position position);
   void make_present(Position position);
   void add_spend(Position position);
@@ -201,6 +205,7 @@ class PoolIndex {
   ExpiredSpends expired_;
   Position begin_ = 0;  // of no meaning while it is empty
   Position newest_ = 0;
+  Position droppable_from_ = 0;
   Minute aside_through_ = 0;
   Totals totals_;
   std::map<Minute, Totals> by_expiry_;

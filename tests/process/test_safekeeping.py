@@ -1,0 +1,82 @@
+"""Whichever way a payment got its 202, the node keeps it: src/store/safekeeping.hpp."""
+
+import itertools
+
+import pytest
+
+from nodes import wait_for
+from payments import Wallet, ids
+from raw_peer import plant
+from test_clock_jumps import WallClock
+from test_send_proxy import acknowledge_unsent
+
+SMALL_CHAIN = ["--ledger", "chain", "--pool-mb", 0.25]
+
+
+def flood(node, heights):
+    """Has a stranger's payments set aside, until the node has dropped the first of them."""
+    spam = []
+    for _ in range(12):
+        stranger = Wallet()
+        node.take_block(next(heights), accounts=[stranger.account(10**6)])
+        spam += plant(node, stranger.pay_many(100, size=1024))
+        node.take_block(next(heights), accounts=[stranger.account(0)])
+    wait_for(lambda: node.state(spam[0]) is None, "the spam to be dropped")
+
+
+@pytest.mark.parametrize("proxied", [False, True])
+def test_a_payment_that_a_peer_brought_before_the_wallet_outlasts_a_crash_and_a_flood(network, wallet, proxy, proxied):
+    proxy.start()
+    node = network.public(flags=[*SMALL_CHAIN, *(["--send-proxy", proxy.address, "--seed-node", "127.0.0.1:1"] * proxied)])
+    heights = itertools.count(1)
+    node.take_block(next(heights), accounts=[wallet.account(1000)])
+    [payment] = node.accept(plant(node, [wallet.pay()]))
+    node.kill()
+    node.start().take_block(next(heights), accounts=[wallet.account(0)])
+    flood(node, heights)
+    wait_for(lambda: node.state(payment) == ("relaying" if proxied else "seen"), "the payment to be known")
+    assert node.submit(payment).status == 202
+
+
+def test_a_reset_of_the_ledger_drops_no_open_payment(network):
+    node = network.public(flags=SMALL_CHAIN)
+    waiting, confirmed, accounts = [], [], []
+    for height in range(1, 24, 2):
+        busy, patient = Wallet(), Wallet()
+        node.take_block(height, accounts=[busy.account(10**6), patient.account(1000)])
+        waiting += plant(node, [patient.pay()])
+        confirmed += (paid := plant(node, busy.pay_many(100, size=1024)))
+        accounts += [busy.account(0, 100), patient.account(1000)]
+        node.take_block(height + 1, paid, accounts)
+    node.stop()
+    for path in node.data.glob("ledger-*"):
+        path.unlink()
+
+    node.start().take_block(24, confirmed, accounts, snapshot=True)
+    assert node.pool_ids() == ids(waiting)
+
+
+def test_a_start_with_a_fast_clock_and_no_proxy_neither_sends_nor_loses_a_proxied_payment(
+    network, wallet, proxy, tmp_path
+):
+    clock, hub = WallClock(tmp_path / "clock"), network.public()
+    proxy.start()
+    node = network.home(hub, flags=["--send-proxy", proxy.address], env=clock.env).wait_ready()
+    waiting = acknowledge_unsent(node, proxy, wallet.pay_many(3))
+    node.stop()
+
+    flags, node.flags = node.flags, ["--connect", hub.listen]
+    clock.set(clock.true_minute + 60)
+    node.start()
+    clock.set(clock.true_minute)
+    direct = [wallet.pay()]
+    wait_for(lambda: node.submit(direct[0]).status == 202, "the node to follow its clock")
+    hub.wait_holds(direct)
+    node.stop()
+    assert hub.pool_ids() == ids(direct)
+
+    node.flags = flags
+    proxy.start()
+    node.start()
+    hub.wait_holds(waiting)
+    assert "have expired unseen (3 of them)" in node.log.read_text()
