@@ -113,3 +113,6 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [An acknowledged payment was dropped with the spam](bug-repeat-then-dropped.md)
 - [A reset of the ledger dropped open payments](bug-ledger-reset-dropped-payments.md)
 - [One start with a fast clock deleted proxied payments](bug-fast-clock-wiped-proxied-outbox.md)
+- [Own payments beyond the shelf were given up](bug-shelf-gave-up-payments.md)
+- [A fast clock made the outbox give up payments early](bug-fast-clock-shortened-the-outbox.md)
+- [Expired own payments blocked their payers](bug-expired-outbox-blocked-payers.md)

@@ -79,6 +79,8 @@ class Relay final : public Endpoint {
   bool relaying(const TxId& id) const;
   // Whether it is an own payment that has expired by the wall clock, and is kept in case that is wrong.
   bool lapsed(const TxId& id) const;
+  // As `Ledger::confirmed` says.
+  bool confirmed(const TxId& id) const;
   // Normally 0. After a clock that was ahead, or with one that is behind, the pool may have dropped what has
   // yet to expire. It can't take anything that expires within this many minutes, lest that be a repeat.
   Minute closed_minutes(Now now) const;

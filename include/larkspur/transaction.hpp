@@ -49,7 +49,7 @@ struct ExpiryRange {
   Minute latest = 0;
 
   static ExpiryRange from_wallet(Minute now) { return {now + 5, now + 60}; }
-  static constexpr ExpiryRange from_peer(Minute now) { return {now + 1, now + 70}; }
+  static ExpiryRange from_peer(Minute now) { return {now + 1, now + 70}; }
 };
 
 enum class Invalid : std::uint8_t { kMalformed, kTooLarge, kWrongNetwork, kBadSignature, kBadExpiry };

@@ -40,7 +40,7 @@ struct ProxiedPayments::Parts {
         visitor(now.time, options.seeds, options.local_addresses, saved, seed),
         repeats(pool.end()) {}
 
-  Payment& add(Now now, const Transaction& transaction, Minute latest_expiry);
+  Payment& add(const Transaction& transaction, Time kept_until);
   void set_in_flight(Payment& payment, bool wanted);
   tl::expected<Transaction, Refusal> vet(Now now, const RawTx& raw);
   void send(Time now, Payment& payment);
@@ -54,16 +54,16 @@ struct ProxiedPayments::Parts {
   Random random;
   Visitor visitor;
   std::map<TxId, Payment> payments;
-  Timers<TxId> timers;  // one for each durable payment
+  std::size_t lapsed = 0;  // of those
+  Timers<TxId> timers;     // one for each durable payment
   PaymentsInFlight in_flight{random.table_salt()};
   Fifo<Action> actions;
   Repeats repeats;
   bool disk_failed = false;
 };
 
-ProxiedPayments::Parts::Payment& ProxiedPayments::Parts::add(Now now, const Transaction& transaction,
-                                                             Minute latest_expiry) {
-  const Time kept_until = now.time + std::chrono::minutes(latest_expiry - now.minute - 1);
+ProxiedPayments::Parts::Payment& ProxiedPayments::Parts::add(const Transaction& transaction,
+                                                             Time kept_until) {
   Payment& payment = payments.emplace(transaction.id(), Payment{transaction, kept_until}).first->second;
   set_in_flight(payment, true);
   return payment;
@@ -119,6 +119,7 @@ void ProxiedPayments::Parts::retry_if_due(Time now, Payment& payment) {
 std::optional<Time> ProxiedPayments::Parts::look_at(Now now, Payment& payment) {
   const auto position = pool.find(payment.transaction.id());
   const bool expired = payment.transaction.expiry() <= now.minute;
+  if (expired != (payment.stage == OwnStage::kLapsed)) expired ? ++lapsed : --lapsed;
   payment.stage = expired ? OwnStage::kLapsed : OwnStage::kDurable;
   if (!position && !expired) retry_if_due(now.time, payment);
   set_in_flight(payment, !position && !expired && payment.fits);
@@ -137,7 +138,7 @@ ProxiedPayments::ProxiedPayments(Now now, Options options, const Relay& relay, c
 
 void ProxiedPayments::restore(Now now, const Transaction& payment) {
   if (parts_->payments.contains(payment.id())) return;
-  parts_->add(now, payment, ExpiryRange::from_wallet(now.minute).latest).stage = OwnStage::kDurable;
+  parts_->add(payment, now.time + tuning::kLongestLifetime).stage = OwnStage::kDurable;
   parts_->timers.set(now.time, payment.id());
 }
 
@@ -152,6 +153,7 @@ tl::expected<Accepted, Refusal> ProxiedPayments::submit(Now now, RawTx raw) {
     const auto genuine = validate(parts.chain, raw, {.earliest = 0, .latest = UINT32_MAX});
     if (!genuine) return tl::unexpected(genuine.error());
     const OwnStage stage = own != parts.payments.end() ? own->second.stage : OwnStage::kUnknown;
+    if (stage == OwnStage::kLapsed && parts.relay.confirmed(raw.id())) return Accepted::kDurable;
     return parts.repeats.answer(raw.id(), stage, position, parts.disk_failed);
   }
 
@@ -161,9 +163,10 @@ tl::expected<Accepted, Refusal> ProxiedPayments::submit(Now now, RawTx raw) {
   if (parts.visitor.proxy_down()) return tl::unexpected(Busy::kProxyDown);
   const bool too_many_keys = parts.in_flight.senders() >= kMostKeysInFlight &&
                              parts.in_flight.of(transaction->sender()).headers.empty();
-  if (too_many_keys || parts.payments.size() >= tuning::kMostOwnPayments || parts.visitor.congested(now.time))
+  const std::size_t count = parts.payments.size() - std::min(parts.lapsed, tuning::kMostLapsed);
+  if (too_many_keys || count >= tuning::kMostOwnPayments || parts.visitor.congested(now.time))
     return tl::unexpected(Busy::kQueueFull);
-  parts.add(now, *transaction, transaction->expiry());
+  parts.add(*transaction, end_of_life(now, transaction->expiry()));
   parts.actions.push(action::Save{*transaction});
   return Accepted::kAfterSync;
 }
@@ -227,6 +230,7 @@ void ProxiedPayments::tick(Now now) {
     if (const auto again = parts.look_at(now, payment)) {
       parts.timers.set(*again, *id);
     } else {
+      if (payment.stage == OwnStage::kLapsed) --parts.lapsed;
       parts.payments.erase(*id);
       parts.actions.push(action::Retire{*id});
     }

@@ -74,7 +74,7 @@ void Safekeeping::dropping(const RawTx& raw) {
 
 void Safekeeping::expiring(Minute minute) {
   outbox_.forget_claims(pool_.final_minute());
-  if (outbox_.proxied() || monotonic_() < started_at_ + kLongestLifetime) return;
+  if (outbox_.proxied() || monotonic_() < started_at_ + tuning::kLongestLifetime) return;
   for (const Outbox::Saved& saved : outbox_.all()) {
     if (saved.proxied && saved.transaction.expiry() <= minute) outbox_.retire(saved.transaction.id());
   }

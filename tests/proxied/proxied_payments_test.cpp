@@ -294,5 +294,24 @@ TEST(ProxiedPayments, AnExpiredPaymentIsGivenUp) {
   EXPECT_TRUE(world.outbox.empty() && !world.acknowledged.empty());
 }
 
+TEST(ProxiedPayments, AClockThatStaysAheadTakesNoPaymentBeforeItsLastSecond) {
+  ProxiedNode world;
+  world.submit(make({.expiry = kToday + 5}));
+  for (TestLink* peer : world.peers) world.network.hang_up(*peer);
+  world.node.clock_error = 100;
+  world.run(4min + world.now().rest_of_minute() - 2s);
+  EXPECT_EQ(world.outbox.size(), 1);
+}
+
+TEST(ProxiedPayments, AnOutboxFullOfExpiredPaymentsKeepsNoWalletOut) {
+  ProxiedNode world;
+  for (const RawTx& raw : payments(0, tuning::kMostOwnPayments))
+    world.outbox.emplace(raw.id(), Transaction::checked_earlier(raw));
+  world.node.clock_error = 1000;
+  world.restart_all();
+  world.run(1s);
+  EXPECT_EQ(world.submit(make({.expiry = kToday + 1030, .payer = 7})), "after-sync");
+}
+
 }  // namespace
 }  // namespace larkspur::testing

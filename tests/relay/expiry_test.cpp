@@ -53,17 +53,17 @@ TEST(Expiry, AnOwnPaymentThatNeverGotOutIsRetiredWhenItExpires) {
   EXPECT_EQ(node.pool.end(), 0);
 }
 
-TEST(Expiry, AnOwnPaymentThatSeemsExpiredAtAStartIsKeptForAnHourAndNoLonger) {
+TEST(Expiry, AnOwnPaymentThatSeemsExpiredAtAStartIsKeptForTheLongestLifetimeAndNoLonger) {
   TestNetwork network;
   TestNode& node = network.add(home());
   network.submit(node, payment(1));
   network.run(1s);
   node.clock_error = 100'000;
   network.restart(node);
-  network.run(58min);
+  network.run(70min - 1s);
   EXPECT_EQ(node.outbox.size(), 1);
   EXPECT_EQ(network.submit(node, payment(1)).error(), Refusal{Invalid::kBadExpiry});
-  network.run(2min);
+  network.run(3s);
   EXPECT_TRUE(node.outbox.empty());
 }
 
@@ -185,6 +185,63 @@ TEST(Expiry, APeerMayBeTenMinutesAheadAndIsNotBlamedForMore) {
   EXPECT_EQ(node.pool.count(), 1);
   EXPECT_TRUE(node.has(furthest));
   EXPECT_TRUE(peer.open);
+}
+
+TEST(Expiry, AClockThatStaysAheadTakesNoOwnPaymentBeforeItsLastSecond) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  const RawTx own = make({.expiry = kToday + 10});
+  network.submit(node, own);
+  node.clock_error = 100'000;
+  network.run(10min - 5s);
+  node.clock_error = 0;
+  TestNode& peer = network.add(listening());
+  network.dial(node, peer);
+  EXPECT_TRUE(network.run_until([&] { return peer.has(own); }, 4s));
+}
+
+TEST(Expiry, AConfirmedPaymentThatIsAcknowledgedUnderAFastClockIsKeptInCaseItsBlockIsDropped) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  node.clock_error = 100'000;
+  network.restart(node);
+  network.settle(node, confirming({payment(1)}));
+  ASSERT_TRUE(network.submit(node, payment(1)));
+  network.run(5s);
+  EXPECT_EQ(answer(network, node, payment(1)), "durable");
+  node.relay->unsettle(network.now(node), node.ledger.drop(1));
+  node.clock_error = 0;
+  TestNode& peer = network.add(listening());
+  network.dial(node, peer);
+  EXPECT_TRUE(network.run_until([&] { return peer.has(payment(1)); }, kPromised));
+}
+
+TEST(Expiry, OwnPaymentsThatSeemExpiredCountAgainstTheirPayerOnlyIfTheClockGoesBack) {
+  for (const bool restarts : {false, true}) {
+    TestNetwork network;
+    TestNode& node = network.add(chained(home()));
+    network.settle(node, funding(1, 2000));
+    for (const RawTx& raw : spends(1, 0, 2)) ASSERT_TRUE(network.submit(node, raw));
+    network.run(1s);
+    node.clock_error = 1000;
+    restarts ? network.restart(node) : network.run(3min);
+    EXPECT_EQ(answer(network, node,
+                     make({.nonce = 2, .expiry = kToday + 1030, .payer = 1, .amount = 700, .fee = 300})),
+              "after-sync");
+    node.clock_error = 0;
+    network.run(2s);
+    EXPECT_EQ(answer(network, node, spend(1, 3)), "unfunded");
+  }
+}
+
+TEST(Expiry, AnOutboxFullOfExpiredPaymentsKeepsNoWalletOut) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  for (const RawTx& raw : payments(0, tuning::kMostOwnPayments))
+    node.outbox.emplace(raw.id(), Transaction::checked_earlier(raw));
+  node.clock_error = 1000;
+  network.restart(node);
+  EXPECT_EQ(answer(network, node, make({.expiry = kToday + 1030, .payer = 7})), "after-sync");
 }
 
 }  // namespace

@@ -164,5 +164,27 @@ TEST(StrandedOwnPayments, BeyondTheShelfAreSetAsideInSilenceAndStillComeBack) {
   EXPECT_TRUE(network.run_until([&] { return peer.has(spends(20, 0, 1000)); }, kPromised));
 }
 
+TEST(StrandedOwnPayments, ThatABlockReplacedAreAllKeptAndWalletsAreRefusedInstead) {
+  TestNetwork network;
+  TestNode& node = network.add(chained(home()));
+  std::size_t acknowledged = 0;
+  std::uint64_t payer = 0;
+  for (bool refused = false; !refused && ++payer < 100;) {
+    network.settle(node, funding(payer, kRich));
+    for (const RawTx& raw : spends(payer, 0, 1000)) {
+      const std::string told = answer(network, node, raw);
+      told == "after-sync" ? void(++acknowledged) : void(refused = told == "queue-full");
+    }
+    network.settle(node, funding(payer, kRich, 1000));
+    network.run(1s);
+  }
+  EXPECT_EQ(acknowledged, tuning::kMostOwnPayments + tuning::kMostShelved);
+  ASSERT_EQ(node.outbox.size(), acknowledged);
+
+  node.relay->unsettle(network.now(node), node.ledger.drop(3));
+  const auto peers = network.scripts(node, kOutbound, 3);
+  EXPECT_TRUE(network.run_until([&] { return !stemmed_to(peers, spend(payer - 1, 0)).empty(); }, kPromised));
+}
+
 }  // namespace
 }  // namespace larkspur::testing

@@ -17,9 +17,6 @@ inline constexpr Time kNever = Time::max();
 // Long enough ago for any timeout to have passed.
 inline constexpr Time kLongAgo = Time{} - std::chrono::hours(24);
 
-// No node takes a transaction that expires later than this.
-inline constexpr Duration kLongestLifetime = std::chrono::minutes(ExpiryRange::from_peer(0).latest);
-
 struct Now {
   Time time;                // for every timer
   Minute minute = 0;        // the wall clock, which may jump; only expiry depends on it

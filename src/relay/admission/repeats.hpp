@@ -2,6 +2,7 @@
 // first answer, this one waits until the payment is on disk.
 #pragma once
 
+#include "larkspur/protocol/tuning.hpp"
 #include "larkspur/relay.hpp"
 #include "relay/containers/fifo.hpp"
 
@@ -9,6 +10,12 @@ namespace larkspur {
 
 // Where a payment stands in the outbox. One that has lapsed is kept, but has expired by the wall clock.
 enum class OwnStage : std::uint8_t { kUnknown, kSaving, kDurable, kLapsed };
+
+// By then a new payment has expired, whatever the wall clock does meanwhile.
+inline Time end_of_life(Now now, Minute expiry) {
+  if (expiry <= now.minute) return now.time + tuning::kLongestLifetime;
+  return now.time + std::chrono::minutes(expiry - now.minute - 1) + now.rest_of_minute();
+}
 
 class Repeats {
  public:
