@@ -116,3 +116,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [Own payments beyond the shelf were given up](bug-shelf-gave-up-payments.md)
 - [A fast clock made the outbox give up payments early](bug-fast-clock-shortened-the-outbox.md)
 - [Expired own payments blocked their payers](bug-expired-outbox-blocked-payers.md)
+- [Expired entries filled the disk](bug-expired-entries-fill-the-disk.md)

@@ -47,12 +47,12 @@ payment's expiry anyway.
   the order of delivery would have to be rebuilt at each start.
 - *Disbelieving a leap from the last time on disk*, as we do while running, leaves the entries present. Pages, totals, conflicts, repeats, payers'
   caps and catch-up would each need to skip them, after every ordinary restart. Set aside, they are absent to all of those by the usual code.
-- *Compacting* old segments would rewrite records that are about to expire anyway.
+- *Compacting* old segments would rewrite records that are about to expire anyway. [An attacker made it necessary](bug-expired-entries-fill-the-disk.md).
 
 ## What it costs
 
 - A segment or chunk lasts as long as its longest-lived entry. With mixed expiries the disk holds up to 70
-  minutes of deliveries, whatever `--pool-mb` says: by arithmetic 540 MB at 400 tx/s, and 49 MB of index.
+  minutes of deliveries: by arithmetic 540 MB at 400 tx/s, and 49 MB of index. At most `--pool-mb` of that has expired.
 - A minute's entries leave in one step of the event loop: 11 ms for 24,000 (`make bench`).
 - After a start, disk and index are given back up to 11 minutes late. A reader that went past entries while they were set aside
   is not shown them again, since a new `seq` would be a second delivery to others.

@@ -95,7 +95,7 @@ class Pool {
   // Removes every entry whose expiry is `minute` or earlier for good, and with them all that are set aside.
   virtual void expire(Minute minute) = 0;
   // The same to every reader, but `bring_back` or a restart undoes it. A pool whose clock is never put back
-  // need not keep what it sets aside.
+  // need not keep what it sets aside, nor need one that has no room for it.
   virtual void set_aside(Minute minute) { expire(minute); }
   // What is set aside and expires after `minute` is present again, where it was. Returns whether any is.
   virtual bool bring_back(Minute /*minute*/) { return false; }

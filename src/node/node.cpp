@@ -297,6 +297,7 @@ Outcome serve(const NodeProgram& program, const NodeConfig& config) {
     options.recent_bytes =
         std::max(kRecentBytesWhenPublic, config.settings.pool_bytes / kPoolBytesPerRecentByte);
   options.most_set_aside = kPoolsOfSetAside * config.settings.pool_bytes;
+  options.most_expired = config.settings.pool_bytes;
   const auto store = Store::open(*config.chain, options);
   if (!store) return tl::unexpected(store.error());
   if (Outcome claimed = claim_outbox(config, **store); !claimed) return claimed;

@@ -36,6 +36,8 @@ struct StoreOptions {
   std::size_t recent_bytes = std::size_t{1} << 20;
   // Beyond this many bytes of other nodes' transactions that are set aside, the pool drops some.
   std::size_t most_set_aside = SIZE_MAX;
+  // Beyond this many bytes of expired transactions, the pool rewrites the files that others keep alive.
+  std::size_t most_expired = SIZE_MAX;
 };
 
 struct StoreNews {

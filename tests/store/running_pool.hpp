@@ -8,12 +8,13 @@ namespace larkspur::store {
 
 struct RunningPool {
   explicit RunningPool(Folder& folder, std::size_t segment_bytes = 2000,
-                       std::size_t most_set_aside = SIZE_MAX)
+                       std::size_t most_set_aside = SIZE_MAX, std::size_t most_expired = SIZE_MAX)
       : pool(larkspur_chain(), folder, alarm,
              {.wake = [] {},
               .recent_bytes = 1000,
               .segment_bytes = segment_bytes,
-              .most_set_aside = most_set_aside},
+              .most_set_aside = most_set_aside,
+              .most_expired = most_expired},
              [this] { return wall_ms; }),
         ledger(folder, pool, alarm, [] {}) {}
 

@@ -13,6 +13,7 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
       wake_(options.wake),
       listener_(listener),
       most_set_aside_(options.most_set_aside),
+      most_expired_(options.most_expired),
       log_(chain, folder, alarm, options,
            [this](Position position, const Transaction& transaction, std::size_t offset, bool expired,
                   bool own) {
@@ -26,6 +27,8 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
              }
            }) {
   dropped_ids_.add_unknown(log_.latest_dropped());
+  for (const ExpiredRival& rival : log_.take_expired_rivals())
+    index_.add_expired(rival.sender, rival.conflict_key, static_cast<Minute>(rival.expiry));
 }
 
 void DurablePool::add(Position position, const Transaction& transaction, std::size_t offset, bool backlog) {
@@ -171,6 +174,10 @@ void DurablePool::note_height(Fingerprint id, std::uint64_t height) {
 void DurablePool::limit_set_aside() {
   for (const auto& [position, offset] : log_.poll_moved()) index_.set_offset(position, offset);
   if (!dropping_) {
+    if (const auto position = log_.among_most_expired()) {
+      if (const auto segment = log_.rewritable(*position)) log_.rewrite(*segment, {}, {});
+      return;
+    }
     if (index_.spare_bytes() <= most_set_aside_ || index_.any_leaving()) return;
     const auto segment = log_.rewritable(index_.among_most_spare());
     if (!segment) return;
@@ -202,6 +209,9 @@ void DurablePool::hide_expired(Minute minute) {
 }
 
 void DurablePool::set_aside(Minute minute) {
+  const std::size_t expired = log_.expired_bytes(minute);
+  clock_believed_ |= expired > recovered_bytes_ && expired - recovered_bytes_ > most_expired_;
+  if (clock_believed_) return expire(minute);
   // An earlier run's clock vouches for what had expired before the latest entry could arrive. If that stayed
   // too, a node that only ever runs for some minutes would fill its disk.
   const Minute longest_life = ExpiryRange::from_peer(0).latest;
@@ -218,7 +228,7 @@ void DurablePool::expire(Minute minute) {
   index_.forget_expired(minute);
   log_.release(expired_through(), minute);
   if (index_.aside_through() != 0) index_.discard();
-  if (sweep()) wake_();
+  if (sweep() || log_.among_most_expired()) wake_();
 }
 
 void DurablePool::remove_delivered(std::vector<MissedPayment>& missed) const {

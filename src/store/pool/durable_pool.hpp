@@ -7,6 +7,10 @@
 //
 // Entries with the fate `kDeferred` cost their senders nothing, so their disk has a limit. Beyond it they are
 // dropped, a segment at a time, from where there are most of them. The node's own are never dropped.
+//
+// Expired entries cost nothing either, and have a limit of their own. That holds while they are only set
+// aside too: once more than the limit has both come and expired since the start, peers evidently agree with
+// our clock, and from then on `set_aside` is `expire`.
 #pragma once
 
 #include "store/pool/dropped_ids.hpp"
@@ -85,7 +89,8 @@ class DurablePool final : public Pool {
   // Takes a step in freeing the memory of what has expired, and returns whether there is more to do. Call it
   // after each `wake`.
   bool sweep() { return index_.sweep(); }
-  // Takes a step towards `most_set_aside`. Call it after fates have changed, and after each `wake`.
+  // Takes a step towards `most_expired` and `most_set_aside`. Call it after fates have changed, and after
+  // each `wake`.
   void limit_set_aside();
   // The block at this height names the transaction, which the pool need not hold.
   void note_height(Fingerprint id, std::uint64_t height);
@@ -150,6 +155,7 @@ class DurablePool final : public Pool {
   PoolListener* listener_;
   std::size_t most_set_aside_;
   PoolOwner* owner_ = nullptr;
+  std::size_t most_expired_;
   std::function<void(const FateRecord&)> settled_;
   Minute expiry_minute_ = 0;
   Minute final_minute_ = 0;
@@ -159,6 +165,8 @@ class DurablePool final : public Pool {
   DroppedIds dropped_ids_;
   std::optional<Dropping> dropping_;
   PoolLog log_;
+  std::size_t recovered_bytes_ = log_.expired_bytes(~Minute{0});
+  bool clock_believed_ = false;
 };
 
 }  // namespace larkspur::store

@@ -124,6 +124,9 @@ class PoolIndex {
   // As `Pool::last_expired`, of what was set aside and what had expired before a restart.
   Minute last_expired(const Sender& sender, std::uint64_t conflict_key) const;
   void add_expired(const Header& header) { expired_.add(spend_tag(header), header.expiry); }
+  void add_expired(const Sender& sender, std::uint64_t conflict_key, Minute expiry) {
+    expired_.add(spend_tag(sender, conflict_key), expiry);
+  }
   void forget_expired(Minute minute) { expired_.expire(minute); }
 
  private:

@@ -13,10 +13,6 @@ constexpr std::size_t kMostReaders = 8;
 // The memory that a body takes, with its id, its count of references and the allocator's share.
 std::size_t footprint(const RawTx& raw) { return raw.size() + 128; }
 
-RawTx body_of(const Chain& chain, ByteView record) {
-  return {chain, Bytes(record.begin() + kTimeSize, record.end())};
-}
-
 }  // namespace
 
 PoolLog::PoolLog(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLogOptions& options,
@@ -27,6 +23,7 @@ PoolLog::PoolLog(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLog
     std::optional<RecordFile> last;
     for (Segment& segment : manifest_.segments) last = recover(segment, visit);
     manifest_.remove_other_segments(folder);
+    count_expired();
     open_segment_bytes_ = last.value().size();
     writer_.emplace(folder, std::move(last.value()), manifest_.segments.back(), alarm, options.wake);
   } catch (const Damage& damage) {
@@ -47,9 +44,18 @@ RecordFile PoolLog::recover(Segment& segment, const Visitor& visit) {
       for (const DroppedSpends& spends : gap->dropped) note_dropped(segment, spends);
       return;
     }
+    if (const auto rivals = ExpiredRival::read(record)) {
+      for (const ExpiredRival& rival : *rivals) {
+        note_expiry(segment, static_cast<Minute>(rival.expiry));
+        use_[segment.first].add(rival);
+        expired_rivals_.push_back(rival);
+      }
+      return;
+    }
     const auto transaction = Transaction::checked_earlier(body_of(chain_, record));
     if (!transaction.raw().readable()) throw Damage(name, "it has a record that is no transaction");
     note_expiry(segment, transaction.expiry());
+    use_[segment.first].add_entry(transaction.expiry(), record.size());
     visit(position++, transaction, offset, transaction.expiry() <= manifest_.expired_through,
           (load<Stamp>(record, 0) & 1) != 0);
   });
@@ -68,6 +74,7 @@ std::size_t PoolLog::append(const RawTx& raw, std::int64_t at_ms, bool own) {
     writer_->enqueue(manifest_);
   }
   note_expiry(manifest_.segments.back(), raw.header().expiry);
+  use_[manifest_.segments.back().first].add_entry(raw.header().expiry, kTimeSize + raw.size());
   const std::size_t offset = open_segment_bytes_;
   open_segment_bytes_ += RecordFile::kRecordOverhead + kTimeSize + raw.size();
   recent_.push_back({.seq = ++manifest_.segments.back().end, .at_ms = at_ms, .raw = raw, .own = own});
@@ -141,8 +148,31 @@ void PoolLog::release(Minute expired_through, Minute minute) {
   std::erase_if(manifest_.segments, [&](const Segment& segment) {
     return segment.first != open_first && !in_use(segment) && !dropped_through_.contains(segment.first);
   });
+  count_expired();
   readers_.clear();  // a deleted file keeps its space for as long as it is open
   writer_->enqueue(manifest_);
+}
+
+void PoolLog::count_expired() {
+  std::erase_if(use_, [&](const auto& each) {
+    return !std::ranges::binary_search(manifest_.segments, each.first, {}, &Segment::first);
+  });
+  dead_bytes_ = 0;
+  for (auto& [first, use] : use_) {
+    use.expire(manifest_.expired_through);
+    dead_bytes_ += use.dead;
+  }
+}
+
+std::size_t PoolLog::expired_bytes(Minute minute) const {
+  std::size_t bytes = 0;
+  for (const auto& [first, use] : use_) bytes += use.dead_by(minute);
+  return bytes;
+}
+
+std::optional<Position> PoolLog::among_most_expired() const {
+  if (dead_bytes_ <= options_.most_expired) return std::nullopt;
+  return std::ranges::max_element(use_, {}, [](const auto& each) { return each.second.dead; })->first;
 }
 
 std::optional<Segment> PoolLog::rewritable(Position position) {
@@ -167,6 +197,8 @@ void PoolLog::rewrite(const Segment& segment, std::vector<Position> positions,
                       const std::map<Sender, DroppedRange>& ranges) {
   if (std::ranges::count(manifest_.segments, segment.first, &Segment::first) == 0) return;  // it has expired
   auto rewrite = std::make_shared<SegmentRewrite>(segment, std::move(positions));
+  rewrite->chain = &chain_;
+  rewrite->expired_through = manifest_.expired_through;
   for (const auto& [sender, range] : ranges) rewrite->dropped.emplace_back(sender, range);
   try {
     reader(segment);
@@ -182,6 +214,8 @@ void PoolLog::rewrite(const Segment& segment, std::vector<Position> positions,
 std::vector<std::pair<Position, std::size_t>> PoolLog::poll_moved() {
   if (!rewrite_ || !rewrite_->done) return {};
   before_rewrite_.reset();
+  use_[rewrite_->segment.first] = std::move(rewrite_->use);
+  count_expired();
   return std::move(std::exchange(rewrite_, nullptr)->offsets);
 }
 

@@ -1,6 +1,7 @@
 // The pool's bodies: a log of `at_ms` and transaction, cut into segment files that are named by their first
-// position. A segment is deleted once all its entries have expired and no longer count as rivals. It is
-// rewritten only to drop entries that are set aside: segment_rewrite.hpp.
+// position. A segment is deleted once all its entries have expired and no longer count as rivals. One
+// lasting entry must not keep a segment of expired ones, so beyond `most_expired` bytes of those, the segment
+// with most of them is rewritten. So is one whose set-aside entries are dropped: segment_rewrite.hpp.
 //
 // The newest deliveries are also kept in memory: all that are unsynced, and then as many as fit.
 #pragma once
@@ -19,6 +20,7 @@ struct PoolLogOptions {
   std::size_t recent_bytes = 0;
   std::size_t segment_bytes = kMostSegmentBytes;
   std::size_t most_set_aside = SIZE_MAX;  // bytes of transactions, the node's own aside
+  std::size_t most_expired = SIZE_MAX;    // bytes of records
 };
 
 class PoolLog {
@@ -46,12 +48,19 @@ class PoolLog {
   // Records the new horizon, and after that deletes the segments that `minute` has no use for.
   void release(Minute expired_through, Minute minute);
 
+  // The bytes of records that would be of no more use if the horizon were `minute`.
+  std::size_t expired_bytes(Minute minute) const;
+  // A position in the segment that should be rewritten for its expired entries, if any should.
+  std::optional<Position> among_most_expired() const;
+  // What recovery found of expired entries whose records are gone. It hands them over once.
+  std::vector<ExpiredRival> take_expired_rivals() { return std::exchange(expired_rivals_, {}); }
+
   // The segment with this position, if it can be rewritten now. If not, asking makes it so, and `wake`
   // follows.
   std::optional<Segment> rewritable(Position position);
   // From now on `dropped` includes these. Call it for all that a `rewrite` is to leave out.
   void note_dropped(const Segment& segment, const DroppedSpends& spends);
-  // Drops these entries of such a segment, which are in order.
+  // Drops these entries of such a segment, which are in order, and all that have expired.
   void rewrite(const Segment& segment, std::vector<Position> positions,
                const std::map<Sender, DroppedRange>& ranges);
   // Once a rewrite is on disk, where its entries now lie. Until this call, `read` takes their old offsets.
@@ -63,6 +72,7 @@ class PoolLog {
  private:
   const Segment& segment_of(Position position) const;
   void note_expiry(const Segment& segment, Minute expiry);
+  void count_expired();
   RecordFile recover(Segment& segment, const Visitor& visit);
   void start_segment();
   void forget_old_bodies();
@@ -78,6 +88,9 @@ class PoolLog {
   std::size_t recent_bytes_ = 0;
   mutable std::map<Position, std::unique_ptr<File>> readers_;
   std::map<Position, Minute> latest_expiry_;  // by segment, while any of its entries counts as a rival
+  std::map<Position, SegmentUse> use_;        // by segment
+  std::size_t dead_bytes_ = 0;                // of them all
+  std::vector<ExpiredRival> expired_rivals_;
   std::map<Sender, DroppedRange> dropped_;
   std::map<Position, std::uint64_t> dropped_through_;  // by segment, the latest expiry that its gaps note
   std::shared_ptr<SegmentRewrite> rewrite_;

@@ -2,14 +2,18 @@
 //
 //   entry:  stamp (8), transaction        the stamp is twice `at_ms`, and one more for an own transaction
 //   gap:    `kGapStamp` (8), count (8), `DroppedSpends`...
+//   rivals: `kRivalsStamp` (8), `ExpiredRival`...
 //
-// A gap stands for `count` entries that were dropped, so that later ones keep their positions. The last
-// record of a rewrite is always a gap, and says whose entries were dropped. The new file replaces the old one
-// whole, so a crash leaves either the entries or that note of them.
+// A gap stands for `count` entries that were dropped or have expired, so that later ones keep their
+// positions. The last record of a rewrite is always a gap, and says whose entries were dropped. Of an expired
+// entry, only what makes it a rival is kept, and only while it counts as one. The new file replaces the old
+// one whole, so a crash leaves either the entries or those notes of them.
 #pragma once
 
 #include <atomic>
+#include <map>
 
+#include "larkspur/chain.hpp"
 #include "store/disk/record_file.hpp"
 #include "store/pool/pool_manifest.hpp"
 
@@ -17,11 +21,40 @@ namespace larkspur::store {
 
 using Stamp = std::int64_t;
 inline constexpr Stamp kGapStamp = INT64_MIN;
+inline constexpr Stamp kRivalsStamp = INT64_MIN + 1;
+
+// The transaction in an entry's record.
+RawTx body_of(const Chain& chain, ByteView record);
 
 // It goes to disk as it is.
 struct DroppedSpends {
   Sender sender{};
   DroppedRange range;
+};
+
+// It goes to disk as it is.
+struct ExpiredRival {
+  Sender sender{};
+  std::uint64_t conflict_key = 0;
+  std::uint64_t expiry = 0;
+
+  // Nothing if the record is not one of rivals.
+  static std::optional<std::vector<ExpiredRival>> read(ByteView record);
+};
+
+// How much of a segment's file a rewrite would give back, now and later.
+struct SegmentUse {
+  std::size_t dead = 0;
+  std::map<Minute, std::size_t> live;  // by the `expired_through` from which it is dead
+
+  void add_entry(Minute expiry, std::size_t record_size) {
+    live[expiry] += RecordFile::kRecordOverhead + record_size;
+  }
+  void add(const ExpiredRival& rival) {
+    live[static_cast<Minute>(rival.expiry) + kMinutesRivalsLinger] += sizeof rival;
+  }
+  std::size_t dead_by(Minute expired_through) const;
+  void expire(Minute expired_through);
 };
 
 struct SegmentGap {
@@ -36,9 +69,12 @@ struct SegmentRewrite {
   Segment segment;                     // closed and synced
   std::vector<Position> positions;     // to drop, in order
   std::vector<DroppedSpends> dropped;  // a range for each of their senders
+  const Chain* chain = nullptr;
+  Minute expired_through = 0;  // on disk already; entries at or before it are left out too
 
-  // Where each entry that is kept now lies. It may be read once `done` is set.
+  // Where each entry that is kept now lies. These two may be read once `done` is set.
   std::vector<std::pair<Position, std::size_t>> offsets;
+  SegmentUse use;
   std::atomic<bool> done = false;
 
   void perform(Folder& folder);

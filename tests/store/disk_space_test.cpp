@@ -1,0 +1,120 @@
+// The disk that expired entries may take, and what a pool does when its disk is full or slow.
+#include <gtest/gtest.h>
+
+#include "tests/store/fragile_folder.hpp"
+#include "tests/store/running_pool.hpp"
+
+namespace larkspur::store {
+namespace {
+
+constexpr std::size_t kSegmentBytes = 16'000;
+constexpr std::size_t kMostExpired = 20'000;
+constexpr std::uint64_t kEachMinute = 50;  // which fill a segment
+
+// One entry in each segment lasts an hour, and the rest expire in the next minute.
+Transaction spam(std::uint64_t serial) {
+  const auto minute = static_cast<Minute>(100 + serial / kEachMinute);
+  return make({.serial = serial, .expiry = minute + (serial % kEachMinute == 7 ? 60 : 1)});
+}
+
+struct SpammedPool : RunningPool {
+  explicit SpammedPool(Folder& folder) : RunningPool(folder, kSegmentBytes, SIZE_MAX, kMostExpired) {}
+
+  void spam_for(Minute minutes, void (DurablePool::*turn_minute)(Minute) = &DurablePool::expire) {
+    for (Minute minute = 100; minute < 100 + minutes; ++minute) {
+      for (std::uint64_t count = 0; count < kEachMinute; ++count) pool.append(spam(pool.end()), false);
+      (pool.*turn_minute)(minute + 1);
+    }
+    settle();
+  }
+  bool shrinks_to(FragileFolder& folder, std::size_t bytes) {
+    return eventually([&] {
+      pool.hurry();
+      pool.limit_set_aside();
+      expect_lasting_entries();
+      return alarm.raised() || folder.total_size() <= bytes;
+    });
+  }
+  void expect_lasting_entries() const {
+    for (Position position = 7; position < pool.end(); position += kEachMinute) {
+      const auto raw = pool.body(position);
+      EXPECT_TRUE(alarm.raised() || (raw && raw->id() == spam(position).id())) << position;
+    }
+  }
+};
+
+// For twenty lasting entries, the notes of two minutes' rivals, and the files' own bytes.
+constexpr std::size_t kInUse = 20 * 320 + 100 * sizeof(ExpiredRival) + 3000;
+
+TEST(ExpiredEntries, TakeABoundedDiskThoughALastingOneSharesEachSegment) {
+  FragileFolder folder;
+  {
+    SpammedPool node(folder);
+    node.spam_for(20);
+    EXPECT_TRUE(node.shrinks_to(folder, kMostExpired + kInUse));
+    EXPECT_FALSE(node.alarm.raised());
+  }
+  const SpammedPool node(folder);
+  node.expect_lasting_entries();
+  EXPECT_EQ(node.pool.count(), 20);
+  EXPECT_EQ(node.pool.end(), 20 * kEachMinute);
+}
+
+TEST(ExpiredEntries, TakeABoundedDiskWhileTheClockIsOnProbation) {
+  FragileFolder folder;
+  SpammedPool node(folder);
+  node.spam_for(10, &DurablePool::set_aside);
+  EXPECT_TRUE(node.shrinks_to(folder, kMostExpired + kInUse));
+}
+
+TEST(ExpiredEntries, FromBeforeAStartComeBackWithTheClockHoweverManyTheyAre) {
+  FragileFolder folder;
+  {
+    SpammedPool node(folder);
+    while (node.pool.end() < 10 * kEachMinute) node.pool.append(spam(node.pool.end()), false);
+  }
+  SpammedPool node(folder);
+  node.pool.set_aside(1000);
+  node.pool.limit_set_aside();
+  EXPECT_TRUE(node.pool.bring_back(100));
+  EXPECT_EQ(node.pool.count(), 10 * kEachMinute);
+}
+
+TEST(ExpiredEntries, StillCountAsRivalsAfterTheirRecordsAreGoneAndARestart) {
+  FragileFolder folder;
+  {
+    RunningPool node(folder, kSegmentBytes, SIZE_MAX, /*most_expired=*/0);
+    while (node.pool.end() < kEachMinute) node.pool.append(spam(node.pool.end()), false);
+    node.pool.expire(101);
+    ASSERT_TRUE(eventually([&] {
+      node.pool.limit_set_aside();
+      return folder.total_size() < kSegmentBytes / 4;
+    }));
+  }
+  RunningPool node(folder);
+  node.pool.expire(102);
+  EXPECT_EQ(node.pool.last_expired(spam(3).sender(), 3), 101);
+  EXPECT_EQ(node.pool.last_expired(spam(7).sender(), 7), 0);
+}
+
+TEST(ExpiredEntries, TakeNoLastingOneWithThemWheneverThePowerFails) {
+  for (std::size_t operations = 0; operations < 24; ++operations) {
+    FragileFolder folder;
+    std::mt19937_64 random(operations);
+    {
+      SpammedPool node(folder);
+      node.spam_for(4);
+      folder.fail_after(operations);
+      EXPECT_TRUE(node.shrinks_to(folder, kMostExpired + kInUse));
+    }
+    folder.lose_power(random);
+    folder.repair();
+    const SpammedPool node(folder);
+    node.expect_lasting_entries();
+    EXPECT_EQ(node.pool.end(), 4 * kEachMinute);
+    EXPECT_FALSE(node.alarm.raised());
+  }
+}
+
+}  // namespace
+}  // namespace larkspur::store
