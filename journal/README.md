@@ -117,3 +117,5 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A fast clock made the outbox give up payments early](bug-fast-clock-shortened-the-outbox.md)
 - [Expired own payments blocked their payers](bug-expired-outbox-blocked-payers.md)
 - [Expired entries filled the disk](bug-expired-entries-fill-the-disk.md)
+- [A node whose disk had filled never started again](bug-full-disk-never-recovers.md)
+- [A stalled disk froze the event loop](bug-stalled-disk-freezes-the-node.md)

@@ -42,7 +42,7 @@ wrong payments.
 
 **Two threads.** The outbox syncs at once, and saves that arrive meanwhile share the next sync. The pool syncs
 when somebody needs it (below), and not at all without news. The event loop never writes. It reads only bodies that are
-older than its cache, and waits only when 32 MiB are unsynced.
+older than its cache, and [takes no more from peers](bug-stalled-disk-freezes-the-node.md) while 32 MiB are unsynced.
 
 **The index** is 30 bytes a position (fingerprint, offset, size, expiry, fate, and keyed tags of the spend, the
 payee and a rival's payee) and two tables of five-byte slots, 66 to 86% full. A table that doubles would, at 480,000 entries, have

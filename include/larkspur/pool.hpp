@@ -89,6 +89,11 @@ class Pool {
 
   // Delivers a transaction that is not present and that expires after `expired_through`.
   virtual void append(const Transaction& transaction, bool backlog) = 0;
+  // False while its disk lags far behind, or is all but full. The relay then acts as if the pool were full,
+  // and appends only what a block has confirmed or the node has acknowledged.
+  virtual bool takes_more() const { return true; }
+  // True some way before the disk is that full. Wallets are then refused.
+  virtual bool short_of_disk() const { return false; }
   // Gives a present entry its fate. A confirmed entry can only become open again, which a reorganisation
   // causes. A restart may leave a settled entry open, and the relay then settles it again from the ledger.
   virtual void settle(Position position, Fate fate) = 0;

@@ -88,6 +88,35 @@ TEST(Admission, AFailedDiskRefusesAllButWhatIsAlreadyDurable) {
   EXPECT_EQ(answer(network, node, payment(3)), "disk-failed");
 }
 
+TEST(Admission, WhileTheDiskLagsWalletsAreAnsweredAndPeersPaymentsAreLeftForLater) {
+  for (const Settings& settings : {home(), listening()}) {
+    TestNetwork network;
+    TestNode& node = network.add(settings);
+    TestNode& peer = network.add(listening());
+    network.dial(node, peer);
+    network.run(kSettle);
+    node.pool.disk_lags = true;
+    network.inject(peer, payments(1, 50));
+    EXPECT_EQ(answer(network, node, payment(51)), "after-sync");
+    network.run(12s);
+    EXPECT_EQ(node.pool.end(), 0);
+    EXPECT_FALSE(node.relay->status(network.now(node)).ready);
+    node.pool.disk_lags = false;
+    EXPECT_TRUE(
+        network.run_until([&] { return node.has(payments(1, 51)) && peer.has(payment(51)); }, kPromised));
+    EXPECT_TRUE(network.nobody_was_dropped());
+  }
+}
+
+TEST(Admission, WalletsAreRefusedOnAShortDiskWhilePeersStillFit) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  node.pool.disk_is_short = true;
+  EXPECT_EQ(answer(network, node, payment(1)), "pool-full");
+  network.inject(node, {payment(2)});
+  EXPECT_TRUE(node.has(payment(2)));
+}
+
 TEST(Admission, WalletsAreRefusedWhilePeersStillFitAndNothingIsEvicted) {
   TestNetwork network;
   Settings settings = listening();

@@ -110,6 +110,8 @@ class NaivePool final : public Pool {
     return last;
   }
 
+  bool takes_more() const override { return !disk_lags; }
+  bool short_of_disk() const override { return disk_is_short; }
   void append(const Transaction& transaction, bool backlog) override {
     EXPECT_FALSE(find(transaction.id())) << "delivered twice";
     EXPECT_GT(transaction.expiry(), expired_through());
@@ -170,6 +172,8 @@ class NaivePool final : public Pool {
 
   // Measures of work that no clock disturbs.
   mutable std::size_t lookups = 0;
+  bool disk_lags = false;
+  bool disk_is_short = false;
   std::vector<Position> ground_matches;  // stands in for a short id that took hours of grinding
   mutable std::size_t entries_read = 0;
 

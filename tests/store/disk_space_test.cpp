@@ -116,5 +116,74 @@ TEST(ExpiredEntries, TakeNoLastingOneWithThemWheneverThePowerFails) {
   }
 }
 
+// Ten segments of entries that expire in minute 100, and not a byte to spare.
+void fill_to_the_brim(FragileFolder& folder) {
+  {
+    RunningPool node(folder, kSegmentBytes);
+    while (node.pool.end() < 10 * kEachMinute) node.pool.append(make({node.pool.end()}), false);
+  }
+  folder.set_capacity(folder.total_size());
+}
+
+void expect_recovery_a_day_later(FragileFolder& folder) {
+  {
+    RunningPool node(folder, kSegmentBytes, SIZE_MAX, SIZE_MAX, /*started_at=*/1540);
+    node.pool.set_aside(1540);
+    EXPECT_TRUE(node.pool.takes_more());
+    node.pool.append(make({.serial = 1000, .expiry = 1560}), false);
+    ASSERT_TRUE(node.settle());
+    EXPECT_EQ(node.alarm.take(), std::nullopt);
+  }
+  const RunningPool node(folder);
+  EXPECT_EQ(node.pool.expired_through(), 100);
+  EXPECT_EQ(node.pool.begin(), 10 * kEachMinute);
+}
+
+TEST(FullDisk, IsFreedOfExpiredEntriesAtAStartWheneverThePowerFails) {
+  for (std::size_t operations = 0; operations < 50; ++operations) {
+    FragileFolder folder;
+    std::mt19937_64 random(operations);
+    fill_to_the_brim(folder);
+    folder.fail_after(operations);
+    try {
+      const RunningPool node(folder, kSegmentBytes, SIZE_MAX, SIZE_MAX, /*started_at=*/1540);
+    } catch (const DiskError& error) {
+      EXPECT_STREQ(error.what(), "the disk failed");
+    }
+    folder.lose_power(random);
+    folder.repair();
+    expect_recovery_a_day_later(folder);
+  }
+}
+
+TEST(FullDisk, IsNeverReachedByAPoolWhichTakesMoreOnceItsEntriesExpireOrRoomIsMade) {
+  for (const bool expires : {false, true}) {
+    FragileFolder folder;
+    folder.set_capacity(10 * kSegmentBytes);
+    RunningPool node(folder, kSegmentBytes);
+    bool warned = false;
+    for (; node.pool.takes_more() && node.pool.end() < 1000; node.pool.append(make({node.pool.end()}), false))
+      warned = node.pool.short_of_disk();
+    ASSERT_TRUE(node.settle());
+    EXPECT_TRUE(warned);
+    ASSERT_EQ(node.alarm.take(), std::nullopt);
+
+    expires ? node.pool.set_aside(100 + kMinutesRivalsLinger) : folder.set_capacity(100 * kSegmentBytes);
+    EXPECT_TRUE(eventually([&] { return node.pool.takes_more() && !node.pool.short_of_disk(); }));
+  }
+}
+
+TEST(StalledDisk, HoldsUpNoAppendAndMakesThePoolTakeNoMoreUntilItHasCaughtUp) {
+  FragileFolder folder;
+  RunningPool node(folder, PoolLogOptions::kMostSegmentBytes);
+  folder.hold_syncs(true);
+  while (node.pool.bytes() < PoolWriter::kMostUnsyncedBytes + 10'000)
+    node.pool.append(make({.serial = node.pool.end(), .memo_size = 861}), false);
+  EXPECT_FALSE(node.pool.takes_more());
+  EXPECT_EQ(node.alarm.take(), std::nullopt);
+  folder.hold_syncs(false);
+  EXPECT_TRUE(eventually([&] { return node.pool.takes_more(); }));
+}
+
 }  // namespace
 }  // namespace larkspur::store

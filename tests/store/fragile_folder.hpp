@@ -41,6 +41,12 @@ class FragileFolder final : public Folder {
     }
   }
 
+  // A write that would take the files beyond this fails.
+  void set_capacity(std::size_t bytes) {
+    const std::lock_guard lock(mutex_);
+    capacity_ = bytes;
+  }
+
   // While syncs of files are held, they neither finish nor fail.
   void hold_syncs(bool held) {
     const std::lock_guard lock(mutex_);
@@ -63,9 +69,7 @@ class FragileFolder final : public Folder {
   }
   std::size_t total_size() {
     const std::lock_guard lock(mutex_);
-    std::size_t total = 0;
-    for (const auto& [name, inode] : names_) total += inode->cached.size();
-    return total;
+    return used();
   }
 
   std::vector<std::string> list() override {
@@ -95,6 +99,10 @@ class FragileFolder final : public Folder {
   void remove(const std::string& name) override {
     const auto lock = operate();
     change_names([=](Names& names) { names.erase(name); });
+  }
+  Space space() override {
+    const std::lock_guard lock(mutex_);
+    return {capacity_ - std::min(capacity_, used()), capacity_};
   }
   void sync() override {
     const auto lock = operate();
@@ -128,6 +136,9 @@ class FragileFolder final : public Folder {
     }
     void write(std::size_t offset, ByteView bytes) override {
       const auto lock = folder_.operate();
+      const std::size_t growth =
+          std::max(offset + bytes.size(), inode_->cached.size()) - inode_->cached.size();
+      if (growth > 0 && folder_.used() + growth > folder_.capacity_) throw DiskError("the disk is full");
       put(inode_->cached, offset, bytes);
       inode_->unsynced.emplace_back(offset, Bytes(bytes.begin(), bytes.end()));
     }
@@ -155,6 +166,11 @@ class FragileFolder final : public Folder {
     file.resize(std::max(file.size(), offset + bytes.size()));
     std::ranges::copy(bytes, file.data() + offset);
   }
+  std::size_t used() const {
+    std::size_t total = 0;
+    for (const auto& [name, inode] : names_) total += inode->cached.size();
+    return total;
+  }
   void count_operation() {
     const std::size_t number = operations_++;
     if (number >= fails_at_ && number < fails_until_) throw DiskError("the disk failed");
@@ -177,6 +193,7 @@ class FragileFolder final : public Folder {
   std::vector<std::function<void(Names&)>> unsynced_names_;
   std::size_t operations_ = 0;
   std::size_t syncs_ = 0;
+  std::size_t capacity_ = SIZE_MAX;
   std::size_t fails_at_ = SIZE_MAX;
   std::size_t fails_until_ = SIZE_MAX;
 };

@@ -8,8 +8,10 @@ namespace larkspur::store {
 
 struct RunningPool {
   explicit RunningPool(Folder& folder, std::size_t segment_bytes = 2000,
-                       std::size_t most_set_aside = SIZE_MAX, std::size_t most_expired = SIZE_MAX)
-      : pool(larkspur_chain(), folder, alarm,
+                       std::size_t most_set_aside = SIZE_MAX, std::size_t most_expired = SIZE_MAX,
+                       Minute started_at = 0)
+      : wall_ms(started_at * std::int64_t{60'000}),
+        pool(larkspur_chain(), folder, alarm,
              {.wake = [] {},
               .recent_bytes = 1000,
               .segment_bytes = segment_bytes,
@@ -41,7 +43,7 @@ struct RunningPool {
   }
   std::vector<PageEntry> stream() const { return pool.page({.limit = SIZE_MAX}).entries; }
 
-  std::int64_t wall_ms = 0;
+  std::int64_t wall_ms;
   Alarm alarm{[] {}};
   DurablePool pool;
   DurableLedger ledger;

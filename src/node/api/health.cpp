@@ -93,6 +93,8 @@ HttpResponse Health::readiness() const {
   if (now.ready || disk_failed) return liveness();
   const auto not_ready = [](std::string_view why) { return HttpResponse::problem(503, "not-ready", why); };
   if (now.peers.empty()) return not_ready("The node has no peers.");
+  if (!pool.takes_more())
+    return not_ready("The node's disk is almost full, or is far behind with its writes.");
   if (relay.closed_minutes(clocks) > 0)
     return not_ready("The node's clock is or was wrong, so its pool can't take every payment yet.");
   return not_ready("The node has not caught up with its peers, or most of them are silent.");

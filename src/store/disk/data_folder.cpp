@@ -120,6 +120,12 @@ class PosixFolder final : public Folder {
     if (::unlink(path.c_str()) != 0 && errno != ENOENT) fail("remove", path);
   }
 
+  Space space() override {
+    std::error_code error;
+    const fs::space_info found = fs::space(path_, error);
+    return error || found.capacity == 0 ? Space{} : Space{found.available, found.capacity};
+  }
+
   void sync() override { folder_.sync_names(); }
 
  private:

@@ -3,6 +3,7 @@
 // Nothing is durable before its sync: a file's contents need `File::sync`, and its name `Folder::sync`.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <stdexcept>
 
@@ -35,6 +36,16 @@ class File {
   virtual void sync() = 0;
 };
 
+// Of the disk that a folder is on, in bytes. A disk that won't say has plenty.
+struct Space {
+  std::size_t available = SIZE_MAX;
+  std::size_t total = SIZE_MAX;
+
+  // What the pool leaves free: for the other files, and for the writes with which it gives room back.
+  std::size_t reserve() const { return std::min(total / 4, std::size_t{64} << 20); }
+  bool is_short() const { return available < 2 * reserve(); }
+};
+
 // Safe to use from several threads.
 class Folder {
  public:
@@ -47,6 +58,7 @@ class Folder {
   virtual std::unique_ptr<File> create(const std::string& name) = 0;
   virtual void rename(const std::string& from, const std::string& to) = 0;
   virtual void remove(const std::string& name) = 0;
+  virtual Space space() = 0;
   virtual void sync() = 0;
 };
 

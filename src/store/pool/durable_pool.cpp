@@ -14,7 +14,7 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
       listener_(listener),
       most_set_aside_(options.most_set_aside),
       most_expired_(options.most_expired),
-      log_(chain, folder, alarm, options,
+      log_(chain, folder, alarm, options, minute(),
            [this](Position position, const Transaction& transaction, std::size_t offset, bool expired,
                   bool own) {
              if (expired) {
@@ -211,7 +211,7 @@ void DurablePool::hide_expired(Minute minute) {
 void DurablePool::set_aside(Minute minute) {
   const std::size_t expired = log_.expired_bytes(minute);
   clock_believed_ |= expired > recovered_bytes_ && expired - recovered_bytes_ > most_expired_;
-  if (clock_believed_) return expire(minute);
+  if (clock_believed_ || short_of_disk()) return expire(minute);
   // An earlier run's clock vouches for what had expired before the latest entry could arrive. If that stayed
   // too, a node that only ever runs for some minutes would fill its disk.
   const Minute longest_life = ExpiryRange::from_peer(0).latest;

@@ -10,7 +10,7 @@
 //
 // Expired entries cost nothing either, and have a limit of their own. That holds while they are only set
 // aside too: once more than the limit has both come and expired since the start, peers evidently agree with
-// our clock, and from then on `set_aside` is `expire`.
+// our clock, and from then on `set_aside` is `expire`. So it is on a disk that is short of space.
 #pragma once
 
 #include "store/pool/dropped_ids.hpp"
@@ -68,6 +68,8 @@ class DurablePool final : public Pool {
   std::vector<Position> conflicts(const Header& header) const override;
   void settle(Position position, Fate fate) override;
   void append(const Transaction& transaction, bool backlog) override;
+  bool takes_more() const override { return log_.takes_more(); }
+  bool short_of_disk() const override { return log_.short_of_disk(); }
   void expire(Minute minute) override;
   void set_aside(Minute minute) override;
   bool bring_back(Minute minute) override { return index_.bring_back(minute); }

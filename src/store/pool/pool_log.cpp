@@ -15,14 +15,16 @@ std::size_t footprint(const RawTx& raw) { return raw.size() + 128; }
 
 }  // namespace
 
-PoolLog::PoolLog(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLogOptions& options,
+PoolLog::PoolLog(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLogOptions& options, Minute now,
                  const Visitor& visit)
     : chain_(chain), folder_(folder), alarm_(alarm), options_(options) {
   try {
     manifest_ = PoolManifest::recover(folder);
     std::optional<RecordFile> last;
-    for (Segment& segment : manifest_.segments) last = recover(segment, visit);
+    const bool is_short = folder.space().is_short();
+    for (Segment& segment : manifest_.segments) last = recover(segment, is_short ? now : 0, visit);
     manifest_.remove_other_segments(folder);
+    if (is_short) make_room(now);
     count_expired();
     open_segment_bytes_ = last.value().size();
     writer_.emplace(folder, std::move(last.value()), manifest_.segments.back(), alarm, options.wake);
@@ -34,7 +36,7 @@ PoolLog::PoolLog(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLog
   }
 }
 
-RecordFile PoolLog::recover(Segment& segment, const Visitor& visit) {
+RecordFile PoolLog::recover(Segment& segment, Minute expire_through, const Visitor& visit) {
   const std::string name = segment.file_name();
   Position position = segment.first;
   auto file = RecordFile::recover(folder_, name, [&](std::size_t offset, ByteView record) {
@@ -56,6 +58,8 @@ RecordFile PoolLog::recover(Segment& segment, const Visitor& visit) {
     if (!transaction.raw().readable()) throw Damage(name, "it has a record that is no transaction");
     note_expiry(segment, transaction.expiry());
     use_[segment.first].add_entry(transaction.expiry(), record.size());
+    if (transaction.expiry() <= expire_through)
+      manifest_.expired_through = std::max(manifest_.expired_through, transaction.expiry());
     visit(position++, transaction, offset, transaction.expiry() <= manifest_.expired_through,
           (load<Stamp>(record, 0) & 1) != 0);
   });
@@ -66,6 +70,21 @@ RecordFile PoolLog::recover(Segment& segment, const Visitor& visit) {
         name, fmt::format("it has {} records of {}", position - segment.first, segment.end - segment.first));
   }
   return std::move(*file);
+}
+
+void PoolLog::make_room(Minute now) {
+  std::vector<Segment> expired;
+  for (const Segment& segment : std::span(manifest_.segments).first(manifest_.segments.size() - 1)) {
+    const auto latest_in = [&](const auto& by_segment) {
+      const auto found = by_segment.find(segment.first);
+      return found == by_segment.end() ? 0 : static_cast<Minute>(found->second);
+    };
+    const Minute latest = std::max(latest_in(latest_expiry_), latest_in(dropped_through_));
+    if (counts_as_rival(latest, now)) continue;
+    manifest_.expired_through = std::max(manifest_.expired_through, latest);
+    expired.push_back(segment);
+  }
+  manifest_.commit_without(folder_, expired);
 }
 
 std::size_t PoolLog::append(const RawTx& raw, std::int64_t at_ms, bool own) {
@@ -171,8 +190,11 @@ std::size_t PoolLog::expired_bytes(Minute minute) const {
 }
 
 std::optional<Position> PoolLog::among_most_expired() const {
-  if (dead_bytes_ <= options_.most_expired) return std::nullopt;
-  return std::ranges::max_element(use_, {}, [](const auto& each) { return each.second.dead; })->first;
+  const bool too_many = dead_bytes_ > options_.most_expired;
+  if (!too_many && (dead_bytes_ == 0 || !short_of_disk())) return std::nullopt;
+  const auto& [first, use] =
+      *std::ranges::max_element(use_, {}, [](const auto& each) { return each.second.dead; });
+  return too_many || 2 * use.dead >= use.dead_by(~Minute{0}) ? std::optional(first) : std::nullopt;
 }
 
 std::optional<Segment> PoolLog::rewritable(Position position) {
@@ -213,7 +235,8 @@ void PoolLog::rewrite(const Segment& segment, std::vector<Position> positions,
 
 std::vector<std::pair<Position, std::size_t>> PoolLog::poll_moved() {
   if (!rewrite_ || !rewrite_->done) return {};
-  before_rewrite_.reset();
+  writer_->enqueue(std::move(before_rewrite_));
+  hurry();
   use_[rewrite_->segment.first] = std::move(rewrite_->use);
   count_expired();
   return std::move(std::exchange(rewrite_, nullptr)->offsets);

@@ -2,6 +2,7 @@
 // position. A segment is deleted once all its entries have expired and no longer count as rivals. One
 // lasting entry must not keep a segment of expired ones, so beyond `most_expired` bytes of those, the segment
 // with most of them is rewritten. So is one whose set-aside entries are dropped: segment_rewrite.hpp.
+// On a disk that is short of space, so is any segment that is half expired.
 //
 // The newest deliveries are also kept in memory: all that are unsynced, and then as many as fit.
 #pragma once
@@ -28,13 +29,17 @@ class PoolLog {
   using Visitor =
       std::function<void(Position, const Transaction&, std::size_t offset, bool expired, bool own)>;
 
-  // Recovers what the folder holds, and visits it in order.
-  PoolLog(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLogOptions& options,
+  // Recovers what the folder holds, and visits it in order. If the disk is short of space, what has expired
+  // by `now` goes for good, before anything else is written.
+  PoolLog(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLogOptions& options, Minute now,
           const Visitor& visit);
 
   Position end() const { return manifest_.segments.back().end; }
   Position synced() const { return writer_->synced(); }
   Minute expired_through() const { return manifest_.expired_through; }
+
+  bool takes_more() const { return writer_->takes_more(); }
+  bool short_of_disk() const { return writer_->space().is_short(); }
 
   void hurry() { writer_->hurry(); }
   void set_watched(bool watched) { writer_->set_watched(watched); }
@@ -73,7 +78,8 @@ class PoolLog {
   const Segment& segment_of(Position position) const;
   void note_expiry(const Segment& segment, Minute expiry);
   void count_expired();
-  RecordFile recover(Segment& segment, const Visitor& visit);
+  RecordFile recover(Segment& segment, Minute expire_through, const Visitor& visit);
+  void make_room(Minute now);
   void start_segment();
   void forget_old_bodies();
   File& reader(const Segment& segment) const;

@@ -5,12 +5,14 @@
 #include <set>
 
 #include "store/disk/record_file.hpp"
+#include "tx/decimal.hpp"
 
 namespace larkspur::store {
 namespace {
 
 const char* const kFileName = "pool-manifest";
 constexpr std::string_view kSegmentPrefix = "pool-segment-";
+constexpr std::string_view kExpiredMark = ".expired-";
 
 // Its one record is `expired_through` and then the segments.
 PoolManifest decode_manifest(ByteView record) {
@@ -33,6 +35,25 @@ bool has_ever_delivered(Folder& folder) {
   return false;
 }
 
+// Empties the segments that are renamed as expired, and takes them out of the manifest. False if there is
+// none.
+bool empty_expired_segments(Folder& folder, PoolManifest& manifest) {
+  bool any = false;
+  for (const std::string& name : folder.list()) {
+    const std::size_t mark = name.find(kExpiredMark);
+    if (!name.starts_with(kSegmentPrefix) || mark == std::string::npos) continue;
+    const auto through = parse_decimal<Minute>(std::string_view(name).substr(mark + kExpiredMark.size()));
+    const auto file = folder.open(name);
+    if (!through || !file || name.starts_with(manifest.segments.back().file_name())) continue;
+    if (!std::exchange(any, true)) folder.sync();  // or an empty file might come back under its old name
+    file->truncate(0);
+    file->sync();
+    manifest.expired_through = std::max(manifest.expired_through, *through);
+    std::erase_if(manifest.segments, [&](const Segment& each) { return name.starts_with(each.file_name()); });
+  }
+  return any;
+}
+
 }  // namespace
 
 std::string Segment::file_name() const { return fmt::format("{}{:020}", kSegmentPrefix, first); }
@@ -42,6 +63,7 @@ PoolManifest PoolManifest::recover(Folder& folder) {
   if (RecordFile::recover(folder, kFileName,
                           [&](std::size_t, ByteView record) { manifest = decode_manifest(record); })) {
     if (manifest.segments.empty()) throw Damage(kFileName, "it names no segment");
+    if (empty_expired_segments(folder, manifest)) manifest.commit(folder);
     return manifest;
   }
   if (has_ever_delivered(folder)) throw Damage(kFileName, "it is missing");
@@ -57,6 +79,14 @@ void PoolManifest::commit(Folder& folder) const {
            {reinterpret_cast<const std::uint8_t*>(segments.data()), segments.size() * sizeof(Segment)});
   file.sync();
   remove_other_segments(folder);
+}
+
+void PoolManifest::commit_without(Folder& folder, std::span<const Segment> expired) {
+  for (const Segment& segment : expired)
+    folder.rename(segment.file_name(),
+                  fmt::format("{}{}{}", segment.file_name(), kExpiredMark, expired_through));
+  empty_expired_segments(folder, *this);
+  commit(folder);
 }
 
 void PoolManifest::remove_other_segments(Folder& folder) const {

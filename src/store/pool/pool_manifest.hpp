@@ -1,5 +1,8 @@
 // The one file that says what the pool's log consists of. It is replaced whole, and before anything that it
 // stops naming is deleted, so a segment that is missing or short is damage and never mistaken for expiry.
+//
+// A full disk has no room for a new manifest. There a segment is first renamed, to a name that says that it
+// has expired and gives the new horizon. It is then emptied, which makes the room.
 #pragma once
 
 #include "larkspur/pool.hpp"
@@ -24,6 +27,8 @@ struct PoolManifest {
   static PoolManifest recover(Folder& folder);
   // Syncs it, and then deletes the segments that it doesn't name.
   void commit(Folder& folder) const;
+  // As `commit`, less these closed segments, on a disk that may have no room until they are gone.
+  void commit_without(Folder& folder, std::span<const Segment> expired);
   void remove_other_segments(Folder& folder) const;
 };
 

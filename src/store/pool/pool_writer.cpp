@@ -25,10 +25,6 @@ PoolWriter::~PoolWriter() {
 
 void PoolWriter::enqueue(Job job) {
   std::unique_lock lock(mutex_);
-  const auto may_go_on = [&] { return unsynced_bytes_ < kMostUnsyncedBytes || alarm_.raised(); };
-  if (!may_go_on() && !has_room_.wait_for(lock, kPatience, may_go_on)) {
-    alarm_.raise("the disk has stopped finishing writes");
-  }
   if (alarm_.raised()) return;
   if (const auto* delivery = std::get_if<Delivery>(&job)) unsynced_bytes_ += delivery->raw.size();
   jobs_.push_back(std::move(job));
@@ -36,6 +32,27 @@ void PoolWriter::enqueue(Job job) {
   const bool is_news = (is_due && !std::exchange(hurried_, true)) || jobs_.size() == 1;
   lock.unlock();
   if (is_news) has_work_.notify_one();
+}
+
+Space PoolWriter::space() const {
+  const std::size_t available = available_;
+  return {available - std::min<std::size_t>(available, unsynced_bytes_), total_space_};
+}
+
+bool PoolWriter::takes_more() const {
+  if (alarm_.raised()) return true;  // nothing is kept any more, so nothing piles up
+  if (unsynced_bytes_ < (backlog_ ? kMostUnsyncedBytes / 2 : kMostUnsyncedBytes)) {
+    backlog_.reset();
+    const Space left = space();
+    return left.available >= left.reserve();
+  }
+  const auto now = std::chrono::steady_clock::now();
+  if (!backlog_ || backlog_->synced != synced_) backlog_ = Backlog{synced_, now};
+  // A longer silence was a pause of the whole process, for which the disk is not to blame.
+  backlog_->stuck_for +=
+      std::min<std::chrono::steady_clock::duration>(now - std::exchange(backlog_->asked_at, now), kLeisure);
+  if (backlog_->stuck_for > kPatience) alarm_.raise("the disk has stopped finishing writes");
+  return false;
 }
 
 void PoolWriter::hurry() {
@@ -56,24 +73,29 @@ void PoolWriter::run() {
     auto next_sync = std::chrono::steady_clock::now();
     while (true) {
       std::unique_lock lock(mutex_);
-      has_work_.wait(lock, [&] { return stopping_ || !jobs_.empty(); });
+      const auto has_work = [&] { return stopping_ || !jobs_.empty(); };
+      if (space().is_short() && !has_work_.wait_for(lock, kLeisure, has_work)) {
+        lock.unlock();
+        measure_space();
+        continue;
+      }
+      has_work_.wait(lock, has_work);
       const auto leisure = kLeisure + std::chrono::milliseconds(randombytes_uniform(kLeisure.count()));
       has_work_.wait_for(lock, leisure, [&] { return stopping_ || hurried_; });
       has_work_.wait_until(lock, next_sync, [&] { return stopping_; });
       if (jobs_.empty() || alarm_.raised()) break;
-      const std::vector<Job> jobs = std::exchange(jobs_, {});
+      std::vector<Job> jobs = std::exchange(jobs_, {});
       hurried_ = false;
       lock.unlock();
 
       next_sync = std::chrono::steady_clock::now() + kSyncInterval;
-      for (const Job& job : jobs) std::visit([&](const auto& work) { perform(work); }, job);
+      for (Job& job : jobs) std::visit([&](auto& work) { perform(work); }, job);
       sync();
+      measure_space();
     }
   } catch (const DiskError& error) {
     alarm_.raise(error.what());
   }
-  const std::lock_guard lock(mutex_);
-  has_room_.notify_one();
 }
 
 void PoolWriter::perform(const Delivery& delivery) {
@@ -104,11 +126,8 @@ void PoolWriter::sync() {
   if (synced_ == open_.end) return;
   file_.sync();
   synced_ = open_.end;
-  {
-    const std::lock_guard lock(mutex_);
-    unsynced_bytes_ -= std::exchange(added_bytes_, 0);
-  }
-  has_room_.notify_one();
+  measure_space();
+  unsynced_bytes_ -= std::exchange(added_bytes_, 0);
   wake_();
 }
 

@@ -4,8 +4,9 @@
 // random, or nodes that share a disk would all sync together) or until it comes to `kBatchBytes`. For those
 // who wait it is synced at once, but at most once in `kSyncInterval`.
 //
-// What is unsynced is limited to `kMostUnsyncedBytes`. Beyond that the caller is held up, which slows a
-// catch-up to the disk's pace, and a disk that then makes no progress for `kPatience` has failed.
+// The caller is never held up. Instead `takes_more` is false from when `kMostUnsyncedBytes` wait until half
+// of them are synced, which slows a catch-up to the disk's pace. A disk that meanwhile makes no progress for
+// `kPatience` has failed. It is false too while more would eat into the disk's `Space::reserve`.
 #pragma once
 
 #include <condition_variable>
@@ -33,8 +34,9 @@ class PoolWriter {
   PoolWriter(Folder& folder, RecordFile file, Segment open, Alarm& alarm, std::function<void()> wake);
   ~PoolWriter();
 
-  // A delivery goes to the open segment. A manifest whose open segment is a new one starts it.
-  using Job = std::variant<Delivery, PoolManifest, std::shared_ptr<SegmentRewrite>>;
+  // A delivery goes to the open segment. A manifest whose open segment is a new one starts it. A file is
+  // closed: if it has been replaced, that frees its blocks, and may wait for the disk.
+  using Job = std::variant<Delivery, PoolManifest, std::shared_ptr<SegmentRewrite>, std::unique_ptr<File>>;
   void enqueue(Job job);
   // Somebody waits for what has been enqueued so far.
   void hurry();
@@ -43,18 +45,35 @@ class PoolWriter {
 
   // Every position before this is on disk.
   Position synced() const { return synced_; }
+  // Ask every second or oftener while it is false.
+  bool takes_more() const;
+  // As it will be once all that is enqueued is written. While it is short, it is measured each `kLeisure`.
+  Space space() const;
 
  private:
   void run();
   void perform(const Delivery& delivery);
   void perform(const PoolManifest& manifest);
   void perform(const std::shared_ptr<SegmentRewrite>& rewrite);
+  void perform(std::unique_ptr<File>& file) { file.reset(); }
   void sync();
+  void measure_space() { available_ = folder_.space().available; }
 
   Folder& folder_;
   Alarm& alarm_;
   std::function<void()> wake_;
   std::atomic<Position> synced_;
+  std::atomic<std::size_t> unsynced_bytes_ = 0;
+  std::size_t total_space_ = folder_.space().total;
+  std::atomic<std::size_t> available_ = folder_.space().available;
+
+  // The caller's alone.
+  struct Backlog {
+    Position synced = 0;
+    std::chrono::steady_clock::time_point asked_at;
+    std::chrono::steady_clock::duration stuck_for{};
+  };
+  mutable std::optional<Backlog> backlog_;
 
   // The thread's alone.
   RecordFile file_;
@@ -63,9 +82,7 @@ class PoolWriter {
 
   std::mutex mutex_;  // for all that follows
   std::condition_variable has_work_;
-  std::condition_variable has_room_;
   std::vector<Job> jobs_;
-  std::size_t unsynced_bytes_ = 0;
   bool hurried_ = false;
   bool watched_ = false;
   bool stopping_ = false;

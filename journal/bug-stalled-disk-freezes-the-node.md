@@ -1,0 +1,14 @@
+# A stalled disk froze the event loop
+
+**How it showed.** The pool's syncs stalled for 12 s during a catch-up of 45 MiB. A wallet waited 11 s for its answer, and peers heard nothing.
+
+**Cause.** Once 32 MiB were unsynced, an append waited for the pool's writer. It did so on the event loop.
+
+**Fix.** An append never waits. Beyond 32 MiB the pool says that it takes no more, until half of that is synced. The relay treats this as it does a full pool: it stops fetching,
+is not `ready`, and catches up afterwards. Wallets are still served, since the outbox has a thread of its own. The writer also closes a file that a rewrite has replaced, since that frees its blocks.
+
+It costs a new round of tallies each time, on a disk that is slower than the node's line.
+
+The event loop still reads old bodies and shops' events itself. Those reads wait if the kernel no longer has the pages in memory.
+
+**Test.** `StalledDisk.HoldsUpNoAppendAndMakesThePoolTakeNoMoreUntilItHasCaughtUp`, and `Admission.WhileTheDiskLagsWalletsAreAnsweredAndPeersPaymentsAreLeftForLater`.
