@@ -88,6 +88,17 @@ TEST(Admission, AFailedDiskRefusesAllButWhatIsAlreadyDurable) {
   EXPECT_EQ(answer(network, node, payment(3)), "disk-failed");
 }
 
+TEST(Admission, ANodeWhoseDiskHasFailedIsNotReady) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  network.dial(node, network.add(listening()));
+  network.run(kSettle);
+  ASSERT_TRUE(node.relay->status(network.now(node)).ready);
+  node.relay->disk_failed();
+  EXPECT_FALSE(node.relay->status(network.now(node)).ready);
+  EXPECT_FALSE(node.relay->keeps_up(network.now(node)));
+}
+
 TEST(Admission, WhileTheDiskLagsWalletsAreAnsweredAndPeersPaymentsAreLeftForLater) {
   for (const Settings& settings : {home(), listening()}) {
     TestNetwork network;
