@@ -1,3 +1,4 @@
+#include "relay/admission/expiry_clock.hpp"
 #include "tests/relay/chained.hpp"
 
 namespace larkspur::testing {
@@ -104,6 +105,14 @@ TEST(Expiry, ABriefLeapOfTheClockLosesNothingAndWhatWasTurnedAwayIsFetchedAfterI
           network.run_until([&] { return node.has(payments(1, 3)) && peer.has(payments(1, 3)); }, kPromised));
       EXPECT_TRUE(network.nobody_was_dropped());
     }
+  }
+}
+
+TEST(Expiry, ASleepIsNoLeapOfTheClockThoughALeapDuringASleepIs) {
+  for (const Minute leap : {0, 2}) {
+    ExpiryClock clock({.time = Time{59s}, .minute = kToday}, /*probation=*/{});
+    clock.follow({.time = Time{10min + 1s}, .minute = kToday + 10 + leap});
+    EXPECT_EQ(clock.minute(), leap == 0 ? kToday + 10 : kToday);
   }
 }
 
