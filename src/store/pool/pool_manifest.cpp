@@ -35,23 +35,27 @@ bool has_ever_delivered(Folder& folder) {
   return false;
 }
 
-// Empties the segments that are renamed as expired, and takes them out of the manifest. False if there is
-// none.
-bool empty_expired_segments(Folder& folder, PoolManifest& manifest) {
-  bool any = false;
+// Empties the segments that are renamed as expired, commits the manifest without them, and removes them.
+// False if there is none.
+bool remove_expired_segments(Folder& folder, PoolManifest& manifest) {
+  std::vector<std::string> emptied;
   for (const std::string& name : folder.list()) {
     const std::size_t mark = name.find(kExpiredMark);
     if (!name.starts_with(kSegmentPrefix) || mark == std::string::npos) continue;
     const auto through = parse_decimal<Minute>(std::string_view(name).substr(mark + kExpiredMark.size()));
     const auto file = folder.open(name);
     if (!through || !file || name.starts_with(manifest.segments.back().file_name())) continue;
-    if (!std::exchange(any, true)) folder.sync();  // or an empty file might come back under its old name
+    if (emptied.empty()) folder.sync();  // or an empty file might come back under its old name
     file->truncate(0);
     file->sync();
+    emptied.push_back(name);
     manifest.expired_through = std::max(manifest.expired_through, *through);
     std::erase_if(manifest.segments, [&](const Segment& each) { return name.starts_with(each.file_name()); });
   }
-  return any;
+  if (emptied.empty()) return false;
+  manifest.commit(folder);
+  for (const std::string& name : emptied) folder.remove(name);
+  return true;
 }
 
 }  // namespace
@@ -63,7 +67,7 @@ PoolManifest PoolManifest::recover(Folder& folder) {
   if (RecordFile::recover(folder, kFileName,
                           [&](std::size_t, ByteView record) { manifest = decode_manifest(record); })) {
     if (manifest.segments.empty()) throw Damage(kFileName, "it names no segment");
-    if (empty_expired_segments(folder, manifest)) manifest.commit(folder);
+    remove_expired_segments(folder, manifest);
     return manifest;
   }
   if (has_ever_delivered(folder)) throw Damage(kFileName, "it is missing");
@@ -85,8 +89,7 @@ void PoolManifest::commit_without(Folder& folder, std::span<const Segment> expir
   for (const Segment& segment : expired)
     folder.rename(segment.file_name(),
                   fmt::format("{}{}{}", segment.file_name(), kExpiredMark, expired_through));
-  empty_expired_segments(folder, *this);
-  commit(folder);
+  if (!remove_expired_segments(folder, *this)) commit(folder);
 }
 
 void PoolManifest::remove_other_segments(Folder& folder) const {
