@@ -114,7 +114,8 @@ void use(Opened& opened, bool forged) {
     pool.history(entry.raw.id());
   }
   for (const Transaction& saved : opened.outbox.contents().outbox)
-    require(forged || saved.id() == sample(8).id(), "the relay gets only what was saved and not retired");
+    require(forged || saved.id() == sample(8).id() || (opened.outbox.loss() && saved.id() == sample(9).id()),
+            "the relay gets only what was saved, and what was retired only if damage is reported");
   if (const Transaction next = sample(100); next.expiry() > pool.expired_through() && !pool.find(next.id()))
     pool.append(next, false);
   pool.expire(kToday + 3);

@@ -121,3 +121,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A stalled disk froze the event loop](bug-stalled-disk-freezes-the-node.md)
 - [A node said `ready` after its disk had failed](bug-ready-after-a-failed-disk.md)
 - [After a sleep, expired payments kept the pool full](bug-sleep-taken-for-a-leap.md)
+- [A damaged outbox cost all its payments, or passed in silence](bug-damaged-outbox.md)

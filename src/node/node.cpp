@@ -300,6 +300,7 @@ Outcome serve(const NodeProgram& program, const NodeConfig& config) {
   options.most_expired = config.settings.pool_bytes;
   const auto store = Store::open(*config.chain, options);
   if (!store) return tl::unexpected(store.error());
+  if (const auto loss = (*store)->loss()) log_event(spdlog::level::err, "outbox-damaged", {}, *loss);
   if (Outcome claimed = claim_outbox(config, **store); !claimed) return claimed;
   const auto chain_token = load_or_make_token(config.data / kChainTokenFile);
   if (!chain_token) return tl::unexpected(chain_token.error());

@@ -1,14 +1,19 @@
 #include "store/outbox.hpp"
 
+#include <fmt/format.h>
 #include <sodium.h>
 
 namespace larkspur::store {
 namespace {
 
 const char* const kOutboxFile = "outbox";
+const char* const kDamagedOutboxFile = "outbox.damaged";
+// Of any record but a save.
+constexpr std::size_t kLargestOutboxNote = 4096;
 constexpr std::size_t kOutboxDeadAllowance = std::size_t{1} << 20;
 constexpr std::size_t kMostBytesPerLiveByte = 4;
-// How long retirements wait for a save to share a write with.
+// How long retirements wait for a save to share a write with, and the file's mark for one to share a sync
+// with.
 constexpr std::chrono::seconds kRetirementDelay{1};
 // A fast disk would otherwise sync for every payment of a busy wallet, at twice the CPU of checking it.
 constexpr std::chrono::milliseconds kCommitInterval{2};
@@ -95,18 +100,55 @@ Outbox::Outbox(const Chain& chain, Folder& folder, Alarm& alarm, std::function<v
     : folder_(folder), alarm_(alarm), wake_(std::move(wake)) {
   randombytes_buf(&hasher_.salt, sizeof hasher_.salt);
   try {
-    file_ = RecordFile::recover(folder, kOutboxFile,
-                                [&](std::size_t, ByteView record) { apply(decode_change(chain, record)); });
+    recover(chain);
   } catch (const Damage& damage) {
     throw DiskError(
         std::string(damage.what()) +
         ". Removing it lets the node start, but wallets must then send again whatever had not got out");
   }
-  if (!file_) {
-    file_ = RecordFile::draft(folder, kOutboxFile);
+  thread_ = std::thread([this] { run(); });
+}
+
+void Outbox::recover(const Chain& chain) {
+  const auto old = folder_.open(kOutboxFile);
+  const Bytes contents = old ? old->read(0, old->size()) : Bytes();
+  RecordFile::Survey survey;
+  if (old) {
+    survey = RecordFile::salvage(
+        kOutboxFile, contents, std::max(kLargestOutboxNote, 1 + chain.traits().max_size),
+        [&](std::size_t, ByteView record) { apply(decode_change(chain, record)); },
+        [&] { proxied_ = Proxied::kNo; });  // that may have been the change; each save has its own flag
+  }
+  lost_records_ = survey.damaged || survey.lost_bytes > 0;
+  if (survey.damaged) {
+    const auto copy = folder_.create(kDamagedOutboxFile);
+    copy->write(0, contents);
+    copy->sync();
+    folder_.sync();
+  }
+  if (old && !survey.damaged && !survey.has_holes) {
+    file_ = RecordFile::recover(folder_, kOutboxFile, [](std::size_t, ByteView) {});
+  } else {
+    file_ = RecordFile::draft(folder_, kOutboxFile);
+    for (const Change& change : old ? snapshot() : std::vector<Change>()) std::visit(Encoder{*file_}, change);
     file_->sync();
   }
-  thread_ = std::thread([this] { run(); });
+
+  const char* const advice = "Wallets must send again any payment that the node no longer knows";
+  if (survey.damaged) {
+    loss_ = fmt::format(
+        "{} is damaged: {} bytes are unreadable, and {} payments were recovered. {}. Suspect the disk, and "
+        "then remove {}",
+        kOutboxFile, survey.lost_bytes, live_.size(), advice, kDamagedOutboxFile);
+  } else if (survey.lost_bytes > 0) {
+    loss_ = fmt::format(
+        "the end of {} is torn or damaged: {} bytes are unreadable. A crash in the middle of a write does "
+        "that, and costs nothing. A bad disk may too. {}",
+        kOutboxFile, survey.lost_bytes, advice);
+  } else if (folder_.open(kDamagedOutboxFile)) {
+    loss_ = fmt::format("{} was found damaged at an earlier start. {}. Suspect the disk, and then remove {}",
+                        kOutboxFile, advice, kDamagedOutboxFile);
+  }
 }
 
 Outbox::~Outbox() {
@@ -238,6 +280,13 @@ void Outbox::run() {
   try {
     std::unique_lock lock(mutex_);
     while (true) {
+      if (!file_->mark_is_synced() &&
+          !changed_.wait_for(lock, kRetirementDelay, [&] { return stopping_ || needs_sync_; }) &&
+          !alarm_.raised()) {
+        lock.unlock();
+        file_->sync_mark();
+        lock.lock();
+      }
       changed_.wait(lock, [&] { return stopping_ || !pending_.empty(); });
       changed_.wait_for(lock, kRetirementDelay, [&] { return stopping_ || needs_sync_; });
       if (pending_.empty() || alarm_.raised()) return;

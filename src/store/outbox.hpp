@@ -5,6 +5,10 @@
 // that sync, or within 2 ms of its start, share the next. A retirement causes no sync. The file is rewritten
 // when most of it is dead, so it stays under about 1 MiB plus four times what is live. The relay limits how
 // much is live.
+//
+// A damaged file costs only the records that can't be read. The rest go into a new one, the old one is kept
+// as `outbox.damaged`, and `loss` says so at each start until that is removed. A torn tail is reported too,
+// since damage to the last second's records looks the same after a power failure.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -43,6 +47,10 @@ class Outbox {
   Outbox(const Chain& chain, Folder& folder, Alarm& alarm, std::function<void()> wake);
   ~Outbox();
 
+  // What it could not recover, as a sentence for the operator.
+  const std::optional<std::string>& loss() const { return loss_; }
+  // Whether that happened at this start, so that claims may be missing.
+  bool lost_records() const { return lost_records_; }
   // It leaves out what is meant for a send proxy.
   Recovered contents() const;
   std::vector<Saved> all() const;
@@ -71,6 +79,7 @@ class Outbox {
   std::uint64_t changes_synced() const { return synced_; }
 
  private:
+  void recover(const Chain& chain);
   void apply(const Change& change);
   void enqueue(Change change, bool urgent = true);
   std::size_t live_bytes() const;
@@ -81,6 +90,8 @@ class Outbox {
   Folder& folder_;
   Alarm& alarm_;
   std::function<void()> wake_;
+  std::optional<std::string> loss_;
+  bool lost_records_ = false;
   std::optional<RecordFile> file_;  // the thread's alone
 
   std::atomic<std::uint64_t> synced_ = 0;

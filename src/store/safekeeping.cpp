@@ -12,7 +12,7 @@ Safekeeping::Safekeeping(DurablePool& pool, Outbox& outbox, const Alarm& alarm, 
   });
   // A pool that has been removed starts again from position 0.
   const Position spared = outbox_.spared() <= pool_.end() ? outbox_.spared() : 0;
-  outbox_.set_spared(has_ledger ? spared : pool_.end());
+  outbox_.set_spared(has_ledger && !outbox_.lost_records() ? spared : pool_.end());
   pool_.drop_nothing_before(outbox_.spared());
   pool_.set_owner(this);
 }

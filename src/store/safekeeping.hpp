@@ -14,6 +14,7 @@
 //
 // Without a ledger, every entry looks unaffordable. So the pool drops nothing that it held when the node
 // started without one. That was on the disk already, and nothing more is admitted until there is a ledger.
+// The same protects the entries whose claims a damaged outbox may have lost.
 #pragma once
 
 #include <set>

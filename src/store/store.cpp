@@ -78,6 +78,7 @@ tl::expected<std::unique_ptr<Store>, std::string> Store::open(const Chain& chain
 Store::Store(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 Store::~Store() = default;
 
+std::optional<std::string> Store::loss() const { return parts_->outbox.loss(); }
 const Chain& Store::chain() const { return parts_->chain; }
 Pool& Store::pool() { return parts_->pool; }
 const Ledger& Store::ledger() const { return parts_->ledger; }

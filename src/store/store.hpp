@@ -7,7 +7,8 @@
 //
 // The first disk error is final: nothing is retried, and `poll` reports it once. The shell must then refuse
 // wallets and should stop soon, since new pool entries are no longer kept. Damage to anything that was once
-// synced is such an error too, and at start-up it makes `open` fail.
+// synced is such an error too, and at start-up it makes `open` fail. Only the outbox is mended instead, since
+// nobody else may have what is left in it.
 #pragma once
 
 #include <filesystem>
@@ -60,6 +61,8 @@ class Store {
   // Syncs what is pending.
   ~Store();
 
+  // What the outbox could not recover, as a sentence for the operator.
+  std::optional<std::string> loss() const;
   const Chain& chain() const;
   Pool& pool();
   const Ledger& ledger() const;

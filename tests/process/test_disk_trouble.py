@@ -119,7 +119,7 @@ def test_a_node_that_the_kernel_lets_write_no_more_stops_by_itself_and_loses_not
 
 
 @DAMAGES
-@pytest.mark.parametrize("name", ["format", "outbox", "pool-manifest", FIRST_SEGMENT])
+@pytest.mark.parametrize("name", ["format", "pool-manifest", FIRST_SEGMENT])
 def test_a_node_will_not_start_on_a_damaged_file_and_harms_nothing_further(lone, wallet, damage, name):
     own = lone.accept(wallet.pay_many(10))
     plant(lone, wallet.pay_many(10))
@@ -134,6 +134,20 @@ def test_a_node_will_not_start_on_a_damaged_file_and_harms_nothing_further(lone,
     path.write_bytes(original)
     assert lone.start().pool() == before
     assert {lone.state(payment) for payment in own} == {"relaying"}
+
+
+@DAMAGES
+def test_a_damaged_outbox_is_reported_and_what_is_readable_in_it_gets_out(network, lone, wallet, damage):
+    own = lone.accept(wallet.pay_many(10))
+    lone.stop()
+    damage(path := lone.data / "outbox")
+    damaged = path.read_bytes()
+    readable = [payment for payment in own if payment in damaged]
+    assert 4 <= len(readable) < len(own)
+
+    network.home(lone.start()).wait_holds(readable)
+    assert "outbox is damaged" in lone.log.read_text()
+    assert (lone.data / "outbox.damaged").read_bytes() == damaged
 
 
 def test_following_the_advice_on_a_damaged_pool_refills_it_and_keeps_the_outbox(pair, wallet):

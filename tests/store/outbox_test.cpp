@@ -128,12 +128,73 @@ TEST(Outbox, PowerLossAtAnyPointLosesNothingThatWasAcknowledged) {
   EXPECT_EQ(owed.size(), 48U) << "the last point lies beyond the whole life";
 }
 
-TEST(Outbox, LosingAnAcknowledgedPaymentStopsTheStart) {
+TEST(Outbox, LosingAnAcknowledgedPaymentIsReportedAtEveryStartUntilTheOperatorHasSeenIt) {
   FragileFolder folder;
   RunningOutbox(folder).outbox.save(make({1}));
   folder.tamper("outbox", [](Bytes& bytes) { bytes.resize(RecordFile::kHeaderSize); });
-  EXPECT_THAT([&] { RunningOutbox{folder}; },
-              testing::ThrowsMessage<DiskError>(testing::HasSubstr("outbox is damaged")));
+  EXPECT_THAT(RunningOutbox(folder).outbox.loss(),
+              testing::Optional(testing::HasSubstr("outbox is damaged")));
+  EXPECT_THAT(RunningOutbox(folder).outbox.loss(), testing::Optional(testing::HasSubstr("found damaged")));
+  folder.remove("outbox.damaged");
+  EXPECT_EQ(RunningOutbox(folder).outbox.loss(), std::nullopt);
+}
+
+// Saves three payments of 300 bytes.
+void save_three(RunningOutbox& node) {
+  for (std::uint64_t serial = 0; serial < 3; ++serial) node.outbox.save(make({serial}));
+  ASSERT_TRUE(node.await(3));
+}
+
+TEST(Outbox, DamageToAnyByteCostsOnlyThePaymentThatItHitsAndIsReported) {
+  constexpr std::size_t kRecord = RecordFile::kRecordOverhead + 1 + 300;
+  for (const bool mark_is_lost : {false, true}) {
+    for (std::size_t at = 0; at < 3 * kRecord; at += 11) {
+      FragileFolder folder;
+      Bytes first_header;
+      {
+        RunningOutbox node(folder);
+        first_header = folder.open("outbox")->read(0, RecordFile::kHeaderSize);
+        save_three(node);
+      }
+      folder.tamper("outbox", [&](Bytes& bytes) {
+        if (mark_is_lost) std::ranges::copy(first_header, bytes.begin());  // as a power failure can leave it
+        bytes.at(RecordFile::kHeaderSize + at) ^= 1;
+      });
+      std::set<TxId> others{make({0}).id(), make({1}).id(), make({2}).id()};
+      others.erase(make({at / kRecord}).id());
+      EXPECT_TRUE(RunningOutbox(folder).outbox.loss());
+      ASSERT_EQ(RunningOutbox(folder).ids(), others) << at;
+    }
+  }
+}
+
+TEST(Outbox, ADamagedHeaderCostsNoPaymentAndLetsNoProxiedOneLeaveDirectly) {
+  FragileFolder folder;
+  {
+    RunningOutbox node(folder);
+    node.outbox.set_proxied(true);
+    save_three(node);
+  }
+  folder.tamper("outbox", [](Bytes& bytes) { std::fill_n(bytes.begin(), RecordFile::kHeaderSize + 5, 0); });
+  const RunningOutbox node(folder);
+  EXPECT_EQ(node.outbox.all().size(), 3U);
+  EXPECT_TRUE(node.ids().empty());
+}
+
+TEST(Outbox, AnIdleOneSyncsItsMarkSoThatALostLastBatchIsKnownAfterAPowerFailure) {
+  for (std::uint64_t seed = 0; seed < 3; ++seed) {
+    FragileFolder folder;
+    std::mt19937_64 random(seed);
+    {
+      RunningOutbox node(folder);
+      const std::size_t before = folder.syncs();
+      node.outbox.save(make({1}));
+      ASSERT_TRUE(eventually([&] { return folder.syncs() == before + 2; }));
+    }
+    folder.lose_power(random);
+    folder.tamper("outbox", [](Bytes& bytes) { bytes.resize(RecordFile::kHeaderSize); });
+    EXPECT_TRUE(RunningOutbox(folder).outbox.loss());
+  }
 }
 
 }  // namespace

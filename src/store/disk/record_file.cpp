@@ -85,6 +85,29 @@ std::optional<RecordFile> RecordFile::recover(Folder& folder, const std::string&
   return file;
 }
 
+RecordFile::Survey RecordFile::salvage(const std::string& name, ByteView contents, std::size_t largest,
+                                       const Visitor& visit, const std::function<void()>& lost) {
+  const std::uint64_t stamp = stamp_of(name);
+  const std::size_t synced = std::max(marked_length(contents, 0, stamp), marked_length(contents, 1, stamp));
+  Survey survey{.damaged = synced < kHeaderSize || synced > contents.size(),
+                .lost_bytes = synced - std::min(synced, contents.size())};
+  bool searching = false;
+  for (std::size_t at = kHeaderSize; at < contents.size();) {
+    const std::size_t reach =
+        std::min(contents.size() - at, searching ? kRecordOverhead + largest : SIZE_MAX);
+    if (const auto payload = open_record(contents.subspan(at, reach), stamp + at)) {
+      survey.has_holes |= std::exchange(searching, false);
+      visit(at, *payload);
+      at += kRecordOverhead + payload->size();
+    } else {
+      if (!std::exchange(searching, true)) lost();
+      survey.damaged |= at++ < synced;
+      ++survey.lost_bytes;
+    }
+  }
+  return survey;
+}
+
 Bytes RecordFile::read(File& file, const std::string& name, std::size_t offset, std::size_t payload_size) {
   Bytes record = file.read(offset, kRecordOverhead + payload_size);
   const auto payload = open_record(record, stamp_of(name) + offset);
@@ -126,8 +149,13 @@ void RecordFile::sync() {
   } else {
     file_->sync();
     write_mark();
+    mark_is_synced_ = false;
   }
   synced_ = written_;
+}
+
+void RecordFile::sync_mark() {
+  if (!std::exchange(mark_is_synced_, true)) file_->sync();
 }
 
 void RecordFile::write_mark() {

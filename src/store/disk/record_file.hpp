@@ -27,10 +27,20 @@ class RecordFile {
   static constexpr std::size_t kRecordOverhead = 12;
   using Visitor = std::function<void(std::size_t offset, ByteView payload)>;
 
+  struct Survey {
+    bool damaged = false;        // it lacks something that was synced
+    bool has_holes = false;      // an intact record follows bytes that are none
+    std::size_t lost_bytes = 0;  // of both kinds, and of a torn tail
+  };
+
   // A new file, which takes the place of `name` at its first `sync`: all at once, or not at all.
   static RecordFile draft(Folder& folder, const std::string& name);
   // Visits every record. On return they are all synced. Nothing if there is no such file.
   static std::optional<RecordFile> recover(Folder& folder, const std::string& name, const Visitor& visit);
+  // Visits every record that is intact, wherever it lies, and changes nothing. `lost` is called at each
+  // stretch of other bytes. After one, it finds no payload that is longer than `largest`.
+  static Survey salvage(const std::string& name, ByteView contents, std::size_t largest, const Visitor& visit,
+                        const std::function<void()>& lost);
   // The payload of one record.
   static Bytes read(File& file, const std::string& name, std::size_t offset, std::size_t payload_size);
 
@@ -38,6 +48,9 @@ class RecordFile {
   void add(ByteView head, ByteView body);
   void write();
   void sync();
+  // Makes the mark of the last sync durable, so that damage to its records can't pass for a torn tail.
+  void sync_mark();
+  bool mark_is_synced() const { return mark_is_synced_; }
   std::size_t size() const { return written_ + unwritten_.size(); }
 
  private:
@@ -49,6 +62,7 @@ class RecordFile {
   std::uint64_t stamp_;
   std::unique_ptr<File> file_;
   bool is_draft_ = false;
+  bool mark_is_synced_ = true;
   Bytes unwritten_;
   std::size_t written_ = 0;
   std::size_t synced_ = 0;
