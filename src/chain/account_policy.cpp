@@ -86,7 +86,9 @@ Verdict AccountPolicy::judge(const Header& header) const {
   return any_settled(pool().conflicts(header)) ? Verdict::kReject : Verdict::kAccept;
 }
 
-SpendVerdict AccountPolicy::room_for(const Terms& terms, const InFlight& in_flight) const {
+SpendVerdict AccountPolicy::room_for(const Terms& terms, const InFlight& in_flight,
+                                     const PendingSpends& pending) {
+  if (const SpendVerdict alone = pending.verdict(terms); alone != SpendVerdict::kTake) return alone;
   Exposure more{terms.cost, terms.size};
   for (auto each = in_flight.begin(); each != in_flight.end();) {
     std::uint64_t dearest = 0;
@@ -98,8 +100,24 @@ SpendVerdict AccountPolicy::room_for(const Terms& terms, const InFlight& in_flig
   }
   // A conflict with a stem may not be refused, and the chain will take only one of the two.
   if (in_flight.contains(terms.nonce)) more.cost = terms.cost;
+  return pending.room_for(more);
+}
+
+SpendVerdict AccountPolicy::affords_own(const Terms& terms, const InFlight& in_flight) const {
   const Payer* payer = find(terms.payer);
-  return payer != nullptr ? payer->pending.room_for(more) : nothing_pending(terms.payer).room_for(more);
+  if (payer == nullptr) return room_for(terms, in_flight, nothing_pending(terms.payer));
+  const SpendVerdict found = room_for(terms, in_flight, payer->pending);
+  if (found == SpendVerdict::kTake || !payer->queued) return found;
+  // That was by the balance of a dropped or an older block. This is what the review is going to find.
+  Payer copy = *payer;
+  PendingSpends reviewed = nothing_pending(terms.payer);
+  for (const SpendsByNonce::Entry& each : take_in_review_order(copy)) {
+    const PoolEntry entry = entry_at(pool(), each.handle);
+    if (!entry.present || each.spend.nonce < reviewed.next_nonce()) continue;
+    const Fate fate = fate_after_review(entry.fate, each.spend, reviewed);
+    if (fate == Fate::kOpen || fate == Fate::kConfirmed) reviewed.add(each.spend, each.handle);
+  }
+  return room_for(terms, in_flight, reviewed);
 }
 
 std::optional<Refusal> AccountPolicy::judge_own(const Header& header, const InFlight& in_flight) const {
@@ -108,8 +126,7 @@ std::optional<Refusal> AccountPolicy::judge_own(const Header& header, const InFl
   if (chained && !pays(terms, kChainFeePerByte)) return kFeeTooLow;
   if (terms.nonce < account(terms.payer).next_nonce) return Busy::kConflict;
   if (const auto conflict = Policy::judge_own(header, in_flight)) return conflict;
-  SpendVerdict found = chained ? affords(terms) : SpendVerdict::kTake;
-  if (chained && found == SpendVerdict::kTake) found = room_for(terms, in_flight);
+  const SpendVerdict found = chained ? affords_own(terms, in_flight) : SpendVerdict::kTake;
   if (found == SpendVerdict::kUnfunded) return kUnfunded;
   if (found != SpendVerdict::kTake) return Busy::kQueueFull;
   // No fee gets a payment into a pool that is full, and the relay says so itself.

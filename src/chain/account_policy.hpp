@@ -26,9 +26,9 @@
 // A review costs a pass over that payer's spends. An entry that is set aside costs 40 bytes here.
 //
 // One block or one minute may call for a million reviews, so they wait in a queue, and `work` takes a few
-// milliseconds' worth at a time. A payer that waits is judged as it was before, with three exceptions. A
-// nonce that the chain has spent is refused. A new spend has its payer reviewed first. And cover that the
-// clock has ended is never shown.
+// milliseconds' worth at a time. A payer that waits is judged as it was before, with four exceptions. A
+// nonce that the chain has spent is refused. A new spend has its payer reviewed first. A wallet is refused
+// only if it would be after the review too. And cover that the clock has ended is never shown.
 #pragma once
 
 #include <deque>
@@ -110,7 +110,8 @@ class AccountPolicy final : public Policy {
   // Whether it is the lowest rival to a covered run. The pool takes that even if the payer can't afford it,
   // so that it reaches shops whose own peers never had it.
   bool would_be_shown(const Terms& terms) const;
-  SpendVerdict room_for(const Terms& terms, const InFlight& in_flight) const;
+  static SpendVerdict room_for(const Terms& terms, const InFlight& in_flight, const PendingSpends& pending);
+  SpendVerdict affords_own(const Terms& terms, const InFlight& in_flight) const;
   void change_fate(Position position, Fate fate);
   void minute_changed() override;
   void review_due(Minute minute);

@@ -82,6 +82,25 @@ TEST_F(Reviews, APayerThatWaitsIsReviewedBeforeItsNewSpendCounts) {
   EXPECT_FALSE(node.relay->policy().covered(spend(kPayers, 1).id()));
 }
 
+TEST_F(Reviews, AWalletThatWaitsIsNotRefusedForTheBalanceThatItHadBeforeABlock) {
+  network.settle(node, funding_all(1000));
+  network.inject(node, of_all(0));
+  network.settle(node, funding_all(2000));
+  ASSERT_TRUE(node.relay->reviewing());
+  EXPECT_TRUE(node.relay->submit(network.now(node), spend(kPayers, 1)));
+  const auto beyond = node.relay->submit(network.now(node), spend(kPayers, 2));
+  EXPECT_TRUE(!beyond && code(beyond.error()) == "unfunded");
+}
+
+TEST_F(Reviews, AWalletThatWaitsIsNotRefusedForTheBalanceOfADroppedBlock) {
+  fund_and_fill(of_all(0));
+  network.settle(node, funding_all(1000));
+  finish(node);
+  network.drop_blocks(node, 1);
+  ASSERT_TRUE(node.relay->reviewing());
+  for (const RawTx& raw : of_all(1)) EXPECT_TRUE(node.relay->submit(network.now(node), raw));
+}
+
 TEST_F(Reviews, CoverThatTheClockHasEndedIsNotShownWhileItsPayerWaits) {
   std::vector<RawTx> late;
   for (std::uint64_t payer = 1; payer <= kPayers; ++payer)

@@ -1,0 +1,12 @@
+# A funded payment was refused as `unfunded`
+
+**How it showed.** `sim scenarios/long-sleep.toml --threads 2 --seed 7002` refused a payment that its payer could afford, just after a reorganisation.
+
+**Cause.** A large block or rollback queues its payers for a review. Until its turn came, a payer was judged by the balance that it had before.
+
+**Fix.** Before a wallet whose payer is queued is refused, `AccountPolicy::affords_own` works out what the review is going to find. It keeps nothing, so `judge_own` stays `const`.
+That costs a pass over the payer's spends, for such a submission only.
+
+The ledger itself still goes back before it takes the new branch's block. A wallet that comes between the two is judged by the balance at the fork.
+
+**Test.** `Reviews.AWalletThatWaitsIsNotRefusedFor…`, once for a block and once for a rollback.
