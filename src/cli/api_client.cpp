@@ -89,12 +89,18 @@ class ApiClient::Exchange {
     if (error_) return no_answer();
     const unsigned status = parser_.get().result_int();
     json::value document = json::parse(parser_.get().body(), error_);
-    if (error_) return tl::unexpected(ApiError{status, address_.text() + " is not a Larkspur node's API"});
-    if (status < 300) return document;
-    ApiError refusal{status, fmt::format("{}: {}", document.at("code").as_string().c_str(),
-                                         document.at("detail").as_string().c_str())};
+    const json::object* fields = document.if_object();
+    if (fields != nullptr && status < 300) return document;
+    if (fields == nullptr || !fields->contains("code") || !fields->contains("detail") ||
+        !fields->at("code").is_string() || !fields->at("detail").is_string()) {
+      return tl::unexpected(ApiError{
+          status, fmt::format("{} answered {}, but not as a Larkspur node does", address_.text(), status)});
+    }
+    const std::string code(fields->at("code").get_string());
+    ApiError refusal{.status = status,
+                     .message = fmt::format("{}: {}", code, fields->at("detail").get_string().c_str()),
+                     .code = code};
     if (status == 402) refusal.min_fee = document.at("min_fee").to_number<std::uint64_t>();
-    refusal.proxy_down = document.at("code") == "proxy-down";
     return tl::unexpected(std::move(refusal));
   }
 
@@ -143,7 +149,10 @@ ApiClient::Answer ApiClient::submit(const RawTx& transaction) const {
   Exchange exchange(*this, http::verb::post, "/v1/transactions");
   exchange.request().set(http::field::content_type, "application/octet-stream");
   exchange.request().body().assign(transaction.bytes().begin(), transaction.bytes().end());
-  return exchange.answer();
+  Answer answer = exchange.answer();
+  const json::value* id = answer ? answer->as_object().if_contains("id") : nullptr;
+  if (!answer || (id != nullptr && *id == json::string(transaction.id().hex()))) return answer;
+  return tl::unexpected(ApiError{0, address_.text() + " answered without the payment's id"});
 }
 
 tl::expected<void, ApiError> ApiClient::follow(const std::string& target,

@@ -19,7 +19,12 @@ struct ApiError {
   unsigned status = 0;  // 0 if the node gave no answer
   std::string message;
   std::optional<std::uint64_t> min_fee;  // for each byte, if that was the trouble
-  bool proxy_down = false;               // the one 503 after which a payment surely does not travel
+  std::string code;                      // empty unless the node itself answered, and not a proxy before it
+
+  // Whether the node surely did not take what this request carried. Only one 503 says so.
+  bool is_final() const {
+    return code == "proxy-down" || (!code.empty() && status / 100 == 4 && status != 408 && status != 429);
+  }
 };
 
 class ApiClient {

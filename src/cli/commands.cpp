@@ -22,6 +22,11 @@ std::string_view meaning(std::string_view state) {
 
 Outcome show_payment(const CommandContext& context, const ApiClient& node, const std::string& id) {
   const auto answer = node.get("/v1/transactions/" + id);
+  if (!answer && answer.error().code == "not-found") {
+    return tl::unexpected(answer.error().message +
+                          "\nIt may be paid all the same: another node may have it, and a node forgets "
+                          "a payment soon after its expiry.");
+  }
   if (!answer) return tl::unexpected(answer.error().message);
   const std::string state = text(answer->at("state"));
   std::string lines = fmt::format("{}{}", state, meaning(state));
@@ -131,8 +136,7 @@ Outcome watch(const CommandContext& context, const ApiClient& node, const WatchR
   for (;; std::this_thread::sleep_for(kRetryPause)) {
     const auto ended = node.follow(fmt::format("/v1/pool?settled=true&after={}{}", after, filter), take);
     if (ended) return {};
-    if (ended.error().status != 0 && ended.error().status != 503)
-      return tl::unexpected(ended.error().message);
+    if (ended.error().status != 0 && ended.error().status < 500) return tl::unexpected(ended.error().message);
     fmt::print(stderr, "Lost the node; trying again.\n");
   }
 }

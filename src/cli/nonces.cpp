@@ -2,41 +2,71 @@
 
 #include <fmt/format.h>
 
-#include <map>
 #include <sstream>
 
 namespace larkspur {
 namespace {
 
-constexpr Minute kForGood = ~Minute{0};
+constexpr std::string_view kFullStop = ".";
+
+bool is_for(const RawTx& payment, Network network) {
+  return std::ranges::equal(payment.bytes().subspan(layout::kNetwork, name(network).size()), name(network));
+}
+
+void read_nonce_line(const std::string& line, Network network, NonceUses& uses) {
+  std::istringstream words(line);
+  std::string kind;
+  std::uint64_t nonce = 0;
+  Minute expiry = 0;
+  std::string last;  // the bytes or the id, or else the full stop
+  words >> kind >> nonce;
+  if (kind == "used-nonce") words >> expiry;
+  if (!(words >> last)) return;
+  const bool whole = line.ends_with(kFullStop);
+  const auto use = uses.find(nonce);
+  const bool names_it =
+      use != uses.end() && use->second.payment && use->second.payment->id().hex().starts_with(last);
+
+  if (kind == "reported" && names_it) use->second.reported = true;
+  if (kind == "free-nonce" && whole && (names_it || last == kFullStop)) uses.erase(nonce);
+  if (kind != "used-nonce" || !whole) return;
+  RawTx payment = larkspur_tx(from_hex(last).value_or(Bytes()));
+  if (!payment.readable()) {
+    uses[nonce] = {.expiry = expiry};
+  } else if (is_for(payment, network)) {
+    uses[nonce] = {.expiry = expiry, .payment = std::move(payment)};
+  }
+}
 
 }  // namespace
 
 // Each line ends in a full stop, since a number that was cut short is still a number.
+std::string signed_line(const RawTx& payment) {
+  return fmt::format("used-nonce {} {} {} .\n", payment.header().conflict_key, payment.header().expiry,
+                     to_hex(payment.bytes()));
+}
+std::string reported_line(const RawTx& payment) {
+  return fmt::format("reported {} {} .\n", payment.header().conflict_key, payment.id().hex());
+}
+std::string refused_line(const RawTx& payment) {
+  return fmt::format("free-nonce {} {} .\n", payment.header().conflict_key, payment.id().hex());
+}
 std::string used_nonce_line(std::uint64_t nonce, Minute expiry) {
   return fmt::format("used-nonce {} {} .\n", nonce, expiry);
 }
 std::string free_nonce_line(std::uint64_t nonce) { return fmt::format("free-nonce {} .\n", nonce); }
 
-std::uint64_t choose_nonce(std::string_view lines, const NonceQuery& query) {
-  std::map<std::uint64_t, Minute> used;
+NonceUses read_nonce_uses(std::string_view lines, Network network) {
+  NonceUses uses;
   std::istringstream in{std::string(lines)};
-  for (std::string line; std::getline(in, line);) {
-    std::istringstream words(line);
-    std::string kind;
-    std::uint64_t nonce = 0;
-    Minute expiry = 0;
-    const bool whole = line.ends_with('.') && words >> kind >> nonce;
-    if (whole && kind == "free-nonce") {
-      used.erase(nonce);
-    } else if (whole && words >> expiry) {
-      used[nonce] = expiry;
-    } else {
-      used[used.empty() ? 0 : used.rbegin()->first + 1] = kForGood;
-    }
-  }
+  for (std::string line; std::getline(in, line);) read_nonce_line(line, network, uses);
+  return uses;
+}
+
+std::uint64_t choose_nonce(std::string_view lines, const NonceQuery& query) {
+  const NonceUses uses = read_nonce_uses(lines, query.network);
   std::uint64_t nonce = query.next_nonce;
-  while (used.contains(nonce) && used[nonce] > query.dead_through) ++nonce;
+  while (uses.contains(nonce) && uses.at(nonce).expiry > query.dead_through) ++nonce;
   return nonce;
 }
 

@@ -1,9 +1,17 @@
 // `larkspur wallet pay`.
+//
+// A command that failed or was killed is safe to run again. Its payment is *unfinished* until a command has
+// reported how it ended. One with the same payee, amount and memo takes it up, and signs nothing unless the
+// chain shows that it is dead.
+//
+// A new payment is signed only when the node holds all the earlier ones that the chain has yet to confirm.
+// Without them, no block could take it.
 #include <fmt/format.h>
 
 #include <thread>
 
 #include "cli/commands.hpp"
+#include "cli/nonces.hpp"
 #include "cli/wallet_file.hpp"
 #include "link/clock.hpp"
 
@@ -18,12 +26,14 @@ constexpr Duration kLongestWait = 30s;  // by then the network has promised it t
 constexpr Minute kLateBlocks = 5;
 
 struct NodeTerms {
-  Network network = Network::kLark;
+  Minute minute = 0;  // before the node was asked
+  bool chained = false;
   std::uint64_t fee_per_byte = 0;
   NonceQuery nonces;
 };
 
 tl::expected<NodeTerms, std::string> ask_terms(const ApiClient& node, const PublicKey& payer) {
+  const Minute minute = read_clocks().minute;
   const auto status = node.get("/v1/status");
   const auto account =
       status.and_then([&](const auto&) { return node.get("/v1/accounts/" + to_hex(payer)); });
@@ -31,16 +41,20 @@ tl::expected<NodeTerms, std::string> ask_terms(const ApiClient& node, const Publ
   const auto network = parse_network(text(status->at("network")));
   if (!network) return tl::make_unexpected("the node is on a network that this version does not know");
   const bool chained = status->at_pointer("/chain/ledger") == "chain";
+  // A ledger that is catching up may not have come to the block that spent a nonce.
+  const bool current = chained && status->at("watching") == true;
   return NodeTerms{
-      .network = *network,
+      .minute = minute,
+      .chained = chained,
       .fee_per_byte = std::max<std::uint64_t>(status->at("min_fee").to_number<std::uint64_t>(), 1),
       .nonces = {.next_nonce = account->at("next_nonce").to_number<std::uint64_t>(),
-                 .dead_through = chained ? read_clocks().minute - kLateBlocks : 0}};
+                 .dead_through = current ? minute - kLateBlocks : 0,
+                 .network = *network}};
 }
 
 struct Unsent {
   ApiError error;
-  bool may_travel = false;  // some attempt got a 503, or no answer
+  bool may_travel = false;  // some attempt ended without the node's final word
 };
 
 // The same bytes every time, so that a retry can never pay twice.
@@ -49,85 +63,233 @@ std::optional<Unsent> submit(const ApiClient& node, const RawTx& transaction) {
   for (int attempt = 1;; ++attempt) {
     const auto answer = node.submit(transaction);
     if (answer) return std::nullopt;
-    const bool refused = answer.error().status != 0 && answer.error().status != 503;
-    may_travel |= !refused && !answer.error().proxy_down;
-    if (refused || attempt == kSubmitAttempts) return Unsent{answer.error(), may_travel};
+    const ApiError& error = answer.error();
+    may_travel |= !error.is_final();
+    if ((error.is_final() && error.status != 503) || attempt == kSubmitAttempts)
+      return Unsent{error, may_travel};
     std::this_thread::sleep_for(kRetryPause);
   }
 }
 
-// Signs it again only if the least fee rose in the meantime, and the node has surely not kept it.
-tl::expected<TxId, std::string> sign_and_submit(const CommandContext& context, const ApiClient& node,
-                                                const SigningKey& key, Payment& payment, bool follow_fee) {
-  for (int attempt = 1;; ++attempt) {
-    const RawTx transaction = key.sign(payment);
-    const auto unsent = submit(node, transaction);
-    if (!unsent) return transaction.id();
-    const ApiError& error = unsent->error;
-    if (unsent->may_travel) {
-      return tl::unexpected(fmt::format("{}\nBefore paying again, check with: larkspur wallet status {}",
-                                        error.message, transaction.id().hex()));
-    }
-    if (error.min_fee && follow_fee && attempt < kSubmitAttempts) {
-      payment.fee = *error.min_fee * transaction.size();
-      continue;
-    }
-    // After a conflict the nonce is somebody's: another copy of this wallet's, most likely.
-    const Outcome freed = error.status == 409 ? Outcome() : free_nonce(context.wallet, payment.nonce);
-    const std::string advice =
-        error.min_fee ? fmt::format(" This payment needs a fee of {}.", *error.min_fee * transaction.size())
-        : error.proxy_down ? " Nothing was paid. Start the proxy, and pay again."
-                           : "";
-    return tl::unexpected(error.message + advice + (freed ? "" : "\n" + freed.error()));
-  }
+// `unknown` if the node says that it knows no such payment.
+tl::expected<std::string, ApiError> state_of(const ApiClient& node, const RawTx& payment) {
+  const auto answer = node.get("/v1/transactions/" + payment.id().hex());
+  if (answer) return text(answer->at("state"));
+  if (answer.error().code == "not-found") return "unknown";
+  return tl::unexpected(answer.error());
 }
 
-Outcome wait_until_seen(const ApiClient& node, const std::string& id) {
-  for (const Time end = monotonic_time() + kLongestWait; monotonic_time() < end;
-       std::this_thread::sleep_for(50ms)) {
-    const auto answer = node.get("/v1/transactions/" + id);
-    const std::string state = answer ? text(answer->at("state")) : "";
-    if (state == "seen" || state == "confirmed") return {};
-    if (state == "replaced")
-      return tl::unexpected(fmt::format("the chain has spent the nonce of payment {} otherwise", id));
-  }
-  const auto status = node.get("/v1/status");
+tl::unexpected<std::string> unfinished(std::string_view why, const RawTx& payment) {
   return tl::unexpected(
-      fmt::format("payment {} has reached no peer yet. The node keeps relaying it, so don't pay again{}", id,
-                  status ? send_proxy_line(*status) : ""));
+      fmt::format("{}\nThe payment may still be made, so don't pay in any other way. Run the same command "
+                  "again: it finishes this payment, and never pays twice. Its id is {}",
+                  why, payment.id().hex()));
 }
+
+// One run of the command.
+class Paying {
+ public:
+  Paying(const CommandContext& context, const ApiClient& node, const PayRequest& request,
+         LockedWallet& wallet, const NodeTerms& terms)
+      : context_(context),
+        node_(node),
+        request_(request),
+        wallet_(wallet),
+        terms_(terms),
+        uses_(read_nonce_uses(wallet.lines(), terms.nonces.network)) {}
+
+  Outcome run(const SigningKey& key) {
+    for (const auto& [nonce, use] : uses_) {
+      if (use.payment && !use.reported && is_requested(*use.payment) && !is_dead(nonce, use))
+        return resume(*use.payment);
+    }
+    const std::uint64_t nonce = choose_nonce(wallet_.lines(), terms_.nonces);
+    const Outcome clear = fill_gaps_before(nonce).and_then([&] { return check_dead(nonce); });
+    if (!clear) return tl::unexpected(clear.error() + "\nThis command has signed nothing.");
+    return sign_and_submit(key, nonce);
+  }
+
+ private:
+  PublicKey payee() const { return load<PublicKey>(from_hex(request_.payee).value(), 0); }
+  Bytes memo() const { return {request_.memo.begin(), request_.memo.end()}; }
+
+  bool is_requested(const RawTx& payment) const {
+    return payee_of(payment) == payee() && amount_of(payment) == request_.amount &&
+           std::ranges::equal(payment.bytes().subspan(layout::kMemo, payment.size() - layout::kMinSize),
+                              memo());
+  }
+
+  bool is_dead(std::uint64_t nonce, const NonceUse& use) const {
+    return nonce >= terms_.nonces.next_nonce && use.expiry <= terms_.nonces.dead_through;
+  }
+
+  Outcome fill_gaps_before(std::uint64_t nonce) const {
+    if (!terms_.chained || nonce < terms_.nonces.next_nonce) return {};
+    for (auto each = uses_.lower_bound(terms_.nonces.next_nonce); each != uses_.lower_bound(nonce); ++each) {
+      const NonceUse& use = each->second;
+      if (use.expiry <= terms_.minute) {
+        return tl::unexpected(fmt::format(
+            "the payment with nonce {} has expired, and no later one can be confirmed before that nonce is "
+            "spent. The wallet can use it again {} minutes after the expiry, at a node that is `watching`.",
+            each->first, kLateBlocks));
+      }
+      if (!use.payment) continue;
+      const std::string id = use.payment->id().hex();
+      if (!use.reported) fmt::print(stderr, "First sending the unfinished payment {} again.\n", id);
+      // After a conflict, somebody else's payment fills the gap.
+      if (const auto unsent = submit(node_, *use.payment); unsent && unsent->error.status != 409) {
+        return tl::unexpected(
+            fmt::format("{}\nThat was the answer to the earlier payment {}. No later one can "
+                        "be confirmed until the node takes it, or it has expired.",
+                        unsent->error.message, id));
+      }
+    }
+    return {};
+  }
+
+  // A payment is dead by this machine's clock, which may be ahead.
+  Outcome check_dead(std::uint64_t nonce) const {
+    const auto use = uses_.find(nonce);
+    if (use == uses_.end() || !use->second.payment) return {};
+    const RawTx& payment = *use->second.payment;
+    const auto state = state_of(node_, payment);
+    if (!state) return tl::unexpected(state.error().message);
+    if (*state == "unknown" || *state == "expired") return {};
+    return tl::unexpected(
+        fmt::format("payment {} has expired by this machine's clock, but the node says that "
+                    "it is {}. Check the clocks.",
+                    payment.id().hex(), *state));
+  }
+
+  // Signs it again only if the least fee rose in the meantime, and the node has surely not kept it.
+  Outcome sign_and_submit(const SigningKey& key, std::uint64_t nonce) {
+    Payment payment{.network = terms_.nonces.network,
+                    .payee = payee(),
+                    .amount = request_.amount,
+                    .fee = request_.fee.value_or(terms_.fee_per_byte * (layout::kMinSize + memo().size())),
+                    .nonce = nonce,
+                    .expiry = read_clocks().minute + request_.expires_in,
+                    .memo = memo()};
+    for (int attempt = 1;; ++attempt) {
+      const RawTx raw = key.sign(payment);
+      if (const Outcome saved = wallet_.add(signed_line(raw)); !saved) return unfinished(saved.error(), raw);
+      const auto unsent = submit(node_, raw);
+      if (!unsent) return report(raw, "the node has it safe");
+      const ApiError& error = unsent->error;
+      if (unsent->may_travel) return unfinished(error.message, raw);
+      // After a conflict the nonce is somebody's: another copy of this wallet's, most likely.
+      const Outcome closed =
+          wallet_.add(error.status == 409 ? used_nonce_line(nonce, payment.expiry) : refused_line(raw));
+      if (!closed) return unfinished(error.message + "\n" + closed.error(), raw);
+      if (!error.min_fee || request_.fee || attempt == kSubmitAttempts) return refused(error, raw);
+      payment.fee = *error.min_fee * raw.size();
+    }
+  }
+
+  static Outcome refused(const ApiError& error, const RawTx& raw) {
+    const std::string advice =
+        error.min_fee ? fmt::format(" This payment needs a fee of {}.", *error.min_fee * raw.size())
+        : error.code == "proxy-down" ? " Nothing was paid. Start the proxy, and pay again."
+                                     : "";
+    return tl::unexpected(error.message + advice);
+  }
+
+  // No refusal is final now, since an earlier attempt may have got through.
+  Outcome resume(const RawTx& payment) {
+    resumed_ = true;
+    fmt::print(stderr, "Finishing the same payment of an earlier command, and making no new one.\n");
+    const auto unsent = submit(node_, payment);
+    const auto state = state_of(node_, payment);
+    if (!state) return unfinished(unsent ? unsent->error.message : state.error().message, payment);
+    if (*state == "replaced") return replaced(payment);
+    if (*state == "confirmed") return report(payment, "the chain has confirmed it", false);
+    const std::uint64_t nonce = payment.header().conflict_key;
+    // Only a copy of the file could have spent it otherwise. A conflict is a sign of one.
+    if (nonce < terms_.nonces.next_nonce && !(unsent && unsent->error.status == 409))
+      return report(payment, "the chain has spent its nonce, which this file gave to no other", false);
+    if (!unsent && *state != "expired") {
+      const Outcome clear = fill_gaps_before(nonce);
+      return clear ? report(payment, "the node has it safe") : unfinished(clear.error(), payment);
+    }
+    if (unsent && unsent->error.code != "bad-expiry") return unfinished(unsent->error.message, payment);
+    if (!terms_.chained) {
+      return tl::unexpected(
+          fmt::format("it is too late to send payment {} again, and this node has no chain to say whether it "
+                      "was made. Ask "
+                      "the payee. To make a new payment all the same, give another --memo.",
+                      payment.id().hex()));
+    }
+    return unfinished(fmt::format("it is too late to send it again. A node that is `watching` can tell {} "
+                                  "minutes after its expiry whether it was made.",
+                                  kLateBlocks),
+                      payment);
+  }
+
+  // The file is told last. If the command dies in between, the next one reports the same payment again.
+  Outcome report(const RawTx& payment, std::string_view where, bool in_flight = true) {
+    const std::string id = payment.id().hex();
+    // Before any wait, since someone who sees no id may give up and pay in another way.
+    show(context_,
+         {{"id", id},
+          {"amount", amount_of(payment)},
+          {"fee", fee_of(payment)},
+          {"nonce", payment.header().conflict_key},
+          {"resumed", resumed_}},
+         fmt::format("Paid {} with a fee of {} on network {}; {}. Its id is\n{}", amount_of(payment),
+                     fee_of(payment), name(terms_.nonces.network), where, id));
+    if (std::ferror(stdout) != 0) return unfinished("cannot print the result", payment);
+    if (Outcome seen = request_.wait && in_flight ? wait_until_seen(payment) : Outcome(); !seen) return seen;
+    mark_reported(payment);
+    return {};
+  }
+
+  void mark_reported(const RawTx& payment) {
+    if (const Outcome marked = wallet_.add(reported_line(payment)); !marked)
+      fmt::print(stderr, "{}. The same command may report this payment once more.\n", marked.error());
+  }
+
+  Outcome replaced(const RawTx& payment) {
+    mark_reported(payment);
+    return tl::unexpected(
+        fmt::format("not paid: the chain has spent the nonce of payment {} otherwise", payment.id().hex()));
+  }
+
+  Outcome wait_until_seen(const RawTx& payment) {
+    if (!context_.json)
+      fmt::print(stderr, "Waiting until it reaches a peer. If you stop waiting, don't pay again.\n");
+    for (const Time end = monotonic_time() + kLongestWait; monotonic_time() < end;
+         std::this_thread::sleep_for(50ms)) {
+      const std::string state = state_of(node_, payment).value_or("");
+      if (state == "replaced") return replaced(payment);
+      if (state != "seen" && state != "confirmed") continue;
+      if (!context_.json) fmt::print(stderr, "It has reached a peer, and it is in the pool.\n");
+      return {};
+    }
+    const auto status = node_.get("/v1/status");
+    return unfinished("it has reached no peer yet, as far as the wallet can tell" +
+                          (status ? send_proxy_line(*status) : ""),
+                      payment);
+  }
+
+  const CommandContext& context_;
+  const ApiClient& node_;
+  const PayRequest& request_;
+  LockedWallet& wallet_;
+  NodeTerms terms_;
+  NonceUses uses_;  // as the command found them
+  bool resumed_ = false;
+};
 
 }  // namespace
 
 Outcome pay(const CommandContext& context, const ApiClient& node, const PayRequest& request) {
   const auto key = read_wallet(context.wallet);
   if (!key) return tl::unexpected(key.error());
+  auto wallet = LockedWallet::open(context.wallet);
+  if (!wallet) return tl::unexpected(wallet.error());
   const auto terms = ask_terms(node, key->public_key());
   if (!terms) return tl::unexpected(terms.error());
-  const Minute expiry = read_clocks().minute + request.expires_in;
-  const auto nonce = take_nonce(context.wallet, terms->nonces, expiry);
-  if (!nonce) return tl::unexpected(nonce.error());
-
-  Payment payment{.network = terms->network,
-                  .payee = load<PublicKey>(from_hex(request.payee).value(), 0),
-                  .amount = request.amount,
-                  .fee = request.fee.value_or(terms->fee_per_byte * (layout::kMinSize + request.memo.size())),
-                  .nonce = *nonce,
-                  .expiry = expiry,
-                  .memo = Bytes(request.memo.begin(), request.memo.end())};
-  const auto sent = sign_and_submit(context, node, *key, payment, !request.fee);
-  if (!sent) return tl::unexpected(sent.error());
-  const std::string id = sent->hex();
-  // Before any wait, since someone who sees no id may give up and pay again.
-  show(context, {{"id", id}, {"amount", payment.amount}, {"fee", payment.fee}, {"nonce", payment.nonce}},
-       fmt::format("Paid {} with a fee of {} on network {}; the node has it safe. Its id is\n{}",
-                   payment.amount, payment.fee, name(payment.network), id));
-  if (!request.wait) return {};
-  if (!context.json)
-    fmt::print(stderr, "Waiting until it reaches a peer. If you stop waiting, don't pay again.\n");
-  return wait_until_seen(node, id).map([&] {
-    if (!context.json) fmt::print(stderr, "It has reached a peer, and it is in the pool.\n");
-  });
+  return Paying(context, node, request, *wallet, *terms).run(*key);
 }
 
 }  // namespace larkspur

@@ -7,7 +7,6 @@
 #include <unistd.h>
 
 #include <fstream>
-#include <functional>
 
 namespace larkspur {
 namespace {
@@ -16,12 +15,20 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kFirstWord = "larkspur-secret-key";
 
-class Descriptor {
+tl::unexpected<std::string> cannot(std::string_view verb, const fs::path& file) {
+  return tl::unexpected(
+      fmt::format("cannot {} the wallet {}: {}", verb, file.string(), std::strerror(errno)));
+}
+
+}  // namespace
+
+class WalletDescriptor {
  public:
-  Descriptor(const fs::path& path, int flags) : number_(::open(path.c_str(), flags | O_CLOEXEC, 0600)) {}
-  Descriptor(const Descriptor&) = delete;
-  Descriptor& operator=(const Descriptor&) = delete;
-  ~Descriptor() {
+  WalletDescriptor(const fs::path& path, int flags)
+      : number_(::open(path.c_str(), flags | O_CLOEXEC, 0600)) {}
+  WalletDescriptor(const WalletDescriptor&) = delete;
+  WalletDescriptor& operator=(const WalletDescriptor&) = delete;
+  ~WalletDescriptor() {
     if (is_open()) ::close(number_);
   }
 
@@ -36,28 +43,6 @@ class Descriptor {
   int number_;
 };
 
-tl::unexpected<std::string> cannot(std::string_view verb, const fs::path& file) {
-  return tl::unexpected(
-      fmt::format("cannot {} the wallet {}: {}", verb, file.string(), std::strerror(errno)));
-}
-
-// Appends what `next_line` makes of the lines after the key, and lets nobody else in between.
-tl::expected<void, std::string> add_line(const fs::path& file,
-                                         const std::function<std::string(std::string_view)>& next_line) {
-  const Descriptor out(file, O_WRONLY | O_APPEND);
-  if (!out.is_open() || !out.lock()) return cannot("update", file);
-  std::ifstream in(file);
-  std::string text(std::istreambuf_iterator<char>(in), {});
-  if (text.empty()) return cannot("read", file);
-  const std::string mend = text.ends_with('\n') ? "" : "\n";
-  text += mend;
-  if (!out.append(mend + next_line(std::string_view(text).substr(text.find('\n') + 1))))
-    return cannot("update", file);
-  return {};
-}
-
-}  // namespace
-
 tl::expected<SigningKey, std::string> create_wallet(const fs::path& file) {
   SigningKey::Seed seed;
   randombytes_buf(seed.data(), seed.size());
@@ -65,12 +50,12 @@ tl::expected<SigningKey, std::string> create_wallet(const fs::path& file) {
 }
 
 tl::expected<SigningKey, std::string> create_wallet(const fs::path& file, const SigningKey::Seed& seed) {
-  const Descriptor out(file, O_WRONLY | O_CREAT | O_EXCL);
+  const WalletDescriptor out(file, O_WRONLY | O_CREAT | O_EXCL);
   if (!out.is_open() && errno == EEXIST) {
     return tl::unexpected(file.string() + " exists, and is never overwritten; name another with --wallet");
   }
   if (!out.is_open() || !out.append(fmt::format("{} {}\n", kFirstWord, to_hex(seed))) ||
-      !Descriptor(fs::absolute(file).parent_path(), O_RDONLY).sync()) {
+      !WalletDescriptor(fs::absolute(file).parent_path(), O_RDONLY).sync()) {
     return cannot("create", file);
   }
   return SigningKey(seed);
@@ -92,18 +77,26 @@ tl::expected<SigningKey, std::string> read_wallet(const fs::path& file) {
   return SigningKey(load<SigningKey::Seed>(*seed, 0));
 }
 
-tl::expected<std::uint64_t, std::string> take_nonce(const fs::path& file, const NonceQuery& query,
-                                                    Minute expiry) {
-  std::uint64_t nonce = 0;
-  const auto use = [&](std::string_view lines) {
-    nonce = choose_nonce(lines, query);
-    return used_nonce_line(nonce, expiry);
-  };
-  return add_line(file, use).map([&] { return nonce; });
+tl::expected<LockedWallet, std::string> LockedWallet::open(const fs::path& file) {
+  LockedWallet wallet;
+  wallet.file_ = file;
+  wallet.out_ = std::make_shared<WalletDescriptor>(file, O_WRONLY | O_APPEND);
+  // The last command may have died between a write and its sync.
+  if (!wallet.out_->is_open() || !wallet.out_->lock() || !wallet.out_->sync()) return cannot("update", file);
+  std::ifstream in(file);
+  wallet.text_.assign(std::istreambuf_iterator<char>(in), {});
+  if (wallet.text_.empty()) return cannot("read", file);
+  wallet.torn_ = !wallet.text_.ends_with('\n');
+  if (wallet.torn_) wallet.text_ += '\n';
+  return wallet;
 }
 
-tl::expected<void, std::string> free_nonce(const fs::path& file, std::uint64_t nonce) {
-  return add_line(file, [&](std::string_view) { return free_nonce_line(nonce); });
+tl::expected<void, std::string> LockedWallet::add(const std::string& line) {
+  errno = ENOSPC;  // a short write sets none
+  torn_ = !out_->append(torn_ ? '\n' + line : line);
+  if (torn_) return cannot("update", file_);
+  text_ += line;
+  return {};
 }
 
 }  // namespace larkspur

@@ -1,15 +1,15 @@
-// A wallet on disk: a secret key, and a line for each nonce that it has used (cli/nonces.hpp).
+// A wallet on disk: a secret key, and lines for the payments that it has signed (cli/nonces.hpp).
 //
-// Only its owner may read it, and it is only ever appended to, so no crash can lose the key. A nonce is
-// synced, under a lock, before anything is signed with it, so neither a crash nor a second command at the
-// same time can use it again. A copy of the file can: spend from one copy only.
+// Only its owner may read it, and it is only ever appended to, so no crash can lose the key. A payment is
+// synced before it is sent, and a command that pays holds a lock from start to end. So neither a crash nor a
+// second command at the same time can use a nonce again. A copy of the file can: spend from one copy only.
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <tl/expected.hpp>
 
 #include "chain/signing_key.hpp"
-#include "cli/nonces.hpp"
 
 namespace larkspur {
 
@@ -18,8 +18,25 @@ tl::expected<SigningKey, std::string> create_wallet(const std::filesystem::path&
 tl::expected<SigningKey, std::string> create_wallet(const std::filesystem::path& file,
                                                     const SigningKey::Seed& seed);
 tl::expected<SigningKey, std::string> read_wallet(const std::filesystem::path& file);
-tl::expected<std::uint64_t, std::string> take_nonce(const std::filesystem::path& file,
-                                                    const NonceQuery& query, Minute expiry);
-tl::expected<void, std::string> free_nonce(const std::filesystem::path& file, std::uint64_t nonce);
+
+class WalletDescriptor;
+
+// Nobody else can open one on the same file while it lasts.
+class LockedWallet {
+ public:
+  // Waits for its turn.
+  static tl::expected<LockedWallet, std::string> open(const std::filesystem::path& file);
+
+  // Those after the key. All are on disk.
+  std::string_view lines() const { return std::string_view(text_).substr(text_.find('\n') + 1); }
+  // Syncs it. After an error, the next command may find the line or not.
+  tl::expected<void, std::string> add(const std::string& line);
+
+ private:
+  std::filesystem::path file_;
+  std::shared_ptr<const WalletDescriptor> out_;
+  std::string text_;
+  bool torn_ = false;  // the file may end within a line
+};
 
 }  // namespace larkspur

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "chain/signing_key.hpp"
+
 namespace larkspur {
 namespace {
 
@@ -27,6 +29,35 @@ TEST(Nonces, ALineThatIsCutShortAnywhereFreesNothing) {
       EXPECT_GE(choose_nonce(kThreeUsed + line.substr(0, size), {.dead_through = 50}), 3U) << size;
     }
   }
+}
+
+RawTx signed_with(std::uint64_t nonce, Network network = Network::kTest) {
+  return SigningKey({}).sign({.network = network, .nonce = nonce, .expiry = 100});
+}
+
+TEST(Nonces, ALineThatIsCutShortAnywhereLeavesNoGap) {
+  for (const std::string& line : {used_nonce_line(3, 100), signed_line(signed_with(3)), free_nonce_line(1)}) {
+    for (std::size_t size = 1; size < line.size() - 1; ++size) {
+      EXPECT_EQ(choose_nonce(kThreeUsed + line.substr(0, size), {.dead_through = 50}), 3U) << size;
+    }
+  }
+}
+
+TEST(Nonces, APaymentIsKeptAndIsUnfinishedUntilItIsReportedOrRefused) {
+  const RawTx payment = signed_with(0);
+  const std::string lines = signed_line(payment);
+  const NonceUse use = read_nonce_uses(lines, Network::kTest).at(0);
+  EXPECT_TRUE(use.payment && use.payment->id() == payment.id() && !use.reported);
+  EXPECT_TRUE(read_nonce_uses(lines + reported_line(payment), Network::kTest).at(0).reported);
+  EXPECT_TRUE(read_nonce_uses(lines + refused_line(payment), Network::kTest).empty());
+}
+
+TEST(Nonces, EachNetworkHasItsOwn) {
+  const RawTx other = signed_with(0, Network::kLark);
+  EXPECT_EQ(choose_nonce(signed_line(other), {.network = Network::kTest}), 0U);
+  const std::string both = signed_line(signed_with(0)) + signed_line(other) + refused_line(other);
+  EXPECT_EQ(choose_nonce(both, {.network = Network::kTest}), 1U);
+  EXPECT_EQ(choose_nonce(both, {.network = Network::kLark}), 0U);
 }
 
 }  // namespace

@@ -57,8 +57,13 @@ HttpResponse transaction_state(std::string_view text, const PaymentKeeper& keepe
     history.state = State::kOwn;
   } else if (keeper.lapsed(*id)) {
     history.state = State::kExpired;
+  } else if (history.state == State::kOwn && !is_settled(history.fate)) {
+    // It is not acknowledged yet. But it is about to travel, and a wallet would take a 404 for a failure.
+    return HttpResponse::problem(503, "queue-full",
+                                 "The payment is not on disk yet. It may still be relayed, so send only the "
+                                 "same bytes again.");
   } else if (history.state == State::kOwn) {
-    history.state = State::kUnknown;  // not acknowledged yet
+    history.state = State::kUnknown;  // only the chain vouches for it
   }
   if (history.state == State::kUnknown && !is_settled(history.fate)) {
     return HttpResponse::problem(404, "not-found", "This node knows of no such transaction.");

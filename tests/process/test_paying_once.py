@@ -1,0 +1,125 @@
+"""`larkspur wallet pay` pays once, signs once for each nonce, and leaves no gap, whatever goes wrong."""
+
+import json
+import os
+import subprocess
+
+import pytest
+
+from faulty_proxy import FaultyProxy, lose_answer, plain, problem
+from nodes import BUILD, larkspur, preloading, wait_for
+from payments import tx_id
+from test_clock_jumps import WallClock
+
+SHOP = "ab" * 32
+CHAIN = ["--ledger", "chain", "--block-timeout", 600]
+TRIES = 4  # of one command
+
+
+class Payer:
+    def __init__(self, folder):
+        self.file, self.clock = folder / "wallet", WallClock(folder / "clock")
+        self.key = json.loads(larkspur("wallet", "new", "--json", "--wallet", self.file).stdout)["key"]
+
+    def account(self, next_nonce=0):
+        return {"key": self.key, "balance": 10**6, "next_nonce": next_nonce}
+
+    def command(self, node, amount, *more):
+        return [BUILD / "larkspur", "wallet", "pay", SHOP, str(amount), "--json", "--wallet", self.file, "--api", node.api, *more]
+
+    def run(self, node, amount, before=()):
+        return subprocess.run([*before, *self.command(node, amount)], capture_output=True, text=True, timeout=60,
+                              env=os.environ | self.clock.env, check=False)
+
+    def pay(self, node, amount):
+        result = self.run(node, amount)
+        assert result.returncode == 0, result.stderr
+        return json.loads(result.stdout)
+
+    def fail(self, node, amount, before=()):
+        result = self.run(node, amount, before)
+        assert result.returncode != 0 and result.stdout == ""
+        return result.stderr
+
+
+@pytest.fixture
+def payer(tmp_path):
+    return Payer(tmp_path)
+
+
+def watching_node(network, payer, minutes_later=0, next_nonce=0):
+    """It has never heard of the wallet's payments."""
+    payer.clock.set(payer.clock.true_minute + minutes_later)
+    hub = network.public(flags=CHAIN, env=payer.clock.env)
+    return network.home(hub, flags=CHAIN, env=payer.clock.env).wait_watching(1, accounts=[payer.account(next_nonce)])
+
+
+def test_a_payment_that_is_being_saved_is_not_called_unknown(network, wallet, tmp_path):
+    node = network.public(env=preloading("tests/libtroubled_disk.so", TROUBLED_DISK=str(tmp_path / "disk")))
+    payment = wallet.pay()
+    (tmp_path / "disk.hangs").touch()
+    answers = node.submit(payment), node.request("GET", f"/v1/transactions/{tx_id(payment)}")
+    (tmp_path / "disk.hangs").unlink()
+    assert [answer.status for answer in answers] == [503, 503]
+    wait_for(lambda: node.state(payment) == "relaying", "the disk")
+
+
+@pytest.mark.parametrize("later_answer", [lose_answer, problem(422, "unfunded")], ids=["none", "a-refusal"])
+def test_a_command_that_failed_pays_once_when_it_is_run_again(payer, lone, later_answer):
+    with FaultyProxy(lone, POST=[lose_answer] + [later_answer] * (TRIES - 1)) as proxy:
+        payer.fail(proxy, 25)
+    first = payer.pay(lone, 25)
+    assert first["id"] == tx_id(proxy.posted[0])
+    assert payer.pay(lone, 25)["nonce"] == 1
+
+
+def test_a_command_that_was_killed_while_it_waited_pays_once_when_it_is_run_again(payer, lone):
+    with subprocess.Popen(payer.command(lone, 25, "--wait"), stdout=subprocess.PIPE) as paying:
+        first = json.loads(paying.stdout.readline())
+        paying.kill()
+    assert payer.pay(lone, 25)["id"] == first["id"]
+
+
+@pytest.mark.parametrize("status, body", [(504, "<h1>Timeout</h1>"), (502, '{"message": "no"}'), (404, ""), (200, "{}")])
+def test_a_proxys_answer_is_not_taken_for_the_nodes(payer, lone, status, body):
+    with FaultyProxy(lone, POST=[plain(status, body, after_forwarding=status != 200)]) as proxy:
+        paid = [payer.pay(proxy, amount) for amount in (25, 40)]
+    assert [each["nonce"] for each in paid] == [0, 1] and len(set(proxy.posted)) == 2
+    assert all(map(lone.state, proxy.posted))
+
+
+def test_a_new_payment_follows_one_that_got_a_503_which_is_still_paid_only_once(payer, network):
+    node = watching_node(network, payer)
+    with FaultyProxy(node, POST=[problem(503, "pool-full")] * TRIES) as proxy:
+        payer.fail(proxy, 25)
+    assert payer.pay(node, 40)["nonce"] == 1 and node.state(proxy.posted[0])
+    assert payer.pay(node, 25)["id"] == tx_id(proxy.posted[0])
+
+
+def test_a_node_that_has_lost_an_earlier_payment_is_given_it_again(payer, network):
+    first = payer.pay(watching_node(network, payer), 25)
+    node = watching_node(network, payer)
+    assert payer.pay(node, 40)["nonce"] == 1
+    assert node.request("GET", f"/v1/transactions/{first['id']}").status == 200
+
+
+def test_a_write_that_was_cut_short_leaves_no_gap(payer, network):
+    node = watching_node(network, payer)
+    payer.fail(node, 25, before=["prlimit", f"--fsize={payer.file.stat().st_size + 9}"])
+    assert payer.pay(node, 25)["nonce"] == 0
+
+
+def test_the_nonce_of_an_expired_payment_is_used_again_only_once_the_ledger_is_current(payer, network):
+    payer.pay(watching_node(network, payer), 25)
+    node = watching_node(network, payer, minutes_later=60)
+    node.take_block(2, catching_up=True)
+    assert "signed nothing" in payer.fail(node, 40)
+    assert payer.pay(node.wait_watching(3), 40)["nonce"] == 0
+
+
+@pytest.mark.parametrize("was_confirmed", [True, False])
+def test_a_command_that_is_run_again_an_hour_later_goes_by_the_chain(payer, network, was_confirmed):
+    with FaultyProxy(watching_node(network, payer), POST=[lose_answer, problem(401, "unauthorized")]) as proxy:
+        payer.fail(proxy, 25)
+    paid = payer.pay(watching_node(network, payer, minutes_later=60, next_nonce=int(was_confirmed)), 25)
+    assert paid["nonce"] == 0 and (paid["id"] == tx_id(proxy.posted[0])) == was_confirmed
