@@ -19,9 +19,11 @@ import pytest
 
 from dev_chain import dev_chain
 from embedding import made_once, run
+from faulty_proxy import FaultyProxy, lose_answer, pass_on, plain, problem
 from nodes import ROOT, preloading, wait_for
 from payments import Wallet, tx_id
 from raw_peer import plant
+from test_clock_jumps import WallClock
 
 DRIVERS = Path(__file__).with_name("client_drivers")
 SHOP = bytes(range(32))
@@ -162,6 +164,70 @@ def test_a_refusal_says_whether_an_earlier_try_may_have_got_through(client, lone
     call.wait_retries()
     lone.restart()
     assert call.result() == error("Refused", "wrong-network", "network", may_travel=True)
+
+
+@pytest.mark.parametrize("first_try, travels", [(lose_answer, True), (pass_on, True), (problem(401, "unauthorized"), False)],
+                         ids=["unanswered", "taken", "refused"])
+def test_a_refusal_says_whether_an_earlier_call_may_have_got_through(client, lone, first_try, travels):
+    with FaultyProxy(lone, POST=[first_try, problem(401, "unauthorized")]) as proxy:
+        order = {"seed": "07" * 32, "payee": SHOP.hex()}
+        results = client.ask(proxy.api, "sign_and_submit", order=order, times=2, retry_for=0)
+    assert results[1] == error("Refused", "unauthorized", may_travel=travels)
+
+
+def test_a_saved_payment_that_is_refused_may_have_gone_out_before(client, lone, wallet):
+    assert client.ask(lone.api, "submit", payment=wallet.pay(minutes=1).hex()) == error("Refused", "bad-expiry", "expiry", True)
+
+
+def test_a_proxys_refusal_does_not_show_that_the_node_lacks_the_payment(client, lone):
+    with FaultyProxy(lone, POST=[plain(404)]) as proxy:
+        results = client.ask(proxy.api, "sign_and_submit", order={"seed": "07" * 32, "payee": SHOP.hex()}, times=1)
+    assert results == [error("Refused", "http-404", may_travel=True)]
+
+
+@pytest.mark.parametrize("cut", [lambda answer: answer[:30], lambda answer: re.sub(rb"Content-Length.*\n", b"", answer)[:-20]],
+                         ids=["in-the-headers", "in-a-body-of-no-length"])
+def test_it_asks_again_when_an_answer_is_cut_short(client, lone, wallet, cut):
+    def cutting(forward):
+        return cut(forward())
+
+    payment = wallet.pay(SHOP)
+    with FaultyProxy(lone, POST=[cutting], GET=[cutting, pass_on, cutting]) as proxy:
+        waiting = client.wait(proxy, payment)
+        wait_for(lambda: len(waiting.having("retry")) == 2 or waiting.process.poll() is not None, "two cut 404s")
+        assert client.ask(proxy.api, "submit", payment=payment.hex()) == tx_id(payment)
+        lone.take_block(1, [payment])
+        assert waiting.result().get("state") == "confirmed"
+
+
+def test_a_wait_for_something_that_is_no_id_is_refused(client, lone):
+    waited = client.ask(lone.api, "wait", payment="ab" * 32 + "\n", payee=SHOP.hex(), amount=1, timeout=5)
+    assert waited == error("Refused", "bad-request", "id")
+
+
+def test_a_wait_for_a_confirmed_payment_ends_after_its_expiry_too(client, network, wallet, tmp_path):
+    clock, payment = WallClock(tmp_path / "clock"), wallet.pay(SHOP)
+    expiry = int.from_bytes(payment[93:97], "little")
+    body = payment[:37] + bytes(32) + payment[69:85] + struct.pack("<Q", 1) + payment[93:-64]
+    to_another = body + wallet.key.sign(body).signature  # with the same expiry
+    clock.set(expiry - 1)
+    node = network.public(env=clock.env)
+    node.get(f"/v1/events?payee={SHOP.hex()}")
+    node.take_block(1, plant(node, [payment, to_another]))
+    wait_for(lambda: "confirmed" in str(node.get(f"/v1/events?payee={SHOP.hex()}")), "the event")
+    clock.set(expiry)
+    wait_for(lambda: "payee" not in node.get(f"/v1/transactions/{tx_id(to_another)}"), "the expiry")
+    safe = client.wait(node, payment, timeout=5).result()
+    assert (safe.get("state"), safe.get("payee")) == ("confirmed", SHOP.hex())
+    assert client.wait(node, payment, amount=2, timeout=5).result() == error("NotPaid")
+    assert client.wait(node, to_another, timeout=5).result() == error("Forgotten")
+
+
+def test_a_wait_ends_when_the_node_forgets_the_payment(client, lone):
+    known = {"id": "ab" * 32, "state": "seen", "payer": "00" * 32, "payee": SHOP.hex(), "amount": "1", "fee": "0", "nonce": "0",
+             "expiry": 1, "hex": ""}
+    with FaultyProxy(lone, GET=[plain(200, json.dumps(known))]) as proxy:
+        assert client.ask(proxy.api, "wait", payment=known["id"], payee=SHOP.hex(), amount=1, timeout=5) == error("Forgotten")
 
 
 def test_it_splits_a_large_batch_and_keeps_the_results_in_order(client, lone, wallet):

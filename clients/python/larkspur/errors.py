@@ -11,6 +11,7 @@ class Refused(LarkspurError):
 
     def __init__(self, problem: dict, may_travel: bool = False):
         super().__init__(f"{problem['code']}: {problem['detail']}")
+        self.problem = problem
         self.status: int = problem["status"]
         self.code: str = problem["code"]
         self.field: str | None = problem.get("field")
@@ -30,3 +31,7 @@ class TimedOut(LarkspurError):
 
 class NotPaid(LarkspurError):
     """The payment was replaced, has expired, or is not the one that the shop expects."""
+
+
+class Forgotten(LarkspurError):
+    """The payment is past its expiry, and the node can no longer say enough about it. It may have been paid."""

@@ -5,10 +5,11 @@ import json
 import math
 import time
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import closing, contextmanager
-from urllib.parse import urlencode, urlsplit
+from contextlib import closing, contextmanager, suppress
+from urllib.parse import quote, urlencode, urlsplit
 
-from .errors import LarkspurError, NotPaid, Refused, TimedOut
+from . import doubt
+from .errors import Forgotten, LarkspurError, NotPaid, Refused, TimedOut
 from .payment import Payment
 
 ANSWER_SECONDS = 5
@@ -16,6 +17,7 @@ STREAM_SECONDS = 30  # a quiet stream has a comment every 10 s
 RETRY_SECONDS = 1
 POLL_SECONDS = 0.2
 LARGEST_BATCH = 1000
+TERMS = "payer", "payee", "amount", "fee", "nonce", "expiry", "hex"
 
 
 class _Busy(Exception):
@@ -33,13 +35,25 @@ def _deadline(timeout: float | None) -> float:
     return math.inf if timeout is None else time.monotonic() + timeout
 
 
+def _document(text: bytes, *members: str) -> dict:
+    """Behind a proxy, an answer may end with its connection. Then only this shows that it was cut short."""
+    with suppress(ValueError):
+        document = json.loads(text)
+        if isinstance(document, dict) and all(member in document for member in members):
+            return document
+    raise _Busy("the answer was cut short, or is not a node's")
+
+
 def _refusal(response: http.client.HTTPResponse) -> Exception:
-    text = response.read().decode(errors="replace")
+    has_length, text = response.length is not None or response.chunked, response.read()
     if "application/problem+json" in response.headers.get("Content-Type", ""):
-        refused = Refused(json.loads(text))
+        refused = Refused(_document(text, "status", "code", "detail"))
+    elif not text and not has_length:
+        return _Busy("the answer was cut short")
     else:  # from a proxy in front of the node
-        refused = Refused({"status": response.status, "code": f"http-{response.status}", "detail": text[:200]})
-    if response.status < 500 and response.status != 429:
+        detail = text.decode(errors="replace")[:200]
+        refused = Refused({"status": response.status, "code": f"http-{response.status}", "detail": detail})
+    if response.status < 500 and response.status not in (408, 429):
         return refused
     pause = response.headers.get("Retry-After", "")
     return _Busy(refused, int(pause) if pause.isdigit() else RETRY_SECONDS)
@@ -58,7 +72,7 @@ class Node:
 
     def account(self, key: str) -> dict:
         """Its `balance` and `next_nonce` as of the newest block, so without its unsettled payments."""
-        return self._get(f"/v1/accounts/{key}", _deadline(self._timeout))
+        return self._get(f"/v1/accounts/{quote(key, safe='')}", _deadline(self._timeout))
 
     def transaction(self, payment_id: str) -> dict | None:
         """Its `state`, `covered_for_ms` and fields, or None if the node knows no such payment."""
@@ -74,27 +88,29 @@ class Node:
     def submit_batch(self, payments: Sequence[Payment]) -> list[str | LarkspurError]:
         """For each payment, in order: its id, or the error that `submit` would have raised."""
         results: dict[int, str | LarkspurError] = {}
-        in_doubt: set[int] = set()
 
         def send_the_rest():
             rest = [index for index in range(len(payments)) if index not in results]
             for start in range(0, len(rest), LARGEST_BATCH):
-                indices, sent_before = rest[start : start + LARGEST_BATCH], set(in_doubt)
-                in_doubt.update(indices)
-                body = json.dumps({"transactions": [payments[index].hex for index in indices]})
-                with self._open("/v1/transactions/batch", body, {"Content-Type": "application/json"}) as response:
-                    answers = dict(zip(indices, json.load(response)["results"], strict=True))
-                for index, answer in answers.items():
-                    if answer.get("status") != 503:
-                        results[index] = answer.get("id") or Refused(answer, index in sent_before)
-                if busy := [answer for index, answer in answers.items() if index not in results]:
-                    raise _Busy(Refused(busy[0]))
+                indices, busy = rest[start : start + LARGEST_BATCH], None
+                for index, answer in zip(indices, self._send([payments[index] for index in indices])):
+                    if isinstance(answer, Refused) and answer.status >= 500:
+                        busy = busy or answer
+                    else:
+                        results[index] = answer
+                if busy:
+                    raise _Busy(busy)
+
+        def judged(payment, result):
+            if not isinstance(result, Refused):
+                return result
+            return Refused(result.problem, doubt.may_travel(payment.id, result.code))
 
         try:
             self._retry(send_the_rest, _deadline(self._timeout))
         except LarkspurError as error:
             results = dict.fromkeys(range(len(payments)), error) | results
-        return [results[index] for index in range(len(payments))]
+        return [judged(payment, results[index]) for index, payment in enumerate(payments)]
 
     def follow(self, payee: str) -> None:
         """Makes the node record this key's events from now on. Call it before a customer gets the key."""
@@ -128,25 +144,64 @@ class Node:
         """Waits until a payment of at least `amount` to `payee` is confirmed, or has been covered for that long.
 
         Returns what `transaction` would. Raises NotPaid if it is replaced, expires, or is not such a payment.
+        Raises Forgotten if it is too old for the node to tell.
         """
-        deadline = _deadline(timeout)
+        deadline, terms, all_fetched = _deadline(timeout), {}, False
         while True:
             payment = self._transaction(payment_id, deadline) or {}  # one that is on its way is unknown
-            if payment.get("state") in ("replaced", "expired"):
-                raise NotPaid(f"payment {payment_id} is {payment['state']}")
-            if "payee" in payment:
-                if payment["payee"] != payee.lower() or int(payment["amount"]) < amount:
-                    raise NotPaid(f"payment {payment_id} pays {payment['amount']} to {payment['payee']}")
+            state = payment.get("state")
+            if state in ("replaced", "expired"):
+                raise NotPaid(f"payment {payment_id} is {state}")
+            # The node has no terms after the expiry, nor while it fetches a payment that it knows only from a block.
+            terms = terms or {name: payment[name] for name in TERMS if name in payment}
+            if state == "confirmed" and not terms:
+                if not all_fetched and (all_fetched := not self._get("/v1/status", deadline)["missed_payments"]):
+                    continue
+                terms = self._terms_in_events(payment["id"], payee, deadline) if all_fetched else {}
+            if terms:
+                if terms["payee"] != payee.lower() or int(terms["amount"]) < amount:
+                    raise NotPaid(f"payment {payment_id} pays {terms['amount']} to {terms['payee']}")
                 # 0 also means that it is not covered at all.
-                if payment["state"] == "confirmed" or payment.get("covered_for_ms", 0) >= max(1, covered_for_ms):
-                    return payment
+                if state == "confirmed" or payment.get("covered_for_ms", 0) >= max(1, covered_for_ms):
+                    return terms | payment
+                if not payment and time.time() >= terms["expiry"] * 60:
+                    raise Forgotten(f"the node has forgotten payment {payment_id}; go by its events")
             if time.monotonic() > deadline:
                 raise TimedOut(f"payment {payment_id} is not safe to ship yet")
             time.sleep(POLL_SECONDS)
 
+    def _terms_in_events(self, payment_id, payee, deadline):
+        page = {"next_after": ""}
+        while True:
+            page = self._get(f"/v1/events?{urlencode({'payee': payee, 'after': page['next_after']})}", deadline)
+            if not page["events"]:
+                raise Forgotten(f"payment {payment_id} is confirmed, but the node can't say whom it paid; ask the chain")
+            for event in page["events"]:
+                if event["type"] == "seen" and event["id"] == payment_id:
+                    return {name: event[name] for name in TERMS}
+
+    def _send(self, payments):
+        """One try. For each payment: its id, or its refusal."""
+        for payment in payments:
+            doubt.note_try(payment.id)
+        body = json.dumps({"transactions": [payment.hex for payment in payments]})
+        try:
+            with self._open("/v1/transactions/batch", body, {"Content-Type": "application/json"}) as response:
+                answers = _document(response.read(), "results")["results"]
+        except Refused as refused:
+            for payment in () if refused.code.startswith("http-") else payments:  # a proxy may have passed it on
+                doubt.note_refusal(payment.id)
+            raise
+        if len(answers) != len(payments):
+            raise _Busy("the answer is not a node's")
+        for payment, answer in zip(payments, answers):
+            if "id" not in answer and answer["status"] < 500:
+                doubt.note_refusal(payment.id)
+        return [answer.get("id") or Refused(answer) for answer in answers]
+
     def _transaction(self, payment_id, deadline):
         try:
-            return self._get(f"/v1/transactions/{payment_id}", deadline)
+            return self._get(f"/v1/transactions/{quote(payment_id, safe='')}", deadline)
         except Refused as refused:
             if refused.code != "not-found":
                 raise
@@ -155,23 +210,20 @@ class Node:
     def _get(self, target, deadline):
         def ask():
             with self._open(target) as response:
-                return json.load(response)
+                return _document(response.read())
 
         return self._retry(ask, deadline)
 
     def _retry(self, attempt, deadline):
-        retried = False
         while True:
             try:
                 return attempt()
-            except Refused as refused:
-                refused.may_travel = retried
-                raise
             except _PASSING as why:
                 self._pause(why, deadline)
-                retried = True
 
     def _pause(self, why, deadline):
+        if isinstance(why, http.client.InvalidURL):  # no wait mends that
+            raise ValueError(str(why)) from why
         seconds = why.seconds if isinstance(why, _Busy) else RETRY_SECONDS
         if time.monotonic() + seconds > deadline:
             raise TimedOut(f"gave up on the node at {self._url.netloc}: {why}", getattr(why, "code", None)) from why

@@ -8,6 +8,8 @@ from dataclasses import dataclass, field
 
 from nacl.signing import SigningKey
 
+from . import doubt
+
 HEAD = struct.Struct("<B4s32s32sQQQIH")
 SIGNATURE_SIZE = 64
 SMALLEST, LARGEST = HEAD.size + SIGNATURE_SIZE, 1024
@@ -73,4 +75,6 @@ class Key:
                 raise ValueError(rule)
         keys = bytes.fromhex(self.public), bytes.fromhex(payee)
         body = HEAD.pack(1, network.encode(), *keys, amount, fee, nonce, expiry, len(memo)) + memo
-        return Payment.from_hex((body + self._key.sign(body).signature).hex())
+        payment = Payment.from_hex((body + self._key.sign(body).signature).hex())
+        doubt.note_signed(payment.id)
+        return payment

@@ -4,6 +4,8 @@ export interface Status {
   ready: boolean;
   /** Whether the node would hear of a double spend. */
   watching: boolean;
+  /** How many confirmed payments it lacks, and is still fetching. */
+  missed_payments: number;
   network: string;
   /** For each byte. */
   min_fee: number;

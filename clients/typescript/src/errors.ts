@@ -14,7 +14,7 @@ export class Refused extends LarkspurError {
   readonly field?: string;
   readonly minFee?: number;
 
-  constructor(problem: Problem, mayTravel = false) {
+  constructor(readonly problem: Problem, mayTravel = false) {
     super(`${problem.code}: ${problem.detail}`);
     ({ status: this.status, code: this.code, field: this.field, min_fee: this.minFee } = problem);
     this.mayTravel = mayTravel;
@@ -34,4 +34,9 @@ export class TimedOut extends LarkspurError {
 /** The payment was replaced, has expired, or is not the one that the shop expects. */
 export class NotPaid extends LarkspurError {
   override name = "NotPaid";
+}
+
+/** The payment is past its expiry, and the node can no longer say enough about it. It may have been paid. */
+export class Forgotten extends LarkspurError {
+  override name = "Forgotten";
 }

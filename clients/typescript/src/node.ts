@@ -1,6 +1,7 @@
 // A node's HTTP API, for wallets and shops.
-import type { Account, Problem, ShopEvent, Status, Transaction } from "./answers.js";
-import { LarkspurError, NotPaid, Refused, TimedOut } from "./errors.js";
+import type { Account, Problem, ShopEvent, Status, Terms, Transaction } from "./answers.js";
+import { mayTravel, noteRefusal, noteTry } from "./doubt.js";
+import { Forgotten, LarkspurError, NotPaid, Refused, TimedOut } from "./errors.js";
 import type { Payment } from "./payment.js";
 import { Busy, type NodeOptions, type Patience, Transport, patience, sleep } from "./transport.js";
 
@@ -16,6 +17,12 @@ export interface Expected {
   /** By default it waits for ever. */
   timeoutMs?: number;
   signal?: AbortSignal;
+}
+
+function termsOf(answer?: Partial<Terms>): Terms | undefined {
+  if (answer?.amount === undefined) return undefined;
+  const { payer, payee, amount, fee, nonce, expiry, hex } = answer as Terms;
+  return { payer, payee, amount, fee, nonce, expiry, hex };
 }
 
 export class LarkspurNode {
@@ -52,19 +59,14 @@ export class LarkspurNode {
   /** For each payment, in order: its id, or the error that `submit` would have thrown. */
   async submitBatch(payments: readonly Payment[]): Promise<(string | LarkspurError)[]> {
     if (!payments.every((payment) => payment.hex)) throw new TypeError("not a Payment; readPayment(hex) makes one from saved hex");
-    const items = payments.map(({ hex }) => ({ hex, tries: 0, result: undefined as string | Refused | undefined }));
+    const items = payments.map((payment) => ({ payment, result: undefined as string | Refused | undefined }));
     const sendTheRest = async () => {
       for (const rest = items.filter((item) => !item.result); rest.length > 0; ) {
         const batch = rest.splice(0, LARGEST_BATCH);
-        for (const item of batch) item.tries++;
-        const body = JSON.stringify({ transactions: batch.map((item) => item.hex) });
-        const answers: ({ id: string } | Problem)[] = JSON.parse(await this.#http.text("/v1/transactions/batch", body)).results;
         let busy: Refused | undefined;
-        for (const [index, item] of batch.entries()) {
-          const answer = answers[index]!;
-          const result = "id" in answer ? answer.id : new Refused(answer, item.tries > 1);
-          if (result instanceof Refused && result.status === 503) busy = result;
-          else item.result = result;
+        for (const [index, result] of (await this.#send(batch.map((item) => item.payment))).entries()) {
+          if (result instanceof Refused && result.status >= 500) busy = result;
+          else batch[index]!.result = result;
         }
         if (busy) throw new Busy(busy);
       }
@@ -73,7 +75,9 @@ export class LarkspurNode {
       if (error instanceof LarkspurError) return error;
       throw error;
     });
-    return items.map((item) => item.result ?? (failure as LarkspurError));
+    return items.map(({ payment, result = failure as LarkspurError }) =>
+      result instanceof Refused ? new Refused(result.problem, mayTravel(payment.id, result.code)) : result,
+    );
   }
 
   /** Makes the node record this key's events from now on. Call it before a customer gets the key. */
@@ -109,24 +113,59 @@ export class LarkspurNode {
   /**
    * Waits until the expected payment is confirmed, or has been covered for long enough.
    * Throws NotPaid if it is replaced, expires, or is not the expected payment.
+   * Throws Forgotten if it is too old for the node to tell.
    */
   async waitUntilSafe(id: string, expected: Expected): Promise<Transaction> {
     const until = patience(expected.timeoutMs ?? Infinity, expected.signal);
     const [payee, amount] = [expected.payee.toLowerCase(), BigInt(expected.amount)];
     const longEnough = Math.max(1, expected.coveredForMs ?? 10_000); // 0 also means that it is not covered at all
-    for (; ; await sleep(POLL_MS, until.signal)) {
+    let terms: Terms | undefined;
+    for (let allFetched = false; ; await sleep(POLL_MS, until.signal)) {
       const payment = await this.#transaction(id, until); // one that is on its way is unknown
       if (payment?.state === "replaced" || payment?.state === "expired") {
         throw new NotPaid(`payment ${id} is ${payment.state}`);
       }
-      if (payment?.amount !== undefined) {
-        if (payment.payee !== payee || BigInt(payment.amount) < amount) {
-          throw new NotPaid(`payment ${id} pays ${payment.amount} to ${payment.payee}`);
+      // The node has no terms after the expiry, nor while it fetches a payment that it knows only from a block.
+      terms ??= termsOf(payment);
+      if (payment?.state === "confirmed" && !terms) {
+        if (allFetched) terms = await this.#termsInEvents(payment.id, payee, until);
+        else if ((allFetched = !JSON.parse(await this.#get("/v1/status", until)).missed_payments)) continue;
+      }
+      if (terms) {
+        if (terms.payee !== payee || BigInt(terms.amount) < amount) {
+          throw new NotPaid(`payment ${id} pays ${terms.amount} to ${terms.payee}`);
         }
-        if (payment.state === "confirmed" || (payment.covered_for_ms ?? 0) >= longEnough) return payment;
+        if (payment && (payment.state === "confirmed" || (payment.covered_for_ms ?? 0) >= longEnough)) return { ...terms, ...payment };
+        if (!payment && Date.now() >= terms.expiry * 60_000) throw new Forgotten(`the node has forgotten payment ${id}; go by its events`);
       }
       if (performance.now() > until.deadline) throw new TimedOut(`payment ${id} is not safe to ship yet`);
     }
+  }
+
+  async #termsInEvents(id: string, payee: string, until: Patience): Promise<Terms | undefined> {
+    for (let page = { events: [] as ShopEvent[], next_after: "" }; ; ) {
+      page = JSON.parse(await this.#get(`/v1/events?${new URLSearchParams({ payee, after: page.next_after })}`, until));
+      if (page.events.length === 0) throw new Forgotten(`payment ${id} is confirmed, but the node can't say whom it paid; ask the chain`);
+      for (const event of page.events) if (event.type === "seen" && event.id === id) return termsOf(event);
+    }
+  }
+
+  /** One try. For each payment: its id, or its refusal. */
+  async #send(payments: readonly Payment[]): Promise<(string | Refused)[]> {
+    for (const { id } of payments) noteTry(id);
+    const body = JSON.stringify({ transactions: payments.map((payment) => payment.hex) });
+    const text = await this.#http.text("/v1/transactions/batch", body).catch((error: unknown) => {
+      const fromNode = error instanceof Refused && !error.code.startsWith("http-"); // a proxy may have passed it on
+      if (fromNode) for (const { id } of payments) noteRefusal(id);
+      throw error;
+    });
+    const answers: ({ id: string } | Problem)[] | undefined = JSON.parse(text).results;
+    if (answers?.length !== payments.length) throw new Busy("the answer is not a node's");
+    return answers.map((answer, index) => {
+      if ("id" in answer) return answer.id;
+      if (answer.status < 500) noteRefusal(payments[index]!.id);
+      return new Refused(answer);
+    });
   }
 
   async #transaction(id: string, until: Patience): Promise<Transaction | undefined> {

@@ -2,6 +2,7 @@
 import { ed25519 } from "@noble/curves/ed25519";
 import { blake2b } from "@noble/hashes/blake2";
 import { bytesToHex, concatBytes, hexToBytes, randomBytes, utf8ToBytes } from "@noble/hashes/utils";
+import { noteSigned } from "./doubt.js";
 
 const AT = { network: 1, payer: 5, payee: 37, amount: 69, fee: 77, nonce: 85, expiry: 93, memoSize: 97, memo: 99 };
 const SIGNATURE_SIZE = 64;
@@ -107,6 +108,8 @@ export class Key {
     view.setBigUint64(AT.nonce, nonce, true);
     view.setUint32(AT.expiry, expiry, true);
     view.setUint16(AT.memoSize, memo.length, true);
-    return readPayment(bytesToHex(concatBytes(body, ed25519.sign(body, this.#seed))));
+    const payment = readPayment(bytesToHex(concatBytes(body, ed25519.sign(body, this.#seed))));
+    noteSigned(payment.id);
+    return payment;
   }
 }

@@ -47,12 +47,22 @@ export async function sleep(ms: number, signal?: AbortSignal): Promise<void> {
   signal?.throwIfAborted();
 }
 
+/** Behind a proxy, an answer may end with its connection. Then only this shows that it was cut short. */
+function documentIn(text: string, ...members: string[]) {
+  try {
+    const document = JSON.parse(text);
+    if (document && typeof document === "object" && members.every((member) => member in document)) return document;
+  } catch {}
+  throw new Busy("the answer was cut short, or is not a node's");
+}
+
 async function refusal(response: Response): Promise<Error> {
   const { status, headers } = response;
   const text = await response.text();
   const fromNode = headers.get("Content-Type")?.includes("application/problem+json"); // and not from a proxy
-  const refused = new Refused(fromNode ? JSON.parse(text) : { status, code: `http-${status}`, detail: text.slice(0, 200) });
-  if (status < 500 && status !== 429) return refused;
+  const fromProxy = { status, code: `http-${status}`, detail: text.slice(0, 200) };
+  const refused = new Refused(fromNode ? documentIn(text, "status", "code", "detail") : fromProxy);
+  if (status < 500 && status !== 408 && status !== 429) return refused;
   return new Busy(refused, Number(headers.get("Retry-After")) * 1000 || RETRY_MS);
 }
 
@@ -69,11 +79,12 @@ export class Transport {
     return patience(this.#options.timeoutMs ?? 30_000);
   }
 
-  /** One attempt at a GET, or at a POST if there is a JSON `body`. */
+  /** One attempt at a GET, or at a POST if there is a JSON `body`. It gives a whole JSON document. */
   async text(target: string, body?: string, signal?: AbortSignal): Promise<string> {
     const post = { method: "POST", body, headers: { "Content-Type": "application/json" } };
     let text = "";
     for await (const piece of this.#pieces(target, body === undefined ? {} : post, ANSWER_MS, signal)) text += piece;
+    documentIn(text);
     return text;
   }
 
@@ -89,11 +100,10 @@ export class Transport {
   }
 
   async retry<T>(attempt: () => Promise<T>, patience: Patience): Promise<T> {
-    for (let retried = false; ; retried = true) {
+    for (;;) {
       try {
         return await attempt();
       } catch (error) {
-        if (error instanceof Refused) error.mayTravel = retried;
         await this.pauseOrThrow(error, patience);
       }
     }

@@ -31,6 +31,12 @@ const calls: Record<string, () => Promise<unknown>> = {
   balance: async () => String((await node.account(given.key)).balance),
   submit: () => node.submit(readPayment(given.payment)),
   batch: async () => (await node.submitBatch(given.payments.map(readPayment))).map(described),
+  async sign_and_submit() {
+    const payment = new Key(given.order.seed).sign({ network: "test", amount: 1n, nonce: 0n, payee: given.order.payee });
+    const results = [];
+    while (results.length < given.times) results.push(described((await node.submitBatch([payment]))[0]));
+    return results;
+  },
   async events() {
     for await (const event of node.events(given.payee, { after: given.after })) say(event);
   },

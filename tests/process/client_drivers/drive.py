@@ -23,6 +23,11 @@ def sign(seed, memo, **order):
     return {"hex": payment.hex, "id": payment.id}
 
 
+def submit_in_turn(order, times):
+    payment = Key(order.pop("seed")).sign(network="test", amount=1, nonce=0, **order)
+    return [described(node.submit_batch([payment])[0]) for _ in range(times)]
+
+
 def events(payee, after=None):
     for event in node.events(payee, after):
         say(event)
@@ -36,6 +41,7 @@ calls = {
     "balance": lambda key: str(node.account(key)["balance"]),
     "submit": lambda payment: node.submit(Payment.from_hex(payment)),
     "batch": lambda payments: list(map(described, node.submit_batch(list(map(Payment.from_hex, payments))))),
+    "sign_and_submit": submit_in_turn,
     "events": events,
     "up_to_date": node.is_up_to_date,
     "wait": lambda payment, **expected: node.wait_until_safe(payment, **expected),
