@@ -5,6 +5,7 @@
 """
 
 import argparse
+import fcntl
 import json
 import os
 import sys
@@ -20,7 +21,7 @@ parser.add_argument("amount", type=int)
 parser.add_argument("--memo", default="")
 parser.add_argument("--api", default="127.0.0.1:7401")
 parser.add_argument("--network", default="test", choices=["test", "lark"])
-parser.add_argument("--file", default="wallet.json", help="the key and the next nonce; made if missing")
+parser.add_argument("--file", default="wallet.json", help="the key and its used nonces; made if missing")
 parser.add_argument("--seed", help="the secret for a new file, such as one that `larkspur-lab dev` prints")
 parser.add_argument("--most-fee", type=int, default=100_000, help="give up rather than pay more")
 parser.add_argument("--until", default="seen", choices=["seen", "confirmed"])
@@ -28,61 +29,113 @@ args = parser.parse_args()
 if len(args.payee) != 32:
     parser.error("the payee is 64 hex digits")
 
+LATE_BLOCKS = 5  # minutes for which a block may still bring a payment that has expired
 
-def save(wallet):
+
+def save(**changes):
+    wallet.update(changes)
     with open(os.open(args.file + ".new", os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o600), "w") as file:
         json.dump(wallet, file)
         file.flush()
         os.fsync(file.fileno())
     os.replace(args.file + ".new", args.file)
+    sync_folder()
 
 
-def sign(wallet):
-    payment = Key(wallet["seed"]).sign(network=args.network, payee=args.payee.hex(), amount=args.amount, memo=args.memo,
-                                       nonce=wallet["nonce"], fee_per_byte=node.status()["min_fee"])
+def sync_folder():
+    """Or a power cut could bring back a file that knows nothing of a payment that went out."""
+    folder = os.open(Path(args.file).parent, os.O_RDONLY)
+    os.fsync(folder)
+    os.close(folder)
+
+
+def ask_chain():
+    """The next nonce, and the minute by which a payment must have expired to be surely dead if its nonce is unspent."""
+    minute, status = time.time() // 60, node.status()
+    is_current = status["chain"]["ledger"] == "chain" and status["watching"]
+    return node.account(key.public)["next_nonce"], minute - LATE_BLOCKS if is_current else 0
+
+
+def choose_nonce():
+    """The lowest that is free, since the chain takes nonces in order."""
+    nonce, dead_through = ask_chain()
+    while (expiry := wallet["expiries"].get(str(nonce), 0)) > dead_through:
+        if expiry * 60 <= time.time() and node.status()["chain"]["ledger"] == "chain":
+            sys.exit(f"not paid: the payment with nonce {nonce} has expired, and the node can't tell yet whether it was made")
+        nonce += 1
+    return nonce
+
+
+def sign():
+    payment = key.sign(network=args.network, payee=args.payee.hex(), amount=args.amount, memo=args.memo,
+                       nonce=choose_nonce(), fee_per_byte=node.status()["min_fee"])
     if payment.fee > args.most_fee:
         sys.exit(f"not paid: the fee would be {payment.fee}")
     return payment
 
 
-node = Node(args.api, timeout=None, on_retry=lambda why: print(f"trying again: {why}", file=sys.stderr))
-if not os.path.exists(args.file):
-    key = Key(args.seed) if args.seed else Key.generate()
-    save({"seed": key.seed, "nonce": node.account(key.public)["next_nonce"], "unsent": None})
-with open(args.file) as saved:
-    wallet = json.load(saved)
+def go_by_the_chain(payment, why):
+    """For a payment that may have gone out, and that the node has refused or forgotten. It ends the program."""
+    next_nonce, dead_through = ask_chain()
+    state = (node.transaction(payment.id) or {"state": "unknown"})["state"]
+    if state == "replaced":
+        save(unsent=None)
+        sys.exit(f"not paid: the chain has spent the nonce of {payment.id} otherwise")
+    if state == "confirmed" or (payment.nonce < next_nonce and payment.expiry * 60 <= time.time()):
+        print(payment.id, "confirmed", flush=True)  # this wallet gave that nonce to no other payment
+        save(unsent=None)
+        sys.exit(0)
+    if payment.expiry <= dead_through and state in ("unknown", "expired"):
+        save(unsent=None)
+        sys.exit(f"not paid: {payment.id} has expired")
+    sys.exit(f"{why}\n{payment.id} may be paid all the same. Run this again to finish it.")
 
-# The signed bytes are saved before they are sent. After a 503, no answer, or a crash of this program, they may
-# be on their way. Then only the same bytes are safe: any others would pay twice, or be a double spend.
+
+node = Node(args.api, timeout=None, on_retry=lambda why: print(f"trying again: {why}", file=sys.stderr))
+lock = open(args.file + ".lock", "w")
+fcntl.flock(lock, fcntl.LOCK_EX)  # or two runs at once would sign with one nonce
+sync_folder()  # the last run may have died before it did
+if os.path.exists(args.file):
+    wallet = json.loads(Path(args.file).read_text())
+else:
+    wallet = {"seed": (Key(args.seed) if args.seed else Key.generate()).seed, "expiries": {}, "unsent": None}
+    save()
+key = Key(wallet["seed"])
+
+# The signed bytes are saved before they are sent, and kept until this program has said how the payment ended. After a 503, no
+# answer, or a crash, they may be on their way. Then only the same bytes are safe: any others would pay twice, or be a double spend.
 in_doubt = wallet["unsent"] is not None
 if in_doubt:
     print("finishing the last payment, and making no new one", file=sys.stderr)
     payment = Payment.from_hex(wallet["unsent"])
 while True:
     if not in_doubt:
-        payment = sign(wallet)
-        save(wallet | {"unsent": payment.hex})
+        payment = sign()
+        save(unsent=payment.hex, expiries=wallet["expiries"] | {str(payment.nonce): payment.expiry})
     try:
         node.submit(payment)
         break
     except Refused as refused:
         in_doubt |= refused.may_travel
+        if not in_doubt:
+            if refused.code != "conflict":  # or else the nonce is somebody's
+                del wallet["expiries"][str(payment.nonce)]
+            save(unsent=None)
         if refused.code != "fee-too-low":
-            save(wallet | {"nonce": wallet["nonce"] + (refused.code == "conflict"), "unsent": None})
-            sys.exit(f"refused: {refused}" + (f" Look for {payment.id} before paying again." if in_doubt else ""))
+            if in_doubt:
+                go_by_the_chain(payment, f"refused: {refused}")
+            sys.exit(f"refused: {refused}")
     print("the fee has risen", file=sys.stderr)  # sign for the new one or, if in doubt, wait for it to fall
-    if not in_doubt:
-        save(wallet)
     time.sleep(1)
 
-save(wallet | {"nonce": wallet["nonce"] + 1, "unsent": None})
 state = None
-while state not in (args.until, "confirmed"):
+while True:
     last, state = state, (node.transaction(payment.id) or {"state": "unknown"})["state"]
     if state != last:
         print(payment.id, state, flush=True)
-    if state == "expired":  # the chain takes nonces in order, so this one must be used after all
-        save(wallet | {"unsent": None})
+    if state in (args.until, "confirmed"):
+        break
     if state in ("replaced", "expired", "unknown"):
-        sys.exit(1)
+        go_by_the_chain(payment, f"the payment is {state}")
     time.sleep(0.2)
+save(unsent=None)

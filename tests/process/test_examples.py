@@ -13,6 +13,7 @@ import pytest
 from nacl.signing import SigningKey
 
 from dev_chain import ApiOnly, dev_chain
+from faulty_proxy import FaultyProxy, lose_answer, plain
 from nodes import OCTETS, ROOT, preloading, wait_for
 from payments import Wallet, tx_id
 from raw_peer import plant
@@ -100,6 +101,42 @@ def test_the_wallet_pays_once_through_a_hung_disk_and_crashes_of_the_node_and_of
     example("wallet", home, 30).finish()
     wait_for(lambda: len(hub.pool()) >= 2, "the payments")
     assert spends(hub) == [(25, 163, 0), (30, 163, 1)]
+
+
+def test_the_wallet_pays_once_when_it_is_killed_while_it_waits(example, network, lone):
+    first = example("wallet", lone, 25)
+    first.wait_says("relaying")
+    first.process.kill()
+    network.home(lone)
+    assert example("wallet", lone, 25).finish()[-1] == first.lines()[0].replace("relaying", "seen")
+
+
+def test_the_wallet_keeps_the_bytes_when_a_proxy_refuses_its_retry(example, pair):
+    _, home = pair
+    with FaultyProxy(home, POST=[lose_answer, plain(404)]) as proxy:
+        example("wallet", proxy, 25).finish(status=1)
+        example("wallet", proxy, 26).finish()  # any other payment would have other bytes
+    assert len(set(proxy.posted)) == 1
+
+
+def test_the_wallets_runs_at_once_take_a_nonce_each(example, pair):
+    _, home = pair
+    example("wallet", home, 1).finish()
+    for run in [example("wallet", home, amount) for amount in range(2, 6)]:
+        run.finish()
+    assert sorted(nonce for _, _, nonce in spends(home)) == [0, 1, 2, 3, 4]
+
+
+def test_the_wallet_syncs_its_folder_before_it_sends(pair, tmp_path):
+    spy = """import os, runpy, sys
+sync, replace = os.fsync, os.replace
+os.fsync = lambda file: print("synced", os.path.isdir(file)) or sync(file)
+os.replace = lambda *names: print("replaced") or replace(*names)
+sys.argv.pop(0)
+runpy.run_path(sys.argv[0])"""
+    command = [sys.executable, "-c", spy, ROOT / "examples/wallet.py", SHOP.hex(), "25", "--api", pair[1].api]
+    said = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=60, check=True).stdout
+    assert said.count("replaced\nsynced True") == said.count("replaced") > 0
 
 
 def test_the_wallet_keeps_its_nonce_after_a_plain_refusal(example, pair):
