@@ -192,6 +192,10 @@ def test_every_link_in_the_documents_leads_to_a_file():
     assert links and [(file, link) for file, link in links if not (file.parent / link).exists()] == []
 
 
+def test_no_document_gives_shops_a_number_for_a_cursor():
+    assert [file for file in (ROOT / "docs").rglob("*.md") if re.search(r"`after=\d+`", file.read_text())] == []
+
+
 def test_every_document_that_the_code_names_exists():
     names = {name for file in CODE for name in re.findall(r"\b(?:docs|journal)/[\w/-]+\.md", file.read_text())}
     assert names and [name for name in names if not (ROOT / name).exists()] == []
