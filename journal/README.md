@@ -122,3 +122,15 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A node said `ready` after its disk had failed](bug-ready-after-a-failed-disk.md)
 - [After a sleep, expired payments kept the pool full](bug-sleep-taken-for-a-leap.md)
 - [A damaged outbox cost all its payments, or passed in silence](bug-damaged-outbox.md)
+- [A funded payment was refused as `unfunded`](bug-unfunded-before-review.md)
+- [A payment that was being saved was called unknown](bug-saving-was-unknown.md)
+- [`wallet pay` paid twice after a timeout](bug-wallet-pays-twice.md)
+- [A `503` stranded all of a wallet's later payments](bug-wallet-stranded-by-503.md)
+- [One torn line stopped a wallet for good](bug-wallet-torn-line.md)
+- [The wallet signed again with a nonce that the chain had spent](bug-wallet-reuses-spent-nonce.md)
+- [The wallet took a proxy's answer for the node's](bug-wallet-behind-a-proxy.md)
+- [The example wallet paid twice](bug-example-wallet-pays-twice.md)
+- [The clients said that a payment which had gone out could not travel](bug-may-travel-forgotten.md)
+- [An answer that was cut short escaped from the clients as a JSON error](bug-cut-answer.md)
+- [`wait_until_safe` could wait for ever](bug-wait-never-ends.md)
+- [The operator's guide gave shops a cursor that the node refuses](bug-after-zero.md)
