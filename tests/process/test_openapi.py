@@ -113,7 +113,8 @@ def exhaust(witness, network):
     payer = Wallet()
     node.take_block(1, accounts=[payer.account(10**6)])
     disk.with_suffix(".fails").touch()
-    witness.ask(node, "POST", PAY, payer.pay())
+    witness.ask(node, "POST", PAY, unsaved := payer.pay())
+    witness.ask(node, "GET", "/v1/transactions/{id}", name=tx_id(unsaved))
     witness.post_block(node, {"height": 2})
     for path in "/readyz", "/livez":
         assert witness.ask(node, "GET", path).body["code"] == "disk-failed"
