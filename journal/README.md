@@ -134,3 +134,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [An answer that was cut short escaped from the clients as a JSON error](bug-cut-answer.md)
 - [`wait_until_safe` could wait for ever](bug-wait-never-ends.md)
 - [The operator's guide gave shops a cursor that the node refuses](bug-after-zero.md)
+- [A start deleted other people's files](bug-start-deleted-other-files.md)

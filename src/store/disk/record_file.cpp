@@ -10,7 +10,7 @@ constexpr std::size_t kChecksumSize = 8;
 constexpr std::size_t kMarkSize = RecordFile::kHeaderSize / 2;
 
 std::uint64_t stamp_of(const std::string& name) { return XXH3_64bits(name.data(), name.size()); }
-std::string draft_name(const std::string& name) { return name + ".new"; }
+std::string draft_name(const std::string& name) { return name + std::string(RecordFile::kDraftSuffix); }
 
 // A mark and a record both start with the checksum of their remaining bytes.
 std::uint64_t checksum(ByteView sealed, std::uint64_t seed) {
@@ -106,6 +106,12 @@ RecordFile::Survey RecordFile::salvage(const std::string& name, ByteView content
     }
   }
   return survey;
+}
+
+bool RecordFile::is_one(Folder& folder, const std::string& name) {
+  const auto file = folder.open(name);
+  const Bytes header = file ? file->read(0, kHeaderSize) : Bytes();
+  return marked_length(header, 0, stamp_of(name)) != 0 || marked_length(header, 1, stamp_of(name)) != 0;
 }
 
 Bytes RecordFile::read(File& file, const std::string& name, std::size_t offset, std::size_t payload_size) {

@@ -25,6 +25,7 @@ class RecordFile {
  public:
   static constexpr std::size_t kHeaderSize = 32;
   static constexpr std::size_t kRecordOverhead = 12;
+  static constexpr std::string_view kDraftSuffix = ".new";
   using Visitor = std::function<void(std::size_t offset, ByteView payload)>;
 
   struct Survey {
@@ -41,6 +42,8 @@ class RecordFile {
   // stretch of other bytes. After one, it finds no payload that is longer than `largest`.
   static Survey salvage(const std::string& name, ByteView contents, std::size_t largest, const Visitor& visit,
                         const std::function<void()>& lost);
+  // Whether there is such a file, and it begins as one that was made under this name.
+  static bool is_one(Folder& folder, const std::string& name);
   // The payload of one record.
   static Bytes read(File& file, const std::string& name, std::size_t offset, std::size_t payload_size);
 

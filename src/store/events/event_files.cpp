@@ -1,28 +1,28 @@
 #include "store/events/event_files.hpp"
 
-#include <fmt/format.h>
-
 #include <set>
 
-#include "tx/decimal.hpp"
+#include "store/disk/numbered_name.hpp"
 
 namespace larkspur::store {
 namespace {
 
-constexpr std::string_view kPrefix = "events-";
+constexpr NumberedName kEventsName{"events-"};
 
-std::string file_name(std::uint32_t number) { return fmt::format("{}{}", kPrefix, number); }
+std::string file_name(std::uint32_t number) { return kEventsName.of(number); }
 
-// The newest run of consecutive files. It removes what else a crash has left.
-std::set<std::uint32_t> files_to_keep(Folder& folder) {
+// The newest run of consecutive files. The names of what else a crash has left go into `leftovers`.
+std::set<std::uint32_t> files_to_keep(Folder& folder, std::vector<std::string>& leftovers) {
   std::set<std::uint32_t> numbers;
   for (const std::string& name : folder.list()) {
-    if (!name.starts_with(kPrefix)) continue;
-    const auto number = parse_decimal<std::uint32_t>(std::string_view(name).substr(kPrefix.size()));
-    number ? void(numbers.insert(*number)) : folder.remove(name);
+    const auto number = kEventsName.number_in(name);
+    if (!number || *number > UINT32_MAX) continue;
+    name == kEventsName.of(*number) ? void(numbers.insert(static_cast<std::uint32_t>(*number)))
+                                    : leftovers.push_back(name);
   }
   while (!numbers.empty() && *numbers.rbegin() - *numbers.begin() >= numbers.size()) {
-    folder.remove(file_name(numbers.extract(numbers.begin()).value()));
+    const std::string name = file_name(numbers.extract(numbers.begin()).value());
+    if (RecordFile::is_one(folder, name)) leftovers.push_back(name);
   }
   return numbers;
 }
@@ -31,8 +31,9 @@ std::set<std::uint32_t> files_to_keep(Folder& folder) {
 
 EventFiles::EventFiles(Folder& folder, Alarm& alarm, std::function<void()> wake, const Visitor& visit)
     : folder_(folder), alarm_(alarm), wake_(std::move(wake)) {
+  std::vector<std::string> leftovers;
   try {
-    for (const std::uint32_t number : files_to_keep(folder)) {
+    for (const std::uint32_t number : files_to_keep(folder, leftovers)) {
       newest_ = RecordFile::recover(folder, file_name(number), [&](std::size_t offset, ByteView record) {
         visit({number, static_cast<std::uint32_t>(offset)}, record);
       });
@@ -43,6 +44,7 @@ EventFiles::EventFiles(Folder& folder, Alarm& alarm, std::function<void()> wake,
     throw DiskError(std::string(damage.what()) +
                     ". Removing every events-* file lets the node start, and shops are then told of a gap");
   }
+  for (const std::string& name : leftovers) folder.remove(name);
   synced_ = sealed_end_ = end_;
 }
 

@@ -1,6 +1,5 @@
 #include "store/ledger/ledger_files.hpp"
 
-#include <fmt/format.h>
 #include <sodium.h>
 #include <xxhash.h>
 
@@ -8,19 +7,19 @@
 #include <ranges>
 #include <set>
 
+#include "store/disk/numbered_name.hpp"
+
 namespace larkspur::store {
 namespace {
 
 const char* const kAccountsFile = "ledger-accounts";
-constexpr std::string_view kBlocksPrefix = "ledger-blocks-";
+constexpr NumberedName kBlocksName{"ledger-blocks-", 20};
 constexpr std::size_t kDeadAllowance = std::size_t{1} << 20;
 constexpr std::size_t kAccountsPerRewrittenRecord = 4096;
 
 static_assert(sizeof(AccountUpdate) == 48 && sizeof(LedgerHead) == 24, "they are written as they are");
 
-std::string blocks_file(std::uint64_t generation) {
-  return fmt::format("{}{:020}", kBlocksPrefix, generation);
-}
+std::string blocks_file(std::uint64_t generation) { return kBlocksName.of(generation); }
 
 void add_accounts(RecordFile& file, const LedgerHead& head, std::span<const AccountUpdate> accounts) {
   file.add(bytes_of(head), {reinterpret_cast<const std::uint8_t*>(accounts.data()), accounts.size_bytes()});
@@ -86,7 +85,7 @@ void LedgerFiles::recover_accounts(Accounts& accounts) {
   });
   if (accounts_file_) return;
   for (const std::string& name : folder_.list()) {
-    if (name.starts_with(kBlocksPrefix)) throw Damage(kAccountsFile, "it is missing");
+    if (kBlocksName.number_in(name)) throw Damage(kAccountsFile, "it is missing");
   }
 }
 
@@ -178,7 +177,7 @@ void LedgerFiles::remove_other_generations() {
     named.insert(blocks_file(generation));
   }
   for (const std::string& name : folder_.list()) {
-    if (name.starts_with(kBlocksPrefix) && !named.contains(name)) folder_.remove(name);
+    if (kBlocksName.number_in(name) && !named.contains(name)) folder_.remove(name);
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "store/disk/numbered_name.hpp"
 #include "store/disk/record_file.hpp"
 #include "tx/decimal.hpp"
 
@@ -11,8 +12,8 @@ namespace larkspur::store {
 namespace {
 
 const char* const kFileName = "pool-manifest";
-constexpr std::string_view kSegmentPrefix = "pool-segment-";
 constexpr std::string_view kExpiredMark = ".expired-";
+constexpr NumberedName kSegmentName{"pool-segment-", 20};
 
 // Its one record is `expired_through` and then the segments.
 PoolManifest decode_manifest(ByteView record) {
@@ -28,7 +29,7 @@ PoolManifest decode_manifest(ByteView record) {
 // A crash during the very first start leaves at most the first segment, empty.
 bool has_ever_delivered(Folder& folder) {
   for (const std::string& name : folder.list()) {
-    if (!name.starts_with(kSegmentPrefix)) continue;
+    if (!kSegmentName.number_in(name)) continue;
     if (!name.starts_with(Segment{}.file_name())) return true;
     if (const auto file = folder.open(name); file && file->size() > RecordFile::kHeaderSize) return true;
   }
@@ -41,7 +42,7 @@ bool remove_expired_segments(Folder& folder, PoolManifest& manifest) {
   std::vector<std::string> emptied;
   for (const std::string& name : folder.list()) {
     const std::size_t mark = name.find(kExpiredMark);
-    if (!name.starts_with(kSegmentPrefix) || mark == std::string::npos) continue;
+    if (mark == std::string::npos || !kSegmentName.number_in(name.substr(0, mark))) continue;
     const auto through = parse_decimal<Minute>(std::string_view(name).substr(mark + kExpiredMark.size()));
     const auto file = folder.open(name);
     if (!through || !file || name.starts_with(manifest.segments.back().file_name())) continue;
@@ -60,7 +61,7 @@ bool remove_expired_segments(Folder& folder, PoolManifest& manifest) {
 
 }  // namespace
 
-std::string Segment::file_name() const { return fmt::format("{}{:020}", kSegmentPrefix, first); }
+std::string Segment::file_name() const { return kSegmentName.of(first); }
 
 PoolManifest PoolManifest::recover(Folder& folder) {
   PoolManifest manifest;
@@ -96,7 +97,7 @@ void PoolManifest::remove_other_segments(Folder& folder) const {
   std::set<std::string> named;
   for (const Segment& segment : segments) named.insert(segment.file_name());
   for (const std::string& name : folder.list()) {
-    if (name.starts_with(kSegmentPrefix) && !named.contains(name)) folder.remove(name);
+    if (kSegmentName.number_in(name) && !named.contains(name)) folder.remove(name);
   }
 }
 
