@@ -135,3 +135,5 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [`wait_until_safe` could wait for ever](bug-wait-never-ends.md)
 - [The operator's guide gave shops a cursor that the node refuses](bug-after-zero.md)
 - [A start deleted other people's files](bug-start-deleted-other-files.md)
+- [A sale that turned up after its gap was never shown](bug-sale-after-gap.md)
+- [A stranger put off a gap for as long as it liked](bug-stranger-put-off-gap.md)

@@ -1,6 +1,9 @@
 // When a node tells shops that no peer could supply a confirmed payment.
 #include <gmock/gmock.h>
 
+#include <ranges>
+#include <set>
+
 #include "tests/relay/confirmed.hpp"
 
 namespace larkspur::testing {
@@ -8,7 +11,7 @@ namespace {
 
 using ::testing::IsEmpty;
 
-TEST(Gaps, OneIsReportedOnceForEachPaymentThatNoPeerHoldsAndThenPeersAreLeftAlone) {
+TEST(Gaps, OneIsReportedOnceForEachPaymentThatNoPeerHoldsAndThenPeersAreAskedOnlyEveryTenSeconds) {
   TestNetwork network;
   TestNode& shop = network.add(home());
   TestLink& link = network.dial(shop, *holders(network, 1, {payment(1)})[0]);
@@ -19,9 +22,77 @@ TEST(Gaps, OneIsReportedOnceForEachPaymentThatNoPeerHoldsAndThenPeersAreLeftAlon
   ASSERT_EQ(gaps_of(shop), std::vector{payment(2).id()});
   EXPECT_EQ(shop.gaps[0].height, 2U);
   EXPECT_EQ(network.status(shop).missed, 0U);
+  EXPECT_EQ(link.out.all<wire::Request>().size(), 2U);
   network.run(2min);
   EXPECT_EQ(shop.gaps.size(), 1U);
-  EXPECT_EQ(link.out.all<wire::Request>().size(), 2U);
+  EXPECT_EQ(link.out.all<wire::Request>().size(), 2U + 12U);
+  network.run(68min);
+  const std::size_t asked = link.out.all<wire::Request>().size();
+  network.run(2min);
+  EXPECT_EQ(link.out.all<wire::Request>().size(), asked) << "it must have expired";
+}
+
+TEST(Gaps, AreFilledByAPeerThatHadDeniedThePaymentAndDoesNotMentionItLater) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  TestLink& link = network.script(shop, Direction::kOutbound);
+  answer_from(network, link);
+  confirm(network, {&shop}, {payment(1)});
+  network.run(1min);
+  ASSERT_EQ(shop.gaps.size(), 1U);
+  answer_from(network, link, {payment(1)});
+  EXPECT_TRUE(network.run_until([&] { return shop.has(payment(1)); }, kReturn));
+}
+
+TEST(Gaps, AreAskedForAgainInTurnAndAtABoundedRateHoweverManyTheyAre) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  TestLink& link = network.script(shop, Direction::kOutbound);
+  answer_from(network, link);
+  const auto paid = payments(0, 6000);
+  confirm(network, {&shop}, paid);
+  network.run(1min);
+  ASSERT_EQ(shop.gaps.size(), paid.size());
+  const std::size_t before = ids_in<wire::Request>(link.out);
+  const auto earlier = std::ssize(link.out.all<wire::Request>());
+  network.run(40s);
+  EXPECT_LE(ids_in<wire::Request>(link.out) - before, 4 * (2048 + tuning::kMissedIdsAtOnce));
+  std::set<ShortId> asked;
+  const auto requests = link.out.all<wire::Request>();
+  for (const wire::Request& request : requests | std::views::drop(earlier))
+    asked.insert(request.ids.begin(), request.ids.end());
+  EXPECT_EQ(asked.size(), paid.size());
+}
+
+TEST(Gaps, APaymentThatWasTurnedAwayDuringALeapOfTheClockIsFetchedAfterIt) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  network.dial(shop, *holders(network, 1, {payment(1)})[0]);
+  network.run(kSettle);
+  shop.clock_error = 60;
+  confirm(network, {&shop}, {payment(1)});
+  network.run(20s);
+  ASSERT_FALSE(shop.has(payment(1)));
+  shop.clock_error = 0;
+  EXPECT_TRUE(network.run_until([&] { return shop.has(payment(1)); }, kReturn));
+}
+
+TEST(Gaps, APeerThatHandsOverOneMissedPaymentAtATimeDoesNotPutThemOff) {
+  for (const Direction direction : {Direction::kInbound, Direction::kOutbound}) {
+    TestNetwork network;
+    TestNode& shop = network.add(listening());
+    network.dial(shop, network.add(listening()));
+    TestLink& hoarder = network.script(shop, direction);
+    confirm(network, {&shop}, payments(0, 40));
+    network.run(5s);
+    // It hands over only what it has been asked for, and never ends its answer.
+    for (const RawTx& raw : payments(0, 25)) {
+      ASSERT_TRUE(hoarder.out.carried<wire::Request>(raw));
+      network.say(hoarder, wire::Bodies{{raw}});
+      network.run(1s);
+    }
+    EXPECT_THAT(gaps_of(shop), ::testing::Contains(payment(39).id()));
+  }
 }
 
 TEST(Gaps, NoneIsReportedForAPaymentThatAPeerGetsWithinTenSecondsAndDoesNotMention) {

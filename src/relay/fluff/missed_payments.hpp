@@ -12,11 +12,16 @@
 // since a payment may take that long to spread.
 //
 // What is still missing when all have answered again is a gap. A few peers can't put that off for long. Each
-// gets 10 s, counted from the last missed payment that it brought, and at least 5 s once half of the outbound
-// peers have answered. If they were slow, the others are asked once more, so that no gap rests on old
-// answers. These times run only while the node has peers and its own line is not congested. Slow peers can
-// fake congestion, so one prompt peer is enough for the asking to go on. New peers are asked even after that,
-// until the payments must have expired.
+// gets 10 s, and at least 5 s once half of the outbound peers have answered. What it brings earns it the time
+// that those bytes take on a very slow link, and never more than 10 s ahead. If they were slow, the others
+// are asked once more, so that no gap rests on old answers. These times run only while the node has peers and
+// its own line is not congested. Slow peers can fake congestion, so one prompt peer is enough for the asking
+// to go on.
+//
+// A gap does not end the search, since a peer may get the payment later and our own clock may have turned it
+// away. New peers are asked at once. All are asked again every 10 s, until the payments must have expired. If
+// there are more than `tuning::kGapIdsPerTurn`, they take turns, and each that is found lets two more be
+// asked for.
 //
 // It keeps `tuning::kMostMissedIds` ids of 32 bytes. Beyond that, the oldest are reported as gaps and
 // forgotten.
@@ -40,7 +45,7 @@ class MissedPayments {
   // The chain has dropped the blocks above this height.
   void forget_above(std::uint64_t height);
   // The peer has brought a payment that it was asked for.
-  void gained(PeerId peer) { gained_at_ = brought_at_[peer] = clock_; }
+  void gained(PeerId peer, std::size_t bytes);
 
   void connected(PeerId peer);
   // Notes the peer's answer if that is complete, and asks it for more. A peer that is `catching_up` is asked
@@ -79,6 +84,7 @@ class MissedPayments {
   void report(Group& group);
   void ask_again(Group& group, Stage stage);
   void age(Group& group);
+  void repeat_gaps();
   bool may_ask(PeerId peer, const Group& group, bool catching_up) const;
 
   Context context_;
@@ -87,10 +93,13 @@ class MissedPayments {
   std::uint64_t next_key_ = 0;
   std::size_t ids_ = 0;
   PerPeer<std::vector<Asked>> asked_;
-  PerPeer<Duration> brought_at_;
+  PerPeer<Duration> brought_at_;  // its 10 s count from here
   Duration clock_{};
   Duration gained_at_{};
   Duration congested_at_{};
+  Duration next_turn_at_{};
+  std::uint64_t last_repeated_ = 0;  // a key of `groups_`
+  std::size_t gaps_filled_ = 0;      // since the last review
   Time reviewed_at_ = kLongAgo;
   Fifo<action::ReportGap> gaps_;
 };
