@@ -51,7 +51,14 @@ class FragileFolder final : public Folder {
   void hold_syncs(bool held) {
     const std::lock_guard lock(mutex_);
     held_ = held;
+    held_prefix_.clear();
     released_.notify_all();
+  }
+  // Holds only those of files whose names begin like this.
+  void hold_syncs_of(const std::string& prefix) {
+    const std::lock_guard lock(mutex_);
+    held_ = true;
+    held_prefix_ = prefix;
   }
 
   // Alters a file behind the store's back.
@@ -85,7 +92,7 @@ class FragileFolder final : public Folder {
   }
   std::unique_ptr<File> create(const std::string& name) override {
     const auto lock = operate();
-    const auto inode = std::make_shared<Inode>();
+    const auto inode = std::make_shared<Inode>(name);
     change_names([=](Names& names) { names[name] = inode; });
     return std::make_unique<FragileFile>(*this, inode);
   }
@@ -113,6 +120,7 @@ class FragileFolder final : public Folder {
 
  private:
   struct Inode {
+    std::string first_name;
     Bytes cached;
     Bytes durable;
     std::vector<std::pair<std::size_t, Bytes>> unsynced;
@@ -149,7 +157,8 @@ class FragileFolder final : public Folder {
     // Like Linux, it forgets the writes that it failed to sync, while they stay readable.
     void sync() override {
       std::unique_lock lock(folder_.mutex_);
-      folder_.released_.wait(lock, [&] { return !folder_.held_; });
+      folder_.released_.wait(
+          lock, [&] { return !folder_.held_ || !inode_->first_name.starts_with(folder_.held_prefix_); });
       const auto unsynced = std::exchange(inode_->unsynced, {});
       folder_.count_operation();
       ++folder_.syncs_;
@@ -188,6 +197,7 @@ class FragileFolder final : public Folder {
   std::mutex mutex_;
   std::condition_variable released_;
   bool held_ = false;
+  std::string held_prefix_;
   Names names_;
   Names durable_names_;
   std::vector<std::function<void(Names&)>> unsynced_names_;

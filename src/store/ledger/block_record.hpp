@@ -20,8 +20,10 @@ struct BlockRecord {
   std::uint64_t height = 0;  // the record is void once the ledger is below this
   Minute written_at = 0;
   std::optional<BlockHeader> header;
-  std::vector<Confirmation> confirmed;  // those that no earlier block had confirmed
-  std::vector<AccountUpdate> earlier;   // the accounts that it lists, as they were before it
+  // Those that no earlier block had confirmed, as far as memory knew. So one of unknown expiry may be a
+  // repeat.
+  std::vector<Confirmation> confirmed;
+  std::vector<AccountUpdate> earlier;  // the accounts that it lists, as they were before it
   std::vector<FateRecord> later;
   bool history = false;  // as in `Block`
 

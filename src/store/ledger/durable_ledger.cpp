@@ -51,7 +51,7 @@ std::optional<BlockHash> DurableLedger::hash_at(std::uint64_t height) const {
 
 std::optional<std::uint64_t> DurableLedger::oldest_kept() const {
   if (generations_.empty()) return std::nullopt;
-  return recent_.all().empty() ? height_ + 1 : recent_.all().front().header.height;
+  return recent_.all().empty() ? height_ + 1 : recent_.all().front().header.previous_height + 1;
 }
 
 std::size_t DurableLedger::strays() const {
@@ -74,7 +74,8 @@ void DurableLedger::count_in_last_generation(const BlockRecord& record) {
   for (const Confirmation& one : record.confirmed)
     last.kept_through = std::max(last.kept_through, one.expiry);
   for (const FateRecord& one : record.later) last.kept_through = std::max(last.kept_through, one.expiry);
-  if (record.header) recent_.add({*record.header, head_.first_generation + generations_.size() - 1});
+  if (record.header)
+    recent_.add({*record.header, head_.first_generation + generations_.size() - 1, record.written_at});
 }
 
 void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record) {
@@ -145,8 +146,9 @@ void DurableLedger::drop_old_generations() {
   const auto& blocks = recent_.all();
   const std::uint64_t needed =
       blocks.size() < kLeastDepth ? head_.first_generation : blocks[blocks.size() - kLeastDepth].generation;
-  while (generations_.size() >= kMostGenerations ||
-         (head_.first_generation < needed && is_old(generations_.front()))) {
+  while (
+      generations_.size() >= kMostGenerations ||
+      (head_.first_generation < needed && generations_.front().kept_through < pool_.synced_final_minute())) {
     generations_.pop_front();
     recent_.forget_generation(head_.first_generation++);
   }

@@ -9,9 +9,10 @@
 //
 // Of the confirmed ids, memory holds only the strays: those that the pool does not have as settled. Blocks
 // are kept on disk in generations of `kGenerationMinutes`. A generation goes `kKeptMinutes` after its last
-// record, when all that it names has expired, unless it holds one of the newest `kLeastDepth` blocks. Any
-// block that is still kept can be undone. A chain that outruns `kMostStrays` or `kMostGenerations` makes the
-// oldest go sooner, and those payments are then stopped by their senders' accounts alone.
+// record, when the pool's disk has all that it names as expired, unless it holds one of the newest
+// `kLeastDepth` blocks. Any block that is still kept can be undone. A chain that outruns `kMostStrays` or
+// `kMostGenerations` makes the oldest go sooner, and those payments are then stopped by their senders'
+// accounts alone.
 //
 // The strays that a restart finds are the missed payments, which the relay fetches. A node is brand-new for
 // `kNewMinutes` after it starts with no block and no pool entry ever on its disk, or until a shop
@@ -72,8 +73,12 @@ class DurableLedger final : public Ledger {
   std::optional<BlockHash> tip() const;
   // Of the block at this height, if it is recent and had one.
   std::optional<BlockHash> hash_at(std::uint64_t height) const;
-  // It has every block from this height on. Nothing if it has never had a block.
+  // It has every block that it took from this height on, and can undo no other. Nothing if it has never had a
+  // block.
   std::optional<std::uint64_t> oldest_kept() const;
+  // As in `RecentBlocks`.
+  std::uint64_t last_skip() const { return recent_.last_skip(); }
+  std::uint64_t last_blind_skip() const { return recent_.last_blind_skip(); }
 
   // A shop follows a key, so no snapshot is history any more: it may list a sale.
   void stop_being_new() { new_until_ = 0; }

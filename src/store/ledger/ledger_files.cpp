@@ -151,15 +151,17 @@ void LedgerFiles::commit(const LedgerHead& head, std::span<const AccountUpdate> 
 DroppedBlocks LedgerFiles::roll_back(const LedgerHead& head, const Accounts& earlier) {
   DroppedBlocks dropped{.rollback = {.height = head.height}};
   boost::unordered_flat_set<Sender, AccountHasher> restored;  // by the oldest block that lists it
+  Fingerprints unheld(0, SaltedHasher{AccountHasher().seed});
   for (auto generation = head.end_generation - 1; generation != head_.end_generation; ++generation) {
     read_generation(generation, [&](const BlockRecord& record) {
       if (record.height <= head.height) return;
       for (const Confirmation& one : record.confirmed) {
         dropped.rollback.unconfirmed.push_back(one.id);
         dropped.settled.push_back(one.id.fingerprint());
+        if (one.expiry == FateRecord::kUnknownExpiry) unheld.insert(one.id.fingerprint());
       }
       for (const FateRecord& one : record.later) {
-        if (one.fate == Fate::kReplaced) dropped.settled.push_back(one.id);
+        one.fate == Fate::kReplaced ? dropped.settled.push_back(one.id) : void(unheld.erase(one.id));
       }
       for (const AccountUpdate& update : record.earlier) {
         if (restored.insert(update.key).second) dropped.rollback.accounts.push_back(update);
@@ -168,7 +170,23 @@ DroppedBlocks LedgerFiles::roll_back(const LedgerHead& head, const Accounts& ear
   }
   commit(head, dropped.rollback.accounts, &earlier);
   cut_void_records();
+  if (!unheld.empty()) leave_out_repeats(dropped, unheld);
   return dropped;
+}
+
+// A snapshot lists again what earlier blocks confirmed, and memory knows nothing of those that have expired.
+void LedgerFiles::leave_out_repeats(DroppedBlocks& dropped, const Fingerprints& suspects) {
+  Fingerprints repeats(0, suspects.hash_function());
+  for (auto generation = head_.first_generation; generation != head_.end_generation; ++generation) {
+    read_generation(generation, [&](const BlockRecord& record) {
+      for (const Confirmation& one : record.confirmed) {
+        if (suspects.contains(one.id.fingerprint())) repeats.insert(one.id.fingerprint());
+      }
+    });
+  }
+  std::erase_if(dropped.rollback.unconfirmed,
+                [&](const TxId& id) { return repeats.contains(id.fingerprint()); });
+  std::erase_if(dropped.settled, [&](Fingerprint id) { return repeats.contains(id); });
 }
 
 void LedgerFiles::remove_other_generations() {

@@ -13,7 +13,10 @@
 // The head names the generations, so one that is missing is damage. No file exists before the first block.
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
+
 #include "larkspur/chain.hpp"
+#include "relay/containers/salted_hash.hpp"
 #include "store/disk/record_file.hpp"
 #include "store/ledger/block_record.hpp"
 #include "tx/sharded_map.hpp"
@@ -60,12 +63,16 @@ class LedgerFiles {
   void add(std::uint64_t generation, const BlockRecord& record);
   // With `earlier`, which is every account before these changes, the file may be rewritten.
   void commit(const LedgerHead& head, std::span<const AccountUpdate> changes, const Accounts* earlier);
-  // Drops the blocks above this head, none of which lies before its last generation.
+  // Drops the blocks above this head, none of which lies before its last generation. If they name a payment
+  // that the pool never got, it reads every generation, to see whether a block that stays names it too.
   DroppedBlocks roll_back(const LedgerHead& head, const Accounts& earlier);
 
  private:
+  using Fingerprints = boost::unordered_flat_set<Fingerprint, SaltedHasher>;
+
   void recover_accounts(Accounts& accounts);
   RecordFile read_generation(std::uint64_t generation, const std::function<void(const BlockRecord&)>& visit);
+  void leave_out_repeats(DroppedBlocks& dropped, const Fingerprints& suspects);
   void cut_void_records();
   void start_accounts_file();
   void remove_other_generations();

@@ -71,12 +71,19 @@ Placement RecentBlocks::place(const Block& block, bool snapshot, std::uint64_t h
 }
 
 void RecentBlocks::add(const Entry& entry) {
+  if (entry.header.height > entry.header.previous_height + 1) {
+    last_skip_ = entry.header.height;
+    if (!blocks_.empty() && entry.taken_at > blocks_.back().taken_at + kSnapshotMinutes)
+      last_blind_skip_ = last_skip_;
+  }
   if (blocks_.size() == kMostBlocks) blocks_.pop_front();
   blocks_.push_back(entry);
 }
 
 void RecentBlocks::drop_above(std::uint64_t height) {
   while (!blocks_.empty() && blocks_.back().header.height > height) blocks_.pop_back();
+  last_skip_ = std::min(last_skip_, height);
+  if (last_blind_skip_ > height) last_blind_skip_ = 0;
 }
 
 void RecentBlocks::forget_generation(std::uint64_t generation) {

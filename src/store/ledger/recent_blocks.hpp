@@ -37,18 +37,26 @@ struct Placement {
 
 class RecentBlocks {
  public:
-  // 18 hours of a block a second, in 6.5 MiB.
+  // 18 hours of a block a second, in 7 MiB.
   static constexpr std::size_t kMostBlocks = 65'536;
+  // A snapshot lists what the chain confirmed in the last 70 minutes. Five are left for delays.
+  static constexpr Minute kSnapshotMinutes = 65;
 
   struct Entry {
     BlockHeader header;
     std::uint64_t generation = 0;  // the file that can undo it
+    Minute taken_at = 0;
   };
 
   // `height` is the ledger's. A snapshot may skip heights.
   Placement place(const Block& block, bool snapshot, std::uint64_t height) const;
   const std::deque<Entry>& all() const { return blocks_; }
   const BlockHeader* at(std::uint64_t height) const;
+  // No block above this height has skipped any.
+  std::uint64_t last_skip() const { return last_skip_; }
+  // The height of the newest snapshot that skipped more than `kSnapshotMinutes`, and so may have left out
+  // confirmed ids. 0 if there is none, or it has been dropped.
+  std::uint64_t last_blind_skip() const { return last_blind_skip_; }
 
   void add(const Entry& entry);
   void drop_above(std::uint64_t height);
@@ -58,6 +66,8 @@ class RecentBlocks {
   std::optional<std::uint64_t> height_of(const BlockHash& hash) const;
 
   std::deque<Entry> blocks_;  // the oldest first
+  std::uint64_t last_skip_ = 0;
+  std::uint64_t last_blind_skip_ = 0;
 };
 
 }  // namespace larkspur::store

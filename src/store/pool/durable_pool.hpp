@@ -127,8 +127,13 @@ class DurablePool final : public Pool {
   // The minute of the last `expire` or `set_aside`, and the later of that and the wall clock's.
   Minute expiry_minute() const { return expiry_minute_; }
   Minute minute() const;
-  // That of the last `expire` alone: the one to delete things by.
+  // That of the last `expire` alone: the one to forget things by.
   Minute final_minute() const { return final_minute_; }
+  // The same, as far as no crash can bring its entries back: the one to delete things by. It lags a little.
+  Minute synced_final_minute() const {
+    const Minute synced = log_.synced_expiry();
+    return synced == log_.expired_through() ? final_minute_ : std::min(final_minute_, synced);
+  }
 
  private:
   struct Rival {

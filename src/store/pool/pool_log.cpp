@@ -25,6 +25,7 @@ PoolLog::PoolLog(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLog
     for (Segment& segment : manifest_.segments) last = recover(segment, is_short ? now : 0, visit);
     manifest_.remove_other_segments(folder);
     if (is_short) make_room(now);
+    recovered_expiry_ = manifest_.expired_through;
     count_expired();
     open_segment_bytes_ = last.value().size();
     writer_.emplace(folder, std::move(last.value()), manifest_.segments.back(), alarm, options.wake);

@@ -37,6 +37,8 @@ class PoolLog {
   Position end() const { return manifest_.segments.back().end; }
   Position synced() const { return writer_->synced(); }
   Minute expired_through() const { return manifest_.expired_through; }
+  // The same, as the disk has it.
+  Minute synced_expiry() const { return std::max(recovered_expiry_, writer_->synced_expiry()); }
 
   bool takes_more() const { return writer_->takes_more(); }
   bool short_of_disk() const { return writer_->space().is_short(); }
@@ -89,6 +91,7 @@ class PoolLog {
   Alarm& alarm_;
   PoolLogOptions options_;
   PoolManifest manifest_;
+  Minute recovered_expiry_ = 0;
   std::size_t open_segment_bytes_ = 0;
   std::deque<Delivery> recent_;  // the positions just before `end`
   std::size_t recent_bytes_ = 0;

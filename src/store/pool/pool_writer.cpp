@@ -114,6 +114,7 @@ void PoolWriter::perform(const PoolManifest& manifest) {
     file_.sync();
   }
   manifest.commit(folder_);
+  synced_expiry_ = manifest.expired_through;
 }
 
 void PoolWriter::perform(const std::shared_ptr<SegmentRewrite>& rewrite) {

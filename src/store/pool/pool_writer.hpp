@@ -49,6 +49,8 @@ class PoolWriter {
   bool takes_more() const;
   // As it will be once all that is enqueued is written. While it is short, it is measured each `kLeisure`.
   Space space() const;
+  // That of the last manifest that it has put on disk, or 0.
+  Minute synced_expiry() const { return synced_expiry_; }
 
  private:
   void run();
@@ -63,6 +65,7 @@ class PoolWriter {
   Alarm& alarm_;
   std::function<void()> wake_;
   std::atomic<Position> synced_;
+  std::atomic<Minute> synced_expiry_ = 0;
   std::atomic<std::size_t> unsynced_bytes_ = 0;
   std::size_t total_space_ = folder_.space().total;
   std::atomic<std::size_t> available_ = folder_.space().available;
