@@ -137,3 +137,13 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A start deleted other people's files](bug-start-deleted-other-files.md)
 - [A sale that turned up after its gap was never shown](bug-sale-after-gap.md)
 - [A stranger put off a gap for as long as it liked](bug-stranger-put-off-gap.md)
+- [After a crash, a dropped sale stayed confirmed](bug-crash-kept-confirmation.md)
+- [A flood made the node forget a confirmed sale](bug-flood-forgot-confirmation.md)
+- [A crash turned a confirmed sale into a replaced one](bug-crash-replaced-sale.md)
+- [Dropping a snapshot unconfirmed a sale of an earlier block](bug-dropped-snapshot.md)
+- [A reset of the ledger called old sales expired](bug-reset-unsettled-old-sales.md)
+- [A reset of the ledger gave no gap](bug-reset-without-gap.md)
+- [A cursor of another key skipped sales](bug-cursor-of-another-key.md)
+- [A new key was answered before it was on disk](bug-key-answered-before-sync.md)
+- [A stream ended at expired though the chain replaced the payment](bug-expired-never-replaced.md)
+- [A snapshot hid sales with no gap](bug-snapshot-hid-sales.md)

@@ -33,9 +33,8 @@ the payment's state with what the log last said. At start-up the pool and the le
 So a crash between a change and its event needs no code of its own, with one exception.
 
 The exception is a payment that has expired from the pool, and whose block is then dropped just before a crash. After the restart the ledger says
-nothing of it, which is also what it says of a payment that was confirmed long ago. So a `confirmed` event keeps the block's height. If that is one of the newest
-50 and the ledger does not name the payment, the block was dropped. This misses a payment whose height was not known, because it reached the pool after
-its block or was confirmed before its key was followed. It also misses a rollback whose events lag 50 new blocks behind.
+nothing of it, which is also what it says of a payment that was confirmed long ago. So a `confirmed` event keeps the block's height. If the ledger still has
+that height and does not name the payment, the block was dropped. At first only the newest 50 heights counted, [which was too few](bug-crash-kept-confirmation.md).
 
 These options were reasoned about and not built:
 
@@ -50,7 +49,7 @@ These options were reasoned about and not built:
 
 ## What is left
 
-- A checkpoint is built on the event loop, at 56 bytes for each followed payment. Adding `seen` events to an `EventLog` in a loop,
+- A checkpoint is built on the event loop, at 56 bytes for each followed payment when this was measured, and 104 now. Adding `seen` events to an `EventLog` in a loop,
   the longest pause was 2 ms with 40,000 payments and 11 ms with 200,000. With 3.6 million, which is every payment of the network's peak, it was 342 ms.
   Checkpoints then took the files to 590 MiB, and the process held 630 MiB. A node that must serve such a shop needs smaller checkpoints.
 - A payer can fill the log by paying a shop, or by making its own payments to that shop lose and regain their cover. Other shops of that node

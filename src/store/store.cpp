@@ -145,9 +145,8 @@ StoreNews Store::poll(bool reviewing) {
                  .returned = std::move(kept.returned),
                  .failure = parts_->alarm.take()};
   if (std::exchange(parts_->reported_synced, synced) != synced) news.pool_synced = synced;
-  if (news.undone) {
-    for (const TxId& id : news.undone->unconfirmed) parts_->events.changed(id.fingerprint(), Fate::kOpen);
-  }
+  if (news.undone) parts_->events.undone(*news.undone);
+  if (news.taken) parts_->events.taken(*news.taken);
   // After a piece, to look at what the relay sets aside for it.
   if (sweeping || news.taken || news.undone) wake();
   return news;

@@ -1,5 +1,6 @@
 """GET /v1/events, the stream of a shop, on real nodes."""
 
+import http.client
 import json
 import random
 import shutil
@@ -151,6 +152,22 @@ def test_an_event_does_not_show_before_it_is_on_disk(network, wallet):
     disk.with_suffix(".hangs").unlink()
     assert (answer.status, answer.body.get("code")) == (503, "events-pending"), "nor is the shop called up to date"
     shop.hears(("seen", payment))
+
+
+@pytest.mark.parametrize("accept", ["application/json", "text/event-stream"])
+@pytest.mark.parametrize("after", ["", "01020304-5"])
+def test_no_request_for_a_new_key_succeeds_before_the_key_is_on_disk(network, accept, after):
+    disk = network.folder / "disk"
+    node = network.public(env=preloading("tests/libtroubled_disk.so", TROUBLED_DISK=str(disk), TROUBLED_FILES="events-"))
+    disk.with_suffix(".hangs").touch()
+    connection = http.client.HTTPConnection(node.api, timeout=30)
+    try:
+        connection.request("GET", f"/v1/events?payee={SHOP.hex()}&after={after}", headers={"Accept": accept})
+        assert connection.getresponse().status == 503
+    finally:
+        connection.close()
+        disk.with_suffix(".hangs").unlink()
+    following(node)
 
 
 def test_a_shop_is_up_to_date_though_another_shops_events_wait_for_the_disk(network, wallet):

@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "store/disk/record_file.hpp"
 #include "tests/store/naive_shop.hpp"
 #include "tests/store/samples.hpp"
 
@@ -107,7 +108,7 @@ TEST(ReportedPayments, ItForgetsExpiredPaymentsSoonerWhenThereAreTooMany) {
   const auto add = [&](std::uint64_t serial, Minute expiry) {
     TxId id;
     std::memcpy(id.bytes.data(), &serial, sizeof serial);
-    reported.restore({.id = id, .expiry = expiry, .stage = ReportedPayments::Stage::kConfirmed});
+    reported.restore({.id = id, .expiry = expiry, .stage = ReportedPayments::Stage::kExpired});
   };
   for (std::uint64_t serial = 0; serial < ReportedPayments::kMostExpired; ++serial) add(serial, 100);
   reported.forget_old(110);
@@ -115,6 +116,19 @@ TEST(ReportedPayments, ItForgetsExpiredPaymentsSoonerWhenThereAreTooMany) {
   add(UINT64_MAX, 110);
   reported.forget_old(110);
   EXPECT_EQ(reported.all().size(), 1U);
+}
+
+TEST(ReportedPayments, NoFloodMakesItForgetAConfirmedPayment) {
+  Reporter reporter;
+  const TxId sale = reporter.see({.serial = 1, .expiry = 100});
+  reporter.report(sale, {.fate = Fate::kConfirmed, .height = 2});
+  for (std::uint64_t serial = 0; serial <= ReportedPayments::kMostExpired; ++serial) {
+    reporter.reported.restore(
+        {.id = TxId::of(bytes_of(serial)), .expiry = 100, .stage = ReportedPayments::Stage::kExpired});
+  }
+  reporter.reported.forget_old(101);
+  EXPECT_EQ(reporter.reported.all().size(), 1U);
+  EXPECT_NE(reporter.reported.find(sale.fingerprint()), nullptr);
 }
 
 }  // namespace

@@ -21,15 +21,17 @@ constexpr PublicKey kOtherShop{2};
 
 // One life of a node's store. It does the relay's part for confirmed ids.
 struct Life {
-  explicit Life(Folder& folder, std::size_t kept_bytes = 1 << 20)
-      : events(larkspur_chain(), folder, alarm, {.kept_bytes = kept_bytes}, [] { return 0; }),
+  explicit Life(Folder& folder, std::size_t kept_bytes = 1 << 20, Minute started = 0)
+      : minute(started),
+        events(larkspur_chain(), folder, alarm, {.kept_bytes = kept_bytes}, [this] { return wall_ms(); }),
         pool(
-            larkspur_chain(), folder, alarm, {.wake = [] {}, .recent_bytes = 1000}, [] { return 0; },
-            &events),
+            larkspur_chain(), folder, alarm, {.wake = [] {}, .recent_bytes = 1000},
+            [this] { return wall_ms(); }, &events),
         ledger(folder, pool, alarm, [] {}) {
     events.ledger_recovered(ledger);
   }
 
+  std::int64_t wall_ms() const { return minute * std::int64_t{60'000}; }
   void update() {
     events.update(pool, [&](const TxId& id) { return covered.contains(id); });
   }
@@ -46,6 +48,24 @@ struct Life {
     if (const auto position = pool.find(id)) pool.settle(*position, Fate::kConfirmed);
     events.confirmed(id.fingerprint(), height);
   }
+  // Drops the blocks above `after`, and takes this one. It passes on what `Store::poll` would.
+  void take(const Block& block, std::uint64_t after = UINT64_MAX) {
+    after < ledger.height() ? ledger.reorganise(after, block) : ledger.save(block);
+    const auto give = [&](const TxId& id, Fate fate) {
+      if (const auto position = pool.find(id)) pool.settle(*position, fate);
+    };
+    ASSERT_TRUE(eventually([&] {
+      if (const auto undone = ledger.take_undone()) {
+        events.undone(*undone);
+        for (const TxId& id : undone->unconfirmed) give(id, Fate::kOpen);
+      }
+      if (const auto taken = ledger.take_piece()) {
+        events.taken(*taken);
+        for (const TxId& id : taken->confirmed) give(id, Fate::kConfirmed);
+      }
+      return !ledger.busy();
+    }));
+  }
   EventPage page(Cursor after = {}, const PublicKey& key = kShop) {
     return events.page(events.follow(key).value(), after, SIZE_MAX);
   }
@@ -61,6 +81,7 @@ struct Life {
     return types;
   }
 
+  Minute minute;
   std::set<TxId> covered;
   Alarm alarm{[] {}};
   ShopEvents events;
@@ -202,6 +223,211 @@ TEST(ShopEvents, ARollbackThatACrashHidIsReportedThoughThePaymentHasLeftThePool)
   }
   Life life(folder);
   EXPECT_THAT(life.news(cursor), ElementsAre(kUnsettled, kExpired));
+}
+
+// A shop whose one sale, which expires in minute 10, is in the pool. The ledger has block 1.
+class OneSale : public testing::Test {
+ protected:
+  OneSale() {
+    restart();
+    life->news(cursor);
+    life->take({1});
+    life->pool.append(sale, false);
+    EXPECT_THAT(news(), ElementsAre(kSeen));
+  }
+
+  std::vector<EventType> news() { return life->news(cursor); }
+  void confirm_in(std::uint64_t height) {
+    while (life->ledger.height() + 1 < height) life->take({life->ledger.height() + 1});
+    life->take({height, {sale.id()}});
+    EXPECT_THAT(news(), ElementsAre(kConfirmed));
+  }
+  void run_to(Minute minute) { life->pool.expire(life->minute = minute); }
+  // Until the pool's disk has all that it has been told.
+  void sync_pool() {
+    life->pool.append(make({.serial = ++serial, .expiry = 100'000}), false);
+    life->pool.hurry();
+    ASSERT_TRUE(eventually([&] { return life->pool.synced() == life->pool.end(); }));
+  }
+  // Events that have not been written yet are lost.
+  void restart(Minute minute = 0) {
+    life.reset();
+    life.emplace(folder, kept_bytes, minute);
+    life->pool.set_aside(minute);
+  }
+  void reset_ledger(Minute minute) {
+    life.reset();
+    for (const std::string& name : folder.list()) {
+      if (name.starts_with("ledger-")) folder.remove(name);
+    }
+    restart(minute);
+  }
+  // Payments to the shop that expire with the sale.
+  void flood(std::size_t count) {
+    while (count-- > 0)
+      life->pool.append(make({.serial = ++serial, .expiry = 10, .payer = 9, .payee = 1, .memo_size = 0}),
+                        false);
+  }
+  // Logs gaps until a new file begins, which is when payments are forgotten.
+  void fill_file() {
+    const auto count_files = [&] {
+      std::set<std::string> names;
+      for (const std::string& name : folder.list()) {
+        if (name.starts_with("events-")) names.insert(name);
+      }
+      return names;
+    };
+    for (const auto before = count_files(); count_files() == before; news()) {
+      for (std::uint64_t count = 0; count < 64 * ShopEvents::kMostIdsInGap; ++count)
+        life->events.missed(1 + count % 64, TxId::of(bytes_of(++serial)));
+    }
+  }
+
+  const Transaction sale = make({.expiry = 10, .payee = 1});
+  std::uint64_t serial = 0;
+  std::size_t kept_bytes = 1 << 20;
+  FragileFolder folder;
+  Cursor cursor;
+  std::optional<Life> life;
+};
+
+TEST_F(OneSale, ARollbackThatACrashHidIsReportedHoweverFarAheadTheNewBranchIs) {
+  confirm_in(2);
+  run_to(10);
+  life->take({102}, 1);
+  restart(10);
+  EXPECT_THAT(news(), ElementsAre(kUnsettled, kExpired));
+}
+
+TEST_F(OneSale, ItStaysConfirmedWhenTheLedgerForgetsTheLowerBlockThatAReorganisationMovedItTo) {
+  confirm_in(3);
+  life->take({2, {sale.id()}}, 1);
+  EXPECT_THAT(news(), IsEmpty());
+  run_to(200);
+  sync_pool();
+  for (std::uint64_t height = 3; height <= 103; ++height) life->take({height});
+  ASSERT_EQ(life->ledger.oldest_kept(), 3U);
+  restart(200);
+  EXPECT_THAT(news(), IsEmpty());
+}
+
+TEST_F(OneSale, ItStaysConfirmedWhenASnapshotThatListedItAgainIsDropped) {
+  confirm_in(2);
+  run_to(10);
+  life->take({12, {sale.id()}});
+  EXPECT_THAT(news(), IsEmpty());
+  life->take({3}, 2);
+  EXPECT_THAT(news(), IsEmpty());
+  EXPECT_EQ(life->pool.history(sale.id()).fate, Fate::kConfirmed);
+  life->take({2}, 1);
+  EXPECT_THAT(news(), ElementsAre(kUnsettled, kExpired));
+}
+
+TEST_F(OneSale, TheLedgerKeepsItsBlockUntilThePoolsDiskKnowsThatItHasExpired) {
+  confirm_in(2);
+  restart(120);
+  for (std::uint64_t height = 3; height <= 110; ++height) life->take({height});
+  sync_pool();
+  folder.hold_syncs_of("pool-");
+  run_to(121);
+  life->take({111});
+  folder.fail_after(0);
+  folder.hold_syncs(false);
+  life.reset();
+  folder.repair();
+  life.emplace(folder);
+  ASSERT_TRUE(life->pool.find(sale.id()));
+  EXPECT_TRUE(life->pool.has_confirmed(sale.id().fingerprint()));
+}
+
+TEST_F(OneSale, AResetOfTheLedgerLeavesItConfirmedIfItIsTooOldForASnapshot) {
+  confirm_in(2);
+  reset_ledger(100);
+  EXPECT_THAT(news(), ElementsAre(kGap));
+  life->take({200});
+  life.reset();
+  life.emplace(folder, kept_bytes, 100);
+  life->pool.settle(0, Fate::kReplaced);  // as the relay does, before it looks at its clock
+  life->pool.set_aside(100);
+  EXPECT_THAT(news(), IsEmpty());
+}
+
+TEST_F(OneSale, AResetOfTheLedgerUnsettlesItIfItIsRecentThoughACrashFollowsTheSnapshot) {
+  confirm_in(2);
+  reset_ledger(50);
+  life->take({200});
+  restart(50);
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kExpired));
+}
+
+TEST_F(OneSale, AResetOfTheLedgerIsOneGapThoughNothingWasConfirmed) {
+  reset_ledger(0);
+  EXPECT_THAT(news(), ElementsAre(kGap));
+  restart();
+  EXPECT_THAT(news(), IsEmpty());
+}
+
+TEST_F(OneSale, ItIsFollowedForAsLongAsItsBlockCanBeDropped) {
+  confirm_in(2);
+  run_to(500);
+  sync_pool();
+  fill_file();
+  life->take({2}, 1);
+  EXPECT_THAT(news(), ElementsAre(kUnsettled, kExpired));
+}
+
+TEST_F(OneSale, ALateBlockIsAGapIfAFloodHasMadeTheNodeForgetIt) {
+  flood(ReportedPayments::kMostExpired);
+  life->pool.append(make({.serial = ++serial, .expiry = 11, .payee = 1}), false);
+  const TxId late = make({.serial = serial, .expiry = 11, .payee = 1}).id();
+  run_to(12);
+  while (life->pool.sweep()) continue;
+  sync_pool();
+  news();
+  fill_file();
+  life->take({2, {late}});
+  life->events.missed(2, late);
+  EXPECT_THAT(news(), ElementsAre(kGap));
+}
+
+TEST_F(OneSale, ALateBlockThatSpendsItsNonceReplacesItUntilThatBlockIsDropped) {
+  const AccountUpdate spent{sale.sender(), {0, 1}};
+  run_to(10);
+  EXPECT_THAT(news(), ElementsAre(kExpired));
+  life->take({.height = 2, .accounts = {spent}});
+  EXPECT_THAT(news(), ElementsAre(kReplaced));
+  life->take({2}, 1);
+  EXPECT_THAT(news(), ElementsAre(kUnsettled, kExpired));
+  life->take({.height = 3, .accounts = {spent}});
+  restart(10);
+  EXPECT_THAT(news(), ElementsAre(kReplaced));
+  restart(10);
+  EXPECT_THAT(news(), IsEmpty());
+}
+
+TEST_F(OneSale, ASnapshotAfterALongAbsenceIsAGapAndDoesNotReplaceIt) {
+  life->take({10});
+  EXPECT_THAT(news(), IsEmpty());
+  restart(100);
+  EXPECT_THAT(news(), ElementsAre(kExpired));
+  life->take({.height = 500, .accounts = {{sale.sender(), {0, 1}}}});
+  restart(100);
+  EXPECT_THAT(news(), ElementsAre(kGap));
+  restart(100);
+  EXPECT_THAT(news(), IsEmpty());
+}
+
+TEST(ShopEvents, ACursorOfAnotherKeyIsUnknown) {
+  FragileFolder folder;
+  Life life(folder);
+  Cursor one;
+  Cursor other;
+  life.news(one);
+  life.news(other, kOtherShop);
+  EXPECT_EQ(life.page(one, kOtherShop).gap, EventPage::Gap::kUnknownCursor);
+  EXPECT_EQ(life.page(other).gap, EventPage::Gap::kUnknownCursor);
+  EXPECT_EQ(life.page(other, kOtherShop).gap, EventPage::Gap::kNone);
+  EXPECT_TRUE(life.events.up_to_date(life.events.follow(kOtherShop).value(), other));
 }
 
 TEST(ShopEvents, APaymentIsOpenAgainWhenAWrongClockIsPutRight) {

@@ -31,7 +31,8 @@ std::optional<Cursor> parse_cursor(std::string_view text) {
 
 void append_details(const Chain& chain, const Event& event, std::string& out) {
   if (event.type == EventType::kGap && event.count == 0) {
-    out += R"(,"reason":"ledger-reset")";
+    out += event.height == 0 ? R"(,"reason":"ledger-reset")"
+                             : fmt::format(R"(,"reason":"skipped-blocks","height":{})", event.height);
     return;
   }
   if (event.type == EventType::kGap) {
@@ -60,6 +61,7 @@ class EventReader final : public FeedReader {
 
  private:
   Next step(std::size_t most, std::string& out) override {
+    if (!may_begin()) return wait_or_refuse();
     const EventPage page = events_.page(payee_, after_, most);
     if (page.gap != EventPage::Gap::kNone) {
       add(page.start, out, [&] {
@@ -77,8 +79,13 @@ class EventReader final : public FeedReader {
     }
     if (page.more) return Next::kMore;
     if (!empty_ || events_.up_to_date(payee_, after_)) return Next::kDone;
-    return monotonic_time() < refuse_at_ ? Next::kLater : Next::kRefused;
+    return wait_or_refuse();
   }
+
+  Next wait_or_refuse() const { return monotonic_time() < refuse_at_ ? Next::kLater : Next::kRefused; }
+
+  // Any answer tells a shop that its key is followed from now on.
+  bool may_begin() const override { return !empty_ || events_.is_kept(payee_); }
 
   // A shop takes an empty page to mean that it is up to date, and ships.
   bool may_end_early() const override { return false; }

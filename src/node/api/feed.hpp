@@ -56,6 +56,8 @@ class FeedReader : public BodySource {
   virtual Next step(std::size_t most, std::string& out) = 0;
   // Whether a page that has waited for `kLongestWaitForSync` may end with what it has.
   virtual bool may_end_early() const { return true; }
+  // Until this is true, not even a stream's head is sent, so `step` may still refuse a stream.
+  virtual bool may_begin() const { return true; }
   // As JSON.
   virtual std::string next_after() const = 0;
 

@@ -25,19 +25,23 @@ using PayeeNumber = std::uint16_t;
 
 struct Event {
   EventType type = EventType::kStart;
-  PayeeNumber payee = 0;          // of no meaning in a gap, which every payee gets
-  TxId id;                        // the payment's; in `kStart`, the payee's key
-  std::optional<RawTx> payment;   // only in `kSeen`
-  std::vector<TxId> others;       // in `kConflict` the rivals, and in `kGap` some of the missed payments
-  std::uint64_t height = 0;       // the confirming block: in `kGap` and `kConfirmed`
-  std::uint64_t count = 0;        // in `kGap`, how many they are; 0 if the ledger was reset
+  PayeeNumber payee = 0;         // of no meaning in a gap, which every payee gets
+  TxId id;                       // the payment's; in `kStart`, the payee's key
+  std::optional<RawTx> payment;  // only in `kSeen`
+  std::vector<TxId> others;      // in `kConflict` the rivals, and in `kGap` some of the missed payments
+  // The confirming block, in `kGap` and `kConfirmed`. In `kExpired`, one at which its nonce was not spent
+  // yet. The ledger's, in a `kReplaced` that came of the account alone, after the payment had left the pool.
+  std::uint64_t height = 0;
+  // In `kGap`, how many they are. With 0, the snapshot at `height` skipped too much, or the ledger was reset
+  // if that is 0 too.
+  std::uint64_t count = 0;
   std::optional<BlockHash> hash;  // in `kConfirmed`, if the block had one
 };
 
 // Names one event of one payee. As it stands, it is the place before the first.
 struct Cursor {
   // Drawn at each start of the node. An event of another disk, or one that a restored backup never had, may
-  // have the same `seq`, but it has another `run`.
+  // have the same `seq`, but it has another `run`. The payee's number is added, so another key's has too.
   std::uint32_t run = 0;
   std::uint64_t seq = 0;
 

@@ -85,6 +85,12 @@ void EventFiles::write() {
   });
 }
 
+void EventFiles::flush() {
+  if (!seal()) return;
+  write();
+  thread_.join();
+}
+
 void EventFiles::perform(const Batch& batch) {
   for (const auto& [place, record] : batch.records) {
     if (place.offset == RecordFile::kHeaderSize) {

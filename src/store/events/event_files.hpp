@@ -38,6 +38,8 @@ class EventFiles {
   bool seal();
   // Starts to write the sealed batch, if there is one.
   void write();
+  // Writes all that was added, and waits for the disk. Only for start-up.
+  void flush();
   bool is_synced(Place place) const { return place < synced_.load(); }
   bool all_synced() const { return synced_.load() == end_; }
 

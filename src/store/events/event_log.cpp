@@ -12,8 +12,9 @@ using Payment = ReportedPayments::Payment;
 constexpr std::size_t kFilesKept = 8;
 constexpr std::size_t kPaymentsPerRecord = 1024;
 
-// A record is one of these bytes, and then `SavedStream`s, `Payment`s, or an event.
-enum class RecordKind : std::uint8_t { kStreams, kPayments, kEvent };
+// A record is one of these bytes, and then `SavedStream`s, an event, `Payment`s or `Notes`. An older form of
+// `Payment`s had the number 1.
+enum class RecordKind : std::uint8_t { kStreams, kEvent = 2, kPayments, kNotes };
 
 struct SavedStream {
   Recipient key{};
@@ -45,6 +46,7 @@ T take(ByteView& record) {
 }
 
 bool has_height(EventType type) { return type == EventType::kConfirmed || type == EventType::kGap; }
+bool may_have_height(EventType type) { return type == EventType::kReplaced || type == EventType::kExpired; }
 
 Bytes record_of(RecordKind kind) { return {static_cast<std::uint8_t>(kind)}; }
 
@@ -53,7 +55,7 @@ Bytes encode(const Event& event, std::uint32_t run, std::int64_t at_ms) {
   record.reserve(1 + sizeof(EventHead) + (event.payment ? event.payment->size() : 0));
   put(record, EventHead{event.id, at_ms, run, event.payee, static_cast<std::uint16_t>(event.type)});
   if (event.payment) std::ranges::copy(event.payment->bytes(), std::back_inserter(record));
-  if (has_height(event.type)) put(record, event.height);
+  if (has_height(event.type) || (may_have_height(event.type) && event.height != 0)) put(record, event.height);
   if (event.type == EventType::kGap) put(record, event.count);
   if (event.hash) put(record, *event.hash);
   for (const TxId& other : event.others) put(record, other);
@@ -71,12 +73,19 @@ LoggedEvent decode(const Chain& chain, ByteView record) {
     if (!event.payment->readable()) throw unreadable();
     record = {};
   }
-  if (has_height(event.type)) event.height = take<std::uint64_t>(record);
+  if (has_height(event.type) || (may_have_height(event.type) && !record.empty()))
+    event.height = take<std::uint64_t>(record);
   if (event.type == EventType::kGap) event.count = take<std::uint64_t>(record);
   if (event.type == EventType::kConfirmed && !record.empty()) event.hash = take<BlockHash>(record);
   while (!record.empty()) event.others.push_back(take<TxId>(record));
   if (event.type == EventType::kConflict && event.others.empty()) throw unreadable();
   return {{.run = head.run}, head.at_ms, std::move(event)};
+}
+
+// As a shop sees it, which no other payee's cursor equals.
+Cursor shown(PayeeNumber payee, Cursor cursor) {
+  if (cursor.seq != 0) cursor.run += payee;
+  return cursor;
 }
 
 std::uint64_t random_bits() {
@@ -119,11 +128,14 @@ void EventLog::recover(EventFiles::Place place, ByteView record) {
       reported_.restore(payment);
     }
     sizes_.back().checkpoint += record.size();
+  } else if (kind == RecordKind::kNotes) {
+    notes_ = take<Notes>(rest);
+    sizes_.back().checkpoint += record.size();
   } else {
     const LoggedEvent logged = decode(chain_, record);
     const Event& event = logged.event;
     if (event.payee >= streams_.size() + (event.type == EventType::kStart ? 1 : 0)) throw unreadable();
-    index(event, {place, static_cast<std::uint32_t>(record.size()), logged.cursor.run});
+    index(event, logged.at_ms, {place, static_cast<std::uint32_t>(record.size()), logged.cursor.run});
   }
 }
 
@@ -143,8 +155,8 @@ void EventLog::add_stream(const Recipient& key, Cursor dropped) {
   streams_.push_back({.key = key, .dropped = dropped});
 }
 
-void EventLog::index(const Event& event, const Entry& entry) {
-  reported_.apply(event);
+void EventLog::index(const Event& event, std::int64_t at_ms, const Entry& entry) {
+  reported_.apply(event, at_ms);
   if (event.type == EventType::kStart) add_stream(event.id.bytes, {});
   sizes_.back().events += RecordFile::kRecordOverhead + entry.size;
   if (event.type != EventType::kGap) return streams_[event.payee].entries.push_back(entry);
@@ -152,17 +164,37 @@ void EventLog::index(const Event& event, const Entry& entry) {
   sizes_.back().events += streams_.size() * sizeof entry;  // so that the limit on the files bounds the index
 }
 
-void EventLog::add(const Event& event, std::int64_t at_ms, Minute final_minute) {
-  if (sizes_.empty()) start_file(final_minute);
+void EventLog::add(const Event& event, std::int64_t at_ms) {
+  if (sizes_.empty()) start_file();
   Bytes record = encode(event, run_, at_ms);
   const auto size = static_cast<std::uint32_t>(record.size());
-  index(event, {files_.add(std::move(record)), size, run_});
+  index(event, at_ms, {files_.add(std::move(record)), size, run_});
   if (sizes_.back().events >= std::max(options_.kept_bytes / kFilesKept, sizes_.back().checkpoint))
-    start_file(final_minute);
+    start_file();
 }
 
-void EventLog::start_file(Minute final_minute) {
-  reported_.forget_old(final_minute);
+void EventLog::amend(const Payment& payment) {
+  reported_.restore(payment);
+  Bytes record = record_of(RecordKind::kPayments);
+  put(record, payment);
+  add_unseen(std::move(record));
+}
+
+void EventLog::set_notes(const Notes& notes) {
+  if (std::exchange(notes_, notes) == notes) return;
+  Bytes record = record_of(RecordKind::kNotes);
+  put(record, notes);
+  add_unseen(std::move(record));
+}
+
+void EventLog::add_unseen(Bytes record) {
+  sizes_.back().events += RecordFile::kRecordOverhead + record.size();
+  files_.add(std::move(record));
+}
+
+void EventLog::start_file() {
+  if (reported_.forget_old(final_minute_, oldest_block_))
+    notes_.forgetful_until = final_minute_ + ReportedPayments::kMinutesAfterExpiry;
   files_.start_file();
   sizes_.emplace_back();
   const auto add_to_checkpoint = [&](Bytes record) {
@@ -180,6 +212,8 @@ void EventLog::start_file(Minute final_minute) {
       add_to_checkpoint(std::exchange(record, record_of(RecordKind::kPayments)));
     put(record, payment);
   }
+  add_to_checkpoint(std::exchange(record, record_of(RecordKind::kNotes)));
+  put(record, notes_);
   add_to_checkpoint(std::move(record));
   drop_old_files();
 }
@@ -199,6 +233,16 @@ void EventLog::drop_old_files() {
   }
 }
 
+Cursor EventLog::newest(PayeeNumber payee) const {
+  return shown(payee, streams_[payee].cursor_after(streams_[payee].entries.size()));
+}
+
+bool EventLog::is_kept(PayeeNumber payee) const {
+  const Stream& stream = streams_[payee];
+  return files_.is_synced(stream.dropped.seq > 0 ? EventFiles::Place{files_.oldest(), 0}
+                                                 : stream.entries.front().place);
+}
+
 EventPage EventLog::page(PayeeNumber payee, Cursor after, std::size_t limit) const {
   const Stream& stream = streams_[payee];
   const auto is_synced = [&](std::size_t next) {
@@ -208,20 +252,20 @@ EventPage EventLog::page(PayeeNumber payee, Cursor after, std::size_t limit) con
   std::size_t next = after.seq - stream.dropped.seq;
   if (after.seq < stream.dropped.seq) {
     page.gap = EventPage::Gap::kTooOld;
-  } else if (next > stream.entries.size() || stream.cursor_after(next) != after) {
+  } else if (next > stream.entries.size() || shown(payee, stream.cursor_after(next)) != after) {
     page.gap = EventPage::Gap::kUnknownCursor;
   }
   if (page.gap != EventPage::Gap::kNone) {
     // The page will show the cursor of the last deleted event, which a slow disk may not have synced yet.
     if (!files_.is_synced({files_.oldest(), 0}) && stream.dropped.seq > 0) return {.start = after};
-    page.start = stream.dropped;
+    page.start = shown(payee, stream.dropped);
     next = 0;
   }
   for (; page.events.size() < limit && is_synced(next); ++next) {
     const auto record = files_.read(stream.entries[next].place, stream.entries[next].size);
     if (!record) return page;
     page.events.push_back(decode(chain_, *record));
-    page.events.back().cursor = stream.cursor_after(next + 1);
+    page.events.back().cursor = shown(payee, stream.cursor_after(next + 1));
   }
   page.more = is_synced(next);
   return page;

@@ -1,8 +1,8 @@
 // The events of all followed payees, in one log, with an index in memory of 16 bytes an event.
 //
-// Each file of the log starts with a checkpoint: the payees, and what has been reported of each payment. So
-// the oldest file can be deleted without forgetting either. A restart reads the last checkpoint and applies
-// the events after it. Only synced events can be read, so a cursor never changes its meaning.
+// Each file of the log starts with a checkpoint: the payees, the notes, and what has been reported of each
+// payment. So the oldest file can be deleted without forgetting any. A restart reads the last checkpoint and
+// applies the events after it. Only synced events can be read, so a cursor never changes its meaning.
 //
 // A file is closed when its events take an eighth of `kept_bytes`, or as much as its checkpoint if that is
 // more. Then the oldest files go until `kept_bytes` are left, but the file just closed always stays.
@@ -21,6 +21,15 @@ struct EventLogOptions {
 
 class EventLog {
  public:
+  // What must outlast a restart, and is no event. It goes to disk as it is.
+  struct Notes {
+    std::uint64_t blind_skip = 0;  // the ledger's `last_blind_skip`, once shops know of it
+    Minute forgetful_until = 0;    // until then a late block may name a payment that was forgotten early
+    std::uint32_t had_ledger = 0;  // 1 if the ledger has had a block, since the last reset
+
+    bool operator==(const Notes&) const = default;
+  };
+
   // Recovers what the folder holds.
   EventLog(const Chain& chain, Folder& folder, Alarm& alarm, const EventLogOptions& options);
 
@@ -29,16 +38,26 @@ class EventLog {
   const Recipient& key_of(PayeeNumber payee) const { return streams_[payee].key; }
   std::optional<PayeeNumber> find(const Recipient& key) const;
 
-  // `final_minute` is one that the pool has expired for good.
-  void add(const Event& event, std::int64_t at_ms, Minute final_minute);
+  const Notes& notes() const { return notes_; }
+
+  void add(const Event& event, std::int64_t at_ms);
+  // These two are logged in order with the events, and no shop sees them. They need a payee.
+  void amend(const ReportedPayments::Payment& payment);
+  void set_notes(const Notes& notes);
+  // The next checkpoint passes these to `ReportedPayments::forget_old`.
+  void set_horizon(Minute final_minute, std::uint64_t oldest_block) {
+    final_minute_ = final_minute;
+    oldest_block_ = oldest_block;
+  }
   // As in `EventFiles`.
   bool seal() { return files_.seal(); }
   void write() { files_.write(); }
+  void flush() { files_.flush(); }
   bool all_synced() const { return files_.all_synced(); }
   // Of the payee's last event, synced or not.
-  Cursor newest(PayeeNumber payee) const {
-    return streams_[payee].cursor_after(streams_[payee].entries.size());
-  }
+  Cursor newest(PayeeNumber payee) const;
+  // Whether no crash can make the log forget this payee.
+  bool is_kept(PayeeNumber payee) const;
 
   // It stops short of a damaged record, and never steps over it.
   EventPage page(PayeeNumber payee, Cursor after, std::size_t limit) const;
@@ -63,15 +82,19 @@ class EventLog {
 
   void recover(EventFiles::Place place, ByteView record);
   void recover_streams(ByteView saved);
-  void index(const Event& event, const Entry& entry);
+  void index(const Event& event, std::int64_t at_ms, const Entry& entry);
   void add_stream(const Recipient& key, Cursor dropped);
-  void start_file(Minute final_minute);
+  void add_unseen(Bytes record);
+  void start_file();
   void drop_old_files();
 
   const Chain& chain_;
   EventLogOptions options_;
   std::uint32_t run_;
   ReportedPayments reported_;
+  Notes notes_;
+  Minute final_minute_ = 0;
+  std::uint64_t oldest_block_ = 0;
   std::deque<Stream> streams_;
   boost::unordered_flat_map<Recipient, PayeeNumber, SaltedHasher> numbers_;
   std::deque<FileSize> sizes_;

@@ -50,15 +50,21 @@ std::optional<Event> ReportedPayments::next_event(const Payment& reported, const
   if (!type) return std::nullopt;
   Event event{.type = *type, .payee = reported.payee, .id = reported.id};
   if (type == EventType::kConflict) event.others = present.rivals;
-  if (type == EventType::kConfirmed) event.height = present.height;
+  if (type == EventType::kConfirmed || type == EventType::kReplaced || type == EventType::kExpired)
+    event.height = present.height;
   return event;
 }
 
-void ReportedPayments::apply(const Event& event) {
+void ReportedPayments::apply(const Event& event, std::int64_t at_ms) {
   if (event.type == EventType::kStart || event.type == EventType::kGap) return;
   if (event.type == EventType::kSeen) {
-    const Minute expiry = Transaction::checked_earlier(event.payment.value()).expiry();
-    return restore({.id = event.id, .expiry = expiry, .payee = event.payee});
+    const Header& header = event.payment.value().header();
+    return restore({.id = event.id,
+                    .sender = header.sender,
+                    .conflict_key = header.conflict_key,
+                    .at_ms = at_ms,
+                    .expiry = header.expiry,
+                    .payee = event.payee});
   }
   const auto found = payments_.find(event.id.fingerprint());
   if (found == payments_.end()) return;
@@ -67,17 +73,27 @@ void ReportedPayments::apply(const Event& event) {
   } else {
     found->second.stage = stage_after(event.type);
     found->second.height = event.height;
+    found->second.at_ms = at_ms;
   }
 }
 
-void ReportedPayments::forget_old(Minute now) {
-  const auto expired_for = [now](Minute minutes) {
-    return [=](const auto& each) { return !each.second.unsettled() && each.second.expiry + minutes <= now; };
+bool ReportedPayments::forget_old(Minute now, std::uint64_t oldest_block) {
+  boost::unordered::erase_if(payments_, [&](const auto& each) {
+    const Payment& payment = each.second;
+    const bool may_be_dropped = payment.stage == Stage::kConfirmed && payment.height >= oldest_block &&
+                                payment.height != kBeforeReset;
+    return !payment.unsettled() && !may_be_dropped && payment.expiry + kMinutesAfterExpiry <= now;
+  });
+  const auto unpaid_for = [now](Minute minutes) {
+    return [=](const auto& each) {
+      const Payment& payment = each.second;
+      return !payment.unsettled() && payment.stage != Stage::kConfirmed && payment.expiry + minutes <= now;
+    };
   };
-  boost::unordered::erase_if(payments_, expired_for(kMinutesAfterExpiry));
-  if (std::cmp_greater(std::ranges::count_if(payments_, expired_for(0)), kMostExpired))
-    boost::unordered::erase_if(payments_, expired_for(1));
+  const bool early = std::cmp_greater(std::ranges::count_if(payments_, unpaid_for(0)), kMostExpired) &&
+                     boost::unordered::erase_if(payments_, unpaid_for(1)) > 0;
   payments_.rehash(0);
+  return early;
 }
 
 }  // namespace larkspur::store

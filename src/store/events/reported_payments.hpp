@@ -3,8 +3,10 @@
 // Nothing here knows why a payment changed. It compares the payment's present state with the state that the
 // events so far describe. So a change that a crash hid is found by the same comparison as any other.
 //
-// A payment takes 90 to 170 bytes. It is kept for two hours after its expiry, since a block may be late or be
-// dropped. If more than `kMostExpired` are kept for that reason, they are kept for only a minute.
+// A payment takes 140 to 280 bytes. It is kept for two hours after its expiry, since a block may be late or
+// be dropped, and for as long as the block that confirmed it can be dropped. Those that were not confirmed
+// cost their senders nothing. So if more than `kMostExpired` of them have expired, they are kept for only a
+// minute.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -18,7 +20,8 @@ namespace larkspur::store {
 // A payment as the node sees it now.
 struct PaymentState {
   std::optional<Fate> fate;  // nothing if the node has no news of it
-  std::uint64_t height = 0;  // of the block that confirmed it, if that is known
+  std::uint64_t height = 0;  // of the block that confirmed it, if that is known; otherwise as in `Event`
+  bool reopened = false;     // at some moment since it was last compared
   bool expired = false;
   bool covered = false;
   std::vector<TxId> rivals;  // oldest first
@@ -29,13 +32,19 @@ class ReportedPayments {
   static constexpr Minute kMinutesAfterExpiry = 120;
   static constexpr std::size_t kMostExpired = 131'072;
 
+  // The height of a payment that was settled, or had expired, long before the ledger was reset.
+  static constexpr std::uint64_t kBeforeReset = UINT64_MAX;
+
   enum class Stage : std::uint16_t { kOpen, kCovered, kConfirmed, kReplaced, kExpired };
 
   // It goes to disk as it is.
   struct Payment {
     TxId id;
+    Sender sender{};
+    std::uint64_t conflict_key = 0;
+    std::int64_t at_ms = 0;    // of its last event
     std::uint64_t rival = 0;   // the first bytes of the newest rival that was reported
-    std::uint64_t height = 0;  // as in its last event
+    std::uint64_t height = 0;  // as in its last event, unless a reorganisation has moved it since
     Minute expiry = 0;
     PayeeNumber payee = 0;
     Stage stage = Stage::kOpen;
@@ -53,10 +62,11 @@ class ReportedPayments {
   // One step from what was reported towards `present`, or nothing if they agree. At most three are needed.
   static std::optional<Event> next_event(const Payment& reported, const PaymentState& present);
   // The event has been reported.
-  void apply(const Event& event);
+  void apply(const Event& event, std::int64_t at_ms = 0);
 
-  // `now` is a minute that the pool has expired for good.
-  void forget_old(Minute now);
+  // `now` is a minute that the pool has expired for good, and no block below `oldest_block` can be dropped.
+  // Returns whether it forgot any before their time.
+  bool forget_old(Minute now, std::uint64_t oldest_block = UINT64_MAX);
   void clear() { payments_.clear(); }
   void restore(const Payment& payment) { payments_[payment.id.fingerprint()] = payment; }
 

@@ -1,6 +1,25 @@
 #include "store/events/shop_events.hpp"
 
 namespace larkspur::store {
+namespace {
+
+using Payment = ReportedPayments::Payment;
+using Stage = ReportedPayments::Stage;
+
+// It expired unsettled, and all that has been said of it since came of its sender's account.
+bool has_lapsed(const Payment& payment) {
+  return payment.height != ReportedPayments::kBeforeReset &&
+         (payment.stage == Stage::kExpired || (payment.stage == Stage::kReplaced && payment.height != 0));
+}
+
+// The ledger has forgotten the block that confirmed it, and so can't drop that block either.
+bool is_beyond_recall(const Payment& payment, const DurableLedger& ledger) {
+  return payment.stage == Stage::kConfirmed && payment.height != 0 &&
+         (payment.height == ReportedPayments::kBeforeReset ||
+          payment.height < ledger.oldest_kept().value_or(0));
+}
+
+}  // namespace
 
 ShopEvents::ShopEvents(const Chain& chain, Folder& folder, Alarm& alarm, const EventLogOptions& options,
                        std::function<std::int64_t()> wall_ms)
@@ -15,6 +34,7 @@ std::optional<PayeeNumber> ShopEvents::follow(const Recipient& key) {
   if (log_.payee_count() >= kMostPayees) return std::nullopt;
   const auto payee = static_cast<PayeeNumber>(log_.payee_count());
   add({.type = EventType::kStart, .payee = payee, .id = {key}});
+  if (payee == 0) log_.set_notes({.blind_skip = ledger_->last_blind_skip()});
   scans_.push_back({payee});
   wake_();
   return payee;
@@ -31,28 +51,85 @@ void ShopEvents::appended(const Transaction& transaction) {
 }
 
 void ShopEvents::changed(Fingerprint id, Fate fate) {
-  if (log_.reported().find(id) != nullptr) queued(id).fate = fate;
+  if (log_.reported().find(id) == nullptr) return;
+  PaymentState& state = queued(id);
+  state.fate = fate;
+  state.reopened |= !is_settled(fate);
 }
 
 void ShopEvents::confirmed(Fingerprint id, std::uint64_t height) {
-  if (log_.reported().find(id) != nullptr) queued(id) = {.fate = Fate::kConfirmed, .height = height};
+  if (log_.reported().find(id) == nullptr) return;
+  PaymentState& state = queued(id);
+  // A snapshot may list it again.
+  if (state.fate != Fate::kConfirmed || state.height == 0) state.height = height;
+  state.fate = Fate::kConfirmed;
+}
+
+void ShopEvents::undone(const Rollback& rollback) {
+  for (const TxId& id : rollback.unconfirmed) {
+    if (log_.reported().find(id.fingerprint()) != nullptr)
+      queued(id.fingerprint()) = {.fate = Fate::kOpen, .reopened = true};
+  }
+  accounts_changed(rollback.accounts);
+}
+
+void ShopEvents::accounts_changed(std::span<const AccountUpdate> accounts) {
+  if (lapsed_.empty()) return;
+  for (const AccountUpdate& update : accounts) {
+    const auto found = lapsed_.find(update.key);
+    if (found == lapsed_.end()) continue;
+    for (const Fingerprint id : found->second) queued(id);
+    lapsed_.erase(found);
+  }
+}
+
+void ShopEvents::note_if_lapsed(const Payment& payment) {
+  if (has_lapsed(payment))
+    lapsed_.try_emplace(payment.sender, 0, latest_.hash_function())
+        .first->second.insert(payment.id.fingerprint());
 }
 
 void ShopEvents::ledger_recovered(const DurableLedger& ledger) {
   ledger_ = &ledger;
-  const auto oldest = ledger.oldest_kept();
-  // A reorganisation may have moved a payment to a lower block, with no event. The margin keeps that block
-  // among those that the ledger has.
-  constexpr std::uint64_t kNewest = DurableLedger::kLeastDepth / 2;
-  bool was_reset = false;
+  if (!follows_any()) return;
+  if (!ledger.oldest_kept() && log_.notes().had_ledger != 0) report_reset();
   for (const auto& [id, payment] : log_.reported().all()) {
-    if (payment.stage != ReportedPayments::Stage::kConfirmed) continue;
-    was_reset = !oldest;
-    const bool in_doubt =
-        was_reset || (payment.height >= *oldest && payment.height + kNewest > ledger.height());
-    if (in_doubt && !latest_.contains(id)) queued(id).fate = Fate::kOpen;
+    if (has_lapsed(payment)) queued(id);
+    if (payment.stage != Stage::kConfirmed || payment.height == 0 || is_beyond_recall(payment, ledger))
+      continue;
+    PaymentState& state = queued(id);
+    state.fate = state.fate.value_or(Fate::kOpen);
+    state.reopened = true;  // for all that is known
   }
-  if (was_reset) add({.type = EventType::kGap});
+}
+
+void ShopEvents::report_reset() {
+  constexpr std::int64_t kMinuteMs = 60'000;
+  const std::int64_t recent_from = wall_ms_() - kRecentMinutes * kMinuteMs;
+  std::vector<Payment> old;
+  for (const auto& [id, payment] : log_.reported().all()) {
+    const bool recent = payment.stage == Stage::kConfirmed &&
+                        std::min(payment.at_ms, payment.expiry * kMinuteMs) >= recent_from;
+    if (!payment.unsettled() && !recent && payment.height != ReportedPayments::kBeforeReset)
+      old.push_back(payment);
+  }
+  for (Payment& payment : old) {
+    payment.height = ReportedPayments::kBeforeReset;
+    log_.amend(payment);
+  }
+  add({.type = EventType::kGap});
+  log_.set_notes({.forgetful_until = log_.notes().forgetful_until});
+  log_.flush();  // once the ledger has a block again, nothing else shows that it was reset
+}
+
+void ShopEvents::follow_ledger() {
+  EventLog::Notes notes = log_.notes();
+  const std::uint64_t skip = ledger_->last_blind_skip();
+  if (std::exchange(notes.blind_skip, skip) != skip && skip != 0)
+    add({.type = EventType::kGap, .height = skip});
+  notes.forgetful_until = log_.notes().forgetful_until;
+  notes.had_ledger = ledger_->oldest_kept() ? 1 : 0;
+  log_.set_notes(notes);
 }
 
 void ShopEvents::missed(std::uint64_t height, const TxId& id) {
@@ -60,7 +137,7 @@ void ShopEvents::missed(std::uint64_t height, const TxId& id) {
 }
 
 void ShopEvents::report_gaps(const DurablePool& pool) {
-  pool.remove_delivered(missed_);
+  if (expired_through_ >= log_.notes().forgetful_until) pool.remove_delivered(missed_);
   std::map<std::uint64_t, Event> gaps;
   for (const MissedPayment& missed : std::exchange(missed_, {})) {
     Event& gap = gaps.try_emplace(missed.height, Event{.type = EventType::kGap, .height = missed.height})
@@ -78,6 +155,8 @@ PaymentState& ShopEvents::queued(Fingerprint id) {
 
 void ShopEvents::update(DurablePool& pool, const IsCovered& covered) {
   if (!follows_any()) return;
+  log_.set_horizon(pool.synced_final_minute(), ledger_->oldest_kept().value_or(0));
+  follow_ledger();
   follow_clock(pool);
   const bool more_to_scan = !scans_.empty() && scan(pool);
   for (std::size_t done = 0; done < kPaymentsPerUpdate && !queue_.empty(); ++done) {
@@ -97,12 +176,13 @@ void ShopEvents::update(DurablePool& pool, const IsCovered& covered) {
 }
 
 void ShopEvents::follow_clock(const DurablePool& pool) {
-  final_minute_ = pool.final_minute();
   const Minute now = std::max(pool.expiry_minute(), pool.expired_through());
   const Minute before = std::exchange(expired_through_, now);
   if (now == before) return;
+  lapsed_.clear();  // of those that have been forgotten
   for (const auto& [id, payment] : log_.reported().all()) {
     if (payment.unsettled() && payment.expiry <= now) queued(id);
+    note_if_lapsed(payment);
   }
   if (now > before) return;
   // The clock was wrong, and the pool may have brought entries back.
@@ -128,12 +208,34 @@ bool ShopEvents::scan(DurablePool& pool) {
   return page.more;
 }
 
+bool ShopEvents::is_spent(const Payment& payment) const {
+  const Header header{.id = payment.id,
+                      .sender = payment.sender,
+                      .conflict_key = payment.conflict_key,
+                      .expiry = payment.expiry};
+  return chain_.is_spent(header, ledger_->account(payment.sender));
+}
+
+// The pool no longer has it, so the ledger alone can say more than the queue does.
+void ShopEvents::judge_absent(const Payment& reported, PaymentState& present) const {
+  if (is_beyond_recall(reported, *ledger_)) present.fate = std::nullopt;
+  if (present.fate == Fate::kConfirmed || !has_lapsed(reported)) return;
+  const bool spent = is_spent(reported);
+  if (reported.stage == Stage::kReplaced && !spent) present.fate = Fate::kOpen;
+  // Where a snapshot has skipped blocks, one of them may have spent the nonce on this very payment.
+  if (reported.stage == Stage::kExpired && spent && reported.height >= ledger_->last_skip()) {
+    present.fate = Fate::kReplaced;
+    present.height = ledger_->height();
+  }
+}
+
 void ShopEvents::compare(const DurablePool& pool, const IsCovered& covered, Fingerprint id,
                          PaymentState present) {
-  const ReportedPayments::Payment* reported = log_.reported().find(id);
+  const Payment* reported = log_.reported().find(id);
   if (reported == nullptr) return;
   present.expired = reported->expiry <= expired_through_;
-  if (const auto position = pool.find(id)) {
+  const auto position = pool.find(id);
+  if (position) {
     present.fate = entry_at(pool, *position).fate;
     if (present.fate == Fate::kConfirmed) present.height = pool.height_at(*position);
     present.covered = covered(reported->id);
@@ -141,10 +243,23 @@ void ShopEvents::compare(const DurablePool& pool, const IsCovered& covered, Fing
       if (const auto raw = pool.body(*position)) present.rivals = pool.conflicting_ids(*raw);
     }
   }
+  if (present.fate != Fate::kConfirmed) present.height = 0;
+  const std::uint64_t unspent_at =
+      reported->stage == Stage::kConfirmed && reported->height > 0 ? reported->height - 1 : 0;
+  // A reorganisation that moves it to another block is no event, but a restart goes by the height.
+  if (reported->stage == Stage::kConfirmed && present.height != 0 && present.height != reported->height &&
+      (present.reopened || present.height < reported->height)) {
+    Payment moved = *reported;
+    moved.height = present.height;
+    log_.amend(moved);
+  }
   for (; reported != nullptr; reported = log_.reported().find(id)) {
+    if (!position) judge_absent(*reported, present);
     auto event = ReportedPayments::next_event(*reported, present);
-    if (!event) return;
+    if (!event) return note_if_lapsed(*reported);
     if (event->type == EventType::kConfirmed) event->hash = ledger_->hash_at(event->height);
+    if (event->type == EventType::kExpired)
+      event->height = is_spent(*reported) ? unspent_at : ledger_->height();
     add(*event);
   }
 }

@@ -22,6 +22,10 @@ class ShopEvents final : public PoolListener {
   static constexpr std::size_t kMostIdsInGap = 256;
   static constexpr std::size_t kPaymentsPerUpdate = 512;
 
+  // After a reset, a confirmation this recent is taken back, since the snapshot will list it if it stands.
+  // That leaves ten of a snapshot's 70 minutes for posting it.
+  static constexpr Minute kRecentMinutes = 60;
+
   using IsCovered = std::function<bool(const TxId&)>;
 
   // Recovers what the folder holds.
@@ -30,6 +34,8 @@ class ShopEvents final : public PoolListener {
 
   // Starts to follow the key, if it is new. Nothing if there are too many.
   std::optional<PayeeNumber> follow(const Recipient& key);
+  // Whether it will still be followed after a crash.
+  bool is_kept(PayeeNumber payee) const { return log_.is_kept(payee); }
   bool follows_any() const { return log_.payee_count() > 0; }
   EventPage page(PayeeNumber payee, Cursor after, std::size_t limit) const {
     return log_.page(payee, after, limit);
@@ -47,12 +53,16 @@ class ShopEvents final : public PoolListener {
   void changed(Fingerprint id, Fate fate) override;
   // For each id of each block. The pool can't speak for a payment that has expired from it.
   void confirmed(Fingerprint id, std::uint64_t height) override;
-  // The ledger has just recovered its blocks. If one of the newest was reported to confirm a payment, and the
-  // ledger has not named that payment, then a rollback came just before a crash. If it has no blocks at
-  // all, it was reset, and can vouch for no confirmation. The ledger must outlive later calls to `update`.
+  // The ledger has just taken this piece of a block, or of a rollback.
+  void taken(const Block& block) { accounts_changed(block.accounts); }
+  void undone(const Rollback& rollback);
+  // The ledger has just recovered its blocks. If a height that it still has was reported to confirm a
+  // payment, and the ledger has not named that payment, then a rollback came just before a crash. If it had
+  // blocks and has none now, it was reset. That is a gap, which is on disk on return. The ledger must outlive
+  // later calls to `update`.
   void ledger_recovered(const DurableLedger& ledger);
   // The block at `height` confirmed a payment that the node can't get. That is a gap, unless the node
-  // had it before it expired, and so knew whom it paid.
+  // had it before it expired, and so knew whom it paid, and can't have forgotten that early.
   void missed(std::uint64_t height, const TxId& id);
 
   // Does a bounded amount of work, and wakes the shell if there is more. Call it after every change to the
@@ -67,12 +77,18 @@ class ShopEvents final : public PoolListener {
     std::optional<Position> end;
   };
 
-  void add(const Event& event) { log_.add(event, wall_ms_(), final_minute_); }
+  void add(const Event& event) { log_.add(event, wall_ms_()); }
   // The payment's place in the queue.
   PaymentState& queued(Fingerprint id);
+  void note_if_lapsed(const ReportedPayments::Payment& payment);
+  void accounts_changed(std::span<const AccountUpdate> accounts);
+  void report_reset();
+  void follow_ledger();
   void follow_clock(const DurablePool& pool);
   bool scan(DurablePool& pool);
   void report_gaps(const DurablePool& pool);
+  bool is_spent(const ReportedPayments::Payment& payment) const;
+  void judge_absent(const ReportedPayments::Payment& reported, PaymentState& present) const;
   void compare(const DurablePool& pool, const IsCovered& covered, Fingerprint id, PaymentState present);
 
   const Chain& chain_;
@@ -83,11 +99,13 @@ class ShopEvents final : public PoolListener {
   // For each in the queue, its latest fate and height. That is all there is to go by once it has left the
   // pool.
   boost::unordered_flat_map<Fingerprint, PaymentState, SaltedHasher> latest_;
+  // By sender, the payments that have left the pool and that a change of its account may replace or reopen.
+  boost::unordered_flat_map<Sender, boost::unordered_flat_set<Fingerprint, SaltedHasher>, AccountHasher>
+      lapsed_;
   std::deque<Scan> scans_;
   std::vector<MissedPayment> missed_;
   const DurableLedger* ledger_ = nullptr;
   Minute expired_through_ = 0;
-  Minute final_minute_ = 0;
   Position pool_end_ = 0;  // when the last batch was sealed
 };
 

@@ -1,0 +1,9 @@
+# A stream ended at expired though the chain replaced the payment
+
+**How it showed.** A payment expired, and a late block then spent its nonce on something else. The promised `replaced` never came.
+
+**Cause.** Only the pool's entries were ever replaced, and an expired payment has left the pool.
+
+**Fix.** The log of events now keeps each payment's payer and nonce, and compares an expired one with its account when a block changes that. If that block is dropped, the shop is told. Nothing is inferred across a snapshot, which may hide the payment's own confirmation. A followed payment takes 104 bytes in a checkpoint, where it took 56. The answer by id stays `expired`.
+
+**Test.** `OneSale.ALateBlockThatSpendsItsNonceReplacesItUntilThatBlockIsDropped`, in `tests/store/shop_events_test.cpp`.

@@ -1,0 +1,9 @@
+# A snapshot hid sales with no gap
+
+**How it showed.** A node was away for hours and then took a snapshot. Its shops never heard of the sales that the skipped blocks had confirmed.
+
+**Cause.** A snapshot lists only the ids of the last 70 minutes, and the node did not look at how long it had been without a block.
+
+**Fix.** A snapshot that skips heights more than 65 minutes after the node's last block gives every shop the new gap `skipped-blocks`. Blocks carry no time, so the node goes by when it took them. It can't notice a snapshot that follows an old block at once, nor one that leaves out an id which it should list.
+
+**Test.** `OneSale.ASnapshotAfterALongAbsenceIsAGapAndDoesNotReplaceIt`, in `tests/store/shop_events_test.cpp`.
