@@ -6,6 +6,8 @@ namespace larkspur::lab {
 namespace {
 
 constexpr std::size_t kJunkAtOnce = 48;
+// A frame has room for this much, and a scenario may have larger payments than Larkspur's.
+constexpr std::size_t kMostRepeatedBytes = kJunkAtOnce * layout::kMaxSize;
 
 }  // namespace
 
@@ -34,6 +36,15 @@ wire::Message Junk::invalid(Now now) {
   return wire::Bodies{std::move(transactions)};
 }
 
+wire::Message Junk::repeats() const {
+  wire::Bodies bodies;
+  for (std::size_t bytes = 0; const RawTx& raw : seen_) {
+    if ((bytes += raw.size()) > kMostRepeatedBytes) break;
+    bodies.transactions.push_back(raw);
+  }
+  return bodies;
+}
+
 wire::Message Junk::false_offer() {
   // Random ids would cost more to draw than to refuse. These are just as unknown, and as scattered.
   auto next = static_cast<std::uint32_t>(random_.bits());
@@ -51,7 +62,7 @@ wire::Message Junk::false_offer() {
 wire::Message Junk::make(Now now, Diet diet) {
   if (diet == Diet::kEverything) diet = draw_diet();
   if (diet == Diet::kEverything) return invalid(now);
-  if (diet == Diet::kRepeats && !seen_.empty()) return wire::Bodies{seen_};
+  if (diet == Diet::kRepeats && !seen_.empty()) return repeats();
   return false_offer();
 }
 

@@ -19,6 +19,7 @@ class Junk {
 
  private:
   wire::Message invalid(Now now);
+  wire::Message repeats() const;
   wire::Message false_offer();
 
   Random random_;

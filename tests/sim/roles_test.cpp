@@ -115,6 +115,13 @@ TEST(Roles, FloodersComeBackAndUseTheirUploadAndNoJunkGetsPastTheirPeers) {
   EXPECT_EQ(judge(run.plan, run.stage.record).violations.total(), 0);
 }
 
+TEST(Roles, AFlooderRepeatsNoMoreLargePaymentsThanFitAFrame) {
+  const WatchedRun run(
+      small_plan({"adversary.0.role=flooder", "adversary.0.among=home", "adversary.0.share=0.1",
+                  "network.public=10", "network.home=20", "load.rate=20", "load.size=[4000,4000]"}));
+  EXPECT_GT(mean_traffic(run, Role::kFlooder, NodeKind::kHome).sent, 1'000'000);
+}
+
 TEST(Roles, AFloodWakesItsHostsOnlyToSendOrToReadAFrame) {
   const WatchedRun run(
       small_plan({"adversary.0.role=flooder", "adversary.0.among=public", "adversary.0.share=0.1",
