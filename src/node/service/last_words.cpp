@@ -6,6 +6,7 @@
 #include <array>
 #include <csignal>
 #include <cstring>
+#include <vector>
 
 namespace larkspur {
 namespace {
@@ -14,19 +15,35 @@ iovec piece(const char* words) { return {const_cast<char*>(words), std::strlen(w
 
 // Only what is safe in a signal handler, so not the logger.
 void say_and_die(int number) {
-  const std::array line{piece("fatal: the node dies of SIG"), piece(::sigabbrev_np(number)), piece("\n")};
+  const char* name = ::sigabbrev_np(number);  // real-time signals have none
+  const std::array line{piece("fatal: the node dies of SIG"), piece(name != nullptr ? name : "RT"),
+                        piece("\n")};
   [[maybe_unused]] const ssize_t written = ::writev(STDERR_FILENO, line.data(), line.size());
   std::raise(number);
+}
+
+// A thread that has overflowed its stack has no room there for the handler. A sanitizer brings its own.
+void provide_spare_stack() {
+  static std::array<char, 64 << 10> memory;
+  stack_t stack{};
+  if (::sigaltstack(nullptr, &stack) != 0 || (stack.ss_flags & SS_DISABLE) == 0) return;
+  stack = {.ss_sp = memory.data(), .ss_size = memory.size()};
+  ::sigaltstack(&stack, nullptr);
 }
 
 }  // namespace
 
 void log_fatal_signals() {
-  for (const int number : {SIGABRT, SIGBUS, SIGFPE, SIGILL, SIGQUIT, SIGSEGV, SIGSYS, SIGXCPU}) {
+  provide_spare_stack();
+  // All that end a process, but for those that `serve` handles or ignores.
+  std::vector numbers{SIGABRT, SIGALRM,   SIGBUS, SIGFPE,  SIGILL,  SIGIO,   SIGPROF,   SIGPWR, SIGQUIT,
+                      SIGSEGV, SIGSTKFLT, SIGSYS, SIGTRAP, SIGUSR1, SIGUSR2, SIGVTALRM, SIGXCPU};
+  for (int number = SIGRTMIN; number <= SIGRTMAX; ++number) numbers.push_back(number);
+  for (const int number : numbers) {
     struct sigaction action{};
     if (::sigaction(number, nullptr, &action) != 0 || action.sa_handler != SIG_DFL) continue;
     action.sa_handler = say_and_die;
-    action.sa_flags = SA_RESETHAND;
+    action.sa_flags = SA_RESETHAND | SA_ONSTACK;
     ::sigaction(number, &action, nullptr);
   }
 }

@@ -1,0 +1,17 @@
+# A node could die with nothing in its log
+
+## How it showed
+
+A home node was once found dead after a pause, with nothing in its log. It never recurred, so we looked for every way in which that could happen.
+
+## Cause
+
+The cause of that one death is still unknown. Two silent ways were left. The handler that writes a node's last words ran on the same stack, so it could not report an overflow of that stack. And it was set for only eight signals, while `SIGUSR1`, `SIGALRM` and many others end a process too.
+
+## Fix
+
+The handler has a stack of its own, and is set for every signal that would end the node. `SIGKILL` still leaves no line, and nor does an overflow on a thread other than the event loop's.
+
+## Test
+
+`LastWordsDeathTest.AnOverflowOfTheStackLeavesALine` and `LastWordsDeathTest.SoDoesASignalThatWasMeantForAnotherProgram`.
