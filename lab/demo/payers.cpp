@@ -8,6 +8,7 @@ namespace {
 constexpr std::size_t kPaymentSize = 300;
 // Turns missed while the lab was held up for longer are skipped.
 constexpr Duration kLongestArrears = std::chrono::seconds(1);
+constexpr Duration kSendAgainAfter = std::chrono::seconds(1);
 
 }  // namespace
 
@@ -69,9 +70,32 @@ void Payers::submit(const RawTx& raw, NodeIndex sender, Origin origin, WatchedNe
   trace.stranded = network.fault_panel.is_alone(sender);
   client.post(network.fault_panel.api_port(sender), "/v1/transactions",
               {raw.bytes().begin(), raw.bytes().end()},
-              [this, &network, id = raw.id()](std::optional<ApiClient::Reply> reply) {
-                if (reply) network.logbook.answered(id, refusal_in(*reply, id), stopwatch_.now());
+              [this, &network, raw, sender](std::optional<ApiClient::Reply> reply) {
+                if (reply) network.logbook.answered(raw.id(), refusal_in(*reply, raw.id()), stopwatch_.now());
+                if (&network == &network_) doubt_unless_kept(raw, sender, reply);  // the copy has no blocks
               });
+}
+
+void Payers::doubt_unless_kept(const RawTx& raw, NodeIndex sender,
+                               const std::optional<ApiClient::Reply>& reply) {
+  if (!reply || refusal_in(*reply, raw.id()) == "queue-full")
+    doubtful_.push_back({raw, sender, stopwatch_.now() + kSendAgainAfter});
+}
+
+// By another node if its own is down, since that may stay down until the payment has expired.
+void Payers::send_again() {
+  while (!doubtful_.empty() && doubtful_.front().due <= stopwatch_.now()) {
+    const RawTx raw = doubtful_.front().raw;
+    const NodeIndex sender = doubtful_.front().sender;
+    const auto node = network_.fault_panel.api_port(sender) != 0 ? sender : draw_sender();
+    if (!node) return;
+    doubtful_.pop_front();
+    wallets_[*node].client.post(network_.fault_panel.api_port(*node), "/v1/transactions",
+                                {raw.bytes().begin(), raw.bytes().end()},
+                                [this, raw, sender](const std::optional<ApiClient::Reply>& reply) {
+                                  doubt_unless_kept(raw, sender, reply);
+                                });
+  }
 }
 
 void Payers::set_rate(double each_second) {
@@ -80,6 +104,7 @@ void Payers::set_rate(double each_second) {
 }
 
 void Payers::step() {
+  send_again();
   const Duration now = stopwatch_.now();
   for (next_at_ = std::max(next_at_, now - kLongestArrears); rate_ > 0 && next_at_ <= now;
        next_at_ += from_seconds(std::min(1 / rate_, 1e9))) {

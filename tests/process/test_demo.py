@@ -124,6 +124,18 @@ def test_a_block_confirms_a_payment_from_the_page_and_one_from_the_printed_walle
     wait_for(lambda: all(states(node) == ["confirmed"] * 2 for node in demo.state()["nodes"]), "every node to hear of them")
 
 
+def test_a_wallet_whose_node_is_killed_before_it_answers_still_has_its_later_payments_confirmed(demo):
+    demo.start("--set", "load.rate=0")
+    node = NODES - 1
+    os.kill(demo.process_id(node), signal.SIGSTOP)
+    assert demo.ask("POST", f"/nodes/{node}/pay").status == 200
+    assert demo.ask("POST", f"/nodes/{node}/kill").status == 200
+    assert demo.ask("POST", f"/nodes/{node}/restore").status == 200
+    wait_for(lambda: demo.ask("POST", f"/nodes/{node}/pay").status == 200, "the node to be back")
+    wait_for(lambda: [payment["block"] is not None for payment in demo.state()["yours"]] == [True, True], "both to be in blocks")
+    assert not any(demo.end(0)["violations"].values())
+
+
 def test_the_spies_find_far_more_senders_with_the_stem_off_and_the_map_shows_either_network(demo, browser):
     open_page(demo.start("--set", "load.rate=20", spies=0.1), browser)
     wait_for(lambda: all(score["guesses"] >= 100 for score in demo.state()["spies"].values()), "100 guesses", 90)
