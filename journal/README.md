@@ -147,3 +147,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A new key was answered before it was on disk](bug-key-answered-before-sync.md)
 - [A stream ended at expired though the chain replaced the payment](bug-expired-never-replaced.md)
 - [A snapshot hid sales with no gap](bug-snapshot-hid-sales.md)
+- [The simulator could take any amount of memory to score a run](bug-estimator-without-a-budget.md)
+- [A flooder with large payments stopped the simulator](bug-flooder-overfills-a-frame.md)
+- [A node could die with nothing in its log](bug-silent-deaths.md)
+- [A wallet of the demo could skip a nonce](bug-demo-wallet-skips-a-nonce.md)

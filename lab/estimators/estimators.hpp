@@ -7,7 +7,8 @@
 namespace larkspur::lab {
 
 // For each estimator, one guess for each of `sightings`. journal/estimators.md compares them.
+// It adds to `over_budget`.
 GuessesByEstimator run_estimators(const Lessons& lessons, const Knowledge& knowledge,
-                                  const Sightings& sightings);
+                                  const Sightings& sightings, OverBudget* over_budget = nullptr);
 
 }  // namespace larkspur::lab

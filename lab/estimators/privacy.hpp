@@ -73,6 +73,7 @@ struct Privacy {
   // Its hit rates are the shares of senders whose first hop is a spy. No stem that spies can read does
   // better.
   PrivacyFigures floor;
+  OverBudget over_budget;
   std::string accuser;                        // the estimator with the highest hit rate
   std::map<TxIndex, Accusation> accusations;  // and its guesses
 };

@@ -37,6 +37,13 @@ std::optional<std::string> outside_the_promise(const Plan& plan, const std::opti
 }  // namespace
 
 void judge_privacy(const Plan& plan, Result& result) {
+  if (const auto [thinned, given_up] = result.privacy ? result.privacy->over_budget : OverBudget{};
+      thinned + given_up > 0) {
+    result.privacy_notes.push_back(
+        fmt::format("The restarts estimator reached its budget, so spies may do better than this. It "
+                    "followed fewer routes of {} keys, and gave up on {} more.",
+                    thinned, given_up));
+  }
   if (const auto reason = outside_the_promise(plan, result.privacy)) {
     result.privacy_notes.push_back(fmt::format("Privacy was not judged: {}.", *reason));
     return;

@@ -194,6 +194,8 @@ json::object to_json(const Privacy& privacy) {
     out["stayed_up"] = group_of_senders(privacy.senders - split->senders_down, split->stayed_up);
     out["went_down"] = group_of_senders(split->senders_down, split->went_down);
   }
+  if (const auto [thinned, given_up] = privacy.over_budget; thinned + given_up > 0)
+    out["over_budget"] = {{"thinned", thinned}, {"given_up", given_up}};
   out["estimators"] = estimators;
   out["curves"] = curves;
   return out;

@@ -52,12 +52,19 @@ class TwoSenders : public testing::Test {
 
   // With launches after 5, 15 and 25 seconds.
   double chance_of_a(Node middle_launcher, double prior = 0.5) const {
+    return try_routes(middle_launcher, prior, {}).first.at(kSenderA);
+  }
+
+  std::pair<std::vector<double>, OverBudget> try_routes(Node middle_launcher, double prior,
+                                                        TrialBudget budget) const {
     const Lessons lessons{knowledge_, {}, {{kSenderA, {{kSenderA, kHopOfA}, {kHopOfA, kLauncher}}}}};
     const std::vector<StemEnd> ends{{5s, kLauncher}, {15s, middle_launcher}, {25s, kLauncher}};
     std::vector<double> priors(kNodes);
     priors[kSenderA] = prior;
     priors[kSenderB] = 1 - prior;
-    return RouteTrials(lessons, knowledge_, 0s).senders(ends, priors)[kSenderA];
+    const RouteTrials trials(lessons, knowledge_, 0s, budget);
+    std::vector<double> chances = trials.senders(ends, priors);
+    return {std::move(chances), trials.over_budget()};
   }
 
  private:
@@ -76,6 +83,16 @@ TEST_F(TwoSenders, ASenderIsGivenUpBeforeItsWeightsAreTooSmallToSampleBy) {
 TEST_F(TwoSenders, ARouteThatGrowsByTwoHopsWhileOneLinkIsClosedWentByThatLink) {
   close_from_10_to_20_seconds(kHopOfA, kLauncher);
   EXPECT_GT(chance_of_a(kFarLauncher), 0.95);
+}
+
+TEST_F(TwoSenders, AKeyThatFitsNoBudgetHoweverItIsThinnedIsGivenUpAndCounted) {
+  for (const TrialBudget budget : {TrialBudget{.most_steps = 1}, TrialBudget{.most_ways = 1}}) {
+    const auto [chances, over_budget] = try_routes(kLauncher, 0.5, budget);
+    EXPECT_TRUE(chances.empty());
+    EXPECT_EQ(over_budget.given_up, 1);
+  }
+  const OverBudget usual = try_routes(kLauncher, 0.5, {}).second;
+  EXPECT_EQ(usual.thinned + usual.given_up, 0);
 }
 
 TEST_F(TwoSenders, ANewcomerDrawsNoKeysFromARelayWhoseSetIsFull) {

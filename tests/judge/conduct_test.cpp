@@ -222,6 +222,12 @@ TEST(Private, SendersWhoseOwnNodeWentDownAreLeftOut) {
   EXPECT_TRUE(privacy_verdict(privacy).starts_with("private|"));
 }
 
+TEST(Private, AnEstimatorThatReachedItsBudgetIsNotedAndExcusesNothing) {
+  Privacy privacy = of_senders(1000, 0, {.hit_rate = 0.22});
+  privacy.over_budget = {.thinned = 3, .given_up = 1};
+  EXPECT_TRUE(privacy_verdict(privacy).starts_with("private|The restarts estimator reached its budget"));
+}
+
 TEST(Overhead, CountsHonestNodesBytesOverWhatWasDeliveredToThem) {
   MadeUpRun run;
   run.deliver_to_all_but(run.acknowledge(2, 1, 1000), 2);

@@ -59,6 +59,22 @@ TEST(Teeth, OnTheNodesOwnStemTheyReachTheFloorAndKnowWhichGuessesAreRight) {
   EXPECT_GT(privacy.estimators.at("rivals").surest_5.value(), 0.7);
 }
 
+// Without its budget, the estimator takes gigabytes here.
+TEST(Teeth, RelaysThatKeepBeingReplacedMakeTheTrialsThinnerAndNotEndless) {
+  constexpr std::string_view kChurn = R"(
+    drain = 30
+    network = {public = 20, home = 10}
+    discovery = {seeds = 2, forming = 60, churn = 0.05}
+    load = [{seconds = 3000, rate = 0.2, senders = 4}]
+    adversary = [{role = "spy", share = 0.08}])";
+  const Privacy privacy =
+      simulate(make_plan(parse_scenario(kChurn, "churn.toml", {}).value()), {.threads = 2})
+          .value()
+          .privacy.value();
+  EXPECT_GT(privacy.over_budget.thinned, 0);
+  EXPECT_EQ(privacy.over_budget.given_up, 0);
+}
+
 TEST(Teeth, RestartsOfRelaysGiveAwayBusyKeysWhoseFirstHopIsHonest) {
   const Privacy privacy = spy_on(
       "active-public.toml", {"network.public=150", "network.home=150", "load.seconds=12", "load.rate=100",
