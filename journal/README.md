@@ -151,3 +151,5 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A flooder with large payments stopped the simulator](bug-flooder-overfills-a-frame.md)
 - [A node could die with nothing in its log](bug-silent-deaths.md)
 - [A wallet of the demo could skip a nonce](bug-demo-wallet-skips-a-nonce.md)
+- [A clock that stayed ahead took acknowledged payments with the pool](bug-fast-clock-emptied-the-pool.md)
+- [A dropped payment that was then confirmed became a gap](bug-dropped-sale-was-a-gap.md)

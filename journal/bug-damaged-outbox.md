@@ -5,9 +5,10 @@
 **Cause.** Recovery stopped at the first bad record. And a batch's mark, which tells damage from a torn tail, reached the disk only with the next batch, however long that took.
 
 **Fix.** A record's checksum covers its offset, so recovery now searches for every intact one. The node starts with those, logs `outbox-damaged`, and keeps the old file as `outbox.damaged`. It reports an unreadable tail too.
-A file that has been idle for a second syncs its mark, which costs one more sync.
+An outbox or a pool that has been idle for a second syncs its mark, which costs one more sync.
 
 What remains: if the power fails within that second, and the disk also loses synced records whole from the end of the file, nothing shows it. Only a second sync before each acknowledgement would.
+The pool cuts a damaged tail in silence if the power fails before its next sync, which is at most three seconds away.
 A payment whose retirement was damaged is sent again.
 
 **Test.** `Outbox.DamageToAnyByteCostsOnlyThePaymentThatItHitsAndIsReported` and its neighbours, and `test_a_damaged_outbox_is_reported_and_what_is_readable_in_it_gets_out`.

@@ -56,7 +56,7 @@ payment's expiry anyway.
 - A minute's entries leave in one step of the event loop: 11 ms for 24,000 (`make bench`).
 - After a start, disk and index are given back up to 11 minutes late. A reader that went past entries while they were set aside
   is not shown them again, since a new `seq` would be a second delivery to others.
-- A node whose clock *stays* far ahead does empty its pool, and after an hour its outbox. Once the
+- A node whose clock *stays* far ahead does empty its pool, but [not its outbox](bug-fast-clock-emptied-the-pool.md). Once the
   clock is right again it turns away transactions that expire no later than those it removed, until time
   catches up or its `pool-*` files are removed. We prefer that to a shop seeing a payment twice.
 

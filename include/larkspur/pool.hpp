@@ -120,6 +120,8 @@ class Pool {
     const DroppedRange* range = dropped(header.sender);
     return range != nullptr && range->includes(header);
   }
+  // A block has confirmed such a transaction, and a peer has brought it. Shops may still need to hear of it.
+  virtual void confirmed_after_drop(const Transaction& /*transaction*/) {}
 };
 
 inline PoolEntry entry_at(const Pool& pool, Position position) {

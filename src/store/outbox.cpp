@@ -27,7 +27,9 @@ enum class OutboxRecordKind : std::uint8_t {
   kProxied,
   kSaveProxied,
   kClaim,
-  kSpared
+  kSpared,
+  kReserve,
+  kReserveProxied
 };
 
 struct ClaimBody {
@@ -40,8 +42,10 @@ struct Encoder {
   RecordFile& file;
 
   void operator()(const Outbox::Saved& saved) const {
-    file.add(bytes_of(saved.proxied ? OutboxRecordKind::kSaveProxied : OutboxRecordKind::kSave),
-             saved.transaction.raw().bytes());
+    using enum OutboxRecordKind;
+    const OutboxRecordKind kind =
+        saved.reserve ? (saved.proxied ? kReserveProxied : kReserve) : (saved.proxied ? kSaveProxied : kSave);
+    file.add(bytes_of(kind), saved.transaction.raw().bytes());
   }
   void operator()(const std::vector<Outbox::Claim>& claims) const {
     for (const auto& [id, expiry, secret] : claims)
@@ -69,11 +73,11 @@ Outbox::Change decode_change(const Chain& chain, ByteView record) {
   if (record.empty()) throw Damage(kOutboxFile, "it has an empty record");
   const OutboxRecordKind kind{record[0]};
   const ByteView body = record.subspan(1);
-  if (kind == OutboxRecordKind::kSave || kind == OutboxRecordKind::kSaveProxied) {
+  const bool proxied = kind == OutboxRecordKind::kSaveProxied || kind == OutboxRecordKind::kReserveProxied;
+  const bool reserve = kind == OutboxRecordKind::kReserve || kind == OutboxRecordKind::kReserveProxied;
+  if (kind == OutboxRecordKind::kSave || proxied || reserve) {
     RawTx raw(chain, Bytes(body.begin(), body.end()));
-    if (raw.readable())
-      return Outbox::Saved{Transaction::checked_earlier(std::move(raw)),
-                           kind == OutboxRecordKind::kSaveProxied};
+    if (raw.readable()) return Outbox::Saved{Transaction::checked_earlier(std::move(raw)), proxied, reserve};
   }
   if (kind == OutboxRecordKind::kClaim && body.size() == sizeof(ClaimBody)) {
     const auto claim = load<ClaimBody>(body, 0);
@@ -164,7 +168,7 @@ Recovered Outbox::contents() const {
   const std::lock_guard lock(mutex_);
   Recovered recovered{.routes = routes_};
   for (const auto& [id, saved] : live_) {
-    if (!saved.proxied) recovered.outbox.push_back(saved.transaction);
+    if (!saved.proxied && !saved.reserve) recovered.outbox.push_back(saved.transaction);
   }
   return recovered;
 }

@@ -30,6 +30,7 @@ class Outbox {
   struct Saved {
     Transaction transaction;
     bool proxied = false;  // it may leave only through a send proxy
+    bool reserve = false;  // it is not to be sent, unless the clock turns out to be wrong
   };
   // The node has acknowledged this entry of the pool.
   struct Claim {
@@ -51,9 +52,10 @@ class Outbox {
   const std::optional<std::string>& loss() const { return loss_; }
   // Whether that happened at this start, so that claims may be missing.
   bool lost_records() const { return lost_records_; }
-  // It leaves out what is meant for a send proxy.
+  // It leaves out the reserve, and what is meant for a send proxy.
   Recovered contents() const;
   std::vector<Saved> all() const;
+  Space space() const { return folder_.space(); }
   void save(const Transaction& transaction) { save({transaction, proxied()}); }
   void save(Saved saved);
   // Null if it is not there. Good until the next change.

@@ -65,27 +65,73 @@ bool Safekeeping::is_own(const TxId& id) const {
 
 void Safekeeping::dropping(const RawTx& raw) {
   const TxId& id = raw.id();
-  const bool on_disk = outbox_.find(id) != nullptr && !saving_.contains(id);
+  const Outbox::Saved* saved = outbox_.saved(id);
+  const bool on_disk = saved != nullptr && !saved->reserve && !saving_.contains(id);
   if (on_disk || !outbox_.has_claim(id.fingerprint(), raw.header().expiry)) return;
-  saving_.insert(id);
-  returning_.insert(id);
-  outbox_.save({.transaction = Transaction::checked_earlier(raw), .proxied = true});
+  give_back({.transaction = Transaction::checked_earlier(raw), .proxied = true});
 }
 
-void Safekeeping::expiring(Minute minute) {
-  outbox_.forget_claims(pool_.final_minute());
-  if (outbox_.proxied() || monotonic_() < started_at_ + tuning::kLongestLifetime) return;
-  for (const Outbox::Saved& saved : outbox_.all()) {
-    if (saved.proxied && saved.transaction.expiry() <= minute) outbox_.retire(saved.transaction.id());
+void Safekeeping::give_back(Outbox::Saved saved) {
+  saving_.insert(saved.transaction.id());
+  returning_.insert(saved.transaction.id());
+  saved.reserve = false;
+  outbox_.save(std::move(saved));
+}
+
+void Safekeeping::expiring(Minute minute, Minute now) {
+  if (const Minute before = std::exchange(minute_, minute); before != 0 && minute > before + 1) {
+    doubted_until_ = monotonic_() + tuning::kLongestLifetime;
+    doubted_before_ = pool_.end();
   }
+  const bool in_doubt = monotonic_() < doubted_until_;
+  if (in_doubt) reserve(minute);
+  review_unsent(now, in_doubt);
+  outbox_.forget_claims(pool_.final_minute());
+}
+
+void Safekeeping::reserve(Minute minute) {
+  std::deque<Position> newest;
+  scan(pool_, pool_.begin(), doubted_before_, [&](Position position, const PoolEntry& entry) {
+    if (entry.expiry > minute || entry.fate == Fate::kConfirmed ||
+        !is_claimed(position, /*secret_will_do=*/true))
+      return true;
+    newest.push_front(position);
+    if (newest.size() > kMostReserved) newest.pop_back();
+    return true;
+  });
+  std::size_t room = newest.empty() ? 0 : outbox_.space().available / 4;
+  for (const Position position : newest) {
+    auto raw = pool_.body(position);
+    if (!raw || outbox_.find(raw->id()) != nullptr) continue;
+    if (raw->size() > room) return;
+    room -= raw->size();
+    outbox_.save({Transaction::checked_earlier(std::move(*raw)), !pool_.is_own(position), /*reserve=*/true});
+  }
+}
+
+void Safekeeping::review_unsent(Minute now, bool in_doubt) {
+  std::multimap<Minute, TxId> reserved;
+  for (const Outbox::Saved& saved : outbox_.all()) {
+    const Transaction& payment = saved.transaction;
+    const bool withheld = saved.proxied && !outbox_.proxied();
+    if (payment.expiry() > now) {
+      if (saved.reserve) pool_.find(payment.id()) ? retire(payment.id()) : give_back(saved);
+    } else if (!in_doubt && (saved.reserve || withheld)) {
+      outbox_.retire(payment.id());
+    } else if (saved.reserve) {
+      reserved.emplace(payment.expiry(), payment.id());
+    }
+  }
+  for (; reserved.size() > kMostReserved; reserved.erase(reserved.begin()))
+    outbox_.retire(reserved.begin()->second);
 }
 
 Safekeeping::News Safekeeping::poll(Position pool_synced) {
   News news{.saved = outbox_.take_saved()};
   for (const TxId& id : news.saved) {
     saving_.erase(id);
-    const Transaction* returned = returning_.erase(id) > 0 ? outbox_.find(id) : nullptr;
-    if (returned != nullptr && outbox_.proxied()) news.returned.push_back(*returned);
+    const Outbox::Saved* saved = returning_.erase(id) > 0 ? outbox_.saved(id) : nullptr;
+    if (saved != nullptr && saved->proxied == outbox_.proxied()) news.returned.push_back(saved->transaction);
   }
   const std::uint64_t synced = outbox_.changes_synced();
   std::erase_if(claiming_, [&](const auto& each) {

@@ -9,8 +9,14 @@
 // keeps. Those are claimed too, in secret. The pool drops them like any other, but their bytes go back to the
 // outbox first, and are *returned* to whoever sends own payments.
 //
-// A node that runs without its send proxy *withholds* the payments that were meant for it. They are given up
-// once the wall clock calls them expired, and the longest lifetime has passed on the monotonic one.
+// The pool also expires entries by a wall clock that may be ahead. After a start or a jump, that clock is *in
+// doubt* until the longest lifetime has passed on the monotonic one. Meanwhile, acknowledged entries from
+// before then that expire unconfirmed go into the outbox's *reserve*. If the clock goes back and the pool has
+// lost them, they are returned. The reserve has the `kMostReserved` that expired last, and takes at most a
+// quarter of the free disk. Peers had shown that they held each, so it is a second line of defence.
+//
+// A node that runs without its send proxy *withholds* the payments that were meant for it. Those and the
+// reserve are given up once a clock that is not in doubt calls them expired.
 //
 // Without a ledger, every entry looks unaffordable. So the pool drops nothing that it held when the node
 // started without one. That was on the disk already, and nothing more is admitted until there is a ledger.
@@ -26,6 +32,8 @@ namespace larkspur::store {
 
 class Safekeeping final : private PoolOwner {
  public:
+  static constexpr std::size_t kMostReserved = tuning::kMostOwnPayments;
+
   struct News {
     std::vector<TxId> saved;
     std::vector<TxId> claimed;  // the claim and the entry are both on disk
@@ -54,7 +62,10 @@ class Safekeeping final : private PoolOwner {
   bool is_own(const TxId& id) const override;
   void dropping(const RawTx& raw) override;
   bool holds_all_dropped() const override { return returning_.empty(); }
-  void expiring(Minute minute) override;
+  void expiring(Minute minute, Minute now) override;
+  void reserve(Minute minute);
+  void review_unsent(Minute now, bool in_doubt);
+  void give_back(Outbox::Saved saved);
 
   bool is_claimed(Position position, bool secret_will_do) const;
   Outbox::Claim mark(Position position, bool secret);
@@ -63,9 +74,11 @@ class Safekeeping final : private PoolOwner {
   Outbox& outbox_;
   const Alarm& alarm_;
   std::function<Time()> monotonic_;
-  Time started_at_ = monotonic_();
+  Minute minute_ = 0;  // of the last expiry
+  Time doubted_until_ = monotonic_() + tuning::kLongestLifetime;
+  Position doubted_before_ = pool_.end();
   std::set<TxId> saving_;     // not synced yet
-  std::set<TxId> returning_;  // those of them that the pool has dropped
+  std::set<TxId> returning_;  // those of them that the pool has lost
   std::map<Fingerprint, Waiting> claiming_;
 };
 

@@ -90,7 +90,7 @@ Recovered Store::recovered() {
 std::vector<Transaction> Store::proxied_outbox() const {
   std::vector<Transaction> payments;
   for (const store::Outbox::Saved& saved : parts_->outbox.all()) {
-    if (saved.proxied) payments.push_back(saved.transaction);
+    if (saved.proxied && !saved.reserve) payments.push_back(saved.transaction);
   }
   return payments;
 }
@@ -164,7 +164,7 @@ TxHistory Store::history(const TxId& id) const {
   using State = TxHistory::State;
   TxHistory history = parts_->pool.history(id);
   if (const auto* own = parts_->outbox.find(id); own && history.state == State::kUnknown) {
-    return {.state = State::kOwn,
+    return {.state = parts_->outbox.saved(id)->reserve ? State::kExpired : State::kOwn,
             .fate = parts_->fate_of(*own),
             .conflicts = parts_->pool.conflicting_ids(own->raw()),
             .raw = own->raw()};

@@ -5,11 +5,12 @@ import itertools
 import pytest
 
 from nodes import wait_for
-from payments import Wallet, ids
+from payments import Wallet, ids, tx_id
 from raw_peer import plant
-from test_clock_jumps import WallClock
+from test_clock_jumps import WallClock, outlast_probation
 from test_send_proxy import acknowledge_unsent
 
+SHOP = bytes([7]) * 32
 SMALL_CHAIN = ["--ledger", "chain", "--pool-mb", 0.25]
 
 
@@ -80,3 +81,47 @@ def test_a_start_with_a_fast_clock_and_no_proxy_neither_sends_nor_loses_a_proxie
     node.start()
     hub.wait_holds(waiting)
     assert "have expired unseen (3 of them)" in node.log.read_text()
+
+
+def test_a_payment_that_only_the_pool_held_gets_out_after_a_clock_that_stayed_ahead(network, wallet, tmp_path):
+    clock, config = WallClock(tmp_path / "clock"), tmp_path / "brief.toml"
+    config.write_text("[protocol]\nclock_probation = 0.01\n")
+    hub = network.public()
+    hub.stop()
+    node = network.public(env=clock.env, flags=["--config", config, "--connect", hub.listen])
+    own = node.accept(plant(node, wallet.pay_many(3)))
+    node.stop()
+    clock.set(clock.true_minute + 24 * 60)
+    outlast_probation(node.start(), clock)
+    assert {node.state(payment) for payment in own} == {"expired"}
+
+    clock.set(clock.true_minute)
+    hub.start().wait_holds(own)
+
+
+@pytest.mark.parametrize("follows_first", [False, True])
+def test_a_dropped_sale_that_a_block_confirms_is_reported_and_is_no_gap(network, wallet, follows_first):
+    shop, peer = network.public(flags=SMALL_CHAIN), network.public(flags=["--ledger", "chain"])
+    heights = itertools.count(2)
+
+    def events(payee):
+        return shop.get(f"/v1/events?payee={payee.hex()}")["events"]
+
+    for node in shop, peer:
+        node.take_block(1, accounts=[wallet.account(1000)])
+    if follows_first:
+        events(SHOP)
+    paid = plant(peer, plant(shop, [wallet.pay(SHOP), wallet.pay(bytes([8]) * 32)]))
+    shop.take_block(next(heights), accounts=[wallet.account(0)])
+    flood(shop, heights)
+    wait_for(lambda: {shop.state(payment) for payment in paid} == {None}, "the payments to be dropped")
+    shop.stop()
+    shop.flags += ["--connect", peer.listen]
+    shop.start().wait_ready()
+    events(SHOP)
+
+    nobodys = Wallet().pay()
+    shop.take_block(height := next(heights), [*paid, nobodys], [wallet.account(0, 2)])
+    wait_for(lambda: "gap" in {event["type"] for event in events(SHOP)}, "the gap for what nobody holds", seconds=60)
+    assert [event["ids"] for event in events(SHOP) if event["type"] == "gap"] == [[tx_id(nobodys)]]
+    assert [event["height"] for event in events(SHOP) if event["type"] == "confirmed"] == [height]

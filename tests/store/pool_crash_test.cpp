@@ -173,5 +173,20 @@ TEST_F(PoolDamage, ARecordDamagedWhileRunningIsNeitherServedNorSkippedNorDeliver
   EXPECT_EQ(node.pool.find(make({7}).id()), 7U);
 }
 
+TEST(PoolCrash, AnIdlePoolSyncsItsMarkSoThatDamageToItsLastBatchIsNoTornTail) {
+  FragileFolder folder;
+  std::mt19937_64 random(1);
+  {
+    RunningPool node(folder);
+    const std::size_t before = folder.syncs();
+    node.pool.append(make({1}), false);
+    ASSERT_TRUE(node.settle());
+    ASSERT_TRUE(eventually([&] { return folder.syncs() == before + 2; }));
+  }
+  folder.lose_power(random);
+  folder.tamper(Segment{0}.file_name(), [](Bytes& bytes) { bytes.back() ^= 1; });
+  EXPECT_THAT([&] { RunningPool{folder}; }, testing::ThrowsMessage<DiskError>(HasSubstr("is damaged")));
+}
+
 }  // namespace
 }  // namespace larkspur::store

@@ -181,5 +181,42 @@ TEST(Safekeeping, AClaimEndsWithItsEntry) {
   EXPECT_FALSE(claimed(KeepingNode(folder, /*proxied=*/true)));
 }
 
+TEST(Safekeeping, WhatAFastClockTakesFromThePoolIsReturnedWhenTheClockGoesBack) {
+  for (const bool proxied : {false, true}) {
+    for (const bool restarts : {false, true}) {
+      FragileFolder folder;
+      std::optional<KeepingNode> node(std::in_place, folder, proxied);
+      node->pool.expire(50);
+      node->time += 100min;
+      node->send(kOwn);
+      node->pool.append(make({2}), false);
+      // The clock leaps, and the payment expires by it a minute later.
+      for (const Minute minute : {99, 100}) node->pool.expire(minute);
+      ASSERT_EQ(node->pool.count(), 0U);
+      if (restarts) node.emplace(folder, proxied);
+      node->time += 69min;
+      node->pool.expire(101);
+      EXPECT_TRUE(node->outbox.contents().outbox.empty());
+      node->pool.expire(51);
+      ASSERT_TRUE(eventually([&] { return node->poll(), !node->returned.empty(); }));
+      EXPECT_THAT(node->returned, testing::ElementsAre(kOwn.id()));
+      EXPECT_EQ(node->outbox.saved(kOwn.id())->proxied, proxied);
+    }
+  }
+}
+
+TEST(Safekeeping, TheReserveEndsWhenThePoolHasThePaymentAgainOrTheClockIsBeyondDoubt) {
+  for (const bool goes_back : {false, true}) {
+    FragileFolder folder;
+    KeepingNode(folder).send(kOwn);
+    KeepingNode node(folder);
+    node.pool.set_aside(200);
+    ASSERT_NE(node.outbox.find(kOwn.id()), nullptr);
+    goes_back ? void(node.pool.bring_back(50)) : void(node.time += 70min);
+    node.pool.set_aside(goes_back ? 50 : 201);
+    EXPECT_EQ(node.outbox.find(kOwn.id()), nullptr);
+  }
+}
+
 }  // namespace
 }  // namespace larkspur::store

@@ -50,6 +50,18 @@ void ShopEvents::appended(const Transaction& transaction) {
   queued(id.fingerprint()).fate = Fate::kOpen;
 }
 
+void ShopEvents::confirmed_after_drop(const Transaction& transaction) {
+  if (!follows_any()) return;
+  const Fingerprint id = transaction.id().fingerprint();
+  // The relay seeks a payment for one lifetime at most.
+  const Minute longest_life = ExpiryRange::from_peer(0).latest;
+  std::erase_if(fetched_, [&](const auto& each) { return each.first + longest_life < expired_through_; });
+  fetched_[transaction.expiry()].insert(id);
+  if (log_.reported().find(id) != nullptr) return;
+  appended(transaction);
+  confirmed(id, ledger_->height_of(transaction.id()));
+}
+
 void ShopEvents::changed(Fingerprint id, Fate fate) {
   if (log_.reported().find(id) == nullptr) return;
   PaymentState& state = queued(id);
@@ -137,6 +149,8 @@ void ShopEvents::missed(std::uint64_t height, const TxId& id) {
 }
 
 void ShopEvents::report_gaps(const DurablePool& pool) {
+  for (const auto& [expiry, ids] : fetched_)
+    std::erase_if(missed_, [&](const MissedPayment& each) { return ids.contains(each.id.fingerprint()); });
   if (expired_through_ >= log_.notes().forgetful_until) pool.remove_delivered(missed_);
   std::map<std::uint64_t, Event> gaps;
   for (const MissedPayment& missed : std::exchange(missed_, {})) {

@@ -9,6 +9,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "larkspur/chain.hpp"
 #include "store/events/event_log.hpp"
@@ -49,6 +50,8 @@ class ShopEvents final : public PoolListener {
   }
 
   void appended(const Transaction& transaction) override;
+  // It is reported like any other sale, and is no gap.
+  void confirmed_after_drop(const Transaction& transaction) override;
   // Also for a payment that has left the pool, and for one whose coverage may have changed.
   void changed(Fingerprint id, Fate fate) override;
   // For each id of each block. The pool can't speak for a payment that has expired from it.
@@ -104,6 +107,7 @@ class ShopEvents final : public PoolListener {
       lapsed_;
   std::deque<Scan> scans_;
   std::vector<MissedPayment> missed_;
+  std::map<Minute, std::set<Fingerprint>> fetched_;  // after a drop, by expiry
   const DurableLedger* ledger_ = nullptr;
   Minute expired_through_ = 0;
   Position pool_end_ = 0;  // when the last batch was sealed

@@ -40,6 +40,13 @@ bool DurableLedger::confirmed(const TxId& id) const {
   });
 }
 
+std::uint64_t DurableLedger::height_of(const TxId& id) const {
+  for (const Generation& generation : generations_) {
+    if (const std::uint64_t* height = generation.strays.find(id.fingerprint())) return *height;
+  }
+  return 0;
+}
+
 std::optional<BlockHash> DurableLedger::tip() const {
   return recent_.all().empty() ? std::nullopt : recent_.all().back().header.hash;
 }

@@ -63,6 +63,8 @@ class DurableLedger final : public Ledger {
   std::uint64_t height() const override { return height_; }
   PolicyData account(const Sender& key) const override;
   bool confirmed(const TxId& id) const override;
+  // Of the block by which that holds, or 0.
+  std::uint64_t height_of(const TxId& id) const;
 
   // Those that the disk held at start-up, in order of height. It hands them over once.
   std::vector<MissedPayment> take_missed();

@@ -203,8 +203,8 @@ void DurablePool::limit_set_aside() {
 }
 
 void DurablePool::hide_expired(Minute minute) {
-  if (owner_ != nullptr) owner_->expiring(minute);
   expiry_minute_ = minute;
+  if (owner_ != nullptr) owner_->expiring(minute, this->minute());
   index_.set_aside(minute);
 }
 

@@ -29,6 +29,8 @@ class PoolListener {
   virtual void appended(const Transaction& transaction) = 0;
   // It has been given this fate, or has a new rival.
   virtual void changed(Fingerprint id, Fate fate) = 0;
+  // A block has confirmed it, and a peer has brought it, but the pool must not deliver it.
+  virtual void confirmed_after_drop(const Transaction& /*transaction*/) {}
   // A block names it. It may have left the pool.
   virtual void confirmed(Fingerprint id, std::uint64_t height) = 0;
 };
@@ -43,8 +45,8 @@ class PoolOwner {
   // This entry is about to be dropped. Its record stays on disk until `holds_all_dropped`.
   virtual void dropping(const RawTx& /*raw*/) {}
   virtual bool holds_all_dropped() const { return true; }
-  // What expires by this minute is about to be removed or set aside.
-  virtual void expiring(Minute /*minute*/) {}
+  // What expires by this minute is about to be removed or set aside. The wall clock shows `now`.
+  virtual void expiring(Minute /*minute*/, Minute /*now*/) {}
 };
 
 class DurablePool final : public Pool {
@@ -80,6 +82,10 @@ class DurablePool final : public Pool {
   const DroppedRange* dropped(const Sender& sender) const override { return log_.dropped(sender); }
   bool may_have_dropped(const Header& header) const override {
     return Pool::may_have_dropped(header) && dropped_ids_.may_have(header);
+  }
+
+  void confirmed_after_drop(const Transaction& transaction) override {
+    if (listener_ != nullptr) listener_->confirmed_after_drop(transaction);
   }
 
   void set_owner(PoolOwner* owner) { owner_ = owner; }

@@ -74,6 +74,11 @@ void PoolWriter::run() {
     while (true) {
       std::unique_lock lock(mutex_);
       const auto has_work = [&] { return stopping_ || !jobs_.empty(); };
+      if (!file_.mark_is_synced() && !has_work_.wait_for(lock, kLeisure, has_work) && !alarm_.raised()) {
+        lock.unlock();
+        file_.sync_mark();
+        continue;
+      }
       if (space().is_short() && !has_work_.wait_for(lock, kLeisure, has_work)) {
         lock.unlock();
         measure_space();
