@@ -91,12 +91,13 @@ SpendVerdict AccountPolicy::room_for(const Terms& terms, const InFlight& in_flig
   if (const SpendVerdict alone = pending.verdict(terms); alone != SpendVerdict::kTake) return alone;
   Exposure more{terms.cost, terms.size};
   for (auto each = in_flight.begin(); each != in_flight.end();) {
-    std::uint64_t dearest = 0;
+    const Coins held = pending.spends().at(each->first).cost;  // by a rival, which `pending` counts already
+    Coins dearest = held;
     for (const std::uint64_t nonce = each->first; each != in_flight.end() && each->first == nonce; ++each) {
-      dearest = std::max(dearest, Terms::of(each->second).cost);
+      dearest = std::max<Coins>(dearest, Terms::of(each->second).cost);
       more.bytes += each->second.size;
     }
-    more.cost += dearest;
+    more.cost += dearest - held;
   }
   // A conflict with a stem may not be refused, and the chain will take only one of the two.
   if (in_flight.contains(terms.nonce)) more.cost = terms.cost;

@@ -186,5 +186,16 @@ TEST(StrandedOwnPayments, ThatABlockReplacedAreAllKeptAndWalletsAreRefusedInstea
   EXPECT_TRUE(network.run_until([&] { return !stemmed_to(peers, spend(payer - 1, 0)).empty(); }, kPromised));
 }
 
+TEST(StrandedOwnPayments, OneWithARivalInThePoolCountsItsNonceOnce) {
+  TestNetwork network;
+  TestNode& node = network.add(chained(home()));
+  network.settle(node, funding(1, 2000));
+  ASSERT_EQ(answer(network, node, spend(1, 0)), "after-sync");
+  network.inject(node, {spend(1, 0, 1)});
+  ASSERT_FALSE(node.has(spend(1, 0)));
+  EXPECT_EQ(answer(network, node, spend(1, 1)), "after-sync");
+  EXPECT_EQ(answer(network, node, spend(1, 2)), "unfunded");
+}
+
 }  // namespace
 }  // namespace larkspur::testing
