@@ -154,3 +154,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A clock that stayed ahead took acknowledged payments with the pool](bug-fast-clock-emptied-the-pool.md)
 - [A dropped payment that was then confirmed became a gap](bug-dropped-sale-was-a-gap.md)
 - [A nonce with a stem and a rival was counted twice](bug-nonce-counted-twice.md)
+- [An honest payment waited a minute behind a cheat's declined spends](bug-forgotten-beyond-the-quota.md)

@@ -391,5 +391,28 @@ TEST(DeclinedFromAnOutboundPeer, IsAskedOfTheInboundPeersThatShowedItAndOfNoOthe
   }
 }
 
+TEST(Forgotten, BehindACheatsSpendsIsFetchedWithTheBlockThatFundsItAndOtherBlocksCostNothing) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  network.dial(node, network.add(chained()));
+  const std::size_t count = tuning::kMostDeclinedInbound + 200;
+  network.settle(node, funding(1, 1000));
+  TestNode& holder = network.add(chained(home()), spends(1, 0, count));
+  network.settle(holder, funding(1, kRich));
+  network.settle(holder, funding(2, kRich));
+  network.settle(node, funding(2, 500));
+  TestLink& link = network.dial(holder, node);
+  network.run(kSettle);
+  ASSERT_EQ(network.status(node).declined, tuning::kMostDeclinedInbound);
+  network.submit(holder, spend(2, 0));
+  network.run(kSettle);
+  const auto catch_ups = whole_tallies_asked(link.back);
+  network.settle(node, funding(3, kRich));
+  network.run(kPromised);
+  EXPECT_EQ(whole_tallies_asked(link.back), catch_ups);
+  network.settle(node, funding(2, kRich));
+  EXPECT_TRUE(network.run_until([&] { return node.has(spend(2, 0)); }, 3s));
+}
+
 }  // namespace
 }  // namespace larkspur::testing

@@ -19,12 +19,30 @@ void RecentRejects::add(PeerId peer, const Header& header, Verdict verdict) {
   const bool full = link.outbound() ? state.count * context_.links.outbound().size() >= kShared ||
                                           shared_.size() >= 2 * kShared
                                     : state.count >= tuning::kMostDeclinedInbound;
-  if (full && verdict == Verdict::kDefer)
-    state.overflow = {true, state.overflow.unfunded || policy_.most_in_stems(header.sender) < header.size};
+  if (full && verdict == Verdict::kDefer) forget(state.overflow, header);
   if (full) return;
   ++state.count;
   if (!link.outbound() && !state.own) state.own = std::make_unique<Table>(0, shared_.hash_function());
   (link.outbound() ? shared_ : *state.own).emplace(header.id.short_id(), Entry{header, peer, verdict});
+}
+
+void RecentRejects::forget(Overflow& overflow, const Header& header) const {
+  overflow.any = true;
+  overflow.unwatched |= policy_.most_in_stems(header.sender) < header.size ||
+                        overflow.first.size() >= tuning::kMostForgottenSenders;
+  if (overflow.unwatched) return;
+  Header& first = overflow.first.try_emplace(header.sender, header).first->second;
+  if (header.conflict_key < first.conflict_key) first = header;
+}
+
+bool RecentRejects::misses_forgotten(PeerId peer, ExpiryRange acceptable) const {
+  const Overflow& overflow = peers_[peer].overflow;
+  return overflow.unwatched || std::ranges::any_of(overflow.first, [&](const auto& each) {
+           const Header& header = each.second;
+           return header.expiry <= acceptable.latest &&
+                  (ledger_.confirmed(header.id) || context_.pool.find(header.id) ||
+                   policy_.judge(header) == Verdict::kAccept);
+         });
 }
 
 bool RecentRejects::covers(PeerId peer, wire::LongId id, bool exact) {

@@ -10,13 +10,15 @@
 //
 // What an inbound peer brought deals with its own offers alone, and is forgotten with its link. So strangers
 // can't change what we fetch from anybody else. Each peer has a quota, at about 150 bytes an entry. What it
-// brings beyond that is not remembered, and is found again by a whole tally.
+// brings beyond that is not remembered, and is found again by a whole tally. That comes each minute, and as
+// soon as the first forgotten spend of any sender fits.
 //
 // A peer names a transaction only once, and may be the last that holds it. So what an outbound peer brought
 // is asked for again of every outbound peer, and of every inbound one whose offer it has dealt with.
 #pragma once
 
 #include <bitset>
+#include <map>
 #include <unordered_map>
 
 #include "larkspur/policy.hpp"
@@ -52,9 +54,9 @@ class RecentRejects {
   bool second_look_due(Time now) const { return now >= second_look_at_; }
   // Whether this peer has gone beyond its quota, with what might fit later, since the last call.
   bool poll_overflowed(PeerId peer) { return std::exchange(peers_[peer].overflow, {}).any; }
-  // Whether some of that was by a sender who had no funds here. It may be a rival that the policy never
-  // heard.
-  bool forgot_unfunded(PeerId peer) const { return peers_[peer].overflow.unfunded; }
+  // Whether some of that may be wanted now. So is all by a sender who had no funds here, since it may be a
+  // rival that the policy never heard.
+  bool misses_forgotten(PeerId peer, ExpiryRange acceptable) const;
   // Call after a reorganisation, which may change any verdict.
   void forget_all();
 
@@ -69,16 +71,19 @@ class RecentRejects {
     Holders holders;
   };
   using Table = std::unordered_multimap<ShortId, Entry, SaltedHasher>;
+  struct Overflow {
+    bool any = false;
+    bool unwatched = false;          // of a sender without funds, or of too many senders
+    std::map<Sender, Header> first;  // by conflict key
+  };
   struct Peer {
     std::unique_ptr<Table> own;  // an inbound peer's
     std::size_t count = 0;
-    struct {
-      bool any = false;
-      bool unfunded = false;
-    } overflow;
+    Overflow overflow;
   };
 
   static std::size_t bit_of(PeerId peer) { return static_cast<std::size_t>(peer) % tuning::kAllLinks; }
+  void forget(Overflow& overflow, const Header& header) const;
   void take_fitting(Time now, Table& table, ExpiryRange acceptable, bool second_look,
                     std::vector<Retry>& retries);
 
