@@ -170,21 +170,23 @@ TEST(CatchUp, NeverKeepsAFreshTransactionWaiting) {
   }
 }
 
-TEST(CatchUp, KeepsNoFreshTransactionWaitingThatOnlyTheFurthestPeerHas) {
+TEST(CatchUp, KeepsNoFreshTransactionWaitingThatOnlyOnePeerHas) {
   const auto all = history(20'000);
-  TestNetwork network;
-  TestNode& node = network.add(home());
-  std::vector<TestLink*> links;
-  for (int peer = 0; peer < 8; ++peer) {
-    links.push_back(&network.dial(node, network.add(listening(), all)));
-    links.back()->back.latency += peer * 20ms;
-    links.back()->back.bytes_per_second = 40'000;  // the backlog takes 20 s
+  for (std::size_t holder = 0; holder < 8; ++holder) {
+    TestNetwork network;
+    TestNode& node = network.add(home());
+    std::vector<TestLink*> links;
+    for (int peer = 0; peer < 8; ++peer) {
+      links.push_back(&network.dial(node, network.add(listening(), all)));
+      links.back()->back.latency += peer * 20ms;
+      links.back()->back.bytes_per_second = 40'000;  // the backlog takes 20 s
+    }
+    network.run(2500ms);
+    const auto fresh = payments(1'000'000, 40);
+    network.inject(*links[holder]->far, fresh);
+    EXPECT_TRUE(network.run_until([&] { return node.has(fresh); }, 3s)) << holder;
+    EXPECT_LT(node.pool.count(), all.size());
   }
-  network.run(2500ms);
-  const auto fresh = payments(1'000'000, 40);
-  network.inject(*links.back()->far, fresh);
-  EXPECT_TRUE(network.run_until([&] { return node.has(fresh); }, 3s));
-  EXPECT_LT(node.pool.count(), all.size());
 }
 
 TEST(CatchUp, NeverKeepsAStemWaiting) {
