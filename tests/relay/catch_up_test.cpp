@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "tests/relay/chained.hpp"
 #include "tests/relay/scripted_peer.hpp"
 
@@ -367,6 +369,41 @@ TEST(CatchUp, LeavesOutNoMinuteOfAPoolThatHasMoreThanATallyHasRows) {
     network.run(kPromised);
     EXPECT_TRUE(node.has({all.begin() + clock_error, all.begin() + clock_error + 60})) << clock_error;
   }
+}
+
+TEST(CatchUp, OnAThinUploadIsNotHeldUpByListsOfTheNodesOwnPool) {
+  const auto seconds_taken = [](bool peers_ask) {
+    const auto all = history(50'000);
+    TestNetwork network;
+    TestNode& node = network.add(home(), {all.begin(), all.begin() + 40'000});
+    Line upload{125'000};
+    Line download{500'000};
+    TestLink& source = network.dial(node, network.add(listening(), all));
+    source.back.line = &download;
+    auto askers = network.scripts(node, Direction::kOutbound, 7);
+    source.out.line = &upload;
+    for (TestLink* asker : askers) {
+      asker->out.line = &upload;
+      asker->hears = [&network, asker](const wire::Message& message) {
+        const auto* page = std::get_if<wire::Inventory>(&message);
+        if (page != nullptr && page->kind == wire::Inventory::Kind::kPage)
+          network.say(*asker, wire::Itemize{});
+        if (const auto* tally = std::get_if<wire::Tally>(&message)) {
+          wire::Itemize every{std::vector<std::uint16_t>(tally->buckets.size())};
+          std::iota(every.buckets.begin(), every.buckets.end(), 0);
+          network.say(*asker, every);
+        }
+      };
+    }
+    network.run(1s);
+    for (TestLink* asker : peers_ask ? askers : decltype(askers){}) network.say(*asker, wire::GetTally{true});
+    EXPECT_TRUE(network.run_until([&] { return node.pool.count() == all.size(); }, 2 * kAllowed));
+    const double taken = std::chrono::duration<double>(network.time().time_since_epoch()).count();
+    network.run(kAllowed);
+    for (const TestLink* asker : askers) EXPECT_EQ(ids_in<wire::Inventory>(asker->out) >= 40'000, peers_ask);
+    return taken;
+  };
+  EXPECT_LT(seconds_taken(true), seconds_taken(false) + 4);
 }
 
 }  // namespace

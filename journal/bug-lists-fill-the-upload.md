@@ -1,0 +1,10 @@
+# A returning home node filled its upload with lists of its own pool
+
+**How it showed.** A home node with 1 Mbit/s of upload woke after 200 s, and the chain reorganised while it caught up. Its download could have carried the backlog in 17 s. It took 64 s.
+
+**Cause.** After a reorganisation all eight peers ask for a whole tally, and then for lists. Those filled the upload. The node's own requests waited behind them, so their answers seemed late, and it asked for less and less.
+
+**Fix.** While a backlog is coming in, a home node sends whole tallies and lists at 32 KiB a second. The peers that ask share that equally, so none can take another's turn.
+The cost is that such a node hands over its own side of a partition at no more than about 4,000 payments a second, until it has fetched the other side.
+
+**Test.** `CatchUp.OnAThinUploadIsNotHeldUpByListsOfTheNodesOwnPool`.
