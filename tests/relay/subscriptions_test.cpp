@@ -164,5 +164,19 @@ TEST(Subscriptions, OfOnlyTwoPeersOneThatWithholdsDelaysNothingByHalfASecond) {
   }
 }
 
+TEST(Subscriptions, PaymentsThatAreGroundToMissAPushersSlicesDoNotCostItThose) {
+  Star star;
+  std::size_t feed = 0;
+  while (star.pushed_by(feed) == 0) ++feed;
+  const wire::Slices slices = star.pushed_by(feed);
+  for (std::uint64_t round = 0; round < 150; ++round, star.network.run(20ms)) {
+    auto ground = payments(round * 10, 10);
+    std::erase_if(ground,
+                  [&](const RawTx& raw) { return (wire::slice_of(raw.id().short_id()) & slices) != 0; });
+    star.spread(ground);
+    ASSERT_EQ(star.pushed_by(feed), slices);
+  }
+}
+
 }  // namespace
 }  // namespace larkspur::testing
