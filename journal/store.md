@@ -38,7 +38,7 @@ What remains: if power fails *and* the last synced batch is damaged too, that ba
 good. So nothing is retried, and recovery *rewrites* whatever lies past the watermark before it syncs and shows
 it. The node refuses wallets with `disk-failed` and stops. On damage it won't start, and says which file to
 remove and what that costs. It could refill its pool unasked, but a shop's cursor would then point at the
-wrong payments.
+wrong payments. A damaged pool [is now mended](bug-damaged-pool-stops-the-start.md), with no cursor moved.
 
 **Two threads.** The outbox syncs at once, and saves that arrive meanwhile share the next sync. The pool syncs
 when somebody needs it (below), and not at all without news. The event loop never writes. It reads only bodies that are

@@ -5,6 +5,7 @@
 #include "store/disk/data_folder.hpp"
 #include "store/events/shop_events.hpp"
 #include "store/ledger/durable_ledger.hpp"
+#include "store/pool/pool_repair.hpp"
 #include "store/safekeeping.hpp"
 
 namespace larkspur {
@@ -68,8 +69,23 @@ tl::expected<std::unique_ptr<Store>, std::string> Store::open(const Chain& chain
   } catch (const store::DiskError& error) {
     return tl::unexpected<std::string>(error.what());
   }
-  try {
+  const auto start = [&] {
     return std::unique_ptr<Store>(new Store(std::make_unique<Parts>(chain, std::move(folder), options)));
+  };
+  try {
+    try {
+      return start();
+    } catch (const store::DamagedPool& damage) {
+      folder = store::open_data_folder(options.folder, chain.traits().network);
+      store::repair_pool(*folder);
+      options.pool_repaired(damage.what());
+      return start();
+    }
+  } catch (const store::DamagedPool& damage) {
+    return tl::unexpected(
+        fmt::format("in {}: {}. Removing every pool-* file lets the node start and refill its pool from its "
+                    "peers, but the pool's readers must then start again from seq 1",
+                    options.folder.string(), damage.what()));
   } catch (const store::DiskError& error) {
     return tl::unexpected(fmt::format("in {}: {}", options.folder.string(), error.what()));
   }

@@ -7,8 +7,8 @@
 //
 // The first disk error is final: nothing is retried, and `poll` reports it once. The shell must then refuse
 // wallets and should stop soon, since new pool entries are no longer kept. Damage to anything that was once
-// synced is such an error too, and at start-up it makes `open` fail. Only the outbox is mended instead, since
-// nobody else may have what is left in it.
+// synced is such an error too, and at start-up it makes `open` fail. The outbox and the pool are mended
+// instead, since nobody else may have what is left in them.
 #pragma once
 
 #include <filesystem>
@@ -39,6 +39,8 @@ struct StoreOptions {
   std::size_t most_set_aside = SIZE_MAX;
   // Beyond this many bytes of expired transactions, the pool rewrites the files that others keep alive.
   std::size_t most_expired = SIZE_MAX;
+  // Called by `open` with what was damaged, if it had to mend the pool: pool_repair.hpp.
+  std::function<void(std::string_view)> pool_repaired = [](std::string_view) {};
 };
 
 struct StoreNews {

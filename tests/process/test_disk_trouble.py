@@ -1,6 +1,7 @@
 """Disks that fill up, fail to sync, or give back less or other than they were given."""
 
 import resource
+from pathlib import Path
 
 import pytest
 
@@ -119,7 +120,7 @@ def test_a_node_that_the_kernel_lets_write_no_more_stops_by_itself_and_loses_not
 
 
 @DAMAGES
-@pytest.mark.parametrize("name", ["format", "pool-manifest", FIRST_SEGMENT])
+@pytest.mark.parametrize("name", ["format"])
 def test_a_node_will_not_start_on_a_damaged_file_and_harms_nothing_further(lone, wallet, damage, name):
     own = lone.accept(wallet.pay_many(10))
     plant(lone, wallet.pay_many(10))
@@ -150,7 +151,26 @@ def test_a_damaged_outbox_is_reported_and_what_is_readable_in_it_gets_out(networ
     assert (lone.data / "outbox.damaged").read_bytes() == damaged
 
 
-def test_following_the_advice_on_a_damaged_pool_refills_it_and_keeps_the_outbox(pair, wallet):
+@pytest.mark.parametrize("damage", [flip_a_bit, cut_short, Path.unlink])
+@pytest.mark.parametrize("name", ["pool-manifest", FIRST_SEGMENT])
+def test_a_node_mends_a_damaged_pool_reuses_no_seq_and_sends_its_outbox(pair, wallet, damage, name):
+    hub, home = pair
+    home.wait_holds(payments := plant(hub, wallet.pay_many(50)))
+    before = home.pool()
+    hub.stop()
+    payments += home.accept(wallet.pay_many(5))
+    home.kill()
+
+    damage(home.data / name)
+    for node in hub.start(), home.start():
+        node.wait_holds(payments)
+    assert f"{name} is damaged" in home.log.read_text()
+    after = home.pool()
+    assert len(after) == len(payments)
+    assert all(entry in before for entry in after if entry["seq"] <= len(before))
+
+
+def test_following_the_advice_on_a_pool_beyond_repair_refills_it_and_keeps_the_outbox(pair, wallet):
     hub, home = pair
     home.wait_holds(payments := plant(hub, wallet.pay_many(50)))
     hub.stop()
@@ -158,6 +178,7 @@ def test_following_the_advice_on_a_damaged_pool_refills_it_and_keeps_the_outbox(
     home.kill()
 
     (home.data / FIRST_SEGMENT).unlink()
+    flip_a_bit(home.data / "pool-manifest")
     assert "Removing every pool-* file" in start_in_vain(home)
     for path in home.data.glob("pool-*"):
         path.unlink()

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "store/pool/pool_repair.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/running_pool.hpp"
 
@@ -186,6 +187,51 @@ TEST(PoolCrash, AnIdlePoolSyncsItsMarkSoThatDamageToItsLastBatchIsNoTornTail) {
   folder.lose_power(random);
   folder.tamper(Segment{0}.file_name(), [](Bytes& bytes) { bytes.back() ^= 1; });
   EXPECT_THAT([&] { RunningPool{folder}; }, testing::ThrowsMessage<DiskError>(HasSubstr("is damaged")));
+}
+
+// How many entries are left, and how many of those are still in their places.
+std::pair<std::size_t, std::size_t> after_repair(FragileFolder& sound, const std::function<void(FragileFolder&)>& damage) {
+  constexpr Position kUsed = 17;
+  FragileFolder folder;
+  for (const std::string& name : sound.list()) folder.create(name)->write(0, sound.open(name)->read(0, 1 << 20));
+  damage(folder);
+  repair_pool(folder);
+  const RunningPool node(folder);
+  EXPECT_GE(node.pool.end(), kUsed);
+  std::size_t in_place = 0;
+  for (const Delivery& delivery : node.stream()) {
+    if (delivery.seq > kUsed) continue;
+    EXPECT_EQ(delivery.raw.id(), make({delivery.seq - 1}).id());
+    ++in_place;
+  }
+  return {node.pool.count(), in_place};
+}
+
+TEST_F(PoolDamage, ARepairAfterAFlippedBitLosesOneEntryAtMostAndReusesNoSeq) {
+  for (const std::string& name : folder.list()) {
+    for (std::size_t at = 0, size = folder.open(name)->size(); at < size; at += 3) {
+      const auto [left, in_place] = after_repair(folder, [&](FragileFolder& copy) {
+        copy.tamper(name, [&](Bytes& bytes) { bytes[at] ^= 1 << at % 8; });
+      });
+      EXPECT_EQ(left, name == "pool-manifest" || at < RecordFile::kHeaderSize ? kEntries : kEntries - 1);
+      const bool hides_count = name == Segment{14}.file_name() && (at - RecordFile::kHeaderSize) % 320 / 4 == 2;
+      EXPECT_TRUE(in_place == left || hides_count) << name << " at " << at;
+    }
+  }
+}
+
+TEST_F(PoolDamage, ARepairAfterAFileIsCutShortOrLostKeepsAllThatIsLeftInPlace) {
+  for (const std::string& name : folder.list()) {
+    const std::size_t size = folder.open(name)->size();
+    for (std::size_t at = 0; at < size; at += 29) {
+      const auto [left, in_place] = after_repair(folder, [&](FragileFolder& copy) {
+        at == 0 ? copy.remove(name) : copy.tamper(name, [&](Bytes& bytes) { bytes.resize(at); });
+      });
+      const std::size_t cut = size - std::max(at, RecordFile::kHeaderSize);
+      EXPECT_EQ(left, name == "pool-manifest" ? kEntries : kEntries - (cut + 319) / 320) << name << " at " << at;
+      EXPECT_EQ(in_place, left);
+    }
+  }
 }
 
 }  // namespace

@@ -116,6 +116,40 @@ bool RecordFile::is_one(Folder& folder, const std::string& name) {
   return marked_length(header, 0, stamp_of(name)) != 0 || marked_length(header, 1, stamp_of(name)) != 0;
 }
 
+// Bytes inside a payload can pass for a record, but can't lead on to the end of the file.
+RecordFile::Remains RecordFile::remains_of(Folder& folder, const std::string& name) {
+  const auto file = folder.open(name);
+  const Bytes contents = file ? file->read(0, file->size()) : Bytes();
+  if (contents.size() < kHeaderSize) return {};
+  const ByteView bytes = contents;
+  const std::uint64_t stamp = stamp_of(name);
+  const std::size_t marked = std::max(marked_length(bytes, 0, stamp), marked_length(bytes, 1, stamp));
+  const std::size_t synced = marked >= kHeaderSize ? marked : bytes.size();
+  const auto read_run = [&](std::size_t at, std::vector<Bytes>& run) {
+    for (run.clear(); const auto payload = open_record(bytes.subspan(at), stamp + at);) {
+      run.emplace_back(payload->begin(), payload->end());
+      at += kRecordOverhead + payload->size();
+    }
+    return at;
+  };
+
+  Remains remains;
+  const std::size_t damage = read_run(kHeaderSize, remains.head);
+  remains.whole = marked >= kHeaderSize && damage >= marked;
+  for (std::size_t at = damage + kRecordOverhead; !remains.whole && at < std::min(synced, bytes.size());
+       ++at) {
+    const std::size_t end = read_run(at, remains.tail);
+    if (end >= synced) {
+      remains.one_record_lost =
+          at == damage + kRecordOverhead + load<std::uint32_t>(bytes, damage + kChecksumSize);
+      return remains;
+    }
+    at = end;
+  }
+  remains.tail.clear();
+  return remains;
+}
+
 Bytes RecordFile::read(File& file, const std::string& name, std::size_t offset, std::size_t payload_size) {
   Bytes record = file.read(offset, kRecordOverhead + payload_size);
   const auto payload = open_record(record, stamp_of(name) + offset);

@@ -33,6 +33,13 @@ class RecordFile {
     bool has_holes = false;      // an intact record follows bytes that are none
     std::size_t lost_bytes = 0;  // of both kinds, and of a torn tail
   };
+  // The payloads of a file that may be damaged.
+  struct Remains {
+    bool whole = false;
+    std::vector<Bytes> head;       // up to the first damage
+    std::vector<Bytes> tail;       // after the last
+    bool one_record_lost = false;  // between them
+  };
 
   // A new file, which takes the place of `name` at its first `sync`: all at once, or not at all.
   static RecordFile draft(Folder& folder, const std::string& name);
@@ -42,6 +49,9 @@ class RecordFile {
   // stretch of other bytes. After one, it finds no payload that is longer than `largest`.
   static Survey salvage(const std::string& name, ByteView contents, std::size_t largest, const Visitor& visit,
                         const std::function<void()>& lost);
+  // For a file in which the order of records matters. It changes nothing. A file that is missing has no
+  // remains.
+  static Remains remains_of(Folder& folder, const std::string& name);
   // Whether there is such a file, and it begins as one that was made under this name.
   static bool is_one(Folder& folder, const std::string& name);
   // The payload of one record.

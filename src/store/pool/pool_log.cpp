@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "store/pool/pool_repair.hpp"
+
 namespace larkspur::store {
 namespace {
 
@@ -30,10 +32,7 @@ PoolLog::PoolLog(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLog
     open_segment_bytes_ = last.value().size();
     writer_.emplace(folder, std::move(last.value()), manifest_.segments.back(), alarm, options.wake);
   } catch (const Damage& damage) {
-    throw DiskError(
-        std::string(damage.what()) +
-        ". Removing every pool-* file lets the node start and refill its pool from its peers, but "
-        "the pool's readers must then start again from seq 1");
+    throw DamagedPool(damage.what());
   }
 }
 

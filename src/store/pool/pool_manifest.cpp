@@ -78,6 +78,20 @@ PoolManifest PoolManifest::recover(Folder& folder) {
   return manifest;
 }
 
+PoolManifest PoolManifest::from_names(Folder& folder) {
+  std::set<Position> firsts;
+  for (const std::string& name : folder.list()) {
+    const auto first = parse_decimal<Position>(std::string_view(name).substr(name.rfind('-') + 1));
+    if (first && name == Segment{*first}.file_name()) firsts.insert(*first);
+  }
+  PoolManifest manifest;
+  for (const Position first : firsts) {
+    if (!manifest.segments.empty()) manifest.segments.back().end = first;
+    manifest.segments.push_back({first, first});
+  }
+  return manifest;
+}
+
 void PoolManifest::commit(Folder& folder) const {
   RecordFile file = RecordFile::draft(folder, kFileName);
   file.add(bytes_of(expired_through),

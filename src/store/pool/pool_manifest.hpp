@@ -25,6 +25,8 @@ struct PoolManifest {
 
   // Starts a new pool if the folder has none.
   static PoolManifest recover(Folder& folder);
+  // For a manifest that is lost. Each segment's `end` is the most that it can be.
+  static PoolManifest from_names(Folder& folder);
   // Syncs it, and then deletes the segments that it doesn't name.
   void commit(Folder& folder) const;
   // As `commit`, less these closed segments, on a disk that may have no room until they are gone.

@@ -7,12 +7,12 @@ namespace {
 
 constexpr std::size_t kGapHeadSize = sizeof(Stamp) + sizeof(SegmentGap::count);
 
-void add_gap(RecordFile& file, std::uint64_t count, std::span<const DroppedSpends> dropped = {}) {
+}  // namespace
+
+void SegmentGap::add_to(RecordFile& file, std::uint64_t count, std::span<const DroppedSpends> dropped) {
   const std::array<std::uint64_t, 2> head{static_cast<std::uint64_t>(kGapStamp), count};
   file.add(bytes_of(head), {reinterpret_cast<const std::uint8_t*>(dropped.data()), dropped.size_bytes()});
 }
-
-}  // namespace
 
 RawTx body_of(const Chain& chain, ByteView record) {
   return {chain, Bytes(record.begin() + sizeof(Stamp), record.end())};
@@ -67,7 +67,7 @@ void SegmentRewrite::perform(Folder& folder) {
       rivals.push_back({header.sender, header.conflict_key, header.expiry});
     } else {
       use.add_entry(header.expiry, record.size());
-      if (missing > 0) add_gap(file, std::exchange(missing, 0));
+      if (missing > 0) SegmentGap::add_to(file, std::exchange(missing, 0));
       offsets.emplace_back(position - 1, file.size());
       file.add(record, {});
     }
@@ -80,7 +80,7 @@ void SegmentRewrite::perform(Folder& folder) {
     file.add(bytes_of(kRivalsStamp),
              {reinterpret_cast<const std::uint8_t*>(rivals.data()), rivals.size() * sizeof(ExpiredRival)});
   }
-  add_gap(file, missing, dropped);
+  SegmentGap::add_to(file, missing, dropped);
   file.sync();
   done = true;
 }

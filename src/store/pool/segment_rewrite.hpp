@@ -63,6 +63,7 @@ struct SegmentGap {
 
   // Nothing if the record is not a gap.
   static std::optional<SegmentGap> read(ByteView record);
+  static void add_to(RecordFile& file, std::uint64_t count, std::span<const DroppedSpends> dropped = {});
 };
 
 struct SegmentRewrite {
