@@ -159,3 +159,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A returning home node filled its upload with lists of its own pool](bug-lists-fill-the-upload.md)
 - [Payments that missed a pusher's slices got it demoted](bug-ground-slices.md)
 - [One damaged byte in the pool kept a node from starting](bug-damaged-pool-stops-the-start.md)
+- [A node's memory followed an attacker's rate](bug-memory-follows-an-attackers-rate.md)

@@ -408,7 +408,9 @@ std::size_t AccountPolicy::sweep_next() {
   const auto& shard = payers_.shards()[number];
   const std::size_t queued_before = queue_.size();
   for (const auto& [key, payer] : shard) {
-    if (payer.review_at <= due_by_) review_later(key);
+    // Only a review forgets what the pool has dropped.
+    if (payer.review_at <= due_by_ || (!payer.others.empty() && pool().dropped(key) != nullptr))
+      review_later(key);
   }
   return shard.size() / kLooksForOne + queue_.size() - queued_before;
 }

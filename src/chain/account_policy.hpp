@@ -23,7 +23,8 @@
 // takes its place. A pool that has dropped some of a payer's spends may refuse the very run that a shop
 // covers. So there, any spend that was turned away has that entry shown too.
 //
-// A review costs a pass over that payer's spends. An entry that is set aside costs 40 bytes here.
+// A review costs a pass over that payer's spends. An entry that is set aside costs 40 bytes here, until
+// a minute after the pool has dropped it.
 //
 // One block or one minute may call for a million reviews, so they wait in a queue, and `work` takes a few
 // milliseconds' worth at a time. A payer that waits is judged as it was before, with four exceptions. A

@@ -170,6 +170,18 @@ class NaivePool final : public Pool {
     return latest;
   }
 
+  // Of an entry that is set aside.
+  void drop(Position position) {
+    Record& record = log_.at(position);
+    dropped_[record.transaction.sender()].add(DroppedRange::of(record.transaction.header()));
+    record.entry.present = false;
+    std::erase_if(present_, [&](const auto& match) { return match.second == position; });
+    --settled_;
+  }
+  const DroppedRange* dropped(const Sender& sender) const override {
+    return dropped_.contains(sender) ? &dropped_.at(sender) : nullptr;
+  }
+
   // Measures of work that no clock disturbs.
   mutable std::size_t lookups = 0;
   bool disk_lags = false;
@@ -187,6 +199,7 @@ class NaivePool final : public Pool {
   std::multimap<ShortId, Position> present_;
   std::multimap<std::pair<PublicKey, std::uint64_t>, Position> spends_;
   std::vector<Position> aside_;
+  std::map<Sender, DroppedRange> dropped_;
   std::size_t settled_ = 0;
   std::size_t bytes_ = 0;
   Minute expired_through_ = 0;

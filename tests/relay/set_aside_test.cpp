@@ -50,6 +50,18 @@ TEST_F(SetAside, ComesBackWhenALowerNonceExpires) {
   EXPECT_EQ(fate(node, spend(2, 1)), Fate::kOpen);
 }
 
+TEST_F(SetAside, IsForgottenAMinuteAfterThePoolHasDroppedIt) {
+  network.settle(node, funding(2, 200'000));
+  network.inject(node, spends(2, 0, 200));
+  network.settle(node, funding(2, 0));
+  ASSERT_EQ(node.pool.end(), 205);
+  for (Position position = 5; position < 205; ++position) node.pool.drop(position);
+  network.run(61s);
+  const std::size_t before = node.pool.entries_read;
+  network.settle(node, funding(2, 1));
+  EXPECT_LT(node.pool.entries_read - before, 100) << "a review looks at every spend that is remembered";
+}
+
 TEST_F(SetAside, IsForgottenTwoMinutesAfterItHasExpired) {
   network.settle(node, funding(2, 1000));
   network.inject(node, {make({.expiry = kToday + 1, .payer = 2, .fee = 300})});

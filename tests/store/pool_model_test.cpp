@@ -442,5 +442,40 @@ TEST(PoolIndex, EntriesAreFoundOnBothSidesOfFourBillion) {
   }
 }
 
+TEST(PoolIndex, OneLastingEntryInAHundredKeepsNoMemoryOfThoseThatExpiredOrWereDropped) {
+  constexpr Position kCount = 10 * 1024 + 1;
+  for (const bool dropped : {false, true}) {
+    PoolIndex index([](const PoolIndex::Entry&) {});
+    const auto sample = [](Position position) {
+      return make({.serial = position,
+                   .expiry = position % 100 == 0 ? 160U : 100U,
+                   .memo_size = static_cast<std::uint16_t>(position % 800)});
+    };
+    for (Position position = 0; position < kCount; ++position) {
+      index.add(position, sample(position).header(), std::nullopt, position, false);
+      index.set_height(position, position);
+    }
+    for (Position position = 0; dropped && position < kCount; ++position) {
+      if (position % 100 != 0) index.drop(position);
+    }
+    if (!dropped) {
+      index.set_aside(100);
+      index.discard();
+    }
+    while (index.sweep()) {
+    }
+    EXPECT_LE(index.rows(), 1024 + 2 * kCount / 100);
+    for (Position position = 0; position < kCount; ++position) {
+      ASSERT_EQ(index.at(position).present, position % 100 == 0);
+      ASSERT_EQ(index.next_present(position, kCount), std::min(kCount, (position + 99) / 100 * 100));
+      if (position % 100 != 0) continue;
+      EXPECT_EQ(index.at(position).offset, position);
+      EXPECT_EQ(index.size_at(position), sample(position).size());
+      EXPECT_EQ(index.height_at(position), position);
+      EXPECT_THAT(index.likely_spends(sample(position).header()), testing::Contains(position));
+    }
+  }
+}
+
 }  // namespace
 }  // namespace larkspur::store

@@ -38,8 +38,9 @@ std::uint32_t PoolIndex::spend_tag(const Sender& sender, std::uint64_t conflict_
 }
 
 std::uint32_t PoolIndex::spend_tag_at(Position position) const {
-  const Chunk* chunk = chunk_of(position);
-  return chunk != nullptr ? chunk->spend_tags[position % kChunkSize] : 0;
+  Chunk* chunk = chunk_of(position);
+  return chunk != nullptr && chunk->find(position) != nullptr ? chunk->spend_tags[chunk->row_of(position)]
+                                                              : 0;
 }
 
 std::uint8_t PoolIndex::payee_tag(const Recipient& payee) const {
@@ -82,13 +83,14 @@ std::optional<Fate> PoolIndex::fate_if_leaving(Fingerprint id) const {
 
 std::size_t PoolIndex::size_at(Position position) const {
   const Chunk& chunk = *chunk_of(position);
-  const std::size_t slot = position % kChunkSize;
-  const std::size_t high = chunk.high_sizes.empty() ? 0 : chunk.high_sizes[slot];
-  return 1 + chunk.entries[slot].low_size + (high << kLowSizeBits);
+  const std::size_t row = chunk.row_of(position);
+  const std::size_t high = chunk.high_sizes.empty() ? 0 : chunk.high_sizes[row];
+  return 1 + chunk.entries[row].low_size + (high << kLowSizeBits);
 }
 
 bool PoolIndex::contested(Position position) const {
-  return chunk_of(position)->rival_tags[position % kChunkSize] != kNoRival;
+  const Chunk& chunk = *chunk_of(position);
+  return chunk.rival_tags[chunk.row_of(position)] != kNoRival;
 }
 
 Position PoolIndex::next_match(Position from, Position to, const PoolFilter& filter) const {
@@ -96,16 +98,16 @@ Position PoolIndex::next_match(Position from, Position to, const PoolFilter& fil
   const Position last = empty() ? 0 : std::min(to, newest_ + 1);
   for (Position position = std::max(from, begin_); position < last;) {
     const Chunk* chunk = chunk_of(position);
-    const Position chunk_end = std::min(last, position - position % kChunkSize + kChunkSize);
-    for (; chunk != nullptr && position < chunk_end; ++position) {
-      const std::size_t slot = position % kChunkSize;
-      const std::uint8_t rival = chunk->rival_tags[slot];
-      if (filter.payee && chunk->payee_tags[slot] != tag && rival != tag && rival != kEarlierRivals) continue;
-      const Entry& entry = chunk->entries[slot];
+    const Position first = position - position % kChunkSize;
+    const std::size_t rows = chunk != nullptr ? chunk->rows() : 0;
+    for (std::size_t row = rows > 0 ? chunk->row_of(position) : 0; row < rows; ++row) {
+      const std::uint8_t rival = chunk->rival_tags[row];
+      if (filter.payee && chunk->payee_tags[row] != tag && rival != tag && rival != kEarlierRivals) continue;
+      const Entry& entry = chunk->entries[row];
       if (entry.present && !is_leaving(entry) && (filter.settled || entry.fate() == Fate::kOpen))
-        return position;
+        return std::min(first + chunk->slot_of(row), to);
     }
-    position = chunk_end;
+    position = first + kChunkSize;
   }
   return to;
 }
@@ -115,6 +117,41 @@ PoolIndex::Chunk& PoolIndex::make_chunk(Position position) {
   chunks_.resize(position / kChunkSize - first_chunk_ + 1);
   if (!chunks_.back()) chunks_.back() = std::make_unique<Chunk>();
   return *chunks_.back();
+}
+
+void PoolIndex::Chunk::pack() {
+  std::vector<std::size_t> kept;
+  std::vector<std::uint16_t> slots;
+  for (std::size_t row = 0; row < rows(); ++row) {
+    if (!entries[row].present && !aside[slot_of(row)]) continue;
+    kept.push_back(row);
+    slots.push_back(static_cast<std::uint16_t>(slot_of(row)));
+  }
+  const auto keep = [&]<typename T>(std::vector<T>& column) {
+    std::vector<T> packed(column.empty() ? 0 : kept.size());
+    for (std::size_t row = 0; row < packed.size(); ++row) packed[row] = column[kept[row]];
+    column = std::move(packed);
+  };
+  keep(entries);
+  keep(spend_tags);
+  keep(payee_tags);
+  keep(rival_tags);
+  keep(high_sizes);
+  keep(low_heights);
+  packed_slots = std::move(slots);
+}
+
+// The newest chunk may yet be added to.
+void PoolIndex::pack_if_half_empty(std::uint64_t number) {
+  Chunk* chunk = chunks_[number - first_chunk_].get();
+  if (chunk == nullptr || number == newest_ / kChunkSize) return;
+  if (2 * (chunk->present + chunk->aside.count()) < chunk->rows()) chunk->pack();
+}
+
+std::size_t PoolIndex::rows() const {
+  std::size_t count = 0;
+  for (const auto& chunk : chunks_) count += chunk ? chunk->rows() : 0;
+  return count;
 }
 
 void PoolIndex::add(Position position, const Header& header, const std::optional<Recipient>& payee,
@@ -138,7 +175,7 @@ void PoolIndex::add(Position position, const Header& header, const std::optional
 
 void PoolIndex::make_present(Position position) {
   Chunk& chunk = *chunk_of(position);
-  Entry& entry = chunk.entries[position % kChunkSize];
+  Entry& entry = *chunk.find(position);
   entry.present = true;
   ++chunk.present;
   chunk.earliest = std::min<Minute>(chunk.earliest, entry.expiry);
@@ -164,13 +201,13 @@ void PoolIndex::add_spend(Position position) {
 }
 
 void PoolIndex::mark_rivals(Position position, std::span<const Position> others) {
-  std::uint8_t& own_tag = chunk_of(position)->rival_tags[position % kChunkSize];
+  std::uint8_t& own_tag = chunk_of(position)->rival_tags[chunk_of(position)->row_of(position)];
   for (const Position other : others) {
     Chunk& chunk = *chunk_of(other);
-    const std::size_t slot = other % kChunkSize;
-    if (chunk.rival_tags[slot] == kNoRival) chunk.rival_tags[slot] = kLaterRivals;
-    if (other > position) chunk.rival_tags[slot] = kEarlierRivals;  // this one is being brought back
-    own_tag = others.size() == 1 ? chunk.payee_tags[slot] : std::uint8_t{kEarlierRivals};
+    const std::size_t row = chunk.row_of(other);
+    if (chunk.rival_tags[row] == kNoRival) chunk.rival_tags[row] = kLaterRivals;
+    if (other > position) chunk.rival_tags[row] = kEarlierRivals;  // this one is being brought back
+    own_tag = others.size() == 1 ? chunk.payee_tags[row] : std::uint8_t{kEarlierRivals};
   }
 }
 
@@ -193,7 +230,7 @@ void PoolIndex::count_in(Position position, int sign) {
 
 void PoolIndex::settle(Position position, Fate fate) {
   count_in(position, -1);
-  chunk_of(position)->entries[position % kChunkSize].fate_bits = static_cast<std::uint8_t>(fate);
+  chunk_of(position)->find(position)->fate_bits = static_cast<std::uint8_t>(fate);
   count_in(position, +1);
 }
 
@@ -204,15 +241,16 @@ void PoolIndex::mark_own(Position position) {
 }
 
 void PoolIndex::set_height(Position position, std::uint64_t height) {
-  std::vector<std::uint32_t>& heights = chunk_of(position)->low_heights;
-  heights.resize(kChunkSize);
-  heights[position % kChunkSize] = low_half(height);
+  Chunk& chunk = *chunk_of(position);
+  chunk.low_heights.resize(chunk.rows());
+  chunk.low_heights[chunk.row_of(position)] = low_half(height);
   greatest_height_ = std::max(greatest_height_, height);
 }
 
 std::uint64_t PoolIndex::height_at(Position position) const {
-  const std::vector<std::uint32_t>& heights = chunk_of(position)->low_heights;
-  return heights.empty() ? 0 : greatest_height_ - low_half(greatest_height_ - heights[position % kChunkSize]);
+  const Chunk& chunk = *chunk_of(position);
+  if (chunk.low_heights.empty()) return 0;
+  return greatest_height_ - low_half(greatest_height_ - chunk.low_heights[chunk.row_of(position)]);
 }
 
 bool PoolIndex::is_spare(Position position) const {
@@ -231,16 +269,18 @@ Position PoolIndex::among_most_spare() const {
 void PoolIndex::drop(Position position) {
   count_in(position, -1);
   remove(position);
+  pack_if_half_empty(position / kChunkSize);
   if (position == begin_) begin_ = next_present(begin_, newest_ + 1);
 }
 
 void PoolIndex::set_offset(Position position, std::size_t offset) {
-  if (Chunk* chunk = chunk_of(position)) chunk->entries[position % kChunkSize].offset = offset;
+  Chunk* chunk = chunk_of(position);
+  if (Entry* entry = chunk != nullptr ? chunk->find(position) : nullptr) entry->offset = offset;
 }
 
 void PoolIndex::remove(Position position) {
   Chunk& chunk = *chunk_of(position);
-  Entry& entry = chunk.entries[position % kChunkSize];
+  Entry& entry = *chunk.find(position);
   by_short_id_.erase(hash(entry.id.short_id()), low_half(position));
   by_spend_.erase(spread(spend_tag_at(position)), low_half(position));
   entry.present = false;
@@ -267,16 +307,16 @@ std::size_t PoolIndex::sweep_chunk(std::uint64_t number) {
   const std::size_t before = chunk->present;
   if (chunk->earliest <= leaving_through_) {
     chunk->earliest = kNoExpiry;
-    for (std::size_t slot = 0; slot < kChunkSize; ++slot) {
-      const Entry& entry = chunk->entries[slot];
+    for (std::size_t row = 0; row < chunk->rows(); ++row) {
+      const Entry& entry = chunk->entries[row];
       if (!is_leaving(entry)) {
         if (entry.present) chunk->earliest = std::min<Minute>(chunk->earliest, entry.expiry);
         continue;
       }
-      const Position position = number * kChunkSize + slot;
+      const Position position = number * kChunkSize + chunk->slot_of(row);
       swept_(entry);
-      expired_.add(chunk->spend_tags[slot], entry.expiry);
-      chunk->aside.set(slot);
+      expired_.add(chunk->spend_tags[row], entry.expiry);
+      chunk->aside.set(chunk->slot_of(row));
       if (entry.fate() == Fate::kDeferred && may_drop(position)) chunk->spare_bytes -= size_at(position);
       remove(position);
     }
@@ -284,6 +324,7 @@ std::size_t PoolIndex::sweep_chunk(std::uint64_t number) {
   const std::size_t removed = before - chunk->present;
   if (discarding_) chunk->aside.reset();
   if (discarding_ && chunk->present == 0) chunk.reset();
+  pack_if_half_empty(number);
   return removed;
 }
 
@@ -334,9 +375,9 @@ void PoolIndex::reopen_aside(std::span<const Fingerprint> ids) {
   std::ranges::sort(sorted);
   for (const auto& chunk : chunks_) {
     if (!chunk || chunk->aside.none()) continue;
-    for (std::size_t slot = 0; slot < kChunkSize; ++slot) {
-      Entry& entry = chunk->entries[slot];
-      if (chunk->aside[slot] && std::ranges::binary_search(sorted, entry.id))
+    for (std::size_t row = 0; row < chunk->rows(); ++row) {
+      Entry& entry = chunk->entries[row];
+      if (chunk->aside[chunk->slot_of(row)] && std::ranges::binary_search(sorted, entry.id))
         entry.fate_bits = static_cast<std::uint8_t>(Fate::kOpen);
     }
   }

@@ -1,5 +1,7 @@
 // What the pool keeps in memory: 30 bytes for each position, and two tables that lead to it by short id and
-// by sender and conflict key. Positions are held in chunks, each freed when its last entry leaves.
+// by sender and conflict key. Positions are held in chunks, each freed when its last entry leaves. One
+// lasting entry must not keep the memory of a thousand that are gone, so a chunk that is half empty is
+// packed.
 //
 // Every hash is keyed afresh at each start. A sender can still make any number of spends of one key, so
 // only the `kMostSpends` that expire last are found by it: enough to know of a conflict while there is one.
@@ -51,6 +53,9 @@ class PoolIndex {
   // Of the open entries.
   std::size_t count() const { return totals_.open; }
   std::size_t bytes() const { return totals_.open_bytes; }
+
+  // How many entries it has memory for.
+  std::size_t rows() const;
 
   // For any position at all; one that holds nothing gives an entry that is not present.
   const Entry& at(Position position) const {
@@ -137,10 +142,12 @@ class PoolIndex {
   enum : std::uint8_t { kNoRival, kLaterRivals, kEarlierRivals, kLeastPayeeTag };
 
   struct Chunk {
-    std::array<Entry, kChunkSize> entries;
-    std::array<std::uint32_t, kChunkSize> spend_tags{};
-    std::array<std::uint8_t, kChunkSize> payee_tags{};
-    std::array<std::uint8_t, kChunkSize> rival_tags{};
+    // The vectors have a row for each slot, or once it is packed, for each of these. The bitsets go by slot.
+    std::vector<std::uint16_t> packed_slots;
+    std::vector<Entry> entries = std::vector<Entry>(kChunkSize);
+    std::vector<std::uint32_t> spend_tags = std::vector<std::uint32_t>(kChunkSize);
+    std::vector<std::uint8_t> payee_tags = std::vector<std::uint8_t>(kChunkSize);
+    std::vector<std::uint8_t> rival_tags = std::vector<std::uint8_t>(kChunkSize);
     // A size less one is split between `Entry::low_size` and this, which stays empty while all fit there.
     std::vector<std::uint8_t> high_sizes;
     std::vector<std::uint32_t> low_heights;  // empty until one is set
@@ -149,6 +156,22 @@ class PoolIndex {
     std::bitset<kChunkSize> own;
     std::bitset<kChunkSize> aside;
     Minute earliest = kNoExpiry;  // no present entry expires sooner
+
+    std::size_t rows() const { return entries.size(); }
+    std::size_t slot_of(std::size_t row) const { return rows() == kChunkSize ? row : packed_slots[row]; }
+    // The position's row. If it has none, the next one's, or `rows`.
+    std::size_t row_of(Position position) const {
+      const std::size_t slot = position % kChunkSize;
+      return rows() == kChunkSize ? slot
+                                  : std::ranges::lower_bound(packed_slots, slot) - packed_slots.begin();
+    }
+    // Null if it has no row.
+    Entry* find(Position position) {
+      const std::size_t row = row_of(position);
+      return row < rows() && slot_of(row) == position % kChunkSize ? &entries[row] : nullptr;
+    }
+    // Keeps only the rows of entries that are present or set aside.
+    void pack();
   };
 
   // Of present entries.
@@ -162,8 +185,9 @@ class PoolIndex {
   };
 
   const Entry& stored_at(Position position) const {
-    const Chunk* chunk = chunk_of(position);
-    return chunk != nullptr ? chunk->entries[position % kChunkSize] : kAbsent;
+    Chunk* chunk = chunk_of(position);
+    const Entry* entry = chunk != nullptr ? chunk->find(position) : nullptr;
+    return entry != nullptr ? *entry : kAbsent;
   }
   bool is_leaving(const Entry& entry) const { return entry.expiry <= leaving_through_ && entry.present; }
   Chunk* chunk_of(Position position) const {
@@ -188,6 +212,7 @@ class PoolIndex {
 
   bool may_drop(Position position) const { return position >= droppable_from_ && !is_own(position); }
   Chunk& make_chunk(Position position);
+  void pack_if_half_empty(std::uint64_t number);
   void make_present(Position position);
   void add_spend(Position position);
   void mark_rivals(Position position, std::span<const Position> others);
