@@ -1,6 +1,9 @@
 """Disks that fill up, fail to sync, or give back less or other than they were given."""
 
+import fcntl
+import os
 import resource
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -219,3 +222,20 @@ def test_a_record_damaged_under_a_running_node_reaches_no_reader_and_no_peer(net
     assert home.pool_ids() < ids(payments)
     assert home.peers(), "it would have hung up on a bad body"
     stop_failed(lone)
+
+
+def test_a_log_that_takes_no_more_holds_up_no_wallet_and_loses_no_line(lone, wallet):
+    lone.stop()
+    reader, writer = os.pipe()
+    filler = bytes(fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ))
+    os.write(writer, filler)
+    command = [*lone.program, "--data", lone.data, "--api", lone.api]
+    with open(reader, "rb") as log, subprocess.Popen(command, stderr=writer) as process:
+        os.close(writer)
+        try:
+            wait_for((lone.data / "api.address").exists, "the node to start")
+            assert lone.submit(wallet.pay()).status == 202
+            assert log.read(len(filler)) == filler
+            assert b"API at" in log.readline()
+        finally:
+            process.kill()

@@ -5,10 +5,12 @@
 #include <spdlog/sinks/stdout_color_sinks.h>
 #include <spdlog/spdlog.h>
 #include <syslog.h>
+#include <unistd.h>
 
 #include <boost/json/serialize.hpp>
 
 #include "link/clock.hpp"
+#include "node/service/log_writer.hpp"
 #include "node/service/systemd.hpp"
 
 namespace larkspur {
@@ -51,7 +53,8 @@ class ForPrograms final : public spdlog::formatter {
 }  // namespace
 
 void start_logging(const LogOptions& options) {
-  spdlog::set_default_logger(spdlog::stderr_color_st("node"));
+  spdlog::set_default_logger(::isatty(STDERR_FILENO) != 0 ? spdlog::stderr_color_st("node")
+                                                          : spdlog::create<LogWriter>("node", STDERR_FILENO));
   if (const bool journal = logs_to_journal(); journal || options.json) {
     spdlog::set_formatter(std::make_unique<ForPrograms>(options.json, journal));
   } else {
