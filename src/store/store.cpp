@@ -33,10 +33,16 @@ struct Store::Parts {
               .most_set_aside = options.most_set_aside,
               .most_expired = options.most_expired},
              options.wall_ms, &events),
-        ledger(*folder, pool, alarm, options.wake),
         outbox(chain, *folder, alarm, options.wake),
+        ledger(*folder, pool, alarm, options.wake, {.spared = [this] { return own_ids(); }}),
         safekeeping(pool, outbox, alarm, ledger.height() > 0, options.monotonic) {
     events.ledger_recovered(ledger);
+  }
+
+  std::vector<TxId> own_ids() const {
+    std::vector<TxId> ids;
+    for (const store::Outbox::Saved& saved : outbox.all()) ids.push_back(saved.transaction.id());
+    return ids;
   }
 
   // Of an own payment that is not in the pool, and has not expired from it.
@@ -55,8 +61,8 @@ struct Store::Parts {
   store::Alarm alarm;
   store::ShopEvents events;
   store::DurablePool pool;
-  store::DurableLedger ledger;
   store::Outbox outbox;
+  store::DurableLedger ledger;
   store::Safekeeping safekeeping;
   Position reported_synced = pool.synced();
 };

@@ -204,5 +204,24 @@ TEST_F(SmallLedger, HoursOfBlocksNeedNoMoreMemoryOrDiskThanTheFirstTwo) {
   EXPECT_EQ(most_strays[2], most_strays[0]);
 }
 
+TEST(Strays, BeyondTheirLimitAreForgottenButForTheNodesOwn) {
+  FragileFolder folder;
+  Alarm alarm([] {});
+  Minute minute = 0;
+  DurablePool pool(larkspur_chain(), folder, alarm, {.wake = [] {}}, [&] { return minute * kMinuteMs; });
+  const TxId own = make({0}).id();
+  const TxId other = make({1}).id();
+  for (int life = 0; life < 2; ++life) {
+    DurableLedger ledger(folder, pool, alarm, [] {}, {.most = 3, .spared = [&] { return std::vector{own}; }});
+    for (std::uint64_t height = ledger.height(); height < 5; ++height) {
+      minute += DurableLedger::kGenerationMinutes;
+      ledger.save({height + 1, {make({2 * height}).id(), make({2 * height + 1}).id()}});
+      ASSERT_TRUE(eventually([&] { return ledger.take_piece().has_value(); }));
+    }
+    EXPECT_TRUE(ledger.confirmed(own));
+    EXPECT_FALSE(ledger.confirmed(other));
+  }
+}
+
 }  // namespace
 }  // namespace larkspur::store

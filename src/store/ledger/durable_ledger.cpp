@@ -13,9 +13,11 @@ std::vector<T> take(const std::vector<T>& all, std::size_t& taken, std::size_t m
 
 }  // namespace
 
-DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, std::function<void()> wake)
+DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, std::function<void()> wake,
+                             StrayLimit limit)
     : pool_(pool),
       wake_(std::move(wake)),
+      stray_limit_(std::move(limit)),
       files_(folder, accounts_),
       head_(files_.head()),
       height_(head_.height),
@@ -95,7 +97,7 @@ void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record)
     generations_.back().strays.insert(id, record.height);
     if (record.history) continue;
     missed_.push_back({record.height, one.id, ExpiryRange::from_peer(record.written_at).latest});
-    if (missed_.size() > kMostStrays) missed_.pop_front();
+    if (missed_.size() > stray_limit_.most) missed_.pop_front();
     // However old it is, the record stays until the relay has had the time to report a gap.
     generations_.back().kept_through = std::max(generations_.back().kept_through, pool_.minute() + 1);
   }
@@ -166,9 +168,18 @@ void DurableLedger::drop_old_generations() {
 }
 
 void DurableLedger::limit_strays() {
+  if (strays() <= stray_limit_.most) return;
+  const std::vector<TxId> spared = stray_limit_.spared();
   for (Generation& generation : generations_) {
-    if (strays() <= kMostStrays) return;
+    if (strays() <= stray_limit_.most) return;
+    if (generation.strays.empty()) continue;
+    std::vector<std::pair<Fingerprint, std::uint64_t>> kept;
+    for (const TxId& id : spared) {
+      if (const std::uint64_t* height = generation.strays.find(id.fingerprint()))
+        kept.emplace_back(id.fingerprint(), *height);
+    }
     generation.strays.clear();
+    for (const auto& [id, height] : kept) generation.strays.insert(id, height);
   }
 }
 

@@ -10,9 +10,9 @@
 // Of the confirmed ids, memory holds only the strays: those that the pool does not have as settled. Blocks
 // are kept on disk in generations of `kGenerationMinutes`. A generation goes `kKeptMinutes` after its last
 // record, when the pool's disk has all that it names as expired, unless it holds one of the newest
-// `kLeastDepth` blocks. Any block that is still kept can be undone. A chain that outruns `kMostStrays` or
+// `kLeastDepth` blocks. Any block that is still kept can be undone. A chain that outruns `StrayLimit` or
 // `kMostGenerations` makes the oldest go sooner, and those payments are then stopped by their senders'
-// accounts alone.
+// accounts alone. The first spares the node's own payments, which would otherwise look replaced.
 //
 // The strays that a restart finds are the missed payments, which the relay fetches. A node is brand-new for
 // `kNewMinutes` after it starts with no block and no pool entry ever on its disk, or until a shop
@@ -39,6 +39,11 @@ struct Pending {
   std::size_t accounts_taken = 0;
 };
 
+struct StrayLimit {
+  std::size_t most = std::size_t{1} << 21;
+  std::function<std::vector<TxId>()> spared = [] { return std::vector<TxId>(); };
+};
+
 class DurableLedger final : public Ledger {
  public:
   static constexpr std::size_t kPieceSize = 256;  // ids and accounts
@@ -50,13 +55,13 @@ class DurableLedger final : public Ledger {
   static constexpr Minute kKeptMinutes = 80;  // a peer's 70, and ten for the chain's clock
   static constexpr std::size_t kMostGenerations = 128;
   static_assert(kMostGenerations > kLeastDepth + 1, "a block opens one generation at most");
-  static constexpr std::size_t kMostStrays = std::size_t{1} << 21;
   static constexpr Minute kNewMinutes = 10;
 
   // Recovers what the folder holds, settles `pool` by it, and from then on records the fates that `pool` is
   // given. `wake` is called, from any thread, when `take_piece`, `take_undone` or `writes_done` may have
   // news.
-  DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, std::function<void()> wake);
+  DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, std::function<void()> wake,
+                StrayLimit limit = {});
   ~DurableLedger() override;
 
   // That after the last block or rollback that has been taken whole.
@@ -122,6 +127,7 @@ class DurableLedger final : public Ledger {
 
   DurablePool& pool_;
   std::function<void()> wake_;
+  StrayLimit stray_limit_;
   Accounts accounts_;
   std::deque<Generation> generations_;
   RecentBlocks recent_;
