@@ -161,3 +161,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [One damaged byte in the pool kept a node from starting](bug-damaged-pool-stops-the-start.md)
 - [A node's memory followed an attacker's rate](bug-memory-follows-an-attackers-rate.md)
 - [An own payment could turn from `confirmed` to `replaced`](bug-forgotten-own-confirmation.md)
+- [Four faults of the store that are left open](bug-left-open-in-the-store.md)

@@ -70,6 +70,10 @@ class FragileFolder final : public Folder {
     inode.unsynced.clear();
   }
 
+  std::size_t reads() {
+    const std::lock_guard lock(mutex_);
+    return reads_;
+  }
   std::size_t syncs() {
     const std::lock_guard lock(mutex_);
     return syncs_;
@@ -138,6 +142,7 @@ class FragileFolder final : public Folder {
     }
     Bytes read(std::size_t offset, std::size_t count) override {
       const std::lock_guard lock(folder_.mutex_);
+      ++folder_.reads_;
       const Bytes& bytes = inode_->cached;
       return {bytes.data() + std::min(offset, bytes.size()),
               bytes.data() + std::min(offset + count, bytes.size())};
@@ -203,6 +208,7 @@ class FragileFolder final : public Folder {
   std::vector<std::function<void(Names&)>> unsynced_names_;
   std::size_t operations_ = 0;
   std::size_t syncs_ = 0;
+  std::size_t reads_ = 0;
   std::size_t capacity_ = SIZE_MAX;
   std::size_t fails_at_ = SIZE_MAX;
   std::size_t fails_until_ = SIZE_MAX;

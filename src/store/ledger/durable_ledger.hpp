@@ -105,6 +105,7 @@ class DurableLedger final : public Ledger {
   std::uint64_t writes_begun() const { return writer_.enqueued(); }
   std::uint64_t writes_done() const { return writer_.done(); }
   std::size_t strays() const;
+  std::size_t accounts_in_memory() const { return accounts_.size(); }
 
  private:
   struct Generation {
