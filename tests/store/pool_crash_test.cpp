@@ -190,10 +190,12 @@ TEST(PoolCrash, AnIdlePoolSyncsItsMarkSoThatDamageToItsLastBatchIsNoTornTail) {
 }
 
 // How many entries are left, and how many of those are still in their places.
-std::pair<std::size_t, std::size_t> after_repair(FragileFolder& sound, const std::function<void(FragileFolder&)>& damage) {
+std::pair<std::size_t, std::size_t> after_repair(FragileFolder& sound,
+                                                 const std::function<void(FragileFolder&)>& damage) {
   constexpr Position kUsed = 17;
   FragileFolder folder;
-  for (const std::string& name : sound.list()) folder.create(name)->write(0, sound.open(name)->read(0, 1 << 20));
+  for (const std::string& name : sound.list())
+    folder.create(name)->write(0, sound.open(name)->read(0, 1 << 20));
   damage(folder);
   repair_pool(folder);
   const RunningPool node(folder);
@@ -214,7 +216,8 @@ TEST_F(PoolDamage, ARepairAfterAFlippedBitLosesOneEntryAtMostAndReusesNoSeq) {
         copy.tamper(name, [&](Bytes& bytes) { bytes[at] ^= 1 << at % 8; });
       });
       EXPECT_EQ(left, name == "pool-manifest" || at < RecordFile::kHeaderSize ? kEntries : kEntries - 1);
-      const bool hides_count = name == Segment{14}.file_name() && (at - RecordFile::kHeaderSize) % 320 / 4 == 2;
+      const bool hides_count =
+          name == Segment{14}.file_name() && (at - RecordFile::kHeaderSize) % 320 / 4 == 2;
       EXPECT_TRUE(in_place == left || hides_count) << name << " at " << at;
     }
   }
@@ -228,7 +231,8 @@ TEST_F(PoolDamage, ARepairAfterAFileIsCutShortOrLostKeepsAllThatIsLeftInPlace) {
         at == 0 ? copy.remove(name) : copy.tamper(name, [&](Bytes& bytes) { bytes.resize(at); });
       });
       const std::size_t cut = size - std::max(at, RecordFile::kHeaderSize);
-      EXPECT_EQ(left, name == "pool-manifest" ? kEntries : kEntries - (cut + 319) / 320) << name << " at " << at;
+      EXPECT_EQ(left, name == "pool-manifest" ? kEntries : kEntries - (cut + 319) / 320)
+          << name << " at " << at;
       EXPECT_EQ(in_place, left);
     }
   }
