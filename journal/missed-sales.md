@@ -61,8 +61,6 @@ Comparing is a second faster, and it takes four lines away where asking by id ad
 - The judge calls that run at 2 Mbit/s a violation, and likewise at 1.05, 1.3 and 1.5 Mbit/s, since the payload alone would have fitted.
 - If every outbound peer withholds its answers and still relays fresh payments, a gap waits until the payment has expired, 70 minutes after its block.
 - A snapshot that skips blocks hides the ids that it does not list. Shops [now get a gap](bug-snapshot-hid-sales.md) if it skips over 65 minutes.
-- A payment that a power loss took from the pool after its block is missed, and is sought after the restart. If it expires unfetched and unreported, and the node
-  restarts again, it is no longer known to be missed.
 
 ## Waits that added up
 

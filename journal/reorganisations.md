@@ -60,8 +60,8 @@ cause: one later run still had a wait of 1.09 s, and four did not. It is unexpla
   0.2 s above. Millions of reopened payments from a few thousand payers could take it past a second.
 - Reopened entries may take the pool over its size until the new branch confirms them. Their bytes were on disk all along.
 - At most 16,384 own payments with spent nonces were kept. [Now all are](bug-shelf-gave-up-payments.md).
-- A chain that lists no accounts leaves only the confirmed spend to say that its rival is replaced. Once that spend has expired, dropping its
-  block reopens the rival only at the next start, and an own payment that it replaced is sent again.
+- A chain that lists no accounts leaves only the confirmed spend to say that its rival is replaced. Once that spend has expired,
+  an own payment that it replaced is sent again.
 
 ## How it is checked
 

@@ -31,6 +31,9 @@ struct Rollback {
   std::vector<TxId> unconfirmed;        // only the dropped blocks confirmed these
   std::vector<AccountUpdate> accounts;  // those that they changed, as they were before
   bool partial = false;                 // as in `Block`
+  // Those that were replaced while the dropped blocks stood, if the shell knows. What replaced them may have
+  // expired. They come last.
+  std::vector<Fingerprint> replaced;
 };
 
 // A payment that a block confirmed and that has not reached the pool.

@@ -125,6 +125,8 @@ class Policy {
   Fate fate_of(Position position) const { return entry_at(pool(), position).fate; }
   // Whether the chain has settled any of these entries.
   bool any_settled(std::span<const Position> positions) const;
+  // The entries in `rollback.replaced` that still have that fate.
+  std::vector<Position> still_replaced(const Rollback& rollback) const;
   // Takes effect at once.
   void set_fate(Position position, Fate fate) { context_.fates.set_fate(position, fate); }
 

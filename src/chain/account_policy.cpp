@@ -348,6 +348,10 @@ void AccountPolicy::rolled_back(const Rollback& rollback) {
     reopen(*position, Terms::of(*raw));
     std::ranges::copy(pool().conflicts(raw->header()), std::back_inserter(rivals));
   }
+  for (const Position position : still_replaced(rollback)) {
+    if (const auto raw = pool().body(position)) rolled_back_.insert(raw->header().sender, true);
+    rivals.push_back(position);
+  }
   for (const Position rival : rivals) reopen_if_replaced_by_dropped(rival);
   if (!rollback.partial) work();  // or each piece would have the same payers reviewed again
 }

@@ -77,6 +77,22 @@ void Policy::rolled_back(const Rollback& rollback) {
       if (fate_of(rival) == Fate::kReplaced) set_fate(rival, Fate::kOpen);
     }
   }
+  for (const Position position : still_replaced(rollback)) {
+    const auto raw = pool().body(position);
+    if (raw && std::ranges::none_of(pool().conflicts(raw->header()), is_confirmed))
+      set_fate(position, Fate::kOpen);
+  }
+}
+
+std::vector<Position> Policy::still_replaced(const Rollback& rollback) const {
+  std::vector<Position> found;
+  for (const Fingerprint id : rollback.replaced) {
+    for (const Position position : pool().find_all(id.short_id())) {
+      const PoolEntry entry = entry_at(pool(), position);
+      if (entry.id == id && entry.fate == Fate::kReplaced) found.push_back(position);
+    }
+  }
+  return found;
 }
 
 }  // namespace larkspur

@@ -1,5 +1,6 @@
 // When a node tells shops that no peer could supply a confirmed payment.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <ranges>
 #include <set>
@@ -360,6 +361,19 @@ TEST(Gaps, BeyondTheLimitOnMemoryTheOldestAreReportedAtOnce) {
   shop.take_actions();
   EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
   EXPECT_EQ(network.status(shop).missed, tuning::kMostMissedIds);
+}
+
+// The list of missed ids is in memory, and has a limit.
+TEST(KnownIssue, NoGapIsReportedForAPaymentThatAPeerHoldsHoweverManyOthersAreMissed) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  network.dial(shop, *holders(network, 1, {payment(1)})[0]);
+  network.run(kSettle);
+  confirm(network, {&shop}, {payment(1)});
+  shop.relay->settle(network.now(shop),
+                     {.height = 2, .confirmed = std::vector<TxId>(tuning::kMostMissedIds)});
+  shop.take_actions();
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(gaps_of(shop), IsEmpty()), "is empty");
 }
 
 TEST(Gaps, AHundredQuickDenialsDelayAPaymentNoMoreThanSilenceWould) {

@@ -69,6 +69,31 @@ TEST(MissedAfterARestart, WhereverThePowerFailsEachConfirmedPaymentIsInThePoolOr
   }
 }
 
+TEST(MissedAfterARestart, OneThatACrashTookFromThePoolIsStillMissedOnceItHasExpired) {
+  for (const bool after_its_block : {false, true}) {
+    FragileFolder folder;
+    {
+      RunningPool node(folder);
+      folder.hold_syncs_of("pool-");
+      if (!after_its_block) node.pool.append(payment(1), false);
+      node.take({1, {payment(1).id()}});
+      if (after_its_block) fetch_late(node, payment(1));
+      eventually([&] { return node.ledger.writes_done() == node.ledger.writes_begun(); });
+      folder.fail_after(0);
+      folder.hold_syncs(false);
+    }
+    folder.repair();
+    folder.tamper(Segment{}.file_name(), [](Bytes& bytes) { bytes.resize(RecordFile::kHeaderSize); });
+    {
+      RunningPool node(folder);
+      ASSERT_THAT(node.ledger.take_missed(), ElementsAre(missed(1, 1)));
+      node.pool.append(payment(2), false);
+      node.pool.expire(30);
+    }
+    EXPECT_THAT(RunningPool(folder).ledger.take_missed(), ElementsAre(missed(1, 1))) << after_its_block;
+  }
+}
+
 // Whether a node that takes this block first counts its payment as missed, at once and after a restart.
 bool counts_as_missed(std::uint64_t height, bool had_entries, Minute running_for) {
   FragileFolder folder;

@@ -292,6 +292,28 @@ TEST_F(Branches, AFateThatIsGivenWhileItsBlockIsBeingDroppedDoesNotOutliveAResta
   EXPECT_EQ(node->pool.history(payment.id()).fate, Fate::kOpen);
 }
 
+TEST_F(Branches, ARivalIsOpenAgainThoughOnlyAnExpiredSpendShowsThatTheDroppedBlockReplacedIt) {
+  const Transaction winner = make({.serial = 1, .expiry = 10, .nonce = 0});
+  const Transaction loser = make({.serial = 2, .expiry = 60, .nonce = 0});
+  for (const Transaction& spend : {winner, loser}) node->pool.append(spend, false);
+  const Settings settings;
+  Relay relay({}, settings, node->pool, larkspur_chain(), {}, {}, node->ledger);
+  const auto take_whole = [&] {
+    ASSERT_TRUE(eventually([&] {
+      if (const auto undone = node->ledger.take_undone()) relay.unsettle({}, *undone);
+      if (const auto taken = node->ledger.take_piece()) relay.settle({}, *taken);
+      return !node->ledger.busy();
+    }));
+  };
+  node->ledger.save({1, {winner.id()}});
+  take_whole();
+  ASSERT_EQ(node->pool.history(loser.id()).fate, Fate::kReplaced);
+  node->pool.expire(10);
+  node->ledger.reorganise(0, {1});
+  take_whole();
+  EXPECT_EQ(node->pool.history(loser.id()).fate, Fate::kOpen);
+}
+
 TEST_F(Branches, APaymentThatHasLeftThePoolIsNoLongerConfirmedOnceItsBlockIsDropped) {
   const Transaction expired = make({.serial = 1, .expiry = 10});
   const Transaction aside = make({.serial = 2, .expiry = 20});

@@ -1,6 +1,7 @@
 #include "store/events/shop_events.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -476,6 +477,20 @@ TEST(ShopEvents, TheDiskStaysBoundedAndOnlyAShopThatLostEventsIsToldOfAGap) {
   EXPECT_EQ(life.page(rest.start).gap, EventPage::Gap::kNone);
   EXPECT_EQ(rest.events.at(0).cursor.seq, rest.start.seq + 1);
   EXPECT_EQ(rest.events.back().cursor, busy);
+}
+
+// All keys share one log, so a payer who floods one key pushes out the events of the others.
+TEST(KnownIssue, AFloodToOneShopCostsAnotherNoneOfItsEvents) {
+  FragileFolder folder;
+  Life life(folder, /*kept_bytes=*/80'000);
+  Cursor away;
+  life.news(away, kOtherShop);
+  life.events.follow(kShop);
+  life.pool.append(make({.payee = 2}), false);
+  for (std::uint64_t serial = 1; serial < 1000; ++serial)
+    life.pool.append(make({.serial = serial, .payee = 1}), false);
+  ASSERT_TRUE(life.catch_up());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(life.page(away, kOtherShop).gap, EventPage::Gap::kNone), "kNone");
 }
 
 TEST(ShopEvents, EveryPayeeHearsOfMissedPaymentsInOneEventForEachBlock) {

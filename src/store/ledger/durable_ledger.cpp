@@ -23,6 +23,8 @@ DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, st
       height_(head_.height),
       writer_(files_, accounts_, alarm, wake_) {
   files_.recover_blocks(std::bind_front(&DurableLedger::recover, this));
+  // Or once they had expired, the next start would take them for delivered.
+  for (const auto& [generation, ids] : std::exchange(lost_, {})) files_.note_lost(generation, ids);
   while (generations_.size() < head_.end_generation - head_.first_generation) add_generation(0);
   std::erase_if(missed_, [&](const MissedPayment& missed) { return !confirmed(missed.id); });
   limit_strays();
@@ -94,6 +96,7 @@ void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record)
     const Fingerprint id = one.id.fingerprint();
     pool_.note_height(id, record.height);
     if (pool_.restore({id, one.expiry, Fate::kConfirmed})) continue;
+    if (one.expiry != FateRecord::kUnknownExpiry) lost_[generation].push_back(id);
     generations_.back().strays.insert(id, record.height);
     if (record.history) continue;
     missed_.push_back({record.height, one.id, ExpiryRange::from_peer(record.written_at).latest});
@@ -102,7 +105,9 @@ void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record)
     generations_.back().kept_through = std::max(generations_.back().kept_through, pool_.minute() + 1);
   }
   for (const FateRecord& one : record.later) {
-    if (pool_.restore(one) && one.fate == Fate::kConfirmed) erase_stray(one.id);
+    const bool restored = pool_.restore(one);
+    if (one.fate == Fate::kConfirmed)
+      restored ? void(erase_stray(one.id)) : lost_[generation].push_back(one.id);
   }
 }
 
@@ -263,12 +268,14 @@ std::optional<Rollback> DurableLedger::take_undone(bool fates_are_right) {
                  .accounts = take(whole.accounts, undoing_->accounts_taken, kPieceSize)};
   if (undoing_->accounts_taken == whole.accounts.size())
     piece.unconfirmed = take(whole.unconfirmed, undoing_->ids_taken, kPieceSize);
+  const bool only_replaced_left =
+      undoing_->ids_taken == whole.unconfirmed.size() && undoing_->accounts_taken == whole.accounts.size();
+  if (only_replaced_left) piece.replaced = take(whole.replaced, undoing_->replaced_taken, kPieceSize);
   for (const AccountUpdate& update : piece.accounts) set_account(update, accounts_);
   for (const TxId& id : piece.unconfirmed) erase_stray(id.fingerprint());
 
   wake_();
-  piece.partial =
-      undoing_->ids_taken < whole.unconfirmed.size() || undoing_->accounts_taken < whole.accounts.size();
+  piece.partial = !only_replaced_left || undoing_->replaced_taken < whole.replaced.size();
   if (!piece.partial) {
     undone_fates_ = std::move(undoing_->change.settled);
     generations_.resize(head_.end_generation - head_.first_generation);

@@ -21,6 +21,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "larkspur/chain.hpp"
 #include "relay/containers/salted_hash.hpp"
@@ -37,6 +38,7 @@ struct Pending {
   std::uint64_t write = UINT64_MAX;
   std::size_t ids_taken = 0;
   std::size_t accounts_taken = 0;
+  std::size_t replaced_taken = 0;
 };
 
 struct StrayLimit {
@@ -136,6 +138,7 @@ class DurableLedger final : public Ledger {
   LedgerHead head_;    // as it will be when the writer is done
   std::uint64_t height_;
   std::deque<MissedPayment> missed_;
+  std::map<std::uint64_t, std::vector<Fingerprint>> lost_;  // during recovery, for `LedgerFiles::note_lost`
   Position end_at_last_block_ = pool_.end();
   Minute new_until_ = height_ == 0 && pool_.end() == 0 ? pool_.minute() + kNewMinutes : 0;
   std::optional<Pending<Block>> incoming_;

@@ -112,6 +112,24 @@ void LedgerFiles::cut_void_records() {
   blocks_file_ = std::move(kept);
 }
 
+void LedgerFiles::note_lost(std::uint64_t generation, std::span<const Fingerprint> ids) {
+  if (folder_.space().is_short()) return;
+  const Fingerprints lost(ids.begin(), ids.end(), 0, SaltedHasher{AccountHasher().seed});
+  RecordFile file = RecordFile::draft(folder_, blocks_file(generation));
+  read_generation(generation, [&](BlockRecord record) {
+    for (Confirmation& one : record.confirmed) {
+      if (lost.contains(one.id.fingerprint())) one.expiry = FateRecord::kUnknownExpiry;
+    }
+    std::erase_if(record.later, [&](const FateRecord& one) {
+      return one.fate == Fate::kConfirmed && lost.contains(one.id);
+    });
+    file.add(record.encode(), {});
+    file.write();
+  });
+  file.sync();
+  if (generation == open_generation_) blocks_file_ = std::move(file);
+}
+
 void LedgerFiles::start_accounts_file() {
   if (accounts_file_) return;
   accounts_file_ = RecordFile::draft(folder_, kAccountsFile);
@@ -161,7 +179,12 @@ DroppedBlocks LedgerFiles::roll_back(const LedgerHead& head, const Accounts& ear
         if (one.expiry == FateRecord::kUnknownExpiry) unheld.insert(one.id.fingerprint());
       }
       for (const FateRecord& one : record.later) {
-        one.fate == Fate::kReplaced ? dropped.settled.push_back(one.id) : void(unheld.erase(one.id));
+        if (one.fate == Fate::kReplaced) {
+          dropped.settled.push_back(one.id);
+          dropped.rollback.replaced.push_back(one.id);
+        } else {
+          unheld.erase(one.id);
+        }
       }
       for (const AccountUpdate& update : record.earlier) {
         if (restored.insert(update.key).second) dropped.rollback.accounts.push_back(update);

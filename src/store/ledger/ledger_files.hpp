@@ -57,6 +57,10 @@ class LedgerFiles {
   // Visits the records that are not void, in order. Call it once, before any change.
   void recover_blocks(const Visitor& visit);
 
+  // This generation says that the pool has these confirmed payments, and a crash has taken them. It is
+  // rewritten as if they had never come, unless the disk is short. Call it before any other change.
+  void note_lost(std::uint64_t generation, std::span<const Fingerprint> ids);
+
   const LedgerHead& head() const { return head_; }
 
   // These are durable on return. A new generation counts only once a head names it.
