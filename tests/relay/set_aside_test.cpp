@@ -200,11 +200,11 @@ TEST(StrandedOwnPayments, ThatABlockReplacedAreAllKeptAndWalletsAreRefusedInstea
 
 TEST(StrandedOwnPayments, OneWithARivalInThePoolCountsItsNonceOnce) {
   TestNetwork network;
-  TestNode& node = network.add(chained(home()));
+  TestNode& node = network.add(chained());
   network.settle(node, funding(1, 2000));
   ASSERT_EQ(answer(network, node, spend(1, 0)), "after-sync");
   network.inject(node, {spend(1, 0, 1)});
-  ASSERT_FALSE(node.has(spend(1, 0)));
+  ASSERT_TRUE(node.has(spend(1, 0, 1)) && !node.has(spend(1, 0)));
   EXPECT_EQ(answer(network, node, spend(1, 1)), "after-sync");
   EXPECT_EQ(answer(network, node, spend(1, 2)), "unfunded");
 }
