@@ -164,3 +164,9 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [Four faults of the store that are left open](bug-left-open-in-the-store.md)
 - [A second restart forgot a missed payment](bug-lost-sale-forgotten.md)
 - [A rival stayed replaced after its block was dropped](bug-rival-stayed-replaced.md)
+- [A shop shipped beside a rival that had stopped at its peers](bug-rivals-that-stop-at-the-peers.md)
+- [An honest sale's count stuck at 9,999 ms](bug-count-stuck-at-9999.md)
+- [A payment counted as its own rival](bug-own-rival.md)
+- [A new account's rival was never heard](bug-rival-of-a-new-account.md)
+- [An honest payment was taken for one that had expired](bug-shared-spend-tags.md)
+- [A node that started during a cut watched on one peer of seven](bug-watching-on-one-peer.md)

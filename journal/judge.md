@@ -159,7 +159,7 @@ Every expectation that changed after `a1d45d3` was read by someone who had not c
 | The tests of hidden rivals | A node that never said yes would have passed. | A control with no rival. |
 | Tor may begin 124 circuits for a busy shop, not 75 | **Weaker, and left so.** It also counts the circuits that ask a seed. The shop's own are still held to 25. | |
 | The simulator trusts the signatures that it has just made | As strict. Flawed payments are still verified, `invalid` goes by the plan, and a test verifies the signer. | |
-| The simulator reads a shop's wait from `covered_since` | Stricter. But it no longer sees the rule that holds `covered_for_ms` at 9,999. | |
+| The simulator reads a shop's wait from `covered_since` | It now reads the same count as the API. | |
 | The relays' waits, stand-ins, pending links, bans, pieces of a rollback, the hung disk, the spies' guess, the link's fuzzer, and an overhead above -0.3 | As strict. Each follows a change of design. Compaction moved the floor of the overhead. | |
 | `restarts` rules out a sender below 1e-200 | No weaker in practice. No printed figure can show such a share, and it would take dozens of contrary clues to win it back. On three small runs of `active-public` (20 senders) it named 13.7, 3.4 and 10.2%, and the one of `a1d45d3` 7.4, 3.4 and 10.2%. | |
 

@@ -36,7 +36,7 @@ up to 16 s after the payment. And the chain's `catching_up` ended the watch with
 - **Catch-up asks only for what is valid by the node's own clock.** So a returning node misses a rival that has just expired by its clock, or is dated
   71 minutes ahead, while most nodes hold it. That is seed 274, and 7 of seeds 1001 to 3000. The cure is to compare pools over all the expiries at which a rival counts.
 - **A node forgets a rival that has expired**, if it restarts in the next 2 minutes, or if a block had settled the rival and is then dropped (5 of 200 seeds).
-  The pool no longer has the entry. This is still so. The judge lets the second case pass, and not the first: see [judge.md](judge.md). It could do harm only where the shop's clock is fast,
+  The pool no longer has the entry. That has [since been fixed](watching.md#a-rival-that-has-expired). The judge let the second case pass, and not the first: see [judge.md](judge.md). It could do harm only where the shop's clock is fast,
   so that other nodes still hold the rival. The fourth promise is judged without that exception.
 - **A mistake of the judge's.** The chain confirmed a payment that was dated over 70 minutes ahead by some nodes' clocks. They may not pass it on, so a gap was right.
 

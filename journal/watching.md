@@ -118,7 +118,7 @@ The policy was the only one to remember, and it remembered only what had been un
 | **The pool says when a spend of a nonce last expired, whatever its fate** | Chosen. The policy asks for each pending spend, and its own memory is deleted. |
 
 A segment now stays on disk for those 2 minutes, so a restart reads the same facts again. In memory the pool keeps the 32-bit tag that its index already had.
-By arithmetic, one honest payment in 90,000 shares a tag with an expired one at 400 tx/s, and one in 12,000 after a spike. It then waits for its block, or for 2 minutes at most.
+Honest payments sometimes shared such a tag, so it [now has 64 bits](bug-shared-spend-tags.md).
 
 ## Left open
 
@@ -127,8 +127,4 @@ A cure would hold unfunded payments until the block comes. [judge.md](judge.md) 
 
 After a restart, or beyond 4 million ids, a node goes by its dropped ranges alone. It may then refuse a cheat's sale, and report a gap if the chain confirms it.
 
-Peers show a rival that they have set aside only once they have the sale. A cheat can hand the sale to a public shop alone, after using up the shop's budget at its peers with spends that they decline.
-With one peer, in a test, the sale took 15 s to get out, and the shop's node said yes for 19 s. That broke promise 4, for a shop that was away when the rival was set aside.
-So `covered_for_ms` now stops at 9,999 while most peers have lately lacked the payment. That is the least departure from its definition that keeps the promise. A shop that chooses a shorter wait is still open to this trick.
-
-A pool that only hears a rival in its [last 10 s](covered.md#a-rival-in-its-last-instant) does not pass it on. So a shop misses it if most nodes took it just in time, and all of the shop's peers just too late. This was not tried.
+A cheat could also hide a rival behind the shop's peers, and a cap of 9,999 on `covered_for_ms` stopped only one way of doing so. [Vouching](bug-rivals-that-stop-at-the-peers.md) has replaced it.

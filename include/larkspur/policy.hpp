@@ -42,6 +42,13 @@ std::string_view code(const Refusal& refusal);  // as the HTTP API spells it
 // conflict key.
 using InFlight = std::multimap<std::uint64_t, Header>;
 
+// The chain might not confirm what a pool holds of this sender, from this conflict key on.
+struct Doubt {
+  Sender sender{};
+  std::uint64_t from = kNoDoubt;
+  bool follows_block = false;  // a block has used up the key that was doubted before
+};
+
 // How a policy changes the pool. The relay implements it.
 class FateSink {
  public:
@@ -114,6 +121,12 @@ class Policy {
   virtual void heard(const Header& /*header*/) {}
   // An entry for which that may have changed, for any reason but its own settlement or expiry.
   virtual std::optional<Position> poll_coverage_change() { return std::nullopt; }
+  // The entries that must be confirmed before this covered one can be. A shop's count waits until most peers
+  // hold them all.
+  virtual std::vector<Position> rests_on(const Header& /*header*/) const { return {}; }
+  // The next change in what the policy doubts. Peers are told, and their shops then wait. So doubt only a
+  // sender that has an entry in the pool, or strangers could make the node say any amount.
+  virtual std::optional<Doubt> poll_doubt() { return std::nullopt; }
 
  protected:
   Now now() const { return now_; }

@@ -43,6 +43,12 @@ struct RelayStatus {
       0;  // peers' transactions that are known and were not taken: relay/admission/recent_rejects.hpp
 };
 
+// For whoever keeps the answers of `Relay::vouched_since`. None has changed while both counts stand still.
+struct VouchChanges {
+  std::uint64_t gains = 0;   // some may now be earlier
+  std::uint64_t losses = 0;  // any may have changed
+};
+
 class Relay final : public Endpoint {
  public:
   // `pool`, `chain` and `ledger` must outlive it. `seed` must be secret and fresh at each start.
@@ -89,9 +95,10 @@ class Relay final : public Endpoint {
   bool ready(Now now) const;
   // Whether it is ready, and is at most 5 s behind most of its outbound peers.
   bool keeps_up(Now now) const;
-  // Whether most of those peers have lacked this entry of the pool, at some moment from `since` on. It looks
-  // back ten seconds, and only with the chain's ledger.
-  bool most_peers_lacked(const TxId& id, Time since) const;
+  // Since when most of those peers have vouched for this covered entry, or `kNever`. A peer vouches if it holds
+  // the entry and all that it rests on, would hear of a rival, and knows of none.
+  Time vouched_since(const TxId& id) const;
+  VouchChanges vouch_changes() const;
   RelayStatus status(Now now) const;
 
   // For a shell that calls `RawTx::verify_ahead` on other threads: whether `receive` would now check this

@@ -14,11 +14,17 @@ constexpr std::size_t kLooksForOne = 16;  // at an entry or a payer, in passing
 
 AccountPolicy::AccountPolicy(const Context& context)
     : Policy(context),
+      first_of_this_run_(context.pool.end()),
       heard_(context.secret),
       payers_(SaltedHasher{context.secret}),
       rolled_back_(SaltedHasher{context.secret}) {}
 
 void AccountPolicy::reload() {
+  for (const auto& shard : payers_.shards()) {
+    for (const auto& [key, payer] : shard) {
+      if (payer.doubt != kNoDoubt) doubts_.push({key});
+    }
+  }
   payers_.clear();
   next_shard_.reset();
   if (started_ || settings().chain_ledger || ledger().height() > 0) start();
@@ -219,6 +225,30 @@ void AccountPolicy::update_cover(const PublicKey& key, Payer& payer) {
   const auto last = entries.lower_bound(std::max(before, end));
   for (auto each = entries.lower_bound(std::min(before, end)); each != last; ++each)
     set_covered(each->second, each->first < end);
+  update_doubt(key, payer);
+}
+
+void AccountPolicy::update_doubt(const PublicKey& key, Payer& payer) {
+  if (!settings().chain_ledger) return;
+  std::uint64_t doubt = payer.pending.spends().of(payer.covered_end).empty() ? kNoDoubt : payer.covered_end;
+  // An own payment that was set aside from the start is in no other pool, so naming its payer would give it
+  // away. It is marked as a backlog, and a restart loses that mark.
+  if (const auto& aside = payer.lowest_aside;
+      aside && aside->handle >= first_of_this_run_ && !entry_at(pool(), aside->handle).backlog)
+    doubt = std::min(doubt, aside->spend.nonce);
+  if (const std::uint64_t before = std::exchange(payer.doubt, doubt); before != doubt)
+    doubts_.push({key, doubt, before < payer.pending.next_nonce()});
+}
+
+std::vector<Position> AccountPolicy::rests_on(const Header& header) const {
+  std::vector<Position> run;
+  const Payer* payer = find(header.sender);
+  if (payer == nullptr) return run;
+  for (const auto& [nonce, entry] : payer->pending.spends().entries()) {
+    if (nonce >= header.conflict_key) break;
+    if (!is_settled(fate_of(entry.handle))) run.push_back(entry.handle);
+  }
+  return run;
 }
 
 void AccountPolicy::note_coverage_change(Position position) {
@@ -299,7 +329,7 @@ std::vector<SpendsByNonce::Entry> AccountPolicy::take_in_review_order(Payer& pay
 void AccountPolicy::review(const PublicKey& key) {
   Payer& payer = *payers_.find(key);
   const std::vector<SpendsByNonce::Entry> all = take_in_review_order(payer);
-  payer = Payer{nothing_pending(key)};
+  payer = Payer{.pending = nothing_pending(key), .doubt = payer.doubt};
   const std::uint64_t next_nonce = payer.pending.next_nonce();
   for (const auto& [spend, position, covered_since] : all) {
     const PoolEntry entry = entry_at(pool(), position);

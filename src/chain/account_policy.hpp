@@ -23,6 +23,10 @@
 // takes its place. A pool that has dropped some of a payer's spends may refuse the very run that a shop
 // covers. So there, any spend that was turned away has that entry shown too.
 //
+// Peers are told of a *doubt* from the first nonce that is not covered, if the pool holds a spend of it. A
+// nonce that is merely missing is no news. They are also told of the lowest spend that is set aside, since a
+// node that was away has never had it.
+//
 // A review costs a pass over that payer's spends. An entry that is set aside costs 40 bytes here, until
 // a minute after the pool has dropped it.
 //
@@ -37,6 +41,7 @@
 
 #include "chain/heard_spends.hpp"
 #include "chain/payer_spends.hpp"
+#include "relay/containers/fifo.hpp"
 #include "relay/containers/salted_hash.hpp"
 #include "tx/sharded_map.hpp"
 
@@ -65,6 +70,9 @@ class AccountPolicy final : public Policy {
   // expiry. It may have expired since. Nothing is kept before the first call, so the calls also name
   // every entry that was unsettled by then.
   std::optional<Position> poll_coverage_change() override;
+  // The payer's unsettled spends of lower nonces.
+  std::vector<Position> rests_on(const Header& header) const override;
+  std::optional<Doubt> poll_doubt() override { return doubts_.pop(); }
   // The least fee, for each byte, that a wallet must pay here now.
   std::uint64_t min_fee() const;
 
@@ -128,6 +136,7 @@ class AccountPolicy final : public Policy {
   void review(const PublicKey& key);
   // Moves the payer's `covered_end` to where it now belongs, and notes each entry that it passes.
   void update_cover(const PublicKey& key, Payer& payer);
+  void update_doubt(const PublicKey& key, Payer& payer);
   void show_or_set_aside(const PublicKey& key, const Payer& payer);
   void set_covered(const SpendsByNonce::Entry& entry, bool covered);
   Fate fate_after_review(Fate fate, const Spend& spend, const PendingSpends& lower) const;
@@ -136,6 +145,8 @@ class AccountPolicy final : public Policy {
   bool started_ = false;
   Minute latest_minute_ = 0;  // by the wall clock, as of the last review
   Minute expired_through_ = 0;
+  Position first_of_this_run_;
+  Fifo<Doubt> doubts_;
   HeardSpends heard_;
   ShardedMap<PublicKey, Payer, SaltedHasher> payers_;
   Pass loading_;                                           // entries that `payers_` has yet to hear of

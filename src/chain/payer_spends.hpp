@@ -18,9 +18,10 @@ struct PayerSpends {
   std::vector<SpendsByNonce::Entry> others;   // set aside, or awaiting a review
   std::uint64_t first_in_doubt = UINT64_MAX;  // by the pool, and not by `HeardSpends`
   std::optional<SpendsByNonce::Entry> lowest_aside;
-  std::uint64_t covered_end = 0;  // the lowest nonce that is not covered
-  Minute review_at = ~Minute{0};  // when time alone may first change any of this
-  bool queued = false;            // for a review
+  std::uint64_t covered_end = 0;   // the lowest nonce that is not covered
+  std::uint64_t doubt = kNoDoubt;  // as `poll_doubt` gives it
+  Minute review_at = ~Minute{0};   // when time alone may first change any of this
+  bool queued = false;             // for a review
 
   static bool in_time_for_cover(const Spend& spend, Minute now);
   const SpendsByNonce::Entry& add_pending(const Spend& spend, Position position, Minute now);

@@ -37,14 +37,14 @@ std::optional<Time> Watch::covered_since(const TxId& id) const {
   return since < half_applied_since_ ? since : std::nullopt;
 }
 
+Time Watch::counts_from(const TxId& id) const {
+  const auto covered = watching_since_ != kNever ? covered_since(id) : std::nullopt;
+  return covered ? std::max({*covered, watching_since_, relay_.vouched_since(id)}) : kNever;
+}
+
 Duration Watch::covered_for(Now now, const TxId& id) {
-  const auto since = watching(now) ? covered_since(id) : std::nullopt;
-  if (!since) return {};
-  const Duration waited = now.time - std::max(*since, watching_since_);
-  const bool unheard =
-      waited >= kShopsWait &&
-      relay_.most_peers_lacked(id, std::max(*since + tuning::kUsualSpread, now.time - kShopsWait));
-  return unheard ? kShopsWait - 1ms : waited;
+  update(now);
+  return now.time - std::min(counts_from(id), now.time);
 }
 
 }  // namespace larkspur

@@ -9,6 +9,9 @@
 // has newer blocks, when no block has come for the timeout, and while a block waits too long for the disk.
 // An open ledger needs no blocks.
 //
+// A rival may still stop at the node's peers, whose pools did not take it. So a payment's count also needs
+// most of them to vouch for it, which `Relay::vouched_since` decides.
+//
 // A large block is applied in steps, and so is a reorganisation. Halfway, a payment may look covered that is
 // not covered before or after. So until the last step, only cover that began before the first is shown.
 //
@@ -23,8 +26,6 @@ class Watch {
  public:
   // A block that has waited this long to be taken leaves the ledger too far behind the chain.
   static constexpr Duration kLongestBlockWait = 5s;
-  // After this long, a shop is promised that most nodes knew of no rival.
-  static constexpr Duration kShopsWait = 10s;
 
   // The relay must outlive it.
   Watch(const Relay& relay, const Settings& settings);
@@ -48,11 +49,11 @@ class Watch {
   std::optional<Time> covered_since(const TxId& id) const;
   // These two call `update` first, so they are right even as the first call after a freeze.
   bool watching(Now now);
-  // How long the payment has been covered, and the node watching, without a break. A peer shows a rival that
-  // it has set aside only once it holds the payment. So this stops just short of `kShopsWait` while most
-  // peers have lately lacked the payment, beyond the time that it usually takes to spread.
+  // How long the payment has been covered, the node watching, and most peers vouching for it.
   Duration covered_for(Now now, const TxId& id);
 
+  // When that count began, as of the last `update`. `kNever` if it stands at 0.
+  Time counts_from(const TxId& id) const;
   // When the node began to watch, as of the last `update`. `kNever` if it was not watching.
   Time since() const { return watching_since_; }
 

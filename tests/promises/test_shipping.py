@@ -66,7 +66,7 @@ async def test_a_node_stops_watching_once_blocks_have_stopped_for_the_block_time
     assert (await covered(shop, raw), await watching(shop), await covered_for_ms(shop, raw)) == (True, False, 0)
 
 
-async def test_the_count_stops_at_9999_while_most_peers_lack_the_payment(bench, wallet):
+async def test_the_count_does_not_begin_while_most_peers_lack_the_payment(bench, wallet):
     """These peers keep up, in that they answer every round. Their pools are empty."""
     listeners, raw = [await bench.listener() for _ in range(3)], wallet.pay(payee=SHOP)
     shop = await chained(bench, wallet, 10**6, *listeners, public=True)
@@ -74,9 +74,8 @@ async def test_the_count_stops_at_9999_while_most_peers_lack_the_payment(bench, 
     await repeat_until_watching(shop, wallet)
     await push(bench, shop, [raw])
     await shop.holds([id_of(raw)])
-    await until(lambda: covered_for_ms(shop, raw), what="the count to start")
     await asyncio.sleep(10.5)
-    assert await covered_for_ms(shop, raw) == 9999
+    assert (await covered(shop, raw), await watching(shop), await covered_for_ms(shop, raw)) == (True, True, 0)
 
 
 @pytest.mark.parametrize("minutes, is_covered", [(2, False), (4, True), (64, True), (68, False)])

@@ -89,7 +89,8 @@ class TestNetwork {
 
   Time time() const { return time_; }
   Now now(const TestNode& node) const {
-    return Now::at(time_, time_.time_since_epoch() + 1min * (std::int64_t{kToday} + node.clock_error));
+    return Now::at(time_, time_.time_since_epoch() + node.clock_ahead +
+                              1min * (std::int64_t{kToday} + node.clock_error));
   }
 
   TestNode& add(const Settings& settings, const std::vector<RawTx>& pool = {}) {

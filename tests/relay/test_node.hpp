@@ -131,7 +131,8 @@ struct TestNode {
   const Chain* chain = nullptr;  // in place of that one
   std::unique_ptr<Relay> relay;
 
-  int clock_error = 0;  // minutes
+  int clock_error = 0;     // minutes
+  Duration clock_ahead{};  // on top of that
   bool disk_works = true;
   std::vector<Transaction> unsynced;
   std::map<TxId, Transaction> outbox;

@@ -30,7 +30,7 @@ class Watching : public ::testing::Test {
   RawTx sale = spend(1, 0);
 };
 
-TEST_F(Watching, APaymentThatPeersGetLateIsNotCoveredForTenSecondsBeforeTheyCouldShowItsRival) {
+TEST_F(Watching, APaymentThatPeersGetLateDoesNotCountBeforeTheyCouldShowItsRival) {
   const RawTx rival = make({.payer = 2, .amount = 4700, .fee = 300});
   const RawTx late_sale = spend(2, 0, 1);
   for (TestLink* link : links) network.hang_up(*link);
@@ -55,12 +55,12 @@ TEST_F(Watching, APaymentThatPeersGetLateIsNotCoveredForTenSecondsBeforeTheyCoul
   network.submit(shop, late_sale);
   run(30s);
   ASSERT_TRUE(watch.watching(now()));
-  EXPECT_GE(covered_for(), Watch::kShopsWait);
-  EXPECT_EQ(watch.covered_for(now(), late_sale.id()), Watch::kShopsWait - 1ms);
+  EXPECT_GE(covered_for(), 10s);
+  EXPECT_EQ(watch.covered_for(now(), late_sale.id()), 0s);
 
   held_up = false;
   for (TestNode* hub : hubs) network.inject(*hub, {late_sale});
-  const auto says_yes = [&] { return watch.covered_for(now(), late_sale.id()) >= Watch::kShopsWait; };
+  const auto says_yes = [&] { return watch.covered_for(now(), late_sale.id()) > 0s; };
   EXPECT_FALSE(network.run_until(says_yes, 20s));
   EXPECT_TRUE(shop.has(rival));
 }
@@ -91,8 +91,8 @@ TEST_F(Watching, CountsFromTheLaterOfTheFirstBlockAndTheCover) {
   EXPECT_EQ(covered_for(), 7s);
   network.submit(shop, spend(1, 1));
   ASSERT_TRUE(network.run_until([&] { return shop.has(spend(1, 1)); }, kPromised));
-  run(2s);
-  EXPECT_EQ(watch.covered_for(now(), spend(1, 1).id()), 2s);
+  run(3s);
+  EXPECT_EQ(watch.covered_for(now(), spend(1, 1).id()), 3s);
 }
 
 TEST_F(Watching, GoesOnThroughABlockThatNamesThePayerAndStartsAgainAfterABreakInTheCover) {

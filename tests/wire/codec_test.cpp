@@ -54,6 +54,9 @@ std::vector<Example> examples() {
        joined("0d 01 0002 00000000000000000000000000000000 e81c")},
       {Addresses{Addresses::Kind::kNews, {NetAddress::v4({192, 0, 2, 1}, 7400)}},
        joined("0e 02 01 00000000000000000000ffffc0000201 e81c")},
+      {GetDoubts{}, "10"},
+      {Doubts{2, true, {{{9}, 5, 3}}},
+       joined("11 02 01 01 09000000000000000000000000000000 0500000000000000 03")},
   };
 }
 

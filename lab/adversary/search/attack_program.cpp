@@ -21,7 +21,11 @@ T pick(std::uint8_t byte, std::initializer_list<T> choices) {
 // Half of the time it is a type that names transactions, since those leave the most state behind.
 MessageType message_type(std::uint8_t byte) {
   using namespace wire;
-  if (byte >= 128) return byte % std::variant_size_v<Message>;
+  // The later types share one place, so that a new one changes few of the programs that seeds stand for.
+  constexpr std::size_t kShared = kTypeOf<GetDoubts>;
+  if (byte >= 128 && byte % (kShared + 1) < kShared) return byte % (kShared + 1);
+  if (byte == 239) return kTypeOf<GetDoubts>;
+  if (byte >= 128) return byte == 255 ? kTypeOf<Doubts> : kTypeOf<Unknown>;
   return pick(byte, {kTypeOf<Offer>, kTypeOf<Offer>, kTypeOf<Inventory>, kTypeOf<Inventory>, kTypeOf<Request>,
                      kTypeOf<Bodies>, kTypeOf<Stem>});
 }

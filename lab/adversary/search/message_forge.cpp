@@ -217,6 +217,12 @@ wire::Message MessageForge::make(Now now, MessageType type, const AttackContents
         using enum Inventory::Kind;
         inventory.kind = !as_a_reply ? kUnasked : bit(0) ? kPage : kLastPage;
       },
+      [&](Doubts& doubts) {
+        doubts = {bit(0), bit(1)};
+        for (const auto& [id, body] : chosen | std::views::take(kMaxDoubts))
+          doubts.doubts.push_back(
+              {body ? tag_of(body->header().sender) : SenderTag{}, bit(2) ? kNoDoubt : 0});
+      },
       [&](Unknown& unknown) { unknown.fields.resize(contents.count); }, [](auto&) {});
   std::visit(other_fields, message);
   return message;

@@ -4,17 +4,26 @@ namespace larkspur::lab {
 
 void SimVigil::started(const Relay& relay) {
   watch_.emplace(relay, plan_.settings);
+  relay_ = &relay;
   covered_.clear();
+  held_back_.clear();
 }
 
 void SimVigil::update() {
   watch_->update(clock_.now());
-  if (watch_->since() == watching_since_) return;
-  close_all();
-  watching_since_ = watch_->since();
+  const VouchChanges before = std::exchange(changes_, relay_->vouch_changes());
+  const bool watch_changed = watch_->since() != watching_since_;
+  if (watch_changed) {
+    close_all();
+    watching_since_ = watch_->since();
+    if (watching_since_ != kNever) vigil_.watching.push_back({clock_.time(), kForever});
+  }
   if (watching_since_ == kNever) return;
-  vigil_.watching.push_back({clock_.time(), kForever});
-  for (auto& [tx, reading] : covered_) read(tx, reading);
+  if (watch_changed || changes_.losses != before.losses) {
+    for (auto& [tx, reading] : covered_) read(tx, reading);
+  } else if (changes_.gains != before.gains) {
+    for (const TxIndex tx : std::vector(held_back_.begin(), held_back_.end())) read(tx, covered_.at(tx));
+  }
 }
 
 void SimVigil::block_taken(bool catching_up) {
@@ -27,13 +36,17 @@ void SimVigil::look_at(TxIndex tx, bool covered) {
   if (known == covered_.end()) return;
   close(known->second);
   covered_.erase(known);
+  held_back_.erase(tx);
 }
 
 void SimVigil::read(TxIndex tx, std::size_t& reading) {
   if (watching_since_ == kNever) return;
-  // `Watch::covered_for` may say less than this, so the judge holds the node to more than it says.
-  const Time covered = watch_->covered_since(catalogue_.raw(tx).id()).value_or(clock_.now().time);
-  const Duration since = HostClock::run_time(std::max(covered, watching_since_));
+  const TxId& id = catalogue_.raw(tx).id();
+  const Time from = watch_->counts_from(id);
+  const bool held_back = from > std::max(watch_->covered_since(id).value_or(kNever), watching_since_);
+  held_back ? void(held_back_.insert(tx)) : void(held_back_.erase(tx));
+  if (from == kNever) return close(reading);
+  const Duration since = HostClock::run_time(from);
   if (reading != kNoReading && vigil_.readings[reading].since == since) return;
   close(reading);
   reading = vigil_.readings.size();

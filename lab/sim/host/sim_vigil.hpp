@@ -1,10 +1,12 @@
 // Writes down what a simulated node would answer for `watching` and `covered_for_ms`, at every moment.
 //
-// Both answers come from the node's own `Watch`. A payment's count only grows with the time, until its cover
-// or the watch changes, so it is read again only then, and as the first thing after a pause.
+// Both answers come from the node's own `Watch`. A payment's count only grows with the time, until its cover,
+// the watch or the peers' vouching changes. So it is read again only then, and as the first thing after a
+// pause.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 
 #include "lab/sim/host/host_clock.hpp"
 #include "watch/watch.hpp"
@@ -38,9 +40,12 @@ class SimVigil {
   const Plan& plan_;
   const Catalogue& catalogue_;
   const HostClock& clock_;
+  const Relay* relay_ = nullptr;
   std::optional<Watch> watch_;
+  VouchChanges changes_;
   Time watching_since_ = kNever;
   boost::unordered_flat_map<TxIndex, std::size_t> covered_;  // each with the place of its open reading
+  boost::unordered_flat_set<TxIndex> held_back_;  // those of them whose count the peers have put off
   Vigil vigil_;
 };
 

@@ -1,6 +1,7 @@
 // A set of positions in the pool's log, at one bit for each between the first and the last.
 #pragma once
 
+#include <bit>
 #include <boost/container/small_vector.hpp>
 #include <utility>
 
@@ -20,6 +21,25 @@ class PositionSet {
     if (contains(position)) words_[position / 64 - first_word_] &= ~bit(position);
   }
 
+  PositionSet without(const PositionSet& others) const {
+    PositionSet rest;
+    for (Position number = first_word_; number < first_word_ + words_.size(); ++number) {
+      if (const std::uint64_t left = word(number) & ~others.word(number)) rest.make_word(number) = left;
+    }
+    return rest;
+  }
+
+  PositionSet common_with(const PositionSet& others) const { return without(without(others)); }
+  void for_each(const auto& visit) const {
+    for (Position number = first_word_; number < first_word_ + words_.size(); ++number) {
+      for (std::uint64_t left = word(number); left != 0; left &= left - 1)
+        visit(number * 64 + static_cast<Position>(std::countr_zero(left)));
+    }
+  }
+
+  bool empty() const {
+    return std::ranges::all_of(words_, [](std::uint64_t each) { return each == 0; });
+  }
   bool contains(Position position) const { return (word(position / 64) & bit(position)) != 0; }
   // A bit for each of the 64 positions from 64 times `number` on.
   std::uint64_t word(Position number) const {

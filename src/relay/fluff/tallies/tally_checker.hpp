@@ -28,6 +28,7 @@
 #include "relay/admission/admission.hpp"
 #include "relay/fluff/exchange/fetcher.hpp"
 #include "relay/fluff/tallies/comparison.hpp"
+#include "relay/fluff/tallies/holdings.hpp"
 
 namespace larkspur {
 
@@ -63,6 +64,8 @@ class TallyChecker {
   // As `level`, but with what they have opened again, and what we have declined and forgotten. Ordinary
   // rounds show neither, so they are no evidence from the moment that a whole one is wanted.
   bool complete(Time now, Duration within) const;
+  // The same of one peer.
+  bool complete_with(Time now, PeerId peer, Duration within) const;
   bool catching_up(PeerId peer) const { return peers_[peer].stage != Stage::kIdle && peers_[peer].whole; }
   // Whether a whole round has kept ordinary tallies with this peer waiting for over a period.
   bool held_up(Time now, PeerId peer) const {
@@ -72,8 +75,13 @@ class TallyChecker {
   bool stalled(Time now, PeerId peer) const;
   // Whether this peer's tallies have shown that it holds this open entry.
   bool holds(PeerId peer, Position position) const;
-  // Whether most sources have lacked it at this time or a later one, as far as the last ten seconds show.
-  bool most_lacked(Position position, Time since) const;
+  // As `Holdings::since`. It is kept only with the chain's ledger.
+  Time held_since(PeerId peer, Position position) const;
+  // The entries that over half of the outbound peers lacked at their last rounds.
+  PositionSet lacked_by_most_outbound() const;
+  // How many rounds have finished. Only a whole one can take back what an earlier one showed.
+  std::uint64_t rounds() const { return rounds_; }
+  std::uint64_t whole_rounds() const { return whole_rounds_; }
 
  private:
   enum class Stage : std::uint8_t {
@@ -112,8 +120,8 @@ class TallyChecker {
     Position checked = 0;         // earlier rounds have dealt with our entries before this
     PositionSet accounted;        // later entries that they have shown
     PositionSet lacks;            // earlier entries that they have not
-    Fifo<std::pair<Time, PositionSet>> recent_lacks;  // `lacks`, as of each recent round
-    TokenBucket drawn;                                // by whole rounds, from our budget at the peer
+    std::unique_ptr<Holdings> holdings;
+    TokenBucket drawn;  // by whole rounds, from our budget at the peer
     std::unique_ptr<Round> round;
   };
 
@@ -136,12 +144,15 @@ class TallyChecker {
   const Admission& admission_;
   Fetcher& fetcher_;
   PerPeer<Peer> peers_;
+  std::uint64_t salt_;
   Duration phase_;  // so that nodes don't all ask at the same moments
   Time evidence_from_ = kLongAgo;
   Time hinted_at_ = kLongAgo;  // before a round was over
   Time resync_from_ = kLongAgo;
   std::size_t next_part_ = 0;
   std::size_t work_ = 0;  // since the last review began, in pool entries read
+  std::uint64_t rounds_ = 0;
+  std::uint64_t whole_rounds_ = 0;
 };
 
 }  // namespace larkspur

@@ -1,0 +1,45 @@
+# A shop shipped beside a rival that had stopped at its peers
+
+## How it showed
+
+`covered_for_ms` passed 10,000, though most honest nodes had held a rival for 10 s. Any one of these was enough:
+
+- The shop's peers got a block a moment early, so the rival was unaffordable there.
+- Their clocks were a little fast, so it was in its last 10 s. Or they were slow, so it was dated too far ahead.
+- Their pools were full.
+- The rival was set aside, and was to an earlier spend that only the shop had been given.
+
+`swarm --shops` showed it in seeds 706440, 7201038 and 7201817.
+
+## Cause
+
+News of a rival travelled only as a pool entry. Every rule of admission has an edge at which honest nodes differ, and a cheat can aim at it.
+The shop's node took its peers' silence for a yes. A cap at 9,999 ms stopped one such trick, but protected no shorter wait.
+
+## Fix
+
+The count runs only while most outbound peers *vouch* for the payment. [vouchers.hpp](../src/relay/vouching/vouchers.hpp) has the rule, and [the protocol](../docs/protocol.md#vouching) has the two new messages. The cap is gone.
+
+| option | why not |
+| --- | --- |
+| Move the edges | It had failed twice. |
+| Forward the rival as evidence | It is invalid at the forwarder, which the third promise forbids. |
+| Ask peers about each sale | That tells them which payments are the shop's. |
+| Have peers name every payment that they cover | Four bytes from each of eight peers is a tenth more traffic. |
+| **Peers report what they doubt, and tallies show what they hold** | Chosen. Honest traffic causes next to no doubts, and the tallies are there anyway. |
+
+One link would only move the problem to the peers' peers. So a node passes on what most of its outbound peers doubt, for four hops. It also doubts what most of them lack.
+
+A tally takes up to 3 s to show a payment. The count stays at 0 until then, and then begins from the cover. So an honest sale reaches 10,000 ms as soon as before, but a wait of under 3 s takes up to 3 s.
+If a peer was found to lack the payment, or doubted it, the count begins when that ended.
+
+**Costs.** A doubt takes 25 bytes on each link, and so does its withdrawal. A peer without the new feature bit vouches for nothing.
+A shop waits for blocks while most of its peers are full or behind, even for sales that have no rival.
+
+**What is left.** A doubt crosses four nodes that know nothing themselves, and no more. A cheat who holds a sale up beyond the shop's peers can get a count of about 3 s before their tallies show that.
+`covered` itself is as before. A node with a slow clock can still hold two expired decoys, and so part two nodes that cover rivals. It doubts that nonce, which stops its shops' counts.
+
+## Test
+
+[vouching_test.cpp](../tests/watch/vouching_test.cpp) plays each edge at one, two and three links from the shop, and has peers lie both ways.
+The simulator now reads the same count as the API.

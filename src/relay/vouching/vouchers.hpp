@@ -1,0 +1,89 @@
+// Whether most of this node's sources vouch for a payment. A shop's count runs only while they do.
+//
+// A rival travels as a pool entry, and every rule of admission has an edge at which honest nodes differ: a
+// clock, a late block, a full pool. So a shop can't tell from its own pool that there is no rival. A source
+// *vouches* for a payment while
+//   - it says that it would hear of a rival, and our last round with it is at most 5 s old;
+//   - its tallies have shown that it holds the payment, and each earlier spend that it rests on; and
+//   - it has no doubt of that sender from the payment's conflict key or a lower one.
+//
+// A source reports every doubt that it has, and we ask about no payment. So it can't tell which ones we care
+// about. Doubts and tallies come in order on one link, so a round also shows that no earlier doubt is
+// missing.
+//
+// Nothing proves a doubt, so only a majority counts. A minority can neither stop a sale nor pass one. What
+// most outbound peers say is passed on, so the news also crosses nodes that could not take the rival. Each
+// node adds a hop, and `wire::kMaxDoubtHops` ends it. Otherwise a ring of nodes would keep a doubt for ever.
+//
+// An outbound peer can make us keep `tuning::kMostDoubtedSenders`, at about 64 bytes each, and an inbound
+// source a sixteenth of that. Beyond that it vouches for nothing, until it has withdrawn half of them.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+
+#include "relay/fluff/tallies/tally_checker.hpp"
+
+namespace larkspur {
+
+class Vouchers {
+ public:
+  Vouchers(Context context, const TallyChecker& checker, std::uint64_t salt)
+      : context_(context), checker_(checker), salt_(salt) {}
+
+  void connected(Time now, PeerId peer);
+  // Call once `links` has forgotten the peer.
+  void disconnected(Time now, PeerId peer);
+  // Asks the peer for its doubts, if it is a source that has greeted us and has not been asked.
+  void ask(PeerId peer);
+  void receive(Time now, PeerId peer, const wire::Doubts& doubts);
+  // Call several times a second.
+  void review(Time now);
+
+  // Since when most sources have vouched for it, or `kNever`. `run` has its entry, and those that it rests
+  // on. The time that a tally takes to show a payment is not held against it, unless it was found lacking.
+  Time since(const Header& header, std::span<const Position> run) const;
+  // These grow whenever `since` may have become earlier for some payment, and later.
+  std::uint64_t gains() const { return gains_ + checker_.rounds(); }
+  std::uint64_t losses() const { return losses_ + checker_.whole_rounds(); }
+
+  // What most outbound peers say, one hop further on.
+  wire::Doubt passed_on(const wire::SenderTag& sender) const;
+  std::uint8_t deafness_passed_on() const;
+  // The senders for which `passed_on` may have changed since the last call.
+  std::vector<wire::SenderTag> take_changed() { return std::exchange(changed_, {}); }
+
+ private:
+  struct Record {
+    std::uint64_t from = kNoDoubt;
+    std::uint64_t lifted_from = kNoDoubt;  // it doubted these keys until `lifted_at`
+    Time lifted_at = kLongAgo;
+    std::uint8_t hops = 0;
+  };
+  struct Source {
+    boost::unordered_flat_map<wire::SenderTag, Record, SaltedHasher> records;
+    Fifo<std::pair<Time, wire::SenderTag>> lifted;  // one for each record that has a `lifted_from`
+    bool told_all = false;
+    bool overflowed = false;
+    bool hears = false;  // by its word and by our rounds
+    std::uint8_t deafness = 0;
+  };
+
+  std::size_t most_records(PeerId peer) const;
+  void note(Time now, PeerId peer, const wire::Doubt& doubt);
+  void forget_lifted(Time now, Source& source);
+  void count_hearing(Time now);
+  void majority_changed();
+  Time since(PeerId peer, const Header& header, std::span<const Position> run) const;
+
+  Context context_;
+  const TallyChecker& checker_;
+  std::uint64_t salt_;
+  PerPeer<std::unique_ptr<Source>> sources_;  // those that have been asked
+  std::vector<PeerId> counted_;               // the sources, as of the last change of links
+  Time hearing_since_ = kNever;               // most sources, though not always the same ones
+  std::vector<wire::SenderTag> changed_;
+  std::uint64_t gains_ = 0;
+  std::uint64_t losses_ = 0;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,335 @@
+// A shop's count, when a rival stops at nodes between the shop and the rest, and when its peers lie.
+#include "tests/relay/line_of_nodes.hpp"
+#include "tests/relay/scripted_peer.hpp"
+#include "watch/watch.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+constexpr std::uint64_t kCheat = 1;
+constexpr std::uint64_t kHonest = 2;
+
+// Rows of three public nodes. Each dials the row before it, and the shop dials the last. The first row stands
+// for most of the network. Something is amiss in the second, which is called the edge.
+class Town {
+ public:
+  explicit Town(int rows, Settings at_the_edge = {}) {
+    for (int row = 0; row < rows; ++row) {
+      const std::vector<TestNode*> before = std::exchange(peers, {});
+      while (peers.size() < 3)
+        peers.push_back(
+            all.emplace_back(&network.add(chained(listening(row == 1 ? at_the_edge : Settings{})))));
+      for (TestNode* node : peers) {
+        for (TestNode* other : row == 0 ? peers : before) {
+          if (other != node) links.push_back(&network.dial(*node, *other));
+        }
+      }
+      if (row == 0) hubs = peers;
+      if (row == 1) edge = peers;
+    }
+    for (TestNode* peer : peers) shops_links.push_back(&network.dial(shop, *peer));
+    all.push_back(&shop);
+    settle(all, funding(kHonest, kRich));
+    run(kSettle);
+  }
+
+  void settle(const std::vector<TestNode*>& nodes, const Block& block) {
+    for (TestNode* node : nodes) network.settle(*node, block);
+  }
+  // The chain's software repeats its newest block all the time.
+  void run(Duration time, const std::function<void()>& meanwhile = [] {}) {
+    const auto step = [&] {
+      watch.block_taken(network.now(shop), network.time());
+      meanwhile();
+      return false;
+    };
+    network.run_until(step, time);
+  }
+  std::int64_t count(const RawTx& raw) { return watch.covered_for(network.now(shop), raw.id()) / 1ms; }
+  std::int64_t highest_count(const RawTx& raw, Duration within) {
+    std::int64_t highest = 0;
+    run(within, [&] { highest = std::max(highest, count(raw)); });
+    return highest;
+  }
+  void run_to_second(int second) {
+    while (network.now(shop).second != second) run(100ms);
+  }
+
+  TestNetwork network;
+  TestNode& shop = network.add(chained(home()));
+  Watch watch{*shop.relay, shop.settings};
+  std::vector<TestNode*> hubs, edge, peers, all;
+  std::vector<TestLink*> links, shops_links;
+};
+
+// The parameter is the number of rows. With two, the edge is the shop's own peers.
+class RivalAtTheEdge : public ::testing::TestWithParam<int> {
+ protected:
+  // The shop's own node sees nothing wrong, and yet a wait of two seconds is safe.
+  void expect_no_sale(Town& town, Duration within = 12s) {
+    town.network.inject(*town.peers[0], {sale});
+    EXPECT_LT(town.highest_count(sale, within), GetParam() == 2 ? 1 : 2000);
+    EXPECT_TRUE(town.shop.has(sale) && town.watch.watching(town.network.now(town.shop)));
+    EXPECT_TRUE(town.network.nobody_was_dropped());
+  }
+
+  const RawTx sale = spend(kCheat, 0, 1);
+};
+
+TEST_P(RivalAtTheEdge, ThatDoesNotExistLeavesAnHonestSaleToCountFromItsCover) {
+  Town town(GetParam());
+  const RawTx honest = spend(kHonest, 0);
+  town.network.inject(*town.hubs[0], {honest});
+  ASSERT_TRUE(town.network.run_until([&] { return covered(town.shop, honest); }, 3s));
+  town.run(3s);
+  EXPECT_EQ(town.count(honest), 3000);
+  town.run(7s);
+  EXPECT_EQ(town.count(honest), 10'000);
+}
+
+TEST_P(RivalAtTheEdge, StopsTheCountThoughAnEarlierBlockMadeItUnaffordableThere) {
+  Town town(GetParam());
+  town.settle(town.all, funding(kCheat, 5000));
+  town.settle(town.edge, funding(kCheat, 1000));
+  town.network.inject(*town.hubs[0], {sized(kCheat, 0, 300, 5000)});
+  town.run(1s);
+  std::erase_if(town.all, [&](TestNode* node) { return std::ranges::count(town.edge, node) > 0; });
+  town.settle(town.all, funding(kCheat, 1000));
+  expect_no_sale(town);
+}
+
+TEST_P(RivalAtTheEdge, StopsTheCountThoughItIsInItsLastTenSecondsThere) {
+  Town town(GetParam());
+  town.settle(town.all, funding(kCheat, 5000));
+  for (TestNode* node : town.edge) node->clock_ahead = 2s;
+  town.run_to_second(48);
+  town.network.inject(*town.hubs[0], {sized(kCheat, 0, 300, 1000, 0, kToday + 1)});
+  expect_no_sale(town, 20s);
+}
+
+TEST_P(RivalAtTheEdge, StopsTheCountThoughItIsDatedTooFarAheadToBeHeardThere) {
+  Town town(GetParam());
+  town.settle(town.all, funding(kCheat, 5000));
+  for (TestNode* node : town.edge) node->clock_error = -10;
+  town.run(kSettle);
+  town.network.inject(*town.hubs[0], {sized(kCheat, 0, 300, 1000, 0, kToday + 70)});
+  town.run(1s);
+  town.network.inject(*town.peers[0], {sale});
+  EXPECT_LT(town.highest_count(sale, 12s), 2000);
+  EXPECT_TRUE(covered(town.shop, sale));
+}
+
+TEST_P(RivalAtTheEdge, StopsTheCountThoughThereIsNoRoomForItThere) {
+  Town town(GetParam(), {.pool_bytes = 30'000});
+  town.settle(town.all, funding(kCheat, 5000));
+  town.network.inject(*town.hubs[0], {sale});
+  town.run(kSettle);
+  ASSERT_GE(town.count(sale), 10'000);
+  town.network.inject(*town.hubs[0], spends(kHonest, 0, 100));
+  town.run(2s);
+  EXPECT_EQ(town.highest_count(sale, 12s), 0);
+  EXPECT_TRUE(covered(town.shop, sale));
+}
+
+// Only the first row has it. It would show it if it got the sale, but that is lost on the way.
+TEST_P(RivalAtTheEdge, StopsTheCountThoughItIsSetAsideWhereTheSaleNeverGoes) {
+  Town town(GetParam());
+  town.settle(town.all, funding(kCheat, 1000));
+  town.settle(town.hubs, funding(kCheat, 5000));
+  for (TestLink* link : town.links) {
+    if (std::ranges::count(town.edge, link->near) > 0) {
+      link->out.tamper = link->back.tamper = [](wire::Message& message) {
+        if (auto* bodies = std::get_if<wire::Bodies>(&message)) bodies->transactions.clear();
+        return true;
+      };
+    }
+  }
+  town.network.inject(*town.hubs[0], {sized(kCheat, 0, 300, 5000)});
+  town.run(1s);
+  town.settle(town.hubs, funding(kCheat, 1000));
+  town.run(2s);
+  town.network.inject(*town.peers[0], {sale});
+  EXPECT_EQ(town.highest_count(sale, 12s), 0);
+  EXPECT_TRUE(covered(town.shop, sale));
+}
+
+// The edge has yet to hear of the payer, so it turns both spends away, and knows of nothing amiss.
+TEST_P(RivalAtTheEdge, StopsTheCountThoughTheSaleIsTurnedAwayThereAsWell) {
+  Town town(GetParam());
+  std::erase_if(town.all, [&](TestNode* node) { return std::ranges::count(town.edge, node) > 0; });
+  town.settle(town.all, funding(kCheat, 5000));
+  town.network.inject(*town.hubs[0], {spend(kCheat, 0)});
+  town.run(1s);
+  town.network.submit(town.shop, sale);
+  for (TestNode* peer : town.peers) town.network.inject(*peer, {sale});
+  EXPECT_LT(town.highest_count(sale, 15s), 5000);
+  EXPECT_TRUE(covered(town.shop, sale));
+}
+
+INSTANTIATE_TEST_SUITE_P(OneToThreeLinksFromTheShop, RivalAtTheEdge, ::testing::Values(2, 3, 4));
+
+void lose_bodies(Pipe& pipe, const bool& while_this_holds) {
+  pipe.tamper = [&](wire::Message& message) {
+    if (auto* bodies = std::get_if<wire::Bodies>(&message); bodies != nullptr && while_this_holds)
+      bodies->transactions.clear();
+    return !while_this_holds || !std::holds_alternative<wire::Stem>(message);
+  };
+}
+
+TEST(Vouching, TheCountBeginsOnlyOnceMostPeersHoldTheEarlierSpendsToo) {
+  Town town(1);
+  bool hidden = true;
+  for (TestLink* link : town.shops_links) lose_bodies(link->out, hidden);
+  const RawTx earlier = spend(kHonest, 0), sale = spend(kHonest, 1);
+  town.network.submit(town.shop, earlier);
+  town.network.inject(*town.hubs[0], {sale});
+  EXPECT_EQ(town.highest_count(sale, 25s), 0);
+  ASSERT_TRUE(covered(town.shop, sale));
+  hidden = false;
+  town.network.inject(*town.hubs[0], {earlier});
+  EXPECT_LE(town.highest_count(sale, 5s), 5000);
+  EXPECT_GE(town.count(sale), 2000);
+}
+
+TEST(Vouching, APaymentThatTheShopDeclinedUntilItsBlockCameCountsLikeAnyOther) {
+  Town town(1);
+  const RawTx sale = spend(3, 0);
+  town.settle(town.hubs, funding(3, kRich));
+  town.network.inject(*town.hubs[0], {sale});
+  town.run(4s);
+  town.network.settle(town.shop, funding(3, kRich));
+  town.run(15s);
+  EXPECT_GE(town.count(sale), 14'000);
+}
+
+TEST(Vouching, TheCountGoesOnThroughAWholeRound) {
+  Town town(1);
+  const RawTx sale = spend(kHonest, 0);
+  town.network.inject(*town.hubs[0], {sale});
+  town.run(5s);
+  for (TestLink* link : town.shops_links) town.network.say(*link, wire::ResyncHint{});
+  town.network.inject(*town.hubs[0], spends(kHonest, 1, 50));
+  std::int64_t lowest = INT64_MAX;
+  town.run(10s, [&] { lowest = std::min(lowest, town.count(sale)); });
+  EXPECT_GE(lowest, 4000);
+}
+
+TEST(Vouching, AMinorityCannotStopASaleAndAMajorityCan) {
+  const RawTx sale = spend(kHonest, 0);
+  for (const wire::Doubts& lie :
+       {wire::Doubts{.deafness = 1}, {.doubts = {{wire::tag_of(key(kHonest)), 0}}}}) {
+    Town town(1);
+    town.network.inject(*town.hubs[0], {sale});
+    town.network.say(*town.shops_links[0], lie);
+    town.run(11s);
+    EXPECT_GE(town.count(sale), 10'000);
+    town.network.say(*town.shops_links[1], lie);
+    EXPECT_EQ(town.count(sale), 0);
+  }
+}
+
+TEST(Vouching, NeitherAMinorityOfAPeersPeersNorAnyNumberOfStrangersCanMakeItDoubt) {
+  Town town(2);
+  const RawTx sale = spend(kHonest, 0);
+  const wire::Doubts lie{1, false, {{wire::tag_of(key(kHonest)), 0}}};
+  for (TestLink* link : town.links) {
+    if (link->far == town.hubs[0]) town.network.say(*link, lie);
+  }
+  for (TestNode* node : town.peers) {
+    for (TestLink* stranger : town.network.scripts(*node, Direction::kInbound, 8))
+      town.network.say(*stranger, lie);
+  }
+  town.network.inject(*town.hubs[0], {sale});
+  town.run(11s);
+  EXPECT_GE(town.count(sale), 10'000);
+}
+
+TEST(Vouching, AMinorityThatHidesItsDoubtCannotPassACheat) {
+  Town town(1);
+  town.settle(town.all, funding(kCheat, 5000));
+  town.shops_links[0]->back.tamper = lose<wire::Doubts>;
+  town.run_to_second(55);
+  for (TestNode* hub : town.hubs) town.network.inject(*hub, {sized(kCheat, 0, 300, 1000, 0, kToday + 1)});
+  const RawTx sale = spend(kCheat, 0, 1);
+  town.network.inject(*town.hubs[0], {sale});
+  EXPECT_EQ(town.highest_count(sale, 12s), 0);
+  EXPECT_TRUE(covered(town.shop, sale));
+}
+
+// The first row is a ring, in which each node has the doubt from the others as well.
+TEST(Vouching, ADoubtDiesOutWithItsCauseAndTheCountThenBeginsAtZero) {
+  Town town(3);
+  town.settle(town.all, funding(kCheat, 5000));
+  town.run_to_second(55);
+  for (TestNode* hub : town.hubs) town.network.inject(*hub, {sized(kCheat, 0, 300, 1000, 0, kToday + 1)});
+  const RawTx sale = spend(kCheat, 0, 1);
+  town.network.inject(*town.hubs[0], {sale});
+  town.run(3s);
+  EXPECT_EQ(town.highest_count(sale, 2min), 0);
+  EXPECT_LE(town.highest_count(sale, 15s), 13'000);  // the rival counts for 2 s of these
+  EXPECT_GE(town.count(sale), 10'000);
+}
+
+TEST(Vouching, ADoubtOutlastsTheBlockThatConfirmsTheRivalUntilTheShopMustHaveThatBlock) {
+  Town town(1);
+  town.settle(town.all, funding(kCheat, 5000));
+  town.run_to_second(52);
+  const RawTx rival = sized(kCheat, 0, 300, 1000, 0, kToday + 1), sale = spend(kCheat, 0, 1);
+  for (TestNode* hub : town.hubs) town.network.inject(*hub, {rival, sale});
+  town.run(3s);
+  town.settle(town.hubs, confirming({rival}, funding(kCheat, 4000, 1)));
+  EXPECT_EQ(town.highest_count(sale, 5s), 0);
+  EXPECT_TRUE(covered(town.shop, sale));
+}
+
+TEST(Vouching, ALongListOfDoubtsReachesANewPeerBeforeItsCountBeginsAndSparesOtherPayers) {
+  Town town(1);
+  for (TestLink* link : town.shops_links) town.network.hang_up(*link);
+  town.run_to_second(52);
+  std::vector<RawTx> sales;
+  for (std::uint64_t payer = 100; payer < 100 + 3 * wire::kMaxDoubts; ++payer) {
+    town.settle(town.all, funding(payer, 5000));
+    sales.push_back(spend(payer, 0, 1));
+    for (TestNode* hub : town.hubs)
+      town.network.inject(*hub, {sized(payer, 0, 300, 1000, 0, kToday + 1), sales.back()});
+  }
+  town.network.inject(*town.hubs[0], {spend(kHonest, 0)});
+  for (TestNode* hub : town.hubs) town.network.dial(town.shop, *hub);
+  town.run(kSettle);
+  EXPECT_GE(town.count(spend(kHonest, 0)), 10'000);
+  for (const RawTx& sale : sales) ASSERT_TRUE(covered(town.shop, sale) && town.count(sale) == 0);
+}
+
+TEST(Vouching, APeerThatDoubtsTooMuchIsNotBelievedAndTheOthersDecide) {
+  Town town(1);
+  const RawTx sale = spend(kHonest, 0);
+  town.network.inject(*town.hubs[0], {sale});
+  town.run(3s);
+  for (std::uint64_t number = 0; number <= tuning::kMostDoubtedSenders;) {
+    wire::Doubts many;
+    while (many.doubts.size() < wire::kMaxDoubts)
+      many.doubts.push_back({std::bit_cast<wire::SenderTag>(std::array{++number, number}), 0});
+    town.network.say(*town.shops_links[0], many);
+  }
+  town.run(8s);
+  EXPECT_GE(town.count(sale), 10'000);
+}
+
+TEST(Vouching, AskingForACountTellsPeersNothing) {
+  const auto transcript = [](bool asks) {
+    Town town(1);
+    const RawTx sale = spend(kHonest, 0);
+    town.network.inject(*town.hubs[0], {sale});
+    asks ? void(town.highest_count(sale, 5s)) : town.run(5s);
+    std::vector<std::pair<Time, Bytes>> said;
+    for (const TestLink* link : town.shops_links) {
+      for (const auto& [at, message] : link->out.log)
+        wire::encode(message, said.emplace_back(at, Bytes{}).second);
+    }
+    return said;
+  };
+  EXPECT_EQ(transcript(true), transcript(false));
+}
+
+}  // namespace
+}  // namespace larkspur::testing
