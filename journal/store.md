@@ -44,7 +44,7 @@ wrong payments. A damaged pool [is now mended](bug-damaged-pool-stops-the-start.
 when somebody needs it (below), and not at all without news. The event loop never writes. It reads only bodies that are
 older than its cache, and [takes no more from peers](bug-stalled-disk-freezes-the-node.md) while 32 MiB are unsynced.
 
-**The index** is 30 bytes a position (fingerprint, offset, size, expiry, fate, and keyed tags of the spend, the
+**The index** is 34 bytes a position (fingerprint, offset, size, expiry, fate, and keyed tags of the spend, the
 payee and a rival's payee) and two tables of five-byte slots, 66 to 86% full. A table that doubles would, at 480,000 entries, have
 just under a million slots; ours are 64 shards that each grow by a third. The one-byte payee tag lets a shop's
 filter skip 255 of 256 other records without touching the disk.

@@ -333,6 +333,15 @@ TEST(LastExpired, IsKeptThroughRestartsWhileItCountsAsARivalAndThenLeavesTheDisk
   EXPECT_FALSE(folder.open(Segment{0}.file_name()));
 }
 
+// With 32 bits for each spend, about 18 of these would be taken for one that has expired.
+TEST(LastExpired, TakesNoSpendForAnother) {
+  PoolIndex index([](const auto&) {});
+  Header header{.expiry = 100};
+  for (; header.conflict_key < 200'000; ++header.conflict_key) index.add_expired(header);
+  for (std::uint64_t key = 200'000; key < 600'000; ++key)
+    ASSERT_EQ(index.last_expired(header.sender, key), 0U);
+}
+
 TEST_F(SmallPool, AnEntryThatIsBroughtBackIsNotItsOwnExpiredRival) {
   const Transaction spend = make({.serial = 1, .expiry = 100, .nonce = 7});
   pool.append(spend, false);

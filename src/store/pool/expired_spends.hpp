@@ -1,7 +1,6 @@
 // Which conflict keys of which senders had an entry that has lately expired: see `Pool::last_expired`.
 //
-// Each is known by its spend tag, the 32 keyed bits that `PoolIndex` already holds, so expiry reads no disk.
-// At 400 transactions a second, one key in 90,000 is therefore taken for another. That only adds doubt.
+// Each is known by its spend tag, the 64 keyed bits that `PoolIndex` already holds, so expiry reads no disk.
 #pragma once
 
 #include <boost/unordered/unordered_flat_set.hpp>
@@ -14,10 +13,10 @@ namespace larkspur::store {
 
 class ExpiredSpends {
  public:
-  void add(std::uint32_t tag, Minute expiry) { tags_[expiry].insert(tag); }
+  void add(std::uint64_t tag, Minute expiry) { tags_[expiry].insert(tag); }
 
   // The latest expiry with this tag, or 0.
-  Minute latest(std::uint32_t tag) const {
+  Minute latest(std::uint64_t tag) const {
     for (const auto& [expiry, tags] : std::views::reverse(tags_)) {
       if (tags.contains(tag)) return expiry;
     }
@@ -32,7 +31,7 @@ class ExpiredSpends {
   void bring_back(Minute expiry) { tags_.erase(expiry); }
 
  private:
-  std::map<Minute, boost::unordered_flat_set<std::uint32_t>> tags_;  // by expiry
+  std::map<Minute, boost::unordered_flat_set<std::uint64_t>> tags_;  // by expiry
 };
 
 }  // namespace larkspur::store

@@ -30,14 +30,14 @@ std::uint64_t PoolIndex::spread(std::uint32_t value) const {
   return XXH3_64bits_withSeed(&value, sizeof value, load<std::uint64_t>(key_, 0));
 }
 
-std::uint32_t PoolIndex::spend_tag(const Sender& sender, std::uint64_t conflict_key) const {
+std::uint64_t PoolIndex::spend_tag(const Sender& sender, std::uint64_t conflict_key) const {
   std::array<std::uint8_t, sizeof(Sender) + sizeof(std::uint64_t)> spend{};
   std::memcpy(spend.data(), sender.data(), sizeof(Sender));
   std::memcpy(&spend[sizeof(Sender)], &conflict_key, sizeof(std::uint64_t));
-  return static_cast<std::uint32_t>(siphash(spend, key_));
+  return siphash(spend, key_);
 }
 
-std::uint32_t PoolIndex::spend_tag_at(Position position) const {
+std::uint64_t PoolIndex::spend_tag_at(Position position) const {
   Chunk* chunk = chunk_of(position);
   return chunk != nullptr && chunk->find(position) != nullptr ? chunk->spend_tags[chunk->row_of(position)]
                                                               : 0;
@@ -47,9 +47,9 @@ std::uint8_t PoolIndex::payee_tag(const Recipient& payee) const {
   return std::max<std::uint8_t>(static_cast<std::uint8_t>(siphash(payee, key_)), kLeastPayeeTag);
 }
 
-std::vector<Position> PoolIndex::spends(std::uint32_t tag, bool leaving) const {
+std::vector<Position> PoolIndex::spends(std::uint64_t tag, bool leaving) const {
   std::vector<Position> positions;
-  by_spend_.candidates(spread(tag), [&](std::uint32_t low) {
+  by_spend_.candidates(tag, [&](std::uint32_t low) {
     const Position position = widen(low);
     if (spend_tag_at(position) == tag && is_leaving(stored_at(position)) == leaving)
       positions.push_back(position);
@@ -64,7 +64,7 @@ std::vector<Position> PoolIndex::likely_spends(const Header& header) const {
 }
 
 Minute PoolIndex::last_expired(const Sender& sender, std::uint64_t conflict_key) const {
-  const std::uint32_t tag = spend_tag(sender, conflict_key);
+  const std::uint64_t tag = spend_tag(sender, conflict_key);
   Minute latest = expired_.latest(tag);
   if (!any_leaving()) return latest;
   for (const Position position : spends(tag, /*leaving=*/true))
@@ -188,16 +188,16 @@ void PoolIndex::make_present(Position position) {
 }
 
 void PoolIndex::add_spend(Position position) {
-  const std::uint32_t tag = spend_tag_at(position);
+  const std::uint64_t tag = spend_tag_at(position);
   const std::vector<Position> others = spends(tag);
   if (!others.empty()) mark_rivals(position, others);
   if (others.size() >= kMostSpends) {
     const Position soonest =
         std::ranges::min(others, {}, [&](Position other) -> Minute { return at(other).expiry; });
     if (at(soonest).expiry >= at(position).expiry) return;
-    by_spend_.erase(spread(tag), low_half(soonest));
+    by_spend_.erase(tag, low_half(soonest));
   }
-  by_spend_.insert(spread(tag), low_half(position), std::bind_front(&PoolIndex::spend_hash_of, this));
+  by_spend_.insert(tag, low_half(position), std::bind_front(&PoolIndex::spend_hash_of, this));
 }
 
 void PoolIndex::mark_rivals(Position position, std::span<const Position> others) {
@@ -282,7 +282,7 @@ void PoolIndex::remove(Position position) {
   Chunk& chunk = *chunk_of(position);
   Entry& entry = *chunk.find(position);
   by_short_id_.erase(hash(entry.id.short_id()), low_half(position));
-  by_spend_.erase(spread(spend_tag_at(position)), low_half(position));
+  by_spend_.erase(spend_tag_at(position), low_half(position));
   entry.present = false;
   --chunk.present;
 }

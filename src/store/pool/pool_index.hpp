@@ -1,4 +1,4 @@
-// What the pool keeps in memory: 30 bytes for each position, and two tables that lead to it by short id and
+// What the pool keeps in memory: 34 bytes for each position, and two tables that lead to it by short id and
 // by sender and conflict key. Positions are held in chunks, each freed when its last entry leaves. One
 // lasting entry must not keep the memory of a thousand that are gone, so a chunk that is half empty is
 // packed.
@@ -145,7 +145,7 @@ class PoolIndex {
     // The vectors have a row for each slot, or once it is packed, for each of these. The bitsets go by slot.
     std::vector<std::uint16_t> packed_slots;
     std::vector<Entry> entries = std::vector<Entry>(kChunkSize);
-    std::vector<std::uint32_t> spend_tags = std::vector<std::uint32_t>(kChunkSize);
+    std::vector<std::uint64_t> spend_tags = std::vector<std::uint64_t>(kChunkSize);
     std::vector<std::uint8_t> payee_tags = std::vector<std::uint8_t>(kChunkSize);
     std::vector<std::uint8_t> rival_tags = std::vector<std::uint8_t>(kChunkSize);
     // A size less one is split between `Entry::low_size` and this, which stays empty while all fit there.
@@ -198,17 +198,17 @@ class PoolIndex {
 
   std::uint64_t hash(ShortId id) const { return spread(static_cast<std::uint32_t>(id)); }
   std::uint64_t spread(std::uint32_t value) const;
-  std::uint32_t spend_tag(const Sender& sender, std::uint64_t conflict_key) const;
-  std::uint32_t spend_tag(const Header& header) const {
+  std::uint64_t spend_tag(const Sender& sender, std::uint64_t conflict_key) const;
+  std::uint64_t spend_tag(const Header& header) const {
     return spend_tag(header.sender, header.conflict_key);
   }
-  std::uint32_t spend_tag_at(Position position) const;
+  std::uint64_t spend_tag_at(Position position) const;
   std::uint8_t payee_tag(const Recipient& payee) const;
   // Those that are present, or else those that are leaving.
-  std::vector<Position> spends(std::uint32_t tag, bool leaving = false) const;
+  std::vector<Position> spends(std::uint64_t tag, bool leaving = false) const;
   // For rebuilding the tables.
   std::uint64_t id_hash_of(std::uint32_t low) const { return hash(stored_at(widen(low)).id.short_id()); }
-  std::uint64_t spend_hash_of(std::uint32_t low) const { return spread(spend_tag_at(widen(low))); }
+  std::uint64_t spend_hash_of(std::uint32_t low) const { return spend_tag_at(widen(low)); }
 
   bool may_drop(Position position) const { return position >= droppable_from_ && !is_own(position); }
   Chunk& make_chunk(Position position);
