@@ -279,8 +279,8 @@ void AccountPolicy::appended(Position position, const Header& header) {
   if (!started_) return;
   Policy::appended(position, header);
   const Terms terms = Terms::of(header);
+  heard_.remove(header);  // even if it is settled, since its block may be dropped
   if (terms.nonce < account(terms.payer).next_nonce) return;
-  heard_.remove(header);
   if (const Payer* waiting = queue_.empty() ? nullptr : find(terms.payer);
       waiting != nullptr && waiting->queued)
     review(terms.payer);

@@ -176,6 +176,42 @@ TEST_F(HonestPayer, IsCoveredEverywhereAfterABurstThroughTwoNodesThatSpendsAllIt
   EXPECT_TRUE(covered_everywhere_within(3s, spend(1, 19)));
 }
 
+TEST(HeardSpend, IsNoRivalToItselfThoughItCameBackConfirmedAndThatBlockWasDropped) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  const RawTx payment = spend(1, 0);
+  network.settle(node, funding(1, 500));
+  network.inject(node, {payment});
+  ASSERT_FALSE(node.has(payment));
+  network.settle(node, funding(1, kRich));
+  network.settle(node, confirming({payment}, funding(1, kRich - 1000, 1)));
+  network.inject(node, {payment});
+  network.drop_blocks(node, 1);
+  EXPECT_TRUE(covered(node, payment));
+}
+
+TEST(HeardSpend, CountsThoughItCameBeforeItsPayersFirstBlockAndOurClockCouldNotTakeIt) {
+  // Too far ahead, in its last ten seconds, and expired.
+  for (const auto& [expiry, ahead] :
+       {std::pair<Minute, Duration>{kToday + 70, -1min}, {kToday + 1, 40s}, {kToday + 1, 50s}}) {
+    TestNetwork network;
+    TestNode& hub = network.add(chained());
+    TestNode& shop = network.add(chained(home()));
+    shop.clock_ahead = ahead;
+    network.restart(shop);
+    network.dial(shop, hub);
+    network.run(kSettle);
+    network.settle(hub, funding(1, 5000));
+    network.inject(hub, {sized(1, 0, 300, 1000, 1, expiry)});
+    network.run(3s);
+    network.settle(shop, funding(1, 5000));
+    network.inject(hub, {spend(1, 0)});
+    network.run(3s);
+    EXPECT_TRUE(shop.has(spend(1, 0)));
+    EXPECT_FALSE(covered(shop, spend(1, 0))) << ahead / 1s;
+  }
+}
+
 TEST_F(HonestPayer, IsCoveredThoughStrangersPushItsPaymentsBackwardsAndHangUp) {
   settle_all(funding(1, 20'000));
   for (std::uint64_t nonce = 20; nonce-- > 0;) {

@@ -67,9 +67,10 @@ void RecentRejects::take_fitting(Time now, Table& table, ExpiryRange acceptable,
   std::map<Sender, std::vector<Header>> waiting;
   for (const auto& [key, entry] : table) {
     const Header& header = entry.header;
-    if (header.expiry < acceptable.earliest || header.expiry > acceptable.latest) continue;
-    const bool confirmed = ledger_.confirmed(header.id);
-    if (!confirmed && entry.verdict == Verdict::kDefer && policy_.judge(header) == Verdict::kAccept) {
+    const bool in_time = header.expiry >= acceptable.earliest && header.expiry <= acceptable.latest;
+    const bool confirmed = in_time && ledger_.confirmed(header.id);
+    if (in_time && !confirmed && entry.verdict == Verdict::kDefer &&
+        policy_.judge(header) == Verdict::kAccept) {
       waiting[header.sender].push_back(header);
     } else if (confirmed || (policy_.wants_to_hear(header) && !context_.pool.find(header.id))) {
       taken.insert(
