@@ -93,10 +93,11 @@ class Relay final : public Endpoint {
   // Whether it has peers, hears most of them, has caught up, has room in its pool, and has no
   // `closed_minutes`. This and the next are cheap, and are right even as the first call after a freeze.
   bool ready(Now now) const;
-  // Whether it is ready, and is at most 5 s behind most of its outbound peers.
+  // Whether it is ready, and is at most 5 s behind most of its outbound peers. If it was told to dial
+  // several, it must once have had half of them. `ready` waits ten seconds for that.
   bool keeps_up(Now now) const;
-  // Since when most of those peers have vouched for this covered entry, or `kNever`. A peer vouches if it holds
-  // the entry and all that it rests on, would hear of a rival, and knows of none.
+  // Since when most of those peers have vouched for this covered entry, or `kNever`. A peer vouches if it
+  // holds the entry and all that it rests on, would hear of a rival, and knows of none.
   Time vouched_since(const TxId& id) const;
   VouchChanges vouch_changes() const;
   RelayStatus status(Now now) const;

@@ -127,7 +127,6 @@ def silences(shops):
 
     Each comes with its cut.
     Hostile peers are outside every cut. A node that has spare peers may have replaced the silent, so it is left out.
-    So is a new process, which never had the silent peers.
     """
     record, hostile = shops.record, shops.chain.hostile
     for fault in record.faults:
@@ -137,11 +136,9 @@ def silences(shops):
             up = [peer for peer in peers if peer in linked and not record.disturbed(peer, fault.start, due + 2)]
             silent = sum((peer in fault.nodes) != inside for peer in up) + hostile * inside
             has_spares = len(peers) < len(set(record.public) - {node})
-            death = min((stop.start for stop in record.faults if stop.kind not in ("partition", "pause")
-                         and node in stop.nodes and stop.start > fault.start - SLACK), default=math.inf)
             if node in linked and not has_spares and silent > (len(peers) + hostile) / 2:
                 yield from ((fault, look) for look in _statuses(shops, node)
-                            if due < look.sent < death and look.answered < min(due + 2, fault.end))
+                            if due < look.sent and look.answered < min(due + 2, fault.end))
 
 
 def ready_in_silence(shops):

@@ -114,8 +114,9 @@ CASES = {
     "with no peers left": (lambda r: status(cut_off(r), 154.5, outbound=0), {"ready-in-silence"}),
     "or until just before a crash": (
         lambda r: fault(status(cut_off(r), 153.5), "crash", "home", 153.7, 154), {"ready-in-silence"}),
-    "is ready after a restart": (
-        lambda r: fault(status(cut_off(r), 154.5, watching=False), "crash", "home", 153, 154), set()),
+    "or is ready after a restart": (
+        lambda r: fault(status(cut_off(r), 154.5, watching=False), "crash", "home", 153, 154),
+        {"ready-in-silence"}),
     "is ready again by its inbound peers": (lambda r: ready_without_outbound(unready(r, 153), 1), set()),
     "though it has none": (lambda r: ready_without_outbound(unready(r, 153), 0), {"ready-in-silence"}),
     "or was unready only before the cut": (lambda r: ready_without_outbound(unready(r, 149), 1), {"ready-in-silence"}),

@@ -20,6 +20,18 @@ TEST(Outage, MostPeersThatFallSilentTogetherAreReplacedInAboutThreeSeconds) {
   }
 }
 
+TEST(Outage, ANodeThatStartsWithOneOfSevenNamedPeersIsNotReadyAtOnceAndKeepsUpOnlyWithFour) {
+  TestNetwork network;
+  TestNode& node = network.add(home({.named_peers = 7}));
+  network.dial(node, network.add(listening()));
+  EXPECT_FALSE(network.run_until([&] { return node.relay->ready(network.now(node)); }, 9s));
+  for (int more = 0; more < 2; ++more) network.dial(node, network.add(listening()));
+  EXPECT_FALSE(network.run_until([&] { return node.relay->keeps_up(network.now(node)); }, 60s));
+  EXPECT_TRUE(node.relay->ready(network.now(node)));
+  network.dial(node, network.add(listening()));
+  EXPECT_TRUE(network.run_until([&] { return node.relay->keeps_up(network.now(node)); }, 1s));
+}
+
 TEST(Outage, PeersThatAlsoOweATallyAreReplacedAfterTwoSecondsOfSilenceAndNoSooner) {
   Watched world(home());
   const auto silent = world.outbound().first(7);

@@ -302,6 +302,7 @@ tl::expected<NodeConfig, std::string> make_config(const NodeProgram& program,
   if (config.first_hop && config.send_proxy)
     return tl::make_unexpected("--first-hop and --send-proxy each say how own payments leave; give only one");
   config.settings.listens = config.listen.has_value();
+  config.settings.named_peers = std::min<std::size_t>(config.connect.size(), config.outbound);
   config.settings.dials_one_peer = config.connect.size() == 1 || config.outbound == 1;
   if (config.first_hop) config.settings.trusted_hop = config.first_hop->key();
   const NodeProgram::Setup setup = program.set_up(config.network, std::exchange(config.chain_options, {}));

@@ -1,0 +1,12 @@
+# A node that started during a cut watched on one peer of seven
+
+**How it showed.** A node lost power during a partition. The new process reached one of the seven peers that it was told to dial, and said `ready` and `watching`.
+The outside checker had been changed to allow that.
+
+**Cause.** A majority was counted among the linked peers. Peers that fall silent still count for a while, but a new process has never had them.
+
+**Fix.** A node with several `--connect` peers watches only after it has once been linked to half of them. `ready` waits for that too, but for 10 s at most.
+So a node whose list is mostly dead never watches, until its operator mends the list. A node that finds its peers by discovery has no such list, and is as before.
+The checker no longer excuses a new process.
+
+**Test.** `Outage.ANodeThatStartsWithOneOfSevenNamedPeersIsNotReadyAtOnceAndKeepsUpOnlyWithFour` in tests/relay/outage_test.cpp.
