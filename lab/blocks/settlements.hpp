@@ -24,7 +24,7 @@ struct Settlements {
   std::vector<BlockNumber> settled_in;
   std::vector<bool> confirmed;
   std::multimap<TxIndex, Settling> undone;  // each transaction's in order
-  std::size_t reorganisations = 0;
+  std::vector<Duration> reorganisations;    // when each was made
   // The blocks that confirm a payment that no node was sent, each with the block that dropped it, or 0.
   std::map<BlockNumber, BlockNumber> unrelayed;
 

@@ -112,7 +112,7 @@ void StandInChain::reorganise(Duration now) {
   const std::size_t depth = plan_.scenario.chain.reorg_depth;
   const std::size_t final_height = std::max(greatest_height_, depth + 1) - depth;
   if (standing_.size() <= final_height) return;
-  ++settlements_.reorganisations;
+  settlements_.reorganisations.push_back(now);
   for (auto left = 1 + dice_.below(standing_.size() - final_height); left > 0; --left) drop_block(now);
 }
 

@@ -11,6 +11,7 @@
 #include "lab/judge/shops/caution.hpp"
 #include "lab/judge/shops/cover_times.hpp"
 #include "lab/judge/shops/false_covers.hpp"
+#include "lab/judge/shops/honest_sales.hpp"
 #include "lab/judge/shops/missed_sales.hpp"
 #include "lab/judge/shops/silent_rivals.hpp"
 #include "lab/judge/shops/stale_answers.hpp"
@@ -112,7 +113,8 @@ std::optional<Overhead> find_overhead(const Plan& plan, const Record& record,
 
 ChainFigures find_chain_figures(const Plan& plan, const Record& record) {
   const Settlements& settlements = record.settlements;
-  ChainFigures figures{.blocks = settlements.made.size(), .reorganisations = settlements.reorganisations};
+  ChainFigures figures{.blocks = settlements.made.size(),
+                       .reorganisations = settlements.reorganisations.size()};
   for (TxIndex tx = 0; tx < plan.submissions.size(); ++tx) {
     const Submission& submission = plan.submissions[tx];
     figures.skipped += record.answers[tx].sent == kForever ? 1 : 0;
@@ -127,13 +129,15 @@ ChainFigures find_chain_figures(const Plan& plan, const Record& record) {
 ShopFigures judge_shops(const Evidence& evidence, Violations& violations) {
   std::vector<ShopLog> logs;
   for (const auto& [node, events] : evidence.record.shops.events) logs.emplace_back(evidence, node);
-  ShopFigures figures{.nodes = logs.size(), .covered_seconds = time_coverage(evidence, logs)};
+  ShopFigures figures{.nodes = logs.size()};
+  time_coverage(evidence, logs, figures);
   judge_rivals(evidence, logs, figures, violations);
   judge_sales(evidence, logs, figures, violations);
   const SpendBook book(evidence);
   for (const ShopLog& shop : logs) {
     judge_covers(evidence, book, shop, violations);
     judge_staleness(evidence, shop, figures, violations);
+    judge_honest_sales(evidence, shop, violations);
   }
   judge_waits(evidence, book, figures, violations);
   time_watching(evidence, figures);

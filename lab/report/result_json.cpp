@@ -166,6 +166,7 @@ json::object to_json(const ShopFigures& shops) {
                    {"unsettled_again", shops.unsettled_again}};
   if (shops.covered_seconds) out["covered_seconds"] = to_json(*shops.covered_seconds);
   if (shops.running == Duration{}) return out;
+  if (shops.waited_out_seconds) out["waited_out_seconds"] = to_json(*shops.waited_out_seconds);
   out["waited_out"] = shops.waited_out;
   out["waited_out_beside_rival"] = shops.waited_out_beside_rival;
   out["watching_share"] = to_seconds(shops.watching) / to_seconds(shops.running);

@@ -38,6 +38,23 @@ TEST(UnpaidSale, ACoverMayOutlastARivalThatMostNodesHoldByTenSecondsAtMost) {
   }
 }
 
+TEST(HonestSale, MustBeCoveredAndCountedWhileTheShopWatchesInCalmTimes) {
+  ShopRun run;
+  const TxIndex tx = run.acknowledge(2, 1);
+  run.deliver_to_all_but(tx, 2, {});
+  run.record.shops.events.try_emplace(5);
+  Vigil& vigil = run.record.shops.vigils[5];
+  EXPECT_EQ(run.rules(), "");
+  vigil.watching = {{0s, kForever}};
+  EXPECT_EQ(run.rules(), "never_covered 1");
+  run.tell(5, 2, tx, ShopRun::kCovered);
+  EXPECT_EQ(run.rules(), "count_stalled 1");
+  vigil.readings = {{tx, 13s, {13s, kForever}}};
+  EXPECT_EQ(run.rules(), "count_stalled 1");
+  vigil.readings = {{tx, 12s, {12s, kForever}}};
+  EXPECT_EQ(run.rules(), "");
+}
+
 TEST(UnpaidSale, NothingIsPromisedBeforeTenThousandMilliseconds) {
   for (const auto& [until, unpaid] : {std::pair(39.9, 0), {40.1, 1}}) {
     Purchase run;

@@ -101,9 +101,10 @@ struct ChainFigures {
 
 // The counts say how often each of a shop's promises was put to the test.
 struct ShopFigures {
-  std::size_t nodes = 0;                       // that a shop watched
-  std::optional<Percentiles> covered_seconds;  // from the acknowledgement of an honest payer's payment
-  std::size_t rivals_covered = 0;              // payments that were covered somewhere while a rival was too
+  std::size_t nodes = 0;                          // that a shop watched
+  std::optional<Percentiles> covered_seconds;     // from the acknowledgement of an honest payer's payment
+  std::optional<Percentiles> waited_out_seconds;  // from then until its count is 10,000, or it is confirmed
+  std::size_t rivals_covered = 0;  // payments that were covered somewhere while a rival was too
   // The rest are summed over those nodes.
   std::size_t sales = 0;              // payments confirmed by a block that the node took
   std::size_t sales_after_block = 0;  // of those, shown over a second after it had taken the block

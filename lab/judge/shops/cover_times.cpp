@@ -15,14 +15,34 @@ double wait_at(const ShopLog& shop, TxIndex tx, Duration acknowledged) {
   return to_seconds(kForever);
 }
 
+// When the shop could first have shipped for each payment, on its count or on a block.
+std::vector<Duration> shipping_times(const Evidence& evidence, const ShopLog& shop) {
+  const Shops& shops = evidence.record.shops;
+  const auto vigil = shops.vigils.find(shop.node);
+  if (vigil == shops.vigils.end() || shops.sales_only) return {};
+  std::vector<Duration> times(evidence.plan.submissions.size(), kForever);
+  const auto note = [&](TxIndex tx, Duration at) {
+    if (tx < times.size()) times[tx] = std::min(times[tx], at);
+  };
+  for (const auto& [tx, since, shown] : vigil->second.readings) {
+    if (since + kShopsWait < shown.end) note(tx, std::max(shown.begin, since + kShopsWait));
+  }
+  for (const ShopLog::Shown& shown : shop.all()) {
+    if (shown.what == ShopEvent::What::kConfirmed) note(shown.tx, shown.span.begin);
+  }
+  return times;
+}
+
 }  // namespace
 
-std::optional<Percentiles> time_coverage(const Evidence& evidence, std::span<const ShopLog> logs) {
+void time_coverage(const Evidence& evidence, std::span<const ShopLog> logs, ShopFigures& figures) {
   const Plan& plan = evidence.plan;
-  if (!plan.settings.chain_ledger) return std::nullopt;
+  if (!plan.settings.chain_ledger) return;
   const Cohorts& cohorts = evidence.cohorts;
   std::map<Payer, Duration> gap_until;
-  std::vector<double> waits;
+  std::vector<double> waits, whole_waits;
+  std::map<NodeIndex, std::vector<Duration>> shipped;
+  for (const ShopLog& shop : logs) shipped[shop.node] = shipping_times(evidence, shop);
   for (TxIndex tx = 0; tx < plan.submissions.size(); ++tx) {
     const Submission& submission = plan.submissions[tx];
     const Payer payer = spend_of(plan, tx).payer;
@@ -36,11 +56,14 @@ std::optional<Percentiles> time_coverage(const Evidence& evidence, std::span<con
     const Cohort& sender = cohorts.of(submission.node);
     if (sender.away_from(first) <= last || last > judged_until(evidence, tx)) continue;
     for (const ShopLog& shop : logs) {
-      if (cohorts.connected(shop.cohort, sender, first, last))
-        waits.push_back(wait_at(shop, tx, answer.answered));
+      if (!cohorts.connected(shop.cohort, sender, first, last)) continue;
+      waits.push_back(wait_at(shop, tx, answer.answered));
+      if (const std::vector<Duration>& times = shipped[shop.node]; !times.empty())
+        whole_waits.push_back(to_seconds(times[tx] == kForever ? kForever : times[tx] - answer.answered));
     }
   }
-  return waits.empty() ? std::nullopt : std::optional(Percentiles::of(std::move(waits)));
+  if (!waits.empty()) figures.covered_seconds = Percentiles::of(std::move(waits));
+  if (!whole_waits.empty()) figures.waited_out_seconds = Percentiles::of(std::move(whole_waits));
 }
 
 }  // namespace larkspur::lab

@@ -9,7 +9,7 @@
 
 namespace larkspur::lab {
 
-// Nothing if no payment could be timed.
-std::optional<Percentiles> time_coverage(const Evidence& evidence, std::span<const ShopLog> logs);
+// Sets `covered_seconds`, and in the simulator `waited_out_seconds`, unless no payment could be timed.
+void time_coverage(const Evidence& evidence, std::span<const ShopLog> logs, ShopFigures& figures);
 
 }  // namespace larkspur::lab
