@@ -22,9 +22,11 @@ struct SwarmCommand {
   std::optional<TxIndex> trace;
   bool print = false;
   bool shops = false;
+  bool edges = false;
 };
 
 tl::expected<Scenario, std::string> scenario_of(const SwarmCommand& options, std::uint64_t seed) {
+  if (options.edges) return load_scenario(options.run, to_toml(scenario_at_the_edges(seed)));
   return load_scenario(options.run,
                        to_toml(random_scenario(seed, options.shops ? Cheats::kAlways : Cheats::kSometimes)));
 }
@@ -45,7 +47,9 @@ tl::expected<Result, std::string> run_seed(const SwarmCommand& options, std::uin
       return tl::expected<Result, std::string>(std::move(cut_short));
     }
   });
-  if (result) result->replay = replay_command(options.shops ? "swarm --shops" : "swarm", options.run, seed);
+  const std::string command =
+      std::string("swarm") + (options.shops ? " --shops" : "") + (options.edges ? " --edges" : "");
+  if (result) result->replay = replay_command(command, options.run, seed);
   return result;
 }
 
@@ -145,6 +149,10 @@ void add_swarm_command(CLI::App& app, ExitStatus& status) {
   command.add_flag("--print", options->print, "Print the seed's scenario file, and run nothing")->needs(seed);
   command.add_flag("--shops", options->shops,
                    "Draw only scenarios with a chain and overspenders, most with reorganisations");
+  command
+      .add_flag("--edges", options->edges,
+                "Also make clocks and blocks differ by seconds, and aim rivals at that")
+      ->needs("--shops");
   add_threads_option(command, options->threads);
   add_trace_option(command, options->trace)->needs(seed);
   command.footer(R"(Examples:

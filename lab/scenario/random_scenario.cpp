@@ -309,4 +309,20 @@ Scenario random_scenario(std::uint64_t seed, Cheats cheats) {
   return scenario;
 }
 
+Scenario scenario_at_the_edges(std::uint64_t seed) {
+  Scenario scenario = random_scenario(seed, Cheats::kAlways);
+  Dice dice(seed, "swarm edges");
+  scenario.network.clock_skew = dice.chance(0.5) ? draw(dice, 0.1, 3) : draw(dice, 3, 55);
+  scenario.chain.spread = draw(dice, 0.3, 5);
+  if (scenario.chain.restart_lag == 0) scenario.chain.fresh_funds = draw(dice, 0.2, 0.8);
+  const double seconds = scenario.overspenders.front().seconds;
+  for (const Race race : {Race::kShortFuse, Race::kFarDated, Race::kExpiring}) {
+    scenario.overspenders.push_back(
+        {.race = race, .through = SpamRoute::kBoth, .accounts = dice.between(2, 6), .seconds = seconds});
+  }
+  const auto spams = [](const auto& adversary) { return adversary.behaviour.role == Role::kSpammer; };
+  if (std::ranges::none_of(scenario.adversaries, spams)) add_spammers(dice, scenario);
+  return scenario;
+}
+
 }  // namespace larkspur::lab

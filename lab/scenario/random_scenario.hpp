@@ -15,4 +15,8 @@ enum class Cheats : std::uint8_t {
 // a run of several minutes instead.
 Scenario random_scenario(std::uint64_t seed, Cheats cheats = Cheats::kSometimes);
 
+// A scenario for shops, moved to the edges at which honest nodes differ: clocks that are seconds apart,
+// blocks that come up to 5 s apart, new money, and every trick with an expiry.
+Scenario scenario_at_the_edges(std::uint64_t seed);
+
 }  // namespace larkspur::lab

@@ -43,6 +43,11 @@ TEST_P(Swarm, KeepsEveryPromiseThroughOverspendersAndReorganisations) {
   }
 }
 
+TEST_P(Swarm, KeepsEveryPromiseWhereClocksAndBlocksDifferBySeconds) {
+  SCOPED_TRACE("with --shops --edges");
+  expect_promises_kept(scenario_at_the_edges(GetParam()));
+}
+
 INSTANTIATE_TEST_SUITE_P(TenSeedsFrom, Swarm, ::testing::Range<std::uint64_t>(1, 201, 10));
 
 // The swarm makes every public node a seed if any fault is in force as a wipe ends. Only a fault that takes
@@ -70,6 +75,10 @@ TEST(SwarmFinding, ABurstOfFluffsAfterARestartGoesToEveryPeer) { expect_promises
 TEST(SwarmFinding, ANodeThatLosesMostPeersAtOnceDialsManySpares) { expect_promises_kept(6836); }
 TEST(SwarmFinding, ANodeThatAPowerCutLeavesWithOnlyAWithholderFindsOthersInTime) {
   expect_promises_kept(without_searcher(random_scenario(52758)));
+}
+TEST(SwarmFinding, NoShopShipsBesideARivalThatStoppedAtItsPeers) {
+  for (const std::uint64_t seed : {706440, 7201038, 7201817})
+    expect_promises_kept(random_scenario(seed, Cheats::kAlways));
 }
 TEST(SwarmFinding, WipedNodesFindTheirOnlySeedAsSoonAsItIsBack) {
   for (const std::uint64_t seed : {52, 71, 126}) expect_promises_kept(seed, {.seeds = 1});
