@@ -67,6 +67,13 @@ TEST_F(Replay, OfWhatTheChainHasConfirmedGetsNoWalletRefused) {
   EXPECT_EQ(wallets_refused(), 0);
 }
 
+TEST_F(Replay, OfWhatALaggingChainHasYetToConfirmGetsNoWalletRefused) {
+  network.dial(node, network.add(listening()));
+  network.settle(node, Block{.height = 1});
+  network.run(1s);
+  EXPECT_EQ(wallets_refused(), 0);
+}
+
 // A public node with 5,000 payments and 200 Mbit/s. Its 119 strangers ask for all that they can, suggest
 // catch-ups that never end, and start afresh every second.
 class Crowd : public ::testing::Test {
