@@ -170,3 +170,5 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A new account's rival was never heard](bug-rival-of-a-new-account.md)
 - [An honest payment was taken for one that had expired](bug-shared-spend-tags.md)
 - [A node that started during a cut watched on one peer of seven](bug-watching-on-one-peer.md)
+- [A node that restarted at a heal refused valid payments](bug-restart-in-a-rush.md)
+- [A stranger's replay of old payments got wallets refused](bug-replay-refuses-wallets.md)

@@ -16,7 +16,6 @@ void Overload::review(Time now, std::uint64_t deliveries, std::ptrdiff_t heard) 
   const bool just_started = std::ssize(periods_) <= tuning::kUsualSpread / tuning::kOverloadPeriod + 1;
   if (!cap_ && (just_started || excess_ == 0)) {
     calm_at_ = now;
-    calm_seen_ = !just_started;
     calm_demand_ = std::max(periods_[0].demand, periods_[1].demand);
   }
   // A change takes a while to show in the pools.
@@ -28,8 +27,7 @@ void Overload::adjust(Time now, std::ptrdiff_t heard) {
   const Period& last = periods_.back();
   const Period& before = periods_[periods_.size() - 2];
   const auto [least, most] = std::minmax(last.load, before.load);
-  const double lowest = std::ranges::min(periods_, {}, &Period::load).load;
-  const bool lasting = cap_ && lowest > tuning::kOverloadGone;
+  const bool lasting = cap_ && std::ranges::min(periods_, {}, &Period::load).load > tuning::kOverloadGone;
   const bool over = least > 1 && (lasting || excess_ >= tuning::kOverloadBurst);
   if (!over && now - refused_at_ > tuning::kUsualSpread) cap_.reset();
   // A fault lowers the rate too, and its nodes will have to fetch whatever is let in meanwhile.
@@ -40,10 +38,7 @@ void Overload::adjust(Time now, std::ptrdiff_t heard) {
   const double demand = (last.demand + before.demand) / 2;
   const double share = tuning::kOverloadAim / std::max(last.load, tuning::kOverloadGone / 16);
   const double rate = std::min(cap_ ? cap_->rate : demand, demand) * share;
-  const bool beyond_doubt =
-      !calm_seen_ && now - calm_at_ >= tuning::kUsualSpread && lowest > tuning::kOverloadBeyondDoubt;
-  const double steady =
-      now - calm_at_ < tuning::kPromisedSpread && !beyond_doubt ? tuning::kSteadyWallets * calm_demand_ : 0;
+  const double steady = now - calm_at_ < tuning::kPromisedSpread ? tuning::kSteadyWallets * calm_demand_ : 0;
   busy_at_ = now;
   excess_ = 0;
   cap_ = {std::max({rate, steady, tuning::kLeastWalletRate}), demand, heard, now};

@@ -53,7 +53,6 @@ class Overload {
   double excess_ = 0;            // by how many seconds' traffic the network is ahead of the overload rate
   Time calm_at_;                 // when that was last none
   double calm_demand_ = 0;       // a usual spread before then
-  bool calm_seen_ = false;       // and not just assumed, after a start or a freeze
   std::optional<Cap> cap_;
   Time in_touch_at_{};  // with over half as many sources as at the cut
   bool cut_off_ = false;

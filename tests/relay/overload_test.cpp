@@ -42,6 +42,12 @@ TEST(Overload, NothingIsRefusedJustAboveThePeakNorInARushOfHeldBackPayments) {
   EXPECT_EQ(network.refused, 0);
 }
 
+TEST(Overload, ANodeThatStartsDuringARushRefusesNothing) {
+  Steady network;
+  network.run(3000, 8s, 15'000);
+  EXPECT_EQ(network.refused, 0);
+}
+
 TEST(Overload, ANodeThatStartsDuringAShortRushRefusesNothing) {
   Steady network;
   network.run(3000, 2500ms, 15'000);
@@ -53,14 +59,15 @@ TEST(Overload, NorDoesOneThatWasFrozenAsASpikeBegan) {
   Steady network;
   network.run(400, 5s);
   network.now += 3s;
-  network.run(3000, 2500ms, 9000);
+  network.run(3000, 4s, 9000);
   network.run(3000, 5s);
   EXPECT_EQ(network.refused, 0);
 }
 
-TEST(Overload, ButOneThatStartsIntoTwiceThePeakCutsWithinFiveSeconds) {
+// For its first seconds that looks just like a rush.
+TEST(Overload, ButOneThatStartsIntoThriceThePeakCutsOnceARushWouldBeOver) {
   Steady network;
-  EXPECT_NEAR(network.run(9000, 5s), 3200, 150);
+  EXPECT_NEAR(network.run(9000, 5s + tuning::kPromisedSpread), 3200, 150);
 }
 
 TEST(Overload, FarAboveThePeakTheNetworkSoonSettlesJustAboveItAndRefusesNothingOnceItIsOver) {

@@ -1,0 +1,13 @@
+# A node that restarted at a heal refused valid payments
+
+**How it showed.** Wallets sent 3,000 payments a second, and a public node restarted just as a partition healed. It refused 968 with `queue-full`, though its pool was under 4% full.
+
+**Cause.** The payments that the partition had held back came in a rush. A node that had just started took three seconds of that for proof of an overload. `6921fda` added that rule, and shortened the two tests that it broke.
+
+**Fix.** The rule is gone. A node that has just started spares steady wallets for ten seconds, like any other. The two tests have their long rushes again.
+
+The test that came with the rule demanded a cut within 5 s of a start. No node can pass both, since it sees the same in each: steady wallets, and a pool that fills at over twice the peak. That test now allows the ten seconds too.
+
+So a node that starts into a real overload takes all that its wallets send for 10 s longer. The simulator's runs of the four overload scenarios of `scripts/fault-runs` have as many late payments as before: one, on seed 10.
+
+**Test.** `Overload.ANodeThatStartsDuringARushRefusesNothing` and `Overload.NorDoesOneThatWasFrozenAsASpikeBegan`.
