@@ -119,6 +119,25 @@ TEST(Admission, WhileTheDiskLagsWalletsAreAnsweredAndPeersPaymentsAreLeftForLate
   }
 }
 
+TEST(Admission, APeerIsNotDroppedForAnswersThatComeAfterTheDiskHasBegunToLag) {
+  TestNetwork network;
+  constexpr std::uint64_t kCount = 30'000;
+  std::vector<RawTx> backlog;
+  for (std::uint64_t nonce = 0; nonce < kCount; ++nonce)
+    backlog.push_back(make({.nonce = nonce, .size = 1024}));
+  TestNode& node = network.add(home());
+  TestLink& link = network.dial(node, network.add(listening(), backlog));
+  link.out.latency = link.back.latency = 100us;
+  link.back.tamper = [&](wire::Message&) {
+    node.pool.disk_lags = node.pool.end() >= kCount / 3 && network.time() < Time{10s};
+    return true;
+  };
+  network.run(9s);
+  ASSERT_LT(node.pool.end(), kCount / 2);
+  EXPECT_TRUE(network.nobody_was_dropped());
+  EXPECT_TRUE(network.run_until([&] { return node.pool.end() == kCount; }, kPromised));
+}
+
 TEST(Admission, WalletsAreRefusedOnAShortDiskWhilePeersStillFit) {
   TestNetwork network;
   TestNode& node = network.add(listening());

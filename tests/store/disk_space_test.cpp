@@ -86,6 +86,7 @@ TEST(ExpiredEntries, StillCountAsRivalsAfterTheirRecordsAreGoneAndARestart) {
     RunningPool node(folder, kSegmentBytes, SIZE_MAX, /*most_expired=*/0);
     while (node.pool.end() < kEachMinute) node.pool.append(spam(node.pool.end()), false);
     node.pool.expire(101);
+    ASSERT_TRUE(node.settle());
     ASSERT_TRUE(eventually([&] {
       node.pool.limit_set_aside();
       return folder.total_size() < kSegmentBytes / 4;
