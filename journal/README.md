@@ -172,3 +172,5 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A node that started during a cut watched on one peer of seven](bug-watching-on-one-peer.md)
 - [A node that restarted at a heal refused valid payments](bug-restart-in-a-rush.md)
 - [A stranger's replay of old payments got wallets refused](bug-replay-refuses-wallets.md)
+- [senders-deadline](bug-senders-deadline.md): a sender's waits were not counted against one deadline
+- [own-upload](bug-own-upload.md): wallets were not refused on a full upload, and second copies kept it full

@@ -85,7 +85,8 @@ Duration patience(const std::vector<Duration>& distances) {
   for (const TestLink* link : feeders.links) {
     if (const auto at = link->out.carried<wire::Stem>(payment(1))) stems.push_back(*at);
   }
-  return std::chrono::abs(stems.at(1) - stems.at(0));
+  std::ranges::sort(stems);
+  return stems.at(1) - stems.at(0);
 }
 
 TEST(Distance, ASenderWaitsLongerOnSlowLinksButAFewPeersCannotMakeIt) {

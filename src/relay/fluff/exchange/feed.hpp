@@ -91,6 +91,7 @@ class Feed {
   Time deadline_ = kNever;
   bool running_ = false;  // every group's timer is armed
   TokenBucket launches_;
+  TokenBucket backed_up_launches_;
   PerPeer<Reader> readers_;
   std::vector<TimerGroup> groups_;
 };

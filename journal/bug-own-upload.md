@@ -1,0 +1,13 @@
+# A home node took more than its upload carried, and then filled it with copies
+
+**How it showed.** With no fault at all, a wallet sent 3,000 payments a second on 5 Mbit/s. All were acknowledged, and 15,032 were late. Another node used 44% of its upload and lost its line for 3 s. Its payments were then late for as long as it paid.
+
+**Cause.** Wallets were refused only when two links were slow, but own payments leave by one. And a payment that was only waiting on the node's own line was stemmed again, and then launched to several peers. That kept the line full.
+
+**Fix.** When the first hop's link clogs, new payments take a second link. Wallets are refused when both are clogged, so one slow peer can't cause a refusal. A payment is not sent again while earlier ones are still coming back on a full line. While messages queue on most links, second stems and launches are rationed.
+
+The 3,000 a second now have 27% refused, and the slowest of the rest takes 3.7 s. The cost is that such a sender shows its payments to two first hops.
+
+Two things are left. On 0.4 Mbit/s a message takes so long that a link's pace is measured coarsely. With 400 payments a second for 30 s, three seeds of eight still had 6 to 380 late. And if both first hops are hostile, they can read slowly together and get a busy wallet refused.
+
+**Test.** The suite `OwnUpload`.

@@ -1,0 +1,171 @@
+// How a sender shares out the promised time among its hops, and what it does on a thin upload:
+// relay/stem/own_payments.hpp and stem_queues.hpp.
+#include "tests/relay/scripted_peer.hpp"
+#include "tests/relay/watched_node.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+using enum Direction;
+
+// A sender whose usual hop has delivered before.
+struct Proven : Watched {
+  explicit Proven(const Settings& settings) : Watched(settings), usual(&pay(payment(2))) {
+    bring_back(payment(2));
+    network.run(1s);
+  }
+  bool await_attempt(std::size_t number) {
+    return network.run_until([&] { return given(kSecret).size() >= number; }, kPromised);
+  }
+  TestLink* usual;
+};
+
+void fall_silent(TestLink& peer) {
+  peer.keeps_alive = false;
+  peer.hears = nullptr;
+}
+
+TEST(SendersDeadline, AStandInGetsAWholeWaitOfItsOwn) {
+  for (const Settings& settings : {home(), listening()}) {
+    Proven world(settings);
+    world.pay(kSecret);
+    ASSERT_TRUE(world.await_attempt(2));
+    EXPECT_GE(world.await_fluff(kSecret, kPromised), tuning::kOriginEmbargo + tuning::kOriginPatience);
+  }
+}
+
+TEST(SendersDeadline, HopsThatHaveSaidNothingSinceAreNotTakenToHaveSwallowedThePayment) {
+  Watched world(home());
+  fall_silent(world.pay(kSecret));
+  ASSERT_TRUE(world.network.run_until([&] { return world.given(kSecret).size() == 2; }, kPromised));
+  fall_silent(*stemmed_to(world.peers, kSecret).at(1));
+  ASSERT_TRUE(world.network.run_until([&] { return world.given(kSecret).size() > 2; }, kPromised));
+  EXPECT_EQ(stemmed_to(world.peers, kSecret).size(), 3);
+  EXPECT_FALSE(world.fluffed(kSecret));
+}
+
+TEST(SendersDeadline, HopsThatHangUpOneAfterAnotherCannotPutOffTheLaunch) {
+  Proven world(home());
+  const Time acknowledged = world.network.time();
+  ASSERT_TRUE(world.network.submit(world.node, kSecret));
+  while (!world.fluffed(kSecret) && world.network.time() < acknowledged + kPromised) {
+    for (TestLink* hop : stemmed_to(world.peers, kSecret)) {
+      if (!hop->open) continue;
+      world.network.hang_up(*hop);
+      world.add(kOutbound, 100 + world.peers.size());
+    }
+    world.network.run(1ms);
+  }
+  EXPECT_LE(world.network.time() - acknowledged, kPromised - tuning::kUsualSpread - 1s);
+}
+
+TEST(SendersDeadline, TheWaitForTheUsualHopAfterAnOutageCountsTowardsIt) {
+  Proven world(home());
+  for (TestLink* peer : world.peers) world.network.hang_up(*peer);
+  ASSERT_TRUE(world.network.submit(world.node, kSecret));
+  world.network.run(kPromised);
+  // Its new peers are far apart, which makes every wait the longest.
+  for (std::uint64_t address = 100; address < 108; ++address)
+    world.network.say(world.add(kOutbound, address), wire::Status{false, UINT8_MAX});
+  EXPECT_LE(world.await_fluff(kSecret, kPromised), kPromised / 2 + kSlack);
+  EXPECT_FALSE(stemmed_to(world.peers, kSecret).empty());
+}
+
+TEST(SendersDeadline, TwoWitnessesThatComeTooLateForTalliesToCheckDoNotEndTheRelaying) {
+  for (const std::size_t witnesses : {2, 4}) {
+    Proven world(listening());
+    world.pay(kSecret);
+    const Time sent_at = world.network.time();
+    ASSERT_TRUE(world.await_attempt(2));
+    const std::vector<TestLink*> hops = world.given(kSecret);
+    world.network.run(sent_at + 4s - world.network.time());
+    for (std::size_t others = 0; TestLink * peer : world.outbound()) {
+      if (std::ranges::count(hops, peer) == 0 && ++others <= witnesses)
+        world.network.say(*peer, wire::Bodies{{kSecret}});
+    }
+    EXPECT_EQ(world.node.relay->relaying(kSecret.id()), witnesses == 2);
+    world.network.run(2s);
+    EXPECT_EQ(world.given(kSecret), hops) << "honest tallies need time to bear them out";
+    world.network.run(1s);
+    EXPECT_EQ(world.given(kSecret).size(), witnesses == 2 ? Watched::kOutbound : 2);
+  }
+}
+
+// A home node with one upload for all its links, among real public nodes.
+struct ThinUpload {
+  explicit ThinUpload(std::size_t bytes_per_second) : sender(network.add(home())), line{bytes_per_second} {
+    while (others.size() < tuning::kOutboundLinks) others.push_back(&network.add(listening()));
+    for (std::size_t from = 0; from < others.size(); ++from) {
+      for (std::size_t step = 1; step <= 3; ++step)
+        network.dial(*others[from], *others[(from + step) % others.size()]);
+      links.push_back(&network.dial(sender, *others[from]));
+      links.back()->out.line = &line;
+    }
+    network.run(kSettle);
+  }
+  // Pays for this long, and checks that whatever is acknowledged arrives in time.
+  void pay(Duration interval, Duration how_long) {
+    for (const Time end = network.time() + how_long; network.time() < end; run(interval)) {
+      const RawTx raw = payment(nonce++);
+      network.submit(sender, raw) ? on_the_way.emplace_back(network.time(), raw), ++taken : ++refused;
+    }
+  }
+  void run(Duration how_long) {
+    network.run(how_long);
+    for (; !on_the_way.empty() && on_the_way.front().first + kPromised <= network.time();
+         on_the_way.pop_front())
+      late += others.front()->has(on_the_way.front().second) ? 0 : 1;
+  }
+  std::size_t launched_copies() const {
+    std::size_t count = 0;
+    for (const TestLink* link : links) count += bodies_in(link->out);
+    return count;
+  }
+
+  TestNetwork network;
+  TestNode& sender;
+  Line line;
+  std::vector<TestNode*> others;
+  std::vector<TestLink*> links;
+  std::deque<std::pair<Time, RawTx>> on_the_way;
+  std::uint64_t nonce = 0;
+  std::size_t taken = 0;
+  std::size_t refused = 0;
+  std::size_t late = 0;
+};
+
+TEST(OwnUpload, WalletsThatSendMoreThanItCarriesAreRefusedTheSurplusAndTheRestIsInTime) {
+  ThinUpload world(60'000);
+  world.pay(3ms, 20s);
+  for (int step = 0; step < 100; ++step) world.run(100ms);
+  EXPECT_GT(world.refused, 0);
+  EXPECT_GT(world.taken, 20 * 60'000 / 300 * 9 / 10);
+  EXPECT_EQ(world.late, 0);
+  EXPECT_EQ(world.launched_copies(), 0);
+}
+
+TEST(OwnUpload, ThatHasFallenBehindIsNotKeptFullBySecondStemsAndLaunches) {
+  ThinUpload world(60'000);
+  world.pay(10ms, 3s);
+  world.line.free_at = world.network.time() + 4s;
+  world.pay(10ms, 20s);
+  EXPECT_EQ(world.refused, 0);
+  EXPECT_EQ(world.late, 0);
+  EXPECT_LT(world.launched_copies(), world.taken / 10);
+  world.run(1s);
+  EXPECT_EQ(world.sender.outbox.size(), 0);
+}
+
+TEST(OwnUpload, AFirstHopThatReadsSlowlyGetsNoWalletRefusedAndNoPaymentLate) {
+  ThinUpload world(600'000);
+  world.pay(10ms, 1s);
+  Pipe& to_hop = stemmed_to(world.links, payment(0)).at(0)->out;
+  to_hop.bytes_per_second = 30'000;
+  to_hop.line = nullptr;  // or it would hold up the line while it dawdles
+  world.pay(3ms, 15s);
+  EXPECT_EQ(world.refused, 0);
+  EXPECT_EQ(world.late, 0);
+}
+
+}  // namespace
+}  // namespace larkspur::testing
