@@ -19,6 +19,7 @@ from ports import lasting
 ROOT = Path(__file__).resolve().parents[2]
 BUILD = Path(os.environ.get("LARKSPUR_BUILD", ROOT / "build")).resolve()
 OCTETS = {"Content-Type": "application/octet-stream"}
+CAUGHT = b"; please report this"
 
 Answer = namedtuple("Answer", "status headers body")
 
@@ -132,6 +133,9 @@ class Node:
 
     def get(self, target):
         answer = self.request("GET", target)
+        for _ in range(10):  # a busy disk may take more than the node's 2 s, and then a shop asks again
+            if answer.status == 503 and answer.body["code"] == "events-pending":
+                answer = self.request("GET", target)
         assert answer.status == 200, answer.body
         return answer.body
 
@@ -224,6 +228,8 @@ class Network:
             for node in self.nodes:
                 if node.process:
                     node.stop()
+            for node in self.nodes:  # a node survives an exception from one connection, but each is a bug
+                assert CAUGHT not in (log := node.log.read_bytes() if node.log.is_file() else b""), log.decode()
         finally:
             for node in self.nodes:
                 if node.process:

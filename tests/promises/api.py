@@ -6,6 +6,7 @@ import json
 from dataclasses import dataclass
 
 BROKEN = (OSError, asyncio.IncompleteReadError)
+PENDING_TRIES = 10  # a shop asks again after `events-pending`, which a node says when it has waited 2 s for its disk
 
 
 @dataclass
@@ -69,7 +70,11 @@ class Api:
         return answer
 
     async def get(self, path, headers=None):
-        return await self.request("GET", path, headers=headers)
+        for _ in range(PENDING_TRIES):
+            answer = await self.request("GET", path, headers=headers)
+            if answer.status != 503 or answer.outcome[1] != "events-pending":
+                break
+        return answer
 
     async def submit(self, raw):
         return await self.request("POST", "/v1/transactions", raw, {"Content-Type": "application/octet-stream"})

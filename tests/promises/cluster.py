@@ -137,6 +137,9 @@ class Cluster:
         node = self.nodes[name]
         if node.process.poll() is not None:
             self.record.deaths.append((name, f"status {node.process.returncode}: {node.log.read_text()[-300:]}"))
+        for line in node.log.read_text(errors="replace").splitlines():  # a node survives an exception from one connection, but each is a bug
+            if "; please report this" in line:
+                self.record.deaths.append((name, line))
 
     async def _inflict(self, planned):
         await asyncio.sleep(self.origin + planned.start - time.time())
