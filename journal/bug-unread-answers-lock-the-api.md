@@ -17,3 +17,9 @@ The cost: a client that was refused must connect again.
 ## Test
 
 `HttpServer.ClientsThatLeaveTheirAnswersUnreadKeepNobodyOut` and `HttpServer.ACallerWithoutTheTokenGetsOneAnswerForEachConnection`.
+
+## What that left
+
+A stranger's flood of idle connections still pushed out a wallet's keep-alive connection, perhaps just as it sent a payment. Now a connection counts as a stranger's until a request of it has passed the check of access. While strangers have half of the room, a newcomer pushes out one of them.
+
+The test is `HttpServer.AFloodOfIdleConnectionsDoesNotPushOutAClientThatHasBeenServed`.

@@ -130,6 +130,28 @@ TEST(HttpServer, ClientsThatLeaveTheirAnswersUnreadKeepNobodyOut) {
   EXPECT_THAT(Client(server).get("/").read(), StartsWith("HTTP/1.1 200 "));
 }
 
+TEST(HttpServer, AFloodOfIdleConnectionsDoesNotPushOutAClientThatHasBeenServed) {
+  Server server(4);
+  Client wallet(server);
+  ASSERT_THAT(wallet.get("/").read(), StartsWith("HTTP/1.1 200 "));
+  std::deque<Client> flood;
+  while (flood.size() < 8) flood.emplace_back(server);
+  for (const char* request : {"GET /secret", "OPTIONS /"}) {
+    for (int count = 0; count < 4; ++count)
+      flood.emplace_back(server).send(request + std::string(" HTTP/1.1\r\n\r\n")).read();
+  }
+  EXPECT_THAT(wallet.get("/").read(), StartsWith("HTTP/1.1 200 "));
+}
+
+TEST(HttpServer, IdleClientsThatHaveBeenServedLeaveNewcomersHalfOfTheRoom) {
+  Server server(4);
+  std::deque<Client> served;
+  while (served.size() < 4) served.emplace_back(server).get("/").read();
+  Client first(server), second(server);
+  EXPECT_THAT(second.get("/").read(), StartsWith("HTTP/1.1 200 "));
+  EXPECT_THAT(first.get("/").read(), StartsWith("HTTP/1.1 200 "));
+}
+
 TEST(HttpServer, ACallerWithoutTheTokenGetsOneAnswerForEachConnection) {
   Server server;
   Client stranger(server);

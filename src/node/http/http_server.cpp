@@ -79,7 +79,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     socket_.set_option(Tcp::no_delay(true), ignored);
     ::setsockopt(socket_.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kUnsentInKernel,
                  sizeof kUnsentInKernel);
-    list_ = &server_.waiting_;
+    list_ = &server_.strangers_;
     place_ = list_->insert(list_->end(), shared_from_this());
     await_request();
   }
@@ -139,6 +139,8 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     list_ = &list;
   }
 
+  void wait_for_client() { move_to(stranger_ ? server_.strangers_ : server_.waiting_); }
+
   // False if there is no room, even without the others that wait for their clients.
   bool charge(Budget& budget, std::size_t bytes) {
     refund();
@@ -154,7 +156,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void await_request() {
-    move_to(server_.waiting_);
+    wait_for_client();
     deadline_ = monotonic_time() + kIdleTimeout;
     parser_.emplace();
     parser_->header_limit(kMaxHeaders);
@@ -186,7 +188,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   // From here on it is the client that we wait for, so the connection may be pushed out.
   void write_last() {
-    move_to(server_.waiting_);
+    wait_for_client();
     if (!charge(server_.answers_, output_.capacity())) return close();
     write(&Connection::finish);
   }
@@ -240,7 +242,8 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     large_ = limit > kMaxBody;
     if (!large_) return std::nullopt;
     Budget& budget = server_.bodies_.try_emplace(std::string(head.path), allowed->together).first->second;
-    move_to(server_.waiting_);
+    stranger_ = false;
+    wait_for_client();
     if (!charge(budget, kLargeInput + (parser_->chunked() ? limit : announced)))
       return HttpResponse::problem(503, "queue-full", "Too many large requests are waiting. Send it again.");
     deadline_ = monotonic_time() + kLargeRequestTimeout;
@@ -252,6 +255,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     keep_alive_ = message.keep_alive();
     chunks_allowed_ = message.version() >= 11;
     head_only_ = message.method() == http::verb::head;
+    preflight_ = message.method() == http::verb::options;
     if (budget_) charge(*budget_, kLargeInput + message.body().size());  // no more than it had
     owed_ = true;
     move_to(server_.answering_);
@@ -266,7 +270,9 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     parser_.reset();
     if (std::exchange(large_, false)) input_.shrink_to_fit();
     // A caller who may not use the API gets one answer for each connection, so it can't pile them up.
-    keep_alive_ &= response.status != 401 && response.status != 403 && !server_.stopped_;
+    const bool let_pass = response.status != 401 && response.status != 403;
+    keep_alive_ &= let_pass && !server_.stopped_;
+    if (owed_ && let_pass && !preflight_) stranger_ = false;
     response_ = std::move(response);
     if (response_.source) return want_piece();
     send_whole(std::exchange(response_.body, {}));
@@ -297,7 +303,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     if (keep_alive_) return await_request();
     error_code ignored;
     socket_.shutdown(Tcp::socket::shutdown_send, ignored);
-    move_to(server_.waiting_);
+    wait_for_client();
     deadline_ = monotonic_time() + kLinger;
     discard_input();
   }
@@ -320,6 +326,8 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   Budget* budget_ = nullptr;  // that its large body, or the end of its answer, is charged to
   std::size_t charged_ = 0;
   bool owed_ = false;  // the handler has had its request, and the answer has yet to be written
+  bool stranger_ = true;
+  bool preflight_ = false;  // which needs no token
   bool keep_alive_ = false;
   bool chunks_allowed_ = false;
   bool head_only_ = false;
@@ -336,7 +344,7 @@ HttpServer::HttpServer(asio::io_context& io, std::size_t max_connections, Handle
       sweep_alarm_(io, [this] { sweep(); }) {}
 
 HttpServer::~HttpServer() {
-  for (Connections* list : {&waiting_, &answering_}) {
+  for (Connections* list : all()) {
     while (!list->empty()) ConnectionPtr(list->front())->close();
   }
 }
@@ -349,9 +357,11 @@ tl::expected<Address, std::string> HttpServer::listen(const Address& address) {
 }
 
 void HttpServer::accept(Tcp::socket socket) {
-  if (waiting_.size() + answering_.size() >= max_connections_) {
-    if (waiting_.empty()) return;
-    ConnectionPtr(waiting_.front())->close();
+  if (count() >= max_connections_) {
+    const Connections& list =
+        waiting_.empty() || 2 * strangers_.size() >= max_connections_ ? strangers_ : waiting_;
+    if (list.empty()) return;
+    ConnectionPtr(list.front())->close();
   }
   std::make_shared<Connection>(*this, std::move(socket))->start();
   sweep_alarm_.ring_by(monotonic_time() + kSweepEvery);
@@ -375,7 +385,7 @@ void HttpServer::stop(std::function<void()> stopped) {
 void HttpServer::sweep() {
   const Time now = monotonic_time();
   if (stopped_) listener_.reset();
-  for (Connections* list : {&waiting_, &answering_}) {
+  for (Connections* list : all()) {
     for (auto next = list->begin(); next != list->end();) {
       const ConnectionPtr connection = *next++;
       const bool in_the_way = stopped_ && (now > stop_by_ || !connection->is_owed_an_answer());
@@ -383,7 +393,7 @@ void HttpServer::sweep() {
     }
   }
   resume_bodies();
-  if (!waiting_.empty() || !answering_.empty()) {
+  if (count() > 0) {
     sweep_alarm_.ring_by(now + (stopped_ ? kSweepWhileStopping : kSweepEvery));
   } else if (stopped_) {
     stopped_();

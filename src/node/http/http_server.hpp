@@ -10,9 +10,13 @@
 // out whichever has kept us waiting longest, for its request or to take its answer. So clients that stall
 // keep nobody out. A request that is being worked on, and a body that has a source, are never pushed out.
 //
+// A connection is a stranger's until the gate or the handler has let a request of it pass. While strangers
+// have half of the room, a newcomer pushes out one of them. So they can't end a wallet's keep-alive.
+//
 // An exception from the parser, the handler or a source closes that one connection.
 #pragma once
 
+#include <array>
 #include <deque>
 #include <list>
 #include <map>
@@ -53,6 +57,8 @@ class HttpServer {
     std::size_t used = 0;
   };
 
+  std::array<Connections*, 3> all() { return {&strangers_, &waiting_, &answering_}; }
+  std::size_t count() const { return strangers_.size() + waiting_.size() + answering_.size(); }
   bool make_room(const Budget& budget, std::size_t bytes);
   void accept(Tcp::socket socket);
   void sweep();
@@ -65,7 +71,8 @@ class HttpServer {
   Gate gate_;
   std::unique_ptr<Listener> listener_;
   // Every open connection is in one of these.
-  Connections waiting_;  // for their clients, the longest first
+  Connections strangers_;  // these two wait for their clients, the longest first
+  Connections waiting_;
   Connections answering_;
   // And, while its body has a source, in at most one of these.
   std::deque<ConnectionPtr> wanting_piece_;
