@@ -74,6 +74,14 @@ def sign():
     return payment
 
 
+def finish(payment):
+    """For a payment that was made. It ends the program."""
+    save(unsent=None)
+    if (payment.payee, payment.amount, payment.memo) != (args.payee.hex(), args.amount, args.memo.encode()):
+        sys.exit("not paid: that was the last run's payment. Run this again to make the new one.")
+    sys.exit(0)
+
+
 def go_by_the_chain(payment, why):
     """For a payment that may have gone out, and that the node has refused or forgotten. It ends the program."""
     next_nonce, dead_through = ask_chain()
@@ -81,10 +89,13 @@ def go_by_the_chain(payment, why):
     if state == "replaced":
         save(unsent=None)
         sys.exit(f"not paid: the chain has spent the nonce of {payment.id} otherwise")
-    if state == "confirmed" or (payment.nonce < next_nonce and payment.expiry * 60 <= time.time()):
-        print(payment.id, "confirmed", flush=True)  # this wallet gave that nonce to no other payment
-        save(unsent=None)
-        sys.exit(0)
+    if state == "confirmed":
+        print(payment.id, "confirmed", flush=True)
+        finish(payment)
+    has_expired = payment.expiry * 60 <= time.time()
+    if payment.nonce < next_nonce or (has_expired and node.status()["chain"]["ledger"] != "chain"):
+        # A spent nonce proves nothing, since another wallet may have this key.
+        sys.exit(f"the node can't tell whether {payment.id} was paid. Ask the payee, and then set `unsent` to null in {args.file}.")
     if payment.expiry <= dead_through and state in ("unknown", "expired"):
         save(unsent=None)
         sys.exit(f"not paid: {payment.id} has expired")
@@ -138,4 +149,4 @@ while True:
     if state in ("replaced", "expired", "unknown"):
         go_by_the_chain(payment, f"the payment is {state}")
     time.sleep(0.2)
-save(unsent=None)
+finish(payment)

@@ -122,6 +122,9 @@ class CommandLine {
     // One more than the node's least, since the minute may turn on the way.
     command.add_option("--expires-in", pay_.expires_in, "Minutes until it expires, 6 to 60 (default 20)")
         ->transform(whole_number(6, 60));
+    command.add_option("--give-up", pay_.give_up, "Pay anew, if the node can't tell how this payment ended")
+        ->type_name("ID")
+        ->check(kHexKey);
     command.add_flag("--wait", pay_.wait, "Then wait until it has reached a peer");
   }
 

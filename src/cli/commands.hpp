@@ -20,7 +20,8 @@ struct PayRequest {
   std::optional<std::uint64_t> fee;  // the node's least, if not given
   std::string memo;
   Minute expires_in = 20;
-  bool wait = false;  // until it has reached a peer
+  std::string give_up;  // the id of an unfinished payment whose end the node can't tell
+  bool wait = false;    // until it has reached a peer
 };
 
 struct WatchRequest {

@@ -13,7 +13,8 @@ bool is_for(const RawTx& payment, Network network) {
   return std::ranges::equal(payment.bytes().subspan(layout::kNetwork, name(network).size()), name(network));
 }
 
-void read_nonce_line(const std::string& line, Network network, NonceUses& uses) {
+// `elsewhere` is whether the last payment was for another network. A conflict's line follows its payment's.
+void read_nonce_line(const std::string& line, Network network, NonceUses& uses, bool& elsewhere) {
   std::istringstream words(line);
   std::string kind;
   std::uint64_t nonce = 0;
@@ -31,11 +32,10 @@ void read_nonce_line(const std::string& line, Network network, NonceUses& uses) 
   if (kind == "free-nonce" && whole && (names_it || last == kFullStop)) uses.erase(nonce);
   if (kind != "used-nonce" || !whole) return;
   RawTx payment = larkspur_tx(from_hex(last).value_or(Bytes()));
-  if (!payment.readable()) {
-    uses[nonce] = {.expiry = expiry};
-  } else if (is_for(payment, network)) {
-    uses[nonce] = {.expiry = expiry, .payment = std::move(payment)};
-  }
+  if (payment.readable()) elsewhere = !is_for(payment, network);
+  if (elsewhere) return;
+  uses[nonce] = {.expiry = expiry};
+  if (payment.readable()) uses[nonce].payment = std::move(payment);
 }
 
 }  // namespace
@@ -59,7 +59,8 @@ std::string free_nonce_line(std::uint64_t nonce) { return fmt::format("free-nonc
 NonceUses read_nonce_uses(std::string_view lines, Network network) {
   NonceUses uses;
   std::istringstream in{std::string(lines)};
-  for (std::string line; std::getline(in, line);) read_nonce_line(line, network, uses);
+  bool elsewhere = false;
+  for (std::string line; std::getline(in, line);) read_nonce_line(line, network, uses, elsewhere);
   return uses;
 }
 

@@ -2,7 +2,8 @@
 //
 // A command that failed or was killed is safe to run again. Its payment is *unfinished* until a command has
 // reported how it ended. One with the same payee, amount and memo takes it up, and signs nothing unless the
-// chain shows that it is dead.
+// chain shows that it is dead. If it can no longer be made, and the node can't tell whether it was, only the
+// user can give it up.
 //
 // A new payment is signed only when the node holds all the earlier ones that the chain has yet to confirm.
 // Without them, no block could take it.
@@ -90,26 +91,32 @@ tl::unexpected<std::string> unfinished(std::string_view why, const RawTx& paymen
 class Paying {
  public:
   Paying(const CommandContext& context, const ApiClient& node, const PayRequest& request,
-         LockedWallet& wallet, const NodeTerms& terms)
+         const SigningKey& key, LockedWallet& wallet, const NodeTerms& terms)
       : context_(context),
         node_(node),
         request_(request),
+        key_(key),
         wallet_(wallet),
         terms_(terms),
         uses_(read_nonce_uses(wallet.lines(), terms.nonces.network)) {}
 
-  Outcome run(const SigningKey& key) {
+  Outcome run() {
     for (const auto& [nonce, use] : uses_) {
       if (use.payment && !use.reported && is_requested(*use.payment) && !is_dead(nonce, use))
         return resume(*use.payment);
     }
-    const std::uint64_t nonce = choose_nonce(wallet_.lines(), terms_.nonces);
-    const Outcome clear = fill_gaps_before(nonce).and_then([&] { return check_dead(nonce); });
-    if (!clear) return tl::unexpected(clear.error() + "\nThis command has signed nothing.");
-    return sign_and_submit(key, nonce);
+    return pay_anew();
   }
 
  private:
+  Outcome pay_anew() {
+    resumed_ = false;
+    const std::uint64_t nonce = choose_nonce(wallet_.lines(), terms_.nonces);
+    const Outcome clear = fill_gaps_before(nonce).and_then([&] { return check_dead(nonce); });
+    if (!clear) return tl::unexpected(clear.error() + "\nThis command has signed nothing.");
+    return sign_and_submit(nonce);
+  }
+
   PublicKey payee() const { return load<PublicKey>(from_hex(request_.payee).value(), 0); }
   Bytes memo() const { return {request_.memo.begin(), request_.memo.end()}; }
 
@@ -162,7 +169,7 @@ class Paying {
   }
 
   // Signs it again only if the least fee rose in the meantime, and the node has surely not kept it.
-  Outcome sign_and_submit(const SigningKey& key, std::uint64_t nonce) {
+  Outcome sign_and_submit(std::uint64_t nonce) {
     Payment payment{.network = terms_.nonces.network,
                     .payee = payee(),
                     .amount = request_.amount,
@@ -171,7 +178,7 @@ class Paying {
                     .expiry = read_clocks().minute + request_.expires_in,
                     .memo = memo()};
     for (int attempt = 1;; ++attempt) {
-      const RawTx raw = key.sign(payment);
+      const RawTx raw = key_.sign(payment);
       if (const Outcome saved = wallet_.add(signed_line(raw)); !saved) return unfinished(saved.error(), raw);
       const auto unsent = submit(node_, raw);
       if (!unsent) return report(raw, "the node has it safe");
@@ -197,32 +204,42 @@ class Paying {
   // No refusal is final now, since an earlier attempt may have got through.
   Outcome resume(const RawTx& payment) {
     resumed_ = true;
-    fmt::print(stderr, "Finishing the same payment of an earlier command, and making no new one.\n");
+    if (!may_give_up(payment))
+      fmt::print(stderr, "Finishing the same payment of an earlier command, and making no new one.\n");
     const auto unsent = submit(node_, payment);
     const auto state = state_of(node_, payment);
     if (!state) return unfinished(unsent ? unsent->error.message : state.error().message, payment);
     if (*state == "replaced") return replaced(payment);
     if (*state == "confirmed") return report(payment, "the chain has confirmed it", false);
     const std::uint64_t nonce = payment.header().conflict_key;
-    // Only a copy of the file could have spent it otherwise. A conflict is a sign of one.
-    if (nonce < terms_.nonces.next_nonce && !(unsent && unsent->error.status == 409))
-      return report(payment, "the chain has spent its nonce, which this file gave to no other", false);
+    if (nonce < terms_.nonces.next_nonce) {
+      return in_doubt(payment,
+                      "the chain has spent the payment's nonce, but the node can't say on what. Unless "
+                      "another wallet has this key, the payment was made.");
+    }
     if (!unsent && *state != "expired") {
       const Outcome clear = fill_gaps_before(nonce);
       return clear ? report(payment, "the node has it safe") : unfinished(clear.error(), payment);
     }
     if (unsent && unsent->error.code != "bad-expiry") return unfinished(unsent->error.message, payment);
-    if (!terms_.chained) {
-      return tl::unexpected(
-          fmt::format("it is too late to send payment {} again, and this node has no chain to say whether it "
-                      "was made. Ask "
-                      "the payee. To make a new payment all the same, give another --memo.",
-                      payment.id().hex()));
-    }
+    if (!terms_.chained && payment.header().expiry <= terms_.minute)
+      return in_doubt(payment,
+                      "the payment has expired, and this node has no chain to say whether it was made.");
+    if (!terms_.chained)
+      return unfinished("it is too late to send it again, and it has yet to expire.", payment);
     return unfinished(fmt::format("it is too late to send it again. A node that is `watching` can tell {} "
                                   "minutes after its expiry whether it was made.",
                                   kLateBlocks),
                       payment);
+  }
+
+  bool may_give_up(const RawTx& payment) const { return TxId::parse(request_.give_up) == payment.id(); }
+
+  // The payment can no longer be made, but it may have been.
+  Outcome in_doubt(const RawTx& payment, std::string_view why) {
+    if (may_give_up(payment)) return wallet_.add(reported_line(payment)).and_then([&] { return pay_anew(); });
+    return tl::unexpected(fmt::format(
+        "{}\nAsk the payee. To make a new payment all the same, add --give-up {}", why, payment.id().hex()));
   }
 
   // The file is told last. If the command dies in between, the next one reports the same payment again.
@@ -274,6 +291,7 @@ class Paying {
   const CommandContext& context_;
   const ApiClient& node_;
   const PayRequest& request_;
+  const SigningKey& key_;
   LockedWallet& wallet_;
   NodeTerms terms_;
   NonceUses uses_;  // as the command found them
@@ -289,7 +307,7 @@ Outcome pay(const CommandContext& context, const ApiClient& node, const PayReque
   if (!wallet) return tl::unexpected(wallet.error());
   const auto terms = ask_terms(node, key->public_key());
   if (!terms) return tl::unexpected(terms.error());
-  return Paying(context, node, request, *wallet, *terms).run(*key);
+  return Paying(context, node, request, *key, *wallet, *terms).run();
 }
 
 }  // namespace larkspur

@@ -60,5 +60,12 @@ TEST(Nonces, EachNetworkHasItsOwn) {
   EXPECT_EQ(choose_nonce(both, {.network = Network::kLark}), 0U);
 }
 
+TEST(Nonces, AConflictOnOneNetworkLeavesThePaymentOfAnother) {
+  const std::string lines =
+      signed_line(signed_with(0, Network::kLark)) + signed_line(signed_with(0)) + used_nonce_line(0, 100);
+  EXPECT_TRUE(read_nonce_uses(lines, Network::kLark).at(0).payment);
+  EXPECT_FALSE(read_nonce_uses(lines, Network::kTest).at(0).payment);
+}
+
 }  // namespace
 }  // namespace larkspur

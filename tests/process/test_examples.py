@@ -97,7 +97,8 @@ def test_the_wallet_pays_once_through_a_hung_disk_and_crashes_of_the_node_and_of
     second = example("wallet", home, 99)
     second.wait_says("trying again")
     home.restart()
-    assert second.finish()[-1] == f"{tx_id(unsent)} seen"
+    assert second.finish(status=1)[-1] == f"{tx_id(unsent)} seen"
+    second.wait_says("not paid: that was the last")
     example("wallet", home, 30).finish()
     wait_for(lambda: len(hub.pool()) >= 2, "the payments")
     assert spends(hub) == [(25, 163, 0), (30, 163, 1)]
@@ -115,8 +116,18 @@ def test_the_wallet_keeps_the_bytes_when_a_proxy_refuses_its_retry(example, pair
     _, home = pair
     with FaultyProxy(home, POST=[lose_answer, plain(404)]) as proxy:
         example("wallet", proxy, 25).finish(status=1)
-        example("wallet", proxy, 26).finish()  # any other payment would have other bytes
+        example("wallet", proxy, 26).finish(status=1)  # any other payment would have other bytes
     assert len(set(proxy.posted)) == 1
+
+
+def test_the_wallet_does_not_call_a_payment_confirmed_because_its_nonce_is_spent(example, network, wallet, tmp_path):
+    """Another copy of the key may have spent it."""
+    _, home = network.watching_pair(wallet.account(1000, 1))
+    expired = wallet.pay(SHOP, nonce=0, amount=25, minutes=-30)
+    saved = {"seed": bytes(wallet.key).hex(), "expiries": {}, "unsent": expired.hex()}
+    (tmp_path / "wallet.json").write_text(json.dumps(saved))
+    assert example("wallet", home, 25).finish(status=1) == []
+    assert json.loads((tmp_path / "wallet.json").read_text()) == saved
 
 
 def test_the_wallets_runs_at_once_take_a_nonce_each(example, pair):

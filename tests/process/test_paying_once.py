@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from faulty_proxy import FaultyProxy, lose_answer, plain, problem
+from faulty_proxy import FaultyProxy, lose_answer, pass_on, plain, problem
 from nodes import BUILD, larkspur, preloading, wait_for
 from payments import tx_id
 from test_clock_jumps import WallClock
@@ -27,17 +27,17 @@ class Payer:
     def command(self, node, amount, *more):
         return [BUILD / "larkspur", "wallet", "pay", SHOP, str(amount), "--json", "--wallet", self.file, "--api", node.api, *more]
 
-    def run(self, node, amount, before=()):
-        return subprocess.run([*before, *self.command(node, amount)], capture_output=True, text=True, timeout=60,
+    def run(self, node, amount, *more, before=()):
+        return subprocess.run([*before, *self.command(node, amount, *more)], capture_output=True, text=True, timeout=60,
                               env=os.environ | self.clock.env, check=False)
 
-    def pay(self, node, amount):
-        result = self.run(node, amount)
+    def pay(self, node, amount, *more):
+        result = self.run(node, amount, *more)
         assert result.returncode == 0, result.stderr
         return json.loads(result.stdout)
 
-    def fail(self, node, amount, before=()):
-        result = self.run(node, amount, before)
+    def fail(self, node, amount, *more, before=()):
+        result = self.run(node, amount, *more, before=before)
         assert result.returncode != 0 and result.stdout == ""
         return result.stderr
 
@@ -117,9 +117,37 @@ def test_the_nonce_of_an_expired_payment_is_used_again_only_once_the_ledger_is_c
     assert payer.pay(node.wait_watching(3), 40)["nonce"] == 0
 
 
+def leave_unfinished(payer, node):
+    with FaultyProxy(node, POST=[lose_answer, problem(401, "unauthorized")]) as proxy:
+        payer.fail(proxy, 25)
+    return proxy.posted[0]
+
+
 @pytest.mark.parametrize("was_confirmed", [True, False])
 def test_a_command_that_is_run_again_an_hour_later_goes_by_the_chain(payer, network, was_confirmed):
-    with FaultyProxy(watching_node(network, payer), POST=[lose_answer, problem(401, "unauthorized")]) as proxy:
-        payer.fail(proxy, 25)
-    paid = payer.pay(watching_node(network, payer, minutes_later=60, next_nonce=int(was_confirmed)), 25)
-    assert paid["nonce"] == 0 and (paid["id"] == tx_id(proxy.posted[0])) == was_confirmed
+    first = leave_unfinished(payer, watching_node(network, payer))
+    node = watching_node(network, payer, minutes_later=60)
+    if was_confirmed:
+        node.take_block(2, [first], [payer.account(1)])
+    paid = payer.pay(node, 25)
+    assert paid["nonce"] == 0 and (paid["id"] == tx_id(first)) == was_confirmed
+
+
+@pytest.mark.parametrize("ledger", ["chain", "open"])
+def test_a_payment_whose_end_nobody_knows_is_neither_called_paid_nor_made_again_until_it_is_given_up(payer, network, ledger):
+    """On the chain its nonce is spent, perhaps by a copy of the wallet."""
+    first = tx_id(leave_unfinished(payer, watching_node(network, payer)))
+    node = watching_node(network, payer, minutes_later=60, next_nonce=1)
+    node = node if ledger == "chain" else network.public(env=payer.clock.env)
+    for more in [], [], ["--give-up", "0" * 64]:
+        assert f"--give-up {first}" in payer.fail(node, 25, *more)
+    with FaultyProxy(node, POST=[pass_on] + [lose_answer] * TRIES) as proxy:
+        payer.fail(proxy, 25, "--give-up", first)
+    paid = payer.pay(node, 25, "--give-up", first)
+    assert (paid["nonce"], paid["id"]) == (1, tx_id(proxy.posted[-1]))
+
+
+def test_a_payment_that_can_still_be_made_is_not_given_up(payer, network):
+    first = tx_id(leave_unfinished(payer, watching_node(network, payer)))
+    payer.clock.set(payer.clock.true_minute + 17)  # too late to send it again
+    assert "may still be made" in payer.fail(network.public(env=payer.clock.env), 25, "--give-up", first)
