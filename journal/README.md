@@ -123,6 +123,8 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [After a sleep, expired payments kept the pool full](bug-sleep-taken-for-a-leap.md)
 - [A damaged outbox cost all its payments, or passed in silence](bug-damaged-outbox.md)
 - [A funded payment was refused as `unfunded`](bug-unfunded-before-review.md)
+- [A wallet was judged by the balance at a fork](bug-unfunded-at-the-fork.md)
+- [Wallets said "paid" of payments that were not](bug-spent-nonce-called-paid.md)
 - [A payment that was being saved was called unknown](bug-saving-was-unknown.md)
 - [`wallet pay` paid twice after a timeout](bug-wallet-pays-twice.md)
 - [A `503` stranded all of a wallet's later payments](bug-wallet-stranded-by-503.md)

@@ -7,6 +7,6 @@
 **Fix.** Before a wallet whose payer is queued is refused, `AccountPolicy::affords_own` works out what the review is going to find. It keeps nothing, so `judge_own` stays `const`.
 That costs a pass over the payer's spends, for such a submission only.
 
-The ledger itself still goes back before it takes the new branch's block. A wallet that comes between the two is judged by the balance at the fork.
+The ledger itself goes back before it takes the new branch's block. That was [a second way to the same answer](bug-unfunded-at-the-fork.md).
 
 **Test.** `Reviews.AWalletThatWaitsIsNotRefusedFor…`, once for a block and once for a rollback.

@@ -123,6 +123,7 @@ class Node {
     const StoreNews news = store_.poll(relay_.reviewing());
     const Now now = read_clocks();
     if (news.undone || news.taken) watch_.block_begun(now.time);
+    if (news.undone) submissions_.reorganisation_begun();
     if (news.undone) relay_.unsettle(now, *news.undone);
     if (news.taken) relay_.settle(now, *news.taken);
     for (const TxId& id : news.saved) keeper_.outbox_synced(now, id);
@@ -130,6 +131,7 @@ class Node {
     for (const Transaction& payment : news.returned) keeper_.restore(now, payment);
     if (news.pool_synced) keeper_.pool_synced(*news.pool_synced);
     if (!relay_.reviewing()) blocks_.store_changed();
+    if (!watch_.half_applied()) submissions_.reorganisation_ended();
     relay_changed();
     if (news.pool_synced || store_.events().follows_any()) server_.resume_bodies();
     if (!news.failure) return;

@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-from nodes import wait_for
+from nodes import preloading, wait_for
 from payments import Wallet, ids, tx_id
 from raw_peer import plant
 
@@ -67,6 +67,27 @@ def test_a_node_follows_the_chain_to_another_branch_and_back(lone, wallet):
     assert refusal(lone.post_block({"height": 3})) == (409, "block-differs")
     take(lone, *old, *old)
     expect(["confirmed", "replaced", "confirmed", "confirmed"], (3, 70, 3))
+
+
+def test_a_wallet_that_both_branches_fund_is_not_called_unfunded_between_them(network, wallet, tmp_path):
+    """A payment comes at each sync of the reorganisation. While the disk hangs, `queue-full` is a true answer."""
+    hangs, waits, passes = (tmp_path / f"disk.{name}" for name in ("hangs", "waits", "passes"))
+    disk = preloading("tests/libtroubled_disk.so", TROUBLED_DISK=str(tmp_path / "disk"), TROUBLED_FILES="ledger-")
+    node = network.public(flags=CHAIN, env=disk)
+    take(node, block("a1", "a0"), block("a2", "a1", accounts=[wallet.account(PLENTY)]))
+    hangs.touch()
+    answers = []
+    with ThreadPoolExecutor() as threads:
+        try:
+            posting = threads.submit(take, node, block("b2", "a1", accounts=[wallet.account(PLENTY)]))
+            while wait_for(lambda: waits.exists() or posting.done(), "the next sync") and waits.exists():
+                answers.append(node.submit(wallet.pay()).body.get("code"))
+                waits.rename(passes)
+        finally:
+            hangs.unlink()
+        posting.result()
+    assert set(answers) - {None} == {"queue-full"}
+    assert refusal(node.submit(Wallet().pay())) == (422, "unfunded")
 
 
 def test_what_is_unsettled_again_reaches_nodes_that_lack_it(network):

@@ -1,6 +1,9 @@
 // Loaded into an unchanged node with LD_PRELOAD. Its syncs hang while the file $TROUBLED_DISK.hangs exists,
 // and fail while $TROUBLED_DISK.fails does. While $TROUBLED_DISK.full does, writes get half-way and find no
 // space. If $TROUBLED_FILES is set, only files whose names start with it are troubled.
+//
+// A sync that hangs makes $TROUBLED_DISK.waits. Whoever renames that to $TROUBLED_DISK.passes lets it pass.
+#include <fcntl.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -19,8 +22,14 @@ bool asked_to(const char* suffix, int descriptor) {
   return files == nullptr || path.filename().string().starts_with(files);
 }
 
+void hang(int descriptor) {
+  const std::string stem = std::getenv("TROUBLED_DISK");
+  close(creat((stem + ".waits").c_str(), 0600));
+  while (asked_to(".hangs", descriptor) && unlink((stem + ".passes").c_str()) != 0) usleep(10'000);
+}
+
 int sync_with_trouble(long call, int descriptor) {
-  while (asked_to(".hangs", descriptor)) usleep(10'000);
+  if (asked_to(".hangs", descriptor)) hang(descriptor);
   if (!asked_to(".fails", descriptor)) return static_cast<int>(syscall(call, descriptor));
   errno = EIO;
   return -1;
