@@ -17,3 +17,13 @@ The cost: the node goes on with whatever state the failed step left. An exceptio
 ## Test
 
 `HttpServer.RefusesALongTrailerAndTakesAShortOne`, `HttpServer.AnExceptionClosesOneConnectionAndNoMore` and `PeerLinks.AnExceptionOverOnePeersMessageClosesThatLinkAlone`.
+
+## What that left
+
+Catching an exception is safe only if it leaves nothing half done. A block whose parser could get no thread stayed first in its queue, so the node ran on and never took another block. Now such a block is parsed on the event loop.
+
+Three exceptions were thrown outside any connection's turn, and still ended the process: from the block parser, from a chain's `read` of a batch, and from a chain's `verify` on a worker. The first two now give `queue-full`. The third counts as no verdict, so the relay checks again in the turn of the connection that is to blame.
+
+A caught exception would also have hidden a bug from the tests of real nodes, which used to see the crash. They now fail if a node's log has one.
+
+The tests are in tests/node/api_test.cpp. None makes the block parser throw, which takes a lack of memory.

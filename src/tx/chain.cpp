@@ -65,21 +65,31 @@ RawTx::RawTx(const Chain& chain, Bytes bytes) {
 RawTx::RawTx(const Header& header, Bytes bytes)
     : body_(std::make_shared<const Body>(std::move(bytes), header)) {}
 
+// An exception is no verdict. The relay then checks for itself, in the turn of the connection that is to
+// blame. Here it would end the process, or leave others waiting for the verdict for ever.
 bool RawTx::verify_ahead(const Chain& chain) const {
-  if (!readable() || chain.check(*this)) return false;
+  bool claimed = false;
   Signature found = Signature::kUnchecked;
-  if (!body_->signature.compare_exchange_strong(found, Signature::kBeingChecked))
-    return found != Signature::kBad;
-  const bool good = chain.verify(*this);
-  body_->signature = good ? Signature::kGood : Signature::kBad;
-  body_->signature.notify_all();
-  return good;
+  try {
+    if (!readable() || chain.check(*this)) return false;
+    claimed = body_->signature.compare_exchange_strong(found, Signature::kBeingChecked);
+    if (claimed) found = chain.verify(*this) ? Signature::kGood : Signature::kBad;
+  } catch (const std::exception&) {
+    found = Signature::kUnchecked;
+  }
+  if (claimed) {
+    body_->signature = found;
+    body_->signature.notify_all();
+  }
+  return found != Signature::kBad;
 }
 
 std::optional<bool> RawTx::verdict() const {
-  if (body_->signature == Signature::kUnchecked) return std::nullopt;
-  body_->signature.wait(Signature::kBeingChecked);
-  return body_->signature == Signature::kGood;
+  for (;; body_->signature.wait(Signature::kBeingChecked)) {
+    const Signature found = body_->signature;
+    if (found == Signature::kUnchecked) return std::nullopt;
+    if (found != Signature::kBeingChecked) return found == Signature::kGood;
+  }
 }
 
 }  // namespace larkspur

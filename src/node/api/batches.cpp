@@ -5,6 +5,8 @@
 #include <boost/asio/post.hpp>
 #include <boost/json/parse.hpp>
 
+#include "node/service/logging.hpp"
+
 namespace larkspur {
 namespace {
 
@@ -108,7 +110,13 @@ void Batches::check_next_part() {
   std::vector<RawTx> to_check;
   for (std::size_t index = part.first; index < batch->begun; ++index) {
     std::optional<RawTx>& raw = part.transactions.emplace_back();
-    if (auto& given = batch->transactions[index]) raw.emplace(chain_, std::move(*given));
+    try {
+      if (auto& given = batch->transactions[index]) raw.emplace(chain_, std::move(*given));
+      if (!raw) batch->answer(index, not_hex(index));
+    } catch (const std::exception& error) {  // this is no connection's turn, so the server would not catch it
+      log_exception("a transaction in a batch", error);
+      batch->answer(index, HttpResponse::problem(503, "queue-full", "The node failed to read this one."));
+    }
     bytes += CheckQueue<Part>::kBytesPerTransaction + (raw ? raw->size() : 0);
     if (raw && submissions_.worth_checking(*raw, batch->arrived)) to_check.push_back(*raw);
   }
@@ -117,11 +125,8 @@ void Batches::check_next_part() {
 
 void Batches::submit(const Part& part) {
   for (std::size_t index = part.first; const std::optional<RawTx>& raw : part.transactions) {
-    if (raw) {
+    if (raw)
       submissions_.submit(*raw, part.batch->arrived, std::bind_front(&Batch::answer, part.batch, index));
-    } else {
-      part.batch->answer(index, not_hex(index));
-    }
     ++index;
   }
 }

@@ -34,7 +34,7 @@ class Batches {
   struct Part {
     std::shared_ptr<Batch> batch;
     std::size_t first = 0;
-    std::vector<std::optional<RawTx>> transactions;  // one that is not hex becomes nothing
+    std::vector<std::optional<RawTx>> transactions;  // nothing for one that has been answered
   };
 
   void wake();

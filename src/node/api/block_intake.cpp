@@ -62,12 +62,29 @@ void BlockIntake::post(const HttpRequest& request, HttpReply reply) {
 
 void BlockIntake::start_next() {
   watch_.block_waiting_since(posts_.front().came_at);
-  std::string body = std::move(posts_.front().body);
-  waiting_bytes_ -= body.size();
-  parser_ = std::jthread([this, body = std::move(body)]() mutable {
-    auto posted = parse_block(program_, std::exchange(body, {}));
+  being_parsed_ = std::move(posts_.front().body);
+  waiting_bytes_ -= being_parsed_.size();
+  try {
+    parser_ = std::jthread([this] { parse(); });
+  } catch (const std::system_error&) {
+    parse();  // the system allows no more threads
+  }
+}
+
+void BlockIntake::parse() {
+  try {
+    auto posted = parse_block(program_, std::exchange(being_parsed_, {}));
     boost::asio::post(io_, [this, posted = std::move(posted)]() mutable { parsed(std::move(posted)); });
-  });
+  } catch (const std::exception& error) {
+    boost::asio::post(io_, [this, error = std::runtime_error(error.what())] { parse_failed(error); });
+  }
+}
+
+void BlockIntake::parse_failed(const std::exception& error) {
+  log_exception("a block", error);
+  if (disk_failed_) return;
+  watch_.ledger_behind();
+  finish(HttpResponse::problem(503, "queue-full", "The node failed to read this block. Send it again."));
 }
 
 void BlockIntake::parsed(tl::expected<PostedBlock, BadField> posted) {

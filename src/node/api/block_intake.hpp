@@ -7,6 +7,8 @@
 //
 // store/ledger/recent_blocks.hpp decides which blocks are new, repeats, or to be refused. Each post also
 // tells the `Watch` whether the ledger is level with the chain.
+//
+// A post that can't have a thread is parsed on the event loop. One whose parser throws is told `queue-full`.
 #pragma once
 
 #include <boost/asio/io_context.hpp>
@@ -52,6 +54,8 @@ class BlockIntake {
   };
 
   void start_next();
+  void parse();
+  void parse_failed(const std::exception& error);
   void parsed(tl::expected<PostedBlock, BadField> posted);
   void finish(HttpResponse response);
 
@@ -64,6 +68,7 @@ class BlockIntake {
   std::optional<Saving> saving_;
   std::vector<std::function<void()>> readers_;  // one for each connection at most
   bool disk_failed_ = false;
+  std::string being_parsed_;  // the parser's alone, until it has posted its result
   std::jthread parser_;
 };
 

@@ -1,0 +1,141 @@
+// The parts of the API that answer later, on a real store and relay.
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+#include <pthread.h>
+
+#include "link/entropy.hpp"
+#include "node/api/batches.hpp"
+#include "node/api/block_intake.hpp"
+
+namespace larkspur {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+
+class ScriptedPolicy final : public Policy {
+ public:
+  ScriptedPolicy(const Context& context, const std::string_view& code) : Policy(context), code_(code) {}
+
+  std::optional<Refusal> judge_own(const Header& /*header*/, const InFlight& /*in_flight*/) const override {
+    return PolicyRefusal{code_, "No."};
+  }
+
+ private:
+  const std::string_view& code_;
+};
+
+// A transaction is two bytes. The first may name a step that has a bug.
+class BuggyChain final : public Chain {
+ public:
+  enum Bug : std::uint8_t { kInRead = 1, kInVerify = 2 };
+
+  BuggyChain() : Chain({.network = {'b', 'u', 'g', 's'}, .min_size = 2, .max_size = 2}) {}
+
+  std::optional<Header> read(ByteView bytes) const override {
+    if (bytes[0] == kInRead) throw std::length_error("a bug");
+    return Header{.id = TxId::of(bytes), .expiry = read_clocks().minute + 20, .size = 2};
+  }
+  bool verify(const RawTx& raw) const override {
+    if (raw.bytes()[0] == kInVerify) throw std::length_error("a bug");
+    return true;
+  }
+  std::unique_ptr<Policy> make_policy(const Policy::Context& context) const override {
+    return std::make_unique<ScriptedPolicy>(context, refusal);
+  }
+
+  std::string_view refusal = "no";  // of every wallet
+};
+
+class LaterAnswers : public testing::Test {
+ protected:
+  struct Folder {
+    std::string path = testing::TempDir() + "larkspur-api-XXXXXX";
+    Folder() { EXPECT_NE(mkdtemp(path.data()), nullptr); }
+    ~Folder() { std::filesystem::remove_all(path); }
+  };
+
+  HttpReply note() {
+    return [this](HttpResponse response) { answers.push_back(std::move(response)); };
+  }
+  void submit_batch(const std::vector<std::string>& listed) {
+    const std::string body = fmt::format(R"({{"transactions":["{}"]}})", fmt::join(listed, R"(",")"));
+    batches.submit({.body = body}, note());
+  }
+  bool run_until_answers(std::size_t count) {
+    for (const Time end = monotonic_time() + 20s; answers.size() < count && monotonic_time() < end;)
+      io.run_one_for(1ms);
+    return answers.size() == count;
+  }
+
+  Folder folder;
+  BuggyChain chain;
+  NodeProgram program = NodeProgram::of(chain);
+  Settings settings;
+  boost::asio::io_context io;
+  boost::asio::executor_work_guard<boost::asio::io_context::executor_type> busy{io.get_executor()};
+  std::unique_ptr<Store> store = Store::open(chain, {.folder = folder.path}).value();
+  Relay relay{read_clocks(), settings, store->pool(), chain, fresh_seed(), {}, store->ledger()};
+  PaymentKeeper keeper{relay, nullptr};
+  Watch watch{relay, settings};
+  SignatureWorkers workers{io, chain, 2};
+  Submissions submissions{io, program, keeper, *store, workers, [] {}};
+  Batches batches{io, chain, submissions, workers};
+  BlockIntake blocks{io, program, *store, watch};
+  std::vector<HttpResponse> answers;
+};
+
+TEST_F(LaterAnswers, UnansweredBatchesHaveOneLimitTogetherAndGiveTheirRoomBack) {
+  const std::vector<std::string> full(Batches::kMostTransactions, "x");
+  const std::size_t most = Batches::kMostUnanswered / full.size();
+  for (std::size_t count = 0; count < most; ++count) submit_batch(full);
+  ASSERT_TRUE(answers.empty());
+  submit_batch({"x"});
+  ASSERT_EQ(answers.size(), 1U);
+  EXPECT_EQ(answers.back().status, 503U);
+  ASSERT_TRUE(run_until_answers(most + 1));
+  submit_batch(full);
+  ASSERT_TRUE(run_until_answers(most + 2));
+  EXPECT_EQ(answers.back().status, 200U);
+}
+
+TEST_F(LaterAnswers, AnExceptionFromTheChainsReadCostsOneAnswerOfABatch) {
+  submit_batch({"0100", "x"});
+  ASSERT_TRUE(run_until_answers(1));
+  EXPECT_THAT(answers[0].body, HasSubstr("queue-full"));
+  EXPECT_THAT(answers[0].body, HasSubstr("malformed"));
+}
+
+TEST_F(LaterAnswers, AnExceptionFromTheChainsVerifyIsNoVerdictAndEndsNothing) {
+  submit_batch(std::vector<std::string>(100, "0200"));
+  ASSERT_TRUE(run_until_answers(1));
+  EXPECT_THAT(answers[0].body, HasSubstr("queue-full"));
+  EXPECT_THAT(answers[0].body, testing::Not(HasSubstr("bad-signature")));
+}
+
+TEST_F(LaterAnswers, ARefusalHalfwayThroughAReorganisationIsJudgedAgainAtItsEnd) {
+  submissions.reorganisation_begun();
+  chain.refusal = "at-the-fork";
+  submissions.submit(RawTx(chain, {0, 0}), monotonic_time() + 1min, note());  // so its second can't run out
+  EXPECT_TRUE(answers.empty());
+  chain.refusal = "on-the-new-branch";
+  submissions.reorganisation_ended();
+  ASSERT_EQ(answers.size(), 1U);
+  EXPECT_THAT(answers[0].body, HasSubstr("on-the-new-branch"));
+}
+
+TEST_F(LaterAnswers, ABlockThatGetsNoThreadHoldsUpNeitherItselfNorLaterOnes) {
+  pthread_attr_t usual, impossible;
+  pthread_getattr_default_np(&usual);
+  pthread_attr_init(&impossible);
+  pthread_attr_setstacksize(&impossible, std::size_t{1} << 60);
+  pthread_setattr_default_np(&impossible);
+  EXPECT_NO_THROW(blocks.post({.body = "{}"}, note()));
+  pthread_setattr_default_np(&usual);
+  for (pthread_attr_t* attributes : {&usual, &impossible}) pthread_attr_destroy(attributes);
+  blocks.post({.body = "{}"}, note());
+  EXPECT_TRUE(run_until_answers(2));
+}
+
+}  // namespace
+}  // namespace larkspur
