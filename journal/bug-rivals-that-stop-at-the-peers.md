@@ -33,7 +33,8 @@ One link would only move the problem to the peers' peers. So a node passes on wh
 A tally takes up to 3 s to show a payment. The count stays at 0 until then, and then begins from the cover. So an honest sale reaches 10,000 ms as soon as before, but a wait of under 3 s takes up to 3 s.
 If a peer was found to lack the payment, or doubted it, the count begins when that ended.
 
-**Costs.** A doubt takes 25 bytes on each link, and so does its withdrawal. A peer without the new feature bit vouches for nothing.
+**Costs.** On watching.toml an honest payment is covered in 0.57 s at p99, as before. It reaches 10,000 ms in 10.3 s at the median, 11.4 s at p99 and 13.5 s at worst. Overhead is unchanged there.
+A doubt takes 25 bytes on each link, and so does its withdrawal. A peer without the new feature bit vouches for nothing.
 A shop waits for blocks while most of its peers are full or behind, even for sales that have no rival.
 
 **What is left.** A doubt crosses four nodes that know nothing themselves, and no more. A cheat who holds a sale up beyond the shop's peers can get a count of about 3 s before their tallies show that.
@@ -42,4 +43,5 @@ A shop waits for blocks while most of its peers are full or behind, even for sal
 ## Test
 
 [vouching_test.cpp](../tests/watch/vouching_test.cpp) plays each edge at one, two and three links from the shop, and has peers lie both ways.
-The simulator now reads the same count as the API.
+The simulator now reads the same count as the API, which makes runs with a chain up to three times slower, and the judge [checks](../lab/judge/shops/honest_sales.hpp) that honest sales get their yes.
+`swarm --shops --edges` draws clocks and blocks that differ by seconds. It does not yet draw peers with smaller pools, or cheats with new accounts.

@@ -43,10 +43,11 @@ struct RelayStatus {
       0;  // peers' transactions that are known and were not taken: relay/admission/recent_rejects.hpp
 };
 
-// For whoever keeps the answers of `Relay::vouched_since`. None has changed while both counts stand still.
+// For whoever keeps the answers of `Relay::vouched_since`. None has changed while these counts stand still.
 struct VouchChanges {
-  std::uint64_t gains = 0;   // some may now be earlier
-  std::uint64_t losses = 0;  // any may have changed
+  std::uint64_t gains = 0;    // some may now be earlier
+  std::uint64_t losses = 0;   // any may have changed
+  std::uint64_t reports = 0;  // those of some senders may have
 };
 
 class Relay final : public Endpoint {
@@ -100,6 +101,8 @@ class Relay final : public Endpoint {
   // holds the entry and all that it rests on, would hear of a rival, and knows of none.
   Time vouched_since(const TxId& id) const;
   VouchChanges vouch_changes() const;
+  // The senders that the last of its `reports` concerned.
+  std::span<const wire::SenderTag> last_reported() const;
   RelayStatus status(Now now) const;
 
   // For a shell that calls `RawTx::verify_ahead` on other threads: whether `receive` would now check this

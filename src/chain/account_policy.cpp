@@ -244,9 +244,10 @@ std::vector<Position> AccountPolicy::rests_on(const Header& header) const {
   std::vector<Position> run;
   const Payer* payer = find(header.sender);
   if (payer == nullptr) return run;
+  run.reserve(payer->pending.spends().entries().size());
   for (const auto& [nonce, entry] : payer->pending.spends().entries()) {
     if (nonce >= header.conflict_key) break;
-    if (!is_settled(fate_of(entry.handle))) run.push_back(entry.handle);
+    run.push_back(entry.handle);
   }
   return run;
 }

@@ -1,12 +1,21 @@
 #include "lab/sim/host/sim_vigil.hpp"
 
 namespace larkspur::lab {
+namespace {
+
+std::uint64_t number_of(const wire::SenderTag& sender) {
+  const auto halves = std::bit_cast<std::array<std::uint64_t, 2>>(sender);
+  return halves[0] ^ halves[1];
+}
+
+}  // namespace
 
 void SimVigil::started(const Relay& relay) {
   watch_.emplace(relay, plan_.settings);
   relay_ = &relay;
   covered_.clear();
   held_back_.clear();
+  by_sender_.clear();
 }
 
 void SimVigil::update() {
@@ -19,9 +28,19 @@ void SimVigil::update() {
     if (watching_since_ != kNever) vigil_.watching.push_back({clock_.time(), kForever});
   }
   if (watching_since_ == kNever) return;
-  if (watch_changed || changes_.losses != before.losses) {
+  if (watch_changed || changes_.losses != before.losses || changes_.reports > before.reports + 1) {
     for (auto& [tx, reading] : covered_) read(tx, reading);
-  } else if (changes_.gains != before.gains) {
+    return;
+  }
+  if (changes_.reports != before.reports) {
+    for (const wire::SenderTag& tag : relay_->last_reported()) {
+      const std::uint64_t sender = number_of(tag);
+      for (auto each = by_sender_.lower_bound({sender, 0}); each != by_sender_.end() && each->first == sender;
+           ++each)
+        read(each->second, covered_.at(each->second));
+    }
+  }
+  if (changes_.gains != before.gains) {
     for (const TxIndex tx : std::vector(held_back_.begin(), held_back_.end())) read(tx, covered_.at(tx));
   }
 }
@@ -31,17 +50,24 @@ void SimVigil::block_taken(bool catching_up) {
 }
 
 void SimVigil::look_at(TxIndex tx, bool covered) {
-  if (covered) return read(tx, covered_.try_emplace(tx, kNoReading).first->second);
+  const auto key = [&] { return std::pair(number_of(wire::tag_of(catalogue_.raw(tx).header().sender)), tx); };
+  if (covered) {
+    by_sender_.insert(key());
+    return read(tx, covered_.try_emplace(tx, kNoReading).first->second);
+  }
   const auto known = covered_.find(tx);
   if (known == covered_.end()) return;
   close(known->second);
   covered_.erase(known);
   held_back_.erase(tx);
+  by_sender_.erase(key());
 }
 
 void SimVigil::read(TxIndex tx, std::size_t& reading) {
   if (watching_since_ == kNever) return;
   const TxId& id = catalogue_.raw(tx).id();
+  // The usual case, and the cheaper question.
+  if (reading == kNoReading && relay_->vouched_since(id) == kNever) return void(held_back_.insert(tx));
   const Time from = watch_->counts_from(id);
   const bool held_back = from > std::max(watch_->covered_since(id).value_or(kNever), watching_since_);
   held_back ? void(held_back_.insert(tx)) : void(held_back_.erase(tx));

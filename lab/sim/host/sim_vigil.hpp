@@ -7,6 +7,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <set>
 
 #include "lab/sim/host/host_clock.hpp"
 #include "watch/watch.hpp"
@@ -45,7 +46,8 @@ class SimVigil {
   VouchChanges changes_;
   Time watching_since_ = kNever;
   boost::unordered_flat_map<TxIndex, std::size_t> covered_;  // each with the place of its open reading
-  boost::unordered_flat_set<TxIndex> held_back_;  // those of them whose count the peers have put off
+  boost::unordered_flat_set<TxIndex> held_back_;           // those of them whose count the peers have put off
+  std::set<std::pair<std::uint64_t, TxIndex>> by_sender_;  // all of them
   Vigil vigil_;
 };
 

@@ -37,6 +37,13 @@ class PositionSet {
     }
   }
 
+  // The lowest, or the greatest position there is.
+  Position first() const {
+    for (Position number = first_word_; number < first_word_ + words_.size(); ++number) {
+      if (word(number) != 0) return number * 64 + static_cast<Position>(std::countr_zero(word(number)));
+    }
+    return ~Position{0};
+  }
   bool empty() const {
     return std::ranges::all_of(words_, [](std::uint64_t each) { return each == 0; });
   }

@@ -62,18 +62,25 @@ std::size_t Vouchers::most_records(PeerId peer) const {
 void Vouchers::receive(Time now, PeerId peer, const wire::Doubts& doubts) {
   if (!context_.settings.chain_ledger || !sources_[peer]) return;
   Source& source = *sources_[peer];
-  for (const wire::Doubt& doubt : doubts.doubts) note(now, peer, doubt);
+  std::vector<wire::SenderTag> reported;
+  for (const wire::Doubt& doubt : doubts.doubts) {
+    if (note(now, peer, doubt)) reported.push_back(doubt.sender);
+  }
+  if (!reported.empty()) {
+    ++reports_;
+    last_reported_ = std::move(reported);
+  }
   source.deafness = doubts.deafness;
   source.told_all |= !doubts.more;
   count_hearing(now);
 }
 
-void Vouchers::note(Time now, PeerId peer, const wire::Doubt& doubt) {
+bool Vouchers::note(Time now, PeerId peer, const wire::Doubt& doubt) {
   Source& source = *sources_[peer];
   if (!source.records.contains(doubt.sender)) {
-    if (doubt.from == kNoDoubt) return;
+    if (doubt.from == kNoDoubt) return false;
     source.overflowed |= source.records.size() >= most_records(peer);
-    if (source.overflowed) return;
+    if (source.overflowed) return false;
   }
   Record& record = source.records[doubt.sender];
   if (doubt.from > record.from) {
@@ -81,10 +88,9 @@ void Vouchers::note(Time now, PeerId peer, const wire::Doubt& doubt) {
     record.lifted_from = std::min(record.lifted_from, record.from);
     record.lifted_at = now;
   }
-  losses_ += doubt.from != record.from ? 1 : 0;
-  record.from = doubt.from;
   record.hops = doubt.hops;
   if (context_.links[peer].outbound()) changed_.push_back(doubt.sender);
+  return std::exchange(record.from, doubt.from) != doubt.from;
 }
 
 void Vouchers::forget_lifted(Time now, Source& source) {
@@ -141,15 +147,29 @@ Time Vouchers::since(PeerId peer, const Header& header, std::span<const Position
     if (found->second.from <= header.conflict_key) return kNever;
     if (found->second.lifted_from <= header.conflict_key) since = found->second.lifted_at;
   }
-  for (auto each = run.rbegin(); each != run.rend() && since != kNever; ++each)
-    since = std::max(since, checker_.held_since(peer, *each));
+  const Position all_before = checker_.holds_all_before(peer);
+  for (const Position position : run) {
+    if (position < all_before) continue;
+    const Time held = checker_.held_since(peer, position);
+    if (held > since && !is_settled(entry_at(context_.pool, position).fate)) since = held;
+    if (since == kNever) break;
+  }
   return since;
 }
 
 Time Vouchers::since(const Header& header, std::span<const Position> run) const {
   if (hearing_since_ == kNever) return kNever;
+  // A run may have thousands of entries, nearly all of which every source has long held.
+  Position all_before = context_.pool.end();
+  for (const PeerId peer : counted_) {
+    if (sources_[peer] && sources_[peer]->hears)
+      all_before = std::min(all_before, checker_.holds_all_before(peer));
+  }
+  std::vector<Position> rest;
+  std::ranges::copy_if(run, std::back_inserter(rest),
+                       [&](Position position) { return position >= all_before; });
   OfPeers<Time> times;
-  for (const PeerId peer : counted_) times.push_back(since(peer, header, run));
+  for (const PeerId peer : counted_) times.push_back(since(peer, header, rest));
   return std::max(hearing_since_, reached_by_most(times, counted_.size()).value_or(kNever));
 }
 

@@ -45,6 +45,9 @@ class Vouchers {
   // These grow whenever `since` may have become earlier for some payment, and later.
   std::uint64_t gains() const { return gains_ + checker_.rounds(); }
   std::uint64_t losses() const { return losses_ + checker_.whole_rounds(); }
+  // This one grows with each message that changes a doubt, and the next names that message's senders.
+  std::uint64_t reports() const { return reports_; }
+  std::span<const wire::SenderTag> last_reported() const { return last_reported_; }
 
   // What most outbound peers say, one hop further on.
   wire::Doubt passed_on(const wire::SenderTag& sender) const;
@@ -69,7 +72,8 @@ class Vouchers {
   };
 
   std::size_t most_records(PeerId peer) const;
-  void note(Time now, PeerId peer, const wire::Doubt& doubt);
+  // Returns whether the keys in doubt have changed.
+  bool note(Time now, PeerId peer, const wire::Doubt& doubt);
   void forget_lifted(Time now, Source& source);
   void count_hearing(Time now);
   void majority_changed();
@@ -84,6 +88,8 @@ class Vouchers {
   std::vector<wire::SenderTag> changed_;
   std::uint64_t gains_ = 0;
   std::uint64_t losses_ = 0;
+  std::uint64_t reports_ = 0;
+  std::vector<wire::SenderTag> last_reported_;
 };
 
 }  // namespace larkspur

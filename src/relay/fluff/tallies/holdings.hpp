@@ -40,8 +40,12 @@ class Holdings {
     checked_ = checked;
     accounted_ = accounted;
     lacks_ = lacks;
+    all_before_ = std::min(checked, lacks.first());
+    for (const auto& [at, gained] : late_) all_before_ = std::min(all_before_, gained.first());
   }
 
+  // `since` is `kLongAgo` for every position before this.
+  Position all_before() const { return all_before_; }
   const PositionSet& lacks() const { return lacks_; }
   // `kNever` if it is not known to hold it, and `kLongAgo` unless a recent round found it lacking.
   Time since(Position position) const {
@@ -58,6 +62,7 @@ class Holdings {
   Ids newer_;
   Ids older_;
   Position checked_ = 0;
+  Position all_before_ = 0;
   PositionSet accounted_;
   PositionSet lacks_;
   Fifo<std::pair<Time, PositionSet>> late_;  // what each recent round showed that the one before did not

@@ -77,6 +77,10 @@ class TallyChecker {
   bool holds(PeerId peer, Position position) const;
   // As `Holdings::since`. It is kept only with the chain's ledger.
   Time held_since(PeerId peer, Position position) const;
+  // As `Holdings::all_before`.
+  Position holds_all_before(PeerId peer) const {
+    return peers_[peer].holdings ? peers_[peer].holdings->all_before() : 0;
+  }
   // The entries that over half of the outbound peers lacked at their last rounds.
   PositionSet lacked_by_most_outbound() const;
   // How many rounds have finished. Only a whole one can take back what an earlier one showed.
