@@ -176,3 +176,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A stranger's replay of old payments got wallets refused](bug-replay-refuses-wallets.md)
 - [senders-deadline](bug-senders-deadline.md): a sender's waits were not counted against one deadline
 - [own-upload](bug-own-upload.md): wallets were not refused on a full upload, and second copies kept it full
+- [The judge left out senders whose own node went down](bug-judge-left-out-senders.md)

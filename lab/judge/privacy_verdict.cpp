@@ -56,15 +56,12 @@ void judge_privacy(const Plan& plan, Result& result) {
         fmt::format("The privacy of {} senders was not judged by itself: {} sent, and it takes {}.",
                     adjective(kind), privacy.senders_of[kind], kLeastSenders));
   }
-  if (privacy.by_uptime) {
-    result.privacy_notes.push_back(
-        fmt::format("The privacy of {} senders was not judged: their own nodes went down.",
-                    privacy.by_uptime->senders_down));
-  }
-  const PrivacyFigures& best = privacy.by_uptime ? privacy.by_uptime->stayed_up : privacy.best;
+  // Senders whose nodes went down count like any other, but must not hide a leak among the rest.
+  const PrivacyFigures& stayed_up = privacy.by_uptime ? privacy.by_uptime->stayed_up : privacy.best;
   for (const auto& [name, figure, promised, only] : kPrivacyFigures) {
     if (!promised || (only && privacy.senders_of[*only] < kLeastSenders)) continue;
-    if (const double share = (best.*figure).value_or(0); share >= kPrivacyLimit) {
+    const double share = std::max(privacy.best.*figure, stayed_up.*figure).value_or(0);
+    if (share >= kPrivacyLimit) {
       result.violations.add({.promise = Broken::kPrivate,
                              .detail = fmt::format("the best estimator's {} is {:.1f}%", name, 100 * share)});
     }

@@ -213,13 +213,14 @@ TEST(Private, AKindOfSenderIsJudgedByItselfOnlyWithAThousandOfThatKind) {
   EXPECT_TRUE(privacy_verdict(of_senders(500, 500, {.hit_rate = 0.3})).starts_with("private|"));
 }
 
-TEST(Private, SendersWhoseOwnNodeWentDownAreLeftOut) {
+TEST(Private, SendersWhoseOwnNodeWentDownCountLikeAnyOther) {
   Privacy privacy = of_senders(1000, 0, {.hit_rate = 0.22});
   privacy.by_uptime = Privacy::ByUptime{{.hit_rate = 0.15}, {.hit_rate = 0.85}, 100};
-  EXPECT_EQ(privacy_verdict(privacy),
-            "|The privacy of 100 senders was not judged: their own nodes went down.");
+  EXPECT_EQ(privacy_verdict(privacy), "private");
+  privacy.best.hit_rate = 0.19;
+  EXPECT_EQ(privacy_verdict(privacy), "");
   privacy.by_uptime->stayed_up.hit_rate = 0.2;
-  EXPECT_TRUE(privacy_verdict(privacy).starts_with("private|"));
+  EXPECT_EQ(privacy_verdict(privacy), "private");
 }
 
 TEST(Private, AnEstimatorThatReachedItsBudgetIsNotedAndExcusesNothing) {
