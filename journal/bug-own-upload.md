@@ -5,6 +5,7 @@
 **Cause.** Wallets were refused only when two links were slow, but own payments leave by one. And a payment that was only waiting on the node's own line was stemmed again, and then launched to several peers. That kept the line full.
 
 **Fix.** When the first hop's link clogs, new payments take a second link. Wallets are refused when both are clogged, so one slow peer can't cause a refusal. A payment is not sent again while earlier ones are still coming back on a full line. While messages queue on most links, second stems and launches are rationed.
+That lasts ten seconds longer at a busy node. Without this, the queues seemed to vanish now and then on real TCP, and each time a burst of launches filled the line again.
 
 The 3,000 a second now have 27% refused, and the slowest of the rest takes 3.7 s. The cost is that such a sender shows its payments to two first hops.
 
