@@ -7,3 +7,5 @@
 **Fix.** After a gap, every peer is asked again each 10 s, until the payment must have expired. That covers any reason for which the first answer was no. It costs each link under 1 kB a second while there are gaps, because only about 2,048 ids are asked for in a turn. With more, a single payment waits 10 s for each 2,048. Each one that is found lets two more be asked for at once, so a backlog that has turned up comes quickly.
 
 **Test.** `Gaps.AreFilledByAPeerThatHadDeniedThePaymentAndDoesNotMentionItLater`, `Gaps.APaymentThatWasTurnedAwayDuringALeapOfTheClockIsFetchedAfterIt` and `Gaps.AreAskedForAgainInTurnAndAtABoundedRateHoweverManyTheyAre`. An older test demanded that peers are left alone after a gap. It now demands exactly one request in 10 s, and none after the expiry.
+
+**After a long absence.** A node that was away for hours has up to two million gaps, nearly all expired. Their turns took longer than a payment lives, so a new gap was in effect never asked for again. Up to 512 of the newest are now in every turn, within the same 2,048. `Gaps.TheNewestAreAskedForInEveryTurnHoweverManyALongAbsenceHasLeft` tests that. An older gap still waits for its turn, as `KnownIssue.AGapIsFilledInTimeHoweverManyFollowIt` shows.

@@ -7,3 +7,5 @@
 **Fix.** A payment now earns its peer only the time that its bytes take at 32 kbit/s. One of 163 bytes buys 41 ms, where it bought 10 s. An honest sole holder that is slower than that causes a gap, and its payments are still shown when they come. A hostile peer can still put off a gap by paying the chain's fee for 4,000 bytes a second. It then looks exactly like an honest holder of a long backlog, whose payments must not be called gaps.
 
 **Test.** `Gaps.APeerThatHandsOverOneMissedPaymentAtATimeDoesNotPutThemOff`.
+
+`KnownIssue.APeerThatPaysForASteadyFlowOfMissedPaymentsDoesNotPutOffAGap` shows what is left.

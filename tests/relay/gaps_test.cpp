@@ -65,6 +65,37 @@ TEST(Gaps, AreAskedForAgainInTurnAndAtABoundedRateHoweverManyTheyAre) {
   EXPECT_EQ(asked.size(), paid.size());
 }
 
+// Whether a payment that a peer gets after its gap, and does not mention, is fetched in time. Blocks before
+// and after its own confirm others that no peer has.
+bool is_fetched_among_gaps(std::uint64_t earlier, std::uint64_t later) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  TestLink& link = network.script(shop, Direction::kOutbound);
+  answer_from(network, link);
+  const auto confirm_unknown = [&](std::uint64_t height, std::uint64_t count) {
+    Block block{.height = height};
+    while (count-- > 0)
+      block.confirmed.push_back(TxId::of(Bytes{std::uint8_t(count), std::uint8_t(count >> 8)}));
+    shop.relay->settle(network.now(shop), block);
+  };
+  confirm_unknown(1, earlier);
+  shop.relay->settle(network.now(shop), {.height = 2, .confirmed = {payment(1).id()}});
+  confirm_unknown(3, later);
+  network.run(1min);
+  EXPECT_EQ(shop.gaps.size(), earlier + 1 + later);
+  answer_from(network, link, {payment(1)});
+  return network.run_until([&] { return shop.has(payment(1)); }, kReturn);
+}
+
+TEST(Gaps, TheNewestAreAskedForInEveryTurnHoweverManyALongAbsenceHasLeft) {
+  EXPECT_TRUE(is_fetched_among_gaps(40'000, 0));
+}
+
+// The others take turns, since asking for all of them every 10 s would fill the node's links.
+TEST(KnownIssue, AGapIsFilledInTimeHoweverManyFollowIt) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_fetched_among_gaps(0, 40'000)), "is_fetched_among_gaps");
+}
+
 TEST(Gaps, APaymentThatWasTurnedAwayDuringALeapOfTheClockIsFetchedAfterIt) {
   TestNetwork network;
   TestNode& shop = network.add(home());
@@ -94,6 +125,20 @@ TEST(Gaps, APeerThatHandsOverOneMissedPaymentAtATimeDoesNotPutThemOff) {
     }
     EXPECT_THAT(gaps_of(shop), ::testing::Contains(payment(39).id()));
   }
+}
+
+// It looks just like an honest peer that sends a backlog over a slow link.
+TEST(KnownIssue, APeerThatPaysForASteadyFlowOfMissedPaymentsDoesNotPutOffAGap) {
+  TestNetwork network;
+  const auto hoard = payments(1, 2000);
+  TestNode& shop = network.add(home());
+  network.dial(shop, network.add(listening()));
+  network.dial(shop, *holders(network, 1, hoard)[0]).back.bytes_per_second = 8000;
+  confirm(network, {&shop}, {payment(0)});
+  confirm(network, {&shop}, hoard);
+  network.run(kReturn);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gaps_of(shop), std::vector{payment(0).id()}), "gaps_of");
+  EXPECT_TRUE(network.run_until([&] { return !shop.gaps.empty(); }, 2min));
 }
 
 TEST(Gaps, NoneIsReportedForAPaymentThatAPeerGetsWithinTenSecondsAndDoesNotMention) {

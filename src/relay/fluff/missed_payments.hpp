@@ -21,7 +21,7 @@
 // A gap does not end the search, since a peer may get the payment later and our own clock may have turned it
 // away. New peers are asked at once. All are asked again every 10 s, until the payments must have expired. If
 // there are more than `tuning::kGapIdsPerTurn`, they take turns, and each that is found lets two more be
-// asked for.
+// asked for. The newest are in every turn, since a long absence leaves millions that expired long ago.
 //
 // It keeps `tuning::kMostMissedIds` ids of 32 bytes. Beyond that, the oldest are reported as gaps and
 // forgotten.
@@ -84,6 +84,7 @@ class MissedPayments {
   void report(Group& group);
   void ask_again(Group& group, Stage stage);
   void age(Group& group);
+  std::size_t repeat_newest_gaps();
   void repeat_gaps();
   bool may_ask(PeerId peer, const Group& group, bool catching_up) const;
 
