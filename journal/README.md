@@ -166,6 +166,8 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [Four faults of the store that are left open](bug-left-open-in-the-store.md)
 - [A second restart forgot a missed payment](bug-lost-sale-forgotten.md)
 - [A rival stayed replaced after its block was dropped](bug-rival-stayed-replaced.md)
+- [An expired sale stayed `replaced` after its block was dropped](bug-expired-stayed-replaced.md)
+- [A very late block gave neither `confirmed` nor a gap](bug-very-late-block.md)
 - [A shop shipped beside a rival that had stopped at its peers](bug-rivals-that-stop-at-the-peers.md)
 - [An honest sale's count stuck at 9,999 ms](bug-count-stuck-at-9999.md)
 - [A payment counted as its own rival](bug-own-rival.md)

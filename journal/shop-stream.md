@@ -53,7 +53,7 @@ These options were reasoned about and not built:
   the longest pause was 2 ms with 40,000 payments and 11 ms with 200,000. With 3.6 million, which is every payment of the network's peak, it was 342 ms.
   Checkpoints then took the files to 590 MiB, and the process held 630 MiB. A node that must serve such a shop needs smaller checkpoints.
 - A payer can fill the log by paying a shop, or by making its own payments to that shop lose and regain their cover. Other shops of that node
-  then get `too-old` if they were away meanwhile. They are never misled.
+  then get `too-old` if they were away meanwhile. They are never misled. A share of the log for each key would not stop this. A shop's key is public, so the payer could fill that shop's own share, and more cheaply.
 - A single key can't be unfollowed.
 
 ## A wrong guess

@@ -193,6 +193,130 @@ TEST(ShopEvents, AShopMissesNoChangeAndHearsNoneTwiceWhereverThePowerFails) {
   EXPECT_TRUE(deleted_any);
 }
 
+// A chain on which each payer has two sales with one nonce, and a node that follows it through mishaps.
+class EventfulChain {
+ public:
+  explicit EventfulChain(std::uint64_t seed) : random_(seed) { restart(); }
+
+  void act() {
+    const std::uint64_t choice = random_() % 20;
+    if (choice < 4) return sell();
+    if (choice < 9) return make_block(blocks_.size());
+    if (choice < 12) return make_block(blocks_.size() - random_() % (blocks_.size() + 1) % 5);
+    if (choice < 15) return ++now_, look_at_clock();
+    if (choice < 17) return life_->update();
+    if (choice < 19) return restart();
+    random_() % 4 == 0 ? reset() : check();
+  }
+
+  void check() {
+    ASSERT_TRUE(life_->catch_up());
+    reader_.read(*life_);
+    for (const Transaction& sale : sales_) {
+      const auto belief = reader_.shop.payments.find(sale.id());
+      if (belief == reader_.shop.payments.end()) continue;
+      const std::string& state = belief->second.state;
+      const auto winner = spend_of(sale.sender());
+      EXPECT_EQ(state == "confirmed", winner == sale.id()) << state;
+      // Nothing more is said of an unpaid sale that expired before a reset.
+      if (sale.expiry() <= reset_at_ || winner == sale.id()) continue;
+      EXPECT_EQ(state, winner ? "replaced" : sale.expiry() <= now_ ? "expired" : "seen");
+    }
+  }
+
+ private:
+  std::optional<TxId> spend_of(const Sender& payer) const {
+    for (const Block& block : blocks_) {
+      if (!block.accounts.empty() && block.accounts[0].key == payer) return block.confirmed[0];
+    }
+    return std::nullopt;
+  }
+  // As the relay does.
+  void give_fates() {
+    for (const Transaction& sale : sales_) {
+      const auto position = life_->pool.find(sale.id());
+      if (!position || life_->pool.has_confirmed(sale.id().fingerprint())) continue;
+      const bool spent = life_->ledger.account(sale.sender()) != PolicyData{};
+      life_->pool.settle(*position, spent ? Fate::kReplaced : Fate::kOpen);
+    }
+  }
+  void look_at_clock() {
+    life_->minute = now_;
+    trusts_clock_ ? life_->pool.expire(now_) : life_->pool.set_aside(now_);
+    while (life_->pool.sweep()) continue;
+  }
+  void sell() {
+    const auto payer = static_cast<std::uint8_t>(sales_.size() / 2);
+    for (int twin = 0; twin < 2; ++twin) {
+      const auto expiry = static_cast<Minute>(now_ + 1 + random_() % 3);
+      sales_.push_back(
+          make({.serial = sales_.size(), .expiry = expiry, .nonce = 0, .payer = payer, .payee = 1}));
+      life_->pool.append(sales_.back(), false);
+    }
+  }
+  void make_block(std::size_t after) {
+    blocks_.resize(after);
+    for (const Transaction& sale : sales_) {
+      const auto position = life_->pool.find(sale.id());
+      if (position && !spend_of(sale.sender())) life_->pool.settle(*position, Fate::kOpen);
+    }
+    Block block{after + 1};
+    if (!sales_.empty()) {
+      const Transaction& sale =
+          sales_[sales_.size() - 1 - random_() % std::min<std::size_t>(sales_.size(), 6)];
+      if (!spend_of(sale.sender())) block = {after + 1, {sale.id()}, {{sale.sender(), {0, 1}}}};
+    }
+    blocks_.push_back(block);
+    life_->take(block, after);
+    give_fates();
+  }
+  void restart() {
+    life_.reset();
+    life_.emplace(folder_, 1 << 20, now_);
+    trusts_clock_ = random_() % 2 == 0;
+    give_fates();
+    look_at_clock();
+    if (life_->events.follows_any()) return;
+    life_->events.follow(kShop);
+    life_->catch_up();
+  }
+  // The chain then sends every block again.
+  void reset() {
+    check();
+    life_.reset();
+    for (const std::string& name : folder_.list()) {
+      if (name.starts_with("ledger-")) folder_.remove(name);
+    }
+    reset_at_ = now_ + 3;
+    restart();
+    for (const Block& block : blocks_) {
+      life_->take(block);
+      give_fates();
+      if (random_() % 4 == 0) life_->update();
+      if (random_() % 8 == 0) restart();
+    }
+  }
+
+  std::mt19937_64 random_;
+  FragileFolder folder_;
+  std::optional<Life> life_;
+  Reader reader_;
+  std::vector<Transaction> sales_;
+  std::vector<Block> blocks_;
+  Minute now_ = 0;
+  Minute reset_at_ = 0;
+  bool trusts_clock_ = false;
+};
+
+TEST(ShopEvents, AShopEndsUpWithWhatTheChainSaysThroughReorganisationsResetsAndCrashes) {
+  for (std::uint64_t seed = 0; seed < 20 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    EventfulChain chain(seed);
+    for (int step = 0; step < 120 && !HasFailure(); ++step) chain.act();
+    chain.check();
+  }
+}
+
 TEST(ShopEvents, APaymentThatWasConfirmedAndExpiredWhileItsEventsWereLostIsStillReported) {
   FragileFolder folder;
   Cursor cursor;
@@ -416,6 +540,116 @@ TEST_F(OneSale, ASnapshotAfterALongAbsenceIsAGapAndDoesNotReplaceIt) {
   EXPECT_THAT(news(), ElementsAre(kGap));
   restart(100);
   EXPECT_THAT(news(), IsEmpty());
+}
+
+TEST_F(OneSale, ASnapshotThatMayHideItsConfirmationDoesNotReplaceItOnceTheLedgerHasForgottenThat) {
+  restart(100);
+  EXPECT_THAT(news(), ElementsAre(kExpired));
+  life->take({.height = 500, .accounts = {{sale.sender(), {0, 1}}}});
+  EXPECT_THAT(news(), ElementsAre(kGap));
+  run_to(300);
+  sync_pool();
+  for (std::uint64_t height = 501; height <= 602; ++height) life->take({height});
+  ASSERT_EQ(life->ledger.oldest_kept(), 501U);
+  restart(300);
+  EXPECT_THAT(news(), IsEmpty());
+}
+
+TEST_F(OneSale, ASnapshotThatMayHideItsConfirmationDoesNotReplaceItWhenARestartBringsItBack) {
+  restart(100);
+  EXPECT_THAT(news(), ElementsAre(kExpired));
+  life->take({.height = 500, .accounts = {{sale.sender(), {0, 1}}}});
+  EXPECT_THAT(news(), ElementsAre(kGap));
+  life.reset();
+  life.emplace(folder, kept_bytes, 100);
+  life->pool.settle(0, Fate::kReplaced);  // as the relay does, before it looks at its clock
+  life->pool.set_aside(100);
+  EXPECT_THAT(news(), IsEmpty());
+}
+
+TEST_F(OneSale, ASnapshotLongAfterAResetIsAGapOfItsOwn) {
+  reset_ledger(0);
+  EXPECT_THAT(news(), ElementsAre(kGap));
+  restart(100);
+  EXPECT_THAT(news(), ElementsAre(kExpired));
+  life->take({500});
+  EXPECT_THAT(news(), ElementsAre(kGap));
+  restart(100);
+  EXPECT_THAT(news(), IsEmpty());
+}
+
+TEST_F(OneSale, ASnapshotAfterALongAbsenceIsAGapThoughSomeOldBlocksCameFirst) {
+  restart(100);
+  life->take({2});
+  EXPECT_THAT(news(), ElementsAre(kExpired));
+  life->take({500});
+  life->events.ledger_is_current();
+  EXPECT_THAT(news(), ElementsAre(kGap));
+  life->take({510});
+  EXPECT_THAT(news(), IsEmpty());
+}
+
+// Blocks carry no time. So an old one that does not say `catching_up` passes for the chain's newest.
+TEST(KnownIssue, ASnapshotAfterALongAbsenceIsAGapThoughAnOldBlockPassedForTheNewest) {
+  FragileFolder folder;
+  Life life(folder);
+  Cursor cursor;
+  life.news(cursor);
+  life.take({1});
+  life.minute = 200;
+  life.take({2});
+  life.events.ledger_is_current();
+  life.news(cursor);
+  life.take({500});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(life.news(cursor), ElementsAre(kGap)), "Actual: {}");
+}
+
+TEST_F(OneSale, ItIsUnsettledWhenTheBlockThatReplacedItIsDroppedAfterItsExpiry) {
+  life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}});
+  life->pool.settle(0, Fate::kReplaced);
+  EXPECT_THAT(news(), ElementsAre(kReplaced));
+  run_to(10);
+  life->take({.height = 2, .accounts = {{sale.sender(), {5, 1}}}}, 1);
+  EXPECT_THAT(news(), IsEmpty());
+  life->take({2}, 1);
+  restart(10);
+  EXPECT_THAT(news(), ElementsAre(kUnsettled, kExpired));
+}
+
+TEST_F(OneSale, ItIsUnsettledWhenTheBlockThatReplacedItIsDroppedAfterItsExpiryOnAChainWithoutAccounts) {
+  life->take({2});
+  life->pool.settle(0, Fate::kReplaced);
+  EXPECT_THAT(news(), ElementsAre(kReplaced));
+  run_to(10);
+  life->take({2}, 1);
+  EXPECT_THAT(news(), ElementsAre(kUnsettled, kExpired));
+}
+
+class OneForgottenSale : public OneSale {
+ protected:
+  OneForgottenSale() {
+    life->pool.append(make({.serial = ++serial, .expiry = 100'000}), false);  // keeps the sale's file on disk
+    run_to(200);
+    while (life->pool.sweep()) continue;
+    sync_pool();
+    EXPECT_THAT(news(), ElementsAre(kExpired));
+    fill_file();
+  }
+  void confirm_late() {
+    life->take({2, {sale.id()}});
+    life->events.missed(2, sale.id());
+  }
+};
+
+TEST_F(OneForgottenSale, ABlockThatIsHoursLateIsAGap) {
+  confirm_late();
+  EXPECT_THAT(news(), ElementsAre(kGap));
+}
+
+TEST_F(OneForgottenSale, ABlockThatIsHoursLateIsAGapAfterARestartToo) {
+  restart(200);
+  confirm_late();
+  EXPECT_THAT(news(), ElementsAre(kGap));
 }
 
 TEST(ShopEvents, ACursorOfAnotherKeyIsUnknown) {

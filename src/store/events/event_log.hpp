@@ -23,9 +23,11 @@ class EventLog {
  public:
   // What must outlast a restart, and is no event. It goes to disk as it is.
   struct Notes {
-    std::uint64_t blind_skip = 0;  // the ledger's `last_blind_skip`, once shops know of it
-    Minute forgetful_until = 0;    // until then a late block may name a payment that was forgotten early
-    std::uint32_t had_ledger = 0;  // 1 if the ledger has had a block, since the last reset
+    std::uint64_t blind_skip = 0;   // the ledger's `last_blind_skip`, once shops know of it
+    std::uint64_t skip = 0;         // its `last_skip`, which it forgets with that block
+    std::uint64_t blind_after = 0;  // a snapshot after this minute may hide sales; 0 if that is not known
+    Minute forgetful_until = 0;     // until then a late block may name a payment that was forgotten early
+    std::uint32_t had_ledger = 0;   // 1 if the ledger has had a block, since the last reset
 
     bool operator==(const Notes&) const = default;
   };

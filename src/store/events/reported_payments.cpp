@@ -82,7 +82,9 @@ bool ReportedPayments::forget_old(Minute now, std::uint64_t oldest_block) {
     const Payment& payment = each.second;
     const bool may_be_dropped = payment.stage == Stage::kConfirmed && payment.height >= oldest_block &&
                                 payment.height != kBeforeReset;
-    return !payment.unsettled() && !may_be_dropped && payment.expiry + kMinutesAfterExpiry <= now;
+    if (payment.unsettled() || may_be_dropped || payment.expiry + kMinutesAfterExpiry > now) return false;
+    if (payment.stage != Stage::kConfirmed) forgotten_.add(each.first, Fate::kOpen);
+    return true;
   });
   const auto unpaid_for = [now](Minute minutes) {
     return [=](const auto& each) {

@@ -14,6 +14,7 @@
 #include "larkspur/pool.hpp"
 #include "relay/containers/salted_hash.hpp"
 #include "store/events/event.hpp"
+#include "store/pool/expired_ids.hpp"
 
 namespace larkspur::store {
 
@@ -29,7 +30,7 @@ struct PaymentState {
 
 class ReportedPayments {
  public:
-  static constexpr Minute kMinutesAfterExpiry = 120;
+  static constexpr Minute kMinutesAfterExpiry = ExpiredIds::kMinutesFollowed;
   static constexpr std::size_t kMostExpired = 131'072;
 
   // The height of a payment that was settled, or had expired, long before the ledger was reset.
@@ -67,11 +68,14 @@ class ReportedPayments {
   // `now` is a minute that the pool has expired for good, and no block below `oldest_block` can be dropped.
   // Returns whether it forgot any before their time.
   bool forget_old(Minute now, std::uint64_t oldest_block = UINT64_MAX);
+  // The last that it has forgotten unconfirmed, since the start. A block may yet name one.
+  const ExpiredIds& forgotten() const { return forgotten_; }
   void clear() { payments_.clear(); }
   void restore(const Payment& payment) { payments_[payment.id.fingerprint()] = payment; }
 
  private:
   Payments payments_;
+  ExpiredIds forgotten_;
 };
 
 }  // namespace larkspur::store

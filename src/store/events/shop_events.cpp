@@ -6,7 +6,9 @@ namespace {
 using Payment = ReportedPayments::Payment;
 using Stage = ReportedPayments::Stage;
 
-// It expired unsettled, and all that has been said of it since came of its sender's account.
+constexpr std::int64_t kMinuteMs = 60'000;
+
+// It is unpaid, and once it has left the pool, its sender's account tells whether it is replaced.
 bool has_lapsed(const Payment& payment) {
   return payment.height != ReportedPayments::kBeforeReset &&
          (payment.stage == Stage::kExpired || (payment.stage == Stage::kReplaced && payment.height != 0));
@@ -34,7 +36,11 @@ std::optional<PayeeNumber> ShopEvents::follow(const Recipient& key) {
   if (log_.payee_count() >= kMostPayees) return std::nullopt;
   const auto payee = static_cast<PayeeNumber>(log_.payee_count());
   add({.type = EventType::kStart, .payee = payee, .id = {key}});
-  if (payee == 0) log_.set_notes({.blind_skip = ledger_->last_blind_skip()});
+  if (payee == 0) {
+    log_.set_notes({.blind_skip = ledger_->last_blind_skip(),
+                    .skip = ledger_->last_skip(),
+                    .blind_after = last_minute_for_snapshot()});
+  }
   scans_.push_back({payee});
   wake_();
   return payee;
@@ -82,6 +88,12 @@ void ShopEvents::undone(const Rollback& rollback) {
     if (log_.reported().find(id.fingerprint()) != nullptr)
       queued(id.fingerprint()) = {.fate = Fate::kOpen, .reopened = true};
   }
+  for (const Fingerprint id : rollback.replaced) {
+    const Payment* reported = log_.reported().find(id);
+    if (reported == nullptr) continue;
+    std::optional<Fate>& fate = queued(id).fate;
+    if (fate ? fate == Fate::kReplaced : reported->stage == Stage::kReplaced) fate = Fate::kOpen;
+  }
   accounts_changed(rollback.accounts);
 }
 
@@ -115,8 +127,11 @@ void ShopEvents::ledger_recovered(const DurableLedger& ledger) {
   }
 }
 
+std::uint64_t ShopEvents::last_minute_for_snapshot() const {
+  return static_cast<std::uint64_t>(wall_ms_() / kMinuteMs) + RecentBlocks::kSnapshotMinutes;
+}
+
 void ShopEvents::report_reset() {
-  constexpr std::int64_t kMinuteMs = 60'000;
   const std::int64_t recent_from = wall_ms_() - kRecentMinutes * kMinuteMs;
   std::vector<Payment> old;
   for (const auto& [id, payment] : log_.reported().all()) {
@@ -130,15 +145,24 @@ void ShopEvents::report_reset() {
     log_.amend(payment);
   }
   add({.type = EventType::kGap});
-  log_.set_notes({.forgetful_until = log_.notes().forgetful_until});
+  log_.set_notes(
+      {.blind_after = last_minute_for_snapshot(), .forgetful_until = log_.notes().forgetful_until});
   log_.flush();  // once the ledger has a block again, nothing else shows that it was reset
 }
 
 void ShopEvents::follow_ledger() {
   EventLog::Notes notes = log_.notes();
-  const std::uint64_t skip = ledger_->last_blind_skip();
-  if (std::exchange(notes.blind_skip, skip) != skip && skip != 0)
+  const std::uint64_t blind_skip = ledger_->last_blind_skip();
+  const std::uint64_t skip = ledger_->last_skip();
+  const bool long_behind =
+      notes.blind_after != 0 && std::cmp_greater(wall_ms_() / kMinuteMs, notes.blind_after);
+  if (std::exchange(notes.blind_skip, blind_skip) != blind_skip && blind_skip != 0) {
+    add({.type = EventType::kGap, .height = blind_skip});
+  } else if (skip > notes.skip && long_behind) {
     add({.type = EventType::kGap, .height = skip});
+  }
+  if (skip != 0) notes.skip = skip;
+  if (std::exchange(ledger_was_current_, false)) notes.blind_after = last_minute_for_snapshot();
   notes.forgetful_until = log_.notes().forgetful_until;
   notes.had_ledger = ledger_->oldest_kept() ? 1 : 0;
   log_.set_notes(notes);
@@ -151,7 +175,9 @@ void ShopEvents::missed(std::uint64_t height, const TxId& id) {
 void ShopEvents::report_gaps(const DurablePool& pool) {
   for (const auto& [expiry, ids] : fetched_)
     std::erase_if(missed_, [&](const MissedPayment& each) { return ids.contains(each.id.fingerprint()); });
+  const std::vector<MissedPayment> forgotten = log_.reported().forgotten().remove_delivered(missed_);
   if (expired_through_ >= log_.notes().forgetful_until) pool.remove_delivered(missed_);
+  std::ranges::copy(forgotten, std::back_inserter(missed_));
   std::map<std::uint64_t, Event> gaps;
   for (const MissedPayment& missed : std::exchange(missed_, {})) {
     Event& gap = gaps.try_emplace(missed.height, Event{.type = EventType::kGap, .height = missed.height})
@@ -233,13 +259,15 @@ bool ShopEvents::is_spent(const Payment& payment) const {
 // The pool no longer has it, so the ledger alone can say more than the queue does.
 void ShopEvents::judge_absent(const Payment& reported, PaymentState& present) const {
   if (is_beyond_recall(reported, *ledger_)) present.fate = std::nullopt;
-  if (present.fate == Fate::kConfirmed || !has_lapsed(reported)) return;
-  const bool spent = is_spent(reported);
-  if (reported.stage == Stage::kReplaced && !spent) present.fate = Fate::kOpen;
-  // Where a snapshot has skipped blocks, one of them may have spent the nonce on this very payment.
-  if (reported.stage == Stage::kExpired && spent && reported.height >= ledger_->last_skip()) {
+  if (present.fate == Fate::kConfirmed) return;
+  if (reported.height == ReportedPayments::kBeforeReset) present.fate = std::nullopt;
+  if (!has_lapsed(reported)) return;
+  if (reported.stage == Stage::kReplaced) {
+    present.fate = is_spent(reported) ? Fate::kReplaced : Fate::kOpen;
+  } else if (reported.height < log_.notes().skip) {
+    present.fate = std::nullopt;  // a skipped block may have spent the nonce on this very payment
+  } else if (is_spent(reported)) {
     present.fate = Fate::kReplaced;
-    present.height = ledger_->height();
   }
 }
 
@@ -272,6 +300,7 @@ void ShopEvents::compare(const DurablePool& pool, const IsCovered& covered, Fing
     auto event = ReportedPayments::next_event(*reported, present);
     if (!event) return note_if_lapsed(*reported);
     if (event->type == EventType::kConfirmed) event->hash = ledger_->hash_at(event->height);
+    if (event->type == EventType::kReplaced) event->height = is_spent(*reported) ? ledger_->height() : 0;
     if (event->type == EventType::kExpired)
       event->height = is_spent(*reported) ? unspent_at : ledger_->height();
     add(*event);

@@ -59,13 +59,15 @@ class ShopEvents final : public PoolListener {
   // The ledger has just taken this piece of a block, or of a rollback.
   void taken(const Block& block) { accounts_changed(block.accounts); }
   void undone(const Rollback& rollback);
+  // The chain says that the ledger has its newest block. A snapshot that comes long after that is a gap.
+  void ledger_is_current() { ledger_was_current_ = true; }
   // The ledger has just recovered its blocks. If a height that it still has was reported to confirm a
   // payment, and the ledger has not named that payment, then a rollback came just before a crash. If it had
   // blocks and has none now, it was reset. That is a gap, which is on disk on return. The ledger must outlive
   // later calls to `update`.
   void ledger_recovered(const DurableLedger& ledger);
   // The block at `height` confirmed a payment that the node can't get. That is a gap, unless the node
-  // had it before it expired, and so knew whom it paid, and can't have forgotten that early.
+  // had it before it expired, and so knew whom it paid, and can't have forgotten that.
   void missed(std::uint64_t height, const TxId& id);
 
   // Does a bounded amount of work, and wakes the shell if there is more. Call it after every change to the
@@ -85,6 +87,7 @@ class ShopEvents final : public PoolListener {
   PaymentState& queued(Fingerprint id);
   void note_if_lapsed(const ReportedPayments::Payment& payment);
   void accounts_changed(std::span<const AccountUpdate> accounts);
+  std::uint64_t last_minute_for_snapshot() const;
   void report_reset();
   void follow_ledger();
   void follow_clock(const DurablePool& pool);
@@ -109,6 +112,7 @@ class ShopEvents final : public PoolListener {
   std::vector<MissedPayment> missed_;
   std::map<Minute, std::set<Fingerprint>> fetched_;  // after a drop, by expiry
   const DurableLedger* ledger_ = nullptr;
+  bool ledger_was_current_ = false;  // since the last `update`
   Minute expired_through_ = 0;
   Position pool_end_ = 0;  // when the last batch was sealed
 };

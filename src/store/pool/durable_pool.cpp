@@ -18,7 +18,8 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
            [this](Position position, const Transaction& transaction, std::size_t offset, bool expired,
                   bool own) {
              if (expired) {
-               expired_.add(transaction.id().fingerprint(), Fate::kOpen);
+               const bool lately = transaction.expiry() + ExpiredIds::kMinutesFollowed > minute();
+               expired_.add(transaction.id().fingerprint(), Fate::kOpen, /*delivered=*/lately);
                index_.add_expired(transaction.header());
              } else {
                add(position, transaction, offset, /*backlog=*/false);

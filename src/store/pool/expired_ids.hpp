@@ -9,6 +9,7 @@
 
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
+#include <utility>
 
 #include "larkspur/ledger.hpp"
 #include "larkspur/pool.hpp"
@@ -19,6 +20,8 @@ namespace larkspur::store {
 class ExpiredIds {
  public:
   static constexpr std::size_t kCapacity = 131'072;
+  // So long after its expiry, a delivered payment is still known to the shops' events, if it paid one.
+  static constexpr Minute kMinutesFollowed = 120;
 
   ExpiredIds() { randombytes_buf(&salt_, sizeof salt_); }
 
@@ -50,14 +53,17 @@ class ExpiredIds {
     }
   }
 
-  void remove_delivered(std::vector<MissedPayment>& missed) const {
+  // Returns those that it removed.
+  std::vector<MissedPayment> remove_delivered(std::vector<MissedPayment>& missed) const {
     boost::unordered_flat_set<std::uint64_t> unknown;
     for (const MissedPayment& each : missed) unknown.insert(key_of(each.id.fingerprint()));
     for (const std::uint64_t entry : ids_) {
       if ((entry & kDelivered) != 0) unknown.erase(entry >> kFateBits << kFateBits);
     }
-    std::erase_if(
-        missed, [&](const MissedPayment& each) { return !unknown.contains(key_of(each.id.fingerprint())); });
+    std::vector<MissedPayment> removed;
+    for (const MissedPayment& each : std::exchange(missed, {}))
+      (unknown.contains(key_of(each.id.fingerprint())) ? missed : removed).push_back(each);
+    return removed;
   }
 
  private:
