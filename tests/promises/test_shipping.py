@@ -33,8 +33,12 @@ async def a_covered_sale(bench, wallet, *flags):
     await repeat_until_watching(shop, wallet)
     await push(bench, hub, [raw])
     await shop.holds([id_of(raw)])
-    await repeat_until_watching(shop, wallet)
-    await until(lambda: covered_for_ms(shop, raw), what="the count to start")
+
+    async def counts():  # Peers may take longer to vouch than a short block timeout lasts.
+        await repeat_until_watching(shop, wallet)
+        return await covered_for_ms(shop, raw)
+
+    await until(counts, what="the count to start")
     return hub, shop, raw
 
 
