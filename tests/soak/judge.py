@@ -16,12 +16,13 @@ class Judge:
         self.r, self.bad, self.counts = r, [], collections.Counter()
         self.nodes = range(r.plan.public + r.plan.home)
         self.cuts = [f for f in r.faults if f.kind.startswith("cut")]
-        self.stops = [[f for f in r.faults if not f.kind.startswith("cut") and n in f.nodes] for n in self.nodes]
+        self.stops = [[f for f in r.faults if not f.kind.startswith("cut") and f.kind != "disk-low" and n in f.nodes] for n in self.nodes]
         self.losses = [sorted(f.start for f in self.stops[n] if f.kind in ("wipe", "restore")) for n in self.nodes]
         self.clock = [r.plan.clocks.get(n, 0) for n in self.nodes]
         self.peer_lists = [[(t, peers) for i, t, peers in r.peers if i == n] for n in self.nodes]
         self.got = collections.defaultdict(dict)  # (node, life): id: time
         self.acks = {}  # Id: (time, node) of its first acknowledgement.
+        self.owned = collections.defaultdict(set)  # (node, life): the ids that it acknowledged
         self.rivals_of = r.rivals.get
 
     def flag(self, promise, kind, node, time, detail=""):
@@ -31,8 +32,18 @@ class Judge:
     def life(self, n, t):
         return bisect.bisect(self.losses[n], t)
 
+    def last_reset(self, n, t):
+        return max((f.start for f in self.stops[n] if f.kind == "reset" and f.start < t), default=0)
+
     def down(self, n, a, b):
         return any(f.start < b and f.end > a for f in self.stops[n])
+
+    def suffers(self, n, kinds, a, b):
+        return any(f.kind in kinds and n in f.nodes and f.start < b and f.end > a for f in self.r.faults)
+
+    def drained(self, id, a, b):
+        """Whether some node may hold that the payer has no money."""
+        return any(s < b and e + self.r.plan.block_lag + 1 > a for s, e in self.r.drained.get(self.r.txs[id].payer, ()))
 
     def apart(self, n, m, a, b):
         return any(f.start < b and f.end > a and (n in f.nodes) != (m in f.nodes) for f in self.cuts)
@@ -53,7 +64,7 @@ class Judge:
         return tx.expiry * 60 > b + self.clock[n] + 10 and tx.expiry - (a + self.clock[n]) // 60 <= 70
 
     def open(self, id, a, b):
-        return not any(s < b and e > a for i in (id, self.rivals_of(id)) for s, e in self.r.settled.get(i, ()))
+        return not any(s < b and e > a for i in (id, self.rivals_of(id)) for s, e in self.r.settled.get(i, ())) and not self.drained(id, a, b)
 
     def window(self, n, m, after):
         """The start of the first 30 s through which both are joined, and no cut begins."""
@@ -88,20 +99,42 @@ class Judge:
         for n, life, asked, answered, ids, codes in sorted(r.answers, key=lambda a: a[3]):
             stopped = self.down(n, asked - 0.05, answered + 0.05)
             stalled = sum(min(b, answered) - max(a, asked) for a, b in r.stalls if a < answered and b > asked) if answered - asked > 1 else 0
-            if not stopped and (answered - asked - stalled > 1 or "no-answer" in codes):
+            if (not stopped or self.suffers(n, ["disk-stalls"], asked, answered)) and (answered - asked - stalled > 1 or "no-answer" in codes):
                 self.flag("R17", "unanswered", n, asked, f"{answered - asked:.2f} s for {len(ids)}")
             for id, code in zip(ids, codes):
                 self.counts[code or "acknowledged"] += 1
                 if code is None:
                     self.acks.setdefault(id, (answered, n))
+                    self.owned[n, life].add(id)
+                elif code == "unfunded" and self.drained(id, max([f.start for f in self.stops[n] if asked - 3 < f.end and f.start < asked] or [asked]) - r.plan.block_lag, answered):
+                    if id in self.owned[n, life]:
+                        self.flag("A1", "repeat-refused", n, asked, id)
+                elif code == "pool-full" and self.suffers(n, ["disk-low", "disk-full"], asked - 2, answered):
+                    pass
+                elif code == "queue-full" and self.suffers(n, ["disk-stalls"], asked - 1, answered):
+                    pass
                 elif code == "pool-full" and half_full and half_full[0] - 2 < asked < half_full[-1] + 10:
                     pass
                 elif code == "conflict" and id in r.rivals or code == "bad-expiry" and not 5 < r.txs[id].expiry - (answered + self.clock[n]) // 60 < 60:
                     pass
-                elif code == "unfunded" and not any(p[:2] == [n, life] and p[5] == 204 and p[4] < asked for p in r.posts):
-                    pass  # An empty disk has been told of no account yet.
+                elif code == "unfunded" and not any(p[:2] == [n, life] and p[5] == 204 and self.last_reset(n, asked) < p[4] < asked for p in r.posts):
+                    pass  # An empty ledger has been told of no account yet.
                 elif code != "no-answer" and not stopped:
                     self.flag("R19", f"refused-{code}", n, asked)
+
+    def signals(self):
+        """A node that is told to stop answers what it has taken. A payment that spread before any retry was taken."""
+        asks = collections.defaultdict(list)
+        for _, _, asked, _, ids, _ in self.r.answers:
+            for id in ids:
+                asks[id].append(asked)
+        for n, _, asked, answered, ids, codes in self.r.answers:
+            if "no-answer" in codes and self.suffers(n, ["term"], answered, answered):
+                self.counts["requests cut by SIGTERM"] += 1
+                for id in ids:
+                    if min(self.when(m, id, asked) for m in self.nodes) < min((t for t in asks[id] if t != asked), default=NEVER):
+                        self.flag("O2", "taken-but-unanswered", n, asked, f"a request of {len(ids)}")
+                        break
 
     def deadlines(self):
         r, slowest = self.r, 0
@@ -116,7 +149,8 @@ class Judge:
                     if took > 10:
                         self.flag("R4", "late", n, acked, f"{took:.1f} s from node {s}")
                 dropped = [e for i in (id, self.rivals_of(id)) for _, e in r.settled.get(i, ()) if e < NEVER]
-                for after in [acked] + [t for t in self.losses[n] if t > acked] + dropped[-1:]:
+                refunds = [e + r.plan.block_lag + 1 for _, e in r.drained.get(tx.payer, ()) if e > acked]
+                for after in [acked] + [t for t in self.losses[n] if t > acked] + dropped[-1:] + refunds[-1:]:
                     if self.when(n, id, after + 0.01) <= after + 30:
                         continue
                     source = s
@@ -147,6 +181,9 @@ class Judge:
                 continue
             if not (final["status"]["ready"] and final["status"]["watching"]):
                 self.flag("A13", "not-watching-at-the-end", n, r.end, {k: final["status"][k] for k in ("ready", "watching", "behind", "pool")})
+            for id in self.owned[n, final["life"]] - final["pool"].keys():
+                if r.txs[id].expiry * 60 > final["read"] + self.clock[n] and self.truth(r.txs[id], 0) == "open":
+                    self.flag("S23" if self.drained(id, 0, r.end) else "B1", "acknowledged-and-gone", n, r.end, id)
             for id in (id for id, at in self.got[n, final["life"]].items() if at < r.end - 0.5):
                 tx = r.txs.get(id)
                 if tx and tx.expiry * 60 > final["read"] + self.clock[n]:
@@ -235,6 +272,8 @@ class Judge:
                     if holders:
                         self.flag("S10", "false-gap", n, at, f"peers {holders} hold it")
             since = max(self.losses[n], default=0)
+            if self.last_reset(n, r.end) > since and not any(e.get("reason") == "ledger-reset" for e in final["events"]):
+                self.flag("S16", "no-gap-after-reset", n, r.end)
             for id, tx in r.txs.items():
                 if tx.payee != r.shop:
                     continue
@@ -257,7 +296,7 @@ class Judge:
                         self.flag("S9", "no-gap", n, confirmed, id)
 
     def all(self):
-        for check in self.streams, self.answers, self.deadlines, self.ending, self.readiness, self.shipping, self.shops:
+        for check in self.streams, self.answers, self.signals, self.deadlines, self.ending, self.readiness, self.shipping, self.shops:
             check()
         return self.bad
 

@@ -101,7 +101,31 @@ def thin_peak(draw):
     return Plan(9, 3, [(5, 400), (30, 2950), (50, 400)], batch=0.05, lines=lines, chain=True, cheats=3, senders=list(range(9)) + [11], too_slow=[11])
 
 
-PLANS = {plan.__name__: plan for plan in (calm, thin, uploads, absence, restore, cuts, full, batches, clocks, peak, thin_peak)}
+def disks(draw):
+    """Disks stall, fail, run low and fill up under paying wallets. Other nodes reset their ledgers, or start with a clock that is hours ahead."""
+    kinds = ["disk-stalls", "disk-stalls", "disk-fails", "disk-low", "disk-full", "reset", "fast-clock"]
+    faults = [Fault(kind, [n], t := start + draw.uniform(0, 10), t + draw.uniform(2, 14)) for kind, n in zip(kinds, draw.sample(range(14), 7)) for start in (5, 35)]
+    return Plan(phases=[(65, 400)], faults=faults, chain=True, reorganisations=0.1, cheats=2, repeats=0.1)
+
+
+def repeats(draw):
+    """Wallets repeat payments at nodes that a peer has told first. Blocks come late and are dropped, nodes stop, and clocks differ by seconds."""
+    return Plan(phases=[(60, 300)], faults=stops(draw, range(14), 10, 5, 55, 8), chain=True, reorganisations=0.2, cheats=4, repeats=0.5, block_lag=4,
+                clocks={n: draw.randint(-20, 20) for n in range(14)})
+
+
+def aside(draw):
+    """Blocks leave half of the payers without money and later give it back, while wallets repeat payments and nodes stop."""
+    drains = [(t := start + draw.uniform(0, 8), t + draw.uniform(3, 20), 0.5) for start in (10, 40)]
+    return Plan(phases=[(60, 300)], faults=stops(draw, range(14), 8, 5, 60, 8), chain=True, repeats=0.3, block_lag=draw.choice([0, 3]), drains=drains, cheats=1, tail=40)
+
+
+def abused(draw):
+    """Hostile HTTP clients share the API with wallets and shops."""
+    return Plan(phases=[(50, 400)], faults=stops(draw, [0, 10], 3, 10, 45, 2, ["term"]), chain=True, reorganisations=0.1, cheats=1, abused=(0, 1, 10), senders=[0, 1, 2, 10, 11])
+
+
+PLANS = {plan.__name__: plan for plan in (calm, thin, uploads, absence, restore, cuts, full, batches, clocks, peak, thin_peak, disks, repeats, aside, abused)}
 
 
 def report(r):
@@ -110,7 +134,7 @@ def report(r):
     bad, groups = judge.all(), collections.defaultdict(list)
     for f in sorted(r.faults, key=lambda f: f.start):
         print(f"  {f.kind} {f.nodes} {f.start - r.origin:.1f}-{f.end - r.origin:.1f}", end=";")
-    print(f"\n  lines {r.plan.lines} clocks {r.plan.clocks} chain {r.plan.chain} discover {r.plan.discover}\n  {dict(judge.counts)}\n  {dict(r.refusal_texts)}")
+    print(f"\n  lines {r.plan.lines} clocks {r.plan.clocks} chain {r.plan.chain} discover {r.plan.discover}\n  {dict(judge.counts)}\n  {dict(r.refusal_texts)} {dict(r.abuses) or ''}")
     loads = [load for _, load in r.cpu]
     print(f"  CPU: mean {sum(loads) / len(loads):.0%}, busiest 2 s {max(loads):.0%}; longest stall of the recorder "
           f"{max((b - a for a, b in r.stalls), default=0):.2f} s, of the switch {r.switch_lag:.2f} s")
