@@ -230,6 +230,27 @@ class Judge:
             if covered and self.when(n, rival, asked) < asked - 0.5:
                 self.flag("S3", "covered-beside-rival", n, asked, id)
 
+    def cover(self):
+        """Once all is quiet, an honest sale is covered just if its whole run is in the pool, and then its count runs."""
+        r = self.r
+        for n, final in enumerate(r.final):
+            if not final or not r.plan.chain:
+                continue
+            spends = {(r.txs[id].payer, r.txs[id].nonce): r.txs[id] for id, (_, state) in final["pool"].items() if state in ("seen", "relaying")}
+            words = {e["id"]: e["type"] for e in final["events"] if e["type"] in MOVES and e["type"] != "conflict"}
+            for tx in (tx for tx in spends.values() if tx.payee == r.shop and tx.id not in r.rivals):
+                run = [spends.get((tx.payer, nonce)) for nonce in range(r.accounts[tx.payer][1], tx.nonce + 1)]
+                if all(run) and not all(4 < spend.expiry - (r.end + self.clock[n]) / 60 < 63 for spend in run):
+                    continue
+                self.counts["covers compared"] += 1
+                if (words.get(tx.id) == "covered") != all(run):
+                    self.flag("S19", "wrong-cover", n, r.end, f"{tx.id}: the stream says {words.get(tx.id)}")
+                if quote := final["quotes"].get(tx.id):
+                    if quote["covered"] != all(run):
+                        self.flag("S1", "wrong-cover", n, r.end, f"{tx.id}: covered is {quote['covered']}")
+                    elif all(run) and quote["covered_for_ms"] < 10000:
+                        self.flag("S6", "count-does-not-run", n, r.end, f"{tx.id}: {quote['covered_for_ms']} ms")
+
     def shops(self):
         r = self.r
         for n, final in enumerate(r.final):
@@ -296,7 +317,7 @@ class Judge:
                         self.flag("S9", "no-gap", n, confirmed, id)
 
     def all(self):
-        for check in self.streams, self.answers, self.signals, self.deadlines, self.ending, self.readiness, self.shipping, self.shops:
+        for check in self.streams, self.answers, self.signals, self.deadlines, self.ending, self.readiness, self.shipping, self.cover, self.shops:
             check()
         return self.bad
 
