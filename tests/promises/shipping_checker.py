@@ -14,6 +14,7 @@ PEER_LAG = 5  # A node that is watching is at most this far behind most of its o
 SILENCE = 3  # `ready` ends within this time of most outbound peers falling silent.
 FREEZE = 3  # The shortest pause that is taken for a freeze. The promise names none.
 SLACK = 0.25  # For a signal or a cut to take effect, and for what was on its way.
+VOUCHING = 3  # A covered payment's count is 0 until peers vouch for it, and then makes up for at most this long.
 SHOWING = 1  # A reader may see an entry this much later than the node took it.
 
 
@@ -90,16 +91,16 @@ def unpaid_sales(shops):
 
 
 def unbroken_cover(shops):
-    """`covered_for_ms` reaches back past no absence, no answer of "not watching", and no loss of cover."""
+    """`covered_for_ms` reaches back past no absence, no answer of "not watching", and no start or loss of cover."""
     breaks = collections.defaultdict(list)  # By node, or node and payment: when it was known, and the earliest it was.
     for node in shops.record.nodes:
         breaks[node] += [(look.answered, look.sent) for look in _statuses(shops, node) if not look.value["watching"]]
         breaks[node] += [(stop.start + SLACK, stop.end - SLACK if stop.kind == "pause" else stop.start)
                          for stop in _absences(shops.record, node)]
     for quote in (quote for quote in shops.chain.quotes if not quote.seconds):
-        breaks[quote.node, quote.tx].append((quote.answered, quote.sent))
+        breaks[quote.node, quote.tx].append((quote.answered, quote.sent - VOUCHING * bool(quote.covered)))
     for (node, _, _), events in shops.chain.events.items():
-        for event in (event for event in events if event.type in ("uncovered", "replaced", "confirmed")):
+        for event in (event for event in events if event.type in ("covered", "uncovered", "replaced", "confirmed")):
             breaks[node, event.tx].append((event.shown, event.at - SHOWING))
     for quote in (quote for quote in shops.chain.quotes if quote.seconds):
         earlier = (time for known, time in breaks[quote.node] + breaks[quote.node, quote.tx] if known < quote.sent)

@@ -104,6 +104,9 @@ CASES = {
     "or goes on": (lambda r: quote(frozen(r), 6, 170), {"overstated-cover"}),
     "through a loss of cover": (lambda r: quote(tell(r, "home", X, ("uncovered", 155))), {"overstated-cover"}),
     "through an answer of 0": (lambda r: quote(quote(r, 0, 155)), {"overstated-cover"}),
+    "that only waited for peers to vouch": (lambda r: quote(quote(r, 0, 155), 8), set()),
+    "or that came without cover": (lambda r: quote(quote(r, 0, 155, covered=False), 8), {"overstated-cover"}),
+    "from before the cover began": (lambda r: quote(tell(r, "home", X, ("covered", 155)), 8), {"overstated-cover"}),
     "while the node was not watching": (
         lambda r: quote(watching_in_the_end(status(r, 155, watching=False))), {"overstated-cover"}),
     "without cover": (lambda r: quote(r, 1, covered=False), {"overstated-cover"}),
