@@ -530,6 +530,17 @@ TEST_F(OneSale, ALateBlockThatSpendsItsNonceReplacesItUntilThatBlockIsDropped) {
   EXPECT_THAT(news(), IsEmpty());
 }
 
+TEST_F(OneSale, AFloodThatHasExpiredHoldsUpNoEventsWhenABlockLeavesItsNoncesAsTheyWere) {
+  flood(4 * ShopEvents::kPaymentsPerUpdate);
+  run_to(10);
+  news();
+  life->take({.height = 2, .accounts = {{make({.payer = 9}).sender(), {5, 0}}}});
+  life->update();
+  EXPECT_TRUE(life->events.up_to_date(life->events.follow(kShop).value(), cursor));
+  life->take({.height = 3, .accounts = {{make({.payer = 9}).sender(), {5, 2}}}});
+  EXPECT_THAT(news(), ElementsAre(kReplaced));
+}
+
 TEST_F(OneSale, ASnapshotAfterALongAbsenceIsAGapAndDoesNotReplaceIt) {
   life->take({10});
   EXPECT_THAT(news(), IsEmpty());

@@ -102,8 +102,10 @@ void ShopEvents::accounts_changed(std::span<const AccountUpdate> accounts) {
   for (const AccountUpdate& update : accounts) {
     const auto found = lapsed_.find(update.key);
     if (found == lapsed_.end()) continue;
-    for (const Fingerprint id : found->second) queued(id);
-    lapsed_.erase(found);
+    for (const Fingerprint id : found->second) {
+      const Payment* payment = log_.reported().find(id);
+      if (payment != nullptr && is_spent(*payment) != (payment->stage == Stage::kReplaced)) queued(id);
+    }
   }
 }
 
