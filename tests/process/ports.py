@@ -29,7 +29,8 @@ def claim(port):
 
 def claim_port():
     """It is the caller's on every address, until the test ends."""
-    return next(filter(claim, random.SystemRandom().sample(range(LOWEST, KERNELS_LOWEST), 1000)))
+    end = max(KERNELS_LOWEST, LOWEST + 2000)  # on some hosts the kernel's range leaves no room below it
+    return next(filter(claim, random.SystemRandom().sample(range(LOWEST, end), 1000)))
 
 
 def lasting(address):
