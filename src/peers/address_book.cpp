@@ -74,7 +74,12 @@ void AddressBook::hear(Time now, const NetAddress& source, std::span<const NetAd
   add(now, bucket, heard, capacity_ / 2);
   // An answer is in random order.
   for (const NewAddress& each : std::span(heard).first(std::min(heard.size(), kFallbacks))) {
-    if (std::ranges::count(bucket.fallbacks, each.address, &Fallback::address) > 0) continue;
+    // One for each group, or a liar could name 32 ports of a victim and have each dialled again and again.
+    if (const auto known = std::ranges::find(bucket.fallbacks, each.rank, &Fallback::rank);
+        known != bucket.fallbacks.end()) {
+      known->address = each.address;
+      continue;
+    }
     if (bucket.fallbacks.size() == kFallbacks) bucket.fallbacks.erase(bucket.fallbacks.begin());
     bucket.fallbacks.push_back({each});
   }

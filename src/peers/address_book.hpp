@@ -58,7 +58,7 @@ class AddressBook {
     Rank source = 0;
     RateLimiter credit;
     std::vector<NewAddress> addresses;  // by rank, one for each
-    std::vector<Fallback> fallbacks;    // the oldest first
+    std::vector<Fallback> fallbacks;    // the oldest first, one for each rank
   };
   static constexpr Rank kCallers = 0;  // the source of nodes that named themselves
   static constexpr std::size_t kMostSources = 16;

@@ -182,6 +182,20 @@ TEST(OutboundSelector, AnAddressThatFailedItsOnlyDialIsTriedAgainWhileTheNodeIsS
   }
 }
 
+TEST(OutboundSelector, ALiarCannotMakeANodeThatIsAloneDialOneNetworkOverAndOver) {
+  const auto dials_in_a_minute = [](std::uint8_t machines) {
+    World world(1);
+    world.run(1min);
+    std::vector<NetAddress> victims;
+    for (std::uint8_t machine = 1; machine <= machines; ++machine) victims.push_back(in_group(7, machine));
+    world.selector->hear(world.now, in_group(0), victims);
+    world.take_down(in_group(0));
+    world.run(1min);
+    return world.failures;
+  };
+  EXPECT_LE(dials_in_a_minute(32), dials_in_a_minute(1) + 2);
+}
+
 // Silence takes 3 s to notice, and payments are due on the side 20 s after the cut.
 TEST(OutboundSelector, OnASideWithOneNodeInAHundredItFindsTwoOfThemInTime) {
   for (const bool listens : {false, true}) {
