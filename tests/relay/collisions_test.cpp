@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/relay/star.hpp"
 
 namespace larkspur::testing {
@@ -124,6 +126,20 @@ TEST(Collisions, AnAskerIsNotBlamedForHowManyEntriesMatch) {
   network.say(link, request_for(payments(0, 2000)));
   network.run(1s);
   EXPECT_TRUE(link.open);
+}
+
+// Each long id is compared with every entry that has its short id.
+TEST(KnownIssue, AStrangerPaysForTheEntriesThatItsLongIdsAreComparedWith) {
+  TestNetwork network;
+  TestNode& node = network.add(listening(), payments(0, 1000));
+  for (Position position = 0; position < 1000; ++position) node.pool.ground_matches.push_back(position);
+  TestLink& link = network.script(node, Direction::kInbound);
+  const wire::LongId decoy = long_id(payment(0).id().fingerprint(), 1);
+  const std::size_t before = node.pool.entries_read;
+  for (int round = 0; round < 8; ++round, network.run(10ms))
+    network.say(link, wire::Request{.only = std::vector(wire::kMaxIds, decoy)});
+  const std::size_t price = (node.pool.entries_read - before) / tuning::kEntriesReadPerByte;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(price, 2 * tuning::kMostSavedUp), "price");
 }
 
 TEST(Collisions, ANodeThatHoldsOneTwinIsNotSentItAgainWhenItAsksForTheOther) {
