@@ -179,3 +179,5 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [senders-deadline](bug-senders-deadline.md): a sender's waits were not counted against one deadline
 - [own-upload](bug-own-upload.md): wallets were not refused on a full upload, and second copies kept it full
 - [The judge left out senders whose own node went down](bug-judge-left-out-senders.md)
+- [One outbound peer filled a slow line for a minute](bug-flooder-on-a-slow-line.md)
+- [A liar could aim a lone node's dials at one victim](bug-fallbacks-aimed-at-a-victim.md)

@@ -260,19 +260,68 @@ TEST(Budget, APeerThatCostsFarMoreThanTheRestIsDroppedEvenThen) {
 }
 
 TEST(Budget, APeerThatFloodsACongestedHomeLineIsDroppedBeforeItsSavingsAreSpent) {
-  const auto dropped = [](const Settings& settings, Duration round_trip, std::size_t pool_growth) {
+  const auto dropped = [](const Settings& settings, Duration round_trip, std::size_t pool_growth,
+                          bool excused = true) {
     Accounts node(settings);
     for (const PeerId peer : node.links.all()) node.links.measured(peer, round_trip);
     node.links.review(false);
     node.budgets.pool_grew(pool_growth);
     node.wait(0s);
+    if (excused) node.budgets.excuse(kPeer, saved_up(0) / 2);
     node.budgets.charge_waste(kPeer, saved_up(0) / 2);
     return node.links.any_to_disconnect();
   };
   EXPECT_TRUE(dropped(home(), 500ms, 0));
   EXPECT_FALSE(dropped(home(), 100ms, 0));
   EXPECT_FALSE(dropped(home(), 500ms, saved_up(0) / 2));
+  EXPECT_TRUE(dropped(home(), 500ms, saved_up(0) / 2, false));
   EXPECT_FALSE(dropped(listening(), 500ms, 0));
+}
+
+TEST(Budget, AFlooderThatComesBackOnceTheLineIsClearCannotFillItAgain) {
+  Accounts node(home());
+  const auto measure = [&](Duration round_trip) {
+    for (const PeerId peer : node.links.all()) node.links.measured(peer, round_trip);
+    node.links.review(false);
+  };
+  measure(500ms);
+  node.budgets.charge_waste(kPeer, tuning::kLeastFlood + 1);
+  ASSERT_TRUE(node.links.poll_disconnect());
+  node.redial(kPeer, 0);
+  measure(20ms);
+  node.wait(1s);
+  node.budgets.charge_waste(kPeer, 100);
+  EXPECT_FALSE(node.links.any_to_disconnect());
+  node.budgets.charge_waste(kPeer, tuning::kLeastFlood / 2);
+  EXPECT_TRUE(node.links.any_to_disconnect());
+}
+
+TEST(Budget, ASlowAnswerThatOthersHaveOvertakenIsNoFloodUnlessItRepeatsItself) {
+  for (const bool repeats : {false, true}) {
+    TestNetwork network;
+    TestNode& node = network.add(home());
+    const auto all = payments(0, 1800);
+    std::vector<TestLink*> links;
+    for (int peer = 0; peer < 3; ++peer) {
+      links.push_back(
+          &network.dial(node, network.add(listening(), peer == 0 ? all : payments(10'000, 6000))));
+      links.back()->back.latency = 500ms;
+    }
+    std::size_t copies = 0;
+    links[0]->out.tamper = lose<wire::ResyncHint>;
+    links[0]->back.tamper = [&](wire::Message& message) {
+      auto* bodies = std::get_if<wire::Bodies>(&message);
+      if (bodies == nullptr || bodies->transactions.empty()) return true;
+      const RawTx first = bodies->transactions[0];
+      for (const RawTx& raw : bodies->transactions) slip_in(node, raw);
+      copies += bodies->transactions.size();
+      if (repeats) bodies->transactions.insert(bodies->transactions.end(), 100, first);
+      return true;
+    };
+    network.run(30s);
+    EXPECT_EQ(links[0]->dropped.has_value(), repeats);
+    EXPECT_TRUE(repeats || copies * 300 > 4 * tuning::kLeastFlood) << copies;
+  }
 }
 
 TEST(Budget, AHomeNodesUploadHasATotalThatHoldsEvenThen) {

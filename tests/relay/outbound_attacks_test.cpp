@@ -1,5 +1,7 @@
 // One traitor among a node's eight outbound peers: journal/one-fluff.md. Nothing that it says or withholds
 // may delay, switch off or outvote what the others offer.
+#include <gtest/gtest-spi.h>
+
 #include "tests/relay/chained.hpp"
 #include "tests/relay/star.hpp"
 
@@ -290,6 +292,91 @@ TEST(OneTraitorAtHome, GetsNoRefundForBodiesThatWereDatedTooFarAhead) {
     star.network.run(400ms);
     EXPECT_EQ(subscription_on(traitor) == wire::Subscribe{}, second_time);
     if (!second_time) star.network.run(1min);
+  }
+}
+
+// The node's ledger lags. Its honest peers have settled the old payments, so only the traitor brings them.
+struct ReplayByATraitor {
+  static Settings touchy(Settings settings) {
+    settings.overload_per_second = 300;
+    return settings;
+  }
+  explicit ReplayByATraitor(const Settings& settings) : star(touchy(settings)) {
+    for (TestNode* hub : star.hubs) {
+      for (const RawTx& raw : old) slip_in(*hub, raw);
+    }
+    star.network.settle(star.leaf, Block{.height = 1});
+  }
+  // Returns how many of the wallet's 100 payments a second were refused.
+  int run(Duration duration, bool replays) {
+    int refused = 0;
+    for (const Time end = star.network.time() + duration; star.network.time() < end; star.network.run(10ms)) {
+      wire::Bodies bodies;
+      while (replays && bodies.transactions.size() < 8 && next < old.size()) {
+        const RawTx& raw = old[next++];
+        if (star.leaf.settings.listens || (wire::slice_of(raw.id().short_id()) & share()) != 0)
+          bodies.transactions.push_back(raw);
+      }
+      if (replays) star.network.say(traitor, bodies);
+      refused += star.network.submit(star.leaf, payment(++star.nonce)) ? 0 : 1;
+    }
+    return refused;
+  }
+  wire::Slices share() const { return subscription_on(traitor).push; }
+
+  Star star;
+  const std::vector<RawTx> old = payments(1'000'000, 60'000);
+  TestLink& traitor =
+      **std::ranges::find_if(star.feeds, [](auto* feed) { return subscription_on(*feed).push != 0; });
+  std::size_t next = 0;
+};
+
+TEST_P(OneTraitor, CannotGetASteadyWalletRefusedByReplayingWhatALaggingChainHasYetToConfirm) {
+  ReplayByATraitor replay(kind());
+  EXPECT_EQ(replay.run(3s, false), 0);
+  EXPECT_EQ(replay.run(16s, true), 0);
+  EXPECT_GT(replay.star.leaf.pool.count(), 13'000);
+}
+
+// The other peers' tallies take a few seconds to show that the payments are not new.
+TEST(KnownIssue, AWalletThatStartsJustAsATraitorsReplayDoesIsNotRefused) {
+  ReplayByATraitor replay(listening());
+  replay.star.network.run(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay.run(5s, true), 0), "replay.run");
+}
+
+// It hands over the backlog as if it were new, while no ordinary tally can show otherwise.
+TEST(KnownIssue, ATraitorsReplayDuringACatchUpGetsNoSteadyWalletRefused) {
+  TestNetwork network;
+  const auto old = payments(1'000'000, 20'000);
+  TestNode& node = network.add(ReplayByATraitor::touchy(listening()));
+  for (int honest = 0; honest < 3; ++honest)
+    network.dial(node, network.add(listening(), old)).back.bytes_per_second = 10'000;
+  TestLink& traitor = dial_traitor(network, node);
+  answer_from(network, traitor);
+  int refused = 0;
+  for (std::size_t step = 0; step < 1900; ++step, network.run(10ms)) {
+    if (step >= 300) network.say(traitor, wire::Bodies{{&old[step * 10], &old[step * 10 + 10]}});
+    refused += network.submit(node, payment(step)) ? 0 : 1;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
+}
+
+// The payments take 72% of the line. The traitor adds half a line's worth, and has savings for 40 s.
+TEST(OneTraitorAtHome, ThatFloodsASlowLineIsDroppedWithinSeconds) {
+  const auto held = payments(1'000'000, 30'000);
+  for (const bool copies : {false, true}) {
+    Star star(home(), 7, held);
+    TestLink& traitor = dial_traitor(star.network, star.leaf);
+    answer_from(star.network, traitor);
+    for (TestLink* feed : star.feeds) feed->back.latency = 500ms;  // the queue that it causes
+    star.load(15s, 300);
+    const Time start = star.network.time();
+    for (; traitor.open && star.network.time() < start + 30s; star.load(100ms, 300)) {
+      star.network.say(traitor, copies ? wire::Message(wire::Bodies{std::vector(20, held[0])})
+                                       : wire::Unknown{.fields = Bytes(6000)});
+    }
+    EXPECT_LT(star.network.time() - start, 5s) << copies;
   }
 }
 

@@ -16,8 +16,9 @@
 // sending regardless is dropped. An address keeps its debts, so a new link gains it nothing.
 //
 // Savings that are nothing to a fast line can fill a slow one for many seconds. So while a home node's line
-// is congested, a peer is dropped at once if it wastes far more than the others, and more than the pool
-// grows.
+// is congested, a peer is dropped at once if it wastes far more than the others. What an honest peer might
+// send is excused, up to the pool's growth, and a peer is blamed only beyond that. One that comes back is
+// held to this rule for half a minute, congested or not.
 //
 // If most outbound peers run low together, the cause is not one of them. Our ledger may differ from theirs,
 // or they may all have lost their disks. Then none of them is held back, unless we take over twice as much
@@ -53,6 +54,10 @@ class Budgets {
   void charge_copy(PeerId peer, Flow flow, std::size_t bytes);
   // The same, if it came as a push that we had subscribed to.
   void charge_pushed_copy(PeerId peer, std::size_t bytes);
+  // Call before the charge for a body that an honest peer might have sent. It is no sign of a flood.
+  void excuse(PeerId peer, std::size_t bytes) {
+    accounts_[peer].excused_lately += static_cast<std::int64_t>(bytes);
+  }
   // For a body that was declined, and that a block has since made welcome.
   void refund(PeerId peer, std::size_t bytes);
   bool spent(PeerId peer, Flow flow) const;
@@ -65,6 +70,8 @@ class Budgets {
     Credits credits{};
     std::int64_t taken_lately = 0;  // older bytes fade over about ten seconds
     std::int64_t wasted_lately = 0;
+    std::int64_t excused_lately = 0;  // of that
+    Time suspect_until = kLongAgo;
     std::int64_t echoes_due = 0;  // what other peers have fetched, less what this one has pushed back
     std::uint64_t copies = 0;     // excused so far, counted as if from the start of the log
   };

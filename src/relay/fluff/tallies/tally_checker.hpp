@@ -83,6 +83,9 @@ class TallyChecker {
   }
   // The entries that over half of the outbound peers lacked at their last rounds.
   PositionSet lacked_by_most_outbound() const;
+  // The share of our fresh entries that were news to the outbound peers too, by their latest ordinary rounds.
+  // It is the median, so no few can move it.
+  double share_new_to_peers() const;
   // How many rounds have finished. Only a whole one can take back what an earlier one showed.
   std::uint64_t rounds() const { return rounds_; }
   std::uint64_t whole_rounds() const { return whole_rounds_; }
@@ -109,6 +112,8 @@ class TallyChecker {
     bool trickles = false;  // the last page brought no backlog, so the next is left to the pushers at first
     // Our older entries in itemized buckets, less those that the peer has listed.
     std::ptrdiff_t unlisted = 0;
+    std::size_t fresh = 0;  // our older entries that came in no backlog, if some were not shown
+    std::size_t fresh_unshown = 0;
     std::vector<wire::LongId> to_tell;  // ours that the peer turns out to lack
   };
   struct Peer {
@@ -124,6 +129,7 @@ class TallyChecker {
     Position checked = 0;         // earlier rounds have dealt with our entries before this
     PositionSet accounted;        // later entries that they have shown
     PositionSet lacks;            // earlier entries that they have not
+    double share_shown = 1;       // of our fresh entries, by its last ordinary round
     std::unique_ptr<Holdings> holdings;
     TokenBucket drawn;  // by whole rounds, from our budget at the peer
     std::unique_ptr<Round> round;
