@@ -12,3 +12,6 @@ The pool cuts a damaged tail in silence if the power fails before its next sync,
 A payment whose retirement was damaged is sent again.
 
 **Test.** `Outbox.DamageToAnyByteCostsOnlyThePaymentThatItHitsAndIsReported` and its neighbours, and `test_a_damaged_outbox_is_reported_and_what_is_readable_in_it_gets_out`.
+
+A damaged outbox may have lost claims, so the pool then drops nothing that it holds. That was noted only after the ledger had loaded. A start that failed in between left a mended file with no such note.
+The mended file now has it from the first: `Safekeeping.ALostClaimCostsNoPaymentThoughTheStartThatFoundTheDamageFails`.

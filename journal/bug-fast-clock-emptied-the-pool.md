@@ -7,6 +7,6 @@
 **Fix.** For 70 minutes after a start or a jump, acknowledged entries that expire unconfirmed go into [a reserve](../src/store/safekeeping.hpp) in the outbox. If the clock goes back and the pool has lost them, the node sends them again.
 
 That may show a first hop whose they are. The reserve costs a pass over the pool's index in each of those minutes, and new kinds of record.
-It holds the 65,536 that expired last, and no confirmed ones. A node that starts on a disk that is all but full still trusts its clock at once. The pool still stays closed to what it has expired.
+It holds 65,536 at most, and no confirmed ones. [A later fix](bug-holes-in-the-reserve.md) looks after the rest. The pool still stays closed to what it has expired.
 
 **Test.** `Safekeeping.WhatAFastClockTakesFromThePoolIsReturnedWhenTheClockGoesBack`, and `test_a_payment_that_only_the_pool_held_gets_out_after_a_clock_that_stayed_ahead`.

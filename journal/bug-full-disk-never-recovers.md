@@ -7,7 +7,7 @@
 **Fix.** The pool no longer fills a disk. It leaves a reserve of 64 MiB, or a quarter of a smaller disk. With under twice that free, the disk is *short*, and wallets are refused with `pool-full`.
 At the reserve itself the node takes no more from peers, and is not `ready`. It goes on by itself when entries expire or room is made.
 
-On a short disk, expiry is final at once. A start frees room without needing any: it renames each expired segment to a name that holds the new horizon, empties it, and only then writes the manifest.
+On a short disk, expiry is final at once. With under a quarter of the reserve free, a start frees room without needing any: it renames each expired segment to a name that holds the new horizon, empties it, and only then writes the manifest.
 
 The cost falls on a node that has both a short disk and a clock that is ahead. It loses its pool at once, where it would have had ten minutes.
 

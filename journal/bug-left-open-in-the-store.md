@@ -1,4 +1,4 @@
-# Four faults of the store that are left open
+# Faults of the store that are left open
 
 Each has a test in tests/store/known_issues_test.cpp that is expected to fail. The cures below were weighed on paper, and none was built.
 
@@ -13,3 +13,20 @@ Keeping the ids on disk would cure only the restart, since an attacker passes fo
 
 **A reader of the pool that passed entries while a wrong clock had set them aside is never shown them.** A new `seq` would be a second delivery to other readers.
 Holding readers back until the clock is trusted would stop them for ten minutes after every ordinary restart. A shop's event stream is not affected, since it scans the pool again.
+
+The next three can lose an acknowledged payment that has left the outbox. Peers had shown that they held it, so it is lost to the network only if they all lied or lost it too.
+
+**A start with a fast clock, on a disk with no room at all, deletes acknowledged payments with the rest of the pool.** A copy needs room, and the deletion is what makes it.
+This now takes a disk with under 16 MiB free, which the pool never leaves by itself.
+
+**A fast clock on a short disk takes what [the reserve](bug-holes-in-the-reserve.md) leaves out.** A node can't tell a fast clock from a day without power.
+Keeping the pool for 70 minutes would keep a full node from recovering for as long. The same happens once `--pool-mb` of new entries have come and expired.
+
+**A clock that was already ahead when the pool took an own payment expires it early.** Nothing has jumped, so nothing is in doubt. The cure is to keep every own entry for 70 minutes after it came.
+The reserve would then be in use at all times, and a busy node's pool would always hold expired entries. The outbox has that cure.
+
+**After a clock that stayed ahead, the pool is closed for up to 70 minutes.** It no longer knows which ids it delivered. Setting entries aside for 70 minutes after every start or jump would cure it,
+and would about double the disk and the index of every node for that time. A node now does so only for the sake of its own payments.
+
+**If the power fails within a second of the outbox's last sync, and the disk also loses that batch whole, nothing reports it.** A second sync before each acknowledgement would double every wallet's wait.
+It would save no payment, and a disk that loses one synced write may lose the other.

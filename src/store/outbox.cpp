@@ -133,6 +133,7 @@ void Outbox::recover(const Chain& chain) {
   if (old && !survey.damaged && !survey.has_holes) {
     file_ = RecordFile::recover(folder_, kOutboxFile, [](std::size_t, ByteView) {});
   } else {
+    if (old) spared_ = Spared{kAllSpared};  // the new file shows no loss, and this start may yet fail
     file_ = RecordFile::draft(folder_, kOutboxFile);
     for (const Change& change : old ? snapshot() : std::vector<Change>()) std::visit(Encoder{*file_}, change);
     file_->sync();
@@ -307,7 +308,10 @@ void Outbox::run() {
 
 void Outbox::commit(std::unique_lock<std::mutex>& lock) {
   const std::vector<Change> changes = std::exchange(pending_, {});
-  const bool rewrite = file_->size() > kOutboxDeadAllowance + kMostBytesPerLiveByte * live_bytes();
+  const std::size_t live = live_bytes();
+  // With the records' own bytes, the new file is less than twice `live`.
+  const bool rewrite = file_->size() > kOutboxDeadAllowance + kMostBytesPerLiveByte * live &&
+                       folder_.space().available > 2 * live + kLargestOutboxNote;
   const std::uint64_t begun = begun_;
   const bool needs_sync = std::exchange(needs_sync_, false) || rewrite;
   const std::vector<Change> everything = rewrite ? snapshot() : std::vector<Change>();

@@ -12,7 +12,8 @@ Safekeeping::Safekeeping(DurablePool& pool, Outbox& outbox, const Alarm& alarm, 
   });
   // A pool that has been removed starts again from position 0.
   const Position spared = outbox_.spared() <= pool_.end() ? outbox_.spared() : 0;
-  outbox_.set_spared(has_ledger && !outbox_.lost_records() ? spared : pool_.end());
+  const bool lost_claims = outbox_.lost_records() || outbox_.spared() == Outbox::kAllSpared;
+  outbox_.set_spared(has_ledger && !lost_claims ? spared : pool_.end());
   pool_.drop_nothing_before(outbox_.spared());
   pool_.set_owner(this);
 }
@@ -41,6 +42,7 @@ tl::expected<Accepted, Refusal> Safekeeping::claim(const TxId& id) {
   if ((in_outbox && !saving_.contains(id)) || (claimed && !claiming(id))) return Accepted::kDurable;
   if (alarm_.raised()) return tl::unexpected(Busy::kDiskFailed);
   if (!claiming(id)) {
+    if (pool_.short_of_disk() && !pool_.takes_more()) return tl::unexpected(Busy::kPoolFull);
     outbox_.claim(mark(*position, outbox_.proxied()), /*urgent=*/true);
     claiming_[id.fingerprint()] = {id, *position, outbox_.changes_begun()};
   }
@@ -84,33 +86,60 @@ void Safekeeping::expiring(Minute minute, Minute now) {
     doubted_before_ = pool_.end();
   }
   const bool in_doubt = monotonic_() < doubted_until_;
-  if (in_doubt) reserve(minute);
+  if (!in_doubt || minute < first_left_out_) first_left_out_ = kNoneLeftOut;
   review_unsent(now, in_doubt);
-  outbox_.forget_claims(pool_.final_minute());
+  if (in_doubt) reserve(minute);
+}
+
+void Safekeeping::expired(Minute minute) {
+  first_left_out_ = kNoneLeftOut;
+  outbox_.forget_claims(minute);
 }
 
 void Safekeeping::reserve(Minute minute) {
-  std::deque<Position> newest;
+  const auto leave_out = [&](Minute expiry) { first_left_out_ = std::min(first_left_out_, expiry); };
+  std::vector<Position> due;
+  Minute latest = 0;
   scan(pool_, pool_.begin(), doubted_before_, [&](Position position, const PoolEntry& entry) {
-    if (entry.expiry > minute || entry.fate == Fate::kConfirmed ||
-        !is_claimed(position, /*secret_will_do=*/true))
-      return true;
-    newest.push_front(position);
-    if (newest.size() > kMostReserved) newest.pop_back();
+    if (entry.expiry > minute || !is_claimed(position, /*secret_will_do=*/true)) return true;
+    entry.fate == Fate::kConfirmed ? leave_out(entry.expiry) : due.push_back(position);
+    latest = std::max(latest, entry.expiry);
     return true;
   });
-  std::size_t room = newest.empty() ? 0 : outbox_.space().available / 4;
-  for (const Position position : newest) {
-    auto raw = pool_.body(position);
-    if (!raw || outbox_.find(raw->id()) != nullptr) continue;
-    if (raw->size() > room) return;
+  if (due.empty()) return;
+  std::size_t places = make_places(due.size(), latest);
+  std::size_t room = outbox_.space().available / 4;
+  for (auto position = due.rbegin(); position != due.rend(); ++position) {
+    auto raw = places > 0 ? pool_.body(*position) : std::nullopt;
+    if (raw && outbox_.find(raw->id()) != nullptr) continue;
+    if (!raw || raw->size() > room) {
+      leave_out(entry_at(pool_, *position).expiry);
+      places = 0;
+      continue;
+    }
     room -= raw->size();
-    outbox_.save({Transaction::checked_earlier(std::move(*raw)), !pool_.is_own(position), /*reserve=*/true});
+    --places;
+    outbox_.save({Transaction::checked_earlier(std::move(*raw)), !pool_.is_own(*position), /*reserve=*/true});
+    reserved_by_ = outbox_.changes_begun();
   }
 }
 
+// A node that never runs for long never ends its doubt, and its reserve would stay full of the first
+// payments.
+std::size_t Safekeeping::make_places(std::size_t wanted, Minute latest_expiry) {
+  std::vector<Outbox::Saved> reserved = outbox_.all();
+  std::erase_if(reserved, [](const Outbox::Saved& saved) { return !saved.reserve; });
+  std::size_t count = reserved.size();
+  for (const Outbox::Saved& saved : reserved) {
+    if (count + wanted <= kMostReserved) break;
+    if (ExpiryRange::from_peer(saved.transaction.expiry()).latest > latest_expiry) continue;
+    outbox_.retire(saved.transaction.id());
+    --count;
+  }
+  return kMostReserved - std::min(count, kMostReserved);
+}
+
 void Safekeeping::review_unsent(Minute now, bool in_doubt) {
-  std::multimap<Minute, TxId> reserved;
   for (const Outbox::Saved& saved : outbox_.all()) {
     const Transaction& payment = saved.transaction;
     const bool withheld = saved.proxied && !outbox_.proxied();
@@ -118,12 +147,8 @@ void Safekeeping::review_unsent(Minute now, bool in_doubt) {
       if (saved.reserve) pool_.find(payment.id()) ? retire(payment.id()) : give_back(saved);
     } else if (!in_doubt && (saved.reserve || withheld)) {
       outbox_.retire(payment.id());
-    } else if (saved.reserve) {
-      reserved.emplace(payment.expiry(), payment.id());
     }
   }
-  for (; reserved.size() > kMostReserved; reserved.erase(reserved.begin()))
-    outbox_.retire(reserved.begin()->second);
 }
 
 Safekeeping::News Safekeeping::poll(Position pool_synced) {
@@ -139,6 +164,7 @@ Safekeeping::News Safekeeping::poll(Position pool_synced) {
     if (done) news.claimed.push_back(each.second.id);
     return done;
   });
+  if (!news.saved.empty() || !news.claimed.empty()) pool_.measure_disk_soon();
   return news;
 }
 

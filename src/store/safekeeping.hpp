@@ -12,8 +12,11 @@
 // The pool also expires entries by a wall clock that may be ahead. After a start or a jump, that clock is *in
 // doubt* until the longest lifetime has passed on the monotonic one. Meanwhile, acknowledged entries from
 // before then that expire unconfirmed go into the outbox's *reserve*. If the clock goes back and the pool has
-// lost them, they are returned. The reserve has the `kMostReserved` that expired last, and takes at most a
-// quarter of the free disk. Peers had shown that they held each, so it is a second line of defence.
+// lost them, they are returned. The pool deletes nothing until the reserve is on disk.
+//
+// The reserve holds `kMostReserved` at most, and takes at most a quarter of the free disk. It has no
+// confirmed entries, which would look replaced once the ledger had forgotten them. While it leaves any out,
+// the pool only sets aside what expires, as far as its own bounds allow.
 //
 // A node that runs without its send proxy *withholds* the payments that were meant for it. Those and the
 // reserve are given up once a clock that is not in doubt calls them expired.
@@ -53,6 +56,8 @@ class Safekeeping final : private PoolOwner {
   News poll(Position pool_synced);
 
  private:
+  static constexpr Minute kNoneLeftOut = ~Minute{0};
+
   struct Waiting {
     TxId id;
     Position position = 0;
@@ -63,7 +68,12 @@ class Safekeeping final : private PoolOwner {
   void dropping(const RawTx& raw) override;
   bool holds_all_dropped() const override { return returning_.empty(); }
   void expiring(Minute minute, Minute now) override;
+  bool copies_are_synced() const override { return outbox_.changes_synced() >= reserved_by_; }
+  bool needs_expired() const override { return first_left_out_ != kNoneLeftOut; }
+  void expired(Minute minute) override;
   void reserve(Minute minute);
+  // How many more the reserve can take. If they are too few, it gives up those that are a lifetime older.
+  std::size_t make_places(std::size_t wanted, Minute latest_expiry);
   void review_unsent(Minute now, bool in_doubt);
   void give_back(Outbox::Saved saved);
 
@@ -77,8 +87,10 @@ class Safekeeping final : private PoolOwner {
   Minute minute_ = 0;  // of the last expiry
   Time doubted_until_ = monotonic_() + tuning::kLongestLifetime;
   Position doubted_before_ = pool_.end();
-  std::set<TxId> saving_;     // not synced yet
-  std::set<TxId> returning_;  // those of them that the pool has lost
+  Minute first_left_out_ = kNoneLeftOut;  // the earliest expiry of those that the pool alone has, set aside
+  std::uint64_t reserved_by_ = 0;         // the outbox's last change to add to the reserve
+  std::set<TxId> saving_;                 // not synced yet
+  std::set<TxId> returning_;              // those of them that the pool has lost
   std::map<Fingerprint, Waiting> claiming_;
 };
 

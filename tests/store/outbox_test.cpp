@@ -139,6 +139,25 @@ TEST(Outbox, LosingAnAcknowledgedPaymentIsReportedAtEveryStartUntilTheOperatorHa
   EXPECT_EQ(RunningOutbox(folder).outbox.loss(), std::nullopt);
 }
 
+TEST(Outbox, ARewriteWaitsForRoomInsteadOfFillingTheDisk) {
+  FragileFolder folder;
+  RunningOutbox node(folder);
+  for (std::uint64_t serial = 0; serial < 3000; ++serial)
+    node.outbox.save(make({.serial = serial, .memo_size = 800}));
+  ASSERT_TRUE(node.await(3000));
+  const std::size_t filled = folder.total_size();
+  folder.set_capacity(filled + 200'000);
+  for (std::uint64_t serial = 300; serial < 3000; ++serial)
+    node.outbox.retire(make({.serial = serial, .memo_size = 800}).id());
+  node.outbox.save(make({3000}));
+  ASSERT_TRUE(node.await(3001));
+  ASSERT_EQ(node.alarm.take(), std::nullopt);
+  folder.set_capacity(2 * filled);
+  node.outbox.save(make({3001}));
+  ASSERT_TRUE(node.await(3002));
+  EXPECT_LT(folder.total_size(), filled / 4);
+}
+
 // Saves three payments of 300 bytes.
 void save_three(RunningOutbox& node) {
   for (std::uint64_t serial = 0; serial < 3; ++serial) node.outbox.save(make({serial}));

@@ -3,64 +3,12 @@
 #include <gmock/gmock.h>
 
 #include "tests/store/fragile_folder.hpp"
-#include "tests/store/running_pool.hpp"
+#include "tests/store/keeping_node.hpp"
 
 namespace larkspur::store {
 namespace {
 
 using namespace std::chrono_literals;
-
-// Its pool drops all that it may.
-struct KeepingNode : RunningPool {
-  explicit KeepingNode(Folder& folder, bool proxied = false, bool has_ledger = true)
-      : RunningPool(folder, 2000, /*most_set_aside=*/0),
-        outbox(larkspur_chain(), folder, alarm, [] {}),
-        keeping(pool, outbox, alarm, has_ledger, [this] { return time; }) {
-    outbox.set_proxied(proxied);
-  }
-
-  void poll() {
-    const Safekeeping::News news = keeping.poll(pool.synced());
-    acknowledged.insert(news.saved.begin(), news.saved.end());
-    acknowledged.insert(news.claimed.begin(), news.claimed.end());
-    for (const Transaction& payment : news.returned) returned.push_back(payment.id());
-    pool.limit_set_aside();
-  }
-  bool await(const Transaction& payment) {
-    pool.hurry();
-    return eventually([&] {
-      poll();
-      return acknowledged.contains(payment.id());
-    });
-  }
-  // It goes through the outbox into the pool.
-  void send(const Transaction& payment) {
-    keeping.save(payment);
-    EXPECT_TRUE(await(payment));
-    pool.append(payment, false);
-    EXPECT_TRUE(settle());
-    keeping.retire(payment.id());
-  }
-  // Sets everything aside, with one more entry, and waits until that one has been dropped.
-  void flood() {
-    const Transaction spam = make({.serial = 1000 + pool.end(), .payer = 9});
-    pool.append(spam, false);
-    scan(pool, pool.begin(), pool.end(), [&](Position position, const PoolEntry&) {
-      pool.settle(position, Fate::kDeferred);
-      return true;
-    });
-    EXPECT_TRUE(eventually([&] {
-      poll();
-      return !pool.find(spam.id());
-    }));
-  }
-
-  Time time;
-  Outbox outbox;
-  Safekeeping keeping;
-  std::set<TxId> acknowledged;
-  std::vector<TxId> returned;
-};
 
 const Transaction kOwn = make({1});
 
@@ -216,6 +164,134 @@ TEST(Safekeeping, TheReserveEndsWhenThePoolHasThePaymentAgainOrTheClockIsBeyondD
     node.pool.set_aside(goes_back ? 50 : 201);
     EXPECT_EQ(node.outbox.find(kOwn.id()), nullptr);
   }
+}
+
+TEST(Safekeeping, ThePoolDeletesNothingUntilTheReserveIsOnDisk) {
+  FragileFolder folder;
+  KeepingNode(folder).send(kOwn);
+  KeepingNode node(folder);
+  folder.hold_syncs_of("outbox");
+  node.set_clock(1000);
+  node.poll();
+  // The pool's thread works in order, so it has by then done all that the expiry asked of it.
+  node.pool.append(make({.serial = 2, .expiry = 1030}), false);
+  EXPECT_TRUE(node.settle());
+  EXPECT_TRUE(folder.open(Segment{0}.file_name()));
+  folder.hold_syncs(false);
+  EXPECT_TRUE(eventually([&] { return node.poll(), node.pool.final_minute() == 1000; }));
+}
+
+TEST(Safekeeping, AFastClockTakesNoConfirmedPaymentSinceItsBlockMayBeDropped) {
+  for (const bool restarts : {false, true}) {
+    FragileFolder folder;
+    KeepingNode(folder).send(kOwn);
+    std::optional<KeepingNode> node(std::in_place, folder);
+    node->pool.settle(0, Fate::kConfirmed);
+    node->set_clock(1000);
+    node->time += 69min;
+    node->set_clock(1069);
+    EXPECT_FALSE(node->pool.find(kOwn.id()));
+    if (restarts) node.emplace(folder);
+    node->set_clock(90);
+    EXPECT_TRUE(node->holds(kOwn));
+  }
+}
+
+TEST(Safekeeping, AFastClockTakesNoPaymentHoweverManyThereAre) {
+  constexpr std::size_t kCount = Safekeeping::kMostReserved + 10;
+  const auto payment = [](std::uint64_t serial) {
+    return make({.serial = serial, .expiry = serial < 20 ? 100U : 101U, .memo_size = 0});
+  };
+  FragileFolder folder;
+  KeepingNode node(folder, false, true, 0, SIZE_MAX, PoolLogOptions::kMostSegmentBytes);
+  node.set_clock(50);
+  for (Position position = 0; position < kCount; ++position) {
+    node.pool.append(payment(position), false);
+    node.pool.mark_own(position);
+  }
+  ASSERT_TRUE(node.settle());
+  for (const Minute minute : {100, 101}) node.set_clock_and_wait(minute);
+  EXPECT_LE(node.outbox.all().size(), Safekeeping::kMostReserved);
+  node.set_clock(51);
+  for (std::uint64_t serial = 0; serial < kCount; ++serial)
+    ASSERT_TRUE(node.holds(payment(serial))) << serial;
+}
+
+TEST(Safekeeping, WhatThePoolKeepsForItGoesOnceTheClockIsBeyondDoubtOrSpamHasPiledUp) {
+  for (const bool spam : {false, true}) {
+    FragileFolder folder;
+    KeepingNode(folder).send(kOwn);
+    KeepingNode node(folder, false, true, 0, /*most_expired=*/3000);
+    node.pool.settle(0, Fate::kConfirmed);
+    node.set_clock(1000);
+    EXPECT_EQ(node.pool.final_minute(), 0U);
+    while (spam && node.pool.end() < 20) node.pool.append(make({node.pool.end() + 1, 1001}), false);
+    if (!spam) node.time += 70min;
+    node.set_clock(1001);
+    EXPECT_EQ(node.pool.final_minute(), 1001U);
+  }
+}
+
+TEST(Safekeeping, AStartOnAShortDiskWithAFastClockTakesNoPayment) {
+  FragileFolder folder;
+  {
+    KeepingNode node(folder);
+    node.send(kOwn);
+    while (node.pool.end() < 100) node.pool.append(make({node.pool.end() + 1}), false);
+  }
+  const std::size_t filled = folder.total_size();
+  folder.set_capacity(filled * 4 / 3);  // the pool stops there by itself
+  KeepingNode node(folder, false, true, /*started_at=*/1000);
+  node.pool.set_aside(1000);
+  EXPECT_TRUE(eventually([&] { return node.poll(), folder.total_size() < filled / 4; }));
+  node.set_clock(90);
+  EXPECT_TRUE(node.holds(kOwn));
+}
+
+TEST(Safekeeping, AClaimOutlastsTheMinuteOfAnEarlierFastClock) {
+  FragileFolder folder;
+  KeepingNode node(folder, /*proxied=*/true);
+  node.pool.expire(1000);
+  node.send(kOwn);
+  node.pool.set_aside(50);
+  node.flood();
+  EXPECT_TRUE(node.holds(kOwn));
+}
+
+TEST(Safekeeping, ALostClaimCostsNoPaymentThoughTheStartThatFoundTheDamageFails) {
+  FragileFolder folder;
+  {
+    KeepingNode node(folder);
+    node.pool.append(kOwn, false);
+    ASSERT_TRUE(node.keeping.claim(kOwn.id()));
+    ASSERT_TRUE(node.await(kOwn));
+  }
+  folder.tamper("outbox", [](Bytes& bytes) { bytes.back() ^= 1; });
+  Alarm alarm([] {});
+  ASSERT_TRUE(Outbox(larkspur_chain(), folder, alarm, [] {}).loss());
+  KeepingNode node(folder);
+  node.flood();
+  EXPECT_TRUE(node.holds(kOwn));
+}
+
+TEST(Safekeeping, AnOutboxThatFillsTheDiskBesideAnIdlePoolMakesTheDiskShort) {
+  FragileFolder folder;
+  folder.set_capacity(100'000);
+  KeepingNode node(folder);
+  for (std::uint64_t serial = 0; serial < 200; ++serial) node.keeping.save(make({serial}));
+  ASSERT_TRUE(node.await(make({199})));
+  EXPECT_TRUE(eventually([&] { return node.pool.short_of_disk(); }));
+}
+
+TEST(Safekeeping, AFirstRepeatIsRefusedBeforeItsClaimCanFillTheDisk) {
+  FragileFolder folder;
+  folder.set_capacity(100'000);
+  KeepingNode node(folder);
+  node.send(kOwn);
+  while (node.pool.takes_more()) node.pool.append(make({node.pool.end() + 1}), false);
+  ASSERT_TRUE(node.settle());
+  EXPECT_EQ(node.keeping.claim(make({2}).id()), tl::unexpected(Refusal{Busy::kPoolFull}));
+  EXPECT_EQ(node.keeping.claim(kOwn.id()), Accepted::kDurable);
 }
 
 }  // namespace

@@ -44,6 +44,8 @@ struct Space {
   // What the pool leaves free: for the other files, and for the writes with which it gives room back.
   std::size_t reserve() const { return std::min(total / 4, std::size_t{64} << 20); }
   bool is_short() const { return available < 2 * reserve(); }
+  // Something else than the pool has taken most of that, so a start may fail for want of room.
+  bool is_all_but_full() const { return available < reserve() / 4; }
 };
 
 // Safe to use from several threads.

@@ -11,6 +11,9 @@
 // Expired entries cost nothing either, and have a limit of their own. That holds while they are only set
 // aside too: once more than the limit has both come and expired since the start, peers evidently agree with
 // our clock, and from then on `set_aside` is `expire`. So it is on a disk that is short of space.
+//
+// The other way round, `expire` only sets aside while the pool's owner needs that, within the same two
+// bounds. And it removes nothing until the owner's copies are on disk.
 #pragma once
 
 #include "store/pool/dropped_ids.hpp"
@@ -47,6 +50,12 @@ class PoolOwner {
   virtual bool holds_all_dropped() const { return true; }
   // What expires by this minute is about to be removed or set aside. The wall clock shows `now`.
   virtual void expiring(Minute /*minute*/, Minute /*now*/) {}
+  // Whether the copies that it made then are on disk.
+  virtual bool copies_are_synced() const { return true; }
+  // Whether it has no copy of something that is set aside, and that it would miss if the clock went back.
+  virtual bool needs_expired() const { return false; }
+  // What expires by this minute is gone for good.
+  virtual void expired(Minute /*minute*/) {}
 };
 
 class DurablePool final : public Pool {
@@ -98,7 +107,7 @@ class DurablePool final : public Pool {
   // after each `wake`.
   bool sweep() { return index_.sweep(); }
   // Takes a step towards `most_expired` and `most_set_aside`. Call it after fates have changed, and after
-  // each `wake`.
+  // each `wake`, the owner's included.
   void limit_set_aside();
   // The block at this height names the transaction, which the pool need not hold.
   void note_height(Fingerprint id, std::uint64_t height);
@@ -109,6 +118,8 @@ class DurablePool final : public Pool {
 
   Position synced() const { return log_.synced(); }
   void hurry() { log_.hurry(); }
+  // Another file on the disk has grown.
+  void measure_disk_soon() { log_.measure_disk_soon(); }
   void set_watched(bool watched) { log_.set_watched(watched); }
   // A page stops short of a damaged record, and never steps over it.
   Page page(const PageQuery& query) const;
@@ -133,7 +144,7 @@ class DurablePool final : public Pool {
   // The minute of the last `expire` or `set_aside`, and the later of that and the wall clock's.
   Minute expiry_minute() const { return expiry_minute_; }
   Minute minute() const;
-  // That of the last `expire` alone: the one to forget things by.
+  // That of the last `expire` that was final: the one to forget things by.
   Minute final_minute() const { return final_minute_; }
   // The same, as far as no crash can bring its entries back: the one to delete things by. It lags a little.
   Minute synced_final_minute() const {
@@ -161,6 +172,8 @@ class DurablePool final : public Pool {
   std::optional<PageEntry> shown(Delivery delivery, const PoolFilter& filter) const;
   bool give_fate(Position position, Fate fate);
   void hide_expired(Minute minute);
+  bool keeps_expired_for_owner();
+  void remove_expired();
 
   const Chain& chain_;
   std::function<std::int64_t()> wall_ms_;
@@ -180,6 +193,9 @@ class DurablePool final : public Pool {
   PoolLog log_;
   std::size_t recovered_bytes_ = log_.expired_bytes(~Minute{0});
   bool clock_believed_ = false;
+  std::optional<std::size_t>
+      bytes_when_kept_;          // of the log, when it began to keep expired entries for the owner
+  bool removal_is_due_ = false;  // once the owner's copies are on disk
 };
 
 }  // namespace larkspur::store

@@ -21,12 +21,13 @@ PoolLog::PoolLog(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLog
                  const Visitor& visit)
     : chain_(chain), folder_(folder), alarm_(alarm), options_(options) {
   try {
+    // Asked first, since the manifest's recovery finishes a part of what an interrupted start began.
+    const bool is_full = folder.space().is_all_but_full();
     manifest_ = PoolManifest::recover(folder);
     std::optional<RecordFile> last;
-    const bool is_short = folder.space().is_short();
-    for (Segment& segment : manifest_.segments) last = recover(segment, is_short ? now : 0, visit);
+    for (Segment& segment : manifest_.segments) last = recover(segment, is_full ? now : 0, visit);
     manifest_.remove_other_segments(folder);
-    if (is_short) make_room(now);
+    if (is_full) make_room(now);
     recovered_expiry_ = manifest_.expired_through;
     count_expired();
     open_segment_bytes_ = last.value().size();

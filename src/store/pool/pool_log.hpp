@@ -29,7 +29,7 @@ class PoolLog {
   using Visitor =
       std::function<void(Position, const Transaction&, std::size_t offset, bool expired, bool own)>;
 
-  // Recovers what the folder holds, and visits it in order. If the disk is short of space, what has expired
+  // Recovers what the folder holds, and visits it in order. If the disk is all but full, what has expired
   // by `now` goes for good, before anything else is written.
   PoolLog(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLogOptions& options, Minute now,
           const Visitor& visit);
@@ -44,6 +44,7 @@ class PoolLog {
   bool short_of_disk() const { return writer_->space().is_short(); }
 
   void hurry() { writer_->hurry(); }
+  void measure_disk_soon() { writer_->measure_soon(); }
   void set_watched(bool watched) { writer_->set_watched(watched); }
   // The `at_ms` of the oldest entry that a sync will yet show.
   std::optional<std::int64_t> unsynced_since_ms() const;

@@ -62,6 +62,15 @@ void PoolWriter::hurry() {
   has_work_.notify_one();
 }
 
+// The disk is measured after each batch, so a job that closes no file will do.
+void PoolWriter::measure_soon() {
+  std::unique_lock lock(mutex_);
+  if (!jobs_.empty()) return;
+  jobs_.emplace_back(std::unique_ptr<File>());
+  lock.unlock();
+  has_work_.notify_one();
+}
+
 void PoolWriter::set_watched(bool watched) {
   if (watched) hurry();
   const std::lock_guard lock(mutex_);

@@ -40,6 +40,8 @@ class PoolWriter {
   void enqueue(Job job);
   // Somebody waits for what has been enqueued so far.
   void hurry();
+  // Has `space` follow another file's growth, within two `kLeisure`.
+  void measure_soon();
   // Whether somebody waits for everything that is enqueued from now on.
   void set_watched(bool watched);
 
