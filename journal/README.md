@@ -163,7 +163,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [One damaged byte in the pool kept a node from starting](bug-damaged-pool-stops-the-start.md)
 - [A node's memory followed an attacker's rate](bug-memory-follows-an-attackers-rate.md)
 - [An own payment could turn from `confirmed` to `replaced`](bug-forgotten-own-confirmation.md)
-- [Four faults of the store that are left open](bug-left-open-in-the-store.md)
+- [Faults of the store that are left open](bug-left-open-in-the-store.md)
 - [A second restart forgot a missed payment](bug-lost-sale-forgotten.md)
 - [A rival stayed replaced after its block was dropped](bug-rival-stayed-replaced.md)
 - [An expired sale stayed `replaced` after its block was dropped](bug-expired-stayed-replaced.md)
@@ -181,3 +181,6 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [The judge left out senders whose own node went down](bug-judge-left-out-senders.md)
 - [One outbound peer filled a slow line for a minute](bug-flooder-on-a-slow-line.md)
 - [A liar could aim a lone node's dials at one victim](bug-fallbacks-aimed-at-a-victim.md)
+- [A fast clock still took acknowledged payments in five ways](bug-holes-in-the-reserve.md)
+- [The outbox could fill the disk that the pool had left free](bug-outbox-fills-the-disk.md)
+- [An own payment in its payer's dropped range never left](bug-shelved-in-a-dropped-range.md)

@@ -5,6 +5,9 @@ And a confirmed payment that seemed expired got `202` without being saved, so a 
 
 **Cause.** The outbox also waits on the monotonic clock, but for the least that could be left of a lifetime.
 
-**Fix.** It waits for the most that can be left: to the second while the node runs, and 70 minutes after a restart. A confirmed payment is saved whatever the clock says of it, so that answer now waits for a sync.
+**Fix.** It waits for the most that can be left: 70 minutes after the payment came, or after a restart. The payment's own expiry won't do,
+since the clock may already have been ahead when it came. A node that was 45 minutes fast so gave up a payment after 15 of its 60 minutes.
+The cost is that a payment which expires unsent stays in the outbox and in memory for up to 65 minutes more.
+A confirmed payment is saved whatever the clock says of it, so that answer now waits for a sync.
 
-**Test.** `Expiry.AClockThatStaysAheadTakesNoOwnPaymentBeforeItsLastSecond`, its twin in `ProxiedPayments`, and `Expiry.AConfirmedPaymentThatIsAcknowledgedUnderAFastClockIsKeptInCaseItsBlockIsDropped`.
+**Test.** `Expiry.AClockThatStaysAheadTakesNoOwnPaymentBeforeItsLastSecond`, its twin in `ProxiedPayments`, `Expiry.AClockThatWasAlreadyAheadWhenAnOwnPaymentCameDoesNotTakeIt`, and `Expiry.AConfirmedPaymentThatIsAcknowledgedUnderAFastClockIsKeptInCaseItsBlockIsDropped`.

@@ -166,7 +166,7 @@ tl::expected<Accepted, Refusal> ProxiedPayments::submit(Now now, RawTx raw) {
   const std::size_t count = parts.payments.size() - std::min(parts.lapsed, tuning::kMostLapsed);
   if (too_many_keys || count >= tuning::kMostOwnPayments || parts.visitor.congested(now.time))
     return tl::unexpected(Busy::kQueueFull);
-  parts.add(*transaction, end_of_life(now, transaction->expiry()));
+  parts.add(*transaction, now.time + tuning::kLongestLifetime);
   parts.actions.push(action::Save{*transaction});
   return Accepted::kAfterSync;
 }

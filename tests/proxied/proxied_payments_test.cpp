@@ -286,11 +286,16 @@ TEST(ProxiedPayments, AClockThatLeapsAheadAndBackLosesNoPayment) {
   EXPECT_FALSE(world.carrying(kSecret).empty());
 }
 
-TEST(ProxiedPayments, AnExpiredPaymentIsGivenUp) {
+TEST(ProxiedPayments, AnExpiredPaymentLapsesAndIsGivenUpAfterTheLongestLifetime) {
   ProxiedNode world;
-  world.submit(make({.expiry = kToday + 5}));
+  const RawTx brief = make({.expiry = kToday + 5});
+  world.submit(brief);
   for (TestLink* peer : world.peers) world.network.hang_up(*peer);
   world.run(5min);
+  EXPECT_EQ(world.submit(brief), "bad-expiry");
+  world.run(65min - 2s);
+  EXPECT_EQ(world.outbox.size(), 1);
+  world.run(4s);
   EXPECT_TRUE(world.outbox.empty() && !world.acknowledged.empty());
 }
 

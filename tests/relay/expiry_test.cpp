@@ -43,13 +43,18 @@ TEST(Expiry, WhatExpiresOnProbationIsNotDeliveredAgainWhenTheClockGoesBack) {
   }
 }
 
-TEST(Expiry, AnOwnPaymentThatNeverGotOutIsRetiredWhenItExpires) {
+TEST(Expiry, AnOwnPaymentThatNeverGotOutLapsesWhenItExpiresAndIsRetiredAfterTheLongestLifetime) {
   TestNetwork network;
   TestNode& node = network.add(home());
-  network.submit(node, make({.expiry = kToday + 5}));
+  const RawTx own = make({.expiry = kToday + 5});
+  network.submit(node, own);
   network.run(5min - 1s);
-  EXPECT_EQ(node.outbox.size(), 1);
+  EXPECT_TRUE(node.relay->relaying(own.id()));
   network.run(2s);
+  EXPECT_TRUE(node.relay->lapsed(own.id()));
+  network.run(65min - 2s);
+  EXPECT_EQ(node.outbox.size(), 1);
+  network.run(3s);
   EXPECT_TRUE(node.outbox.empty());
   EXPECT_EQ(node.pool.end(), 0);
 }
@@ -83,6 +88,8 @@ TEST(Expiry, AnOwnPaymentGetsOutAfterALeapThatWasBelievedAndClosedThePoolToIt) {
   network.dial(node, peer);
   EXPECT_TRUE(network.run_until([&] { return peer.has(own); }, kPromised));
   network.run(16min);
+  EXPECT_TRUE(node.relay->lapsed(own.id()));
+  network.run(50min);
   EXPECT_TRUE(node.outbox.empty());
   EXPECT_TRUE(network.nobody_was_dropped());
 }
@@ -241,6 +248,20 @@ TEST(Expiry, OwnPaymentsThatSeemExpiredCountAgainstTheirPayerOnlyIfTheClockGoesB
     network.run(2s);
     EXPECT_EQ(answer(network, node, spend(1, 3)), "unfunded");
   }
+}
+
+TEST(Expiry, AClockThatWasAlreadyAheadWhenAnOwnPaymentCameDoesNotTakeIt) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  node.clock_error = 45;
+  network.restart(node);
+  const RawTx own = make({.expiry = kToday + 60});
+  ASSERT_TRUE(network.submit(node, own));
+  network.run(20min);
+  node.clock_error = 0;
+  TestNode& peer = network.add(listening());
+  network.dial(node, peer);
+  EXPECT_TRUE(network.run_until([&] { return peer.has(own); }, kPromised));
 }
 
 TEST(Expiry, AnOutboxFullOfExpiredPaymentsKeepsNoWalletOut) {

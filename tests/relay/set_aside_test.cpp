@@ -62,6 +62,21 @@ TEST_F(SetAside, IsForgottenAMinuteAfterThePoolHasDroppedIt) {
   EXPECT_LT(node.pool.entries_read - before, 100) << "a review looks at every spend that is remembered";
 }
 
+TEST_F(SetAside, ThatThePoolHasDroppedKeepsNoOwnPaymentInItsRangeFromLeaving) {
+  network.settle(node, funding(2, 2000));
+  const Position first = node.pool.end();
+  network.inject(node, {spend(2, 0), spend(2, 2)});
+  network.settle(node, funding(2, 0));
+  for (const Position position : {first, first + 1}) node.pool.drop(position);
+  node.outbox.emplace(spend(2, 1).id(), Transaction::checked_earlier(spend(2, 1)));
+  network.restart(node);
+  TestNode& peer = network.add(chained(listening()));
+  network.dial(node, peer);
+  network.run(5s);
+  for (TestNode* each : {&node, &peer}) network.settle(*each, funding(2, 2000));
+  EXPECT_TRUE(network.run_until([&] { return peer.has(spend(2, 1)); }, kPromised));
+}
+
 TEST_F(SetAside, IsForgottenTwoMinutesAfterItHasExpired) {
   network.settle(node, funding(2, 1000));
   network.inject(node, {make({.expiry = kToday + 1, .payer = 2, .fee = 300})});

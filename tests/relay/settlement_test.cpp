@@ -109,7 +109,7 @@ TEST(Settlement, ExpiryGivesAPayerItsFundsBack) {
   EXPECT_EQ(answer(network, node, spend(1, 1)), "after-sync");
 }
 
-TEST(Settlement, AnOwnPaymentThatTheChainSettlesIsShownOnlyToTheFirstHopAndIsRetiredWhenItExpires) {
+TEST(Settlement, AnOwnPaymentThatTheChainSettlesIsShownOnlyToTheFirstHopAndIsKeptUntilItExpires) {
   TestNetwork network;
   TestNode& node = network.add(home());
   const auto peers = network.scripts(node, kOutbound, 3);
@@ -130,6 +130,8 @@ TEST(Settlement, AnOwnPaymentThatTheChainSettlesIsShownOnlyToTheFirstHopAndIsRet
   EXPECT_TRUE(given_confirmed(stemmed_to(peers, spend(2, 0)).front()));
   for (TestLink* peer : peers) network.hang_up(*peer);
   network.run(30min);
+  EXPECT_TRUE(node.relay->lapsed(spend(1, 0).id()));
+  network.run(40min + 2s);
   EXPECT_TRUE(node.outbox.empty());
   EXPECT_EQ(node.pool.end(), 1);
 }

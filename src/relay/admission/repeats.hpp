@@ -11,12 +11,6 @@ namespace larkspur {
 // Where a payment stands in the outbox. One that has lapsed is kept, but has expired by the wall clock.
 enum class OwnStage : std::uint8_t { kUnknown, kSaving, kDurable, kLapsed };
 
-// By then a new payment has expired, whatever the wall clock does meanwhile.
-inline Time end_of_life(Now now, Minute expiry) {
-  if (expiry <= now.minute) return now.time + tuning::kLongestLifetime;
-  return now.time + std::chrono::minutes(expiry - now.minute - 1) + now.rest_of_minute();
-}
-
 class Repeats {
  public:
   explicit Repeats(Position synced) : synced_(synced) {}
