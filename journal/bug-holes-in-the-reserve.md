@@ -18,4 +18,4 @@ A start expires entries at once only with under 16 MiB free. Claims are forgotte
 The cost falls on a node whose own payments get confirmed. For up to 70 minutes after a start, it keeps the disk and the index of entries that have expired.
 [Three rarer cases are left open](bug-left-open-in-the-store.md).
 
-**Test.** `Safekeeping.ThePoolDeletesNothingUntilTheReserveIsOnDisk`, and the five tests that follow it.
+**Test.** `Safekeeping.ThePoolDeletesNothingUntilTheReserveIsOnDisk`, and the five tests that follow it. `Safekeeping.NoMixOfFloodsClocksProxiesAndPowerFailuresTakesAnAcknowledgedPayment` mixes the faults at random.

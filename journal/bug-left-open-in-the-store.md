@@ -30,3 +30,6 @@ and would about double the disk and the index of every node for that time. A nod
 
 **If the power fails within a second of the outbox's last sync, and the disk also loses that batch whole, nothing reports it.** A second sync before each acknowledgement would double every wallet's wait.
 It would save no payment, and a disk that loses one synced write may lose the other.
+
+**A rewrite of the outbox copies every claim while acknowledgements wait.** That took 0.3 s for a million claims and 1.4 s for five million, on a disk in memory. Wallets are refused meanwhile, and nothing is lost.
+Five million take an hour of 1,400 repeats or proxied payments a second. The cure is a file of claims for each minute of expiry, which is deleted and never copied.

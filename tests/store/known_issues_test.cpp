@@ -118,5 +118,21 @@ TEST(KnownIssue, TheLossOfTheOutboxsLastBatchIsReportedThoughThePowerFailedAtOnc
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(node.outbox.loss()), "loss");
 }
 
+TEST(KnownIssue, NoAcknowledgementWaitsForACopyOfEveryClaim) {
+  FragileFolder folder;
+  KeepingNode node(folder);
+  for (std::uint64_t serial = 0; serial < 100'000; ++serial) {
+    node.outbox.claim({TxId::of(bytes_of(serial)).fingerprint(), serial < 10'000 ? 160U : 100U}, false);
+  }
+  node.keeping.save(make({0}));
+  ASSERT_TRUE(node.await(make({0})));
+  const std::size_t before = folder.total_size();
+  node.outbox.forget_claims(100);
+  node.keeping.save(make({1}));
+  ASSERT_TRUE(node.await(make({1})));
+  const bool rewritten_first = folder.total_size() < before;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(rewritten_first), "rewritten_first");
+}
+
 }  // namespace
 }  // namespace larkspur::store

@@ -285,13 +285,61 @@ TEST(Safekeeping, AnOutboxThatFillsTheDiskBesideAnIdlePoolMakesTheDiskShort) {
 
 TEST(Safekeeping, AFirstRepeatIsRefusedBeforeItsClaimCanFillTheDisk) {
   FragileFolder folder;
+  KeepingNode(folder).send(kOwn);
+  KeepingNode(folder).pool.append(make({2}), false);
+  folder.create("ballast")->write(0, Bytes(80'000));
   folder.set_capacity(100'000);
   KeepingNode node(folder);
-  node.send(kOwn);
-  while (node.pool.takes_more()) node.pool.append(make({node.pool.end() + 1}), false);
-  ASSERT_TRUE(node.settle());
   EXPECT_EQ(node.keeping.claim(make({2}).id()), tl::unexpected(Refusal{Busy::kPoolFull}));
   EXPECT_EQ(node.keeping.claim(kOwn.id()), Accepted::kDurable);
+}
+
+// It stops at the first failure of the disk. Wallets come only while the clock is right.
+void live_at_random(KeepingNode& node, std::mt19937_64& random, std::map<TxId, Transaction>& owed) {
+  const auto done = [&](const Transaction& payment) {
+    node.pool.hurry();
+    eventually([&] { return node.poll(), node.acknowledged.contains(payment.id()) || node.alarm.raised(); });
+    if (node.acknowledged.contains(payment.id())) owed.emplace(payment.id(), payment);
+  };
+  Minute minute = 0;
+  for (int step = 0; step < 12 && !node.alarm.raised(); ++step) {
+    if (step == 0 || random() % 4 == 0)
+      node.set_clock(minute = std::array{50U, 50U, 120U, 1000U}[random() % 4]);
+    const Transaction payment = make({random(), static_cast<Minute>(100 + random() % 50)});
+    const std::uint64_t way =
+        minute == 50 && payment.expiry() > node.pool.expired_through() ? random() % 3 : 2;
+    if (way == 0) {
+      node.keeping.save(payment);
+      done(payment);
+    }
+    if (payment.expiry() > std::max(minute, node.pool.expired_through())) node.pool.append(payment, false);
+    if (way == 0 && node.settle() && !node.alarm.raised()) node.keeping.retire(payment.id());
+    if (way == 1 && node.keeping.claim(payment.id())) done(payment);
+    scan(node.pool, node.pool.begin(), node.pool.end(), [&](Position position, const PoolEntry&) {
+      if (random() % 4 == 0)
+        node.pool.settle(position, random() % 4 == 0 ? Fate::kConfirmed : Fate::kDeferred);
+      return true;
+    });
+    node.poll();
+  }
+}
+
+TEST(Safekeeping, NoMixOfFloodsClocksProxiesAndPowerFailuresTakesAnAcknowledgedPayment) {
+  for (std::uint64_t seed = 0; seed < 10; ++seed) {
+    FragileFolder folder;
+    std::mt19937_64 random(seed);
+    std::map<TxId, Transaction> owed;
+    for (int life = 0; life < 4; ++life) {
+      {
+        KeepingNode node(folder, /*proxied=*/random() % 2 == 0);
+        for (const auto& [id, payment] : owed) ASSERT_TRUE(node.holds(payment)) << seed << ", " << life;
+        folder.fail_after(random() % 120);
+        live_at_random(node, random, owed);
+      }
+      folder.lose_power(random);
+      folder.repair();
+    }
+  }
 }
 
 }  // namespace
