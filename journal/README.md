@@ -184,3 +184,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A fast clock still took acknowledged payments in five ways](bug-holes-in-the-reserve.md)
 - [The outbox could fill the disk that the pool had left free](bug-outbox-fills-the-disk.md)
 - [An own payment in its payer's dropped range never left](bug-shelved-in-a-dropped-range.md)
+- [A count reached back past a moment at which it was 0](bug-count-that-reached-back.md)

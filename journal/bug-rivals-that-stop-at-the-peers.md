@@ -30,10 +30,9 @@ The count runs only while most outbound peers *vouch* for the payment. [vouchers
 
 One link would only move the problem to the peers' peers. So a node passes on what most of its outbound peers doubt, for four hops. It also doubts what most of them lack.
 
-A tally takes up to 3 s to show a payment. The count stays at 0 until then, and then begins from the cover. So an honest sale reaches 10,000 ms as soon as before, but a wait of under 3 s takes up to 3 s.
-If a peer was found to lack the payment, or doubted it, the count begins when that ended.
+A tally takes up to 3 s to show a payment. The count stays at 0 until then, and [begins from there](bug-count-that-reached-back.md).
 
-**Costs.** On watching.toml an honest payment is covered in 0.57 s at p99, as before. It reaches 10,000 ms in 10.3 s at the median, 11.4 s at p99 and 13.5 s at worst. Overhead is unchanged there.
+**Costs.** On watching.toml an honest payment is covered in 0.57 s at p99, as before. It reaches 10,000 ms about 2 s later than before. Overhead is unchanged there.
 A doubt takes 25 bytes on each link, and so does its withdrawal. A peer without the new feature bit vouches for nothing.
 A shop waits for blocks while most of its peers are full or behind, even for sales that have no rival.
 

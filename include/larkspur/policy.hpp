@@ -49,6 +49,12 @@ struct Doubt {
   bool follows_block = false;  // a block has used up the key that was doubted before
 };
 
+// An entry that had to be confirmed before another could be, until that time.
+struct Prerequisite {
+  Position position = 0;
+  Time until = kNever;
+};
+
 // How a policy changes the pool. The relay implements it.
 class FateSink {
  public:
@@ -122,8 +128,9 @@ class Policy {
   // An entry for which that may have changed, for any reason but its own settlement or expiry.
   virtual std::optional<Position> poll_coverage_change() { return std::nullopt; }
   // The entries that must be confirmed before this covered one can be. A shop's count waits until most peers
-  // hold them all.
-  virtual std::vector<Position> rests_on(const Header& /*header*/) const { return {}; }
+  // hold them all. Those that a block has confirmed since its cover began are named too, since it may have
+  // waited for them.
+  virtual std::vector<Prerequisite> rests_on(const Header& /*header*/) const { return {}; }
   // The next change in what the policy doubts. Peers are told, and their shops then wait. So doubt only a
   // sender that has an entry in the pool, or strangers could make the node say any amount.
   virtual std::optional<Doubt> poll_doubt() { return std::nullopt; }

@@ -45,7 +45,7 @@ struct RelayStatus {
 
 // For whoever keeps the answers of `Relay::vouched_since`. None has changed while these counts stand still.
 struct VouchChanges {
-  std::uint64_t gains = 0;    // some may now be earlier
+  std::uint64_t gains = 0;    // some may no longer be `kNever`
   std::uint64_t losses = 0;   // any may have changed
   std::uint64_t reports = 0;  // those of some senders may have
 };

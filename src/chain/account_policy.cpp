@@ -240,14 +240,13 @@ void AccountPolicy::update_doubt(const PublicKey& key, Payer& payer) {
     doubts_.push({key, doubt, before < payer.pending.next_nonce()});
 }
 
-std::vector<Position> AccountPolicy::rests_on(const Header& header) const {
-  std::vector<Position> run;
+std::vector<Prerequisite> AccountPolicy::rests_on(const Header& header) const {
   const Payer* payer = find(header.sender);
-  if (payer == nullptr) return run;
-  run.reserve(payer->pending.spends().entries().size());
+  if (payer == nullptr) return {};
+  std::vector<Prerequisite> run = payer->passed;
   for (const auto& [nonce, entry] : payer->pending.spends().entries()) {
     if (nonce >= header.conflict_key) break;
-    run.push_back(entry.handle);
+    run.push_back({entry.handle});
   }
   return run;
 }
@@ -330,9 +329,10 @@ std::vector<SpendsByNonce::Entry> AccountPolicy::take_in_review_order(Payer& pay
 void AccountPolicy::review(const PublicKey& key) {
   Payer& payer = *payers_.find(key);
   const std::vector<SpendsByNonce::Entry> all = take_in_review_order(payer);
-  payer = Payer{.pending = nothing_pending(key), .doubt = payer.doubt};
+  payer = Payer{.pending = nothing_pending(key), .passed = std::move(payer.passed), .doubt = payer.doubt};
   const std::uint64_t next_nonce = payer.pending.next_nonce();
   for (const auto& [spend, position, covered_since] : all) {
+    if (spend.nonce < next_nonce && covered_since != kNever) payer.passed.push_back({position, now().time});
     const PoolEntry entry = entry_at(pool(), position);
     if (!entry.present) continue;
     const Fate fate = fate_after_review(entry.fate, spend, payer.pending);
@@ -351,6 +351,8 @@ void AccountPolicy::review(const PublicKey& key) {
   const SpendsByNonce::Entries& kept = payer.pending.spends().entries();
   for (auto each = kept.lower_bound(payer.covered_end); each != kept.end(); ++each)
     set_covered(each->second, false);
+  const Time oldest_cover = kept.empty() ? kNever : kept.begin()->second.covered_since;
+  std::erase_if(payer.passed, [&](const Prerequisite& each) { return each.until <= oldest_cover; });
   if (kept.empty() && payer.others.empty()) payers_.erase(key);
 }
 

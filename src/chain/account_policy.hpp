@@ -70,8 +70,8 @@ class AccountPolicy final : public Policy {
   // expiry. It may have expired since. Nothing is kept before the first call, so the calls also name
   // every entry that was unsettled by then.
   std::optional<Position> poll_coverage_change() override;
-  // The payer's spends of lower nonces, from the account's next on.
-  std::vector<Position> rests_on(const Header& header) const override;
+  // The payer's spends of lower nonces, from the account's next on, and those that blocks have passed.
+  std::vector<Prerequisite> rests_on(const Header& header) const override;
   std::optional<Doubt> poll_doubt() override { return doubts_.pop(); }
   // The least fee, for each byte, that a wallet must pay here now.
   std::uint64_t min_fee() const;

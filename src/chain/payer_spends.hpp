@@ -3,6 +3,7 @@
 #pragma once
 
 #include "chain/pending_spends.hpp"
+#include "larkspur/policy.hpp"
 
 namespace larkspur {
 
@@ -16,6 +17,7 @@ struct PayerSpends {
   // balance, until the account has moved past it.
   PendingSpends pending;
   std::vector<SpendsByNonce::Entry> others;   // set aside, or awaiting a review
+  std::vector<Prerequisite> passed;           // by blocks, since the lowest spend was covered
   std::uint64_t first_in_doubt = UINT64_MAX;  // by the pool, and not by `HeardSpends`
   std::optional<SpendsByNonce::Entry> lowest_aside;
   std::uint64_t covered_end = 0;   // the lowest nonce that is not covered

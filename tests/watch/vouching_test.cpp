@@ -51,6 +51,15 @@ class Town {
     run(within, [&] { highest = std::max(highest, count(raw)); });
     return highest;
   }
+  // Runs for that long, and says by how much a count ever reached back past a count of 0.
+  std::int64_t overstatement(const RawTx& raw, Duration within) {
+    std::int64_t most = 0;
+    run(within, [&] {
+      if (count(raw) == 0) last_zero = network.time();
+      most = std::max<std::int64_t>(most, count(raw) - (network.time() - last_zero) / 1ms - 1);
+    });
+    return most;
+  }
   void run_to_second(int second) {
     while (network.now(shop).second != second) run(100ms);
   }
@@ -60,6 +69,7 @@ class Town {
   Watch watch{*shop.relay, shop.settings};
   std::vector<TestNode*> hubs, edge, peers, all;
   std::vector<TestLink*> links, shops_links;
+  Time last_zero{};
 };
 
 // The parameter is the number of rows. With two, the edge is the shop's own peers.
@@ -76,14 +86,15 @@ class RivalAtTheEdge : public ::testing::TestWithParam<int> {
   const RawTx sale = spend(kCheat, 0, 1);
 };
 
-TEST_P(RivalAtTheEdge, ThatDoesNotExistLeavesAnHonestSaleToCountFromItsCover) {
+TEST_P(RivalAtTheEdge, ThatDoesNotExistLeavesAnHonestSaleToCountWithinThreeSecondsOfItsCover) {
   Town town(GetParam());
   const RawTx honest = spend(kHonest, 0);
   town.network.inject(*town.hubs[0], {honest});
   ASSERT_TRUE(town.network.run_until([&] { return covered(town.shop, honest); }, 3s));
-  town.run(3s);
-  EXPECT_EQ(town.count(honest), 3000);
-  town.run(7s);
+  ASSERT_TRUE(
+      town.network.run_until([&] { return town.shop.relay->vouched_since(honest.id()) != kNever; }, 3s));
+  EXPECT_EQ(town.count(honest), 0);
+  town.run(10s);
   EXPECT_EQ(town.count(honest), 10'000);
 }
 
@@ -191,6 +202,57 @@ TEST(Vouching, TheCountBeginsOnlyOnceMostPeersHoldTheEarlierSpendsToo) {
   EXPECT_GE(town.count(sale), 2000);
 }
 
+TEST(Vouching, ACountNeverReachesBackToWhenThePeersHadYetToVouch) {
+  Town town(1);
+  const RawTx sale = spend(kHonest, 0);
+  town.network.inject(*town.hubs[0], {sale});
+  EXPECT_EQ(town.overstatement(sale, 100s), 0);
+  EXPECT_GE(town.count(sale), 97'000);
+}
+
+TEST(Vouching, ACountNeverReachesBackToADoubtThatHasBeenForgotten) {
+  Town town(1);
+  const RawTx sale = spend(kHonest, 0);
+  town.network.inject(*town.hubs[0], {sale});
+  town.run(5s);
+  for (const std::uint64_t from : {std::uint64_t{0}, kNoDoubt}) {
+    for (TestLink* link : town.shops_links)
+      town.network.say(*link, wire::Doubts{.doubts = {{wire::tag_of(key(kHonest)), from}}});
+    EXPECT_EQ(town.overstatement(sale, 100s), 0);
+  }
+  EXPECT_GE(town.count(sale), 99'000);
+}
+
+TEST(Vouching, ACountNeverReachesBackToWhenPeersLackedAnEarlierSpend) {
+  for (const bool confirmed : {false, true}) {
+    Town town(1);
+    bool hidden = true;
+    for (TestLink* link : town.shops_links) lose_bodies(link->out, hidden);
+    const RawTx earlier = spend(kHonest, 0), sale = spend(kHonest, 1);
+    town.network.submit(town.shop, earlier);
+    town.network.inject(*town.hubs[0], {sale});
+    EXPECT_EQ(town.overstatement(sale, 25s), 0);
+    ASSERT_TRUE(covered(town.shop, sale) && town.count(sale) == 0);
+    confirmed ? town.settle(town.all, confirming({earlier}, funding(kHonest, kRich, 1)))
+              : town.network.inject(*town.hubs[0], {earlier});
+    EXPECT_EQ(town.overstatement(sale, 100s), 0);
+    EXPECT_GE(town.count(sale), 90'000);
+  }
+}
+
+TEST(Vouching, ACountNeverReachesBackToWhenItTookMorePeers) {
+  Town town(1);
+  const RawTx sale = spend(kHonest, 0);
+  town.network.hang_up(*town.shops_links[2]);
+  town.network.inject(*town.hubs[0], {sale});
+  town.network.say(*town.shops_links[0], wire::Doubts{.doubts = {{wire::tag_of(key(kHonest)), 0}}});
+  EXPECT_EQ(town.overstatement(sale, 20s), 0);
+  ASSERT_EQ(town.count(sale), 0);
+  town.network.hang_up(*town.shops_links[0]);
+  EXPECT_EQ(town.overstatement(sale, 20s), 0);
+  EXPECT_GE(town.count(sale), 19'000);
+}
+
 TEST(Vouching, APaymentThatTheShopDeclinedUntilItsBlockCameCountsLikeAnyOther) {
   Town town(1);
   const RawTx sale = spend(3, 0);
@@ -199,14 +261,14 @@ TEST(Vouching, APaymentThatTheShopDeclinedUntilItsBlockCameCountsLikeAnyOther) {
   town.run(4s);
   town.network.settle(town.shop, funding(3, kRich));
   town.run(15s);
-  EXPECT_GE(town.count(sale), 14'000);
+  EXPECT_GE(town.count(sale), 12'000);
 }
 
 TEST(Vouching, TheCountGoesOnThroughAWholeRound) {
   Town town(1);
   const RawTx sale = spend(kHonest, 0);
   town.network.inject(*town.hubs[0], {sale});
-  town.run(5s);
+  town.run(7s);
   for (TestLink* link : town.shops_links) town.network.say(*link, wire::ResyncHint{});
   town.network.inject(*town.hubs[0], spends(kHonest, 1, 50));
   std::int64_t lowest = INT64_MAX;
@@ -221,7 +283,7 @@ TEST(Vouching, AMinorityCannotStopASaleAndAMajorityCan) {
     Town town(1);
     town.network.inject(*town.hubs[0], {sale});
     town.network.say(*town.shops_links[0], lie);
-    town.run(11s);
+    town.run(13s);
     EXPECT_GE(town.count(sale), 10'000);
     town.network.say(*town.shops_links[1], lie);
     EXPECT_EQ(town.count(sale), 0);
@@ -240,7 +302,7 @@ TEST(Vouching, NeitherAMinorityOfAPeersPeersNorAnyNumberOfStrangersCanMakeItDoub
       town.network.say(*stranger, lie);
   }
   town.network.inject(*town.hubs[0], {sale});
-  town.run(11s);
+  town.run(13s);
   EXPECT_GE(town.count(sale), 10'000);
 }
 
@@ -311,7 +373,7 @@ TEST(Vouching, APeerThatDoubtsTooMuchIsNotBelievedAndTheOthersDecide) {
       many.doubts.push_back({std::bit_cast<wire::SenderTag>(std::array{++number, number}), 0});
     town.network.say(*town.shops_links[0], many);
   }
-  town.run(8s);
+  town.run(10s);
   EXPECT_GE(town.count(sale), 10'000);
 }
 

@@ -81,7 +81,7 @@ TEST_F(Watching, ShowsNoCoverThatBeganWithHalfABlockAndKeepsWhatWasThereBefore) 
   EXPECT_TRUE(watch.covered_since(later.id()));
 }
 
-TEST_F(Watching, CountsFromTheLaterOfTheFirstBlockAndTheCover) {
+TEST_F(Watching, CountsFromTheLaterOfTheFirstBlockAndThePeersWord) {
   ASSERT_TRUE(shop.relay->ready(now()) && shop.relay->policy().covered(sale.id()));
   EXPECT_FALSE(watch.watching(now()));
   block();
@@ -91,6 +91,7 @@ TEST_F(Watching, CountsFromTheLaterOfTheFirstBlockAndTheCover) {
   EXPECT_EQ(covered_for(), 7s);
   network.submit(shop, spend(1, 1));
   ASSERT_TRUE(network.run_until([&] { return shop.has(spend(1, 1)); }, kPromised));
+  ASSERT_TRUE(network.run_until([&] { return shop.relay->vouched_since(spend(1, 1).id()) != kNever; }, 3s));
   run(3s);
   EXPECT_EQ(watch.covered_for(now(), spend(1, 1).id()), 3s);
 }

@@ -69,8 +69,7 @@ void SimVigil::read(TxIndex tx, std::size_t& reading) {
   // The usual case, and the cheaper question.
   if (reading == kNoReading && relay_->vouched_since(id) == kNever) return void(held_back_.insert(tx));
   const Time from = watch_->counts_from(id);
-  const bool held_back = from > std::max(watch_->covered_since(id).value_or(kNever), watching_since_);
-  held_back ? void(held_back_.insert(tx)) : void(held_back_.erase(tx));
+  from == kNever ? void(held_back_.insert(tx)) : void(held_back_.erase(tx));
   if (from == kNever) return close(reading);
   const Duration since = HostClock::run_time(from);
   if (reading != kNoReading && vigil_.readings[reading].since == since) return;

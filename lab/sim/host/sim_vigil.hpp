@@ -46,8 +46,8 @@ class SimVigil {
   VouchChanges changes_;
   Time watching_since_ = kNever;
   boost::unordered_flat_map<TxIndex, std::size_t> covered_;  // each with the place of its open reading
-  boost::unordered_flat_set<TxIndex> held_back_;           // those of them whose count the peers have put off
-  std::set<std::pair<std::uint64_t, TxIndex>> by_sender_;  // all of them
+  boost::unordered_flat_set<TxIndex> held_back_;             // those of them whose count stands at 0
+  std::set<std::pair<std::uint64_t, TxIndex>> by_sender_;    // all of them
   Vigil vigil_;
 };
 

@@ -93,6 +93,10 @@ bool Vouchers::note(Time now, PeerId peer, const wire::Doubt& doubt) {
   return std::exchange(record.from, doubt.from) != doubt.from;
 }
 
+std::uint8_t Vouchers::place_of(const wire::SenderTag& sender) const {
+  return static_cast<std::uint8_t>(SaltedHasher{salt_}(sender));
+}
+
 void Vouchers::forget_lifted(Time now, Source& source) {
   const Time long_ago = now - tuning::kBreakRemembered;
   while (!source.lifted.empty() && source.lifted.front().first < long_ago) {
@@ -102,26 +106,33 @@ void Vouchers::forget_lifted(Time now, Source& source) {
       source.lifted.push({now, sender});
       continue;
     }
+    Time& forgotten = source.forgotten.try_emplace(place_of(sender), kLongAgo).first->second;
+    forgotten = std::max(forgotten, record.lifted_at);
     record.lifted_from = kNoDoubt;
     if (record.from == kNoDoubt) source.records.erase(sender);
-    ++gains_;
   }
 }
 
 void Vouchers::count_hearing(Time now) {
   const std::vector<PeerId>& sources = context_.links.sources();
   bool changed = counted_ != sources;
-  if (changed) counted_ = sources;
-  std::size_t count = 0;
+  if (changed) {
+    for (const PeerId peer : counted_) {
+      if (sources_[peer] && std::ranges::count(sources, peer) == 0) sources_[peer]->hears_since = kNever;
+    }
+    too_few_until_.resize(std::max(too_few_until_.size(), counted_.size() / 2 + 1), kLongAgo);
+    for (std::size_t count = sources.size() / 2 + 1; count <= counted_.size() / 2; ++count)
+      too_few_until_[count] = now;
+    counted_ = sources;
+  }
   for (const PeerId peer : sources) {
     if (!sources_[peer]) continue;
     Source& source = *sources_[peer];
     const bool hears = source.told_all && !source.overflowed && source.deafness == 0 &&
                        checker_.complete_with(now, peer, tuning::kKeepingUp);
-    changed |= std::exchange(source.hears, hears) != hears;
-    count += hears ? 1 : 0;
+    const Time since = hears ? std::min(source.hears_since, now) : kNever;
+    changed |= std::exchange(source.hears_since, since) != since;
   }
-  hearing_since_ = 2 * count > sources.size() ? std::min(hearing_since_, now) : kNever;
   losses_ += changed ? 1 : 0;
 }
 
@@ -139,38 +150,36 @@ void Vouchers::review(Time now) {
   count_hearing(now);
 }
 
-Time Vouchers::since(PeerId peer, const Header& header, std::span<const Position> run) const {
-  if (!sources_[peer] || !sources_[peer]->hears) return kNever;
-  const auto& records = sources_[peer]->records;
-  Time since = kLongAgo;
-  if (const auto found = records.find(wire::tag_of(header.sender)); found != records.end()) {
+Time Vouchers::since(PeerId peer, const Header& header, Position position,
+                     std::span<const Prerequisite> run) const {
+  if (!sources_[peer]) return kNever;
+  const Source& source = *sources_[peer];
+  const wire::SenderTag sender = wire::tag_of(header.sender);
+  Time since = std::max(source.hears_since, checker_.held_since(peer, position));
+  if (const auto found = source.forgotten.find(place_of(sender)); found != source.forgotten.end())
+    since = std::max(since, found->second);
+  if (const auto found = source.records.find(sender); found != source.records.end()) {
     if (found->second.from <= header.conflict_key) return kNever;
-    if (found->second.lifted_from <= header.conflict_key) since = found->second.lifted_at;
+    if (found->second.lifted_from <= header.conflict_key) since = std::max(since, found->second.lifted_at);
   }
-  const Position all_before = checker_.holds_all_before(peer);
-  for (const Position position : run) {
-    if (position < all_before) continue;
-    const Time held = checker_.held_since(peer, position);
-    if (held > since && !is_settled(entry_at(context_.pool, position).fate)) since = held;
-    if (since == kNever) break;
+  if (since == kNever || run.empty()) return since;
+  // A run may have thousands of entries, nearly all of which the source had long held by then.
+  const Position all_before = checker_.holds_all_before(peer, since);
+  for (const auto& [earlier, until] : run) {
+    if (earlier >= all_before && until > since)
+      since = std::max(since, std::min(checker_.held_since(peer, earlier), until));
   }
   return since;
 }
 
-Time Vouchers::since(const Header& header, std::span<const Position> run) const {
-  if (hearing_since_ == kNever) return kNever;
-  // A run may have thousands of entries, nearly all of which every source has long held.
-  Position all_before = context_.pool.end();
-  for (const PeerId peer : counted_) {
-    if (sources_[peer] && sources_[peer]->hears)
-      all_before = std::min(all_before, checker_.holds_all_before(peer));
-  }
-  std::vector<Position> rest;
-  std::ranges::copy_if(run, std::back_inserter(rest),
-                       [&](Position position) { return position >= all_before; });
+Time Vouchers::since(const Header& header, Position position, std::span<const Prerequisite> run) const {
   OfPeers<Time> times;
-  for (const PeerId peer : counted_) times.push_back(since(peer, header, rest));
-  return std::max(hearing_since_, reached_by_most(times, counted_.size()).value_or(kNever));
+  for (const PeerId peer : counted_) times.push_back(since(peer, header, position, run));
+  Time since = reached_by_most(times, counted_.size()).value_or(kNever);
+  // Before some sources left, it took more of them.
+  for (std::size_t count = counted_.size() / 2 + 1; count < too_few_until_.size(); ++count)
+    since = std::max(since, std::min(too_few_until_[count], count < times.size() ? times[count] : kNever));
+  return since;
 }
 
 wire::Doubt Vouchers::passed_on(const wire::SenderTag& sender) const {

@@ -21,6 +21,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 
+#include "larkspur/policy.hpp"
 #include "relay/fluff/tallies/tally_checker.hpp"
 
 namespace larkspur {
@@ -39,11 +40,11 @@ class Vouchers {
   // Call several times a second.
   void review(Time now);
 
-  // Since when most sources have vouched for it, or `kNever`. `run` has its entry, and those that it rests
-  // on. The time that a tally takes to show a payment is not held against it, unless it was found lacking.
-  Time since(const Header& header, std::span<const Position> run) const;
-  // These grow whenever `since` may have become earlier for some payment, and later.
-  std::uint64_t gains() const { return gains_ + checker_.rounds(); }
+  // Since when most sources have vouched for this entry, which rests on `run`, or `kNever`. Each of them has
+  // done so without a break, as far as we knew at the time. So it is after every moment that had no answer.
+  Time since(const Header& header, Position position, std::span<const Prerequisite> run) const;
+  // These grow whenever some payment may have got an answer, and whenever any answer may have changed.
+  std::uint64_t gains() const { return checker_.rounds(); }
   std::uint64_t losses() const { return losses_ + checker_.whole_rounds(); }
   // This one grows with each message that changes a doubt, and the next names that message's senders.
   std::uint64_t reports() const { return reports_; }
@@ -65,9 +66,11 @@ class Vouchers {
   struct Source {
     boost::unordered_flat_map<wire::SenderTag, Record, SaltedHasher> records;
     Fifo<std::pair<Time, wire::SenderTag>> lifted;  // one for each record that has a `lifted_from`
+    // When the last of the forgotten doubts ended. It is by one byte of a hash, so a time may be too late.
+    boost::unordered_flat_map<std::uint8_t, Time> forgotten;
     bool told_all = false;
     bool overflowed = false;
-    bool hears = false;  // by its word and by our rounds
+    Time hears_since = kNever;  // by its word and by our rounds
     std::uint8_t deafness = 0;
   };
 
@@ -77,16 +80,16 @@ class Vouchers {
   void forget_lifted(Time now, Source& source);
   void count_hearing(Time now);
   void majority_changed();
-  Time since(PeerId peer, const Header& header, std::span<const Position> run) const;
+  std::uint8_t place_of(const wire::SenderTag& sender) const;
+  Time since(PeerId peer, const Header& header, Position position, std::span<const Prerequisite> run) const;
 
   Context context_;
   const TallyChecker& checker_;
   std::uint64_t salt_;
   PerPeer<std::unique_ptr<Source>> sources_;  // those that have been asked
   std::vector<PeerId> counted_;               // the sources, as of the last change of links
-  Time hearing_since_ = kNever;               // most sources, though not always the same ones
+  std::vector<Time> too_few_until_;           // for each number of vouchers: when it last became a majority
   std::vector<wire::SenderTag> changed_;
-  std::uint64_t gains_ = 0;
   std::uint64_t losses_ = 0;
   std::uint64_t reports_ = 0;
   std::vector<wire::SenderTag> last_reported_;

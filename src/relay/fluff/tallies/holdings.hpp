@@ -1,5 +1,9 @@
-// Which of our entries one peer is known to hold, as of its last finished round. A shop's count waits for
-// this: see relay/vouching/vouchers.hpp.
+// Which of our entries one peer is known to hold, as of its last finished round, and since when we know. A
+// shop's count begins no earlier: see relay/vouching/vouchers.hpp.
+//
+// A round that showed something new is kept for as long as the pool has its entries, at about 100 bytes. What
+// came late is dated exactly for a minute, and then gets the date of the last that came late. So a date may
+// become later, but never earlier.
 //
 // A peer lists an entry only once. Our pool may decline it then, and take it after the next block. No later
 // tally shows that entry, so the ids that were listed and not taken are remembered here. There are two
@@ -31,41 +35,38 @@ class Holdings {
   }
   bool was_listed(wire::LongId id) const { return newer_.contains(id) || older_.contains(id); }
 
-  // The peer holds all before `checked` but `lacks`, and also `accounted`.
-  void round_finished(Time asked_at, Position checked, const PositionSet& accounted,
-                      const PositionSet& lacks) {
-    if (PositionSet gained = lacks_.without(lacks); !gained.empty())
-      late_.push({asked_at, std::move(gained)});
-    while (!late_.empty() && late_.front().first < asked_at - tuning::kBreakRemembered) late_.pop();
-    checked_ = checked;
-    accounted_ = accounted;
-    lacks_ = lacks;
-    all_before_ = std::min(checked, lacks.first());
-    for (const auto& [at, gained] : late_) all_before_ = std::min(all_before_, gained.first());
-  }
+  // The peer holds all before `checked` but `lacks`, and also `accounted`. The pool begins at `begin`.
+  void round_finished(Time now, Position begin, Position checked, const PositionSet& accounted,
+                      const PositionSet& lacks);
 
-  // `since` is `kLongAgo` for every position before this.
-  Position all_before() const { return all_before_; }
   const PositionSet& lacks() const { return lacks_; }
-  // `kNever` if it is not known to hold it, and `kLongAgo` unless a recent round found it lacking.
-  Time since(Position position) const {
-    if (position < checked_ ? lacks_.contains(position) : !accounted_.contains(position)) return kNever;
-    Time since = kLongAgo;
-    for (const auto& [at, gained] : late_) since = gained.contains(position) ? at : since;
-    return since;
-  }
+  // `kNever` if it is not known to hold it.
+  Time since(Position position) const;
+  // `since` is at most `time` for every position before this.
+  Position all_before(Time time) const;
 
  private:
   using Ids = boost::unordered_flat_set<wire::LongId, SaltedHasher>;
+  struct Round {
+    Time at;
+    Position checked = 0;
+    PositionSet accounted;
+  };
+  // Entries that one round found lacking, and the next did not.
+  struct Late {
+    Time at = kLongAgo;
+    Position first = ~Position{0};
+    PositionSet entries;
+  };
 
   std::size_t generation_;
   Ids newer_;
   Ids older_;
-  Position checked_ = 0;
-  Position all_before_ = 0;
-  PositionSet accounted_;
+  std::vector<Round> rounds_;  // in the order of both `at` and `checked`
   PositionSet lacks_;
-  Fifo<std::pair<Time, PositionSet>> late_;  // what each recent round showed that the one before did not
+  Position first_lacked_ = ~Position{0};
+  Fifo<Late> late_;
+  Late long_ago_;
 };
 
 }  // namespace larkspur

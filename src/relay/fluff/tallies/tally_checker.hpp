@@ -78,8 +78,8 @@ class TallyChecker {
   // As `Holdings::since`. It is kept only with the chain's ledger.
   Time held_since(PeerId peer, Position position) const;
   // As `Holdings::all_before`.
-  Position holds_all_before(PeerId peer) const {
-    return peers_[peer].holdings ? peers_[peer].holdings->all_before() : 0;
+  Position holds_all_before(PeerId peer, Time time) const {
+    return peers_[peer].holdings ? peers_[peer].holdings->all_before(time) : 0;
   }
   // The entries that over half of the outbound peers lacked at their last rounds.
   PositionSet lacked_by_most_outbound() const;
@@ -148,7 +148,7 @@ class TallyChecker {
   void itemize_next(PeerId peer);
   // Notes those that the pool has as held by the peer, and returns the rest.
   std::vector<wire::LongId> account_for(PeerId peer, std::span<const wire::LongId> ids);
-  void finish(PeerId peer);
+  void finish(Time now, PeerId peer);
 
   Context context_;
   const Admission& admission_;
