@@ -8,7 +8,9 @@
 //   - at a public node, two bodies for each pool entry. Serving the pool is what such a node is for;
 //   - at a public node, a funded sender's body that the pool declines, if it is a launch or its budget is
 //     spent. A cheat can make any two pools differ, and must not be able to part their nodes;
-//   - an answer that the pool can't take because its disk lags or is full, if the budget is spent.
+//   - an answer that the pool can't take because its disk lags or is full, if the budget is spent. That is
+//   two
+//     bodies at most for each id that was asked for.
 //
 // A link earns an allowance with time and with the pool's growth, and can save up a little of it. It has one
 // credit for what we take from the peer, and one for what we give it. So helping a peer never stops us from
