@@ -14,6 +14,9 @@ Keeping the ids on disk would cure only the restart, since an attacker passes fo
 **A reader of the pool that passed entries while a wrong clock had set them aside is never shown them.** A new `seq` would be a second delivery to other readers.
 Holding readers back until the clock is trusted would stop them for ten minutes after every ordinary restart. A shop's event stream is not affected, since it scans the pool again.
 
+**A flood can end a clock's probation early.** It takes more than `--pool-mb` of payments that come and expire within ten minutes of a start. If the clock is ahead, the node then loses what it had set aside,
+as it would have after the ten minutes. Taking no more instead would let the same flood shut out every node that has just started.
+
 The next three can lose an acknowledged payment that has left the outbox. Peers had shown that they held it, so it is lost to the network only if they all lied or lost it too.
 
 **A start with a fast clock, on a disk with no room at all, deletes acknowledged payments with the rest of the pool.** A copy needs room, and the deletion is what makes it.

@@ -48,6 +48,15 @@ TEST(KnownIssue, AReaderIsShownWhatAWrongClockHadSetAsideWhenItPassed) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown, 2), "shown");
 }
 
+TEST(KnownIssue, AFloodOfShortLivedPaymentsDoesNotEndTheProbationOfAClockThatIsAhead) {
+  FragileFolder folder;
+  RunningPool(folder).pool.append(make({.serial = 0, .expiry = 100}), false);
+  RunningPool node(folder, 2000, SIZE_MAX, /*most_expired=*/1000);
+  for (std::uint64_t serial = 1; serial <= 10; ++serial) node.pool.append(make({serial, 121}), false);
+  node.pool.set_aside(121);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(node.pool.bring_back(90)), "bring_back");
+}
+
 TEST(KnownIssue, AnOldBodyIsServedWithoutAReadOnTheCallersThread) {
   FragileFolder folder;
   RunningPool(folder).pool.append(make({0}), false);
