@@ -7,6 +7,9 @@
 **Fix.** A record's checksum covers its offset, so recovery now searches for every intact one. The node starts with those, logs `outbox-damaged`, and keeps the old file as `outbox.damaged`. It reports an unreadable tail too.
 An outbox or a pool that has been idle for a second syncs its mark, which costs one more sync.
 
+At first that search also found records that a stranger had forged inside a memo, after damage or a torn write. One could retire a payment, or choose the node's first hop.
+Now a record that could lie inside a lost one counts only if it is a payment with a good signature: `Outbox.ARecordThatIsForgedInsideAMemoCountsNeitherAfterDamageNorAfterATornWrite`.
+
 What remains: if the power fails within that second, and the disk also loses synced records whole from the end of the file, nothing shows it. Only a second sync before each acknowledgement would.
 The pool cuts a damaged tail in silence if the power fails before its next sync, which is at most three seconds away.
 A payment whose retirement was damaged is sent again.

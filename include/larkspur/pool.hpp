@@ -120,7 +120,11 @@ class Pool {
     const DroppedRange* range = dropped(header.sender);
     return range != nullptr && range->includes(header);
   }
-  // A block has confirmed such a transaction, and a peer has brought it. Shops may still need to hear of it.
+  // Damage has taken entries that may expire as late as this minute, or 0. Nothing says which they were, so
+  // nothing that expires by then may be appended. Until then the relay acts as if the pool were full.
+  virtual Minute lost_through() const { return 0; }
+  // A block has confirmed a transaction that may have been dropped or lost, and a peer has brought it. Shops
+  // may still need to hear of it.
   virtual void confirmed_after_drop(const Transaction& /*transaction*/) {}
 };
 

@@ -301,10 +301,11 @@ Outcome serve(const NodeProgram& program, const NodeConfig& config) {
   options.most_set_aside = kPoolsOfSetAside * config.settings.pool_bytes;
   options.most_expired = config.settings.pool_bytes;
   options.pool_repaired = [](std::string_view damage) {
-    log_event(spdlog::level::err, "pool-repaired", {},
-              fmt::format("{}. The pool keeps what can be read, and fetches the rest from its peers. Its "
-                          "readers may be shown those ids a second time. Suspect the disk",
-                          damage));
+    log_event(
+        spdlog::level::err, "pool-repaired", {},
+        fmt::format("{}. The pool keeps what can be read. If it has lost entries, it takes no more until "
+                    "they have expired, so that none is shown twice. Suspect the disk",
+                    damage));
   };
   const auto store = Store::open(*config.chain, options);
   if (!store) return tl::unexpected(store.error());

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <sodium.h>
 
+#include "tx/validity.hpp"
+
 namespace larkspur::store {
 namespace {
 
@@ -98,6 +100,17 @@ Outbox::Change decode_change(const Chain& chain, ByteView record) {
   return routes;
 }
 
+bool is_signed_save(const Chain& chain, ByteView record) {
+  try {
+    const Outbox::Change change = decode_change(chain, record);
+    const auto* saved = std::get_if<Outbox::Saved>(&change);
+    return saved != nullptr &&
+           validate(chain, saved->transaction.raw(), {.earliest = 0, .latest = UINT32_MAX});
+  } catch (const Damage&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 Outbox::Outbox(const Chain& chain, Folder& folder, Alarm& alarm, std::function<void()> wake)
@@ -121,7 +134,8 @@ void Outbox::recover(const Chain& chain) {
     survey = RecordFile::salvage(
         kOutboxFile, contents, std::max(kLargestOutboxNote, 1 + chain.traits().max_size),
         [&](std::size_t, ByteView record) { apply(decode_change(chain, record)); },
-        [&] { proxied_ = Proxied::kNo; });  // that may have been the change; each save has its own flag
+        [&] { proxied_ = Proxied::kNo; },  // that may have been the change; each save has its own flag
+        [&](ByteView record) { return is_signed_save(chain, record); });
   }
   lost_records_ = survey.damaged || survey.lost_bytes > 0;
   if (survey.damaged) {

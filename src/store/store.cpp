@@ -7,8 +7,32 @@
 #include "store/ledger/durable_ledger.hpp"
 #include "store/pool/pool_repair.hpp"
 #include "store/safekeeping.hpp"
+#include "tx/validity.hpp"
 
 namespace larkspur {
+namespace {
+
+// Gives the outbox those of a damaged pool's strays that this node has acknowledged.
+void rescue_own(const Chain& chain, store::Folder& folder, std::span<const store::StrayEntry> strays) {
+  store::Alarm alarm([] {});
+  {
+    store::Outbox outbox(chain, folder, alarm, [] {});
+    std::map<Fingerprint, bool> claims;  // whether secret
+    outbox.filter_claims([&](const store::Outbox::Claim& claim) {
+      claims[claim.id] = claim.secret;
+      return true;
+    });
+    for (const store::StrayEntry& stray : strays) {
+      const auto claim = claims.find(stray.raw.id().fingerprint());
+      if ((!stray.own && claim == claims.end()) || outbox.find(stray.raw.id()) != nullptr) continue;
+      if (const auto payment = validate(chain, stray.raw, {.earliest = 0, .latest = UINT32_MAX}))
+        outbox.save({.transaction = *payment, .proxied = claim != claims.end() && claim->second});
+    }
+  }
+  if (const auto failure = alarm.take()) throw store::DiskError(*failure);
+}
+
+}  // namespace
 
 std::int64_t system_wall_ms() {
   using namespace std::chrono;
@@ -83,7 +107,8 @@ tl::expected<std::unique_ptr<Store>, std::string> Store::open(const Chain& chain
       return start();
     } catch (const store::DamagedPool& damage) {
       folder = store::open_data_folder(options.folder, chain.traits().network);
-      store::repair_pool(*folder);
+      store::repair_pool(chain, *folder, static_cast<Minute>(options.wall_ms() / 60'000),
+                         [&](auto strays) { rescue_own(chain, *folder, strays); });
       options.pool_repaired(damage.what());
       return start();
     }

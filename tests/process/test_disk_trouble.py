@@ -156,21 +156,49 @@ def test_a_damaged_outbox_is_reported_and_what_is_readable_in_it_gets_out(networ
 
 @pytest.mark.parametrize("damage", [flip_a_bit, cut_short, Path.unlink])
 @pytest.mark.parametrize("name", ["pool-manifest", FIRST_SEGMENT])
-def test_a_node_mends_a_damaged_pool_reuses_no_seq_and_sends_its_outbox(pair, wallet, damage, name):
+def test_a_node_mends_a_damaged_pool_shows_no_seq_or_id_twice_and_sends_its_outbox(pair, wallet, damage, name):
     hub, home = pair
     home.wait_holds(payments := plant(hub, wallet.pay_many(50)))
     before = home.pool()
     hub.stop()
-    payments += home.accept(wallet.pay_many(5))
+    own = home.accept(wallet.pay_many(5))
     home.kill()
 
     damage(home.data / name)
-    for node in hub.start(), home.start():
-        node.wait_holds(payments)
+    readable = b"".join(path.read_bytes() for path in home.data.glob("pool-segment-*"))
+    hub.start(), home.start()
+    hub.wait_holds(own)
     assert f"{name} is damaged" in home.log.read_text()
-    after = home.pool()
-    assert len(after) == len(payments)
-    assert all(entry in before for entry in after if entry["seq"] <= len(before))
+    if name == FIRST_SEGMENT and damage is not flip_a_bit:
+        wait_logged(home, "damage has cost the pool entries")
+        assert home.submit(wallet.pay()).body["code"] == "pool-full"
+        home.stop()
+        assert home.start().status()["closed_minutes"] > 60
+        assert home.pool_ids() == ids(payment for payment in payments if payment in readable)
+        assert home.pool() == before[: len(home.pool())]
+    else:
+        home.wait_holds(payments + own)
+        after = home.pool()
+        assert after[: len(before)] == before and len(after) == len(payments + own)
+
+
+def test_an_own_payment_that_is_readable_between_two_damaged_records_still_gets_out(pair, wallet):
+    hub, home = pair
+    own = home.accept(wallet.pay_many(9))
+    wait_for(lambda: {home.state(payment) for payment in own} == {"seen"}, "the payments to be seen")
+    home.stop(), hub.stop()
+    (home.data / "outbox").unlink()  # as it will be, once they are retired
+
+    path = home.data / FIRST_SEGMENT
+    contents = path.read_bytes()
+    own.sort(key=contents.index)
+    for payment in own.pop(6), own.pop(2):
+        contents = contents.replace(payment, bytes(len(payment)))
+    path.write_bytes(contents)
+    for forgotten in hub.data.glob("pool-*"):
+        forgotten.unlink()
+    hub.start(), home.start()
+    hub.wait_holds(own)
 
 
 def test_following_the_advice_on_a_pool_beyond_repair_refills_it_and_keeps_the_outbox(pair, wallet):

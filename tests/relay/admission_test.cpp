@@ -1,4 +1,4 @@
-#include "tests/relay/test_network.hpp"
+#include "tests/relay/scripted_peer.hpp"
 
 namespace larkspur::testing {
 namespace {
@@ -119,6 +119,28 @@ TEST(Admission, WhileTheDiskLagsWalletsAreAnsweredAndPeersPaymentsAreLeftForLate
   }
 }
 
+TEST(Admission, APoolThatHasLostEntriesTakesNothingThatMayBeOneAndOpensOnceTheyHaveExpired) {
+  for (const Settings& settings : {home(), listening()}) {
+    TestNetwork network;
+    TestNode& node = network.add(settings);
+    TestNode& peer = network.add(listening());
+    network.dial(node, peer);
+    network.run(kSettle);
+    node.pool.damaged_through = kToday + 7;
+    const RawTx confirmed = make({.nonce = 100, .expiry = kToday + 7});
+    network.settle(node, {.height = 1, .confirmed = {confirmed.id()}});
+    network.inject(peer, {confirmed, make({.nonce = 101, .expiry = kToday + 7}), payment(1)});
+    EXPECT_EQ(answer(network, node, payment(2)), "pool-full");
+    network.run(5min);
+    EXPECT_EQ(node.pool.end(), 0);
+    EXPECT_FALSE(node.relay->status(network.now(node)).ready);
+    network.run(2min + kPromised);
+    EXPECT_EQ(node.pool.end(), 1);
+    EXPECT_TRUE(node.has(payment(1)));
+    EXPECT_TRUE(network.nobody_was_dropped());
+  }
+}
+
 TEST(Admission, APeerIsNotDroppedForAnswersThatComeAfterTheDiskHasBegunToLag) {
   TestNetwork network;
   constexpr std::uint64_t kCount = 30'000;
@@ -136,6 +158,23 @@ TEST(Admission, APeerIsNotDroppedForAnswersThatComeAfterTheDiskHasBegunToLag) {
   ASSERT_LT(node.pool.end(), kCount / 2);
   EXPECT_TRUE(network.nobody_was_dropped());
   EXPECT_TRUE(network.run_until([&] { return node.pool.end() == kCount; }, kPromised));
+}
+
+TEST(Admission, APeerCannotRepeatAnAnswerForEverWhileTheDiskLags) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  TestLink& link = network.script(node, kInbound);
+  network.run(1s);
+  const RawTx body = make({.nonce = 1, .size = 1024});
+  network.say(link, unasked(link, {body}));
+  network.run(100ms);
+  ASSERT_TRUE(link.out.carried<wire::Request>(body));
+  node.pool.disk_lags = true;
+  for (int message = 0; message < 2000 && link.open; ++message) {
+    network.say(link, wire::Bodies{std::vector(10, body)});
+    network.run(1ms);
+  }
+  EXPECT_EQ(link.dropped, Drop::Why::kUnwanted);
 }
 
 TEST(Admission, WalletsAreRefusedOnAShortDiskWhilePeersStillFit) {

@@ -110,6 +110,7 @@ class NaivePool final : public Pool {
     return last;
   }
 
+  Minute lost_through() const override { return damaged_through; }
   bool takes_more() const override { return !disk_lags; }
   bool short_of_disk() const override { return disk_is_short; }
   void append(const Transaction& transaction, bool backlog) override {
@@ -184,6 +185,7 @@ class NaivePool final : public Pool {
 
   // Measures of work that no clock disturbs.
   mutable std::size_t lookups = 0;
+  Minute damaged_through = 0;
   bool disk_lags = false;
   bool disk_is_short = false;
   std::vector<Position> ground_matches;  // stands in for a short id that took hours of grinding

@@ -187,6 +187,36 @@ TEST(Outbox, DamageToAnyByteCostsOnlyThePaymentThatItHitsAndIsReported) {
   }
 }
 
+TEST(Outbox, ARecordThatIsForgedInsideAMemoCountsNeitherAfterDamageNorAfterATornWrite) {
+  // The second record's memo holds a retirement of the first, with the right checksum for where it lies.
+  constexpr std::size_t kOverhead = RecordFile::kRecordOverhead;
+  constexpr std::size_t kSecond = RecordFile::kHeaderSize + kOverhead + 1 + 300;
+  constexpr std::size_t kInMemo = 110;
+  constexpr std::size_t kForged = kSecond + kOverhead + 1 + kInMemo;
+  constexpr std::size_t kForgedSize = kOverhead + 1 + sizeof(TxId);
+  FragileFolder workshop;
+  RecordFile model = RecordFile::draft(workshop, "outbox");
+  model.add(Bytes(kForged - RecordFile::kHeaderSize - kOverhead), {});
+  model.add(Bytes{1}, make({0}).id().bytes);
+  model.sync();
+  const Transaction plain = make({1});
+  Bytes bearer(plain.raw().bytes().begin(), plain.raw().bytes().end());
+  std::ranges::copy(workshop.open("outbox")->read(kForged, kForgedSize), &bearer[kInMemo]);
+
+  for (const bool torn : {false, true}) {
+    FragileFolder folder;
+    {
+      RunningOutbox node(folder);
+      node.outbox.save(make({0}));
+      node.outbox.save(Transaction::checked_earlier(larkspur_tx(bearer)));
+    }
+    folder.tamper("outbox", [&](Bytes& bytes) {
+      torn ? bytes.resize(kForged + kForgedSize) : void(bytes.at(kSecond) ^= 1);
+    });
+    EXPECT_THAT(RunningOutbox(folder).ids(), testing::ElementsAre(make({0}).id()));
+  }
+}
+
 TEST(Outbox, ADamagedHeaderCostsNoPaymentAndLetsNoProxiedOneLeaveDirectly) {
   FragileFolder folder;
   {

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "store/pool/pool_repair.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/running_pool.hpp"
@@ -189,36 +191,73 @@ TEST(PoolCrash, AnIdlePoolSyncsItsMarkSoThatDamageToItsLastBatchIsNoTornTail) {
   EXPECT_THAT([&] { RunningPool{folder}; }, testing::ThrowsMessage<DiskError>(HasSubstr("is damaged")));
 }
 
-// How many entries are left, and how many of those are still in their places.
-std::pair<std::size_t, std::size_t> after_repair(FragileFolder& sound,
-                                                 const std::function<void(FragileFolder&)>& damage) {
-  constexpr Position kUsed = 17;
-  FragileFolder folder;
-  for (const std::string& name : sound.list())
-    folder.create(name)->write(0, sound.open(name)->read(0, 1 << 20));
-  damage(folder);
-  repair_pool(folder);
-  const RunningPool node(folder);
-  EXPECT_GE(node.pool.end(), kUsed);
-  std::size_t in_place = 0;
-  for (const Delivery& delivery : node.stream()) {
-    if (delivery.seq > kUsed) continue;
-    EXPECT_EQ(delivery.raw.id(), make({delivery.seq - 1}).id());
-    ++in_place;
+constexpr Minute kRepairedAt = 50;
+
+void copy_files(FragileFolder& from, FragileFolder& to) {
+  for (const std::string& name : from.list()) {
+    const auto file = to.create(name);
+    file->write(0, from.open(name)->read(0, 1 << 20));
+    file->sync();
   }
-  return {node.pool.count(), in_place};
+  to.sync();
 }
 
-TEST_F(PoolDamage, ARepairAfterAFlippedBitLosesOneEntryAtMostAndReusesNoSeq) {
+// As a start does it. Adds the strays' ids to `rescued`.
+void repair_if_damaged(Folder& folder, std::set<TxId>& rescued) {
+  try {
+    RunningPool{folder};
+  } catch (const DamagedPool&) {
+    repair_pool(larkspur_chain(), folder, kRepairedAt, [&](std::span<const StrayEntry> strays) {
+      for (const StrayEntry& stray : strays) rescued.insert(stray.raw.id());
+    });
+  }
+}
+
+// Holds the pool of `PoolDamage` to what it had shown, and gives how many entries are in it or were rescued.
+std::size_t left_after_repair(FragileFolder& folder, std::set<TxId> left = {}) {
+  constexpr Position kUsed = 17;
+  repair_if_damaged(folder, left);
+  const RunningPool node(folder);
+  EXPECT_GE(node.pool.end(), kUsed);
+  for (const Delivery& delivery : node.stream()) {
+    EXPECT_EQ(delivery.raw.id(), make({delivery.seq - 1}).id());
+    left.insert(delivery.raw.id());
+  }
+  EXPECT_EQ(node.pool.lost_through() >= ExpiryRange::from_peer(0).latest, node.pool.count() < kUsed);
+  return left.size();
+}
+
+std::size_t left_after(FragileFolder& sound, const std::string& name,
+                       const std::function<void(Bytes&)>& damage) {
+  FragileFolder folder;
+  copy_files(sound, folder);
+  folder.tamper(name, damage);
+  return left_after_repair(folder);
+}
+
+// Each entry's record takes 320 bytes.
+void blank(Bytes& segment, std::size_t record, std::size_t from) {
+  std::fill_n(&segment.at(RecordFile::kHeaderSize + record * 320 + from), 16, 0xee);
+}
+
+TEST_F(PoolDamage, ARepairAfterOneWrongByteLosesAndMovesNothing) {
   for (const std::string& name : folder.list()) {
-    for (std::size_t at = 0, size = folder.open(name)->size(); at < size; at += 3) {
-      const auto [left, in_place] = after_repair(folder, [&](FragileFolder& copy) {
-        copy.tamper(name, [&](Bytes& bytes) { bytes[at] ^= 1 << at % 8; });
-      });
-      EXPECT_EQ(left, name == "pool-manifest" || at < RecordFile::kHeaderSize ? kEntries : kEntries - 1);
-      const bool hides_count =
-          name == Segment{14}.file_name() && (at - RecordFile::kHeaderSize) % 320 / 4 == 2;
-      EXPECT_TRUE(in_place == left || hides_count) << name << " at " << at;
+    for (std::size_t at = 0, size = folder.open(name)->size(); at < size; at += 7)
+      EXPECT_EQ(left_after(folder, name, [&](Bytes& bytes) { bytes[at] ^= 1 + at % 255; }), kEntries) << at;
+  }
+}
+
+TEST_F(PoolDamage, ARepairMovesNoEntryAndGivesUpNoneThatIsReadableUnrescued) {
+  for (const auto& [first, count] : {std::pair<Position, std::size_t>{0, 7}, {14, 3}}) {
+    for (const std::size_t from : {0, 100}) {  // with the record's size, or without
+      for (std::size_t one = 0; one < count; ++one) {
+        for (std::size_t other = one; other < count; ++other) {
+          const std::size_t left = left_after(folder, Segment{first}.file_name(), [&](Bytes& bytes) {
+            for (const std::size_t record : {one, other}) blank(bytes, record, from);
+          });
+          EXPECT_EQ(left, kEntries - (one == other ? 1 : 2)) << first << " " << one << " " << other;
+        }
+      }
     }
   }
 }
@@ -227,14 +266,55 @@ TEST_F(PoolDamage, ARepairAfterAFileIsCutShortOrLostKeepsAllThatIsLeftInPlace) {
   for (const std::string& name : folder.list()) {
     const std::size_t size = folder.open(name)->size();
     for (std::size_t at = 0; at < size; at += 29) {
-      const auto [left, in_place] = after_repair(folder, [&](FragileFolder& copy) {
-        at == 0 ? copy.remove(name) : copy.tamper(name, [&](Bytes& bytes) { bytes.resize(at); });
-      });
+      FragileFolder copy;
+      copy_files(folder, copy);
+      at == 0 ? copy.remove(name) : copy.tamper(name, [&](Bytes& bytes) { bytes.resize(at); });
       const std::size_t cut = size - std::max(at, RecordFile::kHeaderSize);
-      EXPECT_EQ(left, name == "pool-manifest" ? kEntries : kEntries - (cut + 319) / 320)
+      EXPECT_EQ(left_after_repair(copy), name == "pool-manifest" ? kEntries : kEntries - (cut + 319) / 320)
           << name << " at " << at;
-      EXPECT_EQ(in_place, left);
     }
+  }
+}
+
+TEST_F(PoolDamage, ARepairReusesNoSeqThoughTheOpenSegmentWentWithTheManifest) {
+  for (const std::string& name : {std::string("pool-manifest"), Segment{14}.file_name()}) folder.remove(name);
+  std::set<TxId> rescued;
+  repair_if_damaged(folder, rescued);
+  EXPECT_GE(RunningPool(folder).pool.end(), kEntries);
+}
+
+TEST_F(PoolDamage, APowerCutAtAnyPointOfARepairCostsNothingMoreAndLeavesNoGapInTheOpenSegment) {
+  for (const bool manifest_too : {false, true}) {
+    for (std::size_t point = 0; point < 60; ++point) {
+      SCOPED_TRACE(point);
+      std::mt19937_64 random(point);
+      FragileFolder copy;
+      copy_files(folder, copy);
+      for (const Position first : {7, 14})
+        copy.tamper(Segment{first}.file_name(), [](Bytes& bytes) { blank(bytes, 1, 0); });
+      if (manifest_too) copy.tamper("pool-manifest", [](Bytes& bytes) { bytes.clear(); });
+      std::set<TxId> rescued;
+      copy.fail_after(point);
+      try {
+        repair_if_damaged(copy, rescued);
+      } catch (const DiskError&) {
+        ASSERT_LT(point, 59);
+      }
+      copy.lose_power(random);
+      copy.repair();
+      EXPECT_EQ(left_after_repair(copy, rescued), kEntries - 2);
+      const Segment open = PoolManifest::recover(copy).segments.back();
+      EXPECT_EQ(copy.open(open.file_name())->size(), RecordFile::kHeaderSize);
+    }
+  }
+}
+
+TEST_F(PoolDamage, WhatIsLostCameBeforeTheNextEntryOrElseBeforeTheRepair) {
+  std::set<TxId> rescued;
+  for (const auto& [first, came_by] : {std::pair<Position, Minute>{7, 0}, {14, kRepairedAt}}) {
+    folder.remove(Segment{first}.file_name());
+    repair_if_damaged(folder, rescued);
+    EXPECT_EQ(RunningPool(folder).pool.lost_through(), ExpiryRange::from_peer(came_by).latest);
   }
 }
 

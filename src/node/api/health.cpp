@@ -96,7 +96,9 @@ HttpResponse Health::readiness() const {
   if (!pool.takes_more())
     return not_ready("The node's disk is almost full, or is far behind with its writes.");
   if (relay.closed_minutes(clocks) > 0)
-    return not_ready("The node's clock is or was wrong, so its pool can't take every payment yet.");
+    return not_ready(
+        "The node's clock is or was wrong, or its pool was damaged, so the pool can't take every payment "
+        "yet.");
   return not_ready("The node has not caught up with its peers, or most of them are silent.");
 }
 

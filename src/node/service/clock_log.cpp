@@ -24,7 +24,8 @@ void ClockLog::look() {
   if (!closed_)
     return log_event(spdlog::level::info, "pool-reopened", {}, "the pool takes all payments again");
   log_event(spdlog::level::err, "pool-closed", {{"minutes", minutes}},
-            fmt::format("not ready: the clock is behind, or was ahead, so the pool can't take payments that "
+            fmt::format("not ready: the clock is behind, or was ahead, or damage has cost the pool entries, "
+                        "so it can't take payments that "
                         "expire in the next {} minutes. If the clock is wrong, put it right. If it is right, "
                         "wait that long; or stop the node and remove its pool-* files, after which the "
                         "pool's readers must start again from seq 1",

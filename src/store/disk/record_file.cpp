@@ -43,6 +43,37 @@ std::size_t marked_length(ByteView file, std::size_t which, std::uint64_t stamp)
   return intact(mark, stamp) ? load<std::uint64_t>(mark, kChecksumSize) : 0;
 }
 
+// Whether the record at `at` surely lies outside the bad one at `hole`, and any that follow that.
+bool is_past_hole(ByteView file, std::uint64_t stamp, std::size_t hole, std::size_t at, std::size_t synced,
+                  std::size_t largest) {
+  std::size_t end = at;
+  while (end - at <= largest) {
+    const auto payload = open_record(file.subspan(end), stamp + end);
+    if (!payload) break;
+    end += RecordFile::kRecordOverhead + payload->size();
+  }
+  const std::size_t size = load<std::uint32_t>(file, hole + kChecksumSize);
+  const std::size_t hole_end = hole + RecordFile::kRecordOverhead + size;
+  const bool torn = size <= largest && hole_end > file.size();
+  return end - at > largest || (at < synced && end >= synced) || at == hole_end ||
+         (end == file.size() && !torn);
+}
+
+// Tries every change of one byte in the record that `bytes` start with. That is a million at most, so a wrong
+// one has no real chance against a checksum of 64 bits.
+bool correct_one_byte(std::span<std::uint8_t> bytes, std::uint64_t seed) {
+  constexpr std::size_t kLargest = 4096;
+  if (bytes.size() < RecordFile::kRecordOverhead) return false;
+  bytes = bytes.first(std::min(bytes.size(), kLargest));
+  const std::size_t size = RecordFile::kRecordOverhead + load<std::uint32_t>(bytes, kChecksumSize);
+  for (std::uint8_t& byte : bytes.first(size <= bytes.size() ? size : RecordFile::kRecordOverhead)) {
+    for (const std::uint8_t was = byte; ++byte != was;) {
+      if (open_record(bytes, seed)) return true;
+    }
+  }
+  return false;
+}
+
 Damage bad_record(const std::string& name, std::size_t offset) {
   return {name, fmt::format("the synced record at byte {} is cut short or altered", offset)};
 }
@@ -88,21 +119,28 @@ std::optional<RecordFile> RecordFile::recover(Folder& folder, const std::string&
 }
 
 RecordFile::Survey RecordFile::salvage(const std::string& name, ByteView contents, std::size_t largest,
-                                       const Visitor& visit, const std::function<void()>& lost) {
+                                       const Visitor& visit, const std::function<void()>& lost,
+                                       const std::function<bool(ByteView)>& proves_itself) {
   const std::uint64_t stamp = stamp_of(name);
   const std::size_t synced = std::max(marked_length(contents, 0, stamp), marked_length(contents, 1, stamp));
   Survey survey{.damaged = synced < kHeaderSize || synced > contents.size(),
                 .lost_bytes = synced - std::min(synced, contents.size())};
   bool searching = false;
+  std::size_t hole = 0;
   for (std::size_t at = kHeaderSize; at < contents.size();) {
     const std::size_t reach =
         std::min(contents.size() - at, searching ? kRecordOverhead + largest : SIZE_MAX);
-    if (const auto payload = open_record(contents.subspan(at, reach), stamp + at)) {
-      survey.has_holes |= std::exchange(searching, false);
+    const auto payload = open_record(contents.subspan(at, reach), stamp + at);
+    const bool sure = payload && (!searching || is_past_hole(contents, stamp, hole, at, synced, largest));
+    if (sure || (payload && proves_itself(*payload))) {
+      survey.has_holes |= std::exchange(searching, !sure);
       visit(at, *payload);
       at += kRecordOverhead + payload->size();
     } else {
-      if (!std::exchange(searching, true)) lost();
+      if (!std::exchange(searching, true)) {
+        hole = at;
+        lost();
+      }
       survey.damaged |= at++ < synced;
       ++survey.lost_bytes;
     }
@@ -119,14 +157,14 @@ bool RecordFile::is_one(Folder& folder, const std::string& name) {
 // Bytes inside a payload can pass for a record, but can't lead on to the end of the file.
 RecordFile::Remains RecordFile::remains_of(Folder& folder, const std::string& name) {
   const auto file = folder.open(name);
-  const Bytes contents = file ? file->read(0, file->size()) : Bytes();
+  Bytes contents = file ? file->read(0, file->size()) : Bytes();
   if (contents.size() < kHeaderSize) return {};
   const ByteView bytes = contents;
   const std::uint64_t stamp = stamp_of(name);
   const std::size_t marked = std::max(marked_length(bytes, 0, stamp), marked_length(bytes, 1, stamp));
   const std::size_t synced = marked >= kHeaderSize ? marked : bytes.size();
   const auto read_run = [&](std::size_t at, std::vector<Bytes>& run) {
-    for (run.clear(); const auto payload = open_record(bytes.subspan(at), stamp + at);) {
+    while (const auto payload = open_record(bytes.subspan(at), stamp + at)) {
       run.emplace_back(payload->begin(), payload->end());
       at += kRecordOverhead + payload->size();
     }
@@ -134,7 +172,11 @@ RecordFile::Remains RecordFile::remains_of(Folder& folder, const std::string& na
   };
 
   Remains remains;
-  const std::size_t damage = read_run(kHeaderSize, remains.head);
+  std::size_t damage = read_run(kHeaderSize, remains.head);
+  while (damage < synced && correct_one_byte(std::span(contents).subspan(damage), stamp + damage)) {
+    remains.corrected = true;
+    damage = read_run(damage, remains.head);
+  }
   remains.whole = marked >= kHeaderSize && damage >= marked;
   for (std::size_t at = damage + kRecordOverhead; !remains.whole && at < std::min(synced, bytes.size());
        ++at) {
@@ -144,9 +186,9 @@ RecordFile::Remains RecordFile::remains_of(Folder& folder, const std::string& na
           at == damage + kRecordOverhead + load<std::uint32_t>(bytes, damage + kChecksumSize);
       return remains;
     }
+    std::ranges::move(std::exchange(remains.tail, {}), std::back_inserter(remains.strays));
     at = end;
   }
-  remains.tail.clear();
   return remains;
 }
 

@@ -35,10 +35,12 @@ class RecordFile {
   };
   // The payloads of a file that may be damaged.
   struct Remains {
-    bool whole = false;
+    bool whole = false;            // `head` has all that was synced
+    bool corrected = false;        // a record of `head` had one wrong byte, which its checksum gave away
     std::vector<Bytes> head;       // up to the first damage
     std::vector<Bytes> tail;       // after the last
-    bool one_record_lost = false;  // between them
+    std::vector<Bytes> strays;     // found between them; any may be a forgery inside a lost payload
+    bool one_record_lost = false;  // and no more lay between them
   };
 
   // A new file, which takes the place of `name` at its first `sync`: all at once, or not at all.
@@ -47,8 +49,12 @@ class RecordFile {
   static std::optional<RecordFile> recover(Folder& folder, const std::string& name, const Visitor& visit);
   // Visits every record that is intact, wherever it lies, and changes nothing. `lost` is called at each
   // stretch of other bytes. After one, it finds no payload that is longer than `largest`.
+  //
+  // A stranger may have chosen part of a lost payload, and made it look like records. So one that could lie
+  // inside a lost one counts only if it `proves_itself`.
   static Survey salvage(const std::string& name, ByteView contents, std::size_t largest, const Visitor& visit,
-                        const std::function<void()>& lost);
+                        const std::function<void()>& lost,
+                        const std::function<bool(ByteView)>& proves_itself);
   // For a file in which the order of records matters. It changes nothing. A file that is missing has no
   // remains.
   static Remains remains_of(Folder& folder, const std::string& name);

@@ -43,6 +43,7 @@ RecordFile PoolLog::recover(Segment& segment, Minute expire_through, const Visit
   auto file = RecordFile::recover(folder_, name, [&](std::size_t offset, ByteView record) {
     if (record.size() < kTimeSize) throw Damage(name, "it has a record that is too short");
     if (const auto gap = SegmentGap::read(record)) {
+      if (&segment == &manifest_.segments.back()) throw Damage(name, "its repair was cut short");
       position += gap->count;
       for (const DroppedSpends& spends : gap->dropped) note_dropped(segment, spends);
       return;
@@ -211,7 +212,11 @@ std::optional<Segment> PoolLog::rewritable(Position position) {
 }
 
 void PoolLog::note_dropped(const Segment& segment, const DroppedSpends& spends) {
-  dropped_[spends.sender].add(spends.range);
+  if (spends.are_lost()) {
+    lost_through_ = std::max(lost_through_, static_cast<Minute>(spends.range.expiry));
+  } else {
+    dropped_[spends.sender].add(spends.range);
+  }
   std::uint64_t& through = dropped_through_[segment.first];
   through = std::max(through, spends.range.expiry);
 }

@@ -76,6 +76,8 @@ class PoolLog {
   const DroppedRange* dropped(const Sender& sender) const;
   // The latest expiry in any of those ranges, or 0.
   Minute latest_dropped() const;
+  // As `Pool::lost_through`.
+  Minute lost_through() const { return lost_through_; }
 
  private:
   const Segment& segment_of(Position position) const;
@@ -93,6 +95,7 @@ class PoolLog {
   PoolLogOptions options_;
   PoolManifest manifest_;
   Minute recovered_expiry_ = 0;
+  Minute lost_through_ = 0;
   std::size_t open_segment_bytes_ = 0;
   std::deque<Delivery> recent_;  // the positions just before `end`
   std::size_t recent_bytes_ = 0;

@@ -1,5 +1,7 @@
 #include "store/pool/pool_repair.hpp"
 
+#include <ranges>
+
 #include "store/pool/pool_log.hpp"
 
 namespace larkspur::store {
@@ -9,44 +11,90 @@ namespace {
 constexpr Position kBeyondAnySegment =
     PoolLogOptions::kMostSegmentBytes / (RecordFile::kRecordOverhead + sizeof(Stamp));
 
+bool is_entry(ByteView record) {
+  return record.size() > sizeof(Stamp) && !SegmentGap::read(record) && !ExpiredRival::read(record);
+}
+
 Position positions_in(const std::vector<Bytes>& records) {
   Position count = 0;
   for (const Bytes& record : records) {
     const auto gap = SegmentGap::read(record);
-    count += gap ? gap->count : ExpiredRival::read(record) ? 0 : 1;
+    count += gap ? gap->count : is_entry(record) ? 1 : 0;
   }
   return count;
 }
 
+// The latest minute in which any of these entries came.
+std::optional<Minute> last_arrival(const std::vector<Bytes>& records) {
+  std::optional<Minute> last;
+  for (const Bytes& record : records) {
+    if (!is_entry(record)) continue;
+    last = std::max(last.value_or(0), static_cast<Minute>((load<Stamp>(record, 0) >> 1) / 60'000));
+  }
+  return last;
+}
+
 enum class SegmentEnd : std::uint8_t { kKnown, kAtMost, kOpen };
 
-// Gives the segment its right `end`, and a file with that many positions.
-void repair_segment(Folder& folder, Segment& segment, SegmentEnd end) {
+// Takes the segments from the last to the first, since what is lost came before any entry that follows it.
+struct Repair {
+  // Gives the segment its right `end`, and a file with that many positions.
+  void mend(Segment& segment, SegmentEnd end);
+  void rescue_strays(const std::vector<Bytes>& records) const;
+
+  const Chain& chain;
+  Folder& folder;
+  const std::function<void(std::span<const StrayEntry>)>& rescue;
+  Minute came_by;  // no entry of the segments that are yet to be mended came later
+};
+
+void Repair::mend(Segment& segment, SegmentEnd end) {
   RecordFile::Remains remains = RecordFile::remains_of(folder, segment.file_name());
   const Position head = positions_in(remains.head);
   const Position tail = positions_in(remains.tail);
-  const Position room = end == SegmentEnd::kOpen ? UINT64_MAX : segment.end - segment.first;
-  Position lost = remains.whole ? 0 : remains.one_record_lost ? 1 : kBeyondAnySegment;
-  // In a closed segment the one record may have been a gap, so the tail is counted back from the end.
+  const Position room = end == SegmentEnd::kOpen ? kBeyondAnySegment : segment.end - segment.first;
+  came_by = last_arrival(remains.tail).value_or(came_by);
+  const Minute lost_came_by = std::max(came_by, last_arrival(remains.head).value_or(0));
+  came_by = last_arrival(remains.head).value_or(came_by);
+
+  Position lost = 0;
   if (end == SegmentEnd::kKnown && head + tail <= room) {
-    lost = room - head - tail;
-  } else if (end != SegmentEnd::kOpen) {
-    remains.tail.clear();
-    lost = remains.whole ? 0 : room - std::min(room, head);
+    lost = room - head - tail;  // one lost record may have been a gap, so the tail is counted from the end
+  } else if (end == SegmentEnd::kOpen && remains.one_record_lost) {
+    lost = 1;
+  } else if (!remains.whole) {
+    std::ranges::move(std::exchange(remains.tail, {}), std::back_inserter(remains.strays));
+    lost = end == SegmentEnd::kOpen ? room : room - std::min(room, head);
   }
   segment.end = segment.first + head + lost + positions_in(remains.tail);
-  if (remains.whole && lost == 0) return;
+  const bool all_there = remains.whole && lost == 0;
+  if (all_there && !remains.corrected) {
+    // The manifest will vouch for its length, so its last records must be synced.
+    RecordFile::recover(folder, segment.file_name(), [](std::size_t, ByteView) {});
+    return;
+  }
 
+  rescue_strays(remains.strays);
   RecordFile file = RecordFile::draft(folder, segment.file_name());
   for (const Bytes& record : remains.head) file.add(record, {});
-  SegmentGap::add_to(file, lost);
+  const DroppedSpends note = DroppedSpends::lost(ExpiryRange::from_peer(lost_came_by).latest);
+  if (!all_there) SegmentGap::add_to(file, lost, {&note, 1});
   for (const Bytes& record : remains.tail) file.add(record, {});
   file.sync();
 }
 
+void Repair::rescue_strays(const std::vector<Bytes>& records) const {
+  std::vector<StrayEntry> strays;
+  for (const Bytes& record : records) {
+    if (is_entry(record)) strays.push_back({body_of(chain, record), (load<Stamp>(record, 0) & 1) != 0});
+  }
+  if (!strays.empty()) rescue(strays);
+}
+
 }  // namespace
 
-void repair_pool(Folder& folder) {
+void repair_pool(const Chain& chain, Folder& folder, Minute now,
+                 const std::function<void(std::span<const StrayEntry>)>& rescue) {
   PoolManifest manifest;
   SegmentEnd closed = SegmentEnd::kKnown;
   try {
@@ -56,11 +104,14 @@ void repair_pool(Folder& folder) {
     closed = SegmentEnd::kAtMost;
     if (manifest.segments.empty()) return;  // nothing says which positions were used
   }
-  for (Segment& segment : manifest.segments)
-    repair_segment(folder, segment, &segment == &manifest.segments.back() ? SegmentEnd::kOpen : closed);
-  // An open segment has no gap, or `kBeyondAnySegment` would not be.
+  Repair repair{chain, folder, rescue, now};
+  for (Segment& segment : manifest.segments | std::views::reverse)
+    repair.mend(segment, &segment == &manifest.segments.back() ? SegmentEnd::kOpen : closed);
+  // An open segment has no gap, or `kBeyondAnySegment` would not be. Without the manifest, nothing says that
+  // the last one to be found was the open one.
   if (const Segment last = manifest.segments.back(); last.first != last.end) {
-    manifest.segments.push_back({last.end, last.end});
+    const Position next = last.end + (closed == SegmentEnd::kAtMost ? kBeyondAnySegment : 0);
+    manifest.segments.push_back({next, next});
     RecordFile::draft(folder, manifest.segments.back().file_name()).sync();
   }
   manifest.commit(folder);

@@ -1,13 +1,17 @@
-// Mends a pool whose files are damaged, at the cost of the entries that can't be read. Peers hold those too,
-// and a node that won't start would keep its own acknowledged payments from them.
+// Mends a pool whose files are damaged, since a node that won't start would keep its own acknowledged
+// payments from the network.
 //
-// No position ever changes its meaning. What is lost becomes a gap. A segment keeps its records up to its
-// first damage and after its last. Those after it keep their positions if these can be worked out, and
-// otherwise get later ones that nothing can have had. A lost manifest is made anew from the segments' names.
+// No position ever changes its meaning, and no entry its position. A record with one wrong byte is put right.
+// Otherwise a segment keeps its records up to its first damage, and those after its last if their positions
+// can be worked out. The rest becomes a gap. A lost manifest is made anew from the segments' names.
 //
-// An id that was lost or moved may be delivered a second time. Nothing else may.
+// No id is delivered twice either. Nothing says which ids a gap stands for, so it notes the latest expiry
+// that they can have had: `Pool::lost_through`. That closes the pool for up to 70 minutes.
 #pragma once
 
+#include <functional>
+
+#include "larkspur/chain.hpp"
 #include "store/disk/disk.hpp"
 
 namespace larkspur::store {
@@ -18,7 +22,16 @@ class DamagedPool : public DiskError {
   using DiskError::DiskError;
 };
 
-// No pool may be open on the folder. A crash leaves each file as it was, or mended.
-void repair_pool(Folder& folder);
+// An entry that can be read, and whose position is unknown. Nothing has checked it: it may be a forgery from
+// inside a lost one.
+struct StrayEntry {
+  RawTx raw;
+  bool own = false;
+};
+
+// No pool may be open on the folder. `rescue` is given the strays before any leaves the disk. After a crash,
+// the pool is either mended or still found damaged.
+void repair_pool(const Chain& chain, Folder& folder, Minute now,
+                 const std::function<void(std::span<const StrayEntry>)>& rescue);
 
 }  // namespace larkspur::store

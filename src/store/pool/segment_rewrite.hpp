@@ -8,6 +8,8 @@
 // positions. The last record of a rewrite is always a gap, and says whose entries were dropped. Of an expired
 // entry, only what makes it a rival is kept, and only while it counts as one. The new file replaces the old
 // one whole, so a crash leaves either the entries or those notes of them.
+//
+// A repair leaves gaps too. It can't say whose entries were lost, so it notes only their latest expiry.
 #pragma once
 
 #include <atomic>
@@ -30,6 +32,9 @@ RawTx body_of(const Chain& chain, ByteView record);
 struct DroppedSpends {
   Sender sender{};
   DroppedRange range;
+
+  static DroppedSpends lost(Minute through) { return {.range = {.expiry = through}}; }
+  bool are_lost() const { return range.lowest > range.highest; }
 };
 
 // It goes to disk as it is.
