@@ -164,7 +164,6 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A node's memory followed an attacker's rate](bug-memory-follows-an-attackers-rate.md)
 - [An own payment could turn from `confirmed` to `replaced`](bug-forgotten-own-confirmation.md)
 - [Faults of the store that are left open](bug-left-open-in-the-store.md)
-- [Five faults of the store that are left open](bug-left-open-in-the-store.md)
 - [A second restart forgot a missed payment](bug-lost-sale-forgotten.md)
 - [A rival stayed replaced after its block was dropped](bug-rival-stayed-replaced.md)
 - [An expired sale stayed `replaced` after its block was dropped](bug-expired-stayed-replaced.md)
