@@ -173,6 +173,9 @@ class Judge:
         r = self.r
         for n, code in r.died:
             self.flag("R29", "died", n, r.end, code)
+        for n, log in r.logs.items():
+            for line in (line for line in log.splitlines() if "it broke the protocol" in line):
+                self.flag("R30", "honest-peer-blamed", n, r.end, line)
         for n, _, _, asked, _, status, _ in r.posts:
             if status not in (204, 503, None):
                 self.flag("C2", "block-refused", n, asked, status)
