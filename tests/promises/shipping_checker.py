@@ -14,7 +14,6 @@ PEER_LAG = 5  # A node that is watching is at most this far behind most of its o
 SILENCE = 3  # `ready` ends within this time of most outbound peers falling silent.
 FREEZE = 3  # The shortest pause that is taken for a freeze. The promise names none.
 SLACK = 0.25  # For a signal or a cut to take effect, and for what was on its way.
-VOUCHING = 3  # A covered payment's count is 0 until peers vouch for it, and then makes up for at most this long.
 SHOWING = 1  # A reader may see an entry this much later than the node took it.
 
 
@@ -98,7 +97,7 @@ def unbroken_cover(shops):
         breaks[node] += [(stop.start + SLACK, stop.end - SLACK if stop.kind == "pause" else stop.start)
                          for stop in _absences(shops.record, node)]
     for quote in (quote for quote in shops.chain.quotes if not quote.seconds):
-        breaks[quote.node, quote.tx].append((quote.answered, quote.sent - VOUCHING * bool(quote.covered)))
+        breaks[quote.node, quote.tx].append((quote.answered, quote.sent))
     for (node, _, _), events in shops.chain.events.items():
         for event in (event for event in events if event.type in ("covered", "uncovered", "replaced", "confirmed")):
             breaks[node, event.tx].append((event.shown, event.at - SHOWING))

@@ -104,7 +104,7 @@ CASES = {
     "or goes on": (lambda r: quote(frozen(r), 6, 170), {"overstated-cover"}),
     "through a loss of cover": (lambda r: quote(tell(r, "home", X, ("uncovered", 155))), {"overstated-cover"}),
     "through an answer of 0": (lambda r: quote(quote(r, 0, 155)), {"overstated-cover"}),
-    "that only waited for peers to vouch": (lambda r: quote(quote(r, 0, 155), 8), set()),
+    "even one that only waited for peers to vouch": (lambda r: quote(quote(r, 0, 155), 8), {"overstated-cover"}),
     "or that came without cover": (lambda r: quote(quote(r, 0, 155, covered=False), 8), {"overstated-cover"}),
     "from before the cover began": (lambda r: quote(tell(r, "home", X, ("covered", 155)), 8), {"overstated-cover"}),
     "while the node was not watching": (
