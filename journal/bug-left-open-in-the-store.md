@@ -17,6 +17,9 @@ Holding readers back until the clock is trusted would stop them for ten minutes 
 **A flood can end a clock's probation early.** It takes more than `--pool-mb` of payments that come and expire within ten minutes of a start. If the clock is ahead, the node then loses what it had set aside,
 as it would have after the ten minutes. Taking no more instead would let the same flood shut out every node that has just started.
 
+**A pool that has lost whole segments along with its manifest may show their ids again.** Without the manifest, a lost segment looks like one that expired.
+Closing the pool after every lost manifest would cure it, and would cost 70 minutes where nothing was lost.
+
 The next three can lose an acknowledged payment that has left the outbox. Peers had shown that they held it, so it is lost to the network only if they all lied or lost it too.
 
 **A start with a fast clock, on a disk with no room at all, deletes acknowledged payments with the rest of the pool.** A copy needs room, and the deletion is what makes it.

@@ -2,6 +2,7 @@
 // fail.
 #include <gtest/gtest-spi.h>
 
+#include "store/pool/pool_repair.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/keeping_node.hpp"
 
@@ -55,6 +56,17 @@ TEST(KnownIssue, AFloodOfShortLivedPaymentsDoesNotEndTheProbationOfAClockThatIsA
   for (std::uint64_t serial = 1; serial <= 10; ++serial) node.pool.append(make({serial, 121}), false);
   node.pool.set_aside(121);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(node.pool.bring_back(90)), "bring_back");
+}
+
+TEST(KnownIssue, APoolThatLostASegmentAlongWithItsManifestKnowsThatItLostEntries) {
+  FragileFolder folder;
+  {
+    RunningPool node(folder);
+    for (std::uint64_t serial = 0; serial < 10; ++serial) node.pool.append(make({serial}), false);
+  }
+  for (const std::string& name : {std::string("pool-manifest"), Segment{0}.file_name()}) folder.remove(name);
+  repair_pool(larkspur_chain(), folder, 50, [](auto) {});
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(RunningPool(folder).pool.lost_through(), 0), "lost_through");
 }
 
 TEST(KnownIssue, AnOldBodyIsServedWithoutAReadOnTheCallersThread) {
