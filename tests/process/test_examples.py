@@ -116,7 +116,9 @@ def test_the_wallet_keeps_the_bytes_when_a_proxy_refuses_its_retry(example, pair
     _, home = pair
     with FaultyProxy(home, POST=[lose_answer, plain(404)]) as proxy:
         example("wallet", proxy, 25).finish(status=1)
-        example("wallet", proxy, 26).finish(status=1)  # any other payment would have other bytes
+        second = example("wallet", proxy, 26)  # any other payment would have other bytes
+        [first] = json.loads(proxy.posted[0])["transactions"]
+        assert second.finish(status=1)[-1] == f"{tx_id(bytes.fromhex(first))} seen"
     assert len(set(proxy.posted)) == 1
 
 

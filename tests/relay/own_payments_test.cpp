@@ -143,13 +143,13 @@ TEST(OwnPayments, OneThatAPeerHasAnnouncedWaitsForSomeTallyToBeCheckedButNotBeyo
     const Time sent_at = world.network.time();
     world.network.say(other, offer_of({kSecret}));
     world.network.run(tuning::kLongestEmbargo);
+    EXPECT_EQ(world.given(kSecret).size(), 1);
     if (tallied) {
       world.give(other, {});
       world.network.say(other, wire::Tally{});
-    } else {
-      world.network.run(1s);
     }
-    EXPECT_EQ(world.given(kSecret).size(), 1);
+    world.network.run(sent_at + tuning::kLatestLaunch - kSlack - world.network.time());
+    EXPECT_EQ(world.given(kSecret).size() > 1, tallied);
     world.await_fluff(kSecret, sent_at + kPromised - tuning::kUsualSpread - world.network.time());
   }
 }
