@@ -185,3 +185,6 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [The outbox could fill the disk that the pool had left free](bug-outbox-fills-the-disk.md)
 - [An own payment in its payer's dropped range never left](bug-shelved-in-a-dropped-range.md)
 - [A count reached back past a moment at which it was 0](bug-count-that-reached-back.md)
+- [A sender's ration of launches had no end, and two peers could impose it](bug-endless-ration.md)
+- [A frozen sender tried again too soon, or never](bug-frozen-sender.md)
+- [A relay whose disk lagged swallowed every stem](bug-lagging-relay.md)

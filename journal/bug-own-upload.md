@@ -11,4 +11,4 @@ The 3,000 a second now have 27% refused, and the slowest of the rest takes 3.7 s
 
 Two things are left. On 0.4 Mbit/s a message takes so long that a link's pace is measured coarsely. With 400 payments a second for 30 s, three seeds of eight still had 6 to 380 late. And if both first hops are hostile, they can read slowly together and get a busy wallet refused.
 
-**Test.** The suite `OwnUpload`.
+**Test.** The suite `OwnUpload`. `KnownIssue.TwoFirstHopsThatReadSlowlyGetNoWalletRefused` shows the second thing that is left. Asking a third link would make it rarer, but would show every overloaded sender to three first hops.

@@ -1,4 +1,6 @@
 // What a relay does with other nodes' stems: relay/stem/embargo.hpp and stem_queues.hpp.
+#include <gtest/gtest-spi.h>
+
 #include "tests/relay/chained.hpp"
 #include "tests/relay/scripted_peer.hpp"
 #include "tests/relay/watched_node.hpp"
@@ -222,6 +224,16 @@ TEST(Embargo, AStemThatExpiresWhileItIsHeldGoesNoFurther) {
   }
 }
 
+// Or its sender would take the node for a black hole, and show itself to another first hop.
+TEST(Embargo, AStemIsPassedOnWhileTheDiskLags) {
+  Watched world(listening());
+  world.node.pool.disk_lags = true;
+  world.network.say(*world.peers[8], wire::Stem{{kSecret}, 1});
+  world.network.run(kPromised);
+  EXPECT_EQ(stemmed_to(world.peers, kSecret).size(), 1);
+  EXPECT_FALSE(world.fluffed(kSecret));
+}
+
 TEST(Embargo, AStemOutlivesTheLinkThatBroughtIt) {
   Watched world(listening());
   world.network.say(*world.peers[8], wire::Stem{{kSecret}, 1});
@@ -270,6 +282,20 @@ TEST(Embargo, LinksThatFloodAndHangUpNeitherMakeItHoldMoreThanItsLimitNorShutOut
   world.network.run(10ms);
   EXPECT_EQ(stemmed_to(world.peers, another).size(), 1);
   EXPECT_FALSE(world.fluffed(another));
+}
+
+// A stranger fills the node by a link of its own, and an honest relay's link by stemming through that relay.
+TEST(KnownIssue, AFloodThatAnHonestLinkHasPassedOnCutsNoOtherStemOfThatLinkShort) {
+  Watched world(listening());
+  std::uint64_t nonce = 10'000;
+  for (const auto& [peer, flood] : {std::pair{8, tuning::kSharedStemBytes}, {9, tuning::kAssuredStemBytes}}) {
+    for (std::size_t bytes = 0; bytes < flood; bytes += layout::kMaxSize)
+      world.network.say(*world.peers[peer],
+                        wire::Stem{{make({.nonce = ++nonce, .size = layout::kMaxSize})}, 1});
+  }
+  const RawTx another = make({.payer = 1});
+  world.network.say(*world.peers[9], wire::Stem{{another}, 2});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(world.fluffed(another)), "fluffed");
 }
 
 TEST(Embargo, APayersStemsCountAgainstItsLimitsAndReplaysOfOneCountOnce) {

@@ -1,5 +1,7 @@
 // How a sender shares out the promised time among its hops, and what it does on a thin upload:
 // relay/stem/own_payments.hpp and stem_queues.hpp.
+#include <gtest/gtest-spi.h>
+
 #include "tests/relay/scripted_peer.hpp"
 #include "tests/relay/watched_node.hpp"
 
@@ -91,6 +93,76 @@ TEST(SendersDeadline, TwoWitnessesThatComeTooLateForTalliesToCheckDoNotEndTheRel
   }
 }
 
+// Wakes the node at that time to a word from each peer, and returns how many it then sends the payment to.
+std::size_t copies_on_waking(Watched& world, Duration after) {
+  Now now = world.network.now(world.node);
+  now.time += after;
+  Relay& relay = *world.node.relay;
+  for (const TestLink* peer : world.peers) relay.receive(now, peer->near_id, wire::KeepAlive{});
+  relay.tick(now);
+  Pipe sent;
+  for (const TestLink* peer : world.peers) {
+    while (auto message = relay.poll_transmit(now, peer->near_id)) sent.log.push_back({now.time, *message});
+  }
+  return sent.all<wire::Stem>().size() + bodies_in(sent);
+}
+
+TEST(SendersDeadline, ASenderThatWasFrozenReadsWhatCameMeanwhileBeforeItTriesAnotherHop) {
+  Proven world(home());
+  world.pay(kSecret);
+  EXPECT_EQ(copies_on_waking(world, 3s), 0);
+  EXPECT_EQ(copies_on_waking(world, 3500ms), 0);
+  EXPECT_EQ(copies_on_waking(world, 4s), 1);
+}
+
+TEST(SendersDeadline, FreezesOneAfterAnotherCannotPutOffTheLaunch) {
+  Watched world(listening());
+  world.network.say(world.pay(kSecret), offer_of({kSecret}));
+  for (Duration after = 2s; after <= kPromised; after += 2s) copies_on_waking(world, after);
+  EXPECT_TRUE(world.fluffed(kSecret));
+}
+
+// Whether a burst that its first hops swallow is all launched within this time.
+bool launches_a_burst(Watched& world, Duration within) {
+  const std::vector<RawTx> sent = payments(100'000, 2000);
+  for (const RawTx& raw : sent) EXPECT_TRUE(world.network.submit(world.node, raw));
+  world.network.run(within);
+  return world.node.has(sent);
+}
+
+TEST(SendersDeadline, TwoPeersThatAnswerLateInARushDoNotGetItsLaunchesRationed) {
+  Watched world(home());
+  for (TestLink* peer : world.outbound().first(2)) peer->out.latency += 2 * tuning::kLagging;
+  for (std::uint64_t nonce = 10'000; nonce < 16'000; nonce += 2) {
+    for (const RawTx& raw : payments(nonce, 2)) world.bring_back(raw);
+    world.network.run(1ms);
+  }
+  EXPECT_TRUE(launches_a_burst(world, tuning::kLatestLaunch + 1s));
+}
+
+TEST(SendersDeadline, QueuesThatNeverClearDoNotHoldPaymentsBackUntilTheyAreLost) {
+  Watched world(home());
+  world.queue_up(1s);
+  EXPECT_TRUE(launches_a_burst(world, 2 * kPromised));
+}
+
+// The node can't tell such queues from ones that its own copies would lengthen.
+TEST(KnownIssue, ASwallowedBurstIsLaunchedInTimeBehindQueuesThatAreNotOfItsMaking) {
+  Watched world(home());
+  world.queue_up(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(launches_a_burst(world, kPromised)), "launches_a_burst");
+}
+
+// It can't see the payment return, and must take its hops for black holes.
+TEST(KnownIssue, ASenderWhoseDiskLagsShowsAPaymentThatGotOutToNoFurtherHop) {
+  Proven world(home());
+  world.node.pool.disk_lags = true;
+  world.pay(kSecret);
+  world.bring_back(kSecret);
+  world.network.run(kPromised);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(world.given(kSecret).size(), 1), "given");
+}
+
 // A home node with one upload for all its links, among real public nodes.
 struct ThinUpload {
   explicit ThinUpload(std::size_t bytes_per_second) : sender(network.add(home())), line{bytes_per_second} {
@@ -177,6 +249,21 @@ TEST(OwnUpload, AFirstHopThatReadsSlowlyGetsNoWalletRefusedAndNoPaymentLate) {
   world.pay(3ms, 15s);
   EXPECT_EQ(world.refused, 0);
   EXPECT_EQ(world.late, 0);
+}
+
+TEST(KnownIssue, TwoFirstHopsThatReadSlowlyGetNoWalletRefused) {
+  ThinUpload world(600'000);
+  world.pay(10ms, 1s);
+  for (int second = 0, slow = 0; second < 10; ++second) {
+    for (TestLink* link : world.links) {
+      if (slow == 2 || link->out.line == nullptr || link->out.all<wire::Stem>().empty()) continue;
+      link->out.bytes_per_second = 30'000;
+      link->out.line = nullptr;
+      ++slow;
+    }
+    world.pay(3ms, 1s);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(world.refused, 0), "refused");
 }
 
 }  // namespace
