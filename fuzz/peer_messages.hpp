@@ -48,7 +48,11 @@ class PeerMessages {
   // `salt` is the receiver's.
   wire::Message message(std::uint64_t salt) {
     using namespace wire;
-    switch (input_.below(12)) {
+    // The later types take few of the values, so that the corpus keeps its meaning.
+    const std::uint8_t kind = byte();
+    if (kind == 251) return GetDoubts{};
+    if (kind > 251) return doubts();
+    switch (kind % 12) {
       case 0:
         return Stem{bodies(), static_cast<std::uint8_t>(input_.below(kMaxStemHops + 1))};
       case 1:
@@ -120,6 +124,14 @@ class PeerMessages {
   std::vector<ShortId> short_ids() {
     std::vector<ShortId> made;
     for (const RawTx& raw : transactions(wire::kMaxIds)) made.push_back(raw.id().short_id());
+    return made;
+  }
+  wire::Doubts doubts() {
+    wire::Doubts made{static_cast<std::uint8_t>(input_.below(wire::kMaxDoubtHops + 2)), input_.flag()};
+    for (const RawTx& raw : transactions(wire::kMaxDoubts)) {
+      made.doubts.push_back({wire::tag_of(raw.header().sender), input_.flag() ? kNoDoubt : word(),
+                             static_cast<std::uint8_t>(input_.below(wire::kMaxDoubtHops + 1))});
+    }
     return made;
   }
   wire::Slices slices() { return input_.flag() ? wire::kAllSlices : word(); }

@@ -188,3 +188,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A sender's ration of launches had no end, and two peers could impose it](bug-endless-ration.md)
 - [A frozen sender tried again too soon, or never](bug-frozen-sender.md)
 - [A relay whose disk lagged swallowed every stem](bug-lagging-relay.md)
+- [Two ways in which a doubt got lost](bug-lost-doubts.md)

@@ -1,4 +1,6 @@
 // A shop's count, when a rival stops at nodes between the shop and the rest, and when its peers lie.
+#include <gtest/gtest-spi.h>
+
 #include "tests/relay/line_of_nodes.hpp"
 #include "tests/relay/scripted_peer.hpp"
 #include "watch/watch.hpp"
@@ -318,6 +320,27 @@ TEST(Vouching, AMinorityThatHidesItsDoubtCannotPassACheat) {
   EXPECT_TRUE(covered(town.shop, sale));
 }
 
+// Each of the shop's peers has one peer that is deaf, one that doubts, and one that hides its doubt.
+TEST(Vouching, ADoubtIsPassedOnIfTheDeafMakeUpItsMajorityAndEndsWhenTheyHearAgain) {
+  Town town(2);
+  const RawTx sale = spend(kCheat, 0);
+  town.settle(town.all, funding(kCheat, 5000));
+  const auto say = [&](int hub, const wire::Doubts& doubts) {
+    for (TestLink* link : town.links) {
+      if (link->far == town.hubs[hub] && std::ranges::count(town.peers, link->near) > 0)
+        town.network.say(*link, doubts);
+    }
+    town.run(1s);
+  };
+  say(0, {.doubts = {{wire::tag_of(key(kCheat)), 0}}});
+  say(1, {.deafness = 1});
+  town.network.inject(*town.hubs[2], {sale, spend(kHonest, 0)});
+  EXPECT_EQ(town.highest_count(sale, 15s), 0);
+  EXPECT_GE(town.count(spend(kHonest, 0)), 10'000);
+  say(1, {});
+  EXPECT_GE(town.highest_count(sale, 11s), 10'000);
+}
+
 // The first row is a ring, in which each node has the doubt from the others as well.
 TEST(Vouching, ADoubtDiesOutWithItsCauseAndTheCountThenBeginsAtZero) {
   Town town(3);
@@ -375,6 +398,61 @@ TEST(Vouching, APeerThatDoubtsTooMuchIsNotBelievedAndTheOthersDecide) {
   }
   town.run(10s);
   EXPECT_GE(town.count(sale), 10'000);
+}
+
+// A change that was on its way looks just like the end of a new list.
+TEST(Vouching, APeerSomeOfWhoseDoubtsWereNotKeptNeverVouchesOnThatLinkAgain) {
+  Town town(1);
+  const RawTx sale = spend(kHonest, 0);
+  TestLink& link = *town.shops_links[0];
+  town.network.say(*town.shops_links[1], wire::Doubts{.deafness = 1});
+  link.out.tamper = lose<wire::GetDoubts>;  // as when its budget can't pay for a list
+  for (const std::uint64_t from : {std::uint64_t{0}, kNoDoubt}) {
+    for (std::uint64_t number = 0; number < tuning::kMostDoubtedSenders;) {
+      wire::Doubts many;
+      while (many.doubts.size() < wire::kMaxDoubts)
+        many.doubts.push_back({std::bit_cast<wire::SenderTag>(std::array{++number, number}), from});
+      // All three say so, or the one would be dropped for its cost.
+      for (TestLink* each : town.shops_links) {
+        many.deafness = each == town.shops_links[1] ? 1 : 0;
+        town.network.say(*each, each == &link ? wire::Message(many)
+                                              : wire::Doubts{many.deafness, false,
+                                                             std::vector(wire::kMaxDoubts, wire::Doubt{})});
+      }
+      if (number % (16 * wire::kMaxDoubts) == 0) town.run(200ms);
+    }
+    if (from == 0) town.network.say(link, wire::Doubts{.doubts = {{wire::tag_of(key(kHonest)), 0}}});
+  }
+  ASSERT_TRUE(link.open);
+  town.run(90s);
+  town.network.say(link, wire::Doubts{});
+  town.network.inject(*town.hubs[0], {sale});
+  EXPECT_EQ(town.highest_count(sale, 12s), 0);
+}
+
+// An expired rival costs its payer nothing, and makes a node send a doubt, and withdraw it a minute later.
+TEST(KnownIssue, ACheatWithManyAccountsCannotPartAShopFromAnHonestPeer) {
+  constexpr std::uint64_t kFirst = 100, kAccounts = 20'000;
+  Town town(1);
+  const auto spends_until = [&](Minute expiry) {
+    std::vector<RawTx> made;
+    for (std::uint64_t payer = kFirst; payer < kFirst + kAccounts; ++payer)
+      made.push_back(sized(payer, 0, 300, 1000, 0, expiry));
+    return made;
+  };
+  const std::vector<RawTx> first = spends_until(kToday + 30);
+  Block funds;
+  for (const RawTx& raw : first) funds.accounts.push_back({raw.header().sender, {5000, 0}});
+  town.settle(town.all, funds);
+  town.network.inject(*town.hubs[0], first);
+  for (int minute = 0; minute < 5 && town.shops_links[0]->open; ++minute) {
+    town.run_to_second(10);
+    const std::vector<RawTx> rivals = spends_until(town.network.now(town.shop).minute - 1);
+    for (auto next = rivals.begin(); next != rivals.end(); next += 4000)  // what one stranger can afford
+      town.network.inject(*town.hubs[0], {next, next + 4000});
+    town.run(55s);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(town.shops_links[0]->open), "open");
 }
 
 TEST(Vouching, AskingForACountTellsPeersNothing) {

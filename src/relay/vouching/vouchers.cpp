@@ -16,6 +16,8 @@ std::optional<T> reached_by_most(OfPeers<T>& values, std::size_t count) {
   return values[count / 2];
 }
 
+bool passes_on(unsigned deafness) { return deafness > 0 && deafness <= wire::kMaxDoubtHops; }
+
 }  // namespace
 
 void Vouchers::connected(Time now, PeerId peer) {
@@ -37,10 +39,35 @@ void Vouchers::disconnected(Time now, PeerId peer) {
   count_hearing(now);
 }
 
+std::vector<wire::SenderTag> Vouchers::take_changed() {
+  if (std::exchange(any_deafness_changed_, false)) follow_deafness();
+  return std::exchange(changed_, {});
+}
+
 void Vouchers::majority_changed() {
   for (const PeerId peer : context_.links.outbound()) {
     if (!sources_[peer]) continue;
     for (const auto& [sender, record] : sources_[peer]->records) changed_.push_back(sender);
+  }
+}
+
+void Vouchers::follow_deafness() {
+  const std::vector<PeerId>& outbound = context_.links.outbound();
+  OfPeers<const Source*> hearing, changed;
+  std::size_t deaf = 0;
+  for (const PeerId peer : outbound) {
+    if (!sources_[peer]) continue;
+    Source& source = *sources_[peer];
+    if (source.deafness_changed) changed.push_back(&source);
+    const bool is_or_was_deaf = std::exchange(source.deafness_changed, false) || passes_on(source.deafness);
+    is_or_was_deaf ? void(++deaf) : hearing.push_back(&source);
+  }
+  const std::size_t half = outbound.size() / 2;
+  if (deaf > half) hearing.insert(hearing.end(), changed.begin(), changed.end());
+  // The longest lists may be hostile. Without a shorter one they make no majority, so they need no reading.
+  std::ranges::sort(hearing, std::greater{}, [](const Source* source) { return source->records.size(); });
+  for (std::size_t index = half - std::min(deaf, half); index < hearing.size(); ++index) {
+    for (const auto& [sender, record] : hearing[index]->records) changed_.push_back(sender);
   }
 }
 
@@ -70,7 +97,8 @@ void Vouchers::receive(Time now, PeerId peer, const wire::Doubts& doubts) {
     ++reports_;
     last_reported_ = std::move(reported);
   }
-  source.deafness = doubts.deafness;
+  if (std::exchange(source.deafness, doubts.deafness) != doubts.deafness && context_.links[peer].outbound())
+    source.deafness_changed = any_deafness_changed_ = true;
   source.told_all |= !doubts.more;
   count_hearing(now);
 }
@@ -143,9 +171,9 @@ void Vouchers::review(Time now) {
     if (!sources_[peer]) continue;
     Source& source = *sources_[peer];
     forget_lifted(now, source);
-    if (!source.overflowed || source.records.size() > most_records(peer) / 2) continue;
-    source.overflowed = source.told_all = false;
-    context_.links.send(peer, wire::GetDoubts{});
+    // On this link, the end of a new list could not be told from a change that was on its way.
+    if (source.overflowed && source.records.size() <= most_records(peer) / 2)
+      context_.links.schedule_disconnect(peer, Drop::Why::kSilent);
   }
   count_hearing(now);
 }
@@ -185,20 +213,26 @@ Time Vouchers::since(const Header& header, Position position, std::span<const Pr
 wire::Doubt Vouchers::passed_on(const wire::SenderTag& sender) const {
   if (!context_.settings.chain_ledger) return {sender};
   const std::vector<PeerId>& outbound = context_.links.outbound();
-  OfPeers<const Record*> records;
-  OfPeers<std::uint64_t> keys;
+  OfPeers<Record> records;
+  bool doubted = false;
   for (const PeerId peer : outbound) {
     if (!sources_[peer]) continue;
-    const auto found = sources_[peer]->records.find(sender);
-    if (found == sources_[peer]->records.end() || found->second.hops >= wire::kMaxDoubtHops) continue;
-    records.push_back(&found->second);
-    keys.push_back(found->second.from);
+    const Source& source = *sources_[peer];
+    if (passes_on(source.deafness)) {
+      records.push_back({.from = 0, .hops = static_cast<std::uint8_t>(source.deafness - 1)});
+    } else if (const auto found = source.records.find(sender); found != source.records.end() &&
+                                                               found->second.from != kNoDoubt &&
+                                                               found->second.hops < wire::kMaxDoubtHops) {
+      records.push_back(found->second);
+      doubted = true;
+    }
   }
-  const std::uint64_t from = reached_by_most(keys, outbound.size()).value_or(kNoDoubt);
-  if (from == kNoDoubt) return {sender};
+  if (!doubted || records.size() <= outbound.size() / 2) return {sender};
+  std::ranges::sort(records, {}, &Record::from);
+  const std::uint64_t from = records[outbound.size() / 2].from;
   OfPeers<unsigned> hops;
-  for (const Record* record : records) {
-    if (record->from <= from) hops.push_back(record->hops + 1U);
+  for (const Record& record : records) {
+    if (record.from <= from) hops.push_back(record.hops + 1U);
   }
   return {sender, from, static_cast<std::uint8_t>(reached_by_most(hops, outbound.size()).value_or(0))};
 }
@@ -208,7 +242,7 @@ std::uint8_t Vouchers::deafness_passed_on() const {
   OfPeers<unsigned> further;
   for (const PeerId peer : context_.links.outbound()) {
     const unsigned deafness = sources_[peer] ? sources_[peer]->deafness : 0;
-    if (deafness > 0 && deafness <= wire::kMaxDoubtHops) further.push_back(deafness + 1);
+    if (passes_on(deafness)) further.push_back(deafness + 1);
   }
   return static_cast<std::uint8_t>(reached_by_most(further, context_.links.outbound().size()).value_or(0));
 }

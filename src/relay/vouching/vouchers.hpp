@@ -16,7 +16,8 @@
 // node adds a hop, and `wire::kMaxDoubtHops` ends it. Otherwise a ring of nodes would keep a doubt for ever.
 //
 // An outbound peer can make us keep `tuning::kMostDoubtedSenders`, at about 64 bytes each, and an inbound
-// source a sixteenth of that. Beyond that it vouches for nothing, until it has withdrawn half of them.
+// source a sixteenth of that. Beyond that it vouches for nothing. Once it has withdrawn half of them it is
+// dropped, so that a new link can bring a whole list.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -50,11 +51,11 @@ class Vouchers {
   std::uint64_t reports() const { return reports_; }
   std::span<const wire::SenderTag> last_reported() const { return last_reported_; }
 
-  // What most outbound peers say, one hop further on.
+  // What most outbound peers say, one hop further on. The deaf ones count towards any doubt of the others.
   wire::Doubt passed_on(const wire::SenderTag& sender) const;
   std::uint8_t deafness_passed_on() const;
   // The senders for which `passed_on` may have changed since the last call.
-  std::vector<wire::SenderTag> take_changed() { return std::exchange(changed_, {}); }
+  std::vector<wire::SenderTag> take_changed();
 
  private:
   struct Record {
@@ -72,6 +73,7 @@ class Vouchers {
     bool overflowed = false;
     Time hears_since = kNever;  // by its word and by our rounds
     std::uint8_t deafness = 0;
+    bool deafness_changed = false;  // since `take_changed`, if it is outbound
   };
 
   std::size_t most_records(PeerId peer) const;
@@ -80,6 +82,7 @@ class Vouchers {
   void forget_lifted(Time now, Source& source);
   void count_hearing(Time now);
   void majority_changed();
+  void follow_deafness();
   std::uint8_t place_of(const wire::SenderTag& sender) const;
   Time since(PeerId peer, const Header& header, Position position, std::span<const Prerequisite> run) const;
 
@@ -90,6 +93,7 @@ class Vouchers {
   std::vector<PeerId> counted_;               // the sources, as of the last change of links
   std::vector<Time> too_few_until_;           // for each number of vouchers: when it last became a majority
   std::vector<wire::SenderTag> changed_;
+  bool any_deafness_changed_ = false;
   std::uint64_t losses_ = 0;
   std::uint64_t reports_ = 0;
   std::vector<wire::SenderTag> last_reported_;
