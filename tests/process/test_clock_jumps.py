@@ -1,6 +1,7 @@
 """Wall clocks that jump either way lose no payment and bring no second delivery."""
 
 import time
+from contextlib import suppress
 
 import pytest
 
@@ -70,7 +71,12 @@ def no_probation(tmp_path):
 def outlast_probation(node, clock):
     """What a start has set aside goes for good at the next turn of the minute."""
     clock.set(int(clock.file.read_text()) // 60 + 1)
-    wait_for(lambda: sum(path.stat().st_size for path in node.data.glob("pool-*")) < 200, "the pool's files to go")
+
+    def files_are_gone():
+        with suppress(FileNotFoundError):  # one was renamed or deleted as we looked
+            return sum(path.stat().st_size for path in node.data.glob("pool-*")) < 200
+
+    wait_for(files_are_gone, "the pool's files to go")
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -303,12 +303,13 @@ def test_the_shop_ships_on_cover_and_keeps_its_books_through_kills_a_reorganisat
 
 
 def test_the_shop_keeps_the_goods_while_a_payment_is_not_covered(example, network, wallet):
-    hub, _ = network.watching_pair(wallet.account(1000))
+    hub, peer = network.watching_pair(wallet.account(1000))
     earlier, tea = wallet.pay(nonce=0), wallet.pay(SHOP, nonce=1, memo=b"tea")
     plant(hub, [earlier, tea, wallet.pay(nonce=0, amount=2)])
     shop = example("shop", hub, "tea=1", "--wait", 0.2)
     shop.wait_says("arrived")
     with pytest.raises(subprocess.TimeoutExpired):
         shop.process.wait(1.5)
-    hub.take_block(2, [earlier], [wallet.account(699, next_nonce=1)])
+    for node in hub, peer:  # without the block, the peer could not vouch for this payer
+        node.take_block(2, [earlier], [wallet.account(699, next_nonce=1)])
     assert shop.finish()[-2:] == [f"tea: {news} {tx_id(tea)}" for news in ("covered:", "SHIPPED for")]
