@@ -189,3 +189,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A frozen sender tried again too soon, or never](bug-frozen-sender.md)
 - [A relay whose disk lagged swallowed every stem](bug-lagging-relay.md)
 - [Two ways in which a doubt got lost](bug-lost-doubts.md)
+- [A quiet first hop made a sender try a third](bug-quiet-hop-brought-a-third.md)

@@ -46,6 +46,28 @@ TEST(SendersDeadline, HopsThatHaveSaidNothingSinceAreNotTakenToHaveSwallowedTheP
   EXPECT_FALSE(world.fluffed(kSecret));
 }
 
+// Each further hop may be a spy, and a quiet link carries nothing for two seconds at a time.
+TEST(SendersDeadline, AHopThatIsNotYetDueToSpeakDoesNotBringOnAThird) {
+  Watched world(home());
+  const std::vector<TestLink*> peers(world.outbound().begin(), world.outbound().end());
+  for (TestLink* peer : peers) {
+    fall_silent(*peer);
+    world.network.say(*peer, wire::KeepAlive{});
+  }
+  world.network.run(50ms);
+  world.pay(kSecret);
+  for (const Time end = world.network.time() + 2s; world.network.time() < end; world.network.run(50ms)) {
+    for (TestLink* peer : peers) {
+      if (std::ranges::count(stemmed_to(peers, kSecret), peer) == 0)
+        world.network.say(*peer, wire::KeepAlive{});
+    }
+  }
+  for (TestLink* peer : peers) world.network.say(*peer, wire::KeepAlive{});
+  world.await_fluff(kSecret, kPromised);
+  EXPECT_TRUE(world.fluffed(kSecret));
+  EXPECT_EQ(stemmed_to(peers, kSecret).size(), 2);
+}
+
 TEST(SendersDeadline, HopsThatHangUpOneAfterAnotherCannotPutOffTheLaunch) {
   Proven world(home());
   const Time acknowledged = world.network.time();
