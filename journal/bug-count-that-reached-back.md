@@ -4,6 +4,7 @@
 So a shop with a short wait shipped before the news of a rival had had that long to come.
 
 **Cause.** The time that a tally takes was not held against a payment. The count also reached back when a block confirmed an earlier spend that peers had lacked, when a peer that did not vouch left, and when a doubt was forgotten after a minute.
+And cover that began halfway through a large block was hidden until the block's end, but counted from before that.
 
 **Fix.** For each peer, the node works out since when it has *known* that the peer vouches. The count begins at the time that most peers have reached.
 [`Holdings`](../src/relay/fluff/tallies/holdings.hpp) keeps the time of each round for that. The simulator reads the same count.
@@ -12,4 +13,4 @@ The cost is about 2 s for each sale. On watching.toml an honest payment reaches 
 The worst had taken 3.5 s to be covered. Before, the three were 10.3 s, 11.4 s and 13.5 s.
 A count may also fall without reaching 0, as when a peer that vouched leaves.
 
-**Test.** `Vouching.ACountNeverReachesBack...` in tests/watch/vouching_test.cpp, one for each of the four ways.
+**Test.** `Vouching.ACountNeverReachesBack...` in tests/watch/vouching_test.cpp, and `Watching.CountsCoverThatBeganWithHalfABlockFromTheEndOfThatBlock`.

@@ -1,5 +1,9 @@
 #include "watch/watch.hpp"
 
+#include <utility>
+
+#include "larkspur/protocol/tuning.hpp"
+
 namespace larkspur {
 
 Watch::Watch(const Relay& relay, const Settings& settings)
@@ -10,7 +14,13 @@ bool Watch::ledger_is_current(Time now) const {
          now - *newest_block_came_at_ < block_timeout_ && block_waiting_since_ > now - kLongestBlockWait;
 }
 
+void Watch::block_ended() { just_ended_ = std::min(just_ended_, std::exchange(half_applied_since_, kNever)); }
+
 void Watch::update(Now now) {
+  if (const Time began = std::exchange(just_ended_, kNever); began < now.time) {
+    applying_.erase(applying_.begin(), applying_.lower_bound(began - tuning::kLongestLifetime));
+    applying_[began] = now.time;
+  }
   ready_since_ = relay_.ready(now) ? std::min(ready_since_, now.time) : kNever;
   const bool watching = (!needs_blocks_ || ledger_is_current(now.time)) && relay_.keeps_up(now);
   watching_since_ = watching ? std::min(watching_since_, now.time) : kNever;
@@ -39,7 +49,10 @@ std::optional<Time> Watch::covered_since(const TxId& id) const {
 
 Time Watch::counts_from(const TxId& id) const {
   const auto covered = watching_since_ != kNever ? covered_since(id) : std::nullopt;
-  return covered ? std::max({*covered, watching_since_, relay_.vouched_since(id)}) : kNever;
+  if (!covered) return kNever;
+  const auto later = applying_.upper_bound(*covered);
+  const Time block_end = later == applying_.begin() ? kLongAgo : std::prev(later)->second;
+  return std::max({*covered, block_end, watching_since_, relay_.vouched_since(id)});
 }
 
 Duration Watch::covered_for(Now now, const TxId& id) {

@@ -14,9 +14,12 @@
 //
 // A large block is applied in steps, and so is a reorganisation. Halfway, a payment may look covered that is
 // not covered before or after. So until the last step, only cover that began before the first is shown.
+// Cover that began meanwhile counts from the last step.
 //
 // This class is pure: the node and the simulator both tell it the time. docs/interfaces.md has the promise.
 #pragma once
+
+#include <map>
 
 #include "larkspur/relay.hpp"
 
@@ -42,7 +45,7 @@ class Watch {
   // The relay has been given part of a block or of a reorganisation, at this time or earlier.
   void block_begun(Time now) { half_applied_since_ = std::min(half_applied_since_, now); }
   // It has been given the rest, and has worked through it.
-  void block_ended() { half_applied_since_ = kNever; }
+  void block_ended();
   bool half_applied() const { return half_applied_since_ != kNever; }
 
   // As `Policy::covered_since`, but never because of half a block.
@@ -68,6 +71,8 @@ class Watch {
   std::optional<Time> newest_block_came_at_;
   Time block_waiting_since_ = kNever;
   Time half_applied_since_ = kNever;
+  Time just_ended_ = kNever;       // when the block began that has ended since the last `update`
+  std::map<Time, Time> applying_;  // the beginnings and ends of blocks, for as long as a payment can live
 };
 
 }  // namespace larkspur

@@ -81,6 +81,20 @@ TEST_F(Watching, ShowsNoCoverThatBeganWithHalfABlockAndKeepsWhatWasThereBefore) 
   EXPECT_TRUE(watch.covered_since(later.id()));
 }
 
+TEST_F(Watching, CountsCoverThatBeganWithHalfABlockFromTheEndOfThatBlock) {
+  block();
+  const RawTx later = spend(1, 1);
+  watch.block_begun(network.time());
+  network.submit(shop, later);
+  run(kSettle);
+  watch.block_ended();
+  EXPECT_EQ(watch.covered_for(now(), later.id()), 0s);
+  watch.block_begun(network.time());
+  run(1s);
+  watch.block_ended();
+  EXPECT_EQ(watch.covered_for(now(), later.id()), 1s);
+}
+
 TEST_F(Watching, CountsFromTheLaterOfTheFirstBlockAndThePeersWord) {
   ASSERT_TRUE(shop.relay->ready(now()) && shop.relay->policy().covered(sale.id()));
   EXPECT_FALSE(watch.watching(now()));
