@@ -190,3 +190,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A relay whose disk lagged swallowed every stem](bug-lagging-relay.md)
 - [Two ways in which a doubt got lost](bug-lost-doubts.md)
 - [A quiet first hop made a sender try a third](bug-quiet-hop-brought-a-third.md)
+- [An honest peer was blamed for a debt that was no fault of its own](bug-blamed-for-a-blameless-debt.md)

@@ -236,6 +236,29 @@ TEST(Budget, AnAddressKeepsItsDebtHoweverManyOthersComeAndGo) {
   EXPECT_TRUE(node.budgets.spent(kPeer, Flow::kTaken));
 }
 
+TEST(Budget, AnOverdraftIsBlamedOnlyIfItWouldHaveComeWithoutWhatIsNoFaultOfThePeer) {
+  constexpr std::size_t kAll = saved_up(0) + tuning::kMostOverdrawn;
+  Accounts node(home());
+  node.budgets.charge_waste(kPeer, kAll, Drop::Why::kUnwanted);
+  ASSERT_FALSE(node.links.any_to_disconnect());
+  for (int link = 0; link < 2; ++link, node.redial(kPeer, 0)) {
+    node.budgets.charge_waste(kPeer, 100);
+    EXPECT_EQ(node.links.poll_disconnect().value().why, Drop::Why::kUnwanted);
+  }
+  node.wait(1h);
+  node.budgets.charge_waste(kPeer, kAll + 1);
+  EXPECT_EQ(node.links.poll_disconnect().value().why, Drop::Why::kMisbehaved);
+}
+
+TEST(Budget, WhatIsNoFaultOfThePeerIsNotBlamedWhenTheLineThenBecomesCongested) {
+  Accounts node(home());
+  node.budgets.charge_waste(kPeer, saved_up(0) / 2, Drop::Why::kUnwanted);
+  for (const PeerId peer : node.links.all()) node.links.measured(peer, 500ms);
+  node.links.review(false);
+  node.budgets.charge_waste(kPeer, 100);
+  EXPECT_EQ(node.links.poll_disconnect().value().why, Drop::Why::kUnwanted);
+}
+
 TEST(Budget, NoOutboundPeerIsHeldBackWhenMostRunLowTogether) {
   for (const std::uint16_t low : {4, 5}) {
     Accounts node(home());

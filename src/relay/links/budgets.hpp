@@ -17,6 +17,9 @@
 // hearing it. While a credit is below zero we ask for nothing, or answer nothing. A peer that goes on
 // sending regardless is dropped. An address keeps its debts, so a new link gains it nothing.
 //
+// Some charges are no fault of the peer, since its clock or its ledger may differ from ours. Whichever byte
+// ends a link, the peer is blamed only if it would have been dropped without those charges too.
+//
 // Savings that are nothing to a fast line can fill a slow one for many seconds. So while a home node's line
 // is congested, a peer is dropped at once if it wastes far more than the others. What an honest peer might
 // send is excused, up to the pool's growth, and a peer is blamed only beyond that. One that comes back is
@@ -45,7 +48,7 @@ class Budgets {
   // Pays the allowances. Call several times a second.
   void review(Time now);
 
-  // `why` is the reason for dropping the peer, should it come to that.
+  // `why` is `kUnwanted` for a charge that is no fault of the peer.
   void charge(PeerId peer, Flow flow, std::size_t bytes, Drop::Why why = Drop::Why::kMisbehaved);
   void charge_reading(PeerId peer, Flow flow, std::size_t entries) {
     charge(peer, flow, (entries + tuning::kEntriesReadPerByte - 1) / tuning::kEntriesReadPerByte);
@@ -72,7 +75,9 @@ class Budgets {
     Credits credits{};
     std::int64_t taken_lately = 0;  // older bytes fade over about ten seconds
     std::int64_t wasted_lately = 0;
-    std::int64_t excused_lately = 0;  // of that
+    std::int64_t excused_lately = 0;    // of that
+    std::int64_t blameless_lately = 0;  // of that too
+    std::int64_t blameless = 0;         // how much higher `kTaken` would stand without the blameless charges
     Time suspect_until = kLongAgo;
     std::int64_t echoes_due = 0;  // what other peers have fetched, less what this one has pushed back
     std::uint64_t copies = 0;     // excused so far, counted as if from the start of the log
