@@ -354,6 +354,79 @@ TEST_P(RecentRejects, WhatWasRejectedIsFetchedIfAReorganisationMakesItGoodAgain)
   EXPECT_TRUE(network.run_until([&] { return node.has(spend(1, 0)); }, 5s));
 }
 
+// A shop whose clock is three minutes fast, and three peers that hold what has just expired by it.
+class FastClock : public ::testing::Test {
+ protected:
+  FastClock() {
+    shop.clock_error = 3;
+    while (all.size() < 4) links.push_back(&network.dial(shop, *all.emplace_back(&network.add(chained()))));
+    network.run(kSettle);
+    while (old.size() < 100)
+      old.push_back(make({.nonce = old.size(), .expiry = kToday + 3, .payer = 1, .fee = 300}));
+  }
+  void settle_all(const Block& block) {
+    for (TestNode* each : all) network.settle(*each, block);
+  }
+  void spread(const std::vector<RawTx>& transactions) {
+    for (TestNode* peer : all | std::views::drop(1)) network.inject(*peer, transactions);
+    network.run(kSettle);
+  }
+  void drop_block() {
+    for (TestNode* each : all) network.drop_blocks(*each, 1);
+    network.run(8s);
+  }
+  std::size_t downloaded() const {
+    std::size_t count = 0;
+    for (const TestLink* link : links) count += bodies_in(link->back);
+    return count;
+  }
+
+  TestNetwork network;
+  TestNode& shop = network.add(chained(home()));
+  std::vector<TestNode*> all{&shop};
+  std::vector<TestLink*> links;
+  std::vector<RawTx> old;
+};
+
+TEST_F(FastClock, WhatHasExpiredByItIsNotFetchedAgainAfterEachReorganisation) {
+  settle_all(funding(1, kRich));
+  spread(old);
+  for (int round = 0; round < 3; ++round) {
+    settle_all({});
+    drop_block();
+  }
+  EXPECT_EQ(downloaded(), old.size());
+}
+
+TEST_F(FastClock, SalesThatHaveExpiredByItAreFetchedAgainOnlyOnceItIsPutRight) {
+  settle_all(funding(1, kRich));
+  spread(old);
+  settle_all(confirming(old, funding(1, 0, old.size())));
+  network.run(40s);
+  EXPECT_EQ(downloaded(), old.size());
+  shop.clock_error = 0;
+  EXPECT_TRUE(network.run_until([&] { return shop.has(old); }, 30s));
+}
+
+TEST_F(FastClock, WhatHasExpiredByItIsFetchedAgainIfAReorganisationMakesItARival) {
+  // In the second case the reorganisation takes the payer's funds too, and a later block brings them back.
+  for (const std::uint64_t payer : {2, 3}) {
+    const RawTx rival = make({.expiry = kToday + 3, .memo = 1, .payer = payer, .fee = 300});
+    for (TestNode* peer : all | std::views::drop(1)) network.settle(*peer, funding(payer, kRich));
+    if (payer == 2) network.settle(shop, funding(payer, kRich));
+    network.settle(shop, funding(payer, kRich, 1));
+    spread({rival});
+    ASSERT_FALSE(shop.relay->policy().wants_to_hear(rival.header()));
+    const std::size_t before = downloaded();
+    network.drop_blocks(shop, 1);
+    network.run(8s);
+    if (payer == 3) network.settle(shop, funding(payer, kRich));
+    network.run(1s);
+    EXPECT_GT(downloaded(), before);
+    EXPECT_FALSE(shop.relay->policy().wants_to_hear(rival.header())) << "it has been heard";
+  }
+}
+
 TEST(Shelved, AnOwnPaymentLeavesByAStemAgainWhenItsFundsComeBack) {
   TestNetwork network;
   TestNode& node = network.add(chained(home()));

@@ -8,11 +8,13 @@ RecentRejects::RecentRejects(Context context, const Policy& policy, const Ledger
     : context_(context),
       policy_(policy),
       ledger_(ledger),
-      shared_(0, SaltedHasher{context.random.table_salt()}) {}
+      shared_(0, SaltedHasher{context.random.table_salt()}),
+      expired_(shared_.hash_function()),
+      expired_of_strangers_(shared_.hash_function()) {}
 
 void RecentRejects::add(PeerId peer, const Header& header, Verdict verdict) {
   const Link& link = context_.links[peer];
-  if (covers(peer, long_id(header.id.fingerprint(), link.our_salt), true)) return;
+  if (was_declined(peer, long_id(header.id.fingerprint(), link.our_salt), true)) return;
   Peer& state = peers_[peer];
   // Peers that have left keep their entries, so the table has a limit of its own.
   constexpr std::size_t kShared = tuning::kOutboundLinks * tuning::kMostDeclinedOutbound;
@@ -46,6 +48,23 @@ bool RecentRejects::misses_forgotten(PeerId peer, ExpiryRange acceptable) const 
 }
 
 bool RecentRejects::covers(PeerId peer, wire::LongId id, bool exact) {
+  return was_declined(peer, id, exact) || has_expired(peer, id, exact);
+}
+
+bool RecentRejects::has_expired(PeerId peer, wire::LongId id, bool exact) {
+  const auto matches = [&](const Header& header) {
+    return !exact || long_id(header.id.fingerprint(), context_.links[peer].our_salt) == id;
+  };
+  const Header* header = expired_.find(wire::short_id(id), matches);
+  if (header == nullptr && exact) header = expired_of_strangers_.find(wire::short_id(id), matches);
+  if (header == nullptr || policy_.wants_to_hear(*header)) return false;
+  // As if the body had come: if its sender is unknown, the policy may want to hear it after the next block.
+  if (policy_.most_in_stems(header->sender) == 0 && counts_as_rival(header->expiry, minute_))
+    add(peer, *header, Verdict::kReject);
+  return true;
+}
+
+bool RecentRejects::was_declined(PeerId peer, wire::LongId id, bool exact) {
   const auto has = [&](Table& table) {
     if (table.empty()) return false;
     bool found = false;
@@ -104,6 +123,8 @@ void RecentRejects::take_fitting(Time now, Table& table, ExpiryRange acceptable,
 }
 
 std::vector<RecentRejects::Retry> RecentRejects::reconsider(Time now, ExpiryRange acceptable) {
+  expired_.follow(acceptable);
+  expired_of_strangers_.follow(acceptable);
   const bool second_look = second_look_due(now);
   if (second_look) second_look_at_ = kNever;
   std::vector<Retry> retries;

@@ -15,6 +15,10 @@
 //
 // A peer names a transaction only once, and may be the last that holds it. So what an outbound peer brought
 // is asked for again of every outbound peer, and of every inbound one whose offer it has dealt with.
+//
+// What has expired by our clock is kept apart, in `ExpiredHeaders`. An offer of it is dealt with unless the
+// policy now wants to hear it as a rival. Nothing need be asked for again, so an exact id counts whoever
+// brought the body. Strangers have a table of their own, and it deals with no short id.
 #pragma once
 
 #include <bitset>
@@ -22,6 +26,7 @@
 #include <unordered_map>
 
 #include "larkspur/policy.hpp"
+#include "relay/admission/expired_headers.hpp"
 #include "relay/links/context.hpp"
 #include "relay/links/long_id.hpp"
 
@@ -33,6 +38,11 @@ class RecentRejects {
 
   void connected(PeerId peer) { peers_.reset(peer); }
   void add(PeerId peer, const Header& header, Verdict verdict);
+  // For what expires before `acceptable.earliest`.
+  void add_expired(Now now, PeerId peer, const Header& header, ExpiryRange acceptable) {
+    minute_ = now.minute;
+    (context_.links[peer].outbound() ? expired_ : expired_of_strangers_).add(header, acceptable);
+  }
   // Whether this peer's offer is hereby dealt with. Unless it is `exact`, only the short id counts.
   // If so, the peer is noted as one to ask.
   bool covers(PeerId peer, wire::LongId id, bool exact);
@@ -57,7 +67,7 @@ class RecentRejects {
   // Whether some of that may be wanted now. So is all by a sender who had no funds here, since it may be a
   // rival that the policy never heard.
   bool misses_forgotten(PeerId peer, ExpiryRange acceptable) const;
-  // Call after a reorganisation, which may change any verdict.
+  // Call after a reorganisation, which may change any verdict. What has expired stays so.
   void forget_all();
 
   void disconnected(PeerId peer) { peers_.reset(peer); }
@@ -83,6 +93,8 @@ class RecentRejects {
   };
 
   static std::size_t bit_of(PeerId peer) { return static_cast<std::size_t>(peer) % tuning::kAllLinks; }
+  bool was_declined(PeerId peer, wire::LongId id, bool exact);
+  bool has_expired(PeerId peer, wire::LongId id, bool exact);
   void forget(Overflow& overflow, const Header& header) const;
   void take_fitting(Time now, Table& table, ExpiryRange acceptable, bool second_look,
                     std::vector<Retry>& retries);
@@ -90,9 +102,12 @@ class RecentRejects {
   Context context_;
   const Policy& policy_;
   const Ledger& ledger_;
-  Table shared_;  // from outbound peers
+  Table shared_;            // from outbound peers
+  ExpiredHeaders expired_;  // from outbound peers too
+  ExpiredHeaders expired_of_strangers_;
   PerPeer<Peer> peers_;
   Time second_look_at_ = kNever;
+  Minute minute_ = 0;  // when the last expired body came
 };
 
 }  // namespace larkspur
