@@ -4,9 +4,9 @@
 
 **Cause.** A large block or rollback queues its payers for a review. Until its turn came, a payer was judged by the balance that it had before.
 
-**Fix.** Before a wallet whose payer is queued is refused, `AccountPolicy::affords_own` works out what the review is going to find. It keeps nothing, so `judge_own` stays `const`.
-That costs a pass over the payer's spends, for such a submission only.
+**Fix.** Before a wallet whose payer is queued is refused, `AccountPolicy::affords_own` works out what the review is going to find. That costs a pass over the payer's spends.
+At first each refusal made that pass, so a batch of a thousand made it a thousand times on the event loop. The result is now kept until the review, or until a block, a rollback or an expiry changes it.
 
 The ledger itself goes back before it takes the new branch's block. That was [a second way to the same answer](bug-unfunded-at-the-fork.md).
 
-**Test.** `Reviews.AWalletThatWaitsIsNotRefusedFor…`, once for a block and once for a rollback.
+**Test.** `Reviews.AWalletThatWaitsIsNotRefusedFor…`, once for a block and once for a rollback. For the batch, `Reviews.ABatchOfRefusalsReadsAWaitingPayersSpendsOnce…`.

@@ -26,6 +26,7 @@ void AccountPolicy::reload() {
     }
   }
   payers_.clear();
+  previews_.clear();
   next_shard_.reset();
   if (started_ || settings().chain_ledger || ledger().height() > 0) start();
   while (has_work()) work();
@@ -116,15 +117,20 @@ SpendVerdict AccountPolicy::affords_own(const Terms& terms, const InFlight& in_f
   const SpendVerdict found = room_for(terms, in_flight, payer->pending);
   if (found == SpendVerdict::kTake || !payer->queued) return found;
   // That was by the balance of a dropped or an older block. This is what the review is going to find.
-  Payer copy = *payer;
-  PendingSpends reviewed = nothing_pending(terms.payer);
+  return room_for(terms, in_flight, preview(terms.payer, *payer));
+}
+
+const PendingSpends& AccountPolicy::preview(const PublicKey& key, const Payer& payer) const {
+  if (const auto known = previews_.find(key); known != previews_.end()) return known->second;
+  Payer copy = payer;
+  PendingSpends reviewed = nothing_pending(key);
   for (const SpendsByNonce::Entry& each : take_in_review_order(copy)) {
     const PoolEntry entry = entry_at(pool(), each.handle);
     if (!entry.present || each.spend.nonce < reviewed.next_nonce()) continue;
     const Fate fate = fate_after_review(entry.fate, each.spend, reviewed);
     if (fate == Fate::kOpen || fate == Fate::kConfirmed) reviewed.add(each.spend, each.handle);
   }
-  return room_for(terms, in_flight, reviewed);
+  return previews_.emplace(key, std::move(reviewed)).first->second;
 }
 
 std::optional<Refusal> AccountPolicy::judge_own(const Header& header, const InFlight& in_flight) const {
@@ -327,6 +333,7 @@ std::vector<SpendsByNonce::Entry> AccountPolicy::take_in_review_order(Payer& pay
 }
 
 void AccountPolicy::review(const PublicKey& key) {
+  previews_.erase(key);
   Payer& payer = *payers_.find(key);
   const std::vector<SpendsByNonce::Entry> all = take_in_review_order(payer);
   payer = Payer{.pending = nothing_pending(key), .passed = std::move(payer.passed), .doubt = payer.doubt};
@@ -358,6 +365,7 @@ void AccountPolicy::review(const PublicKey& key) {
 
 void AccountPolicy::block_added(const Block& block) {
   if (!started_) start();
+  previews_.clear();
   Policy::block_added(block);
   for (const AccountUpdate& update : block.accounts) review_later(update.key);
   if (!block.partial) work();
@@ -418,6 +426,7 @@ std::size_t AccountPolicy::reopen_next() {
 }
 
 void AccountPolicy::review_later(const PublicKey& key) {
+  previews_.erase(key);
   Payer* payer = payers_.find(key);
   if (payer != nullptr && !std::exchange(payer->queued, true)) queue_.push_back(key);
 }
@@ -474,6 +483,7 @@ void AccountPolicy::minute_changed() {
 
 void AccountPolicy::expired(Minute minute) {
   expired_through_ = minute;
+  previews_.clear();
   for (const PublicKey& key : heard_.expire(minute)) review_later(key);
   review_due(minute);
   if (coverage_changes_)

@@ -120,6 +120,7 @@ class AccountPolicy final : public Policy {
   // so that it reaches shops whose own peers never had it.
   bool would_be_shown(const Terms& terms) const;
   static SpendVerdict room_for(const Terms& terms, const InFlight& in_flight, const PendingSpends& pending);
+  const PendingSpends& preview(const PublicKey& key, const Payer& payer) const;
   SpendVerdict affords_own(const Terms& terms, const InFlight& in_flight) const;
   void change_fate(Position position, Fate fate);
   void minute_changed() override;
@@ -156,6 +157,8 @@ class AccountPolicy final : public Policy {
   Minute due_by_ = 0;
   std::optional<std::size_t> next_shard_;
   std::deque<PublicKey> queue_;
+  // What the reviews of some of those will find, so that a batch of refusals works it out only once.
+  mutable std::map<PublicKey, PendingSpends> previews_;
   Pass naming_;                                         // entries that `poll_coverage_change` has yet to name
   std::optional<std::set<Position>> coverage_changes_;  // none are kept until somebody polls
 };

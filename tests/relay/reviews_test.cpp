@@ -92,6 +92,22 @@ TEST_F(Reviews, AWalletThatWaitsIsNotRefusedForTheBalanceThatItHadBeforeABlock) 
   EXPECT_TRUE(!beyond && code(beyond.error()) == "unfunded");
 }
 
+TEST_F(Reviews, ABatchOfRefusalsReadsAWaitingPayersSpendsOnceAndABlockStillChangesTheAnswer) {
+  constexpr std::uint64_t kSpends = 1000;
+  network.settle(node, funding_all(kSpends * 1000));
+  network.inject(node, of_all(0));
+  network.inject(node, spends(kPayers, 1, kSpends - 1));
+  network.settle(node, funding_all(kSpends * 1000 + 1));
+  ASSERT_TRUE(node.relay->reviewing());
+  node.pool.entries_read = 0;
+  for (const RawTx& raw : spends(kPayers, kSpends, 100))
+    EXPECT_FALSE(node.relay->submit(network.now(node), raw));
+  EXPECT_LT(node.pool.entries_read, 5 * kSpends);
+  network.settle(node, funding(kPayers, kRich));
+  ASSERT_TRUE(node.relay->reviewing());
+  EXPECT_TRUE(node.relay->submit(network.now(node), spend(kPayers, kSpends)));
+}
+
 TEST_F(Reviews, AWalletThatWaitsIsNotRefusedForTheBalanceOfADroppedBlock) {
   fund_and_fill(of_all(0));
   network.settle(node, funding_all(1000));
