@@ -19,5 +19,7 @@ The cost: an honest pusher that is over five seconds behind may lose its link to
 **What was tried.** Excusing a pusher's share of the growth was not enough. The flooder lasted 13 s, and by then honest links had died.
 
 **What is left.** A flooder with coins can send declined spends, which are still excused up to the pool's growth.
+And payments of a payer that the node's ledger has yet to fund are not excused. If those are half of the traffic, a congested node drops its honest pushers, without blame.
+`KnownIssue.ACongestedHomeNodeWhoseChainLagsKeepsItsHonestPushers` shows that.
 
 **Test.** `OneTraitorAtHome.ThatFloodsASlowLineIsDroppedWithinSeconds` and `Budget.AFlooderThatComesBackOnceTheLineIsClearCannotFillItAgain`.

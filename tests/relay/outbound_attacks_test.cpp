@@ -338,6 +338,42 @@ TEST_P(OneTraitor, CannotGetASteadyWalletRefusedByReplayingWhatALaggingChainHasY
   EXPECT_GT(replay.star.leaf.pool.count(), 13'000);
 }
 
+TEST_P(OneTraitor, CannotHideARealOverloadFromANodeThatFollowsAChain) {
+  ReplayByATraitor replay(kind());
+  Star& star = replay.star;
+  replay.traitor.back.tamper = [](wire::Message& message) {
+    if (auto* tally = std::get_if<wire::Tally>(&message)) *tally = {};
+    return true;
+  };
+  for (TestLink* feed : star.feeds) feed->back.latency = 300ms;
+  int refused = 0;
+  for (int step = 0; step < 400; ++step) {
+    star.load(20ms, 1000);
+    for (int each = 0; each < 2; ++each)
+      refused += star.network.submit(star.leaf, payment(star.nonce++)) ? 0 : 1;
+  }
+  EXPECT_GT(refused, 100);
+}
+
+// By its own ledger those payers have nothing, so its honest pushers look like flooders.
+TEST(KnownIssue, ACongestedHomeNodeWhoseChainLagsKeepsItsHonestPushers) {
+  Star star(chained(home()));
+  Block funds;
+  for (std::uint64_t payer = 1; payer <= 100; ++payer) {
+    funds.accounts.push_back({key(payer), {kRich, 0}});
+    if (payer == 50) star.network.settle(star.leaf, funds);
+  }
+  for (TestNode* hub : star.hubs) star.network.settle(*hub, funds);
+  for (TestLink* feed : star.feeds) feed->back.latency = 500ms;
+  for (std::uint64_t nonce = 0; nonce < 150 && star.network.nobody_was_dropped(); ++nonce) {
+    std::vector<RawTx> all;
+    for (std::uint64_t payer = 1; payer <= 100; ++payer) all.push_back(spend(payer, nonce));
+    star.spread(all);
+    star.network.run(66ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(star.network.nobody_was_dropped()), "nobody_was_dropped");
+}
+
 // The other peers' tallies take a few seconds to show that the payments are not new.
 TEST(KnownIssue, AWalletThatStartsJustAsATraitorsReplayDoesIsNotRefused) {
   ReplayByATraitor replay(listening());

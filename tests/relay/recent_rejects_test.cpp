@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "tests/relay/chained.hpp"
 #include "tests/relay/scripted_peer.hpp"
 
@@ -441,6 +443,30 @@ TEST(Shelved, AnOwnPaymentLeavesByAStemAgainWhenItsFundsComeBack) {
   network.run(tuning::kAfterShelf + tuning::kOriginEmbargo / 2);
   EXPECT_EQ(link.out.all<wire::Stem>().size(), 2);
   EXPECT_FALSE(node.has(spend(1, 0)));
+}
+
+// It is bounded only by what outbound peers may have declined: 0.7 MB for each stranger.
+TEST(KnownIssue, ABlockQueuesNoMoreIdsForAStrangerThanItsOwnOffersCould) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  const auto sources = network.scripts(node, kOutbound, 4);
+  TestLink& stranger = network.script(node, kInbound);
+  answer_from(network, stranger);
+  network.run(1s);
+  Block funds;
+  for (std::uint64_t payer = 1; payer <= 100; ++payer, network.run(10ms)) {
+    funds.accounts.push_back({key(payer), {kRich, 0}});
+    network.say(*sources[payer % 4], wire::Bodies{spends(payer, 0, 100)});
+    network.run(10ms);
+    network.say(stranger, unasked(stranger, spends(payer, 0, 100)));
+  }
+  for (TestLink* source : sources) network.hang_up(*source);
+  ASSERT_TRUE(stranger.out.all<wire::Request>().empty());
+  network.settle(node, funds);
+  network.run(5s);
+  std::size_t queued = 0;
+  for (const wire::Request& request : stranger.out.all<wire::Request>()) queued += request.ids.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(queued, tuning::kMostOfferedIds), "queued");
 }
 
 TEST(DeclinedFromAnOutboundPeer, IsAskedOfTheInboundPeersThatShowedItAndOfNoOther) {

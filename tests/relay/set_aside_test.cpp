@@ -1,4 +1,6 @@
 // Payments that a block leaves unaffordable: journal/setting-aside.md.
+#include <gtest/gtest-spi.h>
+
 #include "chain/account_policy.hpp"
 #include "relay/stem/own_payments.hpp"
 #include "tests/relay/chained.hpp"
@@ -75,6 +77,36 @@ TEST_F(SetAside, ThatThePoolHasDroppedKeepsNoOwnPaymentInItsRangeFromLeaving) {
   network.run(5s);
   for (TestNode* each : {&node, &peer}) network.settle(*each, funding(2, 2000));
   EXPECT_TRUE(network.run_until([&] { return peer.has(spend(2, 1)); }, kPromised));
+}
+
+// Its pool can't take the payment, so it never sees it return. A stem of an old payment names its sender.
+TEST(KnownIssue, AnOwnPaymentInADroppedRangeIsNotStemmedAgainOnceEveryPeerHoldsIt) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  network.settle(node, funding(2, 2000));
+  network.inject(node, {spend(2, 0), spend(2, 2)});
+  network.settle(node, funding(2, 0));
+  for (const Position position : {0, 1}) node.pool.drop(position);
+  node.outbox.emplace(spend(2, 1).id(), Transaction::checked_earlier(spend(2, 1)));
+  network.restart(node);
+  int stems = 0;
+  std::vector<TestNode*> peers;
+  while (peers.size() < 3) {
+    peers.push_back(&network.add(chained()));
+    network.settle(*peers.back(), funding(2, 2000));
+    network.dial(node, *peers.back()).out.tamper = [&](const wire::Message& message) {
+      stems += std::holds_alternative<wire::Stem>(message) ? 1 : 0;
+      return true;
+    };
+    if (peers.size() > 1) network.dial(*peers.back(), *peers.front());
+  }
+  network.run(5s);
+  network.settle(node, funding(2, 2000));
+  network.run(1min);
+  for (const TestNode* peer : peers) ASSERT_TRUE(peer->has(spend(2, 1)));
+  stems = 0;
+  network.run(5min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stems, 0), "stems");
 }
 
 TEST_F(SetAside, IsForgottenTwoMinutesAfterItHasExpired) {
