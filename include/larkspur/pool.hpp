@@ -92,7 +92,9 @@ class Pool {
   // False while its disk lags far behind, or is all but full. The relay then acts as if the pool were full,
   // and appends only what a block has confirmed or the node has acknowledged.
   virtual bool takes_more() const { return true; }
-  // True some way before the disk is that full. Wallets are then refused.
+  // False once those have taken half of the room that was left. Then what a block confirms must wait too.
+  virtual bool takes_confirmed() const { return true; }
+  // True some way before the pool takes no more. Wallets are then refused.
   virtual bool short_of_disk() const { return false; }
   // Gives a present entry its fate. A confirmed entry can only become open again, which a reorganisation
   // causes. A restart may leave a settled entry open, and the relay then settles it again from the ledger.

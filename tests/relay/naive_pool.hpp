@@ -111,7 +111,8 @@ class NaivePool final : public Pool {
   }
 
   Minute lost_through() const override { return damaged_through; }
-  bool takes_more() const override { return !disk_lags; }
+  bool takes_more() const override { return !disk_lags && !disk_is_full; }
+  bool takes_confirmed() const override { return !disk_is_full; }
   bool short_of_disk() const override { return disk_is_short; }
   void append(const Transaction& transaction, bool backlog) override {
     EXPECT_FALSE(find(transaction.id())) << "delivered twice";
@@ -187,6 +188,7 @@ class NaivePool final : public Pool {
   mutable std::size_t lookups = 0;
   Minute damaged_through = 0;
   bool disk_lags = false;
+  bool disk_is_full = false;
   bool disk_is_short = false;
   std::vector<Position> ground_matches;  // stands in for a short id that took hours of grinding
   mutable std::size_t entries_read = 0;

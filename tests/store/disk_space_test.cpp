@@ -174,6 +174,22 @@ TEST(FullDisk, IsNeverReachedByAPoolWhichTakesMoreOnceItsEntriesExpireOrRoomIsMa
   }
 }
 
+TEST(FullDisk, IsNeverReachedByConfirmedPaymentsWhichMayTakeHalfOfTheReserve) {
+  FragileFolder folder;
+  folder.set_capacity(10 * kSegmentBytes);
+  RunningPool node(folder, kSegmentBytes);
+  std::size_t in_reserve = 0;
+  while (node.pool.takes_confirmed() && node.pool.end() < 1000) {
+    in_reserve += node.pool.takes_more() ? 0 : 1;
+    node.pool.append(make({node.pool.end()}), false);
+  }
+  ASSERT_TRUE(node.settle());
+  ASSERT_EQ(node.alarm.take(), std::nullopt);
+  EXPECT_GT(in_reserve, 0);
+  node.pool.expire(100 + kMinutesRivalsLinger);
+  EXPECT_TRUE(eventually([&] { return node.pool.takes_confirmed(); }));
+}
+
 TEST(StalledDisk, HoldsUpNoAppendAndMakesThePoolTakeNoMoreUntilItHasCaughtUp) {
   FragileFolder folder;
   RunningPool node(folder, PoolLogOptions::kMostSegmentBytes);

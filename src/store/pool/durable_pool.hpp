@@ -80,6 +80,7 @@ class DurablePool final : public Pool {
   void settle(Position position, Fate fate) override;
   void append(const Transaction& transaction, bool backlog) override;
   bool takes_more() const override { return log_.takes_more(); }
+  bool takes_confirmed() const override { return log_.takes_confirmed(); }
   bool short_of_disk() const override { return log_.short_of_disk(); }
   void expire(Minute minute) override;
   void set_aside(Minute minute) override;

@@ -41,6 +41,10 @@ class PoolLog {
   Minute synced_expiry() const { return std::max(recovered_expiry_, writer_->synced_expiry()); }
 
   bool takes_more() const { return writer_->takes_more(); }
+  bool takes_confirmed() const {
+    const Space left = writer_->space();
+    return left.available >= left.reserve() / 2;
+  }
   bool short_of_disk() const { return writer_->space().is_short(); }
 
   void hurry() { writer_->hurry(); }
