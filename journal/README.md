@@ -193,3 +193,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [An honest peer was blamed for a debt that was no fault of its own](bug-blamed-for-a-blameless-debt.md)
 - [A fast clock had the same expired payments fetched again and again](bug-expired-fetched-again.md)
 - [Confirmed payments could fill the disk that the pool had left free](bug-confirmed-fill-the-disk.md)
+- [A node said `ready` as soon as a block made room](bug-ready-as-room-appears.md)

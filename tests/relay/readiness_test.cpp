@@ -1,4 +1,5 @@
 // When a node says that it is ready, and that it keeps up.
+#include "tests/relay/chained.hpp"
 #include "tests/relay/star.hpp"
 
 namespace larkspur::testing {
@@ -31,6 +32,27 @@ TEST(Ready, IsLostWhileMostPeersStillSupplyABacklog) {
   ASSERT_TRUE(star.network.run_until([&] { return star.leaf.pool.count() > 2000; }, kPromised));
   EXPECT_FALSE(star.ready());
   EXPECT_TRUE(star.network.run_until([&] { return star.ready(); }, 30s));
+}
+
+TEST(Ready, DoesNotComeWithRoomWhileWhatFoundNoRoomIsStillMissing) {
+  TestNetwork network;
+  const std::vector<RawTx> all = payments(0, 120);
+  Settings small = home();
+  small.pool_bytes = 100 * 300;
+  TestNode& node = network.add(small);
+  network.dial(node, network.add(listening(), all));
+  network.run(3s);
+  std::vector<RawTx> held = all;
+  std::erase_if(held, [&](const RawTx& raw) { return !node.has(raw); });
+  ASSERT_LT(held.size(), all.size());
+
+  // After a reorganisation a whole round waits, and an ordinary one goes first.
+  network.settle(node, Block{.height = 1});
+  network.drop_blocks(node, 1);
+  network.settle(node, confirming(held, {.height = 1}));
+  const auto ready = [&] { return network.status(node).ready; };
+  EXPECT_TRUE(network.run_until(ready, kPromised));
+  EXPECT_EQ(node.pool.end(), all.size());
 }
 
 // Keep-alives still come, so only the age of the evidence can tell.

@@ -40,6 +40,8 @@ class TallyChecker {
   void disconnected(PeerId peer) { peers_.reset(peer); }
   // Makes the next round with this peer a whole one, as soon as we can afford that.
   void resync(Time now, PeerId peer);
+  // The pool has had no room for what this peer holds. We are not level with it before the next whole round.
+  void found_no_room(Time now, PeerId peer);
   // After a reorganisation, a peer that has yet to hear of it would differ from us by whole blocks, and list
   // them all. So such rounds wait for a moment.
   void await_peers_ledgers(Time now) {
@@ -122,6 +124,7 @@ class TallyChecker {
     Time due = kNever;           // the next round, or the end of the grace
     Time resync_since = kNever;  // a whole round has been wanted since then
     Time asked_at = kLongAgo;
+    bool found_no_room = false;   // since the last whole round began
     Time level_at = kLongAgo;     // we hold all that it held then
     Time complete_at = kLongAgo;  // and no whole round was wanted before then
     Time owes_since = kNever;     // a tally or a page, as first seen by a review
