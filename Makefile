@@ -2,6 +2,7 @@
 # make demo     a network of real nodes on this machine, and its live page, until Ctrl-C; FLAGS=... go to the lab
 # make test     everything that CI runs
 # make test-races   real nodes under load, with the thread sanitizer
+# make test-known-issues   the slow tests of open bugs, which are expected to fail
 # make deb      Debian packages of the node and of the library, in build-deb/
 # make dist     a static tarball and a container image of the node, in build-dist/
 # make bench    the benchmarks
@@ -16,7 +17,7 @@ JOBS ?= $(shell scripts/count-jobs)
 JOBS := $(JOBS)
 PYTHON ?= /usr/bin/python3
 CODE = $(shell find include src lab tests bench fuzz examples -name '*.cpp' -o -name '*.hpp')
-PYTEST_FOLDERS = tests/tree tests/process tests/promises
+PYTEST_FOLDERS = tests/tree tests/process tests/promises tests/known_issues
 # A test of real processes runs several nodes, and some hold them to the clock.
 TEST_WORKERS = $(shell expr $(JOBS) / 4)
 CTEST = ctest --parallel $(JOBS) --timeout 600 --output-on-failure --no-tests=error
@@ -29,7 +30,7 @@ SPARE_JOBS = $(shell expr $(JOBS) - 16)
 SIDE_BY_SIDE = $(shell test $(SPARE_JOBS) -ge 8 && echo yes)
 
 .NOTPARALLEL:
-.PHONY: all demo test test-unit test-process test-side-by-side test-asan test-tsan test-races asan tsan bench figures fuzz format check-format tidy lint \
+.PHONY: all demo test test-unit test-process test-side-by-side test-asan test-tsan test-races test-known-issues asan tsan bench figures fuzz format check-format tidy lint \
         deb dist test-dist static test-static configure packages test-packages analysis-packages clean
 
 all: configure
@@ -83,6 +84,9 @@ test-races: test-packages
 	build-tsan/tests/link_test --gtest_brief=1
 	TSAN_OPTIONS=halt_on_error=1 LARKSPUR_BUILD=$(CURDIR)/build-tsan $(PYTHON) -m pytest tests/process/test_cores.py
 	TSAN_OPTIONS=halt_on_error=1 $(PYTHON) bench/node_catch_up.py build-tsan/larkspur --payments 100000 --peers 3 --runs 1
+
+test-known-issues: test-packages all
+	$(PYTHON) -m pytest -rxX tests/known_issues/slow.py
 
 bench: configure
 	ninja -C build -j$(JOBS) benchmarks

@@ -194,3 +194,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A fast clock had the same expired payments fetched again and again](bug-expired-fetched-again.md)
 - [Confirmed payments could fill the disk that the pool had left free](bug-confirmed-fill-the-disk.md)
 - [A node said `ready` as soon as a block made room](bug-ready-as-room-appears.md)
+- [What is left open](bug-left-open.md)

@@ -1,0 +1,28 @@
+"""Open bugs that take minutes to show, or depend on timing. `make test-known-issues` runs them, as root on a quiet machine."""
+
+import sys
+
+import pytest
+
+from runs import always_fails, run, script, simulate, usually_fails
+
+
+@always_fails
+@pytest.mark.parametrize("scenario", ["poisoning-spies", "combined-spies", "rolling-restarts"])
+def test_spies_name_under_a_fifth_of_the_senders(scenario):
+    simulate(scenario)
+
+
+@usually_fails
+def test_a_public_node_on_a_slow_upload_keeps_its_deadlines():
+    run([sys.executable, "-B", "tests/soak/soak.py", "uploads", "9401"], "BUG")
+
+
+@usually_fails
+def test_strangers_with_thousands_of_addresses_keep_no_restarted_node_out():
+    script("slots_filled_from_many_groups")
+
+
+@usually_fails
+def test_a_flood_at_the_seeds_stops_no_new_sender_that_uses_tor():
+    script("proxied_sender_blocked_at_seeds")

@@ -1,0 +1,62 @@
+"""Open bugs that a quick, deterministic run of the simulator shows. The README's "Known issues" describes them."""
+
+import pytest
+
+from runs import always_fails, simulate, swarm
+
+pytestmark = always_fails
+
+
+@pytest.mark.parametrize("seed", [701053, 702167, 703949, 707743, 708652, 708995])
+def test_payments_are_in_time_at_a_node_whose_chain_starts_late(seed):
+    swarm(f"--shops --seed {seed}")
+
+
+@pytest.mark.parametrize("flags", ["--seed 121399", "--seed 616270", "--shops --seed 707890", "--shops --seed 222414"])
+def test_a_flooder_makes_no_payment_late_on_a_slow_line(flags):
+    swarm(flags)
+
+
+@pytest.mark.parametrize("seed", [141787, 605731])
+def test_a_payment_is_in_time_though_half_of_the_nodes_fail_as_it_gets_out(seed):
+    swarm(f"--seed {seed}")
+
+
+@pytest.mark.parametrize("scenario", ["most-peers-lost", "left-with-a-withholder"])
+def test_payments_are_in_time_at_a_node_that_loses_most_peers_at_once(scenario):
+    simulate(scenario)
+
+
+def test_a_burst_that_is_launched_at_its_deadline_is_in_time():
+    swarm("--seed 124328")
+
+
+def test_a_node_on_a_very_slow_upload_takes_no_more_than_it_carries():
+    simulate("busy-home-wallet")
+
+
+@pytest.mark.parametrize("flags", ["--seed 619811", "--shops --seed 706944"])
+def test_payments_through_tor_are_in_time_while_recipients_are_away(flags):
+    swarm(flags)
+
+
+@pytest.mark.parametrize("seed", [879, 966])
+def test_a_wiped_node_is_in_time_when_its_only_seed_returns_late(seed):
+    swarm(f"--seed {seed} --set discovery.seeds=1")
+
+
+@pytest.mark.parametrize("flags", [
+    *(f"--seed {seed}" for seed in (900118, 7201535, 7202779, 7203183, 7203419, 9210100, 9210135, 9210242)),
+    *(f"--edges --seed {seed}" for seed in (9110361, 9110432)),
+])
+def test_no_payment_is_late_in_the_runs_that_nobody_has_traced(flags):
+    swarm(f"--shops {flags}")
+
+
+def test_no_rival_stays_silent_between_full_pools():
+    swarm("--shops --seed 120 --set network.pool_mb=0.1")
+
+
+@pytest.mark.parametrize("seed", [9200848, 9210001])
+def test_the_judge_demands_no_cover_for_what_is_over_a_payers_cap(seed):
+    swarm(f"--shops --seed {seed}")
