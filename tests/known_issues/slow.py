@@ -19,6 +19,11 @@ def test_a_public_node_on_a_slow_upload_keeps_its_deadlines():
 
 
 @usually_fails
+def test_honest_sales_are_counted_among_clocks_that_are_minutes_apart():
+    run([sys.executable, "-B", "tests/soak/soak.py", "clocks", "9201"], "BUG")
+
+
+@usually_fails
 def test_strangers_with_thousands_of_addresses_keep_no_restarted_node_out():
     script("slots_filled_from_many_groups")
 
