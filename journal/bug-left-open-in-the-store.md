@@ -20,6 +20,10 @@ as it would have after the ten minutes. Taking no more instead would let the sam
 **A pool that has lost whole segments along with its manifest may show their ids again.** Without the manifest, a lost segment looks like one that expired.
 Closing the pool after every lost manifest would cure it, and would cost 70 minutes where nothing was lost.
 
+**A repair trusts the clock, if no entry follows the lost ones.** A clock that is ahead then closes the pool until the time that it showed, and 70 minutes more. Putting the clock right does not help; removing the pool does.
+A clock that is behind closes it too briefly, so the lost ids may be shown again. Nothing else in the files says when the node last ran.
+The repair brought both faults. It stays, since before it any damage stopped the node, and the only remedy showed every id again.
+
 The next three can lose an acknowledged payment that has left the outbox. Peers had shown that they held it, so it is lost to the network only if they all lied or lost it too.
 
 **A start with a fast clock, on a disk with no room at all, deletes acknowledged payments with the rest of the pool.** A copy needs room, and the deletion is what makes it.

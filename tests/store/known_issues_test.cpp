@@ -69,6 +69,28 @@ TEST(KnownIssue, APoolThatLostASegmentAlongWithItsManifestKnowsThatItLostEntries
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(RunningPool(folder).pool.lost_through(), 0), "lost_through");
 }
 
+// The lost entries came in this minute, and the repair's clock says another.
+Minute lost_through_after_repair(Minute came_at, Minute repaired_at) {
+  FragileFolder folder;
+  {
+    RunningPool node(folder);
+    node.wall_ms = std::int64_t{came_at} * 60'000;
+    node.pool.append(make({.expiry = came_at + 30}), false);
+  }
+  folder.remove(Segment{0}.file_name());
+  repair_pool(larkspur_chain(), folder, repaired_at, [](auto) {});
+  return RunningPool(folder).pool.lost_through();
+}
+
+TEST(KnownIssue, ARepairByAFastClockClosesThePoolNoLongerThanAnyOther) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost_through_after_repair(90, 500'000), 170U), "lost_through");
+}
+
+TEST(KnownIssue, ARepairByASlowClockStillKeepsOutWhatWasLost) {
+  EXPECT_GE(lost_through_after_repair(90, 90), 120U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(lost_through_after_repair(90, 0), 120U), "lost_through");
+}
+
 TEST(KnownIssue, AnOldBodyIsServedWithoutAReadOnTheCallersThread) {
   FragileFolder folder;
   RunningPool(folder).pool.append(make({0}), false);

@@ -6,7 +6,8 @@
 // can be worked out. The rest becomes a gap. A lost manifest is made anew from the segments' names.
 //
 // No id is delivered twice either. Nothing says which ids a gap stands for, so it notes the latest expiry
-// that they can have had: `Pool::lost_through`. That closes the pool for up to 70 minutes.
+// that they can have had: `Pool::lost_through`. That closes the pool for up to 70 minutes, if the clock
+// is right.
 #pragma once
 
 #include <functional>
