@@ -185,8 +185,15 @@ async def test_silent_peers_are_dropped_early_only_if_they_are_most_but_not_all(
     watched.stranger.close()
     for peer in watched.peers[:silent]:
         peer.fall_silent()
-    start = time.monotonic()
+    start = time.time()
     await until(lambda: any(peer.dropped for peer in watched.peers), seconds + 1.5, "a link to end")
-    assert time.monotonic() - start > seconds - 0.1
+
+    def counts_as_silent_after(peer):
+        """docs/protocol.md: "For a peer whose answer is 0.6 s late, 2 s of silence is enough." """
+        asked = [at - start for at, kind, _ in peer.heard if kind == wire.GET_TALLY and at > start]
+        return min([seconds, *(max(2, at + 0.6) for at in asked)])
+
+    earliest = max(map(counts_as_silent_after, watched.peers[:silent])) if seconds < 5 else seconds
+    assert time.time() - start > earliest - 0.1
     await until(lambda: all(peer.dropped for peer in watched.peers[:silent]), 1, "the other silent links to end")
     assert not any(peer.dropped for peer in watched.peers[silent:])
