@@ -8,6 +8,8 @@
 
 The test that came with the rule demanded a cut within 5 s of a start. No node can pass both, since it sees the same in each: steady wallets, and a pool that fills at over twice the peak. That test now allows the ten seconds too.
 
+A node whose pool has never held anything, and which is level with its peers, knows that nobody paid before. It still cuts at once.
+
 So a node that starts into a real overload takes all that its wallets send for 10 s longer. The simulator's runs of the four overload scenarios of `scripts/fault-runs` have as many late payments as before: one, on seed 10.
 
 **Test.** `Overload.ANodeThatStartsDuringARushRefusesNothing` and `Overload.NorDoesOneThatWasFrozenAsASpikeBegan`.

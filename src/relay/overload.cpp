@@ -1,6 +1,14 @@
 #include "relay/overload.hpp"
 
 namespace larkspur {
+namespace {
+
+// It takes this many to say what wallets did before the rate rose.
+std::size_t periods_kept() { return tuning::kUsualSpread / tuning::kOverloadPeriod + 1; }
+
+}  // namespace
+
+void Overload::found_idle() { periods_.assign(periods_kept(), {}); }
 
 void Overload::review(Time now, std::uint64_t deliveries, std::ptrdiff_t heard) {
   if (now - measured_at_ < tuning::kOverloadPeriod) return;
@@ -13,7 +21,7 @@ void Overload::review(Time now, std::uint64_t deliveries, std::ptrdiff_t heard) 
   if (!cap_ || 2 * heard > cap_->heard) in_touch_at_ = now;
   cut_off_ = in_touch_at_ < now && now - in_touch_at_ < tuning::kPromisedCatchUp;
   if (periods_.size() < 2) return;
-  const bool just_started = std::ssize(periods_) <= tuning::kUsualSpread / tuning::kOverloadPeriod + 1;
+  const bool just_started = periods_.size() <= periods_kept();
   if (!cap_ && (just_started || excess_ == 0)) {
     calm_at_ = now;
     calm_demand_ = std::max(periods_[0].demand, periods_[1].demand);

@@ -64,6 +64,12 @@ TEST(Overload, NorDoesOneThatWasFrozenAsASpikeBegan) {
   EXPECT_EQ(network.refused, 0);
 }
 
+TEST(Overload, OneThatFoundTheNetworkIdleCutsWithinFiveSeconds) {
+  Steady network;
+  network.overload.found_idle();
+  EXPECT_NEAR(network.run(9000, 5s), 3200, 150);
+}
+
 // For its first seconds that looks just like a rush.
 TEST(Overload, ButOneThatStartsIntoThriceThePeakCutsOnceARushWouldBeOver) {
   Steady network;
