@@ -196,3 +196,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A node said `ready` as soon as a block made room](bug-ready-as-room-appears.md)
 - [What is left open](bug-left-open.md)
 - [A test of silent peers failed one time in twelve](bug-silent-peers-test.md)
+- [A sender handed a peer the same payment twice](bug-handed-over-twice.md)

@@ -127,5 +127,16 @@ TEST(SmallSide, FindsItselfFromShortListsIfEachNamesSomebodyOnIt) {
   }
 }
 
+TEST(Rush, AfterAHealAtThePeakNoWalletIsRefusedAndNoBodyIsSentTwice) {
+  constexpr std::string_view kScenario = R"(
+    drain = 12
+    network = {public = 4, home = 4}
+    load = [{seconds = 26, rate = 3000}]
+    fault = [{kind = "partition", among = "home", share = 1, at = 2, seconds = 15},
+             {kind = "crash", among = "public", share = 0.25, at = 15, seconds = 2}])";
+  const Plan plan = make_plan(parse_scenario(kScenario, "rush", {}).value());
+  EXPECT_EQ(simulate(plan, {.threads = 1, .estimators = false}).value().violations.total(), 0);
+}
+
 }  // namespace
 }  // namespace larkspur::lab

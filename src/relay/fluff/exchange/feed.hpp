@@ -69,7 +69,7 @@ class Feed {
     PositionSet known;
     std::array<Requested, 2> requested;  // fresh and backlog
     Fifo<Position> handed_over;
-    PositionSet handed;  // lately, so that none is twice
+    PositionSet handed;  // so that none is twice; of an inbound peer, only the latest
   };
   // A timer and the peers that share it. It keeps its own time even while there is nothing to send, so
   // that the delay to a peer doesn't tell when the transaction arrived.
