@@ -8,7 +8,7 @@
 
 The test that came with the rule demanded a cut within 5 s of a start. No node can pass both, since it sees the same in each: steady wallets, and a pool that fills at over twice the peak. That test now allows the ten seconds too.
 
-A node whose pool has never held anything, and which is level with its peers, knows that nobody paid before. It still cuts at once.
+A node whose pool has never held anything, and which is level with its peers, knows that nobody paid before. It still cuts at once. Like any node, it then refuses a wallet that began less than 2.5 s before a rush, which is a known issue.
 
 So a node that starts into a real overload takes all that its wallets send for 10 s longer. The simulator's runs of the four overload scenarios of `scripts/fault-runs` have as many late payments as before: one, on seed 10.
 

@@ -8,7 +8,10 @@ std::size_t periods_kept() { return tuning::kUsualSpread / tuning::kOverloadPeri
 
 }  // namespace
 
-void Overload::found_idle() { periods_.assign(periods_kept(), {}); }
+void Overload::found_idle() {
+  if (periods_.size() < periods_kept())
+    periods_.insert(periods_.begin(), periods_kept() - periods_.size(), {});
+}
 
 void Overload::review(Time now, std::uint64_t deliveries, std::ptrdiff_t heard) {
   if (now - measured_at_ < tuning::kOverloadPeriod) return;

@@ -28,7 +28,8 @@ class Overload {
   // the sources that have just spoken. If that has halved since the cut, a low rate means only that we are
   // cut off.
   void review(Time now, std::uint64_t deliveries, std::ptrdiff_t heard);
-  // Nobody has paid yet, here or at our peers. So a new node need not guess what came before its start.
+  // No payment has reached our pool or our peers' yet. So a new node need not guess what came before its
+  // start.
   void found_idle();
   // Whether a wallet's payment may be taken now.
   bool admit(Time now);

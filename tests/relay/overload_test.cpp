@@ -1,5 +1,6 @@
 #include "relay/overload.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace larkspur {
@@ -68,6 +69,22 @@ TEST(Overload, OneThatFoundTheNetworkIdleCutsWithinFiveSeconds) {
   Steady network;
   network.overload.found_idle();
   EXPECT_NEAR(network.run(9000, 5s), 3200, 150);
+}
+
+TEST(Overload, AnEmptyPoolDoesNotMakeItForgetWhatItsWalletsHaveBeenSending) {
+  Steady network;
+  network.run(3000, 5s);
+  network.overload.found_idle();
+  network.run(3000, 3s, 15'000);
+  EXPECT_EQ(network.refused, 0);
+}
+
+TEST(KnownIssue, AWalletThatBeginsJustBeforeARushIsNotRefused) {
+  Steady network;
+  network.run(0, 5s);
+  network.run(1000, 1s);
+  network.run(1000, 3s, 15'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(network.refused, 0), "refused");
 }
 
 // For its first seconds that looks just like a rush.
