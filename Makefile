@@ -17,7 +17,7 @@ JOBS ?= $(shell scripts/count-jobs)
 JOBS := $(JOBS)
 PYTHON ?= /usr/bin/python3
 CODE = $(shell find include src lab tests bench fuzz examples -name '*.cpp' -o -name '*.hpp')
-PYTEST_FOLDERS = tests/tree tests/process tests/promises tests/known_issues
+PYTEST_FOLDERS = tests/tree tests/process tests/promises
 # A test of real processes runs several nodes, and some hold them to the clock.
 TEST_WORKERS = $(shell expr $(JOBS) / 4)
 CTEST = ctest --parallel $(JOBS) --timeout 600 --output-on-failure --no-tests=error
@@ -25,12 +25,9 @@ TEST_TIMES = Testing/Temporary/CTestCostData.txt
 
 # The sanitizer build and clang-tidy each compile everything again, which is too slow for a small machine.
 THOROUGH ?= $(shell test $(JOBS) -ge 8 && echo yes)
-# The tests of real processes mostly wait, and none is sized for more than 16 cores. Any others can compile meanwhile.
-SPARE_JOBS = $(shell expr $(JOBS) - 16)
-SIDE_BY_SIDE = $(shell test $(SPARE_JOBS) -ge 8 && echo yes)
 
 .NOTPARALLEL:
-.PHONY: all demo test test-unit test-process test-side-by-side test-asan test-tsan test-races test-known-issues asan tsan bench figures fuzz format check-format tidy lint \
+.PHONY: all demo test test-unit test-process test-simulated test-asan test-tsan test-races test-known-issues asan tsan bench figures fuzz format check-format tidy lint \
         deb dist test-dist static test-static configure packages test-packages analysis-packages clean
 
 all: configure
@@ -40,23 +37,20 @@ demo: configure
 	ninja -C build -j$(JOBS) larkspur larkspur-baseline larkspur-lab
 	build/larkspur-lab testnet $(FLAGS)
 
+# One after the other: the tests that hold real nodes to the clock must not share the machine with a compiler.
 ifneq ($(THOROUGH),yes)
-test: test-packages test-unit test-process check-format
+test: test-packages test-unit test-simulated test-process check-format
 	@echo "Left out the static build, the sanitizers and clang-tidy: 'make test THOROUGH=yes' runs them."
-else ifneq ($(SIDE_BY_SIDE),yes)
-test: test-packages test-unit test-process check-format test-static test-dist test-asan tidy
 else
-test: test-packages test-unit check-format test-side-by-side test-asan
+test: test-packages test-unit test-simulated test-process check-format test-static test-dist test-asan tidy
 endif
-
-# Each line is a `make` of its own. Neither configures build/ again, since the other is reading it.
-test-side-by-side: test-packages all
-	printf '%s\n' '$(MAKE) -o configure JOBS=$(JOBS) test-process test-static test-dist' \
-	              'nice -n 19 $(MAKE) -o configure JOBS=$(SPARE_JOBS) asan tidy' | xargs -P2 -L1 env
 
 test-unit: configure
 	ninja -C build -j$(JOBS) all unit_tests benchmarks
 	$(CTEST) --test-dir build
+
+test-simulated: test-packages all
+	$(PYTHON) -m pytest --numprocesses=$(JOBS) tests/known_issues
 
 test-process: test-packages all
 	$(PYTHON) -m pytest --numprocesses=$(TEST_WORKERS) $(PYTEST_FOLDERS)

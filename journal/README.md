@@ -197,3 +197,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [What is left open](bug-left-open.md)
 - [A test of silent peers failed one time in twelve](bug-silent-peers-test.md)
 - [A sender handed a peer the same payment twice](bug-handed-over-twice.md)
+- [The test of a spike blamed nodes for refusals during an overload](bug-spike-test.md)

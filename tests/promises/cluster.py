@@ -194,20 +194,17 @@ class Cluster:
 
     async def _offer(self, load):
         """Wallets keep to their times, whatever the nodes answer."""
-        start = self.origin
-        for seconds, rate in self.plan.phases:
-            if rate > plans.PEAK:
-                self.record.overloads.append((start, start + seconds + 1))
-            start += seconds
-        waiting = set()
+        waiting, sends = set(), []
         for number, (due, name, raw, junk) in enumerate(load):
             if number % 32 == 0:
                 await asyncio.sleep(0)  # Lets answers in, even when sending has fallen behind.
             if (early := self.origin + due - time.time()) > 0:
                 await asyncio.sleep(early)
+            sends.append((due, time.time() - self.origin))
             task = asyncio.create_task(self._pay(name, raw, junk))
             waiting.add(task)
             task.add_done_callback(waiting.discard)
+        self.record.overloads = [(self.origin + start, self.origin + end) for start, end in plans.overloads(self.plan, sends)]
         if waiting:
             await asyncio.wait(waiting, timeout=15)
 

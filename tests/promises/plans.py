@@ -241,6 +241,22 @@ def make(name, seed, public, home, rate, hostile=2):
     return plan
 
 
+def overloads(plan, sends):
+    """When nodes may refuse: while more than the peak is offered, and for a second after that.
+
+    `sends` says when each submission was due, and when it left. Wallets that fall behind prolong an overload, but
+    only if they still send more than the peak.
+    """
+    start = 0
+    for seconds, rate in plan.phases:
+        end = start + seconds
+        if rate > PEAK:
+            left = [sent for due, sent in sends if start <= due < end]
+            prolonged = max(left) > end and len(left) > PEAK * (max(left) - start)
+            yield start, (max(left) if prolonged else end) + 1
+        start = end
+
+
 def submissions(plan):
     """Signs the load as (time, node, bytes, broken rule). Senders are skewed; 6% is junk, repeats and conflicts."""
     draw = random.Random(f"load {plan.seed}")

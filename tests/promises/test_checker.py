@@ -2,6 +2,7 @@
 
 import pytest
 
+from . import plans
 from .checker import check, refusals
 from .record import Entry, Fault, Forwarded, Reading, Record, Submission
 from .wallet import id_of
@@ -162,3 +163,10 @@ def conflict_before_a_stop(node="hub", start=150.2, killed=True, rival_sent=149,
 def test_a_conflict_with_no_entry_is_excused_only_if_a_stop_may_have_erased_one(how, excused):
     blamed = {violation.tx for violation in refusals(conflict_before_a_stop(**how))}
     assert (REFUSED not in blamed) == excused
+
+
+@pytest.mark.parametrize("sent_a_second, excused_until", [(9000, 10), (6000, 11.5), (2900, 10)])
+def test_an_overload_lasts_for_as_long_as_wallets_really_send_more_than_the_peak(sent_a_second, excused_until):
+    plan = plans.make("spike", 1, public=3, home=3, rate=400)
+    sends = [(6 + number / 9000, 6 + number / sent_a_second) for number in range(27_000)]
+    assert list(plans.overloads(plan, sends)) == [(6, pytest.approx(excused_until, abs=0.01))]
