@@ -43,6 +43,7 @@ struct PoolEntry {
 struct PoolMatch {
   Position position = 0;
   Fingerprint id;
+  std::size_t count = 1;  // of the entries with its short id
 };
 
 // All that a pool remembers of the entries of one sender that it has dropped to save disk.

@@ -1,5 +1,4 @@
-#include <gtest/gtest-spi.h>
-
+#include "relay/admission/expired_headers.hpp"
 #include "tests/relay/star.hpp"
 
 namespace larkspur::testing {
@@ -128,18 +127,63 @@ TEST(Collisions, AnAskerIsNotBlamedForHowManyEntriesMatch) {
   EXPECT_TRUE(link.open);
 }
 
-// Each long id is compared with every entry that has its short id.
-TEST(KnownIssue, AStrangerPaysForTheEntriesThatItsLongIdsAreComparedWith) {
+// A public node whose thousand entries all have one short id, and a peer that names them.
+class GroundGroup : public ::testing::TestWithParam<int> {
+ protected:
+  GroundGroup() {
+    network.run(20ms);
+    for (Position position = 0; position < kSize; ++position) node.pool.ground_matches.push_back(position);
+  }
+
+  // Each way in which a peer can name an entry. None of these long ids is in the pool.
+  void name(std::size_t count) {
+    const std::vector ids(count, long_id(payment(0).id().fingerprint(), 1));
+    const std::array<wire::Message, 3> ways{wire::Request{.only = ids},
+                                            wire::Inventory{wire::Inventory::Kind::kUnasked, ids},
+                                            wire::Offer{std::vector(count, wire::short_id(ids[0]))}};
+    network.say(link, ways.at(GetParam()));
+  }
+  std::size_t read() const { return std::max(node.pool.entries_read, node.pool.ground_matches_read); }
+
+  static constexpr std::size_t kSize = 1000;
   TestNetwork network;
-  TestNode& node = network.add(listening(), payments(0, 1000));
-  for (Position position = 0; position < 1000; ++position) node.pool.ground_matches.push_back(position);
+  TestNode& node = network.add(listening(), payments(0, kSize));
+  TestLink& link = network.script(node, Direction::kInbound);
+};
+INSTANTIATE_TEST_SUITE_P(InRequestsListsAndOffers, GroundGroup, ::testing::Range(0, 3));
+
+TEST_P(GroundGroup, IsReadOnceForAMessageHoweverManyOfItsIdsThatNames) {
+  network.run(1s);
+  const std::size_t before = read();
+  for (int round = 0; round < 8; ++round, network.run(10ms)) name(wire::kMaxIds);
+  EXPECT_GE(read() - before, kSize);
+  EXPECT_LE(read() - before, 8 * 2 * kSize);
+}
+
+TEST(Collisions, AStrangerPaysForTheEntriesThatItsLongIdsAreComparedWith) {
+  TestNetwork network;
+  TestNode& node = network.add(listening(), payments(0, 10'000));
+  for (Position position = 0; position < 10'000; ++position) node.pool.ground_matches.push_back(position);
   TestLink& link = network.script(node, Direction::kInbound);
   const wire::LongId decoy = long_id(payment(0).id().fingerprint(), 1);
   const std::size_t before = node.pool.entries_read;
-  for (int round = 0; round < 8; ++round, network.run(10ms))
-    network.say(link, wire::Request{.only = std::vector(wire::kMaxIds, decoy)});
-  const std::size_t price = (node.pool.entries_read - before) / tuning::kEntriesReadPerByte;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(price, 2 * tuning::kMostSavedUp), "price");
+  for (int round = 0; round < 2000; ++round, network.run(1ms))
+    network.say(link, wire::Request{.only = {decoy}});
+  EXPECT_LT((node.pool.entries_read - before) / tuning::kEntriesReadPerByte, 2 * tuning::kMostSavedUp);
+}
+
+TEST(Collisions, OnlyAFewExpiredHeadersWithOneShortIdAreRemembered) {
+  ExpiredHeaders headers(SaltedHasher{});
+  Header header = payment(0).header();
+  for (std::uint8_t twin = 0; twin < 200; ++twin) {
+    auto bytes = std::bit_cast<std::array<std::uint8_t, sizeof(TxId)>>(header.id);
+    bytes[8] = twin;
+    header.id = std::bit_cast<TxId>(bytes);
+    headers.add(header, ExpiryRange::from_peer(header.expiry));
+  }
+  std::size_t read = 0;
+  headers.find(header.id.short_id(), [&](const Header&) { return ++read == 0; });
+  EXPECT_EQ(read, tuning::kMostDeclinedTwins);
 }
 
 TEST(Collisions, ANodeThatHoldsOneTwinIsNotSentItAgainWhenItAsksForTheOther) {

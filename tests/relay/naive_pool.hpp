@@ -79,9 +79,10 @@ class NaivePool final : public Pool {
   std::optional<PoolMatch> find(ShortId id) const override {
     const auto matches = find_all(id);
     if (matches.empty()) return std::nullopt;
-    return PoolMatch{matches.front(), log_[matches.front()].entry.id};
+    return PoolMatch{matches.front(), log_[matches.front()].entry.id, matches.size()};
   }
   std::vector<Position> find_all(ShortId id) const override {
+    ground_matches_read += ground_matches.size();
     if (!ground_matches.empty()) return ground_matches;
     ++lookups;
     std::vector<Position> matches;
@@ -191,6 +192,7 @@ class NaivePool final : public Pool {
   bool disk_is_full = false;
   bool disk_is_short = false;
   std::vector<Position> ground_matches;  // stands in for a short id that took hours of grinding
+  mutable std::size_t ground_matches_read = 0;
   mutable std::size_t entries_read = 0;
 
  private:

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "tests/relay/chained.hpp"
 #include "tests/relay/scripted_peer.hpp"
 
@@ -445,8 +443,7 @@ TEST(Shelved, AnOwnPaymentLeavesByAStemAgainWhenItsFundsComeBack) {
   EXPECT_FALSE(node.has(spend(1, 0)));
 }
 
-// It is bounded only by what outbound peers may have declined: 0.7 MB for each stranger.
-TEST(KnownIssue, ABlockQueuesNoMoreIdsForAStrangerThanItsOwnOffersCould) {
+TEST(DeclinedFromAnOutboundPeer, ABlockQueuesNoMoreIdsForAStrangerThanItsOwnOffersCould) {
   TestNetwork network;
   TestNode& node = network.add(chained());
   const auto sources = network.scripts(node, kOutbound, 4);
@@ -466,7 +463,8 @@ TEST(KnownIssue, ABlockQueuesNoMoreIdsForAStrangerThanItsOwnOffersCould) {
   network.run(5s);
   std::size_t queued = 0;
   for (const wire::Request& request : stranger.out.all<wire::Request>()) queued += request.ids.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(queued, tuning::kMostOfferedIds), "queued");
+  EXPECT_LE(queued, tuning::kMostOfferedIds);
+  EXPECT_EQ(whole_tallies_asked(stranger.out), 1) << "which finds them instead";
 }
 
 TEST(DeclinedFromAnOutboundPeer, IsAskedOfTheInboundPeersThatShowedItAndOfNoOther) {

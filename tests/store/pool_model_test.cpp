@@ -270,6 +270,7 @@ TEST_F(SmallPool, TransactionsThatShareAShortIdAreToldApart) {
   EXPECT_EQ(pool.find(second.id()), 1U);
   EXPECT_EQ(pool.find(shared)->id, first.id().fingerprint());
   EXPECT_THAT(pool.find_all(shared), testing::ElementsAre(0, 1));
+  EXPECT_EQ(pool.find(shared).value().count, 2);
   std::array<PoolEntry, 2> entries;
   pool.read(0, entries);
   EXPECT_FALSE(entries[0].backlog);

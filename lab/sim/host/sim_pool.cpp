@@ -141,11 +141,13 @@ std::optional<Position> SimPool::find(const TxId& id) const {
 
 std::optional<PoolMatch> SimPool::find(ShortId id) const {
   TxIndex oldest = kUnknownTx;
+  std::size_t count = 0;
   for (TxIndex tx = catalogue_.first(id); tx != kUnknownTx; tx = catalogue_.next(tx)) {
+    count += place(tx) != 0 ? 1 : 0;
     if (place(tx) != 0 && (oldest == kUnknownTx || place(tx) < place(oldest))) oldest = tx;
   }
   if (oldest == kUnknownTx) return std::nullopt;
-  return PoolMatch{place(oldest) - 1, catalogue_.id(oldest)};
+  return PoolMatch{place(oldest) - 1, catalogue_.id(oldest), count};
 }
 
 std::vector<Position> SimPool::find_all(ShortId id) const {

@@ -24,6 +24,7 @@ class ExpiredHeaders {
   void add(const Header& header, ExpiryRange acceptable) {
     follow(acceptable);
     if (find(header.id.short_id(), [&](const Header& each) { return each.id == header.id; })) return;
+    if (generations_[0].count(header.id.short_id()) >= tuning::kMostDeclinedTwins) return;
     if (generations_[0].size() * generations_.size() >=
         tuning::kOutboundLinks * tuning::kMostDeclinedOutbound) {
       generations_[1].clear();

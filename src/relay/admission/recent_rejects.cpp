@@ -21,8 +21,11 @@ void RecentRejects::add(PeerId peer, const Header& header, Verdict verdict) {
   const bool full = link.outbound() ? state.count * context_.links.outbound().size() >= kShared ||
                                           shared_.size() >= 2 * kShared
                                     : state.count >= tuning::kMostDeclinedInbound;
-  if (full && verdict == Verdict::kDefer) forget(state.overflow, header);
-  if (full) return;
+  const Table* table = link.outbound() ? &shared_ : state.own.get();
+  if (full || (table != nullptr && table->count(header.id.short_id()) >= tuning::kMostDeclinedTwins)) {
+    if (verdict == Verdict::kDefer) forget(state.overflow, header);
+    return;
+  }
   ++state.count;
   if (!link.outbound() && !state.own) state.own = std::make_unique<Table>(0, shared_.hash_function());
   (link.outbound() ? shared_ : *state.own).emplace(header.id.short_id(), Entry{header, peer, verdict});

@@ -78,8 +78,10 @@ bool DurablePool::has_confirmed(Fingerprint id) const {
 
 std::optional<PoolMatch> DurablePool::find(ShortId id) const {
   std::optional<PoolMatch> oldest;
+  std::size_t count = 0;
   index_.each_with(id, [&](Position position) {
     if (!oldest || position < oldest->position) oldest = PoolMatch{position, index_.at(position).id};
+    oldest->count = ++count;
   });
   return oldest;
 }
