@@ -49,13 +49,34 @@ TEST_F(FalseBacklog, WhatAStrangerSuppliesIsPassedOnAndTheNodeStaysReady) {
   EXPECT_GT(shop.pool.count(), node.pool.count() - 600);
 }
 
-TEST_F(FalseBacklog, OneStrangerCannotKeepANodeWithoutOutboundPeersFromBeingReady) {
+TEST_F(FalseBacklog, StrangersCannotKeepANodeWithoutOutboundPeersFromBeingReady) {
   network.run(kSettle);
+  network.scripts(node, kInbound, 10);  // these never answer a catch-up
   EXPECT_EQ(supply(network.script(node, kInbound), 30), 0);
   EXPECT_EQ(kept_from_peers(), 0);
 }
 
-// They can keep it from being ready: see docs/hardening.md.
+TEST_F(FalseBacklog, NorCanStrangersThatAnswerAndThenFallSilentAltogether) {
+  const auto strangers = network.scripts(node, kInbound, 10);
+  for (TestLink* stranger : strangers) answer_from(network, *stranger);
+  network.run(kSettle);
+  for (TestLink* stranger : strangers) {
+    stranger->hears = nullptr;
+    stranger->keeps_alive = false;
+  }
+  EXPECT_FALSE(network.run_until([&] { return !network.status(node).ready; }, 2 * kPromised));
+}
+
+TEST_F(FalseBacklog, ANodeWithoutOutboundPeersIsNotReadyWhileMostSupplyARealOne) {
+  for (std::uint64_t peer = 0; peer < 3; ++peer) {
+    TestNode& holder = network.add(listening(), payments(peer * 5000, 5000));
+    network.dial(holder, node).out.bytes_per_second = 100'000;
+  }
+  network.run(1s);
+  EXPECT_TRUE(network.run_until([&] { return network.status(node).ready; }, 60s));
+  EXPECT_GE(node.pool.count(), 10'000);
+}
+
 TEST_F(FalseBacklog, ManySilentStrangersCannotKeepANodeWithoutOutboundPeersFromRelaying) {
   network.run(kSettle);
   network.scripts(node, kInbound, 10);  // these never answer a catch-up

@@ -63,6 +63,10 @@ class TallyChecker {
   std::size_t sources_level_since(Time time) const;
   // Whether the node holds all that half of its sources held this long ago.
   bool level(Time now, Duration within) const;
+  // The same of one peer.
+  bool level_with(Time now, PeerId peer, Duration within) const {
+    return peers_[peer].level_at >= std::max(now - within, evidence_from_);
+  }
   // As `level`, but with what they have opened again, and what we have declined and forgotten. Ordinary
   // rounds show neither, so they are no evidence from the moment that a whole one is wanted.
   bool complete(Time now, Duration within) const;
