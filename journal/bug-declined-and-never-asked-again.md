@@ -8,7 +8,6 @@ After the block they asked only their outbound peers for it.
 
 **Fix.** Each remembered transaction notes the peers that have named it, and they are asked too. That costs 16 bytes for each entry. Asking every inbound peer would also work, but a lagging chain would then cost each of them thousands of ids.
 
-**What is left.** One block may queue all that a stranger has named, up to 90,000 ids or 0.7 MB, where its offers may queue 6,000. A whole tally in their place would cost honest peers more.
-`KnownIssue.ABlockQueuesNoMoreIdsForAStrangerThanItsOwnOffersCould` shows it.
+That let one block queue too much for a stranger, which is [since fixed](bug-unpaid-work.md).
 
 **Test.** `DeclinedFromAnOutboundPeer.IsAskedOfTheInboundPeersThatShowedItAndOfNoOther`.

@@ -5,7 +5,7 @@
 ## Not yet attempted
 
 - A public node on a slow upload, a chain that starts late, and visits through Tor that hang on dead recipients.
-- Floods from thousands of addresses, at full nodes or at the seeds.
+- Floods at the seeds.
 - Privacy under poisoned discovery, under echoing black holes with other spies, and under restarts in waves.
 
 ## Known, and with no test

@@ -8,7 +8,7 @@ Offers, requests and lists all did that. Separately, a stranger could name every
 **Fix.** A message's ids are looked up together, so a group is read once. The link pays for that reading, and is not blamed for it.
 Charging each id for its whole group was the obvious cure. But an honest peer that lists a group of 10,000 would then owe 6 MB, and lose its link.
 The tables of declined and expired payments remember 16 with one short id. Tallies find any more, as they do beyond a quota.
-A block queues no more for an inbound peer than its offers could. If there is more, a whole tally finds it.
+A block queues no more for an inbound peer than its offers could. If there is more, a whole tally finds it, which takes an honest peer a few seconds longer.
 
 A body or a stem still reads its group once. For a group of a thousand, that costs about as much as checking its signature.
 `PoolMatch` has a new field, `count`. An embedder's own `Pool` must fill it in.

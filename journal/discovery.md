@@ -165,4 +165,4 @@ no slot may displace a worse-ranked peer of the younger half without a turn. Our
 kept a slot against 150 hostile groups.
 
 This bounds the attack by the attacker's groups, and does not end it. On loopback every address is a group, so the attacker's script, which never reuses an address, still wins.
-Only a cost for each link, such as proof of work, would help against unlimited addresses. We did not build that.
+Only a cost for each link, such as proof of work, would help against unlimited addresses. We did not build that. A peer that restarts [now keeps its place](bug-no-place-for-a-returning-peer.md).

@@ -223,7 +223,7 @@ void Discovery::forget(Now now, PeerId peer, bool misbehaved) {
   if (stage_of(peer) == Stage::kClosed) return;
   const Peer gone = std::exchange(at(peer), {});
   const LinkInfo& link = gone.link;
-  slots_.release(peer);
+  slots_.release(now.time, peer, misbehaved);
   if (gone.stage == Stage::kRelaying) {
     relay_.disconnected(now, peer);
     if (link.ticket) selector_.lost(now.time, *link.ticket, misbehaved);

@@ -8,12 +8,25 @@ InboundPeer last_of(std::span<const InboundPeer> peers) {
                           [](const InboundPeer& peer) { return std::pair(peer.rank, peer.since); });
 }
 
+bool in_grace(Time now, const InboundPeer& peer) {
+  return peer.used_a_token && now - peer.linked_at < kEvictionGrace;
+}
+
 }  // namespace
+
+std::optional<PeerId> choose_eviction_for_return(Time now, std::span<const InboundPeer> peers, Time since) {
+  const InboundPeer* youngest = nullptr;
+  for (const InboundPeer& peer : peers) {
+    if (peer.since > (youngest != nullptr ? youngest->since : since) && !in_grace(now, peer))
+      youngest = &peer;
+  }
+  return youngest != nullptr ? std::optional(youngest->peer) : std::nullopt;
+}
 
 std::optional<PeerId> choose_eviction(Time now, std::vector<InboundPeer> peers, const Newcomer& newcomer) {
   const InboundPeer* idlest = nullptr;
   for (const InboundPeer& peer : peers) {
-    if (peer.idle && now - peer.since >= kIdleAfter && (!idlest || peer.since < idlest->since)) {
+    if (peer.idle && now - peer.linked_at >= kIdleAfter && (!idlest || peer.linked_at < idlest->linked_at)) {
       idlest = &peer;
     }
   }
@@ -35,8 +48,7 @@ std::optional<PeerId> choose_eviction(Time now, std::vector<InboundPeer> peers, 
   if (std::ssize(largest) >= own_group + 2) return last_of(largest).peer;
   if (!newcomer.urgent) return std::nullopt;
 
-  std::erase_if(younger_half,
-                [&](const InboundPeer& t) { return t.used_a_token && now - t.since < kEvictionGrace; });
+  std::erase_if(younger_half, [&](const InboundPeer& t) { return in_grace(now, t); });
   if (younger_half.empty()) return std::nullopt;
   const InboundPeer last = last_of(younger_half);
   const bool outranks = own_group == 0 && newcomer.rank < last.rank;

@@ -15,6 +15,9 @@
 // A *rank* is a secret hash of a network group. The *last* peer is the one with the worst rank, and among
 // those the youngest. Strangers can take every token by dialling often, and can fake any sign of activity.
 // But only more groups get them better ranks.
+//
+// Before the third rule, a peer that returns to a kept place evicts the youngest peer, if that is younger
+// than itself. It needs no urgency and no token. So a restart leaves a peer as safe as it was.
 #pragma once
 
 #include <span>
@@ -26,7 +29,8 @@ namespace larkspur {
 struct InboundPeer {
   PeerId peer{};
   NetAddress group;
-  Time since{};
+  Time since{};  // as old as its place, if it has returned to one
+  Time linked_at{};
   bool idle = true;        // it has sent only greetings and keep-alives
   std::uint64_t rank = 0;  // lower is better
   bool used_a_token = false;
@@ -43,5 +47,7 @@ struct Newcomer {
 };
 
 std::optional<PeerId> choose_eviction(Time now, std::vector<InboundPeer> peers, const Newcomer& newcomer);
+// For a peer whose place is as old as if it had been here from `since` on.
+std::optional<PeerId> choose_eviction_for_return(Time now, std::span<const InboundPeer> peers, Time since);
 
 }  // namespace larkspur

@@ -28,29 +28,52 @@ InboundSlots::Admission InboundSlots::admit(Time now, PeerId peer, const NetAddr
   const NetAddress group = caller_group(remote);
   // Not the book's ranks, or evictions would show which groups we prefer to dial.
   const std::uint64_t rank = random_.about(std::bit_cast<Fingerprint>(group.ip), 0).bits();
-  const bool has_token = urgent && eviction_tokens_.ready_at() <= now;
+  const NetAddress machine = machine_of(remote);
+  const auto age = places_.age_of(now, machine);
+  if (age) since = now - age->total();
+  bool spends_token = false;
   std::optional<PeerId> evicted;
   if (taken_ >= slots_) {
     std::vector<InboundPeer> peers;
     for (const auto& holder : holders_) {
       if (holder) peers.push_back(holder->peer);
     }
-    evicted = choose_eviction(now, std::move(peers), {group, rank, urgent, has_token});
+    if (age) evicted = choose_eviction(now, peers, {group, rank});
+    if (age && !evicted) evicted = choose_eviction_for_return(now, peers, since);
+    if (!evicted) {
+      spends_token = urgent && eviction_tokens_.ready_at() <= now;
+      evicted = choose_eviction(now, std::move(peers), {group, rank, urgent, spends_token});
+    }
     if (!evicted) return {};
-    if (has_token) eviction_tokens_.spend(now);
-    release(*evicted);
+    if (spends_token) eviction_tokens_.spend(now);
+    vacate(*evicted);
   }
+  if (age) places_.take(now, machine);
   const auto index = static_cast<std::size_t>(peer);
   holders_.resize(std::max(holders_.size(), index + 1));
-  holders_[index] = {
-      {.peer = peer, .group = group, .since = since, .rank = rank, .used_a_token = has_token && evicted},
-      machine_of(remote)};
+  holders_[index] = {{.peer = peer,
+                      .group = group,
+                      .since = since,
+                      .linked_at = now,
+                      .rank = rank,
+                      .used_a_token = spends_token},
+                     machine,
+                     age ? age->absent : Duration{},
+                     !may_be_gateway(remote)};
   ++taken_;
   return {true, evicted};
 }
 
-void InboundSlots::release(PeerId peer) {
+void InboundSlots::release(Time now, PeerId peer, bool misbehaved) {
   if (!holds(peer)) return;
+  const Holder& holder = *holders_[static_cast<std::size_t>(peer)];
+  // One that has returned may fail again before it has said anything.
+  if (holder.may_keep_place && !misbehaved && (!holder.peer.idle || holder.absent > Duration{}))
+    places_.keep(now, holder.machine, {now - holder.peer.since - holder.absent, holder.absent});
+  vacate(peer);
+}
+
+void InboundSlots::vacate(PeerId peer) {
   holders_[static_cast<std::size_t>(peer)].reset();
   --taken_;
 }

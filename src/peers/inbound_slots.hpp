@@ -3,10 +3,15 @@
 // One machine (an IPv4 address or an IPv6 /64) gets an eighth of the slots, or 8 if that is more. That leaves
 // room for the nodes behind a carrier's NAT or a Tor exit. An address that may be the operator's own gateway
 // has no such limit. When every slot is taken, peers/eviction.hpp decides.
+//
+// A working peer whose link ends keeps its place: peers/kept_places.hpp. One that is evicted does not, or it
+// would evict the newcomer in turn. Nor does an address that may be a gateway, since anybody could claim
+// that.
 #pragma once
 
 #include "larkspur/protocol/random.hpp"
 #include "peers/eviction.hpp"
+#include "peers/kept_places.hpp"
 #include "peers/rate_limiter.hpp"
 
 namespace larkspur {
@@ -28,7 +33,7 @@ class InboundSlots {
   // `since` is when the link came up. An urgent newcomer has nowhere else to go.
   Admission admit(Time now, PeerId peer, const NetAddress& remote, Time since, bool urgent);
   // The rest take any peer, with a slot or without.
-  void release(PeerId peer);
+  void release(Time now, PeerId peer, bool misbehaved);
   // The peer has said something that only a working node would.
   void mark_active(PeerId peer) {
     if (holds(peer)) holders_[static_cast<std::size_t>(peer)]->peer.idle = false;
@@ -42,14 +47,18 @@ class InboundSlots {
   struct Holder {
     InboundPeer peer;
     NetAddress machine;
+    Duration absent{};  // the part of its age for which it was away
+    bool may_keep_place = false;
   };
 
   bool is_at_limit(const NetAddress& remote) const;
+  void vacate(PeerId peer);
 
   std::size_t slots_;
   Random& random_;
   std::vector<std::optional<Holder>> holders_;  // by PeerId
   std::size_t taken_ = 0;
+  KeptPlaces places_;
   RateLimiter eviction_tokens_;
 };
 

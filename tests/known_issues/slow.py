@@ -23,7 +23,7 @@ def test_honest_sales_are_counted_among_clocks_that_are_minutes_apart():
     run([sys.executable, "-B", "tests/soak/soak.py", "clocks", "9201"], "BUG")
 
 
-@usually_fails
+# Fixed. It is here because it takes minutes on real processes.
 def test_strangers_with_thousands_of_addresses_keep_no_restarted_node_out():
     script("slots_filled_from_many_groups")
 

@@ -1,6 +1,7 @@
 #include "peers/discovery.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 #include "chain/larkspur_chain.hpp"
@@ -320,6 +321,72 @@ TEST(Discovery, AnUrgentNewcomerAtOnceUnseatsAPeerThatHadAChoiceButNotOneThatHad
   EXPECT_EQ(node.ask_in(in_group(2), Purpose::kLinkUrgently), Kind::kWelcome);
   EXPECT_THAT(node.dropped(), ElementsAre(young));
   EXPECT_EQ(node.ask_in(in_group(3), Purpose::kLinkUrgently), Kind::kGoodbye);
+}
+
+// A node with 120 slots, and strangers who call from 5,000 network groups in turn.
+struct Besieged : Node {
+  Besieged() : Node({.listens = true}) {}
+
+  // With `hang_up`, each leaves at once, and so has a place of its own.
+  void siege(Duration duration, bool hang_up = false) {
+    for (const Time end = now.time + duration; now.time < end; wait(5ms)) {
+      const PeerId peer = accept(in_group(1000 + dials++ % 5000));
+      const bool welcome = introduce(peer, Purpose::kLinkUrgently).kind == Kind::kWelcome;
+      if (welcome) discovery.receive(now, peer, wire::GetTally{});
+      if (!welcome) --next_peer;
+      if (!welcome || hang_up) discovery.disconnected(now, peer);
+      dropped();
+    }
+  }
+
+  unsigned dials = 0;
+};
+
+TEST(Discovery, StrangersWithThousandsOfAddressesKeepNoRestartedPeerOut) {
+  Besieged node;
+  PeerId peer = node.settle_in(in_group(0));
+  node.wait(1s);
+  for (const bool hang_up : {true, false, false}) {
+    node.discovery.disconnected(node.now, peer);
+    node.siege(30s, hang_up);
+    node.siege(30s);
+    peer = node.settle_in(in_group(0));
+    node.siege(30s);
+    ASSERT_TRUE(node.discovery.is_relaying(peer));
+  }
+}
+
+// Nothing tells it from one more stranger: journal/bug-no-place-for-a-returning-peer.md.
+TEST(KnownIssue, StrangersWithThousandsOfAddressesKeepNoNewcomerOut) {
+  Besieged node;
+  node.siege(60s);
+  bool admitted = false;
+  for (int dial = 0; dial < 15; ++dial, node.siege(2s))
+    admitted |= node.ask_in(in_group(0), Purpose::kLinkUrgently) == Kind::kWelcome;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(admitted), "admitted");
+}
+
+TEST(Discovery, StrangersThatCalledBrieflyLongAgoUnseatNoPeerOfStanding) {
+  Besieged node;
+  node.siege(5s, true);
+  std::vector<PeerId> honest;
+  for (unsigned group = 0; group < 60; ++group) honest.push_back(node.settle_in(in_group(group)));
+  node.wait(KeptPlaces::kMostAbsenceCounted + 1s);
+  node.siege(60s);
+  for (const PeerId peer : honest) EXPECT_TRUE(node.discovery.is_relaying(peer));
+}
+
+TEST(Discovery, AnEvictedPeerAndAGatewayKeepNoPlace) {
+  Node node({.max_inbound = 2, .listens = true});
+  const NetAddress gateway = NetAddress::v4({127, 0, 0, 1}, 7400);
+  node.discovery.disconnected(node.now, node.settle_in(gateway));
+  for (unsigned group = 0; group < 2; ++group, node.wait(1s)) node.settle_in(in_group(group));
+  const PeerId urgent = node.accept(in_group(2));
+  ASSERT_EQ(node.introduce(urgent, Purpose::kLinkUrgently).kind, Kind::kWelcome);
+  node.discovery.receive(node.now, urgent, wire::GetTally{});
+  node.wait(kEvictionGrace);
+  EXPECT_EQ(node.ask_in(in_group(1)), Kind::kGoodbye);
+  EXPECT_EQ(node.ask_in(gateway), Kind::kGoodbye);
 }
 
 TEST(Discovery, AMachineThatMisbehavedIsKeptOutForAWhileButNotLocalhost) {

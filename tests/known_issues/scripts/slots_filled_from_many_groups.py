@@ -1,4 +1,4 @@
-"""Strangers with 5,000 addresses keep a restarted home node out of three public nodes: the documented limit, measured.
+"""Strangers with 5,000 addresses try to keep a restarted home node out of three public nodes.
 
 They dial urgently from each address in turn. So they come to hold the best ranks, and take each token as it comes.
 An honest newcomer can still get in by luck.
