@@ -201,3 +201,5 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A test of silent peers failed one time in twelve](bug-silent-peers-test.md)
 - [A sender handed a peer the same payment twice](bug-handed-over-twice.md)
 - [The test of a spike blamed nodes for refusals during an overload](bug-spike-test.md)
+- [Payments through Tor were late while recipients were away](bug-tor-recipients-away.md)
+- [A node behind Tor refused wallets that used many keys](bug-tor-refused-new-keys.md)

@@ -4,7 +4,7 @@
 
 ## Not yet attempted
 
-- A public node on a slow upload, a chain that starts late, and visits through Tor that hang on dead recipients.
+- A public node on a slow upload, and a chain that starts late.
 - Floods at the seeds.
 - Privacy under poisoned discovery, under echoing black holes with other spies, and under restarts in waves.
 

@@ -8,6 +8,6 @@ Swarm seeds 298, 607928, 615671, 600702, 611154 and 619676 showed it.
 **Fix.** When the proxy takes connections again, 24 probes begin together, and then four a second. Those six seeds now pass. So do 40 seeds of a scenario in which Tor returns while 30% of the public nodes are off, of which 3 failed.
 It costs 20 more circuits at each return. Sending the waiting payments before any answer was not taken: they would have to be sent again at the first answer, and that would show spies which had come back by then.
 
-**What is left.** Seed 619811, where visits to dead recipients fill all 256 places, and `--shops` seed 706944, which is under a second late.
+Seed 619811 and `--shops` seed 706944 had [other causes](bug-tor-recipients-away.md).
 
 **Test.** `ProxiedPayments.TheProxysReturnIsNoticedAtOnceThoughMostVisitsFail`.

@@ -164,7 +164,7 @@ Every expectation that changed after `a1d45d3` was read by someone who had not c
 | `restarts` rules out a sender below 1e-200 | No weaker in practice. No printed figure can show such a share, and it would take dozens of contrary clues to win it back. On three small runs of `active-public` (20 senders) it named 13.7, 3.4 and 10.2%, and the one of `a1d45d3` 7.4, 3.4 and 10.2%. | |
 
 Three excuses remain that the text does not give: the sender that can't reach most public nodes, the 5 s for refusals, and the 64 keys.
-Without the first and the last, 5 of 199 scenarios with a send proxy fail (seeds 298, 482, 949, 991 and 1478). `hit_rate_proxied` is reported, but never counts as `private`.
+Without the first and the last, 5 of 199 scenarios with a send proxy fail (seeds 298, 482, 949, 991 and 1478). The first and the last [are gone now](bug-tor-recipients-away.md).
 
 ## When a backlog can't fit a link
 

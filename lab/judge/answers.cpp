@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
 #include "lab/judge/deadlines/full_peers.hpp"
 #include "lab/judge/deadlines/ledger_refusals.hpp"
 #include "lab/judge/deadlines/overload.hpp"
@@ -36,21 +34,6 @@ std::vector<Span> above_upload(const Evidence& evidence, NodeIndex node) {
         {evidence.record.answers[index].sent, evidence.catalogue[evidence.plan.submissions[index].tx].size});
   }
   return overloads(std::move(payloads), evidence.plan.nodes[node].mbit.up_mbit, kAnswerLimit);
-}
-
-// Tor is a proxied node's upload. What limits it is the number of keys, since each needs circuits of its own.
-bool too_many_keys_for_tor(const Evidence& evidence, NodeIndex node, Duration at) {
-  constexpr std::size_t kKeysThatTorCarries = 64;  // a node opens 256 visits at once, and a key takes four
-  const Plan& plan = evidence.plan;
-  if (!plan.nodes[node].proxied) return false;
-  std::set<Payer> keys;
-  for (TxIndex index = 0; index < plan.transactions(); ++index) {
-    const Submission& submission = plan.submission(index);
-    if (submission.node == node && submission.valid() && submission.at <= at &&
-        submission.at > at - kReach99Limit)
-      keys.insert(spend_of(plan, submission.tx).payer);
-  }
-  return keys.size() > kKeysThatTorCarries;
 }
 
 // A repeat was signed by another node's clock, and some time ago.
@@ -125,7 +108,6 @@ void judge_refusals(const Evidence& evidence, NodeIndex node, const Stream& stre
     if (code == "queue-full" &&
         (half_full || any_touches(overloaded, answer.sent - kAnswerLimit, answer.answered)))
       return true;
-    if (code == "queue-full" && too_many_keys_for_tor(evidence, node, answer.sent)) return true;
     return by_the_ledger.excuses(index);
   };
   for (const TxIndex index : refused) {

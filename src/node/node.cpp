@@ -16,7 +16,6 @@
 #include "node/service/clock_log.hpp"
 #include "node/service/link_log.hpp"
 #include "node/service/systemd.hpp"
-#include "proxied/visitor.hpp"
 #include "store/events/shop_events.hpp"
 
 namespace larkspur {
@@ -27,6 +26,7 @@ using Outcome = tl::expected<void, std::string>;
 
 constexpr std::size_t kMostApiConnections = 8192;
 constexpr std::size_t kFewestApiConnections = 64;
+constexpr std::size_t kFewestVisits = 256;
 constexpr std::size_t kDescriptorsForStoreAndDialling = 256;
 // A public node keeps its newest bodies in memory: this much, or this part of a larger pool. A chain that
 // needs a larger pool is a faster one, and a peer that lags by a second or two should not cost a read for
@@ -40,18 +40,26 @@ constexpr int kSpareHeap = 512 << 10;
 // Wallets are told why, and what was acknowledged gets out, before a node whose disk failed stops.
 constexpr Duration kStopAfterDiskFailure = std::chrono::seconds(10);
 
-// Takes all the file descriptors that it may, and gives the API those that the disk and peers won't need.
-std::size_t api_connection_limit(const NodeConfig& config) {
+// Takes all the file descriptors that it may, and returns how many the disk and peers won't need.
+std::size_t spare_descriptors(const NodeConfig& config) {
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   if (const rlimit raised{limit.rlim_max, limit.rlim_max}; setrlimit(RLIMIT_NOFILE, &raised) == 0)
     limit = raised;
   const std::size_t reserved = kDescriptorsForStoreAndDialling + config.max_inbound +
-                               Discovery::kMostPending + LinkOptions().max_handshakes +
-                               (config.send_proxy ? Visitor::kMostOpen : 0);
-  return std::clamp<std::size_t>(limit.rlim_cur, reserved + kFewestApiConnections,
-                                 reserved + kMostApiConnections) -
-         reserved;
+                               Discovery::kMostPending + LinkOptions().max_handshakes;
+  return std::max<std::size_t>(limit.rlim_cur, reserved) - reserved;
+}
+
+std::size_t visit_limit(const NodeConfig& config) {
+  if (!config.send_proxy) return 0;
+  return std::clamp(spare_descriptors(config) / 2, kFewestVisits, ProxyVisit::kMostOpen);
+}
+
+std::size_t api_connection_limit(const NodeConfig& config) {
+  const std::size_t visits = visit_limit(config);
+  return std::clamp(spare_descriptors(config), visits + kFewestApiConnections, visits + kMostApiConnections) -
+         visits;
 }
 
 class Node {
@@ -63,9 +71,10 @@ class Node {
         store_(store),
         relay_(read_clocks(), config.settings, store.pool(), *config.chain, fresh_seed(), store.recovered(),
                store.ledger()),
-        send_proxy_(config.send_proxy ? std::make_unique<SendProxy>(io, program, config, relay_, store,
-                                                                    [this] { carry_out_actions(); })
-                                      : nullptr),
+        send_proxy_(config.send_proxy
+                        ? std::make_unique<SendProxy>(io, program, config, relay_, store, visit_limit(config),
+                                                      [this] { carry_out_actions(); })
+                        : nullptr),
         keeper_(relay_, send_proxy_.get()),
         discovery_(monotonic_time(), relay_,
                    {config.discovers(), config.seeds.size(), config.outbound, config.max_inbound,

@@ -9,12 +9,15 @@ namespace {
 
 // A visit takes payments until it has this much, which leaves room in one message for the largest.
 constexpr std::size_t kVisitBytes = 32 << 10;
-// A route gives a payment up after this many failed visits, and slows down after as many in a row.
+// A route slows down after this many failed visits in a row.
 constexpr unsigned kMostFailures = 3;
-constexpr Duration kPaceWhenFailing = 8 * KeyRoutes::kPace;
+constexpr Duration kPaceWhenFailing = 6 * KeyRoutes::kPace;
 // A route that has had no answer for this long is replaced before its next visit, and slows down. Further
 // visits would only hang too, and use up the sockets.
 constexpr Duration kStuckAfter = std::chrono::seconds(3);
+// By then a payment that is not back has been queued anew.
+constexpr Duration kKeepsTryingFor = 2 * tuning::kPromisedSpread;
+constexpr std::size_t kMostAnswering = 8;
 constexpr std::size_t kMostHistories = 65'536;
 
 }  // namespace
@@ -32,16 +35,19 @@ KeyRoutes::History& KeyRoutes::history_of(const Sender& sender) {
   return histories_[sender];
 }
 
-std::optional<Destination> KeyRoutes::next_recipient(const Sender& sender, Key& key) const {
+std::optional<Destination> KeyRoutes::next_recipient(Time now, const Sender& sender, Key& key) const {
   std::vector<Destination> in_use;
   std::ranges::transform(key.routes, std::back_inserter(in_use), &Route::to);
+  for (const Destination& to : answering_) {
+    if (now >= key.stranded_at && std::ranges::find(in_use, to) == in_use.end()) return to;
+  }
   const auto choice = recipients_.next(sender, key.last_rank, in_use);
   if (!choice) return std::nullopt;
   key.last_rank = choice->rank;
   return choice->to;
 }
 
-void KeyRoutes::add_routes(const Sender& sender, Key& key) {
+void KeyRoutes::add_routes(Time now, const Sender& sender, Key& key) {
   const History history = history_of(sender);
   const std::size_t seeds = history.may_widen() ? 0 : std::min(recipients_.seeds(), kMostSeedRoutes);
   for (std::size_t seed = 0; seed < seeds; ++seed) {
@@ -50,23 +56,32 @@ void KeyRoutes::add_routes(const Sender& sender, Key& key) {
     if (route == key.routes.end()) route = key.routes.insert(route, {to, new_circuit()});
     route->keeps_recipient = true;
   }
-  while (key.routes.size() < (history.wide ? kWideRoutes : kUsualRoutes) + seeds) {
-    const auto to = next_recipient(sender, key);
-    if (!to) return;
+  const std::size_t wanted = (history.wide ? kWideRoutes : kUsualRoutes) + seeds;
+  while (key.routes.size() < wanted) {
+    const auto to = next_recipient(now, sender, key);
+    if (!to) break;
     key.routes.push_back({*to, new_circuit()});
+  }
+  // With few recipients to turn to, it must at least try other exits.
+  for (std::size_t index = 0; history.wide && index < key.routes.size() && key.routes.size() < wanted;
+       ++index) {
+    const Destination to = key.routes[index].to;
+    if (std::ranges::count(key.routes, to, &Route::to) == 1) key.routes.push_back({to, new_circuit()});
   }
 }
 
-void KeyRoutes::replace(const Sender& sender, Key& key, Route& route) {
-  if (!route.keeps_recipient) route.to = next_recipient(sender, key).value_or(route.to);
+void KeyRoutes::replace(Time now, const Sender& sender, Key& key, Route& route) {
+  if (!route.keeps_recipient) route.to = next_recipient(now, sender, key).value_or(route.to);
   route.circuit = new_circuit();
+  route.used = false;
   route.stuck_at = kNever;
 }
 
 void KeyRoutes::enqueue(Time now, Key& key, std::size_t index, const Parcel& parcel) {
   Route& route = key.routes[index];
   if (route.waiting.empty()) due_.set(std::max(now, route.free_at), {parcel.raw.header().sender, index});
-  route.waiting.emplace(parcel.raw.id(), parcel);
+  Time& until = route.waiting.emplace(parcel.raw.id(), parcel).first->second.until;
+  until = std::max(until, parcel.until);
   key.used_at = now;
 }
 
@@ -81,8 +96,9 @@ void KeyRoutes::forget_idle_keys(Time now) {
 
 KeyRoutes::Key& KeyRoutes::enqueue_by_all_routes(Time now, const RawTx& raw) {
   Key& key = keys_[raw.header().sender];
-  add_routes(raw.header().sender, key);
-  for (std::size_t route = 0; route < key.routes.size(); ++route) enqueue(now, key, route, {raw});
+  add_routes(now, raw.header().sender, key);
+  for (std::size_t route = 0; route < key.routes.size(); ++route)
+    enqueue(now, key, route, {raw, now + kKeepsTryingFor});
   return key;
 }
 
@@ -93,7 +109,8 @@ bool KeyRoutes::send(Time now, const RawTx& raw) {
   Key& key = enqueue_by_all_routes(now, raw);
   while (!key.recent.empty() && key.recent.front().first < now - kPatience - kPace) key.recent.pop();
   if (!history.wide) key.recent.push({now, raw});
-  if (!history.may_widen() && key.routes.size() < kWideRoutes) repeats_.set(now + kPatience, raw);
+  if (!history.may_widen() && (!history.wide || recipients_.size() < kWideRoutes))
+    repeats_.set(now + kPatience, raw);
   return history.may_widen();
 }
 
@@ -102,61 +119,90 @@ void KeyRoutes::widen(Time now, const Sender& sender) {
   for (const auto& [sent_at, raw] : std::exchange(keys_[sender].recent, {})) enqueue_by_all_routes(now, raw);
 }
 
+void KeyRoutes::hurry(Time now, const Sender& sender) {
+  history_of(sender).wide = true;
+  keys_[sender].stranded_at = now;
+}
+
 void KeyRoutes::renew(Time now, const Sender& sender) {
   const auto found = keys_.find(sender);
   if (found == keys_.end() || now < found->second.renewed_at + tuning::kPromisedSpread) return;
   Key& key = found->second;
   key.renewed_at = now;
   for (std::size_t count = 0; count < std::min(kUsualRoutes, key.routes.size()); ++count)
-    replace(sender, key, key.routes[key.renewed++ % key.routes.size()]);
+    replace(now, sender, key, key.routes[key.renewed++ % key.routes.size()]);
 }
 
 std::optional<KeyRoutes::Delivery> KeyRoutes::poll(Time now) {
   while (const auto raw = repeats_.poll(now)) enqueue_by_all_routes(now, *raw);
-  const auto due = due_.poll(now);
-  if (!due) return std::nullopt;
-  Key& key = keys_.at(due->first);
-  Route& route = key.routes[due->second];
+  while (const auto due = due_.poll(now)) ready_.emplace(due->second, now, due->first);
+  if (ready_.empty()) return std::nullopt;
+  const auto [index, since, sender] = ready_.extract(ready_.begin()).value();
+  ready_since_ = ready_.empty() ? kNever : std::min(ready_since_, since);
+  Key& key = keys_.at(sender);
+  Route& route = key.routes[index];
   if (now >= route.stuck_at) {
     route.failures = kMostFailures;
-    replace(due->first, key, route);
+    replace(now, sender, key, route);
   }
   route.stuck_at = std::min(route.stuck_at, now + kStuckAfter);
-  Delivery delivery{due->first, due->second, route.to, route.circuit};
+  key.stranded_at = std::min(key.stranded_at, now + kStuckAfter);
+  Delivery delivery{sender, index, route.to, route.circuit, !std::exchange(route.used, true)};
   for (std::size_t bytes = 0;
        !route.waiting.empty() && bytes < kVisitBytes && delivery.parcels.size() < wire::kMaxBodies;) {
     delivery.parcels.push_back(route.waiting.extract(route.waiting.begin()).mapped());
     bytes += delivery.parcels.back().raw.size();
   }
   route.free_at = now + (route.failures < kMostFailures ? kPace : kPaceWhenFailing);
-  if (!route.waiting.empty()) due_.set(now, *due);
+  if (!route.waiting.empty()) due_.set(now, {sender, index});
   return delivery;
 }
 
-void KeyRoutes::delivered(const Delivery& delivery) {
+KeyRoutes::Key* KeyRoutes::key_of(const Delivery& delivery) {
   const auto found = keys_.find(delivery.key);
-  if (found == keys_.end() || delivery.route >= found->second.routes.size()) return;
-  Route& route = found->second.routes[delivery.route];
-  route.failures = 0;
-  route.stuck_at = kNever;
+  return found != keys_.end() && delivery.route < found->second.routes.size() ? &found->second : nullptr;
+}
+
+void KeyRoutes::delivered(const Delivery& delivery) {
+  Key* key = key_of(delivery);
+  if (key == nullptr) return;
+  key->stranded_at = kNever;
+  key->routes[delivery.route].failures = 0;
+  key->routes[delivery.route].stuck_at = kNever;
 }
 
 void KeyRoutes::failed(Time now, const Delivery& delivery) {
-  const auto found = keys_.find(delivery.key);
-  if (found == keys_.end() || delivery.route >= found->second.routes.size()) return;
-  Key& key = found->second;
-  if (Route& route = key.routes[delivery.route]; route.circuit == delivery.circuit) {
+  Key* key = key_of(delivery);
+  if (key == nullptr) return;
+  if (Route& route = key->routes[delivery.route]; route.circuit == delivery.circuit) {
     ++route.failures;
-    replace(delivery.key, key, route);
+    replace(now, delivery.key, *key, route);
   }
-  for (const auto& [raw, failures] : delivery.parcels) {
-    if (failures + 1 < kMostFailures) enqueue(now, key, delivery.route, {raw, failures + 1});
+  for (const Parcel& parcel : delivery.parcels) {
+    if (now < parcel.until) enqueue(now, *key, delivery.route, parcel);
   }
+}
+
+void KeyRoutes::stalled(Time now, Delivery& delivery) {
+  heard_from(delivery.to, false);
+  Key* key = key_of(delivery);
+  for (const Parcel& parcel : std::exchange(delivery.parcels, {})) {
+    if (key != nullptr && now < parcel.until) enqueue(now, *key, delivery.route, parcel);
+  }
+}
+
+void KeyRoutes::heard_from(const Destination& to, bool answered) {
+  std::erase(answering_, to);
+  if (answered) answering_.insert(answering_.begin(), to);
+  if (answering_.size() > kMostAnswering) answering_.pop_back();
 }
 
 void KeyRoutes::clear() {
   keys_.clear();
+  answering_.clear();
   due_ = {};
+  ready_.clear();
+  ready_since_ = kNever;
   repeats_ = {};
 }
 

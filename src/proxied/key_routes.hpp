@@ -6,17 +6,23 @@
 //
 // A key has four routes, and every payment goes by all of them. If that is not enough, the key is *widened*:
 // it gains eight more routes, and routes to the seeds in case a liar has filled the list with spies. It then
-// stays wide. A recipient that fails to answer is replaced by the next in the key's order.
+// stays wide. A recipient that fails to answer is replaced by the next in the key's order. A route keeps
+// trying until one answers, since nodes that are away may return at any moment.
+//
+// A key is *stranded* while none of its routes gets an answer. Most nodes may then be away. So it turns first
+// to the recipients that have lately answered any visit of this node.
 //
 // Spies can see which payment widened a key, and which nodes lacked that one. The more payments could have
 // done so, the fewer nodes fit. So only a key's first eight may. After those it gains the routes to the
 // seeds, and sends every payment twice, needed or not. The second time also suits a recipient that had yet to
-// hear of the block that funds it. A wide key with all its routes can do without that.
+// hear of the block that funds it. A wide key with twelve recipients can do without that. One that has
+// fewer takes a second route to each.
 //
 // This class is never told whether a payment has come back. What was queued is sent, however soon it does.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "proxied/recipients.hpp"
 #include "relay/containers/fifo.hpp"
@@ -39,7 +45,7 @@ class KeyRoutes {
 
   struct Parcel {
     RawTx raw;
-    unsigned failures = 0;
+    Time until{};  // a route gives it up then
   };
   // What one visit carries.
   struct Delivery {
@@ -47,6 +53,7 @@ class KeyRoutes {
     std::size_t route = 0;
     Destination to;
     CircuitTag circuit{};
+    bool new_circuit = false;
     std::vector<Parcel> parcels;
   };
 
@@ -57,15 +64,22 @@ class KeyRoutes {
   bool send(Time now, const RawTx& raw);
   // All of the key's recent payments are sent again. Choosing among them would show which are back.
   void widen(Time now, const Sender& key);
+  // For a key whose payments have waited for the proxy, and have no time left for patience.
+  void hurry(Time now, const Sender& key);
   // Replaces a few of the key's routes, unless that has just been done. For when none of them has worked.
   void renew(Time now, const Sender& key);
 
-  // The caller must report each one's end.
+  // The caller must report each one's end. If it falls behind, every key's first route goes before any
+  // second.
   std::optional<Delivery> poll(Time now);
   void delivered(const Delivery& delivery);
   void failed(Time now, const Delivery& delivery);
+  // Queues its payments again, without waiting for the visit to fail.
+  void stalled(Time now, Delivery& delivery);
+  // How any visit went, with payments or without.
+  void heard_from(const Destination& to, bool answered);
   // When `poll` has something, or has had since.
-  Time next_due() const { return std::min(due_.deadline(), repeats_.deadline()); }
+  Time next_due() const { return std::min({ready_since_, due_.deadline(), repeats_.deadline()}); }
   // Drops whatever waits, and every circuit.
   void clear();
   CircuitTag new_circuit();
@@ -76,7 +90,8 @@ class KeyRoutes {
     Destination to;
     CircuitTag circuit{};
     bool keeps_recipient = false;
-    std::map<TxId, Parcel> waiting;  // it has a timer unless this is empty
+    bool used = false;               // its circuit
+    std::map<TxId, Parcel> waiting;  // it is due or ready unless this is empty
     Time free_at = kLongAgo;
     Time stuck_at = kNever;  // unless a visit is answered first
     unsigned failures = 0;   // in a row
@@ -86,6 +101,7 @@ class KeyRoutes {
     std::uint64_t last_rank = 0;  // of the recipient that was chosen last
     Fifo<std::pair<Time, RawTx>> recent;
     Time used_at{};
+    Time stranded_at = kNever;  // unless a visit is answered first
     Time renewed_at = kLongAgo;
     std::size_t renewed = 0;
   };
@@ -98,20 +114,24 @@ class KeyRoutes {
   };
 
   History& history_of(const Sender& sender);
-  std::optional<Destination> next_recipient(const Sender& sender, Key& key) const;
-  void add_routes(const Sender& sender, Key& key);
-  void replace(const Sender& sender, Key& key, Route& route);
+  std::optional<Destination> next_recipient(Time now, const Sender& sender, Key& key) const;
+  void add_routes(Time now, const Sender& sender, Key& key);
+  void replace(Time now, const Sender& sender, Key& key, Route& route);
   void enqueue(Time now, Key& key, std::size_t index, const Parcel& parcel);
   Key& enqueue_by_all_routes(Time now, const RawTx& raw);
+  Key* key_of(const Delivery& delivery);
   void forget_idle_keys(Time now);
 
   const Recipients& recipients_;
   Random& random_;
   std::map<Sender, Key> keys_;
   Timers<std::pair<Sender, std::size_t>> due_;
+  std::set<std::tuple<std::size_t, Time, Sender>> ready_;  // routes that have come due, and when
+  Time ready_since_ = kNever;                              // without a break
   Timers<RawTx> repeats_;
   std::map<Sender, History> histories_;
   Fifo<Sender> oldest_histories_;
+  std::vector<Destination> answering_;  // the latest first
   Time swept_at_ = kLongAgo;
   std::uint64_t circuits_ = 0;
 };

@@ -8,8 +8,6 @@
 namespace larkspur {
 namespace {
 
-// The keys that may have payments on their way. Each needs circuits of its own.
-constexpr std::size_t kMostKeysInFlight = 1024;
 // The waits between a payment's later attempts double up to this. It is longer for one that the pool would
 // not take, since recipients are unlikely to take it either.
 constexpr Duration kLongestWait = 2 * tuning::kPromisedSpread;
@@ -26,6 +24,7 @@ struct ProxiedPayments::Parts {
     OwnStage stage = OwnStage::kSaving;
     bool fits = true;  // the pool would take it
     bool in_flight = false;
+    bool held_up = false;  // by the proxy, since it was last sent
     Time widen_at = kNever;
     Time send_at = kLongAgo;
     Duration wait{};  // since its last attempt; zero if the next counts as its first
@@ -37,7 +36,7 @@ struct ProxiedPayments::Parts {
         pool(given_pool),
         chain(given_chain),
         random(Random(seed).fork()),
-        visitor(now.time, options.seeds, options.local_addresses, saved, seed),
+        visitor(now.time, options.seeds, options.local_addresses, options.most_visits, saved, seed),
         repeats(pool.end()) {}
 
   Payment& add(const Transaction& transaction, Time kept_until);
@@ -94,6 +93,7 @@ void ProxiedPayments::Parts::send(Time now, Payment& payment) {
     routes.renew(now, payment.transaction.sender());
     if (payment.fits) routes.widen(now, payment.transaction.sender());
   }
+  if (std::exchange(payment.held_up, false) && payment.fits) routes.hurry(now, payment.transaction.sender());
   const bool may_widen = routes.send(now, payment.transaction.raw());
   payment.wait = first ? tuning::kPromisedSpread
                        : std::min(2 * payment.wait, payment.fits ? kLongestWait : kLongestWaitIfUnfit);
@@ -161,10 +161,8 @@ tl::expected<Accepted, Refusal> ProxiedPayments::submit(Now now, RawTx raw) {
   if (!transaction) return tl::unexpected(transaction.error());
   if (parts.disk_failed) return tl::unexpected(Busy::kDiskFailed);
   if (parts.visitor.proxy_down()) return tl::unexpected(Busy::kProxyDown);
-  const bool too_many_keys = parts.in_flight.senders() >= kMostKeysInFlight &&
-                             parts.in_flight.of(transaction->sender()).headers.empty();
   const std::size_t count = parts.payments.size() - std::min(parts.lapsed, tuning::kMostLapsed);
-  if (too_many_keys || count >= tuning::kMostOwnPayments || parts.visitor.congested(now.time))
+  if (count >= tuning::kMostOwnPayments || parts.visitor.congested(now.time))
     return tl::unexpected(Busy::kQueueFull);
   parts.add(*transaction, now.time + tuning::kLongestLifetime);
   parts.actions.push(action::Save{*transaction});
@@ -209,6 +207,7 @@ void ProxiedPayments::visit_ended(Now now, VisitId id, const VisitResult& result
       payment.wait = {};
       payment.widen_at = kNever;
       payment.send_at = now.time;
+      payment.held_up = true;
     }
   }
   parts.visitor.tick(now.time);

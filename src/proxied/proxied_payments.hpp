@@ -14,7 +14,8 @@
 // is not back after 4 s, the key is widened. That has nine outcomes, however many payments follow. After
 // those 10 s, a payment is sent again every 20 s until it is back or has expired.
 //
-// While the proxy is down (proxy_health.hpp), new payments are refused, and the others wait.
+// While the proxy is down (proxy_health.hpp), new payments are refused, and the others wait. When it is back,
+// their keys are widened at once, since noticing that has used up their patience.
 //
 // After any input the shell drains `poll_action` and `poll_visit`, and sets a timer to `deadline`.
 #pragma once
@@ -29,6 +30,7 @@ class ProxiedPayments {
   struct Options {
     std::size_t seeds = 0;  // how many the shell has: its seeds, or else the peers that it was told to dial
     bool local_addresses = false;  // it believes loopback and private addresses, as a test network needs
+    std::size_t most_visits = ProxyVisit::kMostOpen;  // at once; fewer if the shell is short of sockets
   };
   // What the disk held at start-up. The relay must not be given this outbox.
   struct Saved {

@@ -12,14 +12,14 @@ namespace larkspur {
 
 class ProxyHealth {
  public:
-  // So many unanswered visits raise a doubt. As many probes begin together, since any one may be slow.
+  // So many unanswered visits raise a doubt.
   static constexpr unsigned kSeveralVisits = 4;
   static constexpr Duration kSilenceBeforeProbing = std::chrono::seconds(3);
   static constexpr Duration kLongestSilence = 3 * kSilenceBeforeProbing;
   // Payments and wallets wait for the first answer, and many probes go to nodes that are away or by slow
-  // circuits. So this many begin together when the proxy takes connections again.
-  static constexpr unsigned kProbesAtAReturn = 24;
-  static constexpr Duration kBetweenProbes = std::chrono::milliseconds(250);
+  // circuits. So this many begin together, in a doubt and when the proxy takes connections again.
+  static constexpr unsigned kProbesAtOnce = 24;
+  static constexpr Duration kBetweenProbes = std::chrono::milliseconds(125);
 
   bool down() const { return down_; }
 
@@ -40,7 +40,7 @@ class ProxyHealth {
     if (!reachable_ || now < probe_at_) return false;
     // Counted from here, so that a node that was frozen does not blame the proxy.
     if (++probes_ == 1) down_at_ = now + kLongestSilence - kSilenceBeforeProbing;
-    probe_at_ = probes_ < (down_ ? kProbesAtAReturn : kSeveralVisits) ? now : now + kBetweenProbes;
+    probe_at_ = probes_ < kProbesAtOnce ? now : now + kBetweenProbes;
     return true;
   }
   Time next_probe() const { return reachable_ ? probe_at_ : kNever; }

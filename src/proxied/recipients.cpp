@@ -183,10 +183,11 @@ std::optional<Recipients::Choice> Recipients::next(const Sender& key, std::uint6
   return best;
 }
 
-std::optional<Destination> Recipients::any() {
+std::optional<Destination> Recipients::next_to_probe() {
   if (seeds_.empty()) return std::nullopt;
-  if (random_.below(2) == 0) return static_cast<SeedIndex>(random_.below(seeds_.size()));
-  return all_[random_.below(all_.size())];
+  const std::uint64_t to_seeds = ++probes_ / 4;
+  if (probes_ % 4 == 0) return static_cast<SeedIndex>(to_seeds % seeds_.size());
+  return all_[(probes_ - to_seeds) % all_.size()];
 }
 
 }  // namespace larkspur

@@ -50,8 +50,8 @@ class Recipients {
   // It is drawn from a lasting secret, so spies that are not among a key's first recipients never will be.
   std::optional<Choice> next(const Sender& key, std::uint64_t after,
                              std::span<const Destination> in_use) const;
-  // Any seed or recipient, a seed as often as not.
-  std::optional<Destination> any();
+  // Whom to probe: each recipient in turn, and each seed in turn at every fourth call.
+  std::optional<Destination> next_to_probe();
   std::size_t seeds() const { return seeds_.size(); }
   std::size_t size() const { return all_.size(); }
   std::optional<Bytes> poll_save();
@@ -81,6 +81,7 @@ class Recipients {
   std::vector<Seed> seeds_;
   std::vector<Destination> all_;
   std::optional<NetAddress> own_;
+  std::uint64_t probes_ = random_.below(UINT32_MAX);
   bool unsaved_ = false;
 };
 

@@ -24,6 +24,8 @@ using CircuitTag = std::array<std::uint8_t, 16>;
 struct ProxyVisit {
   // The shell gives a visit up after this long.
   static constexpr Duration kTimeout = std::chrono::seconds(10);
+  // Each takes a socket, and one of the 28,000 ports from which Linux dials the proxy.
+  static constexpr std::size_t kMostOpen = 16'384;
 
   VisitId id{};
   Destination to;

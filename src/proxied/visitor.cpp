@@ -4,57 +4,76 @@
 
 namespace larkspur {
 
-Visitor::Visitor(Time now, std::size_t seeds, bool local_addresses, ByteView saved, const RandomSeed& seed)
-    : random_(seed), recipients_(now, seeds, local_addresses, saved, random_) {
+Visitor::Visitor(Time now, std::size_t seeds, bool local_addresses, std::size_t most_open, ByteView saved,
+                 const RandomSeed& seed)
+    : random_(seed), recipients_(now, seeds, local_addresses, saved, random_), most_open_(most_open) {
   if (seeds == 0) health_.reached(false);  // there is nobody to visit
 }
 
 bool Visitor::congested(Time now) const {
-  return open_.size() >= kMostOpen && routes_.next_due() < now - tuning::kSlowLink;
+  return queue_.clogged(now) || (open_.size() >= most_open_ && routes_.next_due() < now - tuning::kSlowLink);
 }
 
-void Visitor::begin(Time now, Errand errand, ProxyVisit visit) {
+void Visitor::begin(Time now, Errand errand, ProxyVisit visit, bool new_circuit) {
   visit.id = VisitId{next_id_++};
   const auto wanted =
       static_cast<std::uint16_t>(std::holds_alternative<SeedIndex>(errand) ? wire::kMaxAddresses : 0);
   visit.messages.emplace_back(wire::Introduce{.purpose = wire::Introduce::Purpose::kVisit, .wanted = wanted});
-  open_.emplace(visit.id, std::move(errand));
+  if (std::holds_alternative<KeyRoutes::Delivery>(errand)) stalls_.set(now + kStalledAfter, visit.id);
+  queue_.began(now, visit.id, new_circuit);
+  open_.emplace(visit.id, Open{std::move(errand), visit.to});
   begun_.push(std::move(visit));
   health_.visit_began(now);
+}
+
+bool Visitor::begin_next(Time now) {
+  if (health_.poll_probe(now)) {
+    if (const auto to = recipients_.next_to_probe())
+      begin(now, Probe{}, {.to = *to, .circuit = routes_.new_circuit()});
+    return true;
+  }
+  if (health_.down() || now < queue_.free_at()) return false;
+  if (const auto seed = recipients_.poll_seed(now)) {
+    begin(now, *seed, {.to = *seed, .circuit = routes_.new_circuit()});
+    return true;
+  }
+  auto delivery = routes_.poll(now);
+  if (!delivery) return false;
+  wire::Stem stem{.hops = 0};
+  std::ranges::transform(delivery->parcels, std::back_inserter(stem.transactions), &KeyRoutes::Parcel::raw);
+  ProxyVisit visit{.to = delivery->to, .circuit = delivery->circuit, .messages = {std::move(stem)}};
+  const bool new_circuit = delivery->new_circuit;
+  begin(now, std::move(*delivery), std::move(visit), new_circuit);
+  return true;
 }
 
 void Visitor::tick(Time now) {
   health_.tick(now);
   if (health_.down()) routes_.clear();
-  while (open_.size() < kMostOpen) {
-    if (const auto seed = health_.down() ? std::nullopt : recipients_.poll_seed(now)) {
-      begin(now, *seed, {.to = *seed, .circuit = routes_.new_circuit()});
-    } else if (auto delivery = routes_.poll(now)) {
-      wire::Stem stem{.hops = 0};
-      std::ranges::transform(delivery->parcels, std::back_inserter(stem.transactions),
-                             &KeyRoutes::Parcel::raw);
-      ProxyVisit visit{.to = delivery->to, .circuit = delivery->circuit, .messages = {std::move(stem)}};
-      begin(now, std::move(*delivery), std::move(visit));
-    } else if (health_.poll_probe(now)) {
-      if (const auto to = recipients_.any())
-        begin(now, Probe{}, {.to = *to, .circuit = routes_.new_circuit()});
-    } else {
-      break;
-    }
+  // In a clogged proxy a visit is only waiting its turn.
+  clogged_ = queue_.clogged(now);
+  while (const auto id = clogged_ ? std::nullopt : stalls_.poll(now)) {
+    if (const auto visit = open_.find(*id); visit != open_.end())
+      routes_.stalled(now, std::get<KeyRoutes::Delivery>(visit->second.errand));
+  }
+  while (open_.size() < most_open_ && begin_next(now)) {
   }
 }
 
 Time Visitor::deadline() const {
-  if (open_.size() >= kMostOpen) return health_.deadline();
-  return std::min({health_.deadline(), health_.down() ? kNever : recipients_.deadline(), routes_.next_due(),
-                   health_.next_probe()});
+  const Time timers = std::min(health_.deadline(), clogged_ ? kNever : stalls_.deadline());
+  if (open_.size() >= most_open_) return timers;
+  const Time due = health_.down() ? kNever : std::min(recipients_.deadline(), routes_.next_due());
+  return std::min({timers, health_.next_probe(), std::max(due, queue_.free_at())});
 }
 
 void Visitor::ended(Time now, VisitId id, const VisitResult& result) {
   const auto visit = open_.extract(id);
   if (visit.empty()) return;
-  const auto* seed = std::get_if<SeedIndex>(&visit.mapped());
-  const auto* delivery = std::get_if<KeyRoutes::Delivery>(&visit.mapped());
+  const auto* seed = std::get_if<SeedIndex>(&visit.mapped().errand);
+  const auto* delivery = std::get_if<KeyRoutes::Delivery>(&visit.mapped().errand);
+  queue_.ended(id, result.has_value());
+  routes_.heard_from(visit.mapped().to, result.has_value());
   if (result) {
     ++answered_;
     health_.visit_answered();

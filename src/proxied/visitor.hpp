@@ -6,21 +6,23 @@
 
 #include "proxied/key_routes.hpp"
 #include "proxied/proxy_health.hpp"
+#include "proxied/proxy_queue.hpp"
 
 namespace larkspur {
 
 class Visitor {
  public:
-  // Visits that are open at once. Each takes one of the shell's sockets.
-  static constexpr std::size_t kMostOpen = 256;
+  // A visit that has had no answer for this long stays open, but its payments try elsewhere too.
+  static constexpr Duration kStalledAfter = KeyRoutes::kPatience;
 
-  Visitor(Time now, std::size_t seeds, bool local_addresses, ByteView saved, const RandomSeed& seed);
+  Visitor(Time now, std::size_t seeds, bool local_addresses, std::size_t most_open, ByteView saved,
+          const RandomSeed& seed);
   Visitor(const Visitor&) = delete;
 
   Recipients& recipients() { return recipients_; }
   KeyRoutes& routes() { return routes_; }
   bool proxy_down() const { return health_.down(); }
-  // Whether payments have been waiting a while for a visit of their own to begin.
+  // Whether the proxy is clogged, or payments have been waiting a while for a socket.
   bool congested(Time now) const;
   std::uint64_t answered() const { return answered_; }
   std::uint64_t failed() const { return failed_; }
@@ -36,13 +38,24 @@ class Visitor {
   struct Probe {};
   using Errand = std::variant<KeyRoutes::Delivery, SeedIndex, Probe>;
 
-  void begin(Time now, Errand errand, ProxyVisit visit);
+  struct Open {
+    Errand errand;
+    Destination to;
+  };
+
+  void begin(Time now, Errand errand, ProxyVisit visit, bool new_circuit = true);
+  // Returns whether there was one.
+  bool begin_next(Time now);
 
   Random random_;
   Recipients recipients_;
   KeyRoutes routes_{recipients_, random_};
   ProxyHealth health_;
-  std::map<VisitId, Errand> open_;
+  ProxyQueue queue_;
+  std::size_t most_open_;
+  std::map<VisitId, Open> open_;
+  Timers<VisitId> stalls_;
+  bool clogged_ = false;  // at the last `tick`
   Fifo<ProxyVisit> begun_;
   std::uint64_t next_id_ = 0;
   std::uint64_t answered_ = 0;

@@ -35,7 +35,7 @@ TEST(SendProxy, AFrozenNodeCannotNoticeThatItIsBack) {
   }
 }
 
-TEST(SendProxy, APartitionExcusesOnlyASenderThatIsCutOffFromMostPublicNodes) {
+TEST(SendProxy, APartitionExcusesOnlyASenderThatIsCutOffFromAllPublicNodes) {
   for (const NodeIndex cut_off : {2, 3}) {
     for (const char* code : {"proxy-down", "queue-full"}) {
       MadeUpRun run = with_tor_down();
@@ -46,14 +46,23 @@ TEST(SendProxy, APartitionExcusesOnlyASenderThatIsCutOffFromMostPublicNodes) {
   }
 }
 
-TEST(SendProxy, ItMayBeFullOnlyIfWalletsUseManyKeys) {
-  for (const int keys : {64, 65}) {
-    MadeUpRun run = with_tor_down();
-    for (int key = 1; key < keys; ++key) run.deliver_to_all_but(run.acknowledge(2, 1), 2);
-    run.submit(2, 3, 3, "queue-full");
-    for (Submission& submission : run.plan.submissions) submission.fresh_key = true;
-    EXPECT_EQ(run.broken(), keys > 64 ? "" : "refused_needlessly");
-  }
+TEST(SendProxy, OneHonestPublicNodeInReachLeavesASenderNoExcuse) {
+  MadeUpRun run({"network.send_proxy=0.01", "network.public=3"});
+  run.plan.nodes[4].proxied = true;
+  run.fault(FaultKind::kCrash, 0, 100, {0, 1});
+  run.deliver_to_all_but(run.acknowledge(4, 1), 12);
+  run.submit(4, 5, 5, "proxy-down");
+  EXPECT_EQ(run.broken(), "late refused_needlessly");
+  run.fault(FaultKind::kCrash, 0, 100, {2});
+  EXPECT_EQ(run.broken(), "");
+}
+
+TEST(SendProxy, NoNumberOfKeysExcusesARefusal) {
+  MadeUpRun run = with_tor_down();
+  for (int key = 0; key < 200; ++key) run.deliver_to_all_but(run.acknowledge(2, 1), 2);
+  run.submit(2, 3, 3, "queue-full");
+  for (Submission& submission : run.plan.submissions) submission.fresh_key = true;
+  EXPECT_EQ(run.broken(), "refused_needlessly");
 }
 
 TEST(SendProxy, TheClocksStartAgainWhenItWorksAgain) {

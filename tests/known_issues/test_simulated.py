@@ -35,11 +35,6 @@ def test_a_node_on_a_very_slow_upload_takes_no_more_than_it_carries():
     simulate("busy-home-wallet")
 
 
-@pytest.mark.parametrize("flags", ["--seed 619811", "--shops --seed 706944"])
-def test_payments_through_tor_are_in_time_while_recipients_are_away(flags):
-    swarm(flags)
-
-
 @pytest.mark.parametrize("seed", [879, 966])
 def test_a_wiped_node_is_in_time_when_its_only_seed_returns_late(seed):
     swarm(f"--seed {seed} --set discovery.seeds=1")

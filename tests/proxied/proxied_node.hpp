@@ -41,8 +41,9 @@ struct ProxiedNode : Watched {
     open.clear();
     ProxiedPayments::Saved saved{.recipients = recipients};
     for (const auto& [id, transaction] : outbox) saved.outbox.push_back(transaction);
-    own = std::make_unique<ProxiedPayments>(now(), ProxiedPayments::Options{.seeds = kSeeds}, *node.relay,
-                                            node.pool, node.signatures, seed_of(++starts), saved);
+    own = std::make_unique<ProxiedPayments>(
+        now(), ProxiedPayments::Options{.seeds = kSeeds, .most_visits = most_visits}, *node.relay, node.pool,
+        node.signatures, seed_of(++starts), saved);
   }
   void restart_all() {
     own.reset();
@@ -76,8 +77,12 @@ struct ProxiedNode : Watched {
 
   // How the far end answers. By default every node does.
   std::function<std::optional<VisitFailure>(const Destination&)> fails = [](auto) { return std::nullopt; };
+  std::size_t most_visits = ProxyVisit::kMostOpen;
   unsigned seeds_name = 200;
   Duration visit_takes = 500ms;
+  bool failures_hang = false;  // until the visit's time runs out
+  Duration circuit_takes{};    // the proxy builds one at a time
+  Time proxy_free_at = kLongAgo;
 
   std::unique_ptr<ProxiedPayments> own;
   std::vector<Visited> visits;
@@ -85,6 +90,7 @@ struct ProxiedNode : Watched {
   std::map<TxId, Transaction> outbox;
   std::vector<Transaction> unsynced;
   std::set<TxId> acknowledged;
+  std::set<TxId> handed_over;  // by a visit that is answered
   Bytes recipients;
   bool outbox_syncs = true;
   bool pool_syncs = true;
@@ -120,8 +126,20 @@ struct ProxiedNode : Watched {
     seen.wanted = introduction.wanted;
     VisitResult result = wire::Addresses{.addresses = public_addresses(0, seen.wanted > 0 ? seeds_name : 0)};
     if (const auto failure = fails(visit.to)) result = tl::unexpected(*failure);
-    open.emplace(network.time() + visit_takes, std::pair(visit.id, result));
+    if (circuits_.insert(visit.circuit).second)
+      proxy_free_at = std::max(proxy_free_at, network.time()) + circuit_takes;
+    Time ends = std::max(proxy_free_at, network.time()) + visit_takes;
+    if (const Time timeout = network.time() + ProxyVisit::kTimeout;
+        ends > timeout || (failures_hang && !result)) {
+      proxy_free_at -= circuit_takes;
+      ends = timeout;
+      result = tl::unexpected(VisitFailure::kNoAnswer);
+    }
+    if (result) handed_over.insert(seen.ids.begin(), seen.ids.end());
+    open.emplace(ends, std::pair(visit.id, result));
   }
+
+  std::set<CircuitTag> circuits_;
 };
 
 }  // namespace larkspur::testing

@@ -77,12 +77,13 @@ TEST(ProxiedPayments, WithFewRecipientsTheSameOnesGetASecondChanceWhateverComesB
   world.restart_all();
   world.submit(payment(1));
   world.run(6s);
-  EXPECT_EQ(world.carrying(payment(1)).size(), 2 * ProxiedNode::kSeeds);
+  EXPECT_EQ(world.carrying(payment(1)).size(), 3 * ProxiedNode::kSeeds);
+  EXPECT_EQ(all_of(world.carrying(payment(1)), &Visited::circuit).size(), 2 * ProxiedNode::kSeeds);
   world.submit(payment(2));
   world.run(1s);
   world.bring_back(payment(2));
   world.run(5s);
-  EXPECT_EQ(world.carrying(payment(2)).size(), 2 * ProxiedNode::kSeeds);
+  EXPECT_EQ(world.carrying(payment(2)).size(), 4 * ProxiedNode::kSeeds);
 }
 
 TEST(ProxiedPayments, ARestartSendsWhatIsNotBackToTheSameRecipientsAndAsksNoSeed) {
@@ -227,7 +228,7 @@ TEST(ProxyHealth, AFreezeIsNotHeldAgainstTheProxyAndSeveralProbesBeginTogether) 
   EXPECT_FALSE(health.down());
   unsigned probes = 0;
   while (health.poll_probe(resumed)) ++probes;
-  EXPECT_EQ(probes, ProxyHealth::kSeveralVisits);
+  EXPECT_EQ(probes, ProxyHealth::kProbesAtOnce);
   health.tick(resumed + ProxyHealth::kLongestSilence);
   EXPECT_TRUE(health.down());
 }
@@ -238,14 +239,90 @@ TEST(ProxiedPayments, AnIdleNodeLearnsFromItsShellThatTheProxyIsDown) {
   EXPECT_EQ(world.submit(kSecret), "proxy-down");
 }
 
-TEST(ProxiedPayments, WalletsAreRefusedWhenVisitsCannotKeepUp) {
+TEST(ProxiedPayments, NoNewKeyIsRefusedOrKeptWaitingWhileTheProxyKeepsUp) {
   ProxiedNode world;
+  world.visit_takes = 2500ms;
+  for (std::uint64_t payer = 1; payer <= 1500; ++payer) {
+    ASSERT_EQ(world.submit(make({.payer = payer})), "after-sync") << payer;
+    if (payer % 3 == 0) world.run(10ms);
+  }
+  EXPECT_EQ(world.handed_over.size(), 1500);
+}
+
+TEST(ProxiedPayments, WalletsAreRefusedWhileTheProxyIsCloggedAndWhatItTookGetsOut) {
+  ProxiedNode world;
+  world.circuit_takes = 20ms;
+  for (std::uint64_t payer = 1; payer <= 200; ++payer)
+    EXPECT_EQ(world.submit(make({.payer = payer})), "after-sync");
+  world.run(3500ms);
+  EXPECT_EQ(world.submit(kSecret), "queue-full");
+  world.visits.clear();
+  world.run(3s);
+  EXPECT_LE(world.visits.size(), 31);
+  world.run(3s);
+  EXPECT_EQ(world.handed_over.size(), 200);
+}
+
+TEST(ProxiedPayments, WalletsAreRefusedWhenTheSocketsRunOut) {
+  ProxiedNode world;
+  world.most_visits = 256;
+  world.restart_all();
   world.visit_takes = 3s;
   for (std::uint64_t payer = 0; payer < 200; ++payer)
     EXPECT_EQ(world.submit(make({.payer = payer + 1})), "after-sync");
   world.run(1500ms);
-  EXPECT_EQ(world.open.size(), Visitor::kMostOpen);
+  EXPECT_EQ(world.open.size(), 256);
   EXPECT_EQ(world.submit(kSecret), "queue-full");
+}
+
+TEST(ProxiedPayments, VisitsThatHangOnRecipientsThatAreAwayKeepNoOtherWaiting) {
+  ProxiedNode world;
+  world.failures_hang = true;
+  world.fails = [](auto) { return VisitFailure::kNoAnswer; };
+  for (std::uint64_t payer = 1; payer <= 100; ++payer) world.submit(make({.payer = payer}));
+  world.run(2s);
+  world.fails = [](auto) { return std::nullopt; };
+  world.run(3s);
+  EXPECT_EQ(world.handed_over.size(), 100);
+}
+
+TEST(ProxiedPayments, ARouteKeepsTryingUntilItsRecipientsReturnThoughAnotherSwallowsThePayment) {
+  for (const Duration away : {5s, 11s, 17s}) {
+    ProxiedNode world;
+    world.failures_hang = true;
+    const Destination swallower = SeedIndex{0};
+    world.fails = [&](const Destination& to) {
+      return to == swallower ? std::nullopt : std::optional(VisitFailure::kNoAnswer);
+    };
+    world.submit(kSecret);
+    world.run(away);
+    world.visits.clear();
+    world.run(Visitor::kStalledAfter + 100ms);
+    EXPECT_GE(world.carrying(kSecret).size(), KeyRoutes::kUsualRoutes);
+  }
+}
+
+TEST(ProxiedPayments, APaymentFindsTheFewRecipientsThatAreLeft) {
+  ProxiedNode world;
+  world.failures_hang = true;
+  world.fails = [](const Destination& to) {
+    const auto* address = std::get_if<NetAddress>(&to);
+    return address != nullptr && address->ip[13] % 16 == 0 ? std::nullopt
+                                                           : std::optional(VisitFailure::kNoAnswer);
+  };
+  for (std::uint64_t payer = 1; payer <= 30; ++payer) world.submit(make({.payer = payer}));
+  world.run(KeyRoutes::kPatience + 500ms);
+  EXPECT_EQ(world.handed_over.size(), 30);
+}
+
+TEST(ProxiedPayments, APaymentThatWaitedForTheProxyGoesByAllRoutesAtOnce) {
+  ProxiedNode world;
+  world.submit(kSecret);
+  world.own->proxy_tested(world.now(), false);
+  world.run(5s);
+  world.own->proxy_tested(world.now(), true);
+  world.run(1s);
+  EXPECT_GE(world.carrying(kSecret).size(), KeyRoutes::kWideRoutes);
 }
 
 TEST(ProxiedPayments, WhatIsOnItsWayCountsAgainstTheBalanceExactlyOnce) {

@@ -80,6 +80,15 @@ TEST(SwarmFinding, NoShopShipsBesideARivalThatStoppedAtItsPeers) {
   for (const std::uint64_t seed : {706440, 7201038, 7201817})
     expect_promises_kept(random_scenario(seed, Cheats::kAlways));
 }
+TEST(SwarmFinding, PaymentsThroughTorAreInTimeWhileRecipientsAreAway) {
+  for (const std::uint64_t seed : {482, 949, 23226, 619811}) expect_promises_kept(random_scenario(seed));
+  for (const std::uint64_t seed : {482, 576, 949, 1196, 706944})
+    expect_promises_kept(random_scenario(seed, Cheats::kAlways));
+}
+TEST(SwarmFinding, NoWalletIsRefusedWhileTorCarriesPaymentsToAnybody) {
+  for (const std::uint64_t seed : {3959, 9489, 25576}) expect_promises_kept(random_scenario(seed));
+  expect_promises_kept(random_scenario(30374, Cheats::kAlways));
+}
 TEST(SwarmFinding, WipedNodesFindTheirOnlySeedAsSoonAsItIsBack) {
   for (const std::uint64_t seed : {52, 71, 126}) expect_promises_kept(seed, {.seeds = 1});
 }

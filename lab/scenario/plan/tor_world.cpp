@@ -10,7 +10,7 @@ namespace larkspur::lab {
 namespace {
 
 constexpr std::uint64_t kFingerprintShare = 16;
-// A probe goes out every second, and then needs a new circuit.
+// The proxy is tested every second, and then a visit needs a new circuit.
 constexpr Duration kTimeToNoticeTor = std::chrono::seconds(5);
 
 }  // namespace
@@ -92,12 +92,12 @@ std::vector<Span> tor_outages(const Plan& plan, NodeIndex sender) {
   std::ranges::sort(changes);
   for (std::size_t change = 0; change + 1 < changes.size(); ++change) {
     const Duration at = changes[change];
-    int lead = 0;  // of those within reach over the others
+    bool any_in_reach = false;
     for (NodeIndex node = 0; node < plan.scenario.network.public_nodes; ++node) {
-      if (plan.nodes[node].honest())
-        lead += plan.faults.running(node, at) && !plan.faults.cut(sender, node, at) ? 1 : -1;
+      any_in_reach |= plan.nodes[node].honest() && node != sender && plan.faults.running(node, at) &&
+                      !plan.faults.cut(sender, node, at);
     }
-    if (lead < 0 && at < changes[change + 1]) spans.push_back({at, changes[change + 1]});
+    if (!any_in_reach && at < changes[change + 1]) spans.push_back({at, changes[change + 1]});
   }
   return spans;
 }

@@ -49,8 +49,8 @@ class TorWorld {
   std::vector<std::uint8_t> votes_;            // of honest seeds, by public node
 };
 
-// When Tor can't be expected to carry this sender's payments: while it is down, and while most honest public
-// nodes are away or cut off from the sender. They may overlap. A node without a send proxy has none.
+// When Tor can't be expected to carry this sender's payments: while it is down, and while every other honest
+// public node is away or cut off from the sender. They may overlap. A node without a send proxy has none.
 std::vector<Span> tor_outages(const Plan& plan, NodeIndex sender);
 // Makes each last until the sender has run for long enough to notice its end.
 std::vector<Span> as_noticed_by(const Plan& plan, NodeIndex sender, std::vector<Span> outages);
