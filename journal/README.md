@@ -203,3 +203,6 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [The test of a spike blamed nodes for refusals during an overload](bug-spike-test.md)
 - [Payments through Tor were late while recipients were away](bug-tor-recipients-away.md)
 - [A node behind Tor refused wallets that used many keys](bug-tor-refused-new-keys.md)
+- [A wrong clock still took acknowledged payments in four ways](bug-wrong-clock-took-own-payments.md)
+- [A disk that lost the outbox's last write lost payments in silence](bug-lost-last-batch.md)
+- [A clock that stayed ahead closed the pool for an hour](bug-fast-clock-closed-the-pool.md)

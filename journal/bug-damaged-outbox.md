@@ -10,11 +10,10 @@ An outbox or a pool that has been idle for a second syncs its mark, which costs 
 At first that search also found records that a stranger had forged inside a memo, after damage or a torn write. One could retire a payment, or choose the node's first hop.
 Now a record that could lie inside a lost one counts only if it is a payment with a good signature: `Outbox.ARecordThatIsForgedInsideAMemoCountsNeitherAfterDamageNorAfterATornWrite`.
 
-What remains: if the power fails within that second, and the disk also loses synced records whole from the end of the file, nothing shows it. Only a second sync before each acknowledgement would.
+If the power fails within that second, and the disk also loses synced records whole from the end of the file, the outbox can't tell. [The archive gives those payments back](bug-lost-last-batch.md).
 The pool cuts a damaged tail in silence if the power fails before its next sync, which is at most three seconds away.
 A payment whose retirement was damaged is sent again.
 
 **Test.** `Outbox.DamageToAnyByteCostsOnlyThePaymentThatItHitsAndIsReported` and its neighbours, and `test_a_damaged_outbox_is_reported_and_what_is_readable_in_it_gets_out`.
 
-A damaged outbox may have lost claims, so the pool then drops nothing that it holds. That was noted only after the ledger had loaded. A start that failed in between left a mended file with no such note.
-The mended file now has it from the first: `Safekeeping.ALostClaimCostsNoPaymentThoughTheStartThatFoundTheDamageFails`.
+Claims are now in the archive. A damaged one may have lost some, so the pool then drops nothing that it holds. The damaged file stays, so every start sees it: `Safekeeping.ALostClaimCostsNoPaymentThoughTheStartThatFoundTheDamageFails`.

@@ -10,3 +10,5 @@ That may show a first hop whose they are. The reserve costs a pass over the pool
 It holds 65,536 at most, and no confirmed ones. [A later fix](bug-holes-in-the-reserve.md) looks after the rest. The pool still stays closed to what it has expired.
 
 **Test.** `Safekeeping.WhatAFastClockTakesFromThePoolIsReturnedWhenTheClockGoesBack`, and `test_a_payment_that_only_the_pool_held_gets_out_after_a_clock_that_stayed_ahead`.
+
+The reserve and its tests have since been replaced by [an archive of all own payments](bug-wrong-clock-took-own-payments.md).

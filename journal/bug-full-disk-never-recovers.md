@@ -9,6 +9,6 @@ At the reserve itself the node takes no more from peers, and is not `ready`. It 
 
 On a short disk, expiry is final at once. With under a quarter of the reserve free, a start frees room without needing any: it renames each expired segment to a name that holds the new horizon, empties it, and only then writes the manifest.
 
-The cost falls on a node that has both a short disk and a clock that is ahead. It loses its pool at once, where it would have had ten minutes.
+The cost falls on a node that has both a short disk and a clock that is ahead. It loses its pool at once, where it would only have set it aside. [Its own payments are kept apart](bug-wrong-clock-took-own-payments.md).
 
 **Test.** The `FullDisk` tests in tests/store/disk_space_test.cpp, and `Admission.WalletsAreRefusedOnAShortDiskWhilePeersStillFit`.

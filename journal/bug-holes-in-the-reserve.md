@@ -16,6 +16,8 @@ That ends with the doubt, after 70 minutes. It ends sooner on a short disk, or o
 A start expires entries at once only with under 16 MiB free. Claims are forgotten when their entries are removed.
 
 The cost falls on a node whose own payments get confirmed. For up to 70 minutes after a start, it keeps the disk and the index of entries that have expired.
-[Three rarer cases are left open](bug-left-open-in-the-store.md).
+Three rarer cases were left open.
 
 **Test.** `Safekeeping.ThePoolDeletesNothingUntilTheReserveIsOnDisk`, and the five tests that follow it. `Safekeeping.NoMixOfFloodsClocksProxiesAndPowerFailuresTakesAnAcknowledgedPayment` mixes the faults at random.
+
+The reserve and its tests have since been replaced by [an archive of all own payments](bug-wrong-clock-took-own-payments.md).

@@ -14,9 +14,6 @@ Keeping the ids on disk would cure only the restart, since an attacker passes fo
 **A reader of the pool that passed entries while a wrong clock had set them aside is never shown them.** A new `seq` would be a second delivery to other readers.
 Holding readers back until the clock is trusted would stop them for ten minutes after every ordinary restart. A shop's event stream is not affected, since it scans the pool again.
 
-**A flood can end a clock's probation early.** It takes more than `--pool-mb` of payments that come and expire within ten minutes of a start. If the clock is ahead, the node then loses what it had set aside,
-as it would have after the ten minutes. Taking no more instead would let the same flood shut out every node that has just started.
-
 **A pool that has lost whole segments along with its manifest may show their ids again.** Without the manifest, a lost segment looks like one that expired.
 Closing the pool after every lost manifest would cure it, and would cost 70 minutes where nothing was lost.
 
@@ -24,22 +21,6 @@ Closing the pool after every lost manifest would cure it, and would cost 70 minu
 A clock that is behind closes it too briefly, so the lost ids may be shown again. Nothing else in the files says when the node last ran.
 The repair brought both faults. It stays, since before it any damage stopped the node, and the only remedy showed every id again.
 
-The next three can lose an acknowledged payment that has left the outbox. Peers had shown that they held it, so it is lost to the network only if they all lied or lost it too.
-
-**A start with a fast clock, on a disk with no room at all, deletes acknowledged payments with the rest of the pool.** A copy needs room, and the deletion is what makes it.
-This now takes a disk with under 16 MiB free, which the pool never leaves by itself.
-
-**A fast clock on a short disk takes what [the reserve](bug-holes-in-the-reserve.md) leaves out.** A node can't tell a fast clock from a day without power.
-Keeping the pool for 70 minutes would keep a full node from recovering for as long. The same happens once `--pool-mb` of new entries have come and expired.
-
-**A clock that was already ahead when the pool took an own payment expires it early.** Nothing has jumped, so nothing is in doubt. The cure is to keep every own entry for 70 minutes after it came.
-The reserve would then be in use at all times, and a busy node's pool would always hold expired entries. The outbox has that cure.
-
-**After a clock that stayed ahead, the pool is closed for up to 70 minutes.** It no longer knows which ids it delivered. Setting entries aside for 70 minutes after every start or jump would cure it,
-and would about double the disk and the index of every node for that time. A node now does so only for the sake of its own payments.
-
-**If the power fails within a second of the outbox's last sync, and the disk also loses that batch whole, nothing reports it.** A second sync before each acknowledgement would double every wallet's wait.
-It would save no payment, and a disk that loses one synced write may lose the other.
-
-**A rewrite of the outbox copies every claim while acknowledgements wait.** That took 0.3 s for a million claims and 1.4 s for five million, on a disk in memory. Wallets are refused meanwhile, and nothing is lost.
-Five million take an hour of 1,400 repeats or proxied payments a second. The cure is a file of claims for each minute of expiry, which is deleted and never copied.
+**A fast clock closes the pool for up to 70 minutes, if the node could not keep what it expired.** That takes a short disk, or a flood of more than `--pool-mb`, or a clock that was ahead for longer than its probation.
+[The usual case is cured](bug-fast-clock-closed-the-pool.md), and no acknowledged payment is lost. For the rest, take two runs that the node can't tell apart: in one its clock is right, and in the other it will be put back.
+In the first it must go on taking payments on a bounded disk, so it must forget some ids. In the second it must then refuse whatever may be one of them, or show an id twice.

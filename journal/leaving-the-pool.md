@@ -54,9 +54,9 @@ payment's expiry anyway.
 - A segment or chunk lasts as long as its longest-lived entry. With mixed expiries the disk holds up to 70
   minutes of deliveries: by arithmetic 540 MB at 400 tx/s, and 49 MB of index. At most `--pool-mb` of that has expired.
 - A minute's entries leave in one step of the event loop: 11 ms for 24,000 (`make bench`).
-- After a start, disk and index are given back up to 11 minutes late. A reader that went past entries while they were set aside
+- After a start, disk and index are given back up to 71 minutes late. A reader that went past entries while they were set aside
   is not shown them again, since a new `seq` would be a second delivery to others.
-- A node whose clock *stays* far ahead does empty its pool, but [not its outbox](bug-fast-clock-emptied-the-pool.md). Once the
+- A node whose clock *stays* far ahead does empty its pool, but [keeps its own payments](bug-wrong-clock-took-own-payments.md). Once the
   clock is right again it turns away transactions that expire no later than those it removed, until time
   catches up or its `pool-*` files are removed. We prefer that to a shop seeing a payment twice.
 

@@ -1,7 +1,6 @@
 #include "store/outbox.hpp"
 
 #include <fmt/format.h>
-#include <sodium.h>
 
 #include "tx/validity.hpp"
 
@@ -17,41 +16,16 @@ constexpr std::size_t kMostBytesPerLiveByte = 4;
 // How long retirements wait for a save to share a write with, and the file's mark for one to share a sync
 // with.
 constexpr std::chrono::seconds kRetirementDelay{1};
-// A fast disk would otherwise sync for every payment of a busy wallet, at twice the CPU of checking it.
-constexpr std::chrono::milliseconds kCommitInterval{2};
 
-// A record is one of these bytes, and then a transaction, an id, a `RouteMemory`, a flag, a `ClaimBody` or a
-// position.
-enum class OutboxRecordKind : std::uint8_t {
-  kSave,
-  kRetire,
-  kRoutes,
-  kProxied,
-  kSaveProxied,
-  kClaim,
-  kSpared,
-  kReserve,
-  kReserveProxied
-};
-
-struct ClaimBody {
-  Fingerprint id;
-  Minute expiry = 0;
-  std::uint32_t secret = 0;
-};
+// A record is one of these bytes, and then a transaction, an id, a `RouteMemory`, a flag or a position.
+enum class OutboxRecordKind : std::uint8_t { kSave, kRetire, kRoutes, kProxied, kSaveProxied, kSpared };
 
 struct Encoder {
   RecordFile& file;
 
   void operator()(const Outbox::Saved& saved) const {
-    using enum OutboxRecordKind;
-    const OutboxRecordKind kind =
-        saved.reserve ? (saved.proxied ? kReserveProxied : kReserve) : (saved.proxied ? kSaveProxied : kSave);
+    const auto kind = saved.proxied ? OutboxRecordKind::kSaveProxied : OutboxRecordKind::kSave;
     file.add(bytes_of(kind), saved.transaction.raw().bytes());
-  }
-  void operator()(const std::vector<Outbox::Claim>& claims) const {
-    for (const auto& [id, expiry, secret] : claims)
-      file.add(bytes_of(OutboxRecordKind::kClaim), bytes_of(ClaimBody{id, expiry, secret ? 1U : 0U}));
   }
   void operator()(Outbox::Spared before) const {
     file.add(bytes_of(OutboxRecordKind::kSpared), bytes_of(before));
@@ -75,15 +49,10 @@ Outbox::Change decode_change(const Chain& chain, ByteView record) {
   if (record.empty()) throw Damage(kOutboxFile, "it has an empty record");
   const OutboxRecordKind kind{record[0]};
   const ByteView body = record.subspan(1);
-  const bool proxied = kind == OutboxRecordKind::kSaveProxied || kind == OutboxRecordKind::kReserveProxied;
-  const bool reserve = kind == OutboxRecordKind::kReserve || kind == OutboxRecordKind::kReserveProxied;
-  if (kind == OutboxRecordKind::kSave || proxied || reserve) {
+  const bool proxied = kind == OutboxRecordKind::kSaveProxied;
+  if (kind == OutboxRecordKind::kSave || proxied) {
     RawTx raw(chain, Bytes(body.begin(), body.end()));
-    if (raw.readable()) return Outbox::Saved{Transaction::checked_earlier(std::move(raw)), proxied, reserve};
-  }
-  if (kind == OutboxRecordKind::kClaim && body.size() == sizeof(ClaimBody)) {
-    const auto claim = load<ClaimBody>(body, 0);
-    return std::vector<Outbox::Claim>{{claim.id, claim.expiry, claim.secret != 0}};
+    if (raw.readable()) return Outbox::Saved{Transaction::checked_earlier(std::move(raw)), proxied};
   }
   if (kind == OutboxRecordKind::kSpared && body.size() == sizeof(Position))
     return load<Outbox::Spared>(body, 0);
@@ -115,7 +84,6 @@ bool is_signed_save(const Chain& chain, ByteView record) {
 
 Outbox::Outbox(const Chain& chain, Folder& folder, Alarm& alarm, std::function<void()> wake)
     : folder_(folder), alarm_(alarm), wake_(std::move(wake)) {
-  randombytes_buf(&hasher_.salt, sizeof hasher_.salt);
   try {
     recover(chain);
   } catch (const Damage& damage) {
@@ -137,7 +105,6 @@ void Outbox::recover(const Chain& chain) {
         [&] { proxied_ = Proxied::kNo; },  // that may have been the change; each save has its own flag
         [&](ByteView record) { return is_signed_save(chain, record); });
   }
-  lost_records_ = survey.damaged || survey.lost_bytes > 0;
   if (survey.damaged) {
     const auto copy = folder_.create(kDamagedOutboxFile);
     copy->write(0, contents);
@@ -147,7 +114,6 @@ void Outbox::recover(const Chain& chain) {
   if (old && !survey.damaged && !survey.has_holes) {
     file_ = RecordFile::recover(folder_, kOutboxFile, [](std::size_t, ByteView) {});
   } else {
-    if (old) spared_ = Spared{kAllSpared};  // the new file shows no loss, and this start may yet fail
     file_ = RecordFile::draft(folder_, kOutboxFile);
     for (const Change& change : old ? snapshot() : std::vector<Change>()) std::visit(Encoder{*file_}, change);
     file_->sync();
@@ -183,7 +149,7 @@ Recovered Outbox::contents() const {
   const std::lock_guard lock(mutex_);
   Recovered recovered{.routes = routes_};
   for (const auto& [id, saved] : live_) {
-    if (!saved.proxied && !saved.reserve) recovered.outbox.push_back(saved.transaction);
+    if (!saved.proxied) recovered.outbox.push_back(saved.transaction);
   }
   return recovered;
 }
@@ -209,24 +175,6 @@ const Transaction* Outbox::find(const TxId& id) const {
 
 void Outbox::retire(const TxId& id) {
   if (live_.contains(id)) enqueue(id, /*urgent=*/false);
-}
-
-void Outbox::claim(const Claim& claim, bool urgent) { enqueue(std::vector{claim}, urgent); }
-
-bool Outbox::has_claim(Fingerprint id, Minute expiry) const {
-  const auto found = claims_.find(expiry);
-  return found != claims_.end() && found->second.contains(id);
-}
-
-void Outbox::filter_claims(const std::function<bool(const Claim&)>& keep) {
-  const std::lock_guard lock(mutex_);
-  for (auto& [expiry, claims] : claims_)
-    erase_if(claims, [&](const auto& each) { return !keep({each.first, expiry, each.second}); });
-}
-
-void Outbox::forget_claims(Minute through) {
-  const std::lock_guard lock(mutex_);
-  claims_.erase(claims_.begin(), claims_.upper_bound(through));
 }
 
 void Outbox::set_spared(Position before) {
@@ -256,9 +204,6 @@ void Outbox::apply(const Change& change) {
   } else if (const auto* proxied = std::get_if<Proxied>(&change)) {
     proxied_ = *proxied;
     for (auto& [id, held] : live_) held.proxied |= proxied_ == Proxied::kYes;
-  } else if (const auto* claims = std::get_if<std::vector<Claim>>(&change)) {
-    for (const auto& [id, expiry, secret] : *claims)
-      claims_.try_emplace(expiry, 0, hasher_).first->second[id] = secret;
   } else if (const auto* before = std::get_if<Spared>(&change)) {
     spared_ = *before;
   } else {
@@ -272,7 +217,6 @@ void Outbox::enqueue(Change change, bool urgent) {
   const bool is_news = pending_.empty() || (urgent && !needs_sync_);
   apply(change);
   pending_.push_back(std::move(change));
-  ++begun_;
   needs_sync_ |= urgent;
   lock.unlock();
   if (is_news) changed_.notify_one();
@@ -281,18 +225,7 @@ void Outbox::enqueue(Change change, bool urgent) {
 std::vector<Outbox::Change> Outbox::snapshot() const {
   std::vector<Change> changes{routes_, proxied_, spared_};
   for (const auto& [id, saved] : live_) changes.emplace_back(saved);
-  std::vector<Claim> all_claims;
-  for (const auto& [expiry, claims] : claims_) {
-    for (const auto& [id, secret] : claims) all_claims.push_back({id, expiry, secret});
-  }
-  changes.emplace_back(std::move(all_claims));
   return changes;
-}
-
-std::size_t Outbox::live_bytes() const {
-  std::size_t bytes = saved_bytes_;
-  for (const auto& [expiry, claims] : claims_) bytes += claims.size() * sizeof(ClaimBody);
-  return bytes;
 }
 
 void Outbox::run() {
@@ -322,11 +255,10 @@ void Outbox::run() {
 
 void Outbox::commit(std::unique_lock<std::mutex>& lock) {
   const std::vector<Change> changes = std::exchange(pending_, {});
-  const std::size_t live = live_bytes();
+  const std::size_t live = saved_bytes_;
   // With the records' own bytes, the new file is less than twice `live`.
   const bool rewrite = file_->size() > kOutboxDeadAllowance + kMostBytesPerLiveByte * live &&
                        folder_.space().available > 2 * live + kLargestOutboxNote;
-  const std::uint64_t begun = begun_;
   const bool needs_sync = std::exchange(needs_sync_, false) || rewrite;
   const std::vector<Change> everything = rewrite ? snapshot() : std::vector<Change>();
   lock.unlock();
@@ -338,12 +270,11 @@ void Outbox::commit(std::unique_lock<std::mutex>& lock) {
 
   lock.lock();
   if (!needs_sync) return;
-  synced_ = begun;
   bool awaited = false;
   for (const Change& change : changes) {
     const auto* saved = std::get_if<Saved>(&change);
     if (saved != nullptr) newly_saved_.push_back(saved->transaction.id());
-    awaited |= saved != nullptr || std::holds_alternative<std::vector<Claim>>(change);
+    awaited |= saved != nullptr;
   }
   if (!awaited) return;
   lock.unlock();

@@ -1,5 +1,5 @@
 // The node's own acknowledged payments, kept until the relay retires them, and what it remembers of its
-// stems' routes. It also notes which entries the pool must not lose: safekeeping.hpp.
+// stems' routes. It also notes which entries the pool must not drop: safekeeping.hpp.
 //
 // A thread of its own commits in groups: a save is written and synced at once, and those that arrive during
 // that sync, or within 2 ms of its start, share the next. A retirement causes no sync. The file is rewritten
@@ -11,13 +11,11 @@
 // since damage to the last second's records looks the same after a power failure.
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <condition_variable>
 #include <map>
 #include <thread>
 
 #include "larkspur/relay.hpp"
-#include "relay/containers/salted_hash.hpp"
 #include "store/disk/alarm.hpp"
 #include "store/disk/record_file.hpp"
 
@@ -25,25 +23,19 @@ namespace larkspur::store {
 
 class Outbox {
  public:
+  // A fast disk would otherwise sync for every payment of a busy wallet, at twice the CPU of checking it.
+  static constexpr std::chrono::milliseconds kCommitInterval{2};
+
   // Whether the node has a send proxy. If so, all that the outbox holds or is given is meant for it.
   enum class Proxied : bool { kNo, kYes };
   struct Saved {
     Transaction transaction;
     bool proxied = false;  // it may leave only through a send proxy
-    bool reserve = false;  // it is not to be sent, unless the clock turns out to be wrong
-  };
-  // The node has acknowledged this entry of the pool.
-  struct Claim {
-    Fingerprint id;
-    Minute expiry = 0;
-    bool secret = false;  // the pool must treat it as anybody's
   };
   // The pool must drop nothing before this position.
   enum class Spared : Position {};
-  // Records were lost, and nobody has yet called `set_spared`.
-  static constexpr Position kAllSpared = ~Position{0};
   // A `TxId` is a retirement.
-  using Change = std::variant<Saved, TxId, RouteMemory, Proxied, std::vector<Claim>, Spared>;
+  using Change = std::variant<Saved, TxId, RouteMemory, Proxied, Spared>;
 
   // Recovers what the folder holds. `wake` is called from the outbox's thread after each sync
   // that somebody may wait for.
@@ -52,11 +44,10 @@ class Outbox {
 
   // What it could not recover, as a sentence for the operator.
   const std::optional<std::string>& loss() const { return loss_; }
-  // Whether that happened at this start, so that claims may be missing.
-  bool lost_records() const { return lost_records_; }
-  // It leaves out the reserve, and what is meant for a send proxy.
+  // It leaves out what is meant for a send proxy.
   Recovered contents() const;
   std::vector<Saved> all() const;
+  std::size_t size() const { return live_.size(); }
   Space space() const { return folder_.space(); }
   void save(const Transaction& transaction) { save({transaction, proxied()}); }
   void save(Saved saved);
@@ -70,23 +61,13 @@ class Outbox {
   // Those that have become durable since the last call.
   std::vector<TxId> take_saved();
 
-  // Only an urgent one causes a sync.
-  void claim(const Claim& claim, bool urgent);
-  bool has_claim(Fingerprint id, Minute expiry) const;
-  // These two write nothing, so a restart may undo them.
-  void filter_claims(const std::function<bool(const Claim&)>& keep);
-  void forget_claims(Minute through);
   Position spared() const { return static_cast<Position>(spared_); }
   void set_spared(Position before);
-  // The changes of some moment are on disk once `changes_synced` reaches the `begun` of then.
-  std::uint64_t changes_begun() const { return begun_; }
-  std::uint64_t changes_synced() const { return synced_; }
 
  private:
   void recover(const Chain& chain);
   void apply(const Change& change);
   void enqueue(Change change, bool urgent = true);
-  std::size_t live_bytes() const;
   std::vector<Change> snapshot() const;
   void run();
   void commit(std::unique_lock<std::mutex>& lock);
@@ -95,19 +76,13 @@ class Outbox {
   Alarm& alarm_;
   std::function<void()> wake_;
   std::optional<std::string> loss_;
-  bool lost_records_ = false;
   std::optional<RecordFile> file_;  // the thread's alone
-
-  std::atomic<std::uint64_t> synced_ = 0;
 
   mutable std::mutex mutex_;  // for all that follows
   std::condition_variable changed_;
   std::map<TxId, Saved> live_;
   std::size_t saved_bytes_ = 0;
-  SaltedHasher hasher_;
-  std::map<Minute, boost::unordered_flat_map<Fingerprint, bool, SaltedHasher>> claims_;  // whether secret
   Spared spared_{};
-  std::uint64_t begun_ = 0;
   RouteMemory routes_;
   Proxied proxied_{};
   std::vector<Change> pending_;

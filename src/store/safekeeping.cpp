@@ -1,35 +1,85 @@
 #include "store/safekeeping.hpp"
 
-namespace larkspur::store {
+#include <sodium.h>
 
-Safekeeping::Safekeeping(DurablePool& pool, Outbox& outbox, const Alarm& alarm, bool has_ledger,
-                         std::function<Time()> monotonic)
-    : pool_(pool), outbox_(outbox), alarm_(alarm), monotonic_(std::move(monotonic)) {
-  outbox_.filter_claims([&](const Outbox::Claim& claim) {
-    const auto position = pool_.find(claim.id);
-    if (position && !claim.secret) pool_.mark_own(*position);
-    return position.has_value();
-  });
+namespace larkspur::store {
+namespace {
+
+SaltedHasher fresh_hasher() {
+  SaltedHasher hasher;
+  randombytes_buf(&hasher.salt, sizeof hasher.salt);
+  return hasher;
+}
+
+}  // namespace
+
+Safekeeping::Safekeeping(const Chain& chain, Folder& folder, DurablePool& pool, Outbox& outbox, Alarm& alarm,
+                         Options options)
+    : pool_(pool),
+      outbox_(outbox),
+      alarm_(alarm),
+      options_(std::move(options)),
+      hasher_(fresh_hasher()),
+      archive_(chain, folder, alarm, options_.wake, options_.monotonic,
+               [this](const Archive::Copy& copy) { recover(copy); }) {
+  const Recovery recovery = std::exchange(recovery_, {});
+  for (const Position position : recovery.claimed) pool_.mark_own(position);
+  // A crash may have come between the two syncs. A full disk must not keep the node from starting.
+  std::size_t room = outbox_.space().available / 2;
+  for (const Outbox::Saved& saved : outbox_.all()) {
+    if (recovery.copied.contains(saved.transaction.id()) || saved.transaction.size() > room) continue;
+    room -= saved.transaction.size();
+    copy(saved);
+  }
+  archive_.flush();
+  if (some_are_missing_) look_for_missing(latest_minute_);
+
   // A pool that has been removed starts again from position 0.
   const Position spared = outbox_.spared() <= pool_.end() ? outbox_.spared() : 0;
-  const bool lost_claims = outbox_.lost_records() || outbox_.spared() == Outbox::kAllSpared;
-  outbox_.set_spared(has_ledger && !lost_claims ? spared : pool_.end());
+  outbox_.set_spared(options_.has_ledger && !archive_.lost_copies() ? spared : pool_.end());
   pool_.drop_nothing_before(outbox_.spared());
   pool_.set_owner(this);
 }
 
+// Of several copies of a payment, the last one says whether it is proxied.
+void Safekeeping::recover(const Archive::Copy& copy) {
+  const Transaction& payment = copy.transaction;
+  const bool in_outbox = outbox_.find(payment.id()) != nullptr;
+  const auto position = pool_.find(payment.id().fingerprint());
+  if (in_outbox) recovery_.copied.insert(payment.id());
+  if (copy.proxied && (position || in_outbox)) claim_in_secret(payment.header());
+  if (position && copy.proxied) recovery_.claimed.erase(*position);
+  if (position && !copy.proxied && !pool_.is_own(*position)) recovery_.claimed.insert(*position);
+  some_are_missing_ |= is_missing(payment, latest_minute_);
+}
+
+std::uint64_t Safekeeping::copy(const Archive::Copy& copy) {
+  if (copy.proxied) claim_in_secret(copy.transaction.header());
+  return archive_.add(copy);
+}
+
+void Safekeeping::claim_in_secret(const Header& header) {
+  secret_claims_.try_emplace(header.expiry, 0, hasher_).first->second.insert(header.id.fingerprint());
+}
+
+bool Safekeeping::has_secret_claim(Fingerprint id, Minute expiry) const {
+  const auto found = secret_claims_.find(expiry);
+  return found != secret_claims_.end() && found->second.contains(id);
+}
+
 void Safekeeping::save(const Transaction& transaction) {
-  saving_.insert(transaction.id());
+  saving_.try_emplace(transaction.id(), copy({transaction, outbox_.proxied()}));
   outbox_.save(transaction);
 }
 
 void Safekeeping::retire(const TxId& id) {
   const Outbox::Saved* saved = outbox_.saved(id);
   if (saved == nullptr) return;
-  const auto position = pool_.find(id.fingerprint());
-  // No hurry: until the claim is on disk, neither is the retirement.
-  if (position && !is_claimed(*position, saved->proxied))
-    outbox_.claim(mark(*position, saved->proxied), /*urgent=*/false);
+  if (const auto position = pool_.find(id.fingerprint())) {
+    if (!saved->proxied) pool_.mark_own(*position);
+    // It was saved before the node had its proxy.
+    if (saved->proxied && !has_secret_claim(id.fingerprint(), saved->transaction.expiry())) copy(*saved);
+  }
   outbox_.retire(id);
 }
 
@@ -37,27 +87,20 @@ tl::expected<Accepted, Refusal> Safekeeping::claim(const TxId& id) {
   const auto position = pool_.find(id.fingerprint());
   if (!position) return Accepted::kDurable;
   // What was kept for a send proxy would not be sent by a node that has none.
-  const bool in_outbox = outbox_.proxied() ? outbox_.find(id) != nullptr : is_own(id);
-  const bool claimed = is_claimed(*position, outbox_.proxied());
-  if ((in_outbox && !saving_.contains(id)) || (claimed && !claiming(id))) return Accepted::kDurable;
+  const bool proxied = outbox_.proxied();
+  const bool in_outbox = proxied ? outbox_.find(id) != nullptr : is_own(id);
+  const bool claimed = pool_.is_own(*position) ||
+                       (proxied && has_secret_claim(id.fingerprint(), entry_at(pool_, *position).expiry));
+  if ((in_outbox || claimed) && !saving_.contains(id) && !claiming(id)) return Accepted::kDurable;
   if (alarm_.raised()) return tl::unexpected(Busy::kDiskFailed);
-  if (!claiming(id)) {
-    if (pool_.short_of_disk() && !pool_.takes_more()) return tl::unexpected(Busy::kPoolFull);
-    outbox_.claim(mark(*position, outbox_.proxied()), /*urgent=*/true);
-    claiming_[id.fingerprint()] = {id, *position, outbox_.changes_begun()};
-  }
+  if (claiming(id)) return Accepted::kAfterSync;
+  if (pool_.short_of_disk() && !pool_.takes_more()) return tl::unexpected(Busy::kPoolFull);
+  auto raw = pool_.body(*position);
+  if (!raw) return tl::unexpected(Busy::kDiskFailed);
+  if (!proxied) pool_.mark_own(*position);
+  claiming_[id.fingerprint()] = {id, *position,
+                                 copy({Transaction::checked_earlier(std::move(*raw)), proxied})};
   return Accepted::kAfterSync;
-}
-
-bool Safekeeping::is_claimed(Position position, bool secret_will_do) const {
-  const PoolEntry entry = entry_at(pool_, position);
-  return pool_.is_own(position) || (secret_will_do && outbox_.has_claim(entry.id, entry.expiry));
-}
-
-Outbox::Claim Safekeeping::mark(Position position, bool secret) {
-  if (!secret) pool_.mark_own(position);
-  const PoolEntry entry = entry_at(pool_, position);
-  return {entry.id, entry.expiry, secret};
 }
 
 bool Safekeeping::is_own(const TxId& id) const {
@@ -66,101 +109,79 @@ bool Safekeeping::is_own(const TxId& id) const {
 }
 
 void Safekeeping::dropping(const RawTx& raw) {
-  const TxId& id = raw.id();
-  const Outbox::Saved* saved = outbox_.saved(id);
-  const bool on_disk = saved != nullptr && !saved->reserve && !saving_.contains(id);
-  if (on_disk || !outbox_.has_claim(id.fingerprint(), raw.header().expiry)) return;
-  give_back({.transaction = Transaction::checked_earlier(raw), .proxied = true});
+  if (outbox_.find(raw.id()) == nullptr && has_secret_claim(raw.id().fingerprint(), raw.header().expiry))
+    give_back({.transaction = Transaction::checked_earlier(raw), .proxied = true});
 }
 
 void Safekeeping::give_back(Outbox::Saved saved) {
-  saving_.insert(saved.transaction.id());
+  saving_.try_emplace(saved.transaction.id(), 0);
   returning_.insert(saved.transaction.id());
-  saved.reserve = false;
   outbox_.save(std::move(saved));
 }
 
-void Safekeeping::expiring(Minute minute, Minute now) {
-  if (const Minute before = std::exchange(minute_, minute); before != 0 && minute > before + 1) {
-    doubted_until_ = monotonic_() + tuning::kLongestLifetime;
-    doubted_before_ = pool_.end();
+void Safekeeping::expiring(Minute now) {
+  archive_.expire(now);
+  // One minute is no more than a clock that was put back a second.
+  if (now + 1 < latest_minute_ || (some_are_missing_ && !archive_.reading())) look_for_missing(now);
+  latest_minute_ = std::max(latest_minute_, now);
+
+  if (outbox_.proxied() || options_.monotonic() < started_at_ + tuning::kLongestLifetime) return;
+  for (const Outbox::Saved& saved : outbox_.all()) {
+    if (saved.proxied && saved.transaction.expiry() <= now) outbox_.retire(saved.transaction.id());
   }
-  const bool in_doubt = monotonic_() < doubted_until_;
-  if (!in_doubt || minute < first_left_out_) first_left_out_ = kNoneLeftOut;
-  review_unsent(now, in_doubt);
-  if (in_doubt) reserve(minute);
 }
 
 void Safekeeping::expired(Minute minute) {
-  first_left_out_ = kNoneLeftOut;
-  outbox_.forget_claims(minute);
+  secret_claims_.erase(secret_claims_.begin(), secret_claims_.upper_bound(minute));
 }
 
-void Safekeeping::reserve(Minute minute) {
-  const auto leave_out = [&](Minute expiry) { first_left_out_ = std::min(first_left_out_, expiry); };
-  std::vector<Position> due;
-  Minute latest = 0;
-  scan(pool_, pool_.begin(), doubted_before_, [&](Position position, const PoolEntry& entry) {
-    if (entry.expiry > minute || !is_claimed(position, /*secret_will_do=*/true)) return true;
-    entry.fate == Fate::kConfirmed ? leave_out(entry.expiry) : due.push_back(position);
-    latest = std::max(latest, entry.expiry);
-    return true;
-  });
-  if (due.empty()) return;
-  std::size_t places = make_places(due.size(), latest);
+void Safekeeping::rolled_back() {
+  if (some_are_missing_) look_for_missing(pool_.minute());
+}
+
+bool Safekeeping::is_missing(const Transaction& payment, Minute now) const {
+  return payment.expiry() > now && !pool_.find(payment.id().fingerprint()) &&
+         outbox_.find(payment.id()) == nullptr;
+}
+
+void Safekeeping::look_for_missing(Minute now) {
+  latest_minute_ = now;
+  some_are_missing_ = false;
+  archive_.read_back(now);
+}
+
+void Safekeeping::return_missing(std::span<const Archive::Copy> copies) {
+  if (copies.empty()) return;
+  const Minute now = pool_.minute();
   std::size_t room = outbox_.space().available / 4;
-  for (auto position = due.rbegin(); position != due.rend(); ++position) {
-    auto raw = places > 0 ? pool_.body(*position) : std::nullopt;
-    if (raw && outbox_.find(raw->id()) != nullptr) continue;
-    if (!raw || raw->size() > room) {
-      leave_out(entry_at(pool_, *position).expiry);
-      places = 0;
-      continue;
-    }
-    room -= raw->size();
-    --places;
-    outbox_.save({Transaction::checked_earlier(std::move(*raw)), !pool_.is_own(*position), /*reserve=*/true});
-    reserved_by_ = outbox_.changes_begun();
-  }
-}
-
-// A node that never runs for long never ends its doubt, and its reserve would stay full of the first
-// payments.
-std::size_t Safekeeping::make_places(std::size_t wanted, Minute latest_expiry) {
-  std::vector<Outbox::Saved> reserved = outbox_.all();
-  std::erase_if(reserved, [](const Outbox::Saved& saved) { return !saved.reserve; });
-  std::size_t count = reserved.size();
-  for (const Outbox::Saved& saved : reserved) {
-    if (count + wanted <= kMostReserved) break;
-    if (ExpiryRange::from_peer(saved.transaction.expiry()).latest > latest_expiry) continue;
-    outbox_.retire(saved.transaction.id());
-    --count;
-  }
-  return kMostReserved - std::min(count, kMostReserved);
-}
-
-void Safekeeping::review_unsent(Minute now, bool in_doubt) {
-  for (const Outbox::Saved& saved : outbox_.all()) {
-    const Transaction& payment = saved.transaction;
-    const bool withheld = saved.proxied && !outbox_.proxied();
-    if (payment.expiry() > now) {
-      if (saved.reserve) pool_.find(payment.id()) ? retire(payment.id()) : give_back(saved);
-    } else if (!in_doubt && (saved.reserve || withheld)) {
-      outbox_.retire(payment.id());
+  for (const auto& [payment, proxied] : copies) {
+    if (!is_missing(payment, now)) continue;
+    // A clock that is far behind would have the node show its peers which old payments were its own.
+    if (payment.expiry() > ExpiryRange::from_peer(now).latest || outbox_.size() >= kMostReturned ||
+        payment.size() > room || options_.settled(payment)) {
+      some_are_missing_ = true;
+    } else {
+      room -= payment.size();
+      give_back({payment, proxied});
     }
   }
 }
 
 Safekeeping::News Safekeeping::poll(Position pool_synced) {
-  News news{.saved = outbox_.take_saved()};
-  for (const TxId& id : news.saved) {
+  return_missing(archive_.take_read());
+  News news;
+  const std::uint64_t synced = archive_.synced();
+  for (const TxId& id : outbox_.take_saved()) in_outbox_.push_back(id);
+  for (; !in_outbox_.empty(); in_outbox_.pop_front()) {
+    const TxId& id = in_outbox_.front();
+    if (const auto found = saving_.find(id); found != saving_.end() && found->second > synced) break;
     saving_.erase(id);
+    news.saved.push_back(id);
     const Outbox::Saved* saved = returning_.erase(id) > 0 ? outbox_.saved(id) : nullptr;
     if (saved != nullptr && saved->proxied == outbox_.proxied()) news.returned.push_back(saved->transaction);
   }
-  const std::uint64_t synced = outbox_.changes_synced();
   std::erase_if(claiming_, [&](const auto& each) {
-    const bool done = each.second.change <= synced && each.second.position < pool_synced;
+    const bool done = each.second.copy <= synced && each.second.position < pool_synced;
     if (done) news.claimed.push_back(each.second.id);
     return done;
   });

@@ -12,21 +12,15 @@
 namespace larkspur {
 namespace {
 
-// Gives the outbox those of a damaged pool's strays that this node has acknowledged.
+// Gives the outbox those of a damaged pool's strays that it knew as this node's own.
 void rescue_own(const Chain& chain, store::Folder& folder, std::span<const store::StrayEntry> strays) {
   store::Alarm alarm([] {});
   {
     store::Outbox outbox(chain, folder, alarm, [] {});
-    std::map<Fingerprint, bool> claims;  // whether secret
-    outbox.filter_claims([&](const store::Outbox::Claim& claim) {
-      claims[claim.id] = claim.secret;
-      return true;
-    });
     for (const store::StrayEntry& stray : strays) {
-      const auto claim = claims.find(stray.raw.id().fingerprint());
-      if ((!stray.own && claim == claims.end()) || outbox.find(stray.raw.id()) != nullptr) continue;
+      if (!stray.own || outbox.find(stray.raw.id()) != nullptr) continue;
       if (const auto payment = validate(chain, stray.raw, {.earliest = 0, .latest = UINT32_MAX}))
-        outbox.save({.transaction = *payment, .proxied = claim != claims.end() && claim->second});
+        outbox.save(*payment);
     }
   }
   if (const auto failure = alarm.take()) throw store::DiskError(*failure);
@@ -59,7 +53,11 @@ struct Store::Parts {
              options.wall_ms, &events),
         outbox(chain, *folder, alarm, options.wake),
         ledger(*folder, pool, alarm, options.wake, {.spared = [this] { return own_ids(); }}),
-        safekeeping(pool, outbox, alarm, ledger.height() > 0, options.monotonic) {
+        safekeeping(chain, *folder, pool, outbox, alarm,
+                    {.has_ledger = ledger.height() > 0,
+                     .wake = options.wake,
+                     .monotonic = options.monotonic,
+                     .settled = [this](const Transaction& own) { return fate_of(own) != Fate::kOpen; }}) {
     events.ledger_recovered(ledger);
   }
 
@@ -125,7 +123,9 @@ tl::expected<std::unique_ptr<Store>, std::string> Store::open(const Chain& chain
 Store::Store(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
 Store::~Store() = default;
 
-std::optional<std::string> Store::loss() const { return parts_->outbox.loss(); }
+std::optional<std::string> Store::loss() const {
+  return parts_->outbox.loss() ? parts_->outbox.loss() : parts_->safekeeping.loss();
+}
 const Chain& Store::chain() const { return parts_->chain; }
 Pool& Store::pool() { return parts_->pool; }
 const Ledger& Store::ledger() const { return parts_->ledger; }
@@ -137,7 +137,7 @@ Recovered Store::recovered() {
 std::vector<Transaction> Store::proxied_outbox() const {
   std::vector<Transaction> payments;
   for (const store::Outbox::Saved& saved : parts_->outbox.all()) {
-    if (saved.proxied && !saved.reserve) payments.push_back(saved.transaction);
+    if (saved.proxied) payments.push_back(saved.transaction);
   }
   return payments;
 }
@@ -193,6 +193,7 @@ StoreNews Store::poll(bool reviewing) {
                  .failure = parts_->alarm.take()};
   if (std::exchange(parts_->reported_synced, synced) != synced) news.pool_synced = synced;
   if (news.undone) parts_->events.undone(*news.undone);
+  if (news.undone && !news.undone->partial) parts_->safekeeping.rolled_back();
   if (news.taken) parts_->events.taken(*news.taken);
   // After a piece, to look at what the relay sets aside for it.
   if (sweeping || news.taken || news.undone) wake();
@@ -211,7 +212,7 @@ TxHistory Store::history(const TxId& id) const {
   using State = TxHistory::State;
   TxHistory history = parts_->pool.history(id);
   if (const auto* own = parts_->outbox.find(id); own && history.state == State::kUnknown) {
-    return {.state = parts_->outbox.saved(id)->reserve ? State::kExpired : State::kOwn,
+    return {.state = State::kOwn,
             .fate = parts_->fate_of(*own),
             .conflicts = parts_->pool.conflicting_ids(own->raw()),
             .raw = own->raw()};

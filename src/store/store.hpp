@@ -1,9 +1,9 @@
-// Everything that a node keeps on disk: the pool, the outbox, the first hops, the ledger and the shops'
-// events, in one locked folder.
+// Everything that a node keeps on disk: the pool, the outbox, the archive, the first hops, the ledger and the
+// shops' events, in one locked folder.
 //
-// All calls come from one thread, and none waits for a sync. The pool, the outbox and the ledger each have a
-// thread of their own, so an acknowledgement never queues behind the pool or a block. When one has news it
-// calls `wake`, and the shell then calls `poll`.
+// All calls come from one thread, and none waits for a sync. The pool, the outbox, the archive and the ledger
+// each have a thread of their own, so an acknowledgement never queues behind the pool or a block. When one
+// has news it calls `wake`, and the shell then calls `poll`.
 //
 // The first disk error is final: nothing is retried, and `poll` reports it once. The shell must then refuse
 // wallets and should stop soon, since new pool entries are no longer kept. Damage to anything that was once
@@ -49,7 +49,7 @@ struct StoreNews {
   std::optional<Block> taken;  // by the ledger just now: a block or a piece of one, for `Relay::settle`
   std::vector<TxId> saved;     // for `Relay::outbox_synced`
   std::vector<TxId> claimed;   // for the wallets that `claim` told to wait
-  std::vector<Transaction> returned;    // to the outbox, by the pool; they are own payments once more
+  std::vector<Transaction> returned;    // to the outbox, from the archive; they are own payments once more
   std::optional<Position> pool_synced;  // for `Relay::pool_synced`; pages have grown
   std::optional<std::string> failure;   // for `Relay::disk_failed`; a sentence for the operator
 };
@@ -63,7 +63,7 @@ class Store {
   // Syncs what is pending.
   ~Store();
 
-  // What the outbox could not recover, as a sentence for the operator.
+  // What the outbox or the archive could not recover, as a sentence for the operator.
   std::optional<std::string> loss() const;
   const Chain& chain() const;
   Pool& pool();

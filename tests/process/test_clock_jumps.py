@@ -62,7 +62,7 @@ def test_what_expired_does_not_return_when_the_clock_goes_back(network, wallet, 
 
 @pytest.fixture
 def no_probation(tmp_path):
-    """Flags for a node that behaves at once as it otherwise would after ten minutes."""
+    """Flags for a node that behaves at once as it otherwise would after 70 minutes."""
     config = tmp_path / "brief.toml"
     config.write_text("[protocol]\nclock_probation = 0.01\n")
     return ["--config", config]

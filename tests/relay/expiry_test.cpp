@@ -7,7 +7,9 @@ namespace {
 TEST(Expiry, ATransactionLeavesAsItsMinuteBeginsAndNeverComesBack) {
   TestNetwork network;
   const RawTx brief = make({.expiry = kToday + 1});
-  TestNode& node = network.add(listening(), {brief, payment(1)});
+  Settings settings = listening();
+  settings.clock_probation = 10min;
+  TestNode& node = network.add(settings, {brief, payment(1)});
   network.run(59s);
   EXPECT_TRUE(node.has(brief));
   network.run(2s);
@@ -123,6 +125,25 @@ TEST(Expiry, ASleepIsNoLeapOfTheClockThoughALeapDuringASleepIs) {
   }
 }
 
+TEST(Expiry, AfterAFastClockThePoolTakesPaymentsOfEveryLifetime) {
+  for (const bool restarts : {false, true}) {
+    TestNetwork network;
+    const RawTx lasting = make({.expiry = kToday + 70});
+    TestNode& node = network.add(listening(), restarts ? std::vector{lasting} : std::vector<RawTx>());
+    network.inject(node, {lasting});
+    node.clock_error = 100'000;
+    if (restarts) network.restart(node);
+    network.run(60min);
+    ASSERT_FALSE(node.has(lasting));
+    node.clock_error = 0;
+    network.run(1s);
+    const RawTx brief = make({.nonce = 1, .expiry = kToday + 65});
+    network.inject(node, {brief});
+    EXPECT_TRUE(node.has(brief));
+    EXPECT_EQ(node.pool.find(lasting.id()), 0);
+  }
+}
+
 TEST(Expiry, AClockThatStaysAheadIsBelieved) {
   TestNetwork network;
   TestNode& node = network.add(home(), {payment(1)});
@@ -176,7 +197,9 @@ TEST(Expiry, WhatComesBackWithTheClockHeedsTheBlocksThatItMissed) {
 
 TEST(Expiry, AfterAClockThatStayedAheadANodeIsNotReadyUntilItsPoolIsOpenAgain) {
   TestNetwork network;
-  TestNode& node = network.add(home(), {make({.expiry = kToday + 20})});
+  Settings settings = home();
+  settings.clock_probation = 10min;
+  TestNode& node = network.add(settings, {make({.expiry = kToday + 20})});
   node.clock_error = 30;
   network.restart(node);
   network.dial(node, network.add(listening()));

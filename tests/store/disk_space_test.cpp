@@ -80,6 +80,16 @@ TEST(ExpiredEntries, FromBeforeAStartComeBackWithTheClockHoweverManyTheyAre) {
   EXPECT_EQ(node.pool.count(), 10 * kEachMinute);
 }
 
+TEST(ExpiredEntries, FromBeforeALeapComeBackWithTheClockThoughAFloodHadEndedTheProbation) {
+  FragileFolder folder;
+  SpammedPool node(folder);
+  node.spam_for(10, &DurablePool::set_aside);
+  const std::size_t count = node.pool.count();
+  node.pool.set_aside(1000);
+  EXPECT_TRUE(node.pool.bring_back(110));
+  EXPECT_EQ(node.pool.count(), count);
+}
+
 TEST(ExpiredEntries, StillCountAsRivalsAfterTheirRecordsAreGoneAndARestart) {
   FragileFolder folder;
   {

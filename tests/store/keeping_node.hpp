@@ -14,7 +14,10 @@ struct KeepingNode : RunningPool {
                        std::size_t most_expired = SIZE_MAX, std::size_t segment_bytes = 2000)
       : RunningPool(folder, segment_bytes, /*most_set_aside=*/0, most_expired, started_at),
         outbox(larkspur_chain(), folder, alarm, [] {}),
-        keeping(pool, outbox, alarm, has_ledger, [this] { return time; }) {
+        keeping(larkspur_chain(), folder, pool, outbox, alarm,
+                {.has_ledger = has_ledger,
+                 .monotonic = [this] { return time; },
+                 .settled = [this](const Transaction&) { return all_settled; }}) {
     outbox.set_proxied(proxied);
   }
 
@@ -46,14 +49,9 @@ struct KeepingNode : RunningPool {
     pool.bring_back(minute);
     pool.expire(minute);
   }
-  // The same, and then it lets the pool act on the sync of the reserve.
-  void set_clock_and_wait(Minute minute) {
-    set_clock(minute);
-    outbox.remember_routes({});  // which is synced at once, with all that came before it
-    EXPECT_TRUE(eventually([&] { return outbox.changes_synced() == outbox.changes_begun(); }));
-    poll();
-  }
-  bool holds(const Transaction& payment) const {
+  // Whether the pool or the outbox has it, once all that is missing has been returned.
+  bool holds(const Transaction& payment) {
+    EXPECT_TRUE(eventually([&] { return poll(), !keeping.returning() || alarm.raised(); }));
     return pool.find(payment.id()) || outbox.find(payment.id());
   }
   // Sets everything aside, with one more entry, and waits until that one has been dropped.
@@ -71,6 +69,7 @@ struct KeepingNode : RunningPool {
   }
 
   Time time;
+  bool all_settled = false;
   Outbox outbox;
   Safekeeping keeping;
   std::set<TxId> acknowledged;

@@ -4,7 +4,7 @@
 
 #include "store/pool/pool_repair.hpp"
 #include "tests/store/fragile_folder.hpp"
-#include "tests/store/keeping_node.hpp"
+#include "tests/store/running_pool.hpp"
 
 namespace larkspur::store {
 namespace {
@@ -49,7 +49,7 @@ TEST(KnownIssue, AReaderIsShownWhatAWrongClockHadSetAsideWhenItPassed) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown, 2), "shown");
 }
 
-TEST(KnownIssue, AFloodOfShortLivedPaymentsDoesNotEndTheProbationOfAClockThatIsAhead) {
+TEST(KnownIssue, AFloodUnderAFastClockDoesNotCloseThePool) {
   FragileFolder folder;
   RunningPool(folder).pool.append(make({.serial = 0, .expiry = 100}), false);
   RunningPool node(folder, 2000, SIZE_MAX, /*most_expired=*/1000);
@@ -98,83 +98,6 @@ TEST(KnownIssue, AnOldBodyIsServedWithoutAReadOnTheCallersThread) {
   const std::size_t before = folder.reads();
   ASSERT_TRUE(node.pool.body(0));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(folder.reads(), before), "reads");
-}
-
-TEST(KnownIssue, AStartWithAFastClockOnADiskWithNoRoomAtAllTakesNoPayment) {
-  FragileFolder folder;
-  {
-    KeepingNode node(folder);
-    node.send(make({0}));
-    while (node.pool.end() < 100) node.pool.append(make({node.pool.end()}), false);
-  }
-  folder.set_capacity(folder.total_size());
-  KeepingNode node(folder, false, true, /*started_at=*/1000);
-  node.set_clock_and_wait(1000);
-  node.set_clock(90);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(node.holds(make({0}))), "holds");
-}
-
-TEST(KnownIssue, AFastClockOnAShortDiskTakesNoPaymentThatTheReserveLeavesOut) {
-  FragileFolder folder;
-  KeepingNode(folder).send(make({0}));
-  folder.set_capacity(100'000);
-  folder.create("ballast")->write(0, Bytes(60'000));
-  KeepingNode node(folder);
-  node.pool.settle(0, Fate::kConfirmed);
-  node.set_clock_and_wait(1000);
-  node.set_clock(90);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(node.holds(make({0}))), "holds");
-}
-
-TEST(KnownIssue, AClockThatWasAlreadyAheadWhenThePoolTookAnOwnPaymentDoesNotTakeIt) {
-  FragileFolder folder;
-  KeepingNode node(folder);
-  node.set_clock(99);  // it is really 49
-  node.send(make({.expiry = 100}));
-  node.time += std::chrono::minutes(1);
-  node.set_clock_and_wait(100);
-  node.set_clock(50);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(node.holds(make({.expiry = 100}))), "holds");
-}
-
-TEST(KnownIssue, AfterAFastClockThePoolTakesPaymentsOfEveryLifetime) {
-  FragileFolder folder;
-  KeepingNode node(folder);
-  node.set_clock(50);
-  node.pool.append(make({.expiry = 110}), false);
-  for (const Minute minute : {1000, 55}) node.set_clock(minute);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(node.pool.expired_through(), 55U), "expired_through");
-}
-
-TEST(KnownIssue, TheLossOfTheOutboxsLastBatchIsReportedThoughThePowerFailedAtOnce) {
-  FragileFolder folder;
-  Bytes before;
-  {
-    KeepingNode node(folder);
-    before = folder.open("outbox")->read(0, 1000);
-    node.keeping.save(make({0}));
-    ASSERT_TRUE(node.await(make({0})));
-  }
-  // The power takes the unsynced mark, and the disk loses the synced record whole.
-  folder.tamper("outbox", [&](Bytes& bytes) { bytes = before; });
-  const KeepingNode node(folder);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(node.outbox.loss()), "loss");
-}
-
-TEST(KnownIssue, NoAcknowledgementWaitsForACopyOfEveryClaim) {
-  FragileFolder folder;
-  KeepingNode node(folder);
-  for (std::uint64_t serial = 0; serial < 100'000; ++serial) {
-    node.outbox.claim({TxId::of(bytes_of(serial)).fingerprint(), serial < 10'000 ? 160U : 100U}, false);
-  }
-  node.keeping.save(make({0}));
-  ASSERT_TRUE(node.await(make({0})));
-  const std::size_t before = folder.total_size();
-  node.outbox.forget_claims(100);
-  node.keeping.save(make({1}));
-  ASSERT_TRUE(node.await(make({1})));
-  const bool rewritten_first = folder.total_size() < before;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(rewritten_first), "rewritten_first");
 }
 
 }  // namespace

@@ -11,6 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 const Transaction kOwn = make({1});
+const char* const kFirstCopies = "acknowledged-000000000000000";
 
 TEST(Safekeeping, AnEntryThatAPeerBroughtBeforeTheWalletIsNeverDropped) {
   FragileFolder folder;
@@ -79,8 +80,9 @@ TEST(Safekeeping, AProxiedPaymentThatIsBeingDroppedSurvivesALossOfPowerAtAnyPoin
     }
     folder.lose_power(random);
     folder.repair();
-    const KeepingNode node(folder, /*proxied=*/true);
-    EXPECT_TRUE(node.pool.find(kOwn.id()) || node.outbox.find(kOwn.id())) << operations;
+    KeepingNode node(folder, /*proxied=*/true);
+    node.set_clock(50);
+    EXPECT_TRUE(node.holds(kOwn)) << operations;
   }
 }
 
@@ -113,22 +115,6 @@ TEST(Safekeeping, WhatThePoolHeldAtAStartWithoutALedgerIsNeverDropped) {
   }
 }
 
-TEST(Safekeeping, AClaimEndsWithItsEntry) {
-  FragileFolder folder;
-  const auto claimed = [](const KeepingNode& node) {
-    return node.outbox.has_claim(kOwn.id().fingerprint(), kOwn.expiry());
-  };
-  {
-    KeepingNode node(folder, /*proxied=*/true);
-    node.send(kOwn);
-    node.pool.set_aside(kOwn.expiry());
-    EXPECT_TRUE(claimed(node));
-    node.pool.expire(kOwn.expiry());
-    EXPECT_FALSE(claimed(node));
-  }
-  EXPECT_FALSE(claimed(KeepingNode(folder, /*proxied=*/true)));
-}
-
 TEST(Safekeeping, WhatAFastClockTakesFromThePoolIsReturnedWhenTheClockGoesBack) {
   for (const bool proxied : {false, true}) {
     for (const bool restarts : {false, true}) {
@@ -153,32 +139,30 @@ TEST(Safekeeping, WhatAFastClockTakesFromThePoolIsReturnedWhenTheClockGoesBack) 
   }
 }
 
-TEST(Safekeeping, TheReserveEndsWhenThePoolHasThePaymentAgainOrTheClockIsBeyondDoubt) {
-  for (const bool goes_back : {false, true}) {
-    FragileFolder folder;
-    KeepingNode(folder).send(kOwn);
-    KeepingNode node(folder);
-    node.pool.set_aside(200);
-    ASSERT_NE(node.outbox.find(kOwn.id()), nullptr);
-    goes_back ? void(node.pool.bring_back(50)) : void(node.time += 70min);
-    node.pool.set_aside(goes_back ? 50 : 201);
-    EXPECT_EQ(node.outbox.find(kOwn.id()), nullptr);
-  }
-}
-
-TEST(Safekeeping, ThePoolDeletesNothingUntilTheReserveIsOnDisk) {
+TEST(Safekeeping, NothingIsReturnedThatThePoolStillHas) {
   FragileFolder folder;
   KeepingNode(folder).send(kOwn);
   KeepingNode node(folder);
-  folder.hold_syncs_of("outbox");
-  node.set_clock(1000);
-  node.poll();
-  // The pool's thread works in order, so it has by then done all that the expiry asked of it.
-  node.pool.append(make({.serial = 2, .expiry = 1030}), false);
-  EXPECT_TRUE(node.settle());
-  EXPECT_TRUE(folder.open(Segment{0}.file_name()));
-  folder.hold_syncs(false);
-  EXPECT_TRUE(eventually([&] { return node.poll(), node.pool.final_minute() == 1000; }));
+  node.pool.set_aside(200);
+  node.set_clock(50);
+  EXPECT_TRUE(node.holds(kOwn));
+  EXPECT_EQ(node.outbox.find(kOwn.id()), nullptr);
+}
+
+TEST(Safekeeping, NoWalletIsToldUntilBothCopiesAreOnDisk) {
+  for (const char* const slow : {"outbox", "acknowledged"}) {
+    FragileFolder folder;
+    KeepingNode node(folder);
+    const std::size_t before = folder.syncs();
+    folder.hold_syncs_of(slow);
+    node.keeping.save(kOwn);
+    EXPECT_TRUE(eventually([&] { return folder.syncs() > before; }));
+    std::this_thread::sleep_for(20ms);
+    node.poll();
+    EXPECT_TRUE(node.acknowledged.empty());
+    folder.hold_syncs(false);
+    EXPECT_TRUE(node.await(kOwn));
+  }
 }
 
 TEST(Safekeeping, AFastClockTakesNoConfirmedPaymentSinceItsBlockMayBeDropped) {
@@ -197,39 +181,161 @@ TEST(Safekeeping, AFastClockTakesNoConfirmedPaymentSinceItsBlockMayBeDropped) {
   }
 }
 
-TEST(Safekeeping, AFastClockTakesNoPaymentHoweverManyThereAre) {
-  constexpr std::size_t kCount = Safekeeping::kMostReserved + 10;
-  const auto payment = [](std::uint64_t serial) {
-    return make({.serial = serial, .expiry = serial < 20 ? 100U : 101U, .memo_size = 0});
-  };
+TEST(Safekeeping, AFastClockTakesNoPaymentHoweverManyThereAreAndTheyReturnAsTheOutboxHasRoom) {
+  constexpr std::size_t kCount = 2 * Safekeeping::kMostReturned + 10;
+  const auto payment = [](std::uint64_t serial) { return make({.serial = serial, .memo_size = 0}); };
   FragileFolder folder;
   KeepingNode node(folder, false, true, 0, SIZE_MAX, PoolLogOptions::kMostSegmentBytes);
-  node.set_clock(50);
-  for (Position position = 0; position < kCount; ++position) {
-    node.pool.append(payment(position), false);
-    node.pool.mark_own(position);
+  for (std::uint64_t serial = 0; serial < kCount; ++serial) {
+    node.pool.append(payment(serial), false);
+    ASSERT_TRUE(node.keeping.claim(payment(serial).id()));
   }
-  ASSERT_TRUE(node.settle());
-  for (const Minute minute : {100, 101}) node.set_clock_and_wait(minute);
-  EXPECT_LE(node.outbox.all().size(), Safekeeping::kMostReserved);
-  node.set_clock(51);
-  for (std::uint64_t serial = 0; serial < kCount; ++serial)
-    ASSERT_TRUE(node.holds(payment(serial))) << serial;
+  ASSERT_TRUE(node.await(payment(kCount - 1)));
+  node.set_clock(100);
+  ASSERT_TRUE(eventually([&] { return !node.pool.sweep(); }));
+  for (const Minute minute : {51, 52, 53}) {
+    node.set_clock(minute);
+    node.holds(payment(0));
+    EXPECT_LE(node.outbox.size(), Safekeeping::kMostReturned);
+    for (const Outbox::Saved& saved : node.outbox.all()) {
+      node.pool.append(saved.transaction, false);  // as if the pool were open to them
+      node.keeping.retire(saved.transaction.id());
+    }
+  }
+  EXPECT_EQ(std::set(node.returned.begin(), node.returned.end()).size(), kCount);
 }
 
-TEST(Safekeeping, WhatThePoolKeepsForItGoesOnceTheClockIsBeyondDoubtOrSpamHasPiledUp) {
-  for (const bool spam : {false, true}) {
+TEST(Safekeeping, WhatIsSettledIsReturnedOnlyOnceItsBlockIsDropped) {
+  FragileFolder folder;
+  KeepingNode node(folder);
+  node.send(kOwn);
+  node.all_settled = true;
+  for (const Minute minute : {1000, 90}) node.set_clock(minute);
+  EXPECT_FALSE(node.holds(kOwn));
+  node.all_settled = false;
+  node.keeping.rolled_back();
+  EXPECT_TRUE(node.holds(kOwn));
+}
+
+TEST(Safekeeping, AClockThatIsFarBehindHasNoOldPaymentSentAgain) {
+  FragileFolder folder;
+  KeepingNode node(folder);
+  node.send(kOwn);
+  for (const Minute minute : {1000, 5}) node.set_clock(minute);
+  EXPECT_FALSE(node.holds(kOwn));
+  node.set_clock(90);
+  EXPECT_TRUE(node.holds(kOwn));
+}
+
+TEST(Safekeeping, AStartWithAFastClockOnADiskWithNoRoomAtAllTakesNoPayment) {
+  FragileFolder folder;
+  {
+    KeepingNode node(folder);
+    node.send(make({0}));
+    while (node.pool.end() < 100) node.pool.append(make({node.pool.end()}), false);
+  }
+  folder.set_capacity(folder.total_size());
+  KeepingNode node(folder, false, true, /*started_at=*/1000);
+  node.set_clock(1000);
+  EXPECT_FALSE(node.holds(make({0})));
+  node.set_clock(90);
+  EXPECT_TRUE(node.holds(make({0})));
+  EXPECT_EQ(node.alarm.take(), std::nullopt);
+}
+
+TEST(Safekeeping, AFastClockOnAShortDiskTakesNoConfirmedPayment) {
+  FragileFolder folder;
+  KeepingNode(folder).send(kOwn);
+  folder.set_capacity(100'000);
+  folder.create("ballast")->write(0, Bytes(60'000));
+  KeepingNode node(folder);
+  node.pool.settle(0, Fate::kConfirmed);
+  for (const Minute minute : {1000, 90}) node.set_clock(minute);
+  EXPECT_TRUE(node.holds(kOwn));
+}
+
+TEST(Safekeeping, AClockThatWasAlreadyAheadWhenThePoolTookAnOwnPaymentDoesNotTakeIt) {
+  FragileFolder folder;
+  KeepingNode node(folder);
+  node.set_clock(99);  // it is really 49
+  node.send(kOwn);
+  node.time += 1min;
+  for (const Minute minute : {100, 50}) node.set_clock(minute);
+  EXPECT_TRUE(node.holds(kOwn));
+}
+
+TEST(Safekeeping, AFloodOfShortLivedPaymentsUnderAFastClockTakesNoPayment) {
+  FragileFolder folder;
+  KeepingNode(folder).send(kOwn);
+  KeepingNode node(folder, false, true, 0, /*most_expired=*/1000);
+  for (std::uint64_t serial = 2; serial <= 11; ++serial) node.pool.append(make({serial, 121}), false);
+  node.pool.set_aside(121);
+  node.set_clock(90);
+  EXPECT_TRUE(node.holds(kOwn));
+}
+
+TEST(Safekeeping, ADiskThatLosesTheLastSyncedWriteOfOneFileLosesNoPayment) {
+  for (const bool of_outbox : {false, true}) {
+    FragileFolder folder;
+    Bytes before;
+    {
+      KeepingNode node(folder);
+      before = folder.open("outbox")->read(0, 1000);
+      node.keeping.save(kOwn);
+      ASSERT_TRUE(node.await(kOwn));
+    }
+    // The power takes the unsynced mark, and the disk loses the synced record whole.
+    of_outbox ? folder.tamper("outbox", [&](Bytes& bytes) { bytes = before; }) : folder.remove(kFirstCopies);
+    KeepingNode node(folder, false, true, /*started_at=*/50);
+    EXPECT_TRUE(node.holds(kOwn));
+    EXPECT_EQ(node.returned.size(), of_outbox ? 1U : 0U);
+    // It has both copies again.
+    node.keeping.retire(kOwn.id());
+    for (const Minute minute : {1000, 50}) node.set_clock(minute);
+    EXPECT_TRUE(node.holds(kOwn));
+  }
+}
+
+TEST(Safekeeping, ACopyGoesOnlyOnceItHasExpiredAndTheNodeHasRunForALifetimeInAll) {
+  for (const Minute minute : {99, 100}) {
     FragileFolder folder;
     KeepingNode(folder).send(kOwn);
-    KeepingNode node(folder, false, true, 0, /*most_expired=*/3000);
-    node.pool.settle(0, Fate::kConfirmed);
-    node.set_clock(1000);
-    EXPECT_EQ(node.pool.final_minute(), 0U);
-    while (spam && node.pool.end() < 20) node.pool.append(make({node.pool.end() + 1, 1001}), false);
-    if (!spam) node.time += 70min;
-    node.set_clock(1001);
-    EXPECT_EQ(node.pool.final_minute(), 1001U);
+    for (int life = 0; life < 8; ++life) {
+      ASSERT_TRUE(folder.open(kFirstCopies)) << life;
+      KeepingNode node(folder, false, true, /*started_at=*/1000);
+      node.time += 10min;
+      node.set_clock(life < 7 ? 1000 : minute);
+    }
+    EXPECT_EQ(folder.open(kFirstCopies) != nullptr, minute < kOwn.expiry());
   }
+}
+
+TEST(Safekeeping, ADiskThatIsFullOfCopiesEmptiesByItself) {
+  FragileFolder folder;
+  folder.set_capacity(100'000);
+  {
+    KeepingNode node(folder);
+    for (std::uint64_t serial = 0; serial < 50; ++serial) node.send(make({serial}));
+  }
+  folder.set_capacity(folder.total_size());
+  KeepingNode node(folder, false, true, /*started_at=*/1000);
+  node.time += 71min;
+  node.set_clock(1071);
+  EXPECT_TRUE(eventually([&] { return !node.pool.short_of_disk(); }));
+  EXPECT_EQ(node.alarm.take(), std::nullopt);
+}
+
+TEST(Safekeeping, NoAcknowledgementWaitsForACopyOfEveryClaim) {
+  FragileFolder folder;
+  KeepingNode node(folder, /*proxied=*/true, true, 0, SIZE_MAX, PoolLogOptions::kMostSegmentBytes);
+  const std::size_t before = folder.open("outbox")->size();
+  for (std::uint64_t serial = 0; serial < 1000; ++serial) {
+    node.pool.append(make({serial}), false);
+    ASSERT_TRUE(node.keeping.claim(make({serial}).id()));
+  }
+  ASSERT_TRUE(node.await(make({999})));
+  // That is the only file which is ever rewritten while wallets wait.
+  EXPECT_LT(folder.open("outbox")->size(), before + 100);
 }
 
 TEST(Safekeeping, AStartOnAShortDiskWithAFastClockTakesNoPayment) {
@@ -266,9 +372,10 @@ TEST(Safekeeping, ALostClaimCostsNoPaymentThoughTheStartThatFoundTheDamageFails)
     ASSERT_TRUE(node.keeping.claim(kOwn.id()));
     ASSERT_TRUE(node.await(kOwn));
   }
-  folder.tamper("outbox", [](Bytes& bytes) { bytes.back() ^= 1; });
+  folder.tamper(kFirstCopies, [](Bytes& bytes) { bytes.back() ^= 1; });
   Alarm alarm([] {});
-  ASSERT_TRUE(Outbox(larkspur_chain(), folder, alarm, [] {}).loss());
+  ASSERT_TRUE(
+      Archive(larkspur_chain(), folder, alarm, [] {}, [] { return Time(); }, [](const auto&) {}).loss());
   KeepingNode node(folder);
   node.flood();
   EXPECT_TRUE(node.holds(kOwn));
@@ -278,8 +385,8 @@ TEST(Safekeeping, AnOutboxThatFillsTheDiskBesideAnIdlePoolMakesTheDiskShort) {
   FragileFolder folder;
   folder.set_capacity(100'000);
   KeepingNode node(folder);
-  for (std::uint64_t serial = 0; serial < 200; ++serial) node.keeping.save(make({serial}));
-  ASSERT_TRUE(node.await(make({199})));
+  for (std::uint64_t serial = 0; serial < 100; ++serial) node.keeping.save(make({serial}));
+  ASSERT_TRUE(node.await(make({99})));
   EXPECT_TRUE(eventually([&] { return node.pool.short_of_disk(); }));
 }
 
@@ -331,7 +438,7 @@ TEST(Safekeeping, NoMixOfFloodsClocksProxiesAndPowerFailuresTakesAnAcknowledgedP
     std::map<TxId, Transaction> owed;
     for (int life = 0; life < 4; ++life) {
       {
-        KeepingNode node(folder, /*proxied=*/random() % 2 == 0);
+        KeepingNode node(folder, /*proxied=*/random() % 2 == 0, true, /*started_at=*/80);
         for (const auto& [id, payment] : owed) ASSERT_TRUE(node.holds(payment)) << seed << ", " << life;
         folder.fail_after(random() % 120);
         live_at_random(node, random, owed);

@@ -43,10 +43,10 @@ TEST_F(StoreOnDisk, WhatIsSyncedIsAnnouncedAndIsThereAfterARestart) {
     const auto store = Store::open(*chain, options).value();
     store->remember_routes(routes);
     store->save(own);
-    ASSERT_TRUE(eventually([&] { return wakes == 1; }));
+    ASSERT_TRUE(eventually([&] { return wakes == 2; }));
     EXPECT_THAT(store->poll().saved, testing::ElementsAre(own.id()));
     store->pool().append(delivered, false);
-    ASSERT_TRUE(eventually([&] { return wakes == 2; }));
+    ASSERT_TRUE(eventually([&] { return wakes == 3; }));
     EXPECT_EQ(store->poll().pool_synced, 1U);
     EXPECT_EQ(store->poll().pool_synced, std::nullopt);
   }

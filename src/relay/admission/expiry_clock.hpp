@@ -1,12 +1,13 @@
 // The minute by which transactions are thrown away.
 //
-// Throwing away can't be undone, and takes acknowledged payments with it, so a wall clock that leaps ahead
+// Throwing away hides payments from peers and shops, so a wall clock that leaps ahead
 // is believed only once it has stayed there for two minutes. It has not leapt if the monotonic clock has
 // moved as far, as after a sleep. One that goes back is followed at once; the pool's own `expired_through`
 // then keeps what is gone from coming back.
 //
-// At a start, a leap looks just like having been switched off. So the clock is obeyed at once, but is on
-// probation: what it calls expired is only set aside, and comes back if the clock does.
+// At a start, a leap looks just like having been switched off, so the clock is obeyed at once. After a start
+// or a leap, it is on probation: what it calls expired is only set aside, and comes back if the clock does.
+// By the end of the probation, all that the pool held before it has really expired.
 #pragma once
 
 #include <utility>
@@ -18,8 +19,12 @@ namespace larkspur {
 
 class ExpiryClock {
  public:
-  ExpiryClock(Now now, Duration probation)
-      : minute_(now.minute), followed_at_(now.time), trusted_from_(now.time + probation) {}
+  // A node that starts with an empty pool has nothing to lose by the clock that it starts with.
+  ExpiryClock(Now now, Duration probation, bool pool_is_empty = false)
+      : minute_(now.minute),
+        followed_at_(now.time),
+        probation_(probation),
+        trusted_from_(pool_is_empty ? now.time : now.time + probation) {}
 
   Minute minute() const { return minute_; }
   bool on_probation(Time now) const { return now < trusted_from_; }
@@ -29,7 +34,7 @@ class ExpiryClock {
     const auto passed = static_cast<Minute>((now.time - followed_at_) / std::chrono::minutes(1));
     leapt_at_ = now.minute > minute_ + passed + 1 ? std::min(leapt_at_, now.time) : kNever;
     if (leapt_at_ != kNever && now.time - leapt_at_ < tuning::kClockLeapBelievedAfter) return false;
-    leapt_at_ = kNever;
+    if (std::exchange(leapt_at_, kNever) != kNever) trusted_from_ = now.time + probation_;
     followed_at_ = now.time;
     return std::exchange(minute_, now.minute) != now.minute;
   }
@@ -37,6 +42,7 @@ class ExpiryClock {
  private:
   Minute minute_;
   Time followed_at_;
+  Duration probation_;
   Time trusted_from_;
   Time leapt_at_ = kNever;
 };

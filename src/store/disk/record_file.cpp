@@ -124,7 +124,8 @@ RecordFile::Survey RecordFile::salvage(const std::string& name, ByteView content
   const std::uint64_t stamp = stamp_of(name);
   const std::size_t synced = std::max(marked_length(contents, 0, stamp), marked_length(contents, 1, stamp));
   Survey survey{.damaged = synced < kHeaderSize || synced > contents.size(),
-                .lost_bytes = synced - std::min(synced, contents.size())};
+                .lost_bytes = synced - std::min(synced, contents.size()),
+                .synced = synced};
   bool searching = false;
   std::size_t hole = 0;
   for (std::size_t at = kHeaderSize; at < contents.size();) {

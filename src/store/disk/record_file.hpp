@@ -32,6 +32,7 @@ class RecordFile {
     bool damaged = false;        // it lacks something that was synced
     bool has_holes = false;      // an intact record follows bytes that are none
     std::size_t lost_bytes = 0;  // of both kinds, and of a torn tail
+    std::size_t synced = 0;      // the length that its marks vouch for
   };
   // The payloads of a file that may be damaged.
   struct Remains {

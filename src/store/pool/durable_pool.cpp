@@ -176,7 +176,6 @@ void DurablePool::note_height(Fingerprint id, std::uint64_t height) {
 
 void DurablePool::limit_set_aside() {
   for (const auto& [position, offset] : log_.poll_moved()) index_.set_offset(position, offset);
-  if (removal_is_due_) remove_expired();
   if (!dropping_) {
     if (const auto position = log_.among_most_expired()) {
       if (const auto segment = log_.rewritable(*position)) log_.rewrite(*segment, {}, {});
@@ -201,26 +200,28 @@ void DurablePool::limit_set_aside() {
     index_.drop(position);
   }
   if (next < segment.end) return wake_();
-  if (owner_ != nullptr && !owner_->holds_all_dropped()) return;
   log_.rewrite(segment, std::move(positions), ranges);
   dropping_.reset();
 }
 
 void DurablePool::hide_expired(Minute minute) {
   expiry_minute_ = minute;
-  removal_is_due_ = false;
-  if (owner_ != nullptr) owner_->expiring(minute, this->minute());
+  if (owner_ != nullptr) owner_->expiring(this->minute());
   index_.set_aside(minute);
 }
 
 void DurablePool::set_aside(Minute minute) {
+  if (expiry_minute_ != 0 && minute > expiry_minute_ + 1) {
+    bytes_before_doubt_ = log_.expired_bytes(~Minute{0});
+    clock_believed_ = false;
+  }
   const std::size_t expired = log_.expired_bytes(minute);
-  clock_believed_ |= expired > recovered_bytes_ && expired - recovered_bytes_ > most_expired_;
+  clock_believed_ |= expired > bytes_before_doubt_ && expired - bytes_before_doubt_ > most_expired_;
   if (clock_believed_ || short_of_disk()) return expire(minute);
   // An earlier run's clock vouches for what had expired before the latest entry could arrive. If that stayed
   // too, a node that only ever runs for some minutes would fill its disk.
   const Minute longest_life = ExpiryRange::from_peer(0).latest;
-  if (index_.aside_through() == 0 && latest_recovered_ > longest_life) {
+  if (final_minute_ == 0 && index_.aside_through() == 0 && latest_recovered_ > longest_life) {
     hide_expired(std::min(minute, latest_recovered_ - longest_life));
     remove_expired();
   }
@@ -230,22 +231,11 @@ void DurablePool::set_aside(Minute minute) {
 
 void DurablePool::expire(Minute minute) {
   hide_expired(minute);
-  if (!keeps_expired_for_owner()) return remove_expired();
-  if (sweep()) wake_();
-}
-
-bool DurablePool::keeps_expired_for_owner() {
-  if (owner_ == nullptr || !owner_->needs_expired() || short_of_disk()) return false;
-  if (!bytes_when_kept_) bytes_when_kept_ = log_.expired_bytes(~Minute{0});
-  const std::size_t expired = log_.expired_bytes(expiry_minute_);
-  return expired - std::min(expired, *bytes_when_kept_) <= most_expired_;
+  remove_expired();
 }
 
 void DurablePool::remove_expired() {
-  removal_is_due_ = owner_ != nullptr && !owner_->copies_are_synced();
-  if (removal_is_due_) return;
   const Minute minute = final_minute_ = expiry_minute_;
-  bytes_when_kept_.reset();
   if (owner_ != nullptr) owner_->expired(minute);
   dropped_ids_.expire(log_.expired_through());
   index_.forget_expired(minute);

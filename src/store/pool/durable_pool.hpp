@@ -9,11 +9,9 @@
 // dropped, a segment at a time, from where there are most of them. The node's own are never dropped.
 //
 // Expired entries cost nothing either, and have a limit of their own. That holds while they are only set
-// aside too: once more than the limit has both come and expired since the start, peers evidently agree with
-// our clock, and from then on `set_aside` is `expire`. So it is on a disk that is short of space.
-//
-// The other way round, `expire` only sets aside while the pool's owner needs that, within the same two
-// bounds. And it removes nothing until the owner's copies are on disk.
+// aside too: once more than the limit has both come and expired since the start or the last leap, peers
+// evidently agree with our clock, and from then on `set_aside` is `expire`. So it is on a disk that is short
+// of space.
 #pragma once
 
 #include "store/pool/dropped_ids.hpp"
@@ -45,15 +43,10 @@ class PoolOwner {
 
   // Whether the transaction that is being appended must never be dropped.
   virtual bool is_own(const TxId& id) const = 0;
-  // This entry is about to be dropped. Its record stays on disk until `holds_all_dropped`.
+  // This entry is about to be dropped.
   virtual void dropping(const RawTx& /*raw*/) {}
-  virtual bool holds_all_dropped() const { return true; }
-  // What expires by this minute is about to be removed or set aside. The wall clock shows `now`.
-  virtual void expiring(Minute /*minute*/, Minute /*now*/) {}
-  // Whether the copies that it made then are on disk.
-  virtual bool copies_are_synced() const { return true; }
-  // Whether it has no copy of something that is set aside, and that it would miss if the clock went back.
-  virtual bool needs_expired() const { return false; }
+  // Entries are about to be removed or set aside, as in every minute. The wall clock shows `now`.
+  virtual void expiring(Minute /*now*/) {}
   // What expires by this minute is gone for good.
   virtual void expired(Minute /*minute*/) {}
 };
@@ -109,7 +102,7 @@ class DurablePool final : public Pool {
   // after each `wake`.
   bool sweep() { return index_.sweep(); }
   // Takes a step towards `most_expired` and `most_set_aside`. Call it after fates have changed, and after
-  // each `wake`, the owner's included.
+  // each `wake`.
   void limit_set_aside();
   // The block at this height names the transaction, which the pool need not hold.
   void note_height(Fingerprint id, std::uint64_t height);
@@ -174,7 +167,6 @@ class DurablePool final : public Pool {
   std::optional<PageEntry> shown(Delivery delivery, const PoolFilter& filter) const;
   bool give_fate(Position position, Fate fate);
   void hide_expired(Minute minute);
-  bool keeps_expired_for_owner();
   void remove_expired();
 
   const Chain& chain_;
@@ -193,11 +185,8 @@ class DurablePool final : public Pool {
   DroppedIds dropped_ids_;
   std::optional<Dropping> dropping_;
   PoolLog log_;
-  std::size_t recovered_bytes_ = log_.expired_bytes(~Minute{0});
+  std::size_t bytes_before_doubt_ = log_.expired_bytes(~Minute{0});  // at the start, or the last leap
   bool clock_believed_ = false;
-  std::optional<std::size_t>
-      bytes_when_kept_;          // of the log, when it began to keep expired entries for the owner
-  bool removal_is_due_ = false;  // once the owner's copies are on disk
 };
 
 }  // namespace larkspur::store
