@@ -95,6 +95,11 @@ class Chain {
   // that has not reached the pool is then reported as replaced, even if the node never saw its rival. This
   // does nothing to the pool's entries: only the `Policy` can replace those.
   virtual bool is_spent(const Header& /*header*/, const PolicyData& /*account*/) const { return false; }
+  // The least number of its sender's transactions that take an account from one state to the other. With it,
+  // a node notices a snapshot that lists too few ids.
+  virtual std::uint64_t spends_between(const PolicyData& /*before*/, const PolicyData& /*after*/) const {
+    return 0;
+  }
 
  private:
   Traits traits_;

@@ -73,7 +73,7 @@ struct Store::Parts {
     const auto settled = [&](Position rival) { return is_settled(entry_at(pool, rival).fate); };
     const bool spent = chain.is_spent(own.header(), ledger.account(own.sender())) ||
                        std::ranges::any_of(pool.conflicts(own.header()), settled);
-    return spent ? Fate::kReplaced : Fate::kOpen;
+    return spent && !ledger.may_be_unlisted(own.header()) ? Fate::kReplaced : Fate::kOpen;
   }
 
   const Chain& chain;
@@ -206,7 +206,14 @@ void Store::update_events(const std::function<bool(const TxId&)>& covered) {
   if (!parts_->ledger.busy()) parts_->events.update(parts_->pool, covered);
 }
 
-Page Store::page(const PageQuery& query) const { return parts_->pool.page(query); }
+Page Store::page(const PageQuery& query) const {
+  Page page = parts_->pool.page(query);
+  for (PageEntry& entry : page.entries) {
+    if (entry.fate == Fate::kReplaced && parts_->ledger.may_be_unlisted(entry.raw.header()))
+      entry.fate = Fate::kOpen;
+  }
+  return page;
+}
 
 TxHistory Store::history(const TxId& id) const {
   using State = TxHistory::State;
@@ -217,6 +224,9 @@ TxHistory Store::history(const TxId& id) const {
             .conflicts = parts_->pool.conflicting_ids(own->raw()),
             .raw = own->raw()};
   }
+  if (history.fate == Fate::kReplaced && (history.raw ? parts_->ledger.may_be_unlisted(history.raw->header())
+                                                      : parts_->ledger.was_unlisted(id.fingerprint())))
+    history.fate = Fate::kOpen;
   if (parts_->ledger.confirmed(id)) history.fate = Fate::kConfirmed;
   return history;
 }

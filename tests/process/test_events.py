@@ -270,15 +270,15 @@ def test_an_expired_payment_can_still_be_confirmed_by_a_late_block_and_unsettled
 
 
 @pytest.mark.parametrize("catching_up", [True, False])
-def test_a_snapshot_after_hours_is_a_gap_unless_the_node_has_had_the_newest_block(chained, catching_up):
+def test_a_snapshot_after_hours_is_a_gap_whatever_an_older_block_said_of_itself(chained, catching_up):
     shop = following(chained)
     chained.stop()
     chained.env = preloading("liblarkspur-shim.so", LARKSPUR_SHIM_SKEW_MS=str(180 * 60_000))
     chained.start().take_block(2, catching_up=catching_up)
     shop.hears()
     chained.take_block(500, snapshot=True)
-    gaps = shop.hears(*["gap"] * catching_up)
-    assert [(gap["reason"], gap["height"]) for gap in gaps] == [("skipped-blocks", 500)] * catching_up
+    gaps = shop.hears("gap")
+    assert [(gap["reason"], gap["height"]) for gap in gaps] == [("skipped-blocks", 500)]
 
 
 def test_a_shop_whose_node_was_down_gets_the_sale_that_it_missed_and_a_gap_for_what_no_peer_has(pair, wallet):

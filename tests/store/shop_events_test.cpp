@@ -601,7 +601,7 @@ TEST_F(OneSale, ASnapshotAfterALongAbsenceIsAGapThoughSomeOldBlocksCameFirst) {
 }
 
 // Blocks carry no time. So an old one that does not say `catching_up` passes for the chain's newest.
-TEST(KnownIssue, ASnapshotAfterALongAbsenceIsAGapThoughAnOldBlockPassedForTheNewest) {
+TEST(ShopEvents, ASnapshotAfterALongAbsenceIsAGapThoughAnOldBlockPassedForTheNewest) {
   FragileFolder folder;
   Life life(folder);
   Cursor cursor;
@@ -612,7 +612,68 @@ TEST(KnownIssue, ASnapshotAfterALongAbsenceIsAGapThoughAnOldBlockPassedForTheNew
   life.events.ledger_is_current();
   life.news(cursor);
   life.take({500});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(life.news(cursor), ElementsAre(kGap)), "Actual: {}");
+  EXPECT_THAT(life.news(cursor), ElementsAre(kGap));
+}
+
+TEST_F(OneSale, ASnapshotIsNoGapOnceTheChainHasBeenHeardForAsLongAsItWasSilent) {
+  confirm_in(2);
+  for (Minute minute = 200; minute <= 400; minute += 10) {
+    life->minute = minute;
+    life->take({life->ledger.height() + 1});
+    life->events.ledger_is_current();
+    life->update();
+  }
+  life->minute = 460;
+  life->take({500});
+  EXPECT_THAT(news(), IsEmpty());
+}
+
+// The sale's payer has an account, and a snapshot spends the sale's nonce.
+class OneSkippedSale : public OneSale {
+ protected:
+  OneSkippedSale() { life->take({.height = 2, .confirmed = {old}, .accounts = {{sale.sender(), {9, 0}}}}); }
+  void take_snapshot(std::vector<TxId> listed, std::uint64_t next_nonce = 1) {
+    life->take(
+        {.height = 50, .confirmed = std::move(listed), .accounts = {{sale.sender(), {5, next_nonce}}}});
+    life->pool.settle(0, Fate::kReplaced);  // as the relay does
+  }
+
+  const TxId old = make({.serial = 70, .payer = 7}).id();
+  const Transaction rival = make({.serial = 71, .nonce = 0});
+};
+
+TEST_F(OneSkippedSale, ASnapshotThatListsTooFewIdsIsAGapAndDoesNotReplaceIt) {
+  take_snapshot({old});
+  EXPECT_THAT(news(), ElementsAre(kGap));
+  restart();
+  EXPECT_THAT(news(), IsEmpty());
+  restart(10);
+  EXPECT_THAT(news(), ElementsAre(kExpired));
+  restart(10);
+  EXPECT_THAT(news(), IsEmpty());
+}
+
+TEST_F(OneSkippedSale, AnIdThatAnEarlierBlockConfirmedExplainsNoSpendThoughMemoryHasForgottenIt) {
+  const Transaction expired = make({.serial = 72, .expiry = 5, .payer = 7});
+  life->pool.append(expired, false);
+  life->take({3, {expired.id()}});
+  run_to(6);
+  take_snapshot({expired.id()});
+  restart(6);
+  EXPECT_THAT(news(), ElementsAre(kGap));
+}
+
+TEST_F(OneSkippedSale, ASnapshotThatListsAnIdForEachSpendReplacesIt) {
+  take_snapshot({old, rival.id()});
+  EXPECT_THAT(news(), ElementsAre(kReplaced));
+}
+
+TEST_F(OneSkippedSale, ItIsReplacedOnceItsConfirmedRivalIsFetchedThoughTheSnapshotListsTooFew) {
+  take_snapshot({rival.id()}, 2);
+  EXPECT_THAT(news(), ElementsAre(kGap));
+  life->pool.append(rival, false);
+  life->pool.settle(1, Fate::kConfirmed);
+  EXPECT_THAT(news(), ElementsAre(kConflict, kReplaced));
 }
 
 TEST_F(OneSale, ItIsUnsettledWhenTheBlockThatReplacedItIsDroppedAfterItsExpiry) {

@@ -59,6 +59,29 @@ TEST_F(StoreOnDisk, WhatIsSyncedIsAnnouncedAndIsThereAfterARestart) {
   EXPECT_EQ(entry.raw.id(), delivered.id());
 }
 
+TEST_F(StoreOnDisk, NoPaymentIsCalledReplacedByASnapshotThatMayHaveLeftItOut) {
+  const Transaction own = make({.serial = 1, .expiry = 130, .nonce = 0});
+  const Transaction pooled = make({.serial = 2, .expiry = 130, .nonce = 1});
+  const Transaction later = make({.serial = 3, .expiry = 130, .nonce = 2});
+  const auto store = Store::open(*chain, options).value();
+  const auto take = [&](std::uint64_t height, std::uint64_t next_nonce) {
+    store->save_block({.height = height, .accounts = {{own.sender(), {9, next_nonce}}}});
+    ASSERT_TRUE(eventually([&] { return store->poll(), !store->ledger_busy(); }));
+  };
+  take(1, 0);
+  store->save(own);
+  for (const Transaction& each : {pooled, later}) store->pool().append(each, false);
+  take(50, 2);
+  take(51, 3);
+  for (const Position position : {0, 1}) store->pool().settle(position, Fate::kReplaced);
+  EXPECT_EQ(store->history(own.id()).fate, Fate::kOpen);
+  EXPECT_EQ(store->history(pooled.id()).fate, Fate::kOpen);
+  EXPECT_EQ(store->history(later.id()).fate, Fate::kReplaced);
+  store->pool().expire(130);
+  EXPECT_EQ(store->history(pooled.id()).fate, Fate::kOpen);
+  EXPECT_EQ(store->history(later.id()).fate, Fate::kReplaced);
+}
+
 TEST_F(StoreOnDisk, AProxiedOutboxStaysSoThroughARewriteAndARestartAndIsNotGivenToTheRelay) {
   const Transaction own = make({0});
   {

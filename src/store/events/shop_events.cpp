@@ -21,6 +21,13 @@ bool is_beyond_recall(const Payment& payment, const DurableLedger& ledger) {
           payment.height < ledger.oldest_kept().value_or(0));
 }
 
+Header header_of(const Payment& payment) {
+  return {.id = payment.id,
+          .sender = payment.sender,
+          .conflict_key = payment.conflict_key,
+          .expiry = payment.expiry};
+}
+
 }  // namespace
 
 ShopEvents::ShopEvents(const Chain& chain, Folder& folder, Alarm& alarm, const EventLogOptions& options,
@@ -133,6 +140,15 @@ std::uint64_t ShopEvents::last_minute_for_snapshot() const {
   return static_cast<std::uint64_t>(wall_ms_() / kMinuteMs) + RecentBlocks::kSnapshotMinutes;
 }
 
+// Returns the new `blind_after`.
+std::uint64_t ShopEvents::believe_current(std::uint64_t blind_after) {
+  const std::uint64_t now = last_minute_for_snapshot();
+  const std::uint64_t before = std::exchange(last_current_, now);
+  if (blind_after == 0) return now;
+  const std::uint64_t heard_for = before < now && now - before <= kLongestQuietMinutes ? now - before : 0;
+  return std::min(now, blind_after + 2 * heard_for);
+}
+
 void ShopEvents::report_reset() {
   const std::int64_t recent_from = wall_ms_() - kRecentMinutes * kMinuteMs;
   std::vector<Payment> old;
@@ -158,13 +174,13 @@ void ShopEvents::follow_ledger() {
   const std::uint64_t skip = ledger_->last_skip();
   const bool long_behind =
       notes.blind_after != 0 && std::cmp_greater(wall_ms_() / kMinuteMs, notes.blind_after);
-  if (std::exchange(notes.blind_skip, blind_skip) != blind_skip && blind_skip != 0) {
-    add({.type = EventType::kGap, .height = blind_skip});
-  } else if (skip > notes.skip && long_behind) {
-    add({.type = EventType::kGap, .height = skip});
+  const bool blind = std::exchange(notes.blind_skip, blind_skip) != blind_skip && blind_skip != 0;
+  if (blind || (skip > notes.skip && long_behind)) {
+    add({.type = EventType::kGap, .height = blind ? blind_skip : skip});
+    notes.blind_after = last_minute_for_snapshot();  // shops now look up all that came before
   }
   if (skip != 0) notes.skip = skip;
-  if (std::exchange(ledger_was_current_, false)) notes.blind_after = last_minute_for_snapshot();
+  if (std::exchange(ledger_was_current_, false)) notes.blind_after = believe_current(notes.blind_after);
   notes.forgetful_until = log_.notes().forgetful_until;
   notes.had_ledger = ledger_->oldest_kept() ? 1 : 0;
   log_.set_notes(notes);
@@ -251,11 +267,7 @@ bool ShopEvents::scan(DurablePool& pool) {
 }
 
 bool ShopEvents::is_spent(const Payment& payment) const {
-  const Header header{.id = payment.id,
-                      .sender = payment.sender,
-                      .conflict_key = payment.conflict_key,
-                      .expiry = payment.expiry};
-  return chain_.is_spent(header, ledger_->account(payment.sender));
+  return chain_.is_spent(header_of(payment), ledger_->account(payment.sender));
 }
 
 // The pool no longer has it, so the ledger alone can say more than the queue does.
@@ -299,6 +311,8 @@ void ShopEvents::compare(const DurablePool& pool, const IsCovered& covered, Fing
   }
   for (; reported != nullptr; reported = log_.reported().find(id)) {
     if (!position) judge_absent(*reported, present);
+    if (present.fate == Fate::kReplaced && ledger_->may_be_unlisted(header_of(*reported)))
+      present.fate = Fate::kOpen;
     auto event = ReportedPayments::next_event(*reported, present);
     if (!event) return note_if_lapsed(*reported);
     if (event->type == EventType::kConfirmed) event->hash = ledger_->hash_at(event->height);

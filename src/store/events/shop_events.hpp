@@ -27,6 +27,9 @@ class ShopEvents final : public PoolListener {
   // That leaves ten of a snapshot's 70 minutes for posting it.
   static constexpr Minute kRecentMinutes = 60;
 
+  // Blocks that are further apart than this leave an absence between them.
+  static constexpr Minute kLongestQuietMinutes = 30;
+
   using IsCovered = std::function<bool(const TxId&)>;
 
   // Recovers what the folder holds.
@@ -59,7 +62,8 @@ class ShopEvents final : public PoolListener {
   // The ledger has just taken this piece of a block, or of a rollback.
   void taken(const Block& block) { accounts_changed(block.accounts); }
   void undone(const Rollback& rollback);
-  // The chain says that the ledger has its newest block. A snapshot that comes long after that is a gap.
+  // The chain says that the ledger has its newest block. A snapshot that comes long after that is a gap. An
+  // old block may pass for the newest, so an absence is made up for only by hearing this for as long again.
   void ledger_is_current() { ledger_was_current_ = true; }
   // The ledger has just recovered its blocks. If a height that it still has was reported to confirm a
   // payment, and the ledger has not named that payment, then a rollback came just before a crash. If it had
@@ -88,6 +92,7 @@ class ShopEvents final : public PoolListener {
   void note_if_lapsed(const ReportedPayments::Payment& payment);
   void accounts_changed(std::span<const AccountUpdate> accounts);
   std::uint64_t last_minute_for_snapshot() const;
+  std::uint64_t believe_current(std::uint64_t blind_after);
   void report_reset();
   void follow_ledger();
   void follow_clock(const DurablePool& pool);
@@ -113,6 +118,7 @@ class ShopEvents final : public PoolListener {
   std::map<Minute, std::set<Fingerprint>> fetched_;  // after a drop, by expiry
   const DurableLedger* ledger_ = nullptr;
   bool ledger_was_current_ = false;  // since the last `update`
+  std::uint64_t last_current_ = 0;   // `last_minute_for_snapshot`, when it last was
   Minute expired_through_ = 0;
   Position pool_end_ = 0;  // when the last batch was sealed
 };

@@ -83,6 +83,7 @@ struct Reader {
 Bytes BlockRecord::encode() const {
   Writer writer;
   transfer(writer, *this);
+  if (!unexplained.empty()) transfer(writer, unexplained);
   return std::move(writer.bytes);
 }
 
@@ -90,6 +91,10 @@ std::optional<BlockRecord> BlockRecord::decode(ByteView bytes) {
   BlockRecord record;
   Reader reader{bytes};
   transfer(reader, record);
+  if (!reader.rest.empty()) {
+    transfer(reader, record.unexplained);
+    reader.sound &= !record.unexplained.empty();
+  }
   const bool sound = reader.sound && reader.rest.empty() &&
                      (!record.header || record.header->height == record.height) &&
                      std::ranges::all_of(record.later, [](const FateRecord& one) {

@@ -16,6 +16,13 @@ struct Confirmation {
   Minute expiry = FateRecord::kUnknownExpiry;
 };
 
+// An account from which a snapshot shows spends.
+struct SkippedSpends {
+  Sender key{};
+  PolicyData before{};
+  PolicyData after{};
+};
+
 struct BlockRecord {
   std::uint64_t height = 0;  // the record is void once the ledger is below this
   Minute written_at = 0;
@@ -26,6 +33,8 @@ struct BlockRecord {
   std::vector<AccountUpdate> earlier;  // the accounts that it lists, as they were before it
   std::vector<FateRecord> later;
   bool history = false;  // as in `Block`
+  // Empty, unless it is a snapshot whose accounts show more spends than it lists ids.
+  std::vector<SkippedSpends> unexplained;
 
   Bytes encode() const;
   // Nothing if the bytes are not such a record.

@@ -21,7 +21,7 @@ DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, st
       files_(folder, accounts_),
       head_(files_.head()),
       height_(head_.height),
-      writer_(files_, accounts_, alarm, wake_) {
+      writer_(pool.chain(), files_, accounts_, alarm, wake_) {
   files_.recover_blocks(std::bind_front(&DurableLedger::recover, this));
   // Or once they had expired, the next start would take them for delivered.
   for (const auto& [generation, ids] : std::exchange(lost_, {})) files_.note_lost(generation, ids);
@@ -49,6 +49,38 @@ std::uint64_t DurableLedger::height_of(const TxId& id) const {
     if (const std::uint64_t* height = generation.strays.find(id.fingerprint())) return *height;
   }
   return 0;
+}
+
+bool DurableLedger::may_be_unlisted(const Header& header) const {
+  const auto spent_it = [&](const auto& snapshot) {
+    const auto found = snapshot.second.spenders.find(header.sender);
+    return found != snapshot.second.spenders.end() && !pool_.chain().is_spent(header, found->second.before) &&
+           pool_.chain().is_spent(header, found->second.after);
+  };
+  const auto is_confirmed = [&](Position rival) { return entry_at(pool_, rival).fate == Fate::kConfirmed; };
+  return std::ranges::any_of(incomplete_, spent_it) &&
+         std::ranges::none_of(pool_.conflicts(header), is_confirmed);
+}
+
+bool DurableLedger::was_unlisted(Fingerprint id) const {
+  return std::ranges::any_of(incomplete_,
+                             [&](const auto& each) { return each.second.unlisted.contains(id); });
+}
+
+void DurableLedger::forget_incomplete(IncompleteSnapshots::iterator first,
+                                      IncompleteSnapshots::iterator last) {
+  for (; first != last; first = incomplete_.erase(first)) {
+    const std::set<Fingerprint>& unlisted = first->second.unlisted;
+    pool_.forget_fates_of_absent(std::vector(unlisted.begin(), unlisted.end()));
+  }
+}
+
+void DurableLedger::note_unexplained(std::uint64_t height, std::span<const SkippedSpends> spenders) {
+  if (spenders.empty()) return;
+  recent_.note_incomplete();
+  auto& by_key = incomplete_[height].spenders;
+  by_key.reserve(spenders.size());
+  for (const SkippedSpends& spender : spenders) by_key.emplace(spender.key, spender);
 }
 
 std::optional<BlockHash> DurableLedger::tip() const {
@@ -92,6 +124,7 @@ void DurableLedger::count_in_last_generation(const BlockRecord& record) {
 void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record) {
   while (head_.first_generation + generations_.size() <= generation) add_generation(record.written_at);
   count_in_last_generation(record);
+  note_unexplained(record.height, record.unexplained);
   for (const Confirmation& one : record.confirmed) {
     const Fingerprint id = one.id.fingerprint();
     pool_.note_height(id, record.height);
@@ -117,6 +150,11 @@ std::vector<MissedPayment> DurableLedger::take_missed() {
 }
 
 void DurableLedger::record(const FateRecord& settled) {
+  if (settled.fate == Fate::kReplaced && !incomplete_.empty()) {
+    const auto raw = pool_.body(pool_.find(settled.id).value());
+    if (raw && may_be_unlisted(raw->header()))
+      return void(incomplete_.rbegin()->second.unlisted.insert(settled.id));
+  }
   const std::uint64_t height = settled.fate == Fate::kConfirmed ? erase_stray(settled.id) : 0;
   if (height != 0) pool_.note_height(settled.id, height);
   // A confirmation is on disk already, with its block. But if the payment came later, that record does not
@@ -150,7 +188,11 @@ void DurableLedger::write(BlockRecord record, const Block* block) {
   record.written_at = now;
   count_in_last_generation(record);
   if (block != nullptr) generations_.back().size += block->accounts.size();
-  writer_.enqueue({.head = head_, .record = std::move(record), .block = block});
+  const bool skips = block != nullptr && block->height > height_ + 1;
+  writer_.enqueue({.head = head_,
+                   .record = std::move(record),
+                   .block = block,
+                   .unexplained = skips ? &incoming_unexplained_ : nullptr});
 }
 
 void DurableLedger::drop_old_generations() {
@@ -166,6 +208,7 @@ void DurableLedger::drop_old_generations() {
     generations_.pop_front();
     recent_.forget_generation(head_.first_generation++);
   }
+  forget_incomplete(incomplete_.begin(), incomplete_.lower_bound(oldest_kept().value_or(0)));
   for (Generation& generation : generations_) {
     if (!is_old(generation)) break;
     generation.strays.clear();
@@ -218,6 +261,7 @@ std::optional<Block> DurableLedger::take_piece() {
   if (record_) prepare_record();
   if (!incoming_ || writes_done() < incoming_->write) return std::nullopt;
   const Block& block = incoming_->change;
+  note_unexplained(block.height, std::exchange(incoming_unexplained_, {}));
   Block piece{.height = block.height,
               .confirmed = take(block.confirmed, incoming_->ids_taken, kPieceSize),
               .history = block.history};
@@ -280,6 +324,7 @@ std::optional<Rollback> DurableLedger::take_undone(bool fates_are_right) {
     undone_fates_ = std::move(undoing_->change.settled);
     generations_.resize(head_.end_generation - head_.first_generation);
     height_ = whole.height;
+    forget_incomplete(incomplete_.upper_bound(height_), incomplete_.end());
     undoing_.reset();
   }
   return piece;

@@ -14,14 +14,20 @@
 // `kMostGenerations` makes the oldest go sooner, and those payments are then stopped by their senders'
 // accounts alone. The first spares the node's own payments, which would otherwise look replaced.
 //
+// A snapshot is *incomplete* if its accounts show more spends than it lists new ids. Any payment whose nonce
+// it spends may then be one that it left out. Those accounts take up to 150 bytes each, as long as its
+// generation.
+//
 // The strays that a restart finds are the missed payments, which the relay fetches. A node is brand-new for
 // `kNewMinutes` after it starts with no block and no pool entry ever on its disk, or until a shop
 // follows a key. If its first block is a
 // snapshot, that is history, and its payments do not count as missed.
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "larkspur/chain.hpp"
 #include "relay/containers/salted_hash.hpp"
@@ -73,6 +79,12 @@ class DurableLedger final : public Ledger {
   // Of the block by which that holds, or 0.
   std::uint64_t height_of(const TxId& id) const;
 
+  // Whether an incomplete snapshot spent its nonce, and the pool shows no rival that did. If it looks
+  // replaced, it may in truth be confirmed.
+  bool may_be_unlisted(const Header& header) const;
+  // The same, for one that has left the pool since.
+  bool was_unlisted(Fingerprint id) const;
+
   // Those that the disk held at start-up, in order of height. It hands them over once.
   std::vector<MissedPayment> take_missed();
 
@@ -116,7 +128,15 @@ class DurableLedger final : public Ledger {
     std::size_t size = 0;
     ShardedMap<Fingerprint, std::uint64_t, SaltedHasher> strays;  // with their heights
   };
+  struct Incomplete {
+    boost::unordered_flat_map<Sender, SkippedSpends, AccountHasher> spenders;
+    std::set<Fingerprint> unlisted;  // entries that the pool has as replaced, and the disk does not
+  };
+  using IncompleteSnapshots = std::map<std::uint64_t, Incomplete>;  // by height
+
+  void forget_incomplete(IncompleteSnapshots::iterator first, IncompleteSnapshots::iterator last);
   void add_generation(Minute now);
+  void note_unexplained(std::uint64_t height, std::span<const SkippedSpends> spenders);
   void count_in_last_generation(const BlockRecord& record);
   void recover(std::uint64_t generation, const BlockRecord& record);
   void record(const FateRecord& settled);
@@ -142,8 +162,10 @@ class DurableLedger final : public Ledger {
   Position end_at_last_block_ = pool_.end();
   Minute new_until_ = height_ == 0 && pool_.end() == 0 ? pool_.minute() + kNewMinutes : 0;
   std::optional<Pending<Block>> incoming_;
-  std::optional<BlockRecord> record_;  // of the incoming block, until it is written
-  std::size_t ids_looked_up_ = 0;      // for that record
+  std::optional<BlockRecord> record_;                // of the incoming block, until it is written
+  std::size_t ids_looked_up_ = 0;                    // for that record
+  std::vector<SkippedSpends> incoming_unexplained_;  // the writer's, until the block is written
+  IncompleteSnapshots incomplete_;
   std::optional<Pending<DroppedBlocks>> undoing_;
   std::vector<Fingerprint> undone_fates_;  // that the pool's absent entries may still have
   std::optional<Block> after_rollback_;

@@ -130,6 +130,17 @@ void LedgerFiles::note_lost(std::uint64_t generation, std::span<const Fingerprin
   if (generation == open_generation_) blocks_file_ = std::move(file);
 }
 
+std::size_t LedgerFiles::count_new(std::span<const Confirmation> listed) {
+  Fingerprints ids(listed.size(), SaltedHasher{AccountHasher().seed});
+  for (const Confirmation& one : listed) ids.insert(one.id.fingerprint());
+  for (auto generation = head_.first_generation; generation != head_.end_generation; ++generation) {
+    read_generation(generation, [&](const BlockRecord& record) {
+      for (const Confirmation& one : record.confirmed) ids.erase(one.id.fingerprint());
+    });
+  }
+  return ids.size();
+}
+
 void LedgerFiles::start_accounts_file() {
   if (accounts_file_) return;
   accounts_file_ = RecordFile::draft(folder_, kAccountsFile);

@@ -62,6 +62,8 @@ class LedgerFiles {
   void note_lost(std::uint64_t generation, std::span<const Fingerprint> ids);
 
   const LedgerHead& head() const { return head_; }
+  // How many of these no block that it has names. It reads every generation.
+  std::size_t count_new(std::span<const Confirmation> listed);
 
   // These are durable on return. A new generation counts only once a head names it.
   void add(std::uint64_t generation, const BlockRecord& record);

@@ -2,9 +2,14 @@
 
 namespace larkspur::store {
 
-LedgerWriter::LedgerWriter(LedgerFiles& files, const Accounts& accounts, Alarm& alarm,
+LedgerWriter::LedgerWriter(const Chain& chain, LedgerFiles& files, const Accounts& accounts, Alarm& alarm,
                            std::function<void()> wake)
-    : files_(files), accounts_(accounts), alarm_(alarm), wake_(std::move(wake)), thread_([this] { run(); }) {}
+    : chain_(chain),
+      files_(files),
+      accounts_(accounts),
+      alarm_(alarm),
+      wake_(std::move(wake)),
+      thread_([this] { run(); }) {}
 
 LedgerWriter::~LedgerWriter() {
   {
@@ -51,6 +56,20 @@ void LedgerWriter::run() {
   }
 }
 
+std::vector<SkippedSpends> LedgerWriter::find_unexplained(const Job& job) {
+  std::vector<SkippedSpends> spenders;
+  std::uint64_t spends = 0;
+  for (std::size_t index = 0; index < job.block->accounts.size(); ++index) {
+    const auto& [key, after] = job.block->accounts[index];
+    const PolicyData& before = job.record.earlier[index].account;
+    const std::uint64_t count = chain_.spends_between(before, after);
+    if (count > 0) spenders.push_back({key, before, after});
+    spends += std::min(count, UINT64_MAX - spends);
+  }
+  if (spends > 0 && spends <= files_.count_new(job.record.confirmed)) spenders.clear();
+  return spenders;
+}
+
 void LedgerWriter::perform(Job& job) {
   if (job.dropped != nullptr) {
     *job.dropped = files_.roll_back(job.head, accounts_);
@@ -62,6 +81,7 @@ void LedgerWriter::perform(Job& job) {
       job.record.earlier.push_back({update.key, found != nullptr ? *found : PolicyData{}});
     }
   }
+  if (job.unexplained != nullptr) *job.unexplained = job.record.unexplained = find_unexplained(job);
   files_.add(job.head.end_generation - 1, job.record);
   if (job.block != nullptr) {
     files_.commit(job.head, job.block->accounts, &accounts_);

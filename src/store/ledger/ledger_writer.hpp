@@ -22,12 +22,14 @@ class LedgerWriter {
     // With either of these, neither it nor the writer's `accounts` may be touched until the job is done.
     const Block* block = nullptr;
     DroppedBlocks* dropped = nullptr;  // makes the job a rollback to its head, and receives the result
+    std::vector<SkippedSpends>* unexplained = nullptr;  // for a snapshot; receives that of its record
 
     bool urgent() const { return block != nullptr || dropped != nullptr; }
   };
 
   // `wake` is called whenever `done` has grown.
-  LedgerWriter(LedgerFiles& files, const Accounts& accounts, Alarm& alarm, std::function<void()> wake);
+  LedgerWriter(const Chain& chain, LedgerFiles& files, const Accounts& accounts, Alarm& alarm,
+               std::function<void()> wake);
   ~LedgerWriter();
 
   void enqueue(Job job);
@@ -38,7 +40,9 @@ class LedgerWriter {
  private:
   void run();
   void perform(Job& job);
+  std::vector<SkippedSpends> find_unexplained(const Job& job);
 
+  const Chain& chain_;
   LedgerFiles& files_;
   const Accounts& accounts_;
   Alarm& alarm_;

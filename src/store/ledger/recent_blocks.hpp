@@ -54,11 +54,13 @@ class RecentBlocks {
   const BlockHeader* at(std::uint64_t height) const;
   // No block above this height has skipped any.
   std::uint64_t last_skip() const { return last_skip_; }
-  // The height of the newest snapshot that skipped more than `kSnapshotMinutes`, and so may have left out
-  // confirmed ids. 0 if there is none, or it has been dropped.
+  // The height of the newest snapshot that has left out confirmed ids, or that skipped more than
+  // `kSnapshotMinutes` and so may have. 0 if there is none, or it has been dropped.
   std::uint64_t last_blind_skip() const { return last_blind_skip_; }
 
   void add(const Entry& entry);
+  // The newest block is a snapshot that has left out ids.
+  void note_incomplete() { last_blind_skip_ = last_skip_; }
   void drop_above(std::uint64_t height);
   void forget_generation(std::uint64_t generation);
 

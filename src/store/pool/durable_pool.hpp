@@ -92,6 +92,7 @@ class DurablePool final : public Pool {
     if (listener_ != nullptr) listener_->confirmed_after_drop(transaction);
   }
 
+  const Chain& chain() const { return chain_; }
   void set_owner(PoolOwner* owner) { owner_ = owner; }
   // Of a present entry. The log remembers only what the owner said when it was appended.
   bool is_own(Position position) const { return index_.is_own(position); }

@@ -1,0 +1,14 @@
+# A snapshot that left out a sale made it `replaced`
+
+**How it showed.** A snapshot showed a payer's nonce as spent, and did not list the sale that had spent it. The shop was told `replaced`, and so was the wallet. The sale had been paid.
+
+**Cause.** The node took a snapshot's list of ids to be whole.
+
+**Fix.** The ledger counts. If a snapshot's accounts show more spends than it lists new ids, it is *incomplete*, and shops get the gap `skipped-blocks`.
+A payment whose nonce it spent is then not called `replaced` until the pool holds the confirmed rival. It stays `seen`, is not covered, and expires.
+The cost: a snapshot makes the ledger's thread read its last 80 minutes of blocks, to tell new ids from repeats. An incomplete one adds its spending accounts to its record on disk. `Chain` has the new, optional `spends_between`.
+
+The count covers only accounts that the node knew, since a chain may open one at any nonce. So listed payments of new accounts can make up for one that is left out.
+No node can then tell that snapshot from a whole one in which an unseen rival spent the nonce: both have the same accounts, and ids that the node has never had.
+
+**Test.** `OneSkippedSale`, in `tests/store/shop_events_test.cpp`, and `StoreOnDisk.NoPaymentIsCalledReplacedByASnapshotThatMayHaveLeftItOut`.
