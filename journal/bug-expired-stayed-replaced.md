@@ -4,6 +4,6 @@
 
 **Cause.** Only the pool reopened replaced payments, and this one had left the pool.
 
-**Fix.** If the payer's account shows the nonce as spent, the `replaced` event notes that. The sale is then compared with the account whenever that changes, and at each start. On a chain that lists no accounts, the rollback names the sale. There a crash just after the rollback can still hide the event.
+**Fix.** If the payer's account shows the nonce as spent, the `replaced` event notes that. The sale is then compared with the account whenever that changes, and at each start. On a chain that lists no accounts, the rollback names the sale. A crash could still [hide that](bug-crash-kept-replacement.md).
 
 **Test.** The two `OneSale.ItIsUnsettledWhenTheBlockThatReplacedItIsDroppedAfterItsExpiry…`. `ShopEvents.AShopEndsUpWithWhatTheChainSaysThroughReorganisationsResetsAndCrashes` mixes such mishaps at random.

@@ -14,7 +14,6 @@ These were found by reading, or were admitted earlier and have not been looked a
 
 | kind | what |
 | --- | --- |
-| wrong answer | On a chain without accounts, a crash just after a rollback can hide `unsettled` for an expired sale. |
 | wrong answer | A node that finds its peers by discovery, and starts during a cut, can be `watching` on one peer. |
 | wrong answer | Peers that lack a payment and peers that doubt it are counted apart, so a mix of them is not passed on. A doubt crosses only four nodes. |
 | wrong answer | With under 32 MiB of free disk, a shop gets a gap for a sale that a peer holds. |

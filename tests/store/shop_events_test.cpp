@@ -697,6 +697,49 @@ TEST_F(OneSale, ItIsUnsettledWhenTheBlockThatReplacedItIsDroppedAfterItsExpiryOn
   EXPECT_THAT(news(), ElementsAre(kUnsettled, kExpired));
 }
 
+// On a chain without accounts, block 3 has replaced the sale.
+class OneReplacedSale : public OneSale {
+ protected:
+  OneReplacedSale() {
+    for (const std::uint64_t height : {2, 3}) life->take({height});
+    life->pool.settle(0, Fate::kReplaced);
+    EXPECT_THAT(news(), ElementsAre(kReplaced));
+  }
+  void expire_for_good() {
+    run_to(10);
+    sync_pool();
+    EXPECT_THAT(news(), IsEmpty());
+  }
+};
+
+TEST_F(OneReplacedSale, ARollbackThatACrashHidIsReportedAfterItsExpiry) {
+  expire_for_good();
+  restart(10);
+  EXPECT_THAT(news(), IsEmpty());
+  life->take({3}, 2);
+  restart(10);
+  EXPECT_THAT(news(), ElementsAre(kUnsettled, kExpired));
+}
+
+TEST_F(OneReplacedSale, ItStaysReplacedIfAnOlderBlockThanTheDroppedOneReplacesItToo) {
+  life->take({3}, 2);
+  expire_for_good();
+  restart(10);
+  EXPECT_THAT(news(), IsEmpty());
+  life->take({2}, 1);
+  restart(10);
+  EXPECT_THAT(news(), ElementsAre(kUnsettled, kExpired));
+}
+
+TEST_F(OneReplacedSale, ItStaysReplacedWhenTheLedgerForgetsItsBlock) {
+  run_to(200);
+  sync_pool();
+  for (std::uint64_t height = 4; height <= 105; ++height) life->take({height});
+  ASSERT_EQ(life->ledger.oldest_kept(), 4U);
+  restart(200);
+  EXPECT_THAT(news(), IsEmpty());
+}
+
 class OneForgottenSale : public OneSale {
  protected:
   OneForgottenSale() {

@@ -30,7 +30,8 @@ struct Event {
   std::optional<RawTx> payment;  // only in `kSeen`
   std::vector<TxId> others;      // in `kConflict` the rivals, and in `kGap` some of the missed payments
   // The confirming block, in `kGap` and `kConfirmed`. In `kExpired`, one at which its nonce was not spent
-  // yet. In `kReplaced`, the ledger's if the sender's account shows the nonce as spent.
+  // yet. In `kReplaced`, the ledger's if the sender's account shows the nonce as spent, and otherwise see
+  // `ReportedPayments::kByRecord`.
   std::uint64_t height = 0;
   // In `kGap`, how many they are. With 0, the snapshot at `height` skipped too much, or the ledger was reset
   // if that is 0 too.

@@ -22,7 +22,8 @@ namespace larkspur::store {
 struct PaymentState {
   std::optional<Fate> fate;  // nothing if the node has no news of it
   std::uint64_t height = 0;  // of the block that confirmed it, if that is known; otherwise as in `Event`
-  bool reopened = false;     // at some moment since it was last compared
+  std::optional<std::uint64_t> replaced_at;  // as in `PoolListener::replaced`, if there is news of that
+  bool reopened = false;                     // at some moment since it was last compared
   bool expired = false;
   bool covered = false;
   std::vector<TxId> rivals;  // oldest first
@@ -35,6 +36,9 @@ class ReportedPayments {
 
   // The height of a payment that was settled, or had expired, long before the ledger was reset.
   static constexpr std::uint64_t kBeforeReset = UINT64_MAX;
+
+  // Marks the height of a replacement that no account shows. The rest is as in `PoolListener::replaced`.
+  static constexpr std::uint64_t kByRecord = std::uint64_t{1} << 63;
 
   enum class Stage : std::uint16_t { kOpen, kCovered, kConfirmed, kReplaced, kExpired };
 

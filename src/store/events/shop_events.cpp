@@ -8,10 +8,17 @@ using Stage = ReportedPayments::Stage;
 
 constexpr std::int64_t kMinuteMs = 60'000;
 
+// Only the ledger's record shows that it is replaced.
+bool is_replaced_by_record(const Payment& payment) {
+  return payment.stage == Stage::kReplaced && payment.height != ReportedPayments::kBeforeReset &&
+         (payment.height == 0 || payment.height >= ReportedPayments::kByRecord);
+}
+
 // It is unpaid, and once it has left the pool, its sender's account tells whether it is replaced.
 bool has_lapsed(const Payment& payment) {
   return payment.height != ReportedPayments::kBeforeReset &&
-         (payment.stage == Stage::kExpired || (payment.stage == Stage::kReplaced && payment.height != 0));
+         (payment.stage == Stage::kExpired ||
+          (payment.stage == Stage::kReplaced && !is_replaced_by_record(payment)));
 }
 
 // The ledger has forgotten the block that confirmed it, and so can't drop that block either.
@@ -90,6 +97,13 @@ void ShopEvents::confirmed(Fingerprint id, std::uint64_t height) {
   state.fate = Fate::kConfirmed;
 }
 
+void ShopEvents::replaced(Fingerprint id, std::uint64_t height) {
+  if (log_.reported().find(id) == nullptr) return;
+  PaymentState& state = queued(id);
+  state.fate = Fate::kReplaced;
+  state.replaced_at = height;
+}
+
 void ShopEvents::undone(const Rollback& rollback) {
   for (const TxId& id : rollback.unconfirmed) {
     if (log_.reported().find(id.fingerprint()) != nullptr)
@@ -128,8 +142,11 @@ void ShopEvents::ledger_recovered(const DurableLedger& ledger) {
   if (!ledger.oldest_kept() && log_.notes().had_ledger != 0) report_reset();
   for (const auto& [id, payment] : log_.reported().all()) {
     if (has_lapsed(payment)) queued(id);
-    if (payment.stage != Stage::kConfirmed || payment.height == 0 || is_beyond_recall(payment, ledger))
-      continue;
+    const bool on_record =
+        is_replaced_by_record(payment)
+            ? (payment.height & ~ReportedPayments::kByRecord) >= ledger.oldest_kept().value_or(1)
+            : payment.stage == Stage::kConfirmed && payment.height != 0 && !is_beyond_recall(payment, ledger);
+    if (!on_record) continue;
     PaymentState& state = queued(id);
     state.fate = state.fate.value_or(Fate::kOpen);
     state.reopened = true;  // for all that is known
@@ -227,9 +244,10 @@ void ShopEvents::update(DurablePool& pool, const IsCovered& covered) {
 
   if (log_.seal()) {
     pool_end_ = pool.end();
+    ledger_writes_ = ledger_->writes_begun();
     pool.hurry();
   }
-  if (pool.synced() >= pool_end_) log_.write();
+  if (pool.synced() >= pool_end_ && ledger_->writes_done() >= ledger_writes_) log_.write();
   if (more_to_scan || !queue_.empty()) wake_();
 }
 
@@ -294,6 +312,8 @@ void ShopEvents::compare(const DurablePool& pool, const IsCovered& covered, Fing
   if (position) {
     present.fate = entry_at(pool, *position).fate;
     if (present.fate == Fate::kConfirmed) present.height = pool.height_at(*position);
+    if (present.fate == Fate::kReplaced && !present.replaced_at)
+      present.replaced_at = pool.height_at(*position);
     present.covered = covered(reported->id);
     if (pool.contested(*position)) {
       if (const auto raw = pool.body(*position)) present.rivals = pool.conflicting_ids(*raw);
@@ -309,6 +329,12 @@ void ShopEvents::compare(const DurablePool& pool, const IsCovered& covered, Fing
     moved.height = present.height;
     log_.amend(moved);
   }
+  const std::uint64_t by_record = ReportedPayments::kByRecord | present.replaced_at.value_or(0);
+  if (is_replaced_by_record(*reported) && present.replaced_at && reported->height != by_record) {
+    Payment moved = *reported;
+    moved.height = by_record;
+    log_.amend(moved);
+  }
   for (; reported != nullptr; reported = log_.reported().find(id)) {
     if (!position) judge_absent(*reported, present);
     if (present.fate == Fate::kReplaced && ledger_->may_be_unlisted(header_of(*reported)))
@@ -316,7 +342,8 @@ void ShopEvents::compare(const DurablePool& pool, const IsCovered& covered, Fing
     auto event = ReportedPayments::next_event(*reported, present);
     if (!event) return note_if_lapsed(*reported);
     if (event->type == EventType::kConfirmed) event->hash = ledger_->hash_at(event->height);
-    if (event->type == EventType::kReplaced) event->height = is_spent(*reported) ? ledger_->height() : 0;
+    if (event->type == EventType::kReplaced)
+      event->height = is_spent(*reported) ? ledger_->height() : by_record;
     if (event->type == EventType::kExpired)
       event->height = is_spent(*reported) ? unspent_at : ledger_->height();
     add(*event);

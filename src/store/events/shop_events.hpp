@@ -4,8 +4,8 @@
 // with what was last reported. At start-up the pool and the ledger tell this class all that they recover, by
 // the same two calls, so whatever a crash kept out of the log is reported then.
 //
-// An event is written only after the pool entries that it speaks of, so no power loss makes it untrue.
-// While no payee is followed, this costs one lookup in an empty table for each change, and no file.
+// An event is written only after the pool entries and the fates that it speaks of, so no power loss makes it
+// untrue. While no payee is followed, this costs one lookup in an empty table for each change, and no file.
 #pragma once
 
 #include <map>
@@ -59,13 +59,14 @@ class ShopEvents final : public PoolListener {
   void changed(Fingerprint id, Fate fate) override;
   // For each id of each block. The pool can't speak for a payment that has expired from it.
   void confirmed(Fingerprint id, std::uint64_t height) override;
+  void replaced(Fingerprint id, std::uint64_t height) override;
   // The ledger has just taken this piece of a block, or of a rollback.
   void taken(const Block& block) { accounts_changed(block.accounts); }
   void undone(const Rollback& rollback);
   // The chain says that the ledger has its newest block. A snapshot that comes long after that is a gap. An
   // old block may pass for the newest, so an absence is made up for only by hearing this for as long again.
   void ledger_is_current() { ledger_was_current_ = true; }
-  // The ledger has just recovered its blocks. If a height that it still has was reported to confirm a
+  // The ledger has just recovered its blocks. If a height that it still has was reported to settle a
   // payment, and the ledger has not named that payment, then a rollback came just before a crash. If it had
   // blocks and has none now, it was reset. That is a gap, which is on disk on return. The ledger must outlive
   // later calls to `update`.
@@ -120,7 +121,8 @@ class ShopEvents final : public PoolListener {
   bool ledger_was_current_ = false;  // since the last `update`
   std::uint64_t last_current_ = 0;   // `last_minute_for_snapshot`, when it last was
   Minute expired_through_ = 0;
-  Position pool_end_ = 0;  // when the last batch was sealed
+  Position pool_end_ = 0;            // when the last batch was sealed
+  std::uint64_t ledger_writes_ = 0;  // likewise
 };
 
 }  // namespace larkspur::store

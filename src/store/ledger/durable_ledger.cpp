@@ -139,6 +139,7 @@ void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record)
   }
   for (const FateRecord& one : record.later) {
     const bool restored = pool_.restore(one);
+    if (one.fate == Fate::kReplaced) pool_.note_replaced(one.id, record.height);
     if (one.fate == Fate::kConfirmed)
       restored ? void(erase_stray(one.id)) : lost_[generation].push_back(one.id);
   }
@@ -161,6 +162,7 @@ void DurableLedger::record(const FateRecord& settled) {
   // show that the pool had it. Once it has expired, a restart would take it for missed.
   const bool latecomer = settled.fate == Fate::kConfirmed && pool_.find(settled.id) >= end_at_last_block_;
   // During a rollback, a dropped block may still be the cause. If not, a restart finds the fate again.
+  if (settled.fate == Fate::kReplaced) pool_.note_replaced(settled.id, undoing_ ? 0 : head_.height);
   if ((latecomer || settled.fate == Fate::kReplaced) && !undoing_) write({.later = {settled}}, nullptr);
 }
 
@@ -298,6 +300,12 @@ void DurableLedger::reorganise(std::uint64_t height, Block block) {
 void DurableLedger::forget_undone_fates() {
   const std::size_t left = undone_fates_.size() - std::min(undone_fates_.size(), kLookupsAtOnce);
   pool_.forget_fates_of_absent(std::span(undone_fates_).subspan(left));
+  // What an older block replaces too has lost its record with the dropped ones.
+  for (const Fingerprint id : std::span(undone_fates_).subspan(left)) {
+    const auto position = pool_.find(id);
+    const PoolEntry entry = position ? entry_at(pool_, *position) : PoolEntry{};
+    if (entry.fate == Fate::kReplaced) record({id, entry.expiry, entry.fate});
+  }
   undone_fates_.resize(left);
   if (left > 0) return wake_();
   undone_fates_.shrink_to_fit();

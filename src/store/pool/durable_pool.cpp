@@ -174,6 +174,12 @@ void DurablePool::note_height(Fingerprint id, std::uint64_t height) {
   if (listener_ != nullptr) listener_->confirmed(id, height);
 }
 
+void DurablePool::note_replaced(Fingerprint id, std::uint64_t height) {
+  const auto position = find(id);
+  if (position && index_.at(*position).fate() == Fate::kReplaced) index_.set_height(*position, height);
+  if (listener_ != nullptr) listener_->replaced(id, height);
+}
+
 void DurablePool::limit_set_aside() {
   for (const auto& [position, offset] : log_.poll_moved()) index_.set_offset(position, offset);
   if (!dropping_) {

@@ -34,6 +34,8 @@ class PoolListener {
   virtual void confirmed_after_drop(const Transaction& /*transaction*/) {}
   // A block names it. It may have left the pool.
   virtual void confirmed(Fingerprint id, std::uint64_t height) = 0;
+  // The ledger's record of its replacement goes with the block at this height. 0 if it keeps none.
+  virtual void replaced(Fingerprint /*id*/, std::uint64_t /*height*/) {}
 };
 
 // Looks after the payments that the node has acknowledged. It may read the pool.
@@ -107,7 +109,9 @@ class DurablePool final : public Pool {
   void limit_set_aside();
   // The block at this height names the transaction, which the pool need not hold.
   void note_height(Fingerprint id, std::uint64_t height);
-  // Of the block that confirmed this entry.
+  // As `PoolListener::replaced`.
+  void note_replaced(Fingerprint id, std::uint64_t height);
+  // Of the block that confirmed or replaced this entry.
   std::uint64_t height_at(Position position) const { return index_.height_at(position); }
   // Removes those that the pool delivered, and that have lately expired.
   void remove_delivered(std::vector<MissedPayment>& missed) const;

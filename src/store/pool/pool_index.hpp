@@ -96,7 +96,7 @@ class PoolIndex {
   bool is_own(Position position) const { return chunk_of(position)->own[position % kChunkSize]; }
   // Call it while no entry has the fate `kDeferred`.
   void drop_nothing_before(Position position) { droppable_from_ = position; }
-  // Of the block that confirmed the entry. It costs four more bytes a position.
+  // Of the block that settled the entry. It costs four more bytes a position.
   void set_height(Position position, std::uint64_t height);
   std::uint64_t height_at(Position position) const;
 
