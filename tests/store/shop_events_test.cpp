@@ -820,7 +820,7 @@ TEST(ShopEvents, TheDiskStaysBoundedAndOnlyAShopThatLostEventsIsToldOfAGap) {
   EXPECT_THAT(life.news(busy), IsEmpty()) << "nothing is seen twice, though the first events are gone";
   EXPECT_EQ(life.page(busy).gap, EventPage::Gap::kNone);
   EXPECT_EQ(life.page(quiet, kOtherShop).gap, EventPage::Gap::kNone);
-  EXPECT_EQ(life.page({}, kOtherShop).gap, EventPage::Gap::kTooOld);
+  EXPECT_EQ(life.page({}, kOtherShop).gap, EventPage::Gap::kNone);
   const EventPage rest = life.page(stale);
   EXPECT_EQ(rest.gap, EventPage::Gap::kTooOld);
   EXPECT_EQ(life.page(rest.start).gap, EventPage::Gap::kNone);
@@ -828,8 +828,7 @@ TEST(ShopEvents, TheDiskStaysBoundedAndOnlyAShopThatLostEventsIsToldOfAGap) {
   EXPECT_EQ(rest.events.back().cursor, busy);
 }
 
-// All keys share one log, so a payer who floods one key pushes out the events of the others.
-TEST(KnownIssue, AFloodToOneShopCostsAnotherNoneOfItsEvents) {
+TEST(ShopEvents, AFloodToOneShopCostsAnotherNoneOfItsEvents) {
   FragileFolder folder;
   Life life(folder, /*kept_bytes=*/80'000);
   Cursor away;
@@ -839,7 +838,51 @@ TEST(KnownIssue, AFloodToOneShopCostsAnotherNoneOfItsEvents) {
   for (std::uint64_t serial = 1; serial < 1000; ++serial)
     life.pool.append(make({.serial = serial, .payee = 1}), false);
   ASSERT_TRUE(life.catch_up());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(life.page(away, kOtherShop).gap, EventPage::Gap::kNone), "kNone");
+  EXPECT_EQ(life.page(away, kOtherShop).gap, EventPage::Gap::kNone);
+  EXPECT_THAT(life.news(away, kOtherShop), ElementsAre(kSeen));
+}
+
+TEST(ShopEvents, AQuietShopKeepsEveryEventAndCursorThroughFloodsWhereverThePowerFails) {
+  constexpr std::size_t kKept = 80'000;
+  for (std::uint64_t seed = 0; seed < 6 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    FragileFolder folder;
+    std::vector<std::pair<Cursor, TxId>> known;
+    std::uint64_t serial = 0;
+    for (Minute minute = 0; minute < 3000; minute += 200) {
+      {
+        Life life(folder, kKept, minute);
+        life.pool.expire(minute);
+        for (const PublicKey& key : {kShop, kOtherShop}) life.events.follow(key);
+        const auto sell = [&](int flood) {
+          for (int count = 0; count <= flood; ++count) {
+            const std::uint8_t payee = count == 0 ? 2 : 1;
+            life.pool.append(make({.serial = ++serial, .expiry = minute + 1, .payee = payee}), false);
+          }
+          return life.catch_up();
+        };
+        ASSERT_TRUE(sell(static_cast<int>(random() % 100)));
+        const EventPage page = life.page({}, kOtherShop);
+        ASSERT_EQ(page.gap, EventPage::Gap::kNone);
+        std::vector<std::pair<Cursor, TxId>> shown;
+        for (const LoggedEvent& logged : page.events) shown.emplace_back(logged.cursor, logged.event.id);
+        ASSERT_GT(shown.size(), known.size());
+        EXPECT_TRUE(std::equal(known.begin(), known.end(), shown.begin()));
+        known = shown;
+        const EventPage flooded = life.page();
+        EXPECT_EQ(flooded.events.back().cursor.seq, flooded.start.seq + flooded.events.size());
+        folder.fail_after(random() % 40);
+        sell(60);
+        folder.fail_after(0);
+      }
+      folder.lose_power(random);
+      folder.repair();
+    }
+    Life life(folder, kKept);
+    ASSERT_TRUE(life.catch_up());
+    EXPECT_EQ(life.page().gap, EventPage::Gap::kTooOld);
+  }
 }
 
 TEST(ShopEvents, EveryPayeeHearsOfMissedPaymentsInOneEventForEachBlock) {

@@ -1,5 +1,6 @@
 #include "store/events/event_files.hpp"
 
+#include <map>
 #include <set>
 
 #include "store/disk/numbered_name.hpp"
@@ -58,10 +59,12 @@ void EventFiles::drop_oldest() {
   files_.pop_front();
 }
 
-EventFiles::Place EventFiles::add(Bytes record) {
+EventFiles::Place EventFiles::add(Bytes record) { return add_copy(std::move(record), {}, 0, 0); }
+
+EventFiles::Place EventFiles::add_copy(Bytes head, Place from, std::size_t size, std::size_t tail) {
   const Place place = end_;
-  end_.offset += static_cast<std::uint32_t>(RecordFile::kRecordOverhead + record.size());
-  if (!alarm_.raised()) open_.records.emplace_back(place, std::move(record));
+  end_.offset += static_cast<std::uint32_t>(RecordFile::kRecordOverhead + head.size() + tail);
+  if (!alarm_.raised()) open_.records.push_back({place, std::move(head), from, size, tail});
   return place;
 }
 
@@ -92,12 +95,20 @@ void EventFiles::flush() {
 }
 
 void EventFiles::perform(const Batch& batch) {
-  for (const auto& [place, record] : batch.records) {
+  std::map<std::uint32_t, std::unique_ptr<File>> sources;
+  for (const auto& [place, head, from, size, tail] : batch.records) {
     if (place.offset == RecordFile::kHeaderSize) {
       if (newest_) newest_->sync();
       newest_ = RecordFile::draft(folder_, file_name(place.file));
     }
-    newest_->add(record, {});
+    Bytes original;
+    if (tail > 0) {
+      std::unique_ptr<File>& source = sources[from.file];
+      if (!source) source = folder_.open(file_name(from.file));
+      if (!source) throw Damage(file_name(from.file), "it is missing");
+      original = RecordFile::read(*source, file_name(from.file), from.offset, size);
+    }
+    newest_->add(head, ByteView(original).last(tail));
   }
   newest_->sync();
   for (const std::uint32_t number : batch.dropped) folder_.remove(file_name(number));

@@ -33,6 +33,9 @@ class EventFiles {
   void drop_oldest();
   // To the newest file.
   Place add(Bytes record);
+  // The same, for a record that is `head` and then the last `tail` bytes of an older file's. The thread reads
+  // those, so that file may be dropped in the same batch.
+  Place add_copy(Bytes head, Place from, std::size_t size, std::size_t tail);
 
   // Makes a batch of what was added. False if that is nothing, or if the last batch is not on disk yet.
   bool seal();
@@ -51,8 +54,15 @@ class EventFiles {
     std::uint32_t number = 0;
     mutable std::unique_ptr<File> reader;
   };
+  struct Record {
+    Place place;
+    Bytes head;
+    Place from;  // these three as in `add_copy`
+    std::size_t size = 0;
+    std::size_t tail = 0;
+  };
   struct Batch {
-    std::vector<std::pair<Place, Bytes>> records;
+    std::vector<Record> records;
     std::vector<std::uint32_t> dropped;
     Place end;
   };

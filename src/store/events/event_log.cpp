@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include <numeric>
+#include <ranges>
 
 namespace larkspur::store {
 namespace {
@@ -12,9 +13,16 @@ using Payment = ReportedPayments::Payment;
 constexpr std::size_t kFilesKept = 8;
 constexpr std::size_t kPaymentsPerRecord = 1024;
 
-// A record is one of these bytes, and then `SavedStream`s, an event, `Payment`s or `Notes`. An older form of
-// `Payment`s had the number 1.
-enum class RecordKind : std::uint8_t { kStreams, kEvent = 2, kPayments, kNotes };
+// A record is one of these bytes, and then `SavedStream`s, an event, `Payment`s, `Notes`, or a `CarriedHead`
+// and an event's whole record. An older form of `Payment`s had the number 1.
+enum class RecordKind : std::uint8_t { kStreams, kEvent = 2, kPayments, kNotes, kCarried };
+
+struct CarriedHead {
+  std::uint64_t seq = 0;
+  std::uint32_t previous_run = 0;
+  std::uint32_t payee = 0;
+};
+constexpr std::size_t kCarriedHeadSize = 1 + sizeof(CarriedHead);
 
 struct SavedStream {
   Recipient key{};
@@ -102,7 +110,9 @@ EventLog::EventLog(const Chain& chain, Folder& folder, Alarm& alarm, const Event
       run_(static_cast<std::uint32_t>(random_bits())),
       reported_(random_bits()),
       numbers_(0, SaltedHasher{random_bits()}),
-      files_(folder, alarm, options.wake, std::bind_front(&EventLog::recover, this)) {}
+      files_(folder, alarm, options.wake, std::bind_front(&EventLog::recover, this)) {
+  put_back_carried();
+}
 
 Cursor EventLog::Stream::cursor_after(std::size_t count) const {
   return count == 0 ? dropped : Cursor{entries[count - 1].run, dropped.seq + count};
@@ -131,12 +141,40 @@ void EventLog::recover(EventFiles::Place place, ByteView record) {
   } else if (kind == RecordKind::kNotes) {
     notes_ = take<Notes>(rest);
     sizes_.back().checkpoint += record.size();
+  } else if (kind == RecordKind::kCarried) {
+    recover_carried(place, rest);
   } else {
     const LoggedEvent logged = decode(chain_, record);
     const Event& event = logged.event;
     if (event.payee >= streams_.size() + (event.type == EventType::kStart ? 1 : 0)) throw unreadable();
-    index(event, logged.at_ms, {place, static_cast<std::uint32_t>(record.size()), logged.cursor.run});
+    index(event, logged.at_ms,
+          {.place = place, .size = static_cast<std::uint32_t>(record.size()), .run = logged.cursor.run});
   }
+}
+
+void EventLog::recover_carried(EventFiles::Place place, ByteView record) {
+  const auto head = take<CarriedHead>(record);
+  if (head.payee >= streams_.size() || head.seq == 0 ||
+      head.seq > newest(static_cast<PayeeNumber>(head.payee)).seq)
+    throw unreadable();
+  const Entry entry{place, static_cast<std::uint32_t>(record.size()), 1, decode(chain_, record).cursor.run};
+  carried_[{head.payee, head.seq}] = {entry, {head.previous_run, head.seq - 1}};
+  sizes_.back().carried += cost_of_carrying(entry);
+}
+
+// The newest first, so that each stream grows backwards as far as it has no hole.
+void EventLog::put_back_carried() {
+  for (const auto& [key, carried] : carried_ | std::views::reverse) {
+    const auto [payee, seq] = key;
+    Stream& stream = streams_[payee];
+    if (seq > stream.dropped.seq) {
+      stream.entries[seq - stream.dropped.seq - 1] = carried.entry;  // a crash has left the original too
+    } else if (seq == stream.dropped.seq) {
+      stream.entries.push_front(carried.entry);
+      stream.dropped = carried.previous;
+    }
+  }
+  carried_.clear();
 }
 
 // The oldest file says where each stream starts. A later one must agree with the files before it.
@@ -168,7 +206,7 @@ void EventLog::add(const Event& event, std::int64_t at_ms) {
   if (sizes_.empty()) start_file();
   Bytes record = encode(event, run_, at_ms);
   const auto size = static_cast<std::uint32_t>(record.size());
-  index(event, at_ms, {files_.add(std::move(record)), size, run_});
+  index(event, at_ms, {.place = files_.add(std::move(record)), .size = size, .run = run_});
   if (sizes_.back().events >= std::max(options_.kept_bytes / kFilesKept, sizes_.back().checkpoint))
     start_file();
 }
@@ -219,17 +257,57 @@ void EventLog::start_file() {
 }
 
 void EventLog::drop_old_files() {
-  const auto add_size = [](std::size_t sum, FileSize size) { return sum + size.checkpoint + size.events; };
+  const auto add_size = [](std::size_t sum, FileSize size) {
+    return sum + size.checkpoint + size.carried + size.events;
+  };
   while (sizes_.size() > 2 &&
          std::accumulate(sizes_.begin(), sizes_.end(), std::size_t{0}, add_size) > options_.kept_bytes) {
     sizes_.pop_front();
     files_.drop_oldest();
+    const std::size_t share = fair_share();
+    for (std::size_t payee = 0; payee < streams_.size(); ++payee)
+      carry_or_drop(static_cast<PayeeNumber>(payee), files_.oldest(), share);
   }
-  for (Stream& stream : streams_) {
-    while (!stream.entries.empty() && stream.entries.front().place.file < files_.oldest()) {
-      stream.dropped = stream.cursor_after(1);
-      stream.entries.pop_front();
-    }
+}
+
+std::size_t EventLog::cost_of_carrying(const Entry& entry) {
+  return RecordFile::kRecordOverhead + kCarriedHeadSize + entry.size;
+}
+
+std::size_t EventLog::fair_share() const {
+  std::vector<std::size_t> needs;
+  for (const Stream& stream : streams_) {
+    needs.push_back(0);
+    for (const Entry& entry : stream.entries) needs.back() += cost_of_carrying(entry);
+  }
+  std::ranges::sort(needs);
+  std::size_t left = options_.kept_bytes / 2;
+  for (std::size_t served = 0; served < needs.size(); left -= needs[served++]) {
+    if (const std::size_t even = left / (needs.size() - served); needs[served] > even) return even;
+  }
+  return SIZE_MAX;
+}
+
+void EventLog::carry_or_drop(PayeeNumber payee, std::uint32_t oldest_kept, std::size_t share) {
+  Stream& stream = streams_[payee];
+  std::size_t lost = 0;  // a stream has no holes, so all before a lost event go too
+  std::size_t bytes = 0;
+  for (std::size_t count = stream.entries.size(); count > 0 && lost == 0; --count) {
+    bytes += cost_of_carrying(stream.entries[count - 1]);
+    if (bytes > share && stream.entries[count - 1].place.file < oldest_kept) lost = count;
+  }
+  stream.dropped = stream.cursor_after(lost);
+  stream.entries.erase(stream.entries.begin(), stream.entries.begin() + static_cast<std::ptrdiff_t>(lost));
+  for (std::size_t before = 0; before < stream.entries.size(); ++before) {
+    Entry& entry = stream.entries[before];
+    if (entry.place.file >= oldest_kept) continue;
+    const Cursor previous = stream.cursor_after(before);
+    Bytes head = record_of(RecordKind::kCarried);
+    put(head, CarriedHead{previous.seq + 1, previous.run, payee});
+    entry.place = files_.add_copy(std::move(head), entry.place, entry.carried * kCarriedHeadSize + entry.size,
+                                  entry.size);
+    entry.carried = 1;
+    sizes_.back().carried += cost_of_carrying(entry);
   }
 }
 
@@ -262,9 +340,10 @@ EventPage EventLog::page(PayeeNumber payee, Cursor after, std::size_t limit) con
     next = 0;
   }
   for (; page.events.size() < limit && is_synced(next); ++next) {
-    const auto record = files_.read(stream.entries[next].place, stream.entries[next].size);
+    const Entry& entry = stream.entries[next];
+    const auto record = files_.read(entry.place, entry.carried * kCarriedHeadSize + entry.size);
     if (!record) return page;
-    page.events.push_back(decode(chain_, *record));
+    page.events.push_back(decode(chain_, ByteView(*record).last(entry.size)));
     page.events.back().cursor = shown(payee, stream.cursor_after(next + 1));
   }
   page.more = is_synced(next);

@@ -6,7 +6,13 @@
 //
 // A file is closed when its events take an eighth of `kept_bytes`, or as much as its checkpoint if that is
 // more. Then the oldest files go until `kept_bytes` are left, but the file just closed always stays.
+//
+// Half of `kept_bytes` is shared out evenly among the payees, and what one does not need goes to the others.
+// A payee's newest events, up to its share, are *carried*: copied to the newest file when their own goes. So
+// a flood to one payee costs another none of those.
 #pragma once
+
+#include <map>
 
 #include "larkspur/chain.hpp"
 #include "store/events/event_files.hpp"
@@ -67,7 +73,8 @@ class EventLog {
  private:
   struct Entry {
     EventFiles::Place place;
-    std::uint32_t size = 0;
+    std::uint32_t size : 31 = 0;  // of the event, less the head that a carried one has
+    std::uint32_t carried : 1 = 0;
     std::uint32_t run = 0;
   };
   struct Stream {
@@ -79,7 +86,13 @@ class EventLog {
   };
   struct FileSize {
     std::size_t checkpoint = 0;
+    std::size_t carried = 0;
     std::size_t events = 0;
+  };
+
+  struct Carried {
+    Entry entry;
+    Cursor previous;
   };
 
   void recover(EventFiles::Place place, ByteView record);
@@ -89,6 +102,11 @@ class EventLog {
   void add_unseen(Bytes record);
   void start_file();
   void drop_old_files();
+  static std::size_t cost_of_carrying(const Entry& entry);
+  std::size_t fair_share() const;
+  void carry_or_drop(PayeeNumber payee, std::uint32_t oldest_kept, std::size_t share);
+  void recover_carried(EventFiles::Place place, ByteView record);
+  void put_back_carried();
 
   const Chain& chain_;
   EventLogOptions options_;
@@ -100,6 +118,7 @@ class EventLog {
   std::deque<Stream> streams_;
   boost::unordered_flat_map<Recipient, PayeeNumber, SaltedHasher> numbers_;
   std::deque<FileSize> sizes_;
+  std::map<std::pair<PayeeNumber, std::uint64_t>, Carried> carried_;  // by `seq`, during recovery
   EventFiles files_;
 };
 
