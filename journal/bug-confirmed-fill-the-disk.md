@@ -5,6 +5,6 @@
 **Cause.** A confirmed payment takes no room in the pool, so it was admitted without a look at the disk.
 
 **Fix.** Confirmed payments may take half of the reserve. After that they are left with the peers, and asked for again until there is room.
-The cost: meanwhile shops are told of a gap, and hear of those sales late. The ledger's own files still grow with each block.
+Shops [still hear of their sales](bug-gap-on-a-full-disk.md). The ledger's own files still grow with each block.
 
 **Test.** `Settlement.WhatABlockConfirmsIsLeftWithPeersWhileTheDiskIsFullAndFetchedOnceThereIsRoom`, and `FullDisk.IsNeverReachedByConfirmedPaymentsWhichMayTakeHalfOfTheReserve`.

@@ -8,4 +8,4 @@
 
 **Test.** `Gaps.AreFilledByAPeerThatHadDeniedThePaymentAndDoesNotMentionItLater`, `Gaps.APaymentThatWasTurnedAwayDuringALeapOfTheClockIsFetchedAfterIt` and `Gaps.AreAskedForAgainInTurnAndAtABoundedRateHoweverManyTheyAre`. An older test demanded that peers are left alone after a gap. It now demands exactly one request in 10 s, and none after the expiry.
 
-**After a long absence.** A node that was away for hours has up to two million gaps, nearly all expired. Their turns took longer than a payment lives, so a new gap was in effect never asked for again. Up to 512 of the newest are now in every turn, within the same 2,048. `Gaps.TheNewestAreAskedForInEveryTurnHoweverManyALongAbsenceHasLeft` tests that. An older gap still waits for its turn, as `KnownIssue.AGapIsFilledInTimeHoweverManyFollowIt` shows.
+**After a long absence.** A node that was away for hours has up to two million gaps, nearly all expired. Their turns took longer than a payment lives, so a new gap was in effect never asked for again. Up to 512 of the newest are now in every turn, within the same 2,048. `Gaps.TheNewestAreAskedForInEveryTurnHoweverManyALongAbsenceHasLeft` tests that. An older gap [needs more](bug-old-gap-filled-late.md).

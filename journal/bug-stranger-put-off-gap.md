@@ -8,4 +8,4 @@
 
 **Test.** `Gaps.APeerThatHandsOverOneMissedPaymentAtATimeDoesNotPutThemOff`.
 
-`KnownIssue.APeerThatPaysForASteadyFlowOfMissedPaymentsDoesNotPutOffAGap` shows what is left.
+[A later fix](bug-paid-flow-put-off-a-gap.md) ends that for what later blocks confirm.

@@ -129,6 +129,8 @@ class Pool {
   // A block has confirmed a transaction that may have been dropped or lost, and a peer has brought it. Shops
   // may still need to hear of it.
   virtual void confirmed_after_drop(const Transaction& /*transaction*/) {}
+  // The same, while `takes_confirmed` is false. It may be appended later.
+  virtual void confirmed_without_room(const Transaction& /*transaction*/) {}
 };
 
 inline PoolEntry entry_at(const Pool& pool, Position position) {

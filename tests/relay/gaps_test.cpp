@@ -91,9 +91,43 @@ TEST(Gaps, TheNewestAreAskedForInEveryTurnHoweverManyALongAbsenceHasLeft) {
   EXPECT_TRUE(is_fetched_among_gaps(40'000, 0));
 }
 
-// The others take turns, since asking for all of them every 10 s would fill the node's links.
-TEST(KnownIssue, AGapIsFilledInTimeHoweverManyFollowIt) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_fetched_among_gaps(0, 40'000)), "is_fetched_among_gaps");
+// The peer's next tally would mention the payment. After a reorganisation that is a whole one, which does
+// not.
+TEST(Gaps, AGapIsFilledInTimeHoweverManyFollowIt) {
+  for (const bool reorganises : {false, true}) {
+    TestNetwork network;
+    TestNode& peer = network.add(listening());
+    TestNode& shop = network.add(home());
+    network.dial(shop, peer);
+    confirm(network, {&peer, &shop}, {payment(1)});
+    Block large{.height = 2};
+    for (std::uint64_t count = 0; count < 40'000; ++count)
+      large.confirmed.push_back(TxId::of(Bytes{std::uint8_t(count), std::uint8_t(count >> 8)}));
+    network.settle(shop, large);
+    confirm(network, {&shop}, {});
+    network.run(1min);
+    ASSERT_EQ(shop.gaps.size(), 40'001U);
+    if (reorganises) network.drop_blocks(shop, 1);
+    network.run(tuning::kUsualSpread - 500ms);
+    network.inject(peer, {payment(1)});
+    EXPECT_TRUE(network.run_until([&] { return shop.has(payment(1)); }, kReturn)) << reorganises;
+  }
+}
+
+TEST(Gaps, NoneIsReportedWhileTheDiskIsFullAndShopsAreShownThePayments) {
+  TestNetwork network;
+  const auto paid = payments(0, 5000);
+  TestNode& shop = network.add(home());
+  network.dial(shop, network.add(listening()));
+  network.dial(shop, *holders(network, 1, paid)[0]);
+  shop.pool.disk_is_full = true;
+  confirm(network, {&shop}, paid);
+  confirm(network, {&shop}, {payment(9000)});
+  network.run(kReturn);
+  EXPECT_EQ(shop.pool.shown_without_room.size(), paid.size());
+  network.run(2min);
+  EXPECT_EQ(gaps_of(shop), std::vector{payment(9000).id()});
+  EXPECT_TRUE(network.nobody_was_dropped());
 }
 
 TEST(Gaps, APaymentThatWasTurnedAwayDuringALeapOfTheClockIsFetchedAfterIt) {
@@ -127,8 +161,7 @@ TEST(Gaps, APeerThatHandsOverOneMissedPaymentAtATimeDoesNotPutThemOff) {
   }
 }
 
-// It looks just like an honest peer that sends a backlog over a slow link.
-TEST(KnownIssue, APeerThatPaysForASteadyFlowOfMissedPaymentsDoesNotPutOffAGap) {
+TEST(Gaps, APeerThatPaysForASteadyFlowOfMissedPaymentsDoesNotPutOffAGap) {
   TestNetwork network;
   const auto hoard = payments(1, 2000);
   TestNode& shop = network.add(home());
@@ -137,8 +170,9 @@ TEST(KnownIssue, APeerThatPaysForASteadyFlowOfMissedPaymentsDoesNotPutOffAGap) {
   confirm(network, {&shop}, {payment(0)});
   confirm(network, {&shop}, hoard);
   network.run(kReturn);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(gaps_of(shop), std::vector{payment(0).id()}), "gaps_of");
-  EXPECT_TRUE(network.run_until([&] { return !shop.gaps.empty(); }, 2min));
+  EXPECT_EQ(gaps_of(shop), std::vector{payment(0).id()});
+  EXPECT_TRUE(network.run_until([&] { return shop.pool.end() == hoard.size(); }, 2min));
+  EXPECT_EQ(shop.gaps.size(), 1U);
 }
 
 TEST(Gaps, NoneIsReportedForAPaymentThatAPeerGetsWithinTenSecondsAndDoesNotMention) {

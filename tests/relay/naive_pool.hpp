@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <set>
 
 #include "chain/larkspur_chain.hpp"
 #include "larkspur/pool.hpp"
@@ -114,6 +115,9 @@ class NaivePool final : public Pool {
   Minute lost_through() const override { return damaged_through; }
   bool takes_more() const override { return !disk_lags && !disk_is_full; }
   bool takes_confirmed() const override { return !disk_is_full; }
+  void confirmed_without_room(const Transaction& transaction) override {
+    shown_without_room.insert(transaction.id());
+  }
   bool short_of_disk() const override { return disk_is_short; }
   void append(const Transaction& transaction, bool backlog) override {
     EXPECT_FALSE(find(transaction.id())) << "delivered twice";
@@ -191,6 +195,7 @@ class NaivePool final : public Pool {
   bool disk_lags = false;
   bool disk_is_full = false;
   bool disk_is_short = false;
+  std::set<TxId> shown_without_room;
   std::vector<Position> ground_matches;  // stands in for a short id that took hours of grinding
   mutable std::size_t ground_matches_read = 0;
   mutable std::size_t entries_read = 0;

@@ -767,6 +767,18 @@ TEST_F(OneForgottenSale, ABlockThatIsHoursLateIsAGapAfterARestartToo) {
   EXPECT_THAT(news(), ElementsAre(kGap));
 }
 
+TEST_F(OneSale, AnotherThatTheDiskHasNoRoomForIsReportedOnceThoughThePoolTakesItLater) {
+  const Transaction other = make({.serial = 5, .payee = 1});
+  life->take({2, {other.id()}});
+  for (int copy = 0; copy < 2; ++copy) life->pool.confirmed_without_room(other);
+  EXPECT_THAT(news(), ElementsAre(kSeen, kConfirmed));
+  restart();
+  EXPECT_THAT(news(), IsEmpty());
+  life->pool.append(other, true);
+  life->pool.settle(1, Fate::kConfirmed);
+  EXPECT_THAT(news(), IsEmpty());
+}
+
 TEST(ShopEvents, ACursorOfAnotherKeyIsUnknown) {
   FragileFolder folder;
   Life life(folder);

@@ -18,10 +18,15 @@
 // its own line is not congested. Slow peers can fake congestion, so one prompt peer is enough for the asking
 // to go on.
 //
+// A peer that keeps bringing newer payments is also asked, out of turn, for the oldest group that waits for
+// it. So what later blocks confirm can't put a gap off.
+//
 // A gap does not end the search, since a peer may get the payment later and our own clock may have turned it
 // away. New peers are asked at once. All are asked again every 10 s, until the payments must have expired. If
 // there are more than `tuning::kGapIdsPerTurn`, they take turns, and each that is found lets two more be
-// asked for. The newest are in every turn, since a long absence leaves millions that expired long ago.
+// asked for. The newest are in every turn, since a long absence leaves millions that expired long ago. An
+// honest peer's tallies mention what it gets later, unless a whole one takes their place. So after that, it
+// is asked for all of them at once, like a new peer.
 //
 // It keeps `tuning::kMostMissedIds` ids of 32 bytes. Beyond that, the oldest are reported as gaps and
 // forgotten.
@@ -47,7 +52,13 @@ class MissedPayments {
   // The peer has brought a payment that it was asked for.
   void gained(PeerId peer, std::size_t bytes);
 
+  // The same, but the disk has no room, so only shops have been shown it. It is then sought like a gap, and
+  // is none. False if that is no news.
+  bool shown(PeerId peer, const RawTx& raw);
+
   void connected(PeerId peer);
+  // It may have got payments that it will never mention.
+  void may_have_more(PeerId peer) { peers_[peer].may_have_more = !groups_.empty(); }
   // Notes the peer's answer if that is complete, and asks it for more. A peer that is `catching_up` is asked
   // only for what half of the peers lack, since open payments matter more.
   void advance(Time now, PeerId peer, bool catching_up);
@@ -72,6 +83,7 @@ class MissedPayments {
     std::optional<Duration> first_asked_at;
     std::optional<Duration> half_answered_at;
     boost::container::flat_set<PeerId> answered;  // in this round
+    std::vector<TxId> shown;                      // these join `ids` at `kReported`
   };
   using Groups = std::map<std::uint64_t, Group>;  // the oldest first
   struct Asked {
@@ -79,6 +91,16 @@ class MissedPayments {
     Stage stage;
   };
 
+  struct Peer {
+    std::vector<Asked> asked;
+    std::optional<Asked> out_of_turn;
+    Duration brought_at{};  // its 10 s count from here
+    bool may_have_more = false;
+  };
+
+  void note_answer(PeerId peer, const Asked& asked);
+  void add_ids(PeerId peer, Group& group, Fetcher::Wanted& wanted);
+  void ask_out_of_turn(Time now, PeerId peer);
   Groups::iterator erase(Groups::iterator group);
   void cross_off(Group& group);
   void report(Group& group);
@@ -93,8 +115,7 @@ class MissedPayments {
   Groups groups_;
   std::uint64_t next_key_ = 0;
   std::size_t ids_ = 0;
-  PerPeer<std::vector<Asked>> asked_;
-  PerPeer<Duration> brought_at_;  // its 10 s count from here
+  PerPeer<Peer> peers_;
   Duration clock_{};
   Duration gained_at_{};
   Duration congested_at_{};

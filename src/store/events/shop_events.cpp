@@ -77,7 +77,12 @@ void ShopEvents::confirmed_after_drop(const Transaction& transaction) {
   const Minute longest_life = ExpiryRange::from_peer(0).latest;
   std::erase_if(fetched_, [&](const auto& each) { return each.first + longest_life < expired_through_; });
   fetched_[transaction.expiry()].insert(id);
-  if (log_.reported().find(id) != nullptr) return;
+  confirmed_without_room(transaction);
+}
+
+void ShopEvents::confirmed_without_room(const Transaction& transaction) {
+  const Fingerprint id = transaction.id().fingerprint();
+  if (!follows_any() || log_.reported().find(id) != nullptr) return;
   appended(transaction);
   confirmed(id, ledger_->height_of(transaction.id()));
 }

@@ -55,6 +55,7 @@ class ShopEvents final : public PoolListener {
   void appended(const Transaction& transaction) override;
   // It is reported like any other sale, and is no gap.
   void confirmed_after_drop(const Transaction& transaction) override;
+  void confirmed_without_room(const Transaction& transaction) override;
   // Also for a payment that has left the pool, and for one whose coverage may have changed.
   void changed(Fingerprint id, Fate fate) override;
   // For each id of each block. The pool can't speak for a payment that has expired from it.

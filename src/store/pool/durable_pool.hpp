@@ -32,6 +32,8 @@ class PoolListener {
   virtual void changed(Fingerprint id, Fate fate) = 0;
   // A block has confirmed it, and a peer has brought it, but the pool must not deliver it.
   virtual void confirmed_after_drop(const Transaction& /*transaction*/) {}
+  // The same, but the pool has no room for it yet.
+  virtual void confirmed_without_room(const Transaction& /*transaction*/) {}
   // A block names it. It may have left the pool.
   virtual void confirmed(Fingerprint id, std::uint64_t height) = 0;
   // The ledger's record of its replacement goes with the block at this height. 0 if it keeps none.
@@ -92,6 +94,9 @@ class DurablePool final : public Pool {
 
   void confirmed_after_drop(const Transaction& transaction) override {
     if (listener_ != nullptr) listener_->confirmed_after_drop(transaction);
+  }
+  void confirmed_without_room(const Transaction& transaction) override {
+    if (listener_ != nullptr) listener_->confirmed_without_room(transaction);
   }
 
   const Chain& chain() const { return chain_; }

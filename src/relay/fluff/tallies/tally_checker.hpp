@@ -95,6 +95,8 @@ class TallyChecker {
   // How many rounds have finished. Only a whole one can take back what an earlier one showed.
   std::uint64_t rounds() const { return rounds_; }
   std::uint64_t whole_rounds() const { return whole_rounds_; }
+  // Whether one has finished with this peer since the last call.
+  bool poll_whole_round(PeerId peer) { return std::exchange(peers_[peer].ended_whole, false); }
 
  private:
   enum class Stage : std::uint8_t {
@@ -125,6 +127,7 @@ class TallyChecker {
   struct Peer {
     Stage stage = Stage::kIdle;
     bool whole = false;
+    bool ended_whole = false;
     Time due = kNever;           // the next round, or the end of the grace
     Time resync_since = kNever;  // a whole round has been wanted since then
     Time asked_at = kLongAgo;
