@@ -7,6 +7,6 @@
 **Fix.** In that time, a submission that the ledger or the pool would refuse is held. It is judged again when the new block is in. If its second runs out first, or 4,096 are held already, it gets `503 queue-full`.
 A true refusal may so come up to 850 ms later.
 
-A chain that posts its new branch as several blocks is behind until the last of them. Until then a wallet is judged by the blocks that the node has, as it always is.
+A branch that comes as several blocks [needed more](bug-unfunded-within-a-branch.md).
 
 **Test.** `test_a_wallet_that_both_branches_fund_is_not_called_unfunded_between_them`, and `LaterAnswers.ARefusalHalfwayThroughAReorganisationIsJudgedAgainAtItsEnd`.

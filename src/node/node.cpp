@@ -140,7 +140,7 @@ class Node {
     for (const Transaction& payment : news.returned) keeper_.restore(now, payment);
     if (news.pool_synced) keeper_.pool_synced(*news.pool_synced);
     if (!relay_.reviewing()) blocks_.store_changed();
-    if (!watch_.half_applied()) submissions_.reorganisation_ended();
+    if (!watch_.half_applied()) submissions_.reorganisation_ended(blocks_.branch_goes_on_until());
     relay_changed();
     if (news.pool_synced || store_.events().follows_any()) server_.resume_bodies();
     if (!news.failure) return;

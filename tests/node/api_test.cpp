@@ -124,6 +124,46 @@ TEST_F(LaterAnswers, ARefusalHalfwayThroughAReorganisationIsJudgedAgainAtItsEnd)
   EXPECT_THAT(answers[0].body, HasSubstr("on-the-new-branch"));
 }
 
+TEST_F(LaterAnswers, ARefusalBetweenTheBlocksOfANewBranchIsJudgedAgainAfterEach) {
+  submissions.reorganisation_begun();
+  submissions.reorganisation_ended(monotonic_time() + 1h);
+  chain.refusal = "by-the-first-block";
+  submissions.submit(RawTx(chain, {0, 0}), monotonic_time() + 1min, note());
+  submissions.reorganisation_ended(monotonic_time() + 2h);
+  EXPECT_TRUE(answers.empty());
+  chain.refusal = "by-the-last-block";
+  submissions.reorganisation_ended(monotonic_time() + 10ms);  // and no other comes
+  ASSERT_TRUE(run_until_answers(1));
+  EXPECT_THAT(answers[0].body, HasSubstr("by-the-last-block"));
+}
+
+TEST_F(LaterAnswers, ANewBranchGoesOnWhileItIsCatchingUpOrShorterThanTheOldOne) {
+  // Returns when it was posted.
+  const auto take = [&](int height, int hash, int parent, bool catching_up = false) {
+    const Time posted_at = monotonic_time();
+    const std::string body =
+        fmt::format(R"({{"height":{},"hash":"{:064}","parent":"{:064}","catching_up":{}}})", height, hash,
+                    parent, catching_up);
+    const std::size_t count = answers.size();
+    blocks.post({.body = body}, note());
+    for (const Time end = posted_at + 20s; answers.size() == count && monotonic_time() < end;
+         io.run_one_for(1ms)) {
+      store->poll();
+      blocks.store_changed();
+    }
+    EXPECT_EQ(answers.at(count).status, 204U);
+    return posted_at;
+  };
+  for (const int height : {1, 2, 3}) take(height, height, height - 1, /*catching_up=*/true);
+  EXPECT_EQ(blocks.branch_goes_on_until(), kLongAgo);
+  Time posted_at = take(2, 12, 1);
+  EXPECT_GE(blocks.branch_goes_on_until(), posted_at + BlockIntake::kUnannouncedBlockWait);
+  posted_at = take(2, 22, 1, /*catching_up=*/true);
+  EXPECT_GE(blocks.branch_goes_on_until(), posted_at + Watch::kLongestBlockWait);
+  take(3, 23, 22);
+  EXPECT_LE(blocks.branch_goes_on_until(), monotonic_time());
+}
+
 TEST_F(LaterAnswers, ABlockThatGetsNoThreadHoldsUpNeitherItselfNorLaterOnes) {
   pthread_attr_t usual, impossible;
   pthread_getattr_default_np(&usual);

@@ -100,6 +100,12 @@ void BlockIntake::parsed(tl::expected<PostedBlock, BadField> posted) {
       !behind && (!answer || (answer->status == 204 && posted->block.height == height));
   if (answer) return finish(std::move(*answer));
   saving_ = Saving{};
+  if (placement.after != height) dropped_height_ = height;
+  if (placement.after != height || monotonic_time() < branch_goes_on_until_) {
+    branch_goes_on_until_ = kNever;
+    if (posted->block.height < dropped_height_) saving_->wait_for_next = kUnannouncedBlockWait;
+    if (posted->catching_up) saving_->wait_for_next = Watch::kLongestBlockWait;
+  }
   if (placement.after == height) return store_.save_block(std::move(posted->block));
   log_event(spdlog::level::info, "reorganisation", {{"from", height}, {"to", placement.after}},
             fmt::format("the chain has dropped blocks {} to {}", placement.after + 1, height));
@@ -110,6 +116,7 @@ void BlockIntake::store_changed() {
   if (!saving_ || store_.ledger_busy()) return;
   watch_.block_ended();
   for (const auto& read : std::exchange(readers_, {})) read();
+  if (branch_goes_on_until_ == kNever) branch_goes_on_until_ = monotonic_time() + saving_->wait_for_next;
   if (!saving_->last_write) saving_->last_write = store_.ledger_writes_begun();
   if (store_.ledger_writes_done() < saving_->last_write) return;
   saving_.reset();

@@ -31,6 +31,9 @@ class BlockIntake {
   // With the one that has its turn, and one that is still arriving.
   static constexpr std::size_t kAllBodies = kMostWaitingBytes + 2 * kLargestBody;
 
+  // A branch that is still shorter than the dropped one may have more blocks, though it does not say so.
+  static constexpr Duration kUnannouncedBlockWait = 500ms;
+
   BlockIntake(boost::asio::io_context& io, const NodeProgram& program, Store& store, Watch& watch)
       : io_(io), program_(program), store_(store), watch_(watch) {}
 
@@ -41,6 +44,8 @@ class BlockIntake {
   void disk_failed();
   // Calls `read` at once, or else as soon as the ledger no longer holds part of a block.
   void between_blocks(std::function<void()> read);
+  // A new branch may come as several blocks. Until this time, its next one is expected.
+  Time branch_goes_on_until() const { return branch_goes_on_until_; }
 
  private:
   struct Post {
@@ -51,6 +56,7 @@ class BlockIntake {
   };
   struct Saving {
     std::optional<std::uint64_t> last_write;  // known once the relay has seen all of it
+    Duration wait_for_next{};                 // of its branch
   };
 
   void start_next();
@@ -67,6 +73,8 @@ class BlockIntake {
   std::size_t waiting_bytes_ = 0;
   std::optional<Saving> saving_;
   std::vector<std::function<void()>> readers_;  // one for each connection at most
+  std::uint64_t dropped_height_ = 0;            // of the branch that the last reorganisation left
+  Time branch_goes_on_until_ = kLongAgo;
   bool disk_failed_ = false;
   std::string being_parsed_;  // the parser's alone, until it has posted its result
   std::jthread parser_;

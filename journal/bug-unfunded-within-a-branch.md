@@ -1,0 +1,12 @@
+# A wallet was judged by the first blocks of a new branch
+
+**How it showed.** Both branches funded a payer, the new one in its second block. Between the two blocks, the payer got `422 unfunded`.
+
+**Cause.** Refusals were held only until the branch's first block was in.
+
+**Fix.** They are now held, and judged again after each block, for as long as the branch goes on. The next block is awaited for 5 s after one that says `catching_up`.
+It is awaited for 0.5 s after one that leaves the branch shorter than the dropped one. A submission whose second runs out first gets `503 queue-full`.
+
+A longer pause that nothing announces looks just like a chain that has ended there. So the guide for chains now says to mark these blocks.
+
+**Test.** `LaterAnswers.ARefusalBetweenTheBlocksOfANewBranchIsJudgedAgainAfterEach`, and the test after it.
