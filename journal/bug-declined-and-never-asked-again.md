@@ -10,4 +10,4 @@ After the block they asked only their outbound peers for it.
 
 That let one block queue too much for a stranger, which is [since fixed](bug-unpaid-work.md).
 
-**Test.** `DeclinedFromAnOutboundPeer.IsAskedOfTheInboundPeersThatShowedItAndOfNoOther`.
+**Test.** `DeclinedFromAnOutboundPeer.IsAskedOfTheInboundPeersThatShowedItAndOfNoOther`. `DeclinedFromAnOutboundPeer.ThatThenCrashesStillReachesEveryNodeAfterALateBlock` plays the whole story on five relays.

@@ -488,6 +488,38 @@ TEST(DeclinedFromAnOutboundPeer, IsAskedOfTheInboundPeersThatShowedItAndOfNoOthe
   }
 }
 
+// Everybody is honest. The customer's node names the payment once, while two of its three peers lack the
+// block.
+TEST(DeclinedFromAnOutboundPeer, ThatThenCrashesStillReachesEveryNodeAfterALateBlock) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    SCOPED_TRACE(seed);
+    TestNetwork network(seed);
+    TestNode& first = network.add(chained());
+    const std::array others{&network.add(chained()), &network.add(chained())};
+    TestNode& wallet = network.add(chained(home()));
+    TestNode& shop = network.add(chained(home()));
+    std::vector<TestLink*> of_first{&network.dial(wallet, first)};
+    network.dial(*others[1], *others[0]);
+    for (TestNode* other : others) {
+      of_first.push_back(&network.dial(*other, first));
+      for (TestNode* each : {&wallet, &shop}) network.dial(*each, *other);
+    }
+    network.run(kSettle);
+    const RawTx sale = spend(1, 0);
+    for (TestNode* each : {&first, &wallet}) network.settle(*each, funding(1, kRich));
+    ASSERT_TRUE(network.submit(wallet, sale));
+    // The block is as late as the launch makes it, so that the others always decline the payment first.
+    ASSERT_TRUE(network.run_until([&] { return first.has(sale) && wallet.has(sale); }, kPromised));
+    network.run(1s * static_cast<int>(1 + seed % 5));
+    for (TestLink* link : of_first) network.hang_up(*link);
+    network.run(200ms);
+    ASSERT_FALSE(others[0]->has(sale) || others[1]->has(sale));
+    for (TestNode* each : {others[0], others[1], &shop}) network.settle(*each, funding(1, kRich));
+    EXPECT_TRUE(network.run_until(
+        [&] { return others[0]->has(sale) && others[1]->has(sale) && shop.has(sale); }, kPromised));
+  }
+}
+
 TEST(Forgotten, BehindACheatsSpendsIsFetchedWithTheBlockThatFundsItAndOtherBlocksCostNothing) {
   TestNetwork network;
   TestNode& node = network.add(chained());
