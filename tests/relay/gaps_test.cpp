@@ -94,7 +94,7 @@ TEST(Gaps, TheNewestAreAskedForInEveryTurnHoweverManyALongAbsenceHasLeft) {
 // The peer's next tally would mention the payment. After a reorganisation that is a whole one, which does
 // not.
 TEST(Gaps, AGapIsFilledInTimeHoweverManyFollowIt) {
-  for (const bool reorganises : {false, true}) {
+  for (Duration after = 0s; after < 5s; after += 700ms) {
     TestNetwork network;
     TestNode& peer = network.add(listening());
     TestNode& shop = network.add(home());
@@ -107,10 +107,10 @@ TEST(Gaps, AGapIsFilledInTimeHoweverManyFollowIt) {
     confirm(network, {&shop}, {});
     network.run(1min);
     ASSERT_EQ(shop.gaps.size(), 40'001U);
-    if (reorganises) network.drop_blocks(shop, 1);
-    network.run(tuning::kUsualSpread - 500ms);
-    network.inject(peer, {payment(1)});
-    EXPECT_TRUE(network.run_until([&] { return shop.has(payment(1)); }, kReturn)) << reorganises;
+    network.drop_blocks(shop, 1);
+    network.run(after);
+    network.dial(peer, *holders(network, 1, {payment(1)})[0]);
+    EXPECT_TRUE(network.run_until([&] { return shop.has(payment(1)); }, kReturn)) << after / 1ms;
   }
 }
 
