@@ -15,8 +15,8 @@ Nothing says which ids a gap stands for, so the gap notes the latest expiry that
 That is the cost: after a real loss, the node takes nothing for up to 70 minutes. It still serves what it has, and sends its outbox. It can't see those payments return, so it sends them again and again, which hides their source less well. An operator who can't wait may remove the pool, as before.
 The gap's note is a dropped range that holds no key.
 
-A node that has lost its manifest and all its segments too still refuses to start, since nothing says which positions it had used.
-One that has lost its manifest and some whole segments can't know of those, and may show their ids again. So may one that has lost its manifest, and whose clock then goes back.
+A node that has lost both copies of its manifest and all its segments still refuses to start, since nothing says which positions it had used.
+[A later fix](bug-repair-trusted-the-clock.md) added the second copy.
 
 **Test.** The `PoolDamage` tests of a repair, `Admission.APoolThatHasLostEntriesTakesNothingThatMayBeOneAndOpensOnceTheyHaveExpired`,
 `test_a_node_mends_a_damaged_pool_shows_no_seq_or_id_twice_and_sends_its_outbox`, and `test_an_own_payment_that_is_readable_between_two_damaged_records_still_gets_out`.

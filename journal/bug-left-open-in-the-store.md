@@ -14,12 +14,8 @@ Keeping the ids on disk would cure only the restart, since an attacker passes fo
 **A reader of the pool that passed entries while a wrong clock had set them aside is never shown them.** A new `seq` would be a second delivery to other readers.
 Holding readers back until the clock is trusted would stop them for ten minutes after every ordinary restart. A shop's event stream is not affected, since it scans the pool again.
 
-**A pool that has lost whole segments along with its manifest may show their ids again.** Without the manifest, a lost segment looks like one that expired.
-Closing the pool after every lost manifest would cure it, and would cost 70 minutes where nothing was lost.
-
-**A repair trusts the clock, if no entry follows the lost ones.** A clock that is ahead then closes the pool until the time that it showed, and 70 minutes more. Putting the clock right does not help; removing the pool does.
-A clock that is behind closes it too briefly, so the lost ids may be shown again. Nothing else in the files says when the node last ran.
-The repair brought both faults. It stays, since before it any damage stopped the node, and the only remedy showed every id again.
+**A repair trusts the clock if both copies of the manifest are lost.** With the newest segment lost too, and a clock that is behind, an id may be shown twice. With a clock that is ahead, the pool stays closed until it is removed.
+[With either copy, no clock is needed](bug-repair-trusted-the-clock.md). Without them, the files that are left are those of a node that stopped earlier, and only the clock says how much later it may have run. A third copy would only move the limit.
 
 **A fast clock closes the pool for up to 70 minutes, if the node could not keep what it expired.** That takes a short disk, or a flood of more than `--pool-mb`, or a clock that was ahead for longer than its probation.
 [The usual case is cured](bug-fast-clock-closed-the-pool.md), and no acknowledged payment is lost. For the rest, take two runs that the node can't tell apart: in one its clock is right, and in the other it will be put back.

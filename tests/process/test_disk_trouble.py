@@ -209,7 +209,8 @@ def test_following_the_advice_on_a_pool_beyond_repair_refills_it_and_keeps_the_o
     home.kill()
 
     (home.data / FIRST_SEGMENT).unlink()
-    flip_a_bit(home.data / "pool-manifest")
+    for name in "pool-manifest", "pool-spare-manifest":
+        flip_a_bit(home.data / name)
     assert "Removing every pool-* file" in start_in_vain(home)
     for path in home.data.glob("pool-*"):
         path.unlink()

@@ -58,37 +58,19 @@ TEST(KnownIssue, AFloodUnderAFastClockDoesNotCloseThePool) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(node.pool.bring_back(90)), "bring_back");
 }
 
-TEST(KnownIssue, APoolThatLostASegmentAlongWithItsManifestKnowsThatItLostEntries) {
+TEST(KnownIssue, ARepairWithNeitherManifestAndASlowClockStillKeepsOutWhatWasLost) {
   FragileFolder folder;
   {
     RunningPool node(folder);
-    for (std::uint64_t serial = 0; serial < 10; ++serial) node.pool.append(make({serial}), false);
+    for (std::uint64_t serial = 0; serial < 7; ++serial) node.pool.append(make({serial, 60}), false);
+    node.wall_ms = 90 * 60'000;
+    node.pool.append(make({7, 120}), false);
   }
-  for (const std::string& name : {std::string("pool-manifest"), Segment{0}.file_name()}) folder.remove(name);
-  repair_pool(larkspur_chain(), folder, 50, [](auto) {});
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(RunningPool(folder).pool.lost_through(), 0), "lost_through");
-}
-
-// The lost entries came in this minute, and the repair's clock says another.
-Minute lost_through_after_repair(Minute came_at, Minute repaired_at) {
-  FragileFolder folder;
-  {
-    RunningPool node(folder);
-    node.wall_ms = std::int64_t{came_at} * 60'000;
-    node.pool.append(make({.expiry = came_at + 30}), false);
+  for (const std::string& name : folder.list()) {
+    if (name != Segment{0}.file_name()) folder.remove(name);
   }
-  folder.remove(Segment{0}.file_name());
-  repair_pool(larkspur_chain(), folder, repaired_at, [](auto) {});
-  return RunningPool(folder).pool.lost_through();
-}
-
-TEST(KnownIssue, ARepairByAFastClockClosesThePoolNoLongerThanAnyOther) {
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(lost_through_after_repair(90, 500'000), 170U), "lost_through");
-}
-
-TEST(KnownIssue, ARepairByASlowClockStillKeepsOutWhatWasLost) {
-  EXPECT_GE(lost_through_after_repair(90, 90), 120U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(lost_through_after_repair(90, 0), 120U), "lost_through");
+  repair_pool(larkspur_chain(), folder, 0, [](auto) {});
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(RunningPool(folder).pool.lost_through(), 120U), "lost_through");
 }
 
 TEST(KnownIssue, AnOldBodyIsServedWithoutAReadOnTheCallersThread) {

@@ -88,7 +88,7 @@ class Story {
 
 class LedgerCrash : public testing::TestWithParam<int> {
  protected:
-  static constexpr int kCrashPoints = 216;
+  static constexpr int kCrashPoints = 336;
   static constexpr int kShards = 12;
 };
 

@@ -11,6 +11,8 @@ namespace {
 
 using testing::HasSubstr;
 
+const char* const kSpare = "pool-spare-manifest";
+
 // Someone who reads one node's pool through all its lives, and holds it to what it has shown.
 class Reader {
  public:
@@ -63,7 +65,7 @@ bool live(FragileFolder& folder, Reader& reader, std::mt19937_64& random) {
 class PoolCrash : public testing::TestWithParam<int> {
  protected:
   // More than the disk operations of one life, as the first test checks.
-  static constexpr int kCrashPoints = 120;
+  static constexpr int kCrashPoints = 216;
   static constexpr int kShards = 12;
 
   template <typename Story>
@@ -110,6 +112,13 @@ class PoolDamage : public testing::Test {
     for (std::uint64_t serial = 0; serial < kEntries; ++serial) node.pool.append(make({serial}), false);
   }
 
+  // All but the spare manifest.
+  std::vector<std::string> needed_files() {
+    std::vector<std::string> names = folder.list();
+    std::erase(names, kSpare);
+    return names;
+  }
+
   // Whether it refused to start. If it starts, it must be whole.
   bool refuses(const std::string& name, const std::function<void(Bytes&)>& damage) {
     Bytes original;
@@ -134,8 +143,8 @@ class PoolDamage : public testing::Test {
 };
 
 TEST_F(PoolDamage, AFlippedBitInAnyRecordStopsTheStartAndOneInAMarkIsHarmless) {
-  ASSERT_EQ(folder.list().size(), 4U);
-  for (const std::string& name : folder.list()) {
+  ASSERT_EQ(needed_files().size(), 4U);
+  for (const std::string& name : needed_files()) {
     for (std::size_t at = 0, size = folder.open(name)->size(); at < size; ++at) {
       EXPECT_EQ(refuses(name, [&](Bytes& bytes) { bytes[at] ^= 1 << at % 8; }),
                 at >= RecordFile::kHeaderSize);
@@ -144,7 +153,7 @@ TEST_F(PoolDamage, AFlippedBitInAnyRecordStopsTheStartAndOneInAMarkIsHarmless) {
 }
 
 TEST_F(PoolDamage, AFileCutShortAnywhereStopsTheStart) {
-  for (const std::string& name : folder.list()) {
+  for (const std::string& name : needed_files()) {
     for (std::size_t at = 0, size = folder.open(name)->size(); at < size; ++at) {
       EXPECT_TRUE(refuses(name, [&](Bytes& bytes) { bytes.resize(at); })) << name << " at " << at;
     }
@@ -152,7 +161,7 @@ TEST_F(PoolDamage, AFileCutShortAnywhereStopsTheStart) {
 }
 
 TEST_F(PoolDamage, AMissingFileStopsTheStart) {
-  for (const std::string& name : folder.list()) {
+  for (const std::string& name : needed_files()) {
     folder.rename(name, "aside");
     EXPECT_THAT([&] { RunningPool{folder}; }, testing::ThrowsMessage<DiskError>(HasSubstr("it is missing")));
     folder.rename("aside", name);
@@ -181,7 +190,7 @@ TEST(PoolCrash, AnIdlePoolSyncsItsMarkSoThatDamageToItsLastBatchIsNoTornTail) {
   std::mt19937_64 random(1);
   {
     RunningPool node(folder);
-    const std::size_t before = folder.syncs();
+    const std::size_t before = folder.syncs() + 4;  // for the two manifests, and their names
     node.pool.append(make({1}), false);
     ASSERT_TRUE(node.settle());
     ASSERT_TRUE(eventually([&] { return folder.syncs() == before + 2; }));
@@ -241,7 +250,7 @@ void blank(Bytes& segment, std::size_t record, std::size_t from) {
 }
 
 TEST_F(PoolDamage, ARepairAfterOneWrongByteLosesAndMovesNothing) {
-  for (const std::string& name : folder.list()) {
+  for (const std::string& name : needed_files()) {
     for (std::size_t at = 0, size = folder.open(name)->size(); at < size; at += 7)
       EXPECT_EQ(left_after(folder, name, [&](Bytes& bytes) { bytes[at] ^= 1 + at % 255; }), kEntries) << at;
   }
@@ -263,7 +272,7 @@ TEST_F(PoolDamage, ARepairMovesNoEntryAndGivesUpNoneThatIsReadableUnrescued) {
 }
 
 TEST_F(PoolDamage, ARepairAfterAFileIsCutShortOrLostKeepsAllThatIsLeftInPlace) {
-  for (const std::string& name : folder.list()) {
+  for (const std::string& name : needed_files()) {
     const std::size_t size = folder.open(name)->size();
     for (std::size_t at = 0; at < size; at += 29) {
       FragileFolder copy;
@@ -277,28 +286,30 @@ TEST_F(PoolDamage, ARepairAfterAFileIsCutShortOrLostKeepsAllThatIsLeftInPlace) {
 }
 
 TEST_F(PoolDamage, ARepairReusesNoSeqThoughTheOpenSegmentWentWithTheManifest) {
-  for (const std::string& name : {std::string("pool-manifest"), Segment{14}.file_name()}) folder.remove(name);
+  for (const std::string& name : {std::string("pool-manifest"), std::string(kSpare), Segment{14}.file_name()})
+    folder.remove(name);
   std::set<TxId> rescued;
   repair_if_damaged(folder, rescued);
   EXPECT_GE(RunningPool(folder).pool.end(), kEntries);
 }
 
 TEST_F(PoolDamage, APowerCutAtAnyPointOfARepairCostsNothingMoreAndLeavesNoGapInTheOpenSegment) {
-  for (const bool manifest_too : {false, true}) {
-    for (std::size_t point = 0; point < 60; ++point) {
+  for (const int manifests_lost : {0, 1, 2}) {
+    for (std::size_t point = 0; point < 80; ++point) {
       SCOPED_TRACE(point);
       std::mt19937_64 random(point);
       FragileFolder copy;
       copy_files(folder, copy);
       for (const Position first : {7, 14})
         copy.tamper(Segment{first}.file_name(), [](Bytes& bytes) { blank(bytes, 1, 0); });
-      if (manifest_too) copy.tamper("pool-manifest", [](Bytes& bytes) { bytes.clear(); });
+      if (manifests_lost > 0) copy.tamper("pool-manifest", [](Bytes& bytes) { bytes.clear(); });
+      if (manifests_lost > 1) copy.tamper(kSpare, [](Bytes& bytes) { bytes.clear(); });
       std::set<TxId> rescued;
       copy.fail_after(point);
       try {
         repair_if_damaged(copy, rescued);
       } catch (const DiskError&) {
-        ASSERT_LT(point, 59);
+        ASSERT_LT(point, 79);
       }
       copy.lose_power(random);
       copy.repair();
@@ -309,12 +320,74 @@ TEST_F(PoolDamage, APowerCutAtAnyPointOfARepairCostsNothingMoreAndLeavesNoGapInT
   }
 }
 
-TEST_F(PoolDamage, WhatIsLostCameBeforeTheNextEntryOrElseBeforeTheRepair) {
-  std::set<TxId> rescued;
-  for (const auto& [first, came_by] : {std::pair<Position, Minute>{7, 0}, {14, kRepairedAt}}) {
-    folder.remove(Segment{first}.file_name());
-    repair_if_damaged(folder, rescued);
-    EXPECT_EQ(RunningPool(folder).pool.lost_through(), ExpiryRange::from_peer(came_by).latest);
+TEST_F(PoolDamage, ALostOrDamagedSpareIsMadeAnew) {
+  const Bytes sound = folder.open(kSpare)->read(0, 1000);
+  for (const bool lost : {false, true}) {
+    lost ? folder.remove(kSpare) : folder.tamper(kSpare, [](Bytes& bytes) { bytes.back() ^= 1; });
+    EXPECT_EQ(RunningPool(folder).stream().size(), kEntries);
+    EXPECT_EQ(folder.open(kSpare)->read(0, 1000), sound);
+  }
+}
+
+TEST_F(PoolDamage, APoolThatLostASegmentAlongWithItsManifestKnowsThatItLostEntries) {
+  for (const bool spare_too : {false, true}) {
+    for (const Position first : {0, 7, 14}) {
+      FragileFolder copy;
+      copy_files(folder, copy);
+      for (const std::string& name : {std::string("pool-manifest"), Segment{first}.file_name()})
+        copy.remove(name);
+      if (spare_too) copy.remove(kSpare);
+      std::set<TxId> rescued;
+      repair_if_damaged(copy, rescued);
+      EXPECT_EQ(RunningPool(copy).pool.lost_through(), spare_too ? kRepairedAt + 70 : 100U) << first;
+    }
+  }
+}
+
+// The lost entry came in minute 90, and the repair's clock says another.
+Minute lost_through_after_repair(Minute repaired_at, bool manifest_too) {
+  FragileFolder folder;
+  {
+    RunningPool node(folder);
+    node.wall_ms = 90 * 60'000;
+    node.pool.append(make({.expiry = 120}), false);
+  }
+  folder.remove(Segment{0}.file_name());
+  if (manifest_too) folder.remove("pool-manifest");
+  repair_pool(larkspur_chain(), folder, repaired_at, [](auto) {});
+  return RunningPool(folder).pool.lost_through();
+}
+
+TEST(PoolRepair, ByAFastClockClosesThePoolNoLongerThanAnyOther) {
+  for (const bool manifest_too : {false, true})
+    EXPECT_LE(lost_through_after_repair(500'000, manifest_too), 160U);
+}
+
+TEST(PoolRepair, ByASlowClockStillKeepsOutWhatWasLost) {
+  for (const bool manifest_too : {false, true}) EXPECT_GE(lost_through_after_repair(0, manifest_too), 120U);
+}
+
+TEST(PoolRepair, KeepsOutAllThatWasShownWheneverThePowerFailedBeforeTheDamage) {
+  for (std::size_t point = 0; point < 120; ++point) {
+    FragileFolder folder;
+    std::mt19937_64 random(point);
+    Minute shown = 0;
+    {
+      RunningPool node(folder, 600);
+      folder.fail_after(point);
+      for (Minute expiry = 100; expiry < 105 && !node.alarm.raised(); ++expiry) {
+        node.pool.append(make({expiry, expiry}), false);
+        node.settle();
+        if (node.pool.synced() == node.pool.end()) shown = expiry;
+      }
+    }
+    folder.lose_power(random);
+    folder.repair();
+    for (const std::string& name : folder.list()) {
+      if (name != (point % 2 == 0 ? kSpare : "pool-manifest")) folder.remove(name);
+    }
+    repair_pool(larkspur_chain(), folder, 0, [](auto) {});
+    EXPECT_GE(RunningPool(folder).pool.lost_through(), shown) << point;
   }
 }
 

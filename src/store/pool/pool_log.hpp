@@ -89,6 +89,7 @@ class PoolLog {
   void count_expired();
   RecordFile recover(Segment& segment, Minute expire_through, const Visitor& visit);
   void make_room(Minute now);
+  Minute& expires_by(Position first);
   void start_segment();
   void forget_old_bodies();
   File& reader(const Segment& segment) const;

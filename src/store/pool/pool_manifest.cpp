@@ -12,18 +12,71 @@ namespace larkspur::store {
 namespace {
 
 const char* const kFileName = "pool-manifest";
+const char* const kSpareName = "pool-spare-manifest";
 constexpr std::string_view kExpiredMark = ".expired-";
 constexpr NumberedName kSegmentName{"pool-segment-", 20};
 
-// Its one record is `expired_through` and then the segments.
-PoolManifest decode_manifest(ByteView record) {
-  PoolManifest manifest;
-  if (record.size() < sizeof(Minute)) return manifest;
-  manifest.expired_through = load<Minute>(record, 0);
+// Its first record is `expired_through` and then the segments. The second is each segment's `expires_by`.
+using Records = std::vector<Bytes>;
+
+Records encode_manifest(const PoolManifest& manifest) {
+  Records records(manifest.expires_by ? 2 : 1);
+  const auto put = [](Bytes& record, const auto& value) {
+    std::ranges::copy(bytes_of(value), std::back_inserter(record));
+  };
+  put(records[0], manifest.expired_through);
+  for (const Segment& segment : manifest.segments) {
+    put(records[0], segment);
+    if (!manifest.expires_by) continue;
+    const auto found = manifest.expires_by->find(segment.first);
+    put(records[1], found == manifest.expires_by->end() ? Minute{0} : found->second);
+  }
+  return records;
+}
+
+PoolManifest decode_manifest(const Records& records) {
+  if (records.empty() || records[0].size() < sizeof(Minute) + sizeof(Segment))
+    throw Damage(kFileName, "it names no segment");
+  const ByteView record = records[0];
+  PoolManifest manifest{.expired_through = load<Minute>(record, 0)};
   for (std::size_t at = sizeof(Minute); at + sizeof(Segment) <= record.size(); at += sizeof(Segment)) {
     manifest.segments.push_back({load<Position>(record, at), load<Position>(record, at + sizeof(Position))});
   }
+  if (records.size() < 2 || records[1].size() != manifest.segments.size() * sizeof(Minute)) return manifest;
+  manifest.expires_by.emplace();
+  for (std::size_t index = 0; index < manifest.segments.size(); ++index)
+    manifest.expires_by->emplace(manifest.segments[index].first,
+                                 load<Minute>(records[1], index * sizeof(Minute)));
   return manifest;
+}
+
+std::optional<Records> read_records(Folder& folder, const char* name) {
+  Records records;
+  const auto keep = [&](std::size_t, ByteView record) { records.emplace_back(record.begin(), record.end()); };
+  if (!RecordFile::recover(folder, name, keep)) return std::nullopt;
+  return records;
+}
+
+std::optional<Records> read_spare(Folder& folder) {
+  try {
+    return read_records(folder, kSpareName);
+  } catch (const Damage&) {
+    return std::nullopt;
+  }
+}
+
+void write_records(Folder& folder, const char* name, const Records& records) {
+  RecordFile file = RecordFile::draft(folder, name);
+  for (const Bytes& record : records) file.add(record, {});
+  file.sync();
+}
+
+// A crash may have left the spare one step ahead, and the log goes on from the manifest.
+void renew_spare(Folder& folder, const Records& records) {
+  if (read_spare(folder) == records) return;
+  if (!folder.space().is_all_but_full()) return write_records(folder, kSpareName, records);
+  folder.remove(kSpareName);
+  folder.sync();
 }
 
 // A crash during the very first start leaves at most the first segment, empty.
@@ -64,17 +117,26 @@ bool remove_expired_segments(Folder& folder, PoolManifest& manifest) {
 std::string Segment::file_name() const { return kSegmentName.of(first); }
 
 PoolManifest PoolManifest::recover(Folder& folder) {
-  PoolManifest manifest;
-  if (RecordFile::recover(folder, kFileName,
-                          [&](std::size_t, ByteView record) { manifest = decode_manifest(record); })) {
-    if (manifest.segments.empty()) throw Damage(kFileName, "it names no segment");
+  if (const auto records = read_records(folder, kFileName)) {
+    PoolManifest manifest = decode_manifest(*records);
+    renew_spare(folder, *records);
     remove_expired_segments(folder, manifest);
     return manifest;
   }
-  if (has_ever_delivered(folder)) throw Damage(kFileName, "it is missing");
-  manifest.segments.emplace_back();
+  if (folder.open(kSpareName) || has_ever_delivered(folder)) throw Damage(kFileName, "it is missing");
+  PoolManifest manifest{.segments = {Segment{}}};
+  manifest.expires_by.emplace();
   RecordFile::draft(folder, manifest.segments.back().file_name()).sync();
-  manifest.commit(folder);
+  // In this order, a spare with no manifest is always damage.
+  for (const char* name : {kFileName, kSpareName}) write_records(folder, name, encode_manifest(manifest));
+  return manifest;
+}
+
+std::optional<PoolManifest> PoolManifest::from_spare(Folder& folder) {
+  const auto records = read_spare(folder);
+  if (!records) return std::nullopt;
+  PoolManifest manifest = decode_manifest(*records);
+  remove_expired_segments(folder, manifest);
   return manifest;
 }
 
@@ -93,10 +155,8 @@ PoolManifest PoolManifest::from_names(Folder& folder) {
 }
 
 void PoolManifest::commit(Folder& folder) const {
-  RecordFile file = RecordFile::draft(folder, kFileName);
-  file.add(bytes_of(expired_through),
-           {reinterpret_cast<const std::uint8_t*>(segments.data()), segments.size() * sizeof(Segment)});
-  file.sync();
+  const Records records = encode_manifest(*this);
+  for (const char* name : {kSpareName, kFileName}) write_records(folder, name, records);
   remove_other_segments(folder);
 }
 

@@ -1,9 +1,13 @@
 // The one file that says what the pool's log consists of. It is replaced whole, and before anything that it
 // stops naming is deleted, so a segment that is missing or short is damage and never mistaken for expiry.
 //
+// A spare copy is written just before it. Only a repair reads that.
+//
 // A full disk has no room for a new manifest. There a segment is first renamed, to a name that says that it
 // has expired and gives the new horizon. It is then emptied, which makes the room.
 #pragma once
+
+#include <map>
 
 #include "larkspur/pool.hpp"
 #include "store/disk/disk.hpp"
@@ -22,10 +26,15 @@ struct PoolManifest {
   // In order. The last is open, and is there even when it is empty: that is how positions outlive entries.
   // On disk its `end` means nothing.
   std::vector<Segment> segments;
+  // By a segment's first position: none of its entries expires later. It is on disk before they are, so a
+  // repair needs no clock to say when what is lost has expired. An older version did not note it.
+  std::optional<std::map<Position, Minute>> expires_by;
 
   // Starts a new pool if the folder has none.
   static PoolManifest recover(Folder& folder);
-  // For a manifest that is lost. Each segment's `end` is the most that it can be.
+  // For a manifest that is lost. Nothing if the spare is lost too.
+  static std::optional<PoolManifest> from_spare(Folder& folder);
+  // For when both are. Each segment's `end` is the most that it can be.
   static PoolManifest from_names(Folder& folder);
   // Syncs it, and then deletes the segments that it doesn't name.
   void commit(Folder& folder) const;

@@ -34,7 +34,7 @@ std::optional<Minute> last_arrival(const std::vector<Bytes>& records) {
   return last;
 }
 
-enum class SegmentEnd : std::uint8_t { kKnown, kAtMost, kOpen };
+enum class SegmentEnd : std::uint8_t { kKnown, kAtMost, kOpen, kLastFound };
 
 // Takes the segments from the last to the first, since what is lost came before any entry that follows it.
 struct Repair {
@@ -45,6 +45,7 @@ struct Repair {
   const Chain& chain;
   Folder& folder;
   const std::function<void(std::span<const StrayEntry>)>& rescue;
+  const std::optional<std::map<Position, Minute>>& expires_by;
   Minute came_by;  // no entry of the segments that are yet to be mended came later
 };
 
@@ -52,8 +53,15 @@ void Repair::mend(Segment& segment, SegmentEnd end) {
   RecordFile::Remains remains = RecordFile::remains_of(folder, segment.file_name());
   const Position head = positions_in(remains.head);
   const Position tail = positions_in(remains.tail);
+  // Later segments may be lost, and nothing says so.
+  const bool is_last_found = end == SegmentEnd::kLastFound;
+  if (is_last_found) {
+    remains.whole = remains.one_record_lost = false;
+    end = SegmentEnd::kOpen;
+  }
   const Position room = end == SegmentEnd::kOpen ? kBeyondAnySegment : segment.end - segment.first;
-  came_by = last_arrival(remains.tail).value_or(came_by);
+  came_by = is_last_found ? std::max(came_by, last_arrival(remains.tail).value_or(0))
+                          : last_arrival(remains.tail).value_or(came_by);
   const Minute lost_came_by = std::max(came_by, last_arrival(remains.head).value_or(0));
   came_by = last_arrival(remains.head).value_or(came_by);
 
@@ -77,7 +85,8 @@ void Repair::mend(Segment& segment, SegmentEnd end) {
   rescue_strays(remains.strays);
   RecordFile file = RecordFile::draft(folder, segment.file_name());
   for (const Bytes& record : remains.head) file.add(record, {});
-  const DroppedSpends note = DroppedSpends::lost(ExpiryRange::from_peer(lost_came_by).latest);
+  const DroppedSpends note = DroppedSpends::lost(expires_by ? expires_by->at(segment.first)
+                                                            : ExpiryRange::from_peer(lost_came_by).latest);
   if (!all_there) SegmentGap::add_to(file, lost, {&note, 1});
   for (const Bytes& record : remains.tail) file.add(record, {});
   file.sync();
@@ -100,13 +109,15 @@ void repair_pool(const Chain& chain, Folder& folder, Minute now,
   try {
     manifest = PoolManifest::recover(folder);
   } catch (const Damage&) {
-    manifest = PoolManifest::from_names(folder);
-    closed = SegmentEnd::kAtMost;
+    const auto spare = PoolManifest::from_spare(folder);
+    manifest = spare ? *spare : PoolManifest::from_names(folder);
+    if (!spare) closed = SegmentEnd::kAtMost;
     if (manifest.segments.empty()) return;  // nothing says which positions were used
   }
-  Repair repair{chain, folder, rescue, now};
+  Repair repair{chain, folder, rescue, manifest.expires_by, now};
+  const SegmentEnd open = closed == SegmentEnd::kKnown ? SegmentEnd::kOpen : SegmentEnd::kLastFound;
   for (Segment& segment : manifest.segments | std::views::reverse)
-    repair.mend(segment, &segment == &manifest.segments.back() ? SegmentEnd::kOpen : closed);
+    repair.mend(segment, &segment == &manifest.segments.back() ? open : closed);
   // An open segment has no gap, or `kBeyondAnySegment` would not be. Without the manifest, nothing says that
   // the last one to be found was the open one.
   if (const Segment last = manifest.segments.back(); last.first != last.end) {

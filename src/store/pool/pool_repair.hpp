@@ -3,11 +3,14 @@
 //
 // No position ever changes its meaning, and no entry its position. A record with one wrong byte is put right.
 // Otherwise a segment keeps its records up to its first damage, and those after its last if their positions
-// can be worked out. The rest becomes a gap. A lost manifest is made anew from the segments' names.
+// can be worked out. The rest becomes a gap. A lost manifest is made anew from its spare.
 //
 // No id is delivered twice either. Nothing says which ids a gap stands for, so it notes the latest expiry
-// that they can have had: `Pool::lost_through`. That closes the pool for up to 70 minutes, if the clock
-// is right.
+// that they can have had: `Pool::lost_through`. The manifest has that, so no clock is needed. It closes the
+// pool for up to 70 minutes.
+//
+// If the spare is lost too, only the segments' names are left. Whole segments may then be missing unseen, so
+// the pool is always closed, and the clock has to say for how long.
 #pragma once
 
 #include <functional>
