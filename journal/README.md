@@ -215,3 +215,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A disk that lost the outbox's last write lost payments in silence](bug-lost-last-batch.md)
 - [A clock that stayed ahead closed the pool for an hour](bug-fast-clock-closed-the-pool.md)
 - [A repair of the pool trusted the clock, and overlooked lost segments](bug-repair-trusted-the-clock.md)
+- [After a restart, a pool refused spends that it had never held](bug-dropped-ids-forgotten.md)

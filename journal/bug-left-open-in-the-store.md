@@ -8,11 +8,12 @@ is what stops a replay. A table on disk would let any stranger's made-up key cau
 **The event loop reads old bodies and shops' events itself.** On a stalled disk it waits, if the kernel no longer has those pages. A read that gives up won't do, since callers
 take a missing body for one that has expired, and would overlook a rival. Here too, admission would have to be able to wait.
 
-**After a restart, or beyond four million dropped ids, a pool refuses everything in a payer's dropped range.** A cheat's sale in that range is then reported as a gap, though a peer holds it.
-Keeping the ids on disk would cure only the restart, since an attacker passes four million in half an hour. Keeping them all would undo the bound on the disk.
+**Beyond four million dropped ids, a pool refuses everything in a payer's dropped range.** After a restart, the limit is lower with a `--pool-mb` under 64. [A restart alone no longer causes it](bug-dropped-ids-forgotten.md).
+Telling the dropped ids from all others takes some bytes for each, and an attacker chooses how many there are. So a node must give up its bound on the disk, or show an id twice, or refuse some that it never had.
 
-**A reader of the pool that passed entries while a wrong clock had set them aside is never shown them.** A new `seq` would be a second delivery to other readers.
-Holding readers back until the clock is trusted would stop them for ten minutes after every ordinary restart. A shop's event stream is not affected, since it scans the pool again.
+**A reader of the pool that passed entries while a wrong clock had set them aside is never shown them.** A shop's event stream is not affected, since it scans the pool again.
+No design cures it within [the interface](../docs/interfaces.md). Say that entry 1 seems expired, and entry 2 does not. If the clock is right, a reader must be shown 2 within about 100 ms, and not 1. The node can't tell, so it does that.
+Then the clock goes back, and a request comes with `after=2`. It may be from that reader, or from one that read both entries before the clock went wrong. Showing entry 1 is a second delivery to the one. Leaving it out is a miss for the other.
 
 **A repair trusts the clock if both copies of the manifest are lost.** With the newest segment lost too, and a clock that is behind, an id may be shown twice. With a clock that is ahead, the pool stays closed until it is removed.
 [With either copy, no clock is needed](bug-repair-trusted-the-clock.md). Without them, the files that are left are those of a node that stopped earlier, and only the clock says how much later it may have run. A third copy would only move the limit.

@@ -109,6 +109,33 @@ TEST(Dropping, FreesTheDiskAndKeepsWhatIsOpenOrOwnInPlaceThroughASecondRewriteAn
   EXPECT_EQ(node.pool.end(), kSpends);
 }
 
+TEST(Dropping, AfterARestartAPoolRefusesOnlyWhatItDropped) {
+  FragileFolder folder;
+  for (const std::uint64_t first : {0, 2}) {
+    RunningPool node(folder, 2000, /*most_set_aside=*/0);
+    while (node.pool.end() < 4) node.pool.append(make({2 * node.pool.end()}), false);
+    ASSERT_TRUE(node.settle());
+    // The second life rewrites the same segment.
+    for (const Position position : {first, first + 1}) node.pool.settle(position, Fate::kDeferred);
+    node.pool.limit_set_aside();
+  }
+  const RunningPool node(folder);
+  ASSERT_EQ(node.pool.count(), 0U);
+  for (std::uint64_t nonce = 0; nonce <= 6; ++nonce)
+    EXPECT_EQ(node.pool.may_have_dropped(make({nonce}).header()), nonce % 2 == 0) << nonce;
+}
+
+TEST(Dropping, WhatIsBeyondTheLimitOfIdsIsStillRefusedAfterARestart) {
+  DroppedIds dropped(/*most_set_aside=*/0);
+  DroppedIdNotes notes;
+  for (std::uint64_t serial = 0; serial <= DroppedIds::kLeastLimit; ++serial)
+    dropped.add(make({serial}).header(), notes);
+  EXPECT_EQ(notes.ids.size(), DroppedIds::kLeastLimit);
+  DroppedIds recovered(SIZE_MAX);
+  recovered.recover(notes, 0);
+  EXPECT_TRUE(recovered.may_have(make({DroppedIds::kLeastLimit}).header()));
+}
+
 TEST(Dropping, IsRememberedUntilWhatExpiresTwoMinutesLaterHasGone) {
   FragileFolder folder;
   {

@@ -20,20 +20,14 @@ TEST(KnownIssue, AnAccountThatIsLongUnusedTakesNoMemory) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(node.ledger.accounts_in_memory(), 10), "accounts_in_memory");
 }
 
-TEST(KnownIssue, AfterARestartAPoolRefusesOnlyWhatItDropped) {
-  FragileFolder folder;
-  {
-    RunningPool node(folder, 2000, /*most_set_aside=*/0);
-    for (const std::uint64_t nonce : {0, 2}) {
-      node.pool.append(make({nonce}), false);
-      node.pool.settle(node.pool.end() - 1, Fate::kDeferred);
-    }
-    ASSERT_TRUE(node.settle());
-    node.pool.limit_set_aside();
-    ASSERT_TRUE(node.pool.may_have_dropped(make({2}).header()));
-  }
-  const RunningPool node(folder);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(node.pool.may_have_dropped(make({1}).header())), "may_have_dropped");
+TEST(KnownIssue, AfterAVastFloodAPoolRefusesOnlyWhatItDropped) {
+  DroppedIds dropped(/*most_set_aside=*/0);
+  DroppedIdNotes notes;
+  for (std::uint64_t serial = 1; serial <= DroppedIds::kLeastLimit + 1; ++serial)
+    dropped.add(make({serial}).header(), notes);
+  DroppedIds after_restart(0);
+  after_restart.recover(notes, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(after_restart.may_have(make({0}).header())), "may_have");
 }
 
 TEST(KnownIssue, AReaderIsShownWhatAWrongClockHadSetAsideWhenItPassed) {

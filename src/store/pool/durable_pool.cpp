@@ -27,7 +27,8 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
                latest_recovered_ = std::max(latest_recovered_, transaction.expiry());
              }
            }) {
-  dropped_ids_.add_unknown(log_.latest_dropped());
+  for (const DroppedIdNotes& notes : log_.take_dropped_ids())
+    dropped_ids_.recover(notes, log_.expired_through());
   for (const ExpiredRival& rival : log_.take_expired_rivals())
     index_.add_expired(rival.sender, rival.conflict_key, static_cast<Minute>(rival.expiry));
 }
@@ -184,7 +185,7 @@ void DurablePool::limit_set_aside() {
   for (const auto& [position, offset] : log_.poll_moved()) index_.set_offset(position, offset);
   if (!dropping_) {
     if (const auto position = log_.among_most_expired()) {
-      if (const auto segment = log_.rewritable(*position)) log_.rewrite(*segment, {}, {});
+      if (const auto segment = log_.rewritable(*position)) log_.rewrite(*segment, {}, {}, {});
       return;
     }
     if (index_.spare_bytes() <= most_set_aside_ || index_.any_leaving()) return;
@@ -192,7 +193,7 @@ void DurablePool::limit_set_aside() {
     if (!segment) return;
     dropping_ = Dropping{*segment, segment->first};
   }
-  auto& [segment, next, positions, ranges] = *dropping_;
+  auto& [segment, next, positions, ranges, ids] = *dropping_;
   const Position from = std::exchange(next, std::min(segment.end, next + kDroppedAtOnce));
   for (Position position = from; position < next; ++position) {
     const auto raw = index_.is_spare(position) ? body(position) : std::nullopt;
@@ -201,12 +202,12 @@ void DurablePool::limit_set_aside() {
     const Header& header = raw->header();
     ranges[header.sender].add(DroppedRange::of(header));
     log_.note_dropped(segment, {header.sender, DroppedRange::of(header)});
-    dropped_ids_.add(header);
+    dropped_ids_.add(header, ids);
     positions.push_back(position);
     index_.drop(position);
   }
   if (next < segment.end) return wake_();
-  log_.rewrite(segment, std::move(positions), ranges);
+  log_.rewrite(segment, std::move(positions), ranges, std::move(ids));
   dropping_.reset();
 }
 

@@ -168,6 +168,7 @@ class DurablePool final : public Pool {
     Position next = 0;
     std::vector<Position> positions;
     std::map<Sender, DroppedRange> ranges;
+    DroppedIdNotes ids;
   };
 
   void add(Position position, const Transaction& transaction, std::size_t offset, bool backlog);
@@ -192,7 +193,7 @@ class DurablePool final : public Pool {
   Minute latest_recovered_ = 0;  // expiry
   ExpiredIds expired_;
   PoolIndex index_{[this](const PoolIndex::Entry& entry) { expired_.add(entry.id, entry.fate()); }};
-  DroppedIds dropped_ids_;
+  DroppedIds dropped_ids_{most_set_aside_};
   std::optional<Dropping> dropping_;
   PoolLog log_;
   std::size_t bytes_before_doubt_ = log_.expired_bytes(~Minute{0});  // at the start, or the last leap

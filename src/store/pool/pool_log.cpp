@@ -45,12 +45,18 @@ PoolLog::PoolLog(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLog
 RecordFile PoolLog::recover(Segment& segment, Minute expire_through, const Visitor& visit) {
   const std::string name = segment.file_name();
   Position position = segment.first;
+  std::optional<DroppedIdNotes> ids;
   auto file = RecordFile::recover(folder_, name, [&](std::size_t offset, ByteView record) {
     if (record.size() < kTimeSize) throw Damage(name, "it has a record that is too short");
     if (const auto gap = SegmentGap::read(record)) {
       if (&segment == &manifest_.segments.back()) throw Damage(name, "its repair was cut short");
       position += gap->count;
       for (const DroppedSpends& spends : gap->dropped) note_dropped(segment, spends);
+      return;
+    }
+    if (auto notes = read_dropped_ids(record)) {
+      use_[segment.first].add(*notes);
+      ids = std::move(notes);
       return;
     }
     if (const auto rivals = ExpiredRival::read(record)) {
@@ -76,6 +82,8 @@ RecordFile PoolLog::recover(Segment& segment, Minute expire_through, const Visit
     throw Damage(
         name, fmt::format("it has {} records of {}", position - segment.first, segment.end - segment.first));
   }
+  if (const auto through = dropped_through_.find(segment.first); through != dropped_through_.end())
+    dropped_ids_.push_back(std::move(ids).value_or(DroppedIdNotes{.unknown_through = through->second}));
   return std::move(*file);
 }
 
@@ -238,9 +246,10 @@ void PoolLog::note_dropped(const Segment& segment, const DroppedSpends& spends) 
 }
 
 void PoolLog::rewrite(const Segment& segment, std::vector<Position> positions,
-                      const std::map<Sender, DroppedRange>& ranges) {
+                      const std::map<Sender, DroppedRange>& ranges, DroppedIdNotes ids) {
   if (std::ranges::count(manifest_.segments, segment.first, &Segment::first) == 0) return;  // it has expired
   auto rewrite = std::make_shared<SegmentRewrite>(segment, std::move(positions));
+  rewrite->ids = std::move(ids);
   rewrite->chain = &chain_;
   rewrite->expired_through = manifest_.expired_through;
   for (const auto& [sender, range] : ranges) rewrite->dropped.emplace_back(sender, range);
@@ -267,12 +276,6 @@ std::vector<std::pair<Position, std::size_t>> PoolLog::poll_moved() {
 const DroppedRange* PoolLog::dropped(const Sender& sender) const {
   const auto found = dropped_.find(sender);
   return found == dropped_.end() ? nullptr : &found->second;
-}
-
-Minute PoolLog::latest_dropped() const {
-  std::uint64_t latest = 0;
-  for (const auto& [first, expiry] : dropped_through_) latest = std::max(latest, expiry);
-  return static_cast<Minute>(latest);
 }
 
 }  // namespace larkspur::store

@@ -66,6 +66,8 @@ class PoolLog {
   std::optional<Position> among_most_expired() const;
   // What recovery found of expired entries whose records are gone. It hands them over once.
   std::vector<ExpiredRival> take_expired_rivals() { return std::exchange(expired_rivals_, {}); }
+  // The same, of the ids that were dropped.
+  std::vector<DroppedIdNotes> take_dropped_ids() { return std::exchange(dropped_ids_, {}); }
 
   // The segment with this position, if it can be rewritten now. If not, asking makes it so, and `wake`
   // follows.
@@ -74,12 +76,10 @@ class PoolLog {
   void note_dropped(const Segment& segment, const DroppedSpends& spends);
   // Drops these entries of such a segment, which are in order, and all that have expired.
   void rewrite(const Segment& segment, std::vector<Position> positions,
-               const std::map<Sender, DroppedRange>& ranges);
+               const std::map<Sender, DroppedRange>& ranges, DroppedIdNotes ids);
   // Once a rewrite is on disk, where its entries now lie. Until this call, `read` takes their old offsets.
   std::vector<std::pair<Position, std::size_t>> poll_moved();
   const DroppedRange* dropped(const Sender& sender) const;
-  // The latest expiry in any of those ranges, or 0.
-  Minute latest_dropped() const;
   // As `Pool::lost_through`.
   Minute lost_through() const { return lost_through_; }
 
@@ -109,6 +109,7 @@ class PoolLog {
   std::map<Position, SegmentUse> use_;        // by segment
   std::size_t dead_bytes_ = 0;                // of them all
   std::vector<ExpiredRival> expired_rivals_;
+  std::vector<DroppedIdNotes> dropped_ids_;
   std::map<Sender, DroppedRange> dropped_;
   std::map<Position, std::uint64_t> dropped_through_;  // by segment, the latest expiry that its gaps note
   std::shared_ptr<SegmentRewrite> rewrite_;

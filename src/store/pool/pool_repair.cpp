@@ -12,7 +12,8 @@ constexpr Position kBeyondAnySegment =
     PoolLogOptions::kMostSegmentBytes / (RecordFile::kRecordOverhead + sizeof(Stamp));
 
 bool is_entry(ByteView record) {
-  return record.size() > sizeof(Stamp) && !SegmentGap::read(record) && !ExpiredRival::read(record);
+  return record.size() > sizeof(Stamp) && !SegmentGap::read(record) && !ExpiredRival::read(record) &&
+         !read_dropped_ids(record);
 }
 
 Position positions_in(const std::vector<Bytes>& records) {

@@ -6,6 +6,20 @@ namespace larkspur::store {
 namespace {
 
 constexpr std::size_t kGapHeadSize = sizeof(Stamp) + sizeof(SegmentGap::count);
+constexpr std::size_t kIdsHeadSize = 3 * sizeof(std::uint64_t);
+
+// Writes these notes, joined with the segment's earlier ones, less what has expired.
+void write_ids(RecordFile& file, DroppedIdNotes& notes, const DroppedIdNotes& earlier,
+               Minute expired_through) {
+  if (notes.ids.empty()) notes.salt = earlier.salt;
+  notes.add_unknown(earlier.unknown_through);
+  for (const DroppedIdNotes::Id& id : earlier.ids)
+    earlier.salt == notes.salt ? notes.ids.push_back(id) : notes.add_unknown(id.expiry);
+  std::erase_if(notes.ids, [&](const DroppedIdNotes::Id& id) { return id.expiry <= expired_through; });
+  const std::array head{static_cast<std::uint64_t>(kIdsStamp), notes.salt, notes.unknown_through};
+  file.add(bytes_of(head),
+           {reinterpret_cast<const std::uint8_t*>(notes.ids.data()), std::span(notes.ids).size_bytes()});
+}
 
 }  // namespace
 
@@ -24,6 +38,16 @@ std::optional<std::vector<ExpiredRival>> ExpiredRival::read(ByteView record) {
   for (std::size_t at = sizeof(Stamp); at + sizeof(ExpiredRival) <= record.size(); at += sizeof(ExpiredRival))
     rivals.push_back(load<ExpiredRival>(record, at));
   return rivals;
+}
+
+std::optional<DroppedIdNotes> read_dropped_ids(ByteView record) {
+  if (record.size() < kIdsHeadSize || load<Stamp>(record, 0) != kIdsStamp) return std::nullopt;
+  DroppedIdNotes notes{.salt = load<std::uint64_t>(record, 8),
+                       .unknown_through = load<std::uint64_t>(record, 16)};
+  for (std::size_t at = kIdsHeadSize; at + sizeof(DroppedIdNotes::Id) <= record.size();
+       at += sizeof(DroppedIdNotes::Id))
+    notes.ids.push_back(load<DroppedIdNotes::Id>(record, at));
+  return notes;
 }
 
 std::size_t SegmentUse::dead_by(Minute expired_through) const {
@@ -53,11 +77,16 @@ void SegmentRewrite::perform(Folder& folder) {
   Position position = segment.first;
   std::uint64_t missing = 0;  // since the last entry that was kept
   std::vector<ExpiredRival> rivals;
+  std::optional<DroppedIdNotes> earlier_ids;
+  DroppedIdNotes unnoted;  // stands in for those, if the segment has none
   const auto copy = [&](std::size_t /*offset*/, ByteView record) {
     if (const auto gap = SegmentGap::read(record)) {
       position += gap->count;
       missing += gap->count;
       dropped.insert(dropped.end(), gap->dropped.begin(), gap->dropped.end());
+      for (const DroppedSpends& spends : gap->dropped) unnoted.add_unknown(spends.range.expiry);
+    } else if (auto notes = read_dropped_ids(record)) {
+      earlier_ids = std::move(notes);
     } else if (const auto earlier = ExpiredRival::read(record)) {
       rivals.insert(rivals.end(), earlier->begin(), earlier->end());
     } else if (std::ranges::binary_search(positions, position++)) {
@@ -79,6 +108,10 @@ void SegmentRewrite::perform(Folder& folder) {
   if (!rivals.empty()) {
     file.add(bytes_of(kRivalsStamp),
              {reinterpret_cast<const std::uint8_t*>(rivals.data()), rivals.size() * sizeof(ExpiredRival)});
+  }
+  if (!dropped.empty()) {
+    write_ids(file, ids, earlier_ids.value_or(unnoted), expired_through);
+    use.add(ids);
   }
   SegmentGap::add_to(file, missing, dropped);
   file.sync();

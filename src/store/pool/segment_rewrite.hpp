@@ -3,6 +3,7 @@
 //   entry:  stamp (8), transaction        the stamp is twice `at_ms`, and one more for an own transaction
 //   gap:    `kGapStamp` (8), count (8), `DroppedSpends`...
 //   rivals: `kRivalsStamp` (8), `ExpiredRival`...
+//   ids:    `kIdsStamp` (8), salt (8), `unknown_through` (8), `DroppedIdNotes::Id`...
 //
 // A gap stands for `count` entries that were dropped or have expired, so that later ones keep their
 // positions. The last record of a rewrite is always a gap, and says whose entries were dropped. Of an expired
@@ -17,6 +18,7 @@
 
 #include "larkspur/chain.hpp"
 #include "store/disk/record_file.hpp"
+#include "store/pool/dropped_ids.hpp"
 #include "store/pool/pool_manifest.hpp"
 
 namespace larkspur::store {
@@ -24,9 +26,12 @@ namespace larkspur::store {
 using Stamp = std::int64_t;
 inline constexpr Stamp kGapStamp = INT64_MIN;
 inline constexpr Stamp kRivalsStamp = INT64_MIN + 1;
+inline constexpr Stamp kIdsStamp = INT64_MIN + 2;
 
 // The transaction in an entry's record.
 RawTx body_of(const Chain& chain, ByteView record);
+// Nothing if the record is not one of ids.
+std::optional<DroppedIdNotes> read_dropped_ids(ByteView record);
 
 // It goes to disk as it is.
 struct DroppedSpends {
@@ -58,6 +63,9 @@ struct SegmentUse {
   void add(const ExpiredRival& rival) {
     live[static_cast<Minute>(rival.expiry) + kMinutesRivalsLinger] += sizeof rival;
   }
+  void add(const DroppedIdNotes& notes) {
+    for (const DroppedIdNotes::Id& id : notes.ids) live[id.expiry] += sizeof id;
+  }
   std::size_t dead_by(Minute expired_through) const;
   void expire(Minute expired_through);
 };
@@ -75,6 +83,7 @@ struct SegmentRewrite {
   Segment segment;                     // closed and synced
   std::vector<Position> positions;     // to drop, in order
   std::vector<DroppedSpends> dropped;  // a range for each of their senders
+  DroppedIdNotes ids;
   const Chain* chain = nullptr;
   Minute expired_through = 0;  // on disk already; entries at or before it are left out too
 
