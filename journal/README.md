@@ -216,3 +216,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A clock that stayed ahead closed the pool for an hour](bug-fast-clock-closed-the-pool.md)
 - [A repair of the pool trusted the clock, and overlooked lost segments](bug-repair-trusted-the-clock.md)
 - [After a restart, a pool refused spends that it had never held](bug-dropped-ids-forgotten.md)
+- [An exception in a timer ended the process](bug-exception-in-a-timer.md)

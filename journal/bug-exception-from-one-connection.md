@@ -12,7 +12,7 @@ The parser has no limit on trailers, and throws when a field is too long to stor
 
 The parser is shown at most 16 KiB at a time, so it refuses such a trailer. An exception in the parser, a handler or a streamed body now closes that connection, with no answer. One in a link's turn to read or write closes that link. One from a submission gives `queue-full`, which tells the wallet to send the same bytes again. Each is logged as `exception`, and the fuzzer fails on any.
 
-The cost: the node goes on with whatever state the failed step left. An exception that belongs to no connection, such as one from a timer, still ends the process with a line in the log.
+The cost: the node goes on with whatever state the failed step left. An exception that belongs to no connection, such as one from a timer, [makes the node start again](bug-exception-in-a-timer.md).
 
 ## Test
 

@@ -39,6 +39,7 @@ constexpr std::size_t kCoverageChangesAtOnce = 16'384;
 constexpr int kSpareHeap = 512 << 10;
 // Wallets are told why, and what was acknowledged gets out, before a node whose disk failed stops.
 constexpr Duration kStopAfterDiskFailure = std::chrono::seconds(10);
+constexpr Duration kBetweenStarts = std::chrono::seconds(1);
 
 // Takes all the file descriptors that it may, and returns how many the disk and peers won't need.
 std::size_t spare_descriptors(const NodeConfig& config) {
@@ -276,9 +277,8 @@ void shrug_off(asio::signal_set& hangups) {
   });
 }
 
-}  // namespace
-
-Outcome serve(const NodeProgram& program, const NodeConfig& config) {
+// Nothing if an exception has ended it, and it should start again.
+std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& config) {
   // A closed log pipe and a limit on file size should be errors that we see, not sudden death.
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);
@@ -327,14 +327,32 @@ Outcome serve(const NodeProgram& program, const NodeConfig& config) {
   running = &node;
   if (Outcome serving = node.listen(); !serving) return serving;
   notify_systemd("READY=1");
+  bool stopping = false;
   signals.async_wait([&](boost::system::error_code, int) {
+    stopping = true;
     log_event(spdlog::level::info, "stopping", {}, "stopping");
     notify_systemd("STOPPING=1");
     signals.clear();  // a second one ends the process at once, should the disk hang
     node.stop();
   });
-  io.run();
+  try {
+    io.run();
+  } catch (const std::exception& error) {
+    if (stopping || !node.outcome()) throw;
+    log_exception("this run, and starts again from its disk", error);
+    return std::nullopt;
+  }
   return node.outcome();
+}
+
+}  // namespace
+
+Outcome serve(const NodeProgram& program, const NodeConfig& config) {
+  while (true) {
+    const auto next_start = std::chrono::steady_clock::now() + kBetweenStarts;
+    if (auto outcome = serve_once(program, config)) return std::move(*outcome);
+    std::this_thread::sleep_until(next_start);
+  }
 }
 
 }  // namespace larkspur

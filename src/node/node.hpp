@@ -10,6 +10,8 @@
 namespace larkspur {
 
 // Runs until SIGTERM or SIGINT. The error, a sentence for the operator, is why it could not start or go on.
+// An exception that belongs to no connection may leave anything half done. So the node then starts again from
+// its disk, in the same process.
 tl::expected<void, std::string> serve(const NodeProgram& program, const NodeConfig& config);
 
 }  // namespace larkspur

@@ -113,6 +113,16 @@ TEST_F(LaterAnswers, AnExceptionFromTheChainsVerifyIsNoVerdictAndEndsNothing) {
   EXPECT_THAT(answers[0].body, testing::Not(HasSubstr("bad-signature")));
 }
 
+TEST_F(LaterAnswers, AnExceptionFromTheChainsExplainCostsOnlyItsDetail) {
+  program.explain = [](const auto&, auto, const auto&, NodeProgram::Answer& answer) {
+    answer.status = 0;
+    throw std::length_error("a bug");
+  };
+  submissions.submit(RawTx(chain, {0, 0}), monotonic_time() + 1min, note());
+  ASSERT_EQ(answers.size(), 1U);
+  EXPECT_EQ(answers[0].status, 422U);
+}
+
 TEST_F(LaterAnswers, ARefusalHalfwayThroughAReorganisationIsJudgedAgainAtItsEnd) {
   submissions.reorganisation_begun();
   chain.refusal = "at-the-fork";

@@ -1,0 +1,48 @@
+// What a whole node does about an exception that belongs to no connection.
+#include <gtest/gtest.h>
+
+#include <csignal>
+#include <filesystem>
+
+#include "larkspur/node.hpp"
+
+namespace larkspur {
+namespace {
+
+// The relay does its work by a timer.
+class PolicyWithABadTimer final : public Policy {
+ public:
+  using Policy::Policy;
+
+  bool has_work() const override { return true; }
+  void work() override { throw std::length_error("a bug"); }
+};
+
+// The node's first life has that policy. The second is asked to stop.
+class ChainOfTwoLives final : public Chain {
+ public:
+  ChainOfTwoLives() : Chain({.network = {'b', 'u', 'g', 's'}, .min_size = 2, .max_size = 2}) {}
+
+  std::optional<Header> read(ByteView /*bytes*/) const override { return std::nullopt; }
+  bool verify(const RawTx& /*raw*/) const override { return false; }
+  std::unique_ptr<Policy> make_policy(const Policy::Context& context) const override {
+    if (++lives == 1) return std::make_unique<PolicyWithABadTimer>(context);
+    std::raise(SIGTERM);
+    return Chain::make_policy(context);
+  }
+
+  mutable int lives = 0;
+};
+
+TEST(Restart, AfterAnExceptionInATimerTheNodeStartsAgainFromItsDisk) {
+  std::string folder = testing::TempDir() + "larkspur-restart-XXXXXX";
+  ASSERT_NE(mkdtemp(folder.data()), nullptr);
+  const ChainOfTwoLives chain;
+  const std::array arguments{"node", "--data", folder.c_str(), "--api", "127.0.0.1:0"};
+  EXPECT_EQ(run_node(arguments.size(), arguments.data(), chain), 0);
+  EXPECT_EQ(chain.lives, 2);
+  std::filesystem::remove_all(folder);
+}
+
+}  // namespace
+}  // namespace larkspur
