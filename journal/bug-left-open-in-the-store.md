@@ -1,12 +1,13 @@
 # Faults of the store that are left open
 
-Each has a test in tests/store/known_issues_test.cpp that is expected to fail. The cures below were weighed on paper, and none was built.
+Each has a test in tests/store/known_issues_test.cpp that is expected to fail. For the first two, a cure was weighed on paper, and not built. For the rest, the entry says why none exists.
 
 **Accounts are all in memory, and are never forgotten.** Each takes 50 to 100 bytes, and costs whoever makes it a confirmed payment. An empty account can't be forgotten, since its nonce
 is what stops a replay. A table on disk would let any stranger's made-up key cause a read on the event loop. It needs a filter in memory, and an admission that can wait for a read.
 
 **The event loop reads old bodies and shops' events itself.** On a stalled disk it waits, if the kernel no longer has those pages. A read that gives up won't do, since callers
 take a missing body for one that has expired, and would overlook a rival. Here too, admission would have to be able to wait.
+About 25 places read a body and need it at once, most of them in a chain's `Policy`. Calling a slow read a failed disk would stop nodes that now only pause.
 
 **Beyond four million dropped ids, a pool refuses everything in a payer's dropped range.** After a restart, the limit is lower with a `--pool-mb` under 64. [A restart alone no longer causes it](bug-dropped-ids-forgotten.md).
 Telling the dropped ids from all others takes some bytes for each, and an attacker chooses how many there are. So a node must give up its bound on the disk, or show an id twice, or refuse some that it never had.

@@ -32,7 +32,7 @@ it was synced. Three ways were considered, and only the last was built:
 - A watermark in the file's own header, written after each sync and made durable by the next. It costs a page
   written for each sync, and no sync.
 
-What remains: if power fails *and* the last synced batch is damaged too, that batch looks like a torn tail. [This has since been narrowed](bug-damaged-outbox.md), and a damaged outbox no longer stops the start.
+What remains: if power fails *and* the last synced batch is damaged too, that batch looks like a torn tail. [A second copy now makes up for it](bug-lost-last-batch.md), and [a damaged outbox](bug-damaged-outbox.md) no longer stops the start.
 
 **A disk error is final.** After a failed `fdatasync` Linux may mark the pages clean and report the next one as
 good. So nothing is retried, and recovery *rewrites* whatever lies past the watermark before it syncs and shows

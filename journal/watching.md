@@ -125,6 +125,6 @@ Honest payments sometimes shared such a tag, so it [now has 64 bits](bug-shared-
 A wiped node declines every payer until its first block, and has everything within 2 s of that. So a payment is late if its deadline falls in those 2 s.
 A cure would hold unfunded payments until the block comes. [judge.md](judge.md) says how a chain that starts late is judged.
 
-After a restart, or beyond 4 million ids, a node goes by its dropped ranges alone. It may then refuse a cheat's sale, and report a gap if the chain confirms it.
+Beyond [a limit of ids](bug-dropped-ids-forgotten.md), a node goes by its dropped ranges alone. It may then refuse a cheat's sale, and report a gap if the chain confirms it.
 
 A cheat could also hide a rival behind the shop's peers, and a cap of 9,999 on `covered_for_ms` stopped only one way of doing so. [Vouching](bug-rivals-that-stop-at-the-peers.md) has replaced it.
