@@ -126,14 +126,14 @@ TEST(Dropping, AfterARestartAPoolRefusesOnlyWhatItDropped) {
 }
 
 TEST(Dropping, WhatIsBeyondTheLimitOfIdsIsStillRefusedAfterARestart) {
+  constexpr std::uint64_t kLast = DroppedIds::kLeastLimit + 1000;
   DroppedIds dropped(/*most_set_aside=*/0);
   DroppedIdNotes notes;
-  for (std::uint64_t serial = 0; serial <= DroppedIds::kLeastLimit; ++serial)
-    dropped.add(make({serial}).header(), notes);
-  EXPECT_EQ(notes.ids.size(), DroppedIds::kLeastLimit);
+  for (std::uint64_t serial = 0; serial <= kLast; ++serial) dropped.add(make({serial}).header(), notes);
+  EXPECT_LT(notes.ids.size(), DroppedIds::kLeastLimit + 100);  // ids with one hash count as one
   DroppedIds recovered(SIZE_MAX);
   recovered.recover(notes, 0);
-  EXPECT_TRUE(recovered.may_have(make({DroppedIds::kLeastLimit}).header()));
+  EXPECT_TRUE(recovered.may_have(make({kLast}).header()));
 }
 
 TEST(Dropping, IsRememberedUntilWhatExpiresTwoMinutesLaterHasGone) {

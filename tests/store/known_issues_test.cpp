@@ -23,7 +23,7 @@ TEST(KnownIssue, AnAccountThatIsLongUnusedTakesNoMemory) {
 TEST(KnownIssue, AfterAVastFloodAPoolRefusesOnlyWhatItDropped) {
   DroppedIds dropped(/*most_set_aside=*/0);
   DroppedIdNotes notes;
-  for (std::uint64_t serial = 1; serial <= DroppedIds::kLeastLimit + 1; ++serial)
+  for (std::uint64_t serial = 1; serial <= DroppedIds::kLeastLimit + 1000; ++serial)
     dropped.add(make({serial}).header(), notes);
   DroppedIds after_restart(0);
   after_restart.recover(notes, 0);
