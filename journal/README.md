@@ -217,3 +217,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A repair of the pool trusted the clock, and overlooked lost segments](bug-repair-trusted-the-clock.md)
 - [After a restart, a pool refused spends that it had never held](bug-dropped-ids-forgotten.md)
 - [An exception in a timer ended the process](bug-exception-in-a-timer.md)
+- [The judge excused more than the promises do](bug-judge-excused-too-much.md)

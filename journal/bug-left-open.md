@@ -21,7 +21,6 @@ These were found by reading, or were admitted earlier and have not been looked a
 | late | A side of a partition under 1%, a restart on a small side, a node that is short of CPU, and packet loss at the peak. |
 | late | What [hardening.md](../docs/hardening.md#what-is-not-defended) does not defend. |
 | privacy | Senders whose own node restarts, a replay by a spy on the stem, and the other cases of [the threat model](../docs/threat-model.md). |
-| the lab | The judge still has excuses that docs/interfaces.md lacks: for Tor, for payers over their cap, and for a silent rival during any fault. It never judges `hit_rate_proxied`. |
 
 ## The tests of old findings pass partly by luck
 

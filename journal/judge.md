@@ -166,6 +166,8 @@ Every expectation that changed after `a1d45d3` was read by someone who had not c
 Three excuses remain that the text does not give: the sender that can't reach most public nodes, the 5 s for refusals, and the 64 keys.
 Without the first and the last, 5 of 199 scenarios with a send proxy fail (seeds 298, 482, 949, 991 and 1478). The first and the last [are gone now](bug-tor-recipients-away.md).
 
+[A seventh look](bug-judge-excused-too-much.md) narrowed five more excuses. [docs/interfaces.md](../docs/interfaces.md#how-the-lab-reads-the-exceptions) lists those that stay.
+
 ## When a backlog can't fit a link
 
 The rule was that the bare payload must take over 30 s at the link's full rate. That asks the impossible of a backlog just under the line,

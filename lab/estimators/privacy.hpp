@@ -64,6 +64,7 @@ struct Privacy {
   PrivacyFigures best;      // for each figure, the highest of any estimator
   std::map<std::string, PrivacyFigures> estimators;
   ByKind<std::size_t> senders_of;
+  std::size_t senders_proxied = 0;  // not among the others
   // If some senders' own nodes went down: `best` for the others, and for those.
   struct ByUptime {
     PrivacyFigures stayed_up, went_down;

@@ -142,7 +142,9 @@ Privacy score_all(const GuessesByEstimator& guesses, std::span<const TrueSource>
   Privacy privacy;
   std::set<NodeIndex> senders;
   for (const TrueSource& source : truth) {
-    if (source.proxied || !senders.insert(source.node).second) continue;
+    if (!senders.insert(source.node).second) continue;
+    privacy.senders_proxied += source.proxied ? 1 : 0;
+    if (source.proxied) continue;
     ++privacy.senders;
     ++privacy.senders_of[source.kind];
     if (source.went_down && !privacy.by_uptime) privacy.by_uptime = Privacy::ByUptime{};

@@ -134,10 +134,11 @@ ShopFigures judge_shops(const Evidence& evidence, Violations& violations) {
   judge_rivals(evidence, logs, figures, violations);
   judge_sales(evidence, logs, figures, violations);
   const SpendBook book(evidence);
+  const OverCap over_cap(evidence);
   for (const ShopLog& shop : logs) {
     judge_covers(evidence, book, shop, violations);
     judge_staleness(evidence, shop, figures, violations);
-    judge_honest_sales(evidence, shop, violations);
+    judge_honest_sales(evidence, over_cap, shop, violations);
   }
   judge_waits(evidence, book, figures, violations);
   time_watching(evidence, figures);

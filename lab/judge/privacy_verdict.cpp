@@ -24,13 +24,12 @@ std::optional<std::string> outside_the_promise(const Plan& plan, const std::opti
                          100 * static_cast<double>(spies) / nodes, adjective(kind), 100 * kPromisedSpyShare);
     }
   }
-  if (privacy->senders < kLeastSenders)
-    return fmt::format("{} nodes sent, and it takes {}", privacy->senders, kLeastSenders);
+  if (std::max(privacy->senders, privacy->senders_proxied) < kLeastSenders)
+    return fmt::format("{} nodes sent, and it takes {}", std::max(privacy->senders, privacy->senders_proxied),
+                       kLeastSenders);
   if (std::ranges::any_of(plan.scenario.load,
                           [](const auto& load) { return load.skew > 0 && !load.once_each; }))
     return "with skew, a few busy senders make one run a lottery; take the mean over seeds";
-  if (privacy->by_uptime && privacy->by_uptime->senders_down == privacy->senders)
-    return "every sender's own node went down";
   return std::nullopt;
 }
 
@@ -50,22 +49,28 @@ void judge_privacy(const Plan& plan, Result& result) {
   }
   result.privacy_judged = true;
   const Privacy& privacy = *result.privacy;
-  for (const NodeKind kind : kNodeKinds) {
-    if (privacy.senders_of[kind] == 0 || privacy.senders_of[kind] >= kLeastSenders) continue;
+  const auto note_if_few = [&](std::string_view kind, std::size_t senders) {
+    if (senders == 0 || senders >= kLeastSenders) return;
     result.privacy_notes.push_back(
-        fmt::format("The privacy of {} senders was not judged by itself: {} sent, and it takes {}.",
-                    adjective(kind), privacy.senders_of[kind], kLeastSenders));
-  }
+        fmt::format("The privacy of {} senders was not judged by itself: {} sent, and it takes {}.", kind,
+                    senders, kLeastSenders));
+  };
+  for (const NodeKind kind : kNodeKinds) note_if_few(adjective(kind), privacy.senders_of[kind]);
+  note_if_few("proxied", privacy.senders_proxied);
+  const auto hold = [&](std::string_view name, std::size_t senders, std::optional<double> share) {
+    if (senders < kLeastSenders || share < kPrivacyLimit) return;
+    result.violations.add(
+        {.promise = Broken::kPrivate,
+         .detail = fmt::format("the best estimator's {} is {:.1f}%", name, 100 * share.value_or(0))});
+  };
   // Senders whose nodes went down count like any other, but must not hide a leak among the rest.
   const PrivacyFigures& stayed_up = privacy.by_uptime ? privacy.by_uptime->stayed_up : privacy.best;
   for (const auto& [name, figure, promised, only] : kPrivacyFigures) {
-    if (!promised || (only && privacy.senders_of[*only] < kLeastSenders)) continue;
-    const double share = std::max(privacy.best.*figure, stayed_up.*figure).value_or(0);
-    if (share >= kPrivacyLimit) {
-      result.violations.add({.promise = Broken::kPrivate,
-                             .detail = fmt::format("the best estimator's {} is {:.1f}%", name, 100 * share)});
-    }
+    if (promised)
+      hold(name, only ? privacy.senders_of[*only] : privacy.senders,
+           std::max(privacy.best.*figure, stayed_up.*figure));
   }
+  hold("hit_rate_proxied", privacy.senders_proxied, privacy.best.hit_rate_proxied);
 }
 
 }  // namespace larkspur::lab

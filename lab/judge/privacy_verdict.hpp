@@ -1,5 +1,5 @@
 // The fifth promise. It is about a share of many senders, so a run with too few, or with more spies than
-// promised, is measured and not judged. Senders whose own node went down are promised nothing.
+// promised, is measured and not judged. Senders with a send proxy are a kind of their own.
 #pragma once
 
 #include "lab/judge/record/result.hpp"

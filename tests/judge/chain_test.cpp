@@ -265,6 +265,52 @@ TEST(Settlement, APayerIsOwedEveryPaymentUpToTheCapAndNoneBeyondIt) {
   }
 }
 
+TEST(Settlement, OnlyTheSurplusOfAPayerOverTheCapIsExcused) {
+  for (const auto& [missing, broken] :
+       {std::pair(0U, "lost late"), {9U, "lost late"}, {10U, ""}, {11U, ""}}) {
+    ChainedRun run;
+    for (TxIndex tx = 0; tx < 12; ++tx) {
+      run.acknowledge(2, 1, 1000);
+      if (tx != missing) run.deliver_to_all_but(tx, 2);
+    }
+    EXPECT_EQ(run.broken(), broken) << missing;
+  }
+}
+
+TEST(Settlement, ANonceThatAPayerOverTheCapSkippedCountsAsTheSmallestPayment) {
+  for (const auto& [skipped, broken] : {std::pair(6, "lost late"), {7, ""}}) {
+    ChainedRun run;
+    for (int count = 0; count < skipped; ++count) run.record.answers[run.acknowledge(2, 1, 1000)] = {};
+    for (int count = 0; count < 11; ++count) {
+      const TxIndex tx = run.acknowledge(2, 1, 1000);
+      if (count != 8) run.deliver_to_all_but(tx, 2);
+    }
+    EXPECT_EQ(run.broken(), broken) << skipped;
+  }
+}
+
+TEST(Settlement, ARepeatOfFreshFundsMayBeUnfundedOnlyAtANodeThatLackedABlock) {
+  for (const auto& [sent, broken] : {std::pair(4.5, ""), {5.5, "refused_needlessly"}}) {
+    ChainedRun run;
+    run.block(4, {});
+    const TxIndex tx = run.acknowledge(2, sent);
+    run.plan.submissions[tx].fresh_funds = true;
+    run.deliver_to_all_but(tx, 8);
+    run.repeat(tx, 3, 6, "unfunded");
+    EXPECT_EQ(run.broken(), broken) << sent;
+  }
+}
+
+TEST(Settlement, ACrashExcusesNoConflictWithARivalThatWasYetToBeSent) {
+  for (const auto& [rival_sent, needless] : {std::pair(1.5, 0), {2.5, 1}}) {
+    ChainedRun run;
+    run.fault(FaultKind::kCrash, 2.2, 4, {3});
+    const TxIndex rival = run.acknowledge(2, rival_sent);
+    run.make_rivals(rival, run.submit(3, 2, 2, "conflict"));
+    EXPECT_EQ(run.result().violations.count(Broken::kRefusedNeedlessly), needless) << rival_sent;
+  }
+}
+
 TEST(Settlement, BeingOverTheCapExcusesNoOtherPayerAndNothingAfterItIsSettled) {
   struct Case {
     NodeIndex sender;

@@ -223,6 +223,25 @@ TEST(Private, SendersWhoseOwnNodeWentDownCountLikeAnyOther) {
   EXPECT_EQ(privacy_verdict(privacy), "private");
 }
 
+TEST(Private, ARunIsJudgedThoughEverySendersNodeWentDown) {
+  Privacy privacy = of_senders(1000, 0, {.hit_rate = 0.22});
+  privacy.by_uptime = Privacy::ByUptime{{}, {.hit_rate = 0.22}, 1000};
+  EXPECT_EQ(privacy_verdict(privacy), "private");
+}
+
+TEST(Private, AThousandSendersWithASendProxyAreJudgedAsAKindOfTheirOwn) {
+  const auto verdict = [](std::size_t direct, std::size_t proxied, double named) {
+    Privacy privacy = of_senders(direct, 0, {.hit_rate_proxied = named});
+    privacy.senders_proxied = proxied;
+    return privacy_verdict(privacy);
+  };
+  EXPECT_EQ(verdict(0, 1000, 0.2), "private");
+  EXPECT_EQ(verdict(1000, 1000, 0.2), "private");
+  EXPECT_EQ(verdict(0, 1000, 0.199), "");
+  EXPECT_EQ(verdict(1000, 999, 0.9),
+            "|The privacy of proxied senders was not judged by itself: 999 sent, and it takes 1000.");
+}
+
 TEST(Private, AnEstimatorThatReachedItsBudgetIsNotedAndExcusesNothing) {
   Privacy privacy = of_senders(1000, 0, {.hit_rate = 0.22});
   privacy.over_budget = {.thinned = 3, .given_up = 1};

@@ -18,6 +18,22 @@ TEST(SilentRival, APaymentMustLoseItsCoverWithinTenSecondsOfARivalsBeingCovered)
   }
 }
 
+TEST(SilentRival, AFaultLiftsTheTenSecondsOnlyIfOneOfTheTwoNodesMayHaveMissedAPayment) {
+  struct Case {
+    NodeIndex node;
+    double until;
+    std::string broken;
+  };
+  for (const auto& [node, until, broken] :
+       {Case{4, 1.5, "silent_rival"}, {3, 0.5, "silent_rival"}, {3, 1.5, ""}, {2, 1.5, ""}}) {
+    ShopRun run;
+    run.fault(FaultKind::kPause, 0, until, {node});
+    const TxIndex first = run.overspend(0, 2000);
+    run.race(first, run.overspend(0, 2000), 20);
+    EXPECT_EQ(run.broken(), broken) << node << " until " << until;
+  }
+}
+
 TEST(SilentRival, TheHalvesOfADoubleSpendAreRivals) {
   ShopRun run;
   run.make_rivals(run.acknowledge(2, 1), run.acknowledge(3, 1));

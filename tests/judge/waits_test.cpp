@@ -55,6 +55,14 @@ TEST(HonestSale, MustBeCoveredAndCountedWhileTheShopWatchesInCalmTimes) {
   EXPECT_EQ(run.rules(), "");
 }
 
+TEST(HonestSale, OnlyTheSurplusOfAPayerOverTheCapNeedsNoCover) {
+  ShopRun run;
+  for (int count = 0; count < 12; ++count) run.deliver_to_all_but(run.acknowledge(2, 1, 1000), 2, {});
+  run.record.shops.events.try_emplace(5);
+  run.record.shops.vigils[5].watching = {{0s, kForever}};
+  EXPECT_EQ(run.rules(), "never_covered 10");
+}
+
 TEST(UnpaidSale, NothingIsPromisedBeforeTenThousandMilliseconds) {
   for (const auto& [until, unpaid] : {std::pair(39.9, 0), {40.1, 1}}) {
     Purchase run;

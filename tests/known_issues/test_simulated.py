@@ -50,8 +50,3 @@ def test_no_payment_is_late_in_the_runs_that_nobody_has_traced(flags):
 
 def test_no_rival_stays_silent_between_full_pools():
     swarm("--shops --seed 120 --set network.pool_mb=0.1")
-
-
-@pytest.mark.parametrize("seed", [9200848, 9210001])
-def test_the_judge_demands_no_cover_for_what_is_over_a_payers_cap(seed):
-    swarm(f"--shops --seed {seed}")

@@ -89,6 +89,10 @@ TEST(SwarmFinding, NoWalletIsRefusedWhileTorCarriesPaymentsToAnybody) {
   for (const std::uint64_t seed : {3959, 9489, 25576}) expect_promises_kept(random_scenario(seed));
   expect_promises_kept(random_scenario(30374, Cheats::kAlways));
 }
+TEST(SwarmFinding, NoCoverIsDemandedForTheSurplusOfAPayerOverTheCap) {
+  for (const std::uint64_t seed : {9200848, 9210001})
+    expect_promises_kept(random_scenario(seed, Cheats::kAlways));
+}
 TEST(SwarmFinding, WipedNodesFindTheirOnlySeedAsSoonAsItIsBack) {
   for (const std::uint64_t seed : {52, 71, 126}) expect_promises_kept(seed, {.seeds = 1});
 }

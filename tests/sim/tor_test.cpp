@@ -71,6 +71,7 @@ TEST(TorTeeth, WithEveryProtectionNoEstimatorDoesMuchBetterThanChance) {
   EXPECT_LT(privacy.best.hit_rate_proxied.value(), 0.1);
   EXPECT_EQ(privacy.best.hit_rate, std::nullopt);
   EXPECT_EQ(privacy.senders, 0);
+  EXPECT_EQ(privacy.senders_proxied, 50);
 }
 
 }  // namespace

@@ -2,7 +2,8 @@
 //
 // A clock needs a source: the sender, present with its disk from start to deadline, or an honest node that
 // had the transaction by the time the sender left and that stays connected. No clock outlasts the
-// transaction, and none binds if the chain replaces that first. None runs while its payer is over the cap.
+// transaction, and none binds if the chain replaces that first. None runs while it is its payer's surplus
+// (over_cap.hpp).
 //
 // A sender with a send proxy is a source only while Tor works (`tor_outages`), and its clocks start again
 // after.

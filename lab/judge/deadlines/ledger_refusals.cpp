@@ -14,7 +14,8 @@ bool LedgerRefusals::excuses(TxIndex submission) {
   if (answer.refusal == "conflict") return conflicts(tx, answer);
   if (!plan.settings.chain_ledger) return false;
   // A node that is behind the payer's own may have let a later payment in on this one's money.
-  if (answer.refusal == "unfunded") return tx != submission && plan.submissions[tx].fresh_funds;
+  if (answer.refusal == "unfunded")
+    return tx != submission && plan.submissions[tx].fresh_funds && was_behind(tx, answer);
   if (answer.refusal != "queue-full") return false;
   const std::size_t disk = evidence_.cohorts.of(node_).disk_at(answer.sent);
   const std::size_t bytes =
@@ -27,6 +28,15 @@ bool LedgerRefusals::excuses(TxIndex submission) {
   return std::max(bytes, stops_soon(answer) ? bytes_out(spend_of(plan, tx).payer, answer.answered) : 0) +
              more >
          plan.settings.sender_cap;
+}
+
+bool LedgerRefusals::was_behind(TxIndex tx, const Answer& answer) const {
+  const Settlements& settlements = evidence_.record.settlements;
+  const Duration signed_at = std::min(evidence_.record.answers[tx].sent, answer.sent);
+  const auto blocks = static_cast<BlockNumber>(std::ranges::upper_bound(settlements.made, signed_at) -
+                                               settlements.made.begin());
+  const std::size_t disk = evidence_.cohorts.of(node_).disk_at(answer.sent);
+  return settlements.heard_of(node_, disk, blocks).end >= evidence_.record.answers[tx].sent;
 }
 
 bool LedgerRefusals::stops_soon(const Answer& answer) const {
@@ -55,7 +65,14 @@ bool LedgerRefusals::conflicts(TxIndex tx, const Answer& answer) const {
   const Cohort& cohort = evidence_.cohorts.of(node_);
   // Deliveries are timed to the millisecond, and a crash may take one before its stream shows it.
   return from_tick(stream_.arrivals(cohort.disk_at(answer.sent))[rival]) <= answer.answered + 1ms ||
-         stops_soon(answer);
+         (stops_soon(answer) && was_sent(rival, answer.answered));
+}
+
+bool LedgerRefusals::was_sent(TxIndex tx, Duration by) const {
+  for (TxIndex index = tx; index < evidence_.plan.submissions.size(); ++index) {
+    if (evidence_.plan.submissions[index].tx == tx && evidence_.record.answers[index].sent <= by) return true;
+  }
+  return false;
 }
 
 Span LedgerRefusals::held(TxIndex tx, std::size_t disk) {

@@ -18,6 +18,9 @@ class LedgerRefusals {
 
  private:
   bool conflicts(TxIndex tx, const Answer& answer) const;
+  // Whether this node lacked a block that had been made when the payment was first sent.
+  bool was_behind(TxIndex tx, const Answer& answer) const;
+  bool was_sent(TxIndex tx, Duration by) const;
   bool stops_soon(const Answer& answer) const;
   // What any node had taken from this payer by then, and this node did not know to be settled.
   std::size_t bytes_out(Payer payer, Duration at) const;

@@ -13,24 +13,38 @@ OverCap::OverCap(const Evidence& evidence) : plan_(evidence.plan) {
     Duration& first = taken[plan_.submissions[index].tx];
     if (answer.refusal.empty()) first = std::min(first, answer.sent);
   }
-  std::map<Payer, std::vector<std::pair<Span, std::size_t>>> unsettled;
+  std::map<Payer, std::vector<Nonce>> payers;
   for (TxIndex tx = 0; tx < taken.size(); ++tx) {
-    if (taken[tx] == kForever) continue;
+    if (plan_.submissions[tx].tx != tx || !plan_.submissions[tx].valid()) continue;
     const TxFacts::Entry entry = evidence.catalogue[tx];
-    const Duration leaves =
-        std::min(evidence.record.settlements.finally_settled_at(tx), from_tick(entry.expires));
-    unsettled[spend_of(plan_, tx).payer].emplace_back(Span{taken[tx], leaves}, entry.size);
+    const Spend spend = spend_of(plan_, tx);
+    const Duration settled = evidence.record.settlements.finally_settled_at(tx);
+    payers[spend.payer].push_back(
+        {spend.nonce, settled, {taken[tx], std::min(settled, from_tick(entry.expires))}, entry.size});
   }
-  for (const auto& [payer, entries] : unsettled) {
+  for (auto& [payer, nonces] : payers) {
+    std::vector<std::pair<Span, std::size_t>> entries;
+    for (const Nonce& nonce : nonces) entries.emplace_back(nonce.out, nonce.bytes);
     if (auto spans = Occupancy(entries).above(plan_.settings.sender_cap); !spans.empty())
-      spans_[payer] = std::move(spans);
+      cheats_[payer] = {std::move(nonces), std::move(spans)};
   }
 }
 
 bool OverCap::during(TxIndex tx, Duration first, Duration last) const {
-  if (spans_.empty()) return false;
-  const auto found = spans_.find(spend_of(plan_, tx).payer);
-  return found != spans_.end() && any_touches(found->second, first, last);
+  if (cheats_.empty()) return false;
+  const Spend spend = spend_of(plan_, tx);
+  const auto cheat = cheats_.find(spend.payer);
+  if (cheat == cheats_.end() || !any_touches(cheat->second.over_cap, first, last)) return false;
+  std::vector<std::pair<Span, std::size_t>> entries;
+  for (const auto& [number, settled, out, bytes] : cheat->second.nonces) {
+    if (number > spend.nonce || settled <= first) continue;
+    entries.emplace_back(Span{first, settled}, layout::kMinSize);
+    entries.emplace_back(out, std::max(bytes, layout::kMinSize) - layout::kMinSize);
+  }
+  return std::ranges::any_of(Occupancy(entries).above(plan_.settings.sender_cap), [&](const Span& span) {
+    return span.touches(first, last) && any_touches(cheat->second.over_cap, std::max(first, span.begin),
+                                                    std::min(last, span.end - Duration{1}));
+  });
 }
 
 }  // namespace larkspur::lab

@@ -15,8 +15,12 @@ constexpr Duration kTimeToCount = kReach99Limit + kShopsWait;
 
 class HonestSales {
  public:
-  HonestSales(const Evidence& evidence, const ShopLog& shop, const Vigil& vigil)
-      : evidence_(evidence), shop_(shop), vigil_(vigil), hostile_(hostile_majorities(evidence, shop.node)) {
+  HonestSales(const Evidence& evidence, const OverCap& over_cap, const ShopLog& shop, const Vigil& vigil)
+      : evidence_(evidence),
+        over_cap_(over_cap),
+        shop_(shop),
+        vigil_(vigil),
+        hostile_(hostile_majorities(evidence, shop.node)) {
     for (const CoverReading& reading : vigil.readings) readings_.emplace(reading.tx, &reading);
   }
 
@@ -27,6 +31,7 @@ class HonestSales {
   bool is_calm(TxIndex tx, Duration from, Duration to) const;
 
   const Evidence& evidence_;
+  const OverCap& over_cap_;
   const ShopLog& shop_;
   const Vigil& vigil_;
   std::vector<Span> hostile_;
@@ -49,7 +54,7 @@ std::optional<Violation> HonestSales::judge_cover(TxIndex tx) const {
   const auto in_time = [&](const ShopLog::Shown& shown) { return shown.span.begin <= due; };
   const Cohort& sender = evidence_.cohorts.of(evidence_.plan.submissions[tx].node);
   if (std::ranges::any_of(shop_.of(tx), in_time) || !is_calm(tx, acknowledged, due) ||
-      sender.away_from(acknowledged) <= due)
+      sender.away_from(acknowledged) <= due || over_cap_.during(tx, acknowledged, due))
     return std::nullopt;
   return Violation{
       Broken::kLate, tx, shop_.node,
@@ -80,11 +85,12 @@ std::optional<Violation> HonestSales::judge_count(TxIndex tx) const {
 
 }  // namespace
 
-void judge_honest_sales(const Evidence& evidence, const ShopLog& shop, Violations& violations) {
+void judge_honest_sales(const Evidence& evidence, const OverCap& over_cap, const ShopLog& shop,
+                        Violations& violations) {
   const Plan& plan = evidence.plan;
   const auto vigil = evidence.record.shops.vigils.find(shop.node);
   if (vigil == evidence.record.shops.vigils.end() || evidence.record.shops.sales_only) return;
-  const HonestSales sales(evidence, shop, vigil->second);
+  const HonestSales sales(evidence, over_cap, shop, vigil->second);
   std::map<Payer, Duration> gap_until;  // an earlier nonce was skipped or refused
   for (TxIndex tx = 0; tx < plan.submissions.size(); ++tx) {
     const Submission& submission = plan.submissions[tx];

@@ -28,6 +28,8 @@ class Cheat {
  private:
   bool are_rivals(TxIndex one, TxIndex other) const;
   bool binds(const Cover& mine, const Cover& theirs, Duration start, Duration deadline) const;
+  // Whether the node of `mine` may have missed either payment, and has promise 2's longer time to catch up.
+  bool is_backlog(const Cover& mine, const Cover& theirs, Duration start) const;
   // The start of a clock of this length that `mine` outlasted, if there is one.
   std::optional<Duration> outlasted(const Cover& mine, const Cover& theirs, Duration allowed) const;
 
@@ -87,6 +89,22 @@ bool Cheat::binds(const Cover& mine, const Cover& theirs, Duration start, Durati
   return is_bound(mine, theirs) && is_bound(theirs, mine);
 }
 
+bool Cheat::is_backlog(const Cover& mine, const Cover& theirs, Duration start) const {
+  const Cohorts& cohorts = evidence_.cohorts;
+  const Cohort& cohort = mine.shop->cohort;
+  return std::ranges::any_of(std::array{mine.shown->tx, theirs.shown->tx}, [&](TxIndex tx) {
+    const Submission& submission = evidence_.plan.submission(tx);
+    const Duration since = std::clamp(submission.at, start - kReachAllLimit, start);
+    const auto parts_it_from_the_sender = [&](const Fault& partition) {
+      return partition.span.touches(since, start) &&
+             cohorts.faults().cut(mine.shop->node, submission.node, std::max(since, partition.span.begin));
+    };
+    return !cohorts.connected(cohort, theirs.shop->cohort, since, start) ||
+           any_touches(cohort.too_slow, since, start) ||
+           std::ranges::any_of(cohorts.partitions(), parts_it_from_the_sender);
+  });
+}
+
 std::optional<Duration> Cheat::outlasted(const Cover& mine, const Cover& theirs, Duration allowed) const {
   const Span span = mine.shown->span, other = theirs.shown->span;
   const Duration first = std::max(span.begin, other.begin);
@@ -99,11 +117,7 @@ std::optional<Duration> Cheat::outlasted(const Cover& mine, const Cover& theirs,
   }
   for (const Duration start : starts) {
     if (!other.contains(start) || start == kForever || !span.contains(start + allowed)) continue;
-    // After a fault, promise 2 has only its longer deadline.
-    const auto is_recent = [&](const Fault& fault) {
-      return fault.span.touches(start - kReachAllLimit, start);
-    };
-    if (allowed < kReachAllLimit && std::ranges::any_of(evidence_.cohorts.faults().all(), is_recent))
+    if (allowed < kReachAllLimit && (is_backlog(mine, theirs, start) || is_backlog(theirs, mine, start)))
       continue;
     if (binds(mine, theirs, start, start + allowed)) return start;
   }

@@ -6,7 +6,7 @@
 // A clock starts whenever rivals are covered at the same moment at two nodes. It has promise 2's deadlines
 // and excuses. Like those, it ends when the chain settles either payment. Nodes are taken to have the same
 // blocks, so it also ends with any block that chooses between spends of this payer, or undoes a settlement of
-// its.
+// its. The 10 s are lifted only if one of the two nodes has been away or cut off since a payment was sent.
 #pragma once
 
 #include "lab/judge/shops/shop_log.hpp"
