@@ -218,3 +218,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [After a restart, a pool refused spends that it had never held](bug-dropped-ids-forgotten.md)
 - [An exception in a timer ended the process](bug-exception-in-a-timer.md)
 - [The judge excused more than the promises do](bug-judge-excused-too-much.md)
+- [A stranger could keep a new sender behind Tor to its seeds](bug-short-answers-kept-a-sender-to-its-seeds.md)

@@ -5,7 +5,6 @@
 ## Not yet attempted
 
 - A public node on a slow upload, and a chain that starts late.
-- Floods at the seeds.
 - Privacy under poisoned discovery, under echoing black holes with other spies, and under restarts in waves.
 
 ## Known, and with no test

@@ -11,6 +11,9 @@ namespace larkspur {
 
 class AddressServer {
  public:
+  // A sender with a send proxy knows a short answer by this size, and asks again.
+  static constexpr std::size_t kShortAnswer = 32;
+
   // `book` and `random` must outlive it.
   AddressServer(const AddressBook& book, Random& random, bool listens)
       : book_(book), random_(random), budgets_(listens ? kBudgets : 1, RateLimiter(kAddressesAnswered)) {}
@@ -28,7 +31,6 @@ class AddressServer {
  private:
   static constexpr std::size_t kBudgets = 64;
   static constexpr Rate kAddressesAnswered{std::chrono::milliseconds(2), 4096};
-  static constexpr std::size_t kShortAnswer = 32;
 
   const AddressBook& book_;
   Random& random_;

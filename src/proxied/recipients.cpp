@@ -17,8 +17,7 @@ constexpr Duration kLongestRetryWithNoList = std::chrono::minutes(1);
 constexpr Duration kMeanFirstRefresh = std::chrono::minutes(2);
 
 // Or a liar could make its first list last, by never answering again. The other seeds do without it.
-// That holds only while most of them work. A stranger can make rounds fail at every seed, by asking for so
-// many addresses that answers are cut short.
+// That holds only while most of them work. A stranger can make rounds fail at every seed, by a flood.
 constexpr unsigned kMostFailedRounds = 5;
 
 template <typename Value>

@@ -17,7 +17,7 @@ bool Visitor::congested(Time now) const {
 void Visitor::begin(Time now, Errand errand, ProxyVisit visit, bool new_circuit) {
   visit.id = VisitId{next_id_++};
   const auto wanted =
-      static_cast<std::uint16_t>(std::holds_alternative<SeedIndex>(errand) ? wire::kMaxAddresses : 0);
+      static_cast<std::uint16_t>(std::holds_alternative<Ask>(errand) ? wire::kMaxAddresses : 0);
   visit.messages.emplace_back(wire::Introduce{.purpose = wire::Introduce::Purpose::kVisit, .wanted = wanted});
   if (std::holds_alternative<KeyRoutes::Delivery>(errand)) stalls_.set(now + kStalledAfter, visit.id);
   queue_.began(now, visit.id, new_circuit);
@@ -34,7 +34,12 @@ bool Visitor::begin_next(Time now) {
   }
   if (health_.down() || now < queue_.free_at()) return false;
   if (const auto seed = recipients_.poll_seed(now)) {
-    begin(now, *seed, {.to = *seed, .circuit = routes_.new_circuit()});
+    const auto ask = std::make_shared<SeedAsk>(*seed, routes_.new_circuit());
+    begin(now, ask, {.to = *seed, .circuit = ask->circuit});
+    return true;
+  }
+  if (const auto ask = further_asks_.poll(now)) {
+    begin(now, *ask, {.to = (*ask)->seed, .circuit = (*ask)->circuit}, false);
     return true;
   }
   auto delivery = routes_.poll(now);
@@ -63,26 +68,34 @@ void Visitor::tick(Time now) {
 Time Visitor::deadline() const {
   const Time timers = std::min(health_.deadline(), clogged_ ? kNever : stalls_.deadline());
   if (open_.size() >= most_open_) return timers;
-  const Time due = health_.down() ? kNever : std::min(recipients_.deadline(), routes_.next_due());
+  const Time due = health_.down()
+                       ? kNever
+                       : std::min({recipients_.deadline(), further_asks_.deadline(), routes_.next_due()});
   return std::min({timers, health_.next_probe(), std::max(due, queue_.free_at())});
+}
+
+void Visitor::ask_ended(Time now, const Ask& ask, const VisitResult& result) {
+  for (unsigned more = ask->ended(result); more > 0; --more) further_asks_.set(now, ask);
+  if (!ask->over()) return;
+  auto addresses = ask->answer();
+  addresses ? recipients_.answered(now, ask->seed, std::move(*addresses))
+            : recipients_.failed(now, ask->seed);
 }
 
 void Visitor::ended(Time now, VisitId id, const VisitResult& result) {
   const auto visit = open_.extract(id);
   if (visit.empty()) return;
-  const auto* seed = std::get_if<SeedIndex>(&visit.mapped().errand);
+  if (const auto* ask = std::get_if<Ask>(&visit.mapped().errand)) ask_ended(now, *ask, result);
   const auto* delivery = std::get_if<KeyRoutes::Delivery>(&visit.mapped().errand);
   queue_.ended(id, result.has_value());
   routes_.heard_from(visit.mapped().to, result.has_value());
   if (result) {
     ++answered_;
     health_.visit_answered();
-    if (seed != nullptr) recipients_.answered(now, *seed, result->addresses);
     if (delivery != nullptr) routes_.delivered(*delivery);
   } else {
     ++failed_;
     if (result.error() == VisitFailure::kNoProxy) health_.reached(false);
-    if (seed != nullptr) recipients_.failed(now, *seed);
     if (delivery != nullptr) routes_.failed(now, *delivery);
   }
 }

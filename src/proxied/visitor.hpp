@@ -1,12 +1,15 @@
 // Makes the visits through the proxy: those that carry payments, those that ask a seed for addresses, and
-// those that test a proxy that seems down. A visit of the last two kinds has a circuit to itself.
+// those that test a proxy that seems down. A probe has a circuit to itself, and so has each `SeedAsk`.
 //
 // While the proxy is down, nothing waits here. The caller sends its payments again once it is up.
 #pragma once
 
+#include <memory>
+
 #include "proxied/key_routes.hpp"
 #include "proxied/proxy_health.hpp"
 #include "proxied/proxy_queue.hpp"
+#include "proxied/seed_ask.hpp"
 
 namespace larkspur {
 
@@ -36,7 +39,8 @@ class Visitor {
 
  private:
   struct Probe {};
-  using Errand = std::variant<KeyRoutes::Delivery, SeedIndex, Probe>;
+  using Ask = std::shared_ptr<SeedAsk>;
+  using Errand = std::variant<KeyRoutes::Delivery, Ask, Probe>;
 
   struct Open {
     Errand errand;
@@ -46,6 +50,7 @@ class Visitor {
   void begin(Time now, Errand errand, ProxyVisit visit, bool new_circuit = true);
   // Returns whether there was one.
   bool begin_next(Time now);
+  void ask_ended(Time now, const Ask& ask, const VisitResult& result);
 
   Random random_;
   Recipients recipients_;
@@ -55,6 +60,7 @@ class Visitor {
   std::size_t most_open_;
   std::map<VisitId, Open> open_;
   Timers<VisitId> stalls_;
+  Timers<Ask> further_asks_;
   bool clogged_ = false;  // at the last `tick`
   Fifo<ProxyVisit> begun_;
   std::uint64_t next_id_ = 0;

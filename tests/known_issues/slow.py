@@ -28,6 +28,6 @@ def test_strangers_with_thousands_of_addresses_keep_no_restarted_node_out():
     script("slots_filled_from_many_groups")
 
 
-@usually_fails
+# Fixed too.
 def test_a_flood_at_the_seeds_stops_no_new_sender_that_uses_tor():
     script("proxied_sender_blocked_at_seeds")

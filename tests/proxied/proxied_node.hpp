@@ -77,6 +77,7 @@ struct ProxiedNode : Watched {
 
   // How the far end answers. By default every node does.
   std::function<std::optional<VisitFailure>(const Destination&)> fails = [](auto) { return std::nullopt; };
+  std::function<void(const CircuitTag&, std::vector<NetAddress>&)> alter_answer = [](auto&, auto&) {};
   std::size_t most_visits = ProxyVisit::kMostOpen;
   unsigned seeds_name = 200;
   Duration visit_takes = 500ms;
@@ -125,6 +126,7 @@ struct ProxiedNode : Watched {
     EXPECT_EQ(introduction.listens_at, NetAddress{});
     seen.wanted = introduction.wanted;
     VisitResult result = wire::Addresses{.addresses = public_addresses(0, seen.wanted > 0 ? seeds_name : 0)};
+    if (seen.wanted > 0) alter_answer(visit.circuit, result->addresses);
     if (const auto failure = fails(visit.to)) result = tl::unexpected(*failure);
     if (circuits_.insert(visit.circuit).second)
       proxy_free_at = std::max(proxy_free_at, network.time()) + circuit_takes;

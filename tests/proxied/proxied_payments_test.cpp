@@ -220,6 +220,26 @@ TEST(ProxiedPayments, ASeedThatIsGoneDoesNotMakeTheProxySeemDown) {
   EXPECT_GE(world.own->status().visits_failed, 2 * Recipients::kAsksInARound);
 }
 
+TEST(ProxiedPayments, ANewNodeGetsItsRecipientsThoughEverySeedCutsItsAnswersShortAndAnExitLies) {
+  ProxiedNode world;
+  Random chance(seed_of(4));
+  std::map<CircuitTag, std::size_t> circuits;
+  world.seeds_name = wire::kMaxAddresses;
+  world.alter_answer = [&](const CircuitTag& circuit, std::vector<NetAddress>& addresses) {
+    if (circuits.try_emplace(circuit, circuits.size()).first->second % Recipients::kAsksInARound == 0)
+      addresses = public_addresses(1000, wire::kMaxAddresses);
+    for (std::size_t place = 0; place < AddressServer::kShortAnswer; ++place)
+      std::swap(addresses[place], addresses[place + chance.below(addresses.size() - place)]);
+    addresses.resize(AddressServer::kShortAnswer);
+  };
+  world.recipients.clear();
+  world.restart_all();
+  world.run(2500ms);
+  EXPECT_GT(world.own->status().recipients, 450);
+  EXPECT_LE(world.own->status().recipients, wire::kMaxAddresses);
+  EXPECT_EQ(circuits.size(), ProxiedNode::kSeeds * Recipients::kAsksInARound);
+}
+
 TEST(ProxyHealth, AFreezeIsNotHeldAgainstTheProxyAndSeveralProbesBeginTogether) {
   ProxyHealth health;
   for (unsigned visits = 0; visits < ProxyHealth::kSeveralVisits; ++visits) health.visit_began({});
