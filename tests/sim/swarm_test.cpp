@@ -82,7 +82,7 @@ TEST(SwarmFinding, NoShopShipsBesideARivalThatStoppedAtItsPeers) {
 }
 TEST(SwarmFinding, PaymentsThroughTorAreInTimeWhileRecipientsAreAway) {
   for (const std::uint64_t seed : {482, 949, 23226, 619811}) expect_promises_kept(random_scenario(seed));
-  for (const std::uint64_t seed : {482, 576, 949, 1196, 706944})
+  for (const std::uint64_t seed : {482, 576, 949, 1196, 706944, 708995})
     expect_promises_kept(random_scenario(seed, Cheats::kAlways));
 }
 TEST(SwarmFinding, NoWalletIsRefusedWhileTorCarriesPaymentsToAnybody) {
