@@ -75,6 +75,9 @@ class Relay final : public Endpoint {
   void settle(Now now, const Block& block);
   // The ledger has just gone back. A large rollback may come in pieces, its accounts before its ids.
   void unsettle(Now now, const Rollback& rollback);
+  // Takes back payments that it had no memory for: see `action::ReportGap`. It has room once it `seeks_few`.
+  void seek(std::span<const MissedPayment> missed);
+  bool seeks_few() const;
   // Whether the policy is still working through a block, a rollback or an expiry. `tick` takes the steps. Let
   // one block's work end before the next block comes.
   bool reviewing() const;

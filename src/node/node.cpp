@@ -140,6 +140,7 @@ class Node {
     for (const TxId& id : news.claimed) submissions_.acknowledge(id);
     for (const Transaction& payment : news.returned) keeper_.restore(now, payment);
     if (news.pool_synced) keeper_.pool_synced(*news.pool_synced);
+    if (store_.keeps_missed()) relay_.seek(store_.take_missed(relay_.seeks_few()));
     if (!relay_.reviewing()) blocks_.store_changed();
     if (!watch_.half_applied()) submissions_.reorganisation_ended(blocks_.branch_goes_on_until());
     relay_changed();
@@ -238,7 +239,7 @@ class Node {
   void carry_out(const action::Save& save) { store_.save(save.transaction); }
   void carry_out(const action::Retire& retire) { store_.retire(retire.id); }
   void carry_out(const action::Acknowledge& acknowledge) { submissions_.acknowledge(acknowledge.id); }
-  void carry_out(const action::ReportGap& gap) { store_.events().missed(gap.height, gap.id); }
+  void carry_out(const action::ReportGap& gap) { store_.report_gap(gap); }
   void carry_out(const action::RememberRoutes& action) {
     store_.remember_routes(action.routes);
     discovery_.keep_first_hop(action.routes.first_hops);

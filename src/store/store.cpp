@@ -5,6 +5,7 @@
 #include "store/disk/data_folder.hpp"
 #include "store/events/shop_events.hpp"
 #include "store/ledger/durable_ledger.hpp"
+#include "store/ledger/missed_queue.hpp"
 #include "store/pool/pool_repair.hpp"
 #include "store/safekeeping.hpp"
 #include "tx/validity.hpp"
@@ -52,13 +53,24 @@ struct Store::Parts {
               .most_expired = options.most_expired},
              options.wall_ms, &events),
         outbox(chain, *folder, alarm, options.wake),
-        ledger(*folder, pool, alarm, options.wake, {.spared = [this] { return own_ids(); }}),
+        missed(*folder, alarm),
+        ledger(*folder, pool, alarm, options.wake,
+               {.most = options.most_strays,
+                .spared = [this] { return own_ids(); },
+                .crowded_out = std::bind_front(&Parts::keep_recovered, this)}),
         safekeeping(chain, *folder, pool, outbox, alarm,
                     {.has_ledger = ledger.height() > 0,
                      .wake = options.wake,
                      .monotonic = options.monotonic,
                      .settled = [this](const Transaction& own) { return fate_of(own) != Fate::kOpen; }}) {
     events.ledger_recovered(ledger);
+  }
+
+  // If the disk has no room for them, one for each block makes its gap. All might not fit in memory.
+  void keep_recovered(const MissedPayment& payment) {
+    if (events.follows_any() && !missed.push(payment) &&
+        std::exchange(last_gap_height, payment.height) != payment.height)
+      events.missed(payment.height, payment.id);
   }
 
   std::vector<TxId> own_ids() const {
@@ -84,6 +96,8 @@ struct Store::Parts {
   store::ShopEvents events;
   store::DurablePool pool;
   store::Outbox outbox;
+  store::MissedQueue missed;
+  std::uint64_t last_gap_height = 0;
   store::DurableLedger ledger;
   store::Safekeeping safekeeping;
   Position reported_synced = pool.synced();
@@ -158,6 +172,26 @@ void Store::retire(const TxId& id) {
 tl::expected<Accepted, Refusal> Store::claim(const TxId& id) { return parts_->safekeeping.claim(id); }
 bool Store::claiming(const TxId& id) const { return parts_->safekeeping.claiming(id); }
 
+void Store::report_gap(const action::ReportGap& gap) {
+  if (!parts_->events.follows_any()) return;
+  if (!gap.may_be_held_until || !parts_->missed.push({gap.height, gap.id, *gap.may_be_held_until}))
+    parts_->events.missed(gap.height, gap.id);
+}
+
+bool Store::keeps_missed() const { return !parts_->missed.empty(); }
+
+std::vector<MissedPayment> Store::take_missed(bool relay_has_room) {
+  const Minute now = parts_->pool.minute();
+  std::vector<MissedPayment> taken = parts_->missed.take(relay_has_room ? ~Minute{0} : now);
+  if (!taken.empty()) wake();
+  std::erase_if(taken, [&](const MissedPayment& each) {
+    if (parts_->pool.find(each.id)) return true;
+    if (each.expired_by <= now) parts_->events.missed(each.height, each.id);
+    return each.expired_by <= now;
+  });
+  return taken;
+}
+
 void Store::remember_routes(RouteMemory routes) { parts_->outbox.remember_routes(std::move(routes)); }
 
 bool Store::ledger_busy() const { return parts_->ledger.busy(); }
@@ -192,6 +226,7 @@ StoreNews Store::poll(bool reviewing) {
                  .returned = std::move(kept.returned),
                  .failure = parts_->alarm.take()};
   if (std::exchange(parts_->reported_synced, synced) != synced) news.pool_synced = synced;
+  if (news.undone) parts_->missed.forget_above(news.undone->height);
   if (news.undone) parts_->events.undone(*news.undone);
   if (news.undone && !news.undone->partial) parts_->safekeeping.rolled_back();
   if (news.taken) parts_->events.taken(*news.taken);

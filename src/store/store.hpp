@@ -39,6 +39,8 @@ struct StoreOptions {
   std::size_t most_set_aside = SIZE_MAX;
   // Beyond this many bytes of expired transactions, the pool rewrites the files that others keep alive.
   std::size_t most_expired = SIZE_MAX;
+  // Confirmed ids that the pool lacks, and that the ledger keeps in memory.
+  std::size_t most_strays = std::size_t{1} << 21;
   // Called by `open` with what was damaged, if it had to mend the pool: pool_repair.hpp.
   std::function<void(std::string_view)> pool_repaired = [](std::string_view) {};
 };
@@ -82,6 +84,11 @@ class Store {
   void save(const Transaction& transaction);
   void retire(const TxId& id);
   void remember_routes(RouteMemory routes);
+  void report_gap(const action::ReportGap& gap);
+  // Whether it keeps missed payments for `Relay::seek`. If so, take some after each `poll`. Those that must
+  // have expired become gaps, whether or not the relay has room.
+  bool keeps_missed() const;
+  std::vector<MissedPayment> take_missed(bool relay_has_room);
   // Call before a wallet is acknowledged, so that the pool can't lose a payment that a peer brought first.
   // After `kAfterSync` the wallet must wait, for as long as `claiming`, whatever the relay says.
   tl::expected<Accepted, Refusal> claim(const TxId& id);

@@ -1,6 +1,5 @@
 // When a node tells shops that no peer could supply a confirmed payment.
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <ranges>
 #include <set>
@@ -431,28 +430,40 @@ TEST(Gaps, APeerThatAnswersEachRequestAtTheLastMomentHoldsThemUpOnlyOnce) {
   EXPECT_EQ(shop.gaps.size(), 5000U);
 }
 
-TEST(Gaps, BeyondTheLimitOnMemoryTheOldestAreReportedAtOnce) {
+TEST(Gaps, BeyondTheLimitOnMemoryTheOldestGoToTheShellAtOnce) {
   TestNetwork network;
   TestNode& shop = network.add(home());
   confirm(network, {&shop}, {payment(1)});
   Block large{.height = 2, .confirmed = std::vector<TxId>(tuning::kMostMissedIds)};
   shop.relay->settle(network.now(shop), large);
   shop.take_actions();
-  EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
+  ASSERT_EQ(shop.crowded_out.size(), 1U);
+  EXPECT_EQ(shop.crowded_out[0].id, payment(1).id());
   EXPECT_EQ(network.status(shop).missed, tuning::kMostMissedIds);
 }
 
-// The list of missed ids is in memory, and has a limit.
-TEST(KnownIssue, NoGapIsReportedForAPaymentThatAPeerHoldsHoweverManyOthersAreMissed) {
+TEST(Gaps, NoGapIsReportedForAPaymentThatAPeerHoldsHoweverManyOthersAreMissed) {
   TestNetwork network;
-  TestNode& shop = network.add(home());
-  network.dial(shop, *holders(network, 1, {payment(1)})[0]);
+  const RawTx sale = spend(1, 0);
+  TestNode& shop = network.add(chained(home()));
+  network.dial(shop, *holders(network, 1, {sale})[0]);
   network.run(kSettle);
-  confirm(network, {&shop}, {payment(1)});
+  network.settle(shop, confirming({sale}, {.height = 1, .accounts = funding(1, kRich, 1).accounts}));
   shop.relay->settle(network.now(shop),
                      {.height = 2, .confirmed = std::vector<TxId>(tuning::kMostMissedIds)});
   shop.take_actions();
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(gaps_of(shop), IsEmpty()), "is empty");
+  EXPECT_THAT(gaps_of(shop), IsEmpty());
+  ASSERT_EQ(shop.crowded_out.size(), 1U);
+  EXPECT_FALSE(shop.relay->seeks_few());
+
+  shop.ledger.ids.clear();  // its memory has a limit too
+  shop.pool.reminded = [&](const TxId& id) { shop.ledger.ids.insert(id); };
+  shop.relay->unsettle(network.now(shop), {.height = 1});
+  ASSERT_TRUE(shop.relay->seeks_few());
+  shop.relay->seek(std::array{MissedPayment{1, sale.id(), shop.crowded_out[0].may_be_held_until.value()}});
+  network.run(kReturn);
+  EXPECT_EQ(fate(shop, sale), Fate::kConfirmed);
+  EXPECT_THAT(gaps_of(shop), IsEmpty());
 }
 
 TEST(Gaps, AHundredQuickDenialsDelayAPaymentNoMoreThanSilenceWould) {

@@ -118,6 +118,7 @@ class NaivePool final : public Pool {
   void confirmed_without_room(const Transaction& transaction) override {
     shown_without_room.insert(transaction.id());
   }
+  void remind_ledger(const TxId& id, std::uint64_t /*height*/) override { reminded(id); }
   bool short_of_disk() const override { return disk_is_short; }
   void append(const Transaction& transaction, bool backlog) override {
     EXPECT_FALSE(find(transaction.id())) << "delivered twice";
@@ -196,6 +197,7 @@ class NaivePool final : public Pool {
   bool disk_is_full = false;
   bool disk_is_short = false;
   std::set<TxId> shown_without_room;
+  std::function<void(const TxId&)> reminded = [](const TxId&) {};
   std::vector<Position> ground_matches;  // stands in for a short id that took hours of grinding
   mutable std::size_t ground_matches_read = 0;
   mutable std::size_t entries_read = 0;

@@ -118,7 +118,8 @@ struct TestNode {
       if (const auto* retire = std::get_if<action::Retire>(&*action)) outbox.erase(retire->id);
       if (const auto* done = std::get_if<action::Acknowledge>(&*action)) acknowledged.insert(done->id);
       if (const auto* memory = std::get_if<action::RememberRoutes>(&*action)) routes = memory->routes;
-      if (const auto* gap = std::get_if<action::ReportGap>(&*action)) gaps.push_back(*gap);
+      if (const auto* gap = std::get_if<action::ReportGap>(&*action))
+        (gap->may_be_held_until ? crowded_out : gaps).push_back(*gap);
     }
   }
 
@@ -139,6 +140,7 @@ struct TestNode {
   RouteMemory routes;
   std::multiset<TxId> acknowledged;
   std::vector<action::ReportGap> gaps;
+  std::vector<action::ReportGap> crowded_out;
 };
 
 }  // namespace larkspur::testing

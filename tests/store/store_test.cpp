@@ -5,6 +5,7 @@
 #include <atomic>
 #include <fstream>
 
+#include "store/events/shop_events.hpp"
 #include "tests/store/samples.hpp"
 
 namespace larkspur::store {
@@ -80,6 +81,76 @@ TEST_F(StoreOnDisk, NoPaymentIsCalledReplacedByASnapshotThatMayHaveLeftItOut) {
   store->pool().expire(130);
   EXPECT_EQ(store->history(pooled.id()).fate, Fate::kOpen);
   EXPECT_EQ(store->history(later.id()).fate, Fate::kReplaced);
+}
+
+// A shop follows a key, and the ledger has room for three ids that the pool lacks.
+class CrowdedStore : public StoreOnDisk {
+ protected:
+  CrowdedStore() {
+    options.wall_ms = [this] { return minute * std::int64_t{60'000}; };
+    options.most_strays = 3;
+    store = Store::open(*chain, options).value();
+    store->events().follow({});
+    events();
+  }
+  std::vector<LoggedEvent> events() {
+    EXPECT_TRUE(eventually([&] {
+      return store->update_events([](const TxId&) { return false; }), store->events().up_to_date();
+    }));
+    return store->events().page(0, {}, SIZE_MAX).events;
+  }
+  void take(const Block& block, std::uint64_t after = UINT64_MAX) {
+    after < store->ledger().height() ? store->reorganise(after, block) : store->save_block(block);
+    ASSERT_TRUE(eventually([&] { return store->poll(), !store->ledger_busy(); }));
+  }
+  std::vector<MissedPayment> take_all(bool relay_has_room = true) {
+    std::vector<MissedPayment> all;
+    for (int turn = 0; turn < 10; ++turn)
+      std::ranges::copy(store->take_missed(relay_has_room), std::back_inserter(all));
+    return all;
+  }
+
+  std::atomic<Minute> minute = 100;
+  std::unique_ptr<Store> store;
+};
+
+TEST_F(CrowdedStore, GivesBackWhatTheRelayHadNoRoomForUnlessItsBlockIsDroppedOrItHasExpired) {
+  for (const std::uint64_t height : {1, 2}) take({height});
+  std::vector<MissedPayment> kept;
+  const auto crowd_out = [&](std::uint64_t height, std::uint64_t first, bool stays) {
+    for (std::uint64_t serial = first; serial < first + 5000; ++serial) {
+      store->report_gap({height, make({serial}).id(), 170});
+      if (stays) kept.push_back({height, make({serial}).id(), 170});
+    }
+  };
+  crowd_out(1, 0, true);
+  crowd_out(2, 5000, false);
+  take({2}, 1);
+  crowd_out(2, 10'000, true);
+  EXPECT_TRUE(take_all(false).empty());
+  EXPECT_TRUE(take_all() == kept);
+  EXPECT_FALSE(store->keeps_missed() || fs::exists(options.folder / "ledger-missed"));
+  EXPECT_EQ(events().size(), 1U);
+  crowd_out(2, 15'000, false);
+  minute = 170;
+  EXPECT_TRUE(take_all(false).empty());
+  EXPECT_EQ(events().back().event.count, 5000U);
+}
+
+TEST_F(CrowdedStore, ForgetsNoMissedPaymentInARestartAndTakesOneThatComesAsConfirmedByItsBlock) {
+  const auto sale = [](std::uint64_t serial) { return make({.serial = serial, .expiry = 160}); };
+  for (std::uint64_t height = 1; height <= 5; ++height, minute += 5)
+    take({height, {sale(2 * height).id(), sale(2 * height + 1).id()}});
+  store.reset();
+  store = Store::open(*chain, options).value();
+  EXPECT_EQ(store->recovered().missed.size() + take_all().size(), 10U);
+  ASSERT_FALSE(store->ledger().confirmed(sale(2).id()));
+  store->pool().remind_ledger(sale(2).id(), 1);
+  ASSERT_TRUE(store->ledger().confirmed(sale(2).id()));
+  store->pool().append(sale(2), true);
+  store->pool().settle(0, Fate::kConfirmed);
+  EXPECT_EQ(events().back().event.type, EventType::kConfirmed);
+  EXPECT_EQ(events().back().event.height, 1U);
 }
 
 TEST_F(StoreOnDisk, AProxiedOutboxStaysSoThroughARewriteAndARestartAndIsNotGivenToTheRelay) {

@@ -42,6 +42,9 @@ struct RememberRoutes {
 struct ReportGap {
   std::uint64_t height = 0;
   TxId id;
+  // Set if the relay has only run out of memory for it, and a peer may hold it until this minute. A shell
+  // that can keep it reports nothing, and gives it to `Relay::seek` later.
+  std::optional<Minute> may_be_held_until;
 };
 
 }  // namespace action

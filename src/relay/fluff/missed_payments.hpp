@@ -28,8 +28,8 @@
 // honest peer's tallies mention what it gets later, unless a whole one takes their place. So after that, it
 // is asked for all of them at once, like a new peer.
 //
-// It keeps `tuning::kMostMissedIds` ids of 32 bytes. Beyond that, the oldest are reported as gaps and
-// forgotten.
+// It keeps `tuning::kMostMissedIds` ids of 32 bytes. Beyond that it forgets the oldest gaps, and then hands
+// the oldest of the others to the shell, which brings them back when there is room.
 #pragma once
 
 #include <boost/container/flat_set.hpp>
@@ -45,7 +45,6 @@ class MissedPayments {
  public:
   MissedPayments(Context context, Fetcher& fetcher) : context_(context), fetcher_(fetcher) {}
 
-  // Call in order of height.
   void add(const MissedPayment& missed);
   // The chain has dropped the blocks above this height.
   void forget_above(std::uint64_t height);
@@ -55,6 +54,8 @@ class MissedPayments {
   // The same, but the disk has no room, so only shops have been shown it. It is then sought like a gap, and
   // is none. False if that is no news.
   bool shown(PeerId peer, const RawTx& raw);
+  // Of the block that confirmed it, if the peer has been asked for it.
+  std::optional<std::uint64_t> height_of(PeerId peer, const TxId& id);
 
   void connected(PeerId peer);
   // It may have got payments that it will never mention.
@@ -98,6 +99,8 @@ class MissedPayments {
     bool may_have_more = false;
   };
 
+  Group* asked_for(PeerId peer, const TxId& id);
+  void make_room();
   void note_answer(PeerId peer, const Asked& asked);
   void add_ids(PeerId peer, Group& group, Fetcher::Wanted& wanted);
   void ask_out_of_turn(Time now, PeerId peer);

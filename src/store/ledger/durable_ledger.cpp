@@ -26,12 +26,21 @@ DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, st
   // Or once they had expired, the next start would take them for delivered.
   for (const auto& [generation, ids] : std::exchange(lost_, {})) files_.note_lost(generation, ids);
   while (generations_.size() < head_.end_generation - head_.first_generation) add_generation(0);
-  std::erase_if(missed_, [&](const MissedPayment& missed) { return !confirmed(missed.id); });
+  std::erase_if(missed_,
+                [&](const MissedPayment& missed) { return came_late_.contains(missed.id.fingerprint()); });
+  came_late_.clear();
+  came_late_.rehash(0);
   limit_strays();
   pool_.on_settled(std::bind_front(&DurableLedger::record, this));
+  pool_.on_reminded([this](const TxId& id, std::uint64_t height) {
+    if (!generations_.empty()) generations_.back().strays.insert(id.fingerprint(), height);
+  });
 }
 
-DurableLedger::~DurableLedger() { pool_.on_settled({}); }
+DurableLedger::~DurableLedger() {
+  pool_.on_settled({});
+  pool_.on_reminded({});
+}
 
 PolicyData DurableLedger::account(const Sender& key) const {
   const PolicyData* found = accounts_.find(key);
@@ -133,13 +142,16 @@ void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record)
     generations_.back().strays.insert(id, record.height);
     if (record.history) continue;
     missed_.push_back({record.height, one.id, ExpiryRange::from_peer(record.written_at).latest});
-    if (missed_.size() > stray_limit_.most) missed_.pop_front();
+    for (; missed_.size() > stray_limit_.most; missed_.pop_front()) {
+      if (!came_late_.contains(missed_.front().id.fingerprint())) stray_limit_.crowded_out(missed_.front());
+    }
     // However old it is, the record stays until the relay has had the time to report a gap.
     generations_.back().kept_through = std::max(generations_.back().kept_through, pool_.minute() + 1);
   }
   for (const FateRecord& one : record.later) {
     const bool restored = pool_.restore(one);
     if (one.fate == Fate::kReplaced) pool_.note_replaced(one.id, record.height);
+    if (one.fate == Fate::kConfirmed && restored) came_late_.insert(one.id);
     if (one.fate == Fate::kConfirmed)
       restored ? void(erase_stray(one.id)) : lost_[generation].push_back(one.id);
   }

@@ -50,6 +50,8 @@ struct Pending {
 struct StrayLimit {
   std::size_t most = std::size_t{1} << 21;
   std::function<std::vector<TxId>()> spared = [] { return std::vector<TxId>(); };
+  // Is given the oldest missed payments, if a start finds more than `most`.
+  std::function<void(const MissedPayment&)> crowded_out = [](const MissedPayment&) {};
 };
 
 class DurableLedger final : public Ledger {
@@ -159,6 +161,8 @@ class DurableLedger final : public Ledger {
   std::uint64_t height_;
   std::deque<MissedPayment> missed_;
   std::map<std::uint64_t, std::vector<Fingerprint>> lost_;  // during recovery, for `LedgerFiles::note_lost`
+  boost::unordered_flat_set<Fingerprint, SaltedHasher> came_late_{
+      0, SaltedHasher{AccountHasher().seed}};  // likewise
   Position end_at_last_block_ = pool_.end();
   Minute new_until_ = height_ == 0 && pool_.end() == 0 ? pool_.minute() + kNewMinutes : 0;
   std::optional<Pending<Block>> incoming_;

@@ -141,6 +141,13 @@ class DurablePool final : public Pool {
   bool has_confirmed(Fingerprint id) const;
   // `listener` is told of each fate that `settle` gives.
   void on_settled(std::function<void(const FateRecord&)> listener) { settled_ = std::move(listener); }
+  // And this of each `remind_ledger`.
+  void on_reminded(std::function<void(const TxId&, std::uint64_t)> listener) {
+    reminded_ = std::move(listener);
+  }
+  void remind_ledger(const TxId& id, std::uint64_t height) override {
+    if (reminded_) reminded_(id, height);
+  }
   // Gives back a fate from before a restart. False if the transaction may be yet to come.
   bool restore(const FateRecord& record);
   // A reorganisation has undone these fates. The relay reopens the entries that are present, and this does
@@ -188,6 +195,7 @@ class DurablePool final : public Pool {
   PoolOwner* owner_ = nullptr;
   std::size_t most_expired_;
   std::function<void(const FateRecord&)> settled_;
+  std::function<void(const TxId&, std::uint64_t)> reminded_;
   Minute expiry_minute_ = 0;
   Minute final_minute_ = 0;
   Minute latest_recovered_ = 0;  // expiry
