@@ -15,7 +15,6 @@ These were found by reading, or were admitted earlier and have not been looked a
 | --- | --- |
 | wrong answer | A node that finds its peers by discovery, and starts during a cut, can be `watching` on one peer. |
 | wrong answer | Peers that lack a payment and peers that doubt it are counted apart, so a mix of them is not passed on. A doubt crosses only four nodes. |
-| wrong answer | A copy of a wallet's file can use a nonce again. |
 | crash | The demo may leak memory. |
 | late | A side of a partition under 1%, a restart on a small side, a node that is short of CPU, and packet loss at the peak. |
 | late | What [hardening.md](../docs/hardening.md#what-is-not-defended) does not defend. |

@@ -779,6 +779,15 @@ TEST_F(OneSale, AnotherThatTheDiskHasNoRoomForIsReportedOnceThoughThePoolTakesIt
   EXPECT_THAT(news(), IsEmpty());
 }
 
+TEST(ShopEvents, AKeyBeyondTheLimitIsRefusedAndTheOthersAreStillFollowed) {
+  FragileFolder folder;
+  Life life(folder);
+  for (std::size_t number = 0; number < ShopEvents::kMostPayees; ++number)
+    ASSERT_TRUE(life.events.follow(TxId::of(bytes_of(number)).bytes));
+  EXPECT_FALSE(life.events.follow(kShop));
+  EXPECT_EQ(life.events.follow(TxId::of(bytes_of(std::size_t{0})).bytes), 0);
+}
+
 TEST(ShopEvents, ACursorOfAnotherKeyIsUnknown) {
   FragileFolder folder;
   Life life(folder);
