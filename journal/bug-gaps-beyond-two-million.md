@@ -5,7 +5,7 @@
 **Cause.** The relay's list of them is in memory, and so is the ledger's. The ledger also forgot ids that the relay still sought. Such a payment was then refused as spent when it came, and a restart left it out with no gap.
 
 **Fix.** The relay hands what it has no room for to the store, where it [waits in a file](../src/store/ledger/missed_queue.hpp). It gets them back when it seeks few others. What must have expired by then is a gap.
-When a payment comes that the ledger has forgotten, the relay reminds the ledger of its block. A restart finds them all again.
+Before it asks for a payment that the ledger has forgotten, it reminds the ledger of its block. Doing so only when the payment came was tried first. On real nodes it had been offered and declined by then, and was never asked for. A restart finds them all again.
 
 The cost is 48 bytes of disk for each, which is 1.6 GB after a day's absence at 400 a second. The event loop reads and writes that file, in pieces of 192 KiB and with no sync.
 True gaps among those ids come up to 70 minutes later, and peers are asked for ids meanwhile. With under 256 MiB of free disk, they are gaps at once, as before.

@@ -131,7 +131,7 @@ class Pool {
   virtual void confirmed_after_drop(const Transaction& /*transaction*/) {}
   // The same, while `takes_confirmed` is false. It may be appended later.
   virtual void confirmed_without_room(const Transaction& /*transaction*/) {}
-  // The block at this height confirmed what is about to be offered to the pool, and the ledger has forgotten
+  // The block at this height confirmed what peers are about to be asked for, and the ledger has forgotten
   // that.
   virtual void remind_ledger(const TxId& /*id*/, std::uint64_t /*height*/) {}
 };

@@ -446,7 +446,7 @@ TEST(Gaps, NoGapIsReportedForAPaymentThatAPeerHoldsHoweverManyOthersAreMissed) {
   TestNetwork network;
   const RawTx sale = spend(1, 0);
   TestNode& shop = network.add(chained(home()));
-  network.dial(shop, *holders(network, 1, {sale})[0]);
+  TestLink& link = network.dial(shop, *holders(network, 1, {sale})[0]);
   network.run(kSettle);
   network.settle(shop, confirming({sale}, {.height = 1, .accounts = funding(1, kRich, 1).accounts}));
   shop.relay->settle(network.now(shop),
@@ -460,6 +460,10 @@ TEST(Gaps, NoGapIsReportedForAPaymentThatAPeerHoldsHoweverManyOthersAreMissed) {
   shop.pool.reminded = [&](const TxId& id) { shop.ledger.ids.insert(id); };
   shop.relay->unsettle(network.now(shop), {.height = 1});
   ASSERT_TRUE(shop.relay->seeks_few());
+  network.run(kPromised);
+  network.say(link, offer_of({sale}));
+  network.run(5s);
+  ASSERT_TRUE(link.back.carried<wire::Bodies>(sale) && !shop.has(sale)) << "it is declined as spent";
   shop.relay->seek(std::array{MissedPayment{1, sale.id(), shop.crowded_out[0].may_be_held_until.value()}});
   network.run(kReturn);
   EXPECT_EQ(fate(shop, sale), Fate::kConfirmed);

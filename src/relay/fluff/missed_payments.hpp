@@ -37,13 +37,15 @@
 
 #include "larkspur/ledger.hpp"
 #include "larkspur/protocol/actions.hpp"
+#include "relay/admission/admission.hpp"
 #include "relay/fluff/exchange/fetcher.hpp"
 
 namespace larkspur {
 
 class MissedPayments {
  public:
-  MissedPayments(Context context, Fetcher& fetcher) : context_(context), fetcher_(fetcher) {}
+  MissedPayments(Context context, Admission& admission, Fetcher& fetcher)
+      : context_(context), admission_(admission), fetcher_(fetcher) {}
 
   void add(const MissedPayment& missed);
   // The chain has dropped the blocks above this height.
@@ -54,8 +56,9 @@ class MissedPayments {
   // The same, but the disk has no room, so only shops have been shown it. It is then sought like a gap, and
   // is none. False if that is no news.
   bool shown(PeerId peer, const RawTx& raw);
-  // Of the block that confirmed it, if the peer has been asked for it.
-  std::optional<std::uint64_t> height_of(PeerId peer, const TxId& id);
+  // The ledger's memory has a limit too, so it is reminded of what peers are asked for. Whether that was
+  // needed, since the last call. Those payments may have been declined meanwhile.
+  bool poll_reminded() { return std::exchange(reminded_, false); }
 
   void connected(PeerId peer);
   // It may have got payments that it will never mention.
@@ -114,6 +117,7 @@ class MissedPayments {
   bool may_ask(PeerId peer, const Group& group, bool catching_up) const;
 
   Context context_;
+  Admission& admission_;
   Fetcher& fetcher_;
   Groups groups_;
   std::uint64_t next_key_ = 0;
@@ -125,6 +129,7 @@ class MissedPayments {
   Duration next_turn_at_{};
   std::uint64_t last_repeated_ = 0;  // a key of `groups_`
   std::size_t gaps_filled_ = 0;      // since the last review
+  bool reminded_ = false;
   Time reviewed_at_ = kLongAgo;
   Fifo<action::ReportGap> gaps_;
 };
