@@ -89,6 +89,7 @@ class PeerLinks final : private PeerSocket::Owner {
     std::optional<DialRequest> dialled;  // none if it dialled us
     std::optional<PeerId> id;
     Time since{};
+    Duration standing{};                 // as the endpoint gave it when it dialled us
     bool answered = false;               // it dialled us, and has had its first step
     bool has_input = false;              // a `take` is due
     std::optional<Inbox> inbox;          // while it has an id

@@ -9,6 +9,8 @@ namespace {
 
 // In a network this small, every new public node matters to everybody, and is passed on at once.
 constexpr std::size_t kSmallNetwork = 32;
+// No budget pays for these bytes, and a peer can get itself dialled every few seconds.
+constexpr std::size_t kSkippedOnADial = 1024;
 
 }  // namespace
 
@@ -59,7 +61,8 @@ void Discovery::connected(Now now, PeerId peer, LinkInfo link) {
   at(peer).stage = Stage::kAnswering;
   if (const auto machine = machine_of(link.remote).ip; !may_be_gateway(link.remote))
     at(peer).link.address = AddressKey{load<std::uint64_t>(machine, 0) ^ load<std::uint64_t>(machine, 8)};
-  if (const auto pushed_out = pending_.add_inbound(now.time, peer, link.remote))
+  if (const auto pushed_out =
+          pending_.add_inbound(now.time, peer, link.remote, standing_of(now.time, link.remote)))
     drop(now, *pushed_out, Drop::Why::kUnwanted);
 }
 
@@ -110,7 +113,8 @@ void Discovery::receive(Now now, PeerId peer, wire::Message&& message) {
   if (stage == Stage::kClosed) return;
   if (const auto* unknown = std::get_if<wire::Unknown>(&message)) {
     at(peer).skipped += wire::kFrameOverhead + unknown->fields.size();
-    if (at(peer).skipped > wire::kMaxMessageSize) drop(now, peer, Drop::Why::kMisbehaved);
+    if (at(peer).skipped > (stage == Stage::kCalling ? kSkippedOnADial : wire::kMaxMessageSize))
+      drop(now, peer, Drop::Why::kMisbehaved);
     return;
   }
 

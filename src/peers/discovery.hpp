@@ -7,8 +7,9 @@
 // A *visit* is a link that stays pending until it ends, so it takes no slot. A visitor may bring stems before
 // it introduces itself. That is how payments come from senders who hide behind Tor.
 //
-// A pending link may introduce itself once, and stay 3 s. Up to 64 KiB of unknown messages are skipped.
-// They neither extend the stay nor make a peer count as active. At most, a stranger can make a node:
+// A pending link may introduce itself once, and stay 3 s. Up to 64 KiB of unknown messages are skipped,
+// or 1 KiB if we dialled. They neither extend the stay nor make a peer count as active. At most, a stranger
+// can make a node:
 //
 // - hold `kMostPending` pending links, and push out others' only while their machine has more than its own;
 // - take `kMostInAVisit` transactions on each, or check one forged one;
@@ -68,6 +69,9 @@ class Discovery final : public Endpoint {
   // The addresses of the outbound peers that it has found.
   std::vector<NetAddress> outbound() const;
 
+  Duration standing_of(Time now, const NetAddress& remote) const override {
+    return slots_.standing_of(now, remote);
+  }
   void connected(Now now, PeerId peer, LinkInfo link) override;
   void disconnected(Now now, PeerId peer) override { forget(now, peer, false); }
   void receive(Now now, PeerId peer, wire::Message&& message) override;

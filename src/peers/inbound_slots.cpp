@@ -64,6 +64,10 @@ InboundSlots::Admission InboundSlots::admit(Time now, PeerId peer, const NetAddr
   return {true, evicted};
 }
 
+Duration InboundSlots::standing_of(Time now, const NetAddress& remote) const {
+  return places_.age_of(now, machine_of(remote)).value_or(KeptPlaces::Age{}).total();
+}
+
 void InboundSlots::release(Time now, PeerId peer, bool misbehaved) {
   if (!holds(peer)) return;
   const Holder& holder = *holders_[static_cast<std::size_t>(peer)];

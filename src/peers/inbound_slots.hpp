@@ -32,6 +32,8 @@ class InboundSlots {
 
   // `since` is when the link came up. An urgent newcomer has nowhere else to go.
   Admission admit(Time now, PeerId peer, const NetAddress& remote, Time since, bool urgent);
+  // The age of the place that is kept for this address, or zero.
+  Duration standing_of(Time now, const NetAddress& remote) const;
   // The rest take any peer, with a slot or without.
   void release(Time now, PeerId peer, bool misbehaved);
   // The peer has said something that only a working node would.

@@ -1,6 +1,5 @@
 #include "peers/pending_links.hpp"
 
-#include "peers/crowding.hpp"
 #include "peers/network_group.hpp"
 
 namespace larkspur {
@@ -15,13 +14,14 @@ void PendingLinks::add_outbound(Time now, PeerId peer) {
   outbound_.push_back({peer, now});
 }
 
-std::optional<PeerId> PendingLinks::add_inbound(Time now, PeerId peer, const NetAddress& remote) {
+std::optional<PeerId> PendingLinks::add_inbound(Time now, PeerId peer, const NetAddress& remote,
+                                                Duration standing) {
   due_ = std::min(due_, now + kLongestPending);
-  inbound_.push_back({peer, now, machine_of(remote)});
+  inbound_.push_back({peer, now, {machine_of(remote), standing}});
   if (inbound_.size() <= kMostInbound) return std::nullopt;
-  std::vector<NetAddress> machines(inbound_.size());
-  std::ranges::transform(inbound_, machines.begin(), &Entry::machine);
-  return inbound_[oldest_of_most_crowded(machines)].peer;
+  std::vector<CrowdMember> callers(inbound_.size());
+  std::ranges::transform(inbound_, callers.begin(), &Entry::caller);
+  return inbound_[oldest_of_most_crowded(callers)].peer;
 }
 
 void PendingLinks::remove(PeerId peer) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "larkspur/protocol/endpoint.hpp"
+#include "peers/crowding.hpp"
 
 namespace larkspur {
 
@@ -12,7 +13,7 @@ class PendingLinks {
 
   void add_outbound(Time now, PeerId peer);
   // Returns a link that must be closed to make room, if there are too many: peers/crowding.hpp.
-  std::optional<PeerId> add_inbound(Time now, PeerId peer, const NetAddress& remote);
+  std::optional<PeerId> add_inbound(Time now, PeerId peer, const NetAddress& remote, Duration standing);
   void remove(PeerId peer);
 
   // Removes and returns a link that has stayed too long.
@@ -23,7 +24,7 @@ class PendingLinks {
   struct Entry {
     PeerId peer{};
     Time since{};
-    NetAddress machine;
+    CrowdMember caller;
   };
 
   std::vector<Entry> inbound_;   // oldest first

@@ -16,6 +16,9 @@ using namespace std::chrono_literals;
 // Sends each peer `to_send` numbered messages, and notes all that happens. Each id after the first costs
 // work.
 struct Counter : Endpoint {
+  Duration standing_of(Time, const NetAddress& remote) const override {
+    return remote.ip == old_peer.ip ? 1h : 0h;
+  }
   void connected(Now, PeerId peer, LinkInfo link) override { links[peer] = link; }
   void disconnected(Now, PeerId peer) override { links.erase(peer); }
   void receive(Now, PeerId peer, wire::Message&& message) override {
@@ -46,6 +49,7 @@ struct Counter : Endpoint {
   }
   std::optional<Drop> poll_drop() override { return std::exchange(drop, std::nullopt); }
 
+  NetAddress old_peer;
   std::uint32_t to_send = 0;
   std::optional<std::size_t> ids_in_each;
   std::chrono::nanoseconds work_per_id{};
@@ -197,6 +201,21 @@ TEST(PeerLinks, LetOneHostsIdleSocketsPushOutOnlyEachOther) {
   ASSERT_TRUE(run_until({&client, &server}, [&] { return server.links.traffic().sent > 0; }));
   std::vector<Tcp::socket> idle;
   for (int count = 0; count < 20; ++count) idle.emplace_back(server.io).connect(*server.address.literal());
+  ASSERT_TRUE(run_until({&server}, [&] { return server.endings[CloseReason::kNoRoom] >= 17; }));
+  ASSERT_TRUE(run_until({&server, &client}, [&] { return server.endpoint.links.size() == 1; }));
+  EXPECT_EQ(client.endings[CloseReason::kHungUp], 0);
+}
+
+TEST(PeerLinks, LetNoIdleSocketsOfManyHostsPushOutAPeerThatReturns) {
+  Host server({.max_handshakes = 4, .handshake_timeout = 1min});
+  server.endpoint.old_peer = NetAddress::v4({127, 0, 0, 2}, 0);
+  Host client({.connect = {server.address}, .dial_from = boost::asio::ip::make_address("127.0.0.2")});
+  ASSERT_TRUE(run_until({&client, &server}, [&] { return server.links.traffic().sent > 0; }));
+  std::vector<Tcp::socket> idle;
+  for (unsigned host = 0; host < 20; ++host) {
+    idle.emplace_back(server.io, Tcp::endpoint(boost::asio::ip::address_v4(0x7f000101 + host), 0))
+        .connect(*server.address.literal());
+  }
   ASSERT_TRUE(run_until({&server}, [&] { return server.endings[CloseReason::kNoRoom] >= 17; }));
   ASSERT_TRUE(run_until({&server, &client}, [&] { return server.endpoint.links.size() == 1; }));
   EXPECT_EQ(client.endings[CloseReason::kHungUp], 0);

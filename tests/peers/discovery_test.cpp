@@ -205,6 +205,35 @@ TEST(Discovery, UnknownMessagesWhilePendingAreChargedByTheirSize) {
   EXPECT_THAT(node.dropped(), ElementsAre(peer));
 }
 
+// It stays just long enough to be dialled again soon, and then fails a few dials. No budget pays for those.
+TEST(Discovery, APeerThatPadsEachDialAndHangsUpCostsAHomeNodeLittle) {
+  for (const std::size_t padding : {1000, 60'000}) {
+    Node node({.outbound = 2}, 2);
+    std::optional<PeerId> linked;
+    Time linked_at{};
+    std::size_t dials = 0;
+    std::size_t bytes = 0;
+    for (const Time end = node.now.time + 1h; node.now.time < end; node.wait(50ms), node.dropped()) {
+      if (linked && node.now.time - linked_at > 10s)
+        node.discovery.disconnected(node.now, *std::exchange(linked, {}));
+      const auto dial = node.discovery.poll_dial(node.now.time);
+      if (!dial) continue;
+      const bool hostile = dial->address == in_group(5000);
+      const auto peer = static_cast<PeerId>(node.next_peer++);
+      node.discovery.connected(node.now, peer, {.remote = dial->address, .ticket = dial->ticket});
+      if (hostile) node.discovery.receive(node.now, peer, wire::Unknown{.fields = Bytes(padding)});
+      bytes += hostile ? padding : 0;
+      if (hostile && dials++ % 5 != 0) {
+        node.discovery.disconnected(node.now, peer);
+        continue;
+      }
+      node.discovery.receive(node.now, peer, wire::Addresses{dial->visit ? Kind::kGoodbye : Kind::kWelcome});
+      if (hostile && !dial->visit) std::tie(linked, linked_at) = std::pair(peer, node.now.time);
+    }
+    EXPECT_LT(24 * bytes, 100'000'000) << "a link's budget leaves little of the 2 GB a day";
+  }
+}
+
 TEST(Discovery, OneMachineGetsAnEighthOfTheSlotsAndIsThenPointedElsewhere) {
   for (const NetAddress& machine : {in_group(1), NetAddress::v4({127, 9, 9, 9}, 7)}) {
     Node node({.listens = true});
@@ -364,6 +393,36 @@ TEST(KnownIssue, StrangersWithThousandsOfAddressesKeepNoNewcomerOut) {
   for (int dial = 0; dial < 15; ++dial, node.siege(2s))
     admitted |= node.ask_in(in_group(0), Purpose::kLinkUrgently) == Kind::kWelcome;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(admitted), "admitted");
+}
+
+// Whether a caller is still pending after a thousand other machines have called and said nothing.
+bool outlasts_a_crowd(Node& node, const NetAddress& from) {
+  const PeerId caller = node.accept(from);
+  for (unsigned group = 1000; group < 2000; ++group) node.accept(in_group(group));
+  return std::ranges::count(node.dropped(), caller) == 0;
+}
+
+TEST(Discovery, ACrowdOfMachinesPushesOutNoPeerThatReturns) {
+  Besieged node;
+  const PeerId peer = node.settle_in(in_group(0));
+  node.wait(1s);
+  node.discovery.disconnected(node.now, peer);
+  node.siege(10s, true);
+  EXPECT_TRUE(outlasts_a_crowd(node, in_group(0)));
+}
+
+// Until it speaks, nothing tells it from the crowd. A flood through its own Tor exit does the same.
+TEST(KnownIssue, ACrowdOfMachinesPushesOutNoSlowVisitor) {
+  Node node;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outlasts_a_crowd(node, in_group(0))), "outlasts_a_crowd");
+}
+
+// As behind a carrier's NAT. A stranger there can also leave it a debt, or take all of that address's slots.
+TEST(KnownIssue, AStrangerAtANodesOwnAddressGetsItBannedNowhere) {
+  Node node;
+  node.discovery.misbehaved(node.now, node.settle_in(in_group(0)));
+  const Kind answer = node.ask_in(in_group(0), Purpose::kLinkUrgently);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer, Kind::kWelcome), "answer");
 }
 
 TEST(Discovery, StrangersThatCalledBrieflyLongAgoUnseatNoPeerOfStanding) {

@@ -49,6 +49,8 @@ class Endpoint {
  public:
   virtual ~Endpoint() = default;
 
+  // How old a peer the machine at this address was when it left, or zero. A flood pushes it out last.
+  virtual Duration standing_of(Time /*now*/, const NetAddress& /*remote*/) const { return {}; }
   // A link has finished its handshake.
   virtual void connected(Now now, PeerId peer, LinkInfo link) = 0;
   virtual void disconnected(Now now, PeerId peer) = 0;
