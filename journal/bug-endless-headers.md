@@ -10,7 +10,7 @@ The parser applies its limit on headers to what it is shown at once. A caller th
 
 ## Fix
 
-The server counts a request's head itself, and allows 100 fields, since even an empty one takes about 100 bytes. Large bodies are charged to a budget for their path, from their head until their answer. Batches and blocks have one each, so wallets can't keep the chain out. Unread answers have a third. A newcomer that does not fit pushes out connections that have stalled. If there are none, it gets `503`. Unanswered batches may list 200,000 payments in all.
+The server counts a request's head itself, and allows 100 fields, since even an empty one takes about 100 bytes. Large bodies are charged to a budget for their path, from their head until their answer. Batches and blocks have one each, so wallets can't keep the chain out. Unread answers have a third. A newcomer that does not fit pushes out connections that have stalled. If there are none, it gets `503`. Unanswered batches may list 24,000 payments in all.
 
 The cost: with over 128 MiB of batches arriving at once, the oldest lose their connections and must be sent again.
 

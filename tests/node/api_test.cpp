@@ -99,6 +99,14 @@ TEST_F(LaterAnswers, UnansweredBatchesHaveOneLimitTogetherAndGiveTheirRoomBack) 
   EXPECT_EQ(answers.back().status, 200U);
 }
 
+// Two cores can't even refuse that many, one at a time, within their second.
+TEST_F(LaterAnswers, OfSixtyFullBatchesAtOnceMostAreRefusedWhole) {
+  const std::vector<std::string> full(Batches::kMostTransactions, "x");
+  for (int count = 0; count < 60; ++count) submit_batch(full);
+  EXPECT_GT(std::ranges::count(answers, 503U, &HttpResponse::status), 30);
+  EXPECT_TRUE(run_until_answers(60));
+}
+
 TEST_F(LaterAnswers, AnExceptionFromTheChainsReadCostsOneAnswerOfABatch) {
   submit_batch({"0100", "x"});
   ASSERT_TRUE(run_until_answers(1));

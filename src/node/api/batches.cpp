@@ -11,6 +11,9 @@ namespace larkspur {
 namespace {
 
 constexpr Duration kBatchTurn = std::chrono::milliseconds(5);
+// Each transaction that waits has held up the reading of a later batch, and will hold up its answer. That
+// batch gives up sooner by this much.
+constexpr Duration kDelayPerTransaction = std::chrono::microseconds(15);
 // Enough to keep the workers busy while the event loop does other things.
 constexpr std::size_t kMostBytesBeingChecked = 512 << 10;
 
@@ -51,7 +54,7 @@ HttpResponse batch_results(const std::vector<std::string>& results) {
 struct Batches::Batch {
   Transactions transactions;
   HttpReply reply;
-  Time arrived = monotonic_time();
+  Time arrived;
   std::vector<std::string> results = std::vector<std::string>(transactions.size());  // as JSON
   std::size_t begun = 0;
   std::size_t answered = 0;
@@ -70,18 +73,20 @@ Batches::Batches(boost::asio::io_context& io, const Chain& chain, Submissions& s
       parts_(workers, SignatureWorkers::Party::kWallets, kMostBytesBeingChecked, [this] { wake(); }) {}
 
 void Batches::submit(const HttpRequest& request, HttpReply reply) {
+  if (unanswered_ >= kMostUnanswered)
+    return reply(HttpResponse::problem(503, "queue-full", "Too many batches are waiting. Send it again."));
   auto transactions = parse_batch(request.body);
   if (!transactions) return reply(std::move(transactions.error()));
   if (transactions->empty()) return reply(batch_results({}));
   const std::size_t count = transactions->size();
-  if (unanswered_ + count > kMostUnanswered)
-    return reply(HttpResponse::problem(503, "queue-full", "Too many batches are waiting. Send it again."));
   unanswered_ += count;
   auto answer = [this, count, reply = std::move(reply)](HttpResponse response) {
     unanswered_ -= count;
     reply(std::move(response));
   };
-  queue_.push_back(std::make_shared<Batch>(Batch{std::move(*transactions), std::move(answer)}));
+  const Time arrived =
+      monotonic_time() - kDelayPerTransaction * static_cast<std::int64_t>(unanswered_ - count);
+  queue_.push_back(std::make_shared<Batch>(Batch{std::move(*transactions), std::move(answer), arrived}));
   wake();
 }
 

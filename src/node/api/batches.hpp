@@ -15,9 +15,9 @@ namespace larkspur {
 class Batches {
  public:
   static constexpr std::size_t kMostTransactions = 1000;
-  // Of all unanswered batches, which is more than any node gets through in their second. A small body can
+  // Of all unanswered batches, which is what two cores get through in their second. A small body can
   // list many, and each has an answer to hold. A batch beyond either limit is told `queue-full` as a whole.
-  static constexpr std::size_t kMostUnanswered = 200 * kMostTransactions;
+  static constexpr std::size_t kMostUnanswered = 24 * kMostTransactions;
   static constexpr std::size_t kAllBodies = std::size_t{128} << 20;
   // In hex, with room for the layout that a JSON printer adds.
   static std::size_t largest_body(const Chain& chain) {
