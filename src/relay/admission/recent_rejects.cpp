@@ -18,6 +18,8 @@ void RecentRejects::add(PeerId peer, const Header& header, Verdict verdict) {
   Peer& state = peers_[peer];
   // Peers that have left keep their entries, so the table has a limit of its own.
   constexpr std::size_t kShared = tuning::kOutboundLinks * tuning::kMostDeclinedOutbound;
+  if (link.outbound() && shared_.size() >= 2 * kShared && std::exchange(any_left_, false))
+    forget_the_departed();
   const bool full = link.outbound() ? state.count * context_.links.outbound().size() >= kShared ||
                                           shared_.size() >= 2 * kShared
                                     : state.count >= tuning::kMostDeclinedInbound;
@@ -28,7 +30,23 @@ void RecentRejects::add(PeerId peer, const Header& header, Verdict verdict) {
   }
   ++state.count;
   if (!link.outbound() && !state.own) state.own = std::make_unique<Table>(0, shared_.hash_function());
-  (link.outbound() ? shared_ : *state.own).emplace(header.id.short_id(), Entry{header, peer, verdict});
+  (link.outbound() ? shared_ : *state.own)
+      .emplace(header.id.short_id(), Entry{header, peer, verdict, link.our_salt});
+}
+
+void RecentRejects::forget_the_departed() {
+  const Links& links = context_.links;
+  Holders holders;
+  std::erase_if(shared_, [&](const Table::value_type& each) {
+    const Entry& entry = each.second;
+    if (links.is_open(entry.peer) && links[entry.peer].our_salt == entry.link) return false;
+    holders |= entry.holders;
+    return true;
+  });
+  for (const PeerId peer : links.all()) {
+    Overflow& overflow = peers_[peer].overflow;
+    if (holders[bit_of(peer)]) overflow.any = overflow.unwatched = true;
+  }
 }
 
 void RecentRejects::forget(Overflow& overflow, const Header& header) const {
@@ -111,7 +129,7 @@ void RecentRejects::take_fitting(Time now, Table& table, ExpiryRange acceptable,
     }
   }
   std::erase_if(table, [&](const Table::value_type& each) {
-    const auto& [header, peer, verdict, holders] = each.second;
+    const auto& [header, peer, verdict, link, holders] = each.second;
     const bool retry = taken.contains(header.id);
     if (retry)
       retries.push_back({header.id, &table == &shared_ ? std::nullopt : std::optional(peer), holders});

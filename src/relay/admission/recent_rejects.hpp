@@ -15,6 +15,7 @@
 //
 // A peer names a transaction only once, and may be the last that holds it. So what an outbound peer brought
 // is asked for again of every outbound peer, and of every inbound one whose offer it has dealt with.
+// It outlasts that peer's link, until the table is full. A whole tally then finds it at those who named it.
 //
 // What has expired by our clock is kept apart, in `ExpiredHeaders`. An offer of it is dealt with unless the
 // policy now wants to hear it as a rival. Nothing need be asked for again, so an exact id counts whoever
@@ -70,7 +71,10 @@ class RecentRejects {
   // Call after a reorganisation, which may change any verdict. What has expired stays so.
   void forget_all();
 
-  void disconnected(PeerId peer) { peers_.reset(peer); }
+  void disconnected(PeerId peer) {
+    any_left_ |= peers_[peer].count > 0 && !peers_[peer].own;
+    peers_.reset(peer);
+  }
   std::size_t count() const;
 
  private:
@@ -78,6 +82,7 @@ class RecentRejects {
     Header header;
     PeerId peer{};
     Verdict verdict{};
+    std::uint64_t link = 0;  // its salt, since another link may come to have that PeerId
     Holders holders;
   };
   using Table = std::unordered_multimap<ShortId, Entry, SaltedHasher>;
@@ -95,6 +100,7 @@ class RecentRejects {
   static std::size_t bit_of(PeerId peer) { return static_cast<std::size_t>(peer) % tuning::kAllLinks; }
   bool was_declined(PeerId peer, wire::LongId id, bool exact);
   bool has_expired(PeerId peer, wire::LongId id, bool exact);
+  void forget_the_departed();
   void forget(Overflow& overflow, const Header& header) const;
   void take_fitting(Time now, Table& table, ExpiryRange acceptable, bool second_look,
                     std::vector<Retry>& retries);
@@ -106,6 +112,7 @@ class RecentRejects {
   ExpiredHeaders expired_;  // from outbound peers too
   ExpiredHeaders expired_of_strangers_;
   PerPeer<Peer> peers_;
+  bool any_left_ = false;  // an outbound peer with entries, since the last of those were forgotten
   Time second_look_at_ = kNever;
   Minute minute_ = 0;  // when the last expired body came
 };

@@ -63,7 +63,14 @@ class Budgets {
   void excuse(PeerId peer, std::size_t bytes) {
     accounts_[peer].excused_lately += static_cast<std::int64_t>(bytes);
   }
-  // For a body that was declined, and that a block has since made welcome.
+  // Call before the charge for a declined body that we asked for. The peer must pay that debt, but is not
+  // dropped for it, since we ask for nothing more meanwhile.
+  void allow_overdraft(PeerId peer, std::size_t bytes) {
+    if (spent(peer, Flow::kTaken)) accounts_[peer].overdraft += static_cast<std::int64_t>(bytes);
+  }
+  // For a body that was declined, and that a block has since made welcome. A peer can bring that about at
+  // will and never send the body again, so at home refunds have a rate, and are kept for when the credit is
+  // low.
   void refund(PeerId peer, std::size_t bytes);
   bool spent(PeerId peer, Flow flow) const;
   std::int64_t most_saved_up() const;
@@ -78,6 +85,8 @@ class Budgets {
     std::int64_t excused_lately = 0;    // of that
     std::int64_t blameless_lately = 0;  // of that too
     std::int64_t blameless = 0;         // how much higher `kTaken` would stand without the blameless charges
+    std::int64_t overdraft = 0;         // beyond the usual one
+    std::int64_t refunded = 0;          // less what its rate has allowed since
     Time suspect_until = kLongAgo;
     std::int64_t echoes_due = 0;  // what other peers have fetched, less what this one has pushed back
     std::uint64_t copies = 0;     // excused so far, counted as if from the start of the log

@@ -24,7 +24,7 @@ class Feed {
  public:
   explicit Feed(Context context);
 
-  void connected(PeerId peer) { readers_.reset(peer); }
+  void connected(PeerId peer) { readers_.reset(peer).linked_at = context_.pool.end(); }
   void disconnected(PeerId peer);
   void subscribe(Time now, PeerId peer, const wire::Subscribe& subscription);
   void request(PeerId peer, const wire::Request& request);
@@ -39,6 +39,9 @@ class Feed {
   void launch(Time now, Position position);
   // Sends it to this peer at once, whatever its budget, unless it may have been pushed there already.
   void hand_over(PeerId peer, Position position);
+  // Offers those of these entries that are older than its link and in its slices, as many as one message
+  // holds, and none twice.
+  void offer_again(PeerId peer, std::span<const PoolMatch> entries);
 
   void prefetch(PeerId peer) const { readers_.prefetch(peer, 5 * kCacheLine / 2); }
   void tick(Time now);
@@ -68,6 +71,8 @@ class Feed {
     std::vector<ShortId> to_offer;
     PositionSet known;
     std::array<Requested, 2> requested;  // fresh and backlog
+    Position linked_at = 0;              // the end of the pool then
+    PositionSet offered_again;
     Fifo<Position> handed_over;
     PositionSet handed;  // so that none is twice; of an inbound peer, only the latest
   };

@@ -14,7 +14,8 @@
 //
 // Rounds with different peers share no state, so none can hold up another. They are spread over the period,
 // so that some tally is always due. Much that is missing is listed an eighth at a time. Each peer takes a
-// different eighth, and skips those that others have supplied meanwhile.
+// different eighth, and skips those that others have supplied meanwhile. A large pool is cut into no more
+// parts than there are outbound peers.
 //
 // Inbound peers check us, so we check one only if it hints that we should, and after our outbound peers.
 // A round costs 48 KiB for the tally, 16 KiB for a page, and 192 KiB for an inbound peer's doubtful entries.

@@ -1,0 +1,368 @@
+// Attacks that were once found by reading, and only admitted: journal/bug-admitted-attacks.md.
+#include <gtest/gtest-spi.h>
+
+#include "tests/relay/chained.hpp"
+#include "tests/relay/star.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+using enum Direction;
+
+// What one hostile outbound peer may add to a payment's way in.
+constexpr Duration kOnePeersDelay = 1500ms;
+
+// Loads the star, and does `meddle` ten times a second. Whether the leaf kept up, and had each payment in
+// time.
+bool keeps_deadline(Star& star, Duration duration, Duration within, const std::function<void(int)>& meddle,
+                    std::size_t per_second = 400) {
+  std::deque<std::vector<RawTx>> recent;
+  for (int round = 0; round < duration / 100ms; ++round) {
+    meddle(round);
+    recent.push_front(star.load(100ms, per_second));
+    recent.resize(within / 100ms);
+    if (!star.keeps_up() || !star.leaf.has(recent.back())) return false;
+  }
+  return true;
+}
+
+bool withhold_pushes(wire::Message& message) {
+  const auto* bodies = std::get_if<wire::Bodies>(&message);
+  return bodies == nullptr || bodies->ends != wire::Bodies::Ends::kNothing;
+}
+
+TestLink& with_role(Star& star, bool pushes) {
+  return **std::ranges::find_if(star.feeds, [&](const TestLink* feed) {
+    return subscription_on(*feed) != wire::Subscribe{} && (subscription_on(*feed).push != 0) == pushes;
+  });
+}
+
+TEST(LesserAttack, APusherThatWithholdsAndKeepsChangingItsDistanceDelaysNothingMuch) {
+  Star star;
+  TestLink& traitor = with_role(star, true);
+  traitor.back.tamper = withhold_pushes;
+  EXPECT_TRUE(keeps_deadline(star, 20s, kOnePeersDelay, [&](int round) {
+    star.network.say(traitor, wire::Status{false, static_cast<std::uint8_t>(round % 6 < 2 ? 255 : 0)});
+  }));
+}
+
+// Every push of the honest peers is then a needless copy.
+TEST(LesserAttack, AnAnnouncerThatIsAlwaysEarlyCostsNoHonestPusherItsLinkAndDelaysNothing) {
+  Star star;
+  TestLink& traitor = with_role(star, false);
+  star.isolate(*traitor.far);
+  EXPECT_TRUE(keeps_deadline(
+      star, 90s, kOnePeersDelay,
+      [&](int round) {
+        star.network.inject(*traitor.far, payments(1'000'000 + (round + 6) * 40, 40));
+        star.spread(payments(1'000'000 + round * 40, 40));
+      },
+      50));
+  EXPECT_TRUE(star.network.nobody_was_dropped());
+}
+
+TEST(LesserAttack, TwoLatePeersThatStrainAHomeNodeAtThePeakMakeNoPaymentLate) {
+  Star star;
+  for (TestLink* traitor : std::span(star.feeds).first(2)) {
+    traitor->back.latency = 900ms;
+    traitor->back.tamper = withhold_pushes;
+  }
+  const RawTx own = payment(1'000'000'000);
+  EXPECT_TRUE(keeps_deadline(
+      star, 12s, kPromised / 2,
+      [&](int round) {
+        if (round == 50) star.network.submit(star.leaf, own);
+      },
+      tuning::kPeakRate));
+  EXPECT_NE(star.pushed_by(7), 0) << "it was strained";
+  for (const TestNode* hub : star.hubs) EXPECT_TRUE(hub->has(own));
+}
+
+TEST(LesserAttack, APeerThatTakesEveryEarlyHintKeepsNoTwoSidesApart) {
+  TestNetwork network;
+  const auto ours = payments(0, 6000);
+  const auto theirs = payments(6000, 6000);
+  TestNode& node = network.add(listening(), ours);
+  TestLink& traitor = network.script(node, kOutbound);
+  traitor.hears = [&](const wire::Message& message) {
+    if (const auto* question = std::get_if<wire::GetTally>(&message))
+      network.say(traitor, wire::Tally{{{question->whole ? Draft{}.expiry : 0, 1}}, {1}});
+    if (std::holds_alternative<wire::Itemize>(message)) network.say(traitor, wire::Inventory{});
+    network.say(traitor, wire::KeepAlive{});
+  };
+  ASSERT_TRUE(network.run_until([&] { return !traitor.out.all<wire::ResyncHint>().empty(); }, kPromised));
+  TestNode& other = network.add(listening(), theirs);
+  network.dial(other, network.add(listening(), theirs));
+  network.dial(node, other);
+  EXPECT_TRUE(network.run_until([&] { return node.has(theirs) && other.has(ours); }, kPromised));
+}
+
+// The leaf holds two spends of each nonce, and one peer a third of the largest size.
+TEST(LesserAttack, ACheatsThirdSpendsAtOnePeerCostItNoLinkAndDelayNoHonestPayment) {
+  TestNetwork network;
+  std::vector<RawTx> pairs;
+  std::vector<RawTx> thirds;
+  Block funds = funding(100, kRich);
+  // These come first, and widen the window of requests.
+  for (std::uint64_t payer = 200; payer < 220; ++payer) {
+    funds.accounts.push_back({key(payer), {kRich, 0}});
+    std::ranges::copy(spends(payer, 0, 1000), std::back_inserter(thirds));
+  }
+  for (std::uint64_t payer = 1; payer <= 60; ++payer) {
+    funds.accounts.push_back({key(payer), {kRich, 0}});
+    for (std::uint64_t nonce = 0; nonce < 400; ++nonce) {
+      pairs.insert(pairs.end(), {spend(payer, nonce), spend(payer, nonce, 1)});
+      thirds.push_back(make({.nonce = nonce, .size = layout::kMaxSize, .payer = payer, .fee = 2000}));
+    }
+  }
+  const auto add = [&](const Settings& settings, const std::vector<RawTx>& pool) -> TestNode& {
+    TestNode& node = network.add(chained(settings));
+    network.settle(node, funds);
+    for (const RawTx& raw : pool) node.pool.append(Transaction::checked_earlier(raw), false);
+    network.restart(node);
+    return node;
+  };
+  TestNode& leaf = add(home(), pairs);
+  TestLink& odd = network.dial(leaf, add(listening(), thirds));
+  odd.back.latency = 100ms;
+  std::vector<TestNode*> hubs{odd.far};
+  while (hubs.size() < 8) hubs.push_back(network.dial(leaf, add(listening(), pairs)).far);
+  for (std::uint64_t nonce = 0; nonce < 20; ++nonce) {
+    for (TestNode* hub : hubs) network.inject(*hub, {spend(100, nonce)});
+    network.run(kOnePeersDelay);
+    ASSERT_TRUE(leaf.has(spend(100, nonce)) && network.status(leaf).ready) << nonce;
+  }
+  EXPECT_GT(bodies_in(odd.back), 500);
+  EXPECT_TRUE(odd.open);
+}
+
+TEST(LesserAttack, PeersThatHaveLeftDoNotKeepTheTableOfDeclinedPaymentsFull) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  constexpr std::size_t kTable = 2 * tuning::kOutboundLinks * tuning::kMostDeclinedOutbound;
+  TestLink& holder = network.script(node, kInbound);
+  answer_from(network, holder);
+  TestLink& gone = network.script(node, kOutbound);
+  network.run(1s);
+  network.say(gone, wire::Bodies{{spend(2, 0)}});
+  network.say(holder, unasked(holder, {spend(2, 0)}));
+  network.hang_up(gone);
+  for (std::uint64_t nonce = 0; nonce < kTable;) {
+    TestLink& traitor = network.script(node, kOutbound);
+    for (int message = 0; message < 32; ++message) {
+      wire::Bodies bodies;
+      while (bodies.transactions.size() < 128)
+        bodies.transactions.push_back(make({.nonce = nonce++, .expiry = kToday + 1'000'000, .size = 200}));
+      network.say(traitor, bodies);
+    }
+    network.hang_up(traitor);
+  }
+
+  TestLink& honest = network.script(node, kOutbound);
+  answer_from(network, honest);
+  network.run(1s);
+  network.say(honest, wire::Bodies{{spend(1, 0)}});
+  network.settle(node, funding(1, kRich));
+  network.settle(node, funding(2, kRich));
+  network.run(3s);
+  EXPECT_TRUE(honest.out.carried<wire::Request>(spend(1, 0))) << "it was remembered";
+  EXPECT_TRUE(holder.out.carried<wire::Request>(spend(2, 0)) || whole_tallies_asked(holder.out) > 0)
+      << "and what it forgot is still sought";
+}
+
+// It pushes a new account's payments just before each block that funds one, and then denies having them.
+TEST(LesserAttack, RefundsForBodiesThatNeverComeLetNoPeerCostTwoGigabytesADay) {
+  Star star(chained(home()), 7);
+  TestLink& traitor = star.network.script(star.leaf, kOutbound);
+  traitor.out.latency = 1ms;
+  answer_from(star.network, traitor);
+  std::uint64_t memo = 0;
+  for (std::uint64_t payer = 1; payer <= 48; ++payer) {
+    if (payer == 25) traitor.back.bytes = 0;
+    star.network.run(5s);
+    const wire::Slices share = subscription_on(traitor).push;
+    for (std::uint64_t nonce = 0; share != 0 && nonce < 400;) {
+      const RawTx raw =
+          make({.nonce = nonce, .memo = ++memo, .size = layout::kMaxSize, .payer = payer, .fee = 2000});
+      if ((wire::slice_of(raw.id().short_id()) & share) == 0) continue;
+      star.network.say(traitor, wire::Bodies{{raw}});
+      ++nonce;
+    }
+    star.network.settle(star.leaf, funding(payer, kRich));
+  }
+  EXPECT_LT(traitor.back.bytes, 2'000'000'000 / (24h / 2min));
+}
+
+TEST(LesserAttack, AStemThatManyLinksReplayIsDeliveredOnceAndThenPassedOnNoMore) {
+  Star star(listening());
+  const RawTx raw = payment(1);
+  const auto replay = [&] {
+    for (TestLink* stranger : star.network.scripts(star.leaf, kInbound, 50))
+      star.network.say(*stranger, wire::Stem{{raw}, 2});
+    star.network.run(kPromised);
+    std::size_t passed_on = 0;
+    for (const TestLink* feed : star.feeds) {
+      for (const wire::Stem& stem : feed->out.all<wire::Stem>()) passed_on += stem.transactions.size();
+    }
+    return passed_on;
+  };
+  const std::size_t as_a_stem = replay();
+  EXPECT_LE(as_a_stem, 50);
+  EXPECT_EQ(replay(), as_a_stem);
+  for (const TestNode* hub : star.hubs) EXPECT_EQ(hub->pool.end(), 1);
+}
+
+// Each stem spends its payer's whole balance. They come at 3 MB a second, and each link carries 2 Mbit/s.
+TEST(LesserAttack, StemsThatCannotAllBePaidMakeNoOwnPaymentLate) {
+  Star star(chained());
+  Block funds;
+  for (std::uint64_t payer = 1; payer <= 200; ++payer) funds.accounts.push_back({key(payer), {600'000, 0}});
+  star.network.settle(star.leaf, funds);
+  for (TestNode* hub : star.hubs) star.network.settle(*hub, funds);
+  for (TestLink* feed : star.feeds) feed->out.bytes_per_second = 250'000;
+  const auto strangers = star.network.scripts(star.leaf, kInbound, 16);
+  std::map<std::uint64_t, RawTx> own;
+  for (std::uint64_t round = 0; round < 200; ++round, star.network.run(100ms)) {
+    for (std::uint64_t index = 0; index < 300; ++index) {
+      const RawTx raw = make({.nonce = round % 50 * 20 + index / 16,
+                              .size = layout::kMaxSize,
+                              .payer = 2 + round / 50 * 16 + index % 16,
+                              .amount = 590'000,
+                              .fee = 2000});
+      star.network.say(*strangers[index % 16], wire::Stem{{raw}, wire::kMaxStemHops});
+    }
+    if (round % 10 == 0) {
+      ASSERT_TRUE(star.network.submit(star.leaf, own.emplace(round, spend(1, round / 10)).first->second));
+    }
+    const auto due = own.find(round - kPromised / 100ms);
+    for (const TestNode* hub : star.hubs) ASSERT_TRUE(due == own.end() || hub->has(due->second)) << round;
+  }
+}
+
+// Each block reopens an entry of a cheat, and no bucket of a whole tally can be explained, as when pools
+// differ over many third spends. The leaf joins while the hub has a sale that is not open.
+struct PoolsKeptApart {
+  PoolsKeptApart() {
+    for (std::uint64_t payer = 1; payer <= 60; ++payer) settle(funding(payer, kRich));
+    for (std::uint64_t payer = 3; payer <= 60; ++payer) network.inject(hub, spends(payer, 0, 1500));
+    network.inject(hub, spends(1, 0, 3));
+    network.inject(hub, {sale});
+  }
+
+  void settle(const Block& block) {
+    for (TestNode* node : {&hub, &leaf}) network.settle(*node, block);
+  }
+  // Returns when the leaf has just spent what it may on whole tallies.
+  void join_and_be_attacked() {
+    network.run(kPromised);
+    TestLink& link = network.dial(leaf, hub);
+    network.run(kPromised);
+    link.back.tamper = [](wire::Message& message) {
+      auto* tally = std::get_if<wire::Tally>(&message);
+      if (tally != nullptr && !tally->rows.empty() && tally->rows[0].expiry != 0)
+        std::ranges::fill(tally->buckets, 1);
+      return true;
+    };
+    const auto rounds = whole_tallies_asked(link.out) + 4;
+    while (whole_tallies_asked(link.out) < rounds || link.out.all<wire::GetTally>().back().whole) {
+      settle(funding(1, 0));
+      settle(funding(1, kRich));
+      network.run(2s);
+    }
+    ASSERT_FALSE(leaf.has(sale));
+  }
+
+  TestNetwork network;
+  TestNode& hub = network.add(chained());
+  TestNode& leaf = network.add(chained(home()));
+  RawTx sale = spend(2, 0);
+};
+
+TEST(LesserAttack, ACheatThatKeepsPoolsApartMakesNoPaymentLateWhoseBlockIsDropped) {
+  PoolsKeptApart pools;
+  const std::uint64_t height = pools.hub.ledger.height();
+  pools.network.settle(pools.hub, confirming({pools.sale}));
+  pools.join_and_be_attacked();
+  pools.network.drop_blocks(pools.hub, pools.hub.ledger.height() - height);
+  EXPECT_TRUE(pools.network.run_until([&] { return pools.leaf.has(pools.sale); }, kPromised));
+}
+
+TEST(KnownIssue, ACheatThatKeepsPoolsApartStopsNoShopWatchingAndDelaysNothingThatWasSetAside) {
+  PoolsKeptApart pools;
+  pools.settle(funding(2, 0));
+  pools.join_and_be_attacked();
+  pools.settle(funding(2, kRich));
+  pools.network.run(kPromised);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(pools.leaf.has(pools.sale)), "sale");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(pools.leaf.relay->keeps_up(pools.network.now(pools.leaf))), "keeps_up");
+}
+
+// A spy that holds a stem hands it to a public node with one hop to go, and sees who launches it.
+TEST(KnownIssue, AReplayedStemDoesNotShowWhereANodeSentTheRealOne) {
+  int shown = 0;
+  for (std::uint64_t payer = 1; payer <= 20; ++payer) {
+    TestNetwork network(payer);
+    TestNode& node = network.add(listening());
+    const auto hops = network.scripts(node, kOutbound, 8);
+    const auto senders = network.scripts(node, kInbound, 2);
+    network.run(1s);
+    const RawTx raw = make({.payer = payer});
+    network.say(*senders[0], wire::Stem{{raw}, 2});
+    network.run(20ms);
+    network.say(*senders[1], wire::Stem{{raw}, 1});
+    network.run(20ms);
+    shown += stemmed_to(hops, raw).size() == 1 ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(shown, 10), "shown");
+}
+
+// With a full pool that takes seconds, and wallets wait.
+TEST(KnownIssue, AClockThatIsPutBackSoonAfterAStartHoldsUpNoWallet) {
+  TestNetwork network;
+  Settings scaled = listening();
+  scaled.scanned_at_once /= 100;
+  TestNode& node = network.add(scaled, payments(0, 13'000));
+  node.clock_error = 30;
+  network.restart(node);
+  network.run(1s);
+  node.clock_error = 0;
+  std::size_t most_at_once = 0;
+  for (int step = 0; step < 5000; ++step) {
+    const std::size_t before = node.pool.entries_read;
+    network.run(1ms);
+    most_at_once = std::max(most_at_once, node.pool.entries_read - before);
+  }
+  ASSERT_EQ(node.pool.count(), 13'000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(most_at_once, 2 * scaled.scanned_at_once), "most_at_once");
+}
+
+// A hundredth of a pool of 1.3 million, which differs in every minute, and a hundredth of the entries that a
+// busy node reads in a second. Its links take turns. Each stranger asks for one whole tally after another.
+TEST(LesserAttack, StrangersThatAskForWholeTalliesMakeNoCatchUpLate) {
+  constexpr std::size_t kEntries = 13'000;
+  constexpr std::size_t kReadInAMillisecond = 400;
+  TestNetwork network;
+  Settings scaled = listening();
+  scaled.scanned_at_once /= 100;
+  const std::vector<RawTx> all = payments(0, kEntries);
+  TestNode& node = network.add(scaled, all);
+  TestNode& leaf = network.add(home(scaled), payments(0, kEntries - 300));
+  std::vector<Pipe*> pipes{&network.dial(leaf, node).back};
+  for (TestLink* stranger : network.scripts(node, kInbound, 110)) {
+    pipes.push_back(&stranger->out);
+    stranger->hears = [&network, stranger](const wire::Message& message) {
+      if (std::holds_alternative<wire::Tally>(message)) network.say(*stranger, wire::GetTally{true});
+    };
+    network.say(*stranger, wire::GetTally{true});
+  }
+  std::size_t allowed = node.pool.entries_read;
+  for (std::size_t turn = 0; network.time() < Time{} + 30s; network.run(1ms)) {
+    for (Pipe* pipe : pipes) pipe->frozen = true;
+    if (node.pool.entries_read <= (allowed += kReadInAMillisecond))
+      pipes[turn++ % pipes.size()]->frozen = false;
+  }
+  EXPECT_TRUE(leaf.has(all));
+}
+
+}  // namespace
+}  // namespace larkspur::testing
