@@ -207,6 +207,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A stranger could cause work that no budget paid for](bug-unpaid-work.md)
 - [Strangers kept a restarted node out of full public nodes](bug-no-place-for-a-returning-peer.md)
 - [Silent strangers kept the first node of a network from being `ready`](bug-silent-strangers.md)
+- [Attacks that had only been admitted](bug-admitted-attacks.md)
 - [What is left open](bug-left-open.md)
 - [A test of silent peers failed one time in twelve](bug-silent-peers-test.md)
 - [A sender handed a peer the same payment twice](bug-handed-over-twice.md)

@@ -17,8 +17,7 @@ These were found by reading, or were admitted earlier and have not been looked a
 | wrong answer | Peers that lack a payment and peers that doubt it are counted apart, so a mix of them is not passed on. A doubt crosses only four nodes. |
 | crash | The demo may leak memory. |
 | late | A side of a partition under 1%, a restart on a small side, a node that is short of CPU, and packet loss at the peak. |
-| late | What [hardening.md](../docs/hardening.md#what-is-not-defended) does not defend. |
-| privacy | Senders whose own node restarts, a replay by a spy on the stem, and the other cases of [the threat model](../docs/threat-model.md). |
+| privacy | Senders whose own node restarts, and the other cases of [the threat model](../docs/threat-model.md). |
 
 ## The tests of old findings pass partly by luck
 
