@@ -18,6 +18,7 @@ Four probes could miss the few nodes that were left. After an outage a payment w
 It costs more circuits while nodes are away, and twelve more for each waiting key when Tor returns. Keys that are stranded together may share a recipient, which hints that they share a node. So does leaving together.
 
 **What is left.** A sender finds a live node only by trying it. If hardly any are left, or a hostile one answers in their place, that may still take over 10 s.
+The rules above try about 30 recipients in that time. Trying all would take hundreds of circuits for each key. `KnownIssue.APaymentThroughTorFindsTheLastHonestRecipientInTime` shows it.
 
 **Test.** `SwarmFinding.PaymentsThroughTorAreInTimeWhileRecipientsAreAway`, `SendProxy.OneHonestPublicNodeInReachLeavesASenderNoExcuse`, and these of `ProxiedPayments`:
 `VisitsThatHangOnRecipientsThatAreAwayKeepNoOtherWaiting`, `ARouteKeepsTryingUntilItsRecipientsReturnThoughAnotherSwallowsThePayment`, `APaymentFindsTheFewRecipientsThatAreLeft` and `APaymentThatWaitedForTheProxyGoesByAllRoutesAtOnce`.

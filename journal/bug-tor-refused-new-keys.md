@@ -8,6 +8,7 @@
 Only ten visits a second begin meanwhile. When visits wait for their turn, every key's first route goes before any second one. The limit on keys is gone, and so is the judge's excuse.
 
 Up to 16,384 visits may now be open, or half of the spare file descriptors. That is enough for about 1,500 new keys a second, whose circuits would need well over 100 Mbit/s of upload.
+Beyond that the ports run out, and wallets are still refused. `KnownIssue.ThreeThousandNewKeysASecondAreTakenThroughTor` shows it. Sharing circuits would tie keys together.
 
 A slow Tor shows only after 3 s, where the old limit refused after about 2 s. What a node accepts until then may be late. No design avoids that: until its first answers are due, a slow Tor looks like a fast one.
 

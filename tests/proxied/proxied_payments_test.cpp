@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "proxied/visitor.hpp"
 #include "tests/proxied/proxied_node.hpp"
 #include "tests/relay/chained.hpp"
@@ -343,6 +345,29 @@ TEST(ProxiedPayments, APaymentThatWaitedForTheProxyGoesByAllRoutesAtOnce) {
   world.own->proxy_tested(world.now(), true);
   world.run(1s);
   EXPECT_GE(world.carrying(kSecret).size(), KeyRoutes::kWideRoutes);
+}
+
+TEST(KnownIssue, APaymentThroughTorFindsTheLastHonestRecipientInTime) {
+  ProxiedNode world;
+  world.failures_hang = true;
+  const Destination swallower = SeedIndex{0}, honest = public_address(7);
+  world.fails = [&](const Destination& to) {
+    return to == swallower || to == honest ? std::nullopt : std::optional(VisitFailure::kNoAnswer);
+  };
+  ASSERT_EQ(world.submit(kSecret), "after-sync");
+  world.run(9s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(all_of(world.carrying(kSecret), &Visited::to).contains(honest)), "");
+}
+
+TEST(KnownIssue, ThreeThousandNewKeysASecondAreTakenThroughTor) {
+  ProxiedNode world;
+  world.visit_takes = 2500ms;
+  bool refused = false;
+  for (std::uint64_t payer = 1; payer <= 9000 && !refused; ++payer) {
+    refused = world.submit(make({.payer = payer})) != "after-sync";
+    if (payer % 30 == 0) world.run(10ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(refused), "");
 }
 
 TEST(ProxiedPayments, WhatIsOnItsWayCountsAgainstTheBalanceExactlyOnce) {
