@@ -22,7 +22,7 @@ The first thinning costs no strength that we could measure. We forced it on ever
 | 2 | 19.6% | 20.9% |
 | 3 | 12.2% | 12.6% |
 
-The run of 30 nodes now takes 13 s and 280 MB.
+The run of 30 nodes now takes 13 s and 280 MB. active-public.toml with 200 public nodes was once stopped at 34 GB. It now ends, in 7.3 GB with all 12,000 home nodes, and in 2.7 GB with 1,200.
 
 ## Test
 

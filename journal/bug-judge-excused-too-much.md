@@ -16,6 +16,8 @@
 | Any repeat of a payment with fresh funds could be `unfunded`. | Only at a node that lacked a block. | `Settlement.ARepeatOfFreshFundsMayBeUnfundedOnlyAtANodeThatLackedABlock` |
 | A crash within a second excused any `conflict` that had a rival in the plan. | The rival must have been sent. | `Settlement.ACrashExcusesNoConflictWithARivalThatWasYetToBeSent` |
 
+The promises also excuse an empty disk while all of a node's seeds are down. The judge now knows that of a sender behind Tor too: `SendProxy.SeedsThatAreAllDownExcuseOnlyASenderOnAnEmptyDisk`.
+
 The promises don't say which payments are the surplus. We first counted only the lower nonces that had been sent. Five of about 1,300 `--shops` seeds then failed: 800030, 800047, 800088, 800529 and 800946.
 In the three that we traced, the late payment came after a dozen nonces or more that had been skipped or refused. No pool can promise to take such a payment. A payer could send ever lower nonces, each of which
 would be the lowest, and nothing may be evicted. So a skipped nonce counts as the smallest payment, and all five pass. A payer that is not over the cap is still owed everything, whatever it skips.

@@ -1,6 +1,7 @@
 // What the promises ask of a sender with a send proxy.
 #include <gtest/gtest.h>
 
+#include "lab/scenario/plan/tor_world.hpp"
 #include "tests/judge/made_up_run.hpp"
 
 namespace larkspur::lab {
@@ -55,6 +56,20 @@ TEST(SendProxy, OneHonestPublicNodeInReachLeavesASenderNoExcuse) {
   EXPECT_EQ(run.broken(), "late refused_needlessly");
   run.fault(FaultKind::kCrash, 0, 100, {2});
   EXPECT_EQ(run.broken(), "");
+}
+
+TEST(SendProxy, SeedsThatAreAllDownExcuseOnlyASenderOnAnEmptyDisk) {
+  const auto verdict = [](FaultKind kind, double seed_returns) {
+    MadeUpRun run({"network.send_proxy=0.01", "network.public=3", "tor.seeds=1"});
+    run.plan.nodes[4].proxied = true;
+    run.fault(kind, 1, 2, {4});
+    run.fault(FaultKind::kCrash, 0, seed_returns, TorWorld(run.plan).seeds());
+    run.submit(4, 20, 20, "proxy-down");
+    return run.broken();
+  };
+  EXPECT_EQ(verdict(FaultKind::kWipe, 30), "");
+  EXPECT_EQ(verdict(FaultKind::kWipe, 14), "refused_needlessly");
+  EXPECT_EQ(verdict(FaultKind::kCrash, 30), "refused_needlessly");
 }
 
 TEST(SendProxy, NoNumberOfKeysExcusesARefusal) {

@@ -13,6 +13,18 @@ constexpr std::uint64_t kFingerprintShare = 16;
 // The proxy is tested every second, and then a visit needs a new circuit.
 constexpr Duration kTimeToNoticeTor = std::chrono::seconds(5);
 
+// `changes` are the moments at which faults begin and end, in order.
+Duration first_seed_in_reach(const Plan& plan, NodeIndex sender, const std::vector<Duration>& changes,
+                             Duration from) {
+  const TorWorld world(plan);
+  const auto found = std::ranges::find_if(changes, [&](Duration at) {
+    return at >= from && std::ranges::any_of(world.seeds(), [&](NodeIndex seed) {
+             return plan.faults.running(seed, at) && !plan.faults.cut(sender, seed, at);
+           });
+  });
+  return found == changes.end() ? from : *found;
+}
+
 }  // namespace
 
 TorWorld::TorWorld(const Plan& plan) : plan_(plan), votes_(plan.scenario.network.public_nodes) {
@@ -98,6 +110,12 @@ std::vector<Span> tor_outages(const Plan& plan, NodeIndex sender) {
                       !plan.faults.cut(sender, node, at);
     }
     if (!any_in_reach && at < changes[change + 1]) spans.push_back({at, changes[change + 1]});
+  }
+  for (const std::uint32_t index : plan.faults.of(sender)) {
+    const Fault& fault = plan.faults.all()[index];
+    if (fault.kind != FaultKind::kWipe) continue;
+    const Span wait{fault.span.end, first_seed_in_reach(plan, sender, changes, fault.span.end)};
+    if (wait.begin < wait.end) spans.push_back(wait);
   }
   return spans;
 }

@@ -50,7 +50,8 @@ class TorWorld {
 };
 
 // When Tor can't be expected to carry this sender's payments: while it is down, and while every other honest
-// public node is away or cut off from the sender. They may overlap. A node without a send proxy has none.
+// public node is away or cut off from the sender. Also from a start on an empty disk until any of its seeds
+// is in reach. They may overlap. A node without a send proxy has none.
 std::vector<Span> tor_outages(const Plan& plan, NodeIndex sender);
 // Makes each last until the sender has run for long enough to notice its end.
 std::vector<Span> as_noticed_by(const Plan& plan, NodeIndex sender, std::vector<Span> outages);
