@@ -55,16 +55,16 @@ def test():
             publics.append(net.public(flags=["--dial-from", f"127.0.0.{10 + index}", "--seed-node", publics[0].listen]))
         home = net.home(flags=["--dial-from", "127.0.0.50", "--seed-node", publics[0].listen]).wait_ready()
         strangers.wait_for(lambda: home.status()["peers"]["outbound"] == PUBLIC, "the home node to find everybody")
-        background, strangers, wallet, took = strangers.Background(), [Strangers(node) for node in publics], strangers.Wallet(), {}
+        background, crowds, wallet, took = strangers.Background(), [Strangers(node) for node in publics], strangers.Wallet(), {}
         try:
-            for each in strangers:
+            for each in crowds:
                 background.start(each.run())
             for name in "control", "attack":
                 home.stop()
                 time.sleep(3)
-                for each in strangers if name == "attack" else ():
+                for each in crowds if name == "attack" else ():
                     each.insist = True
-                strangers.wait_for(lambda: all(each.dials >= ADDRESSES * each.insist for each in strangers), "the dials", 90)
+                strangers.wait_for(lambda: all(each.dials >= ADDRESSES * each.insist for each in crowds), "the dials", 90)
                 (payment,) = publics[1].accept([wallet.pay()])
                 home.start()
                 took[name] = strangers.seconds_until(lambda: home.state(payment), 40)
