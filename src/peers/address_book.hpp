@@ -36,6 +36,7 @@ struct TriedAddress {
   NetAddress address;
   State state = State::kUp;   // when last tried
   std::uint8_t failures = 0;  // in a row
+  std::uint8_t insisted = 0;  // how often it was asked to make room, by a node whose slots were full
   bool anchor = false;        // it is an outbound peer, or was one until it went missing
   Time tried_at = kLongAgo;
   Time answered_at{};

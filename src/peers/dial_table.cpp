@@ -31,6 +31,12 @@ bool DialTable::is_dialling(Rank rank) const {
   });
 }
 
+std::size_t DialTable::links_ranked_above(Rank rank) const {
+  return std::ranges::count_if(attempts_, [&](const DialAttempt& attempt) {
+    return attempt.kind == DialAttempt::Kind::kLink && attempt.rank < rank;
+  });
+}
+
 bool DialTable::is_linked(Rank rank) const {
   return std::ranges::any_of(attempts_, [&](const DialAttempt& attempt) {
     return attempt.rank == rank && attempt.kind == DialAttempt::Kind::kLink;

@@ -51,6 +51,7 @@ class DialTable {
   std::size_t count(DialAttempt::Kind kind) const;
   bool is_dialling(Rank rank) const;
   bool is_linked(Rank rank) const;
+  std::size_t links_ranked_above(Rank rank) const;
 
   // The wallet's first hop counts as the best rank of all, so it is never displaced.
   void set_first_hop(Rank rank) { first_hop_ = rank; }

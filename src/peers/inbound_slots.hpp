@@ -30,7 +30,7 @@ class InboundSlots {
   // `random` must outlive it.
   InboundSlots(std::size_t slots, Random& random);
 
-  // `since` is when the link came up. An urgent newcomer has nowhere else to go.
+  // `since` is when the link came up. An urgent newcomer has no good place to go instead.
   Admission admit(Time now, PeerId peer, const NetAddress& remote, Time since, bool urgent);
   // The age of the place that is kept for this address, or zero.
   Duration standing_of(Time now, const NetAddress& remote) const;

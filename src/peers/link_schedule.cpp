@@ -19,6 +19,9 @@ constexpr Duration kFullWait = 15s;
 constexpr unsigned kRefusalsToBeUrgent = 2;
 // Evictions are few. When slots are scarce, nodes that want a third link must not use them up.
 constexpr std::size_t kUrgentLinks = 2;
+// A node with more slots than usual insists for no more of them.
+constexpr std::size_t kInsistedLinks = 8;
+constexpr std::uint8_t kMostInsisted = 6;  // times, for each address
 
 DialAttempt dial_to(const TriedAddress& entry) {
   return {DialAttempt::Kind::kDial, entry.rank, entry.address};
@@ -30,6 +33,11 @@ bool LinkSchedule::is_urgent(const DialTable& table) const {
   return table.under_half_full() && table.links() < kUrgentLinks && refusals_ >= kRefusalsToBeUrgent;
 }
 
+bool LinkSchedule::insists_on(const TriedAddress& entry, const DialTable& table) {
+  return table.full() && entry.state == TriedAddress::State::kFull && entry.insisted < kMostInsisted &&
+         table.links_ranked_above(entry.rank) < kInsistedLinks;
+}
+
 void LinkSchedule::linked(const DialTable& table) {
   refusals_ = 0;
   if (table.full()) struggling_ = false;
@@ -38,6 +46,7 @@ void LinkSchedule::linked(const DialTable& table) {
 Time LinkSchedule::retry_at(const TriedAddress& entry, const DialTable& table) const {
   using namespace retry;
   if (entry.state == TriedAddress::State::kUp) return kLongAgo;
+  if (insists_on(entry, table)) return entry.tried_at + backoff(kAloneWait, entry.insisted, kIdleWait);
   if (entry.state == TriedAddress::State::kFull)
     return entry.tried_at + (table.under_half_full() ? kAloneWait : table.full() ? kIdleWait : kFullWait);
   if (table.links() == 0) return entry.tried_at + backoff(kShortestWait, entry.failures, kAloneWait);
@@ -67,7 +76,7 @@ std::optional<DialAttempt> LinkSchedule::next(DialSearch& search) {
     if (entry.anchor && entry.state == kDown) return DialAttempt{kRedial, entry.rank, entry.address};
     if (entry.state == kUp) {
       if (up == nullptr || entry.rank == table.first_hop()) up = &entry;
-    } else if (entry.state == kFull && is_urgent(table)) {
+    } else if (entry.state == kFull && (is_urgent(table) || insists_on(entry, table))) {
       if (full == nullptr) full = &entry;
     } else if (doubtful == nullptr || entry.tried_at < doubtful->tried_at) {
       doubtful = &entry;

@@ -2,6 +2,11 @@
 //
 // Missing anchors are redialled beside all else. Otherwise the order is: a full node, if the need is urgent;
 // a tried address that was up; a new address; and then whatever is left.
+//
+// Strangers can fill the honest nodes, and leave room only at their own. A node that moved on whenever it was
+// refused would end with those. So once its slots are full, it asks again at each full node that ranks above
+// one of its peers, and *insists*: it asks that node to evict somebody. It does so only a few times for each
+// address, or two nodes could take one slot from each other for ever.
 #pragma once
 
 #include "peers/dial_search.hpp"
@@ -15,6 +20,7 @@ class LinkSchedule {
   std::optional<DialAttempt> next(DialSearch& search);
   // Whether the node asks a full node to evict somebody for it.
   bool is_urgent(const DialTable& table) const;
+  static bool insists_on(const TriedAddress& entry, const DialTable& table);
 
   // How a request for a link ended. The table must show the outcome already.
   void linked(const DialTable& table);

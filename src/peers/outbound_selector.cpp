@@ -93,9 +93,12 @@ wire::Introduce OutboundSelector::reached(DialTicket ticket, const NetAddress& a
   if (attempt.kind == DialAttempt::Kind::kFeeler) return {.purpose = kVisit};
   if (!attempt.wants_link()) return {.purpose = kVisit, .wanted = wire::kMaxAddresses};
   // A peer that comes and goes would otherwise cost a long answer each time.
-  const TriedAddress* entry = book_.find(attempt.address);
-  return {.purpose = links_.is_urgent(table_) ? kLinkUrgently : kLink,
-          .wanted = static_cast<std::uint16_t>(entry && entry->anchor ? 0 : wire::kMaxAddresses)};
+  TriedAddress* entry = book_.find(attempt.address);
+  const bool insists = entry != nullptr && LinkSchedule::insists_on(*entry, table_);
+  if (insists) ++entry->insisted;
+  return {
+      .purpose = insists || links_.is_urgent(table_) ? kLinkUrgently : kLink,
+      .wanted = static_cast<std::uint16_t>(insists || (entry && entry->anchor) ? 0 : wire::kMaxAddresses)};
 }
 
 DialAttempt OutboundSelector::finish(Time now, DialTicket ticket) {

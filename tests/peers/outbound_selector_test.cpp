@@ -41,9 +41,10 @@ struct World {
       return selector->failed(now, dial.ticket, failure);
     }
     const wire::Introduce introduction = selector->reached(dial.ticket, address);
-    urgent |= introduction.purpose == wire::Introduce::Purpose::kLinkUrgently;
-    wire::Addresses answer{dial.visit || full.contains(address) ? Kind::kGoodbye : Kind::kWelcome,
-                           {up.begin(), up.end()}};
+    const bool insists = introduction.purpose == wire::Introduce::Purpose::kLinkUrgently;
+    urgent |= insists;
+    const bool refused = full.contains(address) || (crowded.contains(address) && !insists);
+    wire::Addresses answer{dial.visit || refused ? Kind::kGoodbye : Kind::kWelcome, {up.begin(), up.end()}};
     for (std::size_t left = answer.addresses.size(); left > 1; --left)
       std::swap(answer.addresses[left - 1], answer.addresses[random.below(left)]);
     if (gang.contains(address)) answer.addresses.assign(gang.begin(), gang.end());
@@ -86,6 +87,7 @@ struct World {
   OutboundSelector::Options options;
   std::optional<OutboundSelector> selector;
   std::set<NetAddress> up, full, gang;
+  std::set<NetAddress> crowded;  // they are full, but evict somebody for a node that insists
   NetAddress liar;
   std::map<NetAddress, DialTicket> links;
   int dials = 0, failures = 0;
@@ -290,7 +292,7 @@ TEST(OutboundSelector, APeerThatMisbehavedIsLeftAloneForTenMinutes) {
   EXPECT_TRUE(world.links.contains(peer));
 }
 
-TEST(OutboundSelector, ItInsistsOnlyWhileItHasFewerThanTwoLinks) {
+TEST(OutboundSelector, WithSlotsFreeItInsistsOnlyWhileItHasFewerThanTwoLinks) {
   for (const unsigned with_room : {1U, 2U}) {
     World world(40);
     for (unsigned group = with_room; group < 40; ++group) world.full.insert(in_group(group));
@@ -300,6 +302,28 @@ TEST(OutboundSelector, ItInsistsOnlyWhileItHasFewerThanTwoLinks) {
     EXPECT_EQ(world.links.size(), with_room);
     EXPECT_EQ(world.urgent, with_room == 1);
   }
+}
+
+TEST(OutboundSelector, AGangThatFillsEveryOtherNodeWinsNoMoreLinksThanItsRanksGiveIt) {
+  World world(100);
+  for (unsigned group = 10; group < 100; ++group) world.crowded.insert(in_group(group));
+  world.run(1min);
+  EXPECT_EQ(world.peers(), world.best());
+}
+
+TEST(OutboundSelector, ItSoonStopsInsistingAtANodeThatKeepsEvictingIt) {
+  World world(40);
+  world.run(1min);
+  const NetAddress peer = *world.peers().begin();
+  world.crowded.insert(peer);
+  int evictions = 0;
+  for (int minute = 0; minute < 120; ++minute, world.run(1min)) {
+    const auto link = world.links.extract(peer);
+    if (link) world.selector->lost(world.now, link.mapped(), false), ++evictions;
+  }
+  EXPECT_GT(evictions, 1);
+  EXPECT_LT(evictions, 10);
+  EXPECT_EQ(world.links.size(), 8);
 }
 
 TEST(OutboundSelector, ASettledHomeNodeDialsAboutTwiceAnHour) {

@@ -1,0 +1,18 @@
+# A node that was refused ended up with spies
+
+**How it showed.** Spies that poisoned discovery and filled the honest nodes' slots named 22 to 24% of home senders. They were a tenth of the public nodes, but 15 to 16% of first hops.
+
+**Cause.** An honest node that was full said goodbye, and the dialler moved on to the next rank. A spy always had room.
+
+**Fix.** Once its slots are full, a node asks again at each full node that ranks above one of its peers. It asks urgently, so that node evicts somebody. It does this six times at most for each address.
+It insists on all eight links, and not on its first hop alone. Otherwise the one link that came late would show which hop is the first.
+
+| tries for each address | 0 | 1 | 2 | 3 | 6 |
+| --- | --- | --- | --- | --- | --- |
+| hostile nodes' share of links, on a bad seed. They are 15% of the public nodes | 27.7% | 20.1% | 18.6% | 17.9% | 17.7% |
+
+The cost comes only while honest nodes are full. Each such link then evicts another, which may be honest and insist in its turn. In this scenario that goes on for over a minute.
+
+Strangers can ask urgently too. With spies that insisted on all their links, four seeds gave 14.8 to 20.2%. Strangers with thousands of addresses can still [keep a newcomer out](bug-no-place-for-a-returning-peer.md).
+
+**Test.** `OutboundSelector.AGangThatFillsEveryOtherNodeWinsNoMoreLinksThanItsRanksGiveIt` and `OutboundSelector.ItSoonStopsInsistingAtANodeThatKeepsEvictingIt`.
