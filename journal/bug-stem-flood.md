@@ -8,4 +8,9 @@
 
 **Test.** `Embargo.LinksThatFloodAndHangUpNeitherMakeItHoldMoreThanItsLimitNorShutOutAnothersStem` and `Embargo.OnePeersFloodOfStemsIsBoundedAndLeavesRoomForAnothers`. Their earlier forms demanded that the surplus be ignored.
 
-**Still open.** A stranger can bring that about on an honest relay's link, by stemming through that relay. It must keep 16 MiB under embargo at each node that it attacks. `KnownIssue.AFloodThatAnHonestLinkHasPassedOnCutsNoOtherStemOfThatLinkShort` shows it. Passing such stems on with no timer would let repeats fill the next link's queue, which again drives senders away.
+**On an honest link.** A stranger could bring that about on an honest relay's link, by stemming through that relay. Now the link that holds the most pays for each new stem, with one of its own that is launched early.
+`Embargo.AFloodThatAnHonestLinkHasPassedOnCutsNoOtherStemOfThatLinkShort` tests that.
+
+**Still open.** The stranger can spread its 16 MiB over so many links that none holds more than the honest one. The node then sees 128 links that do the same, and its memory is finite.
+That takes nearly all of a node's slots, and only cuts short the stems that public nodes hand it. `KnownIssue.AFloodOnEveryLinkAtOnceCutsNoOtherStemShort` shows it.
+Passing such stems on with no timer was rejected. They would never be launched, and so would cost their sender nothing.

@@ -181,13 +181,37 @@ TEST(Embargo, AStemThatComesBackAsFluffIsNotLaunchedAgain) {
   }
 }
 
-TEST(Embargo, AStemIsNotPassedOnWhenItRepeatsOnALinkOrIsAlreadyFluff) {
+TEST(Embargo, AStemIsPassedOnTwiceAtMostOnHoweverManyLinksItRepeatsAndNotAtAllIfItIsAlreadyFluff) {
   Watched world(listening());
-  for (int repeat = 0; repeat < 3; ++repeat, world.network.run(10ms)) {
-    world.network.say(*world.peers[0], wire::Stem{{kSecret, payment(1000)}, 1});
+  for (int repeat = 0; repeat < 5; ++repeat) {
+    for (std::size_t peer = 8; peer < 16; ++peer, world.network.run(1ms))
+      world.network.say(*world.peers[peer], wire::Stem{{kSecret, payment(1000)}, 1});
   }
-  EXPECT_EQ(stemmed_to(world.peers, kSecret).at(0)->out.all<wire::Stem>().size(), 1);
+  EXPECT_EQ(stemmed_to(world.peers, kSecret).at(0)->out.all<wire::Stem>().size(), 2);
   EXPECT_TRUE(stemmed_to(world.peers, payment(1000)).empty());
+}
+
+// Two suspects have one relay as their only peer, and its next hop is a spy. Returns how often the stem comes
+// to the spy, which replays it through one of them. The first is the sender.
+std::size_t copies_after_replays(std::size_t suspect, int replays) {
+  TestNetwork network;
+  TestNode& relay = network.add(listening());
+  const TestLink& spy = network.script(relay, Direction::kOutbound);
+  const std::array suspects{&network.add(listening()), &network.add(listening())};
+  for (TestNode* each : suspects) network.dial(*each, relay);
+  network.run(3s);
+  EXPECT_TRUE(network.submit(*suspects[0], kSecret));
+  EXPECT_TRUE(network.run_until([&] { return spy.out.carried<wire::Stem>(kSecret).has_value(); }, 1s));
+  for (int replay = 0; replay < replays; ++replay, network.run(30ms))
+    network.say(network.script(*suspects.at(suspect), Direction::kInbound), wire::Stem{{kSecret}, 3});
+  return spy.out.all<wire::Stem>().size();
+}
+
+TEST(Embargo, ASpyOnTheStemCannotTellTheSenderFromABystanderByReplayingItThroughThem) {
+  for (int replays = 1; replays <= 4; ++replays) {
+    EXPECT_GT(copies_after_replays(1, replays), 1);
+    EXPECT_EQ(copies_after_replays(0, replays), copies_after_replays(1, replays)) << replays;
+  }
 }
 
 // Or whoever has heard the launch could tell, from a replay's fate, which links the stem had crossed.
@@ -285,7 +309,7 @@ TEST(Embargo, LinksThatFloodAndHangUpNeitherMakeItHoldMoreThanItsLimitNorShutOut
 }
 
 // A stranger fills the node by a link of its own, and an honest relay's link by stemming through that relay.
-TEST(KnownIssue, AFloodThatAnHonestLinkHasPassedOnCutsNoOtherStemOfThatLinkShort) {
+TEST(Embargo, AFloodThatAnHonestLinkHasPassedOnCutsNoOtherStemOfThatLinkShort) {
   Watched world(listening());
   std::uint64_t nonce = 10'000;
   for (const auto& [peer, flood] : {std::pair{8, tuning::kSharedStemBytes}, {9, tuning::kAssuredStemBytes}}) {
@@ -295,6 +319,25 @@ TEST(KnownIssue, AFloodThatAnHonestLinkHasPassedOnCutsNoOtherStemOfThatLinkShort
   }
   const RawTx another = make({.payer = 1});
   world.network.say(*world.peers[9], wire::Stem{{another}, 2});
+  EXPECT_FALSE(world.fluffed(another));
+  world.network.run(10ms);
+  EXPECT_FALSE(world.fluffed(another));
+  EXPECT_EQ(world.node.pool.count(), 100 + 1) << "the link that holds the most has paid for its room";
+}
+
+// The stranger spreads its flood over so many links that none holds more than the honest one. Nothing then
+// tells that link from its own.
+TEST(KnownIssue, AFloodOnEveryLinkAtOnceCutsNoOtherStemShort) {
+  Watched world(listening());
+  std::uint64_t nonce = 10'000;
+  TestLink* link = nullptr;
+  for (std::size_t links = 0; links < tuning::kAllLinks; ++links) {
+    link = &world.network.script(world.node, Direction::kInbound);
+    for (std::size_t bytes = 0; bytes < tuning::kAssuredStemBytes; bytes += layout::kMaxSize)
+      world.network.say(*link, wire::Stem{{make({.nonce = ++nonce, .size = layout::kMaxSize})}, 1});
+  }
+  const RawTx another = make({.payer = 1});
+  world.network.say(*link, wire::Stem{{another}, 2});
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(world.fluffed(another)), "fluffed");
 }
 
