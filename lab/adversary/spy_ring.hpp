@@ -1,5 +1,9 @@
 // Pools what the spies and the supernode see, from any thread. What it keeps does not depend on the order in
 // which the reports come.
+//
+// A spy that holds a stem can replay it at other nodes, and so find the relays that hold it too. A spy that
+// *traces* is simply told them, as if it always had time for that. It is not told the sender, which treats a
+// replay as a bystander does: relay/stem/embargo.hpp.
 #pragma once
 
 #include <atomic>
@@ -32,6 +36,9 @@ class SpyRing {
   bool exists() const { return !files_.empty(); }
   void heard(Duration at, NodeIndex spy, NodeIndex from, const wire::Message& message);
   void sent(NodeIndex spy, NodeIndex to, const wire::Message& message);
+  // Call for every stem that arrives anywhere, if any spy traces.
+  bool traces() const { return traces_; }
+  void crossed(Duration at, NodeIndex from, NodeIndex to, const wire::Stem& stem);
   void saw_visit(const SeenVisit& visit);
   std::vector<SeenVisit> take_visits() { return std::move(visits_); }
   SpyLog log(const Record& record);
@@ -41,8 +48,15 @@ class SpyRing {
   void note(TxIndex tx, const Sighting& sighting);
 
  private:
+  struct Crossing {
+    Duration at{};
+    NodeIndex from = 0, to = 0;
+    std::uint8_t hops = 0;
+    auto operator<=>(const Crossing&) const = default;
+  };
   struct File {
     std::mutex mutex;
+    std::vector<Crossing> crossings;
     std::vector<Sighting> stem, launches;
     std::vector<Sighting> fluff;  // the earliest, in order
   };
@@ -54,9 +68,12 @@ class SpyRing {
   };
 
   wire::Slices unasked_slices(NodeIndex spy, NodeIndex from, const wire::Message& message);
+  // The crossings must be in order.
+  void trace(TxIndex tx, Sighting& sighting) const;
 
   const Plan& plan_;
   const TxDirectory& directory_;
+  bool traces_ = false;
   std::vector<bool> in_ring_;  // by node; the plan knows too, but does not fit in a cache
   std::vector<File> files_;
   std::mutex visits_mutex_;

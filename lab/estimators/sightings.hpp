@@ -18,6 +18,9 @@ struct Sighting {
   NodeIndex passed_to = kNoNode;  // for a stem that the spy passed on
   bool launch = false;            // fluff that came unasked, in the way in which a node starts a fluff
   std::uint8_t hops = 0;          // how many more a stem asked for
+  // If the spy traced the stem back, `from` and `hops` are of the earliest link that it found. This is the
+  // relay at that link's other end.
+  NodeIndex traced_to = kNoNode;
 };
 
 // Of each transaction, every stem and every launch is kept, and this many of the earliest fluff sightings.

@@ -13,7 +13,8 @@ std::vector<StemEnd> find_stem_ends(const Knowledge& knowledge, const Sightings&
       // A relay that launches what a spy swallowed adds nothing.
       if (knowledge.nodes[seen.from].spy) continue;
       if (!stem && (!seen.launch || std::ranges::count(shown_by, seen.from) > 0)) continue;
-      all.push_back({seen.at, seen.from, stem ? seen.spy : kNoNode, seen.hops, !shown_by.empty()});
+      const NodeIndex to = seen.traced_to != kNoNode ? seen.traced_to : seen.spy;
+      all.push_back({seen.at, seen.from, stem ? to : kNoNode, seen.hops, !shown_by.empty()});
       shown_by.push_back(seen.from);
       if (seen.passed_to != kNoNode) break;  // the rest of its way is the spy's choice
     }

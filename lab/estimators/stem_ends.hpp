@@ -10,7 +10,7 @@ namespace larkspur::lab {
 struct StemEnd {
   Duration at{};
   NodeIndex from = 0;
-  NodeIndex spy = kNoNode;  // that it gave the stem to; none for a launch
+  NodeIndex spy = kNoNode;  // that it gave the stem to, or the relay if that was traced; none for a launch
   int hops = 0;             // that the stem asked for
   bool again = false;       // the payment had surfaced before, so somebody lost patience
 

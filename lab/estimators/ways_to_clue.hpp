@@ -30,6 +30,10 @@ class WaysToClue {
   PeerSet lasting(NodeIndex node) const { return lasting_[node]; }
   PeerSet absent(NodeIndex node) const { return lasting_[node] & ~open_[node]; }
   bool launched_by(NodeIndex node) const { return clue_.spy == kNoNode && node == clue_.from; }
+  // Whether a stem that crosses this link is a clue there.
+  bool is_seen(NodeIndex from, NodeIndex to) const {
+    return knowledge_.nodes[to].spy || (from == clue_.from && to == clue_.spy);
+  }
   // The hops that follow a relay's stand-in, for a stem that came with so many.
   static int after_detour(int hops);
 
@@ -38,7 +42,7 @@ class WaysToClue {
   // The same for a stem that the node gives to this peer.
   double reach_by(NodeIndex node, int place, int hops) const {
     const NodeIndex peer = peers_[node][place];
-    if (!knowledge_.nodes[peer].spy) return reach(peer, hops);
+    if (!is_seen(node, peer)) return reach(peer, hops);
     return node == clue_.from && peer == clue_.spy && hops == clue_.hops ? 1 : 0;
   }
 

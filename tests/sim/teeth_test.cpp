@@ -84,6 +84,30 @@ TEST(Teeth, RestartsOfRelaysGiveAwayBusyKeysWhoseFirstHopIsHonest) {
   EXPECT_GT(privacy.estimators.at("restarts").surest_5.value(), 0.9);
 }
 
+TEST(Teeth, SpiesThatTraceAStemBackNameMorePublicSenders) {
+  const auto named = [](const std::string& traces) {
+    return hits(spy_on("dropping-spies.toml", {"network.public=400", "network.home=20", "load.among=public",
+                                               "protocol.stem_hops=5", "adversary.0.traces=" + traces}),
+                "rivals");
+  };
+  EXPECT_GT(named("true"), named("false"));
+}
+
+// That estimator is told nothing of any route, so it would do as well against every design.
+TEST(Teeth, UptimeAloneNamesMostBusySendersWhoseNodesRestartOneByOne) {
+  constexpr std::string_view kRestarts = R"(
+    drain = 10
+    network = {public = 10, home = 40}
+    load = [{seconds = 120, rate = 100, among = "home"}]
+    adversary = [{role = "supernode"}]
+    fault = [{at = 3, every = 1, seconds = 8, kind = "crash", among = "home", share = 0.025}])";
+  const Privacy privacy =
+      simulate(make_plan(parse_scenario(kRestarts, "restarts.toml", {}).value()), {.threads = 2})
+          .value()
+          .privacy.value();
+  EXPECT_GT(hits(privacy, "uptime"), 0.5);
+}
+
 TEST(Teeth, TheEstimatorsAgreeOnAnyNumberOfThreads) {
   const Overrides small = {"network.public=20", "network.home=100"};
   const Privacy alone = spy_on("black-holes.toml", small, 1);

@@ -80,6 +80,7 @@ HonestShares read_adversaries(KeyReader& file, Scenario& scenario) {
     }
     if (behaviour.drops_stem && behaviour.role != Role::kSpy) keys.reject("drops_stem", "is only for a spy");
     if (behaviour.delays && behaviour.role != Role::kSpy) keys.reject("delays", "is only for a spy");
+    if (behaviour.traces && behaviour.role != Role::kSpy) keys.reject("traces", "is only for a spy");
     if (behaviour.role == Role::kTraitor && adversary.among == Among::kHome)
       keys.reject("among", "a traitor is a public node");
     if (behaviour.poisons && scenario.discovery.seeds == 0) keys.reject("poisons", "needs discovery.seeds");
