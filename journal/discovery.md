@@ -62,8 +62,8 @@ seeds now get half at most.
 
 In each of the seven that remain, a wiped node's only seed is down too. In 335, 488, 655 and 933 it is still down at the
 deadline, or within 0.2 s of it, and no design could help. In 95, 879 and 966 it returns, itself wiped, 2 to 4 s before, and the
-payments are late by 3 s or less. The judge excuses none of them. Three in ten swarm scenarios now use discovery, from one
-or three seeds, but from all public nodes if another fault is in force as a wipe ends.
+payments are late by 3 s or less. The judge then excused none of them, and [now excuses the time without a seed](bug-wiped-without-a-seed.md). Three in ten swarm scenarios use discovery, from one
+or three seeds.
 
 Those three looked fixable, and were traced. Discovery is not where their time goes: it links the node 0.1 to 1.6 s after the seed is back. Then an own payment waits
 1 s for the node's other peers, and in each of the three a stem is swallowed. Two changes were tried, and neither was kept:

@@ -79,24 +79,12 @@ Scenario::Fault draw_fault(Dice& dice, double load_seconds) {
           .share = dice.chance(0.1) ? 1 : draw(dice, 0.05, 0.6)};
 }
 
-// A wiped node knows only its seeds, so no design can link it while all of them are out of its reach.
-bool may_strand_a_node(const std::vector<Scenario::Fault>& faults) {
-  constexpr double kSecondsToFillABook = 5;
-  return std::ranges::any_of(faults, [&](const Scenario::Fault& wipe) {
-    const double back = wipe.at + wipe.seconds;
-    return wipe.kind == FaultKind::kWipe && std::ranges::any_of(faults, [&](const Scenario::Fault& other) {
-             return &other != &wipe && other.at < back + kSecondsToFillABook &&
-                    other.at + other.seconds > back;
-           });
-  });
-}
-
 Scenario::Discovery draw_discovery(const Scenario& scenario) {
   Dice dice(scenario.seed, "swarm discovery");
   if (dice.chance(0.7)) return {};
   const std::uint32_t public_nodes = scenario.network.public_nodes;
   const std::uint32_t few = std::min(dice.pick<std::uint32_t>({1, 1, 3}), public_nodes);
-  return {.seeds = may_strand_a_node(scenario.faults) ? public_nodes : few, .forming = draw(dice, 8, 15)};
+  return {.seeds = few, .forming = draw(dice, 8, 15)};
 }
 
 // Little enough to keep a seed quick, and with a cap so small that it overflows.
@@ -130,8 +118,6 @@ void draw_overspenders(Dice& dice, Scenario& scenario, double load_seconds) {
                                .seconds = draw(dice, 4, 15),
                                .kind = FaultKind::kPartition,
                                .share = draw(dice, 0.3, 0.6)});
-    if (scenario.discovery.seeds > 0 && may_strand_a_node(scenario.faults))
-      scenario.discovery.seeds = scenario.network.public_nodes;
   }
   scenario.drain = 45;  // the last race may come 6 s after the load
 }

@@ -106,9 +106,11 @@ void AddressBook::hear_caller(Time now, const NetAddress& caller, NetAddress cla
       scope_of(caller) != Scope::kGlobal || network_group(claimed) == network_group(caller);
   if (!plausible || !may_share(claimed, caller)) claimed.ip = caller.ip;
   if (!may_share(claimed, caller) || false_callers_.has(now, network_group(claimed))) return;
-  // An address that was given up for dead is worth trying again.
-  if (TriedAddress* entry = find(claimed); entry && entry->state == TriedAddress::State::kDown &&
-                                           entry->tried_at + kFalseLocalCallerIgnored < now) {
+  // An address that was given up for dead is worth trying again. A node that restarts may call only once,
+  // so the first call counts however lately the address has failed.
+  if (TriedAddress* entry = find(claimed);
+      entry && entry->state == TriedAddress::State::kDown &&
+      (!std::exchange(entry->called, true) || entry->tried_at + kFalseLocalCallerIgnored < now)) {
     entry->tried_at = kLongAgo;
   }
   add(now, buckets_.front(), {{rank_of(claimed), claimed}}, capacity_);
@@ -151,6 +153,7 @@ TriedAddress* AddressBook::prove(Time now, const NetAddress& address, std::optio
     entry = tried_.insert(std::ranges::lower_bound(tried_, rank, {}, &TriedAddress::rank), {rank, address});
   }
   entry->state = TriedAddress::State::kUp;
+  entry->called = false;
   entry->tried_at = entry->answered_at = now;
   return &*entry;
 }

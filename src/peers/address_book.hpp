@@ -38,6 +38,7 @@ struct TriedAddress {
   std::uint8_t failures = 0;  // in a row
   std::uint8_t insisted = 0;  // how often it was asked to make room, by a node whose slots were full
   bool anchor = false;        // it is an outbound peer, or was one until it went missing
+  bool called = false;        // somebody has claimed it since it last answered
   Time tried_at = kLongAgo;
   Time answered_at{};
 };

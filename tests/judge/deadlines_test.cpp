@@ -160,6 +160,27 @@ TEST(Deadlines, AWipedNodeMustGetEverythingAgain) {
   EXPECT_EQ(with(run, 80, {5}, 1), "");
 }
 
+TEST(Deadlines, SeedsThatAreAllDownExcuseAnEmptyDiskAndNothingElse) {
+  const auto verdict = [](FaultKind kind, const std::vector<NodeIndex>& seeds, double dialled_at,
+                          double arrives) {
+    MadeUpRun run;
+    run.plan.later_seeds = seeds;
+    run.fault(kind, 1, 2, {5});
+    run.fault(kCrash, 3, 50, {0});
+    run.record.outbound.resize(run.plan.nodes.size());
+    run.record.outbound[5].push_back({1, {from_seconds(dialled_at), kForever}});
+    run.deliver_to_all_but(run.acknowledge(2, 4), 5, {0, 5});
+    run.deliver(0, 51, {0});
+    return with(run, arrives, {5}, kind == kWipe ? 1 : 0);
+  };
+  EXPECT_EQ(verdict(kWipe, {0}, 50, 80), "");
+  EXPECT_EQ(verdict(kWipe, {0}, 50, 80.01), "lost");
+  EXPECT_EQ(verdict(kCrash, {0}, 50, 80), "lost late");
+  EXPECT_EQ(verdict(kWipe, {0, 1}, 50, 80), "lost late");
+  EXPECT_EQ(verdict(kWipe, {0}, 2.5, 80), "lost late");
+  EXPECT_EQ(verdict(kWipe, {0}, 3.5, 80), "lost late");
+}
+
 TEST(Deadlines, WhatAWipedSenderAcknowledgedIsExcusedUnlessAnotherPoolGetsIt) {
   MadeUpRun run;
   run.deliver(run.acknowledge(2, 1), 1.5, {2});

@@ -98,6 +98,17 @@ TEST(AddressBook, ACallerOnTheInternetCanNameOnlyItsOwnGroupAndIsIgnoredAfterALi
   EXPECT_THAT(new_addresses_in(book), ElementsAre(in_group(1, 2)));
 }
 
+TEST(AddressBook, TheFirstCallFromAnAddressThatHasJustFailedHasItTriedAgainAndTheSecondDoesNot) {
+  AddressBook book({7}, kCapacity);
+  TriedAddress& entry = *book.prove(kNow, in_group(1), std::nullopt);
+  entry.state = TriedAddress::State::kDown;
+  for (const Time expected : {kLongAgo, kNow}) {
+    entry.tried_at = kNow;
+    book.hear_caller(kNow + 100ms, in_group(1), in_group(1));
+    EXPECT_EQ(entry.tried_at, expected);
+  }
+}
+
 TEST(AddressBook, TheOrderOfAnAnswerDoesNotShowTheRanks) {
   Random random({8});
   AddressBook book({8}, kCapacity);

@@ -51,6 +51,34 @@ std::vector<Span> find_eclipses(const Plan& plan, const Record& record, NodeInde
   return Occupancy(hostile).above(plan.scenario.network.outbound - 1);
 }
 
+// A wiped node knows nobody but its seeds until a dial has succeeded.
+std::vector<Span> find_strandings(const Plan& plan, const Record& record, const FaultSchedule& faults,
+                                  NodeIndex node) {
+  if (plan.later_seeds.empty()) return {};
+  std::set<Duration> edges{kForever};
+  for (const Fault& fault : faults.all()) edges.insert({fault.span.begin, fault.span.end});
+  std::vector<Span> stranded;
+  bool empty = false;
+  for (auto edge = edges.begin(); *edge != kForever; ++edge) {
+    const Span span{*edge, *std::next(edge)};
+    empty |= std::ranges::any_of(faults.of(node), [&](std::uint32_t index) {
+      return faults.all()[index].kind == FaultKind::kWipe && faults.all()[index].span.begin == span.begin;
+    });
+    if (!empty || !faults.running(node, span.begin)) continue;
+    const bool has_seed = std::ranges::any_of(plan.later_seeds, [&](NodeIndex seed) {
+      return faults.running(seed, span.begin) && !faults.cut(node, seed, span.begin);
+    });
+    Duration filled = record.outbound.empty() && has_seed ? span.begin : span.end;
+    for (std::size_t link = 0; !record.outbound.empty() && link < record.outbound[node].size(); ++link) {
+      const Duration opened = record.outbound[node][link].span.begin;
+      if (opened >= span.begin) filled = std::min(filled, opened);
+    }
+    if (!has_seed && span.begin < filled) extend(stranded, {span.begin, filled});
+    empty = filled == span.end;
+  }
+  return stranded;
+}
+
 std::vector<Span> find_waits_for_ledger(const Plan& plan, const Cohort& cohort) {
   std::vector<Span> waits;
   for (std::size_t disk = 1; plan.settings.chain_ledger && disk < cohort.disks(); ++disk) {
@@ -81,13 +109,17 @@ Cohorts::Cohorts(const Plan& plan, const Record& record)
     if (fault.kind == FaultKind::kPartition && cuts) partitions_.push_back(fault);
   }
 
-  std::map<std::tuple<NodeKind, double, std::vector<std::uint32_t>, std::vector<Span>>, std::uint32_t> places;
+  std::map<std::tuple<NodeKind, double, std::vector<std::uint32_t>, std::vector<Span>, std::vector<Span>>,
+           std::uint32_t>
+      places;
   for (NodeIndex node = 0; node < plan.nodes.size(); ++node) {
     if (!plan.nodes[node].honest()) continue;
     const std::vector<Span> eclipses = find_eclipses(plan, record, node);
+    const std::vector<Span> stranded = find_strandings(plan, record, faults_, node);
     const auto [place, is_new] = places.try_emplace(
-        {plan.nodes[node].kind, plan.nodes[node].mbit.down_mbit, faults_.of(node), eclipses}, places.size());
-    if (is_new) cohorts_.push_back({.eclipsed = eclipses});
+        {plan.nodes[node].kind, plan.nodes[node].mbit.down_mbit, faults_.of(node), eclipses, stranded},
+        places.size());
+    if (is_new) cohorts_.push_back({.eclipsed = eclipses, .stranded = stranded});
     cohorts_[index_[node] = place->second].nodes.push_back(node);
   }
   for (Cohort& cohort : cohorts_) {
@@ -116,6 +148,7 @@ void Cohorts::find_absences(const Plan& plan) {
   for (const Fault& fault : faults_.all()) edges.insert({fault.span.begin, fault.span.end});
   for (const Cohort& cohort : cohorts_) {
     for (const Span& span : cohort.eclipsed) edges.insert({span.begin, span.end});
+    for (const Span& span : cohort.stranded) edges.insert({span.begin, span.end});
   }
   for (auto edge = edges.begin(); *edge != kForever; ++edge) {
     const Span span{*edge, *std::next(edge)};
@@ -131,7 +164,7 @@ void Cohorts::find_absences(const Plan& plan) {
       const bool stopped = !faults_.running(cohort.nodes[0], span.begin);
       if (stopped) extend(cohort.stopped, span);
       if (stopped || any_touches(cohort.eclipsed, span.begin, span.begin) ||
-          std::ranges::none_of(cohorts_, serves))
+          any_touches(cohort.stranded, span.begin, span.begin) || std::ranges::none_of(cohorts_, serves))
         extend(cohort.away, span);
     }
   }

@@ -8,9 +8,10 @@ namespace larkspur::lab {
 
 struct Cohort {
   std::vector<NodeIndex> nodes;
-  std::vector<Span> stopped;    // down or paused
-  std::vector<Span> eclipsed;   // hostile peers hold all of its outbound slots
-  std::vector<Span> away;       // either, or with no honest public node running on its side; in order, apart
+  std::vector<Span> stopped;   // down or paused
+  std::vector<Span> eclipsed;  // hostile peers hold all of its outbound slots
+  std::vector<Span> stranded;  // its disk is empty, and all of its seeds are out of reach
+  std::vector<Span> away;  // any of those, or with no honest public node running on its side; in order, apart
   std::vector<Span> too_slow;   // its link can't carry the payload, or a backlog of unsettled payments
   std::vector<Duration> wipes;  // when each began, in order
   // The same with the confirmed payments that it missed. They excuse no unsettled one, which can go first.
