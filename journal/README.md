@@ -225,3 +225,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [An exception in a timer ended the process](bug-exception-in-a-timer.md)
 - [The judge excused more than the promises do](bug-judge-excused-too-much.md)
 - [A stranger could keep a new sender behind Tor to its seeds](bug-short-answers-kept-a-sender-to-its-seeds.md)
+- [A node noticed too late that its peers were gone](bug-outage-noticed-late.md)
+- [A wiped node whose seed was away](bug-wiped-without-a-seed.md)
+- [A swallowed burst was launched too slowly](bug-swallowed-burst.md)
+- [A returning public node was dropped for spam](bug-backlog-pushed-as-news.md)

@@ -15,6 +15,4 @@
 
 The cost is that a sender whose hops fail launches up to 3 s later than it did. That leaves less time if many nodes then fail at once. It may also try a third first hop.
 
-Three swarm seeds are still late. In 141787 and 605731, half of the nodes go down just as the payment gets out. In 124328, a sender with three hostile peers of seven launches a burst of payments at their deadline, on a line of 1 Mbit/s. Launching fewer copies there made 23 late in place of 117, but a single copy may go to a hostile peer.
-
 **Test.** The suite `SendersDeadline`.

@@ -33,7 +33,7 @@ retransmissions. Dialling replacements while keeping the silent links would gain
 With the new fluff and stem, 17 of those 300 runs broke a promise, and seed 52758 was one of them again, by 0.3 s. A node now asks each peer for a tally every 2 s, so it need not wait for
 a keep-alive. A peer also counts as silent when its answer is 0.6 s late and it has said nothing for 2 s. Tallies are staggered, so most peers are never in that state by chance. Seed 52758 now passes. Over the 300 seeds the slowest payment's mean is 8.6 s, and some runs are still late.
 
-## What is left
+## What was left
 
-Some runs of that scenario are still late. In the four that were traced on the earlier protocol, both stems were swallowed, which takes about 4.4 s, and the power cut came before
+[A later fix](bug-outage-noticed-late.md) dials replacements while it keeps the silent links. Before it, some runs of that scenario were still late. In the four that were traced on the earlier protocol, both stems were swallowed, which takes about 4.4 s, and the power cut came before
 the payment had reached the home node by a tally. Then 3 s of silence, a new link and a catch-up don't fit. No timer of the fluff is long enough to give that back.

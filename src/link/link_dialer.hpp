@@ -30,6 +30,14 @@ class LinkDialer {
   LinkDialer(const std::optional<Address>& first_hop, std::vector<Address> connect, std::size_t outbound,
              const std::vector<Address>& dial_as_inbound, Discovery* discovery, std::vector<Address> seeds);
 
+  // As `Dialer`'s, for the list of peers. Discovery asks the relay itself.
+  void set_replaceable(std::size_t links) {
+    list(DialRequest::Origin::kConnectList).dialer.set_replaceable(links);
+  }
+  bool needs_a_slot(const DialRequest& dial) {
+    return dial.origin == DialRequest::Origin::kConnectList && list(dial.origin).dialer.full();
+  }
+
   std::optional<DialRequest> poll(Time now);
   // When a list may have a dial again. Discovery's deadline is the endpoint's.
   Time deadline() const;

@@ -109,6 +109,7 @@ class PeerLinks final : private PeerSocket::Owner {
   PeerPtr add(Tcp::socket socket);
   void accept(Tcp::socket socket);
   void answer(Peer& peer);
+  std::vector<PeerPtr> replaceable() const;  // of the listed peers
   void dial(Time now);
   std::optional<CloseReason> objection(const Peer& peer);
   void close(Peer& peer, CloseReason why);

@@ -46,7 +46,10 @@ class DialTable {
   std::size_t slots() const { return slots_; }
   std::size_t links() const { return links_; }
   bool full() const { return links_ == slots_; }
-  bool under_half_full() const { return 2 * links_ < slots_; }
+  // Links that seem to be dead keep their slots only until others have come up.
+  void set_replaceable(std::size_t links) { replaceable_ = links; }
+  std::size_t replaceable() const { return std::min(replaceable_, links_); }
+  bool under_half_full() const { return 2 * (links_ - replaceable()) < slots_; }
   std::size_t dials() const { return attempts_.size() - count(DialAttempt::Kind::kFree) - links_; }
   std::size_t count(DialAttempt::Kind kind) const;
   bool is_dialling(Rank rank) const;
@@ -65,6 +68,7 @@ class DialTable {
   std::vector<DialAttempt> attempts_;  // by ticket
   std::size_t slots_;
   std::size_t links_ = 0;
+  std::size_t replaceable_ = 0;
   std::optional<Rank> first_hop_;
 };
 

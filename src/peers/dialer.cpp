@@ -31,8 +31,9 @@ std::optional<Dialer::Candidate> Dialer::next_in_line() const {
     if (records_[primary].state == State::kDialling && records_[primary].failures > 0) --hopeful;
   }
   const std::size_t alone = std::clamp(records_.size() / kRoundsAlone, kExtraAttempts, kMostExtraAttempts);
-  const std::size_t extra = !struggling_ ? 0 : connected_ < 2 ? alone : kExtraAttempts;
-  const bool backup_wanted = connected_ < slots_ && connected_ + hopeful < slots_ + extra;
+  const std::size_t live = connected_ - std::min(replaceable_, connected_);
+  const std::size_t extra = !struggling_ && replaceable_ == 0 ? 0 : live < 2 ? alone : kExtraAttempts;
+  const bool backup_wanted = live < slots_ && live + hopeful < slots_ + extra;
   const std::size_t eligible = backup_wanted ? records_.size() : std::min(slots_, records_.size());
   std::optional<Candidate> best;
   for (Candidate candidate = 0; candidate < eligible; ++candidate) {

@@ -19,6 +19,11 @@ class Dialer {
 
   Dialer(std::size_t candidates, std::size_t slots);
 
+  // This many links seem to be dead, so backups are dialled for their slots too. The shell closes one of them
+  // before it reports `connected`, if the slots are `full`.
+  void set_replaceable(std::size_t links) { replaceable_ = links; }
+  bool full() const { return connected_ >= slots_; }
+
   // The next candidate to dial now. Every attempt ends in `connected` or `closed`.
   std::optional<Candidate> poll_dial(Time now);
   // False for a backup if the slots filled in the meantime: the shell then closes the link, and reports
@@ -45,6 +50,7 @@ class Dialer {
   std::vector<Record> records_;
   std::size_t slots_;
   std::size_t connected_ = 0;
+  std::size_t replaceable_ = 0;
   std::size_t dialling_ = 0;
   bool struggling_ = false;  // the last attempt failed
 };

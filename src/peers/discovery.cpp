@@ -46,6 +46,20 @@ std::vector<NetAddress> Discovery::outbound() const {
   return addresses;
 }
 
+std::vector<PeerId> Discovery::found_and_replaceable() const {
+  std::vector<PeerId> found;
+  std::ranges::copy_if(replaceable(), std::back_inserter(found), [&](PeerId peer) {
+    return peers_[static_cast<std::size_t>(peer)].link.ticket.has_value();
+  });
+  return found;
+}
+
+std::optional<Dial> Discovery::poll_dial(Time now) {
+  if (!options_.discovers) return std::nullopt;
+  selector_.set_replaceable(now, found_and_replaceable().size());
+  return selector_.poll_dial(now);
+}
+
 void Discovery::connected(Now now, PeerId peer, LinkInfo link) {
   forget(now, peer, false);
   peers_.resize(std::max(peers_.size(), static_cast<std::size_t>(peer) + 1));
@@ -142,6 +156,10 @@ void Discovery::take_answer(Now now, PeerId peer, const wire::Addresses& answer)
   if (answer.kind == wire::Addresses::Kind::kNews || answer.addresses.size() > at(peer).wanted) {
     return drop(now, peer, Drop::Why::kMisbehaved);
   }
+  if (const auto dead = found_and_replaceable(); !dead.empty() &&
+                                                 answer.kind == wire::Addresses::Kind::kWelcome &&
+                                                 selector_.needs_a_slot(*at(peer).link.ticket))
+    drop(now, dead.back(), Drop::Why::kSilent);
   const OutboundSelector::Outcome outcome = selector_.answered(now.time, *at(peer).link.ticket, answer);
   if (outcome.newly_tried) spread_news(at(peer).link.remote);
   const auto dismiss = [&](PeerId done) {

@@ -53,9 +53,7 @@ class Discovery final : public Endpoint {
   void keep_first_hop(std::span<const AddressKey> first_hops);
 
   // Poll it along with `poll_drop`. A dial ends in `connected`, with its ticket, or in `dial_failed`.
-  std::optional<Dial> poll_dial(Time now) {
-    return options_.discovers ? selector_.poll_dial(now) : std::nullopt;
-  }
+  std::optional<Dial> poll_dial(Time now);
   void dial_failed(Time now, DialTicket ticket, DialFailure failure) {
     selector_.failed(now, ticket, failure);
   }
@@ -81,6 +79,7 @@ class Discovery final : public Endpoint {
   std::optional<PeerId> poll_ready() override { return ready_.empty() ? relay_.poll_ready() : ready_.pop(); }
   std::optional<wire::Message> poll_transmit(Now now, PeerId peer) override;
   std::optional<Drop> poll_drop() override;
+  std::span<const PeerId> replaceable() const override { return relay_.replaceable(); }
 
  private:
   // All but the first and the last are pending. One that is leaving has been told goodbye.
@@ -98,6 +97,7 @@ class Discovery final : public Endpoint {
 
   Peer& at(PeerId peer) { return peers_[static_cast<std::size_t>(peer)]; }
   Stage stage_of(PeerId peer) const;
+  std::vector<PeerId> found_and_replaceable() const;
   void send(PeerId peer, wire::Message message);
   void introduce(PeerId peer);
   void answer(Now now, PeerId peer, const wire::Introduce& introduction);

@@ -62,7 +62,7 @@ std::optional<DialAttempt> LinkSchedule::next(DialSearch& search) {
   using enum TriedAddress::State;
   const DialTable& table = search.table;
   if (table.slots() == 0) return std::nullopt;
-  const std::size_t free = table.slots() - table.links();
+  const std::size_t free = table.slots() - table.links() + table.replaceable();
   const Rank bar = free > 0 ? kWorstRank : table.worst_standing();
   const TriedAddress* up = nullptr;
   const TriedAddress* full = nullptr;
@@ -82,7 +82,9 @@ std::optional<DialAttempt> LinkSchedule::next(DialSearch& search) {
       doubtful = &entry;
     }
   }
-  const std::size_t extra = !struggling_ ? 0 : table.under_half_full() ? kExtraDialsInNeed : kExtraDials;
+  const std::size_t extra = !struggling_ && table.replaceable() == 0 ? 0
+                            : table.under_half_full()                ? kExtraDialsInNeed
+                                                                     : kExtraDials;
   if (table.count(kDial) >= (free > 0 ? free + extra : kUpgradeDials)) return std::nullopt;
   // It answered seconds ago, and after a mass outage most that are thought to be up would time out.
   if (full != nullptr) return dial_to(*full);

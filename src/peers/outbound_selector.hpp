@@ -38,6 +38,14 @@ class OutboundSelector {
 
   OutboundSelector(Time now, Options options, const std::optional<SavedBook>& saved, Random& random);
 
+  // This many links seem to be dead, so others are dialled for their slots. If a dial that is welcome
+  // `needs_a_slot`, report one of them `lost` first.
+  void set_replaceable(Time now, std::size_t links) {
+    if (links > table_.replaceable()) due_ = now;
+    table_.set_replaceable(links);
+  }
+  bool needs_a_slot(DialTicket ticket) { return table_.full() && table_[ticket].wants_link(); }
+
   std::optional<Dial> poll_dial(Time now);
   // When `poll_dial` may have something again.
   Time deadline() const { return due_; }

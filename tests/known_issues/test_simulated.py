@@ -7,44 +7,33 @@ from runs import always_fails, simulate, swarm
 pytestmark = always_fails
 
 
-@pytest.mark.parametrize("seed", [701053, 702167, 703949, 707743, 708652])
+@pytest.mark.parametrize("seed", [701053, 702167, 703949, 707743])
 def test_payments_are_in_time_at_a_node_whose_chain_starts_late(seed):
     swarm(f"--shops --seed {seed}")
 
 
-@pytest.mark.parametrize("flags", ["--seed 121399", "--seed 616270", "--shops --seed 707890", "--shops --seed 222414"])
+@pytest.mark.parametrize("flags", ["--seed 121399", "--shops --seed 707890", "--shops --seed 222414"])
 def test_a_flooder_makes_no_payment_late_on_a_slow_line(flags):
     swarm(flags)
 
 
-@pytest.mark.parametrize("seed", [141787, 605731])
-def test_a_payment_is_in_time_though_half_of_the_nodes_fail_as_it_gets_out(seed):
-    swarm(f"--seed {seed}")
+def test_payments_are_in_time_at_a_node_that_loses_most_peers_at_once():
+    simulate("most-peers-lost")
 
 
-@pytest.mark.parametrize("scenario", ["most-peers-lost", "left-with-a-withholder"])
-def test_payments_are_in_time_at_a_node_that_loses_most_peers_at_once(scenario):
-    simulate(scenario)
-
-
-def test_a_burst_that_is_launched_at_its_deadline_is_in_time():
-    swarm("--seed 124328")
+def test_a_wiped_node_is_in_time_though_its_only_seed_knew_nobody_and_left():
+    swarm("--shops --seed 3300195")
 
 
 def test_a_node_on_a_very_slow_upload_takes_no_more_than_it_carries():
     simulate("busy-home-wallet")
 
 
-@pytest.mark.parametrize("seed", [879, 966])
-def test_a_wiped_node_is_in_time_when_its_only_seed_returns_late(seed):
-    swarm(f"--seed {seed} --set discovery.seeds=1")
-
-
 @pytest.mark.parametrize("flags", [
-    *(f"--seed {seed}" for seed in (900118, 7201535, 7202779, 7203183, 7203419, 9210100, 9210135, 9210242)),
+    *(f"--seed {seed}" for seed in (900118, 7201535, 7202779, 7203183, 9210100, 9210135, 9210242)),
     *(f"--edges --seed {seed}" for seed in (9110361, 9110432)),
 ])
-def test_no_payment_is_late_in_the_runs_that_nobody_has_traced(flags):
+def test_payments_are_in_time_at_a_node_whose_chain_starts_late_after_other_faults(flags):
     swarm(f"--shops {flags}")
 
 

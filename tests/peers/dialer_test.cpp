@@ -32,6 +32,14 @@ TEST(Dialer, TheFirstCandidatesFillTheSlotsAndABackupReplacesOneThatCloses) {
   EXPECT_THAT(dials(dialer, kStart + 1min), ElementsAre(2));
 }
 
+TEST(Dialer, BackupsAreDialledForLinksThatSeemToBeDead) {
+  Dialer dialer(5, 3);
+  for (const Candidate primary : dials(dialer, kStart)) EXPECT_TRUE(dialer.connected(kStart, primary));
+  dialer.set_replaceable(3);
+  EXPECT_THAT(dials(dialer, kStart), ElementsAre(3, 4));
+  EXPECT_TRUE(dialer.full());
+}
+
 TEST(Dialer, WithNoCandidatesItWaitsForEver) {
   Dialer dialer(0, 8);
   EXPECT_THAT(dials(dialer, kStart), IsEmpty());

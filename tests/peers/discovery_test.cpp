@@ -24,7 +24,10 @@ struct FakeRelay final : Endpoint {
     addresses.push_back(link.address);
     EXPECT_TRUE(peers.insert(peer).second);
   }
-  void disconnected(Now /*now*/, PeerId peer) override { peers.erase(peer); }
+  void disconnected(Now /*now*/, PeerId peer) override {
+    peers.erase(peer);
+    std::erase(stalled, peer);
+  }
   void receive(Now /*now*/, PeerId peer, wire::Message&& /*message*/) override {
     EXPECT_TRUE(peers.contains(peer));
   }
@@ -37,8 +40,10 @@ struct FakeRelay final : Endpoint {
   std::optional<PeerId> poll_ready() override { return std::nullopt; }
   std::optional<wire::Message> poll_transmit(Now /*now*/, PeerId /*peer*/) override { return std::nullopt; }
   std::optional<Drop> poll_drop() override { return std::exchange(drop, std::nullopt); }
+  std::span<const PeerId> replaceable() const override { return stalled; }
 
   std::set<PeerId> peers;
+  std::vector<PeerId> stalled;
   std::vector<AddressKey> addresses;
   std::optional<Drop> drop;
   std::size_t visitors_transactions = 0;
@@ -103,6 +108,19 @@ struct Node {
   Discovery discovery;
   unsigned next_peer = 0;
 };
+
+TEST(Discovery, ALinkThatSeemsToBeDeadLosesItsSlotOnlyOnceAnotherIsUp) {
+  Node node({.outbound = 1}, 2);
+  const PeerId first = node.dial().first;
+  node.discovery.receive(node.now, first, wire::Addresses{Kind::kWelcome});
+  ASSERT_FALSE(node.discovery.poll_dial(node.now.time));
+  node.relay.stalled = {first};
+  const PeerId second = node.dial().first;
+  EXPECT_THAT(node.dropped(), IsEmpty());
+  node.discovery.receive(node.now, second, wire::Addresses{Kind::kWelcome});
+  EXPECT_THAT(node.dropped(), ElementsAre(first));
+  EXPECT_THAT(node.relay.peers, ElementsAre(second));
+}
 
 TEST(Discovery, AVisitorGetsAddressesNeverReachesTheRelayAndCannotStay) {
   Node node;

@@ -1,4 +1,5 @@
 // When a node gives up on silent peers: journal/outages.md.
+#include "tests/relay/star.hpp"
 #include "tests/relay/watched_node.hpp"
 
 namespace larkspur::testing {
@@ -56,6 +57,69 @@ TEST(Outage, HalfOfThemOrAllOfThemGetTheUsualTimeSinceThatMayBeOurOwnLine) {
     EXPECT_EQ(dropped(silent, 4900ms), 0);
     EXPECT_EQ(dropped(silent, 5300ms), silent);
   }
+}
+
+// These peers lose power: they hear nothing and say nothing, but their links stay open.
+void cut_power(std::span<TestLink* const> links) {
+  for (TestLink* link : links) link->out.tamper = link->back.tamper = [](wire::Message&) { return false; };
+}
+
+TEST(Outage, PeersThatStallTogetherAreReplaceableWellBeforeTheyAreDroppedAndTwoNeverAre) {
+  for (const std::size_t dead : {2, 5, 8}) {
+    Star star;
+    cut_power(std::span(star.feeds).first(dead));
+    const auto suspects = [&] { return !star.leaf.relay->replaceable().empty(); };
+    EXPECT_EQ(star.network.run_until(suspects, dead == 8 ? 1300ms : 2000ms), dead > 2);
+    EXPECT_TRUE(star.network.nobody_was_dropped());
+  }
+}
+
+TEST(Outage, ReplacingMostPeersEarlyEndsReadyAsTheirSilenceWould) {
+  Star star;
+  cut_power(std::span(star.feeds).first(5));
+  ASSERT_TRUE(star.network.run_until([&] { return star.leaf.relay->replaceable().size() == 5; }, 2700ms));
+  star.network.hang_up(*star.feeds[0]);
+  EXPECT_FALSE(star.ready());
+}
+
+TEST(Outage, ThePeersThatAreLeftAreAllAskedForOffers) {
+  Star star;
+  std::ranges::stable_partition(star.feeds,
+                                [](TestLink* feed) { return subscription_on(*feed) != wire::Subscribe{}; });
+  cut_power(std::span(star.feeds).first(3));
+  star.network.run(tuning::kTallyPeriod + 500ms);
+  for (const TestLink* feed : std::span(star.feeds).subspan(3))
+    EXPECT_EQ(subscription_on(*feed).push | subscription_on(*feed).offer, wire::kAllSlices);
+}
+
+TEST(Outage, ALaunchThatWentToDeadPeersGoesToANewOneAtOnceAndOneThatGotOutDoesNot) {
+  for (const bool dead : {true, false}) {
+    Watched world(home());
+    ASSERT_TRUE(world.network.submit(world.node, kSecret));
+    ASSERT_TRUE(world.network.run_until([&] { return world.node.has(kSecret); }, kPromised));
+    for (TestLink* peer : world.outbound()) {
+      if (!dead) break;
+      peer->keeps_alive = false;
+      peer->hears = nullptr;
+    }
+    world.network.run(10ms);
+    for (TestLink* peer : world.outbound().first(dead ? 1 : 8)) world.network.say(*peer, wire::KeepAlive{});
+    const TestLink& newcomer = world.add(Direction::kOutbound, 99);
+    world.network.run(10ms);
+    EXPECT_EQ(newcomer.out.carried<wire::Bodies>(kSecret).has_value(), dead);
+  }
+}
+
+// It would push all of it to its subscribers, who have it, and they would drop it for that.
+TEST(Outage, WhatAReturningNodeBeganToFetchFromAnInboundPeerStaysABacklogOnceItHasDialledAnother) {
+  TestNetwork network;
+  const std::vector<RawTx> old = payments(0, 3000);
+  TestNode& node = network.add(listening());
+  const TestLink& inbound = network.dial(network.add(home(), old), node);
+  network.script(node, Direction::kOutbound);
+  ASSERT_TRUE(network.run_until([&] { return node.has(old); }, kPromised));
+  const std::vector<wire::Request> requests = inbound.back.all<wire::Request>();
+  EXPECT_GT(2 * std::ranges::count(requests, true, &wire::Request::backlog), std::ssize(requests));
 }
 
 }  // namespace

@@ -225,5 +225,22 @@ TEST_F(Requests, APeerThatAnswersLateIsAskedForLessAtOnceAndAPromptOneForMore) {
   EXPECT_GT(size_after_a_while(0ms), tuning::kFirstRequestWindow);
 }
 
+TEST_F(Requests, APeerThatHasWithheldWhatItOfferedKeepsNobodyWaitingTheNextTime) {
+  const auto links = peers(kOutbound, 2);
+  network.say(*links[0], offer_of({payment(2)}));
+  network.run(kSlack);
+  network.say(*links[0], answer_to({}));
+  announce(*links[0]);
+  EXPECT_LT(wait_of(*links[1]), 20ms);
+}
+
+TEST_F(Requests, JustAfterAnOutageThreePeersAreAskedAtOnceAndNoMore) {
+  for (TestLink* lost : peers(kOutbound, tuning::kOutageLinks)) network.hang_up(*lost);
+  const auto links = peers(kOutbound, 5);
+  for (TestLink* link : links) announce(*link);
+  network.run(20ms);
+  EXPECT_EQ(std::ranges::count_if(links, [&](const TestLink* link) { return asked(*link); }), 3);
+}
+
 }  // namespace
 }  // namespace larkspur::testing

@@ -168,11 +168,21 @@ TEST(SendersDeadline, QueuesThatNeverClearDoNotHoldPaymentsBackUntilTheyAreLost)
   EXPECT_TRUE(launches_a_burst(world, 2 * kPromised));
 }
 
-// The node can't tell such queues from ones that its own copies would lengthen.
-TEST(KnownIssue, ASwallowedBurstIsLaunchedInTimeBehindQueuesThatAreNotOfItsMaking) {
+TEST(SendersDeadline, ASwallowedBurstIsLaunchedInTimeBehindQueuesThatAreNotOfItsMaking) {
   Watched world(home());
   world.queue_up(1s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(launches_a_burst(world, kPromised)), "launches_a_burst");
+  EXPECT_TRUE(launches_a_burst(world, kPromised));
+}
+
+TEST(SendersDeadline, TheOnlyCopyOfARationedLaunchNeverGoesToTheHopThatSwallowedIt) {
+  Watched world(home());
+  world.queue_up(1s);
+  ASSERT_TRUE(launches_a_burst(world, 2 * kPromised));
+  for (const RawTx& raw : payments(101'900, 100)) {
+    EXPECT_TRUE(std::ranges::any_of(world.peers, [&](const TestLink* peer) {
+      return peer->out.carried<wire::Bodies>(raw) && !peer->out.carried<wire::Stem>(raw);
+    }));
+  }
 }
 
 // It can't see the payment return, and must take its hops for black holes.
@@ -252,10 +262,10 @@ TEST(OwnUpload, ThatHasFallenBehindIsNotKeptFullBySecondStemsAndLaunches) {
 
 TEST(OwnUpload, AFewQuickAnswersOnALineThatWasBackedUpDoNotReleaseAFloodOfCopies) {
   Watched world(home());
-  world.queue_up(1s);
+  world.queue_up(tuning::kMostStretch);
   const std::vector<RawTx> sent = payments(5000, 1500);
   for (const RawTx& raw : sent) ASSERT_TRUE(world.network.submit(world.node, raw));
-  for (TestLink* peer : world.outbound()) peer->out.latency -= 1s;
+  for (TestLink* peer : world.outbound()) peer->out.latency -= tuning::kMostStretch;
   world.network.run(9s);
   std::size_t copies = 0;
   for (const TestLink* peer : world.peers) copies += bodies_in(peer->out);

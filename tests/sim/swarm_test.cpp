@@ -50,31 +50,63 @@ TEST_P(Swarm, KeepsEveryPromiseWhereClocksAndBlocksDifferBySeconds) {
 
 INSTANTIATE_TEST_SUITE_P(TenSeedsFrom, Swarm, ::testing::Range<std::uint64_t>(1, 201, 10));
 
-// The swarm makes every public node a seed if any fault is in force as a wipe ends. Only a fault that takes
-// the seed away calls for that, so here the rest of those scenarios have one.
-TEST(SwarmWithOneSeed, KeepsEveryPromiseThroughFaultsThatOverlapAWipeAndLeaveTheSeedInReach) {
+TEST(SwarmWithOneSeed, KeepsEveryPromiseThroughFaultsThatOverlapAWipe) {
   int tried = 0;
   for (std::uint64_t seed = 1; seed <= 3000; ++seed) {
     Scenario scenario = random_scenario(seed, Cheats::kNever);
-    if (scenario.discovery.seeds <= 3) continue;
+    const auto overlaps = [&](const Scenario::Fault& wipe) {
+      const double back = wipe.at + wipe.seconds;
+      return wipe.kind == FaultKind::kWipe && std::ranges::any_of(scenario.faults, [&](const auto& other) {
+               return &other != &wipe && other.at < back + 5 && other.at + other.seconds > back;
+             });
+    };
+    if (scenario.discovery.seeds == 0 || std::ranges::none_of(scenario.faults, overlaps)) continue;
     scenario.discovery.seeds = 1;
     const Plan plan = make_plan(scenario);
     const auto takes_the_seed = [&](const Fault& fault) {
       return fault.kind == FaultKind::kPartition ||
              std::ranges::binary_search(fault.nodes, plan.seeds.front());
     };
-    if (std::ranges::any_of(plan.faults.all(), takes_the_seed)) continue;
+    // Every tenth of those, for time's sake.
+    if (std::ranges::any_of(plan.faults.all(), takes_the_seed) && seed % 10 != 0) continue;
     ++tried;
     expect_promises_kept(scenario);
   }
   EXPECT_GE(tried, 10);
 }
 
+// One seed of a finding's scenario would pass or fail by luck.
+class SwarmFindingWithOtherDice : public ::testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(SwarmFindingWithOtherDice, KeepsEveryPromiseOnSixtySeeds) {
+  const std::uint64_t found = GetParam();
+  Scenario scenario =
+      without_searcher(random_scenario(found, found == 52758 ? Cheats::kSometimes : Cheats::kNever));
+  if (found != 52758) scenario.discovery = {.seeds = found < 200 ? 1U : 0U};
+  for (scenario.seed = 1; scenario.seed <= 60; ++scenario.seed) expect_promises_kept(scenario);
+}
+
+INSTANTIATE_TEST_SUITE_P(Of, SwarmFindingWithOtherDice, ::testing::Values(6836, 52758, 52, 126));
+
 TEST(SwarmFinding, ASenderWithAFullUploadStartsItsFluffsWithOneCopy) { expect_promises_kept(2285); }
 TEST(SwarmFinding, ABurstOfFluffsAfterARestartGoesToEveryPeer) { expect_promises_kept(4542); }
 TEST(SwarmFinding, ANodeThatLosesMostPeersAtOnceDialsManySpares) { expect_promises_kept(6836); }
 TEST(SwarmFinding, ANodeThatAPowerCutLeavesWithOnlyAWithholderFindsOthersInTime) {
   expect_promises_kept(without_searcher(random_scenario(52758)));
+}
+TEST(SwarmFinding, APaymentIsInTimeThoughHalfOfTheNodesFailAsItGetsOut) {
+  for (const std::uint64_t seed : {141787, 605731}) expect_promises_kept(random_scenario(seed));
+  expect_promises_kept(random_scenario(7203419, Cheats::kAlways));
+}
+TEST(SwarmFinding, ABurstThatIsLaunchedAtItsDeadlineIsInTime) {
+  expect_promises_kept(random_scenario(124328));
+}
+TEST(SwarmFinding, AWipedNodeIsInTimeOnceItsOnlySeedHasReturned) {
+  for (const std::uint64_t seed : {879, 966}) {
+    Scenario scenario = random_scenario(seed);
+    scenario.discovery.seeds = 1;
+    expect_promises_kept(scenario);
+  }
 }
 TEST(SwarmFinding, NoShopShipsBesideARivalThatStoppedAtItsPeers) {
   for (const std::uint64_t seed : {706440, 7201038, 7201817})

@@ -19,7 +19,7 @@ struct Context {
   // How long what is offered is left to its pusher.
   Duration offer_wait() const {
     return (settings.listens ? settings.public_offer_wait : settings.home_offer_wait) +
-           links.extra_distance() + links.queueing();
+           (links.hurried() ? Duration{} : links.extra_distance()) + links.queueing();
   }
 };
 

@@ -24,7 +24,9 @@ class Feed {
  public:
   explicit Feed(Context context);
 
-  void connected(PeerId peer) { readers_.reset(peer).linked_at = context_.pool.end(); }
+  // A new outbound peer is sent the latest launches after which few peers have spoken. Those may have gone
+  // to dead links, and a new link's tallies take seconds.
+  void connected(Time now, PeerId peer);
   void disconnected(PeerId peer);
   void subscribe(Time now, PeerId peer, const wire::Subscribe& subscription);
   void request(PeerId peer, const wire::Request& request);
@@ -36,7 +38,8 @@ class Feed {
     if (!running_) start_timers(now);
   }
   // The fluff of this entry starts here, so no peer can have it yet. Every public peer is sent it at once.
-  void launch(Time now, Position position);
+  // If the upload can afford only a few copies, the peers at the `last` addresses are the last to get one.
+  void launch(Time now, Position position, std::span<const AddressKey> last = {});
   // Sends it to this peer at once, whatever its budget, unless it may have been pushed there already.
   void hand_over(PeerId peer, Position position);
   // Offers those of these entries that are older than its link and in its slices, as many as one message
@@ -97,6 +100,7 @@ class Feed {
   bool running_ = false;  // every group's timer is armed
   TokenBucket launches_;
   TokenBucket backed_up_launches_;
+  Fifo<std::pair<Time, Position>> launched_;  // the latest
   PerPeer<Reader> readers_;
   std::vector<TimerGroup> groups_;
 };

@@ -80,6 +80,8 @@ class TallyChecker {
   }
   // Whether it has owed a tally or a page for `tuning::kLongestAnswer`.
   bool stalled(Time now, PeerId peer) const;
+  // Since when it has owed a tally or a page of an ordinary round. A whole one may take long.
+  Time awaited_since(PeerId peer) const { return peers_[peer].whole ? kNever : peers_[peer].owes_since; }
   // Whether this peer's tallies have shown that it holds this open entry.
   bool holds(PeerId peer, Position position) const;
   // As `Holdings::since`. It is kept only with the chain's ledger.
@@ -128,6 +130,7 @@ class TallyChecker {
   struct Peer {
     Stage stage = Stage::kIdle;
     bool whole = false;
+    bool asked_as_source = false;
     bool ended_whole = false;
     Time due = kNever;           // the next round, or the end of the grace
     Time resync_since = kNever;  // a whole round has been wanted since then
@@ -135,7 +138,7 @@ class TallyChecker {
     bool found_no_room = false;   // since the last whole round began
     Time level_at = kLongAgo;     // we hold all that it held then
     Time complete_at = kLongAgo;  // and no whole round was wanted before then
-    Time owes_since = kNever;     // a tally or a page, as first seen by a review
+    Time owes_since = kNever;     // a tally or a page
     Position sure_end = 0;        // of the round under way
     Position checked = 0;         // earlier rounds have dealt with our entries before this
     PositionSet accounted;        // later entries that they have shown
