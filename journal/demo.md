@@ -47,7 +47,10 @@ and no browser. From the third minute on, two random nodes were struck for 15 s 
 | 20 | 2.1 s | 23, 114, 116 | 0.13, 0.28 | 0.31 | 0 of 28,578 |
 
 That is only three minutes past the point where forgetting begins, and no real run has been longer. With the logbook cut to one minute,
-the process still grew from 20 to 24 MB in nine; whether that is the allocator settling or a slow leak is not known.
+the process still grew from 20 to 24 MB in nine; whether that is the allocator settling or a slow leak was not known.
+
+A later run had the spies and the copy, 18 nodes and 10 payments a second, with no faults and no browser. The lab's heap grew by about 2.5 MB a minute, to 70 MB when forgetting began.
+It then stayed between 69 and 73 MB for the 16 minutes that were left. So that run shows no leak.
 
 ## What surprised us
 

@@ -1,5 +1,7 @@
 #include "proxied/recipients.hpp"
 
+#include <gtest/gtest-spi.h>
+
 #include "tests/proxied/proxied_node.hpp"
 #include "tests/relay/chained.hpp"
 
@@ -86,6 +88,17 @@ TEST(Recipients, BadExitsCanNeitherAddToASeedsAnswerNorCutItDown) {
   EXPECT_EQ(list.all(), as_set(honest));
   list.hear_by_turns(0, {honest, forged, honest, forged, honest});
   EXPECT_EQ(list.all(), as_set(honest));
+}
+
+TEST(KnownIssue, OneLyingSeedAndOneRoundOfBadExitsAddNoRecipient) {
+  const auto honest = public_addresses(0, 100);
+  const auto tags = public_addresses(1000, 500);
+  List list(6);
+  list.hear(0, tags);
+  list.hear_by_turns(1, {tags, tags, tags, tags, honest});
+  for (const std::uint16_t seed : {2, 3, 4}) list.hear(seed, honest);
+  ASSERT_TRUE(list.all().contains(honest.front()));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(list.all().contains(tags.front())), "");
 }
 
 TEST(Recipients, ASeedCannotMakeItsListLastByFallingSilent) {
