@@ -125,6 +125,11 @@ TEST(SwarmFinding, NoCoverIsDemandedForTheSurplusOfAPayerOverTheCap) {
   for (const std::uint64_t seed : {9200848, 9210001})
     expect_promises_kept(random_scenario(seed, Cheats::kAlways));
 }
+TEST(SwarmFinding, AFlooderMakesNoPaymentLateOnASlowLine) {
+  for (const std::uint64_t seed : {121399, 616270}) expect_promises_kept(random_scenario(seed));
+  for (const std::uint64_t seed : {707890, 222414})
+    expect_promises_kept(random_scenario(seed, Cheats::kAlways));
+}
 TEST(SwarmFinding, WipedNodesFindTheirOnlySeedAsSoonAsItIsBack) {
   for (const std::uint64_t seed : {52, 71, 126}) expect_promises_kept(seed, {.seeds = 1});
 }
