@@ -23,9 +23,11 @@ struct SwarmCommand {
   bool print = false;
   bool shops = false;
   bool edges = false;
+  bool uploads = false;
 };
 
 tl::expected<Scenario, std::string> scenario_of(const SwarmCommand& options, std::uint64_t seed) {
+  if (options.uploads) return load_scenario(options.run, to_toml(scenario_with_thin_uploads(seed)));
   if (options.edges) return load_scenario(options.run, to_toml(scenario_at_the_edges(seed)));
   return load_scenario(options.run,
                        to_toml(random_scenario(seed, options.shops ? Cheats::kAlways : Cheats::kSometimes)));
@@ -47,8 +49,8 @@ tl::expected<Result, std::string> run_seed(const SwarmCommand& options, std::uin
       return tl::expected<Result, std::string>(std::move(cut_short));
     }
   });
-  const std::string command =
-      std::string("swarm") + (options.shops ? " --shops" : "") + (options.edges ? " --edges" : "");
+  const std::string command = std::string("swarm") + (options.shops ? " --shops" : "") +
+                              (options.edges ? " --edges" : "") + (options.uploads ? " --uploads" : "");
   if (result) result->replay = replay_command(command, options.run, seed);
   return result;
 }
@@ -153,6 +155,8 @@ void add_swarm_command(CLI::App& app, ExitStatus& status) {
       .add_flag("--edges", options->edges,
                 "Also make clocks and blocks differ by seconds, and aim rivals at that")
       ->needs("--shops");
+  command.add_flag("--uploads", options->uploads, "Draw busy wallets and public nodes on thin uploads")
+      ->excludes("--shops");
   add_threads_option(command, options->threads);
   add_trace_option(command, options->trace)->needs(seed);
   command.footer(R"(Examples:

@@ -311,4 +311,32 @@ Scenario scenario_at_the_edges(std::uint64_t seed) {
   return scenario;
 }
 
+Scenario scenario_with_thin_uploads(std::uint64_t seed) {
+  Dice dice(seed, "swarm uploads");
+  Scenario scenario{.name = "swarm", .seed = seed, .load = {}};
+  Scenario::Network& network = scenario.network;
+  network.public_nodes = dice.between(8, 14);
+  network.home_nodes = dice.between(2, 8);
+  network.home_mbit = {25, dice.pick<double>({0.4, 0.5, 1, 2})};
+  if (dice.chance(0.4)) network.latency_ms = dice.pick<double>({1, 10, 50, 150});
+  if (dice.chance(0.5)) {
+    scenario.slow.push_back({.among = Among::kPublic,
+                             .share = draw(dice, 0.1, 0.3),
+                             .mbit = {200, dice.pick<double>({1, 2, 5})}});
+  }
+  Scenario::Load load{.seconds = draw(dice, 10, 30), .rate = draw(dice, 100, 600)};
+  load.among = dice.pick<Among>({Among::kAll, Among::kHome});
+  load.senders = dice.pick<std::uint32_t>({0, 1, 2});
+  scenario.load = {load};
+  if (dice.chance(0.3)) {
+    const auto role = dice.pick<Role>({Role::kBlackHole, Role::kWithholder});
+    scenario.adversaries.push_back({.behaviour = {.role = role}, .among = Among::kPublic, .share = 0.1});
+  }
+  if (dice.chance(0.4)) {
+    scenario.faults.push_back(draw_fault(dice, load.seconds));
+    scenario.faults.back().share = draw(dice, 0.05, 0.3);
+  }
+  return scenario;
+}
+
 }  // namespace larkspur::lab

@@ -19,4 +19,8 @@ Scenario random_scenario(std::uint64_t seed, Cheats cheats = Cheats::kSometimes)
 // blocks that come up to 5 s apart, new money, and every trick with an expiry.
 Scenario scenario_at_the_edges(std::uint64_t seed);
 
+// A small network under a heavy load, in which a few busy wallets and some public nodes have thin uploads. A
+// seed costs as much as twenty others.
+Scenario scenario_with_thin_uploads(std::uint64_t seed);
+
 }  // namespace larkspur::lab
