@@ -19,7 +19,13 @@ The cost: an honest pusher that is over five seconds behind may lose its link to
 **What was tried.** Excusing a pusher's share of the growth was not enough. The flooder lasted 13 s, and by then honest links had died.
 
 **What is left.** A flooder with coins can send declined spends, which are still excused up to the pool's growth.
-And payments of a payer that the node's ledger has yet to fund are not excused. If those are half of the traffic, a congested node drops its honest pushers, without blame.
-`KnownIssue.ACongestedHomeNodeWhoseChainLagsKeepsItsHonestPushers` shows that.
+
+**A bug in that fix.** Payments of a payer that the node's ledger has yet to fund are not excused. If those were half of the traffic, a congested node dropped its honest pushers.
+They were compared with the median of all peers, which does not push. A pusher is now also compared with the median pusher. So three hostile pushers of four could flood together, up to their budgets.
+
+**A bug in the lab.** Four swarm seeds stayed late, because a dropped flooder's whole window of 512 KiB went on crossing the simulated line.
+Real TCP does not do that. A sender flooded a line of 1 Mbit/s for 3 s, with CUBIC and BBR and queues of 0.1, 1 and 5 s, and then the receiver closed its socket.
+Of the 81 to 211 kB that were written and unread, 15 to 59 kB still arrived, within 0.5 s. The lab now lets 64 KiB arrive, and those seeds pass with no change to the relay.
 
 **Test.** `OneTraitorAtHome.ThatFloodsASlowLineIsDroppedWithinSeconds` and `Budget.AFlooderThatComesBackOnceTheLineIsClearCannotFillItAgain`.
+Also `CongestedHomeNode.WhoseChainLagsKeepsItsHonestPushers`, `Line.AfterACloseOnlyWhatWasInFlightStillTakesUpTheDownload` and `SwarmFinding.AFlooderMakesNoPaymentLateOnASlowLine`.

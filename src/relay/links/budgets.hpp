@@ -23,7 +23,8 @@
 // Savings that are nothing to a fast line can fill a slow one for many seconds. So while a home node's line
 // is congested, a peer is dropped at once if it wastes far more than the others. What an honest peer might
 // send is excused, up to the pool's growth, and a peer is blamed only beyond that. One that comes back is
-// held to this rule for half a minute, congested or not.
+// held to this rule for half a minute, congested or not. A pusher is compared with the other pushers too,
+// since they alone bring what a lagging ledger declines.
 //
 // If most outbound peers run low together, the cause is not one of them. Our ledger may differ from theirs,
 // or they may all have lost their disks. Then none of them is held back, unless we take over twice as much
@@ -105,9 +106,10 @@ class Budgets {
   Links& links_;
   PerPeer<Account> accounts_;
   std::array<std::vector<Debtor>, 2>
-      debtors_;                         // inbound and outbound, so that strangers clear no other debts
-  std::array<bool, 2> most_are_low_{};  // by `Flow`
-  std::int64_t usually_taken_ = 0;      // the median of the outbound peers
+      debtors_;                          // inbound and outbound, so that strangers clear no other debts
+  std::array<bool, 2> most_are_low_{};   // by `Flow`
+  std::int64_t usually_taken_ = 0;       // the median of the outbound peers
+  std::int64_t taken_from_pushers_ = 0;  // the median of those that push
   std::int64_t home_upload_;
   std::int64_t growth_ = 0;
   std::int64_t grown_lately_ = 0;
