@@ -4,7 +4,7 @@
 
 ## Not yet attempted
 
-- A public node on a slow upload, and a chain that starts late.
+- A chain that starts late.
 - Privacy under poisoned discovery, under echoing black holes with other spies, and under restarts in waves.
 
 ## Known, and with no test

@@ -7,4 +7,7 @@
 **Fix.** While a backlog is coming in, a home node sends whole tallies and lists at 32 KiB a second. The peers that ask share that equally, so none can take another's turn.
 The cost is that such a node hands over its own side of a partition at no more than about 4,000 payments a second, until it has fetched the other side.
 
-**Test.** `CatchUp.OnAThinUploadIsNotHeldUpByListsOfTheNodesOwnPool`.
+On real TCP, an upload of 0.25 Mbit/s was filled in the same way with no backlog at all. Eight pages at once were 4 s of it, so peers hung up, and each new link brought more lists. Thousands of its payments were late.
+A home node now starts listing at 12 KiB a second, in small pages. That rises while no queue shows, and falls while one does. The cost is up to about 5 s for the first long list after a start.
+
+**Test.** `HomeUpload.ThatIsBackedUpIsNotKeptFullByListsOfThePool` and `CatchUp.OnAThinUploadIsNotHeldUpByListsOfTheNodesOwnPool`.

@@ -9,6 +9,9 @@ That lasts ten seconds longer at a busy node. Without this, the queues seemed to
 
 The 3,000 a second now have 27% refused, and the slowest of the rest takes 3.7 s. The cost is that such a sender shows its payments to two first hops.
 
-Two things are left. On 0.4 Mbit/s a message takes so long that a link's pace is measured coarsely. With 400 payments a second for 30 s, three seeds of eight still had 6 to 380 late. And if both first hops are hostile, they can read slowly together and get a busy wallet refused.
+On 0.4 Mbit/s a message takes so long that a link's pace is measured coarsely, and three seeds of eight still had up to 380 late. So once wallets have been found to send more than the line carries, only 2 s of it may be on the way.
+That counts payments which wait to be sent again, and launches that have yet to leave. Twenty seeds of twenty now pass, the slowest payment takes 5.9 s, and the line stays about as full.
 
-**Test.** The suite `OwnUpload`. `KnownIssue.TwoFirstHopsThatReadSlowlyGetNoWalletRefused` shows the second thing that is left. Asking a third link would make it rarer, but would show every overloaded sender to three first hops.
+If both first hops are hostile, they can still read slowly together and get a busy wallet refused.
+
+**Test.** The suite `OwnUpload`, and `ThinUploads.OfAHomeNodeTakeNoMoreFromItsWalletThanTheyCarry`. `KnownIssue.TwoFirstHopsThatReadSlowlyGetNoWalletRefused` shows what is left. Asking a third link would make it rarer, but would show every overloaded sender to three first hops.

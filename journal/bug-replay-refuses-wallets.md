@@ -9,7 +9,7 @@
 A hostile outbound peer could still do the same. But an old payment is no news to the honest peers, so their ordinary tallies don't show it.
 A delivery now counts only for the share of recent entries that the median outbound peer's last tally showed.
 
-**What is left.** That evidence takes about three seconds. Steady wallets are spared meanwhile, but one that has just sped up is not. During a catch-up there are no ordinary tallies at all.
-Two `KnownIssue` tests in [outbound_attacks_test.cpp](../tests/relay/outbound_attacks_test.cpp) show these.
+That evidence takes about three seconds, and during a catch-up there is none. But each subscribed peer's pushes and offers show the network's rate by themselves, at once.
+So deliveries also count for no more than one and a half times what the median peer tells of. That needs three outbound peers. The cost is that a node whose peers mostly lag far behind sees an overload later.
 
-**Test.** `Replay.OfWhatALaggingChainHasYetToConfirmGetsNoWalletRefused` and `OneTraitor.CannotGetASteadyWalletRefusedByReplayingWhatALaggingChainHasYetToConfirm`.
+**Test.** The suite `TraitorsReplay`, `Replay.OfWhatALaggingChainHasYetToConfirmGetsNoWalletRefused` and `OneTraitor.CannotGetASteadyWalletRefusedByReplayingWhatALaggingChainHasYetToConfirm`.

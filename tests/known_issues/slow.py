@@ -14,11 +14,6 @@ def test_spies_name_under_a_fifth_of_the_senders(scenario):
 
 
 @usually_fails
-def test_a_public_node_on_a_slow_upload_keeps_its_deadlines():
-    run([sys.executable, "-B", "tests/soak/soak.py", "uploads", "9401"], "BUG")
-
-
-@usually_fails
 def test_honest_sales_are_counted_among_clocks_that_are_minutes_apart():
     run([sys.executable, "-B", "tests/soak/soak.py", "clocks", "9201"], "BUG")
 

@@ -12,11 +12,6 @@ def test_payments_are_in_time_at_a_node_whose_chain_starts_late(seed):
     swarm(f"--shops --seed {seed}")
 
 
-@pytest.mark.parametrize("flags", ["--seed 121399", "--shops --seed 707890", "--shops --seed 222414"])
-def test_a_flooder_makes_no_payment_late_on_a_slow_line(flags):
-    swarm(flags)
-
-
 def test_payments_are_in_time_at_a_node_that_loses_most_peers_at_once():
     simulate("most-peers-lost")
 
@@ -25,8 +20,9 @@ def test_a_wiped_node_is_in_time_though_its_only_seed_knew_nobody_and_left():
     swarm("--shops --seed 3300195")
 
 
-def test_a_node_on_a_very_slow_upload_takes_no_more_than_it_carries():
-    simulate("busy-home-wallet")
+@pytest.mark.parametrize("seed", [39, 86, 118])
+def test_a_busy_wallet_that_nearly_fills_its_upload_is_neither_refused_nor_late(seed):
+    swarm(f"--uploads --seed {seed}")
 
 
 @pytest.mark.parametrize("flags", [

@@ -1,7 +1,5 @@
 // One traitor among a node's eight outbound peers: journal/one-fluff.md. Nothing that it says or withholds
 // may delay, switch off or outvote what the others offer.
-#include <gtest/gtest-spi.h>
-
 #include "tests/relay/chained.hpp"
 #include "tests/relay/star.hpp"
 
@@ -356,7 +354,7 @@ TEST_P(OneTraitor, CannotHideARealOverloadFromANodeThatFollowsAChain) {
 }
 
 // By its own ledger those payers have nothing, so its honest pushers look like flooders.
-TEST(KnownIssue, ACongestedHomeNodeWhoseChainLagsKeepsItsHonestPushers) {
+TEST(CongestedHomeNode, WhoseChainLagsKeepsItsHonestPushers) {
   Star star(chained(home()));
   Block funds;
   for (std::uint64_t payer = 1; payer <= 100; ++payer) {
@@ -371,18 +369,18 @@ TEST(KnownIssue, ACongestedHomeNodeWhoseChainLagsKeepsItsHonestPushers) {
     star.spread(all);
     star.network.run(66ms);
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(star.network.nobody_was_dropped()), "nobody_was_dropped");
+  EXPECT_TRUE(star.network.nobody_was_dropped());
 }
 
 // The other peers' tallies take a few seconds to show that the payments are not new.
-TEST(KnownIssue, AWalletThatStartsJustAsATraitorsReplayDoesIsNotRefused) {
+TEST(TraitorsReplay, GetsNoWalletRefusedThatStartsJustAsItDoes) {
   ReplayByATraitor replay(listening());
   replay.star.network.run(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replay.run(5s, true), 0), "replay.run");
+  EXPECT_EQ(replay.run(5s, true), 0);
 }
 
 // It hands over the backlog as if it were new, while no ordinary tally can show otherwise.
-TEST(KnownIssue, ATraitorsReplayDuringACatchUpGetsNoSteadyWalletRefused) {
+TEST(TraitorsReplay, DuringACatchUpGetsNoSteadyWalletRefused) {
   TestNetwork network;
   const auto old = payments(1'000'000, 20'000);
   TestNode& node = network.add(ReplayByATraitor::touchy(listening()));
@@ -395,7 +393,7 @@ TEST(KnownIssue, ATraitorsReplayDuringACatchUpGetsNoSteadyWalletRefused) {
     if (step >= 300) network.say(traitor, wire::Bodies{{&old[step * 10], &old[step * 10 + 10]}});
     refused += network.submit(node, payment(step)) ? 0 : 1;
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
+  EXPECT_EQ(refused, 0);
 }
 
 // The payments take 72% of the line. The traitor adds half a line's worth, and has savings for 40 s.

@@ -29,6 +29,8 @@ class StemQueues {
   bool clogged(Time now, PeerId peer) const;
   // Whether two links are clogged, or the only one is.
   bool congested(Time now) const;
+  // Whether stems wait and none has left for a while, as in a partition. That is not the upload's doing.
+  bool stand_still(Time now) const;
   // Whether two links are backed up, or messages queue on most of them.
   bool backed_up(Time now) const;
 

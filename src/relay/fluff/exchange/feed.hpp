@@ -7,6 +7,8 @@
 // A slice that is new in a subscription reaches back: its entries of the last two seconds are offered. So a
 // peer loses nothing by moving a slice here, or by the failure that made it do so.
 //
+// While the upload is short, nothing is pushed, and offers go out less often. See links/upload.hpp.
+//
 // The feed reads only the pool, which holds no stems, so it cannot give one away. In particular it offers
 // a transaction to the peer that sent its stem like to any other.
 //
@@ -37,11 +39,15 @@ class Feed {
   void appended(Time now) {
     if (!running_) start_timers(now);
   }
-  // The fluff of this entry starts here, so no peer can have it yet. Every public peer is sent it at once.
+  // The fluff of this entry starts here, so no peer can have it yet. Every public peer is sent it at once,
+  // or only two while the upload is short.
   // If the upload can afford only a few copies, the peers at the `last` addresses are the last to get one.
   void launch(Time now, Position position, std::span<const AddressKey> last = {});
   // Sends it to this peer at once, whatever its budget, unless it may have been pushed there already.
-  void hand_over(PeerId peer, Position position);
+  // A `spare` copy is given up if the upload turns out to be short.
+  void hand_over(PeerId peer, Position position, bool spare = false);
+  // The copies that have been handed over to outbound peers, and have yet to leave.
+  std::size_t launches_waiting() const;
   // Offers those of these entries that are older than its link and in its slices, as many as one message
   // holds, and none twice.
   void offer_again(PeerId peer, std::span<const PoolMatch> entries);
@@ -76,7 +82,7 @@ class Feed {
     std::array<Requested, 2> requested;  // fresh and backlog
     Position linked_at = 0;              // the end of the pool then
     PositionSet offered_again;
-    Fifo<Position> handed_over;
+    Fifo<std::pair<Position, bool>> handed_over;  // and whether it is spare
     PositionSet handed;  // so that none is twice; of an inbound peer, only the latest
   };
   // A timer and the peers that share it. It keeps its own time even while there is nothing to send, so

@@ -1,0 +1,85 @@
+// Keeps what a public node serves to others within what its upload carries.
+//
+// Every socket holds some bytes that the line has yet to take. On a full, slow line those add up to many
+// seconds, and the node's own requests, keep-alives and stems wait behind them. There are three remedies.
+//
+// The upload *seems full* if most outbound peers answer late, though they are still talking. No few peers can
+// fake that, and a partition does not cause it. It then counts as *short* for a while: `Feed` offers what it
+// would push, and launches to few peers. Subscribers soon move to others. That does little harm if the cause
+// lay elsewhere, so it is done at once.
+//
+// A *limit* is set if the queues last while the node sends little, or if most of what it sends has had to
+// wait for its socket. It starts at half of what the line has just carried. It falls while there are queues,
+// and rises while it is in the way. It is lifted once it has proved far too low, or the queues have long been
+// gone. Control messages and stems count towards it, but never wait. For all else the peers take turns, and
+// the outbound ones get every other turn, so that strangers can't shut them out.
+//
+// If what never waits is beyond the limit by itself, the node is *swamped*, and relays no stems for a while.
+#pragma once
+
+#include "relay/containers/token_bucket.hpp"
+#include "relay/links/links.hpp"
+
+namespace larkspur {
+
+class Upload {
+ public:
+  Upload(Time now, const Settings& settings, Links& links)
+      : settings_(settings), links_(links), reviewed_at_(now) {}
+
+  void reset(PeerId peer);
+  // The shell asks for this peer's next message. Call `sent` or `idle` afterwards.
+  void polled(Time now, PeerId peer);
+  void sent(Time now, PeerId peer, const wire::Message& message);
+  void idle(PeerId peer);
+  // Whether the peer may be served now. If not, its lanes are woken when its turn comes.
+  bool may_serve(Time now, PeerId peer);
+  bool swamped(Time now) const { return now < swamped_until_; }
+  // What the node has lately sent, in bytes a second.
+  double rate() const;
+
+  // Call several times a second. It also tells `Links` whether the upload is short.
+  void review(Time now);
+  void tick(Time now);
+  Time deadline() const;
+
+ private:
+  struct Peer {
+    Time has_output_since = kNever;  // and the shell has not asked for it
+    Time waited_at = kLongAgo;       // when its socket last ended a long wait
+    Time blocked_until = kLongAgo;   // that was not the first in a row
+    std::size_t turn = 0;            // the bytes that are left of it
+    bool waits = false;              // for a turn
+  };
+  struct Limit {
+    double capacity;  // both in bytes a second
+    double rate;
+    Time backed_up_at;
+  };
+
+  bool seems_full(Time now) const;
+  void look_for_queues(Time now, Duration elapsed);
+  void shed(Time now);
+  void adjust(Time now);
+  bool any_waits() const { return !waiting_[0].empty() || !waiting_[1].empty(); }
+
+  const Settings& settings_;
+  Links& links_;
+  PerPeer<Peer> peers_;
+  Time reviewed_at_;
+  double sent_lately_ = 0;      // older bytes fade over `tuning::kUsualSpread`
+  double blocked_lately_ = 0;   // of those
+  Time stalled_at_ = kLongAgo;  // a review came late
+  Time full_since_ = kNever;
+  Time swamped_until_ = kLongAgo;
+  Time sheds_until_ = kLongAgo;
+  Duration sheds_for_{};
+  std::optional<Limit> limit_;
+  TokenBucket pace_;
+  std::array<std::vector<PeerId>, 2> waiting_;  // inbound and outbound
+  bool outbound_next_ = false;
+  Time turn_at_ = kLongAgo;
+  Time in_the_way_at_ = kLongAgo;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,34 @@
+// Whole networks in which some uploads are too thin for what is asked of them.
+#include <gtest/gtest.h>
+
+#include "tests/sim/small_network.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+class ThinUploads : public ::testing::TestWithParam<int> {
+ protected:
+  static Result run(Overrides overrides) {
+    overrides.insert(overrides.end(), {"seed=" + std::to_string(GetParam()), "drain=40", "load.rate=400"});
+    return run_small(overrides);
+  }
+};
+
+TEST_P(ThinUploads, OfPublicNodesMakeNoPaymentLate) {
+  const Result result =
+      run({"network.public=10", "network.home=6", "network.latency=20", "network.home_mbit=[8, 0.5]",
+           "slow.0.among=public", "slow.0.share=0.3", "slow.0.mbit=[200, 1]", "load.seconds=60"});
+  EXPECT_EQ(result.violations.total(), 0);
+}
+
+TEST_P(ThinUploads, OfAHomeNodeTakeNoMoreFromItsWalletThanTheyCarry) {
+  const Result result = run({"network.public=8", "network.home=4", "network.home_mbit=[25, 0.4]",
+                             "load.seconds=30", "load.among=home", "load.senders=1"});
+  EXPECT_EQ(result.violations.total(), 0);
+  EXPECT_GT(result.acknowledged, 30 * 50'000 / 300 * 8 / 10);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, ThinUploads, ::testing::Range(1, 5));
+
+}  // namespace
+}  // namespace larkspur::lab
