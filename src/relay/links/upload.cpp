@@ -30,7 +30,8 @@ void Upload::sent(Time now, PeerId peer, const wire::Message& message) {
   sent_lately_ += size;
   blocked_lately_ += now < state.blocked_until ? size : 0;
   if (limit_ && !pace_.exceeds(now, 2 * tuning::kSlowLink))
-    pace_.spend(now, std::chrono::duration_cast<Duration>(1s * size / limit_->rate));
+    pace_.spend(now,
+                std::chrono::duration_cast<Duration>(std::chrono::duration<double>(size / limit_->rate)));
 }
 
 void Upload::idle(PeerId peer) {
