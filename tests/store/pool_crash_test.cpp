@@ -391,5 +391,26 @@ TEST(PoolRepair, KeepsOutAllThatWasShownWheneverThePowerFailedBeforeTheDamage) {
   }
 }
 
+TEST(RecordFile, OutlivesATornMarkAFailedSyncAndAnotherTornMark) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    FragileFolder folder;
+    std::mt19937_64 random(seed);
+    const auto recover = [&] { return RecordFile::recover(folder, "log", [](std::size_t, ByteView) {}); };
+    const auto append = [](RecordFile& file) {
+      file.add(Bytes(10, 'x'), {});
+      file.sync();
+    };
+    RecordFile::draft(folder, "log").sync();
+    folder.tamper("log", [](Bytes& bytes) { bytes[0] ^= 1; });
+    auto file = recover();
+    append(*file);
+    folder.fail_after(1, /*for_good=*/false);  // the sync that would have saved the mended mark
+    EXPECT_THROW(append(*file), DiskError);
+    recover();
+    folder.lose_power(random);
+    EXPECT_NO_THROW(recover()) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace larkspur::store

@@ -54,6 +54,7 @@ class ReorganisationModel : public testing::TestWithParam<int> {
 
   // Returns once the disk has failed, or after some blocks.
   void live() {
+    folder_.sync();  // as opening the data folder does
     RunningPool node(folder_, 100'000);
     const auto recovered = std::ranges::find(possible_, node.ledger.tip(), &NaiveChain::tip);
     ASSERT_NE(recovered, possible_.end()) << "the ledger is on the old branch, at the parent, or on the new";

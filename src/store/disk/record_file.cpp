@@ -108,6 +108,8 @@ std::optional<RecordFile> RecordFile::recover(Folder& folder, const std::string&
   if (end < file.synced_) throw bad_record(name, end);
 
   // The tail is written again, since after a failed sync it may be in the page cache only, marked as clean.
+  // So is the newer mark, before the other is touched.
+  file.newer_mark_in_doubt_ = true;
   file.written_ = file.synced_;
   file.unwritten_.assign(bytes.data() + file.synced_, bytes.data() + end);
   if (end < bytes.size()) {
@@ -223,8 +225,7 @@ void RecordFile::sync() {
   write();
   if (is_draft_) {
     // Nobody reads a draft, so its marks may run ahead of its sync.
-    write_mark();
-    write_mark();
+    for (const std::size_t which : {0, 1}) write_mark(which, written_);
     file_->sync();
     folder_->rename(draft_name(name_), name_);
     folder_->sync();
@@ -232,8 +233,10 @@ void RecordFile::sync() {
     if (!file_) throw Damage(name_, "it has vanished");
     is_draft_ = false;
   } else {
+    if (std::exchange(newer_mark_in_doubt_, false)) write_mark(older_mark_ ^ 1, synced_);
     file_->sync();
-    write_mark();
+    write_mark(older_mark_, written_);
+    older_mark_ ^= 1;
     mark_is_synced_ = false;
   }
   synced_ = written_;
@@ -243,13 +246,11 @@ void RecordFile::sync_mark() {
   if (!std::exchange(mark_is_synced_, true)) file_->sync();
 }
 
-void RecordFile::write_mark() {
+void RecordFile::write_mark(std::size_t which, std::uint64_t length) {
   std::array<std::uint8_t, kMarkSize> mark{};
-  const std::uint64_t length = written_;
   std::memcpy(&mark[kChecksumSize], &length, sizeof length);
   seal(mark, stamp_);
-  file_->write(older_mark_ * kMarkSize, mark);
-  older_mark_ ^= 1;
+  file_->write(which * kMarkSize, mark);
 }
 
 }  // namespace larkspur::store

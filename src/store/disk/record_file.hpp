@@ -75,7 +75,7 @@ class RecordFile {
 
  private:
   RecordFile(Folder& folder, const std::string& name, std::unique_ptr<File> file);
-  void write_mark();
+  void write_mark(std::size_t which, std::uint64_t length);
 
   Folder* folder_;
   std::string name_;
@@ -83,6 +83,7 @@ class RecordFile {
   std::unique_ptr<File> file_;
   bool is_draft_ = false;
   bool mark_is_synced_ = true;
+  bool newer_mark_in_doubt_ = false;
   Bytes unwritten_;
   std::size_t written_ = 0;
   std::size_t synced_ = 0;
