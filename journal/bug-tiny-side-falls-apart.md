@@ -11,6 +11,8 @@ The search goes on at full speed until half of the slots are filled. A node may 
 Seeds 1, 2, 6 and 10 of that scenario now keep every promise. Three of them did not before.
 
 **What is left.** A node that is cut off can try 32 addresses a second, since each dial waits 2 s for an answer. So it needs about one public node in a hundred on its side to be in time.
-A home node saves only 64 addresses, so one that restarts during the cut needs more than that.
+On a side with one in a thousand it may stay alone: `KnownIssue.OnASideWithOneNodeInAThousand…`. It keeps about 500 addresses, and trying a whole large network in time would take hundreds of dials a second from every node.
 
-**Test.** `OutboundSelector.OnASideWithOneNodeInAHundredItFindsTwoOfThemInTime`.
+A home node used to save only 64 addresses, so one that restarted during the cut stayed alone. It now saves its fallbacks too, which adds up to 10 kB to `address-book`.
+
+**Test.** `OutboundSelector.OnASideWithOneNodeInAHundredItFindsTwoOfThemInTime` and `AHomeNodeThatRestartsOnSuchASide…`.

@@ -96,8 +96,8 @@ small-side.toml with 500 public and 3,000 home nodes, 5 tx/s, `discovery.seeds=3
 | 4% | 3 | 3.2 / 3.6 → 3.8 / 3.9 | none |
 | 2% | 1 | 20.7 / 32.4 → 3.7 / 12.1 | 4 → none |
 
-At full size poisoning.toml still forms in 30 s, with 10.4% of the links to poisoners and nobody eclipsed. The spares take 9 kB a node. They are not saved, so a restart
-on a small side is still slow. [A later fix](bug-tiny-side-falls-apart.md) holds sides of 1% together.
+At full size poisoning.toml still forms in 30 s, with 10.4% of the links to poisoners and nobody eclipsed. The spares take 9 kB a node.
+[A later fix](bug-tiny-side-falls-apart.md) saves them across restarts, and holds sides of 1% together.
 
 ## When slots are scarce
 

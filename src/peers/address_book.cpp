@@ -85,6 +85,13 @@ void AddressBook::hear(Time now, const NetAddress& source, std::span<const NetAd
   }
 }
 
+void AddressBook::restore_fallbacks(std::span<const NetAddress> addresses) {
+  for (std::size_t place = 0; place < std::min(addresses.size(), kMostSources * kFallbacks); ++place) {
+    if (place % kFallbacks == 0) buckets_.push_back({buckets_.size(), RateLimiter(kCredit)});
+    buckets_.back().fallbacks.push_back({{rank_of(addresses[place]), addresses[place]}});
+  }
+}
+
 template <typename Change>
 void AddressBook::change_fallbacks(const NetAddress& address, Change change) {
   for (Bucket& bucket : buckets_) {

@@ -75,6 +75,8 @@ class AddressBook {
   void hear(Time now, const NetAddress& source, std::span<const NetAddress> addresses);
   // A node that dialled us from `caller` says where it listens.
   void hear_caller(Time now, const NetAddress& caller, NetAddress claimed);
+  // Takes back the fallbacks of an earlier run. They give way to new sources, as old ones do.
+  void restore_fallbacks(std::span<const NetAddress> addresses);
   std::span<const Bucket> buckets() const { return buckets_; }
   // Whether the book would take this address as a tried one.
   bool is_news(Time now, const NewAddress& candidate) const;

@@ -46,13 +46,19 @@ OutboundSelector::OutboundSelector(Time now, Options options, const std::optiona
       dials_(kDials),
       due_(now) {
   if (!saved) return;
+  std::vector<NetAddress> fallbacks;
   for (const auto& [address, role] : saved->entries) {
+    if (role == SavedBook::Role::kFallback) {
+      fallbacks.push_back(address);
+      continue;
+    }
     TriedAddress* entry = book_.prove(now, address, std::nullopt);
     if (entry == nullptr) continue;
     entry->anchor = role != SavedBook::Role::kTried;
     entry->tried_at = kLongAgo;
     if (role == SavedBook::Role::kFirstHop) table_.set_first_hop(entry->rank);
   }
+  book_.restore_fallbacks(fallbacks);
 }
 
 SavedBook OutboundSelector::save() const {
@@ -61,6 +67,12 @@ SavedBook OutboundSelector::save() const {
   for (const TriedAddress& entry : book_.tried()) {
     const auto role = entry.rank == table_.first_hop() ? kFirstHop : entry.anchor ? kAnchor : kTried;
     saved.entries.push_back({entry.address, role});
+  }
+  // Without them, a node that restarts on a small side of a partition would know nobody there.
+  for (const AddressBook::Bucket& bucket : book_.buckets()) {
+    for (const Fallback& fallback : bucket.fallbacks) {
+      if (!book_.tried().empty()) saved.entries.push_back({fallback.address, kFallback});
+    }
   }
   return saved;
 }

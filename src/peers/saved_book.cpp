@@ -36,7 +36,7 @@ std::optional<SavedBook> SavedBook::decode(ByteView bytes) {
   SavedBook book{.key = load<AddressBook::Key>(body, 1)};
   for (std::size_t at = kHeadSize; at < body.size(); at += kEntrySize) {
     const auto role = static_cast<Role>(body[at + sizeof(NetAddress)]);
-    if (role > Role::kFirstHop) return std::nullopt;
+    if (role > Role::kFallback) return std::nullopt;
     book.entries.push_back({load<NetAddress>(body, at), role});
   }
   return book;

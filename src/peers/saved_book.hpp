@@ -6,7 +6,7 @@
 namespace larkspur {
 
 struct SavedBook {
-  enum class Role : std::uint8_t { kTried, kAnchor, kFirstHop };
+  enum class Role : std::uint8_t { kTried, kAnchor, kFirstHop, kFallback };
   struct Entry {
     NetAddress address;
     Role role = Role::kTried;

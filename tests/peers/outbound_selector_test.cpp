@@ -1,6 +1,7 @@
 #include "peers/outbound_selector.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -213,6 +214,38 @@ TEST(OutboundSelector, OnASideWithOneNodeInAHundredItFindsTwoOfThemInTime) {
       EXPECT_GE(world.links.size(), 2) << listens << " " << side;
     }
   }
+}
+
+TEST(OutboundSelector, AHomeNodeThatRestartsOnSuchASideFindsOneOfThemInTime) {
+  for (unsigned side = 1; side <= 20; ++side) {
+    World world(400);
+    world.random = Random({static_cast<std::uint8_t>(side)});
+    world.run(10min);
+    world.cut = true;
+    std::erase_if(world.up, [&](const NetAddress& address) {
+      return std::ranges::none_of(std::array{0U, 100U, 200U, 300U},
+                                  [&](unsigned first) { return address == in_group(first + side); });
+    });
+    world.restart();
+    world.run(20s);
+    EXPECT_GE(world.links.size(), 1) << side;
+  }
+}
+
+// It can try 32 addresses a second, and keeps about 500.
+TEST(KnownIssue, OnASideWithOneNodeInAThousandAHomeNodeFindsOneOfThemInTime) {
+  int alone = 0;
+  for (unsigned side = 1; side <= 5; ++side) {
+    World world(2000);
+    world.run(10min);
+    world.cut = true;
+    for (unsigned group = 0; group < 2000; ++group) {
+      if (group % 1000 != side) world.take_down(in_group(group));
+    }
+    world.run(30s);
+    alone += world.links.empty() ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alone, 0), "alone");
 }
 
 TEST(OutboundSelector, WithNoBookItFindsItsSeedSoonAfterAnOutageAndSparesOneThatStaysAway) {
