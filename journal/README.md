@@ -231,3 +231,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A returning public node was dropped for spam](bug-backlog-pushed-as-news.md)
 - [A public node on a slow upload made thousands of payments late](bug-public-node-on-a-slow-upload.md)
 - [Three faults in a row could pass for damage, and stop a node](bug-mark-after-a-failed-sync.md)
+- [A sender's return made an old payment due in ten seconds](bug-old-payment-timed-as-new.md)

@@ -13,6 +13,11 @@ def test_spies_name_under_a_fifth_of_the_senders(scenario):
     simulate(scenario)
 
 
+@always_fails
+def test_a_wiped_sender_that_returns_into_a_partition_has_its_own_payment_in_time():
+    simulate("wiped-sender")
+
+
 @usually_fails
 def test_honest_sales_are_counted_among_clocks_that_are_minutes_apart():
     run([sys.executable, "-B", "tests/soak/soak.py", "clocks", "9201"], "BUG")

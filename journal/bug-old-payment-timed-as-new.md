@@ -1,0 +1,13 @@
+# A sender's return made an old payment due in ten seconds
+
+**How it showed.** In long-sleep.toml with seed 7009, two payments were late at a node that was catching up after a long sleep.
+
+**Cause.** A sender paused while its payment was in the stem. The payment got out a moment later. On the sender's return, minutes after, the judge started the 10 s again.
+That bound a node which had just woken, and which has 30 s for its backlog. Nothing marks such a payment in a backlog. And the nodes that were awake when it got out were held to no 10 s at all.
+
+**Fix.** If a payment gets out while its sender is away, the 10 s start then. This changes how [the promise](../docs/interfaces.md) is read. It is stricter for the nodes that were there at the time, and leaves the others their 30 s.
+
+**What is left.** That clock needs a holder on the sender's side. If a partition begins just before it ends, the sender's return still starts one.
+A wiped sender then has 10 s to find its payment again in a whole pool, and it no longer knows which one that is. At 9,000 payments a second it was 1.4 s late: `test_a_wiped_sender…`.
+
+**Test.** `Deadlines.WhatGetsOutWhileItsSenderIsAway…`.
