@@ -232,3 +232,6 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A public node on a slow upload made thousands of payments late](bug-public-node-on-a-slow-upload.md)
 - [Three faults in a row could pass for damage, and stop a node](bug-mark-after-a-failed-sync.md)
 - [A sender's return made an old payment due in ten seconds](bug-old-payment-timed-as-new.md)
+- [A warning stopped at peers that had mixed reasons, or were far away](bug-mixed-reasons.md)
+- [A cheat with many accounts parted a shop from an honest peer](bug-doubts-part-honest-peers.md)
+- [Peers' clocks kept an honest sale's count at 0](bug-peers-clocks-stop-a-count.md)

@@ -13,7 +13,5 @@ These were found by reading, or were admitted earlier and have not been looked a
 
 | kind | what |
 | --- | --- |
-| wrong answer | A node that finds its peers by discovery, and starts during a cut, can be `watching` on one peer. |
-| wrong answer | Peers that lack a payment and peers that doubt it are counted apart, so a mix of them is not passed on. A doubt crosses only four nodes. |
 | late | A node that is short of CPU, and packet loss at the peak. |
 | privacy | Senders whose own node restarts, and the other cases of [the threat model](../docs/threat-model.md). |

@@ -11,10 +11,5 @@ The fuzzers and the attack search now state the feature bit. Without it, the nod
 
 **Test.** `Vouching.ADoubtIsPassedOnIfTheDeafMakeUpItsMajority...` and `Vouching.APeerSomeOfWhoseDoubtsWereNotKept...` in tests/watch/vouching_test.cpp.
 
-**Left open.** Peers that lack the payment are still counted apart from those that doubt it.
-
-A cheat with 20,000 funded accounts sends expired rivals to one honest node. That node's doubts cost more than a home node allows a link, so the home node drops it.
-Making doubts free would let a hostile peer flood a home line. Pacing them would leave the node deaf, and so stop honest sales. The same file has a test for this, which is expected to fail.
-
 **Not a bug.** `swarm --shops --seed 120 --set network.pool_mb=0.1` reports `silent_rival`. The nodes there are hardly ever watching, no count reaches 10,000 ms, and the run is clean with pools of 0.2 MB.
 The second promise excuses a backlog that does not fit a pool, and the shops' first promise has its excuses. The judge does not know that excuse.

@@ -28,7 +28,7 @@ The count runs only while most outbound peers *vouch* for the payment. [vouchers
 | Have peers name every payment that they cover | Four bytes from each of eight peers is a tenth more traffic. |
 | **Peers report what they doubt, and tallies show what they hold** | Chosen. Honest traffic causes next to no doubts, and the tallies are there anyway. |
 
-One link would only move the problem to the peers' peers. So a node passes on what most of its outbound peers doubt, for four hops. It also doubts what most of them lack.
+One link would only move the problem to the peers' peers. So a node passes on what most of its outbound peers doubt, [however far](bug-mixed-reasons.md). It also doubts what most of them lack.
 
 A tally takes up to 3 s to show a payment. The count stays at 0 until then, and [begins from there](bug-count-that-reached-back.md).
 
@@ -36,7 +36,7 @@ A tally takes up to 3 s to show a payment. The count stays at 0 until then, and 
 A doubt takes 25 bytes on each link, and so does its withdrawal. A peer without the new feature bit vouches for nothing.
 A shop waits for blocks while most of its peers are full or behind, even for sales that have no rival.
 
-**What is left.** A doubt crosses four nodes that know nothing themselves, and no more. A cheat who holds a sale up beyond the shop's peers can get a count of about 3 s before their tallies show that.
+**What is left.** A cheat who holds a sale up beyond the shop's peers can get a count of about 3 s before their tallies show that.
 `covered` itself is as before. A node with a slow clock can still hold two expired decoys, and so part two nodes that cover rivals. It doubts that nonce, which stops its shops' counts.
 
 ## Test

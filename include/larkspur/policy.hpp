@@ -16,6 +16,7 @@
 
 #include "larkspur/ledger.hpp"
 #include "larkspur/pool.hpp"
+#include "larkspur/protocol/messages.hpp"
 #include "larkspur/protocol/time.hpp"
 #include "larkspur/settings.hpp"
 
@@ -47,6 +48,11 @@ struct Doubt {
   Sender sender{};
   std::uint64_t from = kNoDoubt;
   bool follows_block = false;  // a block has used up the key that was doubted before
+};
+
+struct KeyedEntry {
+  std::uint64_t conflict_key = 0;
+  Position position = 0;
 };
 
 // An entry that had to be confirmed before another could be, until that time.
@@ -134,6 +140,8 @@ class Policy {
   // The next change in what the policy doubts. Peers are told, and their shops then wait. So doubt only a
   // sender that has an entry in the pool, or strangers could make the node say any amount.
   virtual std::optional<Doubt> poll_doubt() { return std::nullopt; }
+  // The open entries of the sender that a peer's doubt names, in order of conflict key.
+  virtual std::vector<KeyedEntry> entries_of(const wire::SenderTag& /*sender*/) const { return {}; }
 
  protected:
   Now now() const { return now_; }

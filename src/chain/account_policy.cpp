@@ -16,7 +16,7 @@ AccountPolicy::AccountPolicy(const Context& context)
     : Policy(context),
       first_of_this_run_(context.pool.end()),
       heard_(context.secret),
-      payers_(SaltedHasher{context.secret}),
+      payers_(HashOfTag{{context.secret}}),
       rolled_back_(SaltedHasher{context.secret}) {}
 
 void AccountPolicy::reload() {
@@ -226,17 +226,18 @@ void AccountPolicy::update_cover(const PublicKey& key, Payer& payer) {
     end = std::min(end, first_nonce_in(*dropped, next_nonce));
     payer.review_at = std::min(payer.review_at, static_cast<Minute>(dropped->expiry) + kMinutesRivalsLinger);
   }
+  update_doubt(key, payer, end);
+  end = std::min(end, payer.first_untimely);
   const std::uint64_t before = std::exchange(payer.covered_end, end);
   const SpendsByNonce::Entries& entries = payer.pending.spends().entries();
   const auto last = entries.lower_bound(std::max(before, end));
   for (auto each = entries.lower_bound(std::min(before, end)); each != last; ++each)
     set_covered(each->second, each->first < end);
-  update_doubt(key, payer);
 }
 
-void AccountPolicy::update_doubt(const PublicKey& key, Payer& payer) {
+void AccountPolicy::update_doubt(const PublicKey& key, Payer& payer, std::uint64_t end) {
   if (!settings().chain_ledger) return;
-  std::uint64_t doubt = payer.pending.spends().of(payer.covered_end).empty() ? kNoDoubt : payer.covered_end;
+  std::uint64_t doubt = payer.pending.spends().of(end).empty() ? kNoDoubt : end;
   // An own payment that was set aside from the start is in no other pool, so naming its payer would give it
   // away. It is marked as a backlog, and a restart loses that mark.
   if (const auto& aside = payer.lowest_aside;
@@ -255,6 +256,15 @@ std::vector<Prerequisite> AccountPolicy::rests_on(const Header& header) const {
     run.push_back({entry.handle});
   }
   return run;
+}
+
+std::vector<KeyedEntry> AccountPolicy::entries_of(const wire::SenderTag& sender) const {
+  std::vector<KeyedEntry> entries;
+  if (const Payer* payer = payers_.find_like(sender)) {
+    for (const auto& [nonce, entry] : payer->pending.spends().entries())
+      entries.push_back({nonce, entry.handle});
+  }
+  return entries;
 }
 
 void AccountPolicy::note_coverage_change(Position position) {

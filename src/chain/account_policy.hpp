@@ -24,8 +24,9 @@
 // covers. So there, any spend that was turned away has that entry shown too.
 //
 // Peers are told of a *doubt* from the first nonce that is not covered, if the pool holds a spend of it. A
-// nonce that is merely missing is no news. They are also told of the lowest spend that is set aside, since a
-// node that was away has never had it.
+// nonce that is merely missing is no news. Nor is an expiry that is too near or too far, which each node
+// judges by its own clock. They are also told of the lowest spend that is set aside, since a node that was
+// away has never had it.
 //
 // A review costs a pass over that payer's spends. An entry that is set aside costs 40 bytes here, until
 // a minute after the pool has dropped it.
@@ -73,6 +74,7 @@ class AccountPolicy final : public Policy {
   // The payer's spends of lower nonces, from the account's next on, and those that blocks have passed.
   std::vector<Prerequisite> rests_on(const Header& header) const override;
   std::optional<Doubt> poll_doubt() override { return doubts_.pop(); }
+  std::vector<KeyedEntry> entries_of(const wire::SenderTag& sender) const override;
   // The least fee, for each byte, that a wallet must pay here now.
   std::uint64_t min_fee() const;
 
@@ -98,6 +100,25 @@ class AccountPolicy final : public Policy {
   // An open ledger sets a payer no limit, and a spend that comes out of order moves all the higher ones. So
   // past this many, new ones wait for a review to sort them.
   static constexpr std::size_t kMostSortedOnArrival = 10'000;
+
+  // A payer can be found by its key, or by the tag that a doubt names it by.
+  struct HashOfTag {
+    using is_avalanching = void;
+    using is_transparent = void;
+    SaltedHasher hash;
+
+    std::size_t operator()(const wire::SenderTag& tag) const { return hash(tag); }
+    std::size_t operator()(const PublicKey& key) const { return hash(wire::tag_of(key)); }
+  };
+  struct SamePayer {
+    using is_transparent = void;
+
+    bool operator()(const PublicKey& one, const PublicKey& other) const { return one == other; }
+    bool operator()(const wire::SenderTag& tag, const PublicKey& key) const {
+      return tag == wire::tag_of(key);
+    }
+    bool operator()(const PublicKey& key, const wire::SenderTag& tag) const { return (*this)(tag, key); }
+  };
 
   // What is left of a pass over the pool's log.
   struct Pass {
@@ -137,7 +158,8 @@ class AccountPolicy final : public Policy {
   void review(const PublicKey& key);
   // Moves the payer's `covered_end` to where it now belongs, and notes each entry that it passes.
   void update_cover(const PublicKey& key, Payer& payer);
-  void update_doubt(const PublicKey& key, Payer& payer);
+  // `end` is what `covered_end` would be if every expiry were in time.
+  void update_doubt(const PublicKey& key, Payer& payer, std::uint64_t end);
   void show_or_set_aside(const PublicKey& key, const Payer& payer);
   void set_covered(const SpendsByNonce::Entry& entry, bool covered);
   Fate fate_after_review(Fate fate, const Spend& spend, const PendingSpends& lower) const;
@@ -149,7 +171,7 @@ class AccountPolicy final : public Policy {
   Position first_of_this_run_;
   Fifo<Doubt> doubts_;
   HeardSpends heard_;
-  ShardedMap<PublicKey, Payer, SaltedHasher> payers_;
+  ShardedMap<PublicKey, Payer, HashOfTag, SamePayer> payers_;
   Pass loading_;                                           // entries that `payers_` has yet to hear of
   Pass reopening_;                                         // entries that a dropped block may have replaced
   ShardedMap<PublicKey, bool, SaltedHasher> rolled_back_;  // the payers that such blocks named

@@ -11,7 +11,7 @@ bool PayerSpends::in_time_for_cover(const Spend& spend, Minute now) {
 const SpendsByNonce::Entry& PayerSpends::add_pending(const Spend& spend, Position position, Minute now) {
   const bool too_soon = spend.expiry < now + kLeastMinutesAhead;
   const bool too_late = spend.expiry > now + kMostMinutesAhead;
-  if (!in_time_for_cover(spend, now)) first_in_doubt = std::min(first_in_doubt, spend.nonce);
+  if (!in_time_for_cover(spend, now)) first_untimely = std::min(first_untimely, spend.nonce);
   const Minute lead = too_late ? kMostMinutesAhead : kLeastMinutesAhead - 1;
   review_at = std::min(review_at, too_soon ? spend.expiry : spend.expiry - lead);
   return pending.add(spend, position);

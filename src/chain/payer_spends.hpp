@@ -18,7 +18,8 @@ struct PayerSpends {
   PendingSpends pending;
   std::vector<SpendsByNonce::Entry> others;   // set aside, or awaiting a review
   std::vector<Prerequisite> passed;           // by blocks, since the lowest spend was covered
-  std::uint64_t first_in_doubt = UINT64_MAX;  // by the pool, and not by `HeardSpends`
+  std::uint64_t first_in_doubt = UINT64_MAX;  // for a rival in the pool, and not in `HeardSpends`
+  std::uint64_t first_untimely = UINT64_MAX;  // for its own expiry
   std::optional<SpendsByNonce::Entry> lowest_aside;
   std::uint64_t covered_end = 0;   // the lowest nonce that is not covered
   std::uint64_t doubt = kNoDoubt;  // as `poll_doubt` gives it

@@ -40,6 +40,22 @@ AddressBook::Bucket* AddressBook::bucket_of(Rank source) {
   return bucket == buckets_.end() ? nullptr : &*bucket;
 }
 
+std::size_t AddressBook::groups_known(std::size_t most) const {
+  std::vector<Rank> ranks;
+  const auto count = [&](const auto& entries) {
+    for (auto each = entries.begin(); each != entries.end() && ranks.size() < most; ++each) {
+      if (std::ranges::count(ranks, each->rank) == 0) ranks.push_back(each->rank);
+    }
+  };
+  count(tried_);
+  for (const Bucket& bucket : buckets_) {
+    if (bucket.source == kCallers) continue;
+    count(bucket.addresses);
+    count(bucket.fallbacks);
+  }
+  return ranks.size();
+}
+
 bool AddressBook::is_news(Time now, const NewAddress& candidate) const {
   if (scope_of(candidate.address) == Scope::kNowhere || banned_.has(now, candidate.address)) return false;
   const auto holder = at_rank(tried_, candidate.rank);

@@ -78,6 +78,8 @@ class AddressBook {
   // Takes back the fallbacks of an earlier run. They give way to new sources, as old ones do.
   void restore_fallbacks(std::span<const NetAddress> addresses);
   std::span<const Bucket> buckets() const { return buckets_; }
+  // How many groups it knows a node in, up to `most`. Callers are left out, since anybody can be one.
+  std::size_t groups_known(std::size_t most) const;
   // Whether the book would take this address as a tried one.
   bool is_news(Time now, const NewAddress& candidate) const;
   // Call for every dial, so that no fallback repeats it.

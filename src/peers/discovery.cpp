@@ -22,7 +22,13 @@ Discovery::Discovery(Time now, Endpoint& relay, Options options, const std::opti
       random_(seed),
       selector_(now, {options.outbound, options.seeds, options.listens}, saved, random_),
       slots_(options.max_inbound, random_),
-      server_(selector_.book(), random_, options.listens) {}
+      server_(selector_.book(), random_, options.listens) {
+  tell_of_known_nodes();
+}
+
+void Discovery::tell_of_known_nodes() {
+  if (options_.discovers) relay_.expect_peers(book().groups_known(options_.outbound));
+}
 
 Discovery::Stage Discovery::stage_of(PeerId peer) const {
   const auto index = static_cast<std::size_t>(peer);
@@ -161,6 +167,7 @@ void Discovery::take_answer(Now now, PeerId peer, const wire::Addresses& answer)
                                                  selector_.needs_a_slot(*at(peer).link.ticket))
     drop(now, dead.back(), Drop::Why::kSilent);
   const OutboundSelector::Outcome outcome = selector_.answered(now.time, *at(peer).link.ticket, answer);
+  tell_of_known_nodes();
   if (outcome.newly_tried) spread_news(at(peer).link.remote);
   const auto dismiss = [&](PeerId done) {
     at(done).link.ticket.reset();  // the selector knows already

@@ -12,10 +12,10 @@
 
 namespace larkspur {
 
-template <typename Key, typename Value, typename Hasher>
+template <typename Key, typename Value, typename Hasher, typename Equal = std::equal_to<Key>>
 class ShardedMap {
  public:
-  using Shard = boost::unordered_flat_map<Key, Value, Hasher>;
+  using Shard = boost::unordered_flat_map<Key, Value, Hasher, Equal>;
   static constexpr std::size_t kShards = 256;
   static constexpr std::size_t kMostInOneShard = 8192;  // before it is cut up
 
@@ -28,7 +28,9 @@ class ShardedMap {
   std::span<const Shard> shards() const { return shards_; }
 
   // Null if there is none. Pointers and references last until the next insertion.
-  const Value* find(const Key& key) const {
+  const Value* find(const Key& key) const { return find_like(key); }
+  // By anything that `Hasher` and `Equal` take in place of a key.
+  const Value* find_like(const auto& key) const {
     const Shard& shard = shards_[index_of(key)];
     const auto found = empty() ? shard.end() : shard.find(key);
     return found == shard.end() ? nullptr : &found->second;
@@ -51,7 +53,7 @@ class ShardedMap {
 
  private:
   // A shard itself goes by the hash's lowest byte and its highest bits.
-  std::size_t index_of(const Key& key) const {
+  std::size_t index_of(const auto& key) const {
     return shards_.size() == 1 ? 0 : (hasher_(key) >> 8) % kShards;
   }
 

@@ -1,10 +1,8 @@
 """Open bugs that take minutes to show, or depend on timing. `make test-known-issues` runs them, as root on a quiet machine."""
 
-import sys
-
 import pytest
 
-from runs import always_fails, run, script, simulate, usually_fails
+from runs import always_fails, script, simulate
 
 
 @always_fails
@@ -16,11 +14,6 @@ def test_spies_name_under_a_fifth_of_the_senders(scenario):
 @always_fails
 def test_a_wiped_sender_that_returns_into_a_partition_has_its_own_payment_in_time():
     simulate("wiped-sender")
-
-
-@usually_fails
-def test_honest_sales_are_counted_among_clocks_that_are_minutes_apart():
-    run([sys.executable, "-B", "tests/soak/soak.py", "clocks", "9201"], "BUG")
 
 
 # Fixed. It is here because it takes minutes on real processes.

@@ -35,6 +35,7 @@ struct FakeRelay final : Endpoint {
     visitors_transactions += stem.transactions.size();
     return !finds_forgery;
   }
+  void expect_peers(std::size_t count) override { expected = count; }
   void tick(Now /*now*/) override {}
   Time deadline() const override { return kNever; }
   std::optional<PeerId> poll_ready() override { return std::nullopt; }
@@ -47,6 +48,7 @@ struct FakeRelay final : Endpoint {
   std::vector<AddressKey> addresses;
   std::optional<Drop> drop;
   std::size_t visitors_transactions = 0;
+  std::size_t expected = 0;
   bool finds_forgery = false;
 };
 
@@ -120,6 +122,21 @@ TEST(Discovery, ALinkThatSeemsToBeDeadLosesItsSlotOnlyOnceAnotherIsUp) {
   node.discovery.receive(node.now, second, wire::Addresses{Kind::kWelcome});
   EXPECT_THAT(node.dropped(), ElementsAre(first));
   EXPECT_THAT(node.relay.peers, ElementsAre(second));
+}
+
+TEST(Discovery, TheRelayIsToldHowManyPeersToExpectBeforeItIsShownTheFirst) {
+  EXPECT_EQ(Node({}, 7).relay.expected, 7);
+  EXPECT_EQ(Node({}, 100).relay.expected, 8);
+  EXPECT_EQ(Node({.discovers = false}, 100).relay.expected, 0);
+
+  Node node({.listens = true}, 1);
+  for (unsigned group = 1; group < 20; ++group) {
+    const PeerId caller = node.accept(in_group(group));
+    node.discovery.receive(node.now, caller, wire::Introduce{Purpose::kVisit, 0, in_group(group)});
+  }
+  node.discovery.receive(node.now, node.dial().first,
+                         wire::Addresses{Kind::kWelcome, {in_group(100), in_group(101), in_group(102)}});
+  EXPECT_EQ(node.relay.expected, 4);
 }
 
 TEST(Discovery, AVisitorGetsAddressesNeverReachesTheRelayAndCannotStay) {

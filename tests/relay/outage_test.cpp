@@ -33,6 +33,21 @@ TEST(Outage, ANodeThatStartsWithOneOfSevenNamedPeersIsNotReadyAtOnceAndKeepsUpOn
   EXPECT_TRUE(network.run_until([&] { return node.relay->keeps_up(network.now(node)); }, 1s));
 }
 
+TEST(Outage, ANodeThatStartsWithOneOfSevenDiscoveredPeersWaitsLikewiseButOnlyOnce) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  const auto keeps_up = [&] { return node.relay->keeps_up(network.now(node)); };
+  node.relay->expect_peers(7);
+  network.dial(node, network.add(listening()));
+  EXPECT_FALSE(network.run_until([&] { return node.relay->ready(network.now(node)); }, 9s));
+  for (int more = 0; more < 2; ++more) network.dial(node, network.add(listening()));
+  EXPECT_FALSE(network.run_until(keeps_up, 60s));
+  network.dial(node, network.add(listening()));
+  EXPECT_TRUE(network.run_until(keeps_up, 1s));
+  node.relay->expect_peers(20);
+  EXPECT_TRUE(keeps_up());
+}
+
 TEST(Outage, PeersThatAlsoOweATallyAreReplacedAfterTwoSecondsOfSilenceAndNoSooner) {
   Watched world(home());
   const auto silent = world.outbound().first(7);

@@ -1,6 +1,4 @@
 // A shop's count, when a rival stops at nodes between the shop and the rest, and when its peers lie.
-#include <gtest/gtest-spi.h>
-
 #include "tests/relay/line_of_nodes.hpp"
 #include "tests/relay/scripted_peer.hpp"
 #include "watch/watch.hpp"
@@ -181,6 +179,179 @@ TEST_P(RivalAtTheEdge, StopsTheCountThoughTheSaleIsTurnedAwayThereAsWell) {
 
 INSTANTIATE_TEST_SUITE_P(OneToThreeLinksFromTheShop, RivalAtTheEdge, ::testing::Values(2, 3, 4));
 
+TEST(Vouching, ADoubtCrossesAnyNumberOfNodesThatKnowNothingAndEndsWithItsCause) {
+  Town town(9);
+  town.settle(town.all, funding(kCheat, 5000));
+  town.run_to_second(55);
+  for (TestNode* hub : town.hubs) town.network.inject(*hub, {sized(kCheat, 0, 300, 1000, 0, kToday + 1)});
+  const RawTx sale = spend(kCheat, 0, 1);
+  town.network.inject(*town.hubs[0], {sale});
+  EXPECT_LT(town.highest_count(sale, 123s), 2000);
+  EXPECT_TRUE(covered(town.shop, sale));
+  town.run(17s);
+  EXPECT_GE(town.count(sale), 10'000);
+}
+
+// Half of each node's peers are deaf, so any one of the others makes a majority.
+TEST(Vouching, ADoubtDiesOutSoonThoughASinglePeerIsEnoughToPassItOn) {
+  Town town(1);
+  std::vector<TestNode*> ring;
+  while (ring.size() < 20) ring.push_back(town.all.emplace_back(&town.network.add(chained())));
+  std::vector<TestLink*> links;
+  for (std::size_t at = 0; at < ring.size(); ++at) {
+    for (std::size_t step = 1; step <= 3; ++step) {
+      links.push_back(&town.network.dial(*ring[at], *ring[(at + step * step) % ring.size()]));
+      town.network.dial(*ring[at], *town.hubs[step - 1]).back.tamper = [](wire::Message& message) {
+        if (auto* doubts = std::get_if<wire::Doubts>(&message)) doubts->deafness = 1;
+        return true;
+      };
+    }
+  }
+  town.run(kSettle);
+  const auto told = [&] {
+    std::size_t count = 0;
+    for (const TestLink* link : links) {
+      for (const wire::Doubts& doubts : link->back.all<wire::Doubts>()) count += doubts.doubts.size();
+    }
+    return count;
+  };
+  for (const std::uint64_t from : {std::uint64_t{0}, kNoDoubt}) {
+    town.network.say(*links[0], wire::Doubts{.doubts = {{wire::tag_of(key(kCheat)), from}}});
+    town.run(5s);
+  }
+  const std::size_t before = told();
+  ASSERT_GE(before, 2 * links.size());
+  town.run(10s);
+  EXPECT_EQ(told(), before);
+}
+
+// The spends expire at the fast nodes first. The others then have peers that lack them, or doubt them, or
+// both.
+TEST(Vouching, DoubtsComeToRestAmongClocksThatAreMinutesApart) {
+  TestNetwork network;
+  std::vector<TestNode*> nodes;
+  for (const int ahead : {295, 441, 462, 276, 409, 442, 312, 4, 306, 241}) {
+    TestNode& node = *nodes.emplace_back(&network.add(chained()));
+    node.clock_ahead = ahead * 1s;
+    network.restart(node);
+    network.settle(node, funding(kHonest, kRich));
+  }
+  std::vector<TestLink*> links;
+  for (std::size_t at = 0; at < nodes.size(); ++at) {
+    for (std::size_t step = 1; step <= 8; ++step)
+      links.push_back(&network.dial(*nodes[at], *nodes[(at + step) % nodes.size()]));
+  }
+  for (std::uint64_t nonce = 0; nonce < 6; ++nonce)
+    network.inject(*nodes.back(), {sized(kHonest, nonce, 300, 1000, 0, kToday + 9 + nonce % 3)});
+  for (int minute = 0; minute < 5; ++minute) {
+    network.run(50s);
+    for (TestLink* link : links) network.say(*link, wire::ResyncHint{});
+    std::size_t least = SIZE_MAX;
+    for (int second = 0; second < 10; ++second) {
+      for (TestLink* link : links) link->back.log.clear();
+      network.run(1s);
+      std::size_t told = 0;
+      for (const TestLink* link : links) told += link->back.all<wire::Doubts>().size();
+      if (second >= 5) least = std::min(least, told);
+    }
+    EXPECT_EQ(least, 0) << minute;
+  }
+}
+
+TEST(Vouching, DeafnessCrossesAnyNumberOfNodesToo) {
+  Town town(9, {.pool_bytes = 30'000});
+  const RawTx sale = spend(kHonest, 0);
+  town.network.inject(*town.hubs[0], {sale});
+  town.run(15s);
+  ASSERT_GE(town.count(sale), 10'000);
+  town.network.inject(*town.hubs[0], spends(kHonest, 1, 100));
+  town.run(4s);
+  EXPECT_EQ(town.highest_count(sale, 12s), 0);
+}
+
+// Each of the shop's peers has three peers. One has yet to hear of the payer, so it lacks the sale. One is
+// hostile, and vouches for anything. The third is the subject of the test.
+class MixedPeers : public ::testing::Test {
+ protected:
+  MixedPeers() {
+    std::erase(town.all, town.hubs[0]);
+    town.settle(town.all, funding(kCheat, 5000));
+  }
+  void third_says(const wire::Doubts& doubts) {
+    for (TestLink* link : town.links) {
+      if (link->far == town.hubs[2] && std::ranges::count(town.peers, link->near) > 0)
+        town.network.say(*link, doubts);
+    }
+  }
+  void expect_no_sale_until_the_first_has_it() {
+    town.run(3s);
+    EXPECT_EQ(town.highest_count(sale, 15s), 0);
+    EXPECT_TRUE(covered(town.shop, sale));
+    EXPECT_GE(town.count(honest), 10'000);
+    town.settle(town.hubs, funding(kCheat, 5000));
+    EXPECT_GE(town.highest_count(sale, 16s), 10'000);
+  }
+
+  Town town{2};
+  const RawTx sale = spend(kCheat, 0), honest = spend(kHonest, 0);
+  const wire::Doubts doubt{.doubts = {{wire::tag_of(key(kCheat)), 0}}};
+};
+
+TEST_F(MixedPeers, ThoseThatLackASaleAndThoseThatDoubtItCountTogether) {
+  third_says(doubt);
+  town.network.inject(*town.hubs[1], {sale, honest});
+  expect_no_sale_until_the_first_has_it();
+}
+
+TEST_F(MixedPeers, TheyDoSoIfTheDoubtComesLastToo) {
+  town.network.inject(*town.hubs[1], {sale, honest});
+  town.run(8s);
+  ASSERT_GT(town.count(sale), 0);
+  third_says(doubt);
+  expect_no_sale_until_the_first_has_it();
+}
+
+TEST_F(MixedPeers, ThoseThatLackASaleAndThoseThatAreDeafCountTogether) {
+  third_says({.deafness = 1});
+  town.network.inject(*town.hubs[1], {sale, honest});
+  expect_no_sale_until_the_first_has_it();
+}
+
+TEST_F(MixedPeers, OneThatHasStoppedAnsweringCountsAsDeaf) {
+  for (TestLink* link : town.links) {
+    if (link->far == town.hubs[2] && std::ranges::count(town.peers, link->near) > 0) {
+      link->out.tamper = [](wire::Message& message) {
+        if (std::holds_alternative<wire::GetTally>(message)) message = wire::KeepAlive{};
+        return true;
+      };
+    }
+  }
+  town.run(6s);
+  town.network.inject(*town.hubs[1], {sale, honest});
+  expect_no_sale_until_the_first_has_it();
+}
+
+// The hostile peer hands the sale over among so many payments that it passes for old news.
+TEST_F(MixedPeers, ASaleThatCameInABacklogIsPutToTheSameTest) {
+  town.network.settle(*town.hubs[2], funding(kCheat, 0));
+  std::vector<RawTx> many = spends(kHonest, 0, 300);
+  many.push_back(sale);
+  for (TestLink* link : town.links) {
+    if (link->far == town.hubs[1] || link->near == town.hubs[1]) town.network.hang_up(*link);
+  }
+  town.network.inject(*town.hubs[1], many);
+  town.run(1s);
+  for (TestNode* peer : town.peers) {
+    town.network.dial(*peer, *town.hubs[1]).back.tamper = [](wire::Message& message) {
+      if (std::holds_alternative<wire::Doubts>(message)) message = wire::Doubts{};
+      return true;
+    };
+  }
+  town.run(8s);
+  for (TestNode* peer : town.peers) ASSERT_TRUE(entry_at(peer->pool, *peer->pool.find(sale.id())).backlog);
+  expect_no_sale_until_the_first_has_it();
+}
+
 void lose_bodies(Pipe& pipe, const bool& while_this_holds) {
   pipe.tamper = [&](wire::Message& message) {
     if (auto* bodies = std::get_if<wire::Bodies>(&message); bodies != nullptr && while_this_holds)
@@ -264,6 +435,19 @@ TEST(Vouching, APaymentThatTheShopDeclinedUntilItsBlockCameCountsLikeAnyOther) {
   town.network.settle(town.shop, funding(3, kRich));
   town.run(15s);
   EXPECT_GE(town.count(sale), 12'000);
+}
+
+TEST(Vouching, AnHonestSaleCountsThoughThePeersClocksCallItTooNearItsExpiryOrTooFarFromIt) {
+  for (const auto& [error, lives] : {std::pair(3, 5), {-8, 59}}) {
+    Town town(2);
+    for (TestNode* node : town.all) node->clock_error = node == &town.shop ? 0 : error;
+    const RawTx sale = sized(kHonest, 0, 300, 1000, 0, kToday + lives), next = spend(kHonest, 1);
+    town.network.inject(*town.hubs[0], {sale, next});
+    town.run(15s);
+    ASSERT_TRUE(covered(town.shop, next) && town.peers[0]->has(sale) && !covered(*town.peers[0], sale));
+    EXPECT_GE(town.count(sale), 10'000);
+    EXPECT_GE(town.count(next), 10'000);
+  }
 }
 
 TEST(Vouching, TheCountGoesOnThroughAWholeRound) {
@@ -431,28 +615,64 @@ TEST(Vouching, APeerSomeOfWhoseDoubtsWereNotKeptNeverVouchesOnThatLinkAgain) {
 }
 
 // An expired rival costs its payer nothing, and makes a node send a doubt, and withdraw it a minute later.
-TEST(KnownIssue, ACheatWithManyAccountsCannotPartAShopFromAnHonestPeer) {
-  constexpr std::uint64_t kFirst = 100, kAccounts = 20'000;
-  Town town(1);
-  const auto spends_until = [&](Minute expiry) {
+class CheatWithManyAccounts : public ::testing::Test {
+ protected:
+  static constexpr std::uint64_t kFirst = 100, kAccounts = 20'000;
+
+  CheatWithManyAccounts() {
+    for (const RawTx& raw : sales) funds.accounts.push_back({raw.header().sender, {5000, 0}});
+    town.settle(town.all, funds);
+    town.network.inject(*town.hubs[0], sales);
+    town.network.inject(*town.hubs[0], {honest});
+  }
+  static std::vector<RawTx> spends_until(Minute expiry) {
     std::vector<RawTx> made;
     for (std::uint64_t payer = kFirst; payer < kFirst + kAccounts; ++payer)
       made.push_back(sized(payer, 0, 300, 1000, 0, expiry));
     return made;
-  };
-  const std::vector<RawTx> first = spends_until(kToday + 30);
-  Block funds;
-  for (const RawTx& raw : first) funds.accounts.push_back({raw.header().sender, {5000, 0}});
-  town.settle(town.all, funds);
-  town.network.inject(*town.hubs[0], first);
-  for (int minute = 0; minute < 5 && town.shops_links[0]->open; ++minute) {
+  }
+  void send_rivals_to(std::size_t peers) {
     town.run_to_second(10);
     const std::vector<RawTx> rivals = spends_until(town.network.now(town.shop).minute - 1);
-    for (auto next = rivals.begin(); next != rivals.end(); next += 4000)  // what one stranger can afford
-      town.network.inject(*town.hubs[0], {next, next + 4000});
-    town.run(55s);
+    for (TestNode* hub : std::span(town.hubs).first(peers)) {
+      for (auto next = rivals.begin(); next != rivals.end(); next += 4000)  // what one stranger can afford
+        town.network.inject(*hub, {next, next + 4000});
+    }
   }
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(town.shops_links[0]->open), "open");
+
+  Town town{1};
+  Block funds = funding(kHonest, kRich);
+  const std::vector<RawTx> sales = spends_until(kToday + 30);
+  const RawTx honest = spend(kHonest, 0);
+};
+
+TEST_F(CheatWithManyAccounts, CannotPartAShopFromAnHonestPeerWhichVouchesAgainInTheEnd) {
+  for (int minute = 0; minute < 5; ++minute) {
+    send_rivals_to(1);
+    town.run(55s);
+    ASSERT_TRUE(town.network.nobody_was_dropped());
+    EXPECT_GE(town.count(honest), 10'000);
+  }
+  town.run(4min);
+  town.network.hang_up(*town.shops_links[1]);
+  town.run(15s);
+  EXPECT_TRUE(town.network.nobody_was_dropped());
+  for (const RawTx& sale : sales) ASSERT_GE(town.count(sale), 10'000);
+}
+
+TEST_F(CheatWithManyAccounts, CanNeitherPassASaleNorStopAnHonestOneByKeepingHalfOfThePeersBusy) {
+  TestNode& fourth = town.network.add(chained());
+  town.network.settle(fourth, funds);
+  town.network.dial(fourth, *town.hubs[2]);
+  town.network.dial(town.shop, fourth);
+  town.run(kSettle);
+  for (int minute = 0; minute < 5; ++minute) {
+    send_rivals_to(2);
+    town.run(25s);
+    ASSERT_TRUE(town.network.nobody_was_dropped());
+    EXPECT_GE(town.count(honest), 10'000);
+    for (const RawTx& sale : sales) ASSERT_EQ(town.count(sale), 0);
+  }
 }
 
 TEST(Vouching, AskingForACountTellsPeersNothing) {

@@ -57,6 +57,8 @@ class Endpoint {
   virtual void receive(Now now, PeerId peer, wire::Message&& message) = 0;
   // A stem from a visitor, which is no peer and has no link here. False if no honest visitor would send it.
   virtual bool receive_visit(Now /*now*/, const wire::Stem& /*stem*/) { return true; }
+  // Discovery has heard of enough public nodes to fill this many outbound slots.
+  virtual void expect_peers(std::size_t /*count*/) {}
   // Call at `deadline`; earlier is harmless.
   virtual void tick(Now now) = 0;
   virtual Time deadline() const = 0;

@@ -10,7 +10,8 @@
 //     spent. A cheat can make any two pools differ, and must not be able to part their nodes;
 //   - an answer that the pool can't take because its disk lags or is full, if the budget is spent. That is
 //   two
-//     bodies at most for each id that was asked for.
+//     bodies at most for each id that was asked for;
+//   - a window of doubts, while half of the sources can't pay for theirs. See relay/vouching/vouchers.hpp.
 //
 // A link earns an allowance with time and with the pool's growth, and can save up a little of it. It has one
 // credit for what we take from the peer, and one for what we give it. So helping a peer never stops us from
@@ -74,6 +75,8 @@ class Budgets {
   // low.
   void refund(PeerId peer, std::size_t bytes);
   bool spent(PeerId peer, Flow flow) const;
+  // Whether we could take this much from the peer without spending its credit.
+  bool affords(PeerId peer, std::size_t bytes) const;
   std::int64_t most_saved_up() const;
   void prefetch(PeerId peer) const { accounts_.prefetch(peer); }
 

@@ -16,8 +16,6 @@ std::optional<T> reached_by_most(OfPeers<T>& values, std::size_t count) {
   return values[count / 2];
 }
 
-bool passes_on(unsigned deafness) { return deafness > 0 && deafness <= wire::kMaxDoubtHops; }
-
 }  // namespace
 
 void Vouchers::connected(Time now, PeerId peer) {
@@ -59,7 +57,7 @@ void Vouchers::follow_deafness() {
     if (!sources_[peer]) continue;
     Source& source = *sources_[peer];
     if (source.deafness_changed) changed.push_back(&source);
-    const bool is_or_was_deaf = std::exchange(source.deafness_changed, false) || passes_on(source.deafness);
+    const bool is_or_was_deaf = std::exchange(source.deafness_changed, false) || source.deafness != 0;
     is_or_was_deaf ? void(++deaf) : hearing.push_back(&source);
   }
   const std::size_t half = outbound.size() / 2;
@@ -97,10 +95,41 @@ void Vouchers::receive(Time now, PeerId peer, const wire::Doubts& doubts) {
     ++reports_;
     last_reported_ = std::move(reported);
   }
-  if (std::exchange(source.deafness, doubts.deafness) != doubts.deafness && context_.links[peer].outbound())
-    source.deafness_changed = any_deafness_changed_ = true;
+  source.said_deafness = doubts.deafness;
+  source.more = doubts.more;
   source.told_all |= !doubts.more;
+  source.taken += doubts.doubts.size();
+  if (source.taken >= wire::kDoubtWindow / 2) ask_for_more();
   count_hearing(now);
+}
+
+void Vouchers::tallied(Time now, PeerId peer) {
+  if (!context_.settings.chain_ledger || !sources_[peer] || !sources_[peer]->more) return;
+  sources_[peer]->told_all = false;
+  count_hearing(now);
+}
+
+void Vouchers::ask_for_more() {
+  constexpr std::size_t kWindowBytes = wire::kDoubtWindow * wire::kDoubtSize;
+  const auto renew = [&](PeerId peer) {
+    sources_[peer]->taken = 0;
+    context_.links.send(peer, wire::GetDoubts{});
+  };
+  const std::vector<PeerId>& sources = context_.links.sources();
+  OfPeers<PeerId> waiting;
+  for (const PeerId peer : sources) {
+    if (!sources_[peer] || sources_[peer]->taken < wire::kDoubtWindow / 2) continue;
+    // The rest of the last window may be on its way.
+    context_.budgets.affords(peer, 2 * kWindowBytes) ? renew(peer) : waiting.push_back(peer);
+  }
+  // Inbound sources may all be hostile, and so may one of two.
+  if (context_.links.outbound().empty() || 2 * waiting.size() < sources.size() ||
+      (waiting.size() == 1 && sources.size() > 1))
+    return;
+  for (const PeerId peer : waiting) {
+    context_.budgets.refund(peer, std::min(sources_[peer]->taken * wire::kDoubtSize, kWindowBytes));
+    renew(peer);
+  }
 }
 
 bool Vouchers::note(Time now, PeerId peer, const wire::Doubt& doubt) {
@@ -156,10 +185,13 @@ void Vouchers::count_hearing(Time now) {
   for (const PeerId peer : sources) {
     if (!sources_[peer]) continue;
     Source& source = *sources_[peer];
-    const bool hears = source.told_all && !source.overflowed && source.deafness == 0 &&
+    const bool hears = source.told_all && !source.overflowed && source.said_deafness == 0 &&
                        checker_.complete_with(now, peer, tuning::kKeepingUp);
     const Time since = hears ? std::min(source.hears_since, now) : kNever;
     changed |= std::exchange(source.hears_since, since) != since;
+    const std::uint8_t deafness = hears ? 0 : std::max<std::uint8_t>(source.said_deafness, 1);
+    if (std::exchange(source.deafness, deafness) != deafness && context_.links[peer].outbound())
+      source.deafness_changed = any_deafness_changed_ = true;
   }
   losses_ += changed ? 1 : 0;
 }
@@ -175,6 +207,7 @@ void Vouchers::review(Time now) {
     if (source.overflowed && source.records.size() <= most_records(peer) / 2)
       context_.links.schedule_disconnect(peer, Drop::Why::kSilent);
   }
+  ask_for_more();
   count_hearing(now);
 }
 
@@ -210,41 +243,77 @@ Time Vouchers::since(const Header& header, Position position, std::span<const Pr
   return since;
 }
 
-wire::Doubt Vouchers::passed_on(const wire::SenderTag& sender) const {
-  if (!context_.settings.chain_ledger) return {sender};
+bool Vouchers::doubted(const wire::SenderTag& sender) const {
+  return std::ranges::any_of(context_.links.outbound(), [&](PeerId peer) {
+    if (!sources_[peer]) return false;
+    const auto found = sources_[peer]->records.find(sender);
+    return found != sources_[peer]->records.end() && found->second.from != kNoDoubt;
+  });
+}
+
+bool Vouchers::any_doubted() const {
+  return std::ranges::any_of(context_.links.outbound(),
+                             [&](PeerId peer) { return sources_[peer] && !sources_[peer]->records.empty(); });
+}
+
+std::uint64_t Vouchers::first_lacked(PeerId peer, std::span<const KeyedEntry> entries) const {
+  const PositionSet& lacks = checker_.lacks(peer);
+  const auto found = std::ranges::find_if(entries, [&](const KeyedEntry& each) {
+    return lacks.contains(each.position) && entry_at(context_.pool, each.position).fate == Fate::kOpen;
+  });
+  return found == entries.end() ? kNoDoubt : found->conflict_key;
+}
+
+Vouchers::PassedOn Vouchers::passed_on(const wire::SenderTag& sender, std::uint8_t most_hops) const {
+  if (!context_.settings.chain_ledger || !doubted(sender)) return {{sender}};
   const std::vector<PeerId>& outbound = context_.links.outbound();
-  OfPeers<Record> records;
-  bool doubted = false;
+  const auto entries = context_.settings.listens ? policy_.entries_of(sender) : std::vector<KeyedEntry>{};
+  struct Objection {
+    std::uint64_t from = kNoDoubt;  // for any reason
+    std::uint64_t lacks_from = kNoDoubt;
+    std::uint8_t hops = 0;  // of its doubt or its deafness, counting the one to us
+  };
+  OfPeers<Objection> objections;
+  bool heard_and_doubted = false;
   for (const PeerId peer : outbound) {
     if (!sources_[peer]) continue;
     const Source& source = *sources_[peer];
-    if (passes_on(source.deafness)) {
-      records.push_back({.from = 0, .hops = static_cast<std::uint8_t>(source.deafness - 1)});
-    } else if (const auto found = source.records.find(sender); found != source.records.end() &&
-                                                               found->second.from != kNoDoubt &&
-                                                               found->second.hops < wire::kMaxDoubtHops) {
-      records.push_back(found->second);
-      doubted = true;
+    const std::uint64_t lacked = source.deafness == 0 ? first_lacked(peer, entries) : kNoDoubt;
+    const auto found = source.records.find(sender);
+    if (source.deafness > 0 && source.deafness <= most_hops) {
+      objections.push_back({0, lacked, source.deafness});
+    } else if (found != source.records.end() && found->second.from != kNoDoubt &&
+               found->second.hops < most_hops) {
+      heard_and_doubted = true;
+      objections.push_back(
+          {std::min(lacked, found->second.from), lacked, static_cast<std::uint8_t>(found->second.hops + 1)});
+    } else if (lacked != kNoDoubt) {
+      objections.push_back({lacked, lacked});
     }
   }
-  if (!doubted || records.size() <= outbound.size() / 2) return {sender};
-  std::ranges::sort(records, {}, &Record::from);
-  const std::uint64_t from = records[outbound.size() / 2].from;
-  OfPeers<unsigned> hops;
-  for (const Record& record : records) {
-    if (record.from <= from) hops.push_back(record.hops + 1U);
+  if (!heard_and_doubted || objections.size() <= outbound.size() / 2) return {{sender}};
+  std::ranges::sort(objections, {}, &Objection::from);
+  PassedOn passed{{sender, objections[outbound.size() / 2].from}};
+  OfPeers<std::uint8_t> hops;
+  for (const Objection& each : objections) {
+    // A lack counts as near even beside a doubt. That may be our own come back, and its hops would go up and
+    // down.
+    if (each.from <= passed.from) hops.push_back(each.lacks_from <= passed.from ? 0 : each.hops);
+    passed.by_lack |= each.lacks_from <= passed.from;
   }
-  return {sender, from, static_cast<std::uint8_t>(reached_by_most(hops, outbound.size()).value_or(0))};
+  passed.hops = reached_by_most(hops, outbound.size()).value_or(0);
+  return passed;
 }
 
-std::uint8_t Vouchers::deafness_passed_on() const {
-  if (!context_.settings.chain_ledger) return 0;
-  OfPeers<unsigned> further;
+wire::Doubt Vouchers::deafness_passed_on() const {
+  if (!context_.settings.chain_ledger) return {};
+  OfPeers<std::uint8_t> further;
   for (const PeerId peer : context_.links.outbound()) {
-    const unsigned deafness = sources_[peer] ? sources_[peer]->deafness : 0;
-    if (passes_on(deafness)) further.push_back(deafness + 1);
+    if (is_deaf(peer) && sources_[peer]->deafness <= wire::kMaxDoubtHops)
+      further.push_back(sources_[peer]->deafness);
   }
-  return static_cast<std::uint8_t>(reached_by_most(further, context_.links.outbound().size()).value_or(0));
+  const auto hops = reached_by_most(further, context_.links.outbound().size());
+  return hops ? wire::Doubt{.from = 0, .hops = *hops} : wire::Doubt{};
 }
 
 }  // namespace larkspur

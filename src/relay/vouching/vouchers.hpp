@@ -12,8 +12,14 @@
 // missing.
 //
 // Nothing proves a doubt, so only a majority counts. A minority can neither stop a sale nor pass one. What
-// most outbound peers say is passed on, so the news also crosses nodes that could not take the rival. Each
-// node adds a hop, and `wire::kMaxDoubtHops` ends it. Otherwise a ring of nodes would keep a doubt for ever.
+// most outbound peers say is passed on, so the news also crosses nodes that could not take the rival. Every
+// reason not to vouch counts towards that majority alike: a doubt, a lack of the entry, or deafness. Each
+// node adds a hop, by which doubt_feed.hpp keeps a ring of nodes from holding a doubt for ever.
+//
+// A cheat with many accounts can make an honest source doubt faster than its budget pays for. So doubts come
+// a window at a time, and the next is asked for only when the budget has room for it. A source that has
+// fallen behind vouches for nothing, and keeps its link. That must not stop honest sales, so if half of the
+// sources wait at once, each gets a window free. One of those is honest, and sets the pace.
 //
 // An outbound peer can make us keep `tuning::kMostDoubtedSenders`, at about 64 bytes each, and an inbound
 // source a sixteenth of that. Beyond that it vouches for nothing. Once it has withdrawn half of them it is
@@ -29,8 +35,8 @@ namespace larkspur {
 
 class Vouchers {
  public:
-  Vouchers(Context context, const TallyChecker& checker, std::uint64_t salt)
-      : context_(context), checker_(checker), salt_(salt) {}
+  Vouchers(Context context, const Policy& policy, const TallyChecker& checker, std::uint64_t salt)
+      : context_(context), policy_(policy), checker_(checker), salt_(salt) {}
 
   void connected(Time now, PeerId peer);
   // Call once `links` has forgotten the peer.
@@ -38,6 +44,8 @@ class Vouchers {
   // Asks the peer for its doubts, if it is a source that has greeted us and has not been asked.
   void ask(PeerId peer);
   void receive(Time now, PeerId peer, const wire::Doubts& doubts);
+  // A tally has come. It is no evidence if it has overtaken some doubts.
+  void tallied(Time now, PeerId peer);
   // Call several times a second.
   void review(Time now);
 
@@ -51,9 +59,18 @@ class Vouchers {
   std::uint64_t reports() const { return reports_; }
   std::span<const wire::SenderTag> last_reported() const { return last_reported_; }
 
-  // What most outbound peers say, one hop further on. The deaf ones count towards any doubt of the others.
-  wire::Doubt passed_on(const wire::SenderTag& sender) const;
-  std::uint8_t deafness_passed_on() const;
+  struct PassedOn : wire::Doubt {
+    bool by_lack = false;  // so any round may change it
+  };
+  // What most outbound peers say, one hop further on, and with `most_hops` at most. If one that hears doubts
+  // the sender, then the deaf count too, and so do those that lack one of its entries.
+  PassedOn passed_on(const wire::SenderTag& sender, std::uint8_t most_hops) const;
+  // The same of deafness, as a doubt from key 0. A peer is deaf if it says so, or if it is not heard from.
+  wire::Doubt deafness_passed_on() const;
+  bool is_deaf(PeerId peer) const { return sources_[peer] && sources_[peer]->deafness != 0; }
+  // Whether any outbound peer doubts this sender, and whether any has lately doubted anybody.
+  bool doubted(const wire::SenderTag& sender) const;
+  bool any_doubted() const;
   // The senders for which `passed_on` may have changed since the last call.
   std::vector<wire::SenderTag> take_changed();
 
@@ -69,10 +86,13 @@ class Vouchers {
     Fifo<std::pair<Time, wire::SenderTag>> lifted;  // one for each record that has a `lifted_from`
     // When the last of the forgotten doubts ended. It is by one byte of a hash, so a time may be too late.
     boost::unordered_flat_map<std::uint8_t, Time> forgotten;
+    std::size_t taken = 0;  // doubts, since we last asked
+    bool more = false;      // by its last message
     bool told_all = false;
     bool overflowed = false;
     Time hears_since = kNever;  // by its word and by our rounds
-    std::uint8_t deafness = 0;
+    std::uint8_t said_deafness = 0;
+    std::uint8_t deafness = 0;      // at least 1 while `hears_since` is `kNever`
     bool deafness_changed = false;  // since `take_changed`, if it is outbound
   };
 
@@ -83,10 +103,13 @@ class Vouchers {
   void count_hearing(Time now);
   void majority_changed();
   void follow_deafness();
+  void ask_for_more();
+  std::uint64_t first_lacked(PeerId peer, std::span<const KeyedEntry> entries) const;
   std::uint8_t place_of(const wire::SenderTag& sender) const;
   Time since(PeerId peer, const Header& header, Position position, std::span<const Prerequisite> run) const;
 
   Context context_;
+  const Policy& policy_;
   const TallyChecker& checker_;
   std::uint64_t salt_;
   PerPeer<std::unique_ptr<Source>> sources_;  // those that have been asked

@@ -90,8 +90,8 @@ class TallyChecker {
   Position holds_all_before(PeerId peer, Time time) const {
     return peers_[peer].holdings ? peers_[peer].holdings->all_before(time) : 0;
   }
-  // The entries that over half of the outbound peers lacked at their last rounds.
-  PositionSet lacked_by_most_outbound() const;
+  // The entries that it lacked at its last round. Only with the chain's ledger.
+  const PositionSet& lacks(PeerId peer) const { return peers_[peer].holdings->lacks(); }
   // The share of our fresh entries that were news to the outbound peers too, by their latest ordinary rounds.
   // It is the median, so no few can move it.
   double share_new_to_peers() const;

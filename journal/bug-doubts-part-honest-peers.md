@@ -1,0 +1,15 @@
+# A cheat with many accounts parted a shop from an honest peer
+
+**How it showed.** A cheat with 20,000 funded accounts sent expired rivals to one honest public node, once a minute. The home nodes that dialled it dropped it.
+
+**Cause.** Each rival made that node send a doubt, and later withdraw it. That cost more than a home node allows a link, and the home node had no way to slow it down.
+
+**Fix.** Doubts have flow control. A node asks for 4,096 at a time, and only when the link's budget can pay. A peer that falls behind keeps its link and relays as usual, but vouches for nothing until it has caught up.
+If half of the peers are behind at once, honest sales would stop. Each then gets a window free, all at the pace of the slowest, so a hostile minority gains no flood by it.
+
+Simply making doubts free would let one hostile peer flood a home line. Pacing them at the sender would let a cheat stop honest sales everywhere.
+
+The cost is in availability. A cheat who keeps a minority of a shop's peers behind leaves less room for hostile or slow ones among the rest.
+A public node also keeps up to 262,144 withdrawals for a reader that is behind. On the wire, a repeated `GetDoubts` now renews the window, where it began the list again.
+
+**Test.** `CheatWithManyAccounts` in tests/watch/vouching_test.cpp.
