@@ -235,3 +235,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A warning stopped at peers that had mixed reasons, or were far away](bug-mixed-reasons.md)
 - [A cheat with many accounts parted a shop from an honest peer](bug-doubts-part-honest-peers.md)
 - [Peers' clocks kept an honest sale's count at 0](bug-peers-clocks-stop-a-count.md)
+- [Payments were late at a node whose chain's software started late](bug-late-chain.md)

@@ -4,7 +4,6 @@
 
 ## Not yet attempted
 
-- A chain that starts late.
 - Privacy under poisoned discovery, under echoing black holes with other spies, and under restarts in waves.
 
 ## Known, and with no test

@@ -38,9 +38,11 @@ A shop waits for blocks while most of its peers are full or behind, even for sal
 
 **What is left.** A cheat who holds a sale up beyond the shop's peers can get a count of about 3 s before their tallies show that.
 `covered` itself is as before. A node with a slow clock can still hold two expired decoys, and so part two nodes that cover rivals. It doubts that nonce, which stops its shops' counts.
+`KnownIssue.ASlowNodeThatHoldsTwoExpiredDecoys...` shows it. No cure was built. Taking a third spend that outlives both decoys by five minutes would mend that test, at up to 28 spends of a nonce.
+But decoys of a lower nonce can also use up the payer's balance at the slow node, so a whole cure needs a count of the balance for each expiry.
 
 ## Test
 
 [vouching_test.cpp](../tests/watch/vouching_test.cpp) plays each edge at one, two and three links from the shop, and has peers lie both ways.
 The simulator now reads the same count as the API, which makes runs with a chain up to three times slower, and the judge [checks](../lab/judge/shops/honest_sales.hpp) that honest sales get their yes.
-`swarm --shops --edges` draws clocks and blocks that differ by seconds. It does not yet draw peers with smaller pools, or cheats with new accounts.
+`swarm --shops --edges` draws clocks and blocks that differ by seconds. It also draws pools that fill up, and cheats with new accounts.

@@ -119,6 +119,7 @@ class Policy {
 
   // The relay calls this before anything that may change the pool, and several times a second.
   void set_time(Now now) {
+    if (now.time - now_.time > tuning::kFreeze) resumed();
     if (std::exchange(now_, now).minute != now.minute) minute_changed();
   }
 
@@ -147,6 +148,8 @@ class Policy {
   Now now() const { return now_; }
   // The wall clock shows another minute. It may have leapt, in either direction.
   virtual void minute_changed() {}
+  // The node has been frozen, and may have missed blocks.
+  virtual void resumed() {}
   const Settings& settings() const { return context_.settings; }
   const Pool& pool() const { return context_.pool; }
   const Ledger& ledger() const { return context_.ledger; }

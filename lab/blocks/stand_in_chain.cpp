@@ -53,7 +53,8 @@ void StandInChain::enrol(TxIndex tx) {
   place->second.key = key_of(plan_, payer);
   if (payer.kind == kOverspender) {
     const Account account = plan_.overspenders[payer.number];
-    transfers_.emplace(1, Transfer{payer, account.balance, account.next_nonce});
+    transfers_.emplace(std::max<BlockNumber>(spend.funded_in, 1),
+                       Transfer{payer, account.balance, account.next_nonce});
   } else if (payer.kind == kPoolFiller) {
     // It moves its money on with a second spend of its first nonce, which it gives to the chain directly.
     transfers_.emplace(spend.funded_in, Transfer{payer, pool_filler_balance(plan_)});

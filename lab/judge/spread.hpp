@@ -47,7 +47,6 @@ class Spread {
   };
 
   void set_duties(const Cohort& cohort, std::size_t place);
-  std::vector<Span> backlog_overflows(const Stream& stream) const;
   void note_slow(std::size_t place, NodeIndex node, Tick delay);
   Tick reach99(std::size_t place);
 

@@ -308,6 +308,16 @@ Scenario scenario_at_the_edges(std::uint64_t seed) {
   }
   const auto spams = [](const auto& adversary) { return adversary.behaviour.role == Role::kSpammer; };
   if (std::ranges::none_of(scenario.adversaries, spams)) add_spammers(dice, scenario);
+
+  Dice more(seed, "swarm more edges");
+  if (more.chance(0.5)) {
+    scenario.overspenders.push_back({.race = Race::kNewAccount,
+                                     .through = SpamRoute::kBoth,
+                                     .accounts = more.between(2, 6),
+                                     .seconds = seconds});
+  }
+  // Cheats and faults make pools differ, so some are full while others have room.
+  if (more.chance(0.15)) scenario.network.pool_mb = draw(more, 0.1, 0.3);
   return scenario;
 }
 

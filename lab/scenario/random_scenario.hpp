@@ -16,7 +16,7 @@ enum class Cheats : std::uint8_t {
 Scenario random_scenario(std::uint64_t seed, Cheats cheats = Cheats::kSometimes);
 
 // A scenario for shops, moved to the edges at which honest nodes differ: clocks that are seconds apart,
-// blocks that come up to 5 s apart, new money, and every trick with an expiry.
+// blocks that come up to 5 s apart, new money, full pools, new accounts, and every trick with an expiry.
 Scenario scenario_at_the_edges(std::uint64_t seed);
 
 // A small network under a heavy load, in which a few busy wallets and some public nodes have thin uploads. A

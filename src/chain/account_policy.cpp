@@ -67,11 +67,19 @@ void AccountPolicy::doubt_if_rival_expired(const PublicKey& key, Payer& payer, s
   payer.review_at = std::min(payer.review_at, expiry + kMinutesRivalsLinger);
 }
 
+SpendVerdict AccountPolicy::verdict_for_peers(const PendingSpends& pending, const Spend& spend) const {
+  const SpendVerdict found = pending.verdict(spend);
+  const bool allowed = may_lag_ && found == SpendVerdict::kOverCap &&
+                       spend.nonce - pending.next_nonce() < settings().sender_cap / layout::kMinSize;
+  return allowed ? SpendVerdict::kTake : found;
+}
+
 SpendVerdict AccountPolicy::affords(const Terms& terms) const {
   const Payer* payer = find(terms.payer);
   if (payer != nullptr && payer->queued && terms.nonce < account(terms.payer).next_nonce)
     return SpendVerdict::kSpent;
-  return payer != nullptr ? payer->pending.verdict(terms) : nothing_pending(terms.payer).verdict(terms);
+  return payer != nullptr ? verdict_for_peers(payer->pending, terms)
+                          : nothing_pending(terms.payer).verdict(terms);
 }
 
 bool AccountPolicy::would_be_shown(const Terms& terms) const {
@@ -301,7 +309,7 @@ void AccountPolicy::appended(Position position, const Header& header) {
       waiting != nullptr && waiting->queued)
     review(terms.payer);
   Payer& payer = enrol(terms.payer);
-  if (settings().chain_ledger && payer.pending.verdict(terms) != SpendVerdict::kTake &&
+  if (settings().chain_ledger && verdict_for_peers(payer.pending, terms) != SpendVerdict::kTake &&
       fate_of(position) == Fate::kOpen) {
     change_fate(position, Fate::kDeferred);
     payer.add_aside(terms, position);
@@ -375,6 +383,7 @@ void AccountPolicy::review(const PublicKey& key) {
 
 void AccountPolicy::block_added(const Block& block) {
   if (!started_) start();
+  may_lag_ = false;
   previews_.clear();
   Policy::block_added(block);
   for (const AccountUpdate& update : block.accounts) review_later(update.key);

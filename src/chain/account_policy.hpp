@@ -5,6 +5,11 @@
 // in pending_spends.hpp. A verdict reads the pool and the ledger, and never a stem. It needs no signature
 // check either, so spam is turned away at the price of a few lookups.
 //
+// After a start or a freeze, the chain may have confirmed spends that still count against the cap here. So
+// until the next block, the cap keeps out no nonce that a run of the smallest payments could reach. A payer
+// could make the pool hold as much anyway, by sending its high nonces first. Cover and wallets get no such
+// allowance.
+//
 // When a payer's account changes, or one of its spends expires, the payer is *reviewed*: the same rule is
 // applied to its spends afresh, lowest nonce first. What the payer can no longer afford is set aside, with
 // the fate `kDeferred`. Such an entry takes no room and catch-up leaves it out. It stays in the log until
@@ -145,6 +150,9 @@ class AccountPolicy final : public Policy {
   SpendVerdict affords_own(const Terms& terms, const InFlight& in_flight) const;
   void change_fate(Position position, Fate fate);
   void minute_changed() override;
+  void resumed() override { may_lag_ = true; }
+  // As `PendingSpends::verdict`, but with the looser cap while the ledger may lag.
+  SpendVerdict verdict_for_peers(const PendingSpends& pending, const Spend& spend) const;
   void review_due(Minute minute);
   void review_later(const PublicKey& key);
   // Each takes one small step, and returns its cost, counted in reviews of a spend.
@@ -166,6 +174,7 @@ class AccountPolicy final : public Policy {
   void note_coverage_change(Position position);
 
   bool started_ = false;
+  bool may_lag_ = true;       // no block has come since the start, or since a freeze
   Minute latest_minute_ = 0;  // by the wall clock, as of the last review
   Minute expired_through_ = 0;
   Position first_of_this_run_;

@@ -7,7 +7,7 @@ from runs import always_fails, simulate, swarm
 pytestmark = always_fails
 
 
-@pytest.mark.parametrize("seed", [701053, 702167, 703949, 707743])
+@pytest.mark.parametrize("seed", [707743])
 def test_payments_are_in_time_at_a_node_whose_chain_starts_late(seed):
     swarm(f"--shops --seed {seed}")
 
@@ -31,7 +31,3 @@ def test_a_busy_wallet_that_nearly_fills_its_upload_is_neither_refused_nor_late(
 ])
 def test_payments_are_in_time_at_a_node_whose_chain_starts_late_after_other_faults(flags):
     swarm(f"--shops {flags}")
-
-
-def test_no_rival_stays_silent_between_full_pools():
-    swarm("--shops --seed 120 --set network.pool_mb=0.1")

@@ -139,6 +139,7 @@ TEST(LesserAttack, ACheatsThirdSpendsAtOnePeerCostItNoLinkAndDelayNoHonestPaymen
 TEST(LesserAttack, PeersThatHaveLeftDoNotKeepTheTableOfDeclinedPaymentsFull) {
   TestNetwork network;
   TestNode& node = network.add(chained());
+  network.settle(node, {});  // with no ledger at all, it would keep the bodies
   constexpr std::size_t kTable = 2 * tuning::kOutboundLinks * tuning::kMostDeclinedOutbound;
   TestLink& holder = network.script(node, kInbound);
   answer_from(network, holder);

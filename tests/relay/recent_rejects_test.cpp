@@ -68,6 +68,7 @@ TEST_P(RecentRejects, NodesThatKeptDifferentSpendsExchangeThemOnceAndThenFallQui
 }
 
 TEST_P(RecentRejects, WhatCameBeforeTheBlockThatFundsItIsFetchedAsSoonAsThatBlockComes) {
+  network.settle(node, {});  // with no ledger at all, it would keep the bodies
   network.settle(peer, funding(1, kRich));
   network.inject(peer, spends(1, 0, 1500));
   network.run(60s);
@@ -289,6 +290,7 @@ TEST(Spam, APeerThatForgesItIsFoundOut) {
 TEST(DeferredRivals, AreAskedForOnlyAsFarAsTheyFitAndTheRestIfThoseDoNotCome) {
   TestNetwork network;
   TestNode& node = network.add(chained());
+  network.settle(node, {});  // with no ledger at all, it would keep the bodies
   TestLink& link = network.script(node, kOutbound);
   std::vector<RawTx> rivals;
   while (rivals.size() < 10) rivals.push_back(spend(1, 0, rivals.size()));

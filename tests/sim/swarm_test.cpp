@@ -130,6 +130,15 @@ TEST(SwarmFinding, AFlooderMakesNoPaymentLateOnASlowLine) {
   for (const std::uint64_t seed : {707890, 222414})
     expect_promises_kept(random_scenario(seed, Cheats::kAlways));
 }
+TEST(SwarmFinding, PaymentsAreInTimeAtANodeWhoseChainStartsLate) {
+  for (const std::uint64_t seed : {701053, 702167, 703949, 708995})
+    expect_promises_kept(random_scenario(seed, Cheats::kAlways));
+}
+TEST(SwarmFinding, RivalsMayStayCoveredWhileABacklogFillsThePools) {
+  Scenario scenario = random_scenario(120, Cheats::kAlways);
+  scenario.network.pool_mb = 0.1;
+  expect_promises_kept(scenario);
+}
 TEST(SwarmFinding, WipedNodesFindTheirOnlySeedAsSoonAsItIsBack) {
   for (const std::uint64_t seed : {52, 71, 126}) expect_promises_kept(seed, {.seeds = 1});
 }

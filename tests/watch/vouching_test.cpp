@@ -1,4 +1,6 @@
 // A shop's count, when a rival stops at nodes between the shop and the rest, and when its peers lie.
+#include <gtest/gtest-spi.h>
+
 #include "tests/relay/line_of_nodes.hpp"
 #include "tests/relay/scripted_peer.hpp"
 #include "watch/watch.hpp"
@@ -450,6 +452,21 @@ TEST(Vouching, AnHonestSaleCountsThoughThePeersClocksCallItTooNearItsExpiryOrToo
   }
 }
 
+TEST(Vouching, TheEndOfADoubtOfALaterSpendRestartsOnlyThatSpendsCount) {
+  Town town(1);
+  const RawTx sale = spend(kHonest, 0), later = spend(kHonest, 1);
+  town.network.inject(*town.hubs[0], {sale, later});
+  for (const std::uint64_t nonce : {0, 1}) {
+    town.run(15s);
+    for (const std::uint64_t from : {nonce, kNoDoubt}) {
+      for (TestLink* link : town.shops_links)
+        town.network.say(*link, wire::Doubts{.doubts = {{wire::tag_of(key(kHonest)), from}}});
+    }
+  }
+  EXPECT_EQ(town.count(sale), 15'000);
+  EXPECT_EQ(town.overstatement(later, 150s), 0);
+}
+
 TEST(Vouching, TheCountGoesOnThroughAWholeRound) {
   Town town(1);
   const RawTx sale = spend(kHonest, 0);
@@ -673,6 +690,55 @@ TEST_F(CheatWithManyAccounts, CanNeitherPassASaleNorStopAnHonestOneByKeepingHalf
     EXPECT_GE(town.count(honest), 10'000);
     for (const RawTx& sale : sales) ASSERT_EQ(town.count(sale), 0);
   }
+}
+
+TEST(LateChain, ANodeTakesWhatOnlyItsOldLedgerPutsOverTheCapUntilItsNextBlock) {
+  TestNetwork network;
+  TestNode& node = network.add(chained(listening({.sender_cap = 6000})));
+  network.settle(node, funding(kHonest, kRich));
+  const std::vector<RawTx> made = spends(kHonest, 0, 40);
+  network.inject(node, {made.begin(), made.begin() + 25});
+  ASSERT_FALSE(node.has(made[24]));
+  network.restart(node);
+  network.inject(node, {made.begin(), made.begin() + 30});
+  EXPECT_EQ(fate(node, made[29]), Fate::kOpen);
+  EXPECT_FALSE(covered(node, made[29]));
+  network.inject(node, {made[39]});
+  EXPECT_FALSE(node.has(made[39]));
+  network.settle(node, {});
+  network.inject(node, {made[30]});
+  EXPECT_FALSE(node.has(made[30]));
+}
+
+TEST(LateChain, ANodeWithNoLedgerTakesNothingUntilItsFirstBlockAndThenNeedsNoSecondFetch) {
+  TestNetwork network;
+  TestNode& peer = network.add(chained());
+  TestNode& node = network.add(chained());
+  network.settle(peer, funding(kHonest, kRich));
+  network.settle(peer, funding(kCheat, kRich));
+  network.dial(node, peer);
+  network.inject(peer, {spend(kHonest, 0), spend(kCheat, 0)});
+  network.run(kSettle);
+  ASSERT_EQ(node.pool.end(), 0);
+  network.settle(node, funding(kHonest, kRich));
+  EXPECT_TRUE(node.has(spend(kHonest, 0)));
+  EXPECT_FALSE(node.has(spend(kCheat, 0)));
+}
+
+// The decoys have expired too long ago to count anywhere else, and the slow node is the only way across.
+TEST(KnownIssue, ASlowNodeThatHoldsTwoExpiredDecoysLetsRivalsPass) {
+  LineOfNodes line;
+  line.settle_all(funding(kCheat, 5000));
+  TestNode& slow = *line.line[2];
+  line.cut();
+  slow.clock_error = -10;
+  slow.pool = {};
+  line.network.restart(slow);
+  line.network.inject(
+      slow, {sized(kCheat, 0, 300, 1000, 1, kToday - 5), sized(kCheat, 0, 300, 1000, 2, kToday - 5)});
+  line.pay_both_ends({spend(kCheat, 0, 3)}, {spend(kCheat, 0, 4)});
+  line.heal();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(line.rivals_are_found_out(30s)), "found_out");
 }
 
 TEST(Vouching, AskingForACountTellsPeersNothing) {

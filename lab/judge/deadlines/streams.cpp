@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "lab/judge/deadlines/overload.hpp"
 #include "lab/judge/record/limits.hpp"
 #include "lab/scenario/plan/payers.hpp"
 
@@ -33,8 +34,27 @@ Duration expiry_of(const Evidence& evidence, TxIndex tx) {
 }
 
 Duration unaffordable_from(const Evidence& evidence, NodeIndex node, std::size_t disk, TxIndex tx) {
-  const BlockNumber funded_in = spend_of(evidence.plan, tx).funded_in;
-  return funded_in == 0 ? kForever : evidence.record.settlements.heard_of(node, disk, funded_in + 1).end;
+  const Spend spend = spend_of(evidence.plan, tx);
+  if (spend.payer.kind != Payer::Kind::kPoolFiller) return kForever;
+  return evidence.record.settlements.heard_of(node, disk, spend.funded_in + 1).end;
+}
+
+std::vector<Span> backlogs_of(const Evidence& evidence, const Cohort& cohort) {
+  std::vector<Span> backlogs = cohort.too_slow;
+  for (const Fault& fault : evidence.cohorts.faults().all()) {
+    if (!fault.nodes.empty()) backlogs.push_back(fault.span);
+  }
+  return backlogs;
+}
+
+std::vector<Span> Stream::overflows(const std::vector<Span>& backlogs) const {
+  const std::size_t capacity = evidence_.plan.scenario.pool_bytes();
+  if (backlogs.empty() || 2 * bytes() < capacity) return {};
+  std::vector<Span> full = occupancy().above(capacity - evidence_.plan.scenario.size_limit());
+  std::erase_if(full, [&](const Span& span) {
+    return !any_touches(backlogs, span.begin - kReachAllLimit, span.begin);
+  });
+  return full;
 }
 
 void Stream::read(NodeIndex node, Violations& violations) {

@@ -54,6 +54,9 @@ Duration expiry_of(const Evidence& evidence, TxIndex tx);
 // payment. From then on it excuses no refusal, whether or not the node has set it aside.
 Duration unaffordable_from(const Evidence& evidence, NodeIndex node, std::size_t disk, TxIndex tx);
 
+// The faults, and when this cohort's link is too slow.
+std::vector<Span> backlogs_of(const Evidence& evidence, const Cohort& cohort);
+
 // Reads streams one after another, in the same memory.
 class Stream {
  public:
@@ -69,6 +72,9 @@ class Stream {
   // The bytes in its pool. Its own payments count from their acknowledgement, and all until it has taken the
   // block that settles them.
   Occupancy occupancy() const;
+  // A full pool excuses a node only if it filled while a backlog was building up or being cleared. At any
+  // other time, wallets should have been refused sooner.
+  std::vector<Span> overflows(const std::vector<Span>& backlogs) const;
 
  private:
   const Evidence& evidence_;

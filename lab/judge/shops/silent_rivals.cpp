@@ -86,7 +86,12 @@ bool Cheat::binds(const Cover& mine, const Cover& theirs, Duration start, Durati
            std::ranges::none_of(settlements.history(tx), is_settled) &&
            std::ranges::none_of(cohorts.partitions(), suspends);
   };
-  return is_bound(mine, theirs) && is_bound(theirs, mine);
+  if (!is_bound(mine, theirs) || !is_bound(theirs, mine)) return false;
+  // Promise 2 excuses a node whose pool a backlog has filled.
+  Stream stream(evidence_);
+  Violations judged_elsewhere;
+  stream.read(mine.shop->node, judged_elsewhere);
+  return !any_touches(stream.overflows(backlogs_of(evidence_, mine.shop->cohort)), start, deadline);
 }
 
 bool Cheat::is_backlog(const Cover& mine, const Cover& theirs, Duration start) const {

@@ -151,7 +151,12 @@ class Racer {
     out_.push_back({from_seconds(at),
                     node,
                     static_cast<std::uint16_t>(size),
-                    {.payer = payer_, .nonce = nonce, .fee = size, .amount = amount, .lives = lives}});
+                    {.payer = payer_,
+                     .nonce = nonce,
+                     .fee = size,
+                     .funded_in = funded_in_,
+                     .amount = amount,
+                     .lives = lives}});
   }
 
   // No honest node's API takes an expiry outside 5 to 60 minutes, so that needs the cheat's own node.
@@ -172,6 +177,13 @@ class Racer {
       send_dated(at + dice_.uniform(0, 5 * kLead), nonce, kPrice, dice_.between(66, 74));
     } else if (race == Race::kExpiring) {
       send_dated(at, nonce, kPrice, 1);
+    } else if (race == Race::kNewAccount) {
+      // The rival comes while only some nodes have the block that funds its payer.
+      const Scenario::Chain& chain = plan_.scenario.chain;
+      funded_in_ = static_cast<BlockNumber>(2 + at / chain.interval);
+      at = (funded_in_ - 1) * chain.interval + dice_.uniform(0, chain.spread);
+      send_dated(at, nonce, kPrice, dice_.pick<Minute>({1, 1, 30, 70}));
+      at -= dice_.uniform(0, kLead);
     } else {
       // The block that confirms the first spend leaves the second unaffordable. Then its nonce is spent
       // again.
@@ -213,6 +225,7 @@ class Racer {
   const Routes& routes_;
   Dice dice_;
   Payer payer_;
+  BlockNumber funded_in_ = 0;  // if not the first
   std::vector<Drawn>& out_;
   std::vector<NodeIndex> branches_;  // the node that each starts at
 };

@@ -34,7 +34,7 @@ struct Spend {
   // The first of the transactions that share this payer and nonce, or kUnknownTx if it has the nonce to
   // itself.
   TxIndex contest = kUnknownTx;
-  BlockNumber funded_in = 0;  // for a pool filler: the next block moves its money on
+  BlockNumber funded_in = 0;  // of a new account. The next block moves a pool filler's money on
   std::uint64_t amount = kAmount;
   bool races = false;            // an overspender sends it to one of several nodes that it tries to mislead
   Minute lives = kWalletExpiry;  // how far its expiry is ahead of its node's clock

@@ -142,8 +142,12 @@ bool Vouchers::note(Time now, PeerId peer, const wire::Doubt& doubt) {
   Record& record = source.records[doubt.sender];
   if (doubt.from > record.from) {
     if (record.lifted_from == kNoDoubt) source.lifted.push({now, doubt.sender});
-    record.lifted_from = std::min(record.lifted_from, record.from);
-    record.lifted_at = now;
+    if (record.from <= record.lifted_from) {
+      record = {.from = record.from, .lifted_from = record.from, .lifted_at = now};
+    } else {
+      record.later_from = std::min(record.later_from, record.from);
+      record.later_at = now;
+    }
   }
   record.hops = doubt.hops;
   if (context_.links[peer].outbound()) changed_.push_back(doubt.sender);
@@ -165,8 +169,13 @@ void Vouchers::forget_lifted(Time now, Source& source) {
     }
     Time& forgotten = source.forgotten.try_emplace(place_of(sender), kLongAgo).first->second;
     forgotten = std::max(forgotten, record.lifted_at);
-    record.lifted_from = kNoDoubt;
-    if (record.from == kNoDoubt) source.records.erase(sender);
+    record.lifted_from = std::exchange(record.later_from, kNoDoubt);
+    record.lifted_at = record.later_at;
+    if (record.lifted_from != kNoDoubt) {
+      source.lifted.push({now, sender});
+    } else if (record.from == kNoDoubt) {
+      source.records.erase(sender);
+    }
   }
 }
 
@@ -222,6 +231,7 @@ Time Vouchers::since(PeerId peer, const Header& header, Position position,
   if (const auto found = source.records.find(sender); found != source.records.end()) {
     if (found->second.from <= header.conflict_key) return kNever;
     if (found->second.lifted_from <= header.conflict_key) since = std::max(since, found->second.lifted_at);
+    if (found->second.later_from <= header.conflict_key) since = std::max(since, found->second.later_at);
   }
   if (since == kNever || run.empty()) return since;
   // A run may have thousands of entries, nearly all of which the source had long held by then.

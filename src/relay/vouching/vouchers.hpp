@@ -79,6 +79,8 @@ class Vouchers {
     std::uint64_t from = kNoDoubt;
     std::uint64_t lifted_from = kNoDoubt;  // it doubted these keys until `lifted_at`
     Time lifted_at = kLongAgo;
+    std::uint64_t later_from = kNoDoubt;  // and these higher ones until `later_at`
+    Time later_at = kLongAgo;
     std::uint8_t hops = 0;
   };
   struct Source {

@@ -1,0 +1,15 @@
+# Payments were late at a node whose chain's software started late
+
+**How it showed.** In `swarm --shops`, the chain's software began to post blocks 10 to 13 s after its node. Payments reached that node only then. The seeds were 701053, 702167, 703949 and 708995.
+
+**Cause.** In the first three, the node's old ledger still counted confirmed spends against an honest payer's cap. In the last, a wiped node had declined every payment, and had to fetch them all again after its first block.
+
+**Fix.** From a start or a freeze until the next block, the cap keeps out no nonce that a run of the smallest payments could reach. The balance still applies, and cover and wallets keep the strict cap.
+A cheat gains no room by it, since it could always send its high nonces first. A payer that has used more nonces than that since the node's last block still waits for the block.
+
+A node with no ledger keeps up to 2,048 bodies that its outbound peers sent, outside the pool. It takes them as soon as a block funds them, and shows or forwards none before. That costs 2 MB at most.
+
+**Left open.** A node with no ledger can't tell a funded payment from an unfunded one, so the third promise forbids it to take either. Seed 707743 needs that.
+A node whose peers are all in that state waits too. It would have to look for other peers, and that was not built.
+
+**Test.** `LateChain` in tests/watch/vouching_test.cpp, and `SwarmFinding.PaymentsAreInTimeAtANodeWhoseChainStartsLate`.
