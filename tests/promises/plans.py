@@ -23,6 +23,7 @@ class Plan:
     hostile: int = 2
     seed_dies: float | None = None  # If set, nodes find each other from one seed, which is killed for good then.
     pool_mb: int | None = None
+    top_fees: int = 0  # Further payments of 1 KiB, in the second half of the load, that no least fee stops.
     disk_trouble: str | None = None  # From the start of the load until a node's first power loss or wipe.
     block_lag: float | None = None  # If set, there is a chain, and a node hears of a block up to this much later.
     first_settlement: float = 0  # Until then, blocks only fund.
@@ -82,8 +83,11 @@ def split(plan, draw, rate):
 
 
 def full(plan, draw, rate):
-    """Twice as much is offered as a pool holds, and nodes restart while pools fill."""
-    plan.pool_mb = 1
+    """Twice as much is offered as a pool holds, and nodes restart while pools fill.
+
+    The least fee stops the usual payments 21 KiB before wallets get `pool-full`. The top fees fill that gap.
+    """
+    plan.pool_mb, plan.top_fees = 1, 80
     plan.phases = [(7000 / (2 * rate), 2 * rate)]
     for kind in ("crash", "power-loss", "pause"):
         _add_stop(plan, _random_fault(draw, plan, kind, draw.uniform(0.1, 0.7) * plan.phases[0][0], 2))
@@ -142,7 +146,7 @@ def with_chain(kind):
 def fees(plan, draw, rate):
     """Pools fill and the least fee rises, until the chain begins to drain them."""
     full(plan, draw, rate)
-    plan.block_lag, plan.first_settlement = 2, 0.8 * plan.phases[0][0]
+    plan.block_lag, plan.first_settlement, plan.top_fees = 2, 0.8 * plan.phases[0][0], 0
 
 
 def spam(plan, _, rate):
@@ -285,4 +289,8 @@ def submissions(plan):
                     rival = wallet.spend_again(valid[-1])
                     load.append((time + draw.choice([0, 0.2, 3]), draw.choice(nodes), rival, None))
         start += seconds
+    rich = Wallet(f"rich {plan.seed}")
+    for number in range(plan.top_fees):
+        time = start * (1 + number / plan.top_fees) / 2
+        load.append((time, nodes[number % len(nodes)], rich.pay(1024, fee=256 * 1024), None))
     return sorted(load, key=lambda submission: submission[0])
