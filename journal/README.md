@@ -236,3 +236,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A cheat with many accounts parted a shop from an honest peer](bug-doubts-part-honest-peers.md)
 - [Peers' clocks kept an honest sale's count at 0](bug-peers-clocks-stop-a-count.md)
 - [Payments were late at a node whose chain's software started late](bug-late-chain.md)
+- [The archive slowed a start, and let repeats take too much](bug-faults-of-the-archive.md)

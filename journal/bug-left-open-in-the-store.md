@@ -22,3 +22,8 @@ Then the clock goes back, and a request comes with `after=2`. It may be from tha
 **A fast clock closes the pool for up to 70 minutes, if the node could not keep what it expired.** That takes a short disk, or a flood of more than `--pool-mb`, or a clock that was ahead for longer than its probation.
 [The usual case is cured](bug-fast-clock-closed-the-pool.md), and no acknowledged payment is lost. For the rest, take two runs that the node can't tell apart: in one its clock is right, and in the other it will be put back.
 In the first it must go on taking payments on a bounded disk, so it must forget some ids. In the second it must then refuse whatever may be one of them, or show an id twice.
+The argument leaves one thing open. The pool closes all minutes up to the latest that it has forgotten, where it need only close the minutes of the flood. A flood can cover every minute, so that would help only against a careless one.
+
+**A clock that falls behind has the node send its lately expired payments again.** A first hop that saw them before then knows whose they were. [The archive](bug-wrong-clock-took-own-payments.md) brought this fault.
+A clock that was right and is now behind shows the same times as one that was ahead and is now right. In the second case the payments must be sent, and a loss is worse than a leak.
+Only the peers' clocks could tell the two apart, and no message carries those. That cure was not built.

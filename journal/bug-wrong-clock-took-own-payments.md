@@ -16,7 +16,7 @@ After a start, and when the clock goes back, the node sends again whatever is mi
 The archive also replaces the outbox's claims. A rewrite of the outbox used to copy millions of them while wallets waited.
 
 It costs a second sync for each batch of payments, beside the first. Own payments take twice the disk, and the copies stay for 71 minutes of running time: about 4 GB at 3,000 a second.
-A start reads them all. A node whose disk is full of copies refuses wallets until they go. A payment that is sent again may show a first hop whose it is. At most 32,768 are being sent again at a time.
+A start reads [those that the pool has not expired](bug-faults-of-the-archive.md). A node whose disk is full of copies refuses wallets until they go. A payment that is sent again may show a first hop whose it is. At most 32,768 are being sent again at a time.
 
 One limit can't be removed. A clock that is ahead lets a wallet date a payment more than 70 minutes past the true time. If it stays ahead, the node takes those 70 minutes for the payment's whole life.
 A node with a right clock sees exactly the same, and must give up its room at some time.

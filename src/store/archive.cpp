@@ -11,9 +11,25 @@ constexpr NumberedName kRunningTimeName{"acknowledged-clock-", 15};
 
 std::uint64_t in_milliseconds(Duration time) { return time / std::chrono::milliseconds(1); }
 
-// A record is a byte that says whether it is proxied, and then a transaction.
+// A record is a byte that says whether it is proxied, and then a transaction. Or it is this byte and a
+// minute.
+constexpr std::uint8_t kSeal = 2;
+constexpr std::size_t kSealSize = 1 + sizeof(Minute);
+
+std::optional<Minute> read_seal(File& file, const std::string& name) {
+  const std::size_t size = file.size();
+  if (size < RecordFile::kHeaderSize + RecordFile::kRecordOverhead + kSealSize) return std::nullopt;
+  try {
+    const Bytes last =
+        RecordFile::read(file, name, size - RecordFile::kRecordOverhead - kSealSize, kSealSize);
+    return last[0] == kSeal ? std::optional(load<Minute>(last, 1)) : std::nullopt;
+  } catch (const Damage&) {
+    return std::nullopt;
+  }
+}
+
 std::optional<Archive::Copy> decode_copy(const Chain& chain, ByteView record) {
-  if (record.empty()) return std::nullopt;
+  if (record.empty() || record[0] == kSeal) return std::nullopt;
   RawTx raw(chain, Bytes(record.begin() + 1, record.end()));
   if (!raw.readable()) return std::nullopt;
   return Archive::Copy{Transaction::checked_earlier(std::move(raw)), record[0] != 0};
@@ -22,17 +38,18 @@ std::optional<Archive::Copy> decode_copy(const Chain& chain, ByteView record) {
 }  // namespace
 
 Archive::Archive(const Chain& chain, Folder& folder, Alarm& alarm, std::function<void()> wake,
-                 std::function<Time()> monotonic, const std::function<void(const Copy&)>& visit)
+                 std::function<Time()> monotonic, Minute of_no_use,
+                 const std::function<void(const Copy&)>& visit)
     : chain_(chain),
       folder_(folder),
       alarm_(alarm),
       wake_(std::move(wake)),
       monotonic_(std::move(monotonic)) {
-  recover(visit);
+  recover(of_no_use, visit);
   thread_ = std::thread([this] { run(); });
 }
 
-void Archive::recover(const std::function<void(const Copy&)>& visit) {
+void Archive::recover(Minute of_no_use, const std::function<void(const Copy&)>& visit) {
   for (const std::string& name : folder_.list()) {
     const auto file = kCopiesName.number_in(name);
     const auto clock = kRunningTimeName.number_in(name);
@@ -49,6 +66,9 @@ void Archive::recover(const std::function<void(const Copy&)>& visit) {
 
   for (auto& [number, latest] : files_) {
     const auto file = folder_.open(kCopiesName.of(number));
+    const auto seal = file ? read_seal(*file, kCopiesName.of(number)) : std::nullopt;
+    latest = seal.value_or(0);
+    if (seal && latest <= of_no_use) continue;
     const Bytes contents = file ? file->read(0, file->size()) : Bytes();
     const RecordFile::Survey found = survey(number, contents, [&](const Copy& copy) {
       latest = std::max(latest, copy.transaction.expiry());
@@ -60,7 +80,7 @@ void Archive::recover(const std::function<void(const Copy&)>& visit) {
           "{} is damaged: {} bytes are unreadable. It had spare copies of payments. Suspect the disk",
           kCopiesName.of(number), found.lost_bytes);
     }
-    if (found.synced >= contents.size()) continue;
+    if (seal || found.synced >= contents.size()) continue;
     // After a crash or a failed sync, the tail may be in the page cache only.
     file->write(found.synced, ByteView(contents).subspan(found.synced));
     file->sync();
@@ -192,10 +212,17 @@ void Archive::run() {
 
 void Archive::perform(const Add& add) {
   if (!file_ || file_number_ != add.file) {
-    if (file_) file_->sync();
+    if (file_) {
+      // The seal vouches that all before it is synced. Its own loss costs only a slower start.
+      file_->sync();
+      file_->add(bytes_of(kSeal), bytes_of(file_expiry_));
+      file_->write();
+    }
     file_ = RecordFile::draft(folder_, kCopiesName.of(add.file));
     file_number_ = add.file;
+    file_expiry_ = 0;
   }
+  file_expiry_ = std::max(file_expiry_, add.copy.transaction.expiry());
   file_->add(bytes_of(add.copy.proxied), add.copy.transaction.raw().bytes());
 }
 

@@ -8,6 +8,9 @@
 // A file is named by the running time at which it was begun. The running time itself is the name of an empty
 // file. So neither counting nor deleting needs any room, and a full disk empties by itself.
 //
+// When a file is followed by another, it is *sealed* with its latest expiry. A start then need not read it,
+// if nobody has a use for its copies. Those may be many times what the pool holds.
+//
 // A thread of its own does all that follows the start. Memory holds a few bytes for each file, and one file
 // that is being read back. A damaged file costs only the copies that can't be read.
 #pragma once
@@ -24,10 +27,10 @@ class Archive {
   static constexpr Duration kFilePeriod = std::chrono::minutes(1);
   static constexpr std::size_t kFileBytes = std::size_t{4} << 20;
 
-  // Visits what the folder holds, oldest first. `wake` is called from the archive's thread when `synced` has
-  // grown, or a file has been read back.
+  // Visits what the folder holds, oldest first. It may leave out copies that expire by `of_no_use`. `wake` is
+  // called from the archive's thread when `synced` has grown, or a file has been read back.
   Archive(const Chain& chain, Folder& folder, Alarm& alarm, std::function<void()> wake,
-          std::function<Time()> monotonic, const std::function<void(const Copy&)>& visit);
+          std::function<Time()> monotonic, Minute of_no_use, const std::function<void(const Copy&)>& visit);
   ~Archive();
 
   // What it could not recover, as a sentence for the operator.
@@ -60,7 +63,7 @@ class Archive {
   enum class Clock : Number {};
   using Job = std::variant<Add, Remove, Read, Clock>;
 
-  void recover(const std::function<void(const Copy&)>& visit);
+  void recover(Minute of_no_use, const std::function<void(const Copy&)>& visit);
   RecordFile::Survey survey(Number file, ByteView contents,
                             const std::function<void(const Copy&)>& visit) const;
   Number running() const;
@@ -91,6 +94,7 @@ class Archive {
   // The thread's alone.
   std::optional<RecordFile> file_;
   Number file_number_ = 0;
+  Minute file_expiry_ = 0;  // the latest
   std::optional<Number> clock_;
 
   std::atomic<std::uint64_t> synced_ = 0;

@@ -18,7 +18,18 @@ constexpr std::size_t kMostBytesPerLiveByte = 4;
 constexpr std::chrono::seconds kRetirementDelay{1};
 
 // A record is one of these bytes, and then a transaction, an id, a `RouteMemory`, a flag or a position.
-enum class OutboxRecordKind : std::uint8_t { kSave, kRetire, kRoutes, kProxied, kSaveProxied, kSpared };
+// Only a node from before the archive wrote the kinds that are called old.
+enum class OutboxRecordKind : std::uint8_t {
+  kSave,
+  kRetire,
+  kRoutes,
+  kProxied,
+  kSaveProxied,
+  kOldClaim,
+  kSpared,
+  kOldSave,
+  kOldSaveProxied
+};
 
 struct Encoder {
   RecordFile& file;
@@ -49,8 +60,8 @@ Outbox::Change decode_change(const Chain& chain, ByteView record) {
   if (record.empty()) throw Damage(kOutboxFile, "it has an empty record");
   const OutboxRecordKind kind{record[0]};
   const ByteView body = record.subspan(1);
-  const bool proxied = kind == OutboxRecordKind::kSaveProxied;
-  if (kind == OutboxRecordKind::kSave || proxied) {
+  const bool proxied = kind == OutboxRecordKind::kSaveProxied || kind == OutboxRecordKind::kOldSaveProxied;
+  if (kind == OutboxRecordKind::kSave || kind == OutboxRecordKind::kOldSave || proxied) {
     RawTx raw(chain, Bytes(body.begin(), body.end()));
     if (raw.readable()) return Outbox::Saved{Transaction::checked_earlier(std::move(raw)), proxied};
   }
@@ -101,7 +112,12 @@ void Outbox::recover(const Chain& chain) {
   if (old) {
     survey = RecordFile::salvage(
         kOutboxFile, contents, std::max(kLargestOutboxNote, 1 + chain.traits().max_size),
-        [&](std::size_t, ByteView record) { apply(decode_change(chain, record)); },
+        [&](std::size_t, ByteView record) {
+          const bool old_claim =
+              !record.empty() && OutboxRecordKind{record[0]} == OutboxRecordKind::kOldClaim;
+          had_claims_ |= old_claim;
+          if (!old_claim) apply(decode_change(chain, record));
+        },
         [&] { proxied_ = Proxied::kNo; },  // that may have been the change; each save has its own flag
         [&](ByteView record) { return is_signed_save(chain, record); });
   }

@@ -44,6 +44,8 @@ class Outbox {
 
   // What it could not recover, as a sentence for the operator.
   const std::optional<std::string>& loss() const { return loss_; }
+  // Whether it was written before there was an archive, and named entries that the pool must not drop.
+  bool had_claims() const { return had_claims_; }
   // It leaves out what is meant for a send proxy.
   Recovered contents() const;
   std::vector<Saved> all() const;
@@ -76,6 +78,7 @@ class Outbox {
   Alarm& alarm_;
   std::function<void()> wake_;
   std::optional<std::string> loss_;
+  bool had_claims_ = false;
   std::optional<RecordFile> file_;  // the thread's alone
 
   mutable std::mutex mutex_;  // for all that follows

@@ -21,6 +21,7 @@ Safekeeping::Safekeeping(const Chain& chain, Folder& folder, DurablePool& pool, 
       options_(std::move(options)),
       hasher_(fresh_hasher()),
       archive_(chain, folder, alarm, options_.wake, options_.monotonic,
+               std::min(pool.expired_through(), latest_minute_),
                [this](const Archive::Copy& copy) { recover(copy); }) {
   const Recovery recovery = std::exchange(recovery_, {});
   for (const Position position : recovery.claimed) pool_.mark_own(position);
@@ -36,7 +37,8 @@ Safekeeping::Safekeeping(const Chain& chain, Folder& folder, DurablePool& pool, 
 
   // A pool that has been removed starts again from position 0.
   const Position spared = outbox_.spared() <= pool_.end() ? outbox_.spared() : 0;
-  outbox_.set_spared(options_.has_ledger && !archive_.lost_copies() ? spared : pool_.end());
+  const bool lost_claims = archive_.lost_copies() || outbox_.had_claims();
+  outbox_.set_spared(options_.has_ledger && !lost_claims ? spared : pool_.end());
   pool_.drop_nothing_before(outbox_.spared());
   pool_.set_owner(this);
 }
@@ -94,7 +96,8 @@ tl::expected<Accepted, Refusal> Safekeeping::claim(const TxId& id) {
   if ((in_outbox || claimed) && !saving_.contains(id) && !claiming(id)) return Accepted::kDurable;
   if (alarm_.raised()) return tl::unexpected(Busy::kDiskFailed);
   if (claiming(id)) return Accepted::kAfterSync;
-  if (pool_.short_of_disk() && !pool_.takes_more()) return tl::unexpected(Busy::kPoolFull);
+  if (pool_.short_of_disk()) return tl::unexpected(Busy::kPoolFull);
+  if (claiming_.size() >= kMostClaiming) return tl::unexpected(Busy::kQueueFull);
   auto raw = pool_.body(*position);
   if (!raw) return tl::unexpected(Busy::kDiskFailed);
   if (!proxied) pool_.mark_own(*position);

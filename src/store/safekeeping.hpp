@@ -36,6 +36,8 @@ class Safekeeping final : private PoolOwner {
  public:
   // Half of the relay's limit, so that wallets still find room.
   static constexpr std::size_t kMostReturned = tuning::kMostOwnPayments / 2;
+  // Each claim that waits for the disk holds its payment in memory.
+  static constexpr std::size_t kMostClaiming = 2 * tuning::kMostOwnPayments;
 
   struct Options {
     bool has_ledger = true;

@@ -74,6 +74,10 @@ class FragileFolder final : public Folder {
     const std::lock_guard lock(mutex_);
     return reads_;
   }
+  std::size_t bytes_read() {
+    const std::lock_guard lock(mutex_);
+    return bytes_read_;
+  }
   std::size_t syncs() {
     const std::lock_guard lock(mutex_);
     return syncs_;
@@ -143,6 +147,7 @@ class FragileFolder final : public Folder {
     Bytes read(std::size_t offset, std::size_t count) override {
       const std::lock_guard lock(folder_.mutex_);
       ++folder_.reads_;
+      folder_.bytes_read_ += count;
       const Bytes& bytes = inode_->cached;
       return {bytes.data() + std::min(offset, bytes.size()),
               bytes.data() + std::min(offset + count, bytes.size())};
@@ -209,6 +214,7 @@ class FragileFolder final : public Folder {
   std::size_t operations_ = 0;
   std::size_t syncs_ = 0;
   std::size_t reads_ = 0;
+  std::size_t bytes_read_ = 0;
   std::size_t capacity_ = SIZE_MAX;
   std::size_t fails_at_ = SIZE_MAX;
   std::size_t fails_until_ = SIZE_MAX;

@@ -4,7 +4,7 @@
 
 #include "store/pool/pool_repair.hpp"
 #include "tests/store/fragile_folder.hpp"
-#include "tests/store/running_pool.hpp"
+#include "tests/store/keeping_node.hpp"
 
 namespace larkspur::store {
 namespace {
@@ -65,6 +65,19 @@ TEST(KnownIssue, ARepairWithNeitherManifestAndASlowClockStillKeepsOutWhatWasLost
   }
   repair_pool(larkspur_chain(), folder, 0, [](auto) {});
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(RunningPool(folder).pool.lost_through(), 120U), "lost_through");
+}
+
+TEST(KnownIssue, AClockThatFallsBehindHasNoExpiredPaymentSentAgain) {
+  FragileFolder folder;
+  const Transaction payment = make({.serial = 0, .expiry = 100});
+  {
+    KeepingNode node(folder, false, true, /*started_at=*/70);
+    node.send(payment);
+    node.time += std::chrono::minutes(40);
+    node.set_clock(110);
+  }
+  KeepingNode node(folder, false, true, /*started_at=*/95);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(node.holds(payment)), "holds");
 }
 
 TEST(KnownIssue, AnOldBodyIsServedWithoutAReadOnTheCallersThread) {

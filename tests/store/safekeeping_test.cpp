@@ -115,6 +115,19 @@ TEST(Safekeeping, WhatThePoolHeldAtAStartWithoutALedgerIsNeverDropped) {
   }
 }
 
+TEST(Safekeeping, ASecretClaimEndsWithItsEntry) {
+  FragileFolder folder;
+  KeepingNode node(folder, /*proxied=*/true);
+  node.send(kOwn);
+  node.pool.set_aside(kOwn.expiry());
+  ASSERT_TRUE(node.pool.bring_back(50));
+  EXPECT_EQ(node.keeping.claim(kOwn.id()), Accepted::kDurable);
+  node.pool.expire(kOwn.expiry());
+  ASSERT_TRUE(eventually([&] { return !node.pool.sweep(); }));
+  node.pool.append(kOwn, false);  // no relay would, but nothing else shows the claim
+  EXPECT_EQ(node.keeping.claim(kOwn.id()), Accepted::kAfterSync);
+}
+
 TEST(Safekeeping, WhatAFastClockTakesFromThePoolIsReturnedWhenTheClockGoesBack) {
   for (const bool proxied : {false, true}) {
     for (const bool restarts : {false, true}) {
@@ -325,6 +338,83 @@ TEST(Safekeeping, ADiskThatIsFullOfCopiesEmptiesByItself) {
   EXPECT_EQ(node.alarm.take(), std::nullopt);
 }
 
+TEST(Safekeeping, AStartReadsNoCopiesOfWhatThePoolHasExpiredYetTheyReturnWithTheClock) {
+  constexpr std::size_t kFiles = 10;
+  constexpr std::size_t kInEach = 100;
+  FragileFolder folder;
+  {
+    KeepingNode node(folder);
+    for (std::size_t file = 0; file < kFiles; ++file, node.time += Archive::kFilePeriod) {
+      while (node.pool.end() < (file + 1) * kInEach) {
+        const Transaction payment = make({node.pool.end()});
+        node.pool.append(payment, false);
+        ASSERT_TRUE(node.keeping.claim(payment.id()));
+      }
+    }
+    node.set_clock(110);
+  }
+  const std::size_t before = folder.bytes_read();
+  KeepingNode node(folder, false, true, /*started_at=*/110);
+  EXPECT_LT(folder.bytes_read() - before, 2 * kInEach * kOwn.size());
+  node.set_clock(90);
+  EXPECT_TRUE(node.holds(make({0})));
+  EXPECT_EQ(node.returned.size(), kFiles * kInEach);
+}
+
+TEST(Safekeeping, AStartReturnsWhatAnEarlierFastClockTookFromFilesThatAreSealed) {
+  FragileFolder folder;
+  {
+    KeepingNode node(folder);
+    node.send(kOwn);
+    node.time += Archive::kFilePeriod;
+    node.send(make({.serial = 2, .expiry = 60}));
+    node.set_clock(1000);
+  }
+  EXPECT_TRUE(KeepingNode(folder, false, true, /*started_at=*/99).holds(kOwn));
+}
+
+TEST(Safekeeping, AnOutboxFromBeforeTheArchiveLosesNeitherItsClaimsNorItsReserve) {
+  FragileFolder folder;
+  KeepingNode(folder).pool.append(kOwn, false);
+  const Transaction direct = make({2});
+  const Transaction proxied = make({3});
+  RecordFile file = RecordFile::draft(folder, "outbox");
+  file.add(Bytes{5}, Bytes(sizeof(Fingerprint) + 8));  // a claim
+  file.add(Bytes{6}, bytes_of(Position{0}));
+  file.add(Bytes{7}, direct.raw().bytes());
+  file.add(Bytes{8}, proxied.raw().bytes());
+  file.sync();
+  KeepingNode node(folder);
+  node.flood();
+  ASSERT_TRUE(node.holds(kOwn) && node.holds(direct) && node.holds(proxied));
+  EXPECT_FALSE(node.outbox.saved(direct.id())->proxied);
+  EXPECT_TRUE(node.outbox.saved(proxied.id())->proxied);
+}
+
+TEST(Safekeeping, FirstRepeatsAreRefusedWhileThePoolStillHasRoomForPeers) {
+  FragileFolder folder;
+  KeepingNode(folder).pool.append(kOwn, false);
+  folder.create("ballast")->write(0, Bytes(60'000));
+  folder.set_capacity(100'000);
+  KeepingNode node(folder);
+  ASSERT_TRUE(node.pool.takes_more());
+  EXPECT_EQ(node.keeping.claim(kOwn.id()), tl::unexpected(Refusal{Busy::kPoolFull}));
+}
+
+TEST(Safekeeping, OnlySoManyFirstRepeatsWaitForAStalledDisk) {
+  const auto payment = [](std::uint64_t serial) { return make({.serial = serial, .memo_size = 0}); };
+  FragileFolder folder;
+  KeepingNode node(folder, false, true, 0, SIZE_MAX, PoolLogOptions::kMostSegmentBytes);
+  folder.hold_syncs_of("acknowledged");
+  tl::expected<Accepted, Refusal> answer;
+  for (std::uint64_t serial = 0; serial <= Safekeeping::kMostClaiming; ++serial) {
+    node.pool.append(payment(serial), false);
+    answer = node.keeping.claim(payment(serial).id());
+  }
+  folder.hold_syncs(false);
+  EXPECT_EQ(answer, tl::unexpected(Refusal{Busy::kQueueFull}));
+}
+
 TEST(Safekeeping, NoAcknowledgementWaitsForACopyOfEveryClaim) {
   FragileFolder folder;
   KeepingNode node(folder, /*proxied=*/true, true, 0, SIZE_MAX, PoolLogOptions::kMostSegmentBytes);
@@ -375,7 +465,7 @@ TEST(Safekeeping, ALostClaimCostsNoPaymentThoughTheStartThatFoundTheDamageFails)
   folder.tamper(kFirstCopies, [](Bytes& bytes) { bytes.back() ^= 1; });
   Alarm alarm([] {});
   ASSERT_TRUE(
-      Archive(larkspur_chain(), folder, alarm, [] {}, [] { return Time(); }, [](const auto&) {}).loss());
+      Archive(larkspur_chain(), folder, alarm, [] {}, [] { return Time(); }, 0, [](const auto&) {}).loss());
   KeepingNode node(folder);
   node.flood();
   EXPECT_TRUE(node.holds(kOwn));
