@@ -393,9 +393,13 @@ TEST(PoolSyncs, ThereIsAtMostOneAnIntervalAndNoneWithoutNews) {
   FragileFolder folder;
   RunningPool node(folder, PoolLogOptions::kMostSegmentBytes);
   node.pool.set_watched(true);
-  const std::size_t before = folder.syncs();
+  node.pool.append(make({200}), false);  // a segment's first entry also syncs the manifests
+  ASSERT_TRUE(node.settle());
   const auto start = std::chrono::steady_clock::now();
+  const std::size_t before = folder.syncs();
+  auto last_news = start;
   for (std::uint64_t serial = 0; serial < 200; ++serial) {
+    last_news = std::chrono::steady_clock::now();
     node.pool.append(make({serial}), false);
     std::this_thread::sleep_for(std::chrono::milliseconds(1));
   }
@@ -405,7 +409,9 @@ TEST(PoolSyncs, ThereIsAtMostOneAnIntervalAndNoneWithoutNews) {
 
   node.pool.expire(1);
   std::this_thread::sleep_for(3 * PoolWriter::kSyncInterval);
-  EXPECT_EQ(folder.syncs(), after);
+  const std::size_t later = folder.syncs() - after;
+  // If the machine has stalled, it is time to sync the mark.
+  EXPECT_LE(later, std::chrono::steady_clock::now() - last_news < PoolWriter::kLeisure ? 0U : 1U);
 }
 
 TEST(PoolSyncs, WithNobodyWaitingNewsLiesForASecondAndPagesSayThatTheyAreStale) {
