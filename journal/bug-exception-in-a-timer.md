@@ -8,5 +8,6 @@
 Going on would be worse: a block that was half applied gives wrong answers, and a timer that was taken and not set again leaves a payment unsent.
 
 It costs what a restart costs: every link, and the wallets that were waiting. A port that the kernel chose changes. An exception during a start still ends the process.
+At first a `SIGTERM` was lost if it came while the node closed everything. It now ends the process at once: `Restart.ASignalToStopIsNotLostBetweenTwoLives`.
 
 **Test.** `Restart.AfterAnExceptionInATimerTheNodeStartsAgainFromItsDisk`, and `LaterAnswers.AnExceptionFromTheChainsExplainCostsOnlyItsDetail`.

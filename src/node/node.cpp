@@ -340,6 +340,7 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
     io.run();
   } catch (const std::exception& error) {
     if (stopping || !node.outcome()) throw;
+    signals.clear();  // nobody would hear of one now, so it ends the process
     log_exception("this run, and starts again from its disk", error);
     return std::nullopt;
   }
@@ -352,6 +353,7 @@ Outcome serve(const NodeProgram& program, const NodeConfig& config) {
   while (true) {
     const auto next_start = std::chrono::steady_clock::now() + kBetweenStarts;
     if (auto outcome = serve_once(program, config)) return std::move(*outcome);
+    std::signal(SIGHUP, SIG_IGN);
     std::this_thread::sleep_until(next_start);
   }
 }

@@ -44,5 +44,39 @@ TEST(Restart, AfterAnExceptionInATimerTheNodeStartsAgainFromItsDisk) {
   std::filesystem::remove_all(folder);
 }
 
+// The signal comes while the node closes everything, which takes as long as the disk does.
+class PolicyThatIsStoppedAtItsEnd final : public Policy {
+ public:
+  using Policy::Policy;
+  ~PolicyThatIsStoppedAtItsEnd() override { std::raise(SIGTERM); }
+
+  bool has_work() const override { return true; }
+  void work() override { throw std::length_error("a bug"); }
+};
+
+class ChainOfOneLife final : public Chain {
+ public:
+  ChainOfOneLife() : Chain({.network = {'b', 'u', 'g', 's'}, .min_size = 2, .max_size = 2}) {}
+
+  std::optional<Header> read(ByteView /*bytes*/) const override { return std::nullopt; }
+  bool verify(const RawTx& /*raw*/) const override { return false; }
+  std::unique_ptr<Policy> make_policy(const Policy::Context& context) const override {
+    if (std::exchange(has_lived, true)) std::_Exit(1);
+    return std::make_unique<PolicyThatIsStoppedAtItsEnd>(context);
+  }
+
+  mutable bool has_lived = false;
+};
+
+TEST(Restart, ASignalToStopIsNotLostBetweenTwoLives) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  std::string folder = testing::TempDir() + "larkspur-restart-XXXXXX";
+  ASSERT_NE(mkdtemp(folder.data()), nullptr);
+  const std::array arguments{"node", "--data", folder.c_str(), "--api", "127.0.0.1:0"};
+  EXPECT_EXIT(run_node(arguments.size(), arguments.data(), ChainOfOneLife()),
+              testing::KilledBySignal(SIGTERM), "");
+  std::filesystem::remove_all(folder);
+}
+
 }  // namespace
 }  // namespace larkspur
