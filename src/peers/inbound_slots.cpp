@@ -8,6 +8,7 @@ namespace larkspur {
 namespace {
 
 constexpr Rate kUrgentEvictions{std::chrono::seconds(2), 4};
+constexpr std::ptrdiff_t kMostReturnedInAGroup = 2;
 
 }  // namespace
 
@@ -29,7 +30,10 @@ InboundSlots::Admission InboundSlots::admit(Time now, PeerId peer, const NetAddr
   // Not the book's ranks, or evictions would show which groups we prefer to dial.
   const std::uint64_t rank = random_.about(std::bit_cast<Fingerprint>(group.ip), 0).bits();
   const NetAddress machine = machine_of(remote);
-  const auto age = places_.age_of(now, machine);
+  const auto returned = std::ranges::count_if(holders_, [&](const auto& holder) {
+    return holder && holder->peer.group == group && holder->returned;
+  });
+  const auto age = returned < kMostReturnedInAGroup ? places_.age_of(now, machine) : std::nullopt;
   if (age) since = now - age->total();
   bool spends_token = false;
   std::optional<PeerId> evicted;
@@ -59,6 +63,7 @@ InboundSlots::Admission InboundSlots::admit(Time now, PeerId peer, const NetAddr
                       .used_a_token = spends_token},
                      machine,
                      age ? age->absent : Duration{},
+                     age.has_value(),
                      !may_be_gateway(remote)};
   ++taken_;
   return {true, evicted};

@@ -6,7 +6,7 @@
 //
 // A working peer whose link ends keeps its place: peers/kept_places.hpp. One that is evicted does not, or it
 // would evict the newcomer in turn. Nor does an address that may be a gateway, since anybody could claim
-// that.
+// that. Places are cheap, so only two peers of a network group hold theirs at once. A third is a newcomer.
 #pragma once
 
 #include "larkspur/protocol/random.hpp"
@@ -50,6 +50,7 @@ class InboundSlots {
     InboundPeer peer;
     NetAddress machine;
     Duration absent{};  // the part of its age for which it was away
+    bool returned = false;
     bool may_keep_place = false;
   };
 

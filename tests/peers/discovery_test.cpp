@@ -470,6 +470,41 @@ TEST(Discovery, StrangersThatCalledBrieflyLongAgoUnseatNoPeerOfStanding) {
   for (const PeerId peer : honest) EXPECT_TRUE(node.discovery.is_relaying(peer));
 }
 
+// One spare slot is enough to get a place for each address.
+TEST(Discovery, StrangersOfOneGroupThatHaveManyPlacesUnseatNoPeerOfTheOlderHalf) {
+  Besieged node;
+  for (std::uint8_t machine = 1; machine <= 120; ++machine)
+    node.discovery.disconnected(node.now, node.settle_in(in_group(999, machine)));
+  std::vector<PeerId> honest;
+  for (unsigned group = 0; group < 120; ++group) {
+    node.wait(1s);
+    honest.push_back(node.settle_in(in_group(group)));
+  }
+  const auto unseated = [&](std::size_t oldest) {
+    return oldest - std::ranges::count_if(std::span(honest).first(oldest),
+                                          [&](PeerId peer) { return node.discovery.is_relaying(peer); });
+  };
+  for (std::uint8_t machine = 1; machine <= 120; ++machine) node.ask_in(in_group(999, machine));
+  EXPECT_LE(unseated(120), 2) << "without a token";
+  for (std::uint8_t machine = 1; machine <= 120; ++machine, node.wait(2s)) {
+    const PeerId peer = node.accept(in_group(999, machine));
+    if (node.introduce(peer, Purpose::kLinkUrgently).kind == Kind::kWelcome)
+      node.discovery.receive(node.now, peer, wire::GetTally{});
+  }
+  EXPECT_EQ(unseated(58), 0);
+}
+
+TEST(Discovery, TwoPeersAtOneAddressBothReturnToTheirPlaces) {
+  Besieged node;
+  const std::array peers{node.settle_in(in_group(0)), node.settle_in(in_group(0))};
+  node.wait(1s);
+  for (const PeerId peer : peers) node.discovery.disconnected(node.now, peer);
+  node.siege(30s);
+  const std::array returned{node.settle_in(in_group(0)), node.settle_in(in_group(0))};
+  node.siege(30s);
+  for (const PeerId peer : returned) EXPECT_TRUE(node.discovery.is_relaying(peer));
+}
+
 TEST(Discovery, AnEvictedPeerAndAGatewayKeepNoPlace) {
   Node node({.max_inbound = 2, .listens = true});
   const NetAddress gateway = NetAddress::v4({127, 0, 0, 1}, 7400);
