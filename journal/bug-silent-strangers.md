@@ -4,7 +4,7 @@
 
 **Cause.** Such a node asked half of its inbound peers for evidence, and strangers can be any share of those.
 
-**Fix.** One inbound peer that the node has caught up with is now enough, on three conditions. That link is 5 s old, so the others have had time to show a backlog. No backlog is coming in.
+**Fix.** One inbound peer that the node has caught up with is now enough, on three conditions. That link is 5 s old, and so is the node's last freeze or lack of room, so the others have had time to show a backlog. No backlog is coming in.
 And the node has had no outbound peer for 10 s, so losing those still ends `ready` at once.
 Strangers can still keep it unready by bringing 26 new payments a second as a backlog. It then really has not caught up.
 
@@ -12,3 +12,4 @@ The cost: such a node stays `ready` when most of its inbound peers are cut off, 
 
 **Test.** `FalseBacklog.StrangersCannotKeepANodeWithoutOutboundPeersFromBeingReady`, as it first was, and `FalseBacklog.NorCanStrangersThatAnswerAndThenFallSilentAltogether`.
 `FalseBacklog.ANodeWithoutOutboundPeersIsNotReadyWhileMostSupplyARealOne` guards the other side.
+So does `FalseBacklog.OneQuickStrangerDoesNotMakeANodeReadyJustAfterAFreeze`. The first version of the fix failed it.

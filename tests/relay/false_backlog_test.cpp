@@ -77,6 +77,22 @@ TEST_F(FalseBacklog, ANodeWithoutOutboundPeersIsNotReadyWhileMostSupplyARealOne)
   EXPECT_GE(node.pool.count(), 10'000);
 }
 
+TEST_F(FalseBacklog, OneQuickStrangerDoesNotMakeANodeReadyJustAfterAFreeze) {
+  const auto peers = network.scripts(node, kInbound, 4);
+  for (TestLink* peer : peers) answer_from(network, *peer);
+  network.run(kSettle);
+  Relay& relay = *node.relay;
+  Now now = network.now(node);
+  ASSERT_TRUE(relay.ready(now));
+  now.time += tuning::kFreeze + tuning::kReviewInterval + 1ms;
+  for (const TestLink* peer : peers) relay.receive(now, peer->near_id, wire::KeepAlive{});
+  relay.tick(now);
+  relay.receive(now, peers[0]->near_id, wire::Tally{});
+  EXPECT_FALSE(relay.ready(now)) << "the others may have much that it missed";
+  for (const TestLink* peer : std::span(peers).subspan(1)) relay.receive(now, peer->near_id, wire::Tally{});
+  EXPECT_TRUE(relay.ready(now));
+}
+
 TEST_F(FalseBacklog, ManySilentStrangersCannotKeepANodeWithoutOutboundPeersFromRelaying) {
   network.run(kSettle);
   network.scripts(node, kInbound, 10);  // these never answer a catch-up

@@ -51,6 +51,7 @@ class TallyChecker {
   bool awaits_peers_ledgers(Time now) const { return now < resync_from_; }
   // The node has been deaf, so no round that began before now is evidence.
   void start_over(Time now);
+  Time evidence_from() const { return evidence_from_; }
 
   void tally(Now now, PeerId peer, const wire::Tally& tally);
   void page(Now now, PeerId peer, const wire::Inventory& page);
