@@ -211,6 +211,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A node that was refused ended up with spies](bug-refused-dialler-ends-with-spies.md)
 - [A spy on a stem could trace it back to its sender](bug-replay-on-the-stem.md)
 - [The test of the source probe failed on a busy machine](bug-source-probe-test.md)
+- [A cheat held a home node's honest peers in debt](bug-held-in-debt.md)
 - [What is left open](bug-left-open.md)
 - [A test of silent peers failed one time in twelve](bug-silent-peers-test.md)
 - [A sender handed a peer the same payment twice](bug-handed-over-twice.md)

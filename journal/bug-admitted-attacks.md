@@ -8,7 +8,7 @@ Names that begin with `…` are in [lesser_attacks_test.cpp](../tests/relay/less
 | how it showed | cause | fix, and its cost | test |
 | --- | --- | --- | --- |
 | Beside 110 links that ask for whole tallies, a catch-up from one peer took over 30 s. | Much that is missing was listed an eighth at a time, so that eight peers could share the work. One peer alone made nine passes. | A large pool is cut into no more parts than there are outbound peers. A peer that links late may list some ids a second time. | `…AskForWholeTallies…`, on a model of the thread at a hundredth of the size |
-| A cheat gave one peer 24,000 third spends. A home node asked for them, declined them, and dropped that honest peer. | A page of answers is larger than a link's overdraft. | Declined answers to our own requests run up a debt, and end no link. That peer is asked for nothing until it has paid, which can take minutes. | `…ACheatsThirdSpends…` |
+| A cheat gave one peer 24,000 third spends. A home node asked for them, declined them, and dropped that honest peer. | A page of answers is larger than a link's overdraft. | Declined answers to our own requests run up a debt, and end no link. That peer is asked for nothing until it has paid, which can take minutes, or until [it is needed](bug-held-in-debt.md). | `…ACheatsThirdSpends…` |
 | A cheat kept whole tallies waiting. A payment whose block was dropped was then late at a node that never saw that block. | Only a whole tally showed a reopened entry. | A peer that has not asked for one within 4 s is offered up to 4,096 of them. | `…MakesNoPaymentLateWhoseBlockIsDropped` |
 | An outbound peer cost a home node 7 GB a day. It pushed payments just before the block that funded them, and never sent them again. | Each block refunded them. | At home, refunds are limited to one whole debt, and then 1 kB a second. An honest peer that is often far ahead of our ledger is held back sooner. | `…RefundsForBodiesThatNeverCome…` |
 | An outbound peer cost 1.9 GB a day beyond its budget. It padded each dial, and hung up. | 64 KiB of unknown messages were free before a welcome. | A dialler takes 1 KiB. A later version can't put more there. | `Discovery.APeerThatPadsEachDial…` |
@@ -26,7 +26,7 @@ Colliding short ids could [get an honest peer banned](bug-ground-ids.md) or [dem
 - One peer takes every early hint. Two sides still join within 10 s.
 - A stem is replayed on fifty links. It is delivered once, and is not passed on once the pool has it.
 - Unpayable stems come at 3 MB a second, on links of 2 Mbit/s. Own payments still reach every pool within 10 s.
-- Strangers get fresh budgets from new addresses each second. `Crowd.*` already showed that catch-ups and fresh payments are in time.
+- Strangers get fresh budgets from new addresses each second. `Crowd.*` already showed that catch-ups and fresh payments are in time, on an upload of 200 Mbit/s.
 - Stems are checked again and again. `SignatureWorkers.*` already showed that wallets and outbound links go first.
 - A checkpoint of a shop's events holds the event loop. With every payment of the network's peak followed, 3.4 million, it took 0.56 s, which is within a wallet's second. Each minute's pass over 4.5 million took 0.07 s.
   These were timed once, on a folder in memory. The pass over senders that have had payments dropped was not timed.
@@ -36,6 +36,8 @@ Colliding short ids could [get an honest peer banned](bug-ground-ids.md) or [dem
 Each has a test in the suite `KnownIssue`.
 
 - **A flood pushes out a slow handshake**, from a visitor's own exit or from many machines. Until it speaks, the caller is one more silent connection. Any table of bounded size must let some go, and can't choose.
+- **Strangers draw on a public node's upload**, so a catch-up that fits the node's own link is late. Take two runs that differ only in which of 120 callers is honest.
+  All ask for the same, and the upload can't serve them all in 30 s. So in some run the honest one is late, whatever the order of service.
 - **A stranger at a node's own address** gets it banned, leaves it a debt, or takes its slots. The public node sees the same in a run where both callers are the stranger, and must then limit them.
 - **A cheat keeps pools apart**, so a shop's node stops watching, and a payment that was set aside comes late. The offers above cure only what a block had settled.
   A cheat can have its other entries set aside and opened again for nothing, so offering those would let it spend every honest link's budget. The ordinary tally would have to cover them, with a share for each sender. That was not built.

@@ -136,6 +136,83 @@ TEST(LesserAttack, ACheatsThirdSpendsAtOnePeerCostItNoLinkAndDelayNoHonestPaymen
   EXPECT_TRUE(odd.open);
 }
 
+// A home node with eight peers, of which the last are hostile and answer nothing. A cheat has given each of
+// the first other third spends.
+struct HeldInDebt {
+  HeldInDebt(std::size_t debtors, std::size_t hostile_peers) {
+    std::vector<RawTx> pairs;
+    std::vector<std::vector<RawTx>> thirds(debtors);
+    Block funds = funding(100, kRich);
+    for (std::uint64_t payer = 1; payer <= 8; ++payer) {
+      funds.accounts.push_back({key(payer), {kRich, 0}});
+      for (std::uint64_t nonce = 0; nonce < 400; ++nonce) {
+        pairs.insert(pairs.end(), {spend(payer, nonce), spend(payer, nonce, 1)});
+        for (std::uint64_t peer = 0; peer < debtors; ++peer) {
+          thirds[peer].push_back(
+              make({.nonce = nonce, .memo = peer, .size = layout::kMaxSize, .payer = payer, .fee = 2000}));
+        }
+      }
+    }
+    const auto add = [&](const Settings& settings, const std::vector<RawTx>& pool) -> TestNode& {
+      TestNode& node = network.add(chained(settings));
+      network.settle(node, funds);
+      for (const RawTx& raw : pool) node.pool.append(Transaction::checked_earlier(raw), false);
+      network.restart(node);
+      return node;
+    };
+    leaf = &add(home(), pairs);
+    for (std::size_t peer = 0; peer + hostile_peers < 8; ++peer)
+      hubs.push_back(network.dial(*leaf, add(listening(), peer < debtors ? thirds[peer] : pairs)).far);
+    hostile = network.scripts(*leaf, kOutbound, hostile_peers);
+  }
+
+  bool honest_payments_come() {
+    network.run(kPromised);
+    for (TestNode* hub : hubs) network.inject(*hub, spends(100, 0, 100));
+    network.run(kPromised);
+    return leaf->has(spends(100, 0, 100));
+  }
+
+  TestNetwork network;
+  TestNode* leaf = nullptr;
+  std::vector<TestNode*> hubs;
+  std::vector<TestLink*> hostile;
+};
+
+TEST(LesserAttack, ACheatThatHoldsHonestPeersInDebtLeavesAHomeNodeEnoughOfThem) {
+  for (const auto& [debtors, hostile] : {std::pair(4, 1), std::pair(2, 3), std::pair(1, 7)}) {
+    HeldInDebt held(debtors, hostile);
+    EXPECT_TRUE(held.honest_payments_come()) << debtors;
+    EXPECT_EQ(held.leaf->relay->keeps_up(held.network.now(*held.leaf)), hostile < 4) << debtors;
+    EXPECT_TRUE(held.network.nobody_was_dropped());
+  }
+}
+
+// It sees the same if the seven are honest and the one is hostile: journal/bug-held-in-debt.md.
+TEST(KnownIssue, ACheatThatHoldsTheOnlyHonestPeerInDebtDelaysNothingThoughTheOthersLie) {
+  HeldInDebt held(1, 7);
+  for (TestLink* liar : held.hostile) answer_from(held.network, *liar);
+  const bool came = held.honest_payments_come();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(came), "came");
+}
+
+// Alone on that upload, it needs two seconds. Each stranger does only what a node that catches up would.
+TEST(KnownIssue, StrangersThatDrawOnAPeersUploadMakeNoCatchUpLate) {
+  TestNetwork network;
+  Line upload{.bytes_per_second = 1'250'000};
+  const std::vector<RawTx> all = payments(0, 5000);
+  TestNode& node = network.add(listening(), all);
+  for (TestLink* stranger : network.scripts(node, kInbound, 119)) {
+    stranger->out.line = &upload;
+    for (std::ptrdiff_t first = 0; first < std::ssize(all); first += 1000)
+      network.say(*stranger, request_for({all.begin() + first, all.begin() + first + 1000}));
+  }
+  TestNode& leaf = network.add(home());
+  network.dial(leaf, node).back.line = &upload;
+  network.run(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(leaf.has(all)), "leaf");
+}
+
 TEST(LesserAttack, PeersThatHaveLeftDoNotKeepTheTableOfDeclinedPaymentsFull) {
   TestNetwork network;
   TestNode& node = network.add(chained());

@@ -70,6 +70,8 @@ class Budgets {
   void allow_overdraft(PeerId peer, std::size_t bytes) {
     if (spent(peer, Flow::kTaken)) accounts_[peer].overdraft += static_cast<std::int64_t>(bytes);
   }
+  // Cancels the debt that such bodies have run up, and leaves it enough for the lists that name more.
+  void forgive_overdraft(PeerId peer);
   // For a body that was declined, and that a block has since made welcome. A peer can bring that about at
   // will and never send the body again, so at home refunds have a rate, and are kept for when the credit is
   // low.
