@@ -4,6 +4,8 @@
 
 ## Not yet attempted
 
+- A return to a line that fresh payments nearly fill, and a crash in a spike among slow links.
+- The plan `thin` of tests/soak, seed 9402. A home node with 0.25 Mbit/s of upload sees some missed sales 2.5 s late after a cut of 51 s.
 - Privacy under poisoned discovery, under echoing black holes with other spies, and under restarts in waves.
 
 ## Known, and with no test

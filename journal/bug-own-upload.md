@@ -12,6 +12,10 @@ The 3,000 a second now have 27% refused, and the slowest of the rest takes 3.7 s
 On 0.4 Mbit/s a message takes so long that a link's pace is measured coarsely, and three seeds of eight still had up to 380 late. So once wallets have been found to send more than the line carries, only 2 s of it may be on the way.
 That counts payments which wait to be sent again, and launches that have yet to leave. Twenty seeds of twenty now pass, the slowest payment takes 5.9 s, and the line stays about as full.
 
+`larkspur-lab swarm --uploads` draws such wallets among faults, hostile hops and thin public nodes. Of 300 seeds, 22 broke a promise before, and 11 do now. In the ones that were traced, a hop failed, and the copies did not fit the line.
+A burst of launches then waits up to 7 s in the sender's own queue. Or the copies clog both links, and a wallet is refused whose payments alone would have fitted.
+Refusing one new payment for each that waits to be sent again was tried. It refused up to four times as many needlessly.
+
 If both first hops are hostile, they can still read slowly together and get a busy wallet refused.
 
 **Test.** The suite `OwnUpload`, and `ThinUploads.OfAHomeNodeTakeNoMoreFromItsWalletThanTheyCarry`. `KnownIssue.TwoFirstHopsThatReadSlowlyGetNoWalletRefused` shows what is left. Asking a third link would make it rarer, but would show every overloaded sender to three first hops.

@@ -14,5 +14,7 @@ The costs: a node that is short of download or processor time may also stop push
 **What was tried.** Waiting until sockets blocked took 7 s on real TCP, and sometimes never happened: the kernel holds far more than the 16 KiB that it is asked to. Stopping the pushes without a limit left a queue of 2 s for good.
 
 **What is left.** The first sign takes over a second, and what is written meanwhile must still drain. With 22 links the slowest payment then takes up to 9 s. With many more links on so slow a line it would be late.
+The plan `uploads` passed three of its last five runs. One had 7 late at a home node, before its lists were paced as they are now. One had 3,354 late, after the public node restarted. It then sent at the full rate of its line for 15 s.
+The cause is not traced. A node that is catching up asks for no ordinary tallies, and links that open behind a queue take it for distance. Either would hide the first sign.
 
 **Test.** The suite `PublicUpload`, and `ThinUploads.OfPublicNodesMakeNoPaymentLate`. The plan `uploads` of [tests/soak](../tests/soak/README.md) uses real TCP.

@@ -24,3 +24,13 @@ def test_strangers_with_thousands_of_addresses_keep_no_restarted_node_out():
 # Fixed too.
 def test_a_flood_at_the_seeds_stops_no_new_sender_that_uses_tor():
     script("proxied_sender_blocked_at_seeds")
+
+
+@always_fails
+def test_a_crash_in_a_spike_among_slow_links_makes_no_payment_late():
+    simulate("crash-among-slow-links")
+
+
+@usually_fails
+def test_a_public_node_on_a_slow_upload_keeps_its_deadlines():
+    run([sys.executable, "-B", "tests/soak/soak.py", "uploads", "9401"], "BUG")

@@ -20,6 +20,10 @@ def test_a_wiped_node_is_in_time_though_its_only_seed_knew_nobody_and_left():
     swarm("--shops --seed 3300195")
 
 
+def test_a_node_that_returns_to_a_full_line_keeps_its_peers_and_its_deadlines():
+    simulate("return-to-a-full-line")
+
+
 @pytest.mark.parametrize("seed", [39, 86, 118])
 def test_a_busy_wallet_that_nearly_fills_its_upload_is_neither_refused_nor_late(seed):
     swarm(f"--uploads --seed {seed}")

@@ -74,7 +74,7 @@ TEST(PublicUpload, IsNotTakenToBeShortForStrangersAndAMinorityOfPeersThatReadSlo
 
 // After a reorganisation, every peer asks for lists at once.
 TEST(HomeUpload, ThatIsBackedUpIsNotKeptFullByListsOfThePool) {
-  Star star(home(), tuning::kOutboundLinks, payments(1'000'000, 40'000));
+  Star star(home(), tuning::kOutboundLinks, payments(1'000'000, 10'000));
   Line line{30'000};
   for (TestLink* feed : star.feeds) {
     feed->out.line = &line;
@@ -94,11 +94,11 @@ TEST(HomeUpload, ThatIsBackedUpIsNotKeptFullByListsOfThePool) {
     };
     star.network.say(*feed, wire::GetTally{true});
   }
-  star.network.run(10s);
-  int behind = 0;
-  for (int second = 0; second < 30; ++second, star.network.run(1s))
-    behind += line.free_at > star.network.time() + 2s ? 1 : 0;
-  EXPECT_LT(behind, 5);
+  Duration longest{};
+  for (int step = 0; step < 300; ++step, star.network.run(100ms))
+    longest = std::max(longest, line.free_at - star.network.time());
+  EXPECT_LT(longest, 2500ms);
+  EXPECT_TRUE(star.network.nobody_was_dropped());
 }
 
 }  // namespace
