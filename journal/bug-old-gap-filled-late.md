@@ -8,3 +8,10 @@
 So 30 s are enough for some 70,000 gaps. Beyond that the newest come first.
 
 **Test.** `Gaps.AGapIsFilledInTimeHoweverManyFollowIt`. It used to have a scripted peer that never mentions anything. No honest peer is like that, and only asking for every gap every 30 s could find its payment. It now has a real relay.
+
+**From an inbound peer.** One honest peer is like that after all. A public node asks for no tallies of its inbound peers, and those did not name the confirmed payments that they had fetched late.
+A node now counts the ids that an outbound peer asks for in vain. Beyond 2,048 it names such payments too, or hints at a whole tally if there are over 256. After that tally the peer asks for every gap again.
+The cost is that a public node with many gaps asks its inbound peers again after a reorganisation too. The test is `Gaps.OldOnesAreFilledInTimeByAnInboundPeer…`.
+
+**Still open.** A sale behind over 70,000 ids that nobody holds is fetched late, the first time too: `KnownIssue.ASaleIsFetchedInTimeBehind…`.
+Larger requests only move that limit, and eight of 16 KiB would hold up a home node's own payments for a second. A cure needs a new message, in which a peer sums up the confirmed payments that it holds. That was not built.

@@ -1,5 +1,6 @@
 // When a node tells shops that no peer could supply a confirmed payment.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <ranges>
 #include <set>
@@ -111,6 +112,49 @@ TEST(Gaps, AGapIsFilledInTimeHoweverManyFollowIt) {
     network.dial(peer, *holders(network, 1, {payment(1)})[0]);
     EXPECT_TRUE(network.run_until([&] { return shop.has(payment(1)); }, kReturn)) << after / 1ms;
   }
+}
+
+Block of_unknown_ids(std::uint64_t height, std::uint32_t count) {
+  Block block{.height = height};
+  while (count-- > 0)
+    block.confirmed.push_back(
+        TxId::of(Bytes{std::uint8_t(count), std::uint8_t(count >> 8), std::uint8_t(count >> 16)}));
+  return block;
+}
+
+// A public node does not ask its inbound peers for tallies. This one had missed the payments too. It can name
+// a few, but not a thousand.
+TEST(Gaps, OldOnesAreFilledInTimeByAnInboundPeerThatHadMissedThePaymentsToo) {
+  for (const std::uint64_t count : {1, 1000}) {
+    TestNetwork network;
+    TestNode& shop = network.add(listening());
+    TestNode& peer = network.add(home());
+    network.dial(shop, network.add(listening()));
+    const auto paid = payments(1, count);
+    confirm(network, {&shop}, paid);
+    network.settle(shop, of_unknown_ids(2, 40'000));
+    network.dial(peer, shop);
+    network.run(1min);
+    ASSERT_EQ(shop.gaps.size(), 40'000 + count);
+    confirm(network, {&peer}, paid);
+    network.run(kReturn);
+    network.dial(peer, *holders(network, 1, paid)[0]);
+    ASSERT_TRUE(network.run_until([&] { return peer.pool.end() == count; }, kReturn));
+    EXPECT_TRUE(network.run_until([&] { return shop.pool.end() == count; }, kReturn)) << count;
+  }
+}
+
+// A peer that brings nothing is asked for 2,560 ids a second, the newest first.
+TEST(KnownIssue, ASaleIsFetchedInTimeBehindAHundredThousandIdsThatNobodyHolds) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  network.dial(shop, *holders(network, 1, {payment(1)})[0]);
+  confirm(network, {&shop}, {payment(1)});
+  network.settle(shop, of_unknown_ids(2, 100'000));
+  network.run(kReturn);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(shop.has(payment(1))), "shop.has");
+  EXPECT_TRUE(network.run_until([&] { return shop.has(payment(1)); }, 5min));
+  EXPECT_EQ(std::ranges::count(gaps_of(shop), payment(1).id()), 0);
 }
 
 TEST(Gaps, NoneIsReportedWhileTheDiskIsFullAndShopsAreShownThePayments) {

@@ -26,7 +26,8 @@
 // there are more than `tuning::kGapIdsPerTurn`, they take turns, and each that is found lets two more be
 // asked for. The newest are in every turn, since a long absence leaves millions that expired long ago. An
 // honest peer's tallies mention what it gets later, unless a whole one takes their place. So after that, it
-// is asked for all of them at once, like a new peer.
+// is asked for all of them at once, like a new peer. An inbound peer sees by our requests that we have many
+// gaps. It then names what it gets later, or hints at a whole tally.
 //
 // It keeps `tuning::kMostMissedIds` ids of 32 bytes. Beyond that it forgets the oldest gaps, and then hands
 // the oldest of the others to the shell, which brings them back when there is room.

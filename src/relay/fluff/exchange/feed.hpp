@@ -33,6 +33,9 @@ class Feed {
   void subscribe(Time now, PeerId peer, const wire::Subscribe& subscription);
   void request(PeerId peer, const wire::Request& request);
 
+  // How many ids of its backlog requests the pool has lacked, since the link opened.
+  std::size_t denied(PeerId peer) const { return readers_[peer].denied; }
+
   // The peer has shown that it holds this entry, so it needn't hear of it.
   void holds(PeerId peer, Position position);
   // The pool has grown: starts the timers.
@@ -84,6 +87,7 @@ class Feed {
     PositionSet offered_again;
     Fifo<std::pair<Position, bool>> handed_over;  // and whether it is spare
     PositionSet handed;  // so that none is twice; of an inbound peer, only the latest
+    std::size_t denied = 0;
   };
   // A timer and the peers that share it. It keeps its own time even while there is nothing to send, so
   // that the delay to a peer doesn't tell when the transaction arrived.

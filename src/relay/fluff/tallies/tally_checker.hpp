@@ -43,6 +43,9 @@ class TallyChecker {
   void resync(Time now, PeerId peer);
   // The pool has had no room for what this peer holds. We are not level with it before the next whole round.
   void found_no_room(Time now, PeerId peer);
+  // It has asked for so many payments in vain that it won't soon ask for each again. So from now on it is
+  // told of confirmed ones that come in a backlog, too.
+  void has_many_gaps(PeerId peer) { peers_[peer].has_many_gaps = true; }
   // After a reorganisation, a peer that has yet to hear of it would differ from us by whole blocks, and list
   // them all. So such rounds wait for a moment.
   void await_peers_ledgers(Time now) {
@@ -133,6 +136,7 @@ class TallyChecker {
     bool whole = false;
     bool asked_as_source = false;
     bool ended_whole = false;
+    bool has_many_gaps = false;
     Time due = kNever;           // the next round, or the end of the grace
     Time resync_since = kNever;  // a whole round has been wanted since then
     Time asked_at = kLongAgo;
