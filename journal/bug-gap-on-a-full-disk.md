@@ -8,3 +8,5 @@
 The cost is a signature check for each copy, and about 500 bytes of the disk's reserve for each sale.
 
 **Test.** `Gaps.NoneIsReportedWhileTheDiskIsFullAndShopsAreShownThePayments`, and `OneSale.AnotherThatTheDiskHasNoRoomForIsReportedOnceThoughThePoolTakesItLater`.
+
+Those events and the ledger's files can use up the reserve. The node then stops with `disk-failed`, and gives no wrong answer. With no room left, it could only leave out a sale or delete events that a shop has yet to read.

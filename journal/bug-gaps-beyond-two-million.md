@@ -11,3 +11,6 @@ The cost is 48 bytes of disk for each, which is 1.6 GB after a day's absence at 
 True gaps among those ids come up to 70 minutes later, and peers are asked for ids meanwhile. With under 256 MiB of free disk, they are gaps at once, as before.
 
 **Test.** `Gaps.NoGapIsReportedForAPaymentThatAPeerHoldsHoweverManyOthersAreMissed`, and `CrowdedStore` in `tests/store/store_test.cpp`. An older test demanded a gap at the limit, and now demands the handing over.
+
+**Still open.** The file is read on the event loop, so a stalled disk holds up the node: `KnownIssue.MissedIdsThatWaitOnDisk…`. A short disk makes false gaps: `KnownIssue.MissedIdsBeyondTheLimit…`.
+The ledger's own files have the same ids. Reading them back on the ledger's thread would cure both, and was not built.

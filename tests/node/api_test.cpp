@@ -6,6 +6,7 @@
 #include "link/entropy.hpp"
 #include "node/api/batches.hpp"
 #include "node/api/block_intake.hpp"
+#include "store/events/shop_events.hpp"
 
 namespace larkspur {
 namespace {
@@ -74,7 +75,11 @@ class LaterAnswers : public testing::Test {
   Settings settings;
   boost::asio::io_context io;
   boost::asio::executor_work_guard<boost::asio::io_context::executor_type> busy{io.get_executor()};
-  std::unique_ptr<Store> store = Store::open(chain, {.folder = folder.path}).value();
+  std::atomic<std::int64_t> minutes_ahead = 0;  // of the store's clock
+  std::unique_ptr<Store> store =
+      Store::open(chain, {.folder = folder.path,
+                          .wall_ms = [this] { return system_wall_ms() + minutes_ahead * 60'000; }})
+          .value();
   Relay relay{read_clocks(), settings, store->pool(), chain, fresh_seed(), {}, store->ledger()};
   PaymentKeeper keeper{relay, nullptr};
   Watch watch{relay, settings};
@@ -180,6 +185,28 @@ TEST_F(LaterAnswers, ANewBranchGoesOnWhileItIsCatchingUpOrShorterThanTheOldOne) 
   EXPECT_GE(blocks.branch_goes_on_until(), posted_at + Watch::kLongestBlockWait);
   take(3, 23, 22);
   EXPECT_LE(blocks.branch_goes_on_until(), monotonic_time());
+}
+
+TEST_F(LaterAnswers, ASnapshotIsAGapAfterHoursOfOldBlocksButNotAfterHoursOfTheNewest) {
+  const auto shop = store->events().follow({}).value();
+  // Returns how many events the shop has then.
+  const auto take = [&](int height, bool catching_up) {
+    const std::string body =
+        fmt::format(R"({{"height":{},"snapshot":true,"catching_up":{}}})", height, catching_up);
+    const std::size_t count = answers.size();
+    blocks.post({.body = body}, note());
+    for (const Time end = monotonic_time() + 20s; monotonic_time() < end; io.run_one_for(1ms)) {
+      store->poll();
+      blocks.store_changed();
+      store->update_events([](const TxId&) { return false; });
+      if (answers.size() > count && store->events().up_to_date()) break;
+    }
+    return store->events().page(shop, {}, SIZE_MAX).events.size();
+  };
+  for (int height = 1; height <= 12; ++height, minutes_ahead += 10) take(height, /*catching_up=*/false);
+  EXPECT_EQ(take(100, /*catching_up=*/false), 1U);
+  for (int height = 101; height <= 112; ++height, minutes_ahead += 10) take(height, /*catching_up=*/true);
+  EXPECT_EQ(take(200, /*catching_up=*/false), 2U);
 }
 
 TEST_F(LaterAnswers, ABlockThatGetsNoThreadHoldsUpNeitherItselfNorLaterOnes) {

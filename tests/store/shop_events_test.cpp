@@ -628,6 +628,30 @@ TEST_F(OneSale, ASnapshotIsNoGapOnceTheChainHasBeenHeardForAsLongAsItWasSilent) 
   EXPECT_THAT(news(), IsEmpty());
 }
 
+TEST_F(OneSale, ASnapshotThatIsStillCatchingUpDoesNotExcuseTheNextOne) {
+  restart(300);
+  EXPECT_THAT(news(), ElementsAre(kExpired));
+  life->take({200});
+  EXPECT_THAT(news(), ElementsAre(kGap));
+  life->take({500});
+  EXPECT_THAT(news(), ElementsAre(kGap));
+  life->events.ledger_is_current();
+  EXPECT_THAT(news(), IsEmpty());
+  life->take({510});
+  EXPECT_THAT(news(), IsEmpty());
+}
+
+TEST_F(OneSale, AnotherBranchsSnapshotAtTheSameHeightIsAGapOfItsOwn) {
+  restart(100);
+  EXPECT_THAT(news(), ElementsAre(kExpired));
+  life->take({500});
+  EXPECT_THAT(news(), ElementsAre(kGap));
+  life->take({500}, 1);
+  EXPECT_THAT(news(), ElementsAre(kGap));
+  restart(100);
+  EXPECT_THAT(news(), IsEmpty());
+}
+
 // The sale's payer has an account, and a snapshot spends the sale's nonce.
 class OneSkippedSale : public OneSale {
  protected:
@@ -674,6 +698,39 @@ TEST_F(OneSkippedSale, ItIsReplacedOnceItsConfirmedRivalIsFetchedThoughTheSnapsh
   life->pool.append(rival, false);
   life->pool.settle(1, Fate::kConfirmed);
   EXPECT_THAT(news(), ElementsAre(kConflict, kReplaced));
+}
+
+TEST_F(OneSkippedSale, ListedPaymentsOfNewAccountsDoNotMakeUpForIt) {
+  const Transaction other = make({.serial = 73, .nonce = 0, .payer = 8});
+  life->take({50, {other.id()}, {{sale.sender(), {5, 1}}, {other.sender(), {5, 1}}}});
+  life->pool.append(other, true);
+  life->pool.settle(1, Fate::kConfirmed);
+  EXPECT_THAT(news(), ElementsAre(kGap));
+  restart();
+  EXPECT_THAT(news(), IsEmpty());
+}
+
+TEST_F(OneSkippedSale, ASnapshotThatListsEveryPaymentIsNoGapWhateverNonceItOpensAnAccountAt) {
+  const Transaction other = make({.serial = 73, .nonce = 700, .payer = 8});
+  life->take({50, {sale.id(), other.id()}, {{sale.sender(), {5, 1}}, {other.sender(), {5, 701}}}});
+  life->pool.append(other, true);
+  life->pool.settle(1, Fate::kConfirmed);
+  EXPECT_THAT(news(), ElementsAre(kConfirmed));
+}
+
+TEST_F(OneSkippedSale, ItStaysReplacedWhenItsConfirmedRivalExpires) {
+  const Transaction brief = make({.serial = 74, .expiry = 5, .nonce = 0});
+  take_snapshot({brief.id()}, 2);
+  life->pool.append(brief, false);
+  life->pool.settle(1, Fate::kConfirmed);
+  EXPECT_THAT(news(), ElementsAre(kGap, kConflict, kReplaced));
+  run_to(6);
+  EXPECT_FALSE(life->ledger.may_be_unlisted(sale.header()));
+  run_to(10);
+  EXPECT_FALSE(life->ledger.was_unlisted(sale.id().fingerprint()));
+  sync_pool();
+  restart(10);
+  EXPECT_THAT(news(), IsEmpty());
 }
 
 TEST_F(OneSale, ItIsUnsettledWhenTheBlockThatReplacedItIsDroppedAfterItsExpiry) {

@@ -121,6 +121,11 @@ void ShopEvents::undone(const Rollback& rollback) {
     if (fate ? fate == Fate::kReplaced : reported->stage == Stage::kReplaced) fate = Fate::kOpen;
   }
   accounts_changed(rollback.accounts);
+  // The new branch may have a snapshot at the same height, which hides other payments.
+  if (EventLog::Notes notes = log_.notes(); follows_any() && notes.blind_skip > rollback.height) {
+    notes.blind_skip = 0;
+    log_.set_notes(notes);
+  }
 }
 
 void ShopEvents::accounts_changed(std::span<const AccountUpdate> accounts) {
@@ -199,10 +204,14 @@ void ShopEvents::follow_ledger() {
   const bool blind = std::exchange(notes.blind_skip, blind_skip) != blind_skip && blind_skip != 0;
   if (blind || (skip > notes.skip && long_behind)) {
     add({.type = EventType::kGap, .height = blind ? blind_skip : skip});
-    notes.blind_after = last_minute_for_snapshot();  // shops now look up all that came before
+    gap_height_ = ledger_->height();
   }
   if (skip != 0) notes.skip = skip;
-  if (std::exchange(ledger_was_current_, false)) notes.blind_after = believe_current(notes.blind_after);
+  if (std::exchange(ledger_was_current_, false)) {
+    // Shops look up all that came before a gap. If the chain was still catching up, that is not everything.
+    if (std::exchange(gap_height_, std::nullopt) == ledger_->height()) notes.blind_after = 0;
+    notes.blind_after = believe_current(notes.blind_after);
+  }
   notes.forgetful_until = log_.notes().forgetful_until;
   notes.had_ledger = ledger_->oldest_kept() ? 1 : 0;
   log_.set_notes(notes);

@@ -119,8 +119,9 @@ class ShopEvents final : public PoolListener {
   std::vector<MissedPayment> missed_;
   std::map<Minute, std::set<Fingerprint>> fetched_;  // after a drop, by expiry
   const DurableLedger* ledger_ = nullptr;
-  bool ledger_was_current_ = false;  // since the last `update`
-  std::uint64_t last_current_ = 0;   // `last_minute_for_snapshot`, when it last was
+  bool ledger_was_current_ = false;          // since the last `update`
+  std::uint64_t last_current_ = 0;           // `last_minute_for_snapshot`, when it last was
+  std::optional<std::uint64_t> gap_height_;  // the ledger's, if a snapshot has been a gap since then
   Minute expired_through_ = 0;
   Position pool_end_ = 0;            // when the last batch was sealed
   std::uint64_t ledger_writes_ = 0;  // likewise

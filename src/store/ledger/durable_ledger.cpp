@@ -61,14 +61,16 @@ std::uint64_t DurableLedger::height_of(const TxId& id) const {
 }
 
 bool DurableLedger::may_be_unlisted(const Header& header) const {
-  const auto spent_it = [&](const auto& snapshot) {
-    const auto found = snapshot.second.spenders.find(header.sender);
-    return found != snapshot.second.spenders.end() && !pool_.chain().is_spent(header, found->second.before) &&
-           pool_.chain().is_spent(header, found->second.after);
-  };
   const auto is_confirmed = [&](Position rival) { return entry_at(pool_, rival).fate == Fate::kConfirmed; };
-  return std::ranges::any_of(incomplete_, spent_it) &&
-         std::ranges::none_of(pool_.conflicts(header), is_confirmed);
+  for (auto each = incomplete_.rbegin(); each != incomplete_.rend(); ++each) {
+    const Incomplete& snapshot = each->second;
+    if (snapshot.replaced.contains(header.id.fingerprint())) return false;
+    const auto found = snapshot.spenders.find(header.sender);
+    if (found != snapshot.spenders.end() && !pool_.chain().is_spent(header, found->second.before) &&
+        pool_.chain().is_spent(header, found->second.after))
+      return std::ranges::none_of(pool_.conflicts(header), is_confirmed);
+  }
+  return false;
 }
 
 bool DurableLedger::was_unlisted(Fingerprint id) const {
@@ -151,6 +153,8 @@ void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record)
   for (const FateRecord& one : record.later) {
     const bool restored = pool_.restore(one);
     if (one.fate == Fate::kReplaced) pool_.note_replaced(one.id, record.height);
+    if (one.fate == Fate::kReplaced && !incomplete_.empty())
+      incomplete_.rbegin()->second.replaced.insert(one.id);
     if (one.fate == Fate::kConfirmed && restored) came_late_.insert(one.id);
     if (one.fate == Fate::kConfirmed)
       restored ? void(erase_stray(one.id)) : lost_[generation].push_back(one.id);
@@ -162,14 +166,38 @@ std::vector<MissedPayment> DurableLedger::take_missed() {
   return {all.begin(), all.end()};
 }
 
+// The block at `height` lists this entry. If that is a snapshot, the entry may clear up what it left in
+// doubt.
+void DurableLedger::look_into_listed(Position position, std::uint64_t height) {
+  const bool is_counted = spare_ && spare_->height == height;
+  const bool may_have_rival = incomplete_.contains(height) && pool_.contested(position);
+  const auto raw = is_counted || may_have_rival ? pool_.body(position) : std::nullopt;
+  if (!raw) return;
+  const Sender& sender = raw->header().sender;
+  if (is_counted && (account(sender) == PolicyData{} || spare_->opened.contains(sender)) &&
+      spare_->ids-- == 0) {
+    recent_.note_incomplete();
+    spare_.reset();
+  }
+  if (!may_have_rival) return;
+  for (const Position rival : pool_.conflicts(raw->header())) {
+    const PoolEntry entry = entry_at(pool_, rival);
+    std::size_t doubts = 0;
+    for (auto& [snapshot_height, snapshot] : incomplete_) doubts += snapshot.unlisted.erase(entry.id);
+    if (doubts > 0 && entry.fate == Fate::kReplaced) record({entry.id, entry.expiry, entry.fate});
+  }
+}
+
 void DurableLedger::record(const FateRecord& settled) {
   if (settled.fate == Fate::kReplaced && !incomplete_.empty()) {
     const auto raw = pool_.body(pool_.find(settled.id).value());
-    if (raw && may_be_unlisted(raw->header()))
-      return void(incomplete_.rbegin()->second.unlisted.insert(settled.id));
+    Incomplete& newest = incomplete_.rbegin()->second;
+    if (raw && may_be_unlisted(raw->header())) return void(newest.unlisted.insert(settled.id));
+    newest.replaced.insert(settled.id);
   }
   const std::uint64_t height = settled.fate == Fate::kConfirmed ? erase_stray(settled.id) : 0;
   if (height != 0) pool_.note_height(settled.id, height);
+  if (height != 0) look_into_listed(pool_.find(settled.id).value(), height);
   // A confirmation is on disk already, with its block. But if the payment came later, that record does not
   // show that the pool had it. Once it has expired, a restart would take it for missed.
   const bool latecomer = settled.fate == Fate::kConfirmed && pool_.find(settled.id) >= end_at_last_block_;
@@ -203,10 +231,11 @@ void DurableLedger::write(BlockRecord record, const Block* block) {
   count_in_last_generation(record);
   if (block != nullptr) generations_.back().size += block->accounts.size();
   const bool skips = block != nullptr && block->height > height_ + 1;
+  if (skips) spare_.reset();
   writer_.enqueue({.head = head_,
                    .record = std::move(record),
                    .block = block,
-                   .unexplained = skips ? &incoming_unexplained_ : nullptr});
+                   .count = skips ? &incoming_count_ : nullptr});
 }
 
 void DurableLedger::drop_old_generations() {
@@ -223,6 +252,7 @@ void DurableLedger::drop_old_generations() {
     recent_.forget_generation(head_.first_generation++);
   }
   forget_incomplete(incomplete_.begin(), incomplete_.lower_bound(oldest_kept().value_or(0)));
+  if (spare_ && spare_->height < oldest_kept()) spare_.reset();
   for (Generation& generation : generations_) {
     if (!is_old(generation)) break;
     generation.strays.clear();
@@ -275,7 +305,9 @@ std::optional<Block> DurableLedger::take_piece() {
   if (record_) prepare_record();
   if (!incoming_ || writes_done() < incoming_->write) return std::nullopt;
   const Block& block = incoming_->change;
-  note_unexplained(block.height, std::exchange(incoming_unexplained_, {}));
+  const SpendCount count = std::exchange(incoming_count_, {});
+  note_unexplained(block.height, count.unexplained);
+  if (count.spare_ids) spare_ = {.height = block.height, .ids = *count.spare_ids};
   Block piece{.height = block.height,
               .confirmed = take(block.confirmed, incoming_->ids_taken, kPieceSize),
               .history = block.history};
@@ -285,7 +317,11 @@ std::optional<Block> DurableLedger::take_piece() {
     generations_.back().strays.insert(id.fingerprint(), block.height);
     if (!pool_.find(id.fingerprint())) pool_.note_height(id.fingerprint(), block.height);
   }
-  for (const AccountUpdate& update : piece.accounts) set_account(update, accounts_);
+  for (const AccountUpdate& update : piece.accounts) {
+    if (spare_ && spare_->height == block.height && account(update.key) == PolicyData{})
+      spare_->opened.insert(update.key);
+    set_account(update, accounts_);
+  }
 
   piece.partial =
       incoming_->ids_taken < block.confirmed.size() || incoming_->accounts_taken < block.accounts.size();
@@ -302,6 +338,7 @@ void DurableLedger::reorganise(std::uint64_t height, Block block) {
   after_rollback_ = std::move(block);
   const std::uint64_t oldest_generation = recent_.all().front().generation;
   recent_.drop_above(height);
+  if (spare_ && spare_->height > height) spare_.reset();
   head_.height = height;
   head_.end_generation = 1 + (recent_.all().empty() ? oldest_generation : recent_.all().back().generation);
   Pending<DroppedBlocks>& undoing = undoing_.emplace(Pending<DroppedBlocks>{});

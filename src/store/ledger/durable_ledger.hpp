@@ -18,6 +18,10 @@
 // it spends may then be one that it left out. Those accounts take up to 150 bytes each, as long as its
 // generation.
 //
+// A chain may open an account at any nonce, so the spends of new accounts can't be counted. Their payments
+// are counted as they come instead. If that leaves the newest snapshot too few ids, it is a
+// `last_blind_skip`.
+//
 // The strays that a restart finds are the missed payments, which the relay fetches. A node is brand-new for
 // `kNewMinutes` after it starts with no block and no pool entry ever on its disk, or until a shop
 // follows a key. If its first block is a
@@ -133,6 +137,13 @@ class DurableLedger final : public Ledger {
   struct Incomplete {
     boost::unordered_flat_map<Sender, SkippedSpends, AccountHasher> spenders;
     std::set<Fingerprint> unlisted;  // entries that the pool has as replaced, and the disk does not
+    std::set<Fingerprint> replaced;  // for sure, since this snapshot; their rivals may expire first
+  };
+  // Of a snapshot's new ids, those that the spends of known accounts leave over.
+  struct SpareIds {
+    std::uint64_t height = 0;
+    std::uint64_t ids = 0;
+    boost::unordered_flat_set<Sender, AccountHasher> opened;  // by that snapshot
   };
   using IncompleteSnapshots = std::map<std::uint64_t, Incomplete>;  // by height
 
@@ -141,6 +152,7 @@ class DurableLedger final : public Ledger {
   void note_unexplained(std::uint64_t height, std::span<const SkippedSpends> spenders);
   void count_in_last_generation(const BlockRecord& record);
   void recover(std::uint64_t generation, const BlockRecord& record);
+  void look_into_listed(Position position, std::uint64_t height);
   void record(const FateRecord& settled);
   void prepare_record();
   void forget_undone_fates();
@@ -166,9 +178,10 @@ class DurableLedger final : public Ledger {
   Position end_at_last_block_ = pool_.end();
   Minute new_until_ = height_ == 0 && pool_.end() == 0 ? pool_.minute() + kNewMinutes : 0;
   std::optional<Pending<Block>> incoming_;
-  std::optional<BlockRecord> record_;                // of the incoming block, until it is written
-  std::size_t ids_looked_up_ = 0;                    // for that record
-  std::vector<SkippedSpends> incoming_unexplained_;  // the writer's, until the block is written
+  std::optional<BlockRecord> record_;  // of the incoming block, until it is written
+  std::size_t ids_looked_up_ = 0;      // for that record
+  SpendCount incoming_count_;          // the writer's, until the block is written
+  std::optional<SpareIds> spare_;
   IncompleteSnapshots incomplete_;
   std::optional<Pending<DroppedBlocks>> undoing_;
   std::vector<Fingerprint> undone_fates_;  // that the pool's absent entries may still have

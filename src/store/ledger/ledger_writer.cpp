@@ -56,7 +56,7 @@ void LedgerWriter::run() {
   }
 }
 
-std::vector<SkippedSpends> LedgerWriter::find_unexplained(const Job& job) {
+SpendCount LedgerWriter::count_spends(const Job& job) {
   std::vector<SkippedSpends> spenders;
   std::uint64_t spends = 0;
   for (std::size_t index = 0; index < job.block->accounts.size(); ++index) {
@@ -66,8 +66,10 @@ std::vector<SkippedSpends> LedgerWriter::find_unexplained(const Job& job) {
     if (count > 0) spenders.push_back({key, before, after});
     spends += std::min(count, UINT64_MAX - spends);
   }
-  if (spends > 0 && spends <= files_.count_new(job.record.confirmed)) spenders.clear();
-  return spenders;
+  if (spends == 0) return {};
+  const std::uint64_t ids = files_.count_new(job.record.confirmed);
+  return spends <= ids ? SpendCount{.spare_ids = ids - spends}
+                       : SpendCount{.unexplained = std::move(spenders)};
 }
 
 void LedgerWriter::perform(Job& job) {
@@ -81,7 +83,10 @@ void LedgerWriter::perform(Job& job) {
       job.record.earlier.push_back({update.key, found != nullptr ? *found : PolicyData{}});
     }
   }
-  if (job.unexplained != nullptr) *job.unexplained = job.record.unexplained = find_unexplained(job);
+  if (job.count != nullptr) {
+    *job.count = count_spends(job);
+    job.record.unexplained = job.count->unexplained;
+  }
   files_.add(job.head.end_generation - 1, job.record);
   if (job.block != nullptr) {
     files_.commit(job.head, job.block->accounts, &accounts_);

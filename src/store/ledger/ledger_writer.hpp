@@ -12,6 +12,12 @@
 
 namespace larkspur::store {
 
+// How a snapshot's new ids compare with the spends of accounts that the ledger knew. Empty if those are none.
+struct SpendCount {
+  std::vector<SkippedSpends> unexplained;  // as in its record
+  std::optional<std::uint64_t> spare_ids;  // if it lists enough
+};
+
 class LedgerWriter {
  public:
   static constexpr std::chrono::milliseconds kRest{50};
@@ -22,7 +28,7 @@ class LedgerWriter {
     // With either of these, neither it nor the writer's `accounts` may be touched until the job is done.
     const Block* block = nullptr;
     DroppedBlocks* dropped = nullptr;  // makes the job a rollback to its head, and receives the result
-    std::vector<SkippedSpends>* unexplained = nullptr;  // for a snapshot; receives that of its record
+    SpendCount* count = nullptr;       // for a snapshot; receives the result
 
     bool urgent() const { return block != nullptr || dropped != nullptr; }
   };
@@ -40,7 +46,7 @@ class LedgerWriter {
  private:
   void run();
   void perform(Job& job);
-  std::vector<SkippedSpends> find_unexplained(const Job& job);
+  SpendCount count_spends(const Job& job);
 
   const Chain& chain_;
   LedgerFiles& files_;
