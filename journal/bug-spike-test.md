@@ -7,6 +7,7 @@ In that run it sent at most 5,945 a second, so the overload really lasted until 
 The test also shared the machine with a compiler and with the simulator, which slowed it further.
 
 **Fix.** The excuse now ends one second after the overload's last payment was really sent. It is prolonged only if the wallets sent more than 3,000 a second over that whole time.
-The load, the seed and the limits are as before. `make test` now runs nothing beside the tests of real nodes, which costs it about five minutes.
+The load, the seed and the limits are as before. On a machine so slow that the wallets lag by seconds, less of the recovery is checked.
+`make test` now runs nothing beside the tests of real nodes, which costs it about five minutes.
 
 **Test.** `test_an_overload_lasts_for_as_long_as_wallets_really_send_more_than_the_peak`, in tests/promises/test_checker.py.

@@ -29,9 +29,6 @@ def test_a_busy_wallet_that_nearly_fills_its_upload_is_neither_refused_nor_late(
     swarm(f"--uploads --seed {seed}")
 
 
-@pytest.mark.parametrize("flags", [
-    *(f"--seed {seed}" for seed in (900118, 7201535, 7202779, 7203183, 9210100, 9210135, 9210242)),
-    *(f"--edges --seed {seed}" for seed in (9110361, 9110432)),
-])
-def test_payments_are_in_time_at_a_node_whose_chain_starts_late_after_other_faults(flags):
-    swarm(f"--shops {flags}")
+@pytest.mark.parametrize("seed", [7201535, 7202779, 9210135, 9210242])
+def test_payments_are_in_time_at_a_node_whose_chain_starts_late_after_other_faults(seed):
+    swarm(f"--shops --seed {seed}")

@@ -131,8 +131,9 @@ TEST(SwarmFinding, AFlooderMakesNoPaymentLateOnASlowLine) {
     expect_promises_kept(random_scenario(seed, Cheats::kAlways));
 }
 TEST(SwarmFinding, PaymentsAreInTimeAtANodeWhoseChainStartsLate) {
-  for (const std::uint64_t seed : {701053, 702167, 703949, 708995})
+  for (const std::uint64_t seed : {701053, 702167, 703949, 708995, 900118, 7203183, 9210100})
     expect_promises_kept(random_scenario(seed, Cheats::kAlways));
+  for (const std::uint64_t seed : {9110361, 9110432}) expect_promises_kept(scenario_at_the_edges(seed));
 }
 TEST(SwarmFinding, RivalsMayStayCoveredWhileABacklogFillsThePools) {
   Scenario scenario = random_scenario(120, Cheats::kAlways);
