@@ -76,7 +76,7 @@ async def test_own_payments_leave_by_a_trusted_hop_while_it_is_up_and_passes_the
     sender = await Sender.start(bench, flag, trusted)
     assert (await sender.node.api.status())["peers"]["outbound"] == 9
     assert await sender.first_hop_of(wallet.pay()) is trusted
-    assert trusted.peers[0].messages(wire.STEM)[0][0] == 3, "it should go on as a public node's own payment would"
+    assert trusted.peers[0].messages(wire.STEM)[0][0] == 4, "it should go on as a public node's own payment would"
 
     hops = await sender.swallowed(wallet.pay())
     assert len(hops) == 2 and trusted in hops

@@ -58,9 +58,8 @@ TEST(Echo, HoweverItComesTheSenderTriesOneOtherHopOnTimeAndFluffsOnlyAfterThat) 
         SCOPED_TRACE(::testing::Message() << settings.listens << int(echo) << seed);
         Echoed world(settings, echo, seed);
         // A public node leaves its subscribers the time to spread it.
-        const Duration timer =
-            settings.origin_embargo +
-            (settings.listens ? tuning::kOriginPatience + tuning::kEmbargoPerHop : tuning::kWaitForWitness);
+        const Duration timer = settings.origin_embargo + wait_for_hops(settings) +
+                               (settings.listens ? tuning::kOriginPatience : tuning::kWaitForWitness);
         world.network.run(settings.origin_embargo - kSlack);
         EXPECT_EQ(world.given(world.secret).size(), 1);
         taken += world.node.has(world.secret) ? 1 : 0;
@@ -97,8 +96,9 @@ TEST(Echo, FromOneAccompliceOfTheFirstHopDoesNotStopTheSecondAttempt) {
 
 TEST(Echo, AfterASecondAttemptItTakesThreeWitnessesBesideTheHopsAndTheyGetTheLongestWait) {
   for (const std::size_t witnesses : {2, 3}) {
-    Watched world(listening());
-    world.pay(kSecret);
+    Watched world(listening({.stem_hops = 1}));
+    world.add(Direction::kOutbound, 99);
+    world.network.hang_up(world.pay(kSecret));
     const Time sent_at = world.network.time();
     ASSERT_TRUE(world.network.run_until([&] { return world.given(kSecret).size() == 2; }, kPromised));
     const std::vector<TestLink*> hops = world.given(kSecret);

@@ -167,7 +167,7 @@ TEST(FirstHop, NeitherCrashesNorPeersThatSwallowEverythingAndRedialShowStemsToMo
     std::set<std::size_t> shown;
     for (std::uint64_t round = 0; round < 12; ++round) {
       world.pay(payment(round));
-      world.network.run(round * tuning::kOriginEmbargo / 2);
+      world.network.run(round * (tuning::kOriginEmbargo + wait_for_hops(settings)) / 2);
       for (TestLink* peer : world.peers) {
         if (!peer->out.all<wire::Stem>().empty()) shown.insert(world.index_of(peer));
         world.network.hang_up(*peer);
@@ -208,7 +208,7 @@ TEST(TrustedHop, TakesEveryPaymentFirstWithAPublicSendersStemBeyondItAndIsWaited
     for (const RawTx& raw : payments(1, 3)) {
       const TestLink& hop = world.pay(raw);
       EXPECT_EQ(&hop, world.peers[address - 1]) << "although it has swallowed the others";
-      EXPECT_EQ(hops_after(hop, raw), tuning::kStemHops + 1);
+      EXPECT_EQ(hops_after(hop, raw), tuning::kStemHops + 2);
       world.network.run(tuning::kOriginEmbargo + tuning::kOriginPatience);
       EXPECT_EQ(world.given(raw).size(), 1);
       world.await_fluff(raw, kPromised);
@@ -223,7 +223,7 @@ TEST(TrustedHop, IsNeitherOneOfTheOrdinaryHopsNorAStandInForThem) {
     Router router(trusting(3), seed);
     router.routes->first_hops().delivered({}, Router::address_of(router.first_hop({kTrusted}).value()));
     EXPECT_EQ(std::ranges::count(router.routes->poll_memory().value().first_hops, AddressKey{3}), 0);
-    EXPECT_EQ(router.routes->first_hop({}, {}).value().hops, tuning::kStemHops + 1);
+    EXPECT_EQ(router.routes->first_hop({}, {}).value().hops, tuning::kStemHops + 2);
   }
 }
 

@@ -23,10 +23,11 @@ TEST(OwnPayments, ASwallowedOneIsStemmedByOtherHopsInTurnAndOnlyThenFluffed) {
         attempts.push_back(*hop->out.carried<wire::Stem>(kSecret));
       ASSERT_EQ(attempts.size(), settings.restems + 1);
       attempts.push_back(world.network.time());
-      const Duration longer_stem = settings.listens ? tuning::kEmbargoPerHop : 0s;
       for (std::size_t index = 1; index < attempts.size(); ++index) {
-        EXPECT_GE(attempts[index] - attempts[index - 1], settings.origin_embargo + longer_stem / 4);
-        EXPECT_LE(attempts[index] - attempts[index - 1], settings.origin_embargo + longer_stem + kSlack);
+        const Duration wait =
+            settings.origin_embargo + (settings.listens && index == 1 ? tuning::kOriginPatience : 0s);
+        EXPECT_GE(attempts[index] - attempts[index - 1], wait + wait_for_hops(settings));
+        EXPECT_LE(attempts[index] - attempts[index - 1], wait + wait_for_hops(settings) + kSlack);
       }
       EXPECT_EQ(world.given(kSecret), world.peers);
     }
@@ -50,14 +51,27 @@ TEST(OwnPayments, OnePeersWordAddsALittleToTheWaitAndBetterSignsMakeItOutlastThe
     if (sign == kTwoWords || sign == kOneWord) world.network.say(hop, offer_of({kSecret}));
     if (sign == kInThePool) world.network.say(hop, wire::Bodies{{kSecret}});
     if (sign == kInboundPeer) world.network.say(*world.peers[8], offer_of({kSecret}));
+    // A public node is patient with any hop that is still there.
+    if (sign != kDelivered) world.network.hang_up(hop);
     const Duration added = sign <= kInThePool ? tuning::kOriginPatience
                            : sign == kOneWord ? tuning::kWaitForWitness
                                               : 0s;
     const Duration waited = wait_for_second_attempt(world, kSecret);
     EXPECT_GE(waited, tuning::kOriginEmbargo + added);
-    EXPECT_LE(waited, tuning::kOriginEmbargo + added + tuning::kEmbargoPerHop / 2);
+    const Duration unknown_trip = hop.open ? 0ms : 350ms;
+    EXPECT_LE(waited, tuning::kOriginEmbargo + added + unknown_trip + wait_for_hops(listening()) + kSlack);
   }
   EXPECT_GE(tuning::kOriginEmbargo + tuning::kOriginPatience, tuning::kTallyPeriod + tuning::kGrace);
+}
+
+// As when the second hop echoes it to the first, which then launches nothing, and spies slow its spread.
+TEST(OwnPayments, APublicNodeShowsAPaymentThatIsSlowToComeBackToNoSecondHop) {
+  Watched world(listening());
+  world.pay(kSecret);
+  world.network.run(tuning::kTallyPeriod + tuning::kGrace);
+  world.bring_back(kSecret);
+  world.network.run(kPromised);
+  EXPECT_EQ(world.given(kSecret).size(), 1);
 }
 
 // Brings a home node a hundred payments of others. For one in four, the pusher is silent if it `withholds`.
@@ -90,8 +104,8 @@ TEST(OwnPayments, AHomeNodeWaitsLongerWhileItsPushersHoldBackOtherPayments) {
     feed(world, 2000, withheld);
     if (recovered) feed(world, 3000, false);
     world.pay(kSecret);
-    const Duration expected =
-        tuning::kOriginEmbargo + (withheld && !recovered ? tuning::kWaitForWitness : 0s);
+    const Duration expected = tuning::kOriginEmbargo + wait_for_hops(home()) +
+                              (withheld && !recovered ? tuning::kWaitForWitness : 0s);
     const Duration waited = wait_for_second_attempt(world, kSecret);
     EXPECT_GE(waited, expected);
     EXPECT_LE(waited, expected + kSlack);
@@ -163,7 +177,7 @@ TEST(OwnPayments, TheWaitGrowsWhenMostPeersAreFarApartButStaysWithinThePromise) 
     world.pay(kSecret);
     const Duration waited = wait_for_second_attempt(world, kSecret);
     EXPECT_EQ(waited == tuning::kLongestEmbargo, far == 5);
-    EXPECT_EQ(waited <= tuning::kOriginEmbargo + kSlack, far == 4);
+    EXPECT_EQ(waited <= tuning::kOriginEmbargo + wait_for_hops(home()) + kSlack, far == 4);
     EXPECT_LT(waited + world.await_fluff(kSecret), kPromised - tuning::kUsualSpread);
   }
 }
@@ -200,7 +214,7 @@ TEST(OwnPayments, OneThatAFullPoolCannotTakeIsSoonStemmedAgain) {
   Watched world(settings);
   const TestLink& hop = world.pay(kSecret);
   world.network.inject(world.node, payments(2000, 1000));
-  world.network.run(kPromised / 2);
+  world.network.run(kPromised / 2 + tuning::kOriginPatience);
   ASSERT_FALSE(world.fluffed(kSecret));
   EXPECT_GT(hop.out.all<wire::Stem>().size() + stemmed_to(world.peers, kSecret).size(), 3);
 }

@@ -151,12 +151,13 @@ TEST(Routes, AStemEndsWhenNoHopsFollowOrThereIsNoWayOnward) {
   EXPECT_FALSE(router.next_hop(PeerId{0}));
 }
 
-TEST(Routes, APublicSendersStemIsOneHopLongerThanAHomeNodes) {
+TEST(Routes, APublicSendersStemIsTwoHopsLongerThanAHomeNodes) {
   for (unsigned links = tuning::kStemHops; links <= wire::kMaxStemHops; ++links) {
     Settings settings;
     settings.stem_hops = links;
     EXPECT_EQ(Router(home(settings)).routes->first_hop({}, {}).value().hops, links - 1);
-    EXPECT_EQ(Router(listening(settings)).routes->first_hop({}, {}).value().hops, links);
+    EXPECT_EQ(Router(listening(settings)).routes->first_hop({}, {}).value().hops,
+              std::min<unsigned>(links + 1, wire::kMaxStemHops));
   }
 }
 

@@ -195,6 +195,25 @@ TEST(KnownIssue, ASenderWhoseDiskLagsShowsAPaymentThatGotOutToNoFurtherHop) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(world.given(kSecret).size(), 1), "given");
 }
 
+// Its pusher and its announcer are spies, who hold back this payment alone. Only a tally brings it.
+TEST(KnownIssue, ANewHomeSenderShowsAPaymentThatSpiesHoldBackToNoFurtherHop) {
+  Watched world(home());
+  world.pay(kSecret);
+  world.network.run(tuning::kTallyPeriod);
+  world.bring_back(kSecret);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(world.given(kSecret).size(), 1), "given");
+}
+
+// Its hops would decline the stem. It hands over the body, which shows that it was the first to have it.
+TEST(KnownIssue, APaymentThatABlockListedFirstLeavesByAStem) {
+  Watched world(home());
+  world.network.settle(world.node, {.confirmed = {kSecret.id()}});
+  ASSERT_TRUE(world.network.submit(world.node, kSecret));
+  world.network.run(kPromised);
+  ASSERT_FALSE(world.given(kSecret).empty());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(stemmed_to(world.peers, kSecret).empty()), "stemmed_to");
+}
+
 // A home node with one upload for all its links, among real public nodes.
 struct ThinUpload {
   explicit ThinUpload(std::size_t bytes_per_second) : sender(network.add(home())), line{bytes_per_second} {

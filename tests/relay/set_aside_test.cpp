@@ -1,6 +1,4 @@
 // Payments that a block leaves unaffordable: journal/setting-aside.md.
-#include <gtest/gtest-spi.h>
-
 #include "chain/account_policy.hpp"
 #include "relay/stem/own_payments.hpp"
 #include "tests/relay/chained.hpp"
@@ -80,7 +78,7 @@ TEST_F(SetAside, ThatThePoolHasDroppedKeepsNoOwnPaymentInItsRangeFromLeaving) {
 }
 
 // Its pool can't take the payment, so it never sees it return. A stem of an old payment names its sender.
-TEST(KnownIssue, AnOwnPaymentInADroppedRangeIsNotStemmedAgainOnceEveryPeerHoldsIt) {
+TEST(OwnPayments, AnOwnPaymentInADroppedRangeIsNotStemmedAgainOnceEveryPeerHoldsIt) {
   TestNetwork network;
   TestNode& node = network.add(chained());
   network.settle(node, funding(2, 2000));
@@ -106,7 +104,7 @@ TEST(KnownIssue, AnOwnPaymentInADroppedRangeIsNotStemmedAgainOnceEveryPeerHoldsI
   for (const TestNode* peer : peers) ASSERT_TRUE(peer->has(spend(2, 1)));
   stems = 0;
   network.run(5min);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(stems, 0), "stems");
+  EXPECT_EQ(stems, 0);
 }
 
 TEST_F(SetAside, IsForgottenTwoMinutesAfterItHasExpired) {

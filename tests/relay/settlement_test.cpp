@@ -245,6 +245,7 @@ TEST(Settlement, APayerWithLittleOnItsWayLetsNoOtherPastTheOverloadCap) {
     ASSERT_LT(step, 3000);
     network.run(10ms);
     network.say(peer, wire::Bodies{spends(100 + step, 0, 5)});
+    network.say(peer, wire::Bodies{{spend(1, step)}});
   }
   EXPECT_EQ(answer(network, node, spend(2, 0)), "queue-full");
 }

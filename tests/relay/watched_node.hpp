@@ -130,6 +130,11 @@ inline int hops_after(const TestLink& link, const RawTx& raw) {
   return -1;
 }
 
+// What a sender's usual stem adds to its least wait.
+inline Duration wait_for_hops(const Settings& settings) {
+  return settings.listens ? (settings.stem_hops + 2) * tuning::kEmbargoPerHop / 3 : Duration{};
+}
+
 // What a timer may take beyond its constant in such a world: a round trip, and the steps of the clock.
 inline constexpr Duration kSlack = 30ms;
 
