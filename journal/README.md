@@ -212,6 +212,10 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A spy on a stem could trace it back to its sender](bug-replay-on-the-stem.md)
 - [The test of the source probe failed on a busy machine](bug-source-probe-test.md)
 - [A cheat held a home node's honest peers in debt](bug-held-in-debt.md)
+- [A public sender tried a second first hop too soon](bug-impatient-public-sender.md)
+- [Restarts name senders](bug-restarts-name-senders.md)
+- [A sender that can't see its payment return](bug-blind-sender.md)
+- [The leaks that the records admitted](bug-admitted-leaks.md)
 - [What is left open](bug-left-open.md)
 - [A test of silent peers failed one time in twelve](bug-silent-peers-test.md)
 - [A sender handed a peer the same payment twice](bug-handed-over-twice.md)

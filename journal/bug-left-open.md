@@ -6,7 +6,6 @@
 
 - A return to a line that fresh payments nearly fill, and a crash in a spike among slow links.
 - The plan `thin` of tests/soak, seed 9402. A home node with 0.25 Mbit/s of upload sees some missed sales 2.5 s late after a cut of 51 s.
-- Privacy under poisoned discovery, under echoing black holes with other spies, and under restarts in waves.
 
 ## Known, and with no test
 
@@ -15,4 +14,4 @@ These were found by reading, or were admitted earlier and have not been looked a
 | kind | what |
 | --- | --- |
 | late | A node that is short of CPU, and packet loss at the peak. |
-| privacy | Senders whose own node restarts, and the other cases of [the threat model](../docs/threat-model.md). |
+| privacy | A peer might time the search for own payments. A stranded payment that comes back has no stem. [Both were admitted](bug-admitted-leaks.md). |

@@ -11,6 +11,8 @@ It insists on all eight links, and not on its first hop alone. Otherwise the one
 | --- | --- | --- | --- | --- | --- |
 | hostile nodes' share of links, on a bad seed. They are 15% of the public nodes | 27.7% | 20.1% | 18.6% | 17.9% | 17.7% |
 
+[poisoning-spies.toml](../scenarios/poisoning-spies.toml) now names 18.3, 14.9 and 16.2% on the fresh seeds 107 to 109.
+
 The cost comes only while honest nodes are full. Each such link then evicts another, which may be honest and insist in its turn. In this scenario that goes on for over a minute.
 
 Strangers can ask urgently too. With spies that insisted on all their links, four seeds gave 14.8 to 20.2%. Strangers with thousands of addresses can still [keep a newcomer out](bug-no-place-for-a-returning-peer.md).

@@ -6,7 +6,7 @@ from runs import always_fails, script, simulate
 
 
 @always_fails
-@pytest.mark.parametrize("scenario", ["poisoning-spies", "combined-spies", "rolling-restarts"])
+@pytest.mark.parametrize("scenario", ["combined-spies", "rolling-restarts", "own-restarts"])
 def test_spies_name_under_a_fifth_of_the_senders(scenario):
     simulate(scenario)
 
