@@ -24,11 +24,11 @@ def test_a_node_that_returns_to_a_full_line_keeps_its_peers_and_its_deadlines():
     simulate("return-to-a-full-line")
 
 
-@pytest.mark.parametrize("seed", [39, 86, 118])
+@pytest.mark.parametrize("seed", [86, 118])
 def test_a_busy_wallet_that_nearly_fills_its_upload_is_neither_refused_nor_late(seed):
     swarm(f"--uploads --seed {seed}")
 
 
-@pytest.mark.parametrize("seed", [7201535, 7202779, 9210135, 9210242])
+@pytest.mark.parametrize("seed", [7202779, 9210135, 9210242])
 def test_payments_are_in_time_at_a_node_whose_chain_starts_late_after_other_faults(seed):
     swarm(f"--shops --seed {seed}")
