@@ -172,6 +172,9 @@ class History:
         if self.cheats(refusal.tx):
             return True
         views = self.views(refusal.node, refusal.sent, refusal.answered)
+        unfunded = (self.height[block] < self.chain.payments[refusal.tx].funded for block in views)
         if refusal.code == "unfunded":
-            return any(self.height[block] < self.chain.payments[refusal.tx].funded for block in views)
+            return any(unfunded)
+        if refusal.code == "queue-full":  # A refusal that is held between the blocks of a new branch ends as this.
+            return len(views) > 1 and all(unfunded)
         return refusal.code == "conflict" and any(self.fate(refusal.tx, block) == "replaced" for block in views)

@@ -74,6 +74,11 @@ def drop_block_2(record):
     return record
 
 
+def held_between_branches(record, funded):
+    change(refuse(drop_block_2(record), 503, "queue-full", answered=146.3).submissions[-1], sent=145.5)
+    return amend(record, REFUSED, funded=funded)
+
+
 def hand_on(record, time, block):
     """The hub, which pools A at 102 s, also sent its body at that earlier time, and then took a block."""
     record.forwarded[0].sightings[0] = (time, "body", A)
@@ -182,6 +187,11 @@ CASES = {
     "refused and not told the fee": (lambda r: change(refuse_for_fee(r, None), pool_bytes=1800), {"wrong-answer"}),
     "funded, but refused": (lambda r: refuse(r, 422, "unfunded"), {"refused-needlessly"}),
     "funded by a block to come": (lambda r: amend(refuse(r, 422, "unfunded"), REFUSED, funded=3), set()),
+    "unfunded on both branches, and held between them": (lambda r: held_between_branches(r, funded=3), set()),
+    "funded on both branches, and held between them": (
+        lambda r: held_between_branches(r, funded=2), {"refused-needlessly"}),
+    "unfunded, and busy with no block under way": (
+        lambda r: amend(refuse(r, 503, "queue-full"), REFUSED, funded=3), {"refused-needlessly"}),
     "a cheat is refused": (lambda r: amend(refuse(r, code="queue-full"), REFUSED, role="flooder"), set()),
     "spam is acknowledged": (lambda r: change(r.submissions[0], junk="unfunded"), {
         "wrong-answer", "invalid", "forwarded-invalid"}),
