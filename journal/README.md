@@ -216,6 +216,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [Restarts name senders](bug-restarts-name-senders.md)
 - [A sender that can't see its payment return](bug-blind-sender.md)
 - [The leaks that the records admitted](bug-admitted-leaks.md)
+- [A clock that was put right froze a full node](bug-reload-in-one-step.md)
 - [What is left open](bug-left-open.md)
 - [A test of silent peers failed one time in twelve](bug-silent-peers-test.md)
 - [A sender handed a peer the same payment twice](bug-handed-over-twice.md)

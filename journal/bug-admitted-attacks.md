@@ -42,4 +42,4 @@ Each has a test in the suite `KnownIssue`.
 - **A cheat keeps pools apart**, so a shop's node stops watching, and a payment that was set aside comes late. The offers above cure only what a block had settled.
   A cheat can have its other entries set aside and opened again for nothing, so offering those would let it spend every honest link's budget. The ordinary tally would have to cover them, with a share for each sender. That was not built.
 - **A replayed stem shows a node's next hop** for that payer. A key's stems take one way on purpose, since a way that changes tells spies more. No cure was built.
-- **A fast clock is put right soon after a start.** The pool, the open entries and the policy are then all rebuilt in one step. Doing it in steps needs a `Policy` that can reload in steps. That was not built.
+- **A fast clock is put right soon after a start.** The node [no longer freezes](bug-reload-in-one-step.md), but it refuses wallets until it has read its pool again.

@@ -99,7 +99,8 @@ class Policy {
   virtual std::size_t most_in_stems(const Sender& /*sender*/) const { return SIZE_MAX; }
 
   // The pool holds entries that the policy has not been told of: at the start, or when a clock is put back.
-  // This calls `appended` for each that is not settled.
+  // This calls `appended` for each that is not settled. A policy may leave that to `work`. Until it has none
+  // left, the pool then takes only what is confirmed or set aside, and wallets are told to try again.
   virtual void reload();
   // The pool has a new entry, which is open. It was accepted, or is confirmed already, or is one of the
   // node's own that was deferred. The last kind must be set aside here.

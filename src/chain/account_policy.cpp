@@ -29,7 +29,6 @@ void AccountPolicy::reload() {
   previews_.clear();
   next_shard_.reset();
   if (started_ || settings().chain_ledger || ledger().height() > 0) start();
-  while (has_work()) work();
 }
 
 void AccountPolicy::start() {
@@ -305,6 +304,12 @@ void AccountPolicy::appended(Position position, const Header& header) {
   const Terms terms = Terms::of(header);
   heard_.remove(header);  // even if it is settled, since its block may be dropped
   if (terms.nonce < account(terms.payer).next_nonce) return;
+  // A review now would miss the payer's spends that have yet to be loaded.
+  if (settings().chain_ledger && !loading_.done()) {
+    if (fate_of(position) == Fate::kOpen) change_fate(position, Fate::kDeferred);
+    enrol(terms.payer).add_other(terms, position);
+    return review_later(terms.payer);
+  }
   if (const Payer* waiting = queue_.empty() ? nullptr : find(terms.payer);
       waiting != nullptr && waiting->queued)
     review(terms.payer);

@@ -394,8 +394,8 @@ TEST(KnownIssue, AReplayedStemDoesNotShowWhereANodeSentTheRealOne) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(shown, 10), "shown");
 }
 
-// With a full pool that takes seconds, and wallets wait.
-TEST(KnownIssue, AClockThatIsPutBackSoonAfterAStartHoldsUpNoWallet) {
+// With a full pool, one step would take seconds.
+TEST(LesserAttack, AClockThatIsPutBackSoonAfterAStartHoldsUpNoWallet) {
   TestNetwork network;
   Settings scaled = listening();
   scaled.scanned_at_once /= 100;
@@ -411,7 +411,58 @@ TEST(KnownIssue, AClockThatIsPutBackSoonAfterAStartHoldsUpNoWallet) {
     most_at_once = std::max(most_at_once, node.pool.entries_read - before);
   }
   ASSERT_EQ(node.pool.count(), 13'000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(most_at_once, 2 * scaled.scanned_at_once), "most_at_once");
+  EXPECT_LE(most_at_once, 2 * scaled.scanned_at_once);
+}
+
+// The last of its entries is a rival to the first. Its clock has just been put right.
+struct ClockPutBack {
+  ClockPutBack() {
+    for (std::uint64_t payer = 1; payer <= 4; ++payer) network.settle(node, funding(payer, kRich));
+    for (std::uint64_t payer = 1; payer <= 3; ++payer) network.inject(node, spends(payer, 0, 1000));
+    network.inject(node, {spend(1, 0, 1)});
+    node.clock_error = 30;
+    network.restart(node);
+    network.run(1s);
+    node.clock_error = 0;
+    EXPECT_TRUE(network.run_until([&] { return node.pool.count() == 3001; }, 1s));
+  }
+  static Settings scaled() {
+    Settings settings = chained();
+    settings.scanned_at_once /= 1000;
+    settings.reviewed_at_once /= 100;
+    return settings;
+  }
+
+  TestNetwork network;
+  TestNode& node = network.add(scaled());
+};
+
+TEST(LesserAttack, ANodeThatReloadsItsPoolInStepsGivesNoWrongAnswerMeanwhileAndMissesNothing) {
+  ClockPutBack put_back;
+  auto& [network, node] = put_back;
+  ASSERT_TRUE(node.relay->reviewing());
+  TestNode& leaf = network.add(chained(home()), {spend(4, 0)});
+  for (std::uint64_t payer = 1; payer <= 4; ++payer) network.settle(leaf, funding(payer, kRich));
+  network.dial(leaf, node);
+  for (TestNode* each : {&node, &leaf})
+    network.settle(*each, confirming({spend(3, 0)}, funding(3, kRich, 1)));
+  for (; node.relay->reviewing(); network.run(1ms)) {
+    ASSERT_FALSE(node.relay->policy().covered(spend(1, 0).id()));
+    ASSERT_FALSE(network.status(node).ready);
+  }
+  EXPECT_FALSE(node.relay->policy().covered(spend(1, 0).id()));
+  EXPECT_TRUE(node.relay->policy().covered(spend(2, 999).id()));
+  EXPECT_EQ(fate(node, spend(3, 0)), Fate::kConfirmed);
+  network.run(kPromised);
+  EXPECT_TRUE(node.has(spend(4, 0)) && leaf.has(spends(2, 0, 1000)) && leaf.has(spend(1, 0, 1)));
+  EXPECT_EQ(answer(network, node, spend(2, 1000)), "after-sync");
+}
+
+// It can't yet tell whether the payer can afford it.
+TEST(KnownIssue, AClockThatIsPutBackSoonAfterAStartGetsNoWalletRefused) {
+  ClockPutBack put_back;
+  const std::string told = answer(put_back.network, put_back.node, spend(4, 0));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(told, "after-sync"), "queue-full");
 }
 
 // A hundredth of a pool of 1.3 million, which differs in every minute, and a hundredth of the entries that a

@@ -26,14 +26,31 @@ class OpenEntries {
 
   // It keeps digests while this many entries are open.
   OpenEntries(const Pool& pool, std::size_t large) : pool_(&pool), large_(large) {
-    larkspur::scan(pool, pool.begin(), pool.end(), [&](Position position, const PoolEntry& entry) {
-      entry.fate == Fate::kOpen ? add(position, entry) : closed_.insert(position);
-      return true;
-    });
+    start_over();
+    load(SIZE_MAX);
     digest(pool.end(), SIZE_MAX);
   }
 
+  // Forgets everything, since the pool has old entries again. Those that `load` has yet to read are left out.
+  void start_over() {
+    minutes_.clear();
+    closed_ = {};
+    digested_ = 0;
+    unread_from_ = pool_->begin();
+    unread_to_ = pool_->end();
+  }
+  bool loading() const { return unread_from_ < unread_to_; }
+  void load(std::size_t most) {
+    const Position from = unread_from_;
+    unread_from_ += std::min<Position>(most, unread_to_ - from);
+    larkspur::scan(*pool_, from, unread_from_, [&](Position position, const PoolEntry& entry) {
+      entry.fate == Fate::kOpen ? add(position, entry) : closed_.insert(position);
+      return true;
+    });
+  }
+
   void add(Position position, const PoolEntry& entry) {
+    if (is_unread(position)) return;
     InMinute& minute = minutes_.try_emplace(minutes_.end(), entry.expiry)->second;  // mostly the last
     ++minute.count;
     minute.runs.insert(position / kRun);
@@ -41,6 +58,7 @@ class OpenEntries {
     if (position < digested_) minute.digest.change(entry.id, +1);
   }
   void remove(Position position, const PoolEntry& entry) {
+    if (is_unread(position)) return;
     InMinute& minute = minutes_[entry.expiry];
     if (position < digested_) minute.digest.change(entry.id, -1);
     if (--minute.count == 0) minutes_.erase(entry.expiry);
@@ -52,7 +70,7 @@ class OpenEntries {
   }
   // Adds up to `most` entries to the digests, of those before `end`.
   void digest(Position end, std::size_t most) {
-    if (pool_->count() < large_ || end <= digested_) return;
+    if (pool_->count() < large_ || end <= digested_ || loading()) return;
     scan([](Minute) { return true; }, digested_, end, most,
          [&](Position, const PoolEntry& entry) {
            minutes_[entry.expiry].digest.change(entry.id, +1);
@@ -102,11 +120,15 @@ class OpenEntries {
  private:
   static constexpr Position kRun = std::numeric_limits<std::uint64_t>::digits;  // a word of a `PositionSet`
 
+  bool is_unread(Position position) const { return position >= unread_from_ && position < unread_to_; }
+
   const Pool* pool_;
   std::size_t large_;
   boost::container::flat_map<Minute, InMinute> minutes_;
   PositionSet closed_;
   Position digested_ = 0;
+  Position unread_from_ = 0;
+  Position unread_to_ = 0;
 };
 
 }  // namespace larkspur
