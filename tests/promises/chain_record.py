@@ -167,14 +167,20 @@ class History:
             since = (since or post.answered) if holds(post.block) else None
         return since or time
 
+    def held(self, refusal):
+        """Whether this may be another refusal, which waited out its second for the next block of a new branch."""
+        if refusal.code != "queue-full" or refusal.answered - refusal.sent < 0.8:
+            return False
+        posts = self.blocks_posted(refusal.node, refusal.sent)
+        posts = [post for post in posts if post.sent <= refusal.answered]
+        dropped = any(before.block not in (post.parent, post.block) for before, post in zip(posts, posts[1:]))
+        return dropped and refusal.sent <= (posts[-1].answered or math.inf) + (5 if posts[-1].catching_up else 0.5)
+
     def excuses(self, refusal):
         """Its payer cheats, the node had not heard of its funds, or the chain had given its nonce to another."""
         if self.cheats(refusal.tx):
             return True
         views = self.views(refusal.node, refusal.sent, refusal.answered)
-        unfunded = (self.height[block] < self.chain.payments[refusal.tx].funded for block in views)
         if refusal.code == "unfunded":
-            return any(unfunded)
-        if refusal.code == "queue-full":  # A refusal that is held between the blocks of a new branch ends as this.
-            return len(views) > 1 and all(unfunded)
+            return any(self.height[block] < self.chain.payments[refusal.tx].funded for block in views)
         return refusal.code == "conflict" and any(self.fate(refusal.tx, block) == "replaced" for block in views)

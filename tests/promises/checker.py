@@ -1,6 +1,7 @@
 """Holds a record against the promises. Each check yields a `Violation` for what it finds broken."""
 
 import collections
+import dataclasses
 import itertools
 import math
 
@@ -91,21 +92,26 @@ def refusals(record):
             if total >= record.pool_bytes / 2:
                 half_full = min(half_full, one.sent)
     history = record.chain and History(record)
-    for one in record.submissions:
-        if one.junk or one.status in (None, 202) or (history and history.excuses(one)):
-            continue
+
+    def excused(one):
+        if history and history.excuses(one):
+            return True
+        if history and history.held(one) and any(excused(dataclasses.replace(one, status=status, code=code))
+                                                 for status, code in ((409, "conflict"), (422, "unfunded"))):
+            return True
         if one.status == 409:
-            excused = any(pooled.get((one.node, tx), math.inf) <= one.answered for tx in rivals.get(one.tx, ()))
-            excused = excused or _rival_may_have_been_unsynced(record, one, rivals.get(one.tx, ()), pooled)
-        elif one.code == "proxy-down":
-            excused = any(fault.start <= one.answered and one.sent <= fault.end + SLOWEST_PROXY_NEWS
-                          for fault in record.proxy_outages(one.node))
-        elif one.status in (402, 422):
-            excused = one.status == 402 and one.answered >= half_full
-        else:
-            overloaded = any(start <= one.answered and one.sent <= end for start, end in record.overloads)
-            excused = one.answered >= half_full or overloaded or record.disturbed(one.node, one.sent, one.answered)
-        if not excused:
+            shown = any(pooled.get((one.node, tx), math.inf) <= one.answered for tx in rivals.get(one.tx, ()))
+            return shown or _rival_may_have_been_unsynced(record, one, rivals.get(one.tx, ()), pooled)
+        if one.code == "proxy-down":
+            return any(fault.start <= one.answered and one.sent <= fault.end + SLOWEST_PROXY_NEWS
+                       for fault in record.proxy_outages(one.node))
+        if one.status in (402, 422):
+            return one.status == 402 and one.answered >= half_full
+        overloaded = any(start <= one.answered and one.sent <= end for start, end in record.overloads)
+        return one.answered >= half_full or overloaded or record.disturbed(one.node, one.sent, one.answered)
+
+    for one in record.submissions:
+        if not one.junk and one.status not in (None, 202) and not excused(one):
             yield Violation("refused-needlessly", one.node, one.tx, one.sent, one.code)
 
 

@@ -75,7 +75,7 @@ def drop_block_2(record):
 
 
 def held_between_branches(record, funded):
-    change(refuse(drop_block_2(record), 503, "queue-full", answered=146.3).submissions[-1], sent=145.5)
+    change(refuse(drop_block_2(record), 503, "queue-full", answered=146.4).submissions[-1], sent=145.5)
     return amend(record, REFUSED, funded=funded)
 
 
@@ -189,9 +189,9 @@ CASES = {
     "funded by a block to come": (lambda r: amend(refuse(r, 422, "unfunded"), REFUSED, funded=3), set()),
     "unfunded on both branches, and held between them": (lambda r: held_between_branches(r, funded=3), set()),
     "funded on both branches, and held between them": (
-        lambda r: held_between_branches(r, funded=2), {"refused-needlessly"}),
+        lambda r: held_between_branches(r, funded=1), {"refused-needlessly"}),
     "unfunded, and busy with no block under way": (
-        lambda r: amend(refuse(r, 503, "queue-full"), REFUSED, funded=3), {"refused-needlessly"}),
+        lambda r: amend(refuse(drop_block_2(r), 503, "queue-full", answered=150.9), REFUSED, funded=3), {"refused-needlessly"}),
     "a cheat is refused": (lambda r: amend(refuse(r, code="queue-full"), REFUSED, role="flooder"), set()),
     "spam is acknowledged": (lambda r: change(r.submissions[0], junk="unfunded"), {
         "wrong-answer", "invalid", "forwarded-invalid"}),
