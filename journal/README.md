@@ -243,3 +243,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [Peers' clocks kept an honest sale's count at 0](bug-peers-clocks-stop-a-count.md)
 - [Payments were late at a node whose chain's software started late](bug-late-chain.md)
 - [The archive slowed a start, and let repeats take too much](bug-faults-of-the-archive.md)
+- [A withholder kept a node from asking its inbound peers](bug-inbound-peers-never-asked.md)

@@ -192,6 +192,32 @@ TEST(MissedPayments, SevenPeersThatFakeACongestedLineDoNotKeepTheEighthFromBeing
   EXPECT_TRUE(network.run_until([&] { return shop.has(payment(1)); }, kPromised));
 }
 
+TEST(MissedPayments, AnOnlyOutboundPeerThatNeverAnswersDoesNotKeepInboundOnesFromBeingAsked) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  TestNode& holder = network.add(home(), {payment(1)});
+  confirm(network, {&node, &holder}, {payment(1)});
+  network.script(node, Direction::kOutbound);
+  network.dial(holder, node);
+  EXPECT_TRUE(network.run_until([&] { return node.has(payment(1)); }, kPromised / 2));
+}
+
+TEST(MissedPayments, InboundPeersAreSparedWhileAnOutboundOneBringsABacklog) {
+  TestNetwork network;
+  const auto paid = payments(0, 100);
+  const auto open = payments(1000, 4000);
+  TestNode& peer = *holders(network, 1, paid)[0];
+  network.inject(peer, open);
+  network.run(kSettle);
+  TestNode& node = network.add(listening());
+  TestNode& bystander = network.add(home(), paid);
+  confirm(network, {&node, &bystander}, paid);
+  network.dial(node, peer).back.bytes_per_second = 150'000;
+  TestLink& link = network.dial(bystander, node);
+  ASSERT_TRUE(network.run_until([&] { return node.has(paid); }, kReturn));
+  EXPECT_EQ(bodies_in(link.out), 0U);
+}
+
 TEST(MissedPayments, TheNewestAreAskedForFirst) {
   TestNetwork network;
   const auto paid = payments(0, 4000);

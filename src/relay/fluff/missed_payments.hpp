@@ -8,8 +8,8 @@
 //
 // Ids are kept in groups. Nobody is asked for 2 s, since a block can overtake a payment. After that each peer
 // works through the groups at its own pace, and leaves a group to whoever took it first for one second only.
-// Inbound peers are asked once half of the outbound ones have answered. After 10 s everybody is asked again,
-// since a payment may take that long to spread.
+// Inbound peers are asked once half of the outbound ones have answered, or after a second if those bring no
+// backlog. After 10 s everybody is asked again, since a payment may take that long to spread.
 //
 // What is still missing when all have answered again is a gap. A few peers can't put that off for long. Each
 // gets 10 s, and at least 5 s once half of the outbound peers have answered. What it brings earns it the time
@@ -57,6 +57,8 @@ class MissedPayments {
   // The same, but the disk has no room, so only shops have been shown it. It is then sought like a gap, and
   // is none. False if that is no news.
   bool shown(PeerId peer, const RawTx& raw);
+  // A source has brought part of a backlog, of any kind.
+  void source_brought(std::size_t bytes);
   // The ledger's memory has a limit too, so it is reminded of what peers are asked for. Whether that was
   // needed, since the last call. Those payments may have been declined meanwhile.
   bool poll_reminded() { return std::exchange(reminded_, false); }
@@ -115,6 +117,8 @@ class MissedPayments {
   void age(Group& group);
   std::size_t repeat_newest_gaps();
   void repeat_gaps();
+  // Whether the sources have had a second for it, and bring no other backlog either.
+  bool neglected(const Group& group) const;
   bool may_ask(PeerId peer, const Group& group, bool catching_up) const;
 
   Context context_;
@@ -126,6 +130,7 @@ class MissedPayments {
   PerPeer<Peer> peers_;
   Duration clock_{};
   Duration gained_at_{};
+  Duration sources_busy_until_{};
   Duration congested_at_{};
   Duration next_turn_at_{};
   std::uint64_t last_repeated_ = 0;  // a key of `groups_`
