@@ -244,3 +244,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [Payments were late at a node whose chain's software started late](bug-late-chain.md)
 - [The archive slowed a start, and let repeats take too much](bug-faults-of-the-archive.md)
 - [A withholder kept a node from asking its inbound peers](bug-inbound-peers-never-asked.md)
+- [A new link was offered a payment twice](bug-offered-twice.md)

@@ -365,6 +365,25 @@ TEST(LesserAttack, ACheatThatKeepsPoolsApartMakesNoPaymentLateWhoseBlockIsDroppe
   EXPECT_TRUE(pools.network.run_until([&] { return pools.leaf.has(pools.sale); }, kPromised));
 }
 
+TEST(LesserAttack, WhatANewLinkWasOfferedIsNotOfferedAgainWhenItsBlockIsDropped) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  network.settle(node, funding(1, kRich));
+  network.script(node, kOutbound);
+  network.run(5s);
+  const RawTx sale = spend(1, 0);
+  network.inject(node, {sale});
+  TestLink& link = network.script(node, kInbound, 0, false);
+  network.say(link, wire::Subscribe{.offer = wire::kAllSlices});
+  network.run(1s);
+  network.settle(node, confirming({sale}));
+  network.drop_blocks(node, 1);
+  network.run(2 * tuning::kWaitForWholeTally);
+  std::size_t offered = 0;
+  for (const wire::Offer& offer : link.out.all<wire::Offer>()) offered += offer.ids.size();
+  EXPECT_EQ(offered, 1);
+}
+
 TEST(KnownIssue, ACheatThatKeepsPoolsApartStopsNoShopWatchingAndDelaysNothingThatWasSetAside) {
   PoolsKeptApart pools;
   pools.settle(funding(2, 0));
