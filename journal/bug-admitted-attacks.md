@@ -40,6 +40,8 @@ Each has a test in the suite `KnownIssue`.
   All ask for the same, and the upload can't serve them all in 30 s. So in some run the honest one is late, whatever the order of service.
 - **A stranger at a node's own address** gets it banned, leaves it a debt, or takes its slots. The public node sees the same in a run where both callers are the stranger, and must then limit them.
 - **A cheat keeps pools apart**, so a shop's node stops watching, and a payment that was set aside comes late. The offers above cure only what a block had settled.
-  A cheat can have its other entries set aside and opened again for nothing, so offering those would let it spend every honest link's budget. The ordinary tally would have to cover them, with a share for each sender. That was not built.
+  We tried offering every entry that is open again. The test's payment then came in time, and no other test of the relay failed, but the shop's node still did not watch.
+  We did not keep that. A cheat can have its own entries opened again for nothing, so it could fill the 4,096 offers, and crowd out a dropped block's payments too.
+  The ordinary tally would have to cover them, with a share for each sender. That was not built.
 - **A replayed stem shows a node's next hop** for that payer. A key's stems take one way on purpose, since a way that changes tells spies more. No cure was built.
 - **A fast clock is put right soon after a start.** The node [no longer freezes](bug-reload-in-one-step.md), but it refuses wallets until it has read its pool again.
