@@ -245,3 +245,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [The archive slowed a start, and let repeats take too much](bug-faults-of-the-archive.md)
 - [A withholder kept a node from asking its inbound peers](bug-inbound-peers-never-asked.md)
 - [A new link was offered a payment twice](bug-offered-twice.md)
+- [A short partition made a public node throttle itself](bug-outage-taken-for-a-queue.md)

@@ -135,6 +135,10 @@ TEST(SwarmFinding, PaymentsAreInTimeAtANodeWhoseChainStartsLate) {
     expect_promises_kept(random_scenario(seed, Cheats::kAlways));
   for (const std::uint64_t seed : {9110361, 9110432}) expect_promises_kept(scenario_at_the_edges(seed));
 }
+TEST(SwarmFinding, AShortPartitionIsNotTakenForAFullUpload) {
+  Scenario scenario = random_scenario(820187);
+  for (scenario.seed = 1; scenario.seed <= 10; ++scenario.seed) expect_promises_kept(scenario);
+}
 TEST(SwarmFinding, RivalsMayStayCoveredWhileABacklogFillsThePools) {
   Scenario scenario = random_scenario(120, Cheats::kAlways);
   scenario.network.pool_mb = 0.1;

@@ -65,13 +65,14 @@ void Upload::tick(Time now) {
   for (const Lane lane : {Lane::kFresh, Lane::kBacklog}) links_.wake(peer, lane);
 }
 
-bool Upload::seems_full(Time now) const {
+bool Upload::seems_full(Time now, Time asked_since) const {
   std::size_t talking = 0;
   std::size_t late = 0;
   for (const PeerId peer : links_.outbound()) {
     const Link& link = links_[peer];
     if (!link.round_trip || now - link.heard_at > tuning::kBackedUp) continue;
     ++talking;
+    if (link.measured_from < asked_since) continue;
     late += link.queueing() >= tuning::kBackedUp || *link.round_trip >= tuning::kSlowLink ? 1 : 0;
   }
   return links_.backed_up() && 2 * late > talking && rate() > tuning::kLeastCapacity;
@@ -124,8 +125,9 @@ void Upload::look_for_queues(Time now, Duration elapsed) {
   const bool full = now - stalled_at_ > tuning::kUsualSpread + tuning::kBackedUp && seems_full(now);
   if (full) shed(now);
   full_since_ = full ? std::min(full_since_, now) : links_.backed_up() ? full_since_ : kNever;
-  const bool hidden =
-      full && full_since_ <= now - tuning::kSlowLink && rate() < tuning::kSlowUpload && !limit_;
+  // An outage makes the answers late that it catches. Only a queue makes the next ones late too.
+  const bool hidden = full && full_since_ <= now - tuning::kSlowLink && rate() < tuning::kSlowUpload &&
+                      !limit_ && seems_full(now, full_since_);
   if (hidden || (links_.backed_up() && 2 * blocked_lately_ > sent_lately_)) {
     const double carried = std::max(rate(), tuning::kLeastCapacity);
     if (!limit_ || carried < limit_->rate) {

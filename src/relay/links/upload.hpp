@@ -57,7 +57,7 @@ class Upload {
     Time backed_up_at;
   };
 
-  bool seems_full(Time now) const;
+  bool seems_full(Time now, Time asked_since = kLongAgo) const;
   void look_for_queues(Time now, Duration elapsed);
   void shed(Time now);
   void adjust(Time now);
