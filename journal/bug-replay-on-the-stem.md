@@ -8,7 +8,7 @@ That also found one public sender in eight: those that would relay their own key
 **Fix.** The limit now lies with the node that sends. A relay passes two copies to its next hop, whichever links they came by, and a sender's own copy is not counted where it starts.
 So a replay through the sender fares exactly as one through a bystander. A stem that is replayed on a hundred links is now passed on twice, and not a hundred times.
 
-A spy on the stem can still count copies, and so find the *relays* before it. Any limit on repeats shows that, and with no limit one link could flood a route for free.
+A spy on the stem can still count copies, and so find the *relays* before it. Any limit on repeats shows that, and with no limit one link could flood a route for free. `KnownIssue.AReplayedStemDoesNotShowWhetherARelayHeldIt` shows it.
 So the simulator's spies now have this attack. With `traces = true` they are told every relay that a stem came by, and the estimators use that.
 
 **Test.** `Embargo.ASpyOnTheStemCannotTellTheSenderFromABystanderByReplayingItThroughThem`, `Embargo.AStemIsPassedOnTwiceAtMost…` and `Teeth.SpiesThatTraceAStemBackNameMorePublicSenders`.

@@ -10,6 +10,6 @@ A hostile outbound peer could still do the same. But an old payment is no news t
 A delivery now counts only for the share of recent entries that the median outbound peer's last tally showed.
 
 That evidence takes about three seconds, and during a catch-up there is none. But each subscribed peer's pushes and offers show the network's rate by themselves, at once.
-So deliveries also count for no more than one and a half times what the median peer tells of. That needs three outbound peers. The cost is that a node whose peers mostly lag far behind sees an overload later.
+So deliveries also count for no more than one and a half times what the median peer tells of. That needs three outbound peers, as `KnownIssue.AReplayAtANodeWithTwoOutboundPeers…` shows. The cost is that a node whose peers mostly lag far behind sees an overload later.
 
 **Test.** The suite `TraitorsReplay`, `Replay.OfWhatALaggingChainHasYetToConfirmGetsNoWalletRefused` and `OneTraitor.CannotGetASteadyWalletRefusedByReplayingWhatALaggingChainHasYetToConfirm`.

@@ -188,7 +188,9 @@ CASES = {
     "funded, but refused": (lambda r: refuse(r, 422, "unfunded"), {"refused-needlessly"}),
     "funded by a block to come": (lambda r: amend(refuse(r, 422, "unfunded"), REFUSED, funded=3), set()),
     "unfunded on both branches, and held between them": (lambda r: held_between_branches(r, funded=3), set()),
-    "funded on both branches, and held between them": (
+    "funded on both branches but not at the fork, and held between them": (
+        lambda r: held_between_branches(r, funded=2), set()),
+    "funded before the fork, and held between the branches": (
         lambda r: held_between_branches(r, funded=1), {"refused-needlessly"}),
     "unfunded, and busy with no block under way": (
         lambda r: amend(refuse(drop_block_2(r), 503, "queue-full", answered=150.9), REFUSED, funded=3), {"refused-needlessly"}),

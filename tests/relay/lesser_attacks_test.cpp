@@ -413,6 +413,29 @@ TEST(KnownIssue, AReplayedStemDoesNotShowWhereANodeSentTheRealOne) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(shown, 10), "shown");
 }
 
+// A node passes two copies of a stem on. So of two replays, one that had it already passes on only one.
+TEST(KnownIssue, AReplayedStemDoesNotShowWhetherARelayHeldIt) {
+  const auto replays_passed_on = [](bool held) {
+    TestNetwork network;
+    TestNode& node = network.add(listening());
+    const auto hops = network.scripts(node, kOutbound, 8);
+    const auto senders = network.scripts(node, kInbound, 3);
+    network.run(1s);
+    const auto copies_after_stem_from = [&](TestLink& sender) {
+      network.say(sender, wire::Stem{{payment(1)}, 2});
+      network.run(20ms);
+      std::size_t copies = 0;
+      for (TestLink* hop : hops) copies += hop->out.all<wire::Stem>().size();
+      return copies;
+    };
+    const std::size_t before = held ? copies_after_stem_from(*senders[0]) : 0;
+    copies_after_stem_from(*senders[1]);
+    return copies_after_stem_from(*senders[2]) - before;
+  };
+  ASSERT_EQ(replays_passed_on(false), 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(replays_passed_on(true), 2), "replays_passed_on");
+}
+
 // With a full pool, one step would take seconds.
 TEST(LesserAttack, AClockThatIsPutBackSoonAfterAStartHoldsUpNoWallet) {
   TestNetwork network;

@@ -1,5 +1,7 @@
 // One traitor among a node's eight outbound peers: journal/one-fluff.md. Nothing that it says or withholds
 // may delay, switch off or outvote what the others offer.
+#include <gtest/gtest-spi.h>
+
 #include "tests/relay/chained.hpp"
 #include "tests/relay/star.hpp"
 
@@ -380,11 +382,11 @@ TEST(TraitorsReplay, GetsNoWalletRefusedThatStartsJustAsItDoes) {
 }
 
 // It hands over the backlog as if it were new, while no ordinary tally can show otherwise.
-TEST(TraitorsReplay, DuringACatchUpGetsNoSteadyWalletRefused) {
+int refused_while_a_traitor_replays_a_backlog(int honest_peers) {
   TestNetwork network;
   const auto old = payments(1'000'000, 20'000);
   TestNode& node = network.add(ReplayByATraitor::touchy(listening()));
-  for (int honest = 0; honest < 3; ++honest)
+  for (int honest = 0; honest < honest_peers; ++honest)
     network.dial(node, network.add(listening(), old)).back.bytes_per_second = 10'000;
   TestLink& traitor = dial_traitor(network, node);
   answer_from(network, traitor);
@@ -393,7 +395,17 @@ TEST(TraitorsReplay, DuringACatchUpGetsNoSteadyWalletRefused) {
     if (step >= 300) network.say(traitor, wire::Bodies{{&old[step * 10], &old[step * 10 + 10]}});
     refused += network.submit(node, payment(step)) ? 0 : 1;
   }
-  EXPECT_EQ(refused, 0);
+  return refused;
+}
+
+TEST(TraitorsReplay, DuringACatchUpGetsNoSteadyWalletRefused) {
+  EXPECT_EQ(refused_while_a_traitor_replays_a_backlog(3), 0);
+}
+
+// Two peers have no majority that could tell the network's true rate.
+TEST(KnownIssue, AReplayAtANodeWithTwoOutboundPeersGetsNoWalletRefused) {
+  const int refused = refused_while_a_traitor_replays_a_backlog(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
 }
 
 // The payments take 72% of the line. The traitor adds half a line's worth, and has savings for 40 s.

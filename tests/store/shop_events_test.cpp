@@ -710,6 +710,27 @@ TEST_F(OneSkippedSale, ListedPaymentsOfNewAccountsDoNotMakeUpForIt) {
   EXPECT_THAT(news(), IsEmpty());
 }
 
+// How many ids a snapshot has to spare is in memory alone.
+TEST(KnownIssue, ListedPaymentsOfNewAccountsHideNoSaleThoughTheNodeRestartsBeforeItHasThem) {
+  const auto is_a_gap = [](bool restarts) {
+    FragileFolder folder;
+    std::optional<Life> life(std::in_place, folder);
+    Cursor cursor;
+    life->news(cursor);
+    const Sender known = make({.payer = 7}).sender();
+    const Transaction other = make({.serial = 73, .nonce = 0, .payer = 8});
+    life->take({.height = 1, .accounts = {{known, {9, 0}}}});
+    life->take({50, {other.id()}, {{known, {5, 1}}, {other.sender(), {5, 1}}}});
+    EXPECT_THAT(life->news(cursor), IsEmpty());
+    if (restarts) life.emplace(folder);
+    life->pool.append(other, true);
+    life->pool.settle(0, Fate::kConfirmed);
+    return std::ranges::count(life->news(cursor), kGap) > 0;
+  };
+  ASSERT_TRUE(is_a_gap(false));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_a_gap(true)), "is_a_gap");
+}
+
 TEST_F(OneSkippedSale, ASnapshotThatListsEveryPaymentIsNoGapWhateverNonceItOpensAnAccountAt) {
   const Transaction other = make({.serial = 73, .nonce = 700, .payer = 8});
   life->take({50, {sale.id(), other.id()}, {{sale.sender(), {5, 1}}, {other.sender(), {5, 701}}}});
