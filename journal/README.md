@@ -246,3 +246,6 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A withholder kept a node from asking its inbound peers](bug-inbound-peers-never-asked.md)
 - [A new link was offered a payment twice](bug-offered-twice.md)
 - [A short partition made a public node throttle itself](bug-outage-taken-for-a-queue.md)
+- [Retries and probes kept a slow Tor clogged for ever](bug-retries-kept-a-slow-tor-clogged.md)
+- [Some payments through Tor kept to too few routes](bug-tor-keys-kept-too-few-routes.md)
+- [A lying seed and a round of bad exits chose nearly all of a sender's recipients](bug-two-liars-filled-the-list.md)

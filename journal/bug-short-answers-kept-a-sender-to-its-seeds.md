@@ -13,6 +13,6 @@ Giving everybody the same 32 was not taken. Two seeds' short lists hardly overla
 Two liars of six are enough here, because honest seeds name different quarters of the network, and so a larger quorum would leave the liars the same choice. [The threat model](../docs/threat-model.md) says so.
 
 **What is left.** Bad exits can stand in for the second liar. With a tenth of the exits hostile, they win about one round in 2,000. Swarm seed 9506 had such a sender, and one late payment.
-More circuits in a round would make that rarer, and seeds that sign their answers would end it. Neither was built. `KnownIssue.OneLyingSeedAndOneRoundOfBadExitsAddNoRecipient` shows it.
+[Two liars can no longer fill the list](bug-two-liars-filled-the-list.md).
 
 **Test.** `ProxiedPayments.ANewNodeGetsItsRecipientsThoughEverySeedCutsItsAnswersShortAndAnExitLies`, and on real processes `test_a_flood_at_the_seeds_stops_no_new_sender_that_uses_tor`.

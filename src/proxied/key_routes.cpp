@@ -18,6 +18,7 @@ constexpr Duration kStuckAfter = std::chrono::seconds(3);
 // By then a payment that is not back has been queued anew.
 constexpr Duration kKeepsTryingFor = 2 * tuning::kPromisedSpread;
 constexpr std::size_t kMostAnswering = 8;
+constexpr Duration kAnsweringFor = tuning::kPromisedSpread;
 constexpr std::size_t kMostHistories = 65'536;
 
 }  // namespace
@@ -38,8 +39,9 @@ KeyRoutes::History& KeyRoutes::history_of(const Sender& sender) {
 std::optional<Destination> KeyRoutes::next_recipient(Time now, const Sender& sender, Key& key) const {
   std::vector<Destination> in_use;
   std::ranges::transform(key.routes, std::back_inserter(in_use), &Route::to);
-  for (const Destination& to : answering_) {
-    if (now >= key.stranded_at && std::ranges::find(in_use, to) == in_use.end()) return to;
+  for (const auto& [to, at] : answering_) {
+    if (now < key.stranded_at || now >= at + kAnsweringFor) break;
+    if (std::ranges::find(in_use, to) == in_use.end()) return to;
   }
   const auto choice = recipients_.next(sender, key.last_rank, in_use);
   if (!choice) return std::nullopt;
@@ -120,8 +122,9 @@ void KeyRoutes::widen(Time now, const Sender& sender) {
 }
 
 void KeyRoutes::hurry(Time now, const Sender& sender) {
-  history_of(sender).wide = true;
-  keys_[sender].stranded_at = now;
+  Key& key = keys_[sender];
+  key.used_at = key.stranded_at = now;
+  widen(now, sender);
 }
 
 void KeyRoutes::renew(Time now, const Sender& sender) {
@@ -184,16 +187,19 @@ void KeyRoutes::failed(Time now, const Delivery& delivery) {
 }
 
 void KeyRoutes::stalled(Time now, Delivery& delivery) {
-  heard_from(delivery.to, false);
+  heard_from(now, delivery.to, false);
   Key* key = key_of(delivery);
   for (const Parcel& parcel : std::exchange(delivery.parcels, {})) {
     if (key != nullptr && now < parcel.until) enqueue(now, *key, delivery.route, parcel);
   }
+  if (key == nullptr || now >= key->stranded_at) return;
+  const auto hangs = [&](const Route& route) { return route.failures > 0 || now >= route.stuck_at; };
+  if (2 * std::ranges::count_if(key->routes, hangs) > std::ssize(key->routes)) widen(now, delivery.key);
 }
 
-void KeyRoutes::heard_from(const Destination& to, bool answered) {
-  std::erase(answering_, to);
-  if (answered) answering_.insert(answering_.begin(), to);
+void KeyRoutes::heard_from(Time now, const Destination& to, bool answered) {
+  std::erase_if(answering_, [&](const auto& each) { return each.first == to; });
+  if (answered) answering_.emplace(answering_.begin(), to, now);
   if (answering_.size() > kMostAnswering) answering_.pop_back();
 }
 

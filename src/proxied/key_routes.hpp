@@ -10,7 +10,9 @@
 // trying until one answers, since nodes that are away may return at any moment.
 //
 // A key is *stranded* while none of its routes gets an answer. Most nodes may then be away. So it turns first
-// to the recipients that have lately answered any visit of this node.
+// to the recipients that have answered any visit of this node in the last few seconds. Those may see that two
+// keys share a node, so older answers don't count. A key is also widened if most of its routes hang while
+// another is answered, since that one may lead to a spy.
 //
 // Spies can see which payment widened a key, and which nodes lacked that one. The more payments could have
 // done so, the fewer nodes fit. So only a key's first eight may. After those it gains the routes to the
@@ -77,7 +79,7 @@ class KeyRoutes {
   // Queues its payments again, without waiting for the visit to fail.
   void stalled(Time now, Delivery& delivery);
   // How any visit went, with payments or without.
-  void heard_from(const Destination& to, bool answered);
+  void heard_from(Time now, const Destination& to, bool answered);
   // When `poll` has something, or has had since.
   Time next_due() const { return std::min({ready_since_, due_.deadline(), repeats_.deadline()}); }
   // Drops whatever waits, and every circuit.
@@ -131,7 +133,7 @@ class KeyRoutes {
   Timers<RawTx> repeats_;
   std::map<Sender, History> histories_;
   Fifo<Sender> oldest_histories_;
-  std::vector<Destination> answering_;  // the latest first
+  std::vector<std::pair<Destination, Time>> answering_;  // and when; the latest first
   Time swept_at_ = kLongAgo;
   std::uint64_t circuits_ = 0;
 };

@@ -20,6 +20,11 @@ class ProxyHealth {
   // circuits. So this many begin together, in a doubt and when the proxy takes connections again.
   static constexpr unsigned kProbesAtOnce = 24;
   static constexpr Duration kBetweenProbes = std::chrono::milliseconds(125);
+  // A slow proxy may build fewer circuits than that, and every probe would then time out in its queue. So
+  // after each long stretch they slow down, until all that were queued have been given up.
+  static constexpr unsigned kProbesInAStretch = 400;
+  static constexpr unsigned kSlowProbes = 15;
+  static constexpr Duration kBetweenSlowProbes = std::chrono::seconds(1);
 
   bool down() const { return down_; }
 
@@ -40,7 +45,8 @@ class ProxyHealth {
     if (!reachable_ || now < probe_at_) return false;
     // Counted from here, so that a node that was frozen does not blame the proxy.
     if (++probes_ == 1) down_at_ = now + kLongestSilence - kSilenceBeforeProbing;
-    probe_at_ = probes_ < kProbesAtOnce ? now : now + kBetweenProbes;
+    const bool slow = probes_ % (kProbesInAStretch + kSlowProbes) >= kProbesInAStretch;
+    probe_at_ = probes_ < kProbesAtOnce ? now : now + (slow ? kBetweenSlowProbes : kBetweenProbes);
     return true;
   }
   Time next_probe() const { return reachable_ ? probe_at_ : kNever; }

@@ -39,6 +39,39 @@ std::vector<NetAddress> in_at_least(std::ptrdiff_t needed, std::span<const std::
   return chosen;
 }
 
+// The addresses that two of these sorted lists have, less those of any pair that agrees suspiciously well.
+std::vector<NetAddress> vouched_for(std::span<const std::vector<NetAddress>> lists) {
+  struct Pair {
+    std::size_t one = 0, other = 0;
+    std::vector<NetAddress> common;
+    bool has(std::size_t list) const { return list == one || list == other; }
+  };
+  // With fewer lists, one liar could have honest pairs dropped.
+  if (lists.size() < 4) return in_at_least(2, lists);
+  std::vector<Pair> pairs;
+  for (std::size_t one = 0; one < lists.size(); ++one) {
+    for (std::size_t other = 0; other < one; ++other) {
+      Pair& pair = pairs.emplace_back(Pair{one, other});
+      std::ranges::set_intersection(lists[one], lists[other], std::back_inserter(pair.common));
+    }
+  }
+  const std::vector<NetAddress> in_three = in_at_least(3, lists);
+  std::vector<NetAddress> chosen = in_three;
+  for (const Pair& pair : pairs) {
+    // Liars must have no say in their own measure, but of four lists the other two may include one.
+    std::size_t usual = 0;
+    for (const Pair& each : pairs) {
+      if (lists.size() == 4 ? &each != &pair : !each.has(pair.one) && !each.has(pair.other))
+        usual = std::max(usual, each.common.size());
+    }
+    std::vector<NetAddress> theirs_alone;
+    std::ranges::set_difference(pair.common, in_three, std::back_inserter(theirs_alone));
+    if (theirs_alone.size() <= 2 * usual) std::ranges::copy(theirs_alone, std::back_inserter(chosen));
+  }
+  std::ranges::sort(chosen);
+  return chosen;
+}
+
 }  // namespace
 
 Recipients::Recipients(Time now, std::size_t seeds, bool local_addresses, ByteView saved, Random& random)
@@ -162,7 +195,7 @@ void Recipients::count_votes() {
   std::erase(lists, std::vector<NetAddress>{});
   if (lists.size() < quorum) lists.clear();
   all_.clear();
-  for (const NetAddress& address : in_at_least(seeds_.size() > 1 ? 2 : 1, lists)) {
+  for (const NetAddress& address : seeds_.size() > 1 ? vouched_for(lists) : in_at_least(1, lists)) {
     if (address != own_) all_.emplace_back(address);
   }
   if (all_.size() >= kEnough) return;

@@ -11,6 +11,10 @@
 // Nobody is authenticated, so a bad exit can answer in a seed's place. A seed is therefore asked in *rounds*,
 // by five circuits at once, and is taken to have named what four of them bring.
 //
+// Bad exits still win a round now and then, and so make a second liar. But honest lists overlap about
+// equally. So what only one pair of seeds names is dropped, if it is over twice as much as any two others
+// share. That takes four lists.
+//
 // Honest seeds give everybody the same answer, so all nodes have much the same list. Each seed is asked again
 // at random times, which have nothing to do with the node's payments or restarts.
 //

@@ -38,7 +38,7 @@ bool Visitor::begin_next(Time now) {
     begin(now, ask, {.to = *seed, .circuit = ask->circuit});
     return true;
   }
-  if (const auto ask = further_asks_.poll(now)) {
+  if (const auto ask = has_room_to_ask() ? further_asks_.poll(now) : std::nullopt) {
     begin(now, *ask, {.to = (*ask)->seed, .circuit = (*ask)->circuit}, false);
     return true;
   }
@@ -54,6 +54,7 @@ bool Visitor::begin_next(Time now) {
 
 void Visitor::tick(Time now) {
   health_.tick(now);
+  queue_.running(now);
   if (health_.down()) routes_.clear();
   // In a clogged proxy a visit is only waiting its turn.
   clogged_ = queue_.clogged(now);
@@ -68,9 +69,8 @@ void Visitor::tick(Time now) {
 Time Visitor::deadline() const {
   const Time timers = std::min(health_.deadline(), clogged_ ? kNever : stalls_.deadline());
   if (open_.size() >= most_open_) return timers;
-  const Time due = health_.down()
-                       ? kNever
-                       : std::min({recipients_.deadline(), further_asks_.deadline(), routes_.next_due()});
+  const Time ask = has_room_to_ask() ? further_asks_.deadline() : kNever;
+  const Time due = health_.down() ? kNever : std::min({recipients_.deadline(), ask, routes_.next_due()});
   return std::min({timers, health_.next_probe(), std::max(due, queue_.free_at())});
 }
 
@@ -87,8 +87,8 @@ void Visitor::ended(Time now, VisitId id, const VisitResult& result) {
   if (visit.empty()) return;
   if (const auto* ask = std::get_if<Ask>(&visit.mapped().errand)) ask_ended(now, *ask, result);
   const auto* delivery = std::get_if<KeyRoutes::Delivery>(&visit.mapped().errand);
-  queue_.ended(id, result.has_value());
-  routes_.heard_from(visit.mapped().to, result.has_value());
+  queue_.ended(now, id, result.has_value());
+  routes_.heard_from(now, visit.mapped().to, result.has_value());
   if (result) {
     ++answered_;
     health_.visit_answered();

@@ -50,6 +50,8 @@ class Visitor {
   void begin(Time now, Errand errand, ProxyVisit visit, bool new_circuit = true);
   // Returns whether there was one.
   bool begin_next(Time now);
+  // Seeds can call for hundreds of further visits, and let them hang.
+  bool has_room_to_ask() const { return 2 * open_.size() < most_open_; }
   void ask_ended(Time now, const Ask& ask, const VisitResult& result);
 
   Random random_;

@@ -91,7 +91,7 @@ struct ProxiedNode : Watched {
   std::map<TxId, Transaction> outbox;
   std::vector<Transaction> unsynced;
   std::set<TxId> acknowledged;
-  std::set<TxId> handed_over;  // by a visit that is answered
+  std::map<TxId, Time> handed_over;  // by a visit that is answered, and when at the earliest
   Bytes recipients;
   bool outbox_syncs = true;
   bool pool_syncs = true;
@@ -128,16 +128,19 @@ struct ProxiedNode : Watched {
     VisitResult result = wire::Addresses{.addresses = public_addresses(0, seen.wanted > 0 ? seeds_name : 0)};
     if (seen.wanted > 0) alter_answer(visit.circuit, result->addresses);
     if (const auto failure = fails(visit.to)) result = tl::unexpected(*failure);
-    if (circuits_.insert(visit.circuit).second)
+    // The proxy can't foresee a timeout. It skips only a visit that is given up before its turn.
+    const Time timeout = network.time() + ProxyVisit::kTimeout;
+    if (circuits_.insert(visit.circuit).second && proxy_free_at < timeout)
       proxy_free_at = std::max(proxy_free_at, network.time()) + circuit_takes;
     Time ends = std::max(proxy_free_at, network.time()) + visit_takes;
-    if (const Time timeout = network.time() + ProxyVisit::kTimeout;
-        ends > timeout || (failures_hang && !result)) {
-      proxy_free_at -= circuit_takes;
+    if (ends > timeout || (failures_hang && !result)) {
       ends = timeout;
       result = tl::unexpected(VisitFailure::kNoAnswer);
     }
-    if (result) handed_over.insert(seen.ids.begin(), seen.ids.end());
+    for (const TxId& id : result ? seen.ids : std::vector<TxId>{}) {
+      Time& earliest = handed_over.try_emplace(id, ends).first->second;
+      earliest = std::min(earliest, ends);
+    }
     open.emplace(ends, std::pair(visit.id, result));
   }
 

@@ -347,6 +347,130 @@ TEST(ProxiedPayments, APaymentThatWaitedForTheProxyGoesByAllRoutesAtOnce) {
   EXPECT_GE(world.carrying(kSecret).size(), KeyRoutes::kWideRoutes);
 }
 
+TEST(ProxiedPayments, APaymentThatIsTakenJustAsTheProxyReturnsGoesByAllOfItsKeysRoutes) {
+  ProxiedNode world;
+  world.submit(payment(1));
+  world.run(1s);
+  world.own->proxy_tested(world.now(), false);
+  world.run(5s + 100ms);
+  world.own->proxy_tested(world.now(), true);
+  while (world.own->status().proxy_down) world.run(10ms);
+  ASSERT_EQ(world.submit(payment(2)), "after-sync");
+  world.run(10ms);
+  ASSERT_EQ(world.carrying(payment(2)).size(), KeyRoutes::kUsualRoutes);
+  world.run(KeyRoutes::kPatience + 1s);
+  EXPECT_GE(all_of(world.carrying(payment(2)), &Visited::to).size(), KeyRoutes::kWideRoutes);
+}
+
+TEST(ProxiedPayments, ABusyKeyIsWidenedWhenMostOfItsRecipientsAreAwayWhateverComesBack) {
+  for (const bool comes_back : {false, true}) {
+    ProxiedNode world;
+    for (const RawTx& raw : payments(0, KeyRoutes::kPaymentsThatMayWiden)) {
+      world.submit(raw);
+      world.run(10ms);
+      world.bring_back(raw);
+    }
+    world.run(10s);
+    world.failures_hang = true;
+    world.fails = [](const Destination& to) {
+      return to == Destination(SeedIndex{0}) ? std::nullopt : std::optional(VisitFailure::kNoAnswer);
+    };
+    const RawTx last = payment(KeyRoutes::kPaymentsThatMayWiden);
+    world.submit(last);
+    world.run(1s);
+    if (comes_back) world.bring_back(last);
+    world.run(KeyRoutes::kPatience);
+    EXPECT_EQ(all_of(world.carrying(last), &Visited::to).size(),
+              KeyRoutes::kUsualRoutes + KeyRoutes::kWideRoutes + ProxiedNode::kSeeds);
+  }
+}
+
+TEST(ProxiedPayments, ProbesDoNotKeepASlowProxyDownForEver) {
+  ProxiedNode world;
+  world.own->proxy_tested(world.now(), false);
+  world.circuit_takes = 250ms;
+  world.proxy_free_at = world.network.time() + 20s;  // it takes connections while it is still starting
+  world.own->proxy_tested(world.now(), true);
+  world.run(70s);
+  EXPECT_EQ(world.submit(kSecret), "after-sync");
+}
+
+TEST(ProxiedPayments, QuestionsThatHangAtTheSeedsLeaveRoomForPayments) {
+  ProxiedNode world;
+  world.most_visits = 200;
+  world.seeds_name = AddressServer::kShortAnswer;
+  world.recipients.clear();
+  world.restart_all();
+  world.run(100ms);
+  world.failures_hang = true;
+  world.fails = [](const Destination& to) {
+    return std::holds_alternative<SeedIndex>(to) ? std::optional(VisitFailure::kNoAnswer) : std::nullopt;
+  };
+  world.run(1s);
+  world.submit(kSecret);
+  world.run(100ms);
+  EXPECT_EQ(world.carrying(kSecret).size(), ProxiedNode::kSeeds);
+}
+
+// How many recipients get payments of two keys, if the second pays so much later, and Tor is then slow.
+std::size_t recipients_of_both_keys(Duration later) {
+  ProxiedNode world;
+  world.submit(make({.payer = 1}));
+  world.run(1s);
+  world.bring_back(make({.payer = 1}));
+  world.run(later);
+  world.visit_takes = 5s;
+  world.submit(make({.payer = 2}));
+  world.run(KeyRoutes::kPatience + 500ms);
+  const auto first = all_of(world.carrying(make({.payer = 1})), &Visited::to);
+  return std::ranges::count_if(all_of(world.carrying(make({.payer = 2})), &Visited::to),
+                               [&](const Destination& to) { return first.contains(to); });
+}
+
+TEST(ProxiedPayments, AStrandedKeyDoesNotTurnToTheRecipientsOfAKeyThatPaidLongBefore) {
+  EXPECT_EQ(recipients_of_both_keys(10s), 0);
+}
+
+TEST(KnownIssue, AStrandedKeyDoesNotShareTheRecipientsOfAKeyThatHasJustPaid) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(recipients_of_both_keys(1s), 0), "");
+}
+
+TEST(ProxiedPayments, ASlowProxyThatPausesIsNotKeptCloggedByRetries) {
+  for (const int circuits_a_second : {5, 10, 30}) {
+    ProxiedNode world;
+    world.circuit_takes = Duration(1s) / circuits_a_second;
+    world.visit_takes = 1500ms;
+    std::vector<std::pair<RawTx, Time>> waiting;
+    const Time start = world.network.time(), recovered = start + 60s;
+    world.proxy_free_at = start + 5s;
+    // New keys take 40% of its circuits.
+    for (std::uint64_t payer = 1; world.network.time() < recovered + 30s; ++payer) {
+      const bool taken = world.submit(make({.payer = payer})) == "after-sync";
+      ASSERT_TRUE(taken || world.network.time() < recovered) << circuits_a_second;
+      if (taken) waiting.emplace_back(make({.payer = payer}), world.network.time());
+      for (int step = 0; step < 10; ++step) {
+        world.run(world.circuit_takes);
+        std::erase_if(waiting, [&](const auto& each) {
+          const auto handed = world.handed_over.find(each.first.id());
+          if (handed == world.handed_over.end() || handed->second > world.network.time()) return false;
+          world.bring_back(each.first);
+          return true;
+        });
+        ASSERT_TRUE(waiting.empty() || world.network.time() < waiting.front().second + 29s);
+      }
+    }
+  }
+}
+
+TEST(ProxiedPayments, AnswersThatWaitedForAFrozenNodeAreNotTakenForAQueue) {
+  ProxiedNode world;
+  for (std::uint64_t payer = 1; payer <= 20; ++payer) world.submit(make({.payer = payer}));
+  world.run(100ms);
+  world.network.run(5s);
+  world.run(100ms);
+  EXPECT_EQ(world.submit(kSecret), "after-sync");
+}
+
 TEST(KnownIssue, APaymentThroughTorFindsTheLastHonestRecipientInTime) {
   ProxiedNode world;
   world.failures_hang = true;

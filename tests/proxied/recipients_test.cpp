@@ -90,7 +90,7 @@ TEST(Recipients, BadExitsCanNeitherAddToASeedsAnswerNorCutItDown) {
   EXPECT_EQ(list.all(), as_set(honest));
 }
 
-TEST(KnownIssue, OneLyingSeedAndOneRoundOfBadExitsAddNoRecipient) {
+TEST(Recipients, OneLyingSeedAndOneRoundOfBadExitsAddNoRecipient) {
   const auto honest = public_addresses(0, 100);
   const auto tags = public_addresses(1000, 500);
   List list(6);
@@ -98,7 +98,41 @@ TEST(KnownIssue, OneLyingSeedAndOneRoundOfBadExitsAddNoRecipient) {
   list.hear_by_turns(1, {tags, tags, tags, tags, honest});
   for (const std::uint16_t seed : {2, 3, 4}) list.hear(seed, honest);
   ASSERT_TRUE(list.all().contains(honest.front()));
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(list.all().contains(tags.front())), "");
+  EXPECT_EQ(list.all(), as_set(honest));
+}
+
+TEST(Recipients, TwoLiarsAmongTheFirstFourListsCannotFillTheList) {
+  const auto honest = public_addresses(0, 100);
+  List list(6);
+  for (const std::uint16_t seed : {0, 1}) list.hear(seed, public_addresses(1000, 500));
+  for (const std::uint16_t seed : {2, 3}) list.hear(seed, honest);
+  EXPECT_EQ(list.all(), as_set(honest));
+}
+
+TEST(Recipients, ALiarThatNamesNothingUsefulGetsNoHonestPairDropped) {
+  for (const std::uint16_t seeds : {4, 5}) {
+    List list(seeds);
+    Random chance(seed_of(seeds));
+    std::map<NetAddress, int> votes;
+    std::set<Destination> named_twice;
+    for (std::uint16_t seed = 1; seed < seeds; ++seed) {
+      std::set<NetAddress> named;
+      while (named.size() < wire::kMaxAddresses) named.insert(public_address(chance.below(4000)));
+      for (const NetAddress& address : named) {
+        if (++votes[address] == 2) named_twice.insert(address);
+      }
+      list.hear(seed, {named.begin(), named.end()});
+    }
+    list.hear(0, public_addresses(5000, 500));
+    EXPECT_EQ(list.all(), named_twice);
+  }
+}
+
+TEST(KnownIssue, TwoLiarsThatAddOnlyAFewRecipientsAreFoundOut) {
+  List list(6);
+  for (const std::uint16_t seed : {0, 1}) list.hear(seed, public_addresses(1000, 100));
+  for (const std::uint16_t seed : {2, 3, 4}) list.hear(seed, public_addresses(0, 100));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(list.all().contains(public_address(1000))), "");
 }
 
 TEST(Recipients, ASeedCannotMakeItsListLastByFallingSilent) {

@@ -117,6 +117,14 @@ TEST(SwarmFinding, PaymentsThroughTorAreInTimeWhileRecipientsAreAway) {
   for (const std::uint64_t seed : {482, 576, 949, 1196, 706944, 708995})
     expect_promises_kept(random_scenario(seed, Cheats::kAlways));
 }
+TEST(SwarmFinding, APaymentThroughTorIsInTimeThoughBadExitsAnswerForASeed) {
+  expect_promises_kept(random_scenario(9506));
+}
+TEST(SwarmFinding, ABusyKeyIsInTimeThoughOnlySpiesAnswerItsRoutes) {
+  Scenario scenario = random_scenario(41012);
+  scenario.network.send_proxy = 0.8;
+  expect_promises_kept(scenario);
+}
 TEST(SwarmFinding, NoWalletIsRefusedWhileTorCarriesPaymentsToAnybody) {
   for (const std::uint64_t seed : {3959, 9489, 25576}) expect_promises_kept(random_scenario(seed));
   expect_promises_kept(random_scenario(30374, Cheats::kAlways));

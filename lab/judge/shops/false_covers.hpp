@@ -5,9 +5,6 @@
 //   - its one spend expires in under 2 or over 65 minutes, by the node's clock.
 // The node has a second of running time to say so.
 //
-// One exception is laxer than the promise: a rival that expired while a block had settled it does not count
-// if that block is dropped. The node forgets such a rival, which is a known defect.
-//
 // Rivals that it heard of and never took are not in the record, so only the fourth promise judges those.
 #pragma once
 

@@ -1,0 +1,18 @@
+# Some payments through Tor kept to too few routes
+
+**How it showed.** Swarm seed 3500141 had a late payment. So had seed 41012, with `network.send_proxy=0.8`.
+
+**Cause.** In the first, a wallet paid just as Tor returned. The key was then marked as wide for an older payment's sake, and the new one was not sent by the new routes. Nor could it widen the key any more.
+In the second, the key had made over eight payments, so no late return could widen it. Six of its eight routes hung, and the other two led to a spy.
+
+**Fix.** Widening always sends the key's recent payments again. A key is also widened when most of its routes hang while another is answered. That does not depend on what has come back. It costs eight more routes for such a key.
+
+A key with no answer at all turned to the last recipients that had answered any key, however long before. Those could link the two keys. Now only answers of the last 10 s count.
+
+**What is left.** Keys that pay within those 10 s can still be linked so. The choice is between that and a late payment, since nothing else tells a key in time which nodes are left. `KnownIssue.AStrandedKeyDoesNotShareTheRecipientsOfAKeyThatHasJustPaid` shows it.
+
+Seed 3500141 now has another late payment. Two honest recipients are up, and all four circuits to them have hostile exits, which answer and swallow it. More circuits would make that rarer than one in 10,000, but no number rules it out.
+`test_a_payment_is_in_time_though_each_circuit_to_an_honest_node_has_a_bad_exit` shows it.
+
+**Test.** `SwarmFinding.ABusyKeyIsInTimeThoughOnlySpiesAnswerItsRoutes`, and these of `ProxiedPayments`: `APaymentThatIsTakenJustAsTheProxyReturnsGoesByAllOfItsKeysRoutes`,
+`ABusyKeyIsWidenedWhenMostOfItsRecipientsAreAwayWhateverComesBack` and `AStrandedKeyDoesNotTurnToTheRecipientsOfAKeyThatPaidLongBefore`.
