@@ -20,7 +20,10 @@ struct Counter : Endpoint {
     return remote.ip == old_peer.ip ? 1h : 0h;
   }
   void connected(Now, PeerId peer, LinkInfo link) override { links[peer] = link; }
-  void disconnected(Now, PeerId peer) override { links.erase(peer); }
+  void disconnected(Now, PeerId peer) override {
+    links.erase(peer);
+    std::erase(stalled, peer);
+  }
   void receive(Now, PeerId peer, wire::Message&& message) override {
     if (peer == throws_at) throw std::length_error("a bug");
     if (!std::holds_alternative<wire::Offer>(message)) return others_received.push_back(std::move(message));
@@ -48,6 +51,7 @@ struct Counter : Endpoint {
     return wire::Offer{std::vector(ids_in_each.value_or(1 + number * 37 % 4096), ShortId{number})};
   }
   std::optional<Drop> poll_drop() override { return std::exchange(drop, std::nullopt); }
+  std::span<const PeerId> replaceable() const override { return stalled; }
 
   NetAddress old_peer;
   std::uint32_t to_send = 0;
@@ -59,7 +63,7 @@ struct Counter : Endpoint {
   std::map<Direction, Duration> worked;
   std::map<PeerId, LinkInfo> links;
   std::map<PeerId, std::uint32_t> sent, received;
-  std::vector<PeerId> ready;
+  std::vector<PeerId> ready, stalled;
   std::optional<Drop> drop;
   std::optional<PeerId> throws_at;
   Time next_tick = kNever;
@@ -459,6 +463,37 @@ TEST(PeerLinks, ReplaceADroppedPeerWithABackupAndKeepTheExtraLinkOutOfTheSlots) 
   client.endpoint.drop = Drop{PeerId{0}, Drop::Why::kSilent};
   client.links.wake();
   EXPECT_TRUE(run_until({&client, &backup}, [&] { return backup.endpoint.links.size() == 1; }));
+}
+
+// The client's link to that host, if it has one.
+std::optional<PeerId> link_to(const Host& client, const Host& server) {
+  for (const auto& [peer, link] : client.endpoint.links) {
+    if (link.address == server.address.key()) return peer;
+  }
+  return std::nullopt;
+}
+
+TEST(PeerLinks, CloseAStalledLinkOnlyOnceABackupIsUpAndSpareTheFirstHop) {
+  Host trusted, listed, backup;
+  Host client({.first_hop = trusted.address, .connect = {listed.address, backup.address}, .outbound = 1});
+  ASSERT_TRUE(run_until({&client, &trusted, &listed},
+                        [&] { return link_to(client, trusted) && link_to(client, listed); }));
+  const PeerId first_hop = link_to(client, trusted).value();
+  client.endpoint.stalled = {link_to(client, listed).value(), first_hop};
+  client.links.wake();
+  // The backup is frozen, so its dial can only time out.
+  ASSERT_TRUE(run_until({&client}, [&] { return client.endings[CloseReason::kTimedOut] > 0; }));
+  EXPECT_EQ(client.endpoint.links.size(), 2U);
+
+  ASSERT_TRUE(run_until({&client, &backup}, [&] { return link_to(client, backup).has_value(); }));
+  EXPECT_EQ(client.endings[CloseReason::kSilent], 1);
+  EXPECT_EQ(link_to(client, listed), std::nullopt);
+  EXPECT_EQ(link_to(client, trusted), first_hop);
+
+  // A peer that stalls on purpose only gets its own slot back.
+  ASSERT_TRUE(run_until({&client, &listed}, [&] { return link_to(client, listed).has_value(); }));
+  EXPECT_EQ(link_to(client, backup), std::nullopt);
+  EXPECT_EQ(link_to(client, trusted), first_hop);
 }
 
 TEST(PeerLinks, ReadWhatIsWaitingBeforeTickingAfterAStall) {
