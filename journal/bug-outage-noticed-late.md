@@ -26,6 +26,9 @@ Three peers that pause together for about a second may now be replaced, and a fe
 
 Asking every quiet peer for a tally at the first sign was tried too. It gained nothing, and made slow peers all seem silent at the same moment.
 
+Three peers that stall on purpose gain nothing lasting. Only a stalled link is closed, and a peer that returns takes back its own slot by rank.
+That was tried on real nodes under AddressSanitizer, with listed and with discovered peers. The same three were paused 14 times. The other five were never dropped, and the node ended with its first eight.
+
 **What is left.** In the runs that are still late, the payment gets out after 6.5 s and the power fails within the next second or two. A new link and its first tally then take five round trips of 0.3 s, and the payment is under half a second late.
 
-**Test.** The suite `Outage`, two tests of `Requests`, and `SwarmFindingWithOtherDice`, which runs 60 seeds of each scenario.
+**Test.** The suite `Outage`, `PeerLinks.CloseAStalledLink…`, two tests of `Requests`, and `SwarmFindingWithOtherDice`, which runs 60 seeds of each scenario.
