@@ -1,8 +1,10 @@
 """Open bugs that take minutes to show, or depend on timing. `make test-known-issues` runs them, as root on a quiet machine."""
 
+import sys
+
 import pytest
 
-from runs import always_fails, script, simulate
+from runs import always_fails, run, script, simulate, usually_fails
 
 
 @always_fails
