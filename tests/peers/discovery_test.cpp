@@ -447,6 +447,30 @@ TEST(Discovery, ACrowdOfMachinesPushesOutNoPeerThatReturns) {
 }
 
 // Until it speaks, nothing tells it from the crowd. A flood through its own Tor exit does the same.
+TEST(KnownIssue, AddressesThatNeverAnsweredStopCountingAsPeersToExpect) {
+  SavedBook book = book_of(1);
+  for (unsigned group = 0; group < 7; ++group)
+    book.entries.push_back({in_group(6000 + group), SavedBook::Role::kFallback});
+  Now now;
+  FakeRelay relay;
+  Discovery discovery(now.time, relay, {}, book, {1});
+  for (unsigned next_peer = 0, hour = 0; hour < 7 * 24; ++hour, now.time += 1h) {
+    while (const auto dial = discovery.poll_dial(now.time)) {
+      if (dial->address != in_group(5000)) {
+        discovery.dial_failed(now.time, dial->ticket, DialFailure::kAbsent);
+        continue;
+      }
+      const auto peer = static_cast<PeerId>(next_peer++);
+      discovery.connected(now, peer, {.remote = dial->address, .ticket = dial->ticket});
+      discovery.receive(now, peer, wire::Addresses{dial->visit ? Kind::kGoodbye : Kind::kWelcome});
+    }
+  }
+  ASSERT_EQ(relay.peers.size(), 1U);
+  FakeRelay restarted;
+  const Discovery again(now.time, restarted, {}, discovery.save(), {2});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restarted.expected, 1U), "expected");
+}
+
 TEST(KnownIssue, ACrowdOfMachinesPushesOutNoSlowVisitor) {
   Node node;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outlasts_a_crowd(node, in_group(0))), "outlasts_a_crowd");
