@@ -4,7 +4,7 @@ import sys
 
 import pytest
 
-from runs import always_fails, run, script, simulate, usually_fails
+from runs import always_fails, run, script, simulate, swarm, usually_fails
 
 
 @always_fails
@@ -36,3 +36,9 @@ def test_a_crash_in_a_spike_among_slow_links_makes_no_payment_late():
 @usually_fails
 def test_a_public_node_on_a_slow_upload_keeps_its_deadlines():
     run([sys.executable, "-B", "tests/soak/soak.py", "uploads", "9401"], "BUG")
+
+
+# It is quick, but only 0.13 s late, so any change to the relay may tip it.
+@always_fails
+def test_a_payment_that_two_first_hops_swallow_is_in_time_though_most_public_nodes_fail():
+    swarm("--seed 3690")
