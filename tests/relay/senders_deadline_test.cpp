@@ -220,7 +220,7 @@ struct ThinUpload {
     while (others.size() < tuning::kOutboundLinks) others.push_back(&network.add(listening()));
     for (std::size_t from = 0; from < others.size(); ++from) {
       for (std::size_t step = 1; step <= 3; ++step)
-        network.dial(*others[from], *others[(from + step) % others.size()]);
+        mesh.push_back(&network.dial(*others[from], *others[(from + step) % others.size()]));
       links.push_back(&network.dial(sender, *others[from]));
       links.back()->out.line = &line;
     }
@@ -250,6 +250,7 @@ struct ThinUpload {
   Line line;
   std::vector<TestNode*> others;
   std::vector<TestLink*> links;
+  std::vector<TestLink*> mesh;
   std::deque<std::pair<Time, RawTx>> on_the_way;
   std::uint64_t nonce = 0;
   std::size_t taken = 0;
@@ -263,6 +264,19 @@ TEST(OwnUpload, WalletsThatSendMoreThanItCarriesAreRefusedTheSurplusAndTheRestIs
   for (int step = 0; step < 100; ++step) world.run(100ms);
   EXPECT_GT(world.refused, 0);
   EXPECT_GT(world.taken, 20 * 60'000 / 300 * 9 / 10);
+  EXPECT_EQ(world.late, 0);
+  EXPECT_EQ(world.launched_copies(), 0);
+}
+
+// No public node is short of upload here, and none must keep another in that belief.
+TEST(PublicUpload, IsNotLimitedAllOverANetworkWhoseRoutesHaveGrownLonger) {
+  ThinUpload world(600'000);
+  world.pay(2ms, 2s);
+  for (const auto* links : {&world.links, &world.mesh}) {
+    for (TestLink* link : *links) link->out.latency = link->back.latency = 300ms;
+  }
+  world.pay(2ms, 20s);
+  EXPECT_EQ(world.refused, 0);
   EXPECT_EQ(world.late, 0);
   EXPECT_EQ(world.launched_copies(), 0);
 }

@@ -1,4 +1,6 @@
 // What a node serves to others on an upload that can't carry it: relay/links/upload.hpp.
+#include <gtest/gtest-spi.h>
+
 #include <numeric>
 
 #include "tests/relay/star.hpp"
@@ -24,6 +26,13 @@ struct Served {
     return star.hubs.front()->has(own);
   }
 
+  // A stranger sends stems at this rate, for this long.
+  void stem(std::size_t per_second, Duration time) {
+    for (const Time end = star.network.time() + time; star.network.time() < end; star.load(100ms, 100))
+      star.network.say(*strangers[1], wire::Stem{payments(stemmed += per_second / 10, per_second / 10), 1});
+  }
+
+  std::uint64_t stemmed = 7'000'000;
   Star star{listening()};
   Line line;
   std::vector<TestLink*> strangers;
@@ -70,6 +79,46 @@ TEST(PublicUpload, IsNotTakenToBeShortForStrangersAndAMinorityOfPeersThatReadSlo
   world.star.network.run(1s);
   EXPECT_EQ(bodies_in(world.strangers[0]->out), sent);
   EXPECT_TRUE(world.strangers[0]->out.all<wire::Offer>().empty());
+}
+
+TEST(PublicUpload, ThatIsFastDropsNoStemAfterItsPeersWereLateForAWhile) {
+  for (const Duration delay : {700ms, 1200ms}) {
+    Served world(25'000'000, 6);
+    world.subscribe({.push = wire::kAllSlices});
+    world.star.load(5s, 100);
+    for (TestLink* link : world.star.feeds) link->back.latency += delay;
+    world.star.load(4s, 100);
+    for (TestLink* link : world.star.feeds) link->back.latency -= delay;
+    world.star.load(5s, 100);
+    world.stem(500, 4s);
+    std::size_t relayed = 0;
+    for (const TestLink* link : world.star.feeds) {
+      for (const wire::Stem& stem : link->out.all<wire::Stem>()) relayed += stem.transactions.size();
+    }
+    EXPECT_EQ(relayed, 4 * 500);
+  }
+}
+
+TEST(PublicUpload, ThatAStrangerSwampsWithStemsStillRelaysThoseOfAQuietSender) {
+  Served world(125'000, 4);
+  world.stem(450, 8s);
+  std::vector<RawTx> quiet;
+  for (; quiet.size() < 10; world.stem(450, 1s)) {
+    quiet.push_back(make({.nonce = quiet.size(), .payer = 7}));
+    world.star.network.say(*world.strangers[0], wire::Stem{{quiet.back()}, 1});
+  }
+  world.star.network.run(3s);
+  for (const RawTx& raw : quiet) EXPECT_FALSE(stemmed_to(world.star.feeds, raw).empty());
+}
+
+// Their sockets take seven seconds of the line before the first sign of a queue.
+TEST(KnownIssue, AHundredStrangersThatSubscribeAtOnceCostASlowPublicNodeNoPeer) {
+  Served world(125'000, 110);
+  world.star.load(3s);
+  world.subscribe({.push = wire::kAllSlices});
+  world.star.load(12s);
+  const auto lost = std::ranges::count(world.star.feeds, false, &TestLink::open);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost, 0), "lost");
 }
 
 // After a reorganisation, every peer asks for lists at once.

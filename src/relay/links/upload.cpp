@@ -1,5 +1,7 @@
 #include "relay/links/upload.hpp"
 
+#include <boost/container/small_vector.hpp>
+
 #include "larkspur/protocol/codec.hpp"
 
 namespace larkspur {
@@ -47,6 +49,13 @@ bool Upload::may_serve(Time now, PeerId peer) {
   return false;
 }
 
+bool Upload::takes_stem(Time now, PeerId peer, std::size_t bytes) {
+  double& lately = peers_[peer].stems_lately;
+  const double before = std::exchange(lately, lately + static_cast<double>(bytes));
+  return !limit_ || now >= swamped_until_ ||
+         before * static_cast<double>(stem_senders_ + 1) < limit_->rate * seconds(tuning::kUsualSpread) / 2;
+}
+
 Time Upload::deadline() const {
   if (!any_waits()) return kNever;
   return std::clamp(pace_.paid_until() - tuning::kLongestQueue, turn_at_ + Duration{1},
@@ -75,7 +84,19 @@ bool Upload::seems_full(Time now, Time asked_since) const {
     if (link.measured_from < asked_since) continue;
     late += link.queueing() >= tuning::kBackedUp || *link.round_trip >= tuning::kSlowLink ? 1 : 0;
   }
-  return links_.backed_up() && 2 * late > talking && rate() > tuning::kLeastCapacity;
+  return 2 * late > talking && rate() > tuning::kLeastCapacity;
+}
+
+Duration Upload::queueing_of_tallies(Time now) const {
+  boost::container::small_vector<Duration, tuning::kOutboundLinks> waits;
+  for (const PeerId peer : links_.outbound()) {
+    const Link& link = links_[peer];
+    if (!link.round_trip) continue;
+    const bool recent = now - link.tallied_at < settings_.tally_period + tuning::kSlowLink;
+    waits.push_back(recent ? link.tally_trip - *link.round_trip : tuning::kMostStretch);
+  }
+  std::ranges::sort(waits);
+  return waits.empty() ? tuning::kMostStretch : waits[(waits.size() - 1) / 2];
 }
 
 double Upload::rate() const { return sent_lately_ / seconds(tuning::kUsualSpread); }
@@ -88,20 +109,40 @@ void Upload::shed(Time now) {
   sheds_until_ = now + sheds_for_;
 }
 
+// A queue on our own line would have grown or shrunk by now, unless the sockets were all full.
+void Upload::follow_distance(Time now) {
+  distance_ = backed_up() ? std::min(distance_, trip()) : Duration{};
+  const bool sends_less = limit_ || (now < sheds_until_ && !delayed_by(tuning::kSlowLink));
+  if (!sends_less || !backed_up() || blocked() || trip() >= tuning::kMostStretch ||
+      std::chrono::abs(trip() - steady_trip_) > tuning::kLongestQueue) {
+    steady_trip_ = trip();
+    steady_since_ = now;
+  } else if (steady_since_ < now - settings_.tally_period - 2 * trip()) {
+    distance_ = trip();
+    sheds_until_ = now;
+    lift();
+  }
+}
+
+void Upload::lift() {
+  limit_.reset();
+  pace_ = {};
+}
+
 void Upload::adjust(Time now) {
   const bool in_the_way =
       now - in_the_way_at_ <= tuning::kReviewInterval || pace_.exceeds(now, tuning::kLongestQueue);
   if (in_the_way) shed(now);
-  if (pace_.exceeds(now, tuning::kSlowLink)) swamped_until_ = now + tuning::kLeastShedding;
-  if (links_.backed_up() || links_.queueing() > 2 * tuning::kLongestQueue) {
+  const bool long_queue = delayed_by(tuning::kSlowLink) || (backed_up() && blocked());
+  if (long_queue && pace_.exceeds(now, tuning::kSlowLink)) swamped_until_ = now + tuning::kLeastShedding;
+  if (backed_up() || queueing_ > 2 * tuning::kLongestQueue) {
     limit_->backed_up_at = now;
     limit_->rate = std::clamp(limit_->rate * tuning::kLimitFall, limit_->capacity / 4, limit_->capacity);
-  } else if (in_the_way && links_.queueing() < tuning::kLongestQueue) {
+  } else if (in_the_way && queueing_ < tuning::kLongestQueue) {
     limit_->rate *= tuning::kLimitRise;
+    if (now - limit_->backed_up_at > tuning::kLeastShedding) limit_->rate = std::max(limit_->rate, rate());
   }
-  if (limit_->rate < 4 * limit_->capacity && now - limit_->backed_up_at < tuning::kLimitKept) return;
-  limit_.reset();
-  pace_ = {};
+  if (limit_->rate >= 4 * limit_->capacity || now - limit_->backed_up_at >= tuning::kLimitKept) lift();
 }
 
 void Upload::review(Time now) {
@@ -110,6 +151,12 @@ void Upload::review(Time now) {
   const double kept = std::max(0.0, 1 - seconds(elapsed) / seconds(tuning::kUsualSpread));
   sent_lately_ *= kept;
   blocked_lately_ *= kept;
+  stem_senders_ = 0;
+  for (const PeerId peer : links_.all()) {
+    double& lately = peers_[peer].stems_lately;
+    lately = lately > tuning::kPacketHeaders ? lately * kept : 0;
+    stem_senders_ += lately > 0 ? 1 : 0;
+  }
 }
 
 void Upload::look_for_queues(Time now, Duration elapsed) {
@@ -122,16 +169,22 @@ void Upload::look_for_queues(Time now, Duration elapsed) {
     blocked_lately_ = 0;
     for (const PeerId peer : links_.all()) peers_[peer].waited_at = peers_[peer].blocked_until = kLongAgo;
   }
-  const bool full = now - stalled_at_ > tuning::kUsualSpread + tuning::kBackedUp && seems_full(now);
+  queueing_ = std::min(links_.queueing(), queueing_of_tallies(now));
+  follow_distance(now);
+  const bool beyond_distance = distance_ == Duration{} || delayed_by(tuning::kBackedUp);
+  const bool queued = backed_up() && beyond_distance;
+  const bool full = links_.backed_up() && beyond_distance &&
+                    now - stalled_at_ > tuning::kUsualSpread + tuning::kBackedUp && seems_full(now);
   if (full) shed(now);
   full_since_ = full ? std::min(full_since_, now) : links_.backed_up() ? full_since_ : kNever;
   // An outage makes the answers late that it catches. Only a queue makes the next ones late too.
-  const bool hidden = full && full_since_ <= now - tuning::kSlowLink && rate() < tuning::kSlowUpload &&
-                      !limit_ && seems_full(now, full_since_);
-  if (hidden || (links_.backed_up() && 2 * blocked_lately_ > sent_lately_)) {
+  const bool hidden = full && full_since_ <= now - tuning::kSlowLink && delayed_by(tuning::kSlowLink) &&
+                      rate() < tuning::kSlowUpload && !limit_ && seems_full(now, full_since_);
+  if (hidden || (queued && blocked())) {
     const double carried = std::max(rate(), tuning::kLeastCapacity);
     if (!limit_ || carried < limit_->rate) {
       limit_ = {carried, carried / 2, now};
+      steady_since_ = now;
       blocked_lately_ = 0;
       shed(now);
     }

@@ -14,7 +14,15 @@
 // gone. Control messages and stems count towards it, but never wait. For all else the peers take turns, and
 // the outbound ones get every other turn, so that strangers can't shut them out.
 //
-// If what never waits is beyond the limit by itself, the node is *swamped*, and relays no stems for a while.
+// Late answers may have another cause: a longer route, busy peers, or a flood on the download. So the limit
+// is never below what the node sends without a queue. And a delay that stays the same while the node sends
+// less is taken for *distance*. The remedies then end, and only a longer delay counts.
+//
+// A limit makes the node's own answers late. Its peers must not take that for a queue of their own, or limits
+// would spread and keep each other in force. So ordinary tallies never wait, and a limit goes by those.
+//
+// If what never waits is beyond the limit by itself, and the queue is long, the node is *swamped* for a
+// while. It then relays only a share of each peer's stems, so that a flood does not crowd out a quiet sender.
 #pragma once
 
 #include "relay/containers/token_bucket.hpp"
@@ -34,7 +42,8 @@ class Upload {
   void idle(PeerId peer);
   // Whether the peer may be served now. If not, its lanes are woken when its turn comes.
   bool may_serve(Time now, PeerId peer);
-  bool swamped(Time now) const { return now < swamped_until_; }
+  // Call for each stem that the peer sends. Whether the upload has room for it.
+  bool takes_stem(Time now, PeerId peer, std::size_t bytes);
   // What the node has lately sent, in bytes a second.
   double rate() const;
 
@@ -49,6 +58,7 @@ class Upload {
     Time waited_at = kLongAgo;       // when its socket last ended a long wait
     Time blocked_until = kLongAgo;   // that was not the first in a row
     std::size_t turn = 0;            // the bytes that are left of it
+    double stems_lately = 0;         // the bytes that it has sent, which fade like `sent_lately_`
     bool waits = false;              // for a turn
   };
   struct Limit {
@@ -57,10 +67,21 @@ class Upload {
     Time backed_up_at;
   };
 
+  Duration trip() const { return links_.usual_round_trip() + queueing_; }
+  bool backed_up() const {
+    return queueing_ >= tuning::kBackedUp || links_.usual_round_trip() >= tuning::kSlowLink;
+  }
+  Duration queueing_of_tallies(Time now) const;
+  bool blocked() const { return 2 * blocked_lately_ > sent_lately_; }
   bool seems_full(Time now, Time asked_since = kLongAgo) const;
+  bool delayed_by(Duration delay) const {
+    return trip() >= std::min(distance_ + delay, tuning::kMostStretch);
+  }
+  void follow_distance(Time now);
   void look_for_queues(Time now, Duration elapsed);
   void shed(Time now);
   void adjust(Time now);
+  void lift();
   bool any_waits() const { return !waiting_[0].empty() || !waiting_[1].empty(); }
 
   const Settings& settings_;
@@ -72,6 +93,11 @@ class Upload {
   Time stalled_at_ = kLongAgo;  // a review came late
   Time full_since_ = kNever;
   Time swamped_until_ = kLongAgo;
+  std::size_t stem_senders_ = 0;
+  Duration queueing_{};  // as far as tallies wait too
+  Duration distance_{};  // the part of `trip` that sending less did not shorten
+  Duration steady_trip_{};
+  Time steady_since_ = kNever;
   Time sheds_until_ = kLongAgo;
   Duration sheds_for_{};
   std::optional<Limit> limit_;
