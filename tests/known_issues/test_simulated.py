@@ -28,6 +28,11 @@ def test_a_node_that_returns_to_a_full_line_keeps_its_peers_and_its_deadlines():
     simulate("return-to-a-full-line")
 
 
+@pytest.mark.parametrize("flags", ["--seed 121399", "--shops --seed 707890", "--shops --seed 222414"])
+def test_a_flooder_makes_no_payment_late_on_a_slow_line(flags):
+    swarm(flags)
+
+
 @pytest.mark.parametrize("seed", [86, 118])
 def test_a_busy_wallet_that_nearly_fills_its_upload_is_neither_refused_nor_late(seed):
     swarm(f"--uploads --seed {seed}")

@@ -183,15 +183,16 @@ TEST(Line, WhatHasNotLeftWhenThePowerGoesNeverArrives) {
   EXPECT_THAT(home.arrivals(), ElementsAre(1058ms));
 }
 
-// Real TCP leaves the rest in the sender's buffer, and throws that away at the reset.
-TEST(Line, AfterACloseOnlyWhatWasInFlightStillTakesUpTheDownload) {
+// Real TCP delivers whatever waits in the line's queue, and a deep one holds a whole window.
+// journal/bug-flooder-on-a-slow-line.md
+TEST(Line, WhatWasSentBeforeACloseStillTakesUpTheDownload) {
   HomeLine home;
   const PeerId socket = home.open(0);
   for (int frame = 0; frame < 100; ++frame) home.line.enqueue(home.frame(0s, socket, 4096));
   home.line.close(0s, socket, true);
   Duration last{};
   while (home.line.next_read() != kForever) EXPECT_FALSE(home.line.read_queued(last = home.line.next_read()));
-  EXPECT_EQ(last, Duration(4096 + (64 << 10)));
+  EXPECT_EQ(last, Duration(100 * 4096));
 }
 
 }  // namespace

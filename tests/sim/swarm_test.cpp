@@ -134,9 +134,7 @@ TEST(SwarmFinding, NoCoverIsDemandedForTheSurplusOfAPayerOverTheCap) {
     expect_promises_kept(random_scenario(seed, Cheats::kAlways));
 }
 TEST(SwarmFinding, AFlooderMakesNoPaymentLateOnASlowLine) {
-  for (const std::uint64_t seed : {121399, 616270}) expect_promises_kept(random_scenario(seed));
-  for (const std::uint64_t seed : {707890, 222414})
-    expect_promises_kept(random_scenario(seed, Cheats::kAlways));
+  expect_promises_kept(random_scenario(616270));
 }
 TEST(SwarmFinding, PaymentsAreInTimeAtANodeWhoseChainStartsLate) {
   for (const std::uint64_t seed : {701053, 702167, 703949, 708995, 900118, 7203183, 9210100})

@@ -11,8 +11,6 @@ namespace {
 constexpr std::uint32_t kUnsentLimit = 16 << 10;
 constexpr std::uint32_t kReceiveWindow = 512 << 10;
 constexpr std::uint32_t kCreditStep = 64 << 10;
-// On a line of 1 Mbit/s with queues of up to 5 s, real TCP delivered 15 to 59 kB after a close.
-constexpr std::uint32_t kMostInFlight = 64 << 10;
 constexpr Duration kFirstRetransmission = 200ms;
 constexpr Duration kSecondSyn = 1s;
 // A host's clock may run this far ahead of a frame's arrival before it is worth queueing the frame.
@@ -203,10 +201,7 @@ void Line::schedule_read(Duration now) {
   next_read_ = kForever;
   if (rotation_.empty()) return;
   const Packet& packet = inboxes_[static_cast<std::size_t>(rotation_.front())].front();
-  Socket& socket = (*this)[rotation_.front()];
-  const bool comes = expects(packet) || socket.after_close < kMostInFlight;
-  socket.after_close += comes && !expects(packet) ? packet.size : 0;
-  download_free_ = std::max(download_free_, packet.at) + (comes ? download_time(packet) : Duration{});
+  download_free_ = std::max(download_free_, packet.at) + download_time(packet);
   next_read_ = std::max(download_free_, now);
 }
 

@@ -4,8 +4,7 @@
 // little of what it holds is unsent, and while the far end has room, so busy sockets take turns and a frozen
 // peer blocks only its own. Frames that arrive faster than the download or the processor can take them wait
 // in their sockets, which are read in rotation. Across a partition packets are held, as TCP would
-// retransmit them, until after the heal. Once a socket has closed, only what was in flight still takes up
-// the download. The rest was in its sender's buffer.
+// retransmit them, until after the heal.
 #pragma once
 
 #include <random>
@@ -42,10 +41,9 @@ struct alignas(64) Socket {
   std::uint32_t connection = 0;
   std::uint32_t latency_us = 0;
   std::uint32_t unsent = 0;
-  std::uint32_t unread = 0;       // at the far end, for all we know
-  std::uint32_t uncredited = 0;   // read here, and the far end not told yet
-  std::uint32_t waiting = 0;      // packets in its inbox
-  std::uint32_t after_close = 0;  // the bytes of those that have crossed the line since it closed
+  std::uint32_t unread = 0;      // at the far end, for all we know
+  std::uint32_t uncredited = 0;  // read here, and the far end not told yet
+  std::uint32_t waiting = 0;     // packets in its inbox
   Duration sent_by{};
   Duration last_arrival{};
 };
