@@ -9,7 +9,7 @@ Its own stems, requests and keep-alives waited behind that. Links died, and each
 **Fix.** [`Upload`](../src/relay/links/upload.hpp) watches the answers of the outbound peers. When most are late, the node stops pushing and launches to two peers. If the queues last, it limits what it serves, and peers take turns.
 If stems alone are too much, it drops those of others, whose senders have timers. None of this refuses a wallet. That still happens only when its own stems clog two links.
 
-The costs: a node that is short of download or processor time may also stop pushing, for 5 s or more. A swamped node is a black hole for 5 s at a time, so those who use it as a first hop try a second one.
+The costs: a node that is short of download or processor time may also stop pushing, for 5 s or more. A swamped node drops the stems of its busiest peers for 5 s at a time, so they try a second first hop. The limit itself [had a bug](bug-limits-that-spread.md).
 
 **What was tried.** Waiting until sockets blocked took 7 s on real TCP, and sometimes never happened: the kernel holds far more than the 16 KiB that it is asked to. Stopping the pushes without a limit left a queue of 2 s for good.
 
