@@ -28,9 +28,10 @@ def test_a_node_that_returns_to_a_full_line_keeps_its_peers_and_its_deadlines():
     simulate("return-to-a-full-line")
 
 
-@pytest.mark.parametrize("flags", ["--seed 121399", "--shops --seed 707890", "--shops --seed 222414"])
-def test_a_flooder_makes_no_payment_late_on_a_slow_line(flags):
-    swarm(flags)
+def test_a_flooder_makes_no_payment_late_on_a_slow_line():
+    """Any one of these can pass by luck."""
+    for flags in ["--seed 121399", "--shops --seed 707890", "--shops --seed 222414", "--seed 616270"]:
+        swarm(flags)
 
 
 @pytest.mark.parametrize("seed", [86, 118])

@@ -133,9 +133,6 @@ TEST(SwarmFinding, NoCoverIsDemandedForTheSurplusOfAPayerOverTheCap) {
   for (const std::uint64_t seed : {9200848, 9210001})
     expect_promises_kept(random_scenario(seed, Cheats::kAlways));
 }
-TEST(SwarmFinding, AFlooderMakesNoPaymentLateOnASlowLine) {
-  expect_promises_kept(random_scenario(616270));
-}
 TEST(SwarmFinding, PaymentsAreInTimeAtANodeWhoseChainStartsLate) {
   for (const std::uint64_t seed : {701053, 702167, 703949, 708995, 900118, 7203183, 9210100})
     expect_promises_kept(random_scenario(seed, Cheats::kAlways));
