@@ -213,6 +213,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [The test of the source probe failed on a busy machine](bug-source-probe-test.md)
 - [A cheat held a home node's honest peers in debt](bug-held-in-debt.md)
 - [A public sender tried a second first hop too soon](bug-impatient-public-sender.md)
+- [A public sender gave up before its second hop did](bug-impatient-with-a-second-hop.md)
 - [Restarts name senders](bug-restarts-name-senders.md)
 - [A sender that can't see its payment return](bug-blind-sender.md)
 - [The leaks that the records admitted](bug-admitted-leaks.md)

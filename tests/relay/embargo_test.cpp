@@ -193,7 +193,7 @@ TEST(Embargo, AStemIsPassedOnTwiceAtMostOnHoweverManyLinksItRepeatsAndNotAtAllIf
 
 // Two suspects have one relay as their only peer, and its next hop is a spy. Returns how often the stem comes
 // to the spy, which replays it through one of them. The first is the sender.
-std::size_t copies_after_replays(std::size_t suspect, int replays) {
+std::size_t copies_after_replays(std::size_t suspect, int replays, std::uint8_t hops) {
   TestNetwork network;
   TestNode& relay = network.add(listening());
   const TestLink& spy = network.script(relay, Direction::kOutbound);
@@ -203,14 +203,18 @@ std::size_t copies_after_replays(std::size_t suspect, int replays) {
   EXPECT_TRUE(network.submit(*suspects[0], kSecret));
   EXPECT_TRUE(network.run_until([&] { return spy.out.carried<wire::Stem>(kSecret).has_value(); }, 1s));
   for (int replay = 0; replay < replays; ++replay, network.run(30ms))
-    network.say(network.script(*suspects.at(suspect), Direction::kInbound), wire::Stem{{kSecret}, 3});
+    network.say(network.script(*suspects.at(suspect), Direction::kInbound), wire::Stem{{kSecret}, hops});
   return spy.out.all<wire::Stem>().size();
 }
 
 TEST(Embargo, ASpyOnTheStemCannotTellTheSenderFromABystanderByReplayingItThroughThem) {
-  for (int replays = 1; replays <= 4; ++replays) {
-    EXPECT_GT(copies_after_replays(1, replays), 1);
-    EXPECT_EQ(copies_after_replays(0, replays), copies_after_replays(1, replays)) << replays;
+  for (std::uint8_t hops = 2; hops <= wire::kMaxStemHops; ++hops) {
+    for (int replays = 1; replays <= 4; ++replays) {
+      SCOPED_TRACE(::testing::Message() << replays << " replays with " << int{hops} << " hops");
+      const std::size_t by_a_bystander = copies_after_replays(1, replays, hops);
+      EXPECT_GT(by_a_bystander, 1);
+      EXPECT_EQ(copies_after_replays(0, replays, hops), by_a_bystander);
+    }
   }
 }
 

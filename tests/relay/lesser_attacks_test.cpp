@@ -285,7 +285,7 @@ TEST(LesserAttack, AStemThatManyLinksReplayIsDeliveredOnceAndThenPassedOnNoMore)
     return passed_on;
   };
   const std::size_t as_a_stem = replay();
-  EXPECT_LE(as_a_stem, 50);
+  EXPECT_EQ(as_a_stem, tuning::kStemCopiesPassedOn);
   EXPECT_EQ(replay(), as_a_stem);
   for (const TestNode* hub : star.hubs) EXPECT_EQ(hub->pool.end(), 1);
 }

@@ -1,4 +1,6 @@
 // What a sender does until its payment is back: relay/stem/own_payments.hpp.
+#include <gtest/gtest-spi.h>
+
 #include "tests/relay/watched_node.hpp"
 
 namespace larkspur::testing {
@@ -72,6 +74,19 @@ TEST(OwnPayments, APublicNodeShowsAPaymentThatIsSlowToComeBackToNoSecondHop) {
   world.bring_back(kSecret);
   world.network.run(kPromised);
   EXPECT_EQ(world.given(kSecret).size(), 1);
+}
+
+// Its first hop is a black hole. Its second is honest, but that one's next hop swallows the stem.
+TEST(KnownIssue, APublicSenderOutlastsTheEmbargoOfItsSecondHop) {
+  Watched sender(listening()), relay(listening());
+  const TestLink* first = &sender.pay(kSecret);
+  wait_for_second_attempt(sender, kSecret);
+  std::vector<TestLink*> others = stemmed_to(sender.peers, kSecret);
+  std::erase(others, first);
+  const auto hops = static_cast<std::uint8_t>(hops_after(*others.at(0), kSecret));
+  relay.network.say(*relay.peers[8], wire::Stem{{kSecret}, hops});
+  const Duration by_sender = sender.await_fluff(kSecret), by_relay = relay.await_fluff(kSecret);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(by_sender, by_relay), "by_sender");
 }
 
 // Brings a home node a hundred payments of others. For one in four, the pusher is silent if it `withholds`.

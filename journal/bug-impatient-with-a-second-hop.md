@@ -1,0 +1,12 @@
+# A public sender gave up before its second hop did
+
+**How it showed.** A public sender's first hop was a black hole. Its second was honest, but that one's next hop swallowed the stem.
+The sender launched the payment itself after 1 s, which names it. The honest hop would have launched it after 1.45 s.
+
+**Cause.** A relay waits half a second more if the launch is over two links away. [The longer stem](bug-restarts-name-senders.md) made that true of a public sender's hops.
+The sender's wait did not grow to match. [Its patience](bug-impatient-public-sender.md) hid that, but only counts from the first attempt.
+
+**Still open.** We made a public sender wait that half second too, for a hop that is still connected. That cured it.
+But a sender that had just restarted was then 0.3 s late at one node, in one of the sixty runs of `SwarmFindingWithOtherDice` on scenario 52758. So it was not kept.
+
+**Test.** `KnownIssue.APublicSenderOutlastsTheEmbargoOfItsSecondHop`.
