@@ -12,7 +12,7 @@ And a limited node answers late, so its peers set limits too.
 It rises to whatever the node sends without a queue. A delay that stays the same while the node sends less is taken for distance, and the remedies end.
 Stems are dropped only while the queue is long, and only beyond each peer's share.
 
-The cost is that a full line may get its limit a little later. `swarm --uploads` fails on 11 seeds of 300, as before.
+The cost is that a full line may get its limit a little later. `swarm --uploads` fails on 8 seeds of 300, against 11 before.
 
 **What is left.** A delay of half a second on most links still stops a node's pushes for 5 s or more. One that is over a second and keeps changing still brings a limit.
 A flood of stems from many links shrinks each share. A hundred strangers that subscribe at once fill a line of 1 Mbit/s for 7 s before the first sign, and the node loses its peers.
