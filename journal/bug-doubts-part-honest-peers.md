@@ -12,4 +12,11 @@ Simply making doubts free would let one hostile peer flood a home line. Pacing t
 The cost is in availability. A cheat who keeps a minority of a shop's peers behind leaves less room for hostile or slow ones among the rest.
 A public node also keeps up to 262,144 withdrawals for a reader that is behind. On the wire, a repeated `GetDoubts` now renews the window, where it began the list again.
 
-**Test.** `CheatWithManyAccounts` in tests/watch/vouching_test.cpp.
+**A flood by free windows.** If half of a node's outbound peers were hostile, they set the pace themselves, and could fill its line without being dropped. Yet one honest peer should be enough for the first four promises.
+Free windows now take 14 Mbit/s at most, between all peers. That lets each of eight raise and withdraw, in a minute, as many doubts as a node keeps.
+
+**Left open.** A hostile minority that vouches for nothing can stop honest sales, together with a cheat who keeps one or two honest peers behind. No window is free then.
+Counting deaf peers towards the half would not help, since a hostile peer can instead say that it lacks the sale. Free windows for any one peer would give each hostile peer that 14 Mbit/s.
+`KnownIssue.ACheatWithManyAccountsAndAHostileMinority...` shows it.
+
+**Test.** `CheatWithManyAccounts` and `Vouching.HostilePeersThatShareHalfOfTheSlots...` in tests/watch/vouching_test.cpp.

@@ -7,9 +7,12 @@
 **Fix.** From a start or a freeze until the next block, the cap keeps out no nonce that a run of the smallest payments could reach. The balance still applies, and cover and wallets keep the strict cap.
 A cheat gains no room by it, since it could always send its high nonces first. A payer that has used more nonces than that since the node's last block still waits for the block.
 
-A node with no ledger keeps up to 2,048 bodies that its outbound peers sent, outside the pool. It takes them as soon as a block funds them, and shows or forwards none before. That costs 2 MB at most.
+A node with no ledger keeps up to 2,048 bodies that its outbound peers sent, outside the pool. It keeps as many from inbound peers, since those may be its only honest ones. It takes them as soon as a block funds them, and shows or forwards none before. That costs 4 MB at most.
+
+A payment that was confirmed while the node was away is fetched after its block. That waited 2 s, in case the block had overtaken it (seed 800361).
+The first blocks of a chain that starts late are old, so their payments are now asked for at once. At worst, a payment of the newest one comes twice.
 
 **Left open.** A node with no ledger can't tell a funded payment from an unfunded one, so the third promise forbids it to take either. Seed 707743 needs that.
-A node whose peers are all in that state waits too. It would have to look for other peers, and that was not built.
+A node whose peers are all in that state waits too, as in seed 800066. It would have to look for other peers, and that was not built.
 
-**Test.** `LateChain` in tests/watch/vouching_test.cpp, and `SwarmFinding.PaymentsAreInTimeAtANodeWhoseChainStartsLate`.
+**Test.** `LateChain` in tests/watch/vouching_test.cpp, `MissedPayments.AreAskedForAtOnceIfTheChainStartsLate...`, and `SwarmFinding.PaymentsAreInTimeAtANodeWhoseChainStartsLate`.

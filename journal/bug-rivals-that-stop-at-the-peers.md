@@ -37,9 +37,7 @@ A doubt takes 25 bytes on each link, and so does its withdrawal. A peer without 
 A shop waits for blocks while most of its peers are full or behind, even for sales that have no rival.
 
 **What is left.** A cheat who holds a sale up beyond the shop's peers can get a count of about 3 s before their tallies show that.
-`covered` itself is as before. A node with a slow clock can still hold two expired decoys, and so part two nodes that cover rivals. It doubts that nonce, which stops its shops' counts.
-`KnownIssue.ASlowNodeThatHoldsTwoExpiredDecoys...` shows it. No cure was built. Taking a third spend that outlives both decoys by five minutes would mend that test, at up to 28 spends of a nonce.
-But decoys of a lower nonce can also use up the payer's balance at the slow node, so a whole cure needs a count of the balance for each expiry.
+`covered` itself is as before. Decoys at a node with a slow clock have [their own cure](bug-decoys-at-a-slow-node.md).
 
 ## Test
 

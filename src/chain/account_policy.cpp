@@ -67,7 +67,7 @@ void AccountPolicy::doubt_if_rival_expired(const PublicKey& key, Payer& payer, s
 }
 
 SpendVerdict AccountPolicy::verdict_for_peers(const PendingSpends& pending, const Spend& spend) const {
-  const SpendVerdict found = pending.verdict(spend);
+  const SpendVerdict found = pending.verdict_past_decoys(spend, now().minute);
   const bool allowed = may_lag_ && found == SpendVerdict::kOverCap &&
                        spend.nonce - pending.next_nonce() < settings().sender_cap / layout::kMinSize;
   return allowed ? SpendVerdict::kTake : found;
@@ -163,7 +163,7 @@ std::vector<bool> AccountPolicy::fit_together(std::span<const Header> headers) c
   std::vector<bool> fits;
   for (const Header& header : headers) {
     const Terms terms = Terms::of(header);
-    fits.push_back(trial.verdict(terms) == SpendVerdict::kTake);
+    fits.push_back(trial.verdict_past_decoys(terms, now().minute) == SpendVerdict::kTake);
     if (fits.back()) trial.add(terms, 0);
   }
   return fits;
@@ -332,7 +332,7 @@ void AccountPolicy::appended(Position position, const Header& header) {
 
 Fate AccountPolicy::fate_after_review(Fate fate, const Spend& spend, const PendingSpends& lower) const {
   if (is_settled(fate)) return fate;
-  const SpendVerdict found = lower.verdict(spend);
+  const SpendVerdict found = lower.verdict_past_decoys(spend, now().minute);
   if (found == SpendVerdict::kSpent) return Fate::kReplaced;
   if (found == SpendVerdict::kTake || !settings().chain_ledger) return Fate::kOpen;
   // The cap keeps a spend out, but evicts none.

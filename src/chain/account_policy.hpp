@@ -1,9 +1,9 @@
 // Larkspur's `Policy`. It holds transactions against their payers' accounts, to say which the pool may take,
 // which are covered, and which a block takes out of it.
 //
-// With any ledger, the pool takes two spends of a nonce and no third. With the chain's, it follows the rule
-// in pending_spends.hpp. A verdict reads the pool and the ledger, and never a stem. It needs no signature
-// check either, so spam is turned away at the price of a few lookups.
+// With an open ledger, the pool takes two spends of a nonce and no third. With the chain's, it follows the
+// rule in pending_spends.hpp. A verdict reads the pool and the ledger, and never a stem. It needs no
+// signature check either, so spam is turned away at the price of a few lookups.
 //
 // After a start or a freeze, the chain may have confirmed spends that still count against the cap here. So
 // until the next block, the cap keeps out no nonce that a run of the smallest payments could reach. A payer
@@ -151,7 +151,7 @@ class AccountPolicy final : public Policy {
   void change_fate(Position position, Fate fate);
   void minute_changed() override;
   void resumed() override { may_lag_ = true; }
-  // As `PendingSpends::verdict`, but with the looser cap while the ledger may lag.
+  // As `PendingSpends::verdict_past_decoys`, but with the looser cap while the ledger may lag.
   SpendVerdict verdict_for_peers(const PendingSpends& pending, const Spend& spend) const;
   void review_due(Minute minute);
   void review_later(const PublicKey& key);

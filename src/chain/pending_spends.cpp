@@ -1,11 +1,20 @@
 #include "chain/pending_spends.hpp"
 
+#include <algorithm>
+#include <utility>
+
 #include "chain/fees.hpp"
 
 namespace larkspur {
 namespace {
 
 constexpr std::uint64_t kLeastCost = layout::kMinSize * kChainFeePerByte;
+constexpr Exposure kLeast{kLeastCost, layout::kMinSize};
+
+// A covered spend expires in the third minute from now or later, and a rival counts for two past its expiry.
+constexpr Minute kDecoyExpiresSooner = 3 + kMinutesRivalsLinger;
+// A node whose clock is over ten minutes slow refuses honest payments too.
+constexpr Minute kDecoyExpiresWithin = 10 - kMinutesRivalsLinger;
 
 }  // namespace
 
@@ -25,6 +34,38 @@ SpendVerdict PendingSpends::verdict(const Spend& spend) const {
   return room_for(spends_.added_by(spend));
 }
 
+SpendVerdict PendingSpends::verdict_past_decoys(const Spend& spend, Minute now) const {
+  const SpendVerdict found = verdict(spend);
+  if (found == SpendVerdict::kTake || found == SpendVerdict::kSpent || spend.cost > account_.balance)
+    return found;
+  const Minute after =
+      std::min(spend.expiry - std::min(spend.expiry, kDecoyExpiresSooner), now + kDecoyExpiresWithin);
+  if (after < soonest_expiry_) return found;
+  const auto outlasts = [&](const auto& each) { return each.second.spend.expiry > after; };
+  const bool taken = std::cmp_less(std::ranges::count_if(spends_.of(spend.nonce), outlasts), kMostSpends) &&
+                     within_reach_of_those_after(after, spend.nonce - account_.next_nonce);
+  return taken ? SpendVerdict::kTake : found;
+}
+
+bool PendingSpends::within_reach_of_those_after(Minute after, std::uint64_t offset) const {
+  if (offset >= cap_ / layout::kMinSize || limits_allow(kLeast) != SpendVerdict::kTake) return false;
+  auto pass = std::ranges::find(passes_, after, &Outlasting::after);
+  if (pass == passes_.end()) pass = passes_.insert(pass, {after, 0, {}});
+  auto next = spends_.entries().lower_bound(account_.next_nonce + pass->fit);
+  for (; pass->fit < offset; ++pass->fit) {
+    Exposure held;
+    for (; next != spends_.entries().end() && next->first == account_.next_nonce + pass->fit; ++next) {
+      const Spend& spend = next->second.spend;
+      if (spend.expiry > after) held = {std::max<Coins>(held.cost, spend.cost), held.bytes + spend.size};
+    }
+    const Exposure with_it =
+        pass->exposure + Exposure{std::max(held.cost, kLeast.cost), std::max(held.bytes, kLeast.bytes)};
+    if (limits_allow(with_it + kLeast) != SpendVerdict::kTake) return false;
+    pass->exposure = with_it;
+  }
+  return true;
+}
+
 std::uint64_t PendingSpends::nonces_that_fit() const {
   if (limits_allow(surplus_) != SpendVerdict::kTake) return 0;
   const auto coins = static_cast<std::uint64_t>(account_.balance - surplus_.cost);
@@ -38,6 +79,8 @@ Exposure PendingSpends::surplus_at(std::uint64_t nonce) const {
 
 const SpendsByNonce::Entry& PendingSpends::add(const Spend& spend, std::uint64_t handle) {
   const std::uint64_t offset = spend.nonce - account_.next_nonce;
+  soonest_expiry_ = std::min(soonest_expiry_, spend.expiry);
+  std::erase_if(passes_, [&](const Outlasting& pass) { return offset < pass.fit; });
   const Exposure before = surplus_at(spend.nonce);
   const SpendsByNonce::Entry& entry = spends_.add(spend, handle);
   if (reach_ > 0 && offset < reach_ - 1) {

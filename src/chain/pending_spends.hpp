@@ -23,7 +23,14 @@
 // Reach spans one nonce for each 163 coins, and 3,216 at most. A payer can therefore make a pool hold under
 // 15 bytes for each coin that it owns, and under 7.2 MB with the default cap. Each arrival costs a few
 // lookups, on average.
+//
+// That argument needs the different spend to count at the first node. It may have expired there, if our clock
+// is slow. So a peer's spend is also taken if it would be without the *decoys*: the spends that expire within
+// 8 minutes, and at least 5 minutes before it does. With such expiries, a payer can make a pool hold three
+// times as much, for 8 minutes.
 #pragma once
+
+#include <vector>
 
 #include "chain/spends_by_nonce.hpp"
 
@@ -44,6 +51,8 @@ class PendingSpends {
   PendingSpends(const Account& account, std::size_t cap);
 
   SpendVerdict verdict(const Spend& spend) const;
+  // The same, unless only decoys keep it from being a first or second spend within reach.
+  SpendVerdict verdict_past_decoys(const Spend& spend, Minute now) const;
   // Whether the payer's limits allow this much more than it has here. Reach plays no part.
   SpendVerdict room_for(const Exposure& more) const { return limits_allow(spends_.total() + more); }
   // Takes it, whatever the verdict. Its nonce is the account's next or higher.
@@ -55,6 +64,14 @@ class PendingSpends {
   std::uint64_t covered_end() const { return account_.next_nonce + covered_; }
 
  private:
+  // A pass over the spends that expire after a minute. The first `fit` nonces leave room for one more.
+  struct Outlasting {
+    Minute after = 0;
+    std::uint64_t fit = 0;
+    Exposure exposure;  // of those nonces
+  };
+
+  bool within_reach_of_those_after(Minute after, std::uint64_t offset) const;
   SpendVerdict limits_allow(const Exposure& exposure) const;
   // How many nonces the limits allow, if they cost the least and `surplus_` besides.
   std::uint64_t nonces_that_fit() const;
@@ -71,6 +88,8 @@ class PendingSpends {
   // Both count nonces from the account's next.
   std::uint64_t reach_;
   std::uint64_t covered_ = 0;
+  Minute soonest_expiry_ = ~Minute{0};
+  mutable std::vector<Outlasting> passes_;  // kept so that each refusal need not make one
 };
 
 }  // namespace larkspur

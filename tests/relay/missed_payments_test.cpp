@@ -84,6 +84,23 @@ TEST(MissedPayments, NothingIsAskedWhenABlockMerelyOvertakesAPayment) {
   EXPECT_THAT(link.out.all<wire::Request>(), IsEmpty());
 }
 
+TEST(MissedPayments, AreAskedForAtOnceIfTheChainStartsLateButNotAfterItsNextBlock) {
+  TestNetwork network;
+  const auto paid = payments(0, 3);
+  TestNode& peer = *holders(network, 1, paid)[0];
+  TestNode& shop = network.add(home());
+  network.settle(shop, {});
+  network.restart(shop);
+  network.dial(shop, peer);
+  network.run(8s);
+  for (const RawTx& raw : {paid[0], paid[1]}) confirm(network, {&shop}, {raw});
+  network.run(1s);
+  EXPECT_TRUE(shop.has(paid[0]) && shop.has(paid[1]));
+  confirm(network, {&shop}, {paid[2]});
+  network.run(1s);
+  EXPECT_FALSE(shop.has(paid[2]));
+}
+
 TEST(MissedPayments, AreNotFedOnToPeersNorCountedAsOverload) {
   TestNetwork network;
   const auto paid = payments(0, 6000);

@@ -158,19 +158,20 @@ TEST(DeclinedFromAStranger, IsAskedOfAnOutboundPeerThatOfferedItTooAndCostsNoCat
 }
 
 TEST(ThirdSpend, ThatWasForgottenWithTheStrangersWhoBroughtItIsFetchedOnceTheOthersExpire) {
+  const RawTx third = make({.expiry = kToday + 5, .payer = 1, .fee = 300});  // so the others are no decoys
   TestNetwork network;
   TestNode& node = network.add(chained());
-  TestNode& peer = network.add(chained(), {spend(1, 0)});
+  TestNode& peer = network.add(chained(), {third});
   for (TestNode* each : {&node, &peer}) network.settle(*each, funding(1, kRich));
   for (const std::uint64_t memo : {1, 2})
     network.inject(node, {make({.expiry = kToday + 1, .memo = memo, .payer = 1, .fee = 300})});
   const auto strangers = network.scripts(node, kInbound, 2);
-  for (TestLink* stranger : strangers) network.say(*stranger, wire::Bodies{{spend(1, 0)}});
+  for (TestLink* stranger : strangers) network.say(*stranger, wire::Bodies{{third}});
   network.dial(peer, node);
   network.run(kSettle);
   for (TestLink* stranger : strangers) network.hang_up(*stranger);
-  ASSERT_FALSE(node.has(spend(1, 0)));
-  EXPECT_TRUE(network.run_until([&] { return node.has(spend(1, 0)); }, 60s));
+  ASSERT_FALSE(node.has(third));
+  EXPECT_TRUE(network.run_until([&] { return node.has(third); }, 60s));
 }
 
 TEST_P(RecentRejects, APayerAtItsLimitCannotHideASecondSpend) {
@@ -306,6 +307,7 @@ TEST(DeferredRivals, AreAskedForOnlyAsFarAsTheyFitAndTheRestIfThoseDoNotCome) {
 TEST(Spam, ThatABlockFundsAfterAllIsAskedForAgainAtOnce) {
   TestNetwork network;
   TestNode& node = network.add(chained());
+  network.settle(node, {});  // with no ledger at all, it would keep the bodies
   TestLink& link = network.script(node, kInbound);
   network.say(link, wire::Bodies{{spend(99, 0), spend(1, 0)}});
   network.settle(node, funding(1, kRich));

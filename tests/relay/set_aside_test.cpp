@@ -42,12 +42,14 @@ TEST_F(SetAside, ComesBackInPlaceAndCoveredWithTheFundsForIt) {
 }
 
 TEST_F(SetAside, ComesBackWhenALowerNonceExpires) {
+  // It expires so soon that the lower one is no decoy.
+  const RawTx higher = make({.nonce = 1, .expiry = kToday + 5, .payer = 2, .amount = 700, .fee = 300});
   network.settle(node, funding(2, 2000));
-  network.inject(node, {make({.expiry = kToday + 1, .payer = 2, .amount = 700, .fee = 300}), spend(2, 1)});
+  network.inject(node, {make({.expiry = kToday + 1, .payer = 2, .amount = 700, .fee = 300}), higher});
   network.settle(node, funding(2, 1000));
-  ASSERT_EQ(fate(node, spend(2, 1)), Fate::kDeferred);
+  ASSERT_EQ(fate(node, higher), Fate::kDeferred);
   network.run(61s);
-  EXPECT_EQ(fate(node, spend(2, 1)), Fate::kOpen);
+  EXPECT_EQ(fate(node, higher), Fate::kOpen);
 }
 
 TEST_F(SetAside, IsForgottenAMinuteAfterThePoolHasDroppedIt) {

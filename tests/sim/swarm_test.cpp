@@ -134,7 +134,7 @@ TEST(SwarmFinding, NoCoverIsDemandedForTheSurplusOfAPayerOverTheCap) {
     expect_promises_kept(random_scenario(seed, Cheats::kAlways));
 }
 TEST(SwarmFinding, PaymentsAreInTimeAtANodeWhoseChainStartsLate) {
-  for (const std::uint64_t seed : {701053, 702167, 703949, 708995, 900118, 7203183, 9210100})
+  for (const std::uint64_t seed : {701053, 702167, 703949, 708995, 800361, 900118, 7203183, 9210100})
     expect_promises_kept(random_scenario(seed, Cheats::kAlways));
   for (const std::uint64_t seed : {9110361, 9110432}) expect_promises_kept(scenario_at_the_edges(seed));
 }

@@ -725,20 +725,150 @@ TEST(LateChain, ANodeWithNoLedgerTakesNothingUntilItsFirstBlockAndThenNeedsNoSec
   EXPECT_FALSE(node.has(spend(kCheat, 0)));
 }
 
-// The decoys have expired too long ago to count anywhere else, and the slow node is the only way across.
-TEST(KnownIssue, ASlowNodeThatHoldsTwoExpiredDecoysLetsRivalsPass) {
+TEST(LateChain, ItKeepsWhatInboundPeersSentTooButNoForgeryGetsIn) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  TestLink& honest = network.script(node, Direction::kInbound);
+  TestLink& forger = network.script(node, Direction::kInbound);
+  const RawTx forged = make({.nonce = 1, .signed_well = false, .payer = kHonest, .fee = 300});
+  network.say(honest, wire::Bodies{.transactions = {spend(kHonest, 0)}});
+  network.say(forger, wire::Bodies{.transactions = {forged}});
+  network.run(1s);
+  ASSERT_EQ(node.pool.end(), 0);
+  network.settle(node, funding(kHonest, kRich));
+  EXPECT_TRUE(node.has(spend(kHonest, 0)));
+  EXPECT_FALSE(node.has(forged));
+}
+
+// The slow node is the only way across. Its decoys have expired too long ago to count anywhere else.
+class SlowNodeWithDecoys : public ::testing::TestWithParam<int> {
+ protected:
+  SlowNodeWithDecoys() {
+    line.settle_all(funding(kCheat, 5000));
+    line.cut();
+    slow.clock_error = -GetParam();
+    slow.pool = {};
+    line.network.restart(slow);
+  }
+  void expect_rivals_to_be_found_out() {
+    line.heal();
+    line.network.run(100ms);
+    line.settle_all(funding(kCheat, 5000));  // so that the payer is reviewed
+    EXPECT_TRUE(line.rivals_are_found_out());
+  }
+
+  LineOfNodes line;
+  TestNode& slow = *line.line[2];
+};
+
+TEST_P(SlowNodeWithDecoys, PassesOnRivalsOfTheSameNonce) {
+  line.network.inject(
+      slow, {sized(kCheat, 0, 300, 1000, 1, kToday - 2), sized(kCheat, 0, 300, 1000, 2, kToday - 2)});
+  ASSERT_EQ(slow.pool.end(), 2);
+  line.pay_both_ends({sized(kCheat, 0, 300, 1000, 3, kToday + 3)}, {spend(kCheat, 0, 4)});
+  expect_rivals_to_be_found_out();
+}
+
+TEST_P(SlowNodeWithDecoys, PassesOnRivalsThoughALowerNonceUsesUpTheBalance) {
+  line.network.inject(slow, {sized(kCheat, 0, 300, 5000, 1, kToday - 2)});
+  ASSERT_EQ(slow.pool.end(), 1);
+  line.pay_both_ends({spend(kCheat, 0), spend(kCheat, 1, 3)}, {spend(kCheat, 0), spend(kCheat, 1, 4)});
+  expect_rivals_to_be_found_out();
+}
+
+INSTANTIATE_TEST_SUITE_P(MinutesSlow, SlowNodeWithDecoys, ::testing::Values(3, 10));
+
+// The rivals are invalid by the slow node's clock, so it may not pass them on.
+TEST(KnownIssue, ASlowNodeThatIsTheOnlyWayAcrossPassesOnRivalsThatAreDatedFarAhead) {
   LineOfNodes line;
   line.settle_all(funding(kCheat, 5000));
-  TestNode& slow = *line.line[2];
   line.cut();
-  slow.clock_error = -10;
-  slow.pool = {};
-  line.network.restart(slow);
-  line.network.inject(
-      slow, {sized(kCheat, 0, 300, 1000, 1, kToday - 5), sized(kCheat, 0, 300, 1000, 2, kToday - 5)});
-  line.pay_both_ends({spend(kCheat, 0, 3)}, {spend(kCheat, 0, 4)});
+  line.line[2]->clock_error = -10;
+  line.line[2]->pool = {};
+  line.network.restart(*line.line[2]);
+  line.pay_both_ends({sized(kCheat, 0, 300, 1000, 1, kToday + 65)},
+                     {sized(kCheat, 0, 300, 1000, 2, kToday + 65)});
   line.heal();
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(line.rivals_are_found_out(30s)), "found_out");
+}
+
+TEST(Decoys, MakeRoomForThreeTimesWhatAPayerMayHoldAndNoMore) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  network.settle(node, funding(kCheat, 2000));
+  for (Minute expiry = kToday + 1; expiry <= kToday + 70; ++expiry) {
+    for (std::uint64_t number = 0; number < 12; ++number)
+      network.inject(node, {sized(kCheat, number / 3, 300, 1000, number, expiry)});
+  }
+  EXPECT_EQ(node.pool.end(), 3 * 4);
+}
+
+// A doubt is near with the hostile peer's word, and far without it. The hostile peer can have each withdrawal
+// follow its doubt at once, so that the shop would hear only of the pauses.
+TEST(Vouching, OneHostilePeerCannotMakeAFarDoubtPauseAgainAndAgain) {
+  for (const bool deafness : {false, true}) {
+    Town town(2);
+    const auto says = [&](std::size_t hub, std::uint64_t from, std::uint8_t hops) {
+      wire::Doubts doubts{.doubts = {{wire::tag_of(key(kCheat)), from, hops}}};
+      if (deafness) doubts = {.deafness = static_cast<std::uint8_t>(from == kNoDoubt ? 0 : hops + 1)};
+      for (TestLink* link : town.links) {
+        if (link->far == town.hubs[hub] && link->near == town.peers[0]) town.network.say(*link, doubts);
+      }
+    };
+    says(0, 0, 0);
+    says(1, 0, 9);
+    town.run(2s);
+    TestLink& link = *town.shops_links[0];
+    link.back.log.clear();
+    for (int turn = 0; turn < 20; ++turn) {
+      says(2, turn % 2 == 0 ? 0 : kNoDoubt, 0);
+      town.run(300ms);
+    }
+    for (const wire::Doubts& told : link.back.all<wire::Doubts>()) {
+      ASSERT_EQ(told.deafness != 0, deafness);
+      for (const wire::Doubt& doubt : told.doubts) ASSERT_NE(doubt.from, kNoDoubt);
+    }
+  }
+}
+
+TEST(Vouching, HostilePeersThatShareHalfOfTheSlotsCannotFillAHomeLineWithFreeDoubts) {
+  Town town(1);
+  const wire::Doubts many{.doubts = std::vector(wire::kMaxDoubts, wire::Doubt{})};
+  std::array<std::size_t, 2> windows{};
+  const auto flood = [&](Duration time) {
+    for (const Time end = town.network.time() + time; town.network.time() < end; town.run(10ms)) {
+      for (std::size_t peer = 0; peer < windows.size(); ++peer) {
+        TestLink& link = *town.shops_links[peer];
+        if (link.out.all<wire::GetDoubts>().size() == windows[peer]) continue;
+        ++windows[peer];
+        for (std::size_t sent = 0; sent < wire::kDoubtWindow / 2; sent += wire::kMaxDoubts)
+          town.network.say(link, many);
+        link.back.log.clear();
+      }
+    }
+    return (windows[0] + windows[1]) * wire::kDoubtWindow / 2 * wire::kDoubtSize;
+  };
+  const std::size_t at_first = flood(3s);
+  EXPECT_LT(flood(4s) - at_first, 4 * 16'000'000 / 8);
+  EXPECT_TRUE(town.network.nobody_was_dropped());
+}
+
+// One peer of three is hostile, and the cheat keeps a second one behind with its doubts.
+TEST(KnownIssue, ACheatWithManyAccountsAndAHostileMinorityStopsHonestSales) {
+  struct Scene : CheatWithManyAccounts {
+    void TestBody() override {}
+    std::int64_t honest_count() {
+      town.network.say(*town.shops_links[2], wire::Doubts{.deafness = 1});
+      for (int minute = 0; minute < 5; ++minute) {
+        send_rivals_to(1);
+        town.run(25s);
+        if (town.count(honest) < 10'000) break;
+      }
+      return town.count(honest);
+    }
+  };
+  const std::int64_t count = Scene().honest_count();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(count, 10'000), "count");
 }
 
 TEST(Vouching, AskingForACountTellsPeersNothing) {

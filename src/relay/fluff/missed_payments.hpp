@@ -49,6 +49,9 @@ class MissedPayments {
       : context_(context), admission_(admission), fetcher_(fetcher) {}
 
   void add(const MissedPayment& missed);
+  // Call after a block's payments have been added. The first blocks since a start or a freeze are old, if
+  // they come late. They have overtaken nothing, so their payments are asked for at once.
+  void block_added(Time now, std::uint64_t height);
   // The chain has dropped the blocks above this height.
   void forget_above(std::uint64_t height);
   // The peer has brought a payment that it was asked for.
@@ -90,7 +93,8 @@ class MissedPayments {
     std::optional<Duration> first_asked_at;
     std::optional<Duration> half_answered_at;
     boost::container::flat_set<PeerId> answered;  // in this round
-    std::vector<TxId> shown;                      // these join `ids` at `kReported`
+    bool from_old_block = false;
+    std::vector<TxId> shown;  // these join `ids` at `kReported`
   };
   using Groups = std::map<std::uint64_t, Group>;  // the oldest first
   struct Asked {
@@ -137,6 +141,8 @@ class MissedPayments {
   std::size_t gaps_filled_ = 0;      // since the last review
   bool reminded_ = false;
   Time reviewed_at_ = kLongAgo;
+  Duration resumed_at_{};
+  Time first_block_at_ = kNever;  // since then
   Fifo<action::ReportGap> gaps_;
 };
 

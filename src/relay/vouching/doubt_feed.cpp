@@ -47,10 +47,11 @@ void DoubtFeed::update(Time now, bool hears) {
 
 std::uint8_t DoubtFeed::deafness_passed_on(Time now) {
   const wire::Doubt far = vouchers_.deafness_passed_on();
-  if (far.hops <= tuning::kNearDoubtHops) {
+  if (far.from == kNoDoubt) {
     far_deafness_ = {};
-    return far.from == kNoDoubt ? 0 : static_cast<std::uint8_t>(far.hops + 1);
+    return 0;
   }
+  if (far.hops <= tuning::kNearDoubtHops) return static_cast<std::uint8_t>(far.hops + 1);
   if (far.hops > far_deafness_.hops) far_deafness_ = {far.hops, now + tuning::kFarDoubtSteady};
   return now < far_deafness_.steady_at ? 0 : static_cast<std::uint8_t>(far_deafness_.hops + 1);
 }
@@ -79,13 +80,15 @@ void DoubtFeed::publish(Time now, const wire::SenderTag& sender) {
   const std::uint64_t own = std::min({stranded, line.own, line.lingering});
   wire::Doubt told =
       own <= near.from ? wire::Doubt{sender, own} : wire::Doubt{near.sender, near.from, near.hops};
-  if (far.from >= told.from) {
+  // The wait is not begun again after a spell as a near doubt, since one hostile peer can bring those about.
+  const bool only_far = far.from < told.from;
+  if (far.from >= own) {
     line.far = {};
-  } else if (far.hops > line.far.hops) {
+  } else if (only_far && far.hops > line.far.hops) {
     line.far = {far.hops, line.place == 0 ? now : now + tuning::kFarDoubtSteady};
     if (line.place != 0) steadying_.push({line.far.steady_at, sender});
   }
-  if (now >= line.far.steady_at) told = {sender, far.from, line.far.hops};
+  if (only_far && now >= line.far.steady_at) told = {sender, far.from, line.far.hops};
   if (told.from == line.from && told.hops == line.hops) return;
   standing_ += (told.from != kNoDoubt ? 1 : 0) - (line.from != kNoDoubt ? 1 : 0);
   log_.erase(std::exchange(line.place, end_++));

@@ -8,6 +8,11 @@ namespace {
 template <typename T>
 using OfPeers = boost::container::small_vector<T, tuning::kOutboundLinks>;
 
+// In this time, every outbound peer may raise and withdraw as many doubts as we keep.
+constexpr Duration kTimeOfFreeDoubt =
+    Duration{1min} / static_cast<std::int64_t>(2 * tuning::kOutboundLinks * tuning::kMostDoubtedSenders);
+constexpr Duration kFreeTimeSavedUp = 2s;
+
 // The least value that over half of `count` peers are at or below, if so many have one.
 template <typename T>
 std::optional<T> reached_by_most(OfPeers<T>& values, std::size_t count) {
@@ -99,7 +104,7 @@ void Vouchers::receive(Time now, PeerId peer, const wire::Doubts& doubts) {
   source.more = doubts.more;
   source.told_all |= !doubts.more;
   source.taken += doubts.doubts.size();
-  if (source.taken >= wire::kDoubtWindow / 2) ask_for_more();
+  if (source.taken >= wire::kDoubtWindow / 2) ask_for_more(now);
   count_hearing(now);
 }
 
@@ -109,7 +114,7 @@ void Vouchers::tallied(Time now, PeerId peer) {
   count_hearing(now);
 }
 
-void Vouchers::ask_for_more() {
+void Vouchers::ask_for_more(Time now) {
   constexpr std::size_t kWindowBytes = wire::kDoubtWindow * wire::kDoubtSize;
   const auto renew = [&](PeerId peer) {
     sources_[peer]->taken = 0;
@@ -124,10 +129,13 @@ void Vouchers::ask_for_more() {
   }
   // Inbound sources may all be hostile, and so may one of two.
   if (context_.links.outbound().empty() || 2 * waiting.size() < sources.size() ||
-      (waiting.size() == 1 && sources.size() > 1))
+      (waiting.size() == 1 && sources.size() > 1) || free_until_ > now)
     return;
+  free_until_ = std::max(free_until_, now - kFreeTimeSavedUp);
   for (const PeerId peer : waiting) {
-    context_.budgets.refund(peer, std::min(sources_[peer]->taken * wire::kDoubtSize, kWindowBytes));
+    const std::size_t given = std::min(sources_[peer]->taken, wire::kDoubtWindow);
+    free_until_ += kTimeOfFreeDoubt * static_cast<std::int64_t>(given);
+    context_.budgets.refund(peer, given * wire::kDoubtSize);
     renew(peer);
   }
 }
@@ -216,7 +224,7 @@ void Vouchers::review(Time now) {
     if (source.overflowed && source.records.size() <= most_records(peer) / 2)
       context_.links.schedule_disconnect(peer, Drop::Why::kSilent);
   }
-  ask_for_more();
+  ask_for_more(now);
   count_hearing(now);
 }
 

@@ -19,7 +19,8 @@
 // A cheat with many accounts can make an honest source doubt faster than its budget pays for. So doubts come
 // a window at a time, and the next is asked for only when the budget has room for it. A source that has
 // fallen behind vouches for nothing, and keeps its link. That must not stop honest sales, so if half of the
-// sources wait at once, each gets a window free. One of those is honest, and sets the pace.
+// sources wait at once, each gets a window free. One of those should be honest, and sets the pace. In case
+// none is, free windows take 14 Mbit/s at most, between all peers.
 //
 // An outbound peer can make us keep `tuning::kMostDoubtedSenders`, at about 64 bytes each, and an inbound
 // source a sixteenth of that. Beyond that it vouches for nothing. Once it has withdrawn half of them it is
@@ -105,7 +106,7 @@ class Vouchers {
   void count_hearing(Time now);
   void majority_changed();
   void follow_deafness();
-  void ask_for_more();
+  void ask_for_more(Time now);
   std::uint64_t first_lacked(PeerId peer, std::span<const KeyedEntry> entries) const;
   std::uint8_t place_of(const wire::SenderTag& sender) const;
   Time since(PeerId peer, const Header& header, Position position, std::span<const Prerequisite> run) const;
@@ -118,6 +119,7 @@ class Vouchers {
   std::vector<PeerId> counted_;               // the sources, as of the last change of links
   std::vector<Time> too_few_until_;           // for each number of vouchers: when it last became a majority
   std::vector<wire::SenderTag> changed_;
+  Time free_until_ = kLongAgo;  // the free windows so far have used up the time until then
   bool any_deafness_changed_ = false;
   std::uint64_t losses_ = 0;
   std::uint64_t reports_ = 0;

@@ -1,0 +1,17 @@
+# Expired decoys at a slow node kept two rivals covered
+
+**How it showed.** A node whose clock was three minutes slow was the only way between two others. A cheat gave it spends that had expired everywhere else, and then paid both ends with one nonce.
+Both ends called their payment `covered`.
+
+**Cause.** The slow node counted the decoys against the payer. Two of them filled a nonce, or one used up the balance. It therefore declined the rivals.
+A node may decline a spend only for another that ends the cover elsewhere, and these ended nothing.
+
+**Fix.** A covered spend outlives such a decoy by five minutes at least. So a peer's spend is also taken if it is within reach without the spends that expire five minutes before it.
+Only spends that expire within eight minutes are left out in this way, which allows for a clock that is ten minutes slow. A slower node refuses honest payments too. Cover and wallets keep the strict rule.
+
+The cost is that a cheat can make a pool hold three times as much for each coin, for eight minutes. Looking past decoys of any expiry would have made that fourteen times.
+
+**Left open.** A cheat can date both rivals 65 minutes ahead. A node that is over five minutes slow must then call them invalid, and so must a fast node with rivals that expire soon.
+No design mends that. Only a rival ends `covered`, and the third promise forbids the one node between the ends to forward it. `KnownIssue.ASlowNodeThatIsTheOnlyWayAcross...` shows it.
+
+**Test.** `SlowNodeWithDecoys` and `Decoys` in tests/watch/vouching_test.cpp.
