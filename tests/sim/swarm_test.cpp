@@ -142,6 +142,9 @@ TEST(SwarmFinding, AShortPartitionIsNotTakenForAFullUpload) {
   Scenario scenario = random_scenario(820187);
   for (scenario.seed = 1; scenario.seed <= 10; ++scenario.seed) expect_promises_kept(scenario);
 }
+TEST(SwarmFinding, ACountGoesOnThoughAWholeRoundComesBetweenThePeersBlockAndTheShops) {
+  expect_promises_kept(random_scenario(830541, Cheats::kAlways));
+}
 TEST(SwarmFinding, RivalsMayStayCoveredWhileABacklogFillsThePools) {
   Scenario scenario = random_scenario(120, Cheats::kAlways);
   scenario.network.pool_mb = 0.1;

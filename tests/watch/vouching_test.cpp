@@ -479,6 +479,40 @@ TEST(Vouching, TheCountGoesOnThroughAWholeRound) {
   EXPECT_GE(lowest, 4000);
 }
 
+// A cheat can bring about a whole round at every block, with a spend that the block opens again.
+TEST(Vouching, TheCountGoesOnThroughAWholeRoundWithPeersWhoseBlockCameSooner) {
+  Town town(2);
+  const RawTx earlier = spend(kHonest, 0), sale = spend(kHonest, 1);
+  town.network.inject(*town.hubs[0], {earlier, sale});
+  town.run(15s);
+  std::int64_t lowest = INT64_MAX;
+  for (const auto& nodes : {town.hubs, town.peers, std::vector{&town.shop}}) {
+    town.settle(nodes, confirming({earlier}, funding(kHonest, kRich, 1)));
+    for (const auto& links : {town.links, town.shops_links}) {
+      for (TestLink* link : links) town.network.say(*link, wire::ResyncHint{});
+    }
+    town.run(2500ms, [&] { lowest = std::min(lowest, town.count(sale)); });
+  }
+  EXPECT_GE(lowest, 10'000);
+}
+
+// A whole round leaves out what is set aside, so it can't have shown that the peers hold that.
+TEST(Vouching, ASaleThatWasSetAsideDoesNotCountWhileThePeersLackIt) {
+  Town town(1);
+  bool hidden = true;
+  for (TestLink* link : town.shops_links) lose_bodies(link->out, hidden);
+  town.network.submit(town.shop, spend(kHonest, 0));
+  town.run(15s);
+  ASSERT_TRUE(town.shop.has(spend(kHonest, 0)));
+  for (const std::uint64_t balance : {std::uint64_t{1}, kRich}) {
+    town.settle({&town.shop}, funding(kHonest, balance));
+    for (TestLink* link : town.shops_links) town.network.say(*link, wire::ResyncHint{});
+    town.run(5s);
+  }
+  EXPECT_TRUE(covered(town.shop, spend(kHonest, 0)));
+  EXPECT_EQ(town.highest_count(spend(kHonest, 0), 12s), 0);
+}
+
 TEST(Vouching, AMinorityCannotStopASaleAndAMajorityCan) {
   const RawTx sale = spend(kHonest, 0);
   for (const wire::Doubts& lie :

@@ -29,6 +29,14 @@ void Holdings::round_finished(Time now, Position begin, Position checked, const 
   rounds_.push_back({now, checked, accounted});
 }
 
+PositionSet Holdings::seemed_held(const PositionSet& entries) const {
+  PositionSet held;
+  entries.without(lacks_).for_each([&](Position position) {
+    if (!rounds_.empty() && position < rounds_.back().checked) held.insert(position);
+  });
+  return held;
+}
+
 Time Holdings::since(Position position) const {
   auto round = std::ranges::upper_bound(rounds_, position, {}, &Round::checked);
   if (round != rounds_.end() && lacks_.contains(position)) return kNever;

@@ -5,6 +5,9 @@
 // came late is dated exactly for a minute, and then gets the date of the last that came late. So a date may
 // become later, but never earlier.
 //
+// A whole round shows only what is open at the peer, whose block may have come before ours. So it does not
+// take back what earlier rounds have shown. A peer that sets an entry aside reports a doubt of it instead.
+//
 // A peer lists an entry only once. Our pool may decline it then, and take it after the next block. No later
 // tally shows that entry, so the ids that were listed and not taken are remembered here. There are two
 // generations of them, at about 16 bytes an id. Whoever brings more than one generation has also overrun
@@ -38,6 +41,9 @@ class Holdings {
   // The peer holds all before `checked` but `lacks`, and also `accounted`. The pool begins at `begin`.
   void round_finished(Time now, Position begin, Position checked, const PositionSet& accounted,
                       const PositionSet& lacks);
+
+  // The entries among these that the rounds so far did not find lacking, though they had got that far.
+  PositionSet seemed_held(const PositionSet& entries) const;
 
   const PositionSet& lacks() const { return lacks_; }
   // `kNever` if it is not known to hold it.
