@@ -8,11 +8,6 @@ namespace {
 template <typename T>
 using OfPeers = boost::container::small_vector<T, tuning::kOutboundLinks>;
 
-// In this time, every outbound peer may raise and withdraw as many doubts as we keep.
-constexpr Duration kTimeOfFreeDoubt =
-    Duration{1min} / static_cast<std::int64_t>(2 * tuning::kOutboundLinks * tuning::kMostDoubtedSenders);
-constexpr Duration kFreeTimeSavedUp = 2s;
-
 // The least value that over half of `count` peers are at or below, if so many have one.
 template <typename T>
 std::optional<T> reached_by_most(OfPeers<T>& values, std::size_t count) {
@@ -131,10 +126,10 @@ void Vouchers::ask_for_more(Time now) {
   if (context_.links.outbound().empty() || 2 * waiting.size() < sources.size() ||
       (waiting.size() == 1 && sources.size() > 1) || free_until_ > now)
     return;
-  free_until_ = std::max(free_until_, now - kFreeTimeSavedUp);
+  free_until_ = std::max(free_until_, now - tuning::kFreeTimeSavedUp);
   for (const PeerId peer : waiting) {
     const std::size_t given = std::min(sources_[peer]->taken, wire::kDoubtWindow);
-    free_until_ += kTimeOfFreeDoubt * static_cast<std::int64_t>(given);
+    free_until_ += tuning::kTimeOfFreeDoubt * static_cast<std::int64_t>(given);
     context_.budgets.refund(peer, given * wire::kDoubtSize);
     renew(peer);
   }
