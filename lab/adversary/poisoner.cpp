@@ -29,6 +29,9 @@ std::optional<wire::Message> Poisoner::poll_transmit(Now now, PeerId peer) {
   if (std::exchange(victims_[peer].owed_news, false))
     return wire::Addresses{Kind::kNews, poison(wire::kMaxNews)};
   auto message = inner_.poll_transmit(now, peer);
+  auto* request = message && insists_ ? std::get_if<wire::Introduce>(&*message) : nullptr;
+  if (request != nullptr && request->purpose == wire::Introduce::Purpose::kLink)
+    request->purpose = wire::Introduce::Purpose::kLinkUrgently;
   auto* answer = message ? std::get_if<wire::Addresses>(&*message) : nullptr;
   if (answer == nullptr) return message;
   if (answer->kind == Kind::kNews) return wire::KeepAlive{};

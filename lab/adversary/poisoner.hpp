@@ -14,11 +14,14 @@ class Poisoner final : public Endpoint {
  public:
   using MakeFalse = std::function<NetAddress(std::uint64_t bits)>;
 
-  Poisoner(Endpoint& inner, std::vector<NetAddress> accomplices, MakeFalse make_false, const RandomSeed& seed)
+  // If it `insists`, each of its own requests for a link is urgent.
+  Poisoner(Endpoint& inner, std::vector<NetAddress> accomplices, MakeFalse make_false, const RandomSeed& seed,
+           bool insists = false)
       : inner_(inner),
         accomplices_(std::move(accomplices)),
         make_false_(std::move(make_false)),
-        random_(seed) {}
+        random_(seed),
+        insists_(insists) {}
 
   void connected(Now now, PeerId peer, LinkInfo link) override;
   void receive(Now now, PeerId peer, wire::Message&& message) override;
@@ -42,6 +45,7 @@ class Poisoner final : public Endpoint {
   std::vector<NetAddress> accomplices_;
   MakeFalse make_false_;
   Random random_;
+  bool insists_;
   PerPeer<Victim> victims_;
 };
 

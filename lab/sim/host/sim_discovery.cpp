@@ -59,7 +59,7 @@ SimDiscovery::SimDiscovery(const Stage& stage, NodeIndex node, const HostClock& 
   }
   poisoner_ = std::make_unique<Poisoner>(
       discovery_, std::move(accomplices), [](std::uint64_t bits) { return address_at(bits, kNoNode, 0); },
-      poison_seed);
+      poison_seed, plan.nodes[node].behaviour.insists);
 }
 
 std::size_t SimDiscovery::max_connections() const {
