@@ -15,6 +15,9 @@ It insists on all eight links, and not on its first hop alone. Otherwise the one
 
 The cost comes only while honest nodes are full. Each such link then evicts another, which may be honest and insist in its turn. In this scenario that goes on for over a minute.
 
-Strangers can ask urgently too. With spies that insisted on all their links, four seeds gave 14.8 to 20.2%. Strangers with thousands of addresses can still [keep a newcomer out](bug-no-place-for-a-returning-peer.md).
+On 300 nodes with just as many slots as they need, links were still changing after two minutes. At ten payments a second, a home node's overhead rose from 27 to 51%. No payment was late.
+
+**Still open.** Strangers can ask urgently too, and the simulator's spies do so with `insists = true`. Nine seeds of ten then name 14.3 to 18.2%. Seed 103 names 22.6%, and is the expected failure `insisting-spies`.
+A node's six tries are not renewed while it runs, so a stranger who evicts it that often keeps it out. Strangers with thousands of addresses can still [keep a newcomer out](bug-no-place-for-a-returning-peer.md).
 
 **Test.** `OutboundSelector.AGangThatFillsEveryOtherNodeWinsNoMoreLinksThanItsRanksGiveIt` and `OutboundSelector.ItSoonStopsInsistingAtANodeThatKeepsEvictingIt`.

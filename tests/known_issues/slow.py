@@ -8,7 +8,7 @@ from runs import always_fails, run, script, simulate, swarm, usually_fails
 
 
 @always_fails
-@pytest.mark.parametrize("scenario", ["combined-spies", "rolling-restarts", "own-restarts"])
+@pytest.mark.parametrize("scenario", ["combined-spies", "insisting-spies", "rolling-restarts", "own-restarts"])
 def test_spies_name_under_a_fifth_of_the_senders(scenario):
     simulate(scenario)
 
