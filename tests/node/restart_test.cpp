@@ -9,13 +9,17 @@
 namespace larkspur {
 namespace {
 
-// The relay does its work by a timer.
-class PolicyWithABadTimer final : public Policy {
+// The relay does the work that the clock leaves by a timer. Only that of the first `reload` is done at once.
+class PolicyWithABadTimer : public Policy {
  public:
   using Policy::Policy;
 
-  bool has_work() const override { return true; }
+  void expired(Minute /*minute*/) override { has_work_ = true; }
+  bool has_work() const override { return has_work_; }
   void work() override { throw std::length_error("a bug"); }
+
+ private:
+  bool has_work_ = false;
 };
 
 // The node's first life has that policy. The second is asked to stop.
@@ -45,13 +49,10 @@ TEST(Restart, AfterAnExceptionInATimerTheNodeStartsAgainFromItsDisk) {
 }
 
 // The signal comes while the node closes everything, which takes as long as the disk does.
-class PolicyThatIsStoppedAtItsEnd final : public Policy {
+class PolicyThatIsStoppedAtItsEnd final : public PolicyWithABadTimer {
  public:
-  using Policy::Policy;
+  using PolicyWithABadTimer::PolicyWithABadTimer;
   ~PolicyThatIsStoppedAtItsEnd() override { std::raise(SIGTERM); }
-
-  bool has_work() const override { return true; }
-  void work() override { throw std::length_error("a bug"); }
 };
 
 class ChainOfOneLife final : public Chain {
