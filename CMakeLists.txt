@@ -8,6 +8,9 @@ set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 
 include(cmake/toolchain.cmake)
+# The programs then need no library where they run. That gain was not measured. Off, since this lab can't simulate or
+# judge. Turn it on for a cluster or a tarball, as `make static` and `make dist` do. No journal entry covers the option;
+# cmake/static.cmake and docs/research/cluster.md do.
 option(LARKSPUR_STATIC "Build only static programs, for a cluster" OFF)
 if(LARKSPUR_STATIC)
   include(cmake/static.cmake)

@@ -24,6 +24,8 @@ CTEST = ctest --parallel $(JOBS) --timeout 600 --output-on-failure --no-tests=er
 TEST_TIMES = Testing/Temporary/CTestCostData.txt
 
 # The sanitizer build and clang-tidy each compile everything again, which is too slow for a small machine.
+# So they and the static build are off below 8 jobs. What they catch was not measured. Set THOROUGH=yes before you send
+# a change. journal/build-time.md
 THOROUGH ?= $(shell test $(JOBS) -ge 8 && echo yes)
 
 .NOTPARALLEL:

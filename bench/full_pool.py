@@ -252,6 +252,9 @@ def expiries(wallets, node, clock):
 
 def main():
     def add_more(parser):
+        # These save time, by reusing a full pool or stopping early. The saving was not measured. They are off, so that
+        # a run is whole and leaves nothing behind. Turn them on to repeat one part. journal/pauses.md,
+        # journal/digests.md
         parser.add_argument("--stock", type=Path, help="a folder that keeps the full pool for the next run")
         parser.add_argument("--only", choices=["catch-ups", "blocks"], help="stop after these")
 

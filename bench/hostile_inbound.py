@@ -226,6 +226,9 @@ def measure(network, flags, options, filled, held):
 
 
 def main():
+    # `--only` shows what one attack costs, and `--homes` what the victim's own peers suffer. Those gains were not
+    # measured. Both are off, so that a run is the whole mix against public nodes. Turn them on to trace a slow run.
+    # journal/sharing-the-thread.md
     options = parse_options(
         __doc__,
         lambda parser: parser.add_argument("--only", action="append", metavar="DIET", help="not the whole mix"),

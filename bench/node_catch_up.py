@@ -58,6 +58,8 @@ def main():
         payments=(850_000, "in the pool"),
         peers=(8, "that hold it"),
         cores=(4, "for the new node"),
+        # Gains only another measurement. Off, since most nodes are at home. Turn it on to time a public node.
+        # journal/several-cores.md
         listen=(0, "1 makes the new node a public one"),
         runs=(3, "new nodes, one after another"),
     )

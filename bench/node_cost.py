@@ -144,6 +144,8 @@ def main():
         public=(8, "public nodes"),
         home=(113, "home nodes"),
         senders=(16, "of the home nodes, those that wallets submit to; fewer than all"),
+        # Gives a public node many peers without a process for each; the saving was not measured. Off, since they
+        # swallow stems and so leave out that cost. Turn it on if cores are short. journal/node-cost.md
         stand_ins=(0, "further home peers that only listen"),
         rate=(3000, "payments a second"),
         seconds=(15, "of load"),

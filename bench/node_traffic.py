@@ -139,6 +139,9 @@ def measure(network, flags, options):
 
 
 def main():
+    # `--keys` repeats payers and payees: with 14,000, overhead on the wire fell from about 6.5% to about -4%. Off,
+    # since fresh keys are the worst case. Turn it on to see what a link's table of keys saves.
+    # journal/compact-encoding.md
     options = parse_options(__doc__, rate=(400, "payments a second"), seconds=(60, "of load"), keys=(0, "of each kind"))
     with started_network(options) as (network, flags):
         return 0 if measure(network, flags, options) else 1

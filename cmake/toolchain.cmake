@@ -1,3 +1,5 @@
+# Catches memory errors, undefined behaviour or races. That gain was not measured. Off, since it slows the programs and
+# takes a second build. Turn it on for tests, as `make test-asan` and `make test-races` do. journal/build-time.md
 set(LARKSPUR_SANITIZE "" CACHE STRING "Sanitizers to build with, as for -fsanitize=")
 
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers -Werror)
@@ -21,6 +23,9 @@ if(LARKSPUR_SANITIZE)
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-tsan>)
 endif()
 
+# Lets libFuzzer steer by coverage. Its first runs found two bugs, both in reading scenarios. Off, since it needs clang
+# and is of use only to fuzz targets. Turn it on with `make fuzz`, after a change to what reads strangers' bytes.
+# journal/fuzzing.md
 option(LARKSPUR_FUZZ "Instrument everything for libFuzzer; needs clang" OFF)
 if(LARKSPUR_FUZZ)
   add_compile_options(-fsanitize=fuzzer-no-link)

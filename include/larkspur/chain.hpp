@@ -55,8 +55,11 @@ class Chain {
     // Set this only if the id is a hash of every byte, the signature included. The relay may then turn away
     // spam without checking its signature. If the id leaves the signature out, a forgery can have the id of a
     // real transaction, so the relay checks each body before it remembers anything about that id.
+    // So it is off by default. The work that it saves was not measured. journal/embedding.md
     bool id_covers_all_bytes = false;
     // Optional. With it, links send transactions in fewer bytes.
+    // Larkspur's 300 bytes become 275, or 236 when keys repeat. Off, since only the chain knows its fields.
+    // Give one if your transactions begin with fields of fixed sizes. journal/compact-encoding.md
     Layout layout{};
   };
 

@@ -23,6 +23,9 @@ struct NodeProgram {
   // A value of `--network`.
   struct Network {
     std::string name;
+    // Lets a whole network run on one machine: a send proxy's user then believes private addresses. That gain
+    // was not measured. Off, since it weakens a real node. Turn it on only for a test network. No journal
+    // entry covers it; docs/operators/node.md has what Larkspur's test network allows.
     bool for_tests = false;  // it allows `--dial-as-inbound`
   };
   // A flag of the chain's own, which is also a key of the configuration file.
@@ -39,6 +42,8 @@ struct NodeProgram {
     // Whether the chain's `Policy` holds senders to the accounts that blocks state. The API then reports the
     // ledger as "chain", not "open", and says whether each transaction is `covered`. None is, unless the
     // policy overrides `covered_since`.
+    // That gain was not measured. Off, since the default policy checks no accounts. Turn it on if yours does.
+    // journal/node-for-any-chain.md
     bool checks_accounts = false;
   };
 
@@ -65,6 +70,10 @@ struct NodeProgram {
   std::vector<Option> options;
   // Called once the flags and the file have been read.
   std::function<Setup(std::string_view network, const OptionValues& options)> set_up;
+
+  // The next four add a chain's own accounts, gauges, refusals and description to the API. Those gains were
+  // not measured. They are off, since only the chain can supply them. Give each that your wallets or
+  // operators need. journal/node-for-any-chain.md
 
   // The names of an account's two numbers (`PolicyData`), in posted blocks and at /v1/accounts/KEY. Without
   // them the node keeps no accounts.

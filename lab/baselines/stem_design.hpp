@@ -13,6 +13,8 @@ struct StemDesign {
     kWalk,      // each stem takes a random outbound peer at each hop, and only `fluff_chance` ends it
   };
 
+  // Other routes and a `fluff_chance` gain only a comparison; `Variant` in larkspur/settings.hpp has figures.
+  // They are off, so that the lab runs what ships. Turn them on to try another stem. journal/outward-stems.md
   Routes routes = Routes::kKeyed;
   // That a relay ends a stem. The textbook's draw is made once an epoch, and the others' for each stem.
   double fluff_chance = 0;

@@ -15,7 +15,12 @@ namespace {
 
 struct DevCommand {
   DevNetwork::Options network;
+  // Delays confirmations, so that a payment can be covered for 10 s first. That gain was not measured. Off,
+  // so that a developer need not wait. Turn it on to try a shop that ships early.
+  // journal/building-on-the-node.md
   double confirm_after = 0;
+  // Lets a test read the address and the accounts. That gain was not measured. Off, since people read text.
+  // Turn it on in a script. No journal entry covers it; docs/shops-and-wallets/dev.md does.
   bool json = false;
 };
 

@@ -10,6 +10,8 @@ namespace {
 struct MergeCommand {
   RunOptions run;
   std::vector<std::filesystem::path> records;
+  // Lets a run with so many outages pass. That gain was not measured. It is 0, so that no outage excuses a
+  // run unnoticed. Set it to the number that you made. journal/cluster.md, docs/research/cluster.md
   std::size_t outages = 0;
 };
 

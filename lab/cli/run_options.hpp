@@ -18,6 +18,9 @@ struct RunOptions {
   std::string file;  // empty if the command line names none
   std::optional<std::uint64_t> seed;
   Overrides overrides;
+  // These write the result for programs, and a report for people. They are off, since they write files, and
+  // the report took a full-size run from 232 CPU-seconds to 264. Turn them on to keep or study a run. The
+  // gain was not measured. journal/report.md
   std::string json;
   std::string html;
 };

@@ -13,6 +13,9 @@ namespace {
 struct SimCommand {
   RunOptions run;
   SimOptions sim;
+  // These show how a result moves with a key, or by chance. That gain was not measured. They are off, since
+  // each value is another run. Turn them on to judge a change. No journal entry covers them;
+  // docs/research/simulator.md does.
   std::vector<std::string> sweeps;
   std::string seeds;
 };

@@ -19,8 +19,15 @@ struct SwarmCommand {
   RunOptions run;
   std::string seeds = "1..1000";
   unsigned threads = 0;
+  // These two explain one seed. That gain was not measured. They are off, since a search needs only verdicts.
+  // Turn them on for a seed that fails. journal/report.md has `--trace`. No entry covers `--print`;
+  // docs/scenario-format.md does.
   std::optional<TxIndex> trace;
   bool print = false;
+  // These three aim the search at cheats, at clocks and blocks that differ, and at thin uploads. The last
+  // found 22 failing seeds in 300; the others' gain over the plain swarm was not measured. They are off,
+  // since they change what a seed draws. Turn them on after a change to shops or to uploads.
+  // journal/judging-shops.md, journal/bug-rivals-that-stop-at-the-peers.md, journal/bug-own-upload.md
   bool shops = false;
   bool edges = false;
   bool uploads = false;

@@ -21,6 +21,8 @@ constexpr std::chrono::seconds kUnwatchedDemoLasts{15};
 
 struct TestnetCommand {
   RunOptions run;
+  // Leaves each node's data and log. That gain was not measured. Off, so that a run leaves nothing on the
+  // disk. Turn it on to trace a failure. No journal entry covers it; docs/research/testnet.md does.
   std::optional<std::filesystem::path> keep;
   std::optional<std::uint16_t> page_port;
 };

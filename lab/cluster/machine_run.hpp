@@ -19,6 +19,8 @@ struct MachineOptions {
   Duration settle{};  // from then until time 0
   std::filesystem::path programs;
   std::filesystem::path records;  // a folder, which the machines may share
+  // Lets a machine rejoin with its disks. That gain was not measured. Off, so that a run leaves no data
+  // behind. Turn it on if machines will be stopped. journal/cluster.md
   std::optional<std::filesystem::path>
       keep;  // likewise, for the nodes' folders; without it there is no rejoining
 };

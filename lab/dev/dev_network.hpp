@@ -17,6 +17,7 @@ class DevNetwork {
   struct Options {
     std::filesystem::path node_program;
     std::string api = "127.0.0.1:7401";  // of the home node
+    // The node's own switch, which node/service/config.hpp explains.
     std::vector<std::string> allowed_origins;
     Duration confirm_after{};
   };

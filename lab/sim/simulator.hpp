@@ -14,6 +14,9 @@
 
 namespace larkspur::lab {
 
+// `trace`, `sightings` and `details` show more of a run. That gain was not measured. They are off, since the
+// verdict needs none of them. Turn them on to follow a late payment, to try an estimator of your own, or for
+// `--html`. journal/report.md, journal/attack.md
 struct SimOptions {
   unsigned threads = 0;                            // 0: all cores
   std::optional<TxIndex> trace;                    // tell this transaction's journey

@@ -8,6 +8,7 @@ namespace larkspur::lab {
 
 struct TestnetOptions {
   LocalNetwork::Options network;
+  // On only for `--html`, which lab/cli/run_options.hpp explains.
   bool details = false;  // fill in the result's
   // Called at time 0, with the API port of each honest node. May be empty.
   std::function<void(const std::map<NodeIndex, std::uint16_t>&)> on_start;

@@ -24,6 +24,9 @@ NodeProgram::Setup set_up(std::string_view network_name, const NodeProgram::Opti
   const Network network = parse_network(network_name).value();
   const auto ledger = options.find("ledger");
   // Without the ledger, anyone can fill every pool for nothing.
+  // It also lets payments be `covered`. Those gains were not measured against an open ledger. It is off on
+  // test networks, since it needs a chain that posts blocks. Turn it on there to try a shop.
+  // journal/covered.md
   return {.chain = &larkspur_chain(network),
           .checks_accounts = ledger == options.end() ? network == Network::kLark : ledger->second == "chain"};
 }

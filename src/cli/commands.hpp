@@ -11,6 +11,8 @@ using Outcome = tl::expected<void, std::string>;
 struct CommandContext {
   NodeLocation node;
   std::string wallet = "larkspur.wallet";
+  // Lets scripts read the answer. That gain was not measured. Off, since people read text. Turn it on in a
+  // script. No journal entry covers it; docs/shops-and-wallets/wallet.md does.
   bool json = false;
 };
 
@@ -20,12 +22,19 @@ struct PayRequest {
   std::optional<std::uint64_t> fee;  // the node's least, if not given
   std::string memo;
   Minute expires_in = 20;
+  // Frees a command that is stuck on an old payment. That gain was not measured. Off, since the old one may
+  // have been paid. Use it once the payee says that it was not. journal/bug-spent-nonce-called-paid.md
   std::string give_up;  // the id of an unfinished payment whose end the node can't tell
-  bool wait = false;    // until it has reached a peer
+  // Tells you that the payment has left this node. That gain was not measured. Off, since the node goes on
+  // relaying anyway, and other commands on the wallet wait too. Use it if you are about to switch the node
+  // off. journal/bug-wallet-pays-twice.md has that cost.
+  bool wait = false;  // until it has reached a peer
 };
 
 struct WatchRequest {
   std::string payee;  // the wallet's own key, if not given
+  // Shows everyone's payments. That gain was not measured. Off, since they would bury your own. Turn it on to
+  // see that a network carries traffic. No journal entry covers it; `larkspur wallet watch --help` does.
   bool all = false;
   std::uint64_t after = 0;
   std::optional<std::uint64_t> count;

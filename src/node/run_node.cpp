@@ -74,6 +74,8 @@ int run_node_with(int argc, const char* const* argv, const NodeProgram& program,
   app.get_formatter()->column_width(36);
   app.footer(program.help_footer);
   std::optional<std::string> file;
+  // Finds a bad configuration before it stops a node. That gain was not measured. Off, since it starts
+  // nothing. Use it before a restart. No journal entry covers it; docs/operators/node.md does.
   bool only_check = false;
   NodeFlags flags;
   app.add_option("--config", file, "TOML with these names, and [protocol]; flags win")->type_name("FILE");

@@ -19,6 +19,8 @@ MOST_MIB = 200
 
 def sizes():
     """Flooders, idlers, attacking processes, payments a second, and seconds."""
+    # The full siege has 100 flooders and 5,000 idlers, at the usual rate of payments. What more it catches was not
+    # measured. Off, since it needs a large machine. Turn it on after a change to budgets or slots. journal/budgets.md
     if os.environ.get("LARKSPUR_SIEGE") == "full":
         return 100, 5000, 8, 400, 30
     cores = int(subprocess.check_output(ROOT / "scripts" / "count-jobs"))

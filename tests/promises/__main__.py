@@ -47,6 +47,8 @@ def main():
     parser.add_argument("--home", type=int, default=home, help="home nodes, at least 1")
     parser.add_argument("--rate", type=int, default=rate, help="submissions a second")
     parser.add_argument("--hostile", type=int, default=2, choices=range(8), help="of each node's outbound peers")
+    # Lets you study a run afterwards. That gain was not measured. Off, so that runs leave nothing on the disk. Turn it
+    # on to trace a violation. journal/checking-from-outside.md has such runs.
     parser.add_argument("--keep", metavar="DIR", help="leave the nodes' folders and logs, and the record, here")
     parser.add_argument("--jobs", type=int, default=1, help="runs at once; each needs about four cores")
     options = parser.parse_args()

@@ -149,6 +149,9 @@ def report(r):
 
 
 async def soak():
+    # `--doctor` shows that the judge can fail, and `--keep` saves the record. Those gains were not measured. Both are
+    # off, since a verdict needs neither. Turn on the first after a change to the judge, and the second to trace a
+    # violation. No journal entry covers them; tests/soak/README.md does.
     name, *rest = sys.argv[1:] or sys.exit(__doc__ + "\nPlans:\n" + "\n".join(f"  {n}: {p.__doc__}" for n, p in PLANS.items()))
     r = await Run(PLANS[name](random.Random(f"{name} {rest[0]}")), rest[0]).run() if name in PLANS else pickle.load(open(name, "rb"))
     if "--keep" in rest:

@@ -4,6 +4,10 @@
 //   LARKSPUR_SHIM_FOLDER    keep a `SyncedDisk` of this folder, whose syncs take a few milliseconds
 //   LARKSPUR_SHIM_SKEW_MS   add this to the wall clock
 //
+// Both are off unless set, since they slow a node or mislead it. The lab sets them for power losses and
+// skewed clocks. With the first, a node that acknowledged before its sync lost 3 of 10,442 payments. The
+// second's gain was not measured. journal/testnet.md
+//
 // It sees the C library's calls. An overwrite made some other way (mmap, io_uring, O_SYNC) is taken as never
 // synced, so the shim errs towards losing data, never towards keeping it.
 #include <dlfcn.h>

@@ -10,6 +10,8 @@ namespace {
 struct PoolQuery {
   FeedQuery feed;
   std::uint64_t after = 0;
+  // Also lists what is settled or set aside. That gain was not measured. Off, since most readers want only
+  // open payments. Turn it on to see what was settled while the reader was away. journal/settlement.md
   bool settled = false;
   bool hex = true;
   bool terms = true;

@@ -18,15 +18,39 @@ struct NodeConfig {
   const Chain* chain = nullptr;  // of that network
   std::filesystem::path data;
   std::optional<Address> api;  // if not given: the usual one, or any free port if that is taken
+  // Lets web pages from these origins use the API. Off, since they can then do all that a wallet can, and
+  // tell which payments are ours. Turn it on for a page of your own. The gain was not measured.
+  // journal/bug-web-page-uses-the-api.md has what a page did with such access.
   std::vector<std::string> allowed_origins;
+  // Makes this a public node, which gives others a peer to dial. That gain was not measured. Off, since it
+  // takes an open port and about 9 Mbit/s of upload (docs/operators/operating.md). Turn it on if the machine
+  // has both, and stays up. journal/node-cost.md
   std::optional<Address> listen;
+  // Dials only these peers, so the operator chooses them. That gain was not measured. Off, since the node
+  // then can't find others when they fail. Turn it on for a fixed network or a test. journal/discovery.md has
+  // the default that it replaces.
   std::vector<Address> connect;
   std::vector<Address> seeds;
+  // Own payments leave by this node first. That avoids the one chance in ten that the first hop is a spy, if
+  // a tenth of public nodes spy. The gain was not measured. Off, since only the operator knows whom to trust.
+  // Turn it on if you run a public node, or trust one. journal/readable-first-hop.md
   std::optional<Address> first_hop;
+  // These two let peers reach a public node whose address they would get wrong. That gain was not measured.
+  // Off, since the address that peers see is usually right. Set the first behind a forwarded port, and the
+  // second on a machine with several networks. No journal entry covers them; docs/operators/node.md does.
   std::optional<Address> advertise;
   std::optional<boost::asio::ip::address> dial_from;
+  // Lets a scenario's supernode reach a home node. That gain was not measured. Off, since it hands a spy a
+  // link. Turn it on only in a test network. No journal entry covers it; docs/operators/node.md does.
   std::vector<Address> dial_as_inbound;
+  // Puts every dial behind Tor, which hides that you run a node, and when. That gain was not measured. Off,
+  // since it needs Tor, sends 12 GB a day through it (docs/operators/tor.md), and adds half a Tor round trip
+  // to a payment. Turn it on if your uptime could give you away. journal/real-tor.md
   std::optional<Tcp::endpoint> proxy;
+  // Own payments leave only through Tor. In tor.toml, spies named 0.2 to 1.1% of such senders, and 41 to 48%
+  // of the others. Off, since it needs Tor, adds one and a half Tor round trips, and refuses wallets while
+  // Tor is down. Turn it on if somebody is after you in particular. journal/send-proxy.md,
+  // journal/real-tor.md
   std::optional<Tcp::endpoint> send_proxy;
   std::size_t outbound = 8;
   std::size_t max_inbound = 120;

@@ -11,6 +11,10 @@
 namespace larkspur {
 
 struct LogOptions {
+  // JSON lets programs read the log, and the debug level adds inbound links and discovery's visits. Neither
+  // gain was measured. Both are off, so that people can read the log. Turn on the first for a log collector,
+  // and the second to trace a link. No journal entry covers them; packaging/node.toml and
+  // docs/operators/operating.md do.
   bool json = false;
   spdlog::level::level_enum level = spdlog::level::info;
 
