@@ -1,5 +1,7 @@
 # The leaks that the records admitted
 
+**Found by.** Admitted by the developers before this round.
+
 Earlier pages admitted these, and none had a verdict. The promise is that spies name under a fifth of the senders.
 
 | case | verdict |

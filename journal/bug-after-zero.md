@@ -1,5 +1,7 @@
 # The operator's guide gave shops a cursor that the node refuses
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** docs/operators/operating.md told shops to read again with `after=0`. `/v1/events` answers that with `400`.
 
 **Cause.** The text was written for `/v1/pool`, whose cursor is a number.

@@ -1,5 +1,7 @@
 # A request or a round could stay open for the life of its link
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** Two bugs each lost one answer: [a lane that was never woken](bug-lane-never-woken.md), and [a message that was thrown away](bug-one-drop-lost-anothers-answer.md). The link then stayed up, and was useless for good.
 A hostile peer could also keep its slot, and a round's memory, by sending only keep-alives.
 

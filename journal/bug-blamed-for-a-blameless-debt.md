@@ -1,5 +1,7 @@
 # An honest peer was blamed for a debt that was no fault of its own
 
+**Found by.** The outside check of the promises.
+
 **How it showed.** A node whose clock was three minutes fast closed links to honest peers with "it broke the protocol". It then kept away from them for 30 s.
 
 **Cause.** A body that the pool declines is charged to its link without blame. But the reason for a drop was that of the last charge alone.

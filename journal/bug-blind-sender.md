@@ -1,5 +1,7 @@
 # A sender that can't see its payment return
 
+**Found by.** Not recorded.
+
 **How it showed.** A pool that had dropped a payer's spends could not take that payer's own payment. The node stemmed it again every 20 s until it expired, though every peer held it.
 
 **Cause.** A payment is back only when the pool has it.

@@ -1,5 +1,7 @@
 # A count reached back past a moment at which it was 0
 
+**Found by.** The outside check of the promises.
+
 **How it showed.** `test_the_promises_hold_with_a_chain` found `overstated-cover`. `covered_for_ms` was 0 until most peers vouched, and then jumped to a count from the cover.
 So a shop with a short wait shipped before the news of a rival had had that long to come.
 

@@ -1,5 +1,7 @@
 # After a crash, a dropped sale stayed confirmed
 
+**Found by.** Admitted by the developers before this round. The review of `3fb37f5` reproduced it.
+
 **How it showed.** A block confirmed a sale, which then passed its expiry. The chain dropped that block with a snapshot 100 heights ahead, and the node was killed before it had logged the event. The shop's last word on the sale stayed `confirmed`.
 
 **Cause.** A restart looked for hidden rollbacks only among the newest 50 heights. The margin was there because a reorganisation can move a payment to another block with no event, which left the logged height wrong.

@@ -1,5 +1,7 @@
 # After a crash, an expired sale stayed `replaced`
 
+**Found by.** Not recorded.
+
 **How it showed.** On a chain that lists no accounts, a block replaced a sale, which then expired. The chain dropped that block, and the node crashed before it had logged the event. The shop never got `unsettled`.
 
 **Cause.** Only the rollback named the sale. A restart had no account to compare it with, and did not know which block had replaced it.

@@ -1,5 +1,7 @@
 # An answer that was cut short escaped from the clients as a JSON error
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** Behind a proxy, `submit` and `wait_until_safe` ended with an error that had no `may_travel`, though the payment had gone out.
 
 **Cause.** An answer with no length ends with its connection, so the HTTP library could not see the cut.

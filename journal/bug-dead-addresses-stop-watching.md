@@ -1,5 +1,7 @@
 # Dead addresses keep a node in a tiny network from watching
 
+**Found by.** Not recorded.
+
 **How it showed.** It was found by reading. A node with one live peer and seven dead addresses in its book still expects eight peers after a week and a restart.
 
 **Cause.** A node is `watching` only once it has reached half of the peers that it knows of, counting eight at most. Addresses to fall back on count too.

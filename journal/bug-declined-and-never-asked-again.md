@@ -1,5 +1,7 @@
 # A declined payment was never asked of the only peer that held it
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** A customer paid with money from the newest block. Two of his node's three peers got that block 4.5 s late. The third passed the payment on to them, and crashed.
 The payment never left the customer's node again, though everybody was honest.
 

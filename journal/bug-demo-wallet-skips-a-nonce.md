@@ -1,5 +1,7 @@
 # A wallet of the demo could skip a nonce
 
+**Found by.** Admitted by the developers before this round.
+
 ## How it showed
 
 If a node was killed before it answered its wallet, that wallet's later payments were relayed but never confirmed.

@@ -1,5 +1,7 @@
 # A cheat with many accounts parted a shop from an honest peer
 
+**Found by.** Not recorded.
+
 **How it showed.** A cheat with 20,000 funded accounts sent expired rivals to one honest public node, once a minute. The home nodes that dialled it dropped it.
 
 **Cause.** Each rival made that node send a doubt, and later withdraw it. That cost more than a home node allows a link, and the home node had no way to slow it down.

@@ -1,5 +1,7 @@
 # A home node dropped honest peers for bringing back its own backlog
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** A home node alone held 8 MB of payments. Its peer fetched them, and the home node dropped that peer for breaking the protocol. The payments missed their 30 s.
 
 **Cause.** What a public node fetches from an inbound peer is news, so it is pushed on. It was pushed back to the home node too, which had subscribed to it. The home node charged for those copies as waste.

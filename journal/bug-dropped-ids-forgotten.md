@@ -1,5 +1,7 @@
 # After a restart, a pool refused spends that it had never held
 
+**Found by.** Admitted by the developers before this round.
+
 **How it showed.** A pool had dropped two of a payer's set-aside spends. After a restart it refused every spend with a nonce between theirs.
 
 **Cause.** The disk kept only each payer's range. Which ids had been dropped was known in memory alone.

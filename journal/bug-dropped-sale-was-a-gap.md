@@ -1,5 +1,7 @@
 # A dropped payment that was then confirmed became a gap
 
+**Found by.** Admitted by the developers before this round.
+
 **How it showed.** A node dropped a payment that was set aside, and a block later confirmed it. Shops were told of a gap, though a peer held the payment.
 
 **Cause.** The node fetched it, and then refused it, since the pool must never deliver a payment twice. The shops' events hear only of what the pool takes.

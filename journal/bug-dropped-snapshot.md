@@ -1,5 +1,7 @@
 # Dropping a snapshot unconfirmed a sale of an earlier block
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** A block confirmed a sale, which then passed its expiry. A snapshot listed it again, as it must. When the chain dropped the snapshot, the shop was told `unsettled` and `expired`, though the first block stood.
 
 **Cause.** The ledger leaves repeats out of a block's record, but it knows them only from memory. An expired payment is no longer there.

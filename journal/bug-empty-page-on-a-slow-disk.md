@@ -1,5 +1,7 @@
 # A slow disk told a shop that it was up to date
 
+**Found by.** The review of `3fb37f5`.
+
 ## How it showed
 
 The chain dropped the block that had confirmed a sale, while the disk was stalled. The shop asked for newer events, got an empty page, and shipped.

@@ -1,5 +1,7 @@
 # One request could take gigabytes, and large bodies had no limit together
 
+**Found by.** The review of `3fb37f5`.
+
 ## How it showed
 
 A caller with no token streamed headers without end, and the node kept them all. Reading the code showed more of the kind. Each of 8,192 connections could hold a batch of 2 MiB or a block of 64 MiB, or leave a long answer unread.

@@ -1,5 +1,7 @@
 # The simulator could take any amount of memory to score a run
 
+**Found by.** Admitted by the developers before this round. The review of `3fb37f5` reproduced it.
+
 ## How it showed
 
 A run of 168 nodes with churn and spies took 107 GB, and was killed with no verdict. One of 30 nodes and 600 payments passed a gigabyte in seconds.

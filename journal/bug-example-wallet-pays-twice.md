@@ -1,5 +1,7 @@
 # The example wallet paid twice
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** examples/wallet.py made a second payment if it was killed while it waited for `seen`, or if a proxy answered its retry with `404`.
 
 **Cause.** It threw the signed bytes away at the `202`, and at any refusal. It also did not sync its folder or lock its file, and an expired payment left a gap in its nonces.

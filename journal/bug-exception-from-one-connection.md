@@ -1,5 +1,7 @@
 # One request could end the process
 
+**Found by.** The review of `3fb37f5`.
+
 ## How it showed
 
 A chunked batch with a trailer of 64 KiB made the node exit.

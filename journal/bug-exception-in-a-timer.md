@@ -1,5 +1,7 @@
 # An exception in a timer ended the process
 
+**Found by.** Not recorded.
+
 **How it showed.** A chain's policy threw while a timer ran, or its `explain` threw over a refusal that was answered late. The node exited.
 
 **Cause.** Only a connection's turn had anything to catch exceptions.

@@ -1,5 +1,7 @@
 # Expired entries filled the disk
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** A stranger sent payments that expired within a minute or two, and paid no fee. With `--pool-mb 2` the pool's files passed the documented 18 MiB.
 With the default flags they took 4.4 GiB in 50 minutes, and were still growing.
 

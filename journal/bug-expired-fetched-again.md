@@ -1,5 +1,7 @@
 # A fast clock had the same expired payments fetched again and again
 
+**Found by.** The outside check of the promises.
+
 **How it showed.** A home node whose clock was three minutes fast downloaded 36 MB where its neighbour downloaded 3 MB. That spent its peers' budgets. It stopped `watching`, and every count stayed at 0.
 
 **Cause.** The node did not remember a body that it had declined as expired. Peers with slower clocks still held it.

@@ -1,5 +1,7 @@
 # A stream ended at expired though the chain replaced the payment
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** A payment expired, and a late block then spent its nonce on something else. The promised `replaced` never came.
 
 **Cause.** Only the pool's entries were ever replaced, and an expired payment has left the pool.

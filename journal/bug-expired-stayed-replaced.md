@@ -1,5 +1,7 @@
 # An expired sale stayed `replaced` after its block was dropped
 
+**Found by.** Not recorded.
+
 **How it showed.** A block replaced a sale, which then passed its expiry. The chain dropped that block, and the shop was not told. The documents called this a limit, but a shop is promised that event.
 
 **Cause.** Only the pool reopened replaced payments, and this one had left the pool.

@@ -1,5 +1,7 @@
 # A clock that stayed ahead closed the pool for an hour
 
+**Found by.** Admitted by the developers before this round.
+
 **How it showed.** A node's clock leapt ahead for three minutes, or was ahead for eleven after a start. Once it was right again, the node refused most payments for up to 70 minutes.
 
 **Cause.** The pool had deleted entries that had not really expired. It no longer knew their ids, so it refused all that might be one of them.

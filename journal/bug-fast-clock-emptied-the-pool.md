@@ -1,5 +1,7 @@
 # A clock that stayed ahead took acknowledged payments with the pool
 
+**Found by.** Admitted by the developers before this round.
+
 **How it showed.** A payment leaves the outbox once peers have shown it, or never enters it if a peer brought it first. A clock that stayed ahead then emptied the pool. If those peers had only echoed the payment, it was gone.
 
 **Cause.** The pool believes a leap after two minutes, and the clock at a start after ten. Only the outbox also waited on the monotonic clock.

@@ -1,5 +1,7 @@
 # One start with a fast clock deleted proxied payments
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** A node held payments for its send proxy. It was started once without `--send-proxy`, while its clock was an hour ahead. The payments were gone for good.
 
 **Cause.** The outbox had one flag for all its payments. To run without the proxy, the node had to empty it, and it trusted the wall clock to say that this was safe.

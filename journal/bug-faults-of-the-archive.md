@@ -1,5 +1,7 @@
 # The archive slowed a start, and let repeats take too much
 
+**Found by.** A review of the fix for [a wrong clock](bug-wrong-clock-took-own-payments.md).
+
 **How it showed.** A review of [the archive](bug-wrong-clock-took-own-payments.md) found four faults.
 
 - A start read every copy, at 1 to 2 µs each. After 71 minutes of 3,000 own payments a second, that is 4 GB and up to 25 s, even if nearly all had expired. A node has 30 s to catch up.

@@ -1,5 +1,7 @@
 # A flood to one shop cost the others their events
 
+**Found by.** Admitted by the developers before this round.
+
 **How it showed.** A payer sent one key a flood of payments. Another shop on the same node, which was away meanwhile, got the gap `too-old` in place of its one sale.
 
 **Cause.** All keys share one log, and its oldest file was deleted whole.

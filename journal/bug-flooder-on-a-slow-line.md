@@ -1,5 +1,7 @@
 # One outbound peer filled a slow line for a minute
 
+**Found by.** Admitted by the developers before this round. The review of `3fb37f5` reproduced it.
+
 **How it showed.** A home node had a line of 1 Mbit/s, and payments took 72% of it. One of its eight peers sent padding. Thousands of payments took over 10 s, and the slowest a minute.
 
 **Cause.** On a congested line a peer was dropped once it had wasted more than the pool had lately grown. A flooder's share of a slow line is less than that. So it could spend all of its link's savings.

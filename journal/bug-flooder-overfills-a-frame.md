@@ -1,5 +1,7 @@
 # A flooder with large payments stopped the simulator
 
+**Found by.** The review of `3fb37f5`.
+
 ## How it showed
 
 A legal scenario with payments of 2,000 bytes and a flooder ended with no result.

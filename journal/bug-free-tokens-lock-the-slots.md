@@ -1,5 +1,7 @@
 # 121 addresses could lock everybody out of public nodes
 
+**Found by.** The review of `3fb37f5`.
+
 ## How it showed
 
 Strangers hung up one link at a time and took its slot again, urgently. A restarted home node then got a slot at none of the public nodes.

@@ -1,5 +1,7 @@
 # A fresh payment waited 20 s behind a backlog
 
+**Found by.** Admitted by the developers before this round. The review of `3fb37f5` reproduced it.
+
 **How it showed.** A home node was catching up from eight peers. A new payment that only one of its four nearest peers had came after the whole backlog.
 
 **Cause.** A long whole round keeps a peer's ordinary tallies waiting, so that peer is asked to offer everything meanwhile. Pushers were left out of that, and told only of their own quarter.

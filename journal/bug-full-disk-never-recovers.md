@@ -1,5 +1,7 @@
 # A node whose disk had filled never started again
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** The pool filled a small disk, and the node stopped. A day later everything in the pool had expired, yet each start failed.
 
 **Cause.** For ten minutes after a start nothing was deleted, in case the clock was wrong. And a segment could be deleted only after a new manifest was written, which needs room.

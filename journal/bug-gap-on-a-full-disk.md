@@ -1,5 +1,7 @@
 # A full disk gave a gap for a sale that a peer held
 
+**Found by.** Not recorded.
+
 **How it showed.** With under 32 MiB of free disk, a node fetched a confirmed sale and turned it away. The shop was told of a gap.
 
 **Cause.** Shops heard only of what the pool took.

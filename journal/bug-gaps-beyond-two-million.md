@@ -1,5 +1,7 @@
 # Beyond two million missed payments, gaps were false
 
+**Found by.** Admitted by the developers before this round.
+
 **How it showed.** A node missed more than 2,097,152 confirmed payments, which takes 12 minutes at the peak. The oldest were reported as gaps, though peers held them.
 
 **Cause.** The relay's list of them is in memory, and so is the ledger's. The ledger also forgot ids that the relay still sought. Such a payment was then refused as spent when it came, and a restart left it out with no gap.

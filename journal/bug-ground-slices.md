@@ -1,5 +1,7 @@
 # Payments that missed a pusher's slices got it demoted
 
+**Found by.** Admitted by the developers before this round.
+
 **How it showed.** This had been suspected, and a test confirmed it. A sender tries memos until its payments fall outside one pusher's slices. That honest pusher lost its place within seconds.
 
 **Cause.** A pusher was judged only against the median pusher, as if payments fell evenly on the slices.

@@ -1,5 +1,7 @@
 # A cheat held a home node's honest peers in debt
 
+**Found by.** Not recorded.
+
 **How it showed.** A cheat gave four of a home node's peers 3 MB of third spends each. The node asked for them and declined them. A fifth peer was hostile and answered nothing. The node was then not `ready` for minutes.
 With one honest peer in debt and seven silent ones, it got no payment at all.
 

@@ -1,5 +1,7 @@
 # A fast clock still took acknowledged payments in five ways
 
+**Found by.** Tests of the fix for [a clock that stayed ahead](bug-fast-clock-emptied-the-pool.md).
+
 **How it showed.** Tests of [the reserve](bug-fast-clock-emptied-the-pool.md) lost a payment in each of these cases:
 
 - The power failed after the pool had deleted it, and before the outbox had synced its copy.

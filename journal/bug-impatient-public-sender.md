@@ -1,5 +1,7 @@
 # A public sender tried a second first hop too soon
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** Spies that delay payments, with 5% of black holes that echo, named 18 to 22% of public senders.
 
 **Cause.** We sorted the senders of two seeds by what had happened to them.

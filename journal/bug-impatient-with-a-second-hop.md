@@ -1,5 +1,7 @@
 # A public sender gave up before its second hop did
 
+**Found by.** Not recorded.
+
 **How it showed.** A public sender's first hop was a black hole. Its second was honest, but that one's next hop swallowed the stem.
 The sender launched the payment itself after 1 s, which names it. The honest hop would have launched it after 1.45 s.
 

@@ -1,5 +1,7 @@
 # A withholder kept a node from asking its inbound peers
 
+**Found by.** The swarm, in the review of `3fb37f5`.
+
 **How it showed.** In `swarm --shops --seed 7203419`, a public node came back on a side where the only other public node was a withholder.
 A block named a payment that it had missed. An inbound peer held it, and was never asked. The payment came 11 s later, when other public nodes returned.
 

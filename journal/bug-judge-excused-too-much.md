@@ -1,5 +1,7 @@
 # The judge excused more than the promises do
 
+**Found by.** The review of `3fb37f5`. The swarm found the rule with the opposite fault.
+
 **How it showed.** By reading it against the promises. One rule had the opposite fault: `--shops` seeds 9200848 and 9210001 failed with no promise broken.
 
 **Cause.** Each rule was written wide, to get one failing run past it.

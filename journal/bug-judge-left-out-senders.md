@@ -1,5 +1,7 @@
 # The judge left out senders whose own node went down
 
+**Found by.** Admitted by the developers before this round.
+
 **How it showed.** Spies named 43 to 47% of the public senders whose node had restarted, and the run still kept the fifth promise.
 
 **Cause.** The verdict went by the senders that stayed up, and docs/interfaces.md had been narrowed to match. The promise makes no such exception.

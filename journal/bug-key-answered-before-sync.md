@@ -1,5 +1,7 @@
 # A new key was answered before it was on disk
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** On a slow disk, the first request for a key's events got `200` before the key was synced. A crash then forgot the key, though the shop had been told that it was followed.
 
 **Cause.** A stream sent its head at once, and so did a page that began with `unknown-cursor`.

@@ -1,5 +1,7 @@
 # A relay whose disk lagged swallowed every stem
 
+**Found by.** Not recorded.
+
 **How it showed.** A public node ignored all stems while its disk was behind. Its senders took it for a black hole, and showed themselves to other first hops.
 
 **Cause.** A lagging disk counts as a full pool, and a node with a full pool took no stems. But only a launch needs room in the pool.

@@ -1,5 +1,7 @@
 # A home node stopped answering its only peer
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** A home node alone held 4,000 payments that it had acknowledged. It dialled a peer while its wallets went on paying. In some runs it stopped answering that peer for good.
 1,885 payments stayed unrelayed, and every node said `ready`.
 

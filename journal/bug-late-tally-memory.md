@@ -1,5 +1,7 @@
 # Late tallies ate a public node's memory
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** 118 strangers each sent one small tally, and took a node from 33 to 573 MiB. A larger pool made it worse.
 
 **Cause.** Every entry that comes between a question and its tally is doubtful, and was kept until the round ended. The strangers answered late, and never ended their rounds.

@@ -1,5 +1,7 @@
 # A reset of the ledger dropped open payments
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** An operator reset the ledger, as the documents advise. After the snapshot the node was `ready`, but lacked open payments that it had held. It refused them from its peers too.
 
 **Cause.** Without a ledger no payer has funds, so every entry is set aside, even a confirmed one. Beyond twice the pool's size, the pool dropped them.

@@ -1,5 +1,7 @@
 # What is left open
 
+**Found by.** Admitted in part by the developers before this round. Who found the rest is not recorded.
+
 [The README](../README.md#known-issues) lists the open bugs that have a test. [The store's](bug-left-open-in-the-store.md) have a page of their own, and most others are at the end of the page of the fix that they outlasted.
 
 ## Not yet attempted

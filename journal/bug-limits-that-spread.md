@@ -1,5 +1,7 @@
 # Public nodes with fast uploads throttled themselves, and each other
 
+**Found by.** Not recorded.
+
 **How it showed.** The outbound peers of a node with 200 Mbit/s answered 0.7 s late for two seconds. Afterwards it dropped over four in five of 500 stems a second, for more than 25 s.
 In a network of nine nodes, every round trip grew to 0.6 s. No line was full, yet 10,000 payments were late. Without [the limit on uploads](bug-public-node-on-a-slow-upload.md), none was.
 And one stranger's flood of stems made a node on a thin line drop everybody's stems.

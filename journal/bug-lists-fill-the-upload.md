@@ -1,5 +1,7 @@
 # A returning home node filled its upload with lists of its own pool
 
+**Found by.** Admitted by the developers before this round. The review of `3fb37f5` traced it.
+
 **How it showed.** A home node with 1 Mbit/s of upload woke after 200 s, and the chain reorganised while it caught up. Its download could have carried the backlog in 17 s. It took 64 s.
 
 **Cause.** After a reorganisation all eight peers ask for a whole tally, and then for lists. Those filled the upload. The node's own requests waited behind them, so their answers seemed late, and it asked for less and less.

@@ -1,5 +1,7 @@
 # Two ways in which a doubt got lost
 
+**Found by.** Not recorded.
+
 **How it showed.** In a test, a sale reached 10,000 ms though most of the peers behind the shop's own peers would not have vouched for it.
 In another, it did so though one of the two peers that vouched had said that it doubted the payer.
 

@@ -1,5 +1,7 @@
 # A disk that lost the outbox's last write lost payments in silence
 
+**Found by.** Admitted by the developers before this round.
+
 **How it showed.** The power failed within a second of the outbox's last sync, and the disk also lost that batch whole. The payments were gone, and nothing said so.
 
 **Cause.** One write was the only trace of them. The file looked as if it had never been made.

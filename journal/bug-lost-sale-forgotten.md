@@ -1,5 +1,7 @@
 # A second restart forgot a missed payment
 
+**Found by.** Admitted by the developers before this round.
+
 **How it showed.** A crash took a confirmed payment from the pool, and the node sought it after the restart. If it expired before it was fetched or reported, the next restart forgot it with no gap.
 
 **Cause.** A block's record notes which payments the pool had, and it can be synced before the pool is. Once such a payment had expired, a restart believed the note.

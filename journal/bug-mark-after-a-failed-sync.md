@@ -1,5 +1,7 @@
 # Three faults in a row could pass for damage, and stop a node
 
+**Found by.** The unit test `ReorganisationModel`.
+
 **How it showed.** `ReorganisationModel` failed in about one run of fifty on a busy machine, at `3fb37f5` too. In some runs it said that `ledger-accounts` was damaged. In others the ledger came back on a dropped branch.
 
 **Cause.** A file's header has two marks, and only the older one is ever overwritten. But after a failed sync, the newer one may be in the page cache alone.

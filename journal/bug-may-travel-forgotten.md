@@ -1,5 +1,7 @@
 # The clients said that a payment which had gone out could not travel
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** `submit` timed out. Called again, it was refused by a proxy, or for the expiry, and `may_travel` was false. That tells a wallet to sign afresh.
 
 **Cause.** Doubt lasted for one call.

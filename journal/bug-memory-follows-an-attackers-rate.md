@@ -1,5 +1,7 @@
 # A node's memory followed an attacker's rate
 
+**Found by.** Admitted by the developers before this round.
+
 **How it showed.** Each entry cost up to 84 bytes for an hour, though it had been dropped. At 2,500 payments a second that is 0.9 GB, whatever `--pool-mb` says.
 
 **Cause.** The index freed a chunk of 1,024 positions only when its last entry left, so one honest payment kept it all. And the policy remembered a dropped spend until its payer's next review, which might be an hour away.

@@ -1,5 +1,7 @@
 # A warning stopped at peers that had mixed reasons, or were far away
 
+**Found by.** Not recorded.
+
 **How it showed.** In tests, a sale's count passed 10,000 ms though most of the peers behind the shop's own peers would not have vouched for it. Any of these was enough:
 
 - Some of them lacked the sale, and others doubted it, were deaf, or had stopped answering.

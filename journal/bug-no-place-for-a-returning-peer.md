@@ -1,5 +1,7 @@
 # Strangers kept a restarted node out of full public nodes
 
+**Found by.** Admitted by the developers before this round. The review of `3fb37f5` reproduced it.
+
 **How it showed.** Strangers with 5,000 addresses filled the slots of three public nodes while a home node restarted. They then dialled without pause. The home node had no peer for over 40 s.
 
 **Cause.** A peer that came back was a newcomer like any other. The strangers held the best ranks, and took every token.

@@ -1,5 +1,7 @@
 # An old block that passed for the newest hid a gap
 
+**Found by.** Not recorded.
+
 **How it showed.** A node was away for hours. The chain's software posted one old block without `catching_up`, and then a snapshot. Shops heard nothing of the sales in between.
 
 **Cause.** Blocks carry no time, and one block without that mark wiped out the whole absence.

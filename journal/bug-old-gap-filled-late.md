@@ -1,5 +1,7 @@
 # A sale behind thousands of gaps was fetched late
 
+**Found by.** Not recorded.
+
 **How it showed.** A node had 40,000 gaps. A peer got the payment of an old one just as the chain reorganised. The shop saw it minutes later.
 
 **Cause.** A peer's next tally mentions such a payment. But after a reorganisation or a leap of the clock that is a whole tally, which leaves out what is confirmed. The gap then waited for its turn, at 2,048 ids in 10 s.

@@ -1,5 +1,7 @@
 # A sender's return made an old payment due in ten seconds
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** In long-sleep.toml with seed 7009, two payments were late at a node that was catching up after a long sleep.
 
 **Cause.** A sender paused while its payment was in the stem. The payment got out a moment later. On the sender's return, minutes after, the judge started the 10 s again.

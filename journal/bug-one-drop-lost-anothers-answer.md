@@ -1,5 +1,7 @@
 # A stranger wedged a public node's honest links
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** A shop was shown 2 of 7 sales that all its peers held, and no gap. It said `watching` throughout.
 
 **Cause.** A node stopped reading a message of bodies or stems while any peer was waiting to be dropped. A stranger could leave its own drop waiting: it came back with a debt, and the node's `Hello` was charged to that.

@@ -1,5 +1,7 @@
 # A short partition made a public node throttle itself
 
+**Found by.** The swarm.
+
 **How it showed.** `swarm --seed 820187` had payments up to 12 s late, after a partition of under two seconds. So did 24 of 40 other seeds of that scenario.
 
 **Cause.** The fix for public nodes on slow uploads brought it. A node limits its upload if most of its peers answer late for a second.

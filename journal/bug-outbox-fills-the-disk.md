@@ -1,5 +1,7 @@
 # The outbox could fill the disk that the pool had left free
 
+**Found by.** Admitted in part by the developers before this round. Who found the rest is not recorded.
+
 **How it showed.** On a small disk, a node with no peers went on acknowledging until a write failed. A rewrite of the outbox could fail in the same way, and so could the claims of many repeats. Each stops the node.
 
 **Cause.** The disk was measured only after the pool had written. A rewrite needs room for a second copy, and did not look for it. Repeats were never refused.

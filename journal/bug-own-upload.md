@@ -1,5 +1,7 @@
 # A home node took more than its upload carried, and then filled it with copies
 
+**Found by.** The developers admitted the first case before this round. The review of `3fb37f5` found that it was worse, and found the second.
+
 **How it showed.** With no fault at all, a wallet sent 3,000 payments a second on 5 Mbit/s. All were acknowledged, and 15,032 were late. Another node used 44% of its upload and lost its line for 3 s. Its payments were then late for as long as it paid.
 
 **Cause.** Wallets were refused only when two links were slow, but own payments leave by one. And a payment that was only waiting on the node's own line was stemmed again, and then launched to several peers. That kept the line full.

@@ -1,5 +1,7 @@
 # A peer that paid for a steady flow put off a gap without end
 
+**Found by.** The developers admitted before this round that a peer can put off a gap. Who found this way is not recorded.
+
 **How it showed.** A peer kept having payments confirmed that only it held, and handed them over slowly. The shop heard of no gap for an older missed payment meanwhile.
 
 **Cause.** A gap waits for a peer that is still delivering, and peers are asked for the newest ids first. The older id never had its turn.

@@ -1,5 +1,7 @@
 # Peers' clocks kept an honest sale's count at 0
 
+**Found by.** The outside check of the promises.
+
 **How it showed.** In `soak.py clocks 9201`, clocks are up to four minutes off. Some covered sales stayed at 0 ms, even at a node whose own clock was right.
 
 **Cause.** Each such sale rested on a payment with under five minutes to live. Peers with fast clocks called it too near its expiry to be covered, and reported that as a doubt. Slow clocks did the same to a payment that was dated far ahead.

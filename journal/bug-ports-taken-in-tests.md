@@ -1,5 +1,7 @@
 # The tests lost their ports to other sockets
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** `make test` failed in a clean clone with "Address already in use", in `test_cluster.py`. The sanitizer tests then never ran.
 
 **Cause.** Several tests let the kernel choose a port, closed it, and hoped to get it back. So did every restart of a node.

@@ -1,5 +1,7 @@
 # A public node on a slow upload made thousands of payments late
 
+**Found by.** The outside check of the promises.
+
 **How it showed.** One public node had 1 Mbit/s of upload, in a network that carried 400 payments a second over real TCP. Its own payments were late by the thousand, and some took over a minute. It received late too.
 The simulator shows the same, less badly.
 

@@ -1,5 +1,7 @@
 # A node that was refused ended up with spies
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** Spies that poisoned discovery and filled the honest nodes' slots named 22 to 24% of home senders. They were a tenth of the public nodes, but 15 to 16% of first hops.
 
 **Cause.** An honest node that was full said goodbye, and the dialler moved on to the next rank. A spy always had room.

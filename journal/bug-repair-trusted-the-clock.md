@@ -1,5 +1,7 @@
 # A repair of the pool trusted the clock, and overlooked lost segments
 
+**Found by.** Not recorded.
+
 **How it showed.** A pool that was repaired while the clock was behind could show an id twice. One that was repaired while it was ahead stayed closed until the time that it had shown.
 A pool that lost a whole segment along with its manifest did not know it, and could show those ids again.
 

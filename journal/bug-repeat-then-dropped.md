@@ -1,5 +1,7 @@
 # An acknowledged payment was dropped with the spam
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** A payment got `202`, and a block then left its payer short, so the pool set it aside. A flood of other set-aside payments made the pool drop it. A repeat then got `409`.
 It happened if a peer had brought the payment before the wallet did, and always with `--send-proxy`.
 

@@ -1,5 +1,7 @@
 # A stranger could replay a launch, and find the sender
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** A stranger heard a launch, and at once gave the payment to a suspect as a short stem. Through a bystander, the first hop launched it again. Through the real sender, nothing happened.
 
 **Cause.** A relay ignored any stem that the same link had already carried, even one that would now end sooner.

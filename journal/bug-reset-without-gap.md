@@ -1,5 +1,7 @@
 # A reset of the ledger gave no gap
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** A reset erased the record of a sale that the node had yet to fetch. The shop had no other confirmed sale, and was told nothing. A crash soon after the snapshot could lose the gap too.
 
 **Cause.** The node noticed a reset only by a remembered confirmation beside an empty ledger.

@@ -1,5 +1,7 @@
 # A node that restarted at a heal refused valid payments
 
+**Found by.** Admitted by the developers before this round. The review of `3fb37f5` traced it.
+
 **How it showed.** Wallets sent 3,000 payments a second, and a public node restarted just as a partition healed. It refused 968 with `queue-full`, though its pool was under 4% full.
 
 **Cause.** The payments that the partition had held back came in a rush. A node that had just started took three seconds of that for proof of an overload. `6921fda` added that rule, and shortened the two tests that it broke.

@@ -1,5 +1,7 @@
 # Restarts name senders
 
+**Found by.** Admitted by the developers before this round. The review of `3fb37f5` added the restarts in waves.
+
 **How it showed.** When public nodes restart in waves, spies that only listen name 21 to 31% of home senders. They name about half of the busy public senders whose own node restarts.
 
 **Cause.** Each stand-in may be a spy. And spies see who is down, so they can cross that with the nodes near a key's launcher.

@@ -1,5 +1,7 @@
 # Retries and probes kept a slow Tor clogged for ever
 
+**Found by.** Not recorded.
+
 **How it showed.** In a unit test, a proxy built 30 circuits a second, and wallets used 40% of that. It paused once for 5 s. In the 150 s of that run, 60% of the payments were refused, and two thirds of the others were late.
 With 10 circuits a second, most of what was acknowledged took over 30 s. With 4 a second, a proxy that was slow to start was never found to be up.
 

@@ -1,5 +1,7 @@
 # A new account's rival was never heard
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** A rival reached a shop's node before the block that funded its payer. The node's clock was a little off, so the rival was also too far ahead, or about to expire.
 The node then covered a second spend of that nonce, while all its peers held the rival.
 

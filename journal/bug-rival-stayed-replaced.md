@@ -1,5 +1,7 @@
 # A rival stayed replaced after its block was dropped
 
+**Found by.** Admitted by the developers before this round.
+
 **How it showed.** On a chain that lists no accounts, a block confirmed one spend and so replaced its rival. The confirmed spend expired, and the chain dropped the block. The rival stayed `replaced` until the next start.
 
 **Cause.** A rollback found replaced entries through the confirmed spend or through the account. It had neither.

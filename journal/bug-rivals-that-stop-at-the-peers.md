@@ -1,5 +1,7 @@
 # A shop shipped beside a rival that had stopped at its peers
 
+**Found by.** The developers admitted two cases before this round: slow clocks, and the last 10 s. The review of `3fb37f5` found the others.
+
 ## How it showed
 
 `covered_for_ms` passed 10,000, though most honest nodes had held a rival for 10 s. Any one of these was enough:

@@ -1,5 +1,7 @@
 # A sale that turned up after its gap was never shown
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** A block confirmed a payment that no node held, so every node reported a gap. Then the sender's node came back, and all public nodes fetched the payment. A third of the shops still never saw it, if a reorganisation came at that moment. A sale was lost in the same way if the shop's clock leapt ahead while its block came: the node fetched it, took it for expired, and did not ask again.
 
 **Cause.** A peer that had answered once was never asked again. The node relied on the peer's tallies to mention the payment later. A reorganisation or a leap of the clock starts those over, and a whole tally leaves out what is confirmed.

@@ -1,5 +1,7 @@
 # A payment that was being saved was called unknown
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** While a node's disk stalled, `GET /v1/transactions/ID` answered `404` for a payment that it relayed seconds later. A user who trusted that paid twice.
 
 **Cause.** A payment in the outbox that had not been acknowledged was treated as unknown.

@@ -1,5 +1,7 @@
 # A sender gave up too soon in a partition, and too late elsewhere
 
+**Found by.** The review of `3fb37f5` found the leak in a partition. It traced the other two, which the swarm had found.
+
 **How it showed.** In three ways. One partition of 8 s let spies that only listen name 28% of senders. In swarm seeds 142712, 612980 and 709151, a sender's waits added up to over ten seconds. In seed 702584, two hostile peers echoed a payment late, and the sender stopped.
 
 **Cause.** Each wait had a limit of its own. The second hop got only what the first had left of 3.5 s, so the sender gave up before its stand-in did. A hop that was cut off counted as one that had swallowed the payment. The wait for the usual hop after an outage counted for nothing. And two witnesses were enough, however little time was left for tallies to undo an echo.

@@ -1,5 +1,7 @@
 # An honest payment was taken for one that had expired
 
+**Found by.** Admitted by the developers before this round.
+
 **How it showed.** By arithmetic, one honest payment in 12,000 to 90,000 was not covered for up to 2 minutes.
 
 **Cause.** An expired spend still counts as a rival for 2 minutes. The pool remembered it by 32 bits, which another payer's spend could share.

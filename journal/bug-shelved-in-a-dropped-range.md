@@ -1,5 +1,7 @@
 # An own payment in its payer's dropped range never left
 
+**Found by.** Not recorded.
+
 **How it showed.** An acknowledged payment waited for its payer's funds. The pool dropped that payer's payments on both sides of its nonce, and the node restarted. The funds came, and the payment stayed on the shelf until it expired.
 
 **Cause.** After a restart the pool knows only the range that it dropped, and refuses all of it. The outbox took that refusal for the chain's verdict.

@@ -1,5 +1,7 @@
 # A stranger could keep a new sender behind Tor to its seeds
 
+**Found by.** Admitted by the developers before this round. The review of `3fb37f5` reproduced it.
+
 **How it showed.** A stranger asked three seeds for addresses 20 times a second, and later flooded them. A new node with `--send-proxy` then got no payment out, though 61 other nodes were idle.
 
 **Cause.** A seed that is asked too much answers with 32 random addresses. The sender believes only what four of five circuits bring, and random samples never agree. So it had no recipients but the seeds.

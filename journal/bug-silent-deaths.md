@@ -1,5 +1,7 @@
 # A node could die with nothing in its log
 
+**Found by.** Admitted by the developers before this round.
+
 ## How it showed
 
 A home node was once found dead after a pause, with nothing in its log. It never recurred, so we looked for every way in which that could happen.

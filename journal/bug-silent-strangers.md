@@ -1,5 +1,7 @@
 # Silent strangers kept the first node of a network from being `ready`
 
+**Found by.** Admitted by the developers before this round.
+
 **How it showed.** Ten strangers linked to a public node that had no outbound peer, and answered no tally. The node was not `ready` for as long as they stayed. The test had been changed to one stranger.
 
 **Cause.** Such a node asked half of its inbound peers for evidence, and strangers can be any share of those.

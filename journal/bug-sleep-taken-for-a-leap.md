@@ -1,5 +1,7 @@
 # After a sleep, expired payments kept the pool full
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** A home node slept for ten minutes, in which its whole pool expired. For two minutes after it woke, the expired payments kept their room, and new ones did not fit.
 
 **Cause.** Any step of the wall clock beyond one minute was taken for a leap, and was believed only after two minutes.

@@ -1,5 +1,7 @@
 # A snapshot hid sales with no gap
 
+**Found by.** Admitted by the developers before this round.
+
 **How it showed.** A node was away for hours and then took a snapshot. Its shops never heard of the sales that the skipped blocks had confirmed.
 
 **Cause.** A snapshot lists only the ids of the last 70 minutes, and the node did not look at how long it had been without a block.

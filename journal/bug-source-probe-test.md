@@ -1,5 +1,7 @@
 # The test of the source probe failed on a busy machine
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** The test of [a peer that delays a payment's return](source-probe.md) named a sender in 3 of 36 runs on a busy machine.
 
 **Cause.** The test was at fault. One Python process carried every link of its network, so whenever that process stalled, all of the sender's eight peers did. No single hostile peer can cause that.

@@ -1,5 +1,7 @@
 # Wallets said "paid" of payments that were not
 
+**Found by.** Not recorded.
+
 **How it showed.** `wallet pay` was run again an hour after it had failed. Another copy of the key had spent the nonce meanwhile, and the command said "Paid". examples/wallet.py said `confirmed`.
 
 Three smaller faults were found with it:

@@ -1,5 +1,7 @@
 # The test of a spike blamed nodes for refusals during an overload
 
+**Found by.** CI.
+
 **How it showed.** `test_the_promises_hold[spike]` failed in CI. A node had refused 75 payments, 10.3 s into the run.
 
 **Cause.** The test was wrong. It plans 9,000 payments a second from 6 s to 9 s, and excused refusals until 10 s. But one Python process can't always send that fast.

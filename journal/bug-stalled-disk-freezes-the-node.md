@@ -1,5 +1,7 @@
 # A stalled disk froze the event loop
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** The pool's syncs stalled for 12 s during a catch-up of 45 MiB. A wallet waited 11 s for its answer, and peers heard nothing.
 
 **Cause.** Once 32 MiB were unsynced, an append waited for the pool's writer. It did so on the event loop.

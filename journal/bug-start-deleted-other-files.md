@@ -1,5 +1,7 @@
 # A start deleted other people's files
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** A node that started in a folder which already existed deleted every file there whose name began with `events-`, such as `events-2026.csv`. Copies such as `pool-segment-….bak` and `ledger-blocks-….bak` went the same way.
 
 **Cause.** The clean-up after a crash knew the node's own files by the beginning of their names.

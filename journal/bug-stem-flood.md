@@ -1,5 +1,7 @@
 # A stranger could make a first hop ignore all stems
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** A stranger sent the same 126 stems to a public node on one new link after another, at 160 Mbit/s. The node then ignored everybody's stems. A sender that trusted it gave four of six payments to a spy instead.
 
 **Cause.** Each link's copy counted towards a total of 32 MiB, and stayed after the link had closed. At that total, every new stem was ignored.

@@ -1,5 +1,7 @@
 # Stopping a node left batches half taken and unanswered
 
+**Found by.** The review of `3fb37f5`.
+
 ## How it showed
 
 After SIGTERM a wallet got no answer to its batch, or a part of one, though the node had kept some of its payments.

@@ -1,5 +1,7 @@
 # A tiny side of a partition fell apart
 
+**Found by.** Admitted by the developers before this round. The review of `3fb37f5` reproduced it.
+
 **How it showed.** One node in a hundred was cut off from a network of 400 public and 1,200 home nodes. A home node needed 45 s to find one of the four public nodes on its side.
 
 **Cause.** Three dials in four repeated an address that had just failed. Every second dial went to a tried address that was down, and each source's fallbacks were dialled without regard to the others'.

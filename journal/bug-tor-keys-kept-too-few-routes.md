@@ -1,5 +1,7 @@
 # Some payments through Tor kept to too few routes
 
+**Found by.** The swarm.
+
 **How it showed.** Swarm seed 3500141 had a late payment. So had seed 41012, with `network.send_proxy=0.8`.
 
 **Cause.** In the first, a wallet paid just as Tor returned. The key was then marked as wide for an older payment's sake, and the new one was not sent by the new routes. Nor could it widen the key any more.

@@ -1,5 +1,7 @@
 # A node behind Tor refused wallets that used many keys
 
+**Found by.** Admitted by the developers before this round.
+
 **How it showed.** From about ten new keys a second, wallets got `queue-full`, however idle Tor was. The judge excused it. Without that excuse, swarm seed 25576 and `--shops` seed 30374 failed.
 
 **Cause.** A node had 256 places for visits, and a new key takes four of them for seconds. It also took at most 1,024 keys at once. Both numbers were guesses at what Tor can carry.

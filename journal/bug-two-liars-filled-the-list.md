@@ -1,5 +1,7 @@
 # A lying seed and a round of bad exits chose nearly all of a sender's recipients
 
+**Found by.** The swarm.
+
 **How it showed.** Swarm seed 9506 had a late payment. Its sender had 523 recipients in a network of 12 public nodes.
 
 **Cause.** Four of five circuits to an honest seed had hostile exits. They repeated the lying seed's list, so each of its 512 addresses had two votes.

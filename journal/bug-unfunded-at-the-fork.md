@@ -1,5 +1,7 @@
 # A wallet was judged by the balance at a fork
 
+**Found by.** Not recorded.
+
 **How it showed.** A payer that both branches funded got `422 unfunded` during a reorganisation. That answer is final, so the wallet gave up.
 
 **Cause.** A node takes a reorganisation in two steps, the rollback and then the new block, with a sync between them. It judged wallets all the while. The simulator takes both steps at once, so it never showed this.

@@ -1,5 +1,7 @@
 # A funded payment was refused as `unfunded`
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** `sim scenarios/long-sleep.toml --threads 2 --seed 7002` refused a payment that its payer could afford, just after a reorganisation.
 
 **Cause.** A large block or rollback queues its payers for a review. Until its turn came, a payer was judged by the balance that it had before.

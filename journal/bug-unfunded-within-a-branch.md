@@ -1,5 +1,7 @@
 # A wallet was judged by the first blocks of a new branch
 
+**Found by.** Not recorded.
+
 **How it showed.** Both branches funded a payer, the new one in its second block. Between the two blocks, the payer got `422 unfunded`.
 
 **Cause.** Refusals were held only until the branch's first block was in.

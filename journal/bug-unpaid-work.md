@@ -1,5 +1,7 @@
 # A stranger could cause work that no budget paid for
 
+**Found by.** Not recorded.
+
 **How it showed.** Short ids have no salt, so an attacker can make a thousand payments share one. One message that named it 4,096 times then had the node read four million entries.
 Offers, requests and lists all did that. Separately, a stranger could name every payment that outbound peers had brought and the pool had declined. One block then queued them all for that stranger, at up to 0.7 MB.
 

@@ -1,5 +1,7 @@
 # A stranger could keep wallets out of the API
 
+**Found by.** The review of `3fb37f5`.
+
 ## How it showed
 
 A caller with no token filled every connection of an API that was off loopback, and left its `401`s unread. Every wallet was then hung up on.

@@ -1,5 +1,7 @@
 # A very late block gave neither `confirmed` nor a gap
 
+**Found by.** Not recorded.
+
 **How it showed.** A sale expired, and the block that had confirmed it reached the node over two hours later. The shop's last word stayed `expired`, with no gap.
 
 **Cause.** The log of events had forgotten the sale. But the pool still knew that it had delivered that id, and such an id is taken to have paid somebody else.

@@ -1,5 +1,7 @@
 # `wait_until_safe` could wait for ever
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** It never returned for a confirmed payment that had passed its expiry. Python's also retried for ever on an id that ended in whitespace.
 
 **Cause.** After the expiry, the node's answer has no payee or amount, and the clients then ignored its state. Python put the id into the URL as it was, and took the library's complaint for a network error.

@@ -1,5 +1,7 @@
 # The wallet took a proxy's answer for the node's
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** A proxy lost the node's `202` and answered `504`. The wallet freed the nonce, and signed another payment with it.
 
 **Cause.** Every status but `503` counted as a final refusal, and every JSON document under `300` as success.

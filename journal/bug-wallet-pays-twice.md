@@ -1,5 +1,7 @@
 # `wallet pay` paid twice after a timeout
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** The wallet gave up on a slow node, and advised a check that found nothing. Running it again made a second payment, and the chain confirmed both.
 
 **Cause.** The wallet kept the nonce and not the bytes, so it could only sign afresh.

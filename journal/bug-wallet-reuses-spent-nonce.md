@@ -1,5 +1,7 @@
 # The wallet signed again with a nonce that the chain had spent
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** A user paid, switched off, and paid again an hour later while the ledger was catching up. The second payment had the nonce of the first.
 
 **Cause.** An expired payment was taken for dead if the ledger had not spent its nonce, however old the ledger was.

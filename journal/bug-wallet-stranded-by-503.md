@@ -1,5 +1,7 @@
 # A `503` stranded all of a wallet's later payments
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** After `503 pool-full`, `wallet pay` said "Paid" for payments that no block could confirm.
 
 **Cause.** The refused payment kept its nonce, but nobody had its bytes. A chain confirms nonces in order, so nothing could pass the gap.

@@ -1,5 +1,7 @@
 # One torn line stopped a wallet for good
 
+**Found by.** The review of `3fb37f5`.
+
 **How it showed.** After a full disk cut one write short, none of the wallet's payments was confirmed again.
 
 **Cause.** A torn line counted as a use of the next nonce, with no expiry.

@@ -1,5 +1,7 @@
 # A web page could use the API
 
+**Found by.** The review of `3fb37f5`.
+
 ## How it showed
 
 A page from the internet steered a window to `http://[::ffff:127.0.0.1]:7401/v1/events`, and used up the 1,024 keys that the node can follow.

@@ -1,5 +1,7 @@
 # A whole round between two nodes' blocks began honest counts again
 
+**Found by.** The swarm.
+
 **How it showed.** `swarm --shops --seed 830541` reported `count_stalled`. An honest sale had been covered for 20 s, and its count was under 10,000 ms.
 
 **Cause.** The shop's peers took a block two seconds before the shop. It confirmed an earlier spend of the payer. It also opened a cheat's spend again, which set off whole rounds everywhere.

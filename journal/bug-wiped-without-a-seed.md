@@ -1,5 +1,7 @@
 # A wiped node whose seed was away
 
+**Found by.** The swarm, before this round. The review of `3fb37f5` noted that it had since been made to hide such runs.
+
 **How it showed.** The scenarios of swarm seeds 52 and 126 have one seed and wiped nodes. Of 60 runs, 13 and 37 broke a promise. The swarm hid such runs: it made every public node a seed if a fault overlapped a wipe.
 
 **Cause.** Nearly all were the judge's. [The promises](../docs/interfaces.md) excuse an empty disk while all of the node's seeds are down, and the judge did not. Seeds 879 and 966 with one seed are of this kind:

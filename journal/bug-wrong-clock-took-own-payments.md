@@ -1,5 +1,7 @@
 # A wrong clock still took acknowledged payments in four ways
 
+**Found by.** Not recorded.
+
 **How it showed.** A payment that had left the outbox was deleted before it had expired, if the clock was ahead and one more thing was true:
 
 - The node started on a disk with no room at all.
