@@ -19,7 +19,9 @@ The cost comes only while honest nodes are full. Each such link then evicts anot
 
 On 300 nodes with just as many slots as they need, links were still changing after two minutes. At ten payments a second, a home node's overhead rose from 27 to 51%. No payment was late.
 
-**Still open.** Strangers can ask urgently too, and the simulator's spies do so with `insists = true`. Nine seeds of ten then name 14.3 to 18.2%. Seed 103 names 22.6%, and is the expected failure `insisting-spies`.
-A node's six tries are not renewed while it runs, so a stranger who evicts it that often keeps it out. Strangers with thousands of addresses can still [keep a newcomer out](bug-no-place-for-a-returning-peer.md).
+The six tries were at first never renewed, so six evictions kept a node out for as long as it ran. Now one comes back each hour. That costs a full node at most one more eviction an hour, for each dialler that ranks it so high.
 
-**Test.** `OutboundSelector.AGangThatFillsEveryOtherNodeWinsNoMoreLinksThanItsRanksGiveIt` and `OutboundSelector.ItSoonStopsInsistingAtANodeThatKeepsEvictingIt`.
+**Still open.** Strangers can ask urgently too, and the simulator's spies do so with `insists = true`. Nine seeds of ten then name 14.3 to 18.2%. Seed 103 names 22.6%, and is the expected failure `insisting-spies`.
+A stranger who evicts a node six times keeps it out for an hour or so, and must then evict it again. Strangers with thousands of addresses can still [keep a newcomer out](bug-no-place-for-a-returning-peer.md).
+
+**Test.** `OutboundSelector.AGangThatFillsEveryOtherNodeWinsNoMoreLinksThanItsRanksGiveIt`, `OutboundSelector.ItSoonStopsInsistingAtANodeThatKeepsEvictingIt` and `OutboundSelector.ItInsistsAgainLongAfterItWasEvictedTooOften`.

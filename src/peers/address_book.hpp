@@ -41,6 +41,7 @@ struct TriedAddress {
   bool called = false;        // somebody has claimed it since it last answered
   Time tried_at = kLongAgo;
   Time answered_at{};
+  Time renewed_at{};  // `insisted` has been falling since then
 };
 
 struct NewAddress {

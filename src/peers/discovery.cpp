@@ -76,7 +76,7 @@ void Discovery::connected(Now now, PeerId peer, LinkInfo link) {
   if (link.ticket) {
     at(peer).stage = Stage::kCalling;
     pending_.add_outbound(now.time, peer);
-    return introduce(peer);
+    return introduce(now.time, peer);
   }
   at(peer).stage = Stage::kAnswering;
   if (const auto machine = machine_of(link.remote).ip; !may_be_gateway(link.remote))
@@ -86,9 +86,9 @@ void Discovery::connected(Now now, PeerId peer, LinkInfo link) {
     drop(now, *pushed_out, Drop::Why::kUnwanted);
 }
 
-void Discovery::introduce(PeerId peer) {
+void Discovery::introduce(Time now, PeerId peer) {
   const LinkInfo& link = at(peer).link;
-  wire::Introduce introduction = selector_.reached(*link.ticket, link.remote);
+  wire::Introduce introduction = selector_.reached(now, *link.ticket, link.remote);
   if (own_) introduction.listens_at = may_share(*own_, link.remote) ? *own_ : NetAddress{.port = own_->port};
   at(peer).wanted = introduction.wanted;
   send(peer, introduction);

@@ -99,7 +99,7 @@ class Discovery final : public Endpoint {
   Stage stage_of(PeerId peer) const;
   std::vector<PeerId> found_and_replaceable() const;
   void send(PeerId peer, wire::Message message);
-  void introduce(PeerId peer);
+  void introduce(Time now, PeerId peer);
   void tell_of_known_nodes();
   void answer(Now now, PeerId peer, const wire::Introduce& introduction);
   bool admit(Now now, PeerId peer, bool urgent);

@@ -21,7 +21,8 @@ constexpr unsigned kRefusalsToBeUrgent = 2;
 constexpr std::size_t kUrgentLinks = 2;
 // A node with more slots than usual insists for no more of them.
 constexpr std::size_t kInsistedLinks = 8;
-constexpr std::uint8_t kMostInsisted = 6;  // times, for each address
+constexpr std::uint8_t kMostInsisted = 6;    // times, for each address
+constexpr Duration kInsistenceRenewed = 1h;  // one of those
 
 DialAttempt dial_to(const TriedAddress& entry) {
   return {DialAttempt::Kind::kDial, entry.rank, entry.address};
@@ -36,6 +37,14 @@ bool LinkSchedule::is_urgent(const DialTable& table) const {
 bool LinkSchedule::insists_on(const TriedAddress& entry, const DialTable& table) {
   return table.full() && entry.state == TriedAddress::State::kFull && entry.insisted < kMostInsisted &&
          table.links_ranked_above(entry.rank) < kInsistedLinks;
+}
+
+bool LinkSchedule::try_insisting(Time now, TriedAddress& entry, const DialTable& table) {
+  for (; entry.insisted > 0 && now - entry.renewed_at >= kInsistenceRenewed; --entry.insisted)
+    entry.renewed_at += kInsistenceRenewed;
+  if (!insists_on(entry, table)) return false;
+  if (entry.insisted++ == 0) entry.renewed_at = now;
+  return true;
 }
 
 void LinkSchedule::linked(const DialTable& table) {

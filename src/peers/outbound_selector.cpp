@@ -98,7 +98,7 @@ std::optional<Dial> OutboundSelector::poll_dial(Time now) {
               .visit = !attempt->wants_link()};
 }
 
-wire::Introduce OutboundSelector::reached(DialTicket ticket, const NetAddress& address) {
+wire::Introduce OutboundSelector::reached(Time now, DialTicket ticket, const NetAddress& address) {
   using enum wire::Introduce::Purpose;
   DialAttempt& attempt = table_[ticket];
   if (attempt.kind == DialAttempt::Kind::kSeed) attempt.address = address;
@@ -106,8 +106,7 @@ wire::Introduce OutboundSelector::reached(DialTicket ticket, const NetAddress& a
   if (!attempt.wants_link()) return {.purpose = kVisit, .wanted = wire::kMaxAddresses};
   // A peer that comes and goes would otherwise cost a long answer each time.
   TriedAddress* entry = book_.find(attempt.address);
-  const bool insists = entry != nullptr && LinkSchedule::insists_on(*entry, table_);
-  if (insists) ++entry->insisted;
+  const bool insists = entry != nullptr && LinkSchedule::try_insisting(now, *entry, table_);
   return {
       .purpose = insists || links_.is_urgent(table_) ? kLinkUrgently : kLink,
       .wanted = static_cast<std::uint16_t>(insists || (entry && entry->anchor) ? 0 : wire::kMaxAddresses)};

@@ -51,7 +51,7 @@ class OutboundSelector {
   Time deadline() const { return due_; }
 
   // What to say on a dial that has reached `address`. The caller adds where this node listens.
-  wire::Introduce reached(DialTicket ticket, const NetAddress& address);
+  wire::Introduce reached(Time now, DialTicket ticket, const NetAddress& address);
   struct Outcome {
     bool linked = false;
     bool newly_tried = false;             // the address had not answered before

@@ -41,7 +41,7 @@ struct World {
       if (cut) return unanswered.set(now + Dialer::kDialTimeout, DialTicket{dial.ticket});
       return selector->failed(now, dial.ticket, failure);
     }
-    const wire::Introduce introduction = selector->reached(dial.ticket, address);
+    const wire::Introduce introduction = selector->reached(now, dial.ticket, address);
     const bool insists = introduction.purpose == wire::Introduce::Purpose::kLinkUrgently;
     urgent |= insists;
     const bool refused = full.contains(address) || (crowded.contains(address) && !insists);
@@ -357,6 +357,23 @@ TEST(OutboundSelector, ItSoonStopsInsistingAtANodeThatKeepsEvictingIt) {
   EXPECT_GT(evictions, 1);
   EXPECT_LT(evictions, 10);
   EXPECT_EQ(world.links.size(), 8);
+}
+
+TEST(OutboundSelector, ItInsistsAgainLongAfterItWasEvictedTooOften) {
+  World world(40);
+  world.run(1min);
+  const NetAddress peer = *world.peers().begin();
+  world.crowded.insert(peer);
+  const auto evict = [&] {
+    if (const auto link = world.links.extract(peer)) world.selector->lost(world.now, link.mapped(), false);
+  };
+  for (int minute = 0; minute < 20; ++minute, world.run(1min)) evict();
+  ASSERT_FALSE(world.links.contains(peer));
+  world.run(2h);
+  ASSERT_TRUE(world.links.contains(peer));
+  world.run(6h);
+  for (int minute = 0; minute < 5; ++minute, world.run(1min)) evict();
+  EXPECT_TRUE(world.links.contains(peer));
 }
 
 TEST(OutboundSelector, ASettledHomeNodeDialsAboutTwiceAnHour) {
