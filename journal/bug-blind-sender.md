@@ -11,6 +11,7 @@ Fewer witnesses would not do. Such a node has no tallies to undo an echo, so two
 
 **Test.** `OwnPayments.AnOwnPaymentInADroppedRangeIsNotStemmedAgainOnceEveryPeerHoldsIt`.
 
-**Still open.** A node whose disk lags subscribes to nothing, so at most two peers show it the payment. It then tries further first hops, three at most. `KnownIssue.ASenderWhoseDiskLags…` shows that, and this fix does not cure it.
+**Still open.** A node whose disk lags subscribes to nothing, so at most two peers show it the payment. A lag that ends before the deadline of 6.5 s costs nothing (`SendersDeadline.ASenderWhoseDiskLagsForLess…`). After a longer one it tries further first hops, three at most. `KnownIssue.ASenderWhoseDiskLags…` shows that, and this fix does not cure it.
 Such a node hears the same whether its payment is out, or was swallowed and echoed by two peers. In the second case it must send again. Asking its peers for the payment would name it.
 Every node without room could go on subscribing to all its sources' offers. That was not built: a link's budget grows with the pool, so those offers would soon spend it.
+Nor would it stop a spy. The node may have only one honest peer, so it must send the payment to any peer that has not shown it. A spy need only say nothing.

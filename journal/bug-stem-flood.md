@@ -13,6 +13,8 @@
 **On an honest link.** A stranger could bring that about on an honest relay's link, by stemming through that relay. Now the link that holds the most pays for each new stem, with one of its own that is launched early.
 `Embargo.AFloodThatAnHonestLinkHasPassedOnCutsNoOtherStemOfThatLinkShort` tests that.
 
-**Still open.** The stranger can spread its 16 MiB over so many links that none holds more than the honest one. The node then sees 128 links that do the same, and its memory is finite.
-That takes nearly all of a node's slots, and only cuts short the stems that public nodes hand it. `KnownIssue.AFloodOnEveryLinkAtOnceCutsNoOtherStemShort` shows it.
+**On every link.** The stranger could spread its 16 MiB over so many links that none held more than the honest one. Now the link that pays gives up a stem of the payer that has the most here, among sixteen of its stems.
+`Embargo.AFloodOnEveryLinkAtOnceCutsNoOtherStemShort` and `Embargo.TheLinkThatHoldsTheMostPays…` test that.
+
+The cost falls on a busy wallet. Its stems go first if it has more under embargo than each of the flood's payers. To cut an ordinary stem short, a flood needs a funded account for each few hundred bytes of the 16 MiB. That is over 30,000 valid payments at once.
 Passing such stems on with no timer was rejected. They would never be launched, and so would cost their sender nothing.

@@ -329,9 +329,8 @@ TEST(Embargo, AFloodThatAnHonestLinkHasPassedOnCutsNoOtherStemOfThatLinkShort) {
   EXPECT_EQ(world.node.pool.count(), 100 + 1) << "the link that holds the most has paid for its room";
 }
 
-// The stranger spreads its flood over so many links that none holds more than the honest one. Nothing then
-// tells that link from its own.
-TEST(KnownIssue, AFloodOnEveryLinkAtOnceCutsNoOtherStemShort) {
+// The stranger spreads its flood over so many links that none holds more than the honest one.
+TEST(Embargo, AFloodOnEveryLinkAtOnceCutsNoOtherStemShort) {
   Watched world(listening());
   std::uint64_t nonce = 10'000;
   TestLink* link = nullptr;
@@ -342,7 +341,26 @@ TEST(KnownIssue, AFloodOnEveryLinkAtOnceCutsNoOtherStemShort) {
   }
   const RawTx another = make({.payer = 1});
   world.network.say(*link, wire::Stem{{another}, 2});
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(world.fluffed(another)), "fluffed");
+  for (int more = 0; more < 1000; ++more)
+    world.network.say(*link, wire::Stem{{make({.nonce = ++nonce, .size = layout::kMaxSize})}, 1});
+  world.network.run(10ms);
+  EXPECT_FALSE(world.fluffed(another));
+  EXPECT_EQ(world.node.pool.count(), 100 + 1000) << "the flood has paid for its room";
+}
+
+TEST(Embargo, TheLinkThatHoldsTheMostPaysWithTheFloodAndNotWithTheStemsAmongIt) {
+  Watched world(listening());
+  std::uint64_t nonce = 10'000;
+  std::vector<RawTx> others;
+  for (std::uint64_t payer = 1; payer <= 200; ++payer) others.push_back(make({.payer = payer}));
+  world.network.say(*world.peers[8], wire::Stem{others, 2});
+  for (const auto& [peer, flood] : {std::pair{8, tuning::kSharedStemBytes}, {9, std::size_t{1} << 20}}) {
+    for (std::size_t bytes = 0; bytes < flood; bytes += layout::kMaxSize)
+      world.network.say(*world.peers[peer],
+                        wire::Stem{{make({.nonce = ++nonce, .size = layout::kMaxSize})}, 1});
+  }
+  world.network.run(10ms);
+  EXPECT_EQ(std::ranges::count_if(others, [&](const RawTx& raw) { return world.fluffed(raw); }), 0);
 }
 
 TEST(Embargo, APayersStemsCountAgainstItsLimitsAndReplaysOfOneCountOnce) {

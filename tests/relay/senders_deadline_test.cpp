@@ -185,6 +185,18 @@ TEST(SendersDeadline, TheOnlyCopyOfARationedLaunchNeverGoesToTheHopThatSwallowed
   }
 }
 
+TEST(SendersDeadline, ASenderWhoseDiskLagsForLessThanItsDeadlineShowsThePaymentToNoFurtherHop) {
+  Proven world(home());
+  world.node.pool.disk_lags = true;
+  world.pay(kSecret);
+  world.bring_back(kSecret);
+  for (TestLink* peer : world.outbound()) world.give(*peer, {kSecret});
+  world.network.run(4s);
+  world.node.pool.disk_lags = false;
+  world.network.run(kPromised);
+  EXPECT_EQ(world.given(kSecret).size(), 1);
+}
+
 // It can't see the payment return, and must take its hops for black holes.
 TEST(KnownIssue, ASenderWhoseDiskLagsShowsAPaymentThatGotOutToNoFurtherHop) {
   Proven world(home());
@@ -204,14 +216,51 @@ TEST(KnownIssue, ANewHomeSenderShowsAPaymentThatSpiesHoldBackToNoFurtherHop) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(world.given(kSecret).size(), 1), "given");
 }
 
-// Its hops would decline the stem. It hands over the body, which shows that it was the first to have it.
-TEST(KnownIssue, APaymentThatABlockListedFirstLeavesByAStem) {
+// Every node asks for what a block lists. A sender that held it first would be the only one to answer.
+TEST(SendersDeadline, APaymentThatABlockListedFirstLeavesByAStem) {
   Watched world(home());
   world.network.settle(world.node, {.confirmed = {kSecret.id()}});
   ASSERT_TRUE(world.network.submit(world.node, kSecret));
+  world.network.run(1s);
+  EXPECT_EQ(stemmed_to(world.peers, kSecret).size(), 1);
+  EXPECT_FALSE(world.fluffed(kSecret));
+  world.bring_back(kSecret);
   world.network.run(kPromised);
-  ASSERT_FALSE(world.given(kSecret).empty());
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(stemmed_to(world.peers, kSecret).empty()), "stemmed_to");
+  for (const TestLink* peer : world.peers) EXPECT_FALSE(peer->out.carried<wire::Bodies>(kSecret));
+  EXPECT_TRUE(world.node.outbox.empty());
+}
+
+// Its hop may hold it already, and so ignore the stem.
+TEST(SendersDeadline, APaymentThatABlockListedFirstIsKeptAndShownToNoSecondHopIfItDoesNotComeBack) {
+  Proven world(home());
+  world.network.settle(world.node, {.confirmed = {kSecret.id()}});
+  ASSERT_TRUE(world.network.submit(world.node, kSecret));
+  world.await_fluff(kSecret, 2s);
+  world.network.run(kPromised);
+  EXPECT_EQ(world.given(kSecret), std::vector{world.usual});
+  EXPECT_TRUE(world.usual->out.carried<wire::Bodies>(kSecret));
+  EXPECT_EQ(&world.pay(payment(3)), world.usual);
+}
+
+TEST(SendersDeadline, APaymentWhoseBlockIsDroppedDuringItsStemGoesOnLikeAnyOther) {
+  Watched world(home());
+  world.network.settle(world.node, {.confirmed = {kSecret.id()}});
+  world.pay(kSecret);
+  world.network.drop_blocks(world.node, 1);
+  world.await_fluff(kSecret, tuning::kLatestLaunch);
+  EXPECT_EQ(stemmed_to(world.peers, kSecret).size(), 2);
+}
+
+TEST(SendersDeadline, ARelayPassesOnAndLaunchesTheStemOfAPaymentThatABlockListedFirst) {
+  for (const std::uint8_t hops : {0, 1}) {
+    Watched world(listening());
+    world.network.settle(world.node, {.confirmed = {kSecret.id()}});
+    world.network.say(*world.peers[8], wire::Stem{{kSecret}, hops});
+    world.await_fluff(kSecret, 1s);
+    world.network.run(10ms);
+    EXPECT_EQ(stemmed_to(world.peers, kSecret).size(), hops);
+    EXPECT_GE(world.given(kSecret).size(), Watched::kOutbound);
+  }
 }
 
 // A home node with one upload for all its links, among real public nodes.
