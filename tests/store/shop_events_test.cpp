@@ -578,6 +578,22 @@ TEST_F(OneSale, ASnapshotThatMayHideItsConfirmationDoesNotReplaceItWhenARestartB
   EXPECT_THAT(news(), IsEmpty());
 }
 
+TEST_F(OneSale, ItIsNotReplacedByAnAccountIfAnEarlierVersionKeptNoNoteOfSnapshots) {
+  life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}});
+  life.reset();
+  {
+    Alarm alarm([] {});
+    EventLog log(larkspur_chain(), folder, alarm, {});
+    log.add({.type = kExpired, .id = sale.id()}, 0);
+    log.set_notes({});
+    log.flush();
+  }
+  restart(300);
+  EXPECT_THAT(news(), ElementsAre(kExpired));
+  restart(300);
+  EXPECT_THAT(news(), IsEmpty());
+}
+
 TEST_F(OneSale, ASnapshotLongAfterAResetIsAGapOfItsOwn) {
   reset_ledger(0);
   EXPECT_THAT(news(), ElementsAre(kGap));

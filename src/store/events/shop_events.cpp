@@ -150,6 +150,8 @@ void ShopEvents::ledger_recovered(const DurableLedger& ledger) {
   ledger_ = &ledger;
   if (!follows_any()) return;
   if (!ledger.oldest_kept() && log_.notes().had_ledger != 0) report_reset();
+  // Earlier versions kept no notes, so any block until now may have been a snapshot.
+  if (log_.notes() == EventLog::Notes{}) log_.set_notes({.skip = ledger.height()});
   for (const auto& [id, payment] : log_.reported().all()) {
     if (has_lapsed(payment)) queued(id);
     const bool on_record =
