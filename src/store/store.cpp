@@ -82,9 +82,18 @@ struct Store::Parts {
   // Of an own payment that is not in the pool, and has not expired from it.
   Fate fate_of(const Transaction& own) const {
     if (ledger.confirmed(own.id())) return Fate::kConfirmed;
-    const auto settled = [&](Position rival) { return is_settled(entry_at(pool, rival).fate); };
-    const bool spent = chain.is_spent(own.header(), ledger.account(own.sender())) ||
-                       std::ranges::any_of(pool.conflicts(own.header()), settled);
+    // Soon after its expiry, its own confirmation may be too old for a snapshot, or for the ledger's memory.
+    // Only a confirmed rival then shows that the nonce went to another payment.
+    const Minute earliest_confirmation =
+        own.expiry() - std::min(own.expiry(), ExpiryRange::from_wallet(0).latest);
+    const bool would_know = std::max(pool.minute(), pool.expired_through()) <
+                            earliest_confirmation + store::RecentBlocks::kSnapshotMinutes;
+    const auto shows_it = [&](Position rival) {
+      const Fate fate = entry_at(pool, rival).fate;
+      return would_know ? is_settled(fate) : fate == Fate::kConfirmed;
+    };
+    const bool spent = (would_know && chain.is_spent(own.header(), ledger.account(own.sender()))) ||
+                       std::ranges::any_of(pool.conflicts(own.header()), shows_it);
     return spent && !ledger.may_be_unlisted(own.header()) ? Fate::kReplaced : Fate::kOpen;
   }
 

@@ -83,6 +83,44 @@ TEST_F(StoreOnDisk, NoPaymentIsCalledReplacedByASnapshotThatMayHaveLeftItOut) {
   EXPECT_EQ(store->history(later.id()).fate, Fate::kReplaced);
 }
 
+// The snapshot lists an id for each spend, so it looks whole. But it need not list what is this old.
+TEST_F(StoreOnDisk, AnAccountAloneCallsNoPaymentReplacedLongAfterItsExpiry) {
+  std::atomic<Minute> minute = 100;
+  options.wall_ms = [&] { return minute * std::int64_t{60'000}; };
+  const Transaction own = make({.serial = 1, .expiry = 130, .nonce = 0});
+  const Transaction pooled = make({.serial = 2, .expiry = 130, .nonce = 1});
+  auto store = Store::open(*chain, options).value();
+  store->save(own);
+  store->pool().append(pooled, false);
+  store->save_block({.height = 50, .accounts = {{own.sender(), {9, 2}}}});
+  ASSERT_TRUE(eventually([&] { return store->poll(), !store->ledger_busy(); }));
+  minute = 130;
+  EXPECT_EQ(store->history(own.id()).fate, Fate::kReplaced) << "the ledger would know of its confirmation";
+  minute = 200;
+  store.reset();
+  store = Store::open(*chain, options).value();
+  const Settings settings;
+  const Relay relay({.minute = minute}, settings, store->pool(), *chain, {}, {}, store->ledger());
+  EXPECT_EQ(store->history(pooled.id()).fate, Fate::kOpen);
+  EXPECT_EQ(store->history(own.id()).fate, Fate::kOpen);
+  store->retire(own.id());
+  EXPECT_EQ(store->history(own.id()).fate, Fate::kOpen);
+}
+
+TEST_F(StoreOnDisk, ASnapshotInPlaceOfTheFirstOneIsNoHistoryOnceAShopFollowsAKey) {
+  const auto store = Store::open(*chain, options).value();
+  const auto is_history = [&] {
+    std::optional<Block> taken;
+    EXPECT_TRUE(eventually([&] { return (taken = store->poll().taken).has_value(); }));
+    return taken.value_or(Block{}).history;
+  };
+  store->save_block({500});
+  EXPECT_TRUE(is_history());
+  store->events().follow({});
+  store->reorganise(0, {500});
+  EXPECT_FALSE(is_history());
+}
+
 // A shop follows a key, and the ledger has room for three ids that the pool lacks.
 class CrowdedStore : public StoreOnDisk {
  protected:
