@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import stat
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -49,8 +50,14 @@ def test_a_stranger_is_refused_before_its_large_body_is_read_even_on_loopback(lo
             return int(client.recv(100).split()[1])
 
     assert status_for(20_000_000) == 401
-    assert status_for(2**26 + 1, f"Authorization: {lone.chain_header()['Authorization']}\r\n") == 413
+    assert status_for(2**28 + 1, f"Authorization: {lone.chain_header()['Authorization']}\r\n") == 413
     assert lone.request("POST", "/v1/transactions", bytes(20_000), lone.chain_header()).status == 413
+
+
+def test_a_snapshot_holds_the_ids_of_seventy_minutes_at_the_normal_load(lone):
+    ids = random.Random(1).randbytes(32 * 400 * 70 * 60).hex(",", 32).split(",")
+    assert lone.post_block({"height": 5000, "snapshot": True, "confirmed": ids}).status == 204
+    assert {lone.get(f"/v1/transactions/{each}")["state"] for each in (ids[0], ids[-1])} == {"confirmed"}
 
 
 def test_repeats_change_nothing_and_only_a_snapshot_may_leave_a_gap(lone, wallet):

@@ -24,9 +24,10 @@ namespace larkspur {
 
 class BlockIntake {
  public:
-  // About a million ids, or half a million accounts.
-  static constexpr std::size_t kLargestBody = std::size_t{64} << 20;
-  static constexpr std::size_t kMostWaitingBytes = 2 * kLargestBody;
+  // About four million ids, or two million accounts. A snapshot lists 1.7 million ids at 400 payments a
+  // second.
+  static constexpr std::size_t kLargestBody = std::size_t{256} << 20;
+  static constexpr std::size_t kMostWaitingBytes = kLargestBody;
   static constexpr std::size_t kMostWaiting = 256;
   // With the one that has its turn, and one that is still arriving.
   static constexpr std::size_t kAllBodies = kMostWaitingBytes + 2 * kLargestBody;
