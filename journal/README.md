@@ -159,6 +159,10 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [After a crash, an expired sale stayed `replaced`](bug-crash-kept-replacement.md)
 - [An old block that passed for the newest hid a gap](bug-old-block-hid-a-gap.md)
 - [A snapshot that left out a sale made it `replaced`](bug-snapshot-left-out-an-id.md)
+- [A fork inside a snapshot kept a dropped sale `confirmed`](bug-fork-inside-a-snapshot.md)
+- [An old payment that was made was called `replaced`, and the wallet paid again](bug-old-payment-called-replaced.md)
+- [An upgrade called a paid sale `replaced`](bug-upgrade-replaced-a-sale.md)
+- [At the normal load, no snapshot was small enough](bug-snapshot-too-large.md)
 - [The simulator could take any amount of memory to score a run](bug-estimator-without-a-budget.md)
 - [A flooder with large payments stopped the simulator](bug-flooder-overfills-a-frame.md)
 - [A node could die with nothing in its log](bug-silent-deaths.md)

@@ -82,8 +82,8 @@ void LiveChain::post_next_block(Follower& follower, const Node& node) {
 
 Block LiveChain::snapshot() const {
   const Block& newest = blocks_.back();
-  Block all{
-      .height = newest.height, .accounts = maker_.accounts(), .hash = newest.hash, .parent = newest.parent};
+  // This chain has one branch, so the snapshot builds on whatever block a node has, and names no parent.
+  Block all{.height = newest.height, .accounts = maker_.accounts(), .hash = newest.hash};
   for (const Block& block : blocks_) std::ranges::copy(block.confirmed, std::back_inserter(all.confirmed));
   return all;
 }

@@ -209,6 +209,7 @@ store::Placement Store::place_block(const Block& block, bool snapshot) const {
 }
 std::optional<BlockHash> Store::tip() const { return parts_->ledger.tip(); }
 void Store::reorganise(std::uint64_t height, Block block) {
+  if (parts_->events.follows_any()) parts_->ledger.stop_being_new();
   parts_->ledger.reorganise(height, std::move(block));
 }
 void Store::save_block(Block block) {

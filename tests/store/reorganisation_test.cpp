@@ -221,6 +221,51 @@ TEST_F(Branches, EvenTheFirstBlockCanBeDroppedAndTheChainMayReturnToADroppedBran
   EXPECT_EQ(node->ledger.account({}), (PolicyData{3, 0}));
 }
 
+TEST_F(Branches, ASnapshotIsRefusedIfItMayBranchOffInsideAnEarlierOne) {
+  grow(3);
+  ASSERT_EQ(post(block(10), /*snapshot=*/true), Kind::kNew) << "it has every block, so this parent is newer";
+  Block fork = block(20, 1);
+  for (const std::uint64_t shared : {4, 9}) {
+    fork.parent = hash_of(shared);
+    EXPECT_EQ(kind(fork, /*snapshot=*/true), Kind::kUnknownParent);
+  }
+  for (const std::uint64_t given : {10, 3}) {
+    fork.parent = hash_of(given);
+    const Placement placement = node->ledger.place(fork, /*snapshot=*/true);
+    EXPECT_TRUE(placement.kind == Kind::kNew && placement.after == given);
+  }
+}
+
+TEST_F(Branches, NoBlockIsTakenFromABranchThatIsTooDeep) {
+  grow(150, 100);
+  Block fork = block(200, 1);
+  fork.parent = hash_of(40);
+  EXPECT_EQ(kind(fork, /*snapshot=*/true), Kind::kUnknownParent);
+  fork.parent = BlockHash{};
+  EXPECT_EQ(kind(fork, /*snapshot=*/true), Kind::kUnknownParent);
+  Block first = block(1, 1);
+  first.parent = std::nullopt;
+  EXPECT_EQ(kind(first), Kind::kUnknownParent) << "or the chain would go on to block 2, and back, for ever";
+}
+
+TEST_F(Branches, TheSnapshotThatANodeBeganWithIsDroppedByBlockOneOrByASnapshotOfEverything) {
+  Block first = block(10);
+  first.accounts.push_back({PublicKey{1}, {5, 0}});
+  ASSERT_EQ(post(first, /*snapshot=*/true), Kind::kNew);
+  restart();
+  EXPECT_EQ(kind(block(10, 1)), Kind::kUnknownParent) << "the accounts before block 10 are not known";
+  Block whole = block(10, 1);
+  whole.parent = BlockHash{};
+  EXPECT_EQ(post(whole, /*snapshot=*/true), Kind::kNew);
+  restart();
+  EXPECT_EQ(kind(whole, /*snapshot=*/true), Kind::kRepeat);
+  EXPECT_EQ(node->ledger.account({}), (PolicyData{10, 1}));
+  EXPECT_EQ(node->ledger.account(PublicKey{1}), PolicyData{});
+  EXPECT_EQ(post(block(1)), Kind::kNew);
+  EXPECT_EQ(post(block(2)), Kind::kNew);
+  EXPECT_EQ(node->ledger.account({}), (PolicyData{2, 0}));
+}
+
 TEST_F(Branches, AChainMayStartToSendHashesAtAnyBlock) {
   ASSERT_EQ(post(without_hashes(block(1))), Kind::kNew);
   EXPECT_EQ(post(block(2)), Kind::kNew);

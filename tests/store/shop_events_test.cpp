@@ -668,6 +668,30 @@ TEST_F(OneSale, AnotherBranchsSnapshotAtTheSameHeightIsAGapOfItsOwn) {
   EXPECT_THAT(news(), IsEmpty());
 }
 
+TEST_F(OneSale, ASnapshotIsAGapIfADroppedBlockIsOlderThanWhatItLists) {
+  confirm_in(2);
+  for (Minute minute = 5; minute <= 75; minute += 5) {
+    run_to(minute);
+    life->take({life->ledger.height() + 1});
+    life->events.ledger_is_current();
+    news();
+  }
+  life->take({2}, 1);
+  EXPECT_THAT(news(), ElementsAre(kUnsettled, kExpired));
+  life->take({500});
+  EXPECT_THAT(news(), ElementsAre(kGap));
+}
+
+TEST(ShopEvents, ASnapshotInPlaceOfTheFirstOneIsAGap) {
+  FragileFolder folder;
+  Life life(folder, 1 << 20, 1000);
+  Cursor cursor;
+  life.take({500});
+  life.news(cursor);
+  life.take({500}, 0);
+  EXPECT_THAT(life.news(cursor), ElementsAre(kGap));
+}
+
 // The sale's payer has an account, and a snapshot spends the sale's nonce.
 class OneSkippedSale : public OneSale {
  protected:

@@ -22,7 +22,7 @@ json::object block_to_json(const Block& block) {
   }
   return {{"height", block.height},
           {"hash", to_hex(block.hash.value())},
-          {"parent", to_hex(block.parent.value())},
+          {"parent", block.parent ? json::value(to_hex(*block.parent)) : nullptr},
           {"confirmed", std::move(confirmed)},
           {"accounts", std::move(accounts)}};
 }

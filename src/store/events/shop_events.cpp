@@ -121,11 +121,23 @@ void ShopEvents::undone(const Rollback& rollback) {
     if (fate ? fate == Fate::kReplaced : reported->stage == Stage::kReplaced) fate = Fate::kOpen;
   }
   accounts_changed(rollback.accounts);
-  // The new branch may have a snapshot at the same height, which hides other payments.
-  if (EventLog::Notes notes = log_.notes(); follows_any() && notes.blind_skip > rollback.height) {
-    notes.blind_skip = 0;
-    log_.set_notes(notes);
+  if (follows_any() && !rollback.partial) note_fork(rollback.height);
+}
+
+void ShopEvents::note_fork(std::uint64_t height) {
+  EventLog::Notes notes = log_.notes();
+  // The node has lacked the new branch since the fork. Block 1 alone does not show when that was.
+  if (height > 0 || notes.skip > 0) {
+    const auto now = static_cast<Minute>(wall_ms_() / kMinuteMs);
+    const Minute long_ago =
+        std::max(now, RecentBlocks::kSnapshotMinutes + 1) - RecentBlocks::kSnapshotMinutes;
+    notes.blind_after = std::min<std::uint64_t>(
+        notes.blind_after, std::max(long_ago, ledger_->tip_taken_at() + RecentBlocks::kSnapshotMinutes));
   }
+  // The new branch may have a snapshot at the same height, which hides other payments.
+  if (notes.blind_skip > height) notes.blind_skip = 0;
+  notes.skip = std::min(notes.skip, height);
+  log_.set_notes(notes);
 }
 
 void ShopEvents::accounts_changed(std::span<const AccountUpdate> accounts) {

@@ -95,6 +95,7 @@ class ShopEvents final : public PoolListener {
   void accounts_changed(std::span<const AccountUpdate> accounts);
   std::uint64_t last_minute_for_snapshot() const;
   std::uint64_t believe_current(std::uint64_t blind_after);
+  void note_fork(std::uint64_t height);
   void report_reset();
   void follow_ledger();
   void follow_clock(const DurablePool& pool);

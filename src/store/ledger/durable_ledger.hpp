@@ -103,6 +103,8 @@ class DurableLedger final : public Ledger {
   // It has every block that it took from this height on, and can undo no other. Nothing if it has never had a
   // block.
   std::optional<std::uint64_t> oldest_kept() const;
+  // When it took its newest block. 0 if it has none that it can undo.
+  Minute tip_taken_at() const { return recent_.all().empty() ? 0 : recent_.all().back().taken_at; }
   // As in `RecentBlocks`.
   std::uint64_t last_skip() const { return recent_.last_skip(); }
   std::uint64_t last_blind_skip() const { return recent_.last_blind_skip(); }

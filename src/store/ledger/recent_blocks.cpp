@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace larkspur::store {
 namespace {
@@ -45,6 +46,21 @@ std::optional<std::uint64_t> RecentBlocks::height_of(const BlockHash& hash) cons
   return std::nullopt;
 }
 
+bool RecentBlocks::knows_every_hash(std::uint64_t height) const {
+  return std::cmp_equal(
+      std::ranges::count_if(blocks_, [](const Entry& entry) { return entry.header.hash.has_value(); }),
+      height);
+}
+
+// Whether the block drops all that the ledger has had. That may begin with a snapshot.
+bool RecentBlocks::starts_over(const Block& block, bool snapshot) const {
+  if (!block.hash || blocks_.empty() || blocks_.front().header.previous_height != 0) return false;
+  if (snapshot && block.parent == BlockHash{}) return true;
+  // Block 1 needs no known parent, since there is only one that it can have.
+  const BlockHeader& first = blocks_.front().header;
+  return block.height == 1 && first.hash && !(first.height == 1 && block.parent && first.parent);
+}
+
 Placement RecentBlocks::place(const Block& block, bool snapshot, std::uint64_t height) const {
   const BlockHeader* rival = at(block.height);
   if (rival != nullptr && is_same(block, *rival)) return {Kind::kRepeat};
@@ -56,16 +72,16 @@ Placement RecentBlocks::place(const Block& block, bool snapshot, std::uint64_t h
     return {Kind::kNew, *parent};
   }
 
+  if (starts_over(block, snapshot)) return {Kind::kNew, 0};
+
   const BlockHeader* tip = at(height);
   const bool follows = block.height == height + 1;
   if (block.height > height && (follows || snapshot)) {
-    const bool contradicts_tip = follows && block.parent && tip != nullptr && tip->hash;
-    return {contradicts_tip ? Kind::kUnknownParent : Kind::kNew, height};
+    const bool may_be_fork =
+        block.parent && tip != nullptr && tip->hash && (follows || !knows_every_hash(height));
+    return {may_be_fork ? Kind::kUnknownParent : Kind::kNew, height};
   }
-  // The first block may come without a parent, since there is only one that it can have.
-  if (block.height == 1 && block.hash && rival != nullptr && rival->hash && !(block.parent && rival->parent))
-    return {Kind::kNew, 0};
-  if (block.parent) return {Kind::kUnknownParent};
+  if (block.parent || (block.height == 1 && block.hash && rival == nullptr)) return {Kind::kUnknownParent};
   if (block.height > height) return {Kind::kGap};
   return {rival != nullptr ? Kind::kDiffers : Kind::kRepeat};
 }

@@ -3,6 +3,11 @@
 // A block is known by its hash. If it or the block at its height has none, their contents are compared.
 // Dropped blocks are forgotten. So when the chain returns to a branch, it posts those blocks again, and they
 // count as new.
+//
+// A snapshot's parent names the block that it builds on. An unknown one may be a fork among blocks that were
+// skipped or forgotten, so it is refused. Only a ledger that has every block's hash can rule that out, and
+// takes it for one of those that the snapshot skips. A parent of zeros says that the snapshot builds on
+// nothing.
 #pragma once
 
 #include <deque>
@@ -66,6 +71,8 @@ class RecentBlocks {
 
  private:
   std::optional<std::uint64_t> height_of(const BlockHash& hash) const;
+  bool knows_every_hash(std::uint64_t height) const;
+  bool starts_over(const Block& block, bool snapshot) const;
 
   std::deque<Entry> blocks_;  // the oldest first
   std::uint64_t last_skip_ = 0;
