@@ -67,7 +67,7 @@ def pay_and_settle(witness, network):
     validate(block, resolved(DOCUMENT["components"]["schemas"]["Block"]))
     for posted in block, {"height": 9}, {"height": "one"}:
         witness.post_block(node, posted)
-    witness.ask(node, "POST", BLOCKS, b"", node.chain_header() | {"Content-Length": str(65 << 20)})
+    witness.ask(node, "POST", BLOCKS, b"", node.chain_header() | {"Content-Length": str(257 << 20)})
     witness.ask(node, "POST", BLOCKS, "{}")
 
     won, lost = plant(node, [payer.pay(nonce=0), payer.pay(nonce=0, amount=2)])
