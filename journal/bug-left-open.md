@@ -16,4 +16,4 @@ These were found by reading, or were admitted earlier and have not been looked a
 | kind | what |
 | --- | --- |
 | late | A node that is short of CPU, and packet loss at the peak. |
-| privacy | A peer might time the search for own payments. A stranded payment that comes back has no stem. [Both were admitted](bug-admitted-leaks.md). |
+| privacy | A peer might time the search for own payments. [That was admitted](bug-admitted-leaks.md). |

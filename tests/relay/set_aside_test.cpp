@@ -1,4 +1,6 @@
 // Payments that a block leaves unaffordable: journal/setting-aside.md.
+#include <gtest/gtest-spi.h>
+
 #include "chain/account_policy.hpp"
 #include "relay/stem/own_payments.hpp"
 #include "tests/relay/chained.hpp"
@@ -221,6 +223,36 @@ TEST(StrandedOwnPayments, BeyondTheShelfAreSetAsideInSilenceAndStillComeBack) {
   EXPECT_FALSE(link.out.fluffed(spend(20, 0)));
   for (TestNode* each : {&peer, &node}) network.settle(*each, funding(20, kRich));
   EXPECT_TRUE(network.run_until([&] { return peer.has(spends(20, 0, 1000)); }, kPromised));
+}
+
+// It is in its sender's pool by then, and in no other.
+TEST(KnownIssue, AnOwnPaymentThatWasSetAsideLeavesByAStem) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  TestNode& peer = network.add(chained());
+  const TestLink& link = network.dial(node, peer);
+  network.run(kSettle);
+  for (std::uint64_t payer = 1; payer <= 18; ++payer) {
+    network.settle(node, funding(payer, kRich));
+    for (const RawTx& raw : spends(payer, 0, 1000)) ASSERT_EQ(answer(network, node, raw), "after-sync");
+    network.settle(node, funding(payer, 0));
+    network.run(1s);
+  }
+  for (TestNode* each : {&peer, &node}) network.settle(*each, funding(18, kRich));
+  ASSERT_TRUE(network.run_until([&] { return peer.has(spend(18, 0)); }, kPromised));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(link.out.carried<wire::Stem>(spend(18, 0))), "carried");
+}
+
+// Its hops decline the stem in silence, as black holes would.
+TEST(KnownIssue, ASenderWhoseLedgerIsAheadOfItsHopsDoesNotLaunchItsPayment) {
+  TestNetwork network;
+  TestNode& node = network.add(chained(home()));
+  for (std::size_t hop = 0; hop < tuning::kFirstHopsInUse; ++hop) network.dial(node, network.add(chained()));
+  network.run(kSettle);
+  network.settle(node, funding(1, kRich));
+  ASSERT_EQ(answer(network, node, spend(1, 0)), "after-sync");
+  network.run(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(node.has(spend(1, 0))), "has");
 }
 
 TEST(StrandedOwnPayments, ThatABlockReplacedAreAllKeptAndWalletsAreRefusedInstead) {
