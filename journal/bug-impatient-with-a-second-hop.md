@@ -11,4 +11,8 @@ The sender's wait did not grow to match. [Its patience](bug-impatient-public-sen
 **Still open.** We made a public sender wait that half second too, for a hop that is still connected. That cured it.
 But a sender that had just restarted was then 0.3 s late at one node, in one of the sixty runs of `SwarmFindingWithOtherDice` on scenario 52758. So it was not kept.
 
+A second look showed that the longer wait is not what makes that run late. The late payments are launched at their deadline, with the change or without it, and a partition begins 0.4 s later.
+That is the known issue of hostile first hops and mass failures, which the change only meets by chance. On 300 further seeds of that scenario, both versions had one late payment, and the same one.
+So the change can be made once that issue is fixed. It is one term in `OwnPayments::overdue_at`.
+
 **Test.** `KnownIssue.APublicSenderOutlastsTheEmbargoOfItsSecondHop`.
