@@ -261,3 +261,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [Expired decoys at a slow node kept two rivals covered](bug-decoys-at-a-slow-node.md)
 - [One hostile peer could silence a doubt from far away](bug-far-doubt-paused.md)
 - [A whole round between two nodes' blocks began honest counts again](bug-whole-round-restarts-a-count.md)
+- [Two peers that echoed made a busy wallet's payments late](bug-echo-of-a-busy-wallet.md)

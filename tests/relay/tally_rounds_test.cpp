@@ -31,6 +31,21 @@ TEST(Tallies, WhatOnlyAHomeNodeHoldsGetsOut) {
   for (const RawTx& raw : rare) EXPECT_EQ(star.hubs[0]->has(raw), star.leaf.has(raw));
 }
 
+// As after an echo of a busy wallet's payments. A list of the leaf's whole pool would take much longer.
+TEST(Tallies, ThousandsThatOnlyAHomeNodeHoldsGetOutAsSoonAsAFewWould) {
+  Star star(home(), tuning::kOutboundLinks, payments(2'000'000, 20'000));
+  star.load(3s);
+  std::vector<RawTx> rare = payments(1'000'000, 8000);
+  const wire::Slices pushed = star.pushed_by(0);
+  std::erase_if(rare, [&](const RawTx& raw) { return (wire::slice_of(raw.id().short_id()) & pushed) == 0; });
+  ASSERT_GT(rare.size(), 4 * tuning::kMostUnaskedIds);
+  for (const RawTx& raw : rare) star.network.say(*star.feeds[0], wire::Bodies{{raw}});
+  ASSERT_TRUE(star.leaf.has(rare));
+  star.load(kRepair);
+  for (const TestNode* hub : star.hubs) EXPECT_TRUE(hub->has(rare));
+  EXPECT_TRUE(star.network.nobody_was_dropped());
+}
+
 TEST(Tallies, AHomeNodeCanBeTheOnlyBridgeBetweenPublicNodes) {
   for (const char* name : {"default", "quick-textbook"}) {
     for (const std::size_t other_public_peers : {0, 8}) {

@@ -7,7 +7,7 @@
 //      less the expiry minutes of which it has the same digest as we do.
 //   2. Give what was merely on its way the time to arrive.
 //   3. Have the peer list the buckets that our own entries can't explain, and fetch what we lack.
-//   4. Tell it of our older entries that it turns out to lack.
+//   4. Tell it of our older entries that it turns out to lack. If they are many, only hint at that.
 //
 // The node then holds all that this peer held when it was asked. That is the only evidence behind `level`,
 // and it can't be stale, since the question dates it.
@@ -16,6 +16,10 @@
 // so that some tally is always due. Much that is missing is listed an eighth at a time. Each peer takes a
 // different eighth, and skips those that others have supplied meanwhile. A large pool is cut into no more
 // parts than there are outbound peers.
+//
+// A hint takes many seconds to work, since a home node lists its pool slowly. So *rare* entries are named
+// all the same: fresh ones that two sources lack, and that no more are known to hold. An echo leaves those.
+// Whose they are plays no part, or a spy could claim to lack everything, and be told our own.
 //
 // Inbound peers check us, so we check one only if it hints that we should, and after our outbound peers.
 // A round costs 48 KiB for the tally, 16 KiB for a page, and 192 KiB for an inbound peer's doubtful entries.
@@ -130,6 +134,7 @@ class TallyChecker {
     std::size_t fresh = 0;  // our older entries that came in no backlog, if some were not shown
     std::size_t fresh_unshown = 0;
     std::vector<wire::LongId> to_tell;  // ours that the peer turns out to lack
+    std::vector<wire::LongId> rare;     // which are told even if those are too many
   };
   struct Peer {
     Stage stage = Stage::kIdle;
@@ -167,6 +172,8 @@ class TallyChecker {
   void itemize_next(PeerId peer);
   // Notes those that the pool has as held by the peer, and returns the rest.
   std::vector<wire::LongId> account_for(PeerId peer, std::span<const wire::LongId> ids);
+  bool is_rare(Position position, const PoolEntry& entry) const;
+  void tell(PeerId peer);
   void finish(Time now, PeerId peer);
 
   Context context_;
