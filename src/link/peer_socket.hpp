@@ -125,7 +125,6 @@ class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
   Context& context_;
   Tcp::socket socket_;
   boost::asio::steady_timer handshake_timer_;
-  std::optional<Tcp::resolver> resolver_;
   std::unique_ptr<SocksRequest> socks_;  // until the proxy has granted it
   std::optional<SecureChannel> channel_;
   wire::LinkCodec codec_;

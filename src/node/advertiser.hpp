@@ -6,6 +6,7 @@
 
 #include "link/address.hpp"
 #include "link/clock.hpp"
+#include "link/name_lookups.hpp"
 #include "peers/discovery.hpp"
 
 namespace larkspur {
@@ -17,14 +18,15 @@ class Advertiser {
 
  private:
   void look_up_again();
-  void take(boost::system::error_code error, const Tcp::resolver::results_type& results);
+  void take(NameLookups::Endpoints found);
 
   Discovery& discovery_;
   Address address_;
   Tcp family_;
   std::optional<Tcp::endpoint> announced_;
-  Tcp::resolver resolver_;
+  boost::asio::io_context& io_;
   Alarm alarm_;
+  std::shared_ptr<bool> alive_ = std::make_shared<bool>();  // for a look-up that outlasts this
 };
 
 }  // namespace larkspur
