@@ -262,8 +262,24 @@ TEST_F(StoreOnDisk, AnotherNetworksFolderIsRefused) {
 
 TEST_F(StoreOnDisk, AnotherVersionsFolderIsRefused) {
   ASSERT_TRUE(Store::open(*chain, options).has_value());
-  std::ofstream(options.folder / "format") << "larkspur data, format 2, network lark\n";
+  std::ofstream(options.folder / "format") << "larkspur data, format 3, network lark\n";
   EXPECT_THAT(refusal(), HasSubstr("from another version"));
+}
+
+TEST_F(StoreOnDisk, AFolderOfTheFirstFormatIsOpenedAndThenRefusedByThatVersion) {
+  ASSERT_TRUE(Store::open(*chain, options).has_value());
+  std::ofstream(options.folder / "format") << "larkspur data, format 1, network lark\n";
+  ASSERT_TRUE(Store::open(*chain, options).has_value());
+  std::string line;
+  std::getline(std::ifstream(options.folder / "format"), line);
+  EXPECT_EQ(line, "larkspur data, format 2, network lark");
+}
+
+TEST_F(StoreOnDisk, AnEmptyFolderThatTheOperatorMadeIsClosedToOthers) {
+  fs::create_directories(options.folder);
+  fs::permissions(options.folder, fs::perms::all);
+  ASSERT_TRUE(Store::open(*chain, options).has_value());
+  EXPECT_EQ(fs::status(options.folder).permissions(), fs::perms::owner_all);
 }
 
 TEST_F(StoreOnDisk, AFileInPlaceOfTheFolderIsRefused) {

@@ -13,7 +13,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int kFormatVersion = 1;
+constexpr int kFormatVersion = 2;
+// Its files are read as they are, but a node of that version can't read what this one adds to them.
+constexpr int kEarlierFormatVersion = 1;
 
 [[noreturn]] void fail(std::string_view verb, const fs::path& path, int error = errno) {
   throw DiskError(
@@ -142,9 +144,21 @@ void make_folder(const fs::path& path) {
   PosixFile(path.parent_path(), O_RDONLY | O_DIRECTORY).sync_names();
 }
 
+// The operator may have made it. One that holds other things is not the node's to close.
+void close_if_unused(const fs::path& path) {
+  std::error_code error;
+  for (fs::directory_iterator file(path, error), end; !error && file != end; file.increment(error)) {
+    if (file->path().filename() != "lost+found") return;
+  }
+  if (!error)
+    fs::permissions(path, fs::perms::group_all | fs::perms::others_all, fs::perm_options::remove, error);
+}
+
+std::string preamble_of(int version) { return fmt::format("larkspur data, format {}, network ", version); }
+
 void claim_format(Folder& folder, const fs::path& path, NetworkName network) {
   const std::string_view name(network.data(), network.size());
-  const std::string preamble = fmt::format("larkspur data, format {}, network ", kFormatVersion);
+  const std::string preamble = preamble_of(kFormatVersion);
   const std::string expected = fmt::format("{}{}\n", preamble, name);
   const auto file = folder.open("format");
   if (!file) {
@@ -157,9 +171,17 @@ void claim_format(Folder& folder, const fs::path& path, NetworkName network) {
   const Bytes contents = file->read(0, 2 * expected.size());
   const std::string found(contents.begin(), contents.end());
   if (found == expected) return;
-  if (found.size() == expected.size() && found.starts_with(preamble) && found.ends_with('\n')) {
-    throw DiskError(fmt::format("{} holds data of the network '{}', and this node is on '{}'", path.string(),
-                                found.substr(preamble.size(), name.size()), name));
+  const std::string earlier = preamble_of(kEarlierFormatVersion);
+  if (found == fmt::format("{}{}\n", earlier, name)) {
+    // One byte changes, in place, so it needs no room and can't be torn.
+    file->write(0, Bytes(expected.begin(), expected.end()));
+    return file->sync();
+  }
+  if (found.size() == expected.size() && (found.starts_with(preamble) || found.starts_with(earlier)) &&
+      found.ends_with('\n')) {
+    throw DiskError(fmt::format("by {}, the folder holds data of the network '{}', and this node is on '{}'",
+                                (path / "format").string(), found.substr(preamble.size(), name.size()),
+                                name));
   }
   throw DiskError(fmt::format("{} is damaged, or from another version: this one reads format {}",
                               (path / "format").string(), kFormatVersion));
@@ -172,6 +194,7 @@ std::unique_ptr<Folder> open_data_folder(const fs::path& path, NetworkName netwo
   const fs::path absolute = fs::absolute(path, error);
   if (error) fail("find the data folder", path, error.value());
   make_folder(absolute);
+  close_if_unused(absolute);
   auto folder = std::make_unique<PosixFolder>(absolute);
   claim_format(*folder, absolute, network);
   folder->sync();
