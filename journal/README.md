@@ -262,3 +262,11 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [One hostile peer could silence a doubt from far away](bug-far-doubt-paused.md)
 - [A whole round between two nodes' blocks began honest counts again](bug-whole-round-restarts-a-count.md)
 - [Two peers that echoed made a busy wallet's payments late](bug-echo-of-a-busy-wallet.md)
+- [One name without an answer kept a node from all its named peers](bug-dead-name.md)
+- [A full disk hid a confirmed sale](bug-full-disk-hid-a-sale.md)
+- [A fast clock vouched for itself, and closed the pool](bug-fast-clock-vouched-for-itself.md)
+- [A sale that the pool had lost stayed covered](bug-lost-entry-stayed-covered.md)
+- [A wrong clock made a node give up sales that it had missed](bug-wrong-clock-gave-up-missed-sales.md)
+- [An older node called a sound folder damaged](bug-format-number.md)
+- [A data folder that the operator had made stayed open to others](bug-folder-mode.md)
+- [The advice for a lost folder hid sales](bug-advice-hid-sales.md)

@@ -39,6 +39,18 @@ TEST(MissedPayments, AreStillFetchedAfterARestartAndIntoAFullPool) {
   EXPECT_TRUE(network.run_until([&] { return shop.has(paid); }, kReturn));
 }
 
+TEST(MissedPayments, AreStillFetchedAfterAFastClockHasCalledThemExpired) {
+  TestNetwork network;
+  const auto paid = payments(0, 3);
+  TestNode& shop = network.add(home());
+  confirm(network, {&shop}, paid);
+  shop.clock_error = 120;
+  network.run(tuning::kClockLeapBelievedAfter + 5s);
+  shop.clock_error = 0;
+  network.dial(shop, *holders(network, 1, paid)[0]);
+  EXPECT_TRUE(network.run_until([&] { return shop.has(paid); }, kReturn));
+}
+
 TEST(MissedPayments, ComeAfterTheOpenOnes) {
   TestNetwork network;
   const auto paid = payments(0, 100);

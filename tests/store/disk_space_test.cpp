@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "tests/store/fragile_folder.hpp"
-#include "tests/store/running_pool.hpp"
+#include "tests/store/keeping_node.hpp"
 
 namespace larkspur::store {
 namespace {
@@ -88,6 +88,24 @@ TEST(ExpiredEntries, FromBeforeALeapComeBackWithTheClockThoughAFloodHadEndedTheP
   node.pool.set_aside(1000);
   EXPECT_TRUE(node.pool.bring_back(110));
   EXPECT_EQ(node.pool.count(), count);
+}
+
+TEST(ExpiredEntries, ComeBackThoughTheNodeTookAPaymentUnderTheFastClockAndRestarted) {
+  for (const bool own : {false, true}) {
+    const std::size_t most_expired = own ? 0 : SIZE_MAX;
+    FragileFolder folder;
+    {
+      KeepingNode node(folder, false, true, /*started_at=*/50);
+      node.pool.append(make({.serial = 1, .expiry = 100}), false);
+      node.pool.set_aside(230);
+      const Transaction ahead = make({.serial = 2, .expiry = 290});
+      own ? node.send(ahead) : node.pool.append(ahead, false);
+    }
+    RunningPool node(folder, kSegmentBytes, SIZE_MAX, most_expired, /*started_at=*/230);
+    node.pool.set_aside(230);
+    node.pool.bring_back(50);
+    EXPECT_EQ(node.pool.count(), 2U) << own;
+  }
 }
 
 TEST(ExpiredEntries, StillCountAsRivalsAfterTheirRecordsAreGoneAndARestart) {

@@ -94,6 +94,15 @@ TEST(MissedAfterARestart, OneThatACrashTookFromThePoolIsStillMissedOnceItHasExpi
   }
 }
 
+TEST(MissedAfterARestart, AreSoughtThoughTheClockWasHoursBehindWhenTheirBlockCame) {
+  FragileFolder folder;
+  RunningPool(folder).take({1, {payment(1).id()}});
+  RunningPool node(folder, 2000, SIZE_MAX, SIZE_MAX, /*started_at=*/120);
+  const std::vector<MissedPayment> sought = node.ledger.take_missed();
+  ASSERT_EQ(sought.size(), 1U);
+  EXPECT_GT(sought[0].expired_by, 121U);
+}
+
 // Whether a node that takes this block first counts its payment as missed, at once and after a restart.
 bool counts_as_missed(std::uint64_t height, bool had_entries, Minute running_for) {
   FragileFolder folder;

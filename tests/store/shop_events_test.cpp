@@ -1059,5 +1059,38 @@ TEST(ShopEvents, ADamagedEventRaisesTheAlarmAndIsNotSteppedOver) {
   EXPECT_THROW(Life{folder}, DiskError);
 }
 
+TEST(ShopEvents, TellOfASaleThatACrashKeptFromThemThoughItExpiresAtAStartOnAFullDisk) {
+  FragileFolder folder;
+  Cursor cursor;
+  {
+    Life life(folder);
+    life.news(cursor);
+    life.pool.append(make({.payee = 1}), false);
+  }
+  folder.set_capacity(1 << 20);
+  folder.create("another program's")->write(0, Bytes(folder.space().available - 4000));
+  ASSERT_TRUE(folder.space().is_all_but_full());
+  Life life(folder, 1 << 20, /*started=*/110);
+  EXPECT_THAT(life.news(cursor), ElementsAre(kSeen, kExpired));
+}
+
+TEST(ShopEvents, TakeBackCoveredWhenThePoolHasLostTheSale) {
+  FragileFolder folder;
+  Cursor cursor;
+  {
+    Life life(folder);
+    life.news(cursor);
+    const Transaction sale = make({.payee = 1});
+    life.covered.insert(sale.id());
+    life.pool.append(sale, false);
+    ASSERT_THAT(life.news(cursor), ElementsAre(kSeen, kCovered));
+  }
+  for (const std::string& name : folder.list()) {
+    if (name.starts_with("pool-")) folder.remove(name);
+  }
+  Life life(folder);
+  EXPECT_THAT(life.news(cursor), ElementsAre(kUncovered));
+}
+
 }  // namespace
 }  // namespace larkspur::store

@@ -165,7 +165,8 @@ void ShopEvents::ledger_recovered(const DurableLedger& ledger) {
   // Earlier versions kept no notes, so any block until now may have been a snapshot.
   if (log_.notes() == EventLog::Notes{}) log_.set_notes({.skip = ledger.height()});
   for (const auto& [id, payment] : log_.reported().all()) {
-    if (has_lapsed(payment)) queued(id);
+    // An unsettled one may be gone with a pool that was repaired or removed.
+    if (has_lapsed(payment) || payment.unsettled()) queued(id);
     const bool on_record =
         is_replaced_by_record(payment)
             ? (payment.height & ~ReportedPayments::kByRecord) >= ledger.oldest_kept().value_or(1)

@@ -143,12 +143,15 @@ void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record)
     if (one.expiry != FateRecord::kUnknownExpiry) lost_[generation].push_back(id);
     generations_.back().strays.insert(id, record.height);
     if (record.history) continue;
-    missed_.push_back({record.height, one.id, ExpiryRange::from_peer(record.written_at).latest});
+    // The clock may have been behind when the block came, so peers are asked however old it seems.
+    const Minute sought_until = pool_.minute() + kMinutesSought;
+    missed_.push_back(
+        {record.height, one.id, std::max(ExpiryRange::from_peer(record.written_at).latest, sought_until)});
     for (; missed_.size() > stray_limit_.most; missed_.pop_front()) {
       if (!came_late_.contains(missed_.front().id.fingerprint())) stray_limit_.crowded_out(missed_.front());
     }
     // However old it is, the record stays until the relay has had the time to report a gap.
-    generations_.back().kept_through = std::max(generations_.back().kept_through, pool_.minute() + 1);
+    generations_.back().kept_through = std::max(generations_.back().kept_through, sought_until + 1);
   }
   for (const FateRecord& one : record.later) {
     const bool restored = pool_.restore(one);

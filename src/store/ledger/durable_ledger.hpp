@@ -66,7 +66,8 @@ class DurableLedger final : public Ledger {
   static constexpr std::size_t kLeastDepth = 100;
   static constexpr Minute kGenerationMinutes = 5;
   static constexpr std::size_t kGenerationSize = std::size_t{1} << 20;  // ids and accounts: about 48 MiB
-  static constexpr Minute kKeptMinutes = 80;  // a peer's 70, and ten for the chain's clock
+  static constexpr Minute kKeptMinutes = 80;   // a peer's 70, and ten for the chain's clock
+  static constexpr Minute kMinutesSought = 5;  // at least, for what is missed at a start
   static constexpr std::size_t kMostGenerations = 128;
   static_assert(kMostGenerations > kLeastDepth + 1, "a block opens one generation at most");
   static constexpr Minute kNewMinutes = 10;

@@ -15,16 +15,19 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
       most_set_aside_(options.most_set_aside),
       most_expired_(options.most_expired),
       log_(chain, folder, alarm, options, minute(),
-           [this](Position position, const Transaction& transaction, std::size_t offset, bool expired,
+           [this](Position position, const Transaction& transaction, std::size_t offset, PoolLog::Age age,
                   bool own) {
-             if (expired) {
+             // A crash may have kept it from the shops' events, and this is the last that they hear of it.
+             if (age == PoolLog::Age::kExpiredByThisStart && listener_ != nullptr)
+               listener_->appended(transaction);
+             if (age != PoolLog::Age::kLive) {
                const bool lately = transaction.expiry() + ExpiredIds::kMinutesFollowed > minute();
                expired_.add(transaction.id().fingerprint(), Fate::kOpen, /*delivered=*/lately);
                index_.add_expired(transaction.header());
              } else {
                add(position, transaction, offset, /*backlog=*/false);
                if (own) index_.mark_own(position);
-               latest_recovered_ = std::max(latest_recovered_, transaction.expiry());
+               if (!own) latest_recovered_ = std::max(latest_recovered_, transaction.expiry());
              }
            }) {
   for (const DroppedIdNotes& notes : log_.take_dropped_ids())
@@ -225,10 +228,11 @@ void DurablePool::set_aside(Minute minute) {
   const std::size_t expired = log_.expired_bytes(minute);
   clock_believed_ |= expired > bytes_before_doubt_ && expired - bytes_before_doubt_ > most_expired_;
   if (clock_believed_ || short_of_disk()) return expire(minute);
-  // An earlier run's clock vouches for what had expired before the latest entry could arrive. If that stayed
-  // too, a node that only ever runs for some minutes would fill its disk.
+  // A node that only ever runs for some minutes must not fill its disk. So if much is set aside, the latest
+  // entry from a peer vouches for what had expired before it could arrive. Own wallets may share our clock.
   const Minute longest_life = ExpiryRange::from_peer(0).latest;
-  if (final_minute_ == 0 && index_.aside_through() == 0 && latest_recovered_ > longest_life) {
+  if (final_minute_ == 0 && index_.aside_through() == 0 && latest_recovered_ > longest_life &&
+      expired > most_expired_) {
     hide_expired(std::min(minute, latest_recovered_ - longest_life));
     remove_expired();
   }

@@ -24,6 +24,7 @@ PoolLog::PoolLog(const Chain& chain, Folder& folder, Alarm& alarm, const PoolLog
     // Asked first, since the manifest's recovery finishes a part of what an interrupted start began.
     const bool is_full = folder.space().is_all_but_full();
     manifest_ = PoolManifest::recover(folder);
+    recovered_expiry_ = manifest_.expired_through;
     std::optional<RecordFile> last;
     for (Segment& segment : manifest_.segments) last = recover(segment, is_full ? now : 0, visit);
     if (!manifest_.expires_by) {
@@ -73,8 +74,10 @@ RecordFile PoolLog::recover(Segment& segment, Minute expire_through, const Visit
     use_[segment.first].add_entry(transaction.expiry(), record.size());
     if (transaction.expiry() <= expire_through)
       manifest_.expired_through = std::max(manifest_.expired_through, transaction.expiry());
-    visit(position++, transaction, offset, transaction.expiry() <= manifest_.expired_through,
-          (load<Stamp>(record, 0) & 1) != 0);
+    const Age age = transaction.expiry() <= recovered_expiry_ ? Age::kExpired
+                    : transaction.expiry() <= expire_through  ? Age::kExpiredByThisStart
+                                                              : Age::kLive;
+    visit(position++, transaction, offset, age, (load<Stamp>(record, 0) & 1) != 0);
   });
   if (!file) throw Damage(name, "it is missing");
   if (&segment == &manifest_.segments.back()) segment.end = position;

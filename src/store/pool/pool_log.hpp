@@ -26,8 +26,8 @@ struct PoolLogOptions {
 
 class PoolLog {
  public:
-  using Visitor =
-      std::function<void(Position, const Transaction&, std::size_t offset, bool expired, bool own)>;
+  enum class Age : std::uint8_t { kLive, kExpiredByThisStart, kExpired };
+  using Visitor = std::function<void(Position, const Transaction&, std::size_t offset, Age age, bool own)>;
 
   // Recovers what the folder holds, and visits it in order. If the disk is all but full, what has expired
   // by `now` goes for good, before anything else is written.

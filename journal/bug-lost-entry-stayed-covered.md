@@ -1,0 +1,11 @@
+# A sale that the pool had lost stayed covered
+
+**Found by.** A tester of the operator's tools, on real nodes.
+
+**How it showed.** A pool was repaired or removed, and a block then confirmed a rival of a covered sale. The stream's last word stayed `covered`, until the sale expired.
+
+**Cause.** A start compared only those sales that the pool or the ledger named.
+
+**Fix.** It also compares every unsettled sale, and so gives `uncovered`. If peers don't bring the sale back, `replaced` follows only after its expiry. It costs one lookup for each.
+
+**Test.** `ShopEvents.TakeBackCoveredWhenThePoolHasLostTheSale`.
