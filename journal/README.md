@@ -163,6 +163,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [An old payment that was made was called `replaced`, and the wallet paid again](bug-old-payment-called-replaced.md)
 - [An upgrade called a paid sale `replaced`](bug-upgrade-replaced-a-sale.md)
 - [At the normal load, no snapshot was small enough](bug-snapshot-too-large.md)
+- [A restart hid a sale that a snapshot had left out](bug-spare-ids-forgotten.md)
 - [The simulator could take any amount of memory to score a run](bug-estimator-without-a-budget.md)
 - [A flooder with large payments stopped the simulator](bug-flooder-overfills-a-frame.md)
 - [A node could die with nothing in its log](bug-silent-deaths.md)

@@ -12,7 +12,7 @@ The cost: a snapshot makes the ledger's thread read its last 80 minutes of block
 
 The count covers only accounts that the node knew, since a chain may open one at any nonce. So listed payments of new accounts can make up for one that is left out.
 No node can then tell that snapshot from a whole one in which an unseen rival spent the nonce: both have the same accounts, and ids that the node has never had.
-So those payments are counted as peers bring them, and the gap follows if too few ids are left. By then the sale may have been called `replaced`, and a restart meanwhile loses the count. That is open, and `KnownIssue.ListedPaymentsOfNewAccountsHide…` shows it.
+So those payments are counted as peers bring them, and the gap follows if too few ids are left. By then the sale may have been called `replaced`. [The count survives a restart](bug-spare-ids-forgotten.md).
 Counting new accounts from nonce 0 would give a gap for nearly every true snapshot of a chain that opens them at 1.
 
 The first fix looked for the rival in the pool each time. When the rival expired, a sale that was rightly `replaced` became `unsettled`. The ledger now records the replacement as soon as the rival comes.

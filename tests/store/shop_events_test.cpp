@@ -1,7 +1,6 @@
 #include "store/events/shop_events.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -13,8 +12,10 @@
 namespace larkspur::store {
 namespace {
 
+using ::testing::Contains;
 using ::testing::ElementsAre;
 using ::testing::IsEmpty;
+using ::testing::Not;
 using enum EventType;
 
 constexpr PublicKey kShop{1};
@@ -750,25 +751,59 @@ TEST_F(OneSkippedSale, ListedPaymentsOfNewAccountsDoNotMakeUpForIt) {
   EXPECT_THAT(news(), IsEmpty());
 }
 
-// How many ids a snapshot has to spare is in memory alone.
-TEST(KnownIssue, ListedPaymentsOfNewAccountsHideNoSaleThoughTheNodeRestartsBeforeItHasThem) {
-  const auto is_a_gap = [](bool restarts) {
-    FragileFolder folder;
-    std::optional<Life> life(std::in_place, folder);
-    Cursor cursor;
-    life->news(cursor);
-    const Sender known = make({.payer = 7}).sender();
-    const Transaction other = make({.serial = 73, .nonce = 0, .payer = 8});
-    life->take({.height = 1, .accounts = {{known, {9, 0}}}});
-    life->take({50, {other.id()}, {{known, {5, 1}}, {other.sender(), {5, 1}}}});
-    EXPECT_THAT(life->news(cursor), IsEmpty());
-    if (restarts) life.emplace(folder);
-    life->pool.append(other, true);
-    life->pool.settle(0, Fate::kConfirmed);
-    return std::ranges::count(life->news(cursor), kGap) > 0;
-  };
-  ASSERT_TRUE(is_a_gap(false));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_a_gap(true)), "is_a_gap");
+// The snapshot leaves out the sale, and lists two payments of new accounts. So it has one id to spare.
+class SaleBehindNewAccounts : public OneSkippedSale {
+ protected:
+  SaleBehindNewAccounts() {
+    life->take({50,
+                {brief.id(), lasting.id()},
+                {{sale.sender(), {5, 1}}, {brief.sender(), {5, 1}}, {lasting.sender(), {5, 1}}}});
+    EXPECT_THAT(news(), IsEmpty());
+  }
+  void fetch(const Transaction& payment) {
+    life->pool.append(payment, true);
+    life->pool.settle(life->pool.end() - 1, Fate::kConfirmed);
+  }
+
+  const Transaction brief = make({.serial = 73, .expiry = 3, .nonce = 0, .payer = 8});
+  const Transaction lasting = make({.serial = 74, .expiry = 60, .nonce = 0, .payer = 9});
+};
+
+TEST_F(SaleBehindNewAccounts, IsAGapThoughTheNodeRestartsBeforeItHasTheirPayments) {
+  restart();
+  fetch(brief);
+  restart();
+  EXPECT_THAT(news(), Not(Contains(kGap)));
+  fetch(lasting);
+  EXPECT_THAT(news(), Contains(kGap));
+  restart();
+  EXPECT_THAT(news(), IsEmpty());
+}
+
+TEST_F(SaleBehindNewAccounts, IsAGapThoughTheNodeStopsBeforeItHasToldTheShop) {
+  fetch(brief);
+  fetch(lasting);
+  restart();
+  EXPECT_THAT(news(), Contains(kGap));
+}
+
+TEST_F(SaleBehindNewAccounts, IsAGapThoughTheFirstExpiresAndTheBlockUnderWhichItCameIsDropped) {
+  life->take({51});
+  fetch(brief);
+  life->take({51}, 50);
+  run_to(4);
+  restart(4);
+  EXPECT_THAT(news(), Not(Contains(kGap)));
+  fetch(lasting);
+  EXPECT_THAT(news(), Contains(kGap));
+}
+
+TEST_F(SaleBehindNewAccounts, IsAGapThoughAnotherSnapshotComesFirst) {
+  fetch(brief);
+  life->take({60});
+  EXPECT_THAT(news(), Not(Contains(kGap)));
+  fetch(lasting);
+  EXPECT_THAT(news(), Contains(kGap));
 }
 
 TEST_F(OneSkippedSale, ASnapshotThatListsEveryPaymentIsNoGapWhateverNonceItOpensAnAccountAt) {

@@ -17,6 +17,8 @@ void transfer(Archive& archive, Self& self) {
     fields(self.height, self.previous_height, self.contents, self.hash, self.parent);
   } else if constexpr (std::is_same_v<Type, FateRecord>) {
     fields(self.id, self.expiry, self.fate);
+  } else if constexpr (std::is_same_v<Type, CountedPayment>) {
+    fields(self.snapshot, self.id);
   } else if constexpr (std::is_same_v<Type, bool>) {
     std::uint8_t byte = self;
     archive.copy(byte);
@@ -78,12 +80,18 @@ struct Reader {
   bool sound = true;
 };
 
+bool has_count(const BlockRecord& record) { return record.spare_ids || !record.counted.empty(); }
+
 }  // namespace
 
 Bytes BlockRecord::encode() const {
   Writer writer;
   transfer(writer, *this);
-  if (!unexplained.empty()) transfer(writer, unexplained);
+  if (!unexplained.empty() || has_count(*this)) transfer(writer, unexplained);
+  if (has_count(*this)) {
+    transfer(writer, spare_ids);
+    transfer(writer, counted);
+  }
   return std::move(writer.bytes);
 }
 
@@ -93,7 +101,12 @@ std::optional<BlockRecord> BlockRecord::decode(ByteView bytes) {
   transfer(reader, record);
   if (!reader.rest.empty()) {
     transfer(reader, record.unexplained);
-    reader.sound &= !record.unexplained.empty();
+    reader.sound &= !record.unexplained.empty() || !reader.rest.empty();
+  }
+  if (!reader.rest.empty()) {
+    transfer(reader, record.spare_ids);
+    transfer(reader, record.counted);
+    reader.sound &= has_count(record);
   }
   const bool sound = reader.sound && reader.rest.empty() &&
                      (!record.header || record.header->height == record.height) &&

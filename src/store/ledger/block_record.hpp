@@ -23,6 +23,12 @@ struct SkippedSpends {
   PolicyData after{};
 };
 
+// A payment of a new account, which has used up one of a snapshot's spare ids.
+struct CountedPayment {
+  std::uint64_t snapshot = 0;  // its height
+  Fingerprint id;
+};
+
 struct BlockRecord {
   std::uint64_t height = 0;  // the record is void once the ledger is below this
   Minute written_at = 0;
@@ -35,6 +41,9 @@ struct BlockRecord {
   bool history = false;  // as in `Block`
   // Empty, unless it is a snapshot whose accounts show more spends than it lists ids.
   std::vector<SkippedSpends> unexplained;
+  // If it is a snapshot that lists enough: the new ids that the spends of known accounts leave over.
+  std::optional<std::uint64_t> spare_ids;
+  std::vector<CountedPayment> counted;
 
   Bytes encode() const;
   // Nothing if the bytes are not such a record.

@@ -31,6 +31,13 @@ DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, st
   came_late_.clear();
   came_late_.rehash(0);
   limit_strays();
+  // A crash may have come between a payment and its count.
+  for (const auto& [snapshot, id] : std::exchange(to_count_, {})) {
+    const auto position = spare_.at(snapshot).counted.contains(id) ? std::nullopt : pool_.find(id);
+    if (const auto raw = position ? pool_.body(*position) : std::nullopt)
+      count_if_of_new_account(raw->header(), snapshot);
+  }
+  save_counted();
   pool_.on_settled(std::bind_front(&DurableLedger::record, this));
   pool_.on_reminded([this](const TxId& id, std::uint64_t height) {
     if (!generations_.empty()) generations_.back().strays.insert(id.fingerprint(), height);
@@ -88,7 +95,7 @@ void DurableLedger::forget_incomplete(IncompleteSnapshots::iterator first,
 
 void DurableLedger::note_unexplained(std::uint64_t height, std::span<const SkippedSpends> spenders) {
   if (spenders.empty()) return;
-  recent_.note_incomplete();
+  recent_.note_incomplete(height);
   auto& by_key = incomplete_[height].spenders;
   by_key.reserve(spenders.size());
   for (const SkippedSpends& spender : spenders) by_key.emplace(spender.key, spender);
@@ -132,10 +139,22 @@ void DurableLedger::count_in_last_generation(const BlockRecord& record) {
     recent_.add({*record.header, head_.first_generation + generations_.size() - 1, record.written_at});
 }
 
+void DurableLedger::recover_count(const BlockRecord& record) {
+  if (record.spare_ids) {
+    SpareIds& spare = spare_[record.height] = {.ids = *record.spare_ids};
+    for (const AccountUpdate& update : record.earlier) {
+      if (update.account == PolicyData{}) spare.opened.insert(update.key);
+    }
+    for (const Confirmation& one : record.confirmed) to_count_.push_back({record.height, one.id.fingerprint()});
+  }
+  for (const CountedPayment& payment : record.counted) use_spare_id(payment, record.height);
+}
+
 void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record) {
   while (head_.first_generation + generations_.size() <= generation) add_generation(record.written_at);
   count_in_last_generation(record);
   note_unexplained(record.height, record.unexplained);
+  recover_count(record);
   for (const Confirmation& one : record.confirmed) {
     const Fingerprint id = one.id.fingerprint();
     pool_.note_height(id, record.height);
@@ -169,19 +188,42 @@ std::vector<MissedPayment> DurableLedger::take_missed() {
   return {all.begin(), all.end()};
 }
 
+void DurableLedger::use_spare_id(const CountedPayment& payment, std::uint64_t recorded_at) {
+  const auto found = spare_.find(payment.snapshot);
+  if (found == spare_.end()) return;
+  SpareIds& spare = found->second;
+  spare.counted[payment.id] = recorded_at;
+  if (spare.counted.size() > spare.ids) recent_.note_incomplete(payment.snapshot);
+}
+
+void DurableLedger::count_if_of_new_account(const Header& header, std::uint64_t snapshot) {
+  if (account(header.sender) != PolicyData{} && !spare_.at(snapshot).opened.contains(header.sender)) return;
+  use_spare_id(unsaved_counted_.emplace_back(snapshot, header.id.fingerprint()), head_.height);
+}
+
+void DurableLedger::save_counted() {
+  if (!unsaved_counted_.empty() && !undoing_) write({.counted = std::exchange(unsaved_counted_, {})}, nullptr);
+}
+
+// The records above this height have gone with their blocks.
+void DurableLedger::count_again_above(std::uint64_t height) {
+  spare_.erase(spare_.upper_bound(height), spare_.end());
+  for (auto& [snapshot, spare] : spare_) {
+    for (const auto& [id, recorded_at] : spare.counted) {
+      if (recorded_at > height) use_spare_id(unsaved_counted_.emplace_back(snapshot, id), height);
+    }
+  }
+}
+
 // The block at `height` lists this entry. If that is a snapshot, the entry may clear up what it left in
 // doubt.
 void DurableLedger::look_into_listed(Position position, std::uint64_t height) {
-  const bool is_counted = spare_ && spare_->height == height;
+  const bool is_counted = spare_.contains(height);
   const bool may_have_rival = incomplete_.contains(height) && pool_.contested(position);
   const auto raw = is_counted || may_have_rival ? pool_.body(position) : std::nullopt;
   if (!raw) return;
-  const Sender& sender = raw->header().sender;
-  if (is_counted && (account(sender) == PolicyData{} || spare_->opened.contains(sender)) &&
-      spare_->ids-- == 0) {
-    recent_.note_incomplete();
-    spare_.reset();
-  }
+  if (is_counted) count_if_of_new_account(raw->header(), height);
+  save_counted();
   if (!may_have_rival) return;
   for (const Position rival : pool_.conflicts(raw->header())) {
     const PoolEntry entry = entry_at(pool_, rival);
@@ -234,7 +276,6 @@ void DurableLedger::write(BlockRecord record, const Block* block) {
   count_in_last_generation(record);
   if (block != nullptr) generations_.back().size += block->accounts.size();
   const bool skips = block != nullptr && block->height > height_ + 1;
-  if (skips) spare_.reset();
   writer_.enqueue({.head = head_,
                    .record = std::move(record),
                    .block = block,
@@ -255,7 +296,7 @@ void DurableLedger::drop_old_generations() {
     recent_.forget_generation(head_.first_generation++);
   }
   forget_incomplete(incomplete_.begin(), incomplete_.lower_bound(oldest_kept().value_or(0)));
-  if (spare_ && spare_->height < oldest_kept()) spare_.reset();
+  spare_.erase(spare_.begin(), spare_.lower_bound(oldest_kept().value_or(0)));
   for (Generation& generation : generations_) {
     if (!is_old(generation)) break;
     generation.strays.clear();
@@ -310,7 +351,7 @@ std::optional<Block> DurableLedger::take_piece() {
   const Block& block = incoming_->change;
   const SpendCount count = std::exchange(incoming_count_, {});
   note_unexplained(block.height, count.unexplained);
-  if (count.spare_ids) spare_ = {.height = block.height, .ids = *count.spare_ids};
+  if (count.spare_ids) spare_[block.height] = {.ids = *count.spare_ids};
   Block piece{.height = block.height,
               .confirmed = take(block.confirmed, incoming_->ids_taken, kPieceSize),
               .history = block.history};
@@ -321,8 +362,8 @@ std::optional<Block> DurableLedger::take_piece() {
     if (!pool_.find(id.fingerprint())) pool_.note_height(id.fingerprint(), block.height);
   }
   for (const AccountUpdate& update : piece.accounts) {
-    if (spare_ && spare_->height == block.height && account(update.key) == PolicyData{})
-      spare_->opened.insert(update.key);
+    if (spare_.contains(block.height) && account(update.key) == PolicyData{})
+      spare_[block.height].opened.insert(update.key);
     set_account(update, accounts_);
   }
 
@@ -341,7 +382,7 @@ void DurableLedger::reorganise(std::uint64_t height, Block block) {
   after_rollback_ = std::move(block);
   const std::uint64_t oldest_generation = recent_.all().front().generation;
   recent_.drop_above(height);
-  if (spare_ && spare_->height > height) spare_.reset();
+  count_again_above(height);
   head_.height = height;
   head_.end_generation = 1 + (recent_.all().empty() ? oldest_generation : recent_.all().back().generation);
   Pending<DroppedBlocks>& undoing = undoing_.emplace(Pending<DroppedBlocks>{});
@@ -386,6 +427,7 @@ std::optional<Rollback> DurableLedger::take_undone(bool fates_are_right) {
     height_ = whole.height;
     forget_incomplete(incomplete_.upper_bound(height_), incomplete_.end());
     undoing_.reset();
+    save_counted();
   }
   return piece;
 }

@@ -19,8 +19,8 @@
 // generation.
 //
 // A chain may open an account at any nonce, so the spends of new accounts can't be counted. Their payments
-// are counted as they come instead. If that leaves the newest snapshot too few ids, it is a
-// `last_blind_skip`.
+// are counted as they come instead. If that leaves a snapshot too few ids, it is a `last_blind_skip`. The
+// count is kept on disk, since a payment may expire before the next start.
 //
 // The strays that a restart finds are the missed payments, which the relay fetches. A node is brand-new for
 // `kNewMinutes` after it starts with no block and no pool entry ever on its disk, or until a shop
@@ -144,9 +144,9 @@ class DurableLedger final : public Ledger {
   };
   // Of a snapshot's new ids, those that the spends of known accounts leave over.
   struct SpareIds {
-    std::uint64_t height = 0;
     std::uint64_t ids = 0;
     boost::unordered_flat_set<Sender, AccountHasher> opened;  // by that snapshot
+    std::map<Fingerprint, std::uint64_t> counted;             // with the height of each one's record
   };
   using IncompleteSnapshots = std::map<std::uint64_t, Incomplete>;  // by height
 
@@ -154,7 +154,12 @@ class DurableLedger final : public Ledger {
   void add_generation(Minute now);
   void note_unexplained(std::uint64_t height, std::span<const SkippedSpends> spenders);
   void count_in_last_generation(const BlockRecord& record);
+  void recover_count(const BlockRecord& record);
   void recover(std::uint64_t generation, const BlockRecord& record);
+  void count_if_of_new_account(const Header& header, std::uint64_t snapshot);
+  void use_spare_id(const CountedPayment& payment, std::uint64_t recorded_at);
+  void save_counted();
+  void count_again_above(std::uint64_t height);
   void look_into_listed(Position position, std::uint64_t height);
   void record(const FateRecord& settled);
   void prepare_record();
@@ -184,7 +189,9 @@ class DurableLedger final : public Ledger {
   std::optional<BlockRecord> record_;  // of the incoming block, until it is written
   std::size_t ids_looked_up_ = 0;      // for that record
   SpendCount incoming_count_;          // the writer's, until the block is written
-  std::optional<SpareIds> spare_;
+  std::map<std::uint64_t, SpareIds> spare_;  // by the snapshot's height
+  std::vector<CountedPayment> unsaved_counted_;
+  std::vector<CountedPayment> to_count_;  // during recovery: what such snapshots list
   IncompleteSnapshots incomplete_;
   std::optional<Pending<DroppedBlocks>> undoing_;
   std::vector<Fingerprint> undone_fates_;  // that the pool's absent entries may still have

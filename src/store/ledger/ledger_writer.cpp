@@ -26,6 +26,7 @@ void LedgerWriter::enqueue(Job job) {
   if (alarm_.raised()) return;
   if (!job.urgent() && !jobs_.empty() && jobs_.back().head == job.head) {
     std::ranges::copy(job.record.later, std::back_inserter(jobs_.back().record.later));
+    std::ranges::copy(job.record.counted, std::back_inserter(jobs_.back().record.counted));
     return;
   }
   jobs_.push_back(std::move(job));
@@ -86,6 +87,7 @@ void LedgerWriter::perform(Job& job) {
   if (job.count != nullptr) {
     *job.count = count_spends(job);
     job.record.unexplained = job.count->unexplained;
+    job.record.spare_ids = job.count->spare_ids;
   }
   files_.add(job.head.end_generation - 1, job.record);
   if (job.block != nullptr) {

@@ -10,6 +10,7 @@
 // nothing.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "larkspur/ledger.hpp"
@@ -64,8 +65,8 @@ class RecentBlocks {
   std::uint64_t last_blind_skip() const { return last_blind_skip_; }
 
   void add(const Entry& entry);
-  // The newest block is a snapshot that has left out ids.
-  void note_incomplete() { last_blind_skip_ = last_skip_; }
+  // The snapshot at this height has left out ids.
+  void note_incomplete(std::uint64_t height) { last_blind_skip_ = std::max(last_blind_skip_, height); }
   void drop_above(std::uint64_t height);
   void forget_generation(std::uint64_t generation);
 
