@@ -151,6 +151,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A snapshot hid sales with no gap](bug-snapshot-hid-sales.md)
 - [The wrong answers that the records admitted](bug-admitted-wrong-answers.md)
 - [Beyond two million missed payments, gaps were false](bug-gaps-beyond-two-million.md)
+- [They were still false on a short disk](bug-gaps-on-a-short-disk.md)
 - [A wallet was judged by the first blocks of a new branch](bug-unfunded-within-a-branch.md)
 - [A full disk gave a gap for a sale that a peer held](bug-gap-on-a-full-disk.md)
 - [A sale behind thousands of gaps was fetched late](bug-old-gap-filled-late.md)

@@ -53,11 +53,11 @@ struct Store::Parts {
               .most_expired = options.most_expired},
              options.wall_ms, &events),
         outbox(chain, *folder, alarm, options.wake),
-        missed(*folder, alarm),
         ledger(*folder, pool, alarm, options.wake,
                {.most = options.most_strays,
                 .spared = [this] { return own_ids(); },
-                .crowded_out = std::bind_front(&Parts::keep_recovered, this)}),
+                .crowded_out = std::bind_front(&Parts::keep_recovered, this),
+                .lowest_unread = [this] { return missed.lowest_unread(); }}),
         safekeeping(chain, *folder, pool, outbox, alarm,
                     {.has_ledger = ledger.height() > 0,
                      .wake = options.wake,
@@ -66,11 +66,8 @@ struct Store::Parts {
     events.ledger_recovered(ledger);
   }
 
-  // If the disk has no room for them, one for each block makes its gap. All might not fit in memory.
   void keep_recovered(const MissedPayment& payment) {
-    if (events.follows_any() && !missed.push(payment) &&
-        std::exchange(last_gap_height, payment.height) != payment.height)
-      events.missed(payment.height, payment.id);
+    if (events.follows_any()) missed.push(payment);
   }
 
   std::vector<TxId> own_ids() const {
@@ -106,7 +103,6 @@ struct Store::Parts {
   store::DurablePool pool;
   store::Outbox outbox;
   store::MissedQueue missed;
-  std::uint64_t last_gap_height = 0;
   store::DurableLedger ledger;
   store::Safekeeping safekeeping;
   Position reported_synced = pool.synced();
@@ -183,18 +179,18 @@ bool Store::claiming(const TxId& id) const { return parts_->safekeeping.claiming
 
 void Store::report_gap(const action::ReportGap& gap) {
   if (!parts_->events.follows_any()) return;
-  if (!gap.may_be_held_until || !parts_->missed.push({gap.height, gap.id, *gap.may_be_held_until}))
-    parts_->events.missed(gap.height, gap.id);
+  gap.may_be_held_until ? parts_->missed.push({gap.height, gap.id, *gap.may_be_held_until})
+                        : parts_->events.missed(gap.height, gap.id);
 }
 
 bool Store::keeps_missed() const { return !parts_->missed.empty(); }
 
 std::vector<MissedPayment> Store::take_missed(bool relay_has_room) {
   const Minute now = parts_->pool.minute();
-  std::vector<MissedPayment> taken = parts_->missed.take(relay_has_room ? ~Minute{0} : now);
+  std::vector<MissedPayment> taken = parts_->missed.take(parts_->ledger, relay_has_room ? ~Minute{0} : now);
   if (!taken.empty()) wake();
   std::erase_if(taken, [&](const MissedPayment& each) {
-    if (parts_->pool.find(each.id)) return true;
+    if (parts_->pool.find(each.id) || parts_->ledger.came_late(each.id.fingerprint())) return true;
     if (each.expired_by <= now) parts_->events.missed(each.height, each.id);
     return each.expired_by <= now;
   });

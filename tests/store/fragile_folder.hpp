@@ -7,6 +7,7 @@
 #include <map>
 #include <mutex>
 #include <random>
+#include <thread>
 #include <utility>
 
 #include "store/disk/disk.hpp"
@@ -73,6 +74,11 @@ class FragileFolder final : public Folder {
   std::size_t reads() {
     const std::lock_guard lock(mutex_);
     return reads_;
+  }
+  // Those of them on the thread that made the folder.
+  std::size_t reads_by_its_maker() {
+    const std::lock_guard lock(mutex_);
+    return makers_reads_;
   }
   std::size_t bytes_read() {
     const std::lock_guard lock(mutex_);
@@ -147,6 +153,7 @@ class FragileFolder final : public Folder {
     Bytes read(std::size_t offset, std::size_t count) override {
       const std::lock_guard lock(folder_.mutex_);
       ++folder_.reads_;
+      if (std::this_thread::get_id() == folder_.maker_) ++folder_.makers_reads_;
       folder_.bytes_read_ += count;
       const Bytes& bytes = inode_->cached;
       return {bytes.data() + std::min(offset, bytes.size()),
@@ -214,6 +221,8 @@ class FragileFolder final : public Folder {
   std::size_t operations_ = 0;
   std::size_t syncs_ = 0;
   std::size_t reads_ = 0;
+  std::size_t makers_reads_ = 0;
+  std::thread::id maker_ = std::this_thread::get_id();
   std::size_t bytes_read_ = 0;
   std::size_t capacity_ = SIZE_MAX;
   std::size_t fails_at_ = SIZE_MAX;

@@ -2,7 +2,6 @@
 // fail.
 #include <gtest/gtest-spi.h>
 
-#include "store/ledger/missed_queue.hpp"
 #include "store/pool/pool_repair.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/keeping_node.hpp"
@@ -88,27 +87,6 @@ TEST(KnownIssue, AnOldBodyIsServedWithoutAReadOnTheCallersThread) {
   const std::size_t before = folder.reads();
   ASSERT_TRUE(node.pool.body(0));
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(folder.reads(), before), "reads");
-}
-
-TEST(KnownIssue, MissedIdsThatWaitOnDiskComeBackWithoutAReadOnTheCallersThread) {
-  FragileFolder folder;
-  Alarm alarm([] {});
-  MissedQueue queue(folder, alarm);
-  for (std::size_t count = 0; count <= MissedQueue::kAtOnce; ++count) ASSERT_TRUE(queue.push({}));
-  const std::size_t before = folder.reads();
-  ASSERT_EQ(queue.take(0).size(), MissedQueue::kAtOnce);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(folder.reads(), before), "reads");
-}
-
-// An id that is not kept is a gap at once, though a peer may hold its payment.
-TEST(KnownIssue, MissedIdsBeyondTheLimitOnMemoryAreKeptThoughTheDiskIsShort) {
-  FragileFolder folder;
-  folder.set_capacity(1 << 20);
-  folder.create("other")->write(0, Bytes(900 << 10));
-  Alarm alarm([] {});
-  MissedQueue queue(folder, alarm);
-  for (std::size_t count = 0; count < MissedQueue::kAtOnce; ++count) ASSERT_TRUE(queue.push({}));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(queue.push({})), "push");
 }
 
 }  // namespace

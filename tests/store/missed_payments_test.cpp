@@ -1,6 +1,7 @@
 // Which confirmed payments a restart finds to be missing from the pool.
 #include <gmock/gmock.h>
 
+#include "store/ledger/missed_queue.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/running_pool.hpp"
 
@@ -132,6 +133,56 @@ TEST(History, IsOnlyTheSnapshotThatABrandNewNodeStartsFrom) {
     node.take({600, {payment(2).id()}});
   }
   EXPECT_THAT(RunningPool(folder).ledger.take_missed(), ElementsAre(missed(600, 2)));
+}
+
+// The block at height 1 lists twice as many ids as come back at once, and the relay has no room for any.
+struct CrowdedOut {
+  CrowdedOut() {
+    Block block{1};
+    for (std::uint64_t serial = 0; serial < 2 * MissedQueue::kAtOnce; ++serial)
+      block.confirmed.push_back(TxId::of(bytes_of(serial)));
+    EXPECT_TRUE(node.take(block));
+    for (const TxId& id : block.confirmed) all.push_back({1, id, 70});
+  }
+  void push_all() {
+    for (const MissedPayment& each : all) queue.push(each);
+  }
+  std::vector<MissedPayment> take_all() {
+    std::vector<MissedPayment> taken;
+    EXPECT_TRUE(eventually([&] {
+      std::ranges::copy(queue.take(node.ledger, 70), std::back_inserter(taken));
+      return queue.empty();
+    }));
+    return taken;
+  }
+
+  FragileFolder folder;
+  RunningPool node{folder};
+  MissedQueue queue;
+  std::vector<MissedPayment> all;
+};
+
+TEST(MissedQueue, KeepsIdsBeyondTheLimitOnMemoryThoughTheDiskIsShort) {
+  CrowdedOut scene;
+  scene.folder.set_capacity(1);
+  scene.push_all();
+  EXPECT_TRUE(scene.take_all() == scene.all);
+}
+
+TEST(MissedQueue, GivesBackNothingOfABlockThatIsDroppedWhileItIsRead) {
+  CrowdedOut scene;
+  scene.push_all();
+  ASSERT_TRUE(scene.queue.take(scene.node.ledger, 70).empty());
+  scene.queue.forget_above(0);
+  EXPECT_TRUE(scene.take_all().empty());
+}
+
+TEST(MissedQueue, GivesIdsBackWithoutAReadOnTheCallersThread) {
+  CrowdedOut scene;
+  scene.push_all();
+  const std::size_t before = scene.folder.reads_by_its_maker();
+  EXPECT_TRUE(scene.take_all() == scene.all);
+  EXPECT_EQ(scene.folder.reads_by_its_maker(), before);
 }
 
 }  // namespace

@@ -143,8 +143,10 @@ class CrowdedStore : public StoreOnDisk {
   }
   std::vector<MissedPayment> take_all(bool relay_has_room = true) {
     std::vector<MissedPayment> all;
-    for (int turn = 0; turn < 10; ++turn)
+    for (int turn = 0; turn < 10; ++turn) {
       std::ranges::copy(store->take_missed(relay_has_room), std::back_inserter(all));
+      EXPECT_TRUE(eventually([&] { return store->ledger_writes_done() == store->ledger_writes_begun(); }));
+    }
     return all;
   }
 
@@ -153,26 +155,53 @@ class CrowdedStore : public StoreOnDisk {
 };
 
 TEST_F(CrowdedStore, GivesBackWhatTheRelayHadNoRoomForUnlessItsBlockIsDroppedOrItHasExpired) {
-  for (const std::uint64_t height : {1, 2}) take({height});
   std::vector<MissedPayment> kept;
   const auto crowd_out = [&](std::uint64_t height, std::uint64_t first, bool stays) {
-    for (std::uint64_t serial = first; serial < first + 5000; ++serial) {
-      store->report_gap({height, make({serial}).id(), 170});
-      if (stays) kept.push_back({height, make({serial}).id(), 170});
+    Block block{height};
+    for (std::uint64_t serial = first; serial < first + 5000; ++serial)
+      block.confirmed.push_back(make({serial}).id());
+    take(block, height - 1);
+    for (const TxId& id : block.confirmed) {
+      store->report_gap({height, id, 170});
+      if (stays) kept.push_back({height, id, 170});
     }
   };
   crowd_out(1, 0, true);
   crowd_out(2, 5000, false);
-  take({2}, 1);
   crowd_out(2, 10'000, true);
   EXPECT_TRUE(take_all(false).empty());
   EXPECT_TRUE(take_all() == kept);
-  EXPECT_FALSE(store->keeps_missed() || fs::exists(options.folder / "ledger-missed"));
+  EXPECT_FALSE(store->keeps_missed());
   EXPECT_EQ(events().size(), 1U);
-  crowd_out(2, 15'000, false);
+  crowd_out(3, 15'000, false);
   minute = 170;
   EXPECT_TRUE(take_all(false).empty());
   EXPECT_EQ(events().back().event.count, 5000U);
+}
+
+TEST_F(CrowdedStore, MakesNoGapOfAPaymentThatCameLateAndExpiredBeforeItsBlockWasReadBack) {
+  const Transaction late = make({.serial = 1, .expiry = 101});
+  const TxId missed = make({2}).id();
+  take({1, {late.id(), missed}});
+  store->pool().append(late, true);
+  store->pool().settle(0, Fate::kConfirmed);
+  store->report_gap({1, missed, 170});
+  store->pool().expire(minute = 102);
+  EXPECT_THAT(take_all(), testing::ElementsAre(MissedPayment{1, missed, 170}));
+}
+
+TEST_F(CrowdedStore, KeepsABlockUntilItsMissedPaymentsAreGapsHoweverManyFollowIt) {
+  const TxId missed = make({2}).id();
+  take({1, {missed}});
+  store->report_gap({1, missed, 100'000});
+  for (std::uint64_t height = 2; height <= DurableLedger::kMostGenerations + 1; ++height) {
+    minute += DurableLedger::kGenerationMinutes;
+    take({height});
+  }
+  EXPECT_TRUE(take_all(false).empty());
+  EXPECT_THAT(events().back().event.others, testing::ElementsAre(missed));
+  take({DurableLedger::kMostGenerations + 2});
+  EXPECT_FALSE(fs::exists(options.folder / "ledger-blocks-00000000000000000000"));
 }
 
 TEST_F(CrowdedStore, ForgetsNoMissedPaymentInARestartAndTakesOneThatComesAsConfirmedByItsBlock) {

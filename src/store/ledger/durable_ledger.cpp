@@ -24,12 +24,9 @@ DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, st
       writer_(pool.chain(), files_, accounts_, alarm, wake_) {
   files_.recover_blocks(std::bind_front(&DurableLedger::recover, this));
   // Or once they had expired, the next start would take them for delivered.
-  for (const auto& [generation, ids] : std::exchange(lost_, {})) files_.note_lost(generation, ids);
+  for (const auto& [generation, ids] : lost_) files_.note_lost(generation, ids);
   while (generations_.size() < head_.end_generation - head_.first_generation) add_generation(0);
-  std::erase_if(missed_,
-                [&](const MissedPayment& missed) { return came_late_.contains(missed.id.fingerprint()); });
-  came_late_.clear();
-  came_late_.rehash(0);
+  std::erase_if(missed_, [&](const MissedPayment& missed) { return came_late(missed.id.fingerprint()); });
   limit_strays();
   // A crash may have come between a payment and its count.
   for (const auto& [snapshot, id] : std::exchange(to_count_, {})) {
@@ -130,6 +127,7 @@ void DurableLedger::add_generation(Minute now) {
 
 void DurableLedger::count_in_last_generation(const BlockRecord& record) {
   Generation& last = generations_.back();
+  last.last_height = record.height;
   last.size += record.confirmed.size() + record.earlier.size() + record.later.size();
   last.kept_through = std::max(last.kept_through, record.written_at + kKeptMinutes);
   for (const Confirmation& one : record.confirmed)
@@ -145,9 +143,20 @@ void DurableLedger::recover_count(const BlockRecord& record) {
     for (const AccountUpdate& update : record.earlier) {
       if (update.account == PolicyData{}) spare.opened.insert(update.key);
     }
-    for (const Confirmation& one : record.confirmed) to_count_.push_back({record.height, one.id.fingerprint()});
+    for (const Confirmation& one : record.confirmed)
+      to_count_.push_back({record.height, one.id.fingerprint()});
   }
   for (const CountedPayment& payment : record.counted) use_spare_id(payment, record.height);
+}
+
+// Whole blocks, since that is how they are read back.
+void DurableLedger::crowd_out_below(std::uint64_t height) {
+  while (missed_.size() > stray_limit_.most && missed_.front().height < height) {
+    for (const std::uint64_t oldest = missed_.front().height;
+         !missed_.empty() && missed_.front().height == oldest; missed_.pop_front()) {
+      if (!came_late(missed_.front().id.fingerprint())) stray_limit_.crowded_out(missed_.front());
+    }
+  }
 }
 
 void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record) {
@@ -166,18 +175,16 @@ void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record)
     const Minute sought_until = pool_.minute() + kMinutesSought;
     missed_.push_back(
         {record.height, one.id, std::max(ExpiryRange::from_peer(record.written_at).latest, sought_until)});
-    for (; missed_.size() > stray_limit_.most; missed_.pop_front()) {
-      if (!came_late_.contains(missed_.front().id.fingerprint())) stray_limit_.crowded_out(missed_.front());
-    }
     // However old it is, the record stays until the relay has had the time to report a gap.
     generations_.back().kept_through = std::max(generations_.back().kept_through, sought_until + 1);
   }
+  crowd_out_below(record.height);
   for (const FateRecord& one : record.later) {
     const bool restored = pool_.restore(one);
     if (one.fate == Fate::kReplaced) pool_.note_replaced(one.id, record.height);
     if (one.fate == Fate::kReplaced && !incomplete_.empty())
       incomplete_.rbegin()->second.replaced.insert(one.id);
-    if (one.fate == Fate::kConfirmed && restored) came_late_.insert(one.id);
+    if (one.fate == Fate::kConfirmed && restored) came_late_.insert(one.id, true);
     if (one.fate == Fate::kConfirmed)
       restored ? void(erase_stray(one.id)) : lost_[generation].push_back(one.id);
   }
@@ -186,6 +193,47 @@ void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record)
 std::vector<MissedPayment> DurableLedger::take_missed() {
   const std::deque<MissedPayment> all = std::exchange(missed_, {});
   return {all.begin(), all.end()};
+}
+
+// An index into `generations_`.
+std::size_t DurableLedger::generation_of(std::uint64_t height) const {
+  const auto reaches = [&](const Generation& generation) { return generation.last_height >= height; };
+  const auto found = std::find_if(generations_.begin(), std::prev(generations_.end()), reaches);
+  return static_cast<std::size_t>(found - generations_.begin());
+}
+
+std::optional<std::uint64_t> DurableLedger::generation_ends_at(std::uint64_t height) const {
+  if (undoing_ || generations_.empty()) return std::nullopt;
+  return std::max(height, generations_[generation_of(height)].last_height);
+}
+
+bool DurableLedger::is_overdue(std::uint64_t height) const {
+  return generations_.size() > kMostGenerations &&
+         height <= generations_[generations_.size() - kMostGenerations - 1].last_height;
+}
+
+void DurableLedger::read_missed(std::vector<std::uint64_t> heights) {
+  const std::uint64_t generation = head_.first_generation + generation_of(heights.front());
+  Pending<MissedOnDisk>& reading = reading_.emplace(Pending<MissedOnDisk>{{generation, std::move(heights)}});
+  if (const auto lost = lost_.find(generation); lost != lost_.end()) reading.change.lost = lost->second;
+  writer_.enqueue({.head = head_, .missed = &reading.change});
+  reading.write = writes_begun();
+}
+
+std::optional<std::deque<MissedPayment>> DurableLedger::take_read() {
+  if (!reading_ || writes_done() < reading_->write) return std::nullopt;
+  return std::exchange(reading_, std::nullopt).value().change.payments;
+}
+
+bool DurableLedger::came_late(Fingerprint id) const {
+  return came_late_.find(id) != nullptr || came_late_before_.find(id) != nullptr;
+}
+
+void DurableLedger::forget_latecomers() {
+  if (pool_.minute() < came_late_since_ + kKeptMinutes) return;
+  came_late_since_ = pool_.minute();
+  std::swap(came_late_before_, came_late_);
+  came_late_ = Latecomers(SaltedHasher{AccountHasher().seed});
 }
 
 void DurableLedger::use_spare_id(const CountedPayment& payment, std::uint64_t recorded_at) {
@@ -202,7 +250,8 @@ void DurableLedger::count_if_of_new_account(const Header& header, std::uint64_t 
 }
 
 void DurableLedger::save_counted() {
-  if (!unsaved_counted_.empty() && !undoing_) write({.counted = std::exchange(unsaved_counted_, {})}, nullptr);
+  if (!unsaved_counted_.empty() && !undoing_)
+    write({.counted = std::exchange(unsaved_counted_, {})}, nullptr);
 }
 
 // The records above this height have gone with their blocks.
@@ -246,6 +295,7 @@ void DurableLedger::record(const FateRecord& settled) {
   // A confirmation is on disk already, with its block. But if the payment came later, that record does not
   // show that the pool had it. Once it has expired, a restart would take it for missed.
   const bool latecomer = settled.fate == Fate::kConfirmed && pool_.find(settled.id) >= end_at_last_block_;
+  if (latecomer) came_late_.insert(settled.id, true);
   // During a rollback, a dropped block may still be the cause. If not, a restart finds the fate again.
   if (settled.fate == Fate::kReplaced) pool_.note_replaced(settled.id, undoing_ ? 0 : head_.height);
   if ((latecomer || settled.fate == Fate::kReplaced) && !undoing_) write({.later = {settled}}, nullptr);
@@ -292,7 +342,9 @@ void DurableLedger::drop_old_generations() {
   while (
       generations_.size() >= kMostGenerations ||
       (head_.first_generation < needed && generations_.front().kept_through < pool_.synced_final_minute())) {
+    if (stray_limit_.lowest_unread() <= generations_.front().last_height) break;
     generations_.pop_front();
+    lost_.erase(head_.first_generation);
     recent_.forget_generation(head_.first_generation++);
   }
   forget_incomplete(incomplete_.begin(), incomplete_.lower_bound(oldest_kept().value_or(0)));
@@ -340,6 +392,7 @@ void DurableLedger::prepare_record() {
   }
   if (ids_looked_up_ < block.confirmed.size()) return wake_();
   drop_old_generations();
+  forget_latecomers();
   head_.height = block.height;
   write(*std::exchange(record_, std::nullopt), &block);
   incoming_->write = writes_begun();
@@ -424,7 +477,7 @@ std::optional<Rollback> DurableLedger::take_undone(bool fates_are_right) {
   if (!piece.partial) {
     undone_fates_ = std::move(undoing_->change.settled);
     generations_.resize(head_.end_generation - head_.first_generation);
-    height_ = whole.height;
+    height_ = generations_.back().last_height = whole.height;
     forget_incomplete(incomplete_.upper_bound(height_), incomplete_.end());
     undoing_.reset();
     save_counted();

@@ -56,6 +56,8 @@ struct StrayLimit {
   std::function<std::vector<TxId>()> spared = [] { return std::vector<TxId>(); };
   // Is given the oldest missed payments, if a start finds more than `most`.
   std::function<void(const MissedPayment&)> crowded_out = [](const MissedPayment&) {};
+  // The blocks from this height on are kept for `read_missed`.
+  std::function<std::uint64_t()> lowest_unread = [] { return UINT64_MAX; };
 };
 
 class DurableLedger final : public Ledger {
@@ -94,6 +96,17 @@ class DurableLedger final : public Ledger {
 
   // Those that the disk held at start-up, in order of height. It hands them over once.
   std::vector<MissedPayment> take_missed();
+  // The last height in the same generation as this one. Nothing during a rollback.
+  std::optional<std::uint64_t> generation_ends_at(std::uint64_t height) const;
+  // Has the writer read what these blocks of one generation confirmed, and the pool lacked. One read at a
+  // time.
+  void read_missed(std::vector<std::uint64_t> heights);
+  std::optional<std::deque<MissedPayment>> take_read();
+  // Whether a confirmed payment reached the pool after its block. That is known for `kKeptMinutes` at least.
+  bool came_late(Fingerprint id) const;
+  // Whether this block is kept beyond `kMostGenerations`. So much has followed it that its payments have
+  // expired.
+  bool is_overdue(std::uint64_t height) const;
 
   // Whether a block has yet to be taken whole. If so, don't call `place`, `save` or `reorganise`.
   bool busy() const { return incoming_ || after_rollback_; }
@@ -135,6 +148,7 @@ class DurableLedger final : public Ledger {
     Minute opened_at = 0;
     Minute kept_through = 0;
     std::size_t size = 0;
+    std::uint64_t last_height = 0;
     ShardedMap<Fingerprint, std::uint64_t, SaltedHasher> strays;  // with their heights
   };
   struct Incomplete {
@@ -151,10 +165,12 @@ class DurableLedger final : public Ledger {
   using IncompleteSnapshots = std::map<std::uint64_t, Incomplete>;  // by height
 
   void forget_incomplete(IncompleteSnapshots::iterator first, IncompleteSnapshots::iterator last);
+  std::size_t generation_of(std::uint64_t height) const;
   void add_generation(Minute now);
   void note_unexplained(std::uint64_t height, std::span<const SkippedSpends> spenders);
   void count_in_last_generation(const BlockRecord& record);
   void recover_count(const BlockRecord& record);
+  void crowd_out_below(std::uint64_t height);
   void recover(std::uint64_t generation, const BlockRecord& record);
   void count_if_of_new_account(const Header& header, std::uint64_t snapshot);
   void use_spare_id(const CountedPayment& payment, std::uint64_t recorded_at);
@@ -168,6 +184,7 @@ class DurableLedger final : public Ledger {
   // Returns its height, or 0 if it was no stray.
   std::uint64_t erase_stray(Fingerprint id);
   void drop_old_generations();
+  void forget_latecomers();
   void limit_strays();
 
   DurablePool& pool_;
@@ -180,15 +197,18 @@ class DurableLedger final : public Ledger {
   LedgerHead head_;    // as it will be when the writer is done
   std::uint64_t height_;
   std::deque<MissedPayment> missed_;
-  std::map<std::uint64_t, std::vector<Fingerprint>> lost_;  // during recovery, for `LedgerFiles::note_lost`
-  boost::unordered_flat_set<Fingerprint, SaltedHasher> came_late_{
-      0, SaltedHasher{AccountHasher().seed}};  // likewise
+  std::map<std::uint64_t, std::vector<Fingerprint>> lost_;  // by generation, as in `LedgerFiles::note_lost`
+  using Latecomers = ShardedMap<Fingerprint, bool, SaltedHasher>;
+  Latecomers came_late_{SaltedHasher{AccountHasher().seed}};
+  Latecomers came_late_before_;  // `came_late_since_`
+  Minute came_late_since_ = pool_.minute();
+  std::optional<Pending<MissedOnDisk>> reading_;
   Position end_at_last_block_ = pool_.end();
   Minute new_until_ = height_ == 0 && pool_.end() == 0 ? pool_.minute() + kNewMinutes : 0;
   std::optional<Pending<Block>> incoming_;
-  std::optional<BlockRecord> record_;  // of the incoming block, until it is written
-  std::size_t ids_looked_up_ = 0;      // for that record
-  SpendCount incoming_count_;          // the writer's, until the block is written
+  std::optional<BlockRecord> record_;        // of the incoming block, until it is written
+  std::size_t ids_looked_up_ = 0;            // for that record
+  SpendCount incoming_count_;                // the writer's, until the block is written
   std::map<std::uint64_t, SpareIds> spare_;  // by the snapshot's height
   std::vector<CountedPayment> unsaved_counted_;
   std::vector<CountedPayment> to_count_;  // during recovery: what such snapshots list

@@ -141,6 +141,17 @@ std::size_t LedgerFiles::count_new(std::span<const Confirmation> listed) {
   return ids.size();
 }
 
+void LedgerFiles::read_missed(MissedOnDisk& missed) {
+  const Fingerprints lost(missed.lost.begin(), missed.lost.end(), 0, SaltedHasher{AccountHasher().seed});
+  read_generation(missed.generation, [&](const BlockRecord& record) {
+    if (!std::ranges::binary_search(missed.heights, record.height)) return;
+    for (const Confirmation& one : record.confirmed) {
+      if (one.expiry == FateRecord::kUnknownExpiry || lost.contains(one.id.fingerprint()))
+        missed.payments.push_back({record.height, one.id});
+    }
+  });
+}
+
 void LedgerFiles::start_accounts_file() {
   if (accounts_file_) return;
   accounts_file_ = RecordFile::draft(folder_, kAccountsFile);

@@ -14,6 +14,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <deque>
 
 #include "larkspur/chain.hpp"
 #include "relay/containers/salted_hash.hpp"
@@ -48,6 +49,14 @@ struct DroppedBlocks {
   std::vector<Fingerprint> settled;  // all that they confirmed or replaced
 };
 
+// What some blocks of one generation confirmed, and the pool did not have at the time.
+struct MissedOnDisk {
+  std::uint64_t generation = 0;
+  std::vector<std::uint64_t> heights;  // in order
+  std::vector<Fingerprint> lost;       // the pool had these, until a crash
+  std::deque<MissedPayment> payments;  // without `expired_by`
+};
+
 class LedgerFiles {
  public:
   using Visitor = std::function<void(std::uint64_t generation, const BlockRecord&)>;
@@ -64,6 +73,9 @@ class LedgerFiles {
   const LedgerHead& head() const { return head_; }
   // How many of these no block that it has names. It reads every generation.
   std::size_t count_new(std::span<const Confirmation> listed);
+
+  // Fills in `payments`.
+  void read_missed(MissedOnDisk& missed);
 
   // These are durable on return. A new generation counts only once a head names it.
   void add(std::uint64_t generation, const BlockRecord& record);

@@ -24,7 +24,7 @@ void LedgerWriter::enqueue(Job job) {
   std::unique_lock lock(mutex_);
   ++enqueued_;
   if (alarm_.raised()) return;
-  if (!job.urgent() && !jobs_.empty() && jobs_.back().head == job.head) {
+  if (!job.urgent() && !jobs_.empty() && jobs_.back().head == job.head && jobs_.back().missed == nullptr) {
     std::ranges::copy(job.record.later, std::back_inserter(jobs_.back().record.later));
     std::ranges::copy(job.record.counted, std::back_inserter(jobs_.back().record.counted));
     return;
@@ -74,6 +74,7 @@ SpendCount LedgerWriter::count_spends(const Job& job) {
 }
 
 void LedgerWriter::perform(Job& job) {
+  if (job.missed != nullptr) return files_.read_missed(*job.missed);
   if (job.dropped != nullptr) {
     *job.dropped = files_.roll_back(job.head, accounts_);
     return;

@@ -1,7 +1,7 @@
 // The thread that puts blocks, rollbacks and fates on disk, in the order in which it was told.
 //
-// At most one block or rollback waits. Fates outside blocks are limited by the pool's entries, and share
-// their syncs: a stream of them causes one in `kRest` at most.
+// At most one block or rollback waits, and one read. Fates outside blocks are limited by the pool's entries,
+// and share their syncs: a stream of them causes one in `kRest` at most.
 #pragma once
 
 #include <condition_variable>
@@ -29,8 +29,9 @@ class LedgerWriter {
     const Block* block = nullptr;
     DroppedBlocks* dropped = nullptr;  // makes the job a rollback to its head, and receives the result
     SpendCount* count = nullptr;       // for a snapshot; receives the result
+    MissedOnDisk* missed = nullptr;    // makes the job a read, and receives the result
 
-    bool urgent() const { return block != nullptr || dropped != nullptr; }
+    bool urgent() const { return block != nullptr || dropped != nullptr || missed != nullptr; }
   };
 
   // `wake` is called whenever `done` has grown.

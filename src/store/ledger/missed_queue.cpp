@@ -1,79 +1,53 @@
 #include "store/ledger/missed_queue.hpp"
 
-#include <utility>
+#include <ranges>
 
 namespace larkspur::store {
-namespace {
 
-const char* const kMissedFile = "ledger-missed";
-constexpr std::size_t kReservesLeftFree = 4;
-
-}  // namespace
-
-MissedQueue::MissedQueue(Folder& folder, Alarm& alarm) : folder_(folder), alarm_(alarm) {
-  if (folder.open(kMissedFile)) folder.remove(kMissedFile);
+void MissedQueue::push(const MissedPayment& missed) {
+  Minute& expired_by = waiting_[missed.height];
+  expired_by = std::max(expired_by, missed.expired_by);
 }
 
-bool MissedQueue::push(const MissedPayment& missed) {
-  if (back_.size() == kAtOnce && !write_back()) return false;
-  back_.push_back({missed.height, missed.id, missed.expired_by});
-  ++pushed_;
-  return true;
-}
-
-bool MissedQueue::write_back() {
-  if (alarm_.raised()) return false;
-  try {
-    if (const Space space = folder_.space(); space.available < kReservesLeftFree * space.reserve())
-      return false;
-    if (!file_) file_ = folder_.create(kMissedFile);
-    file_->write(written_,
-                 {reinterpret_cast<const std::uint8_t*>(back_.data()), back_.size() * sizeof(Saved)});
-  } catch (const DiskError& error) {
-    alarm_.raise(error.what());
-    return false;
+void MissedQueue::begin_reading(DurableLedger& ledger, Minute expired_by) {
+  if (waiting_.empty()) return;
+  const auto [height, due] = *waiting_.begin();
+  if (due > expired_by && !ledger.is_overdue(height)) return;
+  const auto last = ledger.generation_ends_at(height);
+  if (!last) return;
+  being_read_.clear();
+  while (!waiting_.empty() && waiting_.begin()->first <= *last) {
+    auto each = waiting_.extract(waiting_.begin());
+    if (ledger.is_overdue(height)) each.mapped() = 0;
+    being_read_.insert(std::move(each));
   }
-  written_ += back_.size() * sizeof(Saved);
-  back_.clear();
-  return true;
+  const auto heights = being_read_ | std::views::keys;
+  ledger.read_missed({heights.begin(), heights.end()});
+  is_reading_ = true;
 }
 
-bool MissedQueue::fill_front() {
-  if (read_ == written_) {
-    front_.assign(back_.begin(), back_.end());
-    back_.clear();
-    return true;
+std::vector<MissedPayment> MissedQueue::take(DurableLedger& ledger, Minute expired_by) {
+  if (auto read = is_reading_ ? ledger.take_read() : std::nullopt) {
+    read_ = std::move(*read);
+    is_reading_ = false;
   }
-  try {
-    const Bytes bytes = file_->read(read_, kAtOnce * sizeof(Saved));
-    if (bytes.size() != kAtOnce * sizeof(Saved)) throw Damage(kMissedFile, "it is cut short");
-    for (std::size_t at = 0; at < bytes.size(); at += sizeof(Saved)) front_.push_back(load<Saved>(bytes, at));
-    if ((read_ += bytes.size()) < written_) return true;
-    read_ = written_ = 0;
-    file_.reset();
-    folder_.remove(kMissedFile);
-    return true;
-  } catch (const DiskError& error) {
-    alarm_.raise(error.what());
-    return false;
-  }
-}
-
-std::vector<MissedPayment> MissedQueue::take(Minute expired_by) {
   std::vector<MissedPayment> taken;
-  if (alarm_.raised() || (front_.empty() && !fill_front())) return taken;
-  for (; !front_.empty() && front_.front().expired_by <= expired_by; front_.pop_front(), ++taken_) {
-    while (!cuts_.empty() && cuts_.front().pushed <= taken_) cuts_.pop_front();
-    const Saved& saved = front_.front();
-    if (cuts_.empty() || saved.height <= cuts_.front().height)
-      taken.push_back({saved.height, saved.id, static_cast<Minute>(saved.expired_by)});
+  for (; !read_.empty() && taken.size() < kAtOnce; read_.pop_front()) {
+    const auto [height, id, unset] = read_.front();
+    const auto found = being_read_.find(height);
+    if (found == being_read_.end()) continue;
+    // Later ones can't be read until these have gone.
+    const Minute due = ledger.is_overdue(lowest_unread()) ? 0 : found->second;
+    if (due > expired_by) break;
+    taken.push_back({height, id, due});
   }
+  if (!is_reading_ && read_.empty()) begin_reading(ledger, expired_by);
   return taken;
 }
 
 void MissedQueue::forget_above(std::uint64_t height) {
-  while (!cuts_.empty() && cuts_.back().height >= height) cuts_.pop_back();
-  if (!empty()) cuts_.push_back({pushed_, height});
+  for (Heights* heights : {&waiting_, &being_read_})
+    heights->erase(heights->upper_bound(height), heights->end());
 }
 
 }  // namespace larkspur::store
