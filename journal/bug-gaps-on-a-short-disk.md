@@ -1,5 +1,7 @@
 # On a short disk, gaps beyond two million were still false
 
+**Found by.** Its developer.
+
 **How it showed.** A node had missed over two million confirmed payments, and had under 256 MiB of free disk. It reported the oldest as gaps, though peers held them.
 
 **Cause.** Those ids [waited in a file of their own](bug-gaps-beyond-two-million.md), which was not written on a short disk. The event loop also read that file, so a stalled disk held up the node.
@@ -13,5 +15,3 @@ A block comes back whole. Some of its payments may have come and expired meanwhi
 If the relay had kept a part of a block, that part is sought twice, and a true gap in it may be reported twice.
 
 **Test.** `MissedQueue` in `tests/store/missed_payments_test.cpp`, and `CrowdedStore` in `tests/store/store_test.cpp`. One of those used to hand over ids that no block had listed. Its blocks now list them.
-
-**Found by.** Its developer.

@@ -42,7 +42,3 @@ def test_a_busy_wallet_that_nearly_fills_its_upload_is_neither_refused_nor_late(
 @pytest.mark.parametrize("seed", [7202779, 9210135, 9210242])
 def test_payments_are_in_time_at_a_node_whose_chain_starts_late_after_other_faults(seed):
     swarm(f"--shops --seed {seed}")
-
-
-def test_a_sale_that_is_covered_late_is_counted_beside_a_withholder():
-    simulate("count-behind-a-cap")

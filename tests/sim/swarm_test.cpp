@@ -145,6 +145,11 @@ TEST(SwarmFinding, AShortPartitionIsNotTakenForAFullUpload) {
 TEST(SwarmFinding, ACountGoesOnThoughAWholeRoundComesBetweenThePeersBlockAndTheShops) {
   expect_promises_kept(random_scenario(830541, Cheats::kAlways));
 }
+TEST(SwarmFinding, ASaleOfAPayerAtItsCapIsCountedThoughItIsCoveredLate) {
+  Scenario scenario = random_scenario(3300672, Cheats::kAlways);
+  scenario.seed = 4;
+  expect_promises_kept(scenario);
+}
 TEST(SwarmFinding, RivalsMayStayCoveredWhileABacklogFillsThePools) {
   Scenario scenario = random_scenario(120, Cheats::kAlways);
   scenario.network.pool_mb = 0.1;

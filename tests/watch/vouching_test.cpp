@@ -467,6 +467,23 @@ TEST(Vouching, TheEndOfADoubtOfALaterSpendRestartsOnlyThatSpendsCount) {
   EXPECT_EQ(town.overstatement(later, 150s), 0);
 }
 
+// As with a payer at its cap: each block lets a few more of its payments spread.
+TEST(Vouching, ADoubtThatMovesUpAPayersSpendsRestartsNoCountThatItHasLeftBehind) {
+  Town town(1);
+  const std::vector<RawTx> sales = spends(kHonest, 0, 12);
+  town.network.inject(*town.hubs[0], sales);
+  town.run(kSettle);
+  for (std::uint64_t nonce = 0; nonce <= sales.size(); ++nonce) {
+    for (TestLink* link : town.shops_links)
+      town.network.say(*link, wire::Doubts{.doubts = {{wire::tag_of(key(kHonest)), nonce}}});
+    town.run(2s);
+    for (std::uint64_t left = 0; left < nonce; ++left) {
+      ASSERT_LE(town.count(sales[left]), 2000 * (nonce - left));
+      ASSERT_GE(town.count(sales[left]), 2000 * (nonce - left) - 100) << left << " of " << nonce;
+    }
+  }
+}
+
 TEST(Vouching, TheCountGoesOnThroughAWholeRound) {
   Town town(1);
   const RawTx sale = spend(kHonest, 0);

@@ -135,6 +135,22 @@ void Vouchers::ask_for_more(Time now) {
   }
 }
 
+void Vouchers::lift(Time now, PeerId peer, Record& record) {
+  Source& source = *sources_[peer];
+  std::vector<Lift>& lifts = record.lifts;
+  source.extra_lifts -= record.extra_lifts();
+  while (!lifts.empty() && lifts.back().from >= record.from) lifts.pop_back();
+  const auto second_of = [](Time time) { return std::chrono::floor<std::chrono::seconds>(time); };
+  const bool crowded = source.extra_lifts + record.extra_lifts() >= most_records(peer) / 4;
+  if (lifts.size() >= 2 && (crowded || second_of(lifts.back().at) == second_of(now))) {
+    lifts.back().at = now;
+  } else {
+    lifts.push_back({record.from, now});
+  }
+  if (lifts.capacity() > 2 * lifts.size()) lifts.shrink_to_fit();
+  source.extra_lifts += record.extra_lifts();
+}
+
 bool Vouchers::note(Time now, PeerId peer, const wire::Doubt& doubt) {
   Source& source = *sources_[peer];
   if (!source.records.contains(doubt.sender)) {
@@ -144,13 +160,8 @@ bool Vouchers::note(Time now, PeerId peer, const wire::Doubt& doubt) {
   }
   Record& record = source.records[doubt.sender];
   if (doubt.from > record.from) {
-    if (record.lifted_from == kNoDoubt) source.lifted.push({now, doubt.sender});
-    if (record.from <= record.lifted_from) {
-      record = {.from = record.from, .lifted_from = record.from, .lifted_at = now};
-    } else {
-      record.later_from = std::min(record.later_from, record.from);
-      record.later_at = now;
-    }
+    if (record.lifts.empty()) source.lifted.push({now, doubt.sender});
+    lift(now, peer, record);
   }
   record.hops = doubt.hops;
   if (context_.links[peer].outbound()) changed_.push_back(doubt.sender);
@@ -166,15 +177,15 @@ void Vouchers::forget_lifted(Time now, Source& source) {
   while (!source.lifted.empty() && source.lifted.front().first < long_ago) {
     const wire::SenderTag sender = source.lifted.pop()->second;
     Record& record = source.records[sender];
-    if (record.lifted_at >= long_ago) {
-      source.lifted.push({now, sender});
-      continue;
+    const auto kept = std::ranges::lower_bound(record.lifts, long_ago, {}, &Lift::at);
+    if (kept != record.lifts.begin()) {
+      Time& forgotten = source.forgotten.try_emplace(place_of(sender), kLongAgo).first->second;
+      forgotten = std::max(forgotten, std::prev(kept)->at);
+      source.extra_lifts -= record.extra_lifts();
+      record.lifts = std::vector(kept, record.lifts.end());
+      source.extra_lifts += record.extra_lifts();
     }
-    Time& forgotten = source.forgotten.try_emplace(place_of(sender), kLongAgo).first->second;
-    forgotten = std::max(forgotten, record.lifted_at);
-    record.lifted_from = std::exchange(record.later_from, kNoDoubt);
-    record.lifted_at = record.later_at;
-    if (record.lifted_from != kNoDoubt) {
+    if (!record.lifts.empty()) {
       source.lifted.push({now, sender});
     } else if (record.from == kNoDoubt) {
       source.records.erase(sender);
@@ -233,8 +244,9 @@ Time Vouchers::since(PeerId peer, const Header& header, Position position,
     since = std::max(since, found->second);
   if (const auto found = source.records.find(sender); found != source.records.end()) {
     if (found->second.from <= header.conflict_key) return kNever;
-    if (found->second.lifted_from <= header.conflict_key) since = std::max(since, found->second.lifted_at);
-    if (found->second.later_from <= header.conflict_key) since = std::max(since, found->second.later_at);
+    const std::vector<Lift>& lifts = found->second.lifts;
+    const auto higher = std::ranges::upper_bound(lifts, header.conflict_key, {}, &Lift::from);
+    if (higher != lifts.begin()) since = std::max(since, std::prev(higher)->at);
   }
   if (since == kNever || run.empty()) return since;
   // A run may have thousands of entries, nearly all of which the source had long held by then.

@@ -22,9 +22,11 @@
 // sources wait at once, each gets a window free. One of those should be honest, and sets the pace. In case
 // none is, free windows take 14 Mbit/s at most, between all peers.
 //
-// An outbound peer can make us keep `tuning::kMostDoubtedSenders`, at about 64 bytes each, and an inbound
+// An outbound peer can make us keep `tuning::kMostDoubtedSenders`, at about 100 bytes each, and an inbound
 // source a sixteenth of that. Beyond that it vouches for nothing. Once it has withdrawn half of them it is
-// dropped, so that a new link can bring a whole list.
+// dropped, so that a new link can bring a whole list. For each sender we note up to one end of a doubt a
+// second. Beyond two for each, and a quarter of that limit in all, they are merged. That only dates them
+// later.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -76,17 +78,22 @@ class Vouchers {
   std::vector<wire::SenderTag> take_changed();
 
  private:
+  // The source doubted the keys from this one on, until this time.
+  struct Lift {
+    std::uint64_t from = 0;
+    Time at;
+  };
   struct Record {
     std::uint64_t from = kNoDoubt;
-    std::uint64_t lifted_from = kNoDoubt;  // it doubted these keys until `lifted_at`
-    Time lifted_at = kLongAgo;
-    std::uint64_t later_from = kNoDoubt;  // and these higher ones until `later_at`
-    Time later_at = kLongAgo;
+    std::vector<Lift> lifts;  // both members rise
     std::uint8_t hops = 0;
+
+    std::size_t extra_lifts() const { return lifts.size() - std::min<std::size_t>(lifts.size(), 2); }
   };
   struct Source {
     boost::unordered_flat_map<wire::SenderTag, Record, SaltedHasher> records;
-    Fifo<std::pair<Time, wire::SenderTag>> lifted;  // one for each record that has a `lifted_from`
+    Fifo<std::pair<Time, wire::SenderTag>> lifted;  // one for each record that has `lifts`
+    std::size_t extra_lifts = 0;                    // of all records
     // When the last of the forgotten doubts ended. It is by one byte of a hash, so a time may be too late.
     boost::unordered_flat_map<std::uint8_t, Time> forgotten;
     std::size_t taken = 0;  // doubts, since we last asked
@@ -102,6 +109,7 @@ class Vouchers {
   std::size_t most_records(PeerId peer) const;
   // Returns whether the keys in doubt have changed.
   bool note(Time now, PeerId peer, const wire::Doubt& doubt);
+  void lift(Time now, PeerId peer, Record& record);
   void forget_lifted(Time now, Source& source);
   void count_hearing(Time now);
   void majority_changed();
