@@ -248,6 +248,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A sender's return made an old payment due in ten seconds](bug-old-payment-timed-as-new.md)
 - [A warning stopped at peers that had mixed reasons, or were far away](bug-mixed-reasons.md)
 - [A cheat with many accounts parted a shop from an honest peer](bug-doubts-part-honest-peers.md)
+- [Free windows of doubts ran out at home](bug-free-windows-ran-out.md)
 - [Peers' clocks kept an honest sale's count at 0](bug-peers-clocks-stop-a-count.md)
 - [Payments were late at a node whose chain's software started late](bug-late-chain.md)
 - [The archive slowed a start, and let repeats take too much](bug-faults-of-the-archive.md)

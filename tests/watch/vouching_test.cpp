@@ -743,6 +743,21 @@ TEST_F(CheatWithManyAccounts, CanNeitherPassASaleNorStopAnHonestOneByKeepingHalf
   }
 }
 
+// The other two peers send no doubts, so most budgets are not low, and only the free windows help.
+TEST_F(CheatWithManyAccounts, CannotOutlastTheFreeWindowsOfExactlyHalfOfThePeers) {
+  TestNode& fourth = town.network.add(chained());
+  town.network.settle(fourth, funds);
+  town.network.dial(fourth, *town.hubs[0]);
+  town.network.dial(town.shop, fourth);
+  town.run(kSettle);
+  for (int minute = 0; minute < 7; ++minute) {
+    send_rivals_to(1);
+    town.run(25s);
+    ASSERT_TRUE(town.network.nobody_was_dropped());
+    ASSERT_GE(town.count(honest), 10'000) << minute;
+  }
+}
+
 TEST(LateChain, ANodeTakesWhatOnlyItsOldLedgerPutsOverTheCapUntilItsNextBlock) {
   TestNetwork network;
   TestNode& node = network.add(chained(listening({.sender_cap = 6000})));

@@ -76,6 +76,8 @@ class Budgets {
   // will and never send the body again, so at home refunds have a rate, and are kept for when the credit is
   // low.
   void refund(PeerId peer, std::size_t bytes);
+  // For what is free by a rule that has a limit of its own.
+  void waive(PeerId peer, std::size_t bytes);
   bool spent(PeerId peer, Flow flow) const;
   // Whether we could take this much from the peer without spending its credit.
   bool affords(PeerId peer, std::size_t bytes) const;

@@ -130,7 +130,7 @@ void Vouchers::ask_for_more(Time now) {
   for (const PeerId peer : waiting) {
     const std::size_t given = std::min(sources_[peer]->taken, wire::kDoubtWindow);
     free_until_ += tuning::kTimeOfFreeDoubt * static_cast<std::int64_t>(given);
-    context_.budgets.refund(peer, given * wire::kDoubtSize);
+    context_.budgets.waive(peer, given * wire::kDoubtSize);
     renew(peer);
   }
 }
