@@ -14,6 +14,14 @@ Only spends that expire within eight minutes are left out in this way, which all
 The cost is that a cheat can make a pool hold three times as much for each coin, for eight minutes. Looking past decoys of any expiry would have made that fourteen times.
 
 **Left open.** A cheat can date both rivals 65 minutes ahead. A node that is over five minutes slow must then call them invalid, and so must a fast node with rivals that expire soon.
-No design mends that. Only a rival ends `covered`, and the third promise forbids the one node between the ends to forward it. `KnownIssue.ASlowNodeThatIsTheOnlyWayAcross...` shows it.
+`KnownIssue.ASlowNodeThatIsTheOnlyWayAcross...` shows it. No design mends that, since the slow node can send neither the rival nor anything else that would do:
+
+1. Take a second run, in which its clock is right and both ends are hostile. They send it the same bytes, which are now truly dated too far ahead. It can't tell the runs apart.
+   In the second the third promise forbids it to forward them. So it does not in the first either, until its own clock allows that, minutes later.
+2. A signature covers all of a payment's bytes, so whatever lets an end check the rival's signature is the rival.
+3. That leaves its bare word. Take a third run, in which it is hostile and the payer is honest. It says the same, so the end can't tell that run from the first.
+   An end that believed it would let any one peer uncover any payment.
+
+So a bare word counts only [from most peers](bug-rivals-that-stop-at-the-peers.md), and stops only the count. Dropping a peer whose clock is wrong would make the two ends a partition, and tell neither of the rival.
 
 **Test.** `SlowNodeWithDecoys` and `Decoys` in tests/watch/vouching_test.cpp.

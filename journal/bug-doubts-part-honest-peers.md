@@ -18,7 +18,16 @@ A public node also keeps up to 262,144 withdrawals for a reader that is behind. 
 Free windows now take 14 Mbit/s at most, between all peers. That lets each of eight raise and withdraw, in a minute, as many doubts as a node keeps.
 
 **Left open.** A hostile minority that vouches for nothing can stop honest sales, together with a cheat who keeps one or two honest peers behind. No window is free then.
-Counting deaf peers towards the half would not help, since a hostile peer can instead say that it lacks the sale. Free windows for any one peer would give each hostile peer that 14 Mbit/s.
+Two cures were built and run. Each passed that test, and neither was kept.
+
+| free windows if | a hostile peer that doubts the sale, and is not deaf | two hostile peers of five that flood |
+| --- | --- | --- |
+| half of the peers wait, as now | stops it | get nothing free |
+| half wait or are deaf | stops it | get 14 Mbit/s, while one other peer is deaf |
+| any peer waits | does not stop it | get 14 Mbit/s |
+
+That is 150 GB a day on a home line, which is worse than a sale that waits for its block. A node can't tell an honest peer that has many doubts from a hostile one that makes them up.
+A cure would have to make doubts cheaper, for example by holding withdrawals back from a reader that is behind. That was not built.
 `KnownIssue.ACheatWithManyAccountsAndAHostileMinority...` shows it.
 
 **Test.** `CheatWithManyAccounts` and `Vouching.HostilePeersThatShareHalfOfTheSlots...` in tests/watch/vouching_test.cpp.

@@ -12,7 +12,9 @@ take a missing body for one that has expired, and would overlook a rival. Here t
 About 25 places read a body and need it at once, most of them in a chain's `Policy`. Calling a slow read a failed disk would stop nodes that now only pause.
 
 **Beyond four million dropped ids, a pool refuses everything in a payer's dropped range.** After a restart, the limit is lower with a `--pool-mb` under 64. [A restart alone no longer causes it](bug-dropped-ids-forgotten.md).
-Telling the dropped ids from all others takes some bytes for each, and an attacker chooses how many there are. So a node must give up its bound on the disk, or show an id twice, or refuse some that it never had.
+No design cures it within a bound on the disk. Say that a cheat signs 2n spends, and the pool takes and drops any n of them. There are at least 2ⁿ such choices, and the cheat chooses n.
+Once n is more than the bits that the node keeps, two choices leave it in the same state. Some spend is in one and not in the other. Taking that spend shows an id twice in the one run, and refusing it is wrong in the other.
+A pool could instead drop nothing beyond the limit. It would then be full, and refuse honest payers too. As it is, it refuses only spends of a payer whose own spends it has dropped, and with nonces between theirs.
 
 **A reader of the pool that passed entries while a wrong clock had set them aside is never shown them.** A shop's event stream is not affected, since it scans the pool again.
 No design cures it within [the interface](../docs/interfaces.md). Say that entry 1 seems expired, and entry 2 does not. If the clock is right, a reader must be shown 2 within about 100 ms, and not 1. The node can't tell, so it does that.

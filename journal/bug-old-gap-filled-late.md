@@ -15,5 +15,6 @@ So 30 s are enough for some 70,000 gaps. Beyond that the newest come first.
 A node now counts the ids that an outbound peer asks for in vain. Beyond 2,048 it names such payments too, or hints at a whole tally if there are over 256. After that tally the peer asks for every gap again.
 The cost is that a public node with many gaps asks its inbound peers again after a reorganisation too. The test is `Gaps.OldOnesAreFilledInTimeByAnInboundPeer…`.
 
-**Still open.** A sale behind over 70,000 ids that nobody holds is fetched late, the first time too: `KnownIssue.ASaleIsFetchedInTimeBehind…`.
+**Still open.** A sale behind over 45,000 ids that nobody holds is fetched late, the first time too: `KnownIssue.ASaleIsFetchedInTimeBehind…`. The limit is lower then, since the asking begins again after 10 s.
+We tried asking an outbound peer as fast as it answers. A sale behind 200,000 ids then came in 10 s instead of 94. But 400,000 overdrew the node's budget at that peer. The link was lost, and no fresh payment came either.
 Larger requests only move that limit, and eight of 16 KiB would hold up a home node's own payments for a second. A cure needs a new message, in which a peer sums up the confirmed payments that it holds. That was not built.

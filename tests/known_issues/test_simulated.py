@@ -7,7 +7,7 @@ from runs import always_fails, simulate, swarm
 pytestmark = always_fails
 
 
-@pytest.mark.parametrize("seed", [707743, 800066])
+@pytest.mark.parametrize("seed", [707743, 800066, 11100237])
 def test_payments_are_in_time_at_a_node_whose_chain_starts_late(seed):
     swarm(f"--shops --seed {seed}")
 
@@ -18,6 +18,10 @@ def test_payments_are_in_time_at_a_node_that_loses_most_peers_at_once():
 
 def test_a_wiped_node_is_in_time_though_its_only_seed_knew_nobody_and_left():
     swarm("--shops --seed 3300195")
+
+
+def test_a_wiped_node_tells_its_shop_in_time_though_its_only_seed_is_cut_off():
+    swarm("--shops --seed 12101897")
 
 
 def test_a_payment_is_in_time_though_each_circuit_to_an_honest_node_has_a_bad_exit():
