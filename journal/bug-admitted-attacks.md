@@ -44,6 +44,8 @@ Each has a test in the suite `KnownIssue`.
 - **A cheat keeps pools apart**, so a shop's node stops watching, and a payment that was set aside comes late. The offers above cure only what a block had settled.
   We tried offering every entry that is open again. The test's payment then came in time, and no other test of the relay failed, but the shop's node still did not watch.
   We did not keep that. A cheat can have its own entries opened again for nothing, so it could fill the 4,096 offers, and crowd out a dropped block's payments too.
+  We also tried those offers in place of the hint, for what had only been set aside. The shop's node then watched, and the payment came in time. But a sender's 1,000 payments that were open again missed their deadline.
+  A cheat that opens over 4,096 entries at a block would still cause the hint. And an offer is no part of a round, so a shop could count before it had fetched a rival. We did not keep that either.
   The ordinary tally would have to cover them, with a share for each sender. That was not built.
 - **A replayed stem shows a node's next hop** for that payer. A key's stems take one way on purpose, since a way that changes tells spies more. No cure was built.
 - **A fast clock is put right soon after a start.** The node [no longer freezes](bug-reload-in-one-step.md), but it refuses wallets until it has read its pool again.
