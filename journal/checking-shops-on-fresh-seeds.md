@@ -16,7 +16,7 @@ None had an unpaid sale, a silent rival, a stale answer or a false gap. Ten brok
 | 12108312, with `--edges` | A pool took a cheat's third spend of a nonce, after a reorganisation. | One of the other two was set aside, and was open only so that peers would be shown it. The policy does not count such a spend, and the judge does. |
 | 12100860, 12102793, 12104616; 12100144 and 12104461, with `--edges` | Payments were late, by 4 ms to 2.6 s. | Not traced. In the first three, a restarted node's chain starts over 10 s late. |
 
-No cure was tried for these. Each kind has a test in `tests/known_issues`.
+No cure was tried for these. Each kind has a row and a test among the README's known issues.
 
 The older seed 11100237 was traced too. A wiped node's chain started 12.7 s late, and its pool took nothing until the first block. That is [a known issue](bug-late-chain.md).
 

@@ -30,10 +30,6 @@ def test_a_sender_with_a_full_pool_does_not_repeat_a_stem_over_and_over():
         swarm(f"--shops --edges --seed {seed}")
 
 
-def test_a_pool_takes_no_third_spend_after_a_reorganisation():
-    swarm("--shops --edges --seed 12108312")
-
-
 def test_no_payment_is_a_little_late_among_overspenders():
     """Any one of these can pass by luck."""
     for flags in ["--seed 12100860", "--seed 12104616", "--edges --seed 12100144", "--edges --seed 12104461"]:

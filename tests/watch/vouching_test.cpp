@@ -858,6 +858,17 @@ TEST(KnownIssue, ASlowNodeThatIsTheOnlyWayAcrossPassesOnRivalsThatAreDatedFarAhe
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(line.rivals_are_found_out(30s)), "found_out");
 }
 
+// The second is unaffordable. It is open only so that peers are shown it, and counts against nothing.
+TEST(KnownIssue, APoolTakesNoThirdSpendBesideARivalThatItOnlyShows) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  network.settle(node, funding(kCheat, 1000));
+  network.inject(node, {spend(kCheat, 0, 1), sized(kCheat, 0, 300, 5000)});
+  ASSERT_EQ(node.pool.end(), 2);
+  network.inject(node, {spend(kCheat, 0, 2)});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(node.pool.end(), 2), "pool.end");
+}
+
 TEST(Decoys, MakeRoomForThreeTimesWhatAPayerMayHoldAndNoMore) {
   TestNetwork network;
   TestNode& node = network.add(chained());
