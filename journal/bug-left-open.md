@@ -16,4 +16,5 @@ These were found by reading, or were admitted earlier and have not been looked a
 | kind | what |
 | --- | --- |
 | late | A node that is short of CPU, and packet loss at the peak. |
+| dropped peer | A node dropped an honest peer for spam, in [one run of 10,000](checking-shops-on-fresh-seeds.md). |
 | privacy | A peer might time the search for own payments. [That was admitted](bug-admitted-leaks.md). |

@@ -4,10 +4,10 @@ Do the cures for shops' wrong answers hold on runs that nobody has tuned them on
 
 ## The swarm
 
-We ran `swarm --shops` on the 8,500 seeds from 12100001, in batches of 500. Every other batch had `--edges`, beginning with the first, which makes 4,500.
+We ran `swarm --shops` on the 10,000 seeds from 12100001, in batches of 500. Every other batch had `--edges`, beginning with the first, which makes 5,000.
 The first 6,500 ran on `78212d73`. The rest also had the fixes for [a count that restarted](bug-count-behind-a-cap.md) and for [free windows](bug-free-windows-ran-out.md). The aim was 20,000, and time ran out.
 
-None had an unpaid sale, a silent rival, a stale answer or a false gap. Ten broke a promise:
+None had an unpaid sale, a silent rival, a stale answer or a false gap. Thirteen broke a promise:
 
 | seeds | what broke | cause |
 | --- | --- | --- |
@@ -15,8 +15,10 @@ None had an unpaid sale, a silent rival, a stale answer or a false gap. Ten brok
 | 12102121, 12105181 and 12105484, with `--edges` | A node sent one stem over eight times on a link. | The pools hold about 0.1 MB. In the first, a sender that could neither launch its payment nor see it return sent it again every 4 s. The others were not traced. |
 | 12108312, with `--edges` | A pool took a cheat's third spend of a nonce, after a reorganisation. | One of the other two was set aside, and was open only so that peers would be shown it. The policy does not count such a spend, and the judge does. |
 | 12100860, 12102793, 12104616; 12100144 and 12104461, with `--edges` | Payments were late, by 4 ms to 2.6 s. | Not traced. In the first three, a restarted node's chain starts over 10 s late. |
+| 12109534 and 12109711 | Payments were late, by up to 4.2 s in those that we looked at. | Not traced. The first has a flooder, and in the second a restarted node's chain starts over 10 s late. |
+| 12109789 | A node dropped an honest peer for spam. | Not traced. It fails on `78212d73` too. Later changes gave it other dice, and it now passes, so it has no test. |
 
-No cure was tried for these. Each kind has a row and a test among the README's known issues.
+No cure was tried for these. Each other kind has a row and a test among the README's known issues.
 
 The older seed 11100237 was traced too. A wiped node's chain started 12.7 s late, and its pool took nothing until the first block. That is [a known issue](bug-late-chain.md).
 
