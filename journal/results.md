@@ -1,7 +1,42 @@
 # Where things stand
 
 Times are seconds until 99% of the nodes have a payment, as p50 / p99 / max. *Named* is the best estimator's hit rate. Runs have 14,000 nodes unless they say otherwise.
-The full-size runs are at `94011b0`. What came after it changes only nodes that follow a chain, the judge's rules for outages of Tor, and the layout of the code.
+The next section is from the last round of fixes, and so are the rows of [the two long tables](#every-scenario) that it names. All else is older: the full-size runs are at `94011b0`, unless they name another commit.
+
+## After the last round of fixes
+
+These are one run each, with seed 12001, at `78212d7`. None broke a promise. Later commits were not measured at full size.
+The earlier figures are the worst of up to five seeds, so a small difference means nothing.
+
+| scenario | before | now | named, before | now |
+| --- | --- | --- | --- | --- |
+| normal | 0.59 / 0.84 / 1.02 | 0.58 / 0.87 / 1.02 | | |
+| hostile | 0.65 / 2.25 / 6.71 | 0.66 / 3.13 / 5.64 | | |
+| spies | 0.58 / 0.82 / 1.03 | 0.59 / 0.88 / 1.11 | 11.0% | 11.0% |
+| black-holes | 0.59 / 1.50 / 2.77 | 0.60 / 1.98 / 4.79 | 11.8% | 11.8% |
+| dropping-spies | 0.63 / 2.54 / 4.44 | 0.65 / 3.84 / 5.09 | 14.6% | 14.3% |
+| busy-home | 0.57 / 0.81 / 1.84 | 0.58 / 0.84 / 3.30 | 11.8% | 11.6% |
+| busy-public | 0.61 / 1.08 / 2.11 | 0.72 / 2.00 / 4.80 | 13.9% | 12.2% |
+| busy-public-churn | 0.61 / 1.07 / 2.11 | 0.72 / 2.00 / 4.79 | 13.8% | 12.3% |
+| active-public | 1.23 / 2.76 / 6.27 | 1.32 / 3.14 / 7.66 | 19.9% | 15.6% |
+
+The fixes cost next to nothing on an ordinary day. Where nodes swallow stems, they add 0.5 to 1.3 s at p99, except for busy home wallets. That is to be expected of [a longer stem](bug-restarts-name-senders.md) and [more patience](bug-impatient-public-sender.md) for public senders.
+So black-holes now misses its targets of 1.8 s at p99 and 2.6 s at most. So does dropping-spies with its 2.7 and 4.8 s, and hostile with its 2.6 s at p99.
+In return, spies name fewer public senders. On dropping-spies it is 14.8%, where it was 18.6%.
+
+The review's four attacks on privacy have 2,100 or 2,400 nodes. These runs are at `3ed64d6`.
+
+| named on seed | 12011 | 12012 | 12013 |
+| --- | --- | --- | --- |
+| [A partition](../scenarios/spies-in-a-partition.toml) | 18.6% | 16.3% | 16.6% |
+| [Poisoned discovery](../scenarios/poisoning-spies.toml) | 18.6% | 16.9% | 17.5% |
+| [Spies and echoing black holes](../scenarios/combined-spies.toml) | 15.3% | 18.6% | 16.0% |
+| [Restarts in waves](bug-restarts-name-senders.md) | **27.5%** | 18.3% | **26.1%** |
+
+They used the review's own files. The second and third links lead to later forms of those, whose spies also trace stems back.
+
+repeat-senders.toml ran once at that commit, on 1,400 nodes with seed 12001. Spies named 10.0% of the payments, and unmasked 11.2% of the keys.
+They named 21.5% of the public senders' payments. Its load is skewed, so a few busy keys decide that figure, and it is not judged.
 
 ## Misses
 
@@ -19,7 +54,7 @@ The full-size runs are at `94011b0`. What came after it changes only nodes that 
 | Three or five seeds of each privacy scenario | spies, censor and traitors have three of five, and spike and active-home one. The busy scenarios were not run again, and repeat-senders was not run. |
 | Spies right at most half the time on their surest 5% | 100%, where it was 69%. A stem now shows its hop count. |
 
-These older misses were not measured again:
+[The section above](#after-the-last-round-of-fixes) has newer figures for black-holes, dropping-spies and the busy scenarios. These older misses were not measured again:
 
 | target | measured |
 | --- | --- |
@@ -94,29 +129,30 @@ There a home node's overhead fell from 27% to 5%, since it no longer carries ste
 
 ## Every scenario
 
-Each row is the worst of its seeds, from 7001 on. There are five for normal, hostile, black-holes, dropping-spies and tor, four for small, one for spike and active-home, and three for the rest.
-The busy rows and the two baselines are one seed each at `f8a4074`, and their overhead is at the socket. `make figures` rewrites both tables.
+For the scenarios [above](#after-the-last-round-of-fixes), the rows of the default design are seed 12001 at `78212d7`: `make figures FLAGS="--seed 12001 normal.default"`, and so on.
+The others are the worst of their seeds from 7001 on, at `94011b0`. There are five for tor, four for small, one for spike and active-home, and three for the rest.
+The two baselines are one seed each at `f8a4074`, and their overhead is at the socket.
 With skewed load (spike) a few busy senders decide the hit rates, and the promise is not judged.
 
 <!-- figures: speed -->
 
 | scenario | design | seconds to 99%: p50 / p99 / max | home overhead: socket / wire | network overhead | catch-up, s | violations |
 | --- | --- | --- | --- | --- | --- | --- |
-| normal | default | 0.59 / 0.84 / 1.02 | -10.1% / 1.5% | 6.5% |  | none |
+| normal | default | 0.58 / 0.87 / 1.02 | -10.1% / 1.5% | 6.4% |  | none |
 | spike | default | 0.63 / 0.87 / 1.10 | -8.5% / -0.8% | 8.0% |  | none |
-| hostile | default | 0.65 / 2.25 / 6.71 | -3.7% / 8.9% | 15.2% |  | none |
-| spies | default | 0.58 / 0.82 / 1.03 | -3.3% / 10.6% | 16.1% |  | none |
+| hostile | default | 0.66 / 3.13 / 5.64 | -3.7% / 8.9% | 15.0% |  | none |
+| spies | default | 0.59 / 0.88 / 1.11 | -3.3% / 10.6% | 14.8% |  | none |
 | spies | textbook | 5.67 / 7.09 / 8.57 | 21.0% | 14.6% |  | none |
 | spies | diffusion | 5.57 / 6.75 / 7.96 | 21.0% | 14.7% |  | **6 private** |
-| black-holes | default | 0.59 / 1.50 / 2.77 | -3.2% / 11.3% | 16.3% |  | none |
-| dropping-spies | default | 0.63 / 2.54 / 4.44 | -3.1% / 11.6% | 16.4% |  | none |
+| black-holes | default | 0.60 / 1.98 / 4.79 | -3.1% / 11.5% | 15.0% |  | none |
+| dropping-spies | default | 0.65 / 3.84 / 5.09 | -3.1% / 11.7% | 15.1% |  | none |
 | censor | default | 0.58 / 0.82 / 1.03 | -3.3% / 10.6% | 17.5% |  | none |
 | traitors | default | 0.76 / 2.21 / 7.93 | 1.6% / 16.7% | 28.4% |  | none |
-| busy-home | default | 0.57 / 0.81 / 1.84 | 5.1% | 25.9% |  | none |
-| busy-public | default | 0.61 / 1.08 / 2.11 | 5.1% | 25.9% |  | none |
-| busy-public-churn | default | 0.61 / 1.07 / 2.11 | 7.2% | 27.7% | 5.1 | none |
+| busy-home | default | 0.58 / 0.84 / 3.30 | -10.4% / 3.4% | 6.3% |  | none |
+| busy-public | default | 0.72 / 2.00 / 4.80 | -10.5% / 3.4% | 6.3% |  | none |
+| busy-public-churn | default | 0.72 / 2.00 / 4.79 | -8.4% / 5.5% | 8.0% | 3.87 | none |
 | active-home | default | 1.15 / 2.42 / 4.89 | -1.2% / 14.3% | 34.3% | 2.23 | none |
-| active-public | default | 1.23 / 2.76 / 6.27 | -1.2% / 14.3% | 34.3% | 6.28 | none |
+| active-public | default | 1.32 / 3.14 / 7.66 | -1.4% / 14.2% | 33.9% | 3.54 | none |
 | repeat-senders | default |  |  |  |  |  |
 | tor | default | 2.27 / 4.62 / 8.38 | 13.2% / 35.1% | 1.3% |  | none |
 | normal | no-stem | 0.50 / 0.65 / 0.70 | -10.0% / 1.6% | 6.5% |  | none |
@@ -130,25 +166,25 @@ With skewed load (spike) a few busy senders decide the hit rates, and the promis
 | scenario | design | hit rate | home | public | precision | home | public | surest 5% | unmasked |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | spike | default | 12.2% | 12.3% | 11.5% | 11.0% | 11.0% | 11.4% | 100.0% | 11.5% |
-| spies | default | 11.0% | 10.9% | 13.0% | 10.8% | 10.7% | 12.9% | 100.0% |  |
+| spies | default | 11.0% | 11.2% | 10.3% | 11.0% | 11.1% | 10.3% | 100.0% |  |
 | spies | textbook | 13.5% | 13.1% | 19.4% | 12.6% |  | 11.2% | 100.0% |  |
 | spies | diffusion | 57.9% | 65.7% | 51.2% | 56.8% |  | 23.7% | 100.0% |  |
-| black-holes | default | 11.8% | 11.8% | 13.4% | 11.6% | 11.5% | 12.8% | 100.0% |  |
-| dropping-spies | default | 14.6% | 14.3% | 18.6% | 14.1% | 13.9% | 16.9% | 100.0% |  |
+| black-holes | default | 11.8% | 12.0% | 11.6% | 11.7% | 11.8% | 11.2% | 100.0% |  |
+| dropping-spies | default | 14.3% | 14.5% | 14.8% | 14.0% | 14.2% | 13.4% | 100.0% |  |
 | censor | default | 11.0% | 10.9% | 12.9% | 10.8% | 10.7% | 12.6% | 100.0% |  |
 | traitors | default | 12.0% | 12.1% | 12.6% | 11.5% | 11.5% | 13.0% | 100.0% | 15.4% |
-| busy-home | default | 11.8% | 11.8% |  | 11.5% | 11.5% |  | 100.0% |  |
-| busy-public | default | 13.9% |  | 13.9% | 13.6% |  | 13.6% | 100.0% |  |
-| busy-public-churn | default | 13.8% |  | 13.8% | 13.6% |  | 13.6% | 100.0% |  |
+| busy-home | default | 11.6% | 11.6% |  | 11.5% | 11.5% |  | 100.0% | 11.6% |
+| busy-public | default | 12.2% |  | 12.2% | 11.9% |  | 11.9% | 100.0% | 12.2% |
+| busy-public-churn | default | 12.3% |  | 12.3% | 11.6% |  | 11.6% | 100.0% | 12.2% |
 | active-home | default | 13.6% | 13.6% |  | 13.5% | 13.5% |  | 100.0% | 13.6% |
-| active-public | default | 19.9% |  | 19.9% | 19.8% |  | 19.8% | 100.0% | 20.3% |
+| active-public | default | 15.6% |  | 15.6% | 15.5% |  | 15.5% | 96.5% | 15.8% |
 | repeat-senders | default |  |  |  |  |  |  |  |  |
 
 <!-- end -->
 
 - **Paying again**, at `f8a4074`. With 150 keys on 1,400 nodes (busy-home.toml, seed 34), spies named 10.7% after 10 payments a key, and 11.3% after 1,000.
 - **Slow networks**, at `f8a4074`. On black-holes.toml, seed 9001, 11.4% are named. With `network.latency=250` it is 12.8%, and payments take 3.4 / 6.8 / 9.8 s. With a fifth of the home nodes on 3 Mbit/s down and 1 up, it stays at 11.4%.
-- **Active spies.** On active-public.toml they name 15.6 to 17.4% of the senders that stayed up, and 43 to 47% of those that went down.
+- **Active spies**, at `94011b0`. On active-public.toml they named 15.6 to 17.4% of the senders that stayed up, and 43 to 47% of those that went down.
 - **Spies that fill slots** raise the network's overhead to 33.7%, and name 11.0%.
 - **Returning nodes.** busy-return.toml and thin-return.toml broke no promise on seeds 7001 to 7020.
 - **One hostile outbound peer** adds at most 0.94 s, or 1.3 s in a spike, and costs at most 1.1 GB a day: [traitors.md](traitors.md).
