@@ -9,7 +9,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from nodes import preloading, wait_for
+from nodes import connect, preloading, wait_for
 from payments import Wallet, tx_id
 from raw_peer import RawPeer, plant
 
@@ -291,3 +291,14 @@ def test_a_shop_whose_node_was_down_gets_the_sale_that_it_missed_and_a_gap_for_w
     shop.hears(("seen", sale), ("confirmed", sale))
     [gap] = shop.hears("gap")
     assert gap.items() >= {"reason": "missed-payments", "height": 1, "count": 1, "ids": [tx_id(unknown)]}.items()
+
+
+def test_a_stream_that_its_reader_has_closed_gives_up_its_place(lone):
+    target = f"/v1/events?payee={SHOP.hex()}"
+    for _ in range(512):
+        with connect(lone.api) as client:
+            client.sendall(f"GET {target} HTTP/1.1\r\nHost: 127.0.0.1\r\nAccept: text/event-stream\r\n\r\n".encode())
+            received = b""
+            while b"data:" not in received:
+                received += client.recv(4096) or pytest.fail("the stream ended")
+    wait_for(lambda: lone.request("GET", target).status == 200, "a place", seconds=10)  # two heartbeats take 20 s

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/write.hpp>
@@ -94,6 +95,11 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   }
 
   bool overdue(Time now) const { return now > deadline_; }
+  // Nothing is read during a stream, and a quiet one would notice only at its second heartbeat.
+  bool is_deserted_stream() {
+    pollfd socket{.fd = socket_.native_handle(), .events = POLLRDHUP, .revents = 0};
+    return response_.source && response_.content_type == "text/event-stream" && ::poll(&socket, 1, 0) > 0;
+  }
 
   bool draws_on(const Budget& budget) const { return budget_ == &budget; }
   // A page or a stream is not owed, since its reader can ask again from where it was.
@@ -389,7 +395,7 @@ void HttpServer::sweep() {
     for (auto next = list->begin(); next != list->end();) {
       const ConnectionPtr connection = *next++;
       const bool in_the_way = stopped_ && (now > stop_by_ || !connection->is_owed_an_answer());
-      if (in_the_way || connection->overdue(now)) connection->close();
+      if (in_the_way || connection->overdue(now) || connection->is_deserted_stream()) connection->close();
     }
   }
   resume_bodies();

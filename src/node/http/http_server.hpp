@@ -13,6 +13,8 @@
 // A connection is a stranger's until the gate or the handler has let a request of it pass. While strangers
 // have half of the room, a newcomer pushes out one of them. So they can't end a wallet's keep-alive.
 //
+// A stream of events ends within a second once its reader has closed its side.
+//
 // An exception from the parser, the handler or a source closes that one connection.
 #pragma once
 
