@@ -37,8 +37,8 @@ async function readEvents() {
       if (prices.has(order) && BigInt(event.amount) >= prices.get(order)) books.payments[event.id] = { order };
     } else if (event.type === "gap") {
       console.error(`GAP (${event.reason}): look up the open orders on the chain`);
-      const lostEvents = ["too-old", "unknown-cursor"].includes(event.reason);
-      if (lostEvents) for (const payment of Object.values(books.payments)) payment.last = "gap";
+      const outOfDate = ["too-old", "unknown-cursor", "ledger-reset"].includes(event.reason);
+      if (outOfDate) for (const payment of Object.values(books.payments)) payment.last = "gap";
     }
     books.cursor = event.cursor;
     if (event.id in books.payments) books.payments[event.id].last = event.type;

@@ -72,9 +72,9 @@ def take(event):
     kind, payment_id = event["type"], event.get("id")
     if kind == "gap":
         print(f"GAP ({event['reason']}): look up the open orders on the chain", flush=True)
-        for payment in payments.values() if event["reason"] in ("too-old", "unknown-cursor") else ():
+        for payment in payments.values() if event["reason"] in ("too-old", "unknown-cursor", "ledger-reset") else ():
             if payment["order"] not in books["shipped"]:
-                payment["last"] = "gap"  # its later events may be lost, so only the node can speak for it
+                payment["last"] = "gap"  # its events may be lost or out of date, so only the node can speak for it
     elif kind == "seen" and payment_id not in payments:  # after a gap it may come again
         order = Payment.from_hex(event["hex"]).memo.decode(errors="replace")
         if order in prices and int(event["amount"]) < prices[order]:

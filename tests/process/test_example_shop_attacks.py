@@ -7,6 +7,7 @@ import pytest
 
 from nodes import wait_for
 from payments import tx_id
+from raw_peer import plant
 from test_examples import SHOP, example  # noqa: F401, a fixture
 from test_lost_sales import branch
 from test_unpaid_sales import clocks  # noqa: F401, a fixture
@@ -50,6 +51,24 @@ def test_a_shop_does_not_ship_on_an_old_confirmation_that_its_node_has_forgotten
     shop.wait_says("lost the node")
     node.restart()
     wait_for(shop.lines, "any news")
+    with pytest.raises(subprocess.TimeoutExpired):
+        shop.process.wait(1.5)
+    assert "SHIPPED" not in shop.out.read_text()
+
+
+def test_a_shop_does_not_ship_on_a_confirmation_from_before_a_reset_of_the_ledger(example, network, wallet, clocks):
+    clock = clocks()
+    node = network.public(env=clock.env)
+    node.get(f"/v1/events?payee={SHOP.hex()}")
+    node.take_block(1, plant(node, [clocks.pay(wallet, 20, payee=SHOP, memo=b"tea")]))
+    wait_for(lambda: last_event(node)["type"] == "confirmed", "the event")
+    node.stop()
+    for file in node.data.glob("ledger-*"):
+        file.unlink()
+    clock.set(clocks.minute + 90)
+    node.start().take_block(500, snapshot=True)
+    shop = example("shop", node, "tea=1")
+    shop.wait_says("GAP (ledger-reset)")
     with pytest.raises(subprocess.TimeoutExpired):
         shop.process.wait(1.5)
     assert "SHIPPED" not in shop.out.read_text()
