@@ -30,7 +30,7 @@ class TimedOut(LarkspurError):
 
 
 class NotPaid(LarkspurError):
-    """The payment was replaced, has expired, or is not the one that the shop expects."""
+    """The payment was replaced, has expired unpaid, or is not the one that the shop expects."""
 
 
 class Forgotten(LarkspurError):

@@ -16,6 +16,7 @@ ANSWER_SECONDS = 5
 STREAM_SECONDS = 30  # a quiet stream has a comment every 10 s
 RETRY_SECONDS = 1
 POLL_SECONDS = 0.2
+LATE_BLOCK_SECONDS = 5  # a block may take this long to reach a node
 LARGEST_BATCH = 1000
 TERMS = "payer", "payee", "amount", "fee", "nonce", "expiry", "hex"
 
@@ -143,15 +144,20 @@ class Node:
                         timeout: float | None = None) -> dict:
         """Waits until a payment of at least `amount` to `payee` is confirmed, or has been covered for that long.
 
-        Returns what `transaction` would. Raises NotPaid if it is replaced, expires, or is not such a payment.
+        Returns what `transaction` would. Raises NotPaid if it is replaced, expires unpaid, or is not such a payment.
         Raises Forgotten if it is too old for the node to tell.
         """
-        deadline, terms, all_fetched = _deadline(timeout), {}, False
+        deadline, terms, all_fetched, watched_since = _deadline(timeout), {}, False, math.inf
         while True:
             payment = self._transaction(payment_id, deadline) or {}  # one that is on its way is unknown
             state = payment.get("state")
-            if state in ("replaced", "expired"):
+            status = self._get("/v1/status", deadline) if state == "expired" else None
+            if state == "replaced" or (status and status["chain"]["ledger"] != "chain"):
                 raise NotPaid(f"payment {payment_id} is {state}")
+            # `confirmed` can follow `expired`, until the node has every block from before the expiry.
+            watched_since = min(watched_since, time.monotonic()) if status and status["watching"] else math.inf
+            if time.monotonic() >= watched_since + LATE_BLOCK_SECONDS:
+                raise self._end_of_expired(payment_id, terms or payment, deadline)
             # The node has no terms after the expiry, nor while it fetches a payment that it knows only from a block.
             terms = terms or {name: payment[name] for name in TERMS if name in payment}
             if state == "confirmed" and not terms:
@@ -169,6 +175,12 @@ class Node:
             if time.monotonic() > deadline:
                 raise TimedOut(f"payment {payment_id} is not safe to ship yet")
             time.sleep(POLL_SECONDS)
+
+    def _end_of_expired(self, payment_id, terms, deadline):
+        """A node that was away for long may never hear what spent the nonce."""
+        if "payer" in terms and self._get(f"/v1/accounts/{terms['payer']}", deadline)["next_nonce"] <= int(terms["nonce"]):
+            return NotPaid(f"payment {payment_id} is expired")
+        return Forgotten(f"payment {payment_id} has expired, and the node can't say whether it was paid; ask the chain")
 
     def _terms_in_events(self, payment_id, payee, deadline):
         page = {"next_after": ""}

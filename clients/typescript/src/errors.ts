@@ -31,7 +31,7 @@ export class TimedOut extends LarkspurError {
   }
 }
 
-/** The payment was replaced, has expired, or is not the one that the shop expects. */
+/** The payment was replaced, has expired unpaid, or is not the one that the shop expects. */
 export class NotPaid extends LarkspurError {
   override name = "NotPaid";
 }

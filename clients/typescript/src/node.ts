@@ -6,6 +6,7 @@ import type { Payment } from "./payment.js";
 import { Busy, type NodeOptions, type Patience, Transport, patience, sleep } from "./transport.js";
 
 const POLL_MS = 200;
+const LATE_BLOCK_MS = 5000; // a block may take this long to reach a node
 const LARGEST_BATCH = 1000;
 
 export interface Expected {
@@ -25,6 +26,12 @@ function termsOf(answer?: Partial<Terms>): Terms | undefined {
   return { payer, payee, amount, fee, nonce, expiry, hex };
 }
 
+function accountOf(text: string): Account {
+  // As JSON numbers, these two would lose digits beyond 53 bits.
+  const account = JSON.parse(text.replace(/("(?:balance|next_nonce)":)(\d+)/g, '$1"$2"'));
+  return { ...account, balance: BigInt(account.balance), next_nonce: BigInt(account.next_nonce) };
+}
+
 export class LarkspurNode {
   readonly #http: Transport;
 
@@ -38,10 +45,7 @@ export class LarkspurNode {
   }
 
   async account(key: string): Promise<Account> {
-    // As JSON numbers, these two would lose digits beyond 53 bits.
-    const text = await this.#get(`/v1/accounts/${encodeURIComponent(key)}`);
-    const account = JSON.parse(text.replace(/("(?:balance|next_nonce)":)(\d+)/g, '$1"$2"'));
-    return { ...account, balance: BigInt(account.balance), next_nonce: BigInt(account.next_nonce) };
+    return accountOf(await this.#get(`/v1/accounts/${encodeURIComponent(key)}`));
   }
 
   /** Undefined if the node knows no such payment. */
@@ -112,7 +116,7 @@ export class LarkspurNode {
 
   /**
    * Waits until the expected payment is confirmed, or has been covered for long enough.
-   * Throws NotPaid if it is replaced, expires, or is not the expected payment.
+   * Throws NotPaid if it is replaced, expires unpaid, or is not the expected payment.
    * Throws Forgotten if it is too old for the node to tell.
    */
   async waitUntilSafe(id: string, expected: Expected): Promise<Transaction> {
@@ -120,11 +124,16 @@ export class LarkspurNode {
     const [payee, amount] = [expected.payee.toLowerCase(), BigInt(expected.amount)];
     const longEnough = Math.max(1, expected.coveredForMs ?? 10_000); // 0 also means that it is not covered at all
     let terms: Terms | undefined;
+    let watchedSince = Infinity;
     for (let allFetched = false; ; await sleep(POLL_MS, until.signal)) {
       const payment = await this.#transaction(id, until); // one that is on its way is unknown
-      if (payment?.state === "replaced" || payment?.state === "expired") {
-        throw new NotPaid(`payment ${id} is ${payment.state}`);
+      const status = payment?.state === "expired" ? JSON.parse(await this.#get("/v1/status", until)) : undefined;
+      if (payment?.state === "replaced" || (status && status.chain.ledger !== "chain")) {
+        throw new NotPaid(`payment ${id} is ${payment?.state}`);
       }
+      // `confirmed` can follow `expired`, until the node has every block from before the expiry.
+      watchedSince = status?.watching ? Math.min(watchedSince, performance.now()) : Infinity;
+      if (performance.now() >= watchedSince + LATE_BLOCK_MS) throw await this.#endOfExpired(id, terms ?? termsOf(payment), until);
       // The node has no terms after the expiry, nor while it fetches a payment that it knows only from a block.
       terms ??= termsOf(payment);
       if (payment?.state === "confirmed" && !terms) {
@@ -140,6 +149,14 @@ export class LarkspurNode {
       }
       if (performance.now() > until.deadline) throw new TimedOut(`payment ${id} is not safe to ship yet`);
     }
+  }
+
+  /** A node that was away for long may never hear what spent the nonce. */
+  async #endOfExpired(id: string, terms: Terms | undefined, until: Patience): Promise<Error> {
+    if (terms && accountOf(await this.#get(`/v1/accounts/${terms.payer}`, until)).next_nonce <= BigInt(terms.nonce)) {
+      return new NotPaid(`payment ${id} is expired`);
+    }
+    return new Forgotten(`payment ${id} has expired, and the node can't say whether it was paid; ask the chain`);
   }
 
   async #termsInEvents(id: string, payee: string, until: Patience): Promise<Terms | undefined> {
