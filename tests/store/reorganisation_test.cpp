@@ -266,6 +266,12 @@ TEST_F(Branches, TheSnapshotThatANodeBeganWithIsDroppedByBlockOneOrByASnapshotOf
   EXPECT_EQ(node->ledger.account({}), (PolicyData{2, 0}));
 }
 
+TEST_F(Branches, WithoutHashesTheBlockAtASnapshotsHeightIsARepeat) {
+  ASSERT_EQ(post(without_hashes(block(5)), /*snapshot=*/true), Kind::kNew);
+  EXPECT_EQ(kind({.height = 5}), Kind::kRepeat);
+  EXPECT_EQ(kind({.height = 5}, /*snapshot=*/true), Kind::kDiffers);
+}
+
 TEST_F(Branches, AChainMayStartToSendHashesAtAnyBlock) {
   ASSERT_EQ(post(without_hashes(block(1))), Kind::kNew);
   EXPECT_EQ(post(block(2)), Kind::kNew);

@@ -18,8 +18,10 @@ std::uint64_t checksum(const Block& block) {
   return sum;
 }
 
-bool is_same(const Block& block, const BlockHeader& known) {
+bool is_same(const Block& block, bool snapshot, const BlockHeader& known) {
   if (block.hash && known.hash) return block.hash == known.hash;
+  // A snapshot stands for the block at its height, though it lists more.
+  if (!snapshot && !known.hash && known.height > known.previous_height + 1) return true;
   if (block.parent && known.parent && block.parent != known.parent) return false;
   return checksum(block) == known.contents;
 }
@@ -63,7 +65,7 @@ bool RecentBlocks::starts_over(const Block& block, bool snapshot) const {
 
 Placement RecentBlocks::place(const Block& block, bool snapshot, std::uint64_t height) const {
   const BlockHeader* rival = at(block.height);
-  if (rival != nullptr && is_same(block, *rival)) return {Kind::kRepeat};
+  if (rival != nullptr && is_same(block, snapshot, *rival)) return {Kind::kRepeat};
 
   if (const auto parent = block.parent ? height_of(*block.parent) : std::nullopt) {
     if (block.height <= *parent) return {Kind::kWrongHeight};
