@@ -14,8 +14,8 @@ A key with no answer at all turned to the last recipients that had answered any 
 **What is left.** Keys that pay within those 10 s can still be linked so. The choice is between that and a late payment, since nothing else tells a key in time which nodes are left. `KnownIssue.AStrandedKeyDoesNotShareTheRecipientsOfAKeyThatHasJustPaid` shows it.
 We tried turning to no other key's recipients. That test then passed, and `ProxiedPayments.APaymentFindsTheFewRecipientsThatAreLeft` failed.
 
-Seed 3500141 now has another late payment. Two honest recipients are up, and all four circuits to them have hostile exits, which answer and swallow it. More circuits would make that rarer than one in 10,000, but no number rules it out.
-`test_a_payment_is_in_time_though_each_circuit_to_an_honest_node_has_a_bad_exit` shows it.
+Seed 3500141 then had another late payment. Two honest recipients were up, and all four circuits to them had hostile exits, which answered and swallowed it. More circuits would make that rarer than one in 10,000, but no number rules it out.
+That seed has since come to pass, but the fault remains. `KnownIssue.APaymentThroughTorOutlastsTwoHostileExitsToEachOfAFewRecipients` shows it.
 
 **Test.** `SwarmFinding.ABusyKeyIsInTimeThoughOnlySpiesAnswerItsRoutes`, and these of `ProxiedPayments`: `APaymentThatIsTakenJustAsTheProxyReturnsGoesByAllOfItsKeysRoutes`,
 `ABusyKeyIsWidenedWhenMostOfItsRecipientsAreAwayWhateverComesBack` and `AStrandedKeyDoesNotTurnToTheRecipientsOfAKeyThatPaidLongBefore`.

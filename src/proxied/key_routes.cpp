@@ -111,14 +111,16 @@ bool KeyRoutes::send(Time now, const RawTx& raw) {
   Key& key = enqueue_by_all_routes(now, raw);
   while (!key.recent.empty() && key.recent.front().first < now - kPatience - kPace) key.recent.pop();
   if (!history.wide) key.recent.push({now, raw});
-  if (!history.may_widen() && (!history.wide || recipients_.size() < kWideRoutes))
-    repeats_.set(now + kPatience, raw);
+  if (!history.may_widen()) repeats_.set(now + kRepeatAfter, raw);
   return history.may_widen();
 }
 
 void KeyRoutes::widen(Time now, const Sender& sender) {
   if (std::exchange(history_of(sender).wide, true)) return;
-  for (const auto& [sent_at, raw] : std::exchange(keys_[sender].recent, {})) enqueue_by_all_routes(now, raw);
+  for (const auto& [sent_at, raw] : std::exchange(keys_[sender].recent, {})) {
+    enqueue_by_all_routes(now, raw);
+    if (now < sent_at + kRepeatAfter) repeats_.set(sent_at + kRepeatAfter, raw);
+  }
 }
 
 void KeyRoutes::hurry(Time now, const Sender& sender) {

@@ -16,9 +16,9 @@
 //
 // Spies can see which payment widened a key, and which nodes lacked that one. The more payments could have
 // done so, the fewer nodes fit. So only a key's first eight may. After those it gains the routes to the
-// seeds, and sends every payment twice, needed or not. The second time also suits a recipient that had yet to
-// hear of the block that funds it. A wide key with twelve recipients can do without that. One that has
-// fewer takes a second route to each.
+// seeds, and sends every payment twice, needed or not. So does a wide key, and one with fewer than twelve
+// recipients takes a second route to each. A recipient drops a payment if it has yet to hear of the block
+// that funds it. So the second time is when it must have heard, and widening does not stand in for that.
 //
 // This class is never told whether a payment has come back. What was queued is sent, however soon it does.
 #pragma once
@@ -40,6 +40,8 @@ class KeyRoutes {
   static constexpr std::size_t kPaymentsThatMayWiden = 8;
   // A payment that is not back after this long widens its key.
   static constexpr Duration kPatience = std::chrono::seconds(4);
+  // The chain posts a block to every node within this time.
+  static constexpr Duration kRepeatAfter = std::chrono::seconds(5);
   // Between the visits of one route.
   static constexpr Duration kPace = std::chrono::milliseconds(500);
   // A key that is idle for this long gives up its circuits.

@@ -36,10 +36,6 @@ def test_no_payment_is_a_little_late_among_overspenders():
         swarm(f"--shops {flags}")
 
 
-def test_a_payment_is_in_time_though_each_circuit_to_an_honest_node_has_a_bad_exit():
-    swarm("--seed 3500141")
-
-
 def test_a_node_that_returns_to_a_full_line_keeps_its_peers_and_its_deadlines():
     simulate("return-to-a-full-line")
 

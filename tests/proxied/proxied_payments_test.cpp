@@ -79,7 +79,7 @@ TEST(ProxiedPayments, WithFewRecipientsTheSameOnesGetASecondChanceWhateverComesB
   world.restart_all();
   world.submit(payment(1));
   world.run(6s);
-  EXPECT_EQ(world.carrying(payment(1)).size(), 3 * ProxiedNode::kSeeds);
+  EXPECT_EQ(world.carrying(payment(1)).size(), 5 * ProxiedNode::kSeeds);
   EXPECT_EQ(all_of(world.carrying(payment(1)), &Visited::circuit).size(), 2 * ProxiedNode::kSeeds);
   world.submit(payment(2));
   world.run(1s);
@@ -135,9 +135,9 @@ TEST(ProxiedPayments, AKeyThatSendsFiftyASecondKeepsItsCircuitsAndSharesVisits) 
   EXPECT_LE(world.visits.size(), 23 * kRoutes);
   constexpr std::size_t kFirst = KeyRoutes::kPaymentsThatMayWiden;
   for (const RawTx& raw : payments(0, kFirst)) ASSERT_EQ(world.carrying(raw).size(), KeyRoutes::kUsualRoutes);
-  for (const RawTx& raw : payments(kFirst, 300)) ASSERT_EQ(world.carrying(raw).size(), 2 * kRoutes);
-  // The run ends before the last of them are sent for the second time.
-  for (const RawTx& raw : payments(300, 200)) ASSERT_GE(world.carrying(raw).size(), kRoutes);
+  for (const RawTx& raw : payments(kFirst, 500 - kFirst)) ASSERT_GE(world.carrying(raw).size(), kRoutes);
+  world.run(KeyRoutes::kRepeatAfter);
+  for (const RawTx& raw : payments(kFirst, 500 - kFirst)) ASSERT_EQ(world.carrying(raw).size(), 2 * kRoutes);
 }
 
 TEST(ProxiedPayments, ABurstIsSplitIntoVisitsThatLeaveAtOnce) {
@@ -483,6 +483,18 @@ TEST(KnownIssue, APaymentThroughTorFindsTheLastHonestRecipientInTime) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(all_of(world.carrying(kSecret), &Visited::to).contains(honest)), "");
 }
 
+// Each exit answers and swallows it. The next circuit might have had an honest one.
+TEST(KnownIssue, APaymentThroughTorOutlastsTwoHostileExitsToEachOfAFewRecipients) {
+  ProxiedNode world;
+  world.seeds_name = 0;
+  world.recipients.clear();
+  world.restart_all();
+  ASSERT_EQ(world.submit(kSecret), "after-sync");
+  world.run(9s);
+  const std::size_t circuits = all_of(world.carrying(kSecret), &Visited::circuit).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(circuits, 2 * ProxiedNode::kSeeds), "");
+}
+
 TEST(KnownIssue, ThreeThousandNewKeysASecondAreTakenThroughTor) {
   ProxiedNode world;
   world.visit_takes = 2500ms;
@@ -517,6 +529,34 @@ TEST(ProxiedPayments, AReplacedPaymentIsSentAgainSoonAfterItsRivalsBlockIsDroppe
   world.network.drop_blocks(world.node, 1);
   world.run(2500ms);
   EXPECT_EQ(world.carrying(spend(1, 0)).size(), KeyRoutes::kUsualRoutes);
+}
+
+TEST(ProxiedPayments, EveryKindOfKeySendsAgainOnceItsRecipientsMustHaveTheFundingBlock) {
+  // How many payments the key has made, and how long each took to come back.
+  for (const auto& [earlier, took] : {std::pair(0U, 1s), std::pair(1U, 5s), std::pair(9U, 1s)}) {
+    ProxiedNode world;
+    for (const RawTx& raw : payments(0, earlier)) {
+      world.submit(raw);
+      world.run(took);
+      world.bring_back(raw);
+    }
+    world.run(10s);
+    world.submit(payment(earlier));
+    world.run(5s - 10ms);
+    world.visits.clear();
+    world.run(1s);
+    EXPECT_GE(world.carrying(payment(earlier)).size(), KeyRoutes::kUsualRoutes) << earlier;
+  }
+}
+
+TEST(ProxiedPayments, AConfirmedPaymentThatThePoolLacksIsNoConflict) {
+  ProxiedNode world(chained(home()));
+  world.network.settle(world.node, funding(1, 1000));
+  world.network.settle(world.node, confirming({spend(1, 0)}, funding(1, 0, 1)));
+  EXPECT_EQ(world.submit(spend(1, 0, 1)), "conflict");
+  EXPECT_EQ(world.submit(spend(1, 0)), "after-sync");
+  world.run(1s);
+  EXPECT_EQ(world.submit(spend(1, 0)), "durable");
 }
 
 TEST(ProxiedPayments, AClockThatLeapsAheadAndBackLosesNoPayment) {
