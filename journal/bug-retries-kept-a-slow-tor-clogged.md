@@ -15,6 +15,6 @@ Probes began eight times a second, so each timed out in the queue. The tests' pr
 - Further questions to seeds begin only while half of the sockets are free. They could take all of them, and hang.
 
 The same run now refuses 9%, and none is late. With 5 or 10 circuits a second, a few payments that were taken before the queue showed are still late. No design avoids that: until its answers are due, a slow Tor looks like a fast one.
-It has a cost. A Tor that always takes over 4 s is treated as a queue, and carries about three new circuits a second. In a long outage, one return in four is noticed by slow probes.
+It has a cost. A Tor that always took over 4 s was treated as a queue, [until a later fix](bug-slow-tor-taken-for-a-queue.md). In a long outage, one return in four is noticed by slow probes.
 
 **Test.** These of `ProxiedPayments`: `ASlowProxyThatPausesIsNotKeptCloggedByRetries`, `AnswersThatWaitedForAFrozenNodeAreNotTakenForAQueue`, `ProbesDoNotKeepASlowProxyDownForEver` and `QuestionsThatHangAtTheSeedsLeaveRoomForPayments`.

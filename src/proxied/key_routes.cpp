@@ -87,9 +87,25 @@ void KeyRoutes::enqueue(Time now, Key& key, std::size_t index, const Parcel& par
   key.used_at = now;
 }
 
+void KeyRoutes::put_first(const Sender& sender, Key& key, std::size_t index) {
+  Route& route = key.routes[index];
+  if (route.waiting.empty() || !std::exchange(route.spare, false)) return;
+  if (ready_.erase({true, index, route.ready_at, sender}) > 0)
+    ready_.insert({false, index, route.ready_at, sender});
+}
+
+bool KeyRoutes::drop_stale(Time now, Route& route) {
+  std::erase_if(route.waiting, [&](const auto& each) { return now >= each.second.until; });
+  route.spare |= route.waiting.empty();
+  return route.waiting.empty();
+}
+
 void KeyRoutes::forget_idle_keys(Time now) {
   if (now < swept_at_ + kIdleKept / 4) return;
   swept_at_ = now;
+  std::erase_if(ready_,
+                [&](const Ready& each) { return drop_stale(now, keys_.at(each.key).routes[each.route]); });
+  if (ready_.empty()) ready_since_ = kNever;
   std::erase_if(keys_, [&](const auto& each) {
     return now >= each.second.used_at + kIdleKept &&
            std::ranges::all_of(each.second.routes, [](const Route& route) { return route.waiting.empty(); });
@@ -109,6 +125,8 @@ bool KeyRoutes::send(Time now, const RawTx& raw) {
   History& history = history_of(raw.header().sender);
   ++history.sent;
   Key& key = enqueue_by_all_routes(now, raw);
+  for (std::size_t index = 0; index < std::min(kUsualRoutes, key.routes.size()); ++index)
+    put_first(raw.header().sender, key, index);
   while (!key.recent.empty() && key.recent.front().first < now - kPatience - kPace) key.recent.pop();
   if (!history.wide) key.recent.push({now, raw});
   if (!history.may_widen()) repeats_.set(now + kRepeatAfter, raw);
@@ -138,11 +156,19 @@ void KeyRoutes::renew(Time now, const Sender& sender) {
     replace(now, sender, key, key.routes[key.renewed++ % key.routes.size()]);
 }
 
-std::optional<KeyRoutes::Delivery> KeyRoutes::poll(Time now) {
+std::optional<KeyRoutes::Delivery> KeyRoutes::poll(Time now, bool spare_too) {
   while (const auto raw = repeats_.poll(now)) enqueue_by_all_routes(now, *raw);
-  while (const auto due = due_.poll(now)) ready_.emplace(due->second, now, due->first);
-  if (ready_.empty()) return std::nullopt;
-  const auto [index, since, sender] = ready_.extract(ready_.begin()).value();
+  while (const auto due = due_.poll(now)) {
+    Route& route = keys_.at(due->first).routes[due->second];
+    route.ready_at = now;
+    ready_.insert({route.spare, due->second, now, due->first});
+  }
+  while (!ready_.empty() && now >= ready_.begin()->since + kPace &&
+         drop_stale(now, keys_.at(ready_.begin()->key).routes[ready_.begin()->route]))
+    ready_.erase(ready_.begin());
+  if (ready_.empty()) ready_since_ = kNever;
+  if (ready_.empty() || (ready_.begin()->spare && !spare_too)) return std::nullopt;
+  const auto [spare, index, since, sender] = ready_.extract(ready_.begin()).value();
   ready_since_ = ready_.empty() ? kNever : std::min(ready_since_, since);
   Key& key = keys_.at(sender);
   Route& route = key.routes[index];
@@ -152,15 +178,22 @@ std::optional<KeyRoutes::Delivery> KeyRoutes::poll(Time now) {
   }
   route.stuck_at = std::min(route.stuck_at, now + kStuckAfter);
   key.stranded_at = std::min(key.stranded_at, now + kStuckAfter);
-  Delivery delivery{sender, index, route.to, route.circuit, !std::exchange(route.used, true)};
+  Delivery delivery{sender, index, route.to, route.circuit, !std::exchange(route.used, true), spare};
   for (std::size_t bytes = 0;
        !route.waiting.empty() && bytes < kVisitBytes && delivery.parcels.size() < wire::kMaxBodies;) {
     delivery.parcels.push_back(route.waiting.extract(route.waiting.begin()).mapped());
     bytes += delivery.parcels.back().raw.size();
   }
   route.free_at = now + (route.failures < kMostFailures ? kPace : kPaceWhenFailing);
+  route.spare |= route.waiting.empty();
   if (!route.waiting.empty()) due_.set(now, {sender, index});
   return delivery;
+}
+
+Time KeyRoutes::next_due(bool spare_too) const {
+  const bool any = !ready_.empty() && (spare_too || !ready_.begin()->spare);
+  return std::min(
+      {any ? std::min(ready_since_, ready_.begin()->since) : kNever, due_.deadline(), repeats_.deadline()});
 }
 
 KeyRoutes::Key* KeyRoutes::key_of(const Delivery& delivery) {
@@ -186,6 +219,7 @@ void KeyRoutes::failed(Time now, const Delivery& delivery) {
   for (const Parcel& parcel : delivery.parcels) {
     if (now < parcel.until) enqueue(now, *key, delivery.route, parcel);
   }
+  if (!delivery.spare) put_first(delivery.key, *key, delivery.route);
 }
 
 void KeyRoutes::stalled(Time now, Delivery& delivery) {

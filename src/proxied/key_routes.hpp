@@ -20,6 +20,9 @@
 // recipients takes a second route to each. A recipient drops a payment if it has yet to hear of the block
 // that funds it. So the second time is when it must have heard, and widening does not stand in for that.
 //
+// A payment's *first tries* are those by its key's first four routes, as it is sent and after each failure.
+// All other visits are *spare*, and wait behind them. What has waited until its time is up is dropped.
+//
 // This class is never told whether a payment has come back. What was queued is sent, however soon it does.
 #pragma once
 
@@ -58,6 +61,7 @@ class KeyRoutes {
     Destination to;
     CircuitTag circuit{};
     bool new_circuit = false;
+    bool spare = false;
     std::vector<Parcel> parcels;
   };
 
@@ -75,15 +79,15 @@ class KeyRoutes {
 
   // The caller must report each one's end. If it falls behind, every key's first route goes before any
   // second.
-  std::optional<Delivery> poll(Time now);
+  std::optional<Delivery> poll(Time now, bool spare_too);
   void delivered(const Delivery& delivery);
   void failed(Time now, const Delivery& delivery);
   // Queues its payments again, without waiting for the visit to fail.
   void stalled(Time now, Delivery& delivery);
   // How any visit went, with payments or without.
   void heard_from(Time now, const Destination& to, bool answered);
-  // When `poll` has something, or has had since.
-  Time next_due() const { return std::min({ready_since_, due_.deadline(), repeats_.deadline()}); }
+  // When to call `poll`, or since when it has had something.
+  Time next_due(bool spare_too) const;
   // Drops whatever waits, and every circuit.
   void clear();
   CircuitTag new_circuit();
@@ -96,7 +100,9 @@ class KeyRoutes {
     bool keeps_recipient = false;
     bool used = false;               // its circuit
     std::map<TxId, Parcel> waiting;  // it is due or ready unless this is empty
+    bool spare = true;               // none of those is a first try
     Time free_at = kLongAgo;
+    Time ready_at = kLongAgo;
     Time stuck_at = kNever;  // unless a visit is answered first
     unsigned failures = 0;   // in a row
   };
@@ -108,6 +114,15 @@ class KeyRoutes {
     Time stranded_at = kNever;  // unless a visit is answered first
     Time renewed_at = kLongAgo;
     std::size_t renewed = 0;
+  };
+
+  // A route that has come due.
+  struct Ready {
+    bool spare = false;
+    std::size_t route = 0;
+    Time since{};
+    Sender key{};
+    auto operator<=>(const Ready&) const = default;
   };
 
   // What outlasts a key's circuits.
@@ -123,15 +138,18 @@ class KeyRoutes {
   void replace(Time now, const Sender& sender, Key& key, Route& route);
   void enqueue(Time now, Key& key, std::size_t index, const Parcel& parcel);
   Key& enqueue_by_all_routes(Time now, const RawTx& raw);
+  void put_first(const Sender& sender, Key& key, std::size_t index);
   Key* key_of(const Delivery& delivery);
   void forget_idle_keys(Time now);
+  // Returns whether nothing is left.
+  static bool drop_stale(Time now, Route& route);
 
   const Recipients& recipients_;
   Random& random_;
   std::map<Sender, Key> keys_;
   Timers<std::pair<Sender, std::size_t>> due_;
-  std::set<std::tuple<std::size_t, Time, Sender>> ready_;  // routes that have come due, and when
-  Time ready_since_ = kNever;                              // without a break
+  std::set<Ready> ready_;
+  Time ready_since_ = kNever;  // without a break
   Timers<RawTx> repeats_;
   std::map<Sender, History> histories_;
   Fifo<Sender> oldest_histories_;

@@ -11,7 +11,8 @@ Visitor::Visitor(Time now, std::size_t seeds, bool local_addresses, std::size_t 
 }
 
 bool Visitor::congested(Time now) const {
-  return queue_.clogged(now) || (open_.size() >= most_open_ && routes_.next_due() < now - tuning::kSlowLink);
+  return queue_.clogged(now) ||
+         (open_.size() >= most_open_ && routes_.next_due(true) < now - tuning::kSlowLink);
 }
 
 void Visitor::begin(Time now, Errand errand, ProxyVisit visit, bool new_circuit) {
@@ -20,7 +21,8 @@ void Visitor::begin(Time now, Errand errand, ProxyVisit visit, bool new_circuit)
       static_cast<std::uint16_t>(std::holds_alternative<Ask>(errand) ? wire::kMaxAddresses : 0);
   visit.messages.emplace_back(wire::Introduce{.purpose = wire::Introduce::Purpose::kVisit, .wanted = wanted});
   if (std::holds_alternative<KeyRoutes::Delivery>(errand)) stalls_.set(now + kStalledAfter, visit.id);
-  queue_.began(now, visit.id, new_circuit);
+  const auto* delivery = std::get_if<KeyRoutes::Delivery>(&errand);
+  queue_.began(now, visit.id, new_circuit, delivery == nullptr || delivery->spare);
   open_.emplace(visit.id, Open{std::move(errand), visit.to});
   begun_.push(std::move(visit));
   health_.visit_began(now);
@@ -42,7 +44,7 @@ bool Visitor::begin_next(Time now) {
     begin(now, *ask, {.to = (*ask)->seed, .circuit = (*ask)->circuit}, false);
     return true;
   }
-  auto delivery = routes_.poll(now);
+  auto delivery = routes_.poll(now, now >= queue_.spare_at());
   if (!delivery) return false;
   wire::Stem stem{.hops = 0};
   std::ranges::transform(delivery->parcels, std::back_inserter(stem.transactions), &KeyRoutes::Parcel::raw);
@@ -70,7 +72,8 @@ Time Visitor::deadline() const {
   const Time timers = std::min(health_.deadline(), clogged_ ? kNever : stalls_.deadline());
   if (open_.size() >= most_open_) return timers;
   const Time ask = has_room_to_ask() ? further_asks_.deadline() : kNever;
-  const Time due = health_.down() ? kNever : std::min({recipients_.deadline(), ask, routes_.next_due()});
+  const Time routes = std::min(routes_.next_due(false), std::max(routes_.next_due(true), queue_.spare_at()));
+  const Time due = health_.down() ? kNever : std::min({recipients_.deadline(), ask, routes});
   return std::min({timers, health_.next_probe(), std::max(due, queue_.free_at())});
 }
 

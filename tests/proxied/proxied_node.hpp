@@ -84,6 +84,7 @@ struct ProxiedNode : Watched {
   bool failures_hang = false;  // until the visit's time runs out
   Duration circuit_takes{};    // the proxy builds one at a time
   Time proxy_free_at = kLongAgo;
+  Duration circuit_lag{};  // each takes this much more, in no queue
 
   std::unique_ptr<ProxiedPayments> own;
   std::vector<Visited> visits;
@@ -130,9 +131,12 @@ struct ProxiedNode : Watched {
     if (const auto failure = fails(visit.to)) result = tl::unexpected(*failure);
     // The proxy can't foresee a timeout. It skips only a visit that is given up before its turn.
     const Time timeout = network.time() + ProxyVisit::kTimeout;
-    if (circuits_.insert(visit.circuit).second && proxy_free_at < timeout)
+    const auto [circuit, is_new] = circuits_.try_emplace(visit.circuit);
+    if (is_new && proxy_free_at < timeout)
       proxy_free_at = std::max(proxy_free_at, network.time()) + circuit_takes;
-    Time ends = std::max(proxy_free_at, network.time()) + visit_takes;
+    const Time turn = std::max(proxy_free_at, network.time());
+    if (is_new) circuit->second = turn + circuit_lag;
+    Time ends = std::max(turn, circuit->second) + visit_takes;
     if (ends > timeout || (failures_hang && !result)) {
       ends = timeout;
       result = tl::unexpected(VisitFailure::kNoAnswer);
@@ -144,7 +148,7 @@ struct ProxiedNode : Watched {
     open.emplace(ends, std::pair(visit.id, result));
   }
 
-  std::set<CircuitTag> circuits_;
+  std::map<CircuitTag, Time> circuits_;  // and when each is built
 };
 
 }  // namespace larkspur::testing

@@ -462,6 +462,123 @@ TEST(ProxiedPayments, ASlowProxyThatPausesIsNotKeptCloggedByRetries) {
   }
 }
 
+// New keys pay at even intervals. Each payment comes back once a recipient that is `honest` has it.
+struct Payers {
+  void pay_for(Duration duration, Duration between) {
+    for (Duration at{}; at < duration; at += between) {
+      const RawTx raw = make({.payer = ++payer});
+      if (world.submit(raw) == "after-sync") {
+        waiting.emplace(raw.id(), std::pair(raw, world.network.time()));
+      } else {
+        ++refused;
+      }
+      for (Duration step{}; step < between; step += 10ms) advance();
+    }
+  }
+  void advance() {
+    for (const auto& [ends, visit] : world.open) {
+      if (ends > world.network.time() + 10ms) break;
+      const Visited& seen = world.visits.at(static_cast<std::size_t>(visit.first));
+      for (const TxId& id : visit.second&& honest(seen.to) ? seen.ids : std::vector<TxId>{}) {
+        if (const auto back = waiting.extract(id)) world.bring_back(back.mapped().first);
+      }
+    }
+    world.run(10ms);
+    for (const auto& [id, payment] : waiting)
+      longest = std::max(longest, world.network.time() - payment.second);
+  }
+
+  ProxiedNode world;
+  std::function<bool(const Destination&)> honest = [](auto&) { return true; };
+  std::map<TxId, std::pair<RawTx, Time>> waiting;
+  std::uint64_t payer = 0;
+  std::size_t refused = 0;
+  Duration longest{};
+};
+
+std::size_t refused_with_no_queue(Duration lag, Duration between) {
+  Payers payers;
+  payers.world.circuit_lag = lag;
+  payers.pay_for(40s, between);
+  EXPECT_LT(payers.longest, 9s);
+  return payers.refused;
+}
+
+TEST(ProxiedPayments, AProxyThatIsSlowButHasNoQueueKeepsNoWalletOut) {
+  for (const Duration between : {2000ms, 500ms, 50ms}) EXPECT_EQ(refused_with_no_queue(4100ms, between), 0);
+  for (const Duration between : {2000ms, 500ms, 100ms}) EXPECT_EQ(refused_with_no_queue(5500ms, between), 0);
+}
+
+TEST(KnownIssue, AVerySlowProxyWithNoQueueKeepsNoWalletOut) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_with_no_queue(5500ms, 50ms), 0), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_with_no_queue(7s, 500ms), 0), "");
+}
+
+TEST(ProxiedPayments, TheRateOfAQuietTimeIsNotTakenForASlowProxysLimit) {
+  for (const Duration quiet_for : {6s, 10s}) {
+    Payers payers;
+    payers.world.circuit_lag = 4100ms;
+    payers.pay_for(quiet_for, 1s);
+    payers.pay_for(10s, 100ms);
+    EXPECT_EQ(payers.refused, 0);
+  }
+}
+
+TEST(ProxiedPayments, AFirstTryThatFailsIsMadeAgainAtOnceThoughTheProxyIsSlow) {
+  Payers payers;
+  payers.world.circuit_lag = 3700ms;
+  payers.pay_for(2s, 200ms);
+  payers.world.fails = [](auto) { return VisitFailure::kNoAnswer; };
+  payers.pay_for(200ms, 200ms);
+  payers.world.fails = [](auto) { return std::nullopt; };
+  payers.pay_for(10s, 200ms);
+  EXPECT_LT(payers.longest, 9s);
+}
+
+TEST(ProxiedPayments, ABacklogOfSpareVisitsDoesNotBeginAllAtOnce) {
+  Payers payers;
+  payers.world.circuit_lag = 4100ms;
+  payers.pay_for(6s, 50ms);
+  for (int second = 0; second < 20; ++second) {
+    const std::size_t before = payers.world.visits.size();
+    payers.pay_for(1s, 50ms);
+    ASSERT_LT(payers.world.visits.size() - before, 350);
+  }
+}
+
+TEST(ProxiedPayments, ASpellOfSlowCircuitsKeepsNoWalletOut) {
+  for (const Duration usual : {1500ms, 3000ms}) {
+    Payers payers;
+    for (const auto& [lag, lasts] : {std::pair(usual, 15s), {4500ms, 6s}, {usual, 30s}}) {
+      payers.world.circuit_lag = lag;
+      payers.pay_for(lasts, 200ms);
+    }
+    EXPECT_EQ(payers.refused, 0) << usual.count();
+  }
+}
+
+TEST(ProxiedPayments, KeysAreWidenedInTimeOnceADelayHasTurnedOutToBeLatency) {
+  Payers payers;
+  payers.world.circuit_lag = 3700ms;
+  payers.pay_for(60s, 500ms);
+  payers.honest = [](const Destination& to) { return std::holds_alternative<SeedIndex>(to); };
+  payers.pay_for(20s, 500ms);
+  EXPECT_EQ(payers.refused, 0);
+  EXPECT_LT(payers.longest, 9s);
+}
+
+TEST(ProxiedPayments, WalletsThatOverrunASlowProxyAreRefusedAndTheOthersAreThenInTime) {
+  Payers payers;
+  payers.world.circuit_takes = 100ms;
+  payers.pay_for(40s, 200ms);
+  payers.longest = {};
+  payers.refused = 0;
+  payers.pay_for(100s, 200ms);
+  EXPECT_GE(payers.refused, 250);
+  EXPECT_LT(payers.refused, 400);
+  EXPECT_LT(payers.longest, 7s);
+}
+
 TEST(ProxiedPayments, AnswersThatWaitedForAFrozenNodeAreNotTakenForAQueue) {
   ProxiedNode world;
   for (std::uint64_t payer = 1; payer <= 20; ++payer) world.submit(make({.payer = payer}));
