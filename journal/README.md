@@ -166,6 +166,11 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [An upgrade called a paid sale `replaced`](bug-upgrade-replaced-a-sale.md)
 - [At the normal load, no snapshot was small enough](bug-snapshot-too-large.md)
 - [A restart hid a sale that a snapshot had left out](bug-spare-ids-forgotten.md)
+- [A block on the minute, and a restart, turned a confirmed sale into `replaced`](bug-block-on-the-minute.md)
+- [The clients called a confirmed sale not paid](bug-wait-took-expired-as-final.md)
+- [The example shops shipped on a confirmation from before a reset](bug-shop-shipped-after-a-reset.md)
+- [Without hashes, the block at a snapshot's height was refused](bug-repeat-after-a-snapshot.md)
+- [Closed streams kept readers out](bug-closed-streams-kept-places.md)
 - [The simulator could take any amount of memory to score a run](bug-estimator-without-a-budget.md)
 - [A flooder with large payments stopped the simulator](bug-flooder-overfills-a-frame.md)
 - [A node could die with nothing in its log](bug-silent-deaths.md)

@@ -120,8 +120,15 @@ class Policy {
 
   // The relay calls this before anything that may change the pool, and several times a second.
   void set_time(Now now) {
+    set_time(now, [] {});
+  }
+  // The same, when the ledger has changed and `tell` tells the policy of it. A new minute waits for that, or
+  // it would have the policy judge by accounts whose block it has yet to hear of.
+  void set_time(Now now, const auto& tell) {
     if (now.time - now_.time > tuning::kFreeze) resumed();
-    if (std::exchange(now_, now).minute != now.minute) minute_changed();
+    const bool is_new_minute = std::exchange(now_, now).minute != now.minute;
+    tell();
+    if (is_new_minute) minute_changed();
   }
 
   // For shops: an unsettled entry is covered if its sender's account can pay it, and nothing is known to

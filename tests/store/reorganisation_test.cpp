@@ -157,6 +157,24 @@ TEST_P(ReorganisationModel, AccountsAndFatesAgreeWithANaiveChainWhereverThePower
 }
 INSTANTIATE_TEST_SUITE_P(Seeds, ReorganisationModel, testing::Range(0, 12));
 
+TEST(BlockOnTheMinute, ReplacesNoPaymentThatItConfirms) {
+  FragileFolder folder;
+  RunningPool node(folder, 2000, SIZE_MAX, SIZE_MAX, /*started_at=*/100);
+  const Transaction sale = make({.serial = 1, .expiry = 110, .nonce = 0});
+  ASSERT_TRUE(node.take({.height = 1, .accounts = {{sale.sender(), {1'000'000, 0}}}}));
+  node.pool.append(sale, false);
+  Settings settings;
+  settings.chain_ledger = true;
+  Relay relay({.minute = 100}, settings, node.pool, larkspur_chain(), {}, {}, node.ledger);
+  node.ledger.save({2, {sale.id()}, {{sale.sender(), {9, 1}}}});
+  std::optional<Block> taken;
+  ASSERT_TRUE(eventually([&] { return (taken = node.ledger.take_piece()).has_value(); }));
+  const std::uint64_t writes = node.ledger.writes_begun();
+  relay.settle({.minute = 109}, taken.value());
+  EXPECT_TRUE(node.pool.has_confirmed(sale.id().fingerprint()));
+  EXPECT_EQ(node.ledger.writes_begun(), writes) << "it has recorded another fate";
+}
+
 class Branches : public testing::Test {
  protected:
   // Block `height` of a branch. Branch 0 is the trunk.

@@ -449,6 +449,17 @@ TEST_F(OneSale, ItStaysConfirmedWhenASnapshotThatListedItAgainIsDropped) {
   EXPECT_THAT(news(), ElementsAre(kUnsettled, kExpired));
 }
 
+TEST_F(OneSale, ItStaysConfirmedThoughAnEarlierVersionRecordedItAsReplacedToo) {
+  life->ledger.save({2, {sale.id()}, {{sale.sender(), {0, 1}}}});
+  ASSERT_TRUE(eventually([&] { return life->ledger.take_piece().has_value(); }));
+  for (const Fate fate : {Fate::kReplaced, Fate::kConfirmed}) life->pool.settle(0, fate);
+  EXPECT_THAT(news(), ElementsAre(kConfirmed));
+  run_to(10);
+  sync_pool();
+  restart(10);
+  EXPECT_THAT(news(), IsEmpty());
+}
+
 TEST_F(OneSale, TheLedgerKeepsItsBlockUntilThePoolsDiskKnowsThatItHasExpired) {
   confirm_in(2);
   restart(120);

@@ -90,6 +90,8 @@ void ShopEvents::confirmed_without_room(const Transaction& transaction) {
 void ShopEvents::changed(Fingerprint id, Fate fate) {
   if (log_.reported().find(id) == nullptr) return;
   PaymentState& state = queued(id);
+  // Earlier versions could record both fates for one block. A true change goes by way of `kOpen`.
+  if (state.fate == Fate::kConfirmed && fate == Fate::kReplaced) return;
   state.fate = fate;
   state.reopened |= !is_settled(fate);
 }
@@ -105,6 +107,7 @@ void ShopEvents::confirmed(Fingerprint id, std::uint64_t height) {
 void ShopEvents::replaced(Fingerprint id, std::uint64_t height) {
   if (log_.reported().find(id) == nullptr) return;
   PaymentState& state = queued(id);
+  if (state.fate == Fate::kConfirmed) return;
   state.fate = Fate::kReplaced;
   state.replaced_at = height;
 }
