@@ -112,6 +112,13 @@ TEST_F(LaterAnswers, OfSixtyFullBatchesAtOnceMostAreRefusedWhole) {
   EXPECT_TRUE(run_until_answers(60));
 }
 
+TEST_F(LaterAnswers, AreNotRefusalsBecauseTheNodeWasFrozenBeforeItCouldJudge) {
+  submit_batch({"00"});
+  std::this_thread::sleep_for(1s);
+  ASSERT_TRUE(run_until_answers(1));
+  EXPECT_THAT(answers[0].body, testing::Not(HasSubstr("queue-full")));
+}
+
 TEST_F(LaterAnswers, AnExceptionFromTheChainsReadCostsOneAnswerOfABatch) {
   submit_batch({"0100", "x"});
   ASSERT_TRUE(run_until_answers(1));

@@ -85,7 +85,7 @@ void Batches::submit(const HttpRequest& request, HttpReply reply) {
     reply(std::move(response));
   };
   const Time arrived =
-      monotonic_time() - kDelayPerTransaction * static_cast<std::int64_t>(unanswered_ - count);
+      submissions_.arrive() - kDelayPerTransaction * static_cast<std::int64_t>(unanswered_ - count);
   queue_.push_back(std::make_shared<Batch>(Batch{std::move(*transactions), std::move(answer), arrived}));
   wake();
 }
