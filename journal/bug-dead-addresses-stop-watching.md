@@ -1,13 +1,15 @@
-# Dead addresses keep a node in a tiny network from watching
+# Dead addresses kept a node in a tiny network from watching
 
 **Found by.** Not recorded.
 
-**How it showed.** It was found by reading. A node with one live peer and seven dead addresses in its book still expects eight peers after a week and a restart.
+**How it showed.** It was found by reading. A node with one live peer and seven dead addresses in its book still expected eight peers after a week and a restart.
 
 **Cause.** A node is `watching` only once it has reached half of the peers that it knows of, counting eight at most. Addresses to fall back on count too.
-Those are never given up for failing, and `address-book` keeps them across restarts. With four public nodes or more it does no harm.
+Those were never given up for failing, and `address-book` kept them across restarts. With four public nodes or more it does no harm.
 
-**Fix.** None yet, and none was built. If they did not count, a node that joined during a partition could restart and then watch on a small side. It is safer never to watch.
-They could lapse after three days, as former peers do, but the file holds no times. An operator can stop the node and remove `address-book`, or use `--connect`.
+**Fix.** An address to fall back on is given up once it has failed for three days, as a former peer is. That happens only while the node has a link.
 
-**Test.** `KnownIssue.AddressesThatNeverAnswered…` is expected to fail.
+**What is left.** For those three days the node does not watch, and a restart begins them again. It can't tell dead addresses from the far side of a partition, and must not watch on a small side.
+An operator who knows better can stop the node and remove `address-book`, or use `--connect`.
+
+**Test.** `Discovery.AddressesThatNeverAnswered…`.

@@ -119,6 +119,7 @@ void AddressBook::change_fallbacks(const NetAddress& address, Change change) {
 void AddressBook::note_dial(Time now, const NetAddress& address) {
   change_fallbacks(address, [&](Fallback& fallback) {
     fallback.tried_at = now;
+    if (fallback.dials == 0) fallback.first_tried_at = now;
     retry::count_failure(fallback.dials);
   });
 }
@@ -188,6 +189,11 @@ TriedAddress* AddressBook::find(const NetAddress& address) {
 
 void AddressBook::forget(const NetAddress& address) {
   if (const TriedAddress* entry = find(address)) tried_.erase(tried_.begin() + (entry - tried_.data()));
+}
+
+void AddressBook::forget_dead_fallbacks(Time before) {
+  const auto dead = [&](const Fallback& each) { return each.dials > 2 && each.first_tried_at < before; };
+  for (Bucket& bucket : buckets_) std::erase_if(bucket.fallbacks, dead);
 }
 
 void AddressBook::ban(const NetAddress& address, Time until) {

@@ -15,7 +15,7 @@
 //
 // All sources name the same best ranks, which come to about a hundred addresses. That is too few on the small
 // side of a partition. So a bucket also keeps *fallbacks* of any rank, the latest that its source has named.
-// A new address is erased when a dial fails, but a fallback stays: its node may only have been restarting.
+// A new address is erased when a dial fails, but a fallback stays for days: its node may only be cut off.
 #pragma once
 
 #include <span>
@@ -52,6 +52,7 @@ struct NewAddress {
 struct Fallback : NewAddress {
   std::uint8_t dials = 0;  // since it last answered
   Time tried_at = kLongAgo;
+  Time first_tried_at = kNever;  // of those dials
 };
 
 class AddressBook {
@@ -98,6 +99,8 @@ class AddressBook {
   // A newly tried address must rank below this to be kept for long.
   Rank bar() const { return tried_.size() < capacity_ ? kWorstRank : tried_.back().rank; }
   void forget(const NetAddress& address);
+  // Those that have failed again and again since before that time.
+  void forget_dead_fallbacks(Time before);
   void ban(const NetAddress& address, Time until);
 
   // Up to `count` tried addresses that were up when last tried, drawn at random, that `asker` may be told of.

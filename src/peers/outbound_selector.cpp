@@ -124,6 +124,7 @@ OutboundSelector::Outcome OutboundSelector::answered(Time now, DialTicket ticket
   const DialAttempt attempt = finish(now, ticket);
   const bool known = book_.find(attempt.address) != nullptr;
   TriedAddress* entry = book_.prove(now, attempt.address, attempt.source);
+  if (table_.links() > 0) book_.forget_dead_fallbacks(now - kAnchorForgottenAfter);
   book_.hear(now, attempt.address, answer.addresses);
   if (attempt.kind == DialAttempt::Kind::kSeed) seeds_.answered(attempt.seed);
   if (attempt.kind == DialAttempt::Kind::kFetch) visits_.fetch_answered(now, random_);

@@ -446,8 +446,7 @@ TEST(Discovery, ACrowdOfMachinesPushesOutNoPeerThatReturns) {
   EXPECT_TRUE(outlasts_a_crowd(node, in_group(0)));
 }
 
-// Until it speaks, nothing tells it from the crowd. A flood through its own Tor exit does the same.
-TEST(KnownIssue, AddressesThatNeverAnsweredStopCountingAsPeersToExpect) {
+TEST(Discovery, AddressesThatNeverAnsweredStopCountingAsPeersToExpect) {
   SavedBook book = book_of(1);
   for (unsigned group = 0; group < 7; ++group)
     book.entries.push_back({in_group(6000 + group), SavedBook::Role::kFallback});
@@ -455,6 +454,9 @@ TEST(KnownIssue, AddressesThatNeverAnsweredStopCountingAsPeersToExpect) {
   FakeRelay relay;
   Discovery discovery(now.time, relay, {}, book, {1});
   for (unsigned next_peer = 0, hour = 0; hour < 7 * 24; ++hour, now.time += 1h) {
+    if (hour == 2 * 24) {
+      EXPECT_EQ(relay.expected, 8U);  // it may still be a partition
+    }
     while (const auto dial = discovery.poll_dial(now.time)) {
       if (dial->address != in_group(5000)) {
         discovery.dial_failed(now.time, dial->ticket, DialFailure::kAbsent);
@@ -468,9 +470,10 @@ TEST(KnownIssue, AddressesThatNeverAnsweredStopCountingAsPeersToExpect) {
   ASSERT_EQ(relay.peers.size(), 1U);
   FakeRelay restarted;
   const Discovery again(now.time, restarted, {}, discovery.save(), {2});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restarted.expected, 1U), "expected");
+  EXPECT_EQ(restarted.expected, 1U);
 }
 
+// Until it speaks, nothing tells it from the crowd. A flood through its own Tor exit does the same.
 TEST(KnownIssue, ACrowdOfMachinesPushesOutNoSlowVisitor) {
   Node node;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(outlasts_a_crowd(node, in_group(0))), "outlasts_a_crowd");
