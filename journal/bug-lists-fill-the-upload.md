@@ -12,4 +12,8 @@ The cost is that such a node hands over its own side of a partition at no more t
 On real TCP, an upload of 0.25 Mbit/s was filled in the same way with no backlog at all. Eight pages at once were 4 s of it, so peers hung up, and each new link brought more lists. Thousands of its payments were late.
 A home node now starts listing at 12 KiB a second, in small pages. That rises while no queue shows, and falls while one does. The cost is up to about 5 s for the first long list after a start.
 
-**Test.** `HomeUpload.ThatIsBackedUpIsNotKeptFullByListsOfThePool` and `CatchUp.OnAThinUploadIsNotHeldUpByListsOfTheNodesOwnPool`.
+With a buffer of only 50 ms, that line drops packets and shows no queue. In the plan `thin` of tests/soak, seed 9402, lists took 20 of its 31 kB a second after a reorganisation.
+The download fell to half, and 231 sales were up to 17 s late. The peers wanted nothing that was in those lists. So during a backlog, lists slow to 6 KiB a second once nine pages have led to no request.
+A hostile peer can undo that by asking for something.
+
+**Test.** `CatchUp.SpendsLittleOnLists…`, `HomeUpload.ThatIsBackedUpIsNotKeptFullByListsOfThePool` and `CatchUp.OnAThinUploadIsNotHeldUpByListsOfTheNodesOwnPool`.

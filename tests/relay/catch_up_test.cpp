@@ -371,6 +371,18 @@ TEST(CatchUp, LeavesOutNoMinuteOfAPoolThatHasMoreThanATallyHasRows) {
   }
 }
 
+void read_every_list(TestNetwork& network, TestLink* asker) {
+  asker->hears = [&network, asker](const wire::Message& message) {
+    const auto* page = std::get_if<wire::Inventory>(&message);
+    if (page != nullptr && page->kind == wire::Inventory::Kind::kPage) network.say(*asker, wire::Itemize{});
+    if (const auto* tally = std::get_if<wire::Tally>(&message)) {
+      wire::Itemize every{std::vector<std::uint16_t>(tally->buckets.size())};
+      std::iota(every.buckets.begin(), every.buckets.end(), 0);
+      network.say(*asker, every);
+    }
+  };
+}
+
 TEST(CatchUp, OnAThinUploadIsNotHeldUpByListsOfTheNodesOwnPool) {
   const auto seconds_taken = [](bool peers_ask) {
     const auto all = history(50'000);
@@ -384,16 +396,7 @@ TEST(CatchUp, OnAThinUploadIsNotHeldUpByListsOfTheNodesOwnPool) {
     source.out.line = &upload;
     for (TestLink* asker : askers) {
       asker->out.line = &upload;
-      asker->hears = [&network, asker](const wire::Message& message) {
-        const auto* page = std::get_if<wire::Inventory>(&message);
-        if (page != nullptr && page->kind == wire::Inventory::Kind::kPage)
-          network.say(*asker, wire::Itemize{});
-        if (const auto* tally = std::get_if<wire::Tally>(&message)) {
-          wire::Itemize every{std::vector<std::uint16_t>(tally->buckets.size())};
-          std::iota(every.buckets.begin(), every.buckets.end(), 0);
-          network.say(*asker, every);
-        }
-      };
+      read_every_list(network, asker);
     }
     network.run(1s);
     for (TestLink* asker : peers_ask ? askers : decltype(askers){}) network.say(*asker, wire::GetTally{true});
@@ -404,6 +407,26 @@ TEST(CatchUp, OnAThinUploadIsNotHeldUpByListsOfTheNodesOwnPool) {
     return taken;
   };
   EXPECT_LT(seconds_taken(true), seconds_taken(false) + 4);
+}
+
+// An upload of 0.25 Mbit/s has no more to spare, beside the requests and TCP's acknowledgements.
+TEST(CatchUp, SpendsLittleOnListsThatLeadToNoRequest) {
+  const auto all = history(60'000);
+  TestNetwork network;
+  TestNode& node = network.add(home(), {all.begin(), all.begin() + 20'000});
+  network.dial(node, network.add(listening(), all)).back.bytes_per_second = 400'000;
+  const auto askers = network.scripts(node, Direction::kOutbound, 7);
+  network.run(1s);
+  for (TestLink* asker : askers) {
+    read_every_list(network, asker);
+    network.say(*asker, wire::GetTally{true});
+  }
+  network.run(15s);
+  ASSERT_LT(node.pool.count(), all.size());
+  std::size_t listed = 0;
+  for (const TestLink* asker : askers) listed += ids_in<wire::Inventory>(asker->out);
+  EXPECT_GT(listed, 0U);
+  EXPECT_LT(listed * sizeof(wire::LongId), 15 * 10'000);
 }
 
 }  // namespace
