@@ -12,6 +12,8 @@ A hostile outbound peer could still do the same. But an old payment is no news t
 A delivery now counts only for the share of recent entries that the median outbound peer's last tally showed.
 
 That evidence takes about three seconds, and during a catch-up there is none. But each subscribed peer's pushes and offers show the network's rate by themselves, at once.
-So deliveries also count for no more than one and a half times what the median peer tells of. That needs three outbound peers, as `KnownIssue.AReplayAtANodeWithTwoOutboundPeers…` shows. The cost is that a node whose peers mostly lag far behind sees an overload later.
+So deliveries also count for no more than one and a half times what the median peer tells of. The cost is that a node whose peers mostly lag far behind sees an overload later.
+
+Two peers have no median, and at first a node with two had no such limit. It now goes by the one that tells less, and does so while it catches up with either. So that peer can hide an overload from it, which breaks no promise.
 
 **Test.** The suite `TraitorsReplay`, `Replay.OfWhatALaggingChainHasYetToConfirmGetsNoWalletRefused` and `OneTraitor.CannotGetASteadyWalletRefusedByReplayingWhatALaggingChainHasYetToConfirm`.

@@ -402,10 +402,8 @@ TEST(TraitorsReplay, DuringACatchUpGetsNoSteadyWalletRefused) {
   EXPECT_EQ(refused_while_a_traitor_replays_a_backlog(3), 0);
 }
 
-// Two peers have no majority that could tell the network's true rate.
-TEST(KnownIssue, AReplayAtANodeWithTwoOutboundPeersGetsNoWalletRefused) {
-  const int refused = refused_while_a_traitor_replays_a_backlog(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused, 0), "refused");
+TEST(TraitorsReplay, AtANodeWithTwoOutboundPeersGetsNoWalletRefused) {
+  EXPECT_EQ(refused_while_a_traitor_replays_a_backlog(1), 0);
 }
 
 // The payments take 72% of the line. The traitor adds half a line's worth, and has savings for 40 s.

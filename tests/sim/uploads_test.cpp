@@ -1,4 +1,4 @@
-// Whole networks in which some uploads are too thin for what is asked of them.
+// Whole networks in which some lines are too thin for what is asked of them.
 #include <gtest/gtest.h>
 
 #include "tests/sim/small_network.hpp"
@@ -29,6 +29,19 @@ TEST_P(ThinUploads, OfAHomeNodeTakeNoMoreFromItsWalletThanTheyCarry) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, ThinUploads, ::testing::Range(1, 5));
+
+using ThinDownloads = ThinUploads;
+
+TEST_P(ThinDownloads, ThatFreshPaymentsNearlyFillCostAReturningNodeNoPeerAndNoDeadline) {
+  const Result result =
+      run({"network.public=8", "network.home=2", "chain.interval=2", "chain.confirms_after=2",
+           "chain.spread=0.5", "chain.fresh_funds=0", "chain.keys=4", "load.seconds=80", "fault.at=10",
+           "fault.seconds=30", "fault.kind=crash", "fault.among=home", "fault.share=0.5", "slow.0.among=home",
+           "slow.0.share=1", "slow.0.mbit=[1.05, 1.05]"});
+  EXPECT_EQ(result.violations.total(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, ThinDownloads, ::testing::Range(1, 5));
 
 }  // namespace
 }  // namespace larkspur::lab

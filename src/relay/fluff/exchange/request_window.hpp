@@ -17,6 +17,8 @@ class RequestWindow {
   std::size_t room() const {
     return outstanding_ >= size_ ? 0 : std::min(size_ / 2, tuning::kMostInARequest);
   }
+  // Whether late answers have left it next to no room to shrink.
+  bool narrow() const { return size_ <= 2 * tuning::kLeastRequestWindow; }
   void requested(std::size_t ids) { outstanding_ += ids; }
 
   // `queued` is by how much the answer took longer than a round trip.
