@@ -266,7 +266,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [Some payments through Tor kept to too few routes](bug-tor-keys-kept-too-few-routes.md)
 - [A payment through Tor was late if it overtook the block that funds it](bug-tor-overtook-the-funding-block.md)
 - [A lying seed and a round of bad exits chose nearly all of a sender's recipients](bug-two-liars-filled-the-list.md)
-- [Dead addresses keep a node in a tiny network from watching](bug-dead-addresses-stop-watching.md)
+- [Dead addresses kept a node in a tiny network from watching](bug-dead-addresses-stop-watching.md)
 - [Public nodes with fast uploads throttled themselves, and each other](bug-limits-that-spread.md)
 - [A sale that was covered late was not counted](bug-count-behind-a-cap.md)
 - [Expired decoys at a slow node kept two rivals covered](bug-decoys-at-a-slow-node.md)
@@ -281,3 +281,6 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [An older node called a sound folder damaged](bug-format-number.md)
 - [A data folder that the operator had made stayed open to others](bug-folder-mode.md)
 - [The advice for a lost folder hid sales](bug-advice-hid-sales.md)
+- [A home node that returned to a nearly full line dropped honest peers](bug-return-to-a-full-line.md)
+- [A node that had been paused refused the payments that it was checking](bug-refused-after-a-pause.md)
+- [The last checks for late payments and needless refusals](late-checks.md), and a block that the simulator gave too soon

@@ -15,6 +15,6 @@ A payment that was confirmed while the node was away is fetched after its block.
 The first blocks of a chain that starts late are old, so their payments are now asked for at once. At worst, a payment of the newest one comes twice.
 
 **Left open.** A node with no ledger can't tell a funded payment from an unfunded one, so the third promise forbids it to take either. Seed 707743 needs that.
-A node whose peers are all in that state waits too, as in seed 800066. It would have to look for other peers, and that was not built.
+A node whose peers are all in that state waits too, as in seed 800066. Seed 708652 seems to be of that kind: its payments come 0.1 s after the public nodes' chains start. It would have to look for other peers, and that was not built.
 
 **Test.** `LateChain` in tests/watch/vouching_test.cpp, `MissedPayments.AreAskedForAtOnceIfTheChainStartsLate...`, and `SwarmFinding.PaymentsAreInTimeAtANodeWhoseChainStartsLate`.

@@ -1,10 +1,11 @@
 """Open bugs that take minutes to show, or depend on timing. `make test-known-issues` runs them, as root on a quiet machine."""
 
+import subprocess
 import sys
 
 import pytest
 
-from runs import always_fails, run, script, simulate, swarm, usually_fails
+from runs import LAB, ROOT, PromiseBroken, always_fails, run, script, simulate, swarm, usually_fails
 
 
 @always_fails
@@ -28,7 +29,7 @@ def test_a_flood_at_the_seeds_stops_no_new_sender_that_uses_tor():
     script("proxied_sender_blocked_at_seeds")
 
 
-@always_fails
+# Fixed too.
 def test_a_crash_in_a_spike_among_slow_links_makes_no_payment_late():
     simulate("crash-among-slow-links")
 
@@ -42,3 +43,19 @@ def test_a_public_node_on_a_slow_upload_keeps_its_deadlines():
 @always_fails
 def test_a_payment_that_two_first_hops_swallow_is_in_time_though_most_public_nodes_fail():
     swarm("--seed 3690")
+
+
+@usually_fails
+def test_a_home_node_whose_far_peers_lack_bbr_takes_the_peak_on_a_line_that_loses_packets():
+    flags = "--congestion reno --nearest 100 --farthest 140 --homes 1 --seconds 30 --drain 30".split()
+    bench = [sys.executable, "-B", "bench/lossy_links.py", LAB.with_name("larkspur"), *flags]
+    command = ["unshare", "--map-root-user", "--net", *bench]
+    output = subprocess.run(command, cwd=ROOT, capture_output=True, text=True, timeout=600, check=False).stdout
+    slowest = float(output.split()[-2])
+    if slowest > 10:
+        raise PromiseBroken(output)
+
+
+@always_fails
+def test_a_node_that_resumes_in_a_spike_drops_no_honest_peer():
+    simulate("drop-after-a-pause")

@@ -36,10 +36,6 @@ def test_no_payment_is_a_little_late_among_overspenders():
         swarm(f"--shops {flags}")
 
 
-def test_a_node_that_returns_to_a_full_line_keeps_its_peers_and_its_deadlines():
-    simulate("return-to-a-full-line")
-
-
 def test_a_flooder_makes_no_payment_late_on_a_slow_line():
     """Any one of these can pass by luck."""
     for flags in ["--seed 121399", "--shops --seed 707890", "--shops --seed 222414", "--seed 616270"]:
@@ -51,6 +47,6 @@ def test_a_busy_wallet_that_nearly_fills_its_upload_is_neither_refused_nor_late(
     swarm(f"--uploads --seed {seed}")
 
 
-@pytest.mark.parametrize("seed", [7202779, 9210135, 9210242])
+@pytest.mark.parametrize("seed", [708652, 7202779, 9210135, 9210242])
 def test_payments_are_in_time_at_a_node_whose_chain_starts_late_after_other_faults(seed):
     swarm(f"--shops --seed {seed}")
