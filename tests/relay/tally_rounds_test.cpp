@@ -46,6 +46,20 @@ TEST(Tallies, ThousandsThatOnlyAHomeNodeHoldsGetOutAsSoonAsAFewWould) {
   EXPECT_TRUE(star.network.nobody_was_dropped());
 }
 
+TEST(Tallies, APaddedListFromAnOutboundPeerMakesNoBacklogOfFreshPayments) {
+  for (const bool by_repeats : {false, true}) {
+    Star star(listening());
+    TestLink& hostile = star.network.script(star.leaf, kOutbound);
+    answer_from(star.network, hostile);
+    star.network.run(kSettle);
+    const std::size_t size = tuning::kMostUnaskedIds + 1;
+    const std::vector<RawTx> named = by_repeats ? std::vector(size, payment(0)) : payments(0, size);
+    star.network.say(hostile, wire::Inventory{wire::Inventory::Kind::kUnasked, long_ids(hostile, named)});
+    star.network.run(100ms);
+    EXPECT_EQ(std::ranges::count(hostile.out.all<wire::Request>(), true, &wire::Request::backlog), 0);
+  }
+}
+
 TEST(Tallies, AHomeNodeCanBeTheOnlyBridgeBetweenPublicNodes) {
   for (const char* name : {"default", "quick-textbook"}) {
     for (const std::size_t other_public_peers : {0, 8}) {
