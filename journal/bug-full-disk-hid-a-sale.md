@@ -6,6 +6,9 @@
 
 **Cause.** A start on a full disk expires entries as it reads them, and did not show those to the events. It still counted them as delivered, which ruled out a gap.
 
-**Fix.** That start now shows the events each entry that it expires. It costs nothing. A second crash before those events are written can still hide the sale.
+**Fix.** That start now shows the events each entry that it expires. It costs nothing.
 
-**Test.** `ShopEvents.TellOfASaleThatACrashKeptFromThemThoughItExpiresAtAStartOnAFullDisk`.
+A tester of the fix found that a disk with 4 KiB free still hid it: that start expired the sale and could not write its events. So an expired sale that the events don't know no longer rules out a gap.
+If the ledger had recorded its block before the first failure, and the events fail twice, the sale can still be hidden.
+
+**Test.** `ShopEvents.TellOfASaleThatACrashKeptFromThemThoughItExpiresAtAStartOnAFullDisk` and `ShopEvents.GiveAGapForASaleThatAStartOnAFullDiskExpiredAndCouldNotReport`.

@@ -1120,6 +1120,24 @@ TEST(ShopEvents, TellOfASaleThatACrashKeptFromThemThoughItExpiresAtAStartOnAFull
   EXPECT_THAT(life.news(cursor), ElementsAre(kSeen, kExpired));
 }
 
+TEST(ShopEvents, GiveAGapForASaleThatAStartOnAFullDiskExpiredAndCouldNotReport) {
+  FragileFolder folder;
+  Cursor cursor;
+  const Transaction sale = make({.payee = 1});
+  {
+    Life life(folder);
+    life.news(cursor);
+    life.pool.append(sale, false);
+  }
+  folder.set_capacity(1 << 20);
+  folder.create("another program's")->write(0, Bytes(folder.space().available - 4000));
+  Life{folder, 1 << 20, /*started=*/110};
+  folder.remove("another program's");
+  Life life(folder, 1 << 20, /*started=*/110);
+  life.events.missed(1, sale.id());
+  EXPECT_THAT(life.news(cursor), ElementsAre(kGap));
+}
+
 TEST(ShopEvents, TakeBackCoveredWhenThePoolHasLostTheSale) {
   FragileFolder folder;
   Cursor cursor;

@@ -70,6 +70,11 @@ void ShopEvents::appended(const Transaction& transaction) {
   queued(id.fingerprint()).fate = Fate::kOpen;
 }
 
+bool ShopEvents::follows(const Transaction& transaction) const {
+  const auto key = chain_.recipient(transaction.raw());
+  return key && log_.find(*key);
+}
+
 void ShopEvents::confirmed_after_drop(const Transaction& transaction) {
   if (!follows_any()) return;
   const Fingerprint id = transaction.id().fingerprint();

@@ -53,6 +53,7 @@ class ShopEvents final : public PoolListener {
   }
 
   void appended(const Transaction& transaction) override;
+  bool follows(const Transaction& transaction) const override;
   // It is reported like any other sale, and is no gap.
   void confirmed_after_drop(const Transaction& transaction) override;
   void confirmed_without_room(const Transaction& transaction) override;

@@ -22,7 +22,9 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
                listener_->appended(transaction);
              if (age != PoolLog::Age::kLive) {
                const bool lately = transaction.expiry() + ExpiredIds::kMinutesFollowed > minute();
-               expired_.add(transaction.id().fingerprint(), Fate::kOpen, /*delivered=*/lately);
+               // An earlier start may have expired it, and found no room to report it.
+               const bool followed = listener_ != nullptr && listener_->follows(transaction);
+               expired_.add(transaction.id().fingerprint(), Fate::kOpen, /*delivered=*/lately && !followed);
                index_.add_expired(transaction.header());
              } else {
                add(position, transaction, offset, /*backlog=*/false);

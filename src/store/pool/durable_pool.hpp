@@ -28,6 +28,8 @@ class PoolListener {
   virtual ~PoolListener() = default;
 
   virtual void appended(const Transaction& transaction) = 0;
+  // Whether it would have had to report that.
+  virtual bool follows(const Transaction& /*transaction*/) const { return false; }
   // It has been given this fate, or has a new rival.
   virtual void changed(Fingerprint id, Fate fate) = 0;
   // A block has confirmed it, and a peer has brought it, but the pool must not deliver it.
