@@ -16,5 +16,8 @@
 **On every link.** The stranger could spread its 16 MiB over so many links that none held more than the honest one. Now the link that pays gives up a stem of the payer that has the most here, among sixteen of its stems.
 `Embargo.AFloodOnEveryLinkAtOnceCutsNoOtherStemShort` and `Embargo.TheLinkThatHoldsTheMostPays…` test that.
 
-The cost falls on a busy wallet. Its stems go first if it has more under embargo than each of the flood's payers. To cut an ordinary stem short, a flood needs a funded account for each few hundred bytes of the 16 MiB. That is over 30,000 valid payments at once.
+The cost falls on a busy wallet. Its stems go first if it has more under embargo than each of the flood's payers.
+
+**Still open.** A tester of that fix showed that 800 funded accounts are enough, since only the honest link's share of the flood needs a payer for each stem. It also takes nearly all of a node's slots.
+`KnownIssue.AFloodOnEveryLinkWithSomeHundredPayersCutsNoOtherStemShort` shows it. Drawing the victim from other links too has not been tried.
 Passing such stems on with no timer was rejected. They would never be launched, and so would cost their sender nothing.

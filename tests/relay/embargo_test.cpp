@@ -348,6 +348,22 @@ TEST(Embargo, AFloodOnEveryLinkAtOnceCutsNoOtherStemShort) {
   EXPECT_EQ(world.node.pool.count(), 100 + 1000) << "the flood has paid for its room";
 }
 
+// Only the honest link's share of the flood needs a payer for each stem.
+TEST(KnownIssue, AFloodOnEveryLinkWithSomeHundredPayersCutsNoOtherStemShort) {
+  Watched world(listening());
+  std::uint64_t nonce = 10'000;
+  for (std::size_t total = 0; total <= tuning::kSharedStemBytes; total += tuning::kAssuredStemBytes) {
+    TestLink& link = world.network.script(world.node, Direction::kInbound);
+    for (std::size_t bytes = 0; bytes < tuning::kAssuredStemBytes; bytes += layout::kMaxSize)
+      world.network.say(link, wire::Stem{{make({.nonce = ++nonce, .size = layout::kMaxSize})}, 1});
+  }
+  for (std::uint64_t payer = 2; payer < 1000; ++payer)
+    world.network.say(*world.peers[8], wire::Stem{{make({.payer = payer})}, 1});
+  const RawTx another = make({.payer = 1});
+  world.network.say(*world.peers[8], wire::Stem{{another}, 2});
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(world.fluffed(another)), "fluffed");
+}
+
 TEST(Embargo, TheLinkThatHoldsTheMostPaysWithTheFloodAndNotWithTheStemsAmongIt) {
   Watched world(listening());
   std::uint64_t nonce = 10'000;
