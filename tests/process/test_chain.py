@@ -208,7 +208,8 @@ def test_what_a_block_leaves_unaffordable_takes_no_room_and_comes_back_in_place_
     node = network.public(flags=CHAIN)
     node.take_block(1, accounts=[wallet.account(PLENTY)])
     payments = [wallet.pay(nonce=nonce) for nonce in range(3)]
-    RawPeer(node).fluff(payments)
+    peer = RawPeer(node)  # If it hung up at once, the node might never read them.
+    peer.fluff(payments)
     node.wait_holds(payments)
     before = node.get("/v1/pool")["entries"]
     node.take_block(2, accounts=[wallet.account(0)])
