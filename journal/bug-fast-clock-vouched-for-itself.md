@@ -6,6 +6,6 @@
 
 **Cause.** A start deleted whatever had expired before the latest entry could arrive, so that short runs would not fill the disk. But that entry had come under the same wrong clock.
 
-**Fix.** Only an entry from a peer vouches, and only once more than `--pool-mb` is set aside. A node that only runs briefly may keep that much more on disk. The test of such runs now sets that limit to 0.
+**Fix.** Only an entry from a peer vouches, and only once more than `--pool-mb` is set aside. A node that only runs briefly may keep that much more on disk. The test of such runs now sets that limit to 200 bytes.
 
 **Test.** `ExpiredEntries.ComeBackThoughTheNodeTookAPaymentUnderTheFastClockAndRestarted`.

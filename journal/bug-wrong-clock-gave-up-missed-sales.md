@@ -9,3 +9,4 @@
 **Fix.** After a start, peers are asked for five minutes at least. And a clock that is on probation ends no search for good. So after a long absence, a gap for the last blocks before it comes only once peers have been asked.
 
 **Test.** `MissedAfterARestart.AreSoughtThoughTheClockWasHoursBehindWhenTheirBlockCame` and `MissedPayments.AreStillFetchedAfterAFastClockHasCalledThemExpired`.
+A tester of the fix found that a start with an empty pool had no probation. `MissedPayments.AreStillFetchedAfterAStartWithAFastClockAndAnEmptyPool` covers that.

@@ -51,6 +51,19 @@ TEST(MissedPayments, AreStillFetchedAfterAFastClockHasCalledThemExpired) {
   EXPECT_TRUE(network.run_until([&] { return shop.has(paid); }, kReturn));
 }
 
+TEST(MissedPayments, AreStillFetchedAfterAStartWithAFastClockAndAnEmptyPool) {
+  TestNetwork network;
+  const auto paid = payments(0, 3);
+  TestNode& shop = network.add(home());
+  confirm(network, {&shop}, paid);
+  shop.clock_error = 120;
+  network.restart(shop);
+  network.run(7min);
+  shop.clock_error = 0;
+  network.dial(shop, *holders(network, 1, paid)[0]);
+  EXPECT_TRUE(network.run_until([&] { return shop.has(paid); }, kReturn));
+}
+
 TEST(MissedPayments, ComeAfterTheOpenOnes) {
   TestNetwork network;
   const auto paid = payments(0, 100);

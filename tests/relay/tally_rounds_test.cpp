@@ -46,6 +46,31 @@ TEST(Tallies, ThousandsThatOnlyAHomeNodeHoldsGetOutAsSoonAsAFewWould) {
   EXPECT_TRUE(star.network.nobody_was_dropped());
 }
 
+// They catch up from each other. Lists for them all would fill a thin upload for many seconds.
+TEST(Tallies, PeersThatReturnAreNotAllToldOfWhatTheyHaveMissed) {
+  for (const bool restarts : {false, true}) {
+    TestNetwork network;
+    const std::vector<RawTx> all = payments(0, 8000);
+    TestNode& node = network.add(home(), restarts ? all : std::vector<RawTx>{});
+    TestNode& hub = network.add(listening());
+    network.dial(node, hub);
+    network.run(kSettle);
+    for (std::size_t first = 0; first < all.size(); first += 100, network.run(100ms))
+      network.inject(hub, payments(first, 100));
+    network.run(kSettle);
+    ASSERT_TRUE(node.has(all));
+    std::vector<TestLink*> links;
+    while (links.size() < 7) links.push_back(&network.dial(node, network.add(listening())));
+    network.run(1s);
+    std::size_t told = 0;
+    for (const TestLink* link : links) {
+      for (const wire::Inventory& list : link->out.all<wire::Inventory>())
+        told += list.kind == wire::Inventory::Kind::kUnasked ? list.ids.size() : 0;
+    }
+    EXPECT_LE(told, restarts ? tuning::kMostOfferedIds + 2000 : 0);
+  }
+}
+
 TEST(Tallies, APaddedListFromAnOutboundPeerMakesNoBacklogOfFreshPayments) {
   for (const bool by_repeats : {false, true}) {
     Star star(listening());

@@ -372,12 +372,12 @@ TEST(PoolSpace, ExpiryGivesTheDiskBackAndPositionsCarryOn) {
 TEST(PoolSpace, ShortRunsThatOnlySetAsideKeepSeventyMinutesOnDiskAndExpiryThenTakesThose) {
   FragileFolder folder;
   for (Minute now = 100; now < 500; now += 50) {
-    RunningPool node(folder, 2000, SIZE_MAX, /*most_expired=*/0);
+    RunningPool node(folder, 2000, SIZE_MAX, /*most_expired=*/200);
     node.pool.set_aside(now);
     node.pool.append(make({.serial = now, .expiry = now + 20}), false);
   }
   {
-    RunningPool node(folder, 2000, SIZE_MAX, /*most_expired=*/0);
+    RunningPool node(folder, 2000, SIZE_MAX, /*most_expired=*/200);
     node.pool.set_aside(500);
     EXPECT_TRUE(node.pool.bring_back(0));
     EXPECT_EQ(node.pool.count(), 2U);

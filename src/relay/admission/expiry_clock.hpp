@@ -10,6 +10,7 @@
 // By the end of the probation, all that the pool held before it has really expired.
 #pragma once
 
+#include <algorithm>
 #include <utility>
 
 #include "larkspur/protocol/time.hpp"
@@ -24,10 +25,13 @@ class ExpiryClock {
       : minute_(now.minute),
         followed_at_(now.time),
         probation_(probation),
-        trusted_from_(pool_is_empty ? now.time : now.time + probation) {}
+        trusted_from_(pool_is_empty ? now.time : now.time + probation),
+        started_at_(now.time) {}
 
   Minute minute() const { return minute_; }
   bool on_probation(Time now) const { return now < trusted_from_; }
+  // The same, for what can be lost even beside an empty pool.
+  bool may_be_ahead(Time now) const { return now < std::max(trusted_from_, started_at_ + probation_); }
 
   // Returns whether the minute has changed.
   bool follow(Now now) {
@@ -44,6 +48,7 @@ class ExpiryClock {
   Time followed_at_;
   Duration probation_;
   Time trusted_from_;
+  Time started_at_;
   Time leapt_at_ = kNever;
 };
 

@@ -20,6 +20,8 @@
 // A hint takes many seconds to work, since a home node lists its pool slowly. So *rare* entries are named
 // all the same: fresh ones that two sources lack, and that no more are known to hold. An echo leaves those.
 // Whose they are plays no part, or a spy could claim to lack everything, and be told our own.
+// Peers that have been away lack much too, and catch up by themselves. So a whole round names only what an
+// echo may have left before our own start, and all such lists together keep within what the line carries.
 //
 // Inbound peers check us, so we check one only if it hints that we should, and after our outbound peers.
 // A round costs 48 KiB for the tally, 16 KiB for a page, and 192 KiB for an inbound peer's doubtful entries.
@@ -66,6 +68,8 @@ class TallyChecker {
   bool advance(Now now, PeerId peer);
   // Call several times a second. Once it has done one step's work, it leaves inbound peers to their lanes.
   void review(Now now);
+  // Call at each review, with the bytes a second that the node has lately sent.
+  void follow_upload(double rate);
   void prefetch(PeerId peer) const { peers_.prefetch(peer); }
 
   // The sources of which the node holds all that they held at this time, or at a later one.
@@ -181,7 +185,9 @@ class TallyChecker {
   Fetcher& fetcher_;
   PerPeer<Peer> peers_;
   std::uint64_t salt_;
-  Duration phase_;  // so that nodes don't all ask at the same moments
+  Position started_with_;                          // the pool's end
+  double rare_allowed_ = tuning::kMostOfferedIds;  // ids
+  Duration phase_;                                 // so that nodes don't all ask at the same moments
   Time evidence_from_ = kLongAgo;
   Time hinted_at_ = kLongAgo;  // before a round was over
   Time resync_from_ = kLongAgo;
