@@ -47,6 +47,14 @@ class TallyChecker {
   void disconnected(PeerId peer) { peers_.reset(peer); }
   // Makes the next round with this peer a whole one, as soon as we can afford that.
   void resync(Time now, PeerId peer);
+  // The same, at its own suggestion.
+  void hinted(Time now, PeerId peer) {
+    peers_[peer].hinted_at = now;
+    resync(now, peer);
+  }
+  bool has_just_hinted(Time now, PeerId peer) const {
+    return peers_[peer].hinted_at > now - tuning::kDeadAfter;
+  }
   // The pool has had no room for what this peer holds. We are not level with it before the next whole round.
   void found_no_room(Time now, PeerId peer);
   // It has asked for so many payments in vain that it won't soon ask for each again. So from now on it is
@@ -148,6 +156,7 @@ class TallyChecker {
     bool has_many_gaps = false;
     Time due = kNever;           // the next round, or the end of the grace
     Time resync_since = kNever;  // a whole round has been wanted since then
+    Time hinted_at = kLongAgo;
     Time asked_at = kLongAgo;
     bool found_no_room = false;   // since the last whole round began
     Time level_at = kLongAgo;     // we hold all that it held then
