@@ -59,9 +59,10 @@ TEST(OwnPayments, OnePeersWordAddsALittleToTheWaitAndBetterSignsMakeItOutlastThe
                            : sign == kOneWord ? tuning::kWaitForWitness
                                               : 0s;
     const Duration waited = wait_for_second_attempt(world, kSecret);
-    EXPECT_GE(waited, tuning::kOriginEmbargo + added);
     const Duration unknown_trip = hop.open ? 0ms : 350ms;
-    EXPECT_LE(waited, tuning::kOriginEmbargo + added + unknown_trip + wait_for_hops(listening()) + kSlack);
+    const Duration expected = tuning::kOriginEmbargo + added + unknown_trip + wait_for_hops(listening());
+    EXPECT_GE(waited, expected);
+    EXPECT_LE(waited, expected + kSlack);
   }
   EXPECT_GE(tuning::kOriginEmbargo + tuning::kOriginPatience, tuning::kTallyPeriod + tuning::kGrace);
 }
