@@ -268,6 +268,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A lying seed and a round of bad exits chose nearly all of a sender's recipients](bug-two-liars-filled-the-list.md)
 - [Dead addresses kept a node in a tiny network from watching](bug-dead-addresses-stop-watching.md)
 - [Public nodes with fast uploads throttled themselves, and each other](bug-limits-that-spread.md)
+- [A longer route made a thin public node flood its line again](bug-distance-lifted-a-limit.md)
 - [A sale that was covered late was not counted](bug-count-behind-a-cap.md)
 - [Expired decoys at a slow node kept two rivals covered](bug-decoys-at-a-slow-node.md)
 - [One hostile peer could silence a doubt from far away](bug-far-doubt-paused.md)

@@ -99,6 +99,24 @@ TEST(PublicUpload, ThatIsFastDropsNoStemAfterItsPeersWereLateForAWhile) {
   }
 }
 
+// Its limit is what keeps the delay steady.
+TEST(PublicUpload, ThatIsThinIsBackedUpNoMoreOftenWhenItsRoutesHaveGrownLonger) {
+  const auto time_backed_up = [](Duration farther) {
+    Served world(125'000, 16);
+    const auto held = world.star.load(10s);
+    for (TestLink* stranger : world.strangers) world.star.network.say(*stranger, request_for(held));
+    world.subscribe({.push = wire::kAllSlices});
+    world.star.load(15s, 100);
+    for (TestLink* link : world.star.feeds) link->out.latency = link->back.latency += farther;
+    Duration time{};
+    for (int step = 0; step < 400; ++step, world.star.load(100ms, 100))
+      time += world.line.free_at - world.star.network.time() >= tuning::kBackedUp ? 100ms : 0ms;
+    return time;
+  };
+  const Duration when_near = time_backed_up(0ms);
+  for (const Duration farther : {300ms, 450ms}) EXPECT_LE(time_backed_up(farther), when_near);
+}
+
 TEST(PublicUpload, ThatAStrangerSwampsWithStemsStillRelaysThoseOfAQuietSender) {
   Served world(125'000, 4);
   world.stem(450, 8s);

@@ -113,20 +113,14 @@ void Upload::shed(Time now) {
 void Upload::follow_distance(Time now) {
   distance_ = backed_up() ? std::min(distance_, trip()) : Duration{};
   const bool sends_less = limit_ || (now < sheds_until_ && !delayed_by(tuning::kSlowLink));
-  if (!sends_less || !backed_up() || blocked() || trip() >= tuning::kMostStretch ||
+  if (!sends_less || !backed_up() || !too_late() || blocked() || trip() >= tuning::kMostStretch ||
       std::chrono::abs(trip() - steady_trip_) > tuning::kLongestQueue) {
     steady_trip_ = trip();
     steady_since_ = now;
   } else if (steady_since_ < now - settings_.tally_period - 2 * trip()) {
     distance_ = trip();
     sheds_until_ = now;
-    lift();
   }
-}
-
-void Upload::lift() {
-  limit_.reset();
-  pace_ = {};
 }
 
 void Upload::adjust(Time now) {
@@ -135,14 +129,16 @@ void Upload::adjust(Time now) {
   if (in_the_way) shed(now);
   const bool long_queue = delayed_by(tuning::kSlowLink) || (backed_up() && blocked());
   if (long_queue && pace_.exceeds(now, tuning::kSlowLink)) swamped_until_ = now + tuning::kLeastShedding;
-  if (backed_up() || queueing_ > 2 * tuning::kLongestQueue) {
+  if (too_late()) {
     limit_->backed_up_at = now;
     limit_->rate = std::clamp(limit_->rate * tuning::kLimitFall, limit_->capacity / 4, limit_->capacity);
-  } else if (in_the_way && queueing_ < tuning::kLongestQueue) {
+  } else if (in_the_way && own_queue() < tuning::kLongestQueue) {
     limit_->rate *= tuning::kLimitRise;
     if (now - limit_->backed_up_at > tuning::kLeastShedding) limit_->rate = std::max(limit_->rate, rate());
   }
-  if (limit_->rate >= 4 * limit_->capacity || now - limit_->backed_up_at >= tuning::kLimitKept) lift();
+  if (limit_->rate < 4 * limit_->capacity && now - limit_->backed_up_at < tuning::kLimitKept) return;
+  limit_.reset();
+  pace_ = {};
 }
 
 void Upload::review(Time now) {

@@ -16,7 +16,8 @@
 //
 // Late answers may have another cause: a longer route, busy peers, or a flood on the download. So the limit
 // is never below what the node sends without a queue. And a delay that stays the same while the node sends
-// less is taken for *distance*. The remedies then end, and only a longer delay counts.
+// less is taken for *distance*, and only a longer delay counts from then on. A limit stays, and rises step by
+// step: it may be all that keeps a queue away.
 //
 // A limit makes the node's own answers late. Its peers must not take that for a queue of their own, or limits
 // would spread and keep each other in force. So ordinary tallies never wait, and a limit goes by those.
@@ -71,6 +72,11 @@ class Upload {
   bool backed_up() const {
     return queueing_ >= tuning::kBackedUp || links_.usual_round_trip() >= tuning::kSlowLink;
   }
+  Duration own_queue() const { return distance_ == Duration{} ? queueing_ : trip() - distance_; }
+  // Whether a limit must fall.
+  bool too_late() const {
+    return (distance_ == Duration{} && backed_up()) || own_queue() > 2 * tuning::kLongestQueue;
+  }
   Duration queueing_of_tallies(Time now) const;
   bool blocked() const { return 2 * blocked_lately_ > sent_lately_; }
   bool seems_full(Time now, Time asked_since = kLongAgo) const;
@@ -81,7 +87,6 @@ class Upload {
   void look_for_queues(Time now, Duration elapsed);
   void shed(Time now);
   void adjust(Time now);
-  void lift();
   bool any_waits() const { return !waiting_[0].empty() || !waiting_[1].empty(); }
 
   const Settings& settings_;
