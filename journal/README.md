@@ -260,6 +260,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [The archive slowed a start, and let repeats take too much](bug-faults-of-the-archive.md)
 - [A withholder kept a node from asking its inbound peers](bug-inbound-peers-never-asked.md)
 - [A new link was offered a payment twice](bug-offered-twice.md)
+- [A sender with a closed pool did not send again to a peer that had lost its disk](bug-word-outlived-its-link.md)
 - [A short partition made a public node throttle itself](bug-outage-taken-for-a-queue.md)
 - [Retries and probes kept a slow Tor clogged for ever](bug-retries-kept-a-slow-tor-clogged.md)
 - [A Tor that was merely slow was taken for a queue](bug-slow-tor-taken-for-a-queue.md)

@@ -111,6 +111,29 @@ TEST(OwnPayments, AnOwnPaymentInADroppedRangeIsNotStemmedAgainOnceEveryPeerHolds
   EXPECT_EQ(stems, 0);
 }
 
+TEST(OwnPayments, AnOwnPaymentInADroppedRangeIsSentAgainToAnOnlyPeerThatHasLostItsDisk) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  network.settle(node, funding(2, 2000));
+  network.inject(node, {spend(2, 0), spend(2, 2)});
+  network.settle(node, funding(2, 0));
+  for (const Position position : {0, 1}) node.pool.drop(position);
+  node.outbox.emplace(spend(2, 1).id(), Transaction::checked_earlier(spend(2, 1)));
+  network.restart(node);
+  network.settle(node, funding(2, 2000));
+  for (int life = 0; life < 2; ++life) {
+    TestNode& peer = network.add(chained());
+    peer.address = AddressKey{99};
+    network.settle(peer, funding(2, 2000));
+    TestLink& link = network.dial(node, peer);
+    network.run(30s);
+    EXPECT_TRUE(peer.has(spend(2, 1))) << life;
+    ASSERT_FALSE(node.has(spend(2, 1)));
+    network.hang_up(link);
+    network.run(1s);
+  }
+}
+
 TEST_F(SetAside, IsForgottenTwoMinutesAfterItHasExpired) {
   network.settle(node, funding(2, 1000));
   network.inject(node, {make({.expiry = kToday + 1, .payer = 2, .fee = 300})});
