@@ -241,6 +241,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A disk that lost the outbox's last write lost payments in silence](bug-lost-last-batch.md)
 - [A clock that stayed ahead closed the pool for an hour](bug-fast-clock-closed-the-pool.md)
 - [A repair of the pool trusted the clock, and overlooked lost segments](bug-repair-trusted-the-clock.md)
+- [One block under a fast clock kept all later ones on disk](bug-block-from-the-future.md)
 - [After a restart, a pool refused spends that it had never held](bug-dropped-ids-forgotten.md)
 - [An exception in a timer ended the process](bug-exception-in-a-timer.md)
 - [The judge excused more than the promises do](bug-judge-excused-too-much.md)

@@ -204,6 +204,19 @@ TEST_F(SmallLedger, HoursOfBlocksNeedNoMoreMemoryOrDiskThanTheFirstTwo) {
   EXPECT_EQ(most_strays[2], most_strays[0]);
 }
 
+TEST_F(SmallLedger, OneBlockUnderAClockThatIsFarAheadKeepsNoLaterOnesForLonger) {
+  const auto confirmed_at = [](Minute minute) { return TxId::of(bytes_of(minute)); };
+  for (Minute minute = 0; minute < 240; ++minute) {
+    node->wall_ms = (minute == 10 ? 1'000'000 : minute) * kMinuteMs;
+    node->pool.expire(minute);
+    ASSERT_TRUE(node->take({minute + 1, {confirmed_at(minute)}}));
+    EXPECT_TRUE(node->ledger.confirmed(confirmed_at(minute - std::min(minute, DurableLedger::kKeptMinutes))));
+    if (minute == 50) restart();
+  }
+  EXPECT_GT(node->ledger.oldest_kept(), 120U);
+  EXPECT_LT(node->ledger.strays(), 100U);
+}
+
 TEST(Strays, BeyondTheirLimitAreForgottenButForTheNodesOwn) {
   FragileFolder folder;
   Alarm alarm([] {});

@@ -129,7 +129,8 @@ void DurableLedger::count_in_last_generation(const BlockRecord& record) {
   Generation& last = generations_.back();
   last.last_height = record.height;
   last.size += record.confirmed.size() + record.earlier.size() + record.later.size();
-  last.kept_through = std::max(last.kept_through, record.written_at + kKeptMinutes);
+  last.opened_at = std::min(last.opened_at, record.written_at);
+  last.written_at = std::max(last.written_at, record.written_at);
   for (const Confirmation& one : record.confirmed)
     last.kept_through = std::max(last.kept_through, one.expiry);
   for (const FateRecord& one : record.later) last.kept_through = std::max(last.kept_through, one.expiry);
@@ -332,16 +333,24 @@ void DurableLedger::write(BlockRecord record, const Block* block) {
                    .count = skips ? &incoming_count_ : nullptr});
 }
 
+bool DurableLedger::is_old(std::size_t index, Minute minute) const {
+  const Generation& generation = generations_[index];
+  if (generation.kept_through >= minute) return false;
+  if (generation.written_at <= pool_.minute()) return generation.written_at + kKeptMinutes < minute;
+  Minute age = 0;
+  for (std::size_t later = index + 2; later < generations_.size(); ++later) {
+    if (generations_[later].opened_at >= generations_[later - 1].opened_at + kGenerationMinutes)
+      age += kGenerationMinutes;
+  }
+  return age > kKeptMinutes;
+}
+
 void DurableLedger::drop_old_generations() {
-  const auto is_old = [&](const Generation& generation) {
-    return generation.kept_through < pool_.final_minute();
-  };
   const auto& blocks = recent_.all();
   const std::uint64_t needed =
       blocks.size() < kLeastDepth ? head_.first_generation : blocks[blocks.size() - kLeastDepth].generation;
-  while (
-      generations_.size() >= kMostGenerations ||
-      (head_.first_generation < needed && generations_.front().kept_through < pool_.synced_final_minute())) {
+  while (generations_.size() >= kMostGenerations ||
+         (head_.first_generation < needed && is_old(0, pool_.synced_final_minute()))) {
     if (stray_limit_.lowest_unread() <= generations_.front().last_height) break;
     generations_.pop_front();
     lost_.erase(head_.first_generation);
@@ -349,10 +358,8 @@ void DurableLedger::drop_old_generations() {
   }
   forget_incomplete(incomplete_.begin(), incomplete_.lower_bound(oldest_kept().value_or(0)));
   spare_.erase(spare_.begin(), spare_.lower_bound(oldest_kept().value_or(0)));
-  for (Generation& generation : generations_) {
-    if (!is_old(generation)) break;
-    generation.strays.clear();
-  }
+  for (std::size_t index = 0; index < generations_.size() && is_old(index, pool_.final_minute()); ++index)
+    generations_[index].strays.clear();
 }
 
 void DurableLedger::limit_strays() {

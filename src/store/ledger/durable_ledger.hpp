@@ -14,6 +14,9 @@
 // `kMostGenerations` makes the oldest go sooner, and those payments are then stopped by their senders'
 // accounts alone. The first spares the node's own payments, which would otherwise look replaced.
 //
+// A record may be dated ahead of the clock, and either may be wrong. The age of its generation is then
+// counted in the later ones that the clock has filled. No single leap can make it seem old.
+//
 // A snapshot is *incomplete* if its accounts show more spends than it lists new ids. Any payment whose nonce
 // it spends may then be one that it left out. Those accounts take up to 150 bytes each, as long as its
 // generation.
@@ -145,8 +148,9 @@ class DurableLedger final : public Ledger {
 
  private:
   struct Generation {
-    Minute opened_at = 0;
-    Minute kept_through = 0;
+    Minute opened_at = 0;     // the earliest minute of its records
+    Minute written_at = 0;    // and the latest
+    Minute kept_through = 0;  // for the payments that they name
     std::size_t size = 0;
     std::uint64_t last_height = 0;
     ShardedMap<Fingerprint, std::uint64_t, SaltedHasher> strays;  // with their heights
@@ -183,6 +187,8 @@ class DurableLedger final : public Ledger {
   void write(BlockRecord record, const Block* block);
   // Returns its height, or 0 if it was no stray.
   std::uint64_t erase_stray(Fingerprint id);
+  // Whether nothing in the generation at this index matters once `minute` has come.
+  bool is_old(std::size_t index, Minute minute) const;
   void drop_old_generations();
   void forget_latecomers();
   void limit_strays();
