@@ -259,6 +259,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [Peers' clocks kept an honest sale's count at 0](bug-peers-clocks-stop-a-count.md)
 - [Payments were late at a node whose chain's software started late](bug-late-chain.md)
 - [The archive slowed a start, and let repeats take too much](bug-faults-of-the-archive.md)
+- [A slow disk refused wallets once a minute](bug-slow-change-of-archive-files.md)
 - [A withholder kept a node from asking its inbound peers](bug-inbound-peers-never-asked.md)
 - [A new link was offered a payment twice](bug-offered-twice.md)
 - [A sender with a closed pool did not send again to a peer that had lost its disk](bug-word-outlived-its-link.md)

@@ -53,12 +53,13 @@ void Archive::recover(Minute of_no_use, const std::function<void(const Copy&)>& 
   for (const std::string& name : folder_.list()) {
     const auto file = kCopiesName.number_in(name);
     const auto clock = kRunningTimeName.number_in(name);
-    if (file && name == kCopiesName.of(*file)) {
+    if (file) {
+      if (name != kCopiesName.of(*file) && !RecordFile::adopt_draft(folder_, kCopiesName.of(*file))) continue;
       files_[*file] = 0;
       ran_before_ = std::max(ran_before_, *file + 1);
     } else if (clock && !clock_ && name == kRunningTimeName.of(*clock)) {
       clock_ = clock;
-    } else if (file || clock) {
+    } else if (clock) {
       folder_.remove(name);
     }
   }
@@ -197,7 +198,7 @@ void Archive::run() {
         added += std::holds_alternative<Add>(job) ? 1 : 0;
       }
       if (added == 0) continue;
-      if (file_) file_->sync();
+      sync();
       synced_ += added;
       wake_();
       std::this_thread::sleep_until(next_commit);
@@ -205,18 +206,27 @@ void Archive::run() {
   } catch (const DiskError& error) {
     alarm_.raise(error.what());
   }
+  if (sealed_.valid()) sealed_.wait();
   const std::lock_guard lock(mutex_);
   stopping_ = true;
   changed_.notify_all();
 }
 
+void Archive::sync() {
+  if (file_) file_->sync_at_once();
+  if (sealed_.valid()) sealed_.get();
+}
+
 void Archive::perform(const Add& add) {
   if (!file_ || file_number_ != add.file) {
+    if (sealed_.valid()) sealed_.get();
     if (file_) {
       // The seal vouches that all before it is synced. Its own loss costs only a slower start.
-      file_->sync();
-      file_->add(bytes_of(kSeal), bytes_of(file_expiry_));
-      file_->write();
+      sealed_ = std::async([file = *std::exchange(file_, std::nullopt), expiry = file_expiry_]() mutable {
+        file.sync_at_once();
+        file.add(bytes_of(kSeal), bytes_of(expiry));
+        file.write();
+      });
     }
     file_ = RecordFile::draft(folder_, kCopiesName.of(add.file));
     file_number_ = add.file;
@@ -227,15 +237,16 @@ void Archive::perform(const Add& add) {
 }
 
 void Archive::perform(Remove file) {
+  if (sealed_.valid()) sealed_.get();
   if (file_ && Remove{file_number_} == file) {
-    file_->sync();
+    sync();
     file_.reset();  // a deleted file keeps its space for as long as it is open
   }
   folder_.remove(kCopiesName.of(static_cast<Number>(file)));
 }
 
 void Archive::perform(Read file) {
-  if (file_) file_->sync();
+  sync();
   std::vector<Copy> copies;
   const auto number = static_cast<Number>(file);
   if (const auto opened = folder_.open(kCopiesName.of(number)))

@@ -11,9 +11,14 @@
 // When a file is followed by another, it is *sealed* with its latest expiry. A start then need not read it,
 // if nobody has a use for its copies. Those may be many times what the pool holds.
 //
+// Wallets wait for each change of files. So the old file, the new one and its name are synced at the same
+// time.
+//
 // A thread of its own does all that follows the start. Memory holds a few bytes for each file, and one file
 // that is being read back. A damaged file costs only the copies that can't be read.
 #pragma once
+
+#include <future>
 
 #include "store/outbox.hpp"
 
@@ -70,6 +75,7 @@ class Archive {
   void enqueue(Job job);
   void read_next();
   void run();
+  void sync();
   void perform(const Add& add);
   void perform(Remove file);
   void perform(Read file);
@@ -94,7 +100,8 @@ class Archive {
   // The thread's alone.
   std::optional<RecordFile> file_;
   Number file_number_ = 0;
-  Minute file_expiry_ = 0;  // the latest
+  Minute file_expiry_ = 0;    // the latest
+  std::future<void> sealed_;  // the file before it
   std::optional<Number> clock_;
 
   std::atomic<std::uint64_t> synced_ = 0;

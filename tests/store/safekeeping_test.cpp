@@ -373,6 +373,67 @@ TEST(Safekeeping, AStartReturnsWhatAnEarlierFastClockTookFromFilesThatAreSealed)
   EXPECT_TRUE(KeepingNode(folder, false, true, /*started_at=*/99).holds(kOwn));
 }
 
+Archive archive_in(Folder& folder, Alarm& alarm, const Time& time, std::set<TxId>& found) {
+  return {larkspur_chain(),
+          folder,
+          alarm,
+          [] {},
+          [&time] { return time; },
+          0,
+          [&found](const Archive::Copy& copy) { found.insert(copy.transaction.id()); }};
+}
+
+// In a row, they would outlast a wallet's second on a slow disk.
+TEST(Archive, SyncsANewFileAndItsNameAtTheSameTime) {
+  FragileFolder folder;
+  Alarm alarm([] {});
+  std::set<TxId> found;
+  Time time;
+  Archive archive = archive_in(folder, alarm, time, found);
+  for (std::uint64_t serial = 1; serial <= 2; ++serial, time += Archive::kFilePeriod) {
+    folder.hold_syncs(true);
+    const std::size_t before = folder.syncs();
+    archive.add({make({serial})});
+    EXPECT_TRUE(eventually([&] { return folder.syncs() > before; }));
+    EXPECT_EQ(archive.synced(), serial - 1);
+    folder.hold_syncs(false);
+    archive.flush();
+    EXPECT_EQ(archive.synced(), serial);
+    EXPECT_EQ(folder.syncs(), before + 2);
+  }
+}
+
+TEST(Archive, WhereverItFailsBetweenFilesNoSyncedCopyIsLostAndNothingSeemsDamaged) {
+  for (std::size_t run = 0; run < 400; ++run) {
+    FragileFolder folder;
+    std::mt19937_64 random(run);
+    std::set<TxId> found;
+    Time time;
+    std::uint64_t synced = 0;
+    {
+      Alarm alarm([] {});
+      Archive archive = archive_in(folder, alarm, time, found);
+      folder.fail_after(run % 40, random() % 2 == 0);
+      for (std::uint64_t serial = 0; serial < 6; ++serial) {
+        time += random() % 2 * Archive::kFilePeriod;
+        archive.add({make({serial})});
+        if (random() % 2 == 0) archive.flush();
+      }
+      archive.flush();
+      synced = archive.synced();
+    }
+    folder.repair();
+    for (int life = 0; life < 2; ++life) {
+      if (life > 0 || random() % 2 == 0) folder.lose_power(random);
+      Alarm alarm([] {});
+      found.clear();
+      ASSERT_EQ(archive_in(folder, alarm, time, found).loss(), std::nullopt) << run;
+      for (std::uint64_t serial = 0; serial < synced; ++serial)
+        ASSERT_TRUE(found.contains(make({serial}).id())) << run;
+    }
+  }
+}
+
 TEST(Safekeeping, AnOutboxFromBeforeTheArchiveLosesNeitherItsClaimsNorItsReserve) {
   FragileFolder folder;
   KeepingNode(folder).pool.append(kOwn, false);

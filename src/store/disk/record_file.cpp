@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include <future>
 #include <utility>
 
 namespace larkspur::store {
@@ -88,6 +89,22 @@ RecordFile RecordFile::draft(Folder& folder, const std::string& name) {
   file.is_draft_ = true;
   file.unwritten_.resize(kHeaderSize);
   return file;
+}
+
+bool RecordFile::adopt_draft(Folder& folder, const std::string& name) {
+  const auto file = folder.open(draft_name(name));
+  const Bytes contents = file ? file->read(0, file->size()) : Bytes();
+  const std::uint64_t stamp = stamp_of(name);
+  if (folder.open(name) ||
+      std::max(marked_length(contents, 0, stamp), marked_length(contents, 1, stamp)) == 0) {
+    folder.remove(draft_name(name));
+    return false;
+  }
+  file->write(0, contents);  // since it may be in the page cache only
+  file->sync();
+  folder.rename(draft_name(name), name);
+  folder.sync();
+  return true;
 }
 
 std::optional<RecordFile> RecordFile::recover(Folder& folder, const std::string& name, const Visitor& visit) {
@@ -227,11 +244,8 @@ void RecordFile::sync() {
     // Nobody reads a draft, so its marks may run ahead of its sync.
     for (const std::size_t which : {0, 1}) write_mark(which, written_);
     file_->sync();
-    folder_->rename(draft_name(name_), name_);
+    take_name();
     folder_->sync();
-    file_ = folder_->open(name_);  // so that errors name it rightly
-    if (!file_) throw Damage(name_, "it has vanished");
-    is_draft_ = false;
   } else {
     if (std::exchange(newer_mark_in_doubt_, false)) write_mark(older_mark_ ^ 1, synced_);
     file_->sync();
@@ -240,6 +254,24 @@ void RecordFile::sync() {
     mark_is_synced_ = false;
   }
   synced_ = written_;
+}
+
+void RecordFile::sync_at_once() {
+  if (!is_draft_) return sync();
+  write();
+  for (const std::size_t which : {0, 1}) write_mark(which, kHeaderSize);
+  std::future<void> listed = std::async([this] { folder_->sync(); });
+  is_draft_ = false;
+  sync();
+  listed.get();
+  take_name();
+}
+
+void RecordFile::take_name() {
+  folder_->rename(draft_name(name_), name_);
+  file_ = folder_->open(name_);  // so that errors name it rightly
+  if (!file_) throw Damage(name_, "it has vanished");
+  is_draft_ = false;
 }
 
 void RecordFile::sync_mark() {

@@ -46,6 +46,9 @@ class RecordFile {
 
   // A new file, which takes the place of `name` at its first `sync`: all at once, or not at all.
   static RecordFile draft(Folder& folder, const std::string& name);
+  // Gives `name` the draft that a crash has left, if `sync_at_once` may have returned. Otherwise it removes
+  // the draft, and returns false.
+  static bool adopt_draft(Folder& folder, const std::string& name);
   // Visits every record. On return they are all synced. Nothing if there is no such file.
   static std::optional<RecordFile> recover(Folder& folder, const std::string& name, const Visitor& visit);
   // Visits every record that is intact, wherever it lies, and changes nothing. `lost` is called at each
@@ -68,6 +71,9 @@ class RecordFile {
   void add(ByteView head, ByteView body);
   void write();
   void sync();
+  // The same, but a draft takes the time of one sync and not of two. It must replace no other file, and a
+  // crash may leave it a draft.
+  void sync_at_once();
   // Makes the mark of the last sync durable, so that damage to its records can't pass for a torn tail.
   void sync_mark();
   bool mark_is_synced() const { return mark_is_synced_; }
@@ -75,6 +81,7 @@ class RecordFile {
 
  private:
   RecordFile(Folder& folder, const std::string& name, std::unique_ptr<File> file);
+  void take_name();
   void write_mark(std::size_t which, std::uint64_t length);
 
   Folder* folder_;

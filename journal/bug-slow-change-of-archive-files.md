@@ -1,0 +1,17 @@
+# A slow disk refused wallets once a minute
+
+**Found by.** A tester of a fix.
+
+**How it showed.** Each sync took 0.3 s, and wallets sent 20 payments a second. Once a minute, 13 in a row were told `queue-full`. The rest were acknowledged in time.
+
+**Cause.** The archive begins a new file every minute. It synced the old file, then the new one, and then the folder. With the sync that was under way, a wallet waited for four. It is refused after 0.85 s.
+
+**Fix.** The three syncs run at the same time. The new file is renamed afterwards, and nobody waits for that to reach the disk.
+So a crash may leave acknowledged copies in a draft, and a start now keeps any draft that has a header.
+
+The cost is two short-lived threads a minute. A disk that does its syncs strictly in turn gains nothing.
+
+**What is left.** A rewrite of the outbox, after each megabyte of payments, still takes two syncs in a row. It replaces a file, so the folder can't be synced before the new one is.
+A cure would have to write to both files for a while, which was not tried. A few wallets are refused then, if a sync takes over 0.28 s.
+
+**Test.** The suite `Archive`. `KnownIssue.ARewriteOfTheOutbox…` shows what is left.
