@@ -13,4 +13,8 @@ The distance grows only by a delay that a falling limit did not shorten, so it c
 
 The cost is that a limit which was set by mistake takes up to half a minute to go.
 
+**What is left.** When such a node's upload suddenly shrinks, the first sign of a queue takes 3 s or more to come. Its payments of those seconds were late in two runs of three, and took up to 15 s.
+A node that was far from the start had the same fault before the earlier fix. Taking any late answer for the first sign, and not only a tally, was tried. It was no sooner, and both runs were late.
+
 **Test.** `PublicUpload.ThatIsThinIsBackedUpNoMoreOften…`. Without the fix the line is backed up for 18 s of 40, against 7 s with near peers.
+`test_a_distant_public_node…` in tests/known_issues/slow.py shows what is left.

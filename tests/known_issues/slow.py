@@ -39,6 +39,11 @@ def test_a_public_node_on_a_slow_upload_keeps_its_deadlines():
     run([sys.executable, "-B", "tests/soak/soak.py", "uploads", "9401"], "BUG")
 
 
+@usually_fails
+def test_a_distant_public_node_whose_upload_shrinks_keeps_its_deadlines():
+    script("far_line_turns_thin")
+
+
 # It is quick, but only 0.13 s late, so any change to the relay may tip it.
 @always_fails
 def test_a_payment_that_two_first_hops_swallow_is_in_time_though_most_public_nodes_fail():
