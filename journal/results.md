@@ -5,7 +5,7 @@ The next section is from the last round of fixes, and so are the rows of [the tw
 
 ## After the last round of fixes
 
-These are one run each, with seed 12001, at `78212d7`. None broke a promise. Later commits were not measured at full size.
+These are one run each, with seed 12001, at `78212d7`. None broke a promise. Later commits were not measured at full size, and spike and active-home were not run again to the end.
 The earlier figures are the worst of up to five seeds, so a small difference means nothing.
 
 | scenario | before | now | named, before | now |
@@ -19,6 +19,7 @@ The earlier figures are the worst of up to five seeds, so a small difference mea
 | busy-public | 0.61 / 1.08 / 2.11 | 0.72 / 2.00 / 4.80 | 13.9% | 12.2% |
 | busy-public-churn | 0.61 / 1.07 / 2.11 | 0.72 / 2.00 / 4.79 | 13.8% | 12.3% |
 | active-public | 1.23 / 2.76 / 6.27 | 1.32 / 3.14 / 7.66 | 19.9% | 15.6% |
+| tor, where *named* is of those who use Tor | 2.27 / 4.62 / 8.38 | 2.27 / 4.76 / 8.49 | 1.1% | 0.4% |
 
 The fixes cost next to nothing on an ordinary day. Where nodes swallow stems, they add 0.5 to 1.3 s at p99, except for busy home wallets. That is to be expected of [a longer stem](bug-restarts-name-senders.md) and [more patience](bug-impatient-public-sender.md) for public senders.
 So black-holes now misses its targets of 1.8 s at p99 and 2.6 s at most. So does dropping-spies with its 2.7 and 4.8 s, and hostile with its 2.6 s at p99.
@@ -130,7 +131,7 @@ There a home node's overhead fell from 27% to 5%, since it no longer carries ste
 ## Every scenario
 
 For the scenarios [above](#after-the-last-round-of-fixes), the rows of the default design are seed 12001 at `78212d7`: `make figures FLAGS="--seed 12001 normal.default"`, and so on.
-The others are the worst of their seeds from 7001 on, at `94011b0`. There are five for tor, four for small, one for spike and active-home, and three for the rest.
+The others are the worst of their seeds from 7001 on, at `94011b0`. There are four for small, one for spike and active-home, and three for the rest.
 The two baselines are one seed each at `f8a4074`, and their overhead is at the socket.
 With skewed load (spike) a few busy senders decide the hit rates, and the promise is not judged.
 
@@ -154,7 +155,7 @@ With skewed load (spike) a few busy senders decide the hit rates, and the promis
 | active-home | default | 1.15 / 2.42 / 4.89 | -1.2% / 14.3% | 34.3% | 2.23 | none |
 | active-public | default | 1.32 / 3.14 / 7.66 | -1.4% / 14.2% | 33.9% | 3.54 | none |
 | repeat-senders | default |  |  |  |  |  |
-| tor | default | 2.27 / 4.62 / 8.38 | 13.2% / 35.1% | 1.3% |  | none |
+| tor | default | 2.27 / 4.76 / 8.49 | 12.4% / 34.2% | 0.8% |  | none |
 | normal | no-stem | 0.50 / 0.65 / 0.70 | -10.0% / 1.6% | 6.5% |  | none |
 | hostile | no-stem | 0.55 / 1.53 / 1.74 | -3.6% / 8.9% | 15.2% |  | none |
 | small | default | 0.43 / 0.62 / 0.98 | -12.8% / -0.9% | 20.3% |  | none |
