@@ -12,4 +12,5 @@ These were found by reading, or were admitted earlier and have not been looked a
 | --- | --- |
 | dropped peer | A node dropped an honest peer for spam, in [one run of 10,000](checking-shops-on-fresh-seeds.md). |
 | late | A node that is short of CPU. Two runs on real processes were late once each, and [are not traced](late-checks.md). |
+| late | [An echo of a busy wallet's payments](bug-echo-of-a-busy-wallet.md) is undone slowly if the line is backed up, or few peers tell the truth. A first test of that was in time. |
 | privacy | A peer might time the search for own payments. [That was admitted](bug-admitted-leaks.md). |
