@@ -228,6 +228,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A public sender gave up before its second hop did](bug-impatient-with-a-second-hop.md)
 - [Restarts name senders](bug-restarts-name-senders.md)
 - [A sender that can't see its payment return](bug-blind-sender.md)
+- [A sender with a full pool repeated its stems](bug-full-sender-repeats.md)
 - [A payment that a block listed first left with no stem](bug-confirmed-without-a-stem.md)
 - [The leaks that the records admitted](bug-admitted-leaks.md)
 - [A clock that was put right froze a full node](bug-reload-in-one-step.md)

@@ -24,12 +24,6 @@ def test_a_wiped_node_tells_its_shop_in_time_though_its_only_seed_is_cut_off():
     swarm("--shops --seed 12101897")
 
 
-def test_a_sender_with_a_full_pool_does_not_repeat_a_stem_over_and_over():
-    """Any one of these can pass by luck."""
-    for seed in [12102121, 12105181, 12105484]:
-        swarm(f"--shops --edges --seed {seed}")
-
-
 def test_no_payment_is_a_little_late_among_overspenders():
     """Any one of these can pass by luck."""
     for flags in ["--seed 12100860", "--seed 12104616", "--edges --seed 12100144", "--edges --seed 12104461"]:

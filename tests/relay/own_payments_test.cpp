@@ -235,6 +235,28 @@ TEST(OwnPayments, OneThatAFullPoolCannotTakeIsSoonStemmedAgain) {
   EXPECT_GT(hop.out.all<wire::Stem>().size() + stemmed_to(world.peers, kSecret).size(), 3);
 }
 
+TEST(OwnPayments, OneThatAFullPoolCannotTakeIsStemmedEverMoreSeldomUntilAHopGainsRoom) {
+  Settings settings = listening();
+  settings.pool_bytes = 1 << 17;
+  Watched world(settings);
+  world.pay(kSecret);
+  world.network.inject(world.node, payments(2000, 1000));
+  for (TestLink* peer : world.outbound()) world.network.say(*peer, wire::Status{.full = true});
+  const auto stems = [&] {
+    std::size_t count = 0;
+    for (const TestLink* peer : world.outbound()) count += peer->out.all<wire::Stem>().size();
+    return count;
+  };
+  world.network.run(100s);
+  ASSERT_FALSE(world.fluffed(kSecret));
+  const std::size_t before = stems();
+  EXPECT_LE(before, 4 * 2) << "four rounds, of two hops each";
+
+  world.network.say(*world.peers[0], wire::Status{.full = false});
+  world.network.run(tuning::kUsualSpread + tuning::kLookAgain);
+  EXPECT_GT(stems(), before);
+}
+
 TEST(OwnPayments, OneThatItsFirstHopBroughtIsBackOnceAnotherPeersTallyShowsIt) {
   Watched world(listening());
   world.pay(payment(2));

@@ -138,6 +138,10 @@ TEST(SwarmFinding, PaymentsAreInTimeAtANodeWhoseChainStartsLate) {
     expect_promises_kept(random_scenario(seed, Cheats::kAlways));
   for (const std::uint64_t seed : {9110361, 9110432}) expect_promises_kept(scenario_at_the_edges(seed));
 }
+TEST(SwarmFinding, ASenderWithAFullPoolDoesNotRepeatAStemOverAndOver) {
+  for (const std::uint64_t seed : {12102121, 12105181, 12105484})
+    expect_promises_kept(scenario_at_the_edges(seed));
+}
 TEST(SwarmFinding, AShortPartitionIsNotTakenForAFullUpload) {
   Scenario scenario = random_scenario(820187);
   for (scenario.seed = 1; scenario.seed <= 10; ++scenario.seed) expect_promises_kept(scenario);

@@ -1,0 +1,17 @@
+# A sender with a full pool repeated its stems
+
+**Found by.** The swarm, in `swarm --shops --edges`: seeds 12102121, 12105181 and 12105484.
+
+**How it showed.** A node sent one stem over eight times on a link. The pools held about 0.1 MB.
+
+**Cause.** A sender whose pool is full can neither launch its payment nor see it return. It tried two first hops, waited 2 s, and began again, for as long as the pool stayed full.
+In all three runs no node launched the payment for 40 s or more. Relays passed each round on, so the ninth copy was often theirs.
+
+**Fix.** Each wait is four times the last: 2 s, 8 s, 32 s and so on. That makes seven rounds in a payment's longest lifetime.
+The wait ends within 2 s if the node's pool gains room. So it does if an outbound peer newly reports room, or one with room is dialled or speaks after a silence. The waits then start again from 2 s.
+
+**Cost.** A hop may become able to launch the payment with no change in what it reports, as when a block funds the payer there. If the sender is still full, the payment then waits for the next round.
+
+**What remains.** A hostile outbound peer can report room and take it back, and so get the old pace. And relays still pass on every round. In a network of a few public nodes a stem goes round a loop, so a link can carry several copies of each.
+
+**Test.** `OwnPayments.OneThatAFullPoolCannotTakeIsStemmedEverMoreSeldom…`, and `SwarmFinding.ASenderWithAFullPoolDoesNotRepeatAStemOverAndOver`.
