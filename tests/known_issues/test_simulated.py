@@ -7,7 +7,7 @@ from runs import always_fails, simulate, swarm
 pytestmark = always_fails
 
 
-@pytest.mark.parametrize("seed", [707743, 800066, 11100237])
+@pytest.mark.parametrize("seed", [707743, 800066, 11100237, 12100860, 12102793, 12104616, 12109711])
 def test_payments_are_in_time_at_a_node_whose_chain_starts_late(seed):
     swarm(f"--shops --seed {seed}")
 
@@ -25,9 +25,19 @@ def test_a_wiped_node_tells_its_shop_in_time_though_its_only_seed_is_cut_off():
 
 
 def test_no_payment_is_a_little_late_among_overspenders():
-    """Any one of these can pass by luck."""
-    for flags in ["--seed 12100860", "--seed 12104616", "--edges --seed 12100144", "--edges --seed 12104461"]:
-        swarm(f"--shops {flags}")
+    swarm("--shops --seed 12109534")
+
+
+def test_a_payment_is_in_time_though_no_node_hears_of_blocks():
+    swarm("--shops --edges --seed 12100144")
+
+
+def test_a_node_that_fetches_an_unfunded_backlog_keeps_its_peers():
+    simulate("unfunded-backlog")
+
+
+def test_no_fee_is_too_low_in_a_pool_just_under_half_full():
+    swarm("--shops --edges --seed 12104640")
 
 
 def test_a_flooder_makes_no_payment_late_on_a_slow_line():
