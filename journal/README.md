@@ -164,6 +164,10 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A fork inside a snapshot kept a dropped sale `confirmed`](bug-fork-inside-a-snapshot.md)
 - [An old payment that was made was called `replaced`, and the wallet paid again](bug-old-payment-called-replaced.md)
 - [An upgrade called a paid sale `replaced`](bug-upgrade-replaced-a-sale.md)
+- [A crash after a rollback hid a gap](bug-crash-hid-a-fork.md)
+- [An upgrade hid a long absence](bug-upgrade-hid-an-absence.md)
+- [A fork inside a recent snapshot could not be followed](bug-snapshot-lost-its-base.md)
+- [After a reset, an expired sale stayed `replaced`](bug-reset-kept-a-replacement.md)
 - [At the normal load, no snapshot was small enough](bug-snapshot-too-large.md)
 - [A restart hid a sale that a snapshot had left out](bug-spare-ids-forgotten.md)
 - [A block on the minute, and a restart, turned a confirmed sale into `replaced`](bug-block-on-the-minute.md)

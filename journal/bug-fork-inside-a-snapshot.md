@@ -11,7 +11,7 @@ If the first snapshot was the node's first block, no block of the new branch was
 Block 1 drops the snapshot that a node began with, and so does a snapshot whose parent is zeros. A plain block can't do it from higher up: the node never knew the accounts at its parent.
 
 A snapshot after a reorganisation must cover all the time since the fork. So a shop's node now counts its absence from the last block that it keeps, and gives the gap `skipped-blocks` if that is too long.
-That note is written just after the rollback. A crash between the two loses it, which matters only if the node keeps no block, or is given a plain block before the snapshot.
+At first, [a crash could lose that note](bug-crash-hid-a-fork.md).
 
 **Cost.** A chain's software must name the node's own block in a snapshot, or no parent. After a snapshot is dropped, the next one may be a needless gap.
 

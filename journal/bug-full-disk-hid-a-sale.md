@@ -9,6 +9,6 @@
 **Fix.** That start now shows the events each entry that it expires. It costs nothing.
 
 A tester of the fix found that a disk with 4 KiB free still hid it: that start expired the sale and could not write its events. So an expired sale that the events don't know no longer rules out a gap.
-If the ledger had recorded its block before the first failure, and the events fail twice, the sale can still be hidden.
+If the ledger had recorded its block before the first failure, and the events fail twice, the sale can still be hidden. That is a [known issue](../README.md#known-issues), and no fix has been tried.
 
 **Test.** `ShopEvents.TellOfASaleThatACrashKeptFromThemThoughItExpiresAtAStartOnAFullDisk` and `ShopEvents.GiveAGapForASaleThatAStartOnAFullDiskExpiredAndCouldNotReport`.

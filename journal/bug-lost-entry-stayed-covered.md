@@ -6,6 +6,8 @@
 
 **Cause.** A start compared only those sales that the pool or the ledger named.
 
-**Fix.** It also compares every unsettled sale, and so gives `uncovered`. If peers don't bring the sale back, `replaced` follows only after its expiry. It costs one lookup for each.
+**Fix.** It also compares every unsettled sale, and so gives `uncovered`. It costs one lookup for each.
 
-**Test.** `ShopEvents.TakeBackCoveredWhenThePoolHasLostTheSale`.
+At first, `replaced` followed only after the sale's expiry, unless peers brought it back. Now a sale that the pool lacks follows its sender's account. That costs one lookup a minute for each unsettled sale.
+
+**Test.** `ShopEvents.TakeBackCoveredWhenThePoolHasLostTheSale` and `OneSale.ItFollowsItsAccountThoughThePoolHasLostIt`.

@@ -254,6 +254,22 @@ TEST_F(Branches, ASnapshotIsRefusedIfItMayBranchOffInsideAnEarlierOne) {
   }
 }
 
+TEST_F(Branches, TheBlockThatASnapshotBuildsOnIsKeptForAsLongAsTheSnapshot) {
+  grow(5);
+  node->pool.expire(minute += 200);
+  Block snapshot = block(1000);
+  snapshot.parent = hash_of(5);
+  ASSERT_EQ(post(snapshot, /*snapshot=*/true), Kind::kNew);
+  restart();  // so that the disk has the minute
+  grow(1130);
+  Block fork = block(2000, 1);
+  fork.parent = hash_of(5);
+  const Placement placement = node->ledger.place(fork, /*snapshot=*/true);
+  EXPECT_TRUE(placement.kind == Kind::kNew && placement.after == 5);
+  grow(1280, 100);
+  EXPECT_EQ(kind(fork, /*snapshot=*/true), Kind::kUnknownParent);
+}
+
 TEST_F(Branches, NoBlockIsTakenFromABranchThatIsTooDeep) {
   grow(150, 100);
   Block fork = block(200, 1);

@@ -1,6 +1,7 @@
 #include "store/events/shop_events.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -369,6 +370,12 @@ class OneSale : public testing::Test {
     EXPECT_THAT(news(), ElementsAre(kConfirmed));
   }
   void run_to(Minute minute) { life->pool.expire(life->minute = minute); }
+  void hear_block_at(Minute minute) {
+    run_to(minute);
+    life->take({life->ledger.height() + 1});
+    life->events.ledger_is_current();
+    news();
+  }
   // Until the pool's disk has all that it has been told.
   void sync_pool() {
     life->pool.append(make({.serial = ++serial, .expiry = 100'000}), false);
@@ -702,6 +709,99 @@ TEST(ShopEvents, ASnapshotInPlaceOfTheFirstOneIsAGap) {
   life.news(cursor);
   life.take({500}, 0);
   EXPECT_THAT(life.news(cursor), ElementsAre(kGap));
+}
+
+TEST_F(OneSale, ASnapshotInPlaceOfBlockOneIsAGap) {
+  confirm_in(2);
+  for (Minute minute = 5; minute <= 75; minute += 5) hear_block_at(minute);
+  life->take({500}, 0);
+  EXPECT_THAT(news(), Contains(kGap));
+}
+
+TEST(ShopEvents, ASnapshotInPlaceOfTheFirstOneIsAGapThoughACrashComesBeforeOrAfterIt) {
+  for (const bool taken : {false, true}) {
+    FragileFolder folder;
+    Cursor cursor;
+    const Block other{.height = 500, .hash = BlockHash{2}};
+    {
+      Life life(folder, 1 << 20, 1000);
+      life.take({.height = 500, .hash = BlockHash{1}});
+      life.news(cursor);
+      taken ? life.take(other, 0) : life.ledger.reorganise(0, other);
+    }
+    {
+      Life life(folder, 1 << 20, 1000);
+      if (!taken) life.take(other);
+      EXPECT_THAT(life.news(cursor), ElementsAre(kGap)) << taken;
+    }
+    EXPECT_THAT(Life(folder, 1 << 20, 1000).news(cursor), IsEmpty());
+  }
+}
+
+TEST_F(OneSale, AnAbsenceCountsFromTheForkThoughACrashFollowsTheRollback) {
+  confirm_in(2);
+  for (Minute minute = 5; minute <= 75; minute += 5) hear_block_at(minute);
+  life->take({2}, 1);
+  restart(75);
+  EXPECT_THAT(news(), ElementsAre(kUnsettled, kExpired));
+  life->take({500});
+  EXPECT_THAT(news(), ElementsAre(kGap));
+}
+
+TEST_F(OneSale, ACrashAfterAShallowRollbackMakesNoGapOfASnapshot) {
+  life->take({10});
+  for (Minute minute = 5; minute <= 75; minute += 5) hear_block_at(minute);
+  life->take({.height = life->ledger.height(), .hash = BlockHash{1}}, life->ledger.height() - 1);
+  restart(75);
+  EXPECT_THAT(news(), IsEmpty());
+  life->take({500});
+  EXPECT_THAT(news(), IsEmpty());
+}
+
+TEST_F(OneSale, AnAbsenceCountsThoughAnEarlierVersionKeptNoNoteOfIt) {
+  life.reset();
+  {
+    Alarm alarm([] {});
+    EventLog log(larkspur_chain(), folder, alarm, {});
+    log.set_notes({});
+    log.flush();
+  }
+  restart(120);
+  life->take({2});
+  EXPECT_THAT(news(), ElementsAre(kExpired));
+  life->take({500});
+  EXPECT_THAT(news(), ElementsAre(kGap));
+}
+
+TEST_F(OneSale, AnOldReplacementIsTakenBackIfItsNonceIsUnspentAfterAReset) {
+  run_to(20);
+  EXPECT_THAT(news(), ElementsAre(kExpired));
+  life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}});
+  EXPECT_THAT(news(), ElementsAre(kReplaced));
+  for (const std::uint64_t next_nonce : {1, 0}) {
+    reset_ledger(20);
+    EXPECT_THAT(news(), ElementsAre(kGap));
+    life->take({.height = 50, .accounts = {{sale.sender(), {9, next_nonce}}}});
+    life->events.ledger_is_current();
+    EXPECT_EQ(news(), (next_nonce == 1 ? std::vector<EventType>() : std::vector{kUnsettled, kExpired}));
+  }
+}
+
+TEST_F(OneSale, ItFollowsItsAccountThoughThePoolHasLostIt) {
+  life.reset();
+  for (const std::string& name : folder.list()) {
+    if (name.starts_with("pool-")) folder.remove(name);
+  }
+  restart();
+  EXPECT_THAT(news(), IsEmpty());
+  run_to(1);
+  EXPECT_THAT(news(), IsEmpty());
+  life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}});
+  EXPECT_THAT(news(), ElementsAre(kReplaced));
+  life->take({2}, 1);
+  EXPECT_THAT(news(), ElementsAre(kUnsettled));
+  life->take({3, {sale.id()}, {{sale.sender(), {0, 1}}}});
+  EXPECT_THAT(news(), ElementsAre(kConfirmed));
 }
 
 // The sale's payer has an account, and a snapshot spends the sale's nonce.
@@ -1136,6 +1236,26 @@ TEST(ShopEvents, GiveAGapForASaleThatAStartOnAFullDiskExpiredAndCouldNotReport) 
   Life life(folder, 1 << 20, /*started=*/110);
   life.events.missed(1, sale.id());
   EXPECT_THAT(life.news(cursor), ElementsAre(kGap));
+}
+
+TEST(KnownIssue, AConfirmedSaleIsReportedThoughTheEventsFailTwiceOnAFullDisk) {
+  FragileFolder folder;
+  Cursor cursor;
+  const Transaction sale = make({.payee = 1});
+  {
+    Life life(folder);
+    life.news(cursor);
+    life.pool.append(sale, false);
+    life.confirm(sale.id());
+  }
+  folder.set_capacity(1 << 20);
+  folder.create("another program's")->write(0, Bytes(folder.space().available - 4000));
+  Life{folder, 1 << 20, /*started=*/110};
+  folder.remove("another program's");
+  Life life(folder, 1 << 20, /*started=*/110);
+  for (const MissedPayment& missed : life.ledger.take_missed()) life.events.missed(missed.height, missed.id);
+  const std::size_t told = life.news(cursor).size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(told, 0U), "told");
 }
 
 TEST(ShopEvents, TakeBackCoveredWhenThePoolHasLostTheSale) {

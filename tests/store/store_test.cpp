@@ -179,6 +179,15 @@ TEST_F(CrowdedStore, GivesBackWhatTheRelayHadNoRoomForUnlessItsBlockIsDroppedOrI
   EXPECT_EQ(events().back().event.count, 5000U);
 }
 
+TEST_F(CrowdedStore, GivesBackNothingOfABlockThatTookThePlaceOfACrowdedOne) {
+  take({1});
+  take({2, {make({1}).id()}});
+  store->report_gap({2, make({1}).id(), 170});
+  take({2, {make({2}).id()}}, 1);
+  EXPECT_FALSE(store->keeps_missed());
+  EXPECT_TRUE(take_all().empty());
+}
+
 TEST_F(CrowdedStore, MakesNoGapOfAPaymentThatCameLateAndExpiredBeforeItsBlockWasReadBack) {
   const Transaction late = make({.serial = 1, .expiry = 101});
   const TxId missed = make({2}).id();

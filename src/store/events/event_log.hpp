@@ -34,6 +34,12 @@ class EventLog {
     std::uint64_t blind_after = 0;  // a snapshot after this minute may hide sales; 0 if that is not known
     Minute forgetful_until = 0;     // until then a late block may name a payment that was forgotten early
     std::uint32_t had_ledger = 0;   // 1 if the ledger has had a block, since the last reset
+    // The blocks that all this rests on, so that a start can tell whether a rollback has dropped them. These
+    // are 0 if there is none, and in the notes of earlier versions, which end here.
+    std::uint64_t skip_mark = 0;  // the ledger's `mark_at(skip)`
+    std::uint64_t tip_mark = 0;   // likewise for `tip_height`
+    std::uint64_t tip_height = 0;
+    std::uint64_t tip_taken_at = 0;
 
     bool operator==(const Notes&) const = default;
   };

@@ -14,6 +14,10 @@ bool is_replaced_by_record(const Payment& payment) {
          (payment.height == 0 || payment.height >= ReportedPayments::kByRecord);
 }
 
+bool was_replaced_before_reset(const Payment& payment) {
+  return payment.stage == Stage::kReplaced && payment.height == ReportedPayments::kBeforeReset;
+}
+
 // It is unpaid, and once it has left the pool, its sender's account tells whether it is replaced.
 bool has_lapsed(const Payment& payment) {
   return payment.height != ReportedPayments::kBeforeReset &&
@@ -129,19 +133,35 @@ void ShopEvents::undone(const Rollback& rollback) {
     if (fate ? fate == Fate::kReplaced : reported->stage == Stage::kReplaced) fate = Fate::kOpen;
   }
   accounts_changed(rollback.accounts);
-  if (follows_any() && !rollback.partial) note_fork(rollback.height);
+  if (follows_any() && !rollback.partial) note_fork(rollback.height, ledger_->tip_taken_at());
 }
 
-void ShopEvents::note_fork(std::uint64_t height) {
+// The `blind_after` of a node that has lacked the chain's blocks since this minute.
+std::uint64_t ShopEvents::blind_after_absence(Minute since) const {
+  const auto now = static_cast<Minute>(wall_ms_() / kMinuteMs);
+  const Minute long_ago = std::max(now, RecentBlocks::kSnapshotMinutes + 1) - RecentBlocks::kSnapshotMinutes;
+  return std::max(long_ago, since + RecentBlocks::kSnapshotMinutes);
+}
+
+// The ledger's rollback reaches the disk before the note of it does.
+void ShopEvents::note_fork_that_a_crash_hid() {
+  const EventLog::Notes& notes = log_.notes();
+  const auto stands = [&](std::uint64_t height, std::uint64_t mark) {
+    return height < ledger_->oldest_kept().value_or(0) || ledger_->mark_at(height) == mark;
+  };
+  if (notes.tip_mark == 0 || ledger_->mark_at(notes.tip_height) == notes.tip_mark) return;
+  // A block of the same minute may be the new branch's.
+  const RecentBlocks::Entry* shared = ledger_->last_taken_before(notes.tip_taken_at);
+  const std::uint64_t height = shared != nullptr ? shared->header.height : 0;
+  note_fork(stands(notes.skip, notes.skip_mark) ? std::max(height, notes.skip) : height,
+            shared != nullptr ? shared->taken_at : 0);
+}
+
+void ShopEvents::note_fork(std::uint64_t height, Minute taken_at) {
   EventLog::Notes notes = log_.notes();
-  // The node has lacked the new branch since the fork. Block 1 alone does not show when that was.
-  if (height > 0 || notes.skip > 0) {
-    const auto now = static_cast<Minute>(wall_ms_() / kMinuteMs);
-    const Minute long_ago =
-        std::max(now, RecentBlocks::kSnapshotMinutes + 1) - RecentBlocks::kSnapshotMinutes;
-    notes.blind_after = std::min<std::uint64_t>(
-        notes.blind_after, std::max(long_ago, ledger_->tip_taken_at() + RecentBlocks::kSnapshotMinutes));
-  }
+  // The node has lacked the new branch since the fork.
+  notes.blind_after = std::min(notes.blind_after, blind_after_absence(taken_at));
+  notes.tip_mark = 0;
   // The new branch may have a snapshot at the same height, which hides other payments.
   if (notes.blind_skip > height) notes.blind_skip = 0;
   notes.skip = std::min(notes.skip, height);
@@ -160,8 +180,8 @@ void ShopEvents::accounts_changed(std::span<const AccountUpdate> accounts) {
   }
 }
 
-void ShopEvents::note_if_lapsed(const Payment& payment) {
-  if (has_lapsed(payment))
+void ShopEvents::note_if_lapsed(const DurablePool& pool, const Payment& payment) {
+  if (has_lapsed(payment) || (payment.unsettled() && !pool.find(payment.id.fingerprint())))
     lapsed_.try_emplace(payment.sender, 0, latest_.hash_function())
         .first->second.insert(payment.id.fingerprint());
 }
@@ -171,7 +191,9 @@ void ShopEvents::ledger_recovered(const DurableLedger& ledger) {
   if (!follows_any()) return;
   if (!ledger.oldest_kept() && log_.notes().had_ledger != 0) report_reset();
   // Earlier versions kept no notes, so any block until now may have been a snapshot.
-  if (log_.notes() == EventLog::Notes{}) log_.set_notes({.skip = ledger.height()});
+  if (log_.notes() == EventLog::Notes{})
+    log_.set_notes({.skip = ledger.height(), .blind_after = blind_after_absence(ledger.tip_taken_at())});
+  note_fork_that_a_crash_hid();
   for (const auto& [id, payment] : log_.reported().all()) {
     // An unsettled one may be gone with a pool that was repaired or removed.
     if (has_lapsed(payment) || payment.unsettled()) queued(id);
@@ -231,12 +253,24 @@ void ShopEvents::follow_ledger() {
   }
   if (skip != 0) notes.skip = skip;
   if (std::exchange(ledger_was_current_, false)) {
+    if (last_current_ == 0) {
+      for (const auto& [id, payment] : log_.reported().all()) {
+        if (was_replaced_before_reset(payment)) queued(id);
+      }
+    }
     // Shops look up all that came before a gap. If the chain was still catching up, that is not everything.
     if (std::exchange(gap_height_, std::nullopt) == ledger_->height()) notes.blind_after = 0;
     notes.blind_after = believe_current(notes.blind_after);
   }
   notes.forgetful_until = log_.notes().forgetful_until;
   notes.had_ledger = ledger_->oldest_kept() ? 1 : 0;
+  // Not for each block, which would cost a write. A fork above the marked block leaves these notes true.
+  if (notes != log_.notes() || notes.tip_mark == 0) {
+    notes.skip_mark = ledger_->mark_at(notes.skip);
+    notes.tip_height = ledger_->height();
+    notes.tip_mark = ledger_->mark_at(notes.tip_height);
+    notes.tip_taken_at = ledger_->tip_taken_at();
+  }
   log_.set_notes(notes);
 }
 
@@ -295,7 +329,7 @@ void ShopEvents::follow_clock(const DurablePool& pool) {
   lapsed_.clear();  // of those that have been forgotten
   for (const auto& [id, payment] : log_.reported().all()) {
     if (payment.unsettled() && payment.expiry <= now) queued(id);
-    note_if_lapsed(payment);
+    note_if_lapsed(pool, payment);
   }
   if (now > before) return;
   // The clock was wrong, and the pool may have brought entries back.
@@ -330,6 +364,11 @@ void ShopEvents::judge_absent(const Payment& reported, PaymentState& present) co
   if (is_beyond_recall(reported, *ledger_)) present.fate = std::nullopt;
   if (present.fate == Fate::kConfirmed) return;
   if (reported.height == ReportedPayments::kBeforeReset) present.fate = std::nullopt;
+  // The accounts are whole again once the chain has said that the ledger is current.
+  if (was_replaced_before_reset(reported) && last_current_ != 0 && !is_spent(reported))
+    present.fate = Fate::kOpen;
+  // The pool has lost it. A snapshot would have listed so young a payment, had it been confirmed.
+  if (reported.unsettled() && !present.expired && is_spent(reported)) present.fate = Fate::kReplaced;
   if (!has_lapsed(reported)) return;
   if (reported.stage == Stage::kReplaced) {
     present.fate = is_spent(reported) ? Fate::kReplaced : Fate::kOpen;
@@ -377,7 +416,7 @@ void ShopEvents::compare(const DurablePool& pool, const IsCovered& covered, Fing
     if (present.fate == Fate::kReplaced && ledger_->may_be_unlisted(header_of(*reported)))
       present.fate = Fate::kOpen;
     auto event = ReportedPayments::next_event(*reported, present);
-    if (!event) return note_if_lapsed(*reported);
+    if (!event) return note_if_lapsed(pool, *reported);
     if (event->type == EventType::kConfirmed) event->hash = ledger_->hash_at(event->height);
     if (event->type == EventType::kReplaced)
       event->height = is_spent(*reported) ? ledger_->height() : by_record;

@@ -92,11 +92,14 @@ class ShopEvents final : public PoolListener {
   void add(const Event& event) { log_.add(event, wall_ms_()); }
   // The payment's place in the queue.
   PaymentState& queued(Fingerprint id);
-  void note_if_lapsed(const ReportedPayments::Payment& payment);
+  void note_if_lapsed(const DurablePool& pool, const ReportedPayments::Payment& payment);
   void accounts_changed(std::span<const AccountUpdate> accounts);
   std::uint64_t last_minute_for_snapshot() const;
   std::uint64_t believe_current(std::uint64_t blind_after);
-  void note_fork(std::uint64_t height);
+  std::uint64_t blind_after_absence(Minute since) const;
+  void note_fork_that_a_crash_hid();
+  // The ledger's blocks up to `height` stand, and it took the last of them in this minute.
+  void note_fork(std::uint64_t height, Minute taken_at);
   void report_reset();
   void follow_ledger();
   void follow_clock(const DurablePool& pool);

@@ -107,6 +107,17 @@ std::optional<BlockHash> DurableLedger::hash_at(std::uint64_t height) const {
   return header != nullptr ? header->hash : std::nullopt;
 }
 
+const RecentBlocks::Entry* DurableLedger::last_taken_before(std::uint64_t minute) const {
+  const auto& blocks = recent_.all();
+  const auto later = std::ranges::find_if(blocks, [&](const auto& each) { return each.taken_at >= minute; });
+  return later == blocks.begin() ? nullptr : &*std::prev(later);
+}
+
+std::uint64_t DurableLedger::mark_at(std::uint64_t height) const {
+  const BlockHeader* header = recent_.at(height);
+  return header != nullptr ? header->mark() : 0;
+}
+
 std::optional<std::uint64_t> DurableLedger::oldest_kept() const {
   if (generations_.empty()) return std::nullopt;
   return recent_.all().empty() ? height_ + 1 : recent_.all().front().header.previous_height + 1;
@@ -345,12 +356,21 @@ bool DurableLedger::is_old(std::size_t index, Minute minute) const {
   return age > kKeptMinutes;
 }
 
-void DurableLedger::drop_old_generations() {
+bool DurableLedger::can_drop_generation(std::size_t index) const {
   const auto& blocks = recent_.all();
-  const std::uint64_t needed =
-      blocks.size() < kLeastDepth ? head_.first_generation : blocks[blocks.size() - kLeastDepth].generation;
-  while (generations_.size() >= kMostGenerations ||
-         (head_.first_generation < needed && is_old(0, pool_.synced_final_minute()))) {
+  return blocks.size() >= kLeastDepth &&
+         head_.first_generation + index < blocks[blocks.size() - kLeastDepth].generation &&
+         is_old(index, pool_.synced_final_minute());
+}
+
+void DurableLedger::drop_old_generations() {
+  // A fork inside a snapshot goes back to the block that it builds on, however old that is.
+  const auto is_base_of_snapshot = [&] {
+    const auto next =
+        std::ranges::upper_bound(recent_.all(), head_.first_generation, {}, &RecentBlocks::Entry::generation);
+    return next->header.height > next->header.previous_height + 1 && !can_drop_generation(1);
+  };
+  while (generations_.size() >= kMostGenerations || (can_drop_generation(0) && !is_base_of_snapshot())) {
     if (stray_limit_.lowest_unread() <= generations_.front().last_height) break;
     generations_.pop_front();
     lost_.erase(head_.first_generation);

@@ -122,6 +122,10 @@ class DurableLedger final : public Ledger {
   std::optional<std::uint64_t> oldest_kept() const;
   // When it took its newest block. 0 if it has none that it can undo.
   Minute tip_taken_at() const { return recent_.all().empty() ? 0 : recent_.all().back().taken_at; }
+  // The newest block that it took before this minute, and can undo. Null if there is none.
+  const RecentBlocks::Entry* last_taken_before(std::uint64_t minute) const;
+  // Tells the block at this height from those of other branches. 0 if it has none there.
+  std::uint64_t mark_at(std::uint64_t height) const;
   // As in `RecentBlocks`.
   std::uint64_t last_skip() const { return recent_.last_skip(); }
   std::uint64_t last_blind_skip() const { return recent_.last_blind_skip(); }
@@ -189,6 +193,7 @@ class DurableLedger final : public Ledger {
   std::uint64_t erase_stray(Fingerprint id);
   // Whether nothing in the generation at this index matters once `minute` has come.
   bool is_old(std::size_t index, Minute minute) const;
+  bool can_drop_generation(std::size_t index) const;
   void drop_old_generations();
   void forget_latecomers();
   void limit_strays();

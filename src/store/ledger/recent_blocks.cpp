@@ -32,6 +32,11 @@ BlockHeader BlockHeader::of(const Block& block, std::uint64_t previous_height) {
   return {block.height, previous_height, checksum(block), block.hash, block.parent};
 }
 
+std::uint64_t BlockHeader::mark() const {
+  const BlockHash bytes = hash.value_or(BlockHash{});
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), contents) | 1;
+}
+
 const BlockHeader* RecentBlocks::at(std::uint64_t height) const {
   const auto found =
       std::ranges::lower_bound(blocks_, height, {}, [](const Entry& entry) { return entry.header.height; });

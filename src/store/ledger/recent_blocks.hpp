@@ -25,6 +25,8 @@ struct BlockHeader {
   std::optional<BlockHash> parent;
 
   static BlockHeader of(const Block& block, std::uint64_t previous_height);
+  // A checksum of its contents and hash, which is never 0.
+  std::uint64_t mark() const;
 };
 
 struct Placement {
