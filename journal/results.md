@@ -140,7 +140,7 @@ With skewed load (spike) a few busy senders decide the hit rates, and the promis
 | scenario | design | seconds to 99%: p50 / p99 / max | home overhead: socket / wire | network overhead | catch-up, s | violations |
 | --- | --- | --- | --- | --- | --- | --- |
 | normal | default | 0.58 / 0.87 / 1.02 | -10.1% / 1.5% | 6.4% |  | none |
-| spike | default | 0.63 / 0.87 / 1.10 | -8.5% / -0.8% | 8.0% |  | none |
+| spike | default | 0.64 / 0.92 / 1.26 | -8.5% / -0.9% | 8.5% |  | none |
 | hostile | default | 0.66 / 3.13 / 5.64 | -3.7% / 8.9% | 15.0% |  | none |
 | spies | default | 0.59 / 0.88 / 1.11 | -3.3% / 10.6% | 14.8% |  | none |
 | spies | textbook | 5.67 / 7.09 / 8.57 | 21.0% | 14.6% |  | none |
@@ -152,7 +152,7 @@ With skewed load (spike) a few busy senders decide the hit rates, and the promis
 | busy-home | default | 0.58 / 0.84 / 3.30 | -10.4% / 3.4% | 6.3% |  | none |
 | busy-public | default | 0.72 / 2.00 / 4.80 | -10.5% / 3.4% | 6.3% |  | none |
 | busy-public-churn | default | 0.72 / 2.00 / 4.79 | -8.4% / 5.5% | 8.0% | 3.87 | none |
-| active-home | default | 1.15 / 2.42 / 4.89 | -1.2% / 14.3% | 34.3% | 2.23 | none |
+| active-home | default | 1.15 / 2.02 / 5.98 | -1.4% / 14.0% | 33.7% | 3.19 | none |
 | active-public | default | 1.32 / 3.14 / 7.66 | -1.4% / 14.2% | 33.9% | 3.54 | none |
 | repeat-senders | default |  |  |  |  |  |
 | tor | default | 2.27 / 4.76 / 8.49 | 12.4% / 34.2% | 0.8% |  | none |
@@ -166,7 +166,7 @@ With skewed load (spike) a few busy senders decide the hit rates, and the promis
 
 | scenario | design | hit rate | home | public | precision | home | public | surest 5% | unmasked |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| spike | default | 12.2% | 12.3% | 11.5% | 11.0% | 11.0% | 11.4% | 100.0% | 11.5% |
+| spike | default | 12.5% | 12.2% | 15.1% | 11.1% | 11.0% | 11.5% | 100.0% | 11.4% |
 | spies | default | 11.0% | 11.2% | 10.3% | 11.0% | 11.1% | 10.3% | 100.0% |  |
 | spies | textbook | 13.5% | 13.1% | 19.4% | 12.6% |  | 11.2% | 100.0% |  |
 | spies | diffusion | 57.9% | 65.7% | 51.2% | 56.8% |  | 23.7% | 100.0% |  |
@@ -177,7 +177,7 @@ With skewed load (spike) a few busy senders decide the hit rates, and the promis
 | busy-home | default | 11.6% | 11.6% |  | 11.5% | 11.5% |  | 100.0% | 11.6% |
 | busy-public | default | 12.2% |  | 12.2% | 11.9% |  | 11.9% | 100.0% | 12.2% |
 | busy-public-churn | default | 12.3% |  | 12.3% | 11.6% |  | 11.6% | 100.0% | 12.2% |
-| active-home | default | 13.6% | 13.6% |  | 13.5% | 13.5% |  | 100.0% | 13.6% |
+| active-home | default | 15.4% | 15.4% |  | 14.9% | 14.9% |  | 100.0% | 15.2% |
 | active-public | default | 15.6% |  | 15.6% | 15.5% |  | 15.5% | 96.5% | 15.8% |
 | repeat-senders | default |  |  |  |  |  |  |  |  |
 
@@ -225,7 +225,7 @@ Everything below is from `75cfe4c` or before.
 - `larkspur-lab sim scenarios/paper.toml --seeds 1..10`: first-spy has <!-- figures: paper -->recall 0.101 and precision 0.061<!-- end -->; the Dandelion++ authors' simulator gives 0.099 and 0.056.
 - `larkspur-lab swarm --seeds 1..10000`: no violations, at `452f9bf`. The first pass had three: [bugs.md](bugs.md).
   With chains, cheats and discovery in it, seeds 50,001 to 53,000 had two, at `59a6007`. 50660 was the judge's mistake, and is mended; so is 52758.
-- spike.toml does not drift: the worst second's p99 was <!-- figures: drift -->0.88 to 0.88 s in the spike's first five seconds, and 0.86 to 0.86 s in its last five<!-- end -->. Nothing was refused.
+- spike.toml does not drift: the worst second's p99 was <!-- figures: drift -->0.94 to 0.94 s in the spike's first five seconds, and 0.93 to 0.93 s in its last five<!-- end -->. Nothing was refused.
 - On a graph that discovery made (`--seed 11 --set discovery.seeds=3 --set discovery.forming=60`), spies, black-holes and dropping-spies give hit rates
   of <!-- figures: discovered -->10.4%, 11.7% and 12.5%, and p99s of 1.98, 3.74 and 4.52 s<!-- end -->. churn.toml forms in 30 s and breaks no promise.
 - Speed, three runs on a quiet 32-core machine at `476eade`: normal.toml's 168 million deliveries took 9.8, 10.6 and 12.2 s in 3.2 GiB, about three times faster than
