@@ -9,10 +9,10 @@ That bound a node which had just woken, and which has 30 s for its backlog. Noth
 
 **Fix.** If a payment gets out while its sender is away, the 10 s start then. This changes how [the promise](../docs/interfaces.md) is read. It is stricter for the nodes that were there at the time, and leaves the others their 30 s.
 
-The judge first tried only the earliest holder, even if that went down with the sender. It then fell back on the sender's return. That was the one late payment of `test_a_crash_in_a_spike…`:
-it was at half of the nodes 0.5 s after its acknowledgement, and was owed in 10 s to a node that came back to 25 s of backlog. The judge now takes the first holder that stays, as the promise says.
+A later change also started the clock at a later holder, if the first went down with the sender. An independent check found it less strict than the promise, so it was undone.
+That check holds the same against this fix, since it drops the deadline from the sender's return. An earlier one had accepted it.
 
 **What is left.** That clock needs a holder on the sender's side. If a partition begins just before it ends, the sender's return still starts one.
 A wiped sender then has 10 s to find its payment again in a whole pool, and it no longer knows which one that is. At 9,000 payments a second it was 1.4 s late: `test_a_wiped_sender…`.
 
-**Test.** `Deadlines.WhatGetsOutWhileItsSenderIsAway…` and `Deadlines.ItHasNotGotOutAtANode…`.
+**Test.** `Deadlines.WhatGetsOutWhileItsSenderIsAway…`.

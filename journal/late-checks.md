@@ -5,7 +5,7 @@ These began at `78212d7`. Other work kept the machine busy, and the lab warned o
 ## long-sleep.toml, seeds 12001 to 12020
 
 Seventeen passed at `78212d7`. Seeds 12003 and 12012 had one late payment each, due 10 s after its sender woke from a sleep that began under 0.2 s after the acknowledgement.
-Both pass on the same relay since [the judge was corrected](bug-old-payment-timed-as-new.md).
+Both are still open. A change of the judge let them pass, and [was undone](bug-old-payment-timed-as-new.md).
 
 Seed 12005 had two settled payments open, 20 ms after a pause. The simulator had handed the node a block while it was still working through the last one, and audited its pool then.
 A real node neither answers a block nor takes the next until that work is done. The simulated one now waits too, and the seed passes. Smaller scenarios did not show it, so it has no quick test.

@@ -5,12 +5,13 @@ The next section is from the last round of fixes, and so are the rows of [the tw
 
 ## After the last round of fixes
 
-These are one run each, with seed 12001, at `78212d7`. None broke a promise. Later commits were not measured at full size, and spike and active-home were not run again to the end.
+These are one run each, with seed 12001, at `78212d7`. None broke a promise. Later commits were not measured at full size.
 The earlier figures are the worst of up to five seeds, so a small difference means nothing.
 
 | scenario | before | now | named, before | now |
 | --- | --- | --- | --- | --- |
 | normal | 0.59 / 0.84 / 1.02 | 0.58 / 0.87 / 1.02 | | |
+| spike | 0.63 / 0.87 / 1.10 | 0.64 / 0.92 / 1.26 | | |
 | hostile | 0.65 / 2.25 / 6.71 | 0.66 / 3.13 / 5.64 | | |
 | spies | 0.58 / 0.82 / 1.03 | 0.59 / 0.88 / 1.11 | 11.0% | 11.0% |
 | black-holes | 0.59 / 1.50 / 2.77 | 0.60 / 1.98 / 4.79 | 11.8% | 11.8% |
@@ -18,6 +19,7 @@ The earlier figures are the worst of up to five seeds, so a small difference mea
 | busy-home | 0.57 / 0.81 / 1.84 | 0.58 / 0.84 / 3.30 | 11.8% | 11.6% |
 | busy-public | 0.61 / 1.08 / 2.11 | 0.72 / 2.00 / 4.80 | 13.9% | 12.2% |
 | busy-public-churn | 0.61 / 1.07 / 2.11 | 0.72 / 2.00 / 4.79 | 13.8% | 12.3% |
+| active-home | 1.15 / 2.42 / 4.89 | 1.15 / 2.02 / 5.98 | 13.6% | 15.4% |
 | active-public | 1.23 / 2.76 / 6.27 | 1.32 / 3.14 / 7.66 | 19.9% | 15.6% |
 | tor, where *named* is of those who use Tor | 2.27 / 4.62 / 8.38 | 2.27 / 4.76 / 8.49 | 1.1% | 0.4% |
 

@@ -93,17 +93,6 @@ TEST(Deadlines, WhatGetsOutWhileItsSenderIsAwayIsOwedFromThenAndNotFromTheSender
   EXPECT_EQ(with(run, 13.01, {5}), "late");
 }
 
-TEST(Deadlines, ItHasNotGotOutAtANodeThatGoesDownWithItsSender) {
-  MadeUpRun run;
-  run.deliver(run.acknowledge(2, 1), 1.9, {0});
-  run.deliver(0, 3, {1, 3});
-  run.fault(kCrash, 2, 50, {0, 2});
-  run.fault(kPause, 2, 49, {4});
-  run.deliver(0, 70, {2, 4});
-  EXPECT_EQ(with(run, 13, {5}), "");
-  EXPECT_EQ(with(run, 13.01, {5}), "late");
-}
-
 TEST(Deadlines, TheClockRunsOnIfItGotOutToANodeThatStaysConnected) {
   MadeUpRun run;
   run.deliver(run.acknowledge(2, 1), 1.5, {0});

@@ -29,7 +29,7 @@ def test_a_flood_at_the_seeds_stops_no_new_sender_that_uses_tor():
     script("proxied_sender_blocked_at_seeds")
 
 
-# Fixed too.
+@always_fails
 def test_a_crash_in_a_spike_among_slow_links_makes_no_payment_late():
     simulate("crash-among-slow-links")
 
