@@ -32,6 +32,21 @@ The other two still do. One is 12102793, as above. In 12104640 a fee was too low
 
 The older seed 11100237 was traced too. A wiped node's chain started 12.7 s late, and its pool took nothing until the first block. That is [a known issue](bug-late-chain.md).
 
+## The plain swarm
+
+We also ran `swarm` with no flags on 7,900 fresh seeds. Two broke a promise.
+
+| seeds | code | failures |
+| --- | --- | --- |
+| 12200001 to 12204200 | `6226ee65` | 0 of 4,200 |
+| 12205001 to 12205900 | `6f690867`, with a draft of the fix for repeated stems | 2 of 900 |
+| 12206001 to 12208800 | `eff45fe0` | 0 of 2,800 |
+
+Both fail on `6226ee65` too, and are known issues. No cure was tried.
+
+- In 12205577, 14 payments were late, by up to 1.3 s in those that we looked at. The network has one seed, and two wipes come within 3 s. The payment that we traced left its sender only 11 s after the acknowledgement.
+- In 12205685, five payments were late, by up to 7 s at one home node. The one that we traced had reached the others 14 s sooner. The run has flooders and lines of 1 Mbit/s, like 12109534.
+
 ## Honest sales
 
 On `scenarios/watching.toml`, 38,072 payments make 3,350,336 sales at shops. All were covered, and all reached 10,000 ms.

@@ -24,8 +24,13 @@ def test_a_wiped_node_tells_its_shop_in_time_though_its_only_seed_is_cut_off():
     swarm("--shops --seed 12101897")
 
 
-def test_no_payment_is_a_little_late_among_overspenders():
-    swarm("--shops --seed 12109534")
+@pytest.mark.parametrize("flags", ["--shops --seed 12109534", "--seed 12205685"])
+def test_no_payment_is_a_little_late_among_flooders(flags):
+    swarm(flags)
+
+
+def test_a_stem_leaves_in_time_though_many_nodes_were_wiped():
+    swarm("--seed 12205577")
 
 
 def test_a_payment_is_in_time_though_no_node_hears_of_blocks():
