@@ -6,8 +6,8 @@
 
 **Cause.** Only a note in the events says that an absence counts from the fork, and it is written after the rollback. A rollback of block 1 made no such note.
 
-**Fix.** The notes name the ledger's newest block and its last snapshot. A start that finds the block gone makes the note again. Every rollback makes one.
+**Fix.** The notes name the ledger's newest block, its oldest, and its last snapshot. A start that finds the newest gone makes the note again. Every rollback makes one.
 
-**Cost.** 32 bytes a note, and no more writes. After such a crash, or once block 1 is dropped, a snapshot may be a needless gap.
+**Cost.** 40 bytes a note, and no more writes. After such a crash, or once block 1 is dropped, a snapshot may be a needless gap.
 
 **Test.** `ShopEvents.ASnapshotInPlaceOfTheFirstOneIsAGapThough…`, `OneSale.ASnapshotInPlaceOfBlockOneIsAGap`, `OneSale.AnAbsenceCountsFromTheFork…` and `OneSale.ACrashAfterAShallowRollback…`.

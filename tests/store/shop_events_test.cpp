@@ -758,6 +758,21 @@ TEST_F(OneSale, ACrashAfterAShallowRollbackMakesNoGapOfASnapshot) {
   EXPECT_THAT(news(), IsEmpty());
 }
 
+TEST(ShopEvents, ACrashAfterARollbackInTheLedgersFirstMinuteMakesNoGapOfASnapshot) {
+  FragileFolder folder;
+  Cursor cursor;
+  {
+    Life life(folder, 1 << 20, 1000);
+    life.take({1});
+    life.take({2});
+    life.news(cursor);
+    life.ledger.reorganise(1, {2});
+  }
+  Life life(folder, 1 << 20, 1000);
+  life.take({500});
+  EXPECT_THAT(life.news(cursor), IsEmpty());
+}
+
 TEST_F(OneSale, AnAbsenceCountsThoughAnEarlierVersionKeptNoNoteOfIt) {
   life.reset();
   {

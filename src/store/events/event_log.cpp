@@ -140,7 +140,7 @@ void EventLog::recover(EventFiles::Place place, ByteView record) {
     sizes_.back().checkpoint += record.size();
   } else if (kind == RecordKind::kNotes) {
     Bytes padded(rest.begin(), rest.end());
-    if (padded.size() == offsetof(Notes, skip_mark)) padded.resize(sizeof(Notes));
+    if (padded.size() >= offsetof(Notes, skip_mark)) padded.resize(sizeof(Notes));
     rest = padded;
     notes_ = take<Notes>(rest);
     sizes_.back().checkpoint += record.size();

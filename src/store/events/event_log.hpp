@@ -40,6 +40,7 @@ class EventLog {
     std::uint64_t tip_mark = 0;   // likewise for `tip_height`
     std::uint64_t tip_height = 0;
     std::uint64_t tip_taken_at = 0;
+    std::uint64_t oldest_mark = 0;  // of the oldest block that the ledger can undo
 
     bool operator==(const Notes&) const = default;
   };

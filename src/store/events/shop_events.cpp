@@ -152,6 +152,8 @@ void ShopEvents::note_fork_that_a_crash_hid() {
   if (notes.tip_mark == 0 || ledger_->mark_at(notes.tip_height) == notes.tip_mark) return;
   // A block of the same minute may be the new branch's.
   const RecentBlocks::Entry* shared = ledger_->last_taken_before(notes.tip_taken_at);
+  const RecentBlocks::Entry* oldest = ledger_->oldest();
+  if (shared == nullptr && oldest != nullptr && oldest->header.mark() == notes.oldest_mark) shared = oldest;
   const std::uint64_t height = shared != nullptr ? shared->header.height : 0;
   note_fork(stands(notes.skip, notes.skip_mark) ? std::max(height, notes.skip) : height,
             shared != nullptr ? shared->taken_at : 0);
@@ -270,6 +272,7 @@ void ShopEvents::follow_ledger() {
     notes.tip_height = ledger_->height();
     notes.tip_mark = ledger_->mark_at(notes.tip_height);
     notes.tip_taken_at = ledger_->tip_taken_at();
+    notes.oldest_mark = ledger_->oldest() != nullptr ? ledger_->oldest()->header.mark() : 0;
   }
   log_.set_notes(notes);
 }

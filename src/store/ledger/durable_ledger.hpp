@@ -124,6 +124,9 @@ class DurableLedger final : public Ledger {
   Minute tip_taken_at() const { return recent_.all().empty() ? 0 : recent_.all().back().taken_at; }
   // The newest block that it took before this minute, and can undo. Null if there is none.
   const RecentBlocks::Entry* last_taken_before(std::uint64_t minute) const;
+  const RecentBlocks::Entry* oldest() const {
+    return recent_.all().empty() ? nullptr : &recent_.all().front();
+  }
   // Tells the block at this height from those of other branches. 0 if it has none there.
   std::uint64_t mark_at(std::uint64_t height) const;
   // As in `RecentBlocks`.
