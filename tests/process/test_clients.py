@@ -230,20 +230,21 @@ def test_a_wait_ends_when_the_node_forgets_the_payment(client, lone):
         assert client.ask(proxy.api, "wait", payment=known["id"], payee=SHOP.hex(), amount=1, timeout=5) == error("Forgotten")
 
 
-def answers_of_an_expiry(*, watching, next_nonce=0):
-    """What a wait reads of a payment that it has seen: it expires, and is confirmed 7 s later."""
+def answers_of_an_expiry(*, watching, next_nonce, seconds):
+    """What a wait reads of a payment that it has seen: it expires, and is confirmed that much later."""
     terms = {"id": "ab" * 32, "payer": "00" * 32, "payee": SHOP.hex(), "amount": "1", "fee": "0", "nonce": "0", "expiry": 1, "hex": ""}
     expired = {"id": terms["id"], "state": "expired"}
     status_and_account = {"watching": watching, "chain": {"ledger": "chain"}, "balance": 0, "next_nonce": next_nonce}
     # A turn of the wait makes two requests, and then sleeps for 0.2 s.
-    answers = [terms | {"state": "seen"}, *[expired | status_and_account] * 70, expired | {"state": "confirmed"}]
+    answers = [terms | {"state": "seen"}, *[expired | status_and_account] * (10 * seconds), expired | {"state": "confirmed"}]
     return [plain(200, json.dumps(answer)) for answer in answers]
 
 
-@pytest.mark.parametrize("watching, next_nonce, outcome", [(False, 0, None), (True, 1, "Forgotten"), (True, 0, "NotPaid")])
-def test_an_expired_payment_is_not_paid_only_if_a_watching_node_has_its_nonce_unspent(client, lone, watching, next_nonce, outcome):
-    with FaultyProxy(lone, GET=answers_of_an_expiry(watching=watching, next_nonce=next_nonce)) as proxy:
-        result = client.ask(proxy.api, "wait", payment="ab" * 32, payee=SHOP.hex(), amount=1, timeout=60)
+@pytest.mark.parametrize("watching, next_nonce, seconds, outcome",
+                         [(False, 0, 67, None), (True, 0, 7, None), (True, 1, 67, "Forgotten"), (True, 0, 67, "NotPaid")])
+def test_an_expired_payment_is_not_paid_only_if_a_watching_node_has_its_nonce_unspent(client, lone, watching, next_nonce, seconds, outcome):
+    with FaultyProxy(lone, GET=answers_of_an_expiry(watching=watching, next_nonce=next_nonce, seconds=seconds)) as proxy:
+        result = client.ask(proxy.api, "wait", payment="ab" * 32, payee=SHOP.hex(), amount=1, timeout=180)
     assert result == error(outcome) if outcome else result.get("state") == "confirmed"
 
 

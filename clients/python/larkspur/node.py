@@ -16,7 +16,7 @@ ANSWER_SECONDS = 5
 STREAM_SECONDS = 30  # a quiet stream has a comment every 10 s
 RETRY_SECONDS = 1
 POLL_SECONDS = 0.2
-LATE_BLOCK_SECONDS = 5  # a block may take this long to reach a node
+LATE_BLOCK_SECONDS = 65  # a node's clock may be a minute fast, and a block may take 5 s to reach it
 LARGEST_BATCH = 1000
 TERMS = "payer", "payee", "amount", "fee", "nonce", "expiry", "hex"
 

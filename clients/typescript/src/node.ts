@@ -6,7 +6,7 @@ import type { Payment } from "./payment.js";
 import { Busy, type NodeOptions, type Patience, Transport, patience, sleep } from "./transport.js";
 
 const POLL_MS = 200;
-const LATE_BLOCK_MS = 5000; // a block may take this long to reach a node
+const LATE_BLOCK_MS = 65_000; // a node's clock may be a minute fast, and a block may take 5 s to reach it
 const LARGEST_BATCH = 1000;
 
 export interface Expected {
