@@ -14,3 +14,5 @@ A generation that was opened under the fast clock also closes five minutes after
 The cost is that such a generation stays about ten minutes longer than others.
 
 **Test.** `SmallLedger.OneBlockUnderAClockThatIsFarAhead…`.
+
+A tester of the fix found the same after a start under a fast clock, which dated the search for missed payments ahead. That hold now ends when the clock goes back. `Strays.ThatAStartUnderAClockThatIsFarAheadFindsKeepNoBlocksForLonger` tests it.

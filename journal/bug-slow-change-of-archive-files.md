@@ -15,3 +15,6 @@ The cost is two short-lived threads a minute. A disk that does its syncs strictl
 A cure would have to write to both files for a while, which was not tried. A few wallets are refused then, if a sync takes over 0.28 s.
 
 **Test.** The suite `Archive`. `KnownIssue.ARewriteOfTheOutbox…` shows what is left.
+
+**A fault of the fix.** A tester of it limited the node's threads, and it crashed at the next change of files. The task had been moved into the thread that could not start. It is now copied, and runs in turn instead.
+`Archive.BeginsANewFileThoughNoThreadCanBeStarted` tests that.

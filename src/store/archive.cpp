@@ -222,11 +222,13 @@ void Archive::perform(const Add& add) {
     if (sealed_.valid()) sealed_.get();
     if (file_) {
       // The seal vouches that all before it is synced. Its own loss costs only a slower start.
-      sealed_ = std::async([file = *std::exchange(file_, std::nullopt), expiry = file_expiry_]() mutable {
-        file.sync_at_once();
-        file.add(bytes_of(kSeal), bytes_of(expiry));
-        file.write();
-      });
+      const auto seal = [file = std::make_shared<RecordFile>(*std::exchange(file_, std::nullopt)),
+                         expiry = file_expiry_] {
+        file->sync_at_once();
+        file->add(bytes_of(kSeal), bytes_of(expiry));
+        file->write();
+      };
+      sealed_ = std::async(seal);  // copied, since it is used again if no thread can be started
     }
     file_ = RecordFile::draft(folder_, kCopiesName.of(add.file));
     file_number_ = add.file;

@@ -217,6 +217,18 @@ TEST_F(SmallLedger, OneBlockUnderAClockThatIsFarAheadKeepsNoLaterOnesForLonger) 
   EXPECT_LT(node->ledger.strays(), 100U);
 }
 
+TEST(Strays, ThatAStartUnderAClockThatIsFarAheadFindsKeepNoBlocksForLonger) {
+  FragileFolder folder;
+  RunningPool(folder).take({1, {make({1}).id()}});
+  RunningPool node(folder, 2000, SIZE_MAX, SIZE_MAX, /*started_at=*/1'000'000);
+  for (Minute minute = 1; minute < 240; ++minute) {
+    node.wall_ms = minute * kMinuteMs;
+    node.pool.expire(minute);
+    ASSERT_TRUE(node.take({minute + 1}));
+  }
+  EXPECT_GT(node.ledger.oldest_kept(), 1U);
+}
+
 TEST(Strays, BeyondTheirLimitAreForgottenButForTheNodesOwn) {
   FragileFolder folder;
   Alarm alarm([] {});

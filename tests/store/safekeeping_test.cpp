@@ -434,6 +434,29 @@ TEST(Archive, WhereverItFailsBetweenFilesNoSyncedCopyIsLostAndNothingSeemsDamage
   }
 }
 
+TEST(Archive, BeginsANewFileThoughNoThreadCanBeStarted) {
+  FragileFolder folder;
+  std::set<TxId> found;
+  Time time;
+  Alarm alarm([] {});
+  Archive archive = archive_in(folder, alarm, time, found);
+  archive.add({make({0})});
+  archive.flush();
+  pthread_attr_t usual;
+  pthread_attr_t impossible;
+  pthread_getattr_default_np(&usual);
+  pthread_attr_init(&impossible);
+  pthread_attr_setstacksize(&impossible, std::size_t{1} << 60);
+  pthread_setattr_default_np(&impossible);
+  time += Archive::kFilePeriod;
+  archive.add({make({1})});
+  archive.flush();
+  pthread_setattr_default_np(&usual);
+  pthread_attr_destroy(&impossible);
+  pthread_attr_destroy(&usual);
+  EXPECT_EQ(archive.synced(), 2U);
+}
+
 TEST(Safekeeping, AnOutboxFromBeforeTheArchiveLosesNeitherItsClaimsNorItsReserve) {
   FragileFolder folder;
   KeepingNode(folder).pool.append(kOwn, false);

@@ -188,7 +188,7 @@ void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record)
     missed_.push_back(
         {record.height, one.id, std::max(ExpiryRange::from_peer(record.written_at).latest, sought_until)});
     // However old it is, the record stays until the relay has had the time to report a gap.
-    generations_.back().kept_through = std::max(generations_.back().kept_through, sought_until + 1);
+    generations_.back().sought_until = sought_until;
   }
   crowd_out_below(record.height);
   for (const FateRecord& one : record.later) {
@@ -347,6 +347,9 @@ void DurableLedger::write(BlockRecord record, const Block* block) {
 bool DurableLedger::is_old(std::size_t index, Minute minute) const {
   const Generation& generation = generations_[index];
   if (generation.kept_through >= minute) return false;
+  // If that is further ahead, the clock has been put back since the start.
+  if (generation.sought_until + 1 >= minute && generation.sought_until <= pool_.minute() + kMinutesSought)
+    return false;
   if (generation.written_at <= pool_.minute()) return generation.written_at + kKeptMinutes < minute;
   Minute age = 0;
   for (std::size_t later = index + 2; later < generations_.size(); ++later) {

@@ -158,6 +158,7 @@ class DurableLedger final : public Ledger {
     Minute opened_at = 0;     // the earliest minute of its records
     Minute written_at = 0;    // and the latest
     Minute kept_through = 0;  // for the payments that they name
+    Minute sought_until = 0;  // for those that were missed at the start
     std::size_t size = 0;
     std::uint64_t last_height = 0;
     ShardedMap<Fingerprint, std::uint64_t, SaltedHasher> strays;  // with their heights
