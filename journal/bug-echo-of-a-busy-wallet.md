@@ -18,3 +18,7 @@ No unasked list is a backlog now. `Tallies.APaddedListFromAnOutboundPeerMakesNoB
 
 The same tester had seven of a home node's eight peers return after 20 s. It told each of all that they had missed, which filled an upload of 0.25 Mbit/s and made its own payments late.
 So the lists now share one allowance, and a whole round names only entries from before the node's start. `Tallies.PeersThatReturnAreNotAllToldOfWhatTheyHaveMissed` tests that.
+
+**Still open.** Another tester had seven of eight peers echo 3,000 payments. The honest one fetches them on its link's budget, so it gets 512 KiB at once and then a few a second. That is older than this fix.
+Making first copies free would let one hostile peer draw the whole pool from a home line. Giving credit for own stems would tell spies how much the wallets send. Neither was built.
+`KnownIssue.ThousandsThatOnlyAHomeNodeHoldsGetOutByItsOneHonestPeer` shows it.

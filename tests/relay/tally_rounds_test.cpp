@@ -1,4 +1,5 @@
 // Rounds of tallies between relays: relay/fluff/tallies/tally_checker.hpp and tally_sender.hpp.
+#include <gtest/gtest-spi.h>
 #include <malloc.h>
 
 #include <numeric>
@@ -44,6 +45,20 @@ TEST(Tallies, ThousandsThatOnlyAHomeNodeHoldsGetOutAsSoonAsAFewWould) {
   star.load(kRepair);
   for (const TestNode* hub : star.hubs) EXPECT_TRUE(hub->has(rare));
   EXPECT_TRUE(star.network.nobody_was_dropped());
+}
+
+// As when seven peers have echoed a busy wallet's payments. The eighth pays for each from its link's budget.
+TEST(KnownIssue, ThousandsThatOnlyAHomeNodeHoldsGetOutByItsOneHonestPeer) {
+  TestNetwork network;
+  std::vector<RawTx> echoed;
+  while (echoed.size() < 3000) echoed.push_back(make({.nonce = echoed.size(), .size = 300}));
+  TestNode& node = network.add(home(), echoed);
+  for (TestLink* hostile : network.scripts(node, kOutbound, 7)) answer_from(network, *hostile);
+  TestNode& honest = network.add(listening());
+  network.dial(node, honest);
+  network.run(tuning::kPromisedCatchUp);
+  ASSERT_GT(honest.pool.count(), 1000U);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(honest.has(echoed)), "has");
 }
 
 // They catch up from each other. Lists for them all would fill a thin upload for many seconds.

@@ -120,6 +120,9 @@ TEST(SwarmFinding, PaymentsThroughTorAreInTimeWhileRecipientsAreAway) {
 TEST(SwarmFinding, APaymentThroughTorIsInTimeThoughBadExitsAnswerForASeed) {
   expect_promises_kept(random_scenario(9506));
 }
+TEST(SwarmFinding, APaymentThroughTorIsInTimeThoughItsFirstCircuitsHaveBadExits) {
+  expect_promises_kept(random_scenario(3500141));
+}
 TEST(SwarmFinding, ABusyKeyIsInTimeThoughOnlySpiesAnswerItsRoutes) {
   Scenario scenario = random_scenario(41012);
   scenario.network.send_proxy = 0.8;
