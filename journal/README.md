@@ -271,6 +271,8 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A short partition made a public node throttle itself](bug-outage-taken-for-a-queue.md)
 - [Retries and probes kept a slow Tor clogged for ever](bug-retries-kept-a-slow-tor-clogged.md)
 - [A Tor that was merely slow was taken for a queue](bug-slow-tor-taken-for-a-queue.md)
+- [A slow Tor held back repeats that cost it no circuit](bug-slow-tor-held-back-repeats.md)
+- [Payments through Tor were late well after a slow spell](bug-tor-late-after-a-slow-spell.md)
 - [Some payments through Tor kept to too few routes](bug-tor-keys-kept-too-few-routes.md)
 - [A payment through Tor was late if it overtook the block that funds it](bug-tor-overtook-the-funding-block.md)
 - [A lying seed and a round of bad exits chose nearly all of a sender's recipients](bug-two-liars-filled-the-list.md)

@@ -75,7 +75,7 @@ void KeyRoutes::add_routes(Time now, const Sender& sender, Key& key) {
 void KeyRoutes::replace(Time now, const Sender& sender, Key& key, Route& route) {
   if (!route.keeps_recipient) route.to = next_recipient(now, sender, key).value_or(route.to);
   route.circuit = new_circuit();
-  route.used = false;
+  route.used = route.reused = false;
   route.stuck_at = kNever;
 }
 
@@ -87,11 +87,19 @@ void KeyRoutes::enqueue(Time now, Key& key, std::size_t index, const Parcel& par
   key.used_at = now;
 }
 
-void KeyRoutes::put_first(const Sender& sender, Key& key, std::size_t index) {
-  Route& route = key.routes[index];
-  if (route.waiting.empty() || !std::exchange(route.spare, false)) return;
-  if (ready_.erase({true, index, route.ready_at, sender}) > 0)
-    ready_.insert({false, index, route.ready_at, sender});
+KeyRoutes::Turn KeyRoutes::turn_of(Time now, const Key& key, const Route& route) {
+  if (!route.spare) return Turn::kFirstTry;
+  if (route.reused && now < route.stuck_at) return Turn::kHasCircuit;
+  return now >= key.stranded_at ? Turn::kStranded : Turn::kLast;
+}
+
+void KeyRoutes::reorder(Time now, const Sender& sender, Key& key) {
+  for (std::size_t index = 0; index < key.routes.size(); ++index) {
+    Route& route = key.routes[index];
+    const Turn before = std::exchange(route.turn, turn_of(now, key, route));
+    if (before != route.turn && ready_.erase({before, index, route.ready_at, sender}) > 0)
+      ready_.insert({route.turn, index, route.ready_at, sender});
+  }
 }
 
 bool KeyRoutes::drop_stale(Time now, Route& route) {
@@ -126,7 +134,9 @@ bool KeyRoutes::send(Time now, const RawTx& raw) {
   ++history.sent;
   Key& key = enqueue_by_all_routes(now, raw);
   for (std::size_t index = 0; index < std::min(kUsualRoutes, key.routes.size()); ++index)
-    put_first(raw.header().sender, key, index);
+    key.routes[index].spare = false;
+  for (Route& route : key.routes) route.reused = route.used;
+  reorder(now, raw.header().sender, key);
   while (!key.recent.empty() && key.recent.front().first < now - kPatience - kPace) key.recent.pop();
   if (!history.wide) key.recent.push({now, raw});
   if (!history.may_widen()) repeats_.set(now + kRepeatAfter, raw);
@@ -159,16 +169,18 @@ void KeyRoutes::renew(Time now, const Sender& sender) {
 std::optional<KeyRoutes::Delivery> KeyRoutes::poll(Time now, bool spare_too) {
   while (const auto raw = repeats_.poll(now)) enqueue_by_all_routes(now, *raw);
   while (const auto due = due_.poll(now)) {
-    Route& route = keys_.at(due->first).routes[due->second];
+    Key& key = keys_.at(due->first);
+    Route& route = key.routes[due->second];
     route.ready_at = now;
-    ready_.insert({route.spare, due->second, now, due->first});
+    route.turn = turn_of(now, key, route);
+    ready_.insert({route.turn, due->second, now, due->first});
   }
   while (!ready_.empty() && now >= ready_.begin()->since + kPace &&
          drop_stale(now, keys_.at(ready_.begin()->key).routes[ready_.begin()->route]))
     ready_.erase(ready_.begin());
   if (ready_.empty()) ready_since_ = kNever;
-  if (ready_.empty() || (ready_.begin()->spare && !spare_too)) return std::nullopt;
-  const auto [spare, index, since, sender] = ready_.extract(ready_.begin()).value();
+  if (ready_.empty() || (ready_.begin()->may_be_held() && !spare_too)) return std::nullopt;
+  const auto [turn, index, since, sender] = ready_.extract(ready_.begin()).value();
   ready_since_ = ready_.empty() ? kNever : std::min(ready_since_, since);
   Key& key = keys_.at(sender);
   Route& route = key.routes[index];
@@ -178,7 +190,7 @@ std::optional<KeyRoutes::Delivery> KeyRoutes::poll(Time now, bool spare_too) {
   }
   route.stuck_at = std::min(route.stuck_at, now + kStuckAfter);
   key.stranded_at = std::min(key.stranded_at, now + kStuckAfter);
-  Delivery delivery{sender, index, route.to, route.circuit, !std::exchange(route.used, true), spare};
+  Delivery delivery{sender, index, route.to, route.circuit, !std::exchange(route.used, true), route.spare};
   for (std::size_t bytes = 0;
        !route.waiting.empty() && bytes < kVisitBytes && delivery.parcels.size() < wire::kMaxBodies;) {
     delivery.parcels.push_back(route.waiting.extract(route.waiting.begin()).mapped());
@@ -191,7 +203,7 @@ std::optional<KeyRoutes::Delivery> KeyRoutes::poll(Time now, bool spare_too) {
 }
 
 Time KeyRoutes::next_due(bool spare_too) const {
-  const bool any = !ready_.empty() && (spare_too || !ready_.begin()->spare);
+  const bool any = !ready_.empty() && (spare_too || !ready_.begin()->may_be_held());
   return std::min(
       {any ? std::min(ready_since_, ready_.begin()->since) : kNever, due_.deadline(), repeats_.deadline()});
 }
@@ -201,12 +213,13 @@ KeyRoutes::Key* KeyRoutes::key_of(const Delivery& delivery) {
   return found != keys_.end() && delivery.route < found->second.routes.size() ? &found->second : nullptr;
 }
 
-void KeyRoutes::delivered(const Delivery& delivery) {
+void KeyRoutes::delivered(Time now, const Delivery& delivery) {
   Key* key = key_of(delivery);
   if (key == nullptr) return;
   key->stranded_at = kNever;
   key->routes[delivery.route].failures = 0;
   key->routes[delivery.route].stuck_at = kNever;
+  reorder(now, delivery.key, *key);
 }
 
 void KeyRoutes::failed(Time now, const Delivery& delivery) {
@@ -219,7 +232,9 @@ void KeyRoutes::failed(Time now, const Delivery& delivery) {
   for (const Parcel& parcel : delivery.parcels) {
     if (now < parcel.until) enqueue(now, *key, delivery.route, parcel);
   }
-  if (!delivery.spare) put_first(delivery.key, *key, delivery.route);
+  if (Route& route = key->routes[delivery.route]; !delivery.spare && !route.waiting.empty())
+    route.spare = false;
+  reorder(now, delivery.key, *key);
 }
 
 void KeyRoutes::stalled(Time now, Delivery& delivery) {
@@ -228,7 +243,9 @@ void KeyRoutes::stalled(Time now, Delivery& delivery) {
   for (const Parcel& parcel : std::exchange(delivery.parcels, {})) {
     if (key != nullptr && now < parcel.until) enqueue(now, *key, delivery.route, parcel);
   }
-  if (key == nullptr || now >= key->stranded_at) return;
+  if (key == nullptr) return;
+  reorder(now, delivery.key, *key);
+  if (now >= key->stranded_at) return;
   const auto hangs = [&](const Route& route) { return route.failures > 0 || now >= route.stuck_at; };
   if (2 * std::ranges::count_if(key->routes, hangs) > std::ssize(key->routes)) widen(now, delivery.key);
 }

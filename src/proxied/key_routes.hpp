@@ -21,7 +21,9 @@
 // that funds it. So the second time is when it must have heard, and widening does not stand in for that.
 //
 // A payment's *first tries* are those by its key's first four routes, as it is sent and after each failure.
-// All other visits are *spare*, and wait behind them. What has waited until its time is up is dropped.
+// All other visits are *spare*, and wait behind them. They can be held back, unless their circuit is there
+// from an earlier payment. A stranded key's are the first to go again. What has waited until its time is up
+// is dropped.
 //
 // This class is never told whether a payment has come back. What was queued is sent, however soon it does.
 #pragma once
@@ -80,7 +82,7 @@ class KeyRoutes {
   // The caller must report each one's end. If it falls behind, every key's first route goes before any
   // second.
   std::optional<Delivery> poll(Time now, bool spare_too);
-  void delivered(const Delivery& delivery);
+  void delivered(Time now, const Delivery& delivery);
   void failed(Time now, const Delivery& delivery);
   // Queues its payments again, without waiting for the visit to fail.
   void stalled(Time now, Delivery& delivery);
@@ -94,17 +96,22 @@ class KeyRoutes {
   std::uint64_t circuits() const { return circuits_; }
 
  private:
+  // In the order in which they begin.
+  enum class Turn : std::uint8_t { kFirstTry, kHasCircuit, kStranded, kLast };
+
   struct Route {
     Destination to;
     CircuitTag circuit{};
     bool keeps_recipient = false;
     bool used = false;               // its circuit
+    bool reused = false;             // it was used before the key's latest payment
     std::map<TxId, Parcel> waiting;  // it is due or ready unless this is empty
     bool spare = true;               // none of those is a first try
     Time free_at = kLongAgo;
     Time ready_at = kLongAgo;
-    Time stuck_at = kNever;  // unless a visit is answered first
-    unsigned failures = 0;   // in a row
+    Turn turn = Turn::kLast;  // while it is ready
+    Time stuck_at = kNever;   // unless a visit is answered first
+    unsigned failures = 0;    // in a row
   };
   struct Key {
     std::vector<Route> routes;
@@ -118,10 +125,11 @@ class KeyRoutes {
 
   // A route that has come due.
   struct Ready {
-    bool spare = false;
+    Turn turn{};
     std::size_t route = 0;
     Time since{};
     Sender key{};
+    bool may_be_held() const { return turn >= Turn::kStranded; }
     auto operator<=>(const Ready&) const = default;
   };
 
@@ -138,7 +146,9 @@ class KeyRoutes {
   void replace(Time now, const Sender& sender, Key& key, Route& route);
   void enqueue(Time now, Key& key, std::size_t index, const Parcel& parcel);
   Key& enqueue_by_all_routes(Time now, const RawTx& raw);
-  void put_first(const Sender& sender, Key& key, std::size_t index);
+  static Turn turn_of(Time now, const Key& key, const Route& route);
+  // Gives each of the key's ready routes the turn that it has now.
+  void reorder(Time now, const Sender& sender, Key& key);
   Key* key_of(const Delivery& delivery);
   void forget_idle_keys(Time now);
   // Returns whether nothing is left.

@@ -13,8 +13,8 @@
 // or circuits that each take long. So that alone refuses no wallet.
 //
 // - Late answers bring spare visits (key_routes.hpp), which would keep a queue long for ever. So those begin
-//   only while less than a *window* of visits waits. It grows with each prompt answer, and shrinks with each
-//   old one.
+//   only while less than a *window* of visits waits. It grows by each prompt answer and the visits that it
+//   overtakes, and shrinks with each old one.
 // - A queue then drains. If the delay stays as it was, it is the proxy's *latency*. Spare visits may then
 //   begin as long as they add little to that, and are soon enough to be of use.
 // - If visits take too long for the promise, or the delay rises and first tries alone soon will, the proxy is
@@ -76,10 +76,11 @@ class ProxyQueue {
     if (visit == queued_.end() || visit->id != id) return;
     running(now);
     const Duration took = age(now, *visit);
-    if (answered) fit_window(now, took);
     const auto first = answered ? queued_.begin() : visit;
     const auto last = std::next(visit);
-    if (answered || took < kTooLate) pace_.got_through(now, static_cast<std::size_t>(last - first));
+    const auto through = static_cast<std::size_t>(last - first);
+    if (answered) fit_window(now, took, through);
+    if (answered || took < kTooLate) pace_.got_through(now, through);
     first_tries_ -= static_cast<std::size_t>(std::ranges::count(first, last, true, &Queued::first_try));
     queued_.erase(first, last);
   }
@@ -115,9 +116,9 @@ class ProxyQueue {
   }
   bool first_tries_fill_window(Time now) const { return now < overrun_until_ && first_tries_ >= window_; }
 
-  void fit_window(Time now, Duration took) {
+  void fit_window(Time now, Duration took, std::size_t through) {
     pace_.answered(now, took);
-    window_ = took < kOld ? window_ + 1 : std::max(window_ - 1, kLeastWindow);
+    window_ = took < kOld ? window_ + through : std::max(window_ - 1, kLeastWindow);
     late_in_a_row_ = took < kLate ? 0 : late_in_a_row_ + 1;
     if (late_in_a_row_ == 1) late_since_ = now;
     least_delay_ = late_in_a_row_ <= kRun ? pace_.delay() : std::min(least_delay_, pace_.delay());

@@ -22,7 +22,7 @@ void Visitor::begin(Time now, Errand errand, ProxyVisit visit, bool new_circuit)
   visit.messages.emplace_back(wire::Introduce{.purpose = wire::Introduce::Purpose::kVisit, .wanted = wanted});
   if (std::holds_alternative<KeyRoutes::Delivery>(errand)) stalls_.set(now + kStalledAfter, visit.id);
   const auto* delivery = std::get_if<KeyRoutes::Delivery>(&errand);
-  queue_.began(now, visit.id, new_circuit, delivery == nullptr || delivery->spare);
+  queue_.began(now, visit.id, new_circuit, delivery == nullptr || (delivery->spare && new_circuit));
   open_.emplace(visit.id, Open{std::move(errand), visit.to});
   begun_.push(std::move(visit));
   health_.visit_began(now);
@@ -95,7 +95,7 @@ void Visitor::ended(Time now, VisitId id, const VisitResult& result) {
   if (result) {
     ++answered_;
     health_.visit_answered();
-    if (delivery != nullptr) routes_.delivered(*delivery);
+    if (delivery != nullptr) routes_.delivered(now, *delivery);
   } else {
     ++failed_;
     if (result.error() == VisitFailure::kNoProxy) health_.reached(false);

@@ -567,6 +567,82 @@ TEST(ProxiedPayments, KeysAreWidenedInTimeOnceADelayHasTurnedOutToBeLatency) {
   EXPECT_LT(payers.longest, 9s);
 }
 
+TEST(ProxiedPayments, ASlowProxyHoldsBackNoRepeatOnACircuitThatIsBuilt) {
+  Payers payers;
+  ProxiedNode& world = payers.world;
+  for (const RawTx& raw : payments(0, 9)) {
+    world.submit(raw);
+    world.run(1s);
+    world.bring_back(raw);
+  }
+  payers.payer = 1000;
+  world.circuit_lag = 4100ms;
+  payers.pay_for(2s, 200ms);
+  ASSERT_EQ(world.submit(payment(9)), "after-sync");
+  payers.pay_for(5200ms, 200ms);
+  EXPECT_EQ(world.carrying(payment(9)).size(), 2 * (KeyRoutes::kUsualRoutes + ProxiedNode::kSeeds));
+}
+
+TEST(KeyRoutes, AStrandedKeyDoesNotWaitBehindABacklogOfSpareVisits) {
+  Random random(seed_of(1));
+  Time now{};
+  const Recipients recipients(now, 4, false, {}, random);
+  KeyRoutes routes(recipients, random);
+  const auto first_tries = [&](std::uint64_t payer) {
+    routes.send(now, make({.payer = payer}));
+    std::vector<KeyRoutes::Delivery> begun;
+    while (auto delivery = routes.poll(now, false)) begun.push_back(std::move(*delivery));
+    return begun;
+  };
+  auto slow = first_tries(1);
+  now += 1s;
+  auto hung = first_tries(2);
+  now += 3s;
+  for (auto& delivery : slow) routes.stalled(now, delivery);
+  EXPECT_FALSE(routes.poll(now, false));
+  for (const auto& delivery : slow) routes.delivered(now, delivery);
+  now += 1s;
+  for (auto& delivery : hung) routes.stalled(now, delivery);
+  EXPECT_EQ(routes.poll(now, true).value().key, hung.at(0).key);
+}
+
+// Only the last of each ten visits is answered.
+TEST(ProxyQueue, TheWindowReopensThoughMostVisitsAreOvertaken) {
+  ProxyQueue queue;
+  Time now{};
+  std::uint64_t next = 0;
+  const auto begin = [&](std::size_t visits) {
+    for (; visits > 0; --visits) queue.began(now, VisitId{next++}, true, false);
+  };
+  const auto wait = [&](Duration duration) {
+    for (const Time end = now + duration; now < end;) queue.running(now += 100ms);
+  };
+  queue.running(now);
+  begin(ProxyQueue::kRun);
+  wait(ProxyQueue::kLate);
+  for (std::uint64_t id = 0; id < next; ++id) queue.ended(now, VisitId{id}, true);
+  for (int round = 0; round < 10; ++round) {
+    begin(10);
+    wait(200ms);
+    queue.ended(now, VisitId{next - 1}, true);
+  }
+  begin(60);
+  EXPECT_LT(queue.spare_at(), now + 100ms);
+}
+
+TEST(KnownIssue, AKeyWhoseFourRoutesHangIsInTimeWhileTorTurnsSlow) {
+  Payers payers;
+  ProxiedNode& world = payers.world;
+  world.circuit_lag = 3700ms;
+  payers.pay_for(1s, 200ms);
+  world.failures_hang = true;
+  world.fails = [](auto) { return VisitFailure::kNoAnswer; };
+  payers.pay_for(200ms, 200ms);
+  world.fails = [](auto) { return std::nullopt; };
+  payers.pay_for(15s, 200ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(payers.longest, 10s), "");
+}
+
 TEST(ProxiedPayments, WalletsThatOverrunASlowProxyAreRefusedAndTheOthersAreThenInTime) {
   Payers payers;
   payers.world.circuit_takes = 100ms;
