@@ -295,3 +295,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A home node that returned to a nearly full line dropped honest peers](bug-return-to-a-full-line.md)
 - [A node that had been paused refused the payments that it was checking](bug-refused-after-a-pause.md)
 - [The last checks for late payments and needless refusals](late-checks.md), and a block that the simulator gave too soon
+- [The lab took a scenario in which nobody could pay](bug-scenario-without-senders.md)

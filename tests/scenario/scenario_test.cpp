@@ -125,5 +125,11 @@ TEST(Scenario, ARandomScenarioIsPrintedAndReadBackUnchanged) {
   }
 }
 
+TEST(ScenarioFile, TheDefaultLoadNeedsHonestNodesToo) {
+  const std::string text = "name = \"a\"\n[[adversary]]\nrole = \"spy\"\nshare = ";
+  EXPECT_TRUE(parse_scenario(text + "0.5", "a.toml").has_value());
+  EXPECT_FALSE(parse_scenario(text + "1.0", "a.toml").has_value());
+}
+
 }  // namespace
 }  // namespace larkspur::lab

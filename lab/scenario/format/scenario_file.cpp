@@ -127,7 +127,12 @@ void read_load(KeyReader& file, Scenario& scenario, HonestShares honest) {
     if ((seconds += load.seconds) > kLongestRunSeconds) keys.reject("seconds", "the load may last two days");
   };
   auto phases = read_list<Scenario::Load>(file, "load", check);
-  if (!phases.empty()) scenario.load = std::move(phases);
+  if (!phases.empty()) {
+    scenario.load = std::move(phases);
+  } else if (honest.of_public * scenario.network.public_nodes + honest.of_home * scenario.network.home_nodes <
+             1e-3) {
+    file.reject("load", "there are no honest nodes to send");
+  }
 }
 
 void read_chain_and_spam(KeyReader& file, Scenario& scenario) {
