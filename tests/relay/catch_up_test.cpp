@@ -1,7 +1,7 @@
 #include <numeric>
 
 #include "tests/relay/chained.hpp"
-#include "tests/relay/scripted_peer.hpp"
+#include "tests/relay/star.hpp"
 
 namespace larkspur::testing {
 namespace {
@@ -354,6 +354,22 @@ TEST(CatchUp, FromAHomeNodeCostsNoPeerItsLinkForPushingTheBacklogBack) {
     EXPECT_EQ(others[0]->pool.count(), backlog.size()) << hubs << ' ' << upload;
     EXPECT_TRUE(network.nobody_was_dropped()) << hubs << ' ' << upload;
   }
+}
+
+// Somebody else fills the router's buffer. The line is no more crowded for that.
+TEST(CatchUp, IsInTimeThoughEveryRoundTripGrowsMeanwhile) {
+  Star star;
+  star.load(kSettle);
+  for (TestLink* feed : star.feeds) star.network.hang_up(*feed);
+  const std::vector<RawTx> missed = star.load(15s);
+  Line download{.bytes_per_second = 1'250'000};
+  std::vector<TestLink*> feeds;
+  for (TestNode* hub : star.hubs)
+    feeds.emplace_back(&star.network.dial(star.leaf, *hub))->back.line = &download;
+  star.load(60ms);
+  for (TestLink* feed : feeds) feed->back.latency += 800ms;
+  star.load(tuning::kPromisedCatchUp);
+  EXPECT_TRUE(star.leaf.has(missed));
 }
 
 TEST(CatchUp, LeavesOutNoMinuteOfAPoolThatHasMoreThanATallyHasRows) {
