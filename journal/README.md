@@ -296,3 +296,5 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A node that had been paused refused the payments that it was checking](bug-refused-after-a-pause.md)
 - [The last checks for late payments and needless refusals](late-checks.md), and a block that the simulator gave too soon
 - [The lab took a scenario in which nobody could pay](bug-scenario-without-senders.md)
+- [A lower snapshot turned a paid sale into a replaced one](bug-lower-snapshot.md)
+- [A public node that is cut off alone lacks its own payments](bug-alone-without-its-own.md)

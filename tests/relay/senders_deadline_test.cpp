@@ -197,6 +197,15 @@ TEST(SendersDeadline, ASenderWhoseDiskLagsForLessThanItsDeadlineShowsThePaymentT
   EXPECT_EQ(world.given(kSecret).size(), 1);
 }
 
+// It launches nothing for want of peers, since the first to come would then be shown whose the payment is.
+TEST(KnownIssue, APublicNodeThatIsCutOffAloneHoldsItsOwnPaymentInTime) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  ASSERT_TRUE(network.submit(node, kSecret));
+  network.run(kPromised);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(node.has(kSecret)), "has");
+}
+
 // It can't see the payment return, and must take its hops for black holes.
 TEST(KnownIssue, ASenderWhoseDiskLagsShowsAPaymentThatGotOutToNoFurtherHop) {
   Proven world(home());

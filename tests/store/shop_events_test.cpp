@@ -711,6 +711,42 @@ TEST(ShopEvents, ASnapshotInPlaceOfTheFirstOneIsAGap) {
   EXPECT_THAT(life.news(cursor), ElementsAre(kGap));
 }
 
+TEST_F(OneSale, ItIsNotReplacedByASnapshotBelowTheOneThatConfirmedIt) {
+  life->take({1000, {sale.id()}, {{sale.sender(), {0, 1}}}});
+  EXPECT_THAT(news(), Contains(kConfirmed));
+  run_to(72);
+  news();
+  life->take({.height = 999, .accounts = {{sale.sender(), {0, 1}}}}, 1);
+  const std::vector<EventType> told = news();
+  EXPECT_THAT(told, Contains(kExpired));
+  EXPECT_THAT(told, ::testing::Not(Contains(kReplaced)));
+}
+
+TEST_F(OneSale, ItIsNotReplacedByASnapshotBelowTheHeightAtWhichItExpired) {
+  life->take({1000});
+  run_to(72);
+  EXPECT_THAT(news(), Contains(kExpired));
+  life->take({.height = 999, .accounts = {{sale.sender(), {0, 1}}}}, 1);
+  EXPECT_THAT(news(), ::testing::Not(Contains(kReplaced)));
+}
+
+// A block that came with `catching_up` passes for one that was new when it came.
+TEST(KnownIssue, ASecondSnapshotFromAnOldBlockIsAGapToo) {
+  FragileFolder folder;
+  Cursor cursor;
+  Life life(folder);
+  life.news(cursor);
+  life.take({1});
+  life.pool.expire(life.minute = 180);
+  life.take({2});
+  life.take({500});
+  life.events.ledger_is_current();
+  EXPECT_THAT(life.news(cursor), Contains(kGap));
+  life.take({501}, 2);
+  const std::vector<EventType> told = life.news(cursor);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(told, Contains(kGap)), "told");
+}
+
 TEST_F(OneSale, ASnapshotInPlaceOfBlockOneIsAGap) {
   confirm_in(2);
   for (Minute minute = 5; minute <= 75; minute += 5) hear_block_at(minute);

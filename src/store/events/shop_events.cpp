@@ -168,6 +168,17 @@ void ShopEvents::note_fork(std::uint64_t height, Minute taken_at) {
   if (notes.blind_skip > height) notes.blind_skip = 0;
   notes.skip = std::min(notes.skip, height);
   log_.set_notes(notes);
+  // Nothing above the fork shows that a nonce is unspent on the new branch.
+  forked_at_ = std::min(forked_at_, height);
+  std::vector<Payment> expired;
+  for (const auto& [id, payment] : log_.reported().all()) {
+    if (has_lapsed(payment) && payment.stage == Stage::kExpired && payment.height > height)
+      expired.push_back(payment);
+  }
+  for (Payment& payment : expired) {
+    payment.height = height;
+    log_.amend(payment);
+  }
 }
 
 void ShopEvents::accounts_changed(std::span<const AccountUpdate> accounts) {
@@ -314,6 +325,7 @@ void ShopEvents::update(DurablePool& pool, const IsCovered& covered) {
     latest_.erase(id);
     queue_.pop_front();
   }
+  if (queue_.empty()) forked_at_ = UINT64_MAX;
   if (!missed_.empty()) report_gaps(pool);
 
   if (log_.seal()) {
@@ -399,8 +411,9 @@ void ShopEvents::compare(const DurablePool& pool, const IsCovered& covered, Fing
     }
   }
   if (present.fate != Fate::kConfirmed) present.height = 0;
-  const std::uint64_t unspent_at =
-      reported->stage == Stage::kConfirmed && reported->height > 0 ? reported->height - 1 : 0;
+  const std::uint64_t unspent_at = reported->stage == Stage::kConfirmed && reported->height > 0
+                                       ? std::min(reported->height - 1, forked_at_)
+                                       : 0;
   // A reorganisation that moves it to another block is no event, but a restart goes by the height.
   if (reported->stage == Stage::kConfirmed && present.height != 0 && present.height != reported->height &&
       (present.reopened || present.height < reported->height)) {

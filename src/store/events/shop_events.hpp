@@ -127,6 +127,7 @@ class ShopEvents final : public PoolListener {
   bool ledger_was_current_ = false;          // since the last `update`
   std::uint64_t last_current_ = 0;           // `last_minute_for_snapshot`, when it last was
   std::optional<std::uint64_t> gap_height_;  // the ledger's, if a snapshot has been a gap since then
+  std::uint64_t forked_at_ = UINT64_MAX;     // the lowest, since the queue was empty
   Minute expired_through_ = 0;
   Position pool_end_ = 0;            // when the last batch was sealed
   std::uint64_t ledger_writes_ = 0;  // likewise
