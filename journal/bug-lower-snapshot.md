@@ -8,6 +8,10 @@
 
 **Fix.** A fork lowers that height to its own. It costs one pass over the followed payments at each reorganisation.
 
-**Still open.** A block that came with `catching_up` counts as new when it came. So a second snapshot from such a block gives no second gap, nor does the first after an upgrade. No cure has been tried. `KnownIssue.ASecondSnapshotFromAnOldBlockIsAGapToo` shows it.
+A tester of the fix killed the node during the fork, and the bug came back. A start noticed only forks below the block that the notes name. An `expired` event now moves that mark up.
 
-**Test.** `OneSale.ItIsNotReplacedByASnapshotBelow…`.
+**Still open.** A sale that a dropped block replaced stays `replaced`, if a snapshot of the new branch spends its nonce too. The shop gets a gap. No cure has been tried. `KnownIssue.AReplacementInADroppedBlock…` shows it.
+
+A block that came with `catching_up` counts as new when it came. So a second snapshot from such a block gives no second gap, nor does the first after an upgrade. No cure has been tried. `KnownIssue.ASecondSnapshotFromAnOldBlockIsAGapToo` shows it.
+
+**Test.** `OneSale.ItIsNotReplacedByASnapshotBelow…` and `OneSale.ItIsNotReplacedByALowerSnapshotThoughACrashFollowsTheFork`.

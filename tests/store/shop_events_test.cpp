@@ -730,6 +730,34 @@ TEST_F(OneSale, ItIsNotReplacedByASnapshotBelowTheHeightAtWhichItExpired) {
   EXPECT_THAT(news(), ::testing::Not(Contains(kReplaced)));
 }
 
+TEST_F(OneSale, ItIsNotReplacedByALowerSnapshotThoughACrashFollowsTheFork) {
+  while (life->ledger.height() < 35) life->take({life->ledger.height() + 1});
+  run_to(72);
+  EXPECT_THAT(news(), Contains(kExpired));
+  life->take({.height = 20, .accounts = {{sale.sender(), {0, 1}}}}, 5);
+  restart(72);
+  EXPECT_THAT(news(), ::testing::Not(Contains(kReplaced)));
+}
+
+// The new branch may have spent the nonce on the sale itself.
+TEST(KnownIssue, AReplacementInADroppedBlockIsTakenBackThoughASnapshotSpendsTheNonce) {
+  FragileFolder folder;
+  Cursor cursor;
+  Life life(folder);
+  const Transaction sale = make({.expiry = 10, .payee = 1});
+  life.news(cursor);
+  life.take({1});
+  life.pool.append(sale, false);
+  life.news(cursor);
+  life.pool.expire(life.minute = 72);
+  life.news(cursor);
+  life.take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}});
+  ASSERT_THAT(life.news(cursor), ElementsAre(kReplaced));
+  life.take({.height = 500, .accounts = {{sale.sender(), {0, 1}}}}, 1);
+  const std::vector<EventType> told = life.news(cursor);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(told, Contains(kUnsettled)), "told");
+}
+
 // A block that came with `catching_up` passes for one that was new when it came.
 TEST(KnownIssue, ASecondSnapshotFromAnOldBlockIsAGapToo) {
   FragileFolder folder;

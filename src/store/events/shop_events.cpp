@@ -278,13 +278,15 @@ void ShopEvents::follow_ledger() {
   notes.forgetful_until = log_.notes().forgetful_until;
   notes.had_ledger = ledger_->oldest_kept() ? 1 : 0;
   // Not for each block, which would cost a write. A fork above the marked block leaves these notes true.
-  if (notes != log_.notes() || notes.tip_mark == 0) {
-    notes.skip_mark = ledger_->mark_at(notes.skip);
-    notes.tip_height = ledger_->height();
-    notes.tip_mark = ledger_->mark_at(notes.tip_height);
-    notes.tip_taken_at = ledger_->tip_taken_at();
-    notes.oldest_mark = ledger_->oldest() != nullptr ? ledger_->oldest()->header.mark() : 0;
-  }
+  if (notes != log_.notes() || notes.tip_mark == 0) set_notes_at_tip(notes);
+}
+
+void ShopEvents::set_notes_at_tip(EventLog::Notes notes) {
+  notes.skip_mark = ledger_->mark_at(notes.skip);
+  notes.tip_height = ledger_->height();
+  notes.tip_mark = ledger_->mark_at(notes.tip_height);
+  notes.tip_taken_at = ledger_->tip_taken_at();
+  notes.oldest_mark = ledger_->oldest() != nullptr ? ledger_->oldest()->header.mark() : 0;
   log_.set_notes(notes);
 }
 
@@ -438,6 +440,9 @@ void ShopEvents::compare(const DurablePool& pool, const IsCovered& covered, Fing
       event->height = is_spent(*reported) ? ledger_->height() : by_record;
     if (event->type == EventType::kExpired)
       event->height = is_spent(*reported) ? unspent_at : ledger_->height();
+    // A start must notice a fork below that height.
+    if (event->type == EventType::kExpired && event->height > log_.notes().tip_height)
+      set_notes_at_tip(log_.notes());
     add(*event);
   }
 }

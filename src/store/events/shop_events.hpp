@@ -102,6 +102,7 @@ class ShopEvents final : public PoolListener {
   void note_fork(std::uint64_t height, Minute taken_at);
   void report_reset();
   void follow_ledger();
+  void set_notes_at_tip(EventLog::Notes notes);
   void follow_clock(const DurablePool& pool);
   bool scan(DurablePool& pool);
   void report_gaps(const DurablePool& pool);
