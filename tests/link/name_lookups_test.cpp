@@ -19,11 +19,12 @@ const Endpoints kFound{{asio::ip::address_v4::loopback(), 7400}};
 class Names : public testing::Test {
  protected:
   Names() {
-    const auto resolver = [end = end_.get_future().share(),
+    // It has its own copy of the answer, since a look-up may outlast the program's globals.
+    const auto resolver = [end = end_.get_future().share(), found = kFound,
                            slow = std::make_shared<std::atomic<int>>()](const Address& address) {
       if (address.host == "dead" || (address.host == "slow" && ++*slow > 1)) end.wait();
       if (address.host == "slow") std::this_thread::sleep_for(NameLookups::kSlow);
-      return kFound;
+      return found;
     };
     asio::add_service(io_, new NameLookups(io_, resolver));
   }
