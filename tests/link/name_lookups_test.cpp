@@ -29,6 +29,9 @@ class Names : public testing::Test {
     asio::add_service(io_, new NameLookups(io_, resolver));
   }
 
+  // The released look-ups end before the program does.
+  static void TearDownTestSuite() { std::this_thread::sleep_for(2 * NameLookups::kSlow); }
+
   void ask(const std::string& host) {
     NameLookups::of(io_.get_executor())
         .look_up(io_.get_executor(), {host, 7400}, [this, host](const Endpoints& found) {
