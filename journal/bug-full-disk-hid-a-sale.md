@@ -9,6 +9,10 @@
 **Fix.** That start now shows the events each entry that it expires. It costs nothing.
 
 A tester of the fix found that a disk with 4 KiB free still hid it: that start expired the sale and could not write its events. So an expired sale that the events don't know no longer rules out a gap.
-If the ledger had recorded its block before the first failure, and the events fail twice, the sale can still be hidden. That is a [known issue](../README.md#known-issues), and no fix has been tried.
 
-**Test.** `ShopEvents.TellOfASaleThatACrashKeptFromThemThoughItExpiresAtAStartOnAFullDisk` and `ShopEvents.GiveAGapForASaleThatAStartOnAFullDiskExpiredAndCouldNotReport`.
+That still hid a sale whose block the ledger had recorded before the first failure. A start took every expired payment in such a record for one that shops had heard of.
+The events now note, in order with their other records, the minute before which they have every sale. A start counts a confirmed payment as missed if it expired later, and the events don't know it.
+It has expired, so no peer is asked. The shop gets the gap `missed-payments` at once, with the id. A payment to somebody else is left out if its bytes are still on disk. If they are not, the gap names it too, which is needless but safe.
+The note costs a small write each minute.
+
+**Test.** `ShopEvents.TellOfASaleThatACrashKeptFromThemThoughItExpiresAtAStartOnAFullDisk` and `ShopEvents.GiveAGapForASaleThatAStartOnAFullDiskExpiredAndCouldNotReport`, and `EventsThatFailTwice`.

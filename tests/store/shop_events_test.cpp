@@ -1317,24 +1317,62 @@ TEST(ShopEvents, GiveAGapForASaleThatAStartOnAFullDiskExpiredAndCouldNotReport) 
   EXPECT_THAT(life.news(cursor), ElementsAre(kGap));
 }
 
-TEST(KnownIssue, AConfirmedSaleIsReportedThoughTheEventsFailTwiceOnAFullDisk) {
+// The block is on disk and the sale's events are not. The next start expires the sale, and can't write
+// either.
+class EventsThatFailTwice : public testing::Test {
+ protected:
+  void fail_twice(std::uint64_t fillers, bool block_first = false) {
+    {
+      Life life(folder);
+      life.news(cursor);
+      for (const Transaction* each : {&sale, &other}) {
+        if (block_first) life.confirm(each->id());
+        life.pool.append(*each, false);
+        block_first ? life.pool.settle(life.pool.end() - 1, Fate::kConfirmed) : life.confirm(each->id());
+      }
+      for (std::uint64_t serial = 2; serial < 2 + fillers; ++serial)
+        life.pool.append(make({.serial = serial, .memo_size = 800}), false);
+    }
+    folder.set_capacity(1 << 25);
+    folder.create("another program's")->write(0, Bytes(folder.space().available - 4000));
+    Life{folder, 1 << 20, /*started=*/110};
+    folder.remove("another program's");
+  }
+  // Starts the node, and gives the ids in all gaps so far.
+  std::vector<TxId> gaps() {
+    Life life(folder, 1 << 20, /*started=*/110);
+    for (const MissedPayment& missed : life.ledger.take_missed())
+      life.events.missed(missed.height, missed.id);
+    EXPECT_TRUE(life.catch_up());
+    std::vector<TxId> ids;
+    for (const LoggedEvent& logged : life.page(cursor).events) {
+      EXPECT_EQ(logged.event.type, kGap);
+      std::ranges::copy(logged.event.others, std::back_inserter(ids));
+    }
+    return ids;
+  }
+
   FragileFolder folder;
   Cursor cursor;
   const Transaction sale = make({.payee = 1});
-  {
-    Life life(folder);
-    life.news(cursor);
-    life.pool.append(sale, false);
-    life.confirm(sale.id());
-  }
-  folder.set_capacity(1 << 20);
-  folder.create("another program's")->write(0, Bytes(folder.space().available - 4000));
-  Life{folder, 1 << 20, /*started=*/110};
-  folder.remove("another program's");
-  Life life(folder, 1 << 20, /*started=*/110);
-  for (const MissedPayment& missed : life.ledger.take_missed()) life.events.missed(missed.height, missed.id);
-  const std::size_t told = life.news(cursor).size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(told, 0U), "told");
+  const Transaction other = make({.serial = 1, .payee = 2});
+};
+
+TEST_F(EventsThatFailTwice, GiveAGapForAConfirmedSaleAndForNobodyElsesPayment) {
+  fail_twice(0);
+  EXPECT_THAT(gaps(), ElementsAre(sale.id()));
+}
+
+TEST_F(EventsThatFailTwice, GiveThatGapThoughTheSalesFileWasDeletedToMakeRoom) {
+  fail_twice(5000);
+  ASSERT_EQ(folder.open(Segment{0}.file_name()), nullptr);
+  EXPECT_THAT(gaps(), Contains(sale.id()));
+}
+
+TEST_F(EventsThatFailTwice, GiveThatGapOnceThoughTheSaleCameAfterItsBlock) {
+  fail_twice(0, /*block_first=*/true);
+  EXPECT_THAT(gaps(), ElementsAre(sale.id()));
+  EXPECT_THAT(gaps(), ElementsAre(sale.id()));
 }
 
 TEST(ShopEvents, TakeBackCoveredWhenThePoolHasLostTheSale) {

@@ -41,6 +41,9 @@ class EventLog {
     std::uint64_t tip_height = 0;
     std::uint64_t tip_taken_at = 0;
     std::uint64_t oldest_mark = 0;  // of the oldest block that the ledger can undo
+    // Of the sales that the pool took, those that expire before this minute are in the log by now. It is 0 in
+    // the notes of earlier versions.
+    std::uint64_t logged_before = 0;
 
     bool operator==(const Notes&) const = default;
   };

@@ -79,6 +79,11 @@ bool ShopEvents::follows(const Transaction& transaction) const {
   return key && log_.find(*key);
 }
 
+bool ShopEvents::may_have_missed(Fingerprint id, Minute expiry) const {
+  const std::uint64_t logged_before = log_.notes().logged_before;
+  return logged_before != 0 && expiry >= logged_before && log_.reported().find(id) == nullptr;
+}
+
 void ShopEvents::confirmed_after_drop(const Transaction& transaction) {
   if (!follows_any()) return;
   const Fingerprint id = transaction.id().fingerprint();
@@ -248,8 +253,9 @@ void ShopEvents::report_reset() {
     log_.amend(payment);
   }
   add({.type = EventType::kGap});
-  log_.set_notes(
-      {.blind_after = last_minute_for_snapshot(), .forgetful_until = log_.notes().forgetful_until});
+  log_.set_notes({.blind_after = last_minute_for_snapshot(),
+                  .forgetful_until = log_.notes().forgetful_until,
+                  .logged_before = log_.notes().logged_before});
   log_.flush();  // once the ledger has a block again, nothing else shows that it was reset
 }
 
@@ -329,6 +335,9 @@ void ShopEvents::update(DurablePool& pool, const IsCovered& covered) {
   }
   if (queue_.empty()) forked_at_ = UINT64_MAX;
   if (!missed_.empty()) report_gaps(pool);
+  EventLog::Notes notes = log_.notes();
+  notes.logged_before = std::uint64_t{pool.gone_through()} + 1;
+  log_.set_notes(notes);
 
   if (log_.seal()) {
     pool_end_ = pool.end();

@@ -2,7 +2,8 @@
 //
 // Whatever may have changed a payment only puts it in a queue. `update` then compares each queued payment
 // with what was last reported. At start-up the pool and the ledger tell this class all that they recover, by
-// the same two calls, so whatever a crash kept out of the log is reported then.
+// the same two calls, so whatever a crash kept out of the log is reported then. If the pool has expired
+// such a sale for good meanwhile, as it must on a full disk, then its confirmation is a gap.
 //
 // An event is written only after the pool entries and the fates that it speaks of, so no power loss makes it
 // untrue. While no payee is followed, this costs one lookup in an empty table for each change, and no file.
@@ -54,6 +55,7 @@ class ShopEvents final : public PoolListener {
 
   void appended(const Transaction& transaction) override;
   bool follows(const Transaction& transaction) const override;
+  bool may_have_missed(Fingerprint id, Minute expiry) const override;
   // It is reported like any other sale, and is no gap.
   void confirmed_after_drop(const Transaction& transaction) override;
   void confirmed_without_room(const Transaction& transaction) override;
@@ -75,7 +77,7 @@ class ShopEvents final : public PoolListener {
   void ledger_recovered(const DurableLedger& ledger);
   // The block at `height` confirmed a payment that the node can't get. That is a gap, unless the node
   // had it before it expired, and so knew whom it paid, and can't have forgotten that.
-  void missed(std::uint64_t height, const TxId& id);
+  void missed(std::uint64_t height, const TxId& id) override;
 
   // Does a bounded amount of work, and wakes the shell if there is more. Call it after every change to the
   // pool and every `wake`, but not while a block is half taken.

@@ -26,6 +26,9 @@ DurableLedger::DurableLedger(Folder& folder, DurablePool& pool, Alarm& alarm, st
   // Or once they had expired, the next start would take them for delivered.
   for (const auto& [generation, ids] : lost_) files_.note_lost(generation, ids);
   while (generations_.size() < head_.end_generation - head_.first_generation) add_generation(0);
+  for (const MissedPayment& missed : missed_) {
+    if (unreported_.erase(missed.id.fingerprint()) > 0) pool_.note_missed(missed);
+  }
   std::erase_if(missed_, [&](const MissedPayment& missed) { return came_late(missed.id.fingerprint()); });
   limit_strays();
   // A crash may have come between a payment and its count.
@@ -179,6 +182,7 @@ void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record)
   for (const Confirmation& one : record.confirmed) {
     const Fingerprint id = one.id.fingerprint();
     pool_.note_height(id, record.height);
+    if (pool_.is_unreported(id, one.expiry)) pool_.note_missed({record.height, one.id});
     if (pool_.restore({id, one.expiry, Fate::kConfirmed})) continue;
     if (one.expiry != FateRecord::kUnknownExpiry) lost_[generation].push_back(id);
     generations_.back().strays.insert(id, record.height);
@@ -196,6 +200,7 @@ void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record)
     if (one.fate == Fate::kReplaced) pool_.note_replaced(one.id, record.height);
     if (one.fate == Fate::kReplaced && !incomplete_.empty())
       incomplete_.rbegin()->second.replaced.insert(one.id);
+    if (one.fate == Fate::kConfirmed && pool_.is_unreported(one.id, one.expiry)) unreported_.insert(one.id);
     if (one.fate == Fate::kConfirmed && restored) came_late_.insert(one.id, true);
     if (one.fate == Fate::kConfirmed)
       restored ? void(erase_stray(one.id)) : lost_[generation].push_back(one.id);

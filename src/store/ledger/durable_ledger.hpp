@@ -213,6 +213,7 @@ class DurableLedger final : public Ledger {
   std::uint64_t height_;
   std::deque<MissedPayment> missed_;
   std::map<std::uint64_t, std::vector<Fingerprint>> lost_;  // by generation, as in `LedgerFiles::note_lost`
+  std::set<Fingerprint> unreported_;  // during recovery: latecomers, as in `DurablePool::is_unreported`
   using Latecomers = ShardedMap<Fingerprint, bool, SaltedHasher>;
   Latecomers came_late_{SaltedHasher{AccountHasher().seed}};
   Latecomers came_late_before_;  // `came_late_since_`

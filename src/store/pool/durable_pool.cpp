@@ -26,12 +26,16 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
                const bool followed = listener_ != nullptr && listener_->follows(transaction);
                expired_.add(transaction.id().fingerprint(), Fate::kOpen, /*delivered=*/lately && !followed);
                index_.add_expired(transaction.header());
+               if (listener_ != nullptr && !followed &&
+                   listener_->may_have_missed(transaction.id().fingerprint(), transaction.expiry()))
+                 unfollowed_.push_back(transaction.id().fingerprint());
              } else {
                add(position, transaction, offset, /*backlog=*/false);
                if (own) index_.mark_own(position);
                if (!own) latest_recovered_ = std::max(latest_recovered_, transaction.expiry());
              }
            }) {
+  std::ranges::sort(unfollowed_);
   for (const DroppedIdNotes& notes : log_.take_dropped_ids())
     dropped_ids_.recover(notes, log_.expired_through());
   for (const ExpiredRival& rival : log_.take_expired_rivals())
@@ -152,10 +156,15 @@ void DurablePool::settle(Position position, Fate fate) {
   settled_({.id = entry.id, .expiry = static_cast<Minute>(entry.expiry), .fate = fate});
 }
 
+bool DurablePool::is_unreported(Fingerprint id, Minute expiry) const {
+  return expiry != FateRecord::kUnknownExpiry && expiry <= expired_through() && listener_ != nullptr &&
+         listener_->may_have_missed(id, expiry) && !std::ranges::binary_search(unfollowed_, id);
+}
+
 bool DurablePool::restore(const FateRecord& record) {
   if (listener_ != nullptr) listener_->changed(record.id, record.fate);
   if (record.expiry != FateRecord::kUnknownExpiry && record.expiry <= expired_through()) {
-    expired_.add(record.id, record.fate);
+    expired_.add(record.id, record.fate, /*delivered=*/!is_unreported(record.id, record.expiry));
     return true;
   }
   const auto position = find(record.id);
@@ -217,6 +226,7 @@ void DurablePool::limit_set_aside() {
 }
 
 void DurablePool::hide_expired(Minute minute) {
+  unfollowed_ = std::vector<Fingerprint>();
   expiry_minute_ = minute;
   if (owner_ != nullptr) owner_->expiring(this->minute());
   index_.set_aside(minute);

@@ -30,6 +30,10 @@ class PoolListener {
   virtual void appended(const Transaction& transaction) = 0;
   // Whether it would have had to report that.
   virtual bool follows(const Transaction& /*transaction*/) const { return false; }
+  // Whether this may have expired from the pool before what the listener had to say of it was on disk.
+  virtual bool may_have_missed(Fingerprint /*id*/, Minute /*expiry*/) const { return false; }
+  // The block at this height has confirmed such a payment.
+  virtual void missed(std::uint64_t /*height*/, const TxId& /*id*/) {}
   // It has been given this fate, or has a new rival.
   virtual void changed(Fingerprint id, Fate fate) = 0;
   // A block has confirmed it, and a peer has brought it, but the pool must not deliver it.
@@ -152,12 +156,17 @@ class DurablePool final : public Pool {
   }
   // Gives back a fate from before a restart. False if the transaction may be yet to come.
   bool restore(const FateRecord& record);
+  // During recovery: whether this has expired, and may be a sale that the listener never heard of.
+  bool is_unreported(Fingerprint id, Minute expiry) const;
+  void note_missed(const MissedPayment& payment) { listener_->missed(payment.height, payment.id); }
   // A reorganisation has undone these fates. The relay reopens the entries that are present, and this does
   // the same for those that have expired or are set aside.
   void forget_fates_of_absent(std::span<const Fingerprint> ids);
   // The minute of the last `expire` or `set_aside`, and the later of that and the wall clock's.
   Minute expiry_minute() const { return expiry_minute_; }
   Minute minute() const;
+  // Nothing that expires by this minute can come back.
+  Minute gone_through() const { return log_.expired_through(); }
   // That of the last `expire` that was final: the one to forget things by.
   Minute final_minute() const { return final_minute_; }
   // The same, as far as no crash can bring its entries back: the one to delete things by. It lags a little.
@@ -202,6 +211,8 @@ class DurablePool final : public Pool {
   Minute final_minute_ = 0;
   Minute latest_recovered_ = 0;  // expiry
   ExpiredIds expired_;
+  // Until the first expiry: of those that the listener may have missed, the ones that it does not follow.
+  std::vector<Fingerprint> unfollowed_;
   PoolIndex index_{[this](const PoolIndex::Entry& entry) { expired_.add(entry.id, entry.fate()); }};
   DroppedIds dropped_ids_{most_set_aside_};
   std::optional<Dropping> dropping_;
