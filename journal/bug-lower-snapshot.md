@@ -12,6 +12,6 @@ A tester of the fix killed the node during the fork, and the bug came back. A st
 
 **Still open.** A sale that a dropped block replaced stays `replaced`, if a snapshot of the new branch spends its nonce too. The shop gets a gap. No cure has been tried. `KnownIssue.AReplacementInADroppedBlock…` shows it.
 
-A block that came with `catching_up` counts as new when it came. So a second snapshot from such a block gives no second gap, nor does the first after an upgrade. No cure has been tried. `KnownIssue.ASecondSnapshotFromAnOldBlockIsAGapToo` shows it.
+That tester also found that [a fork from an old block hid a gap](bug-fork-from-an-old-block.md).
 
 **Test.** `OneSale.ItIsNotReplacedByASnapshotBelow…` and `OneSale.ItIsNotReplacedByALowerSnapshotThoughACrashFollowsTheFork`.

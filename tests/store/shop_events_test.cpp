@@ -758,21 +758,57 @@ TEST(KnownIssue, AReplacementInADroppedBlockIsTakenBackThoughASnapshotSpendsTheN
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(told, Contains(kUnsettled)), "told");
 }
 
-// A block that came with `catching_up` passes for one that was new when it came.
-TEST(KnownIssue, ASecondSnapshotFromAnOldBlockIsAGapToo) {
-  FragileFolder folder;
-  Cursor cursor;
-  Life life(folder);
-  life.news(cursor);
-  life.take({1});
-  life.pool.expire(life.minute = 180);
-  life.take({2});
-  life.take({500});
-  life.events.ledger_is_current();
-  EXPECT_THAT(life.news(cursor), Contains(kGap));
-  life.take({501}, 2);
-  const std::vector<EventType> told = life.news(cursor);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(told, Contains(kGap)), "told");
+// Block 2 comes after an absence, and is not the chain's newest.
+TEST(ShopEvents, ASecondSnapshotFromAnOldBlockIsAGapToo) {
+  for (const int crash : {0, 1, 2}) {  // never, before the fork, or just after it
+    FragileFolder folder;
+    Cursor cursor;
+    std::optional<Life> life(std::in_place, folder);
+    life->news(cursor);
+    life->take({1});
+    life->pool.expire(life->minute = 180);
+    life->take({2});
+    life->pool.expire(life->minute = 181);
+    life->take({500});
+    life->events.ledger_is_current();
+    EXPECT_THAT(life->news(cursor), Contains(kGap));
+    if (crash == 1) life.emplace(folder, 1 << 20, 181);
+    life->take({501}, 2);
+    if (crash == 2) life.emplace(folder, 1 << 20, 181);
+    EXPECT_THAT(life->news(cursor), Contains(kGap)) << crash;
+  }
+}
+
+TEST_F(OneSale, ASnapshotFromAnOldBlockIsAGapThoughTheAbsenceWasShortAndHasBeenMadeUpFor) {
+  run_to(50);
+  life->take({2});
+  for (Minute minute = 50; minute <= 105; minute += 5) hear_block_at(minute);
+  life->take({500}, life->ledger.height() - 1);
+  EXPECT_THAT(news(), IsEmpty());
+  life->take({501}, 2);
+  EXPECT_THAT(news(), ElementsAre(kGap));
+}
+
+TEST_F(OneSale, ASnapshotFromARecentBlockOfASlowChainIsNoGap) {
+  for (Minute minute = 0; minute <= 300; minute += 10) hear_block_at(minute);
+  life->take({500}, life->ledger.height() - 3);
+  EXPECT_THAT(news(), IsEmpty());
+}
+
+TEST_F(OneSale, ASnapshotIsAGapIfAnEarlierVersionKeptNoNoteOfWhenTheLedgerWasCurrent) {
+  run_to(180);
+  life->take({2});
+  news();
+  life.reset();
+  {
+    Alarm alarm([] {});
+    EventLog log(larkspur_chain(), folder, alarm, {});
+    log.set_notes({});
+    log.flush();
+  }
+  restart(180);
+  life->take({500});
+  EXPECT_THAT(news(), ElementsAre(kGap));
 }
 
 TEST_F(OneSale, ASnapshotInPlaceOfBlockOneIsAGap) {

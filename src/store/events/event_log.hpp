@@ -44,6 +44,11 @@ class EventLog {
     // Of the sales that the pool took, those that expire before this minute are in the log by now. It is 0 in
     // the notes of earlier versions.
     std::uint64_t logged_before = 0;
+    // The blocks below this height may have been old when they came. Until `old_until`, a fork from one of
+    // them puts `blind_after` back to `old_blind_after`. By then the time at which they came says as much.
+    std::uint64_t old_below = 0;
+    Minute old_blind_after = 0;
+    Minute old_until = 0;
 
     bool operator==(const Notes&) const = default;
   };

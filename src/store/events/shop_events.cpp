@@ -141,11 +141,15 @@ void ShopEvents::undone(const Rollback& rollback) {
   if (follows_any() && !rollback.partial) note_fork(rollback.height, ledger_->tip_taken_at());
 }
 
+// The earliest `blind_after` that a fork leaves, so that it can be made up for.
+Minute ShopEvents::long_ago() const {
+  const auto now = static_cast<Minute>(wall_ms_() / kMinuteMs);
+  return std::max(now, RecentBlocks::kSnapshotMinutes + 1) - RecentBlocks::kSnapshotMinutes;
+}
+
 // The `blind_after` of a node that has lacked the chain's blocks since this minute.
 std::uint64_t ShopEvents::blind_after_absence(Minute since) const {
-  const auto now = static_cast<Minute>(wall_ms_() / kMinuteMs);
-  const Minute long_ago = std::max(now, RecentBlocks::kSnapshotMinutes + 1) - RecentBlocks::kSnapshotMinutes;
-  return std::max(long_ago, since + RecentBlocks::kSnapshotMinutes);
+  return std::max(long_ago(), since + RecentBlocks::kSnapshotMinutes);
 }
 
 // The ledger's rollback reaches the disk before the note of it does.
@@ -168,6 +172,12 @@ void ShopEvents::note_fork(std::uint64_t height, Minute taken_at) {
   EventLog::Notes notes = log_.notes();
   // The node has lacked the new branch since the fork.
   notes.blind_after = std::min(notes.blind_after, blind_after_absence(taken_at));
+  if (height < notes.old_below) {
+    notes.blind_after =
+        std::min(notes.blind_after, std::max<std::uint64_t>(notes.old_blind_after, long_ago()));
+    notes.old_below = height + 1;
+  }
+  current_height_ = std::min(current_height_, height);
   notes.tip_mark = 0;
   // The new branch may have a snapshot at the same height, which hides other payments.
   if (notes.blind_skip > height) notes.blind_skip = 0;
@@ -208,9 +218,8 @@ void ShopEvents::ledger_recovered(const DurableLedger& ledger) {
   ledger_ = &ledger;
   if (!follows_any()) return;
   if (!ledger.oldest_kept() && log_.notes().had_ledger != 0) report_reset();
-  // Earlier versions kept no notes, so any block until now may have been a snapshot.
-  if (log_.notes() == EventLog::Notes{})
-    log_.set_notes({.skip = ledger.height(), .blind_after = blind_after_absence(ledger.tip_taken_at())});
+  // Earlier versions kept no notes, so any block until now may have been a snapshot, or old when it came.
+  if (log_.notes() == EventLog::Notes{}) log_.set_notes({.skip = ledger.height(), .blind_after = long_ago()});
   note_fork_that_a_crash_hid();
   for (const auto& [id, payment] : log_.reported().all()) {
     // An unsettled one may be gone with a pool that was repaired or removed.
@@ -237,6 +246,21 @@ std::uint64_t ShopEvents::believe_current(std::uint64_t blind_after) {
   if (blind_after == 0) return now;
   const std::uint64_t heard_for = before < now && now - before <= kLongestQuietMinutes ? now - before : 0;
   return std::min(now, blind_after + 2 * heard_for);
+}
+
+// The chain has just said that the ledger is current, and `blind_after` has moved on.
+void ShopEvents::note_old_blocks(EventLog::Notes& notes, std::uint64_t was_blind_after) {
+  const std::uint64_t now = last_minute_for_snapshot();
+  const std::uint64_t height = ledger_->height();
+  const std::uint64_t old_below = notes.blind_after + kUsualDelayMinutes < now ? height + 1 : height;
+  const bool any_old = old_below > std::exchange(current_height_, height) + 1 || old_below > height;
+  if (!any_old || was_blind_after == 0 || was_blind_after + kUsualDelayMinutes >= now) return;
+  const bool earlier_ones_count =
+      now <= notes.old_until + RecentBlocks::kSnapshotMinutes && notes.old_below != 0;
+  notes.old_blind_after = static_cast<Minute>(
+      earlier_ones_count ? std::min<std::uint64_t>(notes.old_blind_after, was_blind_after) : was_blind_after);
+  notes.old_below = old_below;
+  notes.old_until = static_cast<Minute>(now);
 }
 
 void ShopEvents::report_reset() {
@@ -277,9 +301,11 @@ void ShopEvents::follow_ledger() {
         if (was_replaced_before_reset(payment)) queued(id);
       }
     }
+    const std::uint64_t was_blind_after = notes.blind_after;
     // Shops look up all that came before a gap. If the chain was still catching up, that is not everything.
     if (std::exchange(gap_height_, std::nullopt) == ledger_->height()) notes.blind_after = 0;
     notes.blind_after = believe_current(notes.blind_after);
+    note_old_blocks(notes, was_blind_after);
   }
   notes.forgetful_until = log_.notes().forgetful_until;
   notes.had_ledger = ledger_->oldest_kept() ? 1 : 0;

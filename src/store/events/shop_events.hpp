@@ -31,6 +31,9 @@ class ShopEvents final : public PoolListener {
   // Blocks that are further apart than this leave an absence between them.
   static constexpr Minute kLongestQuietMinutes = 30;
 
+  // Blocks that are no later than this count as new. `RecentBlocks::kSnapshotMinutes` leaves room for that.
+  static constexpr Minute kUsualDelayMinutes = 2;
+
   using IsCovered = std::function<bool(const TxId&)>;
 
   // Recovers what the folder holds.
@@ -98,6 +101,8 @@ class ShopEvents final : public PoolListener {
   void accounts_changed(std::span<const AccountUpdate> accounts);
   std::uint64_t last_minute_for_snapshot() const;
   std::uint64_t believe_current(std::uint64_t blind_after);
+  void note_old_blocks(EventLog::Notes& notes, std::uint64_t was_blind_after);
+  Minute long_ago() const;
   std::uint64_t blind_after_absence(Minute since) const;
   void note_fork_that_a_crash_hid();
   // The ledger's blocks up to `height` stand, and it took the last of them in this minute.
@@ -129,6 +134,7 @@ class ShopEvents final : public PoolListener {
   const DurableLedger* ledger_ = nullptr;
   bool ledger_was_current_ = false;          // since the last `update`
   std::uint64_t last_current_ = 0;           // `last_minute_for_snapshot`, when it last was
+  std::uint64_t current_height_ = 0;         // the ledger's, then
   std::optional<std::uint64_t> gap_height_;  // the ledger's, if a snapshot has been a gap since then
   std::uint64_t forked_at_ = UINT64_MAX;     // the lowest, since the queue was empty
   Minute expired_through_ = 0;
