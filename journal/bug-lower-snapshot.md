@@ -10,7 +10,7 @@
 
 A tester of the fix killed the node during the fork, and the bug came back. A start noticed only forks below the block that the notes name. An `expired` event now moves that mark up.
 
-**Still open.** A sale that a dropped block replaced stays `replaced`, if a snapshot of the new branch spends its nonce too. The shop gets a gap. No cure has been tried. `KnownIssue.AReplacementInADroppedBlock…` shows it.
+A sale that a dropped block had replaced had [the same fault](bug-replaced-through-a-snapshot.md).
 
 That tester also found that [a fork from an old block hid a gap](bug-fork-from-an-old-block.md).
 

@@ -740,22 +740,40 @@ TEST_F(OneSale, ItIsNotReplacedByALowerSnapshotThoughACrashFollowsTheFork) {
 }
 
 // The new branch may have spent the nonce on the sale itself.
-TEST(KnownIssue, AReplacementInADroppedBlockIsTakenBackThoughASnapshotSpendsTheNonce) {
-  FragileFolder folder;
-  Cursor cursor;
-  Life life(folder);
-  const Transaction sale = make({.expiry = 10, .payee = 1});
-  life.news(cursor);
-  life.take({1});
-  life.pool.append(sale, false);
-  life.news(cursor);
-  life.pool.expire(life.minute = 72);
-  life.news(cursor);
-  life.take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}});
-  ASSERT_THAT(life.news(cursor), ElementsAre(kReplaced));
-  life.take({.height = 500, .accounts = {{sale.sender(), {0, 1}}}}, 1);
-  const std::vector<EventType> told = life.news(cursor);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(told, Contains(kUnsettled)), "told");
+TEST(ShopEvents, AReplacementInADroppedBlockIsTakenBackThoughASnapshotSpendsTheNonce) {
+  for (const bool crash : {false, true}) {
+    FragileFolder folder;
+    Cursor cursor;
+    std::optional<Life> life(std::in_place, folder);
+    const Transaction sale = make({.expiry = 10, .payee = 1});
+    life->news(cursor);
+    life->take({1});
+    life->pool.append(sale, false);
+    life->news(cursor);
+    life->pool.expire(life->minute = 72);
+    life->news(cursor);
+    life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}});
+    ASSERT_THAT(life->news(cursor), ElementsAre(kReplaced));
+    life->take({.height = 500, .accounts = {{sale.sender(), {0, 1}}}}, 1);
+    if (crash) life.emplace(folder, 1 << 20, 72).pool.expire(72);
+    EXPECT_THAT(life->news(cursor), ElementsAre(kGap, kUnsettled, kExpired)) << crash;
+    life.emplace(folder, 1 << 20, 72).pool.expire(72);
+    EXPECT_THAT(life->news(cursor), IsEmpty()) << crash;
+  }
+}
+
+TEST_F(OneSale, ItStaysReplacedIfAPlainBlockOfTheNewBranchSpendsItsNonceWhateverSnapshotFollows) {
+  run_to(72);
+  news();
+  life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}});
+  ASSERT_THAT(news(), ElementsAre(kReplaced));
+  life->take({.height = 2, .accounts = {{sale.sender(), {7, 1}}}}, 1);
+  EXPECT_THAT(news(), IsEmpty());
+  life->take({3});
+  life->take({.height = 500, .accounts = {{sale.sender(), {0, 2}}}}, 2);
+  EXPECT_THAT(news(), Not(Contains(kUnsettled)));
+  restart(72);
+  EXPECT_THAT(news(), IsEmpty());
 }
 
 // Block 2 comes after an absence, and is not the chain's newest.

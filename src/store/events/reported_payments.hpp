@@ -40,6 +40,9 @@ class ReportedPayments {
   // Marks the height of a replacement that no account shows. The rest is as in `PoolListener::replaced`.
   static constexpr std::uint64_t kByRecord = std::uint64_t{1} << 63;
 
+  // Marks the height of a replacement whose block may have been dropped. The rest is the height of the fork.
+  static constexpr std::uint64_t kForked = std::uint64_t{1} << 62;
+
   enum class Stage : std::uint16_t { kOpen, kCovered, kConfirmed, kReplaced, kExpired };
 
   // It goes to disk as it is.

@@ -25,6 +25,12 @@ bool has_lapsed(const Payment& payment) {
           (payment.stage == Stage::kReplaced && !is_replaced_by_record(payment)));
 }
 
+// Nothing, unless it was replaced in a block that a fork may have dropped, and has not been compared since.
+std::optional<std::uint64_t> fork_below_replacement(const Payment& payment) {
+  if (!has_lapsed(payment) || (payment.height & ReportedPayments::kForked) == 0) return std::nullopt;
+  return payment.height & ~ReportedPayments::kForked;
+}
+
 // The ledger has forgotten the block that confirmed it, and so can't drop that block either.
 bool is_beyond_recall(const Payment& payment, const DurableLedger& ledger) {
   return payment.stage == Stage::kConfirmed && payment.height != 0 &&
@@ -182,18 +188,19 @@ void ShopEvents::note_fork(std::uint64_t height, Minute taken_at) {
   // The new branch may have a snapshot at the same height, which hides other payments.
   if (notes.blind_skip > height) notes.blind_skip = 0;
   notes.skip = std::min(notes.skip, height);
-  log_.set_notes(notes);
-  // Nothing above the fork shows that a nonce is unspent on the new branch.
+  // Nothing above the fork shows that a nonce is unspent on the new branch, or spent on something else.
   forked_at_ = std::min(forked_at_, height);
-  std::vector<Payment> expired;
+  std::vector<Payment> above;
   for (const auto& [id, payment] : log_.reported().all()) {
-    if (has_lapsed(payment) && payment.stage == Stage::kExpired && payment.height > height)
-      expired.push_back(payment);
+    if (has_lapsed(payment) && (payment.height & ~ReportedPayments::kForked) > height)
+      above.push_back(payment);
   }
-  for (Payment& payment : expired) {
-    payment.height = height;
+  for (Payment& payment : above) {
+    payment.height = payment.stage == Stage::kReplaced ? height | ReportedPayments::kForked : height;
     log_.amend(payment);
+    if (payment.stage == Stage::kReplaced) queued(payment.id.fingerprint());
   }
+  log_.set_notes(notes);  // last, since a start then no longer looks for this fork
 }
 
 void ShopEvents::accounts_changed(std::span<const AccountUpdate> accounts) {
@@ -322,6 +329,12 @@ void ShopEvents::set_notes_at_tip(EventLog::Notes notes) {
   log_.set_notes(notes);
 }
 
+// A start must notice a fork below this height.
+void ShopEvents::mark_tip_from(std::uint64_t height) {
+  if (height > log_.notes().tip_height && height < ReportedPayments::kByRecord)
+    set_notes_at_tip(log_.notes());
+}
+
 void ShopEvents::missed(std::uint64_t height, const TxId& id) {
   if (follows_any() && log_.reported().find(id.fingerprint()) == nullptr) missed_.push_back({height, id});
 }
@@ -423,7 +436,9 @@ void ShopEvents::judge_absent(const Payment& reported, PaymentState& present) co
   if (reported.unsettled() && !present.expired && is_spent(reported)) present.fate = Fate::kReplaced;
   if (!has_lapsed(reported)) return;
   if (reported.stage == Stage::kReplaced) {
-    present.fate = is_spent(reported) ? Fate::kReplaced : Fate::kOpen;
+    // A block that the new branch has skipped may have spent the nonce on this very payment.
+    const bool in_doubt = fork_below_replacement(reported).value_or(UINT64_MAX) < log_.notes().skip;
+    present.fate = is_spent(reported) && !in_doubt ? Fate::kReplaced : Fate::kOpen;
   } else if (reported.height < log_.notes().skip) {
     present.fate = std::nullopt;  // a skipped block may have spent the nonce on this very payment
   } else if (is_spent(reported)) {
@@ -469,15 +484,21 @@ void ShopEvents::compare(const DurablePool& pool, const IsCovered& covered, Fing
     if (present.fate == Fate::kReplaced && ledger_->may_be_unlisted(header_of(*reported)))
       present.fate = Fate::kOpen;
     auto event = ReportedPayments::next_event(*reported, present);
+    if (!event && fork_below_replacement(*reported)) {
+      Payment replaced_again = *reported;
+      replaced_again.height = is_spent(*reported) ? ledger_->height() : by_record;
+      mark_tip_from(replaced_again.height);
+      log_.amend(replaced_again);
+      continue;
+    }
     if (!event) return note_if_lapsed(pool, *reported);
     if (event->type == EventType::kConfirmed) event->hash = ledger_->hash_at(event->height);
     if (event->type == EventType::kReplaced)
       event->height = is_spent(*reported) ? ledger_->height() : by_record;
     if (event->type == EventType::kExpired)
       event->height = is_spent(*reported) ? unspent_at : ledger_->height();
-    // A start must notice a fork below that height.
-    if (event->type == EventType::kExpired && event->height > log_.notes().tip_height)
-      set_notes_at_tip(log_.notes());
+    if (event->type == EventType::kExpired || event->type == EventType::kReplaced)
+      mark_tip_from(event->height);
     add(*event);
   }
 }

@@ -110,6 +110,7 @@ class ShopEvents final : public PoolListener {
   void report_reset();
   void follow_ledger();
   void set_notes_at_tip(EventLog::Notes notes);
+  void mark_tip_from(std::uint64_t height);
   void follow_clock(const DurablePool& pool);
   bool scan(DurablePool& pool);
   void report_gaps(const DurablePool& pool);
