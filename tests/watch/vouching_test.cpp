@@ -869,6 +869,21 @@ TEST(KnownIssue, APoolTakesNoThirdSpendBesideARivalThatItOnlyShows) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(node.pool.end(), 2), "pool.end");
 }
 
+// The middle node's neighbours get the unaffordable spend first, and turn it away. So only the third spend
+// can end the other's cover at the far end.
+TEST(ShownRival, LetsAThirdSpendThroughThatIsCoveredElsewhere) {
+  LineOfNodes line;
+  line.settle_all(funding(kCheat, 5000));
+  line.cut();
+  line.network.inject(*line.line[2], {sized(kCheat, 0, 300, 5000)});
+  line.settle_all(funding(kCheat, 1000));
+  line.network.inject(*line.line[2], {spend(kCheat, 0, 2)});
+  line.pay_both_ends({spend(kCheat, 0, 1)}, {spend(kCheat, 0, 2)});
+  line.heal();
+  EXPECT_TRUE(line.rivals_are_found_out(30s));
+  EXPECT_EQ(fate(*line.line[2], sized(kCheat, 0, 300, 5000)), Fate::kDeferred);
+}
+
 TEST(Decoys, MakeRoomForThreeTimesWhatAPayerMayHoldAndNoMore) {
   TestNetwork network;
   TestNode& node = network.add(chained());
