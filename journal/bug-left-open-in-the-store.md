@@ -15,6 +15,7 @@ About 25 places read a body and need it at once, most of them in a chain's `Poli
 No design cures it within a bound on the disk. Say that a cheat signs 2n spends, and the pool takes and drops any n of them. There are at least 2ⁿ such choices, and the cheat chooses n.
 Once n is more than the bits that the node keeps, two choices leave it in the same state. Some spend is in one and not in the other. Taking that spend shows an id twice in the one run, and refusing it is wrong in the other.
 A pool could instead drop nothing beyond the limit. It would then be full, and refuse honest payers too. As it is, it refuses only spends of a payer whose own spends it has dropped, and with nonces between theirs.
+The refusal itself was a wrong answer, and [that is mended](bug-dropped-range-was-a-conflict.md).
 
 **A reader of the pool that passed entries while a wrong clock had set them aside is never shown them.** A shop's event stream is not affected, since it scans the pool again.
 No design cures it within [the interface](../docs/interfaces.md). Say that entry 1 seems expired, and entry 2 does not. If the clock is right, a reader must be shown 2 within about 100 ms, and not 1. The node can't tell, so it does that.

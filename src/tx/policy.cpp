@@ -21,8 +21,7 @@ Verdict Policy::judge(const Header& header) const {
 
 std::optional<Refusal> Policy::judge_own(const Header& header, const InFlight& /*in_flight*/) const {
   const auto stands = [&](Position rival) { return fate_of(rival) != Fate::kDeferred; };
-  if (std::ranges::any_of(pool().conflicts(header), stands) || pool().may_have_dropped(header))
-    return Busy::kConflict;
+  if (std::ranges::any_of(pool().conflicts(header), stands)) return Busy::kConflict;
   return std::nullopt;
 }
 

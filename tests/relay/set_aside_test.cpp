@@ -81,6 +81,18 @@ TEST_F(SetAside, ThatThePoolHasDroppedKeepsNoOwnPaymentInItsRangeFromLeaving) {
   EXPECT_TRUE(network.run_until([&] { return peer.has(spend(2, 1)); }, kPromised));
 }
 
+TEST_F(SetAside, ThatThePoolHasDroppedMakesNoFreeNonceAConflict) {
+  network.settle(node, funding(2, 2000));
+  const Position first = node.pool.end();
+  network.inject(node, {spend(2, 0), spend(2, 2)});
+  network.settle(node, funding(2, 0));
+  for (const Position position : {first, first + 1}) node.pool.drop(position);
+  network.settle(node, funding(2, 2000));
+  const auto answer = network.submit(node, spend(2, 1));
+  ASSERT_FALSE(answer);
+  EXPECT_EQ(code(answer.error()), "pool-full");
+}
+
 // Its pool can't take the payment, so it never sees it return. A stem of an old payment names its sender.
 TEST(OwnPayments, AnOwnPaymentInADroppedRangeIsNotStemmedAgainOnceEveryPeerHoldsIt) {
   TestNetwork network;
