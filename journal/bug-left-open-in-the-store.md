@@ -21,9 +21,6 @@ The refusal itself was a wrong answer, and [that is mended](bug-dropped-range-wa
 No design cures it within [the interface](../docs/interfaces.md). Say that entry 1 seems expired, and entry 2 does not. If the clock is right, a reader must be shown 2 within about 100 ms, and not 1. The node can't tell, so it does that.
 Then the clock goes back, and a request comes with `after=2`. It may be from that reader, or from one that read both entries before the clock went wrong. Showing entry 1 is a second delivery to the one. Leaving it out is a miss for the other.
 
-**A repair trusts the clock if both copies of the manifest are lost.** With the newest segment lost too, and a clock that is behind, an id may be shown twice. With a clock that is ahead, the pool stays closed until it is removed.
-[With either copy, no clock is needed](bug-repair-trusted-the-clock.md). Without them, the files that are left are those of a node that stopped earlier, and only the clock says how much later it may have run. A third copy would only move the limit.
-
 **A fast clock closes the pool for up to 70 minutes, if the node could not keep what it expired.** That takes a short disk, or a flood of more than `--pool-mb`, or a clock that was ahead for longer than its probation.
 [The usual case is cured](bug-fast-clock-closed-the-pool.md), and no acknowledged payment is lost. For the rest, take two runs that the node can't tell apart: in one its clock is right, and in the other it will be put back.
 In the first it must go on taking payments on a bounded disk, so it must forget some ids. In the second it must then refuse whatever may be one of them, or show an id twice.

@@ -218,6 +218,26 @@ def test_following_the_advice_on_a_pool_beyond_repair_refills_it_and_keeps_the_o
         node.wait_holds(payments)
 
 
+def test_a_pool_without_either_manifest_stays_closed_until_it_is_removed_but_own_payments_leave(pair, wallet):
+    hub, home = pair
+    home.wait_holds(payments := plant(hub, wallet.pay_many(5)))
+    hub.stop()
+    payments += home.accept(wallet.pay_many(5))
+    home.kill()
+
+    for name in "pool-manifest", "pool-spare-manifest":
+        (home.data / name).unlink()
+    hub.start(), home.start()
+    hub.wait_holds(payments)
+    wait_logged(home, "remove its pool-* files")
+    assert home.status()["closed_minutes"] > 1_000_000 and not home.status()["ready"]
+    assert home.submit(wallet.pay()).body["code"] == "pool-full"
+    home.stop()
+    for path in home.data.glob("pool-*"):
+        path.unlink()
+    home.start().wait_ready().wait_holds(payments)
+
+
 @pytest.mark.parametrize("name", ["outbox", FIRST_SEGMENT])
 def test_a_torn_tail_is_cut_off_and_the_log_goes_on_from_there(lone, wallet, name):
     own = lone.accept(wallet.pay_many(5))

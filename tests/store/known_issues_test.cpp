@@ -68,21 +68,6 @@ TEST(KnownIssue, AFloodUnderAFastClockDoesNotCloseThePool) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(node.pool.bring_back(90)), "bring_back");
 }
 
-TEST(KnownIssue, ARepairWithNeitherManifestAndASlowClockStillKeepsOutWhatWasLost) {
-  FragileFolder folder;
-  {
-    RunningPool node(folder);
-    for (std::uint64_t serial = 0; serial < 7; ++serial) node.pool.append(make({serial, 60}), false);
-    node.wall_ms = 90 * 60'000;
-    node.pool.append(make({7, 120}), false);
-  }
-  for (const std::string& name : folder.list()) {
-    if (name != Segment{0}.file_name()) folder.remove(name);
-  }
-  repair_pool(larkspur_chain(), folder, 0, [](auto) {});
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(RunningPool(folder).pool.lost_through(), 120U), "lost_through");
-}
-
 TEST(KnownIssue, AClockThatFallsBehindHasNoExpiredPaymentSentAgain) {
   FragileFolder folder;
   const Transaction payment = make({.serial = 0, .expiry = 100});

@@ -339,7 +339,7 @@ TEST_F(PoolDamage, APoolThatLostASegmentAlongWithItsManifestKnowsThatItLostEntri
       if (spare_too) copy.remove(kSpare);
       std::set<TxId> rescued;
       repair_if_damaged(copy, rescued);
-      EXPECT_EQ(RunningPool(copy).pool.lost_through(), spare_too ? kRepairedAt + 70 : 100U) << first;
+      EXPECT_EQ(RunningPool(copy).pool.lost_through(), spare_too ? kClosedForGood : 100U) << first;
     }
   }
 }
@@ -365,6 +365,22 @@ TEST(PoolRepair, ByAFastClockClosesThePoolNoLongerThanAnyOther) {
 
 TEST(PoolRepair, ByASlowClockStillKeepsOutWhatWasLost) {
   for (const bool manifest_too : {false, true}) EXPECT_GE(lost_through_after_repair(0, manifest_too), 120U);
+}
+
+TEST(PoolRepair, WithNeitherManifestAndASlowClockStillKeepsOutWhatWasLost) {
+  FragileFolder folder;
+  {
+    RunningPool node(folder);
+    for (std::uint64_t serial = 0; serial < 7; ++serial) node.pool.append(make({serial, 60}), false);
+    node.wall_ms = 90 * 60'000;
+    node.pool.append(make({7, 120}), false);
+  }
+  for (const std::string& name : folder.list()) {
+    if (name != Segment{0}.file_name()) folder.remove(name);
+  }
+  repair_pool(larkspur_chain(), folder, 0, [](auto) {});
+  RunningPool(folder).pool.expire(500'000);
+  EXPECT_EQ(RunningPool(folder).pool.lost_through(), kClosedForGood);
 }
 
 TEST(PoolRepair, KeepsOutAllThatWasShownWheneverThePowerFailedBeforeTheDamage) {

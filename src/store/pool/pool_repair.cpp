@@ -61,8 +61,7 @@ void Repair::mend(Segment& segment, SegmentEnd end) {
     end = SegmentEnd::kOpen;
   }
   const Position room = end == SegmentEnd::kOpen ? kBeyondAnySegment : segment.end - segment.first;
-  came_by = is_last_found ? std::max(came_by, last_arrival(remains.tail).value_or(0))
-                          : last_arrival(remains.tail).value_or(came_by);
+  came_by = last_arrival(remains.tail).value_or(came_by);
   const Minute lost_came_by = std::max(came_by, last_arrival(remains.head).value_or(0));
   came_by = last_arrival(remains.head).value_or(came_by);
 
@@ -86,8 +85,8 @@ void Repair::mend(Segment& segment, SegmentEnd end) {
   rescue_strays(remains.strays);
   RecordFile file = RecordFile::draft(folder, segment.file_name());
   for (const Bytes& record : remains.head) file.add(record, {});
-  const DroppedSpends note = DroppedSpends::lost(expires_by ? expires_by->at(segment.first)
-                                                            : ExpiryRange::from_peer(lost_came_by).latest);
+  const Minute unnoted = is_last_found ? kClosedForGood : ExpiryRange::from_peer(lost_came_by).latest;
+  const DroppedSpends note = DroppedSpends::lost(expires_by ? expires_by->at(segment.first) : unnoted);
   if (!all_there) SegmentGap::add_to(file, lost, {&note, 1});
   for (const Bytes& record : remains.tail) file.add(record, {});
   file.sync();

@@ -10,7 +10,8 @@
 // pool for up to 70 minutes.
 //
 // If the spare is lost too, only the segments' names are left. Whole segments may then be missing unseen, so
-// the pool is always closed, and the clock has to say for how long.
+// the pool is closed until the operator removes it. Only the clock could say when they expire, and it may be
+// wrong.
 #pragma once
 
 #include <functional>
@@ -19,6 +20,9 @@
 #include "store/disk/disk.hpp"
 
 namespace larkspur::store {
+
+// A `Pool::lost_through` that no clock reaches.
+inline constexpr Minute kClosedForGood = INT32_MAX;
 
 // The pool's files are damaged, and `repair_pool` may help.
 class DamagedPool : public DiskError {
