@@ -290,6 +290,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A sale stayed replaced when a snapshot dropped its rival's block](bug-replaced-through-a-snapshot.md)
 - [A pool takes a third spend beside a rival that it only shows](bug-third-spend-beside-a-shown-rival.md)
 - [A wallet was told of a conflict that did not exist](bug-dropped-range-was-a-conflict.md)
+- [A reader of the pool missed entries in silence](bug-reader-stepped-over-entries.md)
 - [A fast clock vouched for itself, and closed the pool](bug-fast-clock-vouched-for-itself.md)
 - [A sale that the pool had lost stayed covered](bug-lost-entry-stayed-covered.md)
 - [A wrong clock made a node give up sales that it had missed](bug-wrong-clock-gave-up-missed-sales.md)

@@ -1,7 +1,9 @@
 """Wall clocks that jump either way lose no payment and bring no second delivery."""
 
+import json
 import time
 from contextlib import suppress
+from urllib.request import Request, urlopen
 
 import pytest
 
@@ -77,6 +79,24 @@ def outlast_probation(node, clock):
             return sum(path.stat().st_size for path in node.data.glob("pool-*")) < 200
 
     wait_for(files_are_gone, "the pool's files to go")
+
+
+def test_a_reader_is_told_where_it_stepped_over_entries_that_a_wrong_clock_hid(network, wallet, clock):
+    node = network.public(env=clock.env)
+    for minutes in 55, 10, 55:
+        plant(node, [wallet.pay(minutes=minutes)])
+    before = node.pool()
+    node.stop()
+    clock.set(clock.true_minute + 30)
+    page = node.start().get("/v1/pool")
+    assert page == {"entries": [before[0], before[2]], "next_after": 3, "read_again_after": 1}
+    request = Request(f"http://{node.api}/v1/pool?after=1", headers={"Accept": "text/event-stream"})
+    with urlopen(request, timeout=10) as stream:
+        first = next(line for line in stream if line.startswith(b"data: "))
+    assert json.loads(first[6:]) == {**before[2], "read_again_after": 1}
+
+    clock.set(clock.true_minute)
+    wait_for(lambda: node.get("/v1/pool?after=1") == {"entries": before[1:], "next_after": 3}, "the entry's return")
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -344,6 +344,26 @@ TEST_F(PoolDamage, APoolThatLostASegmentAlongWithItsManifestKnowsThatItLostEntri
   }
 }
 
+TEST(PoolPage, SaysWhereToReadAgainForWhatAWrongClockHasSetAside) {
+  FragileFolder folder;
+  RunningPool node(folder);
+  const Position hidden = 1500;
+  for (std::uint64_t serial = 0; serial < hidden + 2; ++serial)
+    node.pool.append(make({.serial = serial, .expiry = serial == hidden ? 100U : 130U}), false);
+  ASSERT_TRUE(node.settle());
+  node.pool.set_aside(120);
+  EXPECT_EQ(node.pool.page({0, 10}).read_again_after, std::nullopt);
+  EXPECT_EQ(node.pool.page({hidden + 1}).read_again_after, std::nullopt);
+  const Page page = node.pool.page({0, SIZE_MAX});
+  EXPECT_EQ(page.entries.size(), hidden + 1);
+  ASSERT_EQ(page.read_again_after, hidden);
+  ASSERT_TRUE(node.pool.bring_back(90));
+  EXPECT_EQ(node.pool.page({hidden}).entries.size(), 2U);
+  EXPECT_EQ(node.pool.page({hidden}).read_again_after, std::nullopt);
+  node.pool.expire(120);
+  EXPECT_EQ(node.pool.page({hidden}).read_again_after, std::nullopt) << "it is gone for good";
+}
+
 // The lost entry came in minute 90, and the repair's clock says another.
 Minute lost_through_after_repair(Minute repaired_at, bool manifest_too) {
   FragileFolder folder;

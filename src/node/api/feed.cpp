@@ -87,7 +87,9 @@ BodySource::Next FeedReader::finish_page(Next next, std::string& out) {
     held_.swap(out);  // half a page is of no use to its reader, and would cost both ends a wake-up
     return next;
   }
-  out += fmt::format("],\"next_after\":{}}}\n", next_after());
+  out += fmt::format(R"(],"next_after":{})", next_after());
+  end_page(out);
+  out += "}\n";
   return Next::kDone;
 }
 

@@ -60,6 +60,8 @@ class FeedReader : public BodySource {
   virtual bool may_begin() const { return true; }
   // As JSON.
   virtual std::string next_after() const = 0;
+  // Appends any further members of a page.
+  virtual void end_page(std::string& /*out*/) {}
 
   bool live() const { return live_; }
   // An item's JSON goes between these two.

@@ -56,6 +56,7 @@ class PoolFeed::Reader final : public FeedReader {
   Next step(std::size_t most, std::string& out) override {
     const Page page = feed_.store_.page({query_.after, most, {query_.feed.payee, query_.settled}});
     query_.after = page.resume_after;
+    if (!read_again_after_) read_again_after_ = page.read_again_after;
     for (const PageEntry& entry : page.entries) add_entry(entry, out);
     if (page.more) return Next::kMore;
     if (page.entries.size() == most || !page.stale || page.resume_after >= end_when_asked_)
@@ -65,6 +66,12 @@ class PoolFeed::Reader final : public FeedReader {
   }
 
   std::string next_after() const override { return std::to_string(query_.after); }
+  void end_page(std::string& out) override { add_read_again(out); }
+
+  void add_read_again(std::string& out) {
+    if (const auto after = std::exchange(read_again_after_, std::nullopt))
+      out += fmt::format(R"(,"read_again_after":{})", *after);
+  }
 
   void add_entry(const PageEntry& entry, std::string& out) {
     begin_item(std::to_string(entry.seq), out);
@@ -74,12 +81,14 @@ class PoolFeed::Reader final : public FeedReader {
     if (!entry.conflicts.empty()) append_ids("conflicts", entry.conflicts, out);
     if (query_.terms) append_terms(feed_.store_.chain(), entry.raw, out);
     if (query_.hex) out += fmt::format(R"(,"hex":"{}")", to_hex(entry.raw.bytes()));
+    if (live()) add_read_again(out);
     out += '}';
     end_item(out);
   }
 
   PoolFeed& feed_;
-  PoolQuery query_;  // its `after` moves on
+  PoolQuery query_;                                // its `after` moves on
+  std::optional<std::uint64_t> read_again_after_;  // until the reader has been told
   Position end_when_asked_ = feed_.store_.pool().end();
 };
 

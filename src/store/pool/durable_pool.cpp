@@ -304,17 +304,17 @@ Page DurablePool::page(const PageQuery& query) const {
   Page page{.resume_after = query.after, .stale = stale};
   if (query.after >= synced_end) return page;
   Position position = index_.next_match(query.after, synced_end, query.filter);
+  bool damaged = false;
   for (std::size_t reads = 0; reads < query.limit && position < synced_end; ++reads) {
     auto found = delivery(position);
-    if (!found) {
-      page.resume_after = position;
-      return page;
-    }
+    damaged = !found;
+    if (!found) break;
     if (auto entry = shown(std::move(*found), query.filter)) page.entries.push_back(std::move(*entry));
     position = index_.next_match(position + 1, synced_end, query.filter);
   }
   page.resume_after = position;
-  page.more = position < synced_end;
+  page.more = position < synced_end && !damaged;
+  page.read_again_after = index_.first_aside(query.after, position);
   return page;
 }
 

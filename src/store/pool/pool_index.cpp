@@ -369,6 +369,20 @@ bool PoolIndex::bring_back(Minute minute) {
   return true;
 }
 
+std::optional<Position> PoolIndex::first_aside(Position from, Position to) const {
+  if (aside_through_ == 0) return std::nullopt;
+  for (Position position = std::max(from, first_chunk_ * kChunkSize); position < std::min(to, newest_ + 1);
+       ++position) {
+    const Chunk* chunk = chunk_of(position);
+    if (chunk == nullptr || (chunk->earliest > leaving_through_ && chunk->aside.none())) {
+      position += kChunkSize - 1 - position % kChunkSize;
+    } else if (chunk->aside[position % kChunkSize] || is_leaving(stored_at(position))) {
+      return position;
+    }
+  }
+  return std::nullopt;
+}
+
 void PoolIndex::reopen_aside(std::span<const Fingerprint> ids) {
   if (aside_through_ == 0) return;
   std::vector<Fingerprint> sorted(ids.begin(), ids.end());

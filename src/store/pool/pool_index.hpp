@@ -123,6 +123,8 @@ class PoolIndex {
   void reopen_aside(std::span<const Fingerprint> ids);
   // Forgets all that are set aside, but for `last_expired`.
   void discard();
+  // The first of them in this range.
+  std::optional<Position> first_aside(Position from, Position to) const;
   // Their latest expiry, or 0.
   Minute aside_through() const { return aside_through_; }
 

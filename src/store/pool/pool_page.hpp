@@ -38,6 +38,9 @@ struct Page {
   std::uint64_t resume_after = 0;  // the `after` that continues with no gap and no repeat
   bool more = false;               // synced entries after `resume_after` are still to be looked at
   bool stale = false;              // entries that are over 50 ms old still wait for their sync
+  // The page has stepped over an entry that a clock on probation calls expired, and that may yet come back.
+  // This `after` would then show it.
+  std::optional<std::uint64_t> read_again_after;
 };
 
 struct TxHistory {

@@ -1,0 +1,14 @@
+# A reader of the pool missed entries in silence
+
+**Found by.** Admitted by the developers before this round.
+
+**How it showed.** A node's clock was ahead, so it hid entries as expired. A reader of `/v1/pool` went past them. They came back when the clock was put right, and the reader never knew.
+
+**Cause.** The node can't show them to that reader later. A request with `after=2` may also come from one that read entry 1 before the clock went wrong, and would get it twice.
+Nor can it show them at once, since the clock may be right.
+
+**Fix.** The node does know that it is stepping over such an entry, and now says so. The page, or the stream's next entry, has `read_again_after`. That needs no memory of the reader, so it holds through restarts.
+
+A reader that ignores the member still misses them. After an ordinary restart it also appears for entries that have truly expired.
+
+**Test.** `PoolPage.SaysWhereToReadAgain…`, and `test_a_reader_is_told_where_it_stepped_over…` on a real node.
