@@ -14,14 +14,20 @@ Only spends that expire within eight minutes are left out in this way, which all
 The cost is that a cheat can make a pool hold three times as much for each coin, for eight minutes. Looking past decoys of any expiry would have made that fourteen times.
 
 **Left open.** A cheat can date both rivals 65 minutes ahead. A node that is over five minutes slow must then call them invalid, and so must a fast node with rivals that expire soon.
-`KnownIssue.ASlowNodeThatIsTheOnlyWayAcross...` shows it. No design mends that, since the slow node can send neither the rival nor anything else that would do:
+`KnownIssue.ASlowNodeThatIsTheOnlyWayAcross...` shows it. The rival alone need be dated so far ahead. A shop on the side that does not dial the slow node then counts past 10,000 ms, so the sale can go unpaid.
+It ends when the slow clock allows the rival, which took five minutes for a clock that was ten slow. The slow node has no message that would do:
 
 1. Take a second run, in which its clock is right and both ends are hostile. They send it the same bytes, which are now truly dated too far ahead. It can't tell the runs apart.
    In the second the third promise forbids it to forward them. So it does not in the first either, until its own clock allows that, minutes later.
-2. A signature covers all of a payment's bytes, so whatever lets an end check the rival's signature is the rival.
+2. A signature covers all of a payment's bytes, so no part of the rival can be checked by itself.
 3. That leaves its bare word. Take a third run, in which it is hostile and the payer is honest. It says the same, so the end can't tell that run from the first.
    An end that believed it would let any one peer uncover any payment.
 
 So a bare word counts only [from most peers](bug-rivals-that-stop-at-the-peers.md), and stops only the count. Dropping a peer whose clock is wrong would make the two ends a partition, and tell neither of the rival.
+A narrower range of expiries for `covered` would not help, since the sale's own expiry is an ordinary one.
+
+**A cure exists, and was not built.** This page once said that no design could mend it. But a node can prove that a payer signed a rival, without handing over the signature.
+An Ed25519 signature is a point *R* and a number *s*, with *sB* = *R* + *hA*. The node would send the signed bytes, *R*, and a Schnorr proof that it knows *s*. That is no transaction, since no chain could confirm it, and a hostile peer can't make one up.
+A trial with libsodium's primitives accepted such a proof, and refused it for other bytes. Nothing more was tried. It needs a new message that every node keeps and passes on, a budget for it, a hook for other chains' signatures, and a cryptographer's review.
 
 **Test.** `SlowNodeWithDecoys` and `Decoys` in tests/watch/vouching_test.cpp.

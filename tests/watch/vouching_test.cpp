@@ -858,6 +858,31 @@ TEST(KnownIssue, ASlowNodeThatIsTheOnlyWayAcrossPassesOnRivalsThatAreDatedFarAhe
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(line.rivals_are_found_out(30s)), "found_out");
 }
 
+// Only the rival is dated far ahead, and most nodes hold it. The slow node's doubt is one peer's word.
+TEST(KnownIssue, ASlowNodeThatIsTheOnlyWayAcrossStopsTheCountOnTheSmallerSide) {
+  LineOfNodes line;
+  for (int count = 0; count < 6; ++count)
+    line.network.dial(*line.all.emplace_back(&line.network.add(chained(listening()))), *line.line[4]);
+  line.settle_all(funding(kCheat, 5000));
+  line.cut();
+  line.line[2]->clock_error = -10;
+  line.line[2]->pool = {};
+  line.network.restart(*line.line[2]);
+  const RawTx sale = spend(kCheat, 0, 1);
+  line.pay_both_ends({sale}, {sized(kCheat, 0, 300, 1000, 2, kToday + 65)});
+  line.heal();
+  TestNode& shop = *line.shops[0];
+  Watch watch{*shop.relay, shop.settings};
+  Duration count{};
+  const auto step = [&] {
+    watch.block_taken(line.network.now(shop), line.network.time());
+    count = watch.covered_for(line.network.now(shop), sale.id());
+    return false;
+  };
+  line.network.run_until(step, 50s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(count / 1ms, 10'000), "count");
+}
+
 // The second is unaffordable. It is open only so that peers are shown it, and counts against nothing.
 TEST(KnownIssue, APoolTakesNoThirdSpendBesideARivalThatItOnlyShows) {
   TestNetwork network;
