@@ -25,7 +25,7 @@ The cost: an honest pusher that is over five seconds behind may lose its link to
 **A bug in that fix.** Payments of a payer that the node's ledger has yet to fund are not excused. If those were half of the traffic, a congested node dropped its honest pushers.
 They were compared with the median of all peers, which does not push. A pusher is now also compared with the median pusher. So three hostile pushers of four could flood together, up to their budgets.
 
-**Not a bug in the lab.** Four swarm seeds stay late, because a dropped flooder's window of up to 512 KiB goes on crossing the simulated line.
+**Not a bug in the lab.** Four swarm seeds stayed late, because a dropped flooder's window of up to 512 KiB went on crossing the simulated line.
 For a while the lab let only 64 KiB arrive after a close, and they passed. That was milder than real TCP, so it was undone. With 128 KiB one of them fails again.
 What still arrives is whatever waits in the line's queue, and the flooder chooses how hard to fill that. These are the kB that arrived after the receiver closed, 2 s or 12 s into a flood over real TCP:
 
@@ -38,7 +38,7 @@ What still arrives is whatever waits in the line's queue, and the flooder choose
 | 5 Mbit/s | 1 s | 15, 14 | 92, 548 |
 | 5 Mbit/s | 5 s | 15, 12 | 92, 859 |
 
-So the lab is harsh for a short queue, and about right for a deep one. `test_a_flooder_makes_no_payment_late_on_a_slow_line` is expected to fail on those seeds.
+So the lab is harsh for a short queue, and about right for a deep one. [A smaller window](bug-flooder-left-a-queue.md) has since cured those seeds.
 
 **Test.** `OneTraitorAtHome.ThatFloodsASlowLineIsDroppedWithinSeconds` and `Budget.AFlooderThatComesBackOnceTheLineIsClearCannotFillItAgain`.
 Also `CongestedHomeNode.WhoseChainLagsKeepsItsHonestPushers` and `Line.WhatWasSentBeforeACloseStillTakesUpTheDownload`.

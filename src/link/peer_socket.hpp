@@ -9,6 +9,7 @@
 #include "larkspur/protocol/link_codec.hpp"
 #include "link/address.hpp"
 #include "link/clock.hpp"
+#include "link/receive_window.hpp"
 #include "link/secure_channel.hpp"
 #include "link/socks.hpp"
 
@@ -131,6 +132,7 @@ class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
   Tcp::endpoint remote_;
   Tcp::endpoint local_;
   Traffic traffic_;
+  ReceiveWindow window_;
   Bytes input_;
   std::size_t input_begin_ = 0;
   std::size_t input_end_ = 0;

@@ -24,11 +24,6 @@ def test_a_wiped_node_tells_its_shop_in_time_though_its_only_seed_is_cut_off():
     swarm("--shops --seed 12101897")
 
 
-@pytest.mark.parametrize("flags", ["--shops --seed 12109534", "--seed 12205685"])
-def test_no_payment_is_a_little_late_among_flooders(flags):
-    swarm(flags)
-
-
 def test_a_stem_leaves_in_time_though_many_nodes_were_wiped():
     swarm("--seed 12205577")
 
@@ -43,12 +38,6 @@ def test_a_node_that_fetches_an_unfunded_backlog_keeps_its_peers():
 
 def test_no_fee_is_too_low_in_a_pool_just_under_half_full():
     swarm("--shops --edges --seed 12104640")
-
-
-def test_a_flooder_makes_no_payment_late_on_a_slow_line():
-    """Any one of these can pass by luck."""
-    for flags in ["--seed 121399", "--shops --seed 707890", "--shops --seed 222414", "--seed 616270"]:
-        swarm(flags)
 
 
 @pytest.mark.parametrize("seed", [86, 118])

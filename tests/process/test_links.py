@@ -3,8 +3,11 @@
 import os
 import socket
 import struct
+import subprocess
+import sys
 import time
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -151,3 +154,17 @@ def test_a_link_dialled_as_inbound_takes_no_slot_hears_fluff_and_is_redialled(ne
     supernode.start()
     wait_for(lambda: home.status()["peers"] == {"outbound": 1, "inbound": 1}, "both links")
     supernode.wait_holds(plant(hub, [wallet.pay()]))
+
+
+def test_a_flooder_queues_about_a_second_of_a_slow_line(tmp_path):
+    unshare = ["unshare", "--net", "--map-root-user"]
+    options = {"env": os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin"}, "capture_output": True, "text": True}
+    probe = subprocess.run([*unshare, "ip", "link", "add", "name", "probe", "type", "ifb"], **options)
+    if probe.returncode != 0:
+        pytest.skip(f"the kernel refuses a network namespace with a shaped line: {probe.stderr.strip()}")
+    script = Path(__file__).with_name("flooded_line.py")
+    run = subprocess.run([*unshare, sys.executable, script, tmp_path], timeout=120, **options)
+    if run.returncode == 2:
+        pytest.skip(f"the kernel can't shape a line: {run.stderr.strip()}")
+    assert run.returncode == 0, run.stderr
+    assert 30_000 < int(run.stdout) < 3 * 125_000  # the line carries 125,000 bytes a second

@@ -120,12 +120,32 @@ TEST(Line, ASocketWith16KiBUnsentWaitsUntilTheyHaveLeftAndOthersDoNot) {
 TEST(Line, AFarEndThatLeaves512KiBUnreadBlocksItsSocketUntilItReads) {
   HomeLine home;
   const PeerId socket = home.open(0);
+  home.line.credit({.size = 1 << 20, .to_socket = socket, .kind = Packet::Kind::kWindow});
   for (int count = 0; count < 524; ++count) home.send(1s, socket);
   EXPECT_EQ(home.line.room_at(10s, socket), 10s);
   home.send(10s, socket);
   EXPECT_EQ(home.line.room_at(11s, socket), kForever);
-  home.line.credit({.size = 64 << 10, .to_socket = socket});
+  home.line.credit({.size = 64 << 10, .to_socket = socket, .kind = Packet::Kind::kCredit});
   EXPECT_EQ(home.line.room_at(11s, socket), 11s);
+}
+
+TEST(Line, ASenderHasNoMoreUnderWayThanItsWindow) {
+  HomeLine home;
+  const PeerId socket = home.open(0);
+  for (int count = 0; count < 65; ++count) home.send(1s, socket);
+  EXPECT_EQ(home.line.room_at(10s, socket), 10s);
+  home.send(10s, socket);
+  EXPECT_EQ(home.line.room_at(11s, socket), kForever);
+  home.line.credit({.size = 16 << 10, .to_socket = socket, .kind = Packet::Kind::kWindow});
+  EXPECT_EQ(home.line.room_at(11s, socket), 11s);
+}
+
+TEST(Line, AFrameOpensTheWindowOnceThoughItIsReadAfterAPause) {
+  HomeLine home;
+  Packet frame = home.frame(1s, home.open(0), 20'000);
+  home.line.crossed(1s, frame);
+  home.line.crossed(9s, frame);
+  EXPECT_THAT(home.arrivals(), ElementsAre(1050ms));
 }
 
 TEST(Line, TheSenderIsToldOfEach64KiBThatIsRead) {

@@ -141,6 +141,13 @@ TEST(SwarmFinding, PaymentsAreInTimeAtANodeWhoseChainStartsLate) {
     expect_promises_kept(random_scenario(seed, Cheats::kAlways));
   for (const std::uint64_t seed : {9110361, 9110432}) expect_promises_kept(scenario_at_the_edges(seed));
 }
+TEST(SwarmFinding, AFlooderMakesNoPaymentLateOnASlowLine) {
+  for (const std::uint64_t seed : {121399, 616270, 12205685}) expect_promises_kept(random_scenario(seed));
+}
+TEST(SwarmFinding, AFlooderMakesNoPaymentLateOnASlowLineAmongShops) {
+  for (const std::uint64_t seed : {222414, 707890, 12109534})
+    expect_promises_kept(random_scenario(seed, Cheats::kAlways));
+}
 TEST(SwarmFinding, ASenderWithAFullPoolDoesNotRepeatAStemOverAndOver) {
   for (const std::uint64_t seed : {12102121, 12105181, 12105484})
     expect_promises_kept(scenario_at_the_edges(seed));

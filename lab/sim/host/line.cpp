@@ -9,7 +9,7 @@ namespace larkspur::lab {
 namespace {
 
 constexpr std::uint32_t kUnsentLimit = 16 << 10;
-constexpr std::uint32_t kReceiveWindow = 512 << 10;
+constexpr std::uint32_t kReceiveBuffer = 512 << 10;
 constexpr std::uint32_t kCreditStep = 64 << 10;
 constexpr Duration kFirstRetransmission = 200ms;
 constexpr Duration kSecondSyn = 1s;
@@ -49,6 +49,8 @@ PeerId Line::open_socket(HostIndex far_host, std::uint32_t connection, Socket::S
       sockets_, [](const Socket& s) { return s.state == Socket::State::kFree && s.waiting == 0; });
   if (socket == sockets_.end()) socket = sockets_.emplace(socket);
   inboxes_.resize(sockets_.size());
+  flights_.resize(sockets_.size());
+  flights_[static_cast<std::size_t>(socket - sockets_.begin())] = {};
   compact_.resize(sockets_.size());
   compact_[static_cast<std::size_t>(socket - sockets_.begin())] = {};
   *socket = {.state = state,
@@ -138,10 +140,14 @@ Duration Line::across_partitions(HostIndex far_host, Duration departure, Duratio
 
 void Line::post(Duration departure, PeerId id, Packet&& packet) {
   Socket& socket = (*this)[id];
-  const Duration latency =
-      microseconds(socket.latency_us * (1 + jitter_ * static_cast<double>(jitter_dice_())));
-  packet.at = socket.last_arrival =
-      std::max(socket.last_arrival, across_partitions(socket.far_host, departure, latency));
+  if (packet.kind == Packet::Kind::kWindow) {  // it is no part of the stream, and waits behind nothing
+    packet.at = across_partitions(socket.far_host, departure, Duration(socket.latency_us));
+  } else {
+    const Duration latency =
+        microseconds(socket.latency_us * (1 + jitter_ * static_cast<double>(jitter_dice_())));
+    packet.at = socket.last_arrival =
+        std::max(socket.last_arrival, across_partitions(socket.far_host, departure, latency));
+  }
   packet.to = socket.far_host;
   packet.from = host_;
   packet.sequence = sequence_++;
@@ -155,7 +161,8 @@ void Line::post(Duration departure, PeerId id, Packet&& packet) {
 
 Duration Line::room_at(Duration now, PeerId id) {
   Socket& socket = (*this)[id];
-  if (socket.unread >= kReceiveWindow) return kForever;
+  if (socket.unread >= kReceiveBuffer || flights_[static_cast<std::size_t>(id)].may_send <= 0)
+    return kForever;
   if (now >= socket.sent_by) socket.unsent = 0;
   return socket.unsent < kUnsentLimit ? now : socket.sent_by;
 }
@@ -170,12 +177,19 @@ void Line::send(Duration now, PeerId id, wire::Message&& message) {
   socket.sent_by = upload_free_ = std::max(upload_free_, now) + microseconds(size * up_us_per_byte_);
   socket.unsent += size;
   socket.unread += size;
+  flights_[static_cast<std::size_t>(id)].may_send -= size;
   if (socket.metered) {
     traffic_.sent[message.index()] += size;
     traffic_.packets += packets_for_write(size);
     ++traffic_.messages;
   }
   post(upload_free_, id, {.size = size, .kind = Packet::Kind::kFrame, .message = std::move(message)});
+}
+
+void Line::credit(const Packet& packet) {
+  if (packet.kind == Packet::Kind::kCredit) (*this)[packet.to_socket].unread -= packet.size;
+  if (packet.kind == Packet::Kind::kWindow)
+    flights_[static_cast<std::size_t>(packet.to_socket)].may_send += packet.size;
 }
 
 Duration Line::download_time(const Packet& packet) const {
@@ -211,6 +225,17 @@ std::optional<Packet> Line::read_queued(Duration now) {
   if (--(*this)[id].waiting > 0) rotation_.push(id);
   schedule_read(now);
   return expects(*packet) ? std::move(packet) : std::nullopt;
+}
+
+void Line::crossed(Duration now, Packet& frame) {
+  if (std::exchange(frame.crossed, true)) return;
+  Flight& flight = flights_[static_cast<std::size_t>(frame.to_socket)];
+  flight.may_come -= frame.size;
+  if (!flight.window.received(Time(now), frame.size)) return;
+  const auto more = static_cast<std::int64_t>(flight.window.size()) - flight.may_come;
+  if (more <= 0) return;
+  flight.may_come += more;
+  post(now, frame.to_socket, {.size = static_cast<std::uint32_t>(more), .kind = Packet::Kind::kWindow});
 }
 
 void Line::consumed(Duration now, const Packet& frame) {

@@ -4,13 +4,14 @@
 // little of what it holds is unsent, and while the far end has room, so busy sockets take turns and a frozen
 // peer blocks only its own. Frames that arrive faster than the download or the processor can take them wait
 // in their sockets, which are read in rotation. Across a partition packets are held, as TCP would
-// retransmit them, until after the heal.
+// retransmit them, until after the heal. Each sender keeps to the far end's `ReceiveWindow`.
 #pragma once
 
 #include <random>
 
 #include "lab/sim/stage/mailbag.hpp"
 #include "lab/sim/stage/stage.hpp"
+#include "link/receive_window.hpp"
 #include "relay/containers/fifo.hpp"
 #include "relay/containers/prefetch.hpp"
 
@@ -83,7 +84,8 @@ class Line {
   // `now` if the socket can take a frame, else when it may; kForever if that is up to the far end.
   Duration room_at(Duration now, PeerId socket);
   void send(Duration now, PeerId socket, wire::Message&& message);
-  void credit(const Packet& packet) { (*this)[packet.to_socket].unread -= packet.size; }
+  // For a `kCredit` or a `kWindow`.
+  void credit(const Packet& packet);
 
   // When a frame or close that has just arrived can be read, if that is as good as at once.
   std::optional<Duration> read_at_once(const Packet& packet, Duration processor_free);
@@ -91,12 +93,20 @@ class Line {
   // When `read_queued` has the next packet; kForever if none waits.
   Duration next_read() const { return next_read_; }
   std::optional<Packet> read_queued(Duration now);
+  // The frame has come down the line, though nobody may be reading. Only the first call counts.
+  void crossed(Duration now, Packet& frame);
   // The frame has been handed to the endpoint.
   void consumed(Duration now, const Packet& frame);
 
   LineTraffic& traffic() { return traffic_; }
 
  private:
+  struct Flight {
+    std::int64_t may_send = ReceiveWindow::kLeast;
+    std::int64_t may_come = ReceiveWindow::kLeast;
+    ReceiveWindow window;
+  };
+
   PeerId open_socket(HostIndex far_host, std::uint32_t connection, Socket::State state);
   void post(Duration departure, PeerId socket, Packet&& packet);
   Duration across_partitions(HostIndex far_host, Duration departure, Duration latency) const;
@@ -119,6 +129,7 @@ class Line {
   std::vector<Socket> sockets_;
   Fifo<PeerId> rotation_;  // the sockets with a packet waiting
   std::vector<Fifo<Packet>> inboxes_;
+  std::vector<Flight> flights_;              // by socket
   std::vector<CompactSizes::Link> compact_;  // by socket
   LineTraffic traffic_;
 };

@@ -17,6 +17,7 @@ struct Packet {
     kAccept,  // and their last leg
     kFrame,
     kCredit,  // the receiver has read `size` more bytes
+    kWindow,  // `size` more bytes may be on their way to it
     kClose,
     kEcho,   // between adversaries: show `message`'s transaction to node `size`
     kVisit,  // a stem that comes out of Tor
@@ -32,6 +33,7 @@ struct Packet {
   PeerId from_socket{};
   Kind kind = Kind::kFrame;
   wire::Message message;
+  bool crossed = false;  // a frame that the kernel of a paused node has taken
 };
 
 // Of a stem or of bodies; none for any other message.
