@@ -70,8 +70,10 @@ void Simulation::run(const std::function<void(double)>& progress) {
   graph.finish();
   chain.finish();
   hear_witnesses();
-  for (NodeIndex node = 0; node < stage_.nodes(); ++node)
+  for (NodeIndex node = 0; node < stage_.nodes(); ++node) {
     record.outbound.push_back(hosts_[node]->outbound_history());
+    record.unshown[node] = hosts_[node]->pool().unshown();
+  }
   record.deliveries = [this](NodeIndex node, std::vector<Delivery>& out) {
     hosts_[node]->pool().deliveries(out);
   };

@@ -93,6 +93,21 @@ TEST(Explicit, OrWhenThatNodesPoolIsHalfFull) {
   EXPECT_EQ(run.broken(), "");
 }
 
+TEST(Explicit, AnEntryThatNeverShowedTakesRoomOnceAndOnlyUntilItIsLost) {
+  const auto verdict = [](NodeIndex last_sender, int held, double lost_at) {
+    MadeUpRun run({"network.pool_mb=0.01"});
+    for (int count = 0; count < held; ++count) run.deliver_to_all_but(run.acknowledge(3, 1, 1000), 2);
+    const TxIndex last = run.acknowledge(last_sender, 4, 1000);
+    run.deliver_to_all_but(last, 6);
+    run.submit(2, 5, 5, "fee-too-low");
+    run.record.unshown[2] = {{{last, 0, from_seconds(4.98)}, from_seconds(lost_at)}};
+    return run.broken();
+  };
+  EXPECT_EQ(verdict(3, 5, 5.01), "");
+  EXPECT_EQ(verdict(3, 5, 4.99), "refused_needlessly");
+  EXPECT_EQ(verdict(2, 4, 5.01), "refused_needlessly");
+}
+
 TEST(Explicit, AHalfFullPoolExcusesOnlyRefusalsForWantOfRoom) {
   for (const std::string code :
        {"pool-full", "queue-full", "fee-too-low", "conflict", "unfunded", "bad-expiry", "disk-failed"}) {

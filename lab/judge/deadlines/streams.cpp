@@ -113,6 +113,9 @@ Occupancy Stream::occupancy() const {
                        unaffordable_from(evidence_, node_, disk, tx)})},
         spam.size);
   }
+  std::span<const Unshown> unshown;
+  if (const auto found = evidence_.record.unshown.find(node_); found != evidence_.record.unshown.end())
+    unshown = found->second;
   for (std::size_t disk = 0; disk < arrivals_.size(); ++disk) {
     std::vector<Tick> held_from = arrivals_[disk];
     for (const TxIndex index : evidence_.catalogue.submitted_to(node_)) {
@@ -120,6 +123,13 @@ Occupancy Stream::occupancy() const {
       if (!answer.acknowledged() || cohort.disk_at(answer.answered) != disk) continue;
       Tick& from = held_from[evidence_.plan.submissions[index].tx];
       from = std::min(from, to_tick(answer.answered));
+    }
+    for (const auto& [delivery, lost_at] : unshown) {
+      if (delivery.disk != disk) continue;
+      const Duration counted_from =
+          delivery.tx < held_from.size() ? from_tick(held_from[delivery.tx]) : kForever;
+      entries.emplace_back(Span{delivery.at, std::min(lost_at, counted_from)},
+                           evidence_.plan.submission(delivery.tx).size);
     }
     for (TxIndex tx = 0; tx < held_from.size(); ++tx) {
       if (held_from[tx] == kNeverTick) continue;

@@ -31,6 +31,12 @@ struct Delivery {
   Duration at{};
 };
 
+// An open entry that a power loss or a wipe took before it showed in the stream. It took room until then.
+struct Unshown {
+  Delivery delivery;
+  Duration lost_at{};
+};
+
 // Appends one honest node's deliveries to `out`, in the order of its stream and over all its disks. The judge
 // calls it from many threads at once, and several times for a node.
 using DeliverySource = std::function<void(NodeIndex node, std::vector<Delivery>& out)>;
@@ -74,6 +80,7 @@ struct Record {
 
   std::vector<Answer> answers;  // one for each of the plan's submissions
   DeliverySource deliveries;
+  std::map<NodeIndex, std::vector<Unshown>> unshown;  // only the simulator knows them
   std::vector<Witnessed> witnessed;
 
   // When each of the plan's faults really held: from just before the first node was hit until the last was

@@ -97,6 +97,12 @@ std::vector<TxIndex> SimPool::logged(Position from, Position to) const {
 
 void SimPool::lose_unsynced(Duration at) {
   stamped_ = synced_by(at);
+  for (std::size_t position = stamped_; const Stamp& stamp : stamps_) {
+    for (; position < stamp.end; ++position) {
+      if (log_[position].open())
+        unshown_.push_back({{log_[position].tx, disk_, milliseconds(stamp.milliseconds)}, at});
+    }
+  }
   for (; log_.size() > stamped_; log_.pop_back()) remove(log_.back());
   while (!stamps_.empty() && stamps_.back().end > stamped_) stamps_.pop_back();
   begin_ = std::min<Position>(begin_, log_.size());

@@ -34,6 +34,7 @@ class SimPool final : public Pool {
   // Keeps the deliveries that had shown by then for the record, and starts an empty disk.
   void wipe(Duration at);
   void deliveries(std::vector<Delivery>& out) const;
+  const std::vector<Unshown>& unshown() const { return unshown_; }
   bool holds(TxIndex tx) const { return !places_.empty() && place(tx) != 0; }
   // The entries from `from` up to `to`, present or not.
   std::vector<TxIndex> logged(Position from, Position to) const;
@@ -101,6 +102,7 @@ class SimPool final : public Pool {
   Minute expired_through_ = 0;
   std::uint32_t disk_ = 0;
   std::vector<Delivery> on_earlier_disks_;
+  std::vector<Unshown> unshown_;
   boost::unordered_flat_map<TxIndex, std::uint32_t> spam_places_;
   boost::unordered_flat_map<TxIndex, std::vector<TxIndex>> contests_;  // the spends that are present
   std::map<std::pair<Sender, std::uint64_t>, Minute> last_expired_;    // only of spends that have a rival
