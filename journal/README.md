@@ -264,6 +264,8 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [Free windows of doubts ran out at home](bug-free-windows-ran-out.md)
 - [Peers' clocks kept an honest sale's count at 0](bug-peers-clocks-stop-a-count.md)
 - [Payments were late at a node whose chain's software started late](bug-late-chain.md)
+- [An old ledger held honest payers to a cap that they had not reached](bug-cap-of-an-old-ledger.md)
+- [The judge missed entries that a wipe took from a pool](bug-judge-missed-unsynced-entries.md)
 - [The archive slowed a start, and let repeats take too much](bug-faults-of-the-archive.md)
 - [A slow disk refused wallets once a minute](bug-slow-change-of-archive-files.md)
 - [A withholder kept a node from asking its inbound peers](bug-inbound-peers-never-asked.md)

@@ -15,7 +15,7 @@ None had an unpaid sale, a silent rival, a stale answer or a false gap. Thirteen
 | 12102121, 12105181 and 12105484, with `--edges` | A node sent one stem over eight times on a link. | The pools hold about 0.1 MB. A sender that could neither launch its payment nor see it return sent it again every few seconds. [Fixed](bug-full-sender-repeats.md). |
 | 12108312, with `--edges` | A pool took a cheat's third spend of a nonce, after a reorganisation. | One of the other two was set aside, and was open only so that peers would be shown it. The policy does not count such a spend, and the judge does. |
 | 12100860, 12102793, 12104616 and 12109711 | Payments were late, by 4 ms to 2.6 s. | A restarted node's [chain starts over 10 s late](bug-late-chain.md). The payment that we traced in each came within 0.1 s of that start. |
-| 12100144, with `--edges` | A payment was 0.3 s late. | A partition kept blocks from every node for 14 s. The payment's stem ended with no launch, and its sender shelved it. It went on a second after the heal. |
+| 12100144, with `--edges` | A payment was 0.3 s late. | A partition kept blocks from every node for 14 s. The payment's stem ended with no launch, and its sender shelved it. It went on a second after the heal. [Fixed](bug-cap-of-an-old-ledger.md). |
 | 12104461, with `--edges` | Payments were late. | Not traced. Later changes gave it other dice, and it now passes. |
 | 12109534 | Payments were up to 4.2 s late at a home node. | The fluff had reached half the nodes in time. The run has flooders and lines of 1 Mbit/s, and [those were the cause](bug-flooder-left-a-queue.md). Fixed. |
 | 12109789 | A node dropped an honest peer for spam. | See below. |
@@ -28,7 +28,7 @@ We tried leaving a declined backlog out of that rule until the node's first bloc
 Neither was kept. We did not trace the drops that remained.
 
 **Small pools again.** For the fix to the repeated stems, we ran the 898 seeds from 12100001 to 12106000 to which `--edges` gives a small pool. Six broke a promise before it, four of them by repeats.
-The other two still do. One is 12102793, as above. In 12104640 a fee was too low when the judge found the pool 177 bytes short of half full. A wipe comes 3 ms later, so the judge may have missed an entry. That is not confirmed.
+The other two still do. One is 12102793, as above. In 12104640 a fee was too low when the judge found the pool 177 bytes short of half full. A wipe comes 3 ms later, and [the judge had missed an entry](bug-judge-missed-unsynced-entries.md).
 
 The older seed 11100237 was traced too. A wiped node's chain started 12.7 s late, and its pool took nothing until the first block. That is [a known issue](bug-late-chain.md).
 

@@ -68,8 +68,7 @@ void AccountPolicy::doubt_if_rival_expired(const PublicKey& key, Payer& payer, s
 
 SpendVerdict AccountPolicy::verdict_for_peers(const PendingSpends& pending, const Spend& spend) const {
   const SpendVerdict found = pending.verdict_past_decoys(spend, now().minute);
-  const bool allowed = may_lag_ && found == SpendVerdict::kOverCap &&
-                       spend.nonce - pending.next_nonce() < settings().sender_cap / layout::kMinSize;
+  const bool allowed = may_lag_ && found == SpendVerdict::kOverCap && pending.fits_if_ledger_lags(spend);
   return allowed ? SpendVerdict::kTake : found;
 }
 
@@ -163,7 +162,7 @@ std::vector<bool> AccountPolicy::fit_together(std::span<const Header> headers) c
   std::vector<bool> fits;
   for (const Header& header : headers) {
     const Terms terms = Terms::of(header);
-    fits.push_back(trial.verdict_past_decoys(terms, now().minute) == SpendVerdict::kTake);
+    fits.push_back(verdict_for_peers(trial, terms) == SpendVerdict::kTake);
     if (fits.back()) trial.add(terms, 0);
   }
   return fits;
@@ -388,6 +387,9 @@ void AccountPolicy::review(const PublicKey& key) {
 
 void AccountPolicy::block_added(const Block& block) {
   if (!started_) start();
+  const Duration gap = may_lag_ ? Duration{} : now().time - block_at_;
+  block_due_ = now().time + gap + tuning::kKeepingUp;
+  block_at_ = now().time;
   may_lag_ = false;
   previews_.clear();
   Policy::block_added(block);
@@ -486,11 +488,12 @@ std::size_t AccountPolicy::sweep_next() {
 }
 
 bool AccountPolicy::has_work() const {
-  return !loading_.done() || !reopening_.done() || next_shard_ || !queue_.empty();
+  return !loading_.done() || !reopening_.done() || next_shard_ || !queue_.empty() || block_is_overdue();
 }
 
 // Reviews come after the passes over the pool, which may give one payer more to review again and again.
 void AccountPolicy::work() {
+  may_lag_ |= block_is_overdue();
   for (std::size_t cost = 0; cost < settings().reviewed_at_once && has_work();) {
     cost += !loading_.done()     ? load_next()
             : !reopening_.done() ? reopen_next()

@@ -5,10 +5,11 @@
 // rule in pending_spends.hpp. A verdict reads the pool and the ledger, and never a stem. It needs no
 // signature check either, so spam is turned away at the price of a few lookups.
 //
-// After a start or a freeze, the chain may have confirmed spends that still count against the cap here. So
-// until the next block, the cap keeps out no nonce that a run of the smallest payments could reach. A payer
-// could make the pool hold as much anyway, by sending its high nonces first. Cover and wallets get no such
-// allowance.
+// After a start or a freeze, the chain may have confirmed spends that still count against the cap here. So it
+// may when a block is overdue, by five seconds more than the last one took. Until the next block, the cap
+// then keeps out no nonce that a run of the smallest payments could reach, and higher ones have a cap of
+// their own. A payer could make the pool hold as much anyway, by sending its high nonces first. Cover and
+// wallets get no such allowance.
 //
 // When a payer's account changes, or one of its spends expires, the payer is *reviewed*: the same rule is
 // applied to its spends afresh, lowest nonce first. What the payer can no longer afford is set aside, with
@@ -151,6 +152,8 @@ class AccountPolicy final : public Policy {
   void change_fate(Position position, Fate fate);
   void minute_changed() override;
   void resumed() override { may_lag_ = true; }
+  // Loosening the cap counts as work, so that the relay looks again at what it has declined or shelved.
+  bool block_is_overdue() const { return !may_lag_ && settings().chain_ledger && now().time >= block_due_; }
   // As `PendingSpends::verdict_past_decoys`, but with the looser cap while the ledger may lag.
   SpendVerdict verdict_for_peers(const PendingSpends& pending, const Spend& spend) const;
   void review_due(Minute minute);
@@ -174,7 +177,9 @@ class AccountPolicy final : public Policy {
   void note_coverage_change(Position position);
 
   bool started_ = false;
-  bool may_lag_ = true;       // no block has come since the start, or since a freeze
+  bool may_lag_ = true;  // no block has come since the start, since a freeze, or since `block_due_`
+  Time block_at_ = kLongAgo;
+  Time block_due_ = kNever;
   Minute latest_minute_ = 0;  // by the wall clock, as of the last review
   Minute expired_through_ = 0;
   Position first_of_this_run_;

@@ -47,6 +47,10 @@ SpendVerdict PendingSpends::verdict_past_decoys(const Spend& spend, Minute now) 
   return taken ? SpendVerdict::kTake : found;
 }
 
+bool PendingSpends::is_far(const Spend& spend) const {
+  return spend.nonce - account_.next_nonce >= cap_ / layout::kMinSize;
+}
+
 bool PendingSpends::within_reach_of_those_after(Minute after, std::uint64_t offset) const {
   if (offset >= cap_ / layout::kMinSize || limits_allow(kLeast) != SpendVerdict::kTake) return false;
   auto pass = std::ranges::find(passes_, after, &Outlasting::after);
@@ -79,6 +83,7 @@ Exposure PendingSpends::surplus_at(std::uint64_t nonce) const {
 
 const SpendsByNonce::Entry& PendingSpends::add(const Spend& spend, std::uint64_t handle) {
   const std::uint64_t offset = spend.nonce - account_.next_nonce;
+  far_bytes_ += is_far(spend) ? spend.size : 0;
   soonest_expiry_ = std::min(soonest_expiry_, spend.expiry);
   std::erase_if(passes_, [&](const Outlasting& pass) { return offset < pass.fit; });
   const Exposure before = surplus_at(spend.nonce);

@@ -55,6 +55,11 @@ class PendingSpends {
   SpendVerdict verdict_past_decoys(const Spend& spend, Minute now) const;
   // Whether the payer's limits allow this much more than it has here. Reach plays no part.
   SpendVerdict room_for(const Exposure& more) const { return limits_allow(spends_.total() + more); }
+  // Whether the cap might let it in, had the chain settled the lower nonces. So it is if a run of the
+  // smallest payments could reach its nonce, or if the spends beyond such a run fit a cap of their own.
+  bool fits_if_ledger_lags(const Spend& spend) const {
+    return !is_far(spend) || far_bytes_ + spend.size <= cap_;
+  }
   // Takes it, whatever the verdict. Its nonce is the account's next or higher.
   const SpendsByNonce::Entry& add(const Spend& spend, std::uint64_t handle);
 
@@ -71,6 +76,7 @@ class PendingSpends {
     Exposure exposure;  // of those nonces
   };
 
+  bool is_far(const Spend& spend) const;
   bool within_reach_of_those_after(Minute after, std::uint64_t offset) const;
   SpendVerdict limits_allow(const Exposure& exposure) const;
   // How many nonces the limits allow, if they cost the least and `surplus_` besides.
@@ -88,6 +94,7 @@ class PendingSpends {
   // Both count nonces from the account's next.
   std::uint64_t reach_;
   std::uint64_t covered_ = 0;
+  std::size_t far_bytes_ = 0;  // of the spends that no run could reach
   Minute soonest_expiry_ = ~Minute{0};
   mutable std::vector<Outlasting> passes_;  // kept so that each refusal need not make one
 };

@@ -7,7 +7,7 @@ from runs import always_fails, simulate, swarm
 pytestmark = always_fails
 
 
-@pytest.mark.parametrize("seed", [707743, 800066, 11100237, 12100860, 12102793, 12104616, 12109711])
+@pytest.mark.parametrize("seed", [707743, 800066, 11100237, 12100860, 12102793, 12109711])
 def test_payments_are_in_time_at_a_node_whose_chain_starts_late(seed):
     swarm(f"--shops --seed {seed}")
 
@@ -28,16 +28,8 @@ def test_a_stem_leaves_in_time_though_many_nodes_were_wiped():
     swarm("--seed 12205577")
 
 
-def test_a_payment_is_in_time_though_no_node_hears_of_blocks():
-    swarm("--shops --edges --seed 12100144")
-
-
 def test_a_node_that_fetches_an_unfunded_backlog_keeps_its_peers():
     simulate("unfunded-backlog")
-
-
-def test_no_fee_is_too_low_in_a_pool_just_under_half_full():
-    swarm("--shops --edges --seed 12104640")
 
 
 @pytest.mark.parametrize("seed", [86, 118])
@@ -45,6 +37,5 @@ def test_a_busy_wallet_that_nearly_fills_its_upload_is_neither_refused_nor_late(
     swarm(f"--uploads --seed {seed}")
 
 
-@pytest.mark.parametrize("seed", [708652, 7202779, 9210135, 9210242])
-def test_payments_are_in_time_at_a_node_whose_chain_starts_late_after_other_faults(seed):
-    swarm(f"--shops --seed {seed}")
+def test_payments_are_in_time_at_a_node_whose_peers_all_lack_a_ledger():
+    swarm("--shops --seed 708652")

@@ -96,8 +96,12 @@ TEST_P(RecentRejects, APayerBeyondTheCapHereButNotWhereTheBlockHasComeLosesNothi
   network.run(kSettle);
   const Block block = confirming(spends(1, 0, most), funding(1, kRich, most));
   network.settle(peer, block);
+  network.settle(node, {});
   network.inject(peer, spends(1, most, most));
-  network.run(kSettle);
+  for (Duration waited{}; waited < kSettle; waited += 1s) {
+    network.settle(node, {});  // it is behind, but no block is overdue
+    network.run(1s);
+  }
   EXPECT_EQ(node.pool.count(), most + 1) << "the next nonce is still within reach";
   network.settle(node, block);
   EXPECT_TRUE(network.run_until([&] { return node.has(spends(1, most, most)); }, 1s));

@@ -141,6 +141,20 @@ TEST(SwarmFinding, PaymentsAreInTimeAtANodeWhoseChainStartsLate) {
     expect_promises_kept(random_scenario(seed, Cheats::kAlways));
   for (const std::uint64_t seed : {9110361, 9110432}) expect_promises_kept(scenario_at_the_edges(seed));
 }
+TEST(SwarmFinding, AnOldLedgerKeepsNoHighNonceOut) {
+  for (const std::uint64_t seed : {7202779, 12104616})
+    expect_promises_kept(random_scenario(seed, Cheats::kAlways));
+}
+TEST(SwarmFinding, ANodeWithNoLedgerNeedsNoSecondFetchThoughItsPeersLeave) {
+  for (const std::uint64_t seed : {9210135, 9210242})
+    expect_promises_kept(random_scenario(seed, Cheats::kAlways));
+}
+TEST(SwarmFinding, APaymentIsInTimeThoughNoNodeHearsOfBlocks) {
+  expect_promises_kept(scenario_at_the_edges(12100144));
+}
+TEST(SwarmFinding, AFeeMayRiseForEntriesThatAWipeThenHides) {
+  expect_promises_kept(scenario_at_the_edges(12104640));
+}
 TEST(SwarmFinding, AFlooderMakesNoPaymentLateOnASlowLine) {
   for (const std::uint64_t seed : {121399, 616270, 12205685}) expect_promises_kept(random_scenario(seed));
 }

@@ -769,11 +769,54 @@ TEST(LateChain, ANodeTakesWhatOnlyItsOldLedgerPutsOverTheCapUntilItsNextBlock) {
   network.inject(node, {made.begin(), made.begin() + 30});
   EXPECT_EQ(fate(node, made[29]), Fate::kOpen);
   EXPECT_FALSE(covered(node, made[29]));
+  network.inject(node, spends(kHonest, 100, 20));  // they use up the cap for nonces beyond any run
   network.inject(node, {made[39]});
   EXPECT_FALSE(node.has(made[39]));
   network.settle(node, {});
   network.inject(node, {made[30]});
   EXPECT_FALSE(node.has(made[30]));
+}
+
+TEST(LateChain, NoncesBeyondAnyRunHaveOneCapOfTheirOwnUntilTheNextBlock) {
+  TestNetwork network;
+  TestNode& node = network.add(chained(listening({.sender_cap = 6000})));
+  network.settle(node, funding(kHonest, kRich));
+  const std::vector<RawTx> far = spends(kHonest, 100, 25);
+  network.inject(node, spends(kHonest, 0, 25));
+  network.restart(node);
+  network.inject(node, far);
+  EXPECT_EQ(fate(node, far[19]), Fate::kOpen);
+  EXPECT_FALSE(node.has(far[20]));
+}
+
+TEST(LateChain, ANodeFetchesWhatItDeclinedForTheCapOnceABlockIsOverdue) {
+  TestNetwork network;
+  TestNode& peer = network.add(chained());
+  TestNode& node = network.add(chained(listening({.sender_cap = 6000})));
+  for (TestNode* each : {&peer, &node}) network.settle(*each, funding(kHonest, kRich));
+  network.dial(node, peer);
+  network.run(3s);
+  network.settle(node, {});
+  const std::vector<RawTx> made = spends(kHonest, 0, 25);
+  network.inject(node, {made.begin(), made.begin() + 20});
+  network.inject(peer, made);
+  network.run(7s);
+  ASSERT_EQ(node.pool.end(), 20);
+  network.run(2s);
+  EXPECT_EQ(node.pool.end(), 25);
+  EXPECT_FALSE(covered(node, made[24]));
+}
+
+TEST(LateChain, WhatAnOutboundPeerSentOutlastsItsLinkButNoForgeryGetsIn) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  TestLink& peer = network.script(node, Direction::kOutbound);
+  const RawTx forged = make({.nonce = 1, .signed_well = false, .payer = kHonest, .fee = 300});
+  network.say(peer, wire::Bodies{.transactions = {spend(kHonest, 0), forged}});
+  network.hang_up(peer);
+  network.settle(node, funding(kHonest, kRich));
+  EXPECT_TRUE(node.has(spend(kHonest, 0)));
+  EXPECT_FALSE(node.has(forged));
 }
 
 TEST(LateChain, ANodeWithNoLedgerTakesNothingUntilItsFirstBlockAndThenNeedsNoSecondFetch) {
