@@ -23,6 +23,7 @@ Its peers' word is no help. Say that seven of its eight peers hold a payment. Th
 | 11100237, 12100860, 12109711 | A wiped node fails again before its first block, and that block comes after the deadline. The node takes the payment within 20 ms of it. The judge excuses only the first wait after a wipe. |
 | 12102793 | The first block comes 10 ms before the deadline. Checking the kept bodies takes 14 ms. |
 | 707743, 800066 | No running public node has a ledger, so none may pass the payment on. |
-| 708652 | All eight peers of a home node are wiped, and have no ledger. Other public nodes do have one. It would have to look for those. |
+
+Seed 708652 was of another kind, and [is fixed](bug-peers-without-a-ledger.md).
 
 **Test.** `LateChain` in tests/watch/vouching_test.cpp, `MissedPayments.AreAskedForAtOnceIfTheChainStartsLate...`, and `SwarmFinding.PaymentsAreInTimeAtANodeWhoseChainStartsLate`. Also `SwarmFinding.ANodeWithNoLedgerNeedsNoSecondFetch…`.

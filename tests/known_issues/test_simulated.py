@@ -35,7 +35,3 @@ def test_a_node_that_fetches_an_unfunded_backlog_keeps_its_peers():
 @pytest.mark.parametrize("seed", [86, 118])
 def test_a_busy_wallet_that_nearly_fills_its_upload_is_neither_refused_nor_late(seed):
     swarm(f"--uploads --seed {seed}")
-
-
-def test_payments_are_in_time_at_a_node_whose_peers_all_lack_a_ledger():
-    swarm("--shops --seed 708652")

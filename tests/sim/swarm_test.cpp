@@ -141,6 +141,9 @@ TEST(SwarmFinding, PaymentsAreInTimeAtANodeWhoseChainStartsLate) {
     expect_promises_kept(random_scenario(seed, Cheats::kAlways));
   for (const std::uint64_t seed : {9110361, 9110432}) expect_promises_kept(scenario_at_the_edges(seed));
 }
+TEST(SwarmFinding, ANodeWhosePeersAllLackALedgerFindsOthers) {
+  expect_promises_kept(random_scenario(708652, Cheats::kAlways));
+}
 TEST(SwarmFinding, AnOldLedgerKeepsNoHighNonceOut) {
   for (const std::uint64_t seed : {7202779, 12104616})
     expect_promises_kept(random_scenario(seed, Cheats::kAlways));

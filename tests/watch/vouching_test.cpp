@@ -819,6 +819,24 @@ TEST(LateChain, WhatAnOutboundPeerSentOutlastsItsLinkButNoForgeryGetsIn) {
   EXPECT_FALSE(node.has(forged));
 }
 
+TEST(LateChain, ANodeLooksForOtherPeersOnlyWhileItHasALedgerAndNearlyAllOfThemLackOne) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  std::vector<TestLink*> links;
+  while (links.size() < 8) links.push_back(&network.dial(node, network.add(chained())));
+  const auto replaceable_after_a_block_at = [&](TestNode& each) {
+    network.settle(each, funding(kHonest, kRich));
+    network.run(1s);
+    return std::vector(node.relay->replaceable().begin(), node.relay->replaceable().end());
+  };
+  network.run(1s);
+  EXPECT_TRUE(node.relay->replaceable().empty());
+  EXPECT_EQ(replaceable_after_a_block_at(node), (std::vector{links[6]->near_id, links[7]->near_id}));
+  EXPECT_EQ(replaceable_after_a_block_at(*links[7]->far), std::vector{links[6]->near_id});
+  EXPECT_TRUE(replaceable_after_a_block_at(*links[0]->far).empty());
+  EXPECT_TRUE(network.nobody_was_dropped());
+}
+
 TEST(LateChain, ANodeWithNoLedgerTakesNothingUntilItsFirstBlockAndThenNeedsNoSecondFetch) {
   TestNetwork network;
   TestNode& peer = network.add(chained());

@@ -107,6 +107,14 @@ TEST(Codec, AMessageCutShortOrPaddedIsRefused) {
   }
 }
 
+TEST(Codec, AStatusHasAThirdByteOnlyWhileTheNodeLacksALedger) {
+  const Status status{false, 9, true};
+  EXPECT_EQ(encoded(status), (Bytes{2, 0, 9, 1}));
+  EXPECT_EQ(std::get<Status>(decode(larkspur_chain(), encoded(status)).value()), status);
+  for (const Bytes& wrong : {Bytes{2, 0, 9, 0}, Bytes{2, 0, 9, 2}, Bytes{2, 0, 9, 1, 1}})
+    EXPECT_FALSE(decode(larkspur_chain(), wrong).has_value());
+}
+
 TEST(Codec, ListsAreTakenUpToTheirLimitAndNoFurther) {
   const auto expect_limit = [](std::size_t most, const auto& with) {
     for (const std::size_t count : {std::size_t{127}, std::size_t{128}, most, most + 1}) {

@@ -69,8 +69,8 @@ class Endpoint {
   virtual std::optional<wire::Message> poll_transmit(Now now, PeerId peer) = 0;
   virtual std::optional<Drop> poll_drop() = 0;
 
-  // Outbound links that seem to be dead. The shell dials as if their slots were free. It closes one only to
-  // make room for a link that has come up, since the fault may be that of our own line.
+  // Outbound links that seem to be dead, or can bring nothing. The shell dials as if their slots were free.
+  // It closes one only to make room for a link that has come up, since the fault may be that of our own line.
   virtual std::span<const PeerId> replaceable() const { return {}; }
 };
 
