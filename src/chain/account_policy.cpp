@@ -103,7 +103,8 @@ SpendVerdict AccountPolicy::room_for(const Terms& terms, const InFlight& in_flig
                                      const PendingSpends& pending) {
   if (const SpendVerdict alone = pending.verdict(terms); alone != SpendVerdict::kTake) return alone;
   Exposure more{terms.cost, terms.size};
-  for (auto each = in_flight.begin(); each != in_flight.end();) {
+  // The balance is already without what the lower nonces spent.
+  for (auto each = in_flight.lower_bound(pending.next_nonce()); each != in_flight.end();) {
     const Coins held = pending.spends().at(each->first).cost;  // by a rival, which `pending` counts already
     Coins dearest = held;
     for (const std::uint64_t nonce = each->first; each != in_flight.end() && each->first == nonce; ++each) {

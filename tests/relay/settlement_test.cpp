@@ -21,6 +21,15 @@ TEST(Settlement, AWalletMustPayTheLeastFeeAndCoverItsPoolAndItsStemsTogether) {
   EXPECT_EQ(answer(network, node, spend(1, 2)), "after-sync");
 }
 
+TEST(Settlement, ARepeatOfAConfirmedPaymentIsNotChargedAgain) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  network.settle(node, confirming({spend(1, 0)}, funding(1, 1000, 1)));
+  EXPECT_EQ(answer(network, node, spend(1, 0)), "after-sync");
+  EXPECT_EQ(answer(network, node, spend(1, 1)), "after-sync");
+  EXPECT_EQ(answer(network, node, spend(1, 2)), "unfunded");
+}
+
 TEST(Settlement, APayerAtItsCapWaitsForABlockAndOthersDoNot) {
   TestNetwork network;
   Settings settings = chained();
