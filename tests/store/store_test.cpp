@@ -313,6 +313,16 @@ TEST_F(StoreOnDisk, AFolderOfTheFirstFormatIsOpenedAndThenRefusedByThatVersion) 
   EXPECT_EQ(line, "larkspur data, format 2, network lark");
 }
 
+TEST_F(StoreOnDisk, AFolderOfTheFirstFormatWithASecondFileOfEventsIsRefusedAndLeftAlone) {
+  fs::create_directories(options.folder);
+  std::ofstream(options.folder / "format") << "larkspur data, format 1, network lark\n";
+  std::ofstream(options.folder / "events-2") << "begins with a checkpoint of the older kind";
+  EXPECT_THAT(refusal(), HasSubstr("go back to the old version"));
+  std::string line;
+  std::getline(std::ifstream(options.folder / "format"), line);
+  EXPECT_EQ(line, "larkspur data, format 1, network lark");
+}
+
 TEST_F(StoreOnDisk, AnEmptyFolderThatTheOperatorMadeIsClosedToOthers) {
   fs::create_directories(options.folder);
   fs::permissions(options.folder, fs::perms::all);

@@ -6,7 +6,10 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <system_error>
+
+#include "tx/decimal.hpp"
 
 namespace larkspur::store {
 namespace {
@@ -156,6 +159,13 @@ void close_if_unused(const fs::path& path) {
 
 std::string preamble_of(int version) { return fmt::format("larkspur data, format {}, network ", version); }
 
+// In the earlier format, each `events-*` file but the first begins with a checkpoint that says too little.
+bool has_older_checkpoint(Folder& folder) {
+  return std::ranges::any_of(folder.list(), [](const std::string& name) {
+    return name.starts_with("events-") && parse_decimal<std::uint32_t>(name.substr(name.find('-') + 1)) > 1U;
+  });
+}
+
 void claim_format(Folder& folder, const fs::path& path, NetworkName network) {
   const std::string_view name(network.data(), network.size());
   const std::string preamble = preamble_of(kFormatVersion);
@@ -173,6 +183,13 @@ void claim_format(Folder& folder, const fs::path& path, NetworkName network) {
   if (found == expected) return;
   const std::string earlier = preamble_of(kEarlierFormatVersion);
   if (found == fmt::format("{}{}\n", earlier, name)) {
+    if (has_older_checkpoint(folder)) {
+      throw DiskError(
+          fmt::format("{} holds shops' events in a form that this version can't read. Either go back to the "
+                      "old version, or "
+                      "remove every events-* file, and shops are then told of a gap",
+                      path.string()));
+    }
     // One byte changes, in place, so it needs no room and can't be torn.
     file->write(0, Bytes(expected.begin(), expected.end()));
     return file->sync();
