@@ -51,9 +51,8 @@ def sync_folder():
 
 def ask_chain():
     """The next nonce, and the minute by which a payment must have expired to be surely dead if its nonce is unspent."""
-    minute, status = time.time() // 60, node.status()
-    is_current = status["chain"]["ledger"] == "chain" and status["watching"]
-    return node.account(key.public)["next_nonce"], minute - LATE_BLOCKS if is_current else 0
+    minute, account = time.time() // 60, node.account(key.public)
+    return account["next_nonce"], minute - LATE_BLOCKS if account.get("watching") else 0
 
 
 def choose_nonce():

@@ -43,7 +43,7 @@ tl::expected<NodeTerms, std::string> ask_terms(const ApiClient& node, const Publ
   if (!network) return tl::make_unexpected("the node is on a network that this version does not know");
   const bool chained = status->at_pointer("/chain/ledger") == "chain";
   // A ledger that is catching up may not have come to the block that spent a nonce.
-  const bool current = chained && status->at("watching") == true;
+  const bool current = account->as_object().contains("watching") && account->at("watching") == true;
   return NodeTerms{
       .minute = minute,
       .chained = chained,

@@ -248,6 +248,18 @@ def test_an_expired_payment_is_not_paid_only_if_a_watching_node_has_its_nonce_un
     assert result == error(outcome) if outcome else result.get("state") == "confirmed"
 
 
+def test_an_account_from_a_node_that_lags_does_not_show_that_a_payment_was_not_paid(client, lone):
+    terms = {"id": "ab" * 32, "payer": "00" * 32, "payee": SHOP.hex(), "amount": "1", "fee": "0", "nonce": "0", "expiry": 1, "hex": ""}
+    expired = plain(200, json.dumps({"id": terms["id"], "state": "expired", "watching": True, "chain": {"ledger": "chain"}}))
+
+    def all_but_accounts(forward):
+        answer = forward()
+        return answer if b"next_nonce" in answer else expired(forward)
+
+    with FaultyProxy(lone, GET=[plain(200, json.dumps(terms | {"state": "seen"})), *[all_but_accounts] * 1000]) as proxy:
+        assert client.ask(proxy.api, "wait", payment=terms["id"], payee=SHOP.hex(), amount=1, timeout=180) == error("Forgotten")
+
+
 def test_it_splits_a_large_batch_and_keeps_the_results_in_order(client, lone, wallet):
     payments = wallet.pay_many(1002, size=163)
     payments[1000] = wallet.pay(minutes=1)

@@ -3,6 +3,7 @@
 import subprocess
 import sys
 from contextlib import closing
+from unittest.mock import ANY
 
 import pytest
 
@@ -59,7 +60,7 @@ def test_the_guides_policy_holds_notes_back_until_a_block_gives_a_quota(prefix, 
 
         for node in hub, home:
             node.take_block(1, accounts=[author])
-        assert home.get(f"/v1/accounts/{author['key']}") == author | {"height": 1}
+        assert home.get(f"/v1/accounts/{author['key']}") == author | {"height": 1, "watching": ANY}
         assert home.submit(note[:-1] + bytes([note[-1] ^ 1])).body["code"] == "bad-signature"
         hub.wait_holds(home.accept([note]))
 

@@ -132,6 +132,22 @@ def test_the_wallet_does_not_call_a_payment_confirmed_because_its_nonce_is_spent
     assert json.loads((tmp_path / "wallet.json").read_text()) == saved
 
 
+def test_the_wallet_does_not_take_a_payment_for_dead_by_an_account_from_a_node_that_lags(example, network, wallet, tmp_path):
+    _, home = network.watching_pair(wallet.account(1000, 1))
+    expired = wallet.pay(SHOP, nonce=0, amount=25, minutes=-30)
+    saved = {"seed": bytes(wallet.key).hex(), "expiries": {}, "unsent": expired.hex()}
+    (tmp_path / "wallet.json").write_text(json.dumps(saved))
+    lagging = plain(200, json.dumps(wallet.account(1000) | {"height": 0, "watching": False}))
+
+    def by_path(forward):
+        answer = forward()
+        return lagging(forward) if b"next_nonce" in answer else answer
+
+    with FaultyProxy(home, GET=[by_path] * 5) as proxy:
+        example("wallet", proxy, 25).finish(status=1)
+    assert json.loads((tmp_path / "wallet.json").read_text()) == saved
+
+
 def test_the_wallets_runs_at_once_take_a_nonce_each(example, pair):
     _, home = pair
     example("wallet", home, 1).finish()

@@ -151,3 +151,20 @@ def test_a_payment_that_can_still_be_made_is_not_given_up(payer, network):
     first = tx_id(leave_unfinished(payer, watching_node(network, payer)))
     payer.clock.set(payer.clock.true_minute + 17)  # too late to send it again
     assert "may still be made" in payer.fail(network.public(env=payer.clock.env), 25, "--give-up", first)
+
+
+def test_a_payment_is_not_taken_for_dead_if_a_reorganisation_begins_between_two_requests(payer, network):
+    first = leave_unfinished(payer, watching_node(network, payer))
+    node = watching_node(network, payer, minutes_later=60)
+    node.take_block(2, hash="02" * 32)
+    node.take_block(3, [first], [payer.account(1)], hash="03" * 32, parent="02" * 32)
+
+    def after_a_fork(forward):
+        node.take_block(3, hash="13" * 32, parent="02" * 32, catching_up=True)
+        return forward()
+
+    with FaultyProxy(node, GET=[pass_on, after_a_fork]) as proxy:
+        payer.fail(proxy, 25)
+    assert set(proxy.posted) == {first}
+    node.take_block(4, [first], [payer.account(1)], hash="14" * 32, parent="13" * 32)
+    assert payer.pay(node, 25)["id"] == tx_id(first)

@@ -178,7 +178,8 @@ class Node:
 
     def _end_of_expired(self, payment_id, terms, deadline):
         """A node that was away for long may never hear what spent the nonce."""
-        if "payer" in terms and self._get(f"/v1/accounts/{terms['payer']}", deadline)["next_nonce"] <= int(terms["nonce"]):
+        account = self._get(f"/v1/accounts/{terms['payer']}", deadline) if "payer" in terms else {}
+        if account.get("watching") and account["next_nonce"] <= int(terms["nonce"]):
             return NotPaid(f"payment {payment_id} is expired")
         return Forgotten(f"payment {payment_id} has expired, and the node can't say whether it was paid; ask the chain")
 

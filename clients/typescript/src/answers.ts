@@ -22,6 +22,8 @@ export interface Account {
   balance: bigint;
   next_nonce: bigint;
   height: number;
+  /** On a node that follows a chain. Only if it is true does `next_nonce` show that a nonce is unspent. */
+  watching?: boolean;
 }
 
 /** A payment's fields. The amount, fee and nonce are in decimal. */

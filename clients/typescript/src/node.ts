@@ -153,8 +153,9 @@ export class LarkspurNode {
 
   /** A node that was away for long may never hear what spent the nonce. */
   async #endOfExpired(id: string, terms: Terms | undefined, until: Patience): Promise<Error> {
-    if (terms && accountOf(await this.#get(`/v1/accounts/${terms.payer}`, until)).next_nonce <= BigInt(terms.nonce)) {
-      return new NotPaid(`payment ${id} is expired`);
+    if (terms) {
+      const account = accountOf(await this.#get(`/v1/accounts/${terms.payer}`, until));
+      if (account.watching && account.next_nonce <= BigInt(terms.nonce)) return new NotPaid(`payment ${id} is expired`);
     }
     return new Forgotten(`payment ${id} has expired, and the node can't say whether it was paid; ask the chain`);
   }

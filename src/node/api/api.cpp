@@ -46,9 +46,11 @@ void account_state(Api& api, const HttpRequest& request, HttpReply reply) {
     const auto& fields = *api.program.account_fields;
     const Ledger& ledger = api.store.ledger();
     const PolicyData account = ledger.account(key.bytes);
-    reply(HttpResponse::json(
-        200,
-        {{"key", key.hex()}, {fields[0], account[0]}, {fields[1], account[1]}, {"height", ledger.height()}}));
+    boost::json::object document{
+        {"key", key.hex()}, {fields[0], account[0]}, {fields[1], account[1]}, {"height", ledger.height()}};
+    // The status may be from another moment, or from another node behind a proxy.
+    if (api.health.settings.chain_ledger) document["watching"] = api.health.watch.watching(read_clocks());
+    reply(HttpResponse::json(200, document));
   });
 }
 
