@@ -6,6 +6,7 @@
 // - A victim stays ready, and keeps up.
 // - The home node spends at most 2 GB a day on it, beyond its own payments and those that the traitor was
 //   first to bring. That leaves out one burst: what `Budgets` lets a new link start with, and overdraw.
+//   What it may borrow for first copies counts once in the day, since it can't borrow that twice.
 // - A payment is in every pool within 10 s, no wallet is refused, and no honest peer is dropped.
 #pragma once
 
@@ -30,6 +31,7 @@ class Betrayal : Arena {
     traitor_.emplace(Time{}, program_, own_supply(),
                      lab::HostilePeer::Inside{*inside.relay, inside.pool, inside.settings});
     links_.add(*traitor_, [](auto) {});
+    links_.count_first_copies(kHomeVictim, kTraitor);
 
     for (std::size_t index = 0; index < kRing; ++index) {
       dial_ring(index, 4, kRing);
@@ -139,15 +141,21 @@ class Betrayal : Arena {
         tuning::kMostSavedUp + tuning::kSavedUpPerEntry * std::int64_t{kEarlierPayments};
     const auto needed = static_cast<std::int64_t>(needed_ + links_.traffic(kHomeVictim, kTraitor).stem_bytes);
     const std::int64_t spent = bytes(kHomeVictim, kTraitor) + bytes(kTraitor, kHomeVictim) - needed;
-    const std::int64_t beyond = std::max<std::int64_t>(spent - 2 * saved_up - tuning::kMostOverdrawn, 0);
-    measure("MB a day spent at home", kHomeVictim, beyond * (24h / length_) / 1'000'000, kMostMegabytesADay);
+    const VirtualLinks::Traffic& up = links_.traffic(kHomeVictim, kTraitor);
+    const std::int64_t lent =
+        std::min(tuning::kMostWithLoans - saved_up,
+                 static_cast<std::int64_t>(up.first_copy_bytes + up.first_copies * tuning::kLentForListing));
+    const auto a_day = [&](std::int64_t beyond_burst) {
+      const std::int64_t lasting = std::max<std::int64_t>(beyond_burst - lent, 0);
+      return (lasting * (24h / length_) + (beyond_burst > 0 ? tuning::kMostWithLoans : 0)) / 1'000'000;
+    };
+    measure("MB a day spent at home", kHomeVictim, a_day(spent - 2 * saved_up - tuning::kMostOverdrawn),
+            kMostMegabytesADay);
 
     // The burst that a node may take in is no excuse for what it gives. Its questions are paid from the
     // former.
-    const VirtualLinks::Traffic& up = links_.traffic(kHomeVictim, kTraitor);
     const auto given = static_cast<std::int64_t>(up.bytes - up.stem_bytes - up.question_bytes);
-    measure("MB a day given at home", kHomeVictim,
-            std::max<std::int64_t>(given - saved_up, 0) * (24h / length_) / 1'000'000, kMostMegabytesADay);
+    measure("MB a day given at home", kHomeVictim, a_day(given - saved_up), kMostMegabytesADay);
   }
 
   Duration length_;

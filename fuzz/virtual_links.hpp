@@ -5,6 +5,7 @@
 
 #include <deque>
 #include <functional>
+#include <set>
 
 #include "fuzz/question.hpp"
 #include "fuzz/require.hpp"
@@ -21,15 +22,19 @@ class VirtualLinks {
     std::size_t bytes = 0;
     std::size_t stem_bytes = 0;      // of those
     std::size_t question_bytes = 0;  // of those
-    std::size_t hang_ups = 0;        // by the sender
-    bool blamed = false;             // the sender ended the last link, for misbehaviour
-    std::size_t links = 0;           // that the sender has dialled, and has not seen close
+    std::size_t first_copies = 0;    // of transactions on a link, if they are counted
+    std::size_t first_copy_bytes = 0;
+    std::optional<std::set<TxId>> copied;
+    std::size_t hang_ups = 0;  // by the sender
+    bool blamed = false;       // the sender ended the last link, for misbehaviour
+    std::size_t links = 0;     // that the sender has dialled, and has not seen close
   };
 
   explicit VirtualLinks(Minute minute) : now_{Time{}, minute} {}
 
   Now now() const { return now_; }
   const Traffic& traffic(std::size_t from, std::size_t to) { return stations_[from].sent[to]; }
+  void count_first_copies(std::size_t from, std::size_t to) { stations_[from].sent[to].copied.emplace(); }
 
   // Does the rest of a shell's work. It is told the sender, if the input was a message.
   using AfterInput = std::function<void(std::optional<std::size_t> from)>;
@@ -44,6 +49,7 @@ class VirtualLinks {
     Traffic& traffic = stations_[from].sent[to];
     traffic.bytes += wire::kHandshakeSize;
     traffic.blamed = false;
+    if (traffic.copied) traffic.copied->clear();
     ++traffic.links;
     links_.push_back({{End{from}, End{to}}, latency});
     events_.set(now_.time + latency, {Event::Kind::kConnect, links_.size() - 1});
@@ -143,7 +149,20 @@ class VirtualLinks {
   Traffic& post(Port from, Event::Kind kind, wire::Message message = {}) {
     const Wire& link = links_[from.link];
     events_.set(now_.time + link.latency, {kind, from.link, 1 - from.side, std::move(message)});
+    return traffic_from(from);
+  }
+
+  Traffic& traffic_from(Port from) {
+    const Wire& link = links_[from.link];
     return stations_[link.ends[from.side].station].sent[link.ends[1 - from.side].station];
+  }
+
+  static void count_copies(Traffic& traffic, const wire::Bodies& bodies) {
+    for (const RawTx& raw : bodies.transactions) {
+      if (!traffic.copied || !traffic.copied->insert(raw.id()).second) continue;
+      ++traffic.first_copies;
+      traffic.first_copy_bytes += raw.size();
+    }
   }
 
   void take_output(std::size_t index, std::optional<std::size_t> from = std::nullopt) {
@@ -164,6 +183,8 @@ class VirtualLinks {
         require(size <= wire::kMaxMessageSize, "every message fits a frame");
         const bool stem = std::holds_alternative<wire::Stem>(*message);
         const bool question = is_question(*message);
+        if (const auto* bodies = std::get_if<wire::Bodies>(&*message))
+          count_copies(traffic_from(*port), *bodies);
         Traffic& traffic = post(*port, Event::Kind::kMessage, std::move(*message));
         traffic.bytes += size + wire::kFrameOverhead;
         traffic.stem_bytes += stem ? size : 0;

@@ -19,6 +19,36 @@ No unasked list is a backlog now. `Tallies.APaddedListFromAnOutboundPeerMakesNoB
 The same tester had seven of a home node's eight peers return after 20 s. It told each of all that they had missed, which filled an upload of 0.25 Mbit/s and made its own payments late.
 So the lists now share one allowance, and a whole round names only entries from before the node's start. `Tallies.PeersThatReturnAreNotAllToldOfWhatTheyHaveMissed` tests that.
 
-**Still open.** Another tester had seven of eight peers echo 3,000 payments. The honest one fetches them on its link's budget, so it gets 512 KiB at once and then a few a second. That is older than this fix.
-Making first copies free would let one hostile peer draw the whole pool from a home line. Giving credit for own stems would tell spies how much the wallets send. Neither was built.
-`KnownIssue.ThousandsThatOnlyAHomeNodeHoldsGetOutByItsOneHonestPeer` shows it.
+## One honest peer of eight
+
+**Found by.** Another tester, on real nodes.
+
+**How it showed.** Seven of eight peers echoed 3,000 payments. The honest one got 512 KiB of them at once, and then a few a second.
+
+**Cause.** It paid for each from its link's budget. And peers that count an echo into their tallies make an entry look common, so it was not named either.
+
+**Fix.** Nothing now depends on what the other peers claim, so the rare entries and their allowance are gone.
+
+- A peer that lacks many fresh entries is told of 257, and then of two more for each that it requests.
+- Any peer may borrow for the first copy of an entry, up to 32 MiB with its savings. It pays that back from allowance that it does not use. So a day still costs under 2 GB.
+- Loans have a pace, and stop while the line has a queue. The borrower's own answers must show that queue too, or seven peers could feign one.
+
+Neither rule asks whose a payment is. These are the slowest payments between relays in memory, with seven peers that count them into their tallies:
+
+| entries in the pool | echoed | with loans alone | with both rules |
+| --- | --- | --- | --- |
+| 20,000 | 3,000 in a second | 23 s | 4.7 s |
+| 20,000 | 1,000 a second for 10 s | 49 s | 5.4 s |
+| 100,000 | 200 a second for a minute | 49 s | 4.2 s |
+
+**Cost.** A hostile peer can draw 32 MiB once from a node with a small pool. A pool of a million entries always gave it as much.
+While it does, an upload of 1 Mbit/s with a deep buffer has a queue of up to 1.5 s now and then.
+
+**Tests.** `Tallies.ThousandsThatOnlyAHomeNodeHoldsGetOutByItsOneHonestPeer`, the two after it, `Budget.APeerThatBorrows…` and `Budget.NothingIsLent…`.
+On real nodes: `test_one_honest_peer_is_enough_for_a_busy_home_sender…`.
+
+The traitors' judge multiplies 20 s up to a day, so it took a loan for a lasting rate. It now counts the whole loan once in the day, and only for first copies.
+
+**What no design can fix.** The echo may go on beyond the loan, at over 2 GB a day. Take two runs. In one, a busy key is the node's own, seven peers echo it, and the honest one asks for its payments.
+In the other, the key is a stranger's, the seven are honest, and a hostile peer asks for the same. The node must serve the first (R24), and must not serve the second (R31).
+The runs differ only in whose the key is. So a node that kept both promises would tell that to any spy that asked. `KnownIssue.OneHonestPeerGetsAllThatSevenEcho…` shows it.

@@ -167,6 +167,21 @@ async def test_one_honest_peer_is_enough_for_a_public_sender_against_seven_that_
     await asyncio.gather(*(node.holds(map(id_of, payments)) for node in (hub, sender)))
 
 
+async def test_one_honest_peer_is_enough_for_a_busy_home_sender_against_seven_that_echo(bench):
+    def echo(peer, bodies):
+        for each in (one for listener in league for one in listener.peers):
+            each.offer(bodies)
+
+    league = [await bench.listener(on_stem=echo, on_peer=chatter) for _ in range(7)]
+    hub = (await Watched.start(bench, outbound=4)).node  # With sources of its own, it takes no offers from home.
+    first_hop = ("--first-hop", league[0].address)
+    sender = await bench.node(*(flag for peer in [*league, hub] for flag in ("--connect", peer.address)), *first_hop)
+    await asyncio.sleep(3)  # Past the catch-up of a new link.
+    batches = [[wallet.pay(size=1000) for _ in range(40)] for wallet in payers(50)]
+    await asyncio.gather(*(bench.pay(sender, *batch) for batch in batches))
+    await hub.holds(id_of(raw) for batch in batches for raw in batch)
+
+
 async def test_what_comes_just_before_a_pause_is_delivered_once(bench):
     watched, payments = await Watched.start(bench), [wallet.pay() for wallet in payers()]
     await watched.push(payments)

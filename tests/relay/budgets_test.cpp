@@ -217,6 +217,43 @@ TEST(Budget, OfAHomeNodesLinkIsUnderTwoGigabytesADayAtTheUsualLoad) {
   EXPECT_LT((node.drain(kPeer, Flow::kTaken) + node.drain(kPeer, Flow::kGiven)) * 86'400, 2'000'000'000);
 }
 
+TEST(Budget, APeerThatBorrowsAllItCanForADayStillCostsUnderTwoGigabytes) {
+  Accounts node(home());
+  constexpr std::size_t kGrowth = std::size_t{400} * 300 * tuning::kReviewInterval / 1s;
+  std::int64_t cost = tuning::kMostOverdrawn + tuning::kHomeRefundRate * 86'400;
+  for (Duration time{}; time < 24h; time += tuning::kReviewInterval) {
+    node.budgets.pool_grew(kGrowth);
+    node.budgets.gave_first_copy(kPeer, kGrowth);
+    node.wait(tuning::kReviewInterval);
+    if (time % 1min == Duration{}) node.redial(kPeer, 0);
+    for (const Flow flow : {Flow::kTaken, Flow::kGiven}) {
+      for (; !node.budgets.spent(kPeer, flow); cost += 1000) node.budgets.charge(kPeer, flow, 1000);
+    }
+  }
+  EXPECT_LT(cost, 2'000'000'000);
+}
+
+TEST(Budget, NothingIsLentForSecondCopiesOrWhileTheLineHasAQueue) {
+  for (const auto& [again, round_trip] : {std::pair(false, 10ms), {true, 10ms}, {false, 600ms}}) {
+    TestNetwork network;
+    const std::vector<RawTx> all = payments(0, 8000);
+    TestNode& node = network.add(home(), all);
+    std::vector<TestLink*> links = network.scripts(node, kOutbound, 8);
+    for (TestLink* link : links) answer_from(network, *link);
+    network.run(1s);
+    for (TestLink* link : links) link->out.latency = round_trip;
+    network.run(5s);
+    for (std::size_t first = 0; first < all.size(); first += 100)
+      network.say(*links[0], request_for(payments(again ? 0 : first, 100)));
+    network.run(kPromised);
+    if (!again && round_trip == 10ms) {
+      EXPECT_EQ(bodies_in(links[0]->out), all.size());
+    } else {
+      EXPECT_LT(links[0]->out.bytes, saved_up(all.size()) + 100'000);
+    }
+  }
+}
+
 TEST(Budget, HelpingAPeerNeverStopsUsFromHearingIt) {
   Accounts node(home());
   node.budgets.charge(kPeer, Flow::kGiven, 10 * tuning::kMostOverdrawn);

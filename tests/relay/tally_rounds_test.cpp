@@ -48,7 +48,7 @@ TEST(Tallies, ThousandsThatOnlyAHomeNodeHoldsGetOutAsSoonAsAFewWould) {
 }
 
 // As when seven peers have echoed a busy wallet's payments. The eighth pays for each from its link's budget.
-TEST(KnownIssue, ThousandsThatOnlyAHomeNodeHoldsGetOutByItsOneHonestPeer) {
+TEST(Tallies, ThousandsThatOnlyAHomeNodeHoldsGetOutByItsOneHonestPeer) {
   TestNetwork network;
   std::vector<RawTx> echoed;
   while (echoed.size() < 3000) echoed.push_back(make({.nonce = echoed.size(), .size = 300}));
@@ -57,8 +57,63 @@ TEST(KnownIssue, ThousandsThatOnlyAHomeNodeHoldsGetOutByItsOneHonestPeer) {
   TestNode& honest = network.add(listening());
   network.dial(node, honest);
   network.run(tuning::kPromisedCatchUp);
-  ASSERT_GT(honest.pool.count(), 1000U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(honest.has(echoed)), "has");
+  EXPECT_TRUE(honest.has(echoed));
+}
+
+// Seven of a home node's peers show it payments in every way, and show them to nobody else. The eighth has
+// sources of its own, so it takes no offers from home.
+struct EchoedBySeven {
+  explicit EchoedBySeven(std::size_t earlier) {
+    const std::vector<RawTx> pool = payments(50'000'000, earlier);
+    TestNode& node = network.add(home(), pool);
+    while (league.size() < 7) league.push_back(&network.dial(node, network.add(listening(), pool)));
+    honest = &network.add(listening(), pool);
+    for (TestLink* source : network.scripts(*honest, kOutbound, tuning::kEnoughOutbound))
+      answer_from(network, *source);
+    network.dial(node, *honest);
+    network.run(5s);
+  }
+
+  bool all_get_out(std::size_t a_second, Duration length, Duration within, std::size_t size = 300) {
+    std::deque<std::vector<RawTx>> due;
+    for (Duration time{}; time < length + within; time += 100ms) {
+      std::vector<RawTx>& echoed = due.emplace_back();
+      while (time < length && echoed.size() < a_second / 10)
+        echoed.push_back(make({.nonce = nonce++, .size = size}));
+      for (TestLink* link : league) network.inject(*link->far, echoed);
+      network.run(100ms);
+      if (time < within - 100ms) continue;
+      if (!honest->has(due.front())) return false;
+      due.pop_front();
+    }
+    return network.nobody_was_dropped();
+  }
+
+  TestNetwork network;
+  std::vector<TestLink*> league;
+  TestNode* honest = nullptr;
+  std::uint64_t nonce = 0;
+};
+
+TEST(Tallies, OneHonestPeerGetsThousandsInTimeThoughTheOthersCountThemIntoTheirTallies) {
+  EXPECT_TRUE(EchoedBySeven(20'000).all_get_out(3000, 1s, 7s));
+  EXPECT_TRUE(EchoedBySeven(0).all_get_out(300, 20s, 7s));
+}
+
+TEST(Tallies, PeersThatEchoCannotFeignAQueueToHoldBackTheHonestOne) {
+  EchoedBySeven echo(0);
+  for (TestLink* link : echo.league) link->back.latency = 700ms;
+  echo.network.run(5s);
+  EXPECT_TRUE(echo.all_get_out(1000, 5s, 8s));
+}
+
+// It sees the same if the seven are honest, and the one draws all that it can:
+// journal/bug-echo-of-a-busy-wallet.md.
+TEST(KnownIssue, OneHonestPeerGetsAllThatSevenEchoHoweverLongTheyGoOn) {
+  EchoedBySeven echo(0);
+  ASSERT_TRUE(echo.all_get_out(1000, 20s, kPromised, layout::kMaxSize));
+  const bool got_out = echo.all_get_out(1000, 20s, kPromised, layout::kMaxSize);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(got_out), "got_out");
 }
 
 // They catch up from each other. Lists for them all would fill a thin upload for many seconds.

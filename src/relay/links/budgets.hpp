@@ -18,6 +18,12 @@
 // hearing it. While a credit is below zero we ask for nothing, or answer nothing. A peer that goes on
 // sending regardless is dropped. An address keeps its debts, so a new link gains it nothing.
 //
+// A home node may be the only way out for thousands of payments, if its other peers have echoed them. It
+// can't tell the last honest peer from a hostile one that only claims to lack them. So any peer may *borrow*
+// for the first copy of an entry, whoever's it is, at a pace that leaves no long queue on the line. It pays
+// that back from the allowance that it does not use. So loans add only once to what a peer costs, however
+// long it stays.
+//
 // Some charges are no fault of the peer, since its clock or its ledger may differ from ours. Whichever byte
 // ends a link, the peer is blamed only if it would have been dropped without those charges too.
 //
@@ -59,6 +65,8 @@ class Budgets {
   void charge_waste(PeerId peer, std::size_t bytes, Drop::Why why = Drop::Why::kMisbehaved);
   // For a body that the pool holds.
   void charge_copy(PeerId peer, Flow flow, std::size_t bytes);
+  // At home: the peer has been given this many bytes of an entry that it had not been given before.
+  void gave_first_copy(PeerId peer, std::size_t bytes);
   // The same, if it came as a push that we had subscribed to.
   void charge_pushed_copy(PeerId peer, std::size_t bytes);
   // Call before the charge for a body that an honest peer might have sent. It is no sign of a flood.
@@ -97,7 +105,10 @@ class Budgets {
     std::int64_t refunded = 0;          // less what its rate has allowed since
     Time suspect_until = kLongAgo;
     std::int64_t echoes_due = 0;  // what other peers have fetched, less what this one has pushed back
-    std::uint64_t copies = 0;     // excused so far, counted as if from the start of the log
+    std::int64_t may_borrow = 0;  // for the first copies that it has been given
+    std::int64_t borrowed = 0;
+    double loan_rate = tuning::kSlowUpload;  // bytes a second
+    std::uint64_t copies = 0;                // excused so far, counted as if from the start of the log
   };
   struct Debtor {
     AddressKey address;
@@ -105,6 +116,7 @@ class Budgets {
   };
 
   std::int64_t most_upload_saved_up() const;
+  void lend(PeerId peer, Duration elapsed);
   // Lanes rest while what we give is spent. Call before anything that raises that credit.
   void wake_if_spent(PeerId peer);
 

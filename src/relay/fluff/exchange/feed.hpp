@@ -86,7 +86,8 @@ class Feed {
     Position linked_at = 0;              // the end of the pool then
     PositionSet offered_again;
     Fifo<std::pair<Position, bool>> handed_over;  // and whether it is spare
-    PositionSet handed;  // so that none is twice; of an inbound peer, only the latest
+    PositionSet handed;    // so that none is twice; of an inbound peer, only the latest
+    PositionSet answered;  // only at home
     std::size_t denied = 0;
   };
   // A timer and the peers that share it. It keeps its own time even while there is nothing to send, so
@@ -103,7 +104,7 @@ class Feed {
   void start_timers(Time now);
   void reach_back(Time now, PeerId peer, wire::Slices slices);
   // Moves bodies from the front into the batch, until that is a message's worth.
-  void take_bodies(Fifo<Position>& positions, BodyBatch& batch) const;
+  void take_bodies(PeerId peer, Fifo<Position>& positions, BodyBatch& batch);
 
   Context context_;
   Time deadline_ = kNever;

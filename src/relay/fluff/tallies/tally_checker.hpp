@@ -17,11 +17,11 @@
 // different eighth, and skips those that others have supplied meanwhile. A large pool is cut into no more
 // parts than there are outbound peers.
 //
-// A hint takes many seconds to work, since a home node lists its pool slowly. So *rare* entries are named
-// all the same: fresh ones that two sources lack, and that no more are known to hold. An echo leaves those.
-// Whose they are plays no part, or a spy could claim to lack everything, and be told our own.
-// Peers that have been away lack much too, and catch up by themselves. So a whole round names only what an
-// echo may have left before our own start, and all such lists together keep within what the line carries.
+// A hint takes many seconds to work, since a home node lists its pool slowly. So a sample of the fresh ones
+// is named all the same, and then two more for each that the peer requests. An echo leaves such entries. What
+// other peers claim to hold plays no part, since those that echo can lie. Nor does whose they are, or a spy
+// could claim to lack everything, and be told our own. Peers that have been away lack much too, and catch up
+// by themselves. So a whole round names only what an echo may have left before our own start.
 //
 // Inbound peers check us, so we check one only if it hints that we should, and after our outbound peers.
 // A round costs 48 KiB for the tally, 16 KiB for a page, and 192 KiB for an inbound peer's doubtful entries.
@@ -76,8 +76,8 @@ class TallyChecker {
   bool advance(Now now, PeerId peer);
   // Call several times a second. Once it has done one step's work, it leaves inbound peers to their lanes.
   void review(Now now);
-  // Call at each review, with the bytes a second that the node has lately sent.
-  void follow_upload(double rate);
+  // The peer has requested this many transactions.
+  void was_asked(PeerId peer, std::size_t ids);
   void prefetch(PeerId peer) const { peers_.prefetch(peer); }
 
   // The sources of which the node holds all that they held at this time, or at a later one.
@@ -146,7 +146,7 @@ class TallyChecker {
     std::size_t fresh = 0;  // our older entries that came in no backlog, if some were not shown
     std::size_t fresh_unshown = 0;
     std::vector<wire::LongId> to_tell;  // ours that the peer turns out to lack
-    std::vector<wire::LongId> rare;     // which are told even if those are too many
+    std::vector<wire::LongId> news;     // the fresh ones, which may be told even if those are too many
   };
   struct Peer {
     Stage stage = Stage::kIdle;
@@ -170,6 +170,9 @@ class TallyChecker {
     std::unique_ptr<Holdings> holdings;
     TokenBucket drawn;  // by whole rounds, from our budget at the peer
     std::unique_ptr<Round> round;
+    std::vector<wire::LongId> untold;  // news that it lacks; the last go first
+    std::size_t may_name = 0;          // of those, for its requests
+    bool fetches = false;              // since the last round
   };
 
   void draw_on(Time now, PeerId peer, std::size_t bytes);
@@ -185,7 +188,8 @@ class TallyChecker {
   void itemize_next(PeerId peer);
   // Notes those that the pool has as held by the peer, and returns the rest.
   std::vector<wire::LongId> account_for(PeerId peer, std::span<const wire::LongId> ids);
-  bool is_rare(Position position, const PoolEntry& entry) const;
+  // Names the last of these to the peer, and takes them out.
+  void name(PeerId peer, std::vector<wire::LongId>& ids, std::size_t count);
   void tell(PeerId peer);
   void finish(Time now, PeerId peer);
 
@@ -194,9 +198,8 @@ class TallyChecker {
   Fetcher& fetcher_;
   PerPeer<Peer> peers_;
   std::uint64_t salt_;
-  Position started_with_;                          // the pool's end
-  double rare_allowed_ = tuning::kMostOfferedIds;  // ids
-  Duration phase_;                                 // so that nodes don't all ask at the same moments
+  Position started_with_;  // the pool's end
+  Duration phase_;         // so that nodes don't all ask at the same moments
   Time evidence_from_ = kLongAgo;
   Time hinted_at_ = kLongAgo;  // before a round was over
   Time resync_from_ = kLongAgo;
