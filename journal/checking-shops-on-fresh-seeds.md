@@ -25,7 +25,7 @@ Each kind that is open has a row and a test among the README's known issues. No 
 **The dropped peer.** A home node had restarted, and its chain's software had yet to start. It asked a peer for a backlog, and its old ledger did not fund 150 KB of that.
 The answers filled its own line, so the rule against floods dropped the peer, without a ban. That seed now has other dice, but 35 of 150 seeds of its scenario drop an honest peer.
 We tried leaving a declined backlog out of that rule until the node's first block. On `78212d73`, 11 of 40 runs then dropped a peer, and 13 had before. Leaving out declined pushes too changed nothing.
-Neither was kept. We did not trace the drops that remained.
+Neither was kept. The drops were [traced and fixed](bug-honest-flooders.md) later.
 
 **Small pools again.** For the fix to the repeated stems, we ran the 898 seeds from 12100001 to 12106000 to which `--edges` gives a small pool. Six broke a promise before it, four of them by repeats.
 The other two still do. One is 12102793, as above. In 12104640 a fee was too low when the judge found the pool 177 bytes short of half full. A wipe comes 3 ms later, and [the judge had missed an entry](bug-judge-missed-unsynced-entries.md).

@@ -21,7 +21,7 @@ On five cores, seeds 1 to 11 ran before the fixes, with 12 nodes at the peak rat
 | 3, 17 | 12 and 93 payments late, by up to 2.5 s | Not traced. Each was due ten seconds after a heal. |
 
 In the simulator, with the networks of 14 cores, 56 of seeds 1 to 60 passed at `78212d7`. Seeds 15 and 20 were late at 9,000 payments a second, which is three times the peak.
-In seeds 32 and 52 a home node dropped an honest peer as a flooder, without a ban, within 4 s of the end of a long pause. The link was new, and its address had been charged some 400 kB of waste. A strain made the line count as congested. Where that waste came from was not found, and no fix was tried: `test_a_node_that_resumes…`.
+In seeds 32 and 52 a home node dropped an honest peer as a flooder, without a ban, within 4 s of the end of a long pause. The link was new, and its address had been charged some 400 kB of waste. A strain made the line count as congested. That was [traced and fixed](bug-honest-flooders.md) later.
 
 ## Soak plans, seed 9402
 

@@ -28,10 +28,6 @@ def test_a_stem_leaves_in_time_though_many_nodes_were_wiped():
     swarm("--seed 12205577")
 
 
-def test_a_node_that_fetches_an_unfunded_backlog_keeps_its_peers():
-    simulate("unfunded-backlog")
-
-
 @pytest.mark.parametrize("seed", [86, 118])
 def test_a_busy_wallet_that_nearly_fills_its_upload_is_neither_refused_nor_late(seed):
     swarm(f"--uploads --seed {seed}")

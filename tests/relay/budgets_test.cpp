@@ -338,6 +338,55 @@ TEST(Budget, APeerThatFloodsACongestedHomeLineIsDroppedBeforeItsSavingsAreSpent)
   EXPECT_FALSE(dropped(listening(), 500ms, 0));
 }
 
+TEST(Budget, DeclinedAnswersAreAFloodOnlyBeyondANewLinksSavings) {
+  Accounts node(home());
+  for (const PeerId peer : node.links.all()) node.links.measured(peer, 500ms);
+  node.links.review(false);
+  std::int64_t bytes = 0;
+  for (; !node.links.any_to_disconnect(); bytes += 1024) node.budgets.charge_declined_answer(kPeer, 1024);
+  EXPECT_EQ(bytes, tuning::kMostSavedUp + tuning::kLeastFlood + 1024);
+  EXPECT_EQ(node.links.poll_disconnect().value().why, Drop::Why::kUnwanted);
+}
+
+TEST(Budget, EmptyAnswersWinAPeerNoLargerRequestsToAnswerWithJunk) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  TestLink& peer = network.script(node, kOutbound);
+  answer_from(network, peer);
+  network.run(1s);
+  network.say(peer, unasked(peer, payments(0, 2000)));
+  network.run(2s);
+  ASSERT_EQ(ids_in<wire::Request>(peer.out), 2000);
+  for (const wire::Request& request : peer.out.all<wire::Request>())
+    EXPECT_LE(request.ids.size(), tuning::kFirstRequestWindow);
+}
+
+// Its subscribers have long had them, and would take it for a flooder.
+TEST(Budget, ANodeThatHasBeenFrozenOnlyOffersWhatWaitedInItsSockets) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  TestLink& source = network.script(node, kInbound);
+  TestLink& reader = network.script(node, kInbound);
+  network.say(reader, wire::Subscribe{.push = wire::kAllSlices});
+  network.run(1s);
+  Relay& relay = *node.relay;
+  Now now = network.now(node);
+  now.time += 12s;
+  const auto is_pushed = [&](const RawTx& raw) {
+    relay.receive(now, source.near_id, wire::Bodies{{raw}});
+    bool pushed = false;
+    for (const Time end = now.time + tuning::kDeadAfter; now.time < end; now.time += 10ms) {
+      for (const TestLink* link : {&source, &reader}) relay.receive(now, link->near_id, wire::KeepAlive{});
+      relay.tick(now);
+      while (const auto message = relay.poll_transmit(now, reader.near_id))
+        pushed |= std::holds_alternative<wire::Bodies>(*message);
+    }
+    return pushed;
+  };
+  EXPECT_FALSE(is_pushed(payment(0)));
+  EXPECT_TRUE(is_pushed(payment(1)));
+}
+
 TEST(Budget, AFlooderThatComesBackOnceTheLineIsClearCannotFillItAgain) {
   Accounts node(home());
   const auto measure = [&](Duration round_trip) {

@@ -165,6 +165,13 @@ TEST(SwarmFinding, AFlooderMakesNoPaymentLateOnASlowLineAmongShops) {
   for (const std::uint64_t seed : {222414, 707890, 12109534})
     expect_promises_kept(random_scenario(seed, Cheats::kAlways));
 }
+TEST(SwarmFinding, ANodeThatFetchesAnUnfundedBacklogKeepsItsPeers) {
+  Scenario scenario = random_scenario(12109789, Cheats::kAlways);
+  for (const std::uint64_t seed : {12, 18}) {
+    scenario.seed = seed;
+    expect_promises_kept(scenario);
+  }
+}
 TEST(SwarmFinding, ASenderWithAFullPoolDoesNotRepeatAStemOverAndOver) {
   for (const std::uint64_t seed : {12102121, 12105181, 12105484})
     expect_promises_kept(scenario_at_the_edges(seed));

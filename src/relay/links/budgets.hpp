@@ -73,11 +73,10 @@ class Budgets {
   void excuse(PeerId peer, std::size_t bytes) {
     accounts_[peer].excused_lately += static_cast<std::int64_t>(bytes);
   }
-  // Call before the charge for a declined body that we asked for. The peer must pay that debt, but is not
-  // dropped for it, since we ask for nothing more meanwhile.
-  void allow_overdraft(PeerId peer, std::size_t bytes) {
-    if (spent(peer, Flow::kTaken)) accounts_[peer].overdraft += static_cast<std::int64_t>(bytes);
-  }
+  // For a declined body that we asked for. The peer must pay that debt, but is not dropped for it, since we
+  // ask for nothing more meanwhile. Nor is it a flood, up to a new link's savings, since our requests set its
+  // pace.
+  void charge_declined_answer(PeerId peer, std::size_t bytes);
   // Cancels the debt that such bodies have run up, and leaves it enough for the lists that name more.
   void forgive_overdraft(PeerId peer);
   // For a body that was declined, and that a block has since made welcome. A peer can bring that about at
@@ -100,6 +99,7 @@ class Budgets {
     std::int64_t wasted_lately = 0;
     std::int64_t excused_lately = 0;    // of that
     std::int64_t blameless_lately = 0;  // of that too
+    std::int64_t answered_lately = 0;   // declined, and not counted as waste
     std::int64_t blameless = 0;         // how much higher `kTaken` would stand without the blameless charges
     std::int64_t overdraft = 0;         // beyond the usual one
     std::int64_t refunded = 0;          // less what its rate has allowed since

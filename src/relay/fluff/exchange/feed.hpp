@@ -42,6 +42,9 @@ class Feed {
   void appended(Time now) {
     if (!running_) start_timers(now);
   }
+  // The node has been frozen. What waited in its sockets may be so old that a push of it would look like a
+  // flood. So it only offers for a while.
+  void resumed(Time now) { offers_only_until_ = now + tuning::kDeadAfter; }
   // The fluff of this entry starts here, so no peer can have it yet. Every public peer is sent it at once,
   // or only two while the upload is short.
   // If the upload can afford only a few copies, the peers at the `last` addresses are the last to get one.
@@ -108,6 +111,7 @@ class Feed {
 
   Context context_;
   Time deadline_ = kNever;
+  Time offers_only_until_ = kLongAgo;
   bool running_ = false;  // every group's timer is armed
   TokenBucket launches_;
   TokenBucket backed_up_launches_;

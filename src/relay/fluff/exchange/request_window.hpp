@@ -21,14 +21,15 @@ class RequestWindow {
   bool narrow() const { return size_ <= 2 * tuning::kLeastRequestWindow; }
   void requested(std::size_t ids) { outstanding_ += ids; }
 
-  // `queued` is by how much the answer took longer than a round trip.
-  void answered(std::size_t ids, Duration queued) {
+  // `queued` is by how much the answer took longer than a round trip. It widens the window by `proved` ids at
+  // most, since an empty answer shows nothing of what the line carries.
+  void answered(std::size_t ids, Duration queued, std::size_t proved = SIZE_MAX) {
     const bool in_use = 2 * outstanding_ >= size_;
     outstanding_ -= ids;
     if (queued > tuning::kLongestQueue) {
       size_ -= std::min((ids + 1) / 2, size_ - tuning::kLeastRequestWindow);
     } else if (in_use) {
-      size_ = std::min(size_ + ids, tuning::kMostRequestWindow);
+      size_ = std::min(size_ + std::min(ids, proved), tuning::kMostRequestWindow);
     }
   }
 
