@@ -14,4 +14,7 @@ One hostile peer can't bring that about. The cost: while most of a node's peers 
 It sees the same if the seven are honest and the one is hostile. In that run it must stop fetching, or one peer could cost it far more than 2 GB a day. An id does not say whether its body will be declined.
 So one of the two must give way. `KnownIssue.ACheatThatHoldsTheOnlyHonestPeerInDebt…` shows it.
 
+A loan, like [the one for echoes](bug-echo-of-a-busy-wallet.md), would only make the cheat sign more. The argument does rest on today's requests.
+One that also named the nonces that the pool has no room for would tell the two runs apart, for third spends at least. That is a new message, and was not built.
+
 **Test.** `LesserAttack.ACheatThatHoldsHonestPeersInDebtLeavesAHomeNodeEnoughOfThem`.

@@ -452,6 +452,15 @@ TEST(Budget, ASmallPoolDoesNotLetOnePeerUseUpAHomeNodesUpload) {
   for (const PeerId peer : node.links.all()) EXPECT_EQ(node.drain(peer, Flow::kGiven), saved_up(0) + 1);
 }
 
+TEST(Budget, LoansDoNotLetOnePeerUseUpAHomeNodesUpload) {
+  Settings settings = home();
+  settings.pool_bytes = 4 * saved_up(0);
+  Accounts node(settings);
+  for (int review = 0; review < 300; ++review, node.wait(tuning::kReviewInterval))
+    node.budgets.gave_first_copy(kPeer, node.drain(kPeer, Flow::kGiven));
+  EXPECT_EQ(node.drain(PeerId{1}, Flow::kGiven), saved_up(0) + 1);
+}
+
 TEST(Budget, LanesThatRestedForADebtAreWokenWhenItIsForgiven) {
   Accounts node(home());
   for (const PeerId peer : node.links.all()) node.drain(peer, Flow::kGiven);
