@@ -11,7 +11,7 @@ A home node with a congested line drops a peer that [wastes 128 KiB](bug-flooder
 **Cause.** The answers counted as waste, though the node had asked for them. One window of requests is enough to pass the limit. The ledger that lags may be the peer's, so waiting for the node's first block did not help.
 
 **Fix.** Declined answers are still paid for, but the latest 512 KiB of them are no flood. Late answers narrow the window, so they can't keep a line full.
-An empty answer no longer widens the window, unless a block named its ids. Otherwise a hostile peer could win a wide one for nothing, and fill it with junk. No peer was dropped in 100 seeds.
+At home an empty answer no longer widens the window, unless a block named its ids. Otherwise a hostile peer could win a wide one for nothing, and fill it with junk. No peer was dropped in 100 seeds.
 
 **Cost.** A hostile peer that is asked for junk can send 512 KiB more of it before it is dropped. An honest peer that answers with over 640 KiB of declined payments in about ten seconds can still lose its link to a congested node, without a ban.
 

@@ -350,11 +350,11 @@ TEST(Budget, DeclinedAnswersAreAFloodOnlyBeyondANewLinksSavings) {
 
 TEST(Budget, EmptyAnswersWinAPeerNoLargerRequestsToAnswerWithJunk) {
   TestNetwork network;
-  TestNode& node = network.add(listening());
+  TestNode& node = network.add(home());
   TestLink& peer = network.script(node, kOutbound);
   answer_from(network, peer);
   network.run(1s);
-  network.say(peer, unasked(peer, payments(0, 2000)));
+  network.say(peer, invented_ids(0, 2000));
   network.run(2s);
   ASSERT_EQ(ids_in<wire::Request>(peer.out), 2000);
   for (const wire::Request& request : peer.out.all<wire::Request>())

@@ -23,7 +23,7 @@ class RequestWindow {
 
   // `queued` is by how much the answer took longer than a round trip. It widens the window by `proved` ids at
   // most, since an empty answer shows nothing of what the line carries.
-  void answered(std::size_t ids, Duration queued, std::size_t proved = SIZE_MAX) {
+  void answered(std::size_t ids, Duration queued, std::size_t proved) {
     const bool in_use = 2 * outstanding_ >= size_;
     outstanding_ -= ids;
     if (queued > tuning::kLongestQueue) {
