@@ -304,6 +304,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [The advice for a lost folder hid sales](bug-advice-hid-sales.md)
 - [A home node that returned to a nearly full line dropped honest peers](bug-return-to-a-full-line.md)
 - [A node that had been paused refused the payments that it was checking](bug-refused-after-a-pause.md)
+- [A freeze during a reorganisation refused a waiting wallet](bug-frozen-in-a-reorganisation.md)
 - [The last checks for late payments and needless refusals](late-checks.md), and a block that the simulator gave too soon
 - [The lab took a scenario in which nobody could pay](bug-scenario-without-senders.md)
 - [A lower snapshot turned a paid sale into a replaced one](bug-lower-snapshot.md)

@@ -167,6 +167,30 @@ TEST_F(LaterAnswers, ARefusalBetweenTheBlocksOfANewBranchIsJudgedAgainAfterEach)
   EXPECT_THAT(answers[0].body, HasSubstr("by-the-last-block"));
 }
 
+TEST_F(LaterAnswers, AFreezeHalfwayThroughAReorganisationStartsTheSecondAgain) {
+  submissions.reorganisation_begun();
+  submissions.submit(RawTx(chain, {0, 0}), submissions.arrive(), note());
+  std::this_thread::sleep_for(1s);
+  io.poll();
+  chain.refusal = "on-the-new-branch";
+  submissions.reorganisation_ended();
+  ASSERT_EQ(answers.size(), 1U);
+  EXPECT_THAT(answers[0].body, HasSubstr("on-the-new-branch"));
+}
+
+TEST_F(LaterAnswers, AfterAFreezeBetweenTheBlocksOfANewBranchTheNextOneIsStillAwaited) {
+  const Time arrived = submissions.arrive();
+  submissions.reorganisation_ended(arrived + 800ms);
+  chain.refusal = "by-the-first-block";
+  submissions.submit(RawTx(chain, {0, 0}), arrived, note());
+  std::this_thread::sleep_for(1s);
+  io.poll();
+  chain.refusal = "by-the-last-block";
+  submissions.reorganisation_ended();
+  ASSERT_EQ(answers.size(), 1U);
+  EXPECT_THAT(answers[0].body, HasSubstr("by-the-last-block"));
+}
+
 TEST_F(LaterAnswers, ANewBranchGoesOnWhileItIsCatchingUpOrShorterThanTheOldOne) {
   // Returns when it was posted.
   const auto take = [&](int height, int hash, int parent, bool catching_up = false) {

@@ -23,11 +23,14 @@ class FreezeWatch {
   // When the last freeze that it saw ended.
   Time resumed_at() {
     if (const Time now = monotonic_time(); now - kLeastFreeze > due_) {
+      ran_at_ = due_ - kPulse;
       resumed_at_ = due_ = now;
       until_ = now + kWatched;
     }
     return resumed_at_;
   }
+  // Whether that freeze may have covered this moment.
+  bool covered(Time time) { return time < resumed_at() && time > ran_at_; }
 
  private:
   static constexpr Duration kWatched = std::chrono::seconds(1);
@@ -45,6 +48,7 @@ class FreezeWatch {
   Alarm alarm_;
   Time due_ = kNever;
   Time until_ = kLongAgo;
+  Time ran_at_ = kLongAgo;  // the last pulse before it
   Time resumed_at_ = kLongAgo;
 };
 
