@@ -269,6 +269,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [The judge missed entries that a wipe took from a pool](bug-judge-missed-unsynced-entries.md)
 - [The archive slowed a start, and let repeats take too much](bug-faults-of-the-archive.md)
 - [A slow disk refused wallets once a minute](bug-slow-change-of-archive-files.md)
+- [A rewrite of the outbox refused wallets on a slow disk](bug-slow-rewrite-of-the-outbox.md)
 - [A withholder kept a node from asking its inbound peers](bug-inbound-peers-never-asked.md)
 - [A new link was offered a payment twice](bug-offered-twice.md)
 - [A sender with a closed pool did not send again to a peer that had lost its disk](bug-word-outlived-its-link.md)

@@ -11,10 +11,9 @@ So a crash may leave acknowledged copies in a draft, and a start now keeps any d
 
 The cost is two short-lived threads a minute. A disk that does its syncs strictly in turn gains nothing.
 
-**What is left.** A rewrite of the outbox, after each megabyte of payments, still takes two syncs in a row. It replaces a file, so the folder can't be synced before the new one is.
-A cure would have to write to both files for a while, which was not tried. A few wallets are refused then, if a sync takes over 0.28 s.
+A rewrite of the outbox had [the same fault](bug-slow-rewrite-of-the-outbox.md).
 
-**Test.** The suite `Archive`. `KnownIssue.ARewriteOfTheOutbox…` shows what is left.
+**Test.** The suite `Archive`.
 
 **A fault of the fix.** A tester of it limited the node's threads, and it crashed at the next change of files. The task had been moved into the thread that could not start. It is now copied, and runs in turn instead.
 `Archive.BeginsANewFileThoughNoThreadCanBeStarted` tests that.

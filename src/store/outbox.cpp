@@ -273,16 +273,21 @@ void Outbox::commit(std::unique_lock<std::mutex>& lock) {
   const std::vector<Change> changes = std::exchange(pending_, {});
   const std::size_t live = saved_bytes_;
   // With the records' own bytes, the new file is less than twice `live`.
-  const bool rewrite = file_->size() > kOutboxDeadAllowance + kMostBytesPerLiveByte * live &&
-                       folder_.space().available > 2 * live + kLargestOutboxNote;
+  const auto has_room = [&] { return folder_.space().available > 2 * live + kLargestOutboxNote; };
+  const bool rewrite = file_->size() > kOutboxDeadAllowance + kMostBytesPerLiveByte * live && has_room();
   const bool needs_sync = std::exchange(needs_sync_, false) || rewrite;
   const std::vector<Change> everything = rewrite ? snapshot() : std::vector<Change>();
   lock.unlock();
 
-  if (rewrite) file_ = RecordFile::draft(folder_, kOutboxFile);
-  for (const Change& change : rewrite ? everything : changes) std::visit(Encoder{*file_}, change);
+  for (const Change& change : changes) std::visit(Encoder{*file_}, change);
   file_->write();
-  if (needs_sync) file_->sync();
+  if (rewrite && has_room()) {
+    RecordFile old = std::exchange(*file_, RecordFile::draft(folder_, kOutboxFile));
+    for (const Change& change : everything) std::visit(Encoder{*file_}, change);
+    file_->sync_and_replace(std::move(old));
+  } else if (needs_sync) {
+    file_->sync();
+  }
 
   lock.lock();
   if (!needs_sync) return;

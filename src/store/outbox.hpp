@@ -4,7 +4,8 @@
 // A thread of its own commits in groups: a save is written and synced at once, and those that arrive during
 // that sync, or within 2 ms of its start, share the next. A retirement causes no sync. The file is rewritten
 // when most of it is dead, so it stays under about 1 MiB plus four times what is live. The relay limits how
-// much is live. A rewrite waits until the disk has room for it.
+// much is live. A rewrite waits until the disk has room for it. It makes no wallet wait for two syncs in a
+// row: its saves go into both files, and the new name is synced along with the next ones.
 //
 // A damaged file costs only the records that can't be read. The rest go into a new one, the old one is kept
 // as `outbox.damaged`, and `loss` says so at each start until that is removed. A torn tail is reported too,

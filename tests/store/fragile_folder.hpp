@@ -88,6 +88,15 @@ class FragileFolder final : public Folder {
     const std::lock_guard lock(mutex_);
     return syncs_;
   }
+  // Those of them that were of the folder.
+  std::size_t syncs_of_names() {
+    const std::lock_guard lock(mutex_);
+    return syncs_of_names_;
+  }
+  std::size_t syncs_held() {
+    const std::lock_guard lock(mutex_);
+    return syncs_held_;
+  }
   std::size_t total_size() {
     const std::lock_guard lock(mutex_);
     return used();
@@ -128,6 +137,7 @@ class FragileFolder final : public Folder {
   void sync() override {
     const auto lock = operate();
     ++syncs_;
+    ++syncs_of_names_;
     durable_names_ = names_;
     unsynced_names_.clear();
   }
@@ -174,8 +184,10 @@ class FragileFolder final : public Folder {
     // Like Linux, it forgets the writes that it failed to sync, while they stay readable.
     void sync() override {
       std::unique_lock lock(folder_.mutex_);
+      ++folder_.syncs_held_;
       folder_.released_.wait(
           lock, [&] { return !folder_.held_ || !inode_->first_name.starts_with(folder_.held_prefix_); });
+      --folder_.syncs_held_;
       const auto unsynced = std::exchange(inode_->unsynced, {});
       folder_.count_operation();
       ++folder_.syncs_;
@@ -220,6 +232,8 @@ class FragileFolder final : public Folder {
   std::vector<std::function<void(Names&)>> unsynced_names_;
   std::size_t operations_ = 0;
   std::size_t syncs_ = 0;
+  std::size_t syncs_of_names_ = 0;
+  std::size_t syncs_held_ = 0;
   std::size_t reads_ = 0;
   std::size_t makers_reads_ = 0;
   std::thread::id maker_ = std::this_thread::get_id();

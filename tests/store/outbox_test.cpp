@@ -139,6 +139,65 @@ TEST(Outbox, LosingAnAcknowledgedPaymentIsReportedAtEveryStartUntilTheOperatorHa
   EXPECT_EQ(RunningOutbox(folder).outbox.loss(), std::nullopt);
 }
 
+// Leaves a file of over a megabyte, which is rewritten at the next save.
+void fill_with_the_dead(FragileFolder& folder) {
+  {
+    RunningOutbox node(folder);
+    node.outbox.save(make({0}));
+  }
+  auto file = RecordFile::recover(folder, "outbox", [](std::size_t, ByteView) {});
+  const Bytes retirement{1};
+  while (file->size() < 1'100'000) file->add(retirement, TxId{}.bytes);
+  file->sync();
+}
+
+TEST(Outbox, ARewriteMakesNoSaveWaitForTwoSyncsInARow) {
+  FragileFolder folder;
+  fill_with_the_dead(folder);
+  const std::size_t before = folder.syncs_of_names();
+  Alarm alarm([] {});
+  std::atomic<std::size_t> at_wake = 0;
+  Outbox outbox(larkspur_chain(), folder, alarm, [&] { at_wake = folder.syncs_of_names(); });
+  folder.hold_syncs(true);
+  outbox.save(make({1}));
+  EXPECT_TRUE(eventually([&] { return folder.syncs_held() == 2; })) << "the old file and the new";
+  folder.hold_syncs(false);
+  ASSERT_TRUE(eventually([&] { return at_wake > 0; }));
+  EXPECT_EQ(at_wake, before);
+  EXPECT_LT(folder.total_size(), 10'000U);
+
+  folder.hold_syncs(true);
+  outbox.save(make({2}));
+  EXPECT_TRUE(eventually([&] { return folder.syncs_of_names() > before; })) << "while the file's goes on";
+  folder.hold_syncs(false);
+}
+
+TEST(Outbox, PowerLossDuringARewriteOrJustAfterLosesNothingThatWasAcknowledged) {
+  std::size_t acknowledged = 0;
+  for (std::size_t run = 0; run < 80; ++run) {
+    std::mt19937_64 random(run);
+    FragileFolder folder;
+    fill_with_the_dead(folder);
+    std::set<TxId> owed{make({0}).id()};
+    {
+      RunningOutbox node(folder);
+      folder.fail_after(run / 4);
+      for (std::uint64_t serial = 1; serial <= 2; ++serial) {
+        node.outbox.save(make({serial}));
+        ASSERT_TRUE(node.await(serial));
+      }
+      owed.insert(node.acknowledged.begin(), node.acknowledged.end());
+      acknowledged = node.acknowledged.size();
+    }
+    folder.lose_power(random);
+    folder.repair();
+    const RunningOutbox node(folder);
+    EXPECT_TRUE(std::ranges::includes(node.ids(), owed)) << run;
+    EXPECT_FALSE(folder.open("outbox.damaged")) << run;
+  }
+  EXPECT_EQ(acknowledged, 2U) << "the last point lies beyond both saves";
+}
+
 TEST(Outbox, ARewriteWaitsForRoomInsteadOfFillingTheDisk) {
   FragileFolder folder;
   RunningOutbox node(folder);

@@ -248,7 +248,7 @@ void RecordFile::sync() {
     folder_->sync();
   } else {
     if (std::exchange(newer_mark_in_doubt_, false)) write_mark(older_mark_ ^ 1, synced_);
-    file_->sync();
+    sync_file();
     write_mark(older_mark_, written_);
     older_mark_ ^= 1;
     mark_is_synced_ = false;
@@ -260,11 +260,28 @@ void RecordFile::sync_at_once() {
   if (!is_draft_) return sync();
   write();
   for (const std::size_t which : {0, 1}) write_mark(which, kHeaderSize);
-  std::future<void> listed = std::async([this] { folder_->sync(); });
-  is_draft_ = false;
+  is_draft_ = name_is_synced_ = false;
   sync();
-  listed.get();
   take_name();
+}
+
+void RecordFile::sync_and_replace(RecordFile old) {
+  write();
+  for (const std::size_t which : {0, 1}) write_mark(which, written_);
+  std::future<void> old_synced = std::async([&old] { old.sync(); });
+  file_->sync();
+  old_synced.get();
+  take_name();
+  synced_ = written_;
+  name_is_synced_ = mark_is_synced_ = false;
+}
+
+void RecordFile::sync_file() {
+  if (name_is_synced_) return file_->sync();
+  std::future<void> listed = std::async([this] { folder_->sync(); });
+  file_->sync();
+  listed.get();
+  name_is_synced_ = true;
 }
 
 void RecordFile::take_name() {
@@ -275,7 +292,7 @@ void RecordFile::take_name() {
 }
 
 void RecordFile::sync_mark() {
-  if (!std::exchange(mark_is_synced_, true)) file_->sync();
+  if (!std::exchange(mark_is_synced_, true)) sync_file();
 }
 
 void RecordFile::write_mark(std::size_t which, std::uint64_t length) {

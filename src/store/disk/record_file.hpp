@@ -74,6 +74,9 @@ class RecordFile {
   // The same, but a draft takes the time of one sync and not of two. It must replace no other file, and a
   // crash may leave it a draft.
   void sync_at_once();
+  // Syncs a draft and the file that it replaces, both at once, and then takes that one's name. A power
+  // failure may yet undo that, so both must hold all that matters. The next `sync` or `sync_mark` settles it.
+  void sync_and_replace(RecordFile old);
   // Makes the mark of the last sync durable, so that damage to its records can't pass for a torn tail.
   void sync_mark();
   bool mark_is_synced() const { return mark_is_synced_; }
@@ -81,6 +84,8 @@ class RecordFile {
 
  private:
   RecordFile(Folder& folder, const std::string& name, std::unique_ptr<File> file);
+  // Syncs the file, and at the same time its name if that needs it.
+  void sync_file();
   void take_name();
   void write_mark(std::size_t which, std::uint64_t length);
 
@@ -89,6 +94,7 @@ class RecordFile {
   std::uint64_t stamp_;
   std::unique_ptr<File> file_;
   bool is_draft_ = false;
+  bool name_is_synced_ = true;
   bool mark_is_synced_ = true;
   bool newer_mark_in_doubt_ = false;
   Bytes unwritten_;
