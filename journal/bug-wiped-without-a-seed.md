@@ -12,7 +12,22 @@ One was the node's. A seed ignored the call of a returning public node if it had
 **Fix.** The judge counts a wiped node as away while no seed is running on its side, until its first dial succeeds. The swarm keeps its few seeds whatever the faults are.
 A node heeds the first call from an address that is down, however lately that failed. A liar gains one dial by it each time that the address really goes down.
 
-**What is left.** Seven of 200 runs of 126's scenario are still late. A wiped node reaches its only seed, which has been wiped too or knows nobody that is up. The seed goes down for 13 s, and another public node returns meanwhile.
-The disk is no longer empty, so the judge gives no excuse. But nobody that the node could ask has named that public node, so it can't tell this run from one in which that node has another address.
+**A seed that named nobody.** A wiped node reached its only seed, which had been wiped too or knew nobody that was up. The seed then went down. The disk was no longer empty, so the judge gave no excuse.
+But such a seed often knew more than it said. Public nodes had called it, and it had yet to try them. Or it knew nodes that were down, and those came back.
+
+So a node that knows of nobody who is up now names up to 32 of those. A caller can name only its own network group, and could have been named a second later by answering a visit.
+Of 250 runs of 126's scenario, eight were late before, and five are now.
+
+**A shop that heard nothing.** In `swarm --shops` 12101897 such a node had no peer for 47 s, and its shop got neither sales nor gaps. The times for a gap ran only while a node had peers.
+Now a *newcomer* reports a gap after 18 s without a peer. That is a node which knows only a seed, or under eight nodes of which it has never met half. The search goes on after the gap, as always.
+
+Other nodes still wait for their return, from which the promise counts. Letting them report too was tried. A shop then got a gap for every payment of a short outage, though its peers held them all.
+The cost is that a newcomer may report a gap just after a partition has healed, before its next dial.
+
+The simulator had hidden discovery's count from every node whose links it checks. It now passes that on.
+
+**What is left.** A seed may go down before anybody has called it, or name only nodes that stay away. No design helps then: the node can't tell this run from one in which the running nodes have other addresses. More seeds make it rare.
+We did not trace each of the five runs. In `--shops` 3300195 the payments that were up to 9 s late are now in time. Another is 5 ms late. It left its sender 18 s after the acknowledgement, which is not traced either.
 
 **Test.** `Deadlines.SeedsThatAreAllDownExcuseAnEmptyDiskAndNothingElse`, `AddressBook.TheFirstCallFromAnAddress…`, `SwarmWithOneSeed` and `SwarmFindingWithOtherDice`.
+`AddressServer.NamesCallers…`, `Gaps.ANewcomerWithNoPeer…` and `SwarmFinding.AWipedNodeTellsItsShop…`. `test_a_wiped_node…` shows what is left.

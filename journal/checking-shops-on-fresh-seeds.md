@@ -11,7 +11,7 @@ None had an unpaid sale, a silent rival, a stale answer or a false gap. Thirteen
 
 | seeds | what broke | cause |
 | --- | --- | --- |
-| 12101897 | A shop got neither its sales nor a gap in 30 s. | Its node was wiped, and had no peer for 47 s. It found one just after a partition healed, so its only seed seems to have been cut off. The times for a gap run only while a node has peers, and it was not `ready`. |
+| 12101897 | A shop got neither its sales nor a gap in 30 s. | Its node was wiped, and had no peer for 47 s. It found one just after a partition healed, so its only seed seems to have been cut off. The times for a gap run only while a node has peers, and it was not `ready`. [Fixed](bug-wiped-without-a-seed.md). |
 | 12102121, 12105181 and 12105484, with `--edges` | A node sent one stem over eight times on a link. | The pools hold about 0.1 MB. A sender that could neither launch its payment nor see it return sent it again every few seconds. [Fixed](bug-full-sender-repeats.md). |
 | 12108312, with `--edges` | A pool took a cheat's third spend of a nonce, after a reorganisation. | One of the other two was set aside, and was open only so that peers would be shown it. The policy does not count such a spend, and the judge does. |
 | 12100860, 12102793, 12104616 and 12109711 | Payments were late, by 4 ms to 2.6 s. | A restarted node's [chain starts over 10 s late](bug-late-chain.md). The payment that we traced in each came within 0.1 s of that start. |

@@ -20,8 +20,8 @@ def test_a_wiped_node_is_in_time_though_its_only_seed_knew_nobody_and_left():
     swarm("--shops --seed 3300195")
 
 
-def test_a_wiped_node_tells_its_shop_in_time_though_its_only_seed_is_cut_off():
-    swarm("--shops --seed 12101897")
+def test_a_wiped_node_is_in_time_in_a_network_of_four_public_nodes_and_one_seed():
+    simulate("only-seed-gone")
 
 
 def test_a_stem_leaves_in_time_though_many_nodes_were_wiped():

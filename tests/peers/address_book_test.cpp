@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "peers/address_server.hpp"
 #include "peers/saved_book.hpp"
 #include "tests/peers/addresses.hpp"
 
@@ -68,6 +69,21 @@ TEST(AddressBook, OnlyAnAddressThatHasAnsweredIsPassedOnAndOnlyWhileItIsUp) {
   EXPECT_THAT(book.sample(9, in_group(5), random), ElementsAre(in_group(1)));
   book.find(in_group(1))->state = TriedAddress::State::kDown;
   EXPECT_THAT(book.sample(9, in_group(5), random), IsEmpty());
+}
+
+TEST(AddressServer, NamesCallersAndNodesThatAreDownOnlyWhileItKnowsOfNoneThatIsUp) {
+  Random random({4});
+  AddressBook book({4}, kCapacity);
+  AddressServer server(book, random, true);
+  const NetAddress local = NetAddress::v4({10, 0, 0, 1}, 1);
+  book.hear(kNow, in_group(0), std::array{in_group(6)});
+  for (const NetAddress& caller : {in_group(1), in_group(2), local}) book.hear_caller(kNow, caller, caller);
+  book.disprove(kNow, in_group(2), AddressBook::kCallers);
+  book.prove(kNow, in_group(3), std::nullopt)->state = TriedAddress::State::kDown;
+  EXPECT_THAT(server.answer(kNow, in_group(5), 9, false),
+              ::testing::UnorderedElementsAre(in_group(1), in_group(3)));
+  book.prove(kNow, in_group(4), std::nullopt);
+  EXPECT_THAT(server.answer(kNow, in_group(5), 9, false), ElementsAre(in_group(4)));
 }
 
 TEST(AddressBook, ATriedAddressHoldsItsGroupUntilItIsDown) {

@@ -33,6 +33,45 @@ TEST(Gaps, OneIsReportedOnceForEachPaymentThatNoPeerHoldsAndThenPeersAreAskedOnl
   EXPECT_EQ(link.out.all<wire::Request>().size(), asked) << "it must have expired";
 }
 
+TEST(Gaps, ANewcomerWithNoPeerReportsOneInTimeAndFillsItFromItsFirstPeer) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  shop.relay->expect_peers(3);
+  confirm(network, {&shop}, {payment(1)});
+  network.run(kPromised);
+  EXPECT_THAT(shop.gaps, IsEmpty());
+  network.run(kReturn - kPromised);
+  EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
+  network.dial(shop, *holders(network, 1, {payment(1)})[0]);
+  EXPECT_TRUE(network.run_until([&] { return shop.has(payment(1)); }, kPromised));
+  EXPECT_EQ(shop.gaps.size(), 1U);
+}
+
+TEST(Gaps, ANodeThatKnowsManyOthersOrHasMetThemWaitsForItsReturn) {
+  for (const std::size_t known : {std::size_t{2}, tuning::kOutboundLinks}) {
+    TestNetwork network;
+    TestNode& shop = network.add(home());
+    shop.relay->expect_peers(known);
+    network.hang_up(network.script(shop, Direction::kOutbound));
+    confirm(network, {&shop}, {payment(1)});
+    network.run(1min);
+    EXPECT_THAT(shop.gaps, IsEmpty()) << known;
+  }
+}
+
+TEST(Gaps, OneIsReportedInTimeWheneverAWipedNodeFindsItsFirstPeer) {
+  for (Duration alone = 0s; alone < kReturn; alone += 700ms) {
+    TestNetwork network;
+    TestNode& shop = network.add(home());
+    shop.relay->expect_peers(0);
+    confirm(network, {&shop}, {payment(1)});
+    network.run(alone);
+    network.dial(shop, network.add(listening()));
+    network.run(kReturn - alone);
+    EXPECT_EQ(shop.gaps.size(), 1U) << alone / 1ms;
+  }
+}
+
 TEST(Gaps, AreFilledByAPeerThatHadDeniedThePaymentAndDoesNotMentionItLater) {
   TestNetwork network;
   TestNode& shop = network.add(home());

@@ -94,6 +94,9 @@ TEST(SwarmFinding, ANodeThatLosesMostPeersAtOnceDialsManySpares) { expect_promis
 TEST(SwarmFinding, ANodeThatAPowerCutLeavesWithOnlyAWithholderFindsOthersInTime) {
   expect_promises_kept(without_searcher(random_scenario(52758)));
 }
+TEST(SwarmFinding, AWipedNodeTellsItsShopInTimeThoughItsOnlySeedIsCutOff) {
+  expect_promises_kept(random_scenario(12101897, Cheats::kAlways));
+}
 TEST(SwarmFinding, APaymentIsInTimeThoughHalfOfTheNodesFailAsItGetsOut) {
   for (const std::uint64_t seed : {141787, 605731}) expect_promises_kept(random_scenario(seed));
   expect_promises_kept(random_scenario(7203419, Cheats::kAlways));

@@ -18,6 +18,10 @@
 // its own line is not congested. Slow peers can fake congestion, so one prompt peer is enough for the asking
 // to go on.
 //
+// A node that has lost its peers waits for them, since it is promised nothing until its return. But a
+// newcomer may have nodes in its reach that nobody has named to it. What it has sought for
+// `tuning::kLongestAloneBeforeGap` without a peer is a gap.
+//
 // A peer that keeps bringing newer payments is also asked, out of turn, for the oldest group that waits for
 // it. So what later blocks confirm can't put a gap off.
 //
@@ -87,6 +91,7 @@ class MissedPayments {
     std::uint64_t height = 0;
     Minute expired_by = 0;
     Duration added_at{};
+    Duration alone_for{};  // as a newcomer with no peer
     std::vector<TxId> ids;
     Stage stage = Stage::kFirstRound;
     Duration round_began_at{};
