@@ -15,4 +15,8 @@ That check holds the same against this fix, since it drops the deadline from the
 **What is left.** That clock needs a holder on the sender's side. If a partition begins just before it ends, the sender's return still starts one.
 A wiped sender then has 10 s to find its payment again in a whole pool, and it no longer knows which one that is. At 9,000 payments a second it was 1.4 s late: `test_a_wiped_sender…`.
 
+It is now 2.6 s late. The partition leaves that node one peer, from which it fetches 3,700 payments a second. Nodes with all their peers fetch 10,000. The likely limit is that each page of ids takes a round trip.
+Asking three times as far ahead changed nothing. Listing the pool in fewer parts when there are fewer peers brought this payment in time, but the slowest catch-up still took 12.9 s where it had taken 13.3, and another node dropped an honest peer.
+Neither was kept. Several pages on their way at once would need a change to the wire, and was not tried.
+
 **Test.** `Deadlines.WhatGetsOutWhileItsSenderIsAway…`.

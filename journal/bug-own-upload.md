@@ -19,5 +19,8 @@ A burst of launches then waits up to 7 s in the sender's own queue. Or the copie
 Refusing one new payment for each that waits to be sent again was tried. It refused up to four times as many needlessly.
 
 If both first hops are hostile, they can still read slowly together and get a busy wallet refused.
+We tried going on to the third first hop while no queue showed on the node's other links. Two slow hops then got nothing refused or late, where up to 2,239 payments had been refused. Three slow ones still could.
+But a sender that really overfilled its upload used a third hop in seven of nine runs, and had in three. Asking for a prompt answer since the clog began made that six.
+With a tenth of the nodes spying, three hops include a spy 27% of the time, and two 19%. That harms honest senders who meet no attack, so neither was kept.
 
 **Test.** The suite `OwnUpload`, and `ThinUploads.OfAHomeNodeTakeNoMoreFromItsWalletThanTheyCarry`. `KnownIssue.TwoFirstHopsThatReadSlowlyGetNoWalletRefused` shows what is left. Asking a third link would make it rarer, but would show every overloaded sender to three first hops.

@@ -14,4 +14,8 @@ A node whose pool has never held anything, and which is level with its peers, kn
 
 So a node that starts into a real overload takes all that its wallets send for 10 s longer. The simulator's runs of the four overload scenarios of `scripts/fault-runs` have as many late payments as before: one, on seed 10.
 
+**A wallet that begins just before a rush.** We tried judging wallets by what they sent half a second before the rate rose, and not two seconds. `KnownIssue.AWalletThatBegins…` then passed, and the four overload scenarios did not change.
+But where payments take longer to spread, the wallets that cause an overload look just the same, and are spared for ten seconds. We ran seed 15 of `scripts/fault-runs` in the simulator with a latency of 250 ms, after 6.2 s at 400 a second.
+It took 116,886 payments where it had taken 73,643, and 2,636 took over 30 s where 26 had. So that was not kept. Nothing in a payment tells a node whether it was held back for seconds.
+
 **Test.** `Overload.ANodeThatStartsDuringARushRefusesNothing` and `Overload.NorDoesOneThatWasFrozenAsASpikeBegan`.

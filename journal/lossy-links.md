@@ -58,4 +58,6 @@ Nothing was refused or lost. The new program also has [the compact encoding](com
 ## What remains
 
 The margin is a fifth. By the same arithmetic, a home node whose peers are all over 100 ms away can't take the peak at 2% loss unless they use BBR. It falls behind, says so, and catches up after the spike.
+Eight such connections carry less than the payments, so only more connections could help. We gave a home node twelve peers at 100 to 140 ms, with Reno and 1,600 payments of 563 bytes a second.
+Its slowest payment took 16.5 s, and 20.8 s with eight peers. That was one run each on four cores, and with twelve the public nodes were themselves up to 11.5 s late, so it settles nothing. A node does not dial more peers under strain.
 A home node's own payments all leave by one connection, which at 130 ms carries about 250 a second.

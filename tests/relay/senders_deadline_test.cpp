@@ -197,6 +197,19 @@ TEST(SendersDeadline, ASenderWhoseDiskLagsForLessThanItsDeadlineShowsThePaymentT
   EXPECT_EQ(world.given(kSecret).size(), 1);
 }
 
+TEST(SendersDeadline, ANodeThatWasCutOffAloneShowsItsPaymentToNoStrangerThatComesAtTheHeal) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  ASSERT_TRUE(network.submit(node, kSecret));
+  network.run(kPromised);
+  TestLink& hop = network.script(node, kOutbound);
+  TestNode& stranger = network.add(home());
+  network.dial(stranger, node);
+  network.run(tuning::kWaitForFirstHop + tuning::kLookAgain + 100ms);
+  EXPECT_TRUE(hop.out.carried<wire::Stem>(kSecret));
+  EXPECT_FALSE(stranger.has(kSecret));
+}
+
 // It launches nothing for want of peers, since the first to come would then be shown whose the payment is.
 TEST(KnownIssue, APublicNodeThatIsCutOffAloneHoldsItsOwnPaymentInTime) {
   TestNetwork network;
