@@ -19,10 +19,11 @@ So a node that knows of nobody who is up now names up to 32 of those. A caller c
 Of 250 runs of 126's scenario, eight were late before, and five are now.
 
 **A shop that heard nothing.** In `swarm --shops` 12101897 such a node had no peer for 47 s, and its shop got neither sales nor gaps. The times for a gap ran only while a node had peers.
-Now a *newcomer* reports a gap after 18 s without a peer. That is a node which knows only a seed, or under eight nodes of which it has never met half. The search goes on after the gap, as always.
+Now a *newcomer* reports a gap after 29 s without a peer. That is a node which knows only a seed, or under eight nodes of which it has never met half. The search goes on after the gap, as always.
 
 Other nodes still wait for their return, from which the promise counts. Letting them report too was tried. A shop then got a gap for every payment of a short outage, though its peers held them all.
 The cost is that a newcomer may report a gap just after a partition has healed, before its next dial.
+A wait of 18 s was tried, which leaves time for both rounds if a peer comes just before. It gave needless gaps in `--shops` 13500110 with one seed. So if a first peer comes after about 19 s and lacks the payment, the gap is still up to 10 s late.
 
 The simulator had hidden discovery's count from every node whose links it checks. It now passes that on.
 

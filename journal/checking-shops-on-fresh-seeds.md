@@ -20,7 +20,7 @@ None had an unpaid sale, a silent rival, a stale answer or a false gap. Thirteen
 | 12109534 | Payments were up to 4.2 s late at a home node. | The fluff had reached half the nodes in time. The run has flooders and lines of 1 Mbit/s, and [those were the cause](bug-flooder-left-a-queue.md). Fixed. |
 | 12109789 | A node dropped an honest peer for spam. | See below. |
 
-Each kind that is open has a row and a test among the README's known issues. No cure was tried for the missed sale or the late payments. One for the third spend [failed](bug-third-spend-beside-a-shown-rival.md).
+Each kind that is open has a row and a test among the README's known issues. No cure was tried for the late payments. One for the third spend [failed](bug-third-spend-beside-a-shown-rival.md).
 
 **The dropped peer.** A home node had restarted, and its chain's software had yet to start. It asked a peer for a backlog, and its old ledger did not fund 150 KB of that.
 The answers filled its own line, so the rule against floods dropped the peer, without a ban. That seed now has other dice, but 35 of 150 seeds of its scenario drop an honest peer.

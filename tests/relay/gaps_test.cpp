@@ -38,9 +38,9 @@ TEST(Gaps, ANewcomerWithNoPeerReportsOneInTimeAndFillsItFromItsFirstPeer) {
   TestNode& shop = network.add(home());
   shop.relay->expect_peers(3);
   confirm(network, {&shop}, {payment(1)});
-  network.run(kPromised);
+  network.run(kReturn - 2s);
   EXPECT_THAT(shop.gaps, IsEmpty());
-  network.run(kReturn - kPromised);
+  network.run(2s);
   EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
   network.dial(shop, *holders(network, 1, {payment(1)})[0]);
   EXPECT_TRUE(network.run_until([&] { return shop.has(payment(1)); }, kPromised));
@@ -56,19 +56,6 @@ TEST(Gaps, ANodeThatKnowsManyOthersOrHasMetThemWaitsForItsReturn) {
     confirm(network, {&shop}, {payment(1)});
     network.run(1min);
     EXPECT_THAT(shop.gaps, IsEmpty()) << known;
-  }
-}
-
-TEST(Gaps, OneIsReportedInTimeWheneverAWipedNodeFindsItsFirstPeer) {
-  for (Duration alone = 0s; alone < kReturn; alone += 700ms) {
-    TestNetwork network;
-    TestNode& shop = network.add(home());
-    shop.relay->expect_peers(0);
-    confirm(network, {&shop}, {payment(1)});
-    network.run(alone);
-    network.dial(shop, network.add(listening()));
-    network.run(kReturn - alone);
-    EXPECT_EQ(shop.gaps.size(), 1U) << alone / 1ms;
   }
 }
 
