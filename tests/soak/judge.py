@@ -5,6 +5,7 @@ With under 100 nodes, 99% is all of them. A delivery counts from its `at_ms`, co
 import bisect, collections, copy
 
 NEVER = float("inf")
+LEAP = 7200  # How far the fault fast-clock puts a clock ahead. No run is as long.
 MOVES = {"seen": {None: "open"}, "covered": {"open": "covered"}, "uncovered": {"covered": "open"},
          "conflict": {s: s for s in ("open", "covered", "confirmed", "replaced", "expired")},
          "confirmed": dict.fromkeys(["open", "covered", "expired"], "confirmed"), "replaced": dict.fromkeys(["open", "covered", "expired"], "replaced"),
@@ -28,6 +29,11 @@ class Judge:
     def flag(self, promise, kind, node, time, detail=""):
         if promise not in ("R4", "R6", "S8") or node not in self.r.plan.too_slow:
             self.bad.append((promise, kind, node, round(time - self.r.origin, 1), detail))
+
+    def true_time(self, n, stamp):
+        """When the node's clock showed this time."""
+        t = stamp - self.clock[n]
+        return t - LEAP if self.suffers(n, ["fast-clock"], t - LEAP, t - LEAP) else t
 
     def life(self, n, t):
         return bisect.bisect(self.losses[n], t)
@@ -86,7 +92,7 @@ class Judge:
                     self.flag("R15", "delivered-twice", n, read, id)
                 if id not in self.r.txs:
                     self.flag("R13", "never-sent", n, read, id)
-                seqs[seq], got[id] = id, at
+                seqs[seq], got[id] = id, self.true_time(n, at)
             self.counts["deliveries"] += len(entries)
         for n, final in enumerate(self.r.final):
             for id, (seq, _) in final["pool"].items() if final else ():
@@ -279,7 +285,7 @@ class Judge:
                 if i == n:
                     posted.setdefault(block, asked)
             for e in final["events"]:
-                at, id = e.get("at_ms", 0) / 1000 - self.clock[n], e.get("id")
+                at, id = self.true_time(n, e.get("at_ms", 0) / 1000), e.get("id")
                 if cursors.get(e["cursor"], (e["type"], id)) != (e["type"], id):
                     self.flag("S14", "event-rewritten", n, at, e["cursor"])
                 if e["type"] in MOVES:
@@ -289,7 +295,7 @@ class Judge:
                     seen.setdefault(id, at)
                 if e["type"] == "confirmed" and not (posted.get(e.get("hash"), NEVER) <= at + 0.01 and r.blocks[e["hash"]][0] == e["height"] and id in r.blocks[e["hash"]][1]):
                     self.flag("S20", "false-confirmed", n, at, f"{id} at {e.get('height')}")
-                if e["type"] == "expired" and r.txs[id].expiry * 60 > at + self.clock[n] + 0.01:
+                if e["type"] == "expired" and r.txs[id].expiry * 60 > e["at_ms"] / 1000 + 0.01:
                     self.flag("S21", "expired-early", n, at, id)
                 if e["type"] == "gap":
                     gaps |= dict.fromkeys(e.get("ids", ()), at) | ({None: at} if e.get("count", 0) > len(e.get("ids", ())) else {})
