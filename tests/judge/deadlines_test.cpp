@@ -83,14 +83,21 @@ TEST(Deadlines, TheClockStartsAgainIfTheSenderWentDownBeforeItGotOut) {
   EXPECT_EQ(run.broken(), "lost late");
 }
 
-TEST(Deadlines, WhatGetsOutWhileItsSenderIsAwayIsOwedFromThenAndNotFromTheSendersReturn) {
+TEST(Deadlines, WhatGetsOutWhileItsSenderIsAwayIsOwedFromThenAndAlsoFromTheSendersReturn) {
   MadeUpRun run;
   run.deliver(run.acknowledge(2, 1), 3, {0, 1, 3});
   run.fault(kCrash, 2, 50, {2});
   run.fault(kPause, 2, 49, {4});
-  run.deliver(0, 70, {2, 4});
-  EXPECT_EQ(with(run, 13, {5}), "");
-  EXPECT_EQ(with(run, 13.01, {5}), "late");
+  const auto verdict = [&](double awake, double woken, double sender) {
+    MadeUpRun copy = run;
+    copy.deliver(0, woken, {4});
+    copy.deliver(0, sender, {2});
+    return with(copy, awake, {5});
+  };
+  EXPECT_EQ(verdict(13, 60, 60), "");
+  EXPECT_EQ(verdict(13.01, 60, 60), "late");
+  EXPECT_EQ(verdict(13, 60.01, 60), "late");
+  EXPECT_EQ(verdict(13, 60, 60.01), "late");
 }
 
 TEST(Deadlines, TheClockRunsOnIfItGotOutToANodeThatStaysConnected) {

@@ -16,6 +16,10 @@ def test_payments_are_in_time_at_a_node_that_loses_most_peers_at_once():
     simulate("most-peers-lost")
 
 
+def test_a_payment_is_in_time_after_its_senders_return_at_a_node_with_a_backlog():
+    simulate("return-beside-a-backlog")
+
+
 def test_a_wiped_node_is_in_time_though_its_only_seed_knew_nobody_and_left():
     swarm("--shops --seed 3300195")
 

@@ -5,6 +5,8 @@
 // transaction, and none binds if the chain replaces that first. None runs while it is its payer's surplus
 // (over_cap.hpp).
 //
+// What gets out while its sender is away has two ten-second clocks: one from then, and one from the return.
+//
 // A sender with a send proxy is a source only while Tor works (`tor_outages`), and its clocks start again
 // after.
 //
@@ -37,9 +39,11 @@ struct Promise {
   std::optional<Clock> to_most;  // 99% within 10 s
   std::vector<Clock> to_all;     // within 30 s of the acknowledgement and of each later return, in order
   std::string_view excuse;       // if none of those binds: why not
+  bool at_return = false;        // it only adds the clock of the sender's return to an earlier promise
 };
 
-// In order of submission. Reads the streams, if any sender was ever away or repeated a payment.
+// In order of submission, but those `at_return` come last. Reads the streams, if any sender was ever away or
+// repeated a payment.
 std::vector<Promise> find_promises(const Evidence& evidence);
 
 }  // namespace larkspur::lab
