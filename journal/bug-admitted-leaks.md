@@ -13,4 +13,4 @@ Earlier pages admitted these, and none had a verdict. The promise is that spies 
 | If all the spies are public nodes, they are 70% of first hops. | Outside the promise, which is for a tenth of the public nodes. |
 | A node launches its own payment if its ledger is seconds ahead of both first hops'. | It can't tell them from two black holes, and the second promise then demands the launch. Spies can't bring it about, since they don't feed honest ledgers. `KnownIssue.ASenderWhoseLedgerIsAhead…` |
 | A payment has no stem if a block listed it first, or if it comes back from being set aside. | The first is [fixed](bug-confirmed-without-a-stem.md). The second is open. It takes over 16,384 stranded payments at one node, which then start their fluff there. Keeping them all in the outbox [was tried](setting-aside.md#through-a-wallet), and let a cheat get honest wallets refused. `KnownIssue.AnOwnPaymentThatWasSetAside…` |
-| An outbound peer repeats a body, and times the search for own payments. | Not fixed, and never shown to work. A hit is estimated to add 3% to the work on that body, which is nanoseconds. Each repeat is charged to the link's budget, and works only until the payment is back. A test of it would depend on timing, so there is none. |
+| An outbound peer repeats a body, and times the search for own payments. | [Fixed](bug-timed-search.md). |

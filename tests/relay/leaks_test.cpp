@@ -19,6 +19,20 @@ TEST(Leaks, TheApiTreatsAnotherNodesStemAsUnknown) {
   EXPECT_EQ(world.node.unsynced.size(), 1);
 }
 
+// A search that finds an own payment costs a look-up in the pool. Many of those could be timed.
+TEST(Leaks, RepeatingABodyAddsNoMoreWorkForAnOwnPaymentThanForAnother) {
+  const auto lookups = [](bool own, std::size_t peer, std::size_t copies) {
+    Watched world(listening());
+    world.pay(own ? kSecret : payment(2));
+    const std::size_t before = world.node.pool.lookups;
+    world.network.say(*world.peers[peer], wire::Bodies{std::vector(copies, kSecret)});
+    return world.node.pool.lookups - before;
+  };
+  for (const std::size_t peer : {0, 8})
+    EXPECT_EQ(lookups(true, peer, 100) - lookups(true, peer, 1),
+              lookups(false, peer, 100) - lookups(false, peer, 1));
+}
+
 TEST(Leaks, ARepeatedStemIsNotFluffed) {
   Watched world(listening());
   for (const int peer : {8, 8, 9, 0}) world.network.say(*world.peers[peer], wire::Stem{{kSecret}, 1});
