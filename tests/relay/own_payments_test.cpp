@@ -27,9 +27,12 @@ TEST(OwnPayments, ASwallowedOneIsStemmedByOtherHopsInTurnAndOnlyThenFluffed) {
       attempts.push_back(world.network.time());
       for (std::size_t index = 1; index < attempts.size(); ++index) {
         const Duration wait =
-            settings.origin_embargo + (settings.listens && index == 1 ? tuning::kOriginPatience : 0s);
-        EXPECT_GE(attempts[index] - attempts[index - 1], wait + wait_for_hops(settings));
-        EXPECT_LE(attempts[index] - attempts[index - 1], wait + wait_for_hops(settings) + kSlack);
+            settings.origin_embargo +
+            (settings.listens && index == 1 ? wait_for_hops(settings) + tuning::kOriginPatience
+             : settings.listens             ? (settings.stem_hops + 1) * tuning::kEmbargoPerHop / 3
+                                            : 0s);
+        EXPECT_GE(attempts[index] - attempts[index - 1], wait);
+        EXPECT_LE(attempts[index] - attempts[index - 1], wait + kSlack);
       }
       EXPECT_EQ(world.given(kSecret), world.peers);
     }
@@ -78,7 +81,7 @@ TEST(OwnPayments, APublicNodeShowsAPaymentThatIsSlowToComeBackToNoSecondHop) {
 }
 
 // Its first hop is a black hole. Its second is honest, but that one's next hop swallows the stem.
-TEST(KnownIssue, APublicSenderOutlastsTheEmbargoOfItsSecondHop) {
+TEST(OwnPayments, APublicSenderOutlastsTheEmbargoOfItsSecondHop) {
   Watched sender(listening()), relay(listening());
   const TestLink* first = &sender.pay(kSecret);
   wait_for_second_attempt(sender, kSecret);
@@ -87,7 +90,7 @@ TEST(KnownIssue, APublicSenderOutlastsTheEmbargoOfItsSecondHop) {
   const auto hops = static_cast<std::uint8_t>(hops_after(*others.at(0), kSecret));
   relay.network.say(*relay.peers[8], wire::Stem{{kSecret}, hops});
   const Duration by_sender = sender.await_fluff(kSecret), by_relay = relay.await_fluff(kSecret);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(by_sender, by_relay), "by_sender");
+  EXPECT_GT(by_sender, by_relay);
 }
 
 // Brings a home node a hundred payments of others. For one in four, the pusher is silent if it `withholds`.
