@@ -16,6 +16,8 @@ constexpr std::size_t kEchoesKept = 256;
 constexpr std::size_t kOfferLag = 2048;
 // Few enough to be fetched as fresh, ahead of a backlog.
 constexpr std::size_t kInventedInAPage = 100;
+// Later than any wallet's payment, and within what a peer takes.
+constexpr Minute kFalseRowAhead = 65;
 // The delay of pushes grows by a quarter of the time that passes, and by this much at most with each.
 constexpr Duration kMostDelayAdded = 25ms;
 
@@ -30,7 +32,7 @@ void leave_out(Treatment treatment, std::vector<RawTx>& bodies) {
 
 }  // namespace
 
-std::vector<Saboteur::Output> Saboteur::hear(const wire::Message& message, const Stock& stock,
+std::vector<Saboteur::Output> Saboteur::hear(Now now, const wire::Message& message, const Stock& stock,
                                              Random& random) {
   if (const auto* request = std::get_if<wire::Request>(&message)) return answer(*request, stock);
   if (const auto* hello = std::get_if<wire::Hello>(&message)) their_salt_ = hello->salt;
@@ -39,7 +41,7 @@ std::vector<Saboteur::Output> Saboteur::hear(const wire::Message& message, const
   } else if (const auto* question = std::get_if<wire::GetTally>(&message)) {
     whole_ = question->whole;
     own_tally_ = sabotage_.tallies.edit >= kEmpty;
-    if (own_tally_) return {edit_tally({}, random)};
+    if (own_tally_) return {edit_tally(now.minute, {}, random)};
   } else if (std::holds_alternative<wire::Itemize>(message) && own_tally_) {
     return {edit_page({}, random)};
   }
@@ -72,11 +74,12 @@ std::vector<Saboteur::Output> Saboteur::answer(const wire::Request& request, con
   return messages;
 }
 
-std::optional<Saboteur::Output> Saboteur::edit(Time now, wire::Message&& message, Random& random) {
+std::optional<Saboteur::Output> Saboteur::edit(Now now, wire::Message&& message, Random& random) {
   if (auto* offer = std::get_if<wire::Offer>(&message)) return edit_offer(std::move(*offer));
   // The relay hears no requests, so all its bodies are pushes.
-  if (auto* bodies = std::get_if<wire::Bodies>(&message)) return edit_push(now, std::move(*bodies));
-  if (auto* tally = std::get_if<wire::Tally>(&message)) return edit_tally(std::move(*tally), random);
+  if (auto* bodies = std::get_if<wire::Bodies>(&message)) return edit_push(now.time, std::move(*bodies));
+  if (auto* tally = std::get_if<wire::Tally>(&message))
+    return edit_tally(now.minute, std::move(*tally), random);
   if (auto* page = std::get_if<wire::Inventory>(&message);
       page != nullptr && page->kind != wire::Inventory::Kind::kUnasked)
     return edit_page(std::move(*page), random);
@@ -112,10 +115,11 @@ std::optional<Saboteur::Output> Saboteur::edit_offer(wire::Offer&& offer) {
   return Output{std::move(offer), treatment.delay};
 }
 
-Saboteur::Output Saboteur::edit_tally(wire::Tally&& tally, Random& random) {
+Saboteur::Output Saboteur::edit_tally(Minute now, wire::Tally&& tally, Random& random) {
   if (sabotage_.tallies.edit == kFalsify) {
-    // A row that expires too soon would be ignored.
-    tally = {{{whole_ ? UINT32_MAX : 0, wire::kMaxBuckets}}, std::vector<std::uint64_t>(wire::kMaxBuckets)};
+    // A row that expires too soon or too late would be ignored.
+    tally = {{{whole_ ? now + kFalseRowAhead : 0, wire::kMaxBuckets}},
+             std::vector<std::uint64_t>(wire::kMaxBuckets)};
     std::iota(tally.buckets.begin(), tally.buckets.end(), random.bits());
   }
   tallied_.clear();

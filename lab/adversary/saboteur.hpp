@@ -28,9 +28,9 @@ class Saboteur {
   const Sabotage& sabotage() const { return sabotage_; }
 
   // The answer to a message from the peer. If there is any, the relay must not see that message.
-  std::vector<Output> hear(const wire::Message& message, const Stock& stock, Random& random);
+  std::vector<Output> hear(Now now, const wire::Message& message, const Stock& stock, Random& random);
   // What the peer gets of a message from the relay.
-  std::optional<Output> edit(Time now, wire::Message&& message, Random& random);
+  std::optional<Output> edit(Now now, wire::Message&& message, Random& random);
   // Without `pushed`, the body is handed over only as far as the sabotage of answers allows.
   std::vector<wire::Message> echo(const RawTx& raw, bool pushed);
 
@@ -38,7 +38,7 @@ class Saboteur {
   std::vector<Output> answer(const wire::Request& request, const Stock& stock) const;
   std::optional<Output> edit_push(Time now, wire::Bodies&& bodies);
   std::optional<Output> edit_offer(wire::Offer&& offer);
-  Output edit_tally(wire::Tally&& tally, Random& random);
+  Output edit_tally(Minute now, wire::Tally&& tally, Random& random);
   Output edit_page(wire::Inventory&& page, Random& random);
 
   Sabotage sabotage_;

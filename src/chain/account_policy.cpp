@@ -192,7 +192,7 @@ std::optional<Time> AccountPolicy::covered_since(const TxId& id) const {
 }
 
 bool AccountPolicy::wants_to_hear(const Header& header) const {
-  if (!settings().chain_ledger || header.expiry > now().minute + kFurthestRival ||
+  if (!settings().chain_ledger || header.expiry > now().minute + tuning::kFurthestRival ||
       !counts_as_rival(header.expiry, now().minute))
     return false;
   const Account payer = account(header.sender);

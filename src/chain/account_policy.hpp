@@ -60,9 +60,6 @@ inline constexpr PolicyRefusal kFeeTooLow{"fee-too-low", "The fee for each byte 
 
 class AccountPolicy final : public Policy {
  public:
-  // No node whose clock is nearly right takes a spend that is dated further ahead than this.
-  static constexpr Minute kFurthestRival = 75;
-
   explicit AccountPolicy(const Context& context);
   // For the policy of a relay that runs a `LarkspurChain`.
   static AccountPolicy& of(Policy& policy) { return dynamic_cast<AccountPolicy&>(policy); }

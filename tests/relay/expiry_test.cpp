@@ -226,6 +226,48 @@ TEST(Expiry, APeerMayBeTenMinutesAheadAndIsNotBlamedForMore) {
   EXPECT_TRUE(peer.open);
 }
 
+// A home node took these while its clock was ahead, and its peer has an empty pool.
+class FarDated : public ::testing::TestWithParam<bool> {
+ protected:
+  void meet(Minute expiry, const std::vector<RawTx>& valid) {
+    std::vector<RawTx> pool = valid;
+    for (std::uint64_t payer = 10; payer < 20; ++payer) {
+      for (std::uint64_t nonce = 0; nonce < 200; ++nonce)
+        far.push_back(make({.nonce = nonce, .expiry = expiry, .size = 1000, .payer = payer, .fee = 1000}));
+    }
+    pool.insert(pool.end(), far.begin(), far.end());
+    TestNode& holder = network.add(GetParam() ? chained(home()) : home(), pool);
+    for (TestNode* each : {&holder, &peer}) {
+      for (std::uint64_t payer = 1; payer < 20; ++payer) network.settle(*each, funding(payer, kRich));
+    }
+    link = &network.dial(holder, peer);
+  }
+
+  TestNetwork network;
+  TestNode& peer = network.add(GetParam() ? chained() : listening());
+  std::vector<RawTx> far;
+  const TestLink* link = nullptr;
+};
+INSTANTIATE_TEST_SUITE_P(WithAndWithoutAChain, FarDated, ::testing::Bool());
+
+TEST_P(FarDated, PaymentsHoldUpNoValidOnes) {
+  meet(kToday + 150, spends(1, 0, 1000));
+  EXPECT_TRUE(network.run_until([&] { return peer.pool.count() == 1000; }, kPromised));
+  EXPECT_FALSE(link->out.carried<wire::Bodies>(far.front()));
+}
+
+TEST_P(FarDated, PaymentsThatAreNearlyInRangeHoldUpNoValidOnesEither) {
+  meet(kToday + 73, spends(1, 0, 1000));
+  EXPECT_TRUE(network.run_until([&] { return peer.pool.count() == 1000; }, kPromised));
+}
+
+TEST_P(FarDated, PaymentsAreFetchedWhenTheirTimeComes) {
+  meet(kToday + 76, {});
+  network.run(6min - 1s);
+  EXPECT_EQ(peer.pool.count(), 0);
+  EXPECT_TRUE(network.run_until([&] { return peer.has(far); }, kPromised));
+}
+
 TEST(Expiry, AClockThatStaysAheadTakesNoOwnPaymentBeforeItsLastSecond) {
   TestNetwork network;
   TestNode& node = network.add(home());

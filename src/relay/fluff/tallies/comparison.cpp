@@ -5,18 +5,19 @@
 namespace larkspur {
 
 Comparison::Comparison(TallyLayout layout, std::vector<std::uint64_t> buckets, std::uint64_t salt,
-                       Stretch stretch, Minute earliest)
+                       Stretch stretch, ExpiryRange wanted)
     : layout_(std::move(layout)),
       rest_(std::move(buckets)),
       itemized_(rest_.size()),
       older_(rest_.size()),
       salt_(salt),
       stretch_(stretch),
-      first_bucket_(layout_.first_bucket_from(earliest)) {}
+      first_bucket_(layout_.first_bucket_from(wanted.earliest)),
+      end_bucket_(layout_.end_of_buckets_through(wanted.latest)) {}
 
 void Comparison::subtract(Position position, const PoolEntry& entry) {
   const auto bucket = layout_.bucket_of(entry);
-  if (!bucket) {
+  if (!bucket || *bucket >= end_bucket_) {
     shows_all_sure_ &= !layout_.covers(entry);
   } else if (is_sure(position, entry)) {
     rest_[*bucket] ^= salted_hash(entry.id, salt_);
@@ -41,7 +42,7 @@ std::vector<std::uint16_t> Comparison::unexplained() {
 
   included_ = {};
   std::vector<std::uint16_t> buckets;
-  for (std::size_t bucket = first_bucket_; bucket < rest_.size(); ++bucket) {
+  for (std::size_t bucket = first_bucket_; bucket < end_bucket_; ++bucket) {
     if (itemized_[bucket]) continue;
     const std::span unknowns = std::span(hashes).subspan(starts[bucket], starts[bucket + 1] - starts[bucket]);
     const auto solution = solve_xor(unknowns, rest_[bucket]);
@@ -64,7 +65,8 @@ std::ptrdiff_t Comparison::itemized(std::span<const std::uint16_t> buckets) {
 
 bool Comparison::shows(Position position, const PoolEntry& entry) const {
   const auto bucket = layout_.bucket_of(entry);
-  return bucket && !itemized_[*bucket] && (is_sure(position, entry) || included_.contains(position));
+  return bucket && *bucket < end_bucket_ && !itemized_[*bucket] &&
+         (is_sure(position, entry) || included_.contains(position));
 }
 
 }  // namespace larkspur

@@ -23,9 +23,9 @@ class Comparison {
     std::size_t most_doubts = 0;
   };
 
-  // Rows that expire before `earliest` are ignored.
+  // Rows outside `wanted` are ignored. Later ones show nothing.
   Comparison(TallyLayout layout, std::vector<std::uint64_t> buckets, std::uint64_t salt, Stretch stretch,
-             Minute earliest);
+             ExpiryRange wanted);
 
   const TallyLayout& layout() const { return layout_; }
   // Takes one of our entries out of the tally. Call it once for each that is not accounted for.
@@ -58,6 +58,7 @@ class Comparison {
   std::uint64_t salt_;
   Stretch stretch_;
   std::size_t first_bucket_;
+  std::size_t end_bucket_;
   std::vector<Doubt> doubts_;
   PositionSet included_;  // the doubtful entries that the buckets turn out to have
   bool shows_all_sure_ = true;

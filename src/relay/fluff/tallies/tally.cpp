@@ -17,6 +17,17 @@ std::size_t TallyLayout::first_bucket_from(Minute minute) const {
   return row == rows_.end() ? size() : row->first;
 }
 
+std::size_t TallyLayout::end_of_buckets_through(Minute minute) const {
+  const auto later = first_difference_after(minute);
+  return later ? first_bucket_from(*later) : size();
+}
+
+std::optional<Minute> TallyLayout::first_difference_after(Minute minute) const {
+  const auto row =
+      std::ranges::find_if(rows_, [&](const Row& each) { return each.expiry > minute && each.count > 0; });
+  return whole_ && row != rows_.end() ? std::optional(row->expiry) : std::nullopt;
+}
+
 // Compiled once for each width of vector. The choice is made as the program loads, too early for a sanitizer.
 #if defined(__x86_64__) && !defined(__clang__) && !defined(__SANITIZE_THREAD__)
 [[gnu::target_clones("avx512f", "avx2", "default")]]

@@ -48,6 +48,10 @@ class TallyLayout {
   }
   // The first bucket of the rows that expire in this minute or later.
   std::size_t first_bucket_from(Minute minute) const;
+  // The end of the buckets of the rows that begin in this minute or earlier.
+  std::size_t end_of_buckets_through(Minute minute) const;
+  // The minute of the first row after those that has buckets.
+  std::optional<Minute> first_difference_after(Minute minute) const;
   // One step of a pass from `cursor` to `end`, which visits all that the tally covers, and maybe more, while
   // `visit` returns true. Returns how many entries it has read.
   [[gnu::flatten]] std::size_t step(const Context& context, const OpenEntries& open, Position& cursor,

@@ -23,6 +23,10 @@
 // could claim to lack everything, and be told our own. Peers that have been away lack much too, and catch up
 // by themselves. So a whole round names only what an echo may have left before our own start.
 //
+// A peer whose clock was ahead may hold much that we would only decline, at the cost of its link's budget. So
+// minutes that are too far ahead are left to a whole round when their time has come. Nor do we name such
+// entries of our own. We hint, and the peer goes by its own clock.
+//
 // Inbound peers check us, so we check one only if it hints that we should, and after our outbound peers.
 // A round costs 48 KiB for the tally, 16 KiB for a page, and 192 KiB for an inbound peer's doubtful entries.
 // The peer's budget pays for each pass over the pool.
@@ -54,6 +58,10 @@ class TallyChecker {
   }
   bool has_just_hinted(Time now, PeerId peer) const {
     return peers_[peer].hinted_at > now - tuning::kDeadAfter;
+  }
+  // Whether its last whole round left out a minute that is no longer too far ahead.
+  bool has_come_into_range(Now now, PeerId peer) const {
+    return peers_[peer].left_out_from && *peers_[peer].left_out_from <= admission_.latest_of_use(now);
   }
   // The pool has had no room for what this peer holds. We are not level with it before the next whole round.
   void found_no_room(Time now, PeerId peer);
@@ -147,6 +155,8 @@ class TallyChecker {
     std::size_t fresh_unshown = 0;
     std::vector<wire::LongId> to_tell;  // ours that the peer turns out to lack
     std::vector<wire::LongId> news;     // the fresh ones, which may be told even if those are too many
+    Minute latest = 0;                  // the latest expiry that it deals with
+    bool lacks_later = false;
   };
   struct Peer {
     Stage stage = Stage::kIdle;
@@ -167,6 +177,7 @@ class TallyChecker {
     PositionSet accounted;        // later entries that they have shown
     PositionSet lacks;            // earlier entries that they have not
     double share_shown = 1;       // of our fresh entries, by its last ordinary round
+    std::optional<Minute> left_out_from;
     std::unique_ptr<Holdings> holdings;
     TokenBucket drawn;  // by whole rounds, from our budget at the peer
     std::unique_ptr<Round> round;
