@@ -76,6 +76,7 @@ class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
   PeerSocket(Context& context, Tcp::socket socket);
 
   // One of these starts it. `attempt` rotates through a name's addresses, as one may swallow packets.
+  // A dial's look-up, connection and handshake take a round trip each, so each gets the whole `timeout`.
   void dial(const Address& address, unsigned attempt, Duration timeout);
   void dial_through_proxy(const Address& address, const CircuitTag& circuit);
   void answer(Duration timeout);
@@ -126,7 +127,8 @@ class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
   Context& context_;
   Tcp::socket socket_;
   boost::asio::steady_timer handshake_timer_;
-  std::unique_ptr<SocksRequest> socks_;  // until the proxy has granted it
+  std::optional<Duration> step_timeout_;  // of a dial with no proxy
+  std::unique_ptr<SocksRequest> socks_;   // until the proxy has granted it
   std::optional<SecureChannel> channel_;
   wire::LinkCodec codec_;
   Tcp::endpoint remote_;

@@ -14,7 +14,7 @@ class Dialer {
   // An index into the shell's list of addresses.
   using Candidate = std::size_t;
 
-  // The shell gives up on an attempt that has not finished its handshake by then.
+  // The shell gives up on an attempt once its connection, or its handshake, has taken this long.
   static constexpr Duration kDialTimeout = std::chrono::seconds(2);
 
   Dialer(std::size_t candidates, std::size_t slots);

@@ -187,6 +187,17 @@ TEST(PeerLinks, TakeNoMoreThanMaxInbound) {
   EXPECT_EQ(server.endpoint.links.size(), 1U);
 }
 
+// The client is frozen while its connection is made, which it can't tell from a long round trip.
+TEST(PeerLinks, GiveAHandshakeItsWholeTimeHoweverLongTheConnectionTook) {
+  const Host silent;
+  Host client({.connect = {silent.address}});
+  client.io.run_one();
+  std::this_thread::sleep_for(200ms);
+  const Time connected = monotonic_time();
+  ASSERT_TRUE(run_until({&client}, [&] { return client.endings[CloseReason::kTimedOut] > 0; }));
+  EXPECT_GE(monotonic_time() - connected, Dialer::kDialTimeout);
+}
+
 TEST(PeerLinks, LetAnHonestPeerPastIdleSocketsAndThenTimeThoseOut) {
   Host server({.max_handshakes = 4, .handshake_timeout = 1s});
   std::vector<Tcp::socket> idle;
