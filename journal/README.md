@@ -311,6 +311,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A lower snapshot turned a paid sale into a replaced one](bug-lower-snapshot.md)
 - [Payments from a fast clock held up a node's valid ones](bug-far-dated-held-up-valid.md)
 - [A node with a round trip of over a second could make no link](bug-far-node-never-linked.md)
+- [An underpaid payment was called covered](bug-underpaid-was-covered.md)
 - [A public node that is cut off alone lacks its own payments](bug-alone-without-its-own.md)
 - [A wallet paid twice when it mixed two views of the chain](bug-wallet-mixed-two-views.md)
 - [A repeat of a confirmed payment was charged twice](bug-confirmed-charged-twice.md)

@@ -334,7 +334,10 @@ Fate AccountPolicy::fate_after_review(Fate fate, const Spend& spend, const Pendi
   if (is_settled(fate)) return fate;
   const SpendVerdict found = lower.verdict_past_decoys(spend, now().minute);
   if (found == SpendVerdict::kSpent) return Fate::kReplaced;
-  if (found == SpendVerdict::kTake || !settings().chain_ledger) return Fate::kOpen;
+  if (!settings().chain_ledger) return Fate::kOpen;
+  // An open ledger took it, or a block that has been dropped.
+  if (spend.underpaid) return Fate::kDeferred;
+  if (found == SpendVerdict::kTake) return Fate::kOpen;
   // The cap keeps a spend out, but evicts none.
   return found == SpendVerdict::kOverCap ? fate : Fate::kDeferred;
 }

@@ -11,8 +11,6 @@
 
 namespace larkspur {
 
-inline constexpr std::uint64_t kChainFeePerByte = 1;
-
 inline bool pays(const Terms& terms, std::uint64_t per_byte) { return terms.fee >= per_byte * terms.size; }
 
 // For each byte. It is the ledger's own until the pool is just over half full, since nothing valid may be

@@ -6,9 +6,12 @@ namespace larkspur {
 
 Terms Terms::of(const Header& header) {
   const auto [amount, fee] = header.terms;
-  return {{header.conflict_key, amount + std::min(fee, UINT64_MAX - amount), header.size, header.expiry},
-          header.sender,
-          fee};
+  const Spend spend{.nonce = header.conflict_key,
+                    .cost = amount + std::min(fee, UINT64_MAX - amount),
+                    .size = header.size,
+                    .underpaid = fee < kChainFeePerByte * header.size,
+                    .expiry = header.expiry};
+  return {spend, header.sender, fee};
 }
 
 // Spends mostly come in order, so it looks at the last two first.

@@ -13,11 +13,14 @@ namespace larkspur {
 // Wide enough for any sum of amounts.
 __extension__ using Coins = unsigned __int128;
 
+inline constexpr std::uint64_t kChainFeePerByte = 1;
+
 // What a transaction asks of its payer's account.
 struct Spend {
   std::uint64_t nonce = 0;
   std::uint64_t cost = 0;  // amount plus fee
-  std::uint32_t size = 0;
+  std::uint32_t size : 31 = 0;
+  bool underpaid : 1 = false;  // by the chain's least fee
   Minute expiry = 0;
 };
 

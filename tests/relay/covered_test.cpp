@@ -161,6 +161,31 @@ TEST(Covered, IsAPaymentThatWasTurnedAwayUntilItsFundsCame) {
   EXPECT_TRUE(covered(node, spend(1, 0)));
 }
 
+TEST(Covered, IsNoUnderpaidPaymentThatThePoolTookOnAnOpenLedger) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  const RawTx underpaid = make({.nonce = 1, .payer = 1, .fee = 299});
+  network.inject(node, {spend(1, 0), underpaid, spend(1, 2)});
+  node.settings.chain_ledger = true;
+  network.restart(node);
+  network.settle(node, funding(1, kRich));
+  EXPECT_TRUE(covered(node, spend(1, 0)));
+  EXPECT_FALSE(covered(node, underpaid) || covered(node, spend(1, 2)));
+  EXPECT_EQ(answer(network, node, spend(1, 1)), "after-sync");
+}
+
+TEST(Covered, IsNoUnderpaidPaymentWhoseBlockIsDropped) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  const RawTx underpaid = make({.payer = 1, .fee = 299});
+  network.settle(node, funding(1, kRich));
+  network.settle(node, confirming({underpaid}, funding(1, kRich, 1)));
+  network.inject(node, {underpaid});
+  network.drop_blocks(node, 1);
+  ASSERT_TRUE(node.has(underpaid));
+  EXPECT_FALSE(covered(node, underpaid));
+}
+
 TEST(Covered, NothingIsOnAnOpenLedger) {
   TestNetwork network;
   TestNode& node = network.add(listening());
