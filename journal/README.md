@@ -312,6 +312,8 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [Payments from a fast clock held up a node's valid ones](bug-far-dated-held-up-valid.md)
 - [A node with a round trip of over a second could make no link](bug-far-node-never-linked.md)
 - [An underpaid payment was called covered](bug-underpaid-was-covered.md)
+- [A reset of the ledger during an upgrade gave no gap](bug-reset-during-an-upgrade.md)
+- [A live sale stayed expired after a fast clock was put right](bug-expired-outlasted-a-fast-clock.md)
 - [A public node that is cut off alone lacks its own payments](bug-alone-without-its-own.md)
 - [A wallet paid twice when it mixed two views of the chain](bug-wallet-mixed-two-views.md)
 - [A repeat of a confirmed payment was charged twice](bug-confirmed-charged-twice.md)

@@ -511,6 +511,45 @@ TEST_F(OneSale, AResetOfTheLedgerIsOneGapThoughNothingWasConfirmed) {
   EXPECT_THAT(news(), IsEmpty());
 }
 
+TEST_F(OneSale, AResetOfTheLedgerIsAGapThoughAnEarlierVersionKeptNoNoteOfHavingOne) {
+  confirm_in(2);
+  life.reset();
+  {
+    Alarm alarm([] {});
+    EventLog log(larkspur_chain(), folder, alarm, {});
+    log.set_notes({});
+    log.flush();
+  }
+  reset_ledger(0);
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled));
+  restart();
+  EXPECT_THAT(news(), IsEmpty());
+}
+
+TEST_F(OneSale, ItIsOpenAgainWhenAFastClockIsPutRightThoughThePoolCouldNotKeepIt) {
+  for (const bool restarts : {false, true}) {
+    run_to(20);
+    EXPECT_THAT(news(), ElementsAre(kExpired));
+    sync_pool();
+    restarts ? restart(5) : run_to(5);
+    ASSERT_FALSE(life->pool.find(sale.id()));
+    EXPECT_THAT(news(), ElementsAre(kUnsettled));
+    run_to(9);
+    EXPECT_THAT(news(), IsEmpty());
+  }
+  run_to(10);
+  EXPECT_THAT(news(), ElementsAre(kExpired));
+}
+
+TEST_F(OneSale, AClockThatFallsBehindDoesNotMakeItReplacedIfASkippedBlockMayHavePaidIt) {
+  run_to(100);
+  EXPECT_THAT(news(), ElementsAre(kExpired));
+  run_to(5);
+  EXPECT_THAT(news(), ElementsAre(kUnsettled));
+  life->take({.height = 500, .accounts = {{sale.sender(), {0, 1}}}});
+  EXPECT_THAT(news(), Not(Contains(kReplaced)));
+}
+
 TEST_F(OneSale, ItIsFollowedForAsLongAsItsBlockCanBeDropped) {
   confirm_in(2);
   run_to(500);

@@ -221,10 +221,18 @@ void ShopEvents::note_if_lapsed(const DurablePool& pool, const Payment& payment)
         .first->second.insert(payment.id.fingerprint());
 }
 
+// Earlier versions kept no notes, but only a block settles a payment.
+bool ShopEvents::had_ledger() const {
+  if (log_.notes() != EventLog::Notes{}) return log_.notes().had_ledger != 0;
+  return std::ranges::any_of(log_.reported().all(), [](const auto& each) {
+    return each.second.stage == Stage::kConfirmed || each.second.stage == Stage::kReplaced;
+  });
+}
+
 void ShopEvents::ledger_recovered(const DurableLedger& ledger) {
   ledger_ = &ledger;
   if (!follows_any()) return;
-  if (!ledger.oldest_kept() && log_.notes().had_ledger != 0) report_reset();
+  if (!ledger.oldest_kept() && had_ledger()) report_reset();
   // Earlier versions kept no notes, so any block until now may have been a snapshot, or old when it came.
   if (log_.notes() == EventLog::Notes{}) log_.set_notes({.skip = ledger.height(), .blind_after = long_ago()});
   note_fork_that_a_crash_hid();
@@ -390,13 +398,15 @@ void ShopEvents::update(DurablePool& pool, const IsCovered& covered) {
 void ShopEvents::follow_clock(const DurablePool& pool) {
   const Minute now = std::max(pool.expiry_minute(), pool.expired_through());
   const Minute before = std::exchange(expired_through_, now);
-  if (now == before) return;
+  const Minute clock = pool.expiry_minute() != 0 ? pool.expiry_minute() : now;
+  if (std::exchange(clock_, clock) == clock && now == before) return;
   lapsed_.clear();  // of those that have been forgotten
   for (const auto& [id, payment] : log_.reported().all()) {
-    if (payment.unsettled() && payment.expiry <= now) queued(id);
+    const bool too_soon = payment.stage == Stage::kExpired && payment.expiry > clock;
+    if (payment.expiry <= now && (payment.unsettled() || too_soon)) queued(id);
     note_if_lapsed(pool, payment);
   }
-  if (now > before) return;
+  if (now >= before) return;
   // The clock was wrong, and the pool may have brought entries back.
   scans_.clear();
   while (scans_.size() < log_.payee_count()) scans_.push_back({static_cast<PayeeNumber>(scans_.size())});
@@ -422,6 +432,12 @@ bool ShopEvents::scan(DurablePool& pool) {
 
 bool ShopEvents::is_spent(const Payment& payment) const {
   return chain_.is_spent(header_of(payment), ledger_->account(payment.sender));
+}
+
+// Other pools may hold what a fast clock has taken from ours, and the chain may yet confirm it. If its nonce
+// is spent, it stays expired. The clock may now be behind, and the payment too old for a snapshot to list.
+bool ShopEvents::has_expired(const Payment& payment) const {
+  return payment.expiry <= clock_ || (payment.expiry <= expired_through_ && is_spent(payment));
 }
 
 // The pool no longer has it, so the ledger alone can say more than the queue does.
@@ -450,7 +466,7 @@ void ShopEvents::compare(const DurablePool& pool, const IsCovered& covered, Fing
                          PaymentState present) {
   const Payment* reported = log_.reported().find(id);
   if (reported == nullptr) return;
-  present.expired = reported->expiry <= expired_through_;
+  present.expired = has_expired(*reported);
   const auto position = pool.find(id);
   if (position) {
     present.fate = entry_at(pool, *position).fate;

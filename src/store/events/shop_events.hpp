@@ -107,6 +107,7 @@ class ShopEvents final : public PoolListener {
   void note_fork_that_a_crash_hid();
   // The ledger's blocks up to `height` stand, and it took the last of them in this minute.
   void note_fork(std::uint64_t height, Minute taken_at);
+  bool had_ledger() const;
   void report_reset();
   void follow_ledger();
   void set_notes_at_tip(EventLog::Notes notes);
@@ -115,6 +116,7 @@ class ShopEvents final : public PoolListener {
   bool scan(DurablePool& pool);
   void report_gaps(const DurablePool& pool);
   bool is_spent(const ReportedPayments::Payment& payment) const;
+  bool has_expired(const ReportedPayments::Payment& payment) const;
   void judge_absent(const ReportedPayments::Payment& reported, PaymentState& present) const;
   void compare(const DurablePool& pool, const IsCovered& covered, Fingerprint id, PaymentState present);
 
@@ -139,7 +141,8 @@ class ShopEvents final : public PoolListener {
   std::optional<std::uint64_t> gap_height_;  // the ledger's, if a snapshot has been a gap since then
   std::uint64_t forked_at_ = UINT64_MAX;     // the lowest, since the queue was empty
   Minute expired_through_ = 0;
-  Position pool_end_ = 0;            // when the last batch was sealed
+  Minute clock_ = 0;       // behind that, if it was put back and the pool has not kept what it had expired
+  Position pool_end_ = 0;  // when the last batch was sealed
   std::uint64_t ledger_writes_ = 0;  // likewise
 };
 
