@@ -11,6 +11,7 @@ import shutil
 import struct
 import subprocess
 import sys
+import time
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from threading import Thread
@@ -266,6 +267,17 @@ def test_it_splits_a_large_batch_and_keeps_the_results_in_order(client, lone, wa
     results = client.ask(lone.api, "batch", payments=[payment.hex() for payment in payments])
     assert results.pop(1000)["code"] == "bad-expiry"
     assert results == list(map(tx_id, payments[:1000] + payments[1001:]))
+
+
+def test_it_gives_a_large_batch_the_time_to_cross_a_slow_link(client, lone, wallet):
+    def slow(forward):
+        time.sleep(7)
+        return forward()
+
+    payments = wallet.pay_many(1000, size=163)
+    with FaultyProxy(lone, POST=[slow]) as proxy:
+        assert client.ask(proxy.api, "batch", payments=[payment.hex() for payment in payments]) == list(map(tx_id, payments))
+        assert len(proxy.posted) == 1
 
 
 def test_it_bears_the_token_and_does_not_retry_without_one(client, network):

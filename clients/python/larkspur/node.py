@@ -13,6 +13,8 @@ from .errors import Forgotten, LarkspurError, NotPaid, Refused, TimedOut
 from .payment import Payment
 
 ANSWER_SECONDS = 5
+UPLOAD_SECONDS = 60  # the most that the node allows a batch
+SLOW_BYTES_PER_SECOND = 4000
 STREAM_SECONDS = 30  # a quiet stream has a comment every 10 s
 RETRY_SECONDS = 1
 POLL_SECONDS = 0.2
@@ -245,6 +247,7 @@ class Node:
 
     @contextmanager
     def _open(self, target, body=None, headers=None, seconds=ANSWER_SECONDS):
+        seconds += min(UPLOAD_SECONDS, len(body or "") / SLOW_BYTES_PER_SECOND)
         kind = http.client.HTTPSConnection if self._url.scheme == "https" else http.client.HTTPConnection
         with closing(kind(self._url.netloc, timeout=seconds)) as connection:
             method = "GET" if body is None else "POST"

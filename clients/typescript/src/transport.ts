@@ -2,6 +2,8 @@
 import { Refused, TimedOut } from "./errors.js";
 
 const ANSWER_MS = 5_000;
+const UPLOAD_MS = 60_000; // the most that the node allows a batch
+const SLOW_BYTES_PER_MS = 4;
 const STREAM_MS = 30_000; // a quiet stream has a comment every 10 s
 const RETRY_MS = 1_000;
 
@@ -82,8 +84,9 @@ export class Transport {
   /** One attempt at a GET, or at a POST if there is a JSON `body`. It gives a whole JSON document. */
   async text(target: string, body?: string, signal?: AbortSignal): Promise<string> {
     const post = { method: "POST", body, headers: { "Content-Type": "application/json" } };
+    const waitMs = ANSWER_MS + Math.min(UPLOAD_MS, (body?.length ?? 0) / SLOW_BYTES_PER_MS);
     let text = "";
-    for await (const piece of this.#pieces(target, body === undefined ? {} : post, ANSWER_MS, signal)) text += piece;
+    for await (const piece of this.#pieces(target, body === undefined ? {} : post, waitMs, signal)) text += piece;
     documentIn(text);
     return text;
   }
