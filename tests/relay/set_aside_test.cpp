@@ -93,6 +93,27 @@ TEST_F(SetAside, ThatThePoolHasDroppedMakesNoFreeNonceAConflict) {
   EXPECT_EQ(code(answer.error()), "pool-full");
 }
 
+// The peer can't tell it from a payment that it has never delivered: journal/bug-dropped-never-returns.md.
+TEST(KnownIssue, APaymentThatAPeerHasDroppedSpreadsAgainWithItsPayersFunds) {
+  TestNetwork network;
+  TestNode& node = network.add(chained(home()));
+  TestNode& peer = network.add(chained());
+  const auto give = [&](std::uint64_t balance) {
+    for (TestNode* each : {&node, &peer}) network.settle(*each, funding(1, balance));
+  };
+  network.dial(node, peer);
+  give(1000);
+  ASSERT_EQ(answer(network, node, spend(1, 0)), "after-sync");
+  network.run(kSettle);
+  give(0);
+  ASSERT_EQ(fate(peer, spend(1, 0)), Fate::kDeferred);
+  peer.pool.drop(0);
+  give(1000);
+  network.run(30s);
+  ASSERT_EQ(fate(node, spend(1, 0)), Fate::kOpen);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(peer.has(spend(1, 0))), "has");
+}
+
 // Its pool can't take the payment, so it never sees it return. A stem of an old payment names its sender.
 TEST(OwnPayments, AnOwnPaymentInADroppedRangeIsNotStemmedAgainOnceEveryPeerHoldsIt) {
   TestNetwork network;
