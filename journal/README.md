@@ -316,6 +316,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A live sale stayed expired after a fast clock was put right](bug-expired-outlasted-a-fast-clock.md)
 - [A large batch never got through a slow link](bug-batch-on-a-slow-link.md)
 - [A payment that was set aside and dropped never spreads again](bug-dropped-never-returns.md)
+- [A slow spell overruns a Tor that is near its limit](bug-slow-spell-near-the-limit.md)
 - [A public node that is cut off alone lacks its own payments](bug-alone-without-its-own.md)
 - [A wallet paid twice when it mixed two views of the chain](bug-wallet-mixed-two-views.md)
 - [A repeat of a confirmed payment was charged twice](bug-confirmed-charged-twice.md)

@@ -643,6 +643,18 @@ TEST(KnownIssue, AKeyWhoseFourRoutesHangIsInTimeWhileTorTurnsSlow) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(payers.longest, 10s), "");
 }
 
+// The proxy builds 30 circuits a second, and first tries take 24 of those.
+TEST(KnownIssue, AProxyNearItsLimitThatTurnsSlowKeepsNoPaymentLateAndNoWalletOut) {
+  Payers payers;
+  payers.world.circuit_takes = 33ms;
+  for (const auto& [lag, lasts] : {std::pair(0ms, 20s), {4500ms, 10s}, {0ms, 50s}}) {
+    payers.world.circuit_lag = lag;
+    payers.pay_for(lasts, 170ms);
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(payers.longest, 10s), "");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(payers.refused, 0), "");
+}
+
 TEST(ProxiedPayments, WalletsThatOverrunASlowProxyAreRefusedAndTheOthersAreThenInTime) {
   Payers payers;
   payers.world.circuit_takes = 100ms;
