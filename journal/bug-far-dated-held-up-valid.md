@@ -5,10 +5,12 @@
 **How it showed.** A home node took payments while its clock was two hours ahead. The clock was put right, and its peers came back with empty disks. Its 2,000 valid payments then took 60 s to reach them, behind 3,000 far-dated ones.
 
 **Cause.** A catch-up fetched every minute that the peer's tally listed. The far-dated payments were declined, and the link paid for each. Once its budget was spent, the rest came at 16 KB a second.
+The far-dated payments were also still in the outbox, since no peer had taken them. So the node sent them all again as it started.
 
 **Fix.** A whole round leaves out the minutes that are too far ahead, and another round follows when the first of them comes into range. A node no longer names such entries of its own. It only hints, so that the peer goes by its own clock.
 With the chain's ledger, a payment that is 71 to 75 minutes ahead must still be fetched, since it may be a rival. If its payer is funded, it now costs the link no more than any other rival that the pool declines.
+Far-dated own payments leave 64 at once, and then ten a second. They can't be held back altogether, since the clock may have been right then and be slow now.
 
-**Cost.** A node whose clock is over ten minutes slow makes a whole round with each peer every minute.
+**Cost.** A node whose clock is over ten minutes slow makes a whole round with each peer every minute. If it starts with a large outbox, that is rationed too.
 
-**Test.** The three of `FarDated`, with and without a chain. The lab's false tallies had a row at the end of time, which would now be left out. Their row is now 65 minutes ahead, so they still cost what they did.
+**Test.** The four of `FarDated`, with and without a chain, and `Expiry.OwnPaymentsGetOutThoughASlowClockCallsThemFarDated`. The lab's false tallies had a row at the end of time, which would now be left out. Their row is now 65 minutes ahead, so they still cost what they did.

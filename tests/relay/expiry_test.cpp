@@ -229,7 +229,7 @@ TEST(Expiry, APeerMayBeTenMinutesAheadAndIsNotBlamedForMore) {
 // A home node took these while its clock was ahead, and its peer has an empty pool.
 class FarDated : public ::testing::TestWithParam<bool> {
  protected:
-  void meet(Minute expiry, const std::vector<RawTx>& valid) {
+  void meet(Minute expiry, const std::vector<RawTx>& valid, bool own = false) {
     std::vector<RawTx> pool = valid;
     for (std::uint64_t payer = 10; payer < 20; ++payer) {
       for (std::uint64_t nonce = 0; nonce < 200; ++nonce)
@@ -237,6 +237,10 @@ class FarDated : public ::testing::TestWithParam<bool> {
     }
     pool.insert(pool.end(), far.begin(), far.end());
     TestNode& holder = network.add(GetParam() ? chained(home()) : home(), pool);
+    if (own) {
+      for (const RawTx& raw : far) holder.outbox.emplace(raw.id(), Transaction::checked_earlier(raw));
+      network.restart(holder);
+    }
     for (TestNode* each : {&holder, &peer}) {
       for (std::uint64_t payer = 1; payer < 20; ++payer) network.settle(*each, funding(payer, kRich));
     }
@@ -256,6 +260,14 @@ TEST_P(FarDated, PaymentsHoldUpNoValidOnes) {
   EXPECT_FALSE(link->out.carried<wire::Bodies>(far.front()));
 }
 
+TEST_P(FarDated, PaymentsInTheOutboxHoldUpNoValidOnes) {
+  meet(kToday + 150, spends(1, 0, 1000), /*own=*/true);
+  EXPECT_TRUE(network.run_until([&] { return peer.pool.count() == 1000; }, kPromised));
+  network.run(kPromised);
+  EXPECT_TRUE(link->open);
+  EXPECT_LT(link->out.bytes, 1000 * 300 + tuning::kMostSavedUp);
+}
+
 TEST_P(FarDated, PaymentsThatAreNearlyInRangeHoldUpNoValidOnesEither) {
   meet(kToday + 73, spends(1, 0, 1000));
   EXPECT_TRUE(network.run_until([&] { return peer.pool.count() == 1000; }, kPromised));
@@ -266,6 +278,18 @@ TEST_P(FarDated, PaymentsAreFetchedWhenTheirTimeComes) {
   network.run(6min - 1s);
   EXPECT_EQ(peer.pool.count(), 0);
   EXPECT_TRUE(network.run_until([&] { return peer.has(far); }, kPromised));
+}
+
+TEST(Expiry, OwnPaymentsGetOutThoughASlowClockCallsThemFarDated) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  TestNode& peer = network.add(listening());
+  for (const RawTx& raw : payments(0, 100)) network.submit(node, raw);
+  network.run(1s);
+  node.clock_error = -120;
+  network.restart(node);
+  network.dial(node, peer);
+  EXPECT_TRUE(network.run_until([&] { return peer.has(payments(0, 100)); }, kPromised));
 }
 
 TEST(Expiry, AClockThatStaysAheadTakesNoOwnPaymentBeforeItsLastSecond) {
