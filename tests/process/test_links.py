@@ -86,7 +86,7 @@ def test_garbage_on_the_peer_port_costs_only_its_own_link(network, wallet):
         peer.send(message)
         assert hangs_up(peer.socket)
     for reason in "does not speak", "frame was corrupt", "malformed message", "broke the protocol":
-        assert reason in hub.log.read_text()
+        wait_for(lambda: reason in hub.log.read_text(), f"the log to say: {reason}")
     for _ in range(500):
         with connect(hub.listen) as sock:
             sock.sendall(os.urandom(2000))
