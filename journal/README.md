@@ -322,3 +322,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A repeat of a confirmed payment was charged twice](bug-confirmed-charged-twice.md)
 - [An upgrade left a shop's folder that neither version would open](bug-upgrade-stranded-a-folder.md)
 - [A peer could multiply the search for own payments](bug-timed-search.md)
+- [A confirmed own payment turned `replaced` after a crash and a spike](bug-replaced-after-a-spike.md)

@@ -64,6 +64,16 @@ struct Store::Parts {
                      .monotonic = options.monotonic,
                      .settled = [this](const Transaction& own) { return fate_of(own) != Fate::kOpen; }}) {
     events.ledger_recovered(ledger);
+    retire_confirmed_and_expired();
+  }
+
+  // A crash has kept these in the outbox, which would remember them for longer than the pool knows their
+  // fate.
+  void retire_confirmed_and_expired() {
+    for (const auto& [payment, proxied] : outbox.all()) {
+      if (payment.expiry() <= pool.minute() && pool.has_confirmed(payment.id().fingerprint()))
+        safekeeping.retire(payment.id());
+    }
   }
 
   void keep_recovered(const MissedPayment& payment) {
@@ -76,15 +86,17 @@ struct Store::Parts {
     return ids;
   }
 
-  // Of an own payment that is not in the pool, and has not expired from it.
+  // Of an own payment that is not in the pool, and is not known to have expired from it.
   Fate fate_of(const Transaction& own) const {
     if (ledger.confirmed(own.id())) return Fate::kConfirmed;
     // Soon after its expiry, its own confirmation may be too old for a snapshot, or for the ledger's memory.
-    // Only a confirmed rival then shows that the nonce went to another payment.
+    // If the pool had it, the confirmation may be forgotten at once. Only a confirmed rival then shows that
+    // the nonce went to another payment.
     const Minute earliest_confirmation =
         own.expiry() - std::min(own.expiry(), ExpiryRange::from_wallet(0).latest);
-    const bool would_know = std::max(pool.minute(), pool.expired_through()) <
-                            earliest_confirmation + store::RecentBlocks::kSnapshotMinutes;
+    const Minute known_until =
+        pool.forgets_expired() ? own.expiry() : earliest_confirmation + store::RecentBlocks::kSnapshotMinutes;
+    const bool would_know = std::max(pool.minute(), pool.expired_through()) < known_until;
     const auto shows_it = [&](Position rival) {
       const Fate fate = entry_at(pool, rival).fate;
       return would_know ? is_settled(fate) : fate == Fate::kConfirmed;

@@ -107,6 +107,46 @@ TEST_F(StoreOnDisk, AnAccountAloneCallsNoPaymentReplacedLongAfterItsExpiry) {
   EXPECT_EQ(store->history(own.id()).fate, Fate::kOpen);
 }
 
+// The outbox still has a payment that the pool has as confirmed. It expires in minute 101.
+class ConfirmedInTheOutbox : public StoreOnDisk {
+ protected:
+  ConfirmedInTheOutbox() {
+    options.wall_ms = [this] { return minute * std::int64_t{60'000}; };
+    store = Store::open(*chain, options).value();
+    store->save(own);
+    store->pool().append(own, false);
+    store->save_block({1, {own.id()}, {{own.sender(), {9, 1}}}});
+    EXPECT_TRUE(eventually([&] { return store->poll(), !store->ledger_busy(); }));
+    store->pool().settle(0, Fate::kConfirmed);
+  }
+  void expire_a_spike() {
+    for (std::uint64_t serial = 1; serial <= ExpiredIds::kCapacity; ++serial)
+      store->pool().append(make({.serial = serial, .expiry = 102, .payer = 9, .memo_size = 0}), false);
+    store->pool().expire(minute = 102);
+    for (std::size_t step = 0; step < ExpiredIds::kCapacity / 16; ++step) store->poll();
+  }
+
+  std::atomic<Minute> minute = 100;
+  const Transaction own = make({.expiry = 101});
+  std::unique_ptr<Store> store;
+};
+
+TEST_F(ConfirmedInTheOutbox, IsNotCalledReplacedOnceThePoolHasForgottenIt) {
+  expire_a_spike();
+  ASSERT_EQ(store->history(own.id()).state, TxHistory::State::kOwn);
+  EXPECT_EQ(store->history(own.id()).fate, Fate::kOpen);
+}
+
+TEST_F(ConfirmedInTheOutbox, LeavesItAtAStartAfterItsExpiry) {
+  for (const Minute start : {100, 101}) {
+    store.reset();
+    minute = start;
+    store = Store::open(*chain, options).value();
+    EXPECT_EQ(store->recovered().outbox.empty(), start == 101);
+    EXPECT_EQ(store->history(own.id()).fate, Fate::kConfirmed);
+  }
+}
+
 TEST_F(StoreOnDisk, ASnapshotInPlaceOfTheFirstOneIsNoHistoryOnceAShopFollowsAKey) {
   const auto store = Store::open(*chain, options).value();
   const auto is_history = [&] {

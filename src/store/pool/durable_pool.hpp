@@ -135,6 +135,8 @@ class DurablePool final : public Pool {
   // A page stops short of a damaged record, and never steps over it.
   Page page(const PageQuery& query) const;
   TxHistory history(const TxId& id) const;
+  // Whether `history` may have forgotten an entry that has expired, and with it the entry's fate.
+  bool forgets_expired() const { return expired_.full(); }
   // False only if this present entry has no conflicts. It answers from memory.
   bool contested(Position position) const { return index_.contested(position); }
   // The ids at `conflicts`.

@@ -26,9 +26,12 @@ class ExpiredIds {
   ExpiredIds() { randombytes_buf(&salt_, sizeof salt_); }
 
   void add(Fingerprint id, Fate fate, bool delivered = true) {
-    if (ids_.size() == kCapacity) ids_.pop_front();
+    if (full()) ids_.pop_front();
     ids_.push_back(key_of(id) | (delivered ? kDelivered : 0) | static_cast<std::uint64_t>(fate));
   }
+
+  // If so, an id that it lacks may have been pushed out.
+  bool full() const { return ids_.size() == kCapacity; }
 
   // An id may have been added more than once. A confirmation outranks all else, and any fate outranks none.
   std::optional<Fate> find(Fingerprint id) const {
