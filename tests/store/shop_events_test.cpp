@@ -636,6 +636,42 @@ TEST_F(OneSale, ASnapshotThatMayHideItsConfirmationDoesNotReplaceItWhenARestartB
   EXPECT_THAT(news(), IsEmpty());
 }
 
+// The wall clock has moved on, and the pool has yet to follow it.
+TEST_F(OneSale, ASnapshotJustAfterALongSleepDoesNotReplaceIt) {
+  life->minute = 75;
+  life->take({.height = 500, .accounts = {{sale.sender(), {0, 1}}}});
+  life->pool.settle(0, Fate::kReplaced);  // as the relay does
+  EXPECT_TRUE(life->ledger.may_be_unlisted(sale.header()));
+  EXPECT_THAT(news(), ElementsAre(kGap));
+  run_to(75);
+  EXPECT_TRUE(life->ledger.was_unlisted(sale.id().fingerprint()));
+  EXPECT_THAT(news(), ElementsAre(kExpired));
+  restart(75);
+  EXPECT_THAT(news(), IsEmpty());
+  EXPECT_EQ(life->pool.history(sale.id()).fate, Fate::kOpen);
+}
+
+TEST_F(OneSale, ASnapshotJustAfterALongSleepDoesNotReplaceItThoughThePoolHasLostIt) {
+  life.reset();
+  for (const std::string& name : folder.list()) {
+    if (name.starts_with("pool-")) folder.remove(name);
+  }
+  restart(1);
+  EXPECT_THAT(news(), IsEmpty());
+  life->minute = 75;
+  life->take({.height = 500, .accounts = {{sale.sender(), {0, 1}}}});
+  EXPECT_THAT(news(), ElementsAre(kGap));
+}
+
+TEST_F(OneSale, APlainBlockReplacesItWhileTheClockIsAhead) {
+  life->take({10});
+  news();
+  life->minute = 75;
+  life->take({.height = 11, .accounts = {{sale.sender(), {0, 1}}}});
+  life->pool.settle(0, Fate::kReplaced);
+  EXPECT_THAT(news(), ElementsAre(kReplaced));
+}
+
 TEST_F(OneSale, ItIsNotReplacedByAnAccountIfAnEarlierVersionKeptNoNoteOfSnapshots) {
   life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}});
   life.reset();

@@ -449,7 +449,8 @@ void ShopEvents::judge_absent(const Payment& reported, PaymentState& present) co
   if (was_replaced_before_reset(reported) && last_current_ != 0 && !is_spent(reported))
     present.fate = Fate::kOpen;
   // The pool has lost it. A snapshot would have listed so young a payment, had it been confirmed.
-  if (reported.unsettled() && !present.expired && is_spent(reported)) present.fate = Fate::kReplaced;
+  const bool young = !present.expired && std::cmp_greater(reported.expiry, wall_ms_() / kMinuteMs);
+  if (reported.unsettled() && young && is_spent(reported)) present.fate = Fate::kReplaced;
   if (!has_lapsed(reported)) return;
   if (reported.stage == Stage::kReplaced) {
     // A block that the new branch has skipped may have spent the nonce on this very payment.

@@ -73,8 +73,10 @@ bool DurableLedger::may_be_unlisted(const Header& header) const {
     const Incomplete& snapshot = each->second;
     if (snapshot.replaced.contains(header.id.fingerprint())) return false;
     const auto found = snapshot.spenders.find(header.sender);
-    if (found != snapshot.spenders.end() && !pool_.chain().is_spent(header, found->second.before) &&
-        pool_.chain().is_spent(header, found->second.after))
+    const bool spends_it = found != snapshot.spenders.end() &&
+                           !pool_.chain().is_spent(header, found->second.before) &&
+                           pool_.chain().is_spent(header, found->second.after);
+    if (spends_it || snapshot.unlisted.contains(header.id.fingerprint()))
       return std::ranges::none_of(pool_.conflicts(header), is_confirmed);
   }
   return false;
@@ -300,10 +302,14 @@ void DurableLedger::look_into_listed(Position position, std::uint64_t height) {
 }
 
 void DurableLedger::record(const FateRecord& settled) {
+  if (settled.fate == Fate::kReplaced && last_skip() != 0 &&
+      settled.expiry <= std::min(recent_.last_skip_at(), pool_.minute()))
+    incomplete_[last_skip()].unlisted.insert(settled.id);
   if (settled.fate == Fate::kReplaced && !incomplete_.empty()) {
     const auto raw = pool_.body(pool_.find(settled.id).value());
     Incomplete& newest = incomplete_.rbegin()->second;
     if (raw && may_be_unlisted(raw->header())) return void(newest.unlisted.insert(settled.id));
+    newest.unlisted.erase(settled.id);
     newest.replaced.insert(settled.id);
   }
   const std::uint64_t height = settled.fate == Fate::kConfirmed ? erase_stray(settled.id) : 0;

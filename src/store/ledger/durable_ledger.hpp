@@ -19,7 +19,8 @@
 //
 // A snapshot is *incomplete* if its accounts show more spends than it lists new ids. Any payment whose nonce
 // it spends may then be one that it left out. Those accounts take up to 150 bytes each, as long as its
-// generation.
+// generation. Any snapshot counts as incomplete for a payment that had expired when it came, since it need
+// not list so old a one. The pool still holds such payments just after a sleep, or a leap of the clock.
 //
 // A chain may open an account at any nonce, so the spends of new accounts can't be counted. Their payments
 // are counted as they come instead. If that leaves a snapshot too few ids, it is a `last_blind_skip`. The

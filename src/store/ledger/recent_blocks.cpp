@@ -96,6 +96,7 @@ Placement RecentBlocks::place(const Block& block, bool snapshot, std::uint64_t h
 void RecentBlocks::add(const Entry& entry) {
   if (entry.header.height > entry.header.previous_height + 1) {
     last_skip_ = entry.header.height;
+    last_skip_at_ = entry.taken_at;
     if (!blocks_.empty() && entry.taken_at > blocks_.back().taken_at + kSnapshotMinutes)
       last_blind_skip_ = last_skip_;
   }

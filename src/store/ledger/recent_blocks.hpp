@@ -62,6 +62,8 @@ class RecentBlocks {
   const BlockHeader* at(std::uint64_t height) const;
   // No block above this height has skipped any.
   std::uint64_t last_skip() const { return last_skip_; }
+  // When the last block that skipped any was taken, even if it has been dropped since.
+  Minute last_skip_at() const { return last_skip_at_; }
   // The height of the newest snapshot that has left out confirmed ids, or that skipped more than
   // `kSnapshotMinutes` and so may have. 0 if there is none, or it has been dropped.
   std::uint64_t last_blind_skip() const { return last_blind_skip_; }
@@ -79,6 +81,7 @@ class RecentBlocks {
 
   std::deque<Entry> blocks_;  // the oldest first
   std::uint64_t last_skip_ = 0;
+  Minute last_skip_at_ = 0;
   std::uint64_t last_blind_skip_ = 0;
 };
 

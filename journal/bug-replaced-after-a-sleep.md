@@ -1,0 +1,20 @@
+# A snapshot just after a sleep turned a paid sale into a replaced one
+
+**Found by.** A tester of the clients.
+
+**How it showed.** A machine slept for 75 minutes, while the chain confirmed a payment in its pool. A correct snapshot came just after it woke, and the payment became `replaced` for good. `wallet pay` then paid again.
+
+**Cause.** The node assumed that a snapshot lists any confirmed payment that is still in the pool. But the pool follows the clock a moment late, and doubts a leap for two minutes.
+
+**Fix.** The ledger goes by the wall clock. A snapshot that comes after a payment's expiry replaces it only if the node holds the confirmed rival.
+
+This is the rule behind all the bugs of its kind: **a spent nonce shows that a payment is replaced only if the node would know of that payment's own confirmation.**
+It would not if a snapshot came after the expiry or lists too few ids, or if memory may have dropped the confirmation. It then says `expired`, or nothing new.
+
+**Cost.** If the clock was in fact wrong, a payment that such a snapshot replaced stays `seen`, and not covered, until its rival comes.
+
+**What the rule leaves.** A clock that is far behind makes an old payment look young. Only the count of a snapshot's spends protects it then.
+
+On a chain without accounts, a sale that a removed pool has lost gets no `replaced` event, though its rival is confirmed. It is not covered, and ends as `expired`.
+
+**Test.** `OneSale.ASnapshotJustAfterALongSleep…`.
