@@ -396,10 +396,11 @@ class OneSale : public testing::Test {
     restart(minute);
   }
   // Payments to the shop that expire with the sale.
+  static Transaction flooding(std::uint64_t number) {
+    return make({.serial = number, .expiry = 10, .payer = 9, .payee = 1, .memo_size = 0});
+  }
   void flood(std::size_t count) {
-    while (count-- > 0)
-      life->pool.append(make({.serial = ++serial, .expiry = 10, .payer = 9, .payee = 1, .memo_size = 0}),
-                        false);
+    while (count-- > 0) life->pool.append(flooding(++serial), false);
   }
   // Logs gaps until a new file begins, which is when payments are forgotten.
   void fill_file() {
@@ -812,6 +813,32 @@ TEST_F(OneSale, ItIsNotReplacedByALowerSnapshotThoughACrashFollowsTheFork) {
   life->take({.height = 20, .accounts = {{sale.sender(), {0, 1}}}}, 5);
   restart(72);
   EXPECT_THAT(news(), ::testing::Not(Contains(kReplaced)));
+}
+
+TEST_F(OneSale, ItIsNotReplacedByASnapshotBelowItsBlockThoughACrashFollowsTheFork) {
+  confirm_in(12);
+  run_to(72);
+  news();
+  life->take({.height = 8, .accounts = {{sale.sender(), {0, 1}}}}, 2);
+  restart(72);
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kExpired));
+}
+
+TEST_F(OneSale, ItIsNotReplacedByASnapshotBelowItsBlockThoughACrashFindsItStillQueued) {
+  confirm_in(12);
+  flood(2 * ShopEvents::kPaymentsPerUpdate);
+  run_to(72);
+  sync_pool();
+  news();
+  for (std::uint64_t each = 1; each <= serial; ++each)
+    life->events.changed(flooding(each).id().fingerprint(), Fate::kOpen);
+  life->take({.height = 8, .accounts = {{sale.sender(), {0, 1}}}}, 2);
+  const auto synced = [&] { return life->ledger.writes_done() == life->ledger.writes_begun(); };
+  ASSERT_TRUE(eventually(synced));
+  life->update();
+  ASSERT_TRUE(eventually([&] { return !life->page(cursor).events.empty(); }));
+  restart(72);
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kExpired));
 }
 
 // The new branch may have spent the nonce on the sale itself.

@@ -189,7 +189,6 @@ void ShopEvents::note_fork(std::uint64_t height, Minute taken_at) {
   if (notes.blind_skip > height) notes.blind_skip = 0;
   notes.skip = std::min(notes.skip, height);
   // Nothing above the fork shows that a nonce is unspent on the new branch, or spent on something else.
-  forked_at_ = std::min(forked_at_, height);
   std::vector<Payment> above;
   for (const auto& [id, payment] : log_.reported().all()) {
     if (has_lapsed(payment) && (payment.height & ~ReportedPayments::kForked) > height)
@@ -380,7 +379,6 @@ void ShopEvents::update(DurablePool& pool, const IsCovered& covered) {
     latest_.erase(id);
     queue_.pop_front();
   }
-  if (queue_.empty()) forked_at_ = UINT64_MAX;
   if (!missed_.empty()) report_gaps(pool);
   EventLog::Notes notes = log_.notes();
   notes.logged_before = std::uint64_t{pool.gone_through()} + 1;
@@ -480,8 +478,10 @@ void ShopEvents::compare(const DurablePool& pool, const IsCovered& covered, Fing
     }
   }
   if (present.fate != Fate::kConfirmed) present.height = 0;
+  // If its block has been dropped, a crash may have hidden where the chain forked. It can't be lower than
+  // this.
   const std::uint64_t unspent_at = reported->stage == Stage::kConfirmed && reported->height > 0
-                                       ? std::min(reported->height - 1, forked_at_)
+                                       ? std::min(reported->height, ledger_->oldest_kept().value_or(1)) - 1
                                        : 0;
   // A reorganisation that moves it to another block is no event, but a restart goes by the height.
   if (reported->stage == Stage::kConfirmed && present.height != 0 && present.height != reported->height &&

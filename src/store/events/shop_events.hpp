@@ -139,7 +139,6 @@ class ShopEvents final : public PoolListener {
   std::uint64_t last_current_ = 0;           // `last_minute_for_snapshot`, when it last was
   std::uint64_t current_height_ = 0;         // the ledger's, then
   std::optional<std::uint64_t> gap_height_;  // the ledger's, if a snapshot has been a gap since then
-  std::uint64_t forked_at_ = UINT64_MAX;     // the lowest, since the queue was empty
   Minute expired_through_ = 0;
   Minute clock_ = 0;       // behind that, if it was put back and the pool has not kept what it had expired
   Position pool_end_ = 0;  // when the last batch was sealed
