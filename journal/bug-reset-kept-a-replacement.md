@@ -6,8 +6,9 @@
 
 **Cause.** A reset froze every old outcome, since an empty ledger can't judge them.
 
-**Fix.** Once the chain says that the ledger is current, each such sale is compared with its account. That is done once after each start.
+**Fix.** Once the chain says that the ledger is current, each such sale is compared with its account. If the nonce is still spent, the sale is from then on followed like any other that is replaced.
+At first it was not, and a tester of the clients found that a later fork left it `replaced`.
 
-**Cost.** One walk over the reported sales. A later reorganisation is noticed for them only after the next start.
+**Cost.** One walk over the reported sales.
 
-**Test.** `OneSale.AnOldReplacementIsTakenBackIfItsNonceIsUnspentAfterAReset`.
+**Test.** `OneSale.AnOldReplacementIsTakenBackIfItsNonceIsUnspentAfterAReset` and `OneSale.AnOldReplacementThatOutlastsAReset…`.

@@ -1022,6 +1022,19 @@ TEST_F(OneSale, AnOldReplacementIsTakenBackIfItsNonceIsUnspentAfterAReset) {
   }
 }
 
+TEST_F(OneSale, AnOldReplacementThatOutlastsAResetIsTakenBackByALaterFork) {
+  run_to(20);
+  news();
+  life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}});
+  ASSERT_THAT(news(), ElementsAre(kReplaced));
+  reset_ledger(20);
+  life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}});
+  life->events.ledger_is_current();
+  EXPECT_THAT(news(), ElementsAre(kGap));
+  life->take({3}, 0);
+  EXPECT_THAT(news(), ::testing::IsSupersetOf({kUnsettled, kExpired}));
+}
+
 TEST_F(OneSale, ItFollowsItsAccountThoughThePoolHasLostIt) {
   life.reset();
   for (const std::string& name : folder.list()) {

@@ -501,7 +501,10 @@ void ShopEvents::compare(const DurablePool& pool, const IsCovered& covered, Fing
     if (present.fate == Fate::kReplaced && ledger_->may_be_unlisted(header_of(*reported)))
       present.fate = Fate::kOpen;
     auto event = ReportedPayments::next_event(*reported, present);
-    if (!event && fork_below_replacement(*reported)) {
+    // After a reset, a spent nonce in a current ledger makes it a replacement like any other.
+    const bool outlasts_reset =
+        was_replaced_before_reset(*reported) && last_current_ != 0 && is_spent(*reported);
+    if (!event && (outlasts_reset || fork_below_replacement(*reported))) {
       Payment replaced_again = *reported;
       replaced_again.height = is_spent(*reported) ? ledger_->height() : by_record;
       mark_tip_from(replaced_again.height);
