@@ -589,6 +589,18 @@ TEST_F(OneSale, ALateBlockThatSpendsItsNonceReplacesItUntilThatBlockIsDropped) {
   EXPECT_THAT(news(), IsEmpty());
 }
 
+TEST_F(OneSale, ALateBlocksConfirmationOutlastsTheLedgersMemoryButNotAFork) {
+  run_to(12);
+  while (life->pool.sweep()) continue;
+  life->take({2, {sale.id()}});
+  run_to(100);
+  life->take({3});
+  ASSERT_FALSE(life->ledger.confirmed(sale.id()));
+  EXPECT_EQ(life->pool.history(sale.id()).fate, Fate::kConfirmed);
+  life->take({2}, 1);
+  EXPECT_EQ(life->pool.history(sale.id()).fate, Fate::kOpen);
+}
+
 TEST_F(OneSale, AFloodThatHasExpiredHoldsUpNoEventsWhenABlockLeavesItsNoncesAsTheyWere) {
   flood(4 * ShopEvents::kPaymentsPerUpdate);
   run_to(10);

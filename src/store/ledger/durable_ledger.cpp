@@ -386,6 +386,7 @@ void DurableLedger::drop_old_generations() {
   };
   while (generations_.size() >= kMostGenerations || (can_drop_generation(0) && !is_base_of_snapshot())) {
     if (stray_limit_.lowest_unread() <= generations_.front().last_height) break;
+    forget_strays(generations_.front());
     generations_.pop_front();
     lost_.erase(head_.first_generation);
     recent_.forget_generation(head_.first_generation++);
@@ -393,7 +394,18 @@ void DurableLedger::drop_old_generations() {
   forget_incomplete(incomplete_.begin(), incomplete_.lower_bound(oldest_kept().value_or(0)));
   spare_.erase(spare_.begin(), spare_.lower_bound(oldest_kept().value_or(0)));
   for (std::size_t index = 0; index < generations_.size() && is_old(index, pool_.final_minute()); ++index)
-    generations_[index].strays.clear();
+    forget_strays(generations_[index]);
+}
+
+void DurableLedger::forget_strays(Generation& generation) {
+  if (generation.strays.empty()) return;
+  std::vector<Fingerprint> ids;
+  ids.reserve(generation.strays.size());
+  for (const auto& shard : generation.strays.shards()) {
+    for (const auto& [id, height] : shard) ids.push_back(id);
+  }
+  pool_.keep_confirmations(ids);
+  generation.strays.clear();
 }
 
 void DurableLedger::limit_strays() {
@@ -407,7 +419,7 @@ void DurableLedger::limit_strays() {
       if (const std::uint64_t* height = generation.strays.find(id.fingerprint()))
         kept.emplace_back(id.fingerprint(), *height);
     }
-    generation.strays.clear();
+    forget_strays(generation);
     for (const auto& [id, height] : kept) generation.strays.insert(id, height);
   }
 }

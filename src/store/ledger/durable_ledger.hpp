@@ -200,6 +200,7 @@ class DurableLedger final : public Ledger {
   bool is_old(std::size_t index, Minute minute) const;
   bool can_drop_generation(std::size_t index) const;
   void drop_old_generations();
+  void forget_strays(Generation& generation);
   void forget_latecomers();
   void limit_strays();
 

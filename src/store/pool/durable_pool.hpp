@@ -164,6 +164,8 @@ class DurablePool final : public Pool {
   // A reorganisation has undone these fates. The relay reopens the entries that are present, and this does
   // the same for those that have expired or are set aside.
   void forget_fates_of_absent(std::span<const Fingerprint> ids);
+  // The ledger is about to forget these confirmations. Some may have come after their entries had expired.
+  void keep_confirmations(std::span<const Fingerprint> ids) { expired_.confirm(ids); }
   // The minute of the last `expire` or `set_aside`, and the later of that and the wall clock's.
   Minute expiry_minute() const { return expiry_minute_; }
   Minute minute() const;

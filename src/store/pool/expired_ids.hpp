@@ -7,6 +7,7 @@
 
 #include <sodium.h>
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 #include <utility>
@@ -53,6 +54,17 @@ class ExpiredIds {
     for (std::uint64_t& entry : ids_) {
       const std::uint64_t open = entry >> kFateBits << kFateBits;
       if (forgotten.contains(open)) entry = open | (entry & kDelivered);
+    }
+  }
+
+  // Of these, it confirms those that it has. It adds none.
+  void confirm(std::span<const Fingerprint> ids) {
+    boost::unordered_flat_map<std::uint64_t, std::uint64_t*> by_key(ids_.size());
+    for (std::uint64_t& entry : ids_) by_key[entry >> kFateBits << kFateBits] = &entry;
+    for (const Fingerprint id : ids) {
+      if (const auto found = by_key.find(key_of(id)); found != by_key.end())
+        *found->second =
+            found->first | (*found->second & kDelivered) | static_cast<std::uint64_t>(Fate::kConfirmed);
     }
   }
 
