@@ -325,3 +325,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A confirmed own payment turned `replaced` after a crash and a spike](bug-replaced-after-a-spike.md)
 - [A snapshot just after a sleep turned a paid sale into a replaced one](bug-replaced-after-a-sleep.md)
 - [A payment went from `confirmed` back to `expired`, with no fork](bug-confirmed-went-back-to-expired.md)
+- [Just after a start, expired payments still counted against their payers](bug-expired-spends-counted.md)

@@ -122,8 +122,8 @@ SpendVerdict AccountPolicy::affords_own(const Terms& terms, const InFlight& in_f
   const Payer* payer = find(terms.payer);
   if (payer == nullptr) return room_for(terms, in_flight, nothing_pending(terms.payer));
   const SpendVerdict found = room_for(terms, in_flight, payer->pending);
-  if (found == SpendVerdict::kTake || !payer->queued) return found;
-  // That was by the balance of a dropped or an older block. This is what the review is going to find.
+  if (found == SpendVerdict::kTake || !(payer->queued || is_overdue(*payer))) return found;
+  // That was by the balance of another block, or with spends that have expired. The review will find this.
   return room_for(terms, in_flight, preview(terms.payer, *payer));
 }
 
@@ -186,8 +186,7 @@ std::optional<Time> AccountPolicy::covered_since(const TxId& id) const {
   const auto in_time = [&](const auto& each) {
     return Payer::in_time_for_cover(each.second.spend, now().minute);
   };
-  const bool overdue = has_work() && payer->review_at <= due_by_;
-  if (overdue && !std::all_of(entries.begin(), std::next(found), in_time)) return std::nullopt;
+  if (is_overdue(*payer) && !std::all_of(entries.begin(), std::next(found), in_time)) return std::nullopt;
   return found->second.covered_since;
 }
 
@@ -300,6 +299,7 @@ void AccountPolicy::change_fate(Position position, Fate fate) {
 
 void AccountPolicy::appended(Position position, const Header& header) {
   if (!started_) return;
+  previews_.erase(header.sender);
   Policy::appended(position, header);
   const Terms terms = Terms::of(header);
   heard_.remove(header);  // even if it is settled, since its block may be dropped
@@ -490,6 +490,8 @@ std::size_t AccountPolicy::sweep_next() {
   }
   return shard.size() / kLooksForOne + queue_.size() - queued_before;
 }
+
+bool AccountPolicy::is_overdue(const Payer& payer) const { return has_work() && payer.review_at <= due_by_; }
 
 bool AccountPolicy::has_work() const {
   return !loading_.done() || !reopening_.done() || next_shard_ || !queue_.empty() || block_is_overdue();

@@ -153,6 +153,8 @@ class AccountPolicy final : public Policy {
   bool block_is_overdue() const { return !may_lag_ && settings().chain_ledger && now().time >= block_due_; }
   // As `PendingSpends::verdict_past_decoys`, but with the looser cap while the ledger may lag.
   SpendVerdict verdict_for_peers(const PendingSpends& pending, const Spend& spend) const;
+  // The pass over the payers may have yet to reach it.
+  bool is_overdue(const Payer& payer) const;
   void review_due(Minute minute);
   void review_later(const PublicKey& key);
   // Each takes one small step, and returns its cost, counted in reviews of a spend.

@@ -92,6 +92,22 @@ TEST_F(Reviews, AWalletThatWaitsIsNotRefusedForTheBalanceThatItHadBeforeABlock) 
   EXPECT_TRUE(!beyond && code(beyond.error()) == "unfunded");
 }
 
+TEST_F(Reviews, AWalletIsNotRefusedForSpendsThatAStartHasJustExpired) {
+  constexpr std::uint64_t kMany = 20'000;  // so that the pass over them takes many steps
+  Block block;
+  std::vector<RawTx> brief;
+  for (std::uint64_t payer = 1; payer <= kMany; ++payer) {
+    block.accounts.push_back({key(payer), {1000, 0}});
+    brief.push_back(make({.expiry = kToday + 1, .payer = payer, .fee = 300}));
+  }
+  network.settle(node, block);
+  network.inject(node, brief);
+  node.clock_error = 2;
+  network.restart(node);
+  ASSERT_TRUE(node.relay->policy().has_work());
+  for (std::uint64_t payer = 1; payer <= 20; ++payer) EXPECT_TRUE(network.submit(node, spend(payer, 1)));
+}
+
 TEST_F(Reviews, ABatchOfRefusalsReadsAWaitingPayersSpendsOnceAndABlockStillChangesTheAnswer) {
   constexpr std::uint64_t kSpends = 1000;
   network.settle(node, funding_all(kSpends * 1000));

@@ -1,0 +1,13 @@
+# Just after a start, expired payments still counted against their payers
+
+**Found by.** A tester of the core.
+
+**How it showed.** A node returned after its large pool had expired. For a tenth of a second, wallets with exactly enough money got `422 unfunded`.
+
+**Cause.** The policy takes expired spends off its payers in a pass of many steps. A wallet's payment was judged afresh only if the pass had reached its payer already.
+
+**Fix.** It is also judged afresh if the pass has yet to reach a payer that is due. That holds at the turn of each minute too.
+
+**Cost.** Such a refusal reads the payer's spends once more.
+
+**Test.** `Reviews.AWalletIsNotRefusedForSpendsThatAStartHasJustExpired`.
