@@ -326,3 +326,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A snapshot just after a sleep turned a paid sale into a replaced one](bug-replaced-after-a-sleep.md)
 - [A payment went from `confirmed` back to `expired`, with no fork](bug-confirmed-went-back-to-expired.md)
 - [Just after a start, expired payments still counted against their payers](bug-expired-spends-counted.md)
+- [An own payment was `seen` at a node with no peers](bug-seen-with-no-peer.md)

@@ -165,6 +165,20 @@ TEST(Settlement, AnOwnPaymentThatTheChainSettlesIsShownOnlyToTheFirstHopAndIsKep
   EXPECT_EQ(node.pool.end(), 1);
 }
 
+TEST(Settlement, AnOwnPaymentThatOnlyABlockHasShownIsStillRelayingUntilTheNodeHasAPeer) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  network.submit(node, spend(1, 0));
+  network.run(1s);
+  network.settle(node, confirming({spend(1, 0)}));
+  network.run(kPromised);
+  EXPECT_EQ(fate(node, spend(1, 0)), Fate::kConfirmed);
+  EXPECT_TRUE(node.relay->relaying(spend(1, 0).id())) << "the chain may drop the block";
+  network.scripts(node, kOutbound, 3);
+  network.run(kPromised);
+  EXPECT_TRUE(node.outbox.empty());
+}
+
 TEST(Settlement, BlocksHeardAtDifferentMomentsUpsetNoTally) {
   TestNetwork network;
   TestNode& hub = network.add(listening());
