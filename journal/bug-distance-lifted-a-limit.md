@@ -11,7 +11,7 @@ But a steady delay shows only that this delay is no queue. It does not show that
 **Fix.** The limit stays. The distance is taken off the delay, and the limit rises and falls by what is left, as it does for a node with near peers.
 The distance grows only by a delay that a falling limit did not shorten, so it can't creep up with a queue.
 
-The cost is that a limit which was set by mistake takes up to half a minute to go.
+The cost is that a limit which was set by mistake takes up to half a minute to go. That proved [far worse than it sounds](bug-longer-routes.md), so now only a limit that has shortened a delay stays.
 
 **What is left.** When such a node's upload suddenly shrinks, the first sign of a queue takes 3 s or more to come. Its payments of those seconds were late in two runs of three, and took up to 15 s.
 A node that was far from the start had the same fault before the earlier fix. Taking any late answer for the first sign, and not only a tally, was tried. It was no sooner, and both runs were late.

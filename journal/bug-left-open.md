@@ -13,4 +13,3 @@ These were found by reading, or were admitted earlier and have not been looked a
 | dropped peer | A node dropped an honest peer for spam, in [one run of 10,000](checking-shops-on-fresh-seeds.md). |
 | late | A node that is short of CPU. Two runs on real processes were late once each, and [are not traced](late-checks.md). |
 | late | [An echo of a busy wallet's payments](bug-echo-of-a-busy-wallet.md) is undone slowly if the line is backed up, or few peers tell the truth. A first test of that was in time. |
-| late | A home node returns to a line of 1.3 Mbit/s at the normal load, and fresh payments take up to 16 s on real nodes. If its round trip grows by 0.8 s instead, a catch-up can take 32 s. |

@@ -11,7 +11,7 @@ Stems beyond it were dropped even when no queue showed, so it was seldom in the 
 And a limited node answers late, so its peers set limits too.
 
 **Fix.** Ordinary tallies no longer wait for a limit, and a limit goes by their round trips. It takes a queue of a second, or sockets that block.
-It rises to whatever the node sends without a queue. A delay that stays the same while the node sends less is taken for distance, though [a limit then stays](bug-distance-lifted-a-limit.md).
+It rises to whatever the node sends without a queue. A delay that stays the same while the node sends less is taken for distance, though [a limit may then stay](bug-distance-lifted-a-limit.md).
 Stems are dropped only while the queue is long, and only beyond each peer's share.
 
 The cost is that a full line may get its limit a little later. `swarm --uploads` fails on 8 seeds of 300, against 11 before.

@@ -17,7 +17,7 @@ Rests shorten the queues by which a node knows that its line is full, and at fir
 **Cost.** Three hostile peers can make a line seem crowded during a catch-up. Each then pushes an eighth, and loses its place only for delivering too little.
 
 **A fault of the fix.** A tester of it raised a line's round trip by 0.8 s during a catch-up. The backlog rested though the line was idle, and took 46 s or more, where it had taken 22 to 28.
-A delay of up to a second that every answer has lately had now causes no rest. Eight runs then took 23 to 32 s, so two were still late. `CatchUp.IsInTimeThoughEveryRoundTripGrowsMeanwhile` tests it. The 24 runs above were not repeated, but for four.
+A delay of up to a second that every answer has lately had now causes no rest. Eight runs then took 23 to 32 s, so two were still late, until [windows came to ignore a longer route](bug-longer-routes.md). `CatchUp.IsInTimeThoughEveryRoundTripGrowsMeanwhile` tests it. The 24 runs above were not repeated, but for four.
 
 **What was tried.** Equal shares without the rest still dropped peers in 4 of 12 runs. So did a longer wait for a former pusher's last bodies, in 6 of 12, and that was not kept.
 Resting whatever the window's size left links idle, and slowed catch-ups that had no fresh payments to protect.

@@ -245,7 +245,10 @@ TEST(Budget, NothingIsLentForSecondCopiesOrWhileTheLineHasAQueue) {
     network.run(5s);
     for (std::size_t first = 0; first < all.size(); first += 100)
       network.say(*links[0], request_for(payments(again ? 0 : first, 100)));
-    network.run(kPromised);
+    // A delay that never changed would come to count as distance.
+    for (int tenth = 0; tenth < 10; ++tenth, network.run(kPromised / 10)) {
+      for (TestLink* link : links) link->out.latency += round_trip / 10;
+    }
     if (!again && round_trip == 10ms) {
       EXPECT_EQ(bodies_in(links[0]->out), all.size());
     } else {
@@ -290,7 +293,7 @@ TEST(Budget, AnOverdraftIsBlamedOnlyIfItWouldHaveComeWithoutWhatIsNoFaultOfThePe
 TEST(Budget, WhatIsNoFaultOfThePeerIsNotBlamedWhenTheLineThenBecomesCongested) {
   Accounts node(home());
   node.budgets.charge_waste(kPeer, saved_up(0) / 2, Drop::Why::kUnwanted);
-  for (const PeerId peer : node.links.all()) node.links.measured(peer, 500ms);
+  for (const PeerId peer : node.links.all()) node.links.measured(Time{500ms}, peer, Time{}, 0);
   node.links.review(false);
   node.budgets.charge_waste(kPeer, 100);
   EXPECT_EQ(node.links.poll_disconnect().value().why, Drop::Why::kUnwanted);
@@ -323,7 +326,7 @@ TEST(Budget, APeerThatFloodsACongestedHomeLineIsDroppedBeforeItsSavingsAreSpent)
   const auto dropped = [](const Settings& settings, Duration round_trip, std::size_t pool_growth,
                           bool excused = true) {
     Accounts node(settings);
-    for (const PeerId peer : node.links.all()) node.links.measured(peer, round_trip);
+    for (const PeerId peer : node.links.all()) node.links.measured(Time{round_trip}, peer, Time{}, 0);
     node.links.review(false);
     node.budgets.pool_grew(pool_growth);
     node.wait(0s);
@@ -340,7 +343,7 @@ TEST(Budget, APeerThatFloodsACongestedHomeLineIsDroppedBeforeItsSavingsAreSpent)
 
 TEST(Budget, DeclinedAnswersAreAFloodOnlyBeyondANewLinksSavings) {
   Accounts node(home());
-  for (const PeerId peer : node.links.all()) node.links.measured(peer, 500ms);
+  for (const PeerId peer : node.links.all()) node.links.measured(Time{500ms}, peer, Time{}, 0);
   node.links.review(false);
   std::int64_t bytes = 0;
   for (; !node.links.any_to_disconnect(); bytes += 1024) node.budgets.charge_declined_answer(kPeer, 1024);
@@ -390,7 +393,7 @@ TEST(Budget, ANodeThatHasBeenFrozenOnlyOffersWhatWaitedInItsSockets) {
 TEST(Budget, AFlooderThatComesBackOnceTheLineIsClearCannotFillItAgain) {
   Accounts node(home());
   const auto measure = [&](Duration round_trip) {
-    for (const PeerId peer : node.links.all()) node.links.measured(peer, round_trip);
+    for (const PeerId peer : node.links.all()) node.links.measured(Time{round_trip}, peer, Time{}, 0);
     node.links.review(false);
   };
   measure(500ms);

@@ -263,21 +263,42 @@ TEST(CatchUp, FromOneFarPeerTakesAboutARoundTripForEachPage) {
   EXPECT_TRUE(network.run_until([&] { return node.pool.count() == all.size(); }, 30 * 300ms));
 }
 
-TEST(CatchUp, AsksForLessWhenItsAnswersQueueButNotWhenTheyComeFromAfar) {
-  const auto gained_in_8_seconds = [](Duration distance, Duration queue) {
+TEST(CatchUp, DoesNotAskForLessWhenItsAnswersComeFromAfarOrTheRouteHasGrown) {
+  for (const Duration at_first : {400ms, 10ms}) {
     TestNetwork network;
     TestNode& node = network.add(home());
     TestLink& link = network.dial(node, network.add(listening(), history(20'000)));
-    link.back.latency = distance;
+    link.back.latency = at_first;
     network.run_until([&] { return !link.out.all<wire::Itemize>().empty(); }, 1s);  // the round trip is known
-    link.back.latency += queue;
+    link.back.latency = 400ms;
     network.run(8800ms - network.time().time_since_epoch());
-    return node.pool.count();
-  };
-  EXPECT_GT(gained_in_8_seconds(400ms, 0ms), 10'000);
-  const std::size_t queued = gained_in_8_seconds(10ms, 390ms);
-  EXPECT_GT(queued, tuning::kLeastRequestWindow * (8s / 410ms));
-  EXPECT_LT(queued, 2000);
+    EXPECT_GT(node.pool.count(), 10'000);
+  }
+}
+
+// The queue that its own requests keep up is steady too, and must never pass for distance.
+TEST(CatchUp, AsksForLessForAsLongAsItsAnswersQueue) {
+  const auto all = history(20'000);
+  for (const std::size_t peers : {1, 8}) {
+    TestNetwork network;
+    TestNode& node = network.add(home());
+    Line download{.bytes_per_second = 60'000};
+    std::vector<TestLink*> links;
+    while (links.size() < peers)
+      links.emplace_back(&network.dial(node, network.add(listening(), all)))->back.line = &download;
+    network.run(10s);
+    std::size_t most_owed = 0;
+    for (int step = 0; step < 60; ++step, network.run(500ms)) {
+      std::size_t owed = 0;
+      for (const TestLink* link : links) {
+        for (const wire::Request& request : link->out.all<wire::Request>()) owed += request.ids.size();
+        owed -= bodies_in(link->back);
+      }
+      most_owed = std::max(most_owed, owed);
+    }
+    EXPECT_LT(most_owed, tuning::kFirstRequestWindow + 2 * peers * tuning::kLeastRequestWindow);
+    EXPECT_GT(node.pool.count(), 7000);
+  }
 }
 
 TEST(CatchUp, CostsNoPusherItsSlicesForWhatItHadBeforeTheLink) {
@@ -368,7 +389,7 @@ TEST(CatchUp, IsInTimeThoughEveryRoundTripGrowsMeanwhile) {
     feeds.emplace_back(&star.network.dial(star.leaf, *hub))->back.line = &download;
   star.load(60ms);
   for (TestLink* feed : feeds) feed->back.latency += 800ms;
-  star.load(tuning::kPromisedCatchUp);
+  star.load(tuning::kPromisedCatchUp / 2);
   EXPECT_TRUE(star.leaf.has(missed));
 }
 

@@ -99,6 +99,27 @@ Duration Upload::queueing_of_tallies(Time now) const {
   return waits.empty() ? tuning::kMostStretch : waits[(waits.size() - 1) / 2];
 }
 
+Duration Upload::usual_trip(Time now) const {
+  boost::container::small_vector<Duration, tuning::kOutboundLinks> trips;
+  for (const PeerId peer : links_.outbound()) {
+    const Link& link = links_[peer];
+    if (!link.round_trip) continue;
+    const bool recent = now - link.tallied_at < settings_.tally_period + tuning::kSlowLink;
+    trips.push_back(recent ? std::min(link.tally_trip, link.latest_round_trip) : link.latest_round_trip);
+  }
+  std::ranges::sort(trips);
+  return trips.empty() ? Duration{} : trips[(trips.size() - 1) / 2];
+}
+
+// Links that have yet to catch up don't count, or a node that has just started could keep no limit.
+bool Upload::lacks_tallies(Time now) const {
+  const auto lacks = [&](PeerId peer) {
+    const Link& link = links_[peer];
+    return link.tallied_at != kLongAgo && now - link.tallied_at > link.tally_trip + tuning::kKeepingUp;
+  };
+  return 2 * std::ranges::count_if(links_.outbound(), lacks) > std::ssize(links_.outbound());
+}
+
 double Upload::rate() const { return sent_lately_ / seconds(tuning::kUsualSpread); }
 
 void Upload::shed(Time now) {
@@ -111,16 +132,22 @@ void Upload::shed(Time now) {
 
 // A queue on our own line would have grown or shrunk by now, unless the sockets were all full.
 void Upload::follow_distance(Time now) {
-  distance_ = backed_up() ? std::min(distance_, trip()) : Duration{};
-  const bool sends_less = limit_ || (now < sheds_until_ && !delayed_by(tuning::kSlowLink));
-  if (!sends_less || !backed_up() || !too_late() || blocked() || trip() >= tuning::kMostStretch ||
-      std::chrono::abs(trip() - steady_trip_) > tuning::kLongestQueue) {
-    steady_trip_ = trip();
+  distance_ = backed_up() ? std::min(distance_, trip_) : Duration{};
+  const bool sends_less = limit_ || now < sheds_until_;
+  if (!sends_less || !backed_up() || !too_late() || blocked() ||
+      std::chrono::abs(trip_ - steady_trip_) > tuning::kLongestQueue) {
+    steady_trip_ = trip_;
     steady_since_ = now;
-  } else if (steady_since_ < now - settings_.tally_period - 2 * trip()) {
-    distance_ = trip();
+  } else if (steady_since_ < now - settings_.tally_period - 2 * trip_) {
+    distance_ = trip_;
     sheds_until_ = now;
+    if (limit_ && !limit_->proved) lift();
   }
+}
+
+void Upload::lift() {
+  limit_.reset();
+  pace_ = {};
 }
 
 void Upload::adjust(Time now) {
@@ -129,6 +156,10 @@ void Upload::adjust(Time now) {
   if (in_the_way) shed(now);
   const bool long_queue = delayed_by(tuning::kSlowLink) || (backed_up() && blocked());
   if (long_queue && pace_.exceeds(now, tuning::kSlowLink)) swamped_until_ = now + tuning::kLeastShedding;
+  limit_->longest_trip = std::max(limit_->longest_trip, trip_);
+  const bool shorter = trip_ < limit_->longest_trip - tuning::kBackedUp;
+  limit_->proved |= blocked() || (shorter && now - limit_->set_at > limit_->longest_trip);
+  if (shorter && !too_late() && !limit_->proved) return lift();
   if (too_late()) {
     limit_->backed_up_at = now;
     limit_->rate = std::clamp(limit_->rate * tuning::kLimitFall, limit_->capacity / 4, limit_->capacity);
@@ -136,9 +167,13 @@ void Upload::adjust(Time now) {
     limit_->rate *= tuning::kLimitRise;
     if (now - limit_->backed_up_at > tuning::kLeastShedding) limit_->rate = std::max(limit_->rate, rate());
   }
-  if (limit_->rate < 4 * limit_->capacity && now - limit_->backed_up_at < tuning::kLimitKept) return;
-  limit_.reset();
-  pace_ = {};
+  if (limit_->rate > limit_->capacity / 3) limit_->high_at = now;
+  const bool futile = too_late() && !blocked() &&
+                      (now - limit_->high_at > tuning::kPromisedSpread ||
+                       (now - limit_->set_at > tuning::kLeastShedding && lacks_tallies(now)));
+  if (futile) gave_up_at_ = now;
+  if (futile || limit_->rate >= 4 * limit_->capacity || now - limit_->backed_up_at >= tuning::kLimitKept)
+    lift();
 }
 
 void Upload::review(Time now) {
@@ -166,6 +201,7 @@ void Upload::look_for_queues(Time now, Duration elapsed) {
     for (const PeerId peer : links_.all()) peers_[peer].waited_at = peers_[peer].blocked_until = kLongAgo;
   }
   queueing_ = std::min(links_.queueing(), queueing_of_tallies(now));
+  trip_ = usual_trip(now);
   follow_distance(now);
   const bool beyond_distance = distance_ == Duration{} || delayed_by(tuning::kBackedUp);
   const bool queued = backed_up() && beyond_distance;
@@ -173,13 +209,18 @@ void Upload::look_for_queues(Time now, Duration elapsed) {
                     now - stalled_at_ > tuning::kUsualSpread + tuning::kBackedUp && seems_full(now);
   if (full) shed(now);
   full_since_ = full ? std::min(full_since_, now) : links_.backed_up() ? full_since_ : kNever;
+  // A longer route shows in full within one trip. Only a queue goes on changing.
+  late_since_ = delayed_by(tuning::kBackedUp) ? std::min(late_since_, now) : kNever;
+  if (now - trip_ < late_since_) first_trip_ = trip_;
+  const bool grows = trip_ > first_trip_ + tuning::kLongestQueue;
   // An outage makes the answers late that it catches. Only a queue makes the next ones late too.
   const bool hidden = full && full_since_ <= now - tuning::kSlowLink && delayed_by(tuning::kSlowLink) &&
-                      rate() < tuning::kSlowUpload && !limit_ && seems_full(now, full_since_);
+                      grows && gave_up_at_ < now - tuning::kDistrust && rate() < tuning::kSlowUpload &&
+                      !limit_ && seems_full(now, full_since_);
   if (hidden || (queued && blocked())) {
     const double carried = std::max(rate(), tuning::kLeastCapacity);
     if (!limit_ || carried < limit_->rate) {
-      limit_ = {carried, carried / 2, now};
+      limit_ = {carried, carried / 2, now, now, now, trip_, blocked()};
       steady_since_ = now;
       blocked_lately_ = 0;
       shed(now);

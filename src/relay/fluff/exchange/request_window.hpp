@@ -3,6 +3,8 @@
 // The window doubles with each round of prompt answers and halves with each round of late ones, so a fast
 // link is used and a slow one is not buried. Only an answer makes room in it. So a peer that does not answer
 // is soon asked for nothing more, and no request is given up but with its link.
+//
+// A delay that a narrower window does not shorten soon ceases to count. See relay/links/plateau.hpp.
 #pragma once
 
 #include <algorithm>
@@ -19,6 +21,10 @@ class RequestWindow {
   }
   // Whether late answers have left it next to no room to shrink.
   bool narrow() const { return size_ <= 2 * tuning::kLeastRequestWindow; }
+  // The ids that are owed beyond the most that the narrowest window allows, with its last request.
+  std::size_t load() const {
+    return outstanding_ - std::min(outstanding_, tuning::kLeastRequestWindow * 3 / 2);
+  }
   void requested(std::size_t ids) { outstanding_ += ids; }
 
   // `queued` is by how much the answer took longer than a round trip. It widens the window by `proved` ids at

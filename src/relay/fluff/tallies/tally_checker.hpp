@@ -168,6 +168,7 @@ class TallyChecker {
     Time resync_since = kNever;  // a whole round has been wanted since then
     Time hinted_at = kLongAgo;
     Time asked_at = kLongAgo;
+    std::size_t load = 0;         // the fetcher's, then
     bool found_no_room = false;   // since the last whole round began
     Time level_at = kLongAgo;     // we hold all that it held then
     Time complete_at = kLongAgo;  // and no whole round was wanted before then
