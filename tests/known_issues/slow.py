@@ -44,6 +44,11 @@ def test_a_distant_public_node_whose_upload_shrinks_keeps_its_deadlines():
     script("far_line_turns_thin")
 
 
+@usually_fails
+def test_a_home_node_that_returns_to_a_thin_line_gets_fresh_payments_in_time():
+    script("return_to_a_thin_line")
+
+
 # It is quick, but only 0.13 s late, so any change to the relay may tip it.
 @always_fails
 def test_a_payment_that_two_first_hops_swallow_is_in_time_though_most_public_nodes_fail():
