@@ -12,7 +12,8 @@ With one such public node, a home node beside it was late by the thousand. If it
 - Since [an earlier fix](bug-distance-lifted-a-limit.md), that limit stayed when the delay proved to be distance.
 - Limited nodes fell behind, and a node that is behind asks for no ordinary tallies. It then went by its requests, which waited for its peers' limits. So the limits kept each other in force.
 
-**Fix.** A delay that stays the same while the node asks for half as much is [not of its requests' making](../src/relay/links/plateau.hpp). Windows then ignore it, after about two round trips.
+**Fix.** A delay that stays the same while the node asks for half as much is [not of its requests' making](../src/relay/links/plateau.hpp). If most peers are late, windows then ignore it, after about two round trips.
+At first that held for any one peer, and a hostile one won a wide window by being steadily late (swarm seed 124328).
 After ten steady seconds it becomes the link's round trip. One quick answer undoes both.
 
 A longer route shows in full within one trip, while a queue goes on growing. So only a delay that still grows brings a limit, unless sockets block.
@@ -23,6 +24,7 @@ A limit is also given up after ten seconds near its lowest with no effect, or af
 A real queue that is steady for ten seconds passes for distance until it shrinks, as it always has on a link that opened behind it.
 
 **What is left.** In the first case everything now arrives, but 240 of 250,000 deliveries were late, by up to 3.5 s. Each hop takes over a second there, and nodes stop pushing for the first few seconds.
+On real TCP, a home node whose only peer moves 1.1 s away still falls behind at the normal load. The cause is not traced, but may be the limit on each link's TCP window.
 Routes that grow little by little look just like queues. If they do so all over a network, every node sets a limit, and payments are late for up to half a minute.
 A faster rise of the limit was tried, and so was giving up sooner. Neither saved more than a few seconds.
 
