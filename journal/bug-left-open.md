@@ -13,3 +13,4 @@ These were found by reading, or were admitted earlier and have not been looked a
 | dropped peer | A node dropped an honest peer for spam, in [one run of 10,000](checking-shops-on-fresh-seeds.md). |
 | late | A node that is short of CPU. Two runs on real processes were late once each, and [are not traced](late-checks.md). |
 | late | [An echo of a busy wallet's payments](bug-echo-of-a-busy-wallet.md) is undone slowly if the line is backed up, or few peers tell the truth. A first test of that was in time. |
+| late | A home node's only peer [moves 1.1 s away](bug-longer-routes.md). On real TCP it then falls behind at the normal load. |
