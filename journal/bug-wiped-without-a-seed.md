@@ -28,7 +28,7 @@ A wait of 18 s was tried, which leaves time for both rounds if a peer comes just
 The simulator had hidden discovery's count from every node whose links it checks. It now passes that on.
 
 **What is left.** A seed may go down before anybody has called it, or name only nodes that stay away. No design helps then: the node can't tell this run from one in which the running nodes have other addresses. More seeds make it rare.
-We did not trace each of the five runs. In `--shops` 3300195 the payments that were up to 9 s late are now in time. Another is 5 ms late. It left its sender 18 s after the acknowledgement, which is not traced either.
+We did not trace each of the five runs. In `--shops` 3300195 the payments that were up to 9 s late are now in time. Another was 5 ms late, for a cause that was not traced. Later changes moved it, and the run is now a `SwarmFinding`. Its scenario held on 24 other seeds too.
 
 **Test.** `Deadlines.SeedsThatAreAllDownExcuseAnEmptyDiskAndNothingElse`, `AddressBook.TheFirstCallFromAnAddress…`, `SwarmWithOneSeed` and `SwarmFindingWithOtherDice`.
 `AddressServer.NamesCallers…`, `Gaps.ANewcomerWithNoPeer…` and `SwarmFinding.AWipedNodeTellsItsShop…`. `test_a_wiped_node…` shows what is left.
