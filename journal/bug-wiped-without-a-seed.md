@@ -23,12 +23,17 @@ Now a *newcomer* reports a gap after 29 s without a peer. That is a node which k
 
 Other nodes still wait for their return, from which the promise counts. Letting them report too was tried. A shop then got a gap for every payment of a short outage, though its peers held them all.
 The cost is that a newcomer may report a gap just after a partition has healed, before its next dial.
-A wait of 18 s was tried, which leaves time for both rounds if a peer comes just before. It gave needless gaps in `--shops` 13500110 with one seed. So if a first peer comes after about 19 s and lacks the payment, the gap is still up to 10 s late.
+A wait of 18 s was tried, which leaves time for both rounds if a peer comes just before. It gave needless gaps in `--shops` 13500110 with one seed.
+No wait cures both. Until its next dial, a node that was cut off sees the same as one that nobody has told of a peer. The second owes a gap by 30 s, and the first must give none.
+
+**A gap that was 10 s late.** A first peer that came after 19 s and lacked the payment began the usual two rounds of asking, which take 10 s. Now the time alone counts too, and the second round begins at 29 s at the latest.
+A gap still waits for the answers of all peers, so it can be late by their round trip. The cost is the same doubt after a heal: a holder that the node has yet to dial at 29 s comes after the gap.
 
 The simulator had hidden discovery's count from every node whose links it checks. It now passes that on.
 
 **What is left.** A seed may go down before anybody has called it, or name only nodes that stay away. No design helps then: the node can't tell this run from one in which the running nodes have other addresses. More seeds make it rare.
+`--shops --edges` 13001585 is such a run. Every node is wiped, and the only seed loses power 0.2 s after it returns. The sender has reached it, but has been given no node to dial. Its payments are 12 s late.
 We did not trace each of the five runs. In `--shops` 3300195 the payments that were up to 9 s late are now in time. Another was 5 ms late, for a cause that was not traced. Later changes moved it, and the run is now a `SwarmFinding`. Its scenario held on 24 other seeds too.
 
 **Test.** `Deadlines.SeedsThatAreAllDownExcuseAnEmptyDiskAndNothingElse`, `AddressBook.TheFirstCallFromAnAddress…`, `SwarmWithOneSeed` and `SwarmFindingWithOtherDice`.
-`AddressServer.NamesCallers…`, `Gaps.ANewcomerWithNoPeer…` and `SwarmFinding.AWipedNodeTellsItsShop…`. `test_a_wiped_node…` shows what is left.
+`AddressServer.NamesCallers…`, `Gaps.ANewcomerWithNoPeer…`, `Gaps.ANewcomerWhoseFirstPeer…` and `SwarmFinding.AWipedNodeTellsItsShop…`. `test_a_wiped_node…` and `KnownIssue.ANewcomerReportsNoGap…` show what is left.

@@ -47,6 +47,38 @@ TEST(Gaps, ANewcomerWithNoPeerReportsOneInTimeAndFillsItFromItsFirstPeer) {
   EXPECT_EQ(shop.gaps.size(), 1U);
 }
 
+TEST(Gaps, ANewcomerWhoseFirstPeerComesLateReportsInTimeWhatThatPeerLacksAndNothingElse) {
+  for (const Duration alone : {5'000ms, 20'000ms, 25'000ms, 28'500ms}) {
+    TestNetwork network;
+    TestNode& peer = *holders(network, 1, {payment(1)})[0];
+    TestNode& shop = network.add(home());
+    shop.relay->expect_peers(3);
+    confirm(network, {&shop}, {payment(1), payment(2)});
+    network.run(alone);
+    network.dial(shop, peer);
+    network.run(kReturn - alone);
+    EXPECT_EQ(gaps_of(shop), std::vector{payment(2).id()}) << alone / 1ms;
+    EXPECT_TRUE(shop.has(payment(1))) << alone / 1ms;
+  }
+}
+
+// The holder is in reach from the heal on. Until its next dial, the node can't tell this run from one in
+// which it has yet to be told of any peer, and owes its shop a gap.
+TEST(KnownIssue, ANewcomerReportsNoGapJustAfterAPartitionHasHealed) {
+  constexpr Duration kHeal = kReturn - 2s, kNextDial = 2s;
+  TestNetwork network;
+  TestNode& holder = *holders(network, 1, {payment(1)})[0];
+  TestNode& shop = network.add(home());
+  shop.relay->expect_peers(3);
+  confirm(network, {&shop}, {payment(1)});
+  network.run(kHeal);
+  ASSERT_THAT(shop.gaps, IsEmpty());
+  network.run(kNextDial);
+  network.dial(shop, holder);
+  ASSERT_TRUE(network.run_until([&] { return shop.has(payment(1)); }, kPromised));
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(shop.gaps, IsEmpty()), "gaps");
+}
+
 TEST(Gaps, ANodeThatKnowsManyOthersOrHasMetThemWaitsForItsReturn) {
   for (const std::size_t known : {std::size_t{2}, tuning::kOutboundLinks}) {
     TestNetwork network;

@@ -20,7 +20,8 @@
 //
 // A node that has lost its peers waits for them, since it is promised nothing until its return. But a
 // newcomer may have nodes in its reach that nobody has named to it. What it has sought for
-// `tuning::kLongestAloneBeforeGap` without a peer is a gap.
+// `tuning::kLongestAloneBeforeGap` without a peer is a gap. If peers come sooner, they are asked for the
+// second time by then.
 //
 // A peer that keeps bringing newer payments is also asked, out of turn, for the oldest group that waits for
 // it. So what later blocks confirm can't put a gap off.
