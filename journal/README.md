@@ -328,3 +328,5 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A payment went from `confirmed` back to `expired`, with no fork](bug-confirmed-went-back-to-expired.md)
 - [Just after a start, expired payments still counted against their payers](bug-expired-spends-counted.md)
 - [An own payment was `seen` at a node with no peers](bug-seen-with-no-peer.md)
+- [A peer that liars surround stops a shop's count](bug-fooled-peer-stops-a-count.md)
+- [Senders that use Tor overfill small pools](bug-tor-senders-overfill-small-pools.md)

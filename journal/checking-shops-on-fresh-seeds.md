@@ -57,3 +57,16 @@ On `scenarios/watching.toml`, 38,072 payments make 3,350,336 sales at shops. All
 | at 10,000 ms, from its submission | 12.0 s | 12.5 s | 15.9 s | 15 s |
 
 549 sales, or one in 6,000, took over 15 s. The simulator does not print the second row, so it was read from the judge's records with a temporary patch.
+
+## Nine later seeds
+
+Each is of `swarm --shops`.
+
+| seed | cause |
+| --- | --- |
+| 31100585, and `--edges` 13001149 | [Liars surround one of the shop's honest peers](bug-fooled-peer-stops-a-count.md). |
+| `--edges` 13000765 | [Senders that use Tor overfill small pools](bug-tor-senders-overfill-small-pools.md). |
+| `--edges` 13001585 | [The only seed of a wiped network goes down](bug-wiped-without-a-seed.md). |
+| `--edges` 13000548 | Two of twelve public nodes run. All three circuits that reach them have [hostile exits](bug-tor-keys-kept-too-few-routes.md), which swallow the payment. |
+| 13010578, and `--edges` 13001147 and 13001461 | A wiped node's [chain starts over 10 s late](bug-late-chain.md). The payments arrive as it starts. With a lag of 8 s all three pass. |
+| 13012758 | It has a flooder and slow lines, and passes since [that was mended](bug-flooder-left-a-queue.md). Its scenario failed with each of 24 dice before, and with none after. |

@@ -24,6 +24,15 @@ def test_a_wiped_node_is_in_time_in_a_network_of_four_public_nodes_and_one_seed(
     simulate("only-seed-gone")
 
 
+@pytest.mark.parametrize("flags", ["--seed 31100585", "--edges --seed 13001149"])
+def test_honest_sales_are_counted_though_three_peers_lie_and_liars_surround_a_fourth(flags):
+    swarm(f"--shops {flags}")
+
+
+def test_senders_that_use_tor_acknowledge_no_more_than_small_pools_can_take():
+    swarm("--shops --edges --seed 13000765")
+
+
 def test_a_stem_leaves_in_time_though_many_nodes_were_wiped():
     swarm("--seed 12205577")
 
