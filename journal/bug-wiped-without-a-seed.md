@@ -26,6 +26,9 @@ The cost is that a newcomer may report a gap just after a partition has healed, 
 A wait of 18 s was tried, which leaves time for both rounds if a peer comes just before. It gave needless gaps in `--shops` 13500110 with one seed.
 No wait cures both. Until its next dial, a node that was cut off sees the same as one that nobody has told of a peer. The second owes a gap by 30 s, and the first must give none.
 
+**Gaps before any seed was reached.** At first a node that had reached no seed was a newcomer too. But it counts as away, and owes nothing yet. Its gaps were needless in 12 of 30 runs of 13500110's scenario with one seed, and now in none.
+So the 29 s begin when a dial succeeds. A node that restarts with an empty book is taken to have reached one, so its gap can still be needless.
+
 **A gap that was 10 s late.** A first peer that came after 19 s and lacked the payment began the usual two rounds of asking, which take 10 s. Now the time alone counts too, and the second round begins at 29 s at the latest.
 A gap still waits for the answers of all peers, so it can be late by their round trip. The cost is the same doubt after a heal: a holder that the node has yet to dial at 29 s comes after the gap.
 
@@ -36,4 +39,4 @@ The simulator had hidden discovery's count from every node whose links it checks
 We did not trace each of the five runs. In `--shops` 3300195 the payments that were up to 9 s late are now in time. Another was 5 ms late, for a cause that was not traced. Later changes moved it, and the run is now a `SwarmFinding`. Its scenario held on 24 other seeds too.
 
 **Test.** `Deadlines.SeedsThatAreAllDownExcuseAnEmptyDiskAndNothingElse`, `AddressBook.TheFirstCallFromAnAddress…`, `SwarmWithOneSeed` and `SwarmFindingWithOtherDice`.
-`AddressServer.NamesCallers…`, `Gaps.ANewcomerWithNoPeer…`, `Gaps.ANewcomerWhoseFirstPeer…` and `SwarmFinding.AWipedNodeTellsItsShop…`. `test_a_wiped_node…` and `KnownIssue.ANewcomerReportsNoGap…` show what is left.
+`AddressServer.NamesCallers…`, `Gaps.ANewcomerWithNoPeer…`, `Gaps.ANewcomerWhoseFirstPeer…`, `Gaps.ANodeThatHasReachedNoSeed…` and `SwarmFinding.AWipedNodeTellsItsShop…`. `test_a_wiped_node…` and `KnownIssue.ANewcomerReportsNoGap…` show what is left.

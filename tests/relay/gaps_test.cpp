@@ -79,6 +79,19 @@ TEST(KnownIssue, ANewcomerReportsNoGapJustAfterAPartitionHasHealed) {
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(shop.gaps, IsEmpty()), "gaps");
 }
 
+TEST(Gaps, ANodeThatHasReachedNoSeedWaitsUntilItHas) {
+  TestNetwork network;
+  TestNode& shop = network.add(home());
+  shop.relay->expect_peers(0);
+  confirm(network, {&shop}, {payment(1)});
+  network.run(1min);
+  shop.relay->expect_peers(1);
+  network.run(kReturn - 2s);
+  EXPECT_THAT(shop.gaps, IsEmpty());
+  network.run(2s);
+  EXPECT_EQ(gaps_of(shop), std::vector{payment(1).id()});
+}
+
 TEST(Gaps, ANodeThatKnowsManyOthersOrHasMetThemWaitsForItsReturn) {
   for (const std::size_t known : {std::size_t{2}, tuning::kOutboundLinks}) {
     TestNetwork network;
