@@ -207,6 +207,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [The judge left out senders whose own node went down](bug-judge-left-out-senders.md)
 - [One outbound peer filled a slow line for a minute](bug-flooder-on-a-slow-line.md)
 - [A dropped flooder left seconds of junk in a slow line's queue](bug-flooder-left-a-queue.md)
+- [The limit on TCP's window starved far links](bug-window-starved-far-links.md)
 - [A liar could aim a lone node's dials at one victim](bug-fallbacks-aimed-at-a-victim.md)
 - [A fast clock still took acknowledged payments in five ways](bug-holes-in-the-reserve.md)
 - [The outbox could fill the disk that the pool had left free](bug-outbox-fills-the-disk.md)

@@ -7,13 +7,12 @@
 **Cause.** Each flooder had a whole TCP window under way by then, which is 4 s of that line in the simulator. Those bytes still had to cross it. Every new link to a flooder added as much, and so did a mere visit.
 Meanwhile honest peers seemed silent, and were dropped too. Real TCP is no better. Its window grows with the round trip, and so with the very queue that it fills.
 
-**Fix.** A link may have only as much under way as it has brought in about the last second, and 64 KiB at least. The node sets that with `TCP_WINDOW_CLAMP`.
+**Fix.** A [wasteful](bug-window-starved-far-links.md) link may have only as much under way as it has brought in about the last second, and 64 KiB at least. The node sets that with `TCP_WINDOW_CLAMP`.
 The simulator's line keeps to the same `ReceiveWindow`. It still delivers everything that was sent before a close.
 
 On the kernel's TCP, a flooder queued 1,010 kB ahead of a real node's line of 1 Mbit/s. It now queues 135 kB.
 
-**Cost.** One system call for each 16 KiB that a link brings. A quiet link needs a few round trips to reach a high rate. With a round trip of over a second, a link carries only about 64 KiB in each.
-A catch-up of 100,000 payments over loopback took 1.29 times the bare signature checks, and had taken 1.26 times.
+**Cost.** One system call for each 16 KiB that such a link brings. With a round trip of over a second, it carries only about 64 KiB in each.
 
 **What is left.** Each link may queue 64 KiB, which is half a second of such a line. A sender that ignores TCP's window can still fill any line, but it needs no link for that.
 

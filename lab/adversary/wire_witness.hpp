@@ -49,6 +49,7 @@ class WireWitness final : public Endpoint {
   Time deadline() const override { return inner_.deadline(); }
   std::optional<PeerId> poll_ready() override { return inner_.poll_ready(); }
   std::optional<Drop> poll_drop() override { return inner_.poll_drop(); }
+  bool wasteful(PeerId peer) const override { return inner_.wasteful(peer); }
   std::span<const PeerId> replaceable() const override { return inner_.replaceable(); }
 
  private:

@@ -91,6 +91,8 @@ class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
   // A `Stem` or `Bodies` with more than `most_transactions` comes as several messages, which mean the same.
   tl::expected<std::optional<wire::Message>, CloseReason> take(
       std::size_t most_transactions = wire::kMaxBodies);
+  // Holds the peer to a `ReceiveWindow`, or leaves its window to the kernel, as it is at first.
+  void limit_window(bool limited);
 
   bool has_room() const { return unsent_.empty(); }
   // Whether `send` may be called already, for a message that can't wait until the link is established.
@@ -118,6 +120,7 @@ class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
   void greet(SecureChannel::Role role);
   void read();
   void received(std::size_t size);
+  void clamp_window();
   std::optional<CloseReason> shake();
   void write_frames();
   void write_unsent();
@@ -135,6 +138,7 @@ class PeerSocket : public std::enable_shared_from_this<PeerSocket> {
   Tcp::endpoint local_;
   Traffic traffic_;
   ReceiveWindow window_;
+  bool window_limited_ = false;
   Bytes input_;
   std::size_t input_begin_ = 0;
   std::size_t input_end_ = 0;

@@ -1,13 +1,13 @@
-// How many bytes a peer may have on their way to us.
+// How many bytes a wasteful peer may have on their way to us.
 //
 // Whatever is on its way waits in the queue of our line, ahead of everybody else's. It still has to cross
 // that line after the peer is dropped. The kernel's own window grows with that very queue, so a flooder could
-// leave many seconds behind on a slow line. Here a link may have as much under way as it has brought in about
-// the last second. So all links together queue a second of the line, whatever its speed, and `kLeast` each.
+// leave many seconds behind on a slow line. Here its link may have as much under way as it has brought in
+// about the last second. So all such links together queue a second of the line, whatever its speed, and
+// `kLeast` each.
 //
-// A link that is held back by this doubles its window in a few round trips. With a round trip of over a
-// second, it stays near `kLeast`. A peer that ignores TCP's window is not stopped, but it needs no link.
-// journal/bug-flooder-left-a-queue.md
+// This starves a far or lossy link, so any other peer is left to the kernel. A peer that ignores TCP's window
+// is not stopped, but it needs no link. journal/bug-flooder-left-a-queue.md
 #pragma once
 
 #include <algorithm>

@@ -79,6 +79,7 @@ class Discovery final : public Endpoint {
   std::optional<PeerId> poll_ready() override { return ready_.empty() ? relay_.poll_ready() : ready_.pop(); }
   std::optional<wire::Message> poll_transmit(Now now, PeerId peer) override;
   std::optional<Drop> poll_drop() override;
+  bool wasteful(PeerId peer) const override { return is_relaying(peer) && relay_.wasteful(peer); }
   std::span<const PeerId> replaceable() const override { return relay_.replaceable(); }
 
  private:

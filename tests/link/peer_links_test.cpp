@@ -1,6 +1,7 @@
 #include "link/peer_links.hpp"
 
 #include <gtest/gtest.h>
+#include <netinet/tcp.h>
 
 #include "chain/larkspur_chain.hpp"
 #include "gated_chain.hpp"
@@ -51,9 +52,11 @@ struct Counter : Endpoint {
     return wire::Offer{std::vector(ids_in_each.value_or(1 + number * 37 % 4096), ShortId{number})};
   }
   std::optional<Drop> poll_drop() override { return std::exchange(drop, std::nullopt); }
+  bool wasteful(PeerId) const override { return finds_waste; }
   std::span<const PeerId> replaceable() const override { return stalled; }
 
   NetAddress old_peer;
+  bool finds_waste = false;
   std::uint32_t to_send = 0;
   std::optional<std::size_t> ids_in_each;
   std::chrono::nanoseconds work_per_id{};
@@ -109,6 +112,39 @@ TEST(PeerLinks, DeliverEveryMessageInOrderAndCountTheSameBytesAtBothEnds) {
   EXPECT_EQ(client.endpoint.links.at(PeerId{}).address, (Address{"localhost", server.address.port}.key()));
   EXPECT_GT(client.links.traffic().sent, 1'000'000U);
   EXPECT_EQ(client.links.traffic().sent, server.links.status(PeerId{})->traffic.received);
+}
+
+// Of this process's socket that has dialled the host.
+std::size_t window_clamp_towards(const Host& host) {
+  for (int socket = 0; socket < 1024; ++socket) {
+    Tcp::endpoint remote;
+    auto size = static_cast<socklen_t>(remote.capacity());
+    if (::getpeername(socket, remote.data(), &size) != 0 || remote.port() != host.address.port) continue;
+    int clamp = 0;
+    size = sizeof clamp;
+    if (::getsockopt(socket, IPPROTO_TCP, TCP_WINDOW_CLAMP, &clamp, &size) == 0)
+      return static_cast<std::size_t>(clamp);
+  }
+  return 0;
+}
+
+TEST(PeerLinks, LimitAPeersWindowOnlyWhileItIsWasteful) {
+  Host server;
+  Host client({.connect = {server.address}});
+  ASSERT_TRUE(run_until({&server, &client}, [&] { return server.endpoint.links.size() == 1; }));
+  const auto clamp_after = [&](std::uint32_t messages) {
+    server.endpoint.ids_in_each = 50;
+    server.endpoint.to_send += messages;
+    server.endpoint.ready = {PeerId{}};
+    server.links.wake();
+    EXPECT_TRUE(run_until({&server, &client},
+                          [&] { return client.endpoint.received[PeerId{}] == server.endpoint.to_send; }));
+    return window_clamp_towards(server);
+  };
+  client.endpoint.finds_waste = true;
+  EXPECT_EQ(clamp_after(1), ReceiveWindow::kLeast);
+  client.endpoint.finds_waste = false;
+  EXPECT_GT(clamp_after(100), ReceiveWindow::kLeast);
 }
 
 TEST(PeerLinks, PullNoMoreForAFrozenPeerUntilItReadsAgain) {

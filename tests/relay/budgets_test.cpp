@@ -209,6 +209,19 @@ TEST(Budget, GrowsWithTimeAndWithThePoolAndCanBeSavedUpOnlyALittle) {
   }
 }
 
+TEST(Budget, APeerIsWastefulOnlyForAWhileAfterItSendsMoreThanAnHonestOneMight) {
+  Accounts node(home());
+  node.budgets.pool_grew(1 << 20);
+  node.wait(0s);
+  node.budgets.excuse(kPeer, 100'000);
+  node.budgets.charge_waste(kPeer, 100'000 + (1 << 20) / tuning::kBytesPerAllowedByte);
+  EXPECT_FALSE(node.budgets.wasteful(kPeer));
+  node.budgets.charge_waste(kPeer, 2 * tuning::kLeastWaste);
+  EXPECT_TRUE(node.budgets.wasteful(kPeer));
+  for (int review = 0; review < 100; ++review) node.wait(100ms);
+  EXPECT_FALSE(node.budgets.wasteful(kPeer));
+}
+
 TEST(Budget, OfAHomeNodesLinkIsUnderTwoGigabytesADayAtTheUsualLoad) {
   Accounts node(home());
   for (const Flow flow : {Flow::kTaken, Flow::kGiven}) node.drain(kPeer, flow);

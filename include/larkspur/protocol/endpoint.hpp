@@ -69,6 +69,9 @@ class Endpoint {
   virtual std::optional<wire::Message> poll_transmit(Now now, PeerId peer) = 0;
   virtual std::optional<Drop> poll_drop() = 0;
 
+  // Whether much of what the peer has lately sent was of no use. The shell then limits its TCP window.
+  virtual bool wasteful(PeerId /*peer*/) const { return false; }
+
   // Outbound links that seem to be dead, or can bring nothing. The shell dials as if their slots were free.
   // It closes one only to make room for a link that has come up, since the fault may be that of our own line.
   virtual std::span<const PeerId> replaceable() const { return {}; }

@@ -227,12 +227,14 @@ std::optional<Packet> Line::read_queued(Duration now) {
   return expects(*packet) ? std::move(packet) : std::nullopt;
 }
 
-void Line::crossed(Duration now, Packet& frame) {
+void Line::crossed(Duration now, Packet& frame, bool wasteful) {
   if (std::exchange(frame.crossed, true)) return;
   Flight& flight = flights_[static_cast<std::size_t>(frame.to_socket)];
   flight.may_come -= frame.size;
+  flight.unlimited = std::min<std::size_t>(flight.unlimited + frame.size, kReceiveBuffer);
   if (!flight.window.received(Time(now), frame.size)) return;
-  const auto more = static_cast<std::int64_t>(flight.window.size()) - flight.may_come;
+  const auto more =
+      static_cast<std::int64_t>(wasteful ? flight.window.size() : flight.unlimited) - flight.may_come;
   if (more <= 0) return;
   flight.may_come += more;
   post(now, frame.to_socket, {.size = static_cast<std::uint32_t>(more), .kind = Packet::Kind::kWindow});

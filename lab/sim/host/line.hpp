@@ -4,7 +4,8 @@
 // little of what it holds is unsent, and while the far end has room, so busy sockets take turns and a frozen
 // peer blocks only its own. Frames that arrive faster than the download or the processor can take them wait
 // in their sockets, which are read in rotation. Across a partition packets are held, as TCP would
-// retransmit them, until after the heal. Each sender keeps to the far end's `ReceiveWindow`.
+// retransmit them, until after the heal. Each sender keeps to the far end's TCP window. That grows by
+// what it brings, as in slow start, unless it is held to a `ReceiveWindow`.
 #pragma once
 
 #include <random>
@@ -94,7 +95,7 @@ class Line {
   Duration next_read() const { return next_read_; }
   std::optional<Packet> read_queued(Duration now);
   // The frame has come down the line, though nobody may be reading. Only the first call counts.
-  void crossed(Duration now, Packet& frame);
+  void crossed(Duration now, Packet& frame, bool wasteful = false);
   // The frame has been handed to the endpoint.
   void consumed(Duration now, const Packet& frame);
 
@@ -104,6 +105,7 @@ class Line {
   struct Flight {
     std::int64_t may_send = ReceiveWindow::kLeast;
     std::int64_t may_come = ReceiveWindow::kLeast;
+    std::size_t unlimited = ReceiveWindow::kLeast;
     ReceiveWindow window;
   };
 

@@ -85,6 +85,8 @@ class Budgets {
   void refund(PeerId peer, std::size_t bytes);
   // For what is free by a rule that has a limit of its own.
   void waive(PeerId peer, std::size_t bytes);
+  // Whether it has lately wasted clearly more than an honest peer might.
+  bool wasteful(PeerId peer) const;
   bool spent(PeerId peer, Flow flow) const;
   // Whether we could take this much from the peer without spending its credit.
   bool affords(PeerId peer, std::size_t bytes) const;
@@ -116,6 +118,7 @@ class Budgets {
   };
 
   std::int64_t most_upload_saved_up() const;
+  std::int64_t honest_waste(const Account& account) const;
   void lend(PeerId peer, Duration elapsed);
   // Lanes rest while what we give is spent. Call before anything that raises that credit.
   void wake_if_spent(PeerId peer);
