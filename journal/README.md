@@ -266,6 +266,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [Peers' clocks kept an honest sale's count at 0](bug-peers-clocks-stop-a-count.md)
 - [Payments were late at a node whose chain's software started late](bug-late-chain.md)
 - [A node stayed with peers that all lacked a ledger](bug-peers-without-a-ledger.md)
+- [Older nodes shunned a node that had no ledger](bug-longer-status.md)
 - [An old ledger held honest payers to a cap that they had not reached](bug-cap-of-an-old-ledger.md)
 - [The judge missed entries that a wipe took from a pool](bug-judge-missed-unsynced-entries.md)
 - [The archive slowed a start, and let repeats take too much](bug-faults-of-the-archive.md)

@@ -54,6 +54,7 @@ std::vector<Example> examples() {
        joined("0d 01 0002 00000000000000000000000000000000 e81c")},
       {Addresses{Addresses::Kind::kNews, {NetAddress::v4({192, 0, 2, 1}, 7400)}},
        joined("0e 02 01 00000000000000000000ffffc0000201 e81c")},
+      {LedgerStatus{true}, joined("12 01")},
       {GetDoubts{}, "10"},
       {Doubts{2, true, {{{9}, 5, 3}}},
        joined("11 02 01 01 09000000000000000000000000000000 0500000000000000 03")},
@@ -107,13 +108,8 @@ TEST(Codec, AMessageCutShortOrPaddedIsRefused) {
   }
 }
 
-TEST(Codec, AStatusHasAThirdByteOnlyWhileTheNodeLacksALedger) {
-  const Status status{false, 9, true};
-  EXPECT_EQ(encoded(status), (Bytes{2, 0, 9, 1}));
-  EXPECT_EQ(std::get<Status>(decode(larkspur_chain(), encoded(status)).value()), status);
-  for (const Bytes& wrong : {Bytes{2, 0, 9, 0}, Bytes{2, 0, 9, 2}, Bytes{2, 0, 9, 1, 1}})
-    EXPECT_FALSE(decode(larkspur_chain(), wrong).has_value());
-}
+// Older nodes would take one for misbehaviour.
+TEST(Codec, AStatusHasNoThirdByte) { EXPECT_FALSE(decode(larkspur_chain(), Bytes{2, 0, 9, 1}).has_value()); }
 
 TEST(Codec, ListsAreTakenUpToTheirLimitAndNoFurther) {
   const auto expect_limit = [](std::size_t most, const auto& with) {
