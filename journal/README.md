@@ -267,6 +267,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [Payments were late at a node whose chain's software started late](bug-late-chain.md)
 - [A node stayed with peers that all lacked a ledger](bug-peers-without-a-ledger.md)
 - [Older nodes shunned a node that had no ledger](bug-longer-status.md)
+- [Peers with a ledger were thrown out for the ones that they had replaced](bug-replaced-peer-came-back.md)
 - [An old ledger held honest payers to a cap that they had not reached](bug-cap-of-an-old-ledger.md)
 - [The judge missed entries that a wipe took from a pool](bug-judge-missed-unsynced-entries.md)
 - [The archive slowed a start, and let repeats take too much](bug-faults-of-the-archive.md)

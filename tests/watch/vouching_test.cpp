@@ -837,6 +837,18 @@ TEST(LateChain, ANodeLooksForOtherPeersOnlyWhileItHasALedgerAndNearlyAllOfThemLa
   EXPECT_TRUE(network.nobody_was_dropped());
 }
 
+TEST(LateChain, APeerThatLacksALedgerIsNotAskedToPushWhileAnotherHasOne) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  std::vector<TestLink*> links;
+  while (links.size() < 8) links.push_back(&network.dial(node, network.add(chained())));
+  network.run(1s);
+  for (TestNode* each : {&node, links[7]->far}) network.settle(*each, funding(kHonest, kRich));
+  network.run(1s);
+  for (const PeerStatus& peer : network.status(node).peers)
+    EXPECT_EQ(peer.slices_pushed, peer.id == links[7]->near_id ? wire::kSliceCount : 0);
+}
+
 TEST(LateChain, ANodeWithNoLedgerTakesNothingUntilItsFirstBlockAndThenNeedsNoSecondFetch) {
   TestNetwork network;
   TestNode& peer = network.add(chained());
