@@ -25,7 +25,7 @@ The journal and the documents once admitted each of these. This page says what b
 | A node that started during a cut watched on one peer of seven. | [Fixed for named peers](bug-watching-on-one-peer.md). That page has the case of discovery. | `Outage.ANodeThatStartsWithOneOfSevenNamedPeers…` |
 | A flood to one shop cost the others their events. | [Fixed](bug-flood-took-others-events.md) | `ShopEvents.AFloodToOneShopCostsAnotherNoneOfItsEvents` |
 | A node follows 1,024 keys, and can't drop just one. | No wrong answer. The next key gets `409 too-many-payees`, so no shop believes that it is followed. | `ShopEvents.AKeyBeyondTheLimitIsRefusedAndTheOthersAreStillFollowed` |
-| A reader of the pool missed entries that a wrong clock had set aside. | [The reader is now told](bug-reader-stepped-over-entries.md). A shop's stream is not affected, since it scans the pool again. | `PoolPage.SaysWhereToReadAgain…`, and `ShopEvents.APaymentIsOpenAgainWhenAWrongClockIsPutRight` |
+| A reader of the pool missed entries that a wrong clock had set aside. | Still open, though [the reader is now told](bug-reader-stepped-over-entries.md). A shop's stream is not affected, since it scans the pool again. | `AReaderIsShownWhat…`, and `ShopEvents.APaymentIsOpenAgainWhenAWrongClockIsPutRight` |
 | An honest payment shared a tag with an expired one. | [Fixed](bug-shared-spend-tags.md) | `LastExpired.TakesNoSpendForAnother` |
 | The ledger forgets confirmed ids that the pool lacks, beyond two million. | Fixed for [own payments](bug-forgotten-own-confirmation.md) and [those that are sought](bug-gaps-beyond-two-million.md). Any other was never delivered, and its account stops it. | `Strays.BeyondTheirLimitAreForgottenButForTheNodesOwn` |
 | A new key was answered before it was on disk. | [Fixed](bug-key-answered-before-sync.md) | `test_no_request_for_a_new_key_succeeds_before_the_key_is_on_disk` |

@@ -1,6 +1,6 @@
 # Faults of the store that are left open
 
-**Found by.** The developers admitted four before this round: the accounts, the dropped range, the closed pool, and a reader's miss that [is now announced](bug-reader-stepped-over-entries.md). Who found the others is not recorded.
+**Found by.** The developers admitted four before this round: the accounts, the dropped range, the reader and the closed pool. Who found the others is not recorded.
 
 Each has a test in tests/store/known_issues_test.cpp that is expected to fail. For the first two, a cure was weighed on paper, and not built. For the rest, the entry says why none exists.
 
@@ -16,6 +16,11 @@ No design cures it within a bound on the disk. Say that a cheat signs 2n spends,
 Once n is more than the bits that the node keeps, two choices leave it in the same state. Some spend is in one and not in the other. Taking that spend shows an id twice in the one run, and refusing it is wrong in the other.
 A pool could instead drop nothing beyond the limit. It would then be full, and refuse honest payers too. As it is, it refuses only spends of a payer whose own spends it has dropped, and with nonces between theirs.
 The refusal itself was a wrong answer, and [that is mended](bug-dropped-range-was-a-conflict.md).
+
+**A reader of the pool that passed entries while a wrong clock had set them aside is never shown them.** A shop's event stream is not affected, since it scans the pool again.
+No design cures it within [the interface](../docs/interfaces.md). Say that entry 1 seems expired, and entry 2 does not. If the clock is right, a reader must be shown 2 within about 100 ms, and not 1. The node can't tell, so it does that.
+Then the clock goes back, and a request comes with `after=2`. It may be from that reader, or from one that read both entries before the clock went wrong. Showing entry 1 is a second delivery to the one. Leaving it out is a miss for the other.
+[The reader is told](bug-reader-stepped-over-entries.md), which helps only one that heeds it.
 
 **A fast clock closes the pool for up to 70 minutes, if the node could not keep what it expired.** That takes a short disk, or a flood of more than `--pool-mb`, or a clock that was ahead for longer than its probation.
 [The usual case is cured](bug-fast-clock-closed-the-pool.md), and no acknowledged payment is lost. For the rest, take two runs that the node can't tell apart: in one its clock is right, and in the other it will be put back.

@@ -7,8 +7,10 @@
 **Cause.** The node can't show them to that reader later. A request with `after=2` may also come from one that read entry 1 before the clock went wrong, and would get it twice.
 Nor can it show them at once, since the clock may be right.
 
-**Fix.** The node does know that it is stepping over such an entry, and now says so. The page, or the stream's next entry, has `read_again_after`. That needs no memory of the reader, so it holds through restarts.
+**Mitigation.** The node does know that it is stepping over such an entry, and now says so. The page, or the stream's next entry, has `read_again_after`. That needs no memory of the reader, so it holds through restarts.
 
-A reader that ignores the member still misses them. After an ordinary restart it also appears for entries that have truly expired.
+**This is no fix, and the bug is still open.** A reader that only resumes from `Last-Event-ID`, as the interface says, still misses them. The known issue was once removed for this hint, and a tester of the store had it restored.
 
-**Test.** `PoolPage.SaysWhereToReadAgain…`, and `test_a_reader_is_told_where_it_stepped_over…` on a real node.
+After an ordinary restart the member also appears for entries that have truly expired.
+
+**Test.** `KnownIssue.AReaderIsShownWhat…` is expected to fail. The hint has `PoolPage.SaysWhereToReadAgain…`, and `test_a_reader_is_told_where_it_stepped_over…` on a real node.

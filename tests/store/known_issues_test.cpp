@@ -30,6 +30,19 @@ TEST(KnownIssue, AfterAVastFloodAPoolRefusesOnlyWhatItDropped) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(after_restart.may_have(make({0}).header())), "may_have");
 }
 
+TEST(KnownIssue, AReaderIsShownWhatAWrongClockHadSetAsideWhenItPassed) {
+  FragileFolder folder;
+  RunningPool node(folder);
+  node.pool.append(make({.serial = 0, .expiry = 100}), false);
+  node.pool.append(make({.serial = 1, .expiry = 130}), false);
+  ASSERT_TRUE(node.settle());
+  node.pool.set_aside(120);
+  const Page first = node.pool.page({});
+  ASSERT_TRUE(node.pool.bring_back(90));
+  const std::size_t shown = first.entries.size() + node.pool.page({first.resume_after}).entries.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown, 2), "shown");
+}
+
 TEST(KnownIssue, AFloodUnderAFastClockDoesNotCloseThePool) {
   FragileFolder folder;
   RunningPool(folder).pool.append(make({.serial = 0, .expiry = 100}), false);
