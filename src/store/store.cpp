@@ -259,6 +259,8 @@ void Store::update_events(const std::function<bool(const TxId&)>& covered) {
   if (!parts_->ledger.busy()) parts_->events.update(parts_->pool, covered);
 }
 
+std::uint64_t Store::times_brought_back() const { return parts_->pool.times_brought_back(); }
+
 Page Store::page(const PageQuery& query) const {
   Page page = parts_->pool.page(query);
   for (PageEntry& entry : page.entries) {

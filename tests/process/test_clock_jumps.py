@@ -99,6 +99,24 @@ def test_a_reader_is_told_where_it_stepped_over_entries_that_a_wrong_clock_hid(n
     wait_for(lambda: node.get("/v1/pool?after=1") == {"entries": before[1:], "next_after": 3}, "the entry's return")
 
 
+def test_a_stream_that_has_shown_nothing_since_it_stepped_over_an_entry_shows_it_on_its_return(network, wallet, clock):
+    node = network.public(env=clock.env)
+    for minutes in 55, 10:
+        plant(node, [wallet.pay(minutes=minutes)])
+    hidden = node.pool()[1]
+    node.stop()
+    clock.set(clock.true_minute + 30)
+    request = Request(f"http://{node.start().api}/v1/pool?after=1", headers={"Accept": "text/event-stream"})
+    with urlopen(request, timeout=30) as stream:
+        assert stream.readline() == b": waiting\n"
+        clock.set(clock.true_minute)
+        wait_for(lambda: hidden in node.pool(), "the entry's return")
+        plant(node, [wallet.pay()])
+        shown = (json.loads(line[6:]) for line in stream if line.startswith(b"data: "))
+        assert next(shown) == hidden
+        assert next(shown) == node.pool()[2]
+
+
 @pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize("minutes", [30, 10 * 365 * 24 * 60])
 def test_a_clock_that_starts_ahead_and_is_soon_put_right_costs_nothing(network, wallet, clock, minutes, restarts):

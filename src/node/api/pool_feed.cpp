@@ -54,6 +54,7 @@ class PoolFeed::Reader final : public FeedReader {
 
  private:
   Next step(std::size_t most, std::string& out) override {
+    if (live()) step_back_for_returns();
     const Page page = feed_.store_.page({query_.after, most, {query_.feed.payee, query_.settled}});
     query_.after = page.resume_after;
     if (!read_again_after_) read_again_after_ = page.read_again_after;
@@ -63,6 +64,15 @@ class PoolFeed::Reader final : public FeedReader {
       return Next::kDone;
     feed_.store_.hurry_pool();
     return Next::kLater;
+  }
+
+  // A stream that has yet to tell of what it stepped over has shown no later entry. So it can still show
+  // those that return, in order and once.
+  void step_back_for_returns() {
+    const std::uint64_t times = feed_.store_.times_brought_back();
+    if (std::exchange(times_brought_back_, times) == times || !read_again_after_) return;
+    query_.after = *read_again_after_;
+    read_again_after_.reset();
   }
 
   std::string next_after() const override { return std::to_string(query_.after); }
@@ -89,6 +99,7 @@ class PoolFeed::Reader final : public FeedReader {
   PoolFeed& feed_;
   PoolQuery query_;                                // its `after` moves on
   std::optional<std::uint64_t> read_again_after_;  // until the reader has been told
+  std::uint64_t times_brought_back_ = 0;           // at the last step
   Position end_when_asked_ = feed_.store_.pool().end();
 };
 

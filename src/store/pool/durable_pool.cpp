@@ -232,6 +232,12 @@ void DurablePool::hide_expired(Minute minute) {
   index_.set_aside(minute);
 }
 
+bool DurablePool::bring_back(Minute minute) {
+  if (!index_.bring_back(minute)) return false;
+  ++times_brought_back_;
+  return true;
+}
+
 void DurablePool::set_aside(Minute minute) {
   if (expiry_minute_ != 0 && minute > expiry_minute_ + 1) {
     bytes_before_doubt_ = log_.expired_bytes(~Minute{0});

@@ -87,7 +87,7 @@ class DurablePool final : public Pool {
   bool short_of_disk() const override { return log_.short_of_disk(); }
   void expire(Minute minute) override;
   void set_aside(Minute minute) override;
-  bool bring_back(Minute minute) override { return index_.bring_back(minute); }
+  bool bring_back(Minute minute) override;
   Minute expired_through() const override { return std::max(log_.expired_through(), index_.aside_through()); }
   Minute last_expired(const Sender& sender, std::uint64_t conflict_key) const override {
     return index_.last_expired(sender, conflict_key);
@@ -168,6 +168,8 @@ class DurablePool final : public Pool {
   void keep_confirmations(std::span<const Fingerprint> ids) { expired_.confirm(ids); }
   // The minute of the last `expire` or `set_aside`, and the later of that and the wall clock's.
   Minute expiry_minute() const { return expiry_minute_; }
+  // How often `bring_back` has found something, since the start.
+  std::uint64_t times_brought_back() const { return times_brought_back_; }
   Minute minute() const;
   // Nothing that expires by this minute can come back.
   Minute gone_through() const { return log_.expired_through(); }
@@ -212,6 +214,7 @@ class DurablePool final : public Pool {
   std::function<void(const FateRecord&)> settled_;
   std::function<void(const TxId&, std::uint64_t)> reminded_;
   Minute expiry_minute_ = 0;
+  std::uint64_t times_brought_back_ = 0;
   Minute final_minute_ = 0;
   Minute latest_recovered_ = 0;  // expiry
   ExpiredIds expired_;
