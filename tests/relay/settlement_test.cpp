@@ -30,6 +30,18 @@ TEST(Settlement, ARepeatOfAConfirmedPaymentIsNotChargedAgain) {
   EXPECT_EQ(answer(network, node, spend(1, 2)), "unfunded");
 }
 
+TEST(Settlement, AStemIsChargedAgainAsSoonAsTheBlockThatSettledItIsDropped) {
+  for (const RawTx& confirmed : {spend(1, 0), spend(1, 0, 1)}) {
+    TestNetwork network;
+    TestNode& node = network.add(chained());
+    network.settle(node, funding(1, 1000));
+    EXPECT_EQ(answer(network, node, spend(1, 0)), "after-sync");
+    network.settle(node, confirming({confirmed}, funding(1, 0, 1)));
+    network.drop_blocks(node, 1);
+    EXPECT_EQ(answer(network, node, spend(1, 1)), "unfunded");
+  }
+}
+
 TEST(Settlement, APayerAtItsCapWaitsForABlockAndOthersDoNot) {
   TestNetwork network;
   Settings settings = chained();
