@@ -335,3 +335,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [Senders that use Tor overfill small pools](bug-tor-senders-overfill-small-pools.md)
 - [A quiet stream was never told of a sale that the clock had hidden](bug-quiet-stream-never-told.md)
 - [An unfunded payment was acknowledged just after a fork](bug-reopened-stem-not-charged.md)
+- [A huge height made a node loop for ever](bug-huge-height.md)

@@ -14,8 +14,11 @@ struct AccountUpdate {
 
 using BlockHash = std::array<std::uint8_t, 32>;
 
+// A node refuses a higher block. Its store uses the top two bits of a height as marks.
+inline constexpr std::uint64_t kMaxHeight = (std::uint64_t{1} << 62) - 1;
+
 struct Block {
-  std::uint64_t height = 0;  // from 1
+  std::uint64_t height = 0;  // from 1 to `kMaxHeight`
   std::vector<TxId> confirmed;
   std::vector<AccountUpdate> accounts;
   bool history = false;  // the snapshot that a brand-new node starts from, whose payments are not fetched

@@ -43,6 +43,12 @@ TEST(BlockJson, AMissingListIsEmptyAndAnUnknownMemberIsIgnored) {
   EXPECT_FALSE(posted.snapshot);
 }
 
+TEST(BlockJson, AHeightHasAtMost62Bits) {
+  EXPECT_EQ(problem(R"({"height":4611686018427387903})"), "it parsed");
+  for (const char* height : {"4611686018427387904", "9223372036854775808", "18446744073709551615"})
+    EXPECT_THAT(problem(fmt::format(R"({{"height":{}}})", height)), HasSubstr("`height`")) << height;
+}
+
 TEST(BlockJson, AHashAndAParentAreEachOptional) {
   const Block block =
       parse_block(larkspur_node(), fmt::format(R"({{"height":1,"hash":"{}","parent":null}})", kKey))

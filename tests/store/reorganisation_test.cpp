@@ -213,6 +213,13 @@ class Branches : public testing::Test {
   std::optional<RunningPool> node{folder};
 };
 
+TEST_F(Branches, AHeightOfOver62BitsIsRefused) {
+  const std::uint64_t too_high = std::uint64_t{1} << 62;
+  EXPECT_EQ(node->ledger.place({too_high - 1}, /*snapshot=*/true).kind, Kind::kNew);
+  for (const std::uint64_t height : {too_high, 2 * too_high, UINT64_MAX})
+    EXPECT_EQ(node->ledger.place({height}, /*snapshot=*/true).kind, Kind::kWrongHeight);
+}
+
 TEST_F(Branches, ABlockIsNewARepeatOrRefusedByItsHashAndParent) {
   grow(3);
   for (int life = 0; life < 2; ++life, restart()) {

@@ -58,7 +58,8 @@ tl::expected<PostedBlock, BadField> parse_block(const NodeProgram& program, std:
 
   PostedBlock posted;
   posted.block.height = whole_number(members.if_contains("height")).value_or(0);
-  if (posted.block.height == 0) return wrong_field("height", "must be a whole number above 0");
+  if (posted.block.height == 0 || posted.block.height > kMaxHeight)
+    return wrong_field("height", "must be a whole number above 0 and below 2^62");
   for (const auto& [name, flag] :
        {std::pair("snapshot", &posted.snapshot), {"catching_up", &posted.catching_up}}) {
     const json::value* value = members.if_contains(name);

@@ -42,6 +42,7 @@ class ReportedPayments {
 
   // Marks the height of a replacement whose block may have been dropped. The rest is the height of the fork.
   static constexpr std::uint64_t kForked = std::uint64_t{1} << 62;
+  static_assert(kMaxHeight < kForked);
 
   enum class Stage : std::uint16_t { kOpen, kCovered, kConfirmed, kReplaced, kExpired };
 

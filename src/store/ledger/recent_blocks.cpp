@@ -69,6 +69,7 @@ bool RecentBlocks::starts_over(const Block& block, bool snapshot) const {
 }
 
 Placement RecentBlocks::place(const Block& block, bool snapshot, std::uint64_t height) const {
+  if (block.height > kMaxHeight) return {Kind::kWrongHeight};
   const BlockHeader* rival = at(block.height);
   if (rival != nullptr && is_same(block, snapshot, *rival)) return {Kind::kRepeat};
 

@@ -35,7 +35,7 @@ struct Placement {
     kRepeat,         // or it has no parent, and is too old to compare
     kGap,            // blocks before it are missing
     kUnknownParent,  // on another branch, or too deep
-    kWrongHeight,    // for its parent
+    kWrongHeight,    // for its parent, or above `kMaxHeight`
     kDiffers,        // from the block at its height, and it does not say where the chain branched
   };
 
