@@ -99,7 +99,7 @@ class Node {
              std::move(chain_token)},
         server_(io, api_connection_limit(config), std::bind_front(&Api::handle, &api_),
                 std::bind_front(&Api::allow_body, &api_)),
-        clock_log_(io, relay_),
+        clock_log_(io, relay_, store.pool()),
         stop_alarm_(io, [this] { stop(); }) {
     if (config.discovers()) book_file_.emplace(io, config.data, discovery_);
     remove_address_files();

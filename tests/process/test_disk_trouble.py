@@ -229,7 +229,7 @@ def test_a_pool_without_either_manifest_stays_closed_until_it_is_removed_but_own
         (home.data / name).unlink()
     hub.start(), home.start()
     hub.wait_holds(payments)
-    wait_logged(home, "remove its pool-* files")
+    wait_logged(home, "closed for good. Stop the node and remove its pool-* files")
     assert home.status()["closed_minutes"] > 1_000_000 and not home.status()["ready"]
     assert home.submit(wallet.pay()).body["code"] == "pool-full"
     home.stop()

@@ -8,12 +8,13 @@ namespace larkspur {
 
 class ClockLog {
  public:
-  ClockLog(boost::asio::io_context& io, const Relay& relay);
+  ClockLog(boost::asio::io_context& io, const Relay& relay, const Pool& pool);
 
  private:
   void look();
 
   const Relay& relay_;
+  const Pool& pool_;
   Alarm alarm_;
   bool closed_ = false;
 };
