@@ -336,3 +336,5 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A quiet stream was never told of a sale that the clock had hidden](bug-quiet-stream-never-told.md)
 - [An unfunded payment was acknowledged just after a fork](bug-reopened-stem-not-charged.md)
 - [A huge height made a node loop for ever](bug-huge-height.md)
+- [The second half of a snapshot replaced a paid sale](bug-replaced-by-a-split-snapshot.md)
+- [A fork after a reset of the ledger hid a sale with no gap](bug-fork-after-a-reset.md)

@@ -876,6 +876,29 @@ TEST(ShopEvents, AReplacementInADroppedBlockIsTakenBackThoughASnapshotSpendsTheN
   }
 }
 
+// The new branch may have spent the nonce on the sale itself, too long ago to list it.
+TEST_F(OneSale, ItIsNotReplacedByAnAccountThatFollowsItsSnapshotInTheNextBlock) {
+  confirm_in(2);
+  run_to(72);
+  news();
+  life->take({500}, 1);
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kExpired));
+  life->take({.height = 501, .accounts = {{sale.sender(), {0, 1}}}});
+  EXPECT_THAT(news(), IsEmpty());
+}
+
+TEST_F(OneSale, ItIsNotReplacedAgainByTheRestOfASnapshotThoughARestartComesBetween) {
+  run_to(72);
+  news();
+  life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}});
+  ASSERT_THAT(news(), ElementsAre(kReplaced));
+  life->take({500}, 1);
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kExpired));
+  restart(72);
+  life->take({.height = 501, .accounts = {{sale.sender(), {0, 1}}}});
+  EXPECT_THAT(news(), IsEmpty());
+}
+
 TEST_F(OneSale, ItStaysReplacedIfAPlainBlockOfTheNewBranchSpendsItsNonceWhateverSnapshotFollows) {
   run_to(72);
   news();
@@ -917,6 +940,19 @@ TEST_F(OneSale, ASnapshotFromAnOldBlockIsAGapThoughTheAbsenceWasShortAndHasBeenM
   for (Minute minute = 50; minute <= 105; minute += 5) hear_block_at(minute);
   life->take({500}, life->ledger.height() - 1);
   EXPECT_THAT(news(), IsEmpty());
+  life->take({501}, 2);
+  EXPECT_THAT(news(), ElementsAre(kGap));
+}
+
+TEST_F(OneSale, ASnapshotFromABlockThatRefilledAResetLedgerIsAGap) {
+  reset_ledger(60);
+  EXPECT_THAT(news(), Contains(kGap));
+  for (const std::uint64_t height : {1, 2}) life->take({height});
+  news();
+  restart(60);
+  for (Minute minute = 60; minute <= 75; minute += 5) hear_block_at(minute);
+  life->take({500}, 3);
+  EXPECT_THAT(news(), IsEmpty()) << "block 3 was the chain's newest when it came";
   life->take({501}, 2);
   EXPECT_THAT(news(), ElementsAre(kGap));
 }

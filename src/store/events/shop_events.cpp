@@ -7,6 +7,8 @@ using Payment = ReportedPayments::Payment;
 using Stage = ReportedPayments::Stage;
 
 constexpr std::int64_t kMinuteMs = 60'000;
+// An `old_below` that reaches to the first block that the chain calls its newest.
+constexpr std::uint64_t kUntilCurrent = UINT64_MAX;
 
 // Only the ledger's record shows that it is replaced.
 bool is_replaced_by_record(const Payment& payment) {
@@ -266,6 +268,10 @@ std::uint64_t ShopEvents::believe_current(std::uint64_t blind_after) {
 void ShopEvents::note_old_blocks(EventLog::Notes& notes, std::uint64_t was_blind_after) {
   const std::uint64_t now = last_minute_for_snapshot();
   const std::uint64_t height = ledger_->height();
+  if (notes.old_below == kUntilCurrent) {
+    notes.old_below = height;
+    notes.old_until = static_cast<Minute>(now);
+  }
   const std::uint64_t old_below = notes.blind_after + kUsualDelayMinutes < now ? height + 1 : height;
   const bool any_old = old_below > std::exchange(current_height_, height) + 1 || old_below > height;
   if (!any_old || was_blind_after == 0 || was_blind_after + kUsualDelayMinutes >= now) return;
@@ -293,7 +299,9 @@ void ShopEvents::report_reset() {
   add({.type = EventType::kGap});
   log_.set_notes({.blind_after = last_minute_for_snapshot(),
                   .forgetful_until = log_.notes().forgetful_until,
-                  .logged_before = log_.notes().logged_before});
+                  .logged_before = log_.notes().logged_before,
+                  .old_below = kUntilCurrent,
+                  .old_blind_after = long_ago()});
   log_.flush();  // once the ledger has a block again, nothing else shows that it was reset
 }
 
@@ -438,6 +446,13 @@ bool ShopEvents::has_expired(const Payment& payment) const {
   return payment.expiry <= clock_ || (payment.expiry <= expired_through_ && is_spent(payment));
 }
 
+// For a payment whose account shows it unspent. A snapshot's accounts may follow in later blocks, and it need
+// not list a payment that had expired when it came.
+std::uint64_t ShopEvents::surely_unspent_at(const Payment& payment) const {
+  const std::uint64_t skip = log_.notes().skip;
+  return skip != 0 && payment.expiry <= ledger_->last_skip_at() ? skip - 1 : ledger_->height();
+}
+
 // The pool no longer has it, so the ledger alone can say more than the queue does.
 void ShopEvents::judge_absent(const Payment& reported, PaymentState& present) const {
   if (is_beyond_recall(reported, *ledger_)) present.fate = std::nullopt;
@@ -516,7 +531,7 @@ void ShopEvents::compare(const DurablePool& pool, const IsCovered& covered, Fing
     if (event->type == EventType::kReplaced)
       event->height = is_spent(*reported) ? ledger_->height() : by_record;
     if (event->type == EventType::kExpired)
-      event->height = is_spent(*reported) ? unspent_at : ledger_->height();
+      event->height = is_spent(*reported) ? unspent_at : surely_unspent_at(*reported);
     if (event->type == EventType::kExpired || event->type == EventType::kReplaced)
       mark_tip_from(event->height);
     add(*event);

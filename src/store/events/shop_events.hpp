@@ -117,6 +117,7 @@ class ShopEvents final : public PoolListener {
   void report_gaps(const DurablePool& pool);
   bool is_spent(const ReportedPayments::Payment& payment) const;
   bool has_expired(const ReportedPayments::Payment& payment) const;
+  std::uint64_t surely_unspent_at(const ReportedPayments::Payment& payment) const;
   void judge_absent(const ReportedPayments::Payment& reported, PaymentState& present) const;
   void compare(const DurablePool& pool, const IsCovered& covered, Fingerprint id, PaymentState present);
 

@@ -132,6 +132,7 @@ class DurableLedger final : public Ledger {
   std::uint64_t mark_at(std::uint64_t height) const;
   // As in `RecentBlocks`.
   std::uint64_t last_skip() const { return recent_.last_skip(); }
+  Minute last_skip_at() const { return recent_.last_skip_at(); }
   std::uint64_t last_blind_skip() const { return recent_.last_blind_skip(); }
 
   // A shop follows a key, so no snapshot is history any more: it may list a sale.
