@@ -10,4 +10,6 @@
 
 **Cost.** One pass over that list and those ids, at most about every five minutes.
 
+**What is left.** That list is in memory. After a restart, hours later, a confirmed id that is still in the pool's files can give `expired`. A tester of the store saw that once, 159 minutes after the block. The node then knows of no block that settled it, which is all that [the state](../docs/shops-and-wallets/api.md) means.
+
 **Test.** `OneSale.ALateBlocksConfirmationOutlastsTheLedgersMemoryButNotAFork`.
