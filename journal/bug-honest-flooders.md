@@ -25,8 +25,11 @@ At home an empty answer no longer widens the window, unless a block named its id
 
 **Cause.** It was the peer that had been paused. It read what had waited in its sockets, and pushed that on to a new subscriber, which had held it for over five seconds. That was 400 kB.
 
-**Fix.** For five seconds after a freeze, a node offers what it would have pushed. Excusing old pushes at the receiver would have let any flooder in.
+**Fix.** For five seconds after a freeze of over five seconds, a node offers what it would have pushed. Excusing old pushes at the receiver would have let any flooder in.
 
-**Cost.** In those seconds, its subscribers get their payments a round trip and up to 0.22 s later.
+**Cost.** In those seconds, its subscribers must fetch what they would be pushed. That takes a round trip and up to 0.22 s, or seconds more if the pause has narrowed their request windows.
 
-**Tests.** `Budget.ANodeThatHasBeenFrozen…`, and `test_a_node_that_resumes…` in tests/known_issues/slow.py.
+**The first fix was too wide.** It applied after any freeze of 1.5 s. A tester paused a home node's only peer, 0.7 s away, for 3.5 s at a time. At the normal load, payments then took up to 13 s in place of 4 s.
+A pause that short ends no link, and leaves nothing five seconds old. So the node now goes on pushing after it.
+
+**Tests.** `Budget.ANodeThatHasBeenFrozen…`, `Budget.ANodeThatWasFrozenForAFew…`, and `test_a_node_that_resumes…` in tests/known_issues/slow.py.

@@ -403,6 +403,28 @@ TEST(Budget, ANodeThatHasBeenFrozenOnlyOffersWhatWaitedInItsSockets) {
   EXPECT_TRUE(is_pushed(payment(1)));
 }
 
+// Its subscribers have kept their links, and wait for these.
+TEST(Budget, ANodeThatWasFrozenForAFewSecondsGoesOnPushing) {
+  TestNetwork network;
+  TestNode& node = network.add(listening());
+  TestLink& source = network.script(node, kInbound);
+  TestLink& reader = network.script(node, kInbound);
+  network.say(reader, wire::Subscribe{.push = wire::kAllSlices});
+  network.run(1s);
+  Relay& relay = *node.relay;
+  Now now = network.now(node);
+  now.time += 4500ms;
+  relay.receive(now, source.near_id, wire::Bodies{{payment(0)}});
+  relay.receive(now, reader.near_id, wire::KeepAlive{});
+  bool pushed = false;
+  for (const Time end = now.time + 1s; now.time < end; now.time += 10ms) {
+    relay.tick(now);
+    while (const auto message = relay.poll_transmit(now, reader.near_id))
+      pushed |= std::holds_alternative<wire::Bodies>(*message);
+  }
+  EXPECT_TRUE(pushed);
+}
+
 TEST(Budget, AFlooderThatComesBackOnceTheLineIsClearCannotFillItAgain) {
   Accounts node(home());
   const auto measure = [&](Duration round_trip) {
