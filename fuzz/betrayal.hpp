@@ -6,7 +6,9 @@
 // - A victim stays ready, and keeps up.
 // - The home node spends at most 2 GB a day on it, beyond its own payments and those that the traitor was
 //   first to bring. That leaves out one burst: what `Budgets` lets a new link start with, and overdraw.
-//   What it may borrow for first copies counts once in the day, since it can't borrow that twice.
+//   A loan counts once in the day. Only what the node has booked as one is excused, as far as first copies
+//   went up the link. No run is long enough to reach the loans' cap: tests/relay/budgets_test.cpp guards
+//   that.
 // - A payment is in every pool within 10 s, no wallet is refused, and no honest peer is dropped.
 #pragma once
 
@@ -58,6 +60,7 @@ class Betrayal : Arena {
       if (time % 100ms != Duration{}) continue;
       for (std::size_t index = 0; index < kTraitor; ++index) check_payments(index);
       for (Victim& victim : victims_) check_readiness(victim, time);
+      follow_loan();
     }
     for (std::size_t index = 0; index < kTraitor; ++index) check_links(index, kTraitor);
     for (const Victim& victim : victims_) check_delays(victim);
@@ -121,6 +124,15 @@ class Betrayal : Arena {
     measure<std::int64_t>("ms not keeping up", victim.index, victim.behind / 1ms, 0);
   }
 
+  // The traitor's debt outlasts its link.
+  void follow_loan() {
+    const auto peers = nodes_[kHomeVictim].relay->status(links_.now()).peers;
+    const auto traitor = links_.peer_id(kHomeVictim, kTraitor);
+    for (const PeerStatus& peer : peers) {
+      if (peer.id == traitor) on_loan_ = peer.bytes_on_loan;
+    }
+  }
+
   Time arrival(std::size_t index, const RawTx& raw) const {
     const auto position = nodes_[index].pool.find(raw.id());
     return position ? arrivals_[index][*position] : links_.now().time;
@@ -142,19 +154,19 @@ class Betrayal : Arena {
     const auto needed = static_cast<std::int64_t>(needed_ + links_.traffic(kHomeVictim, kTraitor).stem_bytes);
     const std::int64_t spent = bytes(kHomeVictim, kTraitor) + bytes(kTraitor, kHomeVictim) - needed;
     const VirtualLinks::Traffic& up = links_.traffic(kHomeVictim, kTraitor);
-    const std::int64_t lent =
-        std::min(tuning::kMostWithLoans - saved_up,
-                 static_cast<std::int64_t>(up.first_copy_bytes + up.first_copies * tuning::kLentForListing));
+    // The burst that a node may take in is no excuse for what it gives. Its questions are paid from the
+    // former.
+    const auto given = static_cast<std::int64_t>(up.bytes - up.stem_bytes - up.question_bytes);
+    // A loan is part of what was given beyond the savings, so it hides nothing that the traitor sent.
+    const std::int64_t lent = std::min(
+        {on_loan_, std::max<std::int64_t>(given - saved_up, 0), tuning::kMostWithLoans - saved_up,
+         static_cast<std::int64_t>(up.first_copy_bytes + up.first_copies * tuning::kLentForListing)});
     const auto a_day = [&](std::int64_t beyond_burst) {
       const std::int64_t lasting = std::max<std::int64_t>(beyond_burst - lent, 0);
       return (lasting * (24h / length_) + (beyond_burst > 0 ? tuning::kMostWithLoans : 0)) / 1'000'000;
     };
     measure("MB a day spent at home", kHomeVictim, a_day(spent - 2 * saved_up - tuning::kMostOverdrawn),
             kMostMegabytesADay);
-
-    // The burst that a node may take in is no excuse for what it gives. Its questions are paid from the
-    // former.
-    const auto given = static_cast<std::int64_t>(up.bytes - up.stem_bytes - up.question_bytes);
     measure("MB a day given at home", kHomeVictim, a_day(given - saved_up), kMostMegabytesADay);
   }
 
@@ -164,6 +176,7 @@ class Betrayal : Arena {
   std::array<Victim, 2> victims_{Victim{kPublicVictim}, Victim{kHomeVictim}};
   std::array<std::vector<Time>, kTraitor> arrivals_;  // by position
   std::size_t needed_ = 0;                            // bytes
+  std::int64_t on_loan_ = 0;                          // bytes, when the traitor was last linked
 };
 
 }  // namespace larkspur::fuzz

@@ -34,6 +34,14 @@ class VirtualLinks {
 
   Now now() const { return now_; }
   const Traffic& traffic(std::size_t from, std::size_t to) { return stations_[from].sent[to]; }
+  // By which `from` knows `to`, while they are linked.
+  std::optional<PeerId> peer_id(std::size_t from, std::size_t to) const {
+    for (const std::optional<Port>& port : stations_[from].ports) {
+      if (port && links_[port->link].ends[1 - port->side].station == to)
+        return links_[port->link].ends[port->side].peer;
+    }
+    return std::nullopt;
+  }
   void count_first_copies(std::size_t from, std::size_t to) { stations_[from].sent[to].copied.emplace(); }
 
   // Does the rest of a shell's work. It is told the sender, if the input was a message.

@@ -29,9 +29,10 @@ struct PeerStatus {
   PeerId id{};
   Direction direction = Direction::kOutbound;
   bool listens = false;
-  unsigned slices_pushed = 0;   // to us, of wire::kSliceCount
-  bool catching_up = false;     // we are, from it
-  wire::Features features = 0;  // those that both ends support
+  unsigned slices_pushed = 0;      // to us, of wire::kSliceCount
+  bool catching_up = false;        // we are, from it
+  wire::Features features = 0;     // those that both ends support
+  std::int64_t bytes_on_loan = 0;  // what a home node has given it beyond its budget
 };
 
 struct RelayStatus {

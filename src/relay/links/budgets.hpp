@@ -90,6 +90,8 @@ class Budgets {
   bool spent(PeerId peer, Flow flow) const;
   // Whether we could take this much from the peer without spending its credit.
   bool affords(PeerId peer, std::size_t bytes) const;
+  // What it has borrowed and used, and has not earned since.
+  std::int64_t on_loan(PeerId peer) const;
   std::int64_t most_saved_up() const;
   void prefetch(PeerId peer) const { accounts_.prefetch(peer); }
 
