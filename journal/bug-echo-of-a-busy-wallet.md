@@ -42,12 +42,28 @@ Neither rule asks whose a payment is. These are the slowest payments between rel
 | 100,000 | 200 a second for a minute | 49 s | 4.2 s |
 
 **Cost.** A hostile peer can draw 32 MiB once from a node with a small pool. A pool of a million entries always gave it as much.
-While it does, an upload of 1 Mbit/s with a deep buffer has a queue of up to 1.5 s now and then.
+While it does, an upload of 1 Mbit/s with a deep buffer has a queue now and then. [On thin lines](bug-hostile-peers-on-thin-lines.md) that can be seconds.
 
 **Tests.** `Tallies.ThousandsThatOnlyAHomeNodeHoldsGetOutByItsOneHonestPeer`, the two after it, `Budget.APeerThatBorrows…` and `Budget.NothingIsLent…`.
 On real nodes: `test_one_honest_peer_is_enough_for_a_busy_home_sender…`.
 
-The traitors' judge multiplies 20 s up to a day, so it took a loan for a lasting rate. It now counts the whole loan once in the day, and only for first copies.
+The traitors' judge multiplies 20 s up to a day, so it took a loan for a lasting rate. It now counts the whole loan once in the day.
+At first it excused every first copy, even one that savings had paid for, and that could hide junk that the traitor sent. Now it excuses only what the node has booked as a loan, and has given beyond the savings.
+No such run reaches the cap, so `Budget.APeerThatRequestsALargePool…` guards it.
+
+**Three more holes.** A tester attacked that fix on real nodes, with 200 payments a second.
+
+- The seven feigned a queue, and the honest peer was 0.52 s away. Its distance counted as a queue, so it got no loans. Now up to a second of a round trip may be distance. A hostile peer can hide as much of a real queue.
+- A slow spell had lowered the pace of its loans, and a feigned queue kept it down. Now the borrower's own answers must show that queue too.
+- The list of 64 debtors ignored loans, so small debts could push a large loan off it. This one was found by reading.
+
+The tests are `Budget.AFeignedQueue…` and `Budget.AnAddressKeepsItsLoan…`.
+
+**Still open: a far peer.** In the first of those runs 499 payments are still late, by up to 18 s, but all arrive. Before, over 2,400 were late, and hundreds were missing.
+Even with no feigned queue about 100 are late. Stopping loans once the borrower's answers had queued for 0.2 s, and not 0.5 s, left 1,600 to 2,000 late.
+
+**Still open: a thin upload.** With 2 or 3 Mbit/s up, a fifth to three fifths of those 6,000 payments are late, though they come to only 1.8 MB. With 5 Mbit/s none is.
+Before the loans it was no better. The cause has not been traced, and no fix was tried. `test_one_honest_peer_is_enough_after_an_echo…` shows both.
 
 **What no design can fix.** The echo may go on beyond the loan, at over 2 GB a day. Take two runs. In one, a busy key is the node's own, seven peers echo it, and the honest one asks for its payments.
 In the other, the key is a stranger's, the seven are honest, and a hostile peer asks for the same. The node must serve the first (R24), and must not serve the second (R31).

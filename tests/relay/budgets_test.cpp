@@ -246,6 +246,82 @@ TEST(Budget, APeerThatBorrowsAllItCanForADayStillCostsUnderTwoGigabytes) {
   EXPECT_LT(cost, 2'000'000'000);
 }
 
+// The pool holds more than the cap, and each request is for first copies.
+TEST(Budget, APeerThatRequestsALargePoolIsLentNoMoreThanTheCap) {
+  TestNetwork network;
+  std::vector<RawTx> all;
+  while (all.size() < 40'000) all.push_back(make({.nonce = all.size(), .size = layout::kMaxSize}));
+  TestNode& node = network.add(home(), all);
+  std::vector<TestLink*> links = network.scripts(node, kOutbound, 8);
+  for (TestLink* link : links) answer_from(network, *link);
+  network.run(1s);
+  const Time start = network.now(node).time;
+  for (auto first = all.begin(); first != all.end(); first += 1000) {
+    network.say(*links[0], request_for(std::vector(first, first + 1000)));
+    const auto asked = static_cast<std::size_t>(first - all.begin()) + 1000;
+    for (int step = 0; step < 40 && bodies_in(links[0]->out) + 2000 < asked; ++step) network.run(100ms);
+  }
+  network.run(kPromised);
+  const std::int64_t earned = tuning::kHomeAllowance * ((network.now(node).time - start) / 1s + 1);
+  const std::size_t drawn = bodies_in(links[0]->out) * layout::kMaxSize;
+  EXPECT_GT(drawn, tuning::kMostWithLoans * 9 / 10);
+  EXPECT_LT(drawn, tuning::kMostWithLoans + earned + 2 * tuning::kBodyBatchBytes);
+}
+
+// What the peer draws in this time, if it takes all the first copies that it can.
+std::int64_t borrow(Accounts& node, Duration length) {
+  std::int64_t drawn = 0;
+  for (Duration time{}; time < length; time += tuning::kReviewInterval) {
+    node.links.review(false);
+    node.wait(tuning::kReviewInterval);
+    node.budgets.gave_first_copy(kPeer, 1 << 20);
+    for (; !node.budgets.spent(kPeer, Flow::kGiven); drawn += 1000)
+      node.budgets.charge(kPeer, Flow::kGiven, 1000);
+  }
+  return drawn;
+}
+
+void measure(Accounts& node, Duration borrower, Duration others) {
+  for (const PeerId peer : node.links.all())
+    node.links.measured(node.now, peer, node.now - (peer == kPeer ? borrower : others), 0);
+}
+
+TEST(Budget, AFeignedQueueStopsNoLoanToAFarPeer) {
+  const auto drawn = [](Duration distance, Duration queue) {
+    Accounts node(home());
+    node.drain(kPeer, Flow::kGiven);
+    measure(node, distance, 40ms);
+    measure(node, distance + queue, 640ms);
+    return borrow(node, 5s);
+  };
+  EXPECT_GT(drawn(520ms, 0ms), 4 * tuning::kSlowUpload);
+  EXPECT_LT(drawn(520ms, 600ms), 20'000);
+  EXPECT_LT(drawn(1500ms, 0ms), 20'000);  // or a peer could hide any queue, by being slow from the start
+}
+
+TEST(Budget, AFeignedQueueDoesNotKeepLoansSlowAfterARealOne) {
+  Accounts node(home());
+  measure(node, 40ms, 40ms);
+  measure(node, 640ms, 640ms);
+  borrow(node, 5s);
+  measure(node, 40ms, 340ms);
+  borrow(node, 35s);
+  EXPECT_GT(borrow(node, 5s), 4 * tuning::kSlowUpload);
+}
+
+TEST(Budget, AnAddressKeepsItsLoanHoweverManySmallerDebtorsComeAndGo) {
+  Accounts node(home());
+  borrow(node, 5s);
+  const std::int64_t loan = node.budgets.on_loan(kPeer);
+  ASSERT_GT(loan, 1'000'000);
+  for (std::uint64_t other = 100; other < 100 + 2 * tuning::kMostDebtors; ++other) {
+    node.redial(kPeer, other);
+    node.budgets.charge(kPeer, Flow::kTaken, saved_up(0) + 10'000);
+  }
+  node.redial(kPeer, 0);
+  EXPECT_EQ(node.budgets.on_loan(kPeer), loan);
+}
+
 TEST(Budget, NothingIsLentForSecondCopiesOrWhileTheLineHasAQueue) {
   for (const auto& [again, round_trip] : {std::pair(false, 10ms), {true, 10ms}, {false, 600ms}}) {
     TestNetwork network;
