@@ -293,6 +293,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [One hostile peer could silence a doubt from far away](bug-far-doubt-paused.md)
 - [A whole round between two nodes' blocks began honest counts again](bug-whole-round-restarts-a-count.md)
 - [Home nodes dropped honest peers as flooders](bug-honest-flooders.md)
+- [Hostile peers delay payments on thin lines with deep queues](bug-hostile-peers-on-thin-lines.md)
 - [Two peers that echoed made a busy wallet's payments late](bug-echo-of-a-busy-wallet.md)
 - [One name without an answer kept a node from all its named peers](bug-dead-name.md)
 - [A full disk hid a confirmed sale](bug-full-disk-hid-a-sale.md)

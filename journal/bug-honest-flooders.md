@@ -14,6 +14,7 @@ A home node with a congested line drops a peer that [wastes 128 KiB](bug-flooder
 At home an empty answer no longer widens the window, unless a block named its ids. Otherwise a hostile peer could win a wide one for nothing, and fill it with junk. No peer was dropped in 100 seeds.
 
 **Cost.** A hostile peer that is asked for junk can send 512 KiB more of it before it is dropped. An honest peer that answers with over 640 KiB of declined payments in about ten seconds can still lose its link to a congested node, without a ban.
+That is open: `KnownIssue.AnHonestPeerKeepsItsLinkHowever…`. The node can't tell those answers from junk, so a higher limit lets in as much more of that.
 
 **Tests.** `SwarmFinding.ANodeThatFetchesAnUnfundedBacklogKeepsItsPeers`, `Budget.DeclinedAnswersAre…` and `Budget.EmptyAnswersWin…`.
 

@@ -37,5 +37,5 @@ def simulate(scenario, *flags):
     run([LAB, "sim", HERE / "scenarios" / f"{scenario}.toml", "--threads", "2", *flags], "BROKEN")
 
 
-def script(name):
-    run([sys.executable, "-B", HERE / "scripts" / f"{name}.py"], "BUG")
+def script(name, *arguments):
+    run([sys.executable, "-B", HERE / "scripts" / f"{name}.py", *arguments], "BUG")

@@ -49,6 +49,22 @@ def test_a_home_node_that_returns_to_a_thin_line_gets_fresh_payments_in_time():
     script("return_to_a_thin_line")
 
 
+@usually_fails
+@pytest.mark.parametrize("case", ["thin", "far"])
+def test_one_honest_peer_is_enough_after_an_echo_on_any_line(case):
+    script("echo_on_a_poor_line", case)
+
+
+@usually_fails
+def test_one_hostile_peer_adds_little_on_a_thin_line_with_a_deep_queue():
+    script("hostile_peers_on_a_thin_line", "greedy")
+
+
+@usually_fails
+def test_seven_greedy_peers_make_no_payment_late_on_a_thin_upload():
+    script("hostile_peers_on_a_thin_line", "seven")
+
+
 # It is quick, but only 0.13 s late, so any change to the relay may tip it.
 @always_fails
 def test_a_payment_that_two_first_hops_swallow_is_in_time_though_most_public_nodes_fail():

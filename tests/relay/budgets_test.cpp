@@ -1,6 +1,8 @@
 // What a peer can make a relay spend by repeating itself, and that an honest one never meets those limits.
 #include "relay/links/budgets.hpp"
 
+#include <gtest/gtest-spi.h>
+
 #include "tests/relay/scripted_peer.hpp"
 
 namespace larkspur::testing {
@@ -438,6 +440,16 @@ TEST(Budget, DeclinedAnswersAreAFloodOnlyBeyondANewLinksSavings) {
   for (; !node.links.any_to_disconnect(); bytes += 1024) node.budgets.charge_declined_answer(kPeer, 1024);
   EXPECT_EQ(bytes, tuning::kMostSavedUp + tuning::kLeastFlood + 1024);
   EXPECT_EQ(node.links.poll_disconnect().value().why, Drop::Why::kUnwanted);
+}
+
+// journal/bug-honest-flooders.md
+TEST(KnownIssue, AnHonestPeerKeepsItsLinkHoweverManyOfItsAnswersAreDeclined) {
+  Accounts node(home());
+  measure(node, 500ms, 500ms);
+  node.links.review(false);
+  for (int answer = 0; answer < 700; ++answer) node.budgets.charge_declined_answer(kPeer, 1024);
+  const bool dropped = node.links.any_to_disconnect();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(dropped), "dropped");
 }
 
 TEST(Budget, EmptyAnswersWinAPeerNoLargerRequestsToAnswerWithJunk) {
