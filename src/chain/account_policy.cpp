@@ -391,10 +391,14 @@ void AccountPolicy::review(const PublicKey& key) {
 
 void AccountPolicy::block_added(const Block& block) {
   if (!started_) start();
-  const Duration gap = may_lag_ ? Duration{} : now().time - block_at_;
-  block_due_ = now().time + gap + tuning::kKeepingUp;
-  block_at_ = now().time;
-  may_lag_ = false;
+  if (!block.partial) {
+    const Duration took = block_at_ == kLongAgo ? Duration{} : now().time - block_at_;
+    const Duration before = std::exchange(block_took_, took);
+    // One long wait may be an outage. Two in a row are the chain's pace.
+    block_due_ = now().time + (may_lag_ ? std::min(took, before) : took) + tuning::kKeepingUp;
+    block_at_ = now().time;
+    may_lag_ = false;
+  }
   previews_.clear();
   Policy::block_added(block);
   for (const AccountUpdate& update : block.accounts) review_later(update.key);

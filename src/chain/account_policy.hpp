@@ -178,6 +178,7 @@ class AccountPolicy final : public Policy {
   bool started_ = false;
   bool may_lag_ = true;  // no block has come since the start, since a freeze, or since `block_due_`
   Time block_at_ = kLongAgo;
+  Duration block_took_{};
   Time block_due_ = kNever;
   Minute latest_minute_ = 0;  // by the wall clock, as of the last review
   Minute expired_through_ = 0;

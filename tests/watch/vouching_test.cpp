@@ -807,6 +807,22 @@ TEST(LateChain, ANodeFetchesWhatItDeclinedForTheCapOnceABlockIsOverdue) {
   EXPECT_FALSE(covered(node, made[24]));
 }
 
+TEST(LateChain, ASlowChainsUsualIntervalLoosensNoCapButOneLongWaitIsNotTakenForIt) {
+  for (const int waits : {1, 2}) {
+    TestNetwork network;
+    TestNode& node = network.add(chained(listening({.sender_cap = 6000})));
+    network.settle(node, funding(kHonest, kRich));
+    for (int wait = 0; wait < waits; ++wait) {
+      network.run(8s);
+      network.settle(node, {.partial = true});
+      network.settle(node, {});
+    }
+    network.run(7s);
+    network.inject(node, spends(kHonest, 0, 25));
+    EXPECT_EQ(node.pool.end(), waits == 1 ? 25 : 20);
+  }
+}
+
 TEST(LateChain, WhatAnOutboundPeerSentOutlastsItsLinkButNoForgeryGetsIn) {
   TestNetwork network;
   TestNode& node = network.add(chained());
