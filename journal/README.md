@@ -339,3 +339,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A huge height made a node loop for ever](bug-huge-height.md)
 - [The second half of a snapshot replaced a paid sale](bug-replaced-by-a-split-snapshot.md)
 - [A fork after a reset of the ledger hid a sale with no gap](bug-fork-after-a-reset.md)
+- [A slow clock let a snapshot replace a paid sale](bug-replaced-under-a-slow-clock.md)
+- [A pool that a fast clock had closed gave wrong answers](bug-wrong-answers-of-a-closed-pool.md)
+- [A sale that the pool had lost was never called replaced](bug-lost-sale-never-replaced.md)
+- [Every block of a slow chain counted as overdue](bug-slow-chain-always-overdue.md)

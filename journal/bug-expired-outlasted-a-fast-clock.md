@@ -10,6 +10,6 @@
 A sale whose nonce is spent stays expired. The clock may now be behind, and a skipped block may have paid it, so it must not be taken for replaced.
 
 **Cost.** A clock that falls behind also reopens unpaid sales that have really expired. They expire again when it is put right.
-A lookup by id can still say `expired`, since that table keeps no expiries. The pool is closed for as long, and `closed_minutes` says so.
+Lookups by id and gaps were [mended later](bug-wrong-answers-of-a-closed-pool.md).
 
 **Test.** These of `OneSale`: `ItIsOpenAgainWhenAFastClockIsPutRightThoughThePoolCouldNotKeepIt` and `AClockThatFallsBehindDoesNotMakeItReplacedIfASkippedBlockMayHavePaidIt`.

@@ -13,8 +13,6 @@ It would not if a snapshot came after the expiry or lists too few ids, or if mem
 
 **Cost.** If the clock was in fact wrong, a payment that such a snapshot replaced stays `seen`, and not covered, until its rival comes.
 
-**What the rule leaves.** A clock that is far behind makes an old payment look young. Only the count of a snapshot's spends protects it then.
-
-On a chain without accounts, a sale that a removed pool has lost gets no `replaced` event, though its rival is confirmed. It is not covered, and ends as `expired`.
+**What the rule leaves.** A clock that is far behind makes an old payment look young. Only [the count of a snapshot's spends](bug-replaced-under-a-slow-clock.md) protects it then.
 
 **Test.** `OneSale.ASnapshotJustAfterALongSleep…`.

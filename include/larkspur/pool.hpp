@@ -126,8 +126,8 @@ class Pool {
   // Damage has taken entries that may expire as late as this minute, or 0. Nothing says which they were, so
   // nothing that expires by then may be appended. Until then the relay acts as if the pool were full.
   virtual Minute lost_through() const { return 0; }
-  // A block has confirmed a transaction that may have been dropped or lost, and a peer has brought it. Shops
-  // may still need to hear of it.
+  // A block has confirmed a transaction that may have been dropped, lost or expired too soon, and a peer has
+  // brought it. Shops may still need to hear of it.
   virtual void confirmed_after_drop(const Transaction& /*transaction*/) {}
   // The same, while `takes_confirmed` is false. It may be appended later.
   virtual void confirmed_without_room(const Transaction& /*transaction*/) {}

@@ -283,6 +283,9 @@ TxHistory Store::history(const TxId& id) const {
                                                       : parts_->ledger.was_unlisted(id.fingerprint())))
     history.fate = Fate::kOpen;
   if (parts_->ledger.confirmed(id)) history.fate = Fate::kConfirmed;
+  // A fast clock has been put right. Some of what it expired is still live, and the pool can't tell which.
+  if (history.state == State::kExpired && parts_->pool.gone_through() > parts_->pool.minute())
+    history.state = State::kUnknown;
   return history;
 }
 

@@ -244,6 +244,19 @@ TEST(Gaps, NoneIsReportedWhileTheDiskIsFullAndShopsAreShownThePayments) {
   EXPECT_TRUE(network.nobody_was_dropped());
 }
 
+TEST(Gaps, ShopsAreShownAPaymentThatAFastClockHasClosedThePoolTo) {
+  TestNetwork network;
+  TestNode& shop = network.add(home(), {payment(0)});
+  shop.pool.expire(payment(0).header().expiry);
+  network.restart(shop);
+  network.dial(shop, *holders(network, 1, {payment(1)})[0]);
+  confirm(network, {&shop}, {payment(1)});
+  network.run(5s);
+  EXPECT_FALSE(shop.has(payment(1)));
+  EXPECT_TRUE(shop.pool.shown_after_drop.contains(payment(1).id()));
+  EXPECT_TRUE(network.nobody_was_dropped());
+}
+
 TEST(Gaps, APaymentThatWasTurnedAwayDuringALeapOfTheClockIsFetchedAfterIt) {
   TestNetwork network;
   TestNode& shop = network.add(home());

@@ -115,6 +115,9 @@ class NaivePool final : public Pool {
   Minute lost_through() const override { return damaged_through; }
   bool takes_more() const override { return !disk_lags && !disk_is_full; }
   bool takes_confirmed() const override { return !disk_is_full; }
+  void confirmed_after_drop(const Transaction& transaction) override {
+    shown_after_drop.insert(transaction.id());
+  }
   void confirmed_without_room(const Transaction& transaction) override {
     shown_without_room.insert(transaction.id());
   }
@@ -197,6 +200,7 @@ class NaivePool final : public Pool {
   bool disk_is_full = false;
   bool disk_is_short = false;
   std::set<TxId> shown_without_room;
+  std::set<TxId> shown_after_drop;
   std::function<void(const TxId&)> reminded = [](const TxId&) {};
   std::vector<Position> ground_matches;  // stands in for a short id that took hours of grinding
   mutable std::size_t ground_matches_read = 0;

@@ -1100,6 +1100,62 @@ TEST_F(OneSale, ItFollowsItsAccountThoughThePoolHasLostIt) {
   EXPECT_THAT(news(), ElementsAre(kConfirmed));
 }
 
+// On a chain without accounts, the pool has been removed. The sale's rival is confirmed in block 2.
+class OneLostSale : public OneSale {
+ protected:
+  OneLostSale() {
+    life.reset();
+    for (const std::string& name : folder.list()) {
+      if (name.starts_with("pool-")) folder.remove(name);
+    }
+    restart(1);
+    EXPECT_THAT(news(), IsEmpty());
+  }
+
+  const Transaction rival = make({.serial = 71, .expiry = 5, .nonce = 0});
+};
+
+TEST_F(OneLostSale, IsReplacedForAsLongAsItsRivalIsConfirmed) {
+  life->pool.append(rival, false);
+  EXPECT_THAT(news(), IsEmpty());
+  life->take({2, {rival.id()}});
+  EXPECT_THAT(news(), ElementsAre(kReplaced));
+  life->take({2}, 1);
+  EXPECT_THAT(news(), ElementsAre(kUnsettled));
+  life->take({3, {rival.id()}});
+  EXPECT_THAT(news(), ElementsAre(kReplaced));
+  life->take({3, {sale.id()}}, 2);
+  life->events.confirmed(sale.id().fingerprint(), 3);
+  EXPECT_THAT(news(), ElementsAre(kUnsettled, kConfirmed));
+}
+
+TEST_F(OneLostSale, IsReplacedByARivalThatComesAfterItsBlockAndStaysSoWhenThatExpires) {
+  for (const Block& block : {Block{2, {rival.id()}}, Block{3}}) life->take(block);
+  life->pool.append(rival, true);
+  life->pool.settle(0, Fate::kConfirmed);
+  EXPECT_THAT(news(), ElementsAre(kReplaced));
+  life->take({3, {TxId{}}}, 2);
+  EXPECT_THAT(news(), IsEmpty());
+  run_to(6);
+  sync_pool();
+  restart(6);
+  EXPECT_THAT(news(), IsEmpty());
+  life->take({2}, 1);
+  EXPECT_THAT(news(), ElementsAre(kUnsettled));
+}
+
+TEST_F(OneSale, APeerBringsNoSecondReportOfItThoughAFastClockHasMadeTheNodeForgetIt) {
+  run_to(500);
+  EXPECT_THAT(news(), ElementsAre(kExpired));
+  sync_pool();
+  fill_file();
+  restart(5);
+  life->take({2, {sale.id()}});
+  life->pool.confirmed_after_drop(sale);
+  life->events.missed(2, sale.id());
+  EXPECT_THAT(news(), ElementsAre(kGap));
+}
+
 // The sale's payer has an account, and a snapshot spends the sale's nonce.
 class OneSkippedSale : public OneSale {
  protected:
@@ -1146,6 +1202,43 @@ TEST_F(OneSkippedSale, ItIsReplacedOnceItsConfirmedRivalIsFetchedThoughTheSnapsh
   life->pool.append(rival, false);
   life->pool.settle(1, Fate::kConfirmed);
   EXPECT_THAT(news(), ElementsAre(kConflict, kReplaced));
+}
+
+// The clock is hours behind. The chain confirmed the sale too long ago for the snapshot to list it.
+TEST_F(OneSkippedSale, AnIdThatMayBeANewAccountsDoesNotReplaceItHoweverYoungItLooks) {
+  const Transaction other = make({.serial = 73, .nonce = 0, .payer = 8});
+  life->take({50, {other.id()}, {{sale.sender(), {5, 1}}, {other.sender(), {5, 1}}}});
+  life->pool.settle(0, Fate::kReplaced);  // as the relay does
+  EXPECT_THAT(news(), IsEmpty());
+  sync_pool();
+  restart();
+  life->pool.settle(0, Fate::kReplaced);
+  EXPECT_THAT(news(), IsEmpty());
+  run_to(300);
+  EXPECT_THAT(news(), ElementsAre(kExpired));
+}
+
+TEST_F(OneSkippedSale, ASnapshotReplacesItIfItListsAnIdForAllThatNewAccountsCanHaveSpent) {
+  const Transaction other = make({.serial = 73, .nonce = 0, .payer = 8});
+  life->take({50,
+              {other.id(), rival.id()},
+              {{sale.sender(), {5, 1}}, {other.sender(), {5, 1}}, {PublicKey{99}, {5, 0}}}});
+  life->pool.settle(0, Fate::kReplaced);
+  EXPECT_THAT(news(), ElementsAre(kReplaced));
+}
+
+// The clock is hours behind, as above. But no account is known, so nothing can be counted.
+TEST(KnownIssue, ASlowClockAndAnEmptyLedgerMakeNoPaidSaleLookReplaced) {
+  FragileFolder folder;
+  Life life(folder);
+  Cursor cursor;
+  const Transaction sale = make({.expiry = 10, .payee = 1});
+  life.news(cursor);
+  life.pool.append(sale, false);
+  ASSERT_THAT(life.news(cursor), ElementsAre(kSeen));
+  life.take({.height = 500, .accounts = {{sale.sender(), {5, 1}}}});
+  life.pool.settle(0, Fate::kReplaced);  // as the relay does
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(life.news(cursor), Not(Contains(kReplaced))), "news");
 }
 
 TEST_F(OneSkippedSale, ListedPaymentsOfNewAccountsDoNotMakeUpForIt) {

@@ -83,6 +83,20 @@ TEST_F(StoreOnDisk, NoPaymentIsCalledReplacedByASnapshotThatMayHaveLeftItOut) {
   EXPECT_EQ(store->history(later.id()).fate, Fate::kReplaced);
 }
 
+TEST_F(StoreOnDisk, NoLivePaymentIsCalledExpiredAfterAFastClockIsPutRight) {
+  std::atomic<Minute> minute = 100;
+  options.wall_ms = [&] { return minute * std::int64_t{60'000}; };
+  const Transaction payment = make({.expiry = 110});
+  const auto store = Store::open(*chain, options).value();
+  store->pool().append(payment, false);
+  store->pool().expire(minute = 120);
+  EXPECT_EQ(store->history(payment.id()).state, TxHistory::State::kExpired);
+  store->pool().expire(minute = 109);
+  EXPECT_EQ(store->history(payment.id()).state, TxHistory::State::kUnknown);
+  store->pool().expire(minute = 120);
+  EXPECT_EQ(store->history(payment.id()).state, TxHistory::State::kExpired);
+}
+
 // The snapshot lists an id for each spend, so it looks whole. But it need not list what is this old.
 TEST_F(StoreOnDisk, AnAccountAloneCallsNoPaymentReplacedLongAfterItsExpiry) {
   std::atomic<Minute> minute = 100;

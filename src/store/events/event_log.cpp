@@ -234,8 +234,13 @@ void EventLog::add_unseen(Bytes record) {
 }
 
 void EventLog::start_file() {
-  if (reported_.forget_old(final_minute_, oldest_block_))
-    notes_.forgetful_until = final_minute_ + ReportedPayments::kMinutesAfterExpiry;
+  const std::size_t known = reported_.all().size();
+  const bool early = reported_.forget_old(final_minute_, oldest_block_);
+  if (early) notes_.forgetful_until = final_minute_ + ReportedPayments::kMinutesAfterExpiry;
+  if (reported_.all().size() < known) {
+    notes_.forgotten_through = std::max<std::uint64_t>(
+        notes_.forgotten_through, final_minute_ - (early ? 1 : ReportedPayments::kMinutesAfterExpiry));
+  }
   files_.start_file();
   sizes_.emplace_back();
   const auto add_to_checkpoint = [&](Bytes record) {

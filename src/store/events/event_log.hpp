@@ -49,6 +49,8 @@ class EventLog {
     std::uint64_t old_below = 0;
     Minute old_blind_after = 0;
     Minute old_until = 0;
+    // No payment that expires after this minute has been forgotten. It matters if the clock is put back.
+    std::uint64_t forgotten_through = 0;
 
     bool operator==(const Notes&) const = default;
   };

@@ -73,6 +73,9 @@ std::optional<PayeeNumber> ShopEvents::follow(const Recipient& key) {
 }
 
 void ShopEvents::appended(const Transaction& transaction) {
+  if (const auto lost = lost_.find({transaction.sender(), transaction.conflict_key()}); lost != lost_.end()) {
+    for (const Fingerprint id : lost->second) queued(id);
+  }
   const auto key = chain_.recipient(transaction.raw());
   const auto payee = key ? log_.find(*key) : std::nullopt;
   if (!payee) return;
@@ -93,11 +96,12 @@ bool ShopEvents::may_have_missed(Fingerprint id, Minute expiry) const {
 }
 
 void ShopEvents::confirmed_after_drop(const Transaction& transaction) {
-  if (!follows_any()) return;
+  // It may have been reported before, and a shop must not hear of one sale twice.
+  if (!follows_any() || transaction.expiry() <= log_.notes().forgotten_through) return;
   const Fingerprint id = transaction.id().fingerprint();
   // The relay seeks a payment for one lifetime at most.
   const Minute longest_life = ExpiryRange::from_peer(0).latest;
-  std::erase_if(fetched_, [&](const auto& each) { return each.first + longest_life < expired_through_; });
+  std::erase_if(fetched_, [&](const auto& each) { return each.first + longest_life < clock_; });
   fetched_[transaction.expiry()].insert(id);
   confirmed_without_room(transaction);
 }
@@ -110,6 +114,9 @@ void ShopEvents::confirmed_without_room(const Transaction& transaction) {
 }
 
 void ShopEvents::changed(Fingerprint id, Fate fate) {
+  if (const auto rival = rivals_of_lost_.find(id); rival != rivals_of_lost_.end()) {
+    for (const Fingerprint lost : rival->second) queued(lost);
+  }
   if (log_.reported().find(id) == nullptr) return;
   PaymentState& state = queued(id);
   // Earlier versions could record both fates for one block. A true change goes by way of `kOpen`.
@@ -217,9 +224,23 @@ void ShopEvents::accounts_changed(std::span<const AccountUpdate> accounts) {
 }
 
 void ShopEvents::note_if_lapsed(const DurablePool& pool, const Payment& payment) {
-  if (has_lapsed(payment) || (payment.unsettled() && !pool.find(payment.id.fingerprint())))
-    lapsed_.try_emplace(payment.sender, 0, latest_.hash_function())
-        .first->second.insert(payment.id.fingerprint());
+  const Fingerprint id = payment.id.fingerprint();
+  const bool absent = payment.unsettled() && !pool.find(id);
+  if (absent || has_lapsed(payment))
+    lapsed_.try_emplace(payment.sender, 0, latest_.hash_function()).first->second.insert(id);
+  if (!absent || has_expired(payment)) return;
+  lost_[{payment.sender, payment.conflict_key}].insert(id);
+  for (const Position rival : pool.conflicts(header_of(payment)))
+    rivals_of_lost_[entry_at(pool, rival).id].insert(id);
+}
+
+// The pool has lost the payment, so the relay can't replace it. On some chains no account shows that either.
+bool ShopEvents::has_lost_to_rival(const DurablePool& pool, const Payment& reported,
+                                   const PaymentState& present) const {
+  const bool open = present.fate ? !is_settled(*present.fate) : reported.unsettled();
+  if (!open || present.expired || is_spent(reported) || ledger_->confirmed(reported.id)) return false;
+  return std::ranges::any_of(pool.conflicts(header_of(reported)),
+                             [&](Position rival) { return entry_at(pool, rival).fate == Fate::kConfirmed; });
 }
 
 // Earlier versions kept no notes, but only a block settles a payment.
@@ -301,7 +322,8 @@ void ShopEvents::report_reset() {
                   .forgetful_until = log_.notes().forgetful_until,
                   .logged_before = log_.notes().logged_before,
                   .old_below = kUntilCurrent,
-                  .old_blind_after = long_ago()});
+                  .old_blind_after = long_ago(),
+                  .forgotten_through = log_.notes().forgotten_through});
   log_.flush();  // once the ledger has a block again, nothing else shows that it was reset
 }
 
@@ -330,6 +352,7 @@ void ShopEvents::follow_ledger() {
     note_old_blocks(notes, was_blind_after);
   }
   notes.forgetful_until = log_.notes().forgetful_until;
+  notes.forgotten_through = log_.notes().forgotten_through;
   notes.had_ledger = ledger_->oldest_kept() ? 1 : 0;
   // Not for each block, which would cost a write. A fork above the marked block leaves these notes true.
   if (notes != log_.notes() || notes.tip_mark == 0) set_notes_at_tip(notes);
@@ -407,6 +430,8 @@ void ShopEvents::follow_clock(const DurablePool& pool) {
   const Minute clock = pool.expiry_minute() != 0 ? pool.expiry_minute() : now;
   if (std::exchange(clock_, clock) == clock && now == before) return;
   lapsed_.clear();  // of those that have been forgotten
+  lost_.clear();
+  rivals_of_lost_.clear();
   for (const auto& [id, payment] : log_.reported().all()) {
     const bool too_soon = payment.stage == Stage::kExpired && payment.expiry > clock;
     if (payment.expiry <= now && (payment.unsettled() || too_soon)) queued(id);
@@ -476,8 +501,7 @@ void ShopEvents::judge_absent(const Payment& reported, PaymentState& present) co
   }
 }
 
-void ShopEvents::compare(const DurablePool& pool, const IsCovered& covered, Fingerprint id,
-                         PaymentState present) {
+void ShopEvents::compare(DurablePool& pool, const IsCovered& covered, Fingerprint id, PaymentState present) {
   const Payment* reported = log_.reported().find(id);
   if (reported == nullptr) return;
   present.expired = has_expired(*reported);
@@ -491,6 +515,10 @@ void ShopEvents::compare(const DurablePool& pool, const IsCovered& covered, Fing
     if (pool.contested(*position)) {
       if (const auto raw = pool.body(*position)) present.rivals = pool.conflicting_ids(*raw);
     }
+  } else if (has_lost_to_rival(pool, *reported, present)) {
+    pool.replace_lost(id, reported->expiry);
+    present.fate = Fate::kReplaced;
+    present.replaced_at = ledger_->height();
   }
   if (present.fate != Fate::kConfirmed) present.height = 0;
   // If its block has been dropped, a crash may have hidden where the chain forked. It can't be lower than

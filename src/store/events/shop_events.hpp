@@ -118,8 +118,10 @@ class ShopEvents final : public PoolListener {
   bool is_spent(const ReportedPayments::Payment& payment) const;
   bool has_expired(const ReportedPayments::Payment& payment) const;
   std::uint64_t surely_unspent_at(const ReportedPayments::Payment& payment) const;
+  bool has_lost_to_rival(const DurablePool& pool, const ReportedPayments::Payment& reported,
+                         const PaymentState& present) const;
   void judge_absent(const ReportedPayments::Payment& reported, PaymentState& present) const;
-  void compare(const DurablePool& pool, const IsCovered& covered, Fingerprint id, PaymentState present);
+  void compare(DurablePool& pool, const IsCovered& covered, Fingerprint id, PaymentState present);
 
   const Chain& chain_;
   std::function<void()> wake_;
@@ -132,6 +134,9 @@ class ShopEvents final : public PoolListener {
   // By sender, the payments that have left the pool and that a change of its account may replace or reopen.
   boost::unordered_flat_map<Sender, boost::unordered_flat_set<Fingerprint, SaltedHasher>, AccountHasher>
       lapsed_;
+  // The live payments that the pool has lost: by what they spend, and by each rival that the pool has.
+  std::map<std::pair<Sender, std::uint64_t>, std::set<Fingerprint>> lost_;
+  std::map<Fingerprint, std::set<Fingerprint>> rivals_of_lost_;
   std::deque<Scan> scans_;
   std::vector<MissedPayment> missed_;
   std::map<Minute, std::set<Fingerprint>> fetched_;  // after a drop, by expiry

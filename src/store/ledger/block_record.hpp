@@ -39,7 +39,8 @@ struct BlockRecord {
   std::vector<AccountUpdate> earlier;  // the accounts that it lists, as they were before it
   std::vector<FateRecord> later;
   bool history = false;  // as in `Block`
-  // Empty, unless it is a snapshot whose accounts show more spends than it lists ids.
+  // Empty, unless it is a snapshot whose accounts may show more spends than it lists ids. They surely do
+  // if it has no `spare_ids`.
   std::vector<SkippedSpends> unexplained;
   // If it is a snapshot that lists enough: the new ids that the spends of known accounts leave over.
   std::optional<std::uint64_t> spare_ids;

@@ -95,9 +95,10 @@ void DurableLedger::forget_incomplete(IncompleteSnapshots::iterator first,
   }
 }
 
-void DurableLedger::note_unexplained(std::uint64_t height, std::span<const SkippedSpends> spenders) {
+void DurableLedger::note_unexplained(std::uint64_t height, std::span<const SkippedSpends> spenders,
+                                     bool may_be_whole) {
   if (spenders.empty()) return;
-  recent_.note_incomplete(height);
+  if (!may_be_whole) recent_.note_incomplete(height);
   auto& by_key = incomplete_[height].spenders;
   by_key.reserve(spenders.size());
   for (const SkippedSpends& spender : spenders) by_key.emplace(spender.key, spender);
@@ -179,7 +180,7 @@ void DurableLedger::crowd_out_below(std::uint64_t height) {
 void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record) {
   while (head_.first_generation + generations_.size() <= generation) add_generation(record.written_at);
   count_in_last_generation(record);
-  note_unexplained(record.height, record.unexplained);
+  note_unexplained(record.height, record.unexplained, record.spare_ids.has_value());
   recover_count(record);
   for (const Confirmation& one : record.confirmed) {
     const Fingerprint id = one.id.fingerprint();
@@ -306,7 +307,8 @@ void DurableLedger::record(const FateRecord& settled) {
       settled.expiry <= std::min(recent_.last_skip_at(), pool_.minute()))
     incomplete_[last_skip()].unlisted.insert(settled.id);
   if (settled.fate == Fate::kReplaced && !incomplete_.empty()) {
-    const auto raw = pool_.body(pool_.find(settled.id).value());
+    const auto position = pool_.find(settled.id);
+    const auto raw = position ? pool_.body(*position) : std::nullopt;
     Incomplete& newest = incomplete_.rbegin()->second;
     if (raw && may_be_unlisted(raw->header())) return void(newest.unlisted.insert(settled.id));
     newest.unlisted.erase(settled.id);
@@ -456,7 +458,7 @@ std::optional<Block> DurableLedger::take_piece() {
   if (!incoming_ || writes_done() < incoming_->write) return std::nullopt;
   const Block& block = incoming_->change;
   const SpendCount count = std::exchange(incoming_count_, {});
-  note_unexplained(block.height, count.unexplained);
+  note_unexplained(block.height, count.unexplained, count.spare_ids.has_value());
   if (count.spare_ids) spare_[block.height] = {.ids = *count.spare_ids};
   Block piece{.height = block.height,
               .confirmed = take(block.confirmed, incoming_->ids_taken, kPieceSize),

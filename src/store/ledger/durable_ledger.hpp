@@ -24,7 +24,8 @@
 //
 // A chain may open an account at any nonce, so the spends of new accounts can't be counted. Their payments
 // are counted as they come instead. If that leaves a snapshot too few ids, it is a `last_blind_skip`. The
-// count is kept on disk, since a payment may expire before the next start.
+// count is kept on disk, since a payment may expire before the next start. A snapshot whose ids would not
+// suffice if its new accounts began at zero counts as incomplete from the first, though it is no gap yet.
 //
 // The strays that a restart finds are the missed payments, which the relay fetches. A node is brand-new for
 // `kNewMinutes` after it starts with no block and no pool entry ever on its disk, or until a shop
@@ -181,7 +182,7 @@ class DurableLedger final : public Ledger {
   void forget_incomplete(IncompleteSnapshots::iterator first, IncompleteSnapshots::iterator last);
   std::size_t generation_of(std::uint64_t height) const;
   void add_generation(Minute now);
-  void note_unexplained(std::uint64_t height, std::span<const SkippedSpends> spenders);
+  void note_unexplained(std::uint64_t height, std::span<const SkippedSpends> spenders, bool may_be_whole);
   void count_in_last_generation(const BlockRecord& record);
   void recover_count(const BlockRecord& record);
   void crowd_out_below(std::uint64_t height);

@@ -149,7 +149,9 @@ class DurablePool final : public Pool {
   bool has_confirmed(Fingerprint id) const;
   // `listener` is told of each fate that `settle` gives.
   void on_settled(std::function<void(const FateRecord&)> listener) { settled_ = std::move(listener); }
-  // And this of each `remind_ledger`.
+  // The pool has lost this entry, and holds its confirmed rival. The ledger records it like any replacement.
+  void replace_lost(Fingerprint id, Minute expiry) { settled_({id, expiry, Fate::kReplaced}); }
+  // `listener` is told of each `remind_ledger`.
   void on_reminded(std::function<void(const TxId&, std::uint64_t)> listener) {
     reminded_ = std::move(listener);
   }
