@@ -343,3 +343,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A pool that a fast clock had closed gave wrong answers](bug-wrong-answers-of-a-closed-pool.md)
 - [A sale that the pool had lost was never called replaced](bug-lost-sale-never-replaced.md)
 - [Every block of a slow chain counted as overdue](bug-slow-chain-always-overdue.md)
+- [After a suspend, payments through a proxy were not sent again](bug-timers-slept-on.md)

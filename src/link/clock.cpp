@@ -1,5 +1,6 @@
 #include "link/clock.hpp"
 
+#include <algorithm>
 #include <ctime>
 
 namespace larkspur {
@@ -7,6 +8,8 @@ namespace larkspur {
 using std::chrono::duration_cast;
 
 namespace {
+
+constexpr Duration kLongestStep = std::chrono::seconds(1);
 
 Duration read_clock(clockid_t clock) {
   timespec now{};
@@ -27,16 +30,23 @@ Now read_clocks() {
   return Now::at(monotonic_time(), duration_cast<Duration>(wall));
 }
 
-Alarm::Alarm(boost::asio::io_context& io, std::function<void()> ring)
-    : timer_(io), ring_(std::make_shared<std::function<void()>>(std::move(ring))) {}
+Alarm::Alarm(boost::asio::io_context& io, std::function<void()> ring, Time (*clock)())
+    : clock_(clock), timer_(io), ring_(std::make_shared<std::function<void()>>(std::move(ring))) {}
 
 void Alarm::ring_by(Time time) {
   if (time >= set_for_) return;
   set_for_ = time;
-  timer_.expires_after(time - monotonic_time());
-  timer_.async_wait([this, weak = std::weak_ptr(ring_)](boost::system::error_code cancelled) {
+  wait();
+}
+
+// The timer stands still while the machine is suspended, so a long wait is taken in steps.
+void Alarm::wait() {
+  const Duration left = set_for_ - clock_();
+  timer_.expires_after(std::min(left, kLongestStep));
+  timer_.async_wait([this, left, weak = std::weak_ptr(ring_)](boost::system::error_code cancelled) {
     const auto ring = weak.lock();
     if (cancelled || !ring) return;
+    if (left > kLongestStep) return set_for_ == kNever ? void() : wait();
     set_for_ = kNever;
     (*ring)();
   });

@@ -17,14 +17,18 @@ Now read_clocks();
 Duration thread_cpu_time();
 
 // Rings at the earliest time asked for since it last rang. A later time costs no system call, so the owner
-// may set it after every event, and must expect it to ring early.
+// may set it after every event, and must expect it to ring early. If the machine sleeps through that time, it
+// rings within a second of waking.
 class Alarm {
  public:
-  Alarm(boost::asio::io_context& io, std::function<void()> ring);
+  Alarm(boost::asio::io_context& io, std::function<void()> ring, Time (*clock)() = monotonic_time);
 
   void ring_by(Time time);
 
  private:
+  void wait();
+
+  Time (*clock_)();
   boost::asio::steady_timer timer_;
   // Shared, so that a wait that had already finished when the alarm was destroyed can tell.
   std::shared_ptr<std::function<void()>> ring_;
