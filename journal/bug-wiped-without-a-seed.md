@@ -15,8 +15,8 @@ A node heeds the first call from an address that is down, however lately that fa
 **A seed that named nobody.** A wiped node reached its only seed, which had been wiped too or knew nobody that was up. The seed then went down. The disk was no longer empty, so the judge gave no excuse.
 But such a seed often knew more than it said. Public nodes had called it, and it had yet to try them. Or it knew nodes that were down, and those came back.
 
-So a node that knows of nobody who is up now names up to 32 of those. A caller can name only its own network group, and could have been named a second later by answering a visit.
-Of 250 runs of 126's scenario, eight were late before, and five are now.
+We let a node that knew of nobody who was up name 32 of those. Of 250 runs of 126's scenario, five were then late, and not eight.
+That was undone, since a tester of it found two new bugs. A new shop's node counted the dead addresses as peers that it must meet, and so was never `watching`. And the address of a caller that nobody could reach was passed on.
 
 **A shop that heard nothing.** In `swarm --shops` 12101897 such a node had no peer for 47 s, and its shop got neither sales nor gaps. The times for a gap ran only while a node had peers.
 Now a *newcomer* reports a gap after 29 s without a peer. That is a node which knows only a seed, or under eight nodes of which it has never met half. The search goes on after the gap, as always.
@@ -34,9 +34,9 @@ A gap still waits for the answers of all peers, so it can be late by their round
 
 The simulator had hidden discovery's count from every node whose links it checks. It now passes that on.
 
-**What is left.** A seed may go down before anybody has called it, or name only nodes that stay away. No design helps then: the node can't tell this run from one in which the running nodes have other addresses. More seeds make it rare.
+**What is left.** A seed may know of nobody who is up, and then go down. If nobody has called it, and the nodes that it knew stay away, no design helps: the node can't tell this run from one in which the running nodes have other addresses. More seeds make it rare.
 `--shops --edges` 13001585 is such a run. Every node is wiped, and the only seed loses power 0.2 s after it returns. The sender has reached it, but has been given no node to dial. Its payments are 12 s late.
-We did not trace each of the five runs. In `--shops` 3300195 the payments that were up to 9 s late are now in time. Another was 5 ms late, for a cause that was not traced. Later changes moved it, and the run is now a `SwarmFinding`. Its scenario held on 24 other seeds too.
+We did not trace each of the eight runs. In `--shops` 3300195 a payment is 9 s late. It was in time while the seed named those others.
 
 **Test.** `Deadlines.SeedsThatAreAllDownExcuseAnEmptyDiskAndNothingElse`, `AddressBook.TheFirstCallFromAnAddress…`, `SwarmWithOneSeed` and `SwarmFindingWithOtherDice`.
-`AddressServer.NamesCallers…`, `Gaps.ANewcomerWithNoPeer…`, `Gaps.ANewcomerWhoseFirstPeer…`, `Gaps.ANodeThatHasReachedNoSeed…` and `SwarmFinding.AWipedNodeTellsItsShop…`. `test_a_wiped_node…` and `KnownIssue.ANewcomerReportsNoGap…` show what is left.
+`AddressServer.NamesNoCaller…`, `Gaps.ANewcomerWithNoPeer…`, `Gaps.ANewcomerWhoseFirstPeer…`, `Gaps.ANodeThatHasReachedNoSeed…` and `SwarmFinding.AWipedNodeTellsItsShop…`. `test_a_wiped_node…` and `KnownIssue.ANewcomerReportsNoGap…` show what is left.

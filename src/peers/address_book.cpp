@@ -23,16 +23,6 @@ auto at_rank(Entries& entries, Rank rank) {
   return place != entries.end() && place->rank == rank ? place : entries.end();
 }
 
-// Shuffled even if all are taken, since their order would give our ranks, and so our peers, away.
-std::vector<NetAddress> draw_from(std::vector<NetAddress> addresses, std::size_t count, Random& random) {
-  count = std::min(count, addresses.size());
-  for (std::size_t place = 0; place < count; ++place) {
-    std::swap(addresses[place], addresses[place + random.below(addresses.size() - place)]);
-  }
-  addresses.resize(count);
-  return addresses;
-}
-
 }  // namespace
 
 AddressBook::AddressBook(const Key& key, std::size_t capacity)
@@ -221,17 +211,13 @@ std::vector<NetAddress> AddressBook::sample(std::size_t count, const NetAddress&
       addresses.push_back(entry.address);
     }
   }
-  return draw_from(std::move(addresses), count, random);
-}
-
-std::vector<NetAddress> AddressBook::long_shots(std::size_t count, const NetAddress& asker,
-                                                Random& random) const {
-  std::vector<NetAddress> addresses;
-  if (count == 0) return addresses;
-  for (const TriedAddress& entry : tried_) addresses.push_back(entry.address);
-  for (const NewAddress& caller : buckets_.front().addresses) addresses.push_back(caller.address);
-  std::erase_if(addresses, [&](const NetAddress& address) { return !may_share(address, asker); });
-  return draw_from(std::move(addresses), count, random);
+  // Shuffled even if all are taken, since their order would give our ranks, and so our peers, away.
+  count = std::min(count, addresses.size());
+  for (std::size_t place = 0; place < count; ++place) {
+    std::swap(addresses[place], addresses[place + random.below(addresses.size() - place)]);
+  }
+  addresses.resize(count);
+  return addresses;
 }
 
 }  // namespace larkspur

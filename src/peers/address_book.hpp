@@ -5,8 +5,8 @@
 // the lowest ranks that it has heard of, so it holds a uniform sample of the groups. An attacker gains
 // nothing by repeating its addresses or by having many in a group, and can't tell which of them rank well.
 //
-// Only tried addresses are saved, or passed on while any is up. There is one for each group, and while it
-// answers it is never replaced by another in its group.
+// Only tried addresses are passed on or saved. There is one for each group, and while it answers it is never
+// replaced by another in its group.
 //
 // New addresses are kept in a bucket for their source's group, so false ones crowd out only that source's
 // own. Dialling a new address costs its source one credit, and a true one earns two. So a liar soon costs us
@@ -105,8 +105,6 @@ class AddressBook {
 
   // Up to `count` tried addresses that were up when last tried, drawn at random, that `asker` may be told of.
   std::vector<NetAddress> sample(std::size_t count, const NetAddress& asker, Random& random) const;
-  // The same, of all tried addresses and the callers. They are for when none is known to be up.
-  std::vector<NetAddress> long_shots(std::size_t count, const NetAddress& asker, Random& random) const;
 
  private:
   Bucket* bucket_of(Rank source);

@@ -2,9 +2,6 @@
 //
 // Each network group has a budget of about 9 kB of addresses a second. Once that is spent, it gets short
 // answers.
-//
-// A node that knows of nobody who is up names a few who may be: callers that it has yet to try, and nodes
-// that are down. It may be a newcomer's only seed, and be gone before it is asked again.
 #pragma once
 
 #include "larkspur/protocol/messages.hpp"
@@ -27,7 +24,6 @@ class AddressServer {
     const bool in_full = !refused && budget.ready_at() <= now;
     const std::size_t count = std::min<std::size_t>(wanted, in_full ? wire::kMaxAddresses : kShortAnswer);
     std::vector<NetAddress> addresses = book_.sample(count, asker, random_);
-    if (addresses.empty()) addresses = book_.long_shots(std::min(count, kShortAnswer), asker, random_);
     if (in_full) budget.spend(now, addresses.size());
     return addresses;
   }

@@ -71,7 +71,7 @@ TEST(AddressBook, OnlyAnAddressThatHasAnsweredIsPassedOnAndOnlyWhileItIsUp) {
   EXPECT_THAT(book.sample(9, in_group(5), random), IsEmpty());
 }
 
-TEST(AddressServer, NamesCallersAndNodesThatAreDownOnlyWhileItKnowsOfNoneThatIsUp) {
+TEST(AddressServer, NamesNoCallerAndNoNodeThatIsDownThoughItKnowsOfNoneThatIsUp) {
   Random random({4});
   AddressBook book({4}, kCapacity);
   AddressServer server(book, random, true);
@@ -80,8 +80,7 @@ TEST(AddressServer, NamesCallersAndNodesThatAreDownOnlyWhileItKnowsOfNoneThatIsU
   for (const NetAddress& caller : {in_group(1), in_group(2), local}) book.hear_caller(kNow, caller, caller);
   book.disprove(kNow, in_group(2), AddressBook::kCallers);
   book.prove(kNow, in_group(3), std::nullopt)->state = TriedAddress::State::kDown;
-  EXPECT_THAT(server.answer(kNow, in_group(5), 9, false),
-              ::testing::UnorderedElementsAre(in_group(1), in_group(3)));
+  EXPECT_THAT(server.answer(kNow, in_group(5), 9, false), IsEmpty());
   book.prove(kNow, in_group(4), std::nullopt);
   EXPECT_THAT(server.answer(kNow, in_group(5), 9, false), ElementsAre(in_group(4)));
 }

@@ -97,9 +97,6 @@ TEST(SwarmFinding, ANodeThatAPowerCutLeavesWithOnlyAWithholderFindsOthersInTime)
 TEST(SwarmFinding, AWipedNodeTellsItsShopInTimeThoughItsOnlySeedIsCutOff) {
   expect_promises_kept(random_scenario(12101897, Cheats::kAlways));
 }
-TEST(SwarmFinding, AWipedNodeIsInTimeThoughItsOnlySeedKnewNobodyAndLeft) {
-  expect_promises_kept(random_scenario(3300195, Cheats::kAlways));
-}
 TEST(SwarmFinding, APaymentIsInTimeThoughHalfOfTheNodesFailAsItGetsOut) {
   for (const std::uint64_t seed : {141787, 605731}) expect_promises_kept(random_scenario(seed));
   expect_promises_kept(random_scenario(7203419, Cheats::kAlways));
