@@ -11,3 +11,6 @@
 **Cost.** A large batch takes that much longer to notice a node that hangs, even if the caller's timeout is shorter.
 
 **Test.** `test_it_gives_a_large_batch_the_time_to_cross_a_slow_link`, for both clients.
+
+**A fault of the fix.** A tester of it let a batch's first connection hang. That one try outlasted the 30 s for retries, so 300 payments all timed out.
+The time for retries now grows by as much as a try does. So a large batch also takes longer to give up on a node that is down. `test_it_retries_a_large_batch…` tests that.

@@ -14,7 +14,7 @@ import sys
 import time
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
-from threading import Thread
+from threading import Event, Thread
 
 import pytest
 
@@ -278,6 +278,20 @@ def test_it_gives_a_large_batch_the_time_to_cross_a_slow_link(client, lone, wall
     with FaultyProxy(lone, POST=[slow]) as proxy:
         assert client.ask(proxy.api, "batch", payments=[payment.hex() for payment in payments]) == list(map(tx_id, payments))
         assert len(proxy.posted) == 1
+
+
+def test_it_retries_a_large_batch_after_a_dead_connection(client, lone, wallet):
+    done = Event()
+
+    def dead(_):
+        done.wait(60)
+        return b""
+
+    payments = wallet.pay_many(120, size=163)  # a try lasts 15 s
+    with FaultyProxy(lone, POST=[dead]) as proxy:
+        results = client.ask(proxy.api, "batch", payments=[payment.hex() for payment in payments], retry_for=14)
+        done.set()
+    assert results == list(map(tx_id, payments))
 
 
 def test_it_bears_the_token_and_does_not_retry_without_one(client, network):

@@ -38,6 +38,10 @@ def _deadline(timeout: float | None) -> float:
     return math.inf if timeout is None else time.monotonic() + timeout
 
 
+def _upload_seconds(size: int) -> float:
+    return min(UPLOAD_SECONDS, size / SLOW_BYTES_PER_SECOND)
+
+
 def _document(text: bytes, *members: str) -> dict:
     """Behind a proxy, an answer may end with its connection. Then only this shows that it was cut short."""
     with suppress(ValueError):
@@ -109,8 +113,10 @@ class Node:
                 return result
             return Refused(result.problem, doubt.may_travel(payment.id, result.code))
 
+        # Or one try on a dead connection would use up the time for retries.
+        upload = _upload_seconds(sum(len(payment.hex) for payment in payments))
         try:
-            self._retry(send_the_rest, _deadline(self._timeout))
+            self._retry(send_the_rest, _deadline(self._timeout) + upload)
         except LarkspurError as error:
             results = dict.fromkeys(range(len(payments)), error) | results
         return [judged(payment, results[index]) for index, payment in enumerate(payments)]
@@ -247,7 +253,7 @@ class Node:
 
     @contextmanager
     def _open(self, target, body=None, headers=None, seconds=ANSWER_SECONDS):
-        seconds += min(UPLOAD_SECONDS, len(body or "") / SLOW_BYTES_PER_SECOND)
+        seconds += _upload_seconds(len(body or ""))
         kind = http.client.HTTPSConnection if self._url.scheme == "https" else http.client.HTTPConnection
         with closing(kind(self._url.netloc, timeout=seconds)) as connection:
             method = "GET" if body is None else "POST"

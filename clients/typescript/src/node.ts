@@ -75,7 +75,8 @@ export class LarkspurNode {
         if (busy) throw new Busy(busy);
       }
     };
-    const failure = await this.#http.retry(sendTheRest, this.#http.usualPatience()).catch((error: unknown) => {
+    const bytes = payments.reduce((sum, payment) => sum + payment.hex.length, 0);
+    const failure = await this.#http.retry(sendTheRest, this.#http.usualPatience(bytes)).catch((error: unknown) => {
       if (error instanceof LarkspurError) return error;
       throw error;
     });

@@ -31,6 +31,10 @@ export class Busy extends Error {
   }
 }
 
+function uploadMs(bytes: number): number {
+  return Math.min(UPLOAD_MS, bytes / SLOW_BYTES_PER_MS);
+}
+
 export function patience(timeoutMs: number, signal?: AbortSignal): Patience {
   return { deadline: performance.now() + timeoutMs, signal };
 }
@@ -77,14 +81,15 @@ export class Transport {
     this.#options = options;
   }
 
-  usualPatience(): Patience {
-    return patience(this.#options.timeoutMs ?? 30_000);
+  /** It grows with the `bytes` to send, or one try on a dead connection would use it up. */
+  usualPatience(bytes = 0): Patience {
+    return patience((this.#options.timeoutMs ?? 30_000) + uploadMs(bytes));
   }
 
   /** One attempt at a GET, or at a POST if there is a JSON `body`. It gives a whole JSON document. */
   async text(target: string, body?: string, signal?: AbortSignal): Promise<string> {
     const post = { method: "POST", body, headers: { "Content-Type": "application/json" } };
-    const waitMs = ANSWER_MS + Math.min(UPLOAD_MS, (body?.length ?? 0) / SLOW_BYTES_PER_MS);
+    const waitMs = ANSWER_MS + uploadMs(body?.length ?? 0);
     let text = "";
     for await (const piece of this.#pieces(target, body === undefined ? {} : post, waitMs, signal)) text += piece;
     documentIn(text);
