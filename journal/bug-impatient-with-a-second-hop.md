@@ -16,7 +16,7 @@ That is the known issue of hostile first hops and mass failures, which the chang
 
 **Fix.** The stem got shorter instead. A public sender's second attempt crosses three links, and not four. Its hop then waits 0.65 s and the sender 0.9 s, so nothing takes longer than before.
 A hop that stands in for a proven one keeps its long stem, since the sender is patient with it. The estimator `restarts` was taught the rule.
-The node also shortens later attempts, and a first one that avoids a clogged hop. A review found that the estimator knew only of a second attempt by a new hop. It now allows a short stem by any hop that is no stand-in.
+The node also shortens later attempts, and a first one that avoids a clogged hop. A review found that the estimator knew only of a second attempt by a new hop. It now allows a short stem by any hop that is no stand-in. In `own-restarts` it then names 23.6% of the senders, and not 23.1%.
 
 **Cost.** Each such payment is launched a link nearer to its sender.
 
