@@ -10,7 +10,7 @@ The far-dated payments were also still in the outbox, since no peer had taken th
 **Fix.** A whole round leaves out the minutes that are too far ahead, and another round follows when the first of them comes into range. A node no longer names such entries of its own. It only hints, so that the peer goes by its own clock.
 With the chain's ledger, a payment that is 71 to 75 minutes ahead must still be fetched, since it may be a rival. If its payer is funded, it now costs the link no more than any other rival that the pool declines.
 
-**Still open.** Far-dated payments in the outbox are all sent again at a start, and still hold up the valid ones. We rationed them to ten a second, and undid that.
+**Still open.** Far-dated payments in the outbox are all sent again at a start. That uses up the link's budget, and the peer may drop the link. We rationed them to ten a second, and undid that.
 A clock that is slow now makes ordinary payments look far-dated. A tester of the fix found that 1,275 of 2,000 acknowledged payments then expired unsent, which is worse.
 Lifting the ration once a peer shows such a payment might cure both. That was not tried.
 

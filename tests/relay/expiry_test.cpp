@@ -270,9 +270,9 @@ TEST_P(FarDated, PaymentsAreFetchedWhenTheirTimeComes) {
   EXPECT_TRUE(network.run_until([&] { return peer.has(far); }, kPromised));
 }
 
-TEST(KnownIssue, FarDatedPaymentsInTheOutboxHoldUpNoValidOnes) {
+TEST(KnownIssue, FarDatedPaymentsInTheOutboxLeaveTheLinksBudgetToValidOnes) {
   TestNetwork network;
-  TestNode& peer = network.add(listening());
+  TestNode& peer = network.add(chained());
   std::vector<RawTx> pool = spends(1, 0, 1000), far;
   for (std::uint64_t payer = 10; payer < 20; ++payer) {
     for (std::uint64_t nonce = 0; nonce < 200; ++nonce)
@@ -280,12 +280,17 @@ TEST(KnownIssue, FarDatedPaymentsInTheOutboxHoldUpNoValidOnes) {
           make({.nonce = nonce, .expiry = kToday + 150, .size = 1000, .payer = payer, .fee = 1000}));
   }
   pool.insert(pool.end(), far.begin(), far.end());
-  TestNode& holder = network.add(home(), pool);
+  TestNode& holder = network.add(chained(home()), pool);
   for (const RawTx& raw : far) holder.outbox.emplace(raw.id(), Transaction::checked_earlier(raw));
   network.restart(holder);
-  network.dial(holder, peer);
-  const bool in_time = network.run_until([&] { return peer.pool.count() == 1000; }, kPromised);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(in_time), "in_time");
+  for (TestNode* each : {&holder, &peer}) {
+    for (std::uint64_t payer = 1; payer < 20; ++payer) network.settle(*each, funding(payer, kRich));
+  }
+  const TestLink& link = network.dial(holder, peer);
+  EXPECT_TRUE(network.run_until([&] { return peer.pool.count() == 1000; }, kPromised));
+  network.run(kPromised);
+  const bool spared = link.open && link.out.bytes < 1000 * 300 + tuning::kMostSavedUp;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(spared), "spared");
 }
 
 TEST(Expiry, OwnPaymentsGetOutThoughASlowClockCallsThemFarDated) {
