@@ -10,6 +10,7 @@ from nacl import bindings
 
 (HELLO, KEEP_ALIVE, STATUS, STEM, SUBSCRIBE, OFFER, REQUEST, BODIES, GET_TALLY, TALLY, ITEMIZE, INVENTORY, RESYNC_HINT,
  INTRODUCE, ADDRESSES) = range(15)
+LEDGER_STATUS = 18
 ENDS_NOTHING, ENDS_FRESH_REQUEST, ENDS_BACKLOG_REQUEST = range(3)
 PAGE, LAST_PAGE, UNASKED = range(3)
 VISIT, GOODBYE, WELCOME = 0, 0, 1
@@ -39,6 +40,7 @@ LAYOUTS = {
     RESYNC_HINT: (),
     INTRODUCE: ("B", "H", ("16s", "H")),
     ADDRESSES: ("B", [("16s", "H")]),
+    LEDGER_STATUS: ("B",),
 }
 
 _xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
