@@ -216,13 +216,13 @@ store::Placement Store::place_block(const Block& block, bool snapshot) const {
   return parts_->ledger.place(block, snapshot);
 }
 std::optional<BlockHash> Store::tip() const { return parts_->ledger.tip(); }
-void Store::reorganise(std::uint64_t height, Block block) {
+void Store::reorganise(std::uint64_t height, Block block, bool snapshot) {
   if (parts_->events.follows_any()) parts_->ledger.stop_being_new();
-  parts_->ledger.reorganise(height, std::move(block));
+  parts_->ledger.reorganise(height, std::move(block), snapshot);
 }
-void Store::save_block(Block block) {
+void Store::save_block(Block block, bool snapshot) {
   if (parts_->events.follows_any()) parts_->ledger.stop_being_new();
-  parts_->ledger.save(std::move(block));
+  parts_->ledger.save(std::move(block), snapshot);
 }
 std::uint64_t Store::ledger_writes_begun() const { return parts_->ledger.writes_begun(); }
 std::uint64_t Store::ledger_writes_done() const { return parts_->ledger.writes_done(); }

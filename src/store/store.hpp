@@ -100,10 +100,10 @@ class Store {
   // The hash of the ledger's newest block, if it had one.
   std::optional<BlockHash> tip() const;
   // The ledger takes it once it is synced. Its height is above the ledger's.
-  void save_block(Block block);
+  void save_block(Block block, bool snapshot = false);
   // The same, after dropping the blocks above `height`. `place_block` gave that, and it is below the
   // ledger's.
-  void reorganise(std::uint64_t height, Block block);
+  void reorganise(std::uint64_t height, Block block, bool snapshot = false);
   // The blocks and fates of some moment are on disk once `ledger_writes_done` reaches the `begun` of then.
   std::uint64_t ledger_writes_begun() const;
   std::uint64_t ledger_writes_done() const;

@@ -222,8 +222,9 @@ TEST_F(LaterAnswers, ASnapshotIsAGapAfterHoursOfOldBlocksButNotAfterHoursOfTheNe
   const auto shop = store->events().follow({}).value();
   // Returns how many events the shop has then.
   const auto take = [&](int height, bool catching_up) {
+    const bool snapshot = height == 100 || height == 200;
     const std::string body =
-        fmt::format(R"({{"height":{},"snapshot":true,"catching_up":{}}})", height, catching_up);
+        fmt::format(R"({{"height":{},"snapshot":{},"catching_up":{}}})", height, snapshot, catching_up);
     const std::size_t count = answers.size();
     blocks.post({.body = body}, note());
     for (const Time end = monotonic_time() + 20s; monotonic_time() < end; io.run_one_for(1ms)) {

@@ -52,8 +52,8 @@ struct Life {
     events.confirmed(id.fingerprint(), height);
   }
   // Drops the blocks above `after`, and takes this one. It passes on what `Store::poll` would.
-  void take(const Block& block, std::uint64_t after = UINT64_MAX) {
-    after < ledger.height() ? ledger.reorganise(after, block) : ledger.save(block);
+  void take(const Block& block, std::uint64_t after = UINT64_MAX, bool snapshot = false) {
+    after < ledger.height() ? ledger.reorganise(after, block, snapshot) : ledger.save(block, snapshot);
     const auto give = [&](const TxId& id, Fate fate) {
       if (const auto position = pool.find(id)) pool.settle(*position, fate);
     };
@@ -673,6 +673,25 @@ TEST_F(OneSale, ASnapshotJustAfterALongSleepDoesNotReplaceItThoughThePoolHasLost
   EXPECT_THAT(news(), IsEmpty());
   life->minute = 75;
   life->take({.height = 500, .accounts = {{sale.sender(), {0, 1}}}});
+  EXPECT_THAT(news(), ElementsAre(kGap));
+}
+
+// The chain's only block in 75 minutes confirmed the sale, too long ago to list it.
+TEST_F(OneSale, ASnapshotOfOneBlockIsAGapAndDoesNotReplaceIt) {
+  run_to(75);
+  EXPECT_THAT(news(), ElementsAre(kExpired));
+  life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}}, 1, /*snapshot=*/true);
+  EXPECT_THAT(news(), ElementsAre(kGap));
+  restart(75);
+  EXPECT_EQ(life->ledger.last_skip(), 2U);
+  EXPECT_THAT(news(), IsEmpty());
+}
+
+TEST_F(OneSale, ASnapshotOfOneBlockIsAGapAfterAForkToo) {
+  life->take({2});
+  run_to(75);
+  EXPECT_THAT(news(), ElementsAre(kExpired));
+  life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}}, 1, /*snapshot=*/true);
   EXPECT_THAT(news(), ElementsAre(kGap));
 }
 

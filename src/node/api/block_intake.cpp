@@ -106,10 +106,10 @@ void BlockIntake::parsed(tl::expected<PostedBlock, BadField> posted) {
     if (posted->block.height < dropped_height_) saving_->wait_for_next = kUnannouncedBlockWait;
     if (posted->catching_up) saving_->wait_for_next = Watch::kLongestBlockWait;
   }
-  if (placement.after == height) return store_.save_block(std::move(posted->block));
+  if (placement.after == height) return store_.save_block(std::move(posted->block), posted->snapshot);
   log_event(spdlog::level::info, "reorganisation", {{"from", height}, {"to", placement.after}},
             fmt::format("the chain has dropped blocks {} to {}", placement.after + 1, height));
-  store_.reorganise(placement.after, std::move(posted->block));
+  store_.reorganise(placement.after, std::move(posted->block), posted->snapshot);
 }
 
 void BlockIntake::store_changed() {

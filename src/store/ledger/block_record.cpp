@@ -80,7 +80,12 @@ struct Reader {
   bool sound = true;
 };
 
-bool has_count(const BlockRecord& record) { return record.spare_ids || !record.counted.empty(); }
+bool has_mark(const BlockRecord& record) { return record.header && record.header->one_block_snapshot; }
+
+// The mark follows the count, which is then written even if it is empty.
+bool has_count(const BlockRecord& record) {
+  return record.spare_ids || !record.counted.empty() || has_mark(record);
+}
 
 }  // namespace
 
@@ -92,6 +97,7 @@ Bytes BlockRecord::encode() const {
     transfer(writer, spare_ids);
     transfer(writer, counted);
   }
+  if (has_mark(*this)) transfer(writer, header->one_block_snapshot);
   return std::move(writer.bytes);
 }
 
@@ -106,6 +112,10 @@ std::optional<BlockRecord> BlockRecord::decode(ByteView bytes) {
   if (!reader.rest.empty()) {
     transfer(reader, record.spare_ids);
     transfer(reader, record.counted);
+    if (record.header && !reader.rest.empty()) {
+      transfer(reader, record.header->one_block_snapshot);
+      reader.sound &= has_mark(record);
+    }
     reader.sound &= has_count(record);
   }
   const bool sound = reader.sound && reader.rest.empty() &&

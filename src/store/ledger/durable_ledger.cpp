@@ -350,11 +350,11 @@ void DurableLedger::write(BlockRecord record, const Block* block) {
   record.written_at = now;
   count_in_last_generation(record);
   if (block != nullptr) generations_.back().size += block->accounts.size();
-  const bool skips = block != nullptr && block->height > height_ + 1;
+  const bool snapshot = record.header && record.header->is_snapshot();
   writer_.enqueue({.head = head_,
                    .record = std::move(record),
                    .block = block,
-                   .count = skips ? &incoming_count_ : nullptr});
+                   .count = snapshot ? &incoming_count_ : nullptr});
 }
 
 bool DurableLedger::is_old(std::size_t index, Minute minute) const {
@@ -426,10 +426,10 @@ void DurableLedger::limit_strays() {
   }
 }
 
-void DurableLedger::save(Block block) {
+void DurableLedger::save(Block block, bool snapshot) {
   block.history = height_ == 0 && block.height > 1 && pool_.minute() < new_until_;
   end_at_last_block_ = pool_.end();
-  record_ = {.header = BlockHeader::of(block, height_), .history = block.history};
+  record_ = {.header = BlockHeader::of(block, height_, snapshot), .history = block.history};
   record_->confirmed.reserve(block.confirmed.size());
   ids_looked_up_ = 0;
   incoming_.emplace(Pending<Block>{std::move(block)});
@@ -486,8 +486,9 @@ std::optional<Block> DurableLedger::take_piece() {
   return piece;
 }
 
-void DurableLedger::reorganise(std::uint64_t height, Block block) {
+void DurableLedger::reorganise(std::uint64_t height, Block block, bool snapshot) {
   after_rollback_ = std::move(block);
+  snapshot_after_rollback_ = snapshot;
   const std::uint64_t oldest_generation = recent_.all().front().generation;
   recent_.drop_above(height);
   count_again_above(height);
@@ -510,7 +511,7 @@ void DurableLedger::forget_undone_fates() {
   undone_fates_.resize(left);
   if (left > 0) return wake_();
   undone_fates_.shrink_to_fit();
-  save(*std::exchange(after_rollback_, std::nullopt));
+  save(*std::exchange(after_rollback_, std::nullopt), snapshot_after_rollback_);
 }
 
 std::optional<Rollback> DurableLedger::take_undone(bool fates_are_right) {

@@ -138,14 +138,14 @@ class DurableLedger final : public Ledger {
 
   // A shop follows a key, so no snapshot is history any more: it may list a sale.
   void stop_being_new() { new_until_ = 0; }
-  // Its height is above the ledger's.
-  void save(Block block);
+  // Its height is above the ledger's. If it skips any, it is a snapshot whatever the flag says.
+  void save(Block block, bool snapshot = false);
   // Takes a step towards writing the block. Once it is synced, takes its next piece and returns that, for
   // `Relay::settle`.
   std::optional<Block> take_piece();
   // Drops the blocks above `height`, and then saves this one. `place` gave the height, which is below the
   // ledger's.
-  void reorganise(std::uint64_t height, Block block);
+  void reorganise(std::uint64_t height, Block block, bool snapshot = false);
   // Once the rollback is synced, takes its next piece and returns that, for `Relay::unsettle`. After the last
   // piece it saves the block, but only once `fates_are_right`: the relay and the pool have no work left.
   std::optional<Rollback> take_undone(bool fates_are_right = true);
@@ -236,6 +236,7 @@ class DurableLedger final : public Ledger {
   std::optional<Pending<DroppedBlocks>> undoing_;
   std::vector<Fingerprint> undone_fates_;  // that the pool's absent entries may still have
   std::optional<Block> after_rollback_;
+  bool snapshot_after_rollback_ = false;
   LedgerWriter writer_;
 };
 

@@ -28,8 +28,9 @@ bool is_same(const Block& block, bool snapshot, const BlockHeader& known) {
 
 }  // namespace
 
-BlockHeader BlockHeader::of(const Block& block, std::uint64_t previous_height) {
-  return {block.height, previous_height, checksum(block), block.hash, block.parent};
+BlockHeader BlockHeader::of(const Block& block, std::uint64_t previous_height, bool snapshot) {
+  const bool one_block = snapshot && block.height == previous_height + 1;
+  return {block.height, previous_height, checksum(block), block.hash, block.parent, one_block};
 }
 
 std::uint64_t BlockHeader::mark() const {
@@ -95,7 +96,7 @@ Placement RecentBlocks::place(const Block& block, bool snapshot, std::uint64_t h
 }
 
 void RecentBlocks::add(const Entry& entry) {
-  if (entry.header.height > entry.header.previous_height + 1) {
+  if (entry.header.is_snapshot()) {
     last_skip_ = entry.header.height;
     last_skip_at_ = entry.taken_at;
     if (!blocks_.empty() && entry.taken_at > blocks_.back().taken_at + kSnapshotMinutes)

@@ -19,12 +19,14 @@ namespace larkspur::store {
 
 struct BlockHeader {
   std::uint64_t height = 0;
-  std::uint64_t previous_height = 0;  // the ledger's, before it: one less, unless it is a snapshot
+  std::uint64_t previous_height = 0;  // the ledger's, before it: one less, unless it skips heights
   std::uint64_t contents = 0;         // a checksum of its ids and accounts, in any order
   std::optional<BlockHash> hash;
   std::optional<BlockHash> parent;
+  bool one_block_snapshot = false;  // it skips no height, but may leave out old ids like any snapshot
 
-  static BlockHeader of(const Block& block, std::uint64_t previous_height);
+  static BlockHeader of(const Block& block, std::uint64_t previous_height, bool snapshot);
+  bool is_snapshot() const { return one_block_snapshot || height > previous_height + 1; }
   // A checksum of its contents and hash, which is never 0.
   std::uint64_t mark() const;
 };
@@ -60,9 +62,9 @@ class RecentBlocks {
   Placement place(const Block& block, bool snapshot, std::uint64_t height) const;
   const std::deque<Entry>& all() const { return blocks_; }
   const BlockHeader* at(std::uint64_t height) const;
-  // No block above this height has skipped any.
+  // No block above this height is a snapshot.
   std::uint64_t last_skip() const { return last_skip_; }
-  // When the last block that skipped any was taken, even if it has been dropped since.
+  // When the last snapshot was taken, even if it has been dropped since.
   Minute last_skip_at() const { return last_skip_at_; }
   // The height of the newest snapshot that has left out confirmed ids, or that skipped more than
   // `kSnapshotMinutes` and so may have. 0 if there is none, or it has been dropped.
