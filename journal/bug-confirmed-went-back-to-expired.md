@@ -12,4 +12,7 @@
 
 **What is left.** That list is in memory. After a restart, hours later, a confirmed id that is still in the pool's files can give `expired`. A tester of the store saw that once, 159 minutes after the block. The node then knows of no block that settled it, which is all that [the state](../docs/shops-and-wallets/api.md) means.
 
-**Test.** `OneSale.ALateBlocksConfirmationOutlastsTheLedgersMemoryButNotAFork`.
+**Left open.** A tester of the fixes found that this misses an own payment that the pool never had. A block lists it, and the node stops within 1.5 s, for 72 minutes.
+The outbox still has the payment when the ledger forgets the confirmation, and the pool's list lacks its id. So it turns `expired`. No cure has been tried.
+
+**Test.** `OneSale.ALateBlocksConfirmationOutlastsTheLedgersMemoryButNotAFork`. `KnownIssue.AConfirmedOwnPaymentThatThePool…` shows what is left.

@@ -10,4 +10,7 @@
 
 **Cost.** Such a refusal reads the payer's spends once more.
 
-**Test.** `Reviews.AWalletIsNotRefusedForSpendsThatAStartHasJustExpired`.
+**Left open.** A tester of the fixes found that this mends only a start. A node doubts a leap of its clock for two minutes, since expiry can't be undone. After a suspend it lags for under a second.
+Meanwhile an expired payment is `seen`, and another with its nonce gets `409`. No cure has been tried.
+
+**Test.** `Reviews.AWalletIsNotRefusedForSpendsThatAStartHasJustExpired`. `KnownIssue.JustAfterALeapOfTheClock…` shows what is left.

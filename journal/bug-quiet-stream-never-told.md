@@ -10,5 +10,6 @@
 
 **What is left.** A stream that has shown a later entry has given the hint with it, and does not step back. That would break the order of `seq`.
 A reader that resumes from the last `seq` it saw would then get the later entries twice.
+The hint can also ride on an earlier entry of the same page. That stream does not step back either, so its reader must heed the hint. This is part of the known issue `AReaderIsShownWhat…`.
 
 **Test.** `test_a_stream_that_has_shown_nothing_since…`.

@@ -12,6 +12,7 @@ This is the rule behind all the bugs of its kind: **a spent nonce shows that a p
 It would not if a snapshot came after the expiry or lists too few ids, or if memory may have dropped the confirmation. It then says `expired`, or nothing new.
 
 **Cost.** If the clock was in fact wrong, a payment that such a snapshot replaced stays `seen`, and not covered, until its rival comes.
+A tester of the fixes showed that with a clock that was 15 minutes fast for one second. It is a known issue: `KnownIssue.ASnapshotUnderABrieflyFastClock…`.
 
 **What the rule leaves.** A clock that is far behind makes an old payment look young. Only [the count of a snapshot's spends](bug-replaced-under-a-slow-clock.md) protects it then.
 

@@ -1,4 +1,6 @@
 // A block, a rollback or a new minute may leave the policy more work than one call should do.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "tests/relay/chained.hpp"
@@ -106,6 +108,21 @@ TEST_F(Reviews, AWalletIsNotRefusedForSpendsThatAStartHasJustExpired) {
   network.restart(node);
   ASSERT_TRUE(node.relay->policy().has_work());
   for (std::uint64_t payer = 1; payer <= 20; ++payer) EXPECT_TRUE(network.submit(node, spend(payer, 1)));
+}
+
+// The node doubts the leap for two minutes, since expiry can't be undone.
+TEST(KnownIssue, JustAfterALeapOfTheClockAnExpiredPaymentDoesNotBlockItsSuccessor) {
+  TestNetwork network;
+  TestNode& node = network.add(chained());
+  network.settle(node, funding(1, kRich));
+  network.inject(node, {make({.expiry = kToday + 6, .payer = 1, .fee = 300})});
+  ASSERT_EQ(node.pool.end(), 1);
+  node.clock_error = 20;
+  network.run(10s);
+  const RawTx successor = make({.expiry = kToday + 40, .payer = 1, .fee = 300});
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer(network, node, successor), "after-sync"), "conflict");
+  network.run(tuning::kClockLeapBelievedAfter);
+  EXPECT_EQ(answer(network, node, successor), "after-sync");
 }
 
 TEST_F(Reviews, ABatchOfRefusalsReadsAWaitingPayersSpendsOnceAndABlockStillChangesTheAnswer) {

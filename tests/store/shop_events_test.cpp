@@ -1175,6 +1175,24 @@ TEST_F(OneSale, APeerBringsNoSecondReportOfItThoughAFastClockHasMadeTheNodeForge
   EXPECT_THAT(news(), ElementsAre(kGap));
 }
 
+// The snapshot lists the rival, which no pool has. By the fast clock, it need not have listed the sale.
+TEST(KnownIssue, ASnapshotUnderABrieflyFastClockStillReplacesASale) {
+  FragileFolder folder;
+  Life life(folder);
+  Cursor cursor;
+  const Transaction sale = make({.expiry = 10, .payee = 1});
+  life.news(cursor);
+  life.take({.height = 1, .accounts = {{sale.sender(), {9, 0}}}});
+  life.pool.append(sale, false);
+  ASSERT_THAT(life.news(cursor), ElementsAre(kSeen));
+  life.minute = 15;
+  life.take({50, {make({.serial = 71}).id()}, {{sale.sender(), {5, 1}}}});
+  life.pool.settle(0, Fate::kReplaced);  // as the relay does
+  life.minute = 0;
+  life.take({51});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(life.news(cursor), Contains(kReplaced)), "news");
+}
+
 // The sale's payer has an account, and a snapshot spends the sale's nonce.
 class OneSkippedSale : public OneSale {
  protected:

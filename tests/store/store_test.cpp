@@ -1,6 +1,7 @@
 #include "store/store.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <atomic>
 #include <fstream>
@@ -159,6 +160,40 @@ TEST_F(ConfirmedInTheOutbox, LeavesItAtAStartAfterItsExpiry) {
     EXPECT_EQ(store->recovered().outbox.empty(), start == 101);
     EXPECT_EQ(store->history(own.id()).fate, Fate::kConfirmed);
   }
+}
+
+// A stop came before the pool had it. So only the ledger knows of its confirmation, and that forgets.
+TEST(KnownIssue, AConfirmedOwnPaymentThatThePoolNeverHadStaysConfirmed) {
+  struct Scene : StoreOnDisk {
+    void TestBody() override {}
+    std::vector<Fate> fates() {
+      std::atomic<Minute> minute = 100;
+      options.wall_ms = [&] { return minute * std::int64_t{60'000}; };
+      const Transaction own = make({.expiry = 110});
+      auto store = Store::open(*chain, options).value();
+      const auto take = [&](Block block) {
+        store->save_block(std::move(block));
+        EXPECT_TRUE(eventually([&] { return store->poll(), !store->ledger_busy(); }));
+        return store->history(own.id()).fate;
+      };
+      store->save(own);
+      EXPECT_TRUE(eventually([&] { return !store->poll().saved.empty(); }));
+      take({1, {own.id()}, {{own.sender(), {9, 1}}}});
+      store.reset();
+      minute = 172;
+      store = Store::open(*chain, options).value();
+      std::vector<Fate> all;
+      for (std::uint64_t height = 2; height < 6; ++height, minute += 15) {
+        store->pool().expire(minute);
+        all.push_back(take({height}));
+        EXPECT_EQ(store->history(own.id()).state, TxHistory::State::kOwn);
+      }
+      return all;
+    }
+  };
+  const std::vector<Fate> fates = Scene().fates();
+  ASSERT_EQ(fates.front(), Fate::kConfirmed);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fates.back(), Fate::kConfirmed), "fates");
 }
 
 TEST_F(StoreOnDisk, ASnapshotInPlaceOfTheFirstOneIsNoHistoryOnceAShopFollowsAKey) {
