@@ -6,10 +6,9 @@
 
 **Cause.** The snapshot listed an id for each spend of the accounts that the node knew. But one id belonged to a new account, whose spends were not counted.
 
-**Fix.** The ids must also suffice for the most that new accounts can have spent. If they don't, the snapshot replaces only payments whose confirmed rival the node holds. This needs no clock.
+**Tried, and undone.** The ids had also to suffice for the most that new accounts can have spent. That cured it with no clock.
+But a chain may open accounts above nonce 0. There every such snapshot left truly replaced payments `seen`, which the outside check found by the hundred. That is far more common than this bug.
 
-**Cost.** On a chain that opens accounts above nonce 0, a payment that a snapshot has replaced stays `seen`, and not covered, until its rival comes.
+**Left open.** So is the same with an empty ledger, which knows no account and has nothing to count. It could doubt every account of its first snapshot, at 150 bytes each. That was not built.
 
-**Left open.** An empty ledger knows no account, so it has nothing to count. It could doubt every account of its first snapshot, at 150 bytes each. That was not built.
-
-**Test.** `OneSkippedSale.AnIdThatMayBeANewAccounts…`, and `KnownIssue.ASlowClockAndAnEmptyLedger…` for what is left.
+**Test.** `AnIdThatMayBeANewAccounts…` and `ASlowClockAndAnEmptyLedger…` are expected to fail. `OneSkippedSale.ASnapshotReplacesItThoughItOpens…` guards against the undone fix.

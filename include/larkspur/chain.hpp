@@ -103,9 +103,6 @@ class Chain {
   virtual std::uint64_t spends_between(const PolicyData& /*before*/, const PolicyData& /*after*/) const {
     return 0;
   }
-  // The most transactions that the sender of this account can ever have had confirmed. With it, a node
-  // notices that a snapshot's ids may belong to the accounts that it opens.
-  virtual std::uint64_t most_spends(const PolicyData& /*account*/) const { return 0; }
 
  private:
   Traits traits_;

@@ -87,10 +87,6 @@ std::uint64_t LarkspurChain::spends_between(const PolicyData& before, const Poli
   return std::max(Account::of(after).next_nonce, from) - from;
 }
 
-std::uint64_t LarkspurChain::most_spends(const PolicyData& account) const {
-  return Account::of(account).next_nonce;
-}
-
 const LarkspurChain& larkspur_chain(Network network) {
   static const LarkspurChain kLark(Network::kLark);
   static const LarkspurChain kTest(Network::kTest);

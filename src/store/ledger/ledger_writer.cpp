@@ -60,20 +60,17 @@ void LedgerWriter::run() {
 SpendCount LedgerWriter::count_spends(const Job& job) {
   std::vector<SkippedSpends> spenders;
   std::uint64_t spends = 0;
-  std::uint64_t most_by_new = 0;
   for (std::size_t index = 0; index < job.block->accounts.size(); ++index) {
     const auto& [key, after] = job.block->accounts[index];
     const PolicyData& before = job.record.earlier[index].account;
     const std::uint64_t count = chain_.spends_between(before, after);
     if (count > 0) spenders.push_back({key, before, after});
     spends += std::min(count, UINT64_MAX - spends);
-    if (before == PolicyData{}) most_by_new += std::min(chain_.most_spends(after), UINT64_MAX - most_by_new);
   }
   if (spends == 0) return {};
   const std::uint64_t ids = files_.count_new(job.record.confirmed);
-  if (spends > ids) return {.unexplained = std::move(spenders)};
-  if (most_by_new <= ids - spends) spenders.clear();
-  return {.unexplained = std::move(spenders), .spare_ids = ids - spends};
+  return spends <= ids ? SpendCount{.spare_ids = ids - spends}
+                       : SpendCount{.unexplained = std::move(spenders)};
 }
 
 void LedgerWriter::perform(Job& job) {
