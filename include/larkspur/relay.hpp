@@ -129,7 +129,6 @@ class Relay final : public Endpoint {
   std::optional<Drop> poll_drop() override;
   bool wasteful(PeerId peer) const override;
   std::span<const PeerId> replaceable() const override;
-  bool seeks_ledgers() const override;
 
  private:
   struct Parts;

@@ -51,7 +51,6 @@ class WireWitness final : public Endpoint {
   std::optional<Drop> poll_drop() override { return inner_.poll_drop(); }
   bool wasteful(PeerId peer) const override { return inner_.wasteful(peer); }
   std::span<const PeerId> replaceable() const override { return inner_.replaceable(); }
-  bool seeks_ledgers() const override { return inner_.seeks_ledgers(); }
 
  private:
   struct Shown {

@@ -40,7 +40,6 @@ enum class CloseReason : std::uint8_t {
   kSelf,
   kDuplicate,
   kNoRoom,
-  kNoLedger,
 };
 std::string_view describe(CloseReason reason);
 // Whether dialling the same address again at once would only end the same way.

@@ -29,8 +29,7 @@ class Dialer {
   // False for a backup if the slots filled in the meantime: the shell then closes the link, and reports
   // nothing more.
   [[nodiscard]] bool connected(Time now, Candidate candidate);
-  // An attempt failed, or a link ended. A peer that misbehaved, or was replaced for lacking a ledger, is left
-  // alone for longer.
+  // An attempt failed, or a link ended. A peer that misbehaved is left alone for longer.
   void closed(Time now, Candidate candidate, bool misbehaved);
   // A backup whose slot a primary has taken back. The shell closes the link, and reports nothing more.
   std::optional<Candidate> poll_surplus();

@@ -166,11 +166,8 @@ void Discovery::take_answer(Now now, PeerId peer, const wire::Addresses& answer)
   }
   if (const auto dead = found_and_replaceable(); !dead.empty() &&
                                                  answer.kind == wire::Addresses::Kind::kWelcome &&
-                                                 selector_.needs_a_slot(*at(peer).link.ticket)) {
-    const NetAddress replaced = at(dead.back()).link.remote;
+                                                 selector_.needs_a_slot(*at(peer).link.ticket))
     drop(now, dead.back(), Drop::Why::kSilent);
-    if (seeks_ledgers()) selector_.set_aside(now.time, replaced);
-  }
   const OutboundSelector::Outcome outcome = selector_.answered(now.time, *at(peer).link.ticket, answer);
   tell_of_known_nodes(1);  // the one that has answered, which may be a seed and not in the book
   if (outcome.newly_tried) spread_news(at(peer).link.remote);

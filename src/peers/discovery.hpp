@@ -81,7 +81,6 @@ class Discovery final : public Endpoint {
   std::optional<Drop> poll_drop() override;
   bool wasteful(PeerId peer) const override { return is_relaying(peer) && relay_.wasteful(peer); }
   std::span<const PeerId> replaceable() const override { return relay_.replaceable(); }
-  bool seeks_ledgers() const override { return relay_.seeks_ledgers(); }
 
  private:
   // All but the first and the last are pending. One that is leaving has been told goodbye.

@@ -20,8 +20,6 @@ constexpr Duration kAgeWithABook = 10min;
 constexpr Duration kProvenAfter = 10s;
 constexpr std::uint8_t kFailuresToForget = 3;
 constexpr Duration kAnchorForgottenAfter = 72h;
-// Long enough for the peer that took its slot to bring us up to date.
-constexpr Duration kSetAsideFor = 30s;
 
 AddressBook::Key draw_key(Random& random) {
   return std::bit_cast<AddressBook::Key>(std::array{random.bits(), random.bits()});
@@ -176,10 +174,6 @@ void OutboundSelector::lost(Time now, DialTicket ticket, bool misbehaved) {
   }
   mark_down(now, attempt.address, misbehaved);
   limit_missing_anchors();
-}
-
-void OutboundSelector::set_aside(Time now, const NetAddress& address) {
-  if (TriedAddress* entry = book_.find(address)) entry->tried_at = now + kSetAsideFor;
 }
 
 void OutboundSelector::mark_down(Time now, const NetAddress& address, bool for_good) {

@@ -60,8 +60,6 @@ class OutboundSelector {
   Outcome answered(Time now, DialTicket ticket, const wire::Addresses& answer);
   void failed(Time now, DialTicket ticket, DialFailure failure);
   void lost(Time now, DialTicket ticket, bool misbehaved);
-  // After `lost`, for a peer that is up but of no use yet. It is not asked for a link for half a minute.
-  void set_aside(Time now, const NetAddress& address);
 
   void hear(Time now, const NetAddress& source, std::span<const NetAddress> addresses);
   void hear_caller(Time now, const NetAddress& caller, const NetAddress& claimed);

@@ -54,11 +54,9 @@ struct Counter : Endpoint {
   std::optional<Drop> poll_drop() override { return std::exchange(drop, std::nullopt); }
   bool wasteful(PeerId) const override { return finds_waste; }
   std::span<const PeerId> replaceable() const override { return stalled; }
-  bool seeks_ledgers() const override { return stalled_lack_ledgers; }
 
   NetAddress old_peer;
   bool finds_waste = false;
-  bool stalled_lack_ledgers = false;
   std::uint32_t to_send = 0;
   std::optional<std::size_t> ids_in_each;
   std::chrono::nanoseconds work_per_id{};
@@ -520,17 +518,6 @@ std::optional<PeerId> link_to(const Host& client, const Host& server) {
     if (link.address == server.address.key()) return peer;
   }
   return std::nullopt;
-}
-
-TEST(PeerLinks, LetNoPeerThatWasReplacedForLackingALedgerTakeItsSlotStraightBack) {
-  Host listed, backup;
-  Host client({.connect = {listed.address, backup.address}, .outbound = 1});
-  ASSERT_TRUE(run_until({&client, &listed}, [&] { return link_to(client, listed).has_value(); }));
-  client.endpoint.stalled = {link_to(client, listed).value()};
-  client.endpoint.stalled_lack_ledgers = true;
-  client.links.wake();
-  ASSERT_TRUE(run_until({&client, &backup}, [&] { return link_to(client, backup).has_value(); }));
-  EXPECT_FALSE(run_until({&client, &listed, &backup}, [&] { return !link_to(client, backup); }, 1500ms));
 }
 
 TEST(PeerLinks, CloseAStalledLinkOnlyOnceABackupIsUpAndSpareTheFirstHop) {

@@ -75,9 +75,6 @@ class Endpoint {
   // Outbound links that seem to be dead, or can bring nothing. The shell dials as if their slots were free.
   // It closes one only to make room for a link that has come up, since the fault may be that of our own line.
   virtual std::span<const PeerId> replaceable() const { return {}; }
-  // Whether that is because they lack a ledger. They would answer a dial at once and take their slots back,
-  // so the shell leaves one that it has replaced alone for a while.
-  virtual bool seeks_ledgers() const { return false; }
 };
 
 }  // namespace larkspur

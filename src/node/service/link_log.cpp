@@ -40,7 +40,6 @@ std::string_view kind_of(CloseReason why) {
     case CloseReason::kSelf:
     case CloseReason::kDuplicate:
     case CloseReason::kNoRoom:
-    case CloseReason::kNoLedger:
       return "unneeded";
   }
   return {};
