@@ -1,4 +1,6 @@
 // What a node serves to others on an upload that can't carry it: relay/links/upload.hpp.
+#include "relay/links/upload.hpp"
+
 #include <gtest/gtest-spi.h>
 
 #include <numeric>
@@ -127,6 +129,77 @@ TEST(PublicUpload, ThatAStrangerSwampsWithStemsStillRelaysThoseOfAQuietSender) {
   }
   world.star.network.run(3s);
   for (const RawTx& raw : quiet) EXPECT_FALSE(stemmed_to(world.star.feeds, raw).empty());
+}
+
+// Real TCP hides seconds of queue in sockets that never block. So here the test says how late the answers
+// are.
+struct Limited {
+  // The trip grows by 200 ms in each `step`, up to 7 s, until there is a limit.
+  explicit Limited(Duration step = 400ms) {
+    for (std::uint16_t peer = 0; peer < tuning::kOutboundLinks; ++peer) {
+      links.open(now, PeerId{peer}, {Direction::kOutbound, AddressKey{peer}}, 0);
+      upload.reset(PeerId{peer});
+    }
+    answer_after(70ms, 5s);
+    for (int count = 1; count < 50 && !has_limit(); ++count) answer_after(std::min(count, 35) * 200ms, step);
+    EXPECT_TRUE(has_limit());
+  }
+  void answer_after(Duration trip, Duration time) {
+    for (const Time end = now + time; now < end; upload.review(now)) {
+      now += tuning::kReviewInterval;
+      for (const PeerId peer : links.outbound()) {
+        links.heard(now, peer);
+        links.measured(now, peer, now - trip, 1000);
+        links[peer].tally_trip = trip;
+        links[peer].tallied_at = now;
+      }
+      links.review(false);
+      upload.sent(now, PeerId{0}, batch);
+    }
+  }
+  bool has_limit() const {
+    Upload copy = upload;
+    for (int count = 0; count < 100; ++count) copy.sent(now, PeerId{0}, batch);
+    return !copy.may_serve(now, PeerId{0});
+  }
+
+  const wire::Message batch = wire::Stem{payments(0, 50), 1};
+  Settings settings = listening();
+  Time now{};
+  Links links{settings};
+  Upload upload{now, settings, links};
+};
+
+TEST(UploadLimit, IsSetThoughTheQueueGrowsAsFastAsTimePasses) { EXPECT_TRUE(Limited(200ms).has_limit()); }
+
+TEST(UploadLimit, StaysIfALongQueueDrainsUnderItButNotIfTheDelayGoesAtOnce) {
+  for (const Duration drains_in : {1s, 5s}) {
+    Limited world;
+    world.answer_after(6400ms, drains_in);
+    world.answer_after(400ms, 2s);
+    EXPECT_EQ(world.has_limit(), drains_in == 5s);
+  }
+}
+
+TEST(UploadLimit, IsNotGivenUpJustAsTheQueueBeginsToDrain) {
+  Limited world;
+  world.answer_after(7800ms, 10s);
+  world.answer_after(2500ms, 3s);
+  world.answer_after(1700ms, 3s);
+  world.answer_after(70ms, 2s);
+  EXPECT_TRUE(world.has_limit());
+}
+
+// Such a delay is never steady enough to pass for distance.
+TEST(UploadLimit, IsGivenUpIfTheDelayShortensButNeverGoes) {
+  for (const auto& [longest, rounds] : {std::pair(3s, 3), std::pair(7s, 8)}) {
+    Limited world;
+    world.answer_after(longest, 6s);
+    for (int round = 0; round < rounds; ++round) {
+      for (const Duration trip : {1500ms, 2200ms}) world.answer_after(trip, 1s);
+    }
+    EXPECT_FALSE(world.has_limit());
+  }
 }
 
 // Their sockets take seven seconds of the line before the first sign of a queue.

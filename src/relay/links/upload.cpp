@@ -158,7 +158,9 @@ void Upload::adjust(Time now) {
   if (long_queue && pace_.exceeds(now, tuning::kSlowLink)) swamped_until_ = now + tuning::kLeastShedding;
   limit_->longest_trip = std::max(limit_->longest_trip, trip_);
   const bool shorter = trip_ < limit_->longest_trip - tuning::kBackedUp;
-  limit_->proved |= blocked() || (shorter && now - limit_->set_at > limit_->longest_trip);
+  // Lost packets make a trip far longer than the queue, which then drains in less than one.
+  const Duration drains_in = std::min(limit_->longest_trip, tuning::kMostStretch);
+  limit_->proved |= blocked() || (shorter && now - limit_->set_at > drains_in);
   if (shorter && !too_late() && !limit_->proved) return lift();
   if (too_late()) {
     limit_->backed_up_at = now;
@@ -168,8 +170,9 @@ void Upload::adjust(Time now) {
     if (now - limit_->backed_up_at > tuning::kLeastShedding) limit_->rate = std::max(limit_->rate, rate());
   }
   if (limit_->rate > limit_->capacity / 3) limit_->high_at = now;
+  const bool draining = trip_ < limit_->longest_trip - tuning::kMostStretch;
   const bool futile = too_late() && !blocked() &&
-                      (now - limit_->high_at > tuning::kPromisedSpread ||
+                      (now - limit_->high_at > (draining ? 2 : 1) * tuning::kPromisedSpread ||
                        (now - limit_->set_at > tuning::kLeastShedding && lacks_tallies(now)));
   if (futile) gave_up_at_ = now;
   if (futile || limit_->rate >= 4 * limit_->capacity || now - limit_->backed_up_at >= tuning::kLimitKept)
@@ -209,9 +212,10 @@ void Upload::look_for_queues(Time now, Duration elapsed) {
                     now - stalled_at_ > tuning::kUsualSpread + tuning::kBackedUp && seems_full(now);
   if (full) shed(now);
   full_since_ = full ? std::min(full_since_, now) : links_.backed_up() ? full_since_ : kNever;
-  // A longer route shows in full within one trip. Only a queue goes on changing.
+  // A longer route shows in full within one trip. Only a queue goes on changing. But one that grows by a
+  // second each second looks the same, so no route is taken to be over three seconds long.
   late_since_ = delayed_by(tuning::kBackedUp) ? std::min(late_since_, now) : kNever;
-  if (now - trip_ < late_since_) first_trip_ = trip_;
+  if (now - trip_ < late_since_) first_trip_ = std::min(trip_, tuning::kMostStretch + tuning::kSlowLink);
   const bool grows = trip_ > first_trip_ + tuning::kLongestQueue;
   // An outage makes the answers late that it catches. Only a queue makes the next ones late too.
   const bool hidden = full && full_since_ <= now - tuning::kSlowLink && delayed_by(tuning::kSlowLink) &&

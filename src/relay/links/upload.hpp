@@ -19,7 +19,7 @@
 // less is taken for *distance*, and only a longer delay counts from then on. A limit that has once shortened
 // a delay then stays, since it may be all that keeps a queue away. Any other is lifted. So is one whose delay
 // went sooner than a queue could drain. One that has long been at its lowest in vain is given up, and for a
-// while only blocked sockets can set another.
+// while only blocked sockets can set another. It gets twice as long if the delay has fallen by seconds.
 //
 // A limit makes the node's own answers late. Its peers must not take that for a queue of their own, or limits
 // would spread and keep each other in force. So ordinary tallies never wait, and a limit goes by those.
