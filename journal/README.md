@@ -288,6 +288,8 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [Public nodes with fast uploads throttled themselves, and each other](bug-limits-that-spread.md)
 - [A longer route made a thin public node flood its line again](bug-distance-lifted-a-limit.md)
 - [Longer routes made a network throttle itself until it collapsed](bug-longer-routes.md)
+- [A thin upload got no limit, or lost one that was working](bug-thin-upload-lost-its-limit.md)
+- [Peers that keep changing their delay make payments late](bug-peers-vary-their-delay.md)
 - [A sale that was covered late was not counted](bug-count-behind-a-cap.md)
 - [Expired decoys at a slow node kept two rivals covered](bug-decoys-at-a-slow-node.md)
 - [One hostile peer could silence a doubt from far away](bug-far-doubt-paused.md)

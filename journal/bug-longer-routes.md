@@ -24,7 +24,9 @@ A limit is also given up after ten seconds near its lowest with no effect, or af
 A real queue that is steady for ten seconds passes for distance until it shrinks, as it always has on a link that opened behind it.
 
 **What is left.** In the first case everything now arrives, but 240 of 250,000 deliveries were late, by up to 3.5 s. Each hop takes over a second there, and nodes stop pushing for the first few seconds.
-On real TCP, a home node whose only peer moves 1.1 s away still falls behind at the normal load. The cause is not traced, but may be the limit on each link's TCP window.
+On real TCP, a home node whose only peer moves 1.1 s away gets payments late for 20 s, by up to 11 s. The peer's trips go on growing for a few seconds, to 2.6 s, so it sets a needless limit.
+They then shorten, which passes for proof. The limit is given up after 11 s. No fix was tried. `test_a_home_node_whose_only_peer…` in tests/known_issues/slow.py shows it.
+The new rules also [cost a thin upload its limit](bug-thin-upload-lost-its-limit.md), until they were mended.
 Routes that grow little by little look just like queues. If they do so all over a network, every node sets a limit, and payments are late for up to half a minute.
 A faster rise of the limit was tried, and so was giving up sooner. Neither saved more than a few seconds.
 

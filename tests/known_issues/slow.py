@@ -45,6 +45,21 @@ def test_a_distant_public_node_whose_upload_shrinks_keeps_its_deadlines():
 
 
 @usually_fails
+def test_a_public_node_whose_upload_turns_very_thin_keeps_its_deadlines():
+    script("line_turns_very_thin")
+
+
+@usually_fails
+def test_a_home_node_whose_only_peer_moves_away_gets_payments_in_time():
+    script("only_peer_moves_away")
+
+
+@usually_fails
+def test_peers_that_vary_their_delay_make_no_payment_late():
+    script("peers_vary_their_delay")
+
+
+@usually_fails
 def test_a_home_node_that_returns_to_a_thin_line_gets_fresh_payments_in_time():
     script("return_to_a_thin_line")
 
