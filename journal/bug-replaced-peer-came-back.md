@@ -7,9 +7,9 @@
 **Cause.** A replaced peer was dialled again at once. It ranked higher, so it took its slot back before the new peer had brought anything.
 Peers without a ledger were also still asked to push. So payments came only by tallies, which took 7 s.
 
-**Fix.** A peer that was replaced for this reason is left alone for 30 s. One that lacks a ledger is not asked to push or offer, unless no other can be.
-The first change alone left 135 payments late. With both, none is, and the slowest takes 7.4 s.
+**Fix, in part.** A peer that lacks a ledger is not asked to push or offer, unless no other can be. In one run, 11 of the 8,000 payments were then late, by up to 29 s. All were the node's own.
 
-**Cost.** If the node loses all its other peers, it still waits out those 30 s for the replaced ones. A replaced peer that still has no ledger then takes its slot back for about a second.
+**Tried, and undone.** A replaced peer was also left alone for 30 s, and then none was late. But while no peer has a ledger, a node soon replaces every one that it knows.
+It then shunned them though their first block came 3 s later, and half of all payments were late. That takes only an ordinary start. A shorter wait was not tried.
 
-**Test.** `PeerLinks.LetNoPeerThatWasReplaced…`, `Discovery.APeerThatWasReplaced…` and `LateChain.APeerThatLacksALedgerIsNotAskedToPush…`.
+**Test.** `LateChain.APeerThatLacksALedgerIsNotAskedToPush…`, and `KnownIssue.APeerThatWasReplacedForLacking…` for what is left.
