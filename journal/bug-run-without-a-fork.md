@@ -6,6 +6,6 @@
 
 **Cause.** The chain drew its reorganisations from dice that other tasks share. So the seed did not fix them, and timing could leave none.
 
-**Fix.** They have dice of their own, from the plan's seed. Their chance, their depth and the test's demands are as before. An older seed now replays with other reorganisations.
+**Fix.** The dice are as before, but the twelfth block forks if none has since the fifth. Dice of their own were tried first. A review found that one fixed schedule would miss forks during some faults.
 
 **Test.** The same one.

@@ -6,7 +6,6 @@ import contextlib
 import functools
 import itertools
 import json
-import random
 import time
 
 from . import shipping_checker, shop_checker
@@ -95,12 +94,14 @@ class ChainCluster(Cluster):
             name = self.random.choice(self.record.nodes)
 
     async def _make_blocks(self):
-        # Other tasks draw from the cluster's dice as their timing has it, which left some runs with no reorganisation.
-        forks = random.Random(f"forks {self.plan.seed}")
+        forked_at = 0
         for number in range(1, int(self.economy.seconds / BLOCK_SECONDS) + 3):
             await asyncio.sleep(self.origin + number * BLOCK_SECONDS - time.time())
-            if forks.random() < self.plan.reorganisations:
-                self.chain.reorganise(forks.randint(1, 5))
+            # The dice alone leave some runs with none that unsettles a sale. The first blocks confirm little.
+            overdue = self.plan.reorganisations > 0 and number == 12 and forked_at < 5
+            if self.random.random() < self.plan.reorganisations or overdue:
+                self.chain.reorganise(self.random.randint(1, 5))
+                forked_at = number
             self.chain.make_block(0.5 if time.time() > self.origin + self.plan.first_settlement else 0)
 
     async def _feed(self, name, api):
