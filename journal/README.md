@@ -297,6 +297,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [Home nodes dropped honest peers as flooders](bug-honest-flooders.md)
 - [Hostile peers delay payments on thin lines with deep queues](bug-hostile-peers-on-thin-lines.md)
 - [Two peers that echoed made a busy wallet's payments late](bug-echo-of-a-busy-wallet.md)
+- [The list that undoes an echo stalled when several honest peers shared the work](bug-echo-list-stalled.md)
 - [One name without an answer kept a node from all its named peers](bug-dead-name.md)
 - [A full disk hid a confirmed sale](bug-full-disk-hid-a-sale.md)
 - [A fork from an old block hid a gap](bug-fork-from-an-old-block.md)

@@ -70,8 +70,18 @@ struct EchoedBySeven {
     honest = &network.add(listening(), pool);
     for (TestLink* source : network.scripts(*honest, kOutbound, tuning::kEnoughOutbound))
       answer_from(network, *source);
-    network.dial(node, *honest);
+    to_honest = &network.dial(node, *honest);
     network.run(5s);
+  }
+
+  // Returns them at the moment when their first list is on its way to the honest peer.
+  std::vector<RawTx> echo_until_named(std::size_t count) {
+    const std::vector<RawTx> echoed = payments(std::exchange(nonce, nonce + count), count);
+    for (TestLink* link : league) network.inject(*link->far, echoed);
+    to_honest->out.log.clear();
+    const auto named = [&] { return to_honest->out.all<wire::Inventory>().size() > 0; };
+    EXPECT_TRUE(network.run_until(named, 2 * kRepair));
+    return echoed;
   }
 
   bool all_get_out(std::size_t a_second, Duration length, Duration within, std::size_t size = 300) {
@@ -92,12 +102,31 @@ struct EchoedBySeven {
   TestNetwork network;
   std::vector<TestLink*> league;
   TestNode* honest = nullptr;
+  TestLink* to_honest = nullptr;
   std::uint64_t nonce = 0;
 };
 
 TEST(Tallies, OneHonestPeerGetsThousandsInTimeThoughTheOthersCountThemIntoTheirTallies) {
   EXPECT_TRUE(EchoedBySeven(20'000).all_get_out(3000, 1s, 7s));
   EXPECT_TRUE(EchoedBySeven(0).all_get_out(300, 20s, 7s));
+}
+
+// Honest peers pass on to each other what they have fetched, so each requests only a part of its list.
+TEST(Tallies, APeerThatHasMostOfAnEchoFromElsewhereIsStillToldOfTheRest) {
+  EchoedBySeven echo(100'000);
+  const std::vector<RawTx> echoed = echo.echo_until_named(3000);
+  echo.network.inject(*echo.honest, {echoed.begin() + 300, echoed.end()});
+  echo.network.run(1s);
+  EXPECT_TRUE(echo.honest->has(echoed));
+}
+
+TEST(Tallies, WhatAPeerHasGotFromElsewhereDoesNotHoldUpTheNextEcho) {
+  EchoedBySeven echo(100'000);
+  std::vector<RawTx> first = echo.echo_until_named(3000);
+  const wire::LongId named = echo.to_honest->out.all<wire::Inventory>().front().ids.front();
+  std::erase_if(first, [&](const RawTx& raw) { return raw.id().short_id() == wire::short_id(named); });
+  echo.network.inject(*echo.honest, first);
+  EXPECT_TRUE(echo.all_get_out(10'000, 100ms, 2 * kRepair));
 }
 
 TEST(Tallies, PeersThatEchoCannotFeignAQueueToHoldBackTheHonestOne) {

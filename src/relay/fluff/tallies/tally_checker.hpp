@@ -18,7 +18,7 @@
 // parts than there are outbound peers.
 //
 // A hint takes many seconds to work, since a home node lists its pool slowly. So a sample of the fresh ones
-// is named all the same, and then two more for each that the peer requests. An echo leaves such entries. What
+// is named all the same, and another sample whenever the peer requests any. An echo leaves such entries. What
 // other peers claim to hold plays no part, since those that echo can lie. Nor does whose they are, or a spy
 // could claim to lack everything, and be told our own. Peers that have been away lack much too, and catch up
 // by themselves. So a whole round names only what an echo may have left before our own start.
