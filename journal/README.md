@@ -292,6 +292,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [Peers that keep changing their delay make payments late](bug-peers-vary-their-delay.md)
 - [A sale that was covered late was not counted](bug-count-behind-a-cap.md)
 - [Expired decoys at a slow node kept two rivals covered](bug-decoys-at-a-slow-node.md)
+- [A slow node between two parts hides a rival](bug-slow-node-hides-a-rival.md)
 - [One hostile peer could silence a doubt from far away](bug-far-doubt-paused.md)
 - [A whole round between two nodes' blocks began honest counts again](bug-whole-round-restarts-a-count.md)
 - [Home nodes dropped honest peers as flooders](bug-honest-flooders.md)

@@ -26,8 +26,6 @@ It ends when the slow clock allows the rival, which took five minutes for a cloc
 So a bare word counts only [from most peers](bug-rivals-that-stop-at-the-peers.md), and stops only the count. Dropping a peer whose clock is wrong would make the two ends a partition, and tell neither of the rival.
 A narrower range of expiries for `covered` would not help, since the sale's own expiry is an ordinary one.
 
-**A cure exists, and was not built.** This page once said that no design could mend it. But a node can prove that a payer signed a rival, without handing over the signature.
-An Ed25519 signature is a point *R* and a number *s*, with *sB* = *R* + *hA*. The node would send the signed bytes, *R*, and a Schnorr proof that it knows *s*. That is no transaction, since no chain could confirm it, and a hostile peer can't make one up.
-A trial with libsodium's primitives accepted such a proof, and refused it for other bytes. Nothing more was tried. It needs a new message that every node keeps and passes on, a budget for it, a hook for other chains' signatures, and a cryptographer's review.
+A node can instead prove that the rival was signed. That and two simpler cures [were built, and none was kept](bug-slow-node-hides-a-rival.md).
 
 **Test.** `SlowNodeWithDecoys` and `Decoys` in tests/watch/vouching_test.cpp.

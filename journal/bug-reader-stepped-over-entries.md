@@ -11,6 +11,9 @@ Nor can it show them at once, since the clock may be right.
 
 **This is no fix, and the bug is still open.** A reader that only resumes from `Last-Event-ID`, as the interface says, still misses them. The known issue was once removed for this hint, and a tester of the store had it restored.
 
+**Tried.** We made a page end before the first such entry. The reader then missed nothing. But it saw no later entry either, even where the clock was right, and six runs of `PoolModel.WhatIsSetAsideLooksExpired…` failed.
+After an ordinary restart that would hide new payments for the whole probation of 70 minutes. So it was not kept.
+
 After an ordinary restart the member also appears for entries that have truly expired.
 
 **Test.** `KnownIssue.AReaderIsShownWhat…` is expected to fail. The hint has `PoolPage.SaysWhereToReadAgain…`, and `test_a_reader_is_told_where_it_stepped_over…` on a real node.

@@ -14,6 +14,10 @@ It would not if a snapshot came after the expiry or lists too few ids, or if mem
 **Cost.** If the clock was in fact wrong, a payment that such a snapshot replaced stays `seen`, and not covered, until its rival comes.
 A tester of the fixes showed that with a clock that was 15 minutes fast for one second. It is a known issue: `KnownIssue.ASnapshotUnderABrieflyFastClock…`.
 
+**Tried.** At each block we looked again at such payments, and called them `replaced` if the clock had gone back before their expiry. That cured the known issue.
+But the second clock may be the wrong one. In a test with a sleep of 75 minutes, a snapshot that opened an account, and then a clock that fell behind, it made a paid sale `replaced`.
+We then did it only if the snapshot came within 65 minutes of the block before. One old block just after the sleep brought the same wrong answer back. A wallet pays again for that answer, so neither was kept.
+
 **What the rule leaves.** A clock that is far behind makes an old payment look young. Only [the count of a snapshot's spends](bug-replaced-under-a-slow-clock.md) protects it then.
 
 **Test.** `OneSale.ASnapshotJustAfterALongSleep…`.

@@ -24,6 +24,7 @@ Now a *newcomer* reports a gap after 29 s without a peer. That is a node which k
 Other nodes still wait for their return, from which the promise counts. Letting them report too was tried. A shop then got a gap for every payment of a short outage, though its peers held them all.
 The cost is that a newcomer may report a gap just after a partition has healed, before its next dial.
 A wait of 18 s was tried, which leaves time for both rounds if a peer comes just before. It gave needless gaps in `--shops` 13500110 with one seed.
+A wait of 31 s was tried too. It cured `ANewcomerReportsNoGap…`, whose next dial comes at 30 s, but the gaps of three other tests were then late.
 No wait cures both. Until its next dial, a node that was cut off sees the same as one that nobody has told of a peer. The second owes a gap by 30 s, and the first must give none.
 
 **Gaps before any seed was reached.** At first a node that had reached no seed was a newcomer too. But it counts as away, and owes nothing yet. Its gaps were needless in 12 of 30 runs of 13500110's scenario with one seed, and now in none.
