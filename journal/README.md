@@ -350,3 +350,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [After a suspend, payments through a proxy were not sent again](bug-timers-slept-on.md)
 - [A snapshot of one block turned a paid sale into a replaced one](bug-snapshot-of-one-block.md)
 - [The outside check's chain sometimes never reorganised](bug-run-without-a-fork.md)
+- [Without hashes, the block that a snapshot of one block stood for was refused](bug-repeat-after-a-snapshot-of-one-block.md)

@@ -313,6 +313,17 @@ TEST_F(Branches, WithoutHashesTheBlockAtASnapshotsHeightIsARepeat) {
   EXPECT_EQ(kind({.height = 5}, /*snapshot=*/true), Kind::kDiffers);
 }
 
+TEST_F(Branches, WithoutHashesTheBlockThatASnapshotOfOneBlockStandsForIsARepeat) {
+  ASSERT_EQ(post(without_hashes(block(1))), Kind::kNew);
+  node->ledger.save(without_hashes(block(2)), /*snapshot=*/true);
+  ASSERT_TRUE(eventually([&] { return node->ledger.take_piece(), !node->ledger.busy(); }));
+  for (int life = 0; life < 2; ++life, restart()) {
+    EXPECT_EQ(kind({.height = 2}), Kind::kRepeat);
+    EXPECT_EQ(kind({.height = 2}, /*snapshot=*/true), Kind::kDiffers);
+    EXPECT_EQ(kind({.height = 1}), Kind::kDiffers);
+  }
+}
+
 TEST_F(Branches, AChainMayStartToSendHashesAtAnyBlock) {
   ASSERT_EQ(post(without_hashes(block(1))), Kind::kNew);
   EXPECT_EQ(post(block(2)), Kind::kNew);
