@@ -257,6 +257,31 @@ TEST(Gaps, ShopsAreShownAPaymentThatAFastClockHasClosedThePoolTo) {
   EXPECT_TRUE(network.nobody_was_dropped());
 }
 
+TEST(Gaps, APaymentThatAClosedPoolDeclinedBeforeItsBlockIsFetchedOnceMoreForShops) {
+  TestNetwork network;
+  TestNode& shop = network.add(home(), {payment(0)});
+  shop.pool.expire(payment(0).header().expiry);
+  network.restart(shop);
+  TestNode& holder = network.add(listening());
+  TestLink& link = network.dial(shop, holder);
+  network.run(5s);
+  network.submit(holder, payment(1));
+  network.run(15s);
+  const auto copies = [&] {
+    std::size_t count = 0;
+    for (const wire::Bodies& bodies : link.back.all<wire::Bodies>()) count += bodies.transactions.size();
+    return count;
+  };
+  const std::size_t before = copies();
+  ASSERT_GT(before, 0U);
+  confirm(network, {&holder, &shop}, {payment(1)});
+  network.run(5s);
+  EXPECT_TRUE(shop.pool.shown_after_drop.contains(payment(1).id()));
+  network.run(2min);
+  EXPECT_EQ(copies(), before + 1);
+  EXPECT_TRUE(network.nobody_was_dropped());
+}
+
 TEST(Gaps, APaymentThatWasTurnedAwayDuringALeapOfTheClockIsFetchedAfterIt) {
   TestNetwork network;
   TestNode& shop = network.add(home());
