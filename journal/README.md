@@ -352,3 +352,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [The outside check's chain sometimes never reorganised](bug-run-without-a-fork.md)
 - [Without hashes, the block that a snapshot of one block stood for was refused](bug-repeat-after-a-snapshot-of-one-block.md)
 - [A closed pool gave a gap for a sale that it had declined before its block](bug-closed-pool-never-asked-again.md)
+- [An own payment stayed replaced after a fork had freed its nonce](bug-replaced-outlasted-a-fork.md)

@@ -182,7 +182,12 @@ void Store::retire(const TxId& id) {
   if (payment == nullptr) return;
   store::DurablePool& pool = parts_->pool;
   const bool expired = payment->expiry() <= std::max(pool.minute(), pool.expired_through());
-  if (expired && !pool.find(id.fingerprint())) pool.note_expired(id, parts_->fate_of(*payment));
+  if (expired && !pool.find(id.fingerprint())) {
+    const Fate fate = parts_->fate_of(*payment);
+    if (fate == Fate::kReplaced && !is_settled(pool.history(id).fate))
+      parts_->ledger.note_unrecorded(id.fingerprint());
+    pool.note_expired(id, fate);
+  }
   parts_->safekeeping.retire(id);
 }
 

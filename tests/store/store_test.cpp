@@ -366,6 +366,42 @@ TEST_F(StoreOnDisk, APaymentThatIsReplacedInTheOutboxIsKnownAsSuchAfterARestartA
   EXPECT_EQ(store->history(own.id()).fate, Fate::kReplaced);
 }
 
+TEST_F(StoreOnDisk, APaymentThatExpiredInTheOutboxIsReplacedOnlyWhileTheBlockThatSpentItsNonceStands) {
+  const Transaction own = make({1, 100});
+  const auto store = Store::open(*chain, options).value();
+  const auto finish = [&] { ASSERT_TRUE(eventually([&] { return store->poll(), !store->ledger_busy(); })); };
+  store->save(own);
+  store->save_block({1});
+  finish();
+  store->save_block({.height = 2, .accounts = {{own.sender(), {0, own.conflict_key() + 1}}}});
+  finish();
+  store->retire(own.id());
+  store->save_block({3});
+  finish();
+  store->reorganise(2, {3});
+  finish();
+  EXPECT_EQ(store->history(own.id()).fate, Fate::kReplaced);
+  store->reorganise(1, {2});
+  finish();
+  EXPECT_EQ(store->history(own.id()).state, TxHistory::State::kExpired);
+  EXPECT_EQ(store->history(own.id()).fate, Fate::kOpen);
+}
+
+TEST_F(StoreOnDisk, APaymentThatLeavesTheOutboxDuringAForkIsNotReplacedByADroppedBlock) {
+  const Transaction own = make({1, 100});
+  const auto store = Store::open(*chain, options).value();
+  const auto finish = [&] { ASSERT_TRUE(eventually([&] { return store->poll(), !store->ledger_busy(); })); };
+  store->save(own);
+  store->save_block({1});
+  finish();
+  store->save_block({.height = 2, .accounts = {{own.sender(), {0, own.conflict_key() + 1}}}});
+  finish();
+  store->reorganise(1, {2});
+  store->retire(own.id());
+  finish();
+  EXPECT_EQ(store->history(own.id()).fate, Fate::kOpen);
+}
+
 TEST_F(StoreOnDisk, TheFolderAndItsFilesAreForTheirOwnerOnly) {
   const auto store = Store::open(*chain, options).value();
   EXPECT_EQ(fs::status(options.folder).permissions(), fs::perms::owner_all);

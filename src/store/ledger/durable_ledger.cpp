@@ -395,6 +395,7 @@ void DurableLedger::drop_old_generations() {
   }
   forget_incomplete(incomplete_.begin(), incomplete_.lower_bound(oldest_kept().value_or(0)));
   spare_.erase(spare_.begin(), spare_.lower_bound(oldest_kept().value_or(0)));
+  unrecorded_.erase(unrecorded_.begin(), unrecorded_.lower_bound(oldest_kept().value_or(0)));
   for (std::size_t index = 0; index < generations_.size() && is_old(index, pool_.final_minute()); ++index)
     forget_strays(generations_[index]);
 }
@@ -499,6 +500,18 @@ void DurableLedger::reorganise(std::uint64_t height, Block block, bool snapshot)
   undoing.write = writes_begun();
 }
 
+// During a rollback, a dropped block may still be the cause.
+void DurableLedger::note_unrecorded(Fingerprint id) {
+  unrecorded_[after_rollback_ ? UINT64_MAX : head_.height].push_back(id);
+}
+
+void DurableLedger::forget_unrecorded_above(std::uint64_t height) {
+  std::vector<Fingerprint> ids;
+  for (auto each = unrecorded_.upper_bound(height); each != unrecorded_.end(); each = unrecorded_.erase(each))
+    ids.insert(ids.end(), each->second.begin(), each->second.end());
+  if (!ids.empty()) pool_.forget_fates_of_absent(ids);
+}
+
 void DurableLedger::forget_undone_fates() {
   const std::size_t left = undone_fates_.size() - std::min(undone_fates_.size(), kLookupsAtOnce);
   pool_.forget_fates_of_absent(std::span(undone_fates_).subspan(left));
@@ -511,6 +524,7 @@ void DurableLedger::forget_undone_fates() {
   undone_fates_.resize(left);
   if (left > 0) return wake_();
   undone_fates_.shrink_to_fit();
+  forget_unrecorded_above(height_);
   save(*std::exchange(after_rollback_, std::nullopt), snapshot_after_rollback_);
 }
 

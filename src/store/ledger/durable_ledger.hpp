@@ -99,6 +99,10 @@ class DurableLedger final : public Ledger {
   // The same, for one that has left the pool since.
   bool was_unlisted(Fingerprint id) const;
 
+  // The pool is to remember this expired payment as replaced, though no record says so. It is told to forget
+  // that if the newest block is dropped.
+  void note_unrecorded(Fingerprint id);
+
   // Those that the disk held at start-up, in order of height. It hands them over once.
   std::vector<MissedPayment> take_missed();
   // The last height in the same generation as this one. Nothing during a rollback.
@@ -194,6 +198,7 @@ class DurableLedger final : public Ledger {
   void look_into_listed(Position position, std::uint64_t height);
   void record(const FateRecord& settled);
   void prepare_record();
+  void forget_unrecorded_above(std::uint64_t height);
   void forget_undone_fates();
   void write(BlockRecord record, const Block* block);
   // Returns its height, or 0 if it was no stray.
@@ -235,6 +240,7 @@ class DurableLedger final : public Ledger {
   IncompleteSnapshots incomplete_;
   std::optional<Pending<DroppedBlocks>> undoing_;
   std::vector<Fingerprint> undone_fates_;  // that the pool's absent entries may still have
+  std::map<std::uint64_t, std::vector<Fingerprint>> unrecorded_;  // by height
   std::optional<Block> after_rollback_;
   bool snapshot_after_rollback_ = false;
   LedgerWriter writer_;
