@@ -353,3 +353,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [Without hashes, the block that a snapshot of one block stood for was refused](bug-repeat-after-a-snapshot-of-one-block.md)
 - [A closed pool gave a gap for a sale that it had declined before its block](bug-closed-pool-never-asked-again.md)
 - [An own payment stayed replaced after a fork had freed its nonce](bug-replaced-outlasted-a-fork.md)
+- [An upgrade took back a true replacement](bug-upgrade-took-back-replaced.md)

@@ -720,6 +720,28 @@ TEST_F(OneSale, ItIsNotReplacedByAnAccountIfAnEarlierVersionKeptNoNoteOfSnapshot
   EXPECT_THAT(news(), IsEmpty());
 }
 
+// That version noted no height, and a shallow fork could cost it the ledger's record of the replacement.
+TEST_F(OneSale, ItStaysReplacedAfterAnUpgradeUntilItsBlockIsDropped) {
+  life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}});
+  life->take({3});
+  sync_pool();
+  life.reset();
+  {
+    Alarm alarm([] {});
+    EventLog log(larkspur_chain(), folder, alarm, {});
+    log.add({.type = kReplaced, .id = sale.id()}, 0);
+    log.set_notes({});
+    log.flush();
+  }
+  restart(30);
+  EXPECT_THAT(news(), ElementsAre(kReplaced));
+  life->take({3}, 2);
+  restart(30);
+  EXPECT_THAT(news(), IsEmpty());
+  life->take({2}, 1);
+  EXPECT_THAT(news(), ElementsAre(kUnsettled, kExpired));
+}
+
 TEST_F(OneSale, ASnapshotLongAfterAResetIsAGapOfItsOwn) {
   reset_ledger(0);
   EXPECT_THAT(news(), ElementsAre(kGap));

@@ -251,12 +251,28 @@ bool ShopEvents::had_ledger() const {
   });
 }
 
+// Earlier versions gave a replacement no height, and could lose its record in a fork that left it standing.
+void ShopEvents::date_old_replacements() {
+  std::vector<Payment> standing;
+  for (const auto& [id, payment] : log_.reported().all()) {
+    if (payment.stage == Stage::kReplaced && payment.height == 0 && is_spent(payment))
+      standing.push_back(payment);
+  }
+  for (Payment& payment : standing) {
+    payment.height = ledger_->height();
+    log_.amend(payment);
+  }
+}
+
 void ShopEvents::ledger_recovered(const DurableLedger& ledger) {
   ledger_ = &ledger;
   if (!follows_any()) return;
   if (!ledger.oldest_kept() && had_ledger()) report_reset();
   // Earlier versions kept no notes, so any block until now may have been a snapshot, or old when it came.
-  if (log_.notes() == EventLog::Notes{}) log_.set_notes({.skip = ledger.height(), .blind_after = long_ago()});
+  if (log_.notes() == EventLog::Notes{}) {
+    date_old_replacements();
+    log_.set_notes({.skip = ledger.height(), .blind_after = long_ago()});
+  }
   note_fork_that_a_crash_hid();
   for (const auto& [id, payment] : log_.reported().all()) {
     // An unsettled one may be gone with a pool that was repaired or removed.

@@ -108,6 +108,7 @@ class ShopEvents final : public PoolListener {
   // The ledger's blocks up to `height` stand, and it took the last of them in this minute.
   void note_fork(std::uint64_t height, Minute taken_at);
   bool had_ledger() const;
+  void date_old_replacements();
   void report_reset();
   void follow_ledger();
   void set_notes_at_tip(EventLog::Notes notes);
