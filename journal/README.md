@@ -354,3 +354,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A closed pool gave a gap for a sale that it had declined before its block](bug-closed-pool-never-asked-again.md)
 - [An own payment stayed replaced after a fork had freed its nonce](bug-replaced-outlasted-a-fork.md)
 - [An upgrade took back a true replacement](bug-upgrade-took-back-replaced.md)
+- [The second half of a snapshot took back a true replacement](bug-split-snapshot-took-back-replaced.md)

@@ -1389,6 +1389,29 @@ TEST_F(OneSkippedSale, ItStaysReplacedWhenItsConfirmedRivalExpires) {
   EXPECT_THAT(news(), IsEmpty());
 }
 
+// The first snapshot lists the rival. The payer's account follows in the second, which so lacks an id.
+TEST_F(OneSkippedSale, ItStaysReplacedWhenItsRivalExpiresThoughItsAccountCameWithALaterSnapshot) {
+  life->pool.append(rival, false);
+  life->take({50, {rival.id()}});
+  life->pool.settle(0, Fate::kReplaced);  // as the relay does
+  EXPECT_THAT(news(), ElementsAre(kConflict, kReplaced));
+  life->take({.height = 60, .accounts = {{sale.sender(), {5, 1}}}});
+  EXPECT_THAT(news(), ElementsAre(kGap));
+  sync_pool();
+  restart(rival.expiry());
+  EXPECT_THAT(news(), IsEmpty());
+}
+
+TEST_F(OneSkippedSale, ASnapshotThatCameWithAForkMayHavePaidItThoughADroppedOneReplacedIt) {
+  life->take({40, {rival.id()}});
+  life->pool.settle(0, Fate::kReplaced);
+  EXPECT_THAT(news(), ElementsAre(kReplaced));
+  life->take({.height = 60, .accounts = {{sale.sender(), {5, 1}}}}, 2);
+  EXPECT_TRUE(life->ledger.may_be_unlisted(sale.header()));
+  restart();
+  EXPECT_TRUE(life->ledger.may_be_unlisted(sale.header()));
+}
+
 TEST_F(OneSale, ItIsUnsettledWhenTheBlockThatReplacedItIsDroppedAfterItsExpiry) {
   life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}});
   life->pool.settle(0, Fate::kReplaced);

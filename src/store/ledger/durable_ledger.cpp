@@ -77,9 +77,15 @@ bool DurableLedger::may_be_unlisted(const Header& header) const {
                            !pool_.chain().is_spent(header, found->second.before) &&
                            pool_.chain().is_spent(header, found->second.after);
     if (spends_it || snapshot.unlisted.contains(header.id.fingerprint()))
-      return std::ranges::none_of(pool_.conflicts(header), is_confirmed);
+      return std::ranges::none_of(pool_.conflicts(header), is_confirmed) &&
+             !was_replaced_below(each->first, header.id.fingerprint());
   }
   return false;
+}
+
+bool DurableLedger::was_replaced_below(std::uint64_t height, Fingerprint id) const {
+  return std::any_of(replaced_at_snapshot_.begin(), replaced_at_snapshot_.lower_bound(height),
+                     [&](const auto& each) { return each.second.contains(id); });
 }
 
 bool DurableLedger::was_unlisted(Fingerprint id) const {
@@ -153,6 +159,10 @@ void DurableLedger::count_in_last_generation(const BlockRecord& record) {
   for (const FateRecord& one : record.later) last.kept_through = std::max(last.kept_through, one.expiry);
   if (record.header)
     recent_.add({*record.header, head_.first_generation + generations_.size() - 1, record.written_at});
+  if (recent_.all().empty() || !recent_.all().back().header.is_snapshot()) return;
+  for (const FateRecord& one : record.later) {
+    if (one.fate == Fate::kReplaced) replaced_at_snapshot_[record.height].insert(one.id);
+  }
 }
 
 void DurableLedger::recover_count(const BlockRecord& record) {
@@ -395,6 +405,8 @@ void DurableLedger::drop_old_generations() {
   }
   forget_incomplete(incomplete_.begin(), incomplete_.lower_bound(oldest_kept().value_or(0)));
   spare_.erase(spare_.begin(), spare_.lower_bound(oldest_kept().value_or(0)));
+  replaced_at_snapshot_.erase(replaced_at_snapshot_.begin(),
+                              replaced_at_snapshot_.lower_bound(oldest_kept().value_or(0)));
   unrecorded_.erase(unrecorded_.begin(), unrecorded_.lower_bound(oldest_kept().value_or(0)));
   for (std::size_t index = 0; index < generations_.size() && is_old(index, pool_.final_minute()); ++index)
     forget_strays(generations_[index]);
@@ -493,6 +505,7 @@ void DurableLedger::reorganise(std::uint64_t height, Block block, bool snapshot)
   const std::uint64_t oldest_generation = recent_.all().front().generation;
   recent_.drop_above(height);
   count_again_above(height);
+  replaced_at_snapshot_.erase(replaced_at_snapshot_.upper_bound(height), replaced_at_snapshot_.end());
   head_.height = height;
   head_.end_generation = 1 + (recent_.all().empty() ? oldest_generation : recent_.all().back().generation);
   Pending<DroppedBlocks>& undoing = undoing_.emplace(Pending<DroppedBlocks>{});

@@ -184,6 +184,7 @@ class DurableLedger final : public Ledger {
   using IncompleteSnapshots = std::map<std::uint64_t, Incomplete>;  // by height
 
   void forget_incomplete(IncompleteSnapshots::iterator first, IncompleteSnapshots::iterator last);
+  bool was_replaced_below(std::uint64_t height, Fingerprint id) const;
   std::size_t generation_of(std::uint64_t height) const;
   void add_generation(Minute now);
   void note_unexplained(std::uint64_t height, std::span<const SkippedSpends> spenders, bool may_be_whole);
@@ -238,6 +239,8 @@ class DurableLedger final : public Ledger {
   std::vector<CountedPayment> unsaved_counted_;
   std::vector<CountedPayment> to_count_;  // during recovery: what such snapshots list
   IncompleteSnapshots incomplete_;
+  // On record at a snapshot's own height. Their accounts may follow in the next one, which raises no doubt.
+  std::map<std::uint64_t, std::set<Fingerprint>> replaced_at_snapshot_;
   std::optional<Pending<DroppedBlocks>> undoing_;
   std::vector<Fingerprint> undone_fates_;  // that the pool's absent entries may still have
   std::map<std::uint64_t, std::vector<Fingerprint>> unrecorded_;  // by height
