@@ -355,3 +355,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [An own payment stayed replaced after a fork had freed its nonce](bug-replaced-outlasted-a-fork.md)
 - [An upgrade took back a true replacement](bug-upgrade-took-back-replaced.md)
 - [The second half of a snapshot took back a true replacement](bug-split-snapshot-took-back-replaced.md)
+- [The second half of a snapshot can be a needless gap](bug-gap-at-a-second-half.md)

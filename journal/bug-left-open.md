@@ -14,6 +14,5 @@ These were found by reading, or by the last tests of other fixes, or were admitt
 | late | A node that is short of CPU. Two runs on real processes were late once each, and [are not traced](late-checks.md). |
 | late | [An echo of a busy wallet's payments](bug-echo-of-a-busy-wallet.md) is undone slowly if the line is backed up, or few peers tell the truth. A first test of that was in time. |
 | late | A home node's only peer [moves 1.1 s away](bug-longer-routes.md). On real TCP it then falls behind at the normal load. |
-| needless gap | The second half of a split snapshot says `snapshot`, though it skips no block. A replaced sale then stays `seen`, and not covered. This came with the fix for snapshots of one block. |
 | late | After 12 s of heavy packet loss, fresh payments take 11 to 18 s on real nodes, in six runs of seven. |
 | late | A far home node's only peer pauses for just over 5 s. Payments take 14 to 16 s, the pause included. |

@@ -1263,6 +1263,29 @@ TEST_F(OneSkippedSale, ItIsReplacedOnceItsConfirmedRivalIsFetchedThoughTheSnapsh
   EXPECT_THAT(news(), ElementsAre(kConflict, kReplaced));
 }
 
+// The first half lists the rival, which no pool has. The account follows in the second, which skips blocks.
+using KnownIssueOfASplitSnapshot = OneSkippedSale;
+TEST_F(KnownIssueOfASplitSnapshot, ASecondHalfThatIsASnapshotTooIsNoGap) {
+  life->take({50, {rival.id()}});
+  life->take({.height = 60, .accounts = {{sale.sender(), {5, 1}}}});
+  life->pool.settle(0, Fate::kReplaced);  // as the relay does
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(news(), ElementsAre(kReplaced)), "news");
+}
+
+TEST_F(KnownIssueOfASplitSnapshot, ASecondHalfThatOnlySaysSnapshotIsNoGap) {
+  life->take({50, {rival.id()}});
+  life->take({.height = 51, .accounts = {{sale.sender(), {5, 1}}}}, 50, /*snapshot=*/true);
+  life->pool.settle(0, Fate::kReplaced);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(news(), ElementsAre(kReplaced)), "news");
+}
+
+TEST_F(OneSkippedSale, ASecondHalfThatIsAPlainBlockReplacesItWithNoGap) {
+  life->take({50, {rival.id()}});
+  life->take({.height = 51, .accounts = {{sale.sender(), {5, 1}}}});
+  life->pool.settle(0, Fate::kReplaced);
+  EXPECT_THAT(news(), ElementsAre(kReplaced));
+}
+
 // The clock is hours behind. The chain confirmed the sale too long ago for the snapshot to list it.
 using KnownIssueOfASkippedSale = OneSkippedSale;
 TEST_F(KnownIssueOfASkippedSale, AnIdThatMayBeANewAccountsDoesNotReplaceItHoweverYoungItLooks) {
