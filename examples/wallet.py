@@ -65,9 +65,35 @@ def choose_nonce():
     return nonce
 
 
+def state_of(payment):
+    return (node.transaction(payment.id) or {"state": "unknown"})["state"]
+
+
+def is_requested(payment):
+    return (payment.payee, payment.amount, payment.memo) == (args.payee.hex(), args.amount, args.memo.encode())
+
+
+def earlier_attempts():
+    return [payment for payment in map(Payment.from_hex, wallet.get("aside", [])) if is_requested(payment)]
+
+
+def aside_without(payments):
+    return [each for each in wallet.get("aside", []) if each not in {payment.hex for payment in payments}]
+
+
+def set_aside(payment):
+    """Its own command may be run again, and must then know of it. Even an expired one may be on another branch of the chain."""
+    save(unsent=None, aside=[*wallet.get("aside", []), payment.hex])
+
+
 def sign():
+    nonce = choose_nonce()
+    for earlier in earlier_attempts():
+        if earlier.nonce < nonce:  # so the chain could confirm both
+            sys.exit(f"the node can't tell whether {earlier.id} was paid. Ask the payee, and then take this out of `aside` "
+                     f"in {args.file}:\n{earlier.hex}")
     payment = key.sign(network=args.network, payee=args.payee.hex(), amount=args.amount, memo=args.memo,
-                       nonce=choose_nonce(), fee_per_byte=node.status()["min_fee"])
+                       nonce=nonce, fee_per_byte=node.status()["min_fee"])
     if payment.fee > args.most_fee:
         sys.exit(f"not paid: the fee would be {payment.fee}")
     return payment
@@ -75,18 +101,21 @@ def sign():
 
 def finish(payment):
     """For a payment that was made. It ends the program."""
-    save(unsent=None)
-    if (payment.payee, payment.amount, payment.memo) != (args.payee.hex(), args.amount, args.memo.encode()):
+    if not is_requested(payment):
+        set_aside(payment)
         sys.exit("not paid: that was the last run's payment. Run this again to make the new one.")
+    save(unsent=None, aside=aside_without(earlier_attempts()))
     sys.exit(0)
 
 
 def go_by_the_chain(payment, why):
     """For a payment that may have gone out, and that the node has refused or forgotten. It ends the program."""
     next_nonce, dead_through = ask_chain()
-    state = (node.transaction(payment.id) or {"state": "unknown"})["state"]
+    state = state_of(payment)
     if state == "replaced":
         save(unsent=None)
+        if earlier_attempts():
+            sys.exit(f"the chain has replaced {payment.id}, but it may have confirmed an earlier attempt. Run this again.")
         sys.exit(f"not paid: the chain has spent the nonce of {payment.id} otherwise")
     if state == "confirmed":
         print(payment.id, "confirmed", flush=True)
@@ -96,7 +125,7 @@ def go_by_the_chain(payment, why):
         # A spent nonce proves nothing, since another wallet may have this key.
         sys.exit(f"the node can't tell whether {payment.id} was paid. Ask the payee, and then set `unsent` to null in {args.file}.")
     if payment.expiry <= dead_through and state in ("unknown", "expired"):
-        save(unsent=None)
+        set_aside(payment)
         sys.exit(f"not paid: {payment.id} has expired")
     sys.exit(f"{why}\n{payment.id} may be paid all the same. Run this again to finish it.")
 
@@ -111,6 +140,9 @@ else:
     wallet = {"seed": (Key(args.seed) if args.seed else Key.generate()).seed, "expiries": {}, "unsent": None}
     save()
 key = Key(wallet["seed"])
+for attempt in earlier_attempts():
+    if wallet["unsent"] is None and state_of(attempt) in ("relaying", "seen", "confirmed"):
+        save(unsent=attempt.hex, aside=aside_without([attempt]))
 
 # The signed bytes are saved before they are sent, and kept until this program has said how the payment ended. After a 503, no
 # answer, or a crash, they may be on their way. Then only the same bytes are safe: any others would pay twice, or be a double spend.
@@ -140,7 +172,7 @@ while True:
 
 state = None
 while True:
-    last, state = state, (node.transaction(payment.id) or {"state": "unknown"})["state"]
+    last, state = state, state_of(payment)
     if state != last:
         print(payment.id, state, flush=True)
     if state in (args.until, "confirmed"):

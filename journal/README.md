@@ -356,3 +356,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [An upgrade took back a true replacement](bug-upgrade-took-back-replaced.md)
 - [The second half of a snapshot took back a true replacement](bug-split-snapshot-took-back-replaced.md)
 - [The second half of a snapshot can be a needless gap](bug-gap-at-a-second-half.md)
+- [The wallets paid twice when they had forgotten an earlier attempt](bug-wallet-forgot-an-attempt.md)

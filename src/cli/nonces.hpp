@@ -7,9 +7,11 @@
 //
 // A chain may settle a payer's nonces only in order, so a gap would strand every later payment. Hence the
 // lowest free nonce is used. One that the chain has not spent is free again once its payment has expired.
+// A reorganisation may still bring that payment back. So it stays unfinished, whoever has its nonce now.
 #pragma once
 
 #include <map>
+#include <vector>
 
 #include "chain/larkspur_chain.hpp"
 
@@ -19,6 +21,8 @@ struct NonceUse {
   Minute expiry = 0;
   std::optional<RawTx> payment;  // none if it is not this wallet's
   bool reported = false;
+
+  bool holds(const RawTx& other) const { return payment && payment->id() == other.id(); }
 };
 using NonceUses = std::map<std::uint64_t, NonceUse>;
 
@@ -33,7 +37,12 @@ struct NonceQuery {
 // payment is sent only once its line is on disk. But `reported` was true before its first byte was written,
 // so it counts as soon as it names its payment.
 NonceUses read_nonce_uses(std::string_view lines, Network network);
+// The payments that may have been sent, and that no command has reported, oldest first. Those with one payee,
+// amount and memo are attempts at one order, so a report of any ends them all.
+std::vector<RawTx> read_unfinished(std::string_view lines, Network network);
 std::uint64_t choose_nonce(std::string_view lines, const NonceQuery& query);
+
+ByteView memo_in(const RawTx& payment);
 
 std::string signed_line(const RawTx& payment);
 std::string reported_line(const RawTx& payment);

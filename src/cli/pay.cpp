@@ -5,6 +5,9 @@
 // chain shows that it is dead. If it can no longer be made, and the node can't tell whether it was, only the
 // user can give it up.
 //
+// A dead payment stays unfinished, since a reorganisation may bring it back. So an order is signed again only
+// with a nonce that is no higher than its earlier attempts'. Then no branch can confirm two of them.
+//
 // A new payment is signed only when the node holds all the earlier ones that the chain has yet to confirm.
 // Without them, no block could take it.
 #include <fmt/format.h>
@@ -98,22 +101,58 @@ class Paying {
         key_(key),
         wallet_(wallet),
         terms_(terms),
-        uses_(read_nonce_uses(wallet.lines(), terms.nonces.network)) {}
+        uses_(read_nonce_uses(wallet.lines(), terms.nonces.network)),
+        attempts_(read_unfinished(wallet.lines(), terms.nonces.network)) {
+    std::erase_if(attempts_, [&](const RawTx& payment) { return !is_requested(payment); });
+  }
 
   Outcome run() {
-    for (const auto& [nonce, use] : uses_) {
-      if (use.payment && !use.reported && is_requested(*use.payment) && !is_dead(nonce, use))
-        return resume(*use.payment);
+    const NonceUse* live = find_live_attempt();
+    for (const RawTx& payment : attempts_) {
+      if (live != nullptr && live->holds(payment)) continue;
+      const auto state = state_of(node_, payment);
+      if (!state) return unfinished(state.error().message, payment);
+      if (*state != "confirmed") continue;
+      resumed_ = true;
+      return report(payment, "the chain has confirmed it", false);
     }
-    return pay_anew();
+    return live != nullptr ? resume(*live->payment) : pay_unless_in_doubt();
   }
 
  private:
+  const NonceUse* find_live_attempt() const {
+    for (const auto& [nonce, use] : uses_) {
+      if (use.payment && !use.reported && is_requested(*use.payment) && !is_dead(nonce, use)) return &use;
+    }
+    return nullptr;
+  }
+
+  // Each earlier attempt is dead, or has lost its nonce.
+  Outcome pay_unless_in_doubt() {
+    const std::uint64_t nonce = choose_nonce(wallet_.lines(), terms_.nonces);
+    std::optional<RawTx> passed;
+    for (const RawTx& payment : attempts_) {
+      if (payment.header().conflict_key < nonce) {
+        passed = payment;
+      } else if (const Outcome dead = check_dead(payment); !dead) {
+        return signed_nothing(dead.error());
+      }
+    }
+    if (!passed) return pay_anew();
+    return in_doubt(*passed,
+                    "the payment had expired, and its nonce was used again. But another branch of the chain "
+                    "may have confirmed it, and a new payment would then be a second one.");
+  }
+
+  static Outcome signed_nothing(const std::string& why) {
+    return tl::unexpected(why + "\nThis command has signed nothing.");
+  }
+
   Outcome pay_anew() {
     resumed_ = false;
     const std::uint64_t nonce = choose_nonce(wallet_.lines(), terms_.nonces);
-    const Outcome clear = fill_gaps_before(nonce).and_then([&] { return check_dead(nonce); });
-    if (!clear) return tl::unexpected(clear.error() + "\nThis command has signed nothing.");
+    const Outcome clear = fill_gaps_before(nonce).and_then([&] { return check_free(nonce); });
+    if (!clear) return signed_nothing(clear.error());
     return sign_and_submit(nonce);
   }
 
@@ -122,8 +161,7 @@ class Paying {
 
   bool is_requested(const RawTx& payment) const {
     return payee_of(payment) == payee() && amount_of(payment) == request_.amount &&
-           std::ranges::equal(payment.bytes().subspan(layout::kMemo, payment.size() - layout::kMinSize),
-                              memo());
+           std::ranges::equal(memo_in(payment), memo());
   }
 
   bool is_dead(std::uint64_t nonce, const NonceUse& use) const {
@@ -154,11 +192,13 @@ class Paying {
     return {};
   }
 
-  // A payment is dead by this machine's clock, which may be ahead.
-  Outcome check_dead(std::uint64_t nonce) const {
+  Outcome check_free(std::uint64_t nonce) const {
     const auto use = uses_.find(nonce);
-    if (use == uses_.end() || !use->second.payment) return {};
-    const RawTx& payment = *use->second.payment;
+    return use != uses_.end() && use->second.payment ? check_dead(*use->second.payment) : Outcome();
+  }
+
+  // A payment is dead by this machine's clock, which may be ahead.
+  Outcome check_dead(const RawTx& payment) const {
     const auto state = state_of(node_, payment);
     if (!state) return tl::unexpected(state.error().message);
     if (*state == "unknown" || *state == "expired") return {};
@@ -237,7 +277,10 @@ class Paying {
 
   // The payment can no longer be made, but it may have been.
   Outcome in_doubt(const RawTx& payment, std::string_view why) {
-    if (may_give_up(payment)) return wallet_.add(reported_line(payment)).and_then([&] { return pay_anew(); });
+    if (may_give_up(payment)) {
+      attempts_.clear();
+      return wallet_.add(reported_line(payment)).and_then([&] { return pay_anew(); });
+    }
     return tl::unexpected(fmt::format(
         "{}\nAsk the payee. To make a new payment all the same, add --give-up {}", why, payment.id().hex()));
   }
@@ -266,6 +309,12 @@ class Paying {
   }
 
   Outcome replaced(const RawTx& payment) {
+    if (std::ranges::any_of(attempts_, [&](const RawTx& other) { return other.id() != payment.id(); })) {
+      return in_doubt(
+          payment,
+          "the chain has spent the payment's nonce otherwise, but it may have confirmed an earlier "
+          "attempt at the same payment.");
+    }
     mark_reported(payment);
     return tl::unexpected(
         fmt::format("not paid: the chain has spent the nonce of payment {} otherwise", payment.id().hex()));
@@ -294,7 +343,8 @@ class Paying {
   const SigningKey& key_;
   LockedWallet& wallet_;
   NodeTerms terms_;
-  NonceUses uses_;  // as the command found them
+  NonceUses uses_;               // as the command found them
+  std::vector<RawTx> attempts_;  // the unfinished payments that it found for its request
   bool resumed_ = false;
 };
 

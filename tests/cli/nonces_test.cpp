@@ -52,6 +52,47 @@ TEST(Nonces, APaymentIsKeptAndIsUnfinishedUntilItIsReportedOrRefused) {
   EXPECT_TRUE(read_nonce_uses(lines + refused_line(payment), Network::kTest).empty());
 }
 
+RawTx attempt_at(std::uint64_t amount, std::uint64_t nonce, Minute expiry) {
+  return SigningKey({}).sign({.network = Network::kTest, .amount = amount, .nonce = nonce, .expiry = expiry});
+}
+
+std::vector<Minute> unfinished_expiries(const std::string& lines) {
+  std::vector<Minute> expiries;
+  for (const RawTx& payment : read_unfinished(lines, Network::kTest))
+    expiries.push_back(payment.header().expiry);
+  return expiries;
+}
+
+TEST(Nonces, APaymentStaysUnfinishedWhateverBecomesOfAnotherWithItsNonce) {
+  const RawTx other = attempt_at(40, 0, 200);
+  const std::string lines = signed_line(attempt_at(25, 0, 100)) + signed_line(other);
+  EXPECT_EQ(unfinished_expiries(lines), (std::vector<Minute>{100, 200}));
+  for (const std::string& end : {reported_line(other), refused_line(other), used_nonce_line(0, 200)})
+    EXPECT_EQ(unfinished_expiries(lines + end), std::vector<Minute>{100}) << end;
+}
+
+TEST(Nonces, AReportEndsEveryAttemptAtItsOrder) {
+  const RawTx first = attempt_at(25, 1, 100);
+  const RawTx second = attempt_at(25, 0, 200);
+  for (const RawTx& reported : {first, second}) {
+    const std::string lines = signed_line(first) + signed_line(second) + reported_line(reported);
+    EXPECT_TRUE(unfinished_expiries(lines).empty());
+    for (const auto& [nonce, use] : read_nonce_uses(lines, Network::kTest))
+      EXPECT_TRUE(use.reported) << nonce;
+  }
+}
+
+TEST(Nonces, AReportThatIsCutShortNeverEndsAnotherOrder) {
+  const RawTx first = attempt_at(25, 0, 100);
+  for (Minute expiry = 200; expiry < 300; ++expiry) {  // some ids begin as the first one's does
+    const RawTx other = attempt_at(40, 0, expiry);
+    const std::string line = reported_line(other);
+    for (std::size_t size = 1; size < 16; ++size)
+      EXPECT_EQ(unfinished_expiries(signed_line(first) + signed_line(other) + line.substr(0, size)).at(0),
+                100U);
+  }
+}
+
 TEST(Nonces, EachNetworkHasItsOwn) {
   const RawTx other = signed_with(0, Network::kLark);
   EXPECT_EQ(choose_nonce(signed_line(other), {.network = Network::kTest}), 0U);

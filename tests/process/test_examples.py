@@ -148,6 +148,43 @@ def test_the_wallet_does_not_take_a_payment_for_dead_by_an_account_from_a_node_t
     assert json.loads((tmp_path / "wallet.json").read_text()) == saved
 
 
+def test_the_wallet_pays_once_when_another_order_comes_between_its_crash_and_its_next_run(example, network, lone):
+    first = example("wallet", lone, 25)
+    first.wait_says("relaying")
+    first.process.kill()
+    network.home(lone)
+    example("wallet", lone, 40).finish(status=1)
+    example("wallet", lone, 40).finish()
+    assert example("wallet", lone, 25).finish()[-1] == first.lines()[0].replace("relaying", "seen")
+    example("wallet", lone, 25).finish()  # a new order
+    assert [(amount, nonce) for amount, _, nonce in spends(lone)] == [(25, 0), (40, 1), (25, 2)]
+
+
+@pytest.mark.parametrize("amount", [25, 40], ids=["the-same-order", "another-order"])
+def test_the_wallet_pays_once_when_a_fork_confirms_a_payment_whose_nonce_it_has_used_again(example, network, wallet, tmp_path, amount):
+    _, home = network.watching_pair(wallet.account(1000))
+    home.take_block(2, hash="02" * 32)
+    home.take_block(3, hash="03" * 32, parent="02" * 32)
+    expired = wallet.pay(SHOP, nonce=0, amount=25, minutes=-30, memo=b"")
+    (tmp_path / "wallet.json").write_text(json.dumps({"seed": bytes(wallet.key).hex(), "expiries": {}, "unsent": expired.hex()}))
+    example("wallet", home, 25).finish(status=1)
+    second = example("wallet", home, amount, "--until", "confirmed")
+    second.wait_says("seen")
+    home.take_block(3, [expired], [wallet.account(675, 1)], hash="13" * 32, parent="02" * 32)
+    second.finish(status=1)
+    assert example("wallet", home, 25).finish()[-1] == f"{tx_id(expired)} confirmed"
+
+
+def test_the_wallet_gives_no_higher_nonce_to_an_order_that_a_fork_may_yet_confirm(example, network, wallet, tmp_path):
+    _, home = network.watching_pair(wallet.account(1000))
+    expired = wallet.pay(SHOP, nonce=0, amount=25, minutes=-30, memo=b"")
+    (tmp_path / "wallet.json").write_text(json.dumps({"seed": bytes(wallet.key).hex(), "expiries": {}, "unsent": expired.hex()}))
+    example("wallet", home, 25).finish(status=1)
+    example("wallet", home, 40).finish()
+    again = example("wallet", home, 25)
+    assert again.finish(status=1) == [] and "Ask the payee" in again.err.read_text()
+
+
 def test_the_wallets_runs_at_once_take_a_nonce_each(example, pair):
     _, home = pair
     example("wallet", home, 1).finish()

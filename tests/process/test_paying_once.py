@@ -168,3 +168,64 @@ def test_a_payment_is_not_taken_for_dead_if_a_reorganisation_begins_between_two_
     assert set(proxy.posted) == {first}
     node.take_block(4, [first], [payer.account(1)], hash="14" * 32, parent="13" * 32)
     assert payer.pay(node, 25)["id"] == tx_id(first)
+
+
+def node_that_may_fork(network, payer):
+    """An hour later, on a branch that has none of the wallet's payments."""
+    node = watching_node(network, payer, minutes_later=60)
+    node.take_block(2, hash="02" * 32)
+    node.take_block(3, hash="03" * 32, parent="02" * 32)
+    return node
+
+
+def fork(node, payer, confirmed=()):
+    node.take_block(3, confirmed, [payer.account(1)], hash="13" * 32, parent="02" * 32)
+
+
+@pytest.mark.parametrize("reused_for", ["the-same-order", "another-order"])
+def test_a_payment_whose_nonce_was_used_again_is_not_made_twice_if_a_fork_confirms_it(payer, network, reused_for):
+    first = leave_unfinished(payer, watching_node(network, payer))
+    node = node_that_may_fork(network, payer)
+    leave_unfinished(payer, node) if reused_for == "the-same-order" else payer.pay(node, 40)
+    fork(node, payer, [first])
+    assert payer.pay(node, 25)["id"] == tx_id(first)
+    later = payer.pay(node, 25)
+    assert (later["nonce"], later["resumed"]) == (1, False)
+
+
+def test_a_payment_that_an_earlier_attempt_may_have_replaced_is_in_doubt(payer, network):
+    leave_unfinished(payer, watching_node(network, payer))
+    node = node_that_may_fork(network, payer)
+    second = leave_unfinished(payer, node)
+    fork(node, payer)
+    assert node.state(second) == "replaced"
+    for _ in range(2):
+        assert f"--give-up {tx_id(second)}" in payer.fail(node, 25)
+    assert payer.pay(node, 25, "--give-up", tx_id(second))["nonce"] == 1
+
+
+def test_a_payment_that_has_lost_its_nonce_gets_a_higher_one_only_if_it_is_given_up(payer, network):
+    """A fork that has the first attempt could confirm the second too."""
+    first = tx_id(leave_unfinished(payer, watching_node(network, payer)))
+    node = node_that_may_fork(network, payer)
+    assert payer.pay(node, 40)["nonce"] == 0
+    assert f"--give-up {first}" in payer.fail(node, 25)
+    assert payer.pay(node, 25, "--give-up", first)["nonce"] == 1
+    assert payer.pay(node, 25)["nonce"] == 2
+
+
+def test_a_fast_clock_does_not_get_a_live_payment_signed_again_with_a_lower_nonce(payer, network, tmp_path):
+    node = watching_node(network, payer)
+    earlier = payer.pay(node, 40)["id"]
+    with FaultyProxy(node, POST=[pass_on, lose_answer, problem(401, "unauthorized")]) as proxy:
+        payer.fail(proxy, 25)
+
+    def without_the_earlier(forward):
+        answer = forward()
+        return problem(404, "not-found")(forward) if earlier.encode() in answer else answer
+
+    payer.clock = WallClock(tmp_path / "fast-clock")
+    payer.clock.set(payer.clock.true_minute + 30)
+    with FaultyProxy(node, GET=[without_the_earlier] * 9) as proxy:
+        assert "Check the clocks" in payer.fail(proxy, 25)
+    assert not proxy.posted
