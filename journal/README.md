@@ -357,3 +357,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [The second half of a snapshot took back a true replacement](bug-split-snapshot-took-back-replaced.md)
 - [The second half of a snapshot can be a needless gap](bug-gap-at-a-second-half.md)
 - [The wallets paid twice when they had forgotten an earlier attempt](bug-wallet-forgot-an-attempt.md)
+- [After a crash, `--data` led to another node](bug-stale-api-address.md)

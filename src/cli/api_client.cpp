@@ -24,7 +24,7 @@ constexpr std::chrono::seconds kAnswerTimeout{5};
 std::optional<std::string> wait_for_address(const std::filesystem::path& folder) {
   const auto give_up_at = std::chrono::steady_clock::now() + 3s;
   for (;; std::this_thread::sleep_for(20ms)) {
-    auto address = read_line(folder / kApiAddressFile);
+    auto address = read_held_line(folder / kApiAddressFile);
     if (address || std::chrono::steady_clock::now() > give_up_at) return address;
   }
 }

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sodium.h>
+#include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <fstream>
@@ -23,11 +25,32 @@ tl::expected<void, std::string> sync(const std::filesystem::path& path) {
       fmt::format("cannot sync {}: {}", path.string(), std::generic_category().message(error)));
 }
 
+std::filesystem::path draft_of(const std::filesystem::path& file) { return file.string() + ".new"; }
+
 }  // namespace
+
+class LineHold {
+ public:
+  LineHold(const std::filesystem::path& file, int flags)
+      : descriptor_(::open(file.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {}
+  LineHold(const LineHold&) = delete;
+  LineHold& operator=(const LineHold&) = delete;
+  ~LineHold() {
+    if (descriptor_ >= 0) ::close(descriptor_);
+  }
+
+  // 0, or why the file is not open and locked.
+  int lock(int kind) const {
+    return descriptor_ >= 0 && ::flock(descriptor_, kind | LOCK_NB) == 0 ? 0 : errno;
+  }
+
+ private:
+  int descriptor_;
+};
 
 tl::expected<void, std::string> write_line(const std::filesystem::path& file, std::string_view line) {
   namespace fs = std::filesystem;
-  const fs::path draft = file.string() + ".new";
+  const fs::path draft = draft_of(file);
   std::error_code error;
   std::ofstream out(draft);
   if (out) fs::permissions(draft, fs::perms::owner_read | fs::perms::owner_write, error);
@@ -41,6 +64,20 @@ std::optional<std::string> read_line(const std::filesystem::path& file) {
   std::ifstream in(file);
   std::string line;
   return in >> line ? std::optional(line) : std::nullopt;
+}
+
+tl::expected<std::shared_ptr<LineHold>, std::string> write_held_line(const std::filesystem::path& file,
+                                                                     std::string_view line) {
+  auto hold = std::make_shared<LineHold>(draft_of(file), O_WRONLY | O_CREAT);
+  if (const int error = hold->lock(LOCK_EX); error != 0) {
+    return tl::unexpected(
+        fmt::format("cannot write {}: {}", file.string(), std::generic_category().message(error)));
+  }
+  return write_line(file, line).map([&] { return hold; });
+}
+
+std::optional<std::string> read_held_line(const std::filesystem::path& file) {
+  return LineHold(file, O_RDONLY).lock(LOCK_SH) == EWOULDBLOCK ? read_line(file) : std::nullopt;
 }
 
 tl::expected<std::string, std::string> load_or_make_token(const std::filesystem::path& file) {

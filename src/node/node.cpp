@@ -201,7 +201,8 @@ class Node {
     for (const std::string& warning : send_proxy_warnings(config_)) spdlog::warn(warning);
     const Outcome written =
         listening ? write_line(config_.data / kListenAddressFile, listening->text()) : Outcome();
-    return written.and_then([&] { return write_line(config_.data / kApiAddressFile, api.text()); });
+    return written.and_then([&] { return write_held_line(config_.data / kApiAddressFile, api.text()); })
+        .map([&](std::shared_ptr<LineHold> hold) { api_address_ = std::move(hold); });
   }
 
   void remove_address_files() const {
@@ -263,6 +264,7 @@ class Node {
   BlockIntake blocks_;
   Api api_;
   HttpServer server_;
+  std::shared_ptr<LineHold> api_address_;
   ClockLog clock_log_;
   Alarm stop_alarm_;
   Outcome outcome_;

@@ -131,6 +131,14 @@ def test_failures_exit_1_and_say_what_to_do(run, lone, tmp_path):
     assert "no node is running" in failure("peers", "--data", lone.data)
 
 
+def test_commands_do_not_take_another_node_for_the_one_that_was_killed_in_a_folder(run, network, lone):
+    lone.kill()
+    other = network.home(api=lone.api)
+    assert "no node is running" in larkspur("peers", "--data", lone.data).stderr
+    other.stop()
+    assert run("peers", "--data", lone.start().data) == "No peers.\n"
+
+
 def test_commands_find_the_token_in_the_nodes_folder(run, network):
     node = network.home(api="0.0.0.0:0")
     assert "unauthorized" in larkspur("peers", "--api", node.api).stderr
