@@ -2,12 +2,14 @@
 
 import hashlib
 import http.client
+import json
 import random
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-from nodes import preloading, wait_for
+from nodes import connect, preloading, wait_for
 from payments import Wallet, ids, tx_id
 from raw_peer import plant
 
@@ -155,3 +157,41 @@ def test_the_documented_recovery_from_a_reorganisation_that_is_too_deep_loses_no
     for each in peer, node:
         each.wait_holds([pooled, *own])
     assert (node.pool()[0]["seq"], node.pool()[0]["id"]) == (1, tx_id(pooled))
+
+
+def begin_post(node, one):
+    """Returns once the node has the head. What it returns sends the body, closes that side if asked, and gives the status."""
+    body, connection = json.dumps(one).encode(), connect(node.api)
+    answer = connection.makefile("rb")
+    connection.sendall(f"POST /v1/chain/blocks HTTP/1.1\r\nHost: {node.api}\r\nAuthorization: {node.chain_header()['Authorization']}\r\n"
+                       f"Expect: 100-continue\r\nContent-Length: {len(body)}\r\n\r\n".encode())
+    assert b" 100 " in answer.readline() + answer.readline()
+
+    def end(closing):
+        with connection, answer:
+            node.pause()  # so that it finds the body and the close together
+            connection.sendall(body)
+            if closing:
+                connection.shutdown(socket.SHUT_WR)
+            node.resume()
+            return int(answer.readline().split()[1])
+
+    return end
+
+
+def test_a_post_that_was_given_up_and_overtaken_does_not_undo_a_later_fork(lone, wallet):
+    take(lone, block("a1", "a0"))
+    end = begin_post(lone, block("a2", "a1", accounts=[wallet.account(1)]))
+    take(lone, block("b2", "a1", accounts=[wallet.account(2)]))
+    assert end(closing=True) == 503
+    assert account(lone, wallet) == (2, 2, 0)
+
+
+def test_a_client_may_close_its_side_after_each_block_and_one_that_waits_may_be_overtaken(lone, wallet):
+    for one in block("a1", "a0"), block("a2", "a1"), block("b2", "a1"):
+        assert begin_post(lone, one)(closing=True) == 204
+    for one, closing in (block("c2", "a1"), False), (block("c3", "c2", accounts=[wallet.account(3)]), True):
+        end = begin_post(lone, one)
+        take(lone, block("a1", "a0"))
+        assert end(closing) == 204
+    assert account(lone, wallet) == (3, 3, 0)

@@ -56,7 +56,9 @@ void BlockIntake::post(const HttpRequest& request, HttpReply reply) {
   if (posts_.size() == kMostWaiting || waiting_bytes_ + request.body.size() > kMostWaitingBytes) {
     return reply(HttpResponse::problem(503, "queue-full", "Too many blocks are waiting for the disk."));
   }
-  posts_.push_back({std::string(request.body), std::move(reply), monotonic_time()});
+  const bool may_be_stale = last_came_at_ > request.awaited_since && request.client_has_closed();
+  last_came_at_ = monotonic_time();
+  posts_.push_back({std::string(request.body), std::move(reply), last_came_at_, may_be_stale});
   waiting_bytes_ += request.body.size();
   if (posts_.size() == 1) start_next();
 }
@@ -94,6 +96,11 @@ void BlockIntake::parsed(tl::expected<PostedBlock, BadField> posted) {
   const store::Placement placement = store_.place_block(posted->block, posted->snapshot);
   const std::uint64_t height = store_.ledger().height();
   auto answer = immediate_answer(placement, store_);
+  if (!answer && placement.after != height && posts_.front().may_be_stale) {
+    watch_.ledger_behind();
+    return finish(
+        HttpResponse::problem(503, "queue-full", "Another block overtook this one. Send it again."));
+  }
   const bool behind = posted->catching_up || (answer && answer->status == 409);
   if (behind) watch_.ledger_behind();
   posts_.front().is_newest =

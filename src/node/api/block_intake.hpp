@@ -8,6 +8,11 @@
 // store/ledger/recent_blocks.hpp decides which blocks are new, repeats, or to be refused. Each post also
 // tells the `Watch` whether the ledger is level with the chain.
 //
+// A small post can overtake a large one that was sent before it, as after a pause. If the large one's client
+// has hung up, the chain may have dropped that block since. So it may not drop blocks, and is told
+// `queue-full`. A client that merely closes its side after each post is never overtaken, if it posts one
+// block at a time.
+//
 // A post that can't have a thread is parsed on the event loop. One whose parser throws is told `queue-full`.
 #pragma once
 
@@ -53,7 +58,8 @@ class BlockIntake {
     std::string body;
     HttpReply reply;
     Time came_at;
-    bool is_newest = false;  // of the chain, as far as its software knows
+    bool may_be_stale = false;  // it was overtaken, and its client has closed its side
+    bool is_newest = false;     // of the chain, as far as its software knows
   };
   struct Saving {
     std::optional<std::uint64_t> last_write;  // known once the relay has seen all of it
@@ -72,6 +78,7 @@ class BlockIntake {
   Watch& watch_;
   std::deque<Post> posts_;  // the first is having its turn
   std::size_t waiting_bytes_ = 0;
+  Time last_came_at_ = kLongAgo;
   std::optional<Saving> saving_;
   std::vector<std::function<void()>> readers_;  // one for each connection at most
   std::uint64_t dropped_height_ = 0;            // of the branch that the last reorganisation left

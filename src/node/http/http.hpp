@@ -10,6 +10,8 @@
 #include <tl/expected.hpp>
 #include <vector>
 
+#include "larkspur/protocol/time.hpp"
+
 namespace larkspur {
 
 // Views into the connection's buffers, good until the handler returns. A missing header is empty.
@@ -25,6 +27,9 @@ struct HttpRequest {
   std::string_view content_type;
   std::string_view accept;
   std::string_view last_event_id;
+  Time awaited_since = kNever;  // when its connection was accepted, or had its last answer
+  // Whether the client has closed its side. It may have given up, or it may still wait for the answer.
+  std::function<bool()> client_has_closed;
 
   // The first query parameter of that name, as it was sent.
   std::optional<std::string_view> parameter(std::string_view name) const;

@@ -97,8 +97,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   bool overdue(Time now) const { return now > deadline_; }
   // Nothing is read during a stream, and a quiet one would notice only at its second heartbeat.
   bool is_deserted_stream() {
-    pollfd socket{.fd = socket_.native_handle(), .events = POLLRDHUP, .revents = 0};
-    return response_.source && response_.content_type == "text/event-stream" && ::poll(&socket, 1, 0) > 0;
+    return response_.source && response_.content_type == "text/event-stream" && client_has_closed();
   }
 
   bool draws_on(const Budget& budget) const { return budget_ == &budget; }
@@ -140,6 +139,11 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   }
 
  private:
+  bool client_has_closed() {
+    pollfd socket{.fd = socket_.native_handle(), .events = POLLRDHUP, .revents = 0};
+    return ::poll(&socket, 1, 0) > 0;
+  }
+
   void move_to(Connections& list) {
     list.splice(list.end(), *list_, place_);
     list_ = &list;
@@ -163,7 +167,8 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   void await_request() {
     wait_for_client();
-    deadline_ = monotonic_time() + kIdleTimeout;
+    awaited_since_ = monotonic_time();
+    deadline_ = awaited_since_ + kIdleTimeout;
     parser_.emplace();
     parser_->header_limit(kMaxHeaders);
     parser_->body_limit(UINT64_MAX);  // until the head has been seen
@@ -266,9 +271,11 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     owed_ = true;
     move_to(server_.answering_);
     deadline_ = kNever;
-    server_.handler_(view_of(message), [self = shared_from_this()](HttpResponse response) {
-      self->respond(std::move(response));
-    });
+    HttpRequest request = view_of(message);
+    request.awaited_since = awaited_since_;
+    request.client_has_closed = [this] { return client_has_closed(); };
+    server_.handler_(
+        request, [self = shared_from_this()](HttpResponse response) { self->respond(std::move(response)); });
   }
 
   void respond(HttpResponse response) {
@@ -323,6 +330,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   Tcp::socket socket_;
   Connections* list_ = nullptr;  // none once closed
   Connections::iterator place_;
+  Time awaited_since_ = kNever;
   Time deadline_ = kNever;
   boost::beast::flat_buffer input_;
   std::optional<http::request_parser<http::string_body>> parser_;
