@@ -359,3 +359,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [The wallets paid twice when they had forgotten an earlier attempt](bug-wallet-forgot-an-attempt.md)
 - [After a crash, `--data` led to another node](bug-stale-api-address.md)
 - [A block that the chain had given up undid a later fork](bug-abandoned-block.md)
+- [`wallet watch` skipped payments after its node's folder was lost](bug-watch-after-a-wipe.md)

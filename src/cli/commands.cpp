@@ -60,6 +60,26 @@ void show_entry(const CommandContext& context, const json::value& entry, std::st
   show(context, document, lines);
 }
 
+// Where an entry stands in the pool. A node that has lost its folder counts `seq` from 1 again.
+struct PoolPlace {
+  std::uint64_t seq = 0;
+  std::int64_t at_ms = 0;
+
+  static PoolPlace of(const json::value& entry) {
+    return {entry.at("seq").to_number<std::uint64_t>(), entry.at("at_ms").to_number<std::int64_t>()};
+  }
+  bool is_after(const PoolPlace& other) const { return seq > other.seq || at_ms > other.at_ms; }
+};
+
+// If the pool has nothing as old as the last entry that was shown, it may be a new pool.
+tl::expected<std::uint64_t, ApiError> resume_after(const ApiClient& node, const std::string& pool,
+                                                   const PoolPlace& last) {
+  return node.get(pool + "&limit=1").map([&](const json::value& page) {
+    const json::array& oldest = page.at("entries").as_array();
+    return oldest.empty() || PoolPlace::of(oldest.front()).is_after(last) ? 0 : last.seq;
+  });
+}
+
 }  // namespace
 
 std::string text(const json::value& value) {
@@ -125,16 +145,19 @@ Outcome watch(const CommandContext& context, const ApiClient& node, const WatchR
   if (!context.json)
     fmt::print(stderr, "Watching payments to {}. Ctrl-C stops.\n", request.all ? "anyone" : payee);
 
-  std::uint64_t after = request.after;
+  std::optional<PoolPlace> last;
   std::uint64_t shown = 0;
   const auto take = [&](const json::value& entry) {
-    after = entry.at("seq").to_number<std::uint64_t>();
+    if (last && !PoolPlace::of(entry).is_after(*last)) return true;
+    last = PoolPlace::of(entry);
     show_entry(context, entry, payee);
     return ++shown != request.count;
   };
-  const std::string filter = request.all ? "" : "&payee=" + payee;
+  const std::string pool = "/v1/pool?settled=true" + (request.all ? "" : "&payee=" + payee);
   for (;; std::this_thread::sleep_for(kRetryPause)) {
-    const auto ended = node.follow(fmt::format("/v1/pool?settled=true&after={}{}", after, filter), take);
+    const auto start = last ? resume_after(node, pool, *last) : request.after;
+    const auto ended = start.and_then(
+        [&](std::uint64_t after) { return node.follow(fmt::format("{}&after={}", pool, after), take); });
     if (ended) return {};
     if (ended.error().status != 0 && ended.error().status < 500) return tl::unexpected(ended.error().message);
     fmt::print(stderr, "Lost the node; trying again.\n");

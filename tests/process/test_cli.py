@@ -1,13 +1,16 @@
 """The `larkspur` command, as a person or a script uses it."""
 
 import json
+import shutil
 import stat
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from nodes import BUILD, larkspur
+from nodes import BUILD, larkspur, wait_for
+from payments import ids
+from raw_peer import plant
 
 KEY = "ab" * 32
 
@@ -137,6 +140,32 @@ def test_commands_do_not_take_another_node_for_the_one_that_was_killed_in_a_fold
     assert "no node is running" in larkspur("peers", "--data", lone.data).stderr
     other.stop()
     assert run("peers", "--data", lone.start().data) == "No peers.\n"
+
+
+def test_a_watch_shows_each_payment_once_through_a_restart_and_the_loss_of_the_nodes_folder(lone, wallet, tmp_path):
+    payments, out = wallet.pay_many(5), tmp_path / "shown"
+    command = [BUILD / "larkspur", "wallet", "watch", "--all", "--json", "--api", lone.api]
+
+    def shown():
+        return [json.loads(line)["id"] for line in out.read_text().split("\n")[:-1]]
+
+    def expect(first, end):
+        plant(lone, payments[first:end])
+        wait_for(lambda: len(shown()) >= end, "the watch to show them")
+        assert sorted(shown()) == sorted(ids(payments[:end]))
+
+    with out.open("w") as file, subprocess.Popen(command, stdout=file) as watch:
+        try:
+            expect(0, 2)
+            lone.kill()
+            lone.restart()
+            expect(2, 3)
+            lone.stop()
+            shutil.rmtree(lone.data)
+            lone.restart()
+            expect(3, 5)
+        finally:
+            watch.kill()
 
 
 def test_commands_find_the_token_in_the_nodes_folder(run, network):
