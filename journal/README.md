@@ -334,6 +334,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A confirmed own payment turned `replaced` after a crash and a spike](bug-replaced-after-a-spike.md)
 - [A snapshot just after a sleep turned a paid sale into a replaced one](bug-replaced-after-a-sleep.md)
 - [A payment went from `confirmed` back to `expired`, with no fork](bug-confirmed-went-back-to-expired.md)
+- [A restart turned old confirmed sales into `expired`](bug-confirmed-expired-after-restart.md)
 - [Just after a start, expired payments still counted against their payers](bug-expired-spends-counted.md)
 - [An own payment was `seen` at a node with no peers](bug-seen-with-no-peer.md)
 - [A peer that liars surround stops a shop's count](bug-fooled-peer-stops-a-count.md)

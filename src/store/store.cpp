@@ -291,6 +291,10 @@ TxHistory Store::history(const TxId& id) const {
   // A fast clock has been put right. Some of what it expired is still live, and the pool can't tell which.
   if (history.state == State::kExpired && parts_->pool.gone_through() > parts_->pool.minute())
     history.state = State::kUnknown;
+  // The pool's files may outlast the block that settled it.
+  if (history.state == State::kExpired && !is_settled(history.fate) &&
+      parts_->ledger.has_dropped_old_blocks() && parts_->pool.was_old_at_start(id.fingerprint()))
+    history.state = State::kUnknown;
   return history;
 }
 

@@ -7,6 +7,7 @@
 #include <fstream>
 
 #include "store/events/shop_events.hpp"
+#include "store/ledger/durable_ledger.hpp"
 #include "tests/store/samples.hpp"
 
 namespace larkspur::store {
@@ -96,6 +97,59 @@ TEST_F(StoreOnDisk, NoLivePaymentIsCalledExpiredAfterAFastClockIsPutRight) {
   EXPECT_EQ(store->history(payment.id()).state, TxHistory::State::kUnknown);
   store->pool().expire(minute = 120);
   EXPECT_EQ(store->history(payment.id()).state, TxHistory::State::kExpired);
+}
+
+// The pool's files have no fates, and may outlast the ledger's.
+class RestartHoursLater : public StoreOnDisk {
+ protected:
+  RestartHoursLater() {
+    options.wall_ms = [this] { return minute * std::int64_t{60'000}; };
+    restart();
+    for (const Transaction& each : {old_sale, later_sale, unpaid, lately_unpaid, live})
+      store->pool().append(each, false);
+    confirm(old_sale);
+    minute = 150;
+    confirm(later_sale);
+    store->pool().expire(minute = 200);
+    restart();  // for a synced expiry
+    store->pool().expire(minute);
+  }
+  void restart() {
+    store.reset();
+    store = Store::open(*chain, options).value();
+  }
+  void take(std::vector<TxId> ids) {
+    store->save_block({store->ledger().height() + 1, std::move(ids)});
+    EXPECT_TRUE(eventually([&] { return store->poll(), !store->ledger_busy(); }));
+  }
+  void confirm(const Transaction& sale) {
+    take({sale.id()});
+    store->pool().settle(store->pool().find(sale.id()).value(), Fate::kConfirmed);
+  }
+
+  std::atomic<Minute> minute = 100;
+  const Transaction old_sale = make({.serial = 1, .expiry = 170, .nonce = 0});
+  const Transaction later_sale = make({.serial = 2, .expiry = 170, .nonce = 1});
+  const Transaction unpaid = make({.serial = 3, .expiry = 170, .nonce = 2});
+  const Transaction lately_unpaid = make({.serial = 4, .expiry = 195, .nonce = 3});
+  const Transaction live = make({.serial = 5, .expiry = 230, .nonce = 4});
+  std::unique_ptr<Store> store;
+};
+
+TEST_F(RestartHoursLater, CallsNoPaymentExpiredWhoseBlockTheLedgerMayHaveDropped) {
+  for (std::size_t block = 0; block <= DurableLedger::kLeastDepth; ++block) take({});
+  EXPECT_EQ(store->history(old_sale.id()).fate, Fate::kConfirmed);
+  restart();
+  ASSERT_EQ(store->history(old_sale.id()).fate, Fate::kOpen);
+  EXPECT_EQ(store->history(old_sale.id()).state, TxHistory::State::kUnknown);
+  EXPECT_EQ(store->history(later_sale.id()).fate, Fate::kConfirmed);
+  EXPECT_EQ(store->history(lately_unpaid.id()).state, TxHistory::State::kExpired);
+}
+
+TEST_F(RestartHoursLater, StillCallsAnUnpaidOneExpiredIfTheLedgerHasAllItsBlocks) {
+  restart();
+  EXPECT_EQ(store->history(old_sale.id()).fate, Fate::kConfirmed);
+  EXPECT_EQ(store->history(unpaid.id()).state, TxHistory::State::kExpired);
 }
 
 // The snapshot lists an id for each spend, so it looks whole. But it need not list what is this old.

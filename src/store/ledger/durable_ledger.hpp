@@ -126,6 +126,8 @@ class DurableLedger final : public Ledger {
   // It has every block that it took from this height on, and can undo no other. Nothing if it has never had a
   // block.
   std::optional<std::uint64_t> oldest_kept() const;
+  // Whether it has deleted any block for its age.
+  bool has_dropped_old_blocks() const { return head_.first_generation > 0; }
   // When it took its newest block. 0 if it has none that it can undo.
   Minute tip_taken_at() const { return recent_.all().empty() ? 0 : recent_.all().back().taken_at; }
   // The newest block that it took before this minute, and can undo. Null if there is none.

@@ -24,7 +24,10 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
                const bool lately = transaction.expiry() + ExpiredIds::kMinutesFollowed > minute();
                // An earlier start may have expired it, and found no room to report it.
                const bool followed = listener_ != nullptr && listener_->follows(transaction);
-               expired_.add(transaction.id().fingerprint(), Fate::kOpen, /*delivered=*/lately && !followed);
+               const bool delivered = lately && !followed;
+               transaction.expiry() + ExpiredIds::kMinutesUntilOld < minute()
+                   ? expired_.add_old(transaction.id().fingerprint(), delivered)
+                   : expired_.add(transaction.id().fingerprint(), Fate::kOpen, delivered);
                index_.add_expired(transaction.header());
                if (listener_ != nullptr && !followed &&
                    listener_->may_have_missed(transaction.id().fingerprint(), transaction.expiry()))

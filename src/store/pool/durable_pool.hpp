@@ -137,6 +137,8 @@ class DurablePool final : public Pool {
   TxHistory history(const TxId& id) const;
   // Whether `history` may have forgotten an entry that has expired, and with it the entry's fate.
   bool forgets_expired() const { return expired_.full(); }
+  // Whether it had long expired at the start. Then only a block that the ledger still had gives it a fate.
+  bool was_old_at_start(Fingerprint id) const { return expired_.is_old(id); }
   // False only if this present entry has no conflicts. It answers from memory.
   bool contested(Position position) const { return index_.contested(position); }
   // The ids at `conflicts`.

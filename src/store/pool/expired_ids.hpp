@@ -7,6 +7,7 @@
 
 #include <sodium.h>
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
@@ -23,12 +24,25 @@ class ExpiredIds {
   static constexpr std::size_t kCapacity = 131'072;
   // So long after its expiry, a delivered payment is still known to the shops' events, if it paid one.
   static constexpr Minute kMinutesFollowed = 120;
+  // So long after its expiry, the ledger still has any block that settled a payment.
+  static constexpr Minute kMinutesUntilOld = 10;
 
   ExpiredIds() { randombytes_buf(&salt_, sizeof salt_); }
 
   void add(Fingerprint id, Fate fate, bool delivered = true) {
     if (full()) ids_.pop_front();
     ids_.push_back(key_of(id) | (delivered ? kDelivered : 0) | static_cast<std::uint64_t>(fate));
+  }
+
+  // For one that had long expired when a start found it in the pool's files, which keep no fates.
+  void add_old(Fingerprint id, bool delivered) {
+    add(id, Fate::kOpen, delivered);
+    ids_.back() |= kOld;
+  }
+  // Whether it was added so. `forget_fates` and `confirm` end that.
+  bool is_old(Fingerprint id) const {
+    const std::uint64_t old = key_of(id) | kOld;
+    return std::ranges::any_of(ids_, [&](std::uint64_t entry) { return (entry & ~kDelivered) == old; });
   }
 
   // If so, an id that it lacks may have been pushed out.
@@ -41,7 +55,7 @@ class ExpiredIds {
     for (const std::uint64_t entry : ids_) {
       const std::uint64_t rest = entry ^ key;
       if (rest >> kFateBits != 0) continue;
-      const auto fate = static_cast<Fate>(rest & ~kDelivered);
+      const auto fate = static_cast<Fate>(rest & ~(kDelivered | kOld));
       if (fate == Fate::kConfirmed) return fate;
       if (found != Fate::kReplaced) found = fate;
     }
@@ -82,8 +96,9 @@ class ExpiredIds {
   }
 
  private:
-  static constexpr unsigned kFateBits = 3;  // a fate, and `kDelivered`
+  static constexpr unsigned kFateBits = 4;  // a fate, `kDelivered` and `kOld`
   static constexpr std::uint64_t kDelivered = 4;
+  static constexpr std::uint64_t kOld = 8;
 
   std::uint64_t key_of(Fingerprint id) const { return salted_hash(id, salt_) << kFateBits; }
 
