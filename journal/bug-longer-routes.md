@@ -22,6 +22,7 @@ A limit is also given up after ten seconds near its lowest with no effect, or af
 
 **Cost.** A full line may get its limit a little later. `swarm --uploads` fails on 7 seeds of 300, against 8 before.
 A real queue that is steady for ten seconds passes for distance until it shrinks, as it always has on a link that opened behind it.
+A home node then lends again, slowly at first, though it should not behind a queue. That is open: `KnownIssue.NothingIsLentForAsLongAs…`. Round trips alone can't tell that queue from a longer route.
 
 **What is left.** In the first case everything now arrives, but 240 of 250,000 deliveries were late, by up to 3.5 s. Each hop takes over a second there, and nodes stop pushing for the first few seconds.
 On real TCP, a home node whose only peer moves 1.1 s away gets payments late for 20 s, by up to 11 s. The peer's trips go on growing for a few seconds, to 2.6 s, so it sets a needless limit.
@@ -31,3 +32,4 @@ Routes that grow little by little look just like queues. If they do so all over 
 A faster rise of the limit was tried, and so was giving up sooner. Neither saved more than a few seconds.
 
 **Test.** The suites `LongerRoutes` and `Plateau`, and `CatchUp.DoesNotAskForLess…`. `KnownIssue.RoutesThatGrowLittleByLittle…` shows what is left.
+Queues that others make are in `Budget.NothingIsLentInTheFirst…`, `CatchUp.AsksForLessAtFirst…` and the two tests of `PublicUpload` that name another program.

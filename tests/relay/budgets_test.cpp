@@ -348,6 +348,32 @@ TEST(Budget, NothingIsLentForSecondCopiesOrWhileTheLineHasAQueue) {
   }
 }
 
+// What a peer draws beyond its savings in this time, behind a queue that came five seconds before and stays.
+std::int64_t lent_behind_a_steady_queue(Duration time) {
+  TestNetwork network;
+  const std::vector<RawTx> all = payments(0, 8000);
+  TestNode& node = network.add(home(), all);
+  std::vector<TestLink*> links = network.scripts(node, kOutbound, 8);
+  for (TestLink* link : links) answer_from(network, *link);
+  network.run(1s);
+  for (TestLink* link : links) link->out.latency = 600ms;
+  network.run(5s);
+  for (std::size_t first = 0; first < all.size(); first += 100)
+    network.say(*links[0], request_for(payments(first, 100)));
+  network.run(time);
+  return static_cast<std::int64_t>(links[0]->out.bytes) - saved_up(all.size());
+}
+
+TEST(Budget, NothingIsLentInTheFirstSecondsOfASteadyQueue) {
+  EXPECT_LT(lent_behind_a_steady_queue(3s), 3 * tuning::kHomeAllowance + tuning::kAnswerBatchBytes);
+}
+
+// journal/bug-longer-routes.md
+TEST(KnownIssue, NothingIsLentForAsLongAsASteadyQueueLasts) {
+  const std::int64_t lent = lent_behind_a_steady_queue(20s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(lent, 20 * tuning::kHomeAllowance + tuning::kAnswerBatchBytes), "lent");
+}
+
 TEST(Budget, HelpingAPeerNeverStopsUsFromHearingIt) {
   Accounts node(home());
   node.budgets.charge(kPeer, Flow::kGiven, 10 * tuning::kMostOverdrawn);

@@ -301,6 +301,20 @@ TEST(CatchUp, AsksForLessForAsLongAsItsAnswersQueue) {
   }
 }
 
+// Only asking for less can show that the delay is not of its own making.
+TEST(CatchUp, AsksForLessAtFirstBehindAQueueThatOthersMake) {
+  TestNetwork network;
+  TestNode& node = network.add(home());
+  TestLink& link = network.dial(node, network.add(listening(), history(20'000)));
+  network.run_until([&] { return !link.out.all<wire::Itemize>().empty(); }, 1s);  // the round trip is known
+  link.back.latency += 390ms;
+  network.run(2s);
+  const std::size_t before = node.pool.count();
+  network.run(2 * 410ms);
+  EXPECT_GE(node.pool.count() - before, 2 * tuning::kLeastRequestWindow);
+  EXPECT_LT(node.pool.count() - before, tuning::kFirstRequestWindow);
+}
+
 TEST(CatchUp, CostsNoPusherItsSlicesForWhatItHadBeforeTheLink) {
   const auto all = history(20'000);
   // As the links open, each peer has yet to hear of thirty that the others have.

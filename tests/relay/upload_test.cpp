@@ -119,6 +119,60 @@ TEST(PublicUpload, ThatIsThinIsBackedUpNoMoreOftenWhenItsRoutesHaveGrownLonger) 
   for (const Duration farther : {300ms, 450ms}) EXPECT_LE(time_backed_up(farther), when_near);
 }
 
+// A thin upload that strangers keep at its limit, and that another program then uses too.
+struct Shared : Served {
+  struct Spell {
+    std::size_t served_a_second = 0;
+    Duration longest_queue{};
+  };
+
+  Shared() : Served(125'000, 16) {
+    const auto held = star.load(10s);
+    for (TestLink* stranger : strangers) star.network.say(*stranger, request_for(held));
+    star.load(18s, 100);
+  }
+  // Every 100 ms, the other program's bytes turn one queue into another.
+  Spell run(std::chrono::seconds time, const std::function<Duration(Duration)>& with_others) {
+    const std::size_t before = served();
+    Duration longest{};
+    for (int step = 0; step < time / 100ms; ++step, star.load(100ms, 100)) {
+      const Duration queue = with_others(std::max(line.free_at - star.network.time(), Duration{}));
+      line.free_at = star.network.time() + queue;
+      longest = std::max(longest, queue);
+    }
+    return {(served() - before) / static_cast<std::size_t>(time.count()), longest};
+  }
+  std::size_t served() const {
+    std::size_t bytes = 0;
+    for (const TestLink* stranger : strangers) bytes += stranger->out.bytes;
+    return bytes;
+  }
+};
+
+TEST(PublicUpload, ThatAnotherProgramTakesHalfOfIsServedLessUntilItsQueueHasGone) {
+  Shared world;
+  const auto takes_half = [](Duration queue) { return queue + 50ms; };
+  ASSERT_GT(world.run(3s, std::identity{}).served_a_second, 100'000);
+  EXPECT_LT(world.run(15s, takes_half).longest_queue, 2500ms);
+  const Shared::Spell later = world.run(6s, takes_half);
+  EXPECT_LT(later.longest_queue, tuning::kBackedUp);
+  EXPECT_GT(later.served_a_second, 15'000);
+  EXPECT_TRUE(world.star.network.nobody_was_dropped());
+}
+
+// The queue soon passes for distance, and the limit rises again. It must not then add much to that queue.
+TEST(PublicUpload, IsServedLessBehindASteadyQueueThatAnotherProgramMakes) {
+  for (const Duration steady : {700ms, 1200ms}) {
+    Shared world;
+    const auto keeps_a_queue = [&](Duration queue) { return std::max(queue, steady); };
+    const std::size_t at_first = world.run(3s, std::identity{}).served_a_second;
+    world.run(6s, keeps_a_queue);
+    EXPECT_LT(world.run(6s, keeps_a_queue).served_a_second, at_first / 3);
+    EXPECT_LT(world.run(30s, keeps_a_queue).longest_queue, steady + tuning::kBackedUp);
+    EXPECT_TRUE(world.star.network.nobody_was_dropped());
+  }
+}
+
 TEST(PublicUpload, ThatAStrangerSwampsWithStemsStillRelaysThoseOfAQuietSender) {
   Served world(125'000, 4);
   world.stem(450, 8s);
