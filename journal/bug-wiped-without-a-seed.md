@@ -40,4 +40,4 @@ The simulator had hidden discovery's count from every node whose links it checks
 We did not trace each of the eight runs. In `--shops` 3300195 a payment is 9 s late. It was in time while the seed named those others.
 
 **Test.** `Deadlines.SeedsThatAreAllDownExcuseAnEmptyDiskAndNothingElse`, `AddressBook.TheFirstCallFromAnAddress…`, `SwarmWithOneSeed` and `SwarmFindingWithOtherDice`.
-`AddressServer.NamesNoCaller…`, `Gaps.ANewcomerWithNoPeer…`, `Gaps.ANewcomerWhoseFirstPeer…`, `Gaps.ANodeThatHasReachedNoSeed…` and `SwarmFinding.AWipedNodeTellsItsShop…`. `test_a_wiped_node…` and `KnownIssue.ANewcomerReportsNoGap…` show what is left.
+`AddressServer.NamesNoCaller…`, `Gaps.ANewcomerWithNoPeer…`, `Gaps.ANewcomerWhoseFirstPeer…`, `Gaps.ANodeThatHasReachedNoSeed…`, `Discovery.ASeedCountsAsKnown…` and `SwarmFinding.AWipedNodeTellsItsShop…`. `test_a_wiped_node…` and `KnownIssue.ANewcomerReportsNoGap…` show what is left.
