@@ -12,4 +12,8 @@ A rationed launch goes to one peer, and that could be the very hop that had swal
 A queue of 2 s or more can't be measured, so behind one the ration stays.
 A launch goes to the payment's first hops last.
 
+**Still open.** With other dice, that scenario has late payments in three runs of 200, by up to 2 s in the two that we traced. Both pass without the slow lines.
+In both, a sender on 1 Mbit/s has hundreds of payments to send when a partition heals. Hostile peers echo them, or request them. Further copies to all its peers then keep its upload busy for five seconds.
+The late payments reach their first honest peer only after that. No fix was tried. `test_a_burst_on_a_thin_upload…` in tests/known_issues shows it.
+
 **Test.** `SendersDeadline.ASwallowedBurstIsLaunchedInTime…`, `SendersDeadline.TheOnlyCopyOfARationedLaunch…` and `SwarmFinding.ABurstThatIsLaunchedAtItsDeadlineIsInTime`.

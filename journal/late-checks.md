@@ -18,7 +18,7 @@ On five cores, seeds 1 to 11 ran before the fixes, with 12 nodes at the peak rat
 | --- | --- | --- |
 | 3, 7, 8 | 2 to 26 needless refusals | [A pause](bug-refused-after-a-pause.md). All three passed after that fix, on the smaller network. |
 | 2, 8, 20 | Answers and pool readers a little over a second late | Most likely the busy machine. The simulator has none of this. |
-| 3, 17 | 12 and 93 payments late, by up to 2.5 s | Not traced. Each was due ten seconds after a heal. |
+| 3, 17 | 12 and 93 payments late, by up to 2.5 s | Each was due ten seconds after a heal. The simulator [shows the like on long links](bug-due-payment-in-a-backlog.md). |
 
 In the simulator, with the networks of 14 cores, 56 of seeds 1 to 60 passed at `78212d7`. Seeds 15 and 20 were late at 9,000 payments a second, which is three times the peak.
 In seeds 32 and 52 a home node dropped an honest peer as a flooder, without a ban, within 4 s of the end of a long pause. The link was new, and its address had been charged some 400 kB of waste. A strain made the line count as congested. That was [traced and fixed](bug-honest-flooders.md) later.
@@ -35,7 +35,7 @@ That looks like `test_a_busy_wallet_that_nearly…`, and has not been traced fur
 | --- | --- |
 | Fetching missed payments on 1 to 2 Mbit/s makes fresh ones late | [Fixed](bug-return-to-a-full-line.md). |
 | At 2% loss, a home node whose peers are all over 100 ms away can't take the peak | True: the slowest took 28 s with Reno. With BBR it was 14 s, but then the public nodes were 10 s behind for lack of CPU. Eight connections don't carry it, and more were not tried. It is a known issue. |
-| A node that lacks the CPU for over a second does not pass on what it missed | At the peak, a public node was paused for 2 and for 4.5 s in the simulator, and each node had one or two outbound peers. The slowest payment took 6.3 s. The 15 to 43 s were seen at ten times the peak. Lasting starvation was not tried. |
+| A node that lacks the CPU for over a second does not pass on what it missed | At the peak, a public node was paused for 2 and for 4.5 s in the simulator, and each node had one or two outbound peers. The slowest payment took 6.3 s. The 15 to 43 s were seen at ten times the peak. Lasting starvation [makes payments late](bug-late-after-pauses-and-loss.md). |
 | slow-links.toml with 420 nodes, and a fifth of them without power for 15 s, lost 7,001 | It passes on one seed, with 60 public nodes. A starved node's requests may still time out, which costs second copies. |
 
 ## What stays open

@@ -19,6 +19,12 @@ def test_a_wiped_sender_that_returns_into_a_partition_has_its_own_payment_in_tim
     simulate("wiped-sender")
 
 
+@always_fails
+@pytest.mark.parametrize("scenario", ["far-return-in-a-spike", "far-heal-in-an-overload", "far-return-in-an-overload"])
+def test_what_is_due_in_ten_seconds_does_not_wait_in_a_backlog(scenario):
+    simulate(scenario)
+
+
 # Fixed. It is here because it takes minutes on real processes.
 def test_strangers_with_thousands_of_addresses_keep_no_restarted_node_out():
     script("slots_filled_from_many_groups")
@@ -57,6 +63,21 @@ def test_a_home_node_whose_only_peer_moves_away_gets_payments_in_time():
 @usually_fails
 def test_peers_that_vary_their_delay_make_no_payment_late():
     script("peers_vary_their_delay")
+
+
+@usually_fails
+def test_payments_that_follow_a_spell_of_heavy_loss_are_in_time():
+    script("spell_of_loss")
+
+
+@usually_fails
+def test_a_short_pause_of_a_far_home_nodes_only_peer_makes_no_payment_late():
+    script("far_peer_pauses")
+
+
+@usually_fails
+def test_a_node_that_is_short_of_cpu_gets_payments_and_passes_them_on_in_time():
+    script("starved_peer")
 
 
 @usually_fails

@@ -20,6 +20,10 @@ def test_a_payment_is_in_time_after_its_senders_return_at_a_node_with_a_backlog(
     simulate("return-beside-a-backlog")
 
 
+def test_a_burst_on_a_thin_upload_is_in_time_after_a_heal_among_hostile_peers():
+    simulate("burst-after-a-heal")
+
+
 def test_a_wiped_node_is_in_time_though_its_only_seed_knew_nobody_and_left():
     swarm("--shops --seed 3300195")
 
