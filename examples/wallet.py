@@ -89,7 +89,7 @@ def set_aside(payment):
 def sign():
     nonce = choose_nonce()
     for earlier in earlier_attempts():
-        if earlier.nonce < nonce:  # so the chain could confirm both
+        if earlier.nonce != nonce:  # so the chain could confirm both
             sys.exit(f"the node can't tell whether {earlier.id} was paid. Ask the payee, and then take this out of `aside` "
                      f"in {args.file}:\n{earlier.hex}")
     payment = key.sign(network=args.network, payee=args.payee.hex(), amount=args.amount, memo=args.memo,

@@ -6,7 +6,7 @@
 // user can give it up.
 //
 // A dead payment stays unfinished, since a reorganisation may bring it back. So an order is signed again only
-// with a nonce that is no higher than its earlier attempts'. Then no branch can confirm two of them.
+// with the nonce of its earlier attempts. Then no branch can confirm two of them, whatever the clocks say.
 //
 // A new payment is signed only when the node holds all the earlier ones that the chain has yet to confirm.
 // Without them, no block could take it.
@@ -130,18 +130,17 @@ class Paying {
   // Each earlier attempt is dead, or has lost its nonce.
   Outcome pay_unless_in_doubt() {
     const std::uint64_t nonce = choose_nonce(wallet_.lines(), terms_.nonces);
-    std::optional<RawTx> passed;
+    std::optional<RawTx> doubtful;
     for (const RawTx& payment : attempts_) {
-      if (payment.header().conflict_key < nonce) {
-        passed = payment;
-      } else if (const Outcome dead = check_dead(payment); !dead) {
-        return signed_nothing(dead.error());
-      }
+      if (payment.header().conflict_key != nonce) doubtful = payment;
+      if (payment.header().conflict_key < nonce) continue;
+      if (const Outcome dead = check_dead(payment); !dead) return signed_nothing(dead.error());
     }
-    if (!passed) return pay_anew();
-    return in_doubt(*passed,
-                    "the payment had expired, and its nonce was used again. But another branch of the chain "
-                    "may have confirmed it, and a new payment would then be a second one.");
+    if (!doubtful) return pay_anew();
+    return in_doubt(
+        *doubtful,
+        "the payment has expired by this machine's clock, and a new one would have another nonce. "
+        "So the wallet can't be sure that the chain will never confirm both.");
   }
 
   static Outcome signed_nothing(const std::string& why) {

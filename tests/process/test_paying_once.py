@@ -229,3 +229,16 @@ def test_a_fast_clock_does_not_get_a_live_payment_signed_again_with_a_lower_nonc
     with FaultyProxy(node, GET=[without_the_earlier] * 9) as proxy:
         assert "Check the clocks" in payer.fail(proxy, 25)
     assert not proxy.posted
+
+
+def test_a_payment_that_the_node_has_never_heard_of_gets_a_lower_nonce_only_if_it_is_given_up(payer, network, tmp_path):
+    """The wallet's clock is fast, so other nodes still hold it."""
+    home, stranger = watching_node(network, payer), watching_node(network, payer)
+    payer.pay(home, 40)
+    with FaultyProxy(home, POST=[pass_on, lose_answer, problem(401, "unauthorized")]) as proxy:
+        payer.fail(proxy, 25)
+    first = tx_id(proxy.posted[-1])
+    payer.clock = WallClock(tmp_path / "fast-clock")
+    payer.clock.set(payer.clock.true_minute + 30)
+    assert f"--give-up {first}" in payer.fail(stranger, 25)
+    assert payer.pay(stranger, 25, "--give-up", first)["nonce"] == 0
