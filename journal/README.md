@@ -363,3 +363,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [After a crash, `--data` led to another node](bug-stale-api-address.md)
 - [A block that the chain had given up undid a later fork](bug-abandoned-block.md)
 - [`wallet watch` skipped payments after its node's folder was lost](bug-watch-after-a-wipe.md)
+- [A slow stop, and four other finds in running a node](bug-last-finds-in-operation.md)

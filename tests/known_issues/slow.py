@@ -121,3 +121,8 @@ def test_a_home_node_whose_far_peers_lack_bbr_takes_the_peak_on_a_line_that_lose
 def test_a_node_that_resumes_in_a_spike_drops_no_honest_peer():
     """This one is mended, and is here because it is slow."""
     simulate("drop-after-a-pause")
+
+
+@usually_fails
+def test_a_stop_takes_about_a_second_though_a_client_does_not_read():
+    script("stop_with_an_unread_answer")
