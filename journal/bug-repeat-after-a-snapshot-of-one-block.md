@@ -10,4 +10,6 @@
 
 **Cost.** As after any snapshot, the node can't notice that this one block differs.
 
-**Test.** `Branches.WithoutHashesTheBlockThatASnapshotOfOneBlock…`.
+**A fault of the first fix.** A tester of the fix gave only the snapshot no hash. A real fork at its height then passed for a repeat, so a dropped sale stayed `confirmed`. Now a block that has a hash is no repeat of such a snapshot.
+
+**Tests.** `Branches.WithoutHashesTheBlockThatASnapshotOfOneBlock…` and `Branches.AForkAtTheHeightOfAHashless…`.

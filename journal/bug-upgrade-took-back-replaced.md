@@ -10,4 +10,6 @@
 
 **Cost.** If the old version called a paid sale `replaced`, the upgrade leaves that as it is.
 
-**Test.** `OneSale.ItStaysReplacedAfterAnUpgrade…`. The random run that showed it now passes.
+**A fault of the first fix.** It also gave that height to replacements whose record stood. A tester of the fix sent a shallow fork as a snapshot, which then took them back. Those now keep their record's height.
+
+**Tests.** `OneSale.ItStaysReplacedAfterAnUpgrade…` and `OneSale.AnUpgradeKeepsTheHeight…`. The random run that showed it now passes.

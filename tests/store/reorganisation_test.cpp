@@ -324,6 +324,13 @@ TEST_F(Branches, WithoutHashesTheBlockThatASnapshotOfOneBlockStandsForIsARepeat)
   }
 }
 
+TEST_F(Branches, AForkAtTheHeightOfAHashlessSnapshotOfOneBlockIsNoRepeat) {
+  ASSERT_EQ(post(block(1)), Kind::kNew);
+  node->ledger.save(without_hashes(block(2)), /*snapshot=*/true);
+  ASSERT_TRUE(eventually([&] { return node->ledger.take_piece(), !node->ledger.busy(); }));
+  EXPECT_EQ(kind(block(2, 1)), Kind::kNew);
+}
+
 TEST_F(Branches, AChainMayStartToSendHashesAtAnyBlock) {
   ASSERT_EQ(post(without_hashes(block(1))), Kind::kNew);
   EXPECT_EQ(post(block(2)), Kind::kNew);

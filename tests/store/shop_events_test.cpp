@@ -742,6 +742,25 @@ TEST_F(OneSale, ItStaysReplacedAfterAnUpgradeUntilItsBlockIsDropped) {
   EXPECT_THAT(news(), ElementsAre(kUnsettled, kExpired));
 }
 
+TEST_F(OneSale, AnUpgradeKeepsTheHeightOfAReplacementThatIsOnRecord) {
+  life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}});
+  life->pool.settle(0, Fate::kReplaced);
+  for (std::uint64_t height = 3; height <= 5; ++height) life->take({height});
+  sync_pool();
+  life.reset();
+  {
+    Alarm alarm([] {});
+    EventLog log(larkspur_chain(), folder, alarm, {});
+    log.add({.type = kReplaced, .id = sale.id()}, 0);
+    log.set_notes({});
+    log.flush();
+  }
+  restart(30);
+  EXPECT_THAT(news(), ElementsAre(kReplaced));
+  life->take({9}, 4, /*snapshot=*/true);
+  EXPECT_THAT(news(), Not(Contains(kUnsettled)));
+}
+
 TEST_F(OneSale, ASnapshotLongAfterAResetIsAGapOfItsOwn) {
   reset_ledger(0);
   EXPECT_THAT(news(), ElementsAre(kGap));

@@ -255,7 +255,8 @@ bool ShopEvents::had_ledger() const {
 void ShopEvents::date_old_replacements() {
   std::vector<Payment> standing;
   for (const auto& [id, payment] : log_.reported().all()) {
-    if (payment.stage == Stage::kReplaced && payment.height == 0 && is_spent(payment))
+    if (payment.stage == Stage::kReplaced && payment.height == 0 && !queued(id).replaced_at &&
+        is_spent(payment))
       standing.push_back(payment);
   }
   for (Payment& payment : standing) {

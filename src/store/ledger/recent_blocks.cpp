@@ -21,7 +21,8 @@ std::uint64_t checksum(const Block& block) {
 bool is_same(const Block& block, bool snapshot, const BlockHeader& known) {
   if (block.hash && known.hash) return block.hash == known.hash;
   // A snapshot stands for the block at its height, though it lists more.
-  if (!snapshot && !known.hash && known.is_snapshot()) return true;
+  const bool skips = known.height > known.previous_height + 1;
+  if (!snapshot && !known.hash && (skips || (known.is_snapshot() && !block.hash))) return true;
   if (block.parent && known.parent && block.parent != known.parent) return false;
   return checksum(block) == known.contents;
 }
