@@ -12,7 +12,10 @@
 
 **What is left.** That list is in memory. After a restart, hours later, a confirmed id that is still in the pool's files can give `expired`. A tester of the store saw that once, 159 minutes after the block. The node then knows of no block that settled it, which is all that [the state](../docs/shops-and-wallets/api.md) means.
 
-**Left open.** A tester of the fixes found that this misses an own payment that the pool never had. A block lists it, and the node stops within 1.5 s, for 72 minutes.
-The outbox still has the payment when the ledger forgets the confirmation, and the pool's list lacks its id. So it turns `expired`. No cure has been tried.
+**A payment that the pool never had.** A tester of the fixes found that this missed an own payment that the pool never had. A block lists it, and the node stops within 1.5 s, for 72 minutes.
+The outbox still had the payment when the ledger forgot the confirmation, and the pool's list lacked its id. So it turned `expired`.
 
-**Test.** `OneSale.ALateBlocksConfirmationOutlastsTheLedgersMemoryButNotAFork`. `KnownIssue.AConfirmedOwnPaymentThatThePool…` shows what is left.
+Now the ledger keeps such a confirmation until the payment has left the outbox, which takes 70 minutes of running. It keeps the block's file too, so a restart changes nothing.
+The cost is that the ledger's files can then take twice their usual room. They may not grow beyond that, so a wallet that keeps repeating the payment gains nothing. At that limit the confirmation is forgotten as before.
+
+**Test.** `OneSale.ALateBlocksConfirmationOutlastsTheLedgersMemoryButNotAFork`. `ConfirmedOutsideThePool`, in tests/store/store_test.cpp.

@@ -1,7 +1,6 @@
 #include "store/store.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <atomic>
 #include <fstream>
@@ -216,38 +215,64 @@ TEST_F(ConfirmedInTheOutbox, LeavesItAtAStartAfterItsExpiry) {
   }
 }
 
-// A stop came before the pool had it. So only the ledger knows of its confirmation, and that forgets.
-TEST(KnownIssue, AConfirmedOwnPaymentThatThePoolNeverHadStaysConfirmed) {
-  struct Scene : StoreOnDisk {
-    void TestBody() override {}
-    std::vector<Fate> fates() {
-      std::atomic<Minute> minute = 100;
-      options.wall_ms = [&] { return minute * std::int64_t{60'000}; };
-      const Transaction own = make({.expiry = 110});
-      auto store = Store::open(*chain, options).value();
-      const auto take = [&](Block block) {
-        store->save_block(std::move(block));
-        EXPECT_TRUE(eventually([&] { return store->poll(), !store->ledger_busy(); }));
-        return store->history(own.id()).fate;
-      };
-      store->save(own);
-      EXPECT_TRUE(eventually([&] { return !store->poll().saved.empty(); }));
-      take({1, {own.id()}, {{own.sender(), {9, 1}}}});
-      store.reset();
-      minute = 172;
-      store = Store::open(*chain, options).value();
-      std::vector<Fate> all;
-      for (std::uint64_t height = 2; height < 6; ++height, minute += 15) {
-        store->pool().expire(minute);
-        all.push_back(take({height}));
-        EXPECT_EQ(store->history(own.id()).state, TxHistory::State::kOwn);
-      }
-      return all;
+// A stop came before the pool had it. So only the ledger knows of its confirmation.
+class ConfirmedOutsideThePool : public StoreOnDisk {
+ protected:
+  ConfirmedOutsideThePool() {
+    options.wall_ms = [this] { return minute * std::int64_t{60'000}; };
+    restart();
+    store->save(own);
+    EXPECT_TRUE(eventually([&] { return !store->poll().saved.empty(); }));
+    take({1, {own.id(), other}, {{own.sender(), {9, 1}}}});
+    minute = 172;
+    restart();
+  }
+  void restart() {
+    store.reset();
+    store = Store::open(*chain, options).value();
+  }
+  void take(Block block) {
+    store->save_block(std::move(block));
+    EXPECT_TRUE(eventually([&] { return store->poll(), !store->ledger_busy(); }));
+  }
+  void take_blocks(std::size_t count, Minute apart) {
+    for (; count > 0; --count, minute += apart) {
+      store->pool().expire(minute);
+      take({store->ledger().height() + 1});
     }
-  };
-  const std::vector<Fate> fates = Scene().fates();
-  ASSERT_EQ(fates.front(), Fate::kConfirmed);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fates.back(), Fate::kConfirmed), "fates");
+  }
+
+  std::atomic<Minute> minute = 100;
+  const Transaction own = make({.expiry = 110});
+  const TxId other = make({.serial = 1, .payer = 9}).id();
+  std::unique_ptr<Store> store;
+};
+
+TEST_F(ConfirmedOutsideThePool, AnOwnPaymentStaysConfirmedThoughTheLedgerForgetsOthers) {
+  for (int block = 0; block < 4; ++block) {
+    take_blocks(1, 15);
+    EXPECT_EQ(store->history(own.id()).state, TxHistory::State::kOwn);
+    EXPECT_EQ(store->history(own.id()).fate, Fate::kConfirmed);
+  }
+  EXPECT_FALSE(store->ledger().confirmed(other));
+}
+
+TEST_F(ConfirmedOutsideThePool, ItsBlockStaysOnDiskUntilItHasLeftTheOutbox) {
+  take_blocks(4, 15);
+  take_blocks(DurableLedger::kLeastDepth, 0);
+  restart();
+  EXPECT_EQ(store->history(own.id()).fate, Fate::kConfirmed);
+  store->retire(own.id());
+  take_blocks(2, 15);
+  take_blocks(1, 0);
+  EXPECT_FALSE(store->ledger().confirmed(own.id()));
+  EXPECT_EQ(store->history(own.id()).fate, Fate::kConfirmed);
+}
+
+TEST_F(ConfirmedOutsideThePool, ItCannotMakeTheLedgersFilesGrowWithoutEnd) {
+  take_blocks(DurableLedger::kLeastDepth, 0);
+  take_blocks(DurableLedger::kMostGenerationsForOwn, DurableLedger::kGenerationMinutes);
+  EXPECT_FALSE(store->ledger().confirmed(own.id()));
 }
 
 TEST_F(StoreOnDisk, ASnapshotInPlaceOfTheFirstOneIsNoHistoryOnceAShopFollowsAKey) {

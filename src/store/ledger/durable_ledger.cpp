@@ -398,6 +398,7 @@ void DurableLedger::drop_old_generations() {
   };
   while (generations_.size() >= kMostGenerations || (can_drop_generation(0) && !is_base_of_snapshot())) {
     if (stray_limit_.lowest_unread() <= generations_.front().last_height) break;
+    if (generations_.size() < kMostGenerationsForOwn && !own_strays(generations_.front()).empty()) break;
     forget_strays(generations_.front());
     generations_.pop_front();
     lost_.erase(head_.first_generation);
@@ -409,7 +410,19 @@ void DurableLedger::drop_old_generations() {
                               replaced_at_snapshot_.lower_bound(oldest_kept().value_or(0)));
   unrecorded_.erase(unrecorded_.begin(), unrecorded_.lower_bound(oldest_kept().value_or(0)));
   for (std::size_t index = 0; index < generations_.size() && is_old(index, pool_.final_minute()); ++index)
-    forget_strays(generations_[index]);
+    forget_strays_of_others(generations_[index]);
+}
+
+// With their heights.
+std::vector<std::pair<Fingerprint, std::uint64_t>> DurableLedger::own_strays(
+    const Generation& generation) const {
+  std::vector<std::pair<Fingerprint, std::uint64_t>> own;
+  if (generation.strays.empty()) return own;
+  for (const TxId& id : stray_limit_.spared()) {
+    if (const std::uint64_t* height = generation.strays.find(id.fingerprint()))
+      own.emplace_back(id.fingerprint(), *height);
+  }
+  return own;
 }
 
 void DurableLedger::forget_strays(Generation& generation) {
@@ -423,19 +436,17 @@ void DurableLedger::forget_strays(Generation& generation) {
   generation.strays.clear();
 }
 
+void DurableLedger::forget_strays_of_others(Generation& generation) {
+  const auto own = own_strays(generation);
+  if (own.size() == generation.strays.size()) return;
+  forget_strays(generation);
+  for (const auto& [id, height] : own) generation.strays.insert(id, height);
+}
+
 void DurableLedger::limit_strays() {
-  if (strays() <= stray_limit_.most) return;
-  const std::vector<TxId> spared = stray_limit_.spared();
   for (Generation& generation : generations_) {
     if (strays() <= stray_limit_.most) return;
-    if (generation.strays.empty()) continue;
-    std::vector<std::pair<Fingerprint, std::uint64_t>> kept;
-    for (const TxId& id : spared) {
-      if (const std::uint64_t* height = generation.strays.find(id.fingerprint()))
-        kept.emplace_back(id.fingerprint(), *height);
-    }
-    forget_strays(generation);
-    for (const auto& [id, height] : kept) generation.strays.insert(id, height);
+    forget_strays_of_others(generation);
   }
 }
 

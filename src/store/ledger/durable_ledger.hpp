@@ -14,6 +14,9 @@
 // `kMostGenerations` makes the oldest go sooner, and those payments are then stopped by their senders'
 // accounts alone. The first spares the node's own payments, which would otherwise look replaced.
 //
+// After a long stop, the outbox remembers a payment for longer than that. If it is a stray, it would then
+// look expired. So it is not forgotten, and its generation stays, up to `kMostGenerationsForOwn` in all.
+//
 // A record may be dated ahead of the clock, and either may be wrong. The age of its generation is then
 // counted in the later ones that the clock has filled. No single leap can make it seem old.
 //
@@ -77,6 +80,8 @@ class DurableLedger final : public Ledger {
   static constexpr Minute kMinutesSought = 5;  // at least, for what is missed at a start
   static constexpr std::size_t kMostGenerations = 128;
   static_assert(kMostGenerations > kLeastDepth + 1, "a block opens one generation at most");
+  // Room for the lifetime that the outbox waits out after a start, beside `kKeptMinutes`.
+  static constexpr std::size_t kMostGenerationsForOwn = 2 * kKeptMinutes / kGenerationMinutes + 2;
   static constexpr Minute kNewMinutes = 10;
 
   // Recovers what the folder holds, settles `pool` by it, and from then on records the fates that `pool` is
@@ -210,7 +215,9 @@ class DurableLedger final : public Ledger {
   bool is_old(std::size_t index, Minute minute) const;
   bool can_drop_generation(std::size_t index) const;
   void drop_old_generations();
+  std::vector<std::pair<Fingerprint, std::uint64_t>> own_strays(const Generation& generation) const;
   void forget_strays(Generation& generation);
+  void forget_strays_of_others(Generation& generation);
   void forget_latecomers();
   void limit_strays();
 
