@@ -12,4 +12,6 @@
 
 **What is not known.** The random runs depend on timing, and did not show the bug again, even on the old code. The cause was found by reading. A script with just these steps gave the same events on real nodes, and no longer does.
 
-**Test.** These of `OneSkippedSale`: `ItStaysReplacedWhenItsRivalExpiresThough…`, and `ASnapshotThatCameWithAFork…` for the fork.
+**A rival that comes later.** A tester of the fix got the same events when the rival's body came after both halves. The ledger looked for doubts only in the snapshot that had listed it. It now looks in later ones too.
+
+**Test.** These of `OneSkippedSale`: `ItStaysReplacedWhenItsRivalExpiresThough…`, `ItStaysReplacedWhenARivalExpiresThatCame…`, and `ASnapshotThatCameWithAFork…` for the fork.

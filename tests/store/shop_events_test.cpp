@@ -1431,6 +1431,20 @@ TEST_F(OneSkippedSale, ItStaysReplacedWhenItsConfirmedRivalExpires) {
   EXPECT_THAT(news(), IsEmpty());
 }
 
+TEST_F(OneSkippedSale, ItStaysReplacedWhenARivalExpiresThatCameAfterBothSnapshots) {
+  life->take({50, {rival.id()}});
+  life->take({.height = 60, .accounts = {{sale.sender(), {5, 1}}}});
+  life->pool.settle(0, Fate::kReplaced);  // as the relay does
+  EXPECT_THAT(news(), ElementsAre(kGap));
+  life->pool.append(rival, false);
+  life->pool.settle(life->pool.end() - 1, Fate::kConfirmed);
+  EXPECT_THAT(news(), ElementsAre(kConflict, kReplaced));
+  life->take({61});
+  sync_pool();
+  restart(rival.expiry());
+  EXPECT_THAT(news(), IsEmpty());
+}
+
 // The first snapshot lists the rival. The payer's account follows in the second, which so lacks an id.
 TEST_F(OneSkippedSale, ItStaysReplacedWhenItsRivalExpiresThoughItsAccountCameWithALaterSnapshot) {
   life->pool.append(rival, false);

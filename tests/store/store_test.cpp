@@ -1,6 +1,7 @@
 #include "store/store.hpp"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <atomic>
 #include <fstream>
@@ -273,6 +274,16 @@ TEST_F(ConfirmedOutsideThePool, ItCannotMakeTheLedgersFilesGrowWithoutEnd) {
   take_blocks(DurableLedger::kLeastDepth, 0);
   take_blocks(DurableLedger::kMostGenerationsForOwn, DurableLedger::kGenerationMinutes);
   EXPECT_FALSE(store->ledger().confirmed(own.id()));
+}
+
+// A node with no peer keeps it in the outbox for that long, if it is restarted every hour.
+using KnownIssueOfAConfirmation = ConfirmedOutsideThePool;
+TEST_F(KnownIssueOfAConfirmation, AnOwnPaymentStaysConfirmedForAsLongAsTheOutboxHasIt) {
+  take_blocks(DurableLedger::kLeastDepth, 0);
+  take_blocks(DurableLedger::kMostGenerationsForOwn, DurableLedger::kGenerationMinutes);
+  const TxHistory history = store->history(own.id());
+  ASSERT_EQ(history.state, TxHistory::State::kOwn);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(history.fate, Fate::kConfirmed), "fate");
 }
 
 TEST_F(StoreOnDisk, ASnapshotInPlaceOfTheFirstOneIsNoHistoryOnceAShopFollowsAKey) {

@@ -294,11 +294,11 @@ void DurableLedger::count_again_above(std::uint64_t height) {
   }
 }
 
-// The block at `height` lists this entry. If that is a snapshot, the entry may clear up what it left in
-// doubt.
+// The block at `height` lists this entry, which may clear up what a snapshot has left in doubt since.
 void DurableLedger::look_into_listed(Position position, std::uint64_t height) {
   const bool is_counted = spare_.contains(height);
-  const bool may_have_rival = incomplete_.contains(height) && pool_.contested(position);
+  const bool may_have_rival =
+      incomplete_.lower_bound(height) != incomplete_.end() && pool_.contested(position);
   const auto raw = is_counted || may_have_rival ? pool_.body(position) : std::nullopt;
   if (!raw) return;
   if (is_counted) count_if_of_new_account(raw->header(), height);
@@ -396,9 +396,11 @@ void DurableLedger::drop_old_generations() {
         std::ranges::upper_bound(recent_.all(), head_.first_generation, {}, &RecentBlocks::Entry::generation);
     return next->header.height > next->header.previous_height + 1 && !can_drop_generation(1);
   };
+  Spared spared;
   while (generations_.size() >= kMostGenerations || (can_drop_generation(0) && !is_base_of_snapshot())) {
     if (stray_limit_.lowest_unread() <= generations_.front().last_height) break;
-    if (generations_.size() < kMostGenerationsForOwn && !own_strays(generations_.front()).empty()) break;
+    if (generations_.size() < kMostGenerationsForOwn && !own_strays(generations_.front(), spared).empty())
+      break;
     forget_strays(generations_.front());
     generations_.pop_front();
     lost_.erase(head_.first_generation);
@@ -410,15 +412,16 @@ void DurableLedger::drop_old_generations() {
                               replaced_at_snapshot_.lower_bound(oldest_kept().value_or(0)));
   unrecorded_.erase(unrecorded_.begin(), unrecorded_.lower_bound(oldest_kept().value_or(0)));
   for (std::size_t index = 0; index < generations_.size() && is_old(index, pool_.final_minute()); ++index)
-    forget_strays_of_others(generations_[index]);
+    forget_strays_of_others(generations_[index], spared);
 }
 
 // With their heights.
-std::vector<std::pair<Fingerprint, std::uint64_t>> DurableLedger::own_strays(
-    const Generation& generation) const {
+std::vector<std::pair<Fingerprint, std::uint64_t>> DurableLedger::own_strays(const Generation& generation,
+                                                                             Spared& spared) const {
   std::vector<std::pair<Fingerprint, std::uint64_t>> own;
   if (generation.strays.empty()) return own;
-  for (const TxId& id : stray_limit_.spared()) {
+  if (!spared) spared = stray_limit_.spared();
+  for (const TxId& id : *spared) {
     if (const std::uint64_t* height = generation.strays.find(id.fingerprint()))
       own.emplace_back(id.fingerprint(), *height);
   }
@@ -436,17 +439,18 @@ void DurableLedger::forget_strays(Generation& generation) {
   generation.strays.clear();
 }
 
-void DurableLedger::forget_strays_of_others(Generation& generation) {
-  const auto own = own_strays(generation);
+void DurableLedger::forget_strays_of_others(Generation& generation, Spared& spared) {
+  const auto own = own_strays(generation, spared);
   if (own.size() == generation.strays.size()) return;
   forget_strays(generation);
   for (const auto& [id, height] : own) generation.strays.insert(id, height);
 }
 
 void DurableLedger::limit_strays() {
+  Spared spared;
   for (Generation& generation : generations_) {
     if (strays() <= stray_limit_.most) return;
-    forget_strays_of_others(generation);
+    forget_strays_of_others(generation, spared);
   }
 }
 

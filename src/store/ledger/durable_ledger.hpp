@@ -189,6 +189,7 @@ class DurableLedger final : public Ledger {
     std::map<Fingerprint, std::uint64_t> counted;             // with the height of each one's record
   };
   using IncompleteSnapshots = std::map<std::uint64_t, Incomplete>;  // by height
+  using Spared = std::optional<std::vector<TxId>>;  // the outbox's ids, once they have been needed
 
   void forget_incomplete(IncompleteSnapshots::iterator first, IncompleteSnapshots::iterator last);
   bool was_replaced_below(std::uint64_t height, Fingerprint id) const;
@@ -215,9 +216,10 @@ class DurableLedger final : public Ledger {
   bool is_old(std::size_t index, Minute minute) const;
   bool can_drop_generation(std::size_t index) const;
   void drop_old_generations();
-  std::vector<std::pair<Fingerprint, std::uint64_t>> own_strays(const Generation& generation) const;
+  std::vector<std::pair<Fingerprint, std::uint64_t>> own_strays(const Generation& generation,
+                                                                Spared& spared) const;
   void forget_strays(Generation& generation);
-  void forget_strays_of_others(Generation& generation);
+  void forget_strays_of_others(Generation& generation, Spared& spared);
   void forget_latecomers();
   void limit_strays();
 
