@@ -255,6 +255,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A stranger could keep a new sender behind Tor to its seeds](bug-short-answers-kept-a-sender-to-its-seeds.md)
 - [A node noticed too late that its peers were gone](bug-outage-noticed-late.md)
 - [A wiped node whose seed was away](bug-wiped-without-a-seed.md)
+- [A seed that lost power in mid-answer is taken for busy](bug-seed-taken-for-busy.md)
 - [A swallowed burst was launched too slowly](bug-swallowed-burst.md)
 - [A returning public node was dropped for spam](bug-backlog-pushed-as-news.md)
 - [A public node on a slow upload made thousands of payments late](bug-public-node-on-a-slow-upload.md)
@@ -270,6 +271,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A node stayed with peers that all lacked a ledger](bug-peers-without-a-ledger.md)
 - [Older nodes shunned a node that had no ledger](bug-longer-status.md)
 - [Peers with a ledger were thrown out for the ones that they had replaced](bug-replaced-peer-came-back.md)
+- [A new node replaces an honest peer that it no longer needs to](bug-replaced-on-an-old-count.md)
 - [An old ledger held honest payers to a cap that they had not reached](bug-cap-of-an-old-ledger.md)
 - [The judge missed entries that a wipe took from a pool](bug-judge-missed-unsynced-entries.md)
 - [The archive slowed a start, and let repeats take too much](bug-faults-of-the-archive.md)
