@@ -113,8 +113,8 @@ def go_by_the_chain(payment, why):
     next_nonce, dead_through = ask_chain()
     state = state_of(payment)
     if state == "replaced":
-        save(unsent=None)
-        if earlier_attempts():
+        set_aside(payment)
+        if len(earlier_attempts()) > 1:
             sys.exit(f"the chain has replaced {payment.id}, but it may have confirmed an earlier attempt. Run this again.")
         sys.exit(f"not paid: the chain has spent the nonce of {payment.id} otherwise")
     if state == "confirmed":

@@ -18,7 +18,9 @@ So it is if one attempt is `replaced` and there were others. The file's format i
 **Cost.** An unfinished payment that expired now needs `--give-up` if its nonce went to another order, or if a lower nonce is free. Before, it was signed again unasked.
 
 A first fix allowed a lower nonce too. A fast clock could then still pay twice, at a node that had never heard of the earlier attempt.
-"Not paid" is still said of a sole attempt that is `replaced`. That is true of the node's branch, and a further reorganisation could undo it.
+
+**A fork and a fork back.** A tester of the fix found a fifth way. A fork replaced a sole attempt, so the wallet said "not paid" and forgot it. The next run signed a new nonce, and the chain then returned to its first branch and confirmed both.
+Now a replaced payment stays unfinished too, so paying that order anew needs `--give-up`. The tests are `test_a_replaced_payment_is_not_made_twice…` and `test_the_wallet_pays_once_when_the_chain_returns…`.
 
 **Test.** In tests/process/test_paying_once.py: `test_a_payment_whose_nonce_was_used_again_is_not_made_twice_if_a_fork_confirms_it`, and the four after it.
 In test_examples.py: `test_the_wallet_pays_once_when_another_order_comes_between_its_crash_and_its_next_run`, and the two after it.

@@ -149,7 +149,8 @@ Outcome watch(const CommandContext& context, const ApiClient& node, const WatchR
   std::uint64_t shown = 0;
   const auto take = [&](const json::value& entry) {
     if (last && !PoolPlace::of(entry).is_after(*last)) return true;
-    last = PoolPlace::of(entry);
+    const PoolPlace place = PoolPlace::of(entry);
+    last = {place.seq, std::max(place.at_ms, last.value_or(place).at_ms)};  // the node's clock may step back
     show_entry(context, entry, payee);
     return ++shown != request.count;
   };

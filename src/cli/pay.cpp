@@ -314,9 +314,9 @@ class Paying {
           "the chain has spent the payment's nonce otherwise, but it may have confirmed an earlier "
           "attempt at the same payment.");
     }
-    mark_reported(payment);
-    return tl::unexpected(
-        fmt::format("not paid: the chain has spent the nonce of payment {} otherwise", payment.id().hex()));
+    return in_doubt(payment,
+                    "not paid: the chain has spent the payment's nonce otherwise. But a reorganisation could "
+                    "still confirm it.");
   }
 
   Outcome wait_until_seen(const RawTx& payment) {

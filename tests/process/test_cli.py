@@ -9,8 +9,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from nodes import BUILD, larkspur, wait_for
-from payments import ids
+from payments import ids, tx_id
 from raw_peer import plant
+from test_clock_jumps import WallClock
 
 KEY = "ab" * 32
 
@@ -140,6 +141,28 @@ def test_commands_do_not_take_another_node_for_the_one_that_was_killed_in_a_fold
     assert "no node is running" in larkspur("peers", "--data", lone.data).stderr
     other.stop()
     assert run("peers", "--data", lone.start().data) == "No peers.\n"
+
+
+def test_a_watch_shows_nothing_again_after_the_nodes_clock_was_put_back(network, wallet, tmp_path):
+    clock, payments, out = WallClock(tmp_path / "clock"), wallet.pay_many(3), tmp_path / "shown"
+    node = network.public(env=clock.env)
+    command = [BUILD / "larkspur", "wallet", "watch", "--all", "--json", "--api", node.api]
+
+    def expect(payment):
+        plant(node, [payment])
+        wait_for(lambda: tx_id(payment) in out.read_text(), "the watch to show it")
+
+    with out.open("w") as file, subprocess.Popen(command, stdout=file) as watch:
+        try:
+            expect(payments[0])
+            clock.set(clock.true_minute - 1)
+            expect(payments[1])
+            node.stop()
+            node.restart()
+            expect(payments[2])
+        finally:
+            watch.kill()
+    assert out.read_text().count('"seq"') == 3
 
 
 def test_a_watch_shows_each_payment_once_through_a_restart_and_the_loss_of_the_nodes_folder(lone, wallet, tmp_path):

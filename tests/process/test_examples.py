@@ -175,6 +175,20 @@ def test_the_wallet_pays_once_when_a_fork_confirms_a_payment_whose_nonce_it_has_
     assert example("wallet", home, 25).finish()[-1] == f"{tx_id(expired)} confirmed"
 
 
+def test_the_wallet_pays_once_when_the_chain_returns_to_a_payment_that_it_had_replaced(example, network, wallet, tmp_path):
+    _, home = network.watching_pair(wallet.account(1000))
+    payment = wallet.pay(SHOP, nonce=0, amount=25, memo=b"")
+    (tmp_path / "wallet.json").write_text(json.dumps({"seed": bytes(wallet.key).hex(), "expiries": {}, "unsent": payment.hex()}))
+    first = example("wallet", home, 25, "--until", "confirmed")
+    first.wait_says("seen")
+    home.take_block(2, hash="02" * 32)
+    home.take_block(3, [], [wallet.account(1000, 1)], hash="03" * 32, parent="02" * 32)
+    first.finish(status=1)
+    assert example("wallet", home, 25).finish(status=1) == []
+    home.take_block(3, [payment], [wallet.account(675, 1)], hash="13" * 32, parent="02" * 32)
+    assert example("wallet", home, 25).finish()[-1] == f"{tx_id(payment)} confirmed"
+
+
 def test_the_wallet_gives_no_higher_nonce_to_an_order_that_a_fork_may_yet_confirm(example, network, wallet, tmp_path):
     _, home = network.watching_pair(wallet.account(1000))
     expired = wallet.pay(SHOP, nonce=0, amount=25, minutes=-30, memo=b"")

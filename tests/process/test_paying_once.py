@@ -204,6 +204,17 @@ def test_a_payment_that_an_earlier_attempt_may_have_replaced_is_in_doubt(payer, 
     assert payer.pay(node, 25, "--give-up", tx_id(second))["nonce"] == 1
 
 
+def test_a_replaced_payment_is_not_made_twice_if_the_chain_returns_to_its_branch(payer, network):
+    node = watching_node(network, payer)
+    first = leave_unfinished(payer, node)
+    node.take_block(2, hash="02" * 32)
+    node.take_block(3, [], [payer.account(1)], hash="03" * 32, parent="02" * 32)
+    assert "not paid" in payer.fail(node, 25)
+    assert f"--give-up {tx_id(first)}" in payer.fail(node, 25)
+    fork(node, payer, [first])
+    assert payer.pay(node, 25)["id"] == tx_id(first)
+
+
 def test_a_payment_that_has_lost_its_nonce_gets_a_higher_one_only_if_it_is_given_up(payer, network):
     """A fork that has the first attempt could confirm the second too."""
     first = tx_id(leave_unfinished(payer, watching_node(network, payer)))
