@@ -268,6 +268,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [Payments were late at a node whose chain's software started late](bug-late-chain.md)
 - [Payments are late after a pause, a shortage of CPU or heavy loss](bug-late-after-pauses-and-loss.md)
 - [A payment that is due in ten seconds waits in a backlog](bug-due-payment-in-a-backlog.md)
+- [A sender's own backlog gets its wallets refused](bug-own-backlog.md)
 - [A node stayed with peers that all lacked a ledger](bug-peers-without-a-ledger.md)
 - [Older nodes shunned a node that had no ledger](bug-longer-status.md)
 - [Peers with a ledger were thrown out for the ones that they had replaced](bug-replaced-peer-came-back.md)

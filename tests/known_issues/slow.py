@@ -81,6 +81,11 @@ def test_a_node_that_is_short_of_cpu_gets_payments_and_passes_them_on_in_time():
 
 
 @usually_fails
+def test_a_senders_own_backlog_holds_up_no_fresh_payment_on_a_fast_line():
+    script("own_backlog")
+
+
+@usually_fails
 def test_a_home_node_that_returns_to_a_thin_line_gets_fresh_payments_in_time():
     script("return_to_a_thin_line")
 

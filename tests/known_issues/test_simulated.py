@@ -24,6 +24,10 @@ def test_a_burst_on_a_thin_upload_is_in_time_after_a_heal_among_hostile_peers():
     simulate("burst-after-a-heal")
 
 
+def test_a_senders_own_backlog_is_in_time_and_gets_no_wallet_refused():
+    simulate("own-backlog")
+
+
 def test_a_wiped_node_is_in_time_though_its_only_seed_knew_nobody_and_left():
     swarm("--shops --seed 3300195")
 
