@@ -73,6 +73,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [planted-bugs](planted-bugs.md), [fuzzing](fuzzing.md) | That the checks can fail |
 | [checking-from-outside](checking-from-outside.md) | 59 runs of real nodes against the promises, and what they found |
 | [checking-shops-on-fresh-seeds](checking-shops-on-fresh-seeds.md) | 10,000 seeds with cheats, and how soon honest sales count |
+| [last-fresh-seeds](last-fresh-seeds.md) | The last sweeps of the simulator, and the cause of each failure |
 | [searching-peer](searching-peer.md) | A hostile peer that finds attacks by itself |
 | [traitors](traitors.md) | What one outbound peer can do, and the adversaries of the new fluff |
 | [attack-inbound](attack-inbound.md) | What strangers at a public node did to the new fluff and stem |

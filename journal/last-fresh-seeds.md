@@ -1,0 +1,21 @@
+# The last sweeps of fresh seeds
+
+What does the simulator still find on seeds that nobody has tuned on? Both sweeps ran at `5c6b288a`.
+We ran each failure again at `9aecbae1`, the commit before, to see whether the last change to the relay had caused it.
+
+## `swarm --seeds 14000001..14040000`
+
+Nine of 40,000 seeds broke a promise. They made 11,681,915 payments, of which 2.4% had no deadline. No shop got a wrong answer.
+All nine break the same promise at `9aecbae1`, with the same count. None was fixed.
+
+| seed | what broke | cause | row in the README |
+| --- | --- | --- | --- |
+| 14018962 | 69 payments missed a home node's 30 s to catch up, and count as lost. 29 more were late. | The node had been wiped. Its only seed had been wiped and cut off, named nobody, and went down for 39 s. [The payments came when the seed was back](bug-wiped-without-a-seed.md). | "A wiped node reaches a seed…" |
+| 14037221 | One payment was 3.2 s late. | A wiped node reached two seeds, and a partition cut it off before they answered. [The third seed was down](bug-wiped-without-a-seed.md) for 12 s more. | The same, which now names this case. |
+| 14017366 | 137 payments were late, by about 0.25 s. | A wiped node [took its only seed for busy](bug-seed-taken-for-busy.md), and noticed its return 2.8 s late. | New: "A wiped node's only seed loses power…" |
+| 14017254 | 15 payments were late, by about 2 s. | The senders use Tor. One honest public node was running, and their circuits to it had [hostile exits](bug-tor-keys-kept-too-few-routes.md). With honest exits the seed passes. | "A sender uses Tor, and hardly any…" |
+| 14028156 | One payment was 1.8 s late. | The same, with two honest public nodes and three hostile exits. | The same. |
+| 14025954 | One payment was 1.2 s late, at its own node. | That public node [had no peer](bug-alone-without-its-own.md) for 18 s. The only other running node had been wiped, and its seed was down. | "A public node is cut off from every peer…" |
+| 14012995 | Honest peers were dropped four times. | A new node [replaced a seed that had no block yet](bug-replaced-on-an-old-count.md), though it had found other peers. | New: "A new node's first peer…" |
+| 14025724 | Twice. | The same. | The same. |
+| 14035140 | Three times. | The same. | The same. |
