@@ -6,7 +6,7 @@ This is open. It breaks R19 and R4. No payment is lost.
 
 **How it showed.** A node acknowledged 48,000 payments while it was cut off. That is two minutes of the whole network's normal load. Its line had no cap, and its wallets went on at 200 a second.
 After the heal, up to 2,240 got `503 queue-full`, for up to 15 s. The fewer cores the nodes had, the longer it lasted.
-In two of the tester's three runs at a home node, about 40 fresh payments also took 12 to 15 s. In four later runs the slowest took 6.9 s.
+In two of the tester's six runs at a home node, about 40 fresh payments were also late, and took up to 15 s. In four later runs the slowest took 6.9 s.
 
 The simulator shows it too. One home node takes 400 payments a second, and is cut off:
 
