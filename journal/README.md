@@ -275,6 +275,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [Peers with a ledger were thrown out for the ones that they had replaced](bug-replaced-peer-came-back.md)
 - [A new node replaces an honest peer that it no longer needs to](bug-replaced-on-an-old-count.md)
 - [An old ledger held honest payers to a cap that they had not reached](bug-cap-of-an-old-ledger.md)
+- [A payment that was over the cap waits for a paused node's late chain](bug-surplus-waits-for-a-late-chain.md)
 - [The judge missed entries that a wipe took from a pool](bug-judge-missed-unsynced-entries.md)
 - [The archive slowed a start, and let repeats take too much](bug-faults-of-the-archive.md)
 - [A slow disk refused wallets once a minute](bug-slow-change-of-archive-files.md)

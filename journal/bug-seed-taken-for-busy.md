@@ -9,6 +9,7 @@ This is open.
 **Cause.** The node reached its only seed, which lost power before its answer got out. Three silent seconds on an open connection mark a seed as *busy*, until it next answers.
 A node dials an absent seed four times a second, but [doubles its waits](discovery.md#finding-a-seed-again) for a busy one. The seed was then down for seven more seconds.
 It was back at 11.5 s, and the next dial came at 14.2 s. The judge excuses a wiped node only until its first dial succeeds.
+A seed that is paused does the same, since its machine still takes connections. In `--shops` seed 14109485 the node noticed its return 5 s late.
 
 **Tried.** We let a dial that finds the seed absent clear the mark. The seed then passes, and so do three of the four other runs. The fourth has one payment that is 49 ms late.
 The 14,000 nodes of churn.toml form in 30 s in the simulator, with or without it, on the one seed that we ran.

@@ -12,6 +12,10 @@ def test_payments_are_in_time_at_a_node_whose_chain_starts_late(seed):
     swarm(f"--shops --seed {seed}")
 
 
+def test_a_payment_that_was_over_the_cap_is_in_time_at_a_paused_node_whose_chain_starts_late():
+    swarm("--shops --seed 14109502")
+
+
 def test_payments_are_in_time_at_a_node_that_loses_most_peers_at_once():
     simulate("most-peers-lost")
 
