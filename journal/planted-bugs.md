@@ -37,10 +37,65 @@ Three more, for the chain, are in [stand-in-chain.md](stand-in-chain.md), and tw
 - **A plant can be too narrow.** The first `trust-echoes` believed only offers by full id, and passed `tests/process` and
   `tests/promises`, whose attacker offers short ids. The table has the one that believes both.
 - `unsigned-stems` made the swarm abort without naming a seed. It is now that seed's `invalid`.
-- Its testnet did not start at all, even without the bug: see [bugs.md](bugs.md). With the bug it still may not (one run of two):
-  junk gets into pools before time 0, and the network never settles. The lab then fails without a result, and the script
-  says `NO VERDICT`.
-
-At `59a6007`, `scripts/plant-bug unsigned-stems` gives no verdict: the patched nodes pass on the flooders' junk and drop each other, so the network never settles. The run fails, but not as `invalid`.
+- Its testnet did not start at all, even without the bug: see [bugs.md](bugs.md). With the bug it still failed in one run of two,
+  and later in every run: junk got into pools before time 0, and the network never settled. The patch has been [remade](#four-plants-were-remade).
 
 Three more are for the searching peer to find: [traitors.md](traitors.md). They replace `link-owns-request` and `scan-parked-offers`.
+
+## The last run of all 19
+
+Each was run with `scripts/plant-bug`, on a busy machine. Without its bug, no scenario had a violation of that kind, and the same programs broke no limit.
+The four that are marked ran with their remade patches.
+
+| bug | commit | caught by | with |
+| --- | --- | --- | --- |
+| `early-ack` | `24444aa3` | `restarts.toml` | 19 `lost` |
+| `no-sync` | `24444aa3` | `restarts.toml` | 10,166 `lost` |
+| `forget-outbox` | `24444aa3` | `restarts.toml` | 3,552 `lost` |
+| `deliver-twice` | `24444aa3` | `restarts.toml` | 112,389 `duplicate` |
+| `unsigned-stems`, remade | `b138ab55` | `flooders.toml` | 554, 703 and 848 `invalid`, in three runs |
+| `silent-drop` | `24444aa3` | `full.toml` | 2,001 `lost` |
+| `no-catch-up` | `24444aa3` | `heal.toml` | 186 `lost` |
+| `trust-echoes` | `24444aa3` | `echoes.toml` | 105 `lost` |
+| `never-settle` | `24444aa3` | `cheats.toml` | 100 `duplicate` |
+| `third-spend` | `24444aa3` | `cheats.toml` | 1,495 `invalid` |
+| `blame-early-news` | `24444aa3` | `cheats.toml` | 15 `invalid` |
+| `limits-hide-rivals`, remade | `b138ab55` | `rivals.toml` | 11 `silent_rival` |
+| `skip-missed-sales` | `24444aa3` | `sales.toml` | 44 `missed_sale` |
+| `stay-replaced` | `24444aa3` | `sales.toml` | 783 `stale_answer` |
+| `watch-through-freezes`, remade | `b138ab55` | `freezes.toml` | 31 `unpaid_sale` |
+| `forget-set-aside`, remade | `b138ab55` | `aside.toml` | 684 `unpaid_sale` |
+| `renew-claims` | `a6d538a3` | the search | program 527 |
+| `wait-for-every-round` | `a6d538a3` | the search | program 11 |
+| `unbudgeted-upload` | `a6d538a3` | the search | program 8 |
+
+## Four plants were remade
+
+At `24444aa3` three bugs were not caught, and `unsigned-stems` gave no verdict. Either the judge had gone blind, or another defence hid each bug.
+So the defences were switched off one at a time, and the shops' events were read. In all three it was a defence, and the judge has not been changed.
+
+**`limits-hide-rivals`.** Two other rules end the cover, and either is enough. The pool takes a rival to a covered payment even beyond the payer's limits
+(`would_be_shown`). And a node remembers a rival that it turns away (`HeardSpends`). The patch now removes both. This is seed 1 in the simulator, where the partition heals at 12 s:
+
+| removed | the last cover beside a covered rival ends at | `silent_rival` |
+| --- | --- | --- |
+| nothing | 16.1 s | 0 |
+| the old patch's line | 16.1 s | 0 |
+| that, and `would_be_shown` | 15.6 s | 0 |
+| that, and `HeardSpends` | 19.5 s | 0 |
+| all three | 47.7 s, the end of the run | 12 |
+| only the two other rules, seeds 2 to 5 | not read | 0 |
+
+Both rules are older than `3fb37f5`. The old patch gives no `silent_rival` there either, in five simulated seeds. It gives `third_spend` at both commits, which the script does not count.
+
+**`watch-through-freezes`.** Since `26e6f087` a count also needs most peers to vouch for the payment. With the old patch, no thawed real node gave a count for a payment that had a rival.
+Without vouching too, all three gave counts of over 10 s in their first answers. Removing vouching alone gave no violation. The simulator still caught the old patch, with 23,
+since it asks at the very moment of waking. So the watch is still needed.
+
+**`forget-set-aside`.** Since `26e6f087` a node also tells its peers to doubt a payer whose spend it has set aside. With the old patch, payments were wrongly covered, and the judge said so:
+684 `covered_beside_rival` in the simulator. But their counts stayed at 0, so no sale was unpaid. Without that doubt, the same run has 684 `unpaid_sale`. Removing the doubt alone gave no violation.
+
+**`unsigned-stems`** now waits for the first payment, so that the network can settle. The flooders that send bad signatures have been dropped by then, so `flooders.toml` now restarts
+half of the nodes, which gives them new links. The patch also acts only in the `larkspur` program, since the spies' rehearsal aborts when a simulated node takes junk. So the swarm no longer sees this plant.
+
+A patch that still applies may no longer be a bug. After adding a defence, run the plants that it could hide.
