@@ -2,7 +2,7 @@
 
 This is open. It costs one link, and nobody is banned. No payment was late in the runs that showed it.
 
-**Found by.** The swarm, in seeds 14012995, 14025724 and 14035140.
+**Found by.** The swarm, in seeds 14012995, 14025724 and 14035140. `--shops` seed 14111461 shows it too.
 
 **How it showed.** In a new network's first 0.3 s, a few nodes dropped a seed "for silence". These runs have spam or overspenders, and no faults, and there the judge allows no honest link to be lost.
 

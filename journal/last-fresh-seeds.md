@@ -19,3 +19,19 @@ All nine break the same promise at `9aecbae1`, with the same count. None was fix
 | 14012995 | Honest peers were dropped four times. | A new node [replaced a seed that had no block yet](bug-replaced-on-an-old-count.md), though it had found other peers. | New: "A new node's first peer…" |
 | 14025724 | Twice. | The same. | The same. |
 | 14035140 | Three times. | The same. | The same. |
+
+## `swarm --shops --seeds 14100001..14120000`
+
+**This sweep had not ended** when this page was written. It takes the seeds in order, 24 at a time, and prints only failures until it ends. So it has no totals.
+The last failure that it had printed is seed 14111461. It had therefore begun at least 11,461 of the 20,000, and finished all but at most 23 of those. This page says nothing of the rest.
+
+Six had broken a promise. None had a wrong answer for a shop, or a lost payment. All six break the same promise at `9aecbae1`, with the same count. None was fixed.
+
+| seed | what broke | cause | row in the README |
+| --- | --- | --- | --- |
+| 14109485 | 28 payments were late at one home node, by up to 17 s in those that we looked at. | The node had been wiped. Its only seed took the connection while paused, never answered, and [was away for 20 s](bug-wiped-without-a-seed.md). [Taking it for busy](bug-seed-taken-for-busy.md) added 5 s. | "A wiped node reaches a seed…" and "A wiped node's only seed loses power…" |
+| 14110092 | 26 payments were late, by about 2.3 s. | Every public node was wiped, and their [chains started 11.7 s late](bug-late-chain.md). With no lag the seed passes. | "A node has an empty disk…" |
+| 14110255 | Four payments were up to 0.8 s late. | A wiped node crashed before its first block, and its chain then started 10.4 s late. With no lag the seed passes. | The same. |
+| 14106885 | One payment was 12 ms late. | A wiped node was paused just as it returned, and its chain started 10.5 s late. With a lag of 8 s the seed passes. | The same. |
+| 14109502 | One payment was 0.7 s late. | It had been over its payer's cap, and [a paused node took it only when its late chain started](bug-surplus-waits-for-a-late-chain.md). The rule at fault was not traced. | New: "A payment stops being over…" |
+| 14111461 | An honest peer was dropped. | A new node [replaced a seed that had no block yet](bug-replaced-on-an-old-count.md). | "A new node's first peer…" |
