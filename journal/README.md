@@ -369,3 +369,5 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A block that the chain had given up undid a later fork](bug-abandoned-block.md)
 - [`wallet watch` skipped payments after its node's folder was lost](bug-watch-after-a-wipe.md)
 - [A slow stop, and four other finds in running a node](bug-last-finds-in-operation.md)
+- [A fork and a restart can take back a true replacement](bug-fork-lost-a-late-proof.md)
+- [A fork that drops a snapshot can turn an old sale from `confirmed` to `expired`](bug-dropped-snapshot-unconfirmed.md)

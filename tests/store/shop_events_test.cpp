@@ -601,6 +601,24 @@ TEST_F(OneSale, ALateBlocksConfirmationOutlastsTheLedgersMemoryButNotAFork) {
   EXPECT_EQ(life->pool.history(sale.id()).fate, Fate::kOpen);
 }
 
+using KnownIssueOfARelistedSale = OneSale;
+TEST_F(KnownIssueOfARelistedSale, AForkThatDropsASnapshotLeavesAnOlderBlocksSaleConfirmed) {
+  confirm_in(2);
+  run_to(60);
+  while (life->pool.sweep()) continue;
+  while (life->ledger.height() < 110) life->take({life->ledger.height() + 1});
+  life->take({112, {sale.id()}});
+  run_to(90);
+  sync_pool();
+  ASSERT_TRUE(eventually([&] { return life->pool.synced_final_minute() > DurableLedger::kKeptMinutes; }));
+  life->take({113});
+  ASSERT_GT(life->ledger.oldest_kept(), 2U);
+  ASSERT_EQ(life->pool.history(sale.id()).fate, Fate::kConfirmed);
+  life->take({111}, 110);
+  EXPECT_THAT(news(), Not(Contains(kUnsettled)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(life->pool.history(sale.id()).fate, Fate::kConfirmed), "fate");
+}
+
 TEST_F(OneSale, AFloodThatHasExpiredHoldsUpNoEventsWhenABlockLeavesItsNoncesAsTheyWere) {
   flood(4 * ShopEvents::kPaymentsPerUpdate);
   run_to(10);
@@ -1443,6 +1461,45 @@ TEST_F(OneSkippedSale, ItStaysReplacedWhenARivalExpiresThatCameAfterBothSnapshot
   sync_pool();
   restart(rival.expiry());
   EXPECT_THAT(news(), IsEmpty());
+}
+
+TEST_F(KnownIssueOfASkippedSale, AForkAboveItsRivalsBlockLeavesAnExpiredSaleReplaced) {
+  take_snapshot({rival.id()}, 2);
+  life->take({51});
+  life->pool.append(rival, false);
+  life->pool.settle(1, Fate::kConfirmed);
+  ASSERT_THAT(news(), ElementsAre(kGap, kConflict, kReplaced));
+  restart(rival.expiry());
+  life->take({.height = 51, .hash = BlockHash{1}}, 50);
+  ASSERT_THAT(news(), IsEmpty());
+  restart(rival.expiry());
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(news(), IsEmpty()), "news");
+}
+
+// While the ledger was gone, the chain may have turned to a branch that paid the sale.
+TEST_F(OneSkippedSale, AfterAResetASnapshotThatListsTooFewPutsAnOldReplacementInDoubt) {
+  take_snapshot({rival.id()});
+  ASSERT_THAT(news(), ElementsAre(kReplaced));
+  reset_ledger(100);
+  life->take({.height = 2, .accounts = {{sale.sender(), {9, 0}}}});
+  life->take({.height = 60, .accounts = {{sale.sender(), {5, 1}}}});
+  life->events.ledger_is_current();
+  EXPECT_THAT(news(), ElementsAre(kGap, kGap, kUnsettled, kExpired));
+}
+
+// The last block of each branch is empty and has no hash, so a start can't tell that the chain has forked.
+TEST_F(OneSkippedSale, ASnapshotThatListsTooFewPutsAReplacementInDoubtThoughACrashHidItsFork) {
+  life->take({3, {rival.id()}, {{sale.sender(), {5, 1}}}});
+  life->pool.settle(0, Fate::kReplaced);  // as the relay does
+  life->take({4});
+  life->take({5});
+  ASSERT_THAT(news(), ElementsAre(kReplaced));
+  restart(100);
+  ASSERT_THAT(news(), IsEmpty());
+  life->take({.height = 4, .accounts = {{sale.sender(), {5, 1}}}}, 2);
+  life->take({5});
+  restart(100);
+  EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kExpired));
 }
 
 // The first snapshot lists the rival. The payer's account follows in the second, which so lacks an id.
