@@ -10,8 +10,9 @@
 It goes by `at_ms`, so a node that also comes back with a slow clock can still mislead it. A shop should use the events, which tell of a gap.
 
 **A fault of the first fix.** A tester of the fix put the node's clock back between two sales. The watch then took the old pool for a new one, and showed both again at each reconnection.
-It now goes by the latest `at_ms` that it has shown. `test_a_watch_shows_nothing_again…` tests that.
+Going by the latest `at_ms` that it had shown cured that. But another tester found that it then missed a wipe, if the clock had once been fast.
+So it now looks first for the very entry that it showed last. `test_a_watch_shows_nothing_again…` and `test_a_watch_notices_a_new_pool…` test that.
 
-**Cost.** One request for each reconnection.
+**Cost.** Up to two requests for each reconnection.
 
 **Test.** `test_a_watch_shows_each_payment_once_through_a_restart_and_the_loss_of_the_nodes_folder`, in tests/process/test_cli.py.

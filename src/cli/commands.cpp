@@ -68,12 +68,17 @@ struct PoolPlace {
   static PoolPlace of(const json::value& entry) {
     return {entry.at("seq").to_number<std::uint64_t>(), entry.at("at_ms").to_number<std::int64_t>()};
   }
+  bool operator==(const PoolPlace&) const = default;
   bool is_after(const PoolPlace& other) const { return seq > other.seq || at_ms > other.at_ms; }
 };
 
-// If the pool has nothing as old as the last entry that was shown, it may be a new pool.
+// If the pool has neither the last entry that was shown nor anything as old, it may be a new pool.
 tl::expected<std::uint64_t, ApiError> resume_after(const ApiClient& node, const std::string& pool,
                                                    const PoolPlace& last) {
+  const auto from_last = node.get(fmt::format("{}&limit=1&after={}", pool, last.seq - 1));
+  if (!from_last) return tl::unexpected(from_last.error());
+  const json::array& found = from_last->at("entries").as_array();
+  if (!found.empty() && PoolPlace::of(found.front()) == last) return last.seq;
   return node.get(pool + "&limit=1").map([&](const json::value& page) {
     const json::array& oldest = page.at("entries").as_array();
     return oldest.empty() || PoolPlace::of(oldest.front()).is_after(last) ? 0 : last.seq;
@@ -149,8 +154,7 @@ Outcome watch(const CommandContext& context, const ApiClient& node, const WatchR
   std::uint64_t shown = 0;
   const auto take = [&](const json::value& entry) {
     if (last && !PoolPlace::of(entry).is_after(*last)) return true;
-    const PoolPlace place = PoolPlace::of(entry);
-    last = {place.seq, std::max(place.at_ms, last.value_or(place).at_ms)};  // the node's clock may step back
+    last = PoolPlace::of(entry);
     show_entry(context, entry, payee);
     return ++shown != request.count;
   };

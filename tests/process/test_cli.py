@@ -165,6 +165,28 @@ def test_a_watch_shows_nothing_again_after_the_nodes_clock_was_put_back(network,
     assert out.read_text().count('"seq"') == 3
 
 
+def test_a_watch_notices_a_new_pool_though_the_nodes_clock_was_once_fast(network, wallet, tmp_path):
+    clock, payments, out = WallClock(tmp_path / "clock"), wallet.pay_many(3), tmp_path / "shown"
+    node = network.public(env=clock.env)
+    command = [BUILD / "larkspur", "wallet", "watch", "--all", "--json", "--api", node.api]
+
+    def expect(payment, minutes_later):
+        clock.set(clock.true_minute + minutes_later)
+        plant(node, [payment])
+        wait_for(lambda: tx_id(payment) in out.read_text(), "the watch to show it")
+
+    with out.open("w") as file, subprocess.Popen(command, stdout=file) as watch:
+        try:
+            expect(payments[0], 2)
+            expect(payments[1], 0)
+            node.stop()
+            shutil.rmtree(node.data)
+            node.restart()
+            expect(payments[2], 1)
+        finally:
+            watch.kill()
+
+
 def test_a_watch_shows_each_payment_once_through_a_restart_and_the_loss_of_the_nodes_folder(lone, wallet, tmp_path):
     payments, out = wallet.pay_many(5), tmp_path / "shown"
     command = [BUILD / "larkspur", "wallet", "watch", "--all", "--json", "--api", lone.api]
