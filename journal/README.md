@@ -277,6 +277,7 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [An old ledger held honest payers to a cap that they had not reached](bug-cap-of-an-old-ledger.md)
 - [A payment that was over the cap waits for a paused node's late chain](bug-surplus-waits-for-a-late-chain.md)
 - [The judge missed entries that a wipe took from a pool](bug-judge-missed-unsynced-entries.md)
+- [The outside checker held a lagging ledger to the strict cap](bug-checker-held-a-lagging-ledger-to-the-cap.md)
 - [The archive slowed a start, and let repeats take too much](bug-faults-of-the-archive.md)
 - [A slow disk refused wallets once a minute](bug-slow-change-of-archive-files.md)
 - [A rewrite of the outbox refused wallets on a slow disk](bug-slow-rewrite-of-the-outbox.md)

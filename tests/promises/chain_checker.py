@@ -220,17 +220,23 @@ def limits(record, history):
         payers = collections.defaultdict(list)
         for tx in (tx for tx in look.value if history.cheats(tx)):
             payers[chain.payments[tx].payer].append(tx)
+        taken = {entry.tx: entry.at for last in _last_readings(record) if last.node == look.node
+                 for entry in last.entries}
         for payer, ids in payers.items():
             if len(accounts := {history.account(payer, block) for block in range(1, history.tip + 1)}) == 1:
-                for tx in _beyond_the_rule(chain, ids, *accounts.pop()):
+                lagging = {tx for tx in ids if tx in taken and history.may_lag(look.node, taken[tx])}
+                for tx in _beyond_the_rule(chain, ids, lagging, *accounts.pop()):
                     yield Violation("over-limit", look.node, tx, look.sent, str(chain.payments[tx]))
 
 
-def _beyond_the_rule(chain, ids, balance, first):
-    """Replays one payer's entries in the pool's order. Each must be within reach, or fit with all before it."""
+def _beyond_the_rule(chain, ids, lagging, balance, first):
+    """Replays one payer's entries in the pool's order. Each must be within reach, or fit with all before it.
+
+    Those in `lagging` came while the ledger might lag. For them the cap counts only far nonces, which are never in reach.
+    """
     reach = min(balance, CAP) // SMALLEST
     costs, sizes = [SMALLEST] * reach, [SMALLEST] * reach  # Of each nonce that can be within reach.
-    held, cost, size = {}, 0, 0
+    held, cost, size, far_size = {}, 0, 0, 0
     for tx in ids:
         payment = chain.payments[tx]
         old_cost, old_size = held.get(payment.nonce, (0, 0))
@@ -238,7 +244,10 @@ def _beyond_the_rule(chain, ids, balance, first):
         cost, size, rank = cost + new[0] - old_cost, size + new[1] - old_size, payment.nonce - first
         if 0 <= rank < reach:
             costs[rank], sizes[rank] = new
-        if cost > balance or size > CAP:
+        far = rank >= CAP // SMALLEST
+        far_size += payment.size if far else 0
+        loosened = tx in lagging and rank >= 0 and (not far or far_size <= CAP)
+        if cost > balance or (size > CAP and not loosened):
             if not 0 <= rank < reach or sum(costs[:rank]) + SMALLEST > balance or sum(sizes[:rank]) + SMALLEST > CAP:
                 yield tx
 

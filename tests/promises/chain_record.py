@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 CAP = 512 << 10
+OVERDUE = 5  # A block is overdue once it has taken this many seconds longer than the last.
 CHEATS = {"many-spends", "overspender", "flooder", "swamper", "syndicate", "trickster"}
 
 
@@ -166,6 +167,25 @@ class History:
         for post in (post for post in self.blocks_posted(node, time) if post.status == 204):
             since = (since or post.answered) if holds(post.block) else None
         return since or time
+
+    def may_lag(self, node, time):
+        """Whether the node's ledger "may lag", as docs/protocol.md has it: from a start, a freeze or an overdue block
+        until the next block. The node takes a block at some moment of its post, so each wait is the shortest possible.
+        """
+        due, last, took = -math.inf, None, 0
+        posts = self.blocks_posted(node, time)
+        for before, post in zip([None, *posts], posts):
+            if post.status != 204 or post.answered >= time:
+                continue
+            if before and before.block == post.block and before.status is None:
+                continue  # This is no news to the node, if the unanswered post got through.
+            stops = [fault for fault in self.record.faults if fault.kind != "partition" and node in fault.nodes
+                     and last and fault.start <= post.answered and last.sent <= fault.end]
+            started = not last or any(stop.kind != "pause" for stop in stops)
+            earlier, took = took, 0 if started else max(0, post.sent - last.answered)
+            wait = min(took, earlier) if stops or post.answered >= due else took
+            due, last = post.sent + wait + OVERDUE, post
+        return time >= due or self.record.disturbed(node, last.sent, time)
 
     def held(self, refusal):
         """Whether this may be another refusal, which waited out its second for the next block of a new branch."""

@@ -2,10 +2,10 @@
 
 import pytest
 
-from .chain_checker import shops
+from .chain_checker import limits, shops
 from .chain_record import CAP, Block, ChainRecord, History, Look, Payment, Post, Sale
 from .checker import check
-from .record import Entry, Reading, Submission
+from .record import Entry, Fault, Reading, Submission
 from .test_checker import A, B, NODES, REFUSED, RIVAL, change, clean, deliver, fault, refuse
 from .wallet import id_of
 
@@ -139,6 +139,52 @@ LATECOMERS = {
     "with no alert": (lambda r: latecomer(r, (4, X, []), (5, Y, [])), {"unflagged"}),
 }
 
+def surplus(at, blocks=(100, 102), stops=(), nonces=(1, 2, 3), balance=10**9, node="hub"):
+    """The hub takes three halves of the cap, the last of them at that time. Each post of a block takes 0.1 s."""
+    record = chained()
+    cheat(record, nonces, size=CAP // 2, balance=balance)
+    last = next(one for one in record.readings if (one.node, one.how) == ("hub", "last"))
+    last.entries = last.entries + [Entry(4, X, 100.5, 200), Entry(5, Y, 100.5, 200), Entry(6, Z, at, 200)]
+    record.chain.posts["hub"] = [Post("hub", "next", number, time, time + 0.1, 204, parent=number - 1)
+                                 for number, time in enumerate(blocks, 1)]
+    record.faults += [Fault(kind, [node], start, end) for kind, start, end in stops]
+    return record
+
+
+def also_posted(record, how, time, answer):
+    record.chain.posts["hub"].append(Post("hub", how, 3, time, time + 0.1, answer))
+    return record
+
+
+FAR = 1 + 3216  # The first nonce that no run of the smallest payments can reach.
+SURPLUS = {  # Whether the hub may take it.
+    "just before a block is overdue": (lambda: surplus(108.8), False),
+    "just after": (lambda: surplus(109), True),
+    "while the late block is posted": (lambda: surplus(120.05, (100, 102, 120)), True),
+    "once it is taken": (lambda: surplus(120.15, (100, 102, 120)), False),
+    "a slower chain is not overdue so soon": (lambda: surplus(114.8, (98, 100, 105)), False),
+    "but later": (lambda: surplus(115, (98, 100, 105)), True),
+    "one long wait does not set the pace": (lambda: surplus(127, (100, 102, 120)), True),
+    "the wait before it does": (lambda: surplus(126.8, (100, 102, 120)), False),
+    "two long waits do": (lambda: surplus(160, (100, 102, 120, 140)), False),
+    "a repeat is no block": (lambda: also_posted(surplus(109), "repeat", 108, 204), True),
+    "nor is one that was turned down": (lambda: also_posted(surplus(109), "next", 108, 409), True),
+    "before the first block": (lambda: surplus(101, (102,)), True),
+    "after a restart": (lambda: surplus(105, stops=[("crash", 103, 104)]), True),
+    "after a freeze": (lambda: surplus(106, stops=[("pause", 103, 105)]), True),
+    "but not before it": (lambda: surplus(102.5, stops=[("pause", 103, 105)]), False),
+    "nor after the next block": (lambda: surplus(107, (100, 102, 106), [("pause", 103, 105)]), False),
+    "a restart forgets the pace": (lambda: surplus(111.1, (100, 102, 106), [("crash", 103, 105)]), True),
+    "a freeze does not": (lambda: surplus(111.1, (100, 102, 106), [("pause", 103, 105)]), False),
+    "after another node's restart": (lambda: surplus(105, stops=[("crash", 103, 104)], node="home"), False),
+    "after a partition": (lambda: surplus(105, stops=[("partition", 103, 104)]), False),
+    "the balance still applies": (lambda: surplus(109, balance=700), False),
+    "the last near nonce": (lambda: surplus(109, nonces=(FAR, FAR + 1, FAR - 1)), True),
+    "far nonces have a cap of their own": (lambda: surplus(109, nonces=(1, FAR + 1, FAR)), True),
+    "and no more": (lambda: surplus(109, nonces=(FAR + 2, FAR + 1, FAR)), False),
+    "and only then": (lambda: surplus(108.8, nonces=(1, FAR + 1, FAR)), False),
+}
+
 CASES = {
     "nothing": (lambda r: None, set()),
     "an open payment is late": (lambda r: late_at_relay(r, 111), {"late"}),
@@ -244,3 +290,11 @@ def test_a_shop_need_not_read_what_came_after_the_last_reading_but_must_read_it_
     doctor, expected = LATECOMERS[case]
     record = doctor(chained())
     assert {violation.kind for violation in shops(record, History(record))} == expected
+
+
+@pytest.mark.parametrize("case", SURPLUS)
+def test_a_pool_may_exceed_a_payers_cap_only_while_its_ledger_may_lag_and_only_by_the_looser_rule(case):
+    make, allowed = SURPLUS[case]
+    record = make()
+    found = [(violation.kind, violation.tx) for violation in limits(record, History(record))]
+    assert found == ([] if allowed else [("over-limit", Z)])
