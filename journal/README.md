@@ -270,6 +270,10 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [Payments are late after a pause, a shortage of CPU or heavy loss](bug-late-after-pauses-and-loss.md)
 - [A payment that is due in ten seconds waits in a backlog](bug-due-payment-in-a-backlog.md)
 - [A sender's own backlog gets its wallets refused](bug-own-backlog.md)
+- [A home sender's payments are late in a spike that its line can't carry](bug-thin-sender-in-a-spike.md)
+- [Payments are late when half of the public nodes call them expired](bug-late-between-wrong-clocks.md)
+- [A shop saw sales late after an absence of seven minutes](bug-sales-late-after-a-long-absence.md)
+- [A repeat is called unfunded at a node that is a block behind](bug-repeat-called-unfunded.md)
 - [A node stayed with peers that all lacked a ledger](bug-peers-without-a-ledger.md)
 - [Older nodes shunned a node that had no ledger](bug-longer-status.md)
 - [Peers with a ledger were thrown out for the ones that they had replaced](bug-replaced-peer-came-back.md)

@@ -22,10 +22,8 @@ All nine break the same promise at `9aecbae1`, with the same count. None was fix
 
 ## `swarm --shops --seeds 14100001..14120000`
 
-**This sweep had not ended** when this page was written. It takes the seeds in order, 24 at a time, and prints only failures until it ends. So it has no totals.
-The last failure that it had printed is seed 14111461. It had therefore begun at least 11,461 of the 20,000, and finished all but at most 23 of those. This page says nothing of the rest.
-
-Six had broken a promise. None had a wrong answer for a shop, or a lost payment. All six break the same promise at `9aecbae1`, with the same count. None was fixed.
+Ten of 20,000 seeds broke a promise. They made 5,639,683 payments, of which 4.3% had no deadline. No shop got a wrong answer, and no payment was lost.
+All ten break the same promise at `9aecbae1`, with the same count. None was fixed.
 
 | seed | what broke | cause | row in the README |
 | --- | --- | --- | --- |
@@ -35,3 +33,7 @@ Six had broken a promise. None had a wrong answer for a shop, or a lost payment.
 | 14106885 | One payment was 12 ms late. | A wiped node was paused just as it returned, and its chain started 10.5 s late. With a lag of 8 s the seed passes. | The same. |
 | 14109502 | One payment was 0.7 s late. | It had been over its payer's cap, and [a paused node took it only when its late chain started](bug-surplus-waits-for-a-late-chain.md). The rule at fault was not traced. | New: "A payment stops being over…" |
 | 14111461 | An honest peer was dropped. | A new node [replaced a seed that had no block yet](bug-replaced-on-an-old-count.md). | "A new node's first peer…" |
+| 14114815 | One payment was 11 ms late. | A wiped node came back from a loss of power, and [its chain started 10.2 s late](bug-late-chain.md). The payment came 30 ms after that, as it does with a lag of 12 s. With a lag of 8 s the seed passes. | "A node has an empty disk…" |
+| 14114635 | Ten payments were late, by up to 7 s in those that we looked at. | Over half of the nodes were wiped, and then partitions and two losses of power came. Two senders' stems left over 4 s after the longer of those ended. We moved that end, and the stem that we followed moved with it. With two seeds the run passes. That fits [wiped nodes whose only seed is away](bug-wiped-without-a-seed.md), but we did not follow their dials. | "A wiped node reaches a seed…" |
+| 14116222 | Four payments were up to 0.4 s late. | Every node was wiped while nearly half were down for 44 s. The sender's stem left 6.2 s after their return, whatever the chain's lag. Its first hop did not pass it on, probably for want of a block, so the sender started the fluff 3.3 s later. With two seeds, or a lag of 5 s, the run passes. We did not trace the 6.2 s. | "Nearly half of a network with one seed…", which now names this case. |
+| 14113631 | One repeat was refused as `unfunded`. | The node was a block behind, and [held later payments that spent that block's money](bug-repeat-called-unfunded.md). | New: "A payer spends its money…" |

@@ -37,5 +37,14 @@ def simulate(scenario, *flags):
     run([LAB, "sim", HERE / "scenarios" / f"{scenario}.toml", "--threads", "2", *flags], "BROKEN")
 
 
+def soak(plan, seed, violation):
+    """Only that violation counts, since a long plan may meet other known issues too."""
+    command = [sys.executable, "-B", "tests/soak/soak.py", plan, str(seed)]
+    result = subprocess.run(command, cwd=ROOT, capture_output=True, text=True, timeout=3600, check=False)
+    assert result.returncode in (0, 1) and f" {plan} {seed}: " in result.stdout, result.stdout + result.stderr
+    if f"VIOLATION {violation}:" in result.stdout:
+        raise PromiseBroken(result.stdout)
+
+
 def script(name, *arguments):
     run([sys.executable, "-B", HERE / "scripts" / f"{name}.py", *arguments], "BUG")

@@ -5,7 +5,7 @@ import sys
 
 import pytest
 
-from runs import LAB, ROOT, PromiseBroken, always_fails, run, script, simulate, swarm, usually_fails
+from runs import LAB, ROOT, PromiseBroken, always_fails, run, script, simulate, soak, swarm, usually_fails
 
 
 @always_fails
@@ -43,6 +43,21 @@ def test_a_crash_in_a_spike_among_slow_links_makes_no_payment_late():
 @usually_fails
 def test_a_public_node_on_a_slow_upload_keeps_its_deadlines():
     run([sys.executable, "-B", "tests/soak/soak.py", "uploads", "9401"], "BUG")
+
+
+@usually_fails
+def test_a_home_sender_whose_line_is_too_thin_for_a_spike_gets_its_own_payments_out_in_time():
+    soak("thin_peak", 14001, "R4 late")
+
+
+@usually_fails
+def test_a_slow_clocks_short_lived_payments_are_in_time_where_they_are_valid():
+    soak("clocks", 14014, "R4 late")
+
+
+@usually_fails
+def test_a_shop_that_was_away_for_minutes_sees_its_sales_in_time():
+    soak("absence", 15013, "S8 missed-sale")
 
 
 @usually_fails
