@@ -376,3 +376,4 @@ One file for each: how it showed, its cause, its fix with what that cost, and th
 - [A slow stop, and four other finds in running a node](bug-last-finds-in-operation.md)
 - [A fork and a restart can take back a true replacement](bug-fork-lost-a-late-proof.md)
 - [A fork that drops a snapshot can turn an old sale from `confirmed` to `expired`](bug-dropped-snapshot-unconfirmed.md)
+- [Under Node.js 18, the TypeScript client could hang on a dead connection](bug-abort-lost-in-node-18.md)

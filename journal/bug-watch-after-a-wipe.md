@@ -13,6 +13,6 @@ It goes by `at_ms`, so a node that also comes back with a slow clock can still m
 Going by the latest `at_ms` that it had shown cured that. But another tester found that it then missed a wipe, if the clock had once been fast.
 So it now looks first for the very entry that it showed last. `test_a_watch_shows_nothing_again…` and `test_a_watch_notices_a_new_pool…` test that.
 
-**Cost.** Up to two requests for each reconnection.
+**Cost.** Up to two requests for each reconnection. If the clock stepped back between two sales and the later one has expired, the earlier one is shown once more, with its id.
 
 **Test.** `test_a_watch_shows_each_payment_once_through_a_restart_and_the_loss_of_the_nodes_folder`, in tests/process/test_cli.py.

@@ -294,6 +294,21 @@ def test_it_retries_a_large_batch_after_a_dead_connection(client, lone, wallet):
     assert results == list(map(tx_id, payments))
 
 
+@pytest.mark.parametrize("client", ["typescript"], indirect=True)
+def test_it_leaves_a_dead_connection_though_fetch_ignores_the_abort(client, lone, wallet):
+    """As in Node.js 18, once garbage has been collected."""
+    done, payment = Event(), wallet.pay()
+
+    def dead(_):
+        done.wait(60)
+        return b""
+
+    with FaultyProxy(lone, POST=[dead]) as proxy:
+        call = client.start(proxy.api, "submit", payment=payment.hex(), deaf_fetch=True)
+        wait_for(lambda: tx_id(payment) in call.lines, "a second try")
+        done.set()
+
+
 def test_it_bears_the_token_and_does_not_retry_without_one(client, network):
     node = network.home(api="0.0.0.0:0")
     assert client.ask(node.api, "events", payee=SHOP.hex()) == error("Refused", "unauthorized")

@@ -53,6 +53,15 @@ export async function sleep(ms: number, signal?: AbortSignal): Promise<void> {
   signal?.throwIfAborted();
 }
 
+function unlessAborted<T>(step: Promise<T>, signal: AbortSignal): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const giveUp = () => reject(signal.reason);
+    signal.addEventListener("abort", giveUp);
+    step.then(resolve, reject).finally(() => signal.removeEventListener("abort", giveUp));
+    if (signal.aborted) giveUp();
+  });
+}
+
 /** Behind a proxy, an answer may end with its connection. Then only this shows that it was cut short. */
 function documentIn(text: string, ...members: string[]) {
   try {
@@ -133,16 +142,19 @@ export class Transport {
     if (this.#options.token) headers.set("Authorization", `Bearer ${this.#options.token}`);
     const connection = new AbortController();
     const hangUp = () => connection.abort();
+    // In Node.js 18, `fetch` no longer notices an abort once garbage has been collected.
     const inTime = <T>(step: Promise<T>) => {
       const timer = setTimeout(hangUp, silenceMs);
-      return step.finally(() => clearTimeout(timer));
+      return unlessAborted(step, connection.signal).finally(() => clearTimeout(timer));
     };
+    let reader: ReadableStreamDefaultReader<Uint8Array> | undefined;
     signal?.throwIfAborted();
     signal?.addEventListener("abort", hangUp);
     try {
       const response = await inTime(fetch(this.#url + target, { ...request, headers, signal: connection.signal }));
       if (response.status !== 200 || !response.body) throw await inTime(refusal(response));
-      const [reader, decoder] = [response.body.getReader(), new TextDecoder()];
+      reader = response.body.getReader();
+      const decoder = new TextDecoder();
       for (let piece; !(piece = await inTime(reader.read())).done; ) yield decoder.decode(piece.value, { stream: true });
     } catch (error) {
       if (error instanceof Refused || error instanceof Busy) throw error;
@@ -150,6 +162,7 @@ export class Transport {
     } finally {
       signal?.removeEventListener("abort", hangUp);
       hangUp();
+      reader?.cancel().catch(() => {});
     }
   }
 }

@@ -16,6 +16,10 @@ let input = "";
 for await (const piece of process.stdin) input += piece;
 const [, , api, call] = process.argv;
 const given = JSON.parse(input);
+if (given.deaf_fetch) {
+  const usual = fetch;
+  globalThis.fetch = (url, request) => usual(url, { ...request, signal: null });
+}
 const node = new LarkspurNode(api, {
   token: given.token,
   timeoutMs: (given.retry_for ?? 60) * 1000,

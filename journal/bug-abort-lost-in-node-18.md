@@ -1,0 +1,14 @@
+# Under Node.js 18, the TypeScript client could hang on a dead connection
+
+**Found by.** `make test` in a clean root, which has Debian's own Node.js 18. It had only been run with Node.js 20.
+
+**How it showed.** `test_it_retries_a_large_batch…` failed every time. The client stayed on a dead connection for as long as the other end kept it open, and then gave up.
+
+**Cause.** The client ends a silent request by aborting it. In Node.js 18, `fetch` no longer notices an abort once garbage has been collected, and an idle process soon collects.
+A script of five lines shows that. A shop's stream of events relies on the same abort.
+
+**Fix.** The client stops waiting by itself, whatever `fetch` does, and cancels the body.
+
+**Cost.** Under Node.js 18, a connection that has sent no answer may still stay open, and keep the process from ending, until `fetch` gives up on it too.
+
+**Test.** `test_it_leaves_a_dead_connection_though_fetch_ignores_the_abort`, which works under any version.
