@@ -14,4 +14,4 @@ So a list stops only when the peer wants none of 257 that were drawn at random.
 
 **Cost.** A peer that lacks only a few of the ids may be told all of them: up to 64 KiB a round. A hostile peer could always draw that, by requesting invented ids. Now one id will do for each 2 KiB.
 
-**Tests.** `Tallies.APeerThatHasMostOfAnEchoFromElsewhere…` and `Tallies.WhatAPeerHasGotFromElsewhere…`. The test of the spike is unchanged.
+**Tests.** `Tallies.APeerThatHasMostOfAnEchoFromElsewhere…` and `Tallies.WhatAPeerHasGotFromElsewhere…`. The test of the spike is unchanged. With the fix, 21 runs of it on a crowded machine held, and the slowest payment took 7.3 s.

@@ -37,3 +37,7 @@ All ten break the same promise at `9aecbae1`, with the same count. None was fixe
 | 14114635 | Ten payments were late, by up to 7 s in those that we looked at. | Over half of the nodes were wiped, and then partitions and two losses of power came. Two senders' stems left over 4 s after the longer of those ended. We moved that end, and the stem that we followed moved with it. With two seeds the run passes. That fits [wiped nodes whose only seed is away](bug-wiped-without-a-seed.md), but we did not follow their dials. | "A wiped node reaches a seed…" |
 | 14116222 | Four payments were up to 0.4 s late. | Every node was wiped while nearly half were down for 44 s. The sender's stem left 6.2 s after their return, whatever the chain's lag. Its first hop did not pass it on, probably for want of a block, so the sender started the fluff 3.3 s later. With two seeds, or a lag of 5 s, the run passes. We did not trace the 6.2 s. | "Nearly half of a network with one seed…", which now names this case. |
 | 14113631 | One repeat was refused as `unfunded`. | The node was a block behind, and [held later payments that spent that block's money](bug-repeat-called-unfunded.md). | New: "A payer spends its money…" |
+
+## Fuzzing
+
+Each of the 14 fuzz targets ran for ten CPU-minutes at `85bf7e37`, and found nothing.

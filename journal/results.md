@@ -5,7 +5,8 @@ The next section is from the last round of fixes, and so are the rows of [the tw
 
 ## After the last round of fixes
 
-These are one run each, with seed 12001, at `78212d7`. None broke a promise. Later commits were not measured at full size.
+These are one run each, with seed 12001, at `78212d7`. None broke a promise.
+All but the two `active` rows were run again at `a6d538a3`, and [the full tables](#every-scenario) have those figures. Again none broke a promise. No p99 moved by 0.1 s, and no share named by a point. With Tor, overhead rose by about 2 points.
 The earlier figures are the worst of up to five seeds, so a small difference means nothing.
 
 | scenario | before | now | named, before | now |
@@ -132,7 +133,7 @@ There a home node's overhead fell from 27% to 5%, since it no longer carries ste
 
 ## Every scenario
 
-For the scenarios [above](#after-the-last-round-of-fixes), the rows of the default design are seed 12001 at `78212d7`: `make figures FLAGS="--seed 12001 normal.default"`, and so on.
+For the scenarios [above](#after-the-last-round-of-fixes), the rows of the default design are seed 12001 at `a6d538a3`, or at `78212d7` for the two `active` ones: `make figures FLAGS="--seed 12001 normal.default"`, and so on.
 The others are the worst of their seeds from 7001 on, at `94011b0`. There are four for small, one for spike and active-home, and three for the rest.
 The two baselines are one seed each at `f8a4074`, and their overhead is at the socket.
 With skewed load (spike) a few busy senders decide the hit rates, and the promise is not judged.
@@ -142,22 +143,22 @@ With skewed load (spike) a few busy senders decide the hit rates, and the promis
 | scenario | design | seconds to 99%: p50 / p99 / max | home overhead: socket / wire | network overhead | catch-up, s | violations |
 | --- | --- | --- | --- | --- | --- | --- |
 | normal | default | 0.58 / 0.87 / 1.02 | -10.1% / 1.5% | 6.4% |  | none |
-| spike | default | 0.64 / 0.92 / 1.26 | -8.5% / -0.9% | 8.5% |  | none |
-| hostile | default | 0.66 / 3.13 / 5.64 | -3.7% / 8.9% | 15.0% |  | none |
+| spike | default | 0.64 / 0.92 / 1.27 | -8.5% / -0.9% | 8.5% |  | none |
+| hostile | default | 0.66 / 3.21 / 5.23 | -3.7% / 8.9% | 15.0% |  | none |
 | spies | default | 0.59 / 0.88 / 1.11 | -3.3% / 10.6% | 14.8% |  | none |
 | spies | textbook | 5.67 / 7.09 / 8.57 | 21.0% | 14.6% |  | none |
 | spies | diffusion | 5.57 / 6.75 / 7.96 | 21.0% | 14.7% |  | **6 private** |
-| black-holes | default | 0.60 / 1.98 / 4.79 | -3.1% / 11.5% | 15.0% |  | none |
-| dropping-spies | default | 0.65 / 3.84 / 5.09 | -3.1% / 11.7% | 15.1% |  | none |
+| black-holes | default | 0.60 / 1.98 / 4.56 | -3.1% / 11.5% | 15.0% |  | none |
+| dropping-spies | default | 0.65 / 3.77 / 5.00 | -3.1% / 11.7% | 15.1% |  | none |
 | censor | default | 0.58 / 0.82 / 1.03 | -3.3% / 10.6% | 17.5% |  | none |
 | traitors | default | 0.76 / 2.21 / 7.93 | 1.6% / 16.7% | 28.4% |  | none |
 | busy-home | default | 0.58 / 0.84 / 3.30 | -10.4% / 3.4% | 6.3% |  | none |
-| busy-public | default | 0.72 / 2.00 / 4.80 | -10.5% / 3.4% | 6.3% |  | none |
-| busy-public-churn | default | 0.72 / 2.00 / 4.79 | -8.4% / 5.5% | 8.0% | 3.87 | none |
+| busy-public | default | 0.72 / 2.00 / 4.57 | -10.5% / 3.4% | 6.3% |  | none |
+| busy-public-churn | default | 0.72 / 2.00 / 4.57 | -8.4% / 5.5% | 8.0% | 3.90 | none |
 | active-home | default | 1.15 / 2.02 / 5.98 | -1.4% / 14.0% | 33.7% | 3.19 | none |
 | active-public | default | 1.32 / 3.14 / 7.66 | -1.4% / 14.2% | 33.9% | 3.54 | none |
 | repeat-senders | default |  |  |  |  |  |
-| tor | default | 2.27 / 4.76 / 8.49 | 12.4% / 34.2% | 0.8% |  | none |
+| tor | default | 2.27 / 4.74 / 8.18 | 14.0% / 36.0% | 2.8% |  | none |
 | normal | no-stem | 0.50 / 0.65 / 0.70 | -10.0% / 1.6% | 6.5% |  | none |
 | hostile | no-stem | 0.55 / 1.53 / 1.74 | -3.6% / 8.9% | 15.2% |  | none |
 | small | default | 0.43 / 0.62 / 0.98 | -12.8% / -0.9% | 20.3% |  | none |
@@ -168,17 +169,17 @@ With skewed load (spike) a few busy senders decide the hit rates, and the promis
 
 | scenario | design | hit rate | home | public | precision | home | public | surest 5% | unmasked |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| spike | default | 12.5% | 12.2% | 15.1% | 11.1% | 11.0% | 11.5% | 100.0% | 11.4% |
+| spike | default | 12.5% | 12.2% | 15.1% | 11.2% | 11.1% | 11.5% | 100.0% | 11.4% |
 | spies | default | 11.0% | 11.2% | 10.3% | 11.0% | 11.1% | 10.3% | 100.0% |  |
 | spies | textbook | 13.5% | 13.1% | 19.4% | 12.6% |  | 11.2% | 100.0% |  |
 | spies | diffusion | 57.9% | 65.7% | 51.2% | 56.8% |  | 23.7% | 100.0% |  |
-| black-holes | default | 11.8% | 12.0% | 11.6% | 11.7% | 11.8% | 11.2% | 100.0% |  |
-| dropping-spies | default | 14.3% | 14.5% | 14.8% | 14.0% | 14.2% | 13.4% | 100.0% |  |
+| black-holes | default | 11.8% | 12.0% | 11.1% | 11.7% | 11.9% | 10.8% | 100.0% |  |
+| dropping-spies | default | 14.4% | 14.5% | 14.8% | 14.0% | 14.2% | 13.5% | 100.0% |  |
 | censor | default | 11.0% | 10.9% | 12.9% | 10.8% | 10.7% | 12.6% | 100.0% |  |
 | traitors | default | 12.0% | 12.1% | 12.6% | 11.5% | 11.5% | 13.0% | 100.0% | 15.4% |
 | busy-home | default | 11.6% | 11.6% |  | 11.5% | 11.5% |  | 100.0% | 11.6% |
-| busy-public | default | 12.2% |  | 12.2% | 11.9% |  | 11.9% | 100.0% | 12.2% |
-| busy-public-churn | default | 12.3% |  | 12.3% | 11.6% |  | 11.6% | 100.0% | 12.2% |
+| busy-public | default | 11.7% |  | 11.7% | 11.8% |  | 11.8% | 100.0% | 11.8% |
+| busy-public-churn | default | 11.7% |  | 11.7% | 11.4% |  | 11.4% | 100.0% | 11.7% |
 | active-home | default | 15.4% | 15.4% |  | 14.9% | 14.9% |  | 100.0% | 15.2% |
 | active-public | default | 15.6% |  | 15.6% | 15.5% |  | 15.5% | 96.5% | 15.8% |
 | repeat-senders | default |  |  |  |  |  |  |  |  |
