@@ -8,7 +8,8 @@
 A script of five lines shows that. A shop's stream of events relies on the same abort.
 
 **Fix.** The client stops waiting by itself, whatever `fetch` does, and cancels the body.
+A tester of the fix found that a stream whose answer came late stayed open for good. Such an answer is now cancelled too.
 
-**Cost.** Under Node.js 18, a connection that has sent no answer may still stay open, and keep the process from ending, until `fetch` gives up on it too.
+**Cost.** Under Node.js 18, a connection that has sent no answer, or half a refusal, may still stay open, and keep the process from ending, until `fetch` gives up on it too.
 
-**Test.** `test_it_leaves_a_dead_connection_though_fetch_ignores_the_abort`, which works under any version.
+**Tests.** `test_it_leaves_a_dead_connection…` and `test_it_closes_an_answer_that_comes_after…`, which work under any version.

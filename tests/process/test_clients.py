@@ -8,10 +8,12 @@ import json
 import os
 import re
 import shutil
+import socket
 import struct
 import subprocess
 import sys
 import time
+from contextlib import suppress
 from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from threading import Event, Thread
@@ -307,6 +309,20 @@ def test_it_leaves_a_dead_connection_though_fetch_ignores_the_abort(client, lone
         call = client.start(proxy.api, "submit", payment=payment.hex(), deaf_fetch=True)
         wait_for(lambda: tx_id(payment) in call.lines, "a second try")
         done.set()
+
+
+@pytest.mark.parametrize("client", ["typescript"], indirect=True)
+def test_it_closes_an_answer_that_comes_after_fetch_has_ignored_the_abort(client):
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.settimeout(30)
+        call = client.start(f"127.0.0.1:{server.getsockname()[1]}", "balance", key=SHOP.hex(), deaf_fetch=True)
+        with server.accept()[0] as late:
+            wait_for(lambda: call.having("retry"), "a retry")
+            late.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n{")
+            late.settimeout(20)
+            with suppress(ConnectionResetError):
+                while late.recv(4096):
+                    pass
 
 
 def test_it_bears_the_token_and_does_not_retry_without_one(client, network):

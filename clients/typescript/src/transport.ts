@@ -147,11 +147,13 @@ export class Transport {
       const timer = setTimeout(hangUp, silenceMs);
       return unlessAborted(step, connection.signal).finally(() => clearTimeout(timer));
     };
+    let answer: Promise<Response> | undefined;
     let reader: ReadableStreamDefaultReader<Uint8Array> | undefined;
     signal?.throwIfAborted();
     signal?.addEventListener("abort", hangUp);
     try {
-      const response = await inTime(fetch(this.#url + target, { ...request, headers, signal: connection.signal }));
+      answer = fetch(this.#url + target, { ...request, headers, signal: connection.signal });
+      const response = await inTime(answer);
       if (response.status !== 200 || !response.body) throw await inTime(refusal(response));
       reader = response.body.getReader();
       const decoder = new TextDecoder();
@@ -162,7 +164,7 @@ export class Transport {
     } finally {
       signal?.removeEventListener("abort", hangUp);
       hangUp();
-      reader?.cancel().catch(() => {});
+      (reader?.cancel() ?? answer?.then((late) => late.body?.cancel()))?.catch(() => {});
     }
   }
 }

@@ -17,8 +17,8 @@ for await (const piece of process.stdin) input += piece;
 const [, , api, call] = process.argv;
 const given = JSON.parse(input);
 if (given.deaf_fetch) {
-  const usual = fetch;
-  globalThis.fetch = (url, request) => usual(url, { ...request, signal: null });
+  const [usual, kept] = [fetch, [] as Promise<Response>[]]; // or collecting an answer would close it
+  globalThis.fetch = (url, request) => kept[kept.push(usual(url, { ...request, signal: null })) - 1];
 }
 const node = new LarkspurNode(api, {
   token: given.token,
