@@ -59,7 +59,7 @@ Afterwards, over 150 s, the slowest payment took 0.11 s and the node stayed `rea
 ## Read, and not tried
 
 - No way was found to a false gap, or to tell a public node's own payment from the answers that it gives.
-- A request is answered with every entry that has the short id, and a peer with over 8,192 entries waiting is dropped. Thousands of ground triples could cost an honest peer its link during a catch-up. [Since fixed](bug-ground-ids.md).
-- Pushers are judged against the median. Payments that are ground into three shares could get the other two pushers demoted. [Since fixed](bug-ground-slices.md).
+- A request is answered with every entry that has the short id, and a peer with over 8,192 entries waiting is dropped. Thousands of ground triples could cost an honest peer its link during a catch-up. [Since fixed](bugs/ground-ids.md).
+- Pushers are judged against the median. Payments that are ground into three shares could get the other two pushers demoted. [Since fixed](bugs/ground-slices.md).
 - Only 64 debts are kept, so strangers with more links get fresh budgets. An honest node that shares an address with a stranger inherits its debt.
 - A home node may have 3 MB requested of one peer, and drops it at 1 MiB overdrawn. A cheat whose third spends are all at that one peer could cost it that link.

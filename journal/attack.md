@@ -141,7 +141,7 @@ These were only reasoned:
 - A node that hears of a payer's funding over 3.8 s before both its first hops do has its stems declined, and then starts the fluff itself, which names it.
 - Two links and one unfunded transaction, offered on both and then abandoned, buy a catch-up with every peer after the next block. The scan budget bounds that.
 - Declined spam with an unacceptable expiry never reaches the spot check, so it needs no real signatures. It is bounded like any other.
-- While a payer's own stem has a rival in the pool, that nonce is counted twice against it, so it may get `unfunded` for a second or two. [This has since been fixed](bug-nonce-counted-twice.md).
+- While a payer's own stem has a rival in the pool, that nonce is counted twice against it, so it may get `unfunded` for a second or two. [This has since been fixed](bugs/nonce-counted-twice.md).
 
 ## What it costs to fill a pool
 

@@ -28,7 +28,7 @@ It showed once, in a run that had an unrelated bug planted. On the clean build, 
 The node stopped being ready 2.3 s into a cut, as promised, and then lost power. The new process had one outbound peer, which was live, and said `ready`.
 The check now ends when the old process does. All the records were judged by it again, and none was run again.
 
-That leaves a fact worth knowing. A node that starts during a cut is `ready` and `watching` with one peer of seven, while one that ran through the cut is not. That has [since been fixed](bug-watching-on-one-peer.md), and the check is strict again.
+That leaves a fact worth knowing. A node that starts during a cut is `ready` and `watching` with one peer of seven, while one that ran through the cut is not. That has [since been fixed](bugs/watching-on-one-peer.md), and the check is strict again.
 
 **Two new tests expected too much.** The rule of the last 10 s applies with `--ledger chain`, and the first test used the open ledger.
 The first test of 4,500 payments a second lasted 14 s. But the first refusal came after 15 s at a new node, 12 s for a steady wallet, and 5 s for one that began with the overload.

@@ -46,7 +46,7 @@ The run spreads in one flood, and the lowest differing spend comes back in anoth
 - **Forgeries.** They never enter a pool, so they don't shorten reach. After a block they can delay a real spend by the 2 s until the second look.
 - **Setting aside** uses the same rule, so it never hides a spend within reach: [setting-aside.md](setting-aside.md).
 
-A node whose clock is behind can hold decoys that its neighbours reject as expired. So [the rule looks past those](bug-decoys-at-a-slow-node.md).
+A node whose clock is behind can hold decoys that its neighbours reject as expired. So [the rule looks past those](bugs/decoys-at-a-slow-node.md).
 
 [covered_test.cpp](../tests/relay/covered_test.cpp) has a test for each case, and a random one on seven relays. That one checks `covered` against the definition
 after every step, and in the end that all nodes agree. It runs 40 seeds, and passed 4,000 once. Without reach, it and five of the fixed cases fail.

@@ -34,7 +34,7 @@ correction matters. In the simulator, with no stem on a network of this size, th
 the corrected one was right on 96 to 98% without the stem, and on 9 to 15% with it. The simulator's best estimator names 13 to 23% on so small a network, so the page says that its spies are simple.
 
 The judge is not told of the demo's blocks. It therefore still expects a confirmed payment at every node, as it does in scenarios.
-A wallet whose node was killed just before it answered [used to skip a nonce](bug-demo-wallet-skips-a-nonce.md).
+A wallet whose node was killed just before it answered [used to skip a nonce](bugs/demo-wallet-skips-a-nonce.md).
 
 ## What it costs
 

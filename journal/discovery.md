@@ -62,7 +62,7 @@ seeds now get half at most.
 
 In each of the seven that remain, a wiped node's only seed is down too. In 335, 488, 655 and 933 it is still down at the
 deadline, or within 0.2 s of it, and no design could help. In 95, 879 and 966 it returns, itself wiped, 2 to 4 s before, and the
-payments are late by 3 s or less. The judge then excused none of them, and [now excuses the time without a seed](bug-wiped-without-a-seed.md). Three in ten swarm scenarios use discovery, from one
+payments are late by 3 s or less. The judge then excused none of them, and [now excuses the time without a seed](bugs/wiped-without-a-seed.md). Three in ten swarm scenarios use discovery, from one
 or three seeds.
 
 Those three looked fixable, and were traced. Discovery is not where their time goes: it links the node 0.1 to 1.6 s after the seed is back. Then an own payment waits
@@ -97,7 +97,7 @@ small-side.toml with 500 public and 3,000 home nodes, 5 tx/s, `discovery.seeds=3
 | 2% | 1 | 20.7 / 32.4 → 3.7 / 12.1 | 4 → none |
 
 At full size poisoning.toml still forms in 30 s, with 10.4% of the links to poisoners and nobody eclipsed. The spares take 9 kB a node.
-[A later fix](bug-tiny-side-falls-apart.md) saves them across restarts, and holds sides of 1% together.
+[A later fix](bugs/tiny-side-falls-apart.md) saves them across restarts, and holds sides of 1% together.
 
 ## When slots are scarce
 
@@ -165,4 +165,4 @@ no slot may displace a worse-ranked peer of the younger half without a turn. Our
 kept a slot against 150 hostile groups.
 
 This bounds the attack by the attacker's groups, and does not end it. On loopback every address is a group, so the attacker's script, which never reuses an address, still wins.
-Only a cost for each link, such as proof of work, would help against unlimited addresses. We did not build that. A peer that restarts [now keeps its place](bug-no-place-for-a-returning-peer.md).
+Only a cost for each link, such as proof of work, would help against unlimited addresses. We did not build that. A peer that restarts [now keeps its place](bugs/no-place-for-a-returning-peer.md).

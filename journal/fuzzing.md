@@ -11,7 +11,7 @@ checks. Coverage is that of the kept corpus, over the files that `scripts/fuzz` 
 | socks | 30.0 | 346 million | 40 | 100% | 100% | |
 | http | 30.0 | 717,000 | 253 | 88% | 75% | |
 | store | 30.9 | over 1.4 million | 77 | 90% | 72% | |
-| scenario | 30.0 since the last fix | 7.3 million | 262 | 97% | 91% | two, fixed: [bugs.md](bugs.md) |
+| scenario | 30.0 since the last fix | 7.3 million | 262 | 97% | 91% | two, fixed: [bugs/first-bugs.md](bugs/first-bugs.md) |
 | config | 30.0 | 13 million | 212 | 96% | 91% | |
 | relay | 30.3 | 207,000 | 345 | 98% | 94% | |
 | discovery | 34.2 | 1.2 million | 248 | 98% | 92% | |

@@ -62,7 +62,7 @@ A check that is changed because it failed is the likeliest to have gone soft, so
 | The dialer's test bounds attempts at spares only, and always keeps a regular | As strict: there are only 8 regulars, and it added that each one that is up gets its link. It let a spare be dropped needlessly, if the slot was refilled in 10 s. | A spare goes exactly when there is one link too many. |
 | The embargo's shape is held to Kolmogorov and Smirnov's bound | **Weaker than before.** It compared the two only at the observed values, so a fixed embargo at the top of the range, or beyond, passed. That is the leak which the test is for. | Compared at every millisecond. A fixed embargo now fails. |
 | The leak and route tests use an outbound peer, or a home node that ends no stems | Needed, since woven stems end only on routes from outbound peers. But two cases fell out: what a stem's sender hears from the node that ends it, and a home node's share of endings. | A test for each. |
-| The swarm capped public uploads in seeds with flooders | It hid a bug of the simulator: see [bugs.md](bugs.md). | Fixed, and the cap is gone. |
+| The swarm capped public uploads in seeds with flooders | It hid a bug of the simulator: see [bugs/first-bugs.md](bugs/first-bugs.md). | Fixed, and the cap is gone. |
 | The witness passes over offers of a short id that two transactions share | Needed, since such an offer may be of either, but **a little weaker than it need be**: it also stops counting repeats of that short id. That is about 5 transactions in 150,000, whose bodies and stems are still judged by full id. No test has a shared id. | Repeats of a shared short id are counted again, against twice the limit. |
 | The test of the order within batches pins its routes | **Weaker than before.** It no longer ran the default, where 20 stems make several batches. | It runs the default too, and compares every peer's batches. |
 | The test of which routes end stems pins them | **Weaker than before.** By default, nothing held a public node to ending its share from outbound peers and none from inbound ones. | A test for the default. |
@@ -143,7 +143,7 @@ These too were read by someone who had not changed them.
 | A traitor's cost at home | The download's burst hid over 9 GB a day of upload in a short run. | The upload has a limit of its own. |
 | A confirmed own payment | Any one peer could be given it. | It must be the first hop. |
 | Floods on real links | They sent 6 MB, where the budget is 1.5 MB. | 1.7 and 2 MB. |
-| Silent strangers at a node with no outbound peer | The case was gone. | It must still relay. It was no longer `ready`, [until the last round](bug-silent-strangers.md). |
+| Silent strangers at a node with no outbound peer | The case was gone. | It must still relay. It was no longer `ready`, [until the last round](bugs/silent-strangers.md). |
 | A payment that one peer gets during a catch-up | It had to come within 6 s, ahead of a 20 s backlog. | **Not restored.** It takes 18 s, since that peer's next tally waits for its first round. |
 
 ## A sixth look: Tor, the compact encoding and the new timers
@@ -164,9 +164,9 @@ Every expectation that changed after `a1d45d3` was read by someone who had not c
 | `restarts` rules out a sender below 1e-200 | No weaker in practice. No printed figure can show such a share, and it would take dozens of contrary clues to win it back. On three small runs of `active-public` (20 senders) it named 13.7, 3.4 and 10.2%, and the one of `a1d45d3` 7.4, 3.4 and 10.2%. | |
 
 Three excuses remain that the text does not give: the sender that can't reach most public nodes, the 5 s for refusals, and the 64 keys.
-Without the first and the last, 5 of 199 scenarios with a send proxy fail (seeds 298, 482, 949, 991 and 1478). The first and the last [are gone now](bug-tor-recipients-away.md).
+Without the first and the last, 5 of 199 scenarios with a send proxy fail (seeds 298, 482, 949, 991 and 1478). The first and the last [are gone now](bugs/tor-recipients-away.md).
 
-[A seventh look](bug-judge-excused-too-much.md) narrowed five more excuses. [docs/interfaces.md](../docs/interfaces.md#how-the-lab-reads-the-exceptions) lists those that stay.
+[A seventh look](bugs/judge-excused-too-much.md) narrowed five more excuses. [docs/interfaces.md](../docs/interfaces.md#how-the-lab-reads-the-exceptions) lists those that stay.
 
 ## When a backlog can't fit a link
 

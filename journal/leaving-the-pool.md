@@ -47,7 +47,7 @@ payment's expiry anyway.
   the order of delivery would have to be rebuilt at each start.
 - *Disbelieving a leap from the last time on disk*, as we do while running, leaves the entries present. Pages, totals, conflicts, repeats, payers'
   caps and catch-up would each need to skip them, after every ordinary restart. Set aside, they are absent to all of those by the usual code.
-- *Compacting* old segments would rewrite records that are about to expire anyway. [An attacker made it necessary](bug-expired-entries-fill-the-disk.md).
+- *Compacting* old segments would rewrite records that are about to expire anyway. [An attacker made it necessary](bugs/expired-entries-fill-the-disk.md).
 
 ## What it costs
 
@@ -56,7 +56,7 @@ payment's expiry anyway.
 - A minute's entries leave in one step of the event loop: 11 ms for 24,000 (`make bench`).
 - After a start, disk and index are given back up to 71 minutes late. A reader that went past entries while they were set aside
   is not shown them again, since a new `seq` would be a second delivery to others.
-- A node whose clock *stays* far ahead does empty its pool, but [keeps its own payments](bug-wrong-clock-took-own-payments.md). Once the
+- A node whose clock *stays* far ahead does empty its pool, but [keeps its own payments](bugs/wrong-clock-took-own-payments.md). Once the
   clock is right again it turns away transactions that expire no later than those it removed, until time
   catches up or its `pool-*` files are removed. We prefer that to a shop seeing a payment twice.
 

@@ -60,7 +60,7 @@ Comparing is a second faster, and it takes four lines away where asking by id ad
 - If the node's only outbound peer is a traitor, its slowness passes for a full line and delays a gap (`swarm --shops --seed 1222`). The promises to shops need most outbound peers to be honest.
 - The judge calls that run at 2 Mbit/s a violation, and likewise at 1.05, 1.3 and 1.5 Mbit/s, since the payload alone would have fitted.
 - If every outbound peer withholds its answers and still relays fresh payments, a gap waits until the payment has expired, 70 minutes after its block.
-- A snapshot that skips blocks hides the ids that it does not list. Shops [now get a gap](bug-snapshot-hid-sales.md) if it skips over 65 minutes.
+- A snapshot that skips blocks hides the ids that it does not list. Shops [now get a gap](bugs/snapshot-hid-sales.md) if it skips over 65 minutes.
 
 ## Waits that added up
 

@@ -35,5 +35,5 @@ a keep-alive. A peer also counts as silent when its answer is 0.6 s late and it 
 
 ## What was left
 
-[A later fix](bug-outage-noticed-late.md) dials replacements while it keeps the silent links. Before it, some runs of that scenario were still late. In the four that were traced on the earlier protocol, both stems were swallowed, which takes about 4.4 s, and the power cut came before
+[A later fix](bugs/outage-noticed-late.md) dials replacements while it keeps the silent links. Before it, some runs of that scenario were still late. In the four that were traced on the earlier protocol, both stems were swallowed, which takes about 4.4 s, and the power cut came before
 the payment had reached the home node by a tally. Then 3 s of silence, a new link and a catch-up don't fit. No timer of the fluff is long enough to give that back.

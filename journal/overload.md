@@ -19,7 +19,7 @@ Traces showed three ways in which it let in too much:
 - A node that was cut off saw no traffic at all, and took all that its wallets sent. After the heal that had to leave by a home upload.
 
 What tells a rush from an overload is the node's own wallets: in a rush they go on as before. So such wallets are spared for ten seconds, and a false alarm refuses nothing.
-A node that has just started has no "before". It [spares its wallets too](bug-restart-in-a-rush.md).
+A node that has just started has no "before". It [spares its wallets too](bugs/restart-in-a-rush.md).
 That lets the cut come within two seconds, at 3,600, and aim at 3,170. [overload.hpp](../src/relay/overload.hpp) has the rules, and `overload_per_second` moves all those figures together.
 
 ## What was tried

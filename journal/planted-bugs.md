@@ -37,7 +37,7 @@ Three more, for the chain, are in [stand-in-chain.md](stand-in-chain.md), and tw
 - **A plant can be too narrow.** The first `trust-echoes` believed only offers by full id, and passed `tests/process` and
   `tests/promises`, whose attacker offers short ids. The table has the one that believes both.
 - `unsigned-stems` made the swarm abort without naming a seed. It is now that seed's `invalid`.
-- Its testnet did not start at all, even without the bug: see [bugs.md](bugs.md). With the bug it still failed in one run of two,
+- Its testnet did not start at all, even without the bug: see [bugs/first-bugs.md](bugs/first-bugs.md). With the bug it still failed in one run of two,
   and later in every run: junk got into pools before time 0, and the network never settled. The patch has been [remade](#four-plants-were-remade).
 
 Three more are for the searching peer to find: [traitors.md](traitors.md). They replace `link-owns-request` and `scan-parked-offers`.

@@ -59,7 +59,7 @@ cause: one later run still had a wait of 1.09 s, and four did not. It is unexpla
 - Each piece of a rollback reviews all the spends of the payers that it names. So a wallet's wait grows during the rollback, from 0.03 s to
   0.2 s above. Millions of reopened payments from a few thousand payers could take it past a second.
 - Reopened entries may take the pool over its size until the new branch confirms them. Their bytes were on disk all along.
-- At most 16,384 own payments with spent nonces were kept. [Now all are](bug-shelf-gave-up-payments.md).
+- At most 16,384 own payments with spent nonces were kept. [Now all are](bugs/shelf-gave-up-payments.md).
 - A chain that lists no accounts leaves only the confirmed spend to say that its rival is replaced. Once that spend has expired,
   an own payment that it replaced is sent again.
 

@@ -24,7 +24,7 @@ The earlier figures are the worst of up to five seeds, so a small difference mea
 | active-public | 1.23 / 2.76 / 6.27 | 1.32 / 3.14 / 7.66 | 19.9% | 15.6% |
 | tor, where *named* is of those who use Tor | 2.27 / 4.62 / 8.38 | 2.27 / 4.76 / 8.49 | 1.1% | 0.4% |
 
-The fixes cost next to nothing on an ordinary day. Where nodes swallow stems, they add 0.5 to 1.3 s at p99, except for busy home wallets. That is to be expected of [a longer stem](bug-restarts-name-senders.md) and [more patience](bug-impatient-public-sender.md) for public senders.
+The fixes cost next to nothing on an ordinary day. Where nodes swallow stems, they add 0.5 to 1.3 s at p99, except for busy home wallets. That is to be expected of [a longer stem](bugs/restarts-name-senders.md) and [more patience](bugs/impatient-public-sender.md) for public senders.
 So black-holes now misses its targets of 1.8 s at p99 and 2.6 s at most. So does dropping-spies with its 2.7 and 4.8 s, and hostile with its 2.6 s at p99.
 In return, spies name fewer public senders. On dropping-spies it is 14.8%, where it was 18.6%.
 
@@ -35,7 +35,7 @@ The review's four attacks on privacy have 2,100 or 2,400 nodes. These runs are a
 | [A partition](../scenarios/spies-in-a-partition.toml) | 18.6% | 16.3% | 16.6% |
 | [Poisoned discovery](../scenarios/poisoning-spies.toml) | 18.6% | 16.9% | 17.5% |
 | [Spies and echoing black holes](../scenarios/combined-spies.toml) | 15.3% | 18.6% | 16.0% |
-| [Restarts in waves](bug-restarts-name-senders.md) | **27.5%** | 18.3% | **26.1%** |
+| [Restarts in waves](bugs/restarts-name-senders.md) | **27.5%** | 18.3% | **26.1%** |
 
 They used the review's own files. The second and third links lead to later forms of those, whose spies also trace stems back.
 
@@ -226,7 +226,7 @@ The checker now excuses a `409` within a second of a stop, if a rival had been s
 Everything below is from `75cfe4c` or before.
 
 - `larkspur-lab sim scenarios/paper.toml --seeds 1..10`: first-spy has <!-- figures: paper -->recall 0.101 and precision 0.061<!-- end -->; the Dandelion++ authors' simulator gives 0.099 and 0.056.
-- `larkspur-lab swarm --seeds 1..10000`: no violations, at `452f9bf`. The first pass had three: [bugs.md](bugs.md).
+- `larkspur-lab swarm --seeds 1..10000`: no violations, at `452f9bf`. The first pass had three: [bugs/first-bugs.md](bugs/first-bugs.md).
   With chains, cheats and discovery in it, seeds 50,001 to 53,000 had two, at `59a6007`. 50660 was the judge's mistake, and is mended; so is 52758.
 - spike.toml does not drift: the worst second's p99 was <!-- figures: drift -->0.94 to 0.94 s in the spike's first five seconds, and 0.93 to 0.93 s in its last five<!-- end -->. Nothing was refused.
 - On a graph that discovery made (`--seed 11 --set discovery.seeds=3 --set discovery.forming=60`), spies, black-holes and dropping-spies give hit rates
@@ -388,7 +388,7 @@ minute, following the machine's load), and the p50 to a home pool stayed between
 | 19 | full-pools | partition power-loss | 35 | 19173 | 38534 pool-full | 0.05 | 1.33 / 5.85 / 7.64 | 4.75 | 23% | none |
 | 20 | overload | crash wipe pause partition | 11 | 127226 | 23879 queue-full | 2.83 | 4.02 / 14.77 / 17.28 | 17.45 | 16% | 2035 late |
 
-Seed 5 is new, and was not run again. At `59a6007`, 10, 15 and 20 were late, and so was 8 on an overloaded machine. At `452f9bf` only those three were. An earlier pass, at `7386337`, also kept 17 of 20: seeds 15 and 20 were late, and 12 refused 35 payments, which is fixed ([bugs.md](bugs.md)). Seed 15's late payments
+Seed 5 is new, and was not run again. At `59a6007`, 10, 15 and 20 were late, and so was 8 on an overloaded machine. At `452f9bf` only those three were. An earlier pass, at `7386337`, also kept 17 of 20: seeds 15 and 20 were late, and 12 refused 35 payments, which is fixed ([bugs/first-bugs.md](bugs/first-bugs.md)). Seed 15's late payments
 in the log come from one node, and the simulator repeats the failure; that node seems to take more while it is cut off than it can send in the 10 s after the heal.
 
 **The independent check** (`tests/promises`), repeated at `452f9bf`: 31 further fault runs with hostile peers had no violation, and the slowest payment reached the
@@ -396,7 +396,7 @@ last node in 8.4 s. In its very first run, on a starved machine, a home node was
 nor in 4,022 more under load, and its cause is unknown. The kernel logged neither a fault nor a lack of memory, which leaves a signal from outside, or the check's own
 disk recorder, which aborted in silence if it could not write. Both now leave a line in the log, unless the signal is SIGKILL.
 
-Renewed for the chain, it found six broken promises in 29 runs ([bugs.md](bugs.md)). Repeated after the last fix, at `59a6007`, 16 runs of all 13 plans with 165,372 acknowledgements
+Renewed for the chain, it found six broken promises in 29 runs ([bugs/first-bugs.md](bugs/first-bugs.md)). Repeated after the last fix, at `59a6007`, 16 runs of all 13 plans with 165,372 acknowledgements
 had no violation, and the slowest payment reached the last node in 7.5 s. A probe beside them hid a double spend behind four other nonces, which is [mended](conflicts.md). With hostile peers or
 faults, alerts took 3.0 to 7.1 s at p99.
 

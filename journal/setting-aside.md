@@ -36,9 +36,9 @@ Until it expires, the pool refuses whatever falls within it, which keeps a payme
 An attacker needs a confirmed payment for each new account, so the notes grow no faster than the ledger does.
 
 The price falls on a payer whose entries were dropped. They can't come back at this node. At first a different spend within the range was refused too, and [that could rob a shop](watching.md#a-second-round-of-attacks).
-So the node also keeps the dropped ids, [now on disk too](bug-dropped-ids-forgotten.md). Beyond their limit it has only the range, and if the chain confirms a spend within it, shops used to get a gap. [Now they get the sale](bug-dropped-sale-was-a-gap.md).
+So the node also keeps the dropped ids, [now on disk too](bugs/dropped-ids-forgotten.md). Beyond their limit it has only the range, and if the chain confirms a spend within it, shops used to get a gap. [Now they get the sale](bugs/dropped-sale-was-a-gap.md).
 
-A node keeps what it acknowledged, because the promise says so. So its own wallets could still fill its disk, and memory followed the attacker's rate. [Both were mended later](bug-memory-follows-an-attackers-rate.md).
+A node keeps what it acknowledged, because the promise says so. So its own wallets could still fill its disk, and memory followed the attacker's rate. [Both were mended later](bugs/memory-follows-an-attackers-rate.md).
 The simulator has no disk to bound, and drops nothing.
 
 In `test_set_aside_payments_take_a_bounded_disk_and_dropping_them_covers_nothing`, 1.6 MiB is set aside beside a pool of 0.25 MiB, and the log ends under 0.75 MiB.

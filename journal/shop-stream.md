@@ -34,7 +34,7 @@ So a crash between a change and its event needs no code of its own, with one exc
 
 The exception is a payment that has expired from the pool, and whose block is then dropped just before a crash. After the restart the ledger says
 nothing of it, which is also what it says of a payment that was confirmed long ago. So a `confirmed` event keeps the block's height. If the ledger still has
-that height and does not name the payment, the block was dropped. At first only the newest 50 heights counted, [which was too few](bug-crash-kept-confirmation.md).
+that height and does not name the payment, the block was dropped. At first only the newest 50 heights counted, [which was too few](bugs/crash-kept-confirmation.md).
 
 These options were reasoned about and not built:
 

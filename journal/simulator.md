@@ -95,7 +95,7 @@ Halving that would mean that nodes share it, and then they would no longer run t
 - **Link-time optimisation found a bug.** That build crashed in the judge. The lab had two classes each named `Catalogue`, `Line` and `Switchboard`, in one namespace, and the
   linker is free to mix up their inline methods. They were renamed in `a9f990b`, and `tests/tree` now looks for such pairs. That build was not timed again.
 - **Left alone:** `active-public.toml` with 200 public nodes and its 1,000 senders was stopped at 34 GB, most of its time having gone to `RouteTrials`. Ways through relays that a trial
-  already knows are never sampled, which is the likely cause. Sampling them would change the estimates. The estimator [now has a budget](bug-estimator-without-a-budget.md).
+  already knows are never sampled, which is the likely cause. Sampling them would change the estimates. The estimator [now has a budget](bugs/estimator-without-a-budget.md).
 
 ## Mistakes in the model
 

@@ -47,7 +47,7 @@ needed its own, and partitions are where the promises are hardest.
 ## Wrong guesses
 
 - That one random generator would do. The embargo's draws shifted the fluff's salts and timers. Nobody could have used
-  that, but it made "holding a stem changes nothing" untestable. The stem has its own stream ([bugs.md](bugs.md)).
+  that, but it made "holding a stem changes nothing" untestable. The stem has its own stream ([bugs/first-bugs.md](bugs/first-bugs.md)).
 - That dialling could wait for peer discovery to be interesting. With spares and a partition it already decides whether the
   network ever heals.
 

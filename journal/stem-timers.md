@@ -25,7 +25,7 @@ Most swallowed stems are rescued there, and the sender never acts.
 The 0.6 s is a fit. In the simulator, 99% of payments were back within 0.60 s, plus half the round trip to the first hop, plus half the usual round trip. All timers grow with the median of the peers' distances, and with the
 median queue on their links. They use medians, so that a few peers can neither shorten nor stretch them.
 
-All of a sender's waits now end at [one deadline](bug-senders-deadline.md).
+All of a sender's waits now end at [one deadline](bugs/senders-deadline.md).
 
 ## Echoes, without the quarantine
 

@@ -32,17 +32,17 @@ it was synced. Three ways were considered, and only the last was built:
 - A watermark in the file's own header, written after each sync and made durable by the next. It costs a page
   written for each sync, and no sync.
 
-What remains: if power fails *and* the last synced batch is damaged too, that batch looks like a torn tail. [A second copy now makes up for it](bug-lost-last-batch.md), and [a damaged outbox](bug-damaged-outbox.md) no longer stops the start.
+What remains: if power fails *and* the last synced batch is damaged too, that batch looks like a torn tail. [A second copy now makes up for it](bugs/lost-last-batch.md), and [a damaged outbox](bugs/damaged-outbox.md) no longer stops the start.
 
 **A disk error is final.** After a failed `fdatasync` Linux may mark the pages clean and report the next one as
 good. So nothing is retried, and recovery *rewrites* whatever lies past the watermark before it syncs and shows
 it. The node refuses wallets with `disk-failed` and stops. On damage it won't start, and says which file to
 remove and what that costs. It could refill its pool unasked, but a shop's cursor would then point at the
-wrong payments. A damaged pool [is now mended](bug-damaged-pool-stops-the-start.md), with no cursor moved.
+wrong payments. A damaged pool [is now mended](bugs/damaged-pool-stops-the-start.md), with no cursor moved.
 
 **Two threads.** The outbox syncs at once, and saves that arrive meanwhile share the next sync. The pool syncs
 when somebody needs it (below), and not at all without news. The event loop never writes. It reads only bodies that are
-older than its cache, and [takes no more from peers](bug-stalled-disk-freezes-the-node.md) while 32 MiB are unsynced.
+older than its cache, and [takes no more from peers](bugs/stalled-disk-freezes-the-node.md) while 32 MiB are unsynced.
 
 **The index** is 34 bytes a position (fingerprint, offset, size, expiry, fate, and keyed tags of the spend, the
 payee and a rival's payee) and two tables of five-byte slots, 66 to 86% full. A table that doubles would, at 480,000 entries, have

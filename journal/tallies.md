@@ -53,7 +53,7 @@ Tallies are 0.8 points of that overhead, or 2.4 bits a payment from each peer. T
 - They assume that honest peers are within 0.8 s of each other. At 400 ms on every link that fails often, buckets get itemized,
   and home overhead was 27%. Nothing is lost.
 - A node that has fallen far behind takes everything for its own news. That cost payments until it was fixed
-  ([bugs.md](bugs.md), "buried its own upload").
+  ([bugs/first-bugs.md](bugs/first-bugs.md), "buried its own upload").
 - Repair takes about 1.4 s, against about 1 s for a witness. A timer on a pusher's silence was designed and not built: it would
   have won half a second, and only until the first demotion.
 

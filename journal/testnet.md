@@ -44,7 +44,7 @@ earlier. Eight live streams check the same more finely. On an unloaded testnet t
 
 Two wrong guesses:
 
-- *A stem twice on one link is a duplicate.* The first 43 such reports were a real bug ([bugs.md](bugs.md)), but those that remained were
+- *A stem twice on one link is a duplicate.* The first 43 such reports were a real bug ([bugs/first-bugs.md](bugs/first-bugs.md)), but those that remained were
   stems that had crossed their own path, which a relay passes on deliberately and the promise allows. The witness now
   reports a stem of something that the node has already fluffed, or one stem more than 8 times.
 - *An answer belongs to the moment it is read.* One that crossed a wipe by 7 ms was blamed on the new disk.

@@ -118,13 +118,13 @@ The policy was the only one to remember, and it remembered only what had been un
 | **The pool says when a spend of a nonce last expired, whatever its fate** | Chosen. The policy asks for each pending spend, and its own memory is deleted. |
 
 A segment now stays on disk for those 2 minutes, so a restart reads the same facts again. In memory the pool keeps the 32-bit tag that its index already had.
-Honest payments sometimes shared such a tag, so it [now has 64 bits](bug-shared-spend-tags.md).
+Honest payments sometimes shared such a tag, so it [now has 64 bits](bugs/shared-spend-tags.md).
 
 ## Left open
 
 A wiped node declines every payer until its first block, and has everything within 2 s of that. So a payment is late if its deadline falls in those 2 s.
 A cure would hold unfunded payments until the block comes. [judge.md](judge.md) says how a chain that starts late is judged.
 
-Beyond [a limit of ids](bug-dropped-ids-forgotten.md), a node goes by its dropped ranges alone. It may then refuse a cheat's sale, and report a gap if the chain confirms it.
+Beyond [a limit of ids](bugs/dropped-ids-forgotten.md), a node goes by its dropped ranges alone. It may then refuse a cheat's sale, and report a gap if the chain confirms it.
 
-A cheat could also hide a rival behind the shop's peers, and a cap of 9,999 on `covered_for_ms` stopped only one way of doing so. [Vouching](bug-rivals-that-stop-at-the-peers.md) has replaced it.
+A cheat could also hide a rival behind the shop's peers, and a cap of 9,999 on `covered_for_ms` stopped only one way of doing so. [Vouching](bugs/rivals-that-stop-at-the-peers.md) has replaced it.

@@ -27,7 +27,7 @@ struct SwarmCommand {
   // These three aim the search at cheats, at clocks and blocks that differ, and at thin uploads. The last
   // found 22 failing seeds in 300; the others' gain over the plain swarm was not measured. They are off,
   // since they change what a seed draws. Turn them on after a change to shops or to uploads.
-  // journal/judging-shops.md, journal/bug-rivals-that-stop-at-the-peers.md, journal/bug-own-upload.md
+  // journal/judging-shops.md, journal/bugs/rivals-that-stop-at-the-peers.md, journal/bugs/own-upload.md
   bool shops = false;
   bool edges = false;
   bool uploads = false;

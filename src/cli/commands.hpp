@@ -23,11 +23,11 @@ struct PayRequest {
   std::string memo;
   Minute expires_in = 20;
   // Frees a command that is stuck on an old payment. That gain was not measured. Off, since the old one may
-  // have been paid. Use it once the payee says that it was not. journal/bug-spent-nonce-called-paid.md
+  // have been paid. Use it once the payee says that it was not. journal/bugs/spent-nonce-called-paid.md
   std::string give_up;  // the id of an unfinished payment whose end the node can't tell
   // Tells you that the payment has left this node. That gain was not measured. Off, since the node goes on
   // relaying anyway, and other commands on the wallet wait too. Use it if you are about to switch the node
-  // off. journal/bug-wallet-pays-twice.md has that cost.
+  // off. journal/bugs/wallet-pays-twice.md has that cost.
   bool wait = false;  // until it has reached a peer
 };
 

@@ -7,7 +7,7 @@
 // `kLeast` each.
 //
 // This starves a far or lossy link, so any other peer is left to the kernel. A peer that ignores TCP's window
-// is not stopped, but it needs no link. journal/bug-flooder-left-a-queue.md
+// is not stopped, but it needs no link. journal/bugs/flooder-left-a-queue.md
 #pragma once
 
 #include <algorithm>

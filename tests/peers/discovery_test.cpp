@@ -447,7 +447,7 @@ TEST(Discovery, StrangersWithThousandsOfAddressesKeepNoRestartedPeerOut) {
   }
 }
 
-// Nothing tells it from one more stranger: journal/bug-no-place-for-a-returning-peer.md.
+// Nothing tells it from one more stranger: journal/bugs/no-place-for-a-returning-peer.md.
 TEST(KnownIssue, StrangersWithThousandsOfAddressesKeepNoNewcomerOut) {
   Besieged node;
   node.siege(60s);

@@ -368,7 +368,7 @@ TEST(Budget, NothingIsLentInTheFirstSecondsOfASteadyQueue) {
   EXPECT_LT(lent_behind_a_steady_queue(3s), 3 * tuning::kHomeAllowance + tuning::kAnswerBatchBytes);
 }
 
-// journal/bug-longer-routes.md
+// journal/bugs/longer-routes.md
 TEST(KnownIssue, NothingIsLentForAsLongAsASteadyQueueLasts) {
   const std::int64_t lent = lent_behind_a_steady_queue(20s);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(lent, 20 * tuning::kHomeAllowance + tuning::kAnswerBatchBytes), "lent");
@@ -468,7 +468,7 @@ TEST(Budget, DeclinedAnswersAreAFloodOnlyBeyondANewLinksSavings) {
   EXPECT_EQ(node.links.poll_disconnect().value().why, Drop::Why::kUnwanted);
 }
 
-// journal/bug-honest-flooders.md
+// journal/bugs/honest-flooders.md
 TEST(KnownIssue, AnHonestPeerKeepsItsLinkHoweverManyOfItsAnswersAreDeclined) {
   Accounts node(home());
   measure(node, 500ms, 500ms);

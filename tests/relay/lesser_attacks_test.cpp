@@ -1,4 +1,4 @@
-// Attacks that were once found by reading, and only admitted: journal/bug-admitted-attacks.md.
+// Attacks that were once found by reading, and only admitted: journal/bugs/admitted-attacks.md.
 #include <gtest/gtest-spi.h>
 
 #include "tests/relay/chained.hpp"
@@ -188,7 +188,7 @@ TEST(LesserAttack, ACheatThatHoldsHonestPeersInDebtLeavesAHomeNodeEnoughOfThem) 
   }
 }
 
-// It sees the same if the seven are honest and the one is hostile: journal/bug-held-in-debt.md.
+// It sees the same if the seven are honest and the one is hostile: journal/bugs/held-in-debt.md.
 TEST(KnownIssue, ACheatThatHoldsTheOnlyHonestPeerInDebtDelaysNothingThoughTheOthersLie) {
   HeldInDebt held(1, 7);
   for (TestLink* liar : held.hostile) answer_from(held.network, *liar);

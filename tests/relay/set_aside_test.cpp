@@ -93,7 +93,7 @@ TEST_F(SetAside, ThatThePoolHasDroppedMakesNoFreeNonceAConflict) {
   EXPECT_EQ(code(answer.error()), "pool-full");
 }
 
-// The peer can't tell it from a payment that it has never delivered: journal/bug-dropped-never-returns.md.
+// The peer can't tell it from a payment that it has never delivered: journal/bugs/dropped-never-returns.md.
 TEST(KnownIssue, APaymentThatAPeerHasDroppedSpreadsAgainWithItsPayersFunds) {
   TestNetwork network;
   TestNode& node = network.add(chained(home()));

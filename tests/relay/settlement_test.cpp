@@ -178,7 +178,7 @@ TEST(Settlement, AnOwnPaymentThatTheChainSettlesIsShownOnlyToTheFirstHopAndIsKep
   EXPECT_EQ(node.pool.end(), 1);
 }
 
-// Keeping it in the outbox cost too much: journal/bug-seen-with-no-peer.md.
+// Keeping it in the outbox cost too much: journal/bugs/seen-with-no-peer.md.
 TEST(KnownIssue, AnOwnPaymentThatOnlyABlockHasShownIsStillRelayingUntilTheNodeHasAPeer) {
   TestNetwork network;
   TestNode& node = network.add(home());

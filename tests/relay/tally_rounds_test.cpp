@@ -137,7 +137,7 @@ TEST(Tallies, PeersThatEchoCannotFeignAQueueToHoldBackTheHonestOne) {
 }
 
 // It sees the same if the seven are honest, and the one draws all that it can:
-// journal/bug-echo-of-a-busy-wallet.md.
+// journal/bugs/echo-of-a-busy-wallet.md.
 TEST(KnownIssue, OneHonestPeerGetsAllThatSevenEchoHoweverLongTheyGoOn) {
   EchoedBySeven echo(0);
   ASSERT_TRUE(echo.all_get_out(1000, 20s, kPromised, layout::kMaxSize));

@@ -204,7 +204,7 @@ TEST(Line, WhatHasNotLeftWhenThePowerGoesNeverArrives) {
 }
 
 // Real TCP delivers whatever waits in the line's queue, and a deep one holds a whole window.
-// journal/bug-flooder-on-a-slow-line.md
+// journal/bugs/flooder-on-a-slow-line.md
 TEST(Line, WhatWasSentBeforeACloseStillTakesUpTheDownload) {
   HomeLine home;
   const PeerId socket = home.open(0);

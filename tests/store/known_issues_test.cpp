@@ -1,4 +1,4 @@
-// Faults of the store that are not mended: journal/bug-left-open-in-the-store.md. Each test is expected to
+// Faults of the store that are not mended: journal/bugs/left-open-in-the-store.md. Each test is expected to
 // fail.
 #include <gtest/gtest-spi.h>
 

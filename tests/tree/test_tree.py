@@ -201,9 +201,10 @@ def test_every_document_that_the_code_names_exists():
     assert names and [name for name in names if not (ROOT / name).exists()] == []
 
 
-def test_the_journal_is_all_in_its_index():
-    listed = set(re.findall(r"\]\(([\w-]+\.md)\)", (ROOT / "journal/README.md").read_text()))
-    assert {file.name for file in (ROOT / "journal").glob("*.md")} - listed == {"README.md"}
+@pytest.mark.parametrize("folder", ["journal", "journal/bugs"])
+def test_the_journal_is_all_in_its_index(folder):
+    listed = set(re.findall(r"\]\(([\w-]+\.md)\)", (ROOT / folder / "README.md").read_text()))
+    assert {file.name for file in (ROOT / folder).glob("*.md")} - listed == {"README.md"}
 
 
 @pytest.mark.parametrize("patch", sorted((ROOT / "tests/planted").glob("*.patch")), ids=lambda patch: patch.stem)

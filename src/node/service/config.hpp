@@ -20,7 +20,7 @@ struct NodeConfig {
   std::optional<Address> api;  // if not given: the usual one, or any free port if that is taken
   // Lets web pages from these origins use the API. Off, since they can then do all that a wallet can, and
   // tell which payments are ours. Turn it on for a page of your own. The gain was not measured.
-  // journal/bug-web-page-uses-the-api.md has what a page did with such access.
+  // journal/bugs/web-page-uses-the-api.md has what a page did with such access.
   std::vector<std::string> allowed_origins;
   // Makes this a public node, which gives others a peer to dial. That gain was not measured. Off, since it
   // takes an open port and about 9 Mbit/s of upload (docs/operators/operating.md). Turn it on if the machine

@@ -1,17 +1,0 @@
-# A new node replaces an honest peer that it no longer needs to
-
-This is open. It costs one link, and nobody is banned. No payment was late in the runs that showed it.
-
-**Found by.** The swarm, in seeds 14012995, 14025724 and 14035140. `--shops` seed 14111461 shows it too.
-
-**How it showed.** In a new network's first 0.3 s, a few nodes dropped a seed "for silence". These runs have spam or overspenders, and no faults, and there the judge allows no honest link to be lost.
-
-**Cause.** The node had its first block, and its only peer so far had not. [Such a peer is replaceable](bug-peers-without-a-ledger.md) while most peers lack a ledger. But the node counts them only every 0.2 s.
-Within that time it filled its eight slots. A ninth node then answered, and took the seed's place on the strength of the old count. That was before any spam was sent.
-
-**Tried.** We counted again whenever an outbound link opens. All three seeds then pass. It was not kept, since the harm is small and the rule guards against late payments.
-A peer that has only just linked has yet to say that it lacks a ledger, so the new count can be wrong in the other direction. We did not measure what that costs.
-
-The judge would still object if a run with spam and no faults had a replacement that was needed. It can't tell one from a drop for silence.
-
-**Test.** `test_a_new_node_keeps_an_honest_peer…` is expected to fail.

@@ -1,0 +1,17 @@
+# A payment that was over the cap waits for a paused node's late chain
+
+This is open. No cure was tried.
+
+**Found by.** The swarm, in `--shops` seed 14109502.
+
+**How it showed.** One payment was 0.7 s late at a public node that had been paused for 11 s. That node had not been wiped. Its chain's software posted no block for 10.5 s after the pause.
+
+**Cause.** The payment was over its payer's cap at first, so most nodes declined it. They took it 25 s later, while this node was paused. This node took it only with its next block.
+With a lag of 11, 12 or 14 s, the payment still comes 0.14 s after the chain starts. With no lag, or twice the cap, the seed passes.
+
+So the node's old ledger keeps the payment out, though [the cap is loosened after a freeze](cap-of-an-old-ledger.md). We did not trace why.
+The payer may be beyond the looser cap too. Or the node may not ask again for what it had declined before the pause.
+
+With a lag of 8 to 10 s the same payment is up to 2.2 s late at nodes that were both wiped and paused. That was not traced either.
+
+**Test.** `test_a_payment_that_was_over_the_cap…` is expected to fail.
