@@ -2,7 +2,7 @@
 
 **Found by.** Admitted in part by the developers before this round. Who found the rest is not recorded.
 
-[The README](../../README.md#known-issues) lists the open bugs that have a test. [The store's](left-open-in-the-store.md) have a page of their own, and most others are at the end of the page of the fix that they outlasted.
+[The known issues](../../docs/known-issues.md) list the open bugs that have a test. [The store's](left-open-in-the-store.md) have a page of their own, and most others are at the end of the page of the fix that they outlasted.
 
 Every late payment and dropped peer that this page once listed now has a test: [after pauses, loss or a shortage of CPU](late-after-pauses-and-loss.md), [after an echo](echo-of-a-busy-wallet.md) and [on a longer route](longer-routes.md).
-The peer that was dropped for spam [has been traced](honest-flooders.md). That is mended, but for a case in the README.
+The peer that was dropped for spam [has been traced](honest-flooders.md). That is mended, but for a case among the known issues.

@@ -16,7 +16,7 @@ class PromiseBroken(Exception):
     pass
 
 
-# Strict, so that whoever fixes the bug also takes it off the README's list.
+# Strict, so that whoever fixes the bug also takes it off docs/known-issues.md.
 always_fails = pytest.mark.xfail(raises=PromiseBroken, strict=True, reason="a known issue")
 # It depends on the timing of real processes.
 usually_fails = pytest.mark.xfail(raises=PromiseBroken, reason="a known issue")

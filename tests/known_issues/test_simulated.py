@@ -1,4 +1,4 @@
-"""Open bugs that a quick, deterministic run of the simulator shows. The README's "Known issues" describes them."""
+"""Open bugs that a quick, deterministic run of the simulator shows. docs/known-issues.md describes them."""
 
 import pytest
 
