@@ -6,6 +6,7 @@
 #include "store/events/shop_events.hpp"
 #include "store/ledger/durable_ledger.hpp"
 #include "store/ledger/missed_queue.hpp"
+#include "store/migrations/migrations.hpp"
 #include "store/pool/pool_repair.hpp"
 #include "store/safekeeping.hpp"
 #include "tx/validity.hpp"
@@ -124,7 +125,7 @@ tl::expected<std::unique_ptr<Store>, std::string> Store::open(const Chain& chain
                                                               const StoreOptions& options) {
   std::unique_ptr<store::Folder> folder;
   try {
-    folder = store::open_data_folder(options.folder, chain.traits().network);
+    folder = store::open_data_folder(options.folder);
   } catch (const store::DiskError& error) {
     return tl::unexpected<std::string>(error.what());
   }
@@ -132,10 +133,11 @@ tl::expected<std::unique_ptr<Store>, std::string> Store::open(const Chain& chain
     return std::unique_ptr<Store>(new Store(std::make_unique<Parts>(chain, std::move(folder), options)));
   };
   try {
+    store::migrate(chain, *folder);
     try {
       return start();
     } catch (const store::DamagedPool& damage) {
-      folder = store::open_data_folder(options.folder, chain.traits().network);
+      folder = store::open_data_folder(options.folder);
       store::repair_pool(chain, *folder, static_cast<Minute>(options.wall_ms() / 60'000),
                          [&](auto strays) { rescue_own(chain, *folder, strays); });
       options.pool_repaired(damage.what());

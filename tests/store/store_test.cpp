@@ -515,27 +515,8 @@ TEST_F(StoreOnDisk, AnotherNetworksFolderIsRefused) {
 
 TEST_F(StoreOnDisk, AnotherVersionsFolderIsRefused) {
   ASSERT_TRUE(Store::open(*chain, options).has_value());
-  std::ofstream(options.folder / "format") << "larkspur data, format 3, network lark\n";
+  std::ofstream(options.folder / "format") << "larkspur data, format 4, network lark\n";
   EXPECT_THAT(refusal(), HasSubstr("from another version"));
-}
-
-TEST_F(StoreOnDisk, AFolderOfTheFirstFormatIsOpenedAndThenRefusedByThatVersion) {
-  ASSERT_TRUE(Store::open(*chain, options).has_value());
-  std::ofstream(options.folder / "format") << "larkspur data, format 1, network lark\n";
-  ASSERT_TRUE(Store::open(*chain, options).has_value());
-  std::string line;
-  std::getline(std::ifstream(options.folder / "format"), line);
-  EXPECT_EQ(line, "larkspur data, format 2, network lark");
-}
-
-TEST_F(StoreOnDisk, AFolderOfTheFirstFormatWithASecondFileOfEventsIsRefusedAndLeftAlone) {
-  fs::create_directories(options.folder);
-  std::ofstream(options.folder / "format") << "larkspur data, format 1, network lark\n";
-  std::ofstream(options.folder / "events-2") << "begins with a checkpoint of the older kind";
-  EXPECT_THAT(refusal(), HasSubstr("go back to the old version"));
-  std::string line;
-  std::getline(std::ifstream(options.folder / "format"), line);
-  EXPECT_EQ(line, "larkspur data, format 1, network lark");
 }
 
 TEST_F(StoreOnDisk, AnEmptyFolderThatTheOperatorMadeIsClosedToOthers) {

@@ -6,19 +6,12 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <system_error>
-
-#include "tx/decimal.hpp"
 
 namespace larkspur::store {
 namespace {
 
 namespace fs = std::filesystem;
-
-constexpr int kFormatVersion = 2;
-// Its files are read as they are, but a node of that version can't read what this one adds to them.
-constexpr int kEarlierFormatVersion = 1;
 
 [[noreturn]] void fail(std::string_view verb, const fs::path& path, int error = errno) {
   throw DiskError(
@@ -157,65 +150,15 @@ void close_if_unused(const fs::path& path) {
     fs::permissions(path, fs::perms::group_all | fs::perms::others_all, fs::perm_options::remove, error);
 }
 
-std::string preamble_of(int version) { return fmt::format("larkspur data, format {}, network ", version); }
-
-// In the earlier format, each `events-*` file but the first begins with a checkpoint that says too little.
-bool has_older_checkpoint(Folder& folder) {
-  return std::ranges::any_of(folder.list(), [](const std::string& name) {
-    return name.starts_with("events-") && parse_decimal<std::uint32_t>(name.substr(name.find('-') + 1)) > 1U;
-  });
-}
-
-void claim_format(Folder& folder, const fs::path& path, NetworkName network) {
-  const std::string_view name(network.data(), network.size());
-  const std::string preamble = preamble_of(kFormatVersion);
-  const std::string expected = fmt::format("{}{}\n", preamble, name);
-  const auto file = folder.open("format");
-  if (!file) {
-    const auto fresh = folder.create("format.new");
-    fresh->write(0, Bytes(expected.begin(), expected.end()));
-    fresh->sync();
-    folder.rename("format.new", "format");
-    return;
-  }
-  const Bytes contents = file->read(0, 2 * expected.size());
-  const std::string found(contents.begin(), contents.end());
-  if (found == expected) return;
-  const std::string earlier = preamble_of(kEarlierFormatVersion);
-  if (found == fmt::format("{}{}\n", earlier, name)) {
-    if (has_older_checkpoint(folder)) {
-      throw DiskError(
-          fmt::format("{} holds shops' events in a form that this version can't read. Either go back to the "
-                      "old version, or "
-                      "remove every events-* file, and shops are then told of a gap",
-                      path.string()));
-    }
-    // One byte changes, in place, so it needs no room and can't be torn.
-    file->write(0, Bytes(expected.begin(), expected.end()));
-    return file->sync();
-  }
-  if (found.size() == expected.size() && (found.starts_with(preamble) || found.starts_with(earlier)) &&
-      found.ends_with('\n')) {
-    throw DiskError(fmt::format("by {}, the folder holds data of the network '{}', and this node is on '{}'",
-                                (path / "format").string(), found.substr(preamble.size(), name.size()),
-                                name));
-  }
-  throw DiskError(fmt::format("{} is damaged, or from another version: this one reads format {}",
-                              (path / "format").string(), kFormatVersion));
-}
-
 }  // namespace
 
-std::unique_ptr<Folder> open_data_folder(const fs::path& path, NetworkName network) {
+std::unique_ptr<Folder> open_data_folder(const fs::path& path) {
   std::error_code error;
   const fs::path absolute = fs::absolute(path, error);
   if (error) fail("find the data folder", path, error.value());
   make_folder(absolute);
   close_if_unused(absolute);
-  auto folder = std::make_unique<PosixFolder>(absolute);
-  claim_format(*folder, absolute, network);
-  folder->sync();
-  return folder;
+  return std::make_unique<PosixFolder>(absolute);
 }
 
 }  // namespace larkspur::store

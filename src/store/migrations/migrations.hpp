@@ -1,0 +1,42 @@
+// Brings a data folder to today's format. Nothing outside this folder knows of an older one.
+//
+// The file `format` names the layout's version and the network, so that neither is ever mixed with another.
+//
+// A migration happens whole or not at all. Its steps work on a `StagedFolder`, which leaves the old files as
+// they are. Then one byte of `format` changes, and only after that do the new files replace the old. So until
+// that byte is on disk, the old version can still open the folder, and afterwards any start finishes the job.
+// The disk needs room for the new files beside the old.
+//
+// To change a format: raise `kDataFormat` unless that has been done since the last release, add a step to the
+// list in migrations.cpp, and see that the folders in tests/data/old-folders still give their answers.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "larkspur/chain.hpp"
+#include "store/disk/disk.hpp"
+
+namespace larkspur::store {
+
+inline constexpr int kDataFormat = 3;
+
+// What a step works on. It need not think of crashes or of syncs, and throws a `DiskError` if it fails.
+struct Migration {
+  const Chain& chain;
+  Folder& folder;  // as the steps before it have left it
+  int from = 0;    // the format on disk
+};
+
+struct MigrationStep {
+  int format = 0;  // it runs on folders below this format
+  std::function<void(const Migration&)> run;
+};
+
+// Call before anything else reads the folder. It gives a new folder its `format`, and refuses one of another
+// network or of a later version. Whatever names the folder holds are durable on return.
+void migrate(const Chain& chain, Folder& folder);
+// The same, with other steps than the project's own.
+void migrate(const Chain& chain, Folder& folder, std::span<const MigrationStep> steps);
+
+}  // namespace larkspur::store
