@@ -2,6 +2,8 @@
 // and the relay only reads it.
 #pragma once
 
+#include <chrono>
+
 #include "larkspur/transaction.hpp"
 
 namespace larkspur {
@@ -26,6 +28,11 @@ struct Block {
   // The shell uses these to find where the chain has branched. The relay does not read them.
   std::optional<BlockHash> hash;
   std::optional<BlockHash> parent;
+  std::optional<std::chrono::sys_seconds> time;  // that consensus gave it
+  // Only a snapshot has this. It lists every id that was confirmed above this height.
+  std::optional<std::uint64_t> since;
+  // It lists every id that was confirmed since the block that it builds on. The ledger sets this.
+  bool complete = true;
 };
 
 // What a reorganisation undoes: the chain has dropped every block above `height`.

@@ -33,14 +33,39 @@ TEST(BlockJson, ABalanceKeepsAllItsBitsAndIsNeverRounded) {
   }
 }
 
-TEST(BlockJson, AMissingListIsEmptyAndAnUnknownMemberIsIgnored) {
+TEST(BlockJson, AMissingListIsEmpty) {
   const auto posted =
-      parse_block(larkspur_node(), fmt::format(R"({{"height":7,"time":[],"confirmed":["{}"]}})", kKey))
-          .value();
+      parse_block(larkspur_node(), fmt::format(R"({{"height":7,"confirmed":["{}"]}})", kKey)).value();
   EXPECT_EQ(posted.block.height, 7U);
   EXPECT_EQ(posted.block.confirmed.at(0).hex(), kKey);
   EXPECT_TRUE(posted.block.accounts.empty());
   EXPECT_FALSE(posted.snapshot);
+}
+
+TEST(BlockJson, AnUnknownMemberIsRefusedByNameAtAnyDepth) {
+  EXPECT_THAT(problem(R"({"height":1,"catchingUp":true})"), HasSubstr("`catchingUp`"));
+  EXPECT_THAT(problem(R"({"Height":1})"), HasSubstr("`Height`"));
+  EXPECT_THAT(problem(with_balance(R"(5,"nonce":4)")), HasSubstr("`accounts[0].nonce`"));
+}
+
+TEST(BlockJson, AProgramThatKeepsNoAccountsRefusesThem) {
+  EXPECT_EQ(parse_block(NodeProgram{}, with_balance("5")).error().field, "accounts");
+  EXPECT_TRUE(parse_block(NodeProgram{}, R"({"height":1,"accounts":[]})"));
+}
+
+TEST(BlockJson, ATimeIsInWholeSeconds) {
+  EXPECT_EQ(parse_block(larkspur_node(), R"({"height":1,"time":1800000000})").value().block.time,
+            std::chrono::sys_seconds{std::chrono::seconds{1'800'000'000}});
+  EXPECT_EQ(parse_block(larkspur_node(), R"({"height":1,"time":null})").value().block.time, std::nullopt);
+  for (const char* time : {"1800000000000", "-1", "1.5", "\"1\""})
+    EXPECT_THAT(problem(fmt::format(R"({{"height":1,"time":{}}})", time)), HasSubstr("`time`")) << time;
+}
+
+TEST(BlockJson, OnlyASnapshotHasSinceAndThatIsBelowItsHeight) {
+  EXPECT_EQ(parse_block(larkspur_node(), R"({"height":9,"snapshot":true,"since":8})").value().block.since,
+            8U);
+  EXPECT_THAT(problem(R"({"height":9,"snapshot":true,"since":9})"), HasSubstr("`since`"));
+  EXPECT_THAT(problem(R"({"height":9,"since":8})"), HasSubstr("`since`"));
 }
 
 TEST(BlockJson, AHeightHasAtMost62Bits) {

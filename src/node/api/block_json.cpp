@@ -10,6 +10,9 @@ namespace {
 
 namespace json = boost::json;
 
+// The end of the last `Minute`. A time in milliseconds lies beyond it.
+constexpr std::uint64_t kLatestBlockTime = std::uint64_t{60} << 32;
+
 // A fraction or an exponent makes it a double, which would round a large number.
 std::optional<std::uint64_t> whole_number(const json::value* value) {
   if (value == nullptr) return std::nullopt;
@@ -18,31 +21,106 @@ std::optional<std::uint64_t> whole_number(const json::value* value) {
   return std::nullopt;
 }
 
-std::optional<TxId> read_id(const json::value& value) {
-  return value.is_string() ? TxId::parse(value.get_string()) : std::nullopt;
+std::optional<TxId> read_id(const json::value* value) {
+  return value != nullptr && value->is_string() ? TxId::parse(value->get_string()) : std::nullopt;
 }
 
-std::optional<AccountUpdate> read_account(const std::array<std::string, 2>& fields,
-                                          const json::value& value) {
-  const json::object* members = value.if_object();
-  if (members == nullptr || !members->contains("key")) return std::nullopt;
-  const auto key = read_id(members->at("key"));
-  const auto first = whole_number(members->if_contains(fields[0]));
-  const auto second = whole_number(members->if_contains(fields[1]));
-  if (!key || !first || !second) return std::nullopt;
-  return AccountUpdate{key->bytes, {*first, *second}};
+// A member that is `null` counts as absent.
+const json::value* optional_member(const json::object& members, std::string_view name) {
+  const json::value* value = members.if_contains(name);
+  return value != nullptr && !value->is_null() ? value : nullptr;
 }
 
+std::optional<BadField> unknown_member(const json::object& members,
+                                       std::initializer_list<std::string_view> known) {
+  for (const auto& member : members) {
+    if (std::ranges::find(known, std::string_view(member.key())) == known.end())
+      return BadField{member.key(), "is not a member that this node knows"};
+  }
+  return std::nullopt;
+}
+
+tl::expected<TxId, BadField> read_confirmed(const json::value& value) {
+  const auto id = read_id(&value);
+  if (!id) return wrong_field("", "must be 64 hex digits");
+  return *id;
+}
+
+tl::expected<AccountUpdate, BadField> read_account(const std::array<std::string, 2>& fields,
+                                                   const json::value& value) {
+  if (const json::object* members = value.if_object()) {
+    if (const auto unknown = unknown_member(*members, {"key", fields[0], fields[1]}))
+      return wrong_field("." + unknown->field, unknown->complaint);
+    const auto key = read_id(members->if_contains("key"));
+    const auto first = whole_number(members->if_contains(fields[0]));
+    const auto second = whole_number(members->if_contains(fields[1]));
+    if (key && first && second) return AccountUpdate{key->bytes, {*first, *second}};
+  }
+  return wrong_field(
+      "", fmt::format(
+              "must be a `key` of 64 hex digits, with a `{}` and a `{}` that are whole numbers below 2^64",
+              fields[0], fields[1]));
+}
+
+// What `read` finds wrong is named from the item on.
 template <typename Item>
 std::optional<BadField> read_list(const json::object& block, std::string_view name, const auto& read,
-                                  std::string_view form, std::vector<Item>& items) {
+                                  std::vector<Item>& items) {
   const json::value* list = block.if_contains(name);
   if (list == nullptr) return std::nullopt;
   if (!list->is_array()) return BadField{std::string(name), "must be a list"};
+  items.reserve(list->get_array().size());
   for (const json::value& value : list->get_array()) {
     const auto item = read(value);
-    if (!item) return BadField{fmt::format("{}[{}]", name, items.size()), fmt::format("must be {}", form)};
+    if (!item)
+      return BadField{fmt::format("{}[{}]{}", name, items.size(), item.error().field),
+                      item.error().complaint};
     items.push_back(*item);
+  }
+  return std::nullopt;
+}
+
+std::optional<BadField> read_accounts(const NodeProgram& program, const json::object& members, Block& block) {
+  if (program.account_fields) {
+    const auto read = [&](const json::value& value) { return read_account(*program.account_fields, value); };
+    return read_list(members, "accounts", read, block.accounts);
+  }
+  const json::value* list = members.if_contains("accounts");
+  if (list == nullptr || *list == json::array()) return std::nullopt;
+  return BadField{"accounts", "must be empty, since this node keeps none"};
+}
+
+// All but the lists.
+std::optional<BadField> read_head(const json::object& members, PostedBlock& posted) {
+  Block& block = posted.block;
+  block.height = whole_number(members.if_contains("height")).value_or(0);
+  if (block.height == 0 || block.height > kMaxHeight)
+    return BadField{"height", "must be a whole number above 0 and below 2^62"};
+  for (const auto& [name, flag] :
+       {std::pair("snapshot", &posted.snapshot), {"catching_up", &posted.catching_up}}) {
+    const json::value* value = members.if_contains(name);
+    if (value == nullptr) continue;
+    if (!value->is_bool()) return BadField{name, "must be true or false"};
+    *flag = value->get_bool();
+  }
+  for (const auto& [name, hash] : {std::pair("hash", &block.hash), {"parent", &block.parent}}) {
+    const json::value* value = optional_member(members, name);
+    if (value == nullptr) continue;
+    const auto read = read_id(value);
+    if (!read) return BadField{name, "must be 64 hex digits"};
+    *hash = read->bytes;
+  }
+  if (const json::value* time = optional_member(members, "time")) {
+    const auto seconds = whole_number(time);
+    if (!seconds || *seconds >= kLatestBlockTime)
+      return BadField{"time", "must be a whole number of seconds since the epoch"};
+    block.time = std::chrono::sys_seconds(std::chrono::seconds(*seconds));
+  }
+  if (const json::value* since = optional_member(members, "since")) {
+    if (!posted.snapshot) return BadField{"since", "is only for a snapshot"};
+    block.since = whole_number(since);
+    if (!block.since || *block.since >= block.height)
+      return BadField{"since", "must be a whole number below `height`"};
   }
   return std::nullopt;
 }
@@ -57,33 +135,12 @@ tl::expected<PostedBlock, BadField> parse_block(const NodeProgram& program, std:
   const json::object& members = document.get_object();
 
   PostedBlock posted;
-  posted.block.height = whole_number(members.if_contains("height")).value_or(0);
-  if (posted.block.height == 0 || posted.block.height > kMaxHeight)
-    return wrong_field("height", "must be a whole number above 0 and below 2^62");
-  for (const auto& [name, flag] :
-       {std::pair("snapshot", &posted.snapshot), {"catching_up", &posted.catching_up}}) {
-    const json::value* value = members.if_contains(name);
-    if (value == nullptr) continue;
-    if (!value->is_bool()) return wrong_field(name, "must be true or false");
-    *flag = value->get_bool();
-  }
-  for (const auto& [name, hash] : {std::pair("hash", &posted.block.hash), {"parent", &posted.block.parent}}) {
-    const json::value* value = members.if_contains(name);
-    if (value == nullptr || value->is_null()) continue;
-    const auto read = read_id(*value);
-    if (!read) return wrong_field(name, "must be 64 hex digits");
-    *hash = read->bytes;
-  }
-  if (auto problem = read_list(members, "confirmed", read_id, "64 hex digits", posted.block.confirmed))
-    return tl::unexpected(std::move(*problem));
-  if (!program.account_fields) return posted;
-  const auto& fields = *program.account_fields;
-  const std::string form =
-      fmt::format("a `key` of 64 hex digits, with a `{}` and a `{}` that are whole numbers below 2^64",
-                  fields[0], fields[1]);
-  const auto read = [&](const json::value& value) { return read_account(fields, value); };
-  if (auto problem = read_list(members, "accounts", read, form, posted.block.accounts))
-    return tl::unexpected(std::move(*problem));
+  auto problem = unknown_member(members, {"height", "hash", "parent", "time", "catching_up", "snapshot",
+                                          "since", "confirmed", "accounts"});
+  if (!problem) problem = read_head(members, posted);
+  if (!problem) problem = read_list(members, "confirmed", read_confirmed, posted.block.confirmed);
+  if (!problem) problem = read_accounts(program, members, posted.block);
+  if (problem) return tl::unexpected(std::move(*problem));
   return posted;
 }
 

@@ -1,4 +1,5 @@
-// The body of POST /v1/chain/blocks. A missing list is an empty one, and unknown members are ignored.
+// The body of POST /v1/chain/blocks. A missing list is an empty one. An unknown member is refused, since a
+// misspelt `catching_up` would have the node trust a stale ledger.
 #pragma once
 
 #include <tl/expected.hpp>
@@ -14,7 +15,7 @@ struct PostedBlock {
   bool snapshot = false;     // it stands for all the blocks up to its height
 };
 
-// `accounts` is read only if the program names their fields.
+// `accounts` must be empty unless the program names their fields.
 tl::expected<PostedBlock, BadField> parse_block(const NodeProgram& program, std::string_view text);
 
 }  // namespace larkspur
