@@ -9,7 +9,7 @@
 # make figures  the simulator's figures in the documents, again: nine CPU-hours; FLAGS=--help has less
 # make static   static programs for the machines of a cluster, in build-static/
 # make fuzz     30 CPU-minutes for each fuzz target; scripts/fuzz has more
-# make format   lay the code out;  make lint   check its layout and run clang-tidy
+# make format   lay the code out;  make lint   check its layout, and run the linters and type checkers
 #
 # Each first installs the Debian packages that it lacks. `JOBS=N` sets how much runs at once.
 
@@ -23,13 +23,13 @@ TEST_WORKERS = $(shell expr $(JOBS) / 4)
 CTEST = ctest --parallel $(JOBS) --timeout 600 --output-on-failure --no-tests=error
 TEST_TIMES = Testing/Temporary/CTestCostData.txt
 
-# The sanitizer build and clang-tidy each compile everything again, which is too slow for a small machine.
+# The sanitizer build and clang-tidy on older files each compile everything again, which is too slow for a small machine.
 # So they and the static build are off below 8 jobs. What they catch was not measured. Set THOROUGH=yes before you send
 # a change. journal/build-time.md
 THOROUGH ?= $(shell test $(JOBS) -ge 8 && echo yes)
 
 .NOTPARALLEL:
-.PHONY: all demo test test-unit test-process test-simulated test-asan test-tsan test-races test-known-issues asan tsan bench figures fuzz format check-format tidy lint \
+.PHONY: all demo test test-unit test-process test-simulated test-asan test-tsan test-races test-known-issues asan tsan bench figures fuzz format check-format lint lint-packages \
         deb dist test-dist static test-static configure packages test-packages analysis-packages clean
 
 all: configure
@@ -41,10 +41,10 @@ demo: configure
 
 # One after the other: the tests that hold real nodes to the clock must not share the machine with a compiler.
 ifneq ($(THOROUGH),yes)
-test: test-packages test-unit test-simulated test-process check-format
-	@echo "Left out the static build, the sanitizers and clang-tidy: 'make test THOROUGH=yes' runs them."
+test: test-packages test-unit test-simulated test-process lint
+	@echo "Left out the static build, the sanitizers and clang-tidy on older files: 'make test THOROUGH=yes' runs them."
 else
-test: test-packages test-unit test-simulated test-process check-format test-static test-dist test-asan tidy
+test: test-packages test-unit test-simulated test-process lint test-static test-dist test-asan
 endif
 
 test-unit: configure
@@ -114,11 +114,8 @@ format: test-packages
 check-format: test-packages
 	@clang-format-19 --dry-run --Werror $(CODE) || { echo "'make format' fixes these."; exit 1; }
 
-tidy: analysis-packages configure
-	find src lab -name '*.cpp' -printf '%s %p\n' | sort -rn | cut -d' ' -f2 \
-	  | xargs -n1 -P$(JOBS) clang-tidy-19 -p build --quiet
-
-lint: check-format tidy
+lint: check-format lint-packages configure
+	scripts/lint --jobs $(JOBS) $(if $(filter yes,$(THOROUGH)),--thorough)
 
 configure: packages
 	cmake --preset release --log-level=WARNING
@@ -127,8 +124,16 @@ packages:
 	@scripts/install-packages Building Libraries
 
 # All at once and first, so that sudo does not ask for a password in the middle of a long run.
-test-packages:
-	@scripts/install-packages Building Libraries Tests Servers $(if $(filter yes,$(THOROUGH)),Analysis)
+test-packages: lint-packages
+	@scripts/install-packages Building Libraries Tests Servers
+
+lint-packages: scripts/linters/node_modules clients/typescript/node_modules
+	@scripts/install-packages Linters
+
+%/node_modules: %/package-lock.json
+	@scripts/install-packages Linters
+	npm --prefix $* ci --ignore-scripts --prefer-offline --no-audit --no-fund --loglevel=error
+	@touch $@
 
 analysis-packages:
 	@scripts/install-packages Building Libraries Analysis
