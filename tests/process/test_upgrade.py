@@ -1,0 +1,121 @@
+"""Today's node on the folders that earlier releases left at a kill (old_folders.py)."""
+
+import json
+import lzma
+import os
+import subprocess
+from collections import Counter
+
+import pytest
+
+from nodes import wait_for
+from old_folders import BALANCE, CHAIN, FOLDERS, clock_at, events_of, name_of, start_on_copy
+
+WAITING = "own waiting", "own waiting elsewhere", "own at the kill"
+LOOKED_UP = "state", "conflicts", "hex", "covered"
+
+
+class OldFolder:
+    def __init__(self, path, network, proxy):
+        self.path, self.network = path, network
+        self.flags = ["--send-proxy", proxy.address] if path.name.endswith("proxied") else []
+        self.said = json.loads(lzma.decompress((path / "answers.json.xz").read_bytes()))
+        self.env = clock_at(network.folder / "clock", self.said["clock"])
+
+    def start(self, *peers):
+        return start_on_copy(self.network, self.path / "data", self.env, *peers, flags=self.flags)
+
+    def ids(self, *roles):
+        return [each for role in roles for each in self.said["roles"][role]]
+
+    def news(self, node):
+        """What a shop that kept its cursors hears next, apart from cover."""
+        events = [event for key, old in self.said["events"].items() if old for event in events_of(node, key, old[-1]["cursor"])]
+        return Counter((event["type"], event.get("id")) for event in events if event["type"] not in ("covered", "uncovered"))
+
+    def block(self, name, height, parent, **more):
+        return {"height": height, "hash": name_of(name), "parent": name_of(parent), **more}
+
+    def hub(self):
+        """A new public node that knows the accounts."""
+        hub = self.network.public(flags=CHAIN, env=self.env)
+        accounts = [{name: each[name] for name in ("key", "balance", "next_nonce")} for each in self.said["accounts"].values()]
+        hub.take_block(1, accounts=accounts)
+        return hub
+
+
+@pytest.fixture(params=sorted(FOLDERS.glob("*-*")), ids=lambda path: path.name)
+def old(request, network, proxy):
+    if request.param.name.startswith("3fb37f5"):
+        request.applymarker(pytest.mark.xfail(reason="the events of format 1 are not converted yet", strict=False))
+    return OldFolder(request.param, network, proxy)
+
+
+def states(node, ids):
+    return {node.request("GET", f"/v1/transactions/{each}").body.get("state") for each in ids}
+
+
+def only(names, answer):
+    return {name: answer[name] for name in names if name in answer}
+
+
+def assert_same_answers(old, node):
+    for role, ids in old.said["roles"].items():
+        for each in ids:
+            then = only(LOOKED_UP, old.said["lookups"][each])
+            assert only(then or LOOKED_UP, node.request("GET", f"/v1/transactions/{each}").body) == then, role
+    for key, then in old.said["accounts"].items():
+        assert only(then, node.get(f"/v1/accounts/{key}")) == then
+    pool = node.pool()
+    assert [only(then, now) for then, now in zip(old.said["pool"], pool)] == old.said["pool"]
+    assert {entry["id"] for entry in pool[len(old.said["pool"]):]} <= set(old.ids(*WAITING))
+    for key, then in old.said["events"].items():
+        now = {event.get("seq"): event for event in events_of(node, key)}
+        assert [only(event, now.get(event["seq"], {})) for event in then] == then
+        for event, following in list(zip(then, then[1:]))[::max(1, len(then) // 200)]:
+            assert node.get(f"/v1/events?payee={key}&limit=1&after={event['cursor']}")["events"][0]["cursor"] == following["cursor"]
+        assert "unknown-cursor" not in [event.get("reason") for event in events_of(node, key, old.said["last_cursors"][key])]
+    told = {event["id"] for events in old.said["events"].values() for event in events if event["type"] == "seen"}
+    assert set(old.news(node)) <= {("seen", each) for each in old.ids(*WAITING) if each not in told}
+
+
+def test_it_gives_the_answers_and_honours_the_cursors_of_the_old_program_also_after_a_crash(old):
+    node = old.start()
+    assert_same_answers(old, node)
+    node.kill()
+    assert_same_answers(old, node.start())
+
+
+def test_what_was_waiting_gets_out_and_only_by_the_way_that_was_promised(old, proxy):
+    hub = old.hub()
+    node = old.start(hub)
+    if old.flags:
+        wait_for(lambda: set(old.ids("open")) <= hub.pool_ids(), "the hub to get the pool")
+        assert not hub.pool_ids() & set(old.ids("own waiting", "own waiting elsewhere"))
+        node.stop()
+        unproxied = subprocess.run([*node.program, "--data", node.data, "--api", "127.0.0.1:0", "--connect", hub.listen],
+                                   env=os.environ | old.env, capture_output=True, text=True, timeout=30)
+        assert unproxied.returncode == 1 and "must not leave by a direct link" in unproxied.stderr
+        proxy.start()
+        node.start()
+    wait_for(lambda: set(old.ids(*WAITING, "own seen", "own reopened")) <= hub.pool_ids(), "the hub to get them")
+    wait_for(lambda: states(node, old.ids(*WAITING)) == {"seen"}, "them to be seen")
+
+
+def test_a_fork_undoes_what_a_block_from_before_the_upgrade_settled_and_no_more(old):
+    node = old.start()
+    assert node.post_block(old.block("another", 112, "unheard of")).status == 204
+    undone = old.ids("confirmed last", "own confirmed last", "replaced last")
+    wait_for(lambda: states(node, undone) <= {"seen", "relaying"}, "them to be open")
+    assert states(node, old.ids("confirmed", "own confirmed", "confirmed on both branches", "confirmed by a snapshot")) == {"confirmed"}
+    assert states(node, old.ids("replaced", "own replaced")) == {"replaced"}
+    wait_for(lambda: {each for kind, each in old.news(node) if kind == "unsettled"} == set(undone), "the shop to hear")
+
+
+def test_a_new_block_settles_old_sales_and_the_shop_hears_of_each_once(old):
+    node, sales = old.start(), old.ids("open", "own seen")
+    last = [old.said["lookups"][each] for each in sales]
+    accounts = {each["payer"]: {"key": each["payer"], "balance": BALANCE, "next_nonce": int(each["nonce"]) + 1} for each in last}
+    assert node.post_block(old.block("next", 113, "last", confirmed=sales, accounts=list(accounts.values()))).status == 204
+    heard = Counter(("confirmed", each) for each in sales)
+    wait_for(lambda: {news: count for news, count in old.news(node).items() if news[1] in sales} == heard, "the shop to hear")
