@@ -78,6 +78,7 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [traitors](traitors.md) | What one outbound peer can do, and the adversaries of the new fluff |
 | [attack-inbound](attack-inbound.md) | What strangers at a public node did to the new fluff and stem |
 | [build-time](build-time.md) | Compiling each module as one file, and running the tests' stages side by side |
+| [linting](linting.md) | Linters and type checkers for new files |
 | [late-checks](late-checks.md) | The last checks for late payments and needless refusals |
 | [bugs/](bugs/README.md) | Every bug found, with its cause and its test |
 

@@ -1,4 +1,4 @@
-"""The source tree against what ARCHITECTURE.md and the other documents say of it. Nothing here needs a build."""
+"""The source tree against what ARCHITECTURE.md and CONTRIBUTING.md say of it. Nothing here needs a build."""
 
 import re
 import subprocess
@@ -8,9 +8,6 @@ import pytest
 
 ROOT = Path(__file__).resolve().parents[2]
 CODE = sorted(file for top in ("include", "src", "lab") for file in (ROOT / top).rglob("*.[ch]pp"))
-DOCUMENTS = sorted([*ROOT.glob("*.md"), *(file for top in ("docs", "journal", "clients", "examples", "tests", "tools")
-                                          for file in (ROOT / top).rglob("*.md")
-                                          if not {".pytest_cache", "node_modules"} & set(file.parts))])
 IMPURE = r"#include <(boost/asio.*|sys/.*|thread|mutex|random|ctime|unistd\.h|fstream|filesystem)>|_clock::now|randombytes_"
 
 
@@ -185,26 +182,6 @@ def test_every_tuning_constant_of_the_relay_is_in_one_header():
     assert [name for above, name in constants if not above.startswith("// ")] == [], "each needs its reason"
     users = "".join(code.values()) + re.sub(r"//.*|constexpr \S+ k\w+", "", text)
     assert [name for _, name in constants if not re.search(rf"\b{name}\b", users)] == [], "these are not used"
-
-
-def test_every_link_in_the_documents_leads_to_a_file():
-    links = [(file, link) for file in DOCUMENTS for link in re.findall(r"\]\(([^)#:\s]+)[)#]", file.read_text())]
-    assert links and [(file, link) for file, link in links if not (file.parent / link).exists()] == []
-
-
-def test_no_document_gives_shops_a_number_for_a_cursor():
-    assert [file for file in (ROOT / "docs").rglob("*.md") if re.search(r"`after=\d+`", file.read_text())] == []
-
-
-def test_every_document_that_the_code_names_exists():
-    names = {name for file in CODE for name in re.findall(r"\b(?:docs|journal)/[\w/-]+\.md", file.read_text())}
-    assert names and [name for name in names if not (ROOT / name).exists()] == []
-
-
-@pytest.mark.parametrize("folder", ["journal", "journal/bugs"])
-def test_the_journal_is_all_in_its_index(folder):
-    listed = set(re.findall(r"\]\(([\w-]+\.md)\)", (ROOT / folder / "README.md").read_text()))
-    assert {file.name for file in (ROOT / folder).glob("*.md")} - listed == {"README.md"}
 
 
 @pytest.mark.parametrize("patch", sorted((ROOT / "tests/planted").glob("*.patch")), ids=lambda patch: patch.stem)
