@@ -4,7 +4,7 @@
 and its shop was not told. The independent check found this with a node that had no peers for 5 s:
 `python3 -m tests.promises races-split --seed 9401 --public 5 --home 6 --rate 400 --hostile 2` reported `sale-missed`.
 
-[docs/protocol.md](../docs/protocol.md#missed-payments) has the rules that replaced it.
+[docs/behaviour.md](../docs/behaviour.md#missed-payments) has the rules that replaced it.
 
 ## Ask by id, or compare settled entries too
 

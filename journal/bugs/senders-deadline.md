@@ -6,7 +6,7 @@
 
 **Cause.** Each wait had a limit of its own. The second hop got only what the first had left of 3.5 s, so the sender gave up before its stand-in did. A hop that was cut off counted as one that had swallowed the payment. The wait for the usual hop after an outage counted for nothing. And two witnesses were enough, however little time was left for tallies to undo an echo.
 
-**Fix.** There is one deadline, 6.5 s after the acknowledgement. A stand-in gets a whole wait before it. A hop that is silent or gone does not count as an attempt. A payment that returns in the last 3 s needs most peers as witnesses, or it is launched at the deadline. [The protocol](../../docs/protocol.md#the-stem) has the rules.
+**Fix.** There is one deadline, 6.5 s after the acknowledgement. A stand-in gets a whole wait before it. A hop that is silent or gone does not count as an attempt. A payment that returns in the last 3 s needs most peers as witnesses, or it is launched at the deadline. [The protocol](../../docs/behaviour.md#the-stem) has the rules.
 
 | 2,100 nodes, one seed | named, before and after | seconds to 99%, p99 / max, before | after |
 | --- | --- | --- | --- |

@@ -204,7 +204,7 @@ async def test_silent_peers_are_dropped_early_only_if_they_are_most_but_not_all(
     await until(lambda: any(peer.dropped for peer in watched.peers), seconds + 1.5, "a link to end")
 
     def counts_as_silent_after(peer):
-        """docs/protocol.md: "For a peer whose answer is 0.6 s late, 2 s of silence is enough." """
+        """docs/behaviour.md: "For a peer whose answer is 0.6 s late, 2 s of silence is enough." """
         asked = [at - start for at, kind, _ in peer.heard if kind == wire.GET_TALLY and at > start]
         return min([seconds, *(max(2, at + 0.6) for at in asked)])
 
