@@ -5,7 +5,7 @@ include(CMakePackageConfigHelpers)
 
 # One archive of the modules that know no particular chain. It reuses their objects, so nothing is compiled twice.
 add_library(library STATIC)
-foreach(module tx wire relay peers proxied watch store link node)
+foreach(module program tx wire relay peers proxied watch store link node)
   target_sources(library PRIVATE $<TARGET_OBJECTS:${module}>)
 endforeach()
 set_target_properties(library PROPERTIES OUTPUT_NAME larkspur EXPORT_NAME Larkspur LINKER_LANGUAGE CXX)

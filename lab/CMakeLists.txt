@@ -2,7 +2,7 @@
 set(module_include_root ${PROJECT_SOURCE_DIR})
 
 larkspur_module(baselines chain)
-larkspur_module(scenario baselines tomlplusplus::tomlplusplus fmt::fmt)
+larkspur_module(scenario baselines program tomlplusplus::tomlplusplus fmt::fmt)
 larkspur_embed(scenario world.toml)
 
 larkspur_module(estimators scenario TBB::tbb)
@@ -25,13 +25,13 @@ larkspur_module(cluster testnet)
 
 if(LARKSPUR_STATIC)
   add_executable(larkspur-lab cli/main.cpp cli/run_options.cpp cli/cluster_command.cpp)
-  target_compile_definitions(larkspur-lab PRIVATE LARKSPUR_VERSION="${PROJECT_VERSION}" LARKSPUR_STATIC)
+  target_compile_definitions(larkspur-lab PRIVATE LARKSPUR_STATIC)
   target_link_libraries(larkspur-lab PRIVATE report cluster)
 
   # Nothing can be preloaded into a static node, so this one has the shim linked in. It runs the baselines too.
   add_executable(larkspur-shimmed baselines/main.cpp testnet/shim/shim.cpp testnet/shim/synced_disk.cpp)
   target_include_directories(larkspur-shimmed PRIVATE ${PROJECT_SOURCE_DIR})
-  target_compile_definitions(larkspur-shimmed PRIVATE LARKSPUR_VERSION="${PROJECT_VERSION}" LARKSPUR_STATIC)
+  target_compile_definitions(larkspur-shimmed PRIVATE LARKSPUR_STATIC)
   target_link_libraries(larkspur-shimmed PRIVATE baselines cli)
   foreach(call write writev pwrite pwritev ftruncate pwrite64 pwritev64 ftruncate64 fsync fdatasync
                clock_gettime gettimeofday time)
@@ -63,5 +63,4 @@ larkspur_embed(demo demo/page/demo.html)
 file(GLOB commands CONFIGURE_DEPENDS cli/*.cpp)
 add_executable(larkspur-lab ${commands})
 larkspur_unity(larkspur-lab)
-target_compile_definitions(larkspur-lab PRIVATE LARKSPUR_VERSION="${PROJECT_VERSION}")
 target_link_libraries(larkspur-lab PRIVATE cluster demo report sim testnet)

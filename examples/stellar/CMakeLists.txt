@@ -2,7 +2,7 @@
 cmake_minimum_required(VERSION 3.25)
 project(stellar_relay LANGUAGES CXX)
 
-find_package(Larkspur 0.1 REQUIRED)
+find_package(Larkspur 0.2 REQUIRED)
 
 add_executable(stellar-relay main.cpp envelope.cpp stellar_chain.cpp)
 target_link_libraries(stellar-relay PRIVATE Larkspur::Larkspur)

@@ -1,10 +1,12 @@
 #include "lab/cli/commands.hpp"
+#include "program/typed_path.hpp"
+#include "program/version.hpp"
 
 int main(int argc, char** argv) {
   using namespace larkspur::lab;
   CLI::App app("Runs Larkspur networks, simulated or real, and holds them to their promises.",
                "larkspur-lab");
-  app.set_version_flag("--version", "larkspur-lab " LARKSPUR_VERSION);
+  app.set_version_flag("--version", "larkspur-lab " + larkspur::release_and_commit());
   app.require_subcommand(1);
 
   ExitStatus status = kDone;
@@ -24,6 +26,7 @@ Exit status: 0 done, 1 failed or a promise was broken, 2 bad usage.)");
   add_merge_command(app, status);
 #endif
   add_cluster_command(app, status);
+  larkspur::read_paths_as_typed(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

@@ -44,7 +44,9 @@ ExitStatus run(const MergeCommand& options) {
 void add_merge_command(CLI::App& app, ExitStatus& status) {
   CLI::App& command = *app.add_subcommand("merge", "Judge a cluster's run from its machines' records");
   const auto options = std::make_shared<MergeCommand>();
-  command.add_option("RECORDS", options->records, "Files, or folders that hold them")->required();
+  command.add_option("RECORDS", options->records, "Files, or folders that hold them")
+      ->type_name("FILE")
+      ->required();
   command.add_option("--outages", options->outages, "How many were made on purpose, from outside")
       ->type_name("N");
   add_result_options(command, options->run);

@@ -35,7 +35,8 @@ CLI::Option* add_scenario_options(CLI::App& command, RunOptions& options) {
                   "Override a key, as in network.home=0, load.rate=3000 or adversary.0.share=0.2")
       ->type_name("KEY=VALUE")
       ->allow_extra_args(false);
-  return command.add_option("FILE", options.file, "A scenario; docs/scenario-format.md has the keys");
+  return command.add_option("FILE", options.file, "A scenario; docs/scenario-format.md has the keys")
+      ->type_name("FILE");
 }
 
 void add_json_option(CLI::App& command, RunOptions& options) {

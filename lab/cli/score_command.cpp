@@ -3,6 +3,7 @@
 #include "lab/estimators/sightings_folder.hpp"
 #include "lab/report/privacy_table.hpp"
 #include "lab/report/result_json.hpp"
+#include "lab/report/summary.hpp"
 
 namespace larkspur::lab {
 namespace {
@@ -16,8 +17,10 @@ struct ScoreCommand {
 ExitStatus run(const ScoreCommand& options) {
   const auto privacy = score_guesses(options.folder, options.guesses);
   if (!privacy) return fail(kBadUsage, privacy.error());
-  print_text(options.run, privacy_table(*privacy));
-  return finish(options.run, boost::json::object{{"privacy", to_json(*privacy)}}, true);
+  print_text(options.run, made_by() + privacy_table(*privacy));
+  boost::json::object json{{"privacy", to_json(*privacy)}};
+  add_version(json);
+  return finish(options.run, json, true);
 }
 
 }  // namespace
@@ -25,10 +28,13 @@ ExitStatus run(const ScoreCommand& options) {
 void add_score_command(CLI::App& app, ExitStatus& status) {
   CLI::App& command = *app.add_subcommand("score", "Score your own guesses at who sent each transaction");
   const auto options = std::make_shared<ScoreCommand>();
-  command.add_option("DIR", options->folder, "A folder that `sim --sightings` wrote")->required();
+  command.add_option("DIR", options->folder, "A folder that `sim --sightings` wrote")
+      ->type_name("DIR")
+      ->required();
   command
       .add_option("GUESSES", options->guesses,
                   "CSV files with the columns tx, source and optionally confidence")
+      ->type_name("FILE")
       ->required();
   add_json_option(command, options->run);
   command.footer(R"(Examples:

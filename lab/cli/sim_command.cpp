@@ -75,6 +75,7 @@ tl::expected<std::vector<Setting>, std::string> settings_of(const SimCommand& op
 
 ExitStatus sweep(const SimCommand& options, const std::vector<Setting>& settings,
                  std::optional<SeedRange> seeds) {
+  print_text(options.run, made_by());
   boost::json::array runs;
   HtmlReport html;
   bool promises_kept = true;

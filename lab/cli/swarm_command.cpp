@@ -98,6 +98,7 @@ void add_counts(const ShopFigures& run, ShopFigures& total) {
 }
 
 ExitStatus run_many(const SwarmCommand& options, SeedRange range) {
+  print_text(options.run, made_by());
   Findings found;
   ProgressBar bar("swarm");
   std::atomic<std::uint64_t> next = range.first;
@@ -133,6 +134,7 @@ ExitStatus run_many(const SwarmCommand& options, SeedRange range) {
   add_excuses(found.total, json);
   json["shops"] = to_json(found.shops);
   json["failures"] = failures;
+  add_version(json);
   return finish(options.run, json, failures.empty());
 }
 

@@ -4,18 +4,20 @@
 
 #include <algorithm>
 #include <boost/asio/io_context.hpp>
-#include <fstream>
 #include <sstream>
 
 #include "lab/scenario/format/keys.hpp"
+#include "program/text_file.hpp"
+#include "program/typed_path.hpp"
 
 namespace larkspur::lab {
 
 tl::expected<std::vector<Address>, std::string> parse_hosts(const std::string& list) {
   std::string text = list;
   if (list.starts_with('@')) {
-    std::ifstream file(list.substr(1));
-    if (!std::getline(file, text, '\0')) return tl::unexpected("can't read " + list.substr(1));
+    auto listed = typed_path(list.substr(1)).and_then(read_text_file);
+    if (!listed) return tl::unexpected(listed.error());
+    text = std::move(*listed);
   }
   std::ranges::replace(text, ',', ' ');
   std::istringstream words(text);

@@ -7,6 +7,8 @@
 #include <fstream>
 #include <iostream>
 
+#include "program/version.hpp"
+
 namespace larkspur::lab {
 namespace {
 
@@ -148,6 +150,11 @@ std::string indented(const json::value& value, const std::string& margin) {
 
 json::value json_seconds(double time) { return std::isfinite(time) ? json::value(time) : json::value(); }
 
+void add_version(json::object& out) {
+  out["version"] = release();
+  out["commit"] = commit();
+}
+
 void add_excuses(const Result& result, json::object& out) {
   out["payments"] = result.payments;
   out["excused"] = result.excused;
@@ -236,6 +243,7 @@ json::object to_json(const Result& result) {
                  {"cpu_seconds", result.cost.cpu_seconds},
                  {"wall_seconds", result.cost.wall_seconds},
                  {"peak_mib", result.cost.peak_mib}};
+  add_version(out);
   if (!result.replay.empty()) out["replay"] = result.replay;
   if (!by_second.empty()) out["reach99_by_second"] = by_second;
   return out;

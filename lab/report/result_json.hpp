@@ -10,6 +10,8 @@ namespace larkspur::lab {
 
 boost::json::object to_json(const Privacy& privacy);
 boost::json::object to_json(const Result& result);
+// The lab's release and commit.
+void add_version(boost::json::object& out);
 // How many payments had no deadline, and why.
 void add_excuses(const Result& result, boost::json::object& out);
 boost::json::object to_json(const ShopFigures& shops);

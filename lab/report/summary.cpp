@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "lab/report/privacy_table.hpp"
+#include "program/version.hpp"
 
 namespace larkspur::lab {
 namespace {
@@ -169,9 +170,12 @@ std::string caution(const ShopFigures& shops) {
       100 * to_seconds(shops.watching) / to_seconds(shops.running));
 }
 
+std::string made_by() { return fmt::format("larkspur-lab {}\n", release_and_commit()); }
+
 std::string summary(const Result& result) {
-  std::string text = fmt::format("{}, seed {}: {} nodes, {} submitted, {} acknowledged", result.scenario,
-                                 result.seed, result.nodes, result.submitted, result.acknowledged);
+  std::string text =
+      made_by() + fmt::format("{}, seed {}: {} nodes, {} submitted, {} acknowledged", result.scenario,
+                              result.seed, result.nodes, result.submitted, result.acknowledged);
   for (const auto& [code, times] : result.refused) text += fmt::format(", {} {}", times, code);
   text += "\n" + times_line("acknowledged in", result.ack_seconds) +
           times_line("at 99% of nodes", result.reach99_seconds) +

@@ -5,6 +5,8 @@
 
 namespace larkspur::lab {
 
+// The first line of a report, which names the lab's release and commit.
+std::string made_by();
 // The figures, then the verdict.
 std::string summary(const Result& result);
 // How often a shop's promises were put to the test, without a line break.

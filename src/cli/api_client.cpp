@@ -127,11 +127,12 @@ tl::expected<ApiClient, std::string> ApiClient::locate(const NodeLocation& locat
     const auto address = wait_for_address(folder);
     if (!address) return tl::unexpected("no node is running in " + location.data);
     text = *address;
-    client.token_ = read_line(folder / kApiTokenFile);
+    if (const auto token = read_token(folder / kApiTokenFile)) client.token_ = *token;
   }
   if (!location.token_file.empty()) {
-    client.token_ = read_line(location.token_file);
-    if (!client.token_) return tl::unexpected("cannot read a token from " + location.token_file);
+    const auto token = read_token(location.token_file);
+    if (!token) return tl::unexpected(token.error());
+    client.token_ = *token;
   }
   if (text.starts_with("http://")) text.erase(0, text.find("//") + 2);
   if (text.ends_with('/')) text.pop_back();

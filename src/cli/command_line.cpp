@@ -8,6 +8,8 @@
 #include "cli/commands.hpp"
 #include "cli/help_examples.hpp"
 #include "node/service/config.hpp"
+#include "program/typed_path.hpp"
+#include "program/version.hpp"
 #include "tx/decimal.hpp"
 
 namespace larkspur {
@@ -48,7 +50,7 @@ int exit_status(const Outcome& outcome) { return outcome ? kDone : fail(kFailed,
 class CommandLine {
  public:
   CommandLine() {
-    app_.set_version_flag("--version", "larkspur " LARKSPUR_VERSION);
+    app_.set_version_flag("--version", "larkspur " + release_and_commit());
     app_.get_formatter()->column_width(36);
     app_.require_subcommand(1);
     // Only for the help, since a node reads its own command line.
@@ -70,6 +72,7 @@ class CommandLine {
     add_client(app_, "peers", "List a node's peers",
                [this](const auto& node) { return show_peers(context_, node); });
     add_examples(app_);
+    read_paths_as_typed(app_);
   }
 
   int run(int count, char** arguments) {

@@ -7,9 +7,13 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <boost/algorithm/string/classification.hpp>
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string/trim.hpp>
 #include <fstream>
 
 #include "larkspur/tx_id.hpp"
+#include "program/text_file.hpp"
 
 namespace larkspur {
 namespace {
@@ -80,9 +84,18 @@ std::optional<std::string> read_held_line(const std::filesystem::path& file) {
   return LineHold(file, O_RDONLY).lock(LOCK_SH) == EWOULDBLOCK ? read_line(file) : std::nullopt;
 }
 
+tl::expected<std::string, std::string> read_token(const std::filesystem::path& file) {
+  auto token = read_text_file(file);
+  if (!token) return token;
+  boost::trim(*token);
+  if (!token->empty() && boost::all(*token, boost::is_from_range('!', '~'))) return token;
+  return tl::unexpected(fmt::format("{}: must hold only the token, as one word of ASCII", file.string()));
+}
+
 tl::expected<std::string, std::string> load_or_make_token(const std::filesystem::path& file) {
-  if (const auto token = read_line(file)) {
-    if (token->size() >= kShortestToken) return *token;
+  if (read_line(file)) {  // a power cut may have left it empty
+    auto token = read_token(file);
+    if (!token || token->size() >= kShortestToken) return token;
     return tl::unexpected(fmt::format("{} is too short to be safe; delete it for a new one", file.string()));
   }
   std::array<std::uint8_t, 32> secret{};

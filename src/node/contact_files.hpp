@@ -29,6 +29,8 @@ tl::expected<std::shared_ptr<LineHold>, std::string> write_held_line(const std::
 // Nothing if nobody holds it.
 std::optional<std::string> read_held_line(const std::filesystem::path& file);
 
+// An operator may have written or copied it with any editor. The error never shows the token.
+tl::expected<std::string, std::string> read_token(const std::filesystem::path& file);
 // The token in `file`, or a new one that is written there and synced.
 tl::expected<std::string, std::string> load_or_make_token(const std::filesystem::path& file);
 

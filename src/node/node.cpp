@@ -16,6 +16,7 @@
 #include "node/service/clock_log.hpp"
 #include "node/service/link_log.hpp"
 #include "node/service/systemd.hpp"
+#include "program/version.hpp"
 #include "store/events/shop_events.hpp"
 
 namespace larkspur {
@@ -189,7 +190,7 @@ class Node {
   Outcome announce(const Address& api, const std::optional<Address>& listening) {
     const std::string_view network = config_.network;
     log_event(spdlog::level::info, "started",
-              {{"version", LARKSPUR_VERSION}, {"network", network}, {"api", api.text()}},
+              {{"version", release()}, {"commit", commit()}, {"network", network}, {"api", api.text()}},
               fmt::format("{} on network {}, with {} transactions in its pool; API at http://{}",
                           listening ? "public node at " + listening->text() : "home node", network,
                           store_.pool().count(), api.text()));

@@ -6,6 +6,7 @@
 
 #include "node/node.hpp"
 #include "node/service/last_words.hpp"
+#include "program/typed_path.hpp"
 
 namespace larkspur {
 namespace {
@@ -82,6 +83,7 @@ int run_node_with(int argc, const char* const* argv, const NodeProgram& program,
   app.add_flag("--check", only_check, "Check the flags and the file, and start nothing");
   try {
     for (const NodeOption& option : node_options(program)) add_flag(app, option, flags);
+    read_paths_as_typed(app);
     app.parse(argc, argv);
     const auto config = make_config(program, file, flags, protocol);
     if (!config) return fail(kBadUsage, config.error());

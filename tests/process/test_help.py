@@ -31,7 +31,7 @@ def flags_of(text):
 
 @PROGRAMS
 def test_the_version_names_the_program_and_a_number(program):
-    assert re.fullmatch(program + r" \d+\.\d+\.\d+\n", output(program, "--version"))
+    assert re.fullmatch(program + r" \d+\.\d+\.\d+ \(([0-9a-f]{7,}(-dirty)?|unknown)\)\n", output(program, "--version"))
 
 
 @PROGRAMS

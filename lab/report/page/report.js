@@ -38,9 +38,9 @@ function graphTable(run) {
 }
 
 function setupSection(run) {
-  const { replay, cost, testnet, discovery } = run.figures;
+  const { replay, cost, testnet, discovery, version, commit } = run.figures;
   return [
-    lead("Run it again", `It made ${plural(cost.deliveries, "delivery", "deliveries")} in ${cost.wall_seconds.toFixed(1)} s, `,
+    lead("Run it again", `Larkspur ${version}, commit ${commit}, made ${plural(cost.deliveries, "delivery", "deliveries")} in ${cost.wall_seconds.toFixed(1)} s, `,
       `with ${cost.cpu_seconds.toFixed(0)} CPU seconds. `,
       testnet ? "Real processes never repeat exactly." : "The same command and commit give the same figures."),
     el("div.card.stack",

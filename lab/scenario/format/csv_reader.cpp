@@ -9,10 +9,15 @@
 #include <charconv>
 #include <cmath>
 
+#include "program/text_file.hpp"
+
 namespace larkspur::lab {
 
-CsvReader::CsvReader(std::filesystem::path file) : file_(std::move(file)), in_(file_) {
-  if (!next()) throw CsvError(fmt::format("{}: cannot read this file, or it is empty", file_.string()));
+CsvReader::CsvReader(std::filesystem::path file) : file_(std::move(file)) {
+  auto text = read_text_file(file_);
+  if (!text) throw CsvError(text.error());
+  in_.str(std::move(*text));
+  if (!next()) throw CsvError(fmt::format("{}: is empty", file_.string()));
   columns_ = cells_;
 }
 
@@ -20,7 +25,7 @@ bool CsvReader::next() {
   for (std::string line; std::getline(in_, line);) {
     ++line_;
     boost::split(cells_, line, boost::is_any_of(","));
-    for (std::string& cell : cells_) boost::trim_if(cell, boost::is_any_of(" \t\r\""));
+    for (std::string& cell : cells_) boost::trim_if(cell, boost::is_any_of(" \t\""));
     if (cells_.size() > 1 || !cells_.front().empty()) return true;
   }
   return false;

@@ -3,7 +3,7 @@
 #pragma once
 
 #include <filesystem>
-#include <fstream>
+#include <sstream>
 #include <stdexcept>
 #include <vector>
 
@@ -30,7 +30,7 @@ class CsvReader {
 
  private:
   std::filesystem::path file_;
-  std::ifstream in_;
+  std::istringstream in_;
   std::size_t line_ = 0;
   std::vector<std::string> columns_, cells_;
 };

@@ -1,11 +1,11 @@
 // Reads a scenario, and rejects values that are possible alone but not together.
-#include <fstream>
 #include <set>
-#include <sstream>
 
 #include "lab/scenario/format/key_reader.hpp"
 #include "lab/scenario/format/overrides.hpp"
 #include "lab/scenario/format/peer_graph.hpp"
+#include "program/text_file.hpp"
+#include "program/typed_path.hpp"
 
 namespace larkspur::lab {
 namespace {
@@ -101,10 +101,11 @@ void read_graph(KeyReader& file, std::string_view file_name, Scenario& scenario)
   if (graph.empty()) return;
   KeyReader keys = file.table("network");
   if (scenario.discovery.seeds > 0) return keys.reject("graph", "with discovery, nodes make their own links");
-  const std::filesystem::path beside = std::filesystem::path(file_name).parent_path() / graph;
+  const auto typed = typed_path(graph);
+  if (!typed) return keys.reject("graph", typed.error());
+  const std::filesystem::path beside = std::filesystem::path(file_name).parent_path() / *typed;
   std::error_code ignored;
-  graph =
-      std::filesystem::absolute(std::filesystem::exists(beside, ignored) ? beside.string() : graph, ignored);
+  graph = std::filesystem::absolute(std::filesystem::exists(beside, ignored) ? beside : *typed, ignored);
   auto links = read_peer_graph(scenario);
   links ? void(scenario.network.links = std::move(*links)) : keys.reject("graph", links.error());
 }
@@ -208,14 +209,8 @@ tl::expected<Scenario, std::string> parse_scenario(std::string_view toml, std::s
 
 tl::expected<Scenario, std::string> read_scenario(const std::filesystem::path& file,
                                                   const Overrides& overrides) {
-  std::ifstream in(file);
-  std::error_code ignored;
-  if (!in || std::filesystem::is_directory(file, ignored)) {
-    return tl::unexpected(fmt::format("{}: cannot read this scenario file", file.string()));
-  }
-  std::ostringstream text;
-  text << in.rdbuf();
-  return parse_scenario(text.str(), file.string(), overrides);
+  return read_text_file(file).and_then(
+      [&](const std::string& text) { return parse_scenario(text, file.string(), overrides); });
 }
 
 }  // namespace larkspur::lab

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include <boost/asio/post.hpp>
-#include <boost/json/parse.hpp>
 
+#include "node/http/request_json.hpp"
 #include "node/service/logging.hpp"
 
 namespace larkspur {
@@ -21,12 +21,13 @@ constexpr std::size_t kMostBytesBeingChecked = 512 << 10;
 using Transactions = std::vector<std::optional<Bytes>>;
 
 tl::expected<Transactions, HttpResponse> parse_batch(std::string_view body) {
-  boost::system::error_code error;
-  const boost::json::value document = boost::json::parse(body, error);
-  const boost::json::value* list = error ? nullptr : document.find_pointer("/transactions", error);
-  if (list == nullptr || !list->is_array()) {
-    return tl::unexpected(HttpResponse::bad_field("transactions", "must be a list, in a JSON object"));
-  }
+  const auto members = parse_object(body, "transactions");
+  if (!members) return tl::unexpected(members.error().response());
+  if (const auto unknown = unknown_member(*members, {"transactions"}))
+    return tl::unexpected(unknown->response());
+  const boost::json::value* list = members->if_contains("transactions");
+  if (list == nullptr || !list->is_array())
+    return tl::unexpected(HttpResponse::bad_field("transactions", "must be a list"));
   if (list->get_array().size() > Batches::kMostTransactions) {
     return tl::unexpected(HttpResponse::problem(
         413, "too-large", fmt::format("`transactions` may list at most {}.", Batches::kMostTransactions),

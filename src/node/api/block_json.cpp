@@ -3,7 +3,8 @@
 #include <fmt/format.h>
 
 #include <boost/json/monotonic_resource.hpp>
-#include <boost/json/parse.hpp>
+
+#include "node/http/request_json.hpp"
 
 namespace larkspur {
 namespace {
@@ -31,15 +32,6 @@ const json::value* optional_member(const json::object& members, std::string_view
   return value != nullptr && !value->is_null() ? value : nullptr;
 }
 
-std::optional<BadField> unknown_member(const json::object& members,
-                                       std::initializer_list<std::string_view> known) {
-  for (const auto& member : members) {
-    if (std::ranges::find(known, std::string_view(member.key())) == known.end())
-      return BadField{member.key(), "is not a member that this node knows"};
-  }
-  return std::nullopt;
-}
-
 tl::expected<TxId, BadField> read_confirmed(const json::value& value) {
   const auto id = read_id(&value);
   if (!id) return wrong_field("", "must be 64 hex digits");
@@ -49,8 +41,8 @@ tl::expected<TxId, BadField> read_confirmed(const json::value& value) {
 tl::expected<AccountUpdate, BadField> read_account(const std::array<std::string, 2>& fields,
                                                    const json::value& value) {
   if (const json::object* members = value.if_object()) {
-    if (const auto unknown = unknown_member(*members, {"key", fields[0], fields[1]}))
-      return wrong_field("." + unknown->field, unknown->complaint);
+    if (const auto unknown = unknown_member(*members, {"key", fields[0], fields[1]}, "."))
+      return tl::unexpected(*unknown);
     const auto key = read_id(members->if_contains("key"));
     const auto first = whole_number(members->if_contains(fields[0]));
     const auto second = whole_number(members->if_contains(fields[1]));
@@ -129,10 +121,9 @@ std::optional<BadField> read_head(const json::object& members, PostedBlock& post
 
 tl::expected<PostedBlock, BadField> parse_block(const NodeProgram& program, std::string_view text) {
   json::monotonic_resource memory;
-  boost::system::error_code error;
-  const json::value document = json::parse(text, error, &memory);
-  if (error || !document.is_object()) return wrong_field("height", "must be a member of a JSON object");
-  const json::object& members = document.get_object();
+  const auto document = parse_object(text, "height", &memory);
+  if (!document) return tl::unexpected(document.error());
+  const json::object& members = *document;
 
   PostedBlock posted;
   auto problem = unknown_member(members, {"height", "hash", "parent", "time", "catching_up", "snapshot",

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "node/api/exposition.hpp"
+#include "program/version.hpp"
 
 namespace larkspur {
 namespace {
@@ -113,7 +114,8 @@ HttpResponse Health::metrics() const {
   const Traffic traffic = links.traffic();
   Exposition out;
   out.add_info("info", "What this node is.",
-               {{"version", LARKSPUR_VERSION},
+               {{"version", release()},
+                {"commit", commit()},
                 {"network", config.network},
                 {"ledger", settings.chain_ledger ? "chain" : "open"},
                 {"kind", settings.listens ? "public" : "home"}});

@@ -4,6 +4,9 @@
 #include <toml++/toml.h>
 
 #include <algorithm>
+
+#include "program/text_file.hpp"
+#include "program/typed_path.hpp"
 #include "tx/decimal.hpp"
 
 namespace larkspur {
@@ -51,8 +54,7 @@ Outcome set_proxy(std::optional<Tcp::endpoint>& proxy, Text text) {
 }
 
 Outcome set_data(NodeConfig& config, Text text) {
-  config.data = text;
-  return {};
+  return typed_path(text).map([&](std::filesystem::path path) { config.data = std::move(path); });
 }
 
 Outcome set_block_timeout(NodeConfig& config, Text text) {
@@ -238,14 +240,13 @@ Outcome apply_file(NodeConfig& config, std::span<const NodeOption> options, cons
 }
 
 tl::expected<toml::table, std::string> parse(const std::filesystem::path& file) {
-  std::error_code ignored;
-  if (std::filesystem::is_directory(file, ignored)) return tl::unexpected(file.string() + ": is a folder");
+  const auto text = read_text_file(file);
+  if (!text) return tl::unexpected(text.error());
   try {
-    return toml::parse_file(file.string());
+    return toml::parse(*text, file.string());
   } catch (const toml::parse_error& error) {
-    const auto line = error.source().begin.line;
     return tl::unexpected(
-        fmt::format("{}{}: {}", file.string(), line ? fmt::format(":{}", line) : "", error.description()));
+        fmt::format("{}:{}: {}", file.string(), error.source().begin.line, error.description()));
   }
 }
 

@@ -1,0 +1,106 @@
+#include "node/http/request_json.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/json/basic_parser_impl.hpp>
+#include <boost/json/value_stack.hpp>
+
+namespace larkspur {
+namespace {
+
+// Builds a document as Boost's own parser does, which keeps the last of two members with one name.
+class StrictJsonBuilder {
+ public:
+  using Error = boost::json::error_code;
+  using Text = boost::json::string_view;
+
+  // NOLINTBEGIN(readability-identifier-naming): Boost asks for these names
+  static constexpr std::size_t max_object_size = boost::json::object::max_size();
+  static constexpr std::size_t max_array_size = boost::json::array::max_size();
+  static constexpr std::size_t max_key_size = boost::json::string::max_size();
+  static constexpr std::size_t max_string_size = boost::json::string::max_size();
+  // NOLINTEND(readability-identifier-naming)
+
+  boost::json::value_stack values;
+  std::optional<std::string> repeated;
+
+  bool on_key_part(Text part, std::size_t /*size*/, Error& /*error*/) {
+    name_.append(part);
+    return true;
+  }
+  bool on_key(Text last_part, std::size_t /*size*/, Error& /*error*/) {
+    values.push_key(names_.emplace_back(std::exchange(name_, {}).append(last_part)));
+    return true;
+  }
+  bool on_object_end(std::size_t members, Error& /*error*/) {
+    const std::span own = std::span(names_).last(members);
+    std::ranges::sort(own);
+    if (const auto twice = std::ranges::adjacent_find(own); twice != own.end()) repeated = *twice;
+    names_.resize(names_.size() - members);
+    return values.push_object(members), true;
+  }
+
+  bool on_array_end(std::size_t items, Error& /*error*/) { return values.push_array(items), true; }
+  bool on_string_part(Text part, std::size_t /*size*/, Error& /*error*/) {
+    return values.push_chars(part), true;
+  }
+  bool on_string(Text part, std::size_t /*size*/, Error& /*error*/) { return values.push_string(part), true; }
+  bool on_int64(std::int64_t value, Text /*text*/, Error& /*error*/) {
+    return values.push_int64(value), true;
+  }
+  bool on_uint64(std::uint64_t value, Text /*text*/, Error& /*error*/) {
+    return values.push_uint64(value), true;
+  }
+  bool on_double(double value, Text /*text*/, Error& /*error*/) { return values.push_double(value), true; }
+  bool on_bool(bool value, Error& /*error*/) { return values.push_bool(value), true; }
+  bool on_null(Error& /*error*/) { return values.push_null(), true; }
+
+  static bool on_document_begin(Error& /*error*/) { return true; }
+  static bool on_document_end(Error& /*error*/) { return true; }
+  static bool on_object_begin(Error& /*error*/) { return true; }
+  static bool on_array_begin(Error& /*error*/) { return true; }
+  static bool on_number_part(Text /*part*/, Error& /*error*/) { return true; }
+  static bool on_comment_part(Text /*part*/, Error& /*error*/) { return true; }
+  static bool on_comment(Text /*part*/, Error& /*error*/) { return true; }
+
+ private:
+  std::string name_;                // the part that has come
+  std::vector<std::string> names_;  // of the objects that have not ended
+};
+
+}  // namespace
+
+tl::expected<boost::json::object, BadField> parse_object(std::string_view text, std::string_view foremost,
+                                                         boost::json::storage_ptr memory) {
+  // RFC 8259, 8.1, lets a parser ignore it, and PowerShell writes it.
+  if (constexpr std::string_view kMark = "\xEF\xBB\xBF"; text.starts_with(kMark))
+    text.remove_prefix(kMark.size());
+  const auto refuse = [&](std::string_view body) {
+    return wrong_field(std::string(foremost),
+                       fmt::format("must be a member of a JSON object, and the body {}", body));
+  };
+  boost::json::basic_parser<StrictJsonBuilder> parser({});
+  StrictJsonBuilder& built = parser.handler();
+  built.values.reset(std::move(memory));
+  boost::json::error_code error;
+  const std::size_t read = parser.write_some(false, text.data(), text.size(), error);
+  if (error || read < text.size()) return refuse(fmt::format("is not JSON in UTF-8 after {} bytes", read));
+  if (built.repeated) return wrong_field(std::move(*built.repeated), "is given twice");
+  boost::json::value document = built.values.release();
+  if (!document.is_object()) return refuse("is some other JSON");
+  return std::move(document.get_object());
+}
+
+std::optional<BadField> unknown_member(const boost::json::object& object,
+                                       const std::vector<std::string_view>& known, std::string_view where) {
+  for (const auto& member : object) {
+    const std::string_view name = member.key();
+    if (std::ranges::find(known, name) != known.end()) continue;
+    return BadField{fmt::format("{}{}", where, name),
+                    fmt::format("is not a member here, where there are `{}`", fmt::join(known, "`, `"))};
+  }
+  return std::nullopt;
+}
+
+}  // namespace larkspur
