@@ -69,7 +69,9 @@ class Story:
         config.write_text("[protocol]\nclock_probation = 1\n")  # so that what expires is really deleted
         flags = [*CHAIN, "--config", config]
         self.hub, self.stranger = (network.public(flags=flags, env=self.env) for _ in range(2))
-        self.shop = network.home(self.hub, flags=flags + (["--send-proxy", proxy.address] if proxy else []), env=self.env)
+        self.shop = network.home(
+            self.hub, flags=flags + (["--send-proxy", proxy.address] if proxy else []), env=self.env
+        )
         self.payers = [Wallet() for _ in range(max(40, scale))]
         self.unused, self.tip = iter(self.payers), None
         self.roles, self.blocks = {}, {}
@@ -91,15 +93,28 @@ class Story:
 
     def block(self, name, height, confirmed=(), parent=None, accounts=(), **more):
         spent = {payment[5:37].hex(): int.from_bytes(payment[85:93], "little") + 1 for payment in confirmed}
-        accounts = [*accounts, *({"key": key, "balance": BALANCE // 2, "next_nonce": nonce} for key, nonce in spent.items())]
-        self.tip = {"height": height, "hash": name_of(name), "parent": name_of(parent) if parent else "0" * 64,
-                    "confirmed": list(map(tx_id, confirmed)), "accounts": accounts, **more}
+        accounts = [
+            *accounts,
+            *({"key": key, "balance": BALANCE // 2, "next_nonce": nonce} for key, nonce in spent.items()),
+        ]
+        self.tip = {
+            "height": height,
+            "hash": name_of(name),
+            "parent": name_of(parent) if parent else "0" * 64,
+            "confirmed": list(map(tx_id, confirmed)),
+            "accounts": accounts,
+            **more,
+        }
         self.blocks[name] = {"height": height, "hash": name_of(name)}
         self.repeat_block()
 
     def repeat_block(self):
         for node in self.hub, self.shop:
-            wait_for(lambda node=node: node.post_block(self.tip).status == 204 and node.status()["watching"], "the block", 120)
+            wait_for(
+                lambda node=node: node.post_block(self.tip).status == 204 and node.status()["watching"],
+                "the block",
+                120,
+            )
         for shop in SHOPS:
             events_of(self.shop, shop.hex())
 
@@ -124,7 +139,11 @@ class Story:
         self.contest()
         self.pay("expired", 3, minutes=6), self.pay("own expired", 3, minutes=6)
         self.block("early", 101, self.pay("confirmed, then past its expiry", 3, minutes=6), "first")
-        paid = self.pay("confirmed", 2 * self.scale) + self.pay("own confirmed", self.scale) + self.pay("own confirmed elsewhere", 3)
+        paid = (
+            self.pay("confirmed", 2 * self.scale)
+            + self.pay("own confirmed", self.scale)
+            + self.pay("own confirmed elsewhere", 3)
+        )
         rivals = self.double_spend("replaced") + self.double_spend("own replaced")
         self.block("sales", 102, paid + rivals, "early")
         moved = self.pay("confirmed on both branches", 3)
@@ -138,8 +157,16 @@ class Story:
         clock_at(self.clock, self.now)
         self.hub.start(), self.shop.start()
         self.repeat_block()
-        wait_for(lambda: "expired" in {event["type"] for event in events_of(self.shop, SHOPS[0].hex())}, "the expiry", 120)
-        self.block("snapshot", 110, self.pay("confirmed by a snapshot", 3) + moved + paid + rivals, "branch again", snapshot=True)
+        wait_for(
+            lambda: "expired" in {event["type"] for event in events_of(self.shop, SHOPS[0].hex())}, "the expiry", 120
+        )
+        self.block(
+            "snapshot",
+            110,
+            self.pay("confirmed by a snapshot", 3) + moved + paid + rivals,
+            "branch again",
+            snapshot=True,
+        )
         self.block("unheard of", 111, self.pay("never sent", node=False), "snapshot")
         wait_for(lambda: events_of(self.shop, SHOPS[3].hex())[-1]["type"] == "gap", "the gap", 120)
         last = self.pay("confirmed last", 3) + self.pay("own confirmed last", 3) + self.double_spend("replaced last")
@@ -178,15 +205,23 @@ class Story:
         """What the old program says on a copy, with no peer. Its clock is a second on, which dates any new event."""
         flags = ["--send-proxy", self.proxy.address] if self.proxy else []
         node = start_on_copy(network, self.shop.data, clock_at(self.clock, self.now + 1), flags=flags)
-        events = {key: [each for each in events_of(node, key) if 0 < each.get("at_ms", 0) <= self.now * 1000] for key in self.told}
+        events = {
+            key: [each for each in events_of(node, key) if 0 < each.get("at_ms", 0) <= self.now * 1000]
+            for key in self.told
+        }
         assert all(told[-1] in events[key][-1000:] for key, told in self.told.items() if events[key])
         return {
             "clock": self.now + 1,
             "blocks": self.blocks,
             "roles": {role: list(map(tx_id, payments)) for role, payments in self.roles.items()},
-            "lookups": {tx_id(each): node.request("GET", f"/v1/transactions/{tx_id(each)}").body
-                        for payments in self.roles.values() for each in payments},
-            "accounts": {key: node.get(f"/v1/accounts/{key}") for key in (payer.account(0)["key"] for payer in self.payers)},
+            "lookups": {
+                tx_id(each): node.request("GET", f"/v1/transactions/{tx_id(each)}").body
+                for payments in self.roles.values()
+                for each in payments
+            },
+            "accounts": {
+                key: node.get(f"/v1/accounts/{key}") for key in (payer.account(0)["key"] for payer in self.payers)
+            },
             "pool": node.pool(),
             "events": events,
             "last_cursors": {key: told[-1]["cursor"] for key, told in self.told.items()},
@@ -201,7 +236,9 @@ def make(program, target, proxied=False, scale=12):
                 proxy.start()
             story = Story(network, proxy if proxied else None, scale)
             story.tell()
-            shutil.copytree(story.shop.data, target / "data", ignore=shutil.ignore_patterns("*.token", "*.address", "lock"))
+            shutil.copytree(
+                story.shop.data, target / "data", ignore=shutil.ignore_patterns("*.token", "*.address", "lock")
+            )
             (target / "answers.json.xz").write_bytes(lzma.compress(json.dumps(story.answers(network)).encode()))
         finally:
             proxy.stop()
@@ -210,11 +247,14 @@ def make(program, target, proxied=False, scale=12):
 
 def make_all(commit):
     with tempfile.TemporaryDirectory() as source:
+
         def build():
             subprocess.run("cmake --preset release && ninja -C build larkspur", shell=True, check=True, cwd=source)
             return Path(source, "build/larkspur")
 
-        subprocess.run(["tar", "-x", "-C", source], input=subprocess.check_output(["git", "archive", commit], cwd=ROOT), check=True)
+        subprocess.run(
+            ["tar", "-x", "-C", source], input=subprocess.check_output(["git", "archive", commit], cwd=ROOT), check=True
+        )
         make(build(), FOLDERS / f"{commit}-direct")
         make(build(), FOLDERS / f"{commit}-proxied", proxied=True)
         header = Path(source, "src/store/events/event_log.hpp")

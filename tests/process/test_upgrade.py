@@ -30,8 +30,15 @@ class OldFolder:
 
     def news(self, node):
         """What a shop that kept its cursors hears next, apart from cover."""
-        events = [event for key, old in self.said["events"].items() if old for event in events_of(node, key, old[-1]["cursor"])]
-        return Counter((event["type"], event.get("id")) for event in events if event["type"] not in ("covered", "uncovered"))
+        events = [
+            event
+            for key, old in self.said["events"].items()
+            if old
+            for event in events_of(node, key, old[-1]["cursor"])
+        ]
+        return Counter(
+            (event["type"], event.get("id")) for event in events if event["type"] not in ("covered", "uncovered")
+        )
 
     def block(self, name, height, parent, **more):
         return {"height": height, "hash": name_of(name), "parent": name_of(parent), **more}
@@ -39,7 +46,9 @@ class OldFolder:
     def hub(self):
         """A new public node that knows the accounts."""
         hub = self.network.public(flags=CHAIN, env=self.env)
-        accounts = [{name: each[name] for name in ("key", "balance", "next_nonce")} for each in self.said["accounts"].values()]
+        accounts = [
+            {name: each[name] for name in ("key", "balance", "next_nonce")} for each in self.said["accounts"].values()
+        ]
         hub.take_block(1, accounts=accounts)
         return hub
 
@@ -68,13 +77,18 @@ def assert_same_answers(old, node):
         assert only(then, node.get(f"/v1/accounts/{key}")) == then
     pool = node.pool()
     assert [only(then, now) for then, now in zip(old.said["pool"], pool)] == old.said["pool"]
-    assert {entry["id"] for entry in pool[len(old.said["pool"]):]} <= set(old.ids(*WAITING))
+    assert {entry["id"] for entry in pool[len(old.said["pool"]) :]} <= set(old.ids(*WAITING))
     for key, then in old.said["events"].items():
         now = {event.get("seq"): event for event in events_of(node, key)}
         assert [only(event, now.get(event["seq"], {})) for event in then] == then
-        for event, following in list(zip(then, then[1:]))[::max(1, len(then) // 200)]:
-            assert node.get(f"/v1/events?payee={key}&limit=1&after={event['cursor']}")["events"][0]["cursor"] == following["cursor"]
-        assert "unknown-cursor" not in [event.get("reason") for event in events_of(node, key, old.said["last_cursors"][key])]
+        for event, following in list(zip(then, then[1:]))[:: max(1, len(then) // 200)]:
+            assert (
+                node.get(f"/v1/events?payee={key}&limit=1&after={event['cursor']}")["events"][0]["cursor"]
+                == following["cursor"]
+            )
+        assert "unknown-cursor" not in [
+            event.get("reason") for event in events_of(node, key, old.said["last_cursors"][key])
+        ]
     told = {event["id"] for events in old.said["events"].values() for event in events if event["type"] == "seen"}
     assert set(old.news(node)) <= {("seen", each) for each in old.ids(*WAITING) if each not in told}
 
@@ -93,8 +107,13 @@ def test_what_was_waiting_gets_out_and_only_by_the_way_that_was_promised(old, pr
         wait_for(lambda: set(old.ids("open")) <= hub.pool_ids(), "the hub to get the pool")
         assert not hub.pool_ids() & set(old.ids("own waiting", "own waiting elsewhere"))
         node.stop()
-        unproxied = subprocess.run([*node.program, "--data", node.data, "--api", "127.0.0.1:0", "--connect", hub.listen],
-                                   env=os.environ | old.env, capture_output=True, text=True, timeout=30)
+        unproxied = subprocess.run(
+            [*node.program, "--data", node.data, "--api", "127.0.0.1:0", "--connect", hub.listen],
+            env=os.environ | old.env,
+            capture_output=True,
+            text=True,
+            timeout=30,
+        )
         assert unproxied.returncode == 1 and "must not leave by a direct link" in unproxied.stderr
         proxy.start()
         node.start()
@@ -107,7 +126,9 @@ def test_a_fork_undoes_what_a_block_from_before_the_upgrade_settled_and_no_more(
     assert node.post_block(old.block("another", 112, "unheard of")).status == 204
     undone = old.ids("confirmed last", "own confirmed last", "replaced last")
     wait_for(lambda: states(node, undone) <= {"seen", "relaying"}, "them to be open")
-    assert states(node, old.ids("confirmed", "own confirmed", "confirmed on both branches", "confirmed by a snapshot")) == {"confirmed"}
+    assert states(
+        node, old.ids("confirmed", "own confirmed", "confirmed on both branches", "confirmed by a snapshot")
+    ) == {"confirmed"}
     assert states(node, old.ids("replaced", "own replaced")) == {"replaced"}
     wait_for(lambda: {each for kind, each in old.news(node) if kind == "unsettled"} == set(undone), "the shop to hear")
 
@@ -115,7 +136,13 @@ def test_a_fork_undoes_what_a_block_from_before_the_upgrade_settled_and_no_more(
 def test_a_new_block_settles_old_sales_and_the_shop_hears_of_each_once(old):
     node, sales = old.start(), old.ids("open", "own seen")
     last = [old.said["lookups"][each] for each in sales]
-    accounts = {each["payer"]: {"key": each["payer"], "balance": BALANCE, "next_nonce": int(each["nonce"]) + 1} for each in last}
-    assert node.post_block(old.block("next", 113, "last", confirmed=sales, accounts=list(accounts.values()))).status == 204
+    accounts = {
+        each["payer"]: {"key": each["payer"], "balance": BALANCE, "next_nonce": int(each["nonce"]) + 1} for each in last
+    }
+    assert (
+        node.post_block(old.block("next", 113, "last", confirmed=sales, accounts=list(accounts.values()))).status == 204
+    )
     heard = Counter(("confirmed", each) for each in sales)
-    wait_for(lambda: {news: count for news, count in old.news(node).items() if news[1] in sales} == heard, "the shop to hear")
+    wait_for(
+        lambda: {news: count for news, count in old.news(node).items() if news[1] in sales} == heard, "the shop to hear"
+    )
