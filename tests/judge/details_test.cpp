@@ -49,6 +49,22 @@ TEST(Details, TheTypicalJourneyIsTheMedianAndOneThatNeverArrivesIsTheSlowest) {
   EXPECT_THAT(chosen(details_of(run, 4)), ElementsAre(Pair(kAskedFor, 4), Pair(kTypical, 3)));
 }
 
+TEST(Details, TheTypicalJourneyHasItsSenderNamedOnlyIfMostDo) {
+  MadeUpRun run;
+  for (const double seconds : {2, 3, 4, 5, 6}) run.deliver_to_all_but(run.acknowledge(0, 1), seconds);
+  const auto chosen_when_spies_name = [&](std::initializer_list<TxIndex> named) {
+    run.result();
+    run.record.privacy.emplace();
+    for (const TxIndex tx : named) run.record.privacy->accusations[tx] = {.accused = 0};
+    return chosen(find_details(run.plan, run.record));
+  };
+  using enum Showpiece::Why;
+  EXPECT_THAT(chosen_when_spies_name({2}),
+              ElementsAre(Pair(kTypical, 3), Pair(kNamed, 2), Pair(kSlowest, 4)));
+  EXPECT_THAT(chosen_when_spies_name({0, 1, 3}),
+              ElementsAre(Pair(kTypical, 1), Pair(kNamed, 3), Pair(kSlowest, 4)));
+}
+
 TEST(Details, ARunWithNoPaymentsHasNoJourneyAndNoBacklog) {
   MadeUpRun run;
   const Details details = details_of(run);

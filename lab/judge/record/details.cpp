@@ -115,7 +115,7 @@ std::vector<const Journey*> fastest_first(const Plan& plan, const Record& record
   return ranked;
 }
 
-// Each is the median of its kind, so that none flatters.
+// Each is the median of its kind, so that none flatters. The typical one fares with the spies as most do.
 std::vector<Showpiece> choose_showpieces(const Plan& plan, const Record& record,
                                          std::vector<const Journey*> ranked,
                                          std::optional<TxIndex> asked_for) {
@@ -139,7 +139,9 @@ std::vector<Showpiece> choose_showpieces(const Plan& plan, const Record& record,
   };
   using enum Showpiece::Why;
   choose(kAskedFor, [&](const Journey& journey) { return journey.tx == asked_for; });
-  choose(kTypical, [](const Journey&) { return true; });
+  const auto were_named = std::ranges::count_if(ranked, [&](const Journey* one) { return named(*one); });
+  const bool most_are_named = 2 * were_named > std::ssize(ranked);
+  choose(kTypical, [&](const Journey& journey) { return named(journey) == most_are_named; });
   choose(kSwallowed, [&](const Journey& journey) {
     const auto hop =
         static_cast<std::size_t>(std::ranges::find_if(journey.stem, swallows) - journey.stem.begin()) + 1;
