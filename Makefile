@@ -1,5 +1,6 @@
 # make          the node and the lab, in build/
 # make demo     a network of real nodes on this machine, and its live page, until Ctrl-C; FLAGS=... go to the lab
+# make check    the unit tests and a few real nodes: three minutes on eight cores, once built
 # make test     everything that CI runs
 # make test-races   real nodes under load, with the thread sanitizer
 # make test-known-issues   the slow tests of open bugs, which are expected to fail
@@ -18,6 +19,7 @@ JOBS := $(JOBS)
 PYTHON ?= /usr/bin/python3
 CODE = $(shell find include src lab tests bench fuzz examples -name '*.cpp' -o -name '*.hpp')
 PYTEST_FOLDERS = tests/tree tests/process tests/promises
+QUICK_PROCESS_TESTS = $(patsubst %,tests/process/test_%.py,submission durability chain cli dev)
 # A test of real processes runs several nodes, and some hold them to the clock.
 TEST_WORKERS = $(shell expr $(JOBS) / 4)
 CTEST = ctest --parallel $(JOBS) --timeout 600 --output-on-failure --no-tests=error
@@ -29,7 +31,7 @@ TEST_TIMES = Testing/Temporary/CTestCostData.txt
 THOROUGH ?= $(shell test $(JOBS) -ge 8 && echo yes)
 
 .NOTPARALLEL:
-.PHONY: all demo test test-unit test-process test-simulated test-asan test-tsan test-races test-known-issues asan tsan bench figures fuzz format check-format lint lint-packages \
+.PHONY: all demo check test test-unit test-process test-simulated test-asan test-tsan test-races test-known-issues asan tsan bench figures fuzz format check-format lint lint-packages \
         deb dist test-dist static test-static configure packages test-packages analysis-packages clean
 
 all: configure
@@ -38,6 +40,12 @@ all: configure
 demo: configure
 	ninja -C build -j$(JOBS) larkspur larkspur-baseline larkspur-lab
 	build/larkspur-lab testnet $(FLAGS)
+
+# `Swarm` and `Teeth` simulate whole networks on many seeds.
+check: test-packages configure
+	ninja -C build -j$(JOBS) all unit_tests
+	$(CTEST) --test-dir build --exclude-regex 'Swarm|Teeth' --progress
+	$(PYTHON) -m pytest --quiet --numprocesses=$(shell expr $(JOBS) / 2) tests/tree $(QUICK_PROCESS_TESTS)
 
 # One after the other: the tests that hold real nodes to the clock must not share the machine with a compiler.
 ifneq ($(THOROUGH),yes)

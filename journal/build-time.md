@@ -36,8 +36,18 @@ The 20 minutes were measured on another day, so 13.5 is the fair comparison. The
 
 **Problem.** It took 16.5 minutes on 32 cores, with a limit of 20. Its stages ran one after another. For six and a half minutes real processes mostly waited, and the cores were idle.
 
-**Decision.** With 24 cores or more, the sanitizers' build and clang-tidy run during those tests, at the lowest priority. They leave 16 cores free, which is what the largest test of real
-processes asks for. And the sanitized tests start longest first, by the times that the plain ones have just taken. The longest takes three to four minutes, and used to start late.
-From the stages' times this should save about four minutes. With fewer cores the order is as it was.
+**Tried, and undone.** With 24 cores or more, the sanitizers' build and clang-tidy ran during those tests, at the lowest priority. That should have saved about four minutes.
+But the tests of real nodes are held to the clock, and must not share the machine with a compiler. So `e1b15b81` put the stages back in turn.
 
-Starting the long fault tests first was considered, and left. They now run almost alone, and they are held to the clock.
+**Kept.** The sanitized tests start longest first, by the times that the plain ones have just taken. The longest takes three to four minutes, and used to start late.
+
+Starting the long fault tests first was considered, and left. They run almost alone, and they are held to the clock.
+
+## A quick loop
+
+**Problem.** By `185ce3b3`, `make test` took 23 minutes on 32 cores. Nobody runs that after each edit.
+
+**Decision.** `make check` runs the C++ tests, the tests of the tree, and five files of tests on real nodes. The aim was three minutes on eight cores, once built.
+
+All 2,155 C++ tests took 148 s there, which left too little for real nodes. Two fifths of their time went on the suites named `Swarm` and `Teeth`, which simulate whole networks on many seeds.
+`make check` leaves those to `make test`. It then took 168 s in its first run, on eight cores of a machine whose load average was about 60.
