@@ -73,5 +73,9 @@ def test_an_index_lists_all_its_pages(folder, pages):
     assert set((ROOT / folder).glob(pages)) - {file for file, _ in links(index)} == {index}
 
 
+def test_the_readme_is_short_enough_to_be_read():
+    assert len((ROOT / "README.md").read_text().split()) < 1200
+
+
 def test_no_document_gives_shops_a_number_for_a_cursor():
     assert [file for file in (ROOT / "docs").rglob("*.md") if re.search(r"`after=\d+`", file.read_text())] == []
