@@ -1,15 +1,58 @@
 # Journal
 
-One file for each decision: the problem, what was tried, the numbers, and the wrong guesses. [results.md](results.md) has where things stand.
+Each page has one decision: the problem, what was tried, the numbers, and the wrong guesses. [results.md](results.md) has where things stand, and [bugs/](bugs/README.md) has the bugs, by cause.
 
-| the protocol | |
+The first working version is commit `03ca466`: plain Dandelion++, on which 420 real nodes kept every promise. [baseline.md](baseline.md) measures it.
+
+## The key decisions
+
+A gain is as its page measured it at the time. Seconds are until 99% of the nodes have a payment, and *named* is the share of senders that spies guess.
+
+| decision | what it gained |
 | --- | --- |
-| [one-fluff](one-fluff.md) | The fluff as it is: no state that one peer can set, and slices against young pushes |
-| [one-budget](one-budget.md) | A link pays for every byte |
-| [outward-stems](outward-stems.md) | The stem's route as it is: three designs, and what a restart gives away |
-| [stem-timers](stem-timers.md) | What a sender may conclude from silence |
-| [readable-first-hop](readable-first-hop.md) | Why the first hop is not encrypted |
-| [send-proxy](send-proxy.md) | Own payments through Tor: recipients that a seed can't choose, and retries that say little |
+| [The relay is a pure state machine](state-machine.md) | The simulator runs the node's own protocol code, 14,000 times over. Its first figure for overhead was within a point of the real one. |
+| [Peers push slices, and tallies check them](tallies.md) | A home node's overhead fell from 33% to 2.6%. [Set reconciliation](reconciliation.md) was slower, at 4.3% or more. |
+| [One fluff, with all state kept for each peer](one-fluff.md) | The fluff's p99 fell from 0.86 to 0.62 s. One hostile peer could no longer hide a double spend for 11.7 s. |
+| [A key's stems all go the same way, outward](outward-stems.md) | Of busy public senders, 11% were named, against 22% with a random walk. |
+| [A sender waits as long as its evidence warrants](stem-timers.md) | With the new fluff, the slowest payment among black holes fell from 5.3 to 2.6 s. |
+| [The first hop can read the payment](readable-first-hop.md) | No directory and no cover traffic, at the price of a floor of 10% named. |
+| [Own payments can go through Tor](send-proxy.md) | About 1% of such senders are named. |
+| [A link pays for every byte](one-budget.md) | A hostile peer costs a home node 2 GB a day, where it could cost 1,000. |
+| [Links leave out what the receiver can work out](compact-encoding.md) | With fewer packets too, overhead on a real wire fell from 14.5 to 6.5%. |
+| [Large pools compare digests](digests.md) | A catch-up beside 110 strangers fell from 27 to 1.9 s. |
+| [Peers are ranked by a secret hash](discovery.md) | A tenth of the nodes, poisoning discovery, won 10.3% of the links. |
+| [Dead peers are dropped together](outages.md) | In a harsh outage, 37 runs of 300 broke a promise, where 62 had. |
+| [All peers push on a lossy line](lossy-links.md) | In a spike with 2% loss, p99 on real machines fell from about 5 to 2 s. |
+| [Wallets are slowed in an overload](overload.md) | At three times the peak, late payments in the worst run fell from 19,069 to none. |
+| [One rule decides what a pool takes](covered.md) | No payer can fill a pool to hide a rival. It replaced 500 lines and two messages. |
+| [A shop gets a yes only on fresh evidence](watching.md) | It closed six ways to make a shop ship unpaid goods. |
+| [Settled entries stay in the log](settlement.md) | Nodes agree on tallies without having heard of the same blocks. |
+| [What a payer can't afford is set aside](setting-aside.md) | Half an hour of trying to fill the pools refused none of 17,853 honest payments. |
+| [A payer has a cap of 512 KiB](spam.md) | Under funded spam, p99 was 2.1 s, against 5.9 s with 8 MiB. |
+| [Missed sales are fetched by id](missed-sales.md) | A shop sees what was confirmed while it was away: ten minutes' worth in 24 s. |
+| [The store is plain append-only files](store.md) | A payment of 300 bytes writes 320, where RocksDB wrote 770 and SQLite 4,700. |
+| [One number stands for all that has expired](leaving-the-pool.md) | Nothing is delivered twice, without a list that grows by 35 million ids a day. |
+| [A node logs events only for followed keys](shop-stream.md) | A busy shop has hours of history, where logging every key gave 90 s. |
+| [Signatures are checked on other threads](several-cores.md) | Fetching 480,000 payments on four cores fell from 32 to 9 s. |
+| [Long work is done in steps](pauses.md) | With a full pool, a wallet's p99 wait fell from over 5 s to 0.1 s. |
+| [The core knows no chain](library.md) | [Relaying Stellar](embedding.md) took 301 lines. |
+
+## Studies
+
+These ask what limits `185ce3b3`, with prototypes and models.
+
+| page | what it found |
+| --- | --- |
+| [The causes of wrong answers](study-wrong-answers.md) | Five causes explain most of 41. |
+| [The slowest payment](study-slowest-payment.md) | It can take 1.5 s in place of 5, but public senders then lose privacy. |
+| [A first hop that spies don't know](study-first-hops.md) | That gives the privacy back, if it stays unknown. Encryption does not. |
+| [What limits a node's rate](study-capacity.md) | The event loop, at eight times its floor. |
+| [One window for a thin line](study-thin-lines.md) | It cures six tests on real TCP, and makes three worse. |
+
+## More on the protocol
+
+| page | subject |
+| --- | --- |
 | [embargo](embargo.md) | The earlier timers, and why speed and the spies' surest guesses can't both be had |
 | [stem-routes](stem-routes.md) | The earlier routes: weaving through home nodes, routes drawn for each stem, and a lasting first hop |
 | [attack](attack.md) | An independent attack on the stem, and the two leaks that it found; one on the seam to the chain; and one on visits, the workers and the compact encoding |
@@ -17,46 +60,29 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [fluff](fluff.md) | The first fluff: slices, and why geography mattered more than timers |
 | [requests](requests.md) | Whom to ask for a missing transaction, so that no stranger can censor it |
 | [trusting-peers](trusting-peers.md) | False backlogs, full peers, and when a payment counts as seen |
-| [tallies](tallies.md) | Every peer a witness, at 2.4 bits a payment |
-| [digests](digests.md) | A cheap catch-up between pools that hardly differ |
-| [reconciliation](reconciliation.md) | Erlay's way: built, measured and removed |
-| [settlement](settlement.md) | Pools that rightly differ: late blocks, cheats and spam |
-| [covered](covered.md) | One admission rule, under which no rival of a covered payment stays silent |
-| [watching](watching.md) | A shop gets a yes only if its node would have heard of a reason to say no |
-| [setting-aside](setting-aside.md) | Pools that one moving balance can't fill |
 | [conflicts](conflicts.md) | The excess spends that this rule replaced, and what no design can promise |
-| [outages](outages.md) | Losing most peers at once |
-| [spam](spam.md) | One payer's share, and slowing a peer without blaming it |
-| [missed-sales](missed-sales.md) | Fetching what the chain confirmed while a node was away, and when to report a gap |
-| [overload](overload.md) | Three times the peak, and telling that from a rush |
-| [lossy-links](lossy-links.md) | A spike over TCP connections that lose packets |
-| [discovery](discovery.md) | Finding peers, and keeping out of an eclipse |
 | [changing-the-wire](changing-the-wire.md) | Versions, feature bits and unknown messages |
-| [compact-encoding](compact-encoding.md) | Fewer bytes and packets on a real wire, and which keys a link may refer to |
 | [tuning-constants](tuning-constants.md) | One header for all of them, and which follow from others |
 | [special-cases](special-cases.md) | Each rule switched off in turn: the test that holds it, or why it went |
 | [budgets](budgets.md) | The earlier meters of what a stranger can make a node spend |
 
-| the node | |
+## More on the node
+
+| page | subject |
 | --- | --- |
-| [state-machine](state-machine.md) | The boundary that lets the simulator run the code that ships |
-| [store](store.md), [leaving-the-pool](leaving-the-pool.md) | The pool and the outbox on disk |
 | [source-probe](source-probe.md) | A peer that delays a payment's return, to see who sends it again |
 | [operations](operations.md) | Metrics that show no stem, the package, and a new user's first run |
 | [ledger-store](ledger-store.md) | Blocks, fates and alerts in the node |
-| [pauses](pauses.md) | No long pause for a block or an expiry |
-| [shop-stream](shop-stream.md) | Whose events to log, and finding them again after a crash |
 | [reorganisations](reorganisations.md) | Undoing blocks on disk and in the pool, through a crash |
-| [library](library.md) | What the core knows of a chain, and one door into the pool |
 | [node-for-any-chain](node-for-any-chain.md) | What a chain tells the node, and where Larkspur's own parts went |
-| [embedding](embedding.md) | The installed library, and what relaying Stellar asked of it |
 | [real-tor](real-tor.md) | Visitors that share an exit, a restart without the proxy, and what a capture can prove |
 | [links](links.md) | Many peers on one thread |
 | [sharing-the-thread](sharing-the-thread.md) | Measured time for inbound links, and a node whose every slot is hostile |
-| [several-cores](several-cores.md) | Checking signatures on other threads, and what then limits a node |
-| [baseline](baseline.md), [node-cost](node-cost.md) | What real nodes cost, at first and now |
+| [node-cost](node-cost.md) | What real nodes cost |
 
-| the checks | |
+## The checks
+
+| page | subject |
 | --- | --- |
 | [simulator](simulator.md), [testnet](testnet.md) | The two instruments |
 | [baselines-in-the-lab](baselines-in-the-lab.md) | Running other protocols for comparison, when the node has no way to turn its stem off |
@@ -77,10 +103,9 @@ One file for each decision: the problem, what was tried, the numbers, and the wr
 | [searching-peer](searching-peer.md) | A hostile peer that finds attacks by itself |
 | [traitors](traitors.md) | What one outbound peer can do, and the adversaries of the new fluff |
 | [attack-inbound](attack-inbound.md) | What strangers at a public node did to the new fluff and stem |
-| [build-time](build-time.md) | Compiling each module as one file, and running the tests' stages side by side |
+| [build-time](build-time.md) | Compiling each module as one file, and how long the tests take |
 | [linting](linting.md) | Linters and type checkers for new files |
 | [late-checks](late-checks.md) | The last checks for late payments and needless refusals |
-| [bugs/](bugs/README.md) | Every bug found, with its cause and its test |
 
 Older entries use names that have since changed: `Pace` is now `TokenBucket`, `Hearsay` is `Quarantine`, `Declined` is `RecentRejects`, `Survey` is
 `GetSummary`, `Nudge` is `ResyncHint`, `Clarify` is `GetFullIds`, `Scout` is `OutboundSelector`, and `Settlement` became `Policy` and `AccountPolicy`.

@@ -1,294 +1,368 @@
 # Bugs
 
-One page for each: how it showed, its cause, its fix with what that cost, and the test that shows it.
+Each page says how a bug showed, its cause, its fix with what that cost, and the test that holds it. They are grouped by their main cause.
+A page describes the code of its day. [Known issues](../../docs/known-issues.md) lists the bugs that are still open.
 
-- [The tests lost their ports to other sockets](ports-taken-in-tests.md)
+## A snapshot did not say what it covered
+
+- [A snapshot hid sales with no gap](snapshot-hid-sales.md)
+- [A snapshot that left out a sale made it `replaced`](snapshot-left-out-an-id.md)
+- [A fork inside a recent snapshot could not be followed](snapshot-lost-its-base.md)
+- [A snapshot of one block turned a paid sale into a replaced one](snapshot-of-one-block.md)
+- [At the normal load, no snapshot was small enough](snapshot-too-large.md)
+- [A restart hid a sale that a snapshot had left out](spare-ids-forgotten.md)
+- [An old block that passed for the newest hid a gap](old-block-hid-a-gap.md)
+- [An old payment that was made was called `replaced`, and the wallet paid again](old-payment-called-replaced.md)
+- [Without hashes, the block at a snapshot's height was refused](repeat-after-a-snapshot.md)
+- [Without hashes, the block that a snapshot of one block stood for was refused](repeat-after-a-snapshot-of-one-block.md)
+- [A snapshot just after a sleep turned a paid sale into a replaced one](replaced-after-a-sleep.md)
+- [The second half of a snapshot replaced a paid sale](replaced-by-a-split-snapshot.md)
+- [A slow clock let a snapshot replace a paid sale](replaced-under-a-slow-clock.md)
+- [The second half of a snapshot took back a true replacement](split-snapshot-took-back-replaced.md)
+- [The second half of a snapshot can be a needless gap](gap-at-a-second-half.md)
+- [A fork from an old block hid a gap](fork-from-an-old-block.md)
+- [A fork after a reset of the ledger hid a sale with no gap](fork-after-a-reset.md)
+- [A fork inside a snapshot kept a dropped sale `confirmed`](fork-inside-a-snapshot.md)
+- [A crash after a rollback hid a gap](crash-hid-a-fork.md)
+
+## A fork or a reset of the ledger was undone only in part
+
+- [Dropping a snapshot unconfirmed a sale of an earlier block](dropped-snapshot.md)
+- [A fork that drops a snapshot can turn an old sale from `confirmed` to `expired`](dropped-snapshot-unconfirmed.md)
+- [A lower snapshot turned a paid sale into a replaced one](lower-snapshot.md)
+- [A sale stayed replaced when a snapshot dropped its rival's block](replaced-through-a-snapshot.md)
+- [An own payment stayed replaced after a fork had freed its nonce](replaced-outlasted-a-fork.md)
+- [A rival stayed replaced after its block was dropped](rival-stayed-replaced.md)
+- [An expired sale stayed `replaced` after its block was dropped](expired-stayed-replaced.md)
+- [A fork and a restart can take back a true replacement](fork-lost-a-late-proof.md)
+- [A block that the chain had given up undid a later fork](abandoned-block.md)
+- [An unfunded payment was acknowledged just after a fork](reopened-stem-not-charged.md)
+- [A reset of the ledger dropped open payments](ledger-reset-dropped-payments.md)
+- [After a reset, an expired sale stayed `replaced`](reset-kept-a-replacement.md)
+- [A reset of the ledger called old sales expired](reset-unsettled-old-sales.md)
+- [A reset of the ledger gave no gap](reset-without-gap.md)
+- [A freeze during a reorganisation refused a waiting wallet](frozen-in-a-reorganisation.md)
+
+## A payment's state was put together from several places
+
+- [After a crash, a dropped sale stayed confirmed](crash-kept-confirmation.md)
+- [After a crash, an expired sale stayed `replaced`](crash-kept-replacement.md)
+- [A crash turned a confirmed sale into a replaced one](crash-replaced-sale.md)
+- [A flood made the node forget a confirmed sale](flood-forgot-confirmation.md)
+- [An own payment could turn from `confirmed` to `replaced`](forgotten-own-confirmation.md)
+- [A payment went from `confirmed` back to `expired`, with no fork](confirmed-went-back-to-expired.md)
+- [A restart turned old confirmed sales into `expired`](confirmed-expired-after-restart.md)
+- [A confirmed own payment turned `replaced` after a crash and a spike](replaced-after-a-spike.md)
+- [A block on the minute, and a restart, turned a confirmed sale into `replaced`](block-on-the-minute.md)
+- [A stream ended at expired though the chain replaced the payment](expired-never-replaced.md)
+- [A sale that the pool had lost was never called replaced](lost-sale-never-replaced.md)
+- [A sale that the pool had lost stayed covered](lost-entry-stayed-covered.md)
+- [An own payment was `seen` at a node with no peers](seen-with-no-peer.md)
+- [A very late block gave neither `confirmed` nor a gap](very-late-block.md)
+- [A payment that was being saved was called unknown](saving-was-unknown.md)
+- [The wrong answers that the records admitted](admitted-wrong-answers.md)
+- [A repeat of a confirmed payment was charged twice](confirmed-charged-twice.md)
+
+## One wrong clock decided what had expired
+
+- [A clock that stayed ahead closed the pool for an hour](fast-clock-closed-the-pool.md)
+- [A clock that stayed ahead took acknowledged payments with the pool](fast-clock-emptied-the-pool.md)
+- [A fast clock made the outbox give up payments early](fast-clock-shortened-the-outbox.md)
+- [A fast clock vouched for itself, and closed the pool](fast-clock-vouched-for-itself.md)
+- [One start with a fast clock deleted proxied payments](fast-clock-wiped-proxied-outbox.md)
+- [A fast clock still took acknowledged payments in five ways](holes-in-the-reserve.md)
+- [A wrong clock made a node give up sales that it had missed](wrong-clock-gave-up-missed-sales.md)
+- [A wrong clock still took acknowledged payments in four ways](wrong-clock-took-own-payments.md)
+- [A pool that a fast clock had closed gave wrong answers](wrong-answers-of-a-closed-pool.md)
+- [One block under a fast clock kept all later ones on disk](block-from-the-future.md)
+- [A fast clock had the same expired payments fetched again and again](expired-fetched-again.md)
+- [A live sale stayed expired after a fast clock was put right](expired-outlasted-a-fast-clock.md)
+- [Just after a start, expired payments still counted against their payers](expired-spends-counted.md)
+- [Payments from a fast clock held up a node's valid ones](far-dated-held-up-valid.md)
+- [Payments are late when half of the public nodes call them expired](late-between-wrong-clocks.md)
+- [A reader of the pool missed entries in silence](reader-stepped-over-entries.md)
+- [A quiet stream was never told of a sale that the clock had hidden](quiet-stream-never-told.md)
+- [A clock that was put right froze a full node](reload-in-one-step.md)
+- [A repair of the pool trusted the clock, and overlooked lost segments](repair-trusted-the-clock.md)
+- [After a sleep, expired payments kept the pool full](sleep-taken-for-a-leap.md)
+- [After a suspend, payments through a proxy were not sent again](timers-slept-on.md)
+- [An expired payment was delivered and forwarded](expired-stem.md)
+- [Expired own payments blocked their payers](expired-outbox-blocked-payers.md)
+
+## A node judged by an old or missing ledger
+
+- [A wallet was judged by the balance at a fork](unfunded-at-the-fork.md)
+- [A funded payment was refused as `unfunded`](unfunded-before-review.md)
+- [A wallet was judged by the first blocks of a new branch](unfunded-within-a-branch.md)
+- [A repeat is called unfunded at a node that is a block behind](repeat-called-unfunded.md)
+- [An old ledger held honest payers to a cap that they had not reached](cap-of-an-old-ledger.md)
+- [Payments were late at a node whose chain's software started late](late-chain.md)
+- [A node stayed with peers that all lacked a ledger](peers-without-a-ledger.md)
+- [Peers with a ledger were thrown out for the ones that they had replaced](replaced-peer-came-back.md)
+- [A new node replaces an honest peer that it no longer needs to](replaced-on-an-old-count.md)
+- [A payment that was over the cap waits for a paused node's late chain](surplus-waits-for-a-late-chain.md)
+- [Every block of a slow chain counted as overdue](slow-chain-always-overdue.md)
+
+## A rival did not reach the shop
+
+- [A shop shipped beside a rival that had stopped at its peers](rivals-that-stop-at-the-peers.md)
+- [A new account's rival was never heard](rival-of-a-new-account.md)
+- [Expired decoys at a slow node kept two rivals covered](decoys-at-a-slow-node.md)
+- [A slow node between two parts hides a rival](slow-node-hides-a-rival.md)
+- [One hostile peer could silence a doubt from far away](far-doubt-paused.md)
+- [Two ways in which a doubt got lost](lost-doubts.md)
+- [A warning stopped at peers that had mixed reasons, or were far away](mixed-reasons.md)
+- [A pool takes a third spend beside a rival that it only shows](third-spend-beside-a-shown-rival.md)
+- [A node that started during a cut watched on one peer of seven](watching-on-one-peer.md)
+- [A count reached back past a moment at which it was 0](count-that-reached-back.md)
+- [An underpaid payment was called covered](underpaid-was-covered.md)
+
+## An honest sale was doubted
+
+- [A sale that was covered late was not counted](count-behind-a-cap.md)
+- [An honest sale's count stuck at 9,999 ms](count-stuck-at-9999.md)
+- [A payment counted as its own rival](own-rival.md)
+- [A cheat with many accounts parted a shop from an honest peer](doubts-part-honest-peers.md)
+- [A peer that liars surround stops a shop's count](fooled-peer-stops-a-count.md)
+- [Free windows of doubts ran out at home](free-windows-ran-out.md)
+- [Peers' clocks kept an honest sale's count at 0](peers-clocks-stop-a-count.md)
+- [A whole round between two nodes' blocks began honest counts again](whole-round-restarts-a-count.md)
+- [Dead addresses kept a node in a tiny network from watching](dead-addresses-stop-watching.md)
+
+## The search for missed sales gave up too soon, or too late
+
+- [A sale that turned up after its gap was never shown](sale-after-gap.md)
+- [A stranger put off a gap for as long as it liked](stranger-put-off-gap.md)
+- [A peer that paid for a steady flow put off a gap without end](paid-flow-put-off-a-gap.md)
+- [Beyond two million missed payments, gaps were false](gaps-beyond-two-million.md)
+- [They were still false on a short disk](gaps-on-a-short-disk.md)
+- [A full disk gave a gap for a sale that a peer held](gap-on-a-full-disk.md)
+- [A sale behind thousands of gaps was fetched late](old-gap-filled-late.md)
+- [A dropped payment that was then confirmed became a gap](dropped-sale-was-a-gap.md)
+- [A second restart forgot a missed payment](lost-sale-forgotten.md)
+- [A closed pool gave a gap for a sale that it had declined before its block](closed-pool-never-asked-again.md)
+- [A shop saw sales late after an absence of seven minutes](sales-late-after-a-long-absence.md)
+- [A withholder kept a node from asking its inbound peers](inbound-peers-never-asked.md)
+
+## A pool miscounted or forgot what it had declined or set aside
+
 - [A declined payment was never asked of the only peer that held it](declined-and-never-asked-again.md)
-- [One request could take gigabytes, and large bodies had no limit together](endless-headers.md)
-- [One request could end the process](exception-from-one-connection.md)
-- [A stranger could keep wallets out of the API](unread-answers-lock-the-api.md)
-- [A web page could use the API](web-page-uses-the-api.md)
-- [Stopping a node left batches half taken and unanswered](stop-drops-batches.md)
+- [An honest payment waited a minute behind a cheat's declined spends](forgotten-beyond-the-quota.md)
+- [After a restart, a pool refused spends that it had never held](dropped-ids-forgotten.md)
+- [A payment that was set aside and dropped never spreads again](dropped-never-returns.md)
+- [A wallet was told of a conflict that did not exist](dropped-range-was-a-conflict.md)
+- [An acknowledged payment was dropped with the spam](repeat-then-dropped.md)
+- [Own payments beyond the shelf were given up](shelf-gave-up-payments.md)
+- [An own payment in its payer's dropped range never left](shelved-in-a-dropped-range.md)
+- [A nonce with a stem and a rival was counted twice](nonce-counted-twice.md)
+- [An honest payment was taken for one that had expired](shared-spend-tags.md)
+- [A node's memory followed an attacker's rate](memory-follows-an-attackers-rate.md)
+
+## The disk was full, slow or damaged
+
+- [Confirmed payments could fill the disk that the pool had left free](confirmed-fill-the-disk.md)
+- [Expired entries filled the disk](expired-entries-fill-the-disk.md)
+- [The outbox could fill the disk that the pool had left free](outbox-fills-the-disk.md)
+- [A full disk hid a confirmed sale](full-disk-hid-a-sale.md)
+- [A node whose disk had filled never started again](full-disk-never-recovers.md)
+- [A damaged outbox cost all its payments, or passed in silence](damaged-outbox.md)
+- [One damaged byte in the pool kept a node from starting](damaged-pool-stops-the-start.md)
+- [A disk that lost the outbox's last write lost payments in silence](lost-last-batch.md)
+- [Three faults in a row could pass for damage, and stop a node](mark-after-a-failed-sync.md)
+- [A node said `ready` after its disk had failed](ready-after-a-failed-disk.md)
+- [A stalled disk froze the event loop](stalled-disk-freezes-the-node.md)
+- [A slow disk refused wallets once a minute](slow-change-of-archive-files.md)
+- [A rewrite of the outbox refused wallets on a slow disk](slow-rewrite-of-the-outbox.md)
+- [The archive slowed a start, and let repeats take too much](faults-of-the-archive.md)
 - [A slow disk told a shop that it was up to date](empty-page-on-a-slow-disk.md)
-- [121 addresses could lock everybody out of public nodes](free-tokens-lock-the-slots.md)
-- [endless-hold](endless-hold.md): one hostile peer could make a sender wait for ever
-- [expired-stem](expired-stem.md): an expired payment was delivered and forwarded
-- [replay-after-launch](replay-after-launch.md): a replayed stem showed which links it had crossed
-- [stem-flood](stem-flood.md): a flood of stems drove senders to other first hops
-- [One failed dial erased an address for good](forgotten-addresses.md)
-- [A tiny side of a partition fell apart](tiny-side-falls-apart.md)
-- [A home node stopped answering its only peer](lane-never-woken.md)
-- [A home node dropped honest peers for bringing back its own backlog](dropped-for-its-own-backlog.md)
-- [A stranger wedged a public node's honest links](one-drop-lost-anothers-answer.md)
+- [A new key was answered before it was on disk](key-answered-before-sync.md)
+- [A relay whose disk lagged swallowed every stem](lagging-relay.md)
+
+## One version misread another's data
+
+- [An older node called a sound folder damaged](format-number.md)
+- [An upgrade hid a long absence](upgrade-hid-an-absence.md)
+- [An upgrade called a paid sale `replaced`](upgrade-replaced-a-sale.md)
+- [An upgrade left a shop's folder that neither version would open](upgrade-stranded-a-folder.md)
+- [An upgrade took back a true replacement](upgrade-took-back-replaced.md)
+- [A reset of the ledger during an upgrade gave no gap](reset-during-an-upgrade.md)
+- [Older nodes shunned a node that had no ledger](longer-status.md)
+
+## Nothing bounded what went onto a thin line
+
+- [Wallets were not refused on a full upload, and second copies kept it full](own-upload.md)
+- [A sender's own backlog gets its wallets refused](own-backlog.md)
+- [A public node on a slow upload made thousands of payments late](public-node-on-a-slow-upload.md)
+- [A thin upload got no limit, or lost one that was working](thin-upload-lost-its-limit.md)
+- [A home sender's payments are late in a spike that its line can't carry](thin-sender-in-a-spike.md)
+- [A returning home node filled its upload with lists of its own pool](lists-fill-the-upload.md)
+- [A home node that returned to a nearly full line dropped honest peers](return-to-a-full-line.md)
+- [Hostile peers delay payments on thin lines with deep queues](hostile-peers-on-thin-lines.md)
+- [One outbound peer filled a slow line for a minute](flooder-on-a-slow-line.md)
+- [A dropped flooder left seconds of junk in a slow line's queue](flooder-left-a-queue.md)
+- [A swallowed burst was launched too slowly](swallowed-burst.md)
+
+## Distance, loss or a pause passed for congestion
+
+- [Longer routes made a network throttle itself until it collapsed](longer-routes.md)
+- [A longer route made a thin public node flood its line again](distance-lifted-a-limit.md)
+- [Public nodes with fast uploads throttled themselves, and each other](limits-that-spread.md)
+- [A short partition made a public node throttle itself](outage-taken-for-a-queue.md)
+- [Peers that keep changing their delay make payments late](peers-vary-their-delay.md)
+- [Payments are late after a pause, a shortage of CPU or heavy loss](late-after-pauses-and-loss.md)
+- [The limit on TCP's window starved far links](window-starved-far-links.md)
+- [A node with a round trip of over a second could make no link](far-node-never-linked.md)
+- [A node that had been paused refused the payments that it was checking](refused-after-a-pause.md)
+- [A node that restarted at a heal refused valid payments](restart-in-a-rush.md)
+- [A stranger's replay of old payments got wallets refused](replay-refuses-wallets.md)
+
+## Catching up was slow, stuck or incomplete
+
+- [A fresh payment waited 20 s behind a backlog](fresh-behind-a-backlog.md)
+- [A payment that is due in ten seconds waits in a backlog](due-payment-in-a-backlog.md)
+- [A whole tally left out all but the oldest 128 minutes](more-minutes-than-rows.md)
 - [A request or a round could stay open for the life of its link](answers-without-a-deadline.md)
+- [A home node stopped answering its only peer](lane-never-woken.md)
+- [A stranger wedged a public node's honest links](one-drop-lost-anothers-answer.md)
+- [Two peers that echoed made a busy wallet's payments late](echo-of-a-busy-wallet.md)
+- [The list that undoes an echo stalled when several honest peers shared the work](echo-list-stalled.md)
+- [A node said `ready` as soon as a block made room](ready-as-room-appears.md)
+- [A new link was offered a payment twice](offered-twice.md)
+- [Silent strangers kept the first node of a network from being `ready`](silent-strangers.md)
+
+## An honest peer was blamed
+
+- [A returning public node was dropped for spam](backlog-pushed-as-news.md)
+- [A home node dropped honest peers for bringing back its own backlog](dropped-for-its-own-backlog.md)
+- [An honest peer was blamed for a debt that was no fault of its own](blamed-for-a-blameless-debt.md)
+- [Home nodes dropped honest peers as flooders](honest-flooders.md)
+- [A cheat held a home node's honest peers in debt](held-in-debt.md)
+- [Payments with colliding short ids got honest nodes banned](ground-ids.md)
+- [Payments that missed a pusher's slices got it demoted](ground-slices.md)
+
+## A stranger's cost had no bound
+
 - [Late tallies ate a public node's memory](late-tally-memory.md)
 - [Strangers froze a public node by answering all at once](tallies-at-once.md)
-- [Payments with colliding short ids got honest nodes banned](ground-ids.md)
-- [A whole tally left out all but the oldest 128 minutes](more-minutes-than-rows.md)
+- [A stranger could cause work that no budget paid for](unpaid-work.md)
+- [A peer could multiply the search for own payments](timed-search.md)
+- [Attacks that had only been admitted](admitted-attacks.md)
+
+## A sender waited too long, or sent too often
+
+- [One hostile peer could make a sender wait for ever](endless-hold.md)
+- [A sender's ration of launches had no end, and two peers could impose it](endless-ration.md)
+- [A sender's waits were not counted against one deadline](senders-deadline.md)
+- [A frozen sender tried again too soon, or never](frozen-sender.md)
+- [A sender that can't see its payment return](blind-sender.md)
+- [A sender with a full pool repeated its stems](full-sender-repeats.md)
+- [A sender handed a peer the same payment twice](handed-over-twice.md)
+- [A sender with a closed pool did not send again to a peer that had lost its disk](word-outlived-its-link.md)
+- [A public node that is cut off alone lacks its own payments](alone-without-its-own.md)
+
+## A stem showed its sender
+
+- [Restarts name senders](restarts-name-senders.md)
+- [A replayed stem showed which links it had crossed](replay-after-launch.md)
+- [A spy on a stem could trace it back to its sender](replay-on-the-stem.md)
+- [A flood of stems drove senders to other first hops](stem-flood.md)
+- [A public sender tried a second first hop too soon](impatient-public-sender.md)
+- [A public sender gave up before its second hop did](impatient-with-a-second-hop.md)
+- [A quiet first hop made a sender try a third](quiet-hop-brought-a-third.md)
+- [A payment that a block listed first left with no stem](confirmed-without-a-stem.md)
+- [The leaks that the records admitted](admitted-leaks.md)
+
+## A node lost its peers, or could not find others
+
+- [One failed dial erased an address for good](forgotten-addresses.md)
+- [A tiny side of a partition fell apart](tiny-side-falls-apart.md)
+- [121 addresses could lock everybody out of public nodes](free-tokens-lock-the-slots.md)
+- [A liar could aim a lone node's dials at one victim](fallbacks-aimed-at-a-victim.md)
+- [Strangers kept a restarted node out of full public nodes](no-place-for-a-returning-peer.md)
+- [A node that was refused ended up with spies](refused-dialler-ends-with-spies.md)
+- [A node noticed too late that its peers were gone](outage-noticed-late.md)
+- [A wiped node whose seed was away](wiped-without-a-seed.md)
+- [A seed that lost power in mid-answer is taken for busy](seed-taken-for-busy.md)
+- [One name without an answer kept a node from all its named peers](dead-name.md)
+
+## Tor was slow, or its recipients were few or false
+
 - [Tor's return was noticed slowly](tor-return-noticed-slowly.md)
-- [An acknowledged payment was dropped with the spam](repeat-then-dropped.md)
-- [A reset of the ledger dropped open payments](ledger-reset-dropped-payments.md)
-- [One start with a fast clock deleted proxied payments](fast-clock-wiped-proxied-outbox.md)
-- [Own payments beyond the shelf were given up](shelf-gave-up-payments.md)
-- [A fast clock made the outbox give up payments early](fast-clock-shortened-the-outbox.md)
-- [Expired own payments blocked their payers](expired-outbox-blocked-payers.md)
-- [Expired entries filled the disk](expired-entries-fill-the-disk.md)
-- [A node whose disk had filled never started again](full-disk-never-recovers.md)
-- [A stalled disk froze the event loop](stalled-disk-freezes-the-node.md)
-- [A node said `ready` after its disk had failed](ready-after-a-failed-disk.md)
-- [After a sleep, expired payments kept the pool full](sleep-taken-for-a-leap.md)
-- [A damaged outbox cost all its payments, or passed in silence](damaged-outbox.md)
-- [A funded payment was refused as `unfunded`](unfunded-before-review.md)
-- [A wallet was judged by the balance at a fork](unfunded-at-the-fork.md)
-- [Wallets said "paid" of payments that were not](spent-nonce-called-paid.md)
-- [A payment that was being saved was called unknown](saving-was-unknown.md)
+- [Payments through Tor were late while recipients were away](tor-recipients-away.md)
+- [A node behind Tor refused wallets that used many keys](tor-refused-new-keys.md)
+- [Payments through Tor were late well after a slow spell](tor-late-after-a-slow-spell.md)
+- [Some payments through Tor kept to too few routes](tor-keys-kept-too-few-routes.md)
+- [A payment through Tor was late if it overtook the block that funds it](tor-overtook-the-funding-block.md)
+- [Senders that use Tor overfill small pools](tor-senders-overfill-small-pools.md)
+- [A Tor that was merely slow was taken for a queue](slow-tor-taken-for-a-queue.md)
+- [A slow Tor held back repeats that cost it no circuit](slow-tor-held-back-repeats.md)
+- [Retries and probes kept a slow Tor clogged for ever](retries-kept-a-slow-tor-clogged.md)
+- [A slow spell overruns a Tor that is near its limit](slow-spell-near-the-limit.md)
+- [A stranger could keep a new sender behind Tor to its seeds](short-answers-kept-a-sender-to-its-seeds.md)
+- [A lying seed and a round of bad exits chose nearly all of a sender's recipients](two-liars-filled-the-list.md)
+
+## A wallet or a client concluded too much
+
 - [`wallet pay` paid twice after a timeout](wallet-pays-twice.md)
 - [A `503` stranded all of a wallet's later payments](wallet-stranded-by-503.md)
 - [One torn line stopped a wallet for good](wallet-torn-line.md)
 - [The wallet signed again with a nonce that the chain had spent](wallet-reuses-spent-nonce.md)
 - [The wallet took a proxy's answer for the node's](wallet-behind-a-proxy.md)
+- [A wallet paid twice when it mixed two views of the chain](wallet-mixed-two-views.md)
+- [The wallets paid twice when they had forgotten an earlier attempt](wallet-forgot-an-attempt.md)
 - [The example wallet paid twice](example-wallet-pays-twice.md)
+- [Wallets said "paid" of payments that were not](spent-nonce-called-paid.md)
 - [The clients said that a payment which had gone out could not travel](may-travel-forgotten.md)
 - [An answer that was cut short escaped from the clients as a JSON error](cut-answer.md)
 - [`wait_until_safe` could wait for ever](wait-never-ends.md)
-- [The operator's guide gave shops a cursor that the node refuses](after-zero.md)
-- [A start deleted other people's files](start-deleted-other-files.md)
-- [A sale that turned up after its gap was never shown](sale-after-gap.md)
-- [A stranger put off a gap for as long as it liked](stranger-put-off-gap.md)
-- [After a crash, a dropped sale stayed confirmed](crash-kept-confirmation.md)
-- [A flood made the node forget a confirmed sale](flood-forgot-confirmation.md)
-- [A crash turned a confirmed sale into a replaced one](crash-replaced-sale.md)
-- [Dropping a snapshot unconfirmed a sale of an earlier block](dropped-snapshot.md)
-- [A reset of the ledger called old sales expired](reset-unsettled-old-sales.md)
-- [A reset of the ledger gave no gap](reset-without-gap.md)
-- [A cursor of another key skipped sales](cursor-of-another-key.md)
-- [A new key was answered before it was on disk](key-answered-before-sync.md)
-- [A stream ended at expired though the chain replaced the payment](expired-never-replaced.md)
-- [A snapshot hid sales with no gap](snapshot-hid-sales.md)
-- [The wrong answers that the records admitted](admitted-wrong-answers.md)
-- [Beyond two million missed payments, gaps were false](gaps-beyond-two-million.md)
-- [They were still false on a short disk](gaps-on-a-short-disk.md)
-- [A wallet was judged by the first blocks of a new branch](unfunded-within-a-branch.md)
-- [A full disk gave a gap for a sale that a peer held](gap-on-a-full-disk.md)
-- [A sale behind thousands of gaps was fetched late](old-gap-filled-late.md)
-- [A peer that paid for a steady flow put off a gap without end](paid-flow-put-off-a-gap.md)
-- [A flood to one shop cost the others their events](flood-took-others-events.md)
-- [After a crash, an expired sale stayed `replaced`](crash-kept-replacement.md)
-- [An old block that passed for the newest hid a gap](old-block-hid-a-gap.md)
-- [A snapshot that left out a sale made it `replaced`](snapshot-left-out-an-id.md)
-- [A fork inside a snapshot kept a dropped sale `confirmed`](fork-inside-a-snapshot.md)
-- [An old payment that was made was called `replaced`, and the wallet paid again](old-payment-called-replaced.md)
-- [An upgrade called a paid sale `replaced`](upgrade-replaced-a-sale.md)
-- [A crash after a rollback hid a gap](crash-hid-a-fork.md)
-- [An upgrade hid a long absence](upgrade-hid-an-absence.md)
-- [A fork inside a recent snapshot could not be followed](snapshot-lost-its-base.md)
-- [After a reset, an expired sale stayed `replaced`](reset-kept-a-replacement.md)
-- [At the normal load, no snapshot was small enough](snapshot-too-large.md)
-- [A restart hid a sale that a snapshot had left out](spare-ids-forgotten.md)
-- [A block on the minute, and a restart, turned a confirmed sale into `replaced`](block-on-the-minute.md)
 - [The clients called a confirmed sale not paid](wait-took-expired-as-final.md)
 - [The example shops shipped on a confirmation from before a reset](shop-shipped-after-a-reset.md)
-- [Without hashes, the block at a snapshot's height was refused](repeat-after-a-snapshot.md)
+- [`wallet watch` skipped payments after its node's folder was lost](watch-after-a-wipe.md)
+- [Under Node.js 18, the TypeScript client could hang on a dead connection](abort-lost-in-node-18.md)
+- [A large batch never got through a slow link](batch-on-a-slow-link.md)
+
+## The API trusted its callers, or let one crowd out another
+
+- [One request could take gigabytes, and large bodies had no limit together](endless-headers.md)
+- [One request could end the process](exception-from-one-connection.md)
+- [A stranger could keep wallets out of the API](unread-answers-lock-the-api.md)
+- [A web page could use the API](web-page-uses-the-api.md)
 - [Closed streams kept readers out](closed-streams-kept-places.md)
-- [The simulator could take any amount of memory to score a run](estimator-without-a-budget.md)
-- [A flooder with large payments stopped the simulator](flooder-overfills-a-frame.md)
+- [A cursor of another key skipped sales](cursor-of-another-key.md)
+- [A flood to one shop cost the others their events](flood-took-others-events.md)
+- [A huge height made a node loop for ever](huge-height.md)
+
+## Starting, stopping or the manual went wrong
+
+- [Stopping a node left batches half taken and unanswered](stop-drops-batches.md)
+- [A start deleted other people's files](start-deleted-other-files.md)
 - [A node could die with nothing in its log](silent-deaths.md)
-- [A wallet of the demo could skip a nonce](demo-wallet-skips-a-nonce.md)
-- [A clock that stayed ahead took acknowledged payments with the pool](fast-clock-emptied-the-pool.md)
-- [A dropped payment that was then confirmed became a gap](dropped-sale-was-a-gap.md)
-- [A nonce with a stem and a rival was counted twice](nonce-counted-twice.md)
-- [An honest payment waited a minute behind a cheat's declined spends](forgotten-beyond-the-quota.md)
-- [A fresh payment waited 20 s behind a backlog](fresh-behind-a-backlog.md)
-- [A returning home node filled its upload with lists of its own pool](lists-fill-the-upload.md)
-- [Payments that missed a pusher's slices got it demoted](ground-slices.md)
-- [One damaged byte in the pool kept a node from starting](damaged-pool-stops-the-start.md)
-- [A node's memory followed an attacker's rate](memory-follows-an-attackers-rate.md)
-- [An own payment could turn from `confirmed` to `replaced`](forgotten-own-confirmation.md)
-- [Faults of the store that are left open](left-open-in-the-store.md)
-- [A second restart forgot a missed payment](lost-sale-forgotten.md)
-- [A rival stayed replaced after its block was dropped](rival-stayed-replaced.md)
-- [An expired sale stayed `replaced` after its block was dropped](expired-stayed-replaced.md)
-- [A very late block gave neither `confirmed` nor a gap](very-late-block.md)
-- [A shop shipped beside a rival that had stopped at its peers](rivals-that-stop-at-the-peers.md)
-- [An honest sale's count stuck at 9,999 ms](count-stuck-at-9999.md)
-- [A payment counted as its own rival](own-rival.md)
-- [A new account's rival was never heard](rival-of-a-new-account.md)
-- [An honest payment was taken for one that had expired](shared-spend-tags.md)
-- [A node that started during a cut watched on one peer of seven](watching-on-one-peer.md)
-- [A node that restarted at a heal refused valid payments](restart-in-a-rush.md)
-- [A stranger's replay of old payments got wallets refused](replay-refuses-wallets.md)
-- [senders-deadline](senders-deadline.md): a sender's waits were not counted against one deadline
-- [own-upload](own-upload.md): wallets were not refused on a full upload, and second copies kept it full
-- [The judge left out senders whose own node went down](judge-left-out-senders.md)
-- [One outbound peer filled a slow line for a minute](flooder-on-a-slow-line.md)
-- [A dropped flooder left seconds of junk in a slow line's queue](flooder-left-a-queue.md)
-- [The limit on TCP's window starved far links](window-starved-far-links.md)
-- [A liar could aim a lone node's dials at one victim](fallbacks-aimed-at-a-victim.md)
-- [A fast clock still took acknowledged payments in five ways](holes-in-the-reserve.md)
-- [The outbox could fill the disk that the pool had left free](outbox-fills-the-disk.md)
-- [An own payment in its payer's dropped range never left](shelved-in-a-dropped-range.md)
-- [A count reached back past a moment at which it was 0](count-that-reached-back.md)
-- [A sender's ration of launches had no end, and two peers could impose it](endless-ration.md)
-- [A frozen sender tried again too soon, or never](frozen-sender.md)
-- [A relay whose disk lagged swallowed every stem](lagging-relay.md)
-- [Two ways in which a doubt got lost](lost-doubts.md)
-- [A quiet first hop made a sender try a third](quiet-hop-brought-a-third.md)
-- [An honest peer was blamed for a debt that was no fault of its own](blamed-for-a-blameless-debt.md)
-- [A fast clock had the same expired payments fetched again and again](expired-fetched-again.md)
-- [Confirmed payments could fill the disk that the pool had left free](confirmed-fill-the-disk.md)
-- [A node said `ready` as soon as a block made room](ready-as-room-appears.md)
-- [A stranger could cause work that no budget paid for](unpaid-work.md)
-- [Strangers kept a restarted node out of full public nodes](no-place-for-a-returning-peer.md)
-- [Silent strangers kept the first node of a network from being `ready`](silent-strangers.md)
-- [Attacks that had only been admitted](admitted-attacks.md)
-- [A node that was refused ended up with spies](refused-dialler-ends-with-spies.md)
-- [A spy on a stem could trace it back to its sender](replay-on-the-stem.md)
-- [The test of the source probe failed on a busy machine](source-probe-test.md)
-- [A cheat held a home node's honest peers in debt](held-in-debt.md)
-- [A public sender tried a second first hop too soon](impatient-public-sender.md)
-- [A public sender gave up before its second hop did](impatient-with-a-second-hop.md)
-- [Restarts name senders](restarts-name-senders.md)
-- [A sender that can't see its payment return](blind-sender.md)
-- [A sender with a full pool repeated its stems](full-sender-repeats.md)
-- [A payment that a block listed first left with no stem](confirmed-without-a-stem.md)
-- [The leaks that the records admitted](admitted-leaks.md)
-- [A clock that was put right froze a full node](reload-in-one-step.md)
-- [What is left open](left-open.md)
-- [A test of silent peers failed one time in twelve](silent-peers-test.md)
-- [A sender handed a peer the same payment twice](handed-over-twice.md)
-- [The test of a spike blamed nodes for refusals during an overload](spike-test.md)
-- [Payments through Tor were late while recipients were away](tor-recipients-away.md)
-- [A node behind Tor refused wallets that used many keys](tor-refused-new-keys.md)
-- [A wrong clock still took acknowledged payments in four ways](wrong-clock-took-own-payments.md)
-- [A disk that lost the outbox's last write lost payments in silence](lost-last-batch.md)
-- [A clock that stayed ahead closed the pool for an hour](fast-clock-closed-the-pool.md)
-- [A repair of the pool trusted the clock, and overlooked lost segments](repair-trusted-the-clock.md)
-- [One block under a fast clock kept all later ones on disk](block-from-the-future.md)
-- [After a restart, a pool refused spends that it had never held](dropped-ids-forgotten.md)
 - [An exception in a timer ended the process](exception-in-a-timer.md)
+- [A data folder that the operator had made stayed open to others](folder-mode.md)
+- [After a crash, `--data` led to another node](stale-api-address.md)
+- [A slow stop, and four other finds in running a node](last-finds-in-operation.md)
+- [The operator's guide gave shops a cursor that the node refuses](after-zero.md)
+- [The advice for a lost folder hid sales](advice-hid-sales.md)
+
+## The lab or a test was wrong
+
+- [The judge left out senders whose own node went down](judge-left-out-senders.md)
 - [The judge excused more than the promises do](judge-excused-too-much.md)
-- [A stranger could keep a new sender behind Tor to its seeds](short-answers-kept-a-sender-to-its-seeds.md)
-- [A node noticed too late that its peers were gone](outage-noticed-late.md)
-- [A wiped node whose seed was away](wiped-without-a-seed.md)
-- [A seed that lost power in mid-answer is taken for busy](seed-taken-for-busy.md)
-- [A swallowed burst was launched too slowly](swallowed-burst.md)
-- [A returning public node was dropped for spam](backlog-pushed-as-news.md)
-- [A public node on a slow upload made thousands of payments late](public-node-on-a-slow-upload.md)
-- [Three faults in a row could pass for damage, and stop a node](mark-after-a-failed-sync.md)
-- [A sender's return made an old payment due in ten seconds](old-payment-timed-as-new.md)
-- [A warning stopped at peers that had mixed reasons, or were far away](mixed-reasons.md)
-- [A cheat with many accounts parted a shop from an honest peer](doubts-part-honest-peers.md)
-- [Free windows of doubts ran out at home](free-windows-ran-out.md)
-- [Peers' clocks kept an honest sale's count at 0](peers-clocks-stop-a-count.md)
-- [Payments were late at a node whose chain's software started late](late-chain.md)
-- [Payments are late after a pause, a shortage of CPU or heavy loss](late-after-pauses-and-loss.md)
-- [A payment that is due in ten seconds waits in a backlog](due-payment-in-a-backlog.md)
-- [A sender's own backlog gets its wallets refused](own-backlog.md)
-- [A home sender's payments are late in a spike that its line can't carry](thin-sender-in-a-spike.md)
-- [Payments are late when half of the public nodes call them expired](late-between-wrong-clocks.md)
-- [A shop saw sales late after an absence of seven minutes](sales-late-after-a-long-absence.md)
-- [A repeat is called unfunded at a node that is a block behind](repeat-called-unfunded.md)
-- [A node stayed with peers that all lacked a ledger](peers-without-a-ledger.md)
-- [Older nodes shunned a node that had no ledger](longer-status.md)
-- [Peers with a ledger were thrown out for the ones that they had replaced](replaced-peer-came-back.md)
-- [A new node replaces an honest peer that it no longer needs to](replaced-on-an-old-count.md)
-- [An old ledger held honest payers to a cap that they had not reached](cap-of-an-old-ledger.md)
-- [A payment that was over the cap waits for a paused node's late chain](surplus-waits-for-a-late-chain.md)
 - [The judge missed entries that a wipe took from a pool](judge-missed-unsynced-entries.md)
 - [The outside checker held a lagging ledger to the strict cap](checker-held-a-lagging-ledger-to-the-cap.md)
-- [The archive slowed a start, and let repeats take too much](faults-of-the-archive.md)
-- [A slow disk refused wallets once a minute](slow-change-of-archive-files.md)
-- [A rewrite of the outbox refused wallets on a slow disk](slow-rewrite-of-the-outbox.md)
-- [A withholder kept a node from asking its inbound peers](inbound-peers-never-asked.md)
-- [A new link was offered a payment twice](offered-twice.md)
-- [A sender with a closed pool did not send again to a peer that had lost its disk](word-outlived-its-link.md)
-- [A short partition made a public node throttle itself](outage-taken-for-a-queue.md)
-- [Retries and probes kept a slow Tor clogged for ever](retries-kept-a-slow-tor-clogged.md)
-- [A Tor that was merely slow was taken for a queue](slow-tor-taken-for-a-queue.md)
-- [A slow Tor held back repeats that cost it no circuit](slow-tor-held-back-repeats.md)
-- [Payments through Tor were late well after a slow spell](tor-late-after-a-slow-spell.md)
-- [Some payments through Tor kept to too few routes](tor-keys-kept-too-few-routes.md)
-- [A payment through Tor was late if it overtook the block that funds it](tor-overtook-the-funding-block.md)
-- [A lying seed and a round of bad exits chose nearly all of a sender's recipients](two-liars-filled-the-list.md)
-- [Dead addresses kept a node in a tiny network from watching](dead-addresses-stop-watching.md)
-- [Public nodes with fast uploads throttled themselves, and each other](limits-that-spread.md)
-- [A longer route made a thin public node flood its line again](distance-lifted-a-limit.md)
-- [Longer routes made a network throttle itself until it collapsed](longer-routes.md)
-- [A thin upload got no limit, or lost one that was working](thin-upload-lost-its-limit.md)
-- [Peers that keep changing their delay make payments late](peers-vary-their-delay.md)
-- [A sale that was covered late was not counted](count-behind-a-cap.md)
-- [Expired decoys at a slow node kept two rivals covered](decoys-at-a-slow-node.md)
-- [A slow node between two parts hides a rival](slow-node-hides-a-rival.md)
-- [One hostile peer could silence a doubt from far away](far-doubt-paused.md)
-- [A whole round between two nodes' blocks began honest counts again](whole-round-restarts-a-count.md)
-- [Home nodes dropped honest peers as flooders](honest-flooders.md)
-- [Hostile peers delay payments on thin lines with deep queues](hostile-peers-on-thin-lines.md)
-- [Two peers that echoed made a busy wallet's payments late](echo-of-a-busy-wallet.md)
-- [The list that undoes an echo stalled when several honest peers shared the work](echo-list-stalled.md)
-- [One name without an answer kept a node from all its named peers](dead-name.md)
-- [A full disk hid a confirmed sale](full-disk-hid-a-sale.md)
-- [A fork from an old block hid a gap](fork-from-an-old-block.md)
-- [A sale stayed replaced when a snapshot dropped its rival's block](replaced-through-a-snapshot.md)
-- [A pool takes a third spend beside a rival that it only shows](third-spend-beside-a-shown-rival.md)
-- [A wallet was told of a conflict that did not exist](dropped-range-was-a-conflict.md)
-- [A reader of the pool missed entries in silence](reader-stepped-over-entries.md)
-- [A fast clock vouched for itself, and closed the pool](fast-clock-vouched-for-itself.md)
-- [A sale that the pool had lost stayed covered](lost-entry-stayed-covered.md)
-- [A wrong clock made a node give up sales that it had missed](wrong-clock-gave-up-missed-sales.md)
-- [An older node called a sound folder damaged](format-number.md)
-- [A data folder that the operator had made stayed open to others](folder-mode.md)
-- [The advice for a lost folder hid sales](advice-hid-sales.md)
-- [A home node that returned to a nearly full line dropped honest peers](return-to-a-full-line.md)
-- [A node that had been paused refused the payments that it was checking](refused-after-a-pause.md)
-- [A freeze during a reorganisation refused a waiting wallet](frozen-in-a-reorganisation.md)
-- [The last checks for late payments and needless refusals](../late-checks.md), and a block that the simulator gave too soon
+- [The tests lost their ports to other sockets](ports-taken-in-tests.md)
+- [The simulator could take any amount of memory to score a run](estimator-without-a-budget.md)
+- [A flooder with large payments stopped the simulator](flooder-overfills-a-frame.md)
+- [A wallet of the demo could skip a nonce](demo-wallet-skips-a-nonce.md)
+- [The test of the source probe failed on a busy machine](source-probe-test.md)
+- [A test of silent peers failed one time in twelve](silent-peers-test.md)
+- [The test of a spike blamed nodes for refusals during an overload](spike-test.md)
 - [The lab took a scenario in which nobody could pay](scenario-without-senders.md)
-- [A lower snapshot turned a paid sale into a replaced one](lower-snapshot.md)
-- [Payments from a fast clock held up a node's valid ones](far-dated-held-up-valid.md)
-- [A node with a round trip of over a second could make no link](far-node-never-linked.md)
-- [An underpaid payment was called covered](underpaid-was-covered.md)
-- [A reset of the ledger during an upgrade gave no gap](reset-during-an-upgrade.md)
-- [A live sale stayed expired after a fast clock was put right](expired-outlasted-a-fast-clock.md)
-- [A large batch never got through a slow link](batch-on-a-slow-link.md)
-- [A payment that was set aside and dropped never spreads again](dropped-never-returns.md)
-- [A slow spell overruns a Tor that is near its limit](slow-spell-near-the-limit.md)
-- [A public node that is cut off alone lacks its own payments](alone-without-its-own.md)
-- [A wallet paid twice when it mixed two views of the chain](wallet-mixed-two-views.md)
-- [A repeat of a confirmed payment was charged twice](confirmed-charged-twice.md)
-- [An upgrade left a shop's folder that neither version would open](upgrade-stranded-a-folder.md)
-- [A peer could multiply the search for own payments](timed-search.md)
-- [A confirmed own payment turned `replaced` after a crash and a spike](replaced-after-a-spike.md)
-- [A snapshot just after a sleep turned a paid sale into a replaced one](replaced-after-a-sleep.md)
-- [A payment went from `confirmed` back to `expired`, with no fork](confirmed-went-back-to-expired.md)
-- [A restart turned old confirmed sales into `expired`](confirmed-expired-after-restart.md)
-- [Just after a start, expired payments still counted against their payers](expired-spends-counted.md)
-- [An own payment was `seen` at a node with no peers](seen-with-no-peer.md)
-- [A peer that liars surround stops a shop's count](fooled-peer-stops-a-count.md)
-- [Senders that use Tor overfill small pools](tor-senders-overfill-small-pools.md)
-- [A quiet stream was never told of a sale that the clock had hidden](quiet-stream-never-told.md)
-- [An unfunded payment was acknowledged just after a fork](reopened-stem-not-charged.md)
-- [A huge height made a node loop for ever](huge-height.md)
-- [The second half of a snapshot replaced a paid sale](replaced-by-a-split-snapshot.md)
-- [A fork after a reset of the ledger hid a sale with no gap](fork-after-a-reset.md)
-- [A slow clock let a snapshot replace a paid sale](replaced-under-a-slow-clock.md)
-- [A pool that a fast clock had closed gave wrong answers](wrong-answers-of-a-closed-pool.md)
-- [A sale that the pool had lost was never called replaced](lost-sale-never-replaced.md)
-- [Every block of a slow chain counted as overdue](slow-chain-always-overdue.md)
-- [After a suspend, payments through a proxy were not sent again](timers-slept-on.md)
-- [A snapshot of one block turned a paid sale into a replaced one](snapshot-of-one-block.md)
 - [The outside check's chain sometimes never reorganised](run-without-a-fork.md)
-- [Without hashes, the block that a snapshot of one block stood for was refused](repeat-after-a-snapshot-of-one-block.md)
-- [A closed pool gave a gap for a sale that it had declined before its block](closed-pool-never-asked-again.md)
-- [An own payment stayed replaced after a fork had freed its nonce](replaced-outlasted-a-fork.md)
-- [An upgrade took back a true replacement](upgrade-took-back-replaced.md)
-- [The second half of a snapshot took back a true replacement](split-snapshot-took-back-replaced.md)
-- [The second half of a snapshot can be a needless gap](gap-at-a-second-half.md)
-- [The wallets paid twice when they had forgotten an earlier attempt](wallet-forgot-an-attempt.md)
-- [After a crash, `--data` led to another node](stale-api-address.md)
-- [A block that the chain had given up undid a later fork](abandoned-block.md)
-- [`wallet watch` skipped payments after its node's folder was lost](watch-after-a-wipe.md)
-- [A slow stop, and four other finds in running a node](last-finds-in-operation.md)
-- [A fork and a restart can take back a true replacement](fork-lost-a-late-proof.md)
-- [A fork that drops a snapshot can turn an old sale from `confirmed` to `expired`](dropped-snapshot-unconfirmed.md)
-- [Under Node.js 18, the TypeScript client could hang on a dead connection](abort-lost-in-node-18.md)
+- [A sender's return made an old payment due in ten seconds](old-payment-timed-as-new.md)
+
+## Pages on several causes
+
 - [The bugs of the first version](first-bugs.md)
+- [What is left open](left-open.md)
+- [Faults of the store that are left open](left-open-in-the-store.md)
