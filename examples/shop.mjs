@@ -13,7 +13,7 @@ const prices = new Map(orders.map((text) => text.split("=")).map(([order, price]
 const node = new LarkspurNode(process.env.LARKSPUR_API, { timeoutMs: Infinity });
 
 // For each payment's id, the books hold its order and its last event.
-const books = fs.existsSync("books.json") ? JSON.parse(fs.readFileSync("books.json")) : { payments: {}, shipped: [] };
+const books = fs.existsSync("books.json") ? JSON.parse(fs.readFileSync("books.json", "utf8").trim()) : { payments: {}, shipped: [] };
 
 function sync(path) {
   const file = fs.openSync(path);

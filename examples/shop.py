@@ -109,7 +109,7 @@ try:
     fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
 except BlockingIOError:
     sys.exit(f"{args.books} is in use by another shop, and both would ship")
-books = json.loads(args.books.read_text()) if args.books.exists() else {"cursor": "", "payments": {}, "shipped": []}
+books = json.loads(args.books.read_bytes()) if args.books.exists() else {"cursor": "", "payments": {}, "shipped": []}
 payments = books["payments"]  # by id: its order and its last event
 node = Node(args.api, timeout=0, on_retry=lambda why: print("lost the node; trying again", file=sys.stderr))
 events = queue.Queue(1000)

@@ -42,6 +42,33 @@ def save(**changes):
     sync_folder()
 
 
+def load():
+    """It stops at anything that it does not understand, since a payment that it overlooked might be made twice."""
+    def once_each(members):
+        if len(dict(members)) < len(members):
+            raise ValueError("it has a member twice")
+        return dict(members)
+
+    try:
+        found = json.loads(Path(args.file).read_bytes(), object_pairs_hook=once_each)
+        if set(found) not in ({"seed", "expiries", "unsent"}, {"seed", "expiries", "unsent", "aside"}, {"seed", "nonce", "unsent"}):
+            raise ValueError("its members must be seed, expiries, unsent and perhaps aside")
+        public = Key(found["seed"]).public
+        unsent = [] if found["unsent"] is None else [Payment.from_hex(found["unsent"])]
+        if "aside" in found:
+            found["aside"] = [Payment.from_hex(each).hex for each in found["aside"]]
+        found["expiries"] = {str(int(nonce)): int(expiry) for nonce, expiry in found.get("expiries", {}).items()}
+    except (ValueError, TypeError, AttributeError, OverflowError) as error:
+        sys.exit(f"cannot read {args.file}: {error}. Mend it, and keep it: it holds your key.")
+    if args.seed and Key(args.seed).public != public:
+        sys.exit(f"{args.file} has another key than --seed. Name a new file with --file.")
+    if "nonce" in found:  # the first layout counted nonces, and each payment lasted 20 minutes
+        used = range(node.account(public)["next_nonce"], found.pop("nonce"))
+        found["expiries"] = {str(nonce): int(time.time() // 60) + 20 for nonce in used}
+        found["expiries"] |= {str(payment.nonce): payment.expiry for payment in unsent}
+    return found
+
+
 def sync_folder():
     """Or a power cut could bring back a file that knows nothing of a payment that went out."""
     folder = os.open(Path(args.file).parent, os.O_RDONLY)
@@ -135,7 +162,8 @@ lock = open(args.file + ".lock", "w")
 fcntl.flock(lock, fcntl.LOCK_EX)  # or two runs at once would sign with one nonce
 sync_folder()  # the last run may have died before it did
 if os.path.exists(args.file):
-    wallet = json.loads(Path(args.file).read_text())
+    wallet = load()
+    save()
 else:
     wallet = {"seed": (Key(args.seed) if args.seed else Key.generate()).seed, "expiries": {}, "unsent": None}
     save()

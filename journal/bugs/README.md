@@ -363,6 +363,7 @@ A page describes the code of its day. [Known issues](../../docs/known-issues.md)
 
 ## Pages on several causes
 
+- [An edited wallet paid twice](edited-wallet-paid-twice.md)
 - [The bugs of the first version](first-bugs.md)
 - [What is left open](left-open.md)
 - [Faults of the store that are left open](left-open-in-the-store.md)

@@ -130,10 +130,16 @@ tl::expected<ApiClient, std::string> ApiClient::locate(const NodeLocation& locat
     if (const auto token = read_token(folder / kApiTokenFile)) client.token_ = *token;
   }
   if (!location.token_file.empty()) {
+    if (std::error_code ignored;
+        !std::filesystem::exists(location.token_file, ignored))  // it may be the token
+      return tl::make_unexpected("--token-file names no file that can be read");
     const auto token = read_token(location.token_file);
     if (!token) return tl::unexpected(token.error());
     client.token_ = *token;
   }
+  if (text.find_first_of("@?#") != std::string::npos)  // so it is not quoted
+    return tl::make_unexpected(
+        "the node's address can't have a login or a query; give a token with --token-file");
   if (text.starts_with("http://")) text.erase(0, text.find("//") + 2);
   if (text.ends_with('/')) text.pop_back();
   const auto address = Address::parse(text);

@@ -8,6 +8,7 @@
 #include "cli/commands.hpp"
 #include "cli/help_examples.hpp"
 #include "node/service/config.hpp"
+#include "program/standard_streams.hpp"
 #include "program/typed_path.hpp"
 #include "program/version.hpp"
 #include "tx/decimal.hpp"
@@ -45,7 +46,10 @@ int fail(int status, std::string_view message) {
   return status;
 }
 
-int exit_status(const Outcome& outcome) { return outcome ? kDone : fail(kFailed, outcome.error()); }
+int exit_status(const Outcome& outcome) {
+  if (!outcome) return fail(kFailed, outcome.error());
+  return std::ferror(stdout) != 0 ? fail(kFailed, "cannot print the result") : kDone;
+}
 
 class CommandLine {
  public:
@@ -128,6 +132,7 @@ class CommandLine {
     command.add_option("--give-up", pay_.give_up, "Pay anew, if the node can't tell how this payment ended")
         ->type_name("ID")
         ->check(kHexKey);
+    command.add_flag("--again", pay_.again, "Pay a second time, though only the fee differs");
     command.add_flag("--wait", pay_.wait, "Then wait until it has reached a peer");
   }
 
@@ -163,6 +168,7 @@ class CommandLine {
 int run_command_line(int count, char** arguments, NodeRunner run) {
   if (count > 1 && std::string_view(arguments[1]) == "node")
     return run(count - 1, arguments + 1, larkspur_node());
+  hold_standard_streams();
   try {
     return CommandLine().run(count, arguments);
   } catch (const std::exception& error) {  // such as an answer that lacks a field

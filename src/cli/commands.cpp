@@ -156,7 +156,7 @@ Outcome watch(const CommandContext& context, const ApiClient& node, const WatchR
     if (last && !PoolPlace::of(entry).is_after(*last)) return true;
     last = PoolPlace::of(entry);
     show_entry(context, entry, payee);
-    return ++shown != request.count;
+    return ++shown != request.count && std::ferror(stdout) == 0;
   };
   const std::string pool = "/v1/pool?settled=true" + (request.all ? "" : "&payee=" + payee);
   for (;; std::this_thread::sleep_for(kRetryPause)) {

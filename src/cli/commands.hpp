@@ -25,6 +25,9 @@ struct PayRequest {
   // Frees a command that is stuck on an old payment. That gain was not measured. Off, since the old one may
   // have been paid. Use it once the payee says that it was not. journal/bugs/spent-nonce-called-paid.md
   std::string give_up;  // the id of an unfinished payment whose end the node can't tell
+  // Lets an order be repeated with a higher fee. Off, since that is mostly an attempt to hurry the first
+  // payment. Turn it on when two payments are meant. journal/bugs/edited-wallet-paid-twice.md
+  bool again = false;
   // Tells you that the payment has left this node. That gain was not measured. Off, since the node goes on
   // relaying anyway, and other commands on the wallet wait too. Use it if you are about to switch the node
   // off. journal/bugs/wallet-pays-twice.md has that cost.

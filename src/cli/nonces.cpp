@@ -1,13 +1,9 @@
 #include "cli/nonces.hpp"
 
-#include <fmt/format.h>
-
 #include <sstream>
 
 namespace larkspur {
 namespace {
-
-constexpr std::string_view kFullStop = ".";
 
 bool is_for(const RawTx& payment, Network network) {
   return std::ranges::equal(payment.bytes().subspan(layout::kNetwork, name(network).size()), name(network));
@@ -46,38 +42,26 @@ struct WalletHistory {
   }
 };
 
-void read_nonce_line(const std::string& line, Network network, WalletHistory& history) {
-  std::istringstream words(line);
-  std::string kind;
-  std::uint64_t nonce = 0;
-  Minute expiry = 0;
-  std::string last;  // the bytes or the id, or else the full stop
-  words >> kind >> nonce;
-  if (kind == "used-nonce") words >> expiry;
-  if (!(words >> last)) return;
-  const bool whole = line.ends_with(kFullStop);
-  NonceUses& uses = history.uses;
-  const auto use = uses.find(nonce);
-  const bool names_it =
-      use != uses.end() && use->second.payment && use->second.payment->id().hex().starts_with(last);
-
-  if (kind == "reported") history.report(nonce, last);
-  if (kind == "free-nonce" && whole && (names_it || last == kFullStop)) history.forget(nonce);
-  if (kind != "used-nonce" || !whole) return;
-  RawTx payment = larkspur_tx(from_hex(last).value_or(Bytes()));
-  if (payment.readable()) history.elsewhere = !is_for(payment, network);
+void take_line(const WalletLine& line, Network network, WalletHistory& history) {
+  if (line.kind == WalletLine::Kind::kReported) history.report(line.nonce, line.id);
+  if (line.kind == WalletLine::Kind::kFree) {
+    const auto use = history.uses.find(line.nonce);
+    const bool names_it =
+        use != history.uses.end() && use->second.payment && use->second.payment->id().hex() == line.id;
+    if (names_it || line.id.empty()) history.forget(line.nonce);
+  }
+  if (line.kind != WalletLine::Kind::kUsed) return;
+  if (line.payment) history.elsewhere = !is_for(*line.payment, network);
   if (history.elsewhere) return;
-  if (!payment.readable()) history.forget(nonce);
-  uses[nonce] = {.expiry = expiry};
-  if (!payment.readable()) return;
-  history.unfinished.push_back(payment);
-  uses[nonce].payment = std::move(payment);
+  line.payment ? history.unfinished.push_back(*line.payment) : history.forget(line.nonce);
+  history.uses[line.nonce] = {.expiry = line.expiry, .payment = line.payment};
 }
 
 WalletHistory read_history(std::string_view lines, Network network) {
   WalletHistory history;
   std::istringstream in{std::string(lines)};
-  for (std::string line; std::getline(in, line);) read_nonce_line(line, network, history);
+  for (std::string line; std::getline(in, line);)
+    take_line(WalletLine::parse(line).value(), network, history);
   return history;
 }
 
@@ -86,22 +70,6 @@ WalletHistory read_history(std::string_view lines, Network network) {
 ByteView memo_in(const RawTx& payment) {
   return payment.bytes().subspan(layout::kMemo, payment.size() - layout::kMinSize);
 }
-
-// Each line ends in a full stop, since a number that was cut short is still a number.
-std::string signed_line(const RawTx& payment) {
-  return fmt::format("used-nonce {} {} {} .\n", payment.header().conflict_key, payment.header().expiry,
-                     to_hex(payment.bytes()));
-}
-std::string reported_line(const RawTx& payment) {
-  return fmt::format("reported {} {} .\n", payment.header().conflict_key, payment.id().hex());
-}
-std::string refused_line(const RawTx& payment) {
-  return fmt::format("free-nonce {} {} .\n", payment.header().conflict_key, payment.id().hex());
-}
-std::string used_nonce_line(std::uint64_t nonce, Minute expiry) {
-  return fmt::format("used-nonce {} {} .\n", nonce, expiry);
-}
-std::string free_nonce_line(std::uint64_t nonce) { return fmt::format("free-nonce {} .\n", nonce); }
 
 NonceUses read_nonce_uses(std::string_view lines, Network network) {
   return read_history(lines, network).uses;

@@ -1,9 +1,4 @@
-// What a wallet has signed, and which nonce it uses next, from the lines that follow the key in its file:
-//
-//   used-nonce N EXPIRY HEX   this payment was signed, and may have been sent
-//   reported N ID             its command has told the user how it ended
-//   free-nonce N ID           the node refused it for good, and it never travelled
-//   used-nonce N EXPIRY       somebody else holds N, as when the file was copied
+// What a wallet has signed, and which nonce it uses next, from lines that `check_wallet_lines` has passed.
 //
 // A chain may settle a payer's nonces only in order, so a gap would strand every later payment. Hence the
 // lowest free nonce is used. One that the chain has not spent is free again once its payment has expired.
@@ -13,7 +8,7 @@
 #include <map>
 #include <vector>
 
-#include "chain/larkspur_chain.hpp"
+#include "cli/wallet_line.hpp"
 
 namespace larkspur {
 
@@ -33,9 +28,7 @@ struct NonceQuery {
   Network network = Network::kTest;  // each has nonces of its own
 };
 
-// The latest use of each nonce. A line that a crash cut short neither uses a nonce nor frees one, since a
-// payment is sent only once its line is on disk. But `reported` was true before its first byte was written,
-// so it counts as soon as it names its payment.
+// The latest use of each nonce.
 NonceUses read_nonce_uses(std::string_view lines, Network network);
 // The payments that may have been sent, and that no command has reported, oldest first. Those with one payee,
 // amount and memo are attempts at one order, so a report of any ends them all.
@@ -43,12 +36,5 @@ std::vector<RawTx> read_unfinished(std::string_view lines, Network network);
 std::uint64_t choose_nonce(std::string_view lines, const NonceQuery& query);
 
 ByteView memo_in(const RawTx& payment);
-
-std::string signed_line(const RawTx& payment);
-std::string reported_line(const RawTx& payment);
-std::string refused_line(const RawTx& payment);
-// These two name no payment. Older wallets hold only such lines.
-std::string used_nonce_line(std::uint64_t nonce, Minute expiry);
-std::string free_nonce_line(std::uint64_t nonce);
 
 }  // namespace larkspur

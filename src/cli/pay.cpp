@@ -12,6 +12,7 @@
 // Without them, no block could take it.
 #include <fmt/format.h>
 
+#include <ranges>
 #include <thread>
 
 #include "cli/commands.hpp"
@@ -136,11 +137,26 @@ class Paying {
       if (payment.header().conflict_key < nonce) continue;
       if (const Outcome dead = check_dead(payment); !dead) return signed_nothing(dead.error());
     }
+    if (attempts_.empty()) return check_not_a_raise().and_then([&] { return pay_anew(); });
     if (!doubtful) return pay_anew();
     return in_doubt(
         *doubtful,
         "the payment has expired by this machine's clock, and a new one would have another nonce. "
         "So the wallet can't be sure that the chain will never confirm both.");
+  }
+
+  // Whoever repeats an order with a higher fee wants to hurry it. A block may have taken it meanwhile.
+  Outcome check_not_a_raise() const {
+    for (const auto& [nonce, use] : uses_ | std::views::reverse) {
+      if (!use.payment || !is_requested(*use.payment) || use.expiry + kLateBlocks <= terms_.minute) continue;
+      if (request_.again || request_.fee.value_or(0) <= fee_of(*use.payment)) break;
+      return signed_nothing(
+          fmt::format("this is the payment {0} with only a higher fee, and both would be paid. A fee can't "
+                      "be raised: follow "
+                      "that payment with `larkspur wallet status {0}`. To pay a second time, add --again.",
+                      use.payment->id().hex()));
+    }
+    return {};
   }
 
   static Outcome signed_nothing(const std::string& why) {
@@ -245,6 +261,8 @@ class Paying {
     resumed_ = true;
     if (!may_give_up(payment))
       fmt::print(stderr, "Finishing the same payment of an earlier command, and making no new one.\n");
+    if (request_.fee && request_.fee != fee_of(payment))
+      fmt::print(stderr, "Its fee stays {}, since it is signed.\n", fee_of(payment));
     const auto unsent = submit(node_, payment);
     const auto state = state_of(node_, payment);
     if (!state) return unfinished(unsent ? unsent->error.message : state.error().message, payment);
@@ -354,6 +372,10 @@ Outcome pay(const CommandContext& context, const ApiClient& node, const PayReque
   if (!key) return tl::unexpected(key.error());
   auto wallet = LockedWallet::open(context.wallet);
   if (!wallet) return tl::unexpected(wallet.error());
+  for (const std::size_t number : wallet->cut_short()) {
+    fmt::print(stderr, "Passing over line {} of {}, which was cut short, as by a crash. You may delete it.\n",
+               number, context.wallet);
+  }
   const auto terms = ask_terms(node, key->public_key());
   if (!terms) return tl::unexpected(terms.error());
   return Paying(context, node, request, *key, *wallet, *terms).run();

@@ -6,7 +6,10 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include <fstream>
+#include <sstream>
+
+#include "cli/wallet_line.hpp"
+#include "program/text_file.hpp"
 
 namespace larkspur {
 namespace {
@@ -18,6 +21,35 @@ constexpr std::string_view kFirstWord = "larkspur-secret-key";
 tl::unexpected<std::string> cannot(std::string_view verb, const fs::path& file) {
   return tl::unexpected(
       fmt::format("cannot {} the wallet {}: {}", verb, file.string(), std::strerror(errno)));
+}
+
+struct WalletText {
+  SigningKey key;
+  std::string lines;  // with the key's left blank, so that they keep their numbers
+};
+
+tl::expected<WalletText, std::string> read_wallet_text(const fs::path& file) {
+  if (std::error_code error; !fs::exists(file, error) && !error)
+    return tl::unexpected("there is no wallet at " + file.string() + "; make one with `larkspur wallet new`");
+  auto text = read_text_file(file);
+  if (!text) {
+    const bool has_zeros = text.error().find("UTF-16") != std::string::npos;
+    return tl::unexpected(text.error() +
+                          (has_zeros ? ". If a power cut has left zero bytes in it, delete those" : ""));
+  }
+  std::istringstream in(*text);
+  std::string word;
+  std::string hex;
+  in >> word >> hex;
+  if (word != kFirstWord)
+    return tl::unexpected(
+        fmt::format("{} is not a wallet: its first word is not {}", file.string(), kFirstWord));
+  const auto seed = from_hex(hex);
+  if (!seed || seed->size() != sizeof(SigningKey::Seed))
+    return tl::unexpected(file.string() + " is not a wallet: its key is not 64 hex digits");
+  text->erase(text->find(hex, text->find(word) + word.size()), hex.size())
+      .erase(text->find(word), word.size());
+  return WalletText{SigningKey(load<SigningKey::Seed>(*seed, 0)), std::move(*text)};
 }
 
 }  // namespace
@@ -62,19 +94,7 @@ tl::expected<SigningKey, std::string> create_wallet(const fs::path& file, const 
 }
 
 tl::expected<SigningKey, std::string> read_wallet(const fs::path& file) {
-  std::ifstream in(file);
-  if (!in && errno == ENOENT) {
-    return tl::unexpected("there is no wallet at " + file.string() + "; make one with `larkspur wallet new`");
-  }
-  if (!in) return cannot("read", file);
-  std::string word;
-  std::string hex;
-  in >> word >> hex;
-  const auto seed = from_hex(hex);
-  if (word != kFirstWord || !seed || seed->size() != sizeof(SigningKey::Seed)) {
-    return tl::unexpected(file.string() + " is not a wallet");
-  }
-  return SigningKey(load<SigningKey::Seed>(*seed, 0));
+  return read_wallet_text(file).map([](const WalletText& text) { return text.key; });
 }
 
 tl::expected<LockedWallet, std::string> LockedWallet::open(const fs::path& file) {
@@ -83,9 +103,17 @@ tl::expected<LockedWallet, std::string> LockedWallet::open(const fs::path& file)
   wallet.out_ = std::make_shared<WalletDescriptor>(file, O_WRONLY | O_APPEND);
   // The last command may have died between a write and its sync.
   if (!wallet.out_->is_open() || !wallet.out_->lock() || !wallet.out_->sync()) return cannot("update", file);
-  std::ifstream in(file);
-  wallet.text_.assign(std::istreambuf_iterator<char>(in), {});
-  if (wallet.text_.empty()) return cannot("read", file);
+  auto text = read_wallet_text(file);
+  if (!text) return tl::unexpected(text.error());
+  auto cut_short = check_wallet_lines(text->lines);
+  if (!cut_short) {
+    return tl::unexpected(
+        fmt::format("in the wallet {}, {}. Without its history the wallet could pay twice, so it has "
+                    "signed nothing. Undo the change, or see docs/shops-and-wallets/wallet.md",
+                    file.string(), cut_short.error()));
+  }
+  wallet.text_ = std::move(text->lines);
+  wallet.cut_short_ = std::move(*cut_short);
   wallet.torn_ = !wallet.text_.ends_with('\n');
   if (wallet.torn_) wallet.text_ += '\n';
   return wallet;

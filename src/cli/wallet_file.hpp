@@ -1,4 +1,4 @@
-// A wallet on disk: a secret key, and lines for the payments that it has signed (cli/nonces.hpp).
+// A wallet on disk: a secret key, and lines for the payments that it has signed (cli/wallet_line.hpp).
 //
 // Only its owner may read it, and it is only ever appended to, so no crash can lose the key. A payment is
 // synced before it is sent, and a command that pays holds a lock from start to end. So neither a crash nor a
@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <memory>
 #include <tl/expected.hpp>
+#include <vector>
 
 #include "chain/signing_key.hpp"
 
@@ -24,11 +25,13 @@ class WalletDescriptor;
 // Nobody else can open one on the same file while it lasts.
 class LockedWallet {
  public:
-  // Waits for its turn.
+  // Waits for its turn. It refuses a file with a line that it can't account for.
   static tl::expected<LockedWallet, std::string> open(const std::filesystem::path& file);
 
-  // Those after the key. All are on disk.
-  std::string_view lines() const { return std::string_view(text_).substr(text_.find('\n') + 1); }
+  // All but the key's. They are on disk.
+  std::string_view lines() const { return text_; }
+  // The numbers of those that were cut short, and so say nothing.
+  const std::vector<std::size_t>& cut_short() const { return cut_short_; }
   // Syncs it. After an error, the next command may find the line or not.
   tl::expected<void, std::string> add(const std::string& line);
 
@@ -36,6 +39,7 @@ class LockedWallet {
   std::filesystem::path file_;
   std::shared_ptr<const WalletDescriptor> out_;
   std::string text_;
+  std::vector<std::size_t> cut_short_;
   bool torn_ = false;  // the file may end within a line
 };
 

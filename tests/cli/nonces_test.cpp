@@ -7,6 +7,8 @@
 namespace larkspur {
 namespace {
 
+std::string free_nonce_line(std::uint64_t nonce) { return "free-nonce " + std::to_string(nonce) + " .\n"; }
+
 const std::string kThreeUsed = used_nonce_line(0, 100) + used_nonce_line(1, 90) + used_nonce_line(2, 100);
 
 TEST(Nonces, TheNextIsTheLowestThatNeitherTheChainNorTheWalletHasUsed) {
@@ -38,7 +40,10 @@ RawTx signed_with(std::uint64_t nonce, Network network = Network::kTest) {
 TEST(Nonces, ALineThatIsCutShortAnywhereLeavesNoGap) {
   for (const std::string& line : {used_nonce_line(3, 100), signed_line(signed_with(3)), free_nonce_line(1)}) {
     for (std::size_t size = 1; size < line.size() - 1; ++size) {
-      EXPECT_EQ(choose_nonce(kThreeUsed + line.substr(0, size), {.dead_through = 50}), 3U) << size;
+      // A whole payment is kept, and is sent before any later one.
+      const std::string lines = kThreeUsed + line.substr(0, size);
+      EXPECT_EQ(choose_nonce(lines, {.dead_through = 50}), 3 + read_unfinished(lines, Network::kTest).size())
+          << size;
     }
   }
 }

@@ -77,7 +77,7 @@ def assert_same_answers(old, node):
         assert only(then, node.get(f"/v1/accounts/{key}")) == then
     pool = node.pool()
     assert [only(then, now) for then, now in zip(old.said["pool"], pool)] == old.said["pool"]
-    assert {entry["id"] for entry in pool[len(old.said["pool"]) :]} <= set(old.ids(*WAITING))
+    assert {entry["id"] for entry in pool} - {entry["id"] for entry in old.said["pool"]} <= set(old.ids(*WAITING))
     for key, then in old.said["events"].items():
         now = {event.get("seq"): event for event in events_of(node, key)}
         assert [only(event, now.get(event["seq"], {})) for event in then] == then

@@ -6,9 +6,10 @@ import math
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
-from urllib.parse import quote, urlencode, urlsplit
+from urllib.parse import quote, urlencode
 
 from . import doubt
+from .access import checked_token, checked_url
 from .errors import Forgotten, LarkspurError, NotPaid, Refused, TimedOut
 from .payment import Payment
 
@@ -51,8 +52,9 @@ def _document(text: bytes, *members: str) -> dict:
     raise _Busy("the answer was cut short, or is not a node's")
 
 
-def _refusal(response: http.client.HTTPResponse) -> Exception:
+def _refusal(response: http.client.HTTPResponse, token: str) -> Exception:
     has_length, text = response.length is not None or response.chunked, response.read()
+    text = text.replace(token.encode(), b"(the token)") if token else text  # a proxy's page may quote the request
     if "application/problem+json" in response.headers.get("Content-Type", ""):
         refused = Refused(_document(text, "status", "code", "detail"))
     elif not text and not has_length:
@@ -70,8 +72,7 @@ class Node:
     def __init__(self, api: str = "127.0.0.1:7401", *, token: str | None = None, timeout: float | None = 30,
                  on_retry: Callable[[Exception], None] = lambda why: None):
         """`api` is HOST:PORT or a URL. A request is retried for `timeout` seconds, or for ever if that is None."""
-        self._url = urlsplit(api if "://" in api else f"http://{api}")
-        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._url, self._token = checked_url(api), checked_token(token)
         self._timeout, self._on_retry = timeout, on_retry
 
     def status(self) -> dict:
@@ -243,8 +244,6 @@ class Node:
                 self._pause(why, deadline)
 
     def _pause(self, why, deadline):
-        if isinstance(why, http.client.InvalidURL):  # no wait mends that
-            raise ValueError(str(why)) from why
         seconds = why.seconds if isinstance(why, _Busy) else RETRY_SECONDS
         if time.monotonic() + seconds > deadline:
             raise TimedOut(f"gave up on the node at {self._url.netloc}: {why}", getattr(why, "code", None)) from why
@@ -257,8 +256,9 @@ class Node:
         kind = http.client.HTTPSConnection if self._url.scheme == "https" else http.client.HTTPConnection
         with closing(kind(self._url.netloc, timeout=seconds)) as connection:
             method = "GET" if body is None else "POST"
-            connection.request(method, self._url.path.rstrip("/") + target, body, self._headers | (headers or {}))
+            headers = (headers or {}) | ({"Authorization": f"Bearer {self._token}"} if self._token else {})
+            connection.request(method, self._url.path.rstrip("/") + target, body, headers)
             with connection.getresponse() as response:
                 if response.status != 200:
-                    raise _refusal(response)
+                    raise _refusal(response, self._token)
                 yield response

@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import re
 import struct
 import time
 from dataclasses import dataclass, field
@@ -9,6 +10,7 @@ from dataclasses import dataclass, field
 from nacl.signing import SigningKey
 
 from . import doubt
+from .access import secret_in
 
 HEAD = struct.Struct("<B4s32s32sQQQIH")
 SIGNATURE_SIZE = 64
@@ -48,8 +50,10 @@ class Payment:
 class Key:
     def __init__(self, seed: str):
         """`seed` is the secret: 32 bytes, in hex."""
-        self.seed = seed
-        self._key = SigningKey(bytes.fromhex(seed))
+        self.seed = secret_in(seed)
+        if not re.fullmatch(r"[0-9a-fA-F]{64}", self.seed):
+            raise ValueError("seed must be 64 hex digits")
+        self._key = SigningKey(bytes.fromhex(self.seed))
         self.public = bytes(self._key.verify_key).hex()
 
     @classmethod

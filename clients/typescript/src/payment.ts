@@ -74,7 +74,7 @@ export class Key {
 
   /** `seed` is the secret: 32 bytes, in hex. */
   constructor(seed: string) {
-    this.#seed = keyBytes("seed", seed);
+    this.#seed = keyBytes("seed", seed.trim());
     this.public = bytesToHex(ed25519.getPublicKey(this.#seed));
   }
 

@@ -1,4 +1,5 @@
 // HTTP to a node. Every request is safe to repeat, so each is retried while the node is down or busy.
+import { checkedToken, checkedUrl } from "./access.js";
 import { Refused, TimedOut } from "./errors.js";
 
 const ANSWER_MS = 5_000;
@@ -71,9 +72,10 @@ function documentIn(text: string, ...members: string[]) {
   throw new Busy("the answer was cut short, or is not a node's");
 }
 
-async function refusal(response: Response): Promise<Error> {
+async function refusal(response: Response, token: string): Promise<Error> {
   const { status, headers } = response;
-  const text = await response.text();
+  const page = await response.text();
+  const text = token ? page.split(token).join("(the token)") : page; // a proxy's page may quote the request
   const fromNode = headers.get("Content-Type")?.includes("application/problem+json"); // and not from a proxy
   const fromProxy = { status, code: `http-${status}`, detail: text.slice(0, 200) };
   const refused = new Refused(fromNode ? documentIn(text, "status", "code", "detail") : fromProxy);
@@ -82,11 +84,13 @@ async function refusal(response: Response): Promise<Error> {
 }
 
 export class Transport {
-  readonly #url: string;
+  readonly #url: URL;
+  readonly #token: string;
   readonly #options: NodeOptions;
 
   constructor(api: string, options: NodeOptions) {
-    this.#url = new URL(api.includes("://") ? api : `http://${api}`).href.replace(/\/$/, "");
+    this.#url = checkedUrl(api);
+    this.#token = checkedToken(options.token);
     this.#options = options;
   }
 
@@ -130,7 +134,7 @@ export class Transport {
     signal?.throwIfAborted();
     if (!(error instanceof Busy)) throw error;
     if (performance.now() + error.pauseMs > deadline) {
-      throw new TimedOut(`gave up on the node at ${this.#url}: ${error.message}`, error.code);
+      throw new TimedOut(`gave up on the node at ${this.#url.host}: ${error.message}`, error.code);
     }
     this.#options.onRetry?.(error);
     await sleep(error.pauseMs, signal);
@@ -139,7 +143,7 @@ export class Transport {
   /** The body of a 200, as it comes. The node may be silent for `silenceMs` at a time. */
   async *#pieces(target: string, request: RequestInit, silenceMs: number, signal?: AbortSignal): AsyncGenerator<string> {
     const headers = new Headers(request.headers);
-    if (this.#options.token) headers.set("Authorization", `Bearer ${this.#options.token}`);
+    if (this.#token) headers.set("Authorization", `Bearer ${this.#token}`);
     const connection = new AbortController();
     const hangUp = () => connection.abort();
     // In Node.js 18, `fetch` no longer notices an abort once garbage has been collected.
@@ -152,9 +156,9 @@ export class Transport {
     signal?.throwIfAborted();
     signal?.addEventListener("abort", hangUp);
     try {
-      answer = fetch(this.#url + target, { ...request, headers, signal: connection.signal });
+      answer = fetch(this.#url.href.replace(/\/$/, "") + target, { ...request, headers, signal: connection.signal });
       const response = await inTime(answer);
-      if (response.status !== 200 || !response.body) throw await inTime(refusal(response));
+      if (response.status !== 200 || !response.body) throw await inTime(refusal(response, this.#token));
       reader = response.body.getReader();
       const decoder = new TextDecoder();
       for (let piece; !(piece = await inTime(reader.read())).done; ) yield decoder.decode(piece.value, { stream: true });

@@ -1,0 +1,141 @@
+"""Both wallets, on files as editors save them and as earlier releases wrote them."""
+
+import json
+import os
+import shutil
+import struct
+import subprocess
+import sys
+
+import pytest
+
+from nodes import BUILD, ROOT
+from old_folders import clock_at
+from old_wallets import PAYEE, WALLETS
+from test_paying_once import Payer, watching_node
+
+HARMLESS = {
+    "crlf": lambda text: text.replace("\n", "\r\n").encode(),
+    "cr": lambda text: text.replace("\n", "\r").encode(),
+    "trailing spaces": lambda text: text.replace("\n", " \t\n").encode(),
+    "blank lines": lambda text: ("\n" + text.replace("\n", "\n\n")).encode(),
+    "byte-order mark": lambda text: text.encode("utf-8-sig"),
+    "no last newline": lambda text: text.rstrip().encode(),
+    "no last full stop": lambda text: text.rstrip(".\n").encode(),
+}
+HARMFUL = {
+    "UTF-16": lambda text: text.encode("utf-16"),
+    "power cut": lambda text: text.encode() + bytes(100),
+    "line 3 is not as": lambda text: (text[:-100] + "\n" + text[-100:]).encode(),
+    "line 2 is not as": lambda text: text.replace("\n", "\n# savings\n", 1).encode(),
+    "line 2 holds a payment that was changed": lambda text: text.replace(PAYEE, "ac" + PAYEE[2:]).encode(),
+    "its key is not 64 hex digits": lambda text: text.replace("\n", "0\n", 1).encode(),
+}
+
+
+@pytest.fixture
+def payer(tmp_path):
+    return Payer(tmp_path)
+
+
+def redirected(how):
+    return ["sh", "-c", f'exec "$@" {how}', "sh"]
+
+
+def leave_unfinished(payer, node):
+    assert "never pays twice" in payer.fail(node, 25, before=redirected(">/dev/full"))
+    return payer.file.read_text()
+
+
+def test_an_editors_habits_lose_no_payment(payer, lone):
+    text = leave_unfinished(payer, lone)
+    for name, resave in HARMLESS.items():
+        payer.file.write_bytes(resave(text))
+        assert payer.pay(lone, 25)["resumed"], name
+        assert payer.pay(lone, 26)["nonce"] == 1, name
+
+
+def test_any_other_change_is_named_and_nothing_is_signed_or_quoted(payer, lone):
+    text = leave_unfinished(payer, lone)
+    for cause, resave in HARMFUL.items():
+        payer.file.write_bytes(resave(text))
+        said = payer.fail(lone, 25)
+        assert cause in said and text.split()[1] not in said
+        assert payer.file.read_bytes() == resave(text)
+
+
+def test_a_line_that_a_crash_cut_short_is_named(payer, lone):
+    payer.file.write_text(leave_unfinished(payer, lone) + "used-nonce 1 2")
+    assert "line 3" in payer.run(lone, 25).stderr
+
+
+@pytest.mark.parametrize("closed", [">&-", "2>&-", "<&- >&- 2>&-"])
+def test_a_closed_stream_never_writes_into_the_wallet(payer, lone, closed):
+    leave_unfinished(payer, lone)
+    result = payer.run(lone, 25, before=redirected(closed))
+    assert result.returncode == (0 if closed == "2>&-" else 1)
+    assert {line.split()[0] for line in payer.file.read_text().splitlines()[1:]} <= {"used-nonce", "reported"}
+
+
+@pytest.mark.parametrize("confirmed", [False, True])
+def test_a_repeat_with_only_a_higher_fee_pays_twice_only_on_request(payer, network, confirmed):
+    node = watching_node(network, payer)
+    first = payer.pay(node, 25)["id"]
+    if confirmed:
+        assert node.post_block({"height": 2, "confirmed": [first], "accounts": [payer.account(1)]}).status == 204
+    said = payer.fail(node, 25, "--fee", "5000")
+    assert first in said and "--again" in said
+    assert payer.pay(node, 25, "--fee", "5000", "--again")["nonce"] == 1
+
+
+def run_example(file, node, amount, *more, before=()):
+    command = [*before, sys.executable, ROOT / "examples/wallet.py", PAYEE, str(amount), "--api", node.api]
+    return subprocess.run([*command, "--file", file, *more], capture_output=True, text=True, timeout=60)
+
+
+def payments_in(node):
+    """The amount and nonce of each."""
+    return sorted(struct.unpack_from("<Q8xQ", bytes.fromhex(entry["hex"]), 69) for entry in node.pool())
+
+
+@pytest.mark.parametrize("commit, amount", [("3fb37f5", 4), ("185ce3b3", 3)])
+def test_the_command_lines_old_file_keeps_its_nonces_and_its_unfinished_payment(network, tmp_path, commit, amount):
+    """The first release kept no payments, only their nonces."""
+    file = shutil.copy(WALLETS / f"{commit}.wallet", tmp_path)
+    expiry = int((WALLETS / f"{commit}.wallet").read_text().splitlines()[1].split()[2])
+    env = clock_at(tmp_path / "clock", (expiry - 19) * 60)
+    node = network.public(env=env)
+    command = [BUILD / "larkspur", "wallet", "pay", PAYEE, str(amount), "--json", "--wallet", file, "--api", node.api]
+    paid = json.loads(subprocess.check_output(command, env=os.environ | env, timeout=60))
+    assert (paid["nonce"], paid["resumed"]) == (amount - 1, amount == 3)
+
+
+@pytest.mark.parametrize("commit", ["3fb37f5", "185ce3b3"])
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+def test_the_examples_old_file_keeps_its_key_its_nonces_and_its_unsent_payment(network, tmp_path, commit, encoding):
+    old, file = json.loads((WALLETS / f"{commit}.json").read_text()), tmp_path / "wallet.json"
+    file.write_text(json.dumps(old, indent=2), encoding=encoding, newline="\r\n")
+    (expiry,) = struct.unpack_from("<I", bytes.fromhex(old["unsent"]), 93)
+    env = clock_at(tmp_path / "clock", (expiry - 19) * 60)
+    node = network.home(network.public(env=env), env=env).wait_ready()
+    then = f"import runpy, sys, time; time.time = lambda: {(expiry - 19) * 60}; del sys.argv[:2]; "
+    for amount in 3, 4:
+        done = run_example(file, node, amount, before=[sys.executable, "-c", then + "runpy.run_path(sys.argv[0])"])
+        assert done.returncode == 0, done.stderr
+    assert payments_in(node) == [(3, 2), (4, 3)]
+    assert json.loads(file.read_text())["seed"] == old["seed"]
+
+
+def test_the_example_names_what_it_cannot_read_and_leaves_the_file_alone(lone, tmp_path):
+    text, file = (WALLETS / "185ce3b3.json").read_text(), tmp_path / "wallet.json"
+    for changed, cause, more in [
+        ("", "line 1 column 1", []),
+        (text[:-1], "line 1 column", []),
+        (text.replace('"unsent"', '"Unsent"'), "its members must be", []),
+        (text[:-1] + ', "unsent": null}', "a member twice", []),
+        (text, "another key than --seed", ["--seed", "07" * 32]),
+    ]:
+        file.write_text(changed)
+        done = run_example(file, lone, 5, *more)
+        assert done.returncode == 1 and cause in done.stderr and json.loads(text)["seed"] not in done.stderr
+        assert file.read_text() == changed
