@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <boost/asio/io_context.hpp>
 #include <sstream>
 
 #include "lab/scenario/format/keys.hpp"
+#include "link/name_lookups.hpp"
 #include "program/text_file.hpp"
 #include "program/typed_path.hpp"
 
@@ -38,14 +38,13 @@ tl::expected<std::vector<Address>, std::string> parse_hosts(const std::string& l
 }
 
 tl::expected<std::vector<Tcp::endpoint>, std::string> resolve_hosts(const std::vector<Address>& hosts) {
-  boost::asio::io_context loop;
   std::vector<Tcp::endpoint> machines;
   for (const Address& host : hosts) {
-    boost::system::error_code error;
-    const auto found = Tcp::resolver(loop).resolve(Tcp::v4(), host.host, std::to_string(host.port),
-                                                   Tcp::resolver::numeric_service, error);
-    if (error) return tl::unexpected(fmt::format("can't find {}: {}", host.host, error.message()));
-    machines.push_back(*found.begin());
+    const auto found = NameLookups::ask_system(host);
+    const auto machine = std::ranges::find(found, Tcp::v4(), &Tcp::endpoint::protocol);
+    if (machine == found.end())
+      return tl::unexpected(fmt::format("can't find {}: it has no IPv4 address", host.host));
+    machines.push_back(*machine);
   }
   return machines;
 }

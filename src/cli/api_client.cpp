@@ -8,6 +8,7 @@
 #include <boost/json/parse.hpp>
 #include <thread>
 
+#include "link/name_lookups.hpp"
 #include "node/contact_files.hpp"
 #include "node/service/config.hpp"
 
@@ -78,7 +79,8 @@ class ApiClient::Exchange {
 
   void send() {
     request_.prepare_payload();
-    const auto endpoints = Tcp::resolver(io_).resolve(address_.host, std::to_string(address_.port), error_);
+    const auto endpoints = NameLookups::ask_system(address_);
+    if (endpoints.empty()) error_ = boost::asio::error::host_not_found;
     await(kAnswerTimeout, [&](auto done) { stream_.async_connect(endpoints, done); });
     await(kAnswerTimeout, [&](auto done) { http::async_write(stream_, request_, done); });
     await(kAnswerTimeout, [&](auto done) { http::async_read_header(stream_, input_, parser_, done); });
@@ -144,6 +146,9 @@ tl::expected<ApiClient, std::string> ApiClient::locate(const NodeLocation& locat
   if (text.ends_with('/')) text.pop_back();
   const auto address = Address::parse(text);
   if (!address) return tl::unexpected("the node's address " + address.error());
+  if (address->is_onion())
+    return tl::unexpected(address->text() +
+                          " is an onion address, which this command can't reach; use a tunnel");
   client.address_ = *address;
   return client;
 }

@@ -34,7 +34,9 @@ tl::expected<Address, std::string> Address::parse(std::string_view text) {
   }
   if (!is_host_name(host)) return bad("needs a host name, an IPv4 address, or an IPv6 address in brackets");
   for (char& c : address.host) c = static_cast<char>(std::tolower(c));
-  return address;
+  // With a last dot, Tor would not know an onion name, and would have an exit look it up.
+  const Address undotted{address.host.substr(0, address.host.find_last_not_of('.') + 1), address.port};
+  return undotted.is_onion() ? undotted : address;
 }
 
 Address Address::of(const Tcp::endpoint& endpoint) {

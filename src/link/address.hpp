@@ -30,6 +30,8 @@ struct Address {
   std::optional<Tcp::endpoint> literal() const;
   // Whether it names this machine alone, judged without asking DNS.
   bool is_loopback() const;
+  // Only Tor can find such a name, and no name server may be asked for it (RFC 7686).
+  bool is_onion() const { return host == "onion" || host.ends_with(".onion"); }
 
   bool operator==(const Address&) const = default;
 };

@@ -1,5 +1,7 @@
 #include "link/listener.hpp"
 
+#include "link/name_lookups.hpp"
+
 namespace larkspur {
 namespace {
 
@@ -20,12 +22,13 @@ tl::expected<std::unique_ptr<Listener>, std::string> Listener::open(boost::asio:
                                                                     Accepted accepted) {
   std::unique_ptr<Listener> listener(new Listener(io, std::move(accepted)));
   Tcp::acceptor& acceptor = *listener->acceptor_;
+  const auto found = address.literal() ? std::vector{*address.literal()} : NameLookups::ask_system(address);
+  if (found.empty())
+    return tl::unexpected("cannot listen on " + address.text() + ": its name does not resolve");
   try {
-    auto endpoint = address.literal();
-    if (!endpoint) endpoint = *Tcp::resolver(io).resolve(address.host, std::to_string(address.port)).begin();
-    acceptor.open(endpoint->protocol());
+    acceptor.open(found.front().protocol());
     acceptor.set_option(Tcp::acceptor::reuse_address(true));
-    acceptor.bind(*endpoint);
+    acceptor.bind(found.front());
     acceptor.listen();
     acceptor.non_blocking(true);
     listener->address_ = Address::of(acceptor.local_endpoint());

@@ -9,6 +9,7 @@
 namespace larkspur {
 
 NameLookups::Endpoints NameLookups::ask_system(const Address& address) {
+  if (address.is_onion()) return {};
   boost::system::error_code ignored;
   try {
     boost::asio::io_context unused;

@@ -58,9 +58,10 @@ void ProxyVisits::readable(PeerSocket& link) {
   if (link.can_seal()) writable(link);
 }
 
-// Tor also refuses when an exit's policy forbids the address, so a refusal does not show that it is down.
 void ProxyVisits::failed(PeerSocket& link, CloseReason why) {
-  end(link, tl::unexpected(why == CloseReason::kNoProxy ? VisitFailure::kNoProxy : VisitFailure::kNoAnswer));
+  last_failure_ = why;
+  const bool is_proxys = why == CloseReason::kNoProxy || why == CloseReason::kProxyRefused;
+  end(link, tl::unexpected(is_proxys ? VisitFailure::kNoProxy : VisitFailure::kNoAnswer));
 }
 
 void ProxyVisits::end(PeerSocket& link, const VisitResult& result) {

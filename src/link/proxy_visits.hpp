@@ -24,6 +24,7 @@ class ProxyVisits final : private PeerSocket::Owner {
   ~ProxyVisits() override;
 
   void start(ProxyVisit visit);
+  std::optional<CloseReason> last_failure() const { return last_failure_; }
 
  private:
   struct Visit : PeerSocket {
@@ -46,6 +47,7 @@ class ProxyVisits final : private PeerSocket::Owner {
   std::vector<Address> seeds_;
   Ended ended_;
   std::map<VisitId, std::shared_ptr<Visit>> visits_;
+  std::optional<CloseReason> last_failure_;
   Alarm alarm_;
 };
 

@@ -8,17 +8,13 @@
 #pragma once
 
 #include "link/address.hpp"
+#include "link/close_reason.hpp"
 #include "proxied/visit.hpp"
 
 namespace larkspur {
 
 class SocksRequest {
  public:
-  enum class Error : std::uint8_t {
-    kRefused,      // it is no SOCKS5 proxy, or will not serve us
-    kUnreachable,  // it tried
-  };
-
   static CircuitTag fresh_circuit();
   explicit SocksRequest(Address target, const CircuitTag& circuit = fresh_circuit())
       : target_(std::move(target)), circuit_(circuit) {}
@@ -26,7 +22,11 @@ class SocksRequest {
   // Until `granted`: send `to_say`, read exactly `wanted` bytes, and give those to `hear`.
   const Bytes& to_say() const { return to_say_; }
   std::size_t wanted() const { return wanted_; }
-  tl::expected<void, Error> hear(ByteView answer);
+  tl::expected<void, CloseReason> hear(ByteView answer);
+  // What it means if the proxy hangs up now. Tor does so to a request that it holds when it stops.
+  CloseReason hung_up() const {
+    return stage_ < Stage::kVerdict ? CloseReason::kProxyRefused : CloseReason::kProxyGaveUp;
+  }
   bool granted() const { return stage_ == Stage::kGranted; }
   // Whether the proxy has let us in, so that `to_say` names the target.
   bool may_connect() const { return stage_ == Stage::kVerdict; }
@@ -36,7 +36,7 @@ class SocksRequest {
   enum class Stage : std::uint8_t { kMethod, kLogin, kVerdict, kBoundName, kBoundRest, kGranted };
 
   void await(Stage stage, std::size_t size, Bytes to_say = {});
-  tl::expected<void, Error> hear_verdict(ByteView answer);
+  tl::expected<void, CloseReason> hear_verdict(ByteView answer);
 
   Address target_;
   CircuitTag circuit_;

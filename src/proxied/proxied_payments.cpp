@@ -108,6 +108,7 @@ void ProxiedPayments::Parts::retry_if_due(Time now, Payment& payment) {
     payment.widen_at = kNever;
     payment.send_at = now + random.draw(kAfterBlock);
   }
+  visitor.proxy_wanted(now);
   if (visitor.proxy_down()) return;
   if (now >= payment.widen_at) {
     payment.widen_at = kNever;
@@ -160,6 +161,7 @@ tl::expected<Accepted, Refusal> ProxiedPayments::submit(Now now, RawTx raw) {
   const auto transaction = parts.vet(now, raw);
   if (!transaction) return tl::unexpected(transaction.error());
   if (parts.disk_failed) return tl::unexpected(Busy::kDiskFailed);
+  parts.visitor.proxy_wanted(now.time);
   if (parts.visitor.proxy_down()) return tl::unexpected(Busy::kProxyDown);
   const std::size_t count = parts.payments.size() - std::min(parts.lapsed, tuning::kMostLapsed);
   if (count >= tuning::kMostOwnPayments || parts.visitor.congested(now.time))

@@ -29,7 +29,7 @@ void Visitor::begin(Time now, Errand errand, ProxyVisit visit, bool new_circuit)
 }
 
 bool Visitor::begin_next(Time now) {
-  if (health_.poll_probe(now)) {
+  if (health_.poll_probe(now, static_cast<unsigned>(open_.size()))) {
     if (const auto to = recipients_.next_to_probe())
       begin(now, Probe{}, {.to = *to, .circuit = routes_.new_circuit()});
     return true;

@@ -35,6 +35,7 @@ class Visitor {
   Time deadline() const;
   std::optional<ProxyVisit> poll() { return begun_.pop(); }
   void ended(Time now, VisitId id, const VisitResult& result);
+  void proxy_wanted(Time now) { health_.wanted(now); }
   void proxy_tested(bool answers) { health_.reached(answers); }
 
  private:

@@ -5,11 +5,9 @@
 namespace larkspur {
 namespace {
 
-using Error = SocksRequest::Error;
-
 struct Talk {
   std::vector<Bytes> said;
-  std::optional<Error> error;
+  std::optional<CloseReason> error;
   std::size_t unread = 0;
 };
 
@@ -67,9 +65,25 @@ TEST(Socks, ReadsABoundAddressOfAnyLengthAndNothingOfThePeers) {
 
 TEST(Socks, TellsAProxyThatWillNotFromOneThatCannot) {
   const std::vector<Bytes> refusals{
-      {'H', 'T'}, {5, 0xff}, {5, 2, 1, 1}, {5, 0, 5, 2, 0, 1}, {5, 0, 5, 0, 0, 9}};
-  for (const Bytes& answers : refusals) EXPECT_EQ(talk({"a.b", 1}, answers).error, Error::kRefused);
-  EXPECT_EQ(talk({"a.b", 1}, {5, 0, 5, 4, 0, 1}).error, Error::kUnreachable);
+      {'H', 'T'}, {5, 0xff}, {5, 2, 1, 1}, {5, 0, 5, 7, 0, 1}, {5, 0, 5, 0, 0, 9}};
+  for (const Bytes& answers : refusals)
+    EXPECT_EQ(talk({"a.b", 1}, answers).error, CloseReason::kProxyRefused);
+  EXPECT_EQ(talk({"a.b", 1}, {5, 0, 5, 4, 0, 1}).error, CloseReason::kUnreachable);
+}
+
+TEST(Socks, OnlyOneReplyToARequestIsHeldAgainstTheProxy) {
+  using enum CloseReason;
+  std::map<CloseReason, std::vector<int>> codes;
+  for (std::uint8_t code = 1; code != 0; ++code)
+    codes[talk({"a.b", 1}, {5, 0, 5, code, 0, 1}).error.value()].push_back(code);
+  EXPECT_EQ(codes[kProxyGaveUp].front(), 1);
+  codes.erase(kProxyGaveUp);
+  EXPECT_EQ(codes, (decltype(codes){{kProxyRefused, {7}},
+                                    {kProxyForbids, {2, 8}},
+                                    {kUnreachable, {4, 5, 0xf2, 0xf3, 0xf7}},
+                                    {kOnionAbsent, {0xf0, 0xf1}},
+                                    {kOnionLocked, {0xf4, 0xf5}},
+                                    {kOnionMisspelt, {0xf6}}}));
 }
 
 }  // namespace

@@ -246,6 +246,7 @@ TEST(ProxyHealth, AFreezeIsNotHeldAgainstTheProxyAndSeveralProbesBeginTogether) 
   ProxyHealth health;
   for (unsigned visits = 0; visits < ProxyHealth::kSeveralVisits; ++visits) health.visit_began({});
   const Time resumed = Time{} + 1min;
+  health.wanted(resumed);
   health.tick(resumed);
   EXPECT_FALSE(health.down());
   unsigned probes = 0;
@@ -383,6 +384,25 @@ TEST(ProxiedPayments, ABusyKeyIsWidenedWhenMostOfItsRecipientsAreAwayWhateverCom
     EXPECT_EQ(all_of(world.carrying(last), &Visited::to).size(),
               KeyRoutes::kUsualRoutes + KeyRoutes::kWideRoutes + ProxiedNode::kSeeds);
   }
+}
+
+TEST(ProxiedPayments, AProxyThatHoldsEveryRequestIsProbedAtFullPaceOnlyForAWhileAndOnlyIfSomebodyWaits) {
+  ProxiedNode world;
+  world.failures_hang = true;
+  world.fails = [](auto) { return VisitFailure::kNoAnswer; };
+  world.own->proxy_tested(world.now(), false);
+  world.own->proxy_tested(world.now(), true);
+  const auto probes_in_20_s = [&](bool wallet_waits) {
+    world.visits.clear();
+    EXPECT_TRUE(!wallet_waits || world.submit(kSecret) == "proxy-down");
+    world.run(20s);
+    return world.visits.size();
+  };
+  world.run(20s);
+  EXPECT_LE(probes_in_20_s(false), 20);
+  EXPECT_GE(probes_in_20_s(true), 150);
+  for (int more = 0; more < 25; ++more) probes_in_20_s(true);
+  EXPECT_LE(probes_in_20_s(true), 20);
 }
 
 TEST(ProxiedPayments, ProbesDoNotKeepASlowProxyDownForEver) {

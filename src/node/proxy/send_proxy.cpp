@@ -75,8 +75,9 @@ void SendProxy::tested(ProxyState state) {
   wake();
   test_alarm_.ring_by(now.time + kTestProxyEvery);
   state_ = state;
-  std::optional<std::string> found = problem();
-  if (std::exchange(logged_, found) == found) return;
+  // Not for each new cause, since those change from visit to visit.
+  if (const std::pair news(state, status().proxy_down); std::exchange(logged_, news) == news) return;
+  const std::optional<std::string> found = problem();
   const std::string address = Address::of(proxy_).text();
   log_event(found ? spdlog::level::warn : spdlog::level::info,
             status().proxy_down ? "proxy-down" : "proxy-up", {{"proxy", address}},
@@ -86,9 +87,14 @@ void SendProxy::tested(ProxyState state) {
 std::optional<std::string> SendProxy::problem() const {
   const bool down = status().proxy_down;
   if (!down && state_ == ProxyState::kWorks) return std::nullopt;
-  return fmt::format(
-      "The send proxy at {} is {}: {}.", Address::of(proxy_).text(), down ? "down" : "up",
-      down && works(state_) ? "nothing has got through it since it last failed" : describe(state_));
+  std::string why(describe(state_));
+  if (down && works(state_)) {
+    why = "nothing has got through it since it last failed";
+    if (const auto last = visits_.last_failure())
+      why += fmt::format(" (at the last try, {})", describe(*last));
+  }
+  return fmt::format("The send proxy at {} is {}: {}.", Address::of(proxy_).text(), down ? "down" : "up",
+                     why);
 }
 
 tl::expected<void, std::string> claim_outbox(const NodeConfig& config, Store& store) {

@@ -40,7 +40,7 @@ class SendProxy {
   ProxyVisits visits_;
   CacheFile recipients_;
   ProxyState state_ = ProxyState::kWorks;
-  std::optional<std::string> logged_;  // the problem
+  std::pair<ProxyState, bool> logged_{ProxyState::kWorks, false};  // the state, and whether it was down
   Alarm alarm_;
   Alarm test_alarm_;
 };

@@ -262,7 +262,37 @@ Outcome check_dial_as_inbound(const NodeProgram& program, const NodeConfig& conf
       fmt::format("--dial-as-inbound is only for --network {}", fmt::join(allowed, " or ")));
 }
 
+// An onion address that the node could never use would otherwise only fail, again and again.
+Outcome check_onions(const NodeConfig& config) {
+  const auto listed = [](const std::optional<Address>& one) {
+    return one ? std::vector{*one} : std::vector<Address>();
+  };
+  const std::string_view for_links = config.proxy ? "" : "needs --proxy";
+  const std::string_view for_seeds = config.proxy || config.send_proxy ? "" : "needs --proxy or --send-proxy";
+  constexpr std::string_view kForListeners = "is Tor's to serve; give the address that Tor forwards to";
+  for (const auto& [flag, addresses, problem] :
+       {std::tuple("--connect", config.connect, for_links),
+        {"--first-hop", listed(config.first_hop), for_links},
+        {"--dial-as-inbound", config.dial_as_inbound, for_links},
+        {"--seed-node", config.seeds, for_seeds},
+        {"--listen", listed(config.listen), kForListeners},
+        {"--api", listed(config.api), kForListeners},
+        {"--advertise", listed(config.advertise),
+         "can't be passed on, since peers take only IP addresses"}}) {
+    const auto onion = std::ranges::find_if(addresses, &Address::is_onion);
+    if (onion != addresses.end() && !problem.empty())
+      return tl::unexpected(fmt::format("{}: the onion address {} {}", flag, onion->text(), problem));
+  }
+  return {};
+}
+
 }  // namespace
+
+std::vector<Address> NodeConfig::dialled_seeds() const {
+  std::vector<Address> reachable = seeds;
+  if (!proxy) std::erase_if(reachable, std::mem_fn(&Address::is_onion));
+  return reachable;
+}
 
 std::string NodeOption::flag() const {
   std::string name = fmt::format("--{}", key);
@@ -296,6 +326,7 @@ tl::expected<NodeConfig, std::string> make_config(const NodeProgram& program,
   }
   if (config.data.empty()) return tl::make_unexpected("--data is required");
   if (auto allowed = check_dial_as_inbound(program, config); !allowed) return tl::unexpected(allowed.error());
+  if (auto usable = check_onions(config); !usable) return tl::unexpected(usable.error());
   if (config.advertise && !config.listen) return tl::make_unexpected("--advertise needs --listen");
   if (config.advertise && !config.advertise->literal() && config.proxy)
     return tl::make_unexpected(
@@ -319,6 +350,9 @@ std::vector<std::string> send_proxy_warnings(const NodeConfig& config) {
   if (!config.send_proxy->address().is_loopback())
     warnings.emplace_back(
         "--send-proxy is not on this machine, and whoever is on the way can see when the node pays");
+  if (config.discovers() && !config.seeds.empty() && config.dialled_seeds().empty())
+    warnings.emplace_back(
+        "onion seeds serve only --send-proxy, so the node needs another seed to find its own peers");
   if (config.seeds.empty() && config.connect.empty()) {
     warnings.emplace_back("without --seed-node, --send-proxy can find nobody to send payments to");
   } else if (config.seeds.empty()) {

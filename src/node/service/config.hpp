@@ -60,6 +60,8 @@ struct NodeConfig {
   NodeProgram::OptionValues chain_options;  // only until `NodeProgram::set_up` has had them
 
   bool discovers() const { return connect.empty(); }
+  // Those that discovery can reach. The others are onion addresses, for the send proxy alone.
+  std::vector<Address> dialled_seeds() const;
   bool operator==(const NodeConfig&) const = default;
 };
 

@@ -19,9 +19,14 @@ std::string_view kind_of(CloseReason why) {
     case CloseReason::kUnresolved:
     case CloseReason::kUnreachable:
     case CloseReason::kTimedOut:
+    case CloseReason::kProxyGaveUp:
+    case CloseReason::kOnionAbsent:
+    case CloseReason::kOnionMisspelt:
       return "unreachable";
     case CloseReason::kNoProxy:
     case CloseReason::kProxyRefused:
+    case CloseReason::kProxyForbids:
+    case CloseReason::kOnionLocked:
       return "proxy";
     case CloseReason::kHungUp:
       return "hung-up";
