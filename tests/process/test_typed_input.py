@@ -92,6 +92,13 @@ def test_a_configuration_a_scenario_and_a_graph_mean_the_same_however_they_are_s
     assert read(save) == (checked, figures)
 
 
+@pytest.mark.parametrize("links", [LINKS.replace(",", ";"), LINKS.replace(",", "\t"), LINKS.upper(), LINKS + ",\n"])
+def test_a_graph_may_come_from_any_spreadsheet(tmp_path, links):
+    (tmp_path / "a.toml").write_text(SCENARIO)
+    (tmp_path / "links.csv").write_text(links)
+    assert ": 3 nodes" in lab("sim", tmp_path / "a.toml").stdout
+
+
 @pytest.mark.parametrize("save", SAVED.values(), ids=SAVED)
 def test_a_token_is_the_same_however_it_is_saved(network, save):
     node = network.home(api="0.0.0.0:0")

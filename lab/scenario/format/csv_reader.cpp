@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/classification.hpp>
 #include <boost/algorithm/string/split.hpp>
 #include <boost/algorithm/string/trim.hpp>
@@ -16,17 +17,20 @@ namespace larkspur::lab {
 CsvReader::CsvReader(std::filesystem::path file) : file_(std::move(file)) {
   auto text = read_text_file(file_);
   if (!text) throw CsvError(text.error());
+  if (const std::size_t first = text->find_first_of(",;"); first != std::string::npos)
+    separator_ = (*text)[first];
   in_.str(std::move(*text));
   if (!next()) throw CsvError(fmt::format("{}: is empty", file_.string()));
   columns_ = cells_;
+  for (std::string& column : columns_) boost::to_lower(column);
 }
 
 bool CsvReader::next() {
   for (std::string line; std::getline(in_, line);) {
     ++line_;
-    boost::split(cells_, line, boost::is_any_of(","));
+    boost::split(cells_, line, boost::is_any_of(separator_));
     for (std::string& cell : cells_) boost::trim_if(cell, boost::is_any_of(" \t\""));
-    if (cells_.size() > 1 || !cells_.front().empty()) return true;
+    if (!std::ranges::all_of(cells_, &std::string::empty)) return true;
   }
   return false;
 }

@@ -1,5 +1,5 @@
-// Reads a table of numbers and plain words, a row at a time. Its first line names the columns, in any order.
-// No cell may hold a comma.
+// Reads a table of numbers and plain words, a row at a time. Its first line names the columns, in any order
+// and any case. Commas, semicolons or else tabs divide the cells, and no cell may hold one.
 #pragma once
 
 #include <filesystem>
@@ -31,6 +31,7 @@ class CsvReader {
  private:
   std::filesystem::path file_;
   std::istringstream in_;
+  std::string separator_ = "\t";
   std::size_t line_ = 0;
   std::vector<std::string> columns_, cells_;
 };
