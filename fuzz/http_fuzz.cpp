@@ -83,7 +83,8 @@ struct Node {
           {larkspur_node(), settings, relay, watch, store->pool(), store->ledger(), links, submissions,
            config, link_log, book},
           {"chain.token", kChainToken}};
-  HttpServer server{io, 64, std::bind_front(&Node::handle, this), std::bind_front(&Api::allow_body, &api)};
+  HttpServer server{io, 64, std::bind_front(&Node::handle, this), std::bind_front(&Api::allow_body, &api),
+                    std::bind_front(&Api::headers_for, &api)};
   Tcp::endpoint address = server.listen({"127.0.0.1", 0}).value().literal().value();
 };
 

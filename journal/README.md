@@ -75,6 +75,8 @@ These ask what limits `185ce3b3`, with prototypes and models.
 | [ledger-store](ledger-store.md) | Blocks, fates and alerts in the node |
 | [reorganisations](reorganisations.md) | Undoing blocks on disk and in the pool, through a crash |
 | [node-for-any-chain](node-for-any-chain.md) | What a chain tells the node, and where Larkspur's own parts went |
+| [behind-a-proxy](behind-a-proxy.md) | How a node on loopback knows that a proxy has opened it to others; streams, and few descriptors |
+| [probing-tor](probing-tor.md) | Probes that leave Tor's log readable, and what its replies mean |
 | [real-tor](real-tor.md) | Visitors that share an exit, a restart without the proxy, and what a capture can prove |
 | [links](links.md) | Many peers on one thread |
 | [sharing-the-thread](sharing-the-thread.md) | Measured time for inbound links, and a node whose every slot is hostile |

@@ -28,6 +28,12 @@ std::string api_of(const LiveChain::Node& node) {
   return Address::of(Tcp::endpoint(node.api_host, node.api_port)).text();
 }
 
+// Nothing if callers need none.
+std::optional<std::string> token_of(const LiveChain::Node& node) {
+  const auto bound = Address::parse(read_line(node.folder / kApiAddressFile).value_or(""));
+  return bound && bound->is_loopback() ? std::nullopt : read_line(node.folder / kApiTokenFile);
+}
+
 std::string describe_as_json(const DevNetwork& network) {
   boost::json::array accounts;
   for (const auto& [seed, key, wallet] : network.accounts())
@@ -35,7 +41,7 @@ std::string describe_as_json(const DevNetwork& network) {
   const LiveChain::Node& home = network.nodes().back();
   boost::json::object document{
       {"api", api_of(home)}, {"accounts", accounts}, {"other_api", api_of(network.nodes().front())}};
-  if (const auto token = read_line(home.folder / kApiTokenFile)) document["token"] = *token;
+  if (const auto token = token_of(home)) document["token"] = *token;
   return boost::json::serialize(document) + "\n";
 }
 
@@ -47,8 +53,7 @@ std::string describe_for_people(const DevNetwork& network, const std::filesystem
       "  Your node's API:  http://{}\n"
       "  Another node's:   http://{}  (to pay from elsewhere, or to try a double spend)\n",
       network.nodes().size(), api_of(home), api_of(network.nodes().front()));
-  if (const auto token = read_line(home.folder / kApiTokenFile))
-    text += fmt::format("  Your node's bearer token: {}\n", *token);
+  if (const auto token = token_of(home)) text += fmt::format("  Your node's bearer token: {}\n", *token);
   text += fmt::format(
       "\nEach account starts with {}. The secret seeds are the same for everyone, so use them only "
       "here.\n\n",

@@ -2,7 +2,6 @@
 
 #include <malloc.h>
 #include <spdlog/spdlog.h>
-#include <sys/resource.h>
 
 #include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
@@ -25,10 +24,6 @@ namespace {
 namespace asio = boost::asio;
 using Outcome = tl::expected<void, std::string>;
 
-constexpr std::size_t kMostApiConnections = 8192;
-constexpr std::size_t kFewestApiConnections = 64;
-constexpr std::size_t kFewestVisits = 256;
-constexpr std::size_t kDescriptorsForStoreAndDialling = 256;
 // A public node keeps its newest bodies in memory: this much, or this part of a larger pool. A chain that
 // needs a larger pool is a faster one, and a peer that lags by a second or two should not cost a read for
 // each body.
@@ -42,44 +37,23 @@ constexpr int kSpareHeap = 512 << 10;
 constexpr Duration kStopAfterDiskFailure = std::chrono::seconds(10);
 constexpr Duration kBetweenStarts = std::chrono::seconds(1);
 
-// Takes all the file descriptors that it may, and returns how many the disk and peers won't need.
-std::size_t spare_descriptors(const NodeConfig& config) {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  if (const rlimit raised{limit.rlim_max, limit.rlim_max}; setrlimit(RLIMIT_NOFILE, &raised) == 0)
-    limit = raised;
-  const std::size_t reserved = kDescriptorsForStoreAndDialling + config.max_inbound +
-                               Discovery::kMostPending + LinkOptions().max_handshakes;
-  return std::max<std::size_t>(limit.rlim_cur, reserved) - reserved;
-}
-
-std::size_t visit_limit(const NodeConfig& config) {
-  if (!config.send_proxy) return 0;
-  return std::clamp(spare_descriptors(config) / 2, kFewestVisits, ProxyVisit::kMostOpen);
-}
-
-std::size_t api_connection_limit(const NodeConfig& config) {
-  const std::size_t visits = visit_limit(config);
-  return std::clamp(spare_descriptors(config), visits + kFewestApiConnections, visits + kMostApiConnections) -
-         visits;
-}
-
 class Node {
  public:
   Node(asio::io_context& io, const NodeProgram& program, const NodeConfig& config, Store& store,
        Token chain_token)
       : io_(io),
         config_(config),
+        descriptors_(DescriptorShares::take(config)),
         store_(store),
         relay_(read_clocks(), config.settings, store.pool(), *config.chain, fresh_seed(), store.recovered(),
                store.ledger()),
         send_proxy_(config.send_proxy
-                        ? std::make_unique<SendProxy>(io, program, config, relay_, store, visit_limit(config),
+                        ? std::make_unique<SendProxy>(io, program, config, relay_, store, descriptors_.visits,
                                                       [this] { carry_out_actions(); })
                         : nullptr),
         keeper_(relay_, send_proxy_.get()),
         discovery_(monotonic_time(), relay_,
-                   {config.discovers(), config.seeds.size(), config.outbound, config.max_inbound,
+                   {config.discovers(), config.dialled_seeds().size(), config.outbound, config.max_inbound,
                     config.listen.has_value()},
                    config.discovers() ? BookFile::load(config.data) : std::nullopt, fresh_seed()),
         watch_(relay_, config.settings),
@@ -97,9 +71,11 @@ class Node {
              PoolFeed(store),
              Health{program, config.settings, relay_, watch_, store.pool(), store.ledger(), links_,
                     submissions_, config, link_log_, discovery_.book(), send_proxy_.get()},
-             std::move(chain_token)},
-        server_(io, api_connection_limit(config), std::bind_front(&Api::handle, &api_),
-                std::bind_front(&Api::allow_body, &api_)),
+             std::move(chain_token),
+             {},
+             FeedReaders(descriptors_.readers)},
+        server_(io, descriptors_.api_connections, std::bind_front(&Api::handle, &api_),
+                std::bind_front(&Api::allow_body, &api_), std::bind_front(&Api::headers_for, &api_)),
         clock_log_(io, relay_, store.pool()),
         stop_alarm_(io, [this] { stop(); }) {
     if (config.discovers()) book_file_.emplace(io, config.data, discovery_);
@@ -120,10 +96,10 @@ class Node {
     auto api = server_.listen(config_.api.value_or(kUsualApi));
     if (!api && !config_.api) api = server_.listen({kUsualApi.host, 0});
     if (!api) return tl::unexpected(api.error());
+    const auto token = load_or_make_token(config_.data / kApiTokenFile);
+    if (!token) return tl::unexpected(token.error());
+    api_.token = {kApiTokenFile, *token, api->is_loopback()};
     if (!api->is_loopback()) {
-      const auto token = load_or_make_token(config_.data / kApiTokenFile);
-      if (!token) return tl::unexpected(token.error());
-      api_.token = {kApiTokenFile, *token};
       spdlog::warn("the API is off loopback: it demands the token in {}, and needs TLS or a tunnel in front",
                    (config_.data / kApiTokenFile).string());
     }
@@ -174,7 +150,7 @@ class Node {
             .outbound = config_.outbound,
             .dial_as_inbound = config_.dial_as_inbound,
             .discovery = &discovery_,
-            .seeds = config_.seeds,
+            .seeds = config_.dialled_seeds(),
             .dial_from = config_.dial_from,
             .max_inbound = config_.max_inbound + 2 * Discovery::kMostPending,
             .proxy = config_.proxy,
@@ -252,6 +228,7 @@ class Node {
 
   asio::io_context& io_;
   const NodeConfig& config_;
+  DescriptorShares descriptors_;
   Store& store_;
   Relay relay_;
   std::unique_ptr<SendProxy> send_proxy_;  // if there is one

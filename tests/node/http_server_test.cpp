@@ -152,6 +152,21 @@ TEST(HttpServer, IdleClientsThatHaveBeenServedLeaveNewcomersHalfOfTheRoom) {
   EXPECT_THAT(first.get("/").read(), StartsWith("HTTP/1.1 200 "));
 }
 
+TEST(HttpServer, WhileEveryConnectionAwaitsItsAnswerANewcomerWaitsItsTurn) {
+  Server server(2);
+  Client first(server), second(server);
+  first.get("/held");
+  second.get("/held");
+  ASSERT_TRUE(server.run_until([&] { return server.held.size() == 2; }));
+  Client newcomer(server);
+  newcomer.get("/");
+  server.io.run_for(50ms);
+  EXPECT_EQ(server.requests, 2);
+  server.held[0]({.body = "end"});
+  EXPECT_THAT(first.read(), StartsWith("HTTP/1.1 200 "));
+  EXPECT_THAT(newcomer.read(), StartsWith("HTTP/1.1 200 "));
+}
+
 TEST(HttpServer, ACallerWithoutTheTokenGetsOneAnswerForEachConnection) {
   Server server;
   Client stranger(server);

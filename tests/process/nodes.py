@@ -30,7 +30,7 @@ def larkspur(*arguments, cwd=None):
 
 
 def tool(name):
-    found = shutil.which(name, path=f"{os.environ['PATH']}:{ROOT}/build/tools/usr/bin")
+    found = shutil.which(name, path=f"{os.environ['PATH']}:{ROOT}/build/tools/usr/bin:{ROOT}/build/tools/usr/sbin")
     assert found, f"`make test` provides {name}"
     return found
 

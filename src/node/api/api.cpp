@@ -4,6 +4,7 @@
 
 #include "node/api/event_feed.hpp"
 #include "node/api/transaction_state.hpp"
+#include "node/service/logging.hpp"
 
 namespace larkspur {
 namespace {
@@ -20,7 +21,7 @@ struct Route {
   void (*get_later)(Api&, const HttpRequest&, HttpReply) = nullptr;
 
   bool matches(std::string_view asked) const {
-    return path.ends_with('/') ? asked.starts_with(path) : asked == path;
+    return path == (path.ends_with('/') ? asked.substr(0, asked.rfind('/') + 1) : asked);
   }
 };
 
@@ -30,10 +31,15 @@ HttpResponse nothing_here() {
   return HttpResponse::problem(404, "not-found", "There is nothing at this path.");
 }
 
-HttpResponse only(std::string_view method) {
-  auto refusal = HttpResponse::problem(405, "method-not-allowed", fmt::format("Use {} here.", method));
-  refusal.headers = fmt::format("Allow: {}\r\n", method);
-  return refusal;
+// For a request that is not made with one of `methods`.
+HttpResponse list_methods(const HttpRequest& request, std::string_view methods) {
+  auto response =
+      request.method == "OPTIONS"
+          ? HttpResponse{.status = 204}
+          : HttpResponse::problem(405, "method-not-allowed",
+                                  fmt::format("Use {} here.", methods.substr(0, methods.find(','))));
+  response.headers = fmt::format("Allow: {}, OPTIONS\r\n", methods);
+  return response;
 }
 
 void account_state(Api& api, const HttpRequest& request, HttpReply reply) {
@@ -103,16 +109,15 @@ const std::vector<Route>& routes() {
 void route(Api& api, const HttpRequest& request, HttpReply reply) {
   const auto found =
       std::ranges::find_if(routes(), [&](const Route& it) { return it.matches(request.path); });
+  if (request.path == "*")
+    return reply(request.method == "OPTIONS" ? HttpResponse{.status = 204} : nothing_here());
   if (found == routes().end()) return reply(nothing_here());
-  if (const std::string_view method = found->post ? "POST" : "GET"; request.method != method)
-    return reply(only(method));
-  // A misspelt filter that was ignored would show a shop everyone's payments.
-  if (const auto unknown = request.parameter_not_among(found->parameters)) {
-    const std::string known =
-        found->parameters.empty() ? "none" : fmt::format("`{}`", fmt::join(found->parameters, "`, `"));
-    return reply(
-        HttpResponse::bad_field(*unknown, "is not a parameter of this request, which takes " + known));
-  }
+  const bool reads = request.method == "GET" || request.method == "HEAD";
+  if (found->post ? request.method != "POST" : !reads)
+    return reply(list_methods(request, found->post ? "POST" : "GET, HEAD"));
+  if (const auto problem = unusable_parameter(request, found->parameters)) return reply(problem->response());
+  if (reads && !request.body.empty())
+    return reply(HttpResponse::bad_field("body", "has no meaning here, so use query parameters"));
   if (found->get) return reply(found->get(api, request));
   (found->post ? found->post : found->get_later)(api, request, std::move(reply));
 }
@@ -131,12 +136,23 @@ BodyAllowance Api::allow_body(const HttpRequest& head) const {
   return BodyLimits{Batches::largest_body(store.chain()), Batches::kAllBodies};
 }
 
+std::string Api::headers_for(const HttpRequest& head) const {
+  return head.path != kBlocks && is_from(head, health.config.allowed_origins) ? readable_by(head.origin) : "";
+}
+
 void Api::handle(const HttpRequest& request, HttpReply reply) {
-  if (request.path != kBlocks && is_from(request, health.config.allowed_origins)) {
-    reply = readable_by(request.origin, std::move(reply));
-    if (request.method == "OPTIONS") return reply(preflight_answer());
-  }
+  if (request.method == "OPTIONS" && !headers_for(request).empty()) return reply(preflight_answer());
   if (auto refused = refusal(request)) return reply(std::move(*refused));
+  // A bare `proxy_pass` of nginx adds no header, so it can't be refused. But little else speaks HTTP/1.0.
+  if (request.is_http_1_0 && token && request.path != kBlocks && !bears(request, *token) &&
+      !std::exchange(suspects_proxy, true)) {
+    log_event(
+        spdlog::level::warn, "api-maybe-proxied", {},
+        fmt::format("a request came as nginx passes them on, with no token. If a proxy serves this API, "
+                    "anybody who reaches it can see which payments are this node's own. Make it send "
+                    "X-Forwarded-For, and the node will demand {}",
+                    token->file));
+  }
   route(*this, request, std::move(reply));
 }
 

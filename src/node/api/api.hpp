@@ -7,6 +7,7 @@
 #include "node/api/health.hpp"
 #include "node/api/pool_feed.hpp"
 #include "node/http/access.hpp"
+#include "node/service/descriptors.hpp"
 
 namespace larkspur {
 
@@ -20,11 +21,13 @@ struct Api {
   PoolFeed feed;
   Health health;
   Token chain_token;
-  std::optional<Token> token;  // demanded of every request but a block, if there is one
-  FeedReaders readers;
+  std::optional<Token> token;  // for every request but a block
+  FeedReaders readers{DescriptorShares::kMostReaders};
+  bool suspects_proxy = false;  // and has said so
 
   void handle(const HttpRequest& request, HttpReply reply);
   BodyAllowance allow_body(const HttpRequest& head) const;
+  std::string headers_for(const HttpRequest& head) const;
   // Of a caller who may not make this request.
   std::optional<HttpResponse> refusal(const HttpRequest& request) const;
 };

@@ -47,7 +47,7 @@ void append_ids(std::string_view name, std::span<const TxId> ids, std::string& o
 }
 
 std::optional<HttpResponse> FeedReaders::refusal() const {
-  if (count_ < kMost) return std::nullopt;
+  if (count_ < most_) return std::nullopt;
   return HttpResponse::problem(503, "too-many-readers", "Too many others are reading from this node.");
 }
 

@@ -31,12 +31,13 @@ void append_ids(std::string_view name, std::span<const TxId> ids, std::string& o
 // Pages in progress and streams together. Each holds at most about 140 KiB.
 class FeedReaders {
  public:
-  static constexpr std::size_t kMost = 512;
+  explicit FeedReaders(std::size_t most) : most_(most) {}
 
   std::optional<HttpResponse> refusal() const;
 
  private:
   friend class FeedReader;
+  std::size_t most_;
   std::size_t count_ = 0;
 };
 

@@ -3,10 +3,12 @@
 //
 // - A browser marks what a page sends with Origin or Sec-Fetch-Site. Such requests are refused, unless
 //   the operator has allowed their origin. Those pages get the CORS headers that let them read the answers.
+//   A page that a proxy serves beside the API sends no Origin with a GET, and is known by its Referer.
+// - Every request must bear the token, unless the API is on loopback and the caller seems to be there too.
+//   One that a proxy has forwarded from elsewhere is not.
 // - A page can point its own name at 127.0.0.1 to look same-origin (DNS rebinding). And a browser leaves a
-//   plain GET unmarked unless it knows the address for loopback. So without a token the Host must be
+//   plain GET unmarked unless it knows the address for loopback. So without the token the Host must be
 //   `localhost`, an address in 127.0.0.0/8, or [::1].
-// - Off loopback there is a token, and every request must bear it.
 // - Blocks are the exception. They bear the chain's token instead, on loopback too, and neither token does
 //   the other's work: a shop can't settle payments, and the chain can't ask which are this node's own.
 #pragma once
@@ -18,6 +20,7 @@ namespace larkspur {
 struct Token {
   std::string_view file;  // its name in the data folder
   std::string secret;
+  bool waived_locally = false;  // callers on this machine need not bear it
 };
 
 using Origins = std::span<const std::string>;
@@ -26,9 +29,10 @@ using Origins = std::span<const std::string>;
 std::optional<HttpResponse> check_access(const HttpRequest& request, const std::optional<Token>& token,
                                          Origins allowed = {});
 
+bool bears(const HttpRequest& request, const Token& token);
 bool is_from(const HttpRequest& request, Origins origins);
-// A reply whose answers a page from that origin may read.
-HttpReply readable_by(std::string_view origin, HttpReply reply);
+// The headers that let a page from that origin read an answer.
+std::string readable_by(std::string_view origin);
 // A browser asks what it may send with an OPTIONS request, which never bears a token.
 HttpResponse preflight_answer();
 

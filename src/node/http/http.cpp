@@ -3,37 +3,52 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/beast/http/rfc7230.hpp>
 #include <boost/beast/http/status.hpp>
 #include <boost/json/serialize.hpp>
+
+#include "tx/decimal.hpp"
 
 namespace larkspur {
 namespace {
 
-// Removes and returns what comes before the first `separator`.
-std::string_view split_off(std::string_view& text, char separator) {
-  const std::string_view first = text.substr(0, text.find(separator));
-  text.remove_prefix(std::min(text.size(), first.size() + 1));
-  return first;
-}
-
-}  // namespace
-
-std::optional<std::string_view> HttpRequest::parameter(std::string_view name) const {
-  for (std::string_view rest = query; !rest.empty();) {
-    std::string_view pair = split_off(rest, '&');
-    if (split_off(pair, '=') == name) return pair;
+// The weight that an Accept header gives to exactly this range, if it names it.
+std::optional<double> weight_of(std::string_view header, std::string_view range) {
+  while (!header.empty()) {
+    std::string_view item = split_off(header, ',');
+    if (!is_media_type(split_off(item, ';', false), range)) continue;
+    for (const auto& [name, value] : boost::beast::http::param_list(item)) {
+      if (boost::beast::iequals(name, "q")) return parse_decimal<double>(value, 0, 1).value_or(0);
+    }
+    return 1;
   }
   return std::nullopt;
 }
 
-std::optional<std::string> HttpRequest::parameter_not_among(std::span<const std::string_view> known) const {
-  for (std::string_view rest = query; !rest.empty();) {
-    std::string_view pair = split_off(rest, '&');
-    if (pair.empty()) continue;
-    std::string name(split_off(pair, '='));
-    if (std::ranges::find(known, name) != known.end()) continue;
+}  // namespace
+
+std::string_view split_off(std::string_view& text, char separator, bool remove_separator) {
+  const std::string_view first = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(text.size(), first.size() + (remove_separator ? 1 : 0)));
+  return first;
+}
+
+std::optional<std::string_view> HttpRequest::parameter(std::string_view name) const {
+  for (const auto& [given, value] : parameters) {
+    if (given == name) return value;
+  }
+  return std::nullopt;
+}
+
+std::optional<BadField> unusable_parameter(const HttpRequest& request,
+                                           std::span<const std::string_view> known) {
+  std::vector<std::string_view> unused(known.begin(), known.end());
+  for (auto [name, value] : request.parameters) {
+    if (std::erase(unused, name) > 0) continue;
+    if (std::ranges::count(known, name) > 0) return BadField{name, "is given twice"};
     std::ranges::replace_if(name, [](unsigned char byte) { return byte > '~'; }, '?');  // JSON must be UTF-8
-    return name;
+    const std::string list = known.empty() ? "none" : fmt::format("`{}`", fmt::join(known, "`, `"));
+    return BadField{name, "is not a parameter of this request, which takes " + list};
   }
   return std::nullopt;
 }
@@ -68,10 +83,9 @@ bool is_media_type(std::string_view header, std::string_view type) {
 }
 
 bool accepts(std::string_view header, std::string_view type) {
-  while (!header.empty()) {
-    if (is_media_type(split_off(header, ','), type)) return true;
-  }
-  return false;
+  const double wanted = weight_of(header, type).value_or(0);
+  const double any = weight_of(header, "application/*").value_or(weight_of(header, "*/*").value_or(0));
+  return wanted > 0 && wanted >= weight_of(header, "application/json").value_or(any);
 }
 
 std::string_view reason_phrase(unsigned status) {

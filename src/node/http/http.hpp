@@ -14,27 +14,28 @@
 
 namespace larkspur {
 
-// Views into the connection's buffers, good until the handler returns. A missing header is empty.
+// Good until the handler returns, since the views are into the connection's buffers. A missing header is
+// empty.
 struct HttpRequest {
   std::string_view method;
-  std::string_view path;
-  std::string_view query;
+  std::string path;  // this and the parameters are percent-decoded
+  std::vector<std::pair<std::string, std::string>> parameters;
   std::string_view body;
-  std::string_view host;
+  std::string_view host;  // the target's, if that is a whole URL
   std::string_view origin;
+  std::string_view referer;
   std::string_view fetch_site;  // Sec-Fetch-Site, which only browsers send
   std::string_view authorization;
   std::string_view content_type;
-  std::string_view accept;
+  std::string accept;
   std::string_view last_event_id;
+  bool forwarded = false;  // a proxy says that it passed this on, and not just for a caller on loopback
+  bool is_http_1_0 = false;
   Time awaited_since = kNever;  // when its connection was accepted, or had its last answer
   // Whether the client has closed its side. It may have given up, or it may still wait for the answer.
   std::function<bool()> client_has_closed;
 
-  // The first query parameter of that name, as it was sent.
   std::optional<std::string_view> parameter(std::string_view name) const;
-  // The name of the first query parameter that is none of these, fit to be shown.
-  std::optional<std::string> parameter_not_among(std::span<const std::string_view> known) const;
 };
 
 struct HttpResponse;
@@ -93,9 +94,17 @@ struct BodyLimits {
 // it may be, or a refusal.
 using BodyAllowance = tl::expected<BodyLimits, HttpResponse>;
 
-// For a Content-Type header, and for the list in an Accept header.
+// The first query parameter that is none of these, or is given twice. A filter that was passed over would
+// show a shop everyone's payments, or hide some of its own.
+std::optional<BadField> unusable_parameter(const HttpRequest& request,
+                                           std::span<const std::string_view> known);
+
+// For a Content-Type header.
 bool is_media_type(std::string_view header, std::string_view type);
+// Whether an Accept header names this type, and wants it no less than JSON, which is the usual answer.
 bool accepts(std::string_view header, std::string_view type);
+// Removes and returns what comes before the first `separator`.
+std::string_view split_off(std::string_view& text, char separator, bool remove_separator = true);
 std::string_view reason_phrase(unsigned status);
 
 }  // namespace larkspur

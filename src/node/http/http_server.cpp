@@ -10,6 +10,7 @@
 #include <boost/beast/http/parser.hpp>
 #include <boost/beast/http/string_body.hpp>
 
+#include "node/http/message_heads.hpp"
 #include "node/service/logging.hpp"
 
 namespace larkspur {
@@ -41,22 +42,6 @@ constexpr Duration kSweepEvery = 1s;
 constexpr Duration kSweepWhileStopping = 5ms;
 constexpr Duration kLongestStop = 2s;
 constexpr Duration kProducingShare = 2ms;
-
-HttpRequest view_of(const http::request<http::string_body>& message) {
-  const std::string_view target = message.target();
-  const std::string_view path = target.substr(0, target.find('?'));
-  return {.method = message.method_string(),
-          .path = path,
-          .query = target.substr(std::min(target.size(), path.size() + 1)),
-          .body = message.body(),
-          .host = message[http::field::host],
-          .origin = message[http::field::origin],
-          .fetch_site = message["Sec-Fetch-Site"],
-          .authorization = message[http::field::authorization],
-          .content_type = message[http::field::content_type],
-          .accept = message[http::field::accept],
-          .last_event_id = message["Last-Event-ID"]};
-}
 
 HttpResponse problem_for(error_code error) {
   if (error == http::error::body_limit)
@@ -92,6 +77,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     response_ = {};
     refund();
     std::exchange(list_, nullptr)->erase(place_);
+    server_.pace_listener();
   }
 
   bool overdue(Time now) const { return now > deadline_; }
@@ -118,11 +104,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   void send_piece() {
     std::string piece;
     const BodySource::Next next = response_.source->produce(piece);
-    if (next == BodySource::Next::kRefused) {
-      HttpResponse refusal = response_.source->refusal();
-      refusal.headers += response_.headers;
-      return respond(std::move(refusal));
-    }
+    if (next == BodySource::Next::kRefused) return respond(response_.source->refusal());
     if (next == BodySource::Next::kDone) response_.source.reset();
     if (!response_.source && !head_sent_) return send_whole(piece);
 
@@ -130,6 +112,11 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
                           : next == BodySource::Next::kMore ? &Connection::want_piece
                                                             : &Connection::wait_for_news;
     if (piece.empty() && response_.source) return (this->*carry_on)();
+    if (head_only_) {
+      response_.source.reset();
+      add_head("");
+      return write_last();
+    }
     keep_alive_ &= chunks_allowed_;
     if (!head_sent_) add_head(chunks_allowed_ ? "Transfer-Encoding: chunked\r\n" : "");
     if (!piece.empty())
@@ -147,6 +134,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   void move_to(Connections& list) {
     list.splice(list.end(), *list_, place_);
     list_ = &list;
+    server_.pace_listener();
   }
 
   void wait_for_client() { move_to(stranger_ ? server_.strangers_ : server_.waiting_); }
@@ -174,6 +162,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     parser_->body_limit(UINT64_MAX);  // until the head has been seen
     head_sent_ = head_only_ = keep_alive_ = continued_ = false;
     head_size_ = 0;
+    headers_.clear();
     parse();
   }
 
@@ -230,10 +219,10 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
       if (error == http::error::need_more) break;
       if (error) return respond(problem_for(error));
       if (!in_head || !parser_->is_header_done()) continue;
-      if (auto refusal = limit_body()) return respond(std::move(*refusal));
+      if (auto refusal = take_head()) return respond(std::move(*refusal));
     }
     if (parser_->is_done()) return dispatch();
-    if (parser_->is_header_done() && !std::exchange(continued_, true) &&
+    if (parser_->is_header_done() && chunks_allowed_ && !std::exchange(continued_, true) &&
         boost::beast::iequals(parser_->get()[http::field::expect], "100-continue")) {
       output_ = "HTTP/1.1 100 Continue\r\n\r\n";
       return write(&Connection::parse);
@@ -241,9 +230,18 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     read(&Connection::parse);
   }
 
-  std::optional<HttpResponse> limit_body() {
+  std::optional<HttpResponse> take_head() {
+    head_only_ = parser_->get().method() == http::verb::head;
+    auto head = read_head(parser_->get());
+    if (!head) return std::move(head.error());
+    request_ = std::move(*head);
+    chunks_allowed_ = !request_.is_http_1_0;
+    if (server_.headers_) headers_ = server_.headers_(request_);
+    return limit_body(request_);
+  }
+
+  std::optional<HttpResponse> limit_body(const HttpRequest& head) {
     const std::uint64_t announced = parser_->content_length().value_or(0);
-    const HttpRequest head = view_of(parser_->get());
     BodyAllowance allowed = BodyLimits{};
     if (server_.gate_ && (announced > kMaxBody || parser_->chunked())) allowed = server_.gate_(head);
     if (!allowed) return std::move(allowed.error());
@@ -252,7 +250,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
     parser_->body_limit(limit);
     large_ = limit > kMaxBody;
     if (!large_) return std::nullopt;
-    Budget& budget = server_.bodies_.try_emplace(std::string(head.path), allowed->together).first->second;
+    Budget& budget = server_.bodies_.try_emplace(head.path, allowed->together).first->second;
     stranger_ = false;
     wait_for_client();
     if (!charge(budget, kLargeInput + (parser_->chunked() ? limit : announced)))
@@ -264,14 +262,13 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   void dispatch() {
     const auto message = parser_->release();
     keep_alive_ = message.keep_alive();
-    chunks_allowed_ = message.version() >= 11;
-    head_only_ = message.method() == http::verb::head;
     preflight_ = message.method() == http::verb::options;
     if (budget_) charge(*budget_, kLargeInput + message.body().size());  // no more than it had
     owed_ = true;
     move_to(server_.answering_);
     deadline_ = kNever;
-    HttpRequest request = view_of(message);
+    HttpRequest request = std::exchange(request_, {});
+    request.body = message.body();
     request.awaited_since = awaited_since_;
     request.client_has_closed = [this] { return client_has_closed(); };
     server_.handler_(
@@ -280,6 +277,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   void respond(HttpResponse response) {
     if (!list_) return;
+    request_ = {};
     parser_.reset();
     if (std::exchange(large_, false)) input_.shrink_to_fit();
     // A caller who may not use the API gets one answer for each connection, so it can't pile them up.
@@ -293,12 +291,7 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
 
   void add_head(std::string_view framing) {
     head_sent_ = true;
-    output_ = fmt::format(
-        "HTTP/1.1 {} {}\r\n{}Cache-Control: no-store\r\nX-Content-Type-Options: nosniff\r\n"
-        "Connection: {}\r\n{}{}\r\n",
-        response_.status, reason_phrase(response_.status),
-        response_.content_type.empty() ? "" : fmt::format("Content-Type: {}\r\n", response_.content_type),
-        keep_alive_ ? "keep-alive" : "close", response_.headers, framing);
+    output_ = write_head(response_, keep_alive_, headers_ + std::string(framing));
   }
 
   void send_whole(std::string_view body) {
@@ -334,6 +327,8 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   Time deadline_ = kNever;
   boost::beast::flat_buffer input_;
   std::optional<http::request_parser<http::string_body>> parser_;
+  HttpRequest request_;  // its head, until the body has come
+  std::string headers_;
   HttpResponse response_;
   std::string output_;
   std::size_t head_size_ = 0;
@@ -350,11 +345,13 @@ class HttpServer::Connection : public std::enable_shared_from_this<Connection> {
   bool large_ = false;  // the gate has allowed this request a large body
 };
 
-HttpServer::HttpServer(asio::io_context& io, std::size_t max_connections, Handler handler, Gate gate)
+HttpServer::HttpServer(asio::io_context& io, std::size_t max_connections, Handler handler, Gate gate,
+                       Headers headers)
     : io_(io),
       max_connections_(max_connections),
       handler_(std::move(handler)),
       gate_(std::move(gate)),
+      headers_(std::move(headers)),
       sweep_alarm_(io, [this] { sweep(); }) {}
 
 HttpServer::~HttpServer() {
@@ -374,11 +371,14 @@ void HttpServer::accept(Tcp::socket socket) {
   if (count() >= max_connections_) {
     const Connections& list =
         waiting_.empty() || 2 * strangers_.size() >= max_connections_ ? strangers_ : waiting_;
-    if (list.empty()) return;
     ConnectionPtr(list.front())->close();
   }
   std::make_shared<Connection>(*this, std::move(socket))->start();
   sweep_alarm_.ring_by(monotonic_time() + kSweepEvery);
+}
+
+void HttpServer::pace_listener() {
+  if (listener_) answering_.size() >= max_connections_ ? listener_->pause() : listener_->resume();
 }
 
 bool HttpServer::make_room(const Budget& budget, std::size_t bytes) {

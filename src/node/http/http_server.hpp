@@ -9,11 +9,13 @@
 // their head to their answer, and the answers that clients have yet to take. At each limit, a newcomer pushes
 // out whichever has kept us waiting longest, for its request or to take its answer. So clients that stall
 // keep nobody out. A request that is being worked on, and a body that has a source, are never pushed out.
+// While those have all the room, newcomers wait in the kernel.
 //
 // A connection is a stranger's until the gate or the handler has let a request of it pass. While strangers
 // have half of the room, a newcomer pushes out one of them. So they can't end a wallet's keep-alive.
 //
-// A stream of events ends within a second once its reader has closed its side.
+// The handler answers HEAD as it would GET, and the body is left out here. A stream of events ends within a
+// second once its reader has closed its side.
 //
 // An exception from the parser, the handler or a source closes that one connection.
 #pragma once
@@ -34,8 +36,11 @@ class HttpServer {
 
   using Handler = std::function<void(const HttpRequest&, HttpReply)>;
   using Gate = std::function<BodyAllowance(const HttpRequest& head)>;
+  // For every answer to a request, also those that the server gives by itself. Each ends in CRLF.
+  using Headers = std::function<std::string(const HttpRequest& head)>;
 
-  HttpServer(boost::asio::io_context& io, std::size_t max_connections, Handler handler, Gate gate = {});
+  HttpServer(boost::asio::io_context& io, std::size_t max_connections, Handler handler, Gate gate = {},
+             Headers headers = {});
   // The event loop must not run again.
   ~HttpServer();
 
@@ -63,6 +68,7 @@ class HttpServer {
   std::size_t count() const { return strangers_.size() + waiting_.size() + answering_.size(); }
   bool make_room(const Budget& budget, std::size_t bytes);
   void accept(Tcp::socket socket);
+  void pace_listener();
   void sweep();
   void want_piece(ConnectionPtr connection);
   void produce_pieces();
@@ -71,6 +77,7 @@ class HttpServer {
   std::size_t max_connections_;
   Handler handler_;
   Gate gate_;
+  Headers headers_;
   std::unique_ptr<Listener> listener_;
   // Every open connection is in one of these.
   Connections strangers_;  // these two wait for their clients, the longest first

@@ -6,6 +6,7 @@
 #include "chain/larkspur_node.hpp"
 #include "link/clock.hpp"
 #include "node/contact_files.hpp"
+#include "node/http/message_heads.hpp"
 #include "node/node.hpp"
 
 namespace larkspur::model {
@@ -51,7 +52,9 @@ std::optional<std::string> TestedNode::run(Disk& disk, Network& network,
 }
 
 Answer TestedNode::get(std::string_view path, std::string_view query) {
-  return ask({.method = "GET", .path = path, .query = query});
+  HttpRequest request{.method = "GET"};
+  read_target(std::string(path).append("?").append(query), request);
+  return ask(request);
 }
 
 Answer TestedNode::submit(const RawTx& payment) {

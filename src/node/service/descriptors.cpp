@@ -1,0 +1,40 @@
+#include "node/service/descriptors.hpp"
+
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include "link/peer_links.hpp"
+
+namespace larkspur {
+namespace {
+
+constexpr std::size_t kMostApiConnections = 8192;
+constexpr std::size_t kFewestApiConnections = 64;
+constexpr std::size_t kFewestVisits = 256;
+constexpr std::size_t kDescriptorsForStoreAndDialling = 256;
+
+}  // namespace
+
+DescriptorShares DescriptorShares::take(const NodeConfig& config) {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  if (const rlimit raised{limit.rlim_max, limit.rlim_max}; setrlimit(RLIMIT_NOFILE, &raised) == 0)
+    limit = raised;
+  const std::size_t inbound = config.max_inbound + Discovery::kMostPending + LinkOptions().max_handshakes;
+  const std::size_t reserved = kDescriptorsForStoreAndDialling + (config.listen ? inbound : 0);
+  const std::size_t spare = std::max<std::size_t>(limit.rlim_cur, reserved) - reserved;
+
+  DescriptorShares shares;
+  if (config.send_proxy) shares.visits = std::clamp(spare / 2, kFewestVisits, ProxyVisit::kMostOpen);
+  shares.api_connections =
+      std::clamp(spare - std::min(spare, shares.visits), kFewestApiConnections, kMostApiConnections);
+  shares.readers = std::min(kMostReaders, 2 * shares.api_connections / 3);
+  if (shares.readers < kMostReaders) {
+    spdlog::warn(
+        "with a limit of {} open files, the API takes only {} connections and {} readers; see `ulimit -n`",
+        limit.rlim_cur, shares.api_connections, shares.readers);
+  }
+  return shares;
+}
+
+}  // namespace larkspur

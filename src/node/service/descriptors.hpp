@@ -1,0 +1,23 @@
+// How a node shares out its file descriptors, so that no use of them can starve another.
+//
+// The disk and the peers get theirs first. Visits through a send proxy get half of the rest, and the API what
+// remains. Readers hold their connections for good, so a third of the API's are kept from them, for wallets,
+// blocks and health checks.
+#pragma once
+
+#include "node/service/config.hpp"
+
+namespace larkspur {
+
+struct DescriptorShares {
+  static constexpr std::size_t kMostReaders = 512;
+
+  // Raises the process's limit as far as it may.
+  static DescriptorShares take(const NodeConfig& config);
+
+  std::size_t visits = 0;
+  std::size_t api_connections = 0;
+  std::size_t readers = 0;  // of those
+};
+
+}  // namespace larkspur
