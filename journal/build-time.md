@@ -50,4 +50,4 @@ Starting the long fault tests first was considered, and left. They run almost al
 **Decision.** `make check` runs the C++ tests, the tests of the tree, and five files of tests on real nodes. The aim was three minutes on eight cores, once built.
 
 All 2,155 C++ tests took 148 s there, which left too little for real nodes. Two fifths of their time went on the suites named `Swarm` and `Teeth`, which simulate whole networks on many seeds.
-`make check` leaves those to `make test`. It then took 168 s in its first run, on eight cores of a machine whose load average was about 60.
+`make check` leaves those to `make test`. It took 168 and 162 s in two runs, on eight cores of a machine whose load average was 43 to 66.
