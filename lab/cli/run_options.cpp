@@ -72,6 +72,9 @@ tl::expected<Scenario, std::string> load_scenario(const RunOptions& options, std
 tl::expected<Scenario, std::string> load_real_scenario(const RunOptions& options,
                                                        std::string_view default_toml) {
   auto scenario = load_scenario(options, default_toml);
+  if (scenario && scenario->network.transport != Transport::kIdeal)
+    return tl::unexpected(
+        fmt::format("{}: network.transport: only `sim` has a model of lossy lines", options.file));
   if (scenario && scenario->network.send_proxy > 0)
     return tl::unexpected(fmt::format("{}: network.send_proxy: only `sim` has a model of Tor", options.file));
   if (!scenario || scenario->size_limit() == layout::kMaxSize) return scenario;

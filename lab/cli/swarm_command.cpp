@@ -9,6 +9,7 @@
 #include "lab/report/progress_bar.hpp"
 #include "lab/report/result_json.hpp"
 #include "lab/report/summary.hpp"
+#include "lab/scenario/random_lines.hpp"
 #include "lab/scenario/random_scenario.hpp"
 #include "lab/sim/simulator.hpp"
 
@@ -31,13 +32,20 @@ struct SwarmCommand {
   bool shops = false;
   bool edges = false;
   bool uploads = false;
+  // Finds the late payments that loss and queues cause. Off, since a seed takes
+  // several times as long. Turn it on after a change to how a line is shared. journal/simulated-tcp.md
+  bool lines = false;
 };
 
+Scenario draw_scenario(const SwarmCommand& options, std::uint64_t seed) {
+  if (options.uploads) return scenario_with_thin_uploads(seed);
+  if (options.edges) return scenario_at_the_edges(seed);
+  return random_scenario(seed, options.shops ? Cheats::kAlways : Cheats::kSometimes);
+}
+
 tl::expected<Scenario, std::string> scenario_of(const SwarmCommand& options, std::uint64_t seed) {
-  if (options.uploads) return load_scenario(options.run, to_toml(scenario_with_thin_uploads(seed)));
-  if (options.edges) return load_scenario(options.run, to_toml(scenario_at_the_edges(seed)));
-  return load_scenario(options.run,
-                       to_toml(random_scenario(seed, options.shops ? Cheats::kAlways : Cheats::kSometimes)));
+  const Scenario drawn = draw_scenario(options, seed);
+  return load_scenario(options.run, to_toml(options.lines ? on_random_lines(drawn) : drawn));
 }
 
 tl::expected<Result, std::string> run_seed(const SwarmCommand& options, std::uint64_t seed) {
@@ -57,7 +65,8 @@ tl::expected<Result, std::string> run_seed(const SwarmCommand& options, std::uin
     }
   });
   const std::string command = std::string("swarm") + (options.shops ? " --shops" : "") +
-                              (options.edges ? " --edges" : "") + (options.uploads ? " --uploads" : "");
+                              (options.edges ? " --edges" : "") + (options.uploads ? " --uploads" : "") +
+                              (options.lines ? " --lines" : "");
   if (result) result->replay = replay_command(command, options.run, seed);
   return result;
 }
@@ -166,6 +175,7 @@ void add_swarm_command(CLI::App& app, ExitStatus& status) {
       ->needs("--shops");
   command.add_flag("--uploads", options->uploads, "Draw busy wallets and public nodes on thin uploads")
       ->excludes("--shops");
+  command.add_flag("--lines", options->lines, "Run on TCP, and draw spells of loss, delay and lower rates");
   add_threads_option(command, options->threads);
   add_trace_option(command, options->trace)->needs(seed);
   command.footer(R"(Examples:

@@ -33,7 +33,7 @@ std::vector<Span> above_upload(const Evidence& evidence, NodeIndex node) {
     payloads.push_back(
         {evidence.record.answers[index].sent, evidence.catalogue[evidence.plan.submissions[index].tx].size});
   }
-  return overloads(std::move(payloads), evidence.plan.nodes[node].mbit.up_mbit, kAnswerLimit);
+  return overloads(std::move(payloads), evidence.plan.line(node), &Bandwidth::up_mbit, kAnswerLimit);
 }
 
 // A repeat was signed by another node's clock, and some time ago.

@@ -41,7 +41,7 @@ TEST(Scenario, EachKindOfTableAndValueIsRead) {
 
 TEST(Scenario, EveryShippedScenarioIsAccepted) {
   int files = 0;
-  for (const auto& file : std::filesystem::directory_iterator(LARKSPUR_SOURCE_DIR "/scenarios")) {
+  for (const auto& file : std::filesystem::recursive_directory_iterator(LARKSPUR_SOURCE_DIR "/scenarios")) {
     if (file.path().extension() != ".toml") continue;
     const auto scenario = read_scenario(file.path());
     EXPECT_TRUE(scenario) << scenario.error();

@@ -109,16 +109,18 @@ Cohorts::Cohorts(const Plan& plan, const Record& record)
     if (fault.kind == FaultKind::kPartition && cuts) partitions_.push_back(fault);
   }
 
-  std::map<std::tuple<NodeKind, double, std::vector<std::uint32_t>, std::vector<Span>, std::vector<Span>>,
+  using Download = std::vector<std::pair<Duration, double>>;
+  std::map<std::tuple<NodeKind, Download, std::vector<std::uint32_t>, std::vector<Span>, std::vector<Span>>,
            std::uint32_t>
       places;
   for (NodeIndex node = 0; node < plan.nodes.size(); ++node) {
     if (!plan.nodes[node].honest()) continue;
     const std::vector<Span> eclipses = find_eclipses(plan, record, node);
     const std::vector<Span> stranded = find_strandings(plan, record, faults_, node);
+    Download download;
+    for (const LineState& state : plan.line(node)) download.emplace_back(state.from, state.mbit.down_mbit);
     const auto [place, is_new] = places.try_emplace(
-        {plan.nodes[node].kind, plan.nodes[node].mbit.down_mbit, faults_.of(node), eclipses, stranded},
-        places.size());
+        {plan.nodes[node].kind, download, faults_.of(node), eclipses, stranded}, places.size());
     if (is_new) cohorts_.push_back({.eclipsed = eclipses, .stranded = stranded});
     cohorts_[index_[node] = place->second].nodes.push_back(node);
   }
@@ -201,11 +203,13 @@ void Cohorts::find_slow_spans(const Plan& plan, const Record& record, Cohort& co
       at = disk < cohort.wipes.size() ? reachable_from(submission.node, cohort.wipes[disk]) : kForever;
     }
   }
-  const double mbit = plan.nodes[node].mbit.down_mbit;
-  cohort.too_slow = overloads(std::move(fresh), mbit, kToleratedQueue);
+  const auto beyond_download = [line = plan.line(node)](std::vector<Payload> payloads, Duration tolerated) {
+    return overloads(std::move(payloads), line, &Bandwidth::down_mbit, tolerated);
+  };
+  cohort.too_slow = beyond_download(std::move(fresh), kToleratedQueue);
   const Duration allowed = kReachAllLimit - time_to_ask(plan, cohort);
-  for (const Span span : overloads(std::move(unsettled), mbit, allowed)) cohort.too_slow.push_back(span);
-  cohort.too_slow_for_confirmed = overloads(std::move(owed), mbit, allowed);
+  for (const Span span : beyond_download(std::move(unsettled), allowed)) cohort.too_slow.push_back(span);
+  cohort.too_slow_for_confirmed = beyond_download(std::move(owed), allowed);
 }
 
 }  // namespace larkspur::lab

@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "lab/scenario/format/units.hpp"
+#include "lab/scenario/plan/line_schedule.hpp"
 
 namespace larkspur::lab {
 
@@ -12,8 +12,10 @@ struct Payload {
   std::size_t bytes = 0;
 };
 
-// The stretches of more than `tolerated` in which a link of `mbit` never empties its queue.
-std::vector<Span> overloads(std::vector<Payload> payloads, double mbit, Duration tolerated);
+// The stretches of more than `tolerated` in which this direction of a line never empties its queue. Only its
+// rate counts, so loss and delay excuse nothing.
+std::vector<Span> overloads(std::vector<Payload> payloads, const LineSchedule& line,
+                            double Bandwidth::* direction, Duration tolerated);
 
 // Whether any of the spans covers a moment from `first` to `last`.
 bool any_touches(const std::vector<Span>& spans, Duration first, Duration last);

@@ -63,7 +63,7 @@ Outcome apply_override(toml::table& scenario, std::string_view assignment) {
   }
   // A section of the wrong type is left as it is, for the reader to report with its line.
   if (section == "slow" || section == "load" || section == "adversary" || section == "fault" ||
-      section == "overspender") {
+      section == "overspender" || section == "line") {
     toml::array* list = scenario.emplace<toml::array>(section).first->second.as_array();
     if (list && list->empty() && section == "load") list->emplace_back<toml::table>();  // the default phase
     return list ? assign_in_list(*list, rest, value) : Outcome();

@@ -65,6 +65,9 @@ std::string_view name(LedgerKind kind) { return spellings(kind)[static_cast<std:
 std::string_view name(SpamKind kind) { return spellings(kind)[static_cast<std::size_t>(kind)]; }
 std::string_view name(SpamRoute route) { return spellings(route)[static_cast<std::size_t>(route)]; }
 std::string_view name(Race race) { return spellings(race)[static_cast<std::size_t>(race)]; }
+std::string_view name(Transport transport) {
+  return spellings(transport)[static_cast<std::size_t>(transport)];
+}
 
 ProtocolKeys Scenario::protocol_keys() const {
   ProtocolKeys keys = protocol;
@@ -92,6 +95,7 @@ std::string to_toml(const Scenario& scenario) {
   if (!walked.protocol.empty()) keys.heading("[protocol]");
   for (const auto& [key, value] : walked.protocol) keys.text(key, value);
   keys.tables("slow", walked.slow);
+  keys.tables("line", walked.lines);
   keys.tables("load", walked.load);
   keys.tables("adversary", walked.adversaries);
   keys.tables("overspender", walked.overspenders);

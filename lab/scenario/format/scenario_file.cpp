@@ -192,6 +192,9 @@ tl::expected<Scenario, std::string> parse_scenario(std::string_view toml, std::s
   read_discovery(file, scenario);
   read_tor(file, scenario);
   scenario.slow = read_list<Scenario::Slow>(file, "slow", no_check);
+  scenario.lines = read_list<Scenario::LineTrouble>(file, "line", no_check);
+  if (!scenario.lines.empty() && scenario.network.transport == Transport::kIdeal)
+    file.reject("line", R"(needs network.transport = "bbr" or "cubic")");
   read_load(file, scenario, read_adversaries(file, scenario));
   scenario.faults =
       read_list<Scenario::Fault>(file, "fault", [&](KeyReader& keys, const Scenario::Fault& fault) {

@@ -26,7 +26,7 @@ class Host {
   void arrive(Packet&& packet);
   void run_until(Duration end);
   // When it next has something to do of its own accord.
-  Duration next_due() const { return next_due_; }
+  Duration next_due() const { return std::min(next_due_, line_.kernel_due()); }
   // Whether its pool has grown since the last call.
   bool poll_delivered() { return std::exchange(delivered_, false); }
 
@@ -49,6 +49,8 @@ class Host {
 
  private:
   void step(Duration at);
+  // A packet that has come down the line, or through TCP.
+  void deliver(Packet&& packet);
   void run(const Chore& chore);
   void read(Packet&& packet);
   void take_visit(const Packet& packet);

@@ -6,12 +6,15 @@
 // in their sockets, which are read in rotation. Across a partition packets are held, as TCP would
 // retransmit them, until after the heal. Each sender keeps to the far end's TCP window. That grows by
 // what it brings, as in slow start, unless it is held to a `ReceiveWindow`.
+//
+// That is the ideal transport. Under TCP a `Kernel` carries the bytes, and only the sockets are left here.
 #pragma once
 
 #include <random>
 
 #include "lab/sim/stage/mailbag.hpp"
 #include "lab/sim/stage/stage.hpp"
+#include "lab/sim/tcp/kernel.hpp"
 #include "link/receive_window.hpp"
 #include "relay/containers/fifo.hpp"
 #include "relay/containers/prefetch.hpp"
@@ -57,6 +60,7 @@ class Line {
   void use(Mailbag& mailbag) { mailbag_ = &mailbag; }
   // Call whenever the process starts.
   void power_on(Duration now);
+  void power_off();
   Socket& operator[](PeerId socket) { return sockets_[static_cast<std::size_t>(socket)]; }
   std::size_t socket_count() const { return sockets_.size(); }
   void prefetch(PeerId socket) {
@@ -88,6 +92,12 @@ class Line {
   // For a `kCredit` or a `kWindow`.
   void credit(const Packet& packet);
 
+  // Whether the packet is TCP's. If so it is taken, and what it carries comes out of `poll_kernel`.
+  bool kernel_takes(Packet& packet);
+  Duration kernel_due() const { return kernel_ ? kernel_->next_due() : kForever; }
+  void run_kernel();
+  std::optional<Packet> poll_kernel() { return kernel_->poll_delivery(); }
+
   // When a frame or close that has just arrived can be read, if that is as good as at once.
   std::optional<Duration> read_at_once(const Packet& packet, Duration processor_free);
   void enqueue(Packet&& packet);
@@ -117,6 +127,7 @@ class Line {
 
   Stage& stage_;
   Mailbag* mailbag_ = nullptr;
+  std::unique_ptr<Kernel> kernel_;  // none for the ideal transport
   HostIndex host_;
   std::uint32_t sequence_ = 0;
   double up_us_per_byte_;

@@ -25,6 +25,9 @@ Stage::Stage(const Plan& given)
     chain.emplace(plan);
   }
   find_hostile_neighbours(plan);
+  if (plan.scenario.network.transport != Transport::kIdeal) {
+    for (NodeIndex node = 0; node < plan.nodes.size(); ++node) lines.push_back(plan.line(node));
+  }
 
   // Latency depends on region and kind alone, so one node of each stands for all.
   std::map<std::pair<std::uint8_t, NodeKind>, NodeIndex> samples;

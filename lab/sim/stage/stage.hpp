@@ -47,6 +47,7 @@ struct Stage {
   Catalogue catalogue;
   CompactSizes compact_sizes{catalogue};
   Duration window = kForever;
+  std::vector<LineSchedule> lines;                         // by node, under TCP
   std::vector<std::vector<NodeIndex>> hostile_neighbours;  // by node, when the load starts
   Graph graph;  // as discovery has made it halfway through the load
   SpyRing spies;
