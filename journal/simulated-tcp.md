@@ -58,7 +58,7 @@ The real wallets use 2,300 keys, and the scenario a fresh key for each payment, 
 | run | on TCP | on the ideal line |
 | --- | --- | --- |
 | `swarm --uploads`, seeds 1001 to 1100 | **21 fail** | 1 fails |
-| `swarm`, seeds 1 to 400 | none fails | |
+| `swarm`, seeds 1001 to 3000 | 2 fail, with a few late payments: 1375 and 2054 | not run |
 | `scenarios/lines/lossy-spike.toml`, seed 1 | p99 1.8 s; one payment is 0.03 s late, after its sender's restart | |
 
 Of the 21, 18 have one or two busy wallets, and home uploads of 0.4 or 0.5 Mbit/s. They were not traced one by one. The likely cause is that such a node goes on
