@@ -47,8 +47,9 @@ void ChainSoftware::retry(TestedNode& node) {
   }
   for (const auto& request : chain_.requests(post, model_.payments, post.since ? parts_ : 1, with_time_)) {
     const Answer answer = node.post_block(request);
-    if (answer.status != 204)
-      model_.transcript.wrong("block: " + answer.code(), boost::json::serialize(answer.body));
+    if (answer.status == 204) continue;
+    model_.transcript.wrong("block: " + answer.code(), boost::json::serialize(answer.body));
+    throw Diverged{};
   }
   // After a death it may have been a repeat.
   if (counts && post.made_at >= model_.started_at) model_.dates.block_taken();

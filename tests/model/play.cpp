@@ -42,10 +42,12 @@ class Player {
       return std::nullopt;
     } catch (const std::exception& error) {
       transcript_.wrong("node: an exception", error.what());
-      left_ = {};
-      check_is_due_ = false;
-      return std::nullopt;
+    } catch (const Diverged&) {
+      transcript_.note("the run ends early");
     }
+    left_ = {};
+    check_is_due_ = false;
+    return std::nullopt;
   }
 
   std::optional<Stop> perform(TestedNode& node, const Step& step) {

@@ -185,7 +185,7 @@ void Stage::advance_chain(TestedNode& node, Act act) {
     const std::uint64_t old = chain_.height_at(true_date() - 70min);
     const std::uint64_t since =
         one_of({base, old, old, std::min(base, old), base + dice_() % (tip - base + 1)});
-    software_.post_snapshot(node, since, one_of<std::size_t>({1, 1, 2, 3}));
+    software_.post_snapshot(node, std::min(since, tip - 1), one_of<std::size_t>({1, 1, 2, 3}));
   } else if (act != kUntoldBlock && act != kUntoldFork) {
     software_.post_blocks(node);
   }

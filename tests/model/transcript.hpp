@@ -18,6 +18,9 @@ inline std::string time_text(Duration date) {
                      std::abs(seconds) / 60 % 60, std::abs(seconds) % 60);
 }
 
+// Ends a run, since the node is no longer on the model's ledger, and all that follows would only repeat that.
+struct Diverged {};
+
 class Transcript {
  public:
   // Unless it is `printed`, it costs almost nothing.

@@ -12,17 +12,30 @@ using namespace std::chrono_literals;
 constexpr std::size_t kBlocksOfChainTime = 5;
 // An answer takes a moment, and so does the turn of a minute. A block's time is in whole seconds.
 constexpr Duration kSlack = 3s;
-constexpr Duration kLeapBelievedWithin = 3min;
+constexpr Duration kLeapBelievedWithin = 2min + kSlack;
 
 }  // namespace
 
 void Dates::set_wall_clock(Duration ahead) {
   if (ahead_ <= 0s) ahead_since_ = true_date();
-  if (ahead > ahead_) leapt_from_ = of_all_clocks().earliest + kSlack, leapt_at_ = true_date();
+  if (ahead > ahead_) leapt_from_ = surely_passed(), leapt_at_ = true_date();
   set_wall_clock_ahead(ahead_ = ahead);
 }
 
+void Dates::node_stopped() {
+  block_errors_.clear();
+  blocks_taken_ = 0;
+}
+
+// Excuse: if blocks have told the time, a node waits two minutes for one before it calls more expired
+// (operating.md).
+void Dates::node_started() {
+  leapt_from_ = {};
+  leapt_at_ = has_had_time_ ? true_date() : Duration{};
+}
+
 void Dates::block_said(Duration time) {
+  has_had_time_ = true;
   block_errors_.push_back(time - true_date());
   if (block_errors_.size() > kBlocksOfChainTime) block_errors_.pop_front();
 }
@@ -42,11 +55,16 @@ DateRange Dates::believed() const {
           true_date() + std::max<Duration>(tolerated, 0s) + kSlack};
 }
 
+// Excuse: a leap of the clock hides nothing for two minutes, unless blocks bear it out (operating.md).
+Duration Dates::surely_passed() const {
+  const bool in_doubt = !has_chain_time() && true_date() < leapt_at_ + kLeapBelievedWithin;
+  return std::min(believed().earliest, in_doubt ? leapt_from_ : Duration::max());
+}
+
 bool Dates::is_right() const { return believed().latest - believed().earliest < 1min; }
 
 DateRange Dates::of_all_clocks() const {
   Duration behind = std::min<Duration>(ahead_, 0s);
-  if (true_date() < leapt_at_ + kLeapBelievedWithin) behind = std::min(behind, leapt_from_ - true_date());
   for (const Duration error : block_errors_) behind = std::min(behind, error);
   return {true_date() + behind - kSlack, true_date() + std::max<Duration>(ahead_, 0s) + kSlack};
 }

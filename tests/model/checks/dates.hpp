@@ -17,17 +17,20 @@ class Dates {
   void set_wall_clock(Duration ahead);
   // A new block has brought this `time`, and did not say `catching_up`.
   void block_said(Duration time);
+  void node_started();
   // The node has taken it.
   void block_taken() { ++blocks_taken_; }
-  void node_stopped() { block_errors_.clear(), blocks_taken_ = 0; }
+  void node_stopped();
 
   Duration wall() const;
   // For how long the wall clock has been ahead without a break.
   Duration ahead_for() const;
   // Whether enough blocks of this run have told the true time.
   bool has_chain_time() const;
-  // The date by which it admits payments, covers them, and calls them expired.
+  // The date by which it admits payments and covers them.
   DateRange believed() const;
+  // What expires by this date, it must call expired.
+  Duration surely_passed() const;
   // The latest that any of its clocks shows.
   Duration latest() const { return of_all_clocks().latest; }
   bool is_right() const;
@@ -41,6 +44,7 @@ class Dates {
   Duration leapt_at_{};
   std::deque<Duration> block_errors_;
   std::size_t blocks_taken_ = 0;
+  bool has_had_time_ = false;
 };
 
 }  // namespace larkspur::model

@@ -59,14 +59,20 @@ void Model::observe() {
     if (!history.published_at && peers.held[payment.number]) history.published_at = true_date();
     if (!history.given_at && (history.submitted || peers.given[payment.number]))
       history.given_at = true_date();
+    history.called_expired &= dates.believed().earliest >= payment.expiry;
     if (history.given_at) observe_expiry(*this, payment);
 
     const Verdict verdict = ledger.verdict(payment);
     const Payment* rival = verdict == Verdict::kUnproven ? confirmed_rival(*this, payment) : nullptr;
     history.proven_replaced =
         rival != nullptr && (history.proven_replaced || (is_in_pool(payment) && is_in_pool(*rival)));
-    if (verdict != Verdict::kReplaced && !history.proven_replaced)
-      history.expired_unsettled = may_be_expired(payment);
+    if (verdict != Verdict::kReplaced && !history.proven_replaced) {
+      const bool is_tracked = (history.acknowledged && true_date() < *history.given_at + 69min) ||
+                              (history.reported && !history.may_be_unfollowed);
+      history.expired_unsettled = may_be_expired(payment) && !is_tracked;
+      history.called_replaced = false;
+    }
+    if (history.submitted && !must_be_admitted(payment)) history.aside_at = true_date();
 
     history.could_be |= states(payment);
     if (const Post* post = ledger.listing(payment)) history.could_be_in.emplace(post->height, post->hash());
@@ -75,7 +81,9 @@ void Model::observe() {
 
 void Model::tell(const Post& post) {
   for (const Payment& payment : payments) {
-    if (ledger.listing(payment) == nullptr) of(payment).listed_at = true_date();
+    History& history = of(payment);
+    if (ledger.listing(payment) == nullptr) history.listed_at = true_date();
+    if (post.listed[payment.number] && !history.first_listed_at) history.first_listed_at = true_date();
   }
   ledger.add(post);
   observe();
@@ -97,6 +105,7 @@ void Model::reset_ledger() {
 // Excuse: a node that starts with an empty pool trusts its clock until that leaps (operating.md).
 void Model::node_started() {
   started_at = true_date();
+  dates.node_started();
   trusts_its_clock = std::ranges::none_of(
       payments, [&](const Payment& each) { return of(each).seq != 0 && !of(each).may_be_deleted; });
   observe();
@@ -136,6 +145,10 @@ States Model::states(const Payment& payment) const {
 
 bool Model::may_be_expired(const Payment& payment) const {
   return of(payment).may_be_deleted || dates.believed().latest >= payment.expiry;
+}
+
+bool Model::may_be_live(const Payment& payment) const {
+  return (of(payment).called_expired ? dates.believed().earliest : dates.surely_passed()) < payment.expiry;
 }
 
 bool Model::is_in_date(const Payment& payment) const {

@@ -36,11 +36,15 @@ struct History {
   Duration pooled_by{};
   bool reported = false;  // to a shop
 
+  bool called_expired = false;     // and no clock has gone back over its expiry since
   bool may_be_deleted = false;     // as expired
   bool may_be_unfollowed = false;  // for its shop
   bool proven_replaced = false;    // by a confirmed rival in the pool
-  bool expired_unsettled = false;  // perhaps, before its present verdict
-  Duration listed_at{};            // when the node was told so, if it is confirmed
+  bool expired_unsettled = false;  // perhaps, and untracked, before its present verdict
+  bool called_replaced = false;    // under that verdict
+  Duration aside_at{};             // when the pool last may have set it aside
+  std::optional<Duration> first_listed_at;
+  Duration listed_at{};  // when the node was told so, if it is confirmed
   States before_reset = 0;
 
   // Since its shop last read the events.
@@ -48,7 +52,6 @@ struct History {
   std::set<std::pair<std::uint64_t, std::string>> could_be_in;  // heights and hashes
 
   bool kept() const { return acknowledged || seq != 0; }
-  bool tracked() const { return acknowledged || reported; }
 };
 
 struct Model {
@@ -69,7 +72,7 @@ struct Model {
   States states(const Payment& payment) const;
   bool may_be_expired(const Payment& payment) const;
   bool is_in_pool(const Payment& payment) const { return of(payment).seq != 0 && !may_be_expired(payment); }
-  bool may_be_live(const Payment& payment) const { return dates.believed().earliest < payment.expiry; }
+  bool may_be_live(const Payment& payment) const;
   // Whether no clock can keep it out of the pool.
   bool is_in_date(const Payment& payment) const;
   // Whether nothing at all can.

@@ -5,34 +5,52 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::string_view kBrief = "hex=false&terms=false";
+constexpr std::string_view kEverything = "hex=false&terms=false&settled=true";
 
 std::string about(const Payment& payment) { return fmt::format("It is p{}.", payment.number); }
 
 }  // namespace
 
 void PoolReader::check(TestedNode& node) {
-  const Answer news = node.get("/v1/pool", fmt::format("{}&settled=true&after={}", kBrief, cursor_));
-  const Answer all = node.get("/v1/pool", fmt::format("{}&settled=true", kBrief));
-  const Answer open = node.get("/v1/pool", kBrief);
-  if (news.status != 200 || all.status != 200 || open.status != 200)
-    return model_.transcript.wrong("pool: a page is refused");
+  const Duration asked_at = true_date();
+  const Answer all = node.get("/v1/pool", kEverything);
+  const Answer open = node.get("/v1/pool");
+  const Answer page = node.get("/v1/pool", fmt::format("{}&after={}", kEverything, pages_.after));
+  const Answer stream = node.stream("/v1/pool", fmt::format("{}&after={}", kEverything, stream_.after));
+  if (all.status != 200 || open.status != 200 || page.status != 200 || stream.status != 200)
+    return model_.transcript.wrong("pool: a reader is refused");
 
   model_.observe();
-  const PaymentSet is_news = entries_of(news), in_all = entries_of(all), in_open = entries_of(open);
-  if ((is_news & read_).any()) model_.transcript.wrong("pool: a reader gets an entry twice");
-  read_ |= is_news;
-  cursor_ = news.body.at("next_after").to_number<std::uint64_t>();
+  const PaymentSet in_all = entries_of(all), in_open = entries_of(open);
+  read_on(pages_, page, in_all);
+  read_on(stream_, stream, in_all);
   model_.observe();
-
   for (const auto& entry : all.body.at("entries").as_array()) check_entry(entry.as_object());
   for (const Payment& payment : model_.payments) {
-    const std::size_t number = payment.number;
-    const std::uint64_t seq = model_.of(payment).seq;
-    if (in_all[number] && seq <= cursor_ && !read_[number])
-      model_.transcript.wrong("pool: a reader has stepped over an entry", about(payment));
-    // One that came between the requests is in the later pages only.
-    if (seq != 0 && seq <= cursor_) check_listing(payment, in_all[number], in_open[number]);
+    // One that came between the requests is in the later answers only.
+    if (const std::uint64_t seq = model_.of(payment).seq;
+        seq != 0 && (seq <= all.body.at("next_after").to_number<std::uint64_t>() ||
+                     model_.of(payment).pooled_by < asked_at))
+      check_listing(payment, in_all[payment.number], in_open[payment.number]);
+  }
+}
+
+void PoolReader::read_on(Cursor& cursor, const Answer& news, const PaymentSet& listed) {
+  cursor.read |= entries_of(news);
+  for (const auto& entry : news.body.at("entries").as_array()) {
+    const auto seq = entry.at("seq").to_number<std::uint64_t>();
+    if (std::exchange(cursor.after, seq) >= seq)
+      model_.transcript.wrong("pool: a reader gets an entry twice");
+  }
+  // Excuse: a page may step over what a wrong clock hides, if it says where to read again (api.md).
+  for (const char* name : {"next_after", "read_again_after"}) {
+    if (const auto* after = news.body.if_contains(name)) cursor.after = after->to_number<std::uint64_t>();
+  }
+  for (const Payment& payment : model_.payments) {
+    if (listed[payment.number] && !cursor.read[payment.number] && model_.may_be_live(payment))
+      model_.transcript.wrong(
+          fmt::format("pool: a {} steps over an entry", &cursor == &stream_ ? "stream" : "page"),
+          about(payment));
   }
 }
 
@@ -57,12 +75,13 @@ PaymentSet PoolReader::entries_of(const Answer& page) {
   return listed;
 }
 
-// An entry's state does not tell of its expiry.
+// Excuse: an entry that is hidden as expired may be shown as such, whatever else became of it (api.md).
 void PoolReader::check_entry(const boost::json::object& entry) {
   const Payment* payment = model_.find(entry.at("id"));
   if (payment == nullptr) return;
   States allowed = model_.states(*payment);
-  if ((allowed & kExpired) != 0) allowed = (allowed & ~kExpired) | kSeen;
+  if ((allowed & kExpired) != 0) allowed |= kSeen;
+  if (model_.may_be_expired(*payment)) allowed |= kExpired;
   if (const State state = parse_state(entry.at("state").as_string()); (allowed & state) == 0)
     model_.transcript.wrong(fmt::format("pool: {}, not {}", names_of(state), names_of(allowed)),
                             about(*payment));
@@ -71,7 +90,8 @@ void PoolReader::check_entry(const boost::json::object& entry) {
 void PoolReader::check_listing(const Payment& payment, bool in_all, bool in_open) {
   Transcript& transcript = model_.transcript;
   const bool spent = model_.ledger.verdict(payment) != ToldLedger::Verdict::kNone;
-  if (in_open && spent) transcript.wrong("pool: an entry is open, though its nonce is spent", about(payment));
+  if (in_open && spent && !model_.may_be_expired(payment))
+    transcript.wrong("pool: an entry is open, though its nonce is spent", about(payment));
   // Excuse: until the wall clock and chain time agree, readers may see expired entries (operating.md).
   if (in_all && model_.dates.has_chain_time() && !model_.may_be_live(payment) &&
       model_.dates.wall() > payment.expiry + 3s)

@@ -9,18 +9,24 @@ class PoolReader {
  public:
   explicit PoolReader(Model& model) : model_(model) {}
 
-  // Reads on from its cursor, and then reads everything.
+  // Reads everything, and reads on from the cursors of a page and of a stream.
   void check(TestedNode& node);
 
  private:
+  struct Cursor {
+    std::uint64_t after = 0;
+    PaymentSet read;
+  };
+
+  void read_on(Cursor& cursor, const Answer& news, const PaymentSet& listed);
   // Notes the entries' `seq`, and returns them.
   PaymentSet entries_of(const Answer& page);
   void check_entry(const boost::json::object& entry);
   void check_listing(const Payment& payment, bool in_all, bool in_open);
 
   Model& model_;
-  std::uint64_t cursor_ = 0;
-  PaymentSet read_;  // with that cursor
+  Cursor pages_;
+  Cursor stream_;
 };
 
 }  // namespace larkspur::model

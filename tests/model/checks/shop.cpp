@@ -156,8 +156,8 @@ void Shop::check_sale(const Payment& payment) {
 void Shop::check_no_sale_is_missed() const {
   for (const Payment& payment : model_.payments) {
     const History& history = model_.of(payment);
-    if (!followed_at_ || model_.ledger.listing(payment) == nullptr || history.listed_at < *followed_at_ ||
-        missed_[payment.number])
+    if (!followed_at_ || model_.ledger.listing(payment) == nullptr ||
+        *history.first_listed_at < *followed_at_ || missed_[payment.number])
       continue;
     // Excuse: the stream begins with what is in the pool when the shop first asks (shops.md).
     const bool was_before = !history.reported && history.given_at && *history.given_at < *followed_at_;

@@ -73,13 +73,14 @@ std::optional<std::string_view> Wallet::fault_in_refusal(const Payment& payment,
   const std::uint64_t balance = model_.ledger.account_of(payment).balance;
   const Duration ledger_age = true_date() - model_.current_at.value_or(Duration{});
   const bool short_of_funds = cost_up_to(model_, payment, UINT64_MAX) > balance;
+  const bool has_rival =
+      std::ranges::count(model_.unsettled_with(payment), payment.nonce, &Payment::nonce) > 1;
   bool is_true = false;
   if (code == "bad-expiry") {
     is_true = !suits_a_wallet(payment, date.latest, date.earliest) || model_.may_be_expired(payment) ||
               payment.expiry <= model_.closed_through;
   } else if (code == "conflict") {
-    is_true = model_.ledger.verdict(payment) != Verdict::kNone ||
-              std::ranges::count(model_.unsettled_with(payment), payment.nonce, &Payment::nonce) > 1;
+    is_true = model_.ledger.verdict(payment) != Verdict::kNone || has_rival;
   } else if (code == "unfunded") {
     if (ledger_age > kBlockTimeout + 3s) return "by a ledger that is behind";
     if (short_of_funds && cost_up_to(model_, payment, payment.nonce) <= balance)
@@ -88,10 +89,10 @@ std::optional<std::string_view> Wallet::fault_in_refusal(const Payment& payment,
   } else if (code == "ledger-behind") {
     is_true = short_of_funds;
   } else if (code == "pool-full" || code == "queue-full") {
-    // Excuse: a pool that a wrong clock has closed (operating.md); a branch that may go on (limits.md); a
-    // payment that fails only because of its payer's higher nonces (api.md).
+    // Excuse: a pool that a wrong clock has closed (operating.md); "try again" in place of a final refusal
+    // (api.md).
     is_true = payment.expiry <= model_.closed_through || !model_.dates.is_right() || short_of_funds ||
-              (code == "queue-full" && ledger_age > kBlockTimeout && !model_.must_be_covered(payment));
+              (code == "queue-full" && has_rival);
   }
   return is_true ? std::nullopt : std::optional("needlessly");
 }
@@ -123,12 +124,11 @@ States Wallet::allowed_states(const Payment& payment) const {
   if ((allowed & kSeen) != 0 && history.submitted) {
     if (!model_.peers.shown[payment.number]) allowed = (allowed & ~kSeen) | kRelaying;
     // Excuse: `seen` can go back to `relaying` after a restart (api.md), or if the pool has set it aside.
-    if (said.state != kSeen || said.at < model_.started_at || !model_.must_be_admitted(payment))
-      allowed |= kRelaying;
+    if (said.state != kSeen || said.at <= std::max(model_.started_at, history.aside_at)) allowed |= kRelaying;
   }
-  // Excuse: `replaced` can follow `expired`, but need not for a payment that is nobody's here (api.md).
-  if (allowed == kReplaced && may_be_expired && history.expired_unsettled && !history.tracked() &&
-      said.state != kReplaced)
+  // Excuse: `replaced` can follow `expired`, but need not for a payment that the node no longer tracks
+  // (api.md).
+  if (allowed == kReplaced && may_be_expired && history.expired_unsettled && !history.called_replaced)
     allowed |= kExpired;
   // Excuse: after a reset, nothing more is said of old payments (shops.md).
   if (may_be_expired) allowed |= history.before_reset;
@@ -158,6 +158,8 @@ void Wallet::look_up(TestedNode& node, const SignedPayment& payment) {
         fmt::format("It is p{}.", payment.number));
   }
   said = {state, true_date()};
+  model_.of(payment).called_expired |= state == kExpired;
+  model_.of(payment).called_replaced |= state == kReplaced;
   if (answer.status == 200) check_details(payment, answer.body);
 }
 

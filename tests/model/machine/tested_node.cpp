@@ -2,6 +2,7 @@
 
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
+#include <sstream>
 
 #include "chain/larkspur_node.hpp"
 #include "link/clock.hpp"
@@ -35,6 +36,12 @@ const std::string& authorization() {
   return kHeader;
 }
 
+HttpRequest request_for(std::string_view path, std::string_view query) {
+  HttpRequest request{.method = "GET"};
+  read_target(std::string(path).append("?").append(query), request);
+  return request;
+}
+
 }  // namespace
 
 std::string Answer::code() const {
@@ -52,9 +59,22 @@ std::optional<std::string> TestedNode::run(Disk& disk, Network& network,
 }
 
 Answer TestedNode::get(std::string_view path, std::string_view query) {
-  HttpRequest request{.method = "GET"};
-  read_target(std::string(path).append("?").append(query), request);
-  return ask(request);
+  return ask(request_for(path, query));
+}
+
+Answer TestedNode::stream(std::string_view path, std::string_view query) {
+  HttpResponse response;
+  HttpRequest request = request_for(path, query);
+  request.accept = "text/event-stream";
+  doors_.api(request, [&](HttpResponse given) { response = std::move(given); });
+  while (response.source && response.source->produce(response.body) == BodySource::Next::kMore) continue;
+  if (disk_.dead()) throw Died{};
+  boost::json::array entries;
+  std::istringstream lines(response.body);
+  for (std::string line; std::getline(lines, line);) {
+    if (line.starts_with("data: ")) entries.push_back(boost::json::parse(line.substr(line.find(' '))));
+  }
+  return {response.status, {{"entries", std::move(entries)}}};
 }
 
 Answer TestedNode::submit(const RawTx& payment) {

@@ -40,6 +40,8 @@ class TestedNode {
                                         const std::function<void(TestedNode&)>& live);
 
   Answer get(std::string_view path, std::string_view query = {});
+  // What a stream has at once, as if it were a page of `entries`.
+  Answer stream(std::string_view path, std::string_view query);
   Answer submit(const RawTx& payment);
   Answer post_block(const boost::json::object& block);
   void run_for(Duration duration);
