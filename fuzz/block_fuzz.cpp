@@ -29,6 +29,19 @@ void require_branch(const Ledger& ledger, const std::vector<Block>& branch, cons
   }
 }
 
+// Without their repeats.
+std::vector<Block> earlier_parts(const std::vector<Block>& parts, const Block& last) {
+  std::vector<Block> found;
+  std::set<std::pair<BlockHash, std::uint64_t>> seen;
+  for (const Block& part : parts) {
+    const BlockHash hash = part.hash.value_or(BlockHash{});
+    const bool belongs =
+        part.height == last.height && (!last.hash || hash == BlockHash{} || hash == last.hash);
+    if (belongs && seen.emplace(hash, store::checksum_of(part)).second) found.push_back(part);
+  }
+  return found;
+}
+
 }  // namespace
 
 void run(Input input) {
@@ -39,6 +52,7 @@ void run(Input input) {
   std::optional<store::RunningPool> node;
   std::vector<Block> branch;
   std::vector<Block> all;
+  std::vector<Block> parts;
   for (std::string line; std::getline(lines, line);) {
     const auto posted = parse_block(larkspur_node(), line);
     require(posted || !posted.error().complaint.empty(), "a refusal says why");
@@ -46,14 +60,17 @@ void run(Input input) {
     const Block& block = all.emplace_back(posted->block);
     require(block.height > 0, "heights count from 1");
     if (!node) node.emplace(folder);
-    const store::Placement placement = node->ledger.place(block, posted->snapshot);
-    if (placement.kind == Kind::kNew) {
+    const store::Placement placement = node->ledger.place(block);
+    if (placement.kind == Kind::kNew && block.partial) {
+      node->ledger.save_part(parts.emplace_back(block));
+    } else if (placement.kind == Kind::kNew) {
       require(placement.after == node->ledger.height() || block.hash,
               "only a block with a hash drops others");
       require(node->take(block, placement.after), "a new block is taken");
       std::erase_if(branch, [&](const Block& earlier) { return earlier.height > placement.after; });
+      if (block.since) std::ranges::copy(earlier_parts(parts, block), std::back_inserter(branch));
       branch.push_back(block);
-      require(node->ledger.place(block, posted->snapshot).kind == Kind::kRepeat, "posting it again is safe");
+      require(node->ledger.place(block).kind == Kind::kRepeat, "posting it again is safe");
     }
     require_branch(node->ledger, branch, all);
   }

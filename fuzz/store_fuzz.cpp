@@ -90,7 +90,7 @@ bool alter(Input& input, FragileFolder& folder) {
 void reorganise(Opened& opened, bool forged) {
   DurableLedger& ledger = opened.ledger;
   const Block block{.height = 1, .confirmed = {sample(4).id()}, .hash = BlockHash{2}, .parent = BlockHash{}};
-  const Placement placement = ledger.place(block, /*snapshot=*/false);
+  const Placement placement = ledger.place(block);
   require(forged || placement.kind == Placement::Kind::kNew, "the first block can be dropped");
   if (placement.kind != Placement::Kind::kNew) return;
   placement.after == ledger.height() ? ledger.save(block) : ledger.reorganise(placement.after, block);

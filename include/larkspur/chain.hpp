@@ -96,13 +96,9 @@ class Chain {
   virtual void describe(const RawTx& transaction, JsonFields& fields) const;
   // Whether the sender's account shows that the chain has used this conflict key. A wallet's transaction
   // that has not reached the pool is then reported as replaced, even if the node never saw its rival. This
-  // does nothing to the pool's entries: only the `Policy` can replace those.
+  // does nothing to the pool's entries: only the `Policy` can replace those. If yours does so by
+  // accounts, write this too. It tells the node which of them an incomplete snapshot may have confirmed.
   virtual bool is_spent(const Header& /*header*/, const PolicyData& /*account*/) const { return false; }
-  // The least number of its sender's transactions that take an account from one state to the other. With it,
-  // a node notices a snapshot that lists too few ids.
-  virtual std::uint64_t spends_between(const PolicyData& /*before*/, const PolicyData& /*after*/) const {
-    return 0;
-  }
 
  private:
   Traits traits_;

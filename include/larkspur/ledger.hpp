@@ -70,6 +70,9 @@ class Ledger {
   virtual PolicyData account(const Sender& /*key*/) const { return {}; }
   // Whether a block has confirmed it. It may forget one that has expired, or that the pool has as settled.
   virtual bool confirmed(const TxId& /*id*/) const { return false; }
+  // Whether a snapshot that was not complete has spent its conflict key. It may then be confirmed, though no
+  // block lists it. So only a confirmed rival shows that it is replaced.
+  virtual bool spent_unlisted(const Header& /*header*/) const { return false; }
 };
 
 }  // namespace larkspur

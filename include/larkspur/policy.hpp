@@ -166,7 +166,8 @@ class Policy {
   bool any_settled(std::span<const Position> positions) const;
   // The entries in `rollback.replaced` that still have that fate.
   std::vector<Position> still_replaced(const Rollback& rollback) const;
-  // Takes effect at once.
+  // Takes effect at once. An entry that is `Ledger::spent_unlisted`, and has no confirmed rival, gets
+  // `kDeferred` in place of `kReplaced`.
   void set_fate(Position position, Fate fate) { context_.fates.set_fate(position, fate); }
 
  private:

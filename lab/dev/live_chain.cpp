@@ -59,7 +59,6 @@ void LiveChain::post_next_block(Follower& follower, const Node& node) {
   const bool too_far_behind = follower.height + 1 < oldest;
   const Block block = too_far_behind ? snapshot() : blocks_[follower.height + 1 - oldest];
   boost::json::object body = block_to_json(block);
-  if (too_far_behind) body["snapshot"] = true;
   if (block.height < height()) body["catching_up"] = true;
 
   follower.posting = true;
@@ -83,7 +82,10 @@ void LiveChain::post_next_block(Follower& follower, const Node& node) {
 Block LiveChain::snapshot() const {
   const Block& newest = blocks_.back();
   // This chain has one branch, so the snapshot builds on whatever block a node has, and names no parent.
-  Block all{.height = newest.height, .accounts = maker_.accounts(), .hash = newest.hash};
+  Block all{.height = newest.height,
+            .accounts = maker_.accounts(),
+            .hash = newest.hash,
+            .since = blocks_.front().height - 1};
   for (const Block& block : blocks_) std::ranges::copy(block.confirmed, std::back_inserter(all.confirmed));
   return all;
 }

@@ -370,6 +370,7 @@ void AccountPolicy::review(const PublicKey& key) {
     if (!entry.present) continue;
     const Fate fate = fate_after_review(entry.fate, spend, payer.pending);
     if (fate != Fate::kDeferred || payer.lowest_aside) change_fate(position, fate);
+    if (spend.nonce < next_nonce && fate_of(position) == Fate::kDeferred) payer.add_spent(spend, position);
     if (fate == Fate::kReplaced || spend.nonce < next_nonce) continue;
     if (fate == Fate::kDeferred) {
       payer.add_aside(spend, position);
@@ -427,7 +428,7 @@ void AccountPolicy::rolled_back(const Rollback& rollback) {
     if (const auto raw = pool().body(position)) rolled_back_.insert(raw->header().sender, true);
     rivals.push_back(position);
   }
-  for (const Position rival : rivals) reopen_if_replaced_by_dropped(rival);
+  for (const Position rival : rivals) reopen_if_replaced_by_dropped(rival, /*named=*/true);
   if (!rollback.partial) work();  // or each piece would have the same payers reviewed again
 }
 
@@ -437,12 +438,14 @@ void AccountPolicy::reopen(Position position, const Terms& terms) {
   review_later(terms.payer);
 }
 
-void AccountPolicy::reopen_if_replaced_by_dropped(Position position) {
+void AccountPolicy::reopen_if_replaced_by_dropped(Position position, bool named) {
   const auto raw = fate_of(position) == Fate::kReplaced ? pool().body(position) : std::nullopt;
   if (!raw) return;
   const Terms terms = Terms::of(*raw);
   const auto is_confirmed = [&](Position rival) { return fate_of(rival) == Fate::kConfirmed; };
-  if (rolled_back_.find(terms.payer) != nullptr && terms.nonce >= account(terms.payer).next_nonce &&
+  const bool needs_rival =
+      terms.nonce >= account(terms.payer).next_nonce || (named && ledger().spent_unlisted(raw->header()));
+  if (rolled_back_.find(terms.payer) != nullptr && needs_rival &&
       std::ranges::none_of(pool().conflicts(raw->header()), is_confirmed))
     reopen(position, terms);
 }
@@ -452,7 +455,7 @@ std::size_t AccountPolicy::reopen_next() {
   const Position to = std::min<Position>(reopening_.end, reopening_.next + kLooksForOne);
   reopening_.next = scan(pool(), reopening_.next, to, [&](Position position, const PoolEntry& entry) {
     if (entry.fate != Fate::kReplaced) return true;
-    reopen_if_replaced_by_dropped(position);
+    reopen_if_replaced_by_dropped(position, /*named=*/false);
     cost += kCostOfBody;
     return true;
   });

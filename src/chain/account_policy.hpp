@@ -163,7 +163,8 @@ class AccountPolicy final : public Policy {
   std::size_t sweep_next();
   std::size_t review_next();
   void reopen(Position position, const Terms& terms);
-  void reopen_if_replaced_by_dropped(Position position);
+  // It is `named` if the dropped blocks replaced it or confirmed its rival.
+  void reopen_if_replaced_by_dropped(Position position, bool named);
   std::vector<SpendsByNonce::Entry> take_in_review_order(Payer& payer) const;
   void review(const PublicKey& key);
   // Moves the payer's `covered_end` to where it now belongs, and notes each entry that it passes.

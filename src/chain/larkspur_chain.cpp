@@ -81,12 +81,6 @@ bool LarkspurChain::is_spent(const Header& header, const PolicyData& account) co
   return header.conflict_key < Account::of(account).next_nonce;
 }
 
-std::uint64_t LarkspurChain::spends_between(const PolicyData& before, const PolicyData& after) const {
-  if (before == PolicyData{}) return 0;  // a chain may open an account at any nonce
-  const std::uint64_t from = Account::of(before).next_nonce;
-  return std::max(Account::of(after).next_nonce, from) - from;
-}
-
 const LarkspurChain& larkspur_chain(Network network) {
   static const LarkspurChain kLark(Network::kLark);
   static const LarkspurChain kTest(Network::kTest);

@@ -52,7 +52,6 @@ class LarkspurChain : public Chain {
   }
   void describe(const RawTx& transaction, JsonFields& fields) const override;
   bool is_spent(const Header& header, const PolicyData& account) const override;
-  std::uint64_t spends_between(const PolicyData& before, const PolicyData& after) const override;
 };
 
 const LarkspurChain& larkspur_chain(Network network = Network::kLark);

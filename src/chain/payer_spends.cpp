@@ -25,6 +25,11 @@ void PayerSpends::add_other(const Spend& spend, Position position) {
   others.push_back({spend, position});
 }
 
+void PayerSpends::add_spent(const Spend& spend, Position position) {
+  review_at = std::min(review_at, spend.expiry);
+  others.push_back({spend, position});
+}
+
 void PayerSpends::add_aside(const Spend& spend, Position position) {
   add_other(spend, position);
   if (lowest_aside && spend.nonce >= lowest_aside->spend.nonce) return;

@@ -16,7 +16,7 @@ struct PayerSpends {
   // A block may come in pieces, its accounts last. So a confirmed spend stays here, and counts against the
   // balance, until the account has moved past it.
   PendingSpends pending;
-  std::vector<SpendsByNonce::Entry> others;   // set aside, or awaiting a review
+  std::vector<SpendsByNonce::Entry> others;   // set aside, spent with no verdict, or awaiting a review
   std::vector<Prerequisite> passed;           // by blocks, since the lowest spend was covered
   std::uint64_t first_in_doubt = UINT64_MAX;  // for a rival in the pool, and not in `HeardSpends`
   std::uint64_t first_untimely = UINT64_MAX;  // for its own expiry
@@ -30,6 +30,9 @@ struct PayerSpends {
   const SpendsByNonce::Entry& add_pending(const Spend& spend, Position position, Minute now);
   void add_other(const Spend& spend, Position position);
   void add_aside(const Spend& spend, Position position);
+  // An incomplete snapshot has spent its nonce. It casts no doubt on the later ones, and a fork may reopen
+  // it.
+  void add_spent(const Spend& spend, Position position);
 };
 
 }  // namespace larkspur

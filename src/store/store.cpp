@@ -55,7 +55,7 @@ struct Store::Parts {
              options.wall_ms, &events),
         outbox(chain, *folder, alarm, options.wake),
         ledger(*folder, pool, alarm, options.wake,
-               {.most = options.most_strays,
+               {.most_strays = options.most_strays,
                 .spared = [this] { return own_ids(); },
                 .crowded_out = std::bind_front(&Parts::keep_recovered, this),
                 .lowest_unread = [this] { return missed.lowest_unread(); }}),
@@ -90,21 +90,22 @@ struct Store::Parts {
   // Of an own payment that is not in the pool, and is not known to have expired from it.
   Fate fate_of(const Transaction& own) const {
     if (ledger.confirmed(own.id())) return Fate::kConfirmed;
-    // Soon after its expiry, its own confirmation may be too old for a snapshot, or for the ledger's memory.
+    // Soon after its expiry, its own confirmation may be too old for the ledger's memory.
     // If the pool had it, the confirmation may be forgotten at once. Only a confirmed rival then shows that
     // the nonce went to another payment.
     const Minute earliest_confirmation =
         own.expiry() - std::min(own.expiry(), ExpiryRange::from_wallet(0).latest);
     const Minute known_until =
-        pool.forgets_expired() ? own.expiry() : earliest_confirmation + store::RecentBlocks::kSnapshotMinutes;
+        pool.forgets_expired() ? own.expiry() : earliest_confirmation + store::DurableLedger::kKeptMinutes;
     const bool would_know = std::max(pool.minute(), pool.expired_through()) < known_until;
+    const bool account_tells = would_know && !ledger.spent_unlisted(own.header());
     const auto shows_it = [&](Position rival) {
       const Fate fate = entry_at(pool, rival).fate;
-      return would_know ? is_settled(fate) : fate == Fate::kConfirmed;
+      return account_tells ? is_settled(fate) : fate == Fate::kConfirmed;
     };
-    const bool spent = (would_know && chain.is_spent(own.header(), ledger.account(own.sender()))) ||
+    const bool spent = (account_tells && chain.is_spent(own.header(), ledger.account(own.sender()))) ||
                        std::ranges::any_of(pool.conflicts(own.header()), shows_it);
-    return spent && !ledger.may_be_unlisted(own.header()) ? Fate::kReplaced : Fate::kOpen;
+    return spent ? Fate::kReplaced : Fate::kOpen;
   }
 
   const Chain& chain;
@@ -219,17 +220,16 @@ std::vector<MissedPayment> Store::take_missed(bool relay_has_room) {
 void Store::remember_routes(RouteMemory routes) { parts_->outbox.remember_routes(std::move(routes)); }
 
 bool Store::ledger_busy() const { return parts_->ledger.busy(); }
-store::Placement Store::place_block(const Block& block, bool snapshot) const {
-  return parts_->ledger.place(block, snapshot);
-}
+store::Placement Store::place_block(const Block& block) const { return parts_->ledger.place(block); }
 std::optional<BlockHash> Store::tip() const { return parts_->ledger.tip(); }
-void Store::reorganise(std::uint64_t height, Block block, bool snapshot) {
+void Store::reorganise(std::uint64_t height, Block block) {
   if (parts_->events.follows_any()) parts_->ledger.stop_being_new();
-  parts_->ledger.reorganise(height, std::move(block), snapshot);
+  parts_->ledger.reorganise(height, std::move(block));
 }
-void Store::save_block(Block block, bool snapshot) {
+void Store::save_part(Block part) { parts_->ledger.save_part(std::move(part)); }
+void Store::save_block(Block block) {
   if (parts_->events.follows_any()) parts_->ledger.stop_being_new();
-  parts_->ledger.save(std::move(block), snapshot);
+  parts_->ledger.save(std::move(block));
 }
 std::uint64_t Store::ledger_writes_begun() const { return parts_->ledger.writes_begun(); }
 std::uint64_t Store::ledger_writes_done() const { return parts_->ledger.writes_done(); }
@@ -268,14 +268,7 @@ void Store::update_events(const std::function<bool(const TxId&)>& covered) {
 
 std::uint64_t Store::times_brought_back() const { return parts_->pool.times_brought_back(); }
 
-Page Store::page(const PageQuery& query) const {
-  Page page = parts_->pool.page(query);
-  for (PageEntry& entry : page.entries) {
-    if (entry.fate == Fate::kReplaced && parts_->ledger.may_be_unlisted(entry.raw.header()))
-      entry.fate = Fate::kOpen;
-  }
-  return page;
-}
+Page Store::page(const PageQuery& query) const { return parts_->pool.page(query); }
 
 TxHistory Store::history(const TxId& id) const {
   using State = TxHistory::State;
@@ -286,9 +279,6 @@ TxHistory Store::history(const TxId& id) const {
             .conflicts = parts_->pool.conflicting_ids(own->raw()),
             .raw = own->raw()};
   }
-  if (history.fate == Fate::kReplaced && (history.raw ? parts_->ledger.may_be_unlisted(history.raw->header())
-                                                      : parts_->ledger.was_unlisted(id.fingerprint())))
-    history.fate = Fate::kOpen;
   if (parts_->ledger.confirmed(id)) history.fate = Fate::kConfirmed;
   // A fast clock has been put right. Some of what it expired is still live, and the pool can't tell which.
   if (history.state == State::kExpired && parts_->pool.gone_through() > parts_->pool.minute())

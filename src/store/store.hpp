@@ -94,16 +94,18 @@ class Store {
   tl::expected<Accepted, Refusal> claim(const TxId& id);
   bool claiming(const TxId& id) const;
 
-  // Whether the ledger has yet to take the whole of a block. If so, don't call the next four.
+  // Whether the ledger has yet to take the whole of a block. If so, don't call the next five.
   bool ledger_busy() const;
-  store::Placement place_block(const Block& block, bool snapshot) const;
+  store::Placement place_block(const Block& block) const;
   // The hash of the ledger's newest block, if it had one.
   std::optional<BlockHash> tip() const;
+  // Keeps a part of a snapshot, for when `save_block` or `reorganise` is given the last.
+  void save_part(Block part);
   // The ledger takes it once it is synced. Its height is above the ledger's.
-  void save_block(Block block, bool snapshot = false);
+  void save_block(Block block);
   // The same, after dropping the blocks above `height`. `place_block` gave that, and it is below the
   // ledger's.
-  void reorganise(std::uint64_t height, Block block, bool snapshot = false);
+  void reorganise(std::uint64_t height, Block block);
   // The blocks and fates of some moment are on disk once `ledger_writes_done` reaches the `begun` of then.
   std::uint64_t ledger_writes_begun() const;
   std::uint64_t ledger_writes_done() const;

@@ -62,6 +62,7 @@ TEST_F(LiveChainTest, ANodeThatMissedMoreBlocksThanAreKeptGetsASnapshotOfEveryAc
   make_blocks_while_it_is_down(chain, 3);
   run_until(chain, [&] { return !taken.empty(); });
   EXPECT_EQ(taken[0].at("snapshot"), true);
+  EXPECT_EQ(taken[0].at("since"), taken[0].at("height").to_number<int>() - 2);
   EXPECT_EQ(taken[0].at("accounts").at(0).at("balance"), 100);
 }
 

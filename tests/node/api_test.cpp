@@ -218,13 +218,11 @@ TEST_F(LaterAnswers, ANewBranchGoesOnWhileItIsCatchingUpOrShorterThanTheOldOne) 
   EXPECT_LE(blocks.branch_goes_on_until(), monotonic_time());
 }
 
-TEST_F(LaterAnswers, ASnapshotIsAGapAfterHoursOfOldBlocksButNotAfterHoursOfTheNewest) {
+TEST_F(LaterAnswers, ASnapshotIsAGapOnlyIfItsIdsBeginAboveTheLedgerWhateverTheTime) {
   const auto shop = store->events().follow({}).value();
   // Returns how many events the shop has then.
-  const auto take = [&](int height, bool catching_up) {
-    const bool snapshot = height == 100 || height == 200;
-    const std::string body =
-        fmt::format(R"({{"height":{},"snapshot":{},"catching_up":{}}})", height, snapshot, catching_up);
+  const auto take = [&](int height, std::string_view members) {
+    const std::string body = fmt::format(R"({{"height":{},{}}})", height, members);
     const std::size_t count = answers.size();
     blocks.post({.body = body}, note());
     for (const Time end = monotonic_time() + 20s; monotonic_time() < end; io.run_one_for(1ms)) {
@@ -235,10 +233,9 @@ TEST_F(LaterAnswers, ASnapshotIsAGapAfterHoursOfOldBlocksButNotAfterHoursOfTheNe
     }
     return store->events().page(shop, {}, SIZE_MAX).events.size();
   };
-  for (int height = 1; height <= 12; ++height, minutes_ahead += 10) take(height, /*catching_up=*/false);
-  EXPECT_EQ(take(100, /*catching_up=*/false), 1U);
-  for (int height = 101; height <= 112; ++height, minutes_ahead += 10) take(height, /*catching_up=*/true);
-  EXPECT_EQ(take(200, /*catching_up=*/false), 2U);
+  for (int height = 1; height <= 12; ++height, minutes_ahead += 10) take(height, R"("catching_up":true)");
+  EXPECT_EQ(take(100, R"("snapshot":true,"since":12)"), 1U);
+  EXPECT_EQ(take(200, R"("snapshot":true,"since":101)"), 2U);
 }
 
 TEST_F(LaterAnswers, ABlockThatGetsNoThreadHoldsUpNeitherItselfNorLaterOnes) {

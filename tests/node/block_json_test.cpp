@@ -39,7 +39,7 @@ TEST(BlockJson, AMissingListIsEmpty) {
   EXPECT_EQ(posted.block.height, 7U);
   EXPECT_EQ(posted.block.confirmed.at(0).hex(), kKey);
   EXPECT_TRUE(posted.block.accounts.empty());
-  EXPECT_FALSE(posted.snapshot);
+  EXPECT_EQ(posted.block.since, std::nullopt);
 }
 
 TEST(BlockJson, AnUnknownMemberIsRefusedByNameAtAnyDepth) {
@@ -61,11 +61,18 @@ TEST(BlockJson, ATimeIsInWholeSeconds) {
     EXPECT_THAT(problem(fmt::format(R"({{"height":1,"time":{}}})", time)), HasSubstr("`time`")) << time;
 }
 
-TEST(BlockJson, OnlyASnapshotHasSinceAndThatIsBelowItsHeight) {
-  EXPECT_EQ(parse_block(larkspur_node(), R"({"height":9,"snapshot":true,"since":8})").value().block.since,
-            8U);
-  EXPECT_THAT(problem(R"({"height":9,"snapshot":true,"since":9})"), HasSubstr("`since`"));
+TEST(BlockJson, OnlyASnapshotHasSinceAndThatIsAtMostItsHeight) {
+  EXPECT_EQ(parse_block(larkspur_node(), R"({"height":9,"snapshot":true,"since":9})").value().block.since,
+            9U);
+  EXPECT_THAT(problem(R"({"height":9,"snapshot":true,"since":10})"), HasSubstr("`since`"));
   EXPECT_THAT(problem(R"({"height":9,"since":8})"), HasSubstr("`since`"));
+  EXPECT_THAT(problem(R"({"height":9,"snapshot":true})"), HasSubstr("`since`"));
+}
+
+TEST(BlockJson, OnlyASnapshotHasMoreParts) {
+  const char* const part = R"({"height":9,"snapshot":true,"since":0,"more":true})";
+  EXPECT_TRUE(parse_block(larkspur_node(), part).value().block.partial);
+  EXPECT_THAT(problem(R"({"height":9,"more":true})"), HasSubstr("`more`"));
 }
 
 TEST(BlockJson, AHeightHasAtMost62Bits) {

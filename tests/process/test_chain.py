@@ -56,7 +56,7 @@ def test_a_stranger_is_refused_before_its_large_body_is_read_even_on_loopback(lo
 
 def test_a_snapshot_holds_the_ids_of_seventy_minutes_at_the_normal_load(lone):
     ids = random.Random(1).randbytes(32 * 400 * 70 * 60).hex(",", 32).split(",")
-    assert lone.post_block({"height": 5000, "snapshot": True, "confirmed": ids}).status == 204
+    assert lone.post_block({"height": 5000, "snapshot": True, "since": 4000, "confirmed": ids}).status == 204
     assert {lone.get(f"/v1/transactions/{each}")["state"] for each in (ids[0], ids[-1])} == {"confirmed"}
 
 
@@ -69,12 +69,12 @@ def test_repeats_change_nothing_and_only_a_snapshot_may_leave_a_gap(lone, wallet
     lone.take_block(2, accounts=[wallet.account(2**64 - 1, 2**53 + 1)])
     lone.take_block(1, accounts=[wallet.account(5)])
     for taken in 1, 2:
-        other = {"height": taken, "accounts": [wallet.account(7)], "snapshot": True}
+        other = {"height": taken, "accounts": [wallet.account(7)], "snapshot": True, "since": 0}
         assert refusal(lone.post_block(other)) == (409, "block-differs")
     gap = lone.post_block({"height": 4, "accounts": [wallet.account(7)]})
     assert (*refusal(gap), gap.body["height"]) == (409, "height-gap", 2)
     assert account() == wallet.account(2**64 - 1, 2**53 + 1) | {"height": 2}
-    lone.take_block(900, accounts=[wallet.account(9)], snapshot=True)
+    lone.take_block(900, accounts=[wallet.account(9)], snapshot=True, since=2)
     lone.take_block(901)
     assert account() == wallet.account(9) | {"height": 901}
     assert "larkspur_chain_height 901\n" in lone.get("/metrics")

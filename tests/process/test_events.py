@@ -276,7 +276,7 @@ def test_a_snapshot_after_hours_is_a_gap_whatever_an_older_block_said_of_itself(
     chained.env = preloading("liblarkspur-shim.so", LARKSPUR_SHIM_SKEW_MS=str(180 * 60_000))
     chained.start().take_block(2, catching_up=catching_up)
     shop.hears()
-    chained.take_block(500, snapshot=True)
+    chained.take_block(500, snapshot=True, since=300)
     gaps = shop.hears("gap")
     assert [(gap["reason"], gap["height"]) for gap in gaps] == [("skipped-blocks", 500)]
 

@@ -59,7 +59,7 @@ def test_a_new_nodes_first_snapshot_may_list_a_sale(network, wallet):
     time.sleep(3)  # for the shop's node to turn it away, since it knows of no funds yet
     block = 2, [sale], [wallet.account(699, next_nonce=1)]
     hub.take_block(*block)
-    stream.node.take_block(*block, snapshot=True)
+    stream.node.take_block(*block, snapshot=True, since=0)
     stream.hears(("seen", sale), ("confirmed", sale))
 
 

@@ -67,7 +67,7 @@ def test_a_gap_survives_a_crash_and_its_payment_still_comes_once_a_peer_has_it(n
 
 
 def test_a_brand_new_node_leaves_the_payments_of_its_first_snapshot_alone(lone, wallet):
-    lone.take_block(500, confirmed=[wallet.pay()], snapshot=True)
+    lone.take_block(500, confirmed=[wallet.pay()], snapshot=True, since=400)
     assert lone.status()["missed_payments"] == 0
-    lone.take_block(600, confirmed=[wallet.pay()], snapshot=True)
+    lone.take_block(600, confirmed=[wallet.pay()], snapshot=True, since=500)
     assert lone.status()["missed_payments"] == 1

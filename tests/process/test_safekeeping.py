@@ -53,7 +53,7 @@ def test_a_reset_of_the_ledger_drops_no_open_payment(network):
     for path in node.data.glob("ledger-*"):
         path.unlink()
 
-    node.start().take_block(24, confirmed, accounts, snapshot=True)
+    node.start().take_block(24, confirmed, accounts, snapshot=True, since=0)
     assert node.pool_ids() == ids(waiting)
 
 

@@ -220,7 +220,7 @@ def test_set_aside_payments_take_a_bounded_disk_and_dropping_them_covers_nothing
     delivered = max(entry["seq"] for entry in shop.start().pool())
     source.stop()
     later = network.home(shop, flags=flags)
-    later.take_block(17, accounts=[filler.account(500)], snapshot=True)
+    later.take_block(17, accounts=[filler.account(500)], snapshot=True, since=0)
     (sale,) = later.accept([filler.pay(SHOP, nonce=0, minutes=40)])
     shop.wait_holds([sale])
     assert covered(shop, sale) is False

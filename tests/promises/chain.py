@@ -73,4 +73,4 @@ class Chain:
             "parent": hash_of(blocks[0].parent),
             "confirmed": [tx for block in blocks for tx in block.confirmed],
             "accounts": [{"key": key, "balance": one[0], "next_nonce": one[1]} for key, one in accounts.items()],
-        } | ({"snapshot": True} if last > first else {})
+        } | ({"snapshot": True, "since": first - 1} if last > first else {})

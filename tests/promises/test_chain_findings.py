@@ -35,7 +35,7 @@ async def test_a_shop_that_gets_a_snapshot_reads_a_payment_of_new_money(bench, w
     await hub.holds(ids)
     await asyncio.sleep(4)
     await tell(hub, 3, wallet, 0, 2, ids)
-    await tell(shop, 3, wallet, 0, 2, ids, snapshot=True)
+    await tell(shop, 3, wallet, 0, 2, ids, snapshot=True, since=1)
     await until(lambda: shop.api.page(f"payee={SHOP.hex()}&settled=true"), 10, "the sale")
 
 

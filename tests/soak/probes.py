@@ -191,7 +191,8 @@ async def snapshots(draw):
     async def returns(node, left_out):
         await node.start()
         snapshot = Block(second, [tx.id for tx in sales if tx not in left_out], second.accounts)
-        snapshot.json = json.dumps(json.loads(snapshot.json) | {"snapshot": True, "hash": third.hash}).encode()
+        members = {"snapshot": True, "hash": third.hash, "since": (second if left_out else first).height}
+        snapshot.json = json.dumps(json.loads(snapshot.json) | members).encode()
         assert await node.post(snapshot) == 204
         if draw.random() < 0.7:
             await asyncio.sleep(draw.choice([0, 0.02, 0.3]))

@@ -237,7 +237,8 @@ TEST(Strays, BeyondTheirLimitAreForgottenButForTheNodesOwn) {
   const TxId own = make({0}).id();
   const TxId other = make({1}).id();
   for (int life = 0; life < 2; ++life) {
-    DurableLedger ledger(folder, pool, alarm, [] {}, {.most = 3, .spared = [&] { return std::vector{own}; }});
+    DurableLedger ledger(folder, pool, alarm, [] {},
+                         {.most_strays = 3, .spared = [&] { return std::vector{own}; }});
     for (std::uint64_t height = ledger.height(); height < 5; ++height) {
       minute += DurableLedger::kGenerationMinutes;
       ledger.save({height + 1, {make({2 * height}).id(), make({2 * height + 1}).id()}});

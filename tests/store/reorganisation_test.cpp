@@ -79,7 +79,7 @@ class ReorganisationModel : public testing::TestWithParam<int> {
     chain_.blocks.push_back(block);
     possible_.push_back(chain_);
 
-    const Placement placement = node.ledger.place(block, false);
+    const Placement placement = node.ledger.place(block);
     EXPECT_TRUE(placement.kind == Kind::kNew && placement.after == parent);
     parent == node.ledger.height() ? node.ledger.save(block) : node.ledger.reorganise(parent, block);
     EXPECT_TRUE(eventually([&] {
@@ -189,11 +189,14 @@ class Branches : public testing::Test {
     return block;
   }
 
-  Kind kind(const Block& posted, bool snapshot = false) const {
-    return node->ledger.place(posted, snapshot).kind;
+  static Block snapshot(Block block) {
+    block.since = 0;
+    return block;
   }
-  Kind post(const Block& posted, bool snapshot = false) {
-    const Placement placement = node->ledger.place(posted, snapshot);
+
+  Kind kind(const Block& posted) const { return node->ledger.place(posted).kind; }
+  Kind post(const Block& posted) {
+    const Placement placement = node->ledger.place(posted);
     EXPECT_TRUE(placement.kind != Kind::kNew || node->take(posted, placement.after));
     return placement.kind;
   }
@@ -215,9 +218,9 @@ class Branches : public testing::Test {
 
 TEST_F(Branches, AHeightOfOver62BitsIsRefused) {
   const std::uint64_t too_high = std::uint64_t{1} << 62;
-  EXPECT_EQ(node->ledger.place({too_high - 1}, /*snapshot=*/true).kind, Kind::kNew);
+  EXPECT_EQ(node->ledger.place(snapshot({too_high - 1})).kind, Kind::kNew);
   for (const std::uint64_t height : {too_high, 2 * too_high, UINT64_MAX})
-    EXPECT_EQ(node->ledger.place({height}, /*snapshot=*/true).kind, Kind::kWrongHeight);
+    EXPECT_EQ(node->ledger.place(snapshot({height})).kind, Kind::kWrongHeight);
 }
 
 TEST_F(Branches, ABlockIsNewARepeatOrRefusedByItsHashAndParent) {
@@ -233,7 +236,7 @@ TEST_F(Branches, ABlockIsNewARepeatOrRefusedByItsHashAndParent) {
     Block misnumbered = block(2, 1);
     misnumbered.height = 4;
     EXPECT_EQ(kind(misnumbered), Kind::kWrongHeight);
-    EXPECT_EQ(node->ledger.place(misnumbered, /*snapshot=*/true).after, 1U);
+    EXPECT_EQ(node->ledger.place(snapshot(misnumbered)).after, 1U);
   }
 }
 
@@ -248,15 +251,15 @@ TEST_F(Branches, EvenTheFirstBlockCanBeDroppedAndTheChainMayReturnToADroppedBran
 
 TEST_F(Branches, ASnapshotIsRefusedIfItMayBranchOffInsideAnEarlierOne) {
   grow(3);
-  ASSERT_EQ(post(block(10), /*snapshot=*/true), Kind::kNew) << "it has every block, so this parent is newer";
+  ASSERT_EQ(post(snapshot(block(10))), Kind::kNew) << "it has every block, so this parent is newer";
   Block fork = block(20, 1);
   for (const std::uint64_t shared : {4, 9}) {
     fork.parent = hash_of(shared);
-    EXPECT_EQ(kind(fork, /*snapshot=*/true), Kind::kUnknownParent);
+    EXPECT_EQ(kind(snapshot(fork)), Kind::kUnknownParent);
   }
   for (const std::uint64_t given : {10, 3}) {
     fork.parent = hash_of(given);
-    const Placement placement = node->ledger.place(fork, /*snapshot=*/true);
+    const Placement placement = node->ledger.place(snapshot(fork));
     EXPECT_TRUE(placement.kind == Kind::kNew && placement.after == given);
   }
 }
@@ -264,26 +267,26 @@ TEST_F(Branches, ASnapshotIsRefusedIfItMayBranchOffInsideAnEarlierOne) {
 TEST_F(Branches, TheBlockThatASnapshotBuildsOnIsKeptForAsLongAsTheSnapshot) {
   grow(5);
   node->pool.expire(minute += 200);
-  Block snapshot = block(1000);
-  snapshot.parent = hash_of(5);
-  ASSERT_EQ(post(snapshot, /*snapshot=*/true), Kind::kNew);
+  Block skip = block(1000);
+  skip.parent = hash_of(5);
+  ASSERT_EQ(post(snapshot(skip)), Kind::kNew);
   restart();  // so that the disk has the minute
   grow(1130);
   Block fork = block(2000, 1);
   fork.parent = hash_of(5);
-  const Placement placement = node->ledger.place(fork, /*snapshot=*/true);
+  const Placement placement = node->ledger.place(snapshot(fork));
   EXPECT_TRUE(placement.kind == Kind::kNew && placement.after == 5);
   grow(1280, 100);
-  EXPECT_EQ(kind(fork, /*snapshot=*/true), Kind::kUnknownParent);
+  EXPECT_EQ(kind(snapshot(fork)), Kind::kUnknownParent);
 }
 
 TEST_F(Branches, NoBlockIsTakenFromABranchThatIsTooDeep) {
   grow(150, 100);
   Block fork = block(200, 1);
   fork.parent = hash_of(40);
-  EXPECT_EQ(kind(fork, /*snapshot=*/true), Kind::kUnknownParent);
+  EXPECT_EQ(kind(snapshot(fork)), Kind::kUnknownParent);
   fork.parent = BlockHash{};
-  EXPECT_EQ(kind(fork, /*snapshot=*/true), Kind::kUnknownParent);
+  EXPECT_EQ(kind(snapshot(fork)), Kind::kUnknownParent);
   Block first = block(1, 1);
   first.parent = std::nullopt;
   EXPECT_EQ(kind(first), Kind::kUnknownParent) << "or the chain would go on to block 2, and back, for ever";
@@ -292,14 +295,14 @@ TEST_F(Branches, NoBlockIsTakenFromABranchThatIsTooDeep) {
 TEST_F(Branches, TheSnapshotThatANodeBeganWithIsDroppedByBlockOneOrByASnapshotOfEverything) {
   Block first = block(10);
   first.accounts.push_back({PublicKey{1}, {5, 0}});
-  ASSERT_EQ(post(first, /*snapshot=*/true), Kind::kNew);
+  ASSERT_EQ(post(snapshot(first)), Kind::kNew);
   restart();
   EXPECT_EQ(kind(block(10, 1)), Kind::kUnknownParent) << "the accounts before block 10 are not known";
   Block whole = block(10, 1);
   whole.parent = BlockHash{};
-  EXPECT_EQ(post(whole, /*snapshot=*/true), Kind::kNew);
+  EXPECT_EQ(post(snapshot(whole)), Kind::kNew);
   restart();
-  EXPECT_EQ(kind(whole, /*snapshot=*/true), Kind::kRepeat);
+  EXPECT_EQ(kind(snapshot(whole)), Kind::kRepeat);
   EXPECT_EQ(node->ledger.account({}), (PolicyData{10, 1}));
   EXPECT_EQ(node->ledger.account(PublicKey{1}), PolicyData{});
   EXPECT_EQ(post(block(1)), Kind::kNew);
@@ -308,25 +311,25 @@ TEST_F(Branches, TheSnapshotThatANodeBeganWithIsDroppedByBlockOneOrByASnapshotOf
 }
 
 TEST_F(Branches, WithoutHashesTheBlockAtASnapshotsHeightIsARepeat) {
-  ASSERT_EQ(post(without_hashes(block(5)), /*snapshot=*/true), Kind::kNew);
+  ASSERT_EQ(post(snapshot(without_hashes(block(5)))), Kind::kNew);
   EXPECT_EQ(kind({.height = 5}), Kind::kRepeat);
-  EXPECT_EQ(kind({.height = 5}, /*snapshot=*/true), Kind::kDiffers);
+  EXPECT_EQ(kind(snapshot({.height = 5})), Kind::kDiffers);
 }
 
 TEST_F(Branches, WithoutHashesTheBlockThatASnapshotOfOneBlockStandsForIsARepeat) {
   ASSERT_EQ(post(without_hashes(block(1))), Kind::kNew);
-  node->ledger.save(without_hashes(block(2)), /*snapshot=*/true);
+  node->ledger.save(snapshot(without_hashes(block(2))));
   ASSERT_TRUE(eventually([&] { return node->ledger.take_piece(), !node->ledger.busy(); }));
   for (int life = 0; life < 2; ++life, restart()) {
     EXPECT_EQ(kind({.height = 2}), Kind::kRepeat);
-    EXPECT_EQ(kind({.height = 2}, /*snapshot=*/true), Kind::kDiffers);
+    EXPECT_EQ(kind(snapshot({.height = 2})), Kind::kDiffers);
     EXPECT_EQ(kind({.height = 1}), Kind::kDiffers);
   }
 }
 
 TEST_F(Branches, AForkAtTheHeightOfAHashlessSnapshotOfOneBlockIsNoRepeat) {
   ASSERT_EQ(post(block(1)), Kind::kNew);
-  node->ledger.save(without_hashes(block(2)), /*snapshot=*/true);
+  node->ledger.save(snapshot(without_hashes(block(2))));
   ASSERT_TRUE(eventually([&] { return node->ledger.take_piece(), !node->ledger.busy(); }));
   EXPECT_EQ(kind(block(2, 1)), Kind::kNew);
 }

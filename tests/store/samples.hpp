@@ -14,6 +14,7 @@ struct Sample {
   std::uint8_t payer = 0;
   std::uint8_t payee = 0;
   std::uint16_t memo_size = 137;
+  std::uint64_t fee = 0;
 };
 
 inline Transaction make(const Sample& sample) {
@@ -21,6 +22,7 @@ inline Transaction make(const Sample& sample) {
   bytes[layout::kPayer] = sample.payer;
   bytes[layout::kPayee] = sample.payee;
   std::memcpy(&bytes[layout::kAmount], &sample.serial, sizeof sample.serial);
+  std::memcpy(&bytes[layout::kFee], &sample.fee, sizeof sample.fee);
   std::memcpy(&bytes[layout::kNonce], &sample.nonce, sizeof sample.nonce);
   std::memcpy(&bytes[layout::kExpiry], &sample.expiry, sizeof sample.expiry);
   std::memcpy(&bytes[layout::kMemoLength], &sample.memo_size, sizeof sample.memo_size);

@@ -22,6 +22,12 @@ using enum EventType;
 constexpr PublicKey kShop{1};
 constexpr PublicKey kOtherShop{2};
 
+// A snapshot that lists every id. One that only skips heights lists those of its own block.
+Block complete(Block block) {
+  block.since = 0;
+  return block;
+}
+
 // One life of a node's store. It does the relay's part for confirmed ids.
 struct Life {
   explicit Life(Folder& folder, std::size_t kept_bytes = 1 << 20, Minute started = 0)
@@ -52,8 +58,8 @@ struct Life {
     events.confirmed(id.fingerprint(), height);
   }
   // Drops the blocks above `after`, and takes this one. It passes on what `Store::poll` would.
-  void take(const Block& block, std::uint64_t after = UINT64_MAX, bool snapshot = false) {
-    after < ledger.height() ? ledger.reorganise(after, block, snapshot) : ledger.save(block, snapshot);
+  void take(const Block& block, std::uint64_t after = UINT64_MAX) {
+    after < ledger.height() ? ledger.reorganise(after, block) : ledger.save(block);
     const auto give = [&](const TxId& id, Fate fate) {
       if (const auto position = pool.find(id)) pool.settle(*position, fate);
     };
@@ -68,6 +74,11 @@ struct Life {
       }
       return !ledger.busy();
     }));
+  }
+  // As the relay does for an entry whose nonce an account shows spent.
+  void replace_by_account(Position position) {
+    pool.settle(position,
+                ledger.spent_unlisted(pool.body(position)->header()) ? Fate::kDeferred : Fate::kReplaced);
   }
   EventPage page(Cursor after = {}, const PublicKey& key = kShop) {
     return events.page(events.follow(key).value(), after, SIZE_MAX);
@@ -428,7 +439,7 @@ class OneSale : public testing::Test {
 TEST_F(OneSale, ARollbackThatACrashHidIsReportedHoweverFarAheadTheNewBranchIs) {
   confirm_in(2);
   run_to(10);
-  life->take({102}, 1);
+  life->take(complete({102}), 1);
   restart(10);
   EXPECT_THAT(news(), ElementsAre(kUnsettled, kExpired));
 }
@@ -448,7 +459,7 @@ TEST_F(OneSale, ItStaysConfirmedWhenTheLedgerForgetsTheLowerBlockThatAReorganisa
 TEST_F(OneSale, ItStaysConfirmedWhenASnapshotThatListedItAgainIsDropped) {
   confirm_in(2);
   run_to(10);
-  life->take({12, {sale.id()}});
+  life->take(complete({12, {sale.id()}}));
   EXPECT_THAT(news(), IsEmpty());
   life->take({3}, 2);
   EXPECT_THAT(news(), IsEmpty());
@@ -494,13 +505,13 @@ TEST_F(OneSale, AResetOfTheLedgerLeavesItConfirmedIfItIsTooOldForASnapshot) {
   life.emplace(folder, kept_bytes, 100);
   life->pool.settle(0, Fate::kReplaced);  // as the relay does, before it looks at its clock
   life->pool.set_aside(100);
-  EXPECT_THAT(news(), IsEmpty());
+  EXPECT_THAT(news(), ElementsAre(kGap));
 }
 
 TEST_F(OneSale, AResetOfTheLedgerUnsettlesItIfItIsRecentThoughACrashFollowsTheSnapshot) {
   confirm_in(2);
   reset_ledger(50);
-  life->take({200});
+  life->take(complete({200}));
   restart(50);
   EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kExpired));
 }
@@ -631,7 +642,7 @@ TEST_F(OneSale, AFloodThatHasExpiredHoldsUpNoEventsWhenABlockLeavesItsNoncesAsTh
 }
 
 TEST_F(OneSale, ASnapshotAfterALongAbsenceIsAGapAndDoesNotReplaceIt) {
-  life->take({10});
+  life->take(complete({10}));
   EXPECT_THAT(news(), IsEmpty());
   restart(100);
   EXPECT_THAT(news(), ElementsAre(kExpired));
@@ -662,7 +673,7 @@ TEST_F(OneSale, ASnapshotThatMayHideItsConfirmationDoesNotReplaceItWhenARestartB
   EXPECT_THAT(news(), ElementsAre(kGap));
   life.reset();
   life.emplace(folder, kept_bytes, 100);
-  life->pool.settle(0, Fate::kReplaced);  // as the relay does, before it looks at its clock
+  life->replace_by_account(0);  // before it looks at its clock
   life->pool.set_aside(100);
   EXPECT_THAT(news(), IsEmpty());
 }
@@ -671,11 +682,10 @@ TEST_F(OneSale, ASnapshotThatMayHideItsConfirmationDoesNotReplaceItWhenARestartB
 TEST_F(OneSale, ASnapshotJustAfterALongSleepDoesNotReplaceIt) {
   life->minute = 75;
   life->take({.height = 500, .accounts = {{sale.sender(), {0, 1}}}});
-  life->pool.settle(0, Fate::kReplaced);  // as the relay does
-  EXPECT_TRUE(life->ledger.may_be_unlisted(sale.header()));
+  life->replace_by_account(0);
+  EXPECT_TRUE(life->ledger.spent_unlisted(sale.header()));
   EXPECT_THAT(news(), ElementsAre(kGap));
   run_to(75);
-  EXPECT_TRUE(life->ledger.was_unlisted(sale.id().fingerprint()));
   EXPECT_THAT(news(), ElementsAre(kExpired));
   restart(75);
   EXPECT_THAT(news(), IsEmpty());
@@ -698,10 +708,9 @@ TEST_F(OneSale, ASnapshotJustAfterALongSleepDoesNotReplaceItThoughThePoolHasLost
 TEST_F(OneSale, ASnapshotOfOneBlockIsAGapAndDoesNotReplaceIt) {
   run_to(75);
   EXPECT_THAT(news(), ElementsAre(kExpired));
-  life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}}, 1, /*snapshot=*/true);
+  life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}, .since = 2});
   EXPECT_THAT(news(), ElementsAre(kGap));
   restart(75);
-  EXPECT_EQ(life->ledger.last_skip(), 2U);
   EXPECT_THAT(news(), IsEmpty());
 }
 
@@ -709,7 +718,7 @@ TEST_F(OneSale, ASnapshotOfOneBlockIsAGapAfterAForkToo) {
   life->take({2});
   run_to(75);
   EXPECT_THAT(news(), ElementsAre(kExpired));
-  life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}}, 1, /*snapshot=*/true);
+  life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}, .since = 2}, 1);
   EXPECT_THAT(news(), ElementsAre(kGap));
 }
 
@@ -775,7 +784,7 @@ TEST_F(OneSale, AnUpgradeKeepsTheHeightOfAReplacementThatIsOnRecord) {
   }
   restart(30);
   EXPECT_THAT(news(), ElementsAre(kReplaced));
-  life->take({9}, 4, /*snapshot=*/true);
+  life->take({9}, 4);
   EXPECT_THAT(news(), Not(Contains(kUnsettled)));
 }
 
@@ -797,7 +806,7 @@ TEST_F(OneSale, ASnapshotAfterALongAbsenceIsAGapThoughSomeOldBlocksCameFirst) {
   life->take({500});
   life->events.ledger_is_current();
   EXPECT_THAT(news(), ElementsAre(kGap));
-  life->take({510});
+  life->take({.height = 510, .since = 500});
   EXPECT_THAT(news(), IsEmpty());
 }
 
@@ -816,19 +825,6 @@ TEST(ShopEvents, ASnapshotAfterALongAbsenceIsAGapThoughAnOldBlockPassedForTheNew
   EXPECT_THAT(life.news(cursor), ElementsAre(kGap));
 }
 
-TEST_F(OneSale, ASnapshotIsNoGapOnceTheChainHasBeenHeardForAsLongAsItWasSilent) {
-  confirm_in(2);
-  for (Minute minute = 200; minute <= 400; minute += 10) {
-    life->minute = minute;
-    life->take({life->ledger.height() + 1});
-    life->events.ledger_is_current();
-    life->update();
-  }
-  life->minute = 460;
-  life->take({500});
-  EXPECT_THAT(news(), IsEmpty());
-}
-
 TEST_F(OneSale, ASnapshotThatIsStillCatchingUpDoesNotExcuseTheNextOne) {
   restart(300);
   EXPECT_THAT(news(), ElementsAre(kExpired));
@@ -838,7 +834,7 @@ TEST_F(OneSale, ASnapshotThatIsStillCatchingUpDoesNotExcuseTheNextOne) {
   EXPECT_THAT(news(), ElementsAre(kGap));
   life->events.ledger_is_current();
   EXPECT_THAT(news(), IsEmpty());
-  life->take({510});
+  life->take({.height = 510, .since = 500});
   EXPECT_THAT(news(), IsEmpty());
 }
 
@@ -954,29 +950,6 @@ TEST(ShopEvents, AReplacementInADroppedBlockIsTakenBackThoughASnapshotSpendsTheN
   }
 }
 
-// The new branch may have spent the nonce on the sale itself, too long ago to list it.
-TEST_F(OneSale, ItIsNotReplacedByAnAccountThatFollowsItsSnapshotInTheNextBlock) {
-  confirm_in(2);
-  run_to(72);
-  news();
-  life->take({500}, 1);
-  EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kExpired));
-  life->take({.height = 501, .accounts = {{sale.sender(), {0, 1}}}});
-  EXPECT_THAT(news(), IsEmpty());
-}
-
-TEST_F(OneSale, ItIsNotReplacedAgainByTheRestOfASnapshotThoughARestartComesBetween) {
-  run_to(72);
-  news();
-  life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}});
-  ASSERT_THAT(news(), ElementsAre(kReplaced));
-  life->take({500}, 1);
-  EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kExpired));
-  restart(72);
-  life->take({.height = 501, .accounts = {{sale.sender(), {0, 1}}}});
-  EXPECT_THAT(news(), IsEmpty());
-}
-
 TEST_F(OneSale, ItStaysReplacedIfAPlainBlockOfTheNewBranchSpendsItsNonceWhateverSnapshotFollows) {
   run_to(72);
   news();
@@ -1016,9 +989,9 @@ TEST_F(OneSale, ASnapshotFromAnOldBlockIsAGapThoughTheAbsenceWasShortAndHasBeenM
   run_to(50);
   life->take({2});
   for (Minute minute = 50; minute <= 105; minute += 5) hear_block_at(minute);
-  life->take({500}, life->ledger.height() - 1);
+  life->take({.height = 500, .since = 3}, life->ledger.height() - 1);
   EXPECT_THAT(news(), IsEmpty());
-  life->take({501}, 2);
+  life->take({.height = 501, .since = 3}, 2);
   EXPECT_THAT(news(), ElementsAre(kGap));
 }
 
@@ -1029,15 +1002,15 @@ TEST_F(OneSale, ASnapshotFromABlockThatRefilledAResetLedgerIsAGap) {
   news();
   restart(60);
   for (Minute minute = 60; minute <= 75; minute += 5) hear_block_at(minute);
-  life->take({500}, 3);
-  EXPECT_THAT(news(), IsEmpty()) << "block 3 was the chain's newest when it came";
-  life->take({501}, 2);
+  life->take({.height = 500, .since = 3}, 3);
+  EXPECT_THAT(news(), IsEmpty());
+  life->take({.height = 501, .since = 3}, 2);
   EXPECT_THAT(news(), ElementsAre(kGap));
 }
 
 TEST_F(OneSale, ASnapshotFromARecentBlockOfASlowChainIsNoGap) {
   for (Minute minute = 0; minute <= 300; minute += 10) hear_block_at(minute);
-  life->take({500}, life->ledger.height() - 3);
+  life->take({.height = 500, .since = 25}, life->ledger.height() - 3);
   EXPECT_THAT(news(), IsEmpty());
 }
 
@@ -1100,7 +1073,7 @@ TEST_F(OneSale, ACrashAfterAShallowRollbackMakesNoGapOfASnapshot) {
   life->take({.height = life->ledger.height(), .hash = BlockHash{1}}, life->ledger.height() - 1);
   restart(75);
   EXPECT_THAT(news(), IsEmpty());
-  life->take({500});
+  life->take({.height = 500, .since = 12});
   EXPECT_THAT(news(), IsEmpty());
 }
 
@@ -1115,7 +1088,7 @@ TEST(ShopEvents, ACrashAfterARollbackInTheLedgersFirstMinuteMakesNoGapOfASnapsho
     life.ledger.reorganise(1, {2});
   }
   Life life(folder, 1 << 20, 1000);
-  life.take({500});
+  life.take({.height = 500, .since = 1});
   EXPECT_THAT(life.news(cursor), IsEmpty());
 }
 
@@ -1142,7 +1115,7 @@ TEST_F(OneSale, AnOldReplacementIsTakenBackIfItsNonceIsUnspentAfterAReset) {
   for (const std::uint64_t next_nonce : {1, 0}) {
     reset_ledger(20);
     EXPECT_THAT(news(), ElementsAre(kGap));
-    life->take({.height = 50, .accounts = {{sale.sender(), {9, next_nonce}}}});
+    life->take(complete({.height = 50, .accounts = {{sale.sender(), {9, next_nonce}}}}));
     life->events.ledger_is_current();
     EXPECT_EQ(news(), (next_nonce == 1 ? std::vector<EventType>() : std::vector{kUnsettled, kExpired}));
   }
@@ -1154,10 +1127,10 @@ TEST_F(OneSale, AnOldReplacementThatOutlastsAResetIsTakenBackByALaterFork) {
   life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}});
   ASSERT_THAT(news(), ElementsAre(kReplaced));
   reset_ledger(20);
-  life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}});
+  life->take(complete({.height = 2, .accounts = {{sale.sender(), {0, 1}}}}));
   life->events.ledger_is_current();
   EXPECT_THAT(news(), ElementsAre(kGap));
-  life->take({3}, 0);
+  life->take(complete({3}), 0);
   EXPECT_THAT(news(), ::testing::IsSupersetOf({kUnsettled, kExpired}));
 }
 
@@ -1234,8 +1207,8 @@ TEST_F(OneSale, APeerBringsNoSecondReportOfItThoughAFastClockHasMadeTheNodeForge
   EXPECT_THAT(news(), ElementsAre(kGap));
 }
 
-// The snapshot lists the rival, which no pool has. By the fast clock, it need not have listed the sale.
-TEST(KnownIssue, ASnapshotUnderABrieflyFastClockStillReplacesASale) {
+// The snapshot lists the rival, which no pool has.
+TEST(ShopEvents, ASnapshotUnderABrieflyFastClockStillReplacesASale) {
   FragileFolder folder;
   Life life(folder);
   Cursor cursor;
@@ -1245,21 +1218,29 @@ TEST(KnownIssue, ASnapshotUnderABrieflyFastClockStillReplacesASale) {
   life.pool.append(sale, false);
   ASSERT_THAT(life.news(cursor), ElementsAre(kSeen));
   life.minute = 15;
-  life.take({50, {make({.serial = 71}).id()}, {{sale.sender(), {5, 1}}}});
-  life.pool.settle(0, Fate::kReplaced);  // as the relay does
+  life.take(complete({50, {make({.serial = 71}).id()}, {{sale.sender(), {5, 1}}}}));
+  life.replace_by_account(0);
   life.minute = 0;
   life.take({51});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(life.news(cursor), Contains(kReplaced)), "news");
+  EXPECT_THAT(life.news(cursor), Contains(kReplaced));
 }
 
 // The sale's payer has an account, and a snapshot spends the sale's nonce.
 class OneSkippedSale : public OneSale {
  protected:
   OneSkippedSale() { life->take({.height = 2, .confirmed = {old}, .accounts = {{sale.sender(), {9, 0}}}}); }
-  void take_snapshot(std::vector<TxId> listed, std::uint64_t next_nonce = 1) {
-    life->take(
-        {.height = 50, .confirmed = std::move(listed), .accounts = {{sale.sender(), {5, next_nonce}}}});
-    life->pool.settle(0, Fate::kReplaced);  // as the relay does
+  void take_snapshot(std::vector<TxId> listed, std::uint64_t since = 40) {
+    life->take({.height = 50,
+                .confirmed = std::move(listed),
+                .accounts = {{sale.sender(), {5, 1}}},
+                .since = since});
+    life->replace_by_account(0);
+  }
+  // As the relay does.
+  void fetch_rival(const Transaction& confirmed) {
+    life->pool.append(confirmed, false);
+    life->pool.settle(1, Fate::kConfirmed);
+    life->pool.settle(0, Fate::kReplaced);
   }
 
   const TxId old = make({.serial = 70, .payer = 7}).id();
@@ -1277,78 +1258,43 @@ TEST_F(OneSkippedSale, ASnapshotThatListsTooFewIdsIsAGapAndDoesNotReplaceIt) {
   EXPECT_THAT(news(), IsEmpty());
 }
 
-TEST_F(OneSkippedSale, AnIdThatAnEarlierBlockConfirmedExplainsNoSpendThoughMemoryHasForgottenIt) {
-  const Transaction expired = make({.serial = 72, .expiry = 5, .payer = 7});
-  life->pool.append(expired, false);
-  life->take({3, {expired.id()}});
-  run_to(6);
-  take_snapshot({expired.id()});
-  restart(6);
-  EXPECT_THAT(news(), ElementsAre(kGap));
-}
-
-TEST_F(OneSkippedSale, ASnapshotThatListsAnIdForEachSpendReplacesIt) {
-  take_snapshot({old, rival.id()});
+TEST_F(OneSkippedSale, ASnapshotThatReachesBackToTheLedgerReplacesIt) {
+  take_snapshot({old, rival.id()}, /*since=*/2);
   EXPECT_THAT(news(), ElementsAre(kReplaced));
 }
 
 TEST_F(OneSkippedSale, ItIsReplacedOnceItsConfirmedRivalIsFetchedThoughTheSnapshotListsTooFew) {
-  take_snapshot({rival.id()}, 2);
+  take_snapshot({rival.id()});
   EXPECT_THAT(news(), ElementsAre(kGap));
-  life->pool.append(rival, false);
-  life->pool.settle(1, Fate::kConfirmed);
+  fetch_rival(rival);
   EXPECT_THAT(news(), ElementsAre(kConflict, kReplaced));
 }
 
 // The first half lists the rival, which no pool has. The account follows in the second, which skips blocks.
-using KnownIssueOfASplitSnapshot = OneSkippedSale;
-TEST_F(KnownIssueOfASplitSnapshot, ASecondHalfThatIsASnapshotTooIsNoGap) {
-  life->take({50, {rival.id()}});
-  life->take({.height = 60, .accounts = {{sale.sender(), {5, 1}}}});
-  life->pool.settle(0, Fate::kReplaced);  // as the relay does
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(news(), ElementsAre(kReplaced)), "news");
+TEST_F(OneSkippedSale, ASecondHalfThatIsASnapshotTooIsNoGap) {
+  life->take(complete({50, {rival.id()}}));
+  life->take({.height = 60, .accounts = {{sale.sender(), {5, 1}}}, .since = 50});
+  life->replace_by_account(0);
+  EXPECT_THAT(news(), ElementsAre(kReplaced));
 }
 
-TEST_F(KnownIssueOfASplitSnapshot, ASecondHalfThatOnlySaysSnapshotIsNoGap) {
-  life->take({50, {rival.id()}});
-  life->take({.height = 51, .accounts = {{sale.sender(), {5, 1}}}}, 50, /*snapshot=*/true);
-  life->pool.settle(0, Fate::kReplaced);
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(news(), ElementsAre(kReplaced)), "news");
-}
-
-TEST_F(OneSkippedSale, ASecondHalfThatIsAPlainBlockReplacesItWithNoGap) {
-  life->take({50, {rival.id()}});
-  life->take({.height = 51, .accounts = {{sale.sender(), {5, 1}}}});
-  life->pool.settle(0, Fate::kReplaced);
+TEST_F(OneSkippedSale, ASecondHalfThatOnlySaysSnapshotIsNoGap) {
+  life->take(complete({50, {rival.id()}}));
+  life->take({.height = 51, .accounts = {{sale.sender(), {5, 1}}}, .since = 50});
+  life->replace_by_account(0);
   EXPECT_THAT(news(), ElementsAre(kReplaced));
 }
 
 // The clock is hours behind. The chain confirmed the sale too long ago for the snapshot to list it.
-using KnownIssueOfASkippedSale = OneSkippedSale;
-TEST_F(KnownIssueOfASkippedSale, AnIdThatMayBeANewAccountsDoesNotReplaceItHoweverYoungItLooks) {
+TEST_F(OneSkippedSale, AnIdThatMayBeANewAccountsDoesNotReplaceItHoweverYoungItLooks) {
   const Transaction other = make({.serial = 73, .nonce = 0, .payer = 8});
   life->take({50, {other.id()}, {{sale.sender(), {5, 1}}, {other.sender(), {5, 1}}}});
-  life->pool.settle(0, Fate::kReplaced);  // as the relay does
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(news(), IsEmpty()), "news");
+  life->replace_by_account(0);
+  EXPECT_THAT(news(), ElementsAre(kGap));
 }
 
-TEST_F(OneSkippedSale, ASnapshotReplacesItThoughItOpensAnAccountAboveNonceZero) {
-  life->take({50, {rival.id()}, {{sale.sender(), {5, 1}}, {PublicKey{99}, {5, 1}}}});
-  life->pool.settle(0, Fate::kReplaced);
-  EXPECT_THAT(news(), ElementsAre(kReplaced));
-}
-
-TEST_F(OneSkippedSale, ASnapshotReplacesItIfItListsAnIdForAllThatNewAccountsCanHaveSpent) {
-  const Transaction other = make({.serial = 73, .nonce = 0, .payer = 8});
-  life->take({50,
-              {other.id(), rival.id()},
-              {{sale.sender(), {5, 1}}, {other.sender(), {5, 1}}, {PublicKey{99}, {5, 0}}}});
-  life->pool.settle(0, Fate::kReplaced);
-  EXPECT_THAT(news(), ElementsAre(kReplaced));
-}
-
-// The clock is hours behind, as above. But no account is known, so nothing can be counted.
-TEST(KnownIssue, ASlowClockAndAnEmptyLedgerMakeNoPaidSaleLookReplaced) {
+// The clock is hours behind, as above, and no account is known.
+TEST(ShopEvents, ASlowClockAndAnEmptyLedgerMakeNoPaidSaleLookReplaced) {
   FragileFolder folder;
   Life life(folder);
   Cursor cursor;
@@ -1357,78 +1303,13 @@ TEST(KnownIssue, ASlowClockAndAnEmptyLedgerMakeNoPaidSaleLookReplaced) {
   life.pool.append(sale, false);
   ASSERT_THAT(life.news(cursor), ElementsAre(kSeen));
   life.take({.height = 500, .accounts = {{sale.sender(), {5, 1}}}});
-  life.pool.settle(0, Fate::kReplaced);  // as the relay does
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(life.news(cursor), Not(Contains(kReplaced))), "news");
-}
-
-TEST_F(OneSkippedSale, ListedPaymentsOfNewAccountsDoNotMakeUpForIt) {
-  const Transaction other = make({.serial = 73, .nonce = 0, .payer = 8});
-  life->take({50, {other.id()}, {{sale.sender(), {5, 1}}, {other.sender(), {5, 1}}}});
-  life->pool.append(other, true);
-  life->pool.settle(1, Fate::kConfirmed);
-  EXPECT_THAT(news(), ElementsAre(kGap));
-  restart();
-  EXPECT_THAT(news(), IsEmpty());
-}
-
-// The snapshot leaves out the sale, and lists two payments of new accounts. So it has one id to spare.
-class SaleBehindNewAccounts : public OneSkippedSale {
- protected:
-  SaleBehindNewAccounts() {
-    life->take({50,
-                {brief.id(), lasting.id()},
-                {{sale.sender(), {5, 1}}, {brief.sender(), {5, 1}}, {lasting.sender(), {5, 1}}}});
-    EXPECT_THAT(news(), IsEmpty());
-  }
-  void fetch(const Transaction& payment) {
-    life->pool.append(payment, true);
-    life->pool.settle(life->pool.end() - 1, Fate::kConfirmed);
-  }
-
-  const Transaction brief = make({.serial = 73, .expiry = 3, .nonce = 0, .payer = 8});
-  const Transaction lasting = make({.serial = 74, .expiry = 60, .nonce = 0, .payer = 9});
-};
-
-TEST_F(SaleBehindNewAccounts, IsAGapThoughTheNodeRestartsBeforeItHasTheirPayments) {
-  restart();
-  fetch(brief);
-  restart();
-  EXPECT_THAT(news(), Not(Contains(kGap)));
-  fetch(lasting);
-  EXPECT_THAT(news(), Contains(kGap));
-  restart();
-  EXPECT_THAT(news(), IsEmpty());
-}
-
-TEST_F(SaleBehindNewAccounts, IsAGapThoughTheNodeStopsBeforeItHasToldTheShop) {
-  fetch(brief);
-  fetch(lasting);
-  restart();
-  EXPECT_THAT(news(), Contains(kGap));
-}
-
-TEST_F(SaleBehindNewAccounts, IsAGapThoughTheFirstExpiresAndTheBlockUnderWhichItCameIsDropped) {
-  life->take({51});
-  fetch(brief);
-  life->take({51}, 50);
-  run_to(4);
-  restart(4);
-  EXPECT_THAT(news(), Not(Contains(kGap)));
-  fetch(lasting);
-  EXPECT_THAT(news(), Contains(kGap));
-}
-
-TEST_F(SaleBehindNewAccounts, IsAGapThoughAnotherSnapshotComesFirst) {
-  fetch(brief);
-  life->take({60});
-  EXPECT_THAT(news(), Not(Contains(kGap)));
-  fetch(lasting);
-  EXPECT_THAT(news(), Contains(kGap));
+  life.replace_by_account(0);
+  EXPECT_THAT(life.news(cursor), Not(Contains(kReplaced)));
 }
 
 TEST_F(OneSkippedSale, ASnapshotThatListsEveryPaymentIsNoGapWhateverNonceItOpensAnAccountAt) {
   const Transaction other = make({.serial = 73, .nonce = 700, .payer = 8});
-  life->take({50, {sale.id(), other.id()}, {{sale.sender(), {5, 1}}, {other.sender(), {5, 701}}}});
+  life->take(complete({50, {sale.id(), other.id()}, {{sale.sender(), {5, 1}}, {other.sender(), {5, 701}}}}));
   life->pool.append(other, true);
   life->pool.settle(1, Fate::kConfirmed);
   EXPECT_THAT(news(), ElementsAre(kConfirmed));
@@ -1436,14 +1317,13 @@ TEST_F(OneSkippedSale, ASnapshotThatListsEveryPaymentIsNoGapWhateverNonceItOpens
 
 TEST_F(OneSkippedSale, ItStaysReplacedWhenItsConfirmedRivalExpires) {
   const Transaction brief = make({.serial = 74, .expiry = 5, .nonce = 0});
-  take_snapshot({brief.id()}, 2);
-  life->pool.append(brief, false);
-  life->pool.settle(1, Fate::kConfirmed);
+  take_snapshot({brief.id()});
+  fetch_rival(brief);
   EXPECT_THAT(news(), ElementsAre(kGap, kConflict, kReplaced));
   run_to(6);
-  EXPECT_FALSE(life->ledger.may_be_unlisted(sale.header()));
+  EXPECT_EQ(life->pool.history(sale.id()).fate, Fate::kReplaced);
   run_to(10);
-  EXPECT_FALSE(life->ledger.was_unlisted(sale.id().fingerprint()));
+  EXPECT_EQ(life->pool.history(sale.id()).fate, Fate::kReplaced);
   sync_pool();
   restart(10);
   EXPECT_THAT(news(), IsEmpty());
@@ -1452,10 +1332,9 @@ TEST_F(OneSkippedSale, ItStaysReplacedWhenItsConfirmedRivalExpires) {
 TEST_F(OneSkippedSale, ItStaysReplacedWhenARivalExpiresThatCameAfterBothSnapshots) {
   life->take({50, {rival.id()}});
   life->take({.height = 60, .accounts = {{sale.sender(), {5, 1}}}});
-  life->pool.settle(0, Fate::kReplaced);  // as the relay does
+  life->replace_by_account(0);
   EXPECT_THAT(news(), ElementsAre(kGap));
-  life->pool.append(rival, false);
-  life->pool.settle(life->pool.end() - 1, Fate::kConfirmed);
+  fetch_rival(rival);
   EXPECT_THAT(news(), ElementsAre(kConflict, kReplaced));
   life->take({61});
   sync_pool();
@@ -1463,11 +1342,11 @@ TEST_F(OneSkippedSale, ItStaysReplacedWhenARivalExpiresThatCameAfterBothSnapshot
   EXPECT_THAT(news(), IsEmpty());
 }
 
+using KnownIssueOfASkippedSale = OneSkippedSale;
 TEST_F(KnownIssueOfASkippedSale, AForkAboveItsRivalsBlockLeavesAnExpiredSaleReplaced) {
-  take_snapshot({rival.id()}, 2);
+  take_snapshot({rival.id()});
   life->take({51});
-  life->pool.append(rival, false);
-  life->pool.settle(1, Fate::kConfirmed);
+  fetch_rival(rival);
   ASSERT_THAT(news(), ElementsAre(kGap, kConflict, kReplaced));
   restart(rival.expiry());
   life->take({.height = 51, .hash = BlockHash{1}}, 50);
@@ -1478,10 +1357,10 @@ TEST_F(KnownIssueOfASkippedSale, AForkAboveItsRivalsBlockLeavesAnExpiredSaleRepl
 
 // While the ledger was gone, the chain may have turned to a branch that paid the sale.
 TEST_F(OneSkippedSale, AfterAResetASnapshotThatListsTooFewPutsAnOldReplacementInDoubt) {
-  take_snapshot({rival.id()});
+  take_snapshot({rival.id()}, /*since=*/2);
   ASSERT_THAT(news(), ElementsAre(kReplaced));
   reset_ledger(100);
-  life->take({.height = 2, .accounts = {{sale.sender(), {9, 0}}}});
+  life->take(complete({.height = 2, .accounts = {{sale.sender(), {9, 0}}}}));
   life->take({.height = 60, .accounts = {{sale.sender(), {5, 1}}}});
   life->events.ledger_is_current();
   EXPECT_THAT(news(), ElementsAre(kGap, kGap, kUnsettled, kExpired));
@@ -1505,7 +1384,7 @@ TEST_F(OneSkippedSale, ASnapshotThatListsTooFewPutsAReplacementInDoubtThoughACra
 // The first snapshot lists the rival. The payer's account follows in the second, which so lacks an id.
 TEST_F(OneSkippedSale, ItStaysReplacedWhenItsRivalExpiresThoughItsAccountCameWithALaterSnapshot) {
   life->pool.append(rival, false);
-  life->take({50, {rival.id()}});
+  life->take(complete({50, {rival.id()}}));
   life->pool.settle(0, Fate::kReplaced);  // as the relay does
   EXPECT_THAT(news(), ElementsAre(kConflict, kReplaced));
   life->take({.height = 60, .accounts = {{sale.sender(), {5, 1}}}});
@@ -1516,13 +1395,13 @@ TEST_F(OneSkippedSale, ItStaysReplacedWhenItsRivalExpiresThoughItsAccountCameWit
 }
 
 TEST_F(OneSkippedSale, ASnapshotThatCameWithAForkMayHavePaidItThoughADroppedOneReplacedIt) {
-  life->take({40, {rival.id()}});
+  life->take(complete({40, {rival.id()}}));
   life->pool.settle(0, Fate::kReplaced);
   EXPECT_THAT(news(), ElementsAre(kReplaced));
   life->take({.height = 60, .accounts = {{sale.sender(), {5, 1}}}}, 2);
-  EXPECT_TRUE(life->ledger.may_be_unlisted(sale.header()));
+  EXPECT_TRUE(life->ledger.spent_unlisted(sale.header()));
   restart();
-  EXPECT_TRUE(life->ledger.may_be_unlisted(sale.header()));
+  EXPECT_TRUE(life->ledger.spent_unlisted(sale.header()));
 }
 
 TEST_F(OneSale, ItIsUnsettledWhenTheBlockThatReplacedItIsDroppedAfterItsExpiry) {

@@ -76,12 +76,13 @@ TEST_F(StoreOnDisk, NoPaymentIsCalledReplacedByASnapshotThatMayHaveLeftItOut) {
   for (const Transaction& each : {pooled, later}) store->pool().append(each, false);
   take(50, 2);
   take(51, 3);
-  for (const Position position : {0, 1}) store->pool().settle(position, Fate::kReplaced);
+  const Settings settings;
+  const Relay relay({.minute = 100}, settings, store->pool(), *chain, {}, {}, store->ledger());
   EXPECT_EQ(store->history(own.id()).fate, Fate::kOpen);
-  EXPECT_EQ(store->history(pooled.id()).fate, Fate::kOpen);
+  EXPECT_FALSE(is_settled(store->history(pooled.id()).fate));
   EXPECT_EQ(store->history(later.id()).fate, Fate::kReplaced);
   store->pool().expire(130);
-  EXPECT_EQ(store->history(pooled.id()).fate, Fate::kOpen);
+  EXPECT_FALSE(is_settled(store->history(pooled.id()).fate));
   EXPECT_EQ(store->history(later.id()).fate, Fate::kReplaced);
 }
 
@@ -152,7 +153,6 @@ TEST_F(RestartHoursLater, StillCallsAnUnpaidOneExpiredIfTheLedgerHasAllItsBlocks
   EXPECT_EQ(store->history(unpaid.id()).state, TxHistory::State::kExpired);
 }
 
-// The snapshot lists an id for each spend, so it looks whole. But it need not list what is this old.
 TEST_F(StoreOnDisk, AnAccountAloneCallsNoPaymentReplacedLongAfterItsExpiry) {
   std::atomic<Minute> minute = 100;
   options.wall_ms = [&] { return minute * std::int64_t{60'000}; };
@@ -161,7 +161,7 @@ TEST_F(StoreOnDisk, AnAccountAloneCallsNoPaymentReplacedLongAfterItsExpiry) {
   auto store = Store::open(*chain, options).value();
   store->save(own);
   store->pool().append(pooled, false);
-  store->save_block({.height = 50, .accounts = {{own.sender(), {9, 2}}}});
+  store->save_block({.height = 50, .accounts = {{own.sender(), {9, 2}}}, .since = 0});
   ASSERT_TRUE(eventually([&] { return store->poll(), !store->ledger_busy(); }));
   minute = 130;
   EXPECT_EQ(store->history(own.id()).fate, Fate::kReplaced) << "the ledger would know of its confirmation";
@@ -382,13 +382,13 @@ TEST_F(CrowdedStore, KeepsABlockUntilItsMissedPaymentsAreGapsHoweverManyFollowIt
   const TxId missed = make({2}).id();
   take({1, {missed}});
   store->report_gap({1, missed, 100'000});
-  for (std::uint64_t height = 2; height <= DurableLedger::kMostGenerations + 1; ++height) {
+  for (std::uint64_t height = 2; height <= LedgerOptions().most_generations + 1; ++height) {
     minute += DurableLedger::kGenerationMinutes;
     take({height});
   }
   EXPECT_TRUE(take_all(false).empty());
   EXPECT_THAT(events().back().event.others, testing::ElementsAre(missed));
-  take({DurableLedger::kMostGenerations + 2});
+  take({LedgerOptions().most_generations + 2});
   EXPECT_FALSE(fs::exists(options.folder / "ledger-blocks-00000000000000000000"));
 }
 

@@ -20,11 +20,13 @@ json::object block_to_json(const Block& block) {
                         {"balance", Account::of(account).balance},
                         {"next_nonce", Account::of(account).next_nonce}});
   }
-  return {{"height", block.height},
-          {"hash", to_hex(block.hash.value())},
-          {"parent", block.parent ? json::value(to_hex(*block.parent)) : nullptr},
-          {"confirmed", std::move(confirmed)},
-          {"accounts", std::move(accounts)}};
+  json::object body{{"height", block.height},
+                    {"hash", to_hex(block.hash.value())},
+                    {"parent", block.parent ? json::value(to_hex(*block.parent)) : nullptr},
+                    {"confirmed", std::move(confirmed)},
+                    {"accounts", std::move(accounts)}};
+  if (block.since) body.insert({{"snapshot", true}, {"since", *block.since}});
+  return body;
 }
 
 void BlockFeed::step() {

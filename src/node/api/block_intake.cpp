@@ -45,6 +45,12 @@ std::optional<HttpResponse> immediate_answer(const store::Placement& placement, 
       return out_of_step(store, "block-differs",
                          "It has a different block at that height. To replace that one, send `hash` and "
                          "`parent` with every block.");
+    case kTooLarge:
+      return HttpResponse::problem(
+          413, "too-large",
+          fmt::format("The parts of a snapshot may have {} ids and accounts in all. Send one of an earlier "
+                      "height first.",
+                      store::SnapshotParts::kMostItems));
   }
   return std::nullopt;
 }
@@ -93,18 +99,23 @@ void BlockIntake::parse_failed(const std::exception& error) {
 void BlockIntake::parsed(tl::expected<PostedBlock, BadField> posted) {
   if (disk_failed_) return;
   if (!posted) return finish(posted.error().response());
-  const store::Placement placement = store_.place_block(posted->block, posted->snapshot);
+  const store::Placement placement = store_.place_block(posted->block);
   const std::uint64_t height = store_.ledger().height();
   auto answer = immediate_answer(placement, store_);
+  if (!answer && posted->block.partial) {
+    watch_.ledger_behind();
+    saving_ = Saving{};
+    return store_.save_part(std::move(posted->block));
+  }
   if (!answer && placement.after != height && posts_.front().may_be_stale) {
     watch_.ledger_behind();
     return finish(
         HttpResponse::problem(503, "queue-full", "Another block overtook this one. Send it again."));
   }
-  const bool behind = posted->catching_up || (answer && answer->status == 409);
+  const bool behind = posted->catching_up || (answer && (answer->status == 409 || answer->status == 413));
   if (behind) watch_.ledger_behind();
-  posts_.front().is_newest =
-      !behind && (!answer || (answer->status == 204 && posted->block.height == height));
+  posts_.front().is_newest = !behind && !posted->block.partial &&
+                             (!answer || (answer->status == 204 && posted->block.height == height));
   if (answer) return finish(std::move(*answer));
   saving_ = Saving{};
   if (placement.after != height) dropped_height_ = height;
@@ -113,10 +124,10 @@ void BlockIntake::parsed(tl::expected<PostedBlock, BadField> posted) {
     if (posted->block.height < dropped_height_) saving_->wait_for_next = kUnannouncedBlockWait;
     if (posted->catching_up) saving_->wait_for_next = Watch::kLongestBlockWait;
   }
-  if (placement.after == height) return store_.save_block(std::move(posted->block), posted->snapshot);
+  if (placement.after == height) return store_.save_block(std::move(posted->block));
   log_event(spdlog::level::info, "reorganisation", {{"from", height}, {"to", placement.after}},
             fmt::format("the chain has dropped blocks {} to {}", placement.after + 1, height));
-  store_.reorganise(placement.after, std::move(posted->block), posted->snapshot);
+  store_.reorganise(placement.after, std::move(posted->block));
 }
 
 void BlockIntake::store_changed() {

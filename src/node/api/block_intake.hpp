@@ -5,6 +5,8 @@
 // too. If the block's parent is not the ledger's newest, the blocks after that parent are dropped first. A
 // crash between the two steps leaves the ledger at the parent, and the chain's retry finishes the work.
 //
+// A part of a snapshot that is not the last is only put on disk. It drops no block.
+//
 // store/ledger/recent_blocks.hpp decides which blocks are new, repeats, or to be refused. Each post also
 // tells the `Watch` whether the ledger is level with the chain.
 //
@@ -29,8 +31,7 @@ namespace larkspur {
 
 class BlockIntake {
  public:
-  // About four million ids, or two million accounts. A snapshot lists 1.7 million ids at 400 payments a
-  // second.
+  // About four million ids, or two million accounts. A larger snapshot comes in parts.
   static constexpr std::size_t kLargestBody = std::size_t{256} << 20;
   static constexpr std::size_t kMostWaitingBytes = kLargestBody;
   static constexpr std::size_t kMostWaiting = 256;

@@ -38,20 +38,19 @@ tl::expected<TxId, BadField> read_confirmed(const json::value& value) {
   return *id;
 }
 
-tl::expected<AccountUpdate, BadField> read_account(const std::array<std::string, 2>& fields,
+tl::expected<AccountUpdate, BadField> read_account(const std::vector<std::string_view>& names,
                                                    const json::value& value) {
   if (const json::object* members = value.if_object()) {
-    if (const auto unknown = unknown_member(*members, {"key", fields[0], fields[1]}, "."))
-      return tl::unexpected(*unknown);
+    if (const auto unknown = unknown_member(*members, names, ".")) return tl::unexpected(*unknown);
     const auto key = read_id(members->if_contains("key"));
-    const auto first = whole_number(members->if_contains(fields[0]));
-    const auto second = whole_number(members->if_contains(fields[1]));
+    const auto first = whole_number(members->if_contains(names[1]));
+    const auto second = whole_number(members->if_contains(names[2]));
     if (key && first && second) return AccountUpdate{key->bytes, {*first, *second}};
   }
   return wrong_field(
       "", fmt::format(
               "must be a `key` of 64 hex digits, with a `{}` and a `{}` that are whole numbers below 2^64",
-              fields[0], fields[1]));
+              names[1], names[2]));
 }
 
 // What `read` finds wrong is named from the item on.
@@ -74,7 +73,9 @@ std::optional<BadField> read_list(const json::object& block, std::string_view na
 
 std::optional<BadField> read_accounts(const NodeProgram& program, const json::object& members, Block& block) {
   if (program.account_fields) {
-    const auto read = [&](const json::value& value) { return read_account(*program.account_fields, value); };
+    const auto& [first, second] = *program.account_fields;
+    const std::vector<std::string_view> names{"key", first, second};
+    const auto read = [&](const json::value& value) { return read_account(names, value); };
     return read_list(members, "accounts", read, block.accounts);
   }
   const json::value* list = members.if_contains("accounts");
@@ -88,8 +89,9 @@ std::optional<BadField> read_head(const json::object& members, PostedBlock& post
   block.height = whole_number(members.if_contains("height")).value_or(0);
   if (block.height == 0 || block.height > kMaxHeight)
     return BadField{"height", "must be a whole number above 0 and below 2^62"};
+  bool snapshot = false;
   for (const auto& [name, flag] :
-       {std::pair("snapshot", &posted.snapshot), {"catching_up", &posted.catching_up}}) {
+       {std::pair("snapshot", &snapshot), {"more", &block.partial}, {"catching_up", &posted.catching_up}}) {
     const json::value* value = members.if_contains(name);
     if (value == nullptr) continue;
     if (!value->is_bool()) return BadField{name, "must be true or false"};
@@ -108,11 +110,14 @@ std::optional<BadField> read_head(const json::object& members, PostedBlock& post
       return BadField{"time", "must be a whole number of seconds since the epoch"};
     block.time = std::chrono::sys_seconds(std::chrono::seconds(*seconds));
   }
-  if (const json::value* since = optional_member(members, "since")) {
-    if (!posted.snapshot) return BadField{"since", "is only for a snapshot"};
-    block.since = whole_number(since);
-    if (!block.since || *block.since >= block.height)
-      return BadField{"since", "must be a whole number below `height`"};
+  const json::value* since = optional_member(members, "since");
+  if (!snapshot && (since != nullptr || block.partial))
+    return BadField{since != nullptr ? "since" : "more", "is only for a snapshot"};
+  block.since = whole_number(since);
+  if (snapshot && (!block.since || *block.since > block.height)) {
+    return BadField{"since",
+                    "must be a whole number up to `height`. The snapshot lists every id that was confirmed "
+                    "above it"};
   }
   return std::nullopt;
 }
@@ -127,7 +132,7 @@ tl::expected<PostedBlock, BadField> parse_block(const NodeProgram& program, std:
 
   PostedBlock posted;
   auto problem = unknown_member(members, {"height", "hash", "parent", "time", "catching_up", "snapshot",
-                                          "since", "confirmed", "accounts"});
+                                          "since", "more", "confirmed", "accounts"});
   if (!problem) problem = read_head(members, posted);
   if (!problem) problem = read_list(members, "confirmed", read_confirmed, posted.block.confirmed);
   if (!problem) problem = read_accounts(program, members, posted.block);

@@ -10,9 +10,8 @@
 namespace larkspur {
 
 struct PostedBlock {
-  Block block;
+  Block block;               // `partial` is the member `more`
   bool catching_up = false;  // the chain has newer blocks
-  bool snapshot = false;     // it stands for all the blocks up to its height
 };
 
 // `accounts` must be empty unless the program names their fields.

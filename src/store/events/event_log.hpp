@@ -29,11 +29,11 @@ class EventLog {
  public:
   // What must outlast a restart, and is no event. It goes to disk as it is.
   struct Notes {
-    std::uint64_t blind_skip = 0;   // the ledger's `last_blind_skip`, once shops know of it
-    std::uint64_t skip = 0;         // its `last_skip`, which it forgets with that block
-    std::uint64_t blind_after = 0;  // a snapshot after this minute may hide sales; 0 if that is not known
-    Minute forgetful_until = 0;     // until then a late block may name a payment that was forgotten early
-    std::uint32_t had_ledger = 0;   // 1 if the ledger has had a block, since the last reset
+    std::uint64_t is_kept = 0;  // 0 in the notes of earlier versions
+    std::uint64_t skip = 0;     // the ledger's `last_incomplete`, once shops know of it
+    std::uint64_t unused = 0;
+    Minute forgetful_until = 0;    // until then a late block may name a payment that was forgotten early
+    std::uint32_t had_ledger = 0;  // 1 if the ledger has had a block, since the last reset
     // The blocks that all this rests on, so that a start can tell whether a rollback has dropped them. These
     // are 0 if there is none, and in the notes of earlier versions, which end here.
     std::uint64_t skip_mark = 0;  // the ledger's `mark_at(skip)`
@@ -44,11 +44,7 @@ class EventLog {
     // Of the sales that the pool took, those that expire before this minute are in the log by now. It is 0 in
     // the notes of earlier versions.
     std::uint64_t logged_before = 0;
-    // The blocks below this height may have been old when they came. Until `old_until`, a fork from one of
-    // them puts `blind_after` back to `old_blind_after`. By then the time at which they came says as much.
-    std::uint64_t old_below = 0;
-    Minute old_blind_after = 0;
-    Minute old_until = 0;
+    std::array<std::uint64_t, 2> also_unused{};
     // No payment that expires after this minute has been forgotten. It matters if the clock is put back.
     std::uint64_t forgotten_through = 0;
 

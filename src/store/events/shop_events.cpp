@@ -7,8 +7,6 @@ using Payment = ReportedPayments::Payment;
 using Stage = ReportedPayments::Stage;
 
 constexpr std::int64_t kMinuteMs = 60'000;
-// An `old_below` that reaches to the first block that the chain calls its newest.
-constexpr std::uint64_t kUntilCurrent = UINT64_MAX;
 
 // Only the ledger's record shows that it is replaced.
 bool is_replaced_by_record(const Payment& payment) {
@@ -62,11 +60,7 @@ std::optional<PayeeNumber> ShopEvents::follow(const Recipient& key) {
   if (log_.payee_count() >= kMostPayees) return std::nullopt;
   const auto payee = static_cast<PayeeNumber>(log_.payee_count());
   add({.type = EventType::kStart, .payee = payee, .id = {key}});
-  if (payee == 0) {
-    log_.set_notes({.blind_skip = ledger_->last_blind_skip(),
-                    .skip = ledger_->last_skip(),
-                    .blind_after = last_minute_for_snapshot()});
-  }
+  if (payee == 0) log_.set_notes({.is_kept = 1, .skip = ledger_->last_incomplete().height});
   scans_.push_back({payee});
   wake_();
   return payee;
@@ -153,18 +147,7 @@ void ShopEvents::undone(const Rollback& rollback) {
     if (fate ? fate == Fate::kReplaced : reported->stage == Stage::kReplaced) fate = Fate::kOpen;
   }
   accounts_changed(rollback.accounts);
-  if (follows_any() && !rollback.partial) note_fork(rollback.height, ledger_->tip_taken_at());
-}
-
-// The earliest `blind_after` that a fork leaves, so that it can be made up for.
-Minute ShopEvents::long_ago() const {
-  const auto now = static_cast<Minute>(wall_ms_() / kMinuteMs);
-  return std::max(now, RecentBlocks::kSnapshotMinutes + 1) - RecentBlocks::kSnapshotMinutes;
-}
-
-// The `blind_after` of a node that has lacked the chain's blocks since this minute.
-std::uint64_t ShopEvents::blind_after_absence(Minute since) const {
-  return std::max(long_ago(), since + RecentBlocks::kSnapshotMinutes);
+  if (follows_any() && !rollback.partial) note_fork(rollback.height);
 }
 
 // The ledger's rollback reaches the disk before the note of it does.
@@ -179,23 +162,13 @@ void ShopEvents::note_fork_that_a_crash_hid() {
   const RecentBlocks::Entry* oldest = ledger_->oldest();
   if (shared == nullptr && oldest != nullptr && oldest->header.mark() == notes.oldest_mark) shared = oldest;
   const std::uint64_t height = shared != nullptr ? shared->header.height : 0;
-  note_fork(stands(notes.skip, notes.skip_mark) ? std::max(height, notes.skip) : height,
-            shared != nullptr ? shared->taken_at : 0);
+  note_fork(stands(notes.skip, notes.skip_mark) ? std::max(height, notes.skip) : height);
 }
 
-void ShopEvents::note_fork(std::uint64_t height, Minute taken_at) {
+void ShopEvents::note_fork(std::uint64_t height) {
   EventLog::Notes notes = log_.notes();
-  // The node has lacked the new branch since the fork.
-  notes.blind_after = std::min(notes.blind_after, blind_after_absence(taken_at));
-  if (height < notes.old_below) {
-    notes.blind_after =
-        std::min(notes.blind_after, std::max<std::uint64_t>(notes.old_blind_after, long_ago()));
-    notes.old_below = height + 1;
-  }
-  current_height_ = std::min(current_height_, height);
   notes.tip_mark = 0;
   // The new branch may have a snapshot at the same height, which hides other payments.
-  if (notes.blind_skip > height) notes.blind_skip = 0;
   notes.skip = std::min(notes.skip, height);
   // Nothing above the fork shows that a nonce is unspent on the new branch, or spent on something else.
   std::vector<Payment> above;
@@ -269,10 +242,10 @@ void ShopEvents::ledger_recovered(const DurableLedger& ledger) {
   ledger_ = &ledger;
   if (!follows_any()) return;
   if (!ledger.oldest_kept() && had_ledger()) report_reset();
-  // Earlier versions kept no notes, so any block until now may have been a snapshot, or old when it came.
+  // Earlier versions kept no notes, so any block until now may have been an incomplete snapshot.
   if (log_.notes() == EventLog::Notes{}) {
     date_old_replacements();
-    log_.set_notes({.skip = ledger.height(), .blind_after = long_ago()});
+    log_.set_notes({.is_kept = 1, .skip = ledger.height()});
   }
   note_fork_that_a_crash_hid();
   for (const auto& [id, payment] : log_.reported().all()) {
@@ -289,38 +262,6 @@ void ShopEvents::ledger_recovered(const DurableLedger& ledger) {
   }
 }
 
-std::uint64_t ShopEvents::last_minute_for_snapshot() const {
-  return static_cast<std::uint64_t>(wall_ms_() / kMinuteMs) + RecentBlocks::kSnapshotMinutes;
-}
-
-// Returns the new `blind_after`.
-std::uint64_t ShopEvents::believe_current(std::uint64_t blind_after) {
-  const std::uint64_t now = last_minute_for_snapshot();
-  const std::uint64_t before = std::exchange(last_current_, now);
-  if (blind_after == 0) return now;
-  const std::uint64_t heard_for = before < now && now - before <= kLongestQuietMinutes ? now - before : 0;
-  return std::min(now, blind_after + 2 * heard_for);
-}
-
-// The chain has just said that the ledger is current, and `blind_after` has moved on.
-void ShopEvents::note_old_blocks(EventLog::Notes& notes, std::uint64_t was_blind_after) {
-  const std::uint64_t now = last_minute_for_snapshot();
-  const std::uint64_t height = ledger_->height();
-  if (notes.old_below == kUntilCurrent) {
-    notes.old_below = height;
-    notes.old_until = static_cast<Minute>(now);
-  }
-  const std::uint64_t old_below = notes.blind_after + kUsualDelayMinutes < now ? height + 1 : height;
-  const bool any_old = old_below > std::exchange(current_height_, height) + 1 || old_below > height;
-  if (!any_old || was_blind_after == 0 || was_blind_after + kUsualDelayMinutes >= now) return;
-  const bool earlier_ones_count =
-      now <= notes.old_until + RecentBlocks::kSnapshotMinutes && notes.old_below != 0;
-  notes.old_blind_after = static_cast<Minute>(
-      earlier_ones_count ? std::min<std::uint64_t>(notes.old_blind_after, was_blind_after) : was_blind_after);
-  notes.old_below = old_below;
-  notes.old_until = static_cast<Minute>(now);
-}
-
 void ShopEvents::report_reset() {
   const std::int64_t recent_from = wall_ms_() - kRecentMinutes * kMinuteMs;
   std::vector<Payment> old;
@@ -335,38 +276,23 @@ void ShopEvents::report_reset() {
     log_.amend(payment);
   }
   add({.type = EventType::kGap});
-  log_.set_notes({.blind_after = last_minute_for_snapshot(),
+  log_.set_notes({.is_kept = 1,
                   .forgetful_until = log_.notes().forgetful_until,
                   .logged_before = log_.notes().logged_before,
-                  .old_below = kUntilCurrent,
-                  .old_blind_after = long_ago(),
                   .forgotten_through = log_.notes().forgotten_through});
   log_.flush();  // once the ledger has a block again, nothing else shows that it was reset
 }
 
 void ShopEvents::follow_ledger() {
   EventLog::Notes notes = log_.notes();
-  const std::uint64_t blind_skip = ledger_->last_blind_skip();
-  const std::uint64_t skip = ledger_->last_skip();
-  const bool long_behind =
-      notes.blind_after != 0 && std::cmp_greater(wall_ms_() / kMinuteMs, notes.blind_after);
-  const bool blind = std::exchange(notes.blind_skip, blind_skip) != blind_skip && blind_skip != 0;
-  if (blind || (skip > notes.skip && long_behind)) {
-    add({.type = EventType::kGap, .height = blind ? blind_skip : skip});
-    gap_height_ = ledger_->height();
+  if (const std::uint64_t skip = ledger_->last_incomplete().height; skip > notes.skip) {
+    add({.type = EventType::kGap, .height = skip});
+    notes.skip = skip;
   }
-  if (skip != 0) notes.skip = skip;
-  if (std::exchange(ledger_was_current_, false)) {
-    if (last_current_ == 0) {
-      for (const auto& [id, payment] : log_.reported().all()) {
-        if (was_replaced_before_reset(payment)) queued(id);
-      }
+  if (std::exchange(ledger_was_current_, false) && !std::exchange(ever_current_, true)) {
+    for (const auto& [id, payment] : log_.reported().all()) {
+      if (was_replaced_before_reset(payment)) queued(id);
     }
-    const std::uint64_t was_blind_after = notes.blind_after;
-    // Shops look up all that came before a gap. If the chain was still catching up, that is not everything.
-    if (std::exchange(gap_height_, std::nullopt) == ledger_->height()) notes.blind_after = 0;
-    notes.blind_after = believe_current(notes.blind_after);
-    note_old_blocks(notes, was_blind_after);
   }
   notes.forgetful_until = log_.notes().forgetful_until;
   notes.forgotten_through = log_.notes().forgotten_through;
@@ -488,30 +414,24 @@ bool ShopEvents::has_expired(const Payment& payment) const {
   return payment.expiry <= clock_ || (payment.expiry <= expired_through_ && is_spent(payment));
 }
 
-// For a payment whose account shows it unspent. A snapshot's accounts may follow in later blocks, and it need
-// not list a payment that had expired when it came.
-std::uint64_t ShopEvents::surely_unspent_at(const Payment& payment) const {
-  const std::uint64_t skip = log_.notes().skip;
-  return skip != 0 && payment.expiry <= ledger_->last_skip_at() ? skip - 1 : ledger_->height();
-}
-
 // The pool no longer has it, so the ledger alone can say more than the queue does.
 void ShopEvents::judge_absent(const Payment& reported, PaymentState& present) const {
   if (is_beyond_recall(reported, *ledger_)) present.fate = std::nullopt;
   if (present.fate == Fate::kConfirmed) return;
   if (reported.height == ReportedPayments::kBeforeReset) present.fate = std::nullopt;
   // The accounts are whole again once the chain has said that the ledger is current.
-  if (was_replaced_before_reset(reported) && last_current_ != 0 && !is_spent(reported))
-    present.fate = Fate::kOpen;
-  // The pool has lost it. A snapshot would have listed so young a payment, had it been confirmed.
+  if (was_replaced_before_reset(reported) && ever_current_ && !is_spent(reported)) present.fate = Fate::kOpen;
+  const bool unlisted = ledger_->spent_unlisted(header_of(reported));
+  // The pool has lost it. The ledger would know of so young a payment, had it been confirmed.
   const bool young = !present.expired && std::cmp_greater(reported.expiry, wall_ms_() / kMinuteMs);
-  if (reported.unsettled() && young && is_spent(reported)) present.fate = Fate::kReplaced;
+  if (reported.unsettled() && young && is_spent(reported) && !unlisted) present.fate = Fate::kReplaced;
   if (!has_lapsed(reported)) return;
   if (reported.stage == Stage::kReplaced) {
     // A block that the new branch has skipped may have spent the nonce on this very payment.
-    const bool in_doubt = fork_below_replacement(reported).value_or(UINT64_MAX) < log_.notes().skip;
+    const auto fork = fork_below_replacement(reported);
+    const bool in_doubt = fork ? *fork < log_.notes().skip : unlisted && present.fate != Fate::kReplaced;
     present.fate = is_spent(reported) && !in_doubt ? Fate::kReplaced : Fate::kOpen;
-  } else if (reported.height < log_.notes().skip) {
+  } else if (reported.height < log_.notes().skip || unlisted) {
     present.fate = std::nullopt;  // a skipped block may have spent the nonce on this very payment
   } else if (is_spent(reported)) {
     present.fate = Fate::kReplaced;
@@ -558,12 +478,9 @@ void ShopEvents::compare(DurablePool& pool, const IsCovered& covered, Fingerprin
   }
   for (; reported != nullptr; reported = log_.reported().find(id)) {
     if (!position) judge_absent(*reported, present);
-    if (present.fate == Fate::kReplaced && ledger_->may_be_unlisted(header_of(*reported)))
-      present.fate = Fate::kOpen;
     auto event = ReportedPayments::next_event(*reported, present);
     // After a reset, a spent nonce in a current ledger makes it a replacement like any other.
-    const bool outlasts_reset =
-        was_replaced_before_reset(*reported) && last_current_ != 0 && is_spent(*reported);
+    const bool outlasts_reset = was_replaced_before_reset(*reported) && ever_current_ && is_spent(*reported);
     if (!event && (outlasts_reset || fork_below_replacement(*reported))) {
       Payment replaced_again = *reported;
       replaced_again.height = is_spent(*reported) ? ledger_->height() : by_record;
@@ -576,7 +493,7 @@ void ShopEvents::compare(DurablePool& pool, const IsCovered& covered, Fingerprin
     if (event->type == EventType::kReplaced)
       event->height = is_spent(*reported) ? ledger_->height() : by_record;
     if (event->type == EventType::kExpired)
-      event->height = is_spent(*reported) ? unspent_at : surely_unspent_at(*reported);
+      event->height = is_spent(*reported) ? unspent_at : ledger_->height();
     if (event->type == EventType::kExpired || event->type == EventType::kReplaced)
       mark_tip_from(event->height);
     add(*event);

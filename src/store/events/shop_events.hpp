@@ -25,14 +25,8 @@ class ShopEvents final : public PoolListener {
   static constexpr std::size_t kPaymentsPerUpdate = 512;
 
   // After a reset, a confirmation this recent is taken back, since the snapshot will list it if it stands.
-  // That leaves ten of a snapshot's 70 minutes for posting it.
+  // That leaves ten minutes for posting one of 70.
   static constexpr Minute kRecentMinutes = 60;
-
-  // Blocks that are further apart than this leave an absence between them.
-  static constexpr Minute kLongestQuietMinutes = 30;
-
-  // Blocks that are no later than this count as new. `RecentBlocks::kSnapshotMinutes` leaves room for that.
-  static constexpr Minute kUsualDelayMinutes = 2;
 
   using IsCovered = std::function<bool(const TxId&)>;
 
@@ -70,8 +64,7 @@ class ShopEvents final : public PoolListener {
   // The ledger has just taken this piece of a block, or of a rollback.
   void taken(const Block& block) { accounts_changed(block.accounts); }
   void undone(const Rollback& rollback);
-  // The chain says that the ledger has its newest block. A snapshot that comes long after that is a gap. An
-  // old block may pass for the newest, so an absence is made up for only by hearing this for as long again.
+  // The chain says that the ledger has its newest block.
   void ledger_is_current() { ledger_was_current_ = true; }
   // The ledger has just recovered its blocks. If a height that it still has was reported to settle a
   // payment, and the ledger has not named that payment, then a rollback came just before a crash. If it had
@@ -99,14 +92,9 @@ class ShopEvents final : public PoolListener {
   PaymentState& queued(Fingerprint id);
   void note_if_lapsed(const DurablePool& pool, const ReportedPayments::Payment& payment);
   void accounts_changed(std::span<const AccountUpdate> accounts);
-  std::uint64_t last_minute_for_snapshot() const;
-  std::uint64_t believe_current(std::uint64_t blind_after);
-  void note_old_blocks(EventLog::Notes& notes, std::uint64_t was_blind_after);
-  Minute long_ago() const;
-  std::uint64_t blind_after_absence(Minute since) const;
   void note_fork_that_a_crash_hid();
-  // The ledger's blocks up to `height` stand, and it took the last of them in this minute.
-  void note_fork(std::uint64_t height, Minute taken_at);
+  // The ledger's blocks up to `height` stand.
+  void note_fork(std::uint64_t height);
   bool had_ledger() const;
   void date_old_replacements();
   void report_reset();
@@ -118,7 +106,6 @@ class ShopEvents final : public PoolListener {
   void report_gaps(const DurablePool& pool);
   bool is_spent(const ReportedPayments::Payment& payment) const;
   bool has_expired(const ReportedPayments::Payment& payment) const;
-  std::uint64_t surely_unspent_at(const ReportedPayments::Payment& payment) const;
   bool has_lost_to_rival(const DurablePool& pool, const ReportedPayments::Payment& reported,
                          const PaymentState& present) const;
   void judge_absent(const ReportedPayments::Payment& reported, PaymentState& present) const;
@@ -142,10 +129,8 @@ class ShopEvents final : public PoolListener {
   std::vector<MissedPayment> missed_;
   std::map<Minute, std::set<Fingerprint>> fetched_;  // after a drop, by expiry
   const DurableLedger* ledger_ = nullptr;
-  bool ledger_was_current_ = false;          // since the last `update`
-  std::uint64_t last_current_ = 0;           // `last_minute_for_snapshot`, when it last was
-  std::uint64_t current_height_ = 0;         // the ledger's, then
-  std::optional<std::uint64_t> gap_height_;  // the ledger's, if a snapshot has been a gap since then
+  bool ledger_was_current_ = false;  // since the last `update`
+  bool ever_current_ = false;        // since the start
   Minute expired_through_ = 0;
   Minute clock_ = 0;       // behind that, if it was put back and the pool has not kept what it had expired
   Position pool_end_ = 0;  // when the last batch was sealed

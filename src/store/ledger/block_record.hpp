@@ -16,19 +16,6 @@ struct Confirmation {
   Minute expiry = FateRecord::kUnknownExpiry;
 };
 
-// An account from which a snapshot shows spends.
-struct SkippedSpends {
-  Sender key{};
-  PolicyData before{};
-  PolicyData after{};
-};
-
-// A payment of a new account, which has used up one of a snapshot's spare ids.
-struct CountedPayment {
-  std::uint64_t snapshot = 0;  // its height
-  Fingerprint id;
-};
-
 struct BlockRecord {
   std::uint64_t height = 0;  // the record is void once the ledger is below this
   Minute written_at = 0;
@@ -39,13 +26,14 @@ struct BlockRecord {
   std::vector<AccountUpdate> earlier;  // the accounts that it lists, as they were before it
   std::vector<FateRecord> later;
   bool history = false;  // as in `Block`
-  // Empty, unless it is a snapshot whose accounts may show more spends than it lists ids. They surely do
-  // if it has no `spare_ids`.
-  std::vector<SkippedSpends> unexplained;
-  // If it is a snapshot that lists enough: the new ids that the spends of known accounts leave over.
-  std::optional<std::uint64_t> spare_ids;
-  std::vector<CountedPayment> counted;
+  // Only for an incomplete snapshot: what it made of each account in `earlier`.
+  std::vector<PolicyData> reached;
 
+  static void fields(auto& self, const auto& visit) {
+    visit(self.height, self.written_at, self.header, self.confirmed, self.earlier, self.later, self.history,
+          self.reached);
+  }
+  bool is_incomplete() const { return header && !header->is_complete(); }
   Bytes encode() const;
   // Nothing if the bytes are not such a record.
   static std::optional<BlockRecord> decode(ByteView bytes);

@@ -26,13 +26,17 @@ void add_accounts(RecordFile& file, const LedgerHead& head, std::span<const Acco
   file.write();
 }
 
-DiskError with_remedy(const Damage& damage) {
-  return DiskError(std::string(damage.what()) +
-                   ". Removing every ledger-* file lets the node start, but the chain must then send it "
-                   "every block again, or a snapshot, and until then settled payments show as unsettled");
-}
-
 }  // namespace
+
+void with_remedy(const std::function<void()>& read) {
+  try {
+    read();
+  } catch (const Damage& damage) {
+    throw DiskError(std::string(damage.what()) +
+                    ". Removing every ledger-* file lets the node start, but the chain must then send it "
+                    "every block again, or a snapshot, and until then settled payments show as unsettled");
+  }
+}
 
 AccountHasher::AccountHasher() { randombytes_buf(&seed, sizeof seed); }
 
@@ -49,15 +53,11 @@ void set_account(const AccountUpdate& update, Accounts& accounts) {
 }
 
 LedgerFiles::LedgerFiles(Folder& folder, Accounts& accounts) : folder_(folder) {
-  try {
-    recover_accounts(accounts);
-  } catch (const Damage& damage) {
-    throw with_remedy(damage);
-  }
+  with_remedy([&] { recover_accounts(accounts); });
 }
 
 void LedgerFiles::recover_blocks(const Visitor& visit) {
-  try {
+  with_remedy([&] {
     bool any_void = false;
     for (auto generation = head_.first_generation; generation != head_.end_generation; ++generation) {
       open_generation_ = generation;
@@ -68,9 +68,7 @@ void LedgerFiles::recover_blocks(const Visitor& visit) {
     }
     if (any_void) cut_void_records();
     remove_other_generations();
-  } catch (const Damage& damage) {
-    throw with_remedy(damage);
-  }
+  });
 }
 
 void LedgerFiles::recover_accounts(Accounts& accounts) {
@@ -130,17 +128,6 @@ void LedgerFiles::note_lost(std::uint64_t generation, std::span<const Fingerprin
   if (generation == open_generation_) blocks_file_ = std::move(file);
 }
 
-std::size_t LedgerFiles::count_new(std::span<const Confirmation> listed) {
-  Fingerprints ids(listed.size(), SaltedHasher{AccountHasher().seed});
-  for (const Confirmation& one : listed) ids.insert(one.id.fingerprint());
-  for (auto generation = head_.first_generation; generation != head_.end_generation; ++generation) {
-    read_generation(generation, [&](const BlockRecord& record) {
-      for (const Confirmation& one : record.confirmed) ids.erase(one.id.fingerprint());
-    });
-  }
-  return ids.size();
-}
-
 void LedgerFiles::read_missed(MissedOnDisk& missed) {
   const Fingerprints lost(missed.lost.begin(), missed.lost.end(), 0, SaltedHasher{AccountHasher().seed});
   read_generation(missed.generation, [&](const BlockRecord& record) {
@@ -198,7 +185,8 @@ DroppedBlocks LedgerFiles::roll_back(const LedgerHead& head, const Accounts& ear
       for (const Confirmation& one : record.confirmed) {
         dropped.rollback.unconfirmed.push_back(one.id);
         dropped.settled.push_back(one.id.fingerprint());
-        if (one.expiry == FateRecord::kUnknownExpiry) unheld.insert(one.id.fingerprint());
+        if (one.expiry == FateRecord::kUnknownExpiry && record.header.value().is_snapshot())
+          unheld.insert(one.id.fingerprint());
       }
       for (const FateRecord& one : record.later) {
         if (one.fate == Fate::kReplaced) {

@@ -3,8 +3,7 @@
 //   ledger-accounts   a record for each block or rollback: the head, and the accounts that changed. It is
 //                     rewritten when it has grown to 1 MiB more than twice its contents.
 //   ledger-blocks-N   one generation of `BlockRecord`s. Only the last is appended to, and old ones are
-//   deleted
-//                     whole.
+//                     deleted whole.
 //
 // Writing the head is the one step that changes the ledger. Records above the head's height are void, and are
 // cut out before anything else is written. A block's record is synced before its head, and a rollback's head
@@ -35,6 +34,9 @@ using Accounts = ShardedMap<Sender, PolicyData, AccountHasher>;
 
 // An account of zeros takes no room.
 void set_account(const AccountUpdate& update, Accounts& accounts);
+
+// Runs `read`. If that finds damage, the error says what an operator can do.
+void with_remedy(const std::function<void()>& read);
 
 struct LedgerHead {
   std::uint64_t height = 0;
@@ -71,8 +73,6 @@ class LedgerFiles {
   void note_lost(std::uint64_t generation, std::span<const Fingerprint> ids);
 
   const LedgerHead& head() const { return head_; }
-  // How many of these no block that it has names. It reads every generation.
-  std::size_t count_new(std::span<const Confirmation> listed);
 
   // Fills in `payments`.
   void read_missed(MissedOnDisk& missed);
@@ -81,8 +81,9 @@ class LedgerFiles {
   void add(std::uint64_t generation, const BlockRecord& record);
   // With `earlier`, which is every account before these changes, the file may be rewritten.
   void commit(const LedgerHead& head, std::span<const AccountUpdate> changes, const Accounts* earlier);
-  // Drops the blocks above this head, none of which lies before its last generation. If they name a payment
-  // that the pool never got, it reads every generation, to see whether a block that stays names it too.
+  // Drops the blocks above this head, none of which lies before its last generation. If a snapshot among them
+  // names a payment that the pool never got, it reads every generation, to see whether a block that stays
+  // names it too.
   DroppedBlocks roll_back(const LedgerHead& head, const Accounts& earlier);
 
  private:

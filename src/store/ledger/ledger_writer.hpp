@@ -1,7 +1,7 @@
 // The thread that puts blocks, rollbacks and fates on disk, in the order in which it was told.
 //
-// At most one block or rollback waits, and one read. Fates outside blocks are limited by the pool's entries,
-// and share their syncs: a stream of them causes one in `kRest` at most.
+// At most one block, part or rollback waits, and one read. Fates outside blocks are limited by the pool's
+// entries, and share their syncs: a stream of them causes one in `kRest` at most.
 #pragma once
 
 #include <condition_variable>
@@ -12,31 +12,22 @@
 
 namespace larkspur::store {
 
-// How a snapshot's new ids compare with the spends of accounts that the ledger knew. Empty if those are none.
-struct SpendCount {
-  std::vector<SkippedSpends> unexplained;  // as in its record
-  std::optional<std::uint64_t> spare_ids;  // if it lists enough
-};
-
 class LedgerWriter {
  public:
   static constexpr std::chrono::milliseconds kRest{50};
 
   struct Job {
     LedgerHead head;     // after it
-    BlockRecord record;  // for the head's last generation; the writer fills in `earlier`
-    // With either of these, neither it nor the writer's `accounts` may be touched until the job is done.
+    BlockRecord record;  // for the head's last generation; the writer fills in `earlier` and `reached`
+    // Neither this nor the writer's `accounts` may be touched until the job is done.
     const Block* block = nullptr;
-    DroppedBlocks* dropped = nullptr;  // makes the job a rollback to its head, and receives the result
-    SpendCount* count = nullptr;       // for a snapshot; receives the result
-    MissedOnDisk* missed = nullptr;    // makes the job a read, and receives the result
+    std::function<void()> work;  // if there is any, the job is only this
 
-    bool urgent() const { return block != nullptr || dropped != nullptr || missed != nullptr; }
+    bool urgent() const { return block != nullptr || work; }
   };
 
   // `wake` is called whenever `done` has grown.
-  LedgerWriter(const Chain& chain, LedgerFiles& files, const Accounts& accounts, Alarm& alarm,
-               std::function<void()> wake);
+  LedgerWriter(LedgerFiles& files, const Accounts& accounts, Alarm& alarm, std::function<void()> wake);
   ~LedgerWriter();
 
   void enqueue(Job job);
@@ -47,9 +38,7 @@ class LedgerWriter {
  private:
   void run();
   void perform(Job& job);
-  SpendCount count_spends(const Job& job);
 
-  const Chain& chain_;
   LedgerFiles& files_;
   const Accounts& accounts_;
   Alarm& alarm_;

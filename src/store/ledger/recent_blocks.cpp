@@ -10,28 +10,27 @@ namespace {
 
 using Kind = Placement::Kind;
 
+bool is_same(const Block& block, const BlockHeader& known) {
+  if (block.hash && known.hash) return block.hash == known.hash;
+  // A snapshot stands for the block at its height, though it lists more.
+  const bool skips = known.height > known.previous_height + 1;
+  if (!block.since && !known.hash && (skips || (known.is_snapshot() && !block.hash))) return true;
+  if (block.parent && known.parent && block.parent != known.parent) return false;
+  return block.partial ? known.is_snapshot() : checksum_of(block) == known.contents;
+}
+
+}  // namespace
+
 // The chain is trusted, so this need not resist forgery.
-std::uint64_t checksum(const Block& block) {
+std::uint64_t checksum_of(const Block& block) {
   std::uint64_t sum = 0;
   for (const TxId& id : block.confirmed) sum += XXH3_64bits(&id, sizeof id);
   for (const AccountUpdate& update : block.accounts) sum += XXH3_64bits(&update, sizeof update);
   return sum;
 }
 
-bool is_same(const Block& block, bool snapshot, const BlockHeader& known) {
-  if (block.hash && known.hash) return block.hash == known.hash;
-  // A snapshot stands for the block at its height, though it lists more.
-  const bool skips = known.height > known.previous_height + 1;
-  if (!snapshot && !known.hash && (skips || (known.is_snapshot() && !block.hash))) return true;
-  if (block.parent && known.parent && block.parent != known.parent) return false;
-  return checksum(block) == known.contents;
-}
-
-}  // namespace
-
-BlockHeader BlockHeader::of(const Block& block, std::uint64_t previous_height, bool snapshot) {
-  const bool one_block = snapshot && block.height == previous_height + 1;
-  return {block.height, previous_height, checksum(block), block.hash, block.parent, one_block};
+BlockHeader BlockHeader::of(const Block& block, std::uint64_t previous_height) {
+  return {block.height, previous_height, checksum_of(block), block.hash, block.parent, block.since};
 }
 
 std::uint64_t BlockHeader::mark() const {
@@ -62,18 +61,19 @@ bool RecentBlocks::knows_every_hash(std::uint64_t height) const {
 }
 
 // Whether the block drops all that the ledger has had. That may begin with a snapshot.
-bool RecentBlocks::starts_over(const Block& block, bool snapshot) const {
+bool RecentBlocks::starts_over(const Block& block) const {
   if (!block.hash || blocks_.empty() || blocks_.front().header.previous_height != 0) return false;
-  if (snapshot && block.parent == BlockHash{}) return true;
+  if (block.since && block.parent == BlockHash{}) return true;
   // Block 1 needs no known parent, since there is only one that it can have.
   const BlockHeader& first = blocks_.front().header;
   return block.height == 1 && first.hash && !(first.height == 1 && block.parent && first.parent);
 }
 
-Placement RecentBlocks::place(const Block& block, bool snapshot, std::uint64_t height) const {
+Placement RecentBlocks::place(const Block& block, std::uint64_t height) const {
   if (block.height > kMaxHeight) return {Kind::kWrongHeight};
+  const bool snapshot = block.since.has_value();
   const BlockHeader* rival = at(block.height);
-  if (rival != nullptr && is_same(block, snapshot, *rival)) return {Kind::kRepeat};
+  if (rival != nullptr && is_same(block, *rival)) return {Kind::kRepeat};
 
   if (const auto parent = block.parent ? height_of(*block.parent) : std::nullopt) {
     if (block.height <= *parent) return {Kind::kWrongHeight};
@@ -82,7 +82,7 @@ Placement RecentBlocks::place(const Block& block, bool snapshot, std::uint64_t h
     return {Kind::kNew, *parent};
   }
 
-  if (starts_over(block, snapshot)) return {Kind::kNew, 0};
+  if (starts_over(block)) return {Kind::kNew, 0};
 
   const BlockHeader* tip = at(height);
   const bool follows = block.height == height + 1;
@@ -97,20 +97,12 @@ Placement RecentBlocks::place(const Block& block, bool snapshot, std::uint64_t h
 }
 
 void RecentBlocks::add(const Entry& entry) {
-  if (entry.header.is_snapshot()) {
-    last_skip_ = entry.header.height;
-    last_skip_at_ = entry.taken_at;
-    if (!blocks_.empty() && entry.taken_at > blocks_.back().taken_at + kSnapshotMinutes)
-      last_blind_skip_ = last_skip_;
-  }
   if (blocks_.size() == kMostBlocks) blocks_.pop_front();
   blocks_.push_back(entry);
 }
 
 void RecentBlocks::drop_above(std::uint64_t height) {
   while (!blocks_.empty() && blocks_.back().header.height > height) blocks_.pop_back();
-  last_skip_ = std::min(last_skip_, height);
-  if (last_blind_skip_ > height) last_blind_skip_ = 0;
 }
 
 void RecentBlocks::forget_generation(std::uint64_t generation) {

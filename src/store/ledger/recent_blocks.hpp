@@ -17,16 +17,24 @@
 
 namespace larkspur::store {
 
+// Of its ids and accounts, in any order.
+std::uint64_t checksum_of(const Block& block);
+
 struct BlockHeader {
   std::uint64_t height = 0;
   std::uint64_t previous_height = 0;  // the ledger's, before it: one less, unless it skips heights
-  std::uint64_t contents = 0;         // a checksum of its ids and accounts, in any order
+  std::uint64_t contents = 0;         // its checksum, or that of its last part
   std::optional<BlockHash> hash;
   std::optional<BlockHash> parent;
-  bool one_block_snapshot = false;  // it skips no height, but may leave out old ids like any snapshot
+  std::optional<std::uint64_t> since;
 
-  static BlockHeader of(const Block& block, std::uint64_t previous_height, bool snapshot);
-  bool is_snapshot() const { return one_block_snapshot || height > previous_height + 1; }
+  static BlockHeader of(const Block& block, std::uint64_t previous_height);
+  static void fields(auto& self, const auto& visit) {
+    visit(self.height, self.previous_height, self.contents, self.hash, self.parent, self.since);
+  }
+  bool is_snapshot() const { return since || height > previous_height + 1; }
+  // As in `Block`. A plain block lists what was confirmed above its parent.
+  bool is_complete() const { return since.value_or(height - 1) <= previous_height; }
   // A checksum of its contents and hash, which is never 0.
   std::uint64_t mark() const;
 };
@@ -39,6 +47,7 @@ struct Placement {
     kUnknownParent,  // on another branch, or too deep
     kWrongHeight,    // for its parent, or above `kMaxHeight`
     kDiffers,        // from the block at its height, and it does not say where the chain branched
+    kTooLarge,       // with the earlier parts of its snapshot
   };
 
   Kind kind = Kind::kNew;
@@ -49,8 +58,6 @@ class RecentBlocks {
  public:
   // 18 hours of a block a second, in 7 MiB.
   static constexpr std::size_t kMostBlocks = 65'536;
-  // A snapshot lists what the chain confirmed in the last 70 minutes. Five are left for delays.
-  static constexpr Minute kSnapshotMinutes = 65;
 
   struct Entry {
     BlockHeader header;
@@ -58,33 +65,21 @@ class RecentBlocks {
     Minute taken_at = 0;
   };
 
-  // `height` is the ledger's. A snapshot may skip heights.
-  Placement place(const Block& block, bool snapshot, std::uint64_t height) const;
+  // `height` is the ledger's. A snapshot may skip heights, and each of its parts is placed like the whole.
+  Placement place(const Block& block, std::uint64_t height) const;
   const std::deque<Entry>& all() const { return blocks_; }
   const BlockHeader* at(std::uint64_t height) const;
-  // No block above this height is a snapshot.
-  std::uint64_t last_skip() const { return last_skip_; }
-  // When the last snapshot was taken, even if it has been dropped since.
-  Minute last_skip_at() const { return last_skip_at_; }
-  // The height of the newest snapshot that has left out confirmed ids, or that skipped more than
-  // `kSnapshotMinutes` and so may have. 0 if there is none, or it has been dropped.
-  std::uint64_t last_blind_skip() const { return last_blind_skip_; }
 
   void add(const Entry& entry);
-  // The snapshot at this height has left out ids.
-  void note_incomplete(std::uint64_t height) { last_blind_skip_ = std::max(last_blind_skip_, height); }
   void drop_above(std::uint64_t height);
   void forget_generation(std::uint64_t generation);
 
  private:
   std::optional<std::uint64_t> height_of(const BlockHash& hash) const;
   bool knows_every_hash(std::uint64_t height) const;
-  bool starts_over(const Block& block, bool snapshot) const;
+  bool starts_over(const Block& block) const;
 
   std::deque<Entry> blocks_;  // the oldest first
-  std::uint64_t last_skip_ = 0;
-  Minute last_skip_at_ = 0;
-  std::uint64_t last_blind_skip_ = 0;
 };
 
 }  // namespace larkspur::store

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "store/migrations/old_ledger.hpp"
 #include "store/migrations/staged_folder.hpp"
 #include "tx/decimal.hpp"
 
@@ -22,6 +23,7 @@ void refuse_short_checkpoints(const Migration& migration) {
 std::vector<MigrationStep> all_steps() {
   return {
       {2, refuse_short_checkpoints},
+      {3, migrate_ledger_blocks},
   };
 }
 

@@ -11,6 +11,8 @@ struct FateRecord {
   Fingerprint id;
   Minute expiry = kUnknownExpiry;  // known if the pool held it
   Fate fate = Fate::kConfirmed;
+
+  static void fields(auto& self, const auto& visit) { visit(self.id, self.expiry, self.fate); }
 };
 
 }  // namespace larkspur::store
