@@ -88,6 +88,7 @@ These ask what limits `185ce3b3`, with prototypes and models.
 | page | subject |
 | --- | --- |
 | [simulator](simulator.md), [testnet](testnet.md) | The two instruments |
+| [capacity-benchmark](capacity-benchmark.md) | How capacity is measured, and its figures |
 | [baselines-in-the-lab](baselines-in-the-lab.md) | Running other protocols for comparison, when the node has no way to turn its stem off |
 | [other-systems](other-systems.md) | Monero and gossipsub, on the same work |
 | [stand-in-chain](stand-in-chain.md) | Blocks, double spends and spam that can't hide a broken relay |

@@ -56,6 +56,7 @@ set_target_properties(larkspur-shim PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${CMAKE_
 add_dependencies(testnet larkspur-shim)
 target_compile_definitions(testnet_test PRIVATE LARKSPUR_SHIM="$<TARGET_FILE:larkspur-shim>")
 
+larkspur_module(capacity testnet node)
 larkspur_module(dev testnet cli)
 larkspur_module(demo dev report)
 larkspur_embed(demo demo/page/demo.html)
@@ -63,4 +64,4 @@ larkspur_embed(demo demo/page/demo.html)
 file(GLOB commands CONFIGURE_DEPENDS cli/*.cpp)
 add_executable(larkspur-lab ${commands})
 larkspur_unity(larkspur-lab)
-target_link_libraries(larkspur-lab PRIVATE cluster demo report sim testnet)
+target_link_libraries(larkspur-lab PRIVATE capacity cluster demo report sim testnet)

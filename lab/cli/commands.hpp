@@ -5,6 +5,7 @@
 
 namespace larkspur::lab {
 
+void add_capacity_command(CLI::App& app, ExitStatus& status);
 void add_cluster_command(CLI::App& app, ExitStatus& status);
 void add_dev_command(CLI::App& app, ExitStatus& status);
 void add_merge_command(CLI::App& app, ExitStatus& status);

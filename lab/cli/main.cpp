@@ -16,6 +16,7 @@ int main(int argc, char** argv) {
   add_score_command(app, status);
   add_swarm_command(app, status);
   add_testnet_command(app, status);
+  add_capacity_command(app, status);
   app.footer(R"(Examples:
   larkspur-lab dev
   larkspur-lab testnet

@@ -101,7 +101,10 @@ ChildProcess::Usage ChildProcess::usage() const {
     usage.cpu_seconds = static_cast<double>(used.tv_sec) + static_cast<double>(used.tv_nsec) / 1e9;
   }
   std::ifstream scheduler(fmt::format("/proc/{}/schedstat", id_));
-  if (double ran = 0, waited = 0; !ending_ && scheduler >> ran >> waited) usage.waited_seconds = waited / 1e9;
+  if (double ran = 0, waited = 0; !ending_ && scheduler >> ran >> waited) {
+    usage.main_thread_seconds = ran / 1e9;
+    usage.waited_seconds = waited / 1e9;
+  }
   std::ifstream status(fmt::format("/proc/{}/status", id_));
   for (std::string word; !ending_ && status >> word;) {
     if (word == "RssAnon:" && status >> usage.private_mib) usage.private_mib /= 1024;

@@ -30,6 +30,7 @@ class ChildProcess {
   };
   struct Usage {
     double cpu_seconds = 0;
+    double main_thread_seconds = 0;
     double waited_seconds = 0;  // by its main thread, for a core
     double private_mib = 0;     // resident memory that no file backs
   };

@@ -1,0 +1,214 @@
+#include "lab/capacity/capacity_run.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/json/serialize.hpp>
+#include <future>
+
+#include "lab/capacity/busy_chain.hpp"
+#include "lab/capacity/wallet_load.hpp"
+#include "lab/testnet/chain/block_feed.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+constexpr auto kPollEvery = std::chrono::milliseconds(100);
+constexpr double kReadyWithinSeconds = 60;
+// Reading a pool costs its node time, so only the first is read during a run. But entries expire.
+constexpr double kReadAllPoolsFromSeconds = 1200;
+
+auto in_background(auto work) { return std::async(std::launch::async, std::move(work)); }
+
+class CapacityRun {
+ public:
+  explicit CapacityRun(const CapacityOptions& options) : options_(options), workload_(options.load) {}
+  CapacityRun(const CapacityRun&) = delete;
+  CapacityRun& operator=(const CapacityRun&) = delete;
+
+  CapacityResult run() {
+    start_nodes();
+    while (const auto block = chain_.fund_more()) post_to_all(*block);
+    block_seconds_.clear();
+    for (const Member& member : members_) {
+      const double give_up_at = wall_seconds() + kReadyWithinSeconds;
+      for (; !member.node.get("/v1/status").at("ready").as_bool(); std::this_thread::sleep_for(kPollEvery)) {
+        if (wall_seconds() > give_up_at) throw std::runtime_error("a node did not become ready");
+      }
+    }
+    for (Member& member : members_) member.at_start = member.node.usage();
+    workload_.start_at(wall_seconds() + 1);
+    send_and_drain();
+    check();
+    return std::move(result_);
+  }
+
+ private:
+  using Shape = CapacityOptions::Shape;
+  struct Member {
+    Member(CapacityRun& run, std::string its_role, std::vector<std::string> flags, bool under_test)
+        : node(run.options_.program, run.folder_.path() / fmt::format("node-{}", run.members_.size()),
+               std::move(flags),
+               under_test && run.options_.cores > 0 ? std::optional(take_cores(run.options_.cores))
+                                                    : std::nullopt),
+          audit(run.workload_, node, run.members_.empty()),
+          figures{.role = std::move(its_role)} {}
+
+    MeasuredNode node;
+    PoolAudit audit;
+    CapacityResult::Node figures;
+    ChildProcess::Usage at_start;
+  };
+
+  // It dials these of the nodes before it.
+  void add_node(const std::string& role, const std::vector<std::size_t>& peers, bool under_test) {
+    std::vector<std::string> flags = options_.node_flags;
+    if (role != "home") flags.emplace_back("--listen=127.0.0.1:0");
+    for (const std::size_t peer : peers) flags.push_back("--connect=" + members_[peer].node.listen_address());
+    members_.emplace_back(*this, role, std::move(flags), under_test);
+  }
+
+  void start_nodes() {
+    if (options_.shape == Shape::kNetwork) {
+      add_node("public", {}, true);
+      add_node("public", {0}, true);
+      add_node("public", {0, 1}, true);
+      for (int home = 0; home < 2; ++home) add_node("home", {0, 1, 2}, true);
+    } else if (options_.shape == Shape::kRelay) {
+      add_node("source", {}, false);
+      add_node("public", {0}, true);
+      add_node("home", {1}, false);
+    } else {
+      add_node("public", {}, true);
+      add_node("home", {0}, false);
+    }
+  }
+
+  void post_to_all(const Block& block) {
+    const double made_at = wall_seconds();
+    const std::string json = serialize(block_to_json(block));
+    std::vector<std::future<double>> posts;
+    for (const Member& member : members_) {
+      posts.push_back(in_background([&] {
+        while (!member.node.post_block(json)) std::this_thread::sleep_for(kPollEvery);
+        return wall_seconds() - made_at;
+      }));
+    }
+    for (auto& post : posts) block_seconds_.push_back(post.get());
+  }
+
+  // A node that is slow to take a block holds up the next, which is then larger.
+  void make_blocks(const std::stop_token& stop) {
+    for (double due = workload_.start(); !stop.stop_requested();) {
+      sleep_until_wall(due = std::max(due + options_.block_seconds, wall_seconds()));
+      post_to_all(chain_.make_block());
+    }
+  }
+
+  void watch_nodes(const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(kPollEvery)) {
+      for (Member& member : members_) {
+        double& most = member.figures.most_private_mib;
+        most = std::max(most, member.node.usage().private_mib);
+        if (&member == &members_.front() || options_.load.seconds > kReadAllPoolsFromSeconds)
+          member.audit.read_on();
+      }
+    }
+  }
+
+  void send() {
+    if (options_.shape == Shape::kRelay)
+      return push_from_a_peer(workload_, members_[0].node.listen_address());
+    const auto nodes = static_cast<std::uint32_t>(options_.shape == Shape::kNetwork ? members_.size() : 1);
+    // One client has only so many connections.
+    const std::uint32_t clients = options_.one_at_a_time ? 3 * nodes : nodes;
+    std::vector<std::future<std::map<std::string, std::size_t>>> wallets;
+    for (std::uint32_t number = 0; number < clients; ++number) {
+      const WalletLoad load{members_[number % nodes].node.api_port(), number, clients,
+                            !options_.one_at_a_time};
+      wallets.push_back(in_background([this, load] { return send_from_wallets(workload_, load); }));
+    }
+    for (auto& wallet : wallets) {
+      for (const auto& [code, count] : wallet.get()) result_.refused[code] += count;
+    }
+  }
+
+  void send_and_drain() {
+    const std::stop_source stop;
+    auto blocks = in_background([&] { make_blocks(stop.get_token()); });
+    auto watching = in_background([&] { watch_nodes(stop.get_token()); });
+    const std::size_t stand_ins = options_.shape == Shape::kRelay ? options_.peers - 2 : 0;
+    auto listening = in_background([&] {
+      return listen_as_peers(workload_, members_[1].node.listen_address(), stand_ins, stop.get_token());
+    });
+    auto sending = in_background([&] { send(); });
+    // Waiting throws nothing, so the other threads are always told to stop.
+    sending.wait();
+    std::this_thread::sleep_for(std::chrono::seconds(2));
+    stop.request_stop();
+    for (auto* work : {&sending, &blocks, &watching}) work->get();
+    if (const Listened listened = listening.get(); stand_ins > 0) result_.stand_ins = listened;
+
+    for (Member& member : members_) {
+      const ChildProcess::Usage usage = member.node.usage();
+      member.figures.main_thread_us = 1e6 * (usage.main_thread_seconds - member.at_start.main_thread_seconds);
+      member.figures.other_threads_us =
+          1e6 * (usage.cpu_seconds - member.at_start.cpu_seconds) - member.figures.main_thread_us;
+    }
+    const double give_up_at = wall_seconds() + options_.drain_seconds;
+    for (Member& member : members_) {
+      while (member.audit.read_on(), !member.audit.has_all_acknowledged() && wall_seconds() < give_up_at)
+        std::this_thread::sleep_for(kPollEvery);
+    }
+  }
+
+  void check() {
+    post_to_all(chain_.make_block());
+    for (Member& member : members_) member.audit.check_states();
+    if (options_.restart) {
+      const double killed_at = wall_seconds();
+      members_.front().node.restart();
+      result_.restart_seconds = wall_seconds() - killed_at;
+      members_.front().audit.check_states();
+    }
+
+    std::vector<double> answer_seconds;
+    for (Workload::Index index = 0; index < workload_.size(); ++index) {
+      const Workload::Entry& entry = workload_[index];
+      answer_seconds.push_back(entry.answered_at - workload_.due_at(index));
+      if (entry.stage != Workload::Stage::kAcknowledged) continue;
+      ++result_.acknowledged;
+      result_.confirmed += entry.confirmed ? 1 : 0;
+      const auto in_time = [&](const Member& member) { return member.audit.was_in_time(index); };
+      result_.in_time_everywhere += std::ranges::all_of(members_, in_time) ? 1 : 0;
+    }
+    result_.sent = workload_.size();
+    if (options_.shape != Shape::kRelay) result_.answer_seconds = Percentiles::of(std::move(answer_seconds));
+    result_.block_seconds = Percentiles::of(block_seconds_);
+    for (const Member& member : members_) {
+      CapacityResult::Node& node = result_.nodes.emplace_back(member.figures);
+      node.pool = member.audit.verdict();
+      node.disk_mib = static_cast<double>(member.node.disk_bytes()) / (1 << 20);
+      for (double* total : {&node.main_thread_us, &node.other_threads_us})
+        *total /= static_cast<double>(std::max<std::size_t>(result_.acknowledged, 1));
+    }
+  }
+
+  const CapacityOptions& options_;
+  Workload workload_;
+  BusyChain chain_{workload_};
+  ScratchFolder folder_;
+  std::deque<Member> members_;
+  std::vector<double> block_seconds_;
+  CapacityResult result_;
+};
+
+}  // namespace
+
+bool CapacityResult::kept_promises() const {
+  return in_time_everywhere == acknowledged && !refused.contains(kWrongAnswer) &&
+         std::ranges::all_of(nodes, [](const Node& node) { return node.pool.wrong == 0; });
+}
+
+CapacityResult measure_capacity(const CapacityOptions& options) { return CapacityRun(options).run(); }
+
+}  // namespace larkspur::lab

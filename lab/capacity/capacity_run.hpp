@@ -1,0 +1,61 @@
+// How many payments a second real nodes carry on one machine, with a chain, and with every answer checked.
+#pragma once
+
+#include "lab/capacity/pool_audit.hpp"
+#include "lab/capacity/stand_in_peers.hpp"
+
+namespace larkspur::lab {
+
+struct CapacityOptions {
+  enum class Shape : std::uint8_t {
+    kNetwork,  // three public nodes and two home nodes, with wallets at each
+    kRelay,    // a peer feeds a source, which feeds the public node under test; a home node and stand-ins
+               // listen to that
+    kWallets,  // one public node and its wallets; a home node listens
+  };
+
+  Shape shape = Shape::kNetwork;
+  Workload::Options load;
+  std::filesystem::path program;
+  std::vector<std::string> node_flags;
+  std::size_t peers = 8;  // of the node under test in `kRelay`
+  double block_seconds = 2;
+  double drain_seconds = 30;
+  // These three measure a node on cores of its own, wallets that post one payment at a time, and a restart.
+  // They gain nothing but that figure, so they are off. Turn one on for its row in
+  // journal/capacity-benchmark.md.
+  std::size_t cores = 0;
+  bool one_at_a_time = false;
+  bool restart = false;
+};
+
+struct CapacityResult {
+  struct Node {
+    std::string role;
+    PoolAudit::Verdict pool;
+    // For each payment that was acknowledged.
+    double main_thread_us = 0;
+    double other_threads_us = 0;
+    double most_private_mib = 0;
+    double disk_mib = 0;
+  };
+
+  std::size_t sent = 0;
+  std::size_t acknowledged = 0;
+  std::size_t in_time_everywhere = 0;
+  std::size_t confirmed = 0;
+  std::map<std::string, std::size_t> refused;
+  std::optional<Percentiles> answer_seconds;  // from when a wallet's payment was due
+  std::optional<Percentiles> block_seconds;   // from a block's making to a node's answer
+  std::optional<Listened> stand_ins;
+  std::optional<double> restart_seconds;  // of the first node, after a kill, until it answers
+  std::vector<Node> nodes;
+
+  // Refusals break none here, since the load may be meant to be too much.
+  bool kept_promises() const;
+};
+
+// Throws if a node fails.
+CapacityResult measure_capacity(const CapacityOptions& options);
+
+}  // namespace larkspur::lab

@@ -1,0 +1,160 @@
+#include "lab/capacity/stand_in_peers.hpp"
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/write.hpp>
+#include <deque>
+#include <thread>
+
+#include "larkspur/protocol/link_codec.hpp"
+#include "link/address.hpp"
+#include "link/secure_channel.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+constexpr double kLinkLastsSeconds = 100;
+constexpr double kTallyEverySeconds = 2;
+constexpr std::size_t kQuarters = 4;
+constexpr auto kPeersRest = std::chrono::milliseconds(4);
+
+// Writes block, and reads do not.
+class BareLink {
+ public:
+  BareLink(boost::asio::io_context& loop, const std::string& address)
+      : socket_(loop), channel_(SecureChannel::Role::kDialler, chain_.traits().network, out_) {
+    socket_.connect(Address::parse(address).value().literal().value_or(Tcp::endpoint()));
+    socket_.set_option(Tcp::no_delay(true));
+    while (flush(), !channel_.established()) {
+      read_some(1);
+      const auto taken = channel_.shake(in_, out_);
+      if (broken_ || !taken) throw std::runtime_error("a node turned a stand-in peer away");
+      in_.erase(in_.begin(), in_.begin() + static_cast<std::ptrdiff_t>(*taken));
+    }
+    std::uint64_t salt = 0;
+    randombytes_buf(&salt, sizeof salt);
+    send(wire::Hello{.salt = salt});
+  }
+
+  bool is_broken() const { return broken_; }
+  bool is_old() const { return wall_seconds() > opened_at_ + kLinkLastsSeconds; }
+
+  void send(const wire::Message& message) {
+    plain_.clear();
+    codec_.encode(message, plain_);
+    channel_.seal(plain_, out_);
+    flush();
+  }
+  void discard_input() {
+    read_all();
+    in_.clear();
+  }
+  void take_input(const std::function<void(const wire::Message&)>& take) {
+    read_all();
+    ByteView rest = in_;
+    for (auto size = SecureChannel::frame_size(rest); size && *size <= rest.size();
+         size = SecureChannel::frame_size(rest = rest.subspan(*size))) {
+      const auto message = channel_.unseal(rest.first(*size), plain_) ? codec_.decode(plain_) : std::nullopt;
+      if (!message) throw std::runtime_error("a node sent a frame that can't be read");
+      take(*message);
+    }
+    in_.erase(in_.begin(), in_.end() - std::ssize(rest));
+  }
+
+ private:
+  void flush() {
+    boost::system::error_code error;
+    boost::asio::write(socket_, boost::asio::buffer(out_), error);
+    broken_ = broken_ || error;
+    out_.clear();
+  }
+  void read_some(std::size_t count) {
+    boost::system::error_code error;
+    const std::size_t before = in_.size();
+    in_.resize(before + count);
+    in_.resize(before + socket_.read_some(boost::asio::buffer(in_) + before, error));
+    broken_ = broken_ || error;
+  }
+  void read_all() {
+    boost::system::error_code none_then;
+    if (const std::size_t waiting = socket_.available(none_then); waiting > 0) read_some(waiting);
+  }
+
+  const Chain& chain_ = larkspur_chain(Network::kTest);
+  Tcp::socket socket_;
+  Bytes in_, out_, plain_;
+  SecureChannel channel_;
+  wire::LinkCodec codec_{chain_};
+  double opened_at_ = wall_seconds();
+  bool broken_ = false;
+};
+
+wire::Slices quarter_of_ids(std::size_t peer) {
+  constexpr unsigned kEach = wire::kSliceCount / kQuarters;
+  return ((wire::Slices{1} << kEach) - 1) << (peer % kQuarters * kEach);
+}
+
+}  // namespace
+
+void push_from_a_peer(Workload& workload, const std::string& address) {
+  constexpr std::size_t kBodiesInMessage = 50;
+  boost::asio::io_context loop(1);
+  // An old link stays open, since a node throws away what it has yet to read from one that closes.
+  std::deque<BareLink> links;
+  sleep_until_wall(workload.start());
+  for (Workload::Index next = 0; next < workload.size(); std::this_thread::sleep_for(kPeersRest)) {
+    if (links.empty() || links.back().is_old()) links.emplace_back(loop, address);
+    for (const Workload::Index due = workload.due_by(wall_seconds()); next < due;) {
+      wire::Bodies bodies;
+      for (; next < due && bodies.transactions.size() < kBodiesInMessage; ++next) {
+        bodies.transactions.push_back(
+            larkspur_tx({workload.bytes(next).begin(), workload.bytes(next).end()}));
+        workload[next].answered_at = workload.due_at(next);
+        workload[next].stage = Workload::Stage::kAcknowledged;
+      }
+      links.back().send(bodies);
+    }
+    links.back().discard_input();
+    if (links.back().is_broken()) throw std::runtime_error("a node dropped the peer that pushes the load");
+  }
+  std::this_thread::sleep_for(std::chrono::seconds(2));
+}
+
+Listened listen_as_peers(Workload& workload, const std::string& address, std::size_t count,
+                         const std::stop_token& stop) {
+  Listened listened;
+  const auto take = [&](const wire::Message& message) {
+    if (const auto* bodies = std::get_if<wire::Bodies>(&message))
+      listened.pushed += bodies->transactions.size();
+    if (const auto* offer = std::get_if<wire::Offer>(&message)) listened.offered += offer->ids.size();
+  };
+  boost::asio::io_context loop(1);
+  std::vector<std::unique_ptr<BareLink>> links(count);
+  std::vector<double> tally_due(count);
+  for (; !stop.stop_requested(); std::this_thread::sleep_for(kPeersRest)) {
+    for (std::size_t peer = 0; peer < count; ++peer) {
+      std::unique_ptr<BareLink>& link = links[peer];
+      if (link && link->is_broken()) ++listened.links_lost;
+      if (!link || link->is_broken() || link->is_old()) {
+        link.reset();
+        link = std::make_unique<BareLink>(loop, address);
+        link->send(wire::Subscribe{.push = quarter_of_ids(peer)});
+        link->send(wire::GetTally{.whole = true});
+        tally_due[peer] = wall_seconds() +
+                          kTallyEverySeconds * (1 + static_cast<double>(peer) / static_cast<double>(count));
+      }
+      if (wall_seconds() > tally_due[peer]) {
+        link->send(wire::GetTally{});
+        tally_due[peer] += kTallyEverySeconds;
+      }
+      peer < kQuarters ? link->take_input(take) : link->discard_input();
+    }
+  }
+
+  wire::Slices wanted = 0;
+  for (std::size_t peer = 0; peer < std::min(count, kQuarters); ++peer) wanted |= quarter_of_ids(peer);
+  for (Workload::Index index = 0; index < workload.size(); ++index)
+    listened.pushes_wanted += (wire::slice_of(workload[index].id.short_id()) & wanted) != 0 ? 1 : 0;
+  return listened;
+}
+
+}  // namespace larkspur::lab
