@@ -113,7 +113,7 @@ void add_capacity_command(CLI::App& app, ExitStatus& status) {
   command.add_option("--program", options->program, "The node to run, such as an older release")
       ->type_name("FILE")
       ->check(CLI::ExistingFile.description(""));
-  CLI::Option* json = command.add_flag("--json", "Print the result as one line of JSON");
+  CLI::Option* json = command.add_flag("--json")->description("Print the result as one line of JSON");
   command.add_option("FLAGS", options->node_flags, "After --: more options for every node");
   command.footer(R"(Examples:
   larkspur-lab capacity network --rate 10000
