@@ -135,7 +135,7 @@ class History {
     node_.relay->connected(
         now(node_), peer,
         {inbound ? Direction::kInbound : Direction::kOutbound, AddressKey{1 + input_.below(64)}});
-    if (input_.below(16) != 1) say(peer, wire::Hello{input_.flag(), 0, wire::kVouching});
+    if (input_.below(16) != 1) say(peer, wire::Hello{input_.flag(), 0, wire::kFeatures});
   }
 
   void hang_up(PeerId peer) {

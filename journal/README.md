@@ -27,6 +27,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [Wallets are slowed in an overload](overload.md) | At three times the peak, late payments in the worst run fell from 19,069 to none. |
 | [One rule decides what a pool takes](covered.md) | No payer can fill a pool to hide a rival. It replaced 500 lines and two messages. |
 | [A shop gets a yes only on fresh evidence](watching.md) | It closed six ways to make a shop ship unpaid goods. |
+| [A rival also travels as evidence](evidence.md) | One node that is 2 s fast let a shop count for over 90 s beside a rival. The count now stops within 2 s. |
 | [Settled entries stay in the log](settlement.md) | Nodes agree on tallies without having heard of the same blocks. |
 | [What a payer can't afford is set aside](setting-aside.md) | Half an hour of trying to fill the pools refused none of 17,853 honest payments. |
 | [A payer has a cap of 512 KiB](spam.md) | Under funded spam, p99 was 2.1 s, against 5.9 s with 8 MiB. |

@@ -66,6 +66,8 @@ class FateSink {
  public:
   virtual ~FateSink() = default;
   virtual void set_fate(Position position, Fate fate) = 0;
+  // The pool holds another entry that conflicts with this one. `Policy::appended` says so.
+  virtual void contested(const Header& /*header*/) {}
 };
 
 class Policy {
@@ -140,6 +142,8 @@ class Policy {
   // the second.
   virtual bool wants_to_hear(const Header& /*header*/) const { return false; }
   virtual void heard(const Header& /*header*/) {}
+  // A peer has proved that an entry has a rival. It counts like one that was heard, with that expiry.
+  virtual void disputed(const wire::Dispute& /*dispute*/) {}
   // An entry for which that may have changed, for any reason but its own settlement or expiry.
   virtual std::optional<Position> poll_coverage_change() { return std::nullopt; }
   // The entries that must be confirmed before this covered one can be. A shop's count waits until most peers

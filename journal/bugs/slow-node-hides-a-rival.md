@@ -1,6 +1,6 @@
 # A slow node between two parts hides a rival
 
-**Found by.** Admitted by the developers before this round. This bug is open.
+**Found by.** Admitted by the developers before this round. [Evidence](../evidence.md) has since cured it. This page has the trials that came before.
 
 **How it shows.** The only node between two parts of a network has a clock that is ten minutes slow. A cheat pays a shop in one part, and gives the other a rival that expires in 65 minutes. The shop's count passes 10,000 ms.
 
@@ -38,4 +38,4 @@ Two more ideas were weighed on paper. Blocks can't tell the node that it is ten 
 Nothing here shows that no cure exists. Proofs would have to be offered and requested, like payments, so that a node fetches each once and only if it ends a cover.
 Offers would need flow control, as doubts have. The slow node would need a store of far-dated spends that a cheat can't flush. A cryptographer should review the proof. None of that was built.
 
-**Test.** The two `KnownIssue.ASlowNodeThatIsTheOnlyWayAcross…` in tests/watch/vouching_test.cpp.
+**Test.** The two `…ASlowNodeThatIsTheOnlyWayAcross…` in tests/watch/vouching_test.cpp.

@@ -70,6 +70,7 @@ class AccountPolicy final : public Policy {
   // Only if the chain could confirm it, and has heard of its payer. So spam from new keys costs no check.
   bool wants_to_hear(const Header& header) const override;
   void heard(const Header& header) override;
+  void disputed(const wire::Dispute& dispute) override;
   // A pool entry that may have become covered, or ceased to be, for any reason but its own settlement or
   // expiry. It may have expired since. Nothing is kept before the first call, so the calls also name
   // every entry that was unsettled by then.

@@ -50,11 +50,10 @@ void Policy::reload() {
 }
 
 void Policy::appended(Position position, const Header& header) {
-  if (ledger().confirmed(header.id)) {
-    confirm(position);
-  } else if (any_settled(pool().conflicts(header))) {
-    set_fate(position, Fate::kReplaced);
-  }
+  if (ledger().confirmed(header.id)) return confirm(position);
+  const std::vector<Position> rivals = pool().conflicts(header);
+  if (any_settled(rivals)) return set_fate(position, Fate::kReplaced);
+  if (!rivals.empty()) context_.fates.contested(header);
 }
 
 void Policy::block_added(const Block& block) {

@@ -112,11 +112,12 @@ class TestNetwork {
   }
 
   // A peer that has said hello, and nothing else.
-  TestLink& script(TestNode& node, Direction direction, std::uint64_t address = 0, bool listens = true) {
+  TestLink& script(TestNode& node, Direction direction, std::uint64_t address = 0, bool listens = true,
+                   wire::Features features = 0) {
     TestLink& link = links_.emplace_back(TestLink{&node, nullptr, free_id(node)});
     node.relay->connected(now(node), link.near_id,
                           {direction, AddressKey{address != 0 ? address : 1000 + links_.size()}});
-    say(link, wire::Hello{listens, 0});
+    say(link, wire::Hello{listens, 0, features});
     return link;
   }
   std::vector<TestLink*> scripts(TestNode& node, Direction direction, std::size_t count) {

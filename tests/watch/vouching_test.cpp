@@ -11,16 +11,20 @@ namespace {
 constexpr std::uint64_t kCheat = 1;
 constexpr std::uint64_t kHonest = 2;
 
+// Evidence would end the cover itself, and so hide whether doubts work. A peer may lack that feature.
+constexpr wire::Features kDoubtsAlone = wire::kVouching;
+
 // Rows of three public nodes. Each dials the row before it, and the shop dials the last. The first row stands
 // for most of the network. Something is amiss in the second, which is called the edge.
 class Town {
  public:
-  explicit Town(int rows, Settings at_the_edge = {}) {
+  explicit Town(int rows, Settings at_the_edge = {}, wire::Features features = wire::kFeatures) {
+    at_the_edge.features = features;
     for (int row = 0; row < rows; ++row) {
       const std::vector<TestNode*> before = std::exchange(peers, {});
       while (peers.size() < 3)
-        peers.push_back(
-            all.emplace_back(&network.add(chained(listening(row == 1 ? at_the_edge : Settings{})))));
+        peers.push_back(all.emplace_back(
+            &network.add(chained(listening(row == 1 ? at_the_edge : Settings{.features = features})))));
       for (TestNode* node : peers) {
         for (TestNode* other : row == 0 ? peers : before) {
           if (other != node) links.push_back(&network.dial(*node, *other));
@@ -112,7 +116,7 @@ TEST_P(RivalAtTheEdge, StopsTheCountThoughAnEarlierBlockMadeItUnaffordableThere)
 }
 
 TEST_P(RivalAtTheEdge, StopsTheCountThoughItIsInItsLastTenSecondsThere) {
-  Town town(GetParam());
+  Town town(GetParam(), {}, kDoubtsAlone);
   town.settle(town.all, funding(kCheat, 5000));
   for (TestNode* node : town.edge) node->clock_ahead = 2s;
   town.run_to_second(48);
@@ -121,7 +125,7 @@ TEST_P(RivalAtTheEdge, StopsTheCountThoughItIsInItsLastTenSecondsThere) {
 }
 
 TEST_P(RivalAtTheEdge, StopsTheCountThoughItIsDatedTooFarAheadToBeHeardThere) {
-  Town town(GetParam());
+  Town town(GetParam(), {}, kDoubtsAlone);
   town.settle(town.all, funding(kCheat, 5000));
   for (TestNode* node : town.edge) node->clock_error = -10;
   town.run(kSettle);
@@ -182,7 +186,7 @@ TEST_P(RivalAtTheEdge, StopsTheCountThoughTheSaleIsTurnedAwayThereAsWell) {
 INSTANTIATE_TEST_SUITE_P(OneToThreeLinksFromTheShop, RivalAtTheEdge, ::testing::Values(2, 3, 4));
 
 TEST(Vouching, ADoubtCrossesAnyNumberOfNodesThatKnowNothingAndEndsWithItsCause) {
-  Town town(9);
+  Town town(9, {}, kDoubtsAlone);
   town.settle(town.all, funding(kCheat, 5000));
   town.run_to_second(55);
   for (TestNode* hub : town.hubs) town.network.inject(*hub, {sized(kCheat, 0, 300, 1000, 0, kToday + 1)});
@@ -561,7 +565,7 @@ TEST(Vouching, NeitherAMinorityOfAPeersPeersNorAnyNumberOfStrangersCanMakeItDoub
 }
 
 TEST(Vouching, AMinorityThatHidesItsDoubtCannotPassACheat) {
-  Town town(1);
+  Town town(1, {}, kDoubtsAlone);
   town.settle(town.all, funding(kCheat, 5000));
   town.shops_links[0]->back.tamper = lose<wire::Doubts>;
   town.run_to_second(55);
@@ -595,7 +599,7 @@ TEST(Vouching, ADoubtIsPassedOnIfTheDeafMakeUpItsMajorityAndEndsWhenTheyHearAgai
 
 // The first row is a ring, in which each node has the doubt from the others as well.
 TEST(Vouching, ADoubtDiesOutWithItsCauseAndTheCountThenBeginsAtZero) {
-  Town town(3);
+  Town town(3, {}, kDoubtsAlone);
   town.settle(town.all, funding(kCheat, 5000));
   town.run_to_second(55);
   for (TestNode* hub : town.hubs) town.network.inject(*hub, {sized(kCheat, 0, 300, 1000, 0, kToday + 1)});
@@ -608,7 +612,7 @@ TEST(Vouching, ADoubtDiesOutWithItsCauseAndTheCountThenBeginsAtZero) {
 }
 
 TEST(Vouching, ADoubtOutlastsTheBlockThatConfirmsTheRivalUntilTheShopMustHaveThatBlock) {
-  Town town(1);
+  Town town(1, {}, kDoubtsAlone);
   town.settle(town.all, funding(kCheat, 5000));
   town.run_to_second(52);
   const RawTx rival = sized(kCheat, 0, 300, 1000, 0, kToday + 1), sale = spend(kCheat, 0, 1);
@@ -620,7 +624,7 @@ TEST(Vouching, ADoubtOutlastsTheBlockThatConfirmsTheRivalUntilTheShopMustHaveTha
 }
 
 TEST(Vouching, ALongListOfDoubtsReachesANewPeerBeforeItsCountBeginsAndSparesOtherPayers) {
-  Town town(1);
+  Town town(1, {}, kDoubtsAlone);
   for (TestLink* link : town.shops_links) town.network.hang_up(*link);
   town.run_to_second(52);
   std::vector<RawTx> sales;
@@ -947,8 +951,8 @@ TEST(KnownIssue, ASlowNodeThatIsTheOnlyWayAcrossPassesOnRivalsThatAreDatedFarAhe
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(line.rivals_are_found_out(30s)), "found_out");
 }
 
-// Only the rival is dated far ahead, and most nodes hold it. The slow node's doubt is one peer's word.
-TEST(KnownIssue, ASlowNodeThatIsTheOnlyWayAcrossStopsTheCountOnTheSmallerSide) {
+// Only the rival is dated far ahead, and most nodes hold it. The slow node passes on evidence of it.
+TEST(Vouching, ASlowNodeThatIsTheOnlyWayAcrossStopsTheCountOnTheSmallerSide) {
   LineOfNodes line;
   for (int count = 0; count < 6; ++count)
     line.network.dial(*line.all.emplace_back(&line.network.add(chained(listening()))), *line.line[4]);
@@ -969,7 +973,7 @@ TEST(KnownIssue, ASlowNodeThatIsTheOnlyWayAcrossStopsTheCountOnTheSmallerSide) {
     return false;
   };
   line.network.run_until(step, 50s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(count / 1ms, 10'000), "count");
+  EXPECT_LT(count / 1ms, 10'000);
 }
 
 // The second is unaffordable. It is open only so that peers are shown it, and counts against nothing.
@@ -1065,6 +1069,7 @@ TEST(KnownIssue, ACheatWithManyAccountsAndAHostileMinorityStopsHonestSales) {
     void TestBody() override {}
     std::int64_t honest_count() {
       town.network.say(*town.shops_links[2], wire::Doubts{.deafness = 1});
+      town.shops_links[2]->back.tamper = lose<wire::Doubts>;  // or its own doubts would take that back
       for (int minute = 0; minute < 5; ++minute) {
         send_rivals_to(1);
         town.run(25s);

@@ -56,6 +56,11 @@ std::vector<Example> examples() {
        joined("0e 02 01 00000000000000000000ffffc0000201 e81c")},
       {LedgerStatus{true}, joined("12 01")},
       {GetDoubts{}, "10"},
+      {GetDisputes{true}, joined("13 01")},
+      {Disputes{{{{{9}, 5}, 7}}}, joined("14 01 09" + std::string(62, '0') + "0500000000000000 07000000")},
+      {GetEvidence{{{{{9}, 5}, {1, 2}}}},
+       joined("15 01 09" + std::string(62, '0') + "0500000000000000 0100000000000000 0200000000000000")},
+      {Evidence{{1, 2, 3}}, joined("16 010203")},
       {Doubts{2, true, {{{9}, 5, 3}}},
        joined("11 02 01 01 09000000000000000000000000000000 0500000000000000 03")},
   };
@@ -93,6 +98,7 @@ TEST(Codec, EncodingAppends) {
 
 TEST(Codec, AMessageCutShortOrPaddedIsRefused) {
   for (const auto& [message, hex] : examples()) {
+    if (std::holds_alternative<Evidence>(message)) continue;  // only the chain knows its length
     Bytes bytes = encoded(message);
     const bool has_bodies =
         std::visit([](const auto& said) { return requires { said.transactions; }; }, message);

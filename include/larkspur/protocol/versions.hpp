@@ -23,8 +23,9 @@ inline std::optional<Version> highest_common(VersionRange ours, VersionRange the
 
 // A feature is an optional part of the protocol, with one bit. A link has the features that both ends state.
 using Features = std::uint32_t;
-inline constexpr Features kCompactBodies = 1;     // a `LinkCodec` adds this one
-inline constexpr Features kVouching = 2;          // `GetDoubts` and `Doubts`
-inline constexpr Features kFeatures = kVouching;  // what the relay supports
+inline constexpr Features kCompactBodies = 1;  // a `LinkCodec` adds this one
+inline constexpr Features kVouching = 2;       // `GetDoubts` and `Doubts`
+inline constexpr Features kEvidence = 4;       // `GetDisputes`, `Disputes`, `GetEvidence` and `Evidence`
+inline constexpr Features kFeatures = kVouching | kEvidence;  // what the relay supports
 
 }  // namespace larkspur::wire

@@ -24,6 +24,10 @@ MessageType message_type(std::uint8_t byte) {
   // The later types share one place, so that a new one changes few of the programs that seeds stand for.
   constexpr std::size_t kShared = kTypeOf<GetDoubts>;
   if (byte >= 128 && byte % (kShared + 1) < kShared) return byte % (kShared + 1);
+  if (byte == 159) return kTypeOf<GetDisputes>;
+  if (byte == 175) return kTypeOf<Disputes>;
+  if (byte == 191) return kTypeOf<GetEvidence>;
+  if (byte == 207) return kTypeOf<Evidence>;
   if (byte == 223) return kTypeOf<LedgerStatus>;
   if (byte == 239) return kTypeOf<GetDoubts>;
   if (byte >= 128) return byte == 255 ? kTypeOf<Doubts> : kTypeOf<Unknown>;

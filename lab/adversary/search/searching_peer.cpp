@@ -71,7 +71,7 @@ void SearchingPeer::connected(Now now, PeerId peer, LinkInfo link) {
   Slot& slot = slots_[*chosen];
   slot.peer = peer;
   Fifo<wire::Message> waited = std::exchange(slot.output, {});
-  send(slot, wire::Hello{.listens = program_.claims_to_listen, .features = wire::kVouching});
+  send(slot, wire::Hello{.listens = program_.claims_to_listen, .features = wire::kFeatures});
   if (program_.subscription) send(slot, *program_.subscription);
   while (auto message = waited.pop()) send(slot, std::move(*message));
   opened(now.time, *chosen);

@@ -171,10 +171,17 @@ std::optional<RawTx> SimPool::body(Position position) const {
 }
 
 std::vector<Position> SimPool::conflicts(const Header& header) const {
+  std::vector<Position> positions;
+  // An offer of evidence names no transaction.
+  if (header.id == TxId{}) {
+    for (const TxIndex spend : catalogue_.spends_like(header)) {
+      if (holds(spend)) positions.push_back(place(spend) - 1);
+    }
+    return positions;
+  }
   const TxIndex tx = contests_.empty() ? kUnknownTx : catalogue_.find(header.id);
   const auto contest = tx == kUnknownTx ? contests_.end() : contests_.find(catalogue_.contest(tx));
   if (contest == contests_.end()) return {};
-  std::vector<Position> positions;
   for (const TxIndex rival : contest->second) {
     if (rival != tx) positions.push_back(place(rival) - 1);
   }

@@ -32,6 +32,19 @@ Catalogue::Catalogue(const Plan& plan, Duration unix_time_at_start)
   }
 }
 
+std::span<const TxIndex> Catalogue::spends_like(const Header& header) const {
+  const auto nonce_of = [&](TxIndex tx) {
+    return std::pair(bodies_[tx]->header().sender, bodies_[tx]->header().conflict_key);
+  };
+  std::call_once(sorted_, [&] {
+    for (TxIndex tx = 0; tx < size(); ++tx) {
+      if (bodies_[tx]) by_nonce_.push_back(tx);
+    }
+    std::ranges::stable_sort(by_nonce_, {}, nonce_of);
+  });
+  return std::ranges::equal_range(by_nonce_, std::pair(header.sender, header.conflict_key), {}, nonce_of);
+}
+
 void Catalogue::index(TxIndex tx) {
   const ShortId id = entries_[tx].id.short_id();
   std::size_t slot = static_cast<std::uint32_t>(id) & mask_;

@@ -2,6 +2,8 @@
 // how a simulated pool can be a list of small numbers.
 #pragma once
 
+#include <mutex>
+
 #include "lab/scenario/plan/plan.hpp"
 #include "lab/scenario/plan/tx_directory.hpp"
 #include "larkspur/pool.hpp"
@@ -24,6 +26,8 @@ class Catalogue final : public TxDirectory {
   bool well_signed(TxIndex tx) const { return entries_[tx].well_signed; }
   // As in `Spend`.
   TxIndex contest(TxIndex tx) const { return entries_[tx].contest; }
+  // Those with this header's payer and nonce. The first call takes as long as sorting them all.
+  std::span<const TxIndex> spends_like(const Header& header) const;
 
   // The first transaction with this short id, and the others after it; kUnknownTx when there are no more.
   TxIndex first(ShortId id) const override {
@@ -62,6 +66,8 @@ class Catalogue final : public TxDirectory {
   std::vector<Slot> slots_;
   std::size_t mask_;
   std::size_t ordinary_;
+  mutable std::once_flag sorted_;
+  mutable std::vector<TxIndex> by_nonce_;
 };
 
 // What a node's wall clock shows at a moment of the run.

@@ -11,7 +11,8 @@
 //   - an answer that the pool can't take because its disk lags or is full, if the budget is spent. That is
 //   two
 //     bodies at most for each id that was asked for;
-//   - a window of doubts, while half of the sources can't pay for theirs. See relay/vouching/vouchers.hpp.
+//   - a window of doubts, while half of the sources can't pay for theirs. See relay/vouching/vouchers.hpp;
+//   - evidence of a rival that is news, and its offer. See relay/evidence/.
 //
 // A link earns an allowance with time and with the pool's growth, and can save up a little of it. It has one
 // credit for what we take from the peer, and one for what we give it. So helping a peer never stops us from
@@ -90,6 +91,8 @@ class Budgets {
   bool spent(PeerId peer, Flow flow) const;
   // Whether we could take this much from the peer without spending its credit.
   bool affords(PeerId peer, std::size_t bytes) const;
+  // Whether a credit is so high that what can wait may draw on it, and hold up nothing else.
+  bool can_spare(PeerId peer, Flow flow) const;
   // What it has borrowed and used, and has not earned since.
   std::int64_t on_loan(PeerId peer) const;
   std::int64_t most_saved_up() const;

@@ -1,0 +1,96 @@
+# A rival also travels as evidence
+
+## The problem
+
+A rival travelled only as a pool entry, and every rule of admission has an edge. One node between two parts of a network need only be 2 s fast, or 10 s slow, to turn away a rival that most nodes hold.
+The shop behind it then shipped unpaid. [The study](study-wrong-answers.md) measured that, and showed that moving an edge only moves it. [Vouching](bugs/rivals-that-stop-at-the-peers.md) does not help, since that node's doubt is one peer's word.
+
+The node may not forward what its clock calls invalid. [An earlier trial](bugs/slow-node-hides-a-rival.md) forwarded a proof in its place. It failed on decoys that cost nothing, and on pushing each proof over every link.
+
+## The decision
+
+A node that holds an open entry and knows a rival to it offers *evidence* to every peer. Only a peer with an open entry of that payer and nonce asks for it. Evidence ends a cover, and enters no pool.
+[dispute_log.hpp](../src/relay/evidence/dispute_log.hpp) has the rules, and [the protocol](../docs/protocol.md#evidence) the bytes.
+
+This is how long the shop's count goes on after most nodes hold the rival, on a line of five nodes in memory. The middle one has the wrong clock.
+
+| the node between | the rival | before | now |
+| --- | --- | --- | --- |
+| right | +70 min, at second 0 | 0.4 s | 0.4 s |
+| 5 s slow | the same | 5.3 s | 0.5 s |
+| 10 s slow | the same | 10.3 s | 0.5 s |
+| 60 s slow | the same | 60.3 s | 0.5 s |
+| 10 min slow | the same | over 90 s | 1.1 s |
+| 30 s slow | +75 min, at second 0 | not measured | 0.5 s |
+| right | +1 min, at second 48 | 0.4 s | 0.4 s |
+| 2 s fast | the same | over 90 s | 0.5 s |
+| 2 s fast | +1 min, at second 58 | not measured | 0.5 s |
+
+On seven real nodes the count had reached 31 s with the node 30 s slow, and 38 s with it 2 s fast. It now reaches 3.4 and 1.7 s, which includes the 3 s by which the sale comes first.
+
+## Why the proof is sound
+
+*B* is Ed25519's base point, of prime order *L*. A signature of the bytes *M* under the key *A* is a point *R* and a number *s*, with *sB* = *R* + *hA* and *h* = SHA-512(*R*, *A*, *M*).
+Let *S* = 8(*R* + *hA*) and *x* = 8*s*, so that *S* = *xB*. The evidence is *M*, *R*, and an Ed25519 signature of a fixed label and *h* under the public key *S*.
+The arguments treat SHA-512 as a random oracle, as Ed25519's own does. No cryptographer has reviewed them.
+
+1. **Every valid rival has evidence.** libsodium accepts a signature only if *sB* = *R* + *hA* exactly, so *S* = *xB*. It also accepts keys that have a part of order 2, 4 or 8, but refuses to multiply them.
+   A cheat could have used such a key to make rivals that had no evidence. So the checker first doubles *A* and *R* three times, by addition, which takes any point.
+   Only *s* = 0 or *h* = 0 would fail. Either needs a preimage of SHA-512, unless *A* has small order, and libsodium refuses such keys.
+2. **Evidence shows nothing of *s*.** Anybody can work out *S* from *M* and *R*. A Schnorr signature can be simulated from *S* alone, so it adds nothing. Finding *s* is then the discrete logarithm of *S*.
+   The signature's nonce is a hash of *x* and *h*, under a label of its own. It is secret while *s* is, and two statements never share one.
+   So nobody can rebuild the rival, and no chain could confirm what is sent.
+3. **Nobody can frame an honest payer.** Take a forger who has seen any number of signatures and proofs, and makes evidence for a pair (*M*, *R*) that the payer never made.
+   Run him twice with different challenges, as in the usual proof for Schnorr signatures. That gives *x*, and *s* = *x*/8 modulo *L* then satisfies 8*sB* = 8(*R* + *hA*).
+   That is a new signature under the cofactored check of RFC 8032, which is strongly unforgeable. Adding a point of small order to *R*, or encoding it otherwise, changes *h*, so it is such a new pair too.
+4. **A payment is not its own rival.** libsodium takes only *s* < *L*, so *M* and *R* settle *s*, and with it the id. The checker refuses evidence with the *M* and *R* of the entry that it holds.
+   Any other pair is another transaction. That includes the same *M* signed with another *R*.
+5. **The inner signature is of no use elsewhere.** Its message begins with a label, and so is no transaction. Its key *S* can't be chosen, since *h* depends on *R*.
+
+The factor of 8 lets a payer prove a signature of his own that libsodium would refuse. That harms only him, and he could as well sign a real rival.
+
+Making a proof takes 29 µs, and checking one 190 µs, where a signature takes 42 µs. Evidence is 32 bytes longer than its transaction.
+A test holds the bytes to a second implementation in plain integers, and the `evidence` fuzz target checks that only true evidence is accepted.
+
+## Options
+
+These were weighed on paper, unless a figure is given.
+
+| option | why not |
+| --- | --- |
+| Forward the rival, and call that no forwarding | The third promise would be weaker. |
+| Take evidence only up to 75 minutes ahead, and keep the first piece | That is an edge again. A decoy that counts at the node between, and not at the shop, takes the one place. |
+| **No limit ahead, and a piece that lasts longer replaces the last** | Chosen. The order needs no clock. A rival that is dated far ahead will be valid one day, so it is a true rival. |
+| No limit behind either | A wallet must use a nonce again when its payment has expired. Anybody who kept the old one could stop the new one's cover. |
+| Pass on every longer piece at once | A cheat could send 70 for each entry. With `kEvidenceLead`, 13 go on at once. |
+| Send both spends, as a proof that stands by itself | Twice the bytes and checks. The asker has one of them already. |
+| Name an offer by the entry's id | It is 32 bytes shorter, but the two ends may hold different spends of the nonce. |
+| Use doubts as the offers | They come only from outbound peers, and the node between needs those of inbound ones. |
+| Stop watching while evidence is queued | A cheat with a few thousand entries could then stop every shop's count. |
+
+## What it costs
+
+No byte is sent while nobody cheats. An ordinary double spend costs each link one offer and its acknowledgement each way, 86 bytes, and no evidence is fetched.
+
+## What it did not make needless
+
+The plan was to delete much of vouching. Each part was switched off in turn, with evidence on, under the tests of tests/watch.
+
+| switched off | what then fails |
+| --- | --- |
+| A node's own doubts | A rival that is set aside where the sale never goes. A count that should be 0 also reaches 0.1 s. |
+| Doubts of entries that most peers lack | Both spends are turned away in one row of nodes, which has yet to hear of the payer. The count reaches 14 s. |
+| Passing doubts on | Both of those |
+| Passing deafness on | A row of full pools |
+| Doubts beyond four hops, and the 5 s after a block | No test of a sale. But the cases above can lie behind any number of rows, and a block can come before the evidence does. |
+
+Evidence needs the two spends to meet at some node. Vouching covers the cases in which they never do. So all of it stays.
+
+`KnownIssue.ACheatWithManyAccountsAndAHostileMinority…` began to pass, on four seeds, and that was no cure. Evidence gave its hostile peer doubts of its own to send, which took back the lie that the test had put in its mouth. The test now keeps the lie up, and fails as before.
+
+## What is left
+
+- **The node between must hold the sale.** A cheat can date the sale so that it does not, if its clock is over two minutes fast or five minutes slow, and its blocks carry no time. Then it is as good as a partition. So is a hostile node there.
+- **A count of a few seconds proves little.** A cheat who holds a sale up beyond the shop's peers gets about 3 s. News from *k* links away takes *k* round trips in any design. Starting the count later would only rename a longer wait.
+- **A rival can go straight to whoever makes the blocks.** No relay sees it, so no relay can tell of it.
+- **Evidence can be queued.** One link carries 64 pieces in a round trip, and a node checks 1,000 a second. A cheat with ten thousand funded entries and a rival to each can hold the piece that matters up for ten seconds. He still needs the lone node with a wrong clock.

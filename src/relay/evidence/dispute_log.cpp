@@ -1,0 +1,183 @@
+#include "relay/evidence/dispute_log.hpp"
+
+#include "larkspur/chain.hpp"
+
+namespace larkspur {
+
+DisputeLog::DisputeLog(Context context, const Chain& chain)
+    : context_(context),
+      chain_(chain),
+      disputes_(0, SaltedHasher{context.random.table_salt()}),
+      loose_(0, disputes_.hash_function()) {}
+
+void DisputeLog::contested(const Header& header) {
+  if (in_use()) unstamped_.push_back({.contest = wire::contest_of(header), .contested = true});
+}
+
+void DisputeLog::reopened(Position position) {
+  const auto raw = in_use() ? context_.pool.body(position) : std::nullopt;
+  if (!raw) return;
+  context_.pool.conflicts(raw->header()).empty() ? opened(raw->header()) : contested(raw->header());
+}
+
+void DisputeLog::heard(const RawTx& rival) {
+  if (!in_use()) return;
+  const wire::Contest contest = wire::contest_of(rival.header());
+  if (until(contest) >= rival.header().expiry) return;
+  const auto [kept, is_new] = loose_.try_emplace(contest, rival);
+  if (kept->second.header().expiry < rival.header().expiry) kept->second = rival;
+  if (look_at(contest).young) contested(rival.header());
+  if (!is_new || !loose_.contains(contest)) return;
+  loose_order_.push(contest);
+  if (loose_order_.size() > tuning::kMostLooseRivals) loose_.erase(*loose_order_.pop());
+}
+
+void DisputeLog::proven(const wire::Contest& contest, Entry entry, Bytes evidence, Minute expiry) {
+  improve(contest, entry, std::move(evidence), expiry);
+}
+
+DisputeLog::Held DisputeLog::look_at(const wire::Contest& contest) {
+  Held held;
+  std::vector<Entry> open;
+  for (const Position position :
+       context_.pool.conflicts({.sender = contest.sender, .conflict_key = contest.conflict_key})) {
+    const PoolEntry entry = entry_at(context_.pool, position);
+    held.settled |= is_settled(entry.fate);
+    if (entry.fate != Fate::kOpen) continue;
+    position < ripe_end_ ? open.push_back({position, entry.expiry}) : void(held.young = true);
+  }
+  if (open.empty()) return held;
+  std::ranges::stable_sort(open, std::greater(), &Entry::expiry);
+  held.entry = open[0];
+  if (open.size() > 1) improve(contest, open[0], open[1].position, open[1].expiry);
+  if (const auto loose = loose_.find(contest); loose != loose_.end()) {
+    const RawTx& rival = loose->second;
+    if (rival.id().fingerprint() != entry_at(context_.pool, open[0].position).id)
+      improve(contest, open[0], rival, rival.header().expiry);
+    loose_.erase(loose);
+  }
+  held.until = until(contest);
+  return held;
+}
+
+Minute DisputeLog::until(const wire::Contest& contest) const {
+  const auto found = disputes_.find(contest);
+  return found != disputes_.end() && stands(found->second) ? found->second.until : 0;
+}
+
+std::size_t DisputeLog::size_of(const Rival& rival) {
+  if (const auto* body = std::get_if<RawTx>(&rival)) return body->size();
+  const auto* evidence = std::get_if<Bytes>(&rival);
+  return evidence != nullptr ? evidence->size() : 0;
+}
+
+void DisputeLog::improve(const wire::Contest& contest, Entry entry, Rival rival, Minute expiry) {
+  const Minute lasts = std::min(entry.expiry, expiry);
+  if (lasts <= until(contest) || !counts_as_rival(lasts, minute_)) return;
+  Dispute& dispute = disputes_[contest];
+  // Peers that came while it was of no use have had no answer.
+  if (!stands(dispute) || std::holds_alternative<std::monostate>(dispute.rival)) dispute.told = 0;
+  bytes_ -= size_of(dispute.rival);
+  const std::size_t room = std::max(context_.settings.pool_bytes / 8, tuning::kLeastRoomForRivals);
+  dispute.rival = bytes_ + size_of(rival) <= room ? std::move(rival) : Rival{};
+  bytes_ += size_of(dispute.rival);
+  dispute.entry = entry.position;
+  dispute.until = lasts;
+  publish_if_due(contest, dispute);
+}
+
+void DisputeLog::publish_if_due(const wire::Contest& contest, Dispute& dispute) {
+  if (dispute.told >= dispute.until || dispute.told > minute_ + tuning::kEvidenceLead) return;
+  dispute.told = dispute.until;
+  log_.erase(std::exchange(dispute.place, end_++));
+  log_.emplace_hint(log_.end(), dispute.place, contest);
+  if (!std::holds_alternative<Position>(dispute.rival)) release_at_ = kLongAgo;
+}
+
+bool DisputeLog::stands(const Dispute& dispute) const {
+  const auto unsettled = [&](Position position) {
+    const PoolEntry entry = entry_at(context_.pool, position);
+    return entry.present && !is_settled(entry.fate);
+  };
+  const auto* pooled = std::get_if<Position>(&dispute.rival);
+  return counts_as_rival(dispute.until, minute_) && unsettled(dispute.entry) &&
+         (pooled == nullptr || unsettled(*pooled));
+}
+
+void DisputeLog::sweep(std::size_t count) {
+  for (; count > 0; --count) {
+    const auto line = log_.upper_bound(swept_);
+    if (line == log_.end()) return void(swept_ = 0);
+    const auto [place, contest] = *line;
+    swept_ = place;
+    const auto dispute = disputes_.find(contest);
+    if (stands(dispute->second)) {
+      publish_if_due(contest, dispute->second);
+      continue;
+    }
+    bytes_ -= size_of(dispute->second.rival);
+    disputes_.erase(dispute);
+    log_.erase(line);
+  }
+}
+
+std::vector<wire::Contest> DisputeLog::review(Now now) {
+  // The policy has forgotten what seemed to have expired, so that must be fetched again.
+  if (now.minute < minute_) {
+    swept_ = 0;
+    sweep(log_.size());
+  }
+  minute_ = now.minute;
+  ripe_end_ = context_.arrivals.end_at(now.time - context_.settings.grace);
+  for (Ripening& each : unstamped_) ripening_.push({now.time, each.contest, each.contested});
+  unstamped_.clear();
+  std::vector<wire::Contest> ripe;
+  for (std::size_t looks = 0; !ripening_.empty() && looks < tuning::kContestsAtOnce;) {
+    if (ripening_.front().at > now.time - context_.settings.grace) break;
+    const auto [at, contest, contested] = *ripening_.pop();
+    ripe.push_back(contest);
+    if (!contested && !loose_.contains(contest)) continue;
+    look_at(contest);
+    ++looks;
+  }
+  while (!loose_order_.empty()) {
+    const auto oldest = loose_.find(loose_order_.front());
+    if (oldest != loose_.end() && counts_as_rival(oldest->second.header().expiry, minute_)) break;
+    loose_.erase(*loose_order_.pop());
+  }
+  sweep(log_.size() / (tuning::kPromisedSpread / tuning::kReviewInterval) + 1);
+  if (released_ < end_ && now.time >= release_at_) {
+    released_ = end_;
+    release_at_ = now.time + context_.settings.tally_period;
+  }
+  return ripe;
+}
+
+Bytes DisputeLog::evidence(const wire::Contest& contest, Fingerprint against) const {
+  const auto found = disputes_.find(contest);
+  if (found == disputes_.end()) return {};
+  const auto of_entry = [&](Position position) {
+    const auto raw = context_.pool.body(position);
+    return raw ? chain_.evidence_of(*raw) : Bytes{};
+  };
+  const auto& [entry, rival, until, told, place] = found->second;
+  const PoolEntry held = entry_at(context_.pool, entry);
+  if (!held.present) return {};
+  if (held.id != against) return of_entry(entry);
+  if (const auto* position = std::get_if<Position>(&rival)) return of_entry(*position);
+  if (const auto* body = std::get_if<RawTx>(&rival)) return chain_.evidence_of(*body);
+  const auto* evidence = std::get_if<Bytes>(&rival);
+  return evidence != nullptr ? *evidence : Bytes{};
+}
+
+std::uint64_t DisputeLog::read(std::uint64_t from, std::uint64_t to, wire::Disputes& page) const {
+  for (auto line = log_.lower_bound(from); line != log_.end() && line->first < to; ++line) {
+    if (page.disputes.size() == wire::kMaxDisputes) return line->first;
+    const Dispute& dispute = disputes_.at(line->second);
+    if (stands(dispute) && !std::holds_alternative<std::monostate>(dispute.rival))
+      page.disputes.push_back({line->second, dispute.until});
+  }
+  return to;
+}
+
+}  // namespace larkspur

@@ -1,0 +1,121 @@
+// The rivals that this node can prove, one for each sender and conflict key of which its pool has an entry.
+//
+// Every rule of admission has an edge, at which honest nodes differ. A cheat can date a rival so that one
+// node turns it away, and that node may be the only way to a shop. So a rival also travels as *evidence*,
+// which is no transaction, and which no date keeps out. evidence_feed.hpp offers it, and evidence_fetcher.hpp
+// asks.
+//
+// A *dispute* is an open entry together with a rival. That is another open entry, a body that the policy has
+// heard, or a peer's evidence. It lasts *until* the sooner of their expiries. A dispute that lasts longer
+// replaces it, so a decoy can't keep a real rival out, whatever the clocks say.
+//
+// The disputes are a log, and a peer is a cursor into it. A dispute moves to the end when it is replaced, but
+// only once what peers were told has under `tuning::kEvidenceLead` minutes left. So a cheat can make an entry
+// cost each node that many pieces at once, and then one a minute. He needs funds for each entry, as ever.
+//
+// Nothing here sees a stem, or an entry that was set aside from the start, which may be an own payment. An
+// entry counts only after `Settings::grace`, so peers learn nothing that the fluff has not long told them. By
+// then most of them have had both spends, and ask for nothing.
+//
+// A dispute takes about 200 bytes. Rivals that the pool lacks take an eighth of the pool's size at most.
+// Beyond that they still end a cover here, and are not passed on. The last `tuning::kMostLooseRivals` bodies
+// that had no entry are kept in case one comes.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <map>
+
+#include "relay/containers/salted_hash.hpp"
+#include "relay/links/context.hpp"
+
+namespace larkspur {
+
+class DisputeLog {
+ public:
+  struct Entry {
+    Position position = 0;
+    Minute expiry = 0;
+  };
+
+  DisputeLog(Context context, const Chain& chain);
+
+  // Evidence ends a cover, and nothing is covered on an open ledger.
+  bool in_use() const {
+    return context_.settings.chain_ledger && (context_.settings.features & wire::kEvidence) != 0;
+  }
+
+  // `Admission` says what happens to the pool. An entry is `contested` if it shares its conflict key with
+  // another, whether it is new or was found at a start.
+  void opened(const Header& header) {
+    if (awaits_entries_ || !loose_.empty()) unstamped_.push_back({.contest = wire::contest_of(header)});
+  }
+  void reopened(Position position);
+  void contested(const Header& header);
+  void heard(const RawTx& rival);
+  // Evidence that the chain has checked against this entry.
+  void proven(const wire::Contest& contest, Entry entry, Bytes evidence, Minute expiry);
+
+  // Call several times a second. Returns the contests whose new entries have begun to count. It may leave out
+  // those that came while nobody awaited any.
+  std::vector<wire::Contest> review(Now now);
+  void await_entries(bool awaited) { awaits_entries_ = awaited; }
+
+  struct Held {
+    std::optional<Entry> entry;  // the open one that expires last
+    Minute until = 0;            // of its dispute
+    bool young = false;          // another is open, but does not count yet
+    bool settled = false;
+  };
+  // Looks at the pool, and notes any dispute that it finds there.
+  Held look_at(const wire::Contest& contest);
+  Minute until(const wire::Contest& contest) const;
+  // Of a rival to the transaction with this id. Empty if there is none.
+  Bytes evidence(const wire::Contest& contest, Fingerprint against) const;
+
+  // Peers may read the lines before this place. They count from 1. A dispute between two entries is seldom
+  // news, so those are let out together, once in each tally period.
+  std::uint64_t end() const { return released_; }
+  // Adds the lines from `from` up to `to` while the page has room. Returns where it stopped.
+  std::uint64_t read(std::uint64_t from, std::uint64_t to, wire::Disputes& page) const;
+
+ private:
+  // It is nothing if there was no room for it.
+  using Rival = std::variant<std::monostate, Position, RawTx, Bytes>;
+  struct Dispute {
+    Position entry = 0;
+    Rival rival;
+    Minute until = 0;
+    Minute told = 0;  // `until`, when it took its place
+    std::uint64_t place = 0;
+  };
+  struct Ripening {
+    Time at{};
+    wire::Contest contest;
+    bool contested = false;
+  };
+
+  static std::size_t size_of(const Rival& rival);
+  void improve(const wire::Contest& contest, Entry entry, Rival rival, Minute expiry);
+  void publish_if_due(const wire::Contest& contest, Dispute& dispute);
+  bool stands(const Dispute& dispute) const;
+  void sweep(std::size_t count);
+
+  Context context_;
+  const Chain& chain_;
+  boost::unordered_flat_map<wire::Contest, Dispute, SaltedHasher> disputes_;
+  std::map<std::uint64_t, wire::Contest> log_;
+  std::uint64_t end_ = 1;
+  std::uint64_t released_ = 1;
+  Time release_at_ = kLongAgo;
+  std::uint64_t swept_ = 0;  // a place
+  std::size_t bytes_ = 0;
+  boost::unordered_flat_map<wire::Contest, RawTx, SaltedHasher> loose_;
+  Fifo<wire::Contest> loose_order_;
+  std::vector<Ripening> unstamped_;
+  Fifo<Ripening> ripening_;
+  Position ripe_end_ = 0;  // the entries before this count
+  Minute minute_ = 0;
+  bool awaits_entries_ = false;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,79 @@
+#include "relay/evidence/evidence_feed.hpp"
+
+#include "larkspur/protocol/codec.hpp"
+
+namespace larkspur {
+
+void EvidenceFeed::receive(PeerId peer, const wire::GetDisputes& question) {
+  Reader& reader = readers_[peer];
+  context_.budgets.charge_waste(peer, wire::kFrameOverhead + 2);
+  reader.wants_page = true;
+  if (question.again) std::tie(reader.listed, reader.list_end) = std::pair(1, reader.cursor);
+  if (owes(peer)) context_.links.wake(peer, Lane::kFresh);
+}
+
+void EvidenceFeed::receive(PeerId peer, const wire::GetEvidence& question) {
+  Reader& reader = readers_[peer];
+  reader.wanted.assign(question.wanted.rbegin(), question.wanted.rend());
+  reader.free_asked = std::min(reader.free_pieces, reader.wanted.size());
+  reader.free_pieces -= reader.free_asked;
+  context_.budgets.charge_waste(
+      peer, wire::kFrameOverhead + 2 + (reader.wanted.size() - reader.free_asked) * wire::kWantedSize);
+  if (!context_.settings.listens) reader.free_asked = 0;
+  if (owes(peer)) context_.links.wake(peer, Lane::kFresh);
+}
+
+bool EvidenceFeed::owes_page(PeerId peer) const {
+  const Reader& reader = readers_[peer];
+  return reader.wants_page &&
+         (reader.cursor < log_.end() ||
+          (reader.listed < reader.list_end && context_.budgets.can_spare(peer, Flow::kGiven)));
+}
+
+bool EvidenceFeed::owes_evidence(PeerId peer) const {
+  const Reader& reader = readers_[peer];
+  return !reader.wanted.empty() && (reader.free_asked > 0 || context_.budgets.can_spare(peer, Flow::kGiven));
+}
+
+bool EvidenceFeed::owes(PeerId peer) const {
+  return (context_.links[peer].features & wire::kEvidence) != 0 && (owes_page(peer) || owes_evidence(peer));
+}
+
+void EvidenceFeed::review() {
+  for (const PeerId peer : context_.links.all()) {
+    if (owes(peer)) context_.links.wake(peer, Lane::kFresh);
+  }
+}
+
+wire::Evidence EvidenceFeed::next_evidence(PeerId peer) {
+  Reader& reader = readers_[peer];
+  const auto [contest, against] = reader.wanted.back();
+  reader.wanted.pop_back();
+  wire::Evidence evidence{log_.evidence(contest, against)};
+  if (reader.free_asked > 0) {
+    --reader.free_asked;
+  } else if (context_.settings.listens && !evidence.bytes.empty()) {
+    context_.budgets.charge_copy(peer, Flow::kGiven, evidence.bytes.size());
+  } else {
+    context_.budgets.charge(peer, Flow::kGiven, wire::kFrameOverhead + evidence.bytes.size());
+  }
+  return evidence;
+}
+
+std::optional<wire::Message> EvidenceFeed::poll_transmit(PeerId peer) {
+  if (owes_evidence(peer)) return next_evidence(peer);
+  if (!owes_page(peer)) return std::nullopt;
+  Reader& reader = readers_[peer];
+  wire::Disputes page;
+  reader.cursor = log_.read(reader.cursor, log_.end(), page);
+  const std::size_t fresh = page.disputes.size();
+  reader.free_pieces = std::min(reader.free_pieces + fresh, tuning::kMostFreeOffers);
+  if (context_.budgets.can_spare(peer, Flow::kGiven))
+    reader.listed = log_.read(reader.listed, reader.list_end, page);
+  context_.budgets.charge(peer, Flow::kGiven, (page.disputes.size() - fresh) * wire::kDisputeSize);
+  if (page.disputes.empty()) return std::nullopt;
+  reader.wants_page = false;
+  return page;
+}
+
+}  // namespace larkspur
