@@ -19,6 +19,7 @@ Packets carry only lengths. A message goes ahead of its last byte, outside the l
 So nothing is copied or encoded twice, and a dial, a frame and a close are all the same kind of thing.
 
 The ideal line stays the default. On `small.toml` and on the swarm's first 150 seeds it gives the same results as before, to the last digit.
+It costs no more either: ten seconds of `normal.toml` took 128 to 140 CPU-seconds before, and 130 to 132 after, in three alternate runs each.
 
 ## Against Linux: a stream with no relay
 
