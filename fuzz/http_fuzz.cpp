@@ -79,7 +79,7 @@ struct Node {
           submissions,
           batches,
           blocks,
-          PoolFeed(*store),
+          PoolFeed(*store, relay),
           {larkspur_node(), settings, relay, watch, store->pool(), store->ledger(), links, submissions,
            config, link_log, book},
           {"chain.token", kChainToken}};

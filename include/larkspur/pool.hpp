@@ -64,6 +64,14 @@ struct DroppedRange {
   }
 };
 
+// What gives a node a second opinion on its wall clock after a restart. An old one is safe.
+struct ClockMemory {
+  Minute minute = 0;   // two clocks agreed that it had come
+  bool dated = false;  // the chain's was one of them
+
+  bool operator==(const ClockMemory&) const = default;
+};
+
 class Pool {
  public:
   virtual ~Pool() = default;
@@ -100,14 +108,17 @@ class Pool {
   // Gives a present entry its fate. A confirmed entry can only become open again, which a reorganisation
   // causes. A restart may leave a settled entry open, and the relay then settles it again from the ledger.
   virtual void settle(Position position, Fate fate) = 0;
-  // Removes every entry whose expiry is `minute` or earlier for good, and with them all that are set aside.
+  // Removes every entry whose expiry is `minute` or earlier for good.
   virtual void expire(Minute minute) = 0;
-  // The same to every reader, but `bring_back` or a restart undoes it. A pool whose clock is never put back
-  // need not keep what it sets aside, nor need one that has no room for it.
+  // Only hides them: `bring_back` or a restart undoes it. A pool whose clock is never put back
+  // need not keep what it hides, nor need one that has no room for it.
   virtual void set_aside(Minute minute) { expire(minute); }
-  // What is set aside and expires after `minute` is present again, where it was. Returns whether any is.
+  // What is hidden and expires after `minute` is present again, where it was. Returns whether any is.
   virtual bool bring_back(Minute /*minute*/) { return false; }
-  // The latest expiry of any entry that is set aside or was ever removed, across restarts. Nothing at or
+  // To keep across restarts. An `expire` follows.
+  virtual void remember(ClockMemory /*memory*/) {}
+  virtual ClockMemory clock_memory() const { return {}; }
+  // The latest expiry of any entry that is hidden or was ever removed, across restarts. Nothing at or
   // before it is delivered again, wherever the clock jumps to.
   virtual Minute expired_through() const = 0;
   // The latest expiry of an entry with this sender and conflict key that has expired, whatever its fate was,

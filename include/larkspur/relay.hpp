@@ -1,7 +1,8 @@
 // The relay protocol for one node, as a pure state machine: admission, stem, embargo, fluff and catch-up.
 //
 // It owns no socket, clock, thread or source of entropy. The node and the simulator are two shells around
-// it. Peers reach it through `Endpoint`; wallets and the disk through the calls below.
+// it. Peers reach it through `Endpoint`; wallets and the disk through the calls below. Each `Now` is the
+// machine's own, and the relay corrects it if chain time shows it to be wrong.
 #pragma once
 
 #include <tl/expected.hpp>
@@ -74,6 +75,11 @@ class Relay final : public Endpoint {
   std::optional<Action> poll_action();
   // The ledger has just taken this block.
   void settle(Now now, const Block& block);
+  // A block has been posted, with this `time` or none. It is `fresh` if it is new and no newer one exists.
+  void hear_time(Now now, std::optional<std::chrono::sys_seconds> time, bool fresh);
+  // The time that the relay goes by. Don't pass it back to `tick` or `hear_time`.
+  Now agreed(Now now) const;
+  ClockStatus clock(Now now) const;
   // The ledger has just gone back. A large rollback may come in pieces, its accounts before its ids.
   void unsettle(Now now, const Rollback& rollback);
   // Takes back payments that it had no memory for: see `action::ReportGap`. It has room once it `seeks_few`.

@@ -14,3 +14,5 @@
 Meanwhile an expired payment is `seen`, and another with its nonce gets `409`. No cure has been tried.
 
 **Test.** `Reviews.AWalletIsNotRefusedForSpendsThatAStartHasJustExpired`. `KnownIssue.JustAfterALeapOfTheClock…` shows what is left.
+
+**Later.** [Chain time](../three-clocks.md) closed what this page leaves open, and that page says what remains without it.

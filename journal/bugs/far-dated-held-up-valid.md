@@ -17,3 +17,5 @@ Lifting the ration once a peer shows such a payment might cure both. That was no
 **Cost.** A node whose clock is over ten minutes slow makes a whole round with each peer every minute.
 
 **Test.** The three of `FarDated`, with and without a chain, and `Expiry.OwnPaymentsGetOutThoughASlowClockCallsThemFarDated`. `KnownIssue.FarDatedPaymentsInTheOutbox…` shows what is open. The lab's false tallies had a row at the end of time, which would now be left out. Their row is now 65 minutes ahead, so they still cost what they did.
+
+**Later.** [Chain time](../three-clocks.md) closed what this page leaves open, and that page says what remains without it.

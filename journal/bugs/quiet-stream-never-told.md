@@ -13,3 +13,5 @@ A reader that resumes from the last `seq` it saw would then get the later entrie
 The hint can also ride on an earlier entry of the same page. That stream does not step back either, so its reader must heed the hint. This is part of the known issue `AReaderIsShownWhat…`.
 
 **Test.** `test_a_stream_that_has_shown_nothing_since…`.
+
+**Later.** [Chain time](../three-clocks.md) closed what this page leaves open, and that page says what remains without it.

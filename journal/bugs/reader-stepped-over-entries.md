@@ -17,3 +17,5 @@ After an ordinary restart that would hide new payments for the whole probation o
 After an ordinary restart the member also appears for entries that have truly expired.
 
 **Test.** `KnownIssue.AReaderIsShownWhat…` is expected to fail. The hint has `PoolPage.SaysWhereToReadAgain…`, and `test_a_reader_is_told_where_it_stepped_over…` on a real node.
+
+**Later.** [Chain time](../three-clocks.md) closed what this page leaves open, and that page says what remains without it.

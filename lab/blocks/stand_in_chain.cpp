@@ -83,12 +83,14 @@ void StandInChain::saw(TxIndex tx, const TxId& id, Duration now) {
   if (settlements_.settled_in[tx] == 0) holders_.at(spend.payer).waiting.emplace(spend.nonce, tx);
 }
 
-Block StandInChain::make_block(Duration now) {
+Block StandInChain::make_block(Duration now, Duration unix_time_at_start) {
   settlements_.made.push_back(now);
   if (dice_.chance(plan_.scenario.chain.reorg_chance)) reorganise(now);
   Block block{.height = standing_.size() + 1,
               .hash = hash_of(blocks()),
               .parent = hash_of(standing_.empty() ? 0 : standing_.back().block)};
+  if (plan_.scenario.chain.time)
+    block.time.emplace(std::chrono::floor<std::chrono::seconds>(unix_time_at_start + now));
   standing_.push_back({blocks()});
   greatest_height_ = std::max(greatest_height_, standing_.size());
 

@@ -43,7 +43,7 @@ class StandInChain {
   void saw(TxIndex tx, const TxId& id, Duration now);
 
   Duration next_block_at() const { return timetable_.made_at(blocks() + 1); }
-  Block make_block(Duration now);
+  Block make_block(Duration now, Duration unix_time_at_start = {});
 
   // How many it has made, dropped ones included.
   BlockNumber blocks() const { return static_cast<BlockNumber>(settlements_.made.size()); }

@@ -25,6 +25,7 @@ void BlockMaker::show(const RawTx& payment, Time now) {
 
 Block BlockMaker::make_block(Now now) {
   Block block{.height = ++height_, .parent = tip_};
+  block.time.emplace(std::chrono::minutes(now.minute) + std::chrono::seconds(now.second));
   std::set<PublicKey> changed;
   std::erase_if(waiting_, [&](const auto& item) {
     const Waiting& payment = item.second;

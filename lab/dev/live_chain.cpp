@@ -85,6 +85,7 @@ Block LiveChain::snapshot() const {
   Block all{.height = newest.height,
             .accounts = maker_.accounts(),
             .hash = newest.hash,
+            .time = newest.time,
             .since = blocks_.front().height - 1};
   for (const Block& block : blocks_) std::ranges::copy(block.confirmed, std::back_inserter(all.confirmed));
   return all;

@@ -7,7 +7,8 @@ void ChainDriver::advance(Duration now, Duration until) {
   read_stream(now);
   StandInChain& chain = *stage_.chain;
   while (chain.next_block_at() < until)
-    stage_.blocks.add(chain.make_block(std::max(now, chain.next_block_at())));
+    stage_.blocks.add(
+        chain.make_block(std::max(now, chain.next_block_at()), stage_.record.unix_time_at_start));
 }
 
 void ChainDriver::read_stream(Duration now) {

@@ -68,6 +68,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has its pool {{ $value | humanizePercentage }} full."}
 
+      - alert: LarkspurClockWrong
+        expr: larkspur_clock_wrong == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has a clock that is over a minute from its chain's."}
+
       - alert: LarkspurDiskSlow
         expr: histogram_quantile(0.99, rate(larkspur_acknowledgement_seconds_bucket[5m])) > 0.25
         for: 10m

@@ -61,14 +61,18 @@ class Node {
         links_(io, discovery_, link_options()),
         submissions_(io, program, keeper_, store, workers_, [this] { relay_changed(); }),
         batches_(io, *config.chain, submissions_, workers_),
-        blocks_(io, program, store, watch_),
+        blocks_(io, program, store, watch_,
+                [this](std::optional<std::chrono::sys_seconds> time, bool fresh) {
+                  relay_.hear_time(read_clocks(), time, fresh);
+                  relay_changed();
+                }),
         api_{program,
              keeper_,
              store,
              submissions_,
              batches_,
              blocks_,
-             PoolFeed(store),
+             PoolFeed(store, relay_),
              Health{program, config.settings, relay_, watch_, store.pool(), store.ledger(), links_,
                     submissions_, config, link_log_, discovery_.book(), send_proxy_.get()},
              std::move(chain_token),
@@ -138,6 +142,12 @@ class Node {
   }
 
   const Outcome& outcome() const { return outcome_; }
+
+  // The time that the relay goes by, for the store.
+  std::int64_t agreed_ms() const {
+    const std::chrono::milliseconds wall(system_wall_ms());
+    return relay_.clock(Now::at(monotonic_time(), wall)).instead.value_or(wall) / 1ms;
+  }
   NodeDoors doors() {
     return {io_, relay_, [this] { links_.wake(); }, std::bind_front(&Api::handle, &api_)};
   }
@@ -289,6 +299,7 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
                            running->poll_store();
                          });
                        }};
+  options.wall_ms = [&] { return running != nullptr ? running->agreed_ms() : system_wall_ms(); };
   if (config.listen)
     options.recent_bytes =
         std::max(kRecentBytesWhenPublic, config.settings.pool_bytes / kPoolBytesPerRecentByte);
@@ -310,6 +321,7 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
 
   Node node(io, program, config, **store, {kChainTokenFile, *chain_token});
   running = &node;
+  const std::shared_ptr<void> until_it_goes(nullptr, [&](void*) { running = nullptr; });
   if (drive) return drive(node.doors()), node.outcome();
   if (Outcome serving = node.listen(); !serving) return serving;
   notify_systemd("READY=1");

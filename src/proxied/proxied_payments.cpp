@@ -119,7 +119,7 @@ void ProxiedPayments::Parts::retry_if_due(Time now, Payment& payment) {
 
 std::optional<Time> ProxiedPayments::Parts::look_at(Now now, Payment& payment) {
   const auto position = pool.find(payment.transaction.id());
-  const bool expired = payment.transaction.expiry() <= now.minute;
+  const bool expired = payment.transaction.expiry() <= relay.agreed(now).minute;
   if (expired != (payment.stage == OwnStage::kLapsed)) expired ? ++lapsed : --lapsed;
   payment.stage = expired ? OwnStage::kLapsed : OwnStage::kDurable;
   if (!position && !expired) retry_if_due(now.time, payment);

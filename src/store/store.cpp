@@ -266,8 +266,6 @@ void Store::update_events(const std::function<bool(const TxId&)>& covered) {
   if (!parts_->ledger.busy()) parts_->events.update(parts_->pool, covered);
 }
 
-std::uint64_t Store::times_brought_back() const { return parts_->pool.times_brought_back(); }
-
 Page Store::page(const PageQuery& query) const { return parts_->pool.page(query); }
 
 TxHistory Store::history(const TxId& id) const {

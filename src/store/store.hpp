@@ -126,8 +126,6 @@ class Store {
   void update_events(const std::function<bool(const TxId&)>& covered);
 
   Page page(const PageQuery& query) const;
-  // Changes when the clock is put back, and entries that pages had stepped over return.
-  std::uint64_t times_brought_back() const;
   // By the pool, the ledger and the outbox. The conflicts are the pool's entries, so none is ever a stem.
   TxHistory history(const TxId& id) const;
 

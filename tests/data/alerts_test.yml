@@ -157,6 +157,18 @@ tests:
           - exp_labels: {instance: a, severity: warning}
             exp_annotations: {summary: a keeps wallets waiting for its disk.}
 
+  - name: a clock that stays far from the chain's alerts, and one that is soon put right does not
+    interval: 1m
+    input_series:
+      - {series: 'larkspur_clock_wrong{instance="a"}', values: 1x6}
+      - {series: 'larkspur_clock_wrong{instance="b"}', values: 1 1 1 0 0 0 0}
+    alert_rule_test:
+      - alertname: LarkspurClockWrong
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: a, severity: warning}
+            exp_annotations: {summary: "a has a clock that is over a minute from its chain's."}
+
   - name: a send proxy that stays down alerts, and one that restarts does not
     interval: 1m
     input_series:

@@ -92,8 +92,8 @@ def test_a_reader_is_told_where_it_stepped_over_entries_that_a_wrong_clock_hid(n
     assert page == {"entries": [before[0], before[2]], "next_after": 3, "read_again_after": 1}
     request = Request(f"http://{node.api}/v1/pool?after=1", headers={"Accept": "text/event-stream"})
     with urlopen(request, timeout=10) as stream:
-        first = next(line for line in stream if line.startswith(b"data: "))
-    assert json.loads(first[6:]) == {**before[2], "read_again_after": 1}
+        shown = (json.loads(line[6:]) for line in stream if line.startswith(b"data: "))
+        assert [next(shown), next(shown)] == [{**before[1], "state": "expired"}, before[2]]
 
     clock.set(clock.true_minute)
     wait_for(lambda: node.get("/v1/pool?after=1") == {"entries": before[1:], "next_after": 3}, "the entry's return")

@@ -1,6 +1,4 @@
-#include <gtest/gtest-spi.h>
-
-#include "relay/admission/expiry_clock.hpp"
+#include "relay/admission/agreed_clock.hpp"
 #include "tests/relay/chained.hpp"
 
 namespace larkspur::testing {
@@ -121,9 +119,9 @@ TEST(Expiry, ABriefLeapOfTheClockLosesNothingAndWhatWasTurnedAwayIsFetchedAfterI
 
 TEST(Expiry, ASleepIsNoLeapOfTheClockThoughALeapDuringASleepIs) {
   for (const Minute leap : {0, 2}) {
-    ExpiryClock clock({.time = Time{59s}, .minute = kToday}, /*probation=*/{});
+    AgreedClock clock({.time = Time{59s}, .minute = kToday}, /*probation=*/{});
     clock.follow({.time = Time{10min + 1s}, .minute = kToday + 10 + leap});
-    EXPECT_EQ(clock.minute(), leap == 0 ? kToday + 10 : kToday);
+    EXPECT_EQ(clock.expired(), leap == 0 ? kToday + 10 : kToday + 9);
   }
 }
 
@@ -270,7 +268,7 @@ TEST_P(FarDated, PaymentsAreFetchedWhenTheirTimeComes) {
   EXPECT_TRUE(network.run_until([&] { return peer.has(far); }, kPromised));
 }
 
-TEST(KnownIssue, FarDatedPaymentsInTheOutboxLeaveTheLinksBudgetToValidOnes) {
+TEST(Expiry, FarDatedPaymentsInTheOutboxLeaveTheLinksBudgetToValidOnes) {
   TestNetwork network;
   TestNode& peer = network.add(chained());
   std::vector<RawTx> pool = spends(1, 0, 1000), far;
@@ -284,13 +282,14 @@ TEST(KnownIssue, FarDatedPaymentsInTheOutboxLeaveTheLinksBudgetToValidOnes) {
   for (const RawTx& raw : far) holder.outbox.emplace(raw.id(), Transaction::checked_earlier(raw));
   network.restart(holder);
   for (TestNode* each : {&holder, &peer}) {
-    for (std::uint64_t payer = 1; payer < 20; ++payer) network.settle(*each, funding(payer, kRich));
+    for (std::uint64_t payer = 1; payer < 20; ++payer)
+      network.settle(*each, network.dated(funding(payer, kRich)));
   }
   const TestLink& link = network.dial(holder, peer);
   EXPECT_TRUE(network.run_until([&] { return peer.pool.count() == 1000; }, kPromised));
   network.run(kPromised);
   const bool spared = link.open && link.out.bytes < 1000 * 300 + tuning::kMostSavedUp;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(spared), "spared");
+  EXPECT_TRUE(spared);
 }
 
 TEST(Expiry, OwnPaymentsGetOutThoughASlowClockCallsThemFarDated) {

@@ -160,8 +160,11 @@ class NaivePool final : public Pool {
   }
   void expire(Minute minute) override {
     set_aside(minute);
-    expired_through_ = expired_through();
-    aside_.clear();
+    std::erase_if(aside_, [&](Position position) {
+      const Minute expiry = log_[position].entry.expiry;
+      if (expiry <= minute) expired_through_ = std::max(expired_through_, expiry);
+      return expiry <= minute;
+    });
   }
   bool bring_back(Minute minute) override {
     return 0 < std::erase_if(aside_, [&](Position position) {
@@ -187,6 +190,8 @@ class NaivePool final : public Pool {
       return true;
     });
   }
+  void remember(ClockMemory memory) override { clock_ = memory; }
+  ClockMemory clock_memory() const override { return clock_; }
   Minute expired_through() const override {
     Minute latest = expired_through_;
     for (const Position position : aside_) latest = std::max(latest, log_[position].entry.expiry);
@@ -232,6 +237,7 @@ class NaivePool final : public Pool {
   std::size_t settled_ = 0;
   std::size_t bytes_ = 0;
   Minute expired_through_ = 0;
+  ClockMemory clock_;
 };
 
 }  // namespace larkspur::testing

@@ -111,7 +111,7 @@ TEST_F(Reviews, AWalletIsNotRefusedForSpendsThatAStartHasJustExpired) {
 }
 
 // The node doubts the leap for two minutes, since expiry can't be undone.
-TEST(KnownIssue, JustAfterALeapOfTheClockAnExpiredPaymentDoesNotBlockItsSuccessor) {
+TEST(Expiry, JustAfterALeapOfTheClockAnExpiredPaymentDoesNotBlockItsSuccessor) {
   TestNetwork network;
   TestNode& node = network.add(chained());
   network.settle(node, funding(1, kRich));
@@ -120,8 +120,8 @@ TEST(KnownIssue, JustAfterALeapOfTheClockAnExpiredPaymentDoesNotBlockItsSuccesso
   node.clock_error = 20;
   network.run(10s);
   const RawTx successor = make({.expiry = kToday + 40, .payer = 1, .fee = 300});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(answer(network, node, successor), "after-sync"), "conflict");
-  network.run(tuning::kClockLeapBelievedAfter);
+  EXPECT_EQ(answer(network, node, successor), "queue-full") << "only one clock says that it has expired";
+  network.settle(node, network.dated({}, 20min));
   EXPECT_EQ(answer(network, node, successor), "after-sync");
 }
 

@@ -153,7 +153,15 @@ class TestNetwork {
 
   RelayStatus status(const TestNode& node) const { return node.relay->status(now(node)); }
 
+  // With the true time, or one that is `ahead` of it.
+  Block dated(Block block = {}, Duration ahead = {}) const {
+    block.time = std::chrono::floor<std::chrono::seconds>(std::chrono::sys_seconds(1min * kToday) +
+                                                          time_.time_since_epoch() + ahead);
+    return block;
+  }
+
   void settle(TestNode& node, const Block& block) {
+    node.relay->hear_time(now(node), block.time, /*fresh=*/true);
     node.ledger.take(block);
     node.relay->settle(now(node), block);
   }

@@ -2,6 +2,7 @@
 // fail.
 #include <gtest/gtest-spi.h>
 
+#include "relay/admission/agreed_clock.hpp"
 #include "store/pool/pool_repair.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/keeping_node.hpp"
@@ -46,39 +47,45 @@ TEST(KnownIssue, AfterAVastFloodAPoolRefusesOnlyWhatItDropped) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(after_restart.may_have(make({0}).header())), "may_have");
 }
 
-TEST(KnownIssue, AReaderIsShownWhatAWrongClockHadSetAsideWhenItPassed) {
+TEST(PoolPage, AReaderIsShownWhatAWrongClockHadSetAsideWhenItPassed) {
   FragileFolder folder;
   RunningPool node(folder);
   node.pool.append(make({.serial = 0, .expiry = 100}), false);
   node.pool.append(make({.serial = 1, .expiry = 130}), false);
   ASSERT_TRUE(node.settle());
   node.pool.set_aside(120);
-  const Page first = node.pool.page({});
+  const Page first = node.pool.page({.filter = {.hidden = true}});
   ASSERT_TRUE(node.pool.bring_back(90));
   const std::size_t shown = first.entries.size() + node.pool.page({first.resume_after}).entries.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown, 2), "shown");
+  EXPECT_EQ(shown, 2);
 }
 
-TEST(KnownIssue, AFloodUnderAFastClockDoesNotCloseThePool) {
+TEST(ExpiredEntries, AFloodUnderAFastClockDoesNotCloseThePool) {
   FragileFolder folder;
   RunningPool(folder).pool.append(make({.serial = 0, .expiry = 100}), false);
   RunningPool node(folder, 2000, SIZE_MAX, /*most_expired=*/1000);
+  const Now wall{.minute = 121};
+  AgreedClock clock(wall, tuning::kClockProbation, {.minute = 90, .dated = true});
+  for (int block = 0; block < 3; ++block) clock.hear(wall, std::chrono::sys_seconds(90min), /*fresh=*/true);
   for (std::uint64_t serial = 1; serial <= 10; ++serial) node.pool.append(make({serial, 121}), false);
-  node.pool.set_aside(121);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(node.pool.bring_back(90)), "bring_back");
+  clock.follow({.time = Time(5min), .minute = 126});
+  clock.expire(node.pool);
+  EXPECT_EQ(node.pool.count(), 11U);
+  EXPECT_EQ(node.pool.expired_through(), 0U);
 }
 
-TEST(KnownIssue, AClockThatFallsBehindHasNoExpiredPaymentSentAgain) {
+TEST(Safekeeping, AClockThatFallsBehindHasNoExpiredPaymentSentAgain) {
   FragileFolder folder;
   const Transaction payment = make({.serial = 0, .expiry = 100});
   {
     KeepingNode node(folder, false, true, /*started_at=*/70);
     node.send(payment);
     node.time += std::chrono::minutes(40);
+    node.pool.remember({.minute = 110, .dated = true});
     node.set_clock(110);
   }
   KeepingNode node(folder, false, true, /*started_at=*/95);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(node.holds(payment)), "holds");
+  EXPECT_FALSE(node.holds(payment));
 }
 
 TEST(KnownIssue, AnOldBodyIsServedWithoutAReadOnTheCallersThread) {

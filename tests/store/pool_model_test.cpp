@@ -204,7 +204,7 @@ TEST(PoolExpiry, OfAHugeMinuteIsCompleteToReadersAtOnceAndIsSweptInSteps) {
       EXPECT_TRUE(missed.empty());
       ++steps;
     } while (node.pool.sweep());
-    EXPECT_GE(steps, 3);
+    EXPECT_GE(steps, for_good ? 3 : 1) << "what is only hidden is not swept";
     expect_same_totals(node.pool, model);
   }
 }
@@ -475,8 +475,8 @@ TEST(PoolIndex, OneLastingEntryInAHundredKeepsNoMemoryOfThoseThatExpiredOrWereDr
       if (position % 100 != 0) index.drop(position);
     }
     if (!dropped) {
-      index.set_aside(100);
-      index.discard();
+      index.hide_through(100);
+      index.discard(100);
     }
     while (index.sweep()) {
     }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 #include <utility>
 
 #include "larkspur/transaction.hpp"
@@ -28,6 +29,12 @@ struct Now {
     return {time, static_cast<Minute>(minutes.count()), static_cast<std::uint8_t>(seconds.count())};
   }
   Duration rest_of_minute() const { return std::chrono::minutes(1) - std::chrono::seconds(second); }
+};
+
+struct ClockStatus {
+  std::optional<Duration> wall_ahead;  // of chain time, if blocks have given that
+  std::optional<Duration> instead;     // the Unix time to go by, if that is not the wall clock's
+  bool dated = false;                  // the chain gives its time, or did before the restart
 };
 
 }  // namespace larkspur

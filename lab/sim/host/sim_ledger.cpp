@@ -28,6 +28,7 @@ bool SimLedger::finish_waiting() {
 
 void SimLedger::take_block(Relay& relay) {
   view_.take_next_block(clock_.now(), relay);
+  relay.hear_time(clock_.now(), stage_.blocks[view_.taken()].block.time, !is_catching_up());
   heard_.back().push_back({clock_.time(), clock_.time()});
 }
 

@@ -14,6 +14,7 @@ void SimPool::format() {
   last_expired_.clear();
   were_open_.clear();
   begin_ = stamped_ = count_ = bytes_ = audited_ = expired_through_ = 0;
+  clock_ = {};
 }
 
 std::uint32_t SimPool::place_of_spam(TxIndex tx) const {

@@ -67,6 +67,8 @@ class SimPool final : public Pool {
   void settle(Position position, Fate fate) override;
   void append(const Transaction& transaction, bool backlog) override;
   void expire(Minute minute) override;
+  void remember(ClockMemory memory) override { clock_ = memory; }
+  ClockMemory clock_memory() const override { return clock_; }
   Minute expired_through() const override { return expired_through_; }
   Minute last_expired(const Sender& sender, std::uint64_t conflict_key) const override;
 
@@ -100,6 +102,7 @@ class SimPool final : public Pool {
   std::size_t bytes_ = 0;
   std::vector<Stamp> stamps_;
   Minute expired_through_ = 0;
+  ClockMemory clock_;
   std::uint32_t disk_ = 0;
   std::vector<Delivery> on_earlier_disks_;
   std::vector<Unshown> unshown_;

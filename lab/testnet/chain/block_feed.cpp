@@ -26,6 +26,7 @@ json::object block_to_json(const Block& block) {
                     {"confirmed", std::move(confirmed)},
                     {"accounts", std::move(accounts)}};
   if (block.since) body.insert({{"snapshot", true}, {"since", *block.since}});
+  if (block.time) body["time"] = block.time->time_since_epoch().count();
   return body;
 }
 

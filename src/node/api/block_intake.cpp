@@ -116,6 +116,11 @@ void BlockIntake::parsed(tl::expected<PostedBlock, BadField> posted) {
   if (behind) watch_.ledger_behind();
   posts_.front().is_newest = !behind && !posted->block.partial &&
                              (!answer || (answer->status == 204 && posted->block.height == height));
+  if (!answer || answer->status == 204) {
+    auto time = posted->block.time;
+    if (time) *time += std::chrono::floor<std::chrono::seconds>(monotonic_time() - posts_.front().came_at);
+    hear_time_(time, !answer && !behind);
+  }
   if (answer) return finish(std::move(*answer));
   saving_ = Saving{};
   if (placement.after != height) dropped_height_ = height;

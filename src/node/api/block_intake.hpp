@@ -41,8 +41,13 @@ class BlockIntake {
   // A branch that is still shorter than the dropped one may have more blocks, though it does not say so.
   static constexpr Duration kUnannouncedBlockWait = 500ms;
 
-  BlockIntake(boost::asio::io_context& io, const NodeProgram& program, Store& store, Watch& watch)
-      : io_(io), program_(program), store_(store), watch_(watch) {}
+  // As `Relay::hear_time`.
+  using HearTime = std::function<void(std::optional<std::chrono::sys_seconds>, bool fresh)>;
+
+  BlockIntake(
+      boost::asio::io_context& io, const NodeProgram& program, Store& store, Watch& watch,
+      HearTime hear_time = [](auto, bool) {})
+      : io_(io), program_(program), store_(store), watch_(watch), hear_time_(std::move(hear_time)) {}
 
   // The caller has borne the chain's token.
   void post(const HttpRequest& request, HttpReply reply);
@@ -77,6 +82,7 @@ class BlockIntake {
   const NodeProgram& program_;
   Store& store_;
   Watch& watch_;
+  HearTime hear_time_;
   std::deque<Post> posts_;  // the first is having its turn
   std::size_t waiting_bytes_ = 0;
   Time last_came_at_ = kLongAgo;

@@ -64,6 +64,9 @@ HttpResponse Health::status() const {
       {"pool", {{"transactions", pool.count()}, {"bytes", pool.bytes()}}}};
   for (const NodeProgram::Gauge& gauge : program.gauges) document[gauge.name] = gauge.read(relay.policy());
   document["chain"] = {{"ledger", settings.chain_ledger ? "chain" : "open"}, {"height", ledger.height()}};
+  const ClockStatus clock = relay.clock(read_clocks());
+  document["clock"] = {{"source", clock.instead ? "chain" : "wall"}};
+  if (clock.wall_ahead) document["clock"].as_object()["wall_ahead_seconds"] = *clock.wall_ahead / 1s;
   if (send_proxy != nullptr) document["send_proxy"] = to_json(*send_proxy);
   document["traffic"] = to_json(links.traffic());
   return HttpResponse::json(200, document);
@@ -123,6 +126,8 @@ HttpResponse Health::metrics() const {
   out.add("behind", "1 if the node has long known of transactions that it cannot fetch.", now.behind);
   out.add("pool_closed_seconds", "How long until the pool takes all payments again, after a wrong clock.",
           std::uint64_t{60} * relay.closed_minutes(read_clocks()));
+  out.add("clock_wrong", "1 if the node goes by chain time, since its own clock is over a minute away.",
+          relay.clock(read_clocks()).instead.has_value());
   out.add("peers", "Established links.", "direction",
           {{"outbound", count(now, Direction::kOutbound)}, {"inbound", count(now, Direction::kInbound)}});
   out.add("peer_slots", "Links that the node would keep.", "direction",

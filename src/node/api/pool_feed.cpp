@@ -54,8 +54,8 @@ class PoolFeed::Reader final : public FeedReader {
 
  private:
   Next step(std::size_t most, std::string& out) override {
-    if (live()) step_back_for_returns();
-    const Page page = feed_.store_.page({query_.after, most, {query_.feed.payee, query_.settled}});
+    const bool hidden = live() || feed_.relay_.clock(read_clocks()).dated;
+    const Page page = feed_.store_.page({query_.after, most, {query_.feed.payee, query_.settled, hidden}});
     query_.after = page.resume_after;
     if (!read_again_after_) read_again_after_ = page.read_again_after;
     for (const PageEntry& entry : page.entries) add_entry(entry, out);
@@ -66,40 +66,29 @@ class PoolFeed::Reader final : public FeedReader {
     return Next::kLater;
   }
 
-  // A stream that has yet to tell of what it stepped over has shown no later entry. So it can still show
-  // those that return, in order and once.
-  void step_back_for_returns() {
-    const std::uint64_t times = feed_.store_.times_brought_back();
-    if (std::exchange(times_brought_back_, times) == times || !read_again_after_) return;
-    query_.after = *read_again_after_;
-    read_again_after_.reset();
-  }
-
   std::string next_after() const override { return std::to_string(query_.after); }
-  void end_page(std::string& out) override { add_read_again(out); }
-
-  void add_read_again(std::string& out) {
-    if (const auto after = std::exchange(read_again_after_, std::nullopt))
-      out += fmt::format(R"(,"read_again_after":{})", *after);
+  void end_page(std::string& out) override {
+    if (read_again_after_) out += fmt::format(R"(,"read_again_after":{})", *read_again_after_);
   }
 
   void add_entry(const PageEntry& entry, std::string& out) {
     begin_item(std::to_string(entry.seq), out);
     out += fmt::format(FMT_COMPILE(R"({{"seq":{},"id":"{}","at_ms":{})"), entry.seq, entry.raw.id().hex(),
                        entry.at_ms);
-    if (query_.settled) out.append(R"(,"state":")").append(state_name(entry.fate)) += '"';
+    if (query_.settled || entry.hidden) {
+      const bool expired = entry.hidden && !is_settled(entry.fate);
+      out.append(R"(,"state":")").append(expired ? "expired" : state_name(entry.fate)) += '"';
+    }
     if (!entry.conflicts.empty()) append_ids("conflicts", entry.conflicts, out);
     if (query_.terms) append_terms(feed_.store_.chain(), entry.raw, out);
     if (query_.hex) out += fmt::format(R"(,"hex":"{}")", to_hex(entry.raw.bytes()));
-    if (live()) add_read_again(out);
     out += '}';
     end_item(out);
   }
 
   PoolFeed& feed_;
-  PoolQuery query_;                                // its `after` moves on
-  std::optional<std::uint64_t> read_again_after_;  // until the reader has been told
-  std::uint64_t times_brought_back_ = 0;           // at the last step
+  PoolQuery query_;  // its `after` moves on
+  std::optional<std::uint64_t> read_again_after_;
   Position end_when_asked_ = feed_.store_.pool().end();
 };
 

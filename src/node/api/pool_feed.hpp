@@ -2,6 +2,10 @@
 //
 // Readers are what makes the store sync promptly: a stream for as long as it is attached, and a page if it
 // would otherwise miss an entry that is over 50 ms old. The page then waits for that one sync.
+//
+// An entry that only one clock calls expired may come back, and a reader that had passed it would never know.
+// So a stream shows it, as `expired`. So does a page if the chain gives its time, which soon ends the doubt.
+// Without that, the doubt lasts 70 minutes after any long stop, so a page leaves it out and says so.
 #pragma once
 
 #include "node/api/feed.hpp"
@@ -14,7 +18,7 @@ std::string_view state_name(Fate fate);
 
 class PoolFeed {
  public:
-  explicit PoolFeed(Store& store) : store_(store) {}
+  PoolFeed(Store& store, const Relay& relay) : store_(store), relay_(relay) {}
 
   // The response must outlive neither this nor `readers`.
   HttpResponse answer(const HttpRequest& request, FeedReaders& readers);
@@ -23,6 +27,7 @@ class PoolFeed {
   class Reader;
 
   Store& store_;
+  const Relay& relay_;
   std::size_t streams_ = 0;
 };
 

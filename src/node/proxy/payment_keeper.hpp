@@ -12,6 +12,7 @@ class PaymentKeeper {
   PaymentKeeper(Relay& relay, SendProxy* proxy) : relay_(relay), proxy_(proxy) {}
 
   const SendProxy* proxy() const { return proxy_; }
+  Now agreed(Now now) const { return relay_.agreed(now); }
   const Policy& policy() const { return relay_.policy(); }
 
   // larkspur/relay.hpp says what these mean.

@@ -1,4 +1,5 @@
-// Tells the operator when a wrong wall clock has closed the pool to good payments, and when that is over.
+// Tells the operator when the wall clock is far from chain time, or has closed the pool to good payments, and
+// when that is over.
 #pragma once
 
 #include "larkspur/relay.hpp"
@@ -12,10 +13,12 @@ class ClockLog {
 
  private:
   void look();
+  void compare_with_chain(Now now);
 
   const Relay& relay_;
   const Pool& pool_;
   Alarm alarm_;
+  bool overruled_ = false;
   bool closed_ = false;
 };
 

@@ -38,6 +38,8 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
                if (!own) latest_recovered_ = std::max(latest_recovered_, transaction.expiry());
              }
            }) {
+  if (log_.clock_memory().dated)
+    expiry_minute_ = log_.clock_memory().minute;  // even if the wall clock is behind
   std::ranges::sort(unfollowed_);
   for (const DroppedIdNotes& notes : log_.take_dropped_ids())
     dropped_ids_.recover(notes, log_.expired_through());
@@ -107,13 +109,13 @@ std::vector<Position> DurablePool::find_all(ShortId id) const {
 }
 
 std::optional<Delivery> DurablePool::delivery(Position position) const {
-  const PoolIndex::Entry& entry = index_.at(position);
+  const PoolIndex::Entry& entry = index_.stored_at(position);
   if (!entry.present) return std::nullopt;
   return log_.read(position, entry.offset, index_.size_at(position));
 }
 
 std::optional<RawTx> DurablePool::body(Position position) const {
-  auto found = delivery(position);
+  auto found = index_.at(position).present ? delivery(position) : std::nullopt;
   if (!found) return std::nullopt;
   return std::move(found->raw);
 }
@@ -177,7 +179,9 @@ bool DurablePool::restore(const FateRecord& record) {
 
 void DurablePool::forget_fates_of_absent(std::span<const Fingerprint> ids) {
   expired_.forget_fates(ids);
-  index_.reopen_aside(ids);
+  for (const Fingerprint id : ids) {
+    if (const auto position = index_.find_hidden(id)) index_.settle(*position, Fate::kOpen);
+  }
 }
 
 void DurablePool::append(const Transaction& transaction, bool backlog) {
@@ -200,12 +204,13 @@ void DurablePool::note_replaced(Fingerprint id, std::uint64_t height) {
 
 void DurablePool::limit_set_aside() {
   for (const auto& [position, offset] : log_.poll_moved()) index_.set_offset(position, offset);
+  if (index_.sweeping()) return;
   if (!dropping_) {
     if (const auto position = log_.among_most_expired()) {
       if (const auto segment = log_.rewritable(*position)) log_.rewrite(*segment, {}, {}, {});
       return;
     }
-    if (index_.spare_bytes() <= most_set_aside_ || index_.any_leaving()) return;
+    if (index_.spare_bytes() <= most_set_aside_) return;
     const auto segment = log_.rewritable(index_.among_most_spare());
     if (!segment) return;
     dropping_ = Dropping{*segment, segment->first};
@@ -213,10 +218,10 @@ void DurablePool::limit_set_aside() {
   auto& [segment, next, positions, ranges, ids] = *dropping_;
   const Position from = std::exchange(next, std::min(segment.end, next + kDroppedAtOnce));
   for (Position position = from; position < next; ++position) {
-    const auto raw = index_.is_spare(position) ? body(position) : std::nullopt;
-    if (!raw) continue;
-    if (owner_ != nullptr) owner_->dropping(*raw);
-    const Header& header = raw->header();
+    const auto spare = index_.is_spare(position) ? delivery(position) : std::nullopt;
+    if (!spare) continue;
+    if (owner_ != nullptr) owner_->dropping(spare->raw);
+    const Header& header = spare->raw.header();
     ranges[header.sender].add(DroppedRange::of(header));
     log_.note_dropped(segment, {header.sender, DroppedRange::of(header)});
     dropped_ids_.add(header, ids);
@@ -232,47 +237,42 @@ void DurablePool::hide_expired(Minute minute) {
   unfollowed_ = std::vector<Fingerprint>();
   expiry_minute_ = minute;
   if (owner_ != nullptr) owner_->expiring(this->minute());
-  index_.set_aside(minute);
+  index_.hide_through(std::max(minute, index_.hidden_through()));
 }
 
 bool DurablePool::bring_back(Minute minute) {
-  if (!index_.bring_back(minute)) return false;
-  ++times_brought_back_;
-  return true;
+  const Minute before = index_.hidden_through();
+  hidden_minute_ = std::min(hidden_minute_, minute);
+  index_.hide_through(std::min(minute, before));
+  return index_.hidden_through() < before;
 }
 
 void DurablePool::set_aside(Minute minute) {
-  if (expiry_minute_ != 0 && minute > expiry_minute_ + 1) {
+  if (const Minute before = std::exchange(hidden_minute_, minute); before != 0 && minute > before + 1) {
     bytes_before_doubt_ = log_.expired_bytes(~Minute{0});
     clock_believed_ = false;
   }
   const std::size_t expired = log_.expired_bytes(minute);
   clock_believed_ |= expired > bytes_before_doubt_ && expired - bytes_before_doubt_ > most_expired_;
   if (clock_believed_ || short_of_disk()) return expire(minute);
-  // A node that only ever runs for some minutes must not fill its disk. So if much is set aside, the latest
+  // A node that only ever runs for some minutes must not fill its disk. So if much is hidden, the latest
   // entry from a peer vouches for what had expired before it could arrive. Own wallets may share our clock.
   const Minute longest_life = ExpiryRange::from_peer(0).latest;
-  if (final_minute_ == 0 && index_.aside_through() == 0 && latest_recovered_ > longest_life &&
-      expired > most_expired_) {
-    hide_expired(std::min(minute, latest_recovered_ - longest_life));
-    remove_expired();
-  }
+  if (const Minute latest = std::exchange(latest_recovered_, 0);
+      latest > longest_life && expired > most_expired_)
+    expire(std::min(minute, latest - longest_life));
   hide_expired(minute);
-  if (sweep()) wake_();
 }
 
 void DurablePool::expire(Minute minute) {
   hide_expired(minute);
-  remove_expired();
-}
-
-void DurablePool::remove_expired() {
-  const Minute minute = final_minute_ = expiry_minute_;
+  hidden_minute_ = std::max(hidden_minute_, minute);
+  final_minute_ = minute;
   if (owner_ != nullptr) owner_->expired(minute);
   dropped_ids_.expire(log_.expired_through());
   index_.forget_expired(minute);
-  log_.release(expired_through(), minute);
-  if (index_.aside_through() != 0) index_.discard();
+  index_.discard(minute);
+  log_.release(std::max(log_.expired_through(), index_.gone_through()), minute);
   if (sweep() || log_.among_most_expired()) wake_();
 }
 
@@ -296,7 +296,7 @@ bool DurablePool::is_stale() const {
 
 std::optional<PageEntry> DurablePool::shown(Delivery delivery, const PoolFilter& filter) const {
   const Position position = delivery.seq - 1;
-  PageEntry entry{std::move(delivery), index_.at(position).fate()};
+  PageEntry entry{std::move(delivery), index_.stored_at(position).fate(), !index_.at(position).present};
   bool wanted = !filter.payee || chain_.recipient(entry.raw) == filter.payee;
   if (index_.contested(position)) {
     for (const Rival& rival : rivals(entry.raw.header())) {
@@ -309,7 +309,9 @@ std::optional<PageEntry> DurablePool::shown(Delivery delivery, const PoolFilter&
 
 Page DurablePool::page(const PageQuery& query) const {
   const bool stale = is_stale();  // asked first, so that a sync that ends just now can't hide entries
-  const Position synced_end = synced();
+  // Hidden entries at the end hold nobody up, so readers wait before them.
+  const bool any_hidden = index_.hidden_through() > index_.gone_through();
+  const Position synced_end = any_hidden ? std::min(synced(), index_.end_of_present()) : synced();
   Page page{.resume_after = query.after, .stale = stale};
   if (query.after >= synced_end) return page;
   Position position = index_.next_match(query.after, synced_end, query.filter);
@@ -323,7 +325,7 @@ Page DurablePool::page(const PageQuery& query) const {
   }
   page.resume_after = position;
   page.more = position < synced_end && !damaged;
-  page.read_again_after = index_.first_aside(query.after, position);
+  if (!query.filter.hidden) page.read_again_after = index_.first_hidden(query.after, position);
   return page;
 }
 

@@ -2,16 +2,15 @@
 //
 // A restart brings back every synced entry at its position, less those at or before `expired_through`. So
 // an id that was ever shown is either still present or refused as expired, and is never delivered twice.
-// What is only set aside stays on disk as it was, so a restart brings that back too.
+// What is only hidden stays on disk as it was, so a restart brings that back too.
 // Fates are not in its log: `DurableLedger` keeps them, and restores them after a restart.
 //
 // Entries with the fate `kDeferred` cost their senders nothing, so their disk has a limit. Beyond it they are
 // dropped, a segment at a time, from where there are most of them. The node's own are never dropped.
 //
-// Expired entries cost nothing either, and have a limit of their own. That holds while they are only set
-// aside too: once more than the limit has both come and expired since the start or the last leap, peers
-// evidently agree with our clock, and from then on `set_aside` is `expire`. So it is on a disk that is short
-// of space.
+// Expired entries cost nothing either, and have a limit of their own. That holds while they are only hidden
+// too: once more than the limit has both come and expired since the start or the last leap, peers evidently
+// agree with our clock, and from then on `set_aside` is `expire`. So it is on a disk that is short of space.
 #pragma once
 
 #include "store/pool/dropped_ids.hpp"
@@ -88,7 +87,11 @@ class DurablePool final : public Pool {
   void expire(Minute minute) override;
   void set_aside(Minute minute) override;
   bool bring_back(Minute minute) override;
-  Minute expired_through() const override { return std::max(log_.expired_through(), index_.aside_through()); }
+  void remember(ClockMemory memory) override { log_.remember(memory); }
+  ClockMemory clock_memory() const override { return log_.clock_memory(); }
+  Minute expired_through() const override {
+    return std::max(log_.expired_through(), index_.hidden_through());
+  }
   Minute last_expired(const Sender& sender, std::uint64_t conflict_key) const override {
     return index_.last_expired(sender, conflict_key);
   }
@@ -172,12 +175,10 @@ class DurablePool final : public Pool {
   void keep_confirmations(std::span<const Fingerprint> ids) { expired_.confirm(ids); }
   // The minute of the last `expire` or `set_aside`, and the later of that and the wall clock's.
   Minute expiry_minute() const { return expiry_minute_; }
-  // How often `bring_back` has found something, since the start.
-  std::uint64_t times_brought_back() const { return times_brought_back_; }
   Minute minute() const;
   // Nothing that expires by this minute can come back.
   Minute gone_through() const { return log_.expired_through(); }
-  // That of the last `expire` that was final: the one to forget things by.
+  // That of the last `expire`: the one to forget things by.
   Minute final_minute() const { return final_minute_; }
   // The same, as far as no crash can bring its entries back: the one to delete things by. It lags a little.
   Minute synced_final_minute() const {
@@ -206,7 +207,6 @@ class DurablePool final : public Pool {
   std::optional<PageEntry> shown(Delivery delivery, const PoolFilter& filter) const;
   bool give_fate(Position position, Fate fate);
   void hide_expired(Minute minute);
-  void remove_expired();
 
   const Chain& chain_;
   std::function<std::int64_t()> wall_ms_;
@@ -218,7 +218,7 @@ class DurablePool final : public Pool {
   std::function<void(const FateRecord&)> settled_;
   std::function<void(const TxId&, std::uint64_t)> reminded_;
   Minute expiry_minute_ = 0;
-  std::uint64_t times_brought_back_ = 0;
+  Minute hidden_minute_ = 0;  // by which leaps are noticed
   Minute final_minute_ = 0;
   Minute latest_recovered_ = 0;  // expiry
   ExpiredIds expired_;

@@ -27,8 +27,6 @@ class ExpiredSpends {
   void expire(Minute minute) {
     std::erase_if(tags_, [&](const auto& each) { return !counts_as_rival(each.first, minute); });
   }
-  // Those with this expiry have not expired after all.
-  void bring_back(Minute expiry) { tags_.erase(expiry); }
 
  private:
   std::map<Minute, boost::unordered_flat_set<std::uint64_t>> tags_;  // by expiry

@@ -47,18 +47,18 @@ std::uint8_t PoolIndex::payee_tag(const Recipient& payee) const {
   return std::max<std::uint8_t>(static_cast<std::uint8_t>(siphash(payee, key_)), kLeastPayeeTag);
 }
 
-std::vector<Position> PoolIndex::spends(std::uint64_t tag, bool leaving) const {
+std::vector<Position> PoolIndex::spends(std::uint64_t tag) const {
   std::vector<Position> positions;
   by_spend_.candidates(tag, [&](std::uint32_t low) {
     const Position position = widen(low);
-    if (spend_tag_at(position) == tag && is_leaving(stored_at(position)) == leaving)
-      positions.push_back(position);
+    if (spend_tag_at(position) == tag) positions.push_back(position);
   });
   return positions;
 }
 
 std::vector<Position> PoolIndex::likely_spends(const Header& header) const {
   std::vector<Position> positions = spends(spend_tag(header));
+  std::erase_if(positions, [&](Position position) { return !at(position).present; });
   std::ranges::sort(positions);
   return positions;
 }
@@ -66,19 +66,21 @@ std::vector<Position> PoolIndex::likely_spends(const Header& header) const {
 Minute PoolIndex::last_expired(const Sender& sender, std::uint64_t conflict_key) const {
   const std::uint64_t tag = spend_tag(sender, conflict_key);
   Minute latest = expired_.latest(tag);
-  if (!any_leaving()) return latest;
-  for (const Position position : spends(tag, /*leaving=*/true))
-    latest = std::max<Minute>(latest, stored_at(position).expiry);
+  if (!sweeping() && hidden_through_ == gone_through_) return latest;
+  for (const Position position : spends(tag)) {
+    if (const Entry& entry = stored_at(position); is_hidden(entry))
+      latest = std::max<Minute>(latest, entry.expiry);
+  }
   return latest;
 }
 
-std::optional<Fate> PoolIndex::fate_if_leaving(Fingerprint id) const {
-  std::optional<Fate> fate;
+std::optional<Position> PoolIndex::find_hidden(Fingerprint id) const {
+  std::optional<Position> found;
   by_short_id_.candidates(hash(id.short_id()), [&](std::uint32_t low) {
     const Entry& entry = stored_at(widen(low));
-    if (is_leaving(entry) && entry.id == id) fate = entry.fate();
+    if (is_hidden(entry) && entry.id == id) found = widen(low);
   });
-  return fate;
+  return found;
 }
 
 std::size_t PoolIndex::size_at(Position position) const {
@@ -96,7 +98,9 @@ bool PoolIndex::contested(Position position) const {
 Position PoolIndex::next_match(Position from, Position to, const PoolFilter& filter) const {
   const std::uint8_t tag = filter.payee ? payee_tag(*filter.payee) : 0;
   const Position last = empty() ? 0 : std::min(to, newest_ + 1);
-  for (Position position = std::max(from, begin_); position < last;) {
+  const Minute left_out = filter.hidden ? gone_through_ : hidden_through_;
+  for (Position position = std::max(from, filter.hidden ? first_chunk_ * kChunkSize : begin_);
+       position < last;) {
     const Chunk* chunk = chunk_of(position);
     const Position first = position - position % kChunkSize;
     const std::size_t rows = chunk != nullptr ? chunk->rows() : 0;
@@ -104,7 +108,7 @@ Position PoolIndex::next_match(Position from, Position to, const PoolFilter& fil
       const std::uint8_t rival = chunk->rival_tags[row];
       if (filter.payee && chunk->payee_tags[row] != tag && rival != tag && rival != kEarlierRivals) continue;
       const Entry& entry = chunk->entries[row];
-      if (entry.present && !is_leaving(entry) && (filter.settled || entry.fate() == Fate::kOpen))
+      if (entry.present && entry.expiry > left_out && (filter.settled || entry.fate() == Fate::kOpen))
         return std::min(first + chunk->slot_of(row), to);
     }
     position = first + kChunkSize;
@@ -123,7 +127,7 @@ void PoolIndex::Chunk::pack() {
   std::vector<std::size_t> kept;
   std::vector<std::uint16_t> slots;
   for (std::size_t row = 0; row < rows(); ++row) {
-    if (!entries[row].present && !aside[slot_of(row)]) continue;
+    if (!entries[row].present) continue;
     kept.push_back(row);
     slots.push_back(static_cast<std::uint16_t>(slot_of(row)));
   }
@@ -145,7 +149,7 @@ void PoolIndex::Chunk::pack() {
 void PoolIndex::pack_if_half_empty(std::uint64_t number) {
   Chunk* chunk = chunks_[number - first_chunk_].get();
   if (chunk == nullptr || number == newest_ / kChunkSize) return;
-  if (2 * (chunk->present + chunk->aside.count()) < chunk->rows()) chunk->pack();
+  if (2 * chunk->present < chunk->rows()) chunk->pack();
 }
 
 std::size_t PoolIndex::rows() const {
@@ -162,6 +166,7 @@ void PoolIndex::add(Position position, const Header& header, const std::optional
                          .offset = offset,
                          .low_size = (header.size - 1) % (1U << kLowSizeBits),
                          .expiry = header.expiry,
+                         .present = true,
                          .backlog = backlog};
   if (const auto high = static_cast<std::uint8_t>((header.size - 1) >> kLowSizeBits)) {
     chunk.high_sizes.resize(kChunkSize);
@@ -170,19 +175,12 @@ void PoolIndex::add(Position position, const Header& header, const std::optional
   chunk.spend_tags[slot] = spend_tag(header);
   chunk.payee_tags[slot] = payee_tag(payee.value_or(Recipient{}));
   newest_ = position;
-  make_present(position);
-}
-
-void PoolIndex::make_present(Position position) {
-  Chunk& chunk = *chunk_of(position);
-  Entry& entry = *chunk.find(position);
-  entry.present = true;
   ++chunk.present;
-  chunk.earliest = std::min<Minute>(chunk.earliest, entry.expiry);
-  if (empty() || position < begin_) begin_ = position;
+  chunk.earliest = std::min(chunk.earliest, header.expiry);
+  if (empty()) begin_ = position;
   count_in(position, +1);
 
-  by_short_id_.insert(hash(entry.id.short_id()), low_half(position),
+  by_short_id_.insert(hash(header.id.short_id()), low_half(position),
                       std::bind_front(&PoolIndex::id_hash_of, this));
   add_spend(position);
 }
@@ -193,8 +191,8 @@ void PoolIndex::add_spend(Position position) {
   if (!others.empty()) mark_rivals(position, others);
   if (others.size() >= kMostSpends) {
     const Position soonest =
-        std::ranges::min(others, {}, [&](Position other) -> Minute { return at(other).expiry; });
-    if (at(soonest).expiry >= at(position).expiry) return;
+        std::ranges::min(others, {}, [&](Position other) -> Minute { return stored_at(other).expiry; });
+    if (stored_at(soonest).expiry >= at(position).expiry) return;
     by_spend_.erase(tag, low_half(soonest));
   }
   by_spend_.insert(tag, low_half(position), std::bind_front(&PoolIndex::spend_hash_of, this));
@@ -206,7 +204,6 @@ void PoolIndex::mark_rivals(Position position, std::span<const Position> others)
     Chunk& chunk = *chunk_of(other);
     const std::size_t row = chunk.row_of(other);
     if (chunk.rival_tags[row] == kNoRival) chunk.rival_tags[row] = kLaterRivals;
-    if (other > position) chunk.rival_tags[row] = kEarlierRivals;  // this one is being brought back
     own_tag = others.size() == 1 ? chunk.payee_tags[row] : std::uint8_t{kEarlierRivals};
   }
 }
@@ -216,15 +213,18 @@ void PoolIndex::Totals::add(const Totals& other, int sign) {
   present += one * other.present;
   open += one * other.open;
   open_bytes += one * other.open_bytes;
-  spare_bytes += one * other.spare_bytes;
+  end = std::max(end, other.end);
 }
 
 void PoolIndex::count_in(Position position, int sign) {
-  const Entry& entry = at(position);
+  const Entry& entry = stored_at(position);
+  const std::size_t spare = is_spare(position) ? static_cast<std::size_t>(sign) * size_at(position) : 0;
+  chunk_of(position)->spare_bytes += spare;
+  spare_bytes_ += spare;
+  if (entry.expiry <= gone_through_) return;
   const std::size_t open = entry.fate() == Fate::kOpen ? 1 : 0;
-  const Totals own{1, open, open * size_at(position), is_spare(position) ? size_at(position) : 0};
-  chunk_of(position)->spare_bytes += static_cast<std::size_t>(sign) * own.spare_bytes;
-  totals_.add(own, sign);
+  const Totals own{1, open, open * size_at(position), position + 1};
+  if (!is_hidden(entry)) totals_.add(own, sign);
   by_expiry_[entry.expiry].add(own, sign);
 }
 
@@ -254,7 +254,7 @@ std::uint64_t PoolIndex::height_at(Position position) const {
 }
 
 bool PoolIndex::is_spare(Position position) const {
-  const Entry& entry = at(position);
+  const Entry& entry = stored_at(position);
   return entry.present && entry.fate() == Fate::kDeferred && may_drop(position);
 }
 
@@ -267,7 +267,6 @@ Position PoolIndex::among_most_spare() const {
 }
 
 void PoolIndex::drop(Position position) {
-  count_in(position, -1);
   remove(position);
   pack_if_half_empty(position / kChunkSize);
   if (position == begin_) begin_ = next_present(begin_, newest_ + 1);
@@ -279,6 +278,7 @@ void PoolIndex::set_offset(Position position, std::size_t offset) {
 }
 
 void PoolIndex::remove(Position position) {
+  count_in(position, -1);
   Chunk& chunk = *chunk_of(position);
   Entry& entry = *chunk.find(position);
   by_short_id_.erase(hash(entry.id.short_id()), low_half(position));
@@ -287,55 +287,58 @@ void PoolIndex::remove(Position position) {
   --chunk.present;
 }
 
-void PoolIndex::set_aside(Minute minute) {
-  if (by_expiry_.empty() || minute < by_expiry_.begin()->first) return;
-  if (discarding_) finish_sweep();  // long since done, unless the clock races
-  for (; !by_expiry_.empty() && by_expiry_.begin()->first <= minute; by_expiry_.erase(by_expiry_.begin())) {
-    const auto& [expiry, totals] = *by_expiry_.begin();
-    if (totals.present == 0) continue;
-    totals_.add(totals, -1);
-    leaving_through_ = std::max(leaving_through_, expiry);
-    aside_through_ = std::max(aside_through_, expiry);
+void PoolIndex::hide_through(Minute minute) {
+  const Minute before = std::exchange(hidden_through_, gone_through_);
+  totals_ = {};
+  for (const auto& [expiry, totals] : by_expiry_) {
+    if (expiry > minute) totals_.add(totals, +1);
+    if (expiry <= minute && totals.present > 0) hidden_through_ = expiry;
   }
-  next_to_sweep_ = first_chunk_;
+  if (hidden_through_ < before) begin_ = first_chunk_ * kChunkSize;
   begin_ = next_present(begin_, newest_ + 1);
+}
+
+void PoolIndex::discard(Minute minute) {
+  for (; !by_expiry_.empty() && by_expiry_.begin()->first <= minute; by_expiry_.erase(by_expiry_.begin())) {
+    if (by_expiry_.begin()->second.present == 0) continue;
+    gone_through_ = by_expiry_.begin()->first;
+    next_to_sweep_ = first_chunk_;
+  }
 }
 
 std::size_t PoolIndex::sweep_chunk(std::uint64_t number) {
   std::unique_ptr<Chunk>& chunk = chunks_[number - first_chunk_];
   if (!chunk) return 0;
   const std::size_t before = chunk->present;
-  if (chunk->earliest <= leaving_through_) {
+  if (chunk->earliest <= gone_through_) {
     chunk->earliest = kNoExpiry;
     for (std::size_t row = 0; row < chunk->rows(); ++row) {
       const Entry& entry = chunk->entries[row];
-      if (!is_leaving(entry)) {
-        if (entry.present) chunk->earliest = std::min<Minute>(chunk->earliest, entry.expiry);
+      if (!entry.present) continue;
+      if (entry.expiry > gone_through_) {
+        chunk->earliest = std::min<Minute>(chunk->earliest, entry.expiry);
         continue;
       }
-      const Position position = number * kChunkSize + chunk->slot_of(row);
       swept_(entry);
       expired_.add(chunk->spend_tags[row], entry.expiry);
-      chunk->aside.set(chunk->slot_of(row));
-      if (entry.fate() == Fate::kDeferred && may_drop(position)) chunk->spare_bytes -= size_at(position);
-      remove(position);
+      remove(number * kChunkSize + chunk->slot_of(row));
     }
   }
   const std::size_t removed = before - chunk->present;
-  if (discarding_) chunk->aside.reset();
-  if (discarding_ && chunk->present == 0) chunk.reset();
+  if (chunk->present == 0) chunk.reset();
   pack_if_half_empty(number);
   return removed;
 }
 
 bool PoolIndex::sweep() {
   std::size_t cost = 0;
-  if (any_leaving() || discarding_) {
-    for (; next_to_sweep_ < first_chunk_ + chunks_.size(); cost += sweep_chunk(next_to_sweep_++)) {
+  if (next_to_sweep_) {
+    for (; *next_to_sweep_ < first_chunk_ + chunks_.size(); cost += sweep_chunk((*next_to_sweep_)++)) {
       if (cost >= kSweptAtOnce) return true;
     }
-    leaving_through_ = 0;
-    if (std::exchange(discarding_, false)) shards_to_shrink_ = PositionTable::kShards;
+    next_to_sweep_.reset();
+    if (hidden_through_ == std::exchange(gone_through_, 0)) hidden_through_ = 0;
+    shards_to_shrink_ = PositionTable::kShards;
     for (; !chunks_.empty() && !chunks_.front(); ++first_chunk_) chunks_.pop_front();
   }
   while (shards_to_shrink_ > 0 && cost < kSweptAtOnce) {
@@ -346,61 +349,18 @@ bool PoolIndex::sweep() {
   return shards_to_shrink_ > 0;
 }
 
-void PoolIndex::finish_sweep() {
-  while (sweep()) {
-  }
-}
-
-bool PoolIndex::bring_back(Minute minute) {
-  if (aside_through_ <= minute) return false;
-  finish_sweep();
-  aside_through_ = 0;
-  for (Position position = first_chunk_ * kChunkSize; position <= newest_; ++position) {
-    Chunk* chunk = chunk_of(position);
-    if (chunk == nullptr || !chunk->aside[position % kChunkSize]) continue;
-    if (const Minute expiry = at(position).expiry; expiry <= minute) {
-      aside_through_ = std::max(aside_through_, expiry);
-    } else {
-      chunk->aside.reset(position % kChunkSize);
-      expired_.bring_back(expiry);
-      make_present(position);
-    }
-  }
-  return true;
-}
-
-std::optional<Position> PoolIndex::first_aside(Position from, Position to) const {
-  if (aside_through_ == 0) return std::nullopt;
+std::optional<Position> PoolIndex::first_hidden(Position from, Position to) const {
+  if (hidden_through_ == gone_through_) return std::nullopt;
   for (Position position = std::max(from, first_chunk_ * kChunkSize); position < std::min(to, newest_ + 1);
        ++position) {
     const Chunk* chunk = chunk_of(position);
-    if (chunk == nullptr || (chunk->earliest > leaving_through_ && chunk->aside.none())) {
+    if (chunk == nullptr || chunk->earliest > hidden_through_) {
       position += kChunkSize - 1 - position % kChunkSize;
-    } else if (chunk->aside[position % kChunkSize] || is_leaving(stored_at(position))) {
+    } else if (const Entry& entry = stored_at(position); is_hidden(entry) && entry.expiry > gone_through_) {
       return position;
     }
   }
   return std::nullopt;
-}
-
-void PoolIndex::reopen_aside(std::span<const Fingerprint> ids) {
-  if (aside_through_ == 0) return;
-  std::vector<Fingerprint> sorted(ids.begin(), ids.end());
-  std::ranges::sort(sorted);
-  for (const auto& chunk : chunks_) {
-    if (!chunk || chunk->aside.none()) continue;
-    for (std::size_t row = 0; row < chunk->rows(); ++row) {
-      Entry& entry = chunk->entries[row];
-      if (chunk->aside[chunk->slot_of(row)] && std::ranges::binary_search(sorted, entry.id))
-        entry.fate_bits = static_cast<std::uint8_t>(Fate::kOpen);
-    }
-  }
-}
-
-void PoolIndex::discard() {
-  aside_through_ = 0;
-  discarding_ = true;
-  next_to_sweep_ = first_chunk_;
 }
 
 }  // namespace larkspur::store

@@ -8,8 +8,8 @@
 // The tables hold the low half of a position, so they lose sight of an entry 2^32 deliveries after it.
 //
 // A million entries may expire in one minute. To every reader they are gone at once, since presence is judged
-// by the expiry, and totals are kept for each minute. They are *leaving* until `sweep`, which works in steps,
-// has taken them out of the tables.
+// by the expiry, and totals are kept for each minute. Such a *hidden* entry stays in the tables, so bringing
+// it back takes no work either. `sweep` takes out those that are gone for good, in steps.
 #pragma once
 
 #include <bitset>
@@ -38,14 +38,14 @@ class PoolIndex {
     std::uint64_t low_size : kLowSizeBits = 0;  // see `size_at`
     std::uint64_t expiry : 27 = 0;              // enough until the year 2225
     std::uint64_t fate_bits : 2 = 0;
-    std::uint64_t present : 1 = 0;  // or leaving, which `at` never shows
+    std::uint64_t present : 1 = 0;  // or hidden, which `at` never shows
     std::uint64_t backlog : 1 = 0;
 
     Fate fate() const { return static_cast<Fate>(fate_bits); }
   };
   static_assert(sizeof(Entry) == 24);
 
-  // `sweep` shows `swept` each entry that has expired.
+  // `sweep` shows `swept` each entry that is gone.
   explicit PoolIndex(std::function<void(const Entry&)> swept);
 
   bool empty() const { return totals_.present == 0; }
@@ -60,7 +60,13 @@ class PoolIndex {
   // For any position at all; one that holds nothing gives an entry that is not present.
   const Entry& at(Position position) const {
     const Entry& entry = stored_at(position);
-    return is_leaving(entry) ? kAbsent : entry;
+    return is_hidden(entry) ? kAbsent : entry;
+  }
+  // The same, but a hidden entry is present.
+  const Entry& stored_at(Position position) const {
+    Chunk* chunk = chunk_of(position);
+    const Entry* entry = chunk != nullptr ? chunk->find(position) : nullptr;
+    return entry != nullptr ? *entry : kAbsent;
   }
 
   // The bytes of a present entry's transaction.
@@ -76,8 +82,12 @@ class PoolIndex {
     });
   }
 
-  // The fate of this entry, if it is leaving.
-  std::optional<Fate> fate_if_leaving(Fingerprint id) const;
+  // Nothing unless this entry is hidden.
+  std::optional<Position> find_hidden(Fingerprint id) const;
+  std::optional<Fate> fate_if_leaving(Fingerprint id) const {
+    const auto position = find_hidden(id);
+    return position ? std::optional(stored_at(*position).fate()) : std::nullopt;
+  }
 
   // Entries that very probably have this transaction's sender and conflict key, itself included.
   std::vector<Position> likely_spends(const Header& header) const;
@@ -100,35 +110,35 @@ class PoolIndex {
   void set_height(Position position, std::uint64_t height);
   std::uint64_t height_at(Position position) const;
 
-  // An entry is *spare* if it is present, has the fate `kDeferred`, and neither of those protects it.
+  // An entry is *spare* if it is present or hidden, has the fate `kDeferred`, and neither of those protects
+  // it.
   bool is_spare(Position position) const;
-  std::size_t spare_bytes() const { return totals_.spare_bytes; }
-  // A spare entry in the chunk that has most of their bytes. There must be one, and none may be leaving.
+  std::size_t spare_bytes() const { return spare_bytes_; }
+  // A spare entry in the chunk that has most of their bytes. There must be one.
   Position among_most_spare() const;
-  bool any_leaving() const { return leaving_through_ != 0; }
-  // The entry is present, and from now on is not.
+  bool sweeping() const { return next_to_sweep_.has_value(); }
+  // The entry is present or hidden, and from now on is neither. Not while it is `sweeping`.
   void drop(Position position);
   // Its record has moved. It need not be present.
   void set_offset(Position position, std::size_t offset);
 
-  // The entry is present.
+  // The entry is present or hidden.
   void settle(Position position, Fate fate);
-  // Every entry whose expiry is `minute` or earlier is no longer present.
-  void set_aside(Minute minute);
-  // Takes a step of the work that `set_aside` and `discard` leave. Returns whether there is more.
+  // Hides the entries whose expiry is `minute` or earlier, and no others but those that are gone.
+  void hide_through(Minute minute);
+  // The latest expiry of those that are hidden, and of those of them that only await the sweep. Or 0.
+  Minute hidden_through() const { return hidden_through_; }
+  Minute gone_through() const { return gone_through_; }
+  // Those up to this minute are gone for good. They are hidden already.
+  void discard(Minute minute);
+  // Takes a step of the work that `discard` leaves. Returns whether there is more.
   bool sweep();
-  // Undoes that for those that expire after `minute`, and returns whether there were any.
-  bool bring_back(Minute minute);
-  // Those of these that are set aside, and swept, will be open if they are brought back.
-  void reopen_aside(std::span<const Fingerprint> ids);
-  // Forgets all that are set aside, but for `last_expired`.
-  void discard();
-  // The first of them in this range.
-  std::optional<Position> first_aside(Position from, Position to) const;
-  // Their latest expiry, or 0.
-  Minute aside_through() const { return aside_through_; }
+  // The first entry in this range that is hidden and not gone.
+  std::optional<Position> first_hidden(Position from, Position to) const;
+  // No entry from this position on is present.
+  Position end_of_present() const { return totals_.end; }
 
-  // As `Pool::last_expired`, of what was set aside and what had expired before a restart.
+  // As `Pool::last_expired`, of what is hidden or gone, and what had expired before a restart.
   Minute last_expired(const Sender& sender, std::uint64_t conflict_key) const;
   void add_expired(const Header& header) { expired_.add(spend_tag(header), header.expiry); }
   void add_expired(const Sender& sender, std::uint64_t conflict_key, Minute expiry) {
@@ -153,11 +163,10 @@ class PoolIndex {
     // A size less one is split between `Entry::low_size` and this, which stays empty while all fit there.
     std::vector<std::uint8_t> high_sizes;
     std::vector<std::uint32_t> low_heights;  // empty until one is set
-    std::size_t present = 0;                 // these two count those that are leaving, too
+    std::size_t present = 0;                 // these two count those that are hidden, too
     std::size_t spare_bytes = 0;
     std::bitset<kChunkSize> own;
-    std::bitset<kChunkSize> aside;
-    Minute earliest = kNoExpiry;  // no present entry expires sooner
+    Minute earliest = kNoExpiry;  // none of its entries expires sooner
 
     std::size_t rows() const { return entries.size(); }
     std::size_t slot_of(std::size_t row) const { return rows() == kChunkSize ? row : packed_slots[row]; }
@@ -172,7 +181,7 @@ class PoolIndex {
       const std::size_t row = row_of(position);
       return row < rows() && slot_of(row) == position % kChunkSize ? &entries[row] : nullptr;
     }
-    // Keeps only the rows of entries that are present or set aside.
+    // Keeps only the rows of entries that are present or hidden.
     void pack();
   };
 
@@ -181,17 +190,12 @@ class PoolIndex {
     std::size_t present = 0;
     std::size_t open = 0;
     std::size_t open_bytes = 0;
-    std::size_t spare_bytes = 0;
+    Position end = 0;  // after the last that it has counted
 
     void add(const Totals& other, int sign);
   };
 
-  const Entry& stored_at(Position position) const {
-    Chunk* chunk = chunk_of(position);
-    const Entry* entry = chunk != nullptr ? chunk->find(position) : nullptr;
-    return entry != nullptr ? *entry : kAbsent;
-  }
-  bool is_leaving(const Entry& entry) const { return entry.expiry <= leaving_through_ && entry.present; }
+  bool is_hidden(const Entry& entry) const { return entry.expiry <= hidden_through_ && entry.present; }
   Chunk* chunk_of(Position position) const {
     const std::uint64_t number = position / kChunkSize - first_chunk_;
     return number < chunks_.size() ? chunks_[number].get() : nullptr;
@@ -206,8 +210,8 @@ class PoolIndex {
   }
   std::uint64_t spend_tag_at(Position position) const;
   std::uint8_t payee_tag(const Recipient& payee) const;
-  // Those that are present, or else those that are leaving.
-  std::vector<Position> spends(std::uint64_t tag, bool leaving = false) const;
+  // Present or hidden.
+  std::vector<Position> spends(std::uint64_t tag) const;
   // For rebuilding the tables.
   std::uint64_t id_hash_of(std::uint32_t low) const { return hash(stored_at(widen(low)).id.short_id()); }
   std::uint64_t spend_hash_of(std::uint32_t low) const { return spend_tag_at(widen(low)); }
@@ -215,15 +219,12 @@ class PoolIndex {
   bool may_drop(Position position) const { return position >= droppable_from_ && !is_own(position); }
   Chunk& make_chunk(Position position);
   void pack_if_half_empty(std::uint64_t number);
-  void make_present(Position position);
   void add_spend(Position position);
   void mark_rivals(Position position, std::span<const Position> others);
-  // Takes it out of the tables, and not out of the totals.
   void remove(Position position);
   // Returns the entries that it has removed.
   std::size_t sweep_chunk(std::uint64_t number);
-  void finish_sweep();
-  // Adds a present entry to the totals for its fate, or takes it out of them.
+  // Adds an entry to the totals for its fate, or takes it out of them.
   void count_in(Position position, int sign);
 
   std::function<void(const Entry&)> swept_;
@@ -236,12 +237,12 @@ class PoolIndex {
   Position begin_ = 0;  // of no meaning while it is empty
   Position newest_ = 0;
   Position droppable_from_ = 0;
-  Minute aside_through_ = 0;
   Totals totals_;
-  std::map<Minute, Totals> by_expiry_;
-  Minute leaving_through_ = 0;       // 0 if none is leaving
-  std::uint64_t next_to_sweep_ = 0;  // a chunk's number
-  bool discarding_ = false;          // what is swept is not kept for `bring_back`
+  std::map<Minute, Totals> by_expiry_;  // of those that are hidden too, but not of those that are gone
+  std::size_t spare_bytes_ = 0;
+  Minute hidden_through_ = 0;
+  Minute gone_through_ = 0;
+  std::optional<std::uint64_t> next_to_sweep_;  // a chunk's number
   std::size_t shards_to_shrink_ = 0;
   std::uint64_t greatest_height_ = 0;
 };

@@ -180,10 +180,17 @@ void PoolLog::note_expiry(const Segment& segment, Minute expiry) {
   latest = std::max(latest, expiry);
 }
 
+void PoolLog::remember(ClockMemory memory) {
+  const ClockMemory before = std::exchange(manifest_.clock, memory);
+  clock_changed_ = before.dated != memory.dated || before.minute > memory.minute ||
+                   (before != memory && !latest_expiry_.empty() && !short_of_disk());
+}
+
 void PoolLog::release(Minute expired_through, Minute minute) {
   const std::size_t unused =
       std::erase_if(latest_expiry_, [&](const auto& each) { return !counts_as_rival(each.second, minute); });
-  if (std::exchange(manifest_.expired_through, expired_through) == expired_through && unused == 0) return;
+  const bool moved = std::exchange(manifest_.expired_through, expired_through) != expired_through;
+  if (!std::exchange(clock_changed_, false) && !moved && unused == 0) return;
   const auto in_use = [&](const Segment& segment) { return latest_expiry_.contains(segment.first); };
   const auto is_over = [&](std::uint64_t expiry) { return !counts_as_rival(expiry, expired_through); };
   std::erase_if(dropped_, [&](const auto& each) { return is_over(each.second.expiry); });

@@ -57,6 +57,9 @@ class PoolLog {
   std::size_t append(const RawTx& raw, std::int64_t at_ms, bool own);
   // For an entry that has not left. Nothing, with the alarm raised, if its record is not as it was written.
   std::optional<Delivery> read(Position position, std::size_t offset, std::size_t size) const;
+  // The next `release` writes it, unless only the minute has passed beside an empty log.
+  void remember(ClockMemory memory);
+  ClockMemory clock_memory() const { return manifest_.clock; }
   // Records the new horizon, and after that deletes the segments that `minute` has no use for.
   void release(Minute expired_through, Minute minute);
 
@@ -101,6 +104,7 @@ class PoolLog {
   PoolManifest manifest_;
   Minute recovered_expiry_ = 0;
   Minute lost_through_ = 0;
+  bool clock_changed_ = false;
   std::size_t open_segment_bytes_ = 0;
   std::deque<Delivery> recent_;  // the positions just before `end`
   std::size_t recent_bytes_ = 0;

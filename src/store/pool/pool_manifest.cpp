@@ -16,7 +16,8 @@ const char* const kSpareName = "pool-spare-manifest";
 constexpr std::string_view kExpiredMark = ".expired-";
 constexpr NumberedName kSegmentName{"pool-segment-", 20};
 
-// Its first record is `expired_through` and then the segments. The second is each segment's `expires_by`.
+// Its first record is `expired_through`, the segments, and then the clock's memory if there is one: twice its
+// minute, plus one if it is dated. The second is each segment's `expires_by`.
 using Records = std::vector<Bytes>;
 
 Records encode_manifest(const PoolManifest& manifest) {
@@ -31,6 +32,8 @@ Records encode_manifest(const PoolManifest& manifest) {
     const auto found = manifest.expires_by->find(segment.first);
     put(records[1], found == manifest.expires_by->end() ? Minute{0} : found->second);
   }
+  if (manifest.clock.minute != 0)
+    put(records[0], Minute{2 * manifest.clock.minute + (manifest.clock.dated ? 1 : 0)});
   return records;
 }
 
@@ -41,6 +44,10 @@ PoolManifest decode_manifest(const Records& records) {
   PoolManifest manifest{.expired_through = load<Minute>(record, 0)};
   for (std::size_t at = sizeof(Minute); at + sizeof(Segment) <= record.size(); at += sizeof(Segment)) {
     manifest.segments.push_back({load<Position>(record, at), load<Position>(record, at + sizeof(Position))});
+  }
+  if (record.size() % sizeof(Segment) == 2 * sizeof(Minute)) {
+    const auto clock = load<Minute>(record, record.size() - sizeof(Minute));
+    manifest.clock = {clock / 2, clock % 2 == 1};
   }
   if (records.size() < 2 || records[1].size() != manifest.segments.size() * sizeof(Minute)) return manifest;
   manifest.expires_by.emplace();

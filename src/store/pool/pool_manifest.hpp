@@ -29,6 +29,7 @@ struct PoolManifest {
   // By a segment's first position: none of its entries expires later. It is on disk before they are, so a
   // repair needs no clock to say when what is lost has expired. An older version did not note it.
   std::optional<std::map<Position, Minute>> expires_by;
+  ClockMemory clock;
 
   // Starts a new pool if the folder has none.
   static PoolManifest recover(Folder& folder);

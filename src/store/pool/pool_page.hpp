@@ -18,6 +18,8 @@ struct PoolFilter {
   // rival that came first is no entry of its own, since the payment's `conflicts` name it from the start.
   std::optional<Recipient> payee;
   bool settled = false;  // whether entries that the chain has settled show too
+  // Whether entries that only one clock calls expired show too, where a later entry would pass them.
+  bool hidden = false;
 };
 
 struct PageQuery {
@@ -28,6 +30,7 @@ struct PageQuery {
 
 struct PageEntry : Delivery {
   Fate fate = Fate::kOpen;
+  bool hidden = false;
   std::vector<TxId> conflicts;  // as in `TxHistory`
 };
 
@@ -38,8 +41,7 @@ struct Page {
   std::uint64_t resume_after = 0;  // the `after` that continues with no gap and no repeat
   bool more = false;               // synced entries after `resume_after` are still to be looked at
   bool stale = false;              // entries that are over 50 ms old still wait for their sync
-  // The page has stepped over an entry that a clock on probation calls expired, and that may yet come back.
-  // This `after` would then show it.
+  // The page has stepped over such an entry. If it comes back, this `after` shows it.
   std::optional<std::uint64_t> read_again_after;
 };
 

@@ -1,0 +1,83 @@
+// What time it is, and what may be deleted. No one clock decides what can't be undone.
+//
+// There are three clocks:
+//
+//   - The *wall clock* is exact while it is right, but may leap either way.
+//   - *Chain time* is the median of the last five fresh blocks' `time`, each plus the monotonic time since it
+//     came. It is seconds off, and a chain need not give it.
+//   - The *reckoning* is a time that was once agreed, plus the running time since. It follows a clock that
+//     ticks or goes back. It follows one that leaps ahead only after a probation, by the end of which all
+//     that the pool held before has really expired. A start after a long stop looks like a leap.
+//
+// What can be undone goes by the wall clock, unless chain time is over a minute away. A block can come late
+// but not early. So one block shows that the wall clock is slow, and it takes three to show that it is fast.
+//
+// A transaction is *gone* once two clocks agree that it has expired. Until then it is at most *hidden*, and
+// comes back if the time does. A leap hides nothing for two minutes, unless three blocks bear it out.
+//
+// Peers have no say in any of this.
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+#include <optional>
+
+#include "larkspur/pool.hpp"
+#include "larkspur/protocol/time.hpp"
+
+namespace larkspur {
+
+class AgreedClock {
+ public:
+  // Without chain time, a node that starts with an empty pool has nothing to lose by its wall clock.
+  AgreedClock(Now wall, Duration probation, ClockMemory memory = {}, bool pool_is_empty = false);
+
+  // The time to go by.
+  Now read(Now wall) const {
+    return overruled(wall) ? Now::at(wall.time, wall.time.time_since_epoch() + *chain_) : wall;
+  }
+  // A block has come. Any but a `fresh` one shows only that its time has passed.
+  void hear(Now wall, std::optional<std::chrono::sys_seconds> time, bool fresh);
+  // Call it several times a second. Returns whether `expire` is due.
+  bool follow(Now wall);
+
+  // What expires by this minute is hidden, and by this one it is gone.
+  Minute expired() const { return expired_; }
+  Minute gone() const { return agreed_.minute; }
+  ClockMemory memory() const { return agreed_; }
+  // Applies both. Returns whether anything has come back.
+  bool expire(Pool& pool) const;
+
+  // Whether three blocks agree with the time to go by.
+  bool confirmed() const { return confirmed_; }
+  // Whether a second clock has yet to bear that time out. An empty pool is no excuse here.
+  bool may_be_ahead(Time now) const { return gone() < expired_ || (now < on_trust_until_ && !confirmed()); }
+  ClockStatus status(Now wall) const;
+
+ private:
+  static constexpr std::size_t kBlocks = 5;
+  // A clock is kept as its *offset*: the Unix time at which the monotonic clock showed zero.
+  using Offset = Duration;
+
+  bool overruled(Now wall) const { return chain_ && disagrees(wall); }
+  bool disagrees(Now wall) const;
+  void take_median();
+
+  Duration probation_;
+  boost::container::static_vector<Offset, kBlocks> blocks_;  // the oldest first
+  std::optional<Offset> chain_;
+  bool has_quorum_ = false;
+  std::optional<Offset> passed_;  // by the blocks, the time is no earlier than this
+  bool dated_;                    // the chain gives its time, as far as is known
+  bool overruled_ = false;
+  bool confirmed_ = false;
+
+  Offset followed_;
+  Offset believed_;
+  Offset reckoning_;
+  Time believed_from_;  // what `followed_` last leapt to
+  Time on_trust_until_;
+  Minute expired_ = 0;
+  ClockMemory agreed_;
+};
+
+}  // namespace larkspur

@@ -1,0 +1,94 @@
+"""Blocks that carry their `time` give a node a second opinion on its clock."""
+
+import time
+
+import pytest
+
+from nodes import wait_for
+from payments import ids
+from raw_peer import plant
+from test_clock_jumps import WallClock, expiry, offer_again
+
+CHAIN = ["--ledger", "chain"]
+
+
+class Chain:
+    def __init__(self, wallet):
+        self.accounts = [wallet.account(10**12)]
+
+    def grow(self, node, blocks=3, minutes_ahead=0):
+        height = node.status()["chain"]["height"]
+        for new in range(height + 1, height + 1 + blocks):
+            node.take_block(new, accounts=self.accounts, time=int(time.time()) + 60 * minutes_ahead)
+        return node
+
+
+@pytest.fixture
+def clock(tmp_path):
+    return WallClock(tmp_path / "clock")
+
+
+@pytest.fixture
+def chain(wallet):
+    return Chain(wallet)
+
+
+def restart_at(node, clock, minutes):
+    node.stop()
+    clock.set(clock.true_minute + minutes)
+    return node.start()
+
+
+@pytest.mark.parametrize("minutes", [-10, 30])
+def test_a_node_with_a_wrong_clock_takes_just_what_its_peers_would(network, wallet, clock, chain, minutes):
+    hub = chain.grow(network.public(flags=CHAIN))
+    clock.set(clock.true_minute + minutes)
+    home = chain.grow(network.home(hub, flags=CHAIN, env=clock.env)).wait_ready()
+    refusal = home.submit(wallet.pay(nonce=0, minutes=-3 if minutes < 0 else 80)).body
+    assert refusal["code"] == "bad-expiry"
+    assert any(f"is at {clock.true_minute + late} minutes" in refusal["detail"] for late in (0, 1))
+    hub.wait_holds(home.accept([wallet.pay(nonce=0, minutes=7)]))
+    home.wait_holds(hub.accept([wallet.pay(nonce=1, minutes=59)]))
+    assert all(abs(entry["at_ms"] / 1000 - time.time()) < 60 for entry in home.pool())
+
+    status = home.status()["clock"]
+    assert status["source"] == "chain" and abs(status["wall_ahead_seconds"] - 60 * minutes) < 120
+    assert "larkspur_clock_wrong 1\n" in home.get("/metrics")
+    wait_for(lambda: "so the node goes by theirs" in home.log.read_text(), "the warning")
+    assert hub.status()["clock"]["source"] == "wall"
+
+
+@pytest.mark.parametrize("blocks", [0, 3])
+def test_a_reader_misses_nothing_at_a_node_that_starts_with_a_fast_clock(network, wallet, clock, chain, blocks):
+    node = chain.grow(network.public(flags=CHAIN, env=clock.env))
+    payments = [plant(node, [wallet.pay(minutes=minutes)])[0] for minutes in (55, 10, 55)]
+    before = node.pool()
+    chain.grow(restart_at(node, clock, 30), blocks)
+    assert node.get("/v1/pool") == {"entries": before, "next_after": 3}
+    assert {node.state(payment) for payment in payments} == {"seen"}
+
+
+def test_a_reader_misses_nothing_that_a_chain_with_a_wrong_date_hides(network, wallet, chain):
+    node = chain.grow(network.public(flags=CHAIN))
+    payments = [plant(node, [wallet.pay(minutes=minutes)])[0] for minutes in (55, 10, 55)]
+    before = node.pool()
+    chain.grow(node, minutes_ahead=30)
+    assert node.pool() == [before[0], {**before[1], "state": "expired"}, before[2]]
+    assert chain.grow(node, 1).pool() == before
+    assert node.state(payments[1]) == "seen"
+    assert node.status()["closed_minutes"] == 0
+
+
+def test_what_two_clocks_call_expired_goes_at_once_and_for_good(network, wallet, clock, chain):
+    node = chain.grow(network.public(flags=CHAIN, env=clock.env))
+    lasting, brief, last = (plant(node, [wallet.pay(minutes=minutes)])[0] for minutes in (55, 10, 55))
+    chain.grow(restart_at(node, clock, 30), 1, minutes_ahead=30)
+    page = node.get("/v1/pool")
+    assert {entry["id"] for entry in page["entries"]} == ids([lasting, last])
+    assert "read_again_after" not in page
+
+    restart_at(node, clock, 0)
+    assert node.status()["clock"]["source"] == "chain"
+    assert node.state(brief) == "expired" and expiry(brief) > clock.true_minute
+    offer_again(node, [brief], marker := wallet.pay(minutes=55))
+    assert node.pool_ids() == ids([lasting, last, marker])

@@ -1,0 +1,197 @@
+#include "relay/admission/agreed_clock.hpp"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "larkspur/protocol/tuning.hpp"
+
+namespace larkspur {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kOrigin = std::chrono::minutes(30'000'000);
+
+// A machine whose wall clock is `error` ahead, beside a chain.
+struct Machine {
+  explicit Machine(Duration wall_error = {}) : error(wall_error) { start({}); }
+
+  Now wall() const { return Now::at(Time(running), kOrigin + elapsed + error); }
+  Minute true_minute() const { return Now::at({}, kOrigin + elapsed).minute; }
+  Minute minute() const { return clock->read(wall()).minute; }
+  void start(ClockMemory memory) { clock.emplace(wall(), tuning::kClockProbation, memory); }
+  void restart_after(Duration stop) {
+    const ClockMemory memory = clock->memory();
+    elapsed += stop;
+    running = {};
+    start(memory);
+  }
+  void run(Duration time) {
+    for (const Duration end = elapsed + time; elapsed < end; clock->follow(wall())) {
+      elapsed += 1s;
+      running += 1s;
+    }
+  }
+  void block(Duration ahead = {}, bool fresh = true) {
+    const std::chrono::sys_seconds time(std::chrono::floor<std::chrono::seconds>(kOrigin + elapsed + ahead));
+    clock->hear(wall(), time, fresh);
+    clock->follow(wall());
+  }
+  void blocks(int count, Duration ahead = {}) {
+    for (; count > 0; --count, run(2s)) block(ahead);
+  }
+
+  Duration error;
+  Duration elapsed{};
+  Duration running{};
+  std::optional<AgreedClock> clock;
+};
+
+TEST(AgreedClock, TheWallClockIsInChargeWithinAMinuteOfChainTime) {
+  for (const Duration error : {-55s, 0s, 55s}) {
+    Machine machine(error);
+    machine.blocks(5);
+    EXPECT_EQ(machine.clock->read(machine.wall()).second, machine.wall().second);
+    EXPECT_FALSE(machine.clock->status(machine.wall()).instead);
+    EXPECT_TRUE(machine.clock->confirmed());
+    EXPECT_EQ(machine.clock->gone(), machine.wall().minute);
+  }
+}
+
+TEST(AgreedClock, OneBlockShowsThatTheWallClockIsSlowAndThreeThatItIsFast) {
+  Machine slow(-10min), fast(10min);
+  slow.blocks(1);
+  EXPECT_EQ(slow.minute(), slow.true_minute());
+  fast.blocks(2);
+  EXPECT_EQ(fast.minute(), fast.wall().minute);
+  fast.blocks(1);
+  EXPECT_EQ(fast.minute(), fast.true_minute());
+  EXPECT_EQ(fast.clock->expired(), fast.true_minute());
+}
+
+TEST(AgreedClock, OldBlocksAndRepeatsDoNotPutTheTimeBack) {
+  Machine machine;
+  for (int repeat = 0; repeat < 10; ++repeat) machine.block(-30min, /*fresh=*/false);
+  for (const Duration age : {40min, 30min, 20min, 10min, 8min}) machine.block(-age);
+  EXPECT_EQ(machine.minute(), machine.true_minute());
+}
+
+TEST(AgreedClock, TwoWildBlocksInFiveChangeNothing) {
+  for (const Duration wild : {-24h, 24h}) {
+    Machine machine;
+    machine.blocks(5);
+    machine.blocks(2, wild);
+    machine.run(10min);
+    EXPECT_EQ(machine.minute(), machine.true_minute());
+    EXPECT_EQ(machine.clock->gone(), machine.true_minute());
+  }
+}
+
+TEST(AgreedClock, AChainThatLeapsAheadHidesPaymentsButDeletesNone) {
+  Machine machine;
+  machine.blocks(5);
+  machine.blocks(5, 3h);
+  machine.run(60min);
+  EXPECT_EQ(machine.clock->expired(), machine.true_minute() + 180);
+  EXPECT_EQ(machine.clock->gone(), machine.true_minute());
+  machine.blocks(1);
+  EXPECT_EQ(machine.clock->expired(), machine.true_minute());
+}
+
+TEST(AgreedClock, AWallClockThatStaysAheadForHoursHidesNothingThoughTheChainHalts) {
+  Machine machine;
+  machine.blocks(5);
+  machine.error = 3h;
+  machine.run(5h);
+  EXPECT_EQ(machine.clock->expired(), machine.true_minute());
+  EXPECT_EQ(machine.clock->gone(), machine.true_minute());
+}
+
+TEST(AgreedClock, AfterAPausedVirtualMachineOneBlockBearsTheWallClockOut) {
+  Machine machine;
+  machine.blocks(5);
+  machine.elapsed += 20min;
+  machine.blocks(1);
+  EXPECT_EQ(machine.minute(), machine.true_minute());
+  EXPECT_EQ(machine.clock->gone(), machine.true_minute());
+}
+
+TEST(AgreedClock, AChainThatStopsGivingItsTimeIsForgotten) {
+  Machine machine(10min);
+  machine.blocks(5);
+  for (int block = 0; block < 5; ++block) machine.clock->hear(machine.wall(), std::nullopt, /*fresh=*/true);
+  EXPECT_EQ(machine.minute(), machine.wall().minute);
+  EXPECT_FALSE(machine.clock->status(machine.wall()).dated);
+}
+
+TEST(AgreedClock, AWallClockThatIsJustAMinuteOffDoesNotChangeSidesWithEveryBlock) {
+  Machine machine(62s);
+  machine.blocks(5);
+  for (int block = 0; block < 100; ++block) {
+    machine.blocks(1, std::chrono::seconds(block % 5));
+    ASSERT_TRUE(machine.clock->status(machine.wall()).instead);
+  }
+}
+
+TEST(AgreedClock, WithoutChainTimeOnlyALongStopIsDoubtedAndForSeventyMinutes) {
+  Machine machine;
+  machine.run(71min);
+  machine.restart_after(10s);
+  EXPECT_EQ(machine.clock->gone(), machine.true_minute());
+  machine.restart_after(30min);
+  machine.run(69min);
+  EXPECT_EQ(machine.clock->expired(), machine.true_minute());
+  EXPECT_EQ(machine.clock->gone(), machine.true_minute() - 30);
+  machine.run(1min);
+  EXPECT_EQ(machine.clock->gone(), machine.true_minute());
+}
+
+TEST(AgreedClock, AStartWaitsTwoMinutesForAChainThatGivesItsTime) {
+  for (const bool speaks : {false, true}) {
+    Machine machine;
+    machine.blocks(5);
+    machine.restart_after(30min);
+    EXPECT_EQ(machine.clock->expired(), machine.true_minute() - 30);
+    speaks ? machine.block({}, /*fresh=*/false) : machine.run(2min);
+    EXPECT_EQ(machine.clock->expired(), machine.true_minute());
+    EXPECT_EQ(machine.clock->gone(), machine.true_minute() - (speaks ? 0 : 30));
+  }
+}
+
+TEST(AgreedClock, AStartNeverGoesBehindWhatTheChainHadBorneOut) {
+  Machine machine;
+  machine.blocks(5);
+  machine.error = -3h;
+  machine.restart_after(0s);
+  EXPECT_EQ(machine.minute(), machine.true_minute());
+}
+
+// One clock at a time goes wrong, for less than the probation, through restarts and halts of the chain.
+TEST(AgreedClock, NoOneWrongClockDeletesALivePayment) {
+  for (std::uint64_t seed = 0; seed < 300; ++seed) {
+    std::mt19937_64 random(seed);
+    const auto draw = [&](int least, int most) { return std::uniform_int_distribution(least, most)(random); };
+    const bool dated = seed % 3 != 0;
+    Machine machine;
+    for (int spell = 0; spell < 6; ++spell) {
+      const Duration error = std::chrono::minutes(draw(4, 600) * (draw(0, 1) * 2 - 1));
+      const bool chain_is_wrong = dated && draw(0, 2) == 0;
+      for (const bool wrong : {false, true}) {
+        machine.error = wrong && !chain_is_wrong ? error : Duration{};
+        for (int step = wrong ? draw(1, 60) : 75; step > 0; --step) {
+          if (draw(0, 30) == 0) machine.restart_after(std::chrono::seconds(draw(0, 3600)));
+          if (dated && draw(0, 3) > 0)
+            machine.blocks(draw(1, 4), wrong && chain_is_wrong ? error : Duration{});
+          machine.run(std::chrono::seconds(draw(1, 55)));
+          ASSERT_LE(machine.clock->gone(), machine.true_minute()) << "seed " << seed;
+          ASSERT_LE(machine.clock->gone(), machine.clock->expired());
+          ASSERT_LE(machine.clock->expired(), machine.minute());
+        }
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace larkspur
