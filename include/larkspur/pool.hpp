@@ -129,7 +129,7 @@ class Pool {
   // then not present. It remembers their range, across restarts, until `kMinutesRivalsLinger` after they
   // expire.
   virtual const DroppedRange* dropped(const Sender& /*sender*/) const { return nullptr; }
-  // If so, it must not be appended, since that might deliver it twice. A pool may know more than the range.
+  // If so, it may be appended again, but that is no new delivery. A pool may know more than the range.
   virtual bool may_have_dropped(const Header& header) const {
     const DroppedRange* range = dropped(header.sender);
     return range != nullptr && range->includes(header);
@@ -137,7 +137,7 @@ class Pool {
   // Damage has taken entries that may expire as late as this minute, or 0. Nothing says which they were, so
   // nothing that expires by then may be appended. Until then the relay acts as if the pool were full.
   virtual Minute lost_through() const { return 0; }
-  // A block has confirmed a transaction that may have been dropped, lost or expired too soon, and a peer has
+  // A block has confirmed a transaction that may have been lost, or expired too soon, and a peer has
   // brought it. Shops may still need to hear of it.
   virtual void confirmed_after_drop(const Transaction& /*transaction*/) {}
   // The same, while `takes_confirmed` is false. It may be appended later.

@@ -125,3 +125,30 @@ def test_a_dropped_sale_that_a_block_confirms_is_reported_and_is_no_gap(network,
     wait_for(lambda: "gap" in {event["type"] for event in events(SHOP)}, "the gap for what nobody holds", seconds=60)
     assert [event["ids"] for event in events(SHOP) if event["type"] == "gap"] == [[tx_id(nobodys)]]
     assert [event["height"] for event in events(SHOP) if event["type"] == "confirmed"] == [height]
+
+
+def test_a_dropped_payment_spreads_again_with_its_payers_funds_and_is_not_delivered_twice(network, wallet):
+    hub = network.public(flags=SMALL_CHAIN)
+    home = network.home(hub, flags=["--ledger", "chain"])
+    heights = itertools.count(3)
+    for node in hub, home:
+        node.take_block(1, accounts=[wallet.account(1000)])
+    (payment,) = home.wait_ready().accept([wallet.pay()])
+    for node in hub, home:
+        node.wait_holds([payment])
+    delivered = hub.pool()[-1]["seq"]
+    for node in hub, home:
+        node.take_block(2, accounts=[wallet.account(0)])
+    flood(hub, heights)
+    wait_for(lambda: hub.state(payment) is None, "the payment to be dropped")
+
+    hub.take_block(next(heights), accounts=[wallet.account(1000)])
+    home.take_block(3, accounts=[wallet.account(1000)])
+    wait_for(lambda: hub.state(payment) == "seen", "the payment to spread again")
+    home.stop()
+    for _ in range(2):
+        assert hub.status()["pool"]["transactions"] == 1
+        assert [change["id"] for change in hub.get("/v1/pool/changes")["changes"]] == [tx_id(payment)]
+        assert hub.get(f"/v1/pool?after={delivered}")["entries"] == []
+        hub.kill()
+        hub.start()

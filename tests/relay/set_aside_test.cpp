@@ -88,13 +88,10 @@ TEST_F(SetAside, ThatThePoolHasDroppedMakesNoFreeNonceAConflict) {
   network.settle(node, funding(2, 0));
   for (const Position position : {first, first + 1}) node.pool.drop(position);
   network.settle(node, funding(2, 2000));
-  const auto answer = network.submit(node, spend(2, 1));
-  ASSERT_FALSE(answer);
-  EXPECT_EQ(code(answer.error()), "pool-full");
+  EXPECT_EQ(answer(network, node, spend(2, 1)), "after-sync");
 }
 
-// The peer can't tell it from a payment that it has never delivered: journal/bugs/dropped-never-returns.md.
-TEST(KnownIssue, APaymentThatAPeerHasDroppedSpreadsAgainWithItsPayersFunds) {
+TEST(OwnPayments, APaymentThatAPeerHasDroppedSpreadsAgainWithItsPayersFunds) {
   TestNetwork network;
   TestNode& node = network.add(chained(home()));
   TestNode& peer = network.add(chained());
@@ -111,10 +108,10 @@ TEST(KnownIssue, APaymentThatAPeerHasDroppedSpreadsAgainWithItsPayersFunds) {
   give(1000);
   network.run(30s);
   ASSERT_EQ(fate(node, spend(1, 0)), Fate::kOpen);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(peer.has(spend(1, 0))), "has");
+  EXPECT_TRUE(peer.has(spend(1, 0)));
 }
 
-// Its pool can't take the payment, so it never sees it return. A stem of an old payment names its sender.
+// A stem of an old payment names its sender.
 TEST(OwnPayments, AnOwnPaymentInADroppedRangeIsNotStemmedAgainOnceEveryPeerHoldsIt) {
   TestNetwork network;
   TestNode& node = network.add(chained());
@@ -161,7 +158,6 @@ TEST(OwnPayments, AnOwnPaymentInADroppedRangeIsSentAgainToAnOnlyPeerThatHasLostI
     TestLink& link = network.dial(node, peer);
     network.run(30s);
     EXPECT_TRUE(peer.has(spend(2, 1))) << life;
-    ASSERT_FALSE(node.has(spend(2, 1)));
     network.hang_up(link);
     network.run(1s);
   }

@@ -65,6 +65,32 @@ struct DroppingPool : RunningPool {
   EveryFifth owner;
 };
 
+TEST(Dropping, AnEntryThatComesAgainIsThereOnceAndIsNoNewDeliveryThoughARestartUndoesTheDrop) {
+  for (const bool finishes : {false, true}) {
+    FragileFolder folder;
+    std::optional<RunningPool> node(std::in_place, folder, PoolLogOptions::kMostSegmentBytes, 0);
+    constexpr Position kCount = 2 * DurablePool::kDroppedAtOnce;
+    const Transaction first = make({.serial = 0});
+    for (Position position = 0; position < kCount; ++position) {
+      node->pool.append(make({.serial = position}), false);
+      node->pool.settle(position, Fate::kDeferred);
+    }
+    const auto drop = [&](const Transaction& entry) {
+      return eventually([&] { return node->pool.limit_set_aside(), !node->pool.find(entry.id()); });
+    };
+    ASSERT_TRUE(drop(finishes ? make({.serial = kCount - 1}) : first));
+    node->pool.append(first, false);
+    ASSERT_TRUE(node->settle());
+    node.emplace(folder, PoolLogOptions::kMostSegmentBytes, 0);
+    EXPECT_EQ(node->pool.find_all(first.id().short_id()), std::vector{kCount});
+    EXPECT_EQ(node->pool.count(), finishes ? 1 : kCount);
+    const Page page = node->pool.page({.after = kCount});
+    ASSERT_EQ(page.entries.size(), 1U);
+    EXPECT_TRUE(page.entries.front().again);
+    EXPECT_EQ(page.entries.front().at_ms, node->wall_ms);
+  }
+}
+
 TEST(Dropping, ALargeSegmentGoesInStepsAndMayExpireBetweenThem) {
   for (const bool expires : {false, true}) {
     FragileFolder folder;

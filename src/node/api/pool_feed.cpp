@@ -58,7 +58,9 @@ class PoolFeed::Reader final : public FeedReader {
     const Page page = feed_.store_.page({query_.after, most, {query_.feed.payee, query_.settled, hidden}});
     query_.after = page.resume_after;
     if (!read_again_after_) read_again_after_ = page.read_again_after;
-    for (const PageEntry& entry : page.entries) add_entry(entry, out);
+    for (const PageEntry& entry : page.entries) {
+      if (!entry.again) add_entry(entry, out);
+    }
     if (page.more) return Next::kMore;
     if (page.entries.size() == most || !page.stale || page.resume_after >= end_when_asked_)
       return Next::kDone;

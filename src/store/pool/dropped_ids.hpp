@@ -1,7 +1,7 @@
-// Which transactions the pool has dropped to save disk, so that it refuses those and no others.
+// Which transactions the pool has dropped to save disk, so that readers are not shown those twice.
 //
-// The disk keeps only each sender's `DroppedRange`. A range also includes payments that the pool never had.
-// Refusing those would keep a sale from the chain, while a shop's node that was away calls it covered.
+// The disk keeps each sender's `DroppedRange`. A range also includes payments that the pool never had, and
+// readers should not miss those.
 //
 // This keeps a salted hash of each id until it expires, in about 10 bytes of memory. The rewrite that drops
 // an entry puts 8 bytes on disk. Beyond either limit it can only say "maybe", and the range alone then

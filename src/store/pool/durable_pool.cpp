@@ -33,6 +33,8 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
                    listener_->may_have_missed(transaction.id().fingerprint(), transaction.expiry()))
                  unfollowed_.push_back(transaction.id().fingerprint());
              } else {
+               // It came again, and a crash then undid the drop.
+               if (const auto first = find(transaction.id().fingerprint())) index_.drop(*first);
                add(position, transaction, offset, /*backlog=*/false);
                if (own) index_.mark_own(position);
                if (!own) latest_recovered_ = std::max(latest_recovered_, transaction.expiry());
@@ -187,7 +189,8 @@ void DurablePool::forget_fates_of_absent(std::span<const Fingerprint> ids) {
 void DurablePool::append(const Transaction& transaction, bool backlog) {
   const Position position = end();
   const bool own = owner_ != nullptr && owner_->is_own(transaction.id());
-  add(position, transaction, log_.append(transaction.raw(), wall_ms_(), own), backlog);
+  const bool again = may_have_dropped(transaction.header());
+  add(position, transaction, log_.append(transaction.raw(), wall_ms_(), own, again), backlog);
   if (own) index_.mark_own(position);
 }
 

@@ -7,6 +7,7 @@
 //
 // Entries with the fate `kDeferred` cost their senders nothing, so their disk has a limit. Beyond it they are
 // dropped, a segment at a time, from where there are most of them. The node's own are never dropped.
+// One that is appended again is an entry like any other, but its record says that it is no new delivery.
 //
 // Expired entries cost nothing either, and have a limit of their own. That holds while they are only hidden
 // too: once more than the limit has both come and expired since the start or the last leap, peers evidently

@@ -105,7 +105,7 @@ void PoolLog::make_room(Minute now) {
   manifest_.commit_without(folder_, expired);
 }
 
-std::size_t PoolLog::append(const RawTx& raw, std::int64_t at_ms, bool own) {
+std::size_t PoolLog::append(const RawTx& raw, std::int64_t at_ms, bool own, bool again) {
   if (open_segment_bytes_ >= options_.segment_bytes) start_segment();
   const Minute expiry = raw.header().expiry;
   // It allows for all that the clock now would, so the manifest is seldom written for this alone.
@@ -118,7 +118,8 @@ std::size_t PoolLog::append(const RawTx& raw, std::int64_t at_ms, bool own) {
   use_[manifest_.segments.back().first].add_entry(raw.header().expiry, kTimeSize + raw.size());
   const std::size_t offset = open_segment_bytes_;
   open_segment_bytes_ += RecordFile::kRecordOverhead + kTimeSize + raw.size();
-  recent_.push_back({.seq = ++manifest_.segments.back().end, .at_ms = at_ms, .raw = raw, .own = own});
+  recent_.push_back(
+      {.seq = ++manifest_.segments.back().end, .at_ms = at_ms, .raw = raw, .own = own, .again = again});
   recent_bytes_ += footprint(raw);
   writer_->enqueue(recent_.back());
   forget_old_bodies();
@@ -154,8 +155,8 @@ std::optional<Delivery> PoolLog::read(Position position, std::size_t offset, std
   const Segment& segment = segment_of(position);
   try {
     const Bytes record = RecordFile::read(reader(segment), segment.file_name(), offset, kTimeSize + size);
-    return Delivery{
-        .seq = position + 1, .at_ms = load<Stamp>(record, 0) >> 1, .raw = body_of(chain_, record)};
+    const auto stamp = load<Stamp>(record, 0);
+    return Delivery{position + 1, at_ms_of(stamp), body_of(chain_, record), /*own=*/false, is_again(stamp)};
   } catch (const DiskError& error) {
     alarm_.raise(error.what());
     return std::nullopt;

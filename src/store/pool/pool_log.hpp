@@ -54,7 +54,7 @@ class PoolLog {
   std::optional<std::int64_t> unsynced_since_ms() const;
 
   // Gives the record's offset in its segment.
-  std::size_t append(const RawTx& raw, std::int64_t at_ms, bool own);
+  std::size_t append(const RawTx& raw, std::int64_t at_ms, bool own, bool again = false);
   // For an entry that has not left. Nothing, with the alarm raised, if its record is not as it was written.
   std::optional<Delivery> read(Position position, std::size_t offset, std::size_t size) const;
   // The next `release` writes it, unless only the minute has passed beside an empty log.

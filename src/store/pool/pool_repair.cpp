@@ -30,7 +30,7 @@ std::optional<Minute> last_arrival(const std::vector<Bytes>& records) {
   std::optional<Minute> last;
   for (const Bytes& record : records) {
     if (!is_entry(record)) continue;
-    last = std::max(last.value_or(0), static_cast<Minute>((load<Stamp>(record, 0) >> 1) / 60'000));
+    last = std::max(last.value_or(0), static_cast<Minute>(at_ms_of(load<Stamp>(record, 0)) / 60'000));
   }
   return last;
 }

@@ -113,7 +113,7 @@ void PoolWriter::run() {
 }
 
 void PoolWriter::perform(const Delivery& delivery) {
-  const Stamp stamp = 2 * delivery.at_ms + (delivery.own ? 1 : 0);
+  const Stamp stamp = 2 * delivery.at_ms + (delivery.own ? 1 : 0) + (delivery.again ? kAgain : 0);
   file_.add(bytes_of(stamp), delivery.raw.bytes());
   added_bytes_ += delivery.raw.size();
   ++open_.end;

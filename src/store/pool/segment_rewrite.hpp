@@ -1,6 +1,7 @@
 // The records of a segment of the pool's log, and how a segment is written anew without some of its entries.
 //
-//   entry:  stamp (8), transaction        the stamp is twice `at_ms`, and one more for an own transaction
+//   entry:  stamp (8), transaction        the stamp is twice `at_ms`, and one more for an own transaction,
+//                                         and `kAgain` more for one that may have been delivered before
 //   gap:    `kGapStamp` (8), count (8), `DroppedSpends`...
 //   rivals: `kRivalsStamp` (8), `ExpiredRival`...
 //   ids:    `kIdsStamp` (8), salt (8), `unknown_through` (8), `DroppedIdNotes::Id`...
@@ -27,7 +28,10 @@ using Stamp = std::int64_t;
 inline constexpr Stamp kGapStamp = INT64_MIN;
 inline constexpr Stamp kRivalsStamp = INT64_MIN + 1;
 inline constexpr Stamp kIdsStamp = INT64_MIN + 2;
+inline constexpr Stamp kAgain = Stamp{1} << 62;
 
+inline bool is_again(Stamp stamp) { return stamp >= kAgain; }
+inline std::int64_t at_ms_of(Stamp stamp) { return (is_again(stamp) ? stamp - kAgain : stamp) >> 1; }
 // The transaction in an entry's record.
 RawTx body_of(const Chain& chain, ByteView record);
 // Nothing if the record is not one of ids.
