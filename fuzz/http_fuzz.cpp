@@ -73,6 +73,7 @@ struct Node {
   Batches batches{io, store->chain(), submissions, workers};
   Watch watch{relay, settings};
   BlockIntake blocks{io, larkspur_node(), *store, watch};
+  PoolChanges changes{io, relay, store->pool(), store->chain(), [this] { server.resume_bodies(); }};
   Api api{larkspur_node(),
           keeper,
           *store,
@@ -80,6 +81,7 @@ struct Node {
           batches,
           blocks,
           PoolFeed(*store, relay),
+          changes,
           {larkspur_node(), settings, relay, watch, store->pool(), store->ledger(), links, submissions,
            config, link_log, book},
           {"chain.token", kChainToken}};

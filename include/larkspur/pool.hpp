@@ -147,6 +147,17 @@ class Pool {
   virtual void remind_ledger(const TxId& /*id*/, std::uint64_t /*height*/) {}
 };
 
+// Hears what the relay does to its pool, in the midst of that. It must call neither.
+class PoolObserver {
+ public:
+  virtual ~PoolObserver() = default;
+
+  // The entry is new, or has a new fate.
+  virtual void changed(Position position) = 0;
+  // The pool has been told the time, as in every minute.
+  virtual void expired(bool some_came_back) = 0;
+};
+
 inline PoolEntry entry_at(const Pool& pool, Position position) {
   PoolEntry entry;
   pool.read(position, {&entry, 1});

@@ -88,6 +88,8 @@ class Relay final : public Endpoint {
   // Whether the policy is still working through a block, a rollback or an expiry. `tick` takes the steps. Let
   // one block's work end before the next block comes.
   bool reviewing() const;
+  // One at a time. Null for none.
+  void observe(PoolObserver* observer);
   // What the chain's `make_policy` gave.
   Policy& policy();
   const Policy& policy() const;

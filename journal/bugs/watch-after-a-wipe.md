@@ -16,3 +16,5 @@ So it now looks first for the very entry that it showed last. `test_a_watch_show
 **Cost.** Up to two requests for each reconnection. If the clock stepped back between two sales and the later one has expired, the earlier one is shown once more, with its id.
 
 **Test.** `test_a_watch_shows_each_payment_once_through_a_restart_and_the_loss_of_the_nodes_folder`, in tests/process/test_cli.py.
+
+**Later.** The guessing is gone. The watch gives the pool's [epoch](../pool-changes.md#noticing-a-wipe), which needs no clock.

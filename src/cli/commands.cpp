@@ -49,6 +49,7 @@ void show_entry(const CommandContext& context, const json::value& entry, std::st
   document["nonce"] = payment.conflict_key();
   const bool is_alert = !watched.empty() && payee != watched;
   document["alert"] = is_alert;
+  document.erase("epoch");
   const std::string state = text(entry.at("state"));
   std::string lines = fmt::format("#{}  {}{} from {:.16} to {:.16}  id {}{}", text(entry.at("seq")),
                                   is_alert ? "ALERT, not to you: " : "", amount_of(payment.raw()), payer,
@@ -58,31 +59,6 @@ void show_entry(const CommandContext& context, const json::value& entry, std::st
       lines += "\n    WARNING: a double spend; it conflicts with " + text(other);
   }
   show(context, document, lines);
-}
-
-// Where an entry stands in the pool. A node that has lost its folder counts `seq` from 1 again.
-struct PoolPlace {
-  std::uint64_t seq = 0;
-  std::int64_t at_ms = 0;
-
-  static PoolPlace of(const json::value& entry) {
-    return {entry.at("seq").to_number<std::uint64_t>(), entry.at("at_ms").to_number<std::int64_t>()};
-  }
-  bool operator==(const PoolPlace&) const = default;
-  bool is_after(const PoolPlace& other) const { return seq > other.seq || at_ms > other.at_ms; }
-};
-
-// If the pool has neither the last entry that was shown nor anything as old, it may be a new pool.
-tl::expected<std::uint64_t, ApiError> resume_after(const ApiClient& node, const std::string& pool,
-                                                   const PoolPlace& last) {
-  const auto from_last = node.get(fmt::format("{}&limit=1&after={}", pool, last.seq - 1));
-  if (!from_last) return tl::unexpected(from_last.error());
-  const json::array& found = from_last->at("entries").as_array();
-  if (!found.empty() && PoolPlace::of(found.front()) == last) return last.seq;
-  return node.get(pool + "&limit=1").map([&](const json::value& page) {
-    const json::array& oldest = page.at("entries").as_array();
-    return oldest.empty() || PoolPlace::of(oldest.front()).is_after(last) ? 0 : last.seq;
-  });
 }
 
 }  // namespace
@@ -150,19 +126,23 @@ Outcome watch(const CommandContext& context, const ApiClient& node, const WatchR
   if (!context.json)
     fmt::print(stderr, "Watching payments to {}. Ctrl-C stops.\n", request.all ? "anyone" : payee);
 
-  std::optional<PoolPlace> last;
+  std::uint64_t after = request.after;
+  std::string epoch;
   std::uint64_t shown = 0;
   const auto take = [&](const json::value& entry) {
-    if (last && !PoolPlace::of(entry).is_after(*last)) return true;
-    last = PoolPlace::of(entry);
+    after = entry.at("seq").to_number<std::uint64_t>();
+    epoch = text(entry.at("epoch"));
     show_entry(context, entry, payee);
-    return ++shown != request.count && std::ferror(stdout) == 0;
+    return ++shown != request.count;
   };
   const std::string pool = "/v1/pool?settled=true" + (request.all ? "" : "&payee=" + payee);
   for (;; std::this_thread::sleep_for(kRetryPause)) {
-    const auto start = last ? resume_after(node, pool, *last) : request.after;
-    const auto ended = start.and_then(
-        [&](std::uint64_t after) { return node.follow(fmt::format("{}&after={}", pool, after), take); });
+    const auto ended = node.follow(fmt::format("{}&after={}&epoch={}", pool, after, epoch), take);
+    if (!ended && ended.error().code == "unknown-cursor") {
+      fmt::print(stderr, "The node has a new pool; reading it from the start.\n");
+      after = 0;
+      continue;
+    }
     if (ended) return {};
     if (ended.error().status != 0 && ended.error().status < 500) return tl::unexpected(ended.error().message);
     fmt::print(stderr, "Lost the node; trying again.\n");

@@ -66,6 +66,7 @@ class Node {
                   relay_.hear_time(read_clocks(), time, fresh);
                   relay_changed();
                 }),
+        changes_(io, relay_, store.pool(), *config.chain, [this] { server_.resume_bodies(); }),
         api_{program,
              keeper_,
              store,
@@ -73,6 +74,7 @@ class Node {
              batches_,
              blocks_,
              PoolFeed(store, relay_),
+             changes_,
              Health{program, config.settings, relay_, watch_, store.pool(), store.ledger(), links_,
                     submissions_, config, link_log_, discovery_.book(), send_proxy_.get()},
              std::move(chain_token),
@@ -97,6 +99,7 @@ class Node {
       if (config_.advertise || !config_.proxy)
         advertiser_.emplace(io_, discovery_, config_.advertise.value_or(*bound), bound->literal().value());
     }
+    api_.feed.epochs().begin(config_.data, store_.pool().end());
     auto api = server_.listen(config_.api.value_or(kUsualApi));
     if (!api && !config_.api) api = server_.listen({kUsualApi.host, 0});
     if (!api) return tl::unexpected(api.error());
@@ -253,6 +256,7 @@ class Node {
   Submissions submissions_;
   Batches batches_;
   BlockIntake blocks_;
+  PoolChanges changes_;
   Api api_;
   HttpServer server_;
   std::shared_ptr<LineHold> api_address_;

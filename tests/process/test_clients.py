@@ -434,3 +434,18 @@ def test_a_web_page_from_an_allowed_origin_runs_the_readmes_example(installed, b
             browser.open(origin)
             browser.wait_for(lambda: browser.driver.title == "ship order-17")
         site.shutdown()
+
+
+def test_the_pools_changes_go_on_through_a_block_and_a_restart(client, lone, wallet):
+    def wait_hears(*expected):
+        wait_for(lambda: len(call.having("type")) >= len(expected), "the changes")
+        assert [(change["type"], change.get("id")) for change in call.having("type")] == list(expected)
+
+    first, second = map(tx_id, payments := plant(lone, wallet.pay_many(2)))
+    call = client.start(lone.api, "changes")
+    wait_hears(*(so_far := [("added", first), ("added", second), ("current", None)]))
+    lone.take_block(1, payments[:1])
+    wait_hears(*so_far, ("removed", first))
+    lone.kill()
+    lone.restart()
+    wait_hears(*so_far, ("removed", first), ("reset", None), ("added", second), ("current", None))

@@ -81,7 +81,12 @@ def pay_and_settle(witness, network):
     assert "conflicts" in witness.ask(node, "GET", "/v1/pool").body["entries"][1]
 
     witness.ask(node, "GET", "/v1/events", query=f"?payee={ANY}")
+    copied = witness.ask(node, "GET", "/v1/pool/changes").body["next_after"]
     node.take_block(2, [won], [payer.account(10**5, next_nonce=1)])
+    for query in f"?after={copied}&limit=9&hex=false&terms=false", "?after=1-1-1", "?after=1":
+        witness.ask(node, "GET", "/v1/pool/changes", query=query)
+    for query in "?epoch=", "?after=1&epoch=another":
+        witness.ask(node, "GET", "/v1/pool", query=query)
     for name in tx_id(won), tx_id(lost), ANY, "nonsense":
         witness.ask(node, "GET", "/v1/transactions/{id}", name=name)
         witness.ask(node, "GET", "/v1/accounts/{key}", name=name)
@@ -109,6 +114,7 @@ def exhaust(witness, network):
             reader = readers.enter_context(connect(node.api))
             reader.sendall(b"GET /v1/pool HTTP/1.1\r\nAccept: text/event-stream\r\n\r\n")
         wait_for(lambda: witness.ask(node, "GET", "/v1/pool").status == 503, "the readers to be too many")
+        witness.ask(node, "GET", "/v1/pool/changes")
         witness.ask(node, "GET", "/v1/events", query=f"?payee={ANY}")
     payer = Wallet()
     node.take_block(1, accounts=[payer.account(10**6)])

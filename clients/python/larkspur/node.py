@@ -131,10 +131,20 @@ class Node:
 
         Save each event's `cursor` with its effect, and give the last as `after` when your own program restarts.
         """
+        return self._stream("/v1/events", {"payee": payee}, after)
+
+    def pool_changes(self, after: str | None = None) -> Iterator[dict]:
+        """What it takes to keep an exact copy of the pool's open payments, for ever. Start with an empty copy.
+
+        `added` and `reopened` put a payment in, `removed` takes it out if it is there, and `reset` empties the copy.
+        """
+        return self._stream("/v1/pool/changes", {}, after)
+
+    def _stream(self, path: str, parameters: dict[str, str], after: str | None) -> Iterator[dict]:
         while True:
-            query = urlencode({"payee": payee} | ({"after": after} if after else {}))
+            query = urlencode(parameters | ({"after": after} if after else {}))
             try:
-                with self._open(f"/v1/events?{query}", None, {"Accept": "text/event-stream"}, STREAM_SECONDS) as stream:
+                with self._open(f"{path}?{query}", None, {"Accept": "text/event-stream"}, STREAM_SECONDS) as stream:
                     for line in stream:
                         if line.startswith(b"data:") and line.endswith(b"\n"):  # not one that was cut short
                             event = json.loads(line[5:])

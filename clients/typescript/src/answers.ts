@@ -56,6 +56,13 @@ export type ShopEvent = { cursor: string; seq?: number; at_ms?: number } & (
   | { type: "gap"; reason: string; height?: number; count?: number; ids?: string[] }
 );
 
+/** `current` says that the copy has caught up with the pool. */
+export type PoolChange = { cursor: string } & (
+  | ({ type: "added" | "reopened"; id: string } & Terms)
+  | { type: "removed"; id: string; reason: "confirmed" | "replaced" | "set-aside" | "expired" }
+  | { type: "reset" | "current" }
+);
+
 export interface Problem {
   status: number;
   code: string;

@@ -1,6 +1,6 @@
 // A client for a Larkspur node: sign and send payments, and know when a shop can ship.
 export type * from "./answers.js";
 export { Forgotten, LarkspurError, NotPaid, Refused, TimedOut } from "./errors.js";
-export { LarkspurNode, type Expected } from "./node.js";
+export { LarkspurNode, type Expected, type Resuming } from "./node.js";
 export { Key, readPayment, type Order, type Payment } from "./payment.js";
 export type { NodeOptions } from "./transport.js";

@@ -1,5 +1,5 @@
 // A node's HTTP API, for wallets and shops.
-import type { Account, Problem, ShopEvent, Status, Terms, Transaction } from "./answers.js";
+import type { Account, PoolChange, Problem, ShopEvent, Status, Terms, Transaction } from "./answers.js";
 import { mayTravel, noteRefusal, noteTry } from "./doubt.js";
 import { Forgotten, LarkspurError, NotPaid, Refused, TimedOut } from "./errors.js";
 import type { Payment } from "./payment.js";
@@ -17,6 +17,12 @@ export interface Expected {
   coveredForMs?: number;
   /** By default it waits for ever. */
   timeoutMs?: number;
+  signal?: AbortSignal;
+}
+
+export interface Resuming {
+  /** The last `cursor` that was dealt with. */
+  after?: string;
   signal?: AbortSignal;
 }
 
@@ -94,12 +100,24 @@ export class LarkspurNode {
    * Each event of this key's payments, once and in order, for ever, however often the node restarts.
    * Save each event's `cursor` with its effect, and give the last as `after` when your own program restarts.
    */
-  async *events(payee: string, { after, signal }: { after?: string; signal?: AbortSignal } = {}): AsyncGenerator<ShopEvent> {
+  events(payee: string, from: Resuming = {}): AsyncGenerator<ShopEvent> {
+    return this.#stream("/v1/events", { payee }, from);
+  }
+
+  /**
+   * What it takes to keep an exact copy of the pool's open payments, for ever. Start with an empty copy.
+   * `added` and `reopened` put a payment in, `removed` takes it out if it is there, and `reset` empties the copy.
+   */
+  poolChanges(from: Resuming = {}): AsyncGenerator<PoolChange> {
+    return this.#stream("/v1/pool/changes", {}, from);
+  }
+
+  async *#stream<T extends { cursor: string }>(path: string, parameters: Record<string, string>, { after, signal }: Resuming): AsyncGenerator<T> {
     for (;;) {
-      const query = new URLSearchParams(after ? { payee, after } : { payee });
+      const query = new URLSearchParams(after ? { ...parameters, after } : parameters);
       try {
-        for await (const data of this.#http.stream(`/v1/events?${query}`, signal)) {
-          const event: ShopEvent = JSON.parse(data);
+        for await (const data of this.#http.stream(`${path}?${query}`, signal)) {
+          const event: T = JSON.parse(data);
           after = event.cursor;
           yield event;
         }

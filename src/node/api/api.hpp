@@ -5,6 +5,7 @@
 #include "node/api/batches.hpp"
 #include "node/api/block_intake.hpp"
 #include "node/api/health.hpp"
+#include "node/api/pool_changes.hpp"
 #include "node/api/pool_feed.hpp"
 #include "node/http/access.hpp"
 #include "node/service/descriptors.hpp"
@@ -19,6 +20,7 @@ struct Api {
   Batches& batches;
   BlockIntake& blocks;
   PoolFeed feed;
+  PoolChanges& changes;
   Health health;
   Token chain_token;
   std::optional<Token> token;  // for every request but a block

@@ -31,6 +31,12 @@ tl::expected<FeedQuery, BadField> FeedQuery::parse(const HttpRequest& request) {
     if (!key) return wrong_field("payee", "must be 64 hex digits");
     query.payee = key->bytes;
   }
+  for (const auto& [name, flag] :
+       {std::pair("hex", &query.hex), {"terms", &query.terms}, {"settled", &query.settled}}) {
+    const auto text = request.parameter(name);
+    if (text && text != "true" && text != "false") return wrong_field(name, "must be true or false");
+    if (text) *flag = text == "true";
+  }
   return query;
 }
 

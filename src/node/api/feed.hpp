@@ -1,5 +1,5 @@
-// What GET /v1/pool and GET /v1/events share: a list that grows, read as a JSON page or as a live stream of
-// server-sent events.
+// What the pool's feeds and GET /v1/events share: a list that grows, read as a JSON page or as a live stream
+// of server-sent events.
 //
 // A reader is only a cursor into the store. Items are read a few dozen at a time, when its socket has room,
 // so a reader costs the same little memory however slow it is and however much it asks for.
@@ -19,6 +19,11 @@ struct FeedQuery {
   std::optional<std::string_view> after;  // a view into the request; in a stream, Last-Event-ID comes first
   std::size_t limit = 1000;
   std::optional<Recipient> payee;
+  // Also lists what is settled or set aside. That gain was not measured. Off, since most readers want only
+  // open payments. Turn it on to see what was settled while the reader was away. journal/settlement.md
+  bool settled = false;
+  bool hex = true;
+  bool terms = true;
 
   static tl::expected<FeedQuery, BadField> parse(const HttpRequest& request);
 };

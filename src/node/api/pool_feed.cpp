@@ -10,29 +10,15 @@ namespace {
 struct PoolQuery {
   FeedQuery feed;
   std::uint64_t after = 0;
-  // Also lists what is settled or set aside. That gain was not measured. Off, since most readers want only
-  // open payments. Turn it on to see what was settled while the reader was away. journal/settlement.md
-  bool settled = false;
-  bool hex = true;
-  bool terms = true;
+  bool wants_epoch = false;
 };
-
-bool parse_flag(std::optional<std::string_view> text, bool& flag) {
-  if (text) flag = text == "true";
-  return !text || flag || text == "false";
-}
 
 tl::expected<PoolQuery, BadField> parse_query(const HttpRequest& request) {
   const auto feed = FeedQuery::parse(request);
   if (!feed) return tl::make_unexpected(feed.error());
   const auto after = parse_decimal<std::uint64_t>(feed->after.value_or("0"));
   if (!after) return wrong_field("after", "and Last-Event-ID must be whole numbers");
-  PoolQuery query{*feed, *after};
-  for (const auto& [name, flag] :
-       {std::pair("hex", &query.hex), {"terms", &query.terms}, {"settled", &query.settled}}) {
-    if (!parse_flag(request.parameter(name), *flag)) return wrong_field(name, "must be true or false");
-  }
-  return query;
+  return PoolQuery{*feed, *after, request.parameter("epoch").has_value()};
 }
 
 }  // namespace
@@ -55,7 +41,8 @@ class PoolFeed::Reader final : public FeedReader {
  private:
   Next step(std::size_t most, std::string& out) override {
     const bool hidden = live() || feed_.relay_.clock(read_clocks()).dated;
-    const Page page = feed_.store_.page({query_.after, most, {query_.feed.payee, query_.settled, hidden}});
+    const Page page =
+        feed_.store_.page({query_.after, most, {query_.feed.payee, query_.feed.settled, hidden}});
     query_.after = page.resume_after;
     if (!read_again_after_) read_again_after_ = page.read_again_after;
     for (const PageEntry& entry : page.entries) {
@@ -69,7 +56,12 @@ class PoolFeed::Reader final : public FeedReader {
   }
 
   std::string next_after() const override { return std::to_string(query_.after); }
+  void add_epoch(std::string& out) const {
+    if (query_.wants_epoch) out += fmt::format(R"(,"epoch":"{}")", feed_.epochs_.current());
+  }
+
   void end_page(std::string& out) override {
+    add_epoch(out);
     if (read_again_after_) out += fmt::format(R"(,"read_again_after":{})", *read_again_after_);
   }
 
@@ -77,13 +69,14 @@ class PoolFeed::Reader final : public FeedReader {
     begin_item(std::to_string(entry.seq), out);
     out += fmt::format(FMT_COMPILE(R"({{"seq":{},"id":"{}","at_ms":{})"), entry.seq, entry.raw.id().hex(),
                        entry.at_ms);
-    if (query_.settled || entry.hidden) {
+    if (query_.feed.settled || entry.hidden) {
       const bool expired = entry.hidden && !is_settled(entry.fate);
       out.append(R"(,"state":")").append(expired ? "expired" : state_name(entry.fate)) += '"';
     }
     if (!entry.conflicts.empty()) append_ids("conflicts", entry.conflicts, out);
-    if (query_.terms) append_terms(feed_.store_.chain(), entry.raw, out);
-    if (query_.hex) out += fmt::format(R"(,"hex":"{}")", to_hex(entry.raw.bytes()));
+    if (query_.feed.terms) append_terms(feed_.store_.chain(), entry.raw, out);
+    if (query_.feed.hex) out += fmt::format(R"(,"hex":"{}")", to_hex(entry.raw.bytes()));
+    if (live()) add_epoch(out);
     out += '}';
     end_item(out);
   }
@@ -97,6 +90,12 @@ class PoolFeed::Reader final : public FeedReader {
 HttpResponse PoolFeed::answer(const HttpRequest& request, FeedReaders& readers) {
   const auto query = parse_query(request);
   if (!query) return query.error().response();
+  const std::string_view epoch = request.parameter("epoch").value_or("");
+  if (!epoch.empty() && query->after > 0 && !epochs_.continues(epoch, query->after)) {
+    return HttpResponse::problem(409, "unknown-cursor",
+                                 "This is not the pool that you were reading. Start again with no `after`, "
+                                 "and skip the ids that you know.");
+  }
   if (auto refusal = readers.refusal()) return std::move(*refusal);
   return FeedReader::respond(std::make_unique<Reader>(*this, readers, *query));
 }

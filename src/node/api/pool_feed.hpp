@@ -9,6 +9,7 @@
 #pragma once
 
 #include "node/api/feed.hpp"
+#include "node/api/pool_epochs.hpp"
 #include "store/store.hpp"
 
 namespace larkspur {
@@ -20,6 +21,7 @@ class PoolFeed {
  public:
   PoolFeed(Store& store, const Relay& relay) : store_(store), relay_(relay) {}
 
+  PoolEpochs& epochs() { return epochs_; }
   // The response must outlive neither this nor `readers`.
   HttpResponse answer(const HttpRequest& request, FeedReaders& readers);
 
@@ -28,6 +30,7 @@ class PoolFeed {
 
   Store& store_;
   const Relay& relay_;
+  PoolEpochs epochs_;
   std::size_t streams_ = 0;
 };
 

@@ -44,6 +44,9 @@ const calls: Record<string, () => Promise<unknown>> = {
   async events() {
     for await (const event of node.events(given.payee, { after: given.after })) say(event);
   },
+  async changes() {
+    for await (const change of node.poolChanges()) say(change);
+  },
   up_to_date: () => node.isUpToDate(given.payee, given.cursor),
   wait: () =>
     node.waitUntilSafe(given.payment, {

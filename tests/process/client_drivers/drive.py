@@ -43,6 +43,7 @@ calls = {
     "batch": lambda payments: list(map(described, node.submit_batch(list(map(Payment.from_hex, payments))))),
     "sign_and_submit": submit_in_turn,
     "events": events,
+    "changes": lambda: [say(change) for change in node.pool_changes()],
     "up_to_date": node.is_up_to_date,
     "wait": lambda payment, **expected: node.wait_until_safe(payment, **expected),
 }

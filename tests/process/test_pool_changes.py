@@ -1,0 +1,178 @@
+"""GET /v1/pool/changes, and the epoch of GET /v1/pool."""
+
+import http.client
+import json
+import random
+import shutil
+from collections import Counter
+from contextlib import suppress
+from threading import Event, Thread
+
+import pytest
+
+from nodes import wait_for
+from payments import Wallet, ids, tx_id
+from raw_peer import plant
+from test_clock_jumps import WallClock, expiry
+from test_pool_feed import stream
+from test_reorganisations import CHAIN, PLENTY, block, take
+
+
+class Copy:
+    def __init__(self, node):
+        self.node, self.open, self.cursor, self.heard = node, {}, "", Counter()
+
+    def apply(self, change):
+        if change["type"] in ("added", "reopened"):
+            assert change["id"] not in self.open
+            self.open[change["id"]] = change["hex"]
+        elif change["type"] == "removed":
+            self.open.pop(change["id"], None)
+        elif change["type"] == "reset":
+            self.open.clear()
+        self.heard[change.get("reason", change["type"])] += 1
+        self.cursor = change["cursor"]
+
+    def read_page(self, limit=1000):
+        page = self.node.get(f"/v1/pool/changes?after={self.cursor}&limit={limit}")
+        assert len(page["changes"]) <= limit
+        for change in page["changes"]:
+            self.apply(change)
+        self.cursor = page["next_after"]
+        return page["current"]
+
+    def catch_up(self):
+        while not self.read_page():
+            pass
+        return self.open
+
+    def follow(self, done, changes_on_a_connection):
+        while not done.is_set():
+            headers = {"Accept": "text/event-stream", "Last-Event-ID": self.cursor}
+            with suppress(OSError, http.client.HTTPException), self.node.connection() as connection:
+                connection.timeout = 1
+                connection.request("GET", "/v1/pool/changes", headers=headers)
+                lines = (line for line in connection.getresponse() if line[:6] == b"data: " and line[-1:] == b"\n")
+                for _, line in zip(range(changes_on_a_connection), lines):
+                    self.apply(json.loads(line[6:]))
+            done.wait(0.02)
+
+
+def listed(node):
+    return {entry["id"]: entry["hex"] for entry in node.pool()}
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_copies_stay_exact_through_forks_rivals_lost_funds_reconnections_and_a_restart(network, seed):
+    dice, wallets = random.Random(seed), [Wallet() for _ in range(6)]
+    hub = network.public(flags=CHAIN)
+    maker = network.home(hub, flags=CHAIN)
+    branch = [("a1", dict.fromkeys(wallets, 0))]  # each block's name, and the next nonces after it
+    spends = {wallet: [] for wallet in wallets}  # by nonce, each with any rival
+    for node in hub, maker:
+        take(node, block("a1", "a0", accounts=[wallet.account(PLENTY) for wallet in wallets]))
+
+    def pay():
+        for wallet in wallets:
+            for _ in range(dice.randint(2, 8)):
+                nonce = len(spends[wallet])
+                spends[wallet].append([wallet.pay(nonce=nonce, amount=1 + more) for more in range(dice.choice([1, 2]))])
+        plant(hub, [payment for wallet in wallets for pair in spends[wallet][-8:] for payment in pair], waits=False)
+
+    def make_block(number):
+        del branch[max(1, len(branch) - dice.choice([0, 0, 1, 3])) :]
+        parent, nonces = branch[-1][0], dict(branch[-1][1])
+        confirmed = []
+        for wallet in dice.sample(wallets, 3):
+            taken = spends[wallet][nonces[wallet] :][: dice.randint(1, 10)]
+            confirmed += map(dice.choice, taken)
+            nonces[wallet] += len(taken)
+        accounts = [wallet.account(dice.choice([0, PLENTY, PLENTY]), nonces[wallet]) for wallet in wallets]
+        branch.append((f"{chr(0x100 + number)}{len(branch) + 1}", nonces))
+        for node in hub, maker:
+            take(node, block(branch[-1][0], parent, confirmed, accounts))
+
+    done, steady, fickle, slow = Event(), *(Copy(maker) for _ in range(3))
+    threads = [Thread(target=steady.follow, args=(done, 10**9)), Thread(target=fickle.follow, args=(done, 17))]
+    for thread in threads:
+        thread.start()
+    try:
+        for number in range(30):
+            maker.wait_ready()
+            pay()
+            wait_for(lambda: listed(maker).keys() >= listed(hub).keys() or number % 3, "the payments")
+            make_block(number)
+            slow.read_page(limit=5)
+            if number == 15:
+                maker.kill()
+                maker.restart()
+            if number % 5 == 4:
+                wait_for(lambda: steady.open == fickle.open == listed(maker), "the copies to be the pool")
+    finally:
+        done.set()
+        for thread in threads:
+            thread.join()
+    wait_for(lambda: slow.catch_up() == listed(maker), "the slow copy to be the pool")
+    assert steady.heard.keys() >= {"added", "reopened", "confirmed", "replaced", "set-aside", "current"}
+    assert [copy.heard["reset"] for copy in (steady, fickle, slow)] == [1, 1, 1]
+
+
+def test_a_copy_loses_what_expires_and_gets_it_back_with_the_clock(network, wallet, tmp_path):
+    clock = WallClock(tmp_path / "clock")
+    node = network.public(env=clock.env)
+    brief, lasting = plant(node, [wallet.pay(minutes=10), wallet.pay(minutes=50)])
+    node.stop()
+    clock.set(expiry(brief) - 1)
+    copy = Copy(node.start())
+    assert copy.catch_up().keys() == ids([brief, lasting])
+    clock.set(expiry(brief))
+    wait_for(lambda: copy.catch_up().keys() == ids([lasting]), "the expiry")
+    assert copy.heard == {"added": 2, "expired": 1}
+    clock.set(clock.true_minute)
+    wait_for(lambda: copy.catch_up().keys() == ids([brief, lasting]), "the payment's return")
+
+
+@pytest.mark.parametrize("cursor", ["7", "1-2", "0-0-0", "a-b-c", "1-2-3-4", "1--1-1"])
+def test_a_malformed_cursor_is_refused_by_name(lone, cursor):
+    answer = lone.request("GET", f"/v1/pool/changes?after={cursor}")
+    assert (answer.status, answer.body["field"]) == (400, "after")
+
+
+def test_a_cursor_from_the_future_starts_again(lone, wallet):
+    (payment,) = plant(lone, [wallet.pay()])
+    epoch, change, position = lone.get("/v1/pool/changes")["next_after"].split("-")
+    for cursor in f"{epoch}-{int(change) + 1}-{position}", f"{epoch}-{change}-{2**64 - 1}":
+        changes = lone.get(f"/v1/pool/changes?after={cursor}&hex=false&terms=false")["changes"]
+        assert [(one["type"], one.get("id"), "hex" in one) for one in changes] == [
+            ("reset", None, False),
+            ("added", tx_id(payment), False),
+        ]
+
+
+@pytest.mark.parametrize("files", ["*", "pool-*"])
+@pytest.mark.parametrize("restored", [False, True])
+def test_a_reader_notices_a_wiped_or_restored_pool_but_not_a_restart(lone, wallet, tmp_path, files, restored):
+    def resume(page):
+        return lone.request("GET", f"/v1/pool?after={page['next_after']}&epoch={page['epoch']}")
+
+    plant(lone, wallet.pay_many(2))
+    early = lone.get("/v1/pool?epoch=")
+    lone.stop()
+    shutil.copytree(lone.data, tmp_path / "backup")
+    plant(lone.start(), wallet.pay_many(2))
+    late = resume(early).body
+    assert [entry["seq"] for entry in late["entries"]] == [3, 4]
+    with stream(lone, "?epoch=") as entries:
+        assert next(entries)["epoch"] == late["epoch"]
+    lone.kill()
+    lone.start()
+    assert resume(late).body["entries"] == []
+
+    lone.stop()
+    for file in lone.data.glob(files):
+        file.unlink()
+    for file in (tmp_path / "backup").glob(files) if restored else ():
+        shutil.copy(file, lone.data)
+    plant(lone.start(), wallet.pay_many(5))
+    assert (resume(late).status, resume(late).body["code"]) == (409, "unknown-cursor")
+    assert resume(early).status == (200 if restored else 409)
