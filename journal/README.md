@@ -30,7 +30,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [A rival also travels as evidence](evidence.md) | One node that is 2 s fast let a shop count for over 90 s beside a rival. The count now stops within 2 s. |
 | [Settled entries stay in the log](settlement.md) | Nodes agree on tallies without having heard of the same blocks. |
 | [What a payer can't afford is set aside](setting-aside.md) | Half an hour of trying to fill the pools refused none of 17,853 honest payments. |
-| [Deleting takes two of three clocks](three-clocks.md) | With the blocks' time, a wrong clock costs a node nothing. It closed six known issues. |
+| [Deleting takes two of three clocks](three-clocks.md) | With the blocks' time, a wrong clock loses nothing. It closed five known issues. |
 | [A copy of the pool is a walk and a short log](pool-changes.md) | A maker of blocks keeps an exact copy through forks, and the node keeps nothing for it on disk. |
 | [A payer has a cap of 512 KiB](spam.md) | Under funded spam, p99 was 2.1 s, against 5.9 s with 8 MiB. |
 | [Missed sales are fetched by id](missed-sales.md) | A shop sees what was confirmed while it was away: ten minutes' worth in 24 s. |

@@ -16,6 +16,7 @@ The relay corrects each time that it is given, so the simulator and an embedder'
 | Hide and delete in one step, as the review proposed | Without chain time, a fast clock at a start would close the pool for an hour. `test_clock_jumps.py` forbids that. |
 | Believe any block, as the review proposed | A node that was away is first given the chain's newest block. If the chain has halted, or makes a block in ten minutes, that one is old, and would overrule a right clock. So it takes three blocks that agree to put the time back. |
 | The plain median | After a paused virtual machine, four of five blocks seem recent and are not. The newest block and the wall clock are two clocks, so they win. |
+| At a start, hide nothing until the chain has spoken | Built first. A fast clock then cost nothing at all. But the store's model showed that with a right clock, each restart turned `expired` back into `seen` until a block came. |
 | Restart from the disk when the clock goes back | It needs no code to bring entries back, but drops every link and stream. |
 | **Hide by a horizon, and delete by a second one** | Chosen. |
 
@@ -36,7 +37,7 @@ So the node must show entry 1 while it seems expired, or hold entry 2 up, or ris
 | Put what was passed into the cursor | It takes five numbers to be exact, and readers resume from a plain `seq`. |
 | Hold entry 2 up | For 70 minutes after any long stop. |
 | Always show entry 1 | On a chain without `time`, every listing for 70 minutes after a long stop has expired payments. That trades a rare wrong answer for a common one. |
-| **Show it in streams, and in pages if the chain gives its time** | Chosen. A stream's entries expire after they are read anyway. With chain time, an entry is hidden only if the chain's date is wrong, or no block has come in the first two minutes. |
+| **Show it in streams, and in pages if the chain gives its time** | Chosen. A stream's entries expire after they are read anyway. With chain time, an entry is hidden only if the chain's date is wrong, or from a start until the first blocks. |
 
 Hidden entries at the end of the log hold nobody up, so every reader waits before those. What remains is a page on a chain without `time`. It keeps `read_again_after`.
 

@@ -64,7 +64,9 @@ def test_a_reader_misses_nothing_at_a_node_that_starts_with_a_fast_clock(network
     payments = [plant(node, [wallet.pay(minutes=minutes)])[0] for minutes in (55, 10, 55)]
     before = node.pool()
     chain.grow(restart_at(node, clock, 30), blocks)
-    assert node.get("/v1/pool") == {"entries": before, "next_after": 3}
+    middle = before[1] if blocks else {**before[1], "state": "expired"}
+    assert node.get("/v1/pool") == {"entries": [before[0], middle, before[2]], "next_after": 3}
+    chain.grow(node)
     assert {node.state(payment) for payment in payments} == {"seen"}
 
 

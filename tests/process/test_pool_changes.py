@@ -13,7 +13,7 @@ import pytest
 from nodes import wait_for
 from payments import Wallet, ids, tx_id
 from raw_peer import plant
-from test_clock_jumps import WallClock, expiry
+from test_clock_jumps import WallClock, expiry, offer_again
 from test_pool_feed import stream
 from test_reorganisations import CHAIN, PLENTY, block, take
 
@@ -64,20 +64,22 @@ def listed(node):
 
 @pytest.mark.parametrize("seed", range(3))
 def test_copies_stay_exact_through_forks_rivals_lost_funds_reconnections_and_a_restart(network, seed):
-    dice, wallets = random.Random(seed), [Wallet() for _ in range(6)]
+    dice, wallets, bystander = random.Random(seed), [Wallet() for _ in range(6)], Wallet()
     hub = network.public(flags=CHAIN)
     maker = network.home(hub, flags=CHAIN)
     branch = [("a1", dict.fromkeys(wallets, 0))]  # each block's name, and the next nonces after it
     spends = {wallet: [] for wallet in wallets}  # by nonce, each with any rival
     for node in hub, maker:
-        take(node, block("a1", "a0", accounts=[wallet.account(PLENTY) for wallet in wallets]))
+        take(node, block("a1", "a0", accounts=[wallet.account(PLENTY) for wallet in [*wallets, bystander]]))
 
     def pay():
-        for wallet in wallets:
-            for _ in range(dice.randint(2, 8)):
-                nonce = len(spends[wallet])
-                spends[wallet].append([wallet.pay(nonce=nonce, amount=1 + more) for more in range(dice.choice([1, 2]))])
-        plant(hub, [payment for wallet in wallets for pair in spends[wallet][-8:] for payment in pair], waits=False)
+        new = []
+        for wallet in dice.choices(wallets, k=30):
+            rivals = [wallet.pay(nonce=len(spends[wallet]), amount=1 + more) for more in range(dice.choice([1, 2]))]
+            spends[wallet].append(rivals)
+            new += rivals
+        offer_again(hub, new, marker := bystander.pay())
+        maker.wait_holds([marker])
 
     def make_block(number):
         del branch[max(1, len(branch) - dice.choice([0, 0, 1, 3])) :]
@@ -98,9 +100,7 @@ def test_copies_stay_exact_through_forks_rivals_lost_funds_reconnections_and_a_r
         thread.start()
     try:
         for number in range(30):
-            maker.wait_ready()
             pay()
-            wait_for(lambda: listed(maker).keys() >= listed(hub).keys() or number % 3, "the payments")
             make_block(number)
             slow.read_page(limit=5)
             if number == 15:

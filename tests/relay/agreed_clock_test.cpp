@@ -147,16 +147,14 @@ TEST(AgreedClock, WithoutChainTimeOnlyALongStopIsDoubtedAndForSeventyMinutes) {
   EXPECT_EQ(machine.clock->gone(), machine.true_minute());
 }
 
-TEST(AgreedClock, AStartWaitsTwoMinutesForAChainThatGivesItsTime) {
-  for (const bool speaks : {false, true}) {
-    Machine machine;
-    machine.blocks(5);
-    machine.restart_after(30min);
-    EXPECT_EQ(machine.clock->expired(), machine.true_minute() - 30);
-    speaks ? machine.block({}, /*fresh=*/false) : machine.run(2min);
-    EXPECT_EQ(machine.clock->expired(), machine.true_minute());
-    EXPECT_EQ(machine.clock->gone(), machine.true_minute() - (speaks ? 0 : 30));
-  }
+TEST(AgreedClock, AStartHidesAtOnceAndDeletesOnceEvenARepeatBearsThatOut) {
+  Machine machine;
+  machine.blocks(5);
+  machine.restart_after(30min);
+  EXPECT_EQ(machine.clock->expired(), machine.true_minute());
+  EXPECT_EQ(machine.clock->gone(), machine.true_minute() - 30);
+  machine.block({}, /*fresh=*/false);
+  EXPECT_EQ(machine.clock->gone(), machine.true_minute());
 }
 
 TEST(AgreedClock, AStartNeverGoesBehindWhatTheChainHadBorneOut) {

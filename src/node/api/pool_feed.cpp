@@ -41,8 +41,8 @@ class PoolFeed::Reader final : public FeedReader {
  private:
   Next step(std::size_t most, std::string& out) override {
     const bool hidden = live() || feed_.relay_.clock(read_clocks()).dated;
-    const Page page =
-        feed_.store_.page({query_.after, most, {query_.feed.payee, query_.feed.settled, hidden}});
+    const Page page = feed_.store_.page(
+        {query_.after, most, {query_.feed.payee, query_.feed.settled, hidden}, /*waits_for_hidden=*/true});
     query_.after = page.resume_after;
     if (!read_again_after_) read_again_after_ = page.read_again_after;
     for (const PageEntry& entry : page.entries) {

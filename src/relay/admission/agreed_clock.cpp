@@ -23,10 +23,10 @@ AgreedClock::AgreedClock(Now wall, Duration probation, ClockMemory memory, bool 
     : probation_(probation),
       dated_(memory.dated),
       followed_(offset_of(wall)),
-      believed_(offset_of(wall.time, std::chrono::minutes(memory.minute))),
-      reckoning_(pool_is_empty && !dated_ ? followed_ : believed_),
-      // A chain that gives its time is about to do so. Otherwise there is nothing to wait for.
-      believed_from_(wall.time + (dated_ ? tuning::kClockLeapBelievedAfter : Duration{})),
+      believed_(followed_),
+      reckoning_(pool_is_empty && !dated_ ? followed_
+                                          : offset_of(wall.time, std::chrono::minutes(memory.minute))),
+      believed_from_(wall.time),
       on_trust_until_(wall.time + probation) {
   if (dated_) chain_ = passed_ = reckoning_;
   followed_ = offset_of(read(wall));

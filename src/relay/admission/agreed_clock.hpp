@@ -13,7 +13,8 @@
 // but not early. So one block shows that the wall clock is slow, and it takes three to show that it is fast.
 //
 // A transaction is *gone* once two clocks agree that it has expired. Until then it is at most *hidden*, and
-// comes back if the time does. A leap hides nothing for two minutes, unless three blocks bear it out.
+// comes back if the time does. A leap hides nothing for two minutes, unless blocks bear it out. A start
+// hides at once, or each restart would take back the answer `expired`.
 //
 // Peers have no say in any of this.
 #pragma once

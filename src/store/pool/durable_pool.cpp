@@ -257,7 +257,7 @@ void DurablePool::set_aside(Minute minute) {
   }
   const std::size_t expired = log_.expired_bytes(minute);
   clock_believed_ |= expired > bytes_before_doubt_ && expired - bytes_before_doubt_ > most_expired_;
-  if (clock_believed_ || short_of_disk()) return expire(minute);
+  if (clock_believed_ || (short_of_disk() && !clock_memory().dated)) return expire(minute);
   // A node that only ever runs for some minutes must not fill its disk. So if much is hidden, the latest
   // entry from a peer vouches for what had expired before it could arrive. Own wallets may share our clock.
   const Minute longest_life = ExpiryRange::from_peer(0).latest;
@@ -312,9 +312,8 @@ std::optional<PageEntry> DurablePool::shown(Delivery delivery, const PoolFilter&
 
 Page DurablePool::page(const PageQuery& query) const {
   const bool stale = is_stale();  // asked first, so that a sync that ends just now can't hide entries
-  // Hidden entries at the end hold nobody up, so readers wait before them.
-  const bool any_hidden = index_.hidden_through() > index_.gone_through();
-  const Position synced_end = any_hidden ? std::min(synced(), index_.end_of_present()) : synced();
+  const bool waits = query.waits_for_hidden && index_.hidden_through() > index_.gone_through();
+  const Position synced_end = waits ? std::min(synced(), index_.end_of_present()) : synced();
   Page page{.resume_after = query.after, .stale = stale};
   if (query.after >= synced_end) return page;
   Position position = index_.next_match(query.after, synced_end, query.filter);

@@ -11,7 +11,8 @@
 //
 // Expired entries cost nothing either, and have a limit of their own. That holds while they are only hidden
 // too: once more than the limit has both come and expired since the start or the last leap, peers evidently
-// agree with our clock, and from then on `set_aside` is `expire`. So it is on a disk that is short of space.
+// agree with our clock, and from then on `set_aside` is `expire`. So it is on a disk that is short of space,
+// unless the chain is about to give its time.
 #pragma once
 
 #include "store/pool/dropped_ids.hpp"

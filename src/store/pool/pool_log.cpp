@@ -183,13 +183,13 @@ void PoolLog::note_expiry(const Segment& segment, Minute expiry) {
 
 void PoolLog::remember(ClockMemory memory) {
   const ClockMemory before = std::exchange(manifest_.clock, memory);
-  clock_changed_ = before.dated != memory.dated || before.minute > memory.minute ||
-                   (before != memory && !latest_expiry_.empty() && !short_of_disk());
+  clock_changed_ = before != memory && (before.dated || memory.dated || !latest_expiry_.empty());
 }
 
 void PoolLog::release(Minute expired_through, Minute minute) {
   const std::size_t unused =
       std::erase_if(latest_expiry_, [&](const auto& each) { return !counts_as_rival(each.second, minute); });
+  if (latest_expiry_.empty() && !manifest_.clock.dated) manifest_.clock = {};  // a start has no use for it
   const bool moved = std::exchange(manifest_.expired_through, expired_through) != expired_through;
   if (!std::exchange(clock_changed_, false) && !moved && unused == 0) return;
   const auto in_use = [&](const Segment& segment) { return latest_expiry_.contains(segment.first); };

@@ -57,7 +57,7 @@ class PoolLog {
   std::size_t append(const RawTx& raw, std::int64_t at_ms, bool own, bool again = false);
   // For an entry that has not left. Nothing, with the alarm raised, if its record is not as it was written.
   std::optional<Delivery> read(Position position, std::size_t offset, std::size_t size) const;
-  // The next `release` writes it, unless only the minute has passed beside an empty log.
+  // The next `release` writes it.
   void remember(ClockMemory memory);
   ClockMemory clock_memory() const { return manifest_.clock; }
   // Records the new horizon, and after that deletes the segments that `minute` has no use for.

@@ -19,7 +19,7 @@ struct PoolFilter {
   // rival that came first is no entry of its own, since the payment's `conflicts` name it from the start.
   std::optional<Recipient> payee;
   bool settled = false;  // whether entries that the chain has settled show too
-  // Whether entries that only one clock calls expired show too, where a later entry would pass them.
+  // Whether entries that only one clock calls expired show too.
   bool hidden = false;
 };
 
@@ -27,6 +27,7 @@ struct PageQuery {
   std::uint64_t after = 0;
   std::size_t limit = 1000;
   PoolFilter filter;
+  bool waits_for_hidden = false;  // it stops before those at the end of the log, which hold nobody up
 };
 
 struct PageEntry : Delivery {
