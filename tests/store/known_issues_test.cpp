@@ -69,7 +69,8 @@ TEST(ExpiredEntries, AFloodUnderAFastClockDoesNotCloseThePool) {
   for (int block = 0; block < 3; ++block) clock.hear(wall, std::chrono::sys_seconds(90min), /*fresh=*/true);
   for (std::uint64_t serial = 1; serial <= 10; ++serial) node.pool.append(make({serial, 121}), false);
   clock.follow({.time = Time(5min), .minute = 126});
-  clock.expire(node.pool);
+  node.pool.expire(clock.gone());
+  node.pool.set_aside(clock.expired());
   EXPECT_EQ(node.pool.count(), 11U);
   EXPECT_EQ(node.pool.expired_through(), 0U);
 }

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "larkspur/protocol/tuning.hpp"
-
 namespace larkspur {
 namespace {
 
@@ -42,11 +40,11 @@ bool AgreedClock::disagrees(Now wall) const {
 }
 
 void AgreedClock::hear(Now wall, std::optional<std::chrono::sys_seconds> time, bool fresh) {
-  // Far enough from the last `Minute` that no expiry is out of range.
-  constexpr std::chrono::seconds kLatest = std::chrono::minutes(1 << 26);
-  if (fresh && (blocks_.size() == kBlocks || (!time && !blocks_.empty()))) blocks_.erase(blocks_.begin());
+  if (fresh && (blocks_.size() == tuning::kDatingBlocks || (!time && !blocks_.empty())))
+    blocks_.erase(blocks_.begin());
   if (time) {
-    const Offset offset = offset_of(wall.time, std::min(time->time_since_epoch(), kLatest));
+    const Offset offset =
+        offset_of(wall.time, std::min<Duration>(time->time_since_epoch(), tuning::kLatestChainTime));
     passed_ = fresh ? offset : std::max(offset, passed_.value_or(offset));
     if (fresh) blocks_.push_back(offset);
   }
@@ -61,7 +59,7 @@ void AgreedClock::take_median() {
   std::ranges::sort(sorted);
   const Offset median = sorted[(sorted.size() - 1) / 2];
   const auto agrees = [&](Offset block) { return within(tuning::kClocksAgree, block, median); };
-  has_quorum_ = std::cmp_greater(std::ranges::count_if(blocks_, agrees), kBlocks / 2);
+  has_quorum_ = std::cmp_greater(std::ranges::count_if(blocks_, agrees), tuning::kDatingBlocks / 2);
   if (!chain_ || !within(tuning::kChainTimeJitter, median, *chain_)) chain_ = median;
 }
 
@@ -84,14 +82,6 @@ bool AgreedClock::follow(Now wall) {
   agreed_ = {.minute = reckoning_ == offset ? minute : minute_by(reckoning_, now),
              .dated = dated_ && passed_ && reckoning_ <= *passed_ + tuning::kClockLeap};
   return std::pair(expired_, agreed_) != before;
-}
-
-bool AgreedClock::expire(Pool& pool) const {
-  const bool brought_back = pool.bring_back(expired_);
-  pool.remember(agreed_);
-  pool.expire(gone());
-  if (gone() < expired_) pool.set_aside(expired_);
-  return brought_back;
 }
 
 ClockStatus AgreedClock::status(Now wall) const {

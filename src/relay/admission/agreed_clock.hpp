@@ -24,6 +24,7 @@
 
 #include "larkspur/pool.hpp"
 #include "larkspur/protocol/time.hpp"
+#include "larkspur/protocol/tuning.hpp"
 
 namespace larkspur {
 
@@ -38,15 +39,13 @@ class AgreedClock {
   }
   // A block has come. Any but a `fresh` one shows only that its time has passed.
   void hear(Now wall, std::optional<std::chrono::sys_seconds> time, bool fresh);
-  // Call it several times a second. Returns whether `expire` is due.
+  // Call it several times a second. Returns whether `expired` or `memory` has changed.
   bool follow(Now wall);
 
   // What expires by this minute is hidden, and by this one it is gone.
   Minute expired() const { return expired_; }
   Minute gone() const { return agreed_.minute; }
   ClockMemory memory() const { return agreed_; }
-  // Applies both. Returns whether anything has come back.
-  bool expire(Pool& pool) const;
 
   // Whether three blocks agree with the time to go by.
   bool confirmed() const { return confirmed_; }
@@ -55,7 +54,6 @@ class AgreedClock {
   ClockStatus status(Now wall) const;
 
  private:
-  static constexpr std::size_t kBlocks = 5;
   // A clock is kept as its *offset*: the Unix time at which the monotonic clock showed zero.
   using Offset = Duration;
 
@@ -64,7 +62,7 @@ class AgreedClock {
   void take_median();
 
   Duration probation_;
-  boost::container::static_vector<Offset, kBlocks> blocks_;  // the oldest first
+  boost::container::static_vector<Offset, tuning::kDatingBlocks> blocks_;  // the oldest first
   std::optional<Offset> chain_;
   bool has_quorum_ = false;
   std::optional<Offset> passed_;  // by the blocks, the time is no earlier than this
