@@ -48,8 +48,8 @@ void AgreedClock::hear(Now wall, std::optional<std::chrono::sys_seconds> time, b
     passed_ = fresh ? offset : std::max(offset, passed_.value_or(offset));
     if (fresh) blocks_.push_back(offset);
   }
-  dated_ = time || !blocks_.empty();
-  if (fresh || !dated_) take_median();
+  if (time || fresh) dated_ = time || !blocks_.empty();
+  if (fresh) take_median();
 }
 
 void AgreedClock::take_median() {
