@@ -82,11 +82,11 @@ def test_copies_stay_exact_through_forks_rivals_lost_funds_reconnections_and_a_r
         maker.wait_holds([marker])
 
     def make_block(number):
-        del branch[max(1, len(branch) - dice.choice([0, 0, 1, 3])) :]
+        del branch[max(1, len(branch) - dice.choice([0, 0, 1, 3])):]
         parent, nonces = branch[-1][0], dict(branch[-1][1])
         confirmed = []
         for wallet in dice.sample(wallets, 3):
-            taken = spends[wallet][nonces[wallet] :][: dice.randint(1, 10)]
+            taken = spends[wallet][nonces[wallet]:][:dice.randint(1, 10)]
             confirmed += map(dice.choice, taken)
             nonces[wallet] += len(taken)
         accounts = [wallet.account(dice.choice([0, PLENTY, PLENTY]), nonces[wallet]) for wallet in wallets]
