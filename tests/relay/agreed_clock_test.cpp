@@ -99,6 +99,13 @@ TEST(AgreedClock, AChainThatLeapsAheadHidesPaymentsButDeletesNone) {
   EXPECT_EQ(machine.clock->expired(), machine.true_minute());
 }
 
+TEST(AgreedClock, AWildFirstBlockDeletesNothingHoweverLongTheChainThenHalts) {
+  Machine machine;
+  machine.blocks(1, 5h);
+  machine.run(3h);
+  EXPECT_EQ(machine.clock->gone(), machine.true_minute());
+}
+
 TEST(AgreedClock, AWallClockThatStaysAheadForHoursHidesNothingThoughTheChainHalts) {
   Machine machine;
   machine.blocks(5);

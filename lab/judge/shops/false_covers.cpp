@@ -8,10 +8,10 @@
 namespace larkspur::lab {
 namespace {
 
-// What was wrong with the cover throughout the second before `at`, if anything.
+// What was wrong with the cover throughout the second before `at`, by a clock with this skew.
 std::optional<Violation> find_flaw(const Evidence& evidence, const SpendBook& book, NodeIndex node,
-                                   TxIndex payment, Duration at) {
-  const Duration first = at - kAnswerLimit, skew = evidence.plan.nodes[node].clock_skew;
+                                   TxIndex payment, Duration at, Duration skew) {
+  const Duration first = at - kAnswerLimit;
   const auto counts = [&](TxIndex tx) {
     const Duration expires = expiry_of(evidence, tx) - skew;
     const auto settled_it = [&](const Settling& settling) {
@@ -37,6 +37,19 @@ std::optional<Violation> find_flaw(const Evidence& evidence, const SpendBook& bo
                   fmt::format("{} expires at {:.3f} s by its clock", tx, to_seconds(expires)));
   }
   return std::nullopt;
+}
+
+// A node whose clock is about a minute or more from chain time may go by either, since that takes up to three
+// blocks to show. Chain time lags by as much as its blocks do.
+std::optional<Violation> find_flaw(const Evidence& evidence, const SpendBook& book, NodeIndex node,
+                                   TxIndex payment, Duration at) {
+  const Scenario::Chain& chain = evidence.plan.scenario.chain;
+  const Duration skew = evidence.plan.nodes[node].clock_skew;
+  const Duration lag = from_seconds(chain.interval + chain.spread) + tuning::kChainTimeJitter;
+  const auto by = [&](Duration clock) { return find_flaw(evidence, book, node, payment, at, clock); };
+  const bool may_be_overruled = chain.time && std::max(-skew, skew + lag) > tuning::kClocksAgreeAgain;
+  auto flaw = by(skew);
+  return flaw && may_be_overruled && !(by({}) && by(-lag)) ? std::nullopt : flaw;
 }
 
 }  // namespace

@@ -72,7 +72,8 @@ bool AgreedClock::follow(Now wall) {
   if (leaps_from(std::exchange(followed_, offset))) believed_from_ = now + tuning::kClockLeapBelievedAfter;
 
   if (passed_) reckoning_ = std::max(reckoning_, std::min(offset_of(wall), *passed_));
-  if (!leaps_from(reckoning_) || now - believed_from_ >= probation_) reckoning_ = offset;
+  const bool has_stood = now - believed_from_ >= probation_ && (confirmed_ || !overruled_);
+  if (!leaps_from(reckoning_) || has_stood) reckoning_ = offset;
   believed_ = std::max(believed_, reckoning_);
   if (!leaps_from(believed_) || now >= believed_from_ || confirmed()) believed_ = offset;
 
