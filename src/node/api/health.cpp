@@ -65,7 +65,7 @@ HttpResponse Health::status() const {
   for (const NodeProgram::Gauge& gauge : program.gauges) document[gauge.name] = gauge.read(relay.policy());
   document["chain"] = {{"ledger", settings.chain_ledger ? "chain" : "open"}, {"height", ledger.height()}};
   const ClockStatus clock = relay.clock(read_clocks());
-  document["clock"] = {{"source", clock.instead ? "chain" : "wall"}};
+  if (clock.dated) document["clock"] = {{"source", clock.instead ? "chain" : "wall"}};
   if (clock.wall_ahead) document["clock"].as_object()["wall_ahead_seconds"] = *clock.wall_ahead / 1s;
   if (send_proxy != nullptr) document["send_proxy"] = to_json(*send_proxy);
   document["traffic"] = to_json(links.traffic());
