@@ -26,7 +26,10 @@ void ChainSoftware::post_snapshot(TestedNode& node, std::uint64_t since, std::si
 }
 
 void ChainSoftware::begin(TestedNode& node, const Post& post, std::size_t parts) {
-  if (post.builds_on < model_.ledger.tip().height) model_.drop_above(post.builds_on);
+  if (post.builds_on < model_.ledger.tip().height) {
+    model_.drop_above(post.builds_on);
+    for (Shop& shop : shops_) shop.blocks_dropped();
+  }
   model_.tell(post);
   unanswered_ = post;
   parts_ = parts;
@@ -34,19 +37,34 @@ void ChainSoftware::begin(TestedNode& node, const Post& post, std::size_t parts)
   retry(node);
 }
 
+Answer ChainSoftware::post_part(TestedNode& node, const boost::json::object& request) {
+  if (!request.contains("more")) return node.post_block(request);
+  const auto height = [&] { return node.get("/v1/accounts/" + payer_key(0)).body.at("height"); };
+  const boost::json::value before = height();
+  Answer answer = node.post_block(request);
+  if (height() != before) model_.transcript.wrong("block: a part shows before the last");
+  return answer;
+}
+
 void ChainSoftware::retry(TestedNode& node) {
   if (!unanswered_) return;
   const Post post = *unanswered_;
   const bool newest = post.height == chain_.tip().height;
   const bool counts = with_time_ && newest && is_new_;
-  if (counts) model_.dates.block_said(post.made_at);
+  // One wild date among good ones must change nothing. It is never the very date that a wrong wall clock
+  // shows.
+  const bool wild = counts && model_.dates.last_blocks_were_right() && chance(8) == 0;
+  const Duration time = post.made_at + (wild ? std::chrono::hours(chance(2) == 0 ? -7 : 7) : Duration{});
+  if (wild) model_.transcript.note("    its time is {}", time_text(time));
+  if (counts) model_.dates.block_said(time);
   if (is_new_) {
     const bool hides =
         post.since && (chain_.snapshot(post.builds_on, post.builds_on).listed & ~post.listed).any();
     for (Shop& shop : shops_) shop.posting(post, hides);
   }
-  for (const auto& request : chain_.requests(post, model_.payments, post.since ? parts_ : 1, with_time_)) {
-    const Answer answer = node.post_block(request);
+  for (const auto& request : chain_.requests(post, model_.payments, post.since ? parts_ : 1,
+                                             with_time_ ? std::optional(time) : std::nullopt)) {
+    const Answer answer = post_part(node, request);
     if (answer.status == 204) continue;
     model_.transcript.wrong("block: " + answer.code(), boost::json::serialize(answer.body));
     throw Diverged{};

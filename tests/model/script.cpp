@@ -13,13 +13,33 @@ constexpr std::size_t kFewestSteps = 15, kMostSteps = 70;
 constexpr std::array<double, kActs> kUsualWeights{6, 8, 2, 2,   3, 2, 1,   7, 5, 1.5, 2, 1,
                                                   2, 4, 2, 3.5, 3, 3, 0.5, 2, 2, 1.5, 1};
 
+// Some wrong answers take half a dozen particular steps, so half of the seeds keep to one subject.
+std::array<double, kActs> choose_weights(std::mt19937_64& random) {
+  using enum Act;
+  static const std::array<std::vector<Act>, 4> kSubjects{
+      {{kPayByPeer, kBlock, kQuietBlocks, kSnapshot, kFork, kSleep, kSleep},
+       {kPayByPeer, kPayByPeer, kPayUnheard, kPushAgain, kUntoldBlock, kSnapshot, kSnapshot, kFork, kRestart,
+        kLongStop},
+       {kPayHere, kPayHere, kRepeat, kBlock, kQuietBlocks, kFork, kChangePeers, kSleep, kRestart, kLongStop},
+       {kPayHere, kPayByPeer, kFollow, kBlock, kQuietBlocks, kSetClock, kSetClockRight, kSleep, kRestart,
+        kLongStop}}};
+  std::array<double, kActs> weights = kUsualWeights;
+  if (const std::size_t subject = random() % (2 * kSubjects.size()); subject < kSubjects.size()) {
+    weights = {};
+    for (const Act act : kSubjects[subject]) ++weights[static_cast<std::size_t>(act)];
+    weights[random() % kActs] += 1;
+  } else {
+    for (double& weight : weights) weight *= std::array{0, 1, 1, 3}[random() % 4];
+    weights[static_cast<std::size_t>(kPayByPeer)] += 1;
+  }
+  return weights;
+}
+
 }  // namespace
 
 Script script_of(std::uint64_t seed) {
   std::mt19937_64 random(seed);
-  std::array<double, kActs> weights = kUsualWeights;
-  for (double& weight : weights) weight *= std::array{0, 1, 1, 3}[random() % 4];
-  weights[static_cast<std::size_t>(Act::kPayByPeer)] += 1;
+  const auto weights = choose_weights(random);
   std::discrete_distribution<int> acts(weights.begin(), weights.end());
   const std::uint64_t deaths_in_100 = std::array{0, 5, 25}[random() % 3];
   const std::uint64_t checks_in_100 = std::array{100, 75, 30}[random() % 3];

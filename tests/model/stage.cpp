@@ -83,7 +83,6 @@ void Stage::stopped(const Stop& stop, Disk& disk) {
   must_be_pooled_ = nullptr;
   model_.observe();
   model_.peers.break_links(true);
-  model_.dates.node_stopped();
   if (stop.resets_ledger) {
     model_.transcript.note("its ledger is reset");
     disk.remove_files("ledger-");
@@ -92,6 +91,7 @@ void Stage::stopped(const Stop& stop, Disk& disk) {
   }
   skip_time(stop.lasts + 1s);
   if (stop.sets_clock_ahead) set_clock(*stop.sets_clock_ahead);
+  model_.dates.node_stopped();
 }
 
 // Mostly it takes its payer's next free nonce. Otherwise it is a rival, or leaves a hole.
@@ -171,7 +171,7 @@ void Stage::advance_chain(TestedNode& node, Act act) {
     if (one_of({true, false})) make_block();
   }
   if (act == kQuietBlocks) {
-    if (one_of({true, false, false})) {
+    if (one_of({true, false})) {
       for (int left = 100; left > 0; --left) chain_.extend(model_.payments, {});
     }
     for (int left = 5; left > 0; --left) chain_.extend(model_.payments, {}), software_.post_blocks(node);
@@ -185,7 +185,7 @@ void Stage::advance_chain(TestedNode& node, Act act) {
     const std::uint64_t old = chain_.height_at(true_date() - 70min);
     const std::uint64_t since =
         one_of({base, old, old, std::min(base, old), base + dice_() % (tip - base + 1)});
-    software_.post_snapshot(node, std::min(since, tip - 1), one_of<std::size_t>({1, 1, 2, 3}));
+    software_.post_snapshot(node, since, one_of<std::size_t>({1, 1, 2, 3}));
   } else if (act != kUntoldBlock && act != kUntoldFork) {
     software_.post_blocks(node);
   }

@@ -25,17 +25,10 @@ void Dates::set_wall_clock(Duration ahead) {
 void Dates::node_stopped() {
   block_errors_.clear();
   blocks_taken_ = 0;
-}
-
-// Excuse: if blocks have told the time, a node waits two minutes for one before it calls more expired
-// (operating.md).
-void Dates::node_started() {
-  leapt_from_ = {};
-  leapt_at_ = has_had_time_ ? true_date() : Duration{};
+  leapt_at_ = {};
 }
 
 void Dates::block_said(Duration time) {
-  has_had_time_ = true;
   block_errors_.push_back(time - true_date());
   if (block_errors_.size() > kBlocksOfChainTime) block_errors_.pop_front();
 }
@@ -43,9 +36,10 @@ void Dates::block_said(Duration time) {
 Duration Dates::wall() const { return true_date() + ahead_; }
 Duration Dates::ahead_for() const { return ahead_ > 0s ? true_date() - ahead_since_ : 0s; }
 
-bool Dates::has_chain_time() const {
-  return blocks_taken_ >= kBlocksOfChainTime &&
-         std::ranges::all_of(block_errors_, [](Duration error) { return error > -1s; });
+bool Dates::has_had_enough_blocks() const { return blocks_taken_ >= kBlocksOfChainTime; }
+
+std::ptrdiff_t Dates::wrong_blocks() const {
+  return std::ranges::count_if(block_errors_, [](Duration error) { return std::chrono::abs(error) > 2s; });
 }
 
 DateRange Dates::believed() const {

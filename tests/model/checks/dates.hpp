@@ -17,7 +17,6 @@ class Dates {
   void set_wall_clock(Duration ahead);
   // A new block has brought this `time`, and did not say `catching_up`.
   void block_said(Duration time);
-  void node_started();
   // The node has taken it.
   void block_taken() { ++blocks_taken_; }
   void node_stopped();
@@ -26,7 +25,8 @@ class Dates {
   // For how long the wall clock has been ahead without a break.
   Duration ahead_for() const;
   // Whether enough blocks of this run have told the true time.
-  bool has_chain_time() const;
+  bool has_chain_time() const { return has_had_enough_blocks() && wrong_blocks() <= 2; }
+  bool last_blocks_were_right() const { return has_had_enough_blocks() && wrong_blocks() == 0; }
   // The date by which it admits payments and covers them.
   DateRange believed() const;
   // What expires by this date, it must call expired.
@@ -36,6 +36,8 @@ class Dates {
   bool is_right() const;
 
  private:
+  bool has_had_enough_blocks() const;
+  std::ptrdiff_t wrong_blocks() const;
   DateRange of_all_clocks() const;
 
   Duration ahead_{};
@@ -44,7 +46,6 @@ class Dates {
   Duration leapt_at_{};
   std::deque<Duration> block_errors_;
   std::size_t blocks_taken_ = 0;
-  bool has_had_time_ = false;
 };
 
 }  // namespace larkspur::model

@@ -105,7 +105,6 @@ void Model::reset_ledger() {
 // Excuse: a node that starts with an empty pool trusts its clock until that leaps (operating.md).
 void Model::node_started() {
   started_at = true_date();
-  dates.node_started();
   trusts_its_clock = std::ranges::none_of(
       payments, [&](const Payment& each) { return of(each).seq != 0 && !of(each).may_be_deleted; });
   observe();

@@ -20,6 +20,7 @@ void PoolReader::check(TestedNode& node) {
   if (all.status != 200 || open.status != 200 || page.status != 200 || stream.status != 200)
     return model_.transcript.wrong("pool: a reader is refused");
 
+  follow_changes(node);
   model_.observe();
   const PaymentSet in_all = entries_of(all), in_open = entries_of(open);
   read_on(pages_, page, in_all);
@@ -47,10 +48,27 @@ void PoolReader::read_on(Cursor& cursor, const Answer& news, const PaymentSet& l
     if (const auto* after = news.body.if_contains(name)) cursor.after = after->to_number<std::uint64_t>();
   }
   for (const Payment& payment : model_.payments) {
-    if (listed[payment.number] && !cursor.read[payment.number] && model_.may_be_live(payment))
+    if (listed[payment.number] && !cursor.read[payment.number] && payment.expiry > true_date() + 3s)
       model_.transcript.wrong(
           fmt::format("pool: a {} steps over an entry", &cursor == &stream_ ? "stream" : "page"),
           about(payment));
+  }
+}
+
+void PoolReader::follow_changes(TestedNode& node) {
+  for (bool current = false; !current;) {
+    const Answer page = node.get("/v1/pool/changes", "hex=false&terms=false&after=" + changes_after_);
+    if (page.status != 200) return model_.transcript.wrong("pool: a reader is refused");
+    for (const auto& change : page.body.at("changes").as_array()) {
+      const std::string_view type = change.at("type").as_string();
+      if (type == "reset") copy_.reset();
+      if (type == "reset" || type == "current") continue;
+      const Payment* payment = model_.find(change.at("id"));
+      if (payment == nullptr) return model_.transcript.wrong("pool: a change to no payment");
+      copy_[payment->number] = type != "removed";
+    }
+    changes_after_ = page.body.at("next_after").as_string();
+    current = page.body.at("current").as_bool();
   }
 }
 
@@ -96,7 +114,11 @@ void PoolReader::check_listing(const Payment& payment, bool in_all, bool in_open
   if (in_all && model_.dates.has_chain_time() && !model_.may_be_live(payment) &&
       model_.dates.wall() > payment.expiry + 3s)
     transcript.wrong("pool: an expired entry is listed", about(payment));
+  if (copy_[payment.number] && !model_.may_be_live(payment))
+    transcript.wrong("pool: a copy keeps an expired entry", about(payment));
   if (model_.may_be_expired(payment)) return;
+  if (copy_[payment.number] != in_open)
+    transcript.wrong(in_open ? "pool: a copy lacks an entry" : "pool: a copy keeps an entry", about(payment));
   if (!in_all) transcript.wrong("pool: an entry is lost", about(payment));
   // Excuse: one that its payer can't afford is set aside (api.md).
   if (in_all && !in_open && !spent && model_.must_be_admitted(payment))

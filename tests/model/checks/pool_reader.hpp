@@ -9,7 +9,7 @@ class PoolReader {
  public:
   explicit PoolReader(Model& model) : model_(model) {}
 
-  // Reads everything, and reads on from the cursors of a page and of a stream.
+  // Reads everything, and reads on from the cursors of a page, a stream and the changes.
   void check(TestedNode& node);
 
  private:
@@ -18,6 +18,7 @@ class PoolReader {
     PaymentSet read;
   };
 
+  void follow_changes(TestedNode& node);
   void read_on(Cursor& cursor, const Answer& news, const PaymentSet& listed);
   // Notes the entries' `seq`, and returns them.
   PaymentSet entries_of(const Answer& page);
@@ -27,6 +28,8 @@ class PoolReader {
   Model& model_;
   Cursor pages_;
   Cursor stream_;
+  PaymentSet copy_;  // of the open entries, by the changes
+  std::string changes_after_;
 };
 
 }  // namespace larkspur::model

@@ -84,6 +84,7 @@ void Shop::take_change(const Payment& payment, std::string_view type, const json
         !history.could_be_in.contains({event.at("height").to_number<std::uint64_t>(),
                                        event.contains("hash") ? event.at("hash").as_string().c_str() : ""}))
       wrong("confirmed names another block", &payment);
+    trusts_a_confirmation_ |= state == kConfirmed;
     sale.state = state;
     sale.covered = false;
   }
@@ -93,6 +94,7 @@ void Shop::take_gap(const json::object& event) {
   const std::string reason(event.at("reason").as_string());
   model_.transcript.note("    shop {} reads: gap {}", payee_, reason);
   if (reason != "missed-payments") {
+    if (reason == "ledger-reset") trusts_a_confirmation_ = false;
     Gaps& gaps = gaps_[reason];
     if (gaps.allowed == 0) return wrong("a needless gap " + reason);
     gaps = {.allowed = gaps.allowed - 1};
@@ -178,9 +180,10 @@ void Shop::posting(const Post& post, bool hides_payments) {
 
 void Shop::ledger_reset() {
   if (!has_asked_) return;
+  blocks_dropped();
   Gaps& gaps = gaps_["ledger-reset"];
   gaps.allowed += 2;  // Excuse: a crash may repeat a gap (shops.md).
-  gaps.due |= std::ranges::count(sales_, kConfirmed, &Sale::state) > 0 && model_.ledger.tip().height > 0;
+  gaps.due |= trusts_a_confirmation_ && model_.ledger.tip().height > 0;
 }
 
 void Shop::wrong(const std::string& kind, const Payment* payment) const {

@@ -17,6 +17,7 @@ class Shop {
 
   // Call before the node is given it. It may report the gap twice if it dies meanwhile, so call again then.
   void posting(const Post& post, bool hides_payments);
+  void blocks_dropped() { gaps_["skipped-blocks"].due = false; }
   void ledger_reset();
 
  private:
@@ -43,6 +44,7 @@ class Shop {
   Model& model_;
   std::size_t payee_;
   bool has_asked_ = false;
+  bool trusts_a_confirmation_ = false;
   std::optional<Duration> followed_at_;
   Duration read_at_{};
   boost::json::array events_;

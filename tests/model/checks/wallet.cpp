@@ -35,9 +35,7 @@ void Wallet::submit(TestedNode& node, const SignedPayment& payment) {
   if (const auto fault = fault_in(payment, answer.code(), is_new))
     model_.transcript.wrong(fmt::format("submit: {} {}", answer.code(), *fault));
   if (answer.status == 202) {
-    // Excuse: what the chain has confirmed needs no more relaying from a node that never had it
-    // (interfaces.md).
-    model_.of(payment).acknowledged |= model_.ledger.verdict(payment) == Verdict::kNone;
+    model_.of(payment).acknowledged = true;
   } else if (answer.status != 503 && is_new && !model_.peers.given[payment.number]) {
     model_.of(payment).submitted = false;
     model_.of(payment).given_at.reset();
@@ -73,14 +71,15 @@ std::optional<std::string_view> Wallet::fault_in_refusal(const Payment& payment,
   const std::uint64_t balance = model_.ledger.account_of(payment).balance;
   const Duration ledger_age = true_date() - model_.current_at.value_or(Duration{});
   const bool short_of_funds = cost_up_to(model_, payment, UINT64_MAX) > balance;
-  const bool has_rival =
+  const bool conflicts =
+      model_.ledger.verdict(payment) != Verdict::kNone ||
       std::ranges::count(model_.unsettled_with(payment), payment.nonce, &Payment::nonce) > 1;
   bool is_true = false;
   if (code == "bad-expiry") {
     is_true = !suits_a_wallet(payment, date.latest, date.earliest) || model_.may_be_expired(payment) ||
               payment.expiry <= model_.closed_through;
   } else if (code == "conflict") {
-    is_true = model_.ledger.verdict(payment) != Verdict::kNone || has_rival;
+    is_true = conflicts;
   } else if (code == "unfunded") {
     if (ledger_age > kBlockTimeout + 3s) return "by a ledger that is behind";
     if (short_of_funds && cost_up_to(model_, payment, payment.nonce) <= balance)
@@ -92,7 +91,7 @@ std::optional<std::string_view> Wallet::fault_in_refusal(const Payment& payment,
     // Excuse: a pool that a wrong clock has closed (operating.md); "try again" in place of a final refusal
     // (api.md).
     is_true = payment.expiry <= model_.closed_through || !model_.dates.is_right() || short_of_funds ||
-              (code == "queue-full" && has_rival);
+              (code == "queue-full" && conflicts);
   }
   return is_true ? std::nullopt : std::optional("needlessly");
 }

@@ -49,14 +49,14 @@ Post ReferenceChain::snapshot(std::uint64_t builds_on, std::uint64_t since) cons
 }
 
 std::vector<json::object> ReferenceChain::requests(const Post& post, const Payments& payments,
-                                                   std::size_t parts, bool with_time) const {
+                                                   std::size_t parts, std::optional<Duration> time) const {
   json::object head{{"height", post.height},
                     {"hash", post.hash()},
                     {"parent", at(post.builds_on).hash()},
                     {"catching_up", post.height < tip().height},
                     {"confirmed", json::array()},
                     {"accounts", json::array()}};
-  if (with_time) head["time"] = post.made_at / 1s;
+  if (time) head["time"] = *time / 1s;
   if (post.since) head["snapshot"] = true, head["since"] = *post.since;
   std::vector<json::object> all(parts, head);
   for (std::size_t part = 0; part + 1 < parts; ++part) all[part]["more"] = true;

@@ -41,7 +41,7 @@ class ReferenceChain {
   Post snapshot(std::uint64_t builds_on, std::uint64_t since) const;
   // The requests that bring a post to a node, in order. Only a snapshot can have several.
   std::vector<boost::json::object> requests(const Post& post, const Payments& payments, std::size_t parts,
-                                            bool with_time) const;
+                                            std::optional<Duration> time) const;
 
  private:
   std::vector<Post> branch_{1};
