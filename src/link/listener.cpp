@@ -45,7 +45,7 @@ void Listener::resume() {
 }
 
 void Listener::accept_waiting() {
-  for (int count = 0; count < kAcceptsPerTurn; ++count) {
+  for (left_in_turn_ = kAcceptsPerTurn; left_in_turn_-- > 0;) {
     stopped_ = paused_;
     if (stopped_) return;
     boost::system::error_code error;

@@ -19,6 +19,8 @@ class Listener {
   // While it is paused, connections wait in the kernel.
   void pause() { paused_ = true; }
   void resume();
+  // The next connection waits until the event loop has done its other work.
+  void end_turn() { left_in_turn_ = 0; }
 
  private:
   Listener(boost::asio::io_context& io, Accepted accepted);
@@ -28,6 +30,7 @@ class Listener {
   Alarm retry_;
   Accepted accepted_;
   Address address_;
+  int left_in_turn_ = 0;
   bool paused_ = false;
   bool stopped_ = false;  // for the pause, so nothing is waiting on the socket
 };

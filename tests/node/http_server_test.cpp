@@ -7,7 +7,7 @@
 namespace larkspur {
 namespace {
 
-using namespace std::chrono_literals;
+using namespace std::literals;
 using testing::EndsWith;
 using testing::StartsWith;
 
@@ -165,6 +165,17 @@ TEST(HttpServer, WhileEveryConnectionAwaitsItsAnswerANewcomerWaitsItsTurn) {
   server.held[0]({.body = "end"});
   EXPECT_THAT(first.read(), StartsWith("HTTP/1.1 200 "));
   EXPECT_THAT(newcomer.read(), StartsWith("HTTP/1.1 200 "));
+}
+
+TEST(HttpServer, NewcomersThatHaveSentTheirRequestsDoNotPushEachOtherOutUnread) {
+  Server server(2);
+  Client reader(server);
+  reader.get("/held");
+  ASSERT_TRUE(server.run_until([&] { return server.held.size() == 1; }));
+  std::deque<Client> burst;
+  while (burst.size() < 10)
+    burst.emplace_back(server).socket.write_some(boost::asio::buffer("GET / HTTP/1.1\r\n\r\n"sv));
+  for (Client& client : burst) EXPECT_THAT(client.read(), StartsWith("HTTP/1.1 200 "));
 }
 
 TEST(HttpServer, ACallerWithoutTheTokenGetsOneAnswerForEachConnection) {

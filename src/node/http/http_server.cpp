@@ -374,6 +374,8 @@ void HttpServer::accept(Tcp::socket socket) {
     ConnectionPtr(list.front())->close();
   }
   std::make_shared<Connection>(*this, std::move(socket))->start();
+  // Or the next would push this one out before its request is read.
+  if (count() >= max_connections_) listener_->end_turn();
   sweep_alarm_.ring_by(monotonic_time() + kSweepEvery);
 }
 
