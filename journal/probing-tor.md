@@ -26,10 +26,10 @@ The chosen rule settles at 0.9 probes a second when they hang, and keeps the ful
 Tor's log nothing. A proxy that takes connections again still gets 24 at once.
 
 A waiting payment or a refused wallet brings back the full pace, and with it the flood, for about six minutes at most. That is deliberate: a
-payment's deadline counts from Tor's return. `swarm --set network.send_proxy=0.3` checks that side. Of 3,000 fresh seeds two broke a promise, and both do so in `185ce3b3` too.
+payment's deadline counts from Tor's return. `swarm --set network.send_proxy=0.3` checks that side. Of 3,000 fresh seeds two broke a promise, and both do so in `185ce3b3` too. [Their causes](reviewed-checks.md#two-seeds-with-a-send-proxy) were known.
 
 ## What Tor's replies mean
 
 Reply 2, "not allowed", was told as "the proxy refused, or does not speak SOCKS5". Tor gives it when one exit's policy forbids one address.
-Only reply 7, and a failure before the request is made, show that every address would fail. Those now count against the proxy at once, and all others against that one
-visit. `tests/process/beside_tor.py` gets replies from a real Tor. Those that need a running onion service are tested only from Tor's list of codes.
+Each reply counts against that one visit. We tried holding reply 7, and a hang-up before the request, against the proxy at once. One such visit then had wallets refused, and cost
+every key its circuits. The node's own test, each second, finds a proxy that turns everybody away. `tests/process/beside_tor.py` gets replies from a real Tor. Those that need a running onion service are tested only from Tor's list of codes.

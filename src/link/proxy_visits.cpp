@@ -58,10 +58,10 @@ void ProxyVisits::readable(PeerSocket& link) {
   if (link.can_seal()) writable(link);
 }
 
+// One refusal or hang-up says little. If the proxy refuses everybody, the shell's own test of it shows that.
 void ProxyVisits::failed(PeerSocket& link, CloseReason why) {
   last_failure_ = why;
-  const bool is_proxys = why == CloseReason::kNoProxy || why == CloseReason::kProxyRefused;
-  end(link, tl::unexpected(is_proxys ? VisitFailure::kNoProxy : VisitFailure::kNoAnswer));
+  end(link, tl::unexpected(why == CloseReason::kNoProxy ? VisitFailure::kNoProxy : VisitFailure::kNoAnswer));
 }
 
 void ProxyVisits::end(PeerSocket& link, const VisitResult& result) {

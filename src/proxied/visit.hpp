@@ -34,7 +34,7 @@ struct ProxyVisit {
 };
 
 enum class VisitFailure : std::uint8_t {
-  kNoProxy,   // the proxy itself can't be reached, or does not speak SOCKS5
+  kNoProxy,   // the proxy itself can't be reached
   kNoAnswer,  // anything else: the proxy could not connect, the node hung up or misbehaved, or time ran out
 };
 using VisitResult = tl::expected<wire::Addresses, VisitFailure>;

@@ -43,7 +43,7 @@ def acknowledge_unsent(sender, proxy, payments):
 
 def test_while_the_proxy_is_down_everything_says_so_and_old_payments_wait_for_it(hub, sender, proxy, wallet):
     waiting = acknowledge_unsent(sender, proxy, wallet.pay_many(3))
-    wait_for(lambda: "cannot be reached" in wait_proxy(sender, False)["problem"], "the reason")
+    wait_for(lambda: "it cannot be reached" in wait_proxy(sender, False)["problem"], "the reason")
     refused = wallet.pay()
     for answer in sender.submit(refused), sender.request("GET", "/readyz"):
         assert (answer.status, answer.body["code"]) == (503, "proxy-down") and "Retry-After" in answer.headers
