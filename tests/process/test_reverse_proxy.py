@@ -6,6 +6,7 @@ import os
 import re
 import socket
 import subprocess
+from base64 import b64encode
 from contextlib import closing
 
 import pytest
@@ -18,7 +19,7 @@ from ports import claim_port
 PROXY_PARAMS = """proxy_set_header Host $http_host; proxy_set_header X-Real-IP $remote_addr;
                   proxy_set_header X-Forwarded-For $proxy_add_x_forwarded_for;"""
 PAGE = 'location = /page { default_type text/html; return 200 "<link rel=icon href=data:,>"; }'
-WARNING = "as nginx passes them on"
+WARNING = "as proxies pass them on"
 
 
 @pytest.fixture
@@ -92,7 +93,8 @@ def test_the_documented_settings_demand_the_token_and_carry_the_largest_batch_an
     hub, home = pair
     [settings] = re.findall(r"```nginx\n(.*?)```", (ROOT / "docs/operators/reverse-proxy.md").read_text(), re.DOTALL)
     front = nginx(settings.replace("127.0.0.1:7401", home.api))
-    assert ask(front, "GET", "/v1/status").status == 401
+    for host in front, "localhost":
+        assert ask(front, "GET", "/v1/status", headers={"Host": host}).status == 401
     payments = wallet.pay_many(1000)
     batch = json.dumps({"transactions": [payment.hex() for payment in payments]}).ljust(2_000_000)
     results = ask(front, "POST", "/v1/transactions/batch", batch, bearing(home)).body["results"]
@@ -112,12 +114,22 @@ def test_the_documented_settings_demand_the_token_and_carry_the_largest_batch_an
         {"Via": "1.1 caddy"},
     ],
 )
-def test_a_request_that_was_forwarded_to_loopback_needs_the_token(lone, wallet, headers):
-    payment = wallet.pay()
+def test_a_request_that_was_forwarded_under_another_name_needs_the_token(lone, wallet, headers):
+    payment, headers = wallet.pay(), headers | {"Host": "node.example.org"}
     assert lone.request("POST", "/v1/transactions", payment, OCTETS | headers).status == 401
     assert lone.state(payment) is None
-    named = headers | bearing(lone) | {"Host": "node.example.org"}
-    assert lone.request("POST", "/v1/transactions", payment, OCTETS | named).status == 202
+    assert lone.request("POST", "/v1/transactions", payment, OCTETS | headers | bearing(lone)).status == 202
+
+
+def test_a_proxy_that_checks_its_own_users_needs_no_token(lone, wallet, nginx, tmp_path):
+    (tmp_path / "users").write_text("shop:{PLAIN}secret\n")
+    checks = f"auth_basic node; auth_basic_user_file {tmp_path / 'users'};"
+    front = nginx(passing_to(lone, checks + "proxy_http_version 1.1; proxy_set_header X-Forwarded-For 203.0.113.5;"))
+    assert ask(front, "GET", "/v1/status").status == 401
+    login = {"Authorization": "Basic " + b64encode(b"shop:secret").decode()}
+    assert ask(front, "POST", "/v1/transactions", wallet.pay(), OCTETS | login).status == 202
+    lone.stop()
+    assert lone.log.read_text().count(WARNING) == 1
 
 
 def test_a_proxy_that_does_not_say_so_is_warned_of_once(lone, nginx):

@@ -146,15 +146,15 @@ std::string Api::headers_for(const HttpRequest& head) const {
 void Api::handle(const HttpRequest& request, HttpReply reply) {
   if (request.method == "OPTIONS" && !headers_for(request).empty()) return reply(preflight_answer());
   if (auto refused = refusal(request)) return reply(std::move(*refused));
-  // A bare `proxy_pass` of nginx adds no header, so it can't be refused. But little else speaks HTTP/1.0.
-  if (request.is_http_1_0 && token && request.path != kBlocks && !bears(request, *token) &&
-      !std::exchange(suspects_proxy, true)) {
-    log_event(
-        spdlog::level::warn, "api-maybe-proxied", {},
-        fmt::format("a request came as nginx passes them on, with no token. If a proxy serves this API, "
-                    "anybody who reaches it can see which payments are this node's own. Make it send "
-                    "X-Forwarded-For, and the node will demand {}",
-                    token->file));
+  // A bare `proxy_pass` of nginx adds no header, but little else speaks HTTP/1.0.
+  if ((request.forwarded || request.is_http_1_0) && token && request.path != kBlocks &&
+      !bears(request, *token) && !std::exchange(suspects_proxy, true)) {
+    log_event(spdlog::level::warn, "api-maybe-proxied", {},
+              fmt::format(
+                  "a request came as proxies pass them on, with no token. Unless the proxy checks its users, "
+                  "anybody who reaches it can see which payments are this node's own. Make it send "
+                  "a Host that is not loopback, and the node will demand {}",
+                  token->file));
   }
   route(*this, request, std::move(reply));
 }

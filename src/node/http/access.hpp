@@ -4,8 +4,8 @@
 // - A browser marks what a page sends with Origin or Sec-Fetch-Site. Such requests are refused, unless
 //   the operator has allowed their origin. Those pages get the CORS headers that let them read the answers.
 //   A page that a proxy serves beside the API sends no Origin with a GET, and is known by its Referer.
-// - Every request must bear the token, unless the API is on loopback and the caller seems to be there too.
-//   One that a proxy has forwarded from elsewhere is not.
+// - Every request must bear the token, unless the API is on loopback. A proxy there that names loopback as
+//   the Host vouches for its users. One that names any other leaves them to the token.
 // - A page can point its own name at 127.0.0.1 to look same-origin (DNS rebinding). And a browser leaves a
 //   plain GET unmarked unless it knows the address for loopback. So without the token the Host must be
 //   `localhost`, an address in 127.0.0.0/8, or [::1].
