@@ -182,4 +182,4 @@ def test_no_path_takes_a_method_that_the_document_leaves_out(lone, path):
     for method in {"GET", "POST", "PUT", "PATCH", "DELETE"} - documented:
         answer = lone.request(method, re.sub(r"\{\w+\}", ANY, path), headers=lone.chain_header())
         implied = {"OPTIONS", "HEAD"} if "GET" in documented else {"OPTIONS"}
-    assert (answer.status, set(answer.headers["Allow"].split(", "))) == (405, documented | implied)
+        assert (answer.status, set(answer.headers["Allow"].split(", "))) == (405, documented | implied)
