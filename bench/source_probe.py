@@ -35,6 +35,8 @@ def main():
     with scratch_folder() as folder:
         trials = asyncio.run(run(parser.parse_args(), Bench(folder)))
 
+    print(f"This process stalled during {sum(trial.stalled for trial in trials)} trials, which are left out.")
+    trials = [trial for trial in trials if not trial.stalled]
     honest, groups = [trial for trial in trials if not trial.first_hop_is_prober], collections.defaultdict(list)
     for trial in honest:
         groups[trial.kind, "first" if trial.fresh else "later", trial.tactic].append(trial)

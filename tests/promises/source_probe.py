@@ -25,8 +25,11 @@ TACTICS = {"keep quiet": None, "stall": 0.4, "sit": 4}
 FIRST_STEM_WITHIN = 0.5  # of the acknowledgement. A second one takes longer, by the sender's embargo.
 SECONDS_TO_SHOW = 4.5  # after which a sender has tried both hops and fluffed the payment, even if the first was proven
 
-# `fresh` is for a node's first payment, whose first hop is not proven yet.
-Trial = collections.namedtuple("Trial", "kind fresh tactic first_hop_is_prober swallowed named falsely_named")
+# This process carries every link. When it stalls, all of a sender's peers do, which no single peer can bring about.
+LONGEST_STALL = 0.15
+
+# `fresh` is for a node's first payment, whose first hop is not proven yet. One that `stalled` proves nothing.
+Trial = collections.namedtuple("Trial", "kind fresh tactic first_hop_is_prober swallowed named falsely_named stalled")
 
 
 class ProberLink(Peer):
@@ -99,6 +102,7 @@ class ProbedNetwork:
     def __init__(self, bench):
         self.bench, self.prober, self.wallets = bench, Prober(), map(Wallet, itertools.count())
         self.behind, self.fronts, self.backbone = {}, [], []
+        self.stalled_at = 0
 
     async def start(self):
         self.fronts = [await self._far_end(lambda number=number: self.behind[number]) for number in range(7)]
@@ -109,6 +113,7 @@ class ProbedNetwork:
             self.bench.peers.append(self.prober.link(await wire.Link.dial(front), None))
         await asyncio.gather(*map(self._linked, self.backbone))
         self.background = asyncio.create_task(self._pay_in_the_background())
+        self.watchdog = asyncio.create_task(self._watch_for_stalls())
         return self
 
     async def trials(self, homes, publics, payments):
@@ -130,6 +135,7 @@ class ProbedNetwork:
             candidates = (wallet.pay() for _ in range(100))
             raw = next((raw for raw in candidates if link.pushes >> wire.short_id(id_of(raw)) % wire.SLICES & 1), wallet.pay())
             tactic = self.prober.tactics[id_of(raw)] = list(TACTICS)[(number + count) % 2 if count + 1 < payments else number % 3]
+            began = time.monotonic()
             (tx,) = await self.bench.pay(node, raw)
             first_stem_by = time.monotonic() + FIRST_STEM_WITHIN
             await asyncio.sleep(SECONDS_TO_SHOW)
@@ -138,7 +144,8 @@ class ProbedNetwork:
             first_hop = any(at < first_stem_by and sender is wallet for at, sender, _ in seen)
             swallowed = any((sender, how) == ("backbone", wire.STEM) for _, sender, how in seen)
             named = {sender for _, sender, _ in seen} - {"backbone"}
-            trials.append(Trial(kind, count == 0, tactic, first_hop, swallowed, wallet in named, len(named - {wallet})))
+            trials.append(Trial(kind, count == 0, tactic, first_hop, swallowed, wallet in named, len(named - {wallet}),
+                                self.stalled_at > began))
         node.kill()
         return trials
 
@@ -173,6 +180,13 @@ class ProbedNetwork:
 
         self.bench.peers.append(server := await asyncio.start_server(carry, "127.0.0.1"))
         return f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+
+    async def _watch_for_stalls(self):
+        while True:
+            before = time.monotonic()
+            await asyncio.sleep(0.01)
+            if time.monotonic() - before > LONGEST_STALL:
+                self.stalled_at = time.monotonic()
 
     async def _pay_in_the_background(self):
         for node in itertools.cycle(self.backbone):

@@ -4,6 +4,7 @@ import pytest
 
 from . import wire
 from .node import until
+from .source_probe import ProbedNetwork
 from .wallet import id_of
 
 both_ways = pytest.mark.parametrize("flag", ["--connect", "--seed-node"])
@@ -97,3 +98,15 @@ async def test_a_trusted_hop_that_is_also_listed_is_dialled_once(bench, wallet):
     await home.ready()
     ids = await bench.pay(home, wallet.pay())
     assert await until(trusted.stems, 10) == ids and len(trusted.peers) == 1
+
+
+async def test_a_peer_that_delays_a_payments_return_cannot_name_a_sender_whose_first_hop_is_honest(bench):
+    network, judged = await ProbedNetwork(bench).start(), []
+    for _ in range(4):
+        trials = await network.trials(homes=6, publics=3, payments=2)
+        judged += [trial for trial in trials if not trial.first_hop_is_prober and not trial.stalled]
+        assert [trial for trial in judged if trial.named] == []
+        if len(judged) >= 10:
+            return
+    assert network.stalled_at, "the prober was nearly always the first hop"
+    pytest.skip(f"this machine stalled the test's own links in all but {len(judged)} trials")
