@@ -28,6 +28,7 @@ parser.add_argument("--until", default="seen", choices=["seen", "confirmed"])
 args = parser.parse_args()
 if len(args.payee) != 32:
     parser.error("the payee is 64 hex digits")
+args.file = os.path.realpath(args.file)  # or saving would replace a link, and leave two wallets with one key
 
 LATE_BLOCKS = 5  # minutes for which a block may still bring a payment that has expired
 

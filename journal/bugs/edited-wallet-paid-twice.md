@@ -13,5 +13,5 @@ Deleting the line of an unfinished payment can't be noticed, nor can restoring a
 ## Two more ways to the same end
 
 - With standard output closed, the wallet's file got its number, and the report was printed into it. Programs now fill the first three numbers before they open anything. A node's log could have gone into its data folder in the same way.
-- An order that was repeated with a higher `--fee` was a new order, since the first had been reported. It now needs `--again`. That also holds once the first is confirmed, since whoever raises the fee has not seen that yet.
+- An order that was repeated with a higher `--fee` was a new order, since the first had been reported. It now needs `--again`. That also holds once the first is confirmed, since whoever raises the fee has not seen that yet. So does a lower fee, which corrects a typing error.
   A repeat with no change still pays again, as documented: a script may pay one amount many times.

@@ -137,7 +137,7 @@ class Paying {
       if (payment.header().conflict_key < nonce) continue;
       if (const Outcome dead = check_dead(payment); !dead) return signed_nothing(dead.error());
     }
-    if (attempts_.empty()) return check_not_a_raise().and_then([&] { return pay_anew(); });
+    if (attempts_.empty()) return check_not_a_correction().and_then([&] { return pay_anew(); });
     if (!doubtful) return pay_anew();
     return in_doubt(
         *doubtful,
@@ -145,16 +145,15 @@ class Paying {
         "So the wallet can't be sure that the chain will never confirm both.");
   }
 
-  // Whoever repeats an order with a higher fee wants to hurry it. A block may have taken it meanwhile.
-  Outcome check_not_a_raise() const {
+  // Whoever repeats an order with another fee means to correct it. A block may have taken it meanwhile.
+  Outcome check_not_a_correction() const {
     for (const auto& [nonce, use] : uses_ | std::views::reverse) {
       if (!use.payment || !is_requested(*use.payment) || use.expiry + kLateBlocks <= terms_.minute) continue;
-      if (request_.again || request_.fee.value_or(0) <= fee_of(*use.payment)) break;
-      return signed_nothing(
-          fmt::format("this is the payment {0} with only a higher fee, and both would be paid. A fee can't "
-                      "be raised: follow "
-                      "that payment with `larkspur wallet status {0}`. To pay a second time, add --again.",
-                      use.payment->id().hex()));
+      if (request_.again || !request_.fee || request_.fee == fee_of(*use.payment)) break;
+      return signed_nothing(fmt::format(
+          "this is the payment {0} with only another fee, and both would be paid. A fee can't be changed: "
+          "follow that payment with `larkspur wallet status {0}`. To pay a second time, add --again.",
+          use.payment->id().hex()));
     }
     return {};
   }

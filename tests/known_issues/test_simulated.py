@@ -48,7 +48,7 @@ def test_a_wiped_node_is_in_time_though_its_only_seed_lost_power_as_it_answered(
     swarm("--seed 14017366")
 
 
-@pytest.mark.parametrize("seed", [14012995, 14025724, 14035140])
+@pytest.mark.parametrize("seed", [701298, 14012995, 14025724, 14035140])
 def test_a_new_node_keeps_an_honest_peer_whose_first_block_comes_a_moment_later(seed):
     swarm(f"--seed {seed}")
 
@@ -60,6 +60,10 @@ def test_honest_sales_are_counted_though_three_peers_lie_and_liars_surround_a_fo
 
 def test_senders_that_use_tor_acknowledge_no_more_than_small_pools_can_take():
     swarm("--shops --edges --seed 13000765")
+
+
+def test_a_payment_through_tor_is_in_time_though_two_honest_recipients_of_nineteen_are_left():
+    swarm("--seed 702880 --set network.send_proxy=0.3")
 
 
 def test_a_stem_leaves_in_time_though_many_nodes_were_wiped():

@@ -88,6 +88,12 @@ def test_a_repeat_with_only_a_higher_fee_pays_twice_only_on_request(payer, netwo
     assert payer.pay(node, 25, "--fee", "5000", "--again")["nonce"] == 1
 
 
+def test_so_does_one_that_corrects_a_fee_downwards(payer, lone):
+    first = payer.pay(lone, 25, "--fee", "50000")["id"]
+    assert first in payer.fail(lone, 25, "--fee", "500")
+    assert payer.pay(lone, 25, "--fee", "50000")["nonce"] == 1
+
+
 def run_example(file, node, amount, *more, before=()):
     command = [*before, sys.executable, ROOT / "examples/wallet.py", PAYEE, str(amount), "--api", node.api]
     return subprocess.run([*command, "--file", file, *more], capture_output=True, text=True, timeout=60)
@@ -124,6 +130,15 @@ def test_the_examples_old_file_keeps_its_key_its_nonces_and_its_unsent_payment(n
         assert done.returncode == 0, done.stderr
     assert payments_in(node) == [(3, 2), (4, 3)]
     assert json.loads(file.read_text())["seed"] == old["seed"]
+
+
+def test_the_example_pays_once_whether_it_is_given_its_file_or_a_link_to_it(pair, tmp_path):
+    home, file, link = pair[1], tmp_path / "wallet.json", tmp_path / "link.json"
+    assert run_example(file, home, 4).returncode == 0
+    link.symlink_to(file)
+    assert run_example(link, home, 5, before=redirected(">/dev/full")).returncode != 0
+    assert "making no new one" in run_example(file, home, 5).stderr
+    assert payments_in(home) == [(4, 0), (5, 1)] and link.is_symlink()
 
 
 def test_the_example_names_what_it_cannot_read_and_leaves_the_file_alone(lone, tmp_path):
