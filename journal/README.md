@@ -97,6 +97,7 @@ These ask what limits `185ce3b3`, with prototypes and models.
 | [stand-in-chain](stand-in-chain.md) | Blocks, double spends and spam that can't hide a broken relay |
 | [judging-shops](judging-shops.md) | Overspenders, reorganisations, and checks of what a shop is promised |
 | [judging-unpaid-sales](judging-unpaid-sales.md) | How the lab tests `covered_for_ms`, and the holes that it found |
+| [reviewed-checks](reviewed-checks.md) | Each loosened check, read by somebody who did not write it |
 | [cluster](cluster.md) | The testnet across machines, and what it costs |
 | [building-on-the-node](building-on-the-node.md) | The dev chain, batches, the clients and the container image |
 | [demo](demo.md) | Judging a run that has no script and no end |

@@ -14,4 +14,4 @@ The fuzzers and the attack search now state the feature bit. Without it, the nod
 **Test.** `Vouching.ADoubtIsPassedOnIfTheDeafMakeUpItsMajority...` and `Vouching.APeerSomeOfWhoseDoubtsWereNotKept...` in tests/watch/vouching_test.cpp.
 
 **Not a bug.** `swarm --shops --seed 120 --set network.pool_mb=0.1` reported `silent_rival`. A partition heals there, and its backlog fills the pools. No count reaches 10,000 ms.
-The second promise excuses a backlog that does not fit a pool, and the shops' first promise has its excuses. The judge now applies the same rule to both, and only to the node whose own pool is full.
+The second promise excuses a backlog that does not fit a pool, and the shops' first promise has its excuses. The judge had that excuse for a time. It [needs none now](../reviewed-checks.md).

@@ -74,22 +74,14 @@ TEST(SilentRival, AcrossAPartitionBothHaveThirtySecondsFromTheHeal) {
   }
 }
 
-TEST(SilentRival, AFullPoolExcusesOnlyANodeThatABacklogKeptTheRivalFrom) {
-  const auto silent = [](bool backlog, int held, bool has_rival) {
-    ShopRun run;
-    run.plan.scenario.network.pool_mb = 0.01;  // ten transactions
-    if (backlog) run.fault(FaultKind::kCrash, 0, 1.5, {2});
-    const TxIndex first = run.overspend(0, 2000), second = run.overspend(0, 2000);
-    run.deliver(first, 2, {2});
-    if (has_rival) run.deliver(second, 2, {2});
-    for (int count = has_rival ? 2 : 1; count < held; ++count) run.deliver(run.spam(4, 1), 2, {2});
-    run.race(first, second, 100);
-    return run.count(Broken::kSilentRival);
-  };
-  EXPECT_EQ(silent(true, 10, false), 0);
-  EXPECT_EQ(silent(true, 9, false), 1);
-  EXPECT_EQ(silent(false, 10, false), 1);
-  EXPECT_EQ(silent(true, 10, true), 1);
+TEST(SilentRival, APoolThatABacklogHasFilledIsNoExcuse) {
+  ShopRun run;
+  run.plan.scenario.network.pool_mb = 0.01;  // ten transactions
+  run.fault(FaultKind::kCrash, 0, 1.5, {2});
+  for (int held = 0; held < 10; ++held) run.deliver(run.spam(4, 1), 2, {2});
+  const TxIndex first = run.overspend(0, 2000);
+  run.race(first, run.overspend(0, 2000), 100);
+  EXPECT_EQ(run.count(Broken::kSilentRival), 1);
 }
 
 TEST(SilentRival, ANodeThatGoesDownWithTheRivalExcusesTheOther) {

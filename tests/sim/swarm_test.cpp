@@ -191,7 +191,7 @@ TEST(SwarmFinding, ASaleOfAPayerAtItsCapIsCountedThoughItIsCoveredLate) {
   scenario.seed = 4;
   expect_promises_kept(scenario);
 }
-TEST(SwarmFinding, RivalsMayStayCoveredWhileABacklogFillsThePools) {
+TEST(SwarmFinding, NoRivalStaysSilentWhileABacklogFillsThePools) {
   Scenario scenario = random_scenario(120, Cheats::kAlways);
   scenario.network.pool_mb = 0.1;
   expect_promises_kept(scenario);

@@ -28,10 +28,6 @@ class Cheat {
  private:
   bool are_rivals(TxIndex one, TxIndex other) const;
   bool binds(const Cover& mine, const Cover& theirs, Duration start, Duration deadline) const;
-  // Whether the node of `mine` lacks a spend of this payer that the other had at the start, and a backlog has
-  // filled its pool.
-  bool had_no_room(const Cover& mine, const Cover& theirs, Duration start, Duration deadline) const;
-  std::set<TxIndex> delivered(const Cover& cover, Duration until) const;
   // Whether the node of `mine` may have missed either payment, and has promise 2's longer time to catch up.
   bool is_backlog(const Cover& mine, const Cover& theirs, Duration start) const;
   // The start of a clock of this length that `mine` outlasted, if there is one.
@@ -90,29 +86,7 @@ bool Cheat::binds(const Cover& mine, const Cover& theirs, Duration start, Durati
            std::ranges::none_of(settlements.history(tx), is_settled) &&
            std::ranges::none_of(cohorts.partitions(), suspends);
   };
-  return is_bound(mine, theirs) && is_bound(theirs, mine) && !had_no_room(mine, theirs, start, deadline);
-}
-
-std::set<TxIndex> Cheat::delivered(const Cover& cover, Duration until) const {
-  std::vector<Delivery> all;
-  evidence_.record.deliveries(cover.shop->node, all);
-  std::set<TxIndex> its;
-  for (const auto& [tx, disk, at] : all) {
-    if (disk == cover.shown->disk && at <= until && tx < evidence_.plan.transactions() &&
-        spend_of(evidence_.plan, tx).payer == payer_)
-      its.insert(tx);
-  }
-  return its;
-}
-
-bool Cheat::had_no_room(const Cover& mine, const Cover& theirs, Duration start, Duration deadline) const {
-  std::set<TxIndex> owed = delivered(theirs, start);
-  owed.insert(theirs.shown->tx);
-  if (std::ranges::includes(delivered(mine, deadline), owed)) return false;
-  Stream stream(evidence_);
-  Violations judged_elsewhere;
-  stream.read(mine.shop->node, judged_elsewhere);
-  return any_touches(stream.overflows(backlogs_of(evidence_, mine.shop->cohort)), start, deadline);
+  return is_bound(mine, theirs) && is_bound(theirs, mine);
 }
 
 bool Cheat::is_backlog(const Cover& mine, const Cover& theirs, Duration start) const {

@@ -1,0 +1,57 @@
+# Checks that were loosened, read again
+
+A check that is changed by whoever makes the code pass it proves little. So each such change was read by somebody who wrote neither, and run both ways.
+
+## Before `185ce3b3`
+
+| check | verdict |
+| --- | --- |
+| A full pool excused silent rivals (`b7cab0f7`) | Too loose, and gone. |
+| The outside checker's cap (`312301ad`) | The old check was wrong. The new one stays. |
+| The source probe on real nodes left CI (`871e0f38`) | The old test was wrong. It is back, in a sound form. |
+
+**Silent rivals.** The promise has promise 2's excuses, so one for a full pool was in order. But this one also covered a node that held the rival, which promise 2's does not. It had no test.
+We first narrowed it to a node that lacks one of the payer's spends. Then evidence of a rival, which takes no room in a pool, made it needless.
+The figures are the seeds with a `silent_rival`, of `swarm --shops --seeds 1..600 --set network.pool_mb=0.1`.
+
+| | with the excuse, wide or narrow | without it |
+| --- | --- | --- |
+| before `126de7ff` | 0 | 3: seeds 120, 177 and 488 |
+| with evidence of rivals | not run | 0 |
+
+Six other seeds break other promises with pools that small, whatever this rule is.
+
+**The cap.** No promise says that a pool refuses a payer's surplus. Only [the protocol](../docs/protocol.md) does, and it loosens the cap while a ledger may lag.
+The checker's rule is that of `PendingSpends::fits_if_ledger_lags`, and it works out the lag from its own posts, not from the node's word.
+We recorded `spam` 15038 again, and gave one record to both checkers. The old one found 90 entries, and the new one none.
+All 90 were taken 5.2 to 11.1 s after their node's last block, with nonces under 1,600. The protocol allows 3,216.
+
+**The source probe.** One process carries all the links, so its stall is an outage of every peer, and a sender must then show itself. But the test that replaced it runs no socket, thread or timer of a real node.
+The probe now times its own event loop, and leaves out a trial during which that stood still for 150 ms, whatever the trial showed. It needs ten others, and is skipped on a machine that can't give them in four rounds.
+
+| run | named, of the trials that count | named, of those left out |
+| --- | --- | --- |
+| as it is | 0 of 100 | none left out |
+| the probe stalls for 0.8 s every few seconds | 0 of 15 | 1 of 84 |
+| a planted fault: relays wait 3 s, and senders 0.3 s | 9 of 91 | none left out |
+
+So one run in CI finds a leak of that size about four times in five. It can't see a stall of one node alone.
+
+## Since `185ce3b3`
+
+| change | verdict |
+| --- | --- |
+| A line's rate may change (`b7325b93`) | Sound. A constant line gets the same arithmetic and cohorts, and 156 seeds of the swarm gave the same report as in `185ce3b3`. A changing line is excused only while the payload alone keeps its queue full, as the promise says. |
+| A cover may be right by chain time (`63f9db3c`) | Sound. The swarm's chains lag by 25 s at most, so it touches only a node whose clock is 25 s fast or 50 s slow. Rivals are still counted. With blocks 45 s apart it would touch every node. |
+| `--version` names the commit (`test_help`) | As strict. |
+| `Allow` lists `HEAD` and `OPTIONS` (`test_openapi`) | Weakened by a slip: the assertion had left its loop, so only one method of a path was checked. Restored. |
+| SOCKS reply 2 is no refusal by the proxy (`socks_test`) | Right, since one exit's policy gives it. A new test pins all 255 codes. |
+| `ProxyHealth.AFreeze…` first says that a wallet waits | Right. What it says of a freeze is unchanged, and an idle node's pace has its own test. |
+
+## Two seeds with a send proxy
+
+Both fail `swarm --set network.send_proxy=0.3`, and both are [known issues](../docs/known-issues.md) that now name them.
+
+- **701298** fails without a proxy too. In the network's first 30 ms, three nodes [replace a seed that has yet to get a block](bugs/replaced-on-an-old-count.md).
+- **702880.** Of 19 public nodes, 16 go down while a payment's first four visits are under way. A black hole answers, so the key is not stranded.
+  When it is widened, one of its new routes leads to an honest node that is up, by a circuit that stalls. The other such node is tried 3 s later, and the payment is 1 s late.
