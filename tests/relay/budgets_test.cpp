@@ -458,24 +458,24 @@ TEST(Budget, APeerThatFloodsACongestedHomeLineIsDroppedBeforeItsSavingsAreSpent)
   EXPECT_FALSE(dropped(listening(), 500ms, 0));
 }
 
-TEST(Budget, DeclinedAnswersAreAFloodOnlyBeyondANewLinksSavings) {
-  Accounts node(home());
-  for (const PeerId peer : node.links.all()) node.links.measured(Time{500ms}, peer, Time{}, 0);
-  node.links.review(false);
-  std::int64_t bytes = 0;
-  for (; !node.links.any_to_disconnect(); bytes += 1024) node.budgets.charge_declined_answer(kPeer, 1024);
-  EXPECT_EQ(bytes, tuning::kMostSavedUp + tuning::kLeastFlood + 1024);
-  EXPECT_EQ(node.links.poll_disconnect().value().why, Drop::Why::kUnwanted);
-}
-
-// journal/bugs/honest-flooders.md
-TEST(KnownIssue, AnHonestPeerKeepsItsLinkHoweverManyOfItsAnswersAreDeclined) {
+TEST(Budget, AnHonestPeerKeepsItsLinkHoweverManyOfItsAnswersAreDeclined) {
   Accounts node(home());
   measure(node, 500ms, 500ms);
   node.links.review(false);
   for (int answer = 0; answer < 700; ++answer) node.budgets.charge_declined_answer(kPeer, 1024);
-  const bool dropped = node.links.any_to_disconnect();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(dropped), "dropped");
+  EXPECT_FALSE(node.links.any_to_disconnect());
+}
+
+TEST(Budget, APeerThatFillsACongestedLineWithWhatWeAskedForRestsAndIsDroppedOnlyForMore) {
+  Accounts node(home());
+  measure(node, 500ms, 500ms);
+  node.links.review(false);
+  std::int64_t bytes = 0;
+  for (; !node.budgets.spent(kPeer, Flow::kTaken); bytes += 1024)
+    node.budgets.charge_declined_answer(kPeer, 1024);
+  EXPECT_EQ(bytes, tuning::kLeastFlood + 1024);
+  for (bytes = 0; !node.links.any_to_disconnect(); bytes += 1024) node.budgets.charge_waste(kPeer, 1024);
+  EXPECT_EQ(bytes, tuning::kLeastFlood + 1024);
 }
 
 TEST(Budget, EmptyAnswersWinAPeerNoLargerRequestsToAnswerWithJunk) {
@@ -489,32 +489,6 @@ TEST(Budget, EmptyAnswersWinAPeerNoLargerRequestsToAnswerWithJunk) {
   ASSERT_EQ(ids_in<wire::Request>(peer.out), 2000);
   for (const wire::Request& request : peer.out.all<wire::Request>())
     EXPECT_LE(request.ids.size(), tuning::kFirstRequestWindow);
-}
-
-// Its subscribers have long had them, and would take it for a flooder.
-TEST(Budget, ANodeThatHasBeenFrozenOnlyOffersWhatWaitedInItsSockets) {
-  TestNetwork network;
-  TestNode& node = network.add(listening());
-  TestLink& source = network.script(node, kInbound);
-  TestLink& reader = network.script(node, kInbound);
-  network.say(reader, wire::Subscribe{.push = wire::kAllSlices});
-  network.run(1s);
-  Relay& relay = *node.relay;
-  Now now = network.now(node);
-  now.time += 12s;
-  const auto is_pushed = [&](const RawTx& raw) {
-    relay.receive(now, source.near_id, wire::Bodies{{raw}});
-    bool pushed = false;
-    for (const Time end = now.time + tuning::kDeadAfter; now.time < end; now.time += 10ms) {
-      for (const TestLink* link : {&source, &reader}) relay.receive(now, link->near_id, wire::KeepAlive{});
-      relay.tick(now);
-      while (const auto message = relay.poll_transmit(now, reader.near_id))
-        pushed |= std::holds_alternative<wire::Bodies>(*message);
-    }
-    return pushed;
-  };
-  EXPECT_FALSE(is_pushed(payment(0)));
-  EXPECT_TRUE(is_pushed(payment(1)));
 }
 
 // Its subscribers have kept their links, and wait for these.

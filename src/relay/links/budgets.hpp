@@ -29,10 +29,12 @@
 // ends a link, the peer is blamed only if it would have been dropped without those charges too.
 //
 // Savings that are nothing to a fast line can fill a slow one for many seconds. So while a home node's line
-// is congested, a peer is dropped at once if it wastes far more than the others. What an honest peer might
-// send is excused, up to the pool's growth, and a peer is blamed only beyond that. One that comes back is
-// held to this rule for half a minute, congested or not. A pusher is compared with the other pushers too,
-// since they alone bring what a lagging ledger declines.
+// is congested, a peer that wastes far more than the others *rests*: its credit counts as spent, so it is
+// asked for nothing. It is dropped only for what we never asked for. An answer and a push are of our own
+// making, and their sender can't know that they are of no use. What an honest peer usually sends is excused
+// altogether, up to the pool's growth, and a peer is blamed only beyond that. One that comes back is held to
+// this rule for half a minute, congested or not. A pusher is compared with the other pushers too, since they
+// alone bring what a lagging ledger declines.
 //
 // If most outbound peers run low together, the cause is not one of them. Our ledger may differ from theirs,
 // or they may all have lost their disks. Then none of them is held back, unless we take over twice as much
@@ -74,9 +76,12 @@ class Budgets {
   void excuse(PeerId peer, std::size_t bytes) {
     accounts_[peer].excused_lately += static_cast<std::int64_t>(bytes);
   }
+  // The same for one that is rare from an honest peer, but that we asked for.
+  void invited(PeerId peer, std::size_t bytes) {
+    accounts_[peer].invited_lately += static_cast<std::int64_t>(bytes);
+  }
   // For a declined body that we asked for. The peer must pay that debt, but is not dropped for it, since we
-  // ask for nothing more meanwhile. Nor is it a flood, up to a new link's savings, since our requests set its
-  // pace.
+  // ask for nothing more meanwhile.
   void charge_declined_answer(PeerId peer, std::size_t bytes);
   // Cancels the debt that such bodies have run up, and leaves it enough for the lists that name more.
   void forgive_overdraft(PeerId peer);
@@ -106,11 +111,12 @@ class Budgets {
     std::int64_t wasted_lately = 0;
     std::int64_t excused_lately = 0;    // of that
     std::int64_t blameless_lately = 0;  // of that too
-    std::int64_t answered_lately = 0;   // declined, and not counted as waste
+    std::int64_t invited_lately = 0;    // and of that
     std::int64_t blameless = 0;         // how much higher `kTaken` would stand without the blameless charges
     std::int64_t overdraft = 0;         // beyond the usual one
     std::int64_t refunded = 0;          // less what its rate has allowed since
     Time suspect_until = kLongAgo;
+    Time rests_until = kLongAgo;
     std::int64_t echoes_due = 0;  // what other peers have fetched, less what this one has pushed back
     std::int64_t may_borrow = 0;  // for the first copies that it has been given
     std::int64_t borrowed = 0;

@@ -1,0 +1,50 @@
+// A home node on a congested line, whose pusher brings what it has long held. After a partition, honest ones
+// do.
+#include "tests/relay/star.hpp"
+
+namespace larkspur::testing {
+namespace {
+
+class OldPushes : public ::testing::Test {
+ protected:
+  OldPushes() {
+    for (TestLink* feed : star.feeds) feed->back.latency = 500ms;
+    star.network.run(5s);
+    while (star.pushed_by(pusher) == 0) ++pusher;
+    std::ranges::copy_if(held, std::back_inserter(its_share), [&](const RawTx& raw) {
+      return (wire::slice_of(raw.id().short_id()) & star.pushed_by(pusher)) != 0;
+    });
+  }
+  void push(std::size_t from, std::size_t count) {
+    for (std::size_t index = from; index < from + count; ++index)
+      star.network.say(*star.feeds[pusher], wire::Bodies{{its_share.at(index)}});
+  }
+
+  const std::vector<RawTx> held = payments(1'000'000, 10'000);
+  Star star{home(), tuning::kOutboundLinks, held};
+  std::size_t pusher = 0;
+  std::vector<RawTx> its_share;
+};
+
+TEST_F(OldPushes, CostAPeerItsShareAndNotItsLink) {
+  push(0, 1400);
+  star.network.run(1s);
+  EXPECT_EQ(star.pushed_by(pusher), 0);
+  star.network.run(30s);
+  EXPECT_TRUE(star.network.nobody_was_dropped());
+}
+
+TEST_F(OldPushes, CostItTheLinkIfTheyGoOnAfterItHasLostItsShare) {
+  push(0, 1400);
+  star.network.run(tuning::kDeadAfter + 1s);
+  push(1400, 700);
+  EXPECT_TRUE(star.feeds[pusher]->dropped);
+}
+
+TEST_F(OldPushes, CostItTheLinkAtOnceIfTheyAreRepeated) {
+  for (int turn = 0; turn < 8; ++turn) push(0, 100);
+  EXPECT_TRUE(star.feeds[pusher]->dropped);
+}
+
+}  // namespace
+}  // namespace larkspur::testing
