@@ -9,6 +9,7 @@
 #include "lab/report/progress_bar.hpp"
 #include "lab/report/result_json.hpp"
 #include "lab/report/summary.hpp"
+#include "lab/scenario/bridged_scenario.hpp"
 #include "lab/scenario/random_lines.hpp"
 #include "lab/scenario/random_scenario.hpp"
 #include "lab/sim/simulator.hpp"
@@ -39,6 +40,7 @@ struct SwarmCommand {
 
 Scenario draw_scenario(const SwarmCommand& options, std::uint64_t seed) {
   if (options.uploads) return scenario_with_thin_uploads(seed);
+  if (options.edges && draws_a_bridge(seed)) return scenario_with_a_bridge(seed);
   if (options.edges) return scenario_at_the_edges(seed);
   return random_scenario(seed, options.shops ? Cheats::kAlways : Cheats::kSometimes);
 }

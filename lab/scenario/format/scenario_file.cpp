@@ -110,6 +110,13 @@ void read_graph(KeyReader& file, std::string_view file_name, Scenario& scenario)
   links ? void(scenario.network.links = std::move(*links)) : keys.reject("graph", links.error());
 }
 
+void check_bridge(KeyReader& file, const Scenario& scenario) {
+  const auto parts = [](const Scenario::Fault& fault) { return fault.kind == FaultKind::kPartition; };
+  if (scenario.network.bridged > 0 && (scenario.discovery.seeds > 0 || !scenario.network.graph.empty() ||
+                                       std::ranges::any_of(scenario.faults, parts)))
+    file.table("network").reject("bridged", "needs drawn links and no partition: no discovery, and no graph");
+}
+
 void read_load(KeyReader& file, Scenario& scenario, HonestShares honest) {
   double submissions = 0;
   double seconds = 0;
@@ -205,6 +212,7 @@ tl::expected<Scenario, std::string> parse_scenario(std::string_view toml, std::s
       });
   read_chain_and_spam(file, scenario);
   read_graph(file, file_name, scenario);
+  check_bridge(file, scenario);
   file.finish();
   if (problem.message) return tl::unexpected(*problem.message);
   return scenario;

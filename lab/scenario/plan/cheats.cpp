@@ -107,6 +107,7 @@ class Racer {
 
   // Gives the account as the first block has it.
   Account draw(const Scenario::Overspender& cheat) {
+    if (cheat.race == Race::kAtTheEdges) return at_an_edge(cheat.at + dice_.uniform(0, cheat.seconds));
     if (cheat.race != Race::kSameNonce && cheat.race != Race::kDifferentNonces)
       return trick(cheat.race, cheat.at + dice_.uniform(0, cheat.seconds));
     const std::uint64_t cap = plan_.settings.sender_cap;
@@ -141,6 +142,7 @@ class Racer {
 
  private:
   static constexpr double kLead = 4;  // seconds, for the common run to spread
+  static constexpr std::uint64_t kBalance = 20'000, kPrice = kBalance / 4;  // of a trick
 
   NodeIndex any_node() { return dice_.pick(routes_[dice_.below(routes_.size())]); }
   std::size_t any_size() { return dice_.between(layout::kMinSize, layout::kMaxSize); }
@@ -161,14 +163,15 @@ class Racer {
 
   // No honest node's API takes an expiry outside 5 to 60 minutes, so that needs the cheat's own node.
   void send_dated(double at, std::uint64_t nonce, std::uint64_t amount, Minute lives) {
-    const NodeIndex node = dice_.pick(routes_.back());
+    send_dated(at, dice_.pick(routes_.back()), nonce, amount, lives);
+  }
+  void send_dated(double at, NodeIndex node, std::uint64_t nonce, std::uint64_t amount, Minute lives) {
     send(at, node, nonce, amount, any_size(),
          plan_.nodes[node].honest() ? std::clamp<Minute>(lives, 6, 59) : lives);
   }
 
   // A purchase that looks covered to a careless node, though the chain may never confirm it.
   Account trick(Race race, double at) {
-    constexpr std::uint64_t kBalance = 20'000, kPrice = kBalance / 4;
     std::uint64_t nonce = 0;
     std::size_t first_to_race = out_.size();
     if (race == Race::kShortFuse) {
@@ -196,6 +199,29 @@ class Racer {
     }
     send(at + kLead, any_node(), nonce, kPrice, any_size());
     for (Drawn& drawn : std::span(out_).subspan(first_to_race)) drawn.spend.races = true;
+    return {kBalance, 0};
+  }
+
+  // A purchase on the near side. Its rival comes just before pools stop taking it, or just after they begin
+  // to, so a clock that is slightly off turns it away.
+  Account at_an_edge(double from) {
+    const NodeIndex cheats = dice_.pick(routes_.back());
+    const bool late = dice_.chance(0.5);
+    const double margin = dice_.uniform(0.5, 2.5);
+    const double second = late ? 60 - to_seconds(tuning::kPromisedSpread) - margin : margin;
+    const double earliest = from + kLead;
+    const double shown =
+        to_seconds(start_in_minute(plan_.scenario) + plan_.nodes[cheats].clock_skew) + earliest;
+    const double at = earliest + second - shown - 60 * std::floor((second - shown) / 60);
+
+    std::vector<NodeIndex> near = routes_.front();
+    std::erase_if(near, [&](NodeIndex node) { return plan_.nodes[node].side != Side::kNear; });
+    const std::size_t first = out_.size();
+    const NodeIndex shop = near.empty() ? any_node() : dice_.pick(near);
+    const double sold_at = at - dice_.uniform(-1, kLead);
+    send(sold_at, shop, 0, kPrice, any_size());
+    send_dated(at, cheats, 0, kPrice, late ? 1 : 70);
+    for (Drawn& drawn : std::span(out_).subspan(first)) drawn.spend.races = true;
     return {kBalance, 0};
   }
 

@@ -37,7 +37,7 @@ std::optional<std::uint32_t> shop_paid_by(const Plan& plan, TxIndex tx) {
 // Its wallet rounds down to a minute, and both that clock and a node's may be off.
 Duration alive_until(const Plan& plan, TxIndex tx) {
   return plan.submission(tx).at + std::chrono::minutes(spend_of(plan, tx).lives - 1) -
-         2 * from_seconds(plan.scenario.network.clock_skew);
+         2 * from_seconds(plan.scenario.network.most_clock_skew());
 }
 
 bool is_paid_for(const Plan& plan, TxIndex tx) {

@@ -1,14 +1,10 @@
 #include "lab/sim/stage/stage.hpp"
 
-#include "lab/scenario/plan/dice.hpp"
-
 namespace larkspur::lab {
 namespace {
 
-// Somewhere in a minute, so that runs differ in where expiry minutes change.
 Duration unix_time_at_start(const Plan& plan) {
-  return std::chrono::minutes(30'000'000) +
-         from_seconds(Dice(plan.scenario.seed, "wall clock").uniform(0, 60));
+  return std::chrono::minutes(30'000'000) + start_in_minute(plan.scenario);
 }
 
 }  // namespace
