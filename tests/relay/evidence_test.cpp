@@ -187,6 +187,28 @@ TEST_F(Evidence, IsStillFoundIfMoreOffersFoundNoEntryThanANodeKeeps) {
   EXPECT_TRUE(network.nobody_was_dropped());
 }
 
+TEST_F(Evidence, LosesNoOfferWhenAPageCrossesTheRequestForTheWholeList) {
+  TestNode& other = network.add(chained());
+  network.settle(other, funding(kPayer, kRich));
+  TestLink& link = network.dial(node, other);
+  const std::vector<RawTx> sales = spends(kPayer, 0, 3);
+  network.inject(other, sales);
+  network.run(kSettle);
+  link.out.latency = link.back.latency = 400ms;
+  for (const std::uint64_t nonce : {2, 1, 0}) {
+    // A reorganisation makes it ask, and only evidence can tell of these rivals.
+    network.settle(node, {});
+    network.drop_blocks(node, 1);
+    network.inject(other, {rival(kToday + 73, nonce)});
+    network.run(5s);
+    EXPECT_FALSE(covered(node, sales[nonce]));
+  }
+  const auto asked_for = link.out.all<wire::GetDisputes>();
+  EXPECT_EQ(std::ranges::count(asked_for, true, &wire::GetDisputes::again), 2);
+  EXPECT_EQ(std::ranges::count(asked_for, false, &wire::GetDisputes::again),
+            link.back.all<wire::Disputes>().size());
+}
+
 TEST_F(Evidence, OfEverLaterRivalsIsPassedOnADozenTimesAndThenOnlyAsPeersNeedIt) {
   hold({sale});
   TestLink& reader = peer();
@@ -231,7 +253,7 @@ TEST_F(Evidence, CostsAPeerThatAsksForItAgainAndAgainItsBudget) {
   const wire::GetEvidence request{{wire::kMaxWanted, {wire::contest_of(sale.header()), {}}}};
   for (int turn = 0; turn < 100; ++turn) {
     network.say(greedy, request);
-    network.say(greedy, wire::GetDisputes{true});
+    for (const bool again : {true, false}) network.say(greedy, wire::GetDisputes{again});
     network.run(100ms);
   }
   EXPECT_GT(greedy.out.bytes, tuning::kMostSavedUp / 4);

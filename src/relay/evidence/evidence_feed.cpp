@@ -7,8 +7,7 @@ namespace larkspur {
 void EvidenceFeed::receive(PeerId peer, const wire::GetDisputes& question) {
   Reader& reader = readers_[peer];
   context_.budgets.charge_waste(peer, wire::kFrameOverhead + 2);
-  reader.wants_page = true;
-  if (question.again) std::tie(reader.listed, reader.list_end) = std::pair(1, reader.cursor);
+  (question.again ? reader.wants_list : reader.wants_page) = true;
   if (owes(peer)) context_.links.wake(peer, Lane::kFresh);
 }
 
@@ -25,9 +24,9 @@ void EvidenceFeed::receive(PeerId peer, const wire::GetEvidence& question) {
 
 bool EvidenceFeed::owes_page(PeerId peer) const {
   const Reader& reader = readers_[peer];
+  const bool lists = reader.wants_list || reader.listed < reader.list_end;
   return reader.wants_page &&
-         (reader.cursor < log_.end() ||
-          (reader.listed < reader.list_end && context_.budgets.can_spare(peer, Flow::kGiven)));
+         (reader.cursor < log_.end() || (lists && context_.budgets.can_spare(peer, Flow::kGiven)));
 }
 
 bool EvidenceFeed::owes_evidence(PeerId peer) const {
@@ -64,6 +63,9 @@ std::optional<wire::Message> EvidenceFeed::poll_transmit(PeerId peer) {
   if (owes_evidence(peer)) return next_evidence(peer);
   if (!owes_page(peer)) return std::nullopt;
   Reader& reader = readers_[peer];
+  // One that is under way is finished first, or a slow list would never reach its end.
+  if (reader.listed >= reader.list_end && std::exchange(reader.wants_list, false))
+    std::tie(reader.listed, reader.list_end) = std::pair(1, reader.cursor);
   wire::Disputes page;
   reader.cursor = log_.read(reader.cursor, log_.end(), page);
   const std::size_t fresh = page.disputes.size();

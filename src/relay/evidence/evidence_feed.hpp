@@ -35,6 +35,7 @@ class EvidenceFeed {
     std::size_t free_pieces = 0;
     std::size_t free_asked = 0;  // of those that are wanted
     bool wants_page = true;
+    bool wants_list = false;
     std::vector<wire::GetEvidence::Wanted> wanted;  // the next is last
   };
 

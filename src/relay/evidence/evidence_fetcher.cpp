@@ -39,8 +39,7 @@ void EvidenceFetcher::receive(Now now, PeerId peer, const wire::Disputes& page) 
     sources_[peer]->free_offers = std::ssize(page.disputes);
   }
   Source& source = *sources_[peer];
-  if (!std::exchange(source.page_is_due, false) || source.queued >= 4 * wire::kMaxDisputes)
-    return context_.budgets.charge_waste(peer, bytes);
+  if (!std::exchange(source.page_is_due, false)) return context_.budgets.charge_waste(peer, bytes);
   if (source.free_offers < std::ssize(page.disputes) && context_.budgets.can_spare(peer, Flow::kTaken)) {
     context_.budgets.charge(peer, Flow::kTaken, bytes, Drop::Why::kUnwanted);
   } else {
@@ -57,14 +56,13 @@ void EvidenceFetcher::consider(Now now, PeerId peer, Offer offer, wire::GetEvide
   if (!counts_as_rival(until, now.minute) || until <= log_.until(contest)) return;
   const DisputeLog::Held held = log_.look_at(contest);
   if (held.young) return enqueue(source, now.time + context_.settings.grace, offer);
-  if (held.settled) return;
+  if (held.settled || until <= held.until) return;
   // It may also outlast the entry that we have, and be a rival to the next.
   if (!held.entry || held.until >= held.entry->expiry) {
     if (source.awaited.size() >= tuning::kMostAwaitedOffers) return void(source.needs_list = true);
     source.awaited[contest] = until;
     return log_.await_entries(true);
   }
-  if (until <= held.until) return;
 
   const Duration timeout = context_.settings.request_timeout + context_.links.round_trip_to(peer);
   const auto [claim, is_new] = claims_.try_emplace(contest, Claim{now.time + timeout, peer});
@@ -93,15 +91,15 @@ void EvidenceFetcher::ask_for_evidence(Now now, PeerId peer) {
 void EvidenceFetcher::ask_for_page(Time now, PeerId peer) {
   Source& source = *sources_[peer];
   const bool can_pay = context_.budgets.can_spare(peer, Flow::kTaken);
-  if (source.queued > 2 * wire::kMaxDisputes || (source.free_offers <= 0 && !can_pay)) return;
-  // A list that is under way keeps a page from being due for long, and must not be begun again.
-  const bool again =
-      source.needs_list && source.page_is_due && now >= source.listed_at + tuning::kUsualSpread;
-  if (!again && source.page_is_due) return;
-  source.needs_list &= !again;
+  if (source.needs_list && can_pay && now >= source.listed_at + tuning::kUsualSpread) {
+    source.needs_list = false;
+    source.listed_at = now;
+    context_.links.send(peer, wire::GetDisputes{.again = true});
+  }
+  if (source.page_is_due || source.queued > 2 * wire::kMaxDisputes || (source.free_offers <= 0 && !can_pay))
+    return;
   source.page_is_due = true;
-  source.listed_at = now;
-  context_.links.send(peer, wire::GetDisputes{again});
+  context_.links.send(peer, wire::GetDisputes{});
 }
 
 bool EvidenceFetcher::take(Now now, PeerId peer, const Asked& asked, Bytes evidence) {
