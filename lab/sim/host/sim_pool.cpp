@@ -176,7 +176,7 @@ std::vector<Position> SimPool::conflicts(const Header& header) const {
   // An offer of evidence names no transaction.
   if (header.id == TxId{}) {
     for (const TxIndex spend : catalogue_.spends_like(header)) {
-      if (holds(spend)) positions.push_back(place(spend) - 1);
+      if (place(spend) != 0) positions.push_back(place(spend) - 1);
     }
     return positions;
   }
