@@ -17,6 +17,7 @@ Scenario scenario_with_a_bridge(std::uint64_t seed) {
   network.public_nodes = std::max(network.public_nodes, 10U);
   network.home_nodes = std::max(network.home_nodes, 10U);
   network.crowded = 0;
+  network.pool_mb = Scenario::Network{}.pool_mb;
   network.bridged = hundredths(20, 45);
   network.bridge_clock =
       dice.pick<double>({hundredths(100, 300), hundredths(300, 5500), -hundredths(1000, 5500)});

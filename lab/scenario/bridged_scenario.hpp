@@ -9,7 +9,8 @@ namespace larkspur::lab {
 bool draws_a_bridge(std::uint64_t seed);
 
 // `scenario_at_the_edges`, split in two, with rivals that the bridge is meant to turn away. It has no
-// discovery, which would join the parts, and no partition, which the judge would misread.
+// discovery, which would join the parts. Nor has it partitions or small pools: the judge knows that those
+// hold up a node, but not that they hold up all behind a bridge.
 Scenario scenario_with_a_bridge(std::uint64_t seed);
 
 }  // namespace larkspur::lab
