@@ -13,8 +13,8 @@ Only spends that expire within eight minutes are left out in this way, which all
 
 The cost is that a cheat can make a pool hold three times as much for each coin, for eight minutes. Looking past decoys of any expiry would have made that fourteen times.
 
-**Left open.** A cheat can date both rivals 65 minutes ahead. A node that is over five minutes slow must then call them invalid, and so must a fast node with rivals that expire soon.
-`KnownIssue.ASlowNodeThatIsTheOnlyWayAcross...` shows it. The rival alone need be dated so far ahead. A shop on the side that does not dial the slow node then counts past 10,000 ms, so the sale can go unpaid.
+**Left open**, until [evidence](../evidence.md) and the time in blocks cured it. A cheat can date both rivals 65 minutes ahead. A node that is over five minutes slow must then call them invalid, and so must a fast node with rivals that expire soon.
+`ASlowNodeThatIsTheOnlyWayAcross...` showed it. The rival alone need be dated so far ahead. A shop on the side that does not dial the slow node then counts past 10,000 ms, so the sale can go unpaid.
 It ends when the slow clock allows the rival, which took five minutes for a clock that was ten slow. The slow node has no message that would do:
 
 1. Take a second run, in which its clock is right and both ends are hostile. They send it the same bytes, which are now truly dated too far ahead. It can't tell the runs apart.

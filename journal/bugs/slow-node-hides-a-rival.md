@@ -38,4 +38,4 @@ Two more ideas were weighed on paper. Blocks can't tell the node that it is ten 
 Nothing here shows that no cure exists. Proofs would have to be offered and requested, like payments, so that a node fetches each once and only if it ends a cover.
 Offers would need flow control, as doubts have. The slow node would need a store of far-dated spends that a cheat can't flush. A cryptographer should review the proof. None of that was built.
 
-**Test.** The two `…ASlowNodeThatIsTheOnlyWayAcross…` in tests/watch/vouching_test.cpp.
+**Test.** The two `Vouching.ASlowNodeThatIsTheOnlyWayAcross…` in tests/watch/vouching_test.cpp.
