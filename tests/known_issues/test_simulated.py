@@ -53,9 +53,12 @@ def test_a_new_node_keeps_an_honest_peer_whose_first_block_comes_a_moment_later(
     swarm(f"--seed {seed}")
 
 
-@pytest.mark.parametrize("flags", ["--seed 31100585", "--edges --seed 13001149"])
-def test_honest_sales_are_counted_though_three_peers_lie_and_liars_surround_a_fourth(flags):
-    swarm(f"--shops {flags}")
+def test_honest_sales_are_counted_though_three_peers_lie_and_liars_surround_a_fourth():
+    swarm("--shops --seed 31100585")
+
+
+def test_honest_sales_are_counted_among_such_liars_at_the_edges_too():
+    simulate("liars-around-a-peer")
 
 
 def test_senders_that_use_tor_acknowledge_no_more_than_small_pools_can_take():
