@@ -230,7 +230,7 @@ void acknowledge_3000_a_second(benchmark::State& state) {
     for (std::uint64_t sent = 0; waits.size() < kPayments;) {
       for (; sent < kPayments && due(sent) <= Clock::now(); ++sent) {
         scratch.store->save(numbered(sent));
-        if (sent >= 6000) scratch.store->retire(numbered(sent - 6000).id());
+        if (sent >= 6000) scratch.store->retire({numbered(sent - 6000).id()});
       }
       std::ignore = scratch.woken.try_acquire_until(due(sent));
       for (std::size_t saved = scratch.store->poll().saved.size(); saved > 0; --saved) {

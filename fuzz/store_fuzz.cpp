@@ -2,10 +2,12 @@
 //
 // No mutation gets past a checksum, so the input may also write whole files whose checksums are right.
 #include "fuzz/input.hpp"
+#include "store/events/shop_events.hpp"
 #include "store/ledger/durable_ledger.hpp"
-#include "store/outbox.hpp"
 #include "store/pool/pool_manifest.hpp"
+#include "store/store.hpp"
 #include "tests/relay/naive_pool.hpp"
+#include "tests/store/borrowed_folder.hpp"
 #include "tests/store/fragile_folder.hpp"
 
 namespace larkspur::fuzz {
@@ -16,14 +18,20 @@ using testing::kToday;
 
 struct Opened {
   explicit Opened(Folder& folder)
-      : pool(larkspur_chain(), folder, alarm, {.wake = [] {}, .segment_bytes = 1000}, [] { return 0; }),
-        ledger(folder, pool, alarm, [] {}),
-        outbox(larkspur_chain(), folder, alarm, [] {}) {}
+      : store(larkspur_chain(), std::make_unique<BorrowedFolder>(folder),
+              {.wall_ms = [] { return 0; }, .segment_bytes = 1000}) {}
 
-  store::Alarm alarm{[] {}};
-  DurablePool pool;
-  DurableLedger ledger;
-  Outbox outbox;
+  // One turn of a shell's loop.
+  void poll() {
+    failed |= store.poll().failure.has_value();
+    store.update_events([](const TxId&) { return false; });
+    std::this_thread::yield();
+  }
+
+  Store store;
+  DurablePool& pool = dynamic_cast<DurablePool&>(store.pool());
+  const Ledger& ledger = store.ledger();
+  bool failed = false;
 };
 
 Transaction sample(std::uint64_t nonce) {
@@ -35,16 +43,18 @@ std::map<std::string, Bytes> sound_files() {
   {
     Opened opened(folder);
     for (std::uint64_t nonce = 0; nonce < 8; ++nonce) opened.pool.append(sample(nonce), false);
-    opened.outbox.save(sample(8));
-    opened.outbox.save(sample(9));
-    opened.outbox.retire(sample(9).id());
-    opened.ledger.save({.height = 1,
-                        .confirmed = {sample(1).id(), sample(10).id()},
-                        .accounts = {{PublicKey{1}, {5, 6}}},
-                        .hash = BlockHash{1},
-                        .parent = BlockHash{}});
+    opened.store.events().follow(larkspur_chain().recipient(sample(0).raw()).value());
+    while (!opened.store.events().up_to_date()) opened.poll();
+    opened.store.save(sample(8));
+    opened.store.save(sample(9));
+    opened.store.retire({sample(9).id()});
+    opened.store.save_block({.height = 1,
+                             .confirmed = {sample(1).id(), sample(10).id()},
+                             .accounts = {{PublicKey{1}, {5, 6}}},
+                             .hash = BlockHash{1},
+                             .parent = BlockHash{}});
     opened.pool.settle(2, Fate::kReplaced);
-    opened.outbox.remember_routes({.secret = {1}, .first_hops = {AddressKey{1}}});
+    opened.store.remember_routes({.secret = {1}, .first_hops = {AddressKey{1}}});
   }
   std::map<std::string, Bytes> files;
   for (const std::string& name : folder.list()) files[name] = folder.open(name)->read(0, 1 << 20);
@@ -88,17 +98,15 @@ bool alter(Input& input, FragileFolder& folder) {
 
 // Reads the undo data, which a start only checks.
 void reorganise(Opened& opened, bool forged) {
-  DurableLedger& ledger = opened.ledger;
+  const Ledger& ledger = opened.ledger;
   const Block block{.height = 1, .confirmed = {sample(4).id()}, .hash = BlockHash{2}, .parent = BlockHash{}};
-  const Placement placement = ledger.place(block);
+  const Placement placement = opened.store.place_block(block);
   require(forged || placement.kind == Placement::Kind::kNew, "the first block can be dropped");
   if (placement.kind != Placement::Kind::kNew) return;
-  placement.after == ledger.height() ? ledger.save(block) : ledger.reorganise(placement.after, block);
-  for (; ledger.busy() && !opened.alarm.raised(); std::this_thread::yield()) {
-    ledger.take_undone();
-    ledger.take_piece();
-  }
-  require(forged || opened.alarm.raised() ||
+  placement.after == ledger.height() ? opened.store.save_block(block)
+                                     : opened.store.reorganise(placement.after, block);
+  while (opened.store.ledger_busy() && !opened.failed) opened.poll();
+  require(forged || opened.failed ||
               (!ledger.confirmed(sample(10).id()) && ledger.account(PublicKey{1}) == PolicyData{}),
           "nothing is left of a dropped block");
 }
@@ -111,11 +119,15 @@ void use(Opened& opened, bool forged) {
     require(pool.find(entry.raw.id()).has_value(), "what a page shows is in the pool");
     require(forged || opened.ledger.height() == 0 || entry.seq != 2 || entry.fate == Fate::kConfirmed,
             "a height never outlives what it confirmed");
-    pool.history(entry.raw.id());
+    opened.store.history(entry.raw.id());
   }
-  for (const Transaction& saved : opened.outbox.contents().outbox)
-    require(forged || saved.id() == sample(8).id() || (opened.outbox.loss() && saved.id() == sample(9).id()),
+  for (const Transaction& saved : opened.store.recovered().outbox)
+    require(forged || saved.id() == sample(8).id() || (opened.store.loss() && saved.id() == sample(9).id()),
             "the relay gets only what was saved, and what was retired only if damage is reported");
+  if (opened.store.events().follows_any()) {
+    for (const LoggedEvent& logged : opened.store.events().page(0, {}, SIZE_MAX).events)
+      require(forged || logged.cursor.seq <= 9, "a shop reads only what was logged");
+  }
   if (const Transaction next = sample(100); next.expiry() > pool.expired_through() && !pool.find(next.id()))
     pool.append(next, false);
   pool.expire(kToday + 3);

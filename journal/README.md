@@ -19,6 +19,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [Own payments can go through Tor](send-proxy.md) | About 1% of such senders are named. |
 | [A link pays for every byte](one-budget.md) | A hostile peer costs a home node 2 GB a day, where it could cost 1,000. |
 | [Links leave out what the receiver can work out](compact-encoding.md) | With fewer packets too, overhead on a real wire fell from 14.5 to 6.5%. |
+| [Old folders are converted once, whole or not at all](migrations.md) | Folders of both earlier releases keep every cursor, and no other code knows their formats. 137 MiB take 4 s. |
 | [Large pools compare digests](digests.md) | A catch-up beside 110 strangers fell from 27 to 1.9 s. |
 | [Peers are ranked by a secret hash](discovery.md) | A tenth of the nodes, poisoning discovery, won 10.3% of the links. |
 | [Dead peers are dropped together](outages.md) | In a harsh outage, 37 runs of 300 broke a promise, where 62 had. |
@@ -35,6 +36,7 @@ A gain is as its page measured it at the time. Seconds are until 99% of the node
 | [A payer has a cap of 512 KiB](spam.md) | Under funded spam, p99 was 2.1 s, against 5.9 s with 8 MiB. |
 | [Missed sales are fetched by id](missed-sales.md) | A shop sees what was confirmed while it was away: ten minutes' worth in 24 s. |
 | [The store is plain append-only files](store.md) | A payment of 300 bytes writes 320, where RocksDB wrote 770 and SQLite 4,700. |
+| [One record for each tracked payment](records.md) | Seven kinds of wrong answer went, and so did the limit of 1,024 followed keys. |
 | [One number stands for all that has expired](leaving-the-pool.md) | Nothing is delivered twice, without a list that grows by 35 million ids a day. |
 | [A node logs events only for followed keys](shop-stream.md) | A busy shop has hours of history, where logging every key gave 90 s. |
 | [Signatures are checked on other threads](several-cores.md) | Fetching 480,000 payments on four cores fell from 32 to 9 s. |

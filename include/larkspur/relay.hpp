@@ -96,6 +96,9 @@ class Relay final : public Endpoint {
 
   // Whether this is an acknowledged payment of the node's own that no peer has been seen to hold yet.
   bool relaying(const TxId& id) const;
+  // Whether the pool has this own payment, and peers have shown that they hold it too. For one that has been
+  // retired, that is by their tallies since it was last settled or set aside.
+  bool witnessed(const TxId& id) const;
   // Whether it is an own payment that has expired by the wall clock, and is kept in case that is wrong.
   bool lapsed(const TxId& id) const;
   // As `Ledger::confirmed` says.

@@ -6,7 +6,7 @@
 
 **Cause.** The pool believes a leap after two minutes, and the clock at a start after ten. Only the outbox also waited on the monotonic clock.
 
-**Fix.** For 70 minutes after a start or a jump, acknowledged entries that expire unconfirmed go into [a reserve](../../src/store/safekeeping.hpp) in the outbox. If the clock goes back and the pool has lost them, the node sends them again.
+**Fix.** For 70 minutes after a start or a jump, acknowledged entries that expire unconfirmed go into [a reserve](../../src/store/records/outbox.hpp) in the outbox. If the clock goes back and the pool has lost them, the node sends them again.
 
 That may show a first hop whose they are. The reserve costs a pass over the pool's index in each of those minutes, and new kinds of record.
 It holds 65,536 at most, and no confirmed ones. [A later fix](holes-in-the-reserve.md) looks after the rest. The pool still stays closed to what it has expired.

@@ -11,7 +11,7 @@
 
 **Cause.** The pool had the only copy, and the pool must give up its room by the wall clock. The reserve made a copy at the last moment, which takes a reason for doubt, and room.
 
-**Fix.** The copy is now made at the first moment. Before a wallet is told, its payment is also synced to [the archive](../../src/store/archive.hpp): files that only grow, and are deleted whole.
+**Fix.** The copy is now made at the first moment. Before a wallet is told, its payment is also synced to [the archive](../../src/store/records/outbox.hpp): files that only grow, and are deleted whole.
 A file goes when the wall clock calls all its payments expired, and the node has run for 70 minutes since the last of them came. Running time comes from the monotonic clock, and adds up across restarts.
 After a start, and when the clock goes back, the node sends again whatever is missing from both the pool and the outbox. The reserve is gone, and the pool no longer waits for anybody before it deletes.
 

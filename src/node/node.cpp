@@ -222,7 +222,7 @@ class Node {
     if (!store_.events().follows_any()) return;
     for (std::size_t count = 0; const auto position = relay_.policy().poll_coverage_change();) {
       const PoolEntry entry = entry_at(store_.pool(), *position);
-      if (entry.present) store_.events().changed(entry.id, entry.fate);
+      if (entry.present) store_.events().changed(entry.id);
       if (++count < kCoverageChangesAtOnce) continue;
       store_.wake();
       break;
@@ -231,7 +231,7 @@ class Node {
       store_.update_events([this](const TxId& id) { return relay_.policy().covered(id); });
   }
   void carry_out(const action::Save& save) { store_.save(save.transaction); }
-  void carry_out(const action::Retire& retire) { store_.retire(retire.id); }
+  void carry_out(const action::Retire& retire) { store_.retire(retire); }
   void carry_out(const action::Acknowledge& acknowledge) { submissions_.acknowledge(acknowledge.id); }
   void carry_out(const action::ReportGap& gap) { store_.report_gap(gap); }
   void carry_out(const action::RememberRoutes& action) {
@@ -315,6 +315,9 @@ std::optional<Outcome> serve_once(const NodeProgram& program, const NodeConfig& 
         fmt::format("{}. The pool keeps what can be read. If it has lost entries, it takes no more until "
                     "they have expired, so that none is shown twice. Suspect the disk",
                     damage));
+  };
+  options.lost_in_upgrade = [](std::string_view loss) {
+    log_event(spdlog::level::err, "outbox-damaged", {}, loss);
   };
   const auto store = Store::open(*config.chain, options);
   if (!store) return tl::unexpected(store.error());

@@ -154,7 +154,6 @@ tl::expected<Accepted, Refusal> ProxiedPayments::submit(Now now, RawTx raw) {
     const auto genuine = validate(parts.chain, raw, {.earliest = 0, .latest = UINT32_MAX});
     if (!genuine) return tl::unexpected(genuine.error());
     const OwnStage stage = own != parts.payments.end() ? own->second.stage : OwnStage::kUnknown;
-    if (stage == OwnStage::kLapsed && parts.relay.confirmed(raw.id())) return Accepted::kDurable;
     return parts.repeats.answer(raw.id(), stage, position, parts.disk_failed);
   }
 
@@ -191,6 +190,11 @@ bool ProxiedPayments::relaying(const TxId& id) const {
   const auto found = parts_->payments.find(id);
   return found != parts_->payments.end() && found->second.stage == OwnStage::kDurable &&
          !parts_->pool.find(id);
+}
+
+bool ProxiedPayments::witnessed(const TxId& id) const {
+  const auto position = parts_->pool.find(id);
+  return position && entry_at(parts_->pool, *position).fate != Fate::kDeferred;
 }
 
 bool ProxiedPayments::lapsed(const TxId& id) const {
@@ -233,7 +237,7 @@ void ProxiedPayments::tick(Now now) {
     } else {
       if (payment.stage == OwnStage::kLapsed) --parts.lapsed;
       parts.payments.erase(*id);
-      parts.actions.push(action::Retire{*id});
+      parts.actions.push(action::Retire{*id, witnessed(*id)});
     }
   }
   parts.visitor.tick(now.time);

@@ -59,6 +59,7 @@ class ProxiedPayments {
   void disk_failed();
   std::optional<Action> poll_action();  // only `Save`, `Retire` and `Acknowledge`
   bool relaying(const TxId& id) const;
+  bool witnessed(const TxId& id) const;  // only a peer can have brought it to the pool
   bool lapsed(const TxId& id) const;
 
   // Each visit must end in exactly one `visit_ended`.

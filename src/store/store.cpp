@@ -8,24 +8,28 @@
 #include "store/ledger/missed_queue.hpp"
 #include "store/migrations/migrations.hpp"
 #include "store/pool/pool_repair.hpp"
-#include "store/safekeeping.hpp"
+#include "store/records/outbox.hpp"
 #include "tx/validity.hpp"
 
 namespace larkspur {
+
 namespace {
 
-// Gives the outbox those of a damaged pool's strays that it knew as this node's own.
-void rescue_own(const Chain& chain, store::Folder& folder, std::span<const store::StrayEntry> strays) {
+// Gives the outbox those of a damaged pool's strays that it knew as this node's own, and that have no record.
+void rescue_own(const Chain& chain, store::Folder& folder, const StoreOptions& options,
+                std::span<const store::StrayEntry> strays) {
   store::Alarm alarm([] {});
-  {
-    store::Outbox outbox(chain, folder, alarm, [] {});
-    for (const store::StrayEntry& stray : strays) {
-      if (!stray.own || outbox.find(stray.raw.id()) != nullptr) continue;
-      if (const auto payment = validate(chain, stray.raw, {.earliest = 0, .latest = UINT32_MAX}))
-        outbox.save(*payment);
-    }
+  store::PaymentRecords records(chain, folder, alarm, {.monotonic = options.monotonic});
+  for (const store::StrayEntry& stray : strays) {
+    const auto payment = stray.own ? validate(chain, stray.raw, {.earliest = 0, .latest = UINT32_MAX})
+                                   : tl::unexpected(Invalid{});
+    if (!payment) continue;
+    store::PaymentRecord record =
+        records.find(payment->id().fingerprint()).value_or(store::PaymentRecord::unjudged(payment->header()));
+    if (!std::exchange(record.own, store::PaymentRecord::Own{.in_outbox = true}))
+      records.update(record, *payment);
   }
-  if (const auto failure = alarm.take()) throw store::DiskError(*failure);
+  records.own_log().flush();
 }
 
 }  // namespace
@@ -39,73 +43,71 @@ Time system_monotonic_time() {
   return Time{std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch())};
 }
 
-struct Store::Parts {
+// News goes one way: from the ledger and the pool to the settlements, and from all three to the outbox and
+// the shops' events.
+struct Store::Parts final : store::PoolListener {
   Parts(const Chain& its_chain, std::unique_ptr<store::Folder> opened, const StoreOptions& options)
       : chain(its_chain),
         wall_ms(options.wall_ms),
         wake(options.wake),
         folder(std::move(opened)),
         alarm(options.wake),
-        events(chain, *folder, alarm, {.wake = options.wake}, options.wall_ms),
+        records(chain, *folder, alarm,
+                {options.wake, options.monotonic, options.kept_event_bytes / store::EventLog::kFilesKept}),
+        events(chain, records, settlements, pool, ledger,
+               {options.wake, options.wall_ms, options.kept_event_bytes}),
+        settlements(
+            chain, records, pool, ledger, [this] { return wall_minute(); },
+            [this](Fingerprint id) { record_changed(id); }, options.wake),
         pool(chain, *folder, alarm,
              {.wake = options.wake,
               .recent_bytes = options.recent_bytes,
+              .segment_bytes = options.segment_bytes,
               .most_set_aside = options.most_set_aside,
               .most_expired = options.most_expired},
-             options.wall_ms, &events),
-        outbox(chain, *folder, alarm, options.wake),
+             options.wall_ms, this),
         ledger(*folder, pool, alarm, options.wake,
                {.most_strays = options.most_strays,
-                .spared = [this] { return own_ids(); },
                 .crowded_out = std::bind_front(&Parts::keep_recovered, this),
-                .lowest_unread = [this] { return missed.lowest_unread(); }}),
-        safekeeping(chain, *folder, pool, outbox, alarm,
-                    {.has_ledger = ledger.height() > 0,
-                     .wake = options.wake,
-                     .monotonic = options.monotonic,
-                     .settled = [this](const Transaction& own) { return fate_of(own) != Fate::kOpen; }}) {
-    events.ledger_recovered(ledger);
-    retire_confirmed_and_expired();
+                .lowest_unread = [this] { return missed.lowest_unread(); }}) {
+    settlements.start();
+    events.start();
+    outbox.emplace(*folder, records, settlements, pool, alarm, /*has_ledger=*/ledger.height() > 0, wake);
+    records.own_log().flush();
   }
 
-  // A crash has kept these in the outbox, which would remember them for longer than the pool knows their
-  // fate.
-  void retire_confirmed_and_expired() {
-    for (const auto& [payment, proxied] : outbox.all()) {
-      if (payment.expiry() <= pool.minute() && pool.has_confirmed(payment.id().fingerprint()))
-        safekeeping.retire(payment.id());
-    }
+  Minute wall_minute() const { return static_cast<Minute>(wall_ms() / 60'000); }
+  void record_changed(Fingerprint id) {
+    events.changed(id);
+    if (outbox) outbox->look_again(id);
   }
-
   void keep_recovered(const MissedPayment& payment) {
     if (events.follows_any()) missed.push(payment);
   }
 
-  std::vector<TxId> own_ids() const {
-    std::vector<TxId> ids;
-    for (const store::Outbox::Saved& saved : outbox.all()) ids.push_back(saved.transaction.id());
-    return ids;
+  void recovered(Position position, const Transaction& transaction, store::PoolLog::Age age) override {
+    events.recovered(position, transaction, age);
   }
-
-  // Of an own payment that is not in the pool, and is not known to have expired from it.
-  Fate fate_of(const Transaction& own) const {
-    if (ledger.confirmed(own.id())) return Fate::kConfirmed;
-    // Soon after its expiry, its own confirmation may be too old for the ledger's memory.
-    // If the pool had it, the confirmation may be forgotten at once. Only a confirmed rival then shows that
-    // the nonce went to another payment.
-    const Minute earliest_confirmation =
-        own.expiry() - std::min(own.expiry(), ExpiryRange::from_wallet(0).latest);
-    const Minute known_until =
-        pool.forgets_expired() ? own.expiry() : earliest_confirmation + store::DurableLedger::kKeptMinutes;
-    const bool would_know = std::max(pool.minute(), pool.expired_through()) < known_until;
-    const bool account_tells = would_know && !ledger.spent_unlisted(own.header());
-    const auto shows_it = [&](Position rival) {
-      const Fate fate = entry_at(pool, rival).fate;
-      return account_tells ? is_settled(fate) : fate == Fate::kConfirmed;
-    };
-    const bool spent = (account_tells && chain.is_spent(own.header(), ledger.account(own.sender()))) ||
-                       std::ranges::any_of(pool.conflicts(own.header()), shows_it);
-    return spent ? Fate::kReplaced : Fate::kOpen;
+  void recovered_all(Position end) override { events.pool_recovered(end); }
+  void appended(const Transaction& transaction) override {
+    settlements.appended(transaction.header());
+    events.appended(transaction);
+  }
+  void changed(Fingerprint id) override {
+    settlements.entry_changed(id);
+    record_changed(id);
+  }
+  void confirmed(Fingerprint id, std::uint64_t height) override { settlements.confirmed(id, height); }
+  bool follows(const Transaction& transaction) const override { return events.follows(transaction); }
+  bool may_have_missed(Fingerprint id, Minute expiry) const override {
+    return events.may_have_missed(id, expiry);
+  }
+  void missed_by_shops(const MissedPayment& payment) override { events.missed(payment.height, payment.id); }
+  void confirmed_after_drop(const Transaction& transaction) override {
+    events.confirmed_after_drop(transaction);
+  }
+  void confirmed_without_room(const Transaction& transaction) override {
+    events.confirmed_without_room(transaction);
   }
 
   const Chain& chain;
@@ -113,12 +115,13 @@ struct Store::Parts {
   std::function<void()> wake;
   std::unique_ptr<store::Folder> folder;
   store::Alarm alarm;
+  std::optional<store::Outbox> outbox;
+  store::PaymentRecords records;
   store::ShopEvents events;
+  store::Settlements settlements;
   store::DurablePool pool;
-  store::Outbox outbox;
   store::MissedQueue missed;
   store::DurableLedger ledger;
-  store::Safekeeping safekeeping;
   Position reported_synced = pool.synced();
 };
 
@@ -130,17 +133,15 @@ tl::expected<std::unique_ptr<Store>, std::string> Store::open(const Chain& chain
   } catch (const store::DiskError& error) {
     return tl::unexpected<std::string>(error.what());
   }
-  const auto start = [&] {
-    return std::unique_ptr<Store>(new Store(std::make_unique<Parts>(chain, std::move(folder), options)));
-  };
+  const auto start = [&] { return std::unique_ptr<Store>(new Store(chain, std::move(folder), options)); };
   try {
-    store::migrate(chain, *folder);
+    if (const auto loss = store::migrate(chain, *folder)) options.lost_in_upgrade(*loss);
     try {
       return start();
     } catch (const store::DamagedPool& damage) {
       folder = store::open_data_folder(options.folder);
       store::repair_pool(chain, *folder, static_cast<Minute>(options.wall_ms() / 60'000),
-                         [&](auto strays) { rescue_own(chain, *folder, strays); });
+                         [&](auto strays) { rescue_own(chain, *folder, options, strays); });
       options.pool_repaired(damage.what());
       return start();
     }
@@ -154,48 +155,27 @@ tl::expected<std::unique_ptr<Store>, std::string> Store::open(const Chain& chain
   }
 }
 
-Store::Store(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+Store::Store(const Chain& chain, std::unique_ptr<store::Folder> folder, const StoreOptions& options)
+    : parts_(std::make_unique<Parts>(chain, std::move(folder), options)) {}
 Store::~Store() = default;
 
-std::optional<std::string> Store::loss() const {
-  return parts_->outbox.loss() ? parts_->outbox.loss() : parts_->safekeeping.loss();
-}
+std::optional<std::string> Store::loss() const { return parts_->records.own_log().loss(); }
 const Chain& Store::chain() const { return parts_->chain; }
 Pool& Store::pool() { return parts_->pool; }
 const Ledger& Store::ledger() const { return parts_->ledger; }
 Recovered Store::recovered() {
-  Recovered recovered = parts_->outbox.contents();
-  recovered.missed = parts_->ledger.take_missed();
-  return recovered;
+  return {parts_->outbox->payments(/*proxied=*/false), parts_->records.notes().routes,
+          parts_->ledger.take_missed()};
 }
-std::vector<Transaction> Store::proxied_outbox() const {
-  std::vector<Transaction> payments;
-  for (const store::Outbox::Saved& saved : parts_->outbox.all()) {
-    if (saved.proxied) payments.push_back(saved.transaction);
-  }
-  return payments;
-}
-bool Store::outbox_is_proxied() const { return parts_->outbox.proxied(); }
-void Store::set_outbox_proxied(bool proxied) { parts_->outbox.set_proxied(proxied); }
+std::vector<Transaction> Store::proxied_outbox() const { return parts_->outbox->payments(/*proxied=*/true); }
+void Store::set_outbox_proxied(bool proxied) { parts_->outbox->set_proxied(proxied); }
 
-void Store::save(const Transaction& transaction) { parts_->safekeeping.save(transaction); }
-
-void Store::retire(const TxId& id) {
-  const auto* payment = parts_->outbox.find(id);
-  if (payment == nullptr) return;
-  store::DurablePool& pool = parts_->pool;
-  const bool expired = payment->expiry() <= std::max(pool.minute(), pool.expired_through());
-  if (expired && !pool.find(id.fingerprint())) {
-    const Fate fate = parts_->fate_of(*payment);
-    if (fate == Fate::kReplaced && !is_settled(pool.history(id).fate))
-      parts_->ledger.note_unrecorded(id.fingerprint());
-    pool.note_expired(id, fate);
-  }
-  parts_->safekeeping.retire(id);
-}
-
-tl::expected<Accepted, Refusal> Store::claim(const TxId& id) { return parts_->safekeeping.claim(id); }
-bool Store::claiming(const TxId& id) const { return parts_->safekeeping.claiming(id); }
+void Store::save(const Transaction& transaction) { parts_->outbox->save(transaction); }
+void Store::witness(const TxId& id) { parts_->outbox->witness(id); }
+void Store::retire(const action::Retire& retire) { parts_->outbox->retire(retire.id, retire.witnessed); }
+tl::expected<Accepted, Refusal> Store::claim(const TxId& id) { return parts_->outbox->claim(id); }
+bool Store::claiming(const TxId& id) const { return parts_->outbox->claiming(id); }
+bool Store::has_acknowledged(const RawTx& raw) const { return parts_->outbox->has_acknowledged(raw); }
 
 void Store::report_gap(const action::ReportGap& gap) {
   if (!parts_->events.follows_any()) return;
@@ -217,7 +197,7 @@ std::vector<MissedPayment> Store::take_missed(bool relay_has_room) {
   return taken;
 }
 
-void Store::remember_routes(RouteMemory routes) { parts_->outbox.remember_routes(std::move(routes)); }
+void Store::remember_routes(RouteMemory routes) { parts_->outbox->remember_routes(std::move(routes)); }
 
 bool Store::ledger_busy() const { return parts_->ledger.busy(); }
 store::Placement Store::place_block(const Block& block) const { return parts_->ledger.place(block); }
@@ -240,51 +220,67 @@ void Store::set_pool_watched(bool watched) { parts_->pool.set_watched(watched); 
 void Store::wake() { parts_->wake(); }
 
 StoreNews Store::poll(bool reviewing) {
-  const bool sweeping = parts_->pool.sweep();
-  const Position synced = parts_->pool.synced();
-  store::Safekeeping::News kept = parts_->safekeeping.poll(synced);
-  parts_->pool.limit_set_aside();
-  StoreNews news{.undone = parts_->ledger.take_undone(!reviewing && !sweeping),
-                 .taken = parts_->ledger.take_piece(),
-                 .saved = std::move(kept.saved),
-                 .claimed = std::move(kept.claimed),
-                 .returned = std::move(kept.returned),
-                 .failure = parts_->alarm.take()};
-  if (std::exchange(parts_->reported_synced, synced) != synced) news.pool_synced = synced;
-  if (news.undone) parts_->missed.forget_above(news.undone->height);
-  if (news.undone) parts_->events.undone(*news.undone);
-  if (news.undone && !news.undone->partial) parts_->safekeeping.rolled_back();
-  if (news.taken) parts_->events.taken(*news.taken);
+  Parts& parts = *parts_;
+  const bool sweeping = parts.pool.sweep();
+  const Position synced = parts.pool.synced();
+  const bool judging = parts.settlements.work(reviewing);
+  if (!parts.settlements.undoing()) parts.pool.limit_set_aside();
+  StoreNews news{.undone = parts.ledger.take_undone(!reviewing && !sweeping && !parts.settlements.undoing()),
+                 .taken = parts.ledger.take_piece()};
+  if (news.undone) parts.missed.forget_above(news.undone->height);
+  if (news.undone) parts.settlements.undone(*news.undone);
+  if (news.undone) parts.events.rolled_back(news.undone->height);
+  if (news.taken) parts.settlements.taken(*news.taken);
+  store::Outbox::News kept = parts.outbox->poll();
+  news.saved = std::move(kept.saved);
+  news.claimed = std::move(kept.claimed);
+  news.returned = std::move(kept.returned);
+  news.failure = parts.alarm.take();
+  if (std::exchange(parts.reported_synced, synced) != synced) news.pool_synced = synced;
   // After a piece, to look at what the relay sets aside for it.
-  if (sweeping || news.taken || news.undone) wake();
+  if (sweeping || judging || news.taken || news.undone) wake();
   return news;
 }
 
 store::ShopEvents& Store::events() { return parts_->events; }
 
 void Store::update_events(const std::function<bool(const TxId&)>& covered) {
-  if (!parts_->ledger.busy()) parts_->events.update(parts_->pool, covered);
+  if (!parts_->ledger.busy()) parts_->events.update(covered);
 }
 
 Page Store::page(const PageQuery& query) const { return parts_->pool.page(query); }
 
 TxHistory Store::history(const TxId& id) const {
   using State = TxHistory::State;
-  TxHistory history = parts_->pool.history(id);
-  if (const auto* own = parts_->outbox.find(id); own && history.state == State::kUnknown) {
-    return {.state = State::kOwn,
-            .fate = parts_->fate_of(*own),
-            .conflicts = parts_->pool.conflicting_ids(own->raw()),
-            .raw = own->raw()};
+  Parts& parts = *parts_;
+  TxHistory history = parts.pool.history(id);
+  parts.settlements.review(id.fingerprint());
+  const auto record = parts.records.find(id.fingerprint());
+  using enum store::PaymentState;
+  const auto state = record && record->id == id
+                         ? std::optional(state_of(*record, parts.pool.lapsed_through()))
+                         : std::nullopt;
+  if (state == kUnvouched) history = {};
+  if (!state || state == kUnvouched) {
+    if (const std::uint64_t height = parts.ledger.height_of(id)) {
+      history.fate = Fate::kConfirmed;
+      history.height = height;
+    }
+    return history;
   }
-  if (parts_->ledger.confirmed(id)) history.fate = Fate::kConfirmed;
-  // A fast clock has been put right. Some of what it expired is still live, and the pool can't tell which.
-  if (history.state == State::kExpired && parts_->pool.gone_through() > parts_->pool.minute())
-    history.state = State::kUnknown;
-  // The pool's files may outlast the block that settled it.
-  if (history.state == State::kExpired && !is_settled(history.fate) &&
-      parts_->ledger.has_dropped_old_blocks() && parts_->pool.was_old_at_start(id.fingerprint()))
-    history.state = State::kUnknown;
+
+  history.fate = state == kConfirmed ? Fate::kConfirmed : state == kReplaced ? Fate::kReplaced : Fate::kOpen;
+  history.height = state == kConfirmed ? record->settlement.height : 0;
+  if (history.state != State::kSyncing) history.state = State::kSeen;
+  if (state == kExpired) history.state = State::kExpired;
+  if (state == kRelaying) history.state = State::kOwn;
+  if (!is_settled(history.fate) && state != kSeen && record->own &&
+      !parts.records.own_log().is_synced(record->own->body))
+    history.state = State::kSaving;
+  if (const auto body = !history.raw && record->own ? parts.records.body(*record) : std::nullopt) {
+    history.raw = body->raw();
+    history.conflicts = parts.pool.conflicting_ids(body->raw());
+  }
   return history;
 }
 

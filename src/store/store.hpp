@@ -1,7 +1,7 @@
-// Everything that a node keeps on disk: the pool, the outbox, the archive, the first hops, the ledger and the
-// shops' events, in one locked folder.
+// Everything that a node keeps on disk: the pool, the ledger, the records of its own and its shops' payments,
+// the first hops and the shops' events, in one locked folder.
 //
-// All calls come from one thread, and none waits for a sync. The pool, the outbox, the archive and the ledger
+// All calls come from one thread, and none waits for a sync. The pool, the outbox, the ledger and the events
 // each have a thread of their own, so an acknowledgement never queues behind the pool or a block. When one
 // has news it calls `wake`, and the shell then calls `poll`.
 //
@@ -17,10 +17,12 @@
 #include "larkspur/chain.hpp"
 #include "larkspur/relay.hpp"
 #include "store/ledger/recent_blocks.hpp"
+#include "store/pool/pool_log.hpp"
 #include "store/pool/pool_page.hpp"
 
 namespace larkspur {
 namespace store {
+class Folder;
 class ShopEvents;
 }  // namespace store
 
@@ -41,8 +43,14 @@ struct StoreOptions {
   std::size_t most_expired = SIZE_MAX;
   // Confirmed ids that the pool lacks, and that the ledger keeps in memory.
   std::size_t most_strays = std::size_t{1} << 21;
+  // Of the shops' events: event_log.hpp.
+  std::size_t kept_event_bytes = std::size_t{256} << 20;
+  // Of one of the pool's files. Only tests want them smaller.
+  std::size_t segment_bytes = store::PoolLogOptions::kMostSegmentBytes;
   // Called by `open` with what was damaged, if it had to mend the pool: pool_repair.hpp.
   std::function<void(std::string_view)> pool_repaired = [](std::string_view) {};
+  // Likewise, if an older version had left own payments damaged.
+  std::function<void(std::string_view)> lost_in_upgrade = [](std::string_view) {};
 };
 
 struct StoreNews {
@@ -51,7 +59,7 @@ struct StoreNews {
   std::optional<Block> taken;  // by the ledger just now: a block or a piece of one, for `Relay::settle`
   std::vector<TxId> saved;     // for `Relay::outbox_synced`
   std::vector<TxId> claimed;   // for the wallets that `claim` told to wait
-  std::vector<Transaction> returned;    // to the outbox, from the archive; they are own payments once more
+  std::vector<Transaction> returned;    // to the outbox, since the pool has lost them; for `Relay::restore`
   std::optional<Position> pool_synced;  // for `Relay::pool_synced`; pages have grown
   std::optional<std::string> failure;   // for `Relay::disk_failed`; a sentence for the operator
 };
@@ -62,10 +70,12 @@ class Store {
   // outlive the store.
   static tl::expected<std::unique_ptr<Store>, std::string> open(const Chain& chain,
                                                                 const StoreOptions& options);
+  // For a folder that needs no migration and no repair. It throws `DiskError`.
+  Store(const Chain& chain, std::unique_ptr<store::Folder> folder, const StoreOptions& options);
   // Syncs what is pending.
   ~Store();
 
-  // What the outbox or the archive could not recover, as a sentence for the operator.
+  // What the outbox could not recover, as a sentence for the operator.
   std::optional<std::string> loss() const;
   const Chain& chain() const;
   Pool& pool();
@@ -77,12 +87,11 @@ class Store {
   // them as anybody's.
   std::vector<Transaction> proxied_outbox() const;
   // While this is set, that holds for all that are in the outbox or join it.
-  bool outbox_is_proxied() const;
   void set_outbox_proxied(bool proxied);
 
   // The relay's actions.
   void save(const Transaction& transaction);
-  void retire(const TxId& id);
+  void retire(const action::Retire& retire);
   void remember_routes(RouteMemory routes);
   void report_gap(const action::ReportGap& gap);
   // Whether it keeps missed payments for `Relay::seek`. If so, take some after each `poll`. Those that must
@@ -93,6 +102,10 @@ class Store {
   // After `kAfterSync` the wallet must wait, for as long as `claiming`, whatever the relay says.
   tl::expected<Accepted, Refusal> claim(const TxId& id);
   bool claiming(const TxId& id) const;
+  // Whether it has these very bytes on disk as an own payment. If so, a repeat is acknowledged again.
+  bool has_acknowledged(const RawTx& raw) const;
+  // Peers have shown that they hold this own payment: `Relay::witnessed`.
+  void witness(const TxId& id);
 
   // Whether the ledger has yet to take the whole of a block. If so, don't call the next five.
   bool ledger_busy() const;
@@ -126,13 +139,12 @@ class Store {
   void update_events(const std::function<bool(const TxId&)>& covered);
 
   Page page(const PageQuery& query) const;
-  // By the pool, the ledger and the outbox. The conflicts are the pool's entries, so none is ever a stem.
+  // By its record, or else by the pool and the ledger. The conflicts are the pool's entries, so none is ever
+  // a stem.
   TxHistory history(const TxId& id) const;
 
  private:
   struct Parts;
-  explicit Store(std::unique_ptr<Parts> parts);
-
   std::unique_ptr<Parts> parts_;
 };
 

@@ -219,7 +219,7 @@ TEST_F(LaterAnswers, ANewBranchGoesOnWhileItIsCatchingUpOrShorterThanTheOldOne) 
 }
 
 TEST_F(LaterAnswers, ASnapshotIsAGapOnlyIfItsIdsBeginAboveTheLedgerWhateverTheTime) {
-  const auto shop = store->events().follow({}).value();
+  const auto shop = store->events().follow({});
   // Returns how many events the shop has then.
   const auto take = [&](int height, std::string_view members) {
     const std::string body = fmt::format(R"({{"height":{},{}}})", height, members);

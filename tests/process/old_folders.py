@@ -160,15 +160,11 @@ class Story:
         wait_for(
             lambda: "expired" in {event["type"] for event in events_of(self.shop, SHOPS[0].hex())}, "the expiry", 120
         )
-        self.block(
-            "snapshot",
-            110,
-            self.pay("confirmed by a snapshot", 3) + moved + paid + rivals,
-            "branch again",
-            snapshot=True,
-        )
+        listed = self.pay("confirmed by a snapshot", 3) + moved + paid + rivals
+        self.pay("left out of a snapshot", payer=(payer := next(self.unused)))
+        self.block("snapshot", 110, listed, "branch again", [payer.account(BALANCE // 2, 1)], snapshot=True)
         self.block("unheard of", 111, self.pay("never sent", node=False), "snapshot")
-        wait_for(lambda: events_of(self.shop, SHOPS[3].hex())[-1]["type"] == "gap", "the gap", 120)
+        wait_for(lambda: events_of(self.shop, SHOPS[3].hex())[-1].get("height") == 111, "the gap", 120)
         last = self.pay("confirmed last", 3) + self.pay("own confirmed last", 3) + self.double_spend("replaced last")
         self.block("last", 112, last, "unheard of")
         self.pay("open", 2 * self.scale), self.pay("own seen", self.scale), self.pay("own seen elsewhere", 3)

@@ -13,6 +13,7 @@ from payments import ids
 from raw_peer import plant
 
 FIRST_SEGMENT = "pool-segment-" + 20 * "0"
+FIRST_OUTBOX, ITS_COPY = "outbox-0000000001", "outbox-copy-0000000001"
 TROUBLES = pytest.mark.parametrize(
     "trouble, message", [("full", "No space left on device"), ("fails", "Input/output error")], ids=["full", "fails"]
 )
@@ -71,7 +72,8 @@ def test_an_outbox_that_fails_once_acknowledges_nothing_more_and_loses_nothing(
     cue = tmp_path / f"disk.{trouble}"
     cue.touch()
     assert_refuses(home, refused := wallet.pay())
-    wait_logged(home, f"outbox: {message}")
+    wait_logged(home, f": {message}")
+    assert "/outbox-" in home.log.read_text()
     cue.unlink()
     assert_refuses(home, refused)
     assert_refuses(home, wallet.pay())
@@ -141,17 +143,20 @@ def test_a_node_will_not_start_on_a_damaged_file_and_harms_nothing_further(lone,
 
 
 @DAMAGES
-def test_a_damaged_outbox_is_reported_and_what_is_readable_in_it_gets_out(network, lone, wallet, damage):
+@pytest.mark.parametrize("both", [False, True])
+def test_a_damaged_outbox_is_reported_and_what_is_readable_in_it_gets_out(network, lone, wallet, damage, both):
     own = lone.accept(wallet.pay_many(10))
     lone.stop()
-    damage(path := lone.data / "outbox")
+    damage(path := lone.data / FIRST_OUTBOX)
+    if both:
+        damage(lone.data / ITS_COPY)
     damaged = path.read_bytes()
     readable = [payment for payment in own if payment in damaged]
-    assert 4 <= len(readable) < len(own)
+    assert 4 <= len(readable) <= len(own)
 
-    network.home(lone.start()).wait_holds(readable)
-    assert "outbox is damaged" in lone.log.read_text()
-    assert (lone.data / "outbox.damaged").read_bytes() == damaged
+    network.home(lone.start()).wait_holds(readable if both else own)
+    assert "0000000001 is damaged" in lone.log.read_text()
+    assert path.read_bytes() == damaged
 
 
 @pytest.mark.parametrize("damage", [flip_a_bit, cut_short, Path.unlink])
@@ -187,7 +192,8 @@ def test_an_own_payment_that_is_readable_between_two_damaged_records_still_gets_
     own = home.accept(wallet.pay_many(9))
     wait_for(lambda: {home.state(payment) for payment in own} == {"seen"}, "the payments to be seen")
     home.stop(), hub.stop()
-    (home.data / "outbox").unlink()  # as it will be, once they are retired
+    for path in home.data.glob("outbox-*"):
+        path.unlink()
 
     path = home.data / FIRST_SEGMENT
     contents = path.read_bytes()
@@ -238,7 +244,7 @@ def test_a_pool_without_either_manifest_stays_closed_until_it_is_removed_but_own
     home.start().wait_ready().wait_holds(payments)
 
 
-@pytest.mark.parametrize("name", ["outbox", FIRST_SEGMENT])
+@pytest.mark.parametrize("name", [FIRST_OUTBOX, FIRST_SEGMENT])
 def test_a_torn_tail_is_cut_off_and_the_log_goes_on_from_there(lone, wallet, name):
     own = lone.accept(wallet.pay_many(5))
     payments = plant(lone, wallet.pay_many(5))

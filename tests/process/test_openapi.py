@@ -135,14 +135,6 @@ def lose_the_proxy(witness, network):
     assert witness.ask(node, "GET", "/readyz").body["code"] == "proxy-down"
 
 
-def follow_too_many(witness, network):
-    node = network.home()
-    for key in range(1024):
-        node.get(f"/v1/events?payee={key:064x}&after=00000000-1&limit=1")
-    assert witness.ask(node, "GET", "/v1/events", query=f"?payee={'f' * 64}").status == 409
-    assert witness.ask(node, "GET", "/v1/events", query=f"?payee={ANY}").status == 200
-
-
 def intrude(witness, network):
     node = network.home(api="0.0.0.0:0")
     for method, path in OPERATIONS:
@@ -152,7 +144,7 @@ def intrude(witness, network):
 
 def test_every_answer_fits_the_document_and_every_response_in_it_happens(network):
     witness = Witness()
-    for provoke in pay_and_settle, exhaust, lose_the_proxy, follow_too_many, intrude:
+    for provoke in pay_and_settle, exhaust, lose_the_proxy, intrude:
         provoke(witness, network)
     assert witness.seen == {(*route, status) for route, it in OPERATIONS.items() for status in it["responses"]}
 

@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from nodes import wait_for
-from payments import Wallet, ids, tx_id
+from payments import Wallet, ids, tx_id, tx_id
 from raw_peer import plant
 from test_clock_jumps import WallClock, outlast_probation
 from test_send_proxy import acknowledge_unsent
@@ -35,7 +35,8 @@ def test_a_payment_that_a_peer_brought_before_the_wallet_outlasts_a_crash_and_a_
     node.kill()
     node.start().take_block(next(heights), accounts=[wallet.account(0)])
     flood(node, heights)
-    wait_for(lambda: node.state(payment) == ("relaying" if proxied else "seen"), "the payment to be known")
+    wait_for(lambda: node.state(payment) == "relaying", "the payment to be known, and to have lost its witness")
+    assert node.get(f"/v1/transactions/{tx_id(payment)}")["hex"] == payment.hex()
     assert node.submit(payment).status == 202
 
 
@@ -114,7 +115,8 @@ def test_a_dropped_sale_that_a_block_confirms_is_reported_and_is_no_gap(network,
     paid = plant(peer, plant(shop, [wallet.pay(SHOP), wallet.pay(bytes([8]) * 32)]))
     shop.take_block(next(heights), accounts=[wallet.account(0)])
     flood(shop, heights)
-    wait_for(lambda: {shop.state(payment) for payment in paid} == {None}, "the payments to be dropped")
+    lookups = [f"/v1/transactions/{id}" for id in ids(paid)]
+    wait_for(lambda: not any("hex" in shop.request("GET", each).body for each in lookups), "the payments to be dropped")
     shop.stop()
     shop.flags += ["--connect", peer.listen]
     shop.start().wait_ready()

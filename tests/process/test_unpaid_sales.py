@@ -213,7 +213,8 @@ def test_set_aside_payments_take_a_bounded_disk_and_dropping_them_covers_nothing
         for node in shop, source:
             node.wait_holds(paid)
     wait_for(lambda: disk() < 3 * 2**18, "the disk to shrink from 1.6 MiB", seconds=10)
-    assert {source.state(batch[0]) for batch in spam} == {"seen"}, "the node that acknowledged them keeps them"
+    kept = [source.state(batch[0]) for batch in spam]
+    assert set(kept[:-1]) == {"relaying"} and kept[-1] is not None, "the node that acknowledged them keeps them"
     filler, dropped = next(pair for pair in zip(fillers, spam) if shop.state(pair[1][0]) is None)
 
     shop.kill()

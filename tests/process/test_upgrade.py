@@ -9,9 +9,10 @@ from collections import Counter
 import pytest
 
 from nodes import wait_for
-from old_folders import BALANCE, CHAIN, FOLDERS, clock_at, events_of, name_of, start_on_copy
+from old_folders import BALANCE, CHAIN, FOLDERS, SHOPS, clock_at, events_of, name_of, start_on_copy
 
 WAITING = "own waiting", "own waiting elsewhere", "own at the kill"
+GUESSED = "left out of a snapshot"
 LOOKED_UP = "state", "conflicts", "hex", "covered"
 
 
@@ -29,16 +30,15 @@ class OldFolder:
         return [each for role in roles for each in self.said["roles"][role]]
 
     def news(self, node):
-        """What a shop that kept its cursors hears next, apart from cover."""
+        """What a shop that kept its cursors hears next, apart from cover and the end of a guess."""
         events = [
             event
             for key, old in self.said["events"].items()
             if old
             for event in events_of(node, key, old[-1]["cursor"])
         ]
-        return Counter(
-            (event["type"], event.get("id")) for event in events if event["type"] not in ("covered", "uncovered")
-        )
+        news = [(event["type"], event.get("id")) for event in events if event.get("id") not in self.ids(GUESSED)]
+        return Counter(each for each in news if each[0] not in ("covered", "uncovered"))
 
     def block(self, name, height, parent, **more):
         return {"height": height, "hash": name_of(name), "parent": name_of(parent), **more}
@@ -55,8 +55,6 @@ class OldFolder:
 
 @pytest.fixture(params=sorted(FOLDERS.glob("*-*")), ids=lambda path: path.name)
 def old(request, network, proxy):
-    if request.param.name.startswith("3fb37f5"):
-        request.applymarker(pytest.mark.xfail(reason="the events of format 1 are not converted yet", strict=False))
     return OldFolder(request.param, network, proxy)
 
 
@@ -70,7 +68,7 @@ def only(names, answer):
 
 def assert_same_answers(old, node):
     for role, ids in old.said["roles"].items():
-        for each in ids:
+        for each in ids if role != GUESSED else ():
             then = only(LOOKED_UP, old.said["lookups"][each])
             assert only(then or LOOKED_UP, node.request("GET", f"/v1/transactions/{each}").body) == then, role
     for key, then in old.said["accounts"].items():
@@ -146,3 +144,18 @@ def test_a_new_block_settles_old_sales_and_the_shop_hears_of_each_once(old):
     wait_for(
         lambda: {news: count for news, count in old.news(node).items() if news[1] in sales} == heard, "the shop to hear"
     )
+
+
+def test_a_day_later_the_shop_hears_only_that_its_open_sales_have_expired(old, network):
+    clock_at(network.folder / "clock", old.said["clock"] + 86_400)
+    node, sales = old.start(), old.ids("open", "own seen", "reopened")
+    wait_for(lambda: {("expired", each) for each in sales} <= set(old.news(node)), "the shop to hear")
+    assert {kind for kind, each in old.news(node) if each not in old.ids(*WAITING)} == {"expired"}
+    assert states(node, old.ids("confirmed", "own confirmed", "confirmed last")) <= {"confirmed", None}
+
+
+def test_a_sale_that_was_replaced_only_by_a_guess_from_a_snapshots_accounts_is_open_again(old):
+    node, (sale,), key = old.start(), old.ids(GUESSED), SHOPS[0].hex()
+    assert states(node, [sale]) == {"seen"}
+    last = [event["type"] for event in events_of(node, key) if event.get("id") == sale][-1]
+    assert last == ("unsettled" if old.said["lookups"][sale]["state"] == "replaced" else "uncovered")

@@ -803,7 +803,7 @@ TEST(ProxiedPayments, AnExpiredPaymentLapsesAndIsGivenUpAfterTheLongestLifetime)
   world.submit(brief);
   for (TestLink* peer : world.peers) world.network.hang_up(*peer);
   world.run(5min);
-  EXPECT_EQ(world.submit(brief), "bad-expiry");
+  EXPECT_EQ(world.submit(brief), "durable");
   world.run(65min - 2s);
   EXPECT_EQ(world.outbox.size(), 1);
   world.run(4s);

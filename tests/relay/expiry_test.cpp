@@ -70,7 +70,7 @@ TEST(Expiry, AnOwnPaymentThatSeemsExpiredAtAStartIsKeptForTheLongestLifetimeAndN
   network.restart(node);
   network.run(70min - 1s);
   EXPECT_EQ(node.outbox.size(), 1);
-  EXPECT_EQ(network.submit(node, payment(1)).error(), Refusal{Invalid::kBadExpiry});
+  EXPECT_EQ(network.submit(node, payment(1)), Accepted::kDurable) << "a repeat gets the first answer";
   network.run(3s);
   EXPECT_TRUE(node.outbox.empty());
 }

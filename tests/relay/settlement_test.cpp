@@ -178,8 +178,7 @@ TEST(Settlement, AnOwnPaymentThatTheChainSettlesIsShownOnlyToTheFirstHopAndIsKep
   EXPECT_EQ(node.pool.end(), 1);
 }
 
-// Keeping it in the outbox cost too much: journal/bugs/seen-with-no-peer.md.
-TEST(KnownIssue, AnOwnPaymentThatOnlyABlockHasShownIsStillRelayingUntilTheNodeHasAPeer) {
+TEST(Settlement, AnOwnPaymentThatOnlyABlockHasShownHasNoWitnessUntilAPeerHoldsIt) {
   TestNetwork network;
   TestNode& node = network.add(home());
   network.submit(node, spend(1, 0));
@@ -187,10 +186,16 @@ TEST(KnownIssue, AnOwnPaymentThatOnlyABlockHasShownIsStillRelayingUntilTheNodeHa
   network.settle(node, confirming({spend(1, 0)}));
   network.run(kPromised);
   EXPECT_EQ(fate(node, spend(1, 0)), Fate::kConfirmed);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(node.relay->relaying(spend(1, 0).id())), "relaying");
-  network.scripts(node, kOutbound, 3);
+  EXPECT_TRUE(node.outbox.empty()) << "so waiting costs nothing";
+  network.drop_blocks(node, 1);
   network.run(kPromised);
-  EXPECT_TRUE(node.outbox.empty());
+  ASSERT_EQ(fate(node, spend(1, 0)), Fate::kOpen);
+  EXPECT_FALSE(node.relay->witnessed(spend(1, 0).id()));
+  TestNode& hub = network.add(listening());
+  network.dial(node, hub);
+  network.run(kPromised);
+  EXPECT_TRUE(hub.has(spend(1, 0)));
+  EXPECT_TRUE(node.relay->witnessed(spend(1, 0).id()));
 }
 
 TEST(Settlement, BlocksHeardAtDifferentMomentsUpsetNoTally) {

@@ -3,6 +3,7 @@
 
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/keeping_node.hpp"
+#include "tests/store/running_pool.hpp"
 
 namespace larkspur::store {
 namespace {

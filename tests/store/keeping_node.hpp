@@ -1,58 +1,47 @@
-// One life of a node's pool, outbox and safekeeping, with a monotonic clock that the test moves.
+// A store whose wallets pay, and whose pool drops all that it may.
 #pragma once
 
-#include <gtest/gtest.h>
-
-#include "store/safekeeping.hpp"
-#include "tests/store/running_pool.hpp"
+#include "tests/store/running_store.hpp"
 
 namespace larkspur::store {
 
-// Its pool drops all that it may.
-struct KeepingNode : RunningPool {
+struct KeepingNode : RunningStore {
   explicit KeepingNode(Folder& folder, bool proxied = false, bool has_ledger = true, Minute started_at = 0,
                        std::size_t most_expired = SIZE_MAX, std::size_t segment_bytes = 2000)
-      : RunningPool(folder, segment_bytes, /*most_set_aside=*/0, most_expired, started_at),
-        outbox(larkspur_chain(), folder, alarm, [] {}),
-        keeping(larkspur_chain(), folder, pool, outbox, alarm,
-                {.has_ledger = has_ledger,
-                 .monotonic = [this] { return time; },
-                 .settled = [this](const Transaction&) { return all_settled; }}) {
-    outbox.set_proxied(proxied);
+      : RunningStore(folder,
+                     {.most_set_aside = 0, .most_expired = most_expired, .segment_bytes = segment_bytes},
+                     started_at) {
+    store.set_outbox_proxied(proxied);
+    if (has_ledger && ledger.height() == 0) take({1});
   }
 
-  void poll() {
-    const Safekeeping::News news = keeping.poll(pool.synced());
-    acknowledged.insert(news.saved.begin(), news.saved.end());
-    acknowledged.insert(news.claimed.begin(), news.claimed.end());
-    for (const Transaction& payment : news.returned) returned.push_back(payment.id());
-    pool.limit_set_aside();
-  }
-  bool await(const Transaction& payment) {
-    pool.hurry();
-    return eventually([&] {
-      poll();
-      return acknowledged.contains(payment.id());
-    });
-  }
   // It goes through the outbox into the pool.
   void send(const Transaction& payment) {
-    keeping.save(payment);
+    store.save(payment);
     EXPECT_TRUE(await(payment));
     pool.append(payment, false);
     EXPECT_TRUE(settle());
-    keeping.retire(payment.id());
+    store.retire({payment.id(), /*witnessed=*/true});
   }
   // As the relay does when the minute changes, once the clock is off probation.
-  void set_clock(Minute minute) {
-    wall_ms = minute * std::int64_t{60'000};
-    pool.bring_back(minute);
-    pool.expire(minute);
+  void set_clock(Minute now) {
+    minute = now;
+    pool.bring_back(now);
+    pool.expire(now);
+    poll_all();
+  }
+  std::vector<Transaction> outbox() {
+    std::vector<Transaction> all = store.recovered().outbox;
+    std::ranges::move(store.proxied_outbox(), std::back_inserter(all));
+    return all;
+  }
+  bool in_outbox(const Transaction& payment) {
+    return std::ranges::count(outbox(), payment.id(), &Transaction::id) > 0;
   }
   // Whether the pool or the outbox has it, once all that is missing has been returned.
   bool holds(const Transaction& payment) {
-    EXPECT_TRUE(eventually([&] { return poll(), !keeping.returning() || alarm.raised(); }));
-    return pool.find(payment.id()) || outbox.find(payment.id());
+    poll_all();
+    return pool.find(payment.id()) || in_outbox(payment);
   }
   // Sets everything aside, with one more entry, and waits until that one has been dropped.
   void flood() {
@@ -67,13 +56,6 @@ struct KeepingNode : RunningPool {
       return !pool.find(spam.id());
     }));
   }
-
-  Time time;
-  bool all_settled = false;
-  Outbox outbox;
-  Safekeeping keeping;
-  std::set<TxId> acknowledged;
-  std::vector<TxId> returned;
 };
 
 }  // namespace larkspur::store

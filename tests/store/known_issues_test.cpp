@@ -6,6 +6,7 @@
 #include "store/pool/pool_repair.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/keeping_node.hpp"
+#include "tests/store/running_pool.hpp"
 
 namespace larkspur::store {
 namespace {
@@ -19,22 +20,6 @@ TEST(KnownIssue, AnAccountThatIsLongUnusedTakesNoMemory) {
     ASSERT_TRUE(node.take({.height = day, .accounts = {{PublicKey{day}, Account{.next_nonce = 1}}}}));
   }
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(node.ledger.accounts_in_memory(), 10), "accounts_in_memory");
-}
-
-// On a disk that does its syncs strictly in turn, a wallet waits for them all.
-TEST(KnownIssue, ARewriteOfTheOutboxTakesOneSync) {
-  FragileFolder folder;
-  Alarm alarm([] {});
-  Outbox outbox(larkspur_chain(), folder, alarm, [] {});
-  std::size_t most = 0;
-  for (std::uint64_t serial = 1; serial < 2000 && most < 2; ++serial) {
-    const std::size_t before = folder.syncs();
-    outbox.retire(make({.serial = serial - 1, .memo_size = 800}).id());
-    outbox.save(make({.serial = serial, .memo_size = 800}));
-    ASSERT_TRUE(eventually([&] { return !outbox.take_saved().empty(); }));
-    most = std::max(most, folder.syncs() - before);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(most, 1U), "most");
 }
 
 TEST(KnownIssue, AfterAVastFloodAPoolRefusesOnlyWhatItDropped) {

@@ -229,23 +229,20 @@ TEST(Strays, ThatAStartUnderAClockThatIsFarAheadFindsKeepNoBlocksForLonger) {
   EXPECT_GT(node.ledger.oldest_kept(), 1U);
 }
 
-TEST(Strays, BeyondTheirLimitAreForgottenButForTheNodesOwn) {
+TEST(Strays, BeyondTheirLimitAreForgottenTheOldestFirst) {
   FragileFolder folder;
   Alarm alarm([] {});
   Minute minute = 0;
   DurablePool pool(larkspur_chain(), folder, alarm, {.wake = [] {}}, [&] { return minute * kMinuteMs; });
-  const TxId own = make({0}).id();
-  const TxId other = make({1}).id();
   for (int life = 0; life < 2; ++life) {
-    DurableLedger ledger(folder, pool, alarm, [] {},
-                         {.most_strays = 3, .spared = [&] { return std::vector{own}; }});
+    DurableLedger ledger(folder, pool, alarm, [] {}, {.most_strays = 3});
     for (std::uint64_t height = ledger.height(); height < 5; ++height) {
       minute += DurableLedger::kGenerationMinutes;
       ledger.save({height + 1, {make({2 * height}).id(), make({2 * height + 1}).id()}});
       ASSERT_TRUE(eventually([&] { return ledger.take_piece().has_value(); }));
     }
-    EXPECT_TRUE(ledger.confirmed(own));
-    EXPECT_FALSE(ledger.confirmed(other));
+    EXPECT_TRUE(ledger.confirmed(make({9}).id()));
+    EXPECT_FALSE(ledger.confirmed(make({0}).id()));
   }
 }
 

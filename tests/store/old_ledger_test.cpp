@@ -34,7 +34,8 @@ class OldLedger : public testing::Test {
     accounts.add(bytes_of(LedgerHead{height_, 0, 1}),
                  bytes_of(AccountUpdate{spend(0).sender(), {9, next_nonce_}}));
     accounts.sync();
-    migrate_ledger_blocks({larkspur_chain(), folder, 2});
+    MigrationLoss loss;
+    migrate_ledger_blocks({larkspur_chain(), folder, 2, loss});
   }
 
   FragileFolder folder;

@@ -1,63 +1,70 @@
-#include "store/outbox.hpp"
+// The outbox's log: what a wallet was told of is on disk, whatever happens to that.
+#include "store/records/outbox.hpp"
 
 #include <gmock/gmock.h>
 
-#include <set>
-
 #include "tests/store/fragile_folder.hpp"
-#include "tests/store/samples.hpp"
+#include "tests/store/keeping_node.hpp"
 
 namespace larkspur::store {
 namespace {
 
-struct RunningOutbox {
-  explicit RunningOutbox(Folder& folder) : outbox(larkspur_chain(), folder, alarm, [] {}) {}
+const std::array<std::string, 2> kBothFiles{"outbox-0000000001", "outbox-copy-0000000001"};
+// Of a payment of 300 bytes, as it is first written.
+constexpr std::size_t kBeforeBody = RecordFile::kRecordOverhead + sizeof(ItemHead) + 16;
+constexpr std::size_t kSavedSize = kBeforeBody + 300;
 
-  // Waits until `count` saves in all are acknowledged, or the disk has failed.
-  bool await(std::size_t count) {
-    return eventually([&] {
-      for (const TxId& id : outbox.take_saved()) acknowledged.push_back(id);
-      return acknowledged.size() >= count || alarm.raised();
-    });
-  }
-  std::set<TxId> ids() const {
+struct RunningOutbox : KeepingNode {
+  explicit RunningOutbox(Folder& folder) : KeepingNode(folder, /*proxied=*/false, /*has_ledger=*/false) {}
+
+  // Those that the relay would be given.
+  std::set<TxId> ids() {
     std::set<TxId> all;
-    for (const Transaction& transaction : outbox.contents().outbox) all.insert(transaction.id());
+    for (const Transaction& transaction : store.recovered().outbox) all.insert(transaction.id());
     return all;
   }
-
-  std::vector<TxId> acknowledged;
-  Alarm alarm{[] {}};
-  Outbox outbox;
+  void save_three() {
+    for (std::uint64_t serial = 0; serial < 3; ++serial) store.save(make({serial}));
+    ASSERT_TRUE(await(make({2})));
+  }
 };
 
 TEST(Outbox, NothingIsAcknowledgedBeforeItsSyncAndSavesThatWaitShareOne) {
   FragileFolder folder;
   RunningOutbox node(folder);
+  node.save_three();
+  node.acknowledged.clear();
   const std::size_t before = folder.syncs();
   folder.hold_syncs(true);
-  for (std::uint64_t serial = 0; serial < 100; ++serial) node.outbox.save(make({serial}));
+  for (std::uint64_t serial = 100; serial < 200; ++serial) node.store.save(make({serial}));
   std::this_thread::sleep_for(std::chrono::milliseconds(50));
-  EXPECT_TRUE(node.outbox.take_saved().empty());
+  node.poll();
+  EXPECT_TRUE(node.acknowledged.empty());
+  EXPECT_EQ(node.state(make({100}).id()), "saving");
 
   folder.hold_syncs(false);
-  ASSERT_TRUE(node.await(100));
+  ASSERT_TRUE(node.await(make({199})));
   EXPECT_EQ(node.acknowledged.size(), 100U);
-  EXPECT_LE(folder.syncs() - before, 2U);
+  EXPECT_LE(folder.syncs() - before, 2 * kBothFiles.size());
 }
 
 TEST(Outbox, AFailedSyncIsNeverRetriedOrAcknowledged) {
   FragileFolder folder;
   RunningOutbox node(folder);
-  folder.fail_after(1, /*for_good=*/false);  // the write works, the sync fails, and then the disk is well
-  node.outbox.save(make({1}));
-  ASSERT_TRUE(eventually([&] { return node.alarm.raised(); }));
-  node.outbox.save(make({2}));
+  node.save_three();
+  folder.hold_syncs(true);
+  node.store.save(make({3}));
+  ASSERT_TRUE(eventually([&] { return folder.syncs_held() == 2; }));
+  folder.fail_after(0, /*for_good=*/false);  // one sync fails, and then the disk is well
+  folder.hold_syncs(false);
+  EXPECT_FALSE(node.await(make({3})));
+  node.store.save(make({4}));
   std::this_thread::sleep_for(std::chrono::milliseconds(50));
-  EXPECT_TRUE(node.outbox.take_saved().empty());
+  node.poll();
+  EXPECT_EQ(node.acknowledged.size(), 3U);
 }
 
-TEST(Outbox, ItAgreesWithASetThroughRestartsAndItsFileStaysSmall) {
+TEST(Outbox, ItAgreesWithASetThroughRestarts) {
   std::mt19937_64 random(1);
   FragileFolder folder;
   std::set<TxId> model;
@@ -65,212 +72,188 @@ TEST(Outbox, ItAgreesWithASetThroughRestartsAndItsFileStaysSmall) {
   for (int life = 0; life < 10; ++life) {
     RunningOutbox node(folder);
     ASSERT_EQ(node.ids(), model);
-    ASSERT_EQ(node.outbox.contents().routes, routes);
+    ASSERT_EQ(node.store.recovered().routes, routes);
     std::ranges::generate(routes.secret, std::ref(random));
     routes.first_is_proven = life % 2 == 0;
     routes.first_hops.resize(life % 3);
     routes.next_hops.resize(life % (tuning::kOutboundLinks + 1));
     for (auto* hops : {&routes.first_hops, &routes.next_hops})
       std::ranges::generate(*hops, [&] { return AddressKey{random()}; });
-    node.outbox.remember_routes(routes);
-    for (std::size_t step = 0, saves = 0; step < 5000; ++step) {
+    node.store.remember_routes(routes);
+    for (std::size_t step = 0; step < 5000; ++step) {
       const Transaction transaction = make({random() % 100});
+      node.time += std::chrono::milliseconds(random() % 100);
       if (model.insert(transaction.id()).second) {
-        node.outbox.save(transaction);
-        ASSERT_TRUE(++saves % 50 != 0 || node.await(saves));
+        node.store.save(transaction);
       } else {
         model.erase(transaction.id());
-        ASSERT_NE(node.outbox.find(transaction.id()), nullptr);
-        node.outbox.retire(transaction.id());
+        node.store.retire({transaction.id()});
       }
     }
-    EXPECT_LT(folder.total_size(), 1'300'000U);
   }
 }
 
-// Saves enough to have the file rewritten, retires most of it, and notes what must then be kept.
+// Saves enough for several files, retires most of it, and notes what must then be kept.
 void live(FragileFolder& folder, std::set<TxId>& owed) {
   RunningOutbox node(folder);
   std::set<TxId> retired;
-  for (std::uint64_t round = 0; round < 4 && !node.alarm.raised(); ++round) {
+  for (std::uint64_t round = 0; round < 4 && !node.failure; ++round, node.time += std::chrono::seconds(40)) {
     folder.hold_syncs(true);
     for (std::uint64_t serial = round * 600; serial < (round + 1) * 600; ++serial) {
-      const Transaction transaction = make({.serial = serial, .memo_size = 800});
-      node.outbox.save(transaction);
-      if (serial % 50 == 0 || node.outbox.find(transaction.id()) == nullptr) continue;
-      node.outbox.retire(transaction.id());
+      const Transaction transaction = make({serial});
+      node.store.save(transaction);
+      if (serial % 50 == 0) continue;
+      node.store.retire({transaction.id()});
       retired.insert(transaction.id());
     }
     folder.hold_syncs(false);
-    EXPECT_TRUE(node.await((round + 1) * 600));
+    node.await(make({(round + 1) * 600 - 1}));
   }
-  for (const TxId& id : node.acknowledged) {
-    if (!retired.contains(id)) owed.insert(id);
-  }
+  std::ranges::set_difference(node.acknowledged, retired, std::inserter(owed, owed.end()));
 }
 
-TEST(Outbox, PowerLossAtAnyPointLosesNothingThatWasAcknowledged) {
+TEST(Outbox, PowerLossAtAnyPointLosesNothingThatWasAcknowledgedAndNothingSeemsDamaged) {
   std::set<TxId> owed;
-  for (std::size_t point = 0; point < 60; ++point) {
-    std::mt19937_64 random(point);
+  for (std::size_t run = 0; run < 240; ++run) {
+    std::mt19937_64 random(run);
     FragileFolder folder;
     owed.clear();
-    folder.fail_after(point);
+    folder.fail_after(run / 2, /*for_good=*/run % 2 == 0);
     try {
       live(folder, owed);
     } catch (const DiskError& error) {
       EXPECT_STREQ(error.what(), "the disk failed");
     }
-    folder.lose_power(random);
     folder.repair();
-    EXPECT_TRUE(std::ranges::includes(RunningOutbox(folder).ids(), owed)) << point;
+    for (int life = 0; life < 2; ++life) {
+      if (life > 0 || random() % 2 == 0) folder.lose_power(random);
+      RunningOutbox node(folder);
+      EXPECT_TRUE(std::ranges::includes(node.ids(), owed)) << run;
+      EXPECT_EQ(node.store.loss(), std::nullopt) << run;
+    }
   }
   EXPECT_EQ(owed.size(), 48U) << "the last point lies beyond the whole life";
 }
 
-TEST(Outbox, LosingAnAcknowledgedPaymentIsReportedAtEveryStartUntilTheOperatorHasSeenIt) {
-  FragileFolder folder;
-  RunningOutbox(folder).outbox.save(make({1}));
-  folder.tamper("outbox", [](Bytes& bytes) { bytes.resize(RecordFile::kHeaderSize); });
-  EXPECT_THAT(RunningOutbox(folder).outbox.loss(),
-              testing::Optional(testing::HasSubstr("outbox is damaged")));
-  EXPECT_THAT(RunningOutbox(folder).outbox.loss(), testing::Optional(testing::HasSubstr("found damaged")));
-  folder.remove("outbox.damaged");
-  EXPECT_EQ(RunningOutbox(folder).outbox.loss(), std::nullopt);
-}
-
-// Leaves a file of over a megabyte, which is rewritten at the next save.
-void fill_with_the_dead(FragileFolder& folder) {
-  {
-    RunningOutbox node(folder);
-    node.outbox.save(make({0}));
-  }
-  auto file = RecordFile::recover(folder, "outbox", [](std::size_t, ByteView) {});
-  const Bytes retirement{1};
-  while (file->size() < 1'100'000) file->add(retirement, TxId{}.bytes);
-  file->sync();
-}
-
-TEST(Outbox, ARewriteMakesNoSaveWaitForTwoSyncsInARow) {
-  FragileFolder folder;
-  fill_with_the_dead(folder);
-  const std::size_t before = folder.syncs_of_names();
-  Alarm alarm([] {});
-  std::atomic<std::size_t> at_wake = 0;
-  Outbox outbox(larkspur_chain(), folder, alarm, [&] { at_wake = folder.syncs_of_names(); });
-  folder.hold_syncs(true);
-  outbox.save(make({1}));
-  EXPECT_TRUE(eventually([&] { return folder.syncs_held() == 2; })) << "the old file and the new";
-  folder.hold_syncs(false);
-  ASSERT_TRUE(eventually([&] { return at_wake > 0; }));
-  EXPECT_EQ(at_wake, before);
-  EXPECT_LT(folder.total_size(), 10'000U);
-
-  folder.hold_syncs(true);
-  outbox.save(make({2}));
-  EXPECT_TRUE(eventually([&] { return folder.syncs_of_names() > before; })) << "while the file's goes on";
-  folder.hold_syncs(false);
-}
-
-TEST(Outbox, PowerLossDuringARewriteOrJustAfterLosesNothingThatWasAcknowledged) {
-  std::size_t acknowledged = 0;
-  for (std::size_t run = 0; run < 80; ++run) {
-    std::mt19937_64 random(run);
-    FragileFolder folder;
-    fill_with_the_dead(folder);
-    std::set<TxId> owed{make({0}).id()};
-    {
-      RunningOutbox node(folder);
-      folder.fail_after(run / 4);
-      for (std::uint64_t serial = 1; serial <= 2; ++serial) {
-        node.outbox.save(make({serial}));
-        ASSERT_TRUE(node.await(serial));
-      }
-      owed.insert(node.acknowledged.begin(), node.acknowledged.end());
-      acknowledged = node.acknowledged.size();
-    }
-    folder.lose_power(random);
-    folder.repair();
-    const RunningOutbox node(folder);
-    EXPECT_TRUE(std::ranges::includes(node.ids(), owed)) << run;
-    EXPECT_FALSE(folder.open("outbox.damaged")) << run;
-  }
-  EXPECT_EQ(acknowledged, 2U) << "the last point lies beyond both saves";
-}
-
-TEST(Outbox, ARewriteWaitsForRoomInsteadOfFillingTheDisk) {
+// In a row, they would outlast a wallet's second on a slow disk.
+TEST(Outbox, AChangeOfFilesMakesNoSaveWaitForTwoSyncsInARow) {
   FragileFolder folder;
   RunningOutbox node(folder);
-  for (std::uint64_t serial = 0; serial < 3000; ++serial)
-    node.outbox.save(make({.serial = serial, .memo_size = 800}));
-  ASSERT_TRUE(node.await(3000));
-  const std::size_t filled = folder.total_size();
-  folder.set_capacity(filled + 200'000);
-  for (std::uint64_t serial = 300; serial < 3000; ++serial)
-    node.outbox.retire(make({.serial = serial, .memo_size = 800}).id());
-  node.outbox.save(make({3000}));
-  ASSERT_TRUE(node.await(3001));
-  ASSERT_EQ(node.alarm.take(), std::nullopt);
-  folder.set_capacity(2 * filled);
-  node.outbox.save(make({3001}));
-  ASSERT_TRUE(node.await(3002));
-  EXPECT_LT(folder.total_size(), filled / 4);
+  node.save_three();
+  node.time += std::chrono::seconds(PaymentRecords::kFileSeconds + 1);
+  const std::size_t before = folder.syncs_of_names();
+  folder.hold_syncs(true);
+  node.store.save(make({3}));
+  EXPECT_TRUE(eventually([&] { return folder.syncs_held() == 2 && folder.syncs_of_names() == before + 2; }));
+  const std::size_t so_far = folder.syncs();
+  folder.hold_syncs(false);
+  ASSERT_TRUE(node.await(make({3})));
+  EXPECT_EQ(folder.syncs(), so_far + 2);
 }
 
-// Saves three payments of 300 bytes.
-void save_three(RunningOutbox& node) {
-  for (std::uint64_t serial = 0; serial < 3; ++serial) node.outbox.save(make({serial}));
-  ASSERT_TRUE(node.await(3));
+TEST(Outbox, ItGoesOnThoughNoThreadCanBeStarted) {
+  FragileFolder folder;
+  RunningOutbox node(folder);
+  node.save_three();
+  pthread_attr_t usual;
+  pthread_attr_t impossible;
+  pthread_getattr_default_np(&usual);
+  pthread_attr_init(&impossible);
+  pthread_attr_setstacksize(&impossible, std::size_t{1} << 60);
+  pthread_setattr_default_np(&impossible);
+  node.time += std::chrono::minutes(2);
+  node.store.save(make({3}));
+  const bool acknowledged = node.await(make({3}));
+  pthread_setattr_default_np(&usual);
+  pthread_attr_destroy(&impossible);
+  pthread_attr_destroy(&usual);
+  EXPECT_TRUE(acknowledged);
 }
 
-TEST(Outbox, DamageToAnyByteCostsOnlyThePaymentThatItHitsAndIsReported) {
-  constexpr std::size_t kRecord = RecordFile::kRecordOverhead + 1 + 300;
-  for (const bool mark_is_lost : {false, true}) {
-    for (std::size_t at = 0; at < 3 * kRecord; at += 11) {
+TEST(Outbox, DamageToAnyByteIsReportedAtEveryStartAndCostsAPaymentOnlyIfItHitsBothCopies) {
+  for (const std::size_t copies : {1, 2}) {
+    for (std::size_t at = 0; at < 3 * kSavedSize; at += 11) {
       FragileFolder folder;
-      Bytes first_header;
-      {
+      RunningOutbox(folder).save_three();
+      for (std::size_t copy = 0; copy < copies; ++copy)
+        folder.tamper(kBothFiles.at((at + copy) % 2),
+                      [&](Bytes& bytes) { bytes.at(RecordFile::kHeaderSize + at) ^= 1; });
+      std::set<TxId> left{make({0}).id(), make({1}).id(), make({2}).id()};
+      if (copies == 2) left.erase(make({at / kSavedSize}).id());
+      for (int start = 0; start < 2; ++start) {
         RunningOutbox node(folder);
-        first_header = folder.open("outbox")->read(0, RecordFile::kHeaderSize);
-        save_three(node);
+        EXPECT_THAT(node.store.loss(), testing::Optional(testing::HasSubstr("0000000001 is damaged")));
+        ASSERT_EQ(node.ids(), left) << at;
+        node.set_clock(1);
       }
-      folder.tamper("outbox", [&](Bytes& bytes) {
-        if (mark_is_lost) std::ranges::copy(first_header, bytes.begin());  // as a power failure can leave it
-        bytes.at(RecordFile::kHeaderSize + at) ^= 1;
-      });
-      std::set<TxId> others{make({0}).id(), make({1}).id(), make({2}).id()};
-      others.erase(make({at / kRecord}).id());
-      EXPECT_TRUE(RunningOutbox(folder).outbox.loss());
-      ASSERT_EQ(RunningOutbox(folder).ids(), others) << at;
     }
   }
 }
 
-TEST(Outbox, ARecordThatIsForgedInsideAMemoCountsNeitherAfterDamageNorAfterATornWrite) {
-  // The second record's memo holds a retirement of the first, with the right checksum for where it lies.
-  constexpr std::size_t kOverhead = RecordFile::kRecordOverhead;
-  constexpr std::size_t kSecond = RecordFile::kHeaderSize + kOverhead + 1 + 300;
+// The power takes the unsynced mark too, so the file looks as if the write had been torn, or never made.
+TEST(Outbox, ADiskThatLosesTheLastSyncedWriteOfOneFileLosesNoPayment) {
+  for (const std::string& name : kBothFiles) {
+    FragileFolder folder;
+    Bytes before;
+    {
+      RunningOutbox node(folder);
+      node.save_three();
+      before = folder.open(name)->read(0, 10'000);
+      node.store.save(make({3}));
+      ASSERT_TRUE(node.await(make({3})));
+    }
+    folder.tamper(name, [&](Bytes& bytes) { bytes = before; });
+    EXPECT_EQ(RunningOutbox(folder).ids().size(), 4U);
+    folder.remove(name);
+    EXPECT_EQ(RunningOutbox(folder).ids().size(), 4U);
+  }
+}
+
+TEST(Outbox, AnIdleOneSyncsItsMarksSoThatALastBatchThatBothFilesLoseIsKnownAfterAPowerFailure) {
+  for (std::uint64_t seed = 0; seed < 3; ++seed) {
+    FragileFolder folder;
+    std::mt19937_64 random(seed);
+    {
+      RunningOutbox node(folder);
+      node.store.save(make({1}));
+      ASSERT_TRUE(node.await(make({1})));
+      const std::size_t before = folder.syncs();
+      ASSERT_TRUE(eventually([&] { return folder.syncs() == before + 2; }));
+    }
+    folder.lose_power(random);
+    RunningOutbox{folder};  // gives any draft its name
+    for (const std::string& name : kBothFiles)
+      folder.tamper(name, [](Bytes& bytes) { bytes.resize(RecordFile::kHeaderSize); });
+    EXPECT_TRUE(RunningOutbox(folder).store.loss());
+  }
+}
+
+TEST(Outbox, AnItemThatIsForgedInsideAMemoCountsNeitherAfterDamageNorAfterATornWrite) {
+  // The second payment's memo holds an end to the first one's record, with the right checksum for where it
+  // lies.
+  constexpr std::size_t kSecond = RecordFile::kHeaderSize + kSavedSize;
   constexpr std::size_t kInMemo = 110;
-  constexpr std::size_t kForged = kSecond + kOverhead + 1 + kInMemo;
-  constexpr std::size_t kForgedSize = kOverhead + 1 + sizeof(TxId);
+  constexpr std::size_t kForged = kSecond + kBeforeBody + kInMemo;
   FragileFolder workshop;
-  RecordFile model = RecordFile::draft(workshop, "outbox");
-  model.add(Bytes(kForged - RecordFile::kHeaderSize - kOverhead), {});
-  model.add(Bytes{1}, make({0}).id().bytes);
+  RecordFile model = RecordFile::draft(workshop, kBothFiles[0]);
+  model.add(Bytes(kForged - RecordFile::kHeaderSize - RecordFile::kRecordOverhead), {});
+  model.add(bytes_of(ItemHead{.id = make({0}).id().fingerprint(), .kind = ItemKind::kOwn, .pinned = false}),
+            Bytes(16));
   model.sync();
   const Transaction plain = make({1});
   Bytes bearer(plain.raw().bytes().begin(), plain.raw().bytes().end());
-  std::ranges::copy(workshop.open("outbox")->read(kForged, kForgedSize), &bearer[kInMemo]);
+  std::ranges::copy(workshop.open(kBothFiles[0])->read(kForged, kBeforeBody), &bearer[kInMemo]);
 
   for (const bool torn : {false, true}) {
     FragileFolder folder;
     {
       RunningOutbox node(folder);
-      node.outbox.save(make({0}));
-      node.outbox.save(Transaction::checked_earlier(larkspur_tx(bearer)));
+      node.store.save(make({0}));
+      node.store.save(Transaction::checked_earlier(larkspur_tx(bearer)));
     }
-    folder.tamper("outbox", [&](Bytes& bytes) {
-      torn ? bytes.resize(kForged + kForgedSize) : void(bytes.at(kSecond) ^= 1);
+    folder.remove(kBothFiles[1]);
+    folder.tamper(kBothFiles[0], [&](Bytes& bytes) {
+      torn ? bytes.resize(kForged + kBeforeBody) : void(bytes.at(kSecond) ^= 1);
     });
     EXPECT_THAT(RunningOutbox(folder).ids(), testing::ElementsAre(make({0}).id()));
   }
@@ -280,29 +263,32 @@ TEST(Outbox, ADamagedHeaderCostsNoPaymentAndLetsNoProxiedOneLeaveDirectly) {
   FragileFolder folder;
   {
     RunningOutbox node(folder);
-    node.outbox.set_proxied(true);
-    save_three(node);
+    node.store.set_outbox_proxied(true);
+    node.save_three();
   }
-  folder.tamper("outbox", [](Bytes& bytes) { std::fill_n(bytes.begin(), RecordFile::kHeaderSize + 5, 0); });
-  const RunningOutbox node(folder);
-  EXPECT_EQ(node.outbox.all().size(), 3U);
+  for (const std::string& name : kBothFiles)
+    folder.tamper(name, [](Bytes& bytes) { std::fill_n(bytes.begin(), RecordFile::kHeaderSize, 0); });
+  RunningOutbox node(folder);
+  EXPECT_EQ(node.outbox().size(), 3U);
   EXPECT_TRUE(node.ids().empty());
 }
 
-TEST(Outbox, AnIdleOneSyncsItsMarkSoThatALostLastBatchIsKnownAfterAPowerFailure) {
-  for (std::uint64_t seed = 0; seed < 3; ++seed) {
-    FragileFolder folder;
-    std::mt19937_64 random(seed);
-    {
-      RunningOutbox node(folder);
-      const std::size_t before = folder.syncs();
-      node.outbox.save(make({1}));
-      ASSERT_TRUE(eventually([&] { return folder.syncs() == before + 2; }));
-    }
-    folder.lose_power(random);
-    folder.tamper("outbox", [](Bytes& bytes) { bytes.resize(RecordFile::kHeaderSize); });
-    EXPECT_TRUE(RunningOutbox(folder).outbox.loss());
+TEST(Outbox, AFileIsKeptTwiceOnlyWhileOneOfItsPaymentsIsBeingSent) {
+  FragileFolder folder;
+  RunningOutbox node(folder);
+  node.save_three();
+  for (std::uint64_t serial = 0; serial < 3; ++serial) {
+    node.time += std::chrono::minutes(2);
+    node.send(make({10 + serial}));
+    node.set_clock(static_cast<Minute>(1 + serial));
+    node.send(make({20 + serial}));
+    EXPECT_TRUE(folder.open(kBothFiles[1]));
+    node.pool.append(make({serial}), false);
+    node.store.retire({make({serial}).id()});
   }
+  node.set_clock(10);
+  EXPECT_TRUE(eventually([&] { return !folder.open(kBothFiles[1]); }));
+  EXPECT_EQ(node.state(make({0}).id()), "relaying");
 }
 
 }  // namespace

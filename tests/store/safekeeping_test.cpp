@@ -1,7 +1,7 @@
-#include "store/safekeeping.hpp"
-
+// Whatever the pool loses, the node keeps a payment that a wallet was told of.
 #include <gmock/gmock.h>
 
+#include "store/records/outbox.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/keeping_node.hpp"
 
@@ -11,7 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 
 const Transaction kOwn = make({1});
-const char* const kFirstCopies = "acknowledged-000000000000000";
+const char* const kFirstCopies = "outbox-0000000001";
+constexpr std::chrono::seconds kFilePeriod{PaymentRecords::kFileSeconds + 1};
 
 TEST(Safekeeping, AnEntryThatAPeerBroughtBeforeTheWalletIsNeverDropped) {
   FragileFolder folder;
@@ -20,12 +21,12 @@ TEST(Safekeeping, AnEntryThatAPeerBroughtBeforeTheWalletIsNeverDropped) {
     if (!restarted) {
       node.pool.append(kOwn, false);
       node.pool.settle(0, Fate::kDeferred);
-      EXPECT_EQ(node.keeping.claim(kOwn.id()), Accepted::kAfterSync);
+      EXPECT_EQ(node.store.claim(kOwn.id()), Accepted::kAfterSync);
       ASSERT_TRUE(node.await(kOwn));
     }
     node.flood();
     EXPECT_TRUE(node.pool.find(kOwn.id()));
-    EXPECT_EQ(node.keeping.claim(kOwn.id()), Accepted::kDurable);
+    EXPECT_EQ(node.store.claim(kOwn.id()), Accepted::kDurable);
   }
 }
 
@@ -36,7 +37,7 @@ TEST(Safekeeping, ARepeatWaitsForTheSyncOfItsClaim) {
   ASSERT_TRUE(node.settle());
   folder.hold_syncs(true);
   for (int repeat = 0; repeat < 2; ++repeat) {
-    EXPECT_EQ(node.keeping.claim(kOwn.id()), Accepted::kAfterSync);
+    EXPECT_EQ(node.store.claim(kOwn.id()), Accepted::kAfterSync);
     node.poll();
   }
   EXPECT_TRUE(node.acknowledged.empty());
@@ -50,17 +51,17 @@ TEST(Safekeeping, AProxiedPaymentIsDroppedLikeAnybodysAndGoesBackToTheOutbox) {
     {
       KeepingNode node(folder, /*proxied=*/true);
       repeat ? node.pool.append(kOwn, false) : node.send(kOwn);
-      EXPECT_TRUE(node.keeping.claim(kOwn.id()));
+      EXPECT_TRUE(node.store.claim(kOwn.id()));
     }
     {
-      KeepingNode node(folder, /*proxied=*/true);
-      ASSERT_EQ(node.outbox.find(kOwn.id()), nullptr);
+      KeepingNode node(folder, /*proxied=*/true, true, /*started_at=*/50);
+      ASSERT_FALSE(node.in_outbox(kOwn));
       node.flood();
       EXPECT_FALSE(node.pool.find(kOwn.id()));
-      ASSERT_TRUE(node.await(kOwn));
+      EXPECT_TRUE(node.holds(kOwn));
       EXPECT_THAT(node.returned, testing::ElementsAre(kOwn.id()));
     }
-    EXPECT_NE(KeepingNode(folder, /*proxied=*/true).outbox.find(kOwn.id()), nullptr);
+    EXPECT_TRUE(KeepingNode(folder, /*proxied=*/true).in_outbox(kOwn));
   }
 }
 
@@ -70,12 +71,12 @@ TEST(Safekeeping, AProxiedPaymentThatIsBeingDroppedSurvivesALossOfPowerAtAnyPoin
     std::mt19937_64 random(operations);
     KeepingNode(folder, /*proxied=*/true).send(kOwn);
     {
-      KeepingNode node(folder, /*proxied=*/true);
+      KeepingNode node(folder, /*proxied=*/true, true, /*started_at=*/50);
       folder.fail_after(operations);
       node.pool.settle(0, Fate::kDeferred);
       eventually([&] {
         node.poll();
-        return node.alarm.raised() || !node.returned.empty();
+        return node.failure || !node.returned.empty();
       });
     }
     folder.lose_power(random);
@@ -88,44 +89,32 @@ TEST(Safekeeping, AProxiedPaymentThatIsBeingDroppedSurvivesALossOfPowerAtAnyPoin
 
 TEST(Safekeeping, WithoutItsProxyAPaymentIsWithheldUntilBothClocksCallItExpired) {
   FragileFolder folder;
-  KeepingNode(folder, /*proxied=*/true).keeping.save(kOwn);
+  KeepingNode(folder, /*proxied=*/true).store.save(kOwn);
   for (int start = 0; start < 2; ++start) {
     KeepingNode node(folder);
-    EXPECT_TRUE(node.outbox.contents().outbox.empty());
-    node.time += 69min;
-    node.pool.expire(1000);
-    ASSERT_NE(node.outbox.find(kOwn.id()), nullptr);
+    EXPECT_TRUE(node.store.recovered().outbox.empty());
+    node.time += 35min;
+    node.set_clock(1000);
+    ASSERT_TRUE(node.in_outbox(kOwn));
   }
   KeepingNode node(folder);
-  node.time += 70min;
-  node.pool.expire(kOwn.expiry() - 1);
-  EXPECT_NE(node.outbox.find(kOwn.id()), nullptr);
-  node.pool.expire(kOwn.expiry());
-  EXPECT_EQ(node.outbox.find(kOwn.id()), nullptr);
+  node.time += 2min;
+  node.set_clock(kOwn.expiry() - 1);
+  EXPECT_TRUE(node.in_outbox(kOwn));
+  node.set_clock(kOwn.expiry());
+  EXPECT_FALSE(node.in_outbox(kOwn));
 }
 
 TEST(Safekeeping, WhatThePoolHeldAtAStartWithoutALedgerIsNeverDropped) {
   FragileFolder folder;
-  KeepingNode(folder).pool.append(make({2}), false);
+  KeepingNode(folder, /*proxied=*/false, /*has_ledger=*/false).pool.append(make({2}), false);
   // The second start is in the middle of the ledger's return.
   for (const bool has_ledger : {false, true}) {
     KeepingNode node(folder, /*proxied=*/false, has_ledger);
     node.flood();
+    if (!has_ledger) node.take({1});
     EXPECT_TRUE(node.pool.find(make({2}).id()));
   }
-}
-
-TEST(Safekeeping, ASecretClaimEndsWithItsEntry) {
-  FragileFolder folder;
-  KeepingNode node(folder, /*proxied=*/true);
-  node.send(kOwn);
-  node.pool.set_aside(kOwn.expiry());
-  ASSERT_TRUE(node.pool.bring_back(50));
-  EXPECT_EQ(node.keeping.claim(kOwn.id()), Accepted::kDurable);
-  node.pool.expire(kOwn.expiry());
-  ASSERT_TRUE(eventually([&] { return !node.pool.sweep(); }));
-  node.pool.append(kOwn, false);  // no relay would, but nothing else shows the claim
-  EXPECT_EQ(node.keeping.claim(kOwn.id()), Accepted::kAfterSync);
 }
 
 TEST(Safekeeping, WhatAFastClockTakesFromThePoolIsReturnedWhenTheClockGoesBack) {
@@ -133,21 +122,21 @@ TEST(Safekeeping, WhatAFastClockTakesFromThePoolIsReturnedWhenTheClockGoesBack) 
     for (const bool restarts : {false, true}) {
       FragileFolder folder;
       std::optional<KeepingNode> node(std::in_place, folder, proxied);
-      node->pool.expire(50);
+      node->set_clock(50);
       node->time += 100min;
       node->send(kOwn);
       node->pool.append(make({2}), false);
       // The clock leaps, and the payment expires by it a minute later.
-      for (const Minute minute : {99, 100}) node->pool.expire(minute);
+      for (const Minute minute : {99, 100}) node->set_clock(minute);
       ASSERT_EQ(node->pool.count(), 0U);
       if (restarts) node.emplace(folder, proxied);
       node->time += 69min;
-      node->pool.expire(101);
-      EXPECT_TRUE(node->outbox.contents().outbox.empty());
-      node->pool.expire(51);
+      node->set_clock(101);
+      EXPECT_TRUE(node->store.recovered().outbox.empty());
+      node->set_clock(51);
       ASSERT_TRUE(eventually([&] { return node->poll(), !node->returned.empty(); }));
       EXPECT_THAT(node->returned, testing::ElementsAre(kOwn.id()));
-      EXPECT_EQ(node->outbox.saved(kOwn.id())->proxied, proxied);
+      EXPECT_EQ(node->store.proxied_outbox().size(), proxied ? 1U : 0U);
     }
   }
 }
@@ -159,16 +148,16 @@ TEST(Safekeeping, NothingIsReturnedThatThePoolStillHas) {
   node.pool.set_aside(200);
   node.set_clock(50);
   EXPECT_TRUE(node.holds(kOwn));
-  EXPECT_EQ(node.outbox.find(kOwn.id()), nullptr);
+  EXPECT_FALSE(node.in_outbox(kOwn));
 }
 
 TEST(Safekeeping, NoWalletIsToldUntilBothCopiesAreOnDisk) {
-  for (const char* const slow : {"outbox", "acknowledged"}) {
+  for (const char* const slow : {"outbox-0", "outbox-copy-"}) {
     FragileFolder folder;
     KeepingNode node(folder);
     const std::size_t before = folder.syncs();
     folder.hold_syncs_of(slow);
-    node.keeping.save(kOwn);
+    node.store.save(kOwn);
     EXPECT_TRUE(eventually([&] { return folder.syncs() > before; }));
     std::this_thread::sleep_for(20ms);
     node.poll();
@@ -183,25 +172,26 @@ TEST(Safekeeping, AFastClockTakesNoConfirmedPaymentSinceItsBlockMayBeDropped) {
     FragileFolder folder;
     KeepingNode(folder).send(kOwn);
     std::optional<KeepingNode> node(std::in_place, folder);
-    node->pool.settle(0, Fate::kConfirmed);
+    node->take({2, {kOwn.id()}});
     node->set_clock(1000);
     node->time += 69min;
     node->set_clock(1069);
     EXPECT_FALSE(node->pool.find(kOwn.id()));
     if (restarts) node.emplace(folder);
     node->set_clock(90);
+    node->take({2}, 1);
     EXPECT_TRUE(node->holds(kOwn));
   }
 }
 
 TEST(Safekeeping, AFastClockTakesNoPaymentHoweverManyThereAreAndTheyReturnAsTheOutboxHasRoom) {
-  constexpr std::size_t kCount = 2 * Safekeeping::kMostReturned + 10;
+  constexpr std::size_t kCount = 2 * Outbox::kMostReturned + 10;
   const auto payment = [](std::uint64_t serial) { return make({.serial = serial, .memo_size = 0}); };
   FragileFolder folder;
   KeepingNode node(folder, false, true, 0, SIZE_MAX, PoolLogOptions::kMostSegmentBytes);
   for (std::uint64_t serial = 0; serial < kCount; ++serial) {
     node.pool.append(payment(serial), false);
-    ASSERT_TRUE(node.keeping.claim(payment(serial).id()));
+    ASSERT_TRUE(node.store.claim(payment(serial).id()));
   }
   ASSERT_TRUE(node.await(payment(kCount - 1)));
   node.set_clock(100);
@@ -209,10 +199,10 @@ TEST(Safekeeping, AFastClockTakesNoPaymentHoweverManyThereAreAndTheyReturnAsTheO
   for (const Minute minute : {51, 52, 53}) {
     node.set_clock(minute);
     node.holds(payment(0));
-    EXPECT_LE(node.outbox.size(), Safekeeping::kMostReturned);
-    for (const Outbox::Saved& saved : node.outbox.all()) {
-      node.pool.append(saved.transaction, false);  // as if the pool were open to them
-      node.keeping.retire(saved.transaction.id());
+    EXPECT_LE(node.outbox().size(), Outbox::kMostReturned);
+    for (const Transaction& saved : node.outbox()) {
+      node.pool.append(saved, false);  // as if the pool were open to them
+      node.store.retire({saved.id(), /*witnessed=*/true});
     }
   }
   EXPECT_EQ(std::set(node.returned.begin(), node.returned.end()).size(), kCount);
@@ -222,11 +212,10 @@ TEST(Safekeeping, WhatIsSettledIsReturnedOnlyOnceItsBlockIsDropped) {
   FragileFolder folder;
   KeepingNode node(folder);
   node.send(kOwn);
-  node.all_settled = true;
+  node.take({2, {kOwn.id()}});
   for (const Minute minute : {1000, 90}) node.set_clock(minute);
   EXPECT_FALSE(node.holds(kOwn));
-  node.all_settled = false;
-  node.keeping.rolled_back();
+  node.take({2}, 1);
   EXPECT_TRUE(node.holds(kOwn));
 }
 
@@ -253,7 +242,7 @@ TEST(Safekeeping, AStartWithAFastClockOnADiskWithNoRoomAtAllTakesNoPayment) {
   EXPECT_FALSE(node.holds(make({0})));
   node.set_clock(90);
   EXPECT_TRUE(node.holds(make({0})));
-  EXPECT_EQ(node.alarm.take(), std::nullopt);
+  EXPECT_EQ(node.failure, std::nullopt);
 }
 
 TEST(Safekeeping, AFastClockOnAShortDiskTakesNoConfirmedPayment) {
@@ -262,8 +251,9 @@ TEST(Safekeeping, AFastClockOnAShortDiskTakesNoConfirmedPayment) {
   folder.set_capacity(100'000);
   folder.create("ballast")->write(0, Bytes(60'000));
   KeepingNode node(folder);
-  node.pool.settle(0, Fate::kConfirmed);
+  node.take({2, {kOwn.id()}});
   for (const Minute minute : {1000, 90}) node.set_clock(minute);
+  node.take({2}, 1);
   EXPECT_TRUE(node.holds(kOwn));
 }
 
@@ -285,28 +275,6 @@ TEST(Safekeeping, AFloodOfShortLivedPaymentsUnderAFastClockTakesNoPayment) {
   node.pool.set_aside(121);
   node.set_clock(90);
   EXPECT_TRUE(node.holds(kOwn));
-}
-
-TEST(Safekeeping, ADiskThatLosesTheLastSyncedWriteOfOneFileLosesNoPayment) {
-  for (const bool of_outbox : {false, true}) {
-    FragileFolder folder;
-    Bytes before;
-    {
-      KeepingNode node(folder);
-      before = folder.open("outbox")->read(0, 1000);
-      node.keeping.save(kOwn);
-      ASSERT_TRUE(node.await(kOwn));
-    }
-    // The power takes the unsynced mark, and the disk loses the synced record whole.
-    of_outbox ? folder.tamper("outbox", [&](Bytes& bytes) { bytes = before; }) : folder.remove(kFirstCopies);
-    KeepingNode node(folder, false, true, /*started_at=*/50);
-    EXPECT_TRUE(node.holds(kOwn));
-    EXPECT_EQ(node.returned.size(), of_outbox ? 1U : 0U);
-    // It has both copies again.
-    node.keeping.retire(kOwn.id());
-    for (const Minute minute : {1000, 50}) node.set_clock(minute);
-    EXPECT_TRUE(node.holds(kOwn));
-  }
 }
 
 TEST(Safekeeping, ACopyGoesOnlyOnceItHasExpiredAndTheNodeHasRunForALifetimeInAll) {
@@ -335,30 +303,33 @@ TEST(Safekeeping, ADiskThatIsFullOfCopiesEmptiesByItself) {
   node.time += 71min;
   node.set_clock(1071);
   EXPECT_TRUE(eventually([&] { return !node.pool.short_of_disk(); }));
-  EXPECT_EQ(node.alarm.take(), std::nullopt);
+  EXPECT_EQ(node.failure, std::nullopt);
 }
 
-TEST(Safekeeping, AStartReadsNoCopiesOfWhatThePoolHasExpiredYetTheyReturnWithTheClock) {
-  constexpr std::size_t kFiles = 10;
-  constexpr std::size_t kInEach = 100;
+TEST(Safekeeping, AFloodOfExpiredOnesLeavesMemoryYetReturnsWithTheClock) {
+  const auto payment = [](std::uint64_t serial) { return make({.serial = serial, .memo_size = 0}); };
+  constexpr std::size_t kCount = PaymentRecords::kMostExpired + 1;
   FragileFolder folder;
   {
-    KeepingNode node(folder);
-    for (std::size_t file = 0; file < kFiles; ++file, node.time += Archive::kFilePeriod) {
-      while (node.pool.end() < (file + 1) * kInEach) {
-        const Transaction payment = make({node.pool.end()});
-        node.pool.append(payment, false);
-        ASSERT_TRUE(node.keeping.claim(payment.id()));
-      }
+    KeepingNode node(folder, false, true, /*started_at=*/50);
+    for (std::uint64_t serial = 0; serial < kCount; ++serial) {
+      node.store.save(payment(serial));
+      node.store.retire({payment(serial).id()});
     }
     node.set_clock(110);
+    EXPECT_EQ(node.state(payment(0).id()), "unknown");
+    node.time += kFilePeriod;
+    node.store.remember_routes({.secret = {1}});
+    node.store.save(make({.expiry = 150}));
+    ASSERT_TRUE(node.await(make({.expiry = 150})));
+    node.set_clock(111);
   }
-  const std::size_t before = folder.bytes_read();
-  KeepingNode node(folder, false, true, /*started_at=*/110);
-  EXPECT_LT(folder.bytes_read() - before, 2 * kInEach * kOwn.size());
+  KeepingNode node(folder, false, true, /*started_at=*/111);
+  EXPECT_EQ(node.state(payment(0).id()), "unknown");
   node.set_clock(90);
-  EXPECT_TRUE(node.holds(make({0})));
-  EXPECT_EQ(node.returned.size(), kFiles * kInEach);
+  EXPECT_EQ(node.returned.size(), Outbox::kMostReturned - 1);
+  for (const std::uint64_t serial : {std::size_t{0}, kCount - 1})
+    EXPECT_EQ(node.state(payment(serial).id()), "relaying");
 }
 
 TEST(Safekeeping, AStartReturnsWhatAnEarlierFastClockTookFromFilesThatAreSealed) {
@@ -366,113 +337,11 @@ TEST(Safekeeping, AStartReturnsWhatAnEarlierFastClockTookFromFilesThatAreSealed)
   {
     KeepingNode node(folder);
     node.send(kOwn);
-    node.time += Archive::kFilePeriod;
+    node.time += kFilePeriod;
     node.send(make({.serial = 2, .expiry = 60}));
     node.set_clock(1000);
   }
   EXPECT_TRUE(KeepingNode(folder, false, true, /*started_at=*/99).holds(kOwn));
-}
-
-Archive archive_in(Folder& folder, Alarm& alarm, const Time& time, std::set<TxId>& found) {
-  return {larkspur_chain(),
-          folder,
-          alarm,
-          [] {},
-          [&time] { return time; },
-          0,
-          [&found](const Archive::Copy& copy) { found.insert(copy.transaction.id()); }};
-}
-
-// In a row, they would outlast a wallet's second on a slow disk.
-TEST(Archive, SyncsANewFileAndItsNameAtTheSameTime) {
-  FragileFolder folder;
-  Alarm alarm([] {});
-  std::set<TxId> found;
-  Time time;
-  Archive archive = archive_in(folder, alarm, time, found);
-  for (std::uint64_t serial = 1; serial <= 2; ++serial, time += Archive::kFilePeriod) {
-    folder.hold_syncs(true);
-    const std::size_t before = folder.syncs();
-    archive.add({make({serial})});
-    EXPECT_TRUE(eventually([&] { return folder.syncs() > before; }));
-    EXPECT_EQ(archive.synced(), serial - 1);
-    folder.hold_syncs(false);
-    archive.flush();
-    EXPECT_EQ(archive.synced(), serial);
-    EXPECT_EQ(folder.syncs(), before + 2);
-  }
-}
-
-TEST(Archive, WhereverItFailsBetweenFilesNoSyncedCopyIsLostAndNothingSeemsDamaged) {
-  for (std::size_t run = 0; run < 400; ++run) {
-    FragileFolder folder;
-    std::mt19937_64 random(run);
-    std::set<TxId> found;
-    Time time;
-    std::uint64_t synced = 0;
-    {
-      Alarm alarm([] {});
-      Archive archive = archive_in(folder, alarm, time, found);
-      folder.fail_after(run % 40, random() % 2 == 0);
-      for (std::uint64_t serial = 0; serial < 6; ++serial) {
-        time += random() % 2 * Archive::kFilePeriod;
-        archive.add({make({serial})});
-        if (random() % 2 == 0) archive.flush();
-      }
-      archive.flush();
-      synced = archive.synced();
-    }
-    folder.repair();
-    for (int life = 0; life < 2; ++life) {
-      if (life > 0 || random() % 2 == 0) folder.lose_power(random);
-      Alarm alarm([] {});
-      found.clear();
-      ASSERT_EQ(archive_in(folder, alarm, time, found).loss(), std::nullopt) << run;
-      for (std::uint64_t serial = 0; serial < synced; ++serial)
-        ASSERT_TRUE(found.contains(make({serial}).id())) << run;
-    }
-  }
-}
-
-TEST(Archive, BeginsANewFileThoughNoThreadCanBeStarted) {
-  FragileFolder folder;
-  std::set<TxId> found;
-  Time time;
-  Alarm alarm([] {});
-  Archive archive = archive_in(folder, alarm, time, found);
-  archive.add({make({0})});
-  archive.flush();
-  pthread_attr_t usual;
-  pthread_attr_t impossible;
-  pthread_getattr_default_np(&usual);
-  pthread_attr_init(&impossible);
-  pthread_attr_setstacksize(&impossible, std::size_t{1} << 60);
-  pthread_setattr_default_np(&impossible);
-  time += Archive::kFilePeriod;
-  archive.add({make({1})});
-  archive.flush();
-  pthread_setattr_default_np(&usual);
-  pthread_attr_destroy(&impossible);
-  pthread_attr_destroy(&usual);
-  EXPECT_EQ(archive.synced(), 2U);
-}
-
-TEST(Safekeeping, AnOutboxFromBeforeTheArchiveLosesNeitherItsClaimsNorItsReserve) {
-  FragileFolder folder;
-  KeepingNode(folder).pool.append(kOwn, false);
-  const Transaction direct = make({2});
-  const Transaction proxied = make({3});
-  RecordFile file = RecordFile::draft(folder, "outbox");
-  file.add(Bytes{5}, Bytes(sizeof(Fingerprint) + 8));  // a claim
-  file.add(Bytes{6}, bytes_of(Position{0}));
-  file.add(Bytes{7}, direct.raw().bytes());
-  file.add(Bytes{8}, proxied.raw().bytes());
-  file.sync();
-  KeepingNode node(folder);
-  node.flood();
-  ASSERT_TRUE(node.holds(kOwn) && node.holds(direct) && node.holds(proxied));
-  EXPECT_FALSE(node.outbox.saved(direct.id())->proxied);
-  EXPECT_TRUE(node.outbox.saved(proxied.id())->proxied);
 }
 
 TEST(Safekeeping, FirstRepeatsAreRefusedWhileThePoolStillHasRoomForPeers) {
@@ -482,34 +351,21 @@ TEST(Safekeeping, FirstRepeatsAreRefusedWhileThePoolStillHasRoomForPeers) {
   folder.set_capacity(100'000);
   KeepingNode node(folder);
   ASSERT_TRUE(node.pool.takes_more());
-  EXPECT_EQ(node.keeping.claim(kOwn.id()), tl::unexpected(Refusal{Busy::kPoolFull}));
+  EXPECT_EQ(node.store.claim(kOwn.id()), tl::unexpected(Refusal{Busy::kPoolFull}));
 }
 
 TEST(Safekeeping, OnlySoManyFirstRepeatsWaitForAStalledDisk) {
   const auto payment = [](std::uint64_t serial) { return make({.serial = serial, .memo_size = 0}); };
   FragileFolder folder;
   KeepingNode node(folder, false, true, 0, SIZE_MAX, PoolLogOptions::kMostSegmentBytes);
-  folder.hold_syncs_of("acknowledged");
+  folder.hold_syncs_of("outbox");
   tl::expected<Accepted, Refusal> answer;
-  for (std::uint64_t serial = 0; serial <= Safekeeping::kMostClaiming; ++serial) {
+  for (std::uint64_t serial = 0; serial <= Outbox::kMostClaiming; ++serial) {
     node.pool.append(payment(serial), false);
-    answer = node.keeping.claim(payment(serial).id());
+    answer = node.store.claim(payment(serial).id());
   }
   folder.hold_syncs(false);
   EXPECT_EQ(answer, tl::unexpected(Refusal{Busy::kQueueFull}));
-}
-
-TEST(Safekeeping, NoAcknowledgementWaitsForACopyOfEveryClaim) {
-  FragileFolder folder;
-  KeepingNode node(folder, /*proxied=*/true, true, 0, SIZE_MAX, PoolLogOptions::kMostSegmentBytes);
-  const std::size_t before = folder.open("outbox")->size();
-  for (std::uint64_t serial = 0; serial < 1000; ++serial) {
-    node.pool.append(make({serial}), false);
-    ASSERT_TRUE(node.keeping.claim(make({serial}).id()));
-  }
-  ASSERT_TRUE(node.await(make({999})));
-  // That is the only file which is ever rewritten while wallets wait.
-  EXPECT_LT(folder.open("outbox")->size(), before + 100);
 }
 
 TEST(Safekeeping, AStartOnAShortDiskWithAFastClockTakesNoPayment) {
@@ -531,9 +387,9 @@ TEST(Safekeeping, AStartOnAShortDiskWithAFastClockTakesNoPayment) {
 TEST(Safekeeping, AClaimOutlastsTheMinuteOfAnEarlierFastClock) {
   FragileFolder folder;
   KeepingNode node(folder, /*proxied=*/true);
-  node.pool.expire(1000);
+  node.set_clock(1000);
   node.send(kOwn);
-  node.pool.set_aside(50);
+  node.pool.set_aside(node.minute = 50);
   node.flood();
   EXPECT_TRUE(node.holds(kOwn));
 }
@@ -543,13 +399,14 @@ TEST(Safekeeping, ALostClaimCostsNoPaymentThoughTheStartThatFoundTheDamageFails)
   {
     KeepingNode node(folder);
     node.pool.append(kOwn, false);
-    ASSERT_TRUE(node.keeping.claim(kOwn.id()));
+    ASSERT_TRUE(node.store.claim(kOwn.id()));
     ASSERT_TRUE(node.await(kOwn));
   }
   folder.tamper(kFirstCopies, [](Bytes& bytes) { bytes.back() ^= 1; });
+  folder.remove("outbox-copy-0000000001");
   Alarm alarm([] {});
   ASSERT_TRUE(
-      Archive(larkspur_chain(), folder, alarm, [] {}, [] { return Time(); }, 0, [](const auto&) {}).loss());
+      PaymentRecords(larkspur_chain(), folder, alarm, {.monotonic = [] { return Time(); }}).own_log().loss());
   KeepingNode node(folder);
   node.flood();
   EXPECT_TRUE(node.holds(kOwn));
@@ -559,7 +416,7 @@ TEST(Safekeeping, AnOutboxThatFillsTheDiskBesideAnIdlePoolMakesTheDiskShort) {
   FragileFolder folder;
   folder.set_capacity(100'000);
   KeepingNode node(folder);
-  for (std::uint64_t serial = 0; serial < 100; ++serial) node.keeping.save(make({serial}));
+  for (std::uint64_t serial = 0; serial < 100; ++serial) node.store.save(make({serial}));
   ASSERT_TRUE(node.await(make({99})));
   EXPECT_TRUE(eventually([&] { return node.pool.short_of_disk(); }));
 }
@@ -571,36 +428,36 @@ TEST(Safekeeping, AFirstRepeatIsRefusedBeforeItsClaimCanFillTheDisk) {
   folder.create("ballast")->write(0, Bytes(80'000));
   folder.set_capacity(100'000);
   KeepingNode node(folder);
-  EXPECT_EQ(node.keeping.claim(make({2}).id()), tl::unexpected(Refusal{Busy::kPoolFull}));
-  EXPECT_EQ(node.keeping.claim(kOwn.id()), Accepted::kDurable);
+  EXPECT_EQ(node.store.claim(make({2}).id()), tl::unexpected(Refusal{Busy::kPoolFull}));
+  EXPECT_EQ(node.store.claim(kOwn.id()), Accepted::kDurable);
 }
 
 // It stops at the first failure of the disk. Wallets come only while the clock is right.
 void live_at_random(KeepingNode& node, std::mt19937_64& random, std::map<TxId, Transaction>& owed) {
   const auto done = [&](const Transaction& payment) {
     node.pool.hurry();
-    eventually([&] { return node.poll(), node.acknowledged.contains(payment.id()) || node.alarm.raised(); });
+    eventually([&] { return node.poll(), node.acknowledged.contains(payment.id()) || node.failure; });
     if (node.acknowledged.contains(payment.id())) owed.emplace(payment.id(), payment);
   };
   Minute minute = 0;
-  for (int step = 0; step < 12 && !node.alarm.raised(); ++step) {
+  for (int step = 0; step < 12 && !node.failure; ++step) {
     if (step == 0 || random() % 4 == 0)
       node.set_clock(minute = std::array{50U, 50U, 120U, 1000U}[random() % 4]);
     const Transaction payment = make({random(), static_cast<Minute>(100 + random() % 50)});
     const std::uint64_t way =
         minute == 50 && payment.expiry() > node.pool.expired_through() ? random() % 3 : 2;
     if (way == 0) {
-      node.keeping.save(payment);
+      node.store.save(payment);
       done(payment);
     }
     if (payment.expiry() > std::max(minute, node.pool.expired_through())) node.pool.append(payment, false);
-    if (way == 0 && node.settle() && !node.alarm.raised()) node.keeping.retire(payment.id());
-    if (way == 1 && node.keeping.claim(payment.id())) done(payment);
+    if (way == 0 && node.settle() && !node.failure) node.store.retire({payment.id(), /*witnessed=*/true});
+    if (way == 1 && node.store.claim(payment.id())) done(payment);
     scan(node.pool, node.pool.begin(), node.pool.end(), [&](Position position, const PoolEntry&) {
-      if (random() % 4 == 0)
-        node.pool.settle(position, random() % 4 == 0 ? Fate::kConfirmed : Fate::kDeferred);
+      if (random() % 4 == 0) node.pool.settle(position, Fate::kDeferred);
       return true;
     });
+    if (random() % 4 == 0 && !node.failure) node.take({2, {payment.id()}}, 1);
     node.poll();
   }
 }
@@ -613,6 +470,7 @@ TEST(Safekeeping, NoMixOfFloodsClocksProxiesAndPowerFailuresTakesAnAcknowledgedP
     for (int life = 0; life < 4; ++life) {
       {
         KeepingNode node(folder, /*proxied=*/random() % 2 == 0, true, /*started_at=*/80);
+        node.take({2}, 1);
         for (const auto& [id, payment] : owed) ASSERT_TRUE(node.holds(payment)) << seed << ", " << life;
         folder.fail_after(random() % 120);
         live_at_random(node, random, owed);

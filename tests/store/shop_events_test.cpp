@@ -1,20 +1,19 @@
 #include "store/events/shop_events.hpp"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <set>
 
-#include "store/ledger/durable_ledger.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/naive_shop.hpp"
-#include "tests/store/samples.hpp"
+#include "tests/store/running_store.hpp"
 
 namespace larkspur::store {
 namespace {
 
 using ::testing::Contains;
 using ::testing::ElementsAre;
+using ::testing::Field;
 using ::testing::IsEmpty;
 using ::testing::Not;
 using enum EventType;
@@ -28,52 +27,25 @@ Block complete(Block block) {
   return block;
 }
 
-// One life of a node's store. It does the relay's part for confirmed ids.
-struct Life {
+// One life of a node's store, with shops.
+struct Life : RunningStore {
   explicit Life(Folder& folder, std::size_t kept_bytes = 1 << 20, Minute started = 0)
-      : minute(started),
-        events(larkspur_chain(), folder, alarm, {.kept_bytes = kept_bytes}, [this] { return wall_ms(); }),
-        pool(
-            larkspur_chain(), folder, alarm, {.wake = [] {}, .recent_bytes = 1000},
-            [this] { return wall_ms(); }, &events),
-        ledger(folder, pool, alarm, [] {}) {
-    events.ledger_recovered(ledger);
-  }
+      : RunningStore(folder, {.kept_event_bytes = kept_bytes}, started) {}
 
-  std::int64_t wall_ms() const { return minute * std::int64_t{60'000}; }
   void update() {
-    events.update(pool, [&](const TxId& id) { return covered.contains(id); });
+    poll();
+    store.update_events([&](const TxId& id) { return covered.contains(id); });
   }
   // False if the disk fails.
   bool catch_up() {
-    eventually([&] { return update(), events.up_to_date() || alarm.raised(); });
+    eventually([&] {
+      for (woken = true; woken.exchange(false);) update();
+      return events.up_to_date() || failure;
+    });
     return events.up_to_date();
   }
   void confirm(const TxId& id) {
-    const std::uint64_t height = ledger.height() + 1;
-    ledger.save({.height = height, .confirmed = {id}});
-    eventually([&] { return ledger.take_piece() || alarm.raised(); });
-    if (ledger.height() != height) return;
-    if (const auto position = pool.find(id)) pool.settle(*position, Fate::kConfirmed);
-    events.confirmed(id.fingerprint(), height);
-  }
-  // Drops the blocks above `after`, and takes this one. It passes on what `Store::poll` would.
-  void take(const Block& block, std::uint64_t after = UINT64_MAX) {
-    after < ledger.height() ? ledger.reorganise(after, block) : ledger.save(block);
-    const auto give = [&](const TxId& id, Fate fate) {
-      if (const auto position = pool.find(id)) pool.settle(*position, fate);
-    };
-    ASSERT_TRUE(eventually([&] {
-      if (const auto undone = ledger.take_undone()) {
-        events.undone(*undone);
-        for (const TxId& id : undone->unconfirmed) give(id, Fate::kOpen);
-      }
-      if (const auto taken = ledger.take_piece()) {
-        events.taken(*taken);
-        for (const TxId& id : taken->confirmed) give(id, Fate::kConfirmed);
-      }
-      return !ledger.busy();
-    }));
+    if (!failure) take({ledger.height() + 1, {id}});
   }
   // As the relay does for an entry whose nonce an account shows spent.
   void replace_by_account(Position position) {
@@ -81,7 +53,7 @@ struct Life {
                 ledger.spent_unlisted(pool.body(position)->header()) ? Fate::kDeferred : Fate::kReplaced);
   }
   EventPage page(Cursor after = {}, const PublicKey& key = kShop) {
-    return events.page(events.follow(key).value(), after, SIZE_MAX);
+    return events.page(events.follow(key), after, SIZE_MAX);
   }
   // Those after `cursor`, which moves on.
   std::vector<EventType> news(Cursor& cursor, const PublicKey& key = kShop) {
@@ -95,18 +67,13 @@ struct Life {
     return types;
   }
 
-  Minute minute;
   std::set<TxId> covered;
-  Alarm alarm{[] {}};
-  ShopEvents events;
-  DurablePool pool;
-  DurableLedger ledger;
 };
 
 // A shop that stays up while its node does not.
 struct Reader {
   void read(Life& life) {
-    const auto payee = life.events.follow(kShop).value();
+    const auto payee = life.events.follow(kShop);
     const EventPage page = life.events.page(payee, cursor, SIZE_MAX);
     ASSERT_EQ(page.gap, EventPage::Gap::kNone);
     for (const LoggedEvent& logged : page.events) {
@@ -135,7 +102,7 @@ void act_at_random(Life& life, std::vector<Transaction>& made, Minute& now, std:
     life.confirm(id);
   } else if (choice < 15 && position) {
     if (life.covered.erase(id) == 0) life.covered.insert(id);
-    life.events.changed(id.fingerprint(), entry_at(life.pool, *position).fate);
+    life.events.changed(id.fingerprint());
   } else if (choice == 15) {
     life.pool.expire(++now);
   } else {
@@ -145,7 +112,7 @@ void act_at_random(Life& life, std::vector<Transaction>& made, Minute& now, std:
 
 void expect_knows_all(const NaiveShop& shop, Life& life, const std::vector<Transaction>& made) {
   for (const Transaction& payment : made) {
-    const TxHistory history = life.pool.history(payment.id());
+    const TxHistory history = life.store.history(payment.id());
     const bool present = life.pool.find(payment.id()).has_value();
     const auto belief = shop.payments.find(payment.id());
     if (belief == shop.payments.end()) {
@@ -160,8 +127,9 @@ void expect_knows_all(const NaiveShop& shop, Life& life, const std::vector<Trans
       EXPECT_TRUE(present) << "the shop was told of an entry that the pool then lost";
     }
     if (history.fate == Fate::kConfirmed || life.ledger.confirmed(payment.id())) state = "confirmed";
+    if (history.fate == Fate::kReplaced) state = "replaced";
     EXPECT_EQ(belief->second.state, state);
-    if (present && state != "confirmed" && !history.conflicts.empty()) {
+    if (present && !is_settled(history.fate) && !history.conflicts.empty()) {
       EXPECT_THAT(belief->second.rivals, ::testing::Contains(history.conflicts.back()));
     }
   }
@@ -179,7 +147,7 @@ TEST(ShopEvents, AShopMissesNoChangeAndHearsNoneTwiceWhereverThePowerFails) {
     for (int lives = 0; lives < 10; ++lives) {
       {
         // Enough for all that the reader can fall behind in one life, but not for all lives.
-        Life life(folder, /*kept_bytes=*/64'000);
+        Life life(folder, /*kept_bytes=*/16'000);
         life.pool.set_aside(now);
         life.events.follow(kShop);
         life.events.follow(kOtherShop);
@@ -191,7 +159,7 @@ TEST(ShopEvents, AShopMissesNoChangeAndHearsNoneTwiceWhereverThePowerFails) {
         reader.read(life);
         deleted_any |= life.page().gap == EventPage::Gap::kTooOld;
         folder.fail_after(random() % 60);
-        for (int step = 0; step < 60 && !life.alarm.raised(); ++step) {
+        for (int step = 0; step < 60 && !life.failure; ++step) {
           act_at_random(life, made, now, random);
           if (random() % 15 == 0) life.catch_up();
           reader.read(life);
@@ -357,7 +325,7 @@ TEST(ShopEvents, ARollbackThatACrashHidIsReportedThoughThePaymentHasLeftThePool)
     }
     life.pool.expire(10);
     EXPECT_THAT(life.news(cursor), ElementsAre(kSeen, kSeen, kConfirmed, kConfirmed));
-    life.ledger.reorganise(1, {.height = 2});
+    life.store.reorganise(1, {.height = 2});
   }
   Life life(folder);
   EXPECT_THAT(life.news(cursor), ElementsAre(kUnsettled, kExpired));
@@ -384,7 +352,6 @@ class OneSale : public testing::Test {
   void hear_block_at(Minute minute) {
     run_to(minute);
     life->take({life->ledger.height() + 1});
-    life->events.ledger_is_current();
     news();
   }
   // Until the pool's disk has all that it has been told.
@@ -413,19 +380,11 @@ class OneSale : public testing::Test {
   void flood(std::size_t count) {
     while (count-- > 0) life->pool.append(flooding(++serial), false);
   }
-  // Logs gaps until a new file begins, which is when payments are forgotten.
-  void fill_file() {
-    const auto count_files = [&] {
-      std::set<std::string> names;
-      for (const std::string& name : folder.list()) {
-        if (name.starts_with("events-")) names.insert(name);
-      }
-      return names;
-    };
-    for (const auto before = count_files(); count_files() == before; news()) {
-      for (std::uint64_t count = 0; count < 64 * ShopEvents::kMostIdsInGap; ++count)
-        life->events.missed(1 + count % 64, TxId::of(bytes_of(++serial)));
-    }
+  // Sales are forgotten when the minute changes.
+  void pass_a_minute() {
+    run_to(life->minute + 1);
+    sync_pool();
+    news();
   }
 
   const Transaction sale = make({.expiry = 10, .payee = 1});
@@ -463,20 +422,9 @@ TEST_F(OneSale, ItStaysConfirmedWhenASnapshotThatListedItAgainIsDropped) {
   EXPECT_THAT(news(), IsEmpty());
   life->take({3}, 2);
   EXPECT_THAT(news(), IsEmpty());
-  EXPECT_EQ(life->pool.history(sale.id()).fate, Fate::kConfirmed);
+  EXPECT_EQ(life->store.history(sale.id()).fate, Fate::kConfirmed);
   life->take({2}, 1);
   EXPECT_THAT(news(), ElementsAre(kUnsettled, kExpired));
-}
-
-TEST_F(OneSale, ItStaysConfirmedThoughAnEarlierVersionRecordedItAsReplacedToo) {
-  life->ledger.save({2, {sale.id()}, {{sale.sender(), {0, 1}}}});
-  ASSERT_TRUE(eventually([&] { return life->ledger.take_piece().has_value(); }));
-  for (const Fate fate : {Fate::kReplaced, Fate::kConfirmed}) life->pool.settle(0, fate);
-  EXPECT_THAT(news(), ElementsAre(kConfirmed));
-  run_to(10);
-  sync_pool();
-  restart(10);
-  EXPECT_THAT(news(), IsEmpty());
 }
 
 TEST_F(OneSale, TheLedgerKeepsItsBlockUntilThePoolsDiskKnowsThatItHasExpired) {
@@ -523,21 +471,6 @@ TEST_F(OneSale, AResetOfTheLedgerIsOneGapThoughNothingWasConfirmed) {
   EXPECT_THAT(news(), IsEmpty());
 }
 
-TEST_F(OneSale, AResetOfTheLedgerIsAGapThoughAnEarlierVersionKeptNoNoteOfHavingOne) {
-  confirm_in(2);
-  life.reset();
-  {
-    Alarm alarm([] {});
-    EventLog log(larkspur_chain(), folder, alarm, {});
-    log.set_notes({});
-    log.flush();
-  }
-  reset_ledger(0);
-  EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled));
-  restart();
-  EXPECT_THAT(news(), IsEmpty());
-}
-
 TEST_F(OneSale, ItIsOpenAgainWhenAFastClockIsPutRightThoughThePoolCouldNotKeepIt) {
   for (const bool restarts : {false, true}) {
     run_to(20);
@@ -566,20 +499,20 @@ TEST_F(OneSale, ItIsFollowedForAsLongAsItsBlockCanBeDropped) {
   confirm_in(2);
   run_to(500);
   sync_pool();
-  fill_file();
+  pass_a_minute();
   life->take({2}, 1);
   EXPECT_THAT(news(), ElementsAre(kUnsettled, kExpired));
 }
 
 TEST_F(OneSale, ALateBlockIsAGapIfAFloodHasMadeTheNodeForgetIt) {
-  flood(ReportedPayments::kMostExpired);
+  flood(PaymentRecords::kMostExpired);
   life->pool.append(make({.serial = ++serial, .expiry = 11, .payee = 1}), false);
   const TxId late = make({.serial = serial, .expiry = 11, .payee = 1}).id();
   run_to(12);
   while (life->pool.sweep()) continue;
   sync_pool();
   news();
-  fill_file();
+  pass_a_minute();
   life->take({2, {late}});
   life->events.missed(2, late);
   EXPECT_THAT(news(), ElementsAre(kGap));
@@ -607,13 +540,12 @@ TEST_F(OneSale, ALateBlocksConfirmationOutlastsTheLedgersMemoryButNotAFork) {
   run_to(100);
   life->take({3});
   ASSERT_FALSE(life->ledger.confirmed(sale.id()));
-  EXPECT_EQ(life->pool.history(sale.id()).fate, Fate::kConfirmed);
+  EXPECT_EQ(life->store.history(sale.id()).fate, Fate::kConfirmed);
   life->take({2}, 1);
-  EXPECT_EQ(life->pool.history(sale.id()).fate, Fate::kOpen);
+  EXPECT_EQ(life->store.history(sale.id()).fate, Fate::kOpen);
 }
 
-using KnownIssueOfARelistedSale = OneSale;
-TEST_F(KnownIssueOfARelistedSale, AForkThatDropsASnapshotLeavesAnOlderBlocksSaleConfirmed) {
+TEST_F(OneSale, AForkThatDropsASnapshotLeavesAnOlderBlocksSaleConfirmed) {
   confirm_in(2);
   run_to(60);
   while (life->pool.sweep()) continue;
@@ -624,10 +556,11 @@ TEST_F(KnownIssueOfARelistedSale, AForkThatDropsASnapshotLeavesAnOlderBlocksSale
   ASSERT_TRUE(eventually([&] { return life->pool.synced_final_minute() > DurableLedger::kKeptMinutes; }));
   life->take({113});
   ASSERT_GT(life->ledger.oldest_kept(), 2U);
-  ASSERT_EQ(life->pool.history(sale.id()).fate, Fate::kConfirmed);
+  ASSERT_EQ(life->store.history(sale.id()).fate, Fate::kConfirmed);
   life->take({111}, 110);
   EXPECT_THAT(news(), Not(Contains(kUnsettled)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(life->pool.history(sale.id()).fate, Fate::kConfirmed), "fate");
+  EXPECT_EQ(life->store.history(sale.id()).fate, Fate::kConfirmed);
+  EXPECT_EQ(life->store.history(sale.id()).height, 2U);
 }
 
 TEST_F(OneSale, AFloodThatHasExpiredHoldsUpNoEventsWhenABlockLeavesItsNoncesAsTheyWere) {
@@ -636,7 +569,7 @@ TEST_F(OneSale, AFloodThatHasExpiredHoldsUpNoEventsWhenABlockLeavesItsNoncesAsTh
   news();
   life->take({.height = 2, .accounts = {{make({.payer = 9}).sender(), {5, 0}}}});
   life->update();
-  EXPECT_TRUE(life->events.up_to_date(life->events.follow(kShop).value(), cursor));
+  EXPECT_TRUE(life->events.up_to_date(life->events.follow(kShop), cursor));
   life->take({.height = 3, .accounts = {{make({.payer = 9}).sender(), {5, 2}}}});
   EXPECT_THAT(news(), ElementsAre(kReplaced));
 }
@@ -680,6 +613,7 @@ TEST_F(OneSale, ASnapshotThatMayHideItsConfirmationDoesNotReplaceItWhenARestartB
 
 // The wall clock has moved on, and the pool has yet to follow it.
 TEST_F(OneSale, ASnapshotJustAfterALongSleepDoesNotReplaceIt) {
+  run_to(1);
   life->minute = 75;
   life->take({.height = 500, .accounts = {{sale.sender(), {0, 1}}}});
   life->replace_by_account(0);
@@ -689,7 +623,7 @@ TEST_F(OneSale, ASnapshotJustAfterALongSleepDoesNotReplaceIt) {
   EXPECT_THAT(news(), ElementsAre(kExpired));
   restart(75);
   EXPECT_THAT(news(), IsEmpty());
-  EXPECT_EQ(life->pool.history(sale.id()).fate, Fate::kOpen);
+  EXPECT_EQ(life->store.history(sale.id()).fate, Fate::kOpen);
 }
 
 TEST_F(OneSale, ASnapshotJustAfterALongSleepDoesNotReplaceItThoughThePoolHasLostIt) {
@@ -731,63 +665,6 @@ TEST_F(OneSale, APlainBlockReplacesItWhileTheClockIsAhead) {
   EXPECT_THAT(news(), ElementsAre(kReplaced));
 }
 
-TEST_F(OneSale, ItIsNotReplacedByAnAccountIfAnEarlierVersionKeptNoNoteOfSnapshots) {
-  life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}});
-  life.reset();
-  {
-    Alarm alarm([] {});
-    EventLog log(larkspur_chain(), folder, alarm, {});
-    log.add({.type = kExpired, .id = sale.id()}, 0);
-    log.set_notes({});
-    log.flush();
-  }
-  restart(300);
-  EXPECT_THAT(news(), ElementsAre(kExpired));
-  restart(300);
-  EXPECT_THAT(news(), IsEmpty());
-}
-
-// That version noted no height, and a shallow fork could cost it the ledger's record of the replacement.
-TEST_F(OneSale, ItStaysReplacedAfterAnUpgradeUntilItsBlockIsDropped) {
-  life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}});
-  life->take({3});
-  sync_pool();
-  life.reset();
-  {
-    Alarm alarm([] {});
-    EventLog log(larkspur_chain(), folder, alarm, {});
-    log.add({.type = kReplaced, .id = sale.id()}, 0);
-    log.set_notes({});
-    log.flush();
-  }
-  restart(30);
-  EXPECT_THAT(news(), ElementsAre(kReplaced));
-  life->take({3}, 2);
-  restart(30);
-  EXPECT_THAT(news(), IsEmpty());
-  life->take({2}, 1);
-  EXPECT_THAT(news(), ElementsAre(kUnsettled, kExpired));
-}
-
-TEST_F(OneSale, AnUpgradeKeepsTheHeightOfAReplacementThatIsOnRecord) {
-  life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}});
-  life->pool.settle(0, Fate::kReplaced);
-  for (std::uint64_t height = 3; height <= 5; ++height) life->take({height});
-  sync_pool();
-  life.reset();
-  {
-    Alarm alarm([] {});
-    EventLog log(larkspur_chain(), folder, alarm, {});
-    log.add({.type = kReplaced, .id = sale.id()}, 0);
-    log.set_notes({});
-    log.flush();
-  }
-  restart(30);
-  EXPECT_THAT(news(), ElementsAre(kReplaced));
-  life->take({9}, 4);
-  EXPECT_THAT(news(), Not(Contains(kUnsettled)));
-}
-
 TEST_F(OneSale, ASnapshotLongAfterAResetIsAGapOfItsOwn) {
   reset_ledger(0);
   EXPECT_THAT(news(), ElementsAre(kGap));
@@ -804,7 +681,6 @@ TEST_F(OneSale, ASnapshotAfterALongAbsenceIsAGapThoughSomeOldBlocksCameFirst) {
   life->take({2});
   EXPECT_THAT(news(), ElementsAre(kExpired));
   life->take({500});
-  life->events.ledger_is_current();
   EXPECT_THAT(news(), ElementsAre(kGap));
   life->take({.height = 510, .since = 500});
   EXPECT_THAT(news(), IsEmpty());
@@ -819,7 +695,6 @@ TEST(ShopEvents, ASnapshotAfterALongAbsenceIsAGapThoughAnOldBlockPassedForTheNew
   life.take({1});
   life.minute = 200;
   life.take({2});
-  life.events.ledger_is_current();
   life.news(cursor);
   life.take({500});
   EXPECT_THAT(life.news(cursor), ElementsAre(kGap));
@@ -832,7 +707,6 @@ TEST_F(OneSale, ASnapshotThatIsStillCatchingUpDoesNotExcuseTheNextOne) {
   EXPECT_THAT(news(), ElementsAre(kGap));
   life->take({500});
   EXPECT_THAT(news(), ElementsAre(kGap));
-  life->events.ledger_is_current();
   EXPECT_THAT(news(), IsEmpty());
   life->take({.height = 510, .since = 500});
   EXPECT_THAT(news(), IsEmpty());
@@ -854,7 +728,6 @@ TEST_F(OneSale, ASnapshotIsAGapIfADroppedBlockIsOlderThanWhatItLists) {
   for (Minute minute = 5; minute <= 75; minute += 5) {
     run_to(minute);
     life->take({life->ledger.height() + 1});
-    life->events.ledger_is_current();
     news();
   }
   life->take({2}, 1);
@@ -917,7 +790,7 @@ TEST_F(OneSale, ItIsNotReplacedByASnapshotBelowItsBlockThoughACrashFindsItStillQ
   sync_pool();
   news();
   for (std::uint64_t each = 1; each <= serial; ++each)
-    life->events.changed(flooding(each).id().fingerprint(), Fate::kOpen);
+    life->events.changed(flooding(each).id().fingerprint());
   life->take({.height = 8, .accounts = {{sale.sender(), {0, 1}}}}, 2);
   const auto synced = [&] { return life->ledger.writes_done() == life->ledger.writes_begun(); };
   ASSERT_TRUE(eventually(synced));
@@ -976,7 +849,6 @@ TEST(ShopEvents, ASecondSnapshotFromAnOldBlockIsAGapToo) {
     life->take({2});
     life->pool.expire(life->minute = 181);
     life->take({500});
-    life->events.ledger_is_current();
     EXPECT_THAT(life->news(cursor), Contains(kGap));
     if (crash == 1) life.emplace(folder, 1 << 20, 181);
     life->take({501}, 2);
@@ -1014,22 +886,6 @@ TEST_F(OneSale, ASnapshotFromARecentBlockOfASlowChainIsNoGap) {
   EXPECT_THAT(news(), IsEmpty());
 }
 
-TEST_F(OneSale, ASnapshotIsAGapIfAnEarlierVersionKeptNoNoteOfWhenTheLedgerWasCurrent) {
-  run_to(180);
-  life->take({2});
-  news();
-  life.reset();
-  {
-    Alarm alarm([] {});
-    EventLog log(larkspur_chain(), folder, alarm, {});
-    log.set_notes({});
-    log.flush();
-  }
-  restart(180);
-  life->take({500});
-  EXPECT_THAT(news(), ElementsAre(kGap));
-}
-
 TEST_F(OneSale, ASnapshotInPlaceOfBlockOneIsAGap) {
   confirm_in(2);
   for (Minute minute = 5; minute <= 75; minute += 5) hear_block_at(minute);
@@ -1046,7 +902,7 @@ TEST(ShopEvents, ASnapshotInPlaceOfTheFirstOneIsAGapThoughACrashComesBeforeOrAft
       Life life(folder, 1 << 20, 1000);
       life.take({.height = 500, .hash = BlockHash{1}});
       life.news(cursor);
-      taken ? life.take(other, 0) : life.ledger.reorganise(0, other);
+      taken ? void(life.take(other, 0)) : life.store.reorganise(0, other);
     }
     {
       Life life(folder, 1 << 20, 1000);
@@ -1085,39 +941,23 @@ TEST(ShopEvents, ACrashAfterARollbackInTheLedgersFirstMinuteMakesNoGapOfASnapsho
     life.take({1});
     life.take({2});
     life.news(cursor);
-    life.ledger.reorganise(1, {2});
+    life.store.reorganise(1, {2});
   }
   Life life(folder, 1 << 20, 1000);
   life.take({.height = 500, .since = 1});
   EXPECT_THAT(life.news(cursor), IsEmpty());
 }
 
-TEST_F(OneSale, AnAbsenceCountsThoughAnEarlierVersionKeptNoNoteOfIt) {
-  life.reset();
-  {
-    Alarm alarm([] {});
-    EventLog log(larkspur_chain(), folder, alarm, {});
-    log.set_notes({});
-    log.flush();
-  }
-  restart(120);
-  life->take({2});
-  EXPECT_THAT(news(), ElementsAre(kExpired));
-  life->take({500});
-  EXPECT_THAT(news(), ElementsAre(kGap));
-}
-
-TEST_F(OneSale, AnOldReplacementIsTakenBackIfItsNonceIsUnspentAfterAReset) {
+TEST_F(OneSale, AResetTakesAReplacementBackUntilTheNewLedgerShowsItsNonceSpent) {
   run_to(20);
   EXPECT_THAT(news(), ElementsAre(kExpired));
   life->take({.height = 2, .accounts = {{sale.sender(), {0, 1}}}});
   EXPECT_THAT(news(), ElementsAre(kReplaced));
   for (const std::uint64_t next_nonce : {1, 0}) {
     reset_ledger(20);
-    EXPECT_THAT(news(), ElementsAre(kGap));
+    EXPECT_THAT(news(), ElementsAre(kGap, kUnsettled, kExpired));
     life->take(complete({.height = 50, .accounts = {{sale.sender(), {9, next_nonce}}}}));
-    life->events.ledger_is_current();
-    EXPECT_EQ(news(), (next_nonce == 1 ? std::vector<EventType>() : std::vector{kUnsettled, kExpired}));
+    EXPECT_EQ(news(), (next_nonce == 1 ? std::vector{kReplaced} : std::vector<EventType>()));
   }
 }
 
@@ -1128,7 +968,6 @@ TEST_F(OneSale, AnOldReplacementThatOutlastsAResetIsTakenBackByALaterFork) {
   ASSERT_THAT(news(), ElementsAre(kReplaced));
   reset_ledger(20);
   life->take(complete({.height = 2, .accounts = {{sale.sender(), {0, 1}}}}));
-  life->events.ledger_is_current();
   EXPECT_THAT(news(), ElementsAre(kGap));
   life->take(complete({3}), 0);
   EXPECT_THAT(news(), ::testing::IsSupersetOf({kUnsettled, kExpired}));
@@ -1176,7 +1015,6 @@ TEST_F(OneLostSale, IsReplacedForAsLongAsItsRivalIsConfirmed) {
   life->take({3, {rival.id()}});
   EXPECT_THAT(news(), ElementsAre(kReplaced));
   life->take({3, {sale.id()}}, 2);
-  life->events.confirmed(sale.id().fingerprint(), 3);
   EXPECT_THAT(news(), ElementsAre(kUnsettled, kConfirmed));
 }
 
@@ -1199,7 +1037,7 @@ TEST_F(OneSale, APeerBringsNoSecondReportOfItThoughAFastClockHasMadeTheNodeForge
   run_to(500);
   EXPECT_THAT(news(), ElementsAre(kExpired));
   sync_pool();
-  fill_file();
+  pass_a_minute();
   restart(5);
   life->take({2, {sale.id()}});
   life->pool.confirmed_after_drop(sale);
@@ -1321,9 +1159,9 @@ TEST_F(OneSkippedSale, ItStaysReplacedWhenItsConfirmedRivalExpires) {
   fetch_rival(brief);
   EXPECT_THAT(news(), ElementsAre(kGap, kConflict, kReplaced));
   run_to(6);
-  EXPECT_EQ(life->pool.history(sale.id()).fate, Fate::kReplaced);
+  EXPECT_EQ(life->store.history(sale.id()).fate, Fate::kReplaced);
   run_to(10);
-  EXPECT_EQ(life->pool.history(sale.id()).fate, Fate::kReplaced);
+  EXPECT_EQ(life->store.history(sale.id()).fate, Fate::kReplaced);
   sync_pool();
   restart(10);
   EXPECT_THAT(news(), IsEmpty());
@@ -1342,8 +1180,7 @@ TEST_F(OneSkippedSale, ItStaysReplacedWhenARivalExpiresThatCameAfterBothSnapshot
   EXPECT_THAT(news(), IsEmpty());
 }
 
-using KnownIssueOfASkippedSale = OneSkippedSale;
-TEST_F(KnownIssueOfASkippedSale, AForkAboveItsRivalsBlockLeavesAnExpiredSaleReplaced) {
+TEST_F(OneSkippedSale, AForkAboveItsRivalsBlockLeavesAnExpiredSaleReplaced) {
   take_snapshot({rival.id()});
   life->take({51});
   fetch_rival(rival);
@@ -1352,7 +1189,8 @@ TEST_F(KnownIssueOfASkippedSale, AForkAboveItsRivalsBlockLeavesAnExpiredSaleRepl
   life->take({.height = 51, .hash = BlockHash{1}}, 50);
   ASSERT_THAT(news(), IsEmpty());
   restart(rival.expiry());
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(news(), IsEmpty()), "news");
+  EXPECT_THAT(news(), IsEmpty());
+  EXPECT_EQ(life->state(sale.id()), "replaced");
 }
 
 // While the ledger was gone, the chain may have turned to a branch that paid the sale.
@@ -1362,7 +1200,6 @@ TEST_F(OneSkippedSale, AfterAResetASnapshotThatListsTooFewPutsAnOldReplacementIn
   reset_ledger(100);
   life->take(complete({.height = 2, .accounts = {{sale.sender(), {9, 0}}}}));
   life->take({.height = 60, .accounts = {{sale.sender(), {5, 1}}}});
-  life->events.ledger_is_current();
   EXPECT_THAT(news(), ElementsAre(kGap, kGap, kUnsettled, kExpired));
 }
 
@@ -1476,7 +1313,7 @@ class OneForgottenSale : public OneSale {
     while (life->pool.sweep()) continue;
     sync_pool();
     EXPECT_THAT(news(), ElementsAre(kExpired));
-    fill_file();
+    pass_a_minute();
   }
   void confirm_late() {
     life->take({2, {sale.id()}});
@@ -1507,13 +1344,28 @@ TEST_F(OneSale, AnotherThatTheDiskHasNoRoomForIsReportedOnceThoughThePoolTakesIt
   EXPECT_THAT(news(), IsEmpty());
 }
 
-TEST(ShopEvents, AKeyBeyondTheLimitIsRefusedAndTheOthersAreStillFollowed) {
+TEST(ShopEvents, AHundredThousandKeysAreFollowedThroughARestartAndAGapCostsThemOneEvent) {
+  constexpr std::size_t kKeys = 100'000;
+  const auto key = [](std::size_t number) { return TxId::of(bytes_of(number)).bytes; };
   FragileFolder folder;
+  {
+    Life life(folder);
+    life.pool.append(make({.payee = 1}), false);
+    for (std::size_t number = 0; number < kKeys; ++number) ASSERT_EQ(life.events.follow(key(number)), number);
+    life.events.follow(kShop);
+    ASSERT_TRUE(life.catch_up());
+  }
   Life life(folder);
-  for (std::size_t number = 0; number < ShopEvents::kMostPayees; ++number)
-    ASSERT_TRUE(life.events.follow(TxId::of(bytes_of(number)).bytes));
-  EXPECT_FALSE(life.events.follow(kShop));
-  EXPECT_EQ(life.events.follow(TxId::of(bytes_of(std::size_t{0})).bytes), 0);
+  EXPECT_EQ(life.events.follow(key(kKeys - 1)), kKeys - 1);
+  ASSERT_TRUE(life.catch_up());
+  const std::size_t before = folder.total_size();
+  life.events.missed(7, TxId{});
+  Cursor cursor;
+  EXPECT_THAT(life.news(cursor), ElementsAre(kStart, kSeen, kGap));
+  EXPECT_LT(folder.total_size(), before + 1000);
+  life.confirm(make({.payee = 1}).id());
+  EXPECT_THAT(life.news(cursor), ElementsAre(kConfirmed));
+  EXPECT_THAT(life.news(cursor = {}), ElementsAre(kStart, kSeen, kGap, kConfirmed));
 }
 
 TEST(ShopEvents, ACursorOfAnotherKeyIsUnknown) {
@@ -1526,7 +1378,7 @@ TEST(ShopEvents, ACursorOfAnotherKeyIsUnknown) {
   EXPECT_EQ(life.page(one, kOtherShop).gap, EventPage::Gap::kUnknownCursor);
   EXPECT_EQ(life.page(other).gap, EventPage::Gap::kUnknownCursor);
   EXPECT_EQ(life.page(other, kOtherShop).gap, EventPage::Gap::kNone);
-  EXPECT_TRUE(life.events.up_to_date(life.events.follow(kOtherShop).value(), other));
+  EXPECT_TRUE(life.events.up_to_date(life.events.follow(kOtherShop), other));
 }
 
 TEST(ShopEvents, APaymentIsOpenAgainWhenAWrongClockIsPutRight) {
@@ -1662,9 +1514,12 @@ TEST(ShopEvents, ADamagedEventRaisesTheAlarmAndIsNotSteppedOver) {
     for (std::uint64_t serial = 0; serial < 3; ++serial)
       life.pool.append(make({.serial = serial, .payee = 1}), false);
     life.news(cursor);
-    folder.tamper("events-1", [](Bytes& bytes) { bytes[bytes.size() - 500] ^= 1; });
+    const Transaction second = make({.serial = 1, .payee = 1});
+    folder.tamper("events-0000000001",
+                  [&](Bytes& bytes) { *std::ranges::search(bytes, second.raw().bytes()).begin() ^= 1; });
     EXPECT_EQ(life.page().events.size(), 2U);
-    EXPECT_TRUE(life.alarm.raised());
+    life.poll();
+    EXPECT_TRUE(life.failure);
   }
   EXPECT_THROW(Life{folder}, DiskError);
 }
@@ -1684,7 +1539,7 @@ TEST(ShopEvents, TellOfASaleThatACrashKeptFromThemThoughItExpiresAtAStartOnAFull
   EXPECT_THAT(life.news(cursor), ElementsAre(kSeen, kExpired));
 }
 
-TEST(ShopEvents, GiveAGapForASaleThatAStartOnAFullDiskExpiredAndCouldNotReport) {
+TEST(ShopEvents, TellOfASaleThatAStartOnAFullDiskExpiredAndCouldNotReport) {
   FragileFolder folder;
   Cursor cursor;
   const Transaction sale = make({.payee = 1});
@@ -1699,7 +1554,7 @@ TEST(ShopEvents, GiveAGapForASaleThatAStartOnAFullDiskExpiredAndCouldNotReport) 
   folder.remove("another program's");
   Life life(folder, 1 << 20, /*started=*/110);
   life.events.missed(1, sale.id());
-  EXPECT_THAT(life.news(cursor), ElementsAre(kGap));
+  EXPECT_THAT(life.news(cursor), ElementsAre(kSeen, kExpired));
 }
 
 // The block is on disk and the sale's events are not. The next start expires the sale, and can't write
@@ -1723,18 +1578,15 @@ class EventsThatFailTwice : public testing::Test {
     Life{folder, 1 << 20, /*started=*/110};
     folder.remove("another program's");
   }
-  // Starts the node, and gives the ids in all gaps so far.
-  std::vector<TxId> gaps() {
+  // Starts the node, and gives all its events so far.
+  std::vector<Event> events() {
     Life life(folder, 1 << 20, /*started=*/110);
-    for (const MissedPayment& missed : life.ledger.take_missed())
+    for (const MissedPayment& missed : life.store.recovered().missed)
       life.events.missed(missed.height, missed.id);
     EXPECT_TRUE(life.catch_up());
-    std::vector<TxId> ids;
-    for (const LoggedEvent& logged : life.page(cursor).events) {
-      EXPECT_EQ(logged.event.type, kGap);
-      std::ranges::copy(logged.event.others, std::back_inserter(ids));
-    }
-    return ids;
+    std::vector<Event> all;
+    for (const LoggedEvent& logged : life.page(cursor).events) all.push_back(logged.event);
+    return all;
   }
 
   FragileFolder folder;
@@ -1743,21 +1595,24 @@ class EventsThatFailTwice : public testing::Test {
   const Transaction other = make({.serial = 1, .payee = 2});
 };
 
-TEST_F(EventsThatFailTwice, GiveAGapForAConfirmedSaleAndForNobodyElsesPayment) {
+const auto kSeenAndConfirmed = ElementsAre(Field(&Event::type, kSeen), Field(&Event::type, kConfirmed));
+
+TEST_F(EventsThatFailTwice, TellOfTheSaleAndGiveNoGapWhileThePoolsFileIsThere) {
   fail_twice(0);
-  EXPECT_THAT(gaps(), ElementsAre(sale.id()));
+  EXPECT_THAT(events(), kSeenAndConfirmed);
 }
 
-TEST_F(EventsThatFailTwice, GiveThatGapThoughTheSalesFileWasDeletedToMakeRoom) {
+TEST_F(EventsThatFailTwice, GiveAGapOnceIfTheSalesFileWasDeletedToMakeRoom) {
   fail_twice(5000);
   ASSERT_EQ(folder.open(Segment{0}.file_name()), nullptr);
-  EXPECT_THAT(gaps(), Contains(sale.id()));
+  const std::vector<Event> first = events();
+  EXPECT_THAT(first, Contains(Field(&Event::others, Contains(sale.id()))));
+  EXPECT_EQ(events().size(), first.size());
 }
 
-TEST_F(EventsThatFailTwice, GiveThatGapOnceThoughTheSaleCameAfterItsBlock) {
+TEST_F(EventsThatFailTwice, TellOfItOnceThoughTheSaleCameAfterItsBlock) {
   fail_twice(0, /*block_first=*/true);
-  EXPECT_THAT(gaps(), ElementsAre(sale.id()));
-  EXPECT_THAT(gaps(), ElementsAre(sale.id()));
+  for (int start = 0; start < 2; ++start) EXPECT_THAT(events(), kSeenAndConfirmed);
 }
 
 TEST(ShopEvents, TakeBackCoveredWhenThePoolHasLostTheSale) {

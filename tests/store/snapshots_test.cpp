@@ -149,7 +149,7 @@ TEST_F(Snapshots, AnIncompleteOneIsKeptForALivePaymentThoughItCameUnderASlowCloc
   node.value().wall_ms = 0;
   node->pool.expire(0);
   ASSERT_TRUE(post(snapshot(/*since=*/40)));
-  ASSERT_EQ(node->ledger.tip_taken_at(), 0U);
+  ASSERT_EQ(node->pool.minute(), 0U);
   for (int life = 0; life < 3; ++life) {
     run_to(minute + DurableLedger::kGenerationMinutes);
     post_empty_blocks(DurableLedger::kLeastDepth + 1);

@@ -1,7 +1,7 @@
 // What a start does to files in the data folder that the node did not make.
 #include <gmock/gmock.h>
 
-#include "store/events/event_files.hpp"
+#include "store/disk/keyed_log.hpp"
 #include "tests/store/fragile_folder.hpp"
 #include "tests/store/running_pool.hpp"
 
@@ -12,13 +12,17 @@ void write_text(Folder& folder, const std::string& name) { folder.create(name)->
 
 void open_events(Folder& folder) {
   Alarm alarm{[] {}};
-  const EventFiles files(folder, alarm, [] {}, [](EventFiles::Place, ByteView) {});
+  const KeyedLog log(folder, alarm, {.name = "events-"});
 }
 
 TEST(StrayFiles, AStartLeavesAloneThoseWhoseNamesOnlyBeginLikeItsOwn) {
-  const std::vector<std::string> names{"events-2026.csv",     "events-007",
-                                       "events-calendar.new", "pool-segment-00000000000000000000.bak",
-                                       "pool-segment-notes",  "ledger-blocks-00000000000000000000.bak"};
+  const std::vector<std::string> names{"events-2026.csv",
+                                       "events-007",
+                                       "events-2026",
+                                       "events-calendar.new",
+                                       "pool-segment-00000000000000000000.bak",
+                                       "pool-segment-notes",
+                                       "ledger-blocks-00000000000000000000.bak"};
   FragileFolder folder;
   for (const std::string& name : names) write_text(folder, name);
   for (const std::uint64_t height : {1, 2}) {
@@ -30,18 +34,19 @@ TEST(StrayFiles, AStartLeavesAloneThoseWhoseNamesOnlyBeginLikeItsOwn) {
 
 TEST(StrayFiles, NothingIsDeletedBecauseOfOneThatIsNamedExactlyLikeAFileOfEvents) {
   FragileFolder folder;
-  RecordFile::draft(folder, "events-1").sync();
-  for (const char* name : {"events-2024", "events-2026"}) write_text(folder, name);
+  RecordFile::draft(folder, "events-0000000001").sync();
+  for (const char* name : {"events-0000002024", "events-0000002026"}) write_text(folder, name);
   EXPECT_THROW(open_events(folder), DiskError);
-  EXPECT_THAT(folder.list(), testing::ElementsAre("events-1", "events-2024", "events-2026"));
+  EXPECT_THAT(folder.list(),
+              testing::ElementsAre("events-0000000001", "events-0000002024", "events-0000002026"));
 }
 
 TEST(StrayFiles, WhatACrashLeftOfTheNodesOwnIsStillRemoved) {
   FragileFolder folder;
-  for (const char* name : {"events-1", "events-3"}) RecordFile::draft(folder, name).sync();
-  write_text(folder, "events-4.new");
+  RecordFile::draft(folder, "events-0000000003").sync();
+  write_text(folder, "events-0000000004.new");
   open_events(folder);
-  EXPECT_THAT(folder.list(), testing::ElementsAre("events-3"));
+  EXPECT_THAT(folder.list(), testing::ElementsAre("events-0000000003"));
 }
 
 }  // namespace

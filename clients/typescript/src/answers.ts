@@ -41,6 +41,8 @@ export interface Terms {
 export interface Transaction extends Partial<Terms> {
   id: string;
   state: "relaying" | "seen" | "confirmed" | "replaced" | "expired";
+  /** Of the block that confirmed it. */
+  height?: number;
   conflicts: string[];
   covered?: boolean;
   covered_for_ms?: number;

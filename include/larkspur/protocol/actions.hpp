@@ -25,6 +25,7 @@ struct Save {
 // Remove from the outbox. No hurry, and no harm if a crash undoes it.
 struct Retire {
   TxId id;
+  bool witnessed = false;  // as `Relay::witnessed` says; if not, it has expired, or is settled or set aside
 };
 
 // Answer every wallet that waits for this id.

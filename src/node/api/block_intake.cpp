@@ -6,7 +6,7 @@
 
 #include "link/clock.hpp"
 #include "node/service/logging.hpp"
-#include "store/events/shop_events.hpp"
+#include "store/ledger/snapshot_parts.hpp"
 
 namespace larkspur {
 namespace {
@@ -154,7 +154,6 @@ void BlockIntake::finish(HttpResponse response) {
   const HttpReply reply = std::move(posts_.front().reply);
   if (posts_.front().is_newest) {
     watch_.block_taken(read_clocks(), posts_.front().came_at);
-    store_.events().ledger_is_current();
   }
   watch_.block_waiting_since(kNever);
   posts_.pop_front();

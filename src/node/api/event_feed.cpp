@@ -126,10 +126,8 @@ HttpResponse shop_events(const HttpRequest& request, Store& store, FeedReaders& 
     return HttpResponse::bad_field("after", "and Last-Event-ID must be an event's cursor");
   }
   if (auto refusal = readers.refusal()) return std::move(*refusal);
-  const auto payee = store.events().follow(*query->payee);
-  if (!payee)
-    return HttpResponse::problem(409, "too-many-payees", "This node follows too many keys already.");
-  return FeedReader::respond(std::make_unique<EventReader>(readers, *query, store, *payee, *after));
+  const PayeeNumber payee = store.events().follow(*query->payee);
+  return FeedReader::respond(std::make_unique<EventReader>(readers, *query, store, payee, *after));
 }
 
 }  // namespace larkspur

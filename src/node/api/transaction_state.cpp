@@ -15,6 +15,7 @@ HttpResponse describe(const Chain& chain, const TxId& id, const TxHistory& histo
   if (!is_settled(history.fate) && history.state == State::kOwn) state = "relaying";
   if (!is_settled(history.fate) && history.state == State::kExpired) state = "expired";
   std::string body = fmt::format(R"({{"id":"{}","state":"{}")", id.hex(), state);
+  if (history.height != 0) body += fmt::format(R"(,"height":{})", history.height);
   append_ids("conflicts", history.conflicts, body);
   if (watch != nullptr) {
     body += fmt::format(R"(,"covered":{},"covered_for_ms":{})", watch->covered_since(id).has_value(),
@@ -53,17 +54,15 @@ HttpResponse transaction_state(std::string_view text, const PaymentKeeper& keepe
   const auto id = TxId::parse(text);
   if (!id) return HttpResponse::bad_field("id", "must be 64 hex digits");
   TxHistory history = store.history(*id);
-  if (keeper.relaying(*id)) {
-    history.state = State::kOwn;
-  } else if (keeper.lapsed(*id)) {
-    history.state = State::kExpired;
-  } else if (history.state == State::kOwn && !is_settled(history.fate)) {
+  if (history.state == State::kOwn && keeper.witnessed(*id)) {
+    store.witness(*id);
+    history = store.history(*id);
+  }
+  if (history.state == State::kSaving) {
     // It is not acknowledged yet. But it is about to travel, and a wallet would take a 404 for a failure.
     return HttpResponse::problem(503, "queue-full",
                                  "The payment is not on disk yet. It may still be relayed, so send only the "
                                  "same bytes again.");
-  } else if (history.state == State::kOwn) {
-    history.state = State::kUnknown;  // only the chain vouches for it
   }
   if (history.state == State::kUnknown && !is_settled(history.fate)) {
     return HttpResponse::problem(404, "not-found", "This node knows of no such transaction.");

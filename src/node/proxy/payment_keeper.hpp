@@ -25,10 +25,9 @@ class PaymentKeeper {
   void restore(Now now, const Transaction& payment) {
     proxy_ ? proxy_->payments().restore(now, payment) : relay_.restore(now, payment);
   }
-  bool relaying(const TxId& id) const {
-    return proxy_ ? proxy_->payments().relaying(id) : relay_.relaying(id);
+  bool witnessed(const TxId& id) const {
+    return proxy_ ? proxy_->payments().witnessed(id) : relay_.witnessed(id);
   }
-  bool lapsed(const TxId& id) const { return proxy_ ? proxy_->payments().lapsed(id) : relay_.lapsed(id); }
 
   // These concern both.
   void pool_synced(Position end) {

@@ -19,8 +19,7 @@ class Repeats {
   // It must have a stage, or a position in the pool.
   tl::expected<Accepted, Refusal> answer(const TxId& id, OwnStage stage, std::optional<Position> position,
                                          bool disk_failed) {
-    if (stage == OwnStage::kDurable || (position && on_disk(*position))) return Accepted::kDurable;
-    if (stage == OwnStage::kLapsed && !position) return tl::unexpected(Invalid::kBadExpiry);
+    if (stage >= OwnStage::kDurable || (position && on_disk(*position))) return Accepted::kDurable;
     if (disk_failed) return tl::unexpected(Busy::kDiskFailed);
     if (position) waiting_.emplace(*position, id);
     return Accepted::kAfterSync;

@@ -170,8 +170,12 @@ RecordFile::Survey RecordFile::salvage(const std::string& name, ByteView content
 
 bool RecordFile::is_one(Folder& folder, const std::string& name) {
   const auto file = folder.open(name);
-  const Bytes header = file ? file->read(0, kHeaderSize) : Bytes();
-  return marked_length(header, 0, stamp_of(name)) != 0 || marked_length(header, 1, stamp_of(name)) != 0;
+  return file && synced_length(*file, name) != 0;
+}
+
+std::size_t RecordFile::synced_length(File& file, const std::string& name) {
+  const Bytes header = file.read(0, kHeaderSize);
+  return std::max(marked_length(header, 0, stamp_of(name)), marked_length(header, 1, stamp_of(name)));
 }
 
 // Bytes inside a payload can pass for a record, but can't lead on to the end of the file.
@@ -220,6 +224,16 @@ Bytes RecordFile::read(File& file, const std::string& name, std::size_t offset, 
   return record;
 }
 
+std::optional<Bytes> RecordFile::try_read(File& file, const std::string& name, std::size_t offset) {
+  constexpr std::size_t kUsualSize = 512;
+  Bytes record = file.read(offset, kUsualSize);
+  if (record.size() < kRecordOverhead) return std::nullopt;
+  const std::size_t size = kRecordOverhead + load<std::uint32_t>(record, kChecksumSize);
+  if (size > record.size() && offset + size <= file.size()) record = file.read(offset, size);
+  const auto payload = open_record(record, stamp_of(name) + offset);
+  return payload ? std::optional(Bytes(payload->begin(), payload->end())) : std::nullopt;
+}
+
 void RecordFile::add(ByteView head, ByteView body) {
   const std::size_t start = unwritten_.size();
   const auto payload_size = static_cast<std::uint32_t>(head.size() + body.size());
@@ -263,17 +277,6 @@ void RecordFile::sync_at_once() {
   is_draft_ = name_is_synced_ = false;
   sync();
   take_name();
-}
-
-void RecordFile::sync_and_replace(RecordFile old) {
-  write();
-  for (const std::size_t which : {0, 1}) write_mark(which, written_);
-  std::future<void> old_synced = std::async([&old] { old.sync(); });
-  file_->sync();
-  old_synced.get();
-  take_name();
-  synced_ = written_;
-  name_is_synced_ = mark_is_synced_ = false;
 }
 
 void RecordFile::sync_file() {

@@ -66,6 +66,10 @@ class RecordFile {
   static bool is_one(Folder& folder, const std::string& name);
   // The payload of one record.
   static Bytes read(File& file, const std::string& name, std::size_t offset, std::size_t payload_size);
+  // The same, whatever its size. Nothing unless an intact record begins there.
+  static std::optional<Bytes> try_read(File& file, const std::string& name, std::size_t offset);
+  // The length that its marks vouch for, or 0.
+  static std::size_t synced_length(File& file, const std::string& name);
 
   // Adds one record, in memory, whose payload is the two parts joined.
   void add(ByteView head, ByteView body);
@@ -74,9 +78,6 @@ class RecordFile {
   // The same, but a draft takes the time of one sync and not of two. It must replace no other file, and a
   // crash may leave it a draft.
   void sync_at_once();
-  // Syncs a draft and the file that it replaces, both at once, and then takes that one's name. A power
-  // failure may yet undo that, so both must hold all that matters. The next `sync` or `sync_mark` settles it.
-  void sync_and_replace(RecordFile old);
   // Makes the mark of the last sync durable, so that damage to its records can't pass for a torn tail.
   void sync_mark();
   bool mark_is_synced() const { return mark_is_synced_; }

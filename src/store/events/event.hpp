@@ -3,6 +3,7 @@
 
 #include "larkspur/chain.hpp"
 #include "larkspur/ledger.hpp"
+#include "store/records/record.hpp"
 
 namespace larkspur {
 
@@ -20,20 +21,19 @@ enum class EventType : std::uint8_t {
   kGap,
 };
 
-// Followed keys are numbered from 0, in the order of their `kStart` events.
-using PayeeNumber = std::uint16_t;
+using store::PayeeNumber;
+// In place of a payee's number: each key that is followed at the time gets the event.
+inline constexpr PayeeNumber kEveryPayee = UINT32_MAX;
 
 struct Event {
   EventType type = EventType::kStart;
-  PayeeNumber payee = 0;         // of no meaning in a gap, which every payee gets
+  PayeeNumber payee = 0;
   TxId id;                       // the payment's; in `kStart`, the payee's key
   std::optional<RawTx> payment;  // only in `kSeen`
   std::vector<TxId> others;      // in `kConflict` the rivals, and in `kGap` some of the missed payments
-  // The confirming block, in `kGap` and `kConfirmed`. In `kExpired`, one at which its nonce was not spent
-  // yet. In `kReplaced`, the ledger's if the sender's account shows the nonce as spent, and otherwise see
-  // `ReportedPayments::kByRecord`.
+  // The confirming block, in `kGap` and `kConfirmed`.
   std::uint64_t height = 0;
-  // In `kGap`, how many they are. With 0, the snapshot at `height` skipped too much, or the ledger was reset
+  // In `kGap`, how many they are. With 0, the snapshot at `height` is incomplete, or the ledger was reset
   // if that is 0 too.
   std::uint64_t count = 0;
   std::optional<BlockHash> hash;  // in `kConfirmed`, if the block had one

@@ -61,12 +61,6 @@ std::optional<BlockHash> DurableLedger::hash_at(std::uint64_t height) const {
   return header != nullptr ? header->hash : std::nullopt;
 }
 
-const RecentBlocks::Entry* DurableLedger::last_taken_before(std::uint64_t minute) const {
-  const auto& blocks = recent_.all();
-  const auto later = std::ranges::find_if(blocks, [&](const auto& each) { return each.taken_at >= minute; });
-  return later == blocks.begin() ? nullptr : &*std::prev(later);
-}
-
 std::uint64_t DurableLedger::mark_at(std::uint64_t height) const {
   const BlockHeader* header = recent_.at(height);
   return header != nullptr ? header->mark() : 0;
@@ -113,7 +107,7 @@ void DurableLedger::recover(std::uint64_t generation, const BlockRecord& record)
     incomplete_.add_account(record.earlier[index], record.reached[index]);
   for (const Confirmation& one : record.confirmed) {
     const Fingerprint id = one.id.fingerprint();
-    pool_.note_height(id, record.height);
+    if (!pool_.has_confirmed(id)) pool_.note_height(id, record.height);  // a snapshot may list it again
     if (pool_.is_unreported(id, one.expiry)) pool_.note_missed({record.height, one.id});
     if (pool_.restore({id, one.expiry, Fate::kConfirmed})) continue;
     if (one.expiry != FateRecord::kUnknownExpiry) lost_[generation].push_back(id);
@@ -268,14 +262,12 @@ void DurableLedger::drop_old_generations() {
   while (can_drop_generation(0) && !is_base_of_snapshot()) {
     const std::uint64_t last_height = generations_.front().last_height;
     if (options_.lowest_unread() <= last_height) break;
-    if (generations_.size() < kMostGenerationsForOwn && strays_.spares_any_through(last_height)) break;
-    pool_.keep_confirmations(strays_.forget_through(last_height, /*even_spared=*/true));
+    pool_.keep_confirmations(strays_.forget_through(last_height));
     incomplete_.forget_through(last_height);
     generations_.pop_front();
     lost_.erase(head_.first_generation);
     recent_.forget_generation(head_.first_generation++);
   }
-  unrecorded_.erase(unrecorded_.begin(), unrecorded_.lower_bound(oldest_kept().value_or(0)));
 }
 
 // A slow chain keeps its generations for their depth, long after their payments have expired.
@@ -365,18 +357,6 @@ void DurableLedger::reorganise(std::uint64_t height, Block block) {
       enqueue([this, &undoing, head = head_] { undoing.change = files_.roll_back(head, accounts_); });
 }
 
-// During a rollback, a dropped block may still be the cause.
-void DurableLedger::note_unrecorded(Fingerprint id) {
-  unrecorded_[after_rollback_ ? UINT64_MAX : head_.height].push_back(id);
-}
-
-void DurableLedger::forget_unrecorded_above(std::uint64_t height) {
-  std::vector<Fingerprint> ids;
-  for (auto each = unrecorded_.upper_bound(height); each != unrecorded_.end(); each = unrecorded_.erase(each))
-    ids.insert(ids.end(), each->second.begin(), each->second.end());
-  if (!ids.empty()) pool_.forget_fates_of_absent(ids);
-}
-
 void DurableLedger::forget_undone_fates() {
   const std::size_t left = undone_fates_.size() - std::min(undone_fates_.size(), kLookupsAtOnce);
   pool_.forget_fates_of_absent(std::span(undone_fates_).subspan(left));
@@ -389,7 +369,6 @@ void DurableLedger::forget_undone_fates() {
   undone_fates_.resize(left);
   if (left > 0) return wake_();
   undone_fates_.shrink_to_fit();
-  forget_unrecorded_above(height_);
   save(*std::exchange(after_rollback_, std::nullopt));
 }
 

@@ -9,16 +9,13 @@
 //
 // Of the confirmed ids, memory holds only the strays: those that the pool does not have as settled. Beyond
 // `LedgerOptions::most_strays` the oldest are forgotten, and those payments are then stopped by their
-// senders' accounts alone. That spares the node's own payments, which would otherwise look replaced.
+// senders' accounts alone.
 //
 // Blocks are kept on disk in generations, of `kGenerationMinutes` or of `LedgerOptions::generation_size`. Any
 // block that is still kept can be undone. A generation goes `kKeptMinutes` after its last record, unless it
 // holds one of the newest `kLeastDepth` blocks. A chain that replays its history may fill more than
 // `LedgerOptions::most_generations` in that time, and the oldest then go sooner. But none ever goes before
 // the pool's disk has all that it names as expired. After a restart, those entries would look replaced.
-//
-// After a long stop, the outbox remembers a payment for longer than that. If it is a stray, it would then
-// look expired. So it is not forgotten, and its generation stays, up to `kMostGenerationsForOwn` in all.
 //
 // A record may be dated ahead of the clock, and either may be wrong. The age of its generation is then
 // counted in the later ones that the clock has filled. No single leap can make it seem old.
@@ -59,7 +56,6 @@ struct LedgerOptions {
   // `kKeptMinutes` at 37,000 payments a second, if each changes two accounts.
   std::size_t most_generations = 512;
   std::size_t most_strays = std::size_t{1} << 21;
-  std::function<std::vector<TxId>()> spared = [] { return std::vector<TxId>(); };
   // Is given the oldest missed payments, if a start finds more than `most_strays`.
   std::function<void(const MissedPayment&)> crowded_out = [](const MissedPayment&) {};
   // The blocks from this height on are kept for `read_missed`.
@@ -80,8 +76,6 @@ class DurableLedger final : public Ledger {
   static constexpr Minute kGenerationMinutes = 5;
   static constexpr Minute kKeptMinutes = 80;   // a peer's 70, and ten for the chain's clock
   static constexpr Minute kMinutesSought = 5;  // at least, for what is missed at a start
-  // Room for the lifetime that the outbox waits out after a start, beside `kKeptMinutes`.
-  static constexpr std::size_t kMostGenerationsForOwn = 2 * kKeptMinutes / kGenerationMinutes + 2;
   static constexpr Minute kNewMinutes = 10;
 
   // Recovers what the folder holds, settles `pool` by it, and from then on records the fates that `pool` is
@@ -100,10 +94,6 @@ class DurableLedger final : public Ledger {
   // For as long as that snapshot is kept, which is at least until the pool's entries in question have
   // expired.
   bool spent_unlisted(const Header& header) const override { return incomplete_.spender_of(header) != 0; }
-
-  // The pool is to remember this expired payment as replaced, though no record says so. It is told to forget
-  // that if the newest block is dropped.
-  void note_unrecorded(Fingerprint id);
 
   // Those that the disk held at start-up, in order of height. It hands them over once.
   std::vector<MissedPayment> take_missed();
@@ -129,15 +119,6 @@ class DurableLedger final : public Ledger {
   // It has every block that it took from this height on, and can undo no other. Nothing if it has never had a
   // block.
   std::optional<std::uint64_t> oldest_kept() const;
-  // Whether it has deleted any block for its age.
-  bool has_dropped_old_blocks() const { return head_.first_generation > 0; }
-  // When it took its newest block. 0 if it has none that it can undo.
-  Minute tip_taken_at() const { return recent_.all().empty() ? 0 : recent_.all().back().taken_at; }
-  // The newest block that it took before this minute, and can undo. Null if there is none.
-  const RecentBlocks::Entry* last_taken_before(std::uint64_t minute) const;
-  const RecentBlocks::Entry* oldest() const {
-    return recent_.all().empty() ? nullptr : &recent_.all().front();
-  }
   // Tells the block at this height from those of other branches. 0 if it has none there.
   std::uint64_t mark_at(std::uint64_t height) const;
   // The newest incomplete snapshot that it keeps. Zeros if there is none.
@@ -183,7 +164,6 @@ class DurableLedger final : public Ledger {
   void keep_snapshot_for(const FateRecord& set_aside);
   void record(const FateRecord& settled);
   void prepare_record();
-  void forget_unrecorded_above(std::uint64_t height);
   void forget_undone_fates();
   void write(BlockRecord record, const Block* block);
   // Has the writer do this, if it is anything. It is done once `writes_done` reaches what this returns.
@@ -201,7 +181,7 @@ class DurableLedger final : public Ledger {
   LedgerOptions options_;
   Accounts accounts_;
   std::deque<Generation> generations_;
-  Strays strays_{options_.spared};
+  Strays strays_;
   std::uint64_t strays_forgotten_through_ = 0;  // for their age; a height
   IncompleteSnapshots incomplete_{pool_.chain()};
   SnapshotParts parts_;
@@ -225,7 +205,6 @@ class DurableLedger final : public Ledger {
   std::uint64_t joined_at_ = 0;        // the write that gives it its earlier parts
   std::optional<Pending<DroppedBlocks>> undoing_;
   std::vector<Fingerprint> undone_fates_;  // that the pool's absent entries may still have
-  std::map<std::uint64_t, std::vector<Fingerprint>> unrecorded_;  // by height
   std::optional<Block> after_rollback_;
   LedgerWriter writer_;
 };

@@ -10,30 +10,18 @@ std::uint64_t Strays::height_of(Fingerprint id) const {
   return height != nullptr ? *height : 0;
 }
 
-bool Strays::spares_any_through(std::uint64_t height) const {
-  return !heights_.empty() && std::ranges::any_of(spared_(), [&](const TxId& id) {
-    const std::uint64_t found = height_of(id.fingerprint());
-    return found != 0 && found <= height;
-  });
-}
-
 std::uint64_t Strays::erase(Fingerprint id) {
   const std::uint64_t height = height_of(id);
   if (height != 0) heights_.erase(id);
   return height;
 }
 
-std::vector<Fingerprint> Strays::forget_through(std::uint64_t height, bool even_spared) {
+std::vector<Fingerprint> Strays::forget_through(std::uint64_t height) {
   std::vector<Fingerprint> forgotten;
   for (const auto& [id, its_height] : heights_.shards() | std::views::join) {
     if (its_height <= height) forgotten.push_back(id);
   }
   if (forgotten.empty()) return forgotten;
-  std::vector<Fingerprint> spared;
-  if (!even_spared) std::ranges::transform(spared_(), std::back_inserter(spared), &TxId::fingerprint);
-  std::ranges::sort(spared, std::less());
-  std::erase_if(forgotten,
-                [&](Fingerprint id) { return std::ranges::binary_search(spared, id, std::less()); });
   for (const Fingerprint id : forgotten) heights_.erase(id);
   heights_.shrink_to_fit();
   return forgotten;

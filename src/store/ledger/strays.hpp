@@ -4,34 +4,26 @@
 // id takes 30 to 60 bytes. Forgetting is a pass over the table.
 #pragma once
 
-#include <functional>
-
 #include "store/ledger/ledger_files.hpp"
 
 namespace larkspur::store {
 
 class Strays {
  public:
-  // It forgets none of the ids that `spared` gives.
-  explicit Strays(std::function<std::vector<TxId>()> spared) : spared_(std::move(spared)) {}
-
   std::size_t size() const { return heights_.size(); }
   // 0 if it is no stray.
   std::uint64_t height_of(Fingerprint id) const;
-  // Whether a block up to this height has confirmed a stray that is spared.
-  bool spares_any_through(std::uint64_t height) const;
 
   // The first height stands.
   void add(Fingerprint id, std::uint64_t height) { heights_.insert(id, height); }
   // Returns its height, or 0.
   std::uint64_t erase(Fingerprint id);
   // These return what they forgot: all up to this height,
-  std::vector<Fingerprint> forget_through(std::uint64_t height, bool even_spared = false);
+  std::vector<Fingerprint> forget_through(std::uint64_t height);
   // or the oldest blocks' ids until this many are left.
   std::vector<Fingerprint> forget_beyond(std::size_t most);
 
  private:
-  std::function<std::vector<TxId>()> spared_;
   ShardedMap<Fingerprint, std::uint64_t, SaltedHasher> heights_{SaltedHasher{AccountHasher().seed}};
 };
 

@@ -2,28 +2,21 @@
 
 #include <fmt/format.h>
 
+#include "store/disk/record_file.hpp"
 #include "store/migrations/old_ledger.hpp"
 #include "store/migrations/staged_folder.hpp"
-#include "tx/decimal.hpp"
+#include "store/migrations/to_records.hpp"
 
 namespace larkspur::store {
 namespace {
 
 const char* const kFormatFile = "format";
 
-// In format 1, each `events-*` file but the first begins with a checkpoint that says too little.
-void refuse_short_checkpoints(const Migration& migration) {
-  for (const std::string& name : migration.folder.list()) {
-    if (name.starts_with("events-") && parse_decimal<std::uint32_t>(name.substr(name.find('-') + 1)) > 1U)
-      throw Damage(name, "it is in a form that this version can't read");
-  }
-}
-
 // In the order in which they run.
 std::vector<MigrationStep> all_steps() {
   return {
-      {2, refuse_short_checkpoints},
       {3, migrate_ledger_blocks},
+      {3, migrate_to_records},
   };
 }
 
@@ -64,35 +57,48 @@ void start_folder(Folder& folder, std::string_view network) {
   folder.rename("format.new", kFormatFile);
 }
 
-void stage(const Chain& chain, StagedFolder& staged, int from, std::span<const MigrationStep> steps) {
+// Today's files are at most about twice as large.
+std::string advice_on_space(Folder& folder) {
+  constexpr std::size_t kMiB = std::size_t{1} << 20;
+  std::size_t enough = 0;
+  for (const std::string& name : folder.list()) {
+    if (const auto file = RecordFile::is_one(folder, name) ? folder.open(name) : nullptr)
+      enough += 2 * file->size();
+  }
+  enough += kMiB;
+  const std::size_t available = folder.space().available;
+  if (available >= enough) return "";
+  return fmt::format(". An upgrade may need {} MiB of free space, and there are {}", enough / kMiB + 1,
+                     available / kMiB);
+}
+
+void stage(const Migration& migration, StagedFolder& staged, std::span<const MigrationStep> steps) {
   staged.discard();
+  const std::string advice = advice_on_space(staged);
   try {
     for (const MigrationStep& step : steps) {
-      if (from < step.format) step.run({chain, staged, from});
+      if (migration.from < step.format) step.run(migration);
     }
     staged.prepare();
   } catch (const DiskError& error) {
-    const bool is_damage = dynamic_cast<const Damage*>(&error) != nullptr;
-    const char* const advice = is_damage ? "" : ". An upgrade needs as much free space as the folder takes";
     staged.discard();
-    throw DiskError(fmt::format(
-        "cannot upgrade the folder from format {} to {}: {}. Nothing was changed, so the old version still "
-        "opens it{}",
-        from, kDataFormat, error.what(), advice));
+    throw DiskError(fmt::format("cannot upgrade the folder from format {} to {}: {}. Nothing was changed{}",
+                                migration.from, kDataFormat, error.what(), advice));
   }
 }
 
 }  // namespace
 
-void migrate(const Chain& chain, Folder& folder) { migrate(chain, folder, all_steps()); }
+MigrationLoss migrate(const Chain& chain, Folder& folder) { return migrate(chain, folder, all_steps()); }
 
-void migrate(const Chain& chain, Folder& folder, std::span<const MigrationStep> steps) {
+MigrationLoss migrate(const Chain& chain, Folder& folder, std::span<const MigrationStep> steps) {
   const NetworkName name = chain.traits().network;
   const std::string_view network(name.data(), name.size());
+  MigrationLoss loss;
   if (const auto file = folder.open(kFormatFile)) {
     StagedFolder staged(folder);
     const int from = read_format(*file, network);
-    if (from < kDataFormat) stage(chain, staged, from, steps);
+    if (from < kDataFormat) stage({chain, staged, from, loss}, staged, steps);
     if (from < kDataFormat || staged.has_changes()) {
       write_format(*file, network);  // again after a crash, since it may be in the page cache only
       staged.apply();
@@ -101,6 +107,7 @@ void migrate(const Chain& chain, Folder& folder, std::span<const MigrationStep> 
     start_folder(folder, network);
   }
   folder.sync();
+  return loss;
 }
 
 }  // namespace larkspur::store

@@ -12,6 +12,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 
 #include "larkspur/chain.hpp"
@@ -21,11 +22,15 @@ namespace larkspur::store {
 
 inline constexpr int kDataFormat = 3;
 
+// What damage to the old files has cost, as a sentence for the operator.
+using MigrationLoss = std::optional<std::string>;
+
 // What a step works on. It need not think of crashes or of syncs, and throws a `DiskError` if it fails.
 struct Migration {
   const Chain& chain;
   Folder& folder;  // as the steps before it have left it
   int from = 0;    // the format on disk
+  MigrationLoss& loss;
 };
 
 struct MigrationStep {
@@ -35,8 +40,8 @@ struct MigrationStep {
 
 // Call before anything else reads the folder. It gives a new folder its `format`, and refuses one of another
 // network or of a later version. Whatever names the folder holds are durable on return.
-void migrate(const Chain& chain, Folder& folder);
+MigrationLoss migrate(const Chain& chain, Folder& folder);
 // The same, with other steps than the project's own.
-void migrate(const Chain& chain, Folder& folder, std::span<const MigrationStep> steps);
+MigrationLoss migrate(const Chain& chain, Folder& folder, std::span<const MigrationStep> steps);
 
 }  // namespace larkspur::store

@@ -17,16 +17,14 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
       log_(chain, folder, alarm, options, minute(),
            [this](Position position, const Transaction& transaction, std::size_t offset, PoolLog::Age age,
                   bool own) {
-             // A crash may have kept it from the shops' events, and this is the last that they hear of it.
-             if (age == PoolLog::Age::kExpiredByThisStart && listener_ != nullptr)
-               listener_->appended(transaction);
+             if (listener_ != nullptr) listener_->recovered(position, transaction, age);
              if (age != PoolLog::Age::kLive) {
                const bool lately = transaction.expiry() + ExpiredIds::kMinutesFollowed > minute();
                // An earlier start may have expired it, and found no room to report it.
                const bool followed = listener_ != nullptr && listener_->follows(transaction);
                const bool delivered = lately && !followed;
                transaction.expiry() + ExpiredIds::kMinutesUntilOld < minute()
-                   ? expired_.add_old(transaction.id().fingerprint(), delivered)
+                   ? expired_.add_doubtful(transaction.id().fingerprint(), delivered)
                    : expired_.add(transaction.id().fingerprint(), Fate::kOpen, delivered);
                index_.add_expired(transaction.header());
                if (listener_ != nullptr && !followed &&
@@ -35,7 +33,8 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
              } else {
                // It came again, and a crash then undid the drop.
                if (const auto first = find(transaction.id().fingerprint())) index_.drop(*first);
-               add(position, transaction, offset, /*backlog=*/false);
+               index_.add(position, transaction.header(), chain_.recipient(transaction.raw()), offset,
+                          /*backlog=*/false);
                if (own) index_.mark_own(position);
                if (!own) latest_recovered_ = std::max(latest_recovered_, transaction.expiry());
              }
@@ -43,6 +42,7 @@ DurablePool::DurablePool(const Chain& chain, Folder& folder, Alarm& alarm, const
   if (log_.clock_memory().dated)
     expiry_minute_ = log_.clock_memory().minute;  // even if the wall clock is behind
   std::ranges::sort(unfollowed_);
+  if (listener_ != nullptr) listener_->recovered_all(end());
   for (const DroppedIdNotes& notes : log_.take_dropped_ids())
     dropped_ids_.recover(notes, log_.expired_through());
   for (const ExpiredRival& rival : log_.take_expired_rivals())
@@ -55,7 +55,7 @@ void DurablePool::add(Position position, const Transaction& transaction, std::si
   listener_->appended(transaction);
   if (!index_.contested(position)) return;
   for (const Position spend : index_.likely_spends(transaction.header()))
-    listener_->changed(index_.at(spend).id, index_.at(spend).fate());
+    listener_->changed(index_.at(spend).id);
 }
 
 void DurablePool::read(Position from, std::span<PoolEntry> out) const {
@@ -153,7 +153,7 @@ bool DurablePool::give_fate(Position position, Fate fate) {
   if (!entry.present || entry.fate() == fate) return false;
   if (entry.fate() == Fate::kConfirmed && fate != Fate::kOpen) return false;
   index_.settle(position, fate);
-  if (listener_ != nullptr) listener_->changed(entry.id, fate);
+  if (listener_ != nullptr) listener_->changed(entry.id);
   return true;
 }
 
@@ -169,7 +169,6 @@ bool DurablePool::is_unreported(Fingerprint id, Minute expiry) const {
 }
 
 bool DurablePool::restore(const FateRecord& record) {
-  if (listener_ != nullptr) listener_->changed(record.id, record.fate);
   if (record.expiry != FateRecord::kUnknownExpiry && record.expiry <= expired_through()) {
     expired_.add(record.id, record.fate, /*delivered=*/!is_unreported(record.id, record.expiry));
     return true;
@@ -202,7 +201,6 @@ void DurablePool::note_height(Fingerprint id, std::uint64_t height) {
 void DurablePool::note_replaced(Fingerprint id, std::uint64_t height) {
   const auto position = find(id);
   if (position && index_.at(*position).fate() == Fate::kReplaced) index_.set_height(*position, height);
-  if (listener_ != nullptr) listener_->replaced(id, height);
 }
 
 void DurablePool::limit_set_aside() {
@@ -271,7 +269,6 @@ void DurablePool::expire(Minute minute) {
   hide_expired(minute);
   hidden_minute_ = std::max(hidden_minute_, minute);
   final_minute_ = minute;
-  if (owner_ != nullptr) owner_->expired(minute);
   dropped_ids_.expire(log_.expired_through());
   index_.forget_expired(minute);
   index_.discard(minute);
@@ -335,12 +332,14 @@ TxHistory DurablePool::history(const TxId& id) const {
   using State = TxHistory::State;
   const auto position = find(id);
   if (!position) {
-    auto fate = index_.fate_if_leaving(id.fingerprint());
-    if (!fate) fate = expired_.find(id.fingerprint());
+    const auto fate = expired_.find(id.fingerprint(), index_.fate_if_leaving(id.fingerprint()));
+    // A fast clock has been put right. Some of what it expired is still live, and nothing tells which.
+    if (gone_through() > minute()) return {.fate = fate.value_or(Fate::kOpen)};
     return fate ? TxHistory{.state = State::kExpired, .fate = *fate} : TxHistory{};
   }
   TxHistory history{.state = *position < synced() ? State::kSeen : State::kSyncing,
                     .fate = index_.at(*position).fate()};
+  if (history.fate == Fate::kConfirmed) history.height = height_at(*position);
   history.raw = body(*position);
   if (history.raw) history.conflicts = conflicting_ids(*history.raw);
   return history;

@@ -23,28 +23,28 @@
 
 namespace larkspur::store {
 
-// Hears of each change to a pool, starting with all that the pool recovers. It must not call the pool.
+// Hears of each change to a pool. It must not call the pool, except of an entry that the pool does not take.
 class PoolListener {
  public:
   virtual ~PoolListener() = default;
 
+  virtual void recovered(Position position, const Transaction& transaction, PoolLog::Age age) = 0;
+  virtual void recovered_all(Position end) = 0;
   virtual void appended(const Transaction& transaction) = 0;
   // Whether it would have had to report that.
-  virtual bool follows(const Transaction& /*transaction*/) const { return false; }
+  virtual bool follows(const Transaction& transaction) const = 0;
   // Whether this may have expired from the pool before what the listener had to say of it was on disk.
-  virtual bool may_have_missed(Fingerprint /*id*/, Minute /*expiry*/) const { return false; }
-  // The block at this height has confirmed such a payment.
-  virtual void missed(std::uint64_t /*height*/, const TxId& /*id*/) {}
-  // It has been given this fate, or has a new rival.
-  virtual void changed(Fingerprint id, Fate fate) = 0;
+  virtual bool may_have_missed(Fingerprint id, Minute expiry) const = 0;
+  // A block has confirmed such a payment.
+  virtual void missed_by_shops(const MissedPayment& payment) = 0;
+  // It has a new fate, or a new rival.
+  virtual void changed(Fingerprint id) = 0;
   // A block has confirmed it, and a peer has brought it, but the pool must not deliver it.
-  virtual void confirmed_after_drop(const Transaction& /*transaction*/) {}
+  virtual void confirmed_after_drop(const Transaction& transaction) = 0;
   // The same, but the pool has no room for it yet.
-  virtual void confirmed_without_room(const Transaction& /*transaction*/) {}
+  virtual void confirmed_without_room(const Transaction& transaction) = 0;
   // A block names it. It may have left the pool.
   virtual void confirmed(Fingerprint id, std::uint64_t height) = 0;
-  // The ledger's record of its replacement goes with the block at this height. 0 if it keeps none.
-  virtual void replaced(Fingerprint /*id*/, std::uint64_t /*height*/) {}
 };
 
 // Looks after the payments that the node has acknowledged. It may read the pool.
@@ -58,8 +58,6 @@ class PoolOwner {
   virtual void dropping(const RawTx& /*raw*/) {}
   // Entries are about to be removed or set aside, as in every minute. The wall clock shows `now`.
   virtual void expiring(Minute /*now*/) {}
-  // What expires by this minute is gone for good.
-  virtual void expired(Minute /*minute*/) {}
 };
 
 class DurablePool final : public Pool {
@@ -125,7 +123,7 @@ class DurablePool final : public Pool {
   void limit_set_aside();
   // The block at this height names the transaction, which the pool need not hold.
   void note_height(Fingerprint id, std::uint64_t height);
-  // As `PoolListener::replaced`.
+  // The ledger's record of this entry's replacement goes with the block at this height. 0 if it keeps none.
   void note_replaced(Fingerprint id, std::uint64_t height);
   // Of the block that confirmed or replaced this entry.
   std::uint64_t height_at(Position position) const { return index_.height_at(position); }
@@ -140,24 +138,20 @@ class DurablePool final : public Pool {
   // A page stops short of a damaged record, and never steps over it.
   Page page(const PageQuery& query) const;
   TxHistory history(const TxId& id) const;
-  // Whether `history` may have forgotten an entry that has expired, and with it the entry's fate.
-  bool forgets_expired() const { return expired_.full(); }
-  // Whether it had long expired at the start. Then only a block that the ledger still had gives it a fate.
-  bool was_old_at_start(Fingerprint id) const { return expired_.is_old(id); }
   // False only if this present entry has no conflicts. It answers from memory.
   bool contested(Position position) const { return index_.contested(position); }
   // The ids at `conflicts`.
   std::vector<TxId> conflicting_ids(const RawTx& raw) const;
-  // For a transaction that expired before it could be delivered.
-  void note_expired(const TxId& id, Fate fate) { expired_.add(id.fingerprint(), fate, /*delivered=*/false); }
+  // `history` is no longer to call this merely expired.
+  void doubt_expired(Fingerprint id) { expired_.add_doubtful(id, /*delivered=*/false); }
+  // It is to know nothing more of these, which have expired.
+  void forget_expired_ids(std::span<const Fingerprint> ids) { expired_.erase(ids); }
 
   // These two answer from memory.
   std::optional<Position> find(Fingerprint id) const;
   bool has_confirmed(Fingerprint id) const;
   // `listener` is told of each fate that `settle` gives.
   void on_settled(std::function<void(const FateRecord&)> listener) { settled_ = std::move(listener); }
-  // The pool has lost this entry, and holds its confirmed rival. The ledger records it like any replacement.
-  void replace_lost(Fingerprint id, Minute expiry) { settled_({id, expiry, Fate::kReplaced}); }
   // `listener` is told of each `remind_ledger`.
   void on_reminded(std::function<void(const TxId&, std::uint64_t)> listener) {
     reminded_ = std::move(listener);
@@ -169,7 +163,7 @@ class DurablePool final : public Pool {
   bool restore(const FateRecord& record);
   // During recovery: whether this has expired, and may be a sale that the listener never heard of.
   bool is_unreported(Fingerprint id, Minute expiry) const;
-  void note_missed(const MissedPayment& payment) { listener_->missed(payment.height, payment.id); }
+  void note_missed(const MissedPayment& payment) { listener_->missed_by_shops(payment); }
   // A reorganisation has undone these fates. The relay reopens the entries that are present, and this does
   // the same for those that have expired or are set aside.
   void forget_fates_of_absent(std::span<const Fingerprint> ids);
@@ -178,6 +172,10 @@ class DurablePool final : public Pool {
   // The minute of the last `expire` or `set_aside`, and the later of that and the wall clock's.
   Minute expiry_minute() const { return expiry_minute_; }
   Minute minute() const;
+  // What expires by this minute is called expired. It goes back if the clock does.
+  Minute lapsed_through() const {
+    return expiry_minute_ != 0 ? expiry_minute_ : std::max(minute(), expired_through());
+  }
   // Nothing that expires by this minute can come back.
   Minute gone_through() const { return log_.expired_through(); }
   // That of the last `expire`: the one to forget things by.

@@ -1,4 +1,5 @@
-// The ids that expired most recently, with their fates, so that the API can say what became of them.
+// The ids that expired most recently, with their fates, so that the API can say what became of those that
+// have no record.
 //
 // A ring of eight bytes each, 1 MiB when full, searched from end to end: only a wallet's question or a gap
 // reads it. The bytes are a salted hash. A sender could grind two ids to agree in that many bits of their
@@ -30,44 +31,43 @@ class ExpiredIds {
   ExpiredIds() { randombytes_buf(&salt_, sizeof salt_); }
 
   void add(Fingerprint id, Fate fate, bool delivered = true) {
-    if (full()) ids_.pop_front();
+    if (ids_.size() == kCapacity) ids_.pop_front();
     ids_.push_back(key_of(id) | (delivered ? kDelivered : 0) | static_cast<std::uint64_t>(fate));
   }
 
-  // For one that had long expired when a start found it in the pool's files, which keep no fates.
-  void add_old(Fingerprint id, bool delivered) {
+  // A block may have settled it that the pool knows nothing of, so it must not be called merely expired.
+  void add_doubtful(Fingerprint id, bool delivered) {
     add(id, Fate::kOpen, delivered);
-    ids_.back() |= kOld;
-  }
-  // Whether it was added so. `forget_fates` and `confirm` end that.
-  bool is_old(Fingerprint id) const {
-    const std::uint64_t old = key_of(id) | kOld;
-    return std::ranges::any_of(ids_, [&](std::uint64_t entry) { return (entry & ~kDelivered) == old; });
+    ids_.back() |= kDoubtful;
   }
 
-  // If so, an id that it lacks may have been pushed out.
-  bool full() const { return ids_.size() == kCapacity; }
-
-  // An id may have been added more than once. A confirmation outranks all else, and any fate outranks none.
-  std::optional<Fate> find(Fingerprint id) const {
+  // `hidden` is its fate in the pool's index, if that still has it. An id may have been added more than
+  // once. A confirmation outranks all else, then a replacement, and then a doubt.
+  std::optional<Fate> find(Fingerprint id, std::optional<Fate> hidden = std::nullopt) const {
     const std::uint64_t key = key_of(id);
-    std::optional<Fate> found;
+    std::optional<Fate> found = hidden;
+    bool doubtful = false;
     for (const std::uint64_t entry : ids_) {
       const std::uint64_t rest = entry ^ key;
       if (rest >> kFateBits != 0) continue;
-      const auto fate = static_cast<Fate>(rest & ~(kDelivered | kOld));
-      if (fate == Fate::kConfirmed) return fate;
-      if (found != Fate::kReplaced) found = fate;
+      const auto fate = static_cast<Fate>(rest & ~(kDelivered | kDoubtful));
+      doubtful |= (rest & kDoubtful) != 0;
+      if (!found || !is_settled(*found) || fate == Fate::kConfirmed) found = fate;
     }
-    return found;
+    return doubtful && !is_settled(*found) ? std::nullopt : found;
   }
 
+  void erase(std::span<const Fingerprint> ids) {
+    const auto keys = keys_of(ids);
+    std::erase_if(ids_, [&](std::uint64_t entry) { return keys.contains(entry >> kFateBits << kFateBits); });
+  }
+
+  // An older block than the dropped one may have settled them too, so they are doubtful.
   void forget_fates(std::span<const Fingerprint> ids) {
-    boost::unordered_flat_set<std::uint64_t> forgotten;
-    for (const Fingerprint id : ids) forgotten.insert(key_of(id));
+    const auto forgotten = keys_of(ids);
     for (std::uint64_t& entry : ids_) {
       const std::uint64_t open = entry >> kFateBits << kFateBits;
-      if (forgotten.contains(open)) entry = open | (entry & kDelivered);
+      if (forgotten.contains(open)) entry = open | (entry & kDelivered) | kDoubtful;
     }
   }
 
@@ -82,25 +82,27 @@ class ExpiredIds {
     }
   }
 
-  // Returns those that it removed.
-  std::vector<MissedPayment> remove_delivered(std::vector<MissedPayment>& missed) const {
+  void remove_delivered(std::vector<MissedPayment>& missed) const {
     boost::unordered_flat_set<std::uint64_t> unknown;
     for (const MissedPayment& each : missed) unknown.insert(key_of(each.id.fingerprint()));
     for (const std::uint64_t entry : ids_) {
       if ((entry & kDelivered) != 0) unknown.erase(entry >> kFateBits << kFateBits);
     }
-    std::vector<MissedPayment> removed;
-    for (const MissedPayment& each : std::exchange(missed, {}))
-      (unknown.contains(key_of(each.id.fingerprint())) ? missed : removed).push_back(each);
-    return removed;
+    std::erase_if(
+        missed, [&](const MissedPayment& each) { return !unknown.contains(key_of(each.id.fingerprint())); });
   }
 
  private:
-  static constexpr unsigned kFateBits = 4;  // a fate, `kDelivered` and `kOld`
+  static constexpr unsigned kFateBits = 4;  // a fate, `kDelivered` and `kDoubtful`
   static constexpr std::uint64_t kDelivered = 4;
-  static constexpr std::uint64_t kOld = 8;
+  static constexpr std::uint64_t kDoubtful = 8;
 
   std::uint64_t key_of(Fingerprint id) const { return salted_hash(id, salt_) << kFateBits; }
+  boost::unordered_flat_set<std::uint64_t> keys_of(std::span<const Fingerprint> ids) const {
+    boost::unordered_flat_set<std::uint64_t> keys;
+    for (const Fingerprint id : ids) keys.insert(key_of(id));
+    return keys;
+  }
 
   std::uint64_t salt_ = 0;
   std::deque<std::uint64_t> ids_;

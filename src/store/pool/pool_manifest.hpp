@@ -27,7 +27,7 @@ struct PoolManifest {
   // On disk its `end` means nothing.
   std::vector<Segment> segments;
   // By a segment's first position: none of its entries expires later. It is on disk before they are, so a
-  // repair needs no clock to say when what is lost has expired. An older version did not note it.
+  // repair needs no clock to say when what is lost has expired. It is unknown for a manifest that was lost.
   std::optional<std::map<Position, Minute>> expires_by;
   ClockMemory clock;
 

@@ -50,13 +50,15 @@ struct Page {
 struct TxHistory {
   enum class State : std::uint8_t {
     kUnknown,
-    kOwn,      // in the outbox only, and maybe not synced yet
+    kSaving,   // an own payment that is not on disk yet
+    kOwn,      // one that is, and that no peer has shown
     kSyncing,  // in the pool, and on no page yet
     kSeen,
-    kExpired,  // one of the last 131,072 to expire, in the pool or in the outbox
+    kExpired,  // it has a record, or is one of the last 131,072 to expire in the pool
   };
   State state = State::kUnknown;
   Fate fate = Fate::kOpen;      // in any state
+  std::uint64_t height = 0;     // of the block that confirmed it, if that is known
   std::vector<TxId> conflicts;  // other entries of the pool with its sender and conflict key, settled or not
   std::optional<RawTx> raw;     // if the pool or the outbox has it
 };

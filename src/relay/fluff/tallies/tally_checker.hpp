@@ -112,6 +112,8 @@ class TallyChecker {
   Time awaited_since(PeerId peer) const { return peers_[peer].whole ? kNever : peers_[peer].owes_since; }
   // Whether this peer's tallies have shown that it holds this open entry.
   bool holds(PeerId peer, Position position) const;
+  // The same, but not by a round that passed over the entry while it was settled or set aside.
+  bool holds_since_reopening(PeerId peer, Position position) const;
   // As `Holdings::since`. It is kept only with the chain's ledger.
   Time held_since(PeerId peer, Position position) const;
   // As `Holdings::all_before`.
@@ -168,16 +170,18 @@ class TallyChecker {
     Time resync_since = kNever;  // a whole round has been wanted since then
     Time hinted_at = kLongAgo;
     Time asked_at = kLongAgo;
-    std::size_t load = 0;         // the fetcher's, then
-    bool found_no_room = false;   // since the last whole round began
-    Time level_at = kLongAgo;     // we hold all that it held then
-    Time complete_at = kLongAgo;  // and no whole round was wanted before then
-    Time owes_since = kNever;     // a tally or a page
-    Position sure_end = 0;        // of the round under way
-    Position checked = 0;         // earlier rounds have dealt with our entries before this
-    PositionSet accounted;        // later entries that they have shown
-    PositionSet lacks;            // earlier entries that they have not
-    double share_shown = 1;       // of our fresh entries, by its last ordinary round
+    std::size_t load = 0;          // the fetcher's, then
+    bool found_no_room = false;    // since the last whole round began
+    Time level_at = kLongAgo;      // we hold all that it held then
+    Time complete_at = kLongAgo;   // and no whole round was wanted before then
+    Time owes_since = kNever;      // a tally or a page
+    Position sure_end = 0;         // of the round under way
+    Position checked = 0;          // earlier rounds have dealt with our entries before this
+    PositionSet accounted;         // later entries that they have shown
+    PositionSet lacks;             // earlier entries that they have not
+    PositionSet relisted;          // reopened entries that it has listed since
+    std::uint64_t reopenings = 0;  // the pool's, at its last whole round
+    double share_shown = 1;        // of our fresh entries, by its last ordinary round
     std::optional<Minute> left_out_from;
     std::unique_ptr<Holdings> holdings;
     TokenBucket drawn;  // by whole rounds, from our budget at the peer

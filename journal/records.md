@@ -1,0 +1,41 @@
+# One record for each tracked payment
+
+## The problem
+
+A payment's state was pieced together from the pool, its ring of expired ids, the ledger, the outbox and the shops' events. Each forgot at its own time.
+`replaced` was decided in six places and taken back in five, and one lookup was corrected five times. [A review](study-wrong-answers.md) traced nine kinds of wrong answer to that.
+Each earlier fix had added one more correction. A node also followed only 1,024 keys, since a gap was copied to every stream and each file began with a list of them all.
+
+## The design
+
+A payment is *tracked* if the node acknowledged it, or it pays a followed key. It has one [record](../src/store/records/record.hpp): its body, its witness, and at most one settlement with a height.
+
+- `state_of` is a pure function of the record and the minute. The lookup and the events both call it.
+- [`Settlements`](../src/store/records/settlements.hpp) alone settles a record. A rollback erases by height.
+- The records live in two [logs by key](../src/store/disk/keyed_log.hpp). The outbox's is mirrored. The shops' has a sale's record in one batch with its events.
+- Memory holds a record only until it is confirmed. After that it costs 8 bytes of index.
+
+| what went | what took its place |
+| --- | --- |
+| The outbox's file, its rewrites, and the archive | One mirrored log, which is never rewritten |
+| The marks `kByRecord` and `kForked`, and the search for a fork that a crash hid | One note of the fork's height, synced before the new branch |
+| The ledger's spared strays, `unrecorded_` and `kMostGenerationsForOwn` | The record's own settlement |
+| Checkpoints of every followed payment in each file of events | An index at each file's end |
+
+The ledger's `lost_` stays. It names entries that a crash took from the pool before they had records, which may be sales.
+
+## What was tried, and wrong guesses
+
+- **Making the new branch wait until both logs had erased their settlements.** It needs no note of the fork. But a stalled disk of events would then hold up the chain's blocks, so only the outbox's log is waited for.
+- **A synced mark after each batch, in place of a second copy.** It tells damage from a torn write, but a wallet would wait for two syncs in a row. Two copies are synced at once, and damage to one costs nothing.
+- **Sending a reopened payment again until it has a witness.** That names its sender to all its peers. The pool offers it anyway, so only a lookup asks who holds it, from the tallies. Nothing polls, which is what sank [the first cure](bugs/seen-with-no-peer.md).
+- **Keeping old confirmations through a reset of the ledger.** The lookup then said `confirmed`, and the example shop shipped. The events still say nothing more of them, and the lookup says `404`.
+  [The store's model](../tests/model/README.md) then showed that "old" rested on one clock. A payment that has not expired is now always taken back.
+- **Deleting a record by the wall clock and the running time alone.** The pool may still hide the entry, and bring it back with no record. So a record stays for as long as that can happen.
+- **Dropping a file's copy once its payments were in the pool.** The model cut the power between the two writes, so that only the copy had a payment. Such a copy now stays.
+
+## What remains
+
+- **A full disk can cause a needless `missed-payments`.** The pool must delete to make room, before the events can be written. Then no byte on the disk says whom those payments paid, so no design can tell a shop less than "maybe you".
+  A crash alone no longer does: the events note how far they have read the pool. And each gap notes its ids, so a restart repeats none.
+- **A payment with no record** has only the pool's two bits of fate. No later block turns it from `expired` to `replaced`. Where a fork or a restart may have cost its fate, the answer is `404`.

@@ -1,0 +1,300 @@
+#include "store/disk/keyed_log.hpp"
+
+#include <sodium.h>
+
+#include <boost/unordered/unordered_flat_set.hpp>
+#include <ranges>
+
+namespace larkspur::store {
+namespace {
+
+constexpr int kDigitsOfLogFile = 10;
+constexpr std::size_t kMostLogReaders = 8;
+
+// An index is an `ItemHead`, this, the `Entry`s, and the keys of the pinned items.
+struct IndexHead {
+  KeyedLog::Summary summary;
+  std::uint64_t entries = 0;
+};
+
+template <typename T>
+void append_array(const std::vector<T>& array, Bytes& out) {
+  const auto* first = reinterpret_cast<const std::uint8_t*>(array.data());
+  out.insert(out.end(), first, first + array.size() * sizeof(T));
+}
+
+template <typename T>
+void load_array(ByteView bytes, std::vector<T>& out) {
+  for (std::size_t at = 0; at + sizeof(T) <= bytes.size(); at += sizeof(T)) out.push_back(load<T>(bytes, at));
+}
+
+bool is_item(ByteView bytes) {
+  return bytes.size() >= sizeof(ItemHead) && load<ItemHead>(bytes, 0).kind != ItemKind::kIndex;
+}
+
+std::vector<NumberedName> names_of(const KeyedLog::Options& options) {
+  std::vector<NumberedName> names{{options.name, kDigitsOfLogFile}};
+  if (!options.name_of_copy.empty()) names.push_back({options.name_of_copy, kDigitsOfLogFile});
+  return names;
+}
+
+}  // namespace
+
+SaltedHasher fresh_hasher() {
+  SaltedHasher hasher;
+  randombytes_buf(&hasher.salt, sizeof hasher.salt);
+  return hasher;
+}
+
+KeyedLog::KeyedLog(Folder& folder, Alarm& alarm, Options options)
+    : folder_(folder),
+      alarm_(alarm),
+      options_(std::move(options)),
+      names_(names_of(options_)),
+      open_index_(0, fresh_hasher()),
+      writer_(folder, alarm, names_, options_.wake) {
+  for (const std::string& found : folder.list()) {
+    for (const NumberedName& name : names_) {
+      const auto number = name.number_in(found);
+      if (number && *number < UINT32_MAX &&
+          (found == name.of(*number) || RecordFile::adopt_draft(folder, name.of(*number))))
+        files_[static_cast<std::uint32_t>(*number)].has_copy |= &name != &names_.front();
+    }
+  }
+  try {
+    for (const auto& [number, file] : files_) recover(number);
+  } catch (const Damage& damage) {
+    throw DiskError(fmt::format("{}. {}", damage.what(), options_.advice));
+  }
+}
+
+std::uint32_t KeyedLog::hash_of(const Key& key) { return static_cast<std::uint32_t>(SaltedHasher{}(key)); }
+
+void KeyedLog::recover(std::uint32_t number) {
+  const std::string name = names_.front().of(number);
+  if (names_.size() == 1 && end_.file != 0 && number != end_.file + 1)
+    throw Damage(name, "the file before it is missing");
+  const auto file = files_[number].has_copy ? nullptr : folder_.open(name);
+  const auto index =
+      file ? RecordFile::try_read(*file, name, RecordFile::synced_length(*file, name)) : std::nullopt;
+  if (!index || !take_index(number, *index)) {
+    files_[number].scanned = true;
+    names_.size() == 1 ? scan_plain(number) : scan_mirrored(number);
+    take_index(number, close(number));
+  }
+  end_ = recovered_end_ = {number, files_[number].bytes};
+}
+
+bool KeyedLog::take_index(std::uint32_t number, ByteView index) {
+  if (index.size() < sizeof(ItemHead) + sizeof(IndexHead) || is_item(index)) return false;
+  const auto head = load<IndexHead>(index, sizeof(ItemHead));
+  index = index.subspan(sizeof(ItemHead) + sizeof head);
+  if (head.entries > index.size() / sizeof(Entry)) return false;
+  LogFile& file = files_[number];
+  static_cast<Summary&>(file) = head.summary;
+  file.index.clear();
+  file.index.reserve(head.entries);
+  load_array(index.first(head.entries * sizeof(Entry)), file.index);
+  load_array(index.subspan(head.entries * sizeof(Entry)), pinned_);
+  return true;
+}
+
+void KeyedLog::scan_plain(std::uint32_t number) {
+  std::vector<std::pair<std::size_t, ByteView>> batch;
+  RecordFile::recover(folder_, names_.front().of(number), [&](std::size_t offset, ByteView item) {
+    if (!is_item(item)) return;
+    batch.emplace_back(offset, item);
+    if (load<ItemHead>(item, 0).ends_batch == 0) return;
+    for (const auto& [at, each] : std::exchange(batch, {})) note(number, at, each);
+  });
+}
+
+void KeyedLog::scan_mirrored(std::uint32_t number) {
+  LogFile& summed = files_[number];
+  for (const NumberedName& series : std::span(names_).first(summed.has_copy ? 2 : 1)) {
+    const std::string name = series.of(number);
+    const auto file = folder_.open(name);
+    const Bytes contents = file ? file->read(0, file->size()) : Bytes();
+    const RecordFile::Survey found = RecordFile::salvage(
+        name, contents, sizeof(ItemHead) + options_.largest_value,
+        [&](std::size_t offset, ByteView item) {
+          summed.needs_copy |= is_item(item) && note(number, offset, item) && &series != &names_.front();
+        },
+        [] {}, [](ByteView) { return false; });
+    summed.needs_copy |= found.damaged;
+    // A crash may come between the making of the two.
+    if (found.damaged && file)
+      loss_ =
+          fmt::format("{} is damaged: {} bytes are unreadable. {}", name, found.lost_bytes, options_.advice);
+    if (found.synced >= contents.size()) continue;
+    // After a crash or a failed sync, the tail may be in the page cache only.
+    file->write(found.synced, ByteView(contents).subspan(found.synced));
+    file->sync();
+  }
+}
+
+bool KeyedLog::note(std::uint32_t number, std::size_t offset, ByteView item) {
+  const auto head = load<ItemHead>(item, 0);
+  Latest& latest = open_index_[{head.id, static_cast<std::uint64_t>(head.kind)}];
+  if (offset <= latest.offset) return false;
+  latest = {static_cast<std::uint32_t>(offset), head.pinned};
+  LogFile& file = files_[number];
+  file.height = std::max(file.height, head.height);
+  file.expiry = std::max(file.expiry, head.expiry);
+  file.bytes =
+      std::max(file.bytes, static_cast<std::uint32_t>(offset + RecordFile::kRecordOverhead + item.size()));
+  file.lasting += head.height != 0 && !head.pinned ? 1 : 0;
+  return true;
+}
+
+// Returns its index, as the disk has it.
+Bytes KeyedLog::close(std::uint32_t number) {
+  LogFile& file = files_[number];
+  std::vector<Key> pinned;
+  file.index.reserve(open_index_.size());
+  for (const auto& [key, latest] : open_index_) {
+    file.index.push_back({hash_of(key), latest.offset});
+    if (latest.pinned) pinned.push_back(key);
+  }
+  open_index_.clear();
+  std::ranges::sort(file.index);
+  Bytes index;
+  append_array(std::vector{ItemHead{.kind = ItemKind::kIndex}}, index);
+  append_array(std::vector{IndexHead{file, file.index.size()}}, index);
+  append_array(file.index, index);
+  append_array(pinned, index);
+  return index;
+}
+
+std::vector<Item> KeyedLog::take_pinned(ItemKind kind) {
+  const auto is_wanted = [&](const Key& key) { return key.kind == static_cast<std::uint64_t>(kind); };
+  boost::unordered_flat_set<Fingerprint, SaltedHasher> known(0, open_index_.hash_function());
+  std::vector<Item> items;
+  for (const Key& key : pinned_ | std::views::reverse) {
+    auto item = is_wanted(key) && known.insert(key.id).second ? get(kind, key.id) : std::nullopt;
+    if (item && item->pinned) items.push_back(std::move(*item));
+  }
+  std::erase_if(pinned_, is_wanted);
+  pinned_.shrink_to_fit();
+  if (const auto failure = alarm_.take()) throw DiskError(*failure);
+  return items;
+}
+
+Place KeyedLog::put(ItemHead head, ByteView value, ByteView more) {
+  if (batch_.items.empty() && (next_file_ || end_.offset >= options_.file_bytes)) {
+    if (open_) batch_.last_index = close(*open_);
+    end_ = {std::max(end_.file + 1, std::exchange(next_file_, std::nullopt).value_or(0)),
+            RecordFile::kHeaderSize};
+    open_ = end_.file;
+    files_[end_.file].has_copy = names_.size() > 1;
+  }
+  head.ends_batch = 0;
+  Bytes item;
+  item.reserve(sizeof head + value.size() + more.size());
+  for (const ByteView part : {bytes_of(head), value, more}) item.insert(item.end(), part.begin(), part.end());
+  const Place place = end_;
+  note(place.file, place.offset, item);
+  end_.offset = files_[place.file].bytes;
+  batch_.items.emplace_back(place.offset, std::move(item));
+  return place;
+}
+
+std::optional<Item> KeyedLog::get(ItemKind kind, Fingerprint id, Minute expiry) const {
+  const Key key{id, static_cast<std::uint64_t>(kind)};
+  if (const auto found = open_index_.find(key); found != open_index_.end())
+    return read({end_.file, found->second.offset});
+  const std::uint32_t hash = hash_of(key);
+  for (const auto& [number, file] : files_ | std::views::reverse) {
+    if (file.expiry < expiry) continue;
+    for (const Entry& entry : std::ranges::equal_range(file.index, hash, {}, &Entry::hash)) {
+      auto item = read({number, entry.offset});
+      if (item && item->id == id && item->kind == kind) return item;
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<Bytes> KeyedLog::read_bytes(Place place) const {
+  if (!is_synced(place)) {
+    const auto sealed =
+        std::ranges::upper_bound(unsynced_, place, {}, [](const auto& each) { return each->end; });
+    const auto& items = (sealed != unsynced_.end() ? **sealed : batch_).items;
+    return std::ranges::lower_bound(items, place.offset, {}, [](const auto& each) { return each.first; })
+        ->second;
+  }
+  const LogFile& summed = files_.at(place.file);
+  for (const NumberedName& series : std::span(names_).first(summed.has_copy ? 2 : 1)) {
+    const std::string name = series.of(place.file);
+    if (readers_.size() >= kMostLogReaders && !readers_.contains(name)) readers_.clear();
+    std::unique_ptr<File>& file = readers_[name];
+    if (!file) file = folder_.open(name);
+    auto item = file ? RecordFile::try_read(*file, name, place.offset) : std::nullopt;
+    if (item && is_item(*item)) return item;
+  }
+  const std::string damage =
+      fmt::format("{} is damaged: the synced record at byte {} is cut short or altered. {}",
+                  names_.front().of(place.file), place.offset, options_.advice);
+  if (names_.size() == 1) throw DiskError(damage);
+  if (!summed.scanned) loss_ = damage;
+  return std::nullopt;
+}
+
+std::optional<Item> KeyedLog::read(Place place) const {
+  try {
+    auto bytes = files_.contains(place.file) ? read_bytes(place) : std::nullopt;
+    if (!bytes) return std::nullopt;
+    const auto head = load<ItemHead>(*bytes, 0);
+    bytes->erase(bytes->begin(), bytes->begin() + sizeof head);
+    return Item{head, place, std::move(*bytes)};
+  } catch (const DiskError& error) {
+    alarm_.raise(error.what());
+    return std::nullopt;
+  }
+}
+
+std::vector<Place> KeyedLog::places_in(std::uint32_t file) const {
+  std::vector<Place> places;
+  for (const Entry& entry : files_.at(file).index) places.push_back({file, entry.offset});
+  if (file == open_) {
+    for (const auto& [key, latest] : open_index_) places.push_back({file, latest.offset});
+  }
+  return places;
+}
+
+void KeyedLog::remove(std::uint32_t file) {
+  remove_copy(file);
+  files_.erase(file);
+  afterwards([&folder = folder_, name = names_.front().of(file)] {
+    folder.remove(name);
+    folder.sync();  // or an older file could outlive a newer one
+  });
+}
+
+void KeyedLog::remove_copy(std::uint32_t file) {
+  readers_.clear();
+  if (std::exchange(files_.at(file).has_copy, false))
+    afterwards([&folder = folder_, name = names_.back().of(file)] { folder.remove(name); });
+}
+
+bool KeyedLog::seal() {
+  while (!unsynced_.empty() && is_synced_up_to(unsynced_.front()->end)) unsynced_.pop_front();
+  if (batch_.items.empty() && batch_.chores.empty()) return false;
+  if (!batch_.items.empty()) batch_.items.back().second[offsetof(ItemHead, ends_batch)] = 1;
+  batch_.end = end_;
+  sealed_.push_back(std::make_shared<const LogWriter::Batch>(std::exchange(batch_, {})));
+  unsynced_.push_back(sealed_.back());
+  return true;
+}
+
+void KeyedLog::write(bool urgent) {
+  for (auto& batch : std::exchange(sealed_, {})) writer_.write(std::move(batch), urgent);
+}
+
+void KeyedLog::flush() {
+  seal();
+  write(/*urgent=*/true);
+  writer_.flush();
+  if (const auto failure = alarm_.take()) throw DiskError(*failure);
+}
+
+}  // namespace larkspur::store

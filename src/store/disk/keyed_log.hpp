@@ -1,0 +1,162 @@
+// Items under keys, in numbered files that only grow and are deleted whole. The last item under a key counts.
+//
+// An item is put in memory, and can be read at once. `seal` ends a batch, and `write` has it synced off the
+// caller's thread. So the owner can wait between the two for whatever must be on disk first.
+//
+// A full file ends with its index, and memory holds 8 bytes for each of its keys. A start reads only the
+// indexes, the last file of each run, and the items that are *pinned*. So neither memory nor a start pays
+// for the items that are merely kept. A lookup searches the files' indexes, the newest first.
+//
+// A plain log keeps a batch whole or not at all, and damage to it raises the alarm. A *mirrored* log is for
+// what nobody else may have. It writes each file twice, until the owner removes the copy. It takes whatever
+// can be read in either, and damage costs only the items that it hits in both.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
+#include <map>
+
+#include "larkspur/transaction.hpp"
+#include "relay/containers/salted_hash.hpp"
+#include "store/disk/log_writer.hpp"
+
+namespace larkspur::store {
+
+// These numbers are on disk.
+enum class ItemKind : std::uint8_t { kIndex, kNotes, kOwn, kSale, kStream, kEvent, kMissed };
+
+// It goes to disk as it is, before the item's value.
+struct ItemHead {
+  Fingerprint id;            // with `kind`, the key
+  std::uint64_t height = 0;  // these two are summed up for each file
+  Minute expiry = 0;
+  ItemKind kind = ItemKind::kNotes;
+  bool pinned = true;
+  std::uint16_t ends_batch = 0;
+};
+
+struct Item : ItemHead {
+  Place place;
+  Bytes value;
+
+  // The value begins with a `T`.
+  template <typename T>
+  T as() const {
+    if (value.size() < sizeof(T)) throw Damage("a log", "it has an item that makes no sense");
+    return load<T>(value, 0);
+  }
+};
+
+class KeyedLog {
+ public:
+  struct Options {
+    std::string_view name;                           // its files are called this and ten digits
+    std::string_view name_of_copy{};                 // if it is mirrored
+    std::size_t file_bytes = std::size_t{32} << 20;  // a file takes no more batches beyond this
+    std::size_t largest_value = 0;                   // if it is mirrored
+    std::function<void()> wake = [] {};              // as for `LogWriter`
+    std::string_view advice{};                       // for the operator, after damage
+  };
+  struct Summary {
+    std::uint64_t height = 0;  // the highest of its items
+    Minute expiry = 0;         // likewise
+    std::uint32_t bytes = 0;
+    std::uint64_t lasting = 0;  // its items that have a height, and are not pinned
+  };
+  struct Entry {
+    std::uint32_t hash = 0;  // of the key
+    std::uint32_t offset = 0;
+
+    auto operator<=>(const Entry&) const = default;
+  };
+  struct LogFile : Summary {
+    std::vector<Entry> index;  // sorted; empty while the file is open
+    bool has_copy = false;
+    bool needs_copy = false;  // which has what the file itself lacks
+    bool scanned = false;     // by the start, so any damage to it is known
+  };
+
+  // Recovers what the folder holds. On return that is all synced.
+  KeyedLog(Folder& folder, Alarm& alarm, Options options);
+
+  // The keys whose last item at the start was pinned. It hands them over once, the newest first.
+  std::vector<Item> take_pinned(ItemKind kind);
+  // What a mirrored log has found unreadable, as a sentence for the operator.
+  const std::optional<std::string>& loss() const { return loss_; }
+
+  // The value is the two parts joined.
+  Place put(ItemHead head, ByteView value, ByteView more = {});
+  // `expiry` is the item's, if that is known. It spares the search of older files.
+  std::optional<Item> get(ItemKind kind, Fingerprint id, Minute expiry = 0) const;
+  // Nothing if it has been deleted, or is damaged.
+  std::optional<Item> read(Place place) const;
+  const std::map<std::uint32_t, LogFile>& files() const { return files_; }
+  // Of the last item under each key in this file.
+  std::vector<Place> places_in(std::uint32_t file) const;
+
+  // The next batch begins a file, whose number is at least this.
+  void begin_file(std::uint32_t number = 0) { next_file_ = number; }
+  // That of the file which this run is writing, if any.
+  std::optional<std::uint32_t> open_file() const { return open_; }
+  // These three happen once the batch is on disk. The file must not be open.
+  void remove(std::uint32_t file);
+  void remove_copy(std::uint32_t file);
+  void afterwards(std::function<void()> chore) { batch_.chores.push_back(std::move(chore)); }
+
+  bool has_unsealed() const { return !batch_.items.empty(); }
+  // Returns whether the batch has anything.
+  bool seal();
+  // All the sealed batches.
+  void write(bool urgent);
+  // Seals and writes, and waits for the disk. Only for a start. It throws if the disk fails.
+  void flush();
+  bool has_failed() const { return alarm_.raised(); }
+  Place end() const { return end_; }
+  bool is_synced(Place place) const { return place < std::max(writer_.synced(), recovered_end_); }
+  bool is_synced_up_to(Place end) const { return end <= std::max(writer_.synced(), recovered_end_); }
+
+ private:
+  struct Key {
+    Fingerprint id;
+    std::uint64_t kind = 0;
+
+    bool operator==(const Key&) const = default;
+  };
+  struct Latest {
+    std::uint32_t offset = 0;
+    bool pinned = false;
+  };
+
+  static std::uint32_t hash_of(const Key& key);
+  void recover(std::uint32_t number);
+  bool take_index(std::uint32_t number, ByteView index);
+  void scan_plain(std::uint32_t number);
+  void scan_mirrored(std::uint32_t number);
+  // Returns whether it is news.
+  bool note(std::uint32_t number, std::size_t offset, ByteView item);
+  Bytes close(std::uint32_t number);
+  std::optional<Bytes> read_bytes(Place place) const;
+
+  Folder& folder_;
+  Alarm& alarm_;
+  Options options_;
+  std::vector<NumberedName> names_;
+  std::map<std::uint32_t, LogFile> files_;
+  std::vector<Key> pinned_;  // the oldest first
+  mutable std::optional<std::string> loss_;
+  std::optional<std::uint32_t> open_;
+  std::optional<std::uint32_t> next_file_ = 0;
+  boost::unordered_flat_map<Key, Latest, SaltedHasher> open_index_;
+  Place end_;
+  Place recovered_end_;
+  LogWriter::Batch batch_;
+  std::deque<std::shared_ptr<const LogWriter::Batch>> unsynced_;
+  std::vector<std::shared_ptr<const LogWriter::Batch>> sealed_;
+  mutable std::map<std::string, std::unique_ptr<File>> readers_;  // the last few
+  LogWriter writer_;
+};
+
+// For the tables whose keys a stranger can choose.
+SaltedHasher fresh_hasher();
+
+}  // namespace larkspur::store

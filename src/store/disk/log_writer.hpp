@@ -1,0 +1,72 @@
+// The thread that writes a `KeyedLog`.
+//
+// It commits in groups. An urgent batch is written and synced at once, and those that arrive during that
+// sync, or within 2 ms of its start, share the next. Other batches wait up to a second for company. So does a
+// file's mark, which is then synced by itself: damage to the last batch can't pass for a torn write.
+//
+// Wallets wait for a mirrored log. So all that one commit touches is synced at the same time: both copies,
+// and at a change of files the old ones, the new ones and their names.
+#pragma once
+
+#include <condition_variable>
+#include <thread>
+
+#include "store/disk/alarm.hpp"
+#include "store/disk/numbered_name.hpp"
+
+namespace larkspur::store {
+
+// Where an item begins in a log.
+struct Place {
+  std::uint32_t file = 0;
+  std::uint32_t offset = 0;
+
+  auto operator<=>(const Place&) const = default;
+};
+
+class LogWriter {
+ public:
+  // A fast disk would otherwise sync for every payment of a busy wallet, at twice the CPU of checking it.
+  static constexpr std::chrono::milliseconds kCommitInterval{2};
+  static constexpr std::chrono::seconds kLongestDelay{1};
+
+  struct Batch {
+    Place end;                                           // all its items are in this file
+    std::vector<std::pair<std::uint32_t, Bytes>> items;  // by offset
+    Bytes last_index;                           // if it begins a file: the index that ends the one before
+    std::vector<std::function<void()>> chores;  // to be done once it is on disk
+  };
+
+  // Each file is written under each of the `names`. `wake` is called after a sync that was urgent.
+  LogWriter(Folder& folder, Alarm& alarm, std::vector<NumberedName> names, std::function<void()> wake);
+  // Syncs what is pending.
+  ~LogWriter();
+
+  void write(std::shared_ptr<const Batch> batch, bool urgent);
+  // Waits until all is on disk and the chores are done, or the disk has failed.
+  void flush();
+  // The end of the last batch that is on disk.
+  Place synced() const { return synced_; }
+
+ private:
+  void run();
+  void commit(std::span<const std::shared_ptr<const Batch>> batches, bool urgent);
+
+  Folder& folder_;
+  Alarm& alarm_;
+  std::vector<NumberedName> names_;
+  std::function<void()> wake_;
+  std::vector<RecordFile> files_;  // the thread's alone: the newest, under each name
+  std::atomic<Place> synced_;
+
+  std::mutex mutex_;  // for all that follows
+  std::condition_variable changed_;
+  std::vector<std::shared_ptr<const Batch>> waiting_;
+  bool urgent_ = false;
+  bool working_ = false;
+  bool stopping_ = false;
+
+  std::thread thread_;
+};
+
+}  // namespace larkspur::store

@@ -1,0 +1,64 @@
+#include "store/migrations/old_verdicts.hpp"
+
+namespace larkspur::store {
+namespace {
+
+// Format 1 did not note that a fork had moved a sale to a lower block, and so doubted only this many blocks.
+constexpr std::uint64_t kDepthDoubtedByFormat1 = 50;
+
+}  // namespace
+
+void OldVerdicts::read_ledger() {
+  LedgerFiles files(migration_.folder, accounts_);
+  height_ = files.head().height;
+  files.recover_blocks([this](std::uint64_t, const BlockRecord& record) { take(record); });
+}
+
+// Of two blocks that list a payment, the first confirmed it.
+void OldVerdicts::take(const BlockRecord& record) {
+  using enum Settlement::Kind;
+  const auto settle = [&](Fingerprint id, Settlement::Kind kind) {
+    const auto found = in_blocks_.find(id);
+    if (found != in_blocks_.end() && found->second.kind < kind)
+      found->second = {record.height, record.written_at, kind};
+  };
+  if (record.header) oldest_kept_ = std::min(oldest_kept_, record.header->previous_height + 1);
+  if (record.is_incomplete()) snapshots_.add(record.height);
+  for (std::size_t index = 0; index < record.reached.size(); ++index)
+    snapshots_.add_account(record.earlier[index], record.reached[index]);
+  for (const Confirmation& one : record.confirmed) settle(one.id.fingerprint(), kConfirmed);
+  for (const FateRecord& one : record.later)
+    settle(one.id, one.fate == Fate::kConfirmed ? kConfirmed : kReplaced);
+}
+
+Settlement OldVerdicts::as_told(const Header& payment, const OldSale& sale) const {
+  using enum Settlement::Kind;
+  const auto noted_at = sale.at_ms > 0 ? static_cast<Minute>(sale.at_ms / 60'000) : sale.expiry;
+  const bool before_reset = sale.height == OldSale::kBeforeReset;
+  const std::uint64_t height = before_reset ? 0 : sale.height & ~(OldSale::kByRecord | OldSale::kForked);
+  const auto told = static_cast<Told>(sale.told);
+  if (told == Told::kConfirmed) {
+    const bool is_deep = migration_.from == 1 && height + kDepthDoubtedByFormat1 <= height_;
+    if (height < oldest_kept_ || is_deep) return {height, noted_at, kConfirmed};
+  } else if (told == Told::kReplaced && (before_reset || (sale.height & OldSale::kForked) == 0) &&
+             snapshots_.spender_of(payment) == 0) {
+    const PolicyData* account = accounts_.find(payment.sender);
+    const bool spent = migration_.chain.is_spent(payment, account != nullptr ? *account : PolicyData{});
+    const bool beyond_recall = !before_reset && height != 0 && height < oldest_kept_;
+    if (spent || beyond_recall || payment.sender == Sender{})
+      return {height != 0 && (beyond_recall || height <= height_) ? height : height_, noted_at, kReplaced};
+  }
+  return {.kind = kUnjudged};
+}
+
+Settlement OldVerdicts::of(const Header& payment, const OldSale* sale) const {
+  const Settlement told =
+      sale != nullptr ? as_told(payment, *sale) : Settlement{.kind = Settlement::Kind::kUnjudged};
+  const Settlement& in_block = in_blocks_.at(payment.id.fingerprint());
+  // A snapshot may have listed an old sale again.
+  const bool told_is_older =
+      told.kind == Settlement::Kind::kConfirmed && told.height != 0 && told.height < oldest_kept_;
+  return in_block.kind >= told.kind && !told_is_older ? in_block : told;
+}
+
+}  // namespace larkspur::store

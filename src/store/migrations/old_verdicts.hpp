@@ -1,0 +1,38 @@
+// The settlement that a tracked payment of format 1 or 2 starts with.
+//
+// The ledger's kept blocks come first, since a crash may have kept their news, or a fork, from the events.
+// For older blocks, what the shop was told stands. Any other payment is unjudged: the start looks at it
+// afresh.
+// So is one that only a snapshot's accounts had replaced, which was a guess.
+#pragma once
+
+#include "store/ledger/incomplete_snapshots.hpp"
+#include "store/migrations/old_events.hpp"
+
+namespace larkspur::store {
+
+class OldVerdicts {
+ public:
+  explicit OldVerdicts(const Migration& migration) : migration_(migration) {}
+
+  // Name every payment first. Each takes 30 to 70 bytes of memory.
+  void want(Fingerprint id) { in_blocks_.try_emplace(id); }
+  // The ledger must be in today's format.
+  void read_ledger();
+  std::uint64_t height() const { return height_; }
+  // `sale` is null unless it is one.
+  Settlement of(const Header& payment, const OldSale* sale) const;
+
+ private:
+  void take(const BlockRecord& record);
+  Settlement as_told(const Header& payment, const OldSale& sale) const;
+
+  const Migration& migration_;
+  boost::unordered_flat_map<Fingerprint, Settlement, SaltedHasher> in_blocks_{0, fresh_hasher()};
+  Accounts accounts_;
+  IncompleteSnapshots snapshots_{migration_.chain};
+  std::uint64_t height_ = 0;
+  std::uint64_t oldest_kept_ = UINT64_MAX;
+};
+
+}  // namespace larkspur::store

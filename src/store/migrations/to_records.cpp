@@ -1,0 +1,134 @@
+#include "store/migrations/to_records.hpp"
+
+#include "store/migrations/old_own_payments.hpp"
+#include "store/migrations/old_verdicts.hpp"
+
+namespace larkspur::store {
+namespace {
+
+// What waits for the disk is in memory.
+constexpr std::size_t kMigratedAtOnce = 8192;
+
+class ToRecords {
+ public:
+  explicit ToRecords(const Migration& migration)
+      : migration_(migration),
+        old_own_(migration),
+        old_events_(migration),
+        verdicts_(migration),
+        // No clock is asked, so nothing counts as over. The running time starts again from 0.
+        records_(migration.chain, migration.folder, alarm_, {.monotonic = [] { return Time{}; }}),
+        log_(migration.chain, records_) {}
+
+  void run() {
+    old_events_.copy_to(log_, [this](const Event& event) { after_event(event); });
+    if (migration_.from == 1) find_senders();
+    for (const auto& [id, sale] : old_events_.sales()) verdicts_.want(id);
+    for (const auto& [id, payment] : old_own_.outbox()) verdicts_.want(id.fingerprint());
+    old_own_.visit_retired(
+        [this](const OldOwnPayments::Payment& payment) { verdicts_.want(payment.body.id().fingerprint()); });
+    verdicts_.read_ledger();
+    write_sales();
+    write_own();
+    old_events_.remove_files();
+    old_own_.remove_files();
+  }
+
+ private:
+  // So that the start does not report the same gap again.
+  void after_event(const Event& event) {
+    for (const TxId& id : event.type == EventType::kGap ? event.others : std::vector<TxId>()) {
+      if (!records_.shop_log().get(ItemKind::kMissed, id.fingerprint()))
+        records_.shop_log().put({.id = id.fingerprint(), .kind = ItemKind::kMissed, .pinned = false},
+                                bytes_of(event.height));
+    }
+    if (batch_is_full()) flush_events();
+  }
+
+  void find_senders() {
+    visit_old_pool(migration_, [&sales = old_events_.sales()](const RawTx& body, bool) {
+      const auto found = sales.find(body.id().fingerprint());
+      if (found == sales.end()) return;
+      found->second.sender = body.header().sender;
+      found->second.conflict_key = body.header().conflict_key;
+    });
+  }
+
+  PaymentRecord record_of(const Header& header) {
+    const auto found = old_events_.sales().find(header.id.fingerprint());
+    const OldSale* sale = found != old_events_.sales().end() ? &found->second : nullptr;
+    PaymentRecord record = PaymentRecord::of(header);
+    record.settlement = verdicts_.of(header, sale);
+    if (sale != nullptr)
+      record.sale = {.rival = sale->rival, .payee = sale->payee, .told = static_cast<Told>(sale->told)};
+    return record;
+  }
+
+  void write_sales() {
+    if (log_.payee_count() == 0) return;
+    bool any_settled = false;
+    for (const auto& [id, sale] : old_events_.sales()) {
+      const PaymentRecord record = record_of(
+          {.id = sale.id, .sender = sale.sender, .conflict_key = sale.conflict_key, .expiry = sale.expiry});
+      any_settled |= record.settlement.kind >= Settlement::Kind::kReplaced && record.settlement.height != 0;
+      records_.update(record);
+      if (batch_is_full()) flush_events();
+    }
+    const OldEventNotes old = old_events_.notes().value_or(
+        OldEventNotes{.skip = verdicts_.height(), .had_ledger = any_settled ? 1U : 0U});
+    const auto logged_before = old.logged_before != 0 ? static_cast<Minute>(old.logged_before)
+                                                      : old_pool_horizon(migration_.folder) + 1;
+    // The start looks at the whole pool. What had expired from it by then is no news.
+    log_.set_notes(
+        {.snapshot = old.skip,
+         .snapshot_mark = old.skip_mark,
+         .logged_before = logged_before,
+         .forgotten_through = std::max(static_cast<Minute>(old.forgotten_through), logged_before - 1),
+         .had_ledger = old.had_ledger},
+        /*urgent=*/true);
+    flush_events();
+  }
+
+  void write_own() {
+    KeyedLog& log = records_.own_log();
+    const auto write = [&](const OldOwnPayments::Payment& payment, bool in_outbox) {
+      PaymentRecord record = record_of(payment.body.header());
+      record.own = {.proxied = payment.proxied, .in_outbox = in_outbox, .witnessed = !in_outbox};
+      records_.update(record, Transaction::checked_earlier(payment.body));
+    };
+    old_own_.visit_retired([&](const OldOwnPayments::Payment& payment) {
+      write(payment, /*in_outbox=*/false);
+      if (!batch_is_full()) return;
+      // Only what is in the outbox is kept twice, and the disk may be short.
+      for (const auto& [number, file] : log.files()) {
+        if (file.has_copy && number != log.open_file()) log.remove_copy(number);
+      }
+      log.flush();
+    });
+    for (const auto& [id, payment] : old_own_.outbox()) write(payment, /*in_outbox=*/true);
+    records_.set_notes({.routes = old_own_.routes(), .spared = old_own_.spared()});
+    log.flush();
+  }
+
+  bool batch_is_full() { return ++written_ % kMigratedAtOnce == 0; }
+
+  void flush_events() {
+    log_.seal();
+    records_.shop_log().flush();
+  }
+
+  const Migration& migration_;
+  OldOwnPayments old_own_;
+  OldEvents old_events_;
+  OldVerdicts verdicts_;
+  Alarm alarm_{[] {}};
+  PaymentRecords records_;
+  EventLog log_;
+  std::size_t written_ = 0;
+};
+
+}  // namespace
+
+void migrate_to_records(const Migration& migration) { ToRecords(migration).run(); }
+
+}  // namespace larkspur::store

@@ -1,0 +1,15 @@
+// From formats 1 and 2: the outbox, the archive and the events become one record for each tracked payment,
+// and a stream for each followed key.
+//
+// It holds one old file at a time, and no payment's body but the outbox's. Beside that it takes 30 to 70
+// bytes of memory for each own payment, and up to 350 for each sale. journal/migrations.md has the figures.
+#pragma once
+
+#include "store/migrations/migrations.hpp"
+
+namespace larkspur::store {
+
+// The ledger's step must come first.
+void migrate_to_records(const Migration& migration);
+
+}  // namespace larkspur::store

@@ -1,0 +1,294 @@
+#include "store/records/outbox.hpp"
+
+namespace larkspur::store {
+namespace {
+
+bool is_in_outbox(const PaymentRecord& record) { return record.own && record.own->in_outbox; }
+
+}  // namespace
+
+Outbox::Outbox(Folder& folder, PaymentRecords& records, Settlements& settlements, DurablePool& pool,
+               const Alarm& alarm, bool has_ledger, std::function<void()> wake)
+    : folder_(folder),
+      records_(records),
+      log_(records.own_log()),
+      settlements_(settlements),
+      pool_(pool),
+      alarm_(alarm),
+      wake_(std::move(wake)) {
+  for (const Fingerprint id :
+       records_.select([](const PaymentRecord& record) { return record.own.has_value(); })) {
+    const PaymentRecord::Own& own = records_.active(id)->own.value();
+    size_ += own.in_outbox ? 1 : 0;
+    if (const auto position = own.proxied ? std::nullopt : pool_.find(id)) pool_.mark_own(*position);
+  }
+  look_for_missing();
+
+  // A pool that has been removed starts again from position 0.
+  PaymentRecords::Notes notes = records_.notes();
+  const Position spared = notes.spared <= pool_.end() ? notes.spared : 0;
+  notes.spared = has_ledger && !log_.loss() ? spared : pool_.end();
+  if (notes.spared != records_.notes().spared) records_.set_notes(notes);
+  pool_.drop_nothing_before(notes.spared);
+  pool_.set_owner(this);
+}
+
+std::vector<Transaction> Outbox::payments(bool proxied) const {
+  std::vector<Transaction> found;
+  for (const Fingerprint id : records_.select(
+           [&](const PaymentRecord& each) { return is_in_outbox(each) && each.own->proxied == proxied; })) {
+    if (auto body = records_.body(*records_.active(id))) found.push_back(std::move(*body));
+  }
+  std::ranges::sort(found, {}, &Transaction::id);
+  return found;
+}
+
+void Outbox::set_proxied(bool proxied) {
+  proxied_ = proxied;
+  if (!proxied) return;
+  for (const Fingerprint id : records_.select(is_in_outbox)) {
+    PaymentRecord::Own own = records_.active(id)->own.value();
+    own.proxied = true;
+    change(*records_.active(id), own);
+  }
+  log_.write(/*urgent=*/true);
+}
+
+void Outbox::remember_routes(RouteMemory routes) {
+  PaymentRecords::Notes notes = records_.notes();
+  notes.routes = std::move(routes);
+  records_.set_notes(std::move(notes));
+  log_.write(/*urgent=*/true);
+}
+
+Place Outbox::add(PaymentRecord record, const Transaction& body, bool in_outbox, bool witnessed) {
+  size_ += (in_outbox ? 1 : 0) - (is_in_outbox(record) ? 1 : 0);
+  record.own = {.proxied = proxied_, .in_outbox = in_outbox, .witnessed = witnessed};
+  const Place place = records_.update(record, body);
+  log_.write(/*urgent=*/true);
+  return place;
+}
+
+void Outbox::change(PaymentRecord record, const PaymentRecord::Own& own) {
+  size_ += (own.in_outbox ? 1 : 0) - (is_in_outbox(record) ? 1 : 0);
+  record.own = own;
+  records_.update(record);
+  log_.write(/*urgent=*/false);
+}
+
+void Outbox::save(const Transaction& transaction) {
+  const Fingerprint id = transaction.id().fingerprint();
+  PaymentRecord record =
+      records_.active(id) != nullptr ? *records_.active(id) : settlements_.new_record(transaction.header());
+  // Only a confirmed record can be on disk alone, and searching for each new payment would be dear.
+  if (record.is_confirmed()) record = records_.find(id, record.expiry).value_or(record);
+  saving_.push_back({transaction.id(), add(record, transaction, /*in_outbox=*/true, /*witnessed=*/false)});
+}
+
+void Outbox::witness(const TxId& id) {
+  const PaymentRecord* record = records_.active(id.fingerprint());
+  if (record == nullptr || !record->own) return;
+  PaymentRecord::Own own = *record->own;
+  own.witnessed = true;
+  change(*record, own);
+}
+
+void Outbox::retire(const TxId& id, bool witnessed) {
+  const PaymentRecord* record = records_.active(id.fingerprint());
+  if (record == nullptr || !is_in_outbox(*record)) return;
+  PaymentRecord::Own own = record->own.value();
+  own.in_outbox = false;
+  own.witnessed |= witnessed;
+  if (const auto position = own.proxied ? std::nullopt : pool_.find(id.fingerprint()))
+    pool_.mark_own(*position);
+  change(*record, own);
+}
+
+bool Outbox::has_acknowledged(const RawTx& raw) const {
+  const auto record = records_.find(raw.id().fingerprint(), raw.header().expiry);
+  const auto body =
+      record && record->own && log_.is_synced(record->own->body) ? records_.body(*record) : std::nullopt;
+  // An id need not cover every byte. What was kept for a send proxy would not be sent by a node that has
+  // none.
+  return body && std::ranges::equal(body->raw().bytes(), raw.bytes()) &&
+         (proxied_ || !record->own->proxied ||
+          state_of(*record, pool_.lapsed_through()) > PaymentState::kSeen);
+}
+
+tl::expected<Accepted, Refusal> Outbox::claim(const TxId& id) {
+  const auto position = pool_.find(id.fingerprint());
+  if (!position) return Accepted::kDurable;
+  const PoolEntry entry = entry_at(pool_, *position);
+  const auto known = records_.find(entry.id, entry.expiry);
+  // What was kept for a send proxy would not be sent by a node that has none.
+  const bool kept = known && known->own && (proxied_ || !known->own->proxied);
+  if (kept && log_.is_synced(known->own->body) && !claiming(id)) return Accepted::kDurable;
+  if (alarm_.raised()) return tl::unexpected(Busy::kDiskFailed);
+  if (claiming(id)) return Accepted::kAfterSync;
+  if (pool_.short_of_disk()) return tl::unexpected(Busy::kPoolFull);
+  if (claiming_.size() >= kMostClaiming) return tl::unexpected(Busy::kQueueFull);
+  auto raw = pool_.body(*position);
+  if (!raw) return tl::unexpected(Busy::kDiskFailed);
+  if (!proxied_) pool_.mark_own(*position);
+  const Place place =
+      kept ? known->own->body
+           : add(known ? *known : settlements_.new_record(raw->header()), Transaction::checked_earlier(*raw),
+                 /*in_outbox=*/false, /*witnessed=*/entry.fate != Fate::kDeferred);
+  claiming_[entry.id] = {id, place, *position};
+  return Accepted::kAfterSync;
+}
+
+bool Outbox::is_own(const TxId& id) const {
+  const PaymentRecord* record = records_.active(id.fingerprint());
+  return record != nullptr && record->own && !record->own->proxied;
+}
+
+void Outbox::look_again(Fingerprint id) {
+  const PaymentRecord* record = records_.active(id);
+  if (record == nullptr || !record->own || record->is_confirmed()) return;
+  if (to_look_at_.empty()) wake_();
+  to_look_at_.push_back(id);
+}
+
+void Outbox::look_at(Fingerprint id, News& news) {
+  const PaymentRecord* found = records_.active(id);
+  if (found == nullptr || !found->own || found->settlement.kind >= Settlement::Kind::kUnknown) return;
+  const PaymentRecord record = *found;
+  PaymentRecord::Own own = record.own.value();
+  const auto position = pool_.find(id);
+  const Fate fate = position ? entry_at(pool_, *position).fate : Fate::kOpen;
+  const Minute now = pool_.minute();
+  if (record.expiry <= now) return;
+  if (position && !own.proxied) pool_.mark_own(*position);
+  if (!position || fate == Fate::kDeferred) own.witnessed = false;
+  const bool wanted = !own.in_outbox && !position;
+  // A clock that is far behind would have the node show its peers which old payments were its own.
+  const bool may_return = record.expiry <= ExpiryRange::from_peer(now).latest && size_ < kMostReturned &&
+                          !folder_.space().is_all_but_full();
+  some_wait_ |= wanted && !may_return;
+  if (auto body = wanted && may_return ? records_.body(record) : std::nullopt) {
+    own.in_outbox = true;
+    own.proxied |= proxied_;
+    if (own.proxied == proxied_) news.returned.push_back(std::move(*body));
+  }
+  if (own != record.own) change(record, own);
+}
+
+void Outbox::look_for_missing() {
+  some_wait_ = false;
+  for (const Fingerprint id : records_.select([&](const PaymentRecord& record) {
+         return record.own && !record.own->in_outbox && record.expiry > latest_minute_ &&
+                !pool_.find(record.id.fingerprint());
+       }))
+    look_again(id);
+}
+
+void Outbox::recall(const Item& item) {
+  if (item.kind != ItemKind::kOwn || item.expiry <= latest_minute_) return;
+  const auto known = records_.find(item.id, item.expiry);
+  const auto last = known && known->own ? std::nullopt : log_.get(ItemKind::kOwn, item.id, item.expiry);
+  const auto given_up = last ? records_.decode(*last) : std::nullopt;
+  if (!given_up) return;
+  PaymentRecord record = known                      ? *known
+                         : given_up->is_confirmed() ? *given_up
+                                                    : settlements_.new_record(given_up->header());
+  record.own = given_up->own;
+  record.own->in_outbox = false;
+  records_.update(record);
+  look_again(item.id);
+}
+
+void Outbox::expiring(Minute now) {
+  // One minute is no more than a clock that was put back a second.
+  went_back_ |= now + 1 < latest_minute_;
+  latest_minute_ = now + 1 < latest_minute_ ? now : std::max(latest_minute_, now);
+  new_minute_ = now;
+  wake_();
+}
+
+void Outbox::give_up_old(Minute now) {
+  records_.set_minute(now);
+  const auto has_lapsed = [&](const PaymentRecord& record) {
+    return record.own && !record.own->in_outbox && record.expiry < now;
+  };
+  const bool crowded =
+      records_.select(has_lapsed).size() > PaymentRecords::kMostExpired && !folder_.space().is_all_but_full();
+  for (const Fingerprint id : records_.select([&](const PaymentRecord& record) {
+         return record.own && (records_.is_over(record) || (crowded && has_lapsed(record)));
+       })) {
+    PaymentRecord record = *records_.active(id);
+    if (!record.is_confirmed()) pool_.doubt_expired(id);
+    size_ -= is_in_outbox(record) ? 1 : 0;
+    record.give_up_own();
+    records_.update(record);
+  }
+}
+
+void Outbox::remove_old_files(Minute now) {
+  std::set<std::uint32_t> needed_twice;
+  records_.select([&](const PaymentRecord& record) {
+    return is_in_outbox(record) && needed_twice.insert(record.own->body.file).second;
+  });
+  for (const auto& [id, claim] : claiming_) needed_twice.insert(claim.place.file);
+  const auto is_over = [&](std::uint32_t file) {
+    return log_.files().at(file).expiry <= now && records_.has_outlasted(file);
+  };
+  const auto holds_payments = [&](std::uint32_t file) { return log_.files().at(file).expiry != 0; };
+  // The notes are always kept twice. They move to a new file when theirs has become useless.
+  for (const std::uint32_t file : {records_.file_of_notes(), log_.open_file().value_or(0)}) {
+    if (log_.files().contains(file) && holds_payments(file) && is_over(file) &&
+        folder_.space().available > 8192)
+      records_.set_notes(records_.notes());
+  }
+  std::vector<std::uint32_t> closed;
+  for (const auto& [file, summed] : log_.files()) {
+    if (file != log_.open_file() && log_.is_synced({file, summed.bytes / 2})) closed.push_back(file);
+  }
+  for (const std::uint32_t file : closed) {
+    const bool has_notes = file == records_.file_of_notes();
+    if (is_over(file) && !has_notes) {
+      log_.remove(file);
+    } else if (!log_.files().at(file).needs_copy && !needed_twice.contains(file) &&
+               (!has_notes || (is_over(file) && holds_payments(file)))) {
+      log_.remove_copy(file);
+    }
+  }
+}
+
+Outbox::News Outbox::poll() {
+  if (const auto now = std::exchange(new_minute_, std::nullopt)) {
+    const bool went_back = std::exchange(went_back_, false);
+    // What the pool only hides may come back, and needs its record then.
+    const Minute gone =
+        pool_.expired_through() > pool_.gone_through() ? std::min(*now, pool_.gone_through()) : *now;
+    give_up_old(gone);
+    remove_old_files(gone);
+    records_.running_time().save();
+    log_.seal();
+    if (went_back) walk_.emplace(log_, [&](const KeyedLog::Summary& file) { return file.expiry > *now; });
+    if (went_back || some_wait_) look_for_missing();
+  }
+  News news;
+  for (std::size_t done = 0; done < Settlements::kRecordsAtOnce && walk_; ++done) {
+    if (const auto item = walk_->next()) recall(*item);
+    if (walk_->done()) walk_.reset();
+  }
+  for (std::size_t done = 0; done < Settlements::kRecordsAtOnce && !to_look_at_.empty(); ++done) {
+    look_at(to_look_at_.front(), news);
+    to_look_at_.pop_front();
+  }
+  log_.write(/*urgent=*/false);
+  if (returning()) wake_();
+
+  for (; !saving_.empty() && log_.is_synced(saving_.front().place); saving_.pop_front())
+    news.saved.push_back(saving_.front().id);
+  std::erase_if(claiming_, [&](const auto& each) {
+    const bool done = log_.is_synced(each.second.place) && each.second.position < pool_.synced();
+    if (done) news.claimed.push_back(each.second.id);
+    return done;
+  });
+  if (!news.saved.empty() || !news.claimed.empty()) pool_.measure_disk_soon();
+  return news;
+}
+
+}  // namespace larkspur::store

@@ -1,0 +1,105 @@
+// Sees to it that a payment which a wallet was told of stays on this node's disk until it has expired, and is
+// sent until peers hold it. The *outbox* is the own records that are still being sent.
+//
+// Before the wallet is told, the body is on disk twice, since the log is mirrored. A file's copy goes once
+// none of its payments is in the outbox, since the pool then has them too.
+//
+// The pool may lose a payment, to a flood, a clock that is ahead, or damage. Peers may lose one that a block
+// has left unaffordable. Either clears its witness. A payment that the pool lacks is *returned* to the
+// outbox, and to whoever sends own payments. That waits while it is settled, or the clock calls it invalid,
+// or the outbox holds `kMostReturned`. One that the pool holds needs no sending, since every peer is offered
+// it.
+//
+// The pool drops entries that are set aside, unless it knows them as the node's own. It does not if a peer
+// brought the payment before the wallet did. So that entry is *claimed*: it is marked, and gets a record.
+//
+// With a send proxy, the pool must treat own payments as anybody's, or spies could find the sender by what it
+// keeps. So those are never marked. The pool drops them like any other, and they are returned at once. A node
+// that runs without its send proxy *withholds* the payments that were meant for it.
+//
+// Without a ledger, every entry looks unaffordable. So the pool drops nothing that it held when the node
+// started without one. That was on the disk already, and nothing more is admitted until there is a ledger.
+// The same protects the entries whose claims a damaged log may have lost.
+#pragma once
+
+#include "larkspur/relay.hpp"
+#include "store/records/settlements.hpp"
+
+namespace larkspur::store {
+
+class Outbox final : private PoolOwner {
+ public:
+  // Half of the relay's limit, so that wallets still find room.
+  static constexpr std::size_t kMostReturned = tuning::kMostOwnPayments / 2;
+  // Each claim that waits for the disk holds its payment in memory.
+  static constexpr std::size_t kMostClaiming = 2 * tuning::kMostOwnPayments;
+
+  struct News {
+    std::vector<TxId> saved;
+    std::vector<TxId> claimed;  // the record and the entry are both on disk
+    std::vector<Transaction> returned;
+  };
+
+  // Call before anything is set aside in the pool. It calls `wake` when `poll` has work.
+  Outbox(Folder& folder, PaymentRecords& records, Settlements& settlements, DurablePool& pool,
+         const Alarm& alarm, bool has_ledger, std::function<void()> wake);
+
+  // Those that may leave only through a send proxy, or the others.
+  std::vector<Transaction> payments(bool proxied) const;
+  // Whether the node has a send proxy. If so, all that the outbox holds or is given is meant for it.
+  void set_proxied(bool proxied);
+  void remember_routes(RouteMemory routes);
+
+  void save(const Transaction& transaction);
+  // Peers have shown that they hold it.
+  void witness(const TxId& id);
+  void retire(const TxId& id, bool witnessed);
+  bool has_acknowledged(const RawTx& raw) const;
+  // A wallet is about to be acknowledged. After `kAfterSync`, it must wait until `poll` names the id.
+  tl::expected<Accepted, Refusal> claim(const TxId& id);
+  bool claiming(const TxId& id) const { return claiming_.contains(id.fingerprint()); }
+  // Its entry's fate, or its settlement, has changed. It need not be an own payment.
+  void look_again(Fingerprint id);
+  News poll();
+  // Whether `poll` has yet to return something, or to look for it.
+  bool returning() const { return !to_look_at_.empty() || walk_ || new_minute_; }
+
+ private:
+  struct Waiting {
+    TxId id;
+    Place place;
+    Position position = 0;  // of a claim
+  };
+
+  bool is_own(const TxId& id) const override;
+  void dropping(const RawTx& raw) override { look_again(raw.id().fingerprint()); }
+  void expiring(Minute now) override;
+
+  Place add(PaymentRecord record, const Transaction& body, bool in_outbox, bool witnessed);
+  void change(PaymentRecord record, const PaymentRecord::Own& own);
+  void look_at(Fingerprint id, News& news);
+  void recall(const Item& item);
+  void look_for_missing();
+  void give_up_old(Minute now);
+  void remove_old_files(Minute now);
+
+  Folder& folder_;
+  PaymentRecords& records_;
+  KeyedLog& log_;
+  Settlements& settlements_;
+  DurablePool& pool_;
+  const Alarm& alarm_;
+  std::function<void()> wake_;
+  bool proxied_ = false;
+  std::size_t size_ = 0;
+  std::deque<Waiting> saving_;
+  std::map<Fingerprint, Waiting> claiming_;
+  std::deque<Fingerprint> to_look_at_;
+  bool some_wait_ = false;  // to be returned
+  std::optional<Minute> new_minute_;
+  bool went_back_ = false;
+  Minute latest_minute_ = pool_.minute();
+  std::optional<LogWalk> walk_;  // for the records that a fast clock had put out of memory
+};
+
+}  // namespace larkspur::store

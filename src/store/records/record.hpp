@@ -1,0 +1,102 @@
+// All that the node knows of a payment that it tracks: one that it has acknowledged, or that pays a key which
+// a shop follows. The lookup and the shops' events both get its state from `state_of`, and from nowhere else.
+#pragma once
+
+#include "larkspur/transaction.hpp"
+#include "store/disk/log_writer.hpp"
+
+namespace larkspur::store {
+
+// Followed keys are numbered from 0, in the order in which they were first asked for.
+using PayeeNumber = std::uint32_t;
+
+// What the chain has done with a payment. A rollback to below its height erases it. Otherwise it can only
+// give way to a later `Kind`.
+struct Settlement {
+  // These numbers are on disk.
+  enum class Kind : std::uint8_t {
+    kNone,
+    kUnjudged,     // the record may have missed a block, so a spent nonce proves nothing
+    kUnknown,      // its nonce is spent, and no block that the node has seen whole says on what
+    kBeforeReset,  // confirmed before the ledger was reset, and long ago if the wall clock is right
+    kReplaced,
+    kConfirmed,
+  };
+
+  std::uint64_t height = 0;  // 0 if the ledger has been reset since, so that no rollback reaches it
+  Minute noted_at = 0;
+  Kind kind = Kind::kNone;
+
+  bool operator==(const Settlement&) const = default;
+};
+
+// What a shop's events so far say of a payment. These numbers are on disk.
+enum class Told : std::uint8_t { kOpen, kCovered, kConfirmed, kReplaced, kExpired };
+
+struct PaymentRecord {
+  struct Own {
+    Place body;              // in the outbox's log
+    bool proxied = false;    // it may leave only through a send proxy
+    bool in_outbox = false;  // the node is still sending it
+    bool witnessed = false;  // peers have shown that they hold it, since it was last set aside or lost
+
+    bool operator==(const Own&) const = default;
+  };
+  // Its body is in its `seen` event.
+  struct Sale {
+    std::uint64_t rival = 0;  // the first bytes of the newest rival that the shop has been told of
+    PayeeNumber payee = 0;
+    Told told = Told::kOpen;
+    bool unwitnessed = false;  // it was an own payment with no witness, until that part of the record went
+
+    bool operator==(const Sale&) const = default;
+  };
+
+  static PaymentRecord of(const Header& header) {
+    return {.id = header.id,
+            .sender = header.sender,
+            .conflict_key = header.conflict_key,
+            .expiry = header.expiry};
+  }
+  static PaymentRecord unjudged(const Header& header) {
+    PaymentRecord record = of(header);
+    record.settlement.kind = Settlement::Kind::kUnjudged;
+    return record;
+  }
+  Header header() const {
+    return {.id = id, .sender = sender, .conflict_key = conflict_key, .expiry = expiry};
+  }
+  void give_up_own() {
+    if (sale && own) sale->unwitnessed = !own->witnessed;
+    own.reset();
+  }
+  bool is_confirmed() const { return settlement.kind == Settlement::Kind::kConfirmed; }
+
+  TxId id;
+  Sender sender{};
+  std::uint64_t conflict_key = 0;
+  Minute expiry = 0;
+  Settlement settlement;
+  std::optional<Own> own;  // it has at least one of these two
+  std::optional<Sale> sale;
+};
+
+enum class PaymentState : std::uint8_t {
+  kRelaying,
+  kSeen,
+  kConfirmed,
+  kReplaced,
+  kExpired,
+  kUnvouched,  // it was confirmed before a reset of the ledger, and nothing more is said of it
+};
+
+inline PaymentState state_of(const PaymentRecord& record, Minute now) {
+  if (record.is_confirmed() || record.settlement.kind == Settlement::Kind::kBeforeReset)
+    return record.settlement.height != 0 ? PaymentState::kConfirmed : PaymentState::kUnvouched;
+  if (record.settlement.kind == Settlement::Kind::kReplaced) return PaymentState::kReplaced;
+  if (record.expiry <= now) return PaymentState::kExpired;
+  const bool witnessed = record.own ? record.own->witnessed : !record.sale || !record.sale->unwitnessed;
+  return witnessed ? PaymentState::kSeen : PaymentState::kRelaying;
+}
+
+}  // namespace larkspur::store

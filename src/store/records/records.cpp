@@ -1,0 +1,310 @@
+#include "store/records/records.hpp"
+
+namespace larkspur::store {
+namespace {
+
+// The head of a record's item has its expiry and its settlement's height. These are the values.
+struct OwnValue {
+  Place body;  // zero if the body follows
+  Minute noted_at = 0;
+  Settlement::Kind kind = Settlement::Kind::kNone;
+  bool proxied = false;
+  bool in_outbox = false;
+  bool witnessed = false;
+};
+struct SaleValue {
+  TxId id;
+  Sender sender{};
+  std::uint64_t conflict_key = 0;
+  std::uint64_t rival = 0;
+  Minute noted_at = 0;
+  PayeeNumber payee = 0;
+  Settlement::Kind kind = Settlement::Kind::kNone;
+  Told told = Told::kOpen;
+  bool unwitnessed = false;
+  std::array<std::uint8_t, 5> unused{};
+};
+
+// The next hops follow, and then the first hops.
+struct NotesValue {
+  RandomSeed secret{};
+  Position spared = 0;
+  std::uint64_t fork = 0;
+  std::uint32_t next_hops = 0;
+  std::uint32_t first_is_proven = 0;
+};
+
+constexpr std::size_t kLargestOutboxNotes = 4096;
+
+bool is_unsettled(const PaymentRecord& record) {
+  return record.settlement.kind < Settlement::Kind::kReplaced;
+}
+bool own_part_is_done(const PaymentRecord& record) {
+  return !record.own || (record.is_confirmed() && !record.own->in_outbox);
+}
+bool sale_part_is_done(const PaymentRecord& record) {
+  return !record.sale || (record.is_confirmed() && record.sale->told == Told::kConfirmed);
+}
+
+// An item that is neither pinned nor confirmed says that this part of the record has been given up.
+bool stands(const Item& item, const PaymentRecord& record) { return item.pinned || record.is_confirmed(); }
+
+}  // namespace
+
+PaymentRecords::PaymentRecords(const Chain& chain, Folder& folder, Alarm& alarm,
+                               const RecordsOptions& options)
+    : chain_(chain),
+      own_log_(
+          folder, alarm,
+          {.name = "outbox-",
+           .name_of_copy = "outbox-copy-",
+           .largest_value = std::max(kLargestOutboxNotes, sizeof(OwnValue) + chain.traits().max_size),
+           .wake = options.wake,
+           .advice = "Wallets must send again any payment that the node no longer knows. Suspect the disk"}),
+      shop_log_(
+          folder, alarm,
+          {.name = "events-",
+           .file_bytes = options.shop_file_bytes,
+           .wake = options.wake,
+           .advice = "Removing every events-* file lets the node start, and shops are then told of a gap"}),
+      running_(folder, own_log_, options.monotonic) {
+  for (const Item& item : own_log_.take_pinned(ItemKind::kNotes)) recover_notes(item);
+  for (const Item& item : own_log_.take_pinned(ItemKind::kOwn)) recover(item);
+  for (const Item& item : shop_log_.take_pinned(ItemKind::kSale)) recover(item);
+}
+
+PaymentRecords::~PaymentRecords() {
+  running_.save();
+  own_log_.seal();
+  own_log_.write(/*urgent=*/false);
+}
+
+// A crash may have let only one of the logs have a settlement.
+void PaymentRecords::recover(const Item& pinned) {
+  if (active(pinned.id) != nullptr) return;
+  const bool is_own = pinned.kind == ItemKind::kOwn;
+  const auto own = is_own ? pinned : own_log_.get(ItemKind::kOwn, pinned.id, pinned.expiry);
+  const auto sale = is_own ? shop_log_.get(ItemKind::kSale, pinned.id, pinned.expiry) : pinned;
+  auto record = merge(own, sale);
+  if (!record) return;
+  // Its settlement may have gone with a later file, if a neighbour has kept this one.
+  const bool may_be_stale =
+      own && has_outlasted(own->place.file) && own->expiry < own_log_.files().at(own->place.file).expiry;
+  if (record->settlement.kind == Settlement::Kind::kNone && record->own && !record->sale &&
+      (own_log_.loss() || may_be_stale))
+    record->settlement.kind = Settlement::Kind::kUnjudged;
+  const Settlement& settled = record->settlement;
+  if (record->own && settled.kind > Settlement::Kind::kUnjudged &&
+      (own->as<OwnValue>().kind != settled.kind || own->height != settled.height))
+    put_own(*record, !own_part_is_done(*record));
+  keep(*record,
+       record->sale && (sale->as<SaleValue>().kind != settled.kind || sale->height != settled.height));
+}
+
+std::optional<PaymentRecord> PaymentRecords::decode(const Item& item) const {
+  if (item.kind == ItemKind::kSale) {
+    const auto value = item.as<SaleValue>();
+    return PaymentRecord{value.id,
+                         value.sender,
+                         value.conflict_key,
+                         item.expiry,
+                         {item.height, value.noted_at, value.kind},
+                         std::nullopt,
+                         PaymentRecord::Sale{value.rival, value.payee, value.told, value.unwitnessed}};
+  }
+  if (item.kind != ItemKind::kOwn) return std::nullopt;
+  const auto value = item.as<OwnValue>();
+  const PaymentRecord::Own own{value.body == Place{} ? item.place : value.body, value.proxied,
+                               value.in_outbox, value.witnessed};
+  const auto payment = body({.own = own});
+  if (!payment || payment->id().fingerprint() != item.id) return std::nullopt;
+  PaymentRecord record = PaymentRecord::of(payment->header());
+  record.settlement = {item.height, value.noted_at, value.kind};
+  record.own = own;
+  return record;
+}
+
+std::optional<PaymentRecord> PaymentRecords::merge(const std::optional<Item>& own,
+                                                   const std::optional<Item>& sale) const {
+  auto as_own = own ? decode(*own) : std::nullopt;
+  auto as_sale = sale ? decode(*sale) : std::nullopt;
+  if (as_own && (!stands(*own, *as_own) || is_over(*as_own))) {
+    if (as_sale) as_sale->sale->unwitnessed = !as_own->own->witnessed;
+    as_own.reset();
+  }
+  if (!as_sale || !stands(*sale, *as_sale)) return as_own;
+  if (!as_own) return as_sale;
+  as_own->sale = as_sale->sale;
+  if (as_sale->settlement.kind >= as_own->settlement.kind) as_own->settlement = as_sale->settlement;
+  return as_own;
+}
+
+const PaymentRecord* PaymentRecords::active(Fingerprint id) const {
+  const auto* found = active_.find(id);
+  return found != nullptr ? &(*found)->record : nullptr;
+}
+
+std::optional<PaymentRecord> PaymentRecords::find(Fingerprint id, Minute expiry) const {
+  if (const PaymentRecord* record = active(id)) return *record;
+  auto record = merge(own_log_.get(ItemKind::kOwn, id, expiry), shop_log_.get(ItemKind::kSale, id, expiry));
+  // Any other is an old version that damage or a clock has brought to light. No block has reached it since.
+  return record && record->is_confirmed() ? record : std::nullopt;
+}
+
+std::vector<Fingerprint> PaymentRecords::select(
+    const std::function<bool(const PaymentRecord&)>& wanted) const {
+  std::vector<Fingerprint> ids;
+  for (const auto& shard : active_.shards()) {
+    for (const auto& [id, each] : shard) {
+      if (wanted(each->record)) ids.push_back(id);
+    }
+  }
+  return ids;
+}
+
+std::vector<Fingerprint> PaymentRecords::unsettled_of(const Sender& sender, std::uint64_t lowest,
+                                                      std::uint64_t highest) const {
+  std::vector<Fingerprint> ids;
+  if (unsettled_.empty()) return ids;
+  const std::uint64_t hash = hasher_(sender);
+  const Spend last{hash, highest, {UINT64_MAX, UINT64_MAX}};
+  for (auto each = unsettled_.lower_bound({hash, lowest, {}}); each != unsettled_.end() && *each <= last;
+       ++each)
+    ids.push_back(std::get<Fingerprint>(*each));
+  return ids;
+}
+
+std::optional<Transaction> PaymentRecords::body(const PaymentRecord& record) const {
+  const auto item = own_log_.read(record.own.value().body);
+  if (!item || item->value.size() <= sizeof(OwnValue)) return std::nullopt;
+  RawTx raw(chain_, Bytes(item->value.begin() + sizeof(OwnValue), item->value.end()));
+  return raw.readable() ? std::optional(Transaction::checked_earlier(std::move(raw))) : std::nullopt;
+}
+
+void PaymentRecords::update(const PaymentRecord& record) {
+  const Fingerprint id = record.id.fingerprint();
+  const PaymentRecord* known = active(id);
+  const PaymentRecord before = known != nullptr ? *known : PaymentRecord{};
+  const bool resettled = known == nullptr || before.settlement != record.settlement;
+  if (record.own && (resettled || before.own != record.own)) put_own(record, !own_part_is_done(record));
+  if (!record.own && before.own && !is_over(before)) put_own(before, /*pinned=*/false);
+  if (!record.sale && before.sale) put_sale(before, /*pinned=*/false);
+  keep(record, record.sale && (resettled || before.sale != record.sale));
+}
+
+Place PaymentRecords::update(PaymentRecord record, const Transaction& body) {
+  const Place place = record.own.value().body =
+      put_own(record, !own_part_is_done(record), body.raw().bytes());
+  keep(record, /*unwritten=*/false);
+  return place;
+}
+
+void PaymentRecords::carry(const PaymentRecord& sale) { keep(sale, /*unwritten=*/true); }
+
+void PaymentRecords::keep(const PaymentRecord& record, bool unwritten) {
+  const Fingerprint id = record.id.fingerprint();
+  const auto* found = active_.find(id);
+  Active* place = found != nullptr ? found->get() : nullptr;
+  const bool was_unwritten = place != nullptr && place->unwritten;
+  if (unwritten && !was_unwritten) unwritten_.push_back(id);
+  unwritten = record.sale && (unwritten || was_unwritten);
+  const bool stays = unwritten || !own_part_is_done(record) || !sale_part_is_done(record);
+  const bool indexed = stays && is_unsettled(record);
+  if (indexed != (place != nullptr && is_unsettled(place->record))) {
+    const Spend spend{hasher_(record.sender), record.conflict_key, id};
+    indexed ? void(unsettled_.insert(spend)) : void(unsettled_.erase(spend));
+  }
+  active_sales_ += (stays && record.sale ? 1 : 0) - (place != nullptr && place->record.sale ? 1 : 0);
+  if (stays && place == nullptr) place = active_.insert(id, std::make_shared<Active>()).get();
+  stays ? void(*place = {record, unwritten}) : active_.erase(id);
+}
+
+void PaymentRecords::put_sales() {
+  for (const Fingerprint id : std::exchange(unwritten_, {})) {
+    const auto* found = active_.find(id);
+    if (found == nullptr || !std::exchange((*found)->unwritten, false)) continue;
+    const PaymentRecord record = (*found)->record;
+    put_sale(record, !sale_part_is_done(record));
+    keep(record, /*unwritten=*/false);
+  }
+}
+
+Place PaymentRecords::put_in_own_log(const ItemHead& head, ByteView value, ByteView more) {
+  const std::uint32_t now = running_.seconds();
+  if (!own_log_.open_file() || now >= own_log_.end().file + kFileSeconds) own_log_.begin_file(now);
+  const Place place = own_log_.put(head, value, more);
+  own_log_.seal();
+  return place;
+}
+
+Place PaymentRecords::put_own(const PaymentRecord& record, bool pinned, ByteView body) {
+  const PaymentRecord::Own& own = record.own.value();
+  const OwnValue value{body.empty() ? own.body : Place{},
+                       record.settlement.noted_at,
+                       record.settlement.kind,
+                       own.proxied,
+                       own.in_outbox,
+                       own.witnessed};
+  return put_in_own_log(
+      {record.id.fingerprint(), record.settlement.height, record.expiry, ItemKind::kOwn, pinned},
+      bytes_of(value), body);
+}
+
+Place PaymentRecords::set_notes(Notes notes) {
+  notes_ = std::move(notes);
+  const RouteMemory& routes = notes_.routes;
+  const NotesValue value{routes.secret, notes_.spared, notes_.fork,
+                         static_cast<std::uint32_t>(routes.next_hops.size()),
+                         routes.first_is_proven ? 1U : 0U};
+  Bytes hops;
+  for (const auto* list : {&routes.next_hops, &routes.first_hops}) {
+    for (const AddressKey& hop : *list) std::ranges::copy(bytes_of(hop), std::back_inserter(hops));
+  }
+  const Place place = put_in_own_log({.kind = ItemKind::kNotes}, bytes_of(value), hops);
+  file_of_notes_ = place.file;
+  return place;
+}
+
+void PaymentRecords::recover_notes(const Item& item) {
+  const auto value = item.as<NotesValue>();
+  notes_ = {
+      {.secret = value.secret, .first_is_proven = value.first_is_proven != 0}, value.spared, value.fork};
+  RouteMemory& routes = notes_.routes;
+  for (std::size_t at = sizeof value; at + sizeof(AddressKey) <= item.value.size(); at += sizeof(AddressKey))
+    (routes.next_hops.size() < value.next_hops ? routes.next_hops : routes.first_hops)
+        .push_back(load<AddressKey>(item.value, at));
+  file_of_notes_ = item.place.file;
+}
+
+void PaymentRecords::put_sale(const PaymentRecord& record, bool pinned) {
+  const PaymentRecord::Sale& sale = record.sale.value();
+  const SaleValue value{
+      record.id,  record.sender,          record.conflict_key, sale.rival,      record.settlement.noted_at,
+      sale.payee, record.settlement.kind, sale.told,           sale.unwitnessed};
+  shop_log_.put({record.id.fingerprint(), record.settlement.height, record.expiry, ItemKind::kSale, pinned},
+                bytes_of(value));
+}
+
+bool PaymentRecords::has_outlasted(std::uint32_t file) const {
+  return running_.seconds() >= file + kFileSeconds + tuning::kLongestLifetime / std::chrono::seconds(1);
+}
+
+LogWalk::LogWalk(const KeyedLog& log, const std::function<bool(const KeyedLog::Summary&)>& wanted)
+    : log_(&log) {
+  for (const auto& [number, file] : log.files()) {
+    if (wanted(file)) files_.push_back(number);
+  }
+}
+
+std::optional<Item> LogWalk::next() {
+  if (places_.empty() && !files_.empty()) {
+    if (log_->files().contains(files_.back())) places_ = log_->places_in(files_.back());
+    files_.pop_back();
+  }
+  if (places_.empty()) return std::nullopt;
+  const Place place = places_.back();
+  places_.pop_back();
+  return log_->read(place);
+}
+
+}  // namespace larkspur::store

@@ -1,0 +1,137 @@
+// The records of the tracked payments, and the two logs that keep them. journal/records.md has the figures.
+//
+// An own payment's record is in the outbox's log, where its first version has the body. A sale's record is in
+// the log of the shops' events, so that it reaches the disk in one batch with what the shop is told of it. A
+// payment that is both has one record, which is written to both.
+//
+// Memory holds a record, in about 250 bytes, only while something may still happen to it. Once it is
+// confirmed, out of the outbox, and its shop has been told, only a lookup or a rollback reads it again.
+//
+// The wall clock may be ahead, and may have been so when a payment came. So an own record goes only once that
+// clock calls it expired, and the node has also *run* for the longest lifetime since it came.
+#pragma once
+
+#include <set>
+
+#include "larkspur/chain.hpp"
+#include "larkspur/protocol/actions.hpp"
+#include "larkspur/protocol/tuning.hpp"
+#include "store/records/record.hpp"
+#include "store/records/running_time.hpp"
+#include "tx/sharded_map.hpp"
+
+namespace larkspur::store {
+
+struct RecordsOptions {
+  std::function<void()> wake = [] {};  // called from any thread when an urgent write is on disk
+  std::function<Time()> monotonic;     // a clock that never jumps
+  std::size_t shop_file_bytes = std::size_t{32} << 20;
+};
+
+class PaymentRecords {
+ public:
+  // A file of the outbox's log takes no more after this long.
+  static constexpr std::uint32_t kFileSeconds = 60;
+  // Payments that expire unconfirmed cost their senders nothing. If more than this many own ones or sales
+  // have, they leave memory a minute after their expiry.
+  static constexpr std::size_t kMostExpired = 131'072;
+
+  static constexpr std::uint64_t kNoFork = UINT64_MAX;
+
+  // What the outbox's log keeps beside the records.
+  struct Notes {
+    RouteMemory routes;
+    Position spared = 0;           // the pool must drop nothing before this
+    std::uint64_t fork = kNoFork;  // the logs may still have settlements from dropped blocks above this
+  };
+
+  // Recovers what the folder holds.
+  PaymentRecords(const Chain& chain, Folder& folder, Alarm& alarm, const RecordsOptions& options);
+  ~PaymentRecords();
+
+  KeyedLog& own_log() { return own_log_; }
+  KeyedLog& shop_log() { return shop_log_; }
+  RunningTime& running_time() { return running_; }
+
+  const Notes& notes() const { return notes_; }
+  // Returns where they now are.
+  Place set_notes(Notes notes);
+  std::uint32_t file_of_notes() const { return file_of_notes_; }
+
+  // Null unless memory holds it. Good until the next change.
+  const PaymentRecord* active(Fingerprint id) const;
+  // It may read the disk. `expiry` is the payment's, if that is known.
+  std::optional<PaymentRecord> find(Fingerprint id, Minute expiry = 0) const;
+  // Those in memory for which `wanted` holds.
+  std::vector<Fingerprint> select(const std::function<bool(const PaymentRecord&)>& wanted) const;
+  // Those of this sender that are neither confirmed nor replaced, with conflict keys in this range.
+  std::vector<Fingerprint> unsettled_of(const Sender& sender, std::uint64_t lowest = 0,
+                                        std::uint64_t highest = UINT64_MAX) const;
+  // Of an own payment. Nothing if it is damaged.
+  std::optional<Transaction> body(const PaymentRecord& record) const;
+  // The record that an item of either log is a version of, even if it has been given up.
+  std::optional<PaymentRecord> decode(const Item& item) const;
+  std::size_t active_sales() const { return active_sales_; }
+
+  // Adds or changes a record. If it has lost `own` or `sale`, that part is given up.
+  void update(const PaymentRecord& record);
+  // The same, for a record that has `own`. It writes the body too, and returns where.
+  Place update(PaymentRecord record, const Transaction& body);
+  // The shops' log gets each changed record once in a batch. Call this before that log is sealed.
+  void put_sales();
+  // Has `put_sales` write it again.
+  void carry(const PaymentRecord& sale);
+
+  // Own payments that expire by this minute may go.
+  void set_minute(Minute now) { now_ = now; }
+  // Whether the node has run for the longest lifetime since this file of the outbox's log took its last item.
+  bool has_outlasted(std::uint32_t file) const;
+  bool is_over(const PaymentRecord& own) const {
+    return own.expiry <= now_ && has_outlasted(own.own.value().body.file);
+  }
+
+ private:
+  struct Active {
+    PaymentRecord record;
+    bool unwritten = false;  // to the shops' log
+  };
+  using Spend = std::tuple<std::uint64_t, std::uint64_t, Fingerprint>;  // a sender's hash, and a conflict key
+
+  std::optional<PaymentRecord> merge(const std::optional<Item>& own, const std::optional<Item>& sale) const;
+  void recover(const Item& pinned);
+  void keep(const PaymentRecord& record, bool unwritten);
+  void recover_notes(const Item& item);
+  Place put_in_own_log(const ItemHead& head, ByteView value, ByteView more);
+  Place put_own(const PaymentRecord& record, bool pinned, ByteView body = {});
+  void put_sale(const PaymentRecord& record, bool pinned);
+
+  const Chain& chain_;
+  KeyedLog own_log_;
+  KeyedLog shop_log_;
+  RunningTime running_;
+  Minute now_ = 0;
+  Notes notes_;
+  std::uint32_t file_of_notes_ = 0;
+  SaltedHasher hasher_ = fresh_hasher();
+  ShardedMap<Fingerprint, std::shared_ptr<Active>, SaltedHasher> active_{hasher_};
+  std::set<Spend> unsettled_;
+  std::vector<Fingerprint> unwritten_;
+  std::size_t active_sales_ = 0;
+};
+
+// The items of some of a log's files, one at a time, so that a long walk need not hold up the event loop.
+class LogWalk {
+ public:
+  LogWalk(const KeyedLog& log, const std::function<bool(const KeyedLog::Summary&)>& wanted);
+
+  bool done() const { return files_.empty() && places_.empty(); }
+  // Nothing if this step found none.
+  std::optional<Item> next();
+
+ private:
+  const KeyedLog* log_;
+  std::vector<std::uint32_t> files_;
+  std::vector<Place> places_;
+};
+
+}  // namespace larkspur::store

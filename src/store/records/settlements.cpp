@@ -1,0 +1,196 @@
+#include "store/records/settlements.hpp"
+
+namespace larkspur::store {
+
+using SettlementKind = Settlement::Kind;
+
+Settlements::Settlements(const Chain& chain, PaymentRecords& records, const DurablePool& pool,
+                         const DurableLedger& ledger, std::function<Minute()> wall_minute,
+                         std::function<void(Fingerprint)> changed, std::function<void()> wake)
+    : chain_(chain),
+      records_(records),
+      pool_(pool),
+      ledger_(ledger),
+      wall_minute_(std::move(wall_minute)),
+      changed_(std::move(changed)),
+      wake_(std::move(wake)) {
+  // The ledger is about to name again what its blocks above that height confirm.
+  if (records_.notes().fork != PaymentRecords::kNoFork) begin_erasing(records_.notes().fork);
+  while (!walks_.empty()) erase_next();
+}
+
+void Settlements::start() {
+  height_ = ledger_.height();
+  queue_.clear();
+  begin_erasing(height_, /*is_reset=*/!ledger_.oldest_kept());
+  while (!walks_.empty()) erase_next();
+  undoing_ = false;
+  erased_at_start_ = !std::exchange(queue_, {}).empty();
+  for (const Fingerprint id :
+       records_.select([](const PaymentRecord& record) { return !record.is_confirmed(); }))
+    review(id);
+  records_.put_sales();
+  erased_by_ = {records_.own_log().end(), records_.shop_log().end()};
+}
+
+Settlement Settlements::judge(const PaymentRecord& record) {
+  using enum SettlementKind;
+  const Settlement& so_far = record.settlement;
+  if (undoing_ || so_far.kind == kConfirmed) return so_far;
+  const auto at = [&](SettlementKind kind, std::uint64_t height) {
+    return Settlement{height != 0 ? std::min(height, height_) : height_, wall_minute_(), kind};
+  };
+  const Header header = record.header();
+  const auto position = pool_.find(record.id.fingerprint());
+  const Fate fate = position ? entry_at(pool_, *position).fate : Fate::kOpen;
+  if (fate == Fate::kConfirmed) return at(kConfirmed, pool_.height_at(*position));
+  if (const std::uint64_t height = ledger_.height_of(record.id)) return at(kConfirmed, height);
+  if (so_far.kind == kReplaced || (so_far.kind == kBeforeReset && is_long_ago(record))) return so_far;
+  for (const Position rival : pool_.conflicts(header)) {
+    const PoolEntry entry = entry_at(pool_, rival);
+    if (entry.fate == Fate::kConfirmed) return at(kReplaced, pool_.height_at(rival));
+    rivals_.emplace(entry.id, record.id.fingerprint());
+  }
+  if (so_far.kind == kUnknown) return so_far;
+  // On some chains, only the policy can tell that a nonce is spent.
+  if (fate != Fate::kReplaced && !chain_.is_spent(header, ledger_.account(record.sender))) return {};
+  const bool unlisted = ledger_.spent_unlisted(header);
+  if (fate == Fate::kReplaced && !unlisted) return at(kReplaced, pool_.height_at(*position));
+  if (so_far.kind != kNone) return {.kind = kUnjudged};
+  return unlisted ? at(kUnknown, ledger_.last_incomplete().height) : at(kReplaced, height_);
+}
+
+bool Settlements::is_long_ago(const PaymentRecord& confirmed) const {
+  // The clock may have been wrong then, but a block can take a payment only during its life.
+  const Minute earliest = confirmed.expiry - std::min(confirmed.expiry, ExpiryRange::from_peer(0).latest);
+  const Minute confirmed_at = std::clamp(confirmed.settlement.noted_at, earliest, confirmed.expiry);
+  return confirmed.expiry <= wall_minute_() && confirmed_at + kRecentMinutes < wall_minute_();
+}
+
+void Settlements::review_soon(Fingerprint id) {
+  if (queue_.empty() && !undoing_) wake_();
+  queue_.push_back(id);
+}
+
+void Settlements::settle(PaymentRecord record, const Settlement& settlement) {
+  if (std::exchange(record.settlement, settlement) == settlement) return;
+  records_.update(record);
+  changed_(record.id.fingerprint());
+}
+
+void Settlements::review(Fingerprint id) {
+  if (const PaymentRecord* record = records_.active(id)) settle(*record, judge(*record));
+}
+
+PaymentRecord Settlements::new_record(const Header& header) {
+  PaymentRecord record = PaymentRecord::unjudged(header);
+  record.settlement = judge(record);
+  if (undoing_) review_soon(header.id.fingerprint());
+  return record;
+}
+
+void Settlements::confirmed(Fingerprint id, std::uint64_t height) {
+  const PaymentRecord* record = records_.active(id);
+  if (record != nullptr && !record->is_confirmed())
+    settle(*record, {height, wall_minute_(), SettlementKind::kConfirmed});
+}
+
+void Settlements::appended(const Header& header) {
+  for (const Fingerprint id :
+       records_.unsettled_of(header.sender, header.conflict_key, header.conflict_key)) {
+    if (id != header.id.fingerprint()) review_soon(id);
+  }
+}
+
+void Settlements::entry_changed(Fingerprint id) {
+  if (const PaymentRecord* record = records_.active(id); record != nullptr && !record->is_confirmed())
+    review_soon(id);
+  for (auto each = rivals_.lower_bound({id, {}}); each != rivals_.end() && each->first == id; ++each)
+    review_soon(each->second);
+}
+
+void Settlements::taken(const Block& piece) {
+  height_ = piece.height;
+  for (const TxId& id : piece.confirmed) confirmed(id.fingerprint(), piece.height);
+  for (const AccountUpdate& update : piece.accounts) {
+    for (const Fingerprint id : records_.unsettled_of(update.key)) {
+      if (chain_.is_spent(records_.active(id)->header(), update.account)) review(id);
+    }
+  }
+}
+
+void Settlements::undone(const Rollback& piece) {
+  undoing_ = true;
+  if (piece.partial) return;
+  height_ = piece.height;
+  erased_by_.reset();
+  PaymentRecords::Notes notes = records_.notes();
+  notes.fork = std::min(notes.fork, piece.height);
+  records_.set_notes(notes);
+  records_.own_log().write(/*urgent=*/true);
+  fork_noted_by_ = records_.own_log().end();
+  begin_erasing(piece.height);
+}
+
+void Settlements::begin_erasing(std::uint64_t above, bool is_reset) {
+  fork_ = above;
+  is_reset_ = is_reset;
+  for (const KeyedLog* log : {&records_.own_log(), &records_.shop_log()})
+    walks_.emplace_back(*log, [&](const KeyedLog::Summary& file) { return file.height > above; });
+  for (const Fingerprint id :
+       records_.select([&](const PaymentRecord& record) { return record.settlement.height > above; }))
+    erase(*records_.active(id));
+}
+
+void Settlements::erase(const PaymentRecord& record) {
+  if (record.settlement.height <= fork_) return;
+  review_soon(record.id.fingerprint());
+  const bool shop_knows = !record.sale || record.sale->told == Told::kConfirmed;
+  if (record.is_confirmed() && is_reset_ && is_long_ago(record) && shop_knows) {
+    const bool is_gone = record.expiry <= pool_.gone_through();
+    return settle(record, {0, record.settlement.noted_at,
+                           is_gone ? SettlementKind::kConfirmed : SettlementKind::kBeforeReset});
+  }
+  settle(record, {});
+}
+
+void Settlements::erase_next() {
+  const auto item = walks_.back().next();
+  if (walks_.back().done()) walks_.pop_back();
+  if (!item || item->height <= fork_) return;
+  if (const auto record = records_.find(item->id, item->expiry)) erase(*record);
+}
+
+bool Settlements::work(bool reviewing) {
+  for (std::size_t done = 0; done < kRecordsAtOnce && !walks_.empty(); ++done) erase_next();
+  if (!walks_.empty()) return true;
+  // Each is judged by the blocks that stand, before the new branch's first one.
+  if (undoing_ && (reviewing || height_ != ledger_.height())) return false;
+  if (std::exchange(undoing_, false)) {
+    unjudged_ = queue_.size();
+    records_.put_sales();
+    erased_by_ = {records_.own_log().end(), records_.shop_log().end()};
+  }
+  for (std::size_t done = 0; done < kRecordsAtOnce && !queue_.empty(); ++done) {
+    review(queue_.front());
+    queue_.pop_front();
+    if (unjudged_ > 0) --unjudged_;
+  }
+  if (records_.notes().fork != PaymentRecords::kNoFork && erased_by_ &&
+      records_.own_log().is_synced_up_to(erased_by_->first) &&
+      records_.shop_log().is_synced_up_to(erased_by_->second)) {
+    PaymentRecords::Notes notes = records_.notes();
+    notes.fork = PaymentRecords::kNoFork;
+    records_.set_notes(notes);
+  }
+  if (const Minute before = std::exchange(minute_, wall_minute_()); before != minute_) {
+    std::erase_if(rivals_, [&](const auto& each) { return records_.active(each.second) == nullptr; });
+    // The pool may have brought back entries that settle some.
+    for (const Fingerprint id :
+         records_.select([&](const PaymentRecord& each) { return minute_ < before && !each.is_confirmed(); }))
+      review_soon(id);
+  }
+  return !queue_.empty();
+}
+
+}  // namespace larkspur::store

@@ -1,0 +1,90 @@
+// The one place that decides whether a tracked payment is confirmed or replaced, and takes that back.
+//
+// A payment is confirmed when a block lists it. It is replaced when the pool holds its confirmed rival, at
+// the height of that rival's block, or when a complete block spends its nonce and does not list it. A nonce
+// that an incomplete snapshot spends gives no verdict. No clock has a say.
+//
+// A settlement follows its block to the disk, and no block waits for it. A start takes the ledger's kept
+// blocks again, and judges each record that is still open. So it finds what a crash kept out of the logs.
+//
+// A rollback erases the settlements above its height, and nothing else does. The new branch's first block
+// waits until the outbox's log has a note of that height. A start that finds the note erases them again.
+//
+// A reset of the ledger is a rollback to nothing. But it leaves the confirmations that are too old for the
+// chain's next snapshot to list. While the pool has their entries, a clock that goes back takes them too.
+#pragma once
+
+#include "store/ledger/durable_ledger.hpp"
+#include "store/records/records.hpp"
+
+namespace larkspur::store {
+
+class Settlements {
+ public:
+  static constexpr std::size_t kRecordsAtOnce = 512;
+  // After a reset, a confirmation this recent is taken back, since the snapshot will list it if it stands.
+  static constexpr Minute kRecentMinutes = 60;
+
+  // Make it before the pool and the ledger, which it reads only from `start` on. `changed` is told of each
+  // record whose settlement has changed. `wake` asks for `work`.
+  Settlements(const Chain& chain, PaymentRecords& records, const DurablePool& pool,
+              const DurableLedger& ledger, std::function<Minute()> wall_minute,
+              std::function<void(Fingerprint)> changed, std::function<void()> wake);
+  // The pool and the ledger have recovered. Flush both logs before the ledger takes a block.
+  void start();
+  bool erased_at_start() const { return erased_at_start_; }
+
+  // The block at this height lists it.
+  void confirmed(Fingerprint id, std::uint64_t height);
+  // These two are news from the pool, of any payment. They don't call the pool.
+  void appended(const Header& header);
+  void entry_changed(Fingerprint id);
+  // The ledger has just taken this piece.
+  void taken(const Block& piece);
+  void undone(const Rollback& piece);
+  // Does a bounded amount of work, and returns whether there is more. The pool's fates are right unless the
+  // relay is `reviewing`.
+  bool work(bool reviewing);
+  // Whether the block that follows a rollback must still wait.
+  bool undoing() const {
+    return undoing_ || unjudged_ > 0 || !records_.own_log().is_synced_up_to(fork_noted_by_);
+  }
+  bool idle() const { return !undoing_ && queue_.empty(); }
+
+  // For a payment that has no record yet, and that a block may have reached already.
+  PaymentRecord new_record(const Header& header);
+  // Judges a record now, if memory holds it.
+  void review(Fingerprint id);
+
+ private:
+  Settlement judge(const PaymentRecord& record);
+  bool is_long_ago(const PaymentRecord& confirmed) const;
+  void review_soon(Fingerprint id);
+  void settle(PaymentRecord record, const Settlement& settlement);
+  void begin_erasing(std::uint64_t above, bool is_reset = false);
+  void erase(const PaymentRecord& record);
+  void erase_next();
+
+  const Chain& chain_;
+  PaymentRecords& records_;
+  const DurablePool& pool_;
+  const DurableLedger& ledger_;
+  std::function<Minute()> wall_minute_;
+  std::function<void(Fingerprint)> changed_;
+  std::function<void()> wake_;
+  std::uint64_t height_ = 0;  // the ledger's, counting a block that it has taken in part
+  bool undoing_ = true;       // the pool's fates can't be trusted, or settlements are yet to be erased
+  std::uint64_t fork_ = 0;
+  bool is_reset_ = false;
+  bool erased_at_start_ = false;
+  std::vector<LogWalk> walks_;  // over the records that are on disk only, and may lie above the fork
+  Place fork_noted_by_;
+  std::optional<std::pair<Place, Place>> erased_by_;  // the ends of the two logs
+  std::deque<Fingerprint> queue_;
+  std::size_t unjudged_ = 0;  // at the queue's front, from the rollback
+  std::set<std::pair<Fingerprint, Fingerprint>>
+      rivals_;  // pool entries, each with a record that it would replace
+  Minute minute_ = 0;
+};
+
+}  // namespace larkspur::store

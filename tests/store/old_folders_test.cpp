@@ -1,0 +1,191 @@
+// The real steps of the migration, on folders that earlier releases wrote. tests/process/test_upgrade.py
+// compares a node's answers with theirs. Here the disk fails.
+#include <fmt/ranges.h>
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "chain/larkspur_chain.hpp"
+#include "store/events/event_log.hpp"
+#include "store/ledger/ledger_files.hpp"
+#include "store/migrations/migrations.hpp"
+#include "tests/store/folder_contents.hpp"
+
+namespace larkspur::store {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+void upgrade(Folder& folder) { migrate(larkspur_chain(Network::kTest), folder); }
+
+struct Upgraded {
+  explicit Upgraded(Folder& opened) : folder(opened) {}
+
+  std::vector<LoggedEvent> events(PayeeNumber payee) const { return log.page(payee, {}, SIZE_MAX).events; }
+
+  // Of own payments and of sales, by id.
+  std::map<TxId, PaymentRecord> all_records() {
+    std::map<TxId, PaymentRecord> all;
+    for (const KeyedLog* each : {&records.own_log(), &records.shop_log()}) {
+      for (LogWalk walk(*each, [](const auto&) { return true; }); !walk.done();) {
+        const auto item = walk.next();
+        if (!item || (item->kind != ItemKind::kOwn && item->kind != ItemKind::kSale)) continue;
+        if (const auto record = records.find(item->id)) all[record->id] = *record;
+      }
+    }
+    return all;
+  }
+
+  // The logs' bytes depend on the order of a hash table, so they are told by what they mean.
+  FolderContents meaning() {
+    FolderContents said = contents_of(folder);
+    for (auto& [name, bytes] : said) {
+      if (name.starts_with("outbox-") || name.starts_with("events-")) bytes.clear();
+    }
+    for (const auto& [id, record] : all_records()) {
+      const PaymentRecord::Own own = record.own.value_or(PaymentRecord::Own{});
+      said[id.hex()] =
+          fmt::format("{} {} {} {} {} {}", static_cast<int>(record.settlement.kind), record.settlement.height,
+                      own.proxied, own.in_outbox, record.own && records.body(record),
+                      record.sale ? static_cast<int>(record.sale->told) : -1);
+    }
+    for (PayeeNumber payee = 0; payee < log.payee_count(); ++payee) {
+      for (const LoggedEvent& each : events(payee))
+        said[fmt::format("{} {} {}", payee, each.cursor.run, each.cursor.seq)] = each.event.id.hex();
+    }
+    said["routes"] = to_hex(records.notes().routes.secret);
+    return said;
+  }
+
+  Folder& folder;
+  Alarm alarm{[] {}};
+  PaymentRecords records{larkspur_chain(Network::kTest), folder, alarm, {.monotonic = [] { return Time{}; }}};
+  EventLog log{larkspur_chain(Network::kTest), records};
+};
+
+class OldFolder : public testing::TestWithParam<std::string> {
+ protected:
+  OldFolder() {
+    const auto path =
+        std::filesystem::path(LARKSPUR_SOURCE_DIR) / "tests/data/old-folders" / GetParam() / "data";
+    for (const auto& file : std::filesystem::directory_iterator(path)) {
+      std::ifstream in(file.path());
+      old[file.path().filename()].assign(std::istreambuf_iterator<char>(in), {});
+    }
+    fill(folder, old);
+  }
+
+  FolderContents old;
+  FragileFolder folder;
+};
+
+TEST_P(OldFolder, AfterAPowerCutAtAnyWriteItIsAsItWasOrIsUpgradedWhole) {
+  upgrade(folder);
+  const FolderContents whole = Upgraded(folder).meaning();
+  std::mt19937_64 random(1);
+  for (std::size_t operations = 0, finished = 0; finished == 0; ++operations) {
+    FragileFolder cut;
+    fill(cut, old);
+    finished += survives(cut, operations, upgrade) ? 1 : 0;
+    cut.lose_power(random);
+    if (FolderContents found = contents_of(cut); found["format"] == old["format"]) {
+      std::erase_if(found, [](const auto& file) { return file.first.starts_with('.'); });
+      ASSERT_TRUE(found == old) << operations;
+    }
+    upgrade(cut);
+    cut.lose_power(random);
+    ASSERT_TRUE(Upgraded(cut).meaning() == whole) << operations;
+  }
+}
+
+TEST_P(OldFolder, OnEveryDiskThatIsTooShortItSaysSoAndLosesNothing) {
+  const std::size_t size = folder.total_size();
+  for (std::size_t room = 0;; room += 3001) {
+    ASSERT_LT(room, 2 * size);
+    folder.set_capacity(size + room);
+    try {
+      return upgrade(folder);
+    } catch (const DiskError& error) {
+      ASSERT_THAT(error.what(), HasSubstr("Nothing was changed. An upgrade may need 2 MiB of free space"));
+      ASSERT_TRUE(contents_of(folder) == old);
+    }
+  }
+}
+
+TEST_P(OldFolder, NoFileOfTheOldKindsIsLeftAndTheRoutesAreKept) {
+  upgrade(folder);
+  EXPECT_THAT(folder.list(),
+              testing::Each(testing::Not(testing::MatchesRegex("outbox|acknowledged.*|events-.|\\..*"))));
+  if (GetParam().ends_with("proxied")) return;  // it has sent no stem
+  const RandomSeed secret = Upgraded(folder).records.notes().routes.secret;
+  EXPECT_NE(secret, RandomSeed{});
+  EXPECT_THAT(old["outbox"], HasSubstr(std::string(secret.begin(), secret.end())));
+}
+
+// By height, after an upgrade of these files with such a change to the ledger's head.
+std::map<std::uint64_t, std::size_t> confirmed_sales(const FolderContents& old,
+                                                     const std::function<void(LedgerHead&)>& change) {
+  FragileFolder folder;
+  fill(folder, old);
+  Accounts accounts;
+  LedgerFiles ledger(folder, accounts);
+  LedgerHead head = ledger.head();
+  change(head);
+  ledger.commit(head, {}, nullptr);
+  upgrade(folder);
+  std::map<std::uint64_t, std::size_t> counts;
+  for (const auto& [id, record] : Upgraded(folder).all_records()) {
+    if (record.sale && record.is_confirmed()) ++counts[record.settlement.height];
+  }
+  return counts;
+}
+
+// A rollback's first write is the ledger's head.
+TEST_P(OldFolder, AForkThatTheCrashKeptFromTheEventsLeavesItsSalesUnconfirmed) {
+  auto standing = confirmed_sales(old, [](LedgerHead&) {});
+  EXPECT_EQ(standing.extract(112).mapped(), 6U);
+  EXPECT_EQ(confirmed_sales(old, [](LedgerHead& head) { --head.height; }), standing);
+}
+
+TEST_P(OldFolder, ASaleKeepsItsHeightThoughTheLedgerHasDeletedThatBlock) {
+  const auto with_all_blocks = confirmed_sales(old, [](LedgerHead&) {});
+  EXPECT_EQ(with_all_blocks.at(102), 36U);
+  EXPECT_EQ(confirmed_sales(old, [](LedgerHead& head) { head.first_generation = head.end_generation - 1; }),
+            with_all_blocks);
+}
+
+TEST_P(OldFolder, DamageToTheOutboxIsReportedAndCostsAtMostTheRecordThatItHits) {
+  FragileFolder sound;
+  fill(sound, old);
+  EXPECT_EQ(migrate(larkspur_chain(Network::kTest), sound), std::nullopt);
+  folder.tamper("outbox", [](Bytes& bytes) { bytes[bytes.size() - 2000] ^= 1; });
+  EXPECT_THAT(migrate(larkspur_chain(Network::kTest), folder),
+              testing::Optional(HasSubstr("outbox was damaged")));
+  const auto waiting = [](Folder& upgraded) {
+    return Upgraded(upgraded)
+        .records.select([](const PaymentRecord& each) { return each.own && each.own->in_outbox; })
+        .size();
+  };
+  EXPECT_GE(waiting(folder) + 1, waiting(sound));
+}
+
+TEST_P(OldFolder, DamagedEventsStopItWithARemedyThatWorks) {
+  const std::string name = std::prev(old.lower_bound("f"))->first;
+  folder.tamper(name, [](Bytes& bytes) { bytes[100] ^= 1; });
+  EXPECT_THAT([&] { upgrade(folder); }, ThrowsMessage<DiskError>(HasSubstr("Removing every events-* file")));
+  for (const std::string& each : folder.list()) {
+    if (each.starts_with("events-")) folder.remove(each);
+  }
+  upgrade(folder);
+  EXPECT_FALSE(Upgraded(folder).all_records().empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Releases, OldFolder,
+                         testing::Values("3fb37f5-direct", "3fb37f5-proxied", "3fb37f5-rotated",
+                                         "185ce3b3-direct", "185ce3b3-proxied", "185ce3b3-rotated"),
+                         [](auto named) { return named.param.replace(named.param.find('-'), 1, "_"); });
+
+}  // namespace
+}  // namespace larkspur::store

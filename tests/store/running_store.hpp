@@ -1,0 +1,83 @@
+// One life of a whole store on a test's folder, with clocks that the test moves. It does the relay's part for
+// the ids that blocks list.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "store/events/shop_events.hpp"
+#include "store/store.hpp"
+#include "tests/store/borrowed_folder.hpp"
+#include "tests/store/samples.hpp"
+
+namespace larkspur::store {
+
+struct RunningStore {
+  RunningStore(Folder& folder, const StoreOptions& options, Minute started_at)
+      : minute(started_at),
+        store(larkspur_chain(), std::make_unique<BorrowedFolder>(folder), with_clocks(options)) {}
+
+  StoreOptions with_clocks(StoreOptions options) {
+    options.wake = [this] { woken = true; };
+    options.wall_ms = [this] { return minute * std::int64_t{60'000}; };
+    options.monotonic = [this] { return time; };
+    options.recent_bytes = 1000;
+    return options;
+  }
+  void poll() {
+    const StoreNews news = store.poll();
+    const auto give = [&](const std::vector<TxId>& ids, Fate fate) {
+      for (const TxId& id : ids) {
+        if (const auto position = pool.find(id)) pool.settle(*position, fate);
+      }
+    };
+    if (news.undone) give(news.undone->unconfirmed, Fate::kOpen);
+    if (news.taken) give(news.taken->confirmed, Fate::kConfirmed);
+    acknowledged.insert(news.saved.begin(), news.saved.end());
+    acknowledged.insert(news.claimed.begin(), news.claimed.end());
+    for (const Transaction& payment : news.returned) returned.push_back(payment.id());
+    if (news.failure) failure = news.failure;
+  }
+  // Until the store stops asking for that.
+  void poll_all() {
+    for (woken = true; woken.exchange(false);) poll();
+  }
+  // Drops the blocks above `after`, and takes this one. False if the disk fails.
+  bool take(const Block& block, std::uint64_t after = UINT64_MAX) {
+    after < ledger.height() ? store.reorganise(after, block) : store.save_block(block);
+    EXPECT_TRUE(eventually([&] { return poll(), !ledger.busy() || failure; }));
+    return !ledger.busy();
+  }
+  // Waits until the pool is synced, or the disk has failed.
+  bool settle() {
+    pool.hurry();
+    return eventually([&] { return poll(), pool.synced() == pool.end() || failure; });
+  }
+  // Likewise until a wallet may be told of it.
+  bool await(const Transaction& payment) {
+    pool.hurry();
+    eventually([&] { return poll(), acknowledged.contains(payment.id()) || failure; });
+    return acknowledged.contains(payment.id());
+  }
+  // As the API names it.
+  std::string state(const TxId& id) const {
+    const TxHistory history = store.history(id);
+    if (is_settled(history.fate)) return history.fate == Fate::kConfirmed ? "confirmed" : "replaced";
+    constexpr std::array kNames{"unknown", "saving", "relaying", "seen", "seen", "expired"};
+    return kNames.at(static_cast<std::size_t>(history.state));
+  }
+
+  std::atomic<Minute> minute;
+  Time time;
+  std::atomic<bool> woken = false;
+  Store store;
+  DurablePool& pool = dynamic_cast<DurablePool&>(store.pool());
+  const DurableLedger& ledger = dynamic_cast<const DurableLedger&>(store.ledger());
+  ShopEvents& events = store.events();
+  std::set<TxId> acknowledged;
+  std::vector<TxId> returned;
+  std::optional<std::string> failure;
+};
+
+}  // namespace larkspur::store
