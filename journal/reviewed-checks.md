@@ -19,7 +19,7 @@ The figures are the seeds with a `silent_rival`, of `swarm --shops --seeds 1..60
 | before `126de7ff` | 0 | 3: seeds 120, 177 and 488 |
 | with evidence of rivals | not run | 0 |
 
-Six other seeds break other promises with pools that small, whatever this rule is.
+Six other seeds break other promises with pools that small, whatever this rule is. They are now a [known issue](../docs/known-issues.md).
 
 **The cap.** No promise says that a pool refuses a payer's surplus. Only [the protocol](../docs/protocol.md) does, and it loosens the cap while a ledger may lag.
 The checker's rule is that of `PendingSpends::fits_if_ledger_lags`, and it works out the lag from its own posts, not from the node's word.
@@ -47,11 +47,22 @@ So one run in CI finds a leak of that size about four times in five. It can't se
 | `Allow` lists `HEAD` and `OPTIONS` (`test_openapi`) | Weakened by a slip: the assertion had left its loop, so only one method of a path was checked. Restored. |
 | SOCKS reply 2 is no refusal by the proxy (`socks_test`) | Right, since one exit's policy gives it. A new test pins all 255 codes. |
 | `ProxyHealth.AFreeze…` first says that a wallet waits | Right. What it says of a freeze is unchanged, and an idle node's pace has its own test. |
+| A wallet's line that lacks only its full stop keeps its payment (`nonces_test`) | Right, but the test took its expectation from the code under test. It now states it. |
+| Snapshots gain `since`, in tests of real nodes and of the ledger | As strict. Each gets the `since` that its story implies, and no expected answer changed. |
+| Tests of the guess at what a snapshot covers are gone (`shop_events_test`) | Right. They tested the counting of ids and of minutes. What a shop is told stays tested there and in `test_snapshots`. One reset of the ledger now gives a gap, where it gave nothing. |
+| The rest of a snapshot as a plain block is no longer tested | Right, since `more` replaces it, and the changelog says so. |
+| Five known issues of clocks pass once their blocks have `time` | Fair, since [the limits](../docs/limits.md) say what remains without it. In one, a wallet now gets `queue-full` where the test asked for an acknowledgement, until a block comes. |
+| The stream of `/v1/pool` shows an entry that one clock calls expired (`test_clock_jumps`) | Stricter: the reader can no longer miss it. The changelog has it. |
+| A nonce among dropped spends is taken (`set_aside_test`) | Stricter: it was refused as `pool-full`. |
+| Seven tests of doubts run without evidence (`vouching_test`) | Five test doubts themselves. Two test that a shop's count stays at zero, and no longer did so for the node that ships. They now run both ways. |
+| Declined answers cost a peer a rest, and not its link (`budgets_test`) | Right. That was the known issue. The test of offers after a freeze went with its rule. |
+| A bridge's clock counts as skew, for the end of a deadline (`clocks.cpp`) | Sound. It is the old rule for a new kind of clock, and other scenarios get the same figure. |
+| Tests of format 1, and of the documents' links, left their files | Moved, and none is lost. |
 
 ## Two seeds with a send proxy
 
 Both fail `swarm --set network.send_proxy=0.3`, and both are [known issues](../docs/known-issues.md) that now name them.
 
-- **701298** fails without a proxy too. In the network's first 30 ms, three nodes [replace a seed that has yet to get a block](bugs/replaced-on-an-old-count.md).
+- **701298** fails without a proxy too. In the network's first 30 ms, three nodes [replace a seed that has yet to get a block](bugs/replaced-on-an-old-count.md). With that rule taken out, the seed passes.
 - **702880.** Of 19 public nodes, 16 go down while a payment's first four visits are under way. A black hole answers, so the key is not stranded.
   When it is widened, one of its new routes leads to an honest node that is up, by a circuit that stalls. The other such node is tried 3 s later, and the payment is 1 s late.

@@ -41,9 +41,10 @@ TEST(Nonces, ALineThatIsCutShortAnywhereLeavesNoGap) {
   for (const std::string& line : {used_nonce_line(3, 100), signed_line(signed_with(3)), free_nonce_line(1)}) {
     for (std::size_t size = 1; size < line.size() - 1; ++size) {
       // A whole payment is kept, and is sent before any later one.
+      const bool whole = line == signed_line(signed_with(3)) && size >= line.rfind(' ');
       const std::string lines = kThreeUsed + line.substr(0, size);
-      EXPECT_EQ(choose_nonce(lines, {.dead_through = 50}), 3 + read_unfinished(lines, Network::kTest).size())
-          << size;
+      EXPECT_EQ(read_unfinished(lines, Network::kTest).size(), whole ? 1U : 0U) << size;
+      EXPECT_EQ(choose_nonce(lines, {.dead_through = 50}), whole ? 4U : 3U) << size;
     }
   }
 }

@@ -69,6 +69,11 @@ def test_a_payment_through_tor_is_in_time_though_two_honest_recipients_of_ninete
     swarm("--seed 702880 --set network.send_proxy=0.3")
 
 
+@pytest.mark.parametrize("seed", [116, 212, 299])
+def test_pools_that_a_few_seconds_of_payments_fill_break_no_promise(seed):
+    swarm(f"--shops --seed {seed} --set network.pool_mb=0.1")
+
+
 def test_a_stem_leaves_in_time_though_many_nodes_were_wiped():
     swarm("--seed 12205577")
 

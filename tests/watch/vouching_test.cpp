@@ -116,24 +116,28 @@ TEST_P(RivalAtTheEdge, StopsTheCountThoughAnEarlierBlockMadeItUnaffordableThere)
 }
 
 TEST_P(RivalAtTheEdge, StopsTheCountThoughItIsInItsLastTenSecondsThere) {
-  Town town(GetParam(), {}, kDoubtsAlone);
-  town.settle(town.all, funding(kCheat, 5000));
-  for (TestNode* node : town.edge) node->clock_ahead = 2s;
-  town.run_to_second(48);
-  town.network.inject(*town.hubs[0], {sized(kCheat, 0, 300, 1000, 0, kToday + 1)});
-  expect_no_sale(town, 20s);
+  for (const wire::Features features : {kDoubtsAlone, wire::kFeatures}) {
+    Town town(GetParam(), {}, features);
+    town.settle(town.all, funding(kCheat, 5000));
+    for (TestNode* node : town.edge) node->clock_ahead = 2s;
+    town.run_to_second(48);
+    town.network.inject(*town.hubs[0], {sized(kCheat, 0, 300, 1000, 0, kToday + 1)});
+    expect_no_sale(town, 20s);
+  }
 }
 
 TEST_P(RivalAtTheEdge, StopsTheCountThoughItIsDatedTooFarAheadToBeHeardThere) {
-  Town town(GetParam(), {}, kDoubtsAlone);
-  town.settle(town.all, funding(kCheat, 5000));
-  for (TestNode* node : town.edge) node->clock_error = -10;
-  town.run(kSettle);
-  town.network.inject(*town.hubs[0], {sized(kCheat, 0, 300, 1000, 0, kToday + 70)});
-  town.run(1s);
-  town.network.inject(*town.peers[0], {sale});
-  EXPECT_LT(town.highest_count(sale, 12s), 2000);
-  EXPECT_TRUE(covered(town.shop, sale));
+  for (const wire::Features features : {kDoubtsAlone, wire::kFeatures}) {
+    Town town(GetParam(), {}, features);
+    town.settle(town.all, funding(kCheat, 5000));
+    for (TestNode* node : town.edge) node->clock_error = -10;
+    town.run(kSettle);
+    town.network.inject(*town.hubs[0], {sized(kCheat, 0, 300, 1000, 0, kToday + 70)});
+    town.run(1s);
+    town.network.inject(*town.peers[0], {sale});
+    EXPECT_LT(town.highest_count(sale, 12s), 2000);
+    EXPECT_TRUE(features != kDoubtsAlone || covered(town.shop, sale));
+  }
 }
 
 TEST_P(RivalAtTheEdge, StopsTheCountThoughThereIsNoRoomForItThere) {
