@@ -58,6 +58,14 @@ So one run in CI finds a leak of that size about four times in five. It can't se
 | Declined answers cost a peer a rest, and not its link (`budgets_test`) | Right. That was the known issue. The test of offers after a freeze went with its rule. |
 | A bridge's clock counts as skew, for the end of a deadline (`clocks.cpp`) | Sound. It is the old rule for a new kind of clock, and other scenarios get the same figure. |
 | Tests of format 1, and of the documents' links, left their files | Moved, and none is lost. |
+| Tests of the archive, the outbox's rewrites and old notes are gone (`bd3c5fc0`) | Right, since those mechanisms are. Power loss, damage and forged records are tested on the new log, and one damaged copy must now cost nothing. |
+| `reported_payments_test` is gone | Two of its tests were of what a shop sees: `uncovered` comes before `conflict`, and no flood makes the node forget a confirmed sale. They are back, on the real store, and pass. |
+| The test that a start reads no expired own payments is gone | It guarded [an old bug](bugs/faults-of-the-archive.md), which is back for payments that no block confirmed. A start read 100 MB for 100,000 of them, and 263 MB for 500,000. It is back as a known issue. |
+| A repeat of an expired payment gets `202` | Right: "a repeat gets the same answer". The changelog has it. |
+| An own payment that is set aside is `relaying`, and not `seen` | A change that a wallet sees. The interfaces allow it, and the changelog has it. |
+| Hours after its expiry, a stranger's unpaid payment gives `404`, and not `expired` | Weaker, but true, and the manual always allowed it. |
+| A reset of the ledger takes back every `replaced`; a start on a full disk tells of a sale, where it gave a gap | The first is more cautious, and the changelog has it. The second is stricter. |
+| The upgrade's tests leave out a sale that a snapshot's guess had replaced | Right. Its answer must change, and has its own test. |
 
 ## Two seeds with a send proxy
 

@@ -5,7 +5,7 @@ import itertools
 import pytest
 
 from nodes import wait_for
-from payments import Wallet, ids, tx_id, tx_id
+from payments import Wallet, ids, tx_id
 from raw_peer import plant
 from test_clock_jumps import WallClock, outlast_probation
 from test_send_proxy import acknowledge_unsent

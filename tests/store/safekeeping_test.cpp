@@ -1,5 +1,6 @@
 // Whatever the pool loses, the node keeps a payment that a wallet was told of.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "store/records/outbox.hpp"
 #include "tests/store/fragile_folder.hpp"
@@ -304,6 +305,30 @@ TEST(Safekeeping, ADiskThatIsFullOfCopiesEmptiesByItself) {
   node.set_clock(1071);
   EXPECT_TRUE(eventually([&] { return !node.pool.short_of_disk(); }));
   EXPECT_EQ(node.failure, std::nullopt);
+}
+
+TEST(KnownIssue, AStartReadsNoCopiesOfWhatThePoolHasExpiredYetTheyReturnWithTheClock) {
+  constexpr std::size_t kFiles = 10;
+  constexpr std::size_t kInEach = 100;
+  FragileFolder folder;
+  {
+    KeepingNode node(folder);
+    for (std::size_t file = 0; file < kFiles; ++file, node.time += kFilePeriod) {
+      while (node.pool.end() < (file + 1) * kInEach) {
+        const Transaction payment = make({node.pool.end()});
+        node.pool.append(payment, false);
+        ASSERT_TRUE(node.store.claim(payment.id()));
+      }
+    }
+    node.set_clock(110);
+  }
+  const std::size_t before = folder.bytes_read();
+  KeepingNode node(folder, false, true, /*started_at=*/110);
+  const std::size_t read = folder.bytes_read() - before;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(read, 2 * kInEach * kOwn.size()), "read");
+  node.set_clock(90);
+  EXPECT_TRUE(node.holds(make({0})));
+  EXPECT_EQ(node.returned.size(), kFiles * kInEach);
 }
 
 TEST(Safekeeping, AFloodOfExpiredOnesLeavesMemoryYetReturnsWithTheClock) {

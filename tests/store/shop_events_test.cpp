@@ -504,6 +504,33 @@ TEST_F(OneSale, ItIsFollowedForAsLongAsItsBlockCanBeDropped) {
   EXPECT_THAT(news(), ElementsAre(kUnsettled, kExpired));
 }
 
+TEST_F(OneSale, NoFloodMakesTheNodeForgetThatItIsConfirmed) {
+  confirm_in(2);
+  flood(PaymentRecords::kMostExpired + 1);
+  run_to(12);
+  while (life->pool.sweep()) continue;
+  sync_pool();
+  news();
+  pass_a_minute();
+  EXPECT_EQ(life->state(sale.id()), "confirmed");
+  life->take({2}, 1);
+  EXPECT_THAT(news(), ElementsAre(kUnsettled, kExpired));
+}
+
+TEST_F(OneSale, ItsCoverEndsBeforeAConflictIsToldAndSilentlyWhenTheChainSettles) {
+  const auto cover = [&] {
+    life->covered = {sale.id()};
+    life->events.changed(sale.id().fingerprint());
+    EXPECT_THAT(news(), ElementsAre(kCovered));
+    life->covered = {};
+  };
+  cover();
+  life->pool.append(make({.serial = 71, .nonce = 0}), false);
+  EXPECT_THAT(news(), ElementsAre(kUncovered, kConflict));
+  cover();
+  confirm_in(2);
+}
+
 TEST_F(OneSale, ALateBlockIsAGapIfAFloodHasMadeTheNodeForgetIt) {
   flood(PaymentRecords::kMostExpired);
   life->pool.append(make({.serial = ++serial, .expiry = 11, .payee = 1}), false);
