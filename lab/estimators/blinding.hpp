@@ -21,8 +21,10 @@ struct SpyLog {
     NodeIndex to = 0;
     Span open;
   };
-  // Every link of the run, if the shell can tell. The attacker is taken to have mapped them all.
+  // The links of the run, if the shell can tell. The attacker is taken to have mapped them all.
   std::vector<Link> links;
+  // But for these, which carry only their diallers' own stems. `blind` withholds most of them.
+  std::vector<Link> quiet_links;
 };
 
 // The three lists are in the same order, which says nothing. Nor do the payers' numbers.

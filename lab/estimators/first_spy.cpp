@@ -7,11 +7,17 @@ namespace {
 
 // Own payments leave by outbound links, and home nodes relay the fewest stems.
 double suspicion(const Knowledge& knowledge, NodeIndex from, NodeIndex spy, Phase phase) {
+  if (phase == Phase::kStem && knowledge.nodes[from].has_quiet_link_to(spy)) return 5;
   const double at_home = knowledge.nodes[from].kind == NodeKind::kHome ? 1 : 0;
   return 1 + at_home + (phase == Phase::kStem && knowledge.link(from, spy).outbound ? 2 : 0);
 }
 
 }  // namespace
+
+bool came_by_quiet_link(const Knowledge& knowledge, const Sighting& seen) {
+  return seen.phase == Phase::kStem && seen.traced_to == kNoNode &&
+         knowledge.nodes[seen.from].has_quiet_link_to(seen.spy);
+}
 
 Guess first_spy(const Knowledge& knowledge, const SeenTransaction& seen) {
   for (const Sighting& sighting : seen.sightings) {

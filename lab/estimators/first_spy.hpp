@@ -12,6 +12,9 @@ Guess first_spy(const Knowledge& knowledge, const SeenTransaction& seen);
 // The first node to show its stem; failing that, the first to announce it once latency is taken off.
 Guess first_stem(const Knowledge& knowledge, const SeenTransaction& seen);
 
+// Whether it is a stem that came by a quiet link, and so from its sender.
+bool came_by_quiet_link(const Knowledge& knowledge, const Sighting& seen);
+
 // When a node let go of a transaction, in seconds: the sighting's time less the link's latency.
 struct Report {
   NodeIndex from = 0;

@@ -1,6 +1,7 @@
 #include "lab/estimators/random_walks.hpp"
 
 #include <cmath>
+#include <numeric>
 
 namespace larkspur::lab {
 namespace {
@@ -64,12 +65,22 @@ std::vector<double> RandomWalks::walk_back(const Knowledge& knowledge, const End
     std::vector<double> here(fits.size()), onward(fits.size());  // a spy's stays 0, since walks end before it
     for (std::size_t hops = kLongestWalk; hops-- > 0; std::swap(here, onward)) {
       const double launch = launch_chance_[sender][hops];
+      const auto relays = static_cast<double>(knowledge.suspects_of(NodeKind::kPublic).size());
+      const double by_any_relay = hops == 0 ? std::reduce(onward.begin(), onward.end()) / relays : 0;
       for (const NodeIndex node : knowledge.suspects_of(hops == 0 ? sender : NodeKind::kPublic)) {
         const KnownNode& known = knowledge.nodes[node];
         double passed_on = endings.at_spy[node];
-        for (const KnownLink& link : known.side(true)) passed_on += onward[link.peer];
-        (hops == 0 ? fits : here)[node] =
-            launch * endings.in_launch[node] + (1 - launch) * passed_on / std::max(1U, known.outbound);
+        std::size_t ways = known.outbound;
+        if (hops == 0 && known.has_quiet_links()) {
+          const std::vector<NodeIndex> first_hops = known.known_hops();
+          for (const NodeIndex hop : first_hops) passed_on += onward[hop];
+          if (known.hidden_hops > 0) passed_on += known.hidden_hops * by_any_relay;
+          ways = first_hops.size() + known.hidden_hops;
+        } else {
+          for (const KnownLink& link : known.side(true)) passed_on += onward[link.peer];
+        }
+        (hops == 0 ? fits : here)[node] = launch * endings.in_launch[node] +
+                                          (1 - launch) * passed_on / std::max(1.0, static_cast<double>(ways));
       }
     }
   }

@@ -30,6 +30,12 @@ std::size_t shape_to(const Knowledge& knowledge, const Route& route, NodeIndex n
   return steps.size() == 2 ? shape::beyond_first_hop(steps[0]) : shape::beyond_first_hop(steps[1], steps[0]);
 }
 
+bool leaves_by_a_peer(const KnownNode& source, const Route& route) {
+  return std::ranges::any_of(route.stem, [&](const Route::Hop& hop) {
+    return hop.from == route.source && std::ranges::count(source.side(true), hop.to, &KnownLink::peer) > 0;
+  });
+}
+
 double sum_of(const RouteOdds::ByShape& counts) { return std::reduce(counts.begin(), counts.end()); }
 
 }  // namespace
@@ -40,6 +46,10 @@ void RouteOdds::count(const Lessons& lessons, const KeyHistory& key, std::span<c
   ++keys_[sender];
   for (const Surfacing& surfacing : surfacings) {
     const Route& route = lessons.routes[key[surfacing.payments.front()]];
+    if (const KnownNode& source = lessons.knowledge.nodes[route.source]; source.has_quiet_links()) {
+      ++of_quiet_senders_;
+      by_peers_ += leaves_by_a_peer(source, route);
+    }
     for (const auto& [node, chance, manner] : surfacing.places) {
       // A launcher's chance already allows for its being the wrong node, unless the right one is a spy.
       const bool knowable = manner.how == Manner::How::kFirstLaunch && route.launcher != kNoNode &&

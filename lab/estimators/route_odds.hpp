@@ -46,12 +46,15 @@ class RouteOdds {
   ByShape odds(NodeKind sender, Manner manner) const;
   // The chance that a key's next payment does not surface where its last one did.
   double chance_of_change() const { return changes_ / chances_to_change_; }
+  // Of the surfacings of senders that have quiet links, the share that left by a peer all the same.
+  double chance_of_peer() const { return by_peers_ / of_quiet_senders_; }
 
  private:
   ByKind<double> keys_;
   // For each manner, and again without its details, for the rare ones to fall back on.
   std::array<std::map<Manner, ByKind<ByShape>>, 3> counts_;
   double changes_ = 1, chances_to_change_ = 2;
+  double by_peers_ = 1, of_quiet_senders_ = 20;
 };
 
 }  // namespace larkspur::lab

@@ -7,6 +7,8 @@
 // Each *trial* is one sender, with the ranks that would explain all the clues so
 // far. A clue splits a trial by the ways to it, and light trials are thinned out: this is a particle filter.
 //
+// A sender with quiet links leaves by those, as `QuietHops` has it.
+//
 // So a restart is worth more here than to `OriginFinder`, which follows three hops and forgets the ranks.
 //
 // Where relays keep coming and going, the ways to one clue can be billions. So each key has a `TrialBudget`.
@@ -17,7 +19,7 @@
 #include <atomic>
 
 #include "lab/estimators/lessons.hpp"
-#include "lab/estimators/stem_ends.hpp"
+#include "lab/estimators/quiet_hops.hpp"
 
 namespace larkspur::lab {
 
@@ -49,6 +51,7 @@ class RouteTrials {
   const Knowledge& knowledge_;
   Duration start_;
   TrialBudget budget_;
+  QuietHops quiet_;
   mutable std::atomic<std::size_t> thinned_ = 0, given_up_ = 0;
   ByKind<int> usual_hops_;                     // that follow the first
   std::vector<std::vector<NodeIndex>> peers_;  // by node: all that it ever dialled, or the first 64

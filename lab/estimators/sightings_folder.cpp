@@ -54,6 +54,14 @@ void write_knowledge(const Knowledge& knowledge, const fs::path& folder) {
         for (const auto& [link, open] : known.dialled)
           out.print("{},{},{:.6f},{:.6f}\n", node, link.peer, to_seconds(open.begin), to_seconds(open.end));
       });
+  by_node(
+      "quiet_links.csv", "from,to,begin,end", [](fmt::ostream& out, NodeIndex node, const KnownNode& known) {
+        for (const auto& [link, open] : known.quiet)
+          out.print("{},{},{:.6f},{:.6f}\n", node, link.peer, to_seconds(open.begin), to_seconds(open.end));
+      });
+  by_node("hidden_hops.csv", "node,hops", [](fmt::ostream& out, NodeIndex node, const KnownNode& known) {
+    if (known.hidden_hops > 0) out.print("{},{}\n", node, known.hidden_hops);
+  });
   by_node("outages.csv", "node,begin,end", [](fmt::ostream& out, NodeIndex node, const KnownNode& known) {
     for (const Span& outage : known.down)
       out.print("{},{:.6f},{:.6f}\n", node, to_seconds(outage.begin), to_seconds(outage.end));

@@ -80,12 +80,9 @@ class SurfacingFinder {
       }
       if (next->phase != Phase::kStem) continue;
       if (suspect) {
-        const Manner manner{knowledge_.link(next->from, next->spy).outbound ? kStemOutward : kStemInward,
-                            kind_of(next->from),
-                            after,
-                            false,
-                            class_of_silence(fluff_at - next->at),
-                            next->hops};
+        const Manner manner{
+            way_of_stem(*next), kind_of(next->from), after, false, class_of_silence(fluff_at - next->at),
+            next->hops};
         note(next->from, payment, {{next->from, 1, manner}});
       }
       after = knowledge_.nodes[next->spy].swallows && after != kPassedOn ? kSwallowed : kPassedOn;
@@ -107,6 +104,11 @@ class SurfacingFinder {
 
  private:
   NodeKind kind_of(NodeIndex node) const { return knowledge_.nodes[node].kind; }
+
+  Manner::How way_of_stem(const Sighting& seen) const {
+    if (came_by_quiet_link(knowledge_, seen)) return kQuietStem;
+    return knowledge_.link(seen.from, seen.spy).outbound ? kStemOutward : kStemInward;
+  }
 
   std::vector<Surfacing::Place> launch_places(std::span<const Sighting> seen, const Candidates& launchers,
                                               Manner::After after, Duration fluff_at) const {

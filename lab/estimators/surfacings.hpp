@@ -13,7 +13,7 @@ namespace larkspur::lab {
 
 // The circumstances of a surfacing. `RouteOdds` learns what each says of the way that the payment took.
 struct Manner {
-  enum class How : std::uint8_t { kStemOutward, kStemInward, kFirstLaunch, kLaterLaunch };
+  enum class How : std::uint8_t { kStemOutward, kStemInward, kFirstLaunch, kLaterLaunch, kQuietStem };
   // What spies had done with the payment's stem by then.
   enum class After : std::uint8_t { kNothing, kSwallowed, kPassedOn };
 

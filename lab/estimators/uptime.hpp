@@ -1,5 +1,6 @@
 // What restarts give away. A node that is down sends no payment and relays none. And when a key's route
-// changes just as some node goes down, that node was probably on it.
+// changes just as some node goes down, that node was probably on it. Nor does a node send while
+// all of its quiet links are closed.
 #pragma once
 
 #include "lab/estimators/surfacings.hpp"
@@ -22,7 +23,8 @@ class Uptime {
 
  private:
   const Knowledge& knowledge_;
-  std::vector<double> share_missed_;  // by node: of all payments, those seen while it was down
+  std::vector<std::vector<Span>> silences_;  // by node: when it could not send
+  std::vector<double> share_missed_;         // by node: of all payments, those seen in its silences
 };
 
 }  // namespace larkspur::lab

@@ -16,6 +16,9 @@ void for_each_place(PeerSet set, auto visit) {
   for (; set != 0; set &= set - 1) visit(std::countr_zero(set));
 }
 
+// A stem left its sender about this long before it was seen.
+inline constexpr Duration kUsualLag = std::chrono::milliseconds(100);
+
 // The chance that a next hop is a black hole, so that its relay launches.
 inline constexpr double kBlackHoleNext = 0.02;
 
@@ -37,11 +40,15 @@ class WaysToClue {
   // The hops that follow a relay's stand-in, for a stem that came with so many.
   static int after_detour(int hops);
 
+  // The most hops that may follow a first hop.
+  int longest() const { return static_cast<int>(reach_.size()) - 1; }
   // The chance that a stem which this honest node holds, with so many hops to follow, ends at the clue.
   double reach(NodeIndex node, int hops) const { return reach_[hops][node]; }
   // The same for a stem that the node gives to this peer.
   double reach_by(NodeIndex node, int place, int hops) const {
-    const NodeIndex peer = peers_[node][place];
+    return reach_through(node, peers_[node][place], hops);
+  }
+  double reach_through(NodeIndex node, NodeIndex peer, int hops) const {
     if (!is_seen(node, peer)) return reach(peer, hops);
     return node == clue_.from && peer == clue_.spy && hops == clue_.hops ? 1 : 0;
   }

@@ -89,6 +89,9 @@ struct Record {
   std::map<NodeIndex, Duration> failed_disks;  // disks that were made to fail, and from when
 
   std::vector<std::vector<OutboundLink>> outbound;  // by node, or empty if the shell can't tell
+  // As that, for links that carry only the node's own stems. They are not peers, and spies are not told of
+  // them.
+  std::vector<std::vector<OutboundLink>> quiet_links;
 
   // One for each node, or empty if it was not measured. It runs from the first submission to the last
   // delivery, and leaves out the supernode's links.
