@@ -30,8 +30,8 @@ std::vector<Span> above_peak(const Plan& plan) {
 std::vector<Span> above_upload(const Evidence& evidence, NodeIndex node) {
   std::vector<Payload> payloads;
   for (const TxIndex index : evidence.catalogue.submitted_to(node)) {
-    payloads.push_back(
-        {evidence.record.answers[index].sent, evidence.catalogue[evidence.plan.submissions[index].tx].size});
+    payloads.push_back({evidence.record.answers[index].first_sent(),
+                        evidence.catalogue[evidence.plan.submissions[index].tx].size});
   }
   return overloads(std::move(payloads), evidence.plan.line(node), &Bandwidth::up_mbit, kAnswerLimit);
 }
@@ -57,6 +57,8 @@ void judge_answers(const Evidence& evidence, Result& result) {
     };
 
     ++result.submitted;
+    result.retried += answer.earlier.empty() ? 0 : 1;
+    result.ever_refused += submission.valid() && !(answer.earlier.empty() && answer.refusal.empty()) ? 1 : 0;
     if (answer.acknowledged()) {
       ++result.acknowledged;
       waits.push_back(to_seconds(answer.answered - answer.sent));
@@ -77,12 +79,13 @@ void judge_answers(const Evidence& evidence, Result& result) {
 
 void judge_refusals(const Evidence& evidence, NodeIndex node, const Stream& stream, Violations& violations) {
   const Plan& plan = evidence.plan;
-  std::vector<TxIndex> refused;
-  std::ranges::copy_if(
-      evidence.catalogue.submitted_to(node), std::back_inserter(refused), [&](TxIndex index) {
-        const Answer& answer = evidence.record.answers[index];
-        return !answer.refusal.empty() && answer.answered != kForever && plan.submissions[index].valid();
-      });
+  std::vector<std::pair<TxIndex, const Answer*>> refused;
+  for (const TxIndex index : evidence.catalogue.submitted_to(node)) {
+    const Answer& answer = evidence.record.answers[index];
+    if (!plan.submissions[index].valid()) continue;
+    for (const Answer& earlier : answer.earlier) refused.emplace_back(index, &earlier);
+    if (!answer.refusal.empty() && answer.answered != kForever) refused.emplace_back(index, &answer);
+  }
   if (refused.empty()) return;
 
   const Occupancy occupancy = stream.occupancy();
@@ -95,8 +98,7 @@ void judge_refusals(const Evidence& evidence, NodeIndex node, const Stream& stre
   overloaded.insert(overloaded.end(), without_proxy.begin(), without_proxy.end());
   const auto failed_disk = evidence.record.failed_disks.find(node);
   // Each excuse holds only for the refusals that it explains.
-  const auto is_excused = [&](TxIndex index, bool half_full) {
-    const Answer& answer = evidence.record.answers[index];
+  const auto is_excused = [&](TxIndex index, const Answer& answer, bool half_full) {
     const std::string& code = answer.refusal;
     if (code == "pool-full") return half_full || full_peers.are_most(answer);
     if (code == "proxy-down") return any_touches(without_proxy, answer.sent, answer.answered);
@@ -108,12 +110,12 @@ void judge_refusals(const Evidence& evidence, NodeIndex node, const Stream& stre
     if (code == "queue-full" &&
         (half_full || any_touches(overloaded, answer.sent - kAnswerLimit, answer.answered)))
       return true;
-    return by_the_ledger.excuses(index);
+    return by_the_ledger.excuses(index, answer);
   };
-  for (const TxIndex index : refused) {
-    const Answer& answer = evidence.record.answers[index];
+  for (const auto& [index, refusal] : refused) {
+    const Answer& answer = *refusal;
     const std::size_t bytes = occupancy.most(answer.sent, answer.answered);
-    if (is_excused(index, 2 * bytes >= plan.scenario.pool_bytes())) continue;
+    if (is_excused(index, answer, 2 * bytes >= plan.scenario.pool_bytes())) continue;
     violations.add(
         {Broken::kRefusedNeedlessly, plan.submissions[index].tx, node,
          fmt::format("refused with {} at {:.3f} s, when the pool held {} of {} bytes", answer.refusal,

@@ -219,6 +219,10 @@ json::object to_json(const Result& result) {
   if (result.ack_seconds) out["ack_seconds"] = to_json(*result.ack_seconds);
   if (result.reach99_seconds) out["reach99_seconds"] = to_json(*result.reach99_seconds);
   if (result.reach100_seconds) out["reach100_seconds"] = to_json(*result.reach100_seconds);
+  if (result.ever_refused > 0)
+    out["refused_share"] = static_cast<double>(result.ever_refused) / static_cast<double>(result.submitted);
+  if (result.retried > 0) out["retried"] = result.retried;
+  if (result.reach99_from_first_try) out["reach99_from_first_try"] = to_json(*result.reach99_from_first_try);
   json::array by_second;
   for (std::size_t second = 0; second < result.reach99_p99_by_second.size(); ++second) {
     if (const auto p99 = result.reach99_p99_by_second[second])

@@ -177,8 +177,10 @@ std::string summary(const Result& result) {
       made_by() + fmt::format("{}, seed {}: {} nodes, {} submitted, {} acknowledged", result.scenario,
                               result.seed, result.nodes, result.submitted, result.acknowledged);
   for (const auto& [code, times] : result.refused) text += fmt::format(", {} {}", times, code);
+  if (result.retried > 0) text += fmt::format(", {} tried again", result.retried);
   text += "\n" + times_line("acknowledged in", result.ack_seconds) +
           times_line("at 99% of nodes", result.reach99_seconds) +
+          times_line("  from first try", result.reach99_from_first_try) +
           times_line("at every node", result.reach100_seconds);
   if (result.catch_up_seconds) text += line("caught up in", seconds(*result.catch_up_seconds));
   if (result.excused > 0) text += line("had no deadline", excuses(result));

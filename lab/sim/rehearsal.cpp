@@ -38,6 +38,8 @@ Scenario::Load rehearsed_load(const Plan& real, double nodes) {
   const double per_key =
       static_cast<double>(real.submissions.size()) / std::max(1.0, static_cast<double>(keys.size()));
   Scenario::Load load{.seconds = kRehearsedSeconds, .rate = payments / kRehearsedSeconds};
+  for (const Scenario::Load& phase : real.scenario.load)
+    load.retry_for = std::max(load.retry_for, phase.retry_for);
   if (kinds.size() == 1) load.among = kinds.contains(NodeKind::kHome) ? Among::kHome : Among::kPublic;
   if (per_key < 2) {
     load.keys = WalletKeys::kFresh;

@@ -7,9 +7,8 @@
 
 namespace larkspur::lab {
 
-bool LedgerRefusals::excuses(TxIndex submission) {
+bool LedgerRefusals::excuses(TxIndex submission, const Answer& answer) {
   const Plan& plan = evidence_.plan;
-  const Answer& answer = evidence_.record.answers[submission];
   const TxIndex tx = plan.submissions[submission].tx;
   if (answer.refusal == "conflict") return conflicts(tx, answer);
   if (!plan.settings.chain_ledger) return false;
@@ -32,7 +31,7 @@ bool LedgerRefusals::excuses(TxIndex submission) {
 
 bool LedgerRefusals::was_behind(TxIndex tx, const Answer& answer) const {
   const Settlements& settlements = evidence_.record.settlements;
-  const Duration signed_at = std::min(evidence_.record.answers[tx].sent, answer.sent);
+  const Duration signed_at = std::min(evidence_.record.answers[tx].first_sent(), answer.sent);
   const auto blocks = static_cast<BlockNumber>(std::ranges::upper_bound(settlements.made, signed_at) -
                                                settlements.made.begin());
   const std::size_t disk = evidence_.cohorts.of(node_).disk_at(answer.sent);

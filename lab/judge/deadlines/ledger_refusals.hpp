@@ -13,8 +13,8 @@ class LedgerRefusals {
   LedgerRefusals(const Evidence& evidence, NodeIndex node, const Stream& stream)
       : evidence_(evidence), node_(node), stream_(stream) {}
 
-  // Whether this node had a right to the refusal that it gave this submission.
-  bool excuses(TxIndex submission);
+  // Whether this node had a right to this refusal of the submission.
+  bool excuses(TxIndex submission, const Answer& answer);
 
  private:
   bool conflicts(TxIndex tx, const Answer& answer) const;

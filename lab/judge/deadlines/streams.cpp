@@ -12,7 +12,7 @@ TxFacts::TxFacts(const Plan& plan, const Record& record)
     : entries_(plan.submissions.size()), by_node_(plan.nodes.size()) {
   for (TxIndex index = 0; index < plan.submissions.size(); ++index) {
     const Submission& submission = plan.submissions[index];
-    const Duration sent = record.answers[index].sent;
+    const Duration sent = record.answers[index].first_sent();
     if (sent == kForever) continue;
     by_node_[submission.node].push_back(index);
     // A repeat is the first to be sent if the wallet that signed it was waiting for a block.

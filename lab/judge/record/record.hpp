@@ -20,7 +20,10 @@ struct Answer {
   Duration sent = kForever;      // left so if the wallet skipped its turn
   Duration answered = kForever;  // left so if no answer came
   std::string refusal;           // the problem's `code`; empty for an acknowledgement
+  // If the wallet tried again, the rest is of its last try, and these are the refusals before that.
+  std::vector<Answer> earlier;
 
+  Duration first_sent() const { return earlier.empty() ? sent : earlier.front().sent; }
   bool acknowledged() const { return answered != kForever && refusal.empty(); }
 };
 

@@ -156,11 +156,14 @@ struct Result {
 
   std::size_t submitted = 0;
   std::size_t acknowledged = 0;
-  std::map<std::string, std::size_t> refused;
+  std::map<std::string, std::size_t> refused;  // by the last answer
+  std::size_t retried = 0;
+  std::size_t ever_refused = 0;  // valid submissions, also if a retry got through
   std::optional<Percentiles> ack_seconds;
 
   std::optional<Percentiles> reach99_seconds;
-  std::optional<Percentiles> reach100_seconds;  // to the last of the same nodes
+  std::optional<Percentiles> reach100_seconds;        // to the last of the same nodes
+  std::optional<Percentiles> reach99_from_first_try;  // if any wallet tried again
   // The p99 of reach99 for each second of acknowledgement, which shows drift. Nothing for an idle second.
   std::vector<std::optional<double>> reach99_p99_by_second;
   std::optional<double> catch_up_seconds;

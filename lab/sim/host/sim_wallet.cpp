@@ -5,12 +5,30 @@ namespace {
 
 constexpr Duration kOutboxSyncTime = 2ms;
 
+bool is_503(const Refusal& refusal) {
+  return std::holds_alternative<Busy>(refusal) && refusal != Refusal(Busy::kConflict);
+}
+
+const Scenario::Load& phase_at(const Scenario& scenario, Duration at) {
+  for (const Scenario::Load& phase : scenario.load) {
+    if ((at -= from_seconds(phase.seconds)) < Duration{}) return phase;
+  }
+  return scenario.load.back();
+}
+
 }  // namespace
 
 void SimWallet::submit(TxIndex submission, OwnSide node, std::uint32_t process) {
   const Submission& planned = stage_.plan.submission(submission);
   Answer& answer = stage_.record.answer(submission);
-  answer.sent = planned.at;
+  const bool again = answer.sent != kForever;
+  if (again) {
+    if (to_retry_.erase(submission) == 0) return;
+    std::vector<Answer> earlier = std::exchange(answer.earlier, {});
+    earlier.push_back(std::move(answer));
+    answer = {.earlier = std::move(earlier)};
+  }
+  answer.sent = again ? clock_.time() : planned.at;
   const auto verdict = std::visit(
       [&](auto* side) {
         side->pool_synced(pool_.synced_by(clock_.time()));
@@ -26,7 +44,17 @@ void SimWallet::submit(TxIndex submission, OwnSide node, std::uint32_t process) 
   }
   // Rounded as deliveries are, or a refusal could seem to come before those that filled the pool.
   answer.answered = verdict ? at : std::chrono::ceil<std::chrono::milliseconds>(at);
-  if (!verdict) answer.refusal = code(verdict.error());
+  if (verdict) return;
+  answer.refusal = code(verdict.error());
+  if (!is_503(verdict.error()) || submission >= stage_.plan.submissions.size()) return;
+  to_retry_.insert(submission);
+  if (!again) plan_retries(submission);
+}
+
+void SimWallet::plan_retries(TxIndex submission) {
+  const Duration first = stage_.plan.submission(submission).at;
+  for (std::uint32_t seconds = 1; seconds <= phase_at(stage_.plan.scenario, first).retry_for; ++seconds)
+    chores_.schedule(first + std::chrono::seconds(seconds), {Chore::Kind::kSubmit, submission});
 }
 
 void SimWallet::save(const TxId& id, std::uint32_t process) {

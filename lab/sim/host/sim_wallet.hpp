@@ -1,8 +1,9 @@
 // A wallet beside a simulated node, and the outbox on the node's disk that keeps its payments. It submits the
-// plan's payments, and records the answers.
+// plan's payments, and records the answers. If its phase says so, it tries again each second after a 503.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "lab/sim/host/chores.hpp"
 #include "lab/sim/host/host_clock.hpp"
@@ -34,6 +35,9 @@ class SimWallet {
   void wipe() { outbox_.clear(); }
 
  private:
+  // Schedules all of a submission's retries at once, so that they go on if its node is down for some.
+  void plan_retries(TxIndex submission);
+
   Stage& stage_;
   const HostClock& clock_;
   Chores& chores_;
@@ -41,6 +45,7 @@ class SimWallet {
   std::map<TxIndex, Duration> outbox_;  // with the time that each is synced by
   Duration commit_starts_ = Duration::min();
   std::multimap<TxIndex, TxIndex> unanswered_;  // submissions, by transaction
+  std::set<TxIndex> to_retry_;                  // submissions whose last answer was a 503
 };
 
 }  // namespace larkspur::lab
