@@ -2,6 +2,7 @@
 #pragma once
 
 #include "lab/estimators/lessons.hpp"
+#include "lab/estimators/probes.hpp"
 #include "lab/estimators/scoring.hpp"
 #include "lab/scenario/plan/plan.hpp"
 
@@ -25,6 +26,7 @@ struct SpyLog {
   std::vector<Link> links;
   // But for these, which carry only their diallers' own stems. `blind` withholds most of them.
   std::vector<Link> quiet_links;
+  Probes probes;
 };
 
 // The three lists are in the same order, which says nothing. Nor do the payers' numbers.

@@ -40,9 +40,11 @@ QuietHops::QuietHops(const Knowledge& knowledge, Duration start) : knowledge_(kn
     const KnownNode& known = knowledge.nodes[node];
     if (known.hidden_hops == 0) continue;
     Hidden& hidden = hidden_[known.kind].emplace_back(Hidden{node});
-    if (known.quiet.empty()) continue;
-    const Duration dialled =
-        std::ranges::min(known.quiet, {}, [](const PassingLink& link) { return link.open.begin; }).open.begin;
+    Duration dialled = kForever;
+    for (const auto& [link, open] : known.quiet) {
+      if (knowledge.nodes[link.peer].spy) dialled = std::min(dialled, open.begin);
+    }
+    if (dialled == kForever) continue;
     hidden.waiting_spy = dialled <= start;
     if (!hidden.waiting_spy) hidden.lost = newly_down(knowledge, dialled);
   }

@@ -5,6 +5,7 @@
 
 #include "lab/sim/chain_driver.hpp"
 #include "lab/sim/graph_watch.hpp"
+#include "lab/sim/probe_watch.hpp"
 #include "lab/sim/traffic_meter.hpp"
 
 namespace larkspur::lab {
@@ -50,6 +51,7 @@ void Simulation::run(const std::function<void(double)>& progress) {
   const Plan& plan = stage_.plan;
   TrafficMeter meter(stage_, hosts_);
   GraphWatch graph(stage_, hosts_, start_);
+  ProbeWatch probes(stage_, hosts_);
   ChainDriver chain(stage_, hosts_);
   for (Duration end = start_ + stage_.window; end < plan.end + stage_.window; end += stage_.window) {
     chain.advance(end - stage_.window, end);
@@ -59,6 +61,7 @@ void Simulation::run(const std::function<void(double)>& progress) {
     for (Group& group : groups_) delivered |= group.poll_delivered();
     meter.advance(end, delivered);
     graph.advance(end);
+    probes.advance(end);
     // Nearly all the work is done while there is load.
     if (progress && end > Duration{}) {
       progress(0.9 * std::min(1.0, to_seconds(end) / to_seconds(plan.load_end + 1s)) +

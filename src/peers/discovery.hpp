@@ -63,6 +63,7 @@ class Discovery final : public Endpoint {
   // Whether the relay has been shown this link.
   bool is_relaying(PeerId peer) const { return stage_of(peer) == Stage::kRelaying; }
   const AddressBook& book() const { return selector_.book(); }
+  const InboundSlots& slots() const { return slots_; }
   SavedBook save() const { return selector_.save(); }
   // The addresses of the outbound peers that it has found.
   std::vector<NetAddress> outbound() const;

@@ -40,6 +40,7 @@ class InboundSlots {
   void mark_active(PeerId peer) {
     if (holds(peer)) holders_[static_cast<std::size_t>(peer)]->peer.idle = false;
   }
+  std::size_t taken() const { return taken_; }
   bool holds(PeerId peer) const {
     const auto index = static_cast<std::size_t>(peer);
     return index < holders_.size() && holders_[index].has_value();

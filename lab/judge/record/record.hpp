@@ -7,6 +7,7 @@
 
 #include "lab/blocks/settlements.hpp"
 #include "lab/estimators/privacy.hpp"
+#include "lab/estimators/probes.hpp"
 #include "lab/judge/record/graph.hpp"
 #include "lab/judge/record/journey.hpp"
 #include "lab/judge/record/shops.hpp"
@@ -95,6 +96,7 @@ struct Record {
   // As that, for links that carry only the node's own stems. They are not peers, and spies are not told of
   // them.
   std::vector<std::vector<OutboundLink>> quiet_links;
+  Probes probes;  // if spies made any
 
   // One for each node, or empty if it was not measured. It runs from the first submission to the last
   // delivery, and leaves out the supernode's links.

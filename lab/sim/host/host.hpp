@@ -40,6 +40,10 @@ class Host {
   const WireWitness::Testimony& testimony() const { return testimony_; }
   // The outbound peers that it has discovered.
   std::vector<NodeIndex> outbound() const;
+  // Nothing unless it discovers, and would answer a stranger now.
+  const SimDiscovery* answering() const {
+    return state_ == NodeState::kRunning ? process_.discovery() : nullptr;
+  }
   const std::vector<OutboundLink>& outbound_history() const { return links_.outbound_history(); }
   const Settlements::Hearings& heard() const { return ledger_.heard(); }
   SimShop* shop() { return shop_.get(); }

@@ -95,4 +95,13 @@ std::vector<NodeIndex> SimDiscovery::outbound() const {
   return peers;
 }
 
+std::vector<NodeIndex> SimDiscovery::given_out() const {
+  Random shuffle{RandomSeed{}};
+  std::vector<NodeIndex> nodes;
+  for (const NetAddress& address : discovery_.book().sample(SIZE_MAX, address_at(0, kNoNode, 0), shuffle))
+    nodes.push_back(std::bit_cast<Place>(address.ip).node);
+  std::ranges::sort(nodes);
+  return nodes;
+}
+
 }  // namespace larkspur::lab

@@ -28,6 +28,9 @@ class SimDiscovery {
   // Adds the addresses and the ticket that a real node would know of this link.
   void describe(const Socket& socket, LinkInfo& link) const;
   std::vector<NodeIndex> outbound() const;
+  // The nodes whose addresses it would give a stranger who asked often enough, in order.
+  std::vector<NodeIndex> given_out() const;
+  std::size_t slots_taken() const { return discovery_.slots().taken(); }
 
  private:
   const Stage& stage_;

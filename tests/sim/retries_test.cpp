@@ -1,0 +1,66 @@
+#include <gtest/gtest.h>
+
+#include "lab/judge/judge.hpp"
+#include "lab/report/result_json.hpp"
+#include "tests/sim/small_network.hpp"
+
+namespace larkspur::lab {
+namespace {
+
+// Two wallets send more than their uploads carry, for a while.
+Overrides overloaded(int retry_for) {
+  return {"network.home_mbit=[25, 0.2]",
+          "load.among=home",
+          "load.senders=2",
+          "load.rate=600",
+          "load.seconds=3",
+          "drain=40",
+          "load.retry_for=" + std::to_string(retry_for)};
+}
+
+TEST(Retries, GetRefusedPaymentsThroughAndCountTheWaitFromTheFirstTry) {
+  const Result once = run_small(overloaded(0)), again = run_small(overloaded(30));
+  ASSERT_GT(once.refused.at("queue-full"), 100);
+  EXPECT_EQ(once.ever_refused, once.refused.at("queue-full"));
+  EXPECT_EQ(once.retried, 0);
+  EXPECT_FALSE(once.reach99_from_first_try);
+
+  EXPECT_EQ(again.submitted, once.submitted);
+  EXPECT_EQ(again.acknowledged, again.submitted);
+  EXPECT_GE(again.retried, once.ever_refused);
+  EXPECT_EQ(again.ever_refused, again.retried);
+  EXPECT_GT(again.reach99_from_first_try.value().max, again.reach99_seconds.value().max + 1);
+  EXPECT_DOUBLE_EQ(to_json(again).at("refused_share").as_double(),
+                   static_cast<double>(again.retried) / static_cast<double>(again.submitted));
+}
+
+TEST(Retries, ComeEachSecondAndStopAtTheLimit) {
+  const WatchedRun run(small_plan(overloaded(2)));
+  std::size_t given_up = 0;
+  for (const Answer& answer : run.stage.record.answers) {
+    ASSERT_NEAR(to_seconds(answer.sent - answer.first_sent()), static_cast<double>(answer.earlier.size()),
+                0.05);
+    ASSERT_LE(answer.earlier.size(), 2);
+    if (answer.acknowledged()) continue;
+    ASSERT_EQ(answer.earlier.size(), 2);
+    ++given_up;
+  }
+  EXPECT_GT(given_up, 0);
+}
+
+TEST(Retries, ChangeNothingInARunWithoutARefusal) {
+  Result once = run_small(), again = run_small({"load.retry_for=30"});
+  once.cost = again.cost = {};
+  EXPECT_EQ(to_json(once), to_json(again));
+}
+
+TEST(Retries, ANeedlessRefusalIsReportedThoughTheNextTryGotThrough) {
+  WatchedRun run(small_plan());
+  ASSERT_EQ(judge(run.plan, run.stage.record).violations.total(), 0);
+  Answer& answer = run.stage.record.answers.back();
+  answer.earlier.push_back({answer.sent - 1s, answer.sent - 1s, "queue-full"});
+  EXPECT_EQ(judge(run.plan, run.stage.record).violations.count(Broken::kRefusedNeedlessly), 1);
+}
+
+}  // namespace
+}  // namespace larkspur::lab
