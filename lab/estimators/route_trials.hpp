@@ -19,6 +19,7 @@
 #include <atomic>
 
 #include "lab/estimators/lessons.hpp"
+#include "lab/estimators/next_hop_odds.hpp"
 #include "lab/estimators/quiet_hops.hpp"
 
 namespace larkspur::lab {
@@ -52,6 +53,7 @@ class RouteTrials {
   Duration start_;
   TrialBudget budget_;
   QuietHops quiet_;
+  NextHopOdds next_hops_;
   mutable std::atomic<std::size_t> thinned_ = 0, given_up_ = 0;
   ByKind<int> usual_hops_;                     // that follow the first
   std::vector<std::vector<NodeIndex>> peers_;  // by node: all that it ever dialled, or the first 64

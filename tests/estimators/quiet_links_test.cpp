@@ -6,7 +6,7 @@
 #include <set>
 
 #include "lab/estimators/assessment.hpp"
-#include "lab/estimators/estimators.hpp"
+#include "lab/estimators/route_trials.hpp"
 #include "lab/scenario/plan/dice.hpp"
 
 namespace larkspur::lab {

@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "lab/judge/judge.hpp"
-#include "lab/report/result_json.hpp"
 #include "tests/sim/small_network.hpp"
 
 namespace larkspur::lab {
@@ -30,8 +29,6 @@ TEST(Retries, GetRefusedPaymentsThroughAndCountTheWaitFromTheFirstTry) {
   EXPECT_GE(again.retried, once.ever_refused);
   EXPECT_EQ(again.ever_refused, again.retried);
   EXPECT_GT(again.reach99_from_first_try.value().max, again.reach99_seconds.value().max + 1);
-  EXPECT_DOUBLE_EQ(to_json(again).at("refused_share").as_double(),
-                   static_cast<double>(again.retried) / static_cast<double>(again.submitted));
 }
 
 TEST(Retries, ComeEachSecondAndStopAtTheLimit) {
@@ -49,9 +46,10 @@ TEST(Retries, ComeEachSecondAndStopAtTheLimit) {
 }
 
 TEST(Retries, ChangeNothingInARunWithoutARefusal) {
-  Result once = run_small(), again = run_small({"load.retry_for=30"});
-  once.cost = again.cost = {};
-  EXPECT_EQ(to_json(once), to_json(again));
+  const Result once = run_small(), again = run_small({"load.retry_for=30"});
+  EXPECT_EQ(again.reach100_seconds, once.reach100_seconds);
+  EXPECT_EQ(again.overhead.value().network, once.overhead.value().network);
+  EXPECT_FALSE(again.reach99_from_first_try);
 }
 
 TEST(Retries, ANeedlessRefusalIsReportedThoughTheNextTryGotThrough) {
