@@ -1,6 +1,6 @@
 // A made-up protocol with quiet links, on a drawn graph. Each home node has two hops that are not its peers,
 // and uses the first that is up. That hop passes the stem to a lasting one of its own peers, which launches
-// it.
+// it. A detour is two links longer.
 #include <gtest/gtest.h>
 
 #include <set>
@@ -95,18 +95,22 @@ class QuietNetwork {
     const auto hop = std::ranges::find_if(hops[sent.node], up);
     if (hop == hops[sent.node].end()) return;
     Route& route = routes_[sent.tx] = {sent.node, {{sent.node, *hop}}};
-    Sighting seen{.at = sent.at + 100ms, .spy = *hop, .from = sent.node, .phase = Phase::kStem, .hops = 1};
-    if (is_spy(*hop)) {
-      handed_.insert(sent.node);
-    } else {
-      std::vector<NodeIndex> ranked(plan.nodes[*hop].linked().begin(), plan.nodes[*hop].linked().end());
-      Dice(sent.node, "ranks", *hop).shuffle(ranked);
-      const NodeIndex next = *std::ranges::find_if(ranked, up);
-      route.stem.push_back({*hop, next});
-      route.launcher = next;
-      seen = is_spy(next) ? Sighting{.at = seen.at, .spy = next, .from = *hop, .phase = Phase::kStem}
-                          : Sighting{.at = seen.at, .spy = kRelays + kSenders, .from = next, .launch = true};
+    if (is_spy(*hop)) handed_.insert(sent.node);
+    std::uint8_t to_follow = 1;
+    for (; to_follow > 0 && !is_spy(route.stem.back().to); --to_follow) {
+      const auto [from, relay] = route.stem.back();
+      std::vector<NodeIndex> ranked(plan.nodes[relay].linked().begin(), plan.nodes[relay].linked().end());
+      Dice(sent.node, "ranks", relay).shuffle(ranked);
+      std::erase(ranked, from);
+      if (!up(ranked.front()) && to_follow <= 2 && route.stem.size() < 6) to_follow += 2;
+      route.stem.push_back({relay, *std::ranges::find_if(ranked, up)});
     }
+    const auto [from, last] = route.stem.back();
+    route.launcher = last;
+    const Duration at = sent.at + 100ms;
+    const Sighting seen =
+        is_spy(last) ? Sighting{.at = at, .spy = last, .from = from, .phase = Phase::kStem, .hops = to_follow}
+                     : Sighting{.at = at, .spy = kRelays + kSenders, .from = last, .launch = true};
     log.transactions.push_back({sent.tx, {seen}});
   }
 

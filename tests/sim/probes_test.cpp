@@ -62,7 +62,7 @@ TEST(Probes, FreeSlotsGiveAwayTheHopsOfAHomeNodeThatRestartsAlone) {
 }
 
 TEST(Probes, NodesThatRestartTogetherAreToldApartByTheirOtherRestarts) {
-  const Haul haul = probe(End::kDialler, {"fault.share=0.1"});
+  const Haul haul = probe(End::kDialler, {"fault.share=0.03", "load.seconds=160"});
   EXPECT_GT(haul.found, 0.05 * haul.exposed);
   EXPECT_LE(haul.wrong, 0.2 * haul.found);
 }

@@ -6,19 +6,19 @@
 namespace larkspur::lab {
 namespace {
 
-// Two wallets send more than their uploads carry, for a while.
+// A wallet sends more than its upload carries, for a while.
 Overrides overloaded(int retry_for) {
-  return {"network.home_mbit=[25, 0.2]",
+  return {"network.home_mbit=[25, 1]",
           "load.among=home",
-          "load.senders=2",
-          "load.rate=600",
-          "load.seconds=3",
-          "drain=40",
+          "load.senders=1",
+          "load.rate=3000",
+          "load.seconds=1.5",
+          "drain=25",
           "load.retry_for=" + std::to_string(retry_for)};
 }
 
 TEST(Retries, GetRefusedPaymentsThroughAndCountTheWaitFromTheFirstTry) {
-  const Result once = run_small(overloaded(0)), again = run_small(overloaded(30));
+  const Result once = run_small(overloaded(0)), again = run_small(overloaded(15));
   ASSERT_GT(once.refused.at("queue-full"), 100);
   EXPECT_EQ(once.ever_refused, once.refused.at("queue-full"));
   EXPECT_EQ(once.retried, 0);
