@@ -51,7 +51,6 @@ Haul probe(End restarts, const Overrides& more) {
       haul.found += exposed && known.has_quiet_link_to(hop);
     }
   }
-  std::printf("HAUL %g %g %g\n", haul.exposed, haul.found, haul.wrong);
   return haul;
 }
 
@@ -63,7 +62,7 @@ TEST(Probes, FreeSlotsGiveAwayTheHopsOfAHomeNodeThatRestartsAlone) {
 
 TEST(Probes, NodesThatRestartTogetherAreToldApartByTheirOtherRestarts) {
   const Haul haul = probe(End::kDialler, {"fault.share=0.03", "load.seconds=160"});
-  EXPECT_GT(haul.found, 0.05 * haul.exposed);
+  EXPECT_GT(haul.found, 0.1 * haul.exposed);
   EXPECT_LE(haul.wrong, 0.2 * haul.found);
 }
 
