@@ -148,6 +148,8 @@ With only 30 public nodes and the slow broadcast, walks lose: 50 and 46% on two 
 - Counting a key's return to an earlier place as new evidence gained nothing on the textbook, and was taken out.
 - The chance that a surfacing came by the key's main first hop is fixed at 0.7. From 0.125 to 0.9, `routes` moved by 1.5 points at most.
 
+[Hidden first hops](hidden-first-hops.md) says how they deal with links that carry only own stems.
+
 ## What they don't use
 
 - On real processes, links made after the load starts. The simulator gives them every link of the run.

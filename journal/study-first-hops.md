@@ -46,5 +46,5 @@ Every new hop is a spy one time in ten. So what matters in the waves is what a n
 ## What this does not show
 
 The gain rests on spies not learning where a quiet link goes, and the prototype gave them no way to. Its links took no inbound slot, came from no address book, and never left for good.
-Nobody attacked a hop to force the stand-in. The estimator `restarts` follows only peers, so it was off, and the figures for waves are a hope more than a result.
+Nobody attacked a hop to force the stand-in. The estimator `restarts` follows only peers, so it was off, and the figures for waves are a hope more than a result. [They have since been measured with it](hidden-first-hops.md).
 Most runs had ten outbound links in all. Nothing ran on real processes.

@@ -84,6 +84,7 @@ HonestShares read_adversaries(KeyReader& file, Scenario& scenario) {
     if (behaviour.role == Role::kTraitor && adversary.among == Among::kHome)
       keys.reject("among", "a traitor is a public node");
     if (behaviour.poisons && scenario.discovery.seeds == 0) keys.reject("poisons", "needs discovery.seeds");
+    if (adversary.probes && scenario.discovery.seeds == 0) keys.reject("probes", "needs discovery.seeds");
     if (behaviour.insists && !behaviour.poisons) keys.reject("insists", "needs poisons");
     if (adversary.among != Among::kHome) honest.of_public -= adversary.share;
     if (adversary.drawn_among() != Among::kPublic) honest.of_home -= adversary.share;
