@@ -33,22 +33,32 @@ black-holes on 1,400 nodes (11.8 and 12.8% named), combined-spies on 600 (19.7 a
 It has six peers and two quiet links, and refuses wallets while both hops are away. Each row is one run, and nothing was tuned on them. Shares are percent of payments.
 *Handed* is the floor: the key at some time went straight to a spy. In the waves a fifth of the public nodes go down for 8 s, every 10 s on average.
 
-@TABLE@
+| run | seed | handed | named | named if spies are told every quiet link |
+| --- | --- | --- | --- | --- |
+| black-holes, 4,200 nodes | 31 | 10.5 | 11.1 | 15.5 |
+| | 32 | 10.3 | 10.6 | 14.7 |
+| combined-spies, 16 s | 31 | 12.2 | 17.6 | 40.5 |
+| | 32 | 10.1 | 16.1 | 39.3 |
+| waves, 300 public and 1,800 home nodes | 31 | 13.9 | 14.0 | 50.8 |
+| the same, and wallets retry | 32 | 14.9 | 14.9 | 45.1 |
+| waves, 700 public and 1,400 home nodes | 31 | 14.3 | 14.5 | 70.5 |
+| the same, and wallets retry | 32 | 12.6 | 12.6 | 61.2 |
 
-**While the links are hidden, the study's figures hold.** `restarts` gains nothing over the floor, and no reading of routes can: a hop that is drawn at random says nothing of who drew it.
+**While the links are hidden, the study's figures hold.** In the waves `restarts` stays within half a point of the floor, and no reading of routes can do much better: a hop that is drawn at random says nothing of who drew it.
 What is left is the floor itself, and on combined-spies the public senders who pass on a black hole's echo.
 
-@LONG@
+**But 15% is what 75 s of waves give.** Every key that has used both hops was handed to a spy with a chance of 19%. After 300 s of waves, with 700 senders among 300 public and 900 home nodes, 17.9% were handed and 18.3% named.
+With a thousand senders one standard deviation is 1.2 points, so a long run will be over 20% on some seeds.
 
 **A small leak undoes the gain.** In the waves on seed 32, knowing the links of one node in ten raised 14.9% to 20.2%. On seed 31 one in four raised 14.0% to 27.1%.
 
-Two guesses were wrong. We expected `restarts` to beat `rivals` by far once links are known, as it does on today's relay. It ties, probably since a stem of two links leaves no ranks to remember.
+Two guesses were wrong. We expected `restarts` to beat `rivals` by far once links are known, as it does on today's relay. It gains 2 points at most, probably since a stem of two links leaves no ranks to remember.
 And knowing of near next hops gained only 0.5 to 1.8 points with known links, and nothing with hidden ones.
 
 ## Today's discovery would give the links away
 
 The prototype's links took no slot and came from no address book. So the probes were tried on the relay's own discovery, with two of each node's ordinary links withheld from the spies.
-That is `tests/sim/probes_test.cpp`, with 60 public and 120 home nodes and one seed.
+There are 60 public and 120 home nodes, and one seed. `tests/sim/probes_test.cpp` has all rows but the third.
 
 | probe | who restarts | links that it could find | found | wrong guesses |
 | --- | --- | --- | --- | --- |
@@ -64,7 +74,15 @@ The probes are generous in one way: spies are told each answer twice a second, w
 
 `bench/hop_turnover.py` follows one key that pays all the time, with a tenth of the public nodes spies. It counts only hops that are spies, so it gives floors. Its rates are assumed, not measured.
 
-@WEEK@
+| named in 7 days, if the sender | takes the stand-in at once | waits out restarts | waits, and stops after two hops |
+| --- | --- | --- | --- |
+| hops restart weekly, and never leave | 15.8% | 10.2% | 10.2% |
+| they also leave after 30 days | 17.8% | 11.9% | 11.9%, and 2% stranded |
+| they restart daily, and leave after 30 days | 22.2% | 11.9% | 11.9%, and 2% stranded |
+| they restart daily, and leave after 7 days | 32.0% | 21.1% | 17.5%, and 21% stranded |
+| as the second, and spies fill 90% of the honest nodes | 24.1% | 13.6% | 12.8%, and 2% stranded |
+| as the second, and spies knock out a hop a day | 57.5% | 57.2% | 19.2%, and 80% stranded |
+| both attacks | 96.8% | 96.5% | 20.5%, and 79% stranded |
 
 In 90 days the second row becomes 54%, 44%, and 25% with 60% stranded. Spies never leave, so every replacement is one more draw, and the draws end only at a spy.
 None of this is particular to quiet links: today's first hops are replaced too. Only a limit on hops bounds it, and that stops the sender instead.
@@ -91,4 +109,5 @@ So black-holes.toml at that size, with 36,000 senders, should take about three C
 
 ## Wallets that try again
 
-Refused payments were never timed, so refusing made a design look quick. With `load.retry_for`, a wallet tries each second. @RETRY@
+Refused payments were never timed, so refusing made a design look quick. With `load.retry_for`, a wallet tries each second. In the waves on seed 32 the prototype refused 1.9% and 2.2% of the payments at first, and took them all in the end.
+Its p99 to 99% of the nodes was 1.0 s from the acknowledgement, but 4.8 and 5.4 s from the first try. The slowest took 9.9 and 15.5 s.
