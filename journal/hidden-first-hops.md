@@ -37,6 +37,7 @@ It has six peers and two quiet links, and refuses wallets while both hops are aw
 | --- | --- | --- | --- | --- |
 | black-holes, 4,200 nodes | 31 | 10.5 | 11.1 | 15.5 |
 | | 32 | 10.3 | 10.6 | 14.7 |
+| black-holes, 14,000 nodes | 35 | 10.6 | 10.9 | 15.0 |
 | combined-spies, 16 s | 31 | 12.2 | 17.6 | 40.5 |
 | | 32 | 10.1 | 16.1 | 39.3 |
 | waves, 300 public and 1,800 home nodes | 31 | 13.9 | 14.0 | 50.8 |
@@ -104,7 +105,7 @@ The estimators don't use which side of a partition a key pays on, or the round t
 ## Cost
 
 Each key is weighed against every suspect. On a made-up record of 50,000 nodes that took 4 ms for each payment, with hidden hops or without, and the whole process 220 MiB.
-So black-holes.toml at that size, with 36,000 senders, should take about three CPU-minutes. That is keys times nodes, but so is the simulation, at far more for each. We left it.
+So black-holes.toml at that size, with 36,000 senders, should take three to five CPU-minutes. At 14,000 nodes all the estimators took 15 s on two threads. That is keys times nodes, but so is the simulation, at far more for each. We left it.
 `restarts` was not measured at that size. It needs 50 to 150 s on two or three crowded threads for the waves on 2,100 nodes.
 
 ## Wallets that try again
