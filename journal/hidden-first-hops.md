@@ -31,7 +31,7 @@ black-holes on 1,400 nodes (11.8 and 12.8% named), combined-spies on 600 (19.7 a
 ## Against the prototype
 
 It has six peers and two quiet links, and refuses wallets while both hops are away. Each row is one run, and nothing was tuned on them. Shares are percent of payments.
-*Handed* is the floor: the key at some time went straight to a spy. In the waves a fifth of the public nodes go down for 8 s, every 10 s on average.
+*Handed* is the floor: the key at some time went straight to a spy. In the waves a fifth of the public nodes go down for 8 s, every 10 s on average, so seeds differ much.
 
 | run | seed | handed | named | named if spies are told every quiet link |
 | --- | --- | --- | --- | --- |
@@ -44,11 +44,12 @@ It has six peers and two quiet links, and refuses wallets while both hops are aw
 | the same, and wallets retry | 32 | 14.9 | 14.9 | 45.1 |
 | waves, 700 public and 1,400 home nodes | 31 | 14.3 | 14.5 | 70.5 |
 | the same, and wallets retry | 32 | 12.6 | 12.6 | 61.2 |
+| | 33 | not taken | 17.9 | not run |
 
 **While the links are hidden, the study's figures hold.** In the waves `restarts` stays within half a point of the floor, and no reading of routes can do much better: a hop that is drawn at random says nothing of who drew it.
 What is left is the floor itself, and on combined-spies the public senders who pass on a black hole's echo.
 
-**But 15% is what 75 s of waves give.** Every key that has used both hops was handed to a spy with a chance of 19%. After 300 s of waves, with 700 senders among 300 public and 900 home nodes, 17.9% were handed and 18.3% named.
+**But the figure grows with the waves.** Every key that has used both hops was handed to a spy with a chance of 19%. After 300 s of waves, with 700 senders among 300 public and 900 home nodes, 17.9% were handed and 18.3% named.
 With a thousand senders one standard deviation is 1.2 points, so a long run will be over 20% on some seeds.
 
 **A small leak undoes the gain.** In the waves on seed 32, knowing the links of one node in ten raised 14.9% to 20.2%. On seed 31 one in four raised 14.0% to 27.1%.
@@ -106,9 +107,10 @@ The estimators don't use which side of a partition a key pays on, or the round t
 
 Each key is weighed against every suspect. On a made-up record of 50,000 nodes that took 4 ms for each payment, with hidden hops or without, and the whole process 220 MiB.
 So black-holes.toml at that size, with 36,000 senders, should take three to five CPU-minutes. At 14,000 nodes all the estimators took 15 s on two threads. That is keys times nodes, but so is the simulation, at far more for each. We left it.
-`restarts` was not measured at that size. It needs 50 to 150 s on two or three crowded threads for the waves on 2,100 nodes.
+`restarts` was not measured at that size. It needs 50 to 150 s on two or three crowded threads for most waves on 2,100 nodes, but about a quarter of a CPU-hour on seed 33, where it thinned 6 keys.
 
 ## Wallets that try again
 
 Refused payments were never timed, so refusing made a design look quick. With `load.retry_for`, a wallet tries each second. In the waves on seed 32 the prototype refused 1.9% and 2.2% of the payments at first, and took them all in the end.
 Its p99 to 99% of the nodes was 1.0 s from the acknowledgement, but 4.8 and 5.4 s from the first try. The slowest took 9.9 and 15.5 s.
+On seed 33 it refused 8.0%, and p99 was 1.1 s against 8.5 s.
