@@ -15,3 +15,19 @@ and five nodes then carried 3,500. Beyond 12,000, with the limit raised, they ac
 | **A command of the lab, on the project's own codec and HTTP client** | Chosen. It follows the wire by itself, and `--program` runs an older node while the versions overlap. |
 
 [The guide](../docs/research/capacity.md) has the method.
+
+## The first figures
+
+`185ce3b3` and `206bea5a`, which has the new store and evidence of rivals, ran alternately, three times each, on a quiet EPYC with 32 cores. Each run had 15 s of load, with `--seed 77`.
+The second and third cases raise `overload_per_second` to 36,000. Nothing was late, missing or wrong in any run. Microseconds are those of the first public node's deciding thread, for each payment.
+
+| case | figure | `185ce3b3` | `206bea5a` |
+| --- | --- | --- | --- |
+| `network --rate 5000`, default settings | payments a second | 3,873 to 4,027 | 3,833 to 3,919 |
+| `relay --rate 12000 --peers 120 --cores 8` | µs | 50.6 to 56.0 | 48.9 to 53.0 |
+| `network --rate 10000` | µs | 28.0 to 30.7 | **32.9 to 36.0** |
+| | disk, MiB | 177 | **196** |
+| | seconds to answer after a kill | 0.7 to 0.8 | 0.8 |
+
+By default a constant still refuses the rest. The first row is above that constant's 3,600, presumably since a short run profits from its burst.
+Relaying costs what it did. A node whose wallets pay costs about a sixth more on its deciding thread. That was not profiled. The likely cause is [the record](records.md) that each own payment now has.
