@@ -10,5 +10,12 @@ target_include_directories(store-model PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(store-model PRIVATE node chain)
 add_dependencies(unit_tests store-model)
 
-add_test(NAME KnownIssue.EveryAnswerIsTheModels COMMAND store-model --seeds 1..2000)
-set_tests_properties(KnownIssue.EveryAnswerIsTheModels PROPERTIES WILL_FAIL TRUE)
+set(open
+    "events: a gap for a payment that it had"
+    "events: no gap for a payment that it never had"
+    "lookup: another block's height"
+    "lookup: seen, not relaying or expired"
+    "submit: unfunded by a ledger that is behind"
+    "submit: unfunded for higher nonces' sake")
+list(TRANSFORM open PREPEND "--open=")
+add_test(NAME StoreModelSwarm.EveryAnswerIsTheModels COMMAND store-model --seeds 1..2000 ${open})

@@ -11,7 +11,7 @@ void ChainSoftware::post_blocks(TestedNode& node) {
     model_.transcript.note("the chain repeats its last post");
     unanswered_ = model_.ledger.tip();
     is_new_ = false;
-    return retry(node);
+    return send(node);
   }
   model_.transcript.note("the chain posts blocks {} to {}", common + 1, tip);
   for (std::uint64_t height = common + 1; height <= tip; ++height) begin(node, chain_.at(height), 1);
@@ -31,10 +31,13 @@ void ChainSoftware::begin(TestedNode& node, const Post& post, std::size_t parts)
     for (Shop& shop : shops_) shop.blocks_dropped();
   }
   model_.tell(post);
+  const bool hides =
+      post.since && (chain_.snapshot(post.builds_on, post.builds_on).listed & ~post.listed).any();
+  for (Shop& shop : shops_) shop.posting(post, hides);
   unanswered_ = post;
   parts_ = parts;
   is_new_ = true;
-  retry(node);
+  send(node);
 }
 
 Answer ChainSoftware::post_part(TestedNode& node, const boost::json::object& request) {
@@ -48,6 +51,12 @@ Answer ChainSoftware::post_part(TestedNode& node, const boost::json::object& req
 
 void ChainSoftware::retry(TestedNode& node) {
   if (!unanswered_) return;
+  // The node may have started without it.
+  if (is_new_) model_.drop_above(unanswered_->builds_on), model_.tell(*unanswered_);
+  send(node);
+}
+
+void ChainSoftware::send(TestedNode& node) {
   const Post post = *unanswered_;
   const bool newest = post.height == chain_.tip().height;
   const bool counts = with_time_ && newest && is_new_;
@@ -57,11 +66,7 @@ void ChainSoftware::retry(TestedNode& node) {
   const Duration time = post.made_at + (wild ? std::chrono::hours(chance(2) == 0 ? -7 : 7) : Duration{});
   if (wild) model_.transcript.note("    its time is {}", time_text(time));
   if (counts) model_.dates.block_said(time);
-  if (is_new_) {
-    const bool hides =
-        post.since && (chain_.snapshot(post.builds_on, post.builds_on).listed & ~post.listed).any();
-    for (Shop& shop : shops_) shop.posting(post, hides);
-  }
+
   for (const auto& request : chain_.requests(post, model_.payments, post.since ? parts_ : 1,
                                              with_time_ ? std::optional(time) : std::nullopt)) {
     const Answer answer = post_part(node, request);

@@ -20,6 +20,7 @@ class ChainSoftware {
   void retry(TestedNode& node);
 
  private:
+  void send(TestedNode& node);
   Answer post_part(TestedNode& node, const boost::json::object& request);
   void begin(TestedNode& node, const Post& post, std::size_t parts);
 

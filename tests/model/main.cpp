@@ -25,6 +25,7 @@ struct Options {
   unsigned threads = 1;
   std::optional<std::uint64_t> seed;
   std::string kind;
+  std::vector<std::string> open;
   bool whole = false;
 };
 
@@ -72,7 +73,7 @@ bool sweep(const Options& options) {
     if (kind.find(options.kind) == std::string::npos) continue;
     const auto end = options.kind.empty() && seeds.size() > 4 ? std::next(seeds.begin(), 4) : seeds.end();
     fmt::print("{:6}  {}  (seeds {})\n", seeds.size(), kind, fmt::join(seeds.begin(), end, ", "));
-    failed.insert(seeds.begin(), seeds.end());
+    if (std::ranges::count(options.open, kind) == 0) failed.insert(seeds.begin(), seeds.end());
   }
   fmt::print("{} of {} seeds have a wrong answer.\n", failed.size(), options.last + 1 - options.first);
   return failed.empty();
@@ -104,6 +105,7 @@ int run(int argc, char** argv) {
   auto* seed = app.add_option("--seed", options.seed, "Shrink this one's wrong answers, and show them");
   app.add_option("--kind", options.kind,
                  "Only wrong answers whose kind has these words, with all their seeds");
+  app.add_option("--open", options.open, "A kind that is a known issue, and fails no seed")->excludes(seed);
   app.add_flag("--whole", options.whole, "Show the whole run, and the node's log")->needs(seed);
   CLI11_PARSE(app, argc, argv);
 

@@ -67,9 +67,7 @@ void Model::observe() {
     history.proven_replaced =
         rival != nullptr && (history.proven_replaced || (is_in_pool(payment) && is_in_pool(*rival)));
     if (verdict != Verdict::kReplaced && !history.proven_replaced) {
-      const bool is_tracked = (history.acknowledged && true_date() < *history.given_at + 69min) ||
-                              (history.reported && !history.may_be_unfollowed);
-      history.expired_unsettled = may_be_expired(payment) && !is_tracked;
+      history.expired_unsettled = may_be_expired(payment) && !is_tracked(payment);
       history.called_replaced = false;
     }
     if (history.submitted && !must_be_admitted(payment)) history.aside_at = true_date();
@@ -144,6 +142,15 @@ States Model::states(const Payment& payment) const {
 
 bool Model::may_be_expired(const Payment& payment) const {
   return of(payment).may_be_deleted || dates.believed().latest >= payment.expiry;
+}
+
+bool Model::is_own(const Payment& payment) const {
+  const History& history = of(payment);
+  return history.acknowledged && (!may_be_expired(payment) || true_date() < *history.given_at + 70min);
+}
+
+bool Model::is_tracked(const Payment& payment) const {
+  return is_own(payment) || (of(payment).reported && !of(payment).may_be_unfollowed);
 }
 
 bool Model::may_be_live(const Payment& payment) const {

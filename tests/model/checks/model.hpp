@@ -72,6 +72,9 @@ struct Model {
   States states(const Payment& payment) const;
   bool may_be_expired(const Payment& payment) const;
   bool is_in_pool(const Payment& payment) const { return of(payment).seq != 0 && !may_be_expired(payment); }
+  // Whether the node must still have its record, as an own payment, or as that or a sale.
+  bool is_own(const Payment& payment) const;
+  bool is_tracked(const Payment& payment) const;
   bool may_be_live(const Payment& payment) const;
   // Whether no clock can keep it out of the pool.
   bool is_in_date(const Payment& payment) const;

@@ -98,8 +98,11 @@ void PoolReader::check_entry(const boost::json::object& entry) {
   const Payment* payment = model_.find(entry.at("id"));
   if (payment == nullptr) return;
   States allowed = model_.states(*payment);
-  if ((allowed & kExpired) != 0) allowed |= kSeen;
   if (model_.may_be_expired(*payment)) allowed |= kExpired;
+  // Excuse: an entry goes only when the wall clock and chain time agree that it has expired (operating.md).
+  if ((model_.states(*payment) & kExpired) != 0 &&
+      (!model_.dates.has_chain_time() || model_.dates.wall() < payment->expiry + 3s))
+    allowed |= kSeen;
   if (const State state = parse_state(entry.at("state").as_string()); (allowed & state) == 0)
     model_.transcript.wrong(fmt::format("pool: {}, not {}", names_of(state), names_of(allowed)),
                             about(*payment));
@@ -110,10 +113,6 @@ void PoolReader::check_listing(const Payment& payment, bool in_all, bool in_open
   const bool spent = model_.ledger.verdict(payment) != ToldLedger::Verdict::kNone;
   if (in_open && spent && !model_.may_be_expired(payment))
     transcript.wrong("pool: an entry is open, though its nonce is spent", about(payment));
-  // Excuse: until the wall clock and chain time agree, readers may see expired entries (operating.md).
-  if (in_all && model_.dates.has_chain_time() && !model_.may_be_live(payment) &&
-      model_.dates.wall() > payment.expiry + 3s)
-    transcript.wrong("pool: an expired entry is listed", about(payment));
   if (copy_[payment.number] && !model_.may_be_live(payment))
     transcript.wrong("pool: a copy keeps an expired entry", about(payment));
   if (model_.may_be_expired(payment)) return;

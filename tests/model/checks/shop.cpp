@@ -111,10 +111,8 @@ void Shop::take_missed(const Payment& payment) {
   missed_.set(payment.number);
   if (history.could_be_in.empty() && payment.payee == payee_)
     wrong("a gap for what no block lists", &payment);
-  // Excuse: a block that comes over two hours after the expiry; a crash as the pool deletes what paid others
-  // (shops.md).
-  const bool forgotten = history.may_be_unfollowed ||
-                         (history.may_be_deleted && !history.reported && model_.crashed_at > Duration{});
+  // Excuse: a block that comes over two hours after the expiry, or lists it again after a reset (shops.md).
+  const bool forgotten = history.may_be_unfollowed || (history.may_be_deleted && was_reset_);
   if (history.seq != 0 && history.pooled_by < history.listed_at && !forgotten)
     wrong(history.reported ? "a gap for a sale that it had" : "a gap for a payment that it had", &payment);
   // Excuse: a node whose clock is wrong refuses good payments (operating.md).
@@ -128,11 +126,8 @@ States Shop::allowed_states(const Payment& payment) const {
   States allowed = model_.states(payment);
   // Excuse: a sale that is no longer followed stays as it was, unless that was `confirmed` (shops.md).
   if (history.may_be_unfollowed) allowed |= kExpired | kReplaced;
-  // Excuse: after a reset, nothing more is said of an old `confirmed`, and a `replaced` stands until the new
-  // ledger shows its nonce unspent (shops.md).
+  // Excuse: after a reset, nothing more is said of an old `confirmed` (shops.md).
   if (model_.may_be_expired(payment)) allowed |= history.before_reset & kConfirmed;
-  if (!model_.current_at || model_.ledger.verdict(payment) != ToldLedger::Verdict::kNone)
-    allowed |= history.before_reset & kReplaced;
   return allowed;
 }
 
@@ -179,10 +174,11 @@ void Shop::posting(const Post& post, bool hides_payments) {
 }
 
 void Shop::ledger_reset() {
+  was_reset_ = true;
   if (!has_asked_) return;
   blocks_dropped();
   Gaps& gaps = gaps_["ledger-reset"];
-  gaps.allowed += 2;  // Excuse: a crash may repeat a gap (shops.md).
+  ++gaps.allowed;
   gaps.due |= trusts_a_confirmation_ && model_.ledger.tip().height > 0;
 }
 

@@ -15,7 +15,7 @@ class Shop {
   // The node has had peers for as long as it may take to fetch what blocks have listed.
   void check_no_sale_is_missed() const;
 
-  // Call before the node is given it. It may report the gap twice if it dies meanwhile, so call again then.
+  // Call before the node is given it.
   void posting(const Post& post, bool hides_payments);
   void blocks_dropped() { gaps_["skipped-blocks"].due = false; }
   void ledger_reset();
@@ -44,6 +44,7 @@ class Shop {
   Model& model_;
   std::size_t payee_;
   bool has_asked_ = false;
+  bool was_reset_ = false;
   bool trusts_a_confirmation_ = false;
   std::optional<Duration> followed_at_;
   Duration read_at_{};

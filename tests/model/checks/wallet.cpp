@@ -44,11 +44,10 @@ void Wallet::submit(TestedNode& node, const SignedPayment& payment) {
 
 std::optional<std::string_view> Wallet::fault_in(const Payment& payment, const std::string& code,
                                                  bool is_new) const {
-  const History& history = model_.of(payment);
   const DateRange date = model_.dates.believed();
   const Verdict verdict = model_.ledger.verdict(payment);
   if (code != "202") {
-    if (history.acknowledged && !model_.may_be_expired(payment)) return "for a repeat";
+    if (model_.is_own(payment)) return "for a repeat";
     if (verdict == Verdict::kConfirmed && code != "bad-expiry" && model_.is_in_date(payment))
       return "for a confirmed payment";
     return fault_in_refusal(payment, code);
@@ -122,8 +121,8 @@ States Wallet::allowed_states(const Payment& payment) const {
   if (!history.given_at) allowed &= kConfirmed;
   if ((allowed & kSeen) != 0 && history.submitted) {
     if (!model_.peers.shown[payment.number]) allowed = (allowed & ~kSeen) | kRelaying;
-    // Excuse: `seen` can go back to `relaying` after a restart (api.md), or if the pool has set it aside.
-    if (said.state != kSeen || said.at <= std::max(model_.started_at, history.aside_at)) allowed |= kRelaying;
+    // Excuse: `seen` can go back to `relaying` after a crash, or if the pool has set it aside.
+    if (said.state != kSeen || said.at <= std::max(model_.crashed_at, history.aside_at)) allowed |= kRelaying;
   }
   // Excuse: `replaced` can follow `expired`, but need not for a payment that the node no longer tracks
   // (api.md).
@@ -131,8 +130,11 @@ States Wallet::allowed_states(const Payment& payment) const {
     allowed |= kExpired;
   // Excuse: after a reset, nothing more is said of old payments (shops.md).
   if (may_be_expired) allowed |= history.before_reset;
-  // Excuse: a node forgets a payment after its expiry (api.md), and need not know one that it never kept.
-  if (may_be_expired || (!history.kept() && allowed != kConfirmed)) allowed |= kUnknown;
+  // Excuse: a node forgets an untracked payment after its expiry (api.md), and need not know one that it
+  // never kept.
+  if ((may_be_expired && (!model_.is_tracked(payment) || history.before_reset != 0)) ||
+      (!history.kept() && allowed != kConfirmed))
+    allowed |= kUnknown;
   return allowed;
 }
 
@@ -170,6 +172,15 @@ void Wallet::check_details(const Payment& payment, const boost::json::object& an
   if (covered && !model_.may_be_covered(payment)) wrong("covered, though it is not");
   if (!covered && model_.must_be_covered(payment)) wrong("not covered, though it is");
   if (!covered && answer.at("covered_for_ms") != 0) wrong("a count without cover");
+
+  const Post* listing = model_.ledger.listing(payment);
+  if (const auto* height = answer.if_contains("height");
+      listing != nullptr && height != nullptr && *height != listing->height) {
+    // Excuse: a node that has lost track of the block may name a snapshot that lists it again (api.md).
+    if (!model_.may_be_expired(payment) ||
+        !model_.ledger.lists_at(payment, height->to_number<std::uint64_t>()))
+      wrong("another block's height");
+  }
 
   PaymentSet named;
   for (const auto& id : answer.at("conflicts").as_array()) {
