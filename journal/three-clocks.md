@@ -21,7 +21,7 @@ The relay corrects each time that it is given, so the simulator and an embedder'
 | **Hide by a horizon, and delete by a second one** | Chosen. |
 
 A hidden entry used to leave the index's tables, with a bit to say where it had been, and was put back by a pass over the whole pool. Now it stays, and presence is judged by its expiry.
-Bringing back is a sum over at most 75 minutes. That removed the bits, the second kind of sweep, and the search for hidden entries after a fork. It costs about 12 bytes for each hidden entry.
+Bringing back is a sum over at most 75 minutes. That removed the bits, the second kind of sweep, and the search for hidden entries after a fork. A hidden entry keeps its two slots in the tables, about 12 bytes.
 
 The third clock is kept in the pool's manifest, once a minute. Without it every start was doubted for 70 minutes. Now only a stop of over half a minute to a minute and a half is,
 and what had expired before the stop is not. With chain time the doubt ends at the first block, even a repeat.
@@ -37,7 +37,7 @@ So the node must show entry 1 while it seems expired, or hold entry 2 up, or ris
 | Put what was passed into the cursor | It takes five numbers to be exact, and readers resume from a plain `seq`. |
 | Hold entry 2 up | For 70 minutes after any long stop. |
 | Always show entry 1 | On a chain without `time`, every listing for 70 minutes after a long stop has expired payments. That trades a rare wrong answer for a common one. |
-| **Show it in streams, and in pages if the chain gives its time** | Chosen. A stream's entries expire after they are read anyway. With chain time, an entry is hidden only if the chain's date is wrong, or from a start until the first blocks. |
+| **Show it in streams, and in pages if the chain gives its time** | Chosen. A stream's entries expire after they are read anyway. With chain time, an entry is hidden only while that and the wall clock disagree, or from a start until the first blocks. |
 
 Hidden entries at the end of the log hold nobody up, so every reader waits before those. What remains is a page on a chain without `time`. It keeps `read_again_after`.
 
@@ -51,6 +51,13 @@ The node then can't tell a wrong clock from a right one, so these stay, and [the
 - A clock that falls behind has the node send expired payments again.
 
 The peers' clocks would be a fourth opinion, also for an open ledger. It was not built: a clock's error identifies a machine, and a tenth of the peers may lie.
+
+## Measured
+
+The soak `clocks` 14014 has 14 nodes whose clocks are up to four minutes off, and [was late without chain time](bugs/late-between-wrong-clocks.md). It was run twice with `time` added to its blocks, on a busy machine.
+Its judge dates everything by `at_ms` and one error for each node, but a fast node now stamps by its wall clock until the third block after each start. So both runs reported thousands of late deliveries.
+With each stamp of the second run resolved by when it was read, none of about a million deliveries was late or missing. Wallets with the wrong clocks got `bad-expiry` for a quarter of their payments.
+The shops' events were not resolved in that way, so those runs say nothing of them. The soak still sends no `time`, and its known issue stays.
 
 ## Tests
 

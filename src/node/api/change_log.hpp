@@ -5,7 +5,7 @@
 // large block nor a minute's expiry outruns it. A reader that is over `most` records behind must start again.
 //
 // An entry's bytes may be gone before its removal is told. So the ids of the open entries that readers have
-// been shown are kept here, at about 60 bytes each, for all readers together.
+// been shown are kept here, at 50 to 100 bytes each, for all readers together.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
