@@ -1,0 +1,282 @@
+"""Holds each answer of a record against the blocks that its node had been given. An old version's are not judged."""
+
+import bisect
+import collections
+
+NEVER = float("inf")
+SETTLING = 8  # Seconds of blocks in which a node that started with a wrong clock learns the time.
+LAG = 5  # Seconds for which a busy recorder may leave a change unread.
+MOVES = {"seen": {None}, "covered": {"open"}, "uncovered": {"covered"},
+         "confirmed": {"open", "covered", "expired"}, "replaced": {"open", "covered", "expired"},
+         "expired": {"open", "covered"}, "unsettled": {"confirmed", "replaced", "expired"}}
+OPEN = {"seen": "open", "relaying": "open", "uncovered": "open", "unsettled": "open"}
+
+
+class Judge:
+    """Of one node. Each violation is (kind, seconds into the run, detail)."""
+
+    def __init__(self, r, node, counts):
+        self.r, self.node, self.counts, self.bad = r, node, counts, []
+        self.views = sorted(node.views, key=lambda view: view[2])
+        self.ends = [view[2] for view in self.views]
+        self.acknowledged = {}
+        for n, _, answered, id, code in r.answers:
+            if n == node.index and code is None:
+                self.acknowledged.setdefault(id, answered)
+
+    def flag(self, kind, time, detail=""):
+        self.bad.append((kind, round(time - self.r.origin, 2), detail))
+
+    def held_views(self, a, b):
+        """Those that it may have had at some moment between two times."""
+        views = []
+        for view, start, _ in self.views[bisect.bisect_left(self.ends, a):]:
+            if start <= b:
+                views.append(view)
+            elif start > b + 30:
+                break
+        return views
+
+    def verdicts(self, tx, a, b):
+        return set().union(*(self.r.chain.verdicts(tx, view) for view in self.held_views(a, b)))
+
+    def struck(self, a, b, node=None, but=("cut",)):
+        return any(f.start <= b and a <= f.end and f.kind not in but for f in (node or self.node).faults)
+
+    def time(self, t):
+        return t + sum(seconds for at, seconds in self.r.sleeps if at < t)
+
+    def clock_error(self, t):
+        """How wrong its clock is, unless blocks have since told it the time."""
+        start, error = self.node.starts[bisect.bisect(self.node.starts, (t,)) - 1]
+        told = sum(start < p.asked and p.answered < t and not p.behind for p in self.node.posts) if error else 0
+        return error if told < SETTLING else 0
+
+    def may_say(self, tx, a, b):
+        """The verdicts, with `expired` where an open payment may or must be so."""
+        verdicts, error = self.verdicts(tx, a, b), self.clock_error(a)
+        if "open" in verdicts and tx.expiry * 60 <= self.time(b) + max(error, 0) + 5:
+            verdicts.add("expired")
+            if tx.expiry * 60 < self.time(a) + min(error, 0) - 5:
+                verdicts.remove("open")
+        return verdicts
+
+    def lookups(self):
+        known = dict(self.acknowledged)  # It may not forget these: own payments, and sales that it has shown.
+        for read, _, event in self.node.events:
+            if event["type"] == "seen":
+                known[event["id"]] = min(read, known.get(event["id"], NEVER))
+        listed = {id: read for read, _, id, _ in reversed(self.node.entries)}
+        for asked, answered, id, state, height, covered in self.node.lookups:
+            if asked < self.node.new_from:
+                continue
+            tx = self.r.txs[id]
+            allowed, expired = self.may_say(tx, asked, answered), tx.expiry * 60 < self.time(answered) + 5
+            self.counts[f"by id: {state}"] += 1
+            if (expired or self.clock_error(asked) > 0) and id not in known:
+                allowed |= {"expired", "not-found"}
+            if state in ("not-found", "queue-full"):
+                if state not in allowed and min(known.get(id, NEVER), listed.get(id, NEVER)) < asked:
+                    self.flag(f"{state}-of-a-known-payment", asked, id)
+            elif OPEN.get(state, state) not in allowed:
+                self.flag(f"{state}-where-{'-or-'.join(sorted(allowed))}", asked, id)
+            if covered and all(self.r.chain.spend(tx, view)[0] for view in self.held_views(asked, answered)):
+                self.flag("covered-with-a-spent-nonce", asked, id)
+            if height and not any(step.top.height == height and self.lists(view, step, tx)
+                                  for view in self.held_views(asked, answered) for step in view.steps):
+                self.flag("wrong-height", asked, id)
+
+    def lists(self, view, step, tx):
+        block, winner = self.r.chain.spend(tx, view)
+        return winner == tx.id and step.since < block.height <= step.top.height
+
+    def witnesses(self):
+        """`seen` needs another pool. One that has stopped since may have lost the entry before it was read."""
+        others, held = [other for other in self.r.nodes if other is not self.node], {}
+        for other in others:
+            for read, _, id, at in other.entries:
+                right = not self.r.sleeps and not any(error for _, error in other.starts)
+                held[id] = min(held.get(id, NEVER), at if right else read - 2)
+        first = {id: (n, asked) for n, asked, _, id, _ in sorted(self.r.answers, key=lambda a: -a[1])}
+        for asked, answered, id, state, *_ in self.node.lookups:
+            if state == "seen" and asked > self.node.new_from and held.get(id, NEVER) > answered + 0.05:
+                n, sent = first[id]
+                alone = n == self.node.index and any(f.kind == "cut" and f.start < sent and answered < f.end
+                                                     for f in self.node.faults)
+                if alone or not any(self.struck(sent, answered + 2, other) for other in others):
+                    self.flag("seen-with-no-witness", asked, id)
+
+    def may_be_behind(self, a, b):
+        """Whether its ledger may count as old at some moment between two times, and whether it may count as new."""
+        start = max(start for start, _ in self.node.starts if start < b)
+        posts = [post for post in self.node.posts if post.asked < b and (post.status or post.asked > start)]
+        posts = [post for post in posts if post.answered > start]
+        last = max((i for i, post in enumerate(posts) if post.answered < a and post.status == 204), default=None)
+        return {post.behind for post in posts[last:]} | ({True} if last is None else set())
+
+    def refusal_is_true(self, tx, code, a, b):
+        views, chain = self.held_views(a, b), self.r.chain
+        poor = any(chain.account(tx.payer, view.hashes)[0] < tx.cost for view in views)
+        if code in ("unfunded", "ledger-behind"):
+            return poor and (code == "ledger-behind") in self.may_be_behind(a, b)
+        if code == "conflict":
+            return self.spends[tx.payer, tx.nonce] > 1 or any(
+                block and block.height not in view.listed for view in views for block, _ in [chain.spend(tx, view)])
+        if code == "bad-expiry":
+            return self.clock_error(a) or tx.expiry * 60 < self.time(b) + 305
+        if code == "queue-full":  # It is stopping, or halfway through a reorganisation.
+            return self.struck(a, b) or len(set(views)) > 1 or True in self.may_be_behind(a, b)
+        return code == "no-answer" and self.struck(a, b)
+
+    def submissions(self):
+        self.spends = collections.Counter((tx.payer, tx.nonce) for tx in self.r.txs.values())
+        for n, asked, answered, id, code in self.r.answers:
+            if n != self.node.index or asked < self.node.new_from:
+                continue
+            repeat = self.acknowledged.get(id, NEVER) < asked
+            self.counts[f"{'repeats' if repeat else 'submissions'}: {code or 202}"] += 1
+            if code is None:
+                if self.r.txs[id].payer not in self.r.chain.history or not self.r.chain.history[self.r.txs[id].payer]:
+                    self.flag("acknowledged-with-no-funds", asked, id)
+            elif repeat and not (code in ("no-answer", "queue-full") and self.struck(asked, answered)):
+                self.flag(f"repeat-got-{code}", asked, id)
+            elif not self.refusal_is_true(self.r.txs[id], code, asked, answered):
+                self.flag(f"needless-{code}", asked, id)
+
+    def is_steady(self, tx, a, b):
+        """No block has touched its payer, even for a moment. A change that is soon undone need not show."""
+        return len({self.r.chain.account(tx.payer, view.hashes) for view in self.held_views(a - 1, b)}) == 1
+
+    def copy(self):
+        """The copy agrees with /v1/pool on each payment that did not change around the time of a listing."""
+        changes, copy, done = self.node.changes, set(), 0
+        times = [change[0] for change in changes]
+        for time, kind, id, reason in changes:
+            self.counts[f"changes: {reason or kind}"] += 1
+            if reason in ("confirmed", "replaced") and not self.struck(time - 3, time):
+                if reason not in self.verdicts(self.r.txs[id], time - 3, time):
+                    self.flag(f"removed-as-{reason}", time, id)
+        for asked, answered, ids in self.node.lists:
+            if not self.node.new_from < asked < self.r.end - LAG or self.struck(asked - 2, answered + LAG):
+                continue
+            for _, kind, id, _ in changes[done:(done := bisect.bisect(times, asked))]:
+                if kind == "reset":
+                    copy.clear()
+                elif id:
+                    copy.discard(id) if kind == "removed" else copy.add(id)
+            around = changes[bisect.bisect(times, asked - 1):bisect.bisect(times, answered + LAG)]
+            moving = {id for _, _, id, _ in around}
+            self.counts["copies compared"] += 1
+            for id in (copy ^ ids) - moving:
+                if self.is_steady(self.r.txs[id], asked, answered + LAG * (id not in copy)):
+                    self.flag("copy-has-too-much" if id in copy else "copy-lacks", asked, id)
+            for id in ids:
+                if "open" not in self.may_say(self.r.txs[id], asked, answered):
+                    self.flag("pool-lists-a-settled-payment", asked, id)
+
+    def stream(self, events):
+        """Returns each payment's last state."""
+        states, dated = {}, not any(error for _, error in self.node.starts) and not self.r.sleeps
+        for seq, event in enumerate(events, 1):
+            kind, id, at = event["type"], event.get("id"), event["at_ms"] / 1000 if dated else self.r.end
+            self.counts["events"] += 1
+            if event["seq"] != seq:
+                self.flag("hole-in-a-stream", at, event)
+            if kind not in MOVES:
+                continue
+            if at > self.node.new_from:
+                if states.get(id) not in MOVES[kind]:
+                    self.flag(f"{kind}-after-{states.get(id)}", at, id)
+                since = min([at] + [f.start for f in self.node.faults if f.start < at < f.end + 2]) if dated else 0
+                if kind in ("confirmed", "replaced") and kind not in self.verdicts(self.r.txs[id], since - 2, at + .01):
+                    self.flag(f"false-event-{kind}", at, id)
+            states[id] = OPEN.get(kind, kind)
+        return states
+
+    def shops(self):
+        """Every event that was read is still there under its cursor, and each stream ends on the truth."""
+        end, states, read = self.r.end, {}, collections.defaultdict(list)
+        for _, key, event in self.node.events:
+            read[key].append(event)
+        for key, events in self.node.streams.items():
+            self.counts["cursors kept"] += len(read[key])
+            if events[:len(read[key])] != read[key]:
+                self.flag("stream-rewritten", end, next(x for x in zip(read[key], events + [None]) if x[0] != x[1]))
+            states |= self.stream(events)
+        for id, tx in self.r.txs.items():
+            allowed = self.may_say(tx, end, self.node.read) if tx.payee else ()
+            if id in states and states[id].replace("covered", "open") not in allowed:
+                self.flag(f"stream-ends-{states[id]}-where-{'-or-'.join(sorted(allowed))}", end, id)
+            if allowed == {"confirmed"} and id not in states and not self.in_a_gap(tx):
+                self.flag("sale-neither-shown-nor-in-a-gap", end, id)
+
+    def gaps(self):
+        gaps = [[e for e in events if e["type"] == "gap"] for events in self.node.streams.values()]
+        told = [{(e["reason"], e.get("height")) for e in one} for one in gaps]
+        if any(one != told[0] for one in told):
+            self.flag("keys-got-different-gaps", self.r.end)
+        self.counts.update(f"gaps: {gap['reason']}" for gap in gaps[0])
+        steps = {step for view, _, _ in self.views for step in view.steps if step.snapshot}
+        partial = {step.top.height for step in steps if step.since > step.base and not step.to_old_version}
+        skipped = {height for reason, height in told[0] if reason == "skipped-blocks"}
+        self.counts["snapshots"] += len(steps)
+        for height in partial - skipped - self.cut_short(partial):
+            self.flag("no-gap-for-an-incomplete-snapshot", self.r.end, height)
+        for height in skipped - partial - {step.top.height for step in steps if step.to_old_version}:
+            self.flag("needless-skipped-blocks", self.r.end, height)
+        if self.node.was_reset != any(reason == "ledger-reset" for reason, _ in told[0]):
+            self.flag("no-gap-for-a-reset" if self.node.was_reset else "needless-ledger-reset", self.r.end)
+        self.named = {id for gap in gaps[0] for id in gap.get("ids", ())}
+        self.cut_off = {gap["height"] for gap in gaps[0] if gap.get("count", 0) > len(gap.get("ids", ()))}
+        for tx in map(self.r.txs.get, self.r.secret):
+            if self.verdicts(tx, self.r.end, self.r.end) == {"confirmed"} and not self.in_a_gap(tx):
+                self.flag("no-gap-for-a-payment-that-nobody-has", self.r.end, tx.id)
+        for gap in gaps[0] if not self.r.sleeps and not self.r.plan.wrong_clocks else ():
+            self.needless(gap, gap["at_ms"] / 1000)
+
+    def in_a_gap(self, tx):
+        """A gap names it, or counts more payments of its block than it names."""
+        view = self.views[-1][0]
+        return tx.id in self.named or any(step.top.height in self.cut_off and self.lists(view, step, tx)
+                                          for step in view.steps)
+
+    def cut_short(self, heights):
+        """Those snapshots that never got their answer."""
+        return heights - {post.height for post in self.node.posts if post.status == 204 and not post.behind}
+
+    def needless(self, gap, at):
+        if at < self.node.new_from or not (ids := set(gap.get("ids", ())) - self.r.secret):
+            return
+        for peer in self.r.nodes[:4]:
+            if peer is not self.node and not self.struck(at - 10, at, peer, but=()):
+                if held := ids & {id for read, _, id, _ in peer.entries if read < at - 5}:
+                    return self.flag("gap-for-what-a-peer-holds", at, f"{len(held)} at node {peer.index}: {min(held)}")
+
+    def ending(self):
+        """Each open payment that any node acknowledged is in this pool, and none was delivered twice."""
+        asked, answered, ids = self.node.lists[-1]
+        for id in {id for *_, id, code in self.r.answers if code is None} - ids:
+            tx = self.r.txs[id]
+            unspent = not any(self.r.chain.spend(tx, view)[0] for view in self.held_views(asked, answered))
+            if unspent and self.may_say(tx, asked, answered) == {"open"}:
+                self.flag("acknowledged-and-not-in-the-pool", asked, id)
+        for id, count in collections.Counter(id for _, _, id, _ in self.node.entries).items():
+            if count > 1:
+                self.flag("delivered-twice", self.r.end, id)
+        if not self.node.status["watching"]:
+            self.flag("not-watching-at-the-end", self.r.end, self.node.status)
+        for time, path, code in self.node.refusals:
+            if code != "events-pending" and time > self.node.new_from and not self.struck(time, time):
+                self.flag(f"reader-got-{code}", time, path)
+        for post in self.node.posts:
+            if post.status not in (204, None) and not (post.status == 503 and self.struck(post.asked, post.answered)):
+                self.flag("block-refused", post.asked, post.text)
+
+    def all(self):
+        self.counts.update(f"faults: {f.kind}{' between parts' * f.between_parts}" for f in self.node.faults)
+        for time in self.node.died:
+            self.flag("died", time, self.node.log[-300:])
+        if self.node.streams and self.node.new_from < NEVER:
+            for check in self.lookups, self.witnesses, self.submissions, self.copy, self.gaps, self.shops, self.ending:
+                check()
+        return self.bad

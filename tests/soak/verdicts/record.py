@@ -1,0 +1,282 @@
+"""Runs one plan on real nodes, and records what the chain's software, wallets, shops and readers send and get."""
+
+import asyncio
+import collections
+import contextlib
+import dataclasses
+import gc
+import json
+import os
+import random
+import signal
+import types
+from pathlib import Path
+
+from ..lib import BROKEN, PROGRAM, Key, Net, now, until
+from .chain import RICH, Chain, Step, View
+from .readers import Readers
+
+NEVER = float("inf")
+WRONG_CLOCKS = (0, 0, 90, -90, 900, -900, 7200, -7200, 86400 * 400)
+RESET = "_restore({f.name: f.read_bytes() for f in d.folder.iterdir() if not f.name.startswith('ledger-')})"
+
+
+@dataclasses.dataclass
+class Plan:
+    seconds: int = 80
+    rate: int = 200
+    keys: int = 2000  # Every node follows them all.
+    faults: tuple = ("crash", "power", "power", "term", "pause", "cut", "reset")
+    mean_gap: float = 18  # Seconds between one node's faults.
+    wrong_clocks: bool = False  # Each start draws a clock, but for the first two nodes.
+    sleeps: tuple = ()  # (when, seconds): the whole network is off for so long, by the clocks and the chain.
+    upgrades: bool = False  # Nodes begin as $LARKSPUR_OLD. All but the first are upgraded, the second with a reset.
+
+
+class Run:
+    def __init__(self, plan, seed):
+        self.plan, self.draw, self.slept = plan, random.Random(seed), 0
+        self.r = types.SimpleNamespace(plan=plan, txs={}, secret=set(), sleeps=[], answers=[], nodes=[])
+        self.waiting = collections.defaultdict(dict)  # payer: nonce: [(when a block may take it, the payment)]
+        self.sent, self.drained = [], set()
+
+    def time(self):
+        return now() + self.slept
+
+    async def every(self, seconds, work, *arguments):
+        while True:
+            with contextlib.suppress(*BROKEN):
+                await work(*arguments)
+            await asyncio.sleep(seconds)
+
+    # Wallets.
+
+    def sign(self, key, nonce=None):
+        payee = self.r.keys[int(len(self.r.keys) * self.draw.random() ** 4)] if self.draw.random() < 0.5 else None
+        tx = key.pay(payee, nonce, int(self.time() // 60) + self.draw.choice([7, 20, 55]))
+        self.r.txs[tx.id] = tx._replace(raw=None)
+        return tx
+
+    def offer(self, tx, seconds):
+        self.waiting[tx.payer].setdefault(tx.nonce, []).append((now() + seconds, tx))
+
+    async def send(self, node, tx):
+        asked = now()
+        try:
+            (code,) = await node.submit(tx)
+        except BROKEN:
+            code = "no-answer"
+        self.r.answers.append((node.index, asked, now(), tx.id, code))
+        if code is None:
+            node.own.append(tx)
+            self.sent.append(tx)
+            self.offer(tx, self.draw.uniform(1, 12))
+        elif code not in ("conflict", "bad-expiry") and tx.payer in self.chain.history and now() < self.calm:
+            await asyncio.sleep(1)
+            await self.send(self.draw.choice(self.net.nodes), tx)
+
+    async def pay(self, tasks):
+        """Most payments are honest. The rest are repeats, double spends and those of payers with no account."""
+        start, made = now(), 0
+        while now() < start + self.plan.seconds:
+            await asyncio.sleep(0.02)
+            while made < (now() - start) * self.plan.rate:
+                made += 1
+                node, chance, key = self.draw.choice(self.net.nodes), self.draw.random(), self.draw.choice(self.payers)
+                if chance < 0.15 and node.own:
+                    tx = self.draw.choice(node.own if chance < 0.1 else self.sent)
+                else:
+                    tx = self.sign(Key() if chance > 0.98 else key)
+                    if 0.15 < chance < 0.25:
+                        tasks.create_task(self.send(self.draw.choice(self.net.nodes), self.sign(key, tx.nonce)))
+                    elif 0.25 < chance < 0.251:
+                        self.offer(rival := self.sign(key, tx.nonce), 1)
+                        self.r.secret.add(rival.id)
+                tasks.create_task(self.send(node, tx))
+
+    # The chain, and its software beside each node.
+
+    def add_block(self, share):
+        hashes, txs, accounts = {block.hash for block in self.chain.tip.branch}, [], {}
+        for payer, nonces in self.waiting.items():
+            balance, nonce = self.chain.account(payer, hashes)
+            while payer < "c" and balance and nonce in nonces and self.draw.random() < share:
+                due = [tx for time, tx in nonces[nonce] if time < now() and tx.expiry * 60 > self.time()]
+                if not due:
+                    break
+                txs.append(self.draw.choice(due))
+                balance, nonce = accounts[payer] = balance - txs[-1].cost, nonce + 1
+        # A few payers lose all their money, and get it back.
+        self.drained |= {key.hex for key in self.draw.sample(self.payers, 3) if now() < self.calm}
+        for payer in sorted(self.drained - accounts.keys()):
+            balance, nonce = self.chain.account(payer, hashes)
+            if now() > self.calm or self.draw.random() < (0.02 if balance else 0.3):
+                accounts[payer] = 0 if balance and now() < self.calm else RICH, nonce
+        self.chain.add(txs, accounts, self.time())
+
+    async def mine(self):
+        if now() < self.calm and self.draw.random() < 0.15:
+            depth = min(self.draw.choice([1, 1, 2, 3, 6, 15]), self.chain.tip.height - 1)
+            self.chain.tip = self.chain.tip.branch[-1 - depth]
+            for _ in range(depth):
+                self.add_block(0.1)
+        self.add_block(0.7 * (now() < self.calm + 5))
+
+    def next_posts(self, node):
+        """Each is a body, and the views that a node may have once it is sent. The last of those is its result."""
+        tip, view, posts = self.chain.tip, node.view.shared_with(self.chain.tip), []
+        base = view.steps[-1].top.height if view.steps else 0
+        if base == tip.height:
+            return []
+        if tip.height - base > 2 and (not base or self.draw.random() < 0.6):
+            whole = [0] if node.old else [base, base, max(0, base - 5)]
+            since = self.draw.choice(whole + [self.draw.randint(base + 1, tip.height)])
+            steps = [Step(base, tip, since, True, node.old)]
+        else:
+            steps = [Step(block.height - 1, block, block.height - 1) for block in tip.branch[base:]]
+        for step in steps:
+            *parts, last = step.parts(self.draw.randint(1, 4) if step.snapshot and not node.old else 1)
+            last |= {"catching_up": True} if step.top is not tip else {}
+            before, view = view, View(view.steps + (step,))
+            posts += [(part, []) for part in parts * self.draw.choice([1, 1, 2])] + [(last, [before, view])]
+        return posts
+
+    async def feed(self, node):
+        if now() < self.calm and self.draw.random() < 0.01:
+            await asyncio.sleep(self.draw.uniform(2, 8))
+        posts = node.posts = node.posts or self.next_posts(node)
+        while posts and node.posts is posts and not node.down:
+            body, views = posts[0]
+            token = (node.data / "chain.token").read_text().strip()
+            post = types.SimpleNamespace(asked=now(), answered=NEVER, status=None, height=body["height"],
+                                         behind="more" in body or "catching_up" in body)
+            node.r.posts.append(post)
+            node.r.views += [[view, now(), NEVER] for view in views]
+            headers = {"Content-Type": "application/json", "Authorization": f"Bearer {token}"}
+            post.status, post.text = await node.call("/v1/chain/blocks", json.dumps(body).encode(), headers)
+            post.answered = now()
+            if post.status != 204 or node.posts is not posts:
+                return
+            posts.pop(0)
+            if views:
+                self.settle(node, views[-1])
+            if "snapshot" in body and now() < self.calm and self.draw.random() < 0.08:
+                await self.strike(node, self.draw.choice(["crash", "power"]), 0, "more" in body)
+
+    @staticmethod
+    def settle(node, view):
+        for other in node.r.views:
+            other[2] = min(other[2], now())
+        node.view = view
+        node.r.views.append([view, now(), NEVER])
+
+    # Faults.
+
+    async def start(self, node, cut_short=0):
+        wrong = self.draw.choice(WRONG_CLOCKS) if self.plan.wrong_clocks and node.index > 1 else 0
+        node.clock = self.slept + wrong
+        node.r.starts.append((now(), wrong))
+        for _ in range(cut_short):
+            with contextlib.suppress(asyncio.TimeoutError):
+                await asyncio.wait_for(node.start(), self.draw.uniform(0.01, 0.6))
+            await self.lose_power(node)
+        await node.start()
+
+    @staticmethod
+    async def lose_power(node):
+        await node.stop()
+        await node.on_disk("lose_power(lambda: random.random() < 0.5)")
+
+    async def strike(self, node, kind, seconds, between_parts=False):
+        async with node.lock:
+            start = now()
+            if node.process.poll() is not None:
+                node.r.died.append(start)
+            if kind == "cut":
+                self.net.cut([node])
+                await asyncio.sleep(3 * seconds)
+                self.net.cut([node], False)
+            elif kind == "pause":
+                node.process.send_signal(signal.SIGSTOP)
+                await asyncio.sleep(seconds)
+                node.process.send_signal(signal.SIGCONT)
+            else:
+                await self.restart(node, kind, seconds)
+            node.r.faults.append(types.SimpleNamespace(kind=kind, start=start, end=now(), between_parts=between_parts))
+
+    async def restart(self, node, kind, seconds):
+        node.down = True
+        if kind == "power" or kind in ("upgrade", "sleep") and self.draw.random() < 0.5:
+            await self.lose_power(node)
+        else:
+            await node.stop(signal.SIGTERM if kind in ("term", "reset") else signal.SIGKILL)
+        if kind == "reset" or kind == "upgrade" and node.index == 1:
+            await node.on_disk(RESET)
+            node.posts, node.r.was_reset = [], True
+            self.settle(node, View())
+        if kind == "upgrade":
+            node.program, node.old, node.r.new_from = PROGRAM, False, now()
+        await (self.asleep.wait() if kind == "sleep" else asyncio.sleep(seconds))
+        await self.start(node, self.draw.randrange(4) if kind == "upgrade" else 0)
+        await asyncio.sleep(self.draw.choice([0, 0.5, 2]))  # It answers before its first block.
+        node.down = False
+
+    async def trouble(self, node):
+        upgrade = self.r.origin + self.draw.uniform(0.35, 0.8) * self.plan.seconds if node.old and node.index else NEVER
+        while (at := min(upgrade, now() + self.draw.expovariate(1 / self.plan.mean_gap))) < self.calm - 10:
+            await asyncio.sleep(at - now())
+            await self.strike(node, "upgrade" if at == upgrade else self.draw.choice(self.plan.faults),
+                              self.draw.uniform(0.2, 5))
+            upgrade = upgrade if node.old else NEVER
+
+    async def sleep(self, when, seconds):
+        await asyncio.sleep(self.r.origin + when - now())
+        self.asleep = asyncio.Barrier(len(self.net.nodes) + 1)
+        stops = asyncio.gather(*(self.strike(node, "sleep", 0) for node in self.net.nodes))
+        while self.asleep.n_waiting < len(self.net.nodes):
+            await asyncio.sleep(0.05)
+        self.slept += seconds
+        self.r.sleeps.append((now(), seconds))
+        await self.asleep.wait()
+        await stops
+
+    async def set_up(self, node):
+        node.old, node.down, node.lock = self.plan.upgrades, False, asyncio.Lock()
+        node.view, node.posts, node.own = View(), [], []
+        node.r = types.SimpleNamespace(index=node.index, new_from=NEVER if node.old else 0, posts=[], faults=[],
+                                       views=[[node.view, 0, NEVER]], starts=[], died=[], was_reset=False)
+        node.program = Path(os.environ["LARKSPUR_OLD"]).resolve() if node.old else PROGRAM
+        self.r.nodes.append(node.r)
+        self.net.line(node, delay=self.draw.uniform(0.005, 0.05))
+        node.record_disk()
+        await self.start(node)
+
+    async def run(self):
+        r, plan, self.calm = self.r, self.plan, 0
+        self.net = Net(4, 3, ["--ledger", "chain"])
+        self.payers, r.keys = [Key() for _ in range(2000)], [os.urandom(32).hex() for _ in range(plan.keys)]
+        r.chain = self.chain = Chain([key.hex for key in self.payers], self.time())
+        for node in self.net.nodes:
+            await self.set_up(node)
+        readers = [Readers(node, self) for node in self.net.nodes]
+        await asyncio.gather(*(reader.follow_keys() for reader in readers))
+        gc.disable()
+        async with asyncio.TaskGroup() as tasks:
+            loops = [(1, self.mine)] + [(0.1, self.feed, node) for node in self.net.nodes]
+            loops = [tasks.create_task(self.every(*loop)) for loop in loops + [x for y in readers for x in y.loops()]]
+            for node in self.net.nodes:
+                await until(lambda: node.is_("watching"), 60, f"{node.name} to watch")
+            r.origin, self.calm = now(), now() + plan.seconds
+            await asyncio.gather(self.pay(tasks), *map(self.trouble, self.net.nodes),
+                                 *(self.sleep(*sleep) for sleep in plan.sleeps))
+            await asyncio.sleep(35)
+            r.end = now()
+            for loop in loops[1 + len(readers):]:
+                loop.cancel()
+            await asyncio.gather(*(reader.read_everything() for reader in readers))
+            for loop in loops:
+                loop.cancel()
+        for node in self.net.nodes:
+            node.r.log = (node.home / "log").read_text()
+        self.net.close()
+        return r
